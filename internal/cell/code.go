@@ -1,0 +1,65 @@
+package cell
+
+import "github.com/ferrowise/cellgate/internal/codec"
+
+// maxSpanEpochs bounds the epochs in a decoded Span.
+const maxSpanEpochs = 1 << 16
+
+// CodeMark gives the layout of a Mark.
+func CodeMark(c *codec.Coder, m *Mark) {
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.Position)
+}
+
+// CodeSpan gives the layout of a Span, and rejects one that is out of order.
+func CodeSpan(c *codec.Coder, s *Span) {
+	CodeMark(c, &s.Beneath)
+	codec.Slice(c, &s.Ends, maxSpanEpochs, CodeMark)
+	below := s.Beneath
+	for _, m := range s.Ends {
+		if c.Reading() && (m.Position <= below.Position || m.Epoch < below.Epoch) {
+			c.Fail()
+		}
+		below = m
+	}
+}
+
+// CodeEntry gives the layout of an Entry.
+func CodeEntry(c *codec.Coder, e *Entry) {
+	codec.Uint(c, &e.Epoch)
+	codec.Bytes(c, &e.Changes)
+}
+
+func codeProc(c *codec.Coder, p *Proc) {
+	codec.Uint(c, &p.Store)
+	codec.Uint(c, &p.Boot)
+}
+
+// CodeRecord gives the layout of a Record.
+func CodeRecord(c *codec.Coder, r *Record) {
+	codec.Uint(c, &r.Cell)
+	codec.Uint(c, &r.Epoch)
+	codec.Uint(c, &r.State)
+	codeProc(c, &r.Home)
+	codeProc(c, &r.Standby)
+	codec.Uint(c, &r.Spare)
+	codeProc(c, &r.Plan.Witness)
+	codeProc(c, &r.Plan.Home)
+	codeProc(c, &r.Plan.Standby)
+	CodeMark(c, &r.Floor)
+	codec.Uint(c, &r.Base)
+	codec.Uint(c, &r.Forced)
+	codec.Bool(c, &r.Stuck)
+}
+
+// CodeRoute gives the layout of a Route.
+func CodeRoute(c *codec.Coder, r *Route) {
+	codec.Uint(c, &r.Cell)
+	codec.Uint(c, &r.Epoch)
+	codec.Uint(c, &r.State)
+	codec.Uint(c, &r.Home)
+	codec.Uint(c, &r.Standby)
+	codec.Uint(c, &r.Spare)
+	codec.Uint(c, &r.NextHome)
+	codec.Bool(c, &r.Stuck)
+}

@@ -1,0 +1,113 @@
+package cell
+
+import (
+	"fmt"
+	"slices"
+)
+
+// State is a cell's place in the failover state machine.
+type State uint8
+
+// The states, in the order in which a move passes through them. The zero State
+// belongs to the zero Record: nothing is known of the cell.
+const (
+	Serving State = iota + 1
+	Isolated
+	CatchingUp
+	Promoted
+	Open
+)
+
+var stateNames = []string{"unknown", "serving", "isolated", "catching_up", "promoted", "open"}
+
+func (s State) String() string {
+	if int(s) >= len(stateNames) {
+		return stateNames[0]
+	}
+	return stateNames[s]
+}
+
+// MarshalText gives the state's public name.
+func (s State) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText reads a state's public name.
+func (s *State) UnmarshalText(text []byte) error {
+	i := slices.Index(stateNames, string(text))
+	if i < 0 {
+		return fmt.Errorf("unknown cell state %q", text)
+	}
+	*s = State(i)
+	return nil
+}
+
+// Active reports whether the home takes requests in this state.
+func (s State) Active() bool { return s == Serving || s == Open }
+
+// BootID names one life of a copy. A store draws one, never zero, when its
+// process starts, and another for a copy that it discards as damaged. So a copy
+// with an unchanged boot id still holds all that it ever acknowledged.
+type BootID uint64
+
+// Proc is a store in one life.
+type Proc struct {
+	Store NodeID `json:"store"`
+	Boot  BootID `json:"boot"`
+}
+
+// Plan names who does what while a cell is catching up.
+type Plan struct {
+	// Witness is the sealed copy whose log is taken as the truth.
+	Witness Proc `json:"witness"`
+	// Home and Standby are the next pair.
+	Home    Proc `json:"home"`
+	Standby Proc `json:"standby"`
+}
+
+// Record is all that the cluster agrees on about one cell. Only the controller
+// makes records, and no two records of a cell share an epoch.
+type Record struct {
+	Cell  ID    `json:"cell"`
+	Epoch Epoch `json:"epoch"`
+	State State `json:"state"`
+	// Home and Standby are the pair. It changes only on the move to Promoted.
+	Home    Proc `json:"home"`
+	Standby Proc `json:"standby"`
+	// Spare follows the log without being waited for. Zero means none.
+	Spare NodeID `json:"spare"`
+	// Plan is set only while CatchingUp.
+	Plan Plan `json:"plan"`
+	// Floor is the present pair's marker.
+	Floor Mark `json:"floor"`
+	// Base is a position that was committed when the cell left Serving, kept
+	// until it serves again. A next standby's tail starts here, so that each
+	// member of the last serving pair can reach that tail.
+	Base Position `json:"base"`
+	// Forced is the epoch of the latest plan whose witness an operator chose.
+	// A copy may have applied older entries that the cell's log has lost.
+	Forced Epoch `json:"forced"`
+	// Stuck marks an isolated cell for which no safe plan exists at present.
+	Stuck bool `json:"stuck"`
+}
+
+// Names reports whether the record gives the store any part.
+func (r Record) Names(store NodeID) bool {
+	return slices.Contains([]NodeID{
+		r.Home.Store, r.Standby.Store, r.Spare, r.Plan.Witness.Store, r.Plan.Home.Store, r.Plan.Standby.Store,
+	}, store)
+}
+
+// Route is what a gateway needs of a record.
+type Route struct {
+	Cell                 ID
+	Epoch                Epoch
+	State                State
+	Home, Standby, Spare NodeID
+	// NextHome is the plan's home, set only while CatchingUp.
+	NextHome NodeID
+	Stuck    bool
+}
+
+// Route returns the record's route.
+func (r Record) Route() Route {
+	return Route{r.Cell, r.Epoch, r.State, r.Home.Store, r.Standby.Store, r.Spare, r.Plan.Home.Store, r.Stuck}
+}

@@ -1,0 +1,89 @@
+package cell
+
+import "slices"
+
+// Span gives the epoch of each position in a stretch of log, without its
+// entries. The zero Span is an empty log.
+type Span struct {
+	// Beneath is the entry just beneath the first one held.
+	Beneath Mark
+	// Ends has the last entry of each epoch above Beneath, in order.
+	Ends []Mark
+}
+
+// Last is the span's last entry, or Beneath if it holds none.
+func (s Span) Last() Mark {
+	if len(s.Ends) == 0 {
+		return s.Beneath
+	}
+	return s.Ends[len(s.Ends)-1]
+}
+
+// At returns the mark at p, if p is from Beneath to Last.
+func (s Span) At(p Position) (Mark, bool) {
+	if p < s.Beneath.Position || p > s.Last().Position {
+		return Mark{}, false
+	}
+	if p == s.Beneath.Position {
+		return s.Beneath, true
+	}
+	i := len(s.Ends) - 1
+	for i > 0 && s.Ends[i-1].Position >= p {
+		i--
+	}
+	return Mark{s.Ends[i].Epoch, p}, true
+}
+
+// Contains reports whether m is one of the marks from Beneath to Last.
+func (s Span) Contains(m Mark) bool {
+	at, ok := s.At(m.Position)
+	return ok && at == m
+}
+
+// Match returns the highest mark that both spans contain.
+func (s Span) Match(o Span) (Mark, bool) {
+	// The highest common mark ends an epoch in one span or the other.
+	var best Mark
+	found := false
+	for _, pair := range [2][2]Span{{s, o}, {o, s}} {
+		for _, m := range append([]Mark{pair[0].Beneath}, pair[0].Ends...) {
+			if pair[1].Contains(m) && (!found || best.Less(m)) {
+				best, found = m, true
+			}
+		}
+	}
+	return best, found
+}
+
+// Append adds one entry of epoch e.
+func (s *Span) Append(e Epoch) {
+	next := Mark{e, s.Last().Position + 1}
+	if n := len(s.Ends); n > 0 && s.Ends[n-1].Epoch == e {
+		s.Ends[n-1] = next
+		return
+	}
+	s.Ends = append(s.Ends, next)
+}
+
+// Truncate drops the entries above p, which must not be below Beneath.
+func (s *Span) Truncate(p Position) {
+	last, ok := s.At(p)
+	if !ok {
+		return
+	}
+	s.Ends = slices.DeleteFunc(s.Ends, func(m Mark) bool { return m.Position >= p })
+	if p > s.Beneath.Position {
+		s.Ends = append(s.Ends, last)
+	}
+}
+
+// Trim drops the entries up to p, if the span holds p.
+func (s *Span) Trim(p Position) {
+	if m, ok := s.At(p); ok {
+		s.Beneath = m
+		s.Ends = slices.DeleteFunc(s.Ends, func(m Mark) bool { return m.Position <= p })
+	}
+}
+
+// Clone returns a span that shares no memory with s.
+func (s Span) Clone() Span { return Span{s.Beneath, slices.Clone(s.Ends)} }

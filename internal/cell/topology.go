@@ -1,0 +1,87 @@
+package cell
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Sites is the number of sites, and so of controller members.
+const Sites = 5
+
+// Site is an index into Topology.SiteNames.
+type Site uint8
+
+// NodeID names a store or a controller member for the life of the cluster. Zero
+// is nobody. Gateways have no lasting id: see FirstGuest.
+type NodeID uint32
+
+const (
+	// FirstStore is the lowest id of a store. Members have the ids 1 to Sites.
+	FirstStore NodeID = 10
+	// FirstGuest is the lowest of the ids that a node gives to the gateways
+	// and tools connected to it. Such an id means nothing to any other node.
+	FirstGuest NodeID = 1 << 20
+)
+
+// Member returns the id of a site's controller member.
+func Member(s Site) NodeID { return NodeID(s) + 1 }
+
+// Role is what a peer's certificate lets it do.
+type Role string
+
+// The roles.
+const (
+	RoleController Role = "controller"
+	RoleStore      Role = "store"
+	RoleGateway    Role = "gateway"
+)
+
+// Role returns the role of the node with this id.
+func (id NodeID) Role() Role {
+	switch {
+	case id >= FirstGuest:
+		return RoleGateway
+	case id >= FirstStore:
+		return RoleStore
+	}
+	return RoleController
+}
+
+// Node is a store or a controller member.
+type Node struct {
+	ID   NodeID
+	Name string
+	Site Site
+}
+
+// Topology lists a cluster's sites and lasting nodes. It is never changed in
+// place: a new configuration makes a new one.
+type Topology struct {
+	SiteNames [Sites]string
+	// Nodes is sorted by id, so the members come first.
+	Nodes []Node
+}
+
+// Node looks a node up by id.
+func (t *Topology) Node(id NodeID) (Node, bool) {
+	i, ok := slices.BinarySearchFunc(t.Nodes, id, func(n Node, id NodeID) int { return cmp.Compare(n.ID, id) })
+	if !ok {
+		return Node{}, false
+	}
+	return t.Nodes[i], true
+}
+
+// Named looks a node up by name.
+func (t *Topology) Named(name string) (Node, bool) {
+	i := slices.IndexFunc(t.Nodes, func(n Node) bool { return n.Name == name })
+	if i < 0 {
+		return Node{}, false
+	}
+	return t.Nodes[i], true
+}
+
+// Members returns the controller's members, by site.
+func (t *Topology) Members() []Node { return t.Nodes[:Sites] }
+
+// Stores returns the stores, by id.
+func (t *Topology) Stores() []Node { return t.Nodes[Sites:] }

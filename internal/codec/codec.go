@@ -1,0 +1,141 @@
+// Package codec is the binary encoding of messages, commands and disk records:
+// varints and length-prefixed bytes, in a fixed order.
+//
+// A type describes its layout once, in a function that hands each field to a
+// Coder. The same function writes and reads, so the two cannot drift apart.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ErrMalformed means that bytes do not have the expected layout.
+var ErrMalformed = errors.New("malformed encoding")
+
+// Coder writes fields to a buffer or reads them from one. After a failed read
+// every later read gives zero, so callers check once, with Done.
+type Coder struct {
+	buf     []byte
+	reading bool
+	failed  bool
+}
+
+// Writer returns a Coder that appends to buf.
+func Writer(buf []byte) Coder { return Coder{buf: buf} }
+
+// Reader returns a Coder that reads buf. Byte slices that it yields point into buf.
+func Reader(buf []byte) Coder { return Coder{buf: buf, reading: true} }
+
+// Reading reports whether fields are being filled in.
+func (c *Coder) Reading() bool { return c.reading }
+
+// Buffer returns what has been written, or what is left to read.
+func (c *Coder) Buffer() []byte { return c.buf }
+
+// Fail marks the input as malformed.
+func (c *Coder) Fail() { c.failed, c.buf = true, nil }
+
+// Done returns ErrMalformed if a read failed or input is left over.
+func (c *Coder) Done() error {
+	if c.failed || c.reading && len(c.buf) > 0 {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Uint codes an unsigned integer.
+func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, v *T) {
+	if !c.reading {
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		return
+	}
+	x, n := binary.Uvarint(c.buf)
+	if n <= 0 || uint64(T(x)) != x {
+		c.Fail()
+		*v = 0
+		return
+	}
+	*v, c.buf = T(x), c.buf[n:]
+}
+
+// Int codes a signed integer.
+func Int[T ~int | ~int64](c *Coder, v *T) {
+	x := uint64(int64(*v)<<1) ^ uint64(int64(*v)>>63)
+	Uint(c, &x)
+	if c.reading {
+		*v = T(int64(x>>1) ^ -int64(x&1))
+	}
+}
+
+// Bool codes a flag.
+func Bool(c *Coder, v *bool) {
+	var x uint8
+	if *v {
+		x = 1
+	}
+	Uint(c, &x)
+	if c.reading {
+		*v = x != 0
+	}
+}
+
+// Bytes codes a byte slice.
+func Bytes(c *Coder, v *[]byte) {
+	n := c.length(len(*v))
+	if !c.reading {
+		c.buf = append(c.buf, *v...)
+		return
+	}
+	*v, c.buf = c.buf[:n:n], c.buf[n:]
+}
+
+// String codes a string.
+func String(c *Coder, v *string) {
+	n := c.length(len(*v))
+	if !c.reading {
+		c.buf = append(c.buf, *v...)
+		return
+	}
+	*v, c.buf = string(c.buf[:n]), c.buf[n:]
+}
+
+// Slice codes a list of at most limit items, each of at least one byte.
+func Slice[T any](c *Coder, v *[]T, limit int, item func(*Coder, *T)) {
+	n := c.length(len(*v))
+	if c.reading {
+		*v = nil
+		if n > limit {
+			c.Fail()
+		} else if n > 0 {
+			*v = make([]T, n)
+		}
+	}
+	for i := range *v {
+		item(c, &(*v)[i])
+	}
+}
+
+// Optional codes a value that may be absent.
+func Optional[T any](c *Coder, v **T, item func(*Coder, *T)) {
+	present := *v != nil
+	Bool(c, &present)
+	if !present {
+		return
+	}
+	if c.reading {
+		*v = new(T)
+	}
+	item(c, *v)
+}
+
+// length codes a count, which on reading cannot exceed the bytes left.
+func (c *Coder) length(n int) int {
+	x := uint64(n)
+	Uint(c, &x)
+	if c.reading && x > uint64(len(c.buf)) {
+		c.Fail()
+		return 0
+	}
+	return int(x)
+}

@@ -1,0 +1,131 @@
+package msg
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/codec"
+)
+
+// Records gives committed records, at most one for each cell. A member sends
+// them to stores. A store sends them to a member whose records are older than
+// its own, which happens only to a lagging member or after lost disks.
+type Records struct{ Records []cell.Record }
+
+// Beat is a store's sign of life, sent to every member on a steady cycle, and
+// at once when a move waits for one of its reports.
+type Beat struct {
+	// Boot is the boot id of each copy whose Report gives no other.
+	Boot cell.BootID
+	// Seq rises with each beat of this boot.
+	Seq uint64
+	// Stall is how long the store's oldest sync, or step of work, has waited.
+	Stall time.Duration
+	// Full says that the disk has too little room for more copies.
+	Full bool
+	// Leaving says that the store is shutting down and wants its cells moved.
+	Leaving bool
+	// Whole says that Reports has every copy that has data, has a part in its
+	// record or has a boot id of its own. Otherwise it has only urgent ones.
+	Whole   bool
+	Reports []Report
+}
+
+// Report describes one copy, as it is on disk. It counts only in its own Epoch,
+// whose record the store has made durable. If that record is not active, the
+// copy is sealed.
+type Report struct {
+	Cell  cell.ID
+	Epoch cell.Epoch
+	Boot  cell.BootID
+	// The copy holds the entries above Beneath through Last, and the state at
+	// Applied. It is Complete if no gap lies between its state and its log.
+	Beneath, Last, Applied cell.Mark
+	Complete               bool
+	// Marked says that Last is this epoch's marker: the next home or next
+	// standby has done its part.
+	Marked bool
+	// LeaseOver says that the copy is sealed and its promises have run out.
+	LeaseOver bool
+	// Unreached says that the next home cannot reach the witness's log.
+	Unreached bool
+	// Fetched counts the snapshot bytes received, as a sign of progress.
+	Fetched uint64
+	// Home is set by the acting home of an open or serving cell.
+	Home *HomeReport
+}
+
+// HomeReport is what only a home knows.
+type HomeReport struct {
+	// Base is a committed position, fit for the record's Base.
+	Base cell.Position
+	// Ready says that the home has applied its marker and its standby is
+	// complete: the cell may go from open to serving.
+	Ready          bool
+	Standby, Spare Follower
+}
+
+// Follower is a home's view of its standby or spare.
+type Follower struct {
+	// Quiet is the time since it last answered, or since it was named.
+	Quiet time.Duration
+	// Lag is the number of committed entries that it has not applied.
+	Lag uint64
+	// LagTime is how long it has been since it was level with the home.
+	LagTime time.Duration
+	// Current says that it is complete and close enough to become home.
+	Current bool
+}
+
+// Consensus carries a packet of package consensus between members.
+type Consensus struct{ Packet []byte }
+
+// Gossip is a member's sign of life to the others, with what it hears, in the
+// encoding of package failover.
+type Gossip struct{ View []byte }
+
+func (*Records) kind() kind   { return kindRecords }
+func (*Beat) kind() kind      { return kindBeat }
+func (*Consensus) kind() kind { return kindConsensus }
+func (*Gossip) kind() kind    { return kindGossip }
+
+func (m *Records) code(c *codec.Coder)   { codec.Slice(c, &m.Records, cell.Count, cell.CodeRecord) }
+func (m *Consensus) code(c *codec.Coder) { codec.Bytes(c, &m.Packet) }
+func (m *Gossip) code(c *codec.Coder)    { codec.Bytes(c, &m.View) }
+
+func (m *Beat) code(c *codec.Coder) {
+	codec.Uint(c, &m.Boot)
+	codec.Uint(c, &m.Seq)
+	codec.Int(c, &m.Stall)
+	codec.Bool(c, &m.Full)
+	codec.Bool(c, &m.Leaving)
+	codec.Bool(c, &m.Whole)
+	codec.Slice(c, &m.Reports, cell.Count, CodeReport)
+}
+
+// CodeReport gives the layout of a Report.
+func CodeReport(c *codec.Coder, r *Report) {
+	codec.Uint(c, &r.Cell)
+	codec.Uint(c, &r.Epoch)
+	codec.Uint(c, &r.Boot)
+	cell.CodeMark(c, &r.Beneath)
+	cell.CodeMark(c, &r.Last)
+	cell.CodeMark(c, &r.Applied)
+	codec.Bool(c, &r.Complete)
+	codec.Bool(c, &r.Marked)
+	codec.Bool(c, &r.LeaseOver)
+	codec.Bool(c, &r.Unreached)
+	codec.Uint(c, &r.Fetched)
+	codec.Optional(c, &r.Home, codeHomeReport)
+}
+
+func codeHomeReport(c *codec.Coder, h *HomeReport) {
+	codec.Uint(c, &h.Base)
+	codec.Bool(c, &h.Ready)
+	for _, f := range [...]*Follower{&h.Standby, &h.Spare} {
+		codec.Int(c, &f.Quiet)
+		codec.Uint(c, &f.Lag)
+		codec.Int(c, &f.LagTime)
+		codec.Bool(c, &f.Current)
+	}
+}

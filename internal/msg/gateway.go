@@ -1,0 +1,99 @@
+package msg
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/codec"
+)
+
+// Request is one attempt at a client's request, from a gateway to a home.
+type Request struct {
+	// ID is the gateway's name for this attempt; the Reply repeats it.
+	ID   uint64
+	Cell cell.ID
+	// Epoch is the only epoch in which the request may be taken. A store that
+	// has not reached it keeps the request for a moment, so a gateway may send
+	// held requests to a next home, stamped with the epoch that will be open.
+	Epoch cell.Epoch
+	Write bool
+	// Timeout is how long the request is worth keeping in a queue.
+	Timeout time.Duration
+	// Body is a command or query for the cell's machine.
+	Body []byte
+}
+
+// Status is the fate of a Request.
+type Status uint8
+
+// Every status but Done and Unknown is a refusal: that attempt was not appended
+// and never will be.
+const (
+	// Done means that the Reply's Body is the machine's answer.
+	Done Status = iota
+	// Stale means that the store's record is newer than the request's epoch.
+	Stale
+	// Behind means that the store did not learn the request's epoch in time.
+	Behind
+	// Unavailable means that the store cannot serve the cell in this epoch.
+	Unavailable
+	// Overloaded means that a queue or a limit is full.
+	Overloaded
+	// Unknown means that the write was appended and the home has since sealed.
+	Unknown
+)
+
+// Reply answers a Request.
+type Reply struct {
+	ID     uint64
+	Status Status
+	// Route is the store's view of the cell, unless the status is Done.
+	Route *cell.Route
+	// ShedStore and ShedCell ask the gateway to refuse that many of each 256
+	// new requests for this store, and for this cell, without sending them.
+	ShedStore, ShedCell uint8
+	Body                []byte
+}
+
+// Subscribe asks a controller member for changes from now on, and is repeated
+// to keep them coming. A gateway gets Routes and a store gets Records. The
+// member always answers: with its whole table if Sum differs from its own, and
+// with an empty list otherwise.
+type Subscribe struct {
+	// Sum adds up the epochs that the sender knows. It only ever rises.
+	Sum uint64
+}
+
+// Routes tells a gateway of routes. For each cell it keeps the highest epoch.
+type Routes struct{ Routes []cell.Route }
+
+// RouteQuery asks a store for Routes: those of Cells, or all if there are none.
+type RouteQuery struct{ Cells []cell.ID }
+
+func (*Request) kind() kind    { return kindRequest }
+func (*Reply) kind() kind      { return kindReply }
+func (*Subscribe) kind() kind  { return kindSubscribe }
+func (*Routes) kind() kind     { return kindRoutes }
+func (*RouteQuery) kind() kind { return kindRouteQuery }
+
+func (m *Request) code(c *codec.Coder) {
+	codec.Uint(c, &m.ID)
+	codec.Uint(c, &m.Cell)
+	codec.Uint(c, &m.Epoch)
+	codec.Bool(c, &m.Write)
+	codec.Int(c, &m.Timeout)
+	codec.Bytes(c, &m.Body)
+}
+
+func (m *Reply) code(c *codec.Coder) {
+	codec.Uint(c, &m.ID)
+	codec.Uint(c, &m.Status)
+	codec.Optional(c, &m.Route, cell.CodeRoute)
+	codec.Uint(c, &m.ShedStore)
+	codec.Uint(c, &m.ShedCell)
+	codec.Bytes(c, &m.Body)
+}
+
+func (m *Subscribe) code(c *codec.Coder)  { codec.Uint(c, &m.Sum) }
+func (m *Routes) code(c *codec.Coder)     { codec.Slice(c, &m.Routes, cell.Count, cell.CodeRoute) }
+func (m *RouteQuery) code(c *codec.Coder) { codec.Slice(c, &m.Cells, cell.Count, codec.Uint[cell.ID]) }

@@ -1,0 +1,140 @@
+// Package msg defines the messages between nodes and their encoding.
+//
+// The network may lose, delay, repeat and reorder any message. Every protocol
+// here repeats what matters until it sees the effect.
+package msg
+
+import (
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/codec"
+)
+
+// Version numbers the layouts in this package. Peers compare it on connecting.
+const Version = 1
+
+// MaxBytes bounds an encoded message.
+const MaxBytes = 8 << 20
+
+// Addr says where a message goes or came from.
+type Addr struct {
+	Node cell.NodeID
+	// Via, if not zero, is the store that passes the message on. It lets two
+	// nodes talk across a cut link. An answer goes back the same way.
+	Via cell.NodeID
+}
+
+// To returns the direct address of a node.
+func To(node cell.NodeID) Addr { return Addr{Node: node} }
+
+// Message is a pointer to one of this package's message types. Nobody changes a
+// message, or the slices in it, after sending or receiving it.
+type Message interface {
+	kind() kind
+	code(c *codec.Coder)
+}
+
+// Lane is a class of traffic with a connection of its own, so that a slow class
+// cannot hold up a more urgent one.
+type Lane uint8
+
+// The lanes.
+const (
+	// LaneMain carries requests, records and the log to a standby.
+	LaneMain Lane = iota
+	// LaneBeat carries signs of life, and nothing else.
+	LaneBeat
+	// LaneSpare carries the log to a spare.
+	LaneSpare
+	// LaneBulk carries snapshots.
+	LaneBulk
+	Lanes
+)
+
+type kind uint8
+
+// A kind's number is part of the wire format: add new ones at the end.
+const (
+	kindRequest kind = iota
+	kindReply
+	kindSubscribe
+	kindRoutes
+	kindRouteQuery
+	kindRecords
+	kindNotice
+	kindAppend
+	kindAck
+	kindParcel
+	kindReceipt
+	kindBeat
+	kindConsensus
+	kindGossip
+	kindSnapshotQuery
+	kindSnapshotPart
+)
+
+// senders is a set of roles.
+type senders uint8
+
+const (
+	byGateway senders = 1 << iota
+	byStore
+	byController
+)
+
+var roleBits = map[cell.Role]senders{cell.RoleGateway: byGateway, cell.RoleStore: byStore, cell.RoleController: byController}
+
+var kinds = [...]struct {
+	make    func() Message
+	senders senders
+	lane    Lane
+}{
+	kindRequest:       {func() Message { return new(Request) }, byGateway, LaneMain},
+	kindReply:         {func() Message { return new(Reply) }, byStore, LaneMain},
+	kindSubscribe:     {func() Message { return new(Subscribe) }, byGateway | byStore, LaneMain},
+	kindRoutes:        {func() Message { return new(Routes) }, byStore | byController, LaneMain},
+	kindRouteQuery:    {func() Message { return new(RouteQuery) }, byGateway, LaneMain},
+	kindRecords:       {func() Message { return new(Records) }, byController | byStore, LaneMain},
+	kindNotice:        {func() Message { return new(Notice) }, byStore, LaneMain},
+	kindAppend:        {func() Message { return new(Append) }, byStore, LaneMain},
+	kindAck:           {func() Message { return new(Ack) }, byStore, LaneMain},
+	kindParcel:        {func() Message { return new(Parcel) }, byStore, LaneMain},
+	kindReceipt:       {func() Message { return new(Receipt) }, byStore, LaneMain},
+	kindBeat:          {func() Message { return new(Beat) }, byStore, LaneBeat},
+	kindConsensus:     {func() Message { return new(Consensus) }, byController, LaneMain},
+	kindGossip:        {func() Message { return new(Gossip) }, byController, LaneBeat},
+	kindSnapshotQuery: {func() Message { return new(SnapshotQuery) }, byStore, LaneBulk},
+	kindSnapshotPart:  {func() Message { return new(SnapshotPart) }, byStore, LaneBulk},
+}
+
+// Allowed reports whether a peer in this role may send m.
+func Allowed(role cell.Role, m Message) bool { return kinds[m.kind()].senders&roleBits[role] != 0 }
+
+// LaneOf returns the lane that carries m.
+func LaneOf(m Message) Lane {
+	if a, ok := m.(*Append); ok && a.ToSpare {
+		return LaneSpare
+	}
+	return kinds[m.kind()].lane
+}
+
+// Encode appends m to buf.
+func Encode(buf []byte, m Message) []byte {
+	c := codec.Writer(append(buf, byte(m.kind())))
+	m.code(&c)
+	return c.Buffer()
+}
+
+// Decode reads one message, which keeps pointers into buf. Any input gives
+// either a message or codec.ErrMalformed.
+func Decode(buf []byte) (Message, error) {
+	if len(buf) == 0 || int(buf[0]) >= len(kinds) {
+		return nil, codec.ErrMalformed
+	}
+	m := kinds[buf[0]].make()
+	c := codec.Reader(buf[1:])
+	m.code(&c)
+	if err := c.Done(); err != nil {
+		return nil, err
+	}
+	return m, nil
+}

@@ -1,0 +1,135 @@
+package msg
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/codec"
+)
+
+// MaxAppendEntries bounds the entries in one Append.
+const MaxAppendEntries = 8192
+
+// Notice answers a message of another epoch with the sender's record. A store
+// that has a newer one answers with that.
+type Notice struct{ Record cell.Record }
+
+// Start says what a follower should do if its log does not meet an Append.
+type Start uint8
+
+// The ways to start following.
+const (
+	// StartNone has the follower reject the Append.
+	StartNone Start = iota
+	// StartTailIfFar is like StartTail, unless the follower is nearly there.
+	StartTailIfFar
+	// StartTail has the follower begin a tail above Prev.
+	StartTail
+	// StartSnapshot has the follower fetch the sender's state first.
+	StartSnapshot
+)
+
+// Append carries log entries to a follower. With or without entries it is also
+// a probe: the standby's answer confirms that the home is still the home.
+type Append struct {
+	Cell  cell.ID
+	Epoch cell.Epoch
+	// Record is that of Epoch, sent until the follower has answered in it.
+	Record *cell.Record
+	// Seq rises with each Append of a copy.
+	Seq uint64
+	// Prev is the entry just beneath Entries.
+	Prev    cell.Mark
+	Entries []cell.Entry
+	// Commit is a position in the sender's log that is committed.
+	Commit  cell.Position
+	Start   Start
+	ToSpare bool
+	// Final says, from a witness, that Entries end its log.
+	Final bool
+	// Sent is the sender's clock, and Lease the promise that it asks for.
+	Sent, Lease time.Duration
+}
+
+// Ack answers the Append with the same Seq, and all before it.
+type Ack struct {
+	Cell  cell.ID
+	Epoch cell.Epoch
+	Seq   uint64
+	// Sent is repeated from the Append, and Lease is the promise given.
+	Sent, Lease time.Duration
+	// Durable is how far the follower has the sender's log on disk.
+	Durable  cell.Position
+	Applied  cell.Position
+	Complete bool
+	// Rejected is the follower's log, if that did not meet the Append.
+	Rejected *cell.Span
+}
+
+// Parcel carries messages from the outbox of cell From to the home of Cell.
+type Parcel struct {
+	Cell  cell.ID
+	Epoch cell.Epoch
+	From  cell.ID
+	// Seq is the sender's name for this parcel; the Receipt repeats it.
+	Seq  uint64
+	Body []byte
+}
+
+// Receipt tells the home of Cell what cell From did with a Parcel. It reports
+// applied state, which is true in every epoch, so it carries none.
+type Receipt struct {
+	Cell, From cell.ID
+	Seq        uint64
+	Body       []byte
+}
+
+func (*Notice) kind() kind  { return kindNotice }
+func (*Append) kind() kind  { return kindAppend }
+func (*Ack) kind() kind     { return kindAck }
+func (*Parcel) kind() kind  { return kindParcel }
+func (*Receipt) kind() kind { return kindReceipt }
+
+func (m *Notice) code(c *codec.Coder) { cell.CodeRecord(c, &m.Record) }
+
+func (m *Append) code(c *codec.Coder) {
+	codec.Uint(c, &m.Cell)
+	codec.Uint(c, &m.Epoch)
+	codec.Optional(c, &m.Record, cell.CodeRecord)
+	codec.Uint(c, &m.Seq)
+	cell.CodeMark(c, &m.Prev)
+	codec.Slice(c, &m.Entries, MaxAppendEntries, cell.CodeEntry)
+	codec.Uint(c, &m.Commit)
+	codec.Uint(c, &m.Start)
+	codec.Bool(c, &m.ToSpare)
+	codec.Bool(c, &m.Final)
+	codec.Int(c, &m.Sent)
+	codec.Int(c, &m.Lease)
+}
+
+func (m *Ack) code(c *codec.Coder) {
+	codec.Uint(c, &m.Cell)
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.Seq)
+	codec.Int(c, &m.Sent)
+	codec.Int(c, &m.Lease)
+	codec.Uint(c, &m.Durable)
+	codec.Uint(c, &m.Applied)
+	codec.Bool(c, &m.Complete)
+	codec.Optional(c, &m.Rejected, cell.CodeSpan)
+}
+
+func (m *Parcel) code(c *codec.Coder) {
+	codec.Uint(c, &m.Cell)
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.From)
+	codec.Uint(c, &m.Seq)
+	codec.Bytes(c, &m.Body)
+}
+
+func (m *Receipt) code(c *codec.Coder) {
+	codec.Uint(c, &m.Cell)
+	codec.Uint(c, &m.From)
+	codec.Uint(c, &m.Seq)
+	codec.Bytes(c, &m.Body)
+}

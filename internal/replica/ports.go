@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// Ticket numbers a write to a store's disk. Writes become durable in ticket
+// order, and a crash keeps a prefix of them. Tickets are above zero.
+type Ticket uint64
+
+// ErrTrimmed means that the entries asked for have been trimmed.
+var ErrTrimmed = errors.New("log entries have been trimmed")
+
+// Saved is a copy as a store finds it on starting. All of it is durable.
+type Saved struct {
+	Record cell.Record
+	// Log is the entries held.
+	Log cell.Span
+	// Applied is the last entry whose changes are in the state.
+	Applied cell.Mark
+}
+
+// Snapshot is another copy's applied state, fetched whole and ready to install.
+type Snapshot interface {
+	Applied() cell.Mark
+}
+
+// Disk is one copy's share of its store's disk. The methods that return a
+// Ticket do not wait; the driver calls Copy.Synced once the write is durable.
+// Any error but ErrTrimmed means that the copy is damaged.
+type Disk interface {
+	// Reader reads the applied state.
+	kv.Reader
+	// SaveRecord replaces the record.
+	SaveRecord(r cell.Record) Ticket
+	// Append replaces the log from position first on, as one step. first is
+	// above the log's Beneath, and at most one above its last entry.
+	Append(first cell.Position, entries []cell.Entry) Ticket
+	// Reset drops every entry. The log goes on above beneath.
+	Reset(beneath cell.Mark) Ticket
+	// Entries reads durable entries from position from: at least one, none
+	// above to, and little more than maxBytes. The caller keeps them.
+	Entries(from, to cell.Position, maxBytes int) ([]cell.Entry, error)
+	// Apply adds to the state the entries that end at last, as one step. They
+	// are durable in the log. A crash may undo the latest steps.
+	Apply(entries []cell.Entry, last cell.Mark) error
+	// Trim lets the disk drop entries through limit, each once it is old and
+	// no crash can undo its Apply. It returns the position trimmed through so
+	// far. The latest limit holds, and before the first it is zero.
+	Trim(limit cell.Position) cell.Position
+	// Install replaces the state, durably and as one step. It leaves the log.
+	Install(s Snapshot) error
+	// Erase drops the state and the log, and keeps the record. If aside is
+	// true the state is kept where an operator can find it. A crash may leave
+	// either of the two as it was.
+	Erase(aside bool) Ticket
+}
+
+// Stamp is the place and time of the entry being made.
+type Stamp struct {
+	Mark cell.Mark
+	// UnixMicro is the home's wall clock, which may jump.
+	UnixMicro int64
+}
+
+// Machine is the application in a cell, for one tenure of a home. Only the home
+// runs it: an entry holds the changes that it made, which followers copy.
+//
+// A write runs when it is appended, against the state at the end of the log,
+// and its result is held back until the entry is applied. The Machine is
+// dropped when the home seals, so it may keep in memory anything that follows
+// from the state it was opened on and the writes it has run since.
+//
+// Bad input is answered in the result. An error means that the state could not
+// be read, and that the copy is damaged.
+type Machine interface {
+	// Execute runs a client's write.
+	Execute(tx kv.Tx, at Stamp, command []byte) (result []byte, err error)
+	// Query answers a client's read from the applied state.
+	Query(state kv.Reader, query []byte) (result []byte, err error)
+
+	// Mail visits, in a fixed order, each cell for which the outbox has an
+	// unsettled message that was made at or below the position applied.
+	Mail(applied cell.Position, visit func(to cell.ID))
+	// Parcel returns the oldest such messages for a cell, or nil. A parcel may
+	// arrive late, twice, or after a later one.
+	Parcel(to cell.ID, applied cell.Position) []byte
+	// Receive runs a parcel from a cell as a write. Each message in it takes
+	// effect once, however often it arrives.
+	Receive(tx kv.Tx, at Stamp, from cell.ID, parcel []byte) (receipt []byte, err error)
+	// Settle runs a receipt from a cell as a write, which removes the messages
+	// that it covers. A receipt too may arrive late or twice.
+	Settle(tx kv.Tx, at Stamp, from cell.ID, receipt []byte) error
+}
+
+// Host is the store around a copy. No method waits, or calls back into the copy.
+type Host interface {
+	// Send sends a message, or loses it.
+	Send(to msg.Addr, m msg.Message)
+	// Route returns the newest route that the store knows for any cell.
+	Route(id cell.ID) cell.Route
+	// OpenMachine starts a cell's machine on its applied state.
+	OpenMachine(id cell.ID, state kv.Reader) (Machine, error)
+	// Fetch asks for a snapshot of the cell from a store, at or above position
+	// least. It is repeated while the copy needs one. The driver hands the
+	// snapshot to Copy.Install. urgent says that the cell is short of a copy,
+	// and not just of a spare.
+	Fetch(id cell.ID, from cell.NodeID, least cell.Position, urgent bool)
+	// Damaged tells of a copy that is being discarded, and returns its new boot id.
+	Damaged(id cell.ID, cause error) cell.BootID
+	// UnixMicro reads the wall clock.
+	UnixMicro() int64
+}
