@@ -1,0 +1,158 @@
+package wallet
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/codec"
+)
+
+// wireVersion begins each command, result, parcel and receipt.
+const wireVersion = 1
+
+// Op is what a Command asks for. The numbers are stored, so add new ones at the end.
+type Op uint8
+
+// The operations, each with the fields of Command that it uses.
+const (
+	OpOpen           Op = iota + 1 // Account, Key (optional)
+	OpDeposit                      // Account, Key, Amount
+	OpWithdraw                     // Account, Key, Amount
+	OpTransfer                     // Account, Key, Amount, To
+	OpImport                       // Accounts
+	OpAccount                      // Account
+	OpEntries                      // Account, Limit, Before
+	OpTransferStatus               // Account, Key
+)
+
+// Writes reports whether the operation goes through the log.
+func (op Op) Writes() bool { return op >= OpOpen && op <= OpImport }
+
+// Command is a client's request. Running one twice has the effect of running it
+// once, so a gateway may always send it again.
+type Command struct {
+	Op      Op
+	Account string
+	// Key is the idempotency key. For OpOpen it is a nonce that the gateway
+	// makes for each HTTP request, so that its own resend is still Created.
+	Key    string
+	To     string
+	Amount int64
+	// Limit is the most entries to return, from 1 to MaxPage.
+	Limit int
+	// Before selects the versions below it. Zero selects all of them, so a
+	// client's before=0, which selects none, is passed as 1.
+	Before uint64
+	// Accounts all belong to one cell.
+	Accounts []Opening
+}
+
+// Opening is an account with its opening balance.
+type Opening struct {
+	ID      string `json:"id"`
+	Balance int64  `json:"balance"`
+}
+
+// Cell returns the cell that runs a valid command.
+func (c *Command) Cell() cell.ID {
+	if c.Op == OpImport && len(c.Accounts) > 0 {
+		return cell.Of(c.Accounts[0].ID)
+	}
+	return cell.Of(c.Account)
+}
+
+// Validate returns a *FieldError if the command breaks a rule of the API.
+func (c *Command) Validate() error {
+	if c.Op == OpImport {
+		return c.validateImport()
+	}
+	return cmp.Or(field("id", CheckName(c.Account)), c.validateArguments())
+}
+
+func (c *Command) validateArguments() error {
+	switch c.Op {
+	case OpAccount:
+		return nil
+	case OpOpen:
+		return field("nonce", unless(len(c.Key) <= MaxNameBytes, errNameLength))
+	case OpEntries:
+		return field("limit", unless(c.Limit >= 1 && c.Limit <= MaxPage, errLimit))
+	case OpTransferStatus:
+		return field("key", CheckName(c.Key))
+	case OpDeposit, OpWithdraw, OpTransfer:
+		err := cmp.Or(field("Idempotency-Key", CheckName(c.Key)), field("amount", CheckAmount(c.Amount)))
+		if err != nil || c.Op != OpTransfer {
+			return err
+		}
+		return field("to", cmp.Or(CheckName(c.To), unless(c.To != c.Account, errSelf)))
+	}
+	return field("operation", errOp)
+}
+
+func (c *Command) validateImport() error {
+	if len(c.Accounts) == 0 || len(c.Accounts) > MaxImportBatch {
+		return field("accounts", errBatchSize)
+	}
+	id := c.Cell()
+	for i, a := range c.Accounts {
+		if err := cmp.Or(field("id", CheckName(a.ID)), field("balance", CheckBalance(a.Balance))); err != nil {
+			return field(fmt.Sprintf("accounts[%d]", i), err)
+		}
+		if cell.Of(a.ID) != id {
+			return field("accounts", errBatchCells)
+		}
+	}
+	return nil
+}
+
+// Encode appends the command to buf. Equal requests have equal encodings.
+func (c *Command) Encode(buf []byte) []byte {
+	w := codec.Writer(buf)
+	c.code(&w)
+	return w.Buffer()
+}
+
+// Decode replaces c with the command in buf, or returns codec.ErrMalformed. It
+// keeps no pointer into buf, and does not Validate.
+func (c *Command) Decode(buf []byte) error {
+	*c = Command{}
+	r := codec.Reader(buf)
+	c.code(&r)
+	return r.Done()
+}
+
+func (c *Command) code(k *codec.Coder) {
+	codeVersion(k)
+	codec.Uint(k, &c.Op)
+	if c.Op == OpImport {
+		codec.Slice(k, &c.Accounts, MaxImportBatch, codeOpening)
+		return
+	}
+	codec.String(k, &c.Account)
+	switch c.Op {
+	case OpOpen, OpTransferStatus:
+		codec.String(k, &c.Key)
+	case OpEntries:
+		codec.Int(k, &c.Limit)
+		codec.Uint(k, &c.Before)
+	case OpDeposit, OpWithdraw, OpTransfer:
+		codec.String(k, &c.Key)
+		codec.Int(k, &c.Amount)
+		if c.Op == OpTransfer {
+			codec.String(k, &c.To)
+		}
+	}
+}
+
+func codeOpening(k *codec.Coder, o *Opening) {
+	codec.String(k, &o.ID)
+	codec.Int(k, &o.Balance)
+}
+
+func codeVersion(k *codec.Coder) {
+	version := uint8(wireVersion)
+	if codec.Uint(k, &version); version != wireVersion {
+		k.Fail()
+	}
+}
