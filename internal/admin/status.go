@@ -1,0 +1,154 @@
+// Package admin defines the admin HTTP API of the controller's members: its
+// JSON types, and a client that finds the leader.
+package admin
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+)
+
+// Status is one member's view of the cluster. Sites and nodes appear by name.
+type Status struct {
+	// Leader is the member that leads, or "" if none is known.
+	Leader string `json:"leader"`
+	// Member is the member that answered. Its view is the leader's if the two
+	// are equal, and may be out of date otherwise.
+	Member string `json:"member"`
+	// Term and Applied are the member's Raft term and the last entry it applied.
+	Term    uint64 `json:"term"`
+	Applied uint64 `json:"applied"`
+	// Cells has every cell in order, or none before the first records exist.
+	Cells []Cell `json:"cells"`
+	Sites []Site `json:"sites"`
+	// Links has the links between sites that are down, in each direction.
+	Links      []Link      `json:"cut_links"`
+	Stores     []Store     `json:"stores"`
+	Gateways   Gateways    `json:"gateways"`
+	Holds      []Hold      `json:"holds"`
+	Operations []Operation `json:"operations"`
+}
+
+// Count returns the number of cells in a state.
+func (s *Status) Count(state cell.State) int {
+	n := 0
+	for _, c := range s.Cells {
+		if c.State == state {
+			n++
+		}
+	}
+	return n
+}
+
+// Serving reports whether every cell is serving.
+func (s *Status) Serving() bool { return s.Count(cell.Serving) == cell.Count }
+
+// Cell is a cell's record, with what its stores report.
+type Cell struct {
+	Cell  cell.ID    `json:"cell"`
+	Epoch cell.Epoch `json:"epoch"`
+	State cell.State `json:"state"`
+	// Home, Standby and Spare are sites.
+	Home         string `json:"home"`
+	Standby      string `json:"standby"`
+	Spare        string `json:"spare"`
+	HomeStore    string `json:"home_store"`
+	StandbyStore string `json:"standby_store"`
+	SpareStore   string `json:"spare_store"`
+	// Stuck says that no safe way to reopen the cell exists at present.
+	Stuck bool `json:"stuck"`
+	// Reason says what a cell that is not serving waits for, and Remedy what
+	// would free one that is stuck.
+	Reason string `json:"reason,omitempty"`
+	Remedy string `json:"remedy,omitempty"`
+	// StandbyLag and SpareLag are the home's view of its followers.
+	StandbyLag Lag `json:"standby_lag"`
+	SpareLag   Lag `json:"spare_lag"`
+	// Protected says that the spare is complete and close enough to take over.
+	Protected bool   `json:"protected"`
+	Copies    []Copy `json:"copies"`
+}
+
+// Lag is how far a follower's applied state is behind its home.
+type Lag struct {
+	Entries uint64 `json:"entries"`
+	Millis  int64  `json:"ms"`
+}
+
+// Copy is a store's latest report on its copy of a cell.
+type Copy struct {
+	Store string `json:"store"`
+	Site  string `json:"site"`
+	// Role is home, standby, spare, witness, next_home, next_standby or none.
+	Role    string     `json:"role"`
+	Epoch   cell.Epoch `json:"epoch"`
+	Last    cell.Mark  `json:"last"`
+	Applied cell.Mark  `json:"applied"`
+	// Complete says that no gap lies between the copy's state and its log.
+	Complete bool `json:"complete"`
+	// Verified says that the copy is of the pair and has not restarted, so it
+	// holds every acknowledged write.
+	Verified bool `json:"verified"`
+}
+
+// Site is the health and load of one site.
+type Site struct {
+	Name  string `json:"name"`
+	Alive bool   `json:"alive"`
+	// MemberAlive says that the site's controller member is heard.
+	MemberAlive bool `json:"member_alive"`
+	Evacuated   bool `json:"evacuated"`
+	Load
+}
+
+// Load counts the cells in which a site or store has each part.
+type Load struct {
+	Homes    int `json:"homes"`
+	Standbys int `json:"standbys"`
+	Spares   int `json:"spares"`
+}
+
+// Link is the direction from one site to another.
+type Link struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+}
+
+// Store is the health and load of one store.
+type Store struct {
+	Name  string `json:"name"`
+	Site  string `json:"site"`
+	Alive bool   `json:"alive"`
+	// Health is a word for the store's condition, such as up, dead or stalled.
+	Health  string `json:"health"`
+	Drained bool   `json:"drained"`
+	Load
+}
+
+// Gateways says how current the gateways' routes are.
+type Gateways struct {
+	// Count is the number of subscribed gateways, and Current the number that
+	// have confirmed the present table.
+	Count   int `json:"count"`
+	Current int `json:"current"`
+	// SpreadMillis is how long the latest change that all have confirmed took
+	// to reach the last of them, from when their member learnt of its commit.
+	SpreadMillis float64 `json:"spread_ms"`
+}
+
+// Hold is a pause of the automation.
+type Hold struct {
+	// Scope is what is held: "all", or a cell.
+	Scope   string    `json:"scope"`
+	Reason  string    `json:"reason"`
+	Who     string    `json:"who"`
+	Expires time.Time `json:"expires"`
+}
+
+// Operation is work that an operator asked for and that is not finished.
+type Operation struct {
+	Kind   string `json:"kind"`
+	Target string `json:"target"`
+	// Remaining is the number of cells still to be changed.
+	Remaining int `json:"remaining"`
+}
