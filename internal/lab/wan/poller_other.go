@@ -1,0 +1,11 @@
+//go:build !linux
+
+package wan
+
+import "time"
+
+func newPoller() (poller, error) { return newPortablePoller() }
+
+func sharpenTimers() {}
+
+func sleep(d time.Duration) { time.Sleep(d) }

@@ -1,0 +1,127 @@
+package wan
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+)
+
+// acceptRetry is the pause after a failed accept, as when descriptors run out.
+const acceptRetry = 50 * time.Millisecond
+
+// Proxy carries the connections that one site's nodes open.
+type Proxy struct {
+	site     cell.Site
+	log      *slog.Logger
+	loops    []*loop
+	accepted atomic.Uint64 // deals the connections out to the loops
+
+	mu        sync.Mutex
+	listeners map[Route]*net.TCPListener // guarded by mu
+
+	accepting, looping sync.WaitGroup
+}
+
+// NewProxy starts a site's proxy on so many threads. It has no routes yet.
+func NewProxy(site cell.Site, threads int, log *slog.Logger) (*Proxy, error) {
+	return newProxy(site, threads, log, newPoller)
+}
+
+func newProxy(site cell.Site, threads int, log *slog.Logger, makePoller func() (poller, error)) (*Proxy, error) {
+	p := &Proxy{site: site, log: log, listeners: map[Route]*net.TCPListener{}}
+	for range threads {
+		poller, err := makePoller()
+		var l *loop
+		if err == nil {
+			l, err = newLoop(poller)
+		}
+		if err != nil {
+			p.Close()
+			return nil, err
+		}
+		p.loops = append(p.loops, l)
+		p.looping.Go(l.run)
+	}
+	return p, nil
+}
+
+// Apply puts a spec in force: once it returns, nothing crosses a cut, not even
+// what was on its way. It opens new routes, and keeps those that it has.
+func (p *Proxy) Apply(spec Spec) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, l := range p.loops {
+		l.setSpec(&spec)
+	}
+	for _, route := range spec.Routes {
+		if route.From != p.site || p.listeners[route] != nil {
+			continue
+		}
+		if route.To >= cell.Sites || !route.Target.Addr().Is4() {
+			return fmt.Errorf("the route from %s must lead to an IPv4 address in one of the sites", route.Listen)
+		}
+		listener, err := net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(route.Listen))
+		if err != nil {
+			return err
+		}
+		p.listeners[route] = listener
+		p.accepting.Go(func() { p.accept(listener, route) })
+	}
+	return nil
+}
+
+func (p *Proxy) accept(listener *net.TCPListener, route Route) {
+	for {
+		fd, err := acceptSocket(listener)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			p.log.Warn("cannot accept a connection", "listen", route.Listen, "error", err)
+			time.Sleep(acceptRetry)
+			continue
+		}
+		l := p.loops[p.accepted.Add(1)%uint64(len(p.loops))]
+		l.do(func(now time.Duration) { l.connect(now, route, fd) })
+	}
+}
+
+// acceptSocket takes the next connection out of the hands of Go's poller. The
+// socket keeps what Go has set: it does not block, nor delay small writes.
+func acceptSocket(listener *net.TCPListener) (fd int, err error) {
+	conn, err := listener.AcceptTCP()
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = conn.Close() }()
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	if err := raw.Control(func(s uintptr) { fd, err = unix.FcntlInt(s, unix.F_DUPFD_CLOEXEC, 0) }); err != nil {
+		return 0, err
+	}
+	return fd, err
+}
+
+// Close ends every connection, and returns when the proxy's goroutines have.
+func (p *Proxy) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, listener := range p.listeners {
+		_ = listener.Close()
+	}
+	p.accepting.Wait()
+	for _, l := range p.loops {
+		l.stop()
+	}
+	p.looping.Wait()
+}
