@@ -1,0 +1,206 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+)
+
+const (
+	// goneEvery is how often a slow request's callers are looked for.
+	goneEvery = 250 * time.Millisecond
+	// verdictWait is how long a refusal waits for the replies that would make
+	// it true. After that the caller is told that the outcome is unknown.
+	verdictWait = 500 * time.Millisecond
+)
+
+// A job is one request, from its arrival to its answer. It is in one of three
+// states, each of which ends by due:
+//
+//   - in flight: current names the attempt whose reply it expects;
+//   - concluded: verdict is its answer, once no attempt is in doubt;
+//   - waiting: for a route, or for a pause after a refusal.
+type job struct {
+	Request
+	prev, next *job
+	waiters    []waiter
+	arrived    time.Duration
+
+	// open lists the attempts that no store has refused or answered. For a
+	// write these are the ones in doubt: each may have taken effect, or may yet.
+	open    []attempt
+	current attempt
+	verdict *Answer
+
+	due time.Duration
+	// since is when the current attempt could first have been served.
+	since time.Duration
+	// lookAt is when to ask next whether the callers have gone.
+	lookAt time.Duration
+	// setbacks counts time-outs and refusals on the present route.
+	setbacks int
+	// refusal is the outcome to give if time runs out with nothing in doubt.
+	refusal Outcome
+	// held says that the job has met a switch, and sent that it has had an attempt.
+	held, sent bool
+	// mergedAfter is the last attempt sent before the newest waiter joined.
+	mergedAfter uint64
+
+	// Most jobs have one waiter and one attempt, and so cost one allocation.
+	firstWaiter  [1]waiter
+	firstAttempt [1]attempt
+}
+
+type waiter struct {
+	caller   Caller
+	deadline time.Duration
+}
+
+// attempt is one msg.Request. The zero attempt is none.
+type attempt struct {
+	id    uint64
+	epoch cell.Epoch
+	store cell.NodeID
+	// sealed says that the home appended it and then sealed: no reply will
+	// tell its fate, only the result of a later attempt.
+	sealed bool
+}
+
+func (j *job) inFlight() bool { return j.current.id != 0 }
+
+func (j *job) inDoubt() bool { return j.Write && len(j.open) > 0 }
+
+// jobList keeps a cell's jobs in order of arrival, which is the order of release.
+type jobList struct{ first, last *job }
+
+func (l *jobList) push(j *job) {
+	if j.prev = l.last; j.prev == nil {
+		l.first = j
+	} else {
+		j.prev.next = j
+	}
+	l.last = j
+}
+
+func (l *jobList) remove(j *job) {
+	if j.prev == nil {
+		l.first = j.next
+	} else {
+		j.prev.next = j.next
+	}
+	if j.next == nil {
+		l.last = j.prev
+	} else {
+		j.next.prev = j.prev
+	}
+}
+
+// all visits each job. The visitor may remove the one that it is given.
+func (l *jobList) all(yield func(*job) bool) {
+	for j := l.first; j != nil; {
+		next := j.next
+		if !yield(j) {
+			return
+		}
+		j = next
+	}
+}
+
+func (r *Router) newJob(req Request, w waiter) *job {
+	j := &job{Request: req, arrived: r.now, lookAt: r.now + goneEvery, refusal: Unavailable}
+	j.waiters = append(j.firstWaiter[:0], w)
+	j.open = j.firstAttempt[:0]
+	r.cells[req.Cell].jobs.push(j)
+	r.wakeAt(w.deadline)
+	return j
+}
+
+func (r *Router) sleep(j *job, d time.Duration) {
+	j.due = r.now + d
+	r.wakeAt(j.due)
+}
+
+// review is a job's share of a tick.
+func (r *Router) review(j *job) {
+	if r.dropWaiters(j); len(j.waiters) == 0 {
+		r.forget(j)
+		return
+	}
+	switch {
+	case r.now < j.due:
+		r.wakeAt(j.due)
+	case j.verdict != nil:
+		r.finish(j, r.refuse(j, Unknown))
+	case j.inFlight():
+		r.chase(j)
+	default:
+		r.dispatch(j)
+	}
+}
+
+// dropWaiters answers the callers that are past their deadline or have gone.
+func (r *Router) dropWaiters(j *job) {
+	look := r.now >= j.lookAt
+	if look {
+		j.lookAt = r.now + goneEvery
+	}
+	j.waiters = slices.DeleteFunc(j.waiters, func(w waiter) bool {
+		if r.now < w.deadline && (!look || !w.caller.Gone()) {
+			r.wakeAt(w.deadline)
+			return false
+		}
+		outcome := j.refusal
+		if j.inDoubt() {
+			outcome = Unknown
+		}
+		r.answer(j, w, r.refuse(j, outcome))
+		return true
+	})
+}
+
+func (r *Router) refuse(j *job, o Outcome) Answer {
+	return Answer{Outcome: o, Epoch: r.cells[j.Cell].route.Epoch}
+}
+
+// conclude ends a job with an answer that says "not applied". Every such answer
+// but a deadline's passes through here, and none leaves while it could be false.
+func (r *Router) conclude(j *job, a Answer) {
+	switch {
+	case !j.inDoubt():
+		r.finish(j, a)
+	case !slices.ContainsFunc(j.open, func(a attempt) bool { return !a.sealed }):
+		r.finish(j, r.refuse(j, Unknown))
+	case j.verdict == nil:
+		r.sleep(j, verdictWait)
+		fallthrough
+	default:
+		j.verdict = new(a)
+	}
+}
+
+func (r *Router) finish(j *job, a Answer) {
+	for _, w := range j.waiters {
+		r.answer(j, w, a)
+		a.Merged = a.Outcome == Served
+	}
+	r.forget(j)
+}
+
+func (r *Router) answer(j *job, w waiter, a Answer) {
+	r.cells[j.Cell].waiting--
+	r.stats.Waiting--
+	w.caller.Answer(a)
+}
+
+func (r *Router) forget(j *job) {
+	r.cells[j.Cell].jobs.remove(j)
+	for _, a := range j.open {
+		delete(r.attempts, a.id)
+	}
+	if j.held && j.Keyed {
+		if key := keyOf(j.Request); r.mergeable[key] == j {
+			delete(r.mergeable, key)
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package route
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+const (
+	// firstLatency stands in until a store has answered.
+	firstLatency = 100 * time.Millisecond
+	// Silence for a few latencies, within these bounds, is looked into. That
+	// costs only questions, so it may start before the slowest write is due.
+	minPatience = 200 * time.Millisecond
+	maxPatience = 600 * time.Millisecond
+	// An attempt at a store that is not silent is repeated after a few
+	// latencies, within these bounds. The lower is twice the slowest write:
+	// 180 ms to the home and 180 ms on to its standby.
+	minResendAfter = 750 * time.Millisecond
+	maxResendFirst = 2 * time.Second
+	// The gap between probes of a silent store doubles between these.
+	firstProbeGap = 100 * time.Millisecond
+	maxProbeGap   = 800 * time.Millisecond
+)
+
+// probeCells is what a probe asks about: any one cell makes a short answer.
+var probeCells = []cell.ID{0}
+
+// link is what a gateway knows of its way to one store.
+type link struct {
+	// addr is the path in use, direct or through another store.
+	addr msg.Addr
+	// site is the store's, or cell.Sites if the topology does not list it.
+	site cell.Site
+	// heard is when something last came by addr.
+	heard time.Duration
+	// latency is the smoothed time from a request to its result.
+	latency time.Duration
+	// probes counts the probes since heard, and probeAt is when the next may go.
+	probes  int
+	probeAt time.Duration
+	shed    shedWish
+	// questions are the cells to ask about at the next tick.
+	questions []cell.ID
+}
+
+func (r *Router) link(store cell.NodeID) *link {
+	l := r.links[store]
+	if l == nil {
+		l = &link{addr: msg.To(store), site: cell.Sites, latency: firstLatency}
+		r.links[store] = l
+	}
+	return l
+}
+
+func (l *link) sample(latency time.Duration) { l.latency += (latency - l.latency) / 8 }
+
+func (l *link) patience() time.Duration { return min(max(3*l.latency, minPatience), maxPatience) }
+
+func (l *link) resendAfter() time.Duration {
+	return min(max(4*l.latency, minResendAfter), maxResendFirst)
+}
+
+// probe tries a silent store directly and through a third site. Requests move
+// only to a path that has answered, so a dead store draws no relayed traffic.
+func (r *Router) probe(l *link) {
+	if r.now < l.probeAt {
+		return
+	}
+	l.probeAt = r.now + backoff(firstProbeGap, l.probes, maxProbeGap)
+	l.probes++
+	r.query(msg.To(l.addr.Node), probeCells)
+	if via := r.anyStore(func(s cell.Site) bool { return s != l.site && s != r.cfg.Site }); via != 0 {
+		r.query(msg.Addr{Node: l.addr.Node, Via: via}, probeCells)
+	}
+}
+
+// heard notes a sign of life. The direct path is taken whenever it answers,
+// and another only while the one in use is silent.
+func (r *Router) heard(from msg.Addr) {
+	l := r.link(from.Node)
+	if l.site < cell.Sites {
+		r.sites[l.site].noteHeard(r.now)
+	}
+	silent, moved := l.probes > 0, from != l.addr
+	if moved && from.Via != 0 && !silent {
+		return
+	}
+	l.addr, l.heard, l.probes, l.probeAt = from, r.now, 0, 0
+	if !moved || !silent {
+		return
+	}
+	if from.Via != 0 {
+		r.stats.Detours++
+	}
+	for i := range r.cells {
+		for j := range r.cells[i].jobs.all {
+			if j.current.store == from.Node {
+				r.retry(j)
+			}
+		}
+	}
+}

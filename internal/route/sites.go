@@ -1,0 +1,149 @@
+package route
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+const (
+	// siteDoubt is how long a site may leave a call unanswered before every
+	// site is called: this gateway's own may be the one that is cut off.
+	siteDoubt = 300 * time.Millisecond
+	// siteLost is how long it takes for the site to count as out of reach.
+	siteLost = 2 * siteDoubt
+)
+
+// siteState says whether a site can be reached. It is kept by site and not by
+// store, so that an idle gateway sends one probe a pulse in a cluster of any size.
+type siteState struct {
+	stores []cell.NodeID
+	// contact is the index in stores of the one to call.
+	contact int
+	// reached is false until the site is heard, and once a call has failed.
+	reached bool
+	heard   time.Duration
+	// calls counts the unanswered calls to a reached site, the first at called.
+	calls  int
+	called time.Duration
+}
+
+func (s *siteState) noteHeard(now time.Duration) { s.reached, s.heard, s.calls = true, now, 0 }
+
+// SetTopology replaces the list of nodes.
+func (r *Router) SetTopology(t *cell.Topology) {
+	r.cfg.Topology = t
+	for i := range r.sites {
+		r.sites[i].stores = nil
+	}
+	for _, n := range t.Stores() {
+		r.link(n.ID).site = n.Site
+		r.sites[n.Site].stores = append(r.sites[n.Site].stores, n.ID)
+	}
+	for i := range r.sites {
+		r.sites[i].contact = r.rand.IntN(max(len(r.sites[i].stores), 1))
+	}
+}
+
+// Ready reports whether the homes of most cells are in sites that can be reached.
+func (r *Router) Ready() bool {
+	reached := 0
+	for i := range r.cells {
+		if l := r.links[r.cells[i].route.Home]; l != nil && l.site < cell.Sites && r.sites[l.site].reached {
+			reached++
+		}
+	}
+	return reached > cell.Count/2
+}
+
+// checkSites is the sites' share of a pulse. It calls those that are out of
+// reach, and one other unless traffic shows that the way out is open. It also
+// tries the direct path to each store that is on a detour.
+func (r *Router) checkSites() {
+	quiet := true
+	for i := range r.sites {
+		if s := &r.sites[i]; !s.reached {
+			r.call(s)
+		} else if cell.Site(i) != r.cfg.Site && r.now-s.heard < siteDoubt {
+			quiet = false
+		}
+	}
+	if site, ok := r.anySite(func(s cell.Site) bool { return s != r.cfg.Site && r.sites[s].reached }); ok && quiet {
+		if s := &r.sites[site]; s.calls == 0 {
+			r.call(s)
+		}
+	}
+	for _, n := range r.cfg.Topology.Stores() {
+		if r.link(n.ID).addr.Via != 0 {
+			r.query(msg.To(n.ID), probeCells)
+		}
+	}
+}
+
+// call probes one store of a site: the same one for as long as it answers.
+func (r *Router) call(s *siteState) {
+	if len(s.stores) == 0 {
+		return
+	}
+	if !s.reached || s.calls > 0 {
+		s.contact++
+	}
+	r.query(r.link(s.stores[s.contact%len(s.stores)]).addr, probeCells)
+	if s.calls == 0 {
+		s.called = r.now
+	}
+	if s.reached {
+		s.calls++
+	}
+}
+
+func (r *Router) tickSites() {
+	rollCall := false
+	for i := range r.sites {
+		switch s := &r.sites[i]; {
+		case s.calls == 1 && r.now >= s.called+siteDoubt:
+			rollCall = true
+			r.call(s)
+		case s.calls > 1 && r.now >= s.called+siteLost:
+			s.reached, s.calls = false, 0
+		}
+	}
+	for i := range r.sites {
+		s := &r.sites[i]
+		if rollCall && s.reached && s.calls == 0 {
+			r.call(s)
+		}
+		if s.calls > 0 {
+			r.wakeAt(s.called + time.Duration(s.calls)*siteDoubt)
+		}
+	}
+}
+
+// anySite draws a site that fits and has a store, one within reach if it can.
+func (r *Router) anySite(fits func(cell.Site) bool) (site cell.Site, ok bool) {
+	first := r.rand.IntN(cell.Sites)
+	for i := range cell.Sites {
+		s := cell.Site((first + i) % cell.Sites)
+		if len(r.sites[s].stores) == 0 || !fits(s) {
+			continue
+		}
+		if r.sites[s].reached {
+			return s, true
+		}
+		if !ok {
+			site, ok = s, true
+		}
+	}
+	return site, ok
+}
+
+// anyStore draws a store of such a site, or returns zero.
+func (r *Router) anyStore(fits func(cell.Site) bool) cell.NodeID {
+	site, ok := r.anySite(fits)
+	if !ok {
+		return 0
+	}
+	stores := r.sites[site].stores
+	return stores[r.rand.IntN(len(stores))]
+}
