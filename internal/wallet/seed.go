@@ -1,6 +1,177 @@
 package wallet
 
-import "strconv"
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"math/bits"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/codec"
+)
+
+const (
+	// SeedBalance is the least balance of a seeded account, at every version.
+	SeedBalance = 1_000_000
+
+	seedPrefix = "user-"
+	// Each history is spread over the year 2025.
+	seedStartMicro = 1_735_689_600_000_000
+	seedSpanMicro  = 365 * 24 * 3600 * 1_000_000
+	// seedFirstBand is the number of users with the longest history.
+	seedFirstBand = 16
+	// seedMaxEntries keeps a version within the 8 hex digits that begin its key.
+	seedMaxEntries = 1<<32 - 1
+)
 
 // SeedAccount returns the id of a seeded user, counting from 0.
-func SeedAccount(i int) string { return "user-" + strconv.Itoa(i) }
+func SeedAccount(i int) string { return seedPrefix + strconv.Itoa(i) }
+
+// SeedSpec describes a made-up history of deposits and withdrawals for a whole
+// cluster. It uses no floating point, so every machine makes the same bytes.
+type SeedSpec struct {
+	Users int
+	// Entries is the total. Every user has at least one, even if that makes more.
+	Entries int
+	Seed    uint64
+}
+
+// Version returns the number of entries of user i, which follows Zipf's law in
+// steps: each band of users is twice as wide as the last, and shares as many
+// entries. With 40 million users and 400 million entries, the first 16 users
+// have over a million each, and most have one or two.
+func (s SeedSpec) Version(i int) uint64 {
+	bands := max(1, bits.Len(uint(s.Users/seedFirstBand+1))-1)
+	band := min(bands-1, bits.Len(uint(i/seedFirstBand+1))-1)
+	first := seedFirstBand * (1<<band - 1)
+	width := seedFirstBand << band
+	if band == bands-1 {
+		width = s.Users - first
+	}
+	share := func(total, parts, part int) int { return (total + parts - 1 - part) / parts }
+	return uint64(1 + share(share(max(0, s.Entries-s.Users), bands, band), width, i-first))
+}
+
+// Balance returns the balance of user i at the end of the history.
+func (s SeedSpec) Balance(i int) int64 { return s.user(i).balance(s.Version(i)) }
+
+// Seed gives put the records of one cell's share of a history, in key order.
+// The arguments of put are valid only during the call. Seed keeps 8 bytes for
+// each of the cell's users, and nothing for an entry.
+func Seed(id cell.ID, spec SeedSpec, put func(key, value []byte) error) error {
+	if spec.Users < 0 || spec.Entries < 0 || max(spec.Users, spec.Entries) > seedMaxEntries {
+		return fmt.Errorf("cannot seed %d users with %d entries: each must be from 0 to %d", spec.Users, spec.Entries, seedMaxEntries)
+	}
+	s := seeder{sink: put}
+	users := seededUsers(id, spec.Users)
+	for _, write := range []func(seedUser){s.account, s.outcomes, s.ledger} {
+		for _, i := range users {
+			if write(spec.user(i)); s.err != nil {
+				return s.err
+			}
+		}
+	}
+	return nil
+}
+
+// seededUsers lists a cell's users in the order of their ids: 1, 10, 11, 2.
+func seededUsers(id cell.ID, users int) (list []int) {
+	var walk func(name []byte, first, end int)
+	walk = func(name []byte, first, end int) {
+		name = append(name, 0)
+		for i := first; i < min(end, users); i++ {
+			name[len(name)-1] = byte('0' + i%10)
+			if cell.Of(string(name)) == id {
+				list = append(list, i)
+			}
+			if i > 0 && i*10 < users {
+				walk(name, i*10, i*10+10)
+			}
+		}
+	}
+	walk(append(make([]byte, 0, 32), seedPrefix...), 0, 10)
+	return list
+}
+
+// seedUser works out any entry from its version alone, so that a history can be
+// written in either order without being held.
+type seedUser struct {
+	id      string
+	salt    uint64
+	version uint64
+}
+
+func (s SeedSpec) user(i int) seedUser {
+	return seedUser{SeedAccount(i), hashPair(s.Seed, uint64(i)), s.Version(i)}
+}
+
+func hashPair(a, b uint64) uint64 {
+	var buf [16]byte
+	binary.LittleEndian.PutUint64(buf[:], a)
+	binary.LittleEndian.PutUint64(buf[8:], b)
+	return xxhash.Sum64(buf[:])
+}
+
+// balance is odd and even by turns, so that no entry has an amount of 0.
+func (u seedUser) balance(version uint64) int64 {
+	if version == 0 {
+		return 0
+	}
+	return SeedBalance + int64(hashPair(u.salt, version)%50_000*2+version%2)
+}
+
+func (u seedUser) unixMicro(version uint64) int64 {
+	step := seedSpanMicro / u.version
+	return seedStartMicro + int64((version-1)*step+u.salt%step)
+}
+
+// key sorts by version, and has 96 random bits so that it compresses about as
+// badly as a caller's key.
+func (u seedUser) key(version uint64) string {
+	var raw [16]byte
+	var text [32]byte
+	random := hashPair(version, u.salt)
+	binary.BigEndian.PutUint64(raw[:], version<<32|hashPair(random, 0)>>32)
+	binary.BigEndian.PutUint64(raw[8:], random)
+	hex.Encode(text[:], raw[:])
+	return string(text[:])
+}
+
+// seeder writes records to sink, and keeps the first failure in err.
+type seeder struct {
+	sink  func(key, value []byte) error
+	err   error
+	key   []byte
+	coder codec.Coder
+}
+
+func (s *seeder) put(key []byte, code func(*codec.Coder)) {
+	s.key, s.coder = key, codec.Writer(s.coder.Buffer()[:0])
+	code(&s.coder)
+	s.err = s.sink(key, s.coder.Buffer())
+}
+
+func (s *seeder) account(u seedUser) {
+	a := account{u.balance(u.version), u.version, u.unixMicro(u.version)}
+	s.put(accountKey(s.key, u.id), a.code)
+}
+
+func (s *seeder) outcomes(u seedUser) {
+	for v := uint64(1); v <= u.version && s.err == nil; v++ {
+		o := outcome{version: v}
+		s.put(outcomeKey(s.key, u.id, u.key(v)), o.code)
+	}
+}
+
+func (s *seeder) ledger(u seedUser) {
+	for v := u.version; v > 0 && s.err == nil; v-- {
+		l := line{Entry: Entry{Kind: KindDeposit, Balance: u.balance(v), Key: u.key(v), UnixMicro: u.unixMicro(v)}}
+		if l.Amount = l.Balance - u.balance(v-1); l.Amount < 0 {
+			l.Kind = KindWithdrawal
+		}
+		s.put(ledgerKey(s.key, u.id, v), l.code)
+	}
+}

@@ -1,0 +1,111 @@
+package wallet
+
+import (
+	"bytes"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/codec"
+	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate/internal/replica"
+)
+
+// Machine is one cell's wallet, for one tenure of its home. It implements
+// replica.Machine, and is not safe for concurrent use.
+type Machine struct {
+	id     cell.ID
+	tables tables
+	// outbox and cursors follow the end of the log, not the applied state, so
+	// no query may look at them.
+	outbox outbox
+	// cursors caches tableCursor. Zero means not read yet, or nothing there.
+	cursors [cell.Count]cell.Mark
+	scratch []byte
+}
+
+var _ replica.Machine = (*Machine)(nil)
+
+// Open starts a cell's wallet on a state to which the whole log is applied. A
+// failover waits for it, so it reads nothing but the outbox above its floor.
+func Open(id cell.ID, state kv.Reader) (*Machine, error) {
+	m := &Machine{id: id, outbox: outbox{owed: map[string]int64{}}}
+	t := &m.tables
+	t.reading(state)
+	t.scan(state, outboxKey(nil, t.mark(tableFloor.key(nil))), tableOutbox.end(), func(key, value []byte) bool {
+		m.outbox.push(t.scannedMessage(key, value))
+		return true
+	})
+	if t.err != nil {
+		return nil, t.err
+	}
+	return m, nil
+}
+
+// Execute runs an encoded Command that writes, and returns an encoded Result.
+func (m *Machine) Execute(tx kv.Tx, at replica.Stamp, command []byte) ([]byte, error) {
+	m.tables.writing(tx)
+	var c Command
+	r := m.admit(&c, command, true)
+	if r.Code == OK {
+		switch c.Op {
+		case OpOpen:
+			r = m.open(&c)
+		case OpImport:
+			r = m.importAccounts(c.Accounts, at)
+		default:
+			r = m.move(&c, at)
+		}
+	}
+	return m.answer(c.Op, &r)
+}
+
+// Query runs an encoded Command that reads, and returns an encoded Result.
+func (m *Machine) Query(state kv.Reader, query []byte) ([]byte, error) {
+	m.tables.reading(state)
+	var c Command
+	r := m.admit(&c, query, false)
+	if r.Code == OK {
+		switch c.Op {
+		case OpEntries:
+			r = m.entries(state, &c)
+		case OpTransferStatus:
+			r = m.transferStatus(&c)
+		default:
+			r = m.balance(c.Account)
+		}
+	}
+	return m.answer(c.Op, &r)
+}
+
+// admit decodes buf into c, and repeats the gateway's checks: a wrong gateway
+// must not be able to damage the state.
+func (m *Machine) admit(c *Command, buf []byte, write bool) Result {
+	err := c.Decode(buf)
+	if err != nil {
+		c.Op = 0
+	} else {
+		err = c.Validate()
+	}
+	switch {
+	case err != nil:
+		return Result{Code: Invalid, Detail: err.Error()}
+	case c.Op.Writes() != write:
+		return Result{Code: Invalid, Detail: "a read was sent as a write, or a write as a read"}
+	case c.Cell() != m.id:
+		return Result{Code: Invalid, Detail: "the account belongs to another cell"}
+	}
+	return Result{}
+}
+
+func (m *Machine) answer(op Op, r *Result) ([]byte, error) {
+	r.Op = op
+	return m.encode(r.code), m.tables.err
+}
+
+// encode returns bytes for the caller to keep, in one allocation.
+func (m *Machine) encode(code func(*codec.Coder)) []byte {
+	k := &m.tables.coder
+	*k = codec.Writer(m.scratch[:0])
+	code(k)
+	m.scratch = k.Buffer()
+	return bytes.Clone(m.scratch)
+}

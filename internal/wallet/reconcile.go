@@ -1,0 +1,88 @@
+package wallet
+
+import "github.com/ferrowise/cellgate/internal/cell"
+
+// Books is the money of many cells, added up.
+//
+// If there are no Problems and Skewed is zero, every transfer is accounted for
+// exactly, and Balances + InFlight = In - Out.
+type Books struct {
+	Accounts int64 `json:"accounts"`
+	Entries  int64 `json:"entries"`
+	Balances Money `json:"balances"`
+	In       Money `json:"in"`
+	Out      Money `json:"out"`
+	// InFlight has been debited, and neither credited nor returned.
+	InFlight Money `json:"in_flight"`
+	// Skewed counts the pairs of cells whose transfers could be checked only
+	// against a bound, because one state is missing or has seen more of them than
+	// the other. Between states of one moment, or of a quiet cluster, that is
+	// itself a fault: the newest transfer was lost or made up.
+	Skewed   int      `json:"skewed"`
+	Problems Problems `json:"problems"`
+}
+
+// Reconcile checks that the cells agree on the transfers between them. Their
+// states may be from different moments.
+func Reconcile(cells []Totals) Books {
+	var b Books
+	var byID [cell.Count]*Totals
+	for i, t := range cells {
+		byID[t.Cell] = &cells[i]
+		b.Accounts += t.Accounts
+		b.Entries += t.Entries
+		b.Balances, b.In, b.Out = b.Balances.Add(t.Balances), b.In.Add(t.In), b.Out.Add(t.Out)
+		for _, p := range t.Problems {
+			b.Problems.add("cell %d: %s", t.Cell, p)
+		}
+	}
+	for _, t := range cells {
+		for i, other := range byID {
+			out := t.Sent[cell.ID(i)]
+			switch {
+			case other != nil:
+				b.compare(t.Cell, other.Cell, orZero(out), orZero(other.Received[t.Cell]))
+			case out != nil || t.Received[cell.ID(i)] != nil:
+				b.Skewed++
+			}
+		}
+	}
+	return b
+}
+
+func orZero[T any](p *T) (v T) {
+	if p != nil {
+		v = *p
+	}
+	return v
+}
+
+// compare checks one direction between two cells. The receiver handles messages
+// in order, so its last id splits the sender's messages into due and not due.
+func (b *Books) compare(from, to cell.ID, out Outflow, in Inflow) {
+	due, unconfirmed := out.Debited, Tally{}
+	for _, m := range out.Unsettled {
+		if in.Last.Less(m.ID) {
+			due = due.sub(Tally{1, MoneyOf(m.Amount)})
+		} else {
+			unconfirmed.note(m.Amount)
+		}
+	}
+	handled := in.Credited.add(in.Rejected)
+	var ok bool
+	switch {
+	case out.Last.Less(in.Last): // The receiver's state is the later one.
+		b.Skewed++
+		ok = due != handled && due.within(handled) && out.Returned.within(in.Rejected)
+	case in.Last.Less(out.LastSettled): // The sender's is.
+		b.Skewed++
+		ok = due != handled && handled.within(due)
+	default:
+		ok = due == handled && out.Returned.within(in.Rejected) && in.Rejected.sub(out.Returned).within(unconfirmed)
+		b.InFlight = b.InFlight.Add(out.Debited.sub(in.Credited).sub(out.Returned).Sum)
+	}
+	if !ok {
+		b.Problems.add("cell %d delivered %v to cell %d and took back %v, but cell %d credited %v and rejected %v",
+			from, due, to, out.Returned, to, in.Credited, in.Rejected)
+	}
+}

@@ -1,0 +1,120 @@
+package wallet
+
+import (
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/codec"
+	"github.com/ferrowise/cellgate/internal/replica"
+)
+
+// open makes an empty account. The nonce has a record of its own, so that it is
+// not written again with each balance.
+func (m *Machine) open(c *Command) Result {
+	t := &m.tables
+	nonce := c.Key
+	codeNonce := func(k *codec.Coder) { codec.String(k, &nonce) }
+	a, exists := t.account(c.Account)
+	if exists {
+		mine := c.Key != "" && t.get(nonceKey(t.key, c.Account), codeNonce) && nonce == c.Key
+		return Result{Created: mine, Balance: a.balance, Version: a.version}
+	}
+	t.put(accountKey(t.key, c.Account), a.code)
+	if c.Key != "" {
+		t.put(nonceKey(t.key, c.Account), codeNonce)
+	}
+	return Result{Created: true}
+}
+
+func (m *Machine) importAccounts(accounts []Opening, at replica.Stamp) (r Result) {
+	t := &m.tables
+	for _, o := range accounts {
+		a, exists := t.account(o.ID)
+		if exists {
+			if balance := m.openingBalance(o.ID, a); balance != o.Balance {
+				r.Imported.Conflicts = append(r.Imported.Conflicts, Opening{o.ID, balance})
+			} else {
+				r.Imported.Existing++
+			}
+			continue
+		}
+		r.Imported.Opened++
+		if o.Balance == 0 {
+			t.put(accountKey(t.key, o.ID), a.code)
+		} else {
+			t.post(o.ID, a, line{Entry: Entry{Kind: KindOpening, Amount: o.Balance}}, at.UnixMicro)
+		}
+	}
+	return r
+}
+
+func (m *Machine) openingBalance(id string, a account) int64 {
+	if a.version > 0 {
+		if first := m.tables.line(id, 1); first.Kind == KindOpening {
+			return first.Amount
+		}
+	}
+	return 0
+}
+
+func requestOf(c *Command) request {
+	switch c.Op {
+	case OpDeposit:
+		return request{kind: KindDeposit, amount: c.Amount}
+	case OpWithdraw:
+		return request{kind: KindWithdrawal, amount: -c.Amount}
+	}
+	return request{kind: KindTransferOut, amount: -c.Amount, to: c.To}
+}
+
+// move runs a deposit, a withdrawal or a transfer, once for each key.
+func (m *Machine) move(c *Command, at replica.Stamp) Result {
+	t := &m.tables
+	req := requestOf(c)
+	if o, used := t.outcome(c.Account, c.Key); used {
+		return m.replay(c.Account, req, o)
+	}
+	a, exists := t.account(c.Account)
+	if !exists {
+		return Result{Code: AccountNotFound}
+	}
+	if code := m.afford(c.Account, a, req.amount); code != OK {
+		t.putOutcome(c.Account, c.Key, outcome{decline: code, request: req})
+		return Result{Code: code}
+	}
+	l := line{Entry: Entry{Kind: req.kind, Amount: req.amount, Key: c.Key, Counterparty: req.to}}
+	if c.Op == OpTransfer && cell.Of(c.To) != m.id {
+		if m.outbox.full(cell.Of(c.To)) {
+			return Result{Code: Overloaded}
+		}
+		l.message = at.Mark
+	}
+	entry := t.post(c.Account, a, l, at.UnixMicro)
+	t.putOutcome(c.Account, c.Key, outcome{version: entry.Version})
+	if c.Op == OpTransfer {
+		m.send(message{id: l.message, from: c.Account, to: c.To, key: c.Key, amount: c.Amount}, at)
+	}
+	return Result{Entry: entry}
+}
+
+func (m *Machine) replay(id string, req request, o outcome) Result {
+	r := Result{Code: o.decline, Replayed: true}
+	if o.version != 0 {
+		r.Entry = m.tables.line(id, o.version).Entry
+		o.request = request{r.Entry.Kind, r.Entry.Amount, r.Entry.Counterparty}
+	}
+	if o.request != req {
+		return Result{Code: KeyReused}
+	}
+	return r
+}
+
+// afford says whether amount may be added to an account. Unsettled debits count
+// toward the limit, so that their return always fits.
+func (m *Machine) afford(id string, a account, amount int64) Code {
+	switch {
+	case a.balance+amount < 0:
+		return InsufficientFunds
+	case amount > 0 && a.balance+m.outbox.owed[id]+amount > MaxBalance:
+		return BalanceLimit
+	}
+	return OK
+}
