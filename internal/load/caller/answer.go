@@ -1,0 +1,116 @@
+package caller
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/history"
+)
+
+var errBody = errors.New("the answer's body is not the JSON that the API describes")
+
+// Answer reduces a response to what the record keeps, all but the site.
+func (r *Response) Answer(op history.Op) history.Answer {
+	a := history.Answer{Status: uint16(r.Status), Epoch: cell.Epoch(r.Epoch), Cell: cell.ID(r.Cell), Replayed: r.Replayed}
+	var err error
+	s := scanner{rest: r.Body}
+	switch {
+	case r.Status != http.StatusOK:
+		a.Code = r.Code()
+	case op == history.ReadPage:
+		err = r.EachEntry("", func(e history.Entry) {
+			if a.Version == 0 {
+				a.Version, a.Balance = e.Version, e.Balance
+			}
+			a.Digest = history.Fold(a.Digest, e)
+		})
+	default:
+		e := s.entry("")
+		a.Version, a.Balance, err = e.Version, e.Balance, s.done()
+		if op.Writes() {
+			a.Digest = history.Fold(0, e)
+		}
+	}
+	unsigned := r.Cell < 0 || r.Cell >= cell.Count || r.Epoch == 0 || len(r.Site) == 0
+	if err != nil || a.Code.Served() && unsigned {
+		a.Code = history.Garbled
+	}
+	return a
+}
+
+// Transient reports whether the request failed in a way that asking again may mend.
+func (r *Response) Transient() bool {
+	return r.Status == http.StatusTooManyRequests || r.Status >= http.StatusInternalServerError
+}
+
+// Err describes an answer that was not the one wanted.
+func (r *Response) Err() error { return fmt.Errorf("the gateway answered %d %.200q", r.Status, r.Body) }
+
+// Code returns the code of an error answer.
+func (r *Response) Code() history.Code {
+	code := history.Garbled
+	s := scanner{rest: r.Body}
+	for more := s.open('{', '}'); more; more = s.next('}') {
+		if string(s.name()) == "code" {
+			code = history.ParseCode(r.Status, s.text())
+		} else {
+			s.skip(0)
+		}
+	}
+	return code
+}
+
+// EachEntry visits a page's entries in the order given. It reads the keys of
+// the given run; with no run it leaves keys and counterparties unread.
+func (r *Response) EachEntry(run history.Run, visit func(history.Entry)) error {
+	s := scanner{rest: r.Body}
+	found := false
+	for more := s.open('{', '}'); more; more = s.next('}') {
+		if string(s.name()) != "entries" {
+			s.skip(0)
+			continue
+		}
+		found = true
+		for more := s.open('[', ']'); more; more = s.next(']') {
+			visit(s.entry(run))
+		}
+	}
+	if !found {
+		return errBody
+	}
+	return s.done()
+}
+
+// entry reads an entry, or the version and balance of an account.
+func (s *scanner) entry(run history.Run) (e history.Entry) {
+	var key, counterparty, when []byte
+	for more := s.open('{', '}'); more; more = s.next('}') {
+		switch string(s.name()) {
+		case "version":
+			e.Version = uint64(s.integer())
+		case "amount":
+			e.Amount = s.integer()
+		case "balance":
+			e.Balance = s.integer()
+		case "kind":
+			e.Kind = history.ParseKind(s.text())
+		case "key":
+			key = s.text()
+		case "counterparty":
+			counterparty = s.text()
+		case "time":
+			when = s.text()
+		default:
+			s.skip(0)
+		}
+	}
+	e.Text = history.Mix(xxhash.Sum64(key), xxhash.Sum64(counterparty), xxhash.Sum64(when))
+	if run != "" {
+		e.Key, e.Counterparty = run.ParseKey(key), history.ParseAccount(counterparty)
+	}
+	return e
+}

@@ -1,0 +1,132 @@
+// Package load sends wallet traffic to gateways, and records every attempt and
+// its answer for package check.
+//
+// The traffic is open loop: requests fall due on a schedule that no answer can
+// slow. What the generator itself drops or sends late is counted apart from
+// what the service fails.
+package load
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/history"
+	"github.com/ferrowise/cellgate/internal/load/caller"
+)
+
+// Gateway is a gateway's base URL and its site.
+type Gateway struct {
+	URL  string
+	Site string
+}
+
+// Target is a cluster as its clients see it.
+type Target struct {
+	Gateways []Gateway
+	Token    string
+	// TLS is used for HTTPS gateways. Nil trusts the system's roots.
+	TLS *tls.Config
+}
+
+// Endpoints returns an endpoint for each gateway, in order.
+func (t Target) Endpoints() ([]*caller.Endpoint, error) {
+	if len(t.Gateways) == 0 {
+		return nil, errors.New("there is no gateway to send to")
+	}
+	endpoints := make([]*caller.Endpoint, len(t.Gateways))
+	for i, g := range t.Gateways {
+		var err error
+		if endpoints[i], err = caller.NewEndpoint(g.URL, t.Token, t.TLS); err != nil {
+			return nil, err
+		}
+	}
+	return endpoints, nil
+}
+
+// Workload names a mix of requests.
+type Workload string
+
+// The workloads.
+const (
+	// Reference is 70% balance reads, 10% history reads, 14% transfers, 3%
+	// deposits and 3% withdrawals, on a mild Zipf plus a few very hot accounts.
+	Reference Workload = "reference"
+	// Peers is 70% balance reads and 30% deposits on Zipf 0.99, as other
+	// databases are usually measured.
+	Peers Workload = "peers"
+	// Hot is a closed loop of deposits to one account, from its home site.
+	Hot Workload = "hot"
+)
+
+// DefaultConnections leaves room for the record's files in a process that may open 20,000.
+const DefaultConnections = 16_000
+
+// Options describes one client's part in a run.
+type Options struct {
+	Target
+	// Dir is the record's folder.
+	Dir string
+	// Users is the number of accounts, from user-0, that exist already.
+	Users    int
+	Workload Workload
+	// Rate is the requests a second of all clients together.
+	Rate float64
+	// Callers is the Hot workload's requests in flight, of all clients together.
+	Callers int
+	// Duration is how long requests fall due. Zero means until Stop.
+	Duration time.Duration
+	// Client is this process's index among the run's Clients, which all need
+	// the same Start. A zero Start means as soon as the connections are open.
+	Client, Clients int
+	Start           time.Time
+	// Seed fixes the requests and their schedule. Zero draws a fresh one.
+	Seed uint64
+	// Storm, if above 1, makes callers impatient, and has them retry at once
+	// until they offer this multiple of the rate.
+	Storm float64
+	// ProbeEvery is how often each site writes to each cell, from ProbeAfter on.
+	// Zero means never. The clients divide the cells, so each needs a gateway in
+	// every site, unless ProbeAll has it write to every cell from the sites it has.
+	ProbeEvery, ProbeAfter time.Duration
+	ProbeAll               bool
+	// Connections bounds this process's connections. Zero means DefaultConnections.
+	Connections int
+}
+
+func (o Options) withDefaults() Options {
+	o.Workload = cmp.Or(o.Workload, Reference)
+	o.Clients = cmp.Or(o.Clients, 1)
+	o.Seed = cmp.Or(o.Seed, rand.Uint64())
+	o.Connections = cmp.Or(o.Connections, DefaultConnections)
+	return o
+}
+
+// Validate reports what is wrong with the options, apart from the target.
+func (o Options) Validate() error {
+	o = o.withDefaults()
+	switch {
+	case o.Workload != Reference && o.Workload != Peers && o.Workload != Hot:
+		return fmt.Errorf("unknown workload %q: use %s, %s or %s", o.Workload, Reference, Peers, Hot)
+	case o.Users < 2:
+		return errors.New("there must be at least 2 users")
+	case !(o.Rate >= 0 && o.Rate <= maxRate):
+		return fmt.Errorf("the rate must be from 0 to %d", maxRate)
+	case o.Duration < 0 || o.ProbeEvery < 0 || o.ProbeAfter < 0:
+		return errors.New("a duration cannot be negative")
+	case o.Clients > history.MaxClients || o.Client < 0 || o.Client >= o.Clients:
+		return fmt.Errorf("client %d/%d: the index must be below the count, which is at most %d", o.Client, o.Clients, history.MaxClients)
+	case o.Clients > 1 && o.Start.IsZero():
+		return errors.New("several clients need an agreed start")
+	case o.Storm != 0 && !(o.Storm > 1):
+		return errors.New("a storm must be a multiple above 1")
+	case o.Connections < 0 || o.Workload == Hot && (o.Callers < 1 || o.Callers > o.Connections*o.Clients):
+		return errors.New("the callers must number from 1 to the limit on connections")
+	}
+	return nil
+}
+
+const maxRate = 100_000_000

@@ -1,0 +1,149 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/history"
+	"github.com/ferrowise/cellgate/internal/load/caller"
+)
+
+const (
+	// answerTimeout outlasts a gateway's longest default hold.
+	answerTimeout = 8 * time.Second
+	readyEvery    = 500 * time.Millisecond
+	// unreadyShare is how much of its traffic a gateway keeps while it is not
+	// ready. A cut-off site is where a stale answer would come from, so it is
+	// never left alone.
+	unreadyShare = 0.05
+)
+
+// gateway is what the run knows about one gateway.
+type gateway struct {
+	*caller.Endpoint
+	siteName string
+	site     history.Site
+	unready  atomic.Bool
+	// breaks counts broken connections. After one, the rest are dialled afresh,
+	// so that a gateway's crash fails the requests that it had in flight, and
+	// not one more on each idle connection.
+	breaks atomic.Uint64
+	// Probes have connections of their own, which traffic cannot use up.
+	traffic, probes pool
+}
+
+// pool is a set of connections, each with a goroutine that makes one attempt at
+// a time. They take turns, which keeps them all warm.
+type pool struct {
+	gateway *gateway
+	jobs    chan job
+	// room is how many more connections may be opened.
+	room atomic.Int64
+}
+
+func (p *pool) init(g *gateway, limit int) {
+	p.gateway, p.jobs = g, make(chan job)
+	p.room.Store(int64(max(limit, 1)))
+}
+
+func (p *pool) reserve() bool { return p.room.Load() > 0 && p.room.Add(-1) >= 0 }
+
+// dispatch hands a job to an idle connection or a new one. It never waits,
+// since that would close the loop.
+func (r *Run) dispatch(ctx context.Context, p *pool, j job) {
+	select {
+	case p.jobs <- j:
+		return
+	default:
+	}
+	if p.reserve() {
+		first := j // Only this copy escapes to the heap.
+		r.workers.Go(func() { r.work(ctx, p, p.gateway.Conn(answerTimeout), &first) })
+		return
+	}
+	now := r.Elapsed()
+	r.record(&history.Attempt{
+		Request: j.Request, Answer: history.Answer{Code: history.Dropped},
+		Try: j.try, From: p.gateway.site, Sent: now, Received: now,
+	})
+	r.requests.Done()
+}
+
+func (r *Run) work(ctx context.Context, p *pool, conn *caller.Conn, first *job) {
+	defer conn.Close()
+	breaks := p.gateway.breaks.Load()
+	if first != nil {
+		r.serve(ctx, p.gateway, conn, *first)
+	}
+	for j := range p.jobs {
+		if now := p.gateway.breaks.Load(); now != breaks {
+			breaks = now
+			conn.Close()
+		}
+		r.serve(ctx, p.gateway, conn, j)
+	}
+}
+
+// attempt sends a job once and records the outcome.
+func (r *Run) attempt(ctx context.Context, g *gateway, conn *caller.Conn, j job) (code history.Code, retryAfter time.Duration) {
+	a := history.Attempt{Request: j.Request, Try: j.try, From: g.site}
+	var hold time.Duration
+	if r.opts.Storm > 0 && j.Purpose != history.Probe {
+		hold = stormPatience
+	}
+	a.Sent = r.Elapsed()
+	response, err := conn.Send(ctx, r.client.Run, &j.Request, hold)
+	a.Received = r.Elapsed()
+	switch {
+	case err == nil:
+		a.Answer, retryAfter = response.Answer(j.Op), response.RetryAfter
+		a.Site = r.out.Site(response.Site)
+	case errors.Is(err, caller.ErrUnsent):
+		a.Code = history.Unsent
+	default:
+		a.Code = history.NoAnswer
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			g.breaks.Add(1)
+		}
+	}
+	if epoch := &r.epochs[a.Cell]; a.Code.Served() && epoch.Load() < uint64(a.Epoch) {
+		epoch.Store(uint64(a.Epoch))
+	}
+	r.record(&a)
+	return a.Code, retryAfter
+}
+
+// pick chooses a gateway as an edge load balancer would, steering away from
+// those that are not ready.
+func pick(gateways []*gateway) *gateway {
+	g := gateways[rand.IntN(len(gateways))]
+	for tries := 0; tries < 8 && g.unready.Load() && rand.Float64() > unreadyShare; tries++ {
+		g = gateways[rand.IntN(len(gateways))]
+	}
+	return g
+}
+
+// watch follows a gateway's readiness until ctx ends.
+func (g *gateway) watch(ctx context.Context) {
+	conn := g.Conn(2 * readyEvery)
+	defer conn.Close()
+	for sleep(ctx, readyEvery) {
+		response, err := conn.Ready(ctx)
+		g.unready.Store(err != nil || response.Status != http.StatusOK)
+	}
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,117 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowise/cellgate/internal/history"
+	"github.com/ferrowise/cellgate/internal/load/caller"
+)
+
+const (
+	prepareTries = 10
+	maxDials     = 64
+	// warmFor is the time in flight for which connections are opened beforehand.
+	warmFor = 150 * time.Millisecond
+)
+
+// prepare makes true what the checker takes for granted: users and probe
+// accounts exist. It returns the gateways nearest to the hot account.
+func (r *Run) prepare(ctx context.Context) (home []*gateway, err error) {
+	endpoints, err := r.opts.Endpoints()
+	if err != nil {
+		return nil, err
+	}
+	for i, e := range endpoints {
+		g := &gateway{Endpoint: e, siteName: r.opts.Gateways[i].Site}
+		r.gateways, r.bySite[g.siteName] = append(r.gateways, g), append(r.bySite[g.siteName], g)
+	}
+	var homeSite string
+	for _, user := range []history.Account{history.Users.Account(uint64(r.opts.Users - 1)), hotAccount} {
+		homeSite, err = r.insist(ctx, func(c *caller.Conn) (*caller.Response, error) { return c.Entries(ctx, user, 1, 0) })
+		if err != nil {
+			return nil, fmt.Errorf("read %s, which must be imported before a load of %d users: %w", user, r.opts.Users, err)
+		}
+	}
+	if err := r.openProbeAccounts(ctx); err != nil {
+		return nil, fmt.Errorf("open the probe accounts: %w", err)
+	}
+	if home = r.bySite[homeSite]; home == nil {
+		home = r.gateways
+	}
+	r.out, err = history.Create(r.opts.Dir, r.opts.Client)
+	return home, err
+}
+
+func (r *Run) openProbeAccounts(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, account := range r.probeAccounts() {
+		group.Go(func() error {
+			_, err := r.insist(ctx, func(c *caller.Conn) (*caller.Response, error) { return c.Open(ctx, account) })
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// insist repeats a call until a store accepts it, and returns that store's site.
+func (r *Run) insist(ctx context.Context, call func(*caller.Conn) (*caller.Response, error)) (string, error) {
+	for try := 1; ; try++ {
+		conn := pick(r.gateways).Conn(answerTimeout)
+		response, err := call(conn)
+		conn.Close()
+		if err == nil {
+			if response.Status < http.StatusMultipleChoices {
+				return string(response.Site), nil
+			}
+			if err = response.Err(); !response.Transient() {
+				return "", err
+			}
+		}
+		if try == prepareTries || !sleep(ctx, time.Duration(try)*firstBackoff) {
+			return "", err
+		}
+	}
+}
+
+// warm opens the connections that steady traffic will need, so that the first
+// requests do not pay for them.
+func (r *Run) warm(ctx context.Context) {
+	var dials errgroup.Group
+	dials.SetLimit(maxDials)
+	limit := r.opts.Connections / len(r.gateways)
+	for _, g := range r.gateways {
+		g.site = r.out.Site([]byte(g.siteName))
+		forProbes := r.probeLimit(g, limit)
+		g.traffic.init(g, limit-forProbes)
+		g.probes.init(g, forProbes)
+		r.workers.Go(func() { g.watch(r.stopping) })
+		for range int(r.rate() * warmFor.Seconds() / float64(len(r.gateways))) {
+			if r.opts.Workload == Hot || !g.traffic.reserve() {
+				break
+			}
+			dials.Go(func() error {
+				conn := g.Conn(answerTimeout)
+				err := conn.Dial(r.stopping)
+				r.workers.Go(func() { r.work(ctx, &g.traffic, conn, nil) })
+				return err
+			})
+		}
+	}
+	_ = dials.Wait() // A gateway that is down fails its requests, on the record.
+}
+
+// probeLimit gives a gateway's probes enough connections for all of them to be
+// held for a second and a half, but at most half of the gateway's limit.
+func (r *Run) probeLimit(g *gateway, limit int) int {
+	if r.opts.ProbeEvery == 0 {
+		return 0
+	}
+	const heldFor = 1500 * time.Millisecond
+	rounds := int(heldFor/r.opts.ProbeEvery) + 2
+	return min(rounds*len(r.probeAccounts())/len(r.bySite[g.siteName])+1, limit/2)
+}
