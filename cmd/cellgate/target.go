@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/node"
+)
+
+// target is the cluster that a command works on.
+type target struct{ dir, config string }
+
+// addTarget gives a command, and those under it, --dir and --config.
+func addTarget(cmd *cobra.Command) *target {
+	t := new(target)
+	flags := cmd.PersistentFlags()
+	flags.StringVar(&t.dir, "dir", "", "the `folder` of a lab, or one that holds "+config.FileName)
+	flags.StringVar(&t.config, "config", "", "the cluster's configuration `file`")
+	return t
+}
+
+// path returns the configuration file that the flags name.
+func (t *target) path() (string, error) {
+	if (t.dir == "") == (t.config == "") {
+		return "", exitError{exitUsage, errors.New("name the cluster with either --dir DIR or --config FILE")}
+	}
+	if t.dir != "" {
+		return filepath.Join(t.dir, config.FileName), nil
+	}
+	return t.config, nil
+}
+
+// load reads the configuration that the flags name.
+func (t *target) load() (*config.Cluster, error) {
+	path, err := t.path()
+	if err != nil {
+		return nil, err
+	}
+	return config.Load(path)
+}
+
+// runAsNode makes cmd run one node of a cluster: it adds the flags that the
+// three roles share, starts the node, calls run and closes the node.
+func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *node.Node) error) *cobra.Command {
+	var (
+		name    string
+		options node.Options
+	)
+	cluster, flags := addTarget(cmd), cmd.Flags()
+	flags.StringVar(&name, "name", "", "this node's `name` in the configuration")
+	flags.StringVar(&options.Metrics, "metrics", "", "serve metrics on this `address`, not the configured one")
+	flags.TextVar(&options.LogLevel, "log-level", options.LogLevel, "the least `level` to log: debug, info, warn or error")
+	if role != cell.RoleGateway {
+		flags.StringVar(&options.DataDir, "data", "", "keep data in this `folder`, not the configured one")
+		flags.StringVar(&options.Listen, "listen", "", "accept other nodes on this `address`, not the configured one")
+	}
+	if role != cell.RoleStore {
+		flags.StringVar(&options.HTTPListen, "http", "", "serve HTTP on this `address`, not the configured one")
+	}
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		path, err := cluster.path()
+		if err != nil {
+			return err
+		}
+		if name == "" {
+			return exitError{exitUsage, errors.New("say which node this is with --name NAME")}
+		}
+		n, err := node.StartWith(cmd.Context(), path, name, role, options)
+		if err != nil {
+			return err
+		}
+		return errors.Join(run(cmd.Context(), n), n.Close())
+	}
+	return cmd
+}

@@ -1,0 +1,128 @@
+package config
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/ferrowise/cellgate/internal/atomicfile"
+)
+
+// TokenKind says what a bearer token is good for. No token is good for both.
+type TokenKind string
+
+// The kinds of token.
+const (
+	WalletToken TokenKind = "wallet"
+	AdminToken  TokenKind = "admin"
+)
+
+// TokenHash is the SHA-256 of a token. Nodes hold only hashes, so a machine's
+// files give nobody a way in. Tokens are random, so a fast hash is enough.
+type TokenHash [sha256.Size]byte
+
+// errBadHash is a type error so that decoding goes on, and its line is found.
+var errBadHash = &yaml.TypeError{Errors: []string{"not a SHA-256 hash"}}
+
+// MarshalText gives the hash in hexadecimal.
+func (h TokenHash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalYAML reads a hash in hexadecimal.
+func (h *TokenHash) UnmarshalYAML(n *yaml.Node) error {
+	if len(n.Value) != hex.EncodedLen(len(h)) {
+		return errBadHash
+	}
+	if _, err := hex.Decode(h[:], []byte(n.Value)); err != nil {
+		return errBadHash
+	}
+	return nil
+}
+
+func (c *Cluster) hashes(kind TokenKind) *[]TokenHash {
+	if kind == AdminToken {
+		return &c.AdminTokens
+	}
+	return &c.WalletTokens
+}
+
+// Accepts reports whether token is a valid one of this kind. Its time does not
+// depend on how nearly the token matches, and it allocates nothing.
+func (c *Cluster) Accepts(kind TokenKind, token []byte) bool {
+	sum, matches := sha256.Sum256(token), 0
+	for _, hash := range *c.hashes(kind) {
+		matches |= subtle.ConstantTimeCompare(sum[:], hash[:])
+	}
+	return matches == 1
+}
+
+// AcceptsHeader is Accepts for the value of an Authorization header.
+func (c *Cluster) AcceptsHeader(kind TokenKind, authorization string) bool {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	return strings.EqualFold(scheme, "Bearer") && c.Accepts(kind, []byte(strings.TrimSpace(token)))
+}
+
+// TokenFile is where Init keeps the newest token of a kind.
+func (c *Cluster) TokenFile(kind TokenKind) string {
+	return filepath.Join(c.KeyDir, secretsDir, string(kind)+".token")
+}
+
+// Token returns a token for a tool to send: the one in the cluster's folder, or
+// failing that in CELLGATE_WALLET_TOKEN or CELLGATE_ADMIN_TOKEN. The file comes
+// first so that one cluster's token is not sent to another. Nodes never need it.
+func (c *Cluster) Token(kind TokenKind) (string, error) {
+	token, err := c.readToken(kind)
+	if err == nil {
+		return token, nil
+	}
+	variable := "CELLGATE_" + strings.ToUpper(string(kind)) + "_TOKEN"
+	if token := strings.TrimSpace(os.Getenv(variable)); token != "" {
+		return token, nil
+	}
+	return "", fmt.Errorf("no %s token: %s is not set, and %w", kind, variable, err)
+}
+
+func (c *Cluster) readToken(kind TokenKind) (string, error) {
+	text, err := os.ReadFile(c.TokenFile(kind))
+	return strings.TrimSpace(string(text)), err
+}
+
+// minTokenBytes keeps an emptied or mistyped token file from becoming valid.
+const minTokenBytes = 20
+
+// updateToken makes the token in the file valid, after drawing a new one if
+// there has never been one or if asked to. A lost file alone changes nothing.
+func (c *Cluster) updateToken(kind TokenKind, rotate, retire bool) error {
+	hashes := c.hashes(kind)
+	token, err := c.readToken(kind)
+	missing := errors.Is(err, fs.ErrNotExist)
+	if rotate || missing && len(*hashes) == 0 {
+		token = "cg_" + string(kind) + "_" + rand.Text()
+		err = atomicfile.Write(c.TokenFile(kind), []byte(token+"\n"), 0o600)
+	} else if missing && !retire {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("%s token: %w", kind, err)
+	}
+	if len(token) < minTokenBytes {
+		return fmt.Errorf("%s: a token must have at least %d characters", c.TokenFile(kind), minTokenBytes)
+	}
+	hash := TokenHash(sha256.Sum256([]byte(token)))
+	if retire {
+		*hashes = nil
+	}
+	if !slices.Contains(*hashes, hash) {
+		*hashes = append(*hashes, hash)
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+// Package node is what the controller, store and gateway processes share: a
+// live configuration, certificates, a log, metrics and a claim on a data folder.
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/pki"
+)
+
+// Options override what the configuration says about this one process.
+type Options struct {
+	DataDir string
+	// Listen, HTTPListen and Metrics are addresses to listen on.
+	Listen, HTTPListen, Metrics string
+	// Log receives JSON lines. The default is standard error.
+	Log      io.Writer
+	LogLevel slog.Level
+}
+
+// Node is one running process of a cluster.
+type Node struct {
+	// Self is this node as it was configured at the start, with overrides.
+	Self    config.Node
+	Log     *slog.Logger
+	Metrics *prometheus.Registry
+
+	path    string
+	current atomic.Pointer[settings]
+	// reloading keeps a slow reload from replacing the result of a later one.
+	reloading    sync.Mutex
+	reloadFailed prometheus.Gauge
+	claim        io.Closer // Nil for a gateway.
+
+	stop context.CancelFunc
+	wg   sync.WaitGroup
+}
+
+// settings is one reading of the node's files.
+type settings struct {
+	config      *config.Cluster
+	credentials *pki.Credentials
+	// replaced is closed when a later reading has taken over.
+	replaced chan struct{}
+}
+
+// Start reads a node's files, claims its data folder and serves its metrics.
+// The caller must Close it.
+func Start(ctx context.Context, configPath, name string, role cell.Role) (*Node, error) {
+	return StartWith(ctx, configPath, name, role, Options{})
+}
+
+// StartWith is Start with overrides.
+func StartWith(ctx context.Context, configPath, name string, role cell.Role, o Options) (*Node, error) {
+	configStamp := stampFile(configPath) // Taken first, so that no edit is missed.
+	s, self, err := readSettings(configPath, name, role)
+	if err != nil {
+		return nil, err
+	}
+	self.Listen, self.HTTPListen = cmp.Or(o.Listen, self.Listen), cmp.Or(o.HTTPListen, self.HTTPListen)
+	if o.DataDir != "" {
+		if self.DataDir, err = filepath.Abs(o.DataDir); err != nil {
+			return nil, err
+		}
+	}
+	handler := slog.NewJSONHandler(cmp.Or[io.Writer](o.Log, os.Stderr), &slog.HandlerOptions{Level: o.LogLevel})
+	n := &Node{Self: self, path: configPath, Log: slog.New(handler).With("node", name, "site", self.SiteName)}
+	n.current.Store(s)
+	n.registerMetrics()
+	if role != cell.RoleGateway {
+		if n.claim, err = Claim(self.DataDir, s.config.ID, self); err != nil {
+			return nil, err
+		}
+	}
+	// A node reloads and serves metrics through a graceful shutdown, until Close.
+	ctx, n.stop = context.WithCancel(context.WithoutCancel(ctx))
+	if err := n.serveMetrics(ctx, cmp.Or(o.Metrics, self.MetricsListenAddress())); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	seen := n.stampFiles()
+	seen[0] = configStamp
+	n.watch(ctx, seen)
+	n.Log.Info("started", "role", role, "cluster", s.config.ID, "version", Build().Version, "pid", os.Getpid())
+	return n, nil
+}
+
+func readSettings(path, name string, role cell.Role) (*settings, config.Node, error) {
+	cfg, err := config.Load(path)
+	if err != nil {
+		return nil, config.Node{}, err
+	}
+	self, ok := cfg.Named(name)
+	if !ok {
+		return nil, self, fmt.Errorf("%s has no node named %q", path, name)
+	}
+	if self.Role != role {
+		return nil, self, fmt.Errorf("%s: %q is a %s, not a %s", path, name, self.Role, role)
+	}
+	credentials, err := cfg.Credentials(self)
+	return &settings{cfg, credentials, make(chan struct{})}, self, err
+}
+
+// Close ends the node's goroutines and releases its data folder.
+func (n *Node) Close() error {
+	n.stop()
+	n.wg.Wait()
+	if n.claim == nil {
+		return nil
+	}
+	return n.claim.Close()
+}
+
+// Config returns the present configuration. It is cheap enough for each request.
+func (n *Node) Config() *config.Cluster { return n.current.Load().config }
+
+// Credentials returns the present certificates.
+func (n *Node) Credentials() *pki.Credentials { return n.current.Load().credentials }
+
+// Changed returns a channel that is closed at the next reload. Take it before
+// reading Config, so that no change is missed.
+func (n *Node) Changed() <-chan struct{} { return n.current.Load().replaced }
+
+// ServerTLS returns the settings for this node's HTTPS server, which follow
+// renewed certificates. It returns nil if the cluster serves plain HTTP.
+func (n *Node) ServerTLS() *tls.Config {
+	if n.Config().PlainHTTP {
+		return nil
+	}
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.Credentials().Certificate, nil },
+	}
+}
+
+// ListenHTTP listens on a gateway's or a member's HTTP address, with TLS unless
+// the cluster serves plain HTTP.
+func (n *Node) ListenHTTP() (net.Listener, error) {
+	listener, err := net.Listen("tcp", n.Self.HTTPListenAddress())
+	if err != nil {
+		return nil, fmt.Errorf("serve HTTP: %w", err)
+	}
+	if settings := n.ServerTLS(); settings != nil {
+		return tls.NewListener(listener, settings), nil
+	}
+	return listener, nil
+}

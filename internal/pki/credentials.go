@@ -1,0 +1,59 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"time"
+)
+
+// Credentials are what one node proves itself with and whom it trusts. They
+// never change: new files make new Credentials.
+type Credentials struct {
+	// Certificate is the node's own, with its key.
+	Certificate *tls.Certificate
+	// Trusted lists the authorities of its peers.
+	Trusted Bundle
+	// AuthorityExpiry is when the authority behind Certificate runs out.
+	AuthorityExpiry time.Time
+
+	pool *x509.CertPool
+}
+
+// Load reads a node's credentials, and checks that its peers will take them.
+func Load(bundlePath, pairPath string, want Identity) (*Credentials, error) {
+	bundle, err := ReadBundle(bundlePath)
+	if err != nil {
+		return nil, err
+	}
+	pair, err := ReadPair(pairPath)
+	if err != nil {
+		return nil, err
+	}
+	c := &Credentials{
+		Certificate: &tls.Certificate{Certificate: [][]byte{pair.Cert.Raw}, PrivateKey: pair.Key, Leaf: pair.Cert},
+		Trusted:     bundle,
+		pool:        bundle.Pool(),
+	}
+	got, err := c.Verify([]*x509.Certificate{pair.Cert})
+	if err != nil {
+		return nil, fmt.Errorf("%s is not valid under %s: %w", pairPath, bundlePath, err)
+	}
+	if got != want {
+		return nil, fmt.Errorf("%s belongs to %v, not to %v", pairPath, got, want)
+	}
+	c.AuthorityExpiry = bundle.Issuer(pair.Cert).NotAfter
+	return c, nil
+}
+
+// Verify checks the certificate that a peer presented, and says whose it is.
+func (c *Credentials) Verify(presented []*x509.Certificate) (Identity, error) {
+	if len(presented) == 0 {
+		return Identity{}, ErrNoCertificate
+	}
+	options := x509.VerifyOptions{Roots: c.pool, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	if _, err := presented[0].Verify(options); err != nil {
+		return Identity{}, err
+	}
+	return IdentityOf(presented[0]), nil
+}
