@@ -15,6 +15,10 @@ type Ticket uint64
 // ErrTrimmed means that the entries asked for have been trimmed.
 var ErrTrimmed = errors.New("log entries have been trimmed")
 
+// ErrDiverged means that a copy has applied entries that the cell's log lacks.
+// Only a forced promotion, or two bad disks in one pair, can bring that about.
+var ErrDiverged = errors.New("the copy has applied entries that the cell's log has lost")
+
 // Saved is a copy as a store finds it on starting. All of it is durable.
 type Saved struct {
 	Record cell.Record
@@ -30,7 +34,7 @@ type Snapshot interface {
 }
 
 // Disk is one copy's share of its store's disk. The methods that return a
-// Ticket do not wait; the driver calls Copy.Synced once the write is durable.
+// Ticket do not wait; the driver calls Group.Synced once the write is durable.
 // Any error but ErrTrimmed means that the copy is damaged.
 type Disk interface {
 	// Reader reads the applied state.
@@ -99,15 +103,19 @@ type Machine interface {
 
 // Host is the store around a copy. No method waits, or calls back into the copy.
 type Host interface {
-	// Send sends a message, or loses it.
+	// Send sends a message, or loses it. It may be addressed to this store.
 	Send(to msg.Addr, m msg.Message)
+	// Learned tells of a copy's new record, and Report of the copy's condition.
+	// Both are for the store's Liaison, which also answers Route.
+	Learned(r cell.Record)
+	Report(r msg.Report)
 	// Route returns the newest route that the store knows for any cell.
 	Route(id cell.ID) cell.Route
 	// OpenMachine starts a cell's machine on its applied state.
 	OpenMachine(id cell.ID, state kv.Reader) (Machine, error)
 	// Fetch asks for a snapshot of the cell from a store, at or above position
 	// least. It is repeated while the copy needs one. The driver hands the
-	// snapshot to Copy.Install. urgent says that the cell is short of a copy,
+	// snapshot to Group.Install. urgent says that the cell is short of a copy,
 	// and not just of a spare.
 	Fetch(id cell.ID, from cell.NodeID, least cell.Position, urgent bool)
 	// Damaged tells of a copy that is being discarded, and returns its new boot id.

@@ -1,0 +1,262 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/invariant"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// Copy is one store's copy of one cell. A store has one for every cell, if only
+// to keep its record.
+type Copy struct {
+	id   cell.ID
+	self cell.Proc
+	host Host
+	disk Disk
+	// now is the time of the event being handled.
+	now time.Duration
+
+	record cell.Record
+	// saving is the ticket of the record until that is durable. Meanwhile the
+	// copy takes no message and sends nothing in the record's epoch.
+	saving Ticket
+	log    log
+	// applied is the state's last entry, and commit how far this log is known
+	// to be committed.
+	applied cell.Mark
+	commit  cell.Position
+	// promise is when the last lease that this process granted runs out. It
+	// outlives every epoch and role.
+	promise time.Duration
+	// seq numbers the Appends and Parcels sent.
+	seq uint64
+
+	// The roles. With none the copy is sealed.
+	home     *home
+	follower *follower
+	// handover sends the witness's log to the next home, or the next home's
+	// log to the next standby.
+	handover *sender
+	// unreached says that this copy, as next home, cannot reach the witness.
+	unreached bool
+
+	parked   parking
+	reported signal
+}
+
+func open(now time.Duration, self cell.Proc, host Host, s Stored) *Copy {
+	c := &Copy{
+		id: s.Cell, self: self, host: host, disk: s.Disk, now: now,
+		record: s.Saved.Record, applied: s.Saved.Applied,
+		log: log{disk: s.Disk, span: s.Saved.Log.Clone(), durable: s.Saved.Log.Last().Position},
+		// The last process may have made a promise just before it died.
+		promise: now + MaxLease,
+	}
+	c.record.Cell = c.id
+	c.meetState()
+	host.Learned(c.record)
+	c.takeRoles()
+	return c
+}
+
+// complete reports whether the log carries on from the state without a gap.
+func (c *Copy) complete() bool { return c.log.span.Contains(c.applied) }
+
+// meetState restarts the log at the state if the state has overtaken it or
+// contradicts it, as after a snapshot. A tail above the state stays.
+func (c *Copy) meetState() {
+	if !c.complete() && c.log.span.Beneath.Position <= c.applied.Position {
+		c.log.reset(c.applied)
+		if c.follower != nil {
+			c.follower.matched = 0
+		}
+	}
+}
+
+// learn takes a record, from whichever node brought it.
+func (c *Copy) learn(r cell.Record) {
+	if r.Epoch <= c.record.Epoch {
+		return
+	}
+	keepsPair := c.record.State.Active() && r.State.Active() && c.record.Floor == r.Floor
+	c.record = r
+	if !keepsPair {
+		c.seal()
+	}
+	// The disk keeps order, so once the record is durable the log is too: the
+	// fence and the log that it closes are one step.
+	c.log.write()
+	c.saving = c.disk.SaveRecord(r)
+	c.host.Learned(r)
+}
+
+// seal ends every role. Stopping is always safe, so it need not wait for the disk.
+func (c *Copy) seal() {
+	if c.home != nil {
+		c.home.resign()
+	}
+	c.home, c.follower, c.handover, c.unreached = nil, nil, nil, false
+}
+
+// takeRoles does what the record, now durable, asks of this copy.
+func (c *Copy) takeRoles() {
+	r := &c.record
+	switch {
+	case r.State == cell.CatchingUp:
+		c.joinPlan()
+	case r.State == cell.Promoted && r.Home == c.self:
+		c.commit = max(c.commit, r.Floor.Position)
+	case !r.State.Active():
+	case r.Home == c.self:
+		c.lead()
+	case r.Standby == c.self:
+		c.follower = &follower{Copy: c, source: r.Home.Store, part: asStandby}
+	case r.Spare == c.self.Store:
+		c.follower = &follower{Copy: c, source: r.Home.Store, part: asSpare}
+	default:
+		c.follower = nil
+		if r.State == cell.Serving && !r.Names(c.self.Store) && c.hasData() {
+			c.erase(false)
+		}
+	}
+}
+
+func (c *Copy) hasData() bool { return c.applied != cell.Mark{} || c.log.last() > 0 }
+
+func (c *Copy) erase(aside bool) {
+	c.log.restart(cell.Mark{}, c.disk.Erase(aside))
+	c.applied, c.commit = cell.Mark{}, 0
+}
+
+// discard gives up a copy that cannot be trusted. Its new boot id ends its
+// standing in the record, so the controller pairs the cell again without
+// relying on it, and it is refilled from a good copy.
+func (c *Copy) discard(cause error) {
+	c.seal()
+	c.self.Boot = c.host.Damaged(c.id, cause)
+	c.erase(true)
+	if c.saving == 0 {
+		c.takeRoles()
+	}
+}
+
+func (c *Copy) synced(ticket Ticket) {
+	c.log.synced(ticket)
+	if c.saving != 0 && c.saving <= ticket {
+		c.saving = 0
+		c.takeRoles()
+		c.unpark()
+	}
+}
+
+// waiting reports whether the copy has a disk write under way.
+func (c *Copy) waiting() bool { return c.saving != 0 || len(c.log.writes) > 0 }
+
+// flush does the work that the last events made due, and reports whether more is left.
+func (c *Copy) flush() (more bool) {
+	if c.saving != 0 {
+		return false
+	}
+	if c.home != nil {
+		c.home.flush()
+	}
+	if c.handover != nil {
+		c.handover.send(maxWindowBytes)
+	}
+	c.log.write()
+	if c.follower != nil {
+		c.follower.flush()
+	}
+	if c.follower == nil || c.follower.applyDue {
+		more = c.apply()
+	}
+	c.log.release(c.done())
+	if c.signal() != c.reported {
+		c.report()
+	}
+	return more || c.log.unwritten > 0
+}
+
+// done is the position through which no role needs the entries in memory.
+func (c *Copy) done() cell.Position {
+	switch {
+	case !c.complete():
+		return c.log.last()
+	case c.home != nil && c.home.spare != nil && c.home.spare.next > c.log.cached():
+		return min(c.applied.Position, c.home.spare.next-1)
+	}
+	return c.applied.Position
+}
+
+// apply adds one batch of committed entries to the state, and reports whether more wait.
+func (c *Copy) apply() (more bool) {
+	to := min(c.commit, c.log.durable)
+	if to > c.applied.Position && c.complete() {
+		entries, err := c.log.read(c.applied.Position+1, to, maxApplyBytes)
+		last := c.applied
+		if err == nil {
+			last = c.log.mark(c.applied.Position + cell.Position(len(entries)))
+			err = c.disk.Apply(entries, last)
+		}
+		if err != nil {
+			c.discard(err)
+			return false
+		}
+		c.applied, more = last, last.Position < to
+		if c.home != nil {
+			c.home.answer(entries)
+		}
+	}
+	if c.follower != nil {
+		c.follower.applyDue = more
+	}
+	if c.home != nil && c.home.machine == nil {
+		c.home.start()
+	}
+	return more
+}
+
+// pulse is the copy's periodic work.
+func (c *Copy) pulse() {
+	c.expireParked()
+	if c.saving != 0 {
+		return
+	}
+	if c.home != nil {
+		c.home.pulse()
+	}
+	if c.handover != nil {
+		c.handover.pulse()
+	}
+	if c.follower != nil {
+		c.follower.pulse()
+	}
+	c.log.trim(c.trimLimit())
+	c.report()
+}
+
+// trimLimit keeps what is not applied, and what a tail may be asked for.
+func (c *Copy) trimLimit() cell.Position {
+	switch {
+	case !c.complete():
+		return 0
+	case c.record.State == cell.Serving:
+		return c.applied.Position
+	}
+	return min(c.applied.Position, c.record.Base)
+}
+
+// lead makes this copy the home, or carries its tenure into a new epoch.
+func (c *Copy) lead() {
+	floor := c.record.Floor.Position
+	invariant.Check(c.complete() && c.log.durable >= floor, "a home is complete and holds its marker")
+	c.commit = max(c.commit, floor)
+	if c.home == nil {
+		c.home = newHome(c)
+	}
+	c.home.enterEpoch()
+}
+
+func (c *Copy) notify(to msg.Addr) { c.host.Send(to, &msg.Notice{Record: c.record}) }

@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// step takes a message about this cell.
+func (c *Copy) step(from msg.Addr, m msg.Message) {
+	switch m := m.(type) {
+	case *msg.Notice:
+		if m.Record.Epoch < c.record.Epoch {
+			c.notify(from)
+		}
+		c.learn(m.Record)
+		return
+	case *msg.Append:
+		if m.Record != nil && m.Record.Cell == c.id {
+			c.learn(*m.Record)
+		}
+	}
+	c.fence(letter{from, m, c.now + patience(m)})
+}
+
+// letter is a message with its sender, and the time until which it may wait.
+type letter struct {
+	from  msg.Addr
+	m     msg.Message
+	until time.Duration
+}
+
+func patience(m msg.Message) time.Duration {
+	if r, ok := m.(*msg.Request); ok {
+		return min(r.Timeout, maxWait)
+	}
+	return maxWait
+}
+
+// stamp returns the epoch that a message was sent in, and whether it is work for
+// the home, which may arrive ahead of the record that lets the home do it.
+func (c *Copy) stamp(m msg.Message) (epoch cell.Epoch, forHome bool) {
+	switch m := m.(type) {
+	case *msg.Request:
+		return m.Epoch, true
+	case *msg.Parcel:
+		return m.Epoch, true
+	case *msg.Append:
+		return m.Epoch, false
+	case *msg.Ack:
+		return m.Epoch, false
+	}
+	return c.record.Epoch, true // a receipt holds in any epoch
+}
+
+// fence is the one epoch check. Nothing reaches a role except through here, in
+// the epoch of a durable record.
+func (c *Copy) fence(l letter) {
+	epoch, forHome := c.stamp(l.m)
+	switch {
+	case epoch < c.record.Epoch:
+		c.turnAway(l, msg.Stale)
+	case epoch > c.record.Epoch && !forHome:
+		c.notify(l.from) // the sender answers with its record
+	case epoch > c.record.Epoch, c.saving != 0, forHome && c.home != nil && c.home.machine == nil:
+		c.park(l)
+	case forHome && c.home == nil:
+		c.turnAway(l, msg.Unavailable)
+	default:
+		c.deliver(l)
+	}
+}
+
+func (c *Copy) deliver(l letter) {
+	switch m := l.m.(type) {
+	case *msg.Request:
+		if m.Write {
+			c.home.write(l.from, m)
+		} else {
+			c.home.read(l, m)
+		}
+	case *msg.Parcel:
+		c.home.receive(l.from, m)
+	case *msg.Receipt:
+		c.home.settle(m)
+	case *msg.Append:
+		if c.follower != nil && l.from.Node == c.follower.source {
+			c.follower.take(m)
+		}
+	case *msg.Ack:
+		if c.home != nil {
+			c.home.acked(l.from.Node, m)
+		} else if c.handover != nil && l.from.Node == c.handover.to {
+			c.handover.acked(m)
+		}
+	}
+}
+
+// turnAway refuses a message, and tells a sender that is behind what is current.
+func (c *Copy) turnAway(l letter, why msg.Status) {
+	if r, ok := l.m.(*msg.Request); ok {
+		c.fail(l.from, r.ID, why)
+	} else if why == msg.Stale {
+		c.notify(l.from)
+	}
+}
+
+// fail answers a request with anything but a result.
+func (c *Copy) fail(to msg.Addr, id uint64, status msg.Status) {
+	route := c.record.Route()
+	c.host.Send(to, &msg.Reply{ID: id, Status: status, Route: &route})
+}
+
+// parking holds the messages that came a moment too early: before their record,
+// before it was durable, or before the home had applied its marker.
+type parking struct {
+	letters []letter
+	bytes   int
+}
+
+func (c *Copy) park(l letter) {
+	size := itemOverheadBytes
+	switch m := l.m.(type) {
+	case *msg.Request:
+		size += len(m.Body)
+	case *msg.Parcel:
+		size += len(m.Body)
+	case *msg.Append:
+		size += sizeOf(m.Entries)
+	}
+	if c.parked.bytes > maxParkedBytes {
+		c.turnAway(l, msg.Overloaded)
+		return
+	}
+	c.parked = parking{append(c.parked.letters, l), c.parked.bytes + size}
+}
+
+// unpark passes the parked messages through the fence again.
+func (c *Copy) unpark() {
+	letters := c.parked.letters
+	c.parked = parking{}
+	for _, l := range letters {
+		c.fence(l)
+	}
+}
+
+func (c *Copy) expireParked() {
+	letters := c.parked.letters
+	c.parked = parking{}
+	for _, l := range letters {
+		switch epoch, _ := c.stamp(l.m); {
+		case c.now < l.until:
+			c.park(l)
+		case epoch > c.record.Epoch:
+			c.turnAway(l, msg.Behind)
+		default:
+			c.turnAway(l, msg.Unavailable)
+		}
+	}
+}

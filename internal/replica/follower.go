@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// part is why a copy follows another's log.
+type part uint8
+
+const (
+	asStandby part = iota
+	asSpare
+	asNextHome
+	asNextStandby
+)
+
+// follower copies one sender's log for one epoch.
+type follower struct {
+	*Copy
+	source cell.NodeID
+	part   part
+	// matched is how far this log is known to equal the sender's. Nothing
+	// above it is acknowledged or applied, whatever the sender has committed.
+	matched cell.Position
+	// latest is the answer to the newest Append, which is owed until sent.
+	latest msg.Ack
+	owed   bool
+	// told is the durable position last acknowledged.
+	told cell.Position
+	// applyDue batches applying by the pulse, which costs far less.
+	applyDue bool
+}
+
+func (f *follower) take(m *msg.Append) {
+	ack := msg.Ack{Cell: f.id, Epoch: m.Epoch, Seq: m.Seq, Sent: m.Sent}
+	if f.part == asStandby {
+		ack.Lease = min(max(m.Lease, 0), MaxLease)
+		f.promise = max(f.promise, f.now+ack.Lease)
+	}
+	// The next home has sent its log, so it needs no more from this witness.
+	f.handover = nil
+
+	n, ok := f.meet(m)
+	if !ok && f.maybeStart(m) {
+		n, ok = 0, true
+	}
+	if f.follower != f {
+		return // the copy was discarded
+	}
+	if !ok {
+		span := f.log.span.Clone()
+		ack.Rejected = &span
+		f.send(ack)
+		return
+	}
+	if n < len(m.Entries) && !f.overwrite(m.Prev.Position+cell.Position(n), m.Entries[n:]) {
+		return
+	}
+	end := m.Prev.Position + cell.Position(len(m.Entries))
+	f.matched = max(f.matched, end)
+	f.commit = max(f.commit, min(m.Commit, f.matched))
+	f.applyDue = f.applyDue || f.commit > f.applied.Position+nearEntries/4
+	if ack.Seq > f.latest.Seq {
+		f.latest, f.owed = ack, true
+	}
+	if f.part == asNextHome && m.Final {
+		f.mark(end)
+	}
+}
+
+// meet finds the highest point at which an Append agrees with the log, and
+// returns how many of its entries the log therefore has already.
+func (f *follower) meet(m *msg.Append) (int, bool) {
+	last := f.log.last()
+	if m.Prev.Position > last {
+		return 0, false
+	}
+	for n := min(len(m.Entries), int(last-m.Prev.Position)); n > 0; n-- {
+		if f.log.span.Contains(cell.Mark{Epoch: m.Entries[n-1].Epoch, Position: m.Prev.Position + cell.Position(n)}) {
+			return n, true
+		}
+	}
+	return 0, f.log.span.Contains(m.Prev)
+}
+
+// maybeStart handles an Append that does not meet the log, and reports whether
+// it began a tail that the Append does meet.
+func (f *follower) maybeStart(m *msg.Append) bool {
+	switch {
+	case m.Start == msg.StartNone || f.part == asStandby:
+	case f.part == asNextHome:
+		f.unreached = m.Start == msg.StartSnapshot
+	case m.Start == msg.StartSnapshot:
+		f.host.Fetch(f.id, f.source, 0, f.part != asSpare)
+	case m.Prev.Position < f.log.span.Beneath.Position:
+		// The log is further on than the tail would be, and may hold writes
+		// that this copy acknowledged; unless they predate a forced promotion.
+		if m.Start == msg.StartTail && f.log.span.Last().Epoch < f.record.Forced {
+			f.discard(ErrDiverged)
+		}
+	case m.Prev.Position <= f.applied.Position:
+		f.discard(ErrDiverged)
+	case m.Start == msg.StartTailIfFar && f.complete() && f.applied.Position+nearEntries > m.Prev.Position:
+	default:
+		// Prev is committed and this log lacks it, so all that is dropped here
+		// is either divergent or held by both of the last serving pair.
+		f.log.reset(m.Prev)
+		f.matched, f.commit = 0, 0
+		return true
+	}
+	return false
+}
+
+// flush acknowledges what has become durable. An Append that brought entries is
+// answered after their sync, which saves a message.
+func (f *follower) flush() {
+	if f.durable() > f.told || f.owed && f.log.settled() {
+		f.answer()
+	}
+}
+
+func (f *follower) pulse() {
+	f.applyDue = true
+	if f.owed {
+		f.answer()
+	}
+	// A tail's gap is filled only once the cell has reopened.
+	if !f.complete() && f.record.State.Active() {
+		f.host.Fetch(f.id, f.source, f.log.span.Beneath.Position, f.part != asSpare)
+	}
+}
+
+func (f *follower) durable() cell.Position { return min(f.matched, f.log.durable) }
+
+func (f *follower) answer() {
+	f.owed, f.told = false, f.durable()
+	f.send(f.latest)
+}
+
+func (f *follower) send(ack msg.Ack) {
+	ack.Durable, ack.Applied, ack.Complete = f.durable(), f.applied.Position, f.complete()
+	f.host.Send(msg.To(f.source), &ack)
+}
+
+// install fills the gap beneath a tail, or stands in for a trimmed log.
+func (c *Copy) install(s Snapshot) {
+	at := s.Applied()
+	useful := c.applied.Less(at) && at.Position >= c.log.span.Beneath.Position
+	// A snapshot from before a forced promotion may hold what the log has lost,
+	// and one from a later epoch what this epoch's home has never seen.
+	current := at.Epoch >= c.record.Forced && at.Epoch <= c.record.Epoch
+	if c.follower == nil || c.saving != 0 || !useful || !current {
+		return
+	}
+	if err := c.disk.Install(s); err != nil {
+		c.discard(err)
+		return
+	}
+	c.applied = at
+	c.meetState()
+	c.follower.applyDue = true
+}

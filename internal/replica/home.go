@@ -1,0 +1,200 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// home is one tenure of a copy as its cell's home. It lasts while the record
+// keeps the pair, through any number of epochs.
+type home struct {
+	*Copy
+	// machine is nil, and requests are parked, until the marker is applied.
+	machine Machine
+	tx      overlay
+	standby *sender
+	spare   *sender
+
+	// waiters has the answers held back for their entries, in log order.
+	waiters        []waiter
+	unappliedBytes int
+	// freshBytes is what has been appended since the last pulse.
+	freshBytes int
+
+	// lease is until when the standby's promise lets this home answer reads.
+	lease time.Duration
+	reads []waitingRead
+
+	mail [cell.Count]courier
+}
+
+// waiter is an answer that may be sent once the entry at position is applied.
+type waiter struct {
+	position cell.Position
+	to       msg.Addr
+	answer   msg.Message
+}
+
+func newHome(c *Copy) *home {
+	return &home{Copy: c, tx: overlay{state: c.disk, pending: map[string]change{}}}
+}
+
+// enterEpoch starts the senders afresh, since what was in flight in the last
+// epoch may be refused. The entries themselves are sent again unchanged.
+func (h *home) enterEpoch() {
+	h.standby = h.resume(h.standby, h.commit, h.record.Standby.Store, asStandby)
+	if h.record.Spare == 0 {
+		h.spare = nil
+		return
+	}
+	h.spare = h.resume(h.spare, h.commit, h.record.Spare, asSpare)
+}
+
+func (h *home) resume(old *sender, from cell.Position, to cell.NodeID, part part) *sender {
+	s := h.sendFrom(from, to, part)
+	if old != nil && old.to == to {
+		s.progress = old.progress
+	}
+	return s
+}
+
+// start opens the machine once the state holds all that earlier homes committed.
+func (h *home) start() {
+	if h.applied.Position < h.record.Floor.Position {
+		return
+	}
+	machine, err := h.host.OpenMachine(h.id, h.disk)
+	if err != nil {
+		h.discard(err)
+		return
+	}
+	h.machine = machine
+	h.unpark()
+	h.flush()
+}
+
+// resign ends the tenure. An appended write may yet be committed by the next
+// pair, so it is never refused.
+func (h *home) resign() {
+	for _, w := range h.waiters {
+		if reply, ok := w.answer.(*msg.Reply); ok {
+			h.fail(w.to, reply.ID, msg.Unknown)
+		}
+	}
+	for _, r := range h.reads {
+		h.turnAway(r.letter, msg.Unavailable)
+	}
+	h.waiters, h.reads = nil, nil
+}
+
+// admit says whether a write may be appended, or why not.
+func (h *home) admit() msg.Status {
+	v := h.standby.view(h.now, h.commit)
+	switch {
+	case v.Quiet > maxStandbyQuiet:
+		return msg.Unavailable
+	case h.unappliedBytes > maxUnappliedBytes || len(h.waiters) >= maxUnappliedEntries,
+		h.record.State == cell.Serving && v.LagTime > maxApplyLag+v.Quiet && v.Lag > maxApplyLagEntries:
+		return msg.Overloaded
+	}
+	return msg.Done
+}
+
+func (h *home) write(from msg.Addr, r *msg.Request) {
+	if status := h.admit(); status != msg.Done {
+		h.fail(from, r.ID, status)
+		return
+	}
+	result, err := h.machine.Execute(&h.tx, h.begin(), r.Body)
+	if err != nil {
+		h.fail(from, r.ID, msg.Unavailable)
+		h.discard(err)
+		return
+	}
+	// Even a write that changed nothing takes an entry: its result may rest on
+	// entries that are not committed, or on a home that has been replaced.
+	h.appendEntry()
+	h.hold(from, &msg.Reply{ID: r.ID, Body: result})
+}
+
+// begin starts the next entry.
+func (h *home) begin() Stamp {
+	at := cell.Mark{Epoch: h.record.Epoch, Position: h.log.last() + 1}
+	h.tx.begin(at.Position)
+	return Stamp{Mark: at, UnixMicro: h.host.UnixMicro()}
+}
+
+func (h *home) appendEntry() {
+	entry := []cell.Entry{{Epoch: h.record.Epoch, Changes: h.tx.changes}}
+	h.log.append(entry...)
+	h.unappliedBytes += sizeOf(entry)
+	h.freshBytes += sizeOf(entry)
+}
+
+// hold keeps an answer until the last entry is applied.
+func (h *home) hold(to msg.Addr, answer msg.Message) {
+	h.waiters = append(h.waiters, waiter{h.log.last(), to, answer})
+}
+
+// answer sends the answers that the entries just applied were holding back.
+func (h *home) answer(entries []cell.Entry) {
+	if h.machine == nil {
+		return
+	}
+	h.tx.forget(entries, h.applied.Position)
+	h.unappliedBytes -= sizeOf(entries)
+	for len(h.waiters) > 0 && h.waiters[0].position <= h.applied.Position {
+		h.host.Send(h.waiters[0].to, h.waiters[0].answer)
+		h.waiters[0], h.waiters = waiter{}, h.waiters[1:]
+	}
+}
+
+func (h *home) acked(from cell.NodeID, m *msg.Ack) {
+	switch {
+	case from == h.standby.to:
+		h.standby.acked(m)
+		h.confirmed(m)
+	case h.spare != nil && from == h.spare.to:
+		h.spare.acked(m)
+	}
+}
+
+func (h *home) flush() {
+	// The one place where a write commits: on this disk and on the standby's.
+	h.commit = max(h.commit, min(h.log.durable, h.standby.theirDurable))
+	if n := len(h.reads); n > 0 && h.reads[n-1].after == h.seq && h.now-h.standby.sentAt >= minProbeGap {
+		h.standby.probeDue = true
+	}
+	h.standby.send(maxWindowBytes)
+}
+
+func (h *home) pulse() {
+	h.standby.pulse()
+	h.expireReads()
+	if h.machine != nil {
+		h.sendMail()
+	}
+	if h.spare != nil {
+		h.spare.pulse()
+		h.spare.send(spareCatchUpBytes + 2*h.freshBytes)
+	}
+	h.freshBytes = 0
+}
+
+func (h *home) describe() *msg.HomeReport {
+	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standby.view(h.now, h.commit)}
+	if h.spare != nil {
+		r.Spare = h.spare.view(h.now, h.commit)
+		if r.Spare.Current {
+			// A base that the spare holds lets it take a handover at first try.
+			r.Base = min(r.Base, h.spare.theirDurable)
+		}
+	}
+	return r
+}
+
+func (h *home) ready() bool {
+	return h.machine != nil && h.standby.view(h.now, h.commit).Current
+}

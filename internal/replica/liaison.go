@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+const (
+	// beatInterval suits a site with few stores. In a larger one each beats
+	// half as often: its site is still heard from all the time.
+	beatInterval      = 20 * time.Millisecond
+	fewStores         = 2
+	wholeInterval     = 200 * time.Millisecond
+	subscribeInterval = time.Second
+)
+
+// Vitals is what a store's driver knows of its own health.
+type Vitals struct {
+	Stall         time.Duration
+	Full, Leaving bool
+	// Fetched returns the snapshot bytes received for a cell.
+	Fetched func(cell.ID) uint64
+}
+
+// Liaison speaks for a whole store: it beats to the controller with the copies'
+// reports, subscribes to records, and tells gateways the routes that it knows.
+// It is apart from the Groups so that a busy one cannot silence the store.
+type Liaison struct {
+	self     cell.Proc
+	send     func(msg.Addr, msg.Message)
+	interval time.Duration
+
+	records [cell.Count]cell.Record
+	reports [cell.Count]msg.Report
+	// news says that a move waits for a report that has not been sent.
+	news bool
+
+	seq                          uint64
+	beatAt, wholeAt, subscribeAt time.Duration
+}
+
+// NewLiaison returns the Liaison of a store whose process has just started.
+func NewLiaison(self cell.Proc, t *cell.Topology, send func(msg.Addr, msg.Message)) *Liaison {
+	l := &Liaison{self: self, send: send, interval: beatInterval}
+	if len(t.Stores()) > fewStores*cell.Sites {
+		l.interval = pulseInterval
+	}
+	return l
+}
+
+// Learned implements part of Host.
+func (l *Liaison) Learned(r cell.Record) { l.records[r.Cell] = r }
+
+// Route implements part of Host.
+func (l *Liaison) Route(id cell.ID) cell.Route { return l.records[id].Route() }
+
+// Report implements part of Host.
+func (l *Liaison) Report(r msg.Report) {
+	old := l.reports[r.Cell]
+	l.reports[r.Cell] = r
+	// A cell that is open already loses nothing by waiting for the next beat.
+	if r.Home == nil && l.urgent(&r) && (r.Epoch != old.Epoch || r.Marked != old.Marked ||
+		r.LeaseOver != old.LeaseOver || r.Unreached != old.Unreached) {
+		l.news = true
+	}
+}
+
+// urgent reports whether a move may be waiting for a report.
+func (l *Liaison) urgent(r *msg.Report) bool {
+	record := &l.records[r.Cell]
+	if r.Epoch != record.Epoch || !l.matters(r) {
+		return false
+	}
+	return !record.State.Active() && !record.Stuck || record.State == cell.Open && r.Home != nil && r.Home.Ready
+}
+
+// matters reports whether the controller has any use for a report.
+func (l *Liaison) matters(r *msg.Report) bool {
+	return r.Boot != 0 && (r.Boot != l.self.Boot || r.Last.Position > 0 || l.records[r.Cell].Names(l.self.Store))
+}
+
+// HasNews reports whether Tick should be called at once.
+func (l *Liaison) HasNews() bool { return l.news }
+
+// Duties returns how many cells have this process in their pair, or in a plan.
+func (l *Liaison) Duties() (n int) {
+	for i := range l.records {
+		r := &l.records[i]
+		if r.Home == l.self || r.Standby == l.self || r.Plan.Home == l.self || r.Plan.Standby == l.self {
+			n++
+		}
+	}
+	return n
+}
+
+// Tick beats and subscribes when either is due.
+func (l *Liaison) Tick(now time.Duration, v Vitals) {
+	if now >= l.subscribeAt {
+		l.subscribeAt = now + subscribeInterval
+		var sum uint64
+		for i := range l.records {
+			sum += uint64(l.records[i].Epoch)
+		}
+		l.broadcast(&msg.Subscribe{Sum: sum})
+	}
+	if now < l.beatAt && !l.news {
+		return
+	}
+	l.seq++
+	beat := &msg.Beat{Boot: l.self.Boot, Seq: l.seq, Stall: v.Stall, Full: v.Full, Leaving: v.Leaving}
+	if beat.Whole = now >= l.wholeAt && !l.news; beat.Whole {
+		l.wholeAt = now + wholeInterval
+	}
+	for i := range l.reports {
+		if r := &l.reports[i]; beat.Whole && l.matters(r) || l.urgent(r) {
+			r.Fetched = v.Fetched(r.Cell)
+			beat.Reports = append(beat.Reports, *r)
+		}
+	}
+	l.beatAt, l.news = now+l.interval-TickInterval/2, false
+	l.broadcast(beat)
+}
+
+func (l *Liaison) broadcast(m msg.Message) {
+	for site := range cell.Site(cell.Sites) {
+		l.send(msg.To(cell.Member(site)), m)
+	}
+}
+
+// Step takes a gateway's RouteQuery, or Records, which also go to every Group.
+func (l *Liaison) Step(from msg.Addr, m msg.Message) {
+	switch m := m.(type) {
+	case *msg.RouteQuery:
+		answer := &msg.Routes{}
+		for _, id := range m.Cells {
+			answer.Routes = append(answer.Routes, l.Route(id))
+		}
+		for id := 0; len(m.Cells) == 0 && id < cell.Count; id++ {
+			answer.Routes = append(answer.Routes, l.Route(cell.ID(id)))
+		}
+		l.send(from, answer)
+	case *msg.Records:
+		if len(m.Records) < cell.Count {
+			return
+		}
+		// A member whose whole table is behind may have lost its disk.
+		newer := &msg.Records{}
+		for _, r := range m.Records {
+			if own := l.records[r.Cell]; own.Epoch > r.Epoch {
+				newer.Records = append(newer.Records, own)
+			}
+		}
+		if len(newer.Records) > 0 {
+			l.send(from, newer)
+		}
+	}
+}

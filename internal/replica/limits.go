@@ -1,0 +1,68 @@
+package replica
+
+import "time"
+
+// TickInterval is how often a driver calls Group.Tick and Liaison.Tick.
+const TickInterval = 10 * time.Millisecond
+
+// pulseInterval is how often a copy probes its followers, feeds its spare,
+// applies what it follows, sends its mail and reports. Copies take turns over
+// the ticks in between, so that no one tick is long.
+const pulseInterval = 50 * time.Millisecond
+
+// Leases.
+const (
+	// MaxLease bounds a standby's promise. A home asks for no more than keeps
+	// its lease unbroken, since a failover must wait the promise out.
+	MaxLease = 400 * time.Millisecond
+	// leaseSlack is the lateness of a probe's answer that a lease rides out.
+	leaseSlack = 70 * time.Millisecond
+	// leaseMargin: a home uses all but 1/leaseMargin of a promise, which allows
+	// for its clock running that much slower than the standby's.
+	leaseMargin = 10
+	// minProbeGap spaces the probes sent for reads that have no lease.
+	minProbeGap = 2 * time.Millisecond
+)
+
+// Admission.
+const (
+	maxUnappliedBytes   = 8 << 20
+	maxUnappliedEntries = 1 << 16
+	// Writes stop while the standby's apply lag is past both of these, which
+	// bounds the work left at a promotion.
+	maxApplyLag        = 300 * time.Millisecond
+	maxApplyLagEntries = 4096
+	// maxStandbyQuiet is when a home starts refusing writes outright. That is
+	// kinder than appending them, after which their outcome is unknown.
+	maxStandbyQuiet = 1500 * time.Millisecond
+	maxWaitingReads = 1 << 15
+	maxWait         = 1500 * time.Millisecond
+	maxParkedBytes  = 4 << 20
+	// itemOverheadBytes is what an entry or a message costs beyond its payload.
+	itemOverheadBytes = 64
+)
+
+// Replication.
+const (
+	maxAppendBytes = 256 << 10
+	maxWindowBytes = 4 << 20
+	maxCacheBytes  = maxUnappliedBytes + maxWindowBytes
+	maxApplyBytes  = 256 << 10
+	// spareCatchUpBytes is what a spare is sent at each pulse beyond twice the
+	// cell's own writing, so that it always gains and never floods the home.
+	spareCatchUpBytes = 32 << 10
+	// nearEntries is how far behind a follower may be and still be better
+	// served by the log than by a tail and a snapshot.
+	nearEntries = 4096
+	// maxCurrentLag is how far behind a follower may be and still take over.
+	maxCurrentLag = 700 * time.Millisecond
+	maxLagSamples = 256
+)
+
+// Mail.
+const (
+	parcelTimeout  = 500 * time.Millisecond
+	maxParcelTries = 4 // beyond which the time-out stops growing
+	// detourTime is how long parcels keep to a way round a cut link.
+	detourTime = 5 * time.Second
+)

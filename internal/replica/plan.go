@@ -1,0 +1,56 @@
+package replica
+
+import "github.com/ferrowise/cellgate/internal/cell"
+
+// joinPlan takes up this copy's parts in a plan. It may be the witness as well
+// as one of the next pair.
+func (c *Copy) joinPlan() {
+	plan := c.record.Plan
+	if plan.Witness == c.self && c.record.Forced == c.record.Epoch && !c.complete() {
+		// The operator chose this copy's state, and with it the loss of a tail
+		// that nothing connects to that state.
+		c.log.reset(c.applied)
+	}
+	if plan.Witness == c.self && plan.Home != c.self {
+		c.handover = c.handOver(plan.Home.Store, asNextHome)
+	}
+	switch {
+	case plan.Standby == c.self:
+		c.follower = &follower{Copy: c, source: plan.Home.Store, part: asNextStandby}
+	case plan.Home != c.self:
+	case !c.complete():
+		c.unreached = true
+	case plan.Witness == c.self:
+		c.mark(c.log.last())
+	default:
+		c.follower = &follower{Copy: c, source: plan.Witness.Store, part: asNextHome}
+	}
+}
+
+// mark appends the next home's marker above the witness's last entry. Only now
+// may the next home serve its log: without the marker, a copy of it could pass
+// for a later log than the witness's while lacking some of its entries.
+func (c *Copy) mark(above cell.Position) {
+	if c.overwrite(above, []cell.Entry{{Epoch: c.record.Epoch}}) {
+		c.follower = nil
+		c.handover = c.handOver(c.record.Plan.Standby.Store, asNextStandby)
+	}
+}
+
+// marked reports whether the log on disk ends at this epoch's marker.
+func (c *Copy) marked() bool {
+	plan := &c.record.Plan
+	return c.record.State == cell.CatchingUp && (plan.Home == c.self || plan.Standby == c.self) &&
+		c.log.span.Last().Epoch == c.record.Epoch && c.log.settled()
+}
+
+// overwrite replaces the log above a position. If that would undo applied
+// entries it discards the copy instead, and returns false.
+func (c *Copy) overwrite(above cell.Position, entries []cell.Entry) bool {
+	if above < c.applied.Position {
+		c.discard(ErrDiverged)
+		return false
+	}
+	c.log.replace(above, entries)
+	return true
+}

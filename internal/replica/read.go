@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// waitingRead is a read that found no lease. The standby's answer to any Append
+// above Seq after shows that this copy was still home once the read had arrived.
+type waitingRead struct {
+	letter
+	request *msg.Request
+	after   uint64
+}
+
+// read answers from the applied state. The state cannot change during the call,
+// and now was read after the request arrived, so a lease that covers now covers
+// the read however long the process is paused in between.
+func (h *home) read(l letter, r *msg.Request) {
+	switch {
+	case h.now < h.lease:
+		h.query(l.from, r)
+	case len(h.reads) >= maxWaitingReads:
+		h.fail(l.from, r.ID, msg.Overloaded)
+	default:
+		h.reads = append(h.reads, waitingRead{l, r, h.seq})
+	}
+}
+
+func (h *home) query(from msg.Addr, r *msg.Request) {
+	result, err := h.machine.Query(h.disk, r.Body)
+	if err != nil {
+		h.fail(from, r.ID, msg.Unavailable)
+		h.discard(err)
+		return
+	}
+	h.host.Send(from, &msg.Reply{ID: r.ID, Body: result})
+}
+
+// confirmed takes the standby's answer to a probe.
+func (h *home) confirmed(m *msg.Ack) {
+	h.lease = max(h.lease, m.Sent+m.Lease-m.Lease/leaseMargin)
+	for len(h.reads) > 0 && (h.reads[0].after < m.Seq || h.now < h.lease) {
+		r := h.reads[0]
+		h.reads[0], h.reads = waitingRead{}, h.reads[1:]
+		h.query(r.from, r.request)
+	}
+}
+
+func (h *home) expireReads() {
+	h.reads = slices.DeleteFunc(h.reads, func(r waitingRead) bool {
+		if h.now >= r.until {
+			h.turnAway(r.letter, msg.Unavailable)
+		}
+		return h.now >= r.until
+	})
+}
