@@ -1,0 +1,113 @@
+package consensus
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+)
+
+// The boot rule. Raft assumes that a member remembers its votes and acks, and a
+// member cannot tell that its disk is old. So none trusts its disk alone:
+//
+//  1. Every packet bears its sender's token, a random number kept in memory.
+//  2. A member that sees a peer's token change rebuilds its Raft state, which
+//     forgets all the votes and acks that it has counted.
+//  3. A Raft message also names the receiver's token, and is void for any other.
+//  4. On every boot a member takes no part until three peers answer its hello.
+//  5. Before its first answer to a boot, a peer draws a new token. It answers
+//     with its whole disk.
+//  6. The member adopts the most advanced of the four logs, and a term above
+//     all four.
+//  7. An empty disk is the fixed snapshot at origin, so a first boot is no
+//     special case.
+//
+// Take a quorum that includes something which the member said and then lost. One
+// of its other two members answered the hello. If that one had already given its
+// part, the member has now copied a term and a log that cover it. If it gives its
+// part later, the part bears a new token, and the count starts again. This needs
+// no clock, but it allows only one bad disk at a time.
+
+const (
+	helloEvery  = 100 * time.Millisecond
+	bootAnswers = 3
+)
+
+// boot is the state of steps 4 to 6.
+type boot struct {
+	nonce     uint64
+	nextHello time.Duration
+	answers   [cell.Sites + 1]*image
+	answered  int
+}
+
+// noteToken is step 2.
+func (n *Node) noteToken(now time.Duration, from cell.NodeID, token uint64) {
+	if n.peers[from].token == token {
+		return
+	}
+	n.peers[from].token = token
+	if n.raft != nil {
+		n.rebuild(now)
+	}
+}
+
+// maybeSayHello is step 4.
+func (n *Node) maybeSayHello(now time.Duration) {
+	if now < n.boot.nextHello {
+		return
+	}
+	n.boot.nextHello = now + helloEvery
+	for id := range n.others {
+		if n.boot.answers[id] == nil {
+			n.send(id, &packet{kind: kindHello, nonce: n.boot.nonce})
+		}
+	}
+}
+
+// answerHello is step 5. A member answers even while it boots itself, or a
+// restart of all five would never end.
+func (n *Node) answerHello(from cell.NodeID, nonce uint64) {
+	if p := &n.peers[from]; p.nonce != nonce {
+		// The peer's new life may have another clock, and takes no part yet.
+		*p = peer{token: p.token, nonce: nonce, trip: p.trip}
+		n.token = n.cfg.Rand.Uint64()
+		n.watch.nextBeat = 0
+	}
+	n.send(from, &packet{kind: kindAnswer, nonce: nonce, image: n.log.image()})
+}
+
+func (n *Node) takeAnswer(now time.Duration, from cell.NodeID, p *packet) {
+	b := &n.boot
+	if n.raft != nil || p.nonce != b.nonce || b.answers[from] != nil {
+		return
+	}
+	b.answers[from] = &p.image
+	if b.answered++; b.answered < bootAnswers {
+		return
+	}
+	if n.failed = n.adopt(); n.failed == nil {
+		n.rebuild(now)
+	}
+}
+
+// adopt is step 6.
+func (n *Node) adopt() error {
+	best := n.log.image()
+	term := best.term
+	for _, im := range n.boot.answers {
+		if im == nil {
+			continue
+		}
+		term = max(term, im.term)
+		if best.last().less(im.last()) {
+			best = *im
+		}
+	}
+	best.term, best.vote = term+1, 0
+	n.boot = boot{}
+	if err := n.log.replace(best); err != nil {
+		return fmt.Errorf("save the adopted Raft log: %w", err)
+	}
+	return n.restore(best.snapshot.proto())
+}
