@@ -68,10 +68,16 @@ func (c *Copy) complete() bool { return c.log.span.Contains(c.applied) }
 // contradicts it, as after a snapshot. A tail above the state stays.
 func (c *Copy) meetState() {
 	if !c.complete() && c.log.span.Beneath.Position <= c.applied.Position {
-		c.log.reset(c.applied)
-		if c.follower != nil {
-			c.follower.matched = 0
-		}
+		c.resetLog(c.applied)
+	}
+}
+
+// resetLog drops every entry, and all that was known about them.
+func (c *Copy) resetLog(beneath cell.Mark) {
+	c.log.restart(beneath, c.disk.Reset(beneath))
+	c.commit = 0
+	if c.follower != nil {
+		c.follower.matched = 0
 	}
 }
 
@@ -176,7 +182,7 @@ func (c *Copy) flush() (more bool) {
 	if c.signal() != c.reported {
 		c.report()
 	}
-	return more || c.log.unwritten > 0
+	return more
 }
 
 // done is the position through which no role needs the entries in memory.
@@ -184,7 +190,7 @@ func (c *Copy) done() cell.Position {
 	switch {
 	case !c.complete():
 		return c.log.last()
-	case c.home != nil && c.home.spare != nil && c.home.spare.next > c.log.cached():
+	case c.home != nil && c.home.spare != nil && c.home.spare.flowing() && c.home.spare.next > c.log.cached():
 		return min(c.applied.Position, c.home.spare.next-1)
 	}
 	return c.applied.Position
@@ -212,8 +218,9 @@ func (c *Copy) apply() (more bool) {
 	if c.follower != nil {
 		c.follower.applyDue = more
 	}
-	if c.home != nil && c.home.machine == nil {
+	if c.home != nil && c.home.machine == nil && c.applied.Position >= c.record.Floor.Position {
 		c.home.start()
+		return true
 	}
 	return more
 }

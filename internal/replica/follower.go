@@ -105,8 +105,7 @@ func (f *follower) maybeStart(m *msg.Append) bool {
 	default:
 		// Prev is committed and this log lacks it, so all that is dropped here
 		// is either divergent or held by both of the last serving pair.
-		f.log.reset(m.Prev)
-		f.matched, f.commit = 0, 0
+		f.resetLog(m.Prev)
 		return true
 	}
 	return false

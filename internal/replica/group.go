@@ -21,6 +21,7 @@ type Group struct {
 	// dirty has the copies that need a flush, and waiting those with disk
 	// writes under way.
 	dirty, waiting copySet
+	synced         Ticket
 	// ticks counts the TickIntervals that have been dealt with.
 	ticks int64
 }
@@ -81,8 +82,9 @@ func (g *Group) Step(now time.Duration, from msg.Addr, m msg.Message) {
 
 // Synced says that the disk's writes are durable through a ticket.
 func (g *Group) Synced(now time.Duration, ticket Ticket) {
+	g.synced = ticket
 	for _, c := range g.waiting.take() {
-		g.touch(now, c.id).synced(ticket)
+		g.touch(now, c.id)
 	}
 }
 
@@ -119,11 +121,11 @@ func (g *Group) Tick(now time.Duration) {
 }
 
 // Flush writes, applies and sends what the calls since the last Flush made due.
-// It must follow them before the next Synced, and reports whether it should be
-// called again without waiting for an event.
+// It reports whether it should be called again without waiting for an event.
 func (g *Group) Flush(now time.Duration) (more bool) {
 	for _, c := range g.dirty.take() {
 		c.now = now
+		c.synced(g.synced)
 		if c.flush() {
 			g.dirty.add(c)
 		}

@@ -60,11 +60,8 @@ func (h *home) resume(old *sender, from cell.Position, to cell.NodeID, part part
 	return s
 }
 
-// start opens the machine once the state holds all that earlier homes committed.
+// start opens the machine. The state must hold all that earlier homes committed.
 func (h *home) start() {
-	if h.applied.Position < h.record.Floor.Position {
-		return
-	}
 	machine, err := h.host.OpenMachine(h.id, h.disk)
 	if err != nil {
 		h.discard(err)
@@ -72,7 +69,6 @@ func (h *home) start() {
 	}
 	h.machine = machine
 	h.unpark()
-	h.flush()
 }
 
 // resign ends the tenure. An appended write may yet be committed by the next
@@ -93,7 +89,7 @@ func (h *home) resign() {
 func (h *home) admit() msg.Status {
 	v := h.standby.view(h.now, h.commit)
 	switch {
-	case v.Quiet > maxStandbyQuiet:
+	case v.Quiet > maxQuiet:
 		return msg.Unavailable
 	case h.unappliedBytes > maxUnappliedBytes || len(h.waiters) >= maxUnappliedEntries,
 		h.record.State == cell.Serving && v.LagTime > maxApplyLag+v.Quiet && v.Lag > maxApplyLagEntries:

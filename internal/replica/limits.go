@@ -32,9 +32,9 @@ const (
 	// bounds the work left at a promotion.
 	maxApplyLag        = 300 * time.Millisecond
 	maxApplyLagEntries = 4096
-	// maxStandbyQuiet is when a home starts refusing writes outright. That is
-	// kinder than appending them, after which their outcome is unknown.
-	maxStandbyQuiet = 1500 * time.Millisecond
+	// maxQuiet is when a silent follower is given up on. A home then refuses
+	// writes, which is kinder than appending them to an unknown outcome.
+	maxQuiet        = 1500 * time.Millisecond
 	maxWaitingReads = 1 << 15
 	maxWait         = 1500 * time.Millisecond
 	maxParkedBytes  = 4 << 20

@@ -76,8 +76,6 @@ func (l *log) restart(beneath cell.Mark, ticket Ticket) {
 	*l = log{disk: l.disk, span: cell.Span{Beneath: beneath}, writes: []write{{ticket, beneath.Position}}}
 }
 
-func (l *log) reset(beneath cell.Mark) { l.restart(beneath, l.disk.Reset(beneath)) }
-
 // write hands the new entries to the disk.
 func (l *log) write() {
 	if l.unwritten == 0 {

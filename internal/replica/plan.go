@@ -9,7 +9,7 @@ func (c *Copy) joinPlan() {
 	if plan.Witness == c.self && c.record.Forced == c.record.Epoch && !c.complete() {
 		// The operator chose this copy's state, and with it the loss of a tail
 		// that nothing connects to that state.
-		c.log.reset(c.applied)
+		c.resetLog(c.applied)
 	}
 	if plan.Witness == c.self && plan.Home != c.self {
 		c.handover = c.handOver(plan.Home.Store, asNextHome)
@@ -44,10 +44,10 @@ func (c *Copy) marked() bool {
 		c.log.span.Last().Epoch == c.record.Epoch && c.log.settled()
 }
 
-// overwrite replaces the log above a position. If that would undo applied
+// overwrite replaces the log above a position. If that would undo committed
 // entries it discards the copy instead, and returns false.
 func (c *Copy) overwrite(above cell.Position, entries []cell.Entry) bool {
-	if above < c.applied.Position {
+	if above < max(c.applied.Position, c.commit) {
 		c.discard(ErrDiverged)
 		return false
 	}

@@ -60,10 +60,12 @@ func (c *Copy) handOver(to cell.NodeID, part part) *sender {
 // send sends new entries, up to about budget bytes, or a probe if one is due.
 func (s *sender) send(budget int) {
 	for {
-		// Whatever has been trimmed, the follower will say that it lacks.
-		s.next = max(s.next, s.log.span.Beneath.Position+1)
+		if beneath := s.log.span.Beneath.Position; s.next <= beneath {
+			// Whatever has been trimmed, the follower will say that it lacks.
+			s.next, s.start = beneath+1, msg.StartNone
+		}
 		var entries []cell.Entry
-		if s.next <= s.log.last() && budget > 0 && s.windowBytes < maxWindowBytes {
+		if s.next <= s.log.last() && budget > 0 && s.flowing() {
 			var err error
 			entries, err = s.log.read(s.next, s.log.last(), min(budget, maxAppendBytes))
 			if errors.Is(err, ErrTrimmed) {
@@ -78,6 +80,11 @@ func (s *sender) send(budget int) {
 		}
 		budget -= s.emit(entries)
 	}
+}
+
+// flowing reports whether the follower is taking entries. If not, it is only probed.
+func (s *sender) flowing() bool {
+	return s.windowBytes < maxWindowBytes && s.now-s.heard <= maxQuiet
 }
 
 func (s *sender) emit(entries []cell.Entry) (bytes int) {
