@@ -46,6 +46,7 @@ const (
 // Reply answers a Request.
 type Reply struct {
 	ID     uint64
+	Cell   cell.ID
 	Status Status
 	// Route is the store's view of the cell, unless the status is Done.
 	Route *cell.Route
@@ -87,6 +88,7 @@ func (m *Request) code(c *codec.Coder) {
 
 func (m *Reply) code(c *codec.Coder) {
 	codec.Uint(c, &m.ID)
+	codec.Uint(c, &m.Cell)
 	codec.Uint(c, &m.Status)
 	codec.Optional(c, &m.Route, cell.CodeRoute)
 	codec.Uint(c, &m.ShedStore)

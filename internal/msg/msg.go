@@ -1,7 +1,8 @@
 // Package msg defines the messages between nodes and their encoding.
 //
-// The network may lose, delay, repeat and reorder any message. Every protocol
-// here repeats what matters until it sees the effect.
+// The network may lose, delay and reorder any message, and repeat any but a
+// Request, whose refusal must be final. Every protocol here sends what matters
+// again until it sees the effect.
 package msg
 
 import (

@@ -109,7 +109,7 @@ func (c *Copy) turnAway(l letter, why msg.Status) {
 // fail answers a request with anything but a result.
 func (c *Copy) fail(to msg.Addr, id uint64, status msg.Status) {
 	route := c.record.Route()
-	c.host.Send(to, &msg.Reply{ID: id, Status: status, Route: &route})
+	c.host.Send(to, &msg.Reply{ID: id, Cell: c.id, Status: status, Route: &route})
 }
 
 // parking holds the messages that came a moment too early: before their record,

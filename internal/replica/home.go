@@ -112,7 +112,7 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 	// Even a write that changed nothing takes an entry: its result may rest on
 	// entries that are not committed, or on a home that has been replaced.
 	h.appendEntry()
-	h.hold(from, &msg.Reply{ID: r.ID, Body: result})
+	h.hold(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result})
 }
 
 // begin starts the next entry.

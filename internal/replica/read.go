@@ -35,7 +35,7 @@ func (h *home) query(from msg.Addr, r *msg.Request) {
 		h.discard(err)
 		return
 	}
-	h.host.Send(from, &msg.Reply{ID: r.ID, Body: result})
+	h.host.Send(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result})
 }
 
 // confirmed takes the standby's answer to a probe.

@@ -46,9 +46,10 @@ func (c *Copy) sendFrom(p cell.Position, to cell.NodeID, part part) *sender {
 // first asking what the follower has, which takes a round trip off the outage:
 // a spare holds the base already, and any other store can start a tail there.
 func (c *Copy) handOver(to cell.NodeID, part part) *sender {
-	base := c.record.Base
-	if _, held := c.log.span.At(base); !held || c.log.last()-base > 2*nearEntries {
-		return c.sendFrom(max(c.log.span.Beneath.Position, min(c.applied.Position, c.log.last())), to, part)
+	base, last := c.record.Base, c.log.last()
+	if _, held := c.log.span.At(base); !held || last-base > 2*nearEntries {
+		// Too much to send on a guess: the follower most likely has it.
+		return c.sendFrom(last-min(last-c.log.span.Beneath.Position, nearEntries/8), to, part)
 	}
 	s := c.sendFrom(base, to, part)
 	if part == asNextStandby {
