@@ -1,0 +1,94 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Every failed call matches exactly one of these with errors.Is.
+var (
+	// ErrNotApplied means that no attempt of this call has taken or will take
+	// effect. It says nothing of earlier calls with the same key.
+	ErrNotApplied = errors.New("not applied")
+	// ErrOutcomeUnknown means that the write may have taken effect, or may yet.
+	ErrOutcomeUnknown = errors.New("outcome unknown")
+)
+
+// Code is the API's reason for refusing a request. A failed call matches one
+// with errors.Is only if it also matches ErrNotApplied.
+type Code string
+
+func (c Code) Error() string { return string(c) }
+
+// The codes.
+const (
+	ErrInvalidRequest    Code = "invalid_request"
+	ErrUnauthorized      Code = "unauthorized"
+	ErrForbidden         Code = "forbidden"
+	ErrAccountNotFound   Code = "account_not_found"
+	ErrTransferNotFound  Code = "transfer_not_found"
+	ErrTooLarge          Code = "too_large"
+	ErrInsufficientFunds Code = "insufficient_funds"
+	ErrBalanceLimit      Code = "balance_limit"
+	ErrKeyReused         Code = "key_reused"
+	ErrOverloaded        Code = "overloaded"
+	ErrCellUnavailable   Code = "cell_unavailable"
+)
+
+// recorded reports whether the code comes from what is stored under the key, and
+// so speaks for every attempt, not just the one that it answers.
+func (c Code) recorded() bool {
+	return c == ErrInsufficientFunds || c == ErrBalanceLimit || c == ErrKeyReused
+}
+
+// Error is the type of every error from a call.
+type Error struct {
+	// Unknown says that some attempt of a write may take effect, whatever the
+	// last one was told.
+	Unknown bool
+	// Key is the write's idempotency key.
+	Key      string
+	Attempts int
+	// Status, Code and Detail are from the last attempt's answer, if it had one.
+	Status int
+	Code   Code
+	Detail string
+	// Err is the failure of the connection or the context, if there was one.
+	Err error
+}
+
+func (e *Error) outcome() error {
+	if e.Unknown {
+		return ErrOutcomeUnknown
+	}
+	return ErrNotApplied
+}
+
+func (e *Error) Error() string {
+	text := "cellgate: " + e.outcome().Error()
+	if e.Attempts > 1 {
+		text += fmt.Sprintf(" after %d attempts", e.Attempts)
+	}
+	if e.Unknown && e.Key != "" {
+		text += fmt.Sprintf(" (key %q)", e.Key)
+	}
+	if e.Code != "" {
+		text += ": " + string(e.Code)
+	} else if e.Status != 0 {
+		text += fmt.Sprintf(": HTTP status %d", e.Status)
+	}
+	if e.Detail != "" {
+		text += ": " + e.Detail
+	}
+	if e.Err != nil {
+		text += ": " + e.Err.Error()
+	}
+	return text
+}
+
+// Is matches the outcome, and the code unless the outcome is unknown.
+func (e *Error) Is(target error) bool {
+	return target == e.outcome() || !e.Unknown && e.Code != "" && target == error(e.Code)
+}
+
+func (e *Error) Unwrap() error { return e.Err }

@@ -1,0 +1,171 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/codec"
+	"github.com/ferrowise/cellgate/internal/wallet"
+)
+
+// File is a CSV file that has been checked.
+//
+// Its rows wait in a temporary file, in batches of one cell. So the search for
+// repeated ids holds one cell in memory at a time, the source may be a pipe, and
+// what is sent is what was checked, even if the source changes meanwhile.
+type File struct {
+	// Accounts counts the different ids, and Total adds up their balances.
+	Accounts int64        `json:"accounts"`
+	Total    wallet.Money `json:"total"`
+	// Repeats counts the rows that say just what an earlier row said.
+	Repeats int64    `json:"repeats"`
+	BadRows Problems `json:"bad_rows"`
+
+	spool   *os.File
+	size    int64
+	batches []extent
+}
+
+// extent is the place of one batch in the spool.
+type extent struct {
+	cell   cell.ID
+	offset int64
+	bytes  int
+}
+
+// Read checks a whole file. Bad rows are listed in the result; an error means
+// that the file could not be read as a table at all. The caller closes the File.
+func Read(ctx context.Context, source io.Reader, options Options) (*File, error) {
+	table, err := openTable(source, options)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{}
+	if f.spool, err = os.CreateTemp("", "cellgate-import-"); err != nil {
+		return nil, fmt.Errorf("make a temporary file (TMPDIR sets where): %w", err)
+	}
+	// The name goes at once, so that no balances stay behind after a kill.
+	if err = os.Remove(f.spool.Name()); err == nil {
+		err = f.fill(ctx, table)
+	}
+	if err == nil {
+		err = f.findRepeats(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	f.BadRows.sort()
+	return f, nil
+}
+
+// Close frees the temporary file.
+func (f *File) Close() error { return f.spool.Close() }
+
+// Send opens the file's accounts, and is safe to run again. It sends nothing if
+// any row is bad. progress is as for Accounts, and ends at Accounts + Repeats.
+func (f *File) Send(ctx context.Context, target Target, progress func(done int64)) (Summary, error) {
+	if f.BadRows.Count > 0 {
+		return Summary{}, f.BadRows.List[0]
+	}
+	return send(ctx, target, progress, func(yield func([]row, error) bool) {
+		for _, e := range f.batches {
+			if !yield(f.load(e)) {
+				return
+			}
+		}
+	})
+}
+
+func (f *File) fill(ctx context.Context, t *table) error {
+	var b batcher
+	for ctx.Err() == nil {
+		r, err := t.next()
+		if err == nil {
+			err = f.save(b.add(r))
+		}
+		if p, bad := errors.AsType[Problem](err); bad {
+			f.BadRows.add(p.Line, "%s", p.Cause)
+		} else if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	for _, rest := range b {
+		if err := f.save(rest); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (f *File) findRepeats(ctx context.Context) error {
+	var byCell [cell.Count][]extent
+	for _, e := range f.batches {
+		byCell[e.cell] = append(byCell[e.cell], e)
+	}
+	seen := map[string]row{}
+	for _, extents := range byCell {
+		clear(seen)
+		for _, e := range extents {
+			rows, err := f.load(e)
+			if err = errors.Join(err, ctx.Err()); err != nil {
+				return err
+			}
+			for _, r := range rows {
+				f.count(r, seen)
+			}
+		}
+	}
+	return nil
+}
+
+func (f *File) count(r row, seen map[string]row) {
+	switch first, repeated := seen[r.ID]; {
+	case !repeated:
+		seen[r.ID] = r
+		f.Accounts++
+		f.Total = f.Total.Add(wallet.MoneyOf(r.Balance))
+	case first.Balance == r.Balance:
+		f.Repeats++
+	default:
+		f.BadRows.add(r.line, "id %q has balance %d here, but %d on line %d", r.ID, r.Balance, first.Balance, first.line)
+	}
+}
+
+func codeRows(k *codec.Coder, rows *[]row) {
+	codec.Slice(k, rows, wallet.MaxImportBatch, func(k *codec.Coder, r *row) {
+		codec.String(k, &r.ID)
+		codec.Int(k, &r.Balance)
+		codec.Int(k, &r.line)
+	})
+}
+
+func (f *File) save(rows []row) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	w := codec.Writer(nil)
+	codeRows(&w, &rows)
+	n, err := f.spool.Write(w.Buffer())
+	if err != nil {
+		return fmt.Errorf("write a temporary file (TMPDIR sets where): %w", err)
+	}
+	f.batches = append(f.batches, extent{cell.Of(rows[0].ID), f.size, n})
+	f.size += int64(n)
+	return nil
+}
+
+func (f *File) load(e extent) (rows []row, err error) {
+	buf := make([]byte, e.bytes)
+	if _, err := f.spool.ReadAt(buf, e.offset); err != nil {
+		return nil, fmt.Errorf("read a temporary file: %w", err)
+	}
+	r := codec.Reader(buf)
+	codeRows(&r, &rows)
+	return rows, r.Done()
+}

@@ -1,0 +1,205 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/runes"
+	"golang.org/x/text/transform"
+)
+
+const (
+	// headBytes is how much of a file is searched for the header.
+	headBytes = 64 << 10
+	// maxRowBytes keeps an unclosed quote from reading the rest into memory.
+	maxRowBytes = 1 << 20
+	delimiters  = ",;\t|"
+)
+
+var errLongRow = errors.New("a row is over 1 MiB long; look for a quote (\") that is never closed")
+
+// table reads the rows beneath a header.
+type table struct {
+	csv     *csv.Reader
+	budget  *budget
+	options Options
+	header
+	// line is where the last row began.
+	line int64
+}
+
+type header struct {
+	delimiter rune
+	// above counts the lines above the header, and offset their bytes.
+	above  int64
+	offset int
+	// id and balance are columns, of width in all.
+	id, balance, width int
+}
+
+func openTable(source io.Reader, options Options) (*table, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	text, head, err := peek(transform.NewReader(source, unicode.BOMOverride(transform.Nop)))
+	if err == nil && bytes.ContainsRune(head, '\r') && !bytes.ContainsRune(head, '\n') {
+		// Excel's "CSV (Macintosh)" ends lines with a carriage return alone.
+		text, head, err = peek(transform.NewReader(text, runes.Map(returnToNewline)))
+	}
+	if err != nil {
+		return nil, err
+	}
+	h, err := findHeader(head)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := text.Discard(h.offset); err != nil {
+		return nil, err
+	}
+	t := &table{budget: &budget{source: text}, options: options, header: h}
+	t.csv = newCSV(t.budget, h.delimiter)
+	_, err = t.record()
+	return t, err
+}
+
+func peek(r io.Reader) (*bufio.Reader, []byte, error) {
+	text := bufio.NewReaderSize(r, headBytes)
+	head, err := text.Peek(headBytes)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return text, head, err
+}
+
+func returnToNewline(r rune) rune {
+	if r == '\r' {
+		return '\n'
+	}
+	return r
+}
+
+func newCSV(r io.Reader, delimiter rune) *csv.Reader {
+	c := csv.NewReader(r)
+	c.Comma, c.FieldsPerRecord, c.ReuseRecord = delimiter, -1, true
+	return c
+}
+
+// findHeader finds the first line that names both columns, and so the delimiter.
+func findHeader(head []byte) (h header, err error) {
+	if bytes.IndexByte(head, 0) >= 0 && !bytes.Contains(bytes.ToLower(head), []byte("balance")) || bytes.HasPrefix(head, []byte("PK\x03\x04")) {
+		return h, errors.New(`this is not CSV text, but a workbook, an archive or UTF-16 with no byte order mark; save it as "CSV UTF-8"`)
+	}
+	for line := range bytes.Lines(head) {
+		for _, h.delimiter = range delimiters {
+			names, _ := newCSV(bytes.NewReader(head[h.offset:]), h.delimiter).Read()
+			for i, name := range names {
+				names[i] = strings.ToLower(strings.TrimSpace(name))
+			}
+			h.id, h.balance, h.width = slices.Index(names, "id"), slices.Index(names, "balance"), len(names)
+			if h.id < 0 || h.balance < 0 || len(bytes.TrimSpace(line)) == 0 {
+				continue
+			}
+			if slices.Contains(names[h.id+1:], "id") || slices.Contains(names[h.balance+1:], "balance") {
+				return h, Problem{h.above + 1, `two columns are named "id", or two "balance"; rename one`}
+			}
+			return h, nil
+		}
+		h.above++
+		h.offset += len(line)
+	}
+	first, _, _ := bytes.Cut(bytes.TrimSpace(head), []byte("\n"))
+	if len(first) == 0 {
+		return h, errors.New("the file is empty")
+	}
+	return h, fmt.Errorf(`no header row with the columns "id" and "balance"; the file begins %s`, quote(string(bytes.TrimSpace(first))))
+}
+
+// next returns the next row, a Problem for a bad one, or io.EOF.
+func (t *table) next() (r row, err error) {
+	var fields []string
+	for blank(fields) {
+		if fields, err = t.record(); err != nil {
+			return r, err
+		}
+	}
+	r.line = t.line
+	if !t.aligned(fields) {
+		return r, Problem{t.line, fmt.Sprintf("%s has %d columns, but the header has %d; a value with %q in it needs quotes",
+			quote(strings.Join(fields, string(t.delimiter))), len(fields), t.width, t.delimiter)}
+	}
+	// The fields share one string with the whole row, which may be long.
+	r.ID = strings.Clone(fields[t.id])
+	if err := t.options.checkID(r.ID); err != nil {
+		return r, Problem{t.line, fmt.Sprintf("id %s %v", quote(r.ID), err)}
+	}
+	if r.Balance, err = t.options.parseBalance(fields[t.balance]); err != nil {
+		return r, Problem{t.line, fmt.Sprintf("balance %s of id %q %v", quote(fields[t.balance]), r.ID, err)}
+	}
+	return r, nil
+}
+
+func (t *table) record() ([]string, error) {
+	t.budget.left = maxRowBytes
+	fields, err := t.csv.Read()
+	if t.budget.left <= 0 {
+		return nil, fmt.Errorf("after line %d: %w", t.line, errLongRow)
+	}
+	if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+		t.line = t.above + int64(bad.StartLine)
+		return nil, Problem{t.line, fmt.Sprintf(`%v; put a value that has a " in quotes, and double the "`, bad.Err)}
+	}
+	if err != nil {
+		return nil, err
+	}
+	line, _ := t.csv.FieldPos(0)
+	t.line = t.above + int64(line)
+	return fields, nil
+}
+
+// aligned reports whether the id and the balance are surely under their names.
+// A row of another width may have had a value split, as by 1,234 without quotes.
+func (t *table) aligned(fields []string) bool {
+	last := max(t.id, t.balance)
+	switch {
+	case len(fields) > t.width:
+		return last == t.width-1 && blank(fields[t.width:])
+	case len(fields) < t.width:
+		return last == 1 && len(fields) > last
+	}
+	return true
+}
+
+func blank(fields []string) bool {
+	return !slices.ContainsFunc(fields, func(f string) bool { return strings.TrimSpace(f) != "" })
+}
+
+// quote shows a value on one short line, whatever it holds.
+func quote(value string) string {
+	const most = 60
+	if len(value) > most {
+		return fmt.Sprintf("%q...", strings.ToValidUTF8(value[:most], ""))
+	}
+	return fmt.Sprintf("%q", value)
+}
+
+// budget is a reader that fails once left bytes have been read.
+type budget struct {
+	source io.Reader
+	left   int
+}
+
+func (b *budget) Read(p []byte) (int, error) {
+	if b.left <= 0 {
+		return 0, errLongRow
+	}
+	n, err := b.source.Read(p)
+	b.left -= n
+	return n, err
+}
