@@ -86,7 +86,7 @@ func (e *end) read(now time.Duration) {
 
 func (e *end) tellPeer(now time.Duration, k kind, payload []byte) {
 	switch {
-	case k != kindData && e.peer.handshakeCut():
+	case k == kindReset && e.peer.opening(), k == kindClose && e.peer.handshakeCut():
 		// The node gave up on a connection that never existed. Keeping each
 		// such attempt until the heal would use up the descriptors.
 		e.close()

@@ -1,0 +1,221 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowise/cellgate/internal/lab"
+)
+
+// labCommands builds the commands under `lab`, which share its --dir.
+type labCommands struct{ dir string }
+
+func labCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "lab",
+		Short: "Run five sites on this machine, and break them",
+		Long: "Runs five sites, a to e, on this machine: each node its own process, with 30 to 90 ms between sites.\n" +
+			"A fault is in force when its command returns.",
+		Example: "  cellgate lab up --dir /tmp/lab\n  cellgate lab cut c --dir /tmp/lab\n  cellgate status --dir /tmp/lab\n" +
+			"  cellgate lab heal --dir /tmp/lab\n  cellgate lab down --dir /tmp/lab",
+		Args: labArgs(cobra.NoArgs),
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	c := new(labCommands)
+	cmd.PersistentFlags().StringVar(&c.dir, "dir", "", "the lab's `folder`")
+	cmd.AddCommand(
+		c.up(), c.info(), c.cut(), c.degrade(), c.push(), c.proxy(),
+		c.whole("down", "Stop the lab, keeping its data", (*lab.Lab).Down),
+		c.whole("heal", "End every cut and other network fault", (*lab.Lab).Heal),
+		c.onNodes("kill", "Kill a node or a site with SIGKILL", (*lab.Lab).Kill),
+		c.onNodes("stop", "Shut a node or a site down with SIGTERM", (*lab.Lab).Stop),
+		c.onNodes("pause", "Freeze a node or a site with SIGSTOP", (*lab.Lab).Pause),
+		c.onNodes("resume", "Wake a node or a site with SIGCONT", (*lab.Lab).Resume),
+		c.onNodes("start", "Start a node or a site on whatever its data folder holds", (*lab.Lab).Start),
+	)
+	return cmd
+}
+
+// labArgs makes a wrong number of arguments a usage error.
+func labArgs(check cobra.PositionalArgs) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if err := check(cmd, args); err != nil {
+			return exitError{exitUsage, fmt.Errorf("%w; usage: %s", err, cmd.UseLine())}
+		}
+		return nil
+	}
+}
+
+// labError makes a wrong argument a usage error.
+func labError(err error) error {
+	if errors.Is(err, lab.ErrInvalid) {
+		return exitError{exitUsage, err}
+	}
+	return err
+}
+
+var errNoLabDir = exitError{exitUsage, errors.New("name the lab's folder with --dir DIR")}
+
+// onLab completes a command that acts on an existing lab.
+func (c *labCommands) onLab(cmd *cobra.Command, args cobra.PositionalArgs, run func(*lab.Lab, []string) error) *cobra.Command {
+	cmd.Args = labArgs(args)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if c.dir == "" {
+			return errNoLabDir
+		}
+		l, err := lab.Open(c.dir)
+		if err != nil {
+			return err
+		}
+		return labError(run(l, args))
+	}
+	return cmd
+}
+
+func (c *labCommands) whole(name, short string, act func(*lab.Lab) error) *cobra.Command {
+	cmd := &cobra.Command{Use: name, Short: short, Example: "  cellgate lab " + name + " --dir /tmp/lab"}
+	return c.onLab(cmd, cobra.NoArgs, func(l *lab.Lab, _ []string) error { return act(l) })
+}
+
+func (c *labCommands) onNodes(name, short string, act func(*lab.Lab, string) error) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: name + " NODE|SITE", Short: short,
+		Example: fmt.Sprintf("  cellgate lab %[1]s store-b1 --dir /tmp/lab\n  cellgate lab %[1]s c --dir /tmp/lab", name),
+	}
+	return c.onLab(cmd, cobra.ExactArgs(1), func(l *lab.Lab, args []string) error { return act(l, args[0]) })
+}
+
+// addLabShape gives a command the flags that shape a lab, and returns their reader.
+func addLabShape(cmd *cobra.Command) func() (lab.Options, error) {
+	var options lab.Options
+	flags := cmd.Flags()
+	flags.IntVar(&options.Stores, "stores", 0, "run `N` stores in each site (default 1, or 2 with 16 cores)")
+	flags.IntVar(&options.Gateways, "gateways", 0, "run `N` gateways in each site (default 1, or 2 with 16 cores)")
+	flags.Float64Var(&options.DelayScale, "delay-scale", 0, "multiply the round trips by `X` (default 1)")
+	flags.Float64Var(&options.PushShare, "push-share", 0, "the `share` of gateways, 0 to 1, that \"lab push\" acts on")
+	return func() (lab.Options, error) {
+		switch {
+		case flags.Changed("stores") && options.Stores < 1, flags.Changed("gateways") && options.Gateways < 1:
+			return options, exitError{exitUsage, errors.New("a site needs at least one store and one gateway")}
+		case options.DelayScale < 0:
+			return options, exitError{exitUsage, errors.New("--delay-scale must not be negative")}
+		case flags.Changed("delay-scale") && options.DelayScale == 0:
+			options.DelayScale = lab.NoDelay
+		}
+		options.Progress = func(step string) { cmd.PrintErrln(step) }
+		return options, nil
+	}
+}
+
+func (c *labCommands) up() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Start the lab, or start it again from its data",
+		Long: "Starts whatever is down, wakes whatever is paused and heals the network. Returns when every cell serves,\n" +
+			"and leaves the lab running. A flag that is left out keeps the value that the lab has.",
+		Example: "  cellgate lab up --dir /tmp/lab\n  cellgate lab up --dir /tmp/big --stores 2 --gateways 400 --delay-scale 2",
+		Args:    labArgs(cobra.NoArgs),
+	}
+	shape := addLabShape(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		options, err := shape()
+		if err != nil {
+			return err
+		}
+		if c.dir == "" {
+			return errNoLabDir
+		}
+		start := time.Now()
+		l, err := lab.Up(cmd.Context(), c.dir, options)
+		if err != nil {
+			return labError(err)
+		}
+		info, err := l.Info()
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "The lab is up after %.1f s. Site a's first gateway is %s; `cellgate lab info` has the token.\n",
+			time.Since(start).Seconds(), info.Gateways()[0].URL)
+		return err
+	}
+	return cmd
+}
+
+func (c *labCommands) info() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "info",
+		Short:   "Print the tokens and the nodes, as JSON",
+		Example: "  cellgate lab info --dir /tmp/lab | jq -r '.nodes[] | select(.role == \"gateway\") | .url'",
+	}
+	cmd.Flags().Bool("json", true, "print JSON, as is done anyway")
+	return c.onLab(cmd, cobra.NoArgs, func(l *lab.Lab, _ []string) error {
+		info, err := l.Info()
+		if err != nil {
+			return err
+		}
+		out := json.NewEncoder(cmd.OutOrStdout())
+		out.SetIndent("", "  ")
+		return out.Encode(info)
+	})
+}
+
+func (c *labCommands) cut() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "cut SITE [SITE]",
+		Short:   "Silently drop a site's traffic with the others, or one link's",
+		Example: "  cellgate lab cut c --dir /tmp/lab\n  cellgate lab cut a b --one-way --dir /tmp/lab",
+	}
+	oneWay := cmd.Flags().Bool("one-way", false, "drop only what the first site sends to the second")
+	return c.onLab(cmd, cobra.RangeArgs(1, 2), func(l *lab.Lab, sites []string) error {
+		if len(sites) == 2 {
+			return l.CutLink(sites[0], sites[1], *oneWay)
+		}
+		if *oneWay {
+			return exitError{exitUsage, errors.New("--one-way needs two sites")}
+		}
+		return l.Cut(sites[0])
+	})
+}
+
+func (c *labCommands) degrade() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "degrade",
+		Short:   "Add packet loss and jitter to every link between sites",
+		Example: "  cellgate lab degrade --loss 2 --jitter 20ms --dir /tmp/lab",
+	}
+	loss := cmd.Flags().Float64("loss", 0, "the `percent` of packets lost each way")
+	jitter := cmd.Flags().Duration("jitter", 0, "the most that is added at random to a round trip")
+	return c.onLab(cmd, cobra.NoArgs, func(l *lab.Lab, _ []string) error { return l.Degrade(*loss, *jitter) })
+}
+
+func (c *labCommands) push() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "push",
+		Short:   "Delay or block the controller's push to some gateways",
+		Example: "  cellgate lab up --gateways 10 --push-share 0.1 --dir /tmp/lab\n  cellgate lab push --delay 10s --dir /tmp/lab",
+	}
+	delay := cmd.Flags().Duration("delay", 0, "hold the push back for this long")
+	block := cmd.Flags().Bool("block", false, "hold it back until the lab is healed")
+	return c.onLab(cmd, cobra.NoArgs, func(l *lab.Lab, _ []string) error {
+		if *block == cmd.Flags().Changed("delay") {
+			return exitError{exitUsage, errors.New("give either --delay or --block")}
+		}
+		if *block {
+			return l.BlockPush()
+		}
+		return l.DelayPush(*delay)
+	})
+}
+
+// proxy is the process that `lab up` starts for each site's share of the network.
+func (c *labCommands) proxy() *cobra.Command {
+	cmd := &cobra.Command{Use: "proxy SITE", Hidden: true}
+	return c.onLab(cmd, cobra.ExactArgs(1), func(l *lab.Lab, args []string) error {
+		return l.RunProxy(cmd.Context(), args[0], slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil)))
+	})
+}

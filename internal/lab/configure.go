@@ -1,0 +1,97 @@
+package lab
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/config"
+)
+
+// maxListedGateways is the most gateways in a site for which each view lists
+// those of all the others. Every gateway parses its view when it starts.
+const maxListedGateways = 20
+
+// Config loads the configuration for tools.
+func (l *Lab) Config() (*config.Cluster, error) { return config.Load(l.ConfigPath()) }
+
+// UpdateKeys replaces tokens or certificates, as `cellgate init` would. Running
+// nodes notice the new files by themselves.
+func (l *Lab) UpdateKeys(changes config.Changes) error {
+	return l.locked(func() error { return l.configure(changes) })
+}
+
+func (l *Lab) tokens() (wallet, admin string, err error) {
+	cluster, err := l.Config()
+	if err != nil {
+		return "", "", err
+	}
+	wallet, walletErr := cluster.Token(config.WalletToken)
+	admin, adminErr := cluster.Token(config.AdminToken)
+	return wallet, admin, errors.Join(walletErr, adminErr)
+}
+
+// configure writes the keys, cluster.yaml and every view. The caller holds the
+// lab's lock.
+func (l *Lab) configure(changes config.Changes) error {
+	cluster, err := config.Update(l.spec(), l.dir, changes)
+	if err != nil {
+		return err
+	}
+	for i := range cluster.Nodes {
+		l.setAddresses(&cluster.Nodes[i])
+	}
+	err = cluster.Save(l.ConfigPath())
+	for _, site := range SiteNames {
+		err = errors.Join(err, l.saveView(cluster, view{site, false}))
+		if l.PushShare > 0 {
+			err = errors.Join(err, l.saveView(cluster, view{site, true}))
+		}
+	}
+	return err
+}
+
+// spec describes the lab as an operator would describe a real cluster.
+func (l *Lab) spec() *config.Spec {
+	spec := &config.Spec{DataDir: dataFolder, PlainHTTP: true, Sites: make([]config.SiteSpec, cell.Sites)}
+	for _, n := range l.nodes() {
+		site := &spec.Sites[slices.Index(SiteNames[:], n.Site)]
+		host := config.Host{Host: loopback(0).Addr().String(), Name: n.Name}
+		switch n.Role {
+		case cell.RoleController:
+			site.Name, site.Controller = n.Site, host
+		case cell.RoleStore:
+			site.Stores = append(site.Stores, host)
+		case cell.RoleGateway:
+			site.Gateways = append(site.Gateways, host)
+		}
+	}
+	return spec
+}
+
+func (l *Lab) setAddresses(n *config.Node) {
+	fields := map[string]*string{useWire: &n.Address, useHTTP: &n.HTTP, useAdmin: &n.HTTP, useMetrics: &n.Metrics}
+	for _, use := range usesByRole[n.Role] {
+		*fields[use] = l.address(n.Name, use).String()
+	}
+}
+
+// saveView writes the configuration with a view's detours in place of the real
+// addresses. Admin and metrics addresses stay direct, as they are for clients.
+func (l *Lab) saveView(direct *config.Cluster, v view) error {
+	cluster := direct.Clone()
+	if l.Gateways > maxListedGateways {
+		cluster.Nodes = slices.DeleteFunc(cluster.Nodes, func(n config.Node) bool {
+			return n.Role == cell.RoleGateway && n.SiteName != v.site
+		})
+	}
+	for i, n := range cluster.Nodes {
+		switch {
+		case n.Role == cell.RoleController && v.push:
+			cluster.Nodes[i].Address = l.address(v.name(), n.Name).String()
+		case n.Role != cell.RoleGateway && n.SiteName != v.site:
+			cluster.Nodes[i].Address = l.address(view{site: v.site}.name(), n.Name).String()
+		}
+	}
+	return cluster.Save(l.path(v.file()))
+}

@@ -1,0 +1,113 @@
+package lab
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// formatVersion stamps the lab's own files.
+	formatVersion = 1
+	// The folder holds keys and tokens, so it is private.
+	folderMode = 0o700
+	fileMode   = 0o600
+)
+
+// stamped is the layout of the lab's own files.
+type stamped[T any] struct {
+	Version int `json:"version"`
+	Content *T  `json:"content"`
+}
+
+func readFile[T any](path string, into *T) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	file := stamped[T]{Content: into}
+	if err := json.Unmarshal(text, &file); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	if file.Version != formatVersion {
+		return fmt.Errorf("read %s: its version is %d, and this program reads %d", path, file.Version, formatVersion)
+	}
+	return nil
+}
+
+func writeFile[T any](path string, from *T) error {
+	return replaceFile(path, fileMode, func(w io.Writer) error {
+		out := json.NewEncoder(w)
+		out.SetIndent("", " ")
+		return out.Encode(stamped[T]{formatVersion, from})
+	})
+}
+
+// replaceFile writes a file so that readers see the old one or the new, whole.
+// The caller holds the lab's lock.
+func replaceFile(path string, mode os.FileMode, write func(io.Writer) error) error {
+	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(write(f), f.Close()); err != nil {
+		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(f.Name())))
+	}
+	return os.Rename(f.Name(), path)
+}
+
+// flock locks a file, until it is closed by every process that has it open.
+func flock(f *os.File, how int) error {
+	for {
+		if err := unix.Flock(int(f.Fd()), how); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}
+
+// locked runs f while no other command changes the lab.
+func (l *Lab) locked(f func() error) error {
+	folder, err := os.Open(l.dir)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = folder.Close() }()
+	if err := flock(folder, unix.LOCK_EX); err != nil {
+		return fmt.Errorf("lock %s: %w", l.dir, err)
+	}
+	return f()
+}
+
+func (l *Lab) binary() string { return l.path("bin", "cellgate") }
+
+// install copies the program that the nodes run into the lab. The original may
+// be rebuilt or, by `go run`, deleted.
+func (l *Lab) install(program string) (err error) {
+	if program == "" {
+		if program, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	source, err := os.Open(program)
+	if err != nil {
+		return fmt.Errorf("copy the program: %w", err)
+	}
+	defer func() { _ = source.Close() }()
+	if err := os.MkdirAll(filepath.Dir(l.binary()), folderMode); err != nil {
+		return err
+	}
+	// A child forked meanwhile would hold the copy open for writing, and nothing
+	// could run it until that child let go.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	return replaceFile(l.binary(), folderMode, func(w io.Writer) error {
+		_, err := io.Copy(w, source)
+		return err
+	})
+}

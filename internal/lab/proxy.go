@@ -1,0 +1,62 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"sync"
+
+	"github.com/ferrowise/cellgate/internal/lab/wan"
+)
+
+// reloadPath makes a proxy read the lab's wan.json again. The call carries
+// nothing, so only those who can write that file can change the network.
+const reloadPath = "/reload"
+
+// RunProxy is the body of a site's proxy process. It returns when ctx ends.
+func (l *Lab) RunProxy(ctx context.Context, siteName string, log *slog.Logger) error {
+	site, err := parseSite(siteName)
+	if err != nil {
+		return err
+	}
+	proxy, err := wan.NewProxy(site, max(1, runtime.GOMAXPROCS(0)-1), log)
+	if err != nil {
+		return err
+	}
+	defer proxy.Close()
+
+	var mu sync.Mutex // keeps an older spec from being applied after a newer one
+	reload := func() error {
+		mu.Lock()
+		defer mu.Unlock()
+		// The working folder is the lab's, even if that has been moved.
+		var spec wan.Spec
+		if err := readFile(specFile, &spec); err != nil {
+			return err
+		}
+		log.Info("applying the network's state", "faults", spec.Faults)
+		return proxy.Apply(spec)
+	}
+	if err := reload(); err != nil {
+		return err
+	}
+
+	routes := http.NewServeMux()
+	routes.HandleFunc("POST "+reloadPath, func(w http.ResponseWriter, _ *http.Request) {
+		if err := reload(); err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+		}
+	})
+	server := &http.Server{
+		Addr:              l.address(proxyName(siteName), useControl).String(),
+		Handler:           routes,
+		ReadHeaderTimeout: controlPatience,
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
