@@ -132,14 +132,14 @@ func pick(gateways []*gateway) *gateway {
 func (g *gateway) watch(ctx context.Context) {
 	conn := g.Conn(2 * readyEvery)
 	defer conn.Close()
-	for sleep(ctx, readyEvery) {
+	for Sleep(ctx, readyEvery) {
 		response, err := conn.Ready(ctx)
 		g.unready.Store(err != nil || response.Status != http.StatusOK)
 	}
 }
 
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
+// Sleep reports whether d passed before ctx ended.
+func Sleep(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-ctx.Done():
 		return false

@@ -72,7 +72,7 @@ func (r *Run) insist(ctx context.Context, call func(*caller.Conn) (*caller.Respo
 				return "", err
 			}
 		}
-		if try == prepareTries || !sleep(ctx, time.Duration(try)*firstBackoff) {
+		if try == prepareTries || !Sleep(ctx, time.Duration(try)*firstBackoff) {
 			return "", err
 		}
 	}

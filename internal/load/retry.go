@@ -56,7 +56,7 @@ func (r *Run) mayRetry(j job) bool {
 
 func (r *Run) retryLater(ctx context.Context, j job, wait time.Duration) {
 	r.workers.Go(func() {
-		if sleep(r.stopping, wait) {
+		if Sleep(r.stopping, wait) {
 			r.dispatch(ctx, &pick(r.gateways).traffic, j)
 		} else {
 			r.requests.Done()

@@ -84,7 +84,7 @@ func (r *Run) callHot(ctx context.Context, g *gateway) {
 	_ = conn.Dial(ctx) // If this fails, so does the first attempt, on the record.
 	for due := time.Duration(0); p.reach(due); due = r.Elapsed() {
 		if code, _ := r.attempt(ctx, g, conn, r.deposit(hotAccount, history.Traffic, due)); code.Failed() {
-			sleep(r.stopping, firstBackoff)
+			Sleep(r.stopping, firstBackoff)
 		}
 	}
 }

@@ -1,0 +1,101 @@
+package check
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+)
+
+const (
+	// Bound is the promised limit on a write outage.
+	Bound = 30 * time.Second
+	// DefaultSkew is the allowance for the difference between machines' clocks.
+	DefaultSkew = 50 * time.Millisecond
+	// Rejoin is how long a site still counts as lost after its fault has ended.
+	Rejoin = 5 * time.Second
+)
+
+// Scenario is what the checker cannot learn from the record. All of it is
+// optional. Times count from the run's start.
+type Scenario struct {
+	Faults []Fault `json:"faults,omitempty"`
+	// Latency and rate are reported for requests that fell due from SteadyFrom to
+	// SteadyUntil. If that is zero, they end at the first fault or the run's end.
+	SteadyFrom  time.Duration `json:"steady_from_ns,omitempty"`
+	SteadyUntil time.Duration `json:"steady_until_ns,omitempty"`
+	// RoundTrips between sites, and the standby site of each cell in the steady
+	// phase, give the network's floor under each request.
+	RoundTrips map[string]map[string]time.Duration `json:"round_trips_ns,omitempty"`
+	Standbys   []string                            `json:"standbys,omitempty"`
+	// Skew bounds how far apart two machines' clocks were. Zero means DefaultSkew.
+	Skew time.Duration `json:"skew_ns,omitempty"`
+}
+
+// Fault is something that was done to the cluster.
+type Fault struct {
+	Name string `json:"name"`
+	// Sites are lost to the fault, so nothing is promised to their callers.
+	Sites []string `json:"sites,omitempty"`
+	// The fault took effect between At and InForce. The outage is timed from At,
+	// and only a write sent after both can end it.
+	At      time.Duration `json:"at_ns"`
+	InForce time.Duration `json:"in_force_ns,omitempty"`
+	// Until is when the fault ended. Zero means that it outlasted the run.
+	Until time.Duration `json:"until_ns,omitempty"`
+	// Excused marks a fault through which a cell may rightly wait beyond Bound.
+	Excused bool `json:"excused,omitempty"`
+}
+
+// ReadScenario reads a scenario from a JSON file.
+func ReadScenario(path string) (s Scenario, err error) {
+	err = readJSON(path, &s)
+	return s, err
+}
+
+func readJSON(path string, v any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(v); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// lost reports whether a site was lost at any time from sent to received.
+func (s *Scenario) lost(site string, sent, received time.Duration) bool {
+	return slices.ContainsFunc(s.Faults, func(f Fault) bool {
+		return slices.Contains(f.Sites, site) && received >= f.At && (f.Until == 0 || sent < f.Until+Rejoin)
+	})
+}
+
+// steadyEnd returns the end of the steady phase of a run that ended at end.
+func (s *Scenario) steadyEnd(end time.Duration) time.Duration {
+	if s.SteadyUntil != 0 {
+		return min(end, s.SteadyUntil)
+	}
+	for _, f := range s.Faults {
+		end = min(end, f.At)
+	}
+	return end
+}
+
+// nearest returns the site with the shortest round trip to a lost one, if that is known.
+func (s *Scenario) nearest(f Fault) (nearest string) {
+	if len(f.Sites) != 1 {
+		return ""
+	}
+	trips := s.RoundTrips[f.Sites[0]]
+	for site, trip := range trips {
+		if site != f.Sites[0] && (nearest == "" || trip < trips[nearest] || trip == trips[nearest] && site < nearest) {
+			nearest = site
+		}
+	}
+	return nearest
+}
