@@ -1,11 +1,11 @@
 package wan
 
 import (
-	"errors"
-	"net/netip"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ferrowise/cellgate/internal/clock"
 )
 
 // noSocket is the descriptor of an end that is not connected yet, or is gone.
@@ -38,10 +38,15 @@ func (l *loop) connect(now time.Duration, route Route, fd int) {
 	client := &end{loop: l, route: route, fd: fd, slot: unscheduled}
 	server := &end{loop: l, route: route, fd: noSocket, slot: unscheduled, server: true, peer: client}
 	client.peer = server
-	l.sockets[fd] = client
+	l.adopt(client)
 	client.setPaths(now)
 	server.inbound.send(now, kindOpen, nil)
 	client.settle()
+}
+
+func (l *loop) adopt(e *end) {
+	l.sockets[e.fd] = e
+	stampArrivals(e.fd)
 }
 
 // setPaths gives both directions the loop's present conditions.
@@ -69,9 +74,10 @@ func (e *end) wantsRead() bool {
 }
 
 // read sends what the node has written on its way to the other end.
-func (e *end) read(now time.Duration) {
+func (e *end) read() {
 	buf := e.loop.buffer[:min(len(e.loop.buffer), e.peer.inbound.room())]
-	n, err := unix.Read(e.fd, buf)
+	n, waited, err := e.loop.receiver.receive(e.fd, buf)
+	now := clock.Now()
 	switch {
 	case wouldBlock(err):
 	case err != nil:
@@ -80,7 +86,7 @@ func (e *end) read(now time.Duration) {
 		e.readDone = true
 		e.tellPeer(now, kindClose, nil)
 	default:
-		e.tellPeer(now, kindData, buf[:n])
+		e.tellPeer(now-waited, kindData, buf[:n])
 	}
 }
 
@@ -149,7 +155,7 @@ func (e *end) dial(now time.Duration) {
 		return
 	}
 	e.fd, e.full = fd, true
-	e.loop.sockets[fd] = e
+	e.loop.adopt(e)
 	e.inbound.notBefore = now + e.inbound.path.roundTrip
 }
 
@@ -198,24 +204,4 @@ func (e *end) watch(want interest) {
 		e.loop.check(e.loop.poller.watch(e.fd, e.watched, want))
 		e.watched = want
 	}
-}
-
-func wouldBlock(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }
-
-// dialSocket starts a connection, and returns before it is made.
-func dialSocket(to netip.AddrPort) (int, error) {
-	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
-	if err != nil {
-		return 0, err
-	}
-	unix.CloseOnExec(fd)
-	err = errors.Join(unix.SetNonblock(fd, true), unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1))
-	if err == nil {
-		err = unix.Connect(fd, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())})
-	}
-	if err != nil && !errors.Is(err, unix.EINPROGRESS) && !errors.Is(err, unix.EINTR) {
-		_ = unix.Close(fd)
-		return 0, err
-	}
-	return fd, nil
 }

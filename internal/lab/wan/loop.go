@@ -16,9 +16,12 @@ import (
 
 const (
 	// tick is the shortest turn of a loop. A busy loop is woken once a tick,
-	// not twice for each packet. The price is that a packet may be noticed up
-	// to a tick late, and delivered up to a tick late. It is never early.
+	// not twice for each packet. The price is that a packet may be delivered
+	// up to a tick late. It is never early.
 	tick = 125 * time.Microsecond
+	// lead is how early a long sleep ends. A core that has been idle for long
+	// takes about that to wake, and one that has just run does not.
+	lead = 300 * time.Microsecond
 	// maxSleep is the longest that a loop waits with nothing scheduled.
 	maxSleep = time.Minute
 	// readBytes is the most that one socket is read in a turn.
@@ -38,6 +41,7 @@ type loop struct {
 	sockets  map[int]*end
 	schedule schedule
 	buffer   []byte
+	receiver receiver
 	stopped  bool
 }
 
@@ -96,8 +100,12 @@ func (l *loop) run() {
 		if rest := start + tick - clock.Now(); rest > 0 {
 			sleep(rest)
 		}
+		timeout := max(0, next-clock.Now())
+		if timeout > 3*lead {
+			timeout -= lead
+		}
 		var err error
-		ready, err = l.poller.wait(max(0, next-clock.Now()), ready[:0])
+		ready, err = l.poller.wait(timeout, ready[:0])
 		l.check(err)
 	}
 }
@@ -137,7 +145,7 @@ func (l *loop) handle(ev event) {
 		e.full = false
 	}
 	if ev.ready&readable != 0 && e.wantsRead() {
-		e.read(clock.Now())
+		e.read()
 	}
 	e.settle()
 }

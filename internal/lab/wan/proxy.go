@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/ferrowise/cellgate/internal/cell"
 )
 
@@ -92,24 +90,6 @@ func (p *Proxy) accept(listener *net.TCPListener, route Route) {
 		l := p.loops[p.accepted.Add(1)%uint64(len(p.loops))]
 		l.do(func(now time.Duration) { l.connect(now, route, fd) })
 	}
-}
-
-// acceptSocket takes the next connection out of the hands of Go's poller. The
-// socket keeps what Go has set: it does not block, nor delay small writes.
-func acceptSocket(listener *net.TCPListener) (fd int, err error) {
-	conn, err := listener.AcceptTCP()
-	if err != nil {
-		return 0, err
-	}
-	defer func() { _ = conn.Close() }()
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	if err := raw.Control(func(s uintptr) { fd, err = unix.FcntlInt(s, unix.F_DUPFD_CLOEXEC, 0) }); err != nil {
-		return 0, err
-	}
-	return fd, err
 }
 
 // Close ends every connection, and returns when the proxy's goroutines have.

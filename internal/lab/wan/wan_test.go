@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -260,22 +259,4 @@ func TestLossStallsForOneRetransmission(t *testing.T) {
 	if _, at, _ := p.next(); at != gap+2*delay*5/4+delay {
 		t.Errorf("a lost packet that another follows arrives at %v", at)
 	}
-}
-
-// BenchmarkRoundTrip reports what an idle proxy adds to the configured delay.
-func BenchmarkRoundTrip(b *testing.B) {
-	r := newRig(b, newPoller)
-	client, server := r.pair()
-	var excess []time.Duration
-	for b.Loop() {
-		start := time.Now()
-		r.send(client, "ping")
-		r.expect(server, "ping")
-		r.send(server, "pong")
-		r.expect(client, "pong")
-		excess = append(excess, (time.Since(start)-2*delay)/2)
-	}
-	slices.Sort(excess)
-	b.ReportMetric(float64(excess[len(excess)/2].Microseconds()), "p50-excess-µs/way")
-	b.ReportMetric(float64(excess[len(excess)*99/100].Microseconds()), "p99-excess-µs/way")
 }
