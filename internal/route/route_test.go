@@ -1,0 +1,149 @@
+package route
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+func TestIdleGatewayIsQuiet(t *testing.T) {
+	w := newWorld(1, DefaultLimits)
+	w.wait(5 * time.Second)
+	messages := 0
+	w.sent = func(packet) { messages++ }
+	const seconds = 100
+	if ticks := w.wait(seconds * time.Second); ticks > 2.5*seconds || messages > 2.5*seconds {
+		t.Errorf("%d ticks and %d messages in %d s, want at most 2.5 of each a second", ticks, messages, seconds)
+	}
+}
+
+func TestReadinessFollowsACutWhileIdle(t *testing.T) {
+	for seed := range uint64(50) {
+		w := newWorld(seed, DefaultLimits)
+		if w.Ready() {
+			t.Fatal("ready with no routes")
+		}
+		if w.wait(0); !w.Ready() {
+			t.Fatal("not ready after the first answers")
+		}
+		w.wait(3*time.Second + time.Duration(seed)*sweepGap)
+
+		w.dead[storeOf(0)], w.dead[storeOf(1)] = true, true
+		for range 100 {
+			if w.wait(50 * time.Millisecond); !w.Ready() {
+				t.Fatalf("seed %d: not ready with three sites in reach", seed)
+			}
+		}
+		clear(w.dead)
+		w.wait(2 * time.Second)
+
+		for s := range ownSite {
+			w.dead[storeOf(s)] = true
+		}
+		if w.wait(2 * time.Second); w.Ready() {
+			t.Fatalf("seed %d: ready 2 s after its site was cut off", seed)
+		}
+		clear(w.dead)
+		if w.wait(time.Second); !w.Ready() {
+			t.Fatalf("seed %d: not ready 1 s after the cut healed", seed)
+		}
+	}
+}
+
+func TestRoutesComeFromWhoeverAnswers(t *testing.T) {
+	for name, deadMembers := range map[string][]cell.Site{"own member down": {ownSite}, "controller down": {0, 1, 2, 3, 4}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(1, DefaultLimits)
+			for _, s := range deadMembers {
+				w.dead[cell.Member(s)] = true
+			}
+			if w.wait(firstPulse + firstPulse/8); !w.Ready() {
+				t.Fatal("not ready at its second pulse")
+			}
+			w.truth[testCell].Epoch++
+			if w.wait(2 * time.Second); w.Route(testCell) != w.truth[testCell] {
+				t.Errorf("route is %+v, want %+v", w.Route(testCell), w.truth[testCell])
+			}
+		})
+	}
+}
+
+func TestChangeIsConfirmedOnce(t *testing.T) {
+	w := newWorld(1, DefaultLimits)
+	w.wait(3 * time.Second)
+	w.wait(w.pulse.next - w.now)
+	var sums []uint64
+	w.sent = func(p packet) {
+		if m, ok := p.m.(*msg.Subscribe); ok {
+			sums = append(sums, m.Sum)
+		}
+	}
+	for id := range 3 {
+		w.truth[id].Epoch++
+		w.Receive(w.now, msg.To(cell.Member(ownSite)), &msg.Routes{Routes: w.truth[id : id+1]})
+	}
+	w.wait(2 * sweepGap)
+	if want := uint64(firstEpoch)*cell.Count + 3; len(sums) != 1 || sums[0] != want {
+		t.Errorf("subscribed with sums %v, want only %d", sums, want)
+	}
+}
+
+// refused submits n reads for a cell, and counts those refused as overloaded.
+func (w *world) refused(id cell.ID, n int) (refused int) {
+	caller := &testCaller{answer: func(a Answer) {
+		if a.Outcome == Overloaded {
+			refused++
+		}
+	}}
+	for range n {
+		w.Submit(w.now, Request{Cell: id, Timeout: time.Millisecond}, caller)
+	}
+	return refused
+}
+
+func TestLimitsRefuseAtOnce(t *testing.T) {
+	w := newWorld(1, Limits{PerCell: 10, Total: 15})
+	for range 2 {
+		if one, other := w.refused(1, 12), w.refused(2, 12); one != 2 || other != 7 {
+			t.Fatalf("refused %d and %d of 12, want 2 by the cell's limit and 7 by the total", one, other)
+		}
+		w.wait(time.Second)
+	}
+}
+
+func TestSheddingFollowsTheStoreAndFades(t *testing.T) {
+	const sameStore, otherStore = testCell + cell.Sites, testCell + 1
+	w := newWorld(1, DefaultLimits)
+	w.wait(time.Second)
+	w.refused(testCell, 1)
+	w.Receive(w.now, msg.To(storeOf(0)), &msg.Reply{ID: w.lastAttempt, ShedStore: 64, ShedCell: 192})
+
+	expect := func(id cell.ID, want int) {
+		t.Helper()
+		if got := w.refused(id, 2000); got < want*9/10 || got > want*11/10 {
+			t.Errorf("at %v cell %d shed %d of 2000, want about %d", w.now, id, got, want)
+		}
+	}
+	expect(testCell, 1500)
+	expect(sameStore, 500)
+	expect(otherStore, 0)
+	w.wait(shedLife / 2)
+	expect(testCell, 750)
+	w.wait(shedLife / 2)
+	expect(testCell, 0)
+}
+
+func BenchmarkRequest(b *testing.B) {
+	w := newWorld(1, DefaultLimits)
+	w.wait(time.Second)
+	w.cfg.Send = func(msg.Addr, msg.Message) {}
+	caller := &testCaller{answer: func(Answer) {}}
+	reply := &msg.Reply{}
+	for b.Loop() {
+		w.Submit(w.now, Request{Cell: testCell, Timeout: time.Second}, caller)
+		reply.ID = w.lastAttempt
+		w.Receive(w.now, msg.To(storeOf(0)), reply)
+	}
+}
