@@ -101,7 +101,7 @@ func (f *follower) maybeStart(m *msg.Append) bool {
 		}
 	case m.Prev.Position <= f.applied.Position:
 		f.discard(ErrDiverged)
-	case m.Start == msg.StartTailIfFar && f.complete() && f.log.last()+nearEntries > m.Prev.Position:
+	case m.Start == msg.StartTailIfFar && f.hasData() && f.complete() && f.log.last()+nearEntries > m.Prev.Position:
 	default:
 		// Prev is committed and this log lacks it, so all that is dropped here
 		// is either divergent or held by both of the last serving pair.
