@@ -1,0 +1,262 @@
+package failover
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/failover/detect"
+	"github.com/ferrowise/cellgate/internal/failover/place"
+)
+
+const (
+	// proposeAgain is how long a proposed move is left to commit.
+	proposeAgain = time.Second
+	// stuckAfter is how long a cell is isolated without a plan before gateways
+	// are told to refuse its requests instead of holding them.
+	stuckAfter = 2 * time.Second
+	// openFor keeps the move to serving out of the outage. Its new epoch would
+	// turn back the very requests that gateways have just released.
+	openFor = 500 * time.Millisecond
+	// tendEvery is how often the moves that can wait are looked at.
+	tendEvery = 50 * time.Millisecond
+	// firstBootWait is how long a new cluster waits for its last stores.
+	firstBootWait = 10 * time.Second
+)
+
+// leadership is what a leader remembers between decisions. Losing it costs only
+// time. Its times are on the attentive clock, so a leader that was stalled or
+// cut off does not take the stores to have been slow.
+type leadership struct {
+	watches [cell.Count]watch
+	// setbacks has the pairs of stores that failed to work together. A store
+	// paired with itself failed alone.
+	setbacks map[storePair]detect.Trust
+	// majorityAt is when most stores of a new cluster had been heard.
+	majorityAt         *time.Duration
+	nextTend, nextMove time.Duration
+}
+
+// watch follows one cell.
+type watch struct {
+	// epoch was first seen at since. A move from it is in flight until busyUntil.
+	epoch            cell.Epoch
+	since, busyUntil time.Duration
+	// proposedSpare is set if that move is a change of spare.
+	proposedSpare cell.NodeID
+	// progress last changed at progressAt.
+	progress   progress
+	progressAt time.Duration
+	// replans and unreached are kept until the cell is active again.
+	replans   int
+	unreached []deadEnd
+}
+
+func newLeadership() *leadership { return &leadership{setbacks: make(map[storePair]detect.Trust)} }
+
+// round is one call of Decide, Change or Cell.
+type round struct {
+	*Brain
+	*leadership
+	state *State
+	// clock is the attentive clock.
+	now, clock time.Duration
+	wall       time.Time
+	steps      []step
+}
+
+func (b *Brain) newRound(now time.Duration, wall time.Time, state *State) *round {
+	d := &round{Brain: b, leadership: b.lead, state: state, now: now, clock: b.detector.Attentive(), wall: wall}
+	if d.leadership == nil {
+		d.leadership = newLeadership()
+	}
+	return d
+}
+
+// Decide returns one command with every move that is due, or nil. It does not
+// repeat a move while that is likely to be on its way through the log.
+func (b *Brain) Decide(now time.Duration, wall time.Time, state *State) []byte {
+	if b.lead == nil {
+		b.SetLeading(true)
+	}
+	d := b.newRound(now, wall, state)
+	cmd := command{time: wall}
+	if state.Started() {
+		d.decide()
+	} else {
+		cmd.settings = d.maybeStart()
+	}
+	if cmd.steps = d.steps; cmd.steps == nil {
+		return nil
+	}
+	return encode(&cmd, codeCommand)
+}
+
+func (d *round) decide() {
+	for id := range d.state.records {
+		r := &d.state.records[id]
+		d.follow(r)
+		if !d.free(r) {
+			continue
+		}
+		switch r.State {
+		case cell.Serving, cell.Open:
+			d.guard(*r)
+		case cell.Isolated:
+			d.seekPlan(*r)
+		case cell.CatchingUp:
+			d.drive(*r)
+		case cell.Promoted:
+			d.propose(*r, reason{cause: CauseCaughtUp}, successor(*r, cell.Open))
+		}
+	}
+	if d.clock >= d.nextTend {
+		d.nextTend = d.clock + tendEvery
+		d.tend()
+	}
+}
+
+func (d *round) watch(id cell.ID) *watch { return &d.watches[id] }
+
+func (d *round) follow(r *cell.Record) {
+	w := d.watch(r.Cell)
+	if w.epoch == r.Epoch {
+		return
+	}
+	w.epoch, w.since, w.progressAt = r.Epoch, d.clock, d.clock
+	w.busyUntil, w.proposedSpare = 0, 0
+	if r.State.Active() {
+		w.replans, w.unreached = 0, nil
+	}
+}
+
+// free reports whether a move from r may be proposed.
+func (d *round) free(r *cell.Record) bool {
+	return d.clock >= d.watch(r.Cell).busyUntil && !d.behind(*r)
+}
+
+func (d *round) propose(from cell.Record, why reason, records ...cell.Record) {
+	d.steps = append(d.steps, step{from.Cell, from.Epoch, records, why.cause, why.store})
+	d.watch(from.Cell).busyUntil = d.clock + proposeAgain
+}
+
+func (d *round) isolate(r cell.Record) cell.Record { return isolated(r, d.cells[r.Cell].base) }
+
+// guard fails an active cell over if its pair has a fault.
+func (d *round) guard(r cell.Record) {
+	why, sure := d.pairFault(r)
+	if why.cause == "" {
+		return
+	}
+	if h := d.hold(r); h != nil && h.Failover {
+		return
+	}
+	if sure {
+		if why.cause == CauseLinkCut {
+			d.noteSetback(r.Home.Store, r.Standby.Store)
+		}
+		d.failOver(r, why)
+		return
+	}
+	// The pair may yet be working, so it is given up only for a sound one.
+	sealed := d.isolate(r)
+	if plan, cost := d.bestPlan(sealed); cost < costUnsound {
+		d.propose(r, why, sealed, catchingUp(sealed, plan))
+	}
+}
+
+// failOver isolates a cell, and starts a plan in the same step if one is known.
+func (d *round) failOver(r cell.Record, why reason) {
+	sealed := d.isolate(r)
+	if plan, cost := d.bestPlan(sealed); cost < costImpossible {
+		d.propose(r, why, sealed, catchingUp(sealed, plan))
+		return
+	}
+	d.propose(r, why, sealed)
+}
+
+// seekPlan starts a plan for an isolated cell, or in time marks it stuck.
+func (d *round) seekPlan(r cell.Record) {
+	if plan, cost := d.bestPlan(r); cost < costImpossible {
+		d.propose(r, reason{cause: CausePlanFound}, catchingUp(r, plan))
+	} else if !r.Stuck && d.clock-d.watch(r.Cell).since >= stuckAfter {
+		stuck := d.isolate(r)
+		stuck.Stuck = true
+		d.propose(r, reason{cause: CauseStuck}, stuck)
+	}
+}
+
+// drive promotes a cell that has caught up, or gives up a plan that has failed.
+// Open follows at once [open-at-once]: the home itself waits for its marker.
+func (d *round) drive(r cell.Record) {
+	why := d.firstFault(r.Cell, r.Plan.Home, r.Plan.Standby)
+	if marker, ok := d.caughtUp(r); ok && why.cause == "" {
+		next := promoted(r, marker, d.nextSpare(r))
+		d.propose(r, reason{cause: CauseCaughtUp}, next, successor(next, cell.Open))
+		return
+	}
+	if why.cause == "" {
+		why = d.planFault(r)
+	}
+	if why.cause != "" {
+		d.failOver(r, why)
+	}
+}
+
+// maybeStart gives a new cluster its first records, and returns its settings.
+// Members without records may instead have lost their disks, so it first needs
+// the word of the stores that no cell has ever got past epoch 1.
+func (d *round) maybeStart() *settings {
+	if d.clock < d.watch(0).busyUntil || d.Behind(d.state) > 0 || !d.storesGathered() {
+		return nil
+	}
+	next := d.state.settings.next()
+	next.respread(d.topology)
+	if next.wanted[0].Standby == 0 {
+		return nil
+	}
+	for _, r := range d.state.records {
+		// A first record needs reports from both of its pair.
+		at := d.upFirst(next.wanted[r.Cell])
+		first := successor(r, cell.Isolated)
+		first.Home.Store, first.Standby.Store, first.Spare = at.Home, at.Standby, at.Spare
+		d.propose(r, reason{cause: CauseFirstBoot}, first)
+	}
+	return next
+}
+
+// storesGathered reports whether all stores are up, or most have been for a while.
+func (d *round) storesGathered() bool {
+	absent := len(d.absentStores())
+	if 2*absent >= len(d.stores) {
+		d.majorityAt = nil
+		return false
+	}
+	if d.majorityAt == nil {
+		d.majorityAt = new(d.clock)
+	}
+	return absent == 0 || d.clock-*d.majorityAt >= firstBootWait
+}
+
+// absentStores lists the stores that are neither up nor retired.
+func (d *round) absentStores() []cell.NodeID {
+	var ids []cell.NodeID
+	for _, s := range d.stores {
+		if !s.up() && d.state.Mode(s.ID) != ModeRetired {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}
+
+// upFirst swaps the spare for a member of the pair that is not up.
+func (d *round) upFirst(p Placement) Placement {
+	switch {
+	case !d.store(p.Spare).up():
+		return p
+	case !d.store(p.Home).up():
+		return place.From([...]cell.NodeID{p.Standby, p.Spare, p.Home})
+	case !d.store(p.Standby).up():
+		return place.From([...]cell.NodeID{p.Home, p.Spare, p.Standby})
+	}
+	return p
+}

@@ -1,0 +1,175 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/failover/place"
+)
+
+// MaxEvents is how many events a State keeps. A site's loss and return take
+// about a thousand.
+const MaxEvents = 8192
+
+// ErrOvertaken means that a cell or the settings changed between the making of
+// an operator's command and its turn in the log. It had no effect.
+var ErrOvertaken = errors.New("the cluster changed in the meantime")
+
+// State is what the members agree on. It depends only on the commands applied.
+type State struct {
+	records  [cell.Count]cell.Record
+	settings settings
+	// asked has who asked for each cell's move, until the cell has arrived.
+	asked  [cell.Count]string
+	events []Event
+}
+
+// command is one entry of the replicated log.
+type command struct {
+	time  time.Time
+	steps []step
+	// settings, if set, makes the command all or nothing.
+	settings *settings
+	// by and note describe an operator's change, and asks lists the cells that
+	// it sends somewhere else.
+	by, note string
+	asks     []cell.ID
+	// ifEpoch, unless zero, must be the epoch of ifCell for the settings to change.
+	ifCell  cell.ID
+	ifEpoch cell.Epoch
+}
+
+// step takes one cell through one or more records. They stand or fall together:
+// a plan must never land on some other leader's record of the same epoch.
+type step struct {
+	cell    cell.ID
+	from    cell.Epoch
+	records []cell.Record
+	cause   Cause
+	store   cell.NodeID
+}
+
+// NewState returns the state before any command: no cell has a record.
+func NewState() *State {
+	s := new(State)
+	for id := range s.records {
+		s.records[id].Cell = cell.ID(id)
+	}
+	return s
+}
+
+// Apply carries out a committed command, and returns the latest record of each
+// cell that it changed. A move from an epoch that has passed is skipped, so a
+// command may be proposed twice. After an error the state is as it was.
+func (s *State) Apply(encoded []byte) ([]cell.Record, error) {
+	var cmd command
+	if err := decode(encoded, &cmd, codeCommand); err != nil {
+		return nil, fmt.Errorf("read command: %w", err)
+	}
+	stale := func(st step) bool { return s.records[st.cell].Epoch != st.from }
+	if cmd.settings != nil {
+		moved := cmd.ifEpoch != 0 && s.records[cmd.ifCell].Epoch != cmd.ifEpoch
+		if moved || cmd.settings.revision != s.settings.revision+1 || slices.ContainsFunc(cmd.steps, stale) {
+			return nil, ErrOvertaken
+		}
+		s.applySettings(&cmd)
+	}
+	var changed []cell.Record
+	for _, st := range cmd.steps {
+		if !stale(st) {
+			s.applyStep(&cmd, st)
+			changed = append(changed, s.records[st.cell])
+		}
+	}
+	s.events = s.events[max(0, len(s.events)-MaxEvents):]
+	return changed, nil
+}
+
+func (s *State) applySettings(cmd *command) {
+	s.settings = *cmd.settings
+	for _, id := range cmd.asks {
+		s.asked[id] = cmd.by
+	}
+	if cmd.note != "" {
+		s.log(Event{Time: cmd.time, Cause: CauseOperator, By: cmd.by, Note: cmd.note})
+	}
+}
+
+func (s *State) applyStep(cmd *command, st step) {
+	by := cmd.by
+	if st.cause == CauseOperator {
+		by = s.asked[st.cell]
+	}
+	for _, r := range st.records {
+		s.records[st.cell] = r
+		at := place.Of(r)
+		if r.State == cell.CatchingUp {
+			at = Placement{Home: r.Plan.Home.Store, Standby: r.Plan.Standby.Store}
+		}
+		s.log(Event{Time: cmd.time, Cell: r.Cell, Epoch: r.Epoch, State: r.State, Placement: at, Cause: st.cause, Store: st.store, By: by})
+	}
+	if r := s.records[st.cell]; r.State == cell.Serving && place.Of(r) == s.settings.wanted[st.cell] {
+		s.asked[st.cell] = ""
+	}
+}
+
+func (s *State) log(e Event) {
+	e.Seq = s.LastEvent() + 1
+	s.events = append(s.events, e)
+}
+
+// Snapshot encodes the whole state.
+func (s *State) Snapshot() []byte { return encode(s, codeState) }
+
+// Restore replaces the state with a snapshot, or leaves it and returns an error.
+func (s *State) Restore(snapshot []byte) error {
+	var restored State
+	if err := decode(snapshot, &restored, codeState); err != nil {
+		return fmt.Errorf("read snapshot: %w", err)
+	}
+	*s = restored
+	return nil
+}
+
+// Started reports whether the cells have records. They get them all at once.
+func (s *State) Started() bool { return s.records[0].Epoch > 0 }
+
+// Record returns a cell's record, whose epoch is zero until the state has Started.
+func (s *State) Record(id cell.ID) cell.Record { return s.records[id] }
+
+// Records returns a copy of every record, by cell, or nil until the state has Started.
+func (s *State) Records() []cell.Record {
+	if !s.Started() {
+		return nil
+	}
+	return slices.Clone(s.records[:])
+}
+
+// Mode returns what operators have said of a store.
+func (s *State) Mode(store cell.NodeID) Mode { return s.settings.mode(store) }
+
+// Evacuated reports whether homes and standbys are being kept out of a site.
+func (s *State) Evacuated(site cell.Site) bool { return s.settings.evacuated[site] }
+
+// Holds returns the holds that have not expired.
+func (s *State) Holds(wall time.Time) []Hold {
+	return slices.DeleteFunc(slices.Clone(s.settings.holds), func(h Hold) bool { return !wall.Before(h.Until) })
+}
+
+// LastEvent returns the Seq of the latest event.
+func (s *State) LastEvent() uint64 {
+	if len(s.events) == 0 {
+		return 0
+	}
+	return s.events[len(s.events)-1].Seq
+}
+
+// Events returns a copy of the kept events whose Seq is above after, oldest first.
+func (s *State) Events(after uint64) []Event {
+	last := s.LastEvent()
+	n := min(last-min(after, last), uint64(len(s.events)))
+	return slices.Clone(s.events[len(s.events)-int(n):])
+}

@@ -1,0 +1,199 @@
+package failover
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/failover/place"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// CellStatus is what a member knows of a cell.
+type CellStatus struct {
+	Record cell.Record
+	// Wanted is where the cell belongs, given any evacuation.
+	Wanted Placement
+	// Settled says that the cell is serving where it belongs.
+	Settled bool
+	Copies  []CopyStatus
+	// Home is the home's report in this epoch. Without one, lags are unknown.
+	Home *msg.HomeReport
+	// Wait says why the cell is not Settled.
+	Wait *Wait
+}
+
+// CopyStatus is a store's latest report on a cell, which may be of an earlier epoch.
+type CopyStatus struct {
+	Store  cell.NodeID
+	Report msg.Report
+	Age    time.Duration
+}
+
+// Wait says what a cell is waiting for. Remedy is set if an operator can help.
+type Wait struct {
+	Reason string `json:"reason"`
+	Detail string `json:"detail"`
+	Remedy string `json:"remedy"`
+}
+
+// The reasons for which a cell takes no writes.
+const (
+	WaitFirstBoot      = "first_boot"
+	WaitRecordsLost    = "records_lost"
+	WaitPairDown       = "pair_down"
+	WaitUnverified     = "unverified"
+	WaitBelowFloor     = "below_floor"
+	WaitNoCompleteCopy = "no_complete_copy"
+	WaitNoSecondSite   = "no_second_site"
+	WaitSwitching      = "switching"
+)
+
+// The reasons for which a cell is active but not settled.
+const (
+	WaitStandbyCopying = "standby_copying"
+	WaitSpareCopying   = "spare_copying"
+	WaitHeld           = "held"
+	WaitStore          = "store_away"
+	WaitTurn           = "turn"
+)
+
+// StoreStatus is what a member knows of a store.
+type StoreStatus struct {
+	Health        Health
+	Leaving, Full bool
+	// Stall is from its latest beat, and Age is the time since that.
+	Stall, Age time.Duration
+	// TrustedIn is how long it must stay up before cells move back to it.
+	TrustedIn time.Duration
+	Flaps     int
+}
+
+// Store describes a store.
+func (b *Brain) Store(now time.Duration, id cell.NodeID) StoreStatus {
+	s := b.store(id)
+	return StoreStatus{s.health, s.beat.Leaving, s.beat.Full, s.beat.Stall, now - s.beatAt, s.trust.Wait(now), s.trust.Flaps(now)}
+}
+
+// Cell describes a cell. It works on any member, and changes nothing.
+func (b *Brain) Cell(now time.Duration, wall time.Time, state *State, id cell.ID) CellStatus {
+	d, r := b.newRound(now, wall, state), state.Record(id)
+	status := CellStatus{Record: r, Wanted: d.target(id), Settled: d.settled(r), Home: b.homeReport(r)}
+	for _, s := range b.stores {
+		if c := &s.reports[id]; c.Boot != 0 && (r.Names(s.ID) || c.Last.Position > 0) {
+			status.Copies = append(status.Copies, CopyStatus{s.ID, c.Report, now - c.at})
+		}
+	}
+	if !status.Settled || b.behind(r) {
+		status.Wait = new(d.explain(r))
+	}
+	return status
+}
+
+func (d *round) settled(r cell.Record) bool {
+	at, target := place.Of(r), d.target(r.Cell)
+	if r.State != cell.Serving {
+		return false
+	}
+	// With two of its three sites evacuated, a cell has to borrow a store.
+	if standby := d.store(target.Standby); standby != d.nobody && d.state.Evacuated(standby.Site) {
+		return d.welcome(d.store(at.Home)) && d.welcome(d.store(at.Standby))
+	}
+	return at == target
+}
+
+func (d *round) explain(r cell.Record) Wait {
+	switch {
+	case d.behind(r):
+		return Wait{WaitRecordsLost, fmt.Sprintf("a store knows epoch %d, and this member only %d", d.cells[r.Cell].epoch, r.Epoch),
+			"if this lasts, the controller has lost its disks: run `cellgate recover`"}
+	case r.Epoch == 0:
+		return Wait{WaitFirstBoot, "the cluster starts once its stores are up; not up: " + d.names(d.absentStores()...), "start the stores"}
+	case r.State == cell.Isolated:
+		return d.explainIsolated(r)
+	case !r.State.Active():
+		return Wait{Reason: WaitSwitching, Detail: fmt.Sprintf("%s are copying the log of %s",
+			d.names(r.Plan.Home.Store, r.Plan.Standby.Store), d.names(r.Plan.Witness.Store))}
+	case r.State == cell.Open:
+		return Wait{Reason: WaitStandbyCopying, Detail: "taking writes; serving once " + d.names(r.Standby.Store) + " has a complete copy"}
+	}
+	return d.explainServing(r)
+}
+
+func (d *round) explainIsolated(r cell.Record) Wait {
+	force := fmt.Sprintf("`cellgate cell force %d --dry-run` shows what going on without that would lose", r.Cell)
+	var down []cell.NodeID
+	for _, id := range [...]cell.NodeID{r.Home.Store, r.Standby.Store} {
+		if !d.store(id).up() {
+			down = append(down, id)
+		}
+	}
+	var witnessUp, homeFound bool
+	for _, w := range d.witnesses(r) {
+		if d.store(w.Store).up() {
+			witnessUp, homeFound = true, homeFound || len(d.nextHomes(r, w)) > 0
+		}
+	}
+	_, homeSealed := d.fresh(r, r.Home.Store)
+	_, standbySealed := d.fresh(r, r.Standby.Store)
+	_, cost := d.bestPlan(r)
+	switch {
+	case len(down) == 2:
+		return Wait{WaitPairDown, "only " + d.names(down...) + " hold every acknowledged write, and neither is up", "bring either back; " + force}
+	case !witnessUp && len(down) == 1:
+		return Wait{WaitUnverified, d.names(down...) + " is not up, and its partner has restarted since they paired, so its disk may lack writes",
+			"bring back " + d.names(down...) + "; " + force}
+	case !witnessUp && homeSealed && standbySealed:
+		return Wait{WaitBelowFloor, fmt.Sprintf("%s have both lost data: neither log reaches entry %v", d.names(r.Home.Store, r.Standby.Store), r.Floor),
+			"restart either on its latest data folder; " + force}
+	case witnessUp && !homeFound:
+		return Wait{WaitNoCompleteCopy, "the surviving copy has only the end of the log, and no complete copy that is up reaches it",
+			"bring back a store that held the cell, such as " + d.names(r.Home.Store) + "; " + force}
+	case witnessUp && cost >= costImpossible:
+		return Wait{WaitNoSecondSite, "no store at a second site is up", "bring up a store at another site"}
+	}
+	return Wait{Reason: WaitSwitching, Detail: "waiting for " + d.names(r.Home.Store, r.Standby.Store) + " to seal"}
+}
+
+func (d *round) explainServing(r cell.Record) Wait {
+	if h := d.hold(r); h != nil {
+		return Wait{WaitHeld, fmt.Sprintf("held by %s until %s: %s", h.By, h.Until.Format(time.RFC3339), h.Reason), "run `cellgate release`"}
+	}
+	for _, id := range d.target(r.Cell).Stores() {
+		switch s := d.store(id); {
+		case id == 0:
+		case !s.up():
+			return Wait{WaitStore, fmt.Sprintf("belongs on %s, which is %s", d.names(id), s.health), "bring it back, or run `cellgate store retire`"}
+		case s.trust.Wait(d.now) > 0:
+			return Wait{Reason: WaitStore, Detail: fmt.Sprintf("belongs on %s, which must stay up for another %v", s.Name, s.trust.Wait(d.now).Round(time.Second))}
+		case s.beat.Full && !r.Names(id):
+			return Wait{WaitStore, "belongs on " + s.Name + ", whose disk is full", "free some of its disk, or run `cellgate store drain`"}
+		}
+	}
+	if h := d.homeReport(r); r.Spare != 0 && (h == nil || !h.Spare.Current) {
+		return Wait{Reason: WaitSpareCopying, Detail: "waiting for " + d.names(r.Spare) + " to catch up"}
+	}
+	return Wait{Reason: WaitTurn, Detail: "cells move a few at a time, over links that have been sound for a while"}
+}
+
+// names lists stores for a person to read.
+func (d *round) names(ids ...cell.NodeID) string {
+	const most = 6
+	var names []string
+	for _, id := range ids[:min(len(ids), most)] {
+		if s := d.store(id); s != d.nobody {
+			names = append(names, s.Name)
+		} else {
+			names = append(names, fmt.Sprintf("store %d", id))
+		}
+	}
+	if len(ids) > most {
+		names = append(names, fmt.Sprintf("%d more", len(ids)-most))
+	}
+	last := len(names) - 1
+	if last < 1 {
+		return strings.Join(names, "")
+	}
+	return strings.Join(names[:last], ", ") + " and " + names[last]
+}
