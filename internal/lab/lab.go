@@ -46,7 +46,8 @@ var (
 // Lab is a handle on a lab's folder. It is safe for concurrent use, and keeps
 // the sizes and ports that the lab had when it was opened.
 type Lab struct {
-	dir string // absolute
+	dir      string // absolute
+	tethered bool
 	manifest
 }
 

@@ -39,6 +39,9 @@ type Options struct {
 	PushShare float64
 	// Binary is the cellgate program that the nodes run. The default is this one.
 	Binary string
+	// Tethered ends the processes that this Lab starts when the calling process
+	// ends, even by SIGKILL. It works only on Linux, so call Down as well.
+	Tethered bool
 	// Progress, if set, is told of each step.
 	Progress func(step string)
 }

@@ -33,10 +33,11 @@ const (
 // was reused, or copied with the folder, is never signalled.
 type process struct {
 	name, pidFile, log string
+	tethered           bool
 }
 
 func (l *Lab) process(name string) process {
-	return process{name, l.path("run", name+".pid"), l.path("logs", name+".log")}
+	return process{name, l.path("run", name+".pid"), l.path("logs", name+".log"), l.tethered}
 }
 
 // pid returns the process's id, or zero if it is down.
@@ -87,7 +88,11 @@ func (p process) start(cmd *exec.Cmd) error {
 	}
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{life}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := cmd.Start(); err != nil {
+	start := cmd.Start
+	if p.tethered {
+		start = func() error { return startTethered(cmd) }
+	}
+	if err := start(); err != nil {
 		return fmt.Errorf("start %s: %w", p.name, err)
 	}
 	go func() { _ = cmd.Wait() }() // A long-lived caller must not gather zombies.

@@ -4,7 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"runtime"
+	"sync"
+	"syscall"
 )
 
 // frozen reports whether every thread of a process has stopped.
@@ -19,4 +23,26 @@ func frozen(pid int) bool {
 		}
 	}
 	return true
+}
+
+// parent runs functions on a thread that lasts as long as the process. Linux
+// sends the death signal when the thread that forked ends, and Go may end any
+// other thread.
+var parent = sync.OnceValue(func() chan<- func() {
+	jobs := make(chan func())
+	go func() {
+		runtime.LockOSThread()
+		for job := range jobs {
+			job()
+		}
+	}()
+	return jobs
+})
+
+// startTethered starts a command that is killed when this process ends.
+func startTethered(cmd *exec.Cmd) error {
+	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	result := make(chan error)
+	parent() <- func() { result <- cmd.Start() }
+	return <-result
 }

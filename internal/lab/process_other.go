@@ -2,6 +2,11 @@
 
 package lab
 
+import "os/exec"
+
 // frozen reports whether a process that was sent SIGSTOP has stopped. macOS
 // suspends it within the call that sends the signal.
 func frozen(int) bool { return true }
+
+// startTethered just starts the command: only Linux has a death signal.
+func startTethered(cmd *exec.Cmd) error { return cmd.Start() }

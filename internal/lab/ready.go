@@ -57,7 +57,7 @@ func (l *Lab) waitServing(ctx context.Context, needed group) error {
 
 // explainWait says why a cluster does not serve yet, or returns nil if it does.
 func explainWait(status *admin.Status) error {
-	if status.Leader == "" || status.Leader != status.Member || len(status.Cells) == 0 {
+	if !status.FromLeader() || len(status.Cells) == 0 {
 		return fmt.Errorf("%s knows of no leader with the cells' records", status.Member)
 	}
 	for _, c := range status.Cells {

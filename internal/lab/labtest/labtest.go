@@ -74,7 +74,7 @@ func Dir(t testing.TB) string {
 // and one gateway in each site, on any machine.
 func Up(t testing.TB, options lab.Options) *lab.Lab {
 	t.Helper()
-	options.Binary = Binary(t)
+	options.Binary, options.Tethered = Binary(t), true
 	options.Stores, options.Gateways = cmp.Or(options.Stores, 1), cmp.Or(options.Gateways, 1)
 	l, err := lab.Up(t.Context(), Dir(t), options)
 	if err != nil {
