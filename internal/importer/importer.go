@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/config"
 	"github.com/ferrowise/cellgate/internal/wallet"
 )
 
@@ -39,6 +41,21 @@ type Target struct {
 	// Token is an admin token.
 	Token string
 	TLS   *tls.Config
+}
+
+// TargetOf returns a cluster's gateways, with its admin token.
+func TargetOf(cfg *config.Cluster) (t Target, err error) {
+	for _, gateway := range cfg.Gateways() {
+		t.Gateways = append(t.Gateways, cfg.URL(gateway))
+	}
+	// A connection to each of 2,000 gateways would cost more than it spreads.
+	rand.Shuffle(len(t.Gateways), func(i, j int) { t.Gateways[i], t.Gateways[j] = t.Gateways[j], t.Gateways[i] })
+	t.Gateways = t.Gateways[:min(len(t.Gateways), batchesInFlight)]
+	if t.Token, err = cfg.Token(config.AdminToken); err != nil {
+		return t, err
+	}
+	t.TLS, err = cfg.ClientTLS()
+	return t, err
 }
 
 // Problem is a row that cannot be imported.

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// headBytes is how much of a file is searched for the header.
-	headBytes = 64 << 10
+	// headBytes and maxLinesAbove bound the search for the header.
+	headBytes     = 64 << 10
+	maxLinesAbove = 50
 	// maxRowBytes keeps an unclosed quote from reading the rest into memory.
 	maxRowBytes = 1 << 20
 	delimiters  = ",;\t|"
@@ -93,32 +94,42 @@ func newCSV(r io.Reader, delimiter rune) *csv.Reader {
 
 // findHeader finds the first line that names both columns, and so the delimiter.
 func findHeader(head []byte) (h header, err error) {
-	if bytes.IndexByte(head, 0) >= 0 && !bytes.Contains(bytes.ToLower(head), []byte("balance")) || bytes.HasPrefix(head, []byte("PK\x03\x04")) {
-		return h, errors.New(`this is not CSV text, but a workbook, an archive or UTF-16 with no byte order mark; save it as "CSV UTF-8"`)
-	}
-	for line := range bytes.Lines(head) {
-		for _, h.delimiter = range delimiters {
-			names, _ := newCSV(bytes.NewReader(head[h.offset:]), h.delimiter).Read()
-			for i, name := range names {
-				names[i] = strings.ToLower(strings.TrimSpace(name))
+	for ; h.above <= maxLinesAbove && h.offset < len(head); h.above++ {
+		line, _, _ := bytes.Cut(head[h.offset:], []byte("\n"))
+		if len(bytes.TrimSpace(line)) > 0 {
+			if found, err := h.parse(head[h.offset:]); found {
+				return h, err
 			}
-			h.id, h.balance, h.width = slices.Index(names, "id"), slices.Index(names, "balance"), len(names)
-			if h.id < 0 || h.balance < 0 || len(bytes.TrimSpace(line)) == 0 {
-				continue
-			}
-			if slices.Contains(names[h.id+1:], "id") || slices.Contains(names[h.balance+1:], "balance") {
-				return h, Problem{h.above + 1, `two columns are named "id", or two "balance"; rename one`}
-			}
-			return h, nil
 		}
-		h.above++
-		h.offset += len(line)
+		h.offset += len(line) + 1
 	}
 	first, _, _ := bytes.Cut(bytes.TrimSpace(head), []byte("\n"))
-	if len(first) == 0 {
+	switch {
+	case len(first) == 0:
 		return h, errors.New("the file is empty")
+	case bytes.IndexByte(head, 0) >= 0:
+		return h, errors.New(`this is not CSV text; it may be a workbook, an archive, or UTF-16 with no byte order mark; save it as "CSV UTF-8"`)
 	}
 	return h, fmt.Errorf(`no header row with the columns "id" and "balance"; the file begins %s`, quote(string(bytes.TrimSpace(first))))
+}
+
+// parse tries the row at the start of text as the header, with each delimiter.
+func (h *header) parse(text []byte) (found bool, err error) {
+	for _, h.delimiter = range delimiters {
+		names, err := newCSV(bytes.NewReader(text), h.delimiter).Read()
+		for i, name := range names {
+			names[i] = strings.ToLower(strings.TrimFunc(name, invisible))
+		}
+		h.id, h.balance, h.width = slices.Index(names, "id"), slices.Index(names, "balance"), len(names)
+		if err != nil || h.id < 0 || h.balance < 0 {
+			continue
+		}
+		if slices.Contains(names[h.id+1:], "id") || slices.Contains(names[h.balance+1:], "balance") {
+			return true, Problem{h.above + 1, `two columns are named "id", or two "balance"; rename one`}
+		}
+		return true, nil
+	}
+	return false, nil
 }
 
 // next returns the next row, a Problem for a bad one, or io.EOF.

@@ -1,0 +1,110 @@
+package wallet
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"testing"
+)
+
+// busyPair returns two cells with a message on its way from a to b.
+func busyPair(tb testing.TB) (a, b *home) {
+	a, b = newHome(tb, 1), newHome(tb, 2)
+	a.do(transfer(a.fund(0, 100), "k", b.fund(0, 0), 3), OK)
+	return a, b
+}
+
+// fork returns a copy of h for one run of a fuzz test.
+func (h *home) fork(t *testing.T) *home {
+	c := *h
+	c.TB = t
+	c.failOver()
+	return &c
+}
+
+func sampleCommands(ann string) []Command {
+	return []Command{
+		{Op: OpOpen, Account: ann, Key: "n"}, deposit(ann, "d", 1), withdraw(ann, "w", 1), transfer(ann, "t", "bob", 1),
+		{Op: OpImport, Accounts: []Opening{{ann, 1}}}, {Op: OpAccount, Account: ann},
+		{Op: OpEntries, Account: ann, Limit: 5, Before: 9}, {Op: OpTransferStatus, Account: ann, Key: "k"},
+	}
+}
+
+func FuzzCommand(f *testing.F) {
+	a, _ := busyPair(f)
+	for _, c := range sampleCommands(a.name(0)) {
+		f.Add(c.Encode(nil))
+	}
+	f.Fuzz(func(t *testing.T, command []byte) {
+		h := a.fork(t)
+		h.result(h.Query(h.applied, command))
+		if h.result(h.Execute(h.end, h.stamp(), command)).Code == Invalid {
+			equal(t, h.end, h.applied)
+		}
+		h.commit()
+		equal(t, h.audit().Problems, nil)
+	})
+}
+
+func FuzzResult(f *testing.F) {
+	a, _ := busyPair(f)
+	for _, c := range append(sampleCommands(a.name(0)), Command{}) {
+		r := a.start(c)
+		f.Add(r.Encode(nil))
+	}
+	f.Fuzz(func(t *testing.T, buf []byte) {
+		var first, second Result
+		if first.Decode(buf) == nil {
+			must(t, second.Decode(first.Encode(nil)))
+			equal(t, second, first)
+		}
+	})
+}
+
+func FuzzParcelAndReceipt(f *testing.F) {
+	a, b := busyPair(f)
+	receiver := *b
+	f.Add(a.parcel(b))
+	f.Add(b.receive(a, a.parcel(b)))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		a, b := a.fork(t), receiver.fork(t)
+		first := b.receive(a, body)
+		once := maps.Clone(b.end)
+		equal(t, b.receive(a, body), first)
+		equal(t, b.end, once)
+		a.settle(b, body)
+		a.commit()
+		equal(t, append(a.audit().Problems, b.audit().Problems...), nil)
+	})
+}
+
+// A damaged record may give an error or a problem, but never a panic.
+func FuzzStoredRecord(f *testing.F) {
+	a, _ := busyPair(f)
+	for key, value := range a.applied {
+		f.Add([]byte(key), value)
+	}
+	commands := sampleCommands(a.name(0))
+	f.Fuzz(func(_ *testing.T, key, value []byte) {
+		state := maps.Clone(a.applied)
+		state.Put(key, value)
+		_, _ = Audit(a.id, state)
+		m, err := Open(a.id, state)
+		for i := 0; err == nil && i < len(commands); i++ {
+			_, _ = m.Query(state, commands[i].Encode(nil))
+			_, err = m.Execute(state, a.at, commands[i].Encode(nil))
+		}
+	})
+}
+
+func FuzzOrderedNumber(f *testing.F) {
+	f.Add(uint64(255), uint64(256))
+	f.Add(uint64(0), uint64(1)<<63)
+	f.Fuzz(func(t *testing.T, x, y uint64) {
+		for o, sign := range map[order]int{ascending: 1, descending: -1} {
+			equal(t, bytes.Compare(appendOrdered(nil, x, o), appendOrdered(nil, y, o)), sign*cmp.Compare(x, y))
+			back, _ := cutOrdered(appendOrdered(nil, y, o), o)
+			equal(t, back, y)
+		}
+	})
+}

@@ -1,0 +1,79 @@
+package wallet
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+)
+
+func seededHome(tb testing.TB, id cell.ID, spec SeedSpec) *home {
+	h := newHome(tb, id)
+	var last []byte
+	must(tb, Seed(id, spec, func(key, value []byte) error {
+		if bytes.Compare(last, key) >= 0 {
+			tb.Fatalf("key %q follows %q", key, last)
+		}
+		last = append(last[:0], key...)
+		h.applied.Put(key, value)
+		return nil
+	}))
+	h.failOver()
+	return h
+}
+
+func TestSeedIsAHistoryThatTheAPICouldHaveMade(t *testing.T) {
+	for _, spec := range []SeedSpec{{3000, 30_000, 7}, {1, 300, 0}, {100, 0, 0}, {}} {
+		var homes []*home
+		for id := range cell.Count {
+			homes = append(homes, seededHome(t, cell.ID(id), spec))
+		}
+		books := balanced(homes...)
+		equal(t, books.Accounts, int64(spec.Users))
+		equal(t, books.Entries, int64(max(spec.Users, spec.Entries)))
+		for i := range spec.Users {
+			id := SeedAccount(i)
+			got := homes[cell.Of(id)].start(Command{Op: OpAccount, Account: id})
+			equal(t, got, Result{Op: OpAccount, Balance: spec.Balance(i), Version: spec.Version(i)})
+			equal(t, got.Balance >= SeedBalance, true)
+		}
+	}
+}
+
+func TestSeededKeysReplay(t *testing.T) {
+	id := SeedAccount(0)
+	h := seededHome(t, cell.Of(id), SeedSpec{Users: 100, Entries: 2000})
+	for _, e := range h.do(Command{Op: OpEntries, Account: id, Limit: 20}, OK).Entries {
+		c := deposit(id, e.Key, e.Amount)
+		if e.Amount < 0 {
+			c = withdraw(id, e.Key, -e.Amount)
+		}
+		equal(t, h.do(c, OK), Result{Op: c.Op, Replayed: true, Entry: e})
+	}
+}
+
+func TestFullSizeSeedIsUneven(t *testing.T) {
+	spec := SeedSpec{Users: 40_000_000, Entries: 400_000_000}
+	equal(t, spec.Version(15)/100_000, 10)
+	equal(t, spec.Version(spec.Users/2) <= 2, true)
+}
+
+// Copies that were seeded by different builds must hold the same bytes.
+func TestSeedAndLayoutDoNotChange(t *testing.T) {
+	sum := xxhash.New()
+	must(t, Seed(cell.Of(SeedAccount(0)), SeedSpec{5000, 50_000, 1}, func(key, value []byte) error {
+		_, err := sum.Write(append(bytes.Clone(key), value...))
+		return err
+	}))
+	equal(t, sum.Sum64(), 17431735551876236359)
+}
+
+func TestSeedStopsAtTheFirstError(t *testing.T) {
+	puts := 0
+	err := Seed(0, SeedSpec{Users: 5000}, func(_, _ []byte) error { puts++; return errDisk })
+	equal(t, errors.Is(err, errDisk), true)
+	equal(t, puts, 1)
+}
