@@ -1,0 +1,152 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/ferrowise/cellgate/internal/importer"
+)
+
+// importRun is one run of `cellgate import`. Its exported fields are the JSON output.
+type importRun struct {
+	File   *importer.File    `json:"file,omitempty"`
+	Import *importer.Summary `json:"import,omitempty"`
+	Error  string            `json:"error,omitempty"`
+
+	cluster        *target
+	options        importer.Options
+	dryRun, asJSON bool
+}
+
+func importCommand() *cobra.Command {
+	var r importRun
+	cmd := &cobra.Command{
+		Use:   "import FILE.csv",
+		Short: "Open accounts from a CSV file with the columns id and balance",
+		Long: `Open accounts from a CSV file with the columns id and balance, in minor units.
+
+The whole file is checked first, and nothing is imported if any row is bad. An
+account that exists is never changed, so the command is safe to run again.`,
+		Example: `  cellgate import --dry-run accounts.csv
+  cellgate import --config cluster.yaml accounts.csv
+  zcat accounts.csv.gz | cellgate import --dir lab --json -`,
+		Args: func(_ *cobra.Command, args []string) error {
+			if len(args) != 1 {
+				return exitError{exitUsage, errors.New("name one CSV file, or - for standard input")}
+			}
+			if err := r.options.Validate(); err != nil {
+				return exitError{exitUsage, err}
+			}
+			return nil
+		},
+		RunE: func(cmd *cobra.Command, args []string) error { return r.report(cmd, r.run(cmd, args[0])) },
+	}
+	r.cluster = addTarget(cmd)
+	flags := cmd.Flags()
+	flags.BoolVar(&r.dryRun, "dry-run", false, "only check the file and add it up; needs no cluster")
+	flags.BoolVar(&r.asJSON, "json", false, "print the result as JSON")
+	flags.StringVar(&r.options.Thousands, "thousands", "", "the `mark`, \",\" or \".\", that separates thousands in balances")
+	flags.BoolVar(&r.options.VerbatimIDs, "verbatim-ids", false, "take ids that look damaged, such as \" ann\" or \"1.2E+15\"")
+	return cmd
+}
+
+func (r *importRun) run(cmd *cobra.Command, path string) (err error) {
+	// A wrong configuration should not wait for a large file to be checked.
+	var gateways importer.Target
+	if !r.dryRun {
+		cfg, err := r.cluster.load()
+		if err != nil {
+			return err
+		}
+		if gateways, err = importer.TargetOf(cfg); err != nil {
+			return err
+		}
+	}
+	if r.File, err = r.read(cmd, path); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	defer r.File.Close()
+	if n := r.File.BadRows.Count; n > 0 {
+		return fmt.Errorf("%s: bad rows: %d; nothing was imported", path, n)
+	}
+	if r.dryRun {
+		return nil
+	}
+	bar := importBar("importing", r.File.Accounts+r.File.Repeats, progressbar.OptionShowCount())
+	summary, err := r.File.Send(cmd.Context(), gateways, func(done int64) { _ = bar.Set64(done) })
+	_ = bar.Clear()
+	r.Import = &summary
+	if err != nil {
+		return fmt.Errorf("%w; the import is incomplete, and safe to run again", err)
+	}
+	if n := summary.Conflicts.Count; n > 0 {
+		return fmt.Errorf("%s: rows that conflict with an existing account: %d; those accounts were not changed", path, n)
+	}
+	return nil
+}
+
+func (r *importRun) read(cmd *cobra.Command, path string) (*importer.File, error) {
+	source, size := cmd.InOrStdin(), int64(-1)
+	if path != "-" {
+		f, err := os.Open(path)
+		if err != nil {
+			return nil, errors.Unwrap(err)
+		}
+		defer f.Close()
+		if info, err := f.Stat(); err == nil && info.Size() > 0 {
+			size = info.Size()
+		}
+		source = f
+	}
+	bar := importBar("checking", size, progressbar.OptionShowBytes(true))
+	defer func() { _ = bar.Clear() }()
+	return importer.Read(cmd.Context(), io.TeeReader(source, bar), r.options)
+}
+
+func (r *importRun) report(cmd *cobra.Command, failure error) error {
+	out := cmd.OutOrStdout()
+	if r.asJSON {
+		if failure != nil {
+			r.Error = failure.Error()
+		}
+		return errors.Join(failure, json.NewEncoder(out).Encode(r))
+	}
+	if r.File != nil {
+		printBadRows(cmd.ErrOrStderr(), r.File.BadRows)
+	}
+	if f := r.File; f != nil && f.BadRows.Count == 0 {
+		fmt.Fprintf(out, "checked: %d accounts, %v in all, %d repeated rows\n", f.Accounts, f.Total, f.Repeats)
+	}
+	if s := r.Import; s != nil {
+		printBadRows(cmd.ErrOrStderr(), s.Conflicts)
+		fmt.Fprintf(out, "imported: %d opened, %d already there, %d in conflict\n", s.Opened, s.Existing, s.Conflicts.Count)
+	}
+	return failure
+}
+
+func printBadRows(w io.Writer, problems importer.Problems) {
+	for _, p := range problems.List {
+		fmt.Fprintln(w, p)
+	}
+	if more := problems.Count - int64(len(problems.List)); more > 0 {
+		fmt.Fprintf(w, "and %d more rows\n", more)
+	}
+}
+
+// importBar returns a progress bar that shows only on a terminal.
+func importBar(what string, total int64, unit progressbar.Option) *progressbar.ProgressBar {
+	return progressbar.NewOptions64(total, unit,
+		progressbar.OptionSetDescription(what),
+		progressbar.OptionSetWriter(os.Stderr),
+		progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
+		progressbar.OptionThrottle(100*time.Millisecond),
+		progressbar.OptionClearOnFinish())
+}
