@@ -1,0 +1,146 @@
+package state
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+)
+
+const (
+	// flushers is two, so that one hot copy does not keep the others waiting.
+	flushers = 2
+	// maxBufferBytes is the size at which a buffer is flushed even within budget.
+	maxBufferBytes = 32 << 20
+	// Apply waits, a backlogWait at a time, while the buffers hold backlogFactor
+	// times their budget. Only a disk that cannot keep up causes that.
+	backlogFactor = 2
+	backlogWait   = time.Millisecond
+)
+
+// charge accounts for a buffer that has grown to size.
+func (f *Folder) charge(size, grown int64) {
+	if f.buffered.Add(grown) > f.budget || size >= maxBufferBytes {
+		f.wakeFlusher()
+	}
+	for f.buffered.Load() > backlogFactor*f.budget && f.ctx.Err() == nil && f.flushable() {
+		f.wakeFlusher()
+		time.Sleep(backlogWait)
+	}
+}
+
+// flushable reports whether waiting can free anything. A damaged state keeps its
+// buffers until it is erased, perhaps by the very goroutine that would wait.
+func (f *Folder) flushable() bool {
+	for id := range f.current {
+		if s := f.current[id].Load(); s.claimed.Load() || s.buffered.Load() > 0 && s.damage.Load() == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *Folder) wakeFlusher() {
+	select {
+	case f.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (f *Folder) runFlusher() {
+	for f.ctx.Err() == nil {
+		s := f.nextToFlush()
+		if s == nil {
+			select {
+			case <-f.wake:
+			case <-f.ctx.Done():
+			}
+		} else if s.claimed.CompareAndSwap(false, true) {
+			if s.use() {
+				_ = s.flush() // It reports its own errors.
+				s.users.Done()
+			}
+			s.claimed.Store(false)
+		}
+	}
+}
+
+// nextToFlush prefers the largest buffer, which frees the most memory for the
+// least rewriting of the tables beneath it.
+func (f *Folder) nextToFlush() *State {
+	var largest, wanted *State
+	var most int64
+	for id := range f.current {
+		s := f.current[id].Load()
+		if s.claimed.Load() || s.damage.Load() != nil {
+			continue
+		}
+		if size := s.buffered.Load(); size > most {
+			largest, most = s, size
+		}
+		if s.wanted.Load() {
+			wanted = s
+		}
+	}
+	if most >= maxBufferBytes || most > 0 && f.buffered.Load() > f.budget {
+		return largest
+	}
+	return wanted
+}
+
+// useFlushed returns a cell's state, in use and with all that is applied in its database.
+func (f *Folder) useFlushed(id cell.ID) (*State, error) {
+	s := f.Current(id)
+	if !s.use() {
+		return nil, ErrReplaced
+	}
+	if err := s.flush(); err != nil {
+		s.users.Done()
+		return nil, err
+	}
+	return s, nil
+}
+
+// flush makes all that has been applied durable. Afterwards there is a database.
+func (s *State) flush() error {
+	s.flushing.Lock()
+	defer s.flushing.Unlock()
+	b, applied, err := s.freeze()
+	if b == nil {
+		return err
+	}
+	err = s.ingest(applied, flushLevel, func(put func(key, value []byte) error) error {
+		for _, i := range b.sorted(0) {
+			if err := put(b.key(i), b.value(i)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		s.report(err)
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dropSeekerLocked()
+	s.mu.frozen, s.mu.flushed = nil, applied
+	s.folder.buffered.Add(-b.bytes)
+	s.folder.flushes.Add(1)
+	return nil
+}
+
+// freeze returns the buffer to flush and its mark, or nil if there is nothing to do.
+func (s *State) freeze() (*buffer, cell.Mark, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.damage.Load(); err != nil {
+		return nil, cell.Mark{}, *err
+	}
+	if s.mu.active == nil && s.mu.db == nil {
+		s.mu.active = new(buffer)
+	}
+	s.mu.frozen, s.mu.active = s.mu.active, nil
+	s.buffered.Store(0)
+	s.wanted.Store(false)
+	return s.mu.frozen, s.mu.applied, nil
+}

@@ -1,0 +1,262 @@
+package state
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+)
+
+const (
+	// bufferShare of the memory is for write buffers, and the rest for the cache.
+	bufferShare   = 4
+	maxOpenTables = 4096
+	// openers is how many databases are opened at once. They mostly wait for syncs.
+	openers = 16
+)
+
+// Config says where the states are and whom they tell of trouble.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	Log *slog.Logger
+	// MemoryBytes covers the block cache and the write buffers.
+	MemoryBytes int64
+	// Failed tells of a failed write, and Damaged of damage found in the
+	// background. Neither may wait.
+	Failed  func(error)
+	Damaged func(cell.ID, error)
+}
+
+// Folder is the states of all of a store's copies, and what they share. It is
+// safe for concurrent use, but one cell's Erase and Install are for the goroutine
+// that uses that copy.
+type Folder struct {
+	Config
+	current [cell.Count]atomic.Pointer[State]
+	// generation is the highest in any name.
+	generation atomic.Uint64
+
+	cache       *pebble.Cache
+	files       *pebble.FileCache
+	tables      *pebble.Options
+	compactions chan struct{}
+
+	budget   int64
+	buffered atomic.Int64
+	flushes  atomic.Uint64
+	wake     chan struct{}
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	asides struct {
+		sync.Mutex
+		of map[cell.ID]name
+	}
+}
+
+func newFolder(cfg Config) *Folder {
+	procs := runtime.GOMAXPROCS(0)
+	f := &Folder{
+		Config:      cfg,
+		cache:       pebble.NewCache(cfg.MemoryBytes - cfg.MemoryBytes/bufferShare),
+		files:       pebble.NewFileCache(min(procs, 4), maxOpenTables),
+		tables:      tableOptions(),
+		compactions: make(chan struct{}, min((procs+1)/2, maxCompactions)),
+		budget:      cfg.MemoryBytes / bufferShare,
+		wake:        make(chan struct{}, flushers),
+	}
+	f.tables.EnsureDefaults()
+	f.asides.of = make(map[cell.ID]name)
+	f.ctx, f.stop = context.WithCancel(context.Background())
+	return f
+}
+
+// Open opens the states in an existing folder. One that is damaged is set aside,
+// and its copy starts with none.
+func Open(cfg Config) (*Folder, error) {
+	f := newFolder(cfg)
+	live, err := f.tidy()
+	for id := range f.current {
+		f.current[id].Store(f.newState(cell.ID(id)))
+	}
+	var opening errgroup.Group
+	opening.SetLimit(openers)
+	for _, n := range live {
+		opening.Go(func() error { return f.reopen(n) })
+	}
+	if err = errors.Join(err, opening.Wait()); err != nil {
+		f.Close()
+		return nil, err
+	}
+	for range flushers {
+		f.workers.Go(f.runFlusher)
+	}
+	f.workers.Go(f.runScrubber)
+	return f, nil
+}
+
+func (f *Folder) reopen(n name) error {
+	s := &State{folder: f, name: n}
+	s.marker.live = true
+	err := s.load()
+	if err == nil {
+		f.current[n.cell].Store(s)
+		return nil
+	}
+	if !isDamage(err) {
+		return fmt.Errorf("cell %d: %w", n.cell, err)
+	}
+	f.Log.Error("a copy's state is damaged and is being set aside", "cell", n.cell, "error", err)
+	if err := s.withdraw(true); err != nil {
+		return err
+	}
+	return f.keepAside(n)
+}
+
+func (f *Folder) newName(id cell.ID) name { return name{id, f.generation.Add(1)} }
+
+func (f *Folder) newState(id cell.ID) *State { return &State{folder: f, name: f.newName(id)} }
+
+func (f *Folder) fail(err error) {
+	f.stop()
+	f.Failed(err)
+}
+
+// Current returns a cell's state.
+func (f *Folder) Current(id cell.ID) *State { return f.current[id].Load() }
+
+// Erase durably empties a cell's state. If aside is true its files are kept, in
+// place of any that were set aside for that cell before.
+func (f *Folder) Erase(id cell.ID, aside bool) error {
+	old := f.current[id].Swap(f.newState(id))
+	if err := old.withdraw(aside); err != nil {
+		old.retire(keepFiles)
+		return fmt.Errorf("erase the state of cell %d: %w", id, err)
+	}
+	if aside {
+		old.retire(setAside)
+	} else {
+		old.retire(deleteFiles)
+	}
+	return nil
+}
+
+// fate is what becomes of a retired state's files.
+type fate int
+
+const (
+	keepFiles fate = iota
+	deleteFiles
+	setAside
+)
+
+// retire closes the state in the background, once nothing uses it.
+func (s *State) retire(files fate) {
+	s.mu.Lock()
+	s.mu.retired = true
+	s.mu.Unlock()
+	s.folder.workers.Go(func() {
+		s.users.Wait()
+		if err := s.release(files); err != nil {
+			s.folder.Log.Warn("could not release a state", "path", s.path(), "error", err)
+		}
+	})
+}
+
+func (s *State) release(files fate) error {
+	f := s.folder
+	if files == setAside && s.buffered.Load() > 0 {
+		_ = s.flush() // If it is damaged, what was flushed before is all there is.
+	}
+	s.mu.Lock()
+	s.dropSeekerLocked()
+	for _, b := range []*buffer{s.mu.active, s.mu.frozen} {
+		if b != nil {
+			f.buffered.Add(-b.bytes)
+		}
+	}
+	db := s.mu.db
+	s.mu.Unlock()
+
+	var err error
+	if db != nil {
+		err = db.Close()
+	}
+	switch {
+	case files == setAside && db != nil:
+		return errors.Join(err, f.mark(s.name, asideSuffix), f.keepAside(s.name))
+	case files != keepFiles:
+		return errors.Join(err, f.FS.RemoveAll(s.path()))
+	}
+	return err
+}
+
+// Stats is a folder's metrics.
+type Stats struct {
+	// BufferedBytes is in memory only, TableBytes on disk and CacheBytes in both.
+	BufferedBytes, TableBytes, CacheBytes uint64
+	// These count from Open.
+	Flushes, CacheHits, CacheMisses uint64
+}
+
+// Stats returns the folder's metrics.
+func (f *Folder) Stats() Stats {
+	cache := f.cache.Metrics()
+	stats := Stats{
+		BufferedBytes: uint64(max(0, f.buffered.Load())),
+		CacheBytes:    uint64(cache.Size),
+		Flushes:       f.flushes.Load(),
+		CacheHits:     uint64(cache.Hits),
+		CacheMisses:   uint64(cache.Misses),
+	}
+	for id := range f.current {
+		stats.TableBytes += f.current[id].Load().tableBytes()
+	}
+	return stats
+}
+
+func (s *State) tableBytes() (total uint64) {
+	for _, t := range s.listTables() {
+		total += t.Size
+	}
+	return total
+}
+
+func (s *State) listTables() (tables []pebble.SSTableInfo) {
+	if !s.use() {
+		return nil
+	}
+	defer s.users.Done()
+	if db := s.database(); db != nil {
+		levels, _ := db.SSTables() // Without options it reads no file.
+		for _, level := range levels {
+			tables = append(tables, level...)
+		}
+	}
+	return tables
+}
+
+// Close waits for the work in the background. What is only in buffers is dropped.
+func (f *Folder) Close() {
+	f.stop()
+	for id := range f.current {
+		if s := f.current[id].Load(); s != nil {
+			s.retire(keepFiles)
+		}
+	}
+	f.workers.Wait()
+	f.files.Unref()
+	f.cache.Unref()
+}

@@ -1,0 +1,147 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+)
+
+// A database's folder never moves, since Pebble may still be writing in it. An
+// empty marker file beside it says what it is, so creating, replacing or erasing
+// a state is one change to one name. A folder with no marker is rubbish.
+const (
+	liveSuffix  = ".live"
+	asideSuffix = ".aside"
+	namePattern = "%03d-%d"
+)
+
+// name names a database's folder. A cell's generations are never reused.
+type name struct {
+	cell       cell.ID
+	generation uint64
+}
+
+func (n name) String() string { return fmt.Sprintf(namePattern, n.cell, n.generation) }
+
+func parseName(file string) (n name, suffix string, ok bool) {
+	if _, err := fmt.Sscanf(file, "%d-%d", &n.cell, &n.generation); err != nil {
+		return n, "", false
+	}
+	suffix, ok = strings.CutPrefix(file, n.String())
+	return n, suffix, ok
+}
+
+func (f *Folder) path(n name, suffix string) string { return f.FS.PathJoin(f.Dir, n.String()+suffix) }
+
+// SyncDir makes the names in a folder durable.
+func SyncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// mark durably creates a marker.
+func (f *Folder) mark(n name, suffix string) error {
+	file, err := f.FS.Create(f.path(n, suffix), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), SyncDir(f.FS, f.Dir))
+}
+
+// remark durably turns one marker into another.
+func (f *Folder) remark(from, to string) error {
+	if err := f.FS.Rename(from, to); err != nil {
+		return err
+	}
+	return SyncDir(f.FS, f.Dir)
+}
+
+// publish makes the state's database the one that a restart will find.
+func (s *State) publish() error {
+	s.marker.Lock()
+	defer s.marker.Unlock()
+	if s.marker.live || s.marker.never {
+		return nil
+	}
+	s.marker.live = true
+	return s.folder.mark(s.name, liveSuffix)
+}
+
+// takeMarker stops the state from being published, and reports whether it has been.
+func (s *State) takeMarker() (live bool) {
+	s.marker.Lock()
+	defer s.marker.Unlock()
+	s.marker.never = true
+	return s.marker.live
+}
+
+// withdraw makes sure that no restart will find the state.
+func (s *State) withdraw(aside bool) error {
+	f := s.folder
+	switch {
+	case !s.takeMarker():
+		return nil
+	case aside:
+		return f.remark(f.path(s.name, liveSuffix), f.path(s.name, asideSuffix))
+	}
+	return errors.Join(f.FS.Remove(f.path(s.name, liveSuffix)), SyncDir(f.FS, f.Dir))
+}
+
+// replace publishes s in place of old.
+func (s *State) replace(old *State) error {
+	if !old.takeMarker() {
+		return s.publish()
+	}
+	s.marker.live = true
+	return s.folder.remark(s.folder.path(old.name, liveSuffix), s.folder.path(s.name, liveSuffix))
+}
+
+// keepAside notes a closed state that has been set aside. Only each cell's newest
+// is kept, so they cannot fill the disk.
+func (f *Folder) keepAside(n name) error {
+	f.Log.Warn("a copy's old state is kept for inspection", "cell", n.cell, "path", f.path(n, ""))
+	f.asides.Lock()
+	defer f.asides.Unlock()
+	older, found := f.asides.of[n.cell]
+	if older.generation > n.generation {
+		n, older = older, n
+	}
+	f.asides.of[n.cell] = n
+	if !found {
+		return nil
+	}
+	return errors.Join(f.FS.RemoveAll(f.path(older, asideSuffix)), f.FS.RemoveAll(f.path(older, "")))
+}
+
+// tidy removes what a crash left behind, and returns each cell's live name.
+func (f *Folder) tidy() (map[cell.ID]name, error) {
+	files, err := f.FS.List(f.Dir)
+	if err != nil {
+		return nil, err
+	}
+	live := make(map[cell.ID]name)
+	newest := map[string]map[cell.ID]name{liveSuffix: live, asideSuffix: f.asides.of}
+	for _, file := range files {
+		n, suffix, _ := parseName(file)
+		f.generation.Store(max(f.generation.Load(), n.generation))
+		if of := newest[suffix]; of != nil && n.generation > of[n.cell].generation {
+			of[n.cell] = n
+		}
+	}
+	for _, file := range files {
+		n, suffix, ours := parseName(file)
+		keep := n == live[n.cell] && suffix != asideSuffix || n == f.asides.of[n.cell]
+		if ours && !keep {
+			err = errors.Join(err, f.FS.RemoveAll(f.FS.PathJoin(f.Dir, file)))
+		}
+	}
+	// A killed process may have left a marker that is not yet durable.
+	return live, errors.Join(err, SyncDir(f.FS, f.Dir))
+}

@@ -1,0 +1,197 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+)
+
+// firstKey is the least key that is not the engine's own.
+var firstKey = []byte{1}
+
+// Get implements kv.Reader.
+func (s *State) Get(key []byte) ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	hash := hashOf(key)
+	value, found := s.mu.active.get(key, hash)
+	if !found {
+		value, found = s.mu.frozen.get(key, hash)
+	}
+	switch {
+	case len(value) > 0:
+		return value, nil
+	case found || s.mu.db == nil:
+		return nil, nil
+	}
+	value, err := s.seekLocked(key)
+	if err != nil {
+		return nil, fmt.Errorf("read the state of cell %d: %w", s.name.cell, err)
+	}
+	return value, nil
+}
+
+// seekLocked looks a key up in the database. Unlike Pebble's Get it asks the
+// filters of the bottom level, where most fresh idempotency keys are ruled out.
+func (s *State) seekLocked(key []byte) (value []byte, err error) {
+	if s.mu.seeker == nil {
+		if s.mu.seeker, err = s.mu.db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+			return nil, err
+		}
+	}
+	if !s.mu.seeker.SeekPrefixGE(key) {
+		return nil, s.mu.seeker.Error()
+	}
+	if value, err = s.mu.seeker.ValueAndErr(); err != nil {
+		return nil, err
+	}
+	// The seeker may be closed in the background while the caller has the value.
+	s.mu.value = append(s.mu.value[:0], value...)
+	return s.mu.value, nil
+}
+
+// dropSeekerLocked lets go of the tables that the seeker has pinned.
+func (s *State) dropSeekerLocked() {
+	if s.mu.seeker != nil {
+		_ = s.mu.seeker.Close() // Get has already returned any error.
+		s.mu.seeker = nil
+	}
+}
+
+// Scan implements kv.Reader.
+func (s *State) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	var room [8]cursor
+	var below *pebble.Iterator
+	var err error
+	s.mu.Lock()
+	cursors := s.mu.frozen.appendCursors(s.mu.active.appendCursors(room[:0], from, to), from, to)
+	if s.mu.db != nil {
+		below, err = iterate(s.mu.db, from, to)
+	}
+	s.mu.Unlock()
+	if err == nil {
+		err = scan(cursors, below, visit)
+	}
+	if err != nil {
+		return fmt.Errorf("scan the state of cell %d: %w", s.name.cell, err)
+	}
+	return nil
+}
+
+// iterate opens an iterator over [from, to), or returns nil if that is empty.
+func iterate(r pebble.Reader, from, to []byte) (*pebble.Iterator, error) {
+	if bytes.Compare(from, firstKey) < 0 {
+		from = firstKey
+	}
+	if bytes.Compare(from, to) >= 0 {
+		return nil, nil
+	}
+	return r.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+}
+
+// scan merges cursors, the newest first, over an iterator, which it closes.
+func scan(cursors []cursor, below *pebble.Iterator, visit func(key, value []byte) bool) (err error) {
+	if below != nil {
+		defer func() { err = errors.Join(err, below.Close()) }()
+	}
+	stored := below != nil && below.First()
+	for stored || len(cursors) > 0 {
+		if !stored && below != nil && below.Error() != nil {
+			return nil // Close returns it.
+		}
+		key, value := least(cursors)
+		if stored && (key == nil || bytes.Compare(below.Key(), key) < 0) {
+			key = below.Key()
+			if value, err = below.ValueAndErr(); err != nil {
+				return err
+			}
+		}
+		if len(value) > 0 && !visit(key, value) {
+			return nil
+		}
+		cursors = skip(cursors, key)
+		if stored && bytes.Equal(below.Key(), key) {
+			stored = below.Next()
+		}
+	}
+	return nil
+}
+
+// least returns the least key under the cursors, with its newest value.
+func least(cursors []cursor) (key, value []byte) {
+	for i := range cursors {
+		if c := &cursors[i]; key == nil || bytes.Compare(c.key(), key) < 0 {
+			key, value = c.key(), c.buffer.value(c.rest[0])
+		}
+	}
+	return key, value
+}
+
+// skip moves the cursors past key, and drops those that have ended.
+func skip(cursors []cursor, key []byte) []cursor {
+	for i := range cursors {
+		if c := &cursors[i]; bytes.Equal(c.key(), key) {
+			c.rest = c.rest[1:]
+		}
+	}
+	return slices.DeleteFunc(cursors, func(c cursor) bool { return len(c.rest) == 0 })
+}
+
+// View is a state as it was at one entry, whatever happens to the copy later. It
+// is a kv.Reader for one goroutine at a time.
+type View struct {
+	state    *State
+	snapshot *pebble.Snapshot
+	applied  cell.Mark
+}
+
+// View returns a cell's state at no earlier an entry than was applied before the
+// call. It waits for a flush. The caller closes it.
+func (f *Folder) View(id cell.ID) (*View, error) {
+	s, err := f.useFlushed(id)
+	if err != nil {
+		return nil, err
+	}
+	v := &View{state: s, snapshot: s.database().NewSnapshot()}
+	if v.applied, err = readMark(v.snapshot); err != nil {
+		return nil, errors.Join(err, v.Close())
+	}
+	return v, nil
+}
+
+// Applied is the last entry whose changes are in the view.
+func (v *View) Applied() cell.Mark { return v.applied }
+
+// Get implements kv.Reader.
+func (v *View) Get(key []byte) ([]byte, error) { return get(v.snapshot, key) }
+
+// Scan implements kv.Reader.
+func (v *View) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	it, err := iterate(v.snapshot, from, to)
+	if err != nil {
+		return err
+	}
+	return scan(nil, it, visit)
+}
+
+// Close releases the view.
+func (v *View) Close() error {
+	defer v.state.users.Done()
+	return v.snapshot.Close()
+}
+
+func get(r pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := r.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return bytes.Clone(value), closer.Close()
+}

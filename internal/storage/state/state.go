@@ -1,0 +1,132 @@
+// Package state holds the applied state of each of a store's copies.
+//
+// A state is a write buffer in memory over a small Pebble database. Changes go
+// only to the buffer. In the background the largest buffers are sorted, written
+// as tables together with their applied mark, and ingested as one step, so the
+// database is always the state at some entry. Pebble's own log and memtables are
+// not used: the store's log already has the entries, and one budget can then
+// cover all the copies. A database is created by its state's first flush, so an
+// empty copy has no files and nothing that serves a request waits to make them.
+package state
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+)
+
+// ErrReplaced means that a state was erased or replaced before it could be read.
+var ErrReplaced = errors.New("the state has been replaced")
+
+// State is one generation of a copy's state: erasing or replacing it starts
+// another. Apply, Get and Scan are for the one goroutine that uses the copy.
+type State struct {
+	folder *Folder
+	name   name
+	// users counts the work in the background that needs db to stay open.
+	users sync.WaitGroup
+	// buffered is the size of active, for choosing what to flush.
+	buffered atomic.Int64
+	// wanted asks for a flush whatever the size; claimed says that a flusher has it.
+	wanted, claimed atomic.Bool
+	damage          atomic.Pointer[error]
+
+	// Locks are taken in this order. flushing is held for a whole flush.
+	flushing sync.Mutex
+	marker   struct {
+		sync.Mutex
+		// live says that the marker file exists, and never that it must not.
+		live, never bool
+	}
+	mu struct {
+		sync.Mutex
+		// active lies over frozen, which is being flushed, and that over db.
+		active, frozen *buffer
+		db             *pebble.DB
+		// seeker serves Get. Opening one costs more than a lookup, and db's
+		// contents change only with a flush.
+		seeker           *pebble.Iterator
+		value            []byte
+		applied, flushed cell.Mark
+		retired          bool
+	}
+}
+
+// Apply adds the entries that end at last.
+func (s *State) Apply(entries []cell.Entry, last cell.Mark) error {
+	if err := s.damage.Load(); err != nil {
+		return *err
+	}
+	s.mu.Lock()
+	if s.mu.active == nil {
+		s.mu.active = new(buffer)
+	}
+	err := s.mu.active.apply(entries)
+	if err == nil {
+		s.mu.applied = last
+	} else {
+		// The buffer holds part of an entry, and must never be flushed.
+		err = fmt.Errorf("apply entries through %v to cell %d: %w", last, s.name.cell, err)
+		s.spoil(err)
+	}
+	size := s.mu.active.bytes
+	grown := size - s.buffered.Swap(size)
+	s.mu.Unlock()
+	if grown > 0 {
+		s.folder.charge(size, grown)
+	}
+	return err
+}
+
+// Flushed is the last entry that no crash can undo.
+func (s *State) Flushed() cell.Mark {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mu.flushed
+}
+
+// FlushSoon asks for whatever has been applied to be flushed.
+func (s *State) FlushSoon() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.mu.active != nil {
+		s.wanted.Store(true)
+		s.folder.wakeFlusher()
+	}
+}
+
+// use keeps the database open until users.Done, unless the state is retired.
+func (s *State) use() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.mu.retired {
+		s.users.Add(1)
+	}
+	return !s.mu.retired
+}
+
+func (s *State) database() *pebble.DB {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mu.db
+}
+
+// spoil stops all writing to the state, and reports whether that is news.
+func (s *State) spoil(err error) bool { return s.damage.CompareAndSwap(nil, &err) }
+
+// report handles an error from work in the background. Damage costs this copy
+// alone; any other error is a failed write, which stops the store.
+func (s *State) report(err error) {
+	switch news := s.spoil(err); {
+	case !news:
+	case !isDamage(err):
+		s.folder.fail(fmt.Errorf("write the state of cell %d: %w", s.name.cell, err))
+	case s.folder.Current(s.name.cell) == s:
+		s.folder.Damaged(s.name.cell, err)
+	}
+}
