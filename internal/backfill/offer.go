@@ -1,0 +1,147 @@
+package backfill
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/storage/state"
+)
+
+const (
+	// maxOffers bounds the snapshots held for others, and maxExporting those
+	// being taken. Queries beyond them are lost or wait.
+	maxOffers    = 2 * cell.Count
+	maxExporting = 8
+	// offerIdle is how long a snapshot is kept with no query: the longest break
+	// in a link after which its fetch can carry on.
+	offerIdle = 2 * time.Minute
+)
+
+type offerKey struct {
+	to    cell.NodeID
+	cell  cell.ID
+	fetch uint64
+}
+
+// offer is the source's end of a fetch.
+type offer struct {
+	service *Service
+	key     offerKey
+	queries chan query
+	// name is new for each snapshot taken, so a fetch can never mix two.
+	name   uint64
+	export *state.Export
+}
+
+type query struct {
+	from msg.Addr
+	*msg.SnapshotQuery
+}
+
+func (s *Service) queryLocked(from msg.Addr, q *msg.SnapshotQuery) {
+	key := offerKey{from.Node, q.Cell, q.Fetch}
+	o := s.mu.offers[key]
+	if o == nil {
+		if q.Done || len(s.mu.offers) >= maxOffers || s.ctx.Err() != nil {
+			return
+		}
+		o = &offer{service: s, key: key, queries: make(chan query, 2*window), name: rand.Uint64() | 1}
+		s.mu.offers[key] = o
+		s.workers.Go(o.run)
+	}
+	sendOrDrop(o.queries, query{from, q})
+}
+
+func (o *offer) run() {
+	s := o.service
+	err := o.serve()
+	if o.export != nil {
+		err = errors.Join(err, o.export.Close())
+	}
+	if err != nil && s.ctx.Err() == nil {
+		s.log.Warn("could not send a snapshot", "cell", o.key.cell, "to", o.key.to, "error", err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.mu.offers, o.key)
+}
+
+func (o *offer) serve() error {
+	for {
+		select {
+		case q := <-o.queries:
+			if q.Done {
+				return nil
+			}
+			if err := o.answer(q); err != nil {
+				return err
+			}
+		case <-time.After(offerIdle):
+			return nil
+		case <-o.service.ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (o *offer) answer(q query) error {
+	s := o.service
+	part := &msg.SnapshotPart{Cell: q.Cell, Fetch: q.Fetch}
+	if q.Snapshot == 0 && o.export == nil {
+		applied, bytes := s.engine.States().Describe(q.Cell)
+		if applied.Position < q.Least {
+			return nil
+		}
+		// A large one is taken only when its turn has come, so that it is fresh.
+		if q.Small && bytes > smallBytes {
+			part.Status = msg.SnapshotLarge
+		} else if err := o.take(); err != nil {
+			return err
+		}
+	}
+	if q.Snapshot != 0 && q.Snapshot != o.name {
+		part.Status = msg.SnapshotGone
+	}
+	if part.Status == msg.SnapshotChunk {
+		if err := o.read(q.Chunk, part); err != nil {
+			return err
+		}
+	}
+	s.send(q.from, part)
+	return nil
+}
+
+func (o *offer) take() (err error) {
+	s := o.service
+	select {
+	case s.exporting <- struct{}{}:
+	case <-s.ctx.Done():
+		return s.ctx.Err()
+	}
+	o.export, err = s.engine.States().Export(o.key.cell)
+	<-s.exporting
+	return err
+}
+
+func (o *offer) read(chunk uint64, part *msg.SnapshotPart) error {
+	size := uint64(o.export.Size())
+	part.Snapshot, part.Chunk, part.Chunks = o.name, chunk, (size+chunkBytes-1)/chunkBytes
+	if chunk >= part.Chunks {
+		return errors.New("a chunk past the end was asked for")
+	}
+	offset := chunk * chunkBytes
+	part.Data = make([]byte, min(chunkBytes, size-offset))
+	if err := o.service.push.WaitN(o.service.ctx, len(part.Data)); err != nil {
+		return err
+	}
+	if _, err := o.export.ReadAt(part.Data, int64(offset)); err != nil {
+		return err
+	}
+	part.Sum = xxhash.Sum64(part.Data)
+	return nil
+}
