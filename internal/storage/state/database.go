@@ -93,20 +93,27 @@ func (s *State) path() string { return s.folder.path(s.name, "") }
 
 // load opens the database that is in the state's folder.
 func (s *State) load() error {
-	o := s.options()
-	o.ErrorIfNotExists = true
-	db, err := pebble.Open(s.path(), o)
+	db, mark, err := openExisting(s.path(), s.options())
 	if err != nil {
-		return asDamage(err)
-	}
-	mark, err := readMark(db)
-	if err != nil {
-		return errors.Join(asDamage(err), db.Close())
+		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.db, s.mu.applied, s.mu.flushed = db, mark, mark
 	return nil
+}
+
+func openExisting(path string, o *pebble.Options) (*pebble.DB, cell.Mark, error) {
+	o.ErrorIfNotExists = true
+	db, err := pebble.Open(path, o)
+	if err != nil {
+		return nil, cell.Mark{}, asDamage(err)
+	}
+	mark, err := readMark(db)
+	if err != nil {
+		return nil, cell.Mark{}, errors.Join(asDamage(err), db.Close())
+	}
+	return db, mark, nil
 }
 
 func readMark(r pebble.Reader) (cell.Mark, error) {

@@ -71,7 +71,7 @@ func (f *Folder) Describe(id cell.ID) (applied cell.Mark, bytes uint64) {
 }
 
 // Export takes a snapshot of a cell's state, at no earlier an entry than was
-// applied before the call. It reads every table, so that damage is reported here,
+// applied before the call. It checks every file, so that damage is reported here,
 // where it is, and not passed on. The caller closes the Export.
 func (f *Folder) Export(id cell.ID) (*Export, error) {
 	s, err := f.useFlushed(id)
@@ -80,8 +80,9 @@ func (f *Folder) Export(id cell.ID) (*Export, error) {
 	}
 	defer s.users.Done()
 	x := &Export{folder: f, path: f.path(f.newName(id), "")}
+	flushed := s.Flushed()
 	if err = s.database().Checkpoint(x.path); err == nil {
-		err = x.list(id)
+		err = errors.Join(x.list(id), s.checkManifest(x.path, flushed))
 	}
 	if err != nil {
 		if isDamage(err) {
@@ -92,6 +93,21 @@ func (f *Folder) Export(id cell.ID) (*Export, error) {
 	return x, nil
 }
 
+// checkManifest opens a checkpoint. A running database never reads its manifest
+// back, and takes a damaged record there for the end of the file.
+func (s *State) checkManifest(path string, flushed cell.Mark) error {
+	o := s.options()
+	o.ReadOnly = true
+	db, mark, err := openExisting(path, o)
+	if err != nil {
+		return err
+	}
+	if mark.Less(flushed) {
+		err = fmt.Errorf("%w: its manifest ends at %v, beneath %v", ErrDamaged, mark, flushed)
+	}
+	return errors.Join(err, db.Close())
+}
+
 func (x *Export) list(id cell.ID) error {
 	fs := x.folder.FS
 	names, err := fs.List(x.path)
@@ -99,6 +115,10 @@ func (x *Export) list(id cell.ID) error {
 		return err
 	}
 	for _, name := range names {
+		// Pebble makes a log even though it never writes one.
+		if strings.HasSuffix(name, ".log") {
+			continue
+		}
 		path := fs.PathJoin(x.path, name)
 		info, err := fs.Stat(path)
 		if err == nil && strings.HasSuffix(name, tableSuffix) {
