@@ -58,6 +58,7 @@ func open(now time.Duration, self cell.Proc, host Host, s Stored) *Copy {
 	c.meetState()
 	host.Learned(c.record)
 	c.takeRoles()
+	c.report()
 	return c
 }
 

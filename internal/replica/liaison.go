@@ -110,7 +110,7 @@ func (l *Liaison) Tick(now time.Duration, v Vitals) {
 	}
 	l.seq++
 	beat := &msg.Beat{Boot: l.self.Boot, Seq: l.seq, Stall: v.Stall, Full: v.Full, Leaving: v.Leaving}
-	if beat.Whole = now >= l.wholeAt && !l.news; beat.Whole {
+	if beat.Whole = now >= l.wholeAt; beat.Whole {
 		l.wholeAt = now + wholeInterval
 	}
 	for i := range l.reports {
