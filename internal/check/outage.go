@@ -97,13 +97,14 @@ func (c *cellCheck) longestGap(bySent []*history.Attempt) Gap {
 		return gap
 	}
 	// The first and last probes bound a gap that has no acknowledgement on one side.
-	times := []time.Duration{bySent[0].Sent, bySent[len(bySent)-1].Sent}
+	times := []time.Duration{bySent[0].Sent}
 	for _, p := range bySent {
 		if p.Code == history.OK {
 			times = append(times, p.Received)
 		}
 	}
 	slices.Sort(times)
+	times = append(times, max(times[len(times)-1], bySent[len(bySent)-1].Sent))
 	for i, from := range times[:len(times)-1] {
 		if length := times[i+1] - from; length > gap.Length {
 			gap.From, gap.Length = from, length

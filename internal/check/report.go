@@ -2,7 +2,6 @@ package check
 
 import (
 	"cmp"
-	"encoding/csv"
 	"fmt"
 	"io"
 	"maps"
@@ -144,18 +143,15 @@ func (r *Report) Print(w io.Writer, extra ...string) {
 	line("check: %s", r.Verdict())
 }
 
-// WriteSeries writes a CSV row for each second of the run.
-func (r *Report) WriteSeries(w io.Writer) error {
-	rows := [][]string{{
-		"second", "requests", "answered", "failed", "failed_at_survivors", "dropped", "late",
-		"read_p50_ms", "read_p99_ms", "write_p50_ms", "write_p99_ms",
-	}}
+// SeriesCSV has a row for each second of the run.
+func (r *Report) SeriesCSV() []byte {
+	csv := []byte("second,requests,answered,failed,failed_at_survivors,dropped,late,read_p50_ms,read_p99_ms,write_p50_ms,write_p99_ms\n")
 	for i, s := range r.Series {
-		row := strings.Fields(fmt.Sprint(i, s.Reads.Total()+s.Writes.Total(), s.Answered, s.Failed, s.FailedAtSurvivors, s.Dropped, s.Late))
+		csv = fmt.Appendf(csv, "%d,%d,%d,%d,%d,%d,%d", i, s.Reads.Total()+s.Writes.Total(), s.Answered, s.Failed, s.FailedAtSurvivors, s.Dropped, s.Late)
 		for _, p := range []Percentiles{s.Reads.percentiles(), s.Writes.percentiles()} {
-			row = append(row, milliseconds(p.P50), milliseconds(p.P99))
+			csv = fmt.Appendf(csv, ",%s,%s", milliseconds(p.P50), milliseconds(p.P99))
 		}
-		rows = append(rows, row)
+		csv = append(csv, '\n')
 	}
-	return csv.NewWriter(w).WriteAll(rows)
+	return csv
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 )
@@ -49,10 +50,29 @@ type Fault struct {
 	Excused bool `json:"excused,omitempty"`
 }
 
+// ScenarioFile is the name of the scenario in a record's folder.
+const ScenarioFile = "scenario.json"
+
+// Save puts the scenario in a record's folder, so that it can be checked again.
+func (s *Scenario) Save(record string) error {
+	data, err := json.MarshalIndent(s, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(record, ScenarioFile), data, 0o600)
+}
+
 // ReadScenario reads a scenario from a JSON file.
 func ReadScenario(path string) (s Scenario, err error) {
-	err = readJSON(path, &s)
-	return s, err
+	if err := readJSON(path, &s); err != nil {
+		return s, err
+	}
+	for _, f := range s.Faults {
+		if f.At <= 0 || f.Until != 0 && f.Until < f.At {
+			return s, fmt.Errorf("%s: fault %q needs at_ns above zero, and no until_ns before it", path, f.Name)
+		}
+	}
+	return s, nil
 }
 
 func readJSON(path string, v any) error {
@@ -64,6 +84,9 @@ func readJSON(path string, v any) error {
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(v); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
+	}
+	if decoder.More() {
+		return fmt.Errorf("%s: there is more after the first JSON value", path)
 	}
 	return nil
 }

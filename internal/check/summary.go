@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 
@@ -61,7 +60,7 @@ func (s *Summary) violate(promise Promise, detail string) {
 }
 
 func (s *Summary) add(o *Summary) error {
-	if o.Run != s.Run || !reflect.DeepEqual(o.Scenario, s.Scenario) {
+	if o.Run != s.Run || fmt.Sprint(o.Scenario) != fmt.Sprint(s.Scenario) {
 		return errors.New("the parts come from different runs or scenarios")
 	}
 	examples := map[Promise]int{}

@@ -16,7 +16,9 @@ import (
 const (
 	// answerTimeout outlasts a gateway's longest default hold.
 	answerTimeout = 8 * time.Second
-	readyEvery    = 500 * time.Millisecond
+	// Each gateway's readiness is asked every readyEvery, or less often if that
+	// would be more than one question in each readyGap.
+	readyEvery, readyGap = 250 * time.Millisecond, 5 * time.Millisecond
 	// unreadyShare is how much of its traffic a gateway keeps while it is not
 	// ready. A cut-off site is where a stale answer would come from, so it is
 	// never left alone.
@@ -129,10 +131,10 @@ func pick(gateways []*gateway) *gateway {
 }
 
 // watch follows a gateway's readiness until ctx ends.
-func (g *gateway) watch(ctx context.Context) {
-	conn := g.Conn(2 * readyEvery)
+func (g *gateway) watch(ctx context.Context, every time.Duration) {
+	conn := g.Conn(time.Second)
 	defer conn.Close()
-	for Sleep(ctx, readyEvery) {
+	for Sleep(ctx, every/2+rand.N(every)) {
 		response, err := conn.Ready(ctx)
 		g.unready.Store(err != nil || response.Status != http.StatusOK)
 	}

@@ -89,7 +89,7 @@ func (r *Run) warm(ctx context.Context) {
 		forProbes := r.probeLimit(g, limit)
 		g.traffic.init(g, limit-forProbes)
 		g.probes.init(g, forProbes)
-		r.workers.Go(func() { g.watch(r.stopping) })
+		r.workers.Go(func() { g.watch(r.stopping, max(readyEvery, readyGap*time.Duration(len(r.gateways)))) })
 		for range int(r.rate() * warmFor.Seconds() / float64(len(r.gateways))) {
 			if r.opts.Workload == Hot || !g.traffic.reserve() {
 				break

@@ -27,7 +27,11 @@ type Stats struct {
 	// Dropped and Late count where the generator fell short.
 	Dropped int64  `json:"dropped"`
 	Late    int64  `json:"late"`
-	Seed    uint64 `json:"seed"`
+	Seed    uint64 `json:"seed,string"`
+}
+
+func (s Stats) String() string {
+	return fmt.Sprintf("%d answered, %d failed, %d dropped, %d late", s.Answered, s.Failed, s.Dropped, s.Late)
 }
 
 // Run is a load that is under way.

@@ -1,0 +1,88 @@
+package caller
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/history"
+)
+
+const (
+	signed    = "Cellgate-Cell: 7\r\ncellgate-epoch: 5\r\nCellgate-Site: a\r\n"
+	entryJSON = `{"version":3,"kind":"deposit","amount":5,"balance":9,"key":"k\"","counterparty":null,"time":"t","more":[{"a":1}]}`
+)
+
+func wire(status int, headers, body string) string {
+	return fmt.Sprintf("HTTP/1.1 %d X\r\n%sContent-Length: %d\r\n\r\n%s", status, headers, len(body), body)
+}
+
+func TestAnswers(t *testing.T) {
+	chunked := fmt.Sprintf("HTTP/1.1 200 OK\r\n%sTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", signed, len(entryJSON), entryJSON)
+	for text, want := range map[string]history.Code{
+		wire(200, signed, entryJSON): history.OK,
+		chunked:                      history.OK,
+		wire(422, signed, ` { "detail" : "code", "code" : "key_reused" } `): history.KeyReused,
+		wire(503, "", `{"code":"overloaded"}`):                              history.Overloaded,
+		wire(504, "", `{"code":"overloaded"}`):                              history.Garbled,
+		wire(200, "", entryJSON):                                            history.Garbled,
+		wire(200, signed, entryJSON[:30]):                                   history.Garbled,
+		wire(200, signed, `{"version":1.5}`):                                history.Garbled,
+	} {
+		var r Response
+		in := bufio.NewReader(strings.NewReader(text))
+		keep, err := r.read(in)
+		a := r.Answer(history.Deposit)
+		if err != nil || !keep || in.Buffered() > 0 || a.Code != want || want == history.OK && (a.Version != 3 || a.Balance != 9 || a.Epoch != 5) {
+			t.Errorf("%q gave %+v, %v; want code %s", text, a, err, want)
+		}
+	}
+}
+
+// echoConn answers every write with the same bytes.
+type echoConn struct {
+	net.Conn
+	answer []byte
+}
+
+func (echoConn) SetDeadline(time.Time) error  { return nil }
+func (echoConn) Write(b []byte) (int, error)  { return len(b), nil }
+func (c echoConn) Read(b []byte) (int, error) { return copy(b, c.answer), nil }
+
+func TestExchangeDoesNotAllocate(t *testing.T) {
+	conn := echoConn{answer: []byte(wire(200, signed, `{"entries":[`+entryJSON+`,`+entryJSON+`]}`))}
+	c := &Conn{to: &Endpoint{}, conn: conn, in: bufio.NewReader(conn), lastUsed: time.Now()}
+	request := history.Request{Op: history.Transfer, Account: history.Users.Account(1), Other: history.Users.Account(2), Key: 1, Stamp: 5}
+	allocations := testing.AllocsPerRun(100, func() {
+		r, err := c.Send(t.Context(), "run-", &request, time.Second)
+		if err != nil || r.Answer(history.ReadPage).Version != 3 {
+			t.Fatal(r, err)
+		}
+	})
+	if allocations > 0 {
+		t.Errorf("%v allocations for each exchange", allocations)
+	}
+}
+
+func FuzzResponse(f *testing.F) {
+	f.Add([]byte(wire(200, signed, `{"entries":[`+entryJSON+`]}`)))
+	f.Add([]byte(wire(422, signed, `{"code":"key_reused"}`)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var r Response
+		if _, err := r.read(bufio.NewReader(bytes.NewReader(data))); err != nil {
+			return
+		}
+		r.Answer(history.ReadPage)
+		r.Answer(history.Deposit)
+		s := scanner{rest: r.Body}
+		s.skip(0)
+		if shallow := bytes.Count(r.Body, []byte("["))+bytes.Count(r.Body, []byte("{")) < maxDepth; shallow && json.Valid(r.Body) && s.done() != nil {
+			t.Errorf("valid JSON %q was rejected", r.Body)
+		}
+	})
+}

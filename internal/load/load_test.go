@@ -1,0 +1,139 @@
+package load_test
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/history"
+	"github.com/ferrowise/cellgate/internal/load"
+	"github.com/ferrowise/cellgate/internal/load/loadtest"
+)
+
+// start begins a load on a wallet whose writes go to onWrite, if that is set.
+func start(t *testing.T, opts load.Options, onWrite http.HandlerFunc) (run *load.Run, finish func() []history.Attempt) {
+	t.Helper()
+	wallet := loadtest.NewWallet(10, 1)
+	opts.Dir, opts.Users, opts.Seed = t.TempDir(), 10, 1
+	opts.Target = loadtest.Serve(t, http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && onWrite != nil {
+			onWrite(out, r)
+		} else {
+			wallet.ServeHTTP(out, r)
+		}
+	}))
+	run, err := load.Start(t.Context(), opts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return run, func() (attempts []history.Attempt) {
+		if _, err := run.Wait(); err != nil {
+			t.Fatal(err)
+		}
+		for id := range cell.Count {
+			c, err := history.ReadCell(opts.Dir, cell.ID(id))
+			if err != nil {
+				t.Fatal(err)
+			}
+			attempts = append(attempts, c.Attempts...)
+		}
+		return attempts
+	}
+}
+
+func TestSchedulesRunOnWhileTheServerIsStuck(t *testing.T) {
+	unstick := make(chan struct{})
+	run, finish := start(t, load.Options{Rate: 1000, Workload: load.Peers, Connections: 4}, func(http.ResponseWriter, *http.Request) { <-unstick })
+	for run.Stats().Dropped < 100 {
+		time.Sleep(time.Millisecond)
+	}
+	run.Stop()
+	close(unstick)
+	var dropped int64
+	for _, a := range finish() {
+		if a.Code == history.Dropped {
+			dropped++
+		}
+	}
+	if dropped != run.Stats().Dropped {
+		t.Errorf("%d drops were recorded, of %s", dropped, run.Stats())
+	}
+}
+
+func TestRetriesKeepTheKeyAndTheDueTime(t *testing.T) {
+	for name, storm := range map[string]float64{"polite": 0, "storm": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var impatient atomic.Bool
+			options := load.Options{Rate: 200, Workload: load.Peers, Duration: 200 * time.Millisecond, Storm: storm}
+			_, finish := start(t, options, func(out http.ResponseWriter, r *http.Request) {
+				impatient.Store(r.Header.Get("Cellgate-Timeout-Ms") != "")
+				out.Header().Set("Retry-After", "1")
+				loadtest.Refuse(out, http.StatusServiceUnavailable, "overloaded")
+			})
+			previous, retries := map[history.Key]history.Attempt{}, 0
+			for _, a := range finish() {
+				if before := previous[a.Key]; a.Try > 0 {
+					retries++
+					if a.Request != before.Request || a.Try != before.Try+1 || storm == 0 && a.Sent-before.Received < time.Second {
+						t.Errorf("%+v followed %+v", a, before)
+					}
+				}
+				previous[a.Key] = a
+			}
+			if retries == 0 || impatient.Load() != (storm > 0) {
+				t.Errorf("%d retries; impatient: %t", retries, impatient.Load())
+			}
+		})
+	}
+}
+
+func TestEverySiteProbesEveryCell(t *testing.T) {
+	_, finish := start(t, load.Options{Duration: 400 * time.Millisecond, ProbeEvery: 200 * time.Millisecond}, nil)
+	probes := map[[2]int]int{}
+	for _, a := range finish() {
+		probes[[2]int{int(a.Account.Cell()), int(a.From)}]++
+	}
+	for pair, n := range probes {
+		if n != 2 {
+			t.Errorf("cell and site %v had %d probes, want 2", pair, n)
+		}
+	}
+	if len(probes) != 2*cell.Count {
+		t.Errorf("%d pairs of cell and site were probed", len(probes))
+	}
+}
+
+func TestHotCallersStayAtTheHomeSite(t *testing.T) {
+	run, finish := start(t, load.Options{Workload: load.Hot, Callers: 4}, nil)
+	for run.Stats().Answered < 20 {
+		time.Sleep(time.Millisecond)
+	}
+	run.Stop()
+	for _, a := range finish() {
+		if a.Code != history.OK || a.From != a.Site || a.Account.String() != "user-0" {
+			t.Fatalf("got %+v", a)
+		}
+	}
+}
+
+func TestBadStartIsExplained(t *testing.T) {
+	target := loadtest.Serve(t, loadtest.NewWallet(10, 1))
+	for cause, spoil := range map[string]func(*load.Options){
+		"must be imported": func(o *load.Options) { o.Users = 11 },
+		"unauthorized":     func(o *load.Options) { o.Token = "wrong" },
+		"has passed":       func(o *load.Options) { o.Start = time.Now().Add(-time.Second) },
+		"agreed start":     func(o *load.Options) { o.Clients = 2 },
+		"unknown workload": func(o *load.Options) { o.Workload = "x" },
+		"not of the form":  func(o *load.Options) { o.Gateways = []load.Gateway{{URL: "no-scheme"}} },
+	} {
+		options := load.Options{Target: target, Dir: t.TempDir(), Users: 10}
+		spoil(&options)
+		if _, err := load.Start(t.Context(), options); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("got %v, want an error about %q", err, cause)
+		}
+	}
+}
