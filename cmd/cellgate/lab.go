@@ -29,7 +29,7 @@ func labCommand() *cobra.Command {
 	c := new(labCommands)
 	cmd.PersistentFlags().StringVar(&c.dir, "dir", "", "the lab's `folder`")
 	cmd.AddCommand(
-		c.up(), c.info(), c.cut(), c.degrade(), c.push(), c.proxy(),
+		c.up(), c.info(), c.cut(), c.degrade(), c.push(), c.seed(), c.proxy(),
 		c.whole("down", "Stop the lab, keeping its data", (*lab.Lab).Down),
 		c.whole("heal", "End every cut and other network fault", (*lab.Lab).Heal),
 		c.onNodes("kill", "Kill a node or a site with SIGKILL", (*lab.Lab).Kill),

@@ -39,6 +39,7 @@ func rootCommand() *cobra.Command {
 		// One line for each command.
 		importCommand,
 		labCommand,
+		demoCommand,
 	} {
 		root.AddCommand(command())
 	}

@@ -149,7 +149,10 @@ func (l *Lab) nodes() []Node {
 	}
 	// The first gateway of every site is chosen for push faults before the
 	// second of any, so that the chosen ones are spread over the sites.
-	chosen := int(math.Ceil(l.PushShare * float64(l.Gateways*cell.Sites)))
+	chosen := int(math.Round(l.PushShare * float64(l.Gateways*cell.Sites)))
+	if l.PushShare > 0 {
+		chosen = max(chosen, 1)
+	}
 	for s, site := range SiteNames {
 		for i := range l.Gateways {
 			n := l.node(cell.RoleGateway, site, fmt.Sprint(i+1))

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/lab"
+)
+
+func (c *labCommands) seed() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "seed",
+		Short: "Write a long history straight to new stores",
+		Long: "Gives user-0, user-1 and so on a made-up history, far faster than the API could. The stores must never have run.\n" +
+			"With --dir it seeds a whole lab, creating it if need be. With --config and --name it seeds one store of a real\n" +
+			"cluster: run it for every store, with the same --users, --entries and --seed, before any node starts.",
+		Example: "  cellgate lab seed --users 1000000 --entries 10000000 --dir /tmp/lab && cellgate lab up --dir /tmp/lab\n" +
+			"  cellgate lab seed --users 40000000 --entries 400000000 --config cluster.yaml --name a-store-1",
+		Args: labArgs(cobra.NoArgs),
+	}
+	var (
+		history lab.History
+		store   storeToSeed
+	)
+	shape, flags := addLabShape(cmd), cmd.Flags()
+	flags.IntVar(&history.Users, "users", 0, "the number of accounts")
+	flags.IntVar(&history.Entries, "entries", 0, "the number of ledger entries in all; each account has at least one")
+	flags.Uint64Var(&history.Seed, "seed", 0, "picks the amounts and keys")
+	flags.StringVar(&store.config, "config", "", "a real cluster's configuration `file`")
+	flags.StringVar(&store.name, "name", "", "the `name` of the store to seed, with --config")
+	flags.StringVar(&store.data, "data", "", "that store's data `folder`, if not the configured one")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		options, err := shape()
+		if err != nil {
+			return err
+		}
+		start, copies := time.Now(), int64(0)
+		bar := importBar("seeding copies", 1, progressbar.OptionShowCount())
+		progress := func(done, total int64) {
+			copies = done
+			bar.ChangeMax64(total)
+			_ = bar.Set64(done)
+		}
+		switch {
+		case c.dir != "" && store == storeToSeed{}:
+			err = lab.Seed(cmd.Context(), c.dir, options, history, progress)
+		case c.dir == "" && store.config != "" && store.name != "":
+			err = store.seed(cmd.Context(), history, progress)
+		default:
+			return exitError{exitUsage, errors.New("give either --dir DIR, or --config FILE and --name STORE")}
+		}
+		if _ = bar.Clear(); err != nil {
+			return labError(err)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %d copies of cells in %.1f s. The cluster starts with %d users and %d entries.\n",
+			copies, time.Since(start).Seconds(), history.Users, max(history.Users, history.Entries))
+		return err
+	}
+	return cmd
+}
+
+// storeToSeed names one store of a real cluster.
+type storeToSeed struct{ config, name, data string }
+
+func (s storeToSeed) seed(ctx context.Context, history lab.History, progress func(done, total int64)) error {
+	cluster, err := config.Load(s.config)
+	if err != nil {
+		return err
+	}
+	store, ok := cluster.Named(s.name)
+	if !ok || store.Role != cell.RoleStore {
+		return exitError{exitUsage, fmt.Errorf("%s has no store named %q", s.config, s.name)}
+	}
+	if s.data != "" {
+		store.DataDir = s.data
+	}
+	return lab.SeedStores(ctx, cluster, []config.Node{store}, history, progress)
+}
