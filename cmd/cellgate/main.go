@@ -39,6 +39,9 @@ func rootCommand() *cobra.Command {
 		// One line for each command.
 		importCommand,
 		labCommand,
+		loadCommand,
+		checkCommand,
+		benchCommand,
 		demoCommand,
 	} {
 		root.AddCommand(command())

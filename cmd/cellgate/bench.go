@@ -1,0 +1,49 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowise/cellgate/internal/bench"
+)
+
+func benchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure the write outage, latency and CPU cost on a lab",
+		Long: "Starts a lab, opens the accounts, runs a steady phase and then the cuts, and checks every answer.\n" +
+			"The figures come last, in lines whose forms never change. It exits with 1 unless every promise held.",
+		Example: "  cellgate bench --users 1000000 --rate 20000 --cut each\n" +
+			"  cellgate bench --workload peers --rate 150000 --cut none\n" +
+			"  cellgate bench --users 10000 --rate 500 --probe-every 1s   # on two cores",
+		Args: labArgs(cobra.NoArgs),
+	}
+	var options bench.Options
+	shape, output, flags := addLabShape(cmd), addReportOutput(cmd), cmd.Flags()
+	addTraffic(cmd, &options.Load)
+	flags.StringVar(&options.Dir, "dir", "", "keep the lab and the record in this `folder`, or use the lab there")
+	flags.IntVar(&options.Entries, "entries", 0, "seed a new lab with this many ledger entries, instead of importing the users")
+	flags.IntVar(&options.Processes, "processes", 0, "the number of load processes; 0 suits it to the rate")
+	flags.DurationVar(&options.Warmup, "warmup", 5*time.Second, "how long the load runs before the steady phase")
+	flags.DurationVar(&options.Duration, "duration", 20*time.Second, "the length of the steady phase")
+	flags.StringVar(&options.Cut, "cut", bench.CutLeader, "the `site` to cut after the steady phase: a to e, each, leader or none")
+	flags.IntVar(&options.Cuts, "cuts", 0, "the number of cuts; 0 means one, or five with --cut each")
+	flags.DurationVar(&options.CutFor, "cut-for", 6*time.Second, "the least time that a cut lasts")
+	flags.DurationVar(&options.Failback, "failback", 2*time.Minute, "the most time to wait, after each cut, for the cells to return")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if options.Lab, err = shape(); err != nil {
+			return err
+		}
+		if err := options.Validate(); err != nil {
+			return exitError{exitUsage, err}
+		}
+		options.Lab.Progress = func(step string) { cmd.PrintErrln(step) }
+		result, err := bench.Run(cmd.Context(), options)
+		if err != nil {
+			return labError(err)
+		}
+		return output.write(result.Report, result, result.Print)
+	}
+	return cmd
+}
