@@ -164,7 +164,6 @@ func (b *Brain) judgeStores(now time.Duration) {
 		if s.up() && s.beat.Stall >= minStall && b.stalledAlone(now, s) {
 			s.health = HealthStalled
 		}
-		// A store is not blamed for starting late, nor cleared until it is up.
 		if s.health != HealthUnknown {
 			s.trust.Set(now, !s.up())
 		}

@@ -145,7 +145,8 @@ func (d *round) nextSpare(r cell.Record) cell.NodeID {
 		if !was.Has(s.ID) || s.Site == home.Site || s.Site == standby.Site || d.state.Mode(s.ID) == ModeRetired {
 			return costImpossible
 		}
-		return when(!s.hasCopy(r.Cell), costNoCopy) + when(!s.up(), costUnwelcome) + when(!target.Has(s.ID), costUnnamed)
+		return when(!s.hasCopy(r.Cell), costNoCopy) + when(!s.up(), costUnwelcome) +
+			when(!target.Has(s.ID), costUnnamed) + when(s.ID == r.Spare, costNotInPair)
 	})
 	return s.ID
 }

@@ -15,7 +15,8 @@ type CellStatus struct {
 	Record cell.Record
 	// Wanted is where the cell belongs, given any evacuation.
 	Wanted Placement
-	// Settled says that the cell is serving where it belongs.
+	// Settled says that the cell is serving where it belongs, and that its spare,
+	// if up, has a copy.
 	Settled bool
 	Copies  []CopyStatus
 	// Home is the home's report in this epoch. Without one, lags are unknown.
@@ -93,7 +94,7 @@ func (b *Brain) Cell(now time.Duration, wall time.Time, state *State, id cell.ID
 
 func (d *round) settled(r cell.Record) bool {
 	at, target := place.Of(r), d.target(r.Cell)
-	if r.State != cell.Serving {
+	if spare := d.store(r.Spare); r.State != cell.Serving || spare.up() && !spare.hasCopy(r.Cell) {
 		return false
 	}
 	// With two of its three sites evacuated, a cell has to borrow a store.

@@ -239,8 +239,9 @@ func (d *round) trusted(a, b *store) bool {
 // spareLost reports whether a serving cell has no spare worth waiting for.
 func (d *round) spareLost(r cell.Record) bool {
 	s, h := d.store(r.Spare), d.homeReport(r)
-	return s == d.nobody || d.state.Mode(s.ID) == ModeRetired ||
-		s.trust.FailingFor(d.now) >= spareGrace || h != nil && h.Spare.Quiet >= spareGrace
+	// A store that has just come back has not had time to answer the home.
+	outOfReach := h != nil && h.Spare.Quiet >= spareGrace && s.trust.Wait(d.now) == 0
+	return s == d.nobody || d.state.Mode(s.ID) == ModeRetired || s.trust.FailingFor(d.now) >= spareGrace || outOfReach
 }
 
 // replaceSpare sets the chore's spare to another store at a third site.

@@ -1,0 +1,252 @@
+package failover_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/failover"
+)
+
+// TestTraces runs the scripts in testdata. Regenerate them with -rewrite, and
+// read the diff. Each block has one command, and then one more on each line:
+//
+//	new stores=N                 a cluster with N stores a site, led from c
+//	watch CELL…                  the cells whose every move is shown
+//	run DURATION                 shows those moves, and counts all others
+//	show CELL                    a cell's record, and what it waits for
+//	cut SITE [SITE [one-way]], part STORE STORE, heal
+//	kill|start|wipe|leave|fill|stall|unstall STORE…; damage STORE CELL
+//	write CELL STORE…            adds an entry to these stores' logs
+//	elect SITE, lose-controller, add-store SITE
+//	ask OP [FIELD=VALUE…]        an operator's request
+func TestTraces(t *testing.T) {
+	datadriven.Walk(t, "testdata/traces", func(t *testing.T, path string) {
+		t.Parallel()
+		s := &script{t: t}
+		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
+			s.out.Reset()
+			first := []string{d.Cmd}
+			for _, arg := range d.CmdArgs {
+				first = append(first, arg.String())
+			}
+			s.do(first)
+			for line := range strings.Lines(d.Input) {
+				s.do(strings.Fields(line))
+			}
+			return s.out.String()
+		})
+	})
+}
+
+type script struct {
+	*cluster
+	t       *testing.T
+	out     strings.Builder
+	watched []cell.ID
+	shown   uint64
+}
+
+func (s *script) printf(format string, args ...any) { fmt.Fprintf(&s.out, format+"\n", args...) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func cellID(text string) cell.ID { return cell.ID(must(strconv.ParseUint(text, 10, 8))) }
+
+func site(name string) cell.Site { return cell.Site(slices.Index(siteNames[:], name)) }
+
+func (s *script) named(name string) *puppet {
+	n, ok := s.topology.Named(name)
+	if !ok {
+		s.t.Fatalf("no store %q", name)
+	}
+	return s.store(n.ID)
+}
+
+func (s *script) name(id cell.NodeID) string {
+	if id == 0 {
+		return "-"
+	}
+	return s.store(id).Name
+}
+
+func (s *script) do(words []string) {
+	args := words[1:]
+	switch words[0] {
+	case "new":
+		s.cluster, s.shown = newCluster(s.t, must(strconv.Atoi(strings.TrimPrefix(args[0], "stores=")))), 0
+	case "watch":
+		s.watched = nil
+		for _, arg := range args {
+			s.watched = append(s.watched, cellID(arg))
+		}
+	case "run":
+		s.trace(must(time.ParseDuration(args[0])))
+	case "show":
+		s.show(cellID(args[0]))
+	case "cut":
+		s.cutLinks(args)
+	case "part":
+		s.apart[[2]cell.NodeID{s.named(args[0]).ID, s.named(args[1]).ID}] = true
+	case "heal":
+		s.cut = [cell.Sites][cell.Sites]bool{}
+		clear(s.apart)
+	case "damage":
+		s.boots++
+		p := &s.named(args[0]).cells[cellID(args[1])]
+		*p = puppetCopy{record: p.record, boot: s.boots}
+	case "write":
+		for _, name := range args[1:] {
+			s.named(name).cells[cellID(args[0])].last.Position++
+		}
+	case "elect":
+		s.elect(site(args[0]))
+	case "lose-controller":
+		s.newController()
+		s.shown = 0
+	case "add-store":
+		s.addStore(site(args[0]))
+	case "ask":
+		s.ask(args)
+	default:
+		for _, name := range args {
+			s.fault(words[0], s.named(name))
+		}
+	}
+}
+
+func (s *script) fault(kind string, store *puppet) {
+	switch kind {
+	case "kill":
+		store.down = true
+	case "wipe":
+		store.cells = [cell.Count]puppetCopy{}
+		s.restart(store)
+	case "start":
+		s.restart(store)
+	case "leave":
+		store.leaving = true
+	case "fill":
+		store.full = true
+	case "stall":
+		store.stalledAt = new(s.now)
+	case "unstall":
+		store.stalledAt = nil
+	default:
+		s.t.Fatalf("no command %q", kind)
+	}
+}
+
+func (s *script) cutLinks(args []string) {
+	from := site(args[0])
+	for to := range cell.Site(cell.Sites) {
+		if to != from && (len(args) == 1 || to == site(args[1])) {
+			s.cut[from][to] = true
+			s.cut[to][from] = s.cut[to][from] || len(args) < 3
+		}
+	}
+}
+
+// trace runs the cluster, and prints what happened and how things stand.
+func (s *script) trace(d time.Duration) {
+	start, copies := s.wall(), s.copies
+	moves := map[string]int{}
+	var last time.Duration
+	for ; d > 0; d -= tick {
+		s.run(tick)
+		for _, e := range s.state.Events(s.shown) {
+			s.shown = e.Seq
+			if e.Epoch == 0 {
+				continue
+			}
+			last = max(e.Time.Sub(start), 0)
+			if e.State == cell.Isolated || e.State == cell.Serving && e.Cause != failover.CauseReady {
+				moves[fmt.Sprintf("%s (%s)", e.State, e.Cause)]++
+			}
+			if slices.Contains(s.watched, e.Cell) {
+				s.printf("%6.2fs cell %d epoch %d %-11s %s %s %-2s %s", last.Seconds(), e.Cell, e.Epoch, e.State,
+					s.name(e.Home), s.name(e.Standby), s.name(e.Spare), strings.TrimSpace(string(e.Cause)+" "+e.By))
+			}
+		}
+	}
+	states := map[string]int{}
+	for id := range cell.Count {
+		status := s.brains[s.leader].Cell(s.now, s.wall(), s.state, cell.ID(id))
+		if status.Wait == nil {
+			states["settled"]++
+		} else {
+			states[fmt.Sprintf("%s (%s)", status.Record.State, status.Wait.Reason)]++
+		}
+	}
+	if len(moves) > 0 {
+		s.printf("moves: %s; the last at %.2fs; %d cells copied", tally(moves), last.Seconds(), s.copies-copies)
+	}
+	s.printf("cells: %s", tally(states))
+}
+
+func tally(counts map[string]int) string {
+	var parts []string
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprint(counts[key], " ", key))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (s *script) show(id cell.ID) {
+	status := s.brains[s.leader].Cell(s.now, s.wall(), s.state, id)
+	r := status.Record
+	s.printf("cell %d epoch %d %s %s %s %s floor=%v base=%d forced=%d stuck=%t", id, r.Epoch, r.State,
+		s.name(r.Home.Store), s.name(r.Standby.Store), s.name(r.Spare), r.Floor, r.Base, r.Forced, r.Stuck)
+	if w := status.Wait; w != nil {
+		s.printf("  %s: %s", w.Reason, w.Detail)
+		if w.Remedy != "" {
+			s.printf("  remedy: %s", w.Remedy)
+		}
+	}
+}
+
+func (s *script) ask(args []string) {
+	req := failover.Request{Op: failover.Op(args[0]), By: "ann"}
+	texts := map[string]*string{"site": &req.Site, "store": &req.Store, "home": &req.Home, "standby": &req.Standby, "reason": &req.Reason}
+	for _, arg := range args[1:] {
+		switch key, value, _ := strings.Cut(arg, "="); key {
+		case "cell":
+			req.Cell = new(cellID(value))
+		case "if-epoch":
+			req.IfEpoch = cell.Epoch(must(strconv.Atoi(value)))
+		case "for":
+			req.For = must(time.ParseDuration(value))
+		case "failover":
+			req.Failover = true
+		case "confirm-stopped":
+			req.ConfirmStopped = true
+		default:
+			*texts[key] = value
+		}
+	}
+	change, err := s.brains[s.leader].Change(s.now, s.wall(), s.state, req)
+	if refusal, ok := errors.AsType[*failover.Refusal](err); ok {
+		s.printf("refused, %s: %s", refusal.Code, refusal.Detail)
+		return
+	}
+	if err = errors.Join(err, s.apply(change.Command)); err != nil {
+		s.t.Fatal(err)
+	}
+	s.printf("ok: %s (%d cells)", change.Summary, len(change.Cells))
+	for _, warning := range change.Warnings {
+		s.printf("  warning: %s", warning)
+	}
+}
