@@ -2,10 +2,7 @@ package state
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/binary"
 	"hash/maphash"
-	"slices"
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/kv"
@@ -123,86 +120,6 @@ func (b *buffer) grow() {
 		}
 		b.table[i] = s
 	}
-}
-
-// sorted returns the items from first on in key order. It changes nothing, so a
-// flush can call it while the buffer is being read.
-func (b *buffer) sorted(first int) []uint32 {
-	// Most comparisons are settled by a key's first bytes, kept here so that
-	// they need no trip to its page.
-	type prefixed struct {
-		high, low uint64
-		item      uint32
-	}
-	keys := make([]prefixed, len(b.items)-first)
-	for i := range keys {
-		var p [16]byte
-		copy(p[:], b.key(uint32(first+i)))
-		keys[i] = prefixed{binary.BigEndian.Uint64(p[:]), binary.BigEndian.Uint64(p[8:]), uint32(first + i)}
-	}
-	slices.SortFunc(keys, func(x, y prefixed) int {
-		switch {
-		case x.high != y.high:
-			return cmp.Compare(x.high, y.high)
-		case x.low != y.low:
-			return cmp.Compare(x.low, y.low)
-		}
-		return bytes.Compare(b.key(x.item), b.key(y.item))
-	})
-	run := make([]uint32, len(keys))
-	for i, k := range keys {
-		run[i] = k.item
-	}
-	return run
-}
-
-// order brings the runs up to date.
-func (b *buffer) order() {
-	if b.ordered == len(b.items) {
-		return
-	}
-	run := b.sorted(b.ordered)
-	b.ordered = len(b.items)
-	for n := len(b.runs); n > 0 && len(b.runs[n-1]) <= 2*len(run); n-- {
-		run, b.runs = b.merge(b.runs[n-1], run), b.runs[:n-1]
-	}
-	b.runs = append(b.runs, run)
-}
-
-func (b *buffer) merge(x, y []uint32) []uint32 {
-	run := make([]uint32, 0, len(x)+len(y))
-	for len(x) > 0 && len(y) > 0 {
-		if bytes.Compare(b.key(x[0]), b.key(y[0])) > 0 {
-			x, y = y, x
-		}
-		run, x = append(run, x[0]), x[1:]
-	}
-	return append(append(run, x...), y...)
-}
-
-// cursor walks part of one run.
-type cursor struct {
-	buffer *buffer
-	rest   []uint32
-}
-
-func (c *cursor) key() []byte { return c.buffer.key(c.rest[0]) }
-
-// appendCursors adds a cursor for each run that has keys in [from, to).
-func (b *buffer) appendCursors(cursors []cursor, from, to []byte) []cursor {
-	if b == nil {
-		return cursors
-	}
-	b.order()
-	compare := func(i uint32, key []byte) int { return bytes.Compare(b.key(i), key) }
-	for _, run := range b.runs {
-		start, _ := slices.BinarySearchFunc(run, from, compare)
-		if run = run[start:]; len(run) > 0 && compare(run[0], to) < 0 {
-			n, _ := slices.BinarySearchFunc(run, to, compare)
-			cursors = append(cursors, cursor{b, run[:n]})
-		}
-	}
-	return cursors
 }
 
 func (b *buffer) apply(entries []cell.Entry) error {

@@ -81,7 +81,7 @@ func (f *Folder) Export(id cell.ID) (*Export, error) {
 	defer s.users.Done()
 	x := &Export{folder: f, path: f.path(f.newName(id), "")}
 	flushed := s.Flushed()
-	if err = s.database().Checkpoint(x.path); err == nil {
+	if err = asDamage(s.database().Checkpoint(x.path)); err == nil {
 		err = errors.Join(x.list(id), s.checkManifest(x.path, flushed))
 	}
 	if err != nil {

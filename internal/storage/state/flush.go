@@ -109,7 +109,7 @@ func (s *State) flush() error {
 		return err
 	}
 	err = s.ingest(applied, flushLevel, func(put func(key, value []byte) error) error {
-		for _, i := range b.sorted(0) {
+		for _, i := range b.sorted(numbers(0, len(b.items))) {
 			if err := put(b.key(i), b.value(i)); err != nil {
 				return err
 			}
@@ -123,7 +123,7 @@ func (s *State) flush() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dropSeekerLocked()
-	s.mu.frozen, s.mu.flushed = nil, applied
+	s.mu.frozen, s.mu.flushed, s.mu.ingested = nil, applied, true
 	s.folder.buffered.Add(-b.bytes)
 	s.folder.flushes.Add(1)
 	return nil
@@ -136,7 +136,7 @@ func (s *State) freeze() (*buffer, cell.Mark, error) {
 	if err := s.damage.Load(); err != nil {
 		return nil, cell.Mark{}, *err
 	}
-	if s.mu.active == nil && s.mu.db == nil {
+	if s.mu.active == nil && !s.mu.ingested {
 		s.mu.active = new(buffer)
 	}
 	s.mu.frozen, s.mu.active = s.mu.active, nil

@@ -139,7 +139,7 @@ func skip(cursors []cursor, key []byte) []cursor {
 			c.rest = c.rest[1:]
 		}
 	}
-	return slices.DeleteFunc(cursors, func(c cursor) bool { return len(c.rest) == 0 })
+	return slices.DeleteFunc(cursors, cursor.ended)
 }
 
 // View is a state as it was at one entry, whatever happens to the copy later. It

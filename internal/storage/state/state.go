@@ -53,7 +53,10 @@ type State struct {
 		seeker           *pebble.Iterator
 		value            []byte
 		applied, flushed cell.Mark
-		retired          bool
+		// ingested says that db has been written since it was opened. Before
+		// that, Pebble's checkpoint of it has an empty manifest.
+		ingested bool
+		retired  bool
 	}
 }
 

@@ -1,0 +1,53 @@
+package state
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/kv"
+)
+
+// Two buffers, one over the other, must read like one map, however much of each
+// has been put in order and whatever the sizes of the values.
+func TestBuffersReadLikeAMap(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	key := func() []byte { return fmt.Appendf(nil, "%s%d", strings.Repeat("k", rng.IntN(20)), rng.IntN(2000)) }
+	var s State
+	model := kv.Memory{}
+	s.mu.active = new(buffer)
+	for round := range 40 {
+		if round == 20 {
+			s.mu.frozen, s.mu.active = s.mu.active, new(buffer)
+		}
+		for range 1 << rng.IntN(13) {
+			size := rng.IntN(4)
+			if rng.IntN(500) == 0 {
+				size = pageBytes - 2 + size
+			}
+			k, value := key(), slices.Repeat([]byte{byte(round)}, size)
+			s.mu.active.put(k, value)
+			if err := model.Apply(kv.Changes(nil).Add(k, value)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		from, to := key(), key()
+		if got, want := read(t, &s, from, to), read(t, model, from, to); !slices.Equal(got, want) {
+			t.Fatalf("round %d: %d keys from %q to %q, want %d", round, len(got), from, to, len(want))
+		}
+	}
+}
+
+func read(t *testing.T, r kv.Reader, from, to []byte) (pairs []string) {
+	err := r.Scan(from, to, func(key, value []byte) bool {
+		got, err := r.Get(key)
+		pairs = append(pairs, fmt.Sprint(string(key), string(value), string(got), err))
+		return true
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return pairs
+}
