@@ -1,0 +1,333 @@
+package storage
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/codec"
+	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/internal/storage/wal"
+)
+
+func TestStuckCellDoesNotKeepTheLogLong(t *testing.T) {
+	fs := vfs.NewMem()
+	e := open(t, Options{FS: fs})
+	stuck, _ := e.Copy(1)
+	stuck.SaveRecord(cell.Record{Cell: 1, Epoch: 7})
+	write(t, e, 1, 3)
+	busy, _ := e.Copy(2)
+	for range 100 {
+		busy.Trim(write(t, e, 2, 40).Position)
+		flush(t, e, 2)
+		must(t, e.shorten())
+	}
+	if s := e.Stats(); s.LogBytes > s.LogWrittenBytes/10 {
+		t.Errorf("the log holds %d of %d bytes written", s.LogBytes, s.LogWrittenBytes)
+	}
+	if _, err := busy.Entries(1, 1, 1); !errors.Is(err, replica.ErrTrimmed) {
+		t.Errorf("reading a trimmed entry: %v", err)
+	}
+	must(t, e.Close())
+
+	e = open(t, Options{FS: fs})
+	defer e.Close()
+	stuck, saved := e.Copy(1)
+	if entries, err := stuck.Entries(1, 1, 1); err != nil || len(entries) != 1 || saved.Record.Epoch != 7 {
+		t.Errorf("the stuck cell has %+v and entries %v, %v", saved, entries, err)
+	}
+}
+
+func TestDamagedLogIsSetAside(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	e := open(t, Options{FS: fs})
+	c, _ := e.Copy(1)
+	flushed := write(t, e, 1, 5)
+	flush(t, e, 1)
+	write(t, e, 1, 5)
+	c.SaveRecord(cell.Record{Cell: 1, Epoch: 7})
+	must(t, e.log.Sync())
+	flip(t, fs, find(t, fs, dataDir, ".log")[0], int(c.index.chunks[0].at.Offset)+20)
+	if _, err := c.Entries(1, 2, 1000); !errors.Is(err, wal.ErrDamaged) {
+		t.Errorf("reading a damaged entry: %v", err)
+	}
+	must(t, e.Close())
+
+	for range 2 {
+		e = open(t, Options{FS: fs})
+		_, saved := e.Copy(1)
+		if saved.Record.Epoch != 7 || saved.Applied != flushed || saved.Log.Beneath != flushed || saved.Log.Last() != flushed {
+			t.Errorf("came up with %+v", saved)
+		}
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		must(t, e.Close())
+	}
+	if len(find(t, fs, fs.PathJoin(dataDir, damagedLogDir), ".log")) == 0 {
+		t.Error("the damaged log was not kept")
+	}
+}
+
+// Whichever file is damaged, the copy gives the right answer, an error or an older
+// state, and the copy beside it is untouched.
+func TestDamagedStateCostsOnlyItsCopy(t *testing.T) {
+	original := vfs.NewCrashableMem()
+	e := open(t, Options{FS: original})
+	last := write(t, e, 1, 300)
+	write(t, e, 2, 300)
+	flush(t, e, 1)
+	flush(t, e, 2)
+	want := mustDump(t, &e.copies[1])
+	must(t, e.Close())
+
+	var refused, setAside int
+	for _, path := range find(t, original, dataDir, "0") {
+		info, err := original.Stat(path)
+		must(t, err)
+		for offset := 0; strings.Contains(path, "001-") && offset < int(info.Size()); offset += 1 + int(info.Size())/40 {
+			fs := original.CrashClone(vfs.CrashCloneCfg{})
+			flip(t, fs, path, offset)
+			e = open(t, Options{FS: fs})
+			c, saved := e.Copy(1)
+			switch got, err := dump(c, "", "\xff"); {
+			case err != nil:
+				refused++
+			case saved.Applied == cell.Mark{} && got == "":
+				setAside++
+			case saved.Applied != last || got != want:
+				t.Fatalf("byte %d of %s gave a wrong state", offset, path)
+			}
+			if mustDump(t, &e.copies[2]) != want {
+				t.Fatalf("byte %d of %s changed another copy", offset, path)
+			}
+			must(t, e.Close())
+		}
+	}
+	if refused == 0 || setAside == 0 {
+		t.Errorf("%d reads were refused and %d states set aside", refused, setAside)
+	}
+}
+
+func TestDamageFoundInTheBackgroundIsReported(t *testing.T) {
+	for name, provoke := range map[string]func(*Engine){
+		"scrub":  func(*Engine) {},
+		"export": func(e *Engine) { _, _ = e.States().Export(1) },
+		"compaction": func(e *Engine) {
+			c := &e.copies[1]
+			for i := range 20 {
+				_ = c.Apply([]cell.Entry{{Changes: []byte("\x01z\x01v")}}, cell.Mark{Epoch: 3, Position: cell.Position(2 + i)})
+				if v, err := e.States().View(1); err == nil {
+					_ = v.Close()
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fs, damaged := vfs.NewMem(), make(chan cell.ID, 1)
+			e := open(t, Options{FS: fs, Damaged: func(id cell.ID, _ error) { damaged <- id }})
+			defer e.Close()
+			write(t, e, 1, 3000)
+			flush(t, e, 1)
+			flip(t, fs, find(t, fs, dataDir, ".sst")[0], 20_000)
+			provoke(e)
+			if id := <-damaged; id != 1 {
+				t.Fatalf("cell %d is reported", id)
+			}
+			e.copies[1].Erase(true)
+			write(t, e, 1, 1)
+			flush(t, e, 1)
+		})
+	}
+}
+
+func TestDamagedManifestIsNotExported(t *testing.T) {
+	fs, damaged := vfs.NewMem(), make(chan cell.ID, 1)
+	e := open(t, Options{FS: fs, Damaged: func(id cell.ID, _ error) { damaged <- id }})
+	defer e.Close()
+	write(t, e, 1, 5)
+	flush(t, e, 1)
+	flip(t, fs, fs.PathJoin(fs.PathDir(find(t, fs, dataDir, ".sst")[0]), "MANIFEST-000001"), 20)
+	if _, err := e.States().Export(1); err == nil || len(damaged) != 1 {
+		t.Fatalf("got %v, and %d reports", err, len(damaged))
+	}
+}
+
+func TestFailedFlushStopsTheStore(t *testing.T) {
+	var failures atomic.Int32
+	e := open(t, Options{
+		FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "incoming") {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})),
+		Failed: func(error) { failures.Add(1) },
+	})
+	defer e.Close()
+	write(t, e, 1, 1)
+	_, err := e.States().View(1)
+	if _, saved := e.Copy(1); !errors.Is(err, errorfs.ErrInjected) || failures.Load() != 1 || saved.Applied.Position != 0 {
+		t.Fatalf("got %v, %d failures and %+v", err, failures.Load(), saved)
+	}
+}
+
+func TestMalformedEntryIsNeverFlushed(t *testing.T) {
+	e := open(t, Options{FS: vfs.NewMem()})
+	defer e.Close()
+	err := e.copies[1].Apply([]cell.Entry{{Changes: []byte("\x01k\x01v\x09cut")}}, cell.Seeded)
+	if _, errView := e.States().View(1); !errors.Is(err, codec.ErrMalformed) || errView == nil {
+		t.Fatalf("got %v, then %v", err, errView)
+	}
+}
+
+func TestBuffersStayWithinTheirBudget(t *testing.T) {
+	e := open(t, Options{FS: vfs.NewMem()})
+	defer e.Close()
+	for i := range 100 {
+		write(t, e, cell.ID(i%5), 1000)
+		if s := e.Stats(); s.BufferedBytes > uint64(e.opts.MemoryBytes/2) {
+			t.Fatalf("%d bytes are buffered", s.BufferedBytes)
+		}
+	}
+	if n := strings.Count(mustDump(t, &e.copies[0]), "="); n != 20*1000 {
+		t.Errorf("the state has %d keys", n)
+	}
+}
+
+func TestViewOutlivesChangesAndErase(t *testing.T) {
+	fs := vfs.NewMem()
+	e := open(t, Options{FS: fs})
+	c, _ := e.Copy(1)
+	at := write(t, e, 1, 5)
+	want := mustDump(t, c)
+	v, err := e.States().View(1)
+	must(t, err)
+	write(t, e, 1, 5)
+	flush(t, e, 1)
+	c.Erase(false)
+	if got := mustDump(t, v); got != want || v.Applied() != at {
+		t.Errorf("the view has %q at %v", got, v.Applied())
+	}
+	must(t, errors.Join(v.Close(), e.Close()))
+	if left := find(t, fs, fs.PathJoin(dataDir, stateDir), ""); len(left) > 0 {
+		t.Errorf("the erased state left %q", left)
+	}
+}
+
+func TestOneStateIsKeptAsideForEachCell(t *testing.T) {
+	fs := vfs.NewMem()
+	e := open(t, Options{FS: fs})
+	for range 4 {
+		write(t, e, 1, 5)
+		e.copies[1].Erase(true)
+	}
+	must(t, e.Close())
+	must(t, open(t, Options{FS: fs}).Close())
+	if markers, tables := find(t, fs, dataDir, ".aside"), find(t, fs, dataDir, ".sst"); len(markers) != 1 || len(tables) != 1 {
+		t.Errorf("found %q and %q", markers, tables)
+	}
+}
+
+func TestEmptyCopiesHaveNoFiles(t *testing.T) {
+	fs := vfs.NewMem()
+	e := open(t, Options{FS: fs})
+	for id := range 20 {
+		write(t, e, cell.ID(id), 0)
+	}
+	must(t, e.Close())
+	if files := find(t, fs, fs.PathJoin(dataDir, stateDir), ""); len(files) > 0 {
+		t.Errorf("found %q", files)
+	}
+}
+
+func TestFull(t *testing.T) {
+	fs := vfs.NewMem()
+	for avail, want := range map[uint64]bool{1 << 30: true, 10 << 30: false} {
+		fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: avail, TotalBytes: 1 << 40})
+		e := open(t, Options{FS: fs})
+		if e.Full() != want {
+			t.Errorf("with %d bytes free, Full is %v", avail, e.Full())
+		}
+		must(t, e.Close())
+	}
+}
+
+func TestSeed(t *testing.T) {
+	dir := t.TempDir()
+	keys := func(keys ...string) func(func(key, value []byte) error) error {
+		return func(put func(key, value []byte) error) (err error) {
+			for _, key := range keys {
+				err = errors.Join(err, put([]byte(key), []byte("v")))
+			}
+			return err
+		}
+	}
+	if err := Seed(dir, 3, keys("b", "a")); err == nil {
+		t.Error("keys out of order were taken")
+	}
+	must(t, Seed(dir, 3, keys("a", "c")))
+	if err := Seed(dir, 3, keys("d")); err == nil {
+		t.Error("a cell was seeded twice")
+	}
+	e, err := Open(dir, Options{})
+	must(t, err)
+	defer e.Close()
+	c, saved := e.Copy(3)
+	if got := mustDump(t, c); got != "a=v c=v " || saved.Applied != cell.Seeded || saved.Log.Last() != cell.Seeded {
+		t.Errorf("got %q and %+v", got, saved)
+	}
+}
+
+func FuzzReplay(f *testing.F) {
+	for _, o := range []op{{kind: opRecord}, {kind: opAppend, prev: cell.Mark{Position: math.MaxUint64}, entries: make([]cell.Entry, 2)}} {
+		w := codec.Writer(nil)
+		o.code(&w)
+		f.Add(w.Buffer(), w.Buffer())
+	}
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		var c Copy
+		for _, data := range [][]byte{first, second} {
+			if o, err := decodeOp(data); err == nil {
+				c.replay(&o, wal.Addr{Segment: 1})
+			}
+		}
+		if chunks := c.index.chunks; len(chunks) > 0 && chunks[0].first != c.index.span.Beneath.Position+1 {
+			t.Fatalf("the index is %+v", c.index)
+		}
+	})
+}
+
+func FuzzSnapshot(f *testing.F) {
+	e := open(f, Options{FS: vfs.NewMem()})
+	write(f, e, 1, 3)
+	x, err := e.States().Export(1)
+	must(f, err)
+	stream := make([]byte, x.Size())
+	_, err = x.ReadAt(stream, 0)
+	must(f, errors.Join(err, x.Close(), e.Close()))
+	f.Add(stream)
+	f.Add([]byte("\x0a\x00\x00\x00\x01\x01\x01\x05../xy\x00"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		fs := vfs.NewMem()
+		e := open(t, Options{FS: fs})
+		s := e.States().Receive(1)
+		if _, err := s.Write(data); err == nil {
+			err = s.Finish()
+			if slices.Equal(data, stream) {
+				must(t, err)
+			}
+		}
+		s.Discard()
+		must(t, e.Close())
+		if left := find(t, fs, "/", ""); len(left) > 0 {
+			t.Fatalf("the snapshot left %q", left)
+		}
+	})
+}
