@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/config"
 )
 
@@ -31,11 +33,12 @@ type Problem struct {
 
 func (p *Problem) Error() string { return p.Detail }
 
-// The codes of a Problem. Only after CodeUnknown may a change have been made.
+// The codes of a Problem, besides those of a failover.Refusal. Only after
+// CodeUnknown may a change have been made.
 const (
 	CodeInvalid      = "invalid_request"
 	CodeUnauthorized = "unauthorized"
-	CodeRefused      = "refused"
+	CodeOvertaken    = "overtaken"
 	CodeNotLeader    = "not_leader"
 	CodeOverloaded   = "overloaded"
 	CodeUnknown      = "outcome_unknown"
@@ -83,7 +86,11 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	for _, m := range members {
 		go func() {
 			s := new(Status)
-			answers <- answer{s, c.call(ctx, m.Name, http.MethodGet, "/v1/status", nil, s)}
+			err := c.call(ctx, m.Name, http.MethodGet, "/v1/status", nil, s)
+			if err == nil && len(s.Cells) != cell.Count {
+				err = fmt.Errorf("%s described %d cells", m.Name, len(s.Cells))
+			}
+			answers <- answer{s, err}
 		}()
 	}
 	var (
@@ -109,6 +116,9 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		}
 	}
 	if best == nil {
+		if i := slices.IndexFunc(errs, func(err error) bool { return HasCode(err, CodeUnauthorized) }); i >= 0 {
+			return nil, errs[i]
+		}
 		return nil, fmt.Errorf("no controller member answered:\n%w", errors.Join(errs...))
 	}
 	return best, nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/failover"
 )
 
 // Status is one member's view of the cluster. Sites and nodes appear by name.
@@ -18,7 +19,12 @@ type Status struct {
 	// Term and Applied are the member's Raft term and the last entry it applied.
 	Term    uint64 `json:"term"`
 	Applied uint64 `json:"applied"`
-	// Cells has every cell in order, or none before the first records exist.
+	// Booting says that the member waits to hear from three others.
+	Booting bool `json:"booting"`
+	// Lost counts the cells whose latest records the controller has lost.
+	Lost int `json:"records_lost"`
+	// Cells has every cell, in order. Before the first records exist, each has
+	// epoch 0 and says what it waits for.
 	Cells []Cell `json:"cells"`
 	Sites []Site `json:"sites"`
 	// Links has the links between sites that are down, in each direction.
@@ -57,16 +63,28 @@ type Cell struct {
 	SpareStore   string `json:"spare_store"`
 	// Stuck says that no safe way to reopen the cell exists at present.
 	Stuck bool `json:"stuck"`
-	// Reason says what a cell that is not serving waits for, and Remedy what
-	// would free one that is stuck.
-	Reason string `json:"reason,omitempty"`
-	Remedy string `json:"remedy,omitempty"`
+	// Settled says that the cell is serving where it belongs. If not, Wait is a
+	// code for what it waits for, Reason says so in words, and Remedy says what
+	// an operator can do, if anything.
+	Settled bool   `json:"settled"`
+	Wait    string `json:"wait,omitempty"`
+	Reason  string `json:"reason,omitempty"`
+	Remedy  string `json:"remedy,omitempty"`
+	// Wanted is where the cell belongs.
+	Wanted Placement `json:"wanted"`
 	// StandbyLag and SpareLag are the home's view of its followers.
 	StandbyLag Lag `json:"standby_lag"`
 	SpareLag   Lag `json:"spare_lag"`
 	// Protected says that the spare is complete and close enough to take over.
 	Protected bool   `json:"protected"`
 	Copies    []Copy `json:"copies"`
+}
+
+// Placement names a cell's stores.
+type Placement struct {
+	Home    string `json:"home_store"`
+	Standby string `json:"standby_store"`
+	Spare   string `json:"spare_store"`
 }
 
 // Lag is how far a follower's applied state is behind its home.
@@ -88,7 +106,8 @@ type Copy struct {
 	Complete bool `json:"complete"`
 	// Verified says that the copy is of the pair and has not restarted, so it
 	// holds every acknowledged write.
-	Verified bool `json:"verified"`
+	Verified  bool  `json:"verified"`
+	AgeMillis int64 `json:"age_ms"`
 }
 
 // Site is the health and load of one site.
@@ -116,12 +135,17 @@ type Link struct {
 
 // Store is the health and load of one store.
 type Store struct {
-	Name  string `json:"name"`
-	Site  string `json:"site"`
-	Alive bool   `json:"alive"`
-	// Health is a word for the store's condition, such as up, dead or stalled.
-	Health  string `json:"health"`
-	Drained bool   `json:"drained"`
+	Name   string          `json:"name"`
+	Site   string          `json:"site"`
+	Alive  bool            `json:"alive"`
+	Health failover.Health `json:"health"`
+	Mode   failover.Mode   `json:"mode"`
+	// Leaving says that the store is shutting down, and Full that its disk has
+	// no room for more copies.
+	Leaving bool `json:"leaving"`
+	Full    bool `json:"full"`
+	// StallMillis is how long its oldest sync or step of work has waited.
+	StallMillis int64 `json:"stall_ms"`
 	Load
 }
 
@@ -131,22 +155,26 @@ type Gateways struct {
 	// have confirmed the present table.
 	Count   int `json:"count"`
 	Current int `json:"current"`
-	// SpreadMillis is how long the latest change that all have confirmed took
-	// to reach the last of them, from when their member learnt of its commit.
+	// SpreadMillis is the time from the latest change to its latest
+	// confirmation, counted from when the gateway's member learnt of the commit.
 	SpreadMillis float64 `json:"spread_ms"`
 }
 
 // Hold is a pause of the automation.
 type Hold struct {
-	// Scope is what is held: "all", or a cell.
-	Scope   string    `json:"scope"`
-	Reason  string    `json:"reason"`
-	Who     string    `json:"who"`
-	Expires time.Time `json:"expires"`
+	// Scope is "all", "cell N" or "site NAME".
+	Scope string `json:"scope"`
+	// Failover says that even the moves which answer a fault are held.
+	Failover bool      `json:"failover"`
+	Reason   string    `json:"reason"`
+	Who      string    `json:"who"`
+	Expires  time.Time `json:"expires"`
 }
 
-// Operation is work that an operator asked for and that is not finished.
+// Operation is unfinished work on cells that take writes.
 type Operation struct {
+	// Kind is "evacuate" or "drain", with its Target, or "move", which counts all
+	// the cells that are not where they belong.
 	Kind   string `json:"kind"`
 	Target string `json:"target"`
 	// Remaining is the number of cells still to be changed.

@@ -1,0 +1,206 @@
+// Package member is one member of the controller, as a pure core. It joins the
+// agreed log (package consensus) to the logic that fills it (package failover),
+// and tells stores and gateways of each record once it is committed.
+//
+// A driver calls Step for each message, Tick every TickEvery, and Flush after
+// any run of those or of Change.
+package member
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/consensus"
+	"github.com/ferrowise/cellgate/internal/failover"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// TickEvery is the longest that a driver should leave between calls of Tick.
+const TickEvery = failover.TickEvery
+
+// Config joins a Member to its surroundings.
+type Config struct {
+	Site     cell.Site
+	Topology *cell.Topology
+	// Rand must be seeded anew for each process.
+	Rand *rand.Rand
+	Disk consensus.Disk
+	// Wall gives the time of day, for events and the expiry of holds.
+	Wall func() time.Time
+	// Send sends one message to nodes of one role. It must not block, and it may
+	// keep to, which can list thousands of gateways.
+	Send func(to []msg.Addr, m msg.Message)
+}
+
+// Member is one member of the controller. It is not safe for concurrent use.
+type Member struct {
+	cfg   Config
+	raft  *consensus.Node
+	state *failover.State
+	brain *failover.Brain
+	peers []msg.Addr
+
+	// now is the time of the Flush under way.
+	now time.Duration
+	// due says that something has happened which may call for a move.
+	due bool
+	// ledTerm is the term that this member leads, or zero.
+	ledTerm uint64
+	doubt   doubt
+	pending []pendingChange
+
+	stores, gateways subscribers
+	census           census
+}
+
+// doubt follows a leader that hears of epochs above its own. That is normal for
+// one that is new or has been replaced. Once a ReadIndex has ruled both out, it
+// means that committed records are lost.
+type doubt struct {
+	ticket   uint64
+	askAgain time.Duration
+	lost     int
+}
+
+// confirmAgain is how long a ReadIndex is awaited.
+const confirmAgain = time.Second
+
+// New loads the member's disk. It takes part once three others have answered it.
+func New(now time.Duration, cfg Config) (*Member, error) {
+	m := &Member{cfg: cfg, state: failover.NewState(), brain: failover.NewBrain(cfg.Site, cfg.Topology, now)}
+	for site := range cell.Site(cell.Sites) {
+		if site != cfg.Site {
+			m.peers = append(m.peers, msg.To(cell.Member(site)))
+		}
+	}
+	var err error
+	m.raft, err = consensus.New(consensus.Config{
+		ID: cell.Member(cfg.Site), Rand: cfg.Rand, Disk: cfg.Disk, Machine: machine{m},
+		Send: func(to cell.NodeID, packet *msg.Consensus) { cfg.Send([]msg.Addr{msg.To(to)}, packet) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// SetTopology takes a new list of nodes.
+func (m *Member) SetTopology(now time.Duration, t *cell.Topology) {
+	m.cfg.Topology = t
+	m.brain.SetTopology(now, t)
+}
+
+// Step takes a message, and ignores one that is not for a member.
+func (m *Member) Step(now time.Duration, from msg.Addr, message msg.Message) {
+	switch v := message.(type) {
+	case *msg.Consensus:
+		m.raft.Step(now, from.Node, v)
+	case *msg.Beat:
+		m.due = m.brain.HearBeat(now, from.Node, v) || m.due
+	case *msg.Gossip:
+		m.due = m.hearGossip(now, from.Node, v) || m.due
+	case *msg.Records:
+		m.brain.HearRecords(now, from.Node, v)
+	case *msg.Subscribe:
+		if from.Node.Role() == cell.RoleStore {
+			m.stores.subscribe(now, from, v.Sum)
+		} else {
+			m.gateways.subscribe(now, from, v.Sum)
+		}
+	}
+}
+
+// Tick lets time pass.
+func (m *Member) Tick(now time.Duration) {
+	m.due = true
+	m.raft.Tick(now)
+	m.countSubscribers(now)
+	// A booting member has no table. Its silence sends gateways to another.
+	if !m.raft.Status().Booting {
+		m.answer(&m.stores, recordsMessage)
+		m.answer(&m.gateways, routesMessage)
+	}
+}
+
+// Flush makes every decision that is due, and does what is owed to the disk and
+// to other nodes. After an error the process must end.
+func (m *Member) Flush(now time.Duration) error {
+	m.now = now
+	for {
+		// Deciding comes first, so that a new leader's moves go with its first message.
+		if m.followRole() || m.due {
+			m.due = false
+			m.judge(now)
+			m.decide(now)
+		}
+		if err := m.raft.Flush(); err != nil || !m.due {
+			return err
+		}
+	}
+}
+
+// followRole reports whether the member has gained or lost the lead.
+func (m *Member) followRole() bool {
+	var term uint64
+	if m.raft.Leading() {
+		term = m.raft.Status().Term
+	}
+	if term == m.ledTerm {
+		return false
+	}
+	m.ledTerm, m.doubt = term, doubt{}
+	m.brain.SetLeading(term != 0)
+	m.abandonChanges()
+	return true
+}
+
+// judge updates the verdicts. A site's comes from many streams, and so sooner
+// than Raft would dare to give up a leader there.
+func (m *Member) judge(now time.Duration) {
+	if gossip := m.brain.Tick(now); gossip != nil {
+		m.sendGossip(gossip)
+	}
+	for site := range cell.Site(cell.Sites) {
+		if m.brain.SiteDead(site) {
+			m.raft.Suspect(now, cell.Member(site))
+		}
+	}
+}
+
+func (m *Member) decide(now time.Duration) {
+	if m.ledTerm == 0 {
+		return
+	}
+	if command := m.brain.Decide(now, m.cfg.Wall(), m.state); command != nil {
+		m.raft.Propose(command) // If it is dropped, the brain makes it again.
+	}
+	// The brain already leaves these cells alone. What remains is to know whether to alert.
+	switch behind, d := m.brain.Behind(m.state), &m.doubt; {
+	case behind == 0:
+		*d = doubt{}
+	case d.ticket != 0 && m.raft.Confirmed() >= d.ticket:
+		d.lost = behind
+	case now >= d.askAgain:
+		d.ticket, d.askAgain = m.raft.Confirm(), now+confirmAgain
+	}
+}
+
+// Raft reports the member's place in the group.
+func (m *Member) Raft() consensus.Status { return m.raft.Status() }
+
+// Hears reports whether a site's member takes part, as far as this one can tell.
+func (m *Member) Hears(site cell.Site) bool { return m.raft.Hears(cell.Member(site)) }
+
+// Lost counts the cells whose latest records the controller is proven to have
+// lost. Only a leader can know of any.
+func (m *Member) Lost() int { return m.doubt.lost }
+
+// State returns the committed state, for reading.
+func (m *Member) State() *failover.State { return m.state }
+
+// Brain returns what the member has heard, for reading.
+func (m *Member) Brain() *failover.Brain { return m.brain }
+
+// Topology returns the list of nodes that the member works with.
+func (m *Member) Topology() *cell.Topology { return m.cfg.Topology }

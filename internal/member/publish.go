@@ -1,0 +1,142 @@
+package member
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/codec"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// machine is the Member as a consensus.Machine. Every change of the state comes
+// through it, so nothing is published that is not committed.
+type machine struct{ *Member }
+
+func (m machine) Apply(commands [][]byte) {
+	var changed [cell.Count]bool
+	for _, command := range commands {
+		records, err := m.state.Apply(command)
+		for _, r := range records {
+			changed[r.Cell] = true
+		}
+		m.finishChange(command, err)
+	}
+	var newest []cell.Record
+	for id, is := range changed {
+		if is {
+			newest = append(newest, m.state.Record(cell.ID(id)))
+		}
+	}
+	m.publish(newest)
+}
+
+func (m machine) Snapshot() []byte { return m.state.Snapshot() }
+
+func (m machine) Restore(snapshot []byte) error {
+	if err := m.state.Restore(snapshot); err != nil {
+		return err
+	}
+	m.publish(m.state.Records())
+	return nil
+}
+
+// publish tells the stores first: a gateway's request is of no use to a store
+// that has yet to hear.
+func (m *Member) publish(records []cell.Record) {
+	m.due = true
+	if len(records) == 0 {
+		return
+	}
+	var sum uint64
+	for id := range cell.Count {
+		sum += uint64(m.state.Record(cell.ID(id)).Epoch)
+	}
+	if to := m.stores.push(m.now, sum); len(to) > 0 {
+		m.cfg.Send(to, recordsMessage(records))
+	}
+	if to := m.gateways.push(m.now, sum); len(to) > 0 {
+		m.cfg.Send(to, routesMessage(records))
+	}
+}
+
+// answer replies to the next batch of Subscribes.
+func (m *Member) answer(s *subscribers, message func([]cell.Record) msg.Message) {
+	level, differing := s.due()
+	if len(differing) > 0 {
+		m.cfg.Send(differing, message(m.state.Records()))
+	}
+	if len(level) > 0 {
+		m.cfg.Send(level, message(nil))
+	}
+}
+
+func recordsMessage(records []cell.Record) msg.Message { return &msg.Records{Records: records} }
+
+func routesMessage(records []cell.Record) msg.Message {
+	routes := make([]cell.Route, len(records))
+	for i, r := range records {
+		routes[i] = r.Route()
+	}
+	return &msg.Routes{Routes: routes}
+}
+
+const (
+	censusEvery = 100 * time.Millisecond
+	// censusLife is how long a silent member's gateways are still counted.
+	censusLife = time.Second
+)
+
+// census has each member's count of its own gateways. The counts ride on gossip,
+// so that any member can speak for all the gateways.
+type census [cell.Sites]struct {
+	Currency
+	at time.Duration
+}
+
+func (m *Member) countSubscribers(now time.Duration) {
+	if own := &m.census[m.cfg.Site]; now-own.at >= censusEvery {
+		m.stores.expire(now)
+		m.gateways.expire(now)
+		own.Currency, own.at = m.gateways.currency(), now
+	}
+}
+
+// Gateways says how current the gateways of all members in reach are.
+func (m *Member) Gateways(now time.Duration) Currency {
+	var all Currency
+	for _, c := range m.census {
+		if now-c.at <= censusLife {
+			all = Currency{all.Count + c.Count, all.Current + c.Current, max(all.Spread, c.Spread)}
+		}
+	}
+	return all
+}
+
+// codeGossip gives the layout of a Gossip's View: the count, then the brain's view.
+func codeGossip(c *codec.Coder, count *Currency, view *[]byte) {
+	codec.Int(c, &count.Count)
+	codec.Int(c, &count.Current)
+	codec.Int(c, &count.Spread)
+	codec.Bytes(c, view)
+}
+
+func (m *Member) sendGossip(g *msg.Gossip) {
+	c := codec.Writer(nil)
+	codeGossip(&c, &m.census[m.cfg.Site].Currency, &g.View)
+	m.cfg.Send(m.peers, &msg.Gossip{View: c.Buffer()})
+}
+
+func (m *Member) hearGossip(now time.Duration, from cell.NodeID, g *msg.Gossip) (urgent bool) {
+	var (
+		count Currency
+		inner msg.Gossip
+	)
+	c := codec.Reader(g.View)
+	codeGossip(&c, &count, &inner.View)
+	peer, known := m.cfg.Topology.Node(from)
+	if c.Done() != nil || !known || from.Role() != cell.RoleController || peer.Site == m.cfg.Site {
+		return false
+	}
+	m.census[peer.Site].Currency, m.census[peer.Site].at = count, now
+	return m.brain.HearGossip(now, from, &inner)
+}
