@@ -8,7 +8,6 @@ import (
 	"os"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
 	"github.com/ferrowise/cellgate/internal/wallet"
 )
 
@@ -33,6 +32,7 @@ type File struct {
 // extent is the place of one batch in the spool.
 type extent struct {
 	cell   cell.ID
+	rows   int
 	offset int64
 	bytes  int
 }
@@ -85,7 +85,9 @@ func (f *File) fill(ctx context.Context, t *table) error {
 	for ctx.Err() == nil {
 		r, err := t.next()
 		if err == nil {
-			err = f.save(b.add(r))
+			if filled, ok := b.add(r); ok {
+				err = f.save(filled)
+			}
 		}
 		if p, bad := errors.AsType[Problem](err); bad {
 			f.BadRows.add(p.Line, "%s", p.Cause)
@@ -95,8 +97,8 @@ func (f *File) fill(ctx context.Context, t *table) error {
 			return err
 		}
 	}
-	for _, rest := range b {
-		if err := f.save(rest); err != nil {
+	for partial := range b.rest {
+		if err := f.save(partial); err != nil {
 			return err
 		}
 	}
@@ -137,35 +139,20 @@ func (f *File) count(r row, seen map[string]row) {
 	}
 }
 
-func codeRows(k *codec.Coder, rows *[]row) {
-	codec.Slice(k, rows, wallet.MaxImportBatch, func(k *codec.Coder, r *row) {
-		codec.String(k, &r.ID)
-		codec.Int(k, &r.Balance)
-		codec.Int(k, &r.line)
-	})
-}
-
-func (f *File) save(rows []row) error {
-	if len(rows) == 0 {
-		return nil
-	}
-	w := codec.Writer(nil)
-	codeRows(&w, &rows)
-	n, err := f.spool.Write(w.Buffer())
+func (f *File) save(b batch) error {
+	n, err := f.spool.Write(b.data)
 	if err != nil {
 		return fmt.Errorf("write a temporary file (TMPDIR sets where): %w", err)
 	}
-	f.batches = append(f.batches, extent{cell.Of(rows[0].ID), f.size, n})
+	f.batches = append(f.batches, extent{b.cell, b.rows, f.size, n})
 	f.size += int64(n)
 	return nil
 }
 
-func (f *File) load(e extent) (rows []row, err error) {
-	buf := make([]byte, e.bytes)
-	if _, err := f.spool.ReadAt(buf, e.offset); err != nil {
+func (f *File) load(e extent) ([]row, error) {
+	b := batch{e.cell, e.rows, make([]byte, e.bytes)}
+	if _, err := f.spool.ReadAt(b.data, e.offset); err != nil {
 		return nil, fmt.Errorf("read a temporary file: %w", err)
 	}
-	r := codec.Reader(buf)
-	codeRows(&r, &rows)
-	return rows, r.Done()
+	return b.decode()
 }

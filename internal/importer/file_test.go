@@ -135,6 +135,15 @@ func TestUnreadableFileIsRefused(t *testing.T) {
 	}
 }
 
+func TestRepeatIsFoundAcrossBatches(t *testing.T) {
+	const rows = 300_000
+	f := read(t, manyRows(rows)+"user-1,1\nuser-2,0\n", Options{})
+	want := Problem{rows + 3, `id "user-2" has balance 0 here, but 2 on line 4`}
+	if f.Accounts != rows || f.Total != wallet.MoneyOf(rows*(rows-1)/2) || f.Repeats != 1 || f.BadRows.Count != 1 || f.BadRows.List[0] != want {
+		t.Errorf("got %d accounts with %v, %d repeats and %+v", f.Accounts, f.Total, f.Repeats, f.BadRows)
+	}
+}
+
 func TestProblemsAreCountedPastTheListsLimit(t *testing.T) {
 	p := read(t, "id,balance\n"+strings.Repeat("ann,x\n", 2*maxProblems), Options{}).BadRows
 	if p.Count != 2*maxProblems || len(p.List) != maxProblems {

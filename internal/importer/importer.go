@@ -21,7 +21,6 @@ import (
 	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/config"
-	"github.com/ferrowise/cellgate/internal/wallet"
 )
 
 const (
@@ -93,25 +92,6 @@ type Summary struct {
 	Conflicts Problems `json:"conflicts"`
 }
 
-// row is an account to open, with where it came from.
-type row struct {
-	client.Opening
-	line int64
-}
-
-// batcher gathers rows into batches of one cell.
-type batcher [cell.Count][]row
-
-// add returns a batch for the caller to keep, if r has filled one.
-func (b *batcher) add(r row) (full []row) {
-	rows := &b[cell.Of(r.ID)]
-	if *rows = append(*rows, r); len(*rows) < wallet.MaxImportBatch {
-		return nil
-	}
-	full, *rows = *rows, make([]row, 0, wallet.MaxImportBatch)
-	return full
-}
-
 // Accounts opens each account with its balance, and is safe to run again.
 // progress, if not nil, gets the number done so far, one call at a time.
 func Accounts(ctx context.Context, target Target, accounts iter.Seq2[string, int64], progress func(done int64)) (Summary, error) {
@@ -120,12 +100,12 @@ func Accounts(ctx context.Context, target Target, accounts iter.Seq2[string, int
 		var n int64
 		for id, balance := range accounts {
 			n++
-			if full := b.add(row{client.Opening{ID: id, Balance: balance}, n}); full != nil && !yield(full, nil) {
+			if filled, ok := b.add(row{client.Opening{ID: id, Balance: balance}, n}); ok && !yield(filled.decode()) {
 				return
 			}
 		}
-		for _, rest := range b {
-			if len(rest) > 0 && !yield(rest, nil) {
+		for partial := range b.rest {
+			if !yield(partial.decode()) {
 				return
 			}
 		}

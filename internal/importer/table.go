@@ -145,8 +145,7 @@ func (t *table) next() (r row, err error) {
 		return r, Problem{t.line, fmt.Sprintf("%s has %d columns, but the header has %d; a value with %q in it needs quotes",
 			quote(strings.Join(fields, string(t.delimiter))), len(fields), t.width, t.delimiter)}
 	}
-	// The fields share one string with the whole row, which may be long.
-	r.ID = strings.Clone(fields[t.id])
+	r.ID = fields[t.id]
 	if err := t.options.checkID(r.ID); err != nil {
 		return r, Problem{t.line, fmt.Sprintf("id %s %v", quote(r.ID), err)}
 	}
