@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"reflect"
+	"testing"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/ferrowise/cellgate/internal/wallet"
+)
+
+// FuzzParse checks that any request is refused in valid JSON, or becomes a
+// command that a store would accept and that encoding/json reads the same way.
+func FuzzParse(f *testing.F) {
+	f.Add("GET /v1/accounts/%2E%2E/entries?limit=5&before=9", "Cellgate-Epoch: 7", "")
+	f.Add("GET /v1/accounts/a/transfers/%2F", "Cellgate-Timeout-Ms: 9", "")
+	f.Add("PUT /v1/accounts/a", key, "{}")
+	f.Add(deposit, key, five)
+	f.Add("POST /v1/accounts/a/transfers", key, `{"to":"b\u00e9","amount":5}`)
+	f.Add("POST /v1/admin/import", key, `{"accounts":[{"id":"a","balance":5}]}`)
+	f.Fuzz(func(t *testing.T, line, header, body string) {
+		var req fasthttp.Request
+		if req.Header.Read(bufio.NewReader(bytes.NewBufferString(line+" HTTP/1.1\r\nHost: x\r\n"+header+"\r\n\r\n"))) != nil {
+			return
+		}
+		req.SetBodyString(body)
+		path := splitPath(req.URI().PathOriginal())
+		e := path.find(req.Header.Method())
+		if e == nil || e.op == 0 {
+			return
+		}
+		cmd := wallet.Command{Op: e.op}
+		sent, p := parse(&req, &path, &cmd)
+		if p != nil {
+			var ctx fasthttp.RequestCtx
+			if p.write(&ctx); p.status != 400 || !json.Valid(ctx.Response.Body()) {
+				t.Fatalf("refused with %d %s", p.status, ctx.Response.Body())
+			}
+			return
+		}
+		var got wallet.Command
+		if err := got.Decode(sent.Body); err != nil || got.Validate() != nil || !reflect.DeepEqual(got, cmd) {
+			t.Fatalf("%+v reaches the store as %+v (%v)", cmd, got, err)
+		}
+		if sent.Timeout <= 0 || sent.Timeout > maxTimeout {
+			t.Fatalf("the timeout is %v", sent.Timeout)
+		}
+		var second wallet.Command
+		if keyed(cmd.Op) && (json.Unmarshal([]byte(body), &second) != nil || second.Amount != cmd.Amount || second.To != cmd.To) {
+			t.Fatalf("%q was read as %+v", body, cmd)
+		}
+	})
+}

@@ -1,0 +1,156 @@
+// Package gateway is the gateway process: the wallet's HTTP API in front of a
+// route.Router. It keeps no state that matters, and makes no routing decision.
+//
+// Each connection has one goroutine, which parses a request, submits it, sleeps
+// until the router answers, and writes the answer. A request starts no timer
+// and no goroutine of its own.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fasthttp"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/route"
+	"github.com/ferrowise/cellgate/internal/wallet"
+)
+
+// The limits of the HTTP server.
+const (
+	maxHeaderBytes = 4 << 10
+	maxBodyBytes   = 1 << 20
+	// smallBodyBytes is the most that a caller without a token may send, and
+	// the largest buffer that a connection keeps between requests.
+	smallBodyBytes = 4 << 10
+	// transferTimeout bounds the reading of a request and the writing of an answer.
+	transferTimeout = 10 * time.Second
+	idleTimeout     = 5 * time.Minute
+
+	defaultTimeout = 5 * time.Second
+	maxTimeout     = time.Minute
+)
+
+// Options are what an operator may choose for one gateway.
+type Options struct {
+	// MaxConns bounds the client connections. Zero means as many as the limit
+	// on open files allows, up to 65,536.
+	MaxConns int
+	// Drain is how long a stopping gateway goes on serving with /readyz failing,
+	// so that balancers and clients can leave first.
+	Drain time.Duration
+}
+
+// environment is what a gateway takes from its process.
+type environment struct {
+	// config returns the present configuration.
+	config  func() *config.Cluster
+	site    cell.Site
+	log     *slog.Logger
+	metrics prometheus.Registerer
+	send    func(to msg.Addr, m msg.Message)
+}
+
+type gateway struct {
+	environment
+	options Options
+	clients *listener
+	driver  *driver
+	meters  *meters
+	// draining is set once the gateway has been told to stop.
+	draining atomic.Bool
+}
+
+func newGateway(env environment, tcp net.Listener, o Options) *gateway {
+	if o.MaxConns == 0 {
+		o.MaxConns = defaultMaxConns()
+	}
+	d := newDriver(route.Config{
+		Topology: env.config().Topology(),
+		Site:     env.site,
+		Limits:   route.DefaultLimits,
+		Seed:     rand.Uint64(),
+		Send:     env.send,
+		Lasting:  Lasting,
+	})
+	clients := &listener{Listener: tcp, limit: int64(o.MaxConns)}
+	return &gateway{environment: env, options: o, clients: clients, driver: d, meters: newMeters(env.metrics, clients, d)}
+}
+
+// Lasting is route.Config.Lasting for the wallet.
+func Lasting(result []byte) bool {
+	var r wallet.Result
+	return r.Decode(result) == nil && r.Code.Final()
+}
+
+// serve answers clients until ctx ends, and then until the last has its answer.
+// secure is nil for plain HTTP.
+func (g *gateway) serve(ctx context.Context, secure *tls.Config) error {
+	stopTicking := g.driver.start()
+	defer stopTicking()
+
+	var ln net.Listener = g.clients
+	if secure != nil {
+		ln = tls.NewListener(ln, secure)
+	}
+	server := g.httpServer()
+	ended := make(chan error, 1)
+	go func() { ended <- server.Serve(ln) }()
+	select {
+	case err := <-ended:
+		return fmt.Errorf("accept clients: %w", err)
+	case <-ctx.Done():
+	}
+
+	// From here each answer says "Connection: close". A busy client thus leaves
+	// of its own accord, and cannot have a request cut off by the close below.
+	g.draining.Store(true)
+	g.log.Info("draining", "for", g.options.Drain.String())
+	time.Sleep(g.options.Drain)
+	finish, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxTimeout+transferTimeout)
+	defer cancel()
+	err := server.ShutdownWithContext(finish)
+	_ = ln.Close() // Shutdown has, unless Serve had not yet begun.
+	return errors.Join(err, <-ended)
+}
+
+func (g *gateway) httpServer() *fasthttp.Server {
+	return &fasthttp.Server{
+		Handler:        g.handle,
+		ErrorHandler:   g.handleUnreadable,
+		HeaderReceived: g.limitBody,
+		Logger:         serverLog{g.log},
+
+		Concurrency:        g.options.MaxConns + surplusConns,
+		ReadBufferSize:     maxHeaderBytes,
+		MaxRequestBodySize: maxBodyBytes,
+		ReadTimeout:        transferTimeout,
+		WriteTimeout:       transferTimeout,
+		IdleTimeout:        idleTimeout,
+
+		CloseOnShutdown:              true,
+		DisablePreParseMultipartForm: true,
+		NoDefaultServerHeader:        true,
+		// Otherwise an error quotes the request, token and all.
+		SecureErrorLogMessage: true,
+	}
+}
+
+// serverLog takes fasthttp's complaints about clients, which any client can
+// cause at will and so are kept out of the usual log.
+type serverLog struct{ log *slog.Logger }
+
+func (l serverLog) Printf(format string, args ...any) {
+	l.log.Debug("client connection", "error", fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/ferrowise/cellgate/internal/route"
+)
+
+const metricPrefix = "cellgate_gateway_"
+
+// meters are the gateway's metrics. A request touches one counter and one
+// histogram; the rest are read from the router when they are scraped.
+type meters struct {
+	factory       promauto.Factory
+	requests      *prometheus.CounterVec
+	reads, writes prometheus.Observer
+}
+
+func newMeters(registry prometheus.Registerer, clients *listener, d *driver) *meters {
+	m := &meters{factory: promauto.With(registry)}
+	m.requests = m.factory.NewCounterVec(prometheus.CounterOpts{
+		Name: metricPrefix + "requests_total",
+		Help: `Requests answered, by endpoint and by the answer's code, or "ok".`,
+	}, []string{"endpoint", "code"})
+	seconds := m.factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    metricPrefix + "request_seconds",
+		Help:    "Time from reading a wallet request to having its answer.",
+		Buckets: []float64{.001, .005, .025, .05, .075, .1, .15, .2, .3, .5, .75, 1, 2, 5},
+	}, []string{"kind"})
+	m.reads, m.writes = seconds.WithLabelValues("read"), seconds.WithLabelValues("write")
+	m.gauge("connections", "Client connections that are open.", func() float64 { return float64(clients.open.Load()) })
+	m.watchRouter(d)
+	return m
+}
+
+func (m *meters) count(e *endpoint, p *problem, took time.Duration) {
+	name, code := "none", "ok"
+	if e != nil {
+		name = e.name
+	}
+	if p != nil {
+		code = p.code
+	}
+	m.requests.WithLabelValues(name, code).Inc()
+	switch {
+	case e == nil || e.op == 0:
+	case e.op.Writes():
+		m.writes.Observe(took.Seconds())
+	default:
+		m.reads.Observe(took.Seconds())
+	}
+}
+
+func (m *meters) gauge(name, help string, read func() float64) {
+	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, read)
+}
+
+func (m *meters) watchRouter(d *driver) {
+	counter := func(name, help string, read func(route.Stats) uint64) {
+		opts := prometheus.CounterOpts{Name: metricPrefix + name + "_total", Help: help}
+		m.factory.NewCounterFunc(opts, func() float64 { return float64(read(d.stats())) })
+	}
+	counter("attempts", "Attempts sent to stores.", func(s route.Stats) uint64 { return s.Attempts })
+	counter("resent", "Attempts after a request's first.", func(s route.Stats) uint64 { return s.Resent })
+	counter("early", "Attempts sent to a next home before it opened.", func(s route.Stats) uint64 { return s.Early })
+	counter("held", "Requests that waited for a switch.", func(s route.Stats) uint64 { return s.Held })
+	counter("merged", "Requests that joined an equal held write.", func(s route.Stats) uint64 { return s.Merged })
+	counter("shed", "Requests refused unsent at a store's wish.", func(s route.Stats) uint64 { return s.Shed })
+	counter("full", "Requests refused because too many were waiting.", func(s route.Stats) uint64 { return s.Full })
+	counter("route_queries", "Questions and probes sent to stores.", func(s route.Stats) uint64 { return s.Queries })
+	counter("detours", "Times that a store had to be reached through another.", func(s route.Stats) uint64 { return s.Detours })
+
+	m.gauge("waiting", "Requests held or in flight.", func() float64 { return float64(d.stats().Waiting) })
+	m.gauge("ready", "1 if most homes can be reached.", func() float64 {
+		if d.ready() {
+			return 1
+		}
+		return 0
+	})
+	m.gauge("epoch_sum", "The sum of the cells' epochs. A gateway whose sum trails the others' has old routes.", func() (sum float64) {
+		for _, r := range d.routes() {
+			sum += float64(r.Epoch)
+		}
+		return sum
+	})
+}

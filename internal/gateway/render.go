@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"bytes"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/valyala/fasthttp"
+
+	"github.com/ferrowise/cellgate/internal/wallet"
+)
+
+// jsonText is JSON being written. Each method appends its first argument as it
+// is, then a value.
+type jsonText []byte
+
+func (b jsonText) raw(s string) jsonText { return append(b, s...) }
+
+func (b jsonText) number(before string, n int64) jsonText {
+	return strconv.AppendInt(b.raw(before), n, 10)
+}
+
+func (b jsonText) text(before, s string) jsonText {
+	b, _ = jsontext.AppendQuote(b.raw(before), s) // It repairs invalid UTF-8, which is its only error.
+	return b
+}
+
+// list appends a JSON array.
+func list[T any](b jsonText, items []T, item func(jsonText, *T) jsonText) jsonText {
+	b = b.raw("[")
+	for i := range items {
+		if i > 0 {
+			b = b.raw(",")
+		}
+		b = item(b, &items[i])
+	}
+	return b.raw("]")
+}
+
+var scratch = sync.Pool{New: func() any { return new(jsonText) }}
+
+func writeBody(ctx *fasthttp.RequestCtx, render func(jsonText) jsonText) {
+	b := scratch.Get().(*jsonText)
+	*b = render((*b)[:0])
+	if len(*b) <= smallBodyBytes {
+		ctx.Response.SetBody(*b)
+	} else {
+		// The connection would keep a buffer of its own for as long as it lives.
+		ctx.Response.SetBodyRaw(bytes.Clone(*b))
+	}
+	scratch.Put(b)
+}
+
+func writeJSON(ctx *fasthttp.RequestCtx, render func(jsonText) jsonText) {
+	ctx.SetContentType("application/json")
+	writeBody(ctx, render)
+}
+
+func setNumber(h *fasthttp.ResponseHeader, name string, n uint64) {
+	var digits [20]byte
+	h.AddBytesV(name, strconv.AppendUint(digits[:0], n, 10))
+}
+
+func renderResult(b jsonText, cmd *wallet.Command, r *wallet.Result) jsonText {
+	switch cmd.Op {
+	case wallet.OpOpen, wallet.OpAccount:
+		return b.text(`{"id":`, cmd.Account).number(`,"balance":`, r.Balance).number(`,"version":`, int64(r.Version)).raw("}")
+	case wallet.OpEntries:
+		return list(b.raw(`{"entries":`), r.Entries, renderEntry).raw("}")
+	case wallet.OpTransferStatus:
+		return b.text(`{"key":`, cmd.Key).text(`,"to":`, r.Transfer.To).number(`,"amount":`, r.Transfer.Amount).
+			text(`,"status":`, r.Transfer.Status.String()).raw("}")
+	case wallet.OpImport:
+		b = b.number(`{"opened":`, int64(r.Imported.Opened)).number(`,"existing":`, int64(r.Imported.Existing))
+		return list(b.raw(`,"conflicts":`), r.Imported.Conflicts, renderOpening).raw("}")
+	default:
+		return renderEntry(b, &r.Entry)
+	}
+}
+
+func renderEntry(b jsonText, e *wallet.Entry) jsonText {
+	b = b.number(`{"version":`, int64(e.Version)).text(`,"kind":`, e.Kind.String()).
+		number(`,"amount":`, e.Amount).number(`,"balance":`, e.Balance).
+		text(`,"key":`, e.Key).text(`,"counterparty":`, e.Counterparty).raw(`,"time":"`)
+	return append(time.UnixMicro(e.UnixMicro).UTC().AppendFormat(b, time.RFC3339Nano), `"}`...)
+}
+
+func renderOpening(b jsonText, o *wallet.Opening) jsonText {
+	return b.text(`{"id":`, o.ID).number(`,"balance":`, o.Balance).raw("}")
+}

@@ -1,0 +1,256 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/internal/wallet"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// eventually waits for something that a goroutine of the gateway is about to do.
+func eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// fakeCluster plays every member and store. All cells share one route, and each
+// runs the real wallet on a state in memory.
+type fakeCluster struct {
+	mu       sync.Mutex
+	route    cell.Route
+	states   [cell.Count]kv.Memory
+	machines [cell.Count]*wallet.Machine
+	position cell.Position
+	// spoil, if set, may change a reply, or lose it by returning false.
+	spoil func(*msg.Reply) bool
+}
+
+func newFakeCluster(t *cell.Topology) *fakeCluster {
+	stores := t.Stores()
+	return &fakeCluster{route: cell.Route{Epoch: 5, State: cell.Serving, Home: stores[1].ID, Standby: stores[2].ID}}
+}
+
+func (f *fakeCluster) routes() *msg.Routes {
+	m := &msg.Routes{Routes: make([]cell.Route, cell.Count)}
+	for i := range m.Routes {
+		m.Routes[i] = f.route
+		m.Routes[i].Cell = cell.ID(i)
+	}
+	return m
+}
+
+// answer returns the answer to a gateway's message, or nil.
+func (f *fakeCluster) answer(m msg.Message) msg.Message {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	req, ok := m.(*msg.Request)
+	if !ok {
+		return f.routes()
+	}
+	reply := &msg.Reply{ID: req.ID, Status: msg.Unavailable}
+	if req.Epoch == f.route.Epoch && f.route.State.Active() {
+		reply.Status, reply.Body = msg.Done, f.run(req)
+	}
+	if f.spoil != nil && !f.spoil(reply) {
+		return nil
+	}
+	return reply
+}
+
+func (f *fakeCluster) run(req *msg.Request) []byte {
+	if f.states[req.Cell] == nil {
+		f.states[req.Cell] = kv.Memory{}
+		f.machines[req.Cell] = must(wallet.Open(req.Cell, f.states[req.Cell]))
+	}
+	if !req.Write {
+		return must(f.machines[req.Cell].Query(f.states[req.Cell], req.Body))
+	}
+	f.position++
+	at := replica.Stamp{Mark: cell.Mark{Epoch: req.Epoch, Position: f.position}, UnixMicro: 1_800_000_000_500_000}
+	return must(f.machines[req.Cell].Execute(f.states[req.Cell], at, req.Body))
+}
+
+// rig is a gateway on a loopback port in front of a fakeCluster.
+type rig struct {
+	*gateway
+	cluster       *fakeCluster
+	live          atomic.Pointer[config.Cluster]
+	address       string
+	wallet, admin string
+	client        *http.Client
+	// stop tells the gateway to stop, and stopped is closed when it has.
+	stop    context.CancelFunc
+	stopped chan struct{}
+}
+
+func newRig(t testing.TB, o Options) *rig {
+	sites := &config.Spec{DataDir: "data", PlainHTTP: true}
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		here := []config.Host{{Host: "127.0.0.1"}}
+		sites.Sites = append(sites.Sites, config.SiteSpec{Name: name, Controller: here[0], Stores: here, Gateways: here})
+	}
+	cfg := must(config.Init(sites, t.TempDir()))
+	tcp := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	r := &rig{
+		cluster: newFakeCluster(cfg.Topology()),
+		address: tcp.Addr().String(),
+		wallet:  must(cfg.Token(config.WalletToken)),
+		admin:   must(cfg.Token(config.AdminToken)),
+		client:  &http.Client{Transport: &http.Transport{}},
+		stopped: make(chan struct{}),
+	}
+	r.live.Store(cfg)
+	var network sync.WaitGroup
+	r.gateway = newGateway(environment{
+		config: r.live.Load, log: slog.New(slog.DiscardHandler), metrics: prometheus.NewRegistry(),
+		send: func(to msg.Addr, m msg.Message) {
+			network.Go(func() {
+				if answer := r.cluster.answer(m); answer != nil {
+					r.driver.receive(to, []msg.Message{answer})
+				}
+			})
+		},
+	}, tcp, o)
+
+	var ctx context.Context
+	ctx, r.stop = context.WithCancel(t.Context())
+	go func() {
+		defer close(r.stopped)
+		if err := r.serve(ctx, nil); err != nil {
+			t.Error(err)
+		}
+	}()
+	t.Cleanup(func() {
+		r.client.CloseIdleConnections()
+		<-r.stopped
+	})
+	eventually(t, "the gateway is ready", r.driver.ready)
+	return r
+}
+
+// move gives every cell a new record, and pushes it.
+func (r *rig) move(epoch cell.Epoch, state cell.State, stuck bool) {
+	r.cluster.mu.Lock()
+	r.cluster.route.Epoch, r.cluster.route.State, r.cluster.route.Stuck = epoch, state, stuck
+	routes := r.cluster.routes()
+	r.cluster.mu.Unlock()
+	r.driver.receive(msg.To(cell.Member(0)), []msg.Message{routes})
+}
+
+func (r *rig) spoil(f func(*msg.Reply) bool) {
+	r.cluster.mu.Lock()
+	defer r.cluster.mu.Unlock()
+	r.cluster.spoil = f
+}
+
+func (r *rig) awaitWaiting(t *testing.T, n int) {
+	t.Helper()
+	eventually(t, "the right number of requests wait", func() bool { return r.driver.stats().Waiting == n })
+}
+
+type response struct {
+	*http.Response
+	t    *testing.T
+	body string
+}
+
+// do sends "METHOD PATH" with the wallet token, unless headers has another, and
+// checks the answer against the OpenAPI file.
+func (r *rig) do(t *testing.T, line, body string, headers ...string) response {
+	t.Helper()
+	method, target, _ := strings.Cut(line, " ")
+	req := must(http.NewRequestWithContext(t.Context(), method, "http://"+r.address, strings.NewReader(body)))
+	req.URL.Opaque, req.URL.RawQuery, _ = strings.Cut(target, "?")
+	for _, h := range headers {
+		name, value, _ := strings.Cut(h, ": ")
+		req.Header.Add(name, value)
+	}
+	if req.Header["Authorization"] == nil {
+		req.Header.Set("Authorization", "Bearer "+r.wallet)
+	}
+	resp := must(r.client.Do(req))
+	defer resp.Body.Close()
+	text := must(io.ReadAll(resp.Body))
+	checkAgainstSpec(t, req, resp, text)
+	return response{resp, t, string(text)}
+}
+
+// is checks the status, and that the body has each of parts.
+func (r response) is(status int, parts ...string) response {
+	r.t.Helper()
+	if r.StatusCode != status {
+		r.t.Errorf("got %d %s, want %d", r.StatusCode, r.body, status)
+	}
+	for _, part := range parts {
+		if !strings.Contains(r.body, part) {
+			r.t.Errorf("got %s, want it to have %s", r.body, part)
+		}
+	}
+	return r
+}
+
+func (r response) has(header, want string) response {
+	r.t.Helper()
+	if got := r.Header.Get(header); got != want {
+		r.t.Errorf("%s is %q, want %q", header, got, want)
+	}
+	return r
+}
+
+var spec = sync.OnceValue(func() *openapi3.T { return must(openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml")) })
+
+// specPath gives an endpoint's path as the OpenAPI file spells it.
+func specPath(e *endpoint) string {
+	return strings.Replace(strings.Replace(strings.Join(e.path, "/"), "*", "{id}", 1), "*", "{key}", 1)
+}
+
+func checkAgainstSpec(t *testing.T, req *http.Request, resp *http.Response, body []byte) {
+	t.Helper()
+	path := splitPath([]byte(req.URL.Opaque))
+	e := path.find([]byte(req.Method))
+	if e == nil {
+		return
+	}
+	item := spec().Paths.Value(specPath(e))
+	err := openapi3filter.ValidateResponse(t.Context(), &openapi3filter.ResponseValidationInput{
+		RequestValidationInput: &openapi3filter.RequestValidationInput{
+			Request: req,
+			Route:   &routers.Route{Spec: spec(), PathItem: item, Method: e.method, Operation: item.GetOperation(e.method)},
+		},
+		Status: resp.StatusCode, Header: resp.Header, Body: io.NopCloser(bytes.NewReader(body)),
+		Options: &openapi3filter.Options{IncludeResponseStatus: true},
+	})
+	if err != nil {
+		t.Errorf("the answer %d %s breaks openapi.yaml: %v", resp.StatusCode, body, err)
+	}
+}

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/route"
+	"github.com/ferrowise/cellgate/internal/wire"
+)
+
+// Run is a gateway's life. When ctx ends it drains, and returns once every
+// request that it took has been answered.
+func Run(ctx context.Context, n *node.Node, o Options) error {
+	tcp, err := new(net.ListenConfig).Listen(ctx, "tcp", n.Self.HTTPListenAddress())
+	if err != nil {
+		return fmt.Errorf("listen for clients: %w", err)
+	}
+	defer tcp.Close()
+
+	// The router sends nothing until serve, and nobody dials a gateway, so
+	// peers is set before its first use.
+	var peers *wire.Net
+	g := newGateway(environment{
+		config:  n.Config,
+		site:    n.Self.Site,
+		log:     n.Log,
+		metrics: n.Metrics,
+		send:    func(to msg.Addr, m msg.Message) { peers.Send(to, m) },
+	}, tcp, o)
+	if peers, err = wire.Start(n, g.driver.receive); err != nil {
+		return fmt.Errorf("connect to the cluster: %w", err)
+	}
+	defer peers.Close()
+
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	stopped := make(chan struct{})
+	defer close(stopped)
+	wg.Go(func() { g.followTopology(n, stopped) })
+
+	n.Log.Info("serving clients", "address", tcp.Addr().String(), "max_connections", g.options.MaxConns)
+	return g.serve(ctx, n.ServerTLS())
+}
+
+func (g *gateway) followTopology(n *node.Node, stopped <-chan struct{}) {
+	for {
+		changed := n.Changed()
+		g.driver.with(func(r *route.Router, _ time.Duration) { r.SetTopology(n.Config().Topology()) })
+		select {
+		case <-changed:
+		case <-stopped:
+			return
+		}
+	}
+}

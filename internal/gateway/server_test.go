@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+)
+
+// rawClient sends bytes that net/http would not.
+type rawClient struct {
+	net.Conn
+	t      *testing.T
+	reader *bufio.Reader
+}
+
+func (r *rig) dial(t *testing.T, text string) *rawClient {
+	c := must(new(net.Dialer).DialContext(t.Context(), "tcp", r.address))
+	t.Cleanup(func() { c.Close() })
+	return (&rawClient{c, t, bufio.NewReader(c)}).send(text)
+}
+
+func (c *rawClient) send(text string) *rawClient {
+	must(io.WriteString(c, text))
+	return c
+}
+
+func (c *rawClient) answer() response {
+	resp := must(http.ReadResponse(c.reader, nil))
+	defer resp.Body.Close()
+	return response{resp, c.t, string(must(io.ReadAll(resp.Body)))}
+}
+
+// head starts a deposit whose body has the given length.
+func (r *rig) head(bodyBytes int) string {
+	return fmt.Sprintf("%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n%s\r\nCellgate-Timeout-Ms: 60000\r\nContent-Length: %d\r\n\r\n",
+		deposit, r.wallet, key, bodyBytes)
+}
+
+const healthz = "GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n"
+
+func padded(n int) string { return five + strings.Repeat(" ", n-len(five)) }
+
+func TestUnreadableRequests(t *testing.T) {
+	r := newRig(t, Options{})
+	r.do(t, deposit, padded(maxBodyBytes), key).is(404)
+	r.do(t, deposit, padded(smallBodyBytes+1), key, "Authorization: ").is(401)
+	r.dial(t, r.head(maxBodyBytes+1)).answer().is(413, "too_large")
+	r.dial(t, r.head(8*maxBodyBytes)+padded(8*maxBodyBytes)).answer().is(413, "too_large")
+
+	chunked := strings.Replace(r.head(0), "Content-Length: 0", "Transfer-Encoding: chunked", 1)
+	r.dial(t, chunked+"c\r\n"+five+"\r\n0\r\n\r\n").answer().is(404)
+	r.dial(t, chunked+"100001\r\n").answer().is(413, "too_large")
+
+	r.dial(t, "GET /"+strings.Repeat("x", maxHeaderBytes)).answer().is(431, "too_large")
+	r.dial(t, "nonsense\r\n\r\n").answer().is(400, "invalid_request")
+	r.dial(t, strings.Replace(r.head(0), key, key+"\x01", 1)).answer().is(400, "Idempotency-Key")
+}
+
+func TestLargeRequestsShareABudget(t *testing.T) {
+	r := newRig(t, Options{})
+	const size = 2 * largeRequestBytes
+	var stalled []*rawClient
+	for range maxLargeRequests {
+		stalled = append(stalled, r.dial(t, r.head(size)+padded(size-1)))
+	}
+	eventually(t, "the budget is spent", func() bool { return r.clients.large.Load() == maxLargeRequests })
+	r.do(t, deposit, padded(size), key).is(429, "large")
+	r.do(t, deposit, five, key).is(404)
+
+	stalled[0].send(" ").answer().is(404)
+	r.do(t, deposit, padded(size), key).is(404)
+	for _, c := range stalled {
+		c.Close()
+	}
+	eventually(t, "the budget is free", func() bool { return r.clients.large.Load() == 0 })
+}
+
+func TestConnectionsPastTheLimitAreRefused(t *testing.T) {
+	r := newRig(t, Options{MaxConns: 1})
+	first := r.dial(t, healthz)
+	first.answer().is(200)
+	r.dial(t, healthz).answer().is(429, "connections")
+	first.send(healthz).answer().is(200)
+	first.Close()
+	eventually(t, "both are closed", func() bool { return r.clients.open.Load() == 0 })
+	r.dial(t, healthz).answer().is(200)
+}
+
+func TestHeldWriteIsDroppedWhenItsCallerGoes(t *testing.T) {
+	r := newRig(t, Options{})
+	r.do(t, "PUT /v1/accounts/ada", "").is(201)
+	r.move(6, cell.Isolated, false)
+	c := r.dial(t, r.head(len(five))+five)
+	r.awaitWaiting(t, 1)
+	c.Close()
+	r.awaitWaiting(t, 0)
+	r.move(9, cell.Open, false)
+	r.do(t, "GET /v1/accounts/ada", "").is(200, `"balance":0`)
+}
+
+func TestPanicRefusesOneRequest(t *testing.T) {
+	r := newRig(t, Options{})
+	cfg := r.live.Swap(nil)
+	r.dial(t, r.head(len(five))+five).answer().is(500, "internal_error")
+	r.live.Store(cfg)
+	r.do(t, deposit, five, key).is(404)
+}
+
+func TestDrainingGatewayServesAndAsksClientsToLeave(t *testing.T) {
+	r := newRig(t, Options{})
+	r.draining.Store(true)
+	r.do(t, "GET /readyz", "").is(503, "not_ready")
+	if !r.do(t, "PUT /v1/accounts/ada", "").is(201).Close {
+		t.Error("the answer lacks Connection: close")
+	}
+}
+
+func TestShutdownFinishesHeldRequests(t *testing.T) {
+	r := newRig(t, Options{Drain: time.Millisecond})
+	r.do(t, "PUT /v1/accounts/ada", "").is(201)
+	idle := r.dial(t, healthz)
+	idle.answer().is(200)
+	r.move(6, cell.Isolated, false)
+	held := r.dial(t, r.head(len(five))+five)
+	r.awaitWaiting(t, 1)
+
+	r.stop()
+	if _, err := idle.reader.ReadByte(); err != io.EOF {
+		t.Errorf("the idle connection gave %v, want a clean close", err)
+	}
+	r.move(9, cell.Open, false)
+	held.answer().is(200, `"balance":5`)
+	<-r.stopped
+}
