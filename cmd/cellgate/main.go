@@ -37,6 +37,9 @@ func rootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return exitError{exitUsage, err} })
 	for _, command := range []func() *cobra.Command{
 		// One line for each command.
+		initCommand,
+		versionCommand,
+		gatewayCommand,
 		importCommand,
 		labCommand,
 		loadCommand,
