@@ -10,8 +10,8 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
+	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/check"
 )
 
@@ -47,7 +47,11 @@ func checkCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		options.Ledgers, options.Progress = check.API(t), cellsProgress()
+		bar := importBar("checking cells", cell.Count, progressbar.OptionShowCount())
+		options.Ledgers, options.Progress = check.API(t), func(done, total int) {
+			bar.ChangeMax(total)
+			_ = bar.Set(done) // A bar that cannot be drawn is no reason to stop.
+		}
 		summary, err := check.Summarize(cmd.Context(), options)
 		if err != nil {
 			return err
@@ -72,18 +76,6 @@ func loadScenario(path, record string) (check.Scenario, error) {
 		return scenario, nil
 	}
 	return scenario, err
-}
-
-func cellsProgress() func(done, total int) {
-	if !term.IsTerminal(int(os.Stderr.Fd())) {
-		return nil
-	}
-	bar := progressbar.NewOptions(1, progressbar.OptionSetWriter(os.Stderr),
-		progressbar.OptionSetDescription("checking cells"), progressbar.OptionShowCount(), progressbar.OptionClearOnFinish())
-	return func(done, total int) {
-		bar.ChangeMax(total)
-		_ = bar.Set(done) // A bar that cannot be drawn is no reason to stop.
-	}
 }
 
 func mergeSummaries(files []string, output *reportOutput) (err error) {

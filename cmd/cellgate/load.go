@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -56,6 +57,7 @@ func loadCommand() *cobra.Command {
 		if options.Target, err = gateways(); err != nil {
 			return err
 		}
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), options.Cores()))
 		run, err := load.Start(cmd.Context(), options)
 		if err != nil {
 			return err

@@ -19,10 +19,11 @@ const (
 	// startLead gives the load processes time to open their connections.
 	startLead = 3 * time.Second
 	// A process may open 20,000 files. These keep each load process, and each
-	// gateway, within that.
-	ratePerProcess        = 40_000
+	// gateway, within that. Linux is also slow to find a free port once about
+	// 14,000 connections lead to one address.
+	ratePerProcess        = 25_000
 	gatewaysPerProcess    = 250
-	connectionsPerGateway = 18_000
+	connectionsPerGateway = 13_000
 	// processesForCuts carry the probes and the requests that a cut holds up.
 	processesForCuts = 2
 )

@@ -65,6 +65,8 @@ const (
 // DefaultConnections leaves room for the record's files in a process that may open 20,000.
 const DefaultConnections = 16_000
 
+const maxRate = 100_000_000
+
 // Options describes one client's part in a run.
 type Options struct {
 	Target
@@ -129,4 +131,13 @@ func (o Options) Validate() error {
 	return nil
 }
 
-const maxRate = 100_000_000
+// Cores is how many cores the load needs. With many more, Go's scheduler spends
+// most of its time waking threads that find nothing to do.
+func (o Options) Cores() int {
+	const ratePerCore, closedLoopRate = 20_000, 100_000
+	o = o.withDefaults()
+	if o.Workload == Hot {
+		o.Rate = closedLoopRate
+	}
+	return 2 + int(o.Rate*max(o.Storm, 1)/float64(o.Clients)/ratePerCore)
+}

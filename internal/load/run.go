@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"sync"
@@ -38,6 +39,7 @@ func (s Stats) String() string {
 type Run struct {
 	opts     Options
 	client   history.Client
+	start    time.Time // Has a monotonic reading.
 	out      *history.Writer
 	gateways []*gateway
 	bySite   map[string][]*gateway
@@ -96,16 +98,31 @@ func Start(ctx context.Context, opts Options) (*Run, error) {
 func (r *Run) setStart(start time.Time) {
 	host, _ := os.Hostname()
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Elsewhere the host's name has to do.
+	now, origin := readClocks()
+	r.start = now.Add(start.Round(0).Sub(now))
 	r.client = history.Client{
 		Run: history.RunAt(start), Index: r.opts.Client, Count: r.opts.Clients,
-		Machine: host + "/" + strings.TrimSpace(string(boot)), Origin: clock.Now() + time.Until(start),
+		Machine: host + "/" + strings.TrimSpace(string(boot)), Origin: origin + r.start.Sub(now),
 	}
+}
+
+// readClocks reads Go's clock, which is cheap, and the one that processes share,
+// at as nearly one instant as it can.
+func readClocks() (own time.Time, shared time.Duration) {
+	narrowest := time.Duration(math.MaxInt64)
+	for range 16 {
+		before, now, after := clock.Now(), time.Now(), clock.Now()
+		if after-before < narrowest {
+			narrowest, own, shared = after-before, now, before+(after-before)/2
+		}
+	}
+	return own, shared
 }
 
 func (r *Run) rate() float64 { return r.opts.Rate / float64(r.opts.Clients) }
 
 // Elapsed is the time since the run's start, on the record's clock.
-func (r *Run) Elapsed() time.Duration { return clock.Now() - r.client.Origin }
+func (r *Run) Elapsed() time.Duration { return time.Since(r.start) }
 
 // Stats returns the counts so far.
 func (r *Run) Stats() Stats {

@@ -8,8 +8,12 @@ import (
 	"github.com/ferrowise/cellgate/internal/history"
 )
 
-// longestNap bounds how long a schedule takes to notice that the run has stopped.
-const longestNap = 50 * time.Millisecond
+const (
+	// shortestNap lets requests share a wake-up. The wait counts in their latency.
+	shortestNap = time.Millisecond
+	// longestNap bounds how long a schedule takes to notice that the run has stopped.
+	longestNap = 50 * time.Millisecond
+)
 
 // pacer sleeps until requests fall due, reading the clock only when it may be early.
 type pacer struct {
@@ -24,7 +28,7 @@ func (p *pacer) reach(due time.Duration) bool {
 	}
 	for p.now <= due && p.stopping.Err() == nil {
 		if p.now = p.Elapsed(); p.now < due {
-			time.Sleep(min(due-p.now, longestNap))
+			time.Sleep(min(max(due-p.now, shortestNap), longestNap))
 		}
 	}
 	return p.stopping.Err() == nil
