@@ -1,0 +1,132 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowise/cellgate/internal/admin"
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/failover"
+)
+
+func cellCommand() *cobra.Command {
+	return commandGroup("cell", "Show, move or force one cell", cellShowCommand(), cellMoveCommand(), cellForceCommand())
+}
+
+func cellShowCommand() *cobra.Command {
+	return operatorCommand(&cobra.Command{
+		Use:     "show CELL",
+		Short:   "Show a cell's record, copies and lag, and what it waits for",
+		Example: "  cellgate cell show 17 --dir lab",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, c *console, args []string) error {
+		id, err := parseCell(args[0])
+		if err != nil {
+			return err
+		}
+		return c.showCell(ctx, *id)
+	})
+}
+
+func locateCommand() *cobra.Command {
+	return operatorCommand(&cobra.Command{
+		Use:   "locate ACCOUNT",
+		Short: "Show the cell that holds an account, whether or not it has been opened",
+		Example: `  cellgate locate user-42 --dir lab
+  cellgate locate --dir lab --json -- -an-id-with-a-dash`,
+		Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, c *console, args []string) error {
+		return c.showCell(ctx, cell.Of(args[0]))
+	})
+}
+
+func (c *console) showCell(ctx context.Context, id cell.ID) error {
+	s, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if !s.FromLeader() {
+		fmt.Fprintf(c.progress, "No leader answered. This is the view of %s, and may be out of date.\n", s.Member)
+	}
+	return c.show(s.Cells[id], func(w io.Writer) { printCell(w, s.Cells[id]) })
+}
+
+func printCell(w io.Writer, c admin.Cell) {
+	fmt.Fprintf(w, "Cell\t%d\nState\t%s%s, epoch %d\n", c.Cell, c.State, note(c.Stuck, "STUCK"), c.Epoch)
+	fmt.Fprintf(w, "Home\t%s\n", cmp.Or(c.HomeStore, "none"))
+	follower := func(title, store string, lag admin.Lag) {
+		behind := fmt.Sprintf("%d entries and %d ms behind", lag.Entries, lag.Millis)
+		fmt.Fprintf(w, "%s\t%s%s\n", title, cmp.Or(store, "none"), note(store != "" && c.State.Active(), behind))
+	}
+	follower("Standby", c.StandbyStore, c.StandbyLag)
+	follower("Spare", c.SpareStore, c.SpareLag)
+	if c.Wait != "" {
+		fmt.Fprintf(w, "Belongs on\t%s, %s and %s\n", cmp.Or(c.Wanted.Home, "none"), cmp.Or(c.Wanted.Standby, "none"), cmp.Or(c.Wanted.Spare, "none"))
+		fmt.Fprintf(w, "Waiting\t%s: %s\n", c.Wait, c.Reason)
+	}
+	if c.Remedy != "" {
+		fmt.Fprintf(w, "Remedy\t%s\n", c.Remedy)
+	}
+	fmt.Fprint(w, "\nCOPY\tSITE\tPART\tEPOCH\tLAST\tAPPLIED\tREPORTED\n")
+	for _, held := range c.Copies {
+		fmt.Fprintf(w, "%s\t%s\t%s%s%s\t%d\t%v\t%v\t%.1f s ago\n", held.Store, held.Site,
+			held.Role, note(held.Verified, "verified"), note(!held.Complete, "incomplete"),
+			held.Epoch, held.Last, held.Applied, float64(held.AgeMillis)/1000)
+	}
+}
+
+func cellMoveCommand() *cobra.Command {
+	req := newChange(failover.OpMove)
+	cmd := changeCommand(&cobra.Command{
+		Use:   "move CELL",
+		Short: "Move a cell's home, its standby or both",
+		Long: `Move a cell's home, its standby or both.
+
+The new store first catches up as a spare. The cell then passes through the states
+of a failover, while gateways hold its requests. It stays there until a rebalance.`,
+		Example: `  cellgate cell move 17 --home c --dir lab
+  cellgate cell move 17 --home c-store-2 --standby d --if-epoch 5 --dry-run --dir lab`,
+		Args: cobra.ExactArgs(1),
+	}, req, func(args []string) (err error) {
+		req.Cell, err = parseCell(args[0])
+		return err
+	})
+	cmd.Flags().StringVar(&req.Home, "home", "", "the new home: a `site` or a store")
+	cmd.Flags().StringVar(&req.Standby, "standby", "", "the new standby: a `site` or a store")
+	ifEpochFlag(cmd, req)
+	return cmd
+}
+
+func cellForceCommand() *cobra.Command {
+	var acceptLoss bool
+	req := newChange(failover.OpForce)
+	cmd := changeCommand(&cobra.Command{
+		Use:   "force CELL",
+		Short: "Reopen a stuck cell on a copy that may lack acknowledged writes",
+		Long: `Reopen a stuck cell on a copy that may lack acknowledged writes.
+
+This can lose money: run it with --dry-run first, which shows what would be lost.
+It is refused unless the old pair can no longer serve. Either one of the two is up
+and sealed, or you have stopped both and say so with --confirm-stopped. If they are
+only out of reach, that flag lets the cell have two homes.`,
+		Example: `  cellgate cell force 17 --dry-run --dir lab
+  cellgate cell force 17 --accept-loss --if-epoch 9 --dir lab`,
+		Args: cobra.ExactArgs(1),
+	}, req, func(args []string) (err error) {
+		if !acceptLoss && !req.DryRun {
+			return exitError{exitUsage, errors.New("forcing a cell can lose acknowledged writes: see which with --dry-run, then give --accept-loss")}
+		}
+		req.Cell, err = parseCell(args[0])
+		return err
+	})
+	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "accept the loss that --dry-run shows")
+	cmd.Flags().StringVar(&req.Store, "store", "", "use this `store`'s copy, not the one that keeps the most")
+	cmd.Flags().BoolVar(&req.ConfirmStopped, "confirm-stopped", false, "give your word that the home's and the standby's processes are stopped")
+	ifEpochFlag(cmd, req)
+	return cmd
+}

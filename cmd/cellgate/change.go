@@ -1,0 +1,151 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/user"
+	"strconv"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowise/cellgate/internal/admin"
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/failover"
+)
+
+func newChange(op failover.Op) *admin.Change { return &admin.Change{Request: failover.Request{Op: op}} }
+
+func noArguments([]string) error { return nil }
+
+// changeCommand makes cmd ask the leader for one kind of change, and wait for the
+// cells that it moves. Flags are bound to req, and prepare adds the arguments.
+func changeCommand(cmd *cobra.Command, req *admin.Change, prepare func(args []string) error) *cobra.Command {
+	var (
+		noWait  bool
+		timeout time.Duration
+	)
+	flags := cmd.Flags()
+	flags.BoolVar(&req.DryRun, "dry-run", false, "check the change and show it, but do not make it")
+	flags.StringVar(&req.By, "by", "", "the `name` to record in the events (default user@host)")
+	if req.Op != failover.OpHold && req.Op != failover.OpRelease && req.Op != failover.OpStop {
+		flags.BoolVar(&noWait, "no-wait", false, "return once the change is recorded")
+		flags.DurationVar(&timeout, "timeout", 0, "stop waiting after this long; the work goes on")
+	} else {
+		noWait = true
+	}
+	return operatorCommand(cmd, func(ctx context.Context, c *console, args []string) error {
+		if err := prepare(args); err != nil {
+			return err
+		}
+		if req.By == "" {
+			req.By = whoAsks()
+		}
+		outcome, err := c.Change(ctx, *req)
+		if err != nil {
+			return changeError(err)
+		}
+		if err := c.show(outcome, func(w io.Writer) { printOutcome(w, outcome) }); err != nil {
+			return err
+		}
+		if req.DryRun || noWait || len(outcome.Cells) == 0 {
+			return nil
+		}
+		if timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, timeout)
+			defer cancel()
+		}
+		return c.await(ctx, req.Op, outcome)
+	})
+}
+
+// changeError gives exitRefused only where it is certain that nothing changed.
+func changeError(err error) error {
+	p, ok := errors.AsType[*admin.Problem](err)
+	switch {
+	case !ok || p.Code == admin.CodeUnauthorized:
+		return err
+	case p.Code == admin.CodeUnknown:
+		return fmt.Errorf("%w; `cellgate events` will show it if it did", err)
+	case p.Status == http.StatusBadRequest:
+		return exitError{exitUsage, err}
+	}
+	return exitError{exitRefused, fmt.Errorf("refused: %w", err)}
+}
+
+func whoAsks() string {
+	name := "operator"
+	if u, err := user.Current(); err == nil {
+		name = u.Username
+	}
+	if host, err := os.Hostname(); err == nil {
+		name += "@" + host
+	}
+	return name
+}
+
+func printOutcome(w io.Writer, o *admin.Outcome) {
+	heading, verb := "Recorded", "Moving"
+	if o.DryRun {
+		heading, verb = "Dry run", "Would move"
+	}
+	fmt.Fprintf(w, "%s: %s\n", heading, o.Summary)
+	for _, warning := range o.Warnings {
+		fmt.Fprintln(w, "Warning:", warning)
+	}
+	if len(o.Cells) > 0 {
+		fmt.Fprintln(w, verb, listCells(o.Cells))
+	}
+}
+
+// await shows progress until the change's cells have arrived.
+func (c *console) await(ctx context.Context, op failover.Op, outcome *admin.Outcome) error {
+	start, bar := time.Now(), importBar("moving cells", int64(len(outcome.Cells)), progressbar.OptionShowCount())
+	var last admin.Progress
+	err := c.Await(ctx, op, outcome, func(p admin.Progress) {
+		last = p
+		bar.Describe(p.Waiting)
+		_ = bar.Set(p.Done) // Only the display can fail.
+	})
+	_ = bar.Clear()
+	if ctx.Err() != nil && err != nil {
+		return fmt.Errorf("stopped waiting with %d of %d cells done (%s). The work goes on: `cellgate status` shows it, and `cellgate stop` ends it",
+			last.Done, len(outcome.Cells), last.Waiting)
+	}
+	if err == nil && !c.json {
+		fmt.Fprintf(c.out, "Done in %v\n", time.Since(start).Round(100*time.Millisecond))
+	}
+	return err
+}
+
+// ifEpochFlag adds --if-epoch to a command that can name a cell.
+func ifEpochFlag(cmd *cobra.Command, req *admin.Change) {
+	cmd.Flags().Uint64Var((*uint64)(&req.IfEpoch), "if-epoch", 0, "refuse unless the cell is in this `epoch`")
+}
+
+func parseCell(text string) (*cell.ID, error) {
+	n, err := strconv.ParseUint(text, 10, 8)
+	if err != nil {
+		return nil, exitError{exitUsage, fmt.Errorf("a cell is a number from 0 to %d, not %q", cell.Count-1, text)}
+	}
+	return new(cell.ID(n)), nil
+}
+
+// commandGroup returns a command that only holds others. Cobra would answer a
+// misspelt one with help and success.
+func commandGroup(use, short string, commands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: use, Short: short, RunE: func(cmd *cobra.Command, args []string) error {
+		if len(args) > 0 {
+			return exitError{exitUsage, fmt.Errorf("%s has no command %q", cmd.CommandPath(), args[0])}
+		}
+		return cmd.Help()
+	}}
+	group.AddCommand(commands...)
+	return group
+}

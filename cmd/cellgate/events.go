@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowise/cellgate/internal/admin"
+	"github.com/ferrowise/cellgate/internal/cell"
+)
+
+const followEventsEvery = 500 * time.Millisecond
+
+// eventFilter picks the events to print.
+type eventFilter struct {
+	cell  *cell.ID
+	since time.Duration
+	// last is the most to print of those that have happened already.
+	last uint
+}
+
+func (f eventFilter) apply(events []admin.Event) []admin.Event {
+	events = slices.DeleteFunc(events, func(e admin.Event) bool {
+		return f.cell != nil && (e.Cell == nil || *e.Cell != *f.cell) || f.since > 0 && time.Since(e.Time) > f.since
+	})
+	if f.last > 0 && uint(len(events)) > f.last {
+		return events[uint(len(events))-f.last:]
+	}
+	return events
+}
+
+func eventsCommand() *cobra.Command {
+	var (
+		filter eventFilter
+		id     string
+		follow bool
+	)
+	cmd := operatorCommand(&cobra.Command{
+		Use:   "events",
+		Short: "List the cells' moves and operators' changes, with cause, time and who asked",
+		Example: `  cellgate events --dir lab
+  cellgate events --cell 17 --follow --dir lab
+  cellgate events --since 10m --last 0 --json --dir lab   # one object on each line`,
+		Args: cobra.NoArgs,
+	}, func(ctx context.Context, c *console, _ []string) (err error) {
+		if id != "" {
+			if filter.cell, err = parseCell(id); err != nil {
+				return err
+			}
+		}
+		after, err := c.printEvents(ctx, 0, filter)
+		if err != nil || !follow {
+			return err
+		}
+		return c.followEvents(ctx, after, eventFilter{cell: filter.cell})
+	})
+	flags := cmd.Flags()
+	flags.StringVar(&id, "cell", "", "only this `cell`'s moves")
+	flags.DurationVar(&filter.since, "since", 0, "only events this recent")
+	flags.UintVar(&filter.last, "last", 50, "only the latest `N`; 0 for all that are kept")
+	flags.BoolVarP(&follow, "follow", "f", false, "go on printing events as they happen")
+	return cmd
+}
+
+// followEvents outlasts the loss of the controller, which is when it is watched.
+func (c *console) followEvents(ctx context.Context, after uint64, filter eventFilter) error {
+	for failing := false; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(followEventsEvery):
+		}
+		var err error
+		if after, err = c.printEvents(ctx, after, filter); err != nil && !failing && !errors.Is(err, context.Canceled) {
+			fmt.Fprintln(c.progress, "Trying again:", err)
+		}
+		failing = err != nil
+	}
+}
+
+// printEvents prints the events above a Seq, and returns the latest Seq.
+func (c *console) printEvents(ctx context.Context, after uint64, filter eventFilter) (uint64, error) {
+	events, err := c.Events(ctx, after)
+	if err != nil || len(events) == 0 {
+		return after, err
+	}
+	after = events[len(events)-1].Seq
+	for _, e := range filter.apply(events) {
+		if err := c.show(e, func(w io.Writer) { printEvent(w, e) }); err != nil {
+			return after, err
+		}
+	}
+	return after, nil
+}
+
+func printEvent(w io.Writer, e admin.Event) {
+	fmt.Fprint(w, e.Time.Local().Format("2006-01-02 15:04:05.000"), "  ")
+	if e.Cell == nil {
+		fmt.Fprintf(w, "%s: %s\n", e.By, e.Note)
+		return
+	}
+	fmt.Fprintf(w, "cell %-3d  epoch %-3d  %-11s  %s + %s  %s%s%s\n", *e.Cell, e.Epoch, e.State, e.Home, e.Standby,
+		e.Cause, note(e.Store != "", e.Store), note(e.By != "", "asked by "+e.By))
+}

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowise/cellgate/internal/failover"
+)
+
+func siteCommand() *cobra.Command {
+	change := func(op failover.Op, short string) *cobra.Command {
+		req := newChange(op)
+		return changeCommand(&cobra.Command{
+			Use: string(op) + " SITE", Short: short, Args: cobra.ExactArgs(1),
+			Example: "  cellgate site " + string(op) + " c --dir lab",
+		}, req, func(args []string) error {
+			req.Site = args[0]
+			return nil
+		})
+	}
+	return commandGroup("site", "Evacuate or restore a site",
+		change(failover.OpEvacuate, "Move every home and standby out of a site, whose copies stay as spares"),
+		change(failover.OpRestore, "End a site's evacuation, and move its cells back"))
+}
+
+// storePlacementCommands are the operator's commands under `cellgate store`.
+func storePlacementCommands() []*cobra.Command {
+	change := func(op failover.Op, short string) *cobra.Command {
+		req := newChange(op)
+		return changeCommand(&cobra.Command{
+			Use: string(op) + " STORE", Short: short, Args: cobra.ExactArgs(1),
+			Example: "  cellgate store " + string(op) + " c-store-2 --dir lab",
+		}, req, func(args []string) error {
+			req.Store = args[0]
+			return nil
+		})
+	}
+	return []*cobra.Command{
+		change(failover.OpAdd, "Give a new or drained store, which must be running, its share of the cells"),
+		change(failover.OpDrain, "Move every copy off a store"),
+		change(failover.OpRetire, "Declare that a drained or dead store is gone for good"),
+	}
+}
+
+func rebalanceCommand() *cobra.Command {
+	return changeCommand(&cobra.Command{
+		Use:   "rebalance",
+		Short: "Spread the cells evenly over the active stores",
+		Example: `  cellgate rebalance --dry-run --dir lab
+  cellgate rebalance --dir lab`,
+		Args: cobra.NoArgs,
+	}, newChange(failover.OpRebalance), noArguments)
+}
+
+func recoverCommand() *cobra.Command {
+	return changeCommand(&cobra.Command{
+		Use:   "recover",
+		Short: "Rebuild the controller's records from the stores, after its disks were lost",
+		Long: `Rebuild the controller's records from the stores, after its disks were lost.
+
+Every store must be up, or retired with "cellgate store retire". Each cell is sealed
+in an epoch far above any that was used, and reopens by the usual rules. It is
+refused unless a store knows a later record than the controller.`,
+		Example: `  cellgate recover --dry-run --dir lab
+  cellgate recover --dir lab`,
+		Args: cobra.NoArgs,
+	}, newChange(failover.OpRecover), noArguments)
+}

@@ -1,0 +1,138 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowise/cellgate/internal/admin"
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/failover"
+)
+
+func statusCommand() *cobra.Command {
+	var check bool
+	cmd := operatorCommand(&cobra.Command{
+		Use:   "status",
+		Short: "Show the cells, sites and stores, and what is being done",
+		Example: `  cellgate status --dir lab
+  cellgate status --config /etc/cellgate/cluster.yaml --json
+  cellgate status --dir lab --check || echo "look at the cluster"`,
+		Args: cobra.NoArgs,
+	}, func(ctx context.Context, c *console, _ []string) error {
+		s, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if err := c.show(s, func(w io.Writer) { printStatus(w, s) }); err != nil {
+			return err
+		}
+		if check && !(s.FromLeader() && s.Serving()) {
+			return errors.New("the controller has no leader, or a cell is not serving")
+		}
+		return nil
+	})
+	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 unless there is a leader and every cell is serving")
+	return cmd
+}
+
+func printStatus(w io.Writer, s *admin.Status) {
+	switch {
+	case s.FromLeader():
+		fmt.Fprintf(w, "Leader\t%s, term %d\n", s.Leader, s.Term)
+	case s.Booting:
+		fmt.Fprintf(w, "Leader\tNONE: %s has started, and waits to hear from three other members\n", s.Member)
+	case s.Leader == "":
+		fmt.Fprintf(w, "Leader\tNONE: no cell can fail over. This is the view of %s\n", s.Member)
+	default:
+		fmt.Fprintf(w, "Leader\t%s, which did not answer. This is the view of %s\n", s.Leader, s.Member)
+	}
+	fmt.Fprintf(w, "Cells\t%s\n", describeCells(s))
+	fmt.Fprintf(w, "Gateways\t%d of %d have the present routes", s.Gateways.Current, s.Gateways.Count)
+	if s.Gateways.SpreadMillis > 0 {
+		fmt.Fprintf(w, "; the last change reached them in %.0f ms", s.Gateways.SpreadMillis)
+	}
+	fmt.Fprintln(w)
+	if s.Lost > 0 {
+		fmt.Fprintf(w, "RECORDS LOST\t%d cells cannot fail over until `cellgate recover` is run\n", s.Lost)
+	}
+	for _, l := range s.Links {
+		fmt.Fprintf(w, "Cut link\tfrom %s to %s\n", l.From, l.To)
+	}
+	for _, h := range s.Holds {
+		fmt.Fprintf(w, "Hold\t%s, until %s, by %q: %q\n", h.Scope, h.Expires.Local().Format(time.DateTime), h.Who, h.Reason)
+	}
+	for _, op := range s.Operations {
+		fmt.Fprintf(w, "Under way\t%s: %d cells to go\n", strings.TrimSpace(op.Kind+" "+op.Target), op.Remaining)
+	}
+	printSites(w, s)
+	printWaiting(w, s.Cells)
+}
+
+func describeCells(s *admin.Status) string {
+	var parts []string
+	for state := cell.Serving; state <= cell.Open; state++ {
+		if n := s.Count(state); n > 0 || state == cell.Serving {
+			parts = append(parts, fmt.Sprintf("%d %s", n, state))
+		}
+	}
+	protected, lagMillis := 0, int64(0)
+	for _, c := range s.Cells {
+		if c.Protected {
+			protected++
+		}
+		lagMillis = max(lagMillis, c.StandbyLag.Millis)
+	}
+	return fmt.Sprintf("%s; %d with a ready spare; worst standby lag %d ms", strings.Join(parts, ", "), protected, lagMillis)
+}
+
+func printSites(w io.Writer, s *admin.Status) {
+	row := func(name, health string, l admin.Load) {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\n", name, health, l.Homes, l.Standbys, l.Spares)
+	}
+	fmt.Fprint(w, "\nSITE, STORE\tHEALTH\tHOMES\tSTANDBYS\tSPARES\n")
+	for _, site := range s.Sites {
+		health := "dead"
+		if site.Alive {
+			health = "up" + note(!site.MemberAlive, "controller member down")
+		}
+		row(site.Name, health+note(site.Evacuated, "evacuated"), site.Load)
+		for _, store := range s.Stores {
+			if store.Site == site.Name {
+				row("  "+store.Name, string(store.Health)+note(store.Mode != failover.ModeActive, string(store.Mode))+
+					note(store.Leaving, "shutting down")+note(store.Full, "disk full"), store.Load)
+			}
+		}
+	}
+}
+
+// printWaiting groups the cells that are not settled by what they wait for, the
+// stuck ones first, and explains the first cell of each group.
+func printWaiting(w io.Writer, cells []admin.Cell) {
+	groups := map[string][]admin.Cell{}
+	for _, c := range cells {
+		if c.Stuck {
+			groups["STUCK, "+c.Wait] = append(groups["STUCK, "+c.Wait], c)
+		} else if c.Wait != "" {
+			groups["Waiting, "+c.Wait] = append(groups["Waiting, "+c.Wait], c)
+		}
+	}
+	for _, title := range slices.Sorted(maps.Keys(groups)) {
+		first := groups[title][0]
+		var ids []int
+		for _, c := range groups[title] {
+			ids = append(ids, int(c.Cell))
+		}
+		fmt.Fprintf(w, "\n%s: %s\n  cell %d: %s\n", title, listCells(ids), first.Cell, first.Reason)
+		if first.Remedy != "" {
+			fmt.Fprintf(w, "  remedy: %s\n", first.Remedy)
+		}
+	}
+}

@@ -1,0 +1,224 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/admin"
+	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/failover"
+	"github.com/ferrowise/cellgate/internal/member"
+)
+
+// Limits on the admin API.
+const (
+	maxAdminCalls  = 64
+	maxChangeBytes = 16 << 10
+	maxHeaderBytes = 16 << 10
+	readTimeout    = 10 * time.Second
+	writeTimeout   = 20 * time.Second
+	idleTimeout    = 2 * time.Minute
+)
+
+func (c *controller) serveAdmin(ctx context.Context, listener net.Listener) error {
+	server := &http.Server{
+		Handler:     c.routes(),
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		// Clients hang up on four members in five, often in mid-handshake.
+		ErrorLog: slog.NewLogLogger(c.node.Log.Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve the admin API: %w", err)
+	}
+	return nil
+}
+
+// routes puts the API under /v1/, all of it behind the admin token.
+func (c *controller) routes() *http.ServeMux {
+	mux, slots := http.NewServeMux(), make(chan struct{}, maxAdminCalls)
+	for pattern, h := range map[string]handler{
+		"GET /v1/status":    c.getStatus,
+		"GET /v1/events":    c.getEvents,
+		"GET /v1/table":     c.getTable,
+		"GET /v1/table.map": c.getTableMap,
+		"POST /v1/changes":  c.postChange,
+	} {
+		mux.Handle(pattern, c.guard(slots, h))
+	}
+	return mux
+}
+
+// handler answers a request, or else returns an error and writes nothing.
+type handler func(http.ResponseWriter, *http.Request) error
+
+func (c *controller) guard(slots chan struct{}, h handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		if !c.node.Config().AcceptsHeader(config.AdminToken, r.Header.Get("Authorization")) {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			writeProblem(w, problem(http.StatusUnauthorized, admin.CodeUnauthorized, "this call needs the cluster's admin token"))
+			return
+		}
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+			if err := h(w, r); err != nil {
+				writeProblem(w, problemOf(err))
+			}
+		default:
+			writeProblem(w, problem(http.StatusTooManyRequests, admin.CodeOverloaded, "too many admin calls at once"))
+		}
+	}
+}
+
+func (c *controller) getStatus(w http.ResponseWriter, r *http.Request) error {
+	s, err := c.status(r.Context())
+	if err == nil {
+		writeJSON(w, s)
+	}
+	return err
+}
+
+func (c *controller) getEvents(w http.ResponseWriter, r *http.Request) error {
+	after, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("after"), "0"), 10, 64)
+	if err != nil {
+		return problem(http.StatusBadRequest, admin.CodeInvalid, "the parameter after must be the seq of an event")
+	}
+	events, err := inLoop(r.Context(), c, func(time.Duration) []failover.Event { return c.member.State().Events(after) })
+	if err != nil {
+		return err
+	}
+	answer, t := admin.Events{Events: make([]admin.Event, len(events))}, names{c.node.Config().Topology()}
+	for i, e := range events {
+		answer.Events[i] = t.event(e)
+	}
+	writeJSON(w, answer)
+	return nil
+}
+
+// table refuses on a member without a leader. One in a site that is cut off
+// would go on steering traffic there.
+func (c *controller) table(ctx context.Context) (admin.Table, error) {
+	var table admin.Table
+	s, err := c.status(ctx)
+	if err != nil {
+		return table, err
+	}
+	if s.Leader == "" || s.Cells[0].Epoch == 0 {
+		return table, problem(http.StatusServiceUnavailable, admin.CodeNotLeader, "this member has no current table; ask another")
+	}
+	for _, record := range s.Cells {
+		table.Homes = append(table.Homes, record.Home)
+	}
+	return table, nil
+}
+
+func (c *controller) getTable(w http.ResponseWriter, r *http.Request) error {
+	table, err := c.table(r.Context())
+	if err == nil {
+		writeJSON(w, table)
+	}
+	return err
+}
+
+// getTableMap writes the table as an HAProxy map: a cell and a site on each line.
+func (c *controller) getTableMap(w http.ResponseWriter, r *http.Request) error {
+	table, err := c.table(r.Context())
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	for id, site := range table.Homes {
+		fmt.Fprintln(w, id, site)
+	}
+	return nil
+}
+
+func (c *controller) postChange(w http.ResponseWriter, r *http.Request) error {
+	var change admin.Change
+	body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxChangeBytes))
+	// A misspelt dry_run or if_epoch must not be taken for its absence.
+	body.DisallowUnknownFields()
+	if err := body.Decode(&change); err != nil {
+		return problem(http.StatusBadRequest, admin.CodeInvalid, "the body is not a change: "+err.Error())
+	}
+	outcome, err := c.change(r.Context(), change)
+	if !change.DryRun {
+		c.node.Log.Info("an operator asked for a change", "op", change.Op, "by", change.By, "from", r.RemoteAddr, "summary", outcome.Summary, "error", err)
+	}
+	if err == nil {
+		writeJSON(w, outcome)
+	}
+	return err
+}
+
+func (c *controller) change(ctx context.Context, change admin.Change) (admin.Outcome, error) {
+	type result struct {
+		outcome admin.Outcome
+		err     error
+	}
+	ctx, cancel := context.WithTimeout(ctx, admin.CommitTimeout)
+	defer cancel()
+	results, err := inLoop(ctx, c, func(now time.Duration) chan result {
+		results := make(chan result, 1)
+		c.member.Change(now, change.Request, change.DryRun, func(made failover.Change, err error) {
+			results <- result{admin.Outcome{Change: made, DryRun: change.DryRun, Applied: c.member.Raft().Applied}, err}
+		})
+		return results
+	})
+	if err != nil {
+		return admin.Outcome{}, err
+	}
+	select {
+	case r := <-results:
+		return r.outcome, r.err
+	case <-ctx.Done():
+		return admin.Outcome{}, member.ErrUnknown
+	}
+}
+
+func problem(status int, code, detail string) *admin.Problem {
+	return &admin.Problem{Status: status, Code: code, Detail: detail}
+}
+
+func problemOf(err error) *admin.Problem {
+	if p, ok := errors.AsType[*admin.Problem](err); ok {
+		return p
+	}
+	status, code := http.StatusServiceUnavailable, admin.CodeOverloaded
+	switch refusal, refused := errors.AsType[*failover.Refusal](err); {
+	case refused && refusal.Code == failover.CodeInvalid:
+		return problem(http.StatusBadRequest, admin.CodeInvalid, refusal.Detail)
+	case refused:
+		return problem(http.StatusConflict, string(refusal.Code), refusal.Detail)
+	case errors.Is(err, failover.ErrOvertaken):
+		status, code = http.StatusConflict, admin.CodeOvertaken
+	case errors.Is(err, member.ErrUnknown):
+		status, code = http.StatusGatewayTimeout, admin.CodeUnknown
+	case errors.Is(err, member.ErrNotLeader), errors.Is(err, errStopping):
+		code = admin.CodeNotLeader
+	}
+	return problem(status, code, err.Error())
+}
+
+func writeProblem(w http.ResponseWriter, p *admin.Problem) {
+	w.Header().Set("Content-Type", "application/problem+json")
+	w.WriteHeader(p.Status)
+	_ = json.NewEncoder(w).Encode(p) // The caller may have gone.
+}
+
+func writeJSON(w http.ResponseWriter, v any) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(v) // The caller may have gone.
+}

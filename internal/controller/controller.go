@@ -1,0 +1,192 @@
+// Package controller is the process of one controller member: it drives package
+// member with a real clock, disk and network, and serves the admin API.
+package controller
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/clock"
+	"github.com/ferrowise/cellgate/internal/member"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/wire"
+)
+
+// A message that meets a full queue is dropped, as the network might drop it.
+const (
+	maxQueuedMessages = 1 << 13
+	maxQueuedPushes   = 256
+	// pushChunk is how many gateways are written to before the loop gets a turn.
+	pushChunk = 64
+)
+
+type envelope struct {
+	from    msg.Addr
+	message msg.Message
+}
+
+type push struct {
+	to      []msg.Addr
+	message msg.Message
+}
+
+// controller is the running process. Only the goroutine in loop touches member
+// and recent; the others hand it functions through calls.
+type controller struct {
+	node    *node.Node
+	net     *wire.Net
+	metrics *metrics
+	member  *member.Member
+	recent  recentStatus
+
+	// Gateways have a queue of their own, so that a storm of them costs no beat.
+	fromNodes, fromGateways chan envelope
+	pushes                  chan push
+	calls                   chan func(now time.Duration)
+	// stopped is closed when the loop has ended.
+	stopped chan struct{}
+}
+
+// Run runs a member until ctx ends or its disk fails.
+func Run(ctx context.Context, n *node.Node) (err error) {
+	c := &controller{
+		node:         n,
+		fromNodes:    make(chan envelope, maxQueuedMessages),
+		fromGateways: make(chan envelope, maxQueuedMessages),
+		pushes:       make(chan push, maxQueuedPushes),
+		calls:        make(chan func(time.Duration)),
+		stopped:      make(chan struct{}),
+	}
+	disk := newFileDisk(n.Self.DataDir, n.Log)
+	defer func() { err = errors.Join(err, disk.Close()) }()
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	c.member, err = member.New(clock.Now(), member.Config{
+		Site: n.Self.Site, Topology: n.Config().Topology(),
+		Rand: rand.New(rand.NewChaCha8(seed)), Disk: disk, Wall: time.Now, Send: c.send,
+	})
+	if err != nil {
+		return err
+	}
+	c.metrics = newMetrics(c)
+	if c.net, err = wire.Start(n, c.receive); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, c.net.Close()) }()
+	listener, err := n.ListenHTTP()
+	if err != nil {
+		return fmt.Errorf("serve the admin API: %w", err)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.loop(ctx) })
+	group.Go(func() error { return c.serveAdmin(ctx, listener) })
+	group.Go(func() error { c.fanOut(ctx); return nil })
+	group.Go(func() error { c.narrate(ctx); return nil })
+	return group.Wait()
+}
+
+func (c *controller) loop(ctx context.Context) error {
+	defer close(c.stopped)
+	ticker := time.NewTicker(member.TickEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case e := <-c.fromNodes:
+			c.member.Step(clock.Now(), e.from, e.message)
+			c.drain(c.fromNodes)
+		case <-ticker.C:
+			// What has arrived comes first, or its senders would seem silent.
+			c.drain(c.fromNodes)
+			c.drain(c.fromGateways)
+			if t := c.node.Config().Topology(); t != c.member.Topology() {
+				c.member.SetTopology(clock.Now(), t)
+			}
+			c.member.Tick(clock.Now())
+		case call := <-c.calls:
+			call(clock.Now())
+		}
+		if err := c.member.Flush(clock.Now()); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *controller) drain(queue chan envelope) {
+	now := clock.Now()
+	for range len(queue) {
+		e := <-queue
+		c.member.Step(now, e.from, e.message)
+	}
+}
+
+func (c *controller) receive(from msg.Addr, batch []msg.Message) {
+	queue := c.fromNodes
+	if from.Node.Role() == cell.RoleGateway {
+		queue = c.fromGateways
+	}
+	for _, m := range batch {
+		select {
+		case queue <- envelope{from, m}:
+		default:
+			c.metrics.dropped.Inc()
+		}
+	}
+}
+
+// send writes to members and stores at once, ahead of any sync that follows.
+func (c *controller) send(to []msg.Addr, m msg.Message) {
+	if to[0].Node.Role() != cell.RoleGateway {
+		for _, addr := range to {
+			c.net.Send(addr, m)
+		}
+		return
+	}
+	select {
+	case c.pushes <- push{to, m}:
+	default:
+		c.metrics.dropped.Inc()
+	}
+}
+
+// fanOut writes to the gateways. Each write wakes a goroutine, and on one core
+// thousands of those would all run before the loop did, so it yields as it goes.
+func (c *controller) fanOut(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case p := <-c.pushes:
+			for to := range slices.Chunk(p.to, pushChunk) {
+				c.net.SendAll(to, p.message)
+				runtime.Gosched()
+			}
+		}
+	}
+}
+
+var errStopping = errors.New("the member is shutting down")
+
+// inLoop runs f in the loop, and returns its result. After an error f has not run.
+func inLoop[T any](ctx context.Context, c *controller, f func(now time.Duration) T) (result T, err error) {
+	done := make(chan T, 1)
+	select {
+	case c.calls <- func(now time.Duration) { done <- f(now) }:
+		return <-done, nil
+	case <-c.stopped:
+		return result, errStopping
+	case <-ctx.Done():
+		return result, ctx.Err()
+	}
+}

@@ -1,0 +1,111 @@
+package controller
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/ferrowise/cellgate/internal/atomicfile"
+)
+
+// The Raft log is one file of frames: a CRC-32C of the rest of the frame and a
+// length, each four bytes little-endian, and then a record. The first frame holds
+// diskHeader, under a checksum so that damage is not taken for another version.
+const (
+	diskName        = "raft.log"
+	diskHeader      = "cellgate raft log, version 1"
+	frameHeadBytes  = 8
+	privateFileMode = 0o600
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// fileDisk is a consensus.Disk in a member's data folder.
+type fileDisk struct {
+	path string
+	log  *slog.Logger
+	// file is open for appending, from the first Replace on. The boot rule
+	// begins every life with one, which also removes a damaged end.
+	file *os.File
+}
+
+func newFileDisk(dir string, log *slog.Logger) *fileDisk {
+	return &fileDisk{path: filepath.Join(dir, diskName), log: log}
+}
+
+// Load returns the records before the first bad frame. After a crash that frame
+// was never vouched for. After damage the rest is an old or empty disk, which
+// the boot rule repairs from the other members.
+func (d *fileDisk) Load() ([][]byte, error) {
+	data, err := os.ReadFile(d.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	records, rest := splitFrames(data)
+	if len(rest) > 0 {
+		d.log.Warn("the end of the Raft log is torn or damaged; the other members will supply it", "file", d.path, "ignored_bytes", len(rest))
+		if err := atomicfile.Write(d.path+".damaged", data, privateFileMode); err != nil {
+			return nil, err
+		}
+	}
+	if len(records) == 0 {
+		return nil, nil
+	}
+	if !bytes.Equal(records[0], []byte(diskHeader)) {
+		return nil, fmt.Errorf("%s is %.64q, and this program reads %q", d.path, records[0], diskHeader)
+	}
+	return records[1:], nil
+}
+
+// Append adds a record and syncs it.
+func (d *fileDisk) Append(record []byte) error {
+	if _, err := d.file.Write(appendFrame(nil, record)); err != nil {
+		return err
+	}
+	return d.file.Sync()
+}
+
+// Replace swaps in a file that holds only this record.
+func (d *fileDisk) Replace(record []byte) error {
+	err := atomicfile.Write(d.path, appendFrame(appendFrame(nil, []byte(diskHeader)), record), privateFileMode)
+	if err = errors.Join(err, d.Close()); err != nil {
+		return err
+	}
+	d.file, err = os.OpenFile(d.path, os.O_WRONLY|os.O_APPEND, 0)
+	return err
+}
+
+// Close closes the file.
+func (d *fileDisk) Close() error {
+	if d.file == nil {
+		return nil
+	}
+	file := d.file
+	d.file = nil
+	return file.Close()
+}
+
+func appendFrame(buf, record []byte) []byte {
+	body := append(binary.LittleEndian.AppendUint32(nil, uint32(len(record))), record...)
+	return append(binary.LittleEndian.AppendUint32(buf, crc32.Checksum(body, castagnoli)), body...)
+}
+
+// splitFrames returns the records of the good frames that data starts with.
+func splitFrames(data []byte) (records [][]byte, rest []byte) {
+	for len(data) >= frameHeadBytes {
+		end := frameHeadBytes + uint64(binary.LittleEndian.Uint32(data[4:]))
+		if end > uint64(len(data)) || crc32.Checksum(data[4:end], castagnoli) != binary.LittleEndian.Uint32(data) {
+			break
+		}
+		records, data = append(records, data[frameHeadBytes:end]), data[end:]
+	}
+	return records, data
+}

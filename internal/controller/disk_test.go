@@ -1,0 +1,77 @@
+package controller
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func writtenDisk(t *testing.T) (*fileDisk, [][]byte) {
+	t.Helper()
+	d := newFileDisk(t.TempDir(), slog.New(slog.DiscardHandler))
+	records := [][]byte{[]byte("whole"), []byte("second"), []byte("third")}
+	for _, err := range []error{
+		d.Replace([]byte("old")), d.Append([]byte("older")),
+		d.Replace(records[0]), d.Append(records[1]), d.Append(records[2]), d.Close(),
+	} {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return d, records
+}
+
+func TestDiskKeepsItsRecords(t *testing.T) {
+	d, want := writtenDisk(t)
+	if got, err := d.Load(); err != nil || !slices.EqualFunc(got, want, bytes.Equal) {
+		t.Errorf("loaded %q, %v; want %q", got, err, want)
+	}
+}
+
+func TestDamageLeavesAnOlderDisk(t *testing.T) {
+	d, records := writtenDisk(t)
+	good, err := os.ReadFile(d.path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range good {
+		flipped := slices.Clone(good)
+		flipped[i] ^= 0x10
+		for _, bad := range [][]byte{flipped, good[:i]} {
+			if err := os.WriteFile(d.path, bad, privateFileMode); err != nil {
+				t.Fatal(err)
+			}
+			got, err := d.Load()
+			if err != nil || len(got) >= len(records) || !slices.EqualFunc(got, records[:len(got)], bytes.Equal) {
+				t.Fatalf("with damage at byte %d, loaded %q, %v", i, got, err)
+			}
+		}
+	}
+}
+
+func TestAnotherVersionIsRefused(t *testing.T) {
+	d, _ := writtenDisk(t)
+	if err := os.WriteFile(d.path, appendFrame(nil, []byte("cellgate raft log, version 2")), privateFileMode); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := d.Load(); err == nil || !strings.Contains(err.Error(), "version 2") {
+		t.Errorf("got %v, want an error that names the version", err)
+	}
+}
+
+func FuzzSplitFrames(f *testing.F) {
+	f.Add(appendFrame(appendFrame(nil, []byte(diskHeader)), []byte("record")))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		records, rest := splitFrames(data)
+		var again []byte
+		for _, r := range records {
+			again = appendFrame(again, r)
+		}
+		if !bytes.Equal(append(again, rest...), data) {
+			t.Error("the frames and the rest do not make up the input")
+		}
+	})
+}

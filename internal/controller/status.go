@@ -1,0 +1,219 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/admin"
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/consensus"
+	"github.com/ferrowise/cellgate/internal/failover"
+	"github.com/ferrowise/cellgate/internal/member"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// statusLife is how long a status is reused while Raft stands still, so that no
+// number of callers can keep the loop busy.
+const statusLife = 100 * time.Millisecond
+
+type recentStatus struct {
+	status *admin.Status
+	raft   consensus.Status
+	at     time.Duration
+}
+
+// status returns the member's view, which callers share and must not change.
+func (c *controller) status(ctx context.Context) (*admin.Status, error) {
+	return inLoop(ctx, c, func(now time.Duration) *admin.Status {
+		if r, raft := &c.recent, c.member.Raft(); r.status == nil || r.raft != raft || now-r.at > statusLife {
+			*r = recentStatus{view{c.member, names{c.member.Topology()}, now, time.Now()}.status(c.node.Self.Name), raft, now}
+		}
+		return c.recent.status
+	})
+}
+
+// names turns ids into what people call them.
+type names struct{ *cell.Topology }
+
+func (t names) node(id cell.NodeID) string {
+	if n, ok := t.Node(id); ok || id == 0 {
+		return n.Name
+	}
+	return fmt.Sprint("removed-store-", id)
+}
+
+func (t names) siteOf(id cell.NodeID) string {
+	if n, ok := t.Node(id); ok {
+		return t.SiteNames[n.Site]
+	}
+	return ""
+}
+
+func (t names) placement(p failover.Placement) admin.Placement {
+	return admin.Placement{Home: t.node(p.Home), Standby: t.node(p.Standby), Spare: t.node(p.Spare)}
+}
+
+func (t names) event(e failover.Event) admin.Event {
+	out := admin.Event{
+		Seq: e.Seq, Time: e.Time, Epoch: e.Epoch, State: e.State, Placement: t.placement(e.Placement),
+		Cause: e.Cause, Store: t.node(e.Store), By: e.By, Note: e.Note,
+	}
+	if e.Epoch != 0 {
+		out.Cell = new(e.Cell)
+	}
+	return out
+}
+
+// view is a member at one moment.
+type view struct {
+	member *member.Member
+	names
+	now  time.Duration
+	wall time.Time
+}
+
+func (v view) status(self string) *admin.Status {
+	raft, gateways := v.member.Raft(), v.member.Gateways(v.now)
+	s := &admin.Status{
+		Leader: v.node(raft.Leader), Member: self, Term: raft.Term, Applied: raft.Applied,
+		Booting: raft.Booting, Lost: v.member.Lost(),
+		Gateways: admin.Gateways{Count: gateways.Count, Current: gateways.Current, SpreadMillis: gateways.Spread.Seconds() * 1000},
+		Cells:    make([]admin.Cell, cell.Count), Links: v.cutLinks(), Holds: v.holds(),
+	}
+	for id := range s.Cells {
+		s.Cells[id] = v.cell(cell.ID(id))
+	}
+	s.Sites, s.Stores = v.sitesAndStores()
+	s.Operations = operations(s)
+	return s
+}
+
+func (v view) cell(id cell.ID) admin.Cell {
+	known := v.member.Brain().Cell(v.now, v.wall, v.member.State(), id)
+	r := known.Record
+	c := admin.Cell{
+		Cell: id, Epoch: r.Epoch, State: r.State, Stuck: r.Stuck, Settled: known.Settled, Wanted: v.placement(known.Wanted),
+		Home: v.siteOf(r.Home.Store), Standby: v.siteOf(r.Standby.Store), Spare: v.siteOf(r.Spare),
+		HomeStore: v.node(r.Home.Store), StandbyStore: v.node(r.Standby.Store), SpareStore: v.node(r.Spare),
+		Copies: make([]admin.Copy, len(known.Copies)),
+	}
+	if w := known.Wait; w != nil {
+		c.Wait, c.Reason, c.Remedy = w.Reason, w.Detail, w.Remedy
+	}
+	if h := known.Home; h != nil {
+		c.StandbyLag, c.SpareLag = lag(h.Standby), lag(h.Spare)
+		c.Protected = h.Spare.Current && v.member.Brain().Store(v.now, r.Spare).Health == failover.HealthUp
+	}
+	for i, held := range known.Copies {
+		report := held.Report
+		proc := cell.Proc{Store: held.Store, Boot: report.Boot}
+		c.Copies[i] = admin.Copy{
+			Store: v.node(held.Store), Site: v.siteOf(held.Store), Role: role(r, held.Store),
+			Epoch: report.Epoch, Last: report.Last, Applied: report.Applied, Complete: report.Complete,
+			Verified: proc == r.Home || proc == r.Standby, AgeMillis: held.Age.Milliseconds(),
+		}
+	}
+	return c
+}
+
+func lag(f msg.Follower) admin.Lag {
+	return admin.Lag{Entries: f.Lag, Millis: f.LagTime.Milliseconds()}
+}
+
+// role names a store's part. A plan's parts come first, as the more telling.
+func role(r cell.Record, store cell.NodeID) string {
+	parts := []cell.NodeID{r.Plan.Home.Store, r.Plan.Standby.Store, r.Plan.Witness.Store, r.Home.Store, r.Standby.Store, r.Spare, store}
+	return []string{"next_home", "next_standby", "witness", "home", "standby", "spare", "none"}[slices.Index(parts, store)]
+}
+
+func (v view) sitesAndStores() ([]admin.Site, []admin.Store) {
+	brain, state := v.member.Brain(), v.member.State()
+	sites := make([]admin.Site, cell.Sites)
+	for id := range cell.Site(cell.Sites) {
+		sites[id] = admin.Site{Name: v.SiteNames[id], Alive: !brain.SiteDead(id), MemberAlive: v.member.Hears(id), Evacuated: state.Evacuated(id)}
+	}
+	var stores []admin.Store
+	records := state.Records()
+	for _, n := range v.Stores() {
+		known := brain.Store(v.now, n.ID)
+		store := admin.Store{
+			Name: n.Name, Site: v.SiteNames[n.Site], Alive: known.Health == failover.HealthUp, Health: known.Health,
+			Mode: state.Mode(n.ID), Leaving: known.Leaving, Full: known.Full, StallMillis: known.Stall.Milliseconds(),
+		}
+		addLoad(&store.Load, records, n.ID)
+		addLoad(&sites[n.Site].Load, records, n.ID)
+		stores = append(stores, store)
+	}
+	return sites, stores
+}
+
+func addLoad(load *admin.Load, records []cell.Record, store cell.NodeID) {
+	for i := range records {
+		switch r := &records[i]; store {
+		case r.Home.Store:
+			load.Homes++
+		case r.Standby.Store:
+			load.Standbys++
+		case r.Spare:
+			load.Spares++
+		}
+	}
+}
+
+// cutLinks leaves out the links of a dead site, which would only repeat that.
+func (v view) cutLinks() []admin.Link {
+	links, brain := []admin.Link{}, v.member.Brain()
+	for from := range cell.Site(cell.Sites) {
+		for to := range cell.Site(cell.Sites) {
+			if from != to && !brain.SiteDead(from) && !brain.SiteDead(to) && brain.LinkCut(from, to) {
+				links = append(links, admin.Link{From: v.SiteNames[from], To: v.SiteNames[to]})
+			}
+		}
+	}
+	return links
+}
+
+func (v view) holds() []admin.Hold {
+	holds := []admin.Hold{}
+	for _, h := range v.member.State().Holds(v.wall) {
+		scope := "all"
+		if h.Cell != nil {
+			scope = fmt.Sprint("cell ", *h.Cell)
+		} else if h.Site != nil {
+			scope = "site " + v.SiteNames[*h.Site]
+		}
+		holds = append(holds, admin.Hold{Scope: scope, Failover: h.Failover, Reason: h.Reason, Who: h.By, Expires: h.Until})
+	}
+	return holds
+}
+
+// operations is worked out from where the cells are, since that is all that the
+// controller keeps of an operator's request.
+func operations(s *admin.Status) []admin.Operation {
+	ops := []admin.Operation{}
+	add := func(kind, target string, remaining int) {
+		if remaining > 0 {
+			ops = append(ops, admin.Operation{Kind: kind, Target: target, Remaining: remaining})
+		}
+	}
+	for _, site := range s.Sites {
+		if site.Evacuated {
+			add("evacuate", site.Name, site.Homes+site.Standbys)
+		}
+	}
+	for _, store := range s.Stores {
+		if store.Mode == failover.ModeDraining {
+			add("drain", store.Name, store.Homes+store.Standbys+store.Spares)
+		}
+	}
+	astray := 0
+	for _, c := range s.Cells {
+		if c.State.Active() && !c.Settled && c.Wanted != (admin.Placement{Home: c.HomeStore, Standby: c.StandbyStore, Spare: c.SpareStore}) {
+			astray++
+		}
+	}
+	add("move", "", astray)
+	return ops
+}
