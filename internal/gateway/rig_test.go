@@ -20,6 +20,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/config/configtest"
 	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/replica"
@@ -114,12 +115,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB, o Options) *rig {
-	sites := &config.Spec{DataDir: "data", PlainHTTP: true}
-	for _, name := range []string{"a", "b", "c", "d", "e"} {
-		here := []config.Host{{Host: "127.0.0.1"}}
-		sites.Sites = append(sites.Sites, config.SiteSpec{Name: name, Controller: here[0], Stores: here, Gateways: here})
-	}
-	cfg := must(config.Init(sites, t.TempDir()))
+	cfg, _ := configtest.New(t, 1, 1)
 	tcp := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
 	r := &rig{
 		cluster: newFakeCluster(cfg.Topology()),

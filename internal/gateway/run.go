@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/route"
 	"github.com/ferrowise/cellgate/internal/wire"
@@ -22,17 +21,15 @@ func Run(ctx context.Context, n *node.Node, o Options) error {
 	}
 	defer tcp.Close()
 
-	// The router sends nothing until serve, and nobody dials a gateway, so
-	// peers is set before its first use.
-	var peers *wire.Net
+	peers := wire.New(n)
 	g := newGateway(environment{
 		config:  n.Config,
 		site:    n.Self.Site,
 		log:     n.Log,
 		metrics: n.Metrics,
-		send:    func(to msg.Addr, m msg.Message) { peers.Send(to, m) },
+		send:    peers.Send,
 	}, tcp, o)
-	if peers, err = wire.Start(n, g.driver.receive); err != nil {
+	if err := peers.Serve(g.driver.receive); err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}
 	defer peers.Close()
