@@ -37,6 +37,7 @@ func rootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return exitError{exitUsage, err} })
 	for _, command := range []func() *cobra.Command{
 		// One line for each command.
+		storeCommand,
 		initCommand,
 		versionCommand,
 		gatewayCommand,

@@ -1,0 +1,115 @@
+package store
+
+import (
+	"sync"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// What an inbox holds. Past these, peers' messages are dropped, to be sent
+// again, and clients' requests are refused.
+const (
+	maxPeerMessages = 1 << 16
+	maxCellRequests = 1 << 14
+	maxRequestBytes = 64 << 20
+	// requestOverheadBytes is what a queued request costs beyond its body.
+	requestOverheadBytes = 192
+)
+
+// What a worker takes at a time. Records and replication are taken whole, and so
+// never wait behind more than this.
+const (
+	batchTransfers = 256
+	batchRequests  = 256
+	// turnRequests is what one cell may take before the next has its turn.
+	turnRequests = 16
+)
+
+// arrival is a message and when it reached the store.
+type arrival struct {
+	from msg.Addr
+	m    msg.Message
+	at   time.Duration
+}
+
+// inbox queues one worker's messages, and hands them out by importance: records
+// and replication, then transfers between cells, then clients, with the cells
+// taking turns so that a hot one delays only itself.
+type inbox struct {
+	mu          sync.Mutex
+	replication []arrival
+	transfers   []arrival
+	requests    [cell.Count][]arrival
+	// turns has the cells with queued requests, the next to be served first.
+	turns        []cell.ID
+	requestBytes int
+}
+
+func requestSize(r *msg.Request) int { return len(r.Body) + requestOverheadBytes }
+
+// put queues a message, and reports whether there was room.
+func (in *inbox) put(a arrival) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	queue := &in.replication
+	switch m := a.m.(type) {
+	case *msg.Request:
+		return in.putRequestLocked(a, m)
+	case *msg.Parcel, *msg.Receipt:
+		queue = &in.transfers
+	}
+	if len(*queue) >= maxPeerMessages {
+		return false
+	}
+	*queue = append(*queue, a)
+	return true
+}
+
+func (in *inbox) putRequestLocked(a arrival, r *msg.Request) bool {
+	queue := &in.requests[r.Cell]
+	if len(*queue) >= maxCellRequests || in.requestBytes > maxRequestBytes {
+		return false
+	}
+	if len(*queue) == 0 {
+		in.turns = append(in.turns, r.Cell)
+	}
+	*queue = append(*queue, a)
+	in.requestBytes += requestSize(r)
+	return true
+}
+
+// take appends the next batch to batch, and reports whether more is waiting.
+func (in *inbox) take(batch []arrival) (_ []arrival, more bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	batch = shift(batch, &in.replication, maxPeerMessages)
+	batch = shift(batch, &in.transfers, batchTransfers)
+	first := len(batch)
+	for len(in.turns) > 0 && len(batch)-first < batchRequests {
+		id := in.turns[0]
+		in.turns = in.turns[1:]
+		batch = shift(batch, &in.requests[id], turnRequests)
+		if len(in.requests[id]) > 0 {
+			in.turns = append(in.turns, id)
+		}
+	}
+	for _, a := range batch[first:] {
+		in.requestBytes -= requestSize(a.m.(*msg.Request))
+	}
+	return batch, len(in.transfers) > 0 || len(in.turns) > 0
+}
+
+// shift moves up to n arrivals from the front of a queue to the end of batch.
+func shift(batch []arrival, queue *[]arrival, n int) []arrival {
+	taken := (*queue)[:min(n, len(*queue))]
+	batch = append(batch, taken...)
+	clear(taken)
+	if len(taken) == len(*queue) {
+		*queue = taken[:0] // keeps the memory
+	} else {
+		*queue = (*queue)[n:]
+	}
+	return batch
+}

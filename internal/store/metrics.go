@@ -1,0 +1,46 @@
+package store
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+var statusNames = [...]string{
+	msg.Done: "done", msg.Stale: "stale", msg.Behind: "behind",
+	msg.Unavailable: "unavailable", msg.Overloaded: "overloaded", msg.Unknown: "unknown",
+}
+
+type metrics struct {
+	replies            [len(statusNames)]prometheus.Counter
+	dropped, discarded prometheus.Counter
+}
+
+func (s *store) registerMetrics() {
+	with := promauto.With(s.node.Metrics)
+	opts := func(name, help string) prometheus.Opts {
+		return prometheus.Opts{Namespace: "cellgate", Subsystem: "store", Name: name, Help: help}
+	}
+	counter := func(name, help string) prometheus.CounterOpts { return prometheus.CounterOpts(opts(name, help)) }
+	gauge := func(name, help string, value func() float64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts(opts(name, help)), value)
+	}
+
+	replies := with.NewCounterVec(counter("replies_total", "Answers to gateways' requests."), []string{"status"})
+	for status, name := range statusNames {
+		s.metrics.replies[status] = replies.WithLabelValues(name)
+	}
+	s.metrics.dropped = with.NewCounter(counter("queue_full_total", "Messages turned away by a full queue."))
+	s.metrics.discarded = with.NewCounter(counter("copies_discarded_total", "Copies set aside as damaged or diverged."))
+	with.NewCounterFunc(counter("syncs_total", "Syncs of the log."), func() float64 { return float64(s.engine.Stats().Syncs) })
+	gauge("log_bytes", "Size of the log on disk.", func() float64 { return float64(s.engine.Stats().LogBytes) })
+	gauge("stall_seconds", "How long the oldest sync or step of work has waited.", func() float64 { return s.vitals().Stall.Seconds() })
+	gauge("shed_ratio", "Share of requests that gateways are asked to refuse.", func() float64 { return float64(s.shedShare()) / 256 })
+	gauge("disk_full", "1 while the disk has too little room for more copies.", func() float64 {
+		if s.engine.Full() {
+			return 1
+		}
+		return 0
+	})
+}

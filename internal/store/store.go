@@ -1,0 +1,239 @@
+// Package store is the store process. It connects the pure cores of package
+// replica to the disk, the network and the clock, and decides nothing but the
+// order in which work is done and how much of it to turn away.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/backfill"
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/clock"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/internal/storage"
+	"github.com/ferrowise/cellgate/internal/wire"
+)
+
+const (
+	maxWorkers = 8
+	// A store that is told to stop waits for its cells to be moved, unless
+	// none has been for handoverPatience, or maxHandover has passed.
+	handoverPatience = 3 * time.Second
+	maxHandover      = time.Minute
+)
+
+type store struct {
+	node      *node.Node
+	self      cell.Proc
+	engine    *storage.Engine
+	backfill  *backfill.Service
+	net       *wire.Net
+	workers   []*worker
+	spokesman spokesman
+	metrics   metrics
+	// started is closed once the fields above are set.
+	started chan struct{}
+
+	// synced is the disk's latest durable replica.Ticket.
+	synced  atomic.Uint64
+	leaving atomic.Bool
+}
+
+// Run runs a store until ctx ends, when it first hands its cells over.
+func Run(ctx context.Context, n *node.Node) (err error) {
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	s := &store{node: n, self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, started: make(chan struct{})}
+	// Half the cores are left to the connections and to compaction.
+	for range min(max(runtime.GOMAXPROCS(0)/2, 1), maxWorkers) {
+		s.workers = append(s.workers, newWorker(s))
+	}
+	s.engine, err = storage.Open(n.Self.DataDir, storage.Options{Log: n.Log, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed})
+	if err != nil {
+		return fmt.Errorf("open the data folder: %w", err)
+	}
+	defer func() { err = errors.Join(err, s.engine.Close()) }()
+	if s.net, err = wire.Start(n, s.receive); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.net.Close()) }()
+	s.backfill = backfill.New(s.engine, s.net.Send, s.onSnapshot, n.Log)
+	defer s.backfill.Close()
+	s.registerMetrics()
+	s.openCopies()
+	close(s.started)
+	n.Log.Info("store started", "boot", s.self.Boot, "workers", len(s.workers))
+
+	var wg sync.WaitGroup
+	for _, w := range s.workers {
+		wg.Go(func() { w.run(running) })
+	}
+	wg.Go(func() { s.tick(running) })
+	<-ctx.Done()
+	s.handOver()
+	stop()
+	wg.Wait()
+	return nil
+}
+
+func (s *store) workerOf(id cell.ID) *worker { return s.workers[int(id)%len(s.workers)] }
+
+func (s *store) openCopies() {
+	s.spokesman.vitals = s.vitals
+	s.spokesman.liaison = replica.NewLiaison(s.self, s.node.Config().Topology(), s.net.Send)
+	shares := map[*worker][]replica.Stored{}
+	for i := range cell.Count {
+		id := cell.ID(i)
+		disk, saved := s.engine.Copy(id)
+		shares[s.workerOf(id)] = append(shares[s.workerOf(id)], replica.Stored{Cell: id, Disk: disk, Saved: saved})
+	}
+	for _, w := range s.workers {
+		w.group = replica.NewGroup(clock.Now(), s.self, w, shares[w])
+	}
+}
+
+// tick beats, and wakes the workers for their periodic work and for their end.
+func (s *store) tick(ctx context.Context) {
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	defer s.pokeAll()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			s.spokesman.tick()
+			s.pokeAll()
+		}
+	}
+}
+
+func (s *store) pokeAll() {
+	for _, w := range s.workers {
+		w.poke()
+	}
+}
+
+func (s *store) vitals() replica.Vitals {
+	v := replica.Vitals{Stall: s.engine.Stall(), Full: s.engine.Full(), Leaving: s.leaving.Load(), Fetched: s.backfill.Fetched}
+	now := clock.Now()
+	for _, w := range s.workers {
+		if since := time.Duration(w.busySince.Load()); since != 0 {
+			v.Stall = max(v.Stall, now-since)
+		}
+	}
+	return v
+}
+
+// handOver asks the controller to move this store's cells, and waits for that.
+func (s *store) handOver() {
+	s.leaving.Store(true)
+	left, start := s.spokesman.duties(), time.Now()
+	s.node.Log.Info("handing cells over", "cells", left)
+	for moved := start; left > 0; {
+		if time.Since(moved) > handoverPatience || time.Since(start) > maxHandover {
+			s.node.Log.Warn("stopping with cells that were not handed over", "cells", left)
+			return
+		}
+		time.Sleep(5 * replica.TickInterval)
+		if n := s.spokesman.duties(); n != left {
+			left, moved = n, time.Now()
+		}
+	}
+	// Gateways that still route here learn better from a refusal than from silence.
+	time.Sleep(replica.MaxLease)
+}
+
+func (s *store) onSynced(t replica.Ticket) {
+	s.synced.Store(uint64(t))
+	s.pokeAll()
+}
+
+// onFailed ends the process at once. After a failed write or sync nobody knows
+// what the disk holds, so it is never tried again: the next process reads what
+// is there, under a new boot id.
+func (s *store) onFailed(err error) {
+	s.node.Log.Error("the disk failed, stopping", "error", err)
+	os.Exit(1)
+}
+
+func (s *store) onDamaged(id cell.ID, cause error) {
+	w := s.workerOf(id)
+	w.do(func(now time.Duration) { w.group.Discard(now, id, cause) })
+}
+
+func (s *store) onSnapshot(id cell.ID, snapshot replica.Snapshot) {
+	w := s.workerOf(id)
+	w.do(func(now time.Duration) { w.group.Install(now, id, snapshot) })
+}
+
+// receive sorts a connection's messages to those who handle them.
+func (s *store) receive(from msg.Addr, batch []msg.Message) {
+	<-s.started
+	now := clock.Now()
+	var touched [maxWorkers]bool
+	for _, m := range batch {
+		if id, ok := replica.CellOf(m); ok {
+			s.enqueue(s.workerOf(id), arrival{from, m, now})
+			touched[int(id)%len(s.workers)] = true
+			continue
+		}
+		switch m.(type) {
+		case *msg.Records:
+			for i, w := range s.workers {
+				s.enqueue(w, arrival{from, m, now})
+				touched[i] = true
+			}
+			s.spokesman.step(from, m)
+		case *msg.RouteQuery:
+			s.spokesman.step(from, m)
+		case *msg.SnapshotQuery, *msg.SnapshotPart:
+			s.backfill.Handle(from, m)
+		}
+	}
+	for i, w := range s.workers {
+		if touched[i] {
+			w.poke()
+		}
+	}
+}
+
+func (s *store) enqueue(w *worker, a arrival) {
+	if w.inbox.put(a) {
+		return
+	}
+	s.metrics.dropped.Inc()
+	if r, ok := a.m.(*msg.Request); ok {
+		s.send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
+	}
+}
+
+func (s *store) send(to msg.Addr, m msg.Message) {
+	if r, ok := m.(*msg.Reply); ok {
+		r.ShedStore = s.shedShare()
+		s.metrics.replies[r.Status].Inc()
+	}
+	if to.Node == s.self.Store {
+		s.receive(msg.To(s.self.Store), []msg.Message{m})
+		return
+	}
+	s.net.Send(to, m)
+}
+
+// shedShare is the mean of the workers' shares.
+func (s *store) shedShare() uint8 {
+	var sum uint32
+	for _, w := range s.workers {
+		sum += w.shedShare.Load()
+	}
+	return uint8(sum / uint32(len(s.workers)))
+}

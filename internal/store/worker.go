@@ -1,0 +1,139 @@
+package store
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/clock"
+	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/internal/wallet"
+)
+
+// worker is one goroutine that drives a share of the store's copies, and is
+// their replica.Host.
+type worker struct {
+	*store
+	inbox inbox
+	// chores come from the disk and from backfill, and run on the worker.
+	chores chan func(now time.Duration)
+	wake   chan struct{}
+	// busySince is when the present batch was taken, or zero when idle.
+	busySince atomic.Int64
+	// shedShare is shedder.store's share, for the other workers to read.
+	shedShare atomic.Uint32
+
+	// Used only by run.
+	group   *replica.Group
+	shedder shedder
+}
+
+func newWorker(s *store) *worker {
+	return &worker{store: s, chores: make(chan func(time.Duration), 2*cell.Count), wake: make(chan struct{}, 1)}
+}
+
+func (w *worker) poke() {
+	select {
+	case w.wake <- struct{}{}:
+	default:
+	}
+}
+
+// do queues a chore. Those who send them repeat them, so one may be dropped.
+func (w *worker) do(chore func(now time.Duration)) {
+	select {
+	case w.chores <- chore:
+		w.poke()
+	default:
+	}
+}
+
+// run is the loop that package replica asks of a driver.
+func (w *worker) run(ctx context.Context) {
+	var batch []arrival
+	var synced uint64
+	for ctx.Err() == nil {
+		var more bool
+		batch, more = w.inbox.take(batch[:0])
+		now := clock.Now()
+		w.busySince.Store(int64(now))
+
+		if ticket := w.synced.Load(); ticket != synced {
+			synced = ticket
+			w.group.Synced(now, replica.Ticket(ticket))
+		}
+		for len(w.chores) > 0 {
+			(<-w.chores)(now)
+		}
+		for _, a := range batch {
+			w.step(now, a)
+		}
+		clear(batch)
+		w.group.Tick(now)
+		more = w.group.Flush(now) || more
+		w.shedder.tick(now)
+		w.shedShare.Store(uint32(w.shedder.store.share()))
+		w.spokesman.sendNews()
+
+		w.busySince.Store(0)
+		if !more {
+			<-w.wake // at the next tick, if not before
+		}
+	}
+}
+
+func (w *worker) step(now time.Duration, a arrival) {
+	if r, ok := a.m.(*msg.Request); ok {
+		wait := now - a.at
+		w.shedder.observe(r.Cell, wait)
+		if wait > min(r.Timeout, maxQueueWait) {
+			w.Send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
+			return
+		}
+	}
+	w.group.Step(now, a.from, a.m)
+}
+
+// Send implements replica.Host.
+func (w *worker) Send(to msg.Addr, m msg.Message) {
+	if r, ok := m.(*msg.Reply); ok {
+		r.ShedCell = w.shedder.cells[r.Cell].share()
+	}
+	w.send(to, m)
+}
+
+// Learned implements replica.Host.
+func (w *worker) Learned(r cell.Record) { w.spokesman.learned(r) }
+
+// Report implements replica.Host.
+func (w *worker) Report(r msg.Report) { w.spokesman.report(r) }
+
+// Route implements replica.Host.
+func (w *worker) Route(id cell.ID) cell.Route { return w.spokesman.route(id) }
+
+// OpenMachine implements replica.Host.
+func (w *worker) OpenMachine(id cell.ID, state kv.Reader) (replica.Machine, error) {
+	return wallet.Open(id, state)
+}
+
+// Fetch implements replica.Host.
+func (w *worker) Fetch(id cell.ID, from cell.NodeID, least cell.Position, urgent bool) {
+	w.backfill.Want(id, from, least, urgent)
+}
+
+// Damaged implements replica.Host.
+func (w *worker) Damaged(id cell.ID, cause error) cell.BootID {
+	w.node.Log.Error("copy set aside, to be refilled from another", "cell", id, "cause", cause)
+	w.metrics.discarded.Inc()
+	return newBootID()
+}
+
+// UnixMicro implements replica.Host.
+func (w *worker) UnixMicro() int64 { return time.Now().UnixMicro() }
+
+// newBootID draws from the runtime's generator, which the system seeds.
+func newBootID() cell.BootID { return cell.BootID(rand.Uint64() | 1) }
