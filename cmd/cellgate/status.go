@@ -34,7 +34,7 @@ func statusCommand() *cobra.Command {
 		if err := c.show(s, func(w io.Writer) { printStatus(w, s) }); err != nil {
 			return err
 		}
-		if check && !(s.FromLeader() && s.Serving()) {
+		if check && (!s.FromLeader() || !s.Serving()) {
 			return errors.New("the controller has no leader, or a cell is not serving")
 		}
 		return nil
