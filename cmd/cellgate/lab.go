@@ -16,19 +16,8 @@ import (
 type labCommands struct{ dir string }
 
 func labCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "lab",
-		Short: "Run five sites on this machine, and break them",
-		Long: "Runs five sites, a to e, on this machine: each node its own process, with 30 to 90 ms between sites.\n" +
-			"A fault is in force when its command returns.",
-		Example: "  cellgate lab up --dir /tmp/lab\n  cellgate lab cut c --dir /tmp/lab\n  cellgate status --dir /tmp/lab\n" +
-			"  cellgate lab heal --dir /tmp/lab\n  cellgate lab down --dir /tmp/lab",
-		Args: labArgs(cobra.NoArgs),
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
 	c := new(labCommands)
-	cmd.PersistentFlags().StringVar(&c.dir, "dir", "", "the lab's `folder`")
-	cmd.AddCommand(
+	cmd := commandGroup("lab", "Run five sites on this machine, and break them",
 		c.up(), c.info(), c.cut(), c.degrade(), c.push(), c.seed(), c.proxy(),
 		c.whole("down", "Stop the lab, keeping its data", (*lab.Lab).Down),
 		c.whole("heal", "End every cut and other network fault", (*lab.Lab).Heal),
@@ -38,6 +27,11 @@ func labCommand() *cobra.Command {
 		c.onNodes("resume", "Wake a node or a site with SIGCONT", (*lab.Lab).Resume),
 		c.onNodes("start", "Start a node or a site on whatever its data folder holds", (*lab.Lab).Start),
 	)
+	cmd.Long = "Runs five sites, a to e, on this machine: each node its own process, with 30 to 90 ms between sites.\n" +
+		"A fault is in force when its command returns."
+	cmd.Example = "  cellgate lab up --dir /tmp/lab\n  cellgate lab cut c --dir /tmp/lab\n  cellgate status --dir /tmp/lab\n" +
+		"  cellgate lab heal --dir /tmp/lab\n  cellgate lab down --dir /tmp/lab"
+	cmd.PersistentFlags().StringVar(&c.dir, "dir", "", "the lab's `folder`")
 	return cmd
 }
 
