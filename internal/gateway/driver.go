@@ -15,15 +15,26 @@ type driver struct {
 	// clock will do, and it is read without a system call.
 	origin time.Time
 	timer  *time.Timer
+	send   func(to msg.Addr, m msg.Message)
 
 	mu     sync.Mutex
 	router *route.Router
 	// armed is when timer fires.
 	armed time.Duration
+	// outbox has what the router has sent in the present step.
+	outbox []packet
+}
+
+type packet struct {
+	to msg.Addr
+	m  msg.Message
 }
 
 func newDriver(cfg route.Config) *driver {
-	return &driver{origin: time.Now(), timer: time.NewTimer(0), router: route.New(0, cfg)}
+	d := &driver{origin: time.Now(), timer: time.NewTimer(0), send: cfg.Send}
+	cfg.Send = func(to msg.Addr, m msg.Message) { d.outbox = append(d.outbox, packet{to, m}) }
+	d.router = route.New(0, cfg)
+	return d
 }
 
 // start runs the router's ticks until stop is called.
@@ -49,9 +60,18 @@ func (d *driver) start() (stop func()) {
 	}
 }
 
-// with lends the router to f. The timer is touched only if f brought the next
-// tick forward, which a request seldom does.
+// with lends the router to f. Its messages leave once the lock is free, since a
+// send may make a system call that takes many times as long as the step.
 func (d *driver) with(f func(r *route.Router, now time.Duration)) {
+	var room [2]packet
+	for _, p := range d.step(f, room[:0]) {
+		d.send(p.to, p.m)
+	}
+}
+
+// step touches the timer only if f brought the next tick forward, which a
+// request seldom does.
+func (d *driver) step(f func(r *route.Router, now time.Duration), sent []packet) []packet {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Since(d.origin)
@@ -60,6 +80,10 @@ func (d *driver) with(f func(r *route.Router, now time.Duration)) {
 		d.armed = due
 		d.timer.Reset(due - now)
 	}
+	sent = append(sent, d.outbox...)
+	clear(d.outbox)
+	d.outbox = d.outbox[:0]
+	return sent
 }
 
 func (d *driver) receive(from msg.Addr, batch []msg.Message) {

@@ -194,7 +194,10 @@ func (r *rig) do(t *testing.T, line, body string, headers ...string) response {
 	if req.Header["Authorization"] == nil {
 		req.Header.Set("Authorization", "Bearer "+r.wallet)
 	}
-	resp := must(r.client.Do(req))
+	resp, err := r.client.Do(req)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer resp.Body.Close()
 	text := must(io.ReadAll(resp.Body))
 	checkAgainstSpec(t, req, resp, text)

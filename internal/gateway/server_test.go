@@ -32,7 +32,10 @@ func (c *rawClient) send(text string) *rawClient {
 }
 
 func (c *rawClient) answer() response {
-	resp := must(http.ReadResponse(c.reader, nil))
+	resp, err := http.ReadResponse(c.reader, nil)
+	if err != nil {
+		c.t.Fatal(err)
+	}
 	defer resp.Body.Close()
 	return response{resp, c.t, string(must(io.ReadAll(resp.Body)))}
 }
