@@ -184,8 +184,8 @@ func (n Node) process(i int) Node {
 	return n
 }
 
-// host is the machine that the node runs on.
-func (n Node) host() string {
+// Host is the machine that the node runs on.
+func (n Node) Host() string {
 	address := n.Address
 	if address == "" {
 		address = n.HTTP

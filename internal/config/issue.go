@@ -28,7 +28,7 @@ func (c *Cluster) wantedCertificates(publicNames []string) map[string]*wanted {
 			files[c.CertFile(n)] = w
 		}
 		if n.Role != cell.RoleStore { // Stores serve no HTTPS, and must not pass for one who does.
-			w.hosts = append(w.hosts, n.host(), "localhost", "127.0.0.1")
+			w.hosts = append(w.hosts, n.Host(), "localhost", "127.0.0.1")
 		}
 	}
 	for _, w := range files {

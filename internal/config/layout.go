@@ -87,7 +87,7 @@ func recognise(v *checker, slots []*slot, old *Cluster) []Node {
 	}
 	for _, s := range slots {
 		claim(s, func(n Node) bool {
-			return n.Role == s.Role && n.SiteName == s.SiteName && (n.Role == cell.RoleController || n.host() == s.host)
+			return n.Role == s.Role && n.SiteName == s.SiteName && (n.Role == cell.RoleController || n.Host() == s.host)
 		})
 		// A mistaken name must not pass for one store removed and another added.
 		v.require(s.Role == cell.RoleGateway || s.was.Name == "" || s.was.Name == s.Name, s.place.at("name"),

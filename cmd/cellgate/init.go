@@ -1,0 +1,131 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/config"
+)
+
+const initHelp = `Write a cluster's configuration, certificates and tokens, from a file like this:
+
+  sites:
+    - name: a
+      controller: 10.0.1.1
+      stores: [10.0.1.2, 10.0.1.3]
+      gateways: [{host: 10.0.1.4, count: 4}]
+    # ...and four more sites
+
+To change the cluster, edit the file and run init again on the same folder. It
+keeps the cluster's id, CA and tokens, and each node's name, id and ports.
+
+A machine needs cluster.yaml, ca.crt and its own nodes' files from certs/.
+Running nodes pick up new copies by themselves. No node needs secrets/.`
+
+func initCommand() *cobra.Command {
+	var (
+		out            string
+		changes        config.Changes
+		rotate, retire []string
+		asJSON         bool
+	)
+	cmd := &cobra.Command{
+		Use:   "init SITES.yaml --out DIR",
+		Short: "Make or update a cluster's configuration, certificates and tokens",
+		Long:  initHelp,
+		Example: `  cellgate init sites.yaml --out prod
+  cellgate init sites.yaml --out prod --renew-certs
+  cellgate init sites.yaml --out prod --rotate-token wallet
+  cellgate init sites.yaml --out prod --retire-token wallet`,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) != 1 || out == "" {
+				return exitError{exitUsage, errors.New("init needs one file of sites, and --out DIR")}
+			}
+			spec, err := config.LoadSpec(args[0])
+			if err != nil {
+				return err
+			}
+			changes.RotateTokens, changes.RetireTokens = tokenKinds(rotate), tokenKinds(retire)
+			cfg, err := config.Update(spec, out, changes)
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				return printInitJSON(cmd.OutOrStdout(), cfg)
+			}
+			return printInit(cmd.OutOrStdout(), cfg, out)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&out, "out", "", "the `folder` to write, or to update")
+	flags.BoolVar(&changes.RenewCerts, "renew-certs", false, "give every node a new certificate, from the newest CA")
+	flags.BoolVar(&changes.NewCA, "new-ca", false, "make a new CA, trusted beside the old; then renew the certificates")
+	flags.BoolVar(&changes.RetireCA, "retire-ca", false, "trust only the newest CA, once the certificates are renewed")
+	flags.StringSliceVar(&rotate, "rotate-token", nil, "make a new token of this `kind` (wallet or admin); the old stays valid")
+	flags.StringSliceVar(&retire, "retire-token", nil, "leave only the newest token of this `kind` valid")
+	flags.BoolVar(&asJSON, "json", false, "print each process and its certificate as JSON")
+	return cmd
+}
+
+func tokenKinds(names []string) (kinds []config.TokenKind) {
+	for _, name := range names {
+		kinds = append(kinds, config.TokenKind(name))
+	}
+	return kinds
+}
+
+// relativeCertFile is a node's certificate file, from the cluster's folder.
+func relativeCertFile(cfg *config.Cluster, n config.Node) string {
+	folder, file := filepath.Split(cfg.CertFile(n))
+	return filepath.Join(filepath.Base(folder), file)
+}
+
+func printInit(w io.Writer, cfg *config.Cluster, dir string) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tROLE\tADDRESS\tCERTIFICATE")
+	for _, n := range cfg.Nodes {
+		name := n.Name
+		if n.Count > 1 {
+			name += fmt.Sprintf(" (and .2 to .%d)", n.Count)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", name, n.Role, cmp.Or(n.Address, n.HTTP), relativeCertFile(cfg, n))
+	}
+	for _, r := range cfg.Retired {
+		fmt.Fprintf(table, "%s\tretired\t-\t-\n", r.Name)
+	}
+	fmt.Fprintf(table, "\nCluster %s is in %s. Copy %s, ca.crt and each node's certificate to its machine, then run\n"+
+		"  cellgate ROLE --config %[3]s --name NAME\nKeep %s off the nodes: it has the tokens and the CA's key.\n",
+		cfg.ID, dir, config.FileName, filepath.Join(dir, "secrets"))
+	return table.Flush()
+}
+
+func printInitJSON(w io.Writer, cfg *config.Cluster) error {
+	type process struct {
+		Name        string    `json:"name"`
+		Role        cell.Role `json:"role"`
+		Site        string    `json:"site"`
+		Host        string    `json:"host"`
+		URL         string    `json:"url,omitempty"`
+		Metrics     string    `json:"metrics,omitempty"`
+		DataDir     string    `json:"data_dir,omitempty"`
+		Certificate string    `json:"certificate"`
+	}
+	var nodes []process
+	for _, n := range slices.Concat(cfg.Members(), cfg.Stores(), cfg.Gateways()) {
+		p := process{n.Name, n.Role, n.SiteName, n.Host(), "", n.Metrics, n.DataDir, relativeCertFile(cfg, n)}
+		if n.HTTP != "" {
+			p.URL = cfg.URL(n)
+		}
+		nodes = append(nodes, p)
+	}
+	return json.NewEncoder(w).Encode(map[string]any{"cluster": cfg.ID, "nodes": nodes})
+}

@@ -1,0 +1,153 @@
+package wire
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/pki"
+)
+
+// Limits on peers that have not yet proved who they are.
+const (
+	// lobbySize lets all of a cluster's gateways arrive at once.
+	lobbySize = 2048
+	// handshakesPerCore is how many a lobby starts each second. The limit is a
+	// rate, not a number at a time, since a handshake mostly waits for the network
+	// and a slow peer would keep its turn.
+	handshakesPerCore = 750
+	handshakeBurst    = 16
+	// maxAdmissionWait is the longest wait for a turn. A peer that would wait
+	// longer is refused at once.
+	maxAdmissionWait = 2 * time.Second
+	// acceptRetry is the pause when accepting fails, as it does with no files left.
+	acceptRetry = 100 * time.Millisecond
+)
+
+// lobby holds connections during their handshake. When full it closes the one
+// that has been there longest, so peers that stall cannot keep others out.
+type lobby struct {
+	pace *rate.Limiter
+
+	mu      sync.Mutex
+	waiting list.List // Of net.Conn.
+}
+
+func (l *lobby) enter(tcp net.Conn) (leave func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.waiting.Len() >= lobbySize {
+		_ = l.waiting.Remove(l.waiting.Front()).(net.Conn).Close() //nolint:forcetypeassert // The list holds nothing else.
+	}
+	place := l.waiting.PushBack(tcp)
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.waiting.Remove(place)
+	}
+}
+
+func (l *lobby) awaitTurn(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, maxAdmissionWait)
+	defer cancel()
+	if err := l.pace.Wait(ctx); err != nil {
+		return fmt.Errorf("too many peers are connecting: %w", err)
+	}
+	return nil
+}
+
+// acceptor sorts arrivals by the role that their first TLS message claims, so
+// that a crowd of gateways never stands before a store or a member.
+type acceptor struct {
+	net                     *Net
+	silent, gateways, peers lobby
+}
+
+// accept serves the listener until Close.
+func (w *Net) accept(listener net.Listener) {
+	pace := rate.Limit(handshakesPerCore * runtime.GOMAXPROCS(0))
+	a := &acceptor{net: w}
+	a.gateways.pace, a.peers.pace = rate.NewLimiter(pace, handshakeBurst), rate.NewLimiter(pace, handshakeBurst)
+	w.wg.Go(func() {
+		<-w.ctx.Done()
+		_ = listener.Close() // Nothing is lost if this fails.
+	})
+	for w.ctx.Err() == nil {
+		tcp, err := listener.Accept()
+		if err == nil {
+			w.wg.Go(func() { a.admit(tcp) })
+		} else if !errors.Is(err, net.ErrClosed) {
+			w.stats.refused(listener.Addr(), err)
+			pause(w.ctx, acceptRetry)
+		}
+	}
+}
+
+// admit runs the handshake of a connection, and then starts its reader: on a
+// fresh goroutine, which has not the large stack that a handshake leaves.
+func (a *acceptor) admit(tcp net.Conn) {
+	w := a.net
+	var p *peer
+	c, err := w.establish(w.ctx, tcp, w.tuning.acceptTimeout, func(c *conn) (err error) {
+		if p, err = a.authenticate(c); err == nil {
+			err = a.greet(c)
+		}
+		return err
+	})
+	switch {
+	case err != nil && w.ctx.Err() == nil:
+		w.stats.refused(tcp.RemoteAddr(), err)
+	case err != nil:
+	case p != nil:
+		c.peer, c.senior = p.id, p.id > w.node.Self.ID
+		p.links[c.lane].attach(c)
+	default:
+		c.queue.budget = &w.guestBudget
+		w.addGuest(c)
+		w.wg.Go(func() {
+			c.run(w.ctx)
+			w.removeGuest(c)
+		})
+	}
+}
+
+// authenticate runs TLS, and returns the peer, or nil for a gateway.
+func (a *acceptor) authenticate(c *conn) (p *peer, err error) {
+	w, leave := a.net, a.silent.enter(c.socket)
+	defer func() { leave() }()
+	c.tls = tls.Server(c.socket, &tls.Config{GetConfigForClient: func(first *tls.ClientHelloInfo) (*tls.Config, error) {
+		claimed, next := cell.Role(first.ServerName), &a.gateways
+		if claimed == cell.RoleStore || claimed == cell.RoleController {
+			next = &a.peers
+		}
+		leave()
+		leave = next.enter(c.socket)
+		return w.tlsConfig(func(id pki.Identity) (err error) {
+			if id.Role != claimed {
+				return fmt.Errorf("%v claims to be a %q", id, claimed)
+			}
+			p, c.site, err = w.identify(id)
+			return err
+		}), next.awaitTurn(w.ctx)
+	}})
+	err = c.tls.Handshake() //nolint:noctx // establish closes the socket when its context ends.
+	return p, err
+}
+
+// greet answers even a hello that it refuses, so that both ends can log why.
+func (a *acceptor) greet(c *conn) error {
+	cluster := a.net.node.Config().ID
+	theirs, err := readHello(c.tls, cluster)
+	c.lane = theirs.lane
+	return errors.Join(err, hello{msg.Version, cluster, c.lane}.write(c.tls))
+}

@@ -1,0 +1,180 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// maxLinkConns bounds the connections that one link reads from.
+const maxLinkConns = 3
+
+var errReplaced = errors.New("newer connections have replaced it")
+
+// link is one lane to a member or a store, across its successive connections.
+//
+// It writes to the newest: a peer that dials again has given up on the last. It
+// closes none in favour of another, because two nodes that dial each other at
+// once would each close the other's choice. An unused one falls idle and ends.
+type link struct {
+	net  *Net
+	peer *peer
+	lane msg.Lane
+	// standing says that the link is dialled even when nothing waits for it.
+	standing bool
+
+	// current is the last of conns, or nil.
+	current atomic.Pointer[conn]
+
+	mu    sync.Mutex
+	conns []*conn
+	// waiting holds frames only while there is no connection.
+	waiting queue
+	// hurry is set while the dialling goroutine runs. It cuts its first pause short.
+	hurry context.CancelFunc
+}
+
+func (l *link) send(f frame) {
+	c := l.current.Load()
+	if c == nil {
+		c = l.hold(f)
+	}
+	if c != nil {
+		c.send(f)
+	}
+}
+
+// hold keeps f for the next connection, unless it finds and returns one.
+func (l *link) hold(f frame) *conn {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c := l.current.Load(); c != nil {
+		return c
+	}
+	if l.peer.ctx.Err() != nil {
+		l.net.stats.drop(dropLinkDown, 1)
+	} else if l.waiting.add(f) {
+		l.maybeDialLocked()
+		if l.hurry != nil {
+			l.hurry()
+		}
+	}
+	return nil
+}
+
+func (l *link) dropWaiting() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waiting.discard()
+}
+
+func (l *link) keepUp() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.maybeDialLocked()
+}
+
+func (l *link) wantsDialLocked() bool {
+	return len(l.conns) == 0 && (l.standing || l.waiting.size() > 0) && l.peer.ctx.Err() == nil
+}
+
+func (l *link) maybeDialLocked() {
+	if l.hurry == nil && l.wantsDialLocked() {
+		var unhurried context.Context
+		unhurried, l.hurry = context.WithCancel(l.peer.ctx)
+		l.net.wg.Go(func() { l.dialLoop(unhurried) }) // Net.maintain takes mu before it gives up its count.
+	}
+}
+
+// keepDialling reports whether to try again. If not, the dialling goroutine must end.
+func (l *link) keepDialling() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.wantsDialLocked() {
+		return true
+	}
+	l.hurry()
+	l.hurry = nil
+	return false
+}
+
+func (l *link) dialLoop(unhurried context.Context) {
+	t := &l.net.tuning
+	pause(unhurried, t.minBackoff+t.spreadPerPeer*time.Duration(len(l.net.peers.Load().byID)))
+	for backoff := t.minBackoff; l.keepDialling(); backoff = min(2*backoff, t.maxBackoff) {
+		c, err := l.net.dial(l.peer, l.lane)
+		if err == nil {
+			l.attach(c)
+			continue
+		}
+		l.dropWaiting()
+		if l.peer.ctx.Err() == nil {
+			l.net.stats.dialFailed(l.peer, err)
+		}
+		pause(l.peer.ctx, backoff)
+	}
+}
+
+// pause waits for a random time, from a quarter of limit up to it, or until ctx ends.
+func pause(ctx context.Context, limit time.Duration) {
+	timer := time.NewTimer(limit - rand.N(limit*3/4))
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+	case <-timer.C:
+	}
+}
+
+// attach adds a connection to the link, and starts the goroutine that reads it.
+func (l *link) attach(c *conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c.link = l
+	at := len(l.conns)
+	if at == 0 {
+		c.mu.Lock()
+		c.queue.buf, c.queue.borrowed = l.waiting.take()
+		c.health.waiting.Store(c.queue.size() > 0)
+		c.scheduleLocked(false)
+		c.mu.Unlock()
+	} else if last := l.conns[at-1]; last.senior && !c.senior && c.opened.Sub(last.opened) < l.net.tuning.handshakeTimeout {
+		at-- // Both dialled at once. This way both choose the same connection.
+	}
+	l.conns = slices.Insert(l.conns, at, c)
+	if len(l.conns) > maxLinkConns {
+		_ = l.conns[0].close(errReplaced)
+		l.conns = slices.Delete(l.conns, 0, 1)
+	}
+	l.current.Store(l.conns[len(l.conns)-1])
+	l.net.wg.Go(func() {
+		c.run(l.peer.ctx)
+		l.detach(c)
+	})
+}
+
+func (l *link) detach(c *conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.conns = slices.DeleteFunc(l.conns, func(other *conn) bool { return other == c })
+	if len(l.conns) > 0 {
+		l.current.Store(l.conns[len(l.conns)-1])
+		return
+	}
+	l.current.Store(nil)
+	l.maybeDialLocked()
+}
+
+func (l *link) appendConns(all []*conn) []*conn {
+	if l.current.Load() == nil {
+		return all
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return append(all, l.conns...)
+}

@@ -1,0 +1,94 @@
+package wire
+
+import (
+	"fmt"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// receiver is the reading side of a connection, and the one place where what a
+// peer sends is checked against its role.
+type receiver struct {
+	conn *conn
+	// batch holds messages of one sender, not yet handled.
+	batch []msg.Message
+	from  msg.Addr
+}
+
+func newReceiver(c *conn) *receiver { return &receiver{conn: c} }
+
+// run hands messages to the handler until the connection fails.
+func (r *receiver) run() error {
+	c := r.conn
+	reader := frameReader{source: c.tls, maxBody: maxMessageBytes(c.peer.Role())}
+	for {
+		frames, err := reader.read()
+		if err != nil {
+			return err
+		}
+		onlyPong := len(frames) == headerBytes && frameKind(frames[0]) == framePong
+		c.health.heard(!onlyPong)
+		c.health.handling.Store(true)
+		err = r.receive(frames)
+		c.health.handling.Store(false)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (r *receiver) receive(frames []byte) error {
+	defer r.deliver()
+	for len(frames) > 0 {
+		var f frame
+		if f, frames = cutFrame(frames); f.kind == framePing || f.kind == framePong {
+			continue
+		}
+		from, err := r.sender(f)
+		if err != nil {
+			return err
+		}
+		m, err := msg.Decode(f.encoded)
+		if err != nil {
+			return fmt.Errorf("%w: %w", errProtocol, err)
+		}
+		if !msg.Allowed(from.Node.Role(), m) {
+			return fmt.Errorf("%w: a %s may not send %T", errProtocol, from.Node.Role(), m)
+		}
+		if f.kind == frameRelay {
+			// It has been checked, so it cannot cost us the connection onward.
+			r.conn.net.stats.relayed.Inc()
+			r.conn.net.sendFrame(f.node, msg.LaneOf(m), frame{kind: frameRelayed, node: from.Node, encoded: f.encoded})
+			continue
+		}
+		if from != r.from {
+			r.deliver()
+		}
+		r.from, r.batch = from, append(r.batch, m)
+	}
+	return nil
+}
+
+// sender says whose message a frame holds. A peer never names itself, and only
+// a store can name another.
+func (r *receiver) sender(f frame) (msg.Addr, error) {
+	peer, self := r.conn.peer, r.conn.net.node.Self.Role
+	switch {
+	case f.kind == frameMessage:
+		return msg.To(peer), nil
+	case f.kind == frameRelay && self == cell.RoleStore && relayable(peer.Role(), f.node.Role()):
+		return msg.To(peer), nil
+	case f.kind == frameRelayed && peer.Role() == cell.RoleStore && relayable(f.node.Role(), self):
+		return msg.Addr{Node: f.node, Via: peer}, nil
+	}
+	return msg.Addr{}, fmt.Errorf("%w: a %s may not send a %s a frame of kind %d for node %d", errProtocol, peer.Role(), self, f.kind, f.node)
+}
+
+func (r *receiver) deliver() {
+	if len(r.batch) > 0 {
+		r.conn.net.handle(r.from, r.batch)
+		clear(r.batch)
+		r.batch = r.batch[:0]
+	}
+}

@@ -1,0 +1,208 @@
+// Package wire carries messages between nodes, over mutual TLS.
+//
+// A message is delivered at most once. It may be dropped, and it may overtake
+// another when a connection is replaced. Nothing is ever sent again here: the
+// protocols above know what is still worth repeating.
+//
+// Each pair of nodes has a connection for each lane that it uses. Of two members
+// or stores either may dial, and the one with the higher id keeps up the lanes
+// that a failover needs. Gateways only dial. The node that accepts one gives it
+// a guest id, which lasts as long as the connection.
+//
+// Locks are taken in the order Net.guestsMu, link.mu, conn.mu, socket.mu. None is
+// held across I/O or a call of the handler.
+package wire
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/node"
+)
+
+// Handler takes the messages of one read from one sender, whose role is proved.
+// It may keep the messages but not the slice. Connections call it concurrently,
+// and each reads nothing more until it returns. It may call Send, but not Close.
+type Handler func(from msg.Addr, batch []msg.Message)
+
+// Net is one node's connections.
+type Net struct {
+	node   *node.Node
+	handle Handler
+	tuning tuning
+	stats  *stats
+
+	peers atomic.Pointer[directory]
+
+	guestsMu sync.RWMutex
+	guests   map[cell.NodeID]*conn
+	// lastGuest starts at random, so that an answer still being relayed to a
+	// guest of this node's last life does not reach another gateway.
+	lastGuest cell.NodeID
+
+	// Guests have a budget of their own, so they cannot crowd out replication.
+	guestBudget, peerBudget budget
+
+	ctx  context.Context //nolint:containedctx // It is the Net's lifetime, and Send starts dials.
+	stop context.CancelFunc
+	wg   sync.WaitGroup
+}
+
+// Start is New and then Serve, for a handler that does not use the Net.
+func Start(n *node.Node, handle Handler) (*Net, error) {
+	w := New(n)
+	if err := w.Serve(handle); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+// New returns a Net that drops what it is given until Serve is called.
+func New(n *node.Node) *Net {
+	w := &Net{node: n, tuning: tuningFor(n.Self.Role), guests: make(map[cell.NodeID]*conn), lastGuest: cell.NodeID(rand.Uint32())}
+	w.stats = newStats(n)
+	w.peers.Store(new(directory))
+	w.guestBudget.free.Store(guestBudgetBytes)
+	w.peerBudget.free.Store(peerBudgetBytes)
+	w.ctx, w.stop = context.WithCancel(context.Background())
+	return w
+}
+
+// Serve starts to accept and dial, and returns at once. It may call handle
+// before it returns. If it succeeds, the caller must Close the Net.
+func (w *Net) Serve(handle Handler) error {
+	w.handle = handle
+	var listener net.Listener
+	if !w.isGateway() {
+		var err error
+		if listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(w.ctx, "tcp", w.node.Self.ListenAddress()); err != nil {
+			return fmt.Errorf("listen for other nodes: %w", err)
+		}
+	}
+	changed := w.node.Changed()
+	w.updatePeers()
+	w.wg.Go(func() { w.maintain(changed) })
+	if listener != nil {
+		w.wg.Go(func() { w.accept(listener) })
+	}
+	return nil
+}
+
+// Close writes what it can without waiting, and ends every connection. When it
+// returns, no handler is running. Later sends are dropped.
+func (w *Net) Close() error {
+	for _, c := range w.connections(nil) {
+		c.flushEarly()
+	}
+	w.stop()
+	w.wg.Wait()
+	w.stats.unregister()
+	return nil
+}
+
+// Send encodes m and starts it on its way, or drops it. It never waits for the
+// network, and is safe from any goroutine.
+func (w *Net) Send(to msg.Addr, m msg.Message) { w.route(to, msg.LaneOf(m), frame{message: m}) }
+
+// SendAll sends m to many, and encodes it once. It leaves the writing to other
+// goroutines, so that 2,000 system calls do not hold up the caller.
+func (w *Net) SendAll(to []msg.Addr, m msg.Message) {
+	lane, f := msg.LaneOf(m), frame{encoded: msg.Encode(nil, m), background: true}
+	for _, addr := range to {
+		w.route(addr, lane, f)
+	}
+}
+
+func (w *Net) route(to msg.Addr, lane msg.Lane, f frame) {
+	if to.Via == 0 || to.Via == to.Node || to.Via == w.node.Self.ID {
+		w.sendFrame(to.Node, lane, f)
+		return
+	}
+	if to.Via.Role() != cell.RoleStore || !relayable(w.node.Self.Role, to.Node.Role()) {
+		w.stats.drop(dropNoRoute, 1)
+		return
+	}
+	f.kind, f.node = frameRelay, to.Node
+	w.sendFrame(to.Via, lane, f)
+}
+
+// relayable reports whether a store passes messages on between these roles. A
+// relay could forge what it passes on, so it never speaks for a controller.
+func relayable(from, to cell.Role) bool {
+	return from == cell.RoleStore && to != cell.RoleController || from == cell.RoleGateway && to == cell.RoleStore
+}
+
+func (w *Net) sendFrame(to cell.NodeID, lane msg.Lane, f frame) {
+	if p := w.peers.Load().byID[to]; p != nil {
+		p.links[lane].send(f)
+	} else if c := w.guest(to); c != nil && lane == msg.LaneMain {
+		c.send(f)
+	} else {
+		w.stats.drop(dropNoRoute, 1)
+	}
+}
+
+// Up reports whether there is a connection on LaneMain to a node or a guest. It
+// stays true for the first seconds of a silent cut.
+func (w *Net) Up(id cell.NodeID) bool {
+	if p := w.peers.Load().byID[id]; p != nil {
+		return p.links[msg.LaneMain].current.Load() != nil
+	}
+	return w.guest(id) != nil
+}
+
+// GuestSite returns the site of a gateway that is connected to this node.
+func (w *Net) GuestSite(id cell.NodeID) (cell.Site, bool) {
+	if c := w.guest(id); c != nil {
+		return c.site, true
+	}
+	return 0, false
+}
+
+func (w *Net) isGateway() bool { return w.node.Self.Role == cell.RoleGateway }
+
+func (w *Net) guest(id cell.NodeID) *conn {
+	w.guestsMu.RLock()
+	defer w.guestsMu.RUnlock()
+	return w.guests[id]
+}
+
+// addGuest gives c the next free guest id. One comes round again only after four
+// billion connections.
+func (w *Net) addGuest(c *conn) {
+	w.guestsMu.Lock()
+	defer w.guestsMu.Unlock()
+	for {
+		if w.lastGuest = max(w.lastGuest+1, cell.FirstGuest); w.guests[w.lastGuest] == nil {
+			c.peer, w.guests[w.lastGuest] = w.lastGuest, c
+			return
+		}
+	}
+}
+
+func (w *Net) removeGuest(c *conn) {
+	w.guestsMu.Lock()
+	defer w.guestsMu.Unlock()
+	delete(w.guests, c.peer)
+}
+
+// connections appends every open connection to all.
+func (w *Net) connections(all []*conn) []*conn {
+	for _, p := range w.peers.Load().byID {
+		for i := range p.links {
+			all = p.links[i].appendConns(all)
+		}
+	}
+	w.guestsMu.RLock()
+	defer w.guestsMu.RUnlock()
+	for _, c := range w.guests {
+		all = append(all, c)
+	}
+	return all
+}
