@@ -76,12 +76,12 @@ func (d *draft) check() error {
 		return refuse(CodeInvalid, "unknown operation %q", d.Op)
 	case !plainText(d.By) || !plainText(d.Reason):
 		return refuse(CodeInvalid, "a name or a reason is at most %d bytes of text on one line", maxTextBytes)
-	case d.Request.Cell == nil && (d.IfEpoch != 0 || d.Op == OpMove || d.Op == OpForce):
+	case d.Cell == nil && (d.IfEpoch != 0 || d.Op == OpMove || d.Op == OpForce):
 		return refuse(CodeInvalid, "name a cell")
 	case !d.state.Started() && d.Op != OpRecover && d.Op != OpRetire:
 		return refuse(CodeNotNow, "the controller has no records yet")
 	case d.IfEpoch != 0 && d.record().Epoch != d.IfEpoch:
-		return refuse(CodeWrongEpoch, "cell %d is in epoch %d, not %d", *d.Request.Cell, d.record().Epoch, d.IfEpoch)
+		return refuse(CodeWrongEpoch, "cell %d is in epoch %d, not %d", *d.Cell, d.record().Epoch, d.IfEpoch)
 	}
 	return nil
 }
@@ -99,8 +99,8 @@ func (d *draft) redirected() []cell.ID {
 	for _, r := range d.state.records {
 		target := d.next.target(d.topology, r.Cell)
 		// Asking again for what is under way lists what is left of it.
-		asked := target != d.target(r.Cell) || d.state.asked[r.Cell] != "" && d.Request.Cell == nil ||
-			d.Op == OpRebalance || sameValue(d.Request.Cell, &r.Cell)
+		asked := target != d.target(r.Cell) || d.state.asked[r.Cell] != "" && d.Cell == nil ||
+			d.Op == OpRebalance || sameValue(d.Cell, &r.Cell)
 		if asked && target != place.Of(r) {
 			ids = append(ids, r.Cell)
 		}
@@ -108,7 +108,7 @@ func (d *draft) redirected() []cell.ID {
 	return ids
 }
 
-func (d *draft) record() cell.Record { return d.state.Record(*d.Request.Cell) }
+func (d *draft) record() cell.Record { return d.state.Record(*d.Cell) }
 
 func (d *draft) say(format string, args ...any) { d.summary = fmt.Sprintf(format, args...) }
 
@@ -241,7 +241,7 @@ func (d *draft) restore() error {
 
 // setMode gives the named store a mode, and spreads the cells anew.
 func (d *draft) setMode(mode Mode) (*store, error) {
-	s, err := d.namedStore(d.Request.Store)
+	s, err := d.namedStore(d.Store)
 	if err != nil {
 		return nil, err
 	}
@@ -306,7 +306,7 @@ func (d *draft) rebalance() error {
 
 // scope returns what the request names, and that in words.
 func (d *draft) scope() (Scope, string, error) {
-	switch id := d.Request.Cell; {
+	switch id := d.Cell; {
 	case id != nil && d.Site != "":
 		return Scope{}, "", refuse(CodeInvalid, "name a cell or a site, not both")
 	case id != nil:

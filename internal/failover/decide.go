@@ -19,8 +19,9 @@ const (
 	openFor = 500 * time.Millisecond
 	// tendEvery is how often the moves that can wait are looked at.
 	tendEvery = 50 * time.Millisecond
-	// firstBootWait is how long a new cluster waits for its last stores.
-	firstBootWait = 10 * time.Second
+	// A new cluster waits at least firstBootLeast, for stores to show any
+	// records that they have, and up to firstBootMost for its last stores.
+	firstBootLeast, firstBootMost = 300 * time.Millisecond, 10 * time.Second
 )
 
 // leadership is what a leader remembers between decisions. Losing it costs only
@@ -234,7 +235,8 @@ func (d *round) storesGathered() bool {
 	if d.majorityAt == nil {
 		d.majorityAt = new(d.clock)
 	}
-	return absent == 0 || d.clock-*d.majorityAt >= firstBootWait
+	waited := d.clock - *d.majorityAt
+	return absent == 0 && waited >= firstBootLeast || waited >= firstBootMost
 }
 
 // absentStores lists the stores that are neither up nor retired.

@@ -83,8 +83,8 @@ func keptByForce(r *msg.Report) cell.Mark {
 // forcedCopy returns the named sealed copy, or else the one that keeps the most.
 // An empty copy must be asked for by name.
 func (d *draft) forcedCopy(r cell.Record) (*store, *msg.Report, error) {
-	if d.Request.Store != "" {
-		s, err := d.namedStore(d.Request.Store)
+	if d.Store != "" {
+		s, err := d.namedStore(d.Store)
 		if err != nil {
 			return nil, nil, err
 		}

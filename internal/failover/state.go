@@ -140,13 +140,9 @@ func (s *State) Started() bool { return s.records[0].Epoch > 0 }
 // Record returns a cell's record, whose epoch is zero until the state has Started.
 func (s *State) Record(id cell.ID) cell.Record { return s.records[id] }
 
-// Records returns a copy of every record, by cell, or nil until the state has Started.
-func (s *State) Records() []cell.Record {
-	if !s.Started() {
-		return nil
-	}
-	return slices.Clone(s.records[:])
-}
+// Records returns a copy of every record, by cell. It is a whole table even before
+// the state has Started: a store answers only that with its own later records.
+func (s *State) Records() []cell.Record { return slices.Clone(s.records[:]) }
 
 // Mode returns what operators have said of a store.
 func (s *State) Mode(store cell.NodeID) Mode { return s.settings.mode(store) }

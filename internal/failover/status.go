@@ -97,6 +97,9 @@ func (d *round) settled(r cell.Record) bool {
 	if spare := d.store(r.Spare); r.State != cell.Serving || spare.up() && !spare.hasCopy(r.Cell) {
 		return false
 	}
+	if d.firstFault(r.Cell, r.Home, r.Standby).cause != "" {
+		return false
+	}
 	// With two of its three sites evacuated, a cell has to borrow a store.
 	if standby := d.store(target.Standby); standby != d.nobody && d.state.Evacuated(standby.Site) {
 		return d.welcome(d.store(at.Home)) && d.welcome(d.store(at.Standby))

@@ -156,7 +156,7 @@ func (d *Detector) advance(now time.Duration) {
 	}
 	d.now = now
 	if step > maxStep {
-		d.stalls.Note(now, min(step, maxSitePatience/2))
+		d.stalls.Note(now, min(step, minStorePatience))
 		step = maxStep
 	}
 	if d.hearsMajority(deafAfter) {
@@ -177,11 +177,12 @@ func (d *Detector) hearsMajority(within time.Duration) bool {
 
 // patience is the silence allowed to a stream. This member's own stalls count
 // because what stalls it, such as a shared machine, may stall the sender next.
+// They at most double the wait: the length of a shared stall is off the clock.
 func (d *Detector) patience(s *stream, least, most time.Duration) time.Duration {
 	if !s.heard {
 		return startPatience
 	}
-	return min(max(least, 2*s.gaps.At(d.now), 2*d.stalls.At(d.now)), most)
+	return min(max(least, 2*s.gaps.At(d.now), 2*min(d.stalls.At(d.now), least)), most)
 }
 
 // Patience returns the silence after which this member would suspect a site.

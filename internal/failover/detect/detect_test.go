@@ -26,11 +26,11 @@ var cases = []struct {
 	within time.Duration
 }{
 	{"calm", calm, 300 * ms},
-	{"loss", conditions{storesPerSite: 1, delayScale: 1, loss: 0.02, jitter: 20 * ms}, 800 * ms},
-	{"loss and stalls", conditions{storesPerSite: 1, delayScale: 1, loss: 0.02, jitter: 20 * ms, stall: 150 * ms, stallEvery: time.Second}, 1500 * ms},
-	{"loss, stalls and twice the delay", conditions{storesPerSite: 1, delayScale: 2, loss: 0.02, jitter: 20 * ms, stall: 150 * ms, stallEvery: time.Second}, 2000 * ms},
-	{"loss and stalls with four stores a site", conditions{storesPerSite: 4, delayScale: 1, loss: 0.02, jitter: 20 * ms, stall: 150 * ms, stallEvery: time.Second}, 1000 * ms},
-	{"laptop", conditions{storesPerSite: 1, delayScale: 1, jitter: 5 * ms, stall: 120 * ms, stallEvery: 500 * ms, freeze: time.Second}, 4000 * ms},
+	{"loss", conditions{storesPerSite: 1, delayScale: 1, loss: 0.02, jitter: 20 * ms}, 600 * ms},
+	{"loss and stalls", conditions{storesPerSite: 1, delayScale: 1, loss: 0.02, jitter: 20 * ms, stall: 150 * ms, stallEvery: time.Second}, 700 * ms},
+	{"loss, stalls and twice the delay", conditions{storesPerSite: 1, delayScale: 2, loss: 0.02, jitter: 20 * ms, stall: 150 * ms, stallEvery: time.Second}, 900 * ms},
+	{"loss and stalls with four stores a site", conditions{storesPerSite: 4, delayScale: 1, loss: 0.02, jitter: 20 * ms, stall: 150 * ms, stallEvery: time.Second}, 700 * ms},
+	{"laptop", conditions{storesPerSite: 1, delayScale: 1, jitter: 5 * ms, stall: 120 * ms, stallEvery: 500 * ms, freeze: time.Second}, 1500 * ms},
 }
 
 func TestNoFalseVerdict(t *testing.T) {
