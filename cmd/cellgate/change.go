@@ -146,6 +146,7 @@ func commandGroup(use, short string, commands ...*cobra.Command) *cobra.Command 
 		}
 		return cmd.Help()
 	}}
+	group.FParseErrWhitelist.UnknownFlags = true // They are the misspelt command's.
 	group.AddCommand(commands...)
 	return group
 }

@@ -77,6 +77,9 @@ func printStatus(w io.Writer, s *admin.Status) {
 }
 
 func describeCells(s *admin.Status) string {
+	if s.Cells[0].Epoch == 0 {
+		return "the controller has no records"
+	}
 	var parts []string
 	for state := cell.Serving; state <= cell.Open; state++ {
 		if n := s.Count(state); n > 0 || state == cell.Serving {

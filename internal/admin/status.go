@@ -174,7 +174,7 @@ type Hold struct {
 // Operation is unfinished work on cells that take writes.
 type Operation struct {
 	// Kind is "evacuate" or "drain", with its Target, or "move", which counts all
-	// the cells that are not where they belong.
+	// the cells that are on their way to a store that is up.
 	Kind   string `json:"kind"`
 	Target string `json:"target"`
 	// Remaining is the number of cells still to be changed.

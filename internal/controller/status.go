@@ -210,7 +210,8 @@ func operations(s *admin.Status) []admin.Operation {
 	}
 	astray := 0
 	for _, c := range s.Cells {
-		if c.State.Active() && !c.Settled && c.Wanted != (admin.Placement{Home: c.HomeStore, Standby: c.StandbyStore, Spare: c.SpareStore}) {
+		if c.State.Active() && !c.Settled && c.Wait != failover.WaitStore &&
+			c.Wanted != (admin.Placement{Home: c.HomeStore, Standby: c.StandbyStore, Spare: c.SpareStore}) {
 			astray++
 		}
 	}

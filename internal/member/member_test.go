@@ -94,7 +94,11 @@ func (c *cluster) deliver(l letter) {
 	case l.to.Role() == cell.RoleController:
 		c.members[to.Site].Step(c.now, msg.To(l.from), l.message)
 	default:
-		for _, r := range l.message.(*msg.Records).Records {
+		records := l.message.(*msg.Records).Records
+		if own := c.stores[to.Site]; len(records) == cell.Count && records[0].Epoch < own[0].Epoch {
+			c.mail = append(c.mail, letter{l.to, l.from, &msg.Records{Records: own[:]}})
+		}
+		for _, r := range records {
 			key := [2]uint64{uint64(r.Cell), uint64(r.Epoch)}
 			if earlier, ok := c.published[key]; ok && earlier != r {
 				c.t.Fatalf("two records were published with one epoch: %+v and %+v", earlier, r)
@@ -220,7 +224,6 @@ func TestLostRecordsStopTheLeaderUntilARecovery(t *testing.T) {
 	if c.leader().state.Started() {
 		t.Fatal("the leader began again from epoch 1")
 	}
-	c.leader().Step(c.now, msg.To(storeAt(0)), &msg.Records{Records: c.stores[0][:]})
 	if err := c.change(c.leader(), failover.Request{Op: failover.OpRecover}, false); err != nil {
 		t.Fatal(err)
 	}

@@ -36,7 +36,7 @@ func (m machine) Restore(snapshot []byte) error {
 	if err := m.state.Restore(snapshot); err != nil {
 		return err
 	}
-	m.publish(m.state.Records())
+	m.publish(m.table())
 	return nil
 }
 
@@ -63,11 +63,21 @@ func (m *Member) publish(records []cell.Record) {
 func (m *Member) answer(s *subscribers, message func([]cell.Record) msg.Message) {
 	level, differing := s.due()
 	if len(differing) > 0 {
-		m.cfg.Send(differing, message(m.state.Records()))
+		m.cfg.Send(differing, message(m.table()))
 	}
 	if len(level) > 0 {
 		m.cfg.Send(level, message(nil))
 	}
+}
+
+// table returns a record for every cell, of epoch zero if it has none. That shows
+// a store what a member has lost, and the store then sends its own.
+func (m *Member) table() []cell.Record {
+	records := make([]cell.Record, cell.Count)
+	for id := range records {
+		records[id] = m.state.Record(cell.ID(id))
+	}
+	return records
 }
 
 func recordsMessage(records []cell.Record) msg.Message { return &msg.Records{Records: records} }

@@ -1,0 +1,22 @@
+# Pushing routes without slowing the controller
+
+A member may have 400 to 2,000 gateways and one core, and the same loop hears the beats on which a
+verdict rests. Each gateway subscribes once a second and again after each change, so a failover
+brings 2,000 pushes and 2,000 confirmations just when the loop matters most.
+
+These choices were reasoned, not measured against their alternatives:
+
+- **Each member pushes what it applies,** instead of the leader pushing to all. The commit has to
+  cross the wide area anyway, and this way it crosses four times and not 1,600.
+- **Publish before the sync.** A committed entry is on three disks already, so a member's own sync
+  adds nothing to it.
+- **Gateways are written to outside the loop,** 64 at a time with a yield in between. Go would
+  otherwise run thousands of woken writers before the loop.
+- **Subscribes have their own queue, and are answered 100 to a tick.** A reconnecting fleet then
+  costs a bounded share of the core, and cannot displace a beat. 2,000 take 200 ms.
+- **Gateway counts ride on gossip,** so the leader's status covers the fleet without waiting for a
+  member that may be cut off.
+
+On a lab with 10 gateways, `cellgate status` showed 34 to 42 ms from a member's applying a change to
+the last confirmation, which includes the gateway's own wait before it confirms. With 2,000 gateways
+the logic has only been run on a simulated clock.
