@@ -31,3 +31,16 @@ whose deadline passes there gets 504, where one held at the gateway would have g
   `TestReadinessFollowsACutWhileIdle` holds `/readyz` to 2 s after a cut, over 50 seeds.
 - With no push, a gateway asks the cell's stores every 200 ms once the home is silent, which bounds what that adds to an
   outage to about 200 ms and a round trip (`internal/route/testdata/switch`).
+
+One run on a lab of 10 stores and 10 gateways, on the same machine at a load average of 100 to 200, so times and CPU are
+inflated:
+
+| What | Result |
+|---|---|
+| A write from e, sent as its home site a was cut | 200 after 0.51 s |
+| `/readyz` of an idle gateway in a | failed 1.1 s after the cut |
+| Writes across a cut link | 0.59 s for the first, then 0.17 s through a third site |
+| One gateway offered 15,000 requests/s | about 100 µs of CPU a request and 490 MiB resident; system calls were 37% of a profile, and `Submit` and `Receive` 8% |
+| An idle gateway, whole process | 2 to 3 ms of CPU a second, and 1.1 route queries |
+
+The aim of 15 to 20 µs a request was not shown by that run.
