@@ -49,7 +49,7 @@ func (c *Cluster) Credentials(n Node) (*pki.Credentials, error) {
 // nobody else. It returns nil if they serve plain HTTP.
 func (c *Cluster) ClientTLS() (*tls.Config, error) {
 	if c.PlainHTTP {
-		return nil, nil //nolint:nilnil // Nil is how HTTP clients are told to use no settings.
+		return nil, nil // Nil is how HTTP clients are told to use no settings.
 	}
 	bundle, err := pki.ReadBundle(c.CAFile())
 	if err != nil {

@@ -49,7 +49,7 @@ func parseSource(path string, text []byte) (*source, error) {
 		case errors.Is(err, io.EOF):
 			return s, nil
 		case err != nil:
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return nil, explainSyntax(path, text, err)
 		case isNull(document.Content[0]):
 		case s.root != nil:
 			return nil, s.errorAt(&document, "a second YAML document starts here; keep one")
@@ -57,6 +57,26 @@ func parseSource(path string, text []byte) (*source, error) {
 			s.root = document.Content[0]
 		}
 	}
+}
+
+// slips are causes of syntax errors that are hard to see, and that the library
+// does not name.
+var slips = []struct {
+	pattern *regexp.Regexp
+	cause   string
+}{
+	{regexp.MustCompile(`(?m)^ *\t`), "a tab indents this line; use spaces"},
+	{regexp.MustCompile("(?m)^[^#\n]*\u00a0"), "this line has a no-break space; use a plain one"},
+	{regexp.MustCompile("(?m)^```"), "this line is a Markdown fence; delete it"},
+}
+
+func explainSyntax(path string, text []byte, err error) error {
+	for _, slip := range slips {
+		if found := slip.pattern.FindIndex(text); found != nil {
+			return fmt.Errorf("%s:%d: %s (%w)", path, 1+bytes.Count(text[:found[0]], []byte("\n")), slip.cause, err)
+		}
+	}
+	return fmt.Errorf("%s: %w", path, err)
 }
 
 func (s *source) errorAt(n *yaml.Node, format string, args ...any) error {
@@ -89,7 +109,8 @@ func (s *source) fit(n *yaml.Node, t reflect.Type, what string) error {
 	if t.Kind() == reflect.Pointer {
 		t = t.Elem()
 	}
-	want, ok := "", false
+	var want string
+	var ok bool
 	switch {
 	case isNull(n):
 		return s.errorAt(n, "%s has no value", what)

@@ -47,7 +47,7 @@ func (l *lobby) enter(tcp net.Conn) (leave func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.waiting.Len() >= lobbySize {
-		_ = l.waiting.Remove(l.waiting.Front()).(net.Conn).Close() //nolint:forcetypeassert // The list holds nothing else.
+		_ = l.waiting.Remove(l.waiting.Front()).(net.Conn).Close() // The list holds nothing else.
 	}
 	place := l.waiting.PushBack(tcp)
 	return func() {
@@ -140,7 +140,7 @@ func (a *acceptor) authenticate(c *conn) (p *peer, err error) {
 			return err
 		}), next.awaitTurn(w.ctx)
 	}})
-	err = c.tls.Handshake() //nolint:noctx // establish closes the socket when its context ends.
+	err = c.tls.Handshake() // establish closes the socket when its context ends.
 	return p, err
 }
 

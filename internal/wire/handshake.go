@@ -73,7 +73,7 @@ func (w *Net) tlsConfig(admit func(pki.Identity) error) *tls.Config {
 		MinVersion:         tls.VersionTLS13,
 		Certificates:       []tls.Certificate{*credentials.Certificate},
 		ClientAuth:         tls.RequireAnyClientCert,
-		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection checks the chain and the name.
+		InsecureSkipVerify: true, // VerifyConnection checks the chain and the name.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			identity, err := credentials.Verify(state.PeerCertificates)
 			if err != nil {

@@ -24,7 +24,7 @@ type peer struct {
 	links    [msg.Lanes]link
 
 	// ctx ends when the peer leaves the configuration, or the Net closes.
-	ctx  context.Context //nolint:containedctx // It is the peer's lifetime.
+	ctx  context.Context // It is the peer's lifetime.
 	stop context.CancelFunc
 }
 

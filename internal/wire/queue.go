@@ -12,7 +12,7 @@ const maxPooledBytes = 2 << 20
 
 var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
-func getBuffer() *buffer { return buffers.Get().(*buffer) } //nolint:forcetypeassert // The pool holds nothing else.
+func getBuffer() *buffer { return buffers.Get().(*buffer) } // The pool holds nothing else.
 
 func (b *buffer) release() {
 	if cap(b.bytes) <= maxPooledBytes {

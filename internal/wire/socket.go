@@ -35,7 +35,7 @@ type socket struct {
 }
 
 func newSocket(c net.Conn) (*socket, error) {
-	raw, err := c.(syscall.Conn).SyscallConn() //nolint:forcetypeassert // It is always TCP.
+	raw, err := c.(syscall.Conn).SyscallConn() // It is always TCP.
 	if err != nil {
 		return nil, err
 	}

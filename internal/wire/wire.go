@@ -49,7 +49,7 @@ type Net struct {
 	// Guests have a budget of their own, so they cannot crowd out replication.
 	guestBudget, peerBudget budget
 
-	ctx  context.Context //nolint:containedctx // It is the Net's lifetime, and Send starts dials.
+	ctx  context.Context // It is the Net's lifetime, and Send starts dials.
 	stop context.CancelFunc
 	wg   sync.WaitGroup
 }

@@ -1,0 +1,311 @@
+package wire
+
+import (
+	"bytes"
+	"reflect"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/config/configtest"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+func (e *endpoint) expect(from msg.Addr, want msg.Message) {
+	e.t.Helper()
+	if got := e.next(); got.from != from || !bytes.Equal(msg.Encode(nil, got.message), msg.Encode(nil, want)) {
+		e.t.Fatalf("got %T from %v, want the %T sent from %v", got.message, got.from, want, from)
+	}
+}
+
+func TestMessagesReachEachRoleOnTheirLane(t *testing.T) {
+	c := newCluster(t)
+	member, a := c.start("a-controller"), c.start("a-store-1")
+	b := c.start("b-store-1")
+	for _, tc := range []struct {
+		from, to *endpoint
+		message  msg.Message
+	}{
+		{b, a, &msg.Append{Seq: 1}},
+		{a, b, &msg.Append{Seq: 2, ToSpare: true}},
+		{a, b, &msg.Parcel{Body: bytes.Repeat([]byte("x"), msg.MaxBytes-16)}},
+		{b, a, &msg.SnapshotQuery{Cell: 3}},
+		{a, a, &msg.Receipt{Seq: 4}},
+		{a, member, &msg.Beat{Seq: 5}},
+		{member, b, &msg.Records{}},
+	} {
+		tc.from.Send(tc.to.addr, tc.message)
+		tc.to.expect(tc.from.addr, tc.message)
+		if tc.from.conn(tc.to.addr.Node, msg.LaneOf(tc.message)) == nil {
+			t.Errorf("%T did not use its own lane", tc.message)
+		}
+	}
+}
+
+func TestFailoverLinksComeUpUnasked(t *testing.T) {
+	c := newCluster(t)
+	gateway, b, a := c.start("c-gateway-1"), c.start("b-store-1"), c.start("a-store-1")
+	m2, m1 := c.start("b-controller"), c.start("a-controller")
+	eventually(t, "the links", func() bool {
+		return gateway.Up(a.addr.Node) && gateway.Up(b.addr.Node) && a.Up(b.addr.Node) && m1.Up(b.addr.Node) && m1.Up(m2.addr.Node) &&
+			a.conn(m2.addr.Node, msg.LaneBeat) != nil && m1.conn(m2.addr.Node, msg.LaneBeat) != nil
+	})
+	if gateway.Up(m1.addr.Node) || a.conn(b.addr.Node, msg.LaneBulk) != nil {
+		t.Error("a link that no failover needs was dialled")
+	}
+}
+
+func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
+	const senders, each = 8, 2000
+	c := newCluster(t)
+	store := c.start("a-store-1")
+	gateway := c.start("a-gateway-1")
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for s := range cell.ID(senders) {
+		wg.Go(func() {
+			for id := range uint64(each) {
+				gateway.Send(store.addr, &msg.Request{Cell: s, ID: id, Body: bytes.Repeat([]byte{byte(id)}, int(id%700))})
+			}
+		})
+	}
+	var kept []*msg.Request
+	var next [senders]uint64
+	for range senders * each {
+		r := store.next().message.(*msg.Request)
+		if r.ID != next[r.Cell] {
+			t.Fatalf("sender %d: got message %d, want %d", r.Cell, r.ID, next[r.Cell])
+		}
+		next[r.Cell]++
+		kept = append(kept, r)
+	}
+	for _, r := range kept {
+		if !bytes.Equal(r.Body, bytes.Repeat([]byte{byte(r.ID)}, int(r.ID%700))) {
+			t.Fatalf("a later read overwrote message %d", r.ID)
+		}
+	}
+}
+
+func TestGuests(t *testing.T) {
+	c := newCluster(t)
+	member := c.start("a-controller")
+	var gateways []*endpoint
+	var guests []msg.Addr
+	for site, name := range []string{"a-gateway-1", "b-gateway-1"} {
+		g := c.start(name)
+		g.Send(member.addr, &msg.Subscribe{})
+		from := member.next().from
+		if got, ok := member.GuestSite(from.Node); from.Node.Role() != cell.RoleGateway || !ok || int(got) != site {
+			t.Fatalf("%s appeared as %v in site %d", name, from, got)
+		}
+		gateways, guests = append(gateways, g), append(guests, from)
+	}
+	routes := &msg.Routes{Routes: []cell.Route{{Cell: 7, Epoch: 9}}}
+	member.SendAll(guests, routes)
+	for _, g := range gateways {
+		g.expect(member.addr, routes)
+	}
+
+	gateways[0].halt()
+	eventually(t, "the guest to go", func() bool { return !member.Up(guests[0].Node) })
+	c.start("a-gateway-1").Send(member.addr, &msg.Subscribe{})
+	if from := member.next().from; from == guests[0] || from == guests[1] {
+		t.Errorf("guest id %v was used again", from)
+	}
+	if member.Send(guests[0], routes); count(member.stats.dropped[dropNoRoute]) != 1 {
+		t.Error("a message to a departed guest was not counted as dropped")
+	}
+}
+
+func TestRelay(t *testing.T) {
+	c := newCluster(t)
+	home := c.start("a-store-1")
+	relay := c.start("b-store-1")
+	other, gateway := c.start("c-store-1"), c.start("d-gateway-1")
+	through := msg.Addr{Node: home.addr.Node, Via: relay.addr.Node}
+
+	gateway.Send(through, &msg.Request{ID: 1})
+	got := home.next()
+	if got.from.Node.Role() != cell.RoleGateway || got.from.Via != relay.addr.Node {
+		t.Fatalf("the request came from %v", got.from)
+	}
+	home.Send(got.from, &msg.Reply{ID: 1})
+	gateway.expect(through, &msg.Reply{ID: 1})
+
+	other.Send(through, &msg.Parcel{Seq: 2})
+	home.expect(msg.Addr{Node: other.addr.Node, Via: relay.addr.Node}, &msg.Parcel{Seq: 2})
+	if len(relay.inbox) > 0 {
+		t.Error("the relay's handler saw a message for another node")
+	}
+}
+
+func TestSilentCutIsNoticedAndHealed(t *testing.T) {
+	for _, sender := range []string{"b-store-1", "b-gateway-1"} {
+		t.Run(sender, func(t *testing.T) {
+			c := newCluster(t)
+			p := c.proxy("a-controller")
+			c.tune = func(t *tuning) { t.tick, t.silentTicks, t.handshakeTimeout = 10*time.Millisecond, 30, time.Second }
+			member := c.start("a-controller")
+			from := c.start(sender)
+			from.connect(member, msg.LaneMain)
+
+			p.cut()
+			from.Send(member.addr, &msg.Subscribe{Sum: 1})
+			eventually(t, "the cut to be noticed", func() bool { return !from.Up(member.addr.Node) })
+			before := count(from.stats.dropped[dropLinkDown])
+			from.Send(member.addr, &msg.Subscribe{Sum: 2})
+			eventually(t, "a dial to fail", func() bool { return count(from.stats.dropped[dropLinkDown]) > before })
+
+			p.isCut.Store(false)
+			eventually(t, "a message after the heal", func() bool {
+				from.Send(member.addr, &msg.Subscribe{Sum: 3})
+				return len(member.inbox) > 0
+			})
+			if got := member.next().message; !reflect.DeepEqual(got, &msg.Subscribe{Sum: 3}) {
+				t.Errorf("%+v, sent during the cut, came after it", got)
+			}
+		})
+	}
+}
+
+// tickUntil drives one connection's health by hand, and counts the ticks.
+func tickUntil(t *testing.T, c *conn, done func() bool) (ticks int) {
+	t.Helper()
+	for ; !done(); ticks++ {
+		if c.checkHealth(); ticks > 1000 {
+			t.Fatal("nothing came of 1,000 ticks")
+		}
+	}
+	return ticks
+}
+
+func (c *conn) failed() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.failure
+}
+
+func TestSignsOfLife(t *testing.T) {
+	c := newCluster(t)
+	c.tune = func(t *tuning) { t.tick, t.silentTicks = time.Hour, 4 }
+	store := c.start("a-store-1")
+	gateway := c.start("a-gateway-1")
+	gateway.Send(store.addr, &msg.Request{})
+	guest := store.next().from
+	near, far := gateway.conn(store.addr.Node, msg.LaneMain), store.guest(guest.Node)
+
+	// A request with no reply yet is answered with a sign of life, which ends there.
+	far.checkHealth()
+	eventually(t, "a pong", func() bool { return !near.health.waiting.Load() })
+	if near.health.owing.Load() {
+		t.Error("a pong calls for an answer")
+	}
+
+	// A store does not expect its reply to be confirmed.
+	store.Send(guest, &msg.Reply{})
+	gateway.next()
+	for range store.tuning.pingTicks {
+		far.checkHealth()
+	}
+	must(t, far.failed())
+
+	// An idle link is pinged, and closed if no answer comes.
+	eventually(t, "the handler to return", func() bool { return !near.health.handling.Load() })
+	if ticks := tickUntil(t, near, near.health.waiting.Load); ticks < gateway.tuning.pingTicks {
+		t.Errorf("an idle link was pinged after %d ticks", ticks)
+	}
+	if ticks := tickUntil(t, near, func() bool { return near.failed() != nil }); ticks != gateway.tuning.silentTicks+1 {
+		t.Errorf("a silent link was closed after %d ticks", ticks)
+	}
+}
+
+func TestSendNeverWaitsForAStuckPeer(t *testing.T) {
+	c := newCluster(t)
+	store := c.start("a-store-1")
+	gateway := c.start("a-gateway-1")
+	gateway.connect(store, msg.LaneMain)
+	body, sent := make([]byte, 20<<10), uint64(0)
+	for ; count(gateway.stats.dropped[dropQueueFull]) == 0; sent++ { // Nobody empties the inbox.
+		gateway.Send(store.addr, &msg.Request{ID: sent, Body: body})
+	}
+	for id := range sent - 1 {
+		store.expect(msg.To(store.connections(nil)[0].peer), &msg.Request{ID: id, Body: body})
+	}
+	eventually(t, "the budget to be repaid", func() bool { return gateway.peerBudget.free.Load() == peerBudgetBytes })
+}
+
+func TestQueuesShareABudget(t *testing.T) {
+	w := newCluster(t).start("a-gateway-1").Net
+	var shared budget
+	shared.free.Store(ownQueueBytes + 100)
+	large, small := frame{encoded: make([]byte, 2*ownQueueBytes)}, frame{kind: framePing}
+	first, second := queue{net: w, budget: &shared}, queue{net: w, budget: &shared}
+	if !first.add(large) || second.add(large) || !second.add(small) {
+		t.Fatal("want room for one large frame in all, and for a small one in each queue")
+	}
+	if first.discard(); !second.add(large) {
+		t.Error("the budget was not repaid")
+	}
+	if first.add(frame{encoded: make([]byte, MaxGatewayBytes+1)}) || count(w.stats.dropped[dropTooLarge]) != 1 {
+		t.Error("an oversize message was not dropped and counted")
+	}
+}
+
+func TestCloseWritesWhatWaits(t *testing.T) {
+	c := newCluster(t)
+	c.tune = func(t *tuning) { t.coalesce = time.Hour }
+	store := c.start("a-store-1")
+	gateway := c.start("a-gateway-1")
+	gateway.Send(store.addr, &msg.Request{ID: 1})
+	from := store.next().from
+	link := gateway.conn(store.addr.Node, msg.LaneMain)
+	eventually(t, "the first write to end", func() bool {
+		link.mu.Lock()
+		defer link.mu.Unlock()
+		return !link.busy
+	})
+	gateway.Send(store.addr, &msg.Request{ID: 2})
+	gateway.halt()
+	store.expect(from, &msg.Request{ID: 2})
+	gateway.Send(store.addr, &msg.Request{ID: 3}) // Dropped, and starts no goroutine.
+}
+
+// update runs Init again, keeping the ports that the test was given.
+func (c *cluster) update(stores int, changes config.Changes, running ...*endpoint) {
+	cfg, err := config.Update(configtest.Spec(stores, 1), c.cfg.KeyDir, changes)
+	must(c.t, err)
+	for i, n := range cfg.Nodes {
+		if _, known := c.cfg.Named(n.Name); !known {
+			cfg.Nodes[i].Address = configtest.FreeAddress(c.t)
+		}
+	}
+	c.cfg = cfg
+	must(c.t, cfg.Save(c.path))
+	for _, e := range running {
+		must(c.t, e.node.Reload())
+	}
+}
+
+func TestNewCertificatesAndStoresDropNothing(t *testing.T) {
+	c := newCluster(t)
+	a := c.start("a-store-1")
+	gateway := c.start("a-gateway-1")
+	gateway.Send(a.addr, &msg.Request{})
+	guest := a.next().from
+	for _, step := range []config.Changes{{NewCA: true}, {RenewCerts: true}, {RetireCA: true}} {
+		c.update(1, step, a, gateway)
+		gateway.Send(a.addr, &msg.Request{})
+		a.expect(guest, &msg.Request{}) // The same guest, so the same connection.
+	}
+
+	c.update(2, config.Changes{}, a, gateway)
+	added := c.start("a-store-2") // It trusts only the new CA.
+	eventually(t, "links to the added store", func() bool { return gateway.Up(added.addr.Node) && a.Up(added.addr.Node) })
+
+	c.update(1, config.Changes{}, a, gateway)
+	eventually(t, "the removed store to be refused", func() bool {
+		return !added.Up(a.addr.Node) && count(a.stats.failures.refused.count) > 0
+	})
+}
