@@ -60,7 +60,13 @@ type Topology struct {
 	SiteNames [Sites]string
 	// Nodes is sorted by id, so the members come first.
 	Nodes []Node
+	// Idle is how many of the highest cells never get a record. It is zero in a
+	// real cluster. The simulator runs a few cells, for many more seeds an hour.
+	Idle int
 }
+
+// Cells returns the number of cells in use.
+func (t *Topology) Cells() int { return Count - t.Idle }
 
 // Node looks a node up by id.
 func (t *Topology) Node(id NodeID) (Node, bool) {

@@ -207,13 +207,16 @@ func (b *Brain) Patience(site cell.Site) time.Duration { return b.detector.Patie
 // committed records, and need a recovery.
 func (b *Brain) Behind(state *State) int {
 	n := 0
-	for _, r := range state.records {
+	for _, r := range b.records(state) {
 		if b.behind(r) {
 			n++
 		}
 	}
 	return n
 }
+
+// records returns the records of the cells in use.
+func (b *Brain) records(state *State) []cell.Record { return state.records[:b.topology.Cells()] }
 
 // behind lets epoch 1 pass: a seeded store may know it, and no write precedes it.
 func (b *Brain) behind(r cell.Record) bool { return b.cells[r.Cell].epoch > max(r.Epoch, 1) }

@@ -51,7 +51,7 @@ func (c *chore) urgency() int {
 func (d *round) tend() {
 	var chores []chore
 	switching, builds := 0, make(map[cell.NodeID]int)
-	for id := range d.state.records {
+	for id := range d.records(d.state) {
 		r := &d.state.records[id]
 		switch {
 		case !r.State.Active():

@@ -31,6 +31,7 @@ type Liaison struct {
 	self     cell.Proc
 	send     func(msg.Addr, msg.Message)
 	interval time.Duration
+	cells    int
 
 	records [cell.Count]cell.Record
 	reports [cell.Count]msg.Report
@@ -43,7 +44,7 @@ type Liaison struct {
 
 // NewLiaison returns the Liaison of a store whose process has just started.
 func NewLiaison(self cell.Proc, t *cell.Topology, send func(msg.Addr, msg.Message)) *Liaison {
-	l := &Liaison{self: self, send: send, interval: beatInterval}
+	l := &Liaison{self: self, send: send, interval: beatInterval, cells: t.Cells()}
 	if len(t.Stores()) > fewStores*cell.Sites {
 		l.interval = pulseInterval
 	}
@@ -113,7 +114,7 @@ func (l *Liaison) Tick(now time.Duration, v Vitals) {
 	if beat.Whole = now >= l.wholeAt; beat.Whole {
 		l.wholeAt = now + wholeInterval
 	}
-	for i := range l.reports {
+	for i := range l.cells {
 		if r := &l.reports[i]; beat.Whole && l.matters(r) || l.urgent(r) {
 			r.Fetched = v.Fetched(r.Cell)
 			beat.Reports = append(beat.Reports, *r)
