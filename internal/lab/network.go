@@ -115,20 +115,13 @@ func (l *Lab) applySpec(ctx context.Context, spec *wan.Spec) error {
 	return each(ctx, SiteNames[:], func(ctx context.Context, site string) error {
 		p := l.process(proxyName(site))
 		if !p.running() {
-			// The spare thread keeps Go from taking the others' back in each
-			// system call.
-			if err := p.start(l.command(proxyThreads()+1, "lab", "proxy", "--dir", l.dir, site)); err != nil {
+			threads := proxyEffort(runtime.NumCPU()).Threads + 1
+			if err := p.start(l.command(threads, "lab", "proxy", "--dir", l.dir, site)); err != nil {
 				return err
 			}
 		}
 		return p.poll(ctx, func() error { return call(ctx, http.MethodPost, l.url(p.name, useControl)+reloadPath, "") })
 	})
-}
-
-// proxyThreads is the number of loops in each proxy.
-func proxyThreads() int {
-	const coresPerLoop = 12
-	return max(1, runtime.GOMAXPROCS(0)/coresPerLoop)
 }
 
 func proxyName(site string) string { return "wan-" + site }

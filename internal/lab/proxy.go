@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/lab/wan"
 )
@@ -15,13 +16,23 @@ import (
 // nothing, so only those who can write that file can change the network.
 const reloadPath = "/reload"
 
+// proxyEffort gives up some accuracy on a small machine, where every wake-up of
+// a proxy takes a core from a node.
+func proxyEffort(cores int) wan.Effort {
+	const coresPerThread, fewCores = 16, 8
+	if cores < fewCores {
+		return wan.Effort{Threads: 1, Tick: time.Millisecond}
+	}
+	return wan.Effort{Threads: max(1, cores/coresPerThread), Tick: 250 * time.Microsecond}
+}
+
 // RunProxy is the body of a site's proxy process. It returns when ctx ends.
 func (l *Lab) RunProxy(ctx context.Context, siteName string, log *slog.Logger) error {
 	site, err := parseSite(siteName)
 	if err != nil {
 		return err
 	}
-	proxy, err := wan.NewProxy(site, max(1, runtime.GOMAXPROCS(0)-1), log)
+	proxy, err := wan.NewProxy(site, proxyEffort(runtime.NumCPU()), log)
 	if err != nil {
 		return err
 	}

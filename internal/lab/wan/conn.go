@@ -76,7 +76,7 @@ func (e *end) wantsRead() bool {
 // read sends what the node has written on its way to the other end.
 func (e *end) read() {
 	buf := e.loop.buffer[:min(len(e.loop.buffer), e.peer.inbound.room())]
-	n, waited, err := e.loop.receiver.receive(e.fd, buf)
+	n, waited, err := receive(e.fd, buf)
 	now := clock.Now()
 	switch {
 	case wouldBlock(err):
@@ -137,7 +137,7 @@ func (e *end) next() (k kind, at time.Duration, ok bool) {
 
 func (e *end) write(now time.Duration) {
 	payload := e.inbound.arrived(now)
-	n, err := unix.Write(e.fd, payload)
+	n, err := write(e.fd, payload)
 	if err != nil && !wouldBlock(err) {
 		e.fail(now)
 		return

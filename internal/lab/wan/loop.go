@@ -4,7 +4,6 @@ import (
 	"container/heap"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
 
@@ -15,13 +14,9 @@ import (
 )
 
 const (
-	// tick is the shortest turn of a loop. A busy loop is woken once a tick,
-	// not twice for each packet. The price is that a packet may be delivered
-	// up to a tick late. It is never early.
-	tick = 125 * time.Microsecond
-	// lead is how early a long sleep ends. A core that has been idle for long
-	// takes about that to wake, and one that has just run does not.
-	lead = 300 * time.Microsecond
+	// lazyTicks is how soon a delivery must be for the loop to sleep until then,
+	// deaf to its sockets. What arrives meanwhile is timed by its stamp.
+	lazyTicks = 4
 	// maxSleep is the longest that a loop waits with nothing scheduled.
 	maxSleep = time.Minute
 	// readBytes is the most that one socket is read in a turn.
@@ -32,6 +27,7 @@ const (
 // be simpler, but an idle Go process sleeps in whole milliseconds.
 type loop struct {
 	poller poller
+	tick   time.Duration
 	wake   [2]int // a pipe that interrupts the poller
 
 	// mu is held through each turn, so that whoever takes it finds no write
@@ -41,12 +37,11 @@ type loop struct {
 	sockets  map[int]*end
 	schedule schedule
 	buffer   []byte
-	receiver receiver
 	stopped  bool
 }
 
-func newLoop(p poller) (*loop, error) {
-	l := &loop{poller: p, spec: &Spec{}, sockets: map[int]*end{}, buffer: make([]byte, readBytes)}
+func newLoop(p poller, tick time.Duration) (*loop, error) {
+	l := &loop{poller: p, tick: tick, spec: &Spec{}, sockets: map[int]*end{}, buffer: make([]byte, readBytes)}
 	if err := unix.Pipe(l.wake[:]); err != nil {
 		p.close()
 		return nil, fmt.Errorf("make a pipe: %w", err)
@@ -88,8 +83,6 @@ func (l *loop) stop() { l.do(func(time.Duration) { l.stopped = true }) }
 
 // run turns the loop until it is stopped.
 func (l *loop) run() {
-	runtime.LockOSThread() // The thread ends with the loop, and its settings too.
-	sharpenTimers()
 	var ready []event
 	for {
 		start := clock.Now()
@@ -97,12 +90,10 @@ func (l *loop) run() {
 		if !ok {
 			return
 		}
-		if rest := start + tick - clock.Now(); rest > 0 {
-			sleep(rest)
-		}
-		timeout := max(0, next-clock.Now())
-		if timeout > 3*lead {
-			timeout -= lead
+		timeout := max(next, start+l.tick) - clock.Now()
+		if timeout <= lazyTicks*l.tick {
+			sleep(timeout)
+			timeout = 0
 		}
 		var err error
 		ready, err = l.poller.wait(timeout, ready[:0])

@@ -58,7 +58,7 @@ func (p *portablePoller) wait(timeout time.Duration, events []event) ([]event, e
 		p.fds = append(p.fds, unix.PollFd{Fd: int32(fd), Events: int16(want.pollBits())})
 	}
 	p.mu.Unlock()
-	// Rounding down leaves the last millisecond to the loop's ticks.
+	// Rounding down leaves the last millisecond to the loop's own sleep.
 	_, err := unix.Poll(p.fds, int(timeout.Milliseconds()))
 	for _, fd := range p.fds {
 		if fd.Revents != 0 {

@@ -28,18 +28,27 @@ type Proxy struct {
 	accepting, looping sync.WaitGroup
 }
 
-// NewProxy starts a site's proxy on so many threads. It has no routes yet.
-func NewProxy(site cell.Site, threads int, log *slog.Logger) (*Proxy, error) {
-	return newProxy(site, threads, log, newPoller)
+// Effort trades a proxy's CPU against its accuracy.
+type Effort struct {
+	// Threads share the connections. The process needs one more in GOMAXPROCS.
+	Threads int
+	// Tick is the shortest time between a thread's deliveries. A packet may be
+	// that much late, and is never early.
+	Tick time.Duration
 }
 
-func newProxy(site cell.Site, threads int, log *slog.Logger, makePoller func() (poller, error)) (*Proxy, error) {
+// NewProxy starts a site's proxy. It has no routes yet.
+func NewProxy(site cell.Site, effort Effort, log *slog.Logger) (*Proxy, error) {
+	return newProxy(site, effort, log, newPoller)
+}
+
+func newProxy(site cell.Site, effort Effort, log *slog.Logger, makePoller func() (poller, error)) (*Proxy, error) {
 	p := &Proxy{site: site, log: log, listeners: map[Route]*net.TCPListener{}}
-	for range threads {
+	for range effort.Threads {
 		poller, err := makePoller()
 		var l *loop
 		if err == nil {
-			l, err = newLoop(poller)
+			l, err = newLoop(poller, effort.Tick)
 		}
 		if err != nil {
 			p.Close()

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -46,29 +44,4 @@ func dialSocket(to netip.AddrPort) (int, error) {
 		return 0, err
 	}
 	return fd, nil
-}
-
-// stampArrivals asks the kernel to note when bytes reach a socket. Their delay
-// then runs from that moment, however long the loop took to read them.
-func stampArrivals(fd int) {
-	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1) // Only accuracy depends on it.
-}
-
-// maxWaited bounds the trust in a stamp, which is from the wall clock.
-const maxWaited = 10 * time.Millisecond
-
-// receiver is room for the control message that carries a stamp.
-type receiver struct {
-	header unix.Cmsghdr
-	stamp  unix.Timeval
-}
-
-// receive reads a socket, and says how long the last byte read had waited.
-func (r *receiver) receive(fd int, buf []byte) (n int, waited time.Duration, err error) {
-	control := unsafe.Slice((*byte)(unsafe.Pointer(r)), unsafe.Sizeof(*r))
-	n, controlBytes, _, _, err := unix.Recvmsg(fd, buf, control, 0)
-	if err == nil && controlBytes == len(control) && r.header.Type == unix.SCM_TIMESTAMP {
-		waited = min(max(0, time.Since(time.Unix(r.stamp.Unix()))), maxWaited)
-	}
-	return n, waited, err
 }

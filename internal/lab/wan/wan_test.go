@@ -44,7 +44,7 @@ func newRig(t testing.TB, makePoller func() (poller, error)) *rig {
 	r.target, err = net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(anyPort))
 	must(t, err)
 	t.Cleanup(func() { _ = r.target.Close() })
-	r.proxy, err = newProxy(0, 1, slog.New(slog.DiscardHandler), makePoller)
+	r.proxy, err = newProxy(0, Effort{1, 250 * time.Microsecond}, slog.New(slog.DiscardHandler), makePoller)
 	must(t, err)
 	t.Cleanup(r.proxy.Close)
 	r.spec.Routes = []Route{{From: 0, To: 1, Listen: anyPort, Target: netip.MustParseAddrPort(r.target.Addr().String()), Push: true}}
