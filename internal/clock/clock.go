@@ -4,15 +4,13 @@ package clock
 import (
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/ferrowise/cellgate/internal/invariant"
 )
 
 // Now is the time since an arbitrary origin. It never jumps, and it runs
 // through a suspend: a home that slept must find its lease expired.
 func Now() time.Duration {
-	var ts unix.Timespec
-	invariant.Check(unix.ClockGettime(source, &ts) == nil, "the monotonic clock can be read")
+	ts, ok := read()
+	invariant.Check(ok, "the monotonic clock can be read")
 	return time.Duration(ts.Nano())
 }

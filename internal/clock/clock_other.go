@@ -4,5 +4,8 @@ package clock
 
 import "golang.org/x/sys/unix"
 
-// On macOS this clock, unlike the one Go uses, runs through sleep.
-const source = unix.CLOCK_MONOTONIC
+// read uses a clock that on macOS, unlike the one Go uses, runs through sleep.
+func read() (ts unix.Timespec, ok bool) {
+	err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &ts)
+	return ts, err == nil
+}
