@@ -1,0 +1,198 @@
+// Package sim runs a whole cluster in one goroutine, on a clock, a network and
+// disks that a seed decides.
+//
+// The controller members, the copies, the wallet and the gateways' routing are
+// the product's own pure cores. This package stands in for their drivers
+// (member.go, store.go, gateway.go), injects faults (faults.go, operator.go),
+// and watches from outside. The watchers see only what crosses a core's ports:
+// history.go checks records and logs, ledger.go the money, and client.go what
+// callers are told.
+//
+// Nothing here reads a real clock, ranges over a map or shares state between
+// runs, so a seed always gives the same run.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+)
+
+// reopenLimit is how long cells may take to serve once faults have stopped.
+const reopenLimit = 30 * time.Second
+
+// Violation is a broken promise.
+type Violation struct {
+	// Promise is the short name under which docs/simulator.md lists it.
+	Promise string
+	At      time.Duration
+	Detail  string
+}
+
+func (v *Violation) Error() string { return fmt.Sprintf("%s at %v: %s", v.Promise, v.At, v.Detail) }
+
+// Result describes a run.
+type Result struct {
+	// Violation is the first one, which ends the run, or nil.
+	Violation *Violation
+	Elapsed   time.Duration
+	// Reopen is how long it took, after the last fault, for every gateway to
+	// have a write acknowledged by every cell.
+	Reopen time.Duration
+	// Counts says how often each fault, move and answer occurred.
+	Counts map[string]int
+	// Digest sums up the time and place of every event.
+	Digest uint64
+}
+
+// Trace says where a run tells its story. The zero Trace is silent.
+type Trace struct {
+	To io.Writer
+	// Messages adds each message about a cell.
+	Messages bool
+}
+
+// world is one run.
+type world struct {
+	scenario
+	schedule
+	rand   *rand.Rand
+	trace  Trace
+	result Result
+
+	topology *cell.Topology
+	net      network
+	// nodes has the members, then the stores, then the gateways.
+	nodes    []*node
+	members  []*memberHost
+	stores   []*storeHost
+	gateways []*gatewayHost
+	// lastBoot makes boot ids rise, so that a fault can tell which came later.
+	lastBoot cell.BootID
+
+	histories []*history
+	moves     moves
+	books     books
+	clients   clients
+	faults    faults
+}
+
+// Run runs the cluster that a seed describes.
+func Run(seed uint64, trace Trace) (result Result) {
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace}
+	w.result.Counts = map[string]int{}
+	defer func() {
+		if cause := recover(); cause != nil {
+			v, ok := cause.(*Violation)
+			if !ok {
+				v = &Violation{"panic", w.now, fmt.Sprintf("%v\n%s", cause, debug.Stack())}
+			}
+			w.result.Violation = v
+		}
+		w.result.Elapsed = w.now
+		result = w.result
+	}()
+	w.scenario = w.drawScenario()
+	w.logf("seed %d: %v", seed, &w.scenario)
+	w.build()
+	w.play()
+	return w.result
+}
+
+func (w *world) build() {
+	w.topology = &cell.Topology{SiteNames: [...]string{"a", "b", "c", "d", "e"}, Idle: cell.Count - w.cells}
+	for site, name := range w.topology.SiteNames {
+		w.addMember(cell.Node{ID: cell.Member(cell.Site(site)), Name: name + "-ctl", Site: cell.Site(site)})
+	}
+	for i := range w.storesPerSite * cell.Sites {
+		site := cell.Site(i % cell.Sites)
+		w.addStore(cell.Node{ID: cell.FirstStore + cell.NodeID(i), Name: fmt.Sprint(w.topology.SiteNames[site], 1+i/cell.Sites), Site: site})
+	}
+	for _, n := range w.nodes {
+		w.topology.Nodes = append(w.topology.Nodes, n.Node)
+	}
+	for i, site := range w.rand.Perm(cell.Sites)[:gatewayCount] {
+		w.addGateway(cell.Node{ID: cell.FirstGuest + cell.NodeID(i), Name: w.topology.SiteNames[site] + "-gw", Site: cell.Site(site)})
+	}
+	for id := range w.cells {
+		w.histories = append(w.histories, newHistory(w, cell.ID(id)))
+	}
+	w.openBooks()
+	for _, n := range w.nodes {
+		w.after(w.upTo(200*time.Millisecond), n.start)
+	}
+}
+
+// play is the run's script: faults under load, and then proof of recovery.
+func (w *world) play() {
+	w.startClients()
+	if !w.faultsAtBoot {
+		w.await("the first boot", w.allServing)
+	}
+	w.startFaults()
+	w.runFor(w.faultTime)
+	w.stopFaults()
+	w.reopen(w.gateways)
+	w.await("a complete pair for every cell", w.allServing)
+	if w.lastCut {
+		w.loseSite()
+	}
+	w.clients.stopped = true
+	w.await("the settling of transfers", w.settled)
+	w.closeBooks()
+}
+
+// reopen demands an acknowledged write in every cell from each of the gateways.
+func (w *world) reopen(gateways []*gatewayHost) {
+	start := w.now
+	w.await("a write to every cell", w.probe(gateways))
+	w.result.Reopen = max(w.result.Reopen, w.now-start)
+}
+
+// loseSite cuts a site off while every pair is verified. The rest must carry on without it.
+func (w *world) loseSite() {
+	site := w.anySite()
+	heal := w.cut(w.atSite(site), w.awayFrom(site), bothWays)
+	w.logf("FAULT site %s is cut off until the cells reopen", w.topology.SiteNames[site])
+	w.count("fault: last cut")
+	w.reopen(slices.DeleteFunc(slices.Clone(w.gateways), func(g *gatewayHost) bool { return g.Site == site }))
+	heal()
+}
+
+func (w *world) allServing() bool {
+	return !slices.ContainsFunc(w.histories, func(h *history) bool {
+		r := h.latest
+		return r.State != cell.Serving || !w.verified(h.id, r.Home) || !w.verified(h.id, r.Standby)
+	})
+}
+
+func (w *world) await(what string, done func() bool) {
+	for limit := w.now + reopenLimit; !done(); w.runFor(50 * time.Millisecond) {
+		if w.now >= limit {
+			w.fail("stuck", "%v was not enough for %s:%s", reopenLimit, what, w.describeCells())
+		}
+	}
+	w.logf("done waiting for %s", what)
+}
+
+// fail ends the run.
+func (w *world) fail(promise, format string, args ...any) {
+	panic(&Violation{promise, w.now, fmt.Sprintf(format, args...)})
+}
+
+func (w *world) count(what string) { w.result.Counts[what]++ }
+
+func (w *world) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }
+
+func (w *world) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.rand.Int64N(int64(d) + 1))
+}
+
+func (w *world) anySite() cell.Site { return cell.Site(w.rand.IntN(cell.Sites)) }
+
+func pick[T any](w *world, from ...T) T { return from[w.rand.IntN(len(from))] }

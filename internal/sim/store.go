@@ -1,0 +1,205 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/internal/sim/memdisk"
+	"github.com/ferrowise/cellgate/internal/wallet"
+)
+
+// storeHost drives a store as package store does, and is its replica.Host.
+type storeHost struct {
+	*node
+	drive
+	group   *replica.Group
+	liaison *replica.Liaison
+	// copies is by cell, and nil while the process is down.
+	copies        []*copyDisk
+	leaving, full bool
+}
+
+func (w *world) addStore(id cell.Node) {
+	s := &storeHost{drive: drive{disk: &memdisk.Disk{}}}
+	s.node, w.stores = w.addNode(id, s), append(w.stores, s)
+	w.repeat(w.trimGap, s.tidy)
+}
+
+func (w *world) store(id cell.NodeID) *storeHost { return w.stores[id-cell.FirstStore] }
+
+// verified reports whether a copy is running under this boot id.
+func (w *world) verified(id cell.ID, p cell.Proc) bool {
+	copies := w.store(p.Store).copies
+	return copies != nil && copies[id].self == p
+}
+
+func (w *world) newBoot() cell.BootID {
+	w.lastBoot++
+	return w.lastBoot
+}
+
+func (s *storeHost) boot() {
+	self := cell.Proc{Store: s.ID, Boot: s.w.newBoot()}
+	var stored []replica.Stored
+	for _, h := range s.w.histories {
+		found := s.disk.Stored(h.id)
+		c := &copyDisk{Copy: s.disk.Copy(h.id), store: s, history: h, self: self, span: found.Saved.Log.Clone()}
+		found.Disk = c
+		s.copies, stored = append(s.copies, c), append(stored, found)
+		c.scrub()
+	}
+	s.liaison = replica.NewLiaison(self, s.w.topology, s.send)
+	s.group = replica.NewGroup(s.clock(), self, s, stored)
+	s.every(replica.TickInterval, s.beat)
+}
+
+func (s *storeHost) die() {
+	s.loseUnsynced()
+	s.group, s.liaison, s.copies, s.leaving = nil, nil, nil, false
+}
+
+func (s *storeHost) beat() {
+	s.liaison.Tick(s.clock(), replica.Vitals{
+		Stall: s.stall(), Full: s.full, Leaving: s.leaving,
+		Fetched: func(id cell.ID) uint64 { return s.copies[id].fetched() },
+	})
+}
+
+func (s *storeHost) receive(from msg.Addr, m msg.Message) {
+	switch v := m.(type) {
+	case *msg.Request:
+		if int(v.Cell) < s.w.cells {
+			m = s.w.histories[v.Cell].arrive(from.Node, v)
+		}
+	case *msg.Records, *msg.RouteQuery:
+		s.liaison.Step(from, m)
+	}
+	s.group.Step(s.clock(), from, m)
+}
+
+func (s *storeHost) flush() {
+	now := s.clock()
+	s.group.Tick(now)
+	for s.group.Flush(now) {
+		continue
+	}
+	if s.liaison.HasNews() {
+		s.beat()
+	}
+	s.maybeSync()
+}
+
+func (s *storeHost) Send(to msg.Addr, m msg.Message) {
+	switch v := m.(type) {
+	case *msg.Reply:
+		s.w.histories[v.Cell].reply(to.Node, v)
+		if to.Node == spy {
+			return
+		}
+	case *msg.Append:
+		s.copies[v.Cell].acts(v.Epoch)
+	case *msg.Ack:
+		s.copies[v.Cell].acts(v.Epoch)
+	}
+	s.send(to, m)
+}
+
+func (s *storeHost) Learned(r cell.Record) {
+	s.w.logf("%s learns cell %d epoch %d", s.Name, r.Cell, r.Epoch)
+	s.copies[r.Cell].record = r
+	s.liaison.Learned(r)
+}
+
+func (s *storeHost) Report(r msg.Report) {
+	s.copies[r.Cell].acts(r.Epoch)
+	s.liaison.Report(r)
+}
+
+func (s *storeHost) Route(id cell.ID) cell.Route { return s.liaison.Route(id) }
+
+func (s *storeHost) UnixMicro() int64 { return s.wall().UnixMicro() }
+
+func (s *storeHost) OpenMachine(id cell.ID, state kv.Reader) (replica.Machine, error) {
+	m, err := wallet.Open(id, state)
+	return watchedMachine{m, s.copies[id]}, err
+}
+
+func (s *storeHost) Damaged(id cell.ID, cause error) cell.BootID {
+	c := s.copies[id]
+	s.w.logf("%s discards cell %d: %v", s.Name, id, cause)
+	switch {
+	case errors.Is(cause, memdisk.ErrDamaged):
+		s.w.expose(s, c.history)
+	case !errors.Is(cause, replica.ErrDiverged) || c.history.forced == 0:
+		s.w.fail("diverged", "%s discards cell %d, which is neither damaged nor forced: %v", s.Name, id, cause)
+	}
+	s.w.count("copies discarded")
+	c.self.Boot = s.w.newBoot()
+	return c.self.Boot
+}
+
+// Fetch stands in for package backfill. A snapshot takes a random time, in
+// which anything may happen to the copy that asked for it.
+func (s *storeHost) Fetch(id cell.ID, from cell.NodeID, least cell.Position, _ bool) {
+	w, c, source := s.w, s.copies[id], s.w.store(from)
+	if c.fetching == from {
+		return
+	}
+	c.fetching = from
+	s.later(w.oneWay[s.Site][source.Site]+w.upTo(w.copyTime/4), func() {
+		theirs := source.disk.Copy(id)
+		if !w.reach(s.node, source.node) || theirs.Damaged || theirs.State().Mark.Position < least {
+			c.fetching = 0
+			return
+		}
+		snapshot, takes := theirs.Snapshot(), w.upTo(w.copyTime)
+		c.flowsUntil = max(c.flowsUntil, w.now+takes)
+		s.later(takes, func() {
+			c.fetching = 0
+			s.group.Install(s.clock(), id, snapshot)
+		})
+	})
+}
+
+func (c *copyDisk) fetched() uint64 {
+	return uint64(min(c.store.w.now, c.flowsUntil) / time.Millisecond)
+}
+
+// watchedMachine shows a cell's history each use of the wallet.
+type watchedMachine struct {
+	*wallet.Machine
+	at *copyDisk
+}
+
+func (m watchedMachine) Execute(tx kv.Tx, at replica.Stamp, tagged []byte) ([]byte, error) {
+	m.at.history.write(m.at, at.Mark)
+	a, body := m.at.history.untag(tagged)
+	result, err := m.Machine.Execute(tx, at, body)
+	if err == nil {
+		a.entry = at.Mark
+	}
+	return result, err
+}
+
+func (m watchedMachine) Query(state kv.Reader, tagged []byte) ([]byte, error) {
+	a, body := m.at.history.untag(tagged)
+	result, err := m.Machine.Query(state, body)
+	if err == nil {
+		m.at.history.read(m.at, a)
+	}
+	return result, err
+}
+
+func (m watchedMachine) Receive(tx kv.Tx, at replica.Stamp, from cell.ID, parcel []byte) ([]byte, error) {
+	m.at.history.write(m.at, at.Mark)
+	return m.Machine.Receive(tx, at, from, parcel)
+}
+
+func (m watchedMachine) Settle(tx kv.Tx, at replica.Stamp, from cell.ID, receipt []byte) error {
+	m.at.history.write(m.at, at.Mark)
+	return m.Machine.Settle(tx, at, from, receipt)
+}
