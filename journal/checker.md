@@ -42,7 +42,7 @@ to the one that processes share. At 300,000 requests/s the generator needs at le
 failed read for each request, but HTTPS would need a second engine; it was not built or measured.
 
 A generator that falls behind finds no idle connection, dials more, and falls further behind. On one core at 40,000 requests/s it dialled up to its limit
-of 16,000 connections and sent only 13,000 requests/s. Yielding before each dial helped little; a limit of 3,000 connections gave 38,000. So bench adds
+of 16,000 connections and sent only 13,000 requests/s. Yielding before each dial helped little, and on a busy machine it put the schedule seconds behind, so it was taken out; with a limit of 3,000, and 50,000 offered, it sent 38,000. So bench adds
 processes early and bounds the connections to each gateway, and drops and late sends are always printed.
 
 ## Choices that affect the figures

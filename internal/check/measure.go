@@ -82,11 +82,14 @@ func (c *cellCheck) measure(attempts []*history.Attempt) {
 		if counts.FailedAtSurvivors > 0 {
 			s.Failures[a.Code.String()+" at "+c.Sites[a.From]]++
 		}
-		s.End = max(s.End, a.Due)
+		s.End = max(s.End, a.Received)
 		if a.Purpose != history.Traffic || !a.Code.Decided() {
 			continue
 		}
 		second.record(a.Op, a.Received-a.Due, seriesWidth)
+		if a.Received >= s.Scenario.SteadyFrom && a.Received < steadyEnd {
+			s.Requests++
+		}
 		if a.Due >= s.Scenario.SteadyFrom && a.Due < steadyEnd {
 			s.Steady.record(a.Op, a.Received-a.Due, steadyWidth)
 			if floor, known := c.networkFloor(a); known {

@@ -22,8 +22,8 @@ type Report struct {
 	// Outages has an item for each of the scenario's faults.
 	Outages    []Outage `json:"outages"`
 	LongestGap Gap      `json:"longest_gap"`
-	// The rest describes the steady phase. Requests counts those that fell due in
-	// it and got their result, without probes and replays.
+	// The rest describes the steady phase. Requests counts the results that
+	// arrived in it, without probes and replays, so a backlog cannot inflate the rate.
 	Requests          int64       `json:"requests"`
 	RequestsPerSecond float64     `json:"requests_per_second"`
 	Reads             Percentiles `json:"reads"`
@@ -46,7 +46,7 @@ func (h Histogram) percentiles() Percentiles { return Percentiles{h.Quantile(0.5
 func (s *Summary) report() *Report {
 	r := &Report{
 		Failures: s.Failures, Books: s.Books, Cells: s.Cells, Series: s.Series,
-		Requests: s.Steady.Reads.Total() + s.Steady.Writes.Total(),
+		Requests: s.Requests,
 		Reads:    s.Steady.Reads.percentiles(), ReadsAboveFloor: s.AboveFloor.Reads.percentiles(),
 		Writes: s.Steady.Writes.percentiles(), WritesAboveFloor: s.AboveFloor.Writes.percentiles(),
 	}

@@ -23,8 +23,8 @@ const (
 // optional. Times count from the run's start.
 type Scenario struct {
 	Faults []Fault `json:"faults,omitempty"`
-	// Latency and rate are reported for requests that fell due from SteadyFrom to
-	// SteadyUntil. If that is zero, they end at the first fault or the run's end.
+	// Latency and rate are reported for the steady phase, from SteadyFrom to
+	// SteadyUntil. If that is zero, it ends at the first fault or the run's end.
 	SteadyFrom  time.Duration `json:"steady_from_ns,omitempty"`
 	SteadyUntil time.Duration `json:"steady_until_ns,omitempty"`
 	// RoundTrips between sites, and the standby site of each cell in the steady

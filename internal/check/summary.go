@@ -29,7 +29,9 @@ type Summary struct {
 	Books      Books           `json:"books"`
 	// Failures counts failed attempts at surviving sites, by code and site.
 	Failures map[string]int64 `json:"failures"`
-	// End is when the last request fell due.
+	// Requests counts the results that arrived in the steady phase.
+	Requests int64 `json:"requests"`
+	// End is when the last answer arrived.
 	End        time.Duration `json:"end_ns"`
 	Steady     Latencies     `json:"steady"`
 	AboveFloor Latencies     `json:"above_floor"`
@@ -80,6 +82,7 @@ func (s *Summary) add(o *Summary) error {
 		mine.Latencies.add(second.Latencies)
 	}
 	s.Cells, s.End = append(s.Cells, o.Cells...), max(s.End, o.End)
+	s.Requests += o.Requests
 	s.Books.add(o.Books)
 	s.Steady.add(o.Steady)
 	s.AboveFloor.add(o.AboveFloor)

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -56,25 +55,13 @@ func (p *pool) init(g *gateway, limit int) {
 
 func (p *pool) reserve() bool { return p.room.Load() > 0 && p.room.Add(-1) >= 0 }
 
-func (p *pool) offer(j job) bool {
-	select {
-	case p.jobs <- j:
-		return true
-	default:
-		return false
-	}
-}
-
 // dispatch hands a job to an idle connection or a new one. It never waits,
 // since that would close the loop.
 func (r *Run) dispatch(ctx context.Context, p *pool, j job) {
-	if p.offer(j) {
+	select {
+	case p.jobs <- j:
 		return
-	}
-	// Connections may be busy only because their goroutines are waiting to run.
-	// Dialling more would then put the generator further behind, without end.
-	if runtime.Gosched(); p.offer(j) {
-		return
+	default:
 	}
 	if p.reserve() {
 		first := j // Only this copy escapes to the heap.
