@@ -3,6 +3,7 @@
 package demo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,16 +54,18 @@ type pace struct {
 	rate float64
 	// probeEvery is how often each site writes to each cell to time the outage.
 	probeEvery time.Duration
+	// twoSites has clients only in the site to be cut and the one furthest from it.
+	twoSites bool
 }
 
 func paceFor(cores int) pace {
 	switch {
 	case cores >= 16:
-		return pace{5000, 100 * time.Millisecond}
+		return pace{2000, 100 * time.Millisecond, false}
 	case cores >= 6:
-		return pace{1000, 250 * time.Millisecond}
+		return pace{500, 500 * time.Millisecond, false}
 	default:
-		return pace{300, time.Second}
+		return pace{100, time.Second, true}
 	}
 }
 
@@ -127,11 +130,28 @@ func (s *show) openAccounts(ctx context.Context) error {
 	return nil
 }
 
+// clients returns the gateways that get traffic, and their sites in words.
+func (s *show) clients() (load.Target, string) {
+	if !s.twoSites {
+		return s.target, "all five sites"
+	}
+	furthest := slices.MaxFunc(lab.SiteNames[:], func(a, b string) int {
+		return cmp.Compare(s.lab.RoundTrip(s.Site, a), s.lab.RoundTrip(s.Site, b))
+	})
+	clients := s.target
+	clients.Gateways = slices.DeleteFunc(slices.Clone(clients.Gateways), func(g load.Gateway) bool {
+		return g.Site != s.Site && g.Site != furthest
+	})
+	return clients, fmt.Sprintf("sites %s and %s, as this machine is small", s.Site, furthest)
+}
+
 // underTraffic cuts and heals the site while clients move money.
 func (s *show) underTraffic(ctx context.Context) (fault check.Fault, err error) {
-	s.screen.step("Sending %.0f requests a second, and a write from each site to each cell every %v", s.rate, s.probeEvery)
+	clients, from := s.clients()
+	s.screen.step("Sending %.0f requests a second from %s", s.rate, from)
+	s.screen.say("Each of them also writes to each cell every %v, to time the outage.", s.probeEvery)
 	s.load, err = load.Start(ctx, load.Options{
-		Target: s.target, Dir: s.record, Users: users, Rate: s.rate, ProbeEvery: s.probeEvery,
+		Target: clients, Dir: s.record, Users: users, Rate: s.rate, ProbeEvery: s.probeEvery, ProbeAll: true,
 	})
 	if err != nil {
 		return fault, err

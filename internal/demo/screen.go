@@ -145,7 +145,7 @@ func (s *screen) trace(before *admin.Status, events []admin.Event) {
 		return
 	}
 	was := before.Cells[*events[i].Cell]
-	s.say("")
+	s.write("\n", s.board)
 	s.say("Each move raises the cell's epoch, and an older epoch is refused. Cell %d:", was.Cell)
 	line := func(epoch cell.Epoch, state cell.State, home, standby string) {
 		s.say("  epoch %2d  %s home %s, standby %s", epoch, s.state(state, fmt.Sprintf("%-12s", state)), home, standby)
@@ -156,7 +156,7 @@ func (s *screen) trace(before *admin.Status, events []admin.Event) {
 			line(e.Epoch, e.State, e.Home, e.Standby)
 		}
 	}
-	s.say("")
+	s.write("\n", s.board)
 }
 
 func (s *screen) verdict(report *check.Report, probeEvery time.Duration) {

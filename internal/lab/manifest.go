@@ -120,8 +120,9 @@ const (
 	useControl = "control"
 )
 
+// usesByRole has a role's ports. The first shows that a node has started.
 var usesByRole = map[cell.Role][]string{
-	cell.RoleController: {useWire, useAdmin, useMetrics},
+	cell.RoleController: {useAdmin, useWire, useMetrics},
 	cell.RoleStore:      {useWire, useMetrics},
 	cell.RoleGateway:    {useHTTP, useMetrics},
 }

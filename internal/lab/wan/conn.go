@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrowise/cellgate/internal/clock"
+	"github.com/ferrowise/cellgate/internal/rawio"
 )
 
 // noSocket is the descriptor of an end that is not connected yet, or is gone.
@@ -137,12 +138,12 @@ func (e *end) next() (k kind, at time.Duration, ok bool) {
 
 func (e *end) write(now time.Duration) {
 	payload := e.inbound.arrived(now)
-	n, err := write(e.fd, payload)
+	n, err := rawio.Write(e.fd, payload)
 	if err != nil && !wouldBlock(err) {
 		e.fail(now)
 		return
 	}
-	e.inbound.take(max(n, 0))
+	e.inbound.take(n)
 	e.full = n < len(payload)
 }
 

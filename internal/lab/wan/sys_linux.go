@@ -19,11 +19,6 @@ func result(n, _ uintptr, errno unix.Errno) (int, error) {
 	return int(n), nil
 }
 
-func write(fd int, data []byte) (int, error) {
-	return result(unix.RawSyscall6(unix.SYS_SENDTO,
-		uintptr(fd), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0))
-}
-
 func sleep(d time.Duration) {
 	if d > 0 {
 		_, _ = ppoll(nil, 0, d) // A signal only brings one turn forward.

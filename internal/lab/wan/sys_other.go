@@ -5,12 +5,10 @@ package wan
 import (
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/ferrowise/cellgate/internal/rawio"
 )
 
 func newPoller() (poller, error) { return newPortablePoller() }
-
-func write(fd int, data []byte) (int, error) { return unix.Write(fd, data) }
 
 func sleep(d time.Duration) { time.Sleep(d) }
 
@@ -18,6 +16,6 @@ func sleep(d time.Duration) { time.Sleep(d) }
 func stampArrivals(int) {}
 
 func receive(fd int, buf []byte) (n int, waited time.Duration, err error) {
-	n, err = unix.Read(fd, buf)
+	n, err = rawio.Read(fd, buf)
 	return n, 0, err
 }

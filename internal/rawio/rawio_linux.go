@@ -1,0 +1,28 @@
+// Package rawio reads and writes sockets that never block, without telling Go's
+// scheduler.
+//
+// An ordinary system call wakes the runtime's monitor thread, which then polls
+// every 20 µs for a millisecond or more in case the call blocks. In a process
+// that handles a few hundred messages a second, that is half of the CPU.
+package rawio
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Read is read(2) on a non-blocking socket.
+func Read(fd int, p []byte) (int, error) { return transfer(unix.SYS_RECVFROM, fd, p) }
+
+// Write is write(2) on a non-blocking socket. It raises no SIGPIPE.
+func Write(fd int, p []byte) (int, error) { return transfer(unix.SYS_SENDTO, fd, p) }
+
+func transfer(call uintptr, fd int, p []byte) (int, error) {
+	const flags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}
