@@ -43,6 +43,8 @@ func loadCommand() *cobra.Command {
 		return err
 	})
 	flags.DurationVar(&options.ProbeAfter, "probe-after", 0, "begin the probes this long after the start")
+	flags.DurationVar(&options.StormFrom, "storm-from", 0, "begin the storm this long after the start")
+	flags.DurationVar(&options.StormUntil, "storm-until", 0, "end the storm this long after the start; 0 means never")
 	flags.BoolVar(&options.ProbeAll, "probe-all", false, "probe every cell from this client, not its share; give it to one client in each site")
 	flags.IntVar(&options.Connections, "connections", load.DefaultConnections, "the most connections to open")
 	flags.BoolVar(&asJSON, "json", false, "print the totals as JSON")

@@ -33,6 +33,9 @@ type Wait struct {
 	Length time.Duration `json:"ns"`
 	// Unended means that the probes stopped first, so Length is a lower bound.
 	Unended bool `json:"unended,omitempty"`
+	// Gap is the longest time between acknowledgements of the probes sent while
+	// the fault lasted. It times a fault that reached each cell at its own instant.
+	Gap time.Duration `json:"gap_ns"`
 }
 
 // Gap is a time in which a cell acknowledged no probe.
@@ -60,6 +63,7 @@ func (c *cellCheck) outages(bySent []*history.Attempt) CellSummary {
 		}
 		for site, probes := range bySite {
 			if w, probed := wait(probes, f); probed && !c.summary.Scenario.lostDuring(site, f) {
+				w.Gap = c.longestGap(sentDuring(probes, f)).Length
 				o.Sites[site] = w
 			}
 		}
@@ -72,6 +76,12 @@ func (c *cellCheck) outages(bySent []*history.Attempt) CellSummary {
 func (s *Scenario) lostDuring(site string, f Fault) bool {
 	return slices.ContainsFunc(s.Faults, func(o Fault) bool {
 		return slices.Contains(o.Sites, site) && (f.Until == 0 || o.At <= f.Until) && (o.Until == 0 || o.Until >= f.At)
+	})
+}
+
+func sentDuring(bySent []*history.Attempt, f Fault) []*history.Attempt {
+	return slices.DeleteFunc(slices.Clone(bySent), func(p *history.Attempt) bool {
+		return p.Sent < f.At || f.Until != 0 && p.Sent >= f.Until
 	})
 }
 

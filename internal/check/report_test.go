@@ -57,6 +57,16 @@ check: PASS (24 attempts, 12 acknowledged writes, 2 transfers, 4 ledgers)
 	}
 }
 
+func TestGapIsTimedForEachSiteWithinTheFault(t *testing.T) {
+	w := cutWorld()
+	w.probe(siteB, 2000*ms, 2900*ms, h.OK)
+	w.probe(siteC, 9000*ms, 9100*ms, h.OK) // After the fault.
+	sites := w.check(t).Cells[7].Faults[0].Sites
+	if sites["b"].Gap != 1400*ms || sites["c"].Gap != 350*ms {
+		t.Errorf("got %+v", sites)
+	}
+}
+
 func TestOutageThatNeverEnds(t *testing.T) {
 	w := cleanWorld()
 	w.scenario.Faults = []check.Fault{{Sites: []string{"a"}, At: time.Second}}

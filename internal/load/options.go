@@ -90,6 +90,9 @@ type Options struct {
 	// Storm, if above 1, makes callers impatient, and has them retry at once
 	// until they offer this multiple of the rate.
 	Storm float64
+	// StormFrom and StormUntil confine the storm to part of the run, outside
+	// which callers are polite. A zero StormUntil means to the end.
+	StormFrom, StormUntil time.Duration
 	// ProbeEvery is how often each site writes to each cell, from ProbeAfter on.
 	// Zero means never. The clients divide the cells, so each needs a gateway in
 	// every site, unless ProbeAll has it write to every cell from the sites it has.
@@ -125,10 +128,17 @@ func (o Options) Validate() error {
 		return errors.New("several clients need an agreed start")
 	case o.Storm != 0 && !(o.Storm > 1):
 		return errors.New("a storm must be a multiple above 1")
+	case o.StormFrom < 0 || o.StormUntil != 0 && o.StormUntil <= o.StormFrom:
+		return errors.New("a storm must begin within the run, and end after it begins")
 	case o.Connections < 0 || o.Workload == Hot && (o.Callers < 1 || o.Callers > o.Connections*o.Clients):
 		return errors.New("the callers must number from 1 to the limit on connections")
 	}
 	return nil
+}
+
+// storming reports whether callers are impatient at a time in the run.
+func (o *Options) storming(at time.Duration) bool {
+	return o.Storm > 0 && at >= o.StormFrom && (o.StormUntil == 0 || at < o.StormUntil)
 }
 
 // Cores is how many cores the load needs. With many more, Go's scheduler spends

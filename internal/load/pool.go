@@ -95,10 +95,10 @@ func (r *Run) work(ctx context.Context, p *pool, conn *caller.Conn, first *job) 
 func (r *Run) attempt(ctx context.Context, g *gateway, conn *caller.Conn, j job) (code history.Code, retryAfter time.Duration) {
 	a := history.Attempt{Request: j.Request, Try: j.try, From: g.site}
 	var hold time.Duration
-	if r.opts.Storm > 0 && j.Purpose != history.Probe {
+	a.Sent = r.Elapsed()
+	if r.opts.storming(a.Sent) && j.Purpose != history.Probe {
 		hold = stormPatience
 	}
-	a.Sent = r.Elapsed()
 	response, err := conn.Send(ctx, r.client.Run, &j.Request, hold)
 	a.Received = r.Elapsed()
 	switch {

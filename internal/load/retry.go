@@ -26,9 +26,10 @@ const (
 func (r *Run) serve(ctx context.Context, g *gateway, conn *caller.Conn, j job) {
 	code, retryAfter := r.attempt(ctx, g, conn, j)
 	j.try++
+	storming := code.Failed() && r.opts.storming(r.Elapsed())
 	switch {
-	case code.Failed() && r.mayRetry(j):
-		if r.opts.Storm == 0 {
+	case code.Failed() && r.mayRetry(j, storming):
+		if !storming {
 			r.retryLater(ctx, j, min(retryAfter+rand.N(firstBackoff<<j.try), maxBackoff))
 			return
 		}
@@ -44,11 +45,11 @@ func (r *Run) serve(ctx context.Context, g *gateway, conn *caller.Conn, j job) {
 	r.dispatch(ctx, &pick(r.gateways).traffic, j)
 }
 
-func (r *Run) mayRetry(j job) bool {
+func (r *Run) mayRetry(j job, storming bool) bool {
 	if j.Purpose == history.Probe || r.stopping.Err() != nil || r.Elapsed()-j.Due > giveUpAfter {
 		return false
 	}
-	if r.opts.Storm > 0 {
+	if storming {
 		return r.stormBudget.Allow()
 	}
 	return j.try < politeTries
