@@ -151,6 +151,9 @@ func (c *copyDisk) Reset(beneath cell.Mark) replica.Ticket {
 
 // Entries often returns fewer than it could, so that short logs too are sent and applied in parts.
 func (c *copyDisk) Entries(from, to cell.Position, maxBytes int) ([]cell.Entry, error) {
+	if c.Damaged {
+		return nil, memdisk.ErrDamaged
+	}
 	return c.Copy.Entries(from, to, pick(c.store.w, 1, 500, maxBytes))
 }
 

@@ -52,12 +52,12 @@ func (w *world) startFaults() {
 func (w *world) stopFaults() {
 	w.logf("FAULTS END")
 	w.faults.on = false
-	for _, end := range w.faults.ends {
-		end()
-	}
 	for _, n := range w.nodes {
 		n.fuse = 0
 		n.start()
+	}
+	for _, end := range w.faults.ends {
+		end()
 	}
 }
 

@@ -164,10 +164,12 @@ func (w *world) loseSite() {
 	heal()
 }
 
+// allServing reports whether every cell is serving on a verified pair, and a leader knows it.
 func (w *world) allServing() bool {
-	return !slices.ContainsFunc(w.histories, func(h *history) bool {
+	leader := w.leader()
+	return leader != nil && !slices.ContainsFunc(w.histories, func(h *history) bool {
 		r := h.latest
-		return r.State != cell.Serving || !w.verified(h.id, r.Home) || !w.verified(h.id, r.Standby)
+		return r != leader.core.State().Record(h.id) || r.State != cell.Serving || !w.verified(h.id, r.Home) || !w.verified(h.id, r.Standby)
 	})
 }
 

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/wallet"
+)
+
+// outageCells covers each way of placing a home, a standby and a spare once.
+const outageCells = 60
+
+// timeline is one cut, in times since it began. Each step is the slowest cell's.
+type timeline struct {
+	leaderLost bool
+	// planned and opened are when the controller committed those records.
+	planned, opened time.Duration
+	// nearest is the median over the lost homes' cells, from the nearest site.
+	outage, nearest time.Duration
+}
+
+// BenchmarkOutage gives the write outage in simulated time, which is what the
+// protocol costs with no machine's noise. Each iteration cuts one site off.
+//
+//	go test ./internal/sim -run '^$' -bench Outage -benchtime 100x
+func BenchmarkOutage(b *testing.B) {
+	samples := map[string][]time.Duration{}
+	for seed := uint64(0); b.Loop(); seed++ {
+		t := cutOnce(seed, cell.Site(seed%cell.Sites))
+		kind := map[bool]string{false: "follower-", true: "leader-"}[t.leaderLost]
+		for step, d := range map[string]time.Duration{"1planned": t.planned, "2opened": t.opened, "3outage": t.outage, "nearest": t.nearest} {
+			samples[kind+step] = append(samples[kind+step], d)
+		}
+	}
+	for name, all := range samples {
+		b.ReportMetric(float64(median(all).Milliseconds()), name+"-p50-ms")
+		b.ReportMetric(float64(slices.Max(all).Milliseconds()), name+"-max-ms")
+	}
+}
+
+func median(all []time.Duration) time.Duration { return slices.Sorted(slices.Values(all))[len(all)/2] }
+
+// calmWorld is a cluster on the reference network, with a gateway in each site.
+func calmWorld(seed uint64) *world {
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), result: Result{Counts: map[string]int{}}}
+	w.scenario = scenario{mode: modeSafe, cells: outageCells, storesPerSite: 1, syncTime: time.Millisecond, copyTime: time.Second, trimGap: time.Minute}
+	for a := range cell.Sites {
+		for b := range cell.Sites {
+			w.oneWay[a][b] = roundTripsMs[a][b] * time.Millisecond / 2
+		}
+	}
+	w.build()
+	for site := range cell.Site(cell.Sites) {
+		if !slices.ContainsFunc(w.gateways, func(g *gatewayHost) bool { return g.Site == site }) {
+			w.addGateway(cell.Node{ID: cell.FirstGuest + cell.NodeID(len(w.gateways)), Site: site})
+			w.gateways[len(w.gateways)-1].start()
+		}
+	}
+	w.clients.orders = map[string]*order{}
+	w.await("the first boot", w.allServing)
+	w.reopen(w.gateways)
+	w.runFor(3*time.Second + w.upTo(time.Second))
+	return w
+}
+
+func cutOnce(seed uint64, site cell.Site) (t timeline) {
+	const probeEvery = 100 * time.Millisecond
+	w := calmWorld(seed)
+	t.leaderLost = w.leader().Site == site
+	survivors := slices.DeleteFunc(slices.Clone(w.gateways), func(g *gatewayHost) bool { return g.Site == site })
+	nearest := slices.MinFunc(survivors, func(a, b *gatewayHost) int { return int(w.oneWay[site][a.Site] - w.oneWay[site][b.Site]) })
+
+	// Each site's first write to each cell falls due within one interval of the cut.
+	var probes, nearProbes []*order
+	for _, g := range survivors {
+		for _, h := range w.histories {
+			o := w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: accountNames()[h.id][0], Amount: 1})
+			w.after(w.upTo(probeEvery), func() { w.insist(o, g) })
+			if probes = append(probes, o); g == nearest && w.node(h.latest.Home.Store).Site == site {
+				nearProbes = append(nearProbes, o)
+			}
+		}
+	}
+	involved := func(r cell.Record) bool { return w.node(r.Home.Store).Site == site || w.node(r.Standby.Store).Site == site }
+	pending := func(o *order) bool { return !o.acked }
+	w.cut(w.atSite(site), w.awayFrom(site), bothWays)
+	for half := len(nearProbes) / 2; slices.ContainsFunc(probes, pending); {
+		w.runFor(time.Millisecond)
+		t.outage += time.Millisecond
+		for _, h := range w.histories {
+			if involved(h.latest) {
+				if t.opened = t.outage; h.latest.State.Active() {
+					t.planned = t.outage
+				}
+			}
+		}
+		if nearProbes = slices.DeleteFunc(nearProbes, func(o *order) bool { return o.acked }); len(nearProbes) > half {
+			t.nearest = t.outage
+		}
+	}
+	return t
+}
