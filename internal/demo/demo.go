@@ -258,7 +258,10 @@ func (s *show) judge(ctx context.Context, fault check.Fault) error {
 	s.screen.step("Checking every answer against the final ledgers")
 	report, err := check.Run(ctx, check.Options{
 		Dir: s.record, Ledgers: check.API(s.target),
-		Scenario: check.Scenario{Faults: []check.Fault{fault}, RoundTrips: s.lab.RoundTrips()},
+		Scenario: check.Scenario{
+			Faults: []check.Fault{fault}, RoundTrips: s.lab.RoundTrips(),
+			SteadyFrom: time.Second, SteadyUntil: fault.At - time.Second, // Later requests may meet the cut.
+		},
 	})
 	if err != nil {
 		return err

@@ -170,8 +170,8 @@ func (s *screen) verdict(report *check.Report, probeEvery time.Duration) {
 	s.say("write outage: %s for the slowest cell, probed every %v (the promise is %.0f s)",
 		s.paint(bold, fmt.Sprintf("%.2f s%s", outage.Longest.Seconds(), bound)), probeEvery, check.Bound.Seconds())
 	s.say("failed requests at surviving sites: %d", report.FailedAtSurvivors)
-	s.say("read latency: %s", report.Reads)
-	s.say("write latency: %s", report.Writes)
+	s.say("read latency before the cut: %s", report.Reads)
+	s.say("write latency before the cut: %s", report.Writes)
 	if !report.Passed() {
 		s.say("check: %s", s.paint(red, report.Verdict()))
 		return
