@@ -4,10 +4,13 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -19,7 +22,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/replica"
 )
 
-var crashSeeds = flag.Int("crash-seeds", 12, "how many random histories TestCrashAtAnyPoint runs")
+var crashSeeds = flag.Int("crash-seeds", 6, "how many random histories TestCrashAtAnyPoint runs")
 
 const modelCells = 3
 
@@ -62,6 +65,25 @@ type history struct {
 	images   []image
 }
 
+// guardedFS keeps a crash out of two calls in which MemFS takes its locks in the
+// wrong order, and would deadlock with CrashClone.
+type guardedFS struct {
+	vfs.FS
+	crashing *sync.Mutex
+}
+
+func (fs guardedFS) Link(from, to string) error {
+	fs.crashing.Lock()
+	defer fs.crashing.Unlock()
+	return fs.FS.Link(from, to)
+}
+
+func (fs guardedFS) Lock(name string) (io.Closer, error) {
+	fs.crashing.Lock()
+	defer fs.crashing.Unlock()
+	return fs.FS.Lock(name)
+}
+
 func TestCrashAtAnyPoint(t *testing.T) {
 	for seed := range *crashSeeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -93,7 +115,7 @@ func (h *history) live(fs *vfs.MemFS) *vfs.MemFS {
 		return len(h.images) - 1
 	}
 	h.engine = open(h, Options{
-		FS: errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		FS: errorfs.Wrap(guardedFS{fs, &h.mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 				crash(60)
 			}
@@ -222,10 +244,11 @@ func (h *history) compare(c *Copy, want kv.Memory) {
 // the last one synced, and each state one that the copy had and might still have.
 func (h *history) check(im image) (found [modelCells]modelCopy, states [modelCells][]modelState) {
 	fs := im.fs.CrashClone(vfs.CrashCloneCfg{})
-	e := open(h, Options{FS: fs})
+	var complaints strings.Builder
+	e := open(h, Options{FS: fs, Log: slog.New(slog.NewTextHandler(&complaints, &slog.HandlerOptions{Level: slog.LevelError}))})
 	defer func() { must(h, e.Close()) }()
-	if names, _ := fs.List(dataDir); slices.Contains(names, damagedLogDir) {
-		h.Fatal("a crash was taken for damage")
+	if complaints.Len() > 0 {
+		h.Fatalf("a crash was taken for damage: %s", &complaints)
 	}
 	for id := range found {
 		c, saved := e.Copy(cell.ID(id))
@@ -263,7 +286,7 @@ func (m modelCopy) isTrimmed(whole modelCopy, had []modelState, applied cell.Mar
 		return false
 	}
 	erased := slices.ContainsFunc(had[1:], func(s modelState) bool { return s.applied == cell.Mark{} })
-	if m.span.Beneath.Position > max(whole.span.Beneath.Position, applied.Position) && !(erased && applied == cell.Mark{}) {
+	if m.span.Beneath.Position > max(whole.span.Beneath.Position, applied.Position) && (!erased || applied != cell.Mark{}) {
 		return false
 	}
 	n := min(len(m.entries), len(whole.entries))

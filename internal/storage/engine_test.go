@@ -54,7 +54,7 @@ func TestDamagedLogIsSetAside(t *testing.T) {
 	write(t, e, 1, 5)
 	c.SaveRecord(cell.Record{Cell: 1, Epoch: 7})
 	must(t, e.log.Sync())
-	flip(t, fs, find(t, fs, dataDir, ".log")[0], int(c.index.chunks[0].at.Offset)+20)
+	flip(t, fs, find(t, fs, dataDir, "0000000001.log")[0], int(c.index.chunks[0].at.Offset)+20)
 	if _, err := c.Entries(1, 2, 1000); !errors.Is(err, wal.ErrDamaged) {
 		t.Errorf("reading a damaged entry: %v", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -72,7 +73,7 @@ func tableOptions() *pebble.Options {
 func (s *State) options() *pebble.Options {
 	f := s.folder
 	o := tableOptions()
-	o.FS, o.Cache, o.FileCache = f.FS, f.cache, f.files
+	o.FS, o.Cache, o.FileCache = orderedFS{f.FS}, f.cache, f.files
 	o.Logger = logger{f.Log.With("cell", s.name.cell), f.fail}
 	o.DisableWAL, o.MemTableSize = true, 16<<10
 	o.DisableTableStats = true
@@ -219,6 +220,20 @@ func (f *Folder) checkTable(path string) error {
 		return fmt.Errorf("check %s: %w", path, asDamage(err))
 	}
 	return nil
+}
+
+// orderedFS syncs a folder before Pebble puts a marker in it. Pebble creates a new
+// manifest and the marker that names it with no sync of the folder between them,
+// so a crash could keep the marker alone, and the database would not open.
+type orderedFS struct{ vfs.FS }
+
+func (o orderedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(o.PathBase(path), "marker.manifest.") {
+		if err := SyncDir(o.FS, o.PathDir(path)); err != nil {
+			return nil, err
+		}
+	}
+	return o.FS.Create(path, category)
 }
 
 // logger adapts Pebble's logging.
