@@ -1,0 +1,77 @@
+"""Runs a scripted trial of Cellgate on many machines. See docs/scale.md.
+
+`configure` writes a folder to copy to every host. The other commands run on each
+host and do that host's part. None of them starts anything on another machine.
+"""
+
+import argparse
+import sys
+from pathlib import Path
+
+import faults
+import layout
+import report
+import traffic
+import watch
+from host import Host
+
+
+def run(host, start):
+    """Follow the plan from the agreed start, then check the record and report."""
+    if host.client is None:
+        faults.follow(host, start)
+        return
+    traffic.load(host, start)
+    judge(host, start)
+
+
+def judge(host, start):
+    """Check this host's share of a finished load. The first load host reports."""
+    if host.client is not None:
+        traffic.check(host, start)
+    if host.client == 0:
+        report.write(host, start)
+
+
+def parser():
+    top = argparse.ArgumentParser(prog="scripts/trial", description=__doc__)
+    commands = top.add_subparsers(required=True, metavar="COMMAND")
+
+    def command(name, function, parents=()):
+        sub = commands.add_parser(name, help=function.__doc__.split("\n")[0], parents=parents)
+        sub.set_defaults(function=function)
+        return sub
+
+    configure = command("configure", layout.configure)
+    configure.add_argument("hosts", type=Path, help="a file with HOST SITE ROLE on each line")
+    configure.add_argument("plan", type=Path, help="a JSON file such as scripts/plans/peak.json")
+    configure.add_argument("--out", type=Path, required=True, help="the folder to write")
+    configure.add_argument("--cellgate", default="cellgate", help="the program")
+
+    on_host = argparse.ArgumentParser(add_help=False)
+    on_host.add_argument("--dir", type=Path, required=True, help="the folder that configure wrote")
+    on_host.add_argument("--host", required=True, help="this machine's name in the list of hosts")
+    on_host.add_argument("--data", type=Path, required=True, help="a folder for the nodes' data")
+    on_host.add_argument("--work", type=Path, required=True, help="a folder for logs, records and results")
+    on_host.add_argument("--cellgate", default="cellgate", help="the program")
+    for name, function in [("seed", Host.seed), ("start", Host.start), ("ready", Host.ready), ("stop", Host.stop), ("watch", watch.watch)]:
+        command(name, function, [on_host])
+    for name, function in [("run", run), ("judge", judge)]:
+        command(name, function, [on_host]).add_argument("--start", type=int, required=True, help="the agreed start, in Unix seconds")
+    return top
+
+
+def main():
+    args = vars(parser().parse_args())
+    function = args.pop("function")
+    try:
+        if "host" in args:
+            args["host"] = Host(args["host"], *(args.pop(key) for key in ("dir", "data", "work", "cellgate")))
+            function(args.pop("host"), **args)
+        else:
+            function(**args)
+    except (layout.TrialError, OSError) as error:
+        sys.exit(f"trial: {error}")
+
+
+main()
