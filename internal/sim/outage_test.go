@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/route"
 	"github.com/ferrowise/cellgate/internal/wallet"
 )
 
@@ -78,13 +79,19 @@ func cutOnce(seed uint64, site cell.Site) (t timeline) {
 	for _, g := range survivors {
 		for _, h := range w.histories {
 			o := w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: accountNames()[h.id][0], Amount: 1})
-			w.after(w.upTo(probeEvery), func() { w.insist(o, g) })
+			w.after(w.upTo(probeEvery), func() {
+				o.waiting++
+				c := &call{order: o, gateway: g, request: route.Request{Cell: h.id, Write: true, Keyed: true, Timeout: 5 * time.Second, Body: o.Encode(nil)}}
+				g.later(0, func() { g.router.Submit(g.clock(), c.request, c) })
+			})
 			if probes = append(probes, o); g == nearest && w.node(h.latest.Home.Store).Site == site {
 				nearProbes = append(nearProbes, o)
 			}
 		}
 	}
-	involved := func(r cell.Record) bool { return w.node(r.Home.Store).Site == site || w.node(r.Standby.Store).Site == site }
+	involved := func(r cell.Record) bool {
+		return w.node(r.Home.Store).Site == site || w.node(r.Standby.Store).Site == site
+	}
 	pending := func(o *order) bool { return !o.acked }
 	w.cut(w.atSite(site), w.awayFrom(site), bothWays)
 	for half := len(nearProbes) / 2; slices.ContainsFunc(probes, pending); {
