@@ -98,6 +98,9 @@ func (s *sender) emit(entries []cell.Entry) (bytes int) {
 		record := s.record
 		m.Record = &record
 	}
+	if s.part == asStandby {
+		m.Lease = min(MaxLease, s.roundTrip+pulseInterval+leaseSlack)
+	}
 	s.next += cell.Position(len(entries))
 	m.Final = s.part == asNextHome && s.next > s.log.last()
 	if bytes = sizeOf(entries); bytes > 0 {
