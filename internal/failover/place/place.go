@@ -37,14 +37,26 @@ func (p Placement) Has(store cell.NodeID) bool {
 	return store != 0 && (store == p.Home || store == p.Standby || store == p.Spare)
 }
 
-// nearestFirst ranks, for each home site, the sites by the reference round trips.
-var nearestFirst = [cell.Sites][cell.Sites]cell.Site{
-	{0, 1, 2, 3, 4}, {1, 0, 2, 3, 4}, {2, 3, 1, 0, 4}, {3, 2, 4, 1, 0}, {4, 3, 2, 1, 0},
-}
+// siteOrder ranks the sites for a cell. Each run of 20 cells has every ordered
+// pair of sites once as home and standby, once as home and spare, and once as
+// standby and spare, so a lost site's work falls evenly on the other four.
+func siteOrder(id int) [cell.Sites]cell.Site {
+	const others = cell.Sites - 1
+	home := id % cell.Sites
+	standby := id / cell.Sites % others
+	round := id / (cell.Sites * others)
 
-// siteOrder ranks the sites for a cell: its standby is the nearest to its home,
-// and its spare the next nearest.
-func siteOrder(id int) [cell.Sites]cell.Site { return nearestFirst[id%cell.Sites] }
+	order := [cell.Sites]cell.Site{cell.Site(home)}
+	for i := range others {
+		offset := standby
+		if i > 0 {
+			// Offsets 1 to 4 times a constant are again 1 to 4, modulo 5.
+			offset = (standby+1)*(2+(round+i-1)%(others-1))%cell.Sites - 1
+		}
+		order[i+1] = cell.Site((home + offset + 1) % cell.Sites)
+	}
+	return order
+}
 
 // Spread places every cell on the given stores. Where evenness allows, a cell
 // keeps the stores that it has in from. Stores at fewer than three sites leave
