@@ -52,12 +52,14 @@ func rootCommand() *cobra.Command {
 		releaseCommand,
 		stopCommand,
 		recoverCommand,
+		verifyCommand,
 		importCommand,
 		labCommand,
 		loadCommand,
 		checkCommand,
 		benchCommand,
 		demoCommand,
+		drillCommand,
 	} {
 		root.AddCommand(command())
 	}

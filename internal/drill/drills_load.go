@@ -1,0 +1,32 @@
+package drill
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/load"
+)
+
+var loadDrills = []Drill{
+	{
+		Name: "hot-account", Set: CI, Summary: "thousands of callers write to one account as fast as it goes, and nothing fails over",
+		traffic: func(o *load.Options) { o.Workload, o.Callers = load.Hot, 2048 },
+		script: func(r *run) {
+			r.noFailover(func() { r.sleep(8 * time.Second) })
+			r.changedAt = r.now()
+			r.resumes()
+		},
+	},
+	{
+		Name: "retry-storm", Set: CI, Summary: "a site dies under callers who retry at once, and every gateway restarts in the middle",
+		traffic: func(o *load.Options) { o.Storm = 5 },
+		script: func(r *run) {
+			r.until(cell.CatchingUp, func() { r.kill(r.leader().Site) })
+			r.kill(r.named(cell.RoleGateway)...)
+			r.start(r.named(cell.RoleGateway)...)
+			r.resumes()
+			r.whole()
+			r.noFailover(func() { r.sleep(5 * time.Second) })
+		},
+	},
+}

@@ -1,0 +1,61 @@
+package drill
+
+import (
+	"context"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/admin"
+	"github.com/ferrowise/cellgate/internal/check"
+	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/failover"
+)
+
+// reloadTime is how long nodes get to notice new files.
+const reloadTime = 4 * time.Second
+
+func (r *run) change(request failover.Request) (*admin.Outcome, error) {
+	request.By = "drill"
+	return r.admin.Change(r.ctx, admin.Change{Request: request})
+}
+
+// begin makes an operator's change, asking again while it is told "not now".
+func (r *run) begin(request failover.Request) (outcome *admin.Outcome) {
+	r.await(check.Bound, "a change to be accepted", func() (err error) {
+		outcome, err = r.change(request)
+		if !admin.HasCode(err, string(failover.CodeNotNow)) && !admin.HasCode(err, admin.CodeNotLeader) {
+			r.must(err)
+		}
+		return err
+	})
+	r.changedAt = r.now()
+	r.say("operator: %s", outcome.Summary)
+	return outcome
+}
+
+// operate makes an operator's change, and waits for its cells.
+func (r *run) operate(request failover.Request) { r.complete(request.Op, r.begin(request)) }
+
+func (r *run) complete(op failover.Op, outcome *admin.Outcome) {
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	var last admin.Progress
+	err := r.admin.Await(ctx, op, outcome, func(p admin.Progress) { last = p })
+	r.demand(err == nil, "%s moved %d of %d cells (%s): %v", op, last.Done, len(outcome.Cells), last.Waiting, err)
+	r.changedAt = r.now()
+}
+
+// refused demands that the cluster turns a change down.
+func (r *run) refused(code failover.Code, request failover.Request) {
+	_, err := r.change(request)
+	r.demand(admin.HasCode(err, string(code)), "%s should be refused as %s, but the answer is %v", request.Op, code, err)
+	r.say("operator: %s is refused: %v", request.Op, err)
+}
+
+// rekey makes one step of a replacement of keys, and then gives the callers the
+// newest tokens.
+func (r *run) rekey(changes config.Changes, account string) {
+	r.step(func() error { return r.lab.UpdateKeys(changes) }, "operator: %s", account)
+	r.sleep(reloadTime)
+	r.connect()
+	r.front.token.Store(new(r.info.Token))
+}

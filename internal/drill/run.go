@@ -1,0 +1,252 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/admin"
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/check"
+	"github.com/ferrowise/cellgate/internal/lab"
+	"github.com/ferrowise/cellgate/internal/load"
+)
+
+const (
+	// users are few, so that a lost write or a stale read soon meets a witness.
+	users         = 2000
+	seededEntries = 200_000
+	// probeEvery keeps every cell written from every site, however quiet its users.
+	probeEvery = 2 * time.Second
+	warmUp     = time.Second
+)
+
+// run is one drill under way. Its methods are the vocabulary of schedules. Like
+// those of testing.T, they end the schedule at the first failure, so they return
+// no errors and must be called from the schedule's own goroutine.
+type run struct {
+	Drill
+	options Options
+	ctx     context.Context //nolint:containedctx // It lasts exactly as long as the run.
+	result  Result
+	random  *rand.Rand
+
+	lab   *lab.Lab
+	info  lab.Info
+	admin *admin.Client
+	http  *http.Client
+	load  *load.Run
+	front *balancer
+	// stopped says that the load has ended.
+	stopped bool
+
+	world
+	// calms are the times in which no request may fail at a surviving site.
+	calms    []period
+	cleanups []func()
+}
+
+type period struct{ from, until time.Duration }
+
+// Run runs the drill on a new lab, and leaves no process behind.
+func (d Drill) Run(ctx context.Context, options Options) Result {
+	seed, began := cmp.Or(options.Seed, rand.Uint64()>>32+1), time.Now()
+	r := &run{
+		Drill: d, options: options, ctx: ctx, random: rand.New(rand.NewPCG(seed, 0)),
+		result: Result{Name: d.Name, Outcome: Passed, Seed: seed},
+		http:   &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: cell.Count}, Timeout: callTimeout},
+	}
+	r.try(r.setUp)
+	if r.result.Outcome == Passed {
+		r.try(func() { r.script(r) })
+	}
+	// A schedule that failed may have lost data too, which is worth knowing.
+	if r.load != nil && r.result.Outcome != Skipped && ctx.Err() == nil {
+		r.try(r.finish)
+	}
+	for _, cleanup := range slices.Backward(r.cleanups) {
+		r.try(cleanup)
+	}
+	r.result.Took = time.Since(began)
+	return r.result
+}
+
+// try runs a phase, which may end early through r.end.
+func (r *run) try(phase func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		phase()
+	}()
+	<-done
+}
+
+// end leaves the present phase. The first reason is the drill's.
+func (r *run) end(outcome Outcome, reason string) {
+	if r.ctx.Err() != nil {
+		reason = "interrupted"
+	}
+	if r.result.Outcome == Passed {
+		r.result.Outcome, r.result.Reason = outcome, reason
+	}
+	r.say("%s: %s", outcome, reason)
+	runtime.Goexit()
+}
+
+func (r *run) skip(format string, args ...any) { r.end(Skipped, fmt.Sprintf(format, args...)) }
+
+func (r *run) demand(ok bool, format string, args ...any) {
+	if !ok {
+		r.end(Failed, fmt.Sprintf(format, args...))
+	}
+}
+
+func (r *run) must(err error) { r.demand(err == nil, "%v", err) }
+
+func (r *run) atEnd(cleanup func()) { r.cleanups = append(r.cleanups, cleanup) }
+
+func (r *run) now() time.Duration {
+	if r.load == nil {
+		return 0
+	}
+	return r.load.Elapsed()
+}
+
+func (r *run) say(format string, args ...any) {
+	line := Line{r.now(), fmt.Sprintf(format, args...)}
+	r.result.Account = append(r.result.Account, line)
+	if r.options.Progress != nil {
+		r.options.Progress(r.Name, line)
+	}
+}
+
+func (r *run) sleep(d time.Duration) {
+	load.Sleep(r.ctx, d)
+	r.must(r.ctx.Err())
+}
+
+// sleepUpTo sleeps for a random time.
+func (r *run) sleepUpTo(d time.Duration) { r.sleep(time.Duration(r.random.Int64N(int64(d)))) }
+
+func (r *run) path(elem ...string) string {
+	return filepath.Join(append([]string{r.result.Dir}, elem...)...)
+}
+
+func (r *run) setUp() {
+	r.must(r.ctx.Err())
+	var err error
+	r.result.Dir, err = os.MkdirTemp(r.options.Dir, "cellgate-drill-"+r.Name+"-")
+	r.must(err)
+	r.atEnd(r.removeFolder)
+	r.atEnd(r.http.CloseIdleConnections)
+
+	r.shape.Stores, r.shape.Gateways = max(r.shape.Stores, 1), 1
+	r.shape.Binary, r.shape.Tethered = r.options.Binary, true
+	if r.seeded {
+		r.must(lab.Seed(r.ctx, r.path("lab"), r.shape, lab.History{Users: users, Entries: seededEntries}, nil))
+	}
+	r.up()
+	r.atEnd(func() { r.admin.Close() })
+	r.atEnd(func() { r.must(r.lab.Down()) })
+	if !r.seeded {
+		r.must(r.lab.OpenUsers(r.ctx, users, nil))
+	}
+	r.openCanaries()
+	r.startLoad()
+	r.sleep(warmUp)
+}
+
+// up brings the lab to r.shape.
+func (r *run) up() {
+	l, err := lab.Up(r.ctx, r.path("lab"), r.shape)
+	r.must(err)
+	r.lab = l
+	r.connect()
+}
+
+// connect reads the lab's nodes and tokens.
+func (r *run) connect() {
+	info, err := r.lab.Info()
+	r.must(err)
+	client, err := r.lab.Admin()
+	r.must(err)
+	if r.admin != nil {
+		r.admin.Close()
+	}
+	r.info, r.admin = info, client
+	r.learn(info.Nodes)
+}
+
+func (r *run) startLoad() {
+	options := load.Options{
+		Target: r.info.Target(), Dir: r.path("record"), Users: users, Workload: load.Reference,
+		Rate: r.options.Rate, Seed: r.result.Seed, ProbeEvery: probeEvery,
+	}
+	if r.balanced {
+		options.Target = r.balance(options.Target)
+	}
+	if r.traffic != nil {
+		r.traffic(&options)
+	}
+	traffic, err := load.Start(r.ctx, options)
+	r.must(err)
+	r.load = traffic
+	r.atEnd(func() { _ = r.stopLoad() }) // Unless finish has stopped it, nobody reads the record.
+	r.say("five sites serve %d users; the seed is %d", users, r.result.Seed)
+}
+
+func (r *run) removeFolder() {
+	if !r.options.Keep && (r.result.Outcome != Failed || r.ctx.Err() != nil) {
+		r.must(os.RemoveAll(r.result.Dir))
+		r.result.Dir = ""
+	}
+}
+
+func (r *run) stopLoad() error {
+	if r.stopped {
+		return nil
+	}
+	r.stopped = true
+	r.load.Stop()
+	_, err := r.load.Wait()
+	return err
+}
+
+// finish repairs everything, and then judges the record.
+func (r *run) finish() {
+	r.repair()
+	r.whole()
+	r.movesInOrder()
+	r.must(r.stopLoad())
+	scenario := check.Scenario{Faults: r.losses}
+	report, err := check.Run(r.ctx, check.Options{Dir: r.path("record"), Ledgers: check.API(r.info.Target()), Scenario: scenario})
+	r.must(errors.Join(err, scenario.Save(r.path("record"))))
+	r.result.Check = report
+	r.say("check: %s", report.Verdict())
+	r.judge(report)
+	r.nobodyCrashed()
+}
+
+func (r *run) judge(report *check.Report) {
+	r.demand(report.Acknowledged > 0, "no write was acknowledged")
+	r.demand(report.Passed() || r.only != nil, "promises were broken: %v; for example, %v", report.Broken, report.Violations[:min(3, len(report.Violations))])
+	for _, promise := range r.only {
+		r.demand(report.Broken[promise] == 0, "the promise %s was broken", promise)
+	}
+	r.demand(report.Failed == 0 || !r.flawless, "%d requests failed: %v", report.Failed, report.Failures)
+	for second, counts := range report.Series {
+		from := time.Duration(second) * time.Second
+		calm := slices.ContainsFunc(r.calms, func(p period) bool { return p.from <= from && from+time.Second <= p.until })
+		r.demand(counts.FailedAtSurvivors == 0 || !calm,
+			"%d requests failed at surviving sites in second %d, when all should have been calm; the whole run had %v",
+			counts.FailedAtSurvivors, second, report.Failures)
+	}
+}
