@@ -96,7 +96,7 @@ func (d *draft) redirected() []cell.ID {
 		return nil
 	}
 	var ids []cell.ID
-	for _, r := range d.state.records {
+	for _, r := range d.records(d.state) {
 		target := d.next.target(d.topology, r.Cell)
 		// Asking again for what is under way lists what is left of it.
 		asked := target != d.target(r.Cell) || d.state.asked[r.Cell] != "" && d.Cell == nil ||
@@ -276,7 +276,7 @@ func (d *draft) retire() error {
 		return err
 	}
 	var copies, paired int
-	for _, r := range d.state.records {
+	for _, r := range d.records(d.state) {
 		if r.Names(s.ID) || s.hasCopy(r.Cell) && d.behind(r) {
 			copies++
 		}
@@ -361,7 +361,7 @@ func (d *draft) stop() error {
 		return refuse(CodeInvalid, "stop takes a cell, or nothing for all; restore ends one site's evacuation")
 	}
 	scope, what, _ := d.scope()
-	for _, r := range d.state.records {
+	for _, r := range d.records(d.state) {
 		if !d.covers(scope, r) {
 			continue
 		}

@@ -93,7 +93,7 @@ func (b *Brain) Decide(now time.Duration, wall time.Time, state *State) []byte {
 }
 
 func (d *round) decide() {
-	for id := range d.state.records {
+	for id := range d.records(d.state) {
 		r := &d.state.records[id]
 		d.follow(r)
 		if !d.free(r) {
@@ -215,7 +215,7 @@ func (d *round) maybeStart() *settings {
 	if next.wanted[0].Standby == 0 {
 		return nil
 	}
-	for _, r := range d.state.records {
+	for _, r := range d.records(d.state) {
 		// A first record needs reports from both of its pair.
 		at := d.upFirst(next.wanted[r.Cell])
 		first := successor(r, cell.Isolated)

@@ -38,7 +38,7 @@ func (d *draft) force() error {
 	next.Forced, next.Base = next.Epoch, report.Applied.Position
 	d.steps = []step{{r.Cell, r.Epoch, []cell.Record{next}, CauseForced, chosen.ID}}
 
-	kept := keptByForce(report)
+	kept := keptByForce(r, report)
 	d.say("force cell %d onto the copy of %s, which ends at entry %v, with standby %s", r.Cell, chosen.Name, kept, standby.Name)
 	d.warn("every write after entry %v is lost, acknowledged or not; transfers among them may already have been credited elsewhere", kept)
 	if known := max(r.Base, r.Floor.Position, d.cells[r.Cell].base.Position); known > kept.Position {
@@ -72,12 +72,13 @@ func (d *draft) needFence(r cell.Record) error {
 	return nil
 }
 
-// keptByForce is where a copy's log ends once it drops a tail that it cannot reach.
-func keptByForce(r *msg.Report) cell.Mark {
-	if r.Complete {
-		return r.Last
+// keptByForce is where a forced copy's log ends. It drops a tail that it cannot
+// reach, and entries of an earlier pair that it does not know to be committed.
+func keptByForce(r cell.Record, c *msg.Report) cell.Mark {
+	if c.Complete && !c.Last.Less(r.Floor) {
+		return c.Last
 	}
-	return r.Applied
+	return c.Applied
 }
 
 // forcedCopy returns the named sealed copy, or else the one that keeps the most.
@@ -96,7 +97,7 @@ func (d *draft) forcedCopy(r cell.Record) (*store, *msg.Report, error) {
 	}
 	best, most := d.nobody, new(msg.Report)
 	for _, s := range d.stores {
-		if report, sealed := d.fresh(r, s.ID); sealed && d.usable(s) && keptByForce(most).Less(keptByForce(report)) {
+		if report, sealed := d.fresh(r, s.ID); sealed && d.usable(s) && keptByForce(r, most).Less(keptByForce(r, report)) {
 			best, most = s, report
 		}
 	}
@@ -120,10 +121,10 @@ func (d *draft) recoverRecords() error {
 		return refuse(CodeNotNow, "the stores' records are still changing; try again in a few seconds")
 	}
 	var highest cell.Epoch
-	for _, r := range d.state.records {
+	for _, r := range d.records(d.state) {
 		highest = max(highest, r.Epoch, d.cells[r.Cell].epoch)
 	}
-	for _, r := range d.state.records {
+	for _, r := range d.records(d.state) {
 		heard, latest := &d.cells[r.Cell], r
 		if heard.record.Epoch >= r.Epoch {
 			latest = heard.record

@@ -30,6 +30,8 @@ type follower struct {
 	told cell.Position
 	// applyDue batches applying by the pulse, which costs far less.
 	applyDue bool
+	// stranded says that the logs have not met, and that no tail can be started.
+	stranded bool
 }
 
 func (f *follower) take(m *msg.Append) {
@@ -58,7 +60,7 @@ func (f *follower) take(m *msg.Append) {
 		return
 	}
 	end := m.Prev.Position + cell.Position(len(m.Entries))
-	f.matched = max(f.matched, end)
+	f.matched, f.stranded = max(f.matched, end), false
 	f.commit = max(f.commit, min(m.Commit, f.matched))
 	f.applyDue = f.applyDue || f.commit > f.applied.Position+nearEntries/4
 	if ack.Seq > f.latest.Seq {
@@ -92,6 +94,7 @@ func (f *follower) maybeStart(m *msg.Append) bool {
 	case f.part == asNextHome:
 		f.unreached = m.Start == msg.StartSnapshot
 	case m.Start == msg.StartSnapshot:
+		f.stranded = f.matched == 0
 		f.host.Fetch(f.id, f.source, 0, f.part != asSpare)
 	case m.Prev.Position < f.log.span.Beneath.Position:
 		// The log is further on than the tail would be, and may hold writes
@@ -146,10 +149,13 @@ func (f *follower) send(ack msg.Ack) {
 func (c *Copy) install(s Snapshot) {
 	at := s.Applied()
 	useful := c.applied.Less(at) && at.Position >= c.log.span.Beneath.Position
-	// A snapshot from before a forced promotion may hold what the log has lost,
-	// and one from a later epoch what this epoch's home has never seen.
-	current := at.Epoch >= c.record.Forced && at.Epoch <= c.record.Epoch
-	if c.follower == nil || c.saving != 0 || !useful || !current {
+	if c.follower == nil || c.saving != 0 || !useful {
+		return
+	}
+	// A snapshot from a later epoch may hold what this epoch's home has never
+	// seen, and one from before a force what the log has lost. A stranded copy
+	// has nothing to lose by the second, and a next home has no newer state to give.
+	if at.Epoch > c.record.Epoch || at.Epoch < c.record.Forced && !c.follower.stranded {
 		return
 	}
 	if err := c.disk.Install(s); err != nil {

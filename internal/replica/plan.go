@@ -20,6 +20,11 @@ func (c *Copy) joinPlan() {
 	case plan.Home != c.self:
 	case !c.complete():
 		c.unreached = true
+	case plan.Witness == c.self && c.log.span.Last().Less(c.record.Floor):
+		// Only a force gets here. The present pair may have replaced what this
+		// copy has not applied, and a transfer brought back from there would
+		// never be paid: its recipient's cell has handled later ones.
+		c.mark(max(c.applied.Position, c.commit))
 	case plan.Witness == c.self:
 		c.mark(c.log.last())
 	default:
