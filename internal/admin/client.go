@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -137,6 +138,23 @@ func (s *Status) fresherThan(o *Status) bool {
 		return s.FromLeader() == (other.Leader == "" || other.Term <= leader.Term)
 	}
 	return s.Applied > o.Applied || s.Applied == o.Applied && s.Term > o.Term
+}
+
+// MemberAt names a site's member.
+func (c *Client) MemberAt(site string) string {
+	for _, m := range c.cfg.Members() {
+		if m.SiteName == site {
+			return m.Name
+		}
+	}
+	return ""
+}
+
+// AskStore has a member pass an order of package verify to a store.
+func (c *Client) AskStore(ctx context.Context, member, store string, order, report any) error {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	return c.call(ctx, member, http.MethodPost, "/v1/stores/"+url.PathEscape(store)+"/verify", order, report)
 }
 
 // call makes one request of one member, and decodes the answer into out.

@@ -47,11 +47,14 @@ func (c *controller) serveAdmin(ctx context.Context, listener net.Listener) erro
 func (c *controller) routes() *http.ServeMux {
 	mux, slots := http.NewServeMux(), make(chan struct{}, maxAdminCalls)
 	for pattern, h := range map[string]handler{
-		"GET /v1/status":    c.getStatus,
-		"GET /v1/events":    c.getEvents,
-		"GET /v1/table":     c.getTable,
-		"GET /v1/table.map": c.getTableMap,
-		"POST /v1/changes":  c.postChange,
+		"GET /v1/status":                 c.getStatus,
+		"GET /v1/events":                 c.getEvents,
+		"GET /v1/table":                  c.getTable,
+		"GET /v1/table.map":              c.getTableMap,
+		"GET /v1/traffic":                c.getTraffic,
+		"GET /v1/members":                c.getMembers,
+		"POST /v1/changes":               c.postChange,
+		"POST /v1/stores/{store}/verify": c.postVerify,
 	} {
 		mux.Handle(pattern, c.guard(slots, h))
 	}
@@ -104,6 +107,11 @@ func (c *controller) getEvents(w http.ResponseWriter, r *http.Request) error {
 		answer.Events[i] = t.event(e)
 	}
 	writeJSON(w, answer)
+	return nil
+}
+
+func (c *controller) getMembers(w http.ResponseWriter, _ *http.Request) error {
+	writeJSON(w, admin.MembersOf(c.node.Config()))
 	return nil
 }
 

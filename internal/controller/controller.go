@@ -48,6 +48,8 @@ type controller struct {
 	metrics *metrics
 	member  *member.Member
 	recent  recentStatus
+	relay   relay
+	traffic traffic
 
 	// Gateways have a queue of their own, so that a storm of them costs no beat.
 	fromNodes, fromGateways chan envelope
@@ -61,6 +63,7 @@ type controller struct {
 func Run(ctx context.Context, n *node.Node) (err error) {
 	c := &controller{
 		node:         n,
+		traffic:      traffic{reports: map[cell.NodeID]trafficReport{}},
 		fromNodes:    make(chan envelope, maxQueuedMessages),
 		fromGateways: make(chan envelope, maxQueuedMessages),
 		pushes:       make(chan push, maxQueuedPushes),
@@ -92,6 +95,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	group.Go(func() error { return c.serveAdmin(ctx, listener) })
 	group.Go(func() error { c.fanOut(ctx); return nil })
 	group.Go(func() error { c.narrate(ctx); return nil })
+	group.Go(func() error { c.shareTraffic(ctx); return nil })
 	return group.Wait()
 }
 
@@ -137,10 +141,17 @@ func (c *controller) receive(from msg.Addr, batch []msg.Message) {
 		queue = c.fromGateways
 	}
 	for _, m := range batch {
-		select {
-		case queue <- envelope{from, m}:
+		switch m := m.(type) {
+		case *msg.Traffic:
+			c.traffic.hear(from.Node, m)
+		case *msg.Verified:
+			c.relay.hear(from.Node, m)
 		default:
-			c.metrics.dropped.Inc()
+			select {
+			case queue <- envelope{from, m}:
+			default:
+				c.metrics.dropped.Inc()
+			}
 		}
 	}
 }

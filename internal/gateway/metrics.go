@@ -17,6 +17,7 @@ type meters struct {
 	factory       promauto.Factory
 	requests      *prometheus.CounterVec
 	reads, writes prometheus.Observer
+	tally         tally
 }
 
 func newMeters(registry prometheus.Registerer, clients *listener, d *driver) *meters {
@@ -47,11 +48,13 @@ func (m *meters) count(e *endpoint, p *problem, took time.Duration) {
 	m.requests.WithLabelValues(name, code).Inc()
 	switch {
 	case e == nil || e.op == 0:
+		return
 	case e.op.Writes():
 		m.writes.Observe(took.Seconds())
 	default:
 		m.reads.Observe(took.Seconds())
 	}
+	m.tally.count(p, took)
 }
 
 func (m *meters) gauge(name, help string, read func() float64) {

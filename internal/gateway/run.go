@@ -39,6 +39,7 @@ func Run(ctx context.Context, n *node.Node, o Options) error {
 	stopped := make(chan struct{})
 	defer close(stopped)
 	wg.Go(func() { g.followTopology(n, stopped) })
+	wg.Go(func() { g.reportTraffic(stopped) })
 
 	n.Log.Info("serving clients", "address", tcp.Addr().String(), "max_connections", g.options.MaxConns)
 	return g.serve(ctx, n.ServerTLS())

@@ -46,7 +46,7 @@ const (
 	LaneBeat
 	// LaneSpare carries the log to a spare.
 	LaneSpare
-	// LaneBulk carries snapshots.
+	// LaneBulk carries snapshots, and the work of `cellgate verify`.
 	LaneBulk
 	Lanes
 )
@@ -71,6 +71,9 @@ const (
 	kindGossip
 	kindSnapshotQuery
 	kindSnapshotPart
+	kindVerify
+	kindVerified
+	kindTraffic
 )
 
 // senders is a set of roles.
@@ -105,6 +108,9 @@ var kinds = [...]struct {
 	kindGossip:        {func() Message { return new(Gossip) }, byController, LaneBeat},
 	kindSnapshotQuery: {func() Message { return new(SnapshotQuery) }, byStore, LaneBulk},
 	kindSnapshotPart:  {func() Message { return new(SnapshotPart) }, byStore, LaneBulk},
+	kindVerify:        {func() Message { return new(Verify) }, byController, LaneBulk},
+	kindVerified:      {func() Message { return new(Verified) }, byStore, LaneBulk},
+	kindTraffic:       {func() Message { return new(Traffic) }, byGateway | byController, LaneMain},
 }
 
 // Allowed reports whether a peer in this role may send m.

@@ -67,7 +67,7 @@ func TestGatewaysCannotChangeCells(t *testing.T) {
 	for _, m := range samples(0) {
 		var want bool
 		switch m.(type) {
-		case *Request, *Subscribe, *RouteQuery:
+		case *Request, *Subscribe, *RouteQuery, *Traffic:
 			want = true
 		}
 		if got := Allowed(cell.RoleGateway, m); got != want {

@@ -20,6 +20,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/storage"
+	"github.com/ferrowise/cellgate/internal/verify"
 	"github.com/ferrowise/cellgate/internal/wire"
 )
 
@@ -36,6 +37,7 @@ type store struct {
 	self      cell.Proc
 	engine    *storage.Engine
 	backfill  *backfill.Service
+	auditor   *verify.Auditor
 	net       *wire.Net
 	workers   []*worker
 	spokesman spokesman
@@ -68,6 +70,8 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	defer func() { err = errors.Join(err, s.net.Close()) }()
 	s.backfill = backfill.New(s.engine, s.net.Send, s.onSnapshot, n.Log)
 	defer s.backfill.Close()
+	s.auditor = verify.NewAuditor(copies{s})
+	defer s.auditor.Close()
 	s.registerMetrics()
 	s.openCopies()
 	close(s.started)
@@ -187,7 +191,7 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			touched[int(id)%len(s.workers)] = true
 			continue
 		}
-		switch m.(type) {
+		switch m := m.(type) {
 		case *msg.Records:
 			for i, w := range s.workers {
 				s.enqueue(w, arrival{from, m, now})
@@ -198,6 +202,8 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			s.spokesman.step(from, m)
 		case *msg.SnapshotQuery, *msg.SnapshotPart:
 			s.backfill.Handle(from, m)
+		case *msg.Verify:
+			s.net.Send(from, &msg.Verified{ID: m.ID, Report: s.auditor.Take(m.Order)})
 		}
 	}
 	for i, w := range s.workers {

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/verify"
+)
+
+// exitPartial is verify's: it found nothing wrong, but could not check everything.
+const exitPartial = 4
+
+func verifyCommand() *cobra.Command {
+	var percent uint
+	cmd := operatorCommand(&cobra.Command{
+		Use:   "verify",
+		Short: "Compare each cell's copies and add up the money, while traffic runs",
+		Long: `Compare each cell's copies and add up the money, while traffic runs.
+
+Every copy is read whole, as it was at one instant. Nothing is changed or repaired.
+It exits with 0 if all is sound, with 1 if it finds a fault or cannot run, and with 4
+if it finds none but could not check everything, as when a store is down.`,
+		Example: `  cellgate verify --dir lab
+  cellgate verify --cpu 10 --json --config /etc/cellgate/cluster.yaml`,
+		Args: cobra.NoArgs,
+	}, func(ctx context.Context, c *console, _ []string) error {
+		if percent < 1 || percent > 100 {
+			return exitError{exitUsage, errors.New("--cpu is a percentage of one core, from 1 to 100")}
+		}
+		result, err := c.verify(ctx, float64(percent)/100)
+		if err != nil {
+			return err
+		}
+		if err := c.show(result, func(w io.Writer) { printVerified(w, result) }); err != nil {
+			return err
+		}
+		switch result.Verdict {
+		case verify.Faulty:
+			return errors.New(`the cluster's data is faulty: see "Verify finds a fault" in docs/runbook.md`)
+		case verify.Partial:
+			return exitError{exitPartial, errors.New("nothing wrong was found, but not everything was checked")}
+		}
+		return nil
+	})
+	cmd.Flags().UintVar(&percent, "cpu", 25, "the `percent` of one core that each store may spend on it")
+	return cmd
+}
+
+func (c *console) verify(ctx context.Context, share float64) (*verify.Result, error) {
+	var (
+		bar   *progressbar.ProgressBar
+		shown string
+	)
+	wipe := func() {
+		if bar != nil {
+			_ = bar.Clear() // Only the display can fail.
+		}
+	}
+	defer wipe()
+	result, err := verify.Run(ctx, c.Client, verify.Options{Share: share, Progress: func(stage string, done, total int) {
+		if stage != shown {
+			wipe()
+			bar, shown = importBar(stage, int64(max(total, 1)), progressbar.OptionShowCount()), stage
+		}
+		_ = bar.Set(done)
+	}})
+	if err != nil && ctx.Err() != nil {
+		return nil, errors.New("interrupted")
+	}
+	return result, err
+}
+
+func printVerified(w io.Writer, r *verify.Result) {
+	b := r.Books
+	fmt.Fprintf(w, "As of\t%s\n", r.At.Local().Format(time.DateTime))
+	fmt.Fprintf(w, "Copies\tequal in %d of %d cells; read %d copies, %d keys, %.1f MB\n", r.Agreed, cell.Count, r.Copies, r.Keys, float64(r.Bytes)/1e6)
+	fmt.Fprintf(w, "Accounts\t%d, with %d entries, in %d cells\n", b.Accounts, b.Entries, r.Counted)
+	if r.Exact {
+		fmt.Fprintf(w, "Held\t%v = %v in accounts + %v in transit\n", b.Balances.Add(b.InFlight), b.Balances, b.InFlight)
+		fmt.Fprintf(w, "Owed\t%v = %v paid in - %v paid out\n", b.In.Sub(b.Out), b.In, b.Out)
+	} else {
+		fmt.Fprintf(w, "Money\tNOT EXACT: %d cells were not counted, and transfers between %d pairs of cells were only bounded\n", cell.Count-r.Counted, b.Skewed)
+	}
+	for _, problem := range b.Problems {
+		fmt.Fprintf(w, "PROBLEM\t%s\n", problem)
+	}
+	skipped := map[string][]int{}
+	for _, held := range r.Skipped {
+		why := held.Store + ": " + held.Skipped
+		skipped[why] = append(skipped[why], int(held.Cell))
+	}
+	for _, why := range slices.Sorted(maps.Keys(skipped)) {
+		fmt.Fprintf(w, "Skipped\t%s on %s\n", listCells(skipped[why]), why)
+	}
+	fmt.Fprintf(w, "Verdict\t%s\n", r.Verdict)
+	for _, c := range r.Differing {
+		fmt.Fprintf(w, "\nThe copies of cell %d DIFFER at entry %v:\n", c.Cell, c.Mark)
+		for _, held := range c.Copies {
+			if held.Unreadable != "" {
+				fmt.Fprintf(w, "  %s\tunreadable: %s\n", held.Store, held.Unreadable)
+			} else {
+				fmt.Fprintf(w, "  %s\t%.16s\t%d keys\n", held.Store, held.Digest, held.Keys)
+			}
+		}
+	}
+}

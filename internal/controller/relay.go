@@ -1,0 +1,58 @@
+package controller
+
+import (
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/admin"
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+const (
+	maxOrderBytes = 64 << 10
+	relayTimeout  = 2 * time.Second
+)
+
+// relay passes the orders of `cellgate verify` to stores, which serve no admin API
+// and take such orders only from a member. It has a channel for each relayCall.
+type relay struct{ waiting sync.Map }
+
+type relayCall struct {
+	store cell.NodeID
+	id    uint64
+}
+
+func (r *relay) hear(from cell.NodeID, m *msg.Verified) {
+	if answer, ok := r.waiting.LoadAndDelete(relayCall{from, m.ID}); ok {
+		answer.(chan []byte) <- m.Report
+	}
+}
+
+func (c *controller) postVerify(w http.ResponseWriter, r *http.Request) error {
+	store, ok := c.node.Config().Topology().Named(r.PathValue("store"))
+	if !ok || store.ID.Role() != cell.RoleStore {
+		return problem(http.StatusBadRequest, admin.CodeInvalid, "the cluster has no such store")
+	}
+	order, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxOrderBytes))
+	if err != nil {
+		return problem(http.StatusBadRequest, admin.CodeInvalid, "the body is not an order: "+err.Error())
+	}
+	call, answer := relayCall{store.ID, rand.Uint64()}, make(chan []byte, 1)
+	c.relay.waiting.Store(call, answer)
+	defer c.relay.waiting.Delete(call)
+	c.net.Send(msg.To(store.ID), &msg.Verify{ID: call.id, Order: order})
+	select {
+	case report := <-answer:
+		w.Header().Set("Content-Type", "application/json")
+		_, _ = w.Write(report) // The caller may have gone.
+		return nil
+	case <-time.After(relayTimeout):
+		return problem(http.StatusGatewayTimeout, admin.CodeUnknown, "the store does not answer "+c.node.Self.Name)
+	case <-r.Context().Done():
+		return r.Context().Err()
+	}
+}

@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+const reportEvery = time.Second
+
+// tally counts wallet requests since the last report to the controller.
+type tally struct {
+	answered, failed atomic.Uint64
+	slowest          atomic.Int64
+}
+
+func (t *tally) count(p *problem, took time.Duration) {
+	t.answered.Add(1)
+	if p != nil && (p.status == fasthttp.StatusTooManyRequests || p.status >= fasthttp.StatusInternalServerError) {
+		t.failed.Add(1)
+	}
+	for was := t.slowest.Load(); int64(took) > was && !t.slowest.CompareAndSwap(was, int64(took)); {
+		was = t.slowest.Load()
+	}
+}
+
+// reportTraffic tells the site's member what the gateway answers, for the web page.
+func (g *gateway) reportTraffic(stopped <-chan struct{}) {
+	ticker := time.NewTicker(reportEvery)
+	defer ticker.Stop()
+	for t, since := &g.meters.tally, time.Now(); ; since = time.Now() {
+		select {
+		case <-stopped:
+			return
+		case <-ticker.C:
+		}
+		g.send(msg.To(cell.Member(g.site)), &msg.Traffic{
+			Span: time.Since(since), Answered: t.answered.Swap(0), Failed: t.failed.Swap(0), Slowest: time.Duration(t.slowest.Swap(0)),
+		})
+	}
+}

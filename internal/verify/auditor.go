@@ -1,0 +1,305 @@
+package verify
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/clock"
+	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/internal/wallet"
+)
+
+const (
+	// abandonAfter is how long a run outlasts its last order.
+	abandonAfter = 30 * time.Second
+	// A store's copies have applyPatience in all to reach their targets.
+	applyPatience = 10 * time.Second
+	applyPoll     = 20 * time.Millisecond
+	// maxRolledBytes bounds the changes that a store keeps in memory, each of
+	// which costs changeBytes beyond its key and value.
+	maxRolledBytes = 256 << 20
+	changeBytes    = 64
+	maxFindings    = 16
+)
+
+// View is a copy's state as it was at one entry.
+type View interface {
+	kv.Reader
+	Applied() cell.Mark
+	Close() error
+}
+
+// Copies is a store, as its Auditor sees it.
+type Copies interface {
+	View(id cell.ID) (View, error)
+	// Marks returns how far every copy has applied, as nearly at once as it can.
+	Marks(ctx context.Context) ([cell.Count]cell.Mark, error)
+	// Entries is like replica.Group.AppliedEntries.
+	Entries(ctx context.Context, id cell.ID, after, last cell.Mark) ([]cell.Entry, error)
+}
+
+// Auditor does a store's part, for one run at a time. It is safe for concurrent use.
+type Auditor struct {
+	copies Copies
+	wg     sync.WaitGroup
+
+	// mu guards the fields below, and what an audit has to report.
+	mu      sync.Mutex
+	current *audit
+	closed  bool
+}
+
+// audit is one run in one store.
+type audit struct {
+	*Auditor
+	first Order
+	stop  context.CancelFunc
+	idle  *time.Timer
+	over  bool
+	// Each of these takes the first value that is ordered.
+	markAt  chan time.Duration
+	targets chan []Target
+
+	pinned   int
+	marks    []cell.Mark
+	findings []Finding
+}
+
+// NewAuditor returns an Auditor, which costs nothing until it gets an order.
+func NewAuditor(copies Copies) *Auditor { return &Auditor{copies: copies} }
+
+// Close ends any run, and returns when its views are closed.
+func (a *Auditor) Close() {
+	a.mu.Lock()
+	if a.closed = true; a.current != nil {
+		a.current.stop()
+	}
+	a.mu.Unlock()
+	a.wg.Wait()
+}
+
+// Take takes an encoded Order, and returns an encoded Report without waiting.
+func (a *Auditor) Take(order []byte) []byte {
+	report, err := a.take(order)
+	if err != nil {
+		report = Report{Refusal: err.Error()}
+	}
+	report.Now = clock.Now()
+	encoded, _ := json.Marshal(report) // No field can fail.
+	return encoded
+}
+
+func parseOrder(encoded []byte) (o Order, err error) {
+	switch err := json.Unmarshal(encoded, &o); {
+	case err != nil:
+		return o, fmt.Errorf("the order is malformed: %w", err)
+	case o.Version != version:
+		return o, fmt.Errorf("the order is of version %d, and this store takes %d", o.Version, version)
+	case len(o.Cells) > cell.Count || slices.ContainsFunc(o.Cells, func(id int) bool { return id < 0 || id >= cell.Count }),
+		o.Share <= 0 || o.Share > 1 || o.Have < 0 || o.Targets != nil && len(o.Targets) != len(o.Cells):
+		return o, errors.New("the order is out of range")
+	}
+	return o, nil
+}
+
+func (a *Auditor) take(encoded []byte) (Report, error) {
+	o, err := parseOrder(encoded)
+	if err != nil {
+		return Report{}, err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch run := a.current; {
+	case run != nil && run.first.Run == o.Run && slices.Equal(run.first.Cells, o.Cells):
+	case run != nil && !run.over:
+		return Report{}, errors.New("another verify is running")
+	case a.closed || o.End || o.MarkAt != 0:
+		return Report{}, errors.New("the store has restarted since the run began, or is stopping")
+	default:
+		a.startLocked(o)
+	}
+	return a.current.followLocked(o)
+}
+
+func (a *Auditor) startLocked(o Order) {
+	ctx, stop := context.WithCancel(context.Background())
+	run := &audit{
+		Auditor: a, first: o, stop: stop, idle: time.AfterFunc(abandonAfter, stop),
+		markAt: make(chan time.Duration, 1), targets: make(chan []Target, 1),
+	}
+	a.current = run
+	a.wg.Go(func() {
+		run.work(ctx)
+		<-ctx.Done()
+		run.idle.Stop()
+		run.update(func() { run.over, run.findings = true, nil })
+	})
+}
+
+func (a *audit) followLocked(o Order) (Report, error) {
+	switch {
+	case a.over:
+		return Report{}, errors.New("the store has given the run up")
+	case o.End:
+		a.stop()
+		a.over = true
+		return Report{}, nil
+	}
+	a.idle.Reset(abandonAfter)
+	r := Report{Pinned: a.pinned, Findings: a.findings[min(o.Have, len(a.findings)):]}
+	r.Findings = r.Findings[:min(len(r.Findings), maxFindings)]
+	if o.Targets != nil {
+		offer(a.targets, o.Targets)
+	} else if r.Marks = a.marks; o.MarkAt != 0 {
+		offer(a.markAt, o.MarkAt)
+	}
+	return r, nil
+}
+
+func offer[T any](c chan T, v T) {
+	select {
+	case c <- v:
+	default:
+	}
+}
+
+func await[T any](ctx context.Context, c chan T) (v T, ok bool) {
+	select {
+	case v = <-c:
+		return v, true
+	case <-ctx.Done():
+		return v, false
+	}
+}
+
+func (a *audit) update(change func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	change()
+}
+
+// subject is a copy under audit. After an error it has no view.
+type subject struct {
+	id cell.ID
+	rolled
+	err error
+}
+
+func (s *subject) release(err error) {
+	if s.view != nil {
+		_ = s.view.Close() // Nothing was written through it.
+	}
+	s.rolled, s.err = rolled{}, err
+}
+
+// work goes through the four stages, unless ctx ends first.
+func (a *audit) work(ctx context.Context) {
+	pace := &pacer{ctx, a.first.Share, time.Now()}
+	subjects := make([]subject, len(a.first.Cells))
+	for i := 0; i < len(subjects) && pace.rest(); i++ {
+		s := &subjects[i]
+		s.id = cell.ID(a.first.Cells[i])
+		s.view, s.err = a.copies.View(s.id)
+		defer s.release(nil)
+		a.update(func() { a.pinned++ })
+	}
+	if !a.mark(ctx) {
+		return
+	}
+	targets, ok := await(ctx, a.targets)
+	if !ok {
+		return
+	}
+	// All are rolled before any is read, as the log is kept for only so long.
+	r := roller{a.copies, pace, maxRolledBytes, time.Now().Add(applyPatience)}
+	for i := range subjects {
+		if s := &subjects[i]; s.err == nil {
+			if err := r.roll(s, targets[i].Mark); err != nil {
+				s.release(err)
+			}
+		}
+	}
+	for i := range subjects {
+		finding := subjects[i].read(pace, targets[i].Money)
+		if subjects[i].release(nil); ctx.Err() != nil {
+			return
+		}
+		a.update(func() { a.findings = append(a.findings, finding) })
+	}
+}
+
+func (a *audit) mark(ctx context.Context) bool {
+	at, ok := await(ctx, a.markAt)
+	if !ok || !pause(ctx, at-clock.Now()) {
+		return false
+	}
+	all, err := a.copies.Marks(ctx)
+	if err != nil {
+		return false
+	}
+	marks := make([]cell.Mark, len(a.first.Cells))
+	for i, id := range a.first.Cells {
+		marks[i] = all[id]
+	}
+	a.update(func() { a.marks = marks })
+	return true
+}
+
+// roller brings views to their targets, within a store's limits.
+type roller struct {
+	copies Copies
+	*pacer
+	roomBytes int
+	deadline  time.Time
+}
+
+func (r *roller) roll(s *subject, target cell.Mark) error {
+	s.changes = map[string]string{}
+	for at := s.view.Applied(); at != target; {
+		entries, err := r.copies.Entries(r.ctx, s.id, at, target)
+		if errors.Is(err, replica.ErrNotApplied) && time.Now().Before(r.deadline) && pause(r.ctx, applyPoll) {
+			continue
+		}
+		for _, e := range entries {
+			err = errors.Join(err, kv.Changes(e.Changes).Each(func(key, value []byte) {
+				if _, again := s.changes[string(key)]; !again {
+					r.roomBytes -= len(key) + len(value) + changeBytes
+				}
+				s.changes[string(key)] = string(value)
+			}))
+			at = cell.Mark{Epoch: e.Epoch, Position: at.Position + 1}
+		}
+		switch {
+		case err != nil:
+			return err
+		case r.roomBytes < 0:
+			return fmt.Errorf("over %d MiB was written while the store pinned its copies; give it more CPU", maxRolledBytes>>20)
+		case !r.rest():
+			return r.ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (s *subject) read(pace *pacer, money bool) Finding {
+	if s.err != nil {
+		return Finding{Skipped: s.err.Error()}
+	}
+	state := paced{&s.rolled, pace}
+	f, err := digest(state)
+	if err == nil && money {
+		f.Totals = new(wallet.Totals)
+		*f.Totals, err = wallet.Audit(s.id, state)
+	}
+	if err != nil {
+		return Finding{Unreadable: err.Error()}
+	}
+	return f
+}

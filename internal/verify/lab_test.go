@@ -1,0 +1,117 @@
+package verify_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/failover"
+	"github.com/ferrowise/cellgate/internal/lab"
+	"github.com/ferrowise/cellgate/internal/lab/labtest"
+	"github.com/ferrowise/cellgate/internal/load"
+	"github.com/ferrowise/cellgate/internal/storage"
+	"github.com/ferrowise/cellgate/internal/verify"
+	"github.com/ferrowise/cellgate/internal/wallet"
+)
+
+func TestMain(m *testing.M) { labtest.Main(m) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+var history = lab.History{Users: 2000, Entries: 4000}
+
+// plant seeds a copy again, with one bit changed in its first account's balance.
+func plant(t *testing.T, dir string, id cell.ID) {
+	for _, path := range must(filepath.Glob(filepath.Join(dir, "state", fmt.Sprintf("%03d-*", id)))) {
+		if err := os.RemoveAll(path); err != nil {
+			t.Fatal(err)
+		}
+	}
+	err := storage.Seed(dir, id, func(put func(key, value []byte) error) error {
+		first := true
+		return wallet.Seed(id, history, func(key, value []byte) error {
+			if first {
+				first, value = false, append([]byte{value[0] ^ 2}, value[1:]...)
+			}
+			return put(key, value)
+		})
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func run(t *testing.T, l *lab.Lab) *verify.Result {
+	client := must(l.Admin())
+	defer client.Close()
+	return must(verify.Run(t.Context(), client, verify.Options{Share: 1}))
+}
+
+func TestPlantedFaultsAreFound(t *testing.T) {
+	const oneCopy, everyCopy = 17, 200
+	dir, options := labtest.Dir(t), lab.Options{Stores: 1, Gateways: 1, Binary: labtest.Binary(t), Tethered: true}
+	if err := lab.Seed(t.Context(), dir, options, history, nil); err != nil {
+		t.Fatal(err)
+	}
+	cfg := must(must(lab.Open(dir)).Config())
+	places := failover.Place(cfg.Topology())
+	odd, _ := cfg.Node(places[oneCopy].Standby)
+	plant(t, odd.DataDir, oneCopy)
+	for _, id := range places[everyCopy].Stores() {
+		store, _ := cfg.Node(id)
+		plant(t, store.DataDir, everyCopy)
+	}
+
+	r := run(t, must(lab.Up(t.Context(), dir, options)))
+	if r.Verdict != verify.Faulty || len(r.Differing) != 1 || r.Differing[0].Cell != oneCopy || r.Agreed != cell.Count-1 {
+		t.Fatalf("got %+v", r)
+	}
+	copies := r.Differing[0].Copies
+	rest := slices.DeleteFunc(slices.Clone(copies), func(c verify.Copy) bool { return c.Store == odd.Name })
+	if len(rest) != 2 || rest[0].Digest != rest[1].Digest {
+		t.Errorf("%s is not the odd one out of %+v", odd.Name, copies)
+	}
+	if !slices.ContainsFunc(r.Books.Problems, func(p string) bool { return strings.HasPrefix(p, fmt.Sprintf("cell %d:", everyCopy)) }) {
+		t.Errorf("a balance that is wrong in every copy of cell %d gave only %q", everyCopy, r.Books.Problems)
+	}
+}
+
+func TestCopiesAgreeUnderTrafficAndALostStoreIsNamed(t *testing.T) {
+	l := labtest.Up(t, lab.Options{})
+	if err := l.OpenUsers(t.Context(), history.Users, nil); err != nil {
+		t.Fatal(err)
+	}
+	traffic := must(load.Start(t.Context(), load.Options{Target: must(l.Info()).Target(), Dir: t.TempDir(), Users: history.Users, Rate: 300}))
+	// A busy machine can leave the money only bounded, but never wrong.
+	r := run(t, l)
+	traffic.Stop()
+	must(traffic.Wait())
+	if r.Verdict == verify.Faulty || r.Agreed != cell.Count || r.Counted != cell.Count || r.Books.Entries <= int64(history.Users) {
+		t.Errorf("under traffic: %+v", r)
+	}
+
+	if err := l.Kill("store-c1"); err != nil {
+		t.Fatal(err)
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		if s, err := l.Status(t.Context()); err == nil && s.Serving() && s.Sites[2].Homes+s.Sites[2].Standbys == 0 {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatal("the store's cells have not moved")
+		}
+	}
+	r = run(t, l)
+	if r.Verdict != verify.Partial || r.Counted != cell.Count || !slices.ContainsFunc(r.Skipped, func(c verify.Copy) bool { return c.Store == "store-c1" }) {
+		t.Errorf("with a store down: %+v", r)
+	}
+}

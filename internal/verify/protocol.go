@@ -1,0 +1,61 @@
+package verify
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/wallet"
+)
+
+// version numbers the JSON layouts of Order and Report.
+const version = 1
+
+// Order is all that has been asked of a store so far. It is sent again and again
+// as it grows, so any one may be lost or repeated.
+type Order struct {
+	Version int    `json:"version"`
+	Run     uint64 `json:"run"`
+	// Cells lists the copies to check. Each other list is in the same order.
+	Cells []int `json:"cells"`
+	// Share is the part of its time, above 0 and up to 1, that the auditor works.
+	Share float64 `json:"share"`
+	// MarkAt is the instant of marking, on the store's clock.
+	MarkAt  time.Duration `json:"mark_at,omitempty"`
+	Targets []Target      `json:"targets,omitempty"`
+	// Have counts the findings received.
+	Have int `json:"have"`
+	// End ends the run, finished or not.
+	End bool `json:"end,omitempty"`
+}
+
+// Target says where to read a copy, and whether to add up its money.
+type Target struct {
+	Mark  cell.Mark `json:"mark"`
+	Money bool      `json:"money"`
+}
+
+// Report answers an Order.
+type Report struct {
+	// Refusal says why the order was not taken.
+	Refusal string `json:"refusal,omitempty"`
+	// Now is the store's clock.
+	Now    time.Duration `json:"now"`
+	Pinned int           `json:"pinned"`
+	// Marks is sent from when it is known until the targets are.
+	Marks []cell.Mark `json:"marks,omitempty"`
+	// Findings has the next few after the order's Have.
+	Findings []Finding `json:"findings,omitempty"`
+}
+
+// Finding is what a store read in one copy, at its target.
+type Finding struct {
+	// Digest is a SHA-256 of every key and value.
+	Digest string         `json:"digest,omitempty"`
+	Keys   int64          `json:"keys"`
+	Bytes  int64          `json:"bytes"`
+	Totals *wallet.Totals `json:"totals,omitempty"`
+	// Skipped says why the copy could not be brought to its target, and
+	// Unreadable why it could not be read once there.
+	Skipped    string `json:"skipped,omitempty"`
+	Unreadable string `json:"unreadable,omitempty"`
+}

@@ -1,0 +1,125 @@
+package verify
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/kv"
+)
+
+// rolled is a view with later changes laid over it.
+type rolled struct {
+	view View
+	// changes has an empty value for a key that was deleted.
+	changes map[string]string
+}
+
+func (r *rolled) Get(key []byte) ([]byte, error) {
+	switch value, changed := r.changes[string(key)]; {
+	case !changed:
+		return r.view.Get(key)
+	case value == "":
+		return nil, nil
+	default:
+		return []byte(value), nil
+	}
+}
+
+func (r *rolled) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(r.changes)), func(k string) bool { return k < string(from) || k >= string(to) })
+	slices.Sort(keys)
+	more := true
+	visitChanged := func() {
+		if value := r.changes[keys[0]]; value != "" {
+			more = visit([]byte(keys[0]), []byte(value))
+		}
+		keys = keys[1:]
+	}
+	err := r.view.Scan(from, to, func(key, value []byte) bool {
+		for more && len(keys) > 0 && keys[0] < string(key) {
+			visitChanged()
+		}
+		// A key that was changed is visited ahead of the next one.
+		if more && (len(keys) == 0 || keys[0] != string(key)) {
+			more = visit(key, value)
+		}
+		return more
+	})
+	for err == nil && more && len(keys) > 0 {
+		visitChanged()
+	}
+	return err
+}
+
+const (
+	// burst is how long the auditor works before it rests.
+	burst = 2 * time.Millisecond
+	// maxRest keeps one wait for the disk from being paid for many times over.
+	maxRest      = 200 * time.Millisecond
+	keysPerCheck = 128
+)
+
+// pacer keeps a goroutine working for a share of its time.
+type pacer struct {
+	ctx   context.Context
+	share float64
+	since time.Time
+}
+
+// rest sleeps if a rest is due, and reports whether the run goes on.
+func (p *pacer) rest() bool {
+	if worked := time.Since(p.since); worked >= burst {
+		pause(p.ctx, time.Duration(min(float64(worked)*(1/p.share-1), float64(maxRest))))
+		p.since = time.Now()
+	}
+	return p.ctx.Err() == nil
+}
+
+// pause sleeps, and reports whether ctx outlasted that.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
+// paced is a reader whose scans rest.
+type paced struct {
+	kv.Reader
+	*pacer
+}
+
+func (p paced) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	keys := 0
+	err := p.Reader.Scan(from, to, func(key, value []byte) bool {
+		keys++
+		return (keys%keysPerCheck != 0 || p.rest()) && visit(key, value)
+	})
+	if !p.rest() {
+		return p.ctx.Err()
+	}
+	return err
+}
+
+// The range of keys that a machine can have written.
+var firstKey, pastLastKey = []byte{1}, bytes.Repeat([]byte{0xff}, 1<<10)
+
+func digest(state kv.Reader) (Finding, error) {
+	var f Finding
+	var pair kv.Changes
+	hash := sha256.New()
+	err := state.Scan(firstKey, pastLastKey, func(key, value []byte) bool {
+		pair = pair[:0].Add(key, value)
+		hash.Write(pair)
+		f.Keys, f.Bytes = f.Keys+1, f.Bytes+int64(len(key)+len(value))
+		return true
+	})
+	f.Digest = hex.EncodeToString(hash.Sum(nil))
+	return f, err
+}

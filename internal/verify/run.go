@@ -1,0 +1,217 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/admin"
+	"github.com/ferrowise/cellgate/internal/cell"
+)
+
+const (
+	pollEvery = 100 * time.Millisecond
+	// markLead lets the instant of marking reach every store before it comes.
+	markLead = time.Second
+	// A store that has not answered for giveUpAfter is left out.
+	giveUpAfter = 10 * time.Second
+	endTimeout  = 2 * time.Second
+	// clockSamples is the least number of answers that a store's clock is read from.
+	clockSamples = 5
+)
+
+// Cluster is the part of an admin.Client that Run uses.
+type Cluster interface {
+	Status(ctx context.Context) (*admin.Status, error)
+	AskStore(ctx context.Context, member, store string, order, report any) error
+	MemberAt(site string) string
+}
+
+// Options says how to verify.
+type Options struct {
+	// Share is the part of one core that each store may use, above 0 and up to 1.
+	Share float64
+	// Progress, if set, is told how many copies have passed a stage.
+	Progress func(stage string, done, total int)
+}
+
+// party is a store that takes part in a run.
+type party struct {
+	store, member string
+	order         Order
+	// err says why the store has dropped out.
+	err     error
+	heardAt time.Time
+
+	// offset turns the run's time into the store's. It comes from the quickest of
+	// the answers, and is wrong by less than half of that round trip.
+	offset, quickest time.Duration
+	answers          int
+
+	pinned   int
+	marks    []cell.Mark
+	findings []Finding
+}
+
+type run struct {
+	Options
+	cluster Cluster
+	start   time.Time
+	parties []*party
+}
+
+// Run verifies a cluster. An error means that it has no result: whatever it finds
+// wrong, or cannot check, is in the Result.
+func Run(ctx context.Context, cluster Cluster, options Options) (*Result, error) {
+	status, err := cluster.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{Options: options, cluster: cluster, start: time.Now()}
+	r.enlist(status)
+	defer r.end(ctx)
+
+	r.poll(ctx, "pinning copies", func(p *party) int {
+		if p.answers < clockSamples {
+			return 0
+		}
+		return p.pinned
+	})
+	markAt := time.Since(r.start) + markLead
+	for _, p := range r.parties {
+		p.order.MarkAt = markAt + p.offset
+	}
+	r.poll(ctx, "choosing an instant", func(p *party) int { return len(p.marks) })
+	targets := r.aim()
+	r.poll(ctx, "reading copies", func(p *party) int { return len(p.findings) })
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if !slices.ContainsFunc(r.parties, func(p *party) bool { return len(p.findings) > 0 }) {
+		return nil, fmt.Errorf("no store read a copy: %w", r.firstError())
+	}
+	return r.judge(r.start.Add(markAt), targets), nil
+}
+
+func (r *run) firstError() error {
+	for _, p := range r.parties {
+		if p.err != nil {
+			return fmt.Errorf("%s: %w", p.store, p.err)
+		}
+	}
+	return fmt.Errorf("the controller has placed none of the %d cells", cell.Count)
+}
+
+// enlist asks each store for the copies that the records give it, through the
+// nearest member that is up.
+func (r *run) enlist(s *admin.Status) {
+	id := rand.Uint64()
+	for _, store := range s.Stores {
+		p := &party{store: store.Name, member: s.Member, heardAt: r.start, order: Order{Version: version, Run: id, Share: r.Share}}
+		if slices.ContainsFunc(s.Sites, func(site admin.Site) bool { return site.Name == store.Site && site.MemberAlive }) {
+			p.member = r.cluster.MemberAt(store.Site)
+		}
+		if !store.Alive {
+			p.err = fmt.Errorf("the store is %s", store.Health)
+		}
+		for _, c := range s.Cells {
+			if c.HomeStore == store.Name || c.StandbyStore == store.Name || c.SpareStore == store.Name {
+				p.order.Cells = append(p.order.Cells, int(c.Cell))
+			}
+		}
+		if len(p.order.Cells) > 0 {
+			r.parties = append(r.parties, p)
+		}
+	}
+}
+
+// poll repeats the orders until done has counted every copy of every store that
+// is left. Stores that are done are asked too, or they would give the run up.
+func (r *run) poll(ctx context.Context, stage string, done func(*party) int) {
+	for {
+		r.each(func(p *party) { r.ask(ctx, p) })
+		passed, total := 0, 0
+		for _, p := range r.parties {
+			if p.err == nil {
+				passed, total = passed+done(p), total+len(p.order.Cells)
+			}
+		}
+		if r.Progress != nil {
+			r.Progress(stage, passed, total)
+		}
+		if passed >= total || !pause(ctx, pollEvery) {
+			return
+		}
+	}
+}
+
+func (r *run) each(do func(*party)) {
+	var wg sync.WaitGroup
+	for _, p := range r.parties {
+		if p.err == nil {
+			wg.Go(func() { do(p) })
+		}
+	}
+	wg.Wait()
+}
+
+func (r *run) ask(ctx context.Context, p *party) {
+	var report Report
+	sent := time.Now()
+	err := r.cluster.AskStore(ctx, p.member, p.store, p.order, &report)
+	switch {
+	case err != nil && time.Since(p.heardAt) > giveUpAfter:
+		p.err = err
+	case err != nil:
+	case report.Refusal != "":
+		p.err = fmt.Errorf("refused: %s", report.Refusal)
+	default:
+		p.heardAt = time.Now()
+		if took := p.heardAt.Sub(sent); p.answers == 0 || took < p.quickest {
+			p.quickest, p.offset = took, report.Now-sent.Sub(r.start)-took/2
+		}
+		if len(report.Marks) == len(p.order.Cells) {
+			p.marks = report.Marks
+		}
+		p.answers, p.pinned, p.findings = p.answers+1, report.Pinned, append(p.findings, report.Findings...)
+		p.order.Have = len(p.findings)
+	}
+}
+
+// aim gives each cell the furthest of its marks as its target. The copy that
+// was there adds up the money, since it is sure to be able to.
+func (r *run) aim() (targets [cell.Count]cell.Mark) {
+	var furthest [cell.Count]*Target
+	for _, p := range r.parties {
+		if p.err != nil || p.marks == nil {
+			continue
+		}
+		p.order.Targets = make([]Target, len(p.marks))
+		for i, id := range p.order.Cells {
+			// Ties go now one way and now the other, which spreads the work.
+			if mark := p.marks[i]; furthest[id] == nil || targets[id].Less(mark) || targets[id] == mark && i%2 == 0 {
+				targets[id], furthest[id] = mark, &p.order.Targets[i]
+			}
+		}
+	}
+	for _, p := range r.parties {
+		for i := range p.order.Targets {
+			id, t := p.order.Cells[i], &p.order.Targets[i]
+			*t = Target{Mark: targets[id], Money: furthest[id] == t}
+		}
+	}
+	return targets
+}
+
+// end lets the stores drop their views at once, also after an interrupt.
+func (r *run) end(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), endTimeout)
+	defer cancel()
+	r.each(func(p *party) {
+		p.order.End = true
+		r.ask(ctx, p)
+	})
+}
