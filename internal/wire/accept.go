@@ -25,7 +25,7 @@ const (
 	// handshakesPerCore is how many a lobby starts each second. The limit is a
 	// rate, not a number at a time, since a handshake mostly waits for the network
 	// and a slow peer would keep its turn.
-	handshakesPerCore = 750
+	handshakesPerCore = 500
 	handshakeBurst    = 16
 	// maxAdmissionWait is the longest wait for a turn. A peer that would wait
 	// longer is refused at once.

@@ -35,7 +35,7 @@ func BenchmarkCalls(b *testing.B) {
 		}{{2 * time.Millisecond, 1}, {50 * time.Microsecond, 1}, {50 * time.Microsecond, 16}} {
 			b.Run(fmt.Sprintf("coalesce=%v/gap=%v/burst=%d", coalesce, load.gap, load.burst), func(b *testing.B) {
 				c := newCluster(b)
-				c.tune = func(t *tuning) { t.coalesce = coalesce }
+				c.tune = func(t *tuning) { t.coalesce, t.minBackoff = coalesce, time.Hour } // No dials to absent peers.
 				benchmarkCalls(b, c, load.gap, load.burst)
 			})
 		}
@@ -105,6 +105,20 @@ func BenchmarkPush(b *testing.B) {
 	report()
 	b.ReportMetric(connected.Seconds(), "connect-s")
 	b.ReportMetric(float64(memoryInUse()-before)/gateways, "B/link")
+}
+
+// BenchmarkHandshake gives the cost, to both ends, of a new connection.
+func BenchmarkHandshake(b *testing.B) {
+	c := newCluster(b)
+	c.tune = func(t *tuning) { t.minBackoff = time.Hour }
+	store := c.start("a-store-1")
+	gateway := c.start("a-gateway-1")
+	defer reportCPU(b)()
+	for b.Loop() {
+		link, err := gateway.dial(gateway.peers.Load().byID[store.addr.Node], msg.LaneMain)
+		must(b, err)
+		must(b, link.socket.Close())
+	}
 }
 
 func memoryInUse() uint64 {

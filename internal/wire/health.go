@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
-
-	"github.com/ferrowise/cellgate/internal/cell"
 )
 
 var (
@@ -65,20 +63,30 @@ func (c *conn) checkHealth() {
 	if h.heardSinceTick.Swap(false) || handling {
 		h.quietTicks, h.waitedTicks = 0, 0
 	}
-	waiting := h.waiting.Load() && c.peer.Role() != cell.RoleGateway
+	waiting := h.waiting.Load() && c.link != nil
 	if waiting {
 		h.waitedTicks++
 	}
 	inUse := c.link != nil && c.link.current.Load() == c
 	switch {
 	case h.waitedTicks > t.silentTicks:
-		_ = c.close(errSilent)
+		c.link.closeSilent()
 	case h.quietTicks > t.idleTicks:
 		_ = c.close(errIdle)
 	case (h.owing.Load() || handling) && !c.net.isGateway():
 		c.send(frame{kind: framePong})
 	case inUse && !waiting && h.quietTicks >= t.pingTicks && rand.N(pingSpreadTicks) == 0:
 		c.send(frame{kind: framePing})
+	}
+}
+
+// closeSilent closes each connection that has been quiet for long enough. They
+// share a path, so falling back on an unused one would only repeat the wait.
+func (l *link) closeSilent() {
+	for _, c := range l.appendConns(nil) {
+		if c.health.quietTicks >= l.net.tuning.silentTicks {
+			_ = c.close(errSilent)
+		}
 	}
 }
 

@@ -221,6 +221,27 @@ func TestSignsOfLife(t *testing.T) {
 	}
 }
 
+func TestSilentLinkDoesNotFallBackOnAnUnusedConnection(t *testing.T) {
+	c := newCluster(t)
+	c.tune = func(t *tuning) { t.tick, t.silentTicks = time.Hour, 4 } // So the store sends no pong.
+	store := c.start("a-store-1")
+	gateway := c.start("a-gateway-1")
+	gateway.connect(store, msg.LaneMain)
+	p, unused := gateway.peers.Load().byID[store.addr.Node], gateway.conn(store.addr.Node, msg.LaneMain)
+	newer, err := gateway.dial(p, msg.LaneMain)
+	must(t, err)
+	p.links[msg.LaneMain].attach(newer)
+	gateway.Send(store.addr, &msg.Request{})
+	unused.health.waiting.Store(false)
+	tickUntil(t, newer, func() bool {
+		unused.checkHealth()
+		return newer.failed() != nil
+	})
+	if unused.failed() == nil {
+		t.Error("the unused connection is still open")
+	}
+}
+
 func TestSendNeverWaitsForAStuckPeer(t *testing.T) {
 	c := newCluster(t)
 	store := c.start("a-store-1")
