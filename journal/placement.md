@@ -19,7 +19,7 @@ puppet stores in simulated time. A puppet copies a cell in 1 s. The rejected opt
   cell, and that adding a store to a site of 1 to 20 copies cells to the new store only.
 
 The formula ignores round trips, which the configuration does not know. Pairs that avoid the longest link would shorten
-the slowest write and the slowest failover, at the price of that evenness. This was not tried.
+the slowest write and the slowest failover, at the price of that evenness: see [the outage](outage.md).
 
 ## One wanted placement, one way to reach it
 

@@ -42,6 +42,36 @@ func BenchmarkOutage(b *testing.B) {
 	}
 }
 
+// BenchmarkLatency gives the mean time of a read and of a write, from every site
+// to every cell, in simulated time.
+func BenchmarkLatency(b *testing.B) {
+	for b.Loop() {
+		w := calmWorld(1)
+		for name, op := range map[string]wallet.Op{"read-ms": wallet.OpAccount, "write-ms": wallet.OpOpen} {
+			var waiting []*order
+			for _, g := range w.gateways {
+				for id := range w.cells {
+					waiting = append(waiting, w.newOrder(wallet.Command{Op: op, Account: accountNames()[id][0]}))
+					g.submitPlainly(waiting[len(waiting)-1])
+				}
+			}
+			requests, waitedMs := len(waiting), 0
+			for ; len(waiting) > 0; waiting = slices.DeleteFunc(waiting, func(o *order) bool { return o.acked }) {
+				w.runFor(time.Millisecond)
+				waitedMs += len(waiting)
+			}
+			b.ReportMetric(float64(waitedMs)/float64(requests), name)
+		}
+	}
+}
+
+// submitPlainly sends an order once, with no stamp and a patient caller.
+func (g *gatewayHost) submitPlainly(o *order) {
+	o.waiting++
+	request := route.Request{Cell: o.Cell(), Write: o.Op.Writes(), Timeout: 5 * time.Second, Body: o.Encode(nil)}
+	g.later(0, func() { g.router.Submit(g.clock(), request, &call{order: o, gateway: g, request: request}) })
+}
+
 func median(all []time.Duration) time.Duration { return slices.Sorted(slices.Values(all))[len(all)/2] }
 
 // calmWorld is a cluster on the reference network, with a gateway in each site.
@@ -79,11 +109,7 @@ func cutOnce(seed uint64, site cell.Site) (t timeline) {
 	for _, g := range survivors {
 		for _, h := range w.histories {
 			o := w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: accountNames()[h.id][0], Amount: 1})
-			w.after(w.upTo(probeEvery), func() {
-				o.waiting++
-				c := &call{order: o, gateway: g, request: route.Request{Cell: h.id, Write: true, Keyed: true, Timeout: 5 * time.Second, Body: o.Encode(nil)}}
-				g.later(0, func() { g.router.Submit(g.clock(), c.request, c) })
-			})
+			w.after(w.upTo(probeEvery), func() { g.submitPlainly(o) })
 			if probes = append(probes, o); g == nearest && w.node(h.latest.Home.Store).Site == site {
 				nearProbes = append(nearProbes, o)
 			}
