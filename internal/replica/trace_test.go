@@ -21,7 +21,7 @@ import (
 //	tell STORE...                        hand the newest record to stores
 //	write STORE TEXT [epoch=N] | read STORE [epoch=N]
 //	run DURATION | report STORE...
-//	cut | heal | stall | unstall | crash | wipe | damage | trim | fetch STORE
+//	cut | heal | stall | unstall | crash | wipe | damage | trickle | trim | fetch STORE
 //
 // Regenerate with -rewrite, and read the diff.
 func TestTraces(t *testing.T) {
@@ -127,6 +127,8 @@ func (s *script) act(t *testing.T, verb string, st *store) {
 		st.boot(&memdisk.Disk{})
 	case "damage":
 		disk.Damaged = true
+	case "trickle":
+		disk.Trickle = true
 	case "trim":
 		disk.Flush()
 		disk.Compact()

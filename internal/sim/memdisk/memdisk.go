@@ -94,6 +94,8 @@ type Copy struct {
 	Log    []cell.Entry
 	// Damaged makes each use of the state fail, until it is erased.
 	Damaged bool
+	// Trickle makes Entries return one at a time, as if each were large.
+	Trickle bool
 
 	disk           *Disk
 	state, flushed State
@@ -168,7 +170,7 @@ func (c *Copy) Entries(from, to cell.Position, maxBytes int) ([]cell.Entry, erro
 	}
 	invariant.Check(from <= to && to <= c.Span.Last().Position, "only durable entries are read")
 	var entries []cell.Entry
-	for p := from; p <= to && (maxBytes > 0 || p == from); p++ {
+	for p := from; p <= to && (maxBytes > 0 && !c.Trickle || p == from); p++ {
 		entries = append(entries, c.Log[p-beneath-1])
 		maxBytes -= len(c.Log[p-beneath-1].Changes)
 	}
