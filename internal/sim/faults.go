@@ -21,7 +21,7 @@ var faultKinds []faultKind
 
 func init() {
 	faultKinds = []faultKind{
-		{"site cut", cutSite}, {"link cut", cutLink}, {"node cut", cutNode}, {"weather", badWeather},
+		{"site cut", cutSite}, {"link cut", cutLink}, {"node cut", cutNode}, {"weather", badWeather}, {"zombie home", hideHome}, {"cascade", cascade},
 		{"crash", crashNode}, {"crash", crashNode}, {"power loss", losePower}, {"pause", pauseNodes},
 		{"shutdown", shutDown}, {"stalled disk", stallDisk}, {"full disk", fillDisk},
 		{"bad disk", swapDisk}, {"bad disk", swapDisk}, {"damage", damageCopy},
@@ -56,9 +56,7 @@ func (w *world) stopFaults() {
 		n.fuse = 0
 		n.start()
 	}
-	for _, end := range w.faults.ends {
-		end()
-	}
+	callAll(w.faults.ends)
 }
 
 // anyVictim favours the nodes that matter.
@@ -94,25 +92,6 @@ func (w *world) inject(kind faultKind, n *node) {
 	w.after(w.upTo(pick(w, 100*time.Millisecond, time.Second, 3*time.Second, w.faultTime)), once)
 }
 
-// maybeAmbush aims a fault at one of the nodes that take part in a step, just as
-// it happens or a few messages later. It may end a fault instead.
-func (w *world) maybeAmbush(step string, targets ...*node) {
-	if !w.faults.on || w.now < w.faults.ambushAt || !w.chance(w.ambush) {
-		return
-	}
-	w.faults.ambushAt = w.now + 100*time.Millisecond
-	w.count("ambush at " + step)
-	delay, n := w.upTo(pick(w, 0, 50*time.Millisecond, 300*time.Millisecond)), pick(w, targets...)
-	switch ends := w.faults.ends; {
-	case w.chance(0.2):
-		w.lightFuse(n)
-	case w.chance(0.2) && len(ends) > 0:
-		w.after(delay, ends[len(ends)-1])
-	default:
-		w.after(delay, func() { w.inject(pick(w, w.kinds...), n) })
-	}
-}
-
 func names(nodes []*node) string {
 	var list []string
 	for _, n := range nodes {
@@ -134,10 +113,21 @@ func cutLink(w *world, n *node) (string, func()) {
 	return w.cutSomeWay(w.atSite(n.Site), w.atSite(pick(w, w.awayFrom(n.Site)...).Site))
 }
 
-// cutNode includes the home that the controller cannot hear but that still
-// reaches its standby and its gateways, and so holds a lease to the last.
 func cutNode(w *world, n *node) (string, func()) {
 	return w.cutSomeWay([]*node{n}, pick(w, w.nodes, w.inRole(cell.RoleController), w.inRole(cell.RoleStore), []*node{w.anyVictim()}))
+}
+
+func callAll(calls []func()) {
+	for _, call := range calls {
+		call()
+	}
+}
+
+func setWeather(links []*link, v weather) (calm func()) {
+	for _, l := range links {
+		l.weather = v
+	}
+	return func() { setWeather(links, weather{}) }
 }
 
 func badWeather(w *world, n *node) (string, func()) {
@@ -147,13 +137,7 @@ func badWeather(w *world, n *node) (string, func()) {
 		loss: pick(w, 0, 0.02, 0.3), repeat: pick(w, 0, 0.2), straggle: pick(w, 0, 0.05, 0.5),
 		delay: pick(w, 0, w.upTo(400*time.Millisecond)), jitter: pick(w, 0, 30*time.Millisecond, 200*time.Millisecond),
 	}
-	set := func(v weather) {
-		for _, l := range links {
-			l.weather = v
-		}
-	}
-	set(v)
-	return fmt.Sprintf("%s %+v", names(near), v), func() { set(weather{}) }
+	return fmt.Sprintf("%s %+v", names(near), v), setWeather(links, v)
 }
 
 func crashNode(w *world, n *node) (string, func()) {
@@ -201,11 +185,7 @@ func pauseNodes(w *world, n *node) (string, func()) {
 	for _, n := range nodes {
 		resumes = append(resumes, n.pause())
 	}
-	return names(nodes), func() {
-		for _, resume := range resumes {
-			resume()
-		}
-	}
+	return names(nodes), func() { callAll(resumes) }
 }
 
 // shutDown has a store ask for its cells to be moved, and restart when the fault ends.

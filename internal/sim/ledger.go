@@ -180,7 +180,8 @@ func (w *world) settled() bool {
 	unsettled := func(o *order) bool {
 		return o.waiting > 0 || o.Op == wallet.OpTransfer && o.line != nil && o.payouts == 0
 	}
-	if slices.ContainsFunc(w.clients.writes, unsettled) {
+	if i := slices.IndexFunc(w.clients.writes, unsettled); i >= 0 {
+		w.logf("%v is not settled", w.clients.writes[i])
 		return false
 	}
 	empty := true

@@ -2,8 +2,10 @@
 // mutants.txt in turn, through go test -overlay, and reports what notices.
 //
 //	go run ./internal/sim/mutate [-seeds N] [NAME...]
+//	go run ./internal/sim/mutate -overlay DIR NAME
 //
 // Run it from the top of the repository. It exits with 1 if a mutant survives.
+// The second form only writes a mutant's overlay, for replaying a seed on it.
 package main
 
 import (
@@ -31,38 +33,45 @@ var (
 
 func main() {
 	seeds := flag.Int("seeds", 2000, "the most seeds to try for each mutant")
+	dir := flag.String("overlay", "", "write the mutant's overlay.json in this folder, and run nothing")
 	flag.Parse()
 	log.SetFlags(0)
-	if err := run(*seeds, flag.Args()); err != nil {
+	mutants, err := choose(flag.Args())
+	switch {
+	case err != nil:
+	case *dir == "":
+		err = run(*seeds, mutants)
+	case len(mutants) != 1:
+		err = errors.New("-overlay needs the name of one mutant")
+	default:
+		_, err = writeOverlay(mutants[0], *dir)
+	}
+	if err != nil {
 		log.Fatal(err)
 	}
 }
 
-func run(seeds int, names []string) error {
-	mutants, err := choose(names)
-	if err != nil {
-		return err
-	}
+func run(seeds int, mutants []*mutant) error {
 	// A test that fails without any mutant would seem to catch them all.
 	if out, err := goTest(directed...); err != nil {
 		return fmt.Errorf("the tests must pass first: %w\n%s", err, out)
 	}
 	fmt.Println("| rule removed | simulator | directed test |\n|---|---|---|")
-	var survivors []string
+	var wrong []error
 	for _, m := range mutants {
 		bySeed, byTest, err := try(m, seeds)
 		if err != nil {
 			return err
 		}
 		fmt.Printf("| %s | %s | %s |\n", m.name, bySeed, byTest)
-		if bySeed == "" && byTest == "" {
-			survivors = append(survivors, m.name)
+		switch caught := bySeed != "" || byTest != ""; {
+		case caught && m.harmless:
+			wrong = append(wrong, fmt.Errorf("%s should have passed", m.name))
+		case !caught && !m.harmless:
+			wrong = append(wrong, fmt.Errorf("nothing caught %s", m.name))
 		}
 	}
-	if survivors != nil {
-		return fmt.Errorf("nothing caught %s", strings.Join(survivors, ", "))
-	}
-	return nil
+	return errors.Join(wrong...)
 }
 
 // choose returns the named mutants, or all of them.
@@ -99,6 +108,9 @@ func try(m *mutant, seeds int) (bySeed, byTest string, err error) {
 		bySeed = fmt.Sprintf("%s, seed %s", match[2], match[1])
 	} else if failed != nil {
 		return "", "", fmt.Errorf("mutant %s: %w\n%s", m.name, failed, out)
+	}
+	if m.harmless {
+		return bySeed, "", nil // traces depend on the limits
 	}
 
 	out, _ = goTest(append([]string{"-overlay", overlay}, directed...)...)

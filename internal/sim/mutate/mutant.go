@@ -14,8 +14,10 @@ var mutantsText string
 
 // mutant is the product without one rule.
 type mutant struct {
-	name  string
-	edits []edit
+	name string
+	// harmless says that it removes no rule, and must not be caught.
+	harmless bool
+	edits    []edit
 }
 
 type edit struct {
@@ -35,8 +37,8 @@ func parse(text string) ([]*mutant, error) {
 		sign, rest, _ := strings.Cut(line, " ")
 		switch {
 		case sign == "" || sign == "#":
-		case sign == "==":
-			m, file = &mutant{name: rest}, ""
+		case sign == "==" || sign == "~~":
+			m, file = &mutant{name: rest, harmless: sign == "~~"}, ""
 			mutants = append(mutants, m)
 		case sign == "@" && m != nil:
 			file = rest
