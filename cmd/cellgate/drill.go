@@ -45,9 +45,7 @@ func drillCommand() *cobra.Command {
 		if *list {
 			return out.show(drills, func(w io.Writer) { listDrills(w, drills) })
 		}
-		options.Progress = func(name string, line drill.Line) {
-			cmd.PrintErrf("%s %6.1f s  %s\n", name, line.At.Seconds(), line.Text)
-		}
+		options.Progress = cmd.ErrOrStderr()
 		results := drill.RunAll(cmd.Context(), drills, options)
 		return errors.Join(out.show(results, func(w io.Writer) { printDrills(w, results) }), drill.Verdict(results))
 	}

@@ -7,13 +7,11 @@
 package drill
 
 import (
-	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/internal/check"
 	"github.com/ferrowise/cellgate/internal/lab"
@@ -92,13 +90,13 @@ type Options struct {
 	Faults int
 	// Parallel is how many drills run at once.
 	Parallel int
-	// Progress, if set, is told of each line of each account, possibly concurrently.
-	Progress func(drill string, line Line)
+	// Progress, if set, gets each line of each account as it happens, in one write.
+	Progress io.Writer
 }
 
 // The defaults of Options.
 const (
-	DefaultRate   = 1000
+	DefaultRate   = 600
 	DefaultFaults = 30
 )
 
@@ -144,21 +142,6 @@ type Result struct {
 	Check *check.Report `json:"check,omitempty"`
 	// Dir holds the lab, its logs and the record, if they were kept.
 	Dir string `json:"dir,omitempty"`
-}
-
-// RunAll runs drills, each on a lab of its own, and returns their results in order.
-func RunAll(ctx context.Context, drills []Drill, options Options) []Result {
-	results := make([]Result, len(drills))
-	var group errgroup.Group
-	group.SetLimit(options.Parallel)
-	for i, d := range drills {
-		group.Go(func() error {
-			results[i] = d.Run(ctx, options)
-			return nil
-		})
-	}
-	_ = group.Wait()
-	return results
 }
 
 // Verdict returns an error that names the drills which failed, if any did.

@@ -117,8 +117,8 @@ var diskDrills = []Drill{
 			r.whole()
 			r.fillDisk(store("c"), 0)
 			r.reportedFull(store("c"))
+			r.resumes()
 			r.sleep(10 * time.Second)
-			r.changedAt = r.now()
 			r.resumes()
 		},
 	},

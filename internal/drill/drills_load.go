@@ -9,11 +9,15 @@ import (
 
 var loadDrills = []Drill{
 	{
+		Name: "bad-input", Set: CI, Summary: "oversize, slow and malformed requests, and peers without a certificate, are refused and disturb nobody",
+		flawless: true,
+		script:   func(r *run) { r.noFailover(func() { r.badInput(r.leader().Site) }) },
+	},
+	{
 		Name: "hot-account", Set: CI, Summary: "thousands of callers write to one account as fast as it goes, and nothing fails over",
 		traffic: func(o *load.Options) { o.Workload, o.Callers = load.Hot, 2048 },
 		script: func(r *run) {
 			r.noFailover(func() { r.sleep(8 * time.Second) })
-			r.changedAt = r.now()
 			r.resumes()
 		},
 	},

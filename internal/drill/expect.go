@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -13,7 +14,8 @@ import (
 )
 
 // resumes demands that every cell takes a write from every surviving site,
-// within the promised time of the latest fault or repair.
+// within the promised time of the latest fault or repair. If that has been shown
+// already, the time counts from now.
 func (r *run) resumes() {
 	r.writeEverywhere(func([]*canary) bool { return false })
 }
@@ -42,11 +44,13 @@ func (r *run) resumesWhereItCan() (waiting []admin.Cell) {
 func (r *run) writeEverywhere(excused func(left []*canary) bool) []*canary {
 	gateways := r.working(cell.RoleGateway)
 	left, slowest := everyCell(gateways...), time.Duration(0)
+	since := cmp.Or(r.changedAt, r.now())
+	r.changedAt = 0
 	for ; ; r.sleep(pollEvery) {
 		r.callEach(left, r.deposit)
 		left = slices.DeleteFunc(left, func(c *canary) bool {
 			if c.last.ok() {
-				slowest = max(slowest, c.at-r.changedAt)
+				slowest = max(slowest, c.at-since)
 			}
 			return c.last.ok()
 		})
@@ -54,7 +58,7 @@ func (r *run) writeEverywhere(excused func(left []*canary) bool) []*canary {
 		if len(left) == 0 || excused(left) {
 			break
 		}
-		if r.now() > r.changedAt+check.Bound {
+		if r.now() > since+check.Bound {
 			r.explainOutage(left)
 		}
 	}
@@ -151,7 +155,7 @@ func (r *run) whole() {
 		}
 		return nil
 	})
-	r.awaitStatus(patience, "two complete copies of each cell", eachCell(func(c admin.Cell) bool {
+	r.awaitStatus(patience, "two complete copies of each cell", eachCellOnce(func(c admin.Cell) bool {
 		sound := slices.DeleteFunc(slices.Clone(c.Copies), func(copy admin.Copy) bool { return !copy.Verified || !copy.Complete })
 		return c.State == cell.Serving && len(sound) == 2
 	}))
@@ -162,7 +166,7 @@ func (r *run) whole() {
 
 // protected waits until each cell has a ready spare too.
 func (r *run) protected() {
-	r.awaitStatus(patience, "three copies of each cell", eachCell(func(c admin.Cell) bool { return c.Protected }))
+	r.awaitStatus(patience, "three copies of each cell", eachCellOnce(func(c admin.Cell) bool { return c.Protected }))
 	r.say("every cell has three copies")
 }
 

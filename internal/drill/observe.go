@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/check"
+	"github.com/ferrowise/cellgate/internal/failover"
 )
 
 const (
@@ -76,6 +77,16 @@ func eachCell(test func(admin.Cell) bool) func(*admin.Status) error {
 	}
 }
 
+// eachCellOnce is like eachCell, but a cell need pass only once. While cells
+// move back to where they belong, a few are always between states.
+func eachCellOnce(test func(admin.Cell) bool) func(*admin.Status) error {
+	var passed [cell.Count]bool
+	return eachCell(func(c admin.Cell) bool {
+		passed[c.Cell] = passed[c.Cell] || test(c)
+		return passed[c.Cell]
+	})
+}
+
 func describe(c admin.Cell) string {
 	return fmt.Sprintf("cell %d, %s in epoch %d on %s and %s (%s); its copies are %+v",
 		c.Cell, c.State, c.Epoch, c.HomeStore, c.StandbyStore, cmp.Or(c.Reason, "waiting for nothing"), c.Copies)
@@ -104,10 +115,12 @@ func (r *run) mark() uint64 {
 	return events[len(events)-1].Seq
 }
 
-// until runs an action, and returns as soon as a cell has then entered a state.
+// until runs an action, and returns as soon as a cell has then entered a state,
+// other than on its way back from an earlier fault.
 func (r *run) until(state cell.State, action func()) {
 	leader, after := r.leader(), r.mark()
 	action()
+	var hit [cell.Count]bool
 	for deadline := r.now() + check.Bound; ; r.sleep(watchEvery) {
 		r.demand(r.now() < deadline, "no cell became %s within %v", state, check.Bound)
 		if r.out(leader) {
@@ -116,7 +129,11 @@ func (r *run) until(state cell.State, action func()) {
 		var page admin.Events
 		r.must(r.ask(leader, fmt.Sprint("/v1/events?after=", after), &page))
 		for _, e := range page.Events {
-			if after = e.Seq; e.Cell != nil && e.State == state {
+			if after = e.Seq; e.Cell == nil {
+				continue
+			}
+			hit[*e.Cell] = hit[*e.Cell] || e.State == cell.Isolated && e.Cause != failover.CauseFailback
+			if hit[*e.Cell] && e.State == state {
 				r.say("cell %d is %s", *e.Cell, state)
 				return
 			}

@@ -41,7 +41,7 @@ func (r *run) complete(op failover.Op, outcome *admin.Outcome) {
 	var last admin.Progress
 	err := r.admin.Await(ctx, op, outcome, func(p admin.Progress) { last = p })
 	r.demand(err == nil, "%s moved %d of %d cells (%s): %v", op, last.Done, len(outcome.Cells), last.Waiting, err)
-	r.changedAt = r.now()
+	r.changedAt = 0 // The work has no promised time, and the record shows any outage in it.
 }
 
 // refused demands that the cluster turns a change down.

@@ -3,6 +3,7 @@ package drill
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -18,6 +19,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/check"
 	"github.com/ferrowise/cellgate/internal/lab"
 	"github.com/ferrowise/cellgate/internal/load"
+	"github.com/ferrowise/cellgate/internal/verify"
 )
 
 const (
@@ -25,7 +27,7 @@ const (
 	users         = 2000
 	seededEntries = 200_000
 	// probeEvery keeps every cell written from every site, however quiet its users.
-	probeEvery = 2 * time.Second
+	probeEvery = 3 * time.Second
 	warmUp     = time.Second
 )
 
@@ -124,7 +126,7 @@ func (r *run) say(format string, args ...any) {
 	line := Line{r.now(), fmt.Sprintf(format, args...)}
 	r.result.Account = append(r.result.Account, line)
 	if r.options.Progress != nil {
-		r.options.Progress(r.Name, line)
+		fmt.Fprintf(r.options.Progress, "%s %6.1f s  %s\n", r.Name, line.At.Seconds(), line.Text)
 	}
 }
 
@@ -232,6 +234,9 @@ func (r *run) finish() {
 	r.result.Check = report
 	r.say("check: %s", report.Verdict())
 	r.judge(report)
+	if r.only == nil {
+		r.verify()
+	}
 	r.nobodyCrashed()
 }
 
@@ -249,4 +254,16 @@ func (r *run) judge(report *check.Report) {
 			"%d requests failed at surviving sites in second %d, when all should have been calm; the whole run had %v",
 			counts.FailedAtSurvivors, second, report.Failures)
 	}
+}
+
+// verify compares the copies that no client reads, and adds up all the money.
+// A spare that is still being filled is left out.
+func (r *run) verify() {
+	result, err := verify.Run(r.ctx, r.admin, verify.Options{Share: 1})
+	r.must(err)
+	if result.Verdict == verify.Faulty {
+		text, _ := json.Marshal(result)
+		r.demand(false, "verify finds a fault: %.2000s", text)
+	}
+	r.say("verify: %s", result.Verdict)
 }

@@ -18,7 +18,8 @@ type world struct {
 	links   int
 	// degraded says that the network has some other fault.
 	degraded bool
-	// changedAt is the time of the latest fault or repair.
+	// changedAt is the time of the latest fault or repair, or zero if writes have
+	// been demanded since.
 	changedAt time.Duration
 	// losses tell the checker when a site's callers were promised nothing.
 	losses []check.Fault
