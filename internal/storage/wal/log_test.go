@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -151,6 +152,37 @@ func TestStalledDiskShowsAndThenSyncsAllAtOnce(t *testing.T) {
 	must(t, l.Close())
 	if _, _, syncs := l.Stats(); syncs != 2 || l.Stall() != 0 {
 		t.Errorf("%d syncs, and a stall of %v", syncs, l.Stall())
+	}
+}
+
+// A disk that is a segment behind once let Prepare replace the file that the
+// writer was filling, which then named the empty one as the segment.
+func TestPrepareLeavesASegmentInTheMakingAlone(t *testing.T) {
+	var holdAt atomic.Pointer[string]
+	entered, release := make(chan struct{}), make(chan struct{})
+	fs := vfs.NewMem()
+	l, err := Open(config(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if at := holdAt.Load(); at != nil && op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, *at) && holdAt.CompareAndSwap(at, nil) {
+			entered <- struct{}{}
+			<-release
+		}
+		return nil
+	}))), nil)
+	must(t, err)
+	want := []string{strings.Repeat("a", 150), strings.Repeat("b", 150)}
+	holdAt.Store(new("1.log"))
+	l.Append([]byte(want[0]))
+	<-entered
+	l.Append([]byte(want[1]))
+	must(t, l.Prepare())
+	holdAt.Store(new("2.log"))
+	release <- struct{}{}
+	<-entered
+	must(t, l.Prepare())
+	release <- struct{}{}
+	must(t, l.Close())
+	if got, err := replay(fs); err != nil || !slices.Equal(got, want) {
+		t.Fatalf("got %d of 2 synced records, and %v", len(got), err)
 	}
 }
 

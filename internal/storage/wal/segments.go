@@ -90,7 +90,9 @@ func (l *Log) Prepare() (err error) {
 	l.mu.Lock()
 	tail := *l.tailLocked()
 	l.mu.Unlock()
-	if len(l.spares) > 0 || tail.size < l.SegmentBytes/2 {
+	// Until the segment has its name, the writer may be filling the very file
+	// that would be replaced here.
+	if len(l.spares) > 0 || tail.file == nil || tail.size < l.SegmentBytes/2 {
 		return nil
 	}
 	spare := l.path(tail.number) + ".next" + spareSuffix
