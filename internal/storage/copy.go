@@ -37,9 +37,9 @@ type Copy struct {
 	// recordIn and logIn are the segments of the latest op that set the record,
 	// and that changed the log. Zero is none.
 	recordIn, logIn uint32
-	// changes counts the ops that changed the log.
-	changes uint64
-	scratch []byte
+	// rewrites counts the ops that did more to the log than extend it.
+	rewrites uint64
+	scratch  []byte
 	// pinnedSince is when the copy began to hold back a segment that is due.
 	pinnedSince time.Time
 }
@@ -80,14 +80,17 @@ func (c *Copy) replay(o *op, at wal.Addr) {
 		return
 	case opMoved:
 		c.moving.put(o.prev, nil, at)
-		c.index = c.moving
+		c.index, c.moving = c.moving, index{}
 	case opAppend:
+		if o.prev != c.index.span.Last() {
+			c.rewrites++
+		}
 		c.index.put(o.prev, o.entries, at)
 	case opReset:
 		c.index = index{span: cell.Span{Beneath: o.prev}}
+		c.rewrites++
 	}
-	c.moving, c.logIn = index{}, at.Segment
-	c.changes++
+	c.logIn = at.Segment
 }
 
 // SaveRecord implements replica.Disk.

@@ -87,6 +87,9 @@ type Engine struct {
 	failed sync.Once
 	stop   context.CancelFunc
 	keeper sync.WaitGroup
+	// moveAt is how much the log must have written before the keeper moves
+	// entries again.
+	moveAt uint64
 }
 
 // Open opens or creates the data in dir, which the caller has locked. Damage is
@@ -148,6 +151,10 @@ func (e *Engine) Stats() Stats {
 	s.LogBytes, s.LogWrittenBytes, s.Syncs = e.log.Stats()
 	return s
 }
+
+// Flush makes all that has been applied durable, so that the next process has
+// nothing to apply again. Failures go to Options.Failed and Options.Damaged.
+func (e *Engine) Flush() { e.states.Flush() }
 
 // Close syncs the log and releases everything. The copies must be idle, and every
 // view and snapshot closed. It does not flush states: the log has their entries.

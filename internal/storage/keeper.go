@@ -13,7 +13,6 @@ const (
 	// A copy may hold back a due segment for this share of LogAge before its
 	// entries are moved. Most let go long before, with their next flush.
 	moveAfterShare = 10
-	moveChunkBytes = 256 << 10
 )
 
 // keep is the goroutine that keeps the log short.
@@ -44,17 +43,19 @@ func (e *Engine) shorten() error {
 		return nil
 	}
 	free := due
+	var stuck []*Copy
 	for id := range e.copies {
 		c := &e.copies[id]
 		pinned, overdue := c.trim(due)
 		if overdue {
-			if err := c.move(); err != nil {
-				return err
-			}
+			stuck = append(stuck, c)
 		}
 		if pinned != 0 {
 			free = min(free, pinned-1)
 		}
+	}
+	if err := e.moveAll(stuck); err != nil {
+		return err
 	}
 	if free < e.log.Oldest() {
 		return nil
@@ -82,7 +83,7 @@ func (c *Copy) trim(due uint32) (pinned uint32, overdue bool) {
 	case c.pinnedSince.IsZero():
 		c.pinnedSince = time.Now()
 	case time.Since(c.pinnedSince) >= c.engine.opts.LogAge/moveAfterShare:
-		c.pinnedSince, overdue = time.Time{}, true
+		overdue = true
 	}
 	return c.index.chunks[0].at.Segment, overdue
 }
@@ -98,47 +99,4 @@ func (c *Copy) carryOver(free uint32) {
 	if c.logIn != 0 && c.logIn <= free {
 		c.writeLocked(op{kind: opReset, prev: c.index.span.Beneath})
 	}
-}
-
-// move writes a copy's entries again at the end of the log, so that one stuck
-// cell cannot keep every other cell's old entries on the disk. It gives up if the
-// copy's log changes: that cell is not stuck.
-func (c *Copy) move() error {
-	c.mu.Lock()
-	changes := c.changes
-	c.writeLocked(op{kind: opMove, prev: c.index.span.Beneath})
-	c.mu.Unlock()
-	for {
-		// A step reads only durable entries, and the last points the index
-		// only at durable ones.
-		if err := c.engine.log.Sync(); err != nil {
-			return err
-		}
-		more, damage := c.moveStep(changes)
-		if damage != nil {
-			c.engine.opts.Damaged(c.id, damage)
-		}
-		if !more {
-			return nil
-		}
-	}
-}
-
-func (c *Copy) moveStep(changes uint64) (more bool, damage error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.changes != changes {
-		return false, nil
-	}
-	prev, last := c.moving.span.Last(), c.index.span.Last()
-	if prev == last {
-		c.writeLocked(op{kind: opMoved, prev: last})
-		return false, nil
-	}
-	entries, err := c.entriesLocked(prev.Position+1, last.Position, moveChunkBytes)
-	if err != nil {
-		return false, err
-	}
-	c.writeLocked(op{kind: opMove, prev: prev, entries: entries})
-	return true, nil
 }

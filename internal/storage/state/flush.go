@@ -3,6 +3,8 @@ package state
 import (
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ferrowise/cellgate/internal/cell"
 )
 
@@ -85,6 +87,21 @@ func (f *Folder) nextToFlush() *State {
 		return largest
 	}
 	return wanted
+}
+
+// Flush flushes every buffer, and waits for that.
+func (f *Folder) Flush() {
+	var all errgroup.Group
+	all.SetLimit(openers)
+	for id := range f.current {
+		if s := f.current[id].Load(); s.buffered.Load() > 0 && s.use() {
+			all.Go(func() error {
+				defer s.users.Done()
+				return s.flush()
+			})
+		}
+	}
+	_ = all.Wait() // A flush reports its own errors.
 }
 
 // useFlushed returns a cell's state, in use and with all that is applied in its database.
