@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -175,6 +176,52 @@ func TestFailedFlushStopsTheStore(t *testing.T) {
 	_, err := e.States().View(1)
 	if _, saved := e.Copy(1); !errors.Is(err, errorfs.ErrInjected) || failures.Load() != 1 || saved.Applied.Position != 0 {
 		t.Fatalf("got %v, %d failures and %+v", err, failures.Load(), saved)
+	}
+}
+
+// A caller takes any error from a read for damage, and erases the copy. So a
+// store that has run out of files must stop first.
+func TestRefusedReadStopsTheStore(t *testing.T) {
+	for name, read := range map[string]func(*Copy) error{
+		"get":  func(c *Copy) error { _, err := c.Get([]byte("key 1 0")); return err },
+		"scan": func(c *Copy) error { _, err := dump(c, "", "\xff"); return err },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var noFiles, failed atomic.Bool
+			e := open(t, Options{
+				FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if noFiles.Load() && op.Kind == errorfs.OpOpen {
+						return syscall.EMFILE
+					}
+					return nil
+				})),
+				Failed: func(error) { failed.Store(true) },
+			})
+			defer e.Close()
+			write(t, e, 1, 1)
+			e.Flush()
+			c, _ := e.Copy(1)
+			noFiles.Store(true)
+			if err := read(c); !errors.Is(err, syscall.EMFILE) || !failed.Load() {
+				t.Fatalf("got %v, and the store stopped: %t", err, failed.Load())
+			}
+		})
+	}
+}
+
+func TestFlushLeavesNothingToApplyAgain(t *testing.T) {
+	fs := vfs.NewMem()
+	e := open(t, Options{FS: fs})
+	last := write(t, e, 1, 5)
+	e.Flush()
+	must(t, e.Close())
+	e = open(t, Options{FS: fs})
+	defer e.Close()
+	if _, saved := e.Copy(1); saved.Applied != last {
+		t.Errorf("the state is at %v, not %v", saved.Applied, last)
+	}
+	if files := find(t, fs, dataDir, ".live"); len(files) != 1 {
+		t.Errorf("one copy has data, and these have files: %v", files)
 	}
 }
 

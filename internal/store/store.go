@@ -86,6 +86,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	s.handOver()
 	stop()
 	wg.Wait()
+	s.engine.Flush()
 	return nil
 }
 

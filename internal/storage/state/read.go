@@ -31,7 +31,7 @@ func (s *State) Get(key []byte) ([]byte, error) {
 	}
 	value, err := s.seekLocked(key)
 	if err != nil {
-		return nil, fmt.Errorf("read the state of cell %d: %w", s.name.cell, err)
+		return nil, s.readFailed(err)
 	}
 	return value, nil
 }
@@ -78,9 +78,19 @@ func (s *State) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 		err = scan(cursors, below, visit)
 	}
 	if err != nil {
-		return fmt.Errorf("scan the state of cell %d: %w", s.name.cell, err)
+		return s.readFailed(err)
 	}
 	return nil
+}
+
+// readFailed stops the store unless the error is damage. The caller will erase
+// the copy, and a shortage of files or memory would have it erase them all.
+func (s *State) readFailed(err error) error {
+	err = fmt.Errorf("read the state of cell %d: %w", s.name.cell, err)
+	if !isDamage(asDamage(err)) {
+		s.folder.fail(err)
+	}
+	return err
 }
 
 // iterate opens an iterator over [from, to), or returns nil if that is empty.
