@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
@@ -139,11 +140,14 @@ func (c *Copy) erase(aside bool) {
 
 // discard gives up a copy that cannot be trusted. Its new boot id ends its
 // standing in the record, so the controller pairs the cell again without
-// relying on it, and it is refilled from a good copy.
+// relying on it, and it is refilled from a good copy. After ErrMachine only the
+// tenure is spoilt, so the data stays, as it would through a restart.
 func (c *Copy) discard(cause error) {
 	c.seal()
 	c.self.Boot = c.host.Damaged(c.id, cause)
-	c.erase(true)
+	if !errors.Is(cause, ErrMachine) {
+		c.erase(true)
+	}
 	if c.saving == 0 {
 		c.takeRoles()
 	}

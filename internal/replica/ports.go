@@ -19,6 +19,12 @@ var ErrTrimmed = errors.New("log entries have been trimmed")
 // Only a forced promotion, or two bad disks in one pair, can bring that about.
 var ErrDiverged = errors.New("the copy has applied entries that the cell's log has lost")
 
+// ErrMachine means that a Machine could make no sense of a state that the disk
+// read correctly: a bug, or a record from another version. Every copy holds the
+// same bytes, so discarding this one would cure nothing, and retries of one
+// request would go on to discard the others.
+var ErrMachine = errors.New("the state is intact, and this program cannot use it")
+
 // Saved is a copy as a store finds it on starting. All of it is durable.
 type Saved struct {
 	Record cell.Record
@@ -79,8 +85,8 @@ type Stamp struct {
 // dropped when the home seals, so it may keep in memory anything that follows
 // from the state it was opened on and the writes it has run since.
 //
-// Bad input is answered in the result. An error means that the state could not
-// be read, and that the copy is damaged.
+// Bad input is answered in the result. An error is ErrMachine, or else comes
+// from reading the state and means that the copy is damaged.
 type Machine interface {
 	// Execute runs a client's write.
 	Execute(tx kv.Tx, at Stamp, command []byte) (result []byte, err error)
@@ -118,7 +124,8 @@ type Host interface {
 	// snapshot to Group.Install. urgent says that the cell is short of a copy,
 	// and not just of a spare.
 	Fetch(id cell.ID, from cell.NodeID, least cell.Position, urgent bool)
-	// Damaged tells of a copy that is being discarded, and returns its new boot id.
+	// Damaged tells of a copy that is being discarded, or that stands down
+	// after ErrMachine, and returns its new boot id.
 	Damaged(id cell.ID, cause error) cell.BootID
 	// UnixMicro reads the wall clock.
 	UnixMicro() int64

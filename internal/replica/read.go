@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/msg"
@@ -32,7 +33,9 @@ func (h *home) query(from msg.Addr, r *msg.Request) {
 	result, err := h.machine.Query(h.disk, r.Body)
 	if err != nil {
 		h.fail(from, r.ID, msg.Unavailable)
-		h.discard(err)
+		if !errors.Is(err, ErrMachine) { // a query spoils nothing
+			h.discard(err)
+		}
 		return
 	}
 	h.host.Send(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result})

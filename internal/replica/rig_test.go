@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -109,22 +110,34 @@ func (s *store) Fetch(_ cell.ID, from cell.NodeID, _ cell.Position, _ bool) { s.
 func (s *store) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { return appender{}, nil }
 
 func (s *store) Damaged(_ cell.ID, cause error) cell.BootID {
-	fmt.Fprintf(&s.out, "%s discards its copy: %v\n", s.name, cause)
+	verb := "discards"
+	if errors.Is(cause, replica.ErrMachine) {
+		verb = "stands down, and keeps"
+	}
+	fmt.Fprintf(&s.out, "%s %s its copy: %v\n", s.name, verb, cause)
 	s.self.Boot++
 	return s.self.Boot
 }
 
 // appender is a machine with one value, to which each write adds its text. So
-// every answer shows the whole history that it rests on.
+// every answer shows the whole history that it rests on. It fails on "poison".
 type appender struct{ replica.Machine }
 
 func (appender) Execute(tx kv.Tx, _ replica.Stamp, command []byte) ([]byte, error) {
 	value, err := tx.Get([]byte("k"))
 	value = []byte(string(value) + string(command))
 	tx.Put([]byte("k"), value)
+	if string(command) == "poison" {
+		return nil, replica.ErrMachine
+	}
 	return value, err
 }
 
-func (appender) Query(state kv.Reader, _ []byte) ([]byte, error) { return state.Get([]byte("k")) }
+func (appender) Query(state kv.Reader, query []byte) ([]byte, error) {
+	if string(query) == "poison" {
+		return nil, replica.ErrMachine
+	}
+	return state.Get([]byte("k"))
+}
 
 func (appender) Mail(cell.Position, func(cell.ID)) {}

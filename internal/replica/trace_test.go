@@ -19,7 +19,7 @@ import (
 //	isolate | open | serve [spare=S]     the next record (open passes promoted)
 //	plan WITNESS HOME STANDBY [base=N] [forced]
 //	tell STORE...                        hand the newest record to stores
-//	write STORE TEXT [epoch=N] | read STORE [epoch=N]
+//	write STORE TEXT [epoch=N] | read STORE [TEXT] [epoch=N]
 //	run DURATION | report STORE...
 //	cut | heal | stall | unstall | crash | wipe | damage | trickle | trim | fetch STORE
 //

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -127,6 +128,10 @@ func (w *worker) Fetch(id cell.ID, from cell.NodeID, least cell.Position, urgent
 
 // Damaged implements replica.Host.
 func (w *worker) Damaged(id cell.ID, cause error) cell.BootID {
+	if errors.Is(cause, replica.ErrMachine) {
+		w.node.Log.Error("standing down as home, with the copy kept", "cell", id, "cause", cause)
+		return newBootID()
+	}
 	w.node.Log.Error("copy set aside, to be refilled from another", "cell", id, "cause", cause)
 	w.metrics.discarded.Inc()
 	return newBootID()

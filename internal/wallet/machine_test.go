@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/codec"
 	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate/internal/replica"
 )
 
 func TestOpenIsCreatedOnlyForItsOwnResend(t *testing.T) {
@@ -172,9 +173,10 @@ func TestUnreadableStateIsAnErrorAndNoAnswer(t *testing.T) {
 	write, read := deposit(ann, "k", 1), Command{Op: OpAccount, Account: ann}
 	_, err := h.Execute(brokenDisk{h.end}, h.stamp(), write.Encode(nil))
 	equal(t, errors.Is(err, errDisk), true)
+	equal(t, errors.Is(err, replica.ErrMachine), false)
 	_, err = Open(h.id, brokenDisk{h.end})
 	equal(t, errors.Is(err, errDisk), true)
 	h.applied.Put(accountKey(nil, ann), []byte{1})
 	_, err = h.Query(h.applied, read.Encode(nil))
-	equal(t, errors.Is(err, codec.ErrMalformed), true)
+	equal(t, errors.Is(err, codec.ErrMalformed) && errors.Is(err, replica.ErrMachine), true)
 }

@@ -1,21 +1,24 @@
 package wallet
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/codec"
 	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate/internal/replica"
 )
 
-var errMissing = errors.New("a record that another one points at is missing")
+var (
+	errMissing   = fmt.Errorf("%w: a record that another one points at is missing", replica.ErrMachine)
+	errMalformed = fmt.Errorf("%w: %w", replica.ErrMachine, codec.ErrMalformed)
+)
 
 // tables reads and writes the wallet's records for one call of a Machine.
 //
 // It keeps the first failure in err, and the call checks once, at its end. What
-// the call did after a failure does not matter, because the error discards the
-// whole copy.
+// the call did after a failure does not matter, because an error from a write
+// ends the Machine's life.
 type tables struct {
 	source interface{ Get([]byte) ([]byte, error) }
 	tx     kv.Tx // nil in a query
@@ -46,7 +49,9 @@ func (t *tables) get(key []byte, code func(*codec.Coder)) bool {
 func (t *tables) decode(key, value []byte, code func(*codec.Coder)) bool {
 	t.coder = codec.Reader(value)
 	code(&t.coder)
-	t.fail(key, t.coder.Done())
+	if t.coder.Done() != nil {
+		t.fail(key, errMalformed)
+	}
 	return t.err == nil
 }
 
