@@ -88,8 +88,8 @@ func (l *Liaison) HasNews() bool { return l.news }
 // Duties returns how many cells have this process in their pair, or in a plan.
 func (l *Liaison) Duties() (n int) {
 	for i := range l.records {
-		r := &l.records[i]
-		if r.Home == l.self || r.Standby == l.self || r.Plan.Home == l.self || r.Plan.Standby == l.self {
+		r, self := &l.records[i], cell.Proc{Store: l.self.Store, Boot: l.reports[i].Boot}
+		if r.Home == self || r.Standby == self || r.Plan.Home == self || r.Plan.Standby == self {
 			n++
 		}
 	}
