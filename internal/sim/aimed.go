@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/failover"
 )
 
 // maybeAmbush aims a fault at one of the nodes that take part in a step, just as
@@ -71,4 +73,28 @@ func cascade(w *world, _ *node) (string, func()) {
 		return false
 	})
 	return names(lost), nil
+}
+
+// catchMidMove asks for a planned move, which keeps every copy verified. It
+// returns at some moment of the move, with one of the nodes that take part.
+func (w *world) catchMidMove() *node {
+	h := pick(w, w.histories...)
+	r := h.latest
+	stores := []cell.NodeID{r.Home.Store, r.Standby.Store, cmp.Or(r.Spare, r.Standby.Store)}
+	w.rand.Shuffle(len(stores), func(i, j int) { stores[i], stores[j] = stores[j], stores[i] })
+	w.ask(func(*failover.State) failover.Request {
+		return failover.Request{Op: failover.OpMove, Cell: &h.id, Home: w.name(stores[0]), Standby: w.name(stores[1])}
+	})
+	state := pick(w, cell.CatchingUp, cell.CatchingUp, cell.Open)
+	for limit := w.now + 2*time.Second; h.latest.State != state && w.now < limit; {
+		w.runFor(5 * time.Millisecond)
+	}
+	if h.latest.State == state {
+		w.count("lasting faults in mid-move")
+	}
+	w.runFor(w.upTo(pick(w, 200*time.Millisecond, 700*time.Millisecond)))
+	if leader := w.leader(); leader != nil && w.chance(0.2) {
+		return leader.node
+	}
+	return w.node(pick(w, stores...))
 }

@@ -35,6 +35,8 @@ func (o *order) String() string {
 
 func (o *order) mayApply() bool { return o.waiting > 0 || o.inDoubt || o.acked }
 
+func (o *order) unpaid() bool { return o.Op == wallet.OpTransfer && o.line != nil && o.payouts == 0 }
+
 func (o *order) signedAmount() int64 {
 	if o.Op == wallet.OpDeposit {
 		return o.Amount

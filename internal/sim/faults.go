@@ -29,6 +29,12 @@ func init() {
 	}
 }
 
+// lastingKinds each touch one site, so the cluster must serve while one of them lasts.
+var lastingKinds = []faultKind{
+	{"site cut", cutSite}, {"link cut", cutLink}, {"node cut", cutNode}, {"crash", kill}, {"stalled disk", stallDisk},
+	{"site down", func(w *world, n *node) (string, func()) { return w.stopAll(w.atSite(n.Site)) }},
+}
+
 // faults is the state of the fault injector.
 type faults struct {
 	on bool

@@ -177,9 +177,7 @@ func (b *books) rewind(id cell.ID, kept []*entry) {
 // settled reports whether every request is answered, every debit paid out and
 // every outbox empty. A transfer that reused an id would never be paid out.
 func (w *world) settled() bool {
-	unsettled := func(o *order) bool {
-		return o.waiting > 0 || o.Op == wallet.OpTransfer && o.line != nil && o.payouts == 0
-	}
+	unsettled := func(o *order) bool { return o.waiting > 0 || o.unpaid() }
 	if i := slices.IndexFunc(w.clients.writes, unsettled); i >= 0 {
 		w.logf("%v is not settled", w.clients.writes[i])
 		return false

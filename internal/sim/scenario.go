@@ -49,7 +49,7 @@ type scenario struct {
 	// requestGap, faultGap and trimGap are the longest times between two of each.
 	requestGap, faultGap, trimGap time.Duration
 	faultTime                     time.Duration
-	faultsAtBoot, lastCut         bool
+	faultsAtBoot                  bool
 	kinds                         []faultKind
 	// ambush is the chance that a move draws a fault on those who take part in it.
 	ambush float64
@@ -70,7 +70,6 @@ func (w *world) drawScenario() scenario {
 		trimGap:       pick(w, 200*ms, 2000*ms, time.Minute),
 		faultTime:     3*time.Second + w.upTo(6*time.Second),
 		faultsAtBoot:  w.chance(0.1),
-		lastCut:       w.chance(0.2),
 		ambush:        pick(w, 0, 0.05, 0.2),
 	}
 	if w.chance(0.002) {

@@ -139,8 +139,8 @@ func (w *world) play() {
 	w.stopFaults()
 	w.reopen(w.gateways)
 	w.await("a complete pair for every cell", w.allServing)
-	if w.lastCut {
-		w.loseSite()
+	if w.chance(0.4) {
+		w.outlast(pick(w, lastingKinds...))
 	}
 	w.clients.stopped = true
 	w.await("the settling of transfers", w.settled)
@@ -154,14 +154,24 @@ func (w *world) reopen(gateways []*gatewayHost) {
 	w.result.Reopen = max(w.result.Reopen, w.now-start)
 }
 
-// loseSite cuts a site off while every pair is verified. The rest must carry on without it.
-func (w *world) loseSite() {
-	site := w.anySite()
-	heal := w.cut(w.atSite(site), w.awayFrom(site), bothWays)
-	w.logf("FAULT site %s is cut off until the cells reopen", w.topology.SiteNames[site])
-	w.count("fault: last cut")
-	w.reopen(slices.DeleteFunc(slices.Clone(w.gateways), func(g *gatewayHost) bool { return g.Site == site }))
-	heal()
+// outlast injects one fault while every pair is verified, and keeps it in force.
+// The other sites must reopen every cell, and deliver transfers, in spite of it.
+func (w *world) outlast(kind faultKind) {
+	n := w.anyVictim()
+	if w.chance(0.6) {
+		n = w.catchMidMove()
+	}
+	what, end := kind.inject(w, n)
+	w.logf("FAULT %s, until the cells reopen: %s", kind.name, what)
+	w.count("lasting fault: " + kind.name)
+	gateways := slices.Clone(w.gateways)
+	if kind.name != "link cut" {
+		gateways = slices.DeleteFunc(gateways, func(g *gatewayHost) bool { return g.Site == n.Site })
+	}
+	w.reopen(gateways)
+	debited := slices.DeleteFunc(slices.Clone(w.clients.writes), func(o *order) bool { return !o.unpaid() })
+	w.await("transfers during the fault", func() bool { return !slices.ContainsFunc(debited, (*order).unpaid) })
+	end()
 }
 
 // allServing reports whether every cell is serving on a verified pair, and a leader knows it.
