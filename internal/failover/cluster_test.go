@@ -50,8 +50,10 @@ type puppet struct {
 	boot                cell.BootID
 	seq                 uint64
 	down, full, leaving bool
-	stalledAt           *time.Duration
-	cells               [cell.Count]puppetCopy
+	// starved says that its snapshots never arrive.
+	starved   bool
+	stalledAt *time.Duration
+	cells     [cell.Count]puppetCopy
 }
 
 type puppetCopy struct {
@@ -223,7 +225,7 @@ func (c *cluster) act(s *puppet, p *puppetCopy) {
 	r, self := &p.record, cell.Proc{Store: s.ID, Boot: p.boot}
 	switch {
 	case r.State.Active() && s.ID != r.Home.Store:
-		c.followHome(p, c.peer(s, r, r.Home))
+		c.followHome(s, p, c.peer(s, r, r.Home))
 	case r.State != cell.CatchingUp || p.last.Epoch == r.Epoch:
 	case self == r.Plan.Home:
 		witness := c.peer(s, r, r.Plan.Witness)
@@ -245,13 +247,13 @@ func (c *cluster) act(s *puppet, p *puppetCopy) {
 	}
 }
 
-func (c *cluster) followHome(p, home *puppetCopy) {
+func (c *cluster) followHome(s *puppet, p, home *puppetCopy) {
 	if home == nil {
 		return
 	}
 	p.heard = c.now
 	if p.last.Position == 0 || !p.complete() {
-		if p.copying += tick; p.copying < copyTime {
+		if p.copying += tick; p.copying < copyTime || s.starved {
 			return
 		}
 		c.copies++

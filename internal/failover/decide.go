@@ -158,7 +158,11 @@ func (d *round) guard(r cell.Record) {
 		d.failOver(r, why)
 		return
 	}
-	// The pair may yet be working, so it is given up only for a sound one.
+	d.maybeReplace(r, why)
+}
+
+// maybeReplace gives up a pair that may yet be working, but only for a sound one.
+func (d *round) maybeReplace(r cell.Record, why reason) {
 	sealed := d.isolate(r)
 	if plan, cost := d.bestPlan(sealed); cost < costUnsound {
 		d.propose(r, why, sealed, catchingUp(sealed, plan))

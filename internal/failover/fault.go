@@ -20,6 +20,9 @@ const (
 	// next maxDoublings tries, so that a slow cluster finishes one in the end.
 	planPatience = 2 * time.Second
 	maxDoublings = 2
+	// fillPatience is how long an open cell's standby may go without a byte of
+	// its snapshot. The home first flushes and checks the whole cell.
+	fillPatience = time.Minute
 )
 
 // reason is the cause of a move and the store that gave it. The zero reason is none.
@@ -106,6 +109,20 @@ func (d *round) planFault(r cell.Record) reason {
 	}
 	w.replans++
 	return reason{CauseNoProgress, d.blame(r, members)}
+}
+
+// fillStalled reports whether an open cell's standby has stopped filling the gap
+// beneath its tail. A full one may fetch for ever, and fail at the end each time.
+func (d *round) fillStalled(r cell.Record) bool {
+	w := d.watch(r.Cell)
+	report, ok := d.freshFrom(r, r.Standby)
+	if !ok || report.Complete {
+		return false
+	}
+	if latest := (progress{{fetched: report.Fetched}}); latest != w.progress && !d.store(r.Standby.Store).beat.Full {
+		w.progress, w.progressAt = latest, d.clock
+	}
+	return d.clock-w.progressAt >= fillPatience
 }
 
 // blame notes the setback of a plan that made no progress: against a store that

@@ -59,8 +59,8 @@ func (d *round) tend() {
 				switching++
 			}
 		case r.State == cell.Open:
-			if d.free(r) && d.ready(*r) && d.clock-d.watch(r.Cell).since >= openFor {
-				d.propose(*r, reason{cause: CauseReady}, serving(*r))
+			if d.free(r) {
+				d.tendOpen(*r)
 			}
 		case !d.free(r) && d.watch(r.Cell).proposedSpare == 0:
 			switching++
@@ -83,6 +83,17 @@ func (d *round) tend() {
 			d.startMove(c)
 			switching++
 		}
+	}
+}
+
+// tendOpen ends a move, or tries another standby if this one cannot end it.
+func (d *round) tendOpen(r cell.Record) {
+	switch {
+	case d.ready(r) && d.clock-d.watch(r.Cell).since >= openFor:
+		d.propose(r, reason{cause: CauseReady}, serving(r))
+	case d.fillStalled(r) && d.hold(r) == nil:
+		d.noteSetback(r.Home.Store, r.Standby.Store)
+		d.maybeReplace(r, reason{CauseNoProgress, r.Standby.Store})
 	}
 }
 
