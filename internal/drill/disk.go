@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/check"
 )
 
@@ -31,12 +32,16 @@ func (r *run) backUp(name string) {
 
 // rollBack gives a node its backup.
 func (r *run) rollBack(name string) {
+	r.spoils(name)
 	r.fault(func() error { return replaceFolder(r.node(name).DataDir, r.path("backups", name)) }, "give %s its old disk", name)
 }
 
 func (r *run) wipe(name string) {
+	r.spoils(name)
 	r.fault(func() error { return os.RemoveAll(r.node(name).DataDir) }, "give %s an empty disk", name)
 }
+
+func (r *run) spoils(name string) { r.spoilt = r.spoilt || r.node(name).Role == cell.RoleStore }
 
 func replaceFolder(to, from string) error {
 	if err := os.RemoveAll(to); err != nil {
@@ -51,6 +56,7 @@ func (r *run) damage(name, pattern string) {
 	paths, err := fs.Glob(os.DirFS(dir), pattern)
 	r.must(err)
 	r.demand(len(paths) > 0, "%s has no file %s to damage", name, pattern)
+	r.spoils(name)
 	r.fault(func() (err error) {
 		for _, path := range paths {
 			// A running store may have compacted a table away.

@@ -31,8 +31,8 @@ type Drill struct {
 	seeded bool
 	// traffic adjusts the load.
 	traffic func(*load.Options)
-	// balanced puts a load balancer between the load and the gateways.
-	balanced bool
+	// prepare, if set, runs before the load starts.
+	prepare func(*run)
 	// flawless demands that no request fails, at any site or time.
 	flawless bool
 	// only, if set, names the promises that must hold, because the schedule has

@@ -10,7 +10,12 @@ import (
 	"github.com/ferrowise/cellgate/internal/config"
 	"github.com/ferrowise/cellgate/internal/failover"
 	"github.com/ferrowise/cellgate/internal/lab"
+	"github.com/ferrowise/cellgate/internal/load"
 )
+
+var bothTokens = []config.TokenKind{config.WalletToken, config.AdminToken}
+
+func balanced(o *load.Options) { o.Balanced = true }
 
 var operationDrills = []Drill{
 	{
@@ -77,7 +82,7 @@ var operationDrills = []Drill{
 	},
 	{
 		Name: "rolling-restart", Set: CI, Summary: "every node is shut down and started in turn behind a load balancer, with no failed request",
-		balanced: true, flawless: true,
+		traffic: balanced, flawless: true,
 		script: func(r *run) {
 			for _, n := range r.nodes {
 				r.stop(n.Name)
@@ -89,13 +94,16 @@ var operationDrills = []Drill{
 	},
 	{
 		Name: "replace-keys", Set: CI, Summary: "the authority, every certificate and both tokens are replaced, with no failed request",
-		balanced: true, flawless: true,
+		traffic: balanced, flawless: true,
+		// The load cannot change its token. So it starts in the middle of one
+		// replacement, and sees the end of that and the start of the next.
+		prepare: func(r *run) { r.rekey(config.Changes{RotateTokens: bothTokens}, "add new tokens") },
 		script: func(r *run) {
-			old, both := r.info, []config.TokenKind{config.WalletToken, config.AdminToken}
+			old := r.firstInfo
 			r.noFailover(func() {
-				r.rekey(config.Changes{NewCA: true, RotateTokens: both}, "add a new authority and new tokens")
+				r.rekey(config.Changes{NewCA: true, RetireTokens: bothTokens}, "add a new authority, and retire the old tokens")
 				r.rekey(config.Changes{RenewCerts: true}, "renew every certificate")
-				r.rekey(config.Changes{RetireCA: true, RetireTokens: both}, "retire the old authority and tokens")
+				r.rekey(config.Changes{RetireCA: true, RotateTokens: bothTokens}, "retire the old authority, and add new tokens")
 			})
 			for _, site := range lab.SiteNames {
 				wallet := r.call(http.MethodGet, r.node(gateway(site)).URL+"/v1/cells", old.Token, "")

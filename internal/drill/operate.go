@@ -51,11 +51,10 @@ func (r *run) refused(code failover.Code, request failover.Request) {
 	r.say("operator: %s is refused: %v", request.Op, err)
 }
 
-// rekey makes one step of a replacement of keys, and then gives the callers the
-// newest tokens.
+// rekey makes one step of a replacement of keys, and then takes up the newest
+// tokens. The load keeps the one that it started with.
 func (r *run) rekey(changes config.Changes, account string) {
 	r.step(func() error { return r.lab.UpdateKeys(changes) }, "operator: %s", account)
 	r.sleep(reloadTime)
 	r.connect()
-	r.front.token.Store(new(r.info.Token))
 }

@@ -27,7 +27,7 @@ var randomDrills = []Drill{
 const (
 	// Each round has up to maxOverlap faults, up to maxGap apart. A failover
 	// takes about that long, so most of them land in the middle of one.
-	maxOverlap = 5
+	maxOverlap = 7
 	maxGap     = 700 * time.Millisecond
 )
 

@@ -41,12 +41,12 @@ type run struct {
 	result  Result
 	random  *rand.Rand
 
-	lab   *lab.Lab
-	info  lab.Info
-	admin *admin.Client
-	http  *http.Client
-	load  *load.Run
-	front *balancer
+	lab *lab.Lab
+	// info has the newest tokens, and firstInfo those that the lab began with.
+	info, firstInfo lab.Info
+	admin           *admin.Client
+	http            *http.Client
+	load            *load.Run
 	// stopped says that the load has ended.
 	stopped bool
 
@@ -156,12 +156,16 @@ func (r *run) setUp() {
 		r.must(lab.Seed(r.ctx, r.path("lab"), r.shape, lab.History{Users: users, Entries: seededEntries}, nil))
 	}
 	r.up()
+	r.firstInfo = r.info
 	r.atEnd(func() { r.admin.Close() })
 	r.atEnd(func() { r.must(r.lab.Down()) })
 	if !r.seeded {
 		r.must(r.lab.OpenUsers(r.ctx, users, nil))
 	}
 	r.openCanaries()
+	if r.prepare != nil {
+		r.prepare(r)
+	}
 	r.startLoad()
 	r.sleep(warmUp)
 }
@@ -191,9 +195,6 @@ func (r *run) startLoad() {
 	options := load.Options{
 		Target: r.info.Target(), Dir: r.path("record"), Users: users, Workload: load.Reference,
 		Rate: r.options.Rate, Seed: r.result.Seed, ProbeEvery: probeEvery,
-	}
-	if r.balanced {
-		options.Target = r.balance(options.Target)
 	}
 	if r.traffic != nil {
 		r.traffic(&options)
@@ -234,7 +235,7 @@ func (r *run) finish() {
 	r.result.Check = report
 	r.say("check: %s", report.Verdict())
 	r.judge(report)
-	if r.only == nil {
+	if r.spoilt {
 		r.verify()
 	}
 	r.nobodyCrashed()

@@ -18,6 +18,8 @@ type world struct {
 	links   int
 	// degraded says that the network has some other fault.
 	degraded bool
+	// spoilt says that some store has lost data, which must have been refilled.
+	spoilt bool
 	// changedAt is the time of the latest fault or repair, or zero if writes have
 	// been demanded since.
 	changedAt time.Duration

@@ -98,6 +98,10 @@ type Options struct {
 	// every site, unless ProbeAll has it write to every cell from the sites it has.
 	ProbeEvery, ProbeAfter time.Duration
 	ProbeAll               bool
+	// Balanced has the load act as a strict load balancer. It sends nothing, not
+	// even a probe, to a gateway that is not ready while another is, and drops its
+	// idle connections to one that is down.
+	Balanced bool
 	// Connections bounds this process's connections. Zero means DefaultConnections.
 	Connections int
 }

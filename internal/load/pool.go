@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -122,21 +123,30 @@ func (r *Run) attempt(ctx context.Context, g *gateway, conn *caller.Conn, j job)
 
 // pick chooses a gateway as an edge load balancer would, steering away from
 // those that are not ready.
-func pick(gateways []*gateway) *gateway {
+func (r *Run) pick(gateways []*gateway) *gateway {
 	g := gateways[rand.IntN(len(gateways))]
+	if r.opts.Balanced && g.unready.Load() {
+		if i := slices.IndexFunc(r.gateways, func(g *gateway) bool { return !g.unready.Load() }); i >= 0 {
+			return r.gateways[i]
+		}
+	}
 	for tries := 0; tries < 8 && g.unready.Load() && rand.Float64() > unreadyShare; tries++ {
 		g = gateways[rand.IntN(len(gateways))]
 	}
 	return g
 }
 
-// watch follows a gateway's readiness until ctx ends.
-func (g *gateway) watch(ctx context.Context, every time.Duration) {
+// watch follows a gateway's readiness until the run stops.
+func (r *Run) watch(g *gateway, every time.Duration) {
+	ctx := r.stopping
 	conn := g.Conn(time.Second)
 	defer conn.Close()
 	for Sleep(ctx, every/2+rand.N(every)) {
 		response, err := conn.Ready(ctx)
 		g.unready.Store(err != nil || response.Status != http.StatusOK)
+		if err != nil && r.opts.Balanced {
+			g.breaks.Add(1)
+		}
 	}
 }
 

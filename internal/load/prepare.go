@@ -61,7 +61,7 @@ func (r *Run) openProbeAccounts(ctx context.Context) error {
 // insist repeats a call until a store accepts it, and returns that store's site.
 func (r *Run) insist(ctx context.Context, call func(*caller.Conn) (*caller.Response, error)) (string, error) {
 	for try := 1; ; try++ {
-		conn := pick(r.gateways).Conn(answerTimeout)
+		conn := r.pick(r.gateways).Conn(answerTimeout)
 		response, err := call(conn)
 		conn.Close()
 		if err == nil {
@@ -89,7 +89,7 @@ func (r *Run) warm(ctx context.Context) {
 		forProbes := r.probeLimit(g, limit)
 		g.traffic.init(g, limit-forProbes)
 		g.probes.init(g, forProbes)
-		r.workers.Go(func() { g.watch(r.stopping, max(readyEvery, readyGap*time.Duration(len(r.gateways)))) })
+		r.workers.Go(func() { r.watch(g, max(readyEvery, readyGap*time.Duration(len(r.gateways)))) })
 		for range int(r.rate() * warmFor.Seconds() / float64(len(r.gateways))) {
 			if r.opts.Workload == Hot || !g.traffic.reserve() {
 				break

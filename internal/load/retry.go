@@ -42,7 +42,7 @@ func (r *Run) serve(ctx context.Context, g *gateway, conn *caller.Conn, j job) {
 		r.requests.Done()
 		return
 	}
-	r.dispatch(ctx, &pick(r.gateways).traffic, j)
+	r.dispatch(ctx, &r.pick(r.gateways).traffic, j)
 }
 
 func (r *Run) mayRetry(j job, storming bool) bool {
@@ -58,7 +58,7 @@ func (r *Run) mayRetry(j job, storming bool) bool {
 func (r *Run) retryLater(ctx context.Context, j job, wait time.Duration) {
 	r.workers.Go(func() {
 		if Sleep(r.stopping, wait) {
-			r.dispatch(ctx, &pick(r.gateways).traffic, j)
+			r.dispatch(ctx, &r.pick(r.gateways).traffic, j)
 		} else {
 			r.requests.Done()
 		}

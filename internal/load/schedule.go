@@ -46,7 +46,7 @@ func (r *Run) sendTraffic(ctx context.Context) {
 			}})
 		}
 		r.requests.Add(1)
-		r.dispatch(ctx, &pick(r.gateways).traffic, j)
+		r.dispatch(ctx, &r.pick(r.gateways).traffic, j)
 	}
 }
 
@@ -62,7 +62,7 @@ func (r *Run) sendProbes(ctx context.Context) {
 			}
 			for _, gateways := range r.bySite {
 				r.requests.Add(1)
-				r.dispatch(ctx, &pick(gateways).probes, r.deposit(account, history.Probe, due))
+				r.dispatch(ctx, &r.pick(gateways).probes, r.deposit(account, history.Probe, due))
 			}
 		}
 	}
