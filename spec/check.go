@@ -1,0 +1,110 @@
+package main
+
+// settle sends all that each store may now send.
+func (g *Gen) settle(s *State) {
+	var leases uint32
+	for i := range g.stores {
+		me := &s.st[i]
+		r := &s.slot[me.epoch]
+		now := me.epoch == s.cur
+		switch {
+		case r.active() && g.is(s, i, r.home, bootHome):
+			r.pub, r.pubSent = me.log, true
+			me.lease |= 1 << me.epoch
+		case r.active() && g.is(s, i, r.standby, bootStandby):
+			me.promise |= 1 << me.epoch
+			s.granted |= 1 << me.epoch
+			s.heard.complete = s.heard.complete || now && r.state == open && me.log.complete()
+		case r.state == catchingUp && g.is(s, i, r.next, bootPlan):
+			if !r.marked && !g.on(markerFirst) {
+				r.pub, r.pubSent = me.log, true
+			}
+			s.heard.homeMarker = s.heard.homeMarker || now && r.marked && me.dur >= r.pub.n && me.log.same(&r.pub, r.pub.n)
+		case r.state == catchingUp && now && r.marked && g.is(s, i, r.nsb, bootPlan):
+			synced := me.dur == me.log.n || !g.on(followerSync)
+			s.heard.standbyMarker = s.heard.standbyMarker || synced && me.log.n == r.pub.n && me.log.same(&r.pub, r.pub.n)
+		}
+		leases |= me.lease
+	}
+	g.forget(s, leases)
+}
+
+// forget drops what can no longer matter, so that states which differ only in that are one.
+func (g *Gen) forget(s *State, leases uint32) {
+	for e := uint8(1); e <= s.cur; e++ {
+		r := &s.slot[e]
+		if r.state == 0 {
+			continue
+		}
+		can := func(p Proc, rule Rule) bool { return s.st[p.id].epoch <= e && g.is(s, int(p.id), p, rule) }
+		if sb := &s.st[r.standby.id]; r.active() && r.pubSent && g.is(s, int(r.standby.id), r.standby, bootStandby) && (sb.epoch == e || sb.epoch > e && !g.on(fence)) {
+			matched, _ := sb.log.match(&r.pub)
+			r.ack = max(r.ack, matched)
+		}
+		live := e == s.cur
+		switch {
+		case r.active():
+			live = live || can(r.home, bootHome) || can(r.standby, bootStandby)
+		case r.state == promoted:
+			live = live || can(r.home, bootHome)
+		case r.state == catchingUp:
+			live = live || can(r.next, bootPlan) || can(r.nsb, bootPlan)
+		}
+		if !live {
+			*r = Slot{}
+		} else if r.active() && can(r.home, bootHome) {
+			leases |= 1 << e
+		}
+	}
+	s.granted &= leases
+	for i := range g.stores {
+		me := &s.st[i]
+		me.promise &= leases
+		for me.epoch > 0 && s.slot[me.epoch].state == 0 && s.slot[me.epoch-1].state == 0 {
+			me.epoch--
+		}
+	}
+}
+
+// check tests the invariants that are not tied to one step.
+func (g *Gen) check(s *State) {
+	r := &s.slot[s.cur]
+	var held uint8
+	s.seen |= s.acked
+	for i := range g.stores {
+		me := &s.st[i]
+		held |= me.log.writes(me.dur)
+		if g.serves(s, i) && (me.lease&s.granted != 0 || !g.on(readLease)) { // it could answer a read now
+			got := me.log.writes(me.log.applied)
+			if s.seen&^got != 0 {
+				s.fail(staleRead)
+			}
+			s.seen |= got
+		}
+	}
+	if h := &s.st[r.home.id]; (r.active() || r.state == promoted) && g.is(s, int(r.home.id), r.home, bootHome) {
+		if s.acked&^h.log.writes(h.log.n) != 0 {
+			s.bad = lostAck
+		} else if s.truth.n > h.log.n || h.log.complete() && h.log.e[s.truth.n] != s.truth.e[s.truth.n] {
+			s.fail(appliedDropped)
+		}
+	}
+	if g.opt(wipeBoth) {
+		return // data is gone; the cell need only refuse to open
+	}
+	if s.acked&^held != 0 {
+		s.bad = lostAck
+	}
+	// If every store came back and reported now, could the controller make a plan that finishes?
+	var rep [maxStores]Report
+	rep[r.home.id], rep[r.standby.id] = g.report(s, int(r.home.id)), g.report(s, int(r.standby.id))
+	ws, n := g.witnesses(r, &rep)
+	for _, w := range ws[:n] {
+		for i := range g.stores {
+			if reaches(&s.st[i].log, &s.st[w.id].log) {
+				return
+			}
+		}
+	}
+	s.fail(stuck)
+}

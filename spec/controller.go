@@ -1,0 +1,122 @@
+package main
+
+// move is the compare-and-set: the next epoch, in the given state.
+func (g *Gen) move(t *State, state uint8) *Slot {
+	r := t.slot[t.cur]
+	t.cur++
+	t.slot[t.cur] = Slot{state: state, home: r.home, standby: r.standby, floor: r.floor, base: r.base}
+	t.heard = Heard{}
+	if g.on(freshReports) {
+		t.rep = [maxStores]Report{}
+	}
+	return &t.slot[t.cur]
+}
+
+// isolate seals the cell. The controller has heard either the latest commit position, or none.
+func (g *Gen) isolate(t *State, heard bool) {
+	if r := g.move(t, isolated); t.slot[t.cur-1].state == serving {
+		if r.base = uint8(r.floor); heard {
+			r.base = max(r.base, t.truth.n)
+		}
+	}
+}
+
+// witnesses lists the members that the witness rule allows.
+func (g *Gen) witnesses(r *Slot, rep *[maxStores]Report) (ws [2]Proc, n int) {
+	pair := [2]Proc{r.home, r.standby}
+	for k, p := range pair {
+		a, b := rep[p.id], rep[pair[1-k].id]
+		verified := a.boot == p.boot || !g.on(bootVerified)
+		greater := a.last >= b.last || !g.on(greaterLast)
+		if !g.on(epochFirst) {
+			greater = uint8(a.last) >= uint8(b.last)
+		}
+		best := b.sent && b.boot != pair[1-k].boot && greater || !b.sent && !g.on(bothReport)
+		if a.sent && (verified || best && (a.last >= r.floor || !g.on(floor))) {
+			ws[n] = Proc{p.id, a.boot}
+			n++
+		} else if !a.sent && !g.calm && p.boot != noBoot { // a plan need not wait for the report
+			ws[n] = p
+			n++
+		}
+	}
+	return
+}
+
+// reaches says whether c is complete, and its log meets w's.
+func reaches(c, w *Log) bool {
+	_, met := c.match(w)
+	return met && c.complete()
+}
+
+// controller lists the moves. It may isolate the cell at any moment.
+func (g *Gen) controller() {
+	s := g.s
+	r := &s.slot[s.cur]
+	if int(s.cur) >= g.epochs {
+		return
+	}
+	if !g.calm && int(s.isolations) < g.isolations && r.state != isolated {
+		for _, heard := range [...]bool{true, false} {
+			if heard || r.state == serving && s.truth.n > uint8(r.floor) {
+				t := g.fork()
+				t.isolations++
+				g.isolate(t, heard)
+				g.emit("ctl: isolated, epoch %d, base %d", int(t.cur), int(t.slot[t.cur].base))
+			}
+		}
+	}
+	if !g.calm && int(s.bumps) < g.bumps && r.active() {
+		t := g.fork()
+		t.bumps++
+		g.move(t, r.state)
+		g.emit("ctl: change of spare, epoch %d, home s%d", int(t.cur), int(r.home.id))
+	}
+	switch h := s.heard; r.state {
+	case isolated:
+		g.plans(r)
+	case catchingUp:
+		if (h.homeMarker || !g.on(homeMarker)) && (h.standbyMarker || !g.on(standbyMarker)) && h.leaseOver {
+			t := g.fork()
+			o := g.move(t, promoted)
+			o.home, o.standby, o.floor = r.next, r.nsb, uint16(s.cur)<<8|uint16(r.pub.n)
+			if !g.on(marker) {
+				o.floor = r.pub.last()
+			}
+			g.emit("ctl: promoted, epoch %d, home s%d", int(t.cur), int(o.home.id))
+		}
+	case promoted:
+		g.move(g.fork(), open)
+		g.emit("ctl: open, epoch %d, home s%d", int(s.cur+1), int(r.home.id))
+	case open:
+		if h.complete || !g.on(servingComplete) {
+			t := g.fork()
+			g.move(t, serving).base = 0
+			if g.refill && t.st[r.home.id].boot == r.home.boot && t.st[r.standby.id].boot == r.standby.boot {
+				t.disks = 0
+			}
+			g.emit("ctl: serving, epoch %d, home s%d", int(t.cur), int(r.home.id))
+		}
+	}
+}
+
+// plans lists every plan for an isolated cell, or once the faults have stopped, those that can finish.
+func (g *Gen) plans(r *Slot) {
+	s := g.s
+	ws, n := g.witnesses(r, &s.rep)
+	for _, w := range ws[:n] {
+		for a := range g.stores {
+			for b := range g.stores {
+				if a == b || g.calm && (a == g.cut || b == g.cut || s.st[a].epoch != s.cur || !reaches(&s.st[a].log, &s.st[w.id].log)) {
+					continue
+				}
+				o := g.move(g.fork(), catchingUp)
+				o.witness, o.next, o.nsb = w, Proc{uint8(a), s.st[a].boot}, Proc{uint8(b), s.st[b].boot}
+				if !g.on(pairAtPromoted) {
+					o.home, o.standby = o.next, o.nsb
+				}
+				g.emit("ctl: catching up, witness s%d, next home and standby %02d", int(w.id), a*10+b)
+			}
+		}
+	}
+}

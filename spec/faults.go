@@ -1,0 +1,62 @@
+package main
+
+// restart gives store i a new process, and another disk if that is not nil.
+func (g *Gen) restart(t *State, i int, disk *Log) {
+	me := &t.st[i]
+	if disk != nil {
+		*me = Store{log: *disk, dur: disk.n, boot: me.boot, epoch: disk.e[disk.n] >> 3} // the oldest record it can have
+	}
+	me.log.applied = min(me.log.applied, me.dur)
+	t.truncate(i, me.dur)
+	me.boot, me.lease, me.promise = me.boot+1, 0, 0
+	if !g.on(durableRecord) {
+		me.epoch = 0
+	}
+	for w := range t.waiter {
+		if int(t.waiter[w].store) == i {
+			t.waiter[w].store, t.waiter[w].pos = 0, 0
+		}
+	}
+	g.enter(t, i)
+}
+
+// faults lists the crashes and bad disks that the bounds still allow.
+func (g *Gen) faults() {
+	s := g.s
+	diskFault := int(s.disks) < g.disks
+	for i := range g.stores {
+		me := &s.st[i]
+		if int(s.crashes) < g.crashes {
+			t := g.fork()
+			t.crashes++
+			g.restart(t, i, nil)
+			g.emit("s%d crashes, keeping %d entries", i, int(me.dur))
+		}
+		if diskFault && !g.opt(wipeBoth) && me.log.n > 0 {
+			t := g.fork()
+			t.disks++
+			t.image, t.imageOf = Log{}, 0
+			g.restart(t, i, &Log{})
+			g.emit("s%d restarts on an empty disk (had %d)", i, int(me.log.n))
+		}
+		if diskFault && g.old && s.imageOf == 0 && me.log.n > 0 && me.dur == me.log.n {
+			t := g.fork()
+			t.image, t.imageOf = me.log, uint8(i+1)
+			g.emit("s%d's disk is copied at %d entries", i, int(me.log.n))
+		}
+		if diskFault && int(s.imageOf) == i+1 {
+			t := g.fork()
+			t.disks++
+			t.image, t.imageOf = Log{}, 0
+			g.restart(t, i, &s.image)
+			g.emit("s%d restarts on its old disk of %d entries", i, int(s.image.n))
+		}
+	}
+	if r := &s.slot[s.cur]; diskFault && g.opt(wipeBoth) {
+		t := g.fork()
+		t.disks++
+		g.restart(t, int(r.home.id), &Log{})
+		g.restart(t, int(r.standby.id), &Log{})
+		g.emit("s%d and s%d restart on empty disks", int(r.home.id), int(r.standby.id))
+	}
+}

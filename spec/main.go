@@ -1,0 +1,105 @@
+// Command spec is the specification of the failover protocol for one cell, and
+// a checker that explores it, exhaustively or by random walks. It shares no code
+// with the product. See README.md.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"slices"
+	"strings"
+)
+
+// Config holds the bounds.
+type Config struct {
+	stores, writes, isolations, crashes, disks, bumps, trims, epochs int
+	old, first, refill                                               bool
+	off                                                              Rule
+	only                                                             uint8
+	walks                                                            int64
+	bits                                                             int
+}
+
+// Result is the end of a search, or of a set of walks.
+type Result struct {
+	// Verdict is "ok", "unfinished" or the invariant that Trace breaks.
+	Verdict string
+	Extent  string
+	Trace   []string
+}
+
+func (r Result) String() string {
+	var b strings.Builder
+	for i, step := range r.Trace {
+		fmt.Fprintf(&b, "%3d %s\n", i+1, step)
+	}
+	return fmt.Sprintf("%s%s: %s", &b, r.Verdict, r.Extent)
+}
+
+func main() {
+	log.SetFlags(0)
+	c, err := parse(os.Args[1:])
+	if err != nil {
+		log.Fatal(err)
+	}
+	r := c.run()
+	if fmt.Println(r); r.Verdict != "ok" {
+		os.Exit(1)
+	}
+}
+
+func (c Config) run() Result {
+	if c.walks > 0 {
+		return walk(c)
+	}
+	return search(c)
+}
+
+func parse(args []string) (Config, error) {
+	c := Config{epochs: maxEpoch}
+	f := flag.NewFlagSet("spec", flag.ExitOnError)
+	f.IntVar(&c.stores, "stores", 3, "stores, from 3 to 5")
+	f.IntVar(&c.writes, "writes", 1, "writes, up to 7")
+	f.IntVar(&c.isolations, "failovers", 1, "moves to isolated")
+	f.IntVar(&c.crashes, "crashes", 0, "crashes that lose unsynced entries")
+	f.IntVar(&c.disks, "disks", 0, "restarts on an empty or old disk")
+	f.IntVar(&c.bumps, "bumps", 0, "changes of spare")
+	f.IntVar(&c.trims, "trims", 0, "times that a log is trimmed")
+	f.BoolVar(&c.old, "old", false, "a bad disk may be old, not only empty")
+	f.BoolVar(&c.first, "first", false, "start from an empty cluster")
+	f.BoolVar(&c.refill, "refill", false, "allow a new bad disk each time the cell is serving again")
+	f.Int64Var(&c.walks, "walks", 0, "take this many random walks instead of searching")
+	f.IntVar(&c.bits, "bits", 24, "log2 of the slots in the table of states, 8 bytes each, from 22 to 33")
+	f.Func("x", "rules to remove, with commas: "+strings.Join(ruleNames, " "), func(list string) error {
+		for name := range strings.SplitSeq(list, ",") {
+			i, err := lookUp(ruleNames, name)
+			if err != nil {
+				return err
+			}
+			c.off |= 1 << i
+		}
+		return nil
+	})
+	f.Func("only", "test just this invariant:"+strings.Join(invariants[:], " "), func(name string) (err error) {
+		c.only, err = lookUp(invariants[:], name)
+		return err
+	})
+	if err := f.Parse(args); err != nil {
+		return c, err
+	}
+	if c.stores < 3 || c.stores > maxStores || c.writes > maxWrites || c.bits < 22 || c.bits > 33 || f.NArg() > 0 {
+		return c, errors.New("an argument is out of range; see -help")
+	}
+	return c, nil
+}
+
+func lookUp(names []string, name string) (uint8, error) {
+	i := slices.Index(names, name)
+	if i < 0 {
+		return 0, fmt.Errorf("unknown name %q", name)
+	}
+	return uint8(i), nil
+}

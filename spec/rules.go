@@ -1,0 +1,61 @@
+package main
+
+// Rule is a rule that -x removes. README.md says what each one is.
+type Rule uint64
+
+const (
+	bootHome Rule = 1 << iota
+	bootStandby
+	bootVerified
+	bootPlan
+	durableRecord
+	fence
+	homeSync
+	followerSync
+	standbyAck
+	applyCommitted
+	readLease
+	leaseWait
+	bothReport
+	greaterLast
+	epochFirst
+	marker
+	homeMarker
+	standbyMarker
+	pairAtPromoted
+	commitAtPromoted
+	applyFirst
+	completeHome
+	servingComplete
+	divergence
+	freshReports
+	bootWitness
+	markerFirst
+	tailFromBase
+	keepCopies
+	reach
+	snapshotKeeps
+	applyMatched
+	unknownOnSeal
+	bumpKeepsWrites
+	sealOnSkip
+	promiseSurvives
+	leaseEndsAtSeal
+	floor
+
+	// wipeBoth is not a rule: it makes the bad disk both of the pair, empty at once.
+	wipeBoth
+)
+
+// ruleNames is in the order of the constants.
+var ruleNames = []string{
+	"boot-home", "boot-standby", "boot-verified", "boot-plan", "durable-record", "fence", "home-sync",
+	"follower-sync", "standby-ack", "apply-committed", "read-lease", "lease-wait",
+	"both-report", "greater-last", "epoch-first", "marker", "home-marker", "standby-marker", "pair-at-promoted",
+	"commit-at-promoted", "apply-first", "complete-home", "serving-complete", "divergence", "fresh-reports",
+
+	"boot-witness", "marker-first", "tail-from-base", "keep-copies", "reach", "snapshot-keeps", "apply-matched",
+	"unknown-on-seal", "bump-keeps-writes", "seal-on-skip", "promise-survives", "lease-ends-at-seal", "floor",
+
+	"wipe-both",
+}

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"flag"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var slow = flag.Bool("slow", false, "also make the runs that take minutes and gigabytes")
+
+const (
+	// deep is bounds that only walks can reach.
+	deep = " -writes 6 -failovers 8 -crashes 5 -disks 1 -old -bumps 2 -refill"
+	// walks is as many as it takes: they stop at the first violation.
+	walks = " -walks 1000000" + deep
+)
+
+func expect(t *testing.T, args, verdict string, isSlow bool) {
+	if isSlow && !*slow {
+		t.Skip("needs -slow")
+	}
+	c, err := parse(strings.Fields(args))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := c.run()
+	if r.Verdict != verdict {
+		t.Fatalf("go run ./spec %s: want %s, got\n%v", args, verdict, r)
+	}
+	t.Logf("%s: %s, %d steps", r.Verdict, r.Extent, len(r.Trace))
+}
+
+func TestProtocolHolds(t *testing.T) {
+	for _, run := range []struct {
+		args string
+		slow bool
+	}{
+		{"-trims 1", false},
+		{"-x wipe-both -disks 1", false},
+		{"-walks 3000 -stores 4 -trims 4" + deep, false},
+		{"-crashes 1 -disks 1 -old -bits 28", true},
+		{"-writes 2 -crashes 1 -trims 1 -bits 28", true},
+		{"-crashes 1 -disks 1 -bumps 1 -bits 28", true},
+		{"-crashes 1 -disks 1 -first -bits 28", true},
+		{"-failovers 2 -bits 29", true},
+		{"-walks 300000 -stores 3 -trims 4" + deep, true},
+		{"-walks 300000 -stores 4 -trims 4" + deep, true},
+		{"-walks 300000 -stores 5 -first" + deep, true},
+	} {
+		t.Run(run.args, func(t *testing.T) { expect(t, run.args, "ok", run.slow) })
+	}
+}
+
+// removals has, for each rule, bounds within which the protocol fails without it.
+var removals = []struct {
+	rule, breaks, bounds string
+	slow                 bool
+}{
+	{"boot-home", "two-writers", "-failovers 0 -crashes 1 -writes 2", false},
+	{"boot-standby", "lost-ack", "-crashes 1 -disks 1", true},
+	{"boot-verified", "lost-ack", "-disks 1", false},
+	{"boot-witness", "lost-ack", "-disks 1", false},
+	{"durable-record", "lost-ack", "-crashes 1 -disks 1", true},
+	{"fence", "lost-ack", "", false},
+	{"seal-on-skip", "lost-ack", walks, false},
+	{"home-sync", "not-durable", "", false},
+	{"follower-sync", "not-durable", "", false},
+	{"standby-ack", "not-durable", "", false},
+	{"apply-committed", "applied-dropped", "", false},
+	{"apply-matched", "stale-applied", "", false},
+	{"apply-first", "stale-read", "", false},
+	{"unknown-on-seal", "stale-applied", "", false},
+	{"bump-keeps-writes", "stale-applied", "-failovers 0 -bumps 1", false},
+	{"read-lease", "stale-read", "", false},
+	{"lease-wait", "stale-read", "", false},
+	{"promise-survives", "stale-read", walks, false},
+	{"lease-ends-at-seal", "stale-read", walks, false},
+	{"both-report", "lost-ack", walks, false},
+	{"greater-last", "lost-ack", walks, false},
+	{"epoch-first", "stuck", walks, true},
+	{"floor", "lost-ack", "-x wipe-both" + walks, false},
+	{"fresh-reports", "stuck", walks, false},
+	{"marker", "stale-applied", "-x floor" + walks, true},
+	{"marker-first", "applied-dropped", walks, false},
+	{"home-marker", "stuck", walks, false},
+	{"standby-marker", "lost-ack", walks, false},
+	{"pair-at-promoted", "lost-ack", walks, false},
+	{"commit-at-promoted", "applied-dropped", walks, false},
+	{"complete-home", "lost-ack", walks, false},
+	{"serving-complete", "lost-ack", walks, false},
+	{"divergence", "lost-ack", walks, false},
+	{"tail-from-base", "stuck", walks, false},
+	{"keep-copies", "lost-ack", walks, false},
+	{"reach", "applied-dropped", "-walks 300000 -stores 4 -failovers 4 -writes 6", false},
+	{"snapshot-keeps", "lost-ack", walks, false},
+}
+
+func TestEachRuleIsNeeded(t *testing.T) {
+	tested := []string{"wipe-both", "boot-plan"} // README.md says why nothing breaks without boot-plan
+	for _, r := range removals {
+		tested = append(tested, r.rule)
+		t.Run(r.rule, func(t *testing.T) { expect(t, "-x "+r.rule+" -only "+r.breaks+" "+r.bounds, r.breaks, r.slow) })
+	}
+	if slices.Sort(tested); !slices.Equal(tested, slices.Sorted(slices.Values(ruleNames))) {
+		t.Errorf("the rules are %v, and those tested are %v", ruleNames, tested)
+	}
+}

@@ -1,0 +1,154 @@
+package main
+
+const (
+	maxStores = 5
+	maxEpoch  = 31
+	maxLog    = 15
+	maxWrites = 7
+	noBoot    = 255
+)
+
+// Record states. The zero value marks a record that nobody can act on any more.
+const (
+	serving = iota + 1
+	isolated
+	catchingUp
+	promoted
+	open
+)
+
+// Invariants.
+const (
+	lostAck = iota + 1
+	notDurable
+	twoWriters
+	staleApplied
+	staleRead
+	appliedDropped
+	stuck
+)
+
+var invariants = [...]string{"", "lost-ack", "not-durable", "two-writers", "stale-applied", "stale-read", "applied-dropped", "stuck"}
+
+// Proc is a store and a boot id.
+type Proc struct{ id, boot uint8 }
+
+// Slot is one epoch: its record, and all that was ever sent in it. A store in that epoch
+// may take any part of that at any time or never, which gives loss, delay and reordering.
+type Slot struct {
+	src, pub           Log    // sent by the witness; sent by the home or next home
+	floor              uint16 // (epoch, position) of the pair's marker
+	state, base, ack   uint8
+	srcSent, pubSent   bool
+	marked             bool
+	home, standby      Proc
+	witness, next, nsb Proc
+}
+
+// Store is a process and its disk. dur is how far the log is synced.
+type Store struct {
+	lease, promise   uint32 // epochs whose grants it would use; epochs in which it granted
+	log              Log
+	dur, epoch, boot uint8
+	_                [2]uint8
+}
+
+// Report is what a sealed member of the pair has told the controller.
+type Report struct {
+	last uint16
+	boot uint8
+	sent bool
+}
+
+// Heard is what has been sent to the controller in the current epoch, besides sealed reports.
+type Heard struct{ homeMarker, standbyMarker, complete, leaseOver bool }
+
+// State is the whole world. It holds no pointers, so that it can be hashed as bytes.
+type State struct {
+	st                    [maxStores]Store
+	granted               uint32 // epochs with a lease still running
+	truth, image          Log    // ghost: all that anyone applied; the old disk
+	rep                   [maxStores]Report
+	waiter                [maxWrites + 1]struct{ store, pos uint8 }
+	heard                 Heard
+	imageOf               uint8 // store + 1
+	acked, seen, never    uint8 // ghost: sets of writes
+	writes, isolations    uint8
+	crashes, disks, trims uint8
+	bumps, cur, bad       uint8
+	slot                  [maxEpoch + 1]Slot // must stay last
+}
+
+// Gen lists a state's successors.
+type Gen struct {
+	Config
+	s     *State
+	t     State
+	visit func(t *State, what string, a, b int)
+	calm  bool // no faults, and only plans that can finish
+	cut   int  // a store that does nothing, or -1
+}
+
+func (c *Config) initial() *State {
+	s := &State{cur: 1}
+	if c.first {
+		s.slot[1] = Slot{state: isolated, home: Proc{0, noBoot}, standby: Proc{1, noBoot}}
+		return s
+	}
+	l := Log{applied: 1}
+	l.push(1 << 3)
+	s.truth = l
+	s.slot[1] = Slot{state: serving, standby: Proc{1, 0}, floor: l.last()}
+	for i := range 2 {
+		s.st[i] = Store{log: l, dur: 1, epoch: 1}
+	}
+	(&Gen{Config: *c}).settle(s)
+	return s
+}
+
+func (g *Gen) on(r Rule) bool  { return g.off&r == 0 }
+func (g *Gen) opt(r Rule) bool { return g.off&r != 0 }
+func (g *Gen) fork() *State    { copy(g.t.bytes(g.s.cur), g.s.bytes(g.s.cur)); return &g.t }
+
+// emit offers the forked state as a successor. what describes the step, with a and b as its arguments.
+func (g *Gen) emit(what string, a, b int) {
+	g.settle(&g.t)
+	g.check(&g.t)
+	if g.only != 0 && g.t.bad != g.only {
+		g.t.bad = 0
+	}
+	g.visit(&g.t, what, a, b)
+}
+
+func (s *State) fail(v uint8) {
+	if s.bad == 0 {
+		s.bad = v
+	}
+}
+
+func (r *Slot) active() bool { return r.state == open || r.state == serving }
+
+// is says whether store i may act as p. The rule is the one that demands the boot id.
+func (g *Gen) is(s *State, i int, p Proc, rule Rule) bool {
+	return int(p.id) == i && (s.st[i].boot == p.boot || !g.on(rule))
+}
+
+// serves says whether store i would take a request.
+func (g *Gen) serves(s *State, i int) bool {
+	me := &s.st[i]
+	r := &s.slot[me.epoch]
+	return r.active() && g.is(s, i, r.home, bootHome) && (me.log.applied >= uint8(r.floor) || !g.on(applyFirst))
+}
+
+func (g *Gen) successors(s *State) {
+	g.s = s
+	g.controller()
+	for i := range g.stores {
+		if i != g.cut {
+			g.store(i)
+		}
+	}
+	if !g.calm {
+		g.faults()
+	}
+}

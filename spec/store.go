@@ -1,0 +1,161 @@
+package main
+
+// learn has store i take the record of epoch e.
+func (g *Gen) learn(i int, e uint8) {
+	t := g.fork()
+	me := &t.st[i]
+	was, r := &t.slot[me.epoch], &t.slot[e]
+	keepsPair := was.active() && r.active() && was.floor == r.floor
+	seals := !keepsPair && (r.state == isolated || g.on(sealOnSkip))
+	for w := range t.waiter {
+		if x := &t.waiter[w]; x.pos != 0 && int(x.store) == i && (seals || keepsPair && !g.on(bumpKeepsWrites)) {
+			if keepsPair || !g.on(unknownOnSeal) {
+				t.never |= 1 << w // the client is told "stale epoch"
+			}
+			x.store, x.pos = 0, 0
+		}
+	}
+	if seals && g.on(leaseEndsAtSeal) {
+		me.lease = 0
+	}
+	if keepsPair && !g.on(promiseSurvives) {
+		me.promise = 0
+	}
+	me.epoch = e
+	g.enter(t, i)
+	g.emit("s%d learns epoch %d", i, int(e))
+}
+
+// enter is what store i does on taking up a record, after learning it or after a restart.
+func (g *Gen) enter(t *State, i int) {
+	l, r := &t.st[i].log, &t.slot[t.st[i].epoch]
+	if r.state == catchingUp && g.is(t, i, r.witness, bootWitness) {
+		r.src, r.srcSent = *l, true
+	}
+	if r.marked && g.is(t, i, r.next, bootPlan) && !l.same(&r.pub, r.pub.n) {
+		r.marked = false // only without boot-plan: it lost its marker, and starts again
+	}
+}
+
+// waitOut lets time pass until store i's promises have run out. Nothing else ends a lease.
+func (g *Gen) waitOut(t *State, i int) {
+	t.granted &^= t.st[i].promise
+	t.st[i].promise = 0
+}
+
+func (g *Gen) report(s *State, i int) Report {
+	r := &s.slot[s.cur]
+	if p := (Proc{uint8(i), s.st[i].boot}); p == r.home || p == r.standby {
+		return Report{boot: p.boot, sent: true}
+	}
+	return Report{s.st[i].log.last(), s.st[i].boot, true}
+}
+
+// store lists the steps of store i.
+func (g *Gen) store(i int) {
+	s := g.s
+	me := &s.st[i]
+	l := &me.log
+	r := &s.slot[me.epoch]
+	member := i == int(r.home.id) || i == int(r.standby.id)
+
+	for e := me.epoch + 1; e <= s.cur; e++ {
+		if s.slot[e].state != 0 {
+			g.learn(i, e)
+		}
+	}
+	if me.dur < l.n {
+		g.fork().st[i].dur = l.n
+		g.emit("s%d syncs through %d", i, int(l.n))
+	}
+	if !g.on(fence) {
+		for e := uint8(1); e < me.epoch; e++ {
+			if o := &s.slot[e]; o.active() && o.pubSent && g.is(s, i, o.standby, bootStandby) {
+				g.follow(i, &o.pub)
+			}
+		}
+	}
+	if (r.state == promoted || r.active()) && g.is(s, i, r.home, bootHome) && l.applied < uint8(r.floor) && l.has(l.applied+1) {
+		g.fork().apply(i, uint8(r.floor))
+		g.emit("s%d applies the marker at %d", i, int(uint8(r.floor)))
+	}
+	if r.state == catchingUp && me.epoch == s.cur && !s.heard.leaseOver && g.is(s, i, r.witness, bootWitness) {
+		t := g.fork()
+		if g.on(leaseWait) {
+			g.waitOut(t, i)
+		}
+		t.heard.leaseOver = true
+		g.emit("s%d says its promise has run out, epoch %d", i, int(me.epoch))
+	}
+	g.act(i, r, member)
+}
+
+// act lists the steps that store i's record gives it.
+func (g *Gen) act(i int, r *Slot, member bool) {
+	s := g.s
+	me := &s.st[i]
+	l := &me.log
+	switch {
+	case r.state == isolated:
+		if x := g.report(s, i); member && me.epoch == s.cur && x != s.rep[i] {
+			g.fork().rep[i] = x
+			g.emit("s%d reports sealed in epoch %d", i, int(me.epoch))
+		}
+	case r.state == catchingUp && g.is(s, i, r.next, bootPlan):
+		g.nextHome(i, r)
+	case r.state == catchingUp && g.is(s, i, r.nsb, bootPlan):
+		g.nextStandby(i, r)
+	case g.serves(s, i):
+		g.home(i, r)
+	case r.active() && r.pubSent && g.is(s, i, r.standby, bootStandby):
+		g.follow(i, &r.pub)
+	case r.active() && r.pubSent && !member:
+		g.spare(i, r)
+	}
+	g.trim(i, r)
+	if !member && l.n > 0 && !g.calm && (r.state == serving || r.state == open && !g.on(keepCopies)) {
+		t := g.fork()
+		t.st[i].log, t.st[i].dur = Log{}, 0
+		g.emit("s%d deletes its copy in epoch %d", i, int(me.epoch))
+	}
+}
+
+func (g *Gen) home(i int, r *Slot) {
+	s := g.s
+	me := &s.st[i]
+	l := &me.log
+	if int(s.writes) < g.writes && l.n < maxLog {
+		t := g.fork()
+		t.writes++
+		w := t.writes
+		for j := range g.stores {
+			if o := &t.st[j].log; o.n > l.n && o.e[l.n+1]>>3 == me.epoch {
+				t.fail(twoWriters) // one (epoch, position) given out twice
+			}
+			if j != i && t.st[j].epoch == me.epoch && g.serves(t, j) {
+				t.fail(twoWriters)
+			}
+		}
+		t.st[i].log.push(me.epoch<<3 | w)
+		t.waiter[w].store, t.waiter[w].pos = uint8(i), l.n+1
+		if r.floor != s.slot[s.cur].floor {
+			t.never |= 1 << w // stamped before the latest promotion
+		}
+		g.emit("s%d appends write %d", i, int(w))
+	}
+	if p := l.applied + 1; l.has(p) && (p <= me.dur || !g.on(homeSync)) && (p <= r.ack || !g.on(standbyAck)) {
+		t := g.fork()
+		t.apply(i, p)
+		for w := range t.waiter {
+			if x := &t.waiter[w]; x.pos == p && int(x.store) == i {
+				x.store, x.pos = 0, 0
+				t.acked |= 1 << w
+				sb := &t.st[r.standby.id]
+				if me.dur < p || sb.epoch == me.epoch && t.disks == 0 && sb.boot == r.standby.boot && sb.dur < p {
+					t.fail(notDurable)
+				}
+			}
+		}
+		g.emit("s%d commits and answers entry %d", i, int(p))
+	}
+}
