@@ -3,10 +3,11 @@ package route
 import "time"
 
 const (
-	// shedLife is how long a store's wish to shed takes to fade to nothing.
-	// Only replies bring news, so a wish that never faded could silence a
-	// quiet gateway for good.
-	shedLife = 3 * time.Second
+	// A store's wish to shed holds for shedHold, and then fades to nothing over
+	// shedFade. Only replies bring news: one gateway of 2,000 gets about one a
+	// second, and a wish that never faded could silence it for good.
+	shedHold = time.Second
+	shedFade = 2 * time.Second
 	// mergeAge is how long a write takes in equal ones. Without it, a client
 	// that keeps retrying could keep one job and its attempts alive for ever.
 	mergeAge = 5 * time.Second
@@ -22,7 +23,7 @@ func (w shedWish) left(now time.Duration) int {
 	if w.share == 0 {
 		return 0
 	}
-	return int(time.Duration(w.share) * max(shedLife-(now-w.at), 0) / shedLife)
+	return int(time.Duration(w.share) * min(max(w.at+shedHold+shedFade-now, 0), shedFade) / shedFade)
 }
 
 // admit decides whether a new request for the cell may wait.

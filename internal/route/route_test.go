@@ -129,9 +129,11 @@ func TestSheddingFollowsTheStoreAndFades(t *testing.T) {
 	expect(testCell, 1500)
 	expect(sameStore, 500)
 	expect(otherStore, 0)
-	w.wait(shedLife / 2)
+	w.wait(shedHold)
+	expect(testCell, 1500)
+	w.wait(shedFade / 2)
 	expect(testCell, 750)
-	w.wait(shedLife / 2)
+	w.wait(shedFade / 2)
 	expect(testCell, 0)
 }
 

@@ -80,14 +80,14 @@ func (in *inbox) putRequestLocked(a arrival, r *msg.Request) bool {
 	return true
 }
 
-// take appends the next batch to batch, and reports whether more is waiting.
-func (in *inbox) take(batch []arrival) (_ []arrival, more bool) {
+// take appends the next batch, with about so many requests, and reports whether more is waiting.
+func (in *inbox) take(batch []arrival, requests int) (_ []arrival, more bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	batch = shift(batch, &in.replication, maxPeerMessages)
 	batch = shift(batch, &in.transfers, batchTransfers)
 	first := len(batch)
-	for len(in.turns) > 0 && len(batch)-first < batchRequests {
+	for len(in.turns) > 0 && len(batch)-first < requests {
 		id := in.turns[0]
 		in.turns = in.turns[1:]
 		batch = shift(batch, &in.requests[id], turnRequests)
@@ -99,6 +99,15 @@ func (in *inbox) take(batch []arrival) (_ []arrival, more bool) {
 		in.requestBytes -= requestSize(a.m.(*msg.Request))
 	}
 	return batch, len(in.transfers) > 0 || len(in.turns) > 0
+}
+
+// depths visits each cell that has requests queued.
+func (in *inbox) depths(visit func(id cell.ID, queued int)) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, id := range in.turns {
+		visit(id, len(in.requests[id]))
+	}
 }
 
 // shift moves up to n arrivals from the front of a queue to the end of batch.

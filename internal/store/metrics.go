@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/ferrowise/cellgate/internal/clock"
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
@@ -37,6 +38,7 @@ func (s *store) registerMetrics() {
 	gauge("log_bytes", "Size of the log on disk.", func() float64 { return float64(s.engine.Stats().LogBytes) })
 	gauge("stall_seconds", "How long the oldest sync or step of work has waited.", func() float64 { return s.vitals().Stall.Seconds() })
 	gauge("shed_ratio", "Share of requests that gateways are asked to refuse.", func() float64 { return float64(s.shedShare()) / 256 })
+	gauge("read_wait_seconds", "How long messages last waited to be read, while there were requests.", func() float64 { return s.canary.wait(clock.Now()).Seconds() })
 	gauge("disk_full", "1 while the disk has too little room for more copies.", func() float64 {
 		if s.engine.Full() {
 			return 1

@@ -9,83 +9,108 @@ import (
 const (
 	// shedInterval is how often the shares to shed are worked out.
 	shedInterval = 100 * time.Millisecond
-	// targetWait is the queueing that an overloaded store settles at.
-	targetWait = 50 * time.Millisecond
-	// shedAfter is how many intervals in a row must be over target before any
-	// request is shed. The burst at the end of a switch is over sooner.
-	shedAfter = 4
-	// maxQueueWait is when a request is refused instead of served.
-	maxQueueWait = time.Second
-	// minAdmit keeps enough requests coming to measure by.
-	minAdmit = 1.0 / 64
+	// targetWait is the queueing that an overloaded store settles at, and
+	// overloadWait the most that it then allows a request.
+	targetWait   = 40 * time.Millisecond
+	overloadWait = 2 * targetWait
+	// maxQueueWait is the most that a burst or a pause may add to a request.
+	maxQueueWait = 2 * time.Second
+	// A request may queue for 1/timeoutShare of its caller's time. The rest is
+	// for two round trips, and an answer that comes too late is work lost.
+	timeoutShare = 3
+
+	// A cell with 1/hotShare of a worker's demand is shed on its own account.
+	hotShare = 4
 )
 
-// shedder works out what share of requests gateways should refuse unsent, since
-// a refusal here would cost nearly as much as an answer. It goes by how long
-// requests queue: a wait that all cells share is the store's, and whatever a
-// cell waits beyond that is its own.
+// shedder decides which of a worker's requests to refuse, in two loops. The
+// fast one refuses those that have queued too long, which bounds the wait at
+// once and whatever gateways do. But a refusal here costs nearly as much as an
+// answer, so the slow one asks gateways to refuse a share unsent, until the
+// fast one has nothing left to do.
+//
+// Only the shares may be read by other goroutines.
 type shedder struct {
-	due   time.Duration
+	due time.Duration
+	// store is steered by all the cells but the hot ones, each of which steers its own.
 	store valve
-	cells [cell.Count]struct {
-		valve
-		waited   time.Duration
-		requests int
+	cells [cell.Count]cellLoad
+}
+
+type cellLoad struct {
+	valve
+	tally
+	hot bool
+}
+
+// tally is what one interval's requests went through.
+type tally struct {
+	requests, refused int
+	waited            time.Duration
+	// queued is how many were still waiting at its end.
+	queued int
+}
+
+func (t *tally) add(other tally) {
+	*t = tally{t.requests + other.requests, t.refused + other.refused, t.waited + other.waited, t.queued + other.queued}
+}
+
+// admit reports whether a request that has queued for wait is still worth serving.
+func (s *shedder) admit(id cell.ID, wait, timeout time.Duration) bool {
+	c := &s.cells[id]
+	limit := maxQueueWait
+	if c.overloaded || s.store.overloaded && !c.hot {
+		limit = overloadWait
 	}
+	c.requests++
+	c.waited += wait
+	if wait > min(limit, max(timeout/timeoutShare, targetWait), timeout) {
+		c.refused++
+		return false
+	}
+	return true
 }
 
-// observe notes how long a request queued.
-func (s *shedder) observe(id cell.ID, wait time.Duration) {
-	s.cells[id].waited += wait
-	s.cells[id].requests++
-}
-
-func (s *shedder) tick(now time.Duration) {
+// tick steers the valves if that is due, and reports whether it did so for any
+// requests. unseen is how long messages wait before they reach the inbox.
+func (s *shedder) tick(now time.Duration, in *inbox, unseen time.Duration) (busy bool) {
 	if now < s.due {
-		return
+		return false
 	}
 	s.due = now + shedInterval
-	var waits [cell.Count]time.Duration
-	shared, seen := time.Duration(0), false
+	in.depths(func(id cell.ID, queued int) { s.cells[id].queued = queued })
+	hot, all := s.findHot()
+	var rest tally
 	for i := range s.cells {
-		if c := &s.cells[i]; c.requests > 0 {
-			waits[i] = c.waited / time.Duration(c.requests)
-			if !seen || waits[i] < shared {
-				shared, seen = waits[i], true
-			}
-			c.waited, c.requests = 0, 0
+		c := &s.cells[i]
+		if c.hot {
+			c.steer(c.tally, unseen)
+		} else {
+			c.steer(tally{}, 0)
+			rest.add(c.tally)
+		}
+		c.tally = tally{}
+	}
+	if hot > all/2 {
+		unseen = 0 // The hot cells are the cause, so they alone pay.
+	}
+	s.store.steer(rest, unseen)
+	return all > 0
+}
+
+// findHot marks the hot cells, and returns their demand and that of all cells.
+// Demand includes what gateways refuse, or a cell would cool by being shed.
+func (s *shedder) findHot() (hot, all float64) {
+	for i := range s.cells {
+		all += s.cells[i].demand()
+	}
+	for i := range s.cells {
+		c := &s.cells[i]
+		if c.hot = c.requests > 0 && c.demand() >= all/hotShare; c.hot {
+			hot += c.demand()
 		}
 	}
-	s.store.adjust(shared)
-	for i := range s.cells {
-		s.cells[i].adjust(waits[i] - shared)
-	}
+	return hot, all
 }
 
-// valve steers one share of requests so that their wait stays near targetWait.
-type valve struct {
-	// shed is the share to refuse, from 0 to 1.
-	shed float64
-	// over counts the intervals in a row with a wait above target.
-	over     int
-	lastWait time.Duration
-}
-
-func (v *valve) adjust(wait time.Duration) {
-	growth := (wait - v.lastWait).Seconds() / shedInterval.Seconds()
-	excess := (wait - targetWait).Seconds()
-	v.lastWait = wait
-	if v.over++; excess <= 0 {
-		v.over = 0
-	}
-	if v.shed == 0 && (v.over < shedAfter || growth < 0) {
-		return
-	}
-	// A queue that grows shows by how much too many requests come. Gateways
-	// hear of a change late, so only part of that is corrected each time.
-	correction := min(max(growth/4+excess/2, -0.1), 0.3)
-	v.shed = 1 - min(max((1-v.shed)*(1-correction), minAdmit), 1)
-}
-
-// share is the valve's setting in the units of msg.Reply.
-func (v *valve) share() uint8 { return uint8(v.shed * 256) }
+func (c *cellLoad) demand() float64 { return float64(c.requests) / (1 - c.shed) }

@@ -40,6 +40,7 @@ type store struct {
 	auditor   *verify.Auditor
 	net       *wire.Net
 	workers   []*worker
+	canary    *canary
 	spokesman spokesman
 	metrics   metrics
 	// started is closed once the fields above are set.
@@ -59,6 +60,11 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	for range min(max(runtime.GOMAXPROCS(0)/2, 1), maxWorkers) {
 		s.workers = append(s.workers, newWorker(s))
 	}
+	if s.canary, err = newCanary(); err != nil {
+		return err
+	}
+	go s.canary.run()
+	defer func() { err = errors.Join(err, s.canary.close()) }()
 	s.engine, err = storage.Open(n.Self.DataDir, storage.Options{Log: n.Log, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed})
 	if err != nil {
 		return fmt.Errorf("open the data folder: %w", err)
@@ -220,7 +226,7 @@ func (s *store) enqueue(w *worker, a arrival) {
 	}
 	s.metrics.dropped.Inc()
 	if r, ok := a.m.(*msg.Request); ok {
-		s.send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
+		w.Send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
 	}
 }
 
@@ -240,7 +246,7 @@ func (s *store) send(to msg.Addr, m msg.Message) {
 func (s *store) shedShare() uint8 {
 	var sum uint32
 	for _, w := range s.workers {
-		sum += w.shedShare.Load()
+		sum += uint32(w.shedder.store.share())
 	}
 	return uint8(sum / uint32(len(s.workers)))
 }

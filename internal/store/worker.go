@@ -25,12 +25,10 @@ type worker struct {
 	wake   chan struct{}
 	// busySince is when the present batch was taken, or zero when idle.
 	busySince atomic.Int64
-	// shedShare is shedder.store's share, for the other workers to read.
-	shedShare atomic.Uint32
+	shedder   shedder
 
 	// Used only by run.
-	group   *replica.Group
-	shedder shedder
+	group *replica.Group
 }
 
 func newWorker(s *store) *worker {
@@ -59,7 +57,7 @@ func (w *worker) run(ctx context.Context) {
 	var synced uint64
 	for ctx.Err() == nil {
 		var more bool
-		batch, more = w.inbox.take(batch[:0])
+		batch, more = w.inbox.take(batch[:0], batchRequests)
 		now := clock.Now()
 		w.busySince.Store(int64(now))
 
@@ -76,8 +74,9 @@ func (w *worker) run(ctx context.Context) {
 		clear(batch)
 		w.group.Tick(now)
 		more = w.group.Flush(now) || more
-		w.shedder.tick(now)
-		w.shedShare.Store(uint32(w.shedder.store.share()))
+		if w.shedder.tick(now, &w.inbox, w.canary.wait(now)) {
+			w.canary.send()
+		}
 		w.spokesman.sendNews()
 
 		w.busySince.Store(0)
@@ -88,13 +87,9 @@ func (w *worker) run(ctx context.Context) {
 }
 
 func (w *worker) step(now time.Duration, a arrival) {
-	if r, ok := a.m.(*msg.Request); ok {
-		wait := now - a.at
-		w.shedder.observe(r.Cell, wait)
-		if wait > min(r.Timeout, maxQueueWait) {
-			w.Send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
-			return
-		}
+	if r, ok := a.m.(*msg.Request); ok && !w.shedder.admit(r.Cell, now-a.at, r.Timeout) {
+		w.Send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
+		return
 	}
 	w.group.Step(now, a.from, a.m)
 }

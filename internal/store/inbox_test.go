@@ -1,0 +1,71 @@
+package store
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/clock"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+func TestInboxServesPeersFirstAndCellsInTurn(t *testing.T) {
+	var in inbox
+	for range 10 * batchRequests {
+		in.put(arrival{m: &msg.Request{Cell: 1}})
+	}
+	cold, parcel, ack := &msg.Request{Cell: 2}, &msg.Parcel{}, &msg.Ack{}
+	for _, m := range []msg.Message{cold, parcel, ack} {
+		in.put(arrival{m: m})
+	}
+	batch, more := in.take(nil, batchRequests)
+	if !more || batch[0].m != ack || batch[1].m != parcel || batch[2+turnRequests].m != cold {
+		t.Errorf("want the ack, the parcel, one turn of the hot cell, and then the cold one; more = %v", more)
+	}
+}
+
+func TestInboxIsBoundedAndRecovers(t *testing.T) {
+	var in inbox
+	fill := func(r *msg.Request) (n int) {
+		for in.put(arrival{m: r}) {
+			n++
+		}
+		return n
+	}
+	if n := fill(&msg.Request{Cell: 1}); n != maxCellRequests {
+		t.Errorf("one cell queued %d requests, want %d", n, maxCellRequests)
+	}
+	if n := fill(&msg.Request{Cell: 2, Body: make([]byte, 1<<20)}); n == 0 || n > maxRequestBytes>>20 {
+		t.Errorf("another queued %d of 1 MiB", n)
+	}
+	if !in.put(arrival{m: &msg.Append{}}) {
+		t.Error("clients' requests left no room for replication")
+	}
+	for more := true; more; {
+		_, more = in.take(nil, batchRequests)
+	}
+	if in.requestBytes != 0 {
+		t.Errorf("an empty inbox counts %d bytes", in.requestBytes)
+	}
+}
+
+func TestCanaryCountsTheTimeUnread(t *testing.T) {
+	c, err := newCanary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.send()
+	if got := c.wait(clock.Now() + time.Hour); got < time.Hour {
+		t.Errorf("an hour after it was sent, an unread canary has waited %v", got)
+	}
+	go c.run()
+	for c.sent.Load() != 0 {
+		runtime.Gosched()
+	}
+	if got := c.wait(clock.Now() + time.Hour); got <= 0 || got >= time.Hour {
+		t.Errorf("once read, it reports %v", got)
+	}
+	if err := c.close(); err != nil {
+		t.Error(err)
+	}
+}
