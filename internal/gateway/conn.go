@@ -13,6 +13,7 @@ import (
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sys/unix"
 
+	"github.com/ferrowise/cellgate/internal/rawio"
 	"github.com/ferrowise/cellgate/internal/route"
 )
 
@@ -57,7 +58,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		tcp, err := l.Listener.Accept()
 		if err == nil {
 			surplus := l.open.Add(1) > l.limit
-			return &conn{Conn: tcp, listener: l, surplus: surplus, answers: make(chan route.Answer, 1)}, nil
+			return &conn{Conn: rawio.Wrap(tcp.(*net.TCPConn)), listener: l, surplus: surplus, answers: make(chan route.Answer, 1)}, nil
 		}
 		if _, ok := errors.AsType[syscall.Errno](err); !ok {
 			return nil, err
@@ -69,7 +70,7 @@ func (l *listener) Accept() (net.Conn, error) {
 // conn is a client's connection, beneath any TLS. It has one request in
 // progress at a time, and so is also that request's route.Caller.
 type conn struct {
-	net.Conn
+	*rawio.Conn
 	listener *listener
 	// surplus says that the connection came past the limit.
 	surplus bool
@@ -126,10 +127,8 @@ func (c *conn) endLarge() {
 // resets the connection, and the client would never see why it was refused.
 func (c *conn) Close() (err error) {
 	c.closed.Do(func() {
-		if tcp, ok := c.Conn.(*net.TCPConn); ok && c.linger.Load() {
-			if tcp.CloseWrite() == nil && tcp.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
-				_, _ = io.Copy(io.Discard, tcp) // However it ends, the close follows.
-			}
+		if c.linger.Load() && c.CloseWrite() == nil && c.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
+			_, _ = io.Copy(io.Discard, c.Conn) // However it ends, the close follows.
 		}
 		c.endLarge()
 		c.listener.open.Add(-1)
@@ -144,11 +143,7 @@ func (c *conn) Answer(a route.Answer) { c.answers <- a }
 // Gone asks the kernel whether the client has hung up. Nothing reads the
 // connection while its request waits, so there is no other way to learn it.
 func (c *conn) Gone() (gone bool) {
-	socket, ok := c.Conn.(syscall.Conn)
-	if !ok {
-		return false
-	}
-	raw, err := socket.SyscallConn()
+	raw, err := c.SyscallConn()
 	if err == nil {
 		err = raw.Control(func(fd uintptr) {
 			watch := [1]unix.PollFd{{Fd: int32(fd), Events: pollHangUp}}

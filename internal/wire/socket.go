@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"syscall"
+
+	"github.com/ferrowise/cellgate/internal/rawio"
 )
 
 // maxHandshakeBytes bounds what a peer can make us read before it has proved
@@ -35,14 +37,14 @@ type socket struct {
 }
 
 func newSocket(c net.Conn) (*socket, error) {
-	raw, err := c.(syscall.Conn).SyscallConn() // It is always TCP.
+	wrapped := rawio.Wrap(c.(*net.TCPConn))
+	raw, err := wrapped.SyscallConn() // It is always TCP.
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{Conn: c, raw: raw}
+	s := &socket{Conn: wrapped, raw: raw}
 	s.attempt.run = func(fd uintptr) bool {
-		n, _ := syscall.Write(int(fd), s.attempt.bytes)
-		s.attempt.written = max(n, 0)
+		s.attempt.written, _ = rawio.Write(int(fd), s.attempt.bytes)
 		return true
 	}
 	return s, nil

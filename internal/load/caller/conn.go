@@ -6,6 +6,7 @@ package caller
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -18,6 +19,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/rawio"
 )
 
 const (
@@ -62,9 +65,28 @@ func NewEndpoint(rawURL, token string, config *tls.Config) (*Endpoint, error) {
 		if config != nil {
 			e.tls = config.Clone()
 		}
+		e.tls.ServerName = cmp.Or(e.tls.ServerName, u.Hostname())
 		e.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	}
 	return e, nil
+}
+
+func (e *Endpoint) dial(ctx context.Context) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	tcp, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", e.address)
+	if err != nil {
+		return nil, err
+	}
+	conn := rawio.Wrap(tcp.(*net.TCPConn))
+	if e.tls == nil {
+		return conn, nil
+	}
+	secure := tls.Client(conn, e.tls)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return secure, nil
 }
 
 // Response is an HTTP answer. Its slices are valid until the next request.
@@ -100,14 +122,7 @@ func (c *Conn) Dial(ctx context.Context) (err error) {
 		return nil
 	}
 	c.Close()
-	dialer := &net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
-	if c.to.tls == nil {
-		c.conn, err = dialer.DialContext(ctx, "tcp", c.to.address)
-	} else {
-		c.conn, err = (&tls.Dialer{NetDialer: dialer, Config: c.to.tls}).DialContext(ctx, "tcp", c.to.address)
-	}
-	if err != nil {
-		c.conn = nil
+	if c.conn, err = c.to.dial(ctx); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnsent, err)
 	}
 	c.in, c.lastUsed = bufio.NewReader(c.conn), time.Now()
