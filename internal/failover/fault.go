@@ -56,8 +56,8 @@ func (d *round) pairFault(r cell.Record) (why reason, sure bool) {
 		return why, true
 	}
 	home, standby := d.store(r.Home.Store), d.store(r.Standby.Store)
-	if h := d.homeReport(r); h != nil && h.Standby.Quiet >= quietWithCut {
-		if h.Standby.Quiet >= quietAlone && home.calm() && standby.calm() {
+	if quiet := d.pairQuiet(r); quiet >= quietWithCut {
+		if quiet >= quietAlone && home.calm() && standby.calm() {
 			return reason{CauseLinkCut, standby.ID}, true
 		}
 		if d.link(home.Site, standby.Site).FailingFor(d.clock) >= cutFor {
@@ -70,6 +70,18 @@ func (d *round) pairFault(r cell.Record) (why reason, sure bool) {
 		}
 	}
 	return reason{}, false
+}
+
+// pairQuiet is how long a pair has not been heard to work. A home that speaks but
+// hears nothing never takes the record, and so never says that its standby is silent.
+func (d *round) pairQuiet(r cell.Record) time.Duration {
+	if h := d.homeReport(r); h != nil {
+		return h.Standby.Quiet
+	}
+	if w := d.watch(r.Cell); w.epoch == r.Epoch {
+		return d.clock - w.since
+	}
+	return 0
 }
 
 // progress is whatever changes while a plan is getting anywhere.
