@@ -63,6 +63,8 @@ const (
 const (
 	parcelTimeout  = 500 * time.Millisecond
 	maxParcelTries = 4 // beyond which the time-out stops growing
+	// routePatience outlasts a failover, so that asking adds nothing to one.
+	routePatience = 3 * time.Second
 	// detourTime is how long parcels keep to a way round a cut link.
 	detourTime = 5 * time.Second
 )

@@ -20,12 +20,15 @@ type courier struct {
 	// viaUntil if that parcel got through.
 	via      cell.NodeID
 	viaUntil time.Duration
+	// askAt is when to doubt the route, or zero while receipts are coming.
+	askAt time.Duration
 }
 
 // sendMail sends each cell the applied messages that it has not confirmed.
 func (h *home) sendMail() {
 	h.machine.Mail(h.applied.Position, func(to cell.ID) {
 		c, route := &h.mail[to], h.host.Route(to)
+		h.maybeAskRoute(c, to)
 		switch {
 		case !route.State.Active():
 			return
@@ -43,6 +46,18 @@ func (h *home) sendMail() {
 			Cell: to, Epoch: route.Epoch, From: h.id, Seq: c.seq, Body: h.machine.Parcel(to, h.applied.Position),
 		})
 	})
+}
+
+// maybeAskRoute asks the standby for the record of a cell whose mail is held up.
+// This store may hear no member, and nothing else would tell it of that cell.
+func (h *home) maybeAskRoute(c *courier, to cell.ID) {
+	if h.now < c.askAt {
+		return
+	}
+	if c.askAt != 0 {
+		h.host.Send(msg.To(h.record.Standby.Store), &msg.Notice{Record: cell.Record{Cell: to}})
+	}
+	c.askAt = h.now + routePatience
 }
 
 // detour picks the store, if any, that is to pass a parcel on. The link to the
@@ -88,6 +103,6 @@ func (h *home) settle(r *msg.Receipt) {
 		if c.tries > 0 {
 			c.viaUntil = h.now + detourTime
 		}
-		c.seq = 0
+		c.seq, c.askAt = 0, 0
 	}
 }
