@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 	// ready. A cut-off site is where a stale answer would come from, so it is
 	// never left alone.
 	unreadyShare = 0.05
+	// One request in oldestEvery takes the connection that has been idle longest,
+	// which keeps them all open for a burst.
+	oldestEvery = 32
 )
 
 // gateway is what the run knows about one gateway.
@@ -41,28 +45,67 @@ type gateway struct {
 }
 
 // pool is a set of connections, each with a goroutine that makes one attempt at
-// a time. They take turns, which keeps them all warm.
+// a time. Like most HTTP clients it takes the one that was used last, whose memory
+// is still in the processor's caches at both ends.
 type pool struct {
 	gateway *gateway
-	jobs    chan job
 	// room is how many more connections may be opened.
 	room atomic.Int64
+
+	mu sync.Mutex
+	// idle has the inbox of each connection that is free, the last used at the end.
+	idle   []chan job
+	taken  uint
+	closed bool
 }
 
 func (p *pool) init(g *gateway, limit int) {
-	p.gateway, p.jobs = g, make(chan job)
+	p.gateway = g
 	p.room.Store(int64(max(limit, 1)))
 }
 
 func (p *pool) reserve() bool { return p.room.Load() > 0 && p.room.Add(-1) >= 0 }
 
+// take returns an idle connection's inbox, or nil.
+func (p *pool) take() (inbox chan job) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	last := len(p.idle) - 1
+	switch p.taken++; {
+	case last < 0:
+	case p.taken%oldestEvery == 0:
+		inbox, p.idle = p.idle[0], p.idle[1:]
+	default:
+		inbox, p.idle = p.idle[last], p.idle[:last]
+	}
+	return inbox
+}
+
+// offer makes a connection idle, unless the pool is closed.
+func (p *pool) offer(inbox chan job) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.closed {
+		p.idle = append(p.idle, inbox)
+	}
+	return !p.closed
+}
+
+func (p *pool) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, inbox := range p.idle {
+		close(inbox)
+	}
+	p.idle, p.closed = nil, true
+}
+
 // dispatch hands a job to an idle connection or a new one. It never waits,
 // since that would close the loop.
 func (r *Run) dispatch(ctx context.Context, p *pool, j job) {
-	select {
-	case p.jobs <- j:
+	if inbox := p.take(); inbox != nil {
+		inbox <- j
 		return
-	default:
 	}
 	if p.reserve() {
 		first := j // Only this copy escapes to the heap.
@@ -83,7 +126,11 @@ func (r *Run) work(ctx context.Context, p *pool, conn *caller.Conn, first *job) 
 	if first != nil {
 		r.serve(ctx, p.gateway, conn, *first)
 	}
-	for j := range p.jobs {
+	for inbox := make(chan job, 1); p.offer(inbox); {
+		j, ok := <-inbox
+		if !ok {
+			return
+		}
 		if now := p.gateway.breaks.Load(); now != breaks {
 			breaks = now
 			conn.Close()
@@ -144,7 +191,7 @@ func (r *Run) watch(g *gateway, every time.Duration) {
 	for Sleep(ctx, every/2+rand.N(every)) {
 		response, err := conn.Ready(ctx)
 		g.unready.Store(err != nil || response.Status != http.StatusOK)
-		if err != nil && r.opts.Balanced {
+		if g.unready.Load() && r.opts.Balanced {
 			g.breaks.Add(1)
 		}
 	}

@@ -159,8 +159,8 @@ func (r *Run) Wait() (Stats, error) {
 	timer.Stop()
 	r.stop()
 	for _, g := range r.gateways {
-		close(g.traffic.jobs)
-		close(g.probes.jobs)
+		g.traffic.close()
+		g.probes.close()
 	}
 	r.workers.Wait()
 	return r.Stats(), r.out.Close(r.client)
