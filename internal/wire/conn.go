@@ -76,6 +76,9 @@ func (c *conn) scheduleLocked(inline bool) bool {
 		wait = 0
 	case wait <= 0 && inline:
 		return true
+	case wait > 0:
+		// All connections write on the same beat, so the process wakes once.
+		wait = c.net.tuning.coalesce - time.Since(c.net.born)%c.net.tuning.coalesce
 	}
 	if c.timer == nil {
 		c.timer = time.AfterFunc(wait, c.flush)

@@ -20,6 +20,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
@@ -37,6 +38,8 @@ type Net struct {
 	handle Handler
 	tuning tuning
 	stats  *stats
+	// born is the origin of the beat on which busy connections write.
+	born time.Time
 
 	peers atomic.Pointer[directory]
 
@@ -66,7 +69,7 @@ func Start(n *node.Node, handle Handler) (*Net, error) {
 // New returns a Net that drops what it is given until Serve is called.
 func New(n *node.Node) *Net {
 	w := &Net{node: n, tuning: tuningFor(n.Self.Role), guests: make(map[cell.NodeID]*conn), lastGuest: cell.NodeID(rand.Uint32())}
-	w.stats = newStats(n)
+	w.stats, w.born = newStats(n), time.Now()
 	w.peers.Store(new(directory))
 	w.guestBudget.free.Store(guestBudgetBytes)
 	w.peerBudget.free.Store(peerBudgetBytes)
