@@ -34,7 +34,7 @@ func statusCommand() *cobra.Command {
 		if err := c.show(s, func(w io.Writer) { printStatus(w, s) }); err != nil {
 			return err
 		}
-		if check && (!s.FromLeader() || !s.Serving()) {
+		if check && (!s.FromLeader() || !s.Serving() || s.Closed() > 0) {
 			return errors.New("the controller has no leader, or a cell is not serving")
 		}
 		return nil
@@ -92,6 +92,9 @@ func describeCells(s *admin.Status) string {
 			protected++
 		}
 		lagMillis = max(lagMillis, c.StandbyLag.Millis)
+	}
+	if n := s.Closed(); n > 0 {
+		parts[len(parts)-1] += fmt.Sprintf("; %d TAKE NO WRITES", n)
 	}
 	return fmt.Sprintf("%s; %d with a ready spare; worst standby lag %d ms", strings.Join(parts, ", "), protected, lagMillis)
 }

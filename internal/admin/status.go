@@ -19,6 +19,8 @@ type Status struct {
 	// Term and Applied are the member's Raft term and the last entry it applied.
 	Term    uint64 `json:"term"`
 	Applied uint64 `json:"applied"`
+	// LastEvent is the Seq of the latest event.
+	LastEvent uint64 `json:"last_event"`
 	// Booting says that the member waits to hear from three others.
 	Booting bool `json:"booting"`
 	// Lost counts the cells whose latest records the controller has lost.
@@ -46,6 +48,16 @@ func (s *Status) Count(state cell.State) int {
 	return n
 }
 
+// Closed returns the number of cells that take no writes.
+func (s *Status) Closed() (n int) {
+	for _, c := range s.Cells {
+		if c.Closed {
+			n++
+		}
+	}
+	return n
+}
+
 // Serving reports whether every cell is serving.
 func (s *Status) Serving() bool { return s.Count(cell.Serving) == cell.Count }
 
@@ -61,6 +73,9 @@ type Cell struct {
 	HomeStore    string `json:"home_store"`
 	StandbyStore string `json:"standby_store"`
 	SpareStore   string `json:"spare_store"`
+	// Closed says that the cell takes no writes: it is between pairs, or its home
+	// or standby is down and has not been replaced.
+	Closed bool `json:"closed"`
 	// Stuck says that no safe way to reopen the cell exists at present.
 	Stuck bool `json:"stuck"`
 	// Settled says that the cell is serving where it belongs. If not, Wait is a

@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/config"
 	"github.com/ferrowise/cellgate/internal/failover"
 	"github.com/ferrowise/cellgate/internal/member"
+	"github.com/ferrowise/cellgate/internal/web"
 )
 
 // Limits on the admin API.
@@ -43,7 +44,7 @@ func (c *controller) serveAdmin(ctx context.Context, listener net.Listener) erro
 	return nil
 }
 
-// routes puts the API under /v1/, all of it behind the admin token.
+// routes puts the API under /v1/, all of it behind the admin token, and the web page at /.
 func (c *controller) routes() *http.ServeMux {
 	mux, slots := http.NewServeMux(), make(chan struct{}, maxAdminCalls)
 	for pattern, h := range map[string]handler{
@@ -58,7 +59,17 @@ func (c *controller) routes() *http.ServeMux {
 	} {
 		mux.Handle(pattern, c.guard(slots, h))
 	}
+	mux.HandleFunc("OPTIONS /v1/", allowBrowsers)
+	web.Mount(mux)
 	return mux
+}
+
+// allowBrowsers lets a page that one member served read from another. Any origin
+// may: there are no cookies, so only a page that was given the token gets an answer.
+func allowBrowsers(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Access-Control-Allow-Headers", "Authorization")
+	w.Header().Set("Access-Control-Max-Age", "600")
 }
 
 // handler answers a request, or else returns an error and writes nothing.
@@ -66,6 +77,7 @@ type handler func(http.ResponseWriter, *http.Request) error
 
 func (c *controller) guard(slots chan struct{}, h handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		allowBrowsers(w, r)
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		if !c.node.Config().AcceptsHeader(config.AdminToken, r.Header.Get("Authorization")) {

@@ -81,6 +81,7 @@ func (g gauges) cells(s *admin.Status) {
 		stuck, unsettled, unprotected = stuck+one(c.Stuck), unsettled+one(!c.Settled), unprotected+one(!c.Protected)
 		standbyLag, spareLag = max(standbyLag, float64(c.StandbyLag.Millis)/1000), max(spareLag, float64(c.SpareLag.Millis)/1000)
 	}
+	g.set("cells_closed", "Cells that take no writes.", float64(s.Closed()), nil)
 	g.set("cells_stuck", "Cells that cannot safely reopen.", stuck, nil)
 	g.set("cells_unsettled", "Cells that are not serving where they belong.", unsettled, nil)
 	g.set("cells_unprotected", "Cells without a spare that is ready to take over.", unprotected, nil)

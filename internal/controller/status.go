@@ -78,7 +78,7 @@ func (v view) status(self string) *admin.Status {
 	raft, gateways := v.member.Raft(), v.member.Gateways(v.now)
 	s := &admin.Status{
 		Leader: v.node(raft.Leader), Member: self, Term: raft.Term, Applied: raft.Applied,
-		Booting: raft.Booting, Lost: v.member.Lost(),
+		LastEvent: v.member.State().LastEvent(), Booting: raft.Booting, Lost: v.member.Lost(),
 		Gateways: admin.Gateways{Count: gateways.Count, Current: gateways.Current, SpreadMillis: gateways.Spread.Seconds() * 1000},
 		Cells:    make([]admin.Cell, cell.Count), Links: v.cutLinks(), Holds: v.holds(),
 	}
@@ -97,6 +97,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 		Cell: id, Epoch: r.Epoch, State: r.State, Stuck: r.Stuck, Settled: known.Settled, Wanted: v.placement(known.Wanted),
 		Home: v.siteOf(r.Home.Store), Standby: v.siteOf(r.Standby.Store), Spare: v.siteOf(r.Spare),
 		HomeStore: v.node(r.Home.Store), StandbyStore: v.node(r.Standby.Store), SpareStore: v.node(r.Spare),
+		Closed: !r.State.Active() || v.down(r.Home.Store) || v.down(r.Standby.Store),
 		Copies: make([]admin.Copy, len(known.Copies)),
 	}
 	if w := known.Wait; w != nil {
@@ -104,7 +105,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 	}
 	if h := known.Home; h != nil {
 		c.StandbyLag, c.SpareLag = lag(h.Standby), lag(h.Spare)
-		c.Protected = h.Spare.Current && v.member.Brain().Store(v.now, r.Spare).Health == failover.HealthUp
+		c.Protected = h.Spare.Current && !v.down(r.Spare)
 	}
 	for i, held := range known.Copies {
 		report := held.Report
@@ -116,6 +117,10 @@ func (v view) cell(id cell.ID) admin.Cell {
 		}
 	}
 	return c
+}
+
+func (v view) down(store cell.NodeID) bool {
+	return v.member.Brain().Store(v.now, store).Health != failover.HealthUp
 }
 
 func lag(f msg.Follower) admin.Lag {

@@ -31,7 +31,9 @@ const (
 	// failbackPatience bounds the wait for the cells to move back. That is paced,
 	// and no promise depends on it.
 	failbackPatience = 40 * time.Second
-	frameInterval    = 100 * time.Millisecond
+	// stayRate is low because the generator keeps a record on disk.
+	stayRate      = 200
+	frameInterval = 100 * time.Millisecond
 )
 
 // ErrBroken means that the demo ran to its end, and a promise was not kept.
@@ -45,6 +47,9 @@ type Options struct {
 	// Live redraws a coloured board in place, which needs a terminal of at least
 	// BoardWidth by BoardHeight. Otherwise the output is plain lines.
 	Live bool
+	// Stay keeps the cluster up after the verdict, with light traffic, until ctx
+	// ends. The web page can then cut and heal sites.
+	Stay bool
 	// Binary is as in lab.Options.
 	Binary string
 }
@@ -107,14 +112,40 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer s.admin.Close()
+	page, err := servePage(ctx, s.lab)
+	if err != nil {
+		return err
+	}
+	defer page.close()
 	if err := s.openAccounts(ctx); err != nil {
 		return err
 	}
+	s.screen.say("Watch it live at %s", page.address)
 	fault, err := s.underTraffic(ctx)
 	if err != nil {
 		return err
 	}
-	return s.judge(ctx, fault)
+	if err := s.judge(ctx, fault); err != nil || !s.Stay {
+		return err
+	}
+	return s.stay(ctx, page)
+}
+
+// stay hands the cluster to the user. Its traffic is not checked.
+func (s *show) stay(ctx context.Context, page *page) error {
+	traffic, err := load.Start(ctx, load.Options{Target: s.target, Dir: s.record + "-after", Users: users, Rate: stayRate})
+	if err != nil {
+		return err
+	}
+	page.free.Store(true)
+	s.screen.step("The cluster is yours until Ctrl-C")
+	s.screen.say("Cut and heal sites at %s", page.address)
+	s.screen.say("Or try: cellgate status --dir %s", s.lab.Dir())
+	<-ctx.Done()
+	traffic.Stop()
+	err = s.lab.Down()
+	_, _ = traffic.Wait() // Nobody reads its record.
+	return err
 }
 
 func (s *show) openAccounts(ctx context.Context) error {

@@ -1,0 +1,75 @@
+// Reads the cluster from whichever member leads.
+
+const askMillis = 1500;
+const maxEvents = 8192;
+
+export class Unauthorized extends Error {}
+
+const fromLeader = status => status.leader === status.member;
+
+export class Source {
+  // members and controls are from the server of the page, and member is the one in use.
+  members = [];
+  controls = '';
+  member = null;
+  status = null;
+  heardAt = 0;
+  events = [];
+  traffic = null;
+
+  constructor(token) {
+    this.token = token;
+  }
+
+  async ask(url, method = 'GET') {
+    const response = await fetch(url, {
+      method,
+      headers: { Authorization: `Bearer ${this.token}` },
+      signal: AbortSignal.timeout(askMillis),
+    });
+    if (response.status === 401) throw new Unauthorized();
+    if (!response.ok) throw new Error(`${url} answered ${response.status}`);
+    return response.json();
+  }
+
+  async readMembers() {
+    const { members, controls } = await this.ask('/v1/members');
+    // The browser may know this server by another name than the configuration does.
+    this.members = controls ? members : [...members, { url: '' }];
+    this.controls = controls ?? '';
+  }
+
+  // readStatus stays with a member while it leads. Otherwise it takes the first
+  // leader to answer, or else the member that has applied the most.
+  async readStatus() {
+    const answers = [];
+    const askLeader = async member => {
+      const status = await this.ask(`${member.url}/v1/status`);
+      answers.push({ member, status });
+      if (!fromLeader(status)) throw new Error('not the leader');
+      return { member, status };
+    };
+    const askAll = () => Promise.any(this.members.map(askLeader));
+    let best;
+    try {
+      best = await (this.status && fromLeader(this.status) ? askLeader(this.member).catch(askAll) : askAll());
+    } catch (failure) {
+      best = answers.sort((a, b) => b.status.applied - a.status.applied)[0];
+      if (!best) throw failure.errors.find(error => error instanceof Unauthorized) ?? failure;
+    }
+    Object.assign(this, best, { heardAt: Date.now() });
+  }
+
+  async readEvents() {
+    let after = this.events.at(-1)?.seq ?? 0;
+    // The numbers start again if the controller's disks are lost.
+    if (fromLeader(this.status) && this.status.last_event < after) [this.events, after] = [[], 0];
+    if (this.status.last_event <= after) return;
+    const { events } = await this.ask(`${this.member.url}/v1/events?after=${after}`);
+    this.events = [...this.events, ...events].slice(-maxEvents);
+  }
+
+  async readTraffic() {
+    if (this.member) this.traffic = await this.ask(`${this.member.url}/v1/traffic`);
+  }
+}

@@ -1,0 +1,98 @@
+// The headline, the figures, and the list of what waits.
+
+import { $, duration, html, list, moment, number, plural, setText, show, withCode, words } from './dom.js';
+
+const named = (noun, items) => `${noun}${items.length > 1 ? 's' : ''} ${list(items.map(item => item.name))}`;
+const are = items => (items.length > 1 ? 'are' : 'is');
+
+// faults describes what is wrong, the gravest first.
+function faults(s) {
+  const dead = s.sites.filter(site => !site.alive);
+  const live = name => s.sites.some(site => site.name === name && site.alive);
+  const stores = s.stores.filter(store => !store.alive && live(store.site));
+  const full = s.stores.filter(store => store.full);
+  const members = s.sites.filter(site => site.alive && !site.member_alive);
+  return [
+    dead.length && `${named('Site', dead)} ${are(dead)} down or cut off`,
+    stores.length && `${named('Store', stores)} ${are(stores)} down or stalled`,
+    s.cut_links.length && `Nothing gets from ${list(s.cut_links.map(link => `${link.from} to ${link.to}`))}`,
+    full.length && `${named('Store', full)} ${are(full)} short of disk`,
+    members.length && `The leader does not hear the member in ${named('site', members)}`,
+  ].filter(Boolean);
+}
+
+// verdict returns the headline's tone, its words, and what follows them.
+export function verdict(s) {
+  if (!s.leader) {
+    return ['bad', 'No controller leader in reach',
+      `This is the view of ${s.member}, which may itself be cut off, so it may be out of date. Without a leader, cells serve on but cannot fail over.`];
+  }
+  if (s.leader !== s.member) {
+    return ['warn', `The leader, ${s.leader}, does not answer this browser`, `This is the view of ${s.member}.`];
+  }
+  const wrong = faults(s);
+  const rest = (...sentences) => sentences.filter(Boolean).map(sentence => `${sentence}.`).join(' ');
+  const stuck = s.cells.filter(cell => cell.stuck).length;
+  const closed = s.cells.filter(cell => cell.closed).length;
+  const astray = s.cells.filter(cell => !cell.settled).length;
+  if (s.records_lost) return ['bad', `The controller has lost the records of ${plural(s.records_lost, 'cell')}`, rest('They cannot fail over', ...wrong)];
+  if (stuck) return ['bad', `${plural(stuck, 'cell')} stuck, and taking no requests`, rest(closed > stuck && `${closed - stuck} more taking no writes`, ...wrong)];
+  if (s.cells[0].epoch === 0) return ['warn', 'The cluster has not started', s.cells[0].reason];
+  const writes = closed ? `${plural(closed, 'cell')} taking no writes` : 'Every cell takes writes';
+  if (wrong.length) return [closed ? 'bad' : 'warn', wrong[0], rest(writes, ...wrong.slice(1))];
+  if (astray) return ['calm', `${plural(astray, 'cell')} yet to settle`, rest('Every site and store is up', writes)];
+  return ['calm', 'Every cell is serving', 'Every site, store and link is up.'];
+}
+
+export function showHeadline([tone, title, detail]) {
+  $('#headline').className = tone;
+  setText($('#headline strong'), title);
+  setText($('#headline span'), detail);
+  document.title = `${tone === 'calm' ? '' : '⚠ '}${title} · Cellgate`;
+}
+
+// slowLagMillis is the standby lag at which a home begins to refuse writes.
+const slowLagMillis = 300;
+
+export function showFigures(s, flow) {
+  const figure = (label, value, note, tone) =>
+    html('div', { class: tone || '' }, html('span', {}, label), html('b', {}, value), html('span', {}, note));
+  const count = test => s.cells.filter(test).length;
+  const worst = follower => Math.max(...s.cells.map(cell => cell[follower].ms));
+  const [all, writing, spared] = [s.cells.length, count(cell => !cell.closed), count(cell => cell.protected)];
+  const reporting = `from ${flow?.sites ?? 0} of ${s.sites.length} sites`;
+  const g = s.gateways;
+  show($('#figures'),
+    figure('Cells taking writes', `${writing} / ${all}`, `${count(cell => cell.stuck)} stuck`, writing < all && 'bad'),
+    figure('Cells with a ready spare', `${spared} / ${all}`, `worst spare lag ${duration(worst('spare_lag'))}`, spared < all && 'warn'),
+    figure('Requests a second', flow ? number(flow.answered) : 'unknown', reporting),
+    figure('Failed a second', flow ? number(flow.failed) : 'unknown', `429 and 5xx, ${reporting}`, flow?.failed > 0 && 'bad'),
+    figure('Worst standby lag', duration(worst('standby_lag')), 'in applying; writes are on its disk', worst('standby_lag') > slowLagMillis && 'warn'),
+    figure('Gateways with present routes', `${g.current} / ${g.count}`, `last change took ${duration(g.spread_ms)}`, g.current < g.count && 'warn'));
+}
+
+const mostNamed = 12;
+
+function waiting(cells) {
+  const [first] = cells;
+  const ids = cells.slice(0, mostNamed).map(cell => cell.cell).join(' ') + (cells.length > mostNamed ? ' …' : '');
+  return html('li', { class: first.stuck ? 'bad' : first.remedy ? 'warn' : 'calm' },
+    html('p', {}, html('b', { class: 'toned' }, `${first.stuck ? 'STUCK' : 'Waiting'}: ${first.wait}`), ` · ${plural(cells.length, 'cell')}`),
+    first.stuck && html('p', { class: 'dim' }, ids),
+    html('p', {}, `Cell ${first.cell}: ${first.reason}`),
+    first.remedy && html('p', { class: 'dim' }, 'Remedy: ', withCode(first.remedy)));
+}
+
+export function showAttention(s) {
+  const groups = Map.groupBy(s.cells.filter(cell => cell.wait), cell => `${cell.stuck} ${cell.wait}`);
+  const items = [
+    ...[...groups.values()].sort((a, b) => b[0].stuck - a[0].stuck).map(waiting),
+    ...s.holds.map(hold => html('li', { class: 'warn' },
+      html('p', {}, html('b', { class: 'toned' }, `Hold: ${hold.scope}${hold.failover ? ', failovers too' : ''}`), ` · until ${moment(hold.expires)}`),
+      html('p', {}, html('bdi', {}, hold.who), ': ', html('bdi', {}, hold.reason)))),
+    ...s.operations.map(op => html('li', { class: 'calm' },
+      html('b', { class: 'toned' }, `Under way: ${words(op.kind)} ${op.target}`), ` · ${plural(op.remaining, 'cell')} to go`)),
+  ];
+  $('#attention').hidden = items.length === 0;
+  show($('#attention ul'), items);
+}
