@@ -1,0 +1,22 @@
+#!/bin/sh
+# Writes the cell-to-site table to MAP, from the first member that has a current one.
+# Exits with 0 if MAP changed, 3 if it was current, and 1 if no member had a table:
+#
+#   update-map.sh cells.map https://a.example:7050 https://b.example:7050 && systemctl reload haproxy
+#
+# It needs CELLGATE_ADMIN_TOKEN, and for HTTPS the cluster's authority in CURL_CA_BUNDLE.
+set -eu
+map=${1:?usage: update-map.sh MAP MEMBER_URL...}
+shift
+: "${CELLGATE_ADMIN_TOKEN:?}"
+trap 'rm -f "$map.new"' EXIT
+
+for member; do
+	# On standard input, the token stays out of the list of processes.
+	echo "Authorization: Bearer $CELLGATE_ADMIN_TOKEN" |
+		curl --silent --show-error --fail --max-time 3 --header @- --output "$map.new" "$member/v1/table.map" || continue
+	cmp -s "$map.new" "$map" && exit 3
+	mv "$map.new" "$map"
+	exit 0
+done
+exit 1

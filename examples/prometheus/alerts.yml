@@ -1,0 +1,102 @@
+# Alert rules for one Cellgate cluster, scraped as job "cellgate".
+# Each alert has an entry of the same name in docs/runbook.md.
+# "page" means that requests fail, or that the next fault will not be survived.
+groups:
+  - name: cellgate-leader
+    # A member that is cut off sees every other site as down, so only the leader's view counts.
+    rules:
+      - alert: CellgateCellsStuck
+        expr: max(cellgate_controller_cells_stuck and on (instance) cellgate_controller_leading == 1) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} cells cannot safely reopen"}
+      - alert: CellgateCellsClosed
+        expr: max(cellgate_controller_cells_closed and on (instance) cellgate_controller_leading == 1) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} cells take no writes"}
+      - alert: CellgateNoLeader
+        expr: absent(cellgate_controller_leading == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The controller has no leader, so no cell can fail over"}
+      - alert: CellgateRecordsLost
+        expr: max(cellgate_controller_records_lost) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The controller has lost the records of {{ $value }} cells"}
+      - alert: CellgateSiteDown
+        expr: min by (site) (cellgate_controller_site_up and on (instance) cellgate_controller_leading == 1) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Site {{ $labels.site }} is down or cut off"}
+      - alert: CellgateStoreDown
+        expr: min by (site, store) (cellgate_controller_store_up and on (instance) cellgate_controller_leading == 1) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.store }} is down or stalled"}
+      - alert: CellgateMemberDown
+        expr: min by (site) (cellgate_controller_member_up and on (instance) cellgate_controller_leading == 1) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The leader does not hear the member in site {{ $labels.site }}"}
+      - alert: CellgateLinkCut
+        expr: max(cellgate_controller_cut_links and on (instance) cellgate_controller_leading == 1) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A link between two live sites is cut"}
+      - alert: CellgateCellsUnprotected
+        expr: max(cellgate_controller_cells_unprotected and on (instance) cellgate_controller_leading == 1) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} cells have no ready spare"}
+      - alert: CellgateStandbyLag
+        expr: max(cellgate_controller_lag_seconds{follower="standby"} and on (instance) cellgate_controller_leading == 1) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A standby is {{ $value | humanizeDuration }} behind in applying its log"}
+      - alert: CellgateRoutesOld
+        expr: |
+          max((cellgate_controller_gateways - cellgate_controller_gateways_current)
+            and on (instance) cellgate_controller_leading == 1) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} gateways have not confirmed the present routes"}
+
+  - name: cellgate-nodes
+    rules:
+      - alert: CellgateRequestsFailing
+        expr: |
+          sum(rate(cellgate_gateway_requests_total{code=~"overloaded|cell_unavailable|outcome_unknown|internal_error"}[2m]))
+            / sum(rate(cellgate_gateway_requests_total{endpoint!~"healthz|readyz"}[2m])) > 0.001
+        for: 3m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value | humanizePercentage }} of requests fail"}
+      - alert: CellgateDiskFull
+        expr: cellgate_store_disk_full == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The store at {{ $labels.instance }} is short of disk"}
+      - alert: CellgateStoreOverloaded
+        expr: cellgate_store_shed_ratio > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The store at {{ $labels.instance }} turns away {{ $value | humanizePercentage }} of its requests"}
+      - alert: CellgateCopyDiscarded
+        expr: increase(cellgate_store_copies_discarded_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The store at {{ $labels.instance }} set a damaged copy aside"}
+      - alert: CellgateGatewayNotReady
+        expr: cellgate_gateway_ready == 0 or up{job="cellgate", role="gateway"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The gateway at {{ $labels.instance }} is down, or reaches too few homes"}
+      - alert: CellgateCertificateExpiring
+        expr: min by (certificate) (cellgate_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "A {{ $labels.certificate }} certificate runs out in {{ $value | humanizeDuration }}"}
+      - alert: CellgateReloadFailed
+        expr: cellgate_config_reload_failed == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} runs on older files, and would not start on those on its disk"}

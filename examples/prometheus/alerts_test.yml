@@ -1,0 +1,38 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a member that is cut off is not believed
+    interval: 1m
+    input_series:
+      - {series: 'cellgate_controller_leading{instance="a"}', values: 1x5}
+      - {series: 'cellgate_controller_leading{instance="c"}', values: 0x5}
+      - {series: 'cellgate_controller_site_up{instance="a",site="a"}', values: 1x5}
+      - {series: 'cellgate_controller_site_up{instance="a",site="c"}', values: 0x5}
+      - {series: 'cellgate_controller_site_up{instance="c",site="a"}', values: 0x5}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: CellgateNoLeader}
+      - eval_time: 3m
+        alertname: CellgateSiteDown
+        exp_alerts:
+          - exp_labels: {severity: page, site: c}
+            exp_annotations: {summary: Site c is down or cut off}
+  - name: no member can be scraped
+    interval: 1m
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: CellgateNoLeader
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The controller has no leader, so no cell can fail over"}
+  - name: one cell of 256 fails its requests, and declines do not count
+    interval: 1m
+    input_series:
+      - {series: 'cellgate_gateway_requests_total{endpoint="deposit",code="ok"}', values: 0+20000x10}
+      - {series: 'cellgate_gateway_requests_total{endpoint="deposit",code="key_reused"}', values: 0+4900x10}
+      - {series: 'cellgate_gateway_requests_total{endpoint="deposit",code="cell_unavailable"}', values: 0+100x10}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: CellgateRequestsFailing
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: 0.4% of requests fail}
