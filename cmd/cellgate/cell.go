@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/failover"
+	"github.com/ferrowise/cellgate/internal/wallet"
 )
 
 func cellCommand() *cobra.Command {
@@ -23,6 +24,7 @@ func cellShowCommand() *cobra.Command {
 		Use:     "show CELL",
 		Short:   "Show a cell's record, copies and lag, and what it waits for",
 		Example: "  cellgate cell show 17 --dir lab",
+		Long:    "Show a cell's record, copies and lag, and what it waits for.\n\nA copy's LAST and APPLIED entries are given as EPOCH/POSITION.",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, c *console, args []string) error {
 		id, err := parseCell(args[0])
@@ -41,6 +43,9 @@ func locateCommand() *cobra.Command {
   cellgate locate --dir lab --json -- -an-id-with-a-dash`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, c *console, args []string) error {
+		if err := wallet.CheckName(args[0]); err != nil {
+			return exitError{exitUsage, fmt.Errorf("an account's id %w", err)}
+		}
 		return c.showCell(ctx, cell.Of(args[0]))
 	})
 }
@@ -57,7 +62,7 @@ func (c *console) showCell(ctx context.Context, id cell.ID) error {
 }
 
 func printCell(w io.Writer, c admin.Cell) {
-	fmt.Fprintf(w, "Cell\t%d\nState\t%s%s, epoch %d\n", c.Cell, c.State, note(c.Stuck, "STUCK"), c.Epoch)
+	fmt.Fprintf(w, "Cell\t%d\nState\t%s%s, epoch %d\n", c.Cell, c.State, note(c.Stuck, "STUCK")+note(c.Closed, "taking no writes"), c.Epoch)
 	fmt.Fprintf(w, "Home\t%s\n", cmp.Or(c.HomeStore, "none"))
 	follower := func(title, store string, lag admin.Lag) {
 		behind := fmt.Sprintf("%d entries and %d ms behind", lag.Entries, lag.Millis)

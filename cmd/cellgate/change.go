@@ -33,15 +33,17 @@ func changeCommand(cmd *cobra.Command, req *admin.Change, prepare func(args []st
 	flags := cmd.Flags()
 	flags.BoolVar(&req.DryRun, "dry-run", false, "check the change and show it, but do not make it")
 	flags.StringVar(&req.By, "by", "", "the `name` to record in the events (default user@host)")
-	if req.Op != failover.OpHold && req.Op != failover.OpRelease && req.Op != failover.OpStop {
+	moves := req.Op != failover.OpHold && req.Op != failover.OpRelease && req.Op != failover.OpStop
+	if moves {
 		flags.BoolVar(&noWait, "no-wait", false, "return once the change is recorded")
 		flags.DurationVar(&timeout, "timeout", 0, "stop waiting after this long; the work goes on")
-	} else {
-		noWait = true
 	}
 	return operatorCommand(cmd, func(ctx context.Context, c *console, args []string) error {
 		if err := prepare(args); err != nil {
 			return err
+		}
+		if timeout < 0 {
+			return exitError{exitUsage, errors.New("--timeout cannot be negative")}
 		}
 		if req.By == "" {
 			req.By = whoAsks()
@@ -50,10 +52,10 @@ func changeCommand(cmd *cobra.Command, req *admin.Change, prepare func(args []st
 		if err != nil {
 			return changeError(err)
 		}
-		if err := c.show(outcome, func(w io.Writer) { printOutcome(w, outcome) }); err != nil {
+		if err := c.show(outcome, func(w io.Writer) { printOutcome(w, outcome, moves) }); err != nil {
 			return err
 		}
-		if req.DryRun || noWait || len(outcome.Cells) == 0 {
+		if req.DryRun || noWait || !moves || len(outcome.Cells) == 0 {
 			return nil
 		}
 		if timeout > 0 {
@@ -90,7 +92,8 @@ func whoAsks() string {
 	return name
 }
 
-func printOutcome(w io.Writer, o *admin.Outcome) {
+// printOutcome describes a change; moves says that its purpose is to move cells.
+func printOutcome(w io.Writer, o *admin.Outcome, moves bool) {
 	heading, verb := "Recorded", "Moving"
 	if o.DryRun {
 		heading, verb = "Dry run", "Would move"
@@ -101,16 +104,27 @@ func printOutcome(w io.Writer, o *admin.Outcome) {
 	}
 	if len(o.Cells) > 0 {
 		fmt.Fprintln(w, verb, listCells(o.Cells))
+	} else if moves {
+		fmt.Fprintln(w, "No cell has to move.")
 	}
 }
+
+// When no cell has arrived for a while, await says what one of them waits for.
+const explainAfter, explainAgain = 5 * time.Second, time.Minute
 
 // await shows progress until the change's cells have arrived.
 func (c *console) await(ctx context.Context, op failover.Op, outcome *admin.Outcome) error {
 	start, bar := time.Now(), importBar("moving cells", int64(len(outcome.Cells)), progressbar.OptionShowCount())
-	var last admin.Progress
+	last, explainAt := admin.Progress{}, start.Add(explainAfter)
 	err := c.Await(ctx, op, outcome, func(p admin.Progress) {
+		if p.Done != last.Done {
+			explainAt = time.Now().Add(explainAfter)
+		} else if time.Now().After(explainAt) && p.Waiting != "" {
+			_ = bar.Clear()
+			fmt.Fprintln(c.progress, "Waiting:", p.Waiting)
+			explainAt = time.Now().Add(explainAgain)
+		}
 		last = p
-		bar.Describe(p.Waiting)
 		_ = bar.Set(p.Done) // Only the display can fail.
 	})
 	_ = bar.Clear()

@@ -21,17 +21,10 @@ type console struct {
 }
 
 // operatorCommand gives cmd the flags and the client that all operator's
-// commands share, and makes a wrong number of arguments a usage error.
+// commands share.
 func operatorCommand(cmd *cobra.Command, run func(context.Context, *console, []string) error) *cobra.Command {
 	cluster, c := addTarget(cmd), new(console)
 	cmd.Flags().BoolVar(&c.json, "json", false, "print JSON")
-	check := cmd.Args
-	cmd.Args = func(cmd *cobra.Command, args []string) error {
-		if err := check(cmd, args); err != nil {
-			return exitError{exitUsage, fmt.Errorf("%w\nusage: %s", err, cmd.UseLine())}
-		}
-		return nil
-	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cfg, err := cluster.load()
 		if err != nil {

@@ -48,6 +48,9 @@ func eventsCommand() *cobra.Command {
   cellgate events --since 10m --last 0 --json --dir lab   # one object on each line`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, c *console, _ []string) (err error) {
+		if filter.since < 0 {
+			return exitError{exitUsage, errors.New("--since is how far back to look, such as 10m")}
+		}
 		if id != "" {
 			if filter.cell, err = parseCell(id); err != nil {
 				return err

@@ -31,51 +31,47 @@ func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "cellgate",
 		Short:         "A wallet service that survives the loss of a site",
+		Example:       "  cellgate demo",
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return exitError{exitUsage, err} })
-	for _, command := range []func() *cobra.Command{
-		// One line for each command.
-		storeCommand,
-		initCommand,
-		versionCommand,
-		gatewayCommand,
-		controllerCommand,
-		statusCommand,
-		cellCommand,
-		locateCommand,
-		eventsCommand,
-		siteCommand,
-		rebalanceCommand,
-		holdCommand,
-		releaseCommand,
-		stopCommand,
-		recoverCommand,
-		verifyCommand,
-		importCommand,
-		labCommand,
-		loadCommand,
-		checkCommand,
-		benchCommand,
-		demoCommand,
-		drillCommand,
-	} {
-		root.AddCommand(command())
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, command := range commands {
+			command.GroupID = title
+			root.AddCommand(command)
+		}
 	}
+	group("Try and test", demoCommand(), labCommand(), drillCommand(), benchCommand(), loadCommand(), checkCommand())
+	group("Look at a cluster", statusCommand(), cellCommand(), locateCommand(), eventsCommand(), verifyCommand())
+	group("Change a cluster", siteCommand(), rebalanceCommand(), holdCommand(), releaseCommand(), stopCommand(), recoverCommand(), importCommand())
+	group("Set up and run nodes", initCommand(), controllerCommand(), storeCommand(), gatewayCommand(), versionCommand())
 	return root
+}
+
+// execute runs a command line, and returns its exit code.
+func execute(ctx context.Context, root *cobra.Command) int {
+	// Cobra has no type for its errors, but raises them all before this hook.
+	parsed := false
+	root.PersistentPreRun = func(*cobra.Command, []string) { parsed = true }
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(root.ErrOrStderr(), "cellgate:", err)
+	if !parsed {
+		fmt.Fprintf(root.ErrOrStderr(), "See `%s --help`.\n", cmd.CommandPath())
+		return exitUsage
+	}
+	if exit, ok := errors.AsType[exitError](err); ok {
+		return exit.code
+	}
+	return exitFailed
 }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := rootCommand().ExecuteContext(ctx)
+	code := execute(ctx, rootCommand())
 	stop()
-	if err == nil {
-		return
-	}
-	fmt.Fprintln(os.Stderr, "cellgate:", err)
-	if exit, ok := errors.AsType[exitError](err); ok {
-		os.Exit(exit.code)
-	}
-	os.Exit(exitFailed)
+	os.Exit(code)
 }

@@ -69,6 +69,9 @@ func (c *Client) Events(ctx context.Context, after uint64) ([]Event, error) {
 	if err != nil {
 		return nil, err
 	}
+	if s.FromLeader() && s.LastEvent < after {
+		after = 0 // The numbers start again when the controller's disks are lost.
+	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var answer Events

@@ -59,8 +59,8 @@ func (r *rolled) Scan(from, to []byte, visit func(key, value []byte) bool) error
 const (
 	// burst is how long the auditor works before it rests.
 	burst = 2 * time.Millisecond
-	// maxRest keeps one wait for the disk from being paid for many times over.
-	maxRest      = 200 * time.Millisecond
+	// A longer burst than maxBurst was spent waiting, and earns no more rest.
+	maxBurst     = 4 * burst
 	keysPerCheck = 128
 )
 
@@ -74,7 +74,7 @@ type pacer struct {
 // rest sleeps if a rest is due, and reports whether the run goes on.
 func (p *pacer) rest() bool {
 	if worked := time.Since(p.since); worked >= burst {
-		pause(p.ctx, time.Duration(min(float64(worked)*(1/p.share-1), float64(maxRest))))
+		pause(p.ctx, time.Duration(float64(min(worked, maxBurst))*(1/p.share-1)))
 		p.since = time.Now()
 	}
 	return p.ctx.Err() == nil
