@@ -25,7 +25,21 @@ const (
 	batchRequests  = 256
 	// turnRequests is what one cell may take before the next has its turn.
 	turnRequests = 16
+	// batchTime is how long a batch should take. Fewer requests are taken when
+	// they are slow, as they are on a cold cache.
+	batchTime = 10 * time.Millisecond
 )
+
+// resize returns how many requests to take after a full batch took so long.
+func resize(requests int, took time.Duration) int {
+	switch {
+	case took > batchTime:
+		return max(requests/2, turnRequests)
+	case took < batchTime/2:
+		return min(requests*2, batchRequests)
+	}
+	return requests
+}
 
 // arrival is a message and when it reached the store.
 type arrival struct {

@@ -49,6 +49,21 @@ func TestInboxIsBoundedAndRecovers(t *testing.T) {
 	}
 }
 
+func TestBatchesFollowTheCostOfARequest(t *testing.T) {
+	requests := batchRequests
+	for _, c := range []struct {
+		cost time.Duration
+		want int
+	}{{100 * time.Microsecond, 64}, {time.Second, turnRequests}, {time.Microsecond, batchRequests}} {
+		for range 10 {
+			requests = resize(requests, time.Duration(requests)*c.cost)
+		}
+		if requests != c.want {
+			t.Errorf("at %v a request, batches settled at %d, want %d", c.cost, requests, c.want)
+		}
+	}
+}
+
 func TestCanaryCountsTheTimeUnread(t *testing.T) {
 	c, err := newCanary()
 	if err != nil {

@@ -55,9 +55,9 @@ func (w *worker) do(chore func(now time.Duration)) {
 func (w *worker) run(ctx context.Context) {
 	var batch []arrival
 	var synced uint64
-	for ctx.Err() == nil {
+	for requests := batchRequests; ctx.Err() == nil; {
 		var more bool
-		batch, more = w.inbox.take(batch[:0], batchRequests)
+		batch, more = w.inbox.take(batch[:0], requests)
 		now := clock.Now()
 		w.busySince.Store(int64(now))
 
@@ -80,6 +80,9 @@ func (w *worker) run(ctx context.Context) {
 		w.spokesman.sendNews()
 
 		w.busySince.Store(0)
+		if len(batch) >= requests {
+			requests = resize(requests, clock.Now()-now)
+		}
 		if !more {
 			<-w.wake // at the next tick, if not before
 		}
