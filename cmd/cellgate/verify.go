@@ -26,7 +26,8 @@ func verifyCommand() *cobra.Command {
 		Short: "Compare each cell's copies and add up the money, while traffic runs",
 		Long: `Compare each cell's copies and add up the money, while traffic runs.
 
-Every copy is read whole, as it was at one instant. Nothing is changed or repaired.
+Every copy is read whole, as it was at one instant. Nothing is changed, except that
+a copy which fails its checksums is set aside and refilled, as after any other read.
 It exits with 0 if all is sound, with 1 if it finds a fault or cannot run, and with 4
 if it finds none but could not check everything, as when a store is down.`,
 		Example: `  cellgate verify --dir lab

@@ -115,6 +115,23 @@ func TestDamagedStateCostsOnlyItsCopy(t *testing.T) {
 	}
 }
 
+func TestDamageFoundThroughAViewIsReportedAtOnce(t *testing.T) {
+	fs, damaged := vfs.NewMem(), make(chan cell.ID, 1)
+	e := open(t, Options{FS: fs, Damaged: func(id cell.ID, _ error) { damaged <- id }})
+	defer e.Close()
+	write(t, e, 1, 3000)
+	flush(t, e, 1)
+	flip(t, fs, find(t, fs, dataDir, ".sst")[0], 20_000)
+	view, err := e.States().View(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer view.Close()
+	if err := view.Scan([]byte{1}, []byte{0xff}, func(_, _ []byte) bool { return true }); err == nil || len(damaged) == 0 {
+		t.Fatalf("the scan gave %v, and %d copies were reported", err, len(damaged))
+	}
+}
+
 func TestDamageFoundInTheBackgroundIsReported(t *testing.T) {
 	for name, provoke := range map[string]func(*Engine){
 		"scrub":  func(*Engine) {},

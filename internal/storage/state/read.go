@@ -178,15 +178,27 @@ func (f *Folder) View(id cell.ID) (*View, error) {
 func (v *View) Applied() cell.Mark { return v.applied }
 
 // Get implements kv.Reader.
-func (v *View) Get(key []byte) ([]byte, error) { return get(v.snapshot, key) }
+func (v *View) Get(key []byte) ([]byte, error) {
+	value, err := get(v.snapshot, key)
+	return value, v.noteDamage(err)
+}
 
 // Scan implements kv.Reader.
 func (v *View) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	it, err := iterate(v.snapshot, from, to)
-	if err != nil {
-		return err
+	if err == nil {
+		err = scan(nil, it, visit)
 	}
-	return scan(nil, it, visit)
+	return v.noteDamage(err)
+}
+
+// noteDamage has the copy refilled if a read met damage. A view reads far sooner
+// than the scrubber, and until then the copy would pass for a good one.
+func (v *View) noteDamage(err error) error {
+	if err != nil && isDamage(asDamage(err)) {
+		v.state.report(asDamage(err))
+	}
+	return err
 }
 
 // Close releases the view.
