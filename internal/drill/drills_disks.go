@@ -13,8 +13,11 @@ import (
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/check"
+	"github.com/ferrowise/cellgate/internal/config"
 	"github.com/ferrowise/cellgate/internal/failover"
 	"github.com/ferrowise/cellgate/internal/lab"
+	process "github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/verify"
 )
 
 // The files of a store.
@@ -63,6 +66,7 @@ var diskDrills = []Drill{
 			r.start(store("d"))
 			r.whole()
 			r.relyOn("d")
+			r.flushOutDamage(store("d"))
 		},
 	},
 	{
@@ -170,9 +174,8 @@ var diskDrills = []Drill{
 			r.must(replaceFolder(own, r.node(store("b")).DataDir))
 			r.refusesToStart(store("a"), `belongs to store "store-b1"`)
 			r.must(os.RemoveAll(own))
-			r.must(lab.Seed(r.ctx, r.path("other"), r.shape, lab.History{Users: 1, Entries: 1}, nil))
-			r.must(os.Rename(r.path("other", "data", store("a")), own))
-			r.refusesToStart(store("a"), "it is not this node's")
+			r.stampAs(store("a"), "another")
+			r.refusesToStart(store("a"), `of cluster "another"`)
 			r.must(replaceFolder(own, r.path("backups", store("a"))))
 		},
 	},
@@ -200,6 +203,26 @@ func (r *run) relyOn(site string) {
 	r.demand(len(homes) >= cell.Count/cell.Sites, "site %s is home to only %d cells", site, len(homes))
 }
 
+// flushOutDamage has verify read the blocks that no client has, and demands that
+// whatever it finds is on one store, and is then repaired.
+func (r *run) flushOutDamage(name string) {
+	r.await(patience, "verify to find every copy sound", func() error {
+		result := r.verify()
+		r.demand(len(result.Books.Problems) == 0, "verify finds the books wrong: %v", result.Books.Problems)
+		for _, c := range result.Differing {
+			others := slices.DeleteFunc(slices.Clone(c.Copies), func(c verify.Copy) bool { return c.Store == name && c.Unreadable != "" })
+			agree := !slices.ContainsFunc(others, func(c verify.Copy) bool { return c.Digest == "" || c.Digest != others[0].Digest })
+			r.demand(agree, "the copies of cell %d differ: %+v", c.Cell, c.Copies)
+		}
+		if result.Verdict != verify.Sound {
+			r.protected()
+			return errors.New("it does not")
+		}
+		return nil
+	})
+	r.spoilt = false // There is no need to verify again at the end.
+}
+
 // reportedFull demands that status shows a store as full, or as having stopped.
 func (r *run) reportedFull(name string) {
 	r.awaitStatus(check.Bound, "status to show the full disk", func(s *admin.Status) error {
@@ -208,6 +231,16 @@ func (r *run) reportedFull(name string) {
 		}
 		return nil
 	})
+}
+
+// stampAs makes a node's empty folder that of its namesake in another cluster.
+func (r *run) stampAs(name, cluster string) {
+	own, err := r.lab.Config()
+	r.must(err)
+	self := own.Nodes[slices.IndexFunc(own.Nodes, func(n config.Node) bool { return n.Name == name })]
+	claim, err := process.Claim(self.DataDir, cluster, self)
+	r.must(err)
+	r.must(claim.Close())
 }
 
 // refusesToStart runs a process as a node, and demands that it exits with a complaint.

@@ -133,8 +133,10 @@ func (r *run) refusedAt(site string) {
 	r.say("%s serves no read or write, and is not ready", via.Name)
 }
 
+// refuses tries writes first. They must fail at once, whereas reads are rightly
+// served until the last lease has run out.
 func (r *run) refuses(all []*canary, statuses ...int) {
-	for _, call := range []func(*canary) answer{r.read, r.deposit} {
+	for _, call := range []func(*canary) answer{r.deposit, r.read} {
 		r.callEach(all, call)
 		for _, c := range all {
 			r.demand(slices.Contains(statuses, c.last.status), "wanted one of %v from %s", statuses, c)
@@ -175,6 +177,7 @@ func (r *run) settles() {
 	r.unnoticed(func() {
 		r.awaitStatus(patience, "the cells to settle", eachCell(func(c admin.Cell) bool { return c.Settled && c.Protected }))
 	})
+	r.changedAt = 0 // Failback has no promised time, and may not cost a single request.
 	r.say("every cell is where it belongs, with three copies")
 }
 

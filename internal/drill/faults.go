@@ -3,6 +3,7 @@ package drill
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -42,19 +43,33 @@ func (r *run) onNodes(targets []string, act func(string) error, note func(*node)
 
 func list(names []string) string { return strings.Join(names, ", ") }
 
+// hit is a fault of nodes or sites. It counts only if it changes some node.
+func (r *run) hit(verb string, targets []string, act func(string) error, note func(*node)) {
+	r.nobodyCrashed() // A kill must not cover up a crash.
+	for _, n := range r.find(targets...) {
+		after := *n
+		if note(&after); after.down != n.down || after.paused != n.paused {
+			r.fault(r.onNodes(targets, act, note), "%s %s", verb, list(targets))
+			return
+		}
+	}
+}
+
+// disturb is a fault of the network, unless that is in force already.
+func (r *run) disturb(do func() error, format string, args ...any) {
+	if what := fmt.Sprintf(format, args...); !slices.Contains(r.disturbances, what) {
+		r.disturbances = append(r.disturbances, what)
+		r.fault(do, "%s", what)
+	}
+}
+
 func markDown(n *node) { n.down, n.paused = true, false }
 
 // kill sends SIGKILL to nodes or sites.
-func (r *run) kill(targets ...string) {
-	r.nobodyCrashed() // A kill must not cover up a crash.
-	r.fault(r.onNodes(targets, r.lab.Kill, markDown), "kill %s", list(targets))
-}
+func (r *run) kill(targets ...string) { r.hit("kill", targets, r.lab.Kill, markDown) }
 
 // stop shuts nodes or sites down in good order.
-func (r *run) stop(targets ...string) {
-	r.nobodyCrashed()
-	r.fault(r.onNodes(targets, r.lab.Stop, markDown), "shut down %s", list(targets))
-}
+func (r *run) stop(targets ...string) { r.hit("shut down", targets, r.lab.Stop, markDown) }
 
 func (r *run) start(targets ...string) {
 	note := func(n *node) { n.restarted, n.down = n.restarted || n.down, false }
@@ -62,7 +77,7 @@ func (r *run) start(targets ...string) {
 }
 
 func (r *run) freeze(targets ...string) {
-	r.fault(r.onNodes(targets, r.lab.Pause, func(n *node) { n.paused = !n.down }), "freeze %s", list(targets))
+	r.hit("freeze", targets, r.lab.Pause, func(n *node) { n.paused = !n.down })
 }
 
 func (r *run) wake(targets ...string) {
@@ -71,7 +86,7 @@ func (r *run) wake(targets ...string) {
 
 func (r *run) cut(site string) {
 	r.severed = append(r.severed, site)
-	r.fault(func() error { return r.lab.Cut(site) }, "cut off site %s", site)
+	r.disturb(func() error { return r.lab.Cut(site) }, "cut off site %s", site)
 }
 
 // direction says which traffic of a link is cut.
@@ -84,24 +99,21 @@ const (
 
 func (r *run) cutLink(from, to string, d direction) {
 	r.links++
-	r.fault(func() error { return r.lab.CutLink(from, to, d == oneWay) }, "cut the link from %s to %s, %s", from, to, d)
+	r.disturb(func() error { return r.lab.CutLink(from, to, d == oneWay) }, "cut the link from %s to %s, %s", from, to, d)
 }
 
 func (r *run) degrade(lossPercent float64, jitter time.Duration) {
-	r.degraded = true
-	r.fault(func() error { return r.lab.Degrade(lossPercent, jitter) }, "lose %v%% of packets, with %v of jitter", lossPercent, jitter)
+	r.disturb(func() error { return r.lab.Degrade(lossPercent, jitter) }, "lose %v%% of packets, with %v of jitter", lossPercent, jitter)
 }
 
 // blockPush needs a lab with a PushShare.
 func (r *run) blockPush() {
-	r.degraded = true
-	r.fault(r.lab.BlockPush, "stop the controller's routes from reaching %s", r.unpushed())
+	r.disturb(r.lab.BlockPush, "stop the controller's routes from reaching %s", r.unpushed())
 }
 
 // delayPush needs a lab with a PushShare.
 func (r *run) delayPush(d time.Duration) {
-	r.degraded = true
-	r.fault(func() error { return r.lab.DelayPush(d) }, "delay the controller's routes to %s by %v", r.unpushed(), d)
+	r.disturb(func() error { return r.lab.DelayPush(d) }, "delay the controller's routes to %s by %v", r.unpushed(), d)
 }
 
 func (r *run) unpushed() string {
@@ -109,13 +121,13 @@ func (r *run) unpushed() string {
 }
 
 func (r *run) heal() {
-	r.severed, r.links, r.degraded = nil, 0, false
+	r.severed, r.links, r.disturbances = nil, 0, nil
 	r.step(r.lab.Heal, "heal the network")
 }
 
 // repair ends every fault that is in force.
 func (r *run) repair() {
-	if len(r.severed) > 0 || r.links > 0 || r.degraded {
+	if r.disturbances != nil {
 		r.heal()
 	}
 	var paused, down []string

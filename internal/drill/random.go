@@ -11,7 +11,7 @@ import (
 
 var randomDrills = []Drill{
 	{
-		Name: "random", Set: CI, Summary: "overlapping faults of every kind, drawn from the seed",
+		Name: "random", Set: CI, Summary: "overlapping cuts, crashes, freezes and bad disks, drawn from the seed",
 		shape: lab.Options{PushShare: 0.4}, seeded: true, script: (*run).chaos,
 	},
 	{
@@ -66,6 +66,7 @@ func (r *run) randomFault(spoilt map[cell.Role]bool) {
 		func() { r.cutLink(site, other, choose(r, bothWays, oneWay)) },
 		func() { r.kill(victim) },
 		func() { r.freeze(victim) },
+		func() { r.stop(store(site)) },
 		func() { r.bounce(victim) },
 		func() { r.bounce(holder.Name) },
 		func() { r.spoil(holder, spoilt) },

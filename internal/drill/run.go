@@ -3,7 +3,6 @@ package drill
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -236,7 +235,9 @@ func (r *run) finish() {
 	r.say("check: %s", report.Verdict())
 	r.judge(report)
 	if r.spoilt {
-		r.verify()
+		result := r.verify()
+		r.demand(result.Verdict != verify.Faulty, "verify finds a fault in %d cells, such as %+v, or in the books: %v",
+			len(result.Differing), result.Differing[:min(1, len(result.Differing))], result.Books.Problems)
 	}
 	r.nobodyCrashed()
 }
@@ -259,12 +260,9 @@ func (r *run) judge(report *check.Report) {
 
 // verify compares the copies that no client reads, and adds up all the money.
 // A spare that is still being filled is left out.
-func (r *run) verify() {
+func (r *run) verify() *verify.Result {
 	result, err := verify.Run(r.ctx, r.admin, verify.Options{Share: 1})
 	r.must(err)
-	if result.Verdict == verify.Faulty {
-		text, _ := json.Marshal(result)
-		r.demand(false, "verify finds a fault: %.2000s", text)
-	}
-	r.say("verify: %s", result.Verdict)
+	r.say("verify: %s, after reading %d copies", result.Verdict, result.Copies)
+	return result
 }

@@ -16,8 +16,8 @@ type world struct {
 	// severed holds the sites that are cut off, and links counts the cut links.
 	severed []string
 	links   int
-	// degraded says that the network has some other fault.
-	degraded bool
+	// disturbances describes each fault of the network, those two kinds included.
+	disturbances []string
 	// spoilt says that some store has lost data, which must have been refilled.
 	spoilt bool
 	// changedAt is the time of the latest fault or repair, or zero if writes have
@@ -45,9 +45,9 @@ func (w *world) learn(nodes []lab.Node) {
 	}
 }
 
-// find returns a node, or a site's nodes.
-func (w *world) find(nodeOrSite string) []*node {
-	return w.those(func(n *node) bool { return n.Name == nodeOrSite || n.Site == nodeOrSite })
+// find returns the nodes that are named, singly or by site.
+func (w *world) find(names ...string) []*node {
+	return w.those(func(n *node) bool { return slices.Contains(names, n.Name) || slices.Contains(names, n.Site) })
 }
 
 func (w *world) node(name string) *node { return w.find(name)[0] }
@@ -82,7 +82,7 @@ func (w *world) hasQuorum() bool {
 }
 
 // changed notes the time of a fault or repair, and which sites' callers it cost.
-func (w *world) changed(began time.Duration, now time.Duration) {
+func (w *world) changed(began, now time.Duration) {
 	w.changedAt = began
 	for _, gateway := range w.those(func(n *node) bool { return n.Role == cell.RoleGateway }) {
 		open := slices.IndexFunc(w.losses, func(f check.Fault) bool { return f.Until == 0 && f.Sites[0] == gateway.Site })

@@ -100,7 +100,7 @@ type Options struct {
 	ProbeAll               bool
 	// Balanced has the load act as a strict load balancer. It sends nothing, not
 	// even a probe, to a gateway that is not ready while another is, and drops its
-	// idle connections to one that is down.
+	// idle connections to that gateway.
 	Balanced bool
 	// Connections bounds this process's connections. Zero means DefaultConnections.
 	Connections int
