@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"crypto/tls"
+	"bufio"
 	"errors"
 	"io"
 	"net"
@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/valyala/fasthttp"
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrowise/cellgate/internal/rawio"
@@ -52,18 +51,22 @@ type listener struct {
 	open, large atomic.Int64
 }
 
-// Accept outlasts a shortage of files or memory, which would end the server.
-func (l *listener) Accept() (net.Conn, error) {
+// accept outlasts a shortage of files or memory, which would end the server.
+func (l *listener) accept() (*conn, error) {
 	for {
-		tcp, err := l.Listener.Accept()
-		if err == nil {
+		tcp, err := l.Accept()
+		_, shortage := errors.AsType[syscall.Errno](err)
+		switch {
+		case shortage:
+			time.Sleep(acceptPause)
+		case err != nil:
+			return nil, err
+		case l.open.Load() >= l.limit+surplusConns:
+			_ = tcp.Close()
+		default:
 			surplus := l.open.Add(1) > l.limit
 			return &conn{Conn: rawio.Wrap(tcp.(*net.TCPConn)), listener: l, surplus: surplus, answers: make(chan route.Answer, 1)}, nil
 		}
-		if _, ok := errors.AsType[syscall.Errno](err); !ok {
-			return nil, err
-		}
-		time.Sleep(acceptPause)
 	}
 }
 
@@ -72,6 +75,11 @@ func (l *listener) Accept() (net.Conn, error) {
 type conn struct {
 	*rawio.Conn
 	listener *listener
+	// stream is this connection or TLS over it, and reader reads that.
+	stream net.Conn
+	reader *bufio.Reader
+	// idle says that no request has begun.
+	idle atomic.Bool
 	// surplus says that the connection came past the limit.
 	surplus bool
 	answers chan route.Answer
@@ -86,12 +94,13 @@ type conn struct {
 	closed sync.Once
 }
 
-func connOf(ctx *fasthttp.RequestCtx) *conn {
-	c := ctx.Conn()
-	if secure, ok := c.(*tls.Conn); ok {
-		c = secure.NetConn()
+// send writes to the client, through any TLS.
+func (c *conn) send(now time.Time, p []byte) error {
+	err := c.SetWriteDeadline(now.Add(transferTimeout))
+	if err == nil {
+		_, err = c.stream.Write(p)
 	}
-	return c.(*conn)
+	return err
 }
 
 func (c *conn) Read(p []byte) (int, error) {

@@ -49,6 +49,7 @@ var endpoints = []endpoint{
 type path struct {
 	segments [maxSegments][]byte
 	n        int
+	query    []byte
 }
 
 // The places of the account id and the key.
@@ -57,7 +58,14 @@ const (
 	keySegment = 5
 )
 
-func splitPath(raw []byte) (p path) {
+// splitPath takes a request's target, which may name a scheme and a host.
+func splitPath(target []byte) (p path) {
+	raw, _, _ := bytes.Cut(target, []byte("#"))
+	raw, p.query, _ = bytes.Cut(raw, []byte("?"))
+	if !bytes.HasPrefix(raw, []byte("/")) {
+		_, raw, _ = bytes.Cut(raw, []byte("://"))
+		raw = raw[max(bytes.IndexByte(raw, '/'), 0):]
+	}
 	for more := true; more && p.n < maxSegments; p.n++ {
 		p.segments[p.n], raw, more = bytes.Cut(raw, []byte("/"))
 	}

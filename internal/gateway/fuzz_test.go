@@ -27,7 +27,7 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		req.SetBodyString(body)
-		path := splitPath(req.URI().PathOriginal())
+		path := splitPath(req.Header.RequestURI())
 		e := path.find(req.Header.Method())
 		if e == nil || e.op == 0 {
 			return
@@ -35,9 +35,9 @@ func FuzzParse(f *testing.F) {
 		cmd := wallet.Command{Op: e.op}
 		sent, p := parse(&req, &path, &cmd)
 		if p != nil {
-			var ctx fasthttp.RequestCtx
-			if p.write(&ctx); p.status != 400 || !json.Valid(ctx.Response.Body()) {
-				t.Fatalf("refused with %d %s", p.status, ctx.Response.Body())
+			var a answer
+			if p.write(&a); p.status != 400 || !json.Valid(a.body) {
+				t.Fatalf("refused with %d %s", p.status, a.body)
 			}
 			return
 		}

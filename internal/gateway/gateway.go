@@ -4,13 +4,14 @@
 // Each connection has one goroutine, which parses a request, submits it, sleeps
 // until the router answers, and writes the answer. A request starts no timer
 // and no goroutine of its own.
+//
+// Package fasthttp parses requests, but its server is not used. That keeps some
+// 12 KiB for each connection, all of which leaves the processor's caches while a
+// request crosses to another site. Here a request borrows its memory to be read,
+// and again to be answered, and so gets what the last one has just used.
 package gateway
 
 import (
-	"context"
-	"crypto/tls"
-	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -18,7 +19,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/valyala/fasthttp"
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/config"
@@ -31,8 +31,7 @@ import (
 const (
 	maxHeaderBytes = 4 << 10
 	maxBodyBytes   = 1 << 20
-	// smallBodyBytes is the most that a caller without a token may send, and
-	// the largest buffer that a connection keeps between requests.
+	// smallBodyBytes is the most that a caller without a token may send.
 	smallBodyBytes = 4 << 10
 	// transferTimeout bounds the reading of a request and the writing of an answer.
 	transferTimeout = 10 * time.Second
@@ -92,65 +91,4 @@ func newGateway(env environment, tcp net.Listener, o Options) *gateway {
 func Lasting(result []byte) bool {
 	var r wallet.Result
 	return r.Decode(result) == nil && r.Code.Final()
-}
-
-// serve answers clients until ctx ends, and then until the last has its answer.
-// secure is nil for plain HTTP.
-func (g *gateway) serve(ctx context.Context, secure *tls.Config) error {
-	stopTicking := g.driver.start()
-	defer stopTicking()
-
-	var ln net.Listener = g.clients
-	if secure != nil {
-		ln = tls.NewListener(ln, secure)
-	}
-	server := g.httpServer()
-	ended := make(chan error, 1)
-	go func() { ended <- server.Serve(ln) }()
-	select {
-	case err := <-ended:
-		return fmt.Errorf("accept clients: %w", err)
-	case <-ctx.Done():
-	}
-
-	// From here each answer says "Connection: close". A busy client thus leaves
-	// of its own accord, and cannot have a request cut off by the close below.
-	g.draining.Store(true)
-	g.log.Info("draining", "for", g.options.Drain.String())
-	time.Sleep(g.options.Drain)
-	finish, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxTimeout+transferTimeout)
-	defer cancel()
-	err := server.ShutdownWithContext(finish)
-	_ = ln.Close() // Shutdown has, unless Serve had not yet begun.
-	return errors.Join(err, <-ended)
-}
-
-func (g *gateway) httpServer() *fasthttp.Server {
-	return &fasthttp.Server{
-		Handler:        g.handle,
-		ErrorHandler:   g.handleUnreadable,
-		HeaderReceived: g.limitBody,
-		Logger:         serverLog{g.log},
-
-		Concurrency:        g.options.MaxConns + surplusConns,
-		ReadBufferSize:     maxHeaderBytes,
-		MaxRequestBodySize: maxBodyBytes,
-		ReadTimeout:        transferTimeout,
-		WriteTimeout:       transferTimeout,
-		IdleTimeout:        idleTimeout,
-
-		CloseOnShutdown:              true,
-		DisablePreParseMultipartForm: true,
-		NoDefaultServerHeader:        true,
-		// Otherwise an error quotes the request, token and all.
-		SecureErrorLogMessage: true,
-	}
-}
-
-// serverLog takes fasthttp's complaints about clients, which any client can
-// cause at will and so are kept out of the usual log.
-type serverLog struct{ log *slog.Logger }
-
-func (l serverLog) Printf(format string, args ...any) {
-	l.log.Debug("client connection", "error", fmt.Sprintf(format, args...))
 }

@@ -2,8 +2,7 @@ package gateway
 
 import (
 	"bytes"
-	"errors"
-	"net"
+	"net/http"
 	"runtime/debug"
 	"time"
 
@@ -17,27 +16,44 @@ import (
 
 // exchange is one request on its way to its answer.
 type exchange struct {
-	*fasthttp.RequestCtx
 	conn *conn
-	path path
 	// endpoint is nil if the request fits none.
 	endpoint *endpoint
+	// command and request are what it asks of a cell, if anything.
+	command wallet.Command
+	request route.Request
+	// head says that the answer has no body, and last that the connection then closes.
+	head, last, oldHTTP bool
 	// failure is what to answer if the gateway itself fails.
 	failure *problem
+	made    *answer
 }
 
-func (g *gateway) handle(ctx *fasthttp.RequestCtx) {
-	x := exchange{RequestCtx: ctx, conn: connOf(ctx), path: splitPath(ctx.URI().PathOriginal()), failure: errInternal}
-	x.endpoint = x.path.find(ctx.Method())
+// answer borrows the answer's memory, as late as it can.
+func (x *exchange) answer() *answer {
+	if x.made == nil {
+		x.made = newAnswer()
+	}
+	return x.made
+}
+
+// handle reads and answers one request, and reports whether another may follow.
+func (g *gateway) handle(c *conn, began time.Time) bool {
+	x := exchange{conn: c, failure: errInternal}
 	p := g.respondSafely(&x)
+	a := x.answer()
+	defer a.release()
 	if p != nil {
-		p.write(ctx)
+		p.write(a)
 	}
-	if g.draining.Load() {
-		ctx.SetConnectionClose()
+	if x.last = x.last || g.draining.Load(); x.last {
+		a.header("Connection", "close")
+	} else if x.oldHTTP {
+		a.header("Connection", "keep-alive")
 	}
-	ctx.Request.ReleaseBody(smallBodyBytes)
-	g.meters.count(x.endpoint, p, time.Since(ctx.Time()))
+	now := time.Now()
+	g.meters.count(x.endpoint, p, now.Sub(began))
+	return c.send(now, a.encode(now, !x.head)) == nil && !x.last
 }
 
 // respondSafely turns a panic into the refusal of one request. Every gateway
@@ -46,43 +62,61 @@ func (g *gateway) respondSafely(x *exchange) (p *problem) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			g.log.Error("a request caused a panic", "panic", cause, "stack", string(debug.Stack()))
-			x.Response.Reset()
 			// The router may yet answer, and no later request must take that for its own.
-			x.SetConnectionClose()
-			p = x.failure
+			x.made, x.last, p = nil, true, x.failure
 		}
 	}()
 	return g.respond(x)
 }
 
-// respond writes a successful answer, or returns the problem to write instead.
+// respond makes a successful answer, or returns the problem to write instead.
 func (g *gateway) respond(x *exchange) *problem {
-	if x.conn.surplus {
-		x.SetConnectionClose()
-		return errOverloaded.because("this gateway has too many connections")
-	}
-	if x.endpoint == nil {
-		methods := x.path.methods()
-		if methods == "" {
-			return errNoRoute
-		}
-		x.Response.Header.Set("Allow", methods)
-		return errMethod
-	}
-	if p := g.authorize(&x.Request.Header, x.endpoint.token); p != nil {
+	if p := g.accept(x); p != nil {
 		return p
 	}
 	switch {
 	case x.endpoint.op != 0:
 		return g.forward(x)
 	case x.endpoint.name == "cells":
-		g.writeCells(x.RequestCtx)
+		g.writeCells(x.answer())
 	case x.endpoint.name == "readyz" && (g.draining.Load() || !g.driver.ready()):
 		return errNotReady
 	default:
-		writeJSON(x.RequestCtx, func(b jsonText) jsonText { return b.raw(`{"status":"ok"}`) })
+		x.answer().setJSON(x.answer().body.raw(`{"status":"ok"}`))
 	}
 	return nil
+}
+
+// accept reads and checks a request, and keeps in x all that is needed of it.
+func (g *gateway) accept(x *exchange) (p *problem) {
+	req := fasthttp.AcquireRequest()
+	defer fasthttp.ReleaseRequest(req)
+	defer req.ReleaseBody(smallBodyBytes)
+	h := &req.Header
+	err := g.read(x.conn, req)
+	x.head, x.last, x.oldHTTP = h.IsHead(), err != nil || x.conn.surplus || h.ConnectionClose(), !h.IsHTTP11()
+	if err != nil {
+		x.conn.linger.Store(true)
+		return whyUnreadable(x.conn, h.ContentLength(), err)
+	}
+	path := splitPath(h.RequestURI())
+	if x.endpoint = path.find(h.Method()); x.conn.surplus {
+		return errOverloaded.because("this gateway has too many connections")
+	}
+	if x.endpoint == nil {
+		methods := path.methods()
+		if methods == "" {
+			return errNoRoute
+		}
+		x.answer().header("Allow", methods)
+		return errMethod
+	}
+	if p := g.authorize(h, x.endpoint.token); p != nil || x.endpoint.op == 0 {
+		return p
+	}
+	x.command.Op = x.endpoint.op
+	x.request, p = parse(req, &path, &x.command)
+	return p
 }
 
 func (g *gateway) authorize(h *fasthttp.RequestHeader, need config.TokenKind) *problem {
@@ -109,25 +143,20 @@ func (g *gateway) authorize(h *fasthttp.RequestHeader, need config.TokenKind) *p
 
 // forward has a home run the request.
 func (g *gateway) forward(x *exchange) *problem {
-	cmd := wallet.Command{Op: x.endpoint.op}
-	req, p := parse(&x.Request, &x.path, &cmd)
-	if p != nil {
-		return p
-	}
-	if req.Write {
+	if x.request.Write {
 		x.failure = errUnknown
 	}
-	a := g.driver.call(req, x.conn)
+	a := g.driver.call(x.request, x.conn)
 
-	h := &x.Response.Header
-	setNumber(h, headerCell, uint64(req.Cell))
+	h := x.answer()
+	h.numberHeader(headerCell, uint64(x.request.Cell))
 	if a.Outcome == route.Served || a.Outcome == route.StaleEpoch || a.Outcome == route.UnknownEpoch {
-		setNumber(h, headerEpoch, uint64(a.Epoch))
+		h.numberHeader(headerEpoch, uint64(a.Epoch))
 	}
 	if a.Outcome != route.Served {
 		return refusals[a.Outcome]
 	}
-	h.Add(headerSite, siteOf(g.config().Topology(), a.Store))
+	h.header(headerSite, siteOf(g.config().Topology(), a.Store))
 
 	var result wallet.Result
 	if err := result.Decode(a.Body); err != nil {
@@ -135,7 +164,7 @@ func (g *gateway) forward(x *exchange) *problem {
 		return x.failure
 	}
 	result.Replayed = result.Replayed || a.Merged && recorded(result.Code)
-	return writeResult(x, &cmd, &result)
+	return writeResult(x, &result)
 }
 
 // recorded reports whether a keyed write with this code left its result under its key.
@@ -143,16 +172,17 @@ func recorded(c wallet.Code) bool {
 	return c == wallet.OK || c == wallet.InsufficientFunds || c == wallet.BalanceLimit
 }
 
-func writeResult(x *exchange, cmd *wallet.Command, r *wallet.Result) *problem {
+func writeResult(x *exchange, r *wallet.Result) *problem {
+	a := x.answer()
 	if r.Replayed {
-		x.Response.Header.Add(headerReplayed, "true")
+		a.header(headerReplayed, "true")
 	}
 	switch {
 	case r.Code == wallet.OK:
 		if r.Created {
-			x.SetStatusCode(fasthttp.StatusCreated)
+			a.status = http.StatusCreated
 		}
-		writeJSON(x.RequestCtx, func(b jsonText) jsonText { return renderResult(b, cmd, r) })
+		a.setJSON(renderResult(a.body, &x.command, r))
 		return nil
 	case r.Code == wallet.Invalid:
 		return errInvalid.because(r.Detail)
@@ -171,54 +201,12 @@ func siteOf(t *cell.Topology, store cell.NodeID) string {
 	return ""
 }
 
-func (g *gateway) writeCells(ctx *fasthttp.RequestCtx) {
+func (g *gateway) writeCells(a *answer) {
 	routes := g.driver.routes()
 	t := g.config().Topology()
-	writeJSON(ctx, func(b jsonText) jsonText {
-		b = b.text(`{"site":`, t.SiteNames[g.site]).raw(`,"cells":`)
-		return list(b, routes[:], func(b jsonText, r *cell.Route) jsonText {
-			return b.number(`{"cell":`, int64(r.Cell)).number(`,"epoch":`, int64(r.Epoch)).text(`,"state":`, r.State.String()).
-				text(`,"home":`, siteOf(t, r.Home)).text(`,"standby":`, siteOf(t, r.Standby)).raw("}")
-		}).raw("}")
-	})
-}
-
-// limitBody keeps callers without a token from taking the room for large requests.
-func (g *gateway) limitBody(h *fasthttp.RequestHeader) (limits fasthttp.RequestConfig) {
-	const chunked = -1
-	if n := h.ContentLength(); (n > smallBodyBytes || n == chunked) && g.authorize(h, anyToken) != nil {
-		limits.MaxRequestBodySize = smallBodyBytes
-	}
-	return limits
-}
-
-// handleUnreadable answers a request that was not read to its end. The
-// connection is closed afterwards.
-func (g *gateway) handleUnreadable(ctx *fasthttp.RequestCtx, err error) {
-	c := connOf(ctx)
-	c.linger.Store(true)
-	p := whyUnreadable(c, ctx.Request.Header.ContentLength(), err)
-	p.write(ctx)
-	g.meters.count(nil, p, 0)
-}
-
-func whyUnreadable(c *conn, bodyBytes int, err error) *problem {
-	_, longHeader := errors.AsType[*fasthttp.ErrSmallBuffer](err)
-	netErr, fromNet := errors.AsType[net.Error](err)
-	switch {
-	case c.turnedAway:
-		return errOverloaded.because(errTooManyLarge.Error())
-	case longHeader:
-		return errLongHeader
-	case fromNet && netErr.Timeout():
-		return errSlow
-	case !errors.Is(err, fasthttp.ErrBodyTooLarge):
-		// fasthttp does not say which header is at fault, so name the one that holds callers' text.
-		return invalid("the request is not valid HTTP/1.1, in which %s and other headers hold no control character: %v", headerKey, err)
-	case bodyBytes > 0 && bodyBytes <= maxBodyBytes:
-		// It was too large only by limitBody.
-		return errUnauthorized
-	default:
-		return errTooLarge
-	}
+	b := a.body.text(`{"site":`, t.SiteNames[g.site]).raw(`,"cells":`)
+	a.setJSON(list(b, routes[:], func(b jsonText, r *cell.Route) jsonText {
+		return b.number(`{"cell":`, int64(r.Cell)).number(`,"epoch":`, int64(r.Epoch)).text(`,"state":`, r.State.String()).
+			text(`,"home":`, siteOf(t, r.Home)).text(`,"standby":`, siteOf(t, r.Standby)).raw("}")
+	}).raw("}"))
 }

@@ -82,7 +82,7 @@ func (p *parser) command(path *path, cmd *wallet.Command) {
 	case keyed(cmd.Op):
 		p.payment(cmd)
 	case cmd.Op == wallet.OpEntries:
-		p.page(cmd)
+		p.page(path.query, cmd)
 	case cmd.Op == wallet.OpTransferStatus:
 		cmd.Key = p.unescape("key", path.segments[keySegment])
 	case cmd.Op == wallet.OpOpen:
@@ -117,8 +117,10 @@ func (p *parser) payment(cmd *wallet.Command) {
 	cmd.Amount = body.Amount
 }
 
-func (p *parser) page(cmd *wallet.Command) {
-	query := p.req.URI().QueryArgs()
+func (p *parser) page(rawQuery []byte, cmd *wallet.Command) {
+	query := fasthttp.AcquireArgs()
+	defer fasthttp.ReleaseArgs(query)
+	query.ParseBytes(rawQuery)
 	cmd.Limit = wallet.DefaultPage
 	if limit, ok := p.number("limit", query.PeekMulti("limit")); ok {
 		cmd.Limit = int(min(limit, math.MaxInt32))

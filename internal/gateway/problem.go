@@ -2,8 +2,7 @@ package gateway
 
 import (
 	"fmt"
-
-	"github.com/valyala/fasthttp"
+	"net/http"
 
 	"github.com/ferrowise/cellgate/internal/route"
 	"github.com/ferrowise/cellgate/internal/wallet"
@@ -58,18 +57,15 @@ var declines = map[wallet.Code]*problem{
 	wallet.Overloaded:        errOverloaded,
 }
 
-func (p *problem) write(ctx *fasthttp.RequestCtx) {
-	h := &ctx.Response.Header
-	h.SetStatusCode(p.status)
-	h.SetContentType("application/problem+json")
+func (p *problem) write(a *answer) {
+	a.status = p.status
+	a.header("Content-Type", "application/problem+json")
 	switch p.status {
-	case fasthttp.StatusUnauthorized:
-		h.Set("WWW-Authenticate", "Bearer")
-	case fasthttp.StatusTooManyRequests, fasthttp.StatusServiceUnavailable:
-		h.Set("Retry-After", "1")
+	case http.StatusUnauthorized:
+		a.header("WWW-Authenticate", "Bearer")
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		a.header("Retry-After", "1")
 	}
-	writeBody(ctx, func(b jsonText) jsonText {
-		return b.text(`{"title":`, fasthttp.StatusMessage(p.status)).number(`,"status":`, int64(p.status)).
-			text(`,"code":`, p.code).text(`,"detail":`, p.detail).raw("}")
-	})
+	a.body = a.body.text(`{"title":`, http.StatusText(p.status)).number(`,"status":`, int64(p.status)).
+		text(`,"code":`, p.code).text(`,"detail":`, p.detail).raw("}")
 }

@@ -1,13 +1,10 @@
 package gateway
 
 import (
-	"bytes"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
-	"github.com/valyala/fasthttp"
 
 	"github.com/ferrowise/cellgate/internal/wallet"
 )
@@ -37,30 +34,6 @@ func list[T any](b jsonText, items []T, item func(jsonText, *T) jsonText) jsonTe
 		b = item(b, &items[i])
 	}
 	return b.raw("]")
-}
-
-var scratch = sync.Pool{New: func() any { return new(jsonText) }}
-
-func writeBody(ctx *fasthttp.RequestCtx, render func(jsonText) jsonText) {
-	b := scratch.Get().(*jsonText)
-	*b = render((*b)[:0])
-	if len(*b) <= smallBodyBytes {
-		ctx.Response.SetBody(*b)
-	} else {
-		// The connection would keep a buffer of its own for as long as it lives.
-		ctx.Response.SetBodyRaw(bytes.Clone(*b))
-	}
-	scratch.Put(b)
-}
-
-func writeJSON(ctx *fasthttp.RequestCtx, render func(jsonText) jsonText) {
-	ctx.SetContentType("application/json")
-	writeBody(ctx, render)
-}
-
-func setNumber(h *fasthttp.ResponseHeader, name string, n uint64) {
-	var digits [20]byte
-	h.AddBytesV(name, strconv.AppendUint(digits[:0], n, 10))
 }
 
 func renderResult(b jsonText, cmd *wallet.Command, r *wallet.Result) jsonText {

@@ -66,6 +66,27 @@ func TestUnreadableRequests(t *testing.T) {
 	r.dial(t, strings.Replace(r.head(0), key, key+"\x01", 1)).answer().is(400, "Idempotency-Key")
 }
 
+func TestTheFormsOfHTTP(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.dial(t, healthz+"GET http://x/healthz?a=b HTTP/1.1\r\nHost: x\r\n\r\nGET /healthz HTTP/1.0\r\nConnection: keep-alive\r\n\r\n")
+	c.answer().is(200)
+	c.answer().is(200)
+	if got := c.answer().is(200).Header; got.Get("Connection") != "keep-alive" || got.Get("Date") == "" {
+		t.Errorf("an HTTP/1.0 client that keeps its connection got %v", got)
+	}
+	c.send(strings.Replace(r.head(len(five)), "Host:", "Expect: 100-continue\r\nHost:", 1))
+	if got := c.answer().StatusCode; got != http.StatusContinue {
+		t.Fatalf("a client that waits to send its body got %d", got)
+	}
+	c.send(five).answer().is(404)
+
+	for _, last := range []string{"HEAD /healthz HTTP/1.0\r\n\r\n", "HEAD /healthz HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n"} {
+		if got := string(must(io.ReadAll(r.dial(t, last)))); !strings.HasPrefix(got, "HTTP/1.1 200") || !strings.HasSuffix(got, "\r\n\r\n") {
+			t.Errorf("%q got %q, want headers alone and then a close", last, got)
+		}
+	}
+}
+
 func TestLargeRequestsShareABudget(t *testing.T) {
 	r := newRig(t, Options{})
 	const size = 2 * largeRequestBytes
