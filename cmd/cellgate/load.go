@@ -60,6 +60,7 @@ func loadCommand() *cobra.Command {
 			return err
 		}
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), options.Cores()))
+		collectLess()
 		run, err := load.Start(cmd.Context(), options)
 		if err != nil {
 			return err

@@ -75,6 +75,7 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 		if err != nil {
 			return err
 		}
+		tuneRuntime(role)
 		return errors.Join(run(cmd.Context(), n), n.Close())
 	}
 	return cmd

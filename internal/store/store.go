@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +19,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/storage"
+	"github.com/ferrowise/cellgate/internal/threads"
 	"github.com/ferrowise/cellgate/internal/verify"
 	"github.com/ferrowise/cellgate/internal/wire"
 )
@@ -56,8 +56,8 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	s := &store{node: n, self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, started: make(chan struct{})}
-	// Half the cores are left to the connections and to compaction.
-	for range min(max(runtime.GOMAXPROCS(0)/2, 1), maxWorkers) {
+	// Most cores are left to the connections and to compaction: fewer workers take larger batches.
+	for range min(max(threads.Most/3, 1), maxWorkers) {
 		s.workers = append(s.workers, newWorker(s))
 	}
 	if s.canary, err = newCanary(); err != nil {

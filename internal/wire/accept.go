@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"sync"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/pki"
+	"github.com/ferrowise/cellgate/internal/threads"
 )
 
 // Limits on peers that have not yet proved who they are.
@@ -75,7 +75,7 @@ type acceptor struct {
 
 // accept serves the listener until Close.
 func (w *Net) accept(listener net.Listener) {
-	pace := rate.Limit(handshakesPerCore * runtime.GOMAXPROCS(0))
+	pace := rate.Limit(handshakesPerCore * threads.Most)
 	a := &acceptor{net: w}
 	a.gateways.pace, a.peers.pace = rate.NewLimiter(pace, handshakeBurst), rate.NewLimiter(pace, handshakeBurst)
 	w.wg.Go(func() {

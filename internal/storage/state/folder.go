@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/threads"
 )
 
 const (
@@ -67,7 +67,7 @@ type Folder struct {
 }
 
 func newFolder(cfg Config) *Folder {
-	procs := runtime.GOMAXPROCS(0)
+	procs := threads.Most
 	f := &Folder{
 		Config:      cfg,
 		cache:       pebble.NewCache(cfg.MemoryBytes - cfg.MemoryBytes/bufferShare),
