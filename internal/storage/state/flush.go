@@ -140,7 +140,7 @@ func (s *State) flush() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dropSeekerLocked()
-	s.mu.frozen, s.mu.flushed, s.mu.ingested = nil, applied, true
+	s.mu.frozen, s.mu.recent, s.mu.flushed, s.mu.ingested = nil, nil, applied, true
 	s.folder.buffered.Add(-b.bytes)
 	s.folder.flushes.Add(1)
 	return nil

@@ -14,6 +14,10 @@ import (
 // firstKey is the least key that is not the engine's own.
 var firstKey = []byte{1}
 
+// recentShare of a store's memory is what each state may spend on recent values,
+// beyond its budget: 1 MiB by default. Only homes read, so few states do.
+const recentShare = 1536
+
 // Get implements kv.Reader.
 func (s *State) Get(key []byte) ([]byte, error) {
 	s.mu.Lock()
@@ -22,6 +26,9 @@ func (s *State) Get(key []byte) ([]byte, error) {
 	value, found := s.mu.active.get(key, hash)
 	if !found {
 		value, found = s.mu.frozen.get(key, hash)
+	}
+	if !found {
+		value, found = s.mu.recent.get(key, hash)
 	}
 	switch {
 	case len(value) > 0:
@@ -33,7 +40,19 @@ func (s *State) Get(key []byte) ([]byte, error) {
 	if err != nil {
 		return nil, s.readFailed(err)
 	}
+	if len(value) > 0 {
+		s.rememberLocked(key, value)
+	}
 	return value, nil
+}
+
+// rememberLocked saves the next Get of a key its walk through the levels. When
+// the room is full it starts again: the keys that matter are soon back.
+func (s *State) rememberLocked(key, value []byte) {
+	if s.mu.recent == nil || s.mu.recent.bytes > s.folder.MemoryBytes/recentShare {
+		s.mu.recent = new(buffer)
+	}
+	s.mu.recent.put(key, value)
 }
 
 // seekLocked looks a key up in the database. Unlike Pebble's Get it asks the

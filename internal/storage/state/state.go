@@ -48,6 +48,8 @@ type State struct {
 		// active lies over frozen, which is being flushed, and that over db.
 		active, frozen *buffer
 		db             *pebble.DB
+		// recent has values that Get has found in db since the last flush.
+		recent *buffer
 		// seeker serves Get. Opening one costs more than a lookup, and db's
 		// contents change only with a flush.
 		seeker           *pebble.Iterator
