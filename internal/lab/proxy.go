@@ -23,7 +23,7 @@ func proxyEffort(cores int) wan.Effort {
 	if cores < fewCores {
 		return wan.Effort{Threads: 1, Tick: time.Millisecond}
 	}
-	return wan.Effort{Threads: max(1, cores/coresPerThread), Tick: 250 * time.Microsecond}
+	return wan.Effort{Threads: max(1, cores/coresPerThread), Tick: 500 * time.Microsecond}
 }
 
 // RunProxy is the body of a site's proxy process. It returns when ctx ends.

@@ -50,7 +50,7 @@ type tuning struct {
 
 func tuningFor(role cell.Role) tuning {
 	t := tuning{
-		coalesce:    time.Millisecond,
+		coalesce:    2 * time.Millisecond,
 		tick:        500 * time.Millisecond,
 		silentTicks: 4,
 		pingTicks:   30,

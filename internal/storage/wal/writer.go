@@ -10,8 +10,8 @@ import (
 
 const (
 	// syncInterval spaces syncs. Each costs about 100 µs of CPU, so this keeps a
-	// busy log under a tenth of a core. A record that finds it idle does not wait.
-	syncInterval = time.Millisecond
+	// busy log near a twentieth of a core. A record that finds it idle does not wait.
+	syncInterval = 2 * time.Millisecond
 	// maxFreeBytes bounds the buffer that is kept for the next batch.
 	maxFreeBytes = 4 << 20
 )
