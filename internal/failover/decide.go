@@ -14,6 +14,8 @@ const (
 	// stuckAfter is how long a cell is isolated without a plan before gateways
 	// are told to refuse its requests instead of holding them.
 	stuckAfter = 2 * time.Second
+	// reportPatience is how long an unsound plan waits for a report that may allow a better one.
+	reportPatience = time.Second
 	// openFor keeps the move to serving out of the outage. Its new epoch would
 	// turn back the very requests that gateways have just released.
 	openFor = 500 * time.Millisecond
@@ -172,7 +174,7 @@ func (d *round) maybeReplace(r cell.Record, why reason) {
 // failOver isolates a cell, and starts a plan in the same step if one is known.
 func (d *round) failOver(r cell.Record, why reason) {
 	sealed := d.isolate(r)
-	if plan, cost := d.bestPlan(sealed); cost < costImpossible {
+	if plan, cost := d.bestPlan(sealed); cost < costImpossible && !d.mayImprove(sealed, cost) {
 		d.propose(r, why, sealed, catchingUp(sealed, plan))
 		return
 	}
@@ -181,7 +183,11 @@ func (d *round) failOver(r cell.Record, why reason) {
 
 // seekPlan starts a plan for an isolated cell, or in time marks it stuck.
 func (d *round) seekPlan(r cell.Record) {
-	if plan, cost := d.bestPlan(r); cost < costImpossible {
+	plan, cost := d.bestPlan(r)
+	if d.mayImprove(r, cost) && d.clock-d.watch(r.Cell).since < reportPatience {
+		return
+	}
+	if cost < costImpossible {
 		d.propose(r, reason{cause: CausePlanFound}, catchingUp(r, plan))
 	} else if !r.Stuck && d.clock-d.watch(r.Cell).since >= stuckAfter {
 		stuck := d.isolate(r)

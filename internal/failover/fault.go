@@ -166,11 +166,28 @@ const setbackFor = 20 * time.Second
 
 // noteSetback counts one failure for all the cells that meet it together.
 func (d *round) noteSetback(a, b cell.NodeID) {
-	if !d.setBack(a, b) {
-		t := d.setbacks[pairOf(a, b)]
-		t.Blip(d.clock + setbackFor)
-		d.setbacks[pairOf(a, b)] = t
+	if d.setBack(a, b) {
+		return
 	}
+	t := d.setbacks[pairOf(a, b)]
+	t.Blip(d.clock + setbackFor)
+	d.setbacks[pairOf(a, b)] = t
+	// A store that fails with two others is taken for the cause. Otherwise one
+	// that reaches no other store would be tried with each of them in turn.
+	for _, id := range [...]cell.NodeID{a, b} {
+		if d.failedPartners(id) >= 2 {
+			d.noteSetback(id, id)
+		}
+	}
+}
+
+func (d *round) failedPartners(id cell.NodeID) (n int) {
+	for _, s := range d.stores {
+		if s.ID != id && d.setBack(id, s.ID) {
+			n++
+		}
+	}
+	return n
 }
 
 func (d *round) setBack(a, b cell.NodeID) bool {

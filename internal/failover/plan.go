@@ -1,6 +1,8 @@
 package failover
 
 import (
+	"slices"
+
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/failover/place"
 )
@@ -37,6 +39,16 @@ func (d *round) bestPlan(r cell.Record) (cell.Plan, cost) {
 		}
 	}
 	return best, least
+}
+
+// mayImprove reports whether the best plan is unsound, while a witness with only a
+// tail has yet to say where that begins. No plan can use that witness until it does.
+func (d *round) mayImprove(r cell.Record, best cost) bool {
+	return best >= costUnsound && slices.ContainsFunc(d.witnesses(r), func(witness cell.Proc) bool {
+		s := d.store(witness.Store)
+		_, reported := d.freshFrom(r, witness)
+		return s.up() && !reported && !d.seemsComplete(r, s)
+	})
 }
 
 // nextHomes lists the complete copies that seem to reach the witness's log.
