@@ -109,7 +109,7 @@ func printVerified(w io.Writer, r *verify.Result) {
 			if held.Unreadable != "" {
 				fmt.Fprintf(w, "  %s\tunreadable: %s\n", held.Store, held.Unreadable)
 			} else {
-				fmt.Fprintf(w, "  %s\t%.16s\t%d keys\n", held.Store, held.Digest, held.Keys)
+				fmt.Fprintf(w, "  %s\t%.16s\t%d keys%s\n", held.Store, held.Digest, held.Keys, note(held.Counted, "whose money was counted"))
 			}
 		}
 	}

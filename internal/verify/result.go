@@ -55,6 +55,8 @@ type Cell struct {
 type Copy struct {
 	Cell  cell.ID `json:"cell"`
 	Store string  `json:"store"`
+	// Counted says that the cell's money was added up in this copy.
+	Counted bool `json:"counted"`
 	Finding
 }
 
@@ -69,7 +71,7 @@ func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
 				c.Finding = p.findings[i]
 			}
 			if c.Totals != nil {
-				totals, c.Totals = append(totals, *c.Totals), nil
+				totals, c.Totals, c.Counted = append(totals, *c.Totals), nil, true
 			}
 			if c.Skipped != "" {
 				result.Skipped = append(result.Skipped, c)
