@@ -42,7 +42,8 @@ var controllerDrills = []Drill{
 			members := r.named(cell.RoleController)
 			r.unnoticed(func() {
 				r.kill(members...)
-				r.sleep(5 * time.Second)
+				r.resumes()
+				r.sleep(4 * time.Second)
 				r.resumes()
 			})
 			r.kill(gateway("b"))

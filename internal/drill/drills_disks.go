@@ -28,7 +28,7 @@ const (
 
 var diskDrills = []Drill{
 	{
-		Name: "empty-disk", Set: Quick, Summary: "two stores die together, and the first to return has an empty disk: their cells wait for the other",
+		Name: "empty-disk", Set: CI, Summary: "two stores die together, and the first to return has an empty disk: their cells wait for the other",
 		script: spoiltDisk((*run).wipe),
 	},
 	{

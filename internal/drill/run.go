@@ -247,6 +247,7 @@ func (r *run) judge(report *check.Report) {
 	r.demand(report.Passed() || r.only != nil, "promises were broken: %v; for example, %v", report.Broken, report.Violations[:min(3, len(report.Violations))])
 	for _, promise := range r.only {
 		r.demand(report.Broken[promise] == 0, "the promise %s was broken", promise)
+		r.say("%s held, which is among the few that this drill keeps", promise)
 	}
 	r.demand(report.Failed == 0 || !r.flawless, "%d requests failed: %v", report.Failed, report.Failures)
 	for second, counts := range report.Series {
