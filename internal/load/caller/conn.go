@@ -27,6 +27,9 @@ const (
 	dialTimeout  = 3 * time.Second
 	maxBodyBytes = 8 << 20
 	maxHeaders   = 100
+	// maxHandshakes bounds those in progress to one gateway. Thousands at once
+	// would share the generator's core, and all run out of time together.
+	maxHandshakes = 32
 	// maxIdle is below the time for which gateways and proxies keep an idle
 	// connection, so a request is not sent on one that the peer has closed.
 	maxIdle = 20 * time.Second
@@ -35,12 +38,17 @@ const (
 // ErrUnsent means that no byte of the request left, so it cannot take effect.
 var ErrUnsent = errors.New("cannot connect")
 
-var errMalformed = errors.New("malformed HTTP answer")
+var (
+	errMalformed = errors.New("malformed HTTP answer")
+	errNoTurn    = errors.New("too many handshakes are in progress")
+)
 
 // Endpoint is a gateway, ready to be dialled.
 type Endpoint struct {
 	address string
 	tls     *tls.Config
+	// handshakes has an item for each that is in progress.
+	handshakes chan struct{}
 	// preamble follows each request's path.
 	preamble string
 }
@@ -66,12 +74,23 @@ func NewEndpoint(rawURL, token string, config *tls.Config) (*Endpoint, error) {
 			e.tls = config.Clone()
 		}
 		e.tls.ServerName = cmp.Or(e.tls.ServerName, u.Hostname())
+		e.handshakes = make(chan struct{}, maxHandshakes)
 		e.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	}
 	return e, nil
 }
 
 func (e *Endpoint) dial(ctx context.Context) (net.Conn, error) {
+	if e.tls != nil {
+		select {
+		case e.handshakes <- struct{}{}:
+			defer func() { <-e.handshakes }()
+		case <-time.After(dialTimeout):
+			return nil, errNoTurn
+		case <-ctx.Done():
+			return nil, errNoTurn
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	tcp, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", e.address)
