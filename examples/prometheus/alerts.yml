@@ -78,10 +78,10 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The store at {{ $labels.instance }} is short of disk"}
       - alert: CellgateStoreOverloaded
-        expr: cellgate_store_shed_ratio > 0
+        expr: cellgate_store_pace_seconds > 0 or cellgate_store_paced_cells > 0
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "The store at {{ $labels.instance }} turns away {{ $value | humanizePercentage }} of its requests"}
+        annotations: {summary: "The store at {{ $labels.instance }} has gateways turn requests away"}
       - alert: CellgateCopyDiscarded
         expr: increase(cellgate_store_copies_discarded_total[1h]) > 0
         labels: {severity: ticket}

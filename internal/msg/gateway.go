@@ -50,10 +50,10 @@ type Reply struct {
 	Status Status
 	// Route is the store's view of the cell, unless the status is Done.
 	Route *cell.Route
-	// ShedStore and ShedCell ask the gateway to refuse that many of each 256
-	// new requests for this store, and for this cell, without sending them.
-	ShedStore, ShedCell uint8
-	Body                []byte
+	// StoreGap and CellGap are the mean time that the gateway must leave between
+	// new requests to this store, and to this cell. It refuses the rest unsent.
+	StoreGap, CellGap time.Duration
+	Body              []byte
 }
 
 // Subscribe asks a controller member for changes from now on, and is repeated
@@ -91,8 +91,8 @@ func (m *Reply) code(c *codec.Coder) {
 	codec.Uint(c, &m.Cell)
 	codec.Uint(c, &m.Status)
 	codec.Optional(c, &m.Route, cell.CodeRoute)
-	codec.Uint(c, &m.ShedStore)
-	codec.Uint(c, &m.ShedCell)
+	codec.Int(c, &m.StoreGap)
+	codec.Int(c, &m.CellGap)
 	codec.Bytes(c, &m.Body)
 }
 

@@ -3,31 +3,40 @@ package route
 import "time"
 
 const (
-	// A store's wish to shed holds for shedHold, and then fades to nothing over
-	// shedFade. Only replies bring news: one gateway of 2,000 gets about one a
-	// second, and a wish that never faded could silence it for good.
-	shedHold = time.Second
-	shedFade = 2 * time.Second
+	// A paced request may go ahead of its turn by 1/leadShare of its timeout,
+	// within these bounds. So a caller that can afford to queue at the store is
+	// not crowded out by a storm of those that cannot.
+	leadShare        = 25
+	minLead, maxLead = 25 * time.Millisecond, 200 * time.Millisecond
 	// mergeAge is how long a write takes in equal ones. Without it, a client
 	// that keeps retrying could keep one job and its attempts alive for ever.
 	mergeAge = 5 * time.Second
 )
 
-// shedWish is how many of each 256 requests a store asked to have refused, and when.
-type shedWish struct {
-	share uint8
-	at    time.Duration
+// pace is a store's limit on how often requests may be sent. It needs no end:
+// some always pass, and their replies bring the news.
+type pace struct {
+	// gap is the mean time between requests, or zero for no limit.
+	gap time.Duration
+	// turn is when the next request is due.
+	turn time.Duration
 }
 
-func (w shedWish) left(now time.Duration) int {
-	if w.share == 0 {
-		return 0
+func (p *pace) set(now, gap time.Duration) {
+	if p.gap == 0 {
+		p.turn = now + gap // The request just answered has had the first turn.
 	}
-	return int(time.Duration(w.share) * min(max(w.at+shedHold+shedFade-now, 0), shedFade) / shedFade)
+	p.gap, p.turn = max(gap, 0), min(p.turn, now+2*gap+maxLead)
 }
+
+// allows lets a request go one gap early, or a gateway that seldom sends could
+// never make up for the turns that it missed by chance.
+func (p *pace) allows(now, lead time.Duration) bool { return p.gap == 0 || p.turn-p.gap-lead <= now }
+
+func (p *pace) take(now time.Duration) { p.turn = max(p.turn, now) + p.gap }
 
 // admit decides whether a new request for the cell may wait.
-func (r *Router) admit(c *cellState) bool {
+func (r *Router) admit(c *cellState, timeout time.Duration) bool {
 	if c.waiting >= r.cfg.Limits.PerCell || r.stats.Waiting >= r.cfg.Limits.Total {
 		r.stats.Full++
 		return false
@@ -35,11 +44,13 @@ func (r *Router) admit(c *cellState) bool {
 	if !c.route.State.Active() {
 		return true
 	}
-	share := max(c.shed.left(r.now), r.link(c.route.Home).shed.left(r.now))
-	if share > 0 && r.rand.IntN(256) < share {
+	store, lead := &r.link(c.route.Home).pace, min(max(timeout/leadShare, minLead), maxLead)
+	if !c.pace.allows(r.now, lead) || !store.allows(r.now, lead) {
 		r.stats.Shed++
 		return false
 	}
+	c.pace.take(r.now)
+	store.take(r.now)
 	return true
 }
 

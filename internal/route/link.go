@@ -40,7 +40,7 @@ type link struct {
 	// probes counts the probes since heard, and probeAt is when the next may go.
 	probes  int
 	probeAt time.Duration
-	shed    shedWish
+	pace    pace
 	// questions are the cells to ask about at the next tick.
 	questions []cell.ID
 }

@@ -16,7 +16,7 @@ const (
 
 func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
 	l := r.link(from)
-	l.shed = shedWish{m.ShedStore, r.now}
+	l.pace.set(r.now, m.StoreGap)
 	if m.Route != nil {
 		r.learn(*m.Route)
 	}
@@ -29,7 +29,7 @@ func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
 	if a.store != from {
 		return
 	}
-	r.cells[j.Cell].shed = shedWish{m.ShedCell, r.now}
+	r.cells[j.Cell].pace.set(r.now, m.CellGap)
 
 	wasCurrent := a.id == j.current.id
 	if wasCurrent {

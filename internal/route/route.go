@@ -174,7 +174,7 @@ func New(now time.Duration, cfg Config) *Router {
 func (r *Router) Submit(now time.Duration, req Request, caller Caller) {
 	r.now = now
 	c := &r.cells[req.Cell]
-	if !r.admit(c) {
+	if !r.admit(c, req.Timeout) {
 		caller.Answer(Answer{Outcome: Overloaded, Epoch: c.route.Epoch})
 		return
 	}

@@ -113,28 +113,38 @@ func TestLimitsRefuseAtOnce(t *testing.T) {
 	}
 }
 
-func TestSheddingFollowsTheStoreAndFades(t *testing.T) {
+func TestGatewayKeepsThePaceThatItIsGiven(t *testing.T) {
 	const sameStore, otherStore = testCell + cell.Sites, testCell + 1
 	w := newWorld(1, DefaultLimits)
 	w.wait(time.Second)
-	w.refused(testCell, 1)
-	w.Receive(w.now, msg.To(storeOf(0)), &msg.Reply{ID: w.lastAttempt, ShedStore: 64, ShedCell: 192})
-
+	tell := func(store, cell time.Duration) {
+		w.Receive(w.now, msg.To(storeOf(0)), &msg.Reply{ID: w.lastAttempt, StoreGap: store, CellGap: cell})
+	}
+	// However many are offered, a second passes so many, and the first few early.
 	expect := func(id cell.ID, want int) {
 		t.Helper()
-		if got := w.refused(id, 2000); got < want*9/10 || got > want*11/10 {
-			t.Errorf("at %v cell %d shed %d of 2000, want about %d", w.now, id, got, want)
+		sent := 0
+		for range 1000 {
+			w.now += time.Millisecond
+			sent += 5 - w.refused(id, 5)
+		}
+		if sent < want-1 || sent > want+4 {
+			t.Errorf("cell %d was sent %d requests in a second, want %d", id, sent, want)
 		}
 	}
-	expect(testCell, 1500)
-	expect(sameStore, 500)
-	expect(otherStore, 0)
-	w.wait(shedHold)
-	expect(testCell, 1500)
-	w.wait(shedFade / 2)
-	expect(testCell, 750)
-	w.wait(shedFade / 2)
-	expect(testCell, 0)
+	w.refused(testCell, 1)
+	tell(10*time.Millisecond, 50*time.Millisecond)
+	expect(testCell, 20)
+	expect(otherStore, 5000)
+	expect(sameStore, 100)
+
+	shed := w.Stats().Shed
+	w.Submit(w.now, Request{Cell: sameStore, Timeout: 5 * time.Second}, &testCaller{answer: func(Answer) {}})
+	if w.Stats().Shed != shed {
+		t.Error("impatient callers crowded out a patient one")
+	}
+	tell(0, 0)
+	expect(sameStore, 5000)
 }
 
 func BenchmarkRequest(b *testing.B) {

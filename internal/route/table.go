@@ -23,7 +23,7 @@ type cellState struct {
 	jobs  jobList
 	// waiting counts the callers of jobs.
 	waiting int
-	shed    shedWish
+	pace    pace
 	// asked is when the cell's stores were last asked, and askAt when they may be again.
 	asked, askAt time.Duration
 	// homeSaid and standbySaid are when each last gave its route.
@@ -68,7 +68,7 @@ func (r *Router) learn(route cell.Route) {
 		return
 	}
 	if route.Home != c.route.Home {
-		c.shed = shedWish{}
+		c.pace = pace{}
 	}
 	c.route = route
 	c.homeSaid, c.standbySaid = 0, 0

@@ -115,15 +115,6 @@ func (in *inbox) take(batch []arrival, requests int) (_ []arrival, more bool) {
 	return batch, len(in.transfers) > 0 || len(in.turns) > 0
 }
 
-// depths visits each cell that has requests queued.
-func (in *inbox) depths(visit func(id cell.ID, queued int)) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	for _, id := range in.turns {
-		visit(id, len(in.requests[id]))
-	}
-}
-
 // shift moves up to n arrivals from the front of a queue to the end of batch.
 func shift(batch []arrival, queue *[]arrival, n int) []arrival {
 	taken := (*queue)[:min(n, len(*queue))]

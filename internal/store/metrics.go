@@ -37,7 +37,8 @@ func (s *store) registerMetrics() {
 	with.NewCounterFunc(counter("syncs_total", "Syncs of the log."), func() float64 { return float64(s.engine.Stats().Syncs) })
 	gauge("log_bytes", "Size of the log on disk.", func() float64 { return float64(s.engine.Stats().LogBytes) })
 	gauge("stall_seconds", "How long the oldest sync or step of work has waited.", func() float64 { return s.vitals().Stall.Seconds() })
-	gauge("shed_ratio", "Share of requests that gateways are asked to refuse.", func() float64 { return float64(s.shedShare()) / 256 })
+	gauge("pace_seconds", "The time that each gateway must leave between requests; 0 unless overloaded.", func() float64 { return s.shedder.store.gap().Seconds() })
+	gauge("paced_cells", "Hot cells whose requests gateways must pace.", func() float64 { return float64(s.shedder.pacedCells()) })
 	gauge("read_wait_seconds", "How long messages last waited to be read, while there were requests.", func() float64 { return s.canary.wait(clock.Now()).Seconds() })
 	gauge("disk_full", "1 while the disk has too little room for more copies.", func() float64 {
 		if s.engine.Full() {

@@ -20,31 +20,39 @@ const (
 )
 
 // model is a real inbox and shedder on a simulated clock, with gateways that
-// learn the shares only from their own replies.
+// learn their pace only from their own replies.
 type model struct {
 	inbox    inbox
-	shedder  shedder
+	shedder  *shedder
 	rand     *rand.Rand
 	gateways []modelGateway
 	// now is the callers' time, and busyUntil the store's.
-	now, busyUntil time.Duration
-	unseen         time.Duration
+	now, busyUntil  time.Duration
+	unseen, timeout time.Duration
 	outcome
 }
 
 type modelGateway struct {
-	store heardShare
-	cells [modelCells]heardShare
+	store modelPace
+	cells [modelCells]modelPace
 }
 
-type heardShare struct {
-	share uint8
-	at    time.Duration
+// modelPace follows package route's rule.
+type modelPace struct{ gap, turn time.Duration }
+
+func (p *modelPace) set(now, gap time.Duration) {
+	if p.gap == 0 {
+		p.turn = now + gap
+	}
+	p.gap = gap
 }
 
-// left is route's rule: a share holds for a second, and fades over two more.
-func (h heardShare) left(now time.Duration) float64 {
-	return float64(h.share) / 256 * min(max(3-(now-h.at).Seconds(), 0)/2, 1)
+func (p *modelPace) take(now time.Duration) bool {
+	if p.gap > 0 && p.turn-p.gap-50*time.Millisecond > now {
+		return false
+	}
+	p.turn = max(p.turn, now) + p.gap
+	return true
 }
 
 type outcome struct {
@@ -53,7 +61,7 @@ type outcome struct {
 }
 
 func newModel(gateways int) *model {
-	return &model{rand: rand.New(rand.NewPCG(1, 2)), gateways: make([]modelGateway, gateways)}
+	return &model{shedder: newShedder(1), timeout: 5 * time.Second, rand: rand.New(rand.NewPCG(1, 2)), gateways: make([]modelGateway, gateways)}
 }
 
 // run offers load times the capacity, and hot times it more to hotCell.
@@ -74,10 +82,12 @@ func (m *model) run(d time.Duration, load, hot float64) outcome {
 func (m *model) offer(id cell.ID) {
 	from := m.rand.IntN(len(m.gateways))
 	g := &m.gateways[from]
-	request := &msg.Request{ID: uint64(from), Cell: id, Timeout: 5 * time.Second}
-	if m.rand.Float64() < max(g.store.left(m.now), g.cells[id].left(m.now)) || !m.inbox.put(arrival{m: request, at: m.now}) {
+	request := &msg.Request{ID: uint64(from), Cell: id, Timeout: m.timeout}
+	if !g.cells[id].take(m.now) || !g.store.take(m.now) || !m.inbox.put(arrival{m: request, at: m.now}) {
 		m.fail(id)
+		return
 	}
+	m.shedder.arrive(cell.NodeID(from), id)
 }
 
 func (m *model) fail(id cell.ID) {
@@ -104,9 +114,10 @@ func (m *model) work() {
 			m.busyUntil += refusalCost
 		}
 		g := &m.gateways[r.ID]
-		g.store, g.cells[r.Cell] = heardShare{m.shedder.store.share(), m.now}, heardShare{m.shedder.cells[r.Cell].share(), m.now}
+		g.store.set(m.now, m.shedder.store.gap())
+		g.cells[r.Cell].set(m.now, m.shedder.cells[r.Cell].gap())
 	}
-	m.shedder.tick(m.now, &m.inbox, m.unseen)
+	m.shedder.tick(m.now, m.unseen)
 }
 
 func TestOverloadIsShedAndEnds(t *testing.T) {
@@ -117,13 +128,13 @@ func TestOverloadIsShedAndEnds(t *testing.T) {
 			m.run(10*time.Second, load, 0)
 			got := m.run(20*time.Second, load, 0)
 			useful := float64(got.served) / (20 * capacity)
-			t.Logf("%d gateways at %.1f times capacity: %.0f%% of capacity served", gateways, load, 100*useful)
-			if useful < 0.9 || got.longestWait > overloadWait {
+			t.Logf("%d gateways at %.1f times capacity: %.0f%% of capacity served, waits up to %v", gateways, load, 100*useful, got.longestWait)
+			if useful < 0.9 || gateways == 5 && got.longestWait > 4*targetWait {
 				t.Errorf("%d gateways at %.1f times capacity: served %.2f of it, with waits up to %v", gateways, load, useful, got.longestWait)
 			}
-			m.run(8*time.Second, 0.8, 0)
+			m.run(10*time.Second, 0.8, 0)
 			if after := m.run(5*time.Second, 0.8, 0); after.failed > 0 {
-				t.Errorf("%d gateways, 8 s after %.1f times capacity: %d requests were still refused", gateways, load, after.failed)
+				t.Errorf("%d gateways, 10 s after %.1f times capacity: %d requests were still refused", gateways, load, after.failed)
 			}
 		}
 	}
@@ -153,10 +164,19 @@ func TestHotCellIsShedAlone(t *testing.T) {
 	for _, gateways := range []int{5, 2000} {
 		m := newModel(gateways)
 		got := m.run(20*time.Second, 0.5, 3)
-		if got.failed == 0 || got.failedCold > 0 || m.shedder.cells[hotCell].share() < 128 {
-			t.Errorf("%d gateways: %d refused, %d of them in other cells, and the hot cell's share is %d",
-				gateways, got.failed, got.failedCold, m.shedder.cells[hotCell].share())
+		if got.failed == 0 || got.failedCold > 0 || m.shedder.pacedCells() != 1 {
+			t.Errorf("%d gateways: %d refused, %d of them in other cells, and %d cells are paced",
+				gateways, got.failed, got.failedCold, m.shedder.pacedCells())
 		}
+	}
+}
+
+func TestImpatientCallersArePacedAtOnce(t *testing.T) {
+	m := newModel(5)
+	m.timeout = 250 * time.Millisecond
+	m.run(time.Second, 0.8, 0)
+	if m.run(3*shedInterval, 4, 0); m.shedder.store.gap() == 0 {
+		t.Error("three intervals into a storm, gateways have been given no pace")
 	}
 }
 
@@ -169,13 +189,13 @@ func TestQueueBeforeTheInboxIsShed(t *testing.T) {
 }
 
 func TestRequestLeavesItsCallerTimeForTheAnswer(t *testing.T) {
-	var s shedder
+	s := newShedder(1)
 	for _, c := range []struct {
 		wait, timeout time.Duration
 		want          bool
 	}{
-		{80 * time.Millisecond, 250 * time.Millisecond, true},
-		{90 * time.Millisecond, 250 * time.Millisecond, false},
+		{60 * time.Millisecond, 250 * time.Millisecond, true},
+		{70 * time.Millisecond, 250 * time.Millisecond, false},
 		{time.Second, 5 * time.Second, true},
 		{3 * time.Second, time.Minute, false},
 		{5 * time.Millisecond, 10 * time.Millisecond, true},

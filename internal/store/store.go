@@ -40,6 +40,7 @@ type store struct {
 	auditor   *verify.Auditor
 	net       *wire.Net
 	workers   []*worker
+	shedder   *shedder
 	canary    *canary
 	spokesman spokesman
 	metrics   metrics
@@ -60,6 +61,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	for range min(max(threads.Most/3, 1), maxWorkers) {
 		s.workers = append(s.workers, newWorker(s))
 	}
+	s.shedder = newShedder(len(s.workers))
 	if s.canary, err = newCanary(); err != nil {
 		return err
 	}
@@ -123,6 +125,9 @@ func (s *store) tick(ctx context.Context) {
 			return
 		case <-ticker.C:
 			s.spokesman.tick()
+			if now := clock.Now(); s.shedder.tick(now, s.canary.wait(now)) {
+				s.canary.send()
+			}
 			s.pokeAll()
 		}
 	}
@@ -221,18 +226,22 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 }
 
 func (s *store) enqueue(w *worker, a arrival) {
+	r, isRequest := a.m.(*msg.Request)
 	if w.inbox.put(a) {
+		if isRequest {
+			s.shedder.arrive(a.from.Node, r.Cell)
+		}
 		return
 	}
 	s.metrics.dropped.Inc()
-	if r, ok := a.m.(*msg.Request); ok {
-		w.Send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
+	if isRequest {
+		s.send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
 	}
 }
 
 func (s *store) send(to msg.Addr, m msg.Message) {
 	if r, ok := m.(*msg.Reply); ok {
-		r.ShedStore = s.shedShare()
+		r.StoreGap, r.CellGap = s.shedder.store.gap(), s.shedder.cells[r.Cell].gap()
 		s.metrics.replies[r.Status].Inc()
 	}
 	if to.Node == s.self.Store {
@@ -240,13 +249,4 @@ func (s *store) send(to msg.Addr, m msg.Message) {
 		return
 	}
 	s.net.Send(to, m)
-}
-
-// shedShare is the mean of the workers' shares.
-func (s *store) shedShare() uint8 {
-	var sum uint32
-	for _, w := range s.workers {
-		sum += uint32(w.shedder.store.share())
-	}
-	return uint8(sum / uint32(len(s.workers)))
 }

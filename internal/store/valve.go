@@ -12,84 +12,104 @@ const (
 	patience, maxPatience = 12, 50
 	// trendIntervals is how far back a backlog is compared to see that it shrinks.
 	trendIntervals = 8
+	// A queue is overload at once if it makes 1/lateShare of the requests late,
+	// and at least minLate. Their callers will retry, so it would feed itself.
+	lateShare, minLate = 4, 8
+	// Nor is there any waiting once floodBacklog of work is queued, and more
+	// still comes after floodIntervals.
+	floodBacklog, floodIntervals = time.Second, 3
+	// An overload is over when the pace has been raised so many times without
+	// bringing a queue back.
+	releaseAt = 1.75
 
-	// gain is the part of an error that is corrected in one interval. It is small
-	// because a gateway may hear from a store only once a second.
+	// gain is the part of an error that is corrected in one interval.
 	gain = 0.1
-	// A wait's excess over targetWait is worked off in about drainTime. Beyond
-	// maxFeltWait, refusals here are doing that already.
-	drainTime, maxFeltWait = time.Second, 200 * time.Millisecond
+	// A wait's excess over targetWait is worked off in about drainTime, with at
+	// most half of the capacity.
+	drainTime = 500 * time.Millisecond
 	// Each calm interval in a row tries for probeStep more than the last did, in
 	// case capacity has grown.
-	probeStep = 0.0005
-	// minAdmit keeps enough requests coming to measure by.
-	minAdmit = 1.0 / 128
+	probeStep = 0.005
+	// Those three suit gateways that hear from the store at once. Each
+	// hearingTime that passes between a gateway's replies slows them as much again.
+	hearingTime = 250 * time.Millisecond
+	// maxGap keeps news coming to every gateway.
+	maxGap = 10 * time.Second
 )
 
-// valve steers the share of requests that gateways refuse, so that those which
-// come are just enough to keep a short queue.
+// valve paces gateways so that the requests which come are just enough to keep
+// a short queue. Its rates are in requests for each interval.
 type valve struct {
-	overloaded bool
-	// shed is the share to refuse, from 0 to 1. published has it in the units of msg.Reply.
-	shed      float64
-	published atomic.Uint32
-	// capacity is the requests served in an interval, lately, when there was a queue.
+	// published is the gap, and is all that other goroutines may read.
+	published atomic.Int64
+	// portion is the part of capacity that each gateway may use, or zero if there
+	// is no overload. It starts equal, and grows if some gateways use less.
+	// tight is what it was when there was last a queue.
+	portion, tight float64
+	// capacity is what is known to be servable: lately it has been.
 	capacity float64
-	// lastQueued is the last interval's tally.queued.
-	lastQueued int
 	// standing is how many intervals the queue has stood, and calm how many it has not.
 	standing, calm int
 	// backlogs has the time's worth of work queued after the latest intervals, oldest first.
 	backlogs [trendIntervals]time.Duration
 }
 
-func (v *valve) share() uint8 { return uint8(v.published.Load()) }
+// gap is the time that a gateway must leave between requests, or zero.
+func (v *valve) gap() time.Duration { return time.Duration(v.published.Load()) }
 
 // steer takes an interval's requests, which waited unseen more than they show.
-func (v *valve) steer(t tally, unseen time.Duration) {
-	arrivals := max(t.requests+t.queued-v.lastQueued, 0)
-	v.lastQueued = t.queued
+func (v *valve) steer(t tally, unseen time.Duration, senders int) {
 	var wait, backlog time.Duration
-	if t.requests > 0 {
-		wait = unseen + t.waited/time.Duration(t.requests)
+	if t.taken > 0 {
+		wait = unseen + t.waited/time.Duration(t.taken)
+	} else if t.queued > 0 {
+		return // A pause says nothing about the load.
+	}
+	// A refusal is taken to cost half as much as an answer.
+	done := float64(t.taken) - float64(t.refused)/2
+	if wait > targetWait || v.portion == 0 || done > v.capacity {
+		v.capacity = max(v.capacity+(done-v.capacity)/8, 1)
 	}
 	if wait > targetWait {
-		served := float64(t.requests) - float64(t.refused)/2 // A refusal is taken to cost half an answer.
-		if v.standing == 0 && !v.overloaded {
-			v.capacity = served
-		}
-		v.capacity += (served - v.capacity) / 4
-		backlog = unseen + time.Duration(float64(t.queued)/v.capacity*float64(shedInterval))
+		backlog = unseen + time.Duration(float64(t.queued)/max(done, v.capacity)*float64(shedInterval))
 	}
-	if v.judge(wait > targetWait, backlog); v.overloaded {
-		v.shed = 1 - min(max((1-v.shed)*(1+v.correction(arrivals, wait)), minAdmit), 1)
-		v.published.Store(uint32(v.shed * 256))
+	if v.judge(t, wait > targetWait, backlog) && v.portion == 0 {
+		v.portion = 1 / float64(senders)
 	}
-}
-
-// correction is by how much the share admitted should grow. It goes mainly by
-// the rate of arrivals, which answers at once: the wait goes on rising or
-// falling long after the rate is right.
-func (v *valve) correction(arrivals int, wait time.Duration) float64 {
-	room := (v.capacity - float64(arrivals)) / max(v.capacity, float64(arrivals))
-	slack := (targetWait - min(wait, maxFeltWait)).Seconds() / drainTime.Seconds()
-	return gain*(room+slack) + min(probeStep*float64(v.calm), gain)
+	if v.calm == 0 {
+		v.tight = v.portion
+	}
+	if v.portion == 0 || v.portion >= releaseAt*v.tight {
+		v.portion = 0
+		v.published.Store(0)
+		return
+	}
+	v.pace(t, wait, senders)
 }
 
 // judge tells overload from a queue that will pass by itself.
-func (v *valve) judge(queue bool, backlog time.Duration) {
+func (v *valve) judge(t tally, queue bool, backlog time.Duration) (overloaded bool) {
 	shrinking := backlog < v.backlogs[0]-v.backlogs[0]/16
 	copy(v.backlogs[:], v.backlogs[1:])
 	v.backlogs[trendIntervals-1] = backlog
-	if queue {
-		v.standing, v.calm = min(v.standing+1, maxPatience), 0
-	} else {
+	if !queue {
 		v.standing, v.calm = v.standing/2, v.calm+1
+		return false
 	}
-	switch {
-	case queue && (v.standing >= patience && !shrinking || v.standing == maxPatience):
-		v.overloaded = true
-	case v.shed == 0 && v.calm >= trendIntervals:
-		v.overloaded = false
-	}
+	v.standing, v.calm = min(v.standing+1, maxPatience), 0
+	late := t.late >= max(t.taken/lateShare, minLate)
+	flood := v.standing >= floodIntervals && backlog > floodBacklog && t.arrived > t.taken
+	return late || flood || v.standing >= patience && !shrinking || v.standing == maxPatience
+}
+
+// pace corrects the gap. It goes mainly by the rate of arrivals, which answers
+// at once: the wait goes on rising or falling long after the rate is right.
+func (v *valve) pace(t tally, wait time.Duration, senders int) {
+	betweenReplies := float64(senders) / v.capacity * shedInterval.Seconds()
+	haste := 1 / (1 + betweenReplies/hearingTime.Seconds())
+	drain := 1 + haste*max((targetWait-wait).Seconds()/drainTime.Seconds(), -0.5)
+	wanted, arrived := v.capacity*drain, float64(t.arrived)
+	v.portion *= 1 + haste*(gain*(wanted-arrived)/max(wanted, arrived)+haste*probeStep*float64(v.calm))
+	v.portion = max(v.portion, float64(shedInterval)/float64(maxGap)/v.capacity)
+	v.published.Store(int64(float64(shedInterval) / (v.portion * wanted)))
 }

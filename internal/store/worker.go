@@ -25,7 +25,6 @@ type worker struct {
 	wake   chan struct{}
 	// busySince is when the present batch was taken, or zero when idle.
 	busySince atomic.Int64
-	shedder   shedder
 
 	// Used only by run.
 	group *replica.Group
@@ -74,9 +73,6 @@ func (w *worker) run(ctx context.Context) {
 		clear(batch)
 		w.group.Tick(now)
 		more = w.group.Flush(now) || more
-		if w.shedder.tick(now, &w.inbox, w.canary.wait(now)) {
-			w.canary.send()
-		}
 		w.spokesman.sendNews()
 
 		w.busySince.Store(0)
@@ -98,12 +94,7 @@ func (w *worker) step(now time.Duration, a arrival) {
 }
 
 // Send implements replica.Host.
-func (w *worker) Send(to msg.Addr, m msg.Message) {
-	if r, ok := m.(*msg.Reply); ok {
-		r.ShedCell = w.shedder.cells[r.Cell].share()
-	}
-	w.send(to, m)
-}
+func (w *worker) Send(to msg.Addr, m msg.Message) { w.send(to, m) }
 
 // Learned implements replica.Host.
 func (w *worker) Learned(r cell.Record) { w.spokesman.learned(r) }

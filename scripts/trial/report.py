@@ -100,7 +100,7 @@ class Run:
         if nodes := [node for _, _, node in self.nodes(role, begin, end)]:
             text += f"; process CPU % {spread([share for share in used if share >= 0], '.1f')}; most MiB {max(node['mib'] for node in nodes)}"
         if role == "store" and nodes:
-            text += f"; shedding % {spread([100 * node['metrics'].get('shed_ratio', 0) for node in nodes])}"
+            text += f"; pace ms {spread([1000 * node['metrics'].get('pace_seconds', 0) for node in nodes])}"
         return text
 
     def control(self, begin, end):
