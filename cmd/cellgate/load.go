@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/config"
 	"github.com/ferrowise/cellgate/internal/load"
 	"github.com/ferrowise/cellgate/internal/pki"
+	"github.com/ferrowise/cellgate/internal/threads"
 )
 
 func loadCommand() *cobra.Command {
@@ -59,7 +59,7 @@ func loadCommand() *cobra.Command {
 		if options.Target, err = gateways(); err != nil {
 			return err
 		}
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), options.Cores()))
+		go threads.Fit(1)
 		collectLess()
 		run, err := load.Start(cmd.Context(), options)
 		if err != nil {

@@ -21,7 +21,8 @@ const (
 	// A process may open 20,000 files. These keep each load process, and each
 	// gateway, within that. Linux is also slow to find a free port once about
 	// 14,000 connections lead to one address.
-	ratePerProcess        = 25_000
+	ratePerProcess        = 15_000
+	callersPerProcess     = 1024
 	gatewaysPerProcess    = 250
 	connectionsPerGateway = 13_000
 	// processesForCuts carry the probes and the requests that a cut holds up.
@@ -30,8 +31,16 @@ const (
 
 var errLoadEnded = errors.New("a load process ended early")
 
+// callers is the number in a closed loop, or zero in an open one.
+func (r *run) callers() int {
+	if r.Load.Workload != load.Hot {
+		return 0
+	}
+	return r.Load.Callers
+}
+
 func (r *run) processes() int {
-	n := 1 + max(int(r.Load.Rate-1)/ratePerProcess, len(r.info.Gateways())/gatewaysPerProcess, r.Load.Callers/load.DefaultConnections)
+	n := 1 + max(int(r.Load.Rate-1)/ratePerProcess, len(r.info.Gateways())/gatewaysPerProcess, (r.callers()-1)/callersPerProcess)
 	if r.cuts() > 0 {
 		n += processesForCuts
 	}
@@ -62,6 +71,9 @@ func (r *run) underLoad(ctx context.Context, record string, f func(context.Conte
 func (r *run) runLoader(ctx context.Context, args []string) error {
 	cmd := exec.CommandContext(ctx, r.Lab.Binary, args...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	// Linux may share the cores out by session, and each node has its own. In one
+	// session all the loaders together would get a single node's share.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
 	if err := cmd.Run(); err != nil && !errors.Is(err, context.Canceled) {

@@ -144,14 +144,3 @@ func (o Options) Validate() error {
 func (o *Options) storming(at time.Duration) bool {
 	return o.Storm > 0 && at >= o.StormFrom && (o.StormUntil == 0 || at < o.StormUntil)
 }
-
-// Cores is how many cores the load needs. With many more, Go's scheduler spends
-// most of its time waking threads that find nothing to do.
-func (o Options) Cores() int {
-	const ratePerCore, closedLoopRate = 20_000, 100_000
-	o = o.withDefaults()
-	if o.Workload == Hot {
-		o.Rate = closedLoopRate
-	}
-	return 2 + int(o.Rate*max(o.Storm, 1)/float64(o.Clients)/ratePerCore)
-}

@@ -16,7 +16,7 @@ const (
 	// interval is how soon a burst gets more threads.
 	interval = 100 * time.Millisecond
 	// busiest is the share of its time that a thread should work, at most.
-	busiest = 0.7
+	busiest = 0.6
 	// calmIntervals must pass without need of a thread before it is given up,
 	// since each change stops every goroutine for a moment.
 	calmIntervals = 20

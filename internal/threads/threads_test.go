@@ -10,12 +10,12 @@ func TestThreadsRiseAtOnceAndFallAfterACalm(t *testing.T) {
 	}{
 		{0, calmIntervals - 1, 8},
 		{0, 1, 2},
-		{2, 1, 3},
-		{3, 1, 5},
+		{2, 1, 4},
+		{4, 1, 7},
 		{5, 1, 8},
 		{8, 1, 8},
 		{2.5, 1, 8},
-		{0.1, calmIntervals - 1, 4},
+		{0.1, calmIntervals - 1, 5},
 		{0.1, calmIntervals, 2},
 	} {
 		for range phase.intervals {
