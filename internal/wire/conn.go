@@ -10,8 +10,12 @@ import (
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
-// maxInlineBytes bounds what a sender's own goroutine stops to encrypt.
-const maxInlineBytes = 32 << 10
+const (
+	// maxInlineBytes bounds what a sender's own goroutine stops to encrypt.
+	maxInlineBytes = 32 << 10
+	// fullBytes is a write large enough that waiting for more would save little.
+	fullBytes = 8 << 10
+)
 
 // conn is an authenticated connection. One goroutine reads it, and none is kept
 // for writing, since waking one costs as much as the write.
@@ -51,7 +55,11 @@ func (c *conn) send(f frame) {
 		c.net.stats.drop(dropLinkDown, 1)
 		return
 	}
+	before := c.queue.size()
 	flushNow := c.queue.add(f) && c.scheduleLocked(!f.background)
+	if before < fullBytes && c.queue.size() >= fullBytes && c.timer != nil && c.timer.Stop() {
+		c.timer.Reset(0)
+	}
 	c.mu.Unlock()
 	c.health.spoke(f.kind != framePong)
 	if flushNow {
@@ -68,7 +76,7 @@ func (c *conn) scheduleLocked(inline bool) bool {
 	c.busy = true
 	c.net.wg.Add(1) // The reader holds a count until failure is set, so Close has not returned.
 	wait := c.net.tuning.coalesce - time.Since(c.lastWrite)
-	if c.lane == msg.LaneBeat {
+	if c.lane == msg.LaneBeat || c.queue.size() >= fullBytes {
 		wait = 0
 	}
 	switch {
