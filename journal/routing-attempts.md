@@ -29,6 +29,14 @@ Three cases needed thought:
 `unknown_epoch` needs the word of both home and standby, since no later epoch can serve unless one of them has learnt of
 it. Asking the site's member was rejected: a member can lag just as a gateway can.
 
+## Stamped writes at a cut
+
+Every run with a cut showed one to eight 504s at surviving sites, even on a calm machine. They were the writes that carry a
+client's stamp, 0.2% of the load. In flight to a lost home they may not be resent, so their doubt could never clear. The API
+allows 504 there, and we could have stopped counting them. Instead the gateway sends an *inquiry* in the new epoch: an entry
+that changes nothing and returns what is recorded under the key. It goes through the log, not the read path, because after a
+change of record that keeps the home, the old attempt may be appended and not yet applied.
+
 ## Evidence
 
 `internal/route/testdata/doubt`, `merge` and `stamp` trace each case. `TestRefusedWritesAreNeverApplied` runs 300 seeds of

@@ -82,6 +82,7 @@ func newGateway(env environment, tcp net.Listener, o Options) *gateway {
 		Seed:     rand.Uint64(),
 		Send:     env.send,
 		Lasting:  Lasting,
+		Inquiry:  wallet.Inquiry,
 	})
 	clients := &listener{Listener: tcp, limit: int64(o.MaxConns)}
 	return &gateway{environment: env, options: o, clients: clients, driver: d, meters: newMeters(env.metrics, clients, d)}

@@ -43,8 +43,11 @@ func (r *Router) dispatch(j *job) {
 	c := &r.cells[j.Cell]
 	j.current, j.verdict = attempt{}, nil
 	store, epoch := target(c.route)
+	// A write whose epoch has ended cannot be sent again. But rather than leave
+	// its caller in doubt, the next home is asked whether it took effect.
+	inquire := r.outlived(j.Request) && j.Keyed && j.inDoubt()
 	switch {
-	case j.Stamped && j.Stamp < c.route.Epoch:
+	case r.outlived(j.Request) && !inquire:
 		r.conclude(j, r.refuse(j, StaleEpoch))
 	case j.Stamped && j.Stamp > c.route.Epoch:
 		r.checkStamp(j)
@@ -52,13 +55,18 @@ func (r *Router) dispatch(j *job) {
 		// The news that it is free again may be what this gateway lacks.
 		r.ask(j.Cell)
 		r.conclude(j, r.refuse(j, Unavailable))
-	case store == 0 || j.Stamped && j.Stamp != epoch:
+	case store == 0 || j.Stamped && j.Stamp != epoch && !inquire:
 		r.markHeld(j)
 		r.ask(j.Cell)
 		r.sleep(j, askEvery)
 	default:
 		r.send(j, store, epoch)
 	}
+}
+
+// outlived reports whether a request is stamped with an epoch that has ended.
+func (r *Router) outlived(req Request) bool {
+	return req.Stamped && req.Stamp < r.cells[req.Cell].route.Epoch
 }
 
 // checkStamp handles a stamp above the known epoch, where this gateway may be
@@ -96,9 +104,12 @@ func (r *Router) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	for _, w := range j.waiters {
 		deadline = max(deadline, w.deadline)
 	}
-	l := r.link(store)
+	l, body := r.link(store), j.Body
+	if j.inquires(j.current) {
+		body = r.cfg.Inquiry(body)
+	}
 	r.cfg.Send(l.addr, &msg.Request{
-		ID: j.current.id, Cell: j.Cell, Epoch: epoch, Write: j.Write, Timeout: deadline - r.now, Body: j.Body,
+		ID: j.current.id, Cell: j.Cell, Epoch: epoch, Write: j.Write, Timeout: deadline - r.now, Body: body,
 	})
 	r.sleep(j, l.patience())
 }

@@ -69,7 +69,24 @@ type attempt struct {
 
 func (j *job) inFlight() bool { return j.current.id != 0 }
 
-func (j *job) inDoubt() bool { return j.Write && len(j.open) > 0 }
+// inquires reports whether an attempt only asks what became of the earlier ones.
+// A stamped write has no other business in a later epoch.
+func (j *job) inquires(a attempt) bool { return j.Stamped && a.epoch > j.Stamp }
+
+// doubted returns an attempt that may have taken effect, or may yet.
+func (j *job) doubted() (attempt, bool) {
+	for _, a := range j.open {
+		if j.Write && !j.inquires(a) {
+			return a, true
+		}
+	}
+	return attempt{}, false
+}
+
+func (j *job) inDoubt() bool {
+	_, ok := j.doubted()
+	return ok
+}
 
 // jobList keeps a cell's jobs in order of arrival, which is the order of release.
 type jobList struct{ first, last *job }

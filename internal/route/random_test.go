@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -149,7 +150,8 @@ func (c *chaos) deliver() {
 }
 
 func (c *chaos) store(self cell.NodeID, req *msg.Request) *msg.Reply {
-	route, key := c.truth[testCell], string(req.Body)
+	route := c.truth[testCell]
+	key, inquires := strings.CutPrefix(string(req.Body), inquiry)
 	reply := &msg.Reply{ID: req.ID, Route: &route}
 	switch {
 	case req.Epoch < route.Epoch:
@@ -160,7 +162,7 @@ func (c *chaos) store(self cell.NodeID, req *msg.Request) *msg.Reply {
 		reply.Status = msg.Unavailable
 	case c.dice.IntN(8) == 0:
 		reply.Status = msg.Overloaded
-	case !c.exists[key]:
+	case !c.exists[key], inquires && !c.applied[key]:
 		reply.Route, reply.Body = nil, []byte(missing)
 	default:
 		c.applied[key] = true

@@ -48,6 +48,8 @@ func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
 			l.sample(r.now - j.since)
 		}
 		r.onResult(j, a, m.Body)
+	case r.outlived(j.Request) && !j.inDoubt():
+		r.finish(j, r.refuse(j, StaleEpoch))
 	case j.verdict != nil:
 		r.conclude(j, *j.verdict)
 	case wasCurrent:
@@ -61,9 +63,17 @@ func refusal(s msg.Status) bool {
 }
 
 func (r *Router) onResult(j *job, a attempt, body []byte) {
-	served := Answer{Outcome: Served, Epoch: a.epoch, Store: a.store, Body: body}
-	if !j.Write || r.cfg.Lasting(body) {
-		r.finish(j, served)
+	answer := Answer{Outcome: Served, Epoch: a.epoch, Store: a.store, Body: body}
+	lasting := !j.Write || r.cfg.Lasting(body)
+	if j.inquires(a) {
+		if original, ok := j.doubted(); ok && lasting {
+			answer.Epoch, answer.Store = original.epoch, original.store
+		} else {
+			answer = r.refuse(j, StaleEpoch)
+		}
+	}
+	if lasting {
+		r.finish(j, answer)
 		return
 	}
 	// An attempt of an earlier epoch is either beneath this one in the log,
@@ -83,7 +93,7 @@ func (r *Router) onResult(j *job, a attempt, body []byte) {
 		// The result may have stopped being true before the newest caller came.
 		r.retry(j)
 	default:
-		r.conclude(j, served)
+		r.conclude(j, answer)
 	}
 }
 

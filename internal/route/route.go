@@ -108,6 +108,9 @@ type Config struct {
 	// harmless, as one recorded under its key does. "No such account" does
 	// not: another attempt may arrive after the account has been opened.
 	Lasting func(result []byte) bool
+	// Inquiry turns a keyed write into one that changes nothing, and whose result
+	// is lasting only if it is the one recorded under the key.
+	Inquiry func(write []byte) []byte
 }
 
 // Stats counts what a Router has done.

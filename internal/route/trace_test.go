@@ -59,7 +59,8 @@ func newScript(t *testing.T) *script {
 		switch m := p.m.(type) {
 		case *msg.Request:
 			s.requests = append(s.requests, p)
-			s.print("attempt %d to %s, epoch %d", len(s.requests), s.name(p.addr), m.Epoch)
+			kind := map[bool]string{false: "attempt", true: "inquiry"}[string(m.Body) == inquiry+"body"]
+			s.print("%s %d to %s, epoch %d", kind, len(s.requests), s.name(p.addr), m.Epoch)
 		case *msg.RouteQuery:
 			if slices.Contains(m.Cells, testCell) && s.asked != s.now {
 				s.asked = s.now

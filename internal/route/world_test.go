@@ -17,6 +17,8 @@ const (
 	ownSite    cell.Site  = 4
 	// missing is the one result that does not last.
 	missing = "missing"
+	// inquiry stands before the body of a write that is only asked about.
+	inquiry = "?"
 )
 
 func storeOf(site cell.Site) cell.NodeID { return cell.FirstStore + cell.NodeID(site%cell.Sites) }
@@ -65,6 +67,7 @@ func newWorld(seed uint64, limits Limits) *world {
 			w.sent(packet{to, m})
 			w.outbox = append(w.outbox, packet{to, m})
 		},
+		Inquiry: func(write []byte) []byte { return append([]byte(inquiry), write...) },
 		Lasting: func(result []byte) bool { return !strings.HasPrefix(string(result), missing) },
 	})
 	return w

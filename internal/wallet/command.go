@@ -11,6 +11,13 @@ import (
 // wireVersion begins each command, result, parcel and receipt.
 const wireVersion = 1
 
+// inquiryPrefix stands before the command in an Inquiry, and is never a wireVersion.
+const inquiryPrefix = "\x00"
+
+// Inquiry turns an encoded write that has an idempotency key into one that
+// changes nothing. Its result is the one recorded under the key, or KeyUnused.
+func Inquiry(command []byte) []byte { return append([]byte(inquiryPrefix), command...) }
+
 // Op is what a Command asks for. The numbers are stored, so add new ones at the end.
 type Op uint8
 

@@ -40,20 +40,22 @@ func Open(id cell.ID, state kv.Reader) (*Machine, error) {
 	return m, nil
 }
 
-// Execute runs an encoded Command that writes, and returns an encoded Result.
+// Execute runs an encoded Command that writes, or an Inquiry, and returns an encoded Result.
 func (m *Machine) Execute(tx kv.Tx, at replica.Stamp, command []byte) ([]byte, error) {
 	m.tables.writing(tx)
 	var c Command
+	command, inquiry := bytes.CutPrefix(command, []byte(inquiryPrefix))
 	r := m.admit(&c, command, true)
-	if r.Code == OK {
-		switch c.Op {
-		case OpOpen:
-			r = m.open(&c)
-		case OpImport:
-			r = m.importAccounts(c.Accounts, at)
-		default:
-			r = m.move(&c, at)
-		}
+	switch {
+	case r.Code != OK:
+	case inquiry:
+		r = m.recorded(&c)
+	case c.Op == OpOpen:
+		r = m.open(&c)
+	case c.Op == OpImport:
+		r = m.importAccounts(c.Accounts, at)
+	default:
+		r = m.move(&c, at)
 	}
 	return m.answer(c.Op, &r)
 }

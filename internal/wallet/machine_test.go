@@ -64,6 +64,19 @@ func TestMissingAccountLeavesTheKeyUnused(t *testing.T) {
 	h.do(deposit(ann, "k", 3), OK)
 }
 
+func TestInquiryChangesNothing(t *testing.T) {
+	h := newHome(t, 1)
+	ann := h.fund(0, 0)
+	c := deposit(ann, "k", 3)
+	inquire := func() Result { return h.result(h.Execute(h.end, h.stamp(), Inquiry(c.Encode(nil)))) }
+	equal(t, inquire().Code, KeyUnused)
+	equal(t, KeyUnused.Final(), false)
+	first := h.do(c, OK)
+	equal(t, first.Replayed, false)
+	equal(t, inquire().Entry, first.Entry)
+	equal(t, h.balance(ann), 3)
+}
+
 func TestBalanceStaysWithinItsLimits(t *testing.T) {
 	h := newHome(t, 1)
 	rich, poor := h.fund(0, MaxBalance-MaxAmount), h.fund(1, 5)

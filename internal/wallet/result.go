@@ -20,18 +20,20 @@ const (
 	KeyReused
 	// Overloaded refuses a transfer because the outbox is full.
 	Overloaded
+	// KeyUnused answers an Inquiry, and is never shown to a client.
+	KeyUnused
 )
 
 // String gives the code's name in the HTTP API.
 func (c Code) String() string {
 	return name(c, "ok", "invalid_request", "account_not_found", "transfer_not_found",
-		"insufficient_funds", "balance_limit", "key_reused", "overloaded")
+		"insufficient_funds", "balance_limit", "key_reused", "overloaded", "key_unused")
 }
 
 // Final reports whether every other attempt at the same write must end the same
 // way. After any other code the key is still unused, so an attempt that is
 // still in flight may yet take effect.
-func (c Code) Final() bool { return c != AccountNotFound && c != Overloaded }
+func (c Code) Final() bool { return c != AccountNotFound && c != Overloaded && c != KeyUnused }
 
 // Kind is the reason for an Entry. The numbers are stored, so add new ones at the end.
 type Kind uint8

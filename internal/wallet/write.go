@@ -69,8 +69,8 @@ func requestOf(c *Command) request {
 func (m *Machine) move(c *Command, at replica.Stamp) Result {
 	t := &m.tables
 	req := requestOf(c)
-	if o, used := t.outcome(c.Account, c.Key); used {
-		return m.replay(c.Account, req, o)
+	if r := m.recorded(c); r.Code != KeyUnused {
+		return r
 	}
 	a, exists := t.account(c.Account)
 	if !exists {
@@ -95,13 +95,18 @@ func (m *Machine) move(c *Command, at replica.Stamp) Result {
 	return Result{Entry: entry}
 }
 
-func (m *Machine) replay(id string, req request, o outcome) Result {
+// recorded returns the first result of a write's key again.
+func (m *Machine) recorded(c *Command) Result {
+	o, used := m.tables.outcome(c.Account, c.Key)
+	if !used {
+		return Result{Code: KeyUnused}
+	}
 	r := Result{Code: o.decline, Replayed: true}
 	if o.version != 0 {
-		r.Entry = m.tables.line(id, o.version).Entry
+		r.Entry = m.tables.line(c.Account, o.version).Entry
 		o.request = request{r.Entry.Kind, r.Entry.Amount, r.Entry.Counterparty}
 	}
-	if o.request != req {
+	if o.request != requestOf(c) {
 		return Result{Code: KeyReused}
 	}
 	return r
