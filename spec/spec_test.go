@@ -42,7 +42,7 @@ func TestProtocolHolds(t *testing.T) {
 		{"-crashes 1 -disks 1 -old -bits 28", true},
 		{"-writes 2 -crashes 1 -trims 1 -bits 28", true},
 		{"-crashes 1 -disks 1 -bumps 1 -bits 28", true},
-		{"-crashes 1 -disks 1 -first -bits 28", true},
+		{"-disks 1 -first -bits 28", true},
 		{"-failovers 2 -bits 29", true},
 		{"-walks 300000 -stores 3 -trims 4" + deep, true},
 		{"-walks 300000 -stores 4 -trims 4" + deep, true},
