@@ -3,8 +3,8 @@
 ## The problem
 
 The model checks the protocol, and the traces check cases that someone thought of. Neither runs the real controller against the
-real copies, and the model leaves out time, gateways, transfers, `force` and `recover`. All five bugs
-below were in code whose own tests passed.
+real copies, and the model leaves out time, gateways, transfers, `force` and `recover`. The five bugs below
+were in code whose own tests passed.
 
 ## Choices
 
@@ -67,7 +67,7 @@ needless, is in neither the model nor the code.
 
 ## Mutants
 
-`go run ./internal/sim/mutate -seeds 1000`, on the tree of 844a92f. Seeds run in parallel, so the one shown is an early one and
+`go run ./internal/sim/mutate -seeds 1000`, on bb59c33 with the changes of 3f7eb14 and 844a92f. Seeds run in parallel, so the one shown is an early one and
 not always the lowest. An empty cell means that nothing was caught there. The rows from `restart-promise` on are not rules of the
 model.
 
@@ -121,8 +121,7 @@ model.
 | recover-leap |  | TestTraces/recover |
 | member-boot |  | TestRacesWithALostDisk/c_briefly_meets_one_who_has_the_entry_that_it_acked |
 
-All 47 are caught, 33 of them by the simulator. `small-limits`, which must pass, passed 4,000 seeds before the lasting fault
-was widened.
+All 47 are caught, 33 of them by the simulator. `small-limits`, which must pass, passed its 1,000 seeds.
 
 On the first run nine survived everything: `marker-first`, `keep-copies`, `reach`, `apply-matched`, `promise-survives`,
 `lease-ends-at-seal`, `restart-promise`, `lease-margin` and `boot-plan`. The first eight got traces. The patch for `boot-plan` had

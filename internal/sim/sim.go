@@ -205,6 +205,4 @@ func (w *world) upTo(d time.Duration) time.Duration {
 	return time.Duration(w.rand.Int64N(int64(d) + 1))
 }
 
-func (w *world) anySite() cell.Site { return cell.Site(w.rand.IntN(cell.Sites)) }
-
 func pick[T any](w *world, from ...T) T { return from[w.rand.IntN(len(from))] }
