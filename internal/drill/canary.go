@@ -123,8 +123,10 @@ func (r *run) insist(all []*canary, call func(*canary) answer) {
 	}
 }
 
+// openCanaries goes through every gateway, which leaves connections open. A
+// thousand dials just after the first fault would hold up the load's own.
 func (r *run) openCanaries() {
-	r.insist(everyCell(r.working(cell.RoleGateway)[0]), func(c *canary) answer { return r.call(http.MethodPut, c.url(), r.info.Token, "") })
+	r.insist(everyCell(r.working(cell.RoleGateway)...), func(c *canary) answer { return r.call(http.MethodPut, c.url(), r.info.Token, "") })
 }
 
 func (r *run) balances(all []*canary) (balances [cell.Count]int) {
