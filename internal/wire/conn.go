@@ -14,7 +14,7 @@ const (
 	// maxInlineBytes bounds what a sender's own goroutine stops to encrypt.
 	maxInlineBytes = 32 << 10
 	// fullBytes is a write large enough that waiting for more would save little.
-	fullBytes = 8 << 10
+	fullBytes = 4 << 10
 )
 
 // conn is an authenticated connection. One goroutine reads it, and none is kept

@@ -12,6 +12,8 @@ const (
 	// syncInterval spaces syncs. Each costs about 100 µs of CPU, so this keeps a
 	// busy log near a twentieth of a core. A record that finds it idle does not wait.
 	syncInterval = 2 * time.Millisecond
+	// A batch of fullBytes has shared its sync widely, so the next waits half as long.
+	fullBytes = 12 << 10
 	// maxFreeBytes bounds the buffer that is kept for the next batch.
 	maxFreeBytes = 4 << 20
 )
@@ -29,7 +31,11 @@ func (l *Log) write() {
 		}
 		l.finish(b, file)
 		l.Synced(b.last)
-		if !b.closes {
+		switch {
+		case b.closes:
+		case len(b.buf) >= fullBytes:
+			time.Sleep(syncInterval/2 - time.Since(began))
+		default:
 			time.Sleep(syncInterval - time.Since(began))
 		}
 	}
