@@ -58,7 +58,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	defer stop()
 	s := &store{node: n, self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, started: make(chan struct{})}
 	// Most cores are left to the connections and to compaction: fewer workers take larger batches.
-	for range min(max(threads.Most/3, 1), maxWorkers) {
+	for range min((threads.Most+2)/3, maxWorkers) {
 		s.workers = append(s.workers, newWorker(s))
 	}
 	s.shedder = newShedder(len(s.workers))
