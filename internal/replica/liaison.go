@@ -134,14 +134,7 @@ func (l *Liaison) broadcast(m msg.Message) {
 func (l *Liaison) Step(from msg.Addr, m msg.Message) {
 	switch m := m.(type) {
 	case *msg.RouteQuery:
-		answer := &msg.Routes{}
-		for _, id := range m.Cells {
-			answer.Routes = append(answer.Routes, l.Route(id))
-		}
-		for id := 0; len(m.Cells) == 0 && id < cell.Count; id++ {
-			answer.Routes = append(answer.Routes, l.Route(cell.ID(id)))
-		}
-		l.send(from, answer)
+		l.send(from, AnswerQuery(m, l.Route))
 	case *msg.Records:
 		if len(m.Records) < cell.Count {
 			return
@@ -157,4 +150,16 @@ func (l *Liaison) Step(from msg.Addr, m msg.Message) {
 			l.send(from, newer)
 		}
 	}
+}
+
+// AnswerQuery answers a gateway's question from the routes that a store knows.
+func AnswerQuery(q *msg.RouteQuery, route func(cell.ID) cell.Route) *msg.Routes {
+	answer := &msg.Routes{}
+	for _, id := range q.Cells {
+		answer.Routes = append(answer.Routes, route(id))
+	}
+	for id := 0; len(q.Cells) == 0 && id < cell.Count; id++ {
+		answer.Routes = append(answer.Routes, route(cell.ID(id)))
+	}
+	return answer
 }

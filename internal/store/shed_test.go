@@ -180,6 +180,21 @@ func TestImpatientCallersArePacedAtOnce(t *testing.T) {
 	}
 }
 
+func TestPaceEndsAfterALongSlowdown(t *testing.T) {
+	m := newModel(2000)
+	m.run(time.Second, 0.8, 0)
+	for range 40 {
+		m.busyUntil = m.now + 450*time.Millisecond
+		m.run(452*time.Millisecond, 0.8, 0)
+	}
+	if m.shedder.store.gap() == 0 {
+		t.Fatal("a store that hardly ran gave no pace")
+	}
+	if m.run(20*time.Second, 0.8, 0); m.shedder.store.gap() != 0 {
+		t.Errorf("20 s after it recovered, its gap is still %v", m.shedder.store.gap())
+	}
+}
+
 func TestQueueBeforeTheInboxIsShed(t *testing.T) {
 	m := newModel(5)
 	m.unseen = 5 * targetWait

@@ -16,6 +16,9 @@ type spokesman struct {
 	vitals func() replica.Vitals
 	// news mirrors Liaison.HasNews, so that workers need not lock to see it.
 	news atomic.Bool
+	// routes mirrors Liaison.Route. Gateways ask by the thousand when cells are
+	// moving, and beats and workers must not queue for the lock behind them.
+	routes [cell.Count]atomic.Pointer[cell.Route]
 
 	mu      sync.Mutex
 	liaison *replica.Liaison
@@ -25,6 +28,7 @@ func (s *spokesman) learned(r cell.Record) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.liaison.Learned(r)
+	s.routes[r.Cell].Store(new(r.Route()))
 }
 
 func (s *spokesman) report(r msg.Report) {
@@ -35,9 +39,10 @@ func (s *spokesman) report(r msg.Report) {
 }
 
 func (s *spokesman) route(id cell.ID) cell.Route {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.liaison.Route(id)
+	if r := s.routes[id].Load(); r != nil {
+		return *r
+	}
+	return cell.Route{}
 }
 
 func (s *spokesman) step(from msg.Addr, m msg.Message) {

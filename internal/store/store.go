@@ -211,7 +211,7 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			}
 			s.spokesman.step(from, m)
 		case *msg.RouteQuery:
-			s.spokesman.step(from, m)
+			s.net.Send(from, replica.AnswerQuery(m, s.spokesman.route))
 		case *msg.SnapshotQuery, *msg.SnapshotPart:
 			s.backfill.Handle(from, m)
 		case *msg.Verify:

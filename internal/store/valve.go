@@ -19,8 +19,8 @@ const (
 	// still comes after floodIntervals.
 	floodBacklog, floodIntervals = time.Second, 3
 	// An overload is over when the pace has been raised so many times without
-	// bringing a queue back.
-	releaseAt = 1.75
+	// bringing a queue back, or after so many intervals without one.
+	releaseAt, releaseAfter = 1.75, 80
 
 	// gain is the part of an error that is corrected in one interval.
 	gain = 0.1
@@ -79,7 +79,7 @@ func (v *valve) steer(t tally, unseen time.Duration, senders int) {
 	if v.calm == 0 {
 		v.tight = v.portion
 	}
-	if v.portion == 0 || v.portion >= releaseAt*v.tight {
+	if v.portion == 0 || v.portion >= releaseAt*v.tight || v.calm >= releaseAfter {
 		v.portion = 0
 		v.published.Store(0)
 		return
