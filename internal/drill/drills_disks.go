@@ -120,7 +120,7 @@ var diskDrills = []Drill{
 			r.kill("a")
 			r.whole()
 			r.fillDisk(store("c"), 0)
-			r.reportedFull(store("c"))
+			r.awaitStore(store("c"), "full or dead", func(s admin.Store) bool { return s.Full || !s.Alive })
 			r.resumes()
 			r.sleep(10 * time.Second)
 			r.resumes()
@@ -221,16 +221,6 @@ func (r *run) flushOutDamage(name string) {
 		return nil
 	})
 	r.spoilt = false // There is no need to verify again at the end.
-}
-
-// reportedFull demands that status shows a store as full, or as having stopped.
-func (r *run) reportedFull(name string) {
-	r.awaitStatus(check.Bound, "status to show the full disk", func(s *admin.Status) error {
-		if !slices.ContainsFunc(s.Stores, func(s admin.Store) bool { return s.Name == name && (s.Full || !s.Alive) }) {
-			return errors.New("it does not")
-		}
-		return nil
-	})
 }
 
 // stampAs makes a node's empty folder that of its namesake in another cluster.

@@ -54,6 +54,7 @@ var operationDrills = []Drill{
 		script: func(r *run) {
 			r.shape.Stores = 2
 			r.up()
+			r.awaitStore("store-a2", "up", func(s admin.Store) bool { return s.Alive })
 			r.operate(failover.Request{Op: failover.OpAdd, Store: "store-a2"})
 			r.operate(failover.Request{Op: failover.OpDrain, Store: store("a")})
 			r.awaitStatus(0, "the drained store to be unused", eachCell(func(c admin.Cell) bool {

@@ -67,6 +67,16 @@ func (r *run) status() *admin.Status {
 	return r.awaitStatus(check.Bound, "a status", func(*admin.Status) error { return nil })
 }
 
+// awaitStore waits until status describes a store in some way.
+func (r *run) awaitStore(name, what string, test func(admin.Store) bool) {
+	r.awaitStatus(check.Bound, fmt.Sprintf("status to show %s as %s", name, what), func(s *admin.Status) error {
+		if !slices.ContainsFunc(s.Stores, func(s admin.Store) bool { return s.Name == name && test(s) }) {
+			return fmt.Errorf("it has %+v", s.Stores)
+		}
+		return nil
+	})
+}
+
 // eachCell makes a condition of a test that all cells must pass.
 func eachCell(test func(admin.Cell) bool) func(*admin.Status) error {
 	return func(s *admin.Status) error {
