@@ -3,8 +3,8 @@
 # leaves the configuration and the data alone.
 set -eu
 cd "$(dirname "$0")"
-[ -f cellgate ] || { echo "install: run this from an unpacked release; scripts/release makes one" >&2; exit 2; }
-[ "$(id -u)" = 0 ] || { echo "install: run this as root" >&2; exit 2; }
+[ -f cellgate ] || { echo "install.sh: run this from an unpacked release; scripts/release makes one" >&2; exit 2; }
+[ "$(id -u)" = 0 ] || { echo "install.sh: run this as root" >&2; exit 2; }
 
 id cellgate >/dev/null 2>&1 || useradd --system --user-group --home-dir /var/lib/cellgate --shell /usr/sbin/nologin cellgate
 install -d -o root -g cellgate -m 750 /etc/cellgate /etc/cellgate/certs
