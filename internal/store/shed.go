@@ -112,8 +112,10 @@ func (s *shedder) tick(now, unseen time.Duration) (busy bool) {
 		}
 		c.steer(t, unseen, senders)
 	}
-	if rest.arrived < all.arrived/2 {
-		unseen, rest.late = 0, min(rest.late, rest.refused) // The hot cells are the cause, so they alone pay.
+	if s.store.gap() == 0 && float64(all.arrived-rest.arrived) > s.hotShare*float64(all.arrived) {
+		// Reading a hot cell's requests delays the others' too. They pay only if
+		// their queue outlasts its being paced.
+		rest = tally{}
 	}
 	s.store.steer(rest, unseen, senders)
 	return all.arrived > 0

@@ -171,6 +171,14 @@ func TestHotCellIsShedAlone(t *testing.T) {
 	}
 }
 
+func TestHotCellPaysForTheWaitThatItCauses(t *testing.T) {
+	m := newModel(5)
+	m.unseen = 5 * targetWait
+	if got := m.run(2*time.Second, 0.3, 3); got.failed == 0 || got.failedCold > 0 {
+		t.Errorf("%d refused, %d of them in other cells", got.failed, got.failedCold)
+	}
+}
+
 func TestImpatientCallersArePacedAtOnce(t *testing.T) {
 	m := newModel(5)
 	m.timeout = 250 * time.Millisecond

@@ -18,9 +18,9 @@ const (
 	// Nor is there any waiting once floodBacklog of work is queued, and more
 	// still comes after floodIntervals.
 	floodBacklog, floodIntervals = time.Second, 3
-	// An overload is over when the pace has been raised so many times without
-	// bringing a queue back, or after so many intervals without one.
-	releaseAt, releaseAfter = 1.75, 80
+	// An overload is over when one gateway alone could send twice the capacity,
+	// or after so many intervals without a queue.
+	releasePortion, releaseAfter = 2, 80
 
 	// gain is the part of an error that is corrected in one interval.
 	gain = 0.1
@@ -44,8 +44,7 @@ type valve struct {
 	published atomic.Int64
 	// portion is the part of capacity that each gateway may use, or zero if there
 	// is no overload. It starts equal, and grows if some gateways use less.
-	// tight is what it was when there was last a queue.
-	portion, tight float64
+	portion float64
 	// capacity is what is known to be servable: lately it has been.
 	capacity float64
 	// standing is how many intervals the queue has stood, and calm how many it has not.
@@ -76,10 +75,7 @@ func (v *valve) steer(t tally, unseen time.Duration, senders int) {
 	if v.judge(t, wait > targetWait, backlog) && v.portion == 0 {
 		v.portion = 1 / float64(senders)
 	}
-	if v.calm == 0 {
-		v.tight = v.portion
-	}
-	if v.portion == 0 || v.portion >= releaseAt*v.tight || v.calm >= releaseAfter {
+	if v.portion == 0 || v.portion >= releasePortion || v.calm >= releaseAfter {
 		v.portion = 0
 		v.published.Store(0)
 		return
