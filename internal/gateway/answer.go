@@ -29,7 +29,7 @@ func newAnswer() *answer {
 }
 
 func (a *answer) release() {
-	if cap(a.wire) <= maxPooledBytes {
+	if max(cap(a.wire), cap(a.body)) <= maxPooledBytes {
 		answers.Put(a)
 	}
 }

@@ -23,12 +23,12 @@ const (
 	surplusConns = 256
 	// otherFiles is kept back from the limit on open files, for links to stores.
 	otherFiles = 1024
-	// A request is large past largeRequestBytes, and at most maxLargeRequests
-	// are in progress. So memory grows by kilobytes with each connection, not
-	// by maxBodyBytes.
+	// A request is large if its body may pass largeRequestBytes, and at most
+	// maxLargeRequests are in progress. So memory grows by kilobytes with each
+	// connection, not by maxBodyBytes.
 	largeRequestBytes = 32 << 10
 	maxLargeRequests  = 128
-	// lingerTimeout is how long a refused client may go on sending.
+	// lingerTimeout is how long a client may go on sending after its last answer.
 	lingerTimeout = time.Second
 	acceptPause   = 50 * time.Millisecond
 )
@@ -83,14 +83,10 @@ type conn struct {
 	// surplus says that the connection came past the limit.
 	surplus bool
 	answers chan route.Answer
-	// unanswered counts the bytes read since the last write.
-	unanswered int
-	// large says that it counts among the large requests, and turnedAway that
-	// there was no room there.
-	large      atomic.Bool
-	turnedAway bool
-	// linger says that the client may still be sending a refused request.
-	linger atomic.Bool
+	// large says that its request counts among the large ones.
+	large bool
+	// linger says that the client may still be sending.
+	linger bool
 	closed sync.Once
 }
 
@@ -103,43 +99,28 @@ func (c *conn) send(now time.Time, p []byte) error {
 	return err
 }
 
-func (c *conn) Read(p []byte) (int, error) {
-	switch room := largeRequestBytes - c.unanswered; {
-	case room > 0:
-		p = p[:min(len(p), room)]
-	case c.large.Load():
-	case c.listener.large.Add(1) <= maxLargeRequests:
-		c.large.Store(true)
-	default:
+// beginLarge counts the request among the large ones, if there is room.
+func (c *conn) beginLarge() bool {
+	if c.large = c.listener.large.Add(1) <= maxLargeRequests; !c.large {
 		c.listener.large.Add(-1)
-		c.turnedAway = true
-		return 0, errTooManyLarge
 	}
-	n, err := c.Conn.Read(p)
-	c.unanswered += n
-	return n, err
-}
-
-func (c *conn) Write(p []byte) (int, error) {
-	c.unanswered = 0
-	c.endLarge()
-	return c.Conn.Write(p)
+	return c.large
 }
 
 func (c *conn) endLarge() {
-	if c.large.CompareAndSwap(true, false) {
+	if c.large {
+		c.large = false
 		c.listener.large.Add(-1)
 	}
 }
 
-// Close first lets a refused client finish sending: closing on unread bytes
-// resets the connection, and the client would never see why it was refused.
+// Close first lets the client finish sending: closing on unread bytes resets the
+// connection, and the client might never see its last answer.
 func (c *conn) Close() (err error) {
 	c.closed.Do(func() {
-		if c.linger.Load() && c.CloseWrite() == nil && c.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
+		if c.linger && c.CloseWrite() == nil && c.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
 			_, _ = io.Copy(io.Discard, c.Conn) // However it ends, the close follows.
 		}
-		c.endLarge()
 		c.listener.open.Add(-1)
 		err = c.Conn.Close()
 	})

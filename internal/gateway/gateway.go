@@ -81,15 +81,9 @@ func newGateway(env environment, tcp net.Listener, o Options) *gateway {
 		Limits:   route.DefaultLimits,
 		Seed:     rand.Uint64(),
 		Send:     env.send,
-		Lasting:  Lasting,
+		Lasting:  wallet.Lasting,
 		Inquiry:  wallet.Inquiry,
 	})
 	clients := &listener{Listener: tcp, limit: int64(o.MaxConns)}
 	return &gateway{environment: env, options: o, clients: clients, driver: d, meters: newMeters(env.metrics, clients, d)}
-}
-
-// Lasting is route.Config.Lasting for the wallet.
-func Lasting(result []byte) bool {
-	var r wallet.Result
-	return r.Decode(result) == nil && r.Code.Final()
 }

@@ -22,8 +22,9 @@ type exchange struct {
 	// command and request are what it asks of a cell, if anything.
 	command wallet.Command
 	request route.Request
-	// head says that the answer has no body, and last that the connection then closes.
-	head, last, oldHTTP bool
+	// head says that the answer has no body, and last that the connection then
+	// closes. farewell says that the client asked for that, and has sent all it will.
+	head, last, farewell, oldHTTP bool
 	// failure is what to answer if the gateway itself fails.
 	failure *problem
 	made    *answer
@@ -41,12 +42,14 @@ func (x *exchange) answer() *answer {
 func (g *gateway) handle(c *conn, began time.Time) bool {
 	x := exchange{conn: c, failure: errInternal}
 	p := g.respondSafely(&x)
+	c.endLarge()
 	a := x.answer()
 	defer a.release()
 	if p != nil {
 		p.write(a)
 	}
-	if x.last = x.last || g.draining.Load(); x.last {
+	if x.last = x.last || x.farewell || g.draining.Load(); x.last {
+		c.linger = !x.farewell
 		a.header("Connection", "close")
 	} else if x.oldHTTP {
 		a.header("Connection", "keep-alive")
@@ -94,11 +97,11 @@ func (g *gateway) accept(x *exchange) (p *problem) {
 	defer req.ReleaseBody(smallBodyBytes)
 	h := &req.Header
 	err := g.read(x.conn, req)
-	x.head, x.last, x.oldHTTP = h.IsHead(), err != nil || x.conn.surplus || h.ConnectionClose(), !h.IsHTTP11()
+	x.head, x.last, x.oldHTTP = h.IsHead(), err != nil || x.conn.surplus, !h.IsHTTP11()
 	if err != nil {
-		x.conn.linger.Store(true)
-		return whyUnreadable(x.conn, h.ContentLength(), err)
+		return whyUnreadable(h.ContentLength(), err)
 	}
+	x.farewell = h.ConnectionClose()
 	path := splitPath(h.RequestURI())
 	if x.endpoint = path.find(h.Method()); x.conn.surplus {
 		return errOverloaded.because("this gateway has too many connections")

@@ -40,6 +40,7 @@ func (g *gateway) serve(ctx context.Context, secure *tls.Config) error {
 	})
 	select {
 	case err := <-ended:
+		g.draining.Store(true) // Or a busy client would keep the process alive.
 		return fmt.Errorf("accept clients: %w", err)
 	case <-ctx.Done():
 	}
@@ -72,7 +73,7 @@ func (g *gateway) serveConn(stopping context.Context, c *conn, secure *tls.Confi
 		if c.idle.Store(true); g.draining.Load() && stopping.Err() != nil {
 			hurry()
 		}
-		if _, err := c.reader.Peek(1); err != nil {
+		if !c.awaitRequest() {
 			return
 		}
 		c.idle.Store(false)
@@ -82,6 +83,18 @@ func (g *gateway) serveConn(stopping context.Context, c *conn, secure *tls.Confi
 			return
 		}
 		_ = c.SetReadDeadline(began.Add(idleTimeout))
+	}
+}
+
+// awaitRequest passes over line ends, which some clients send after a body. Taken
+// for the start of a request, they would earn an idle client a timeout's answer.
+func (c *conn) awaitRequest() bool {
+	for {
+		next, err := c.reader.Peek(1)
+		if err != nil || next[0] != '\r' && next[0] != '\n' {
+			return err == nil
+		}
+		_, _ = c.reader.Discard(1) // It is in the buffer.
 	}
 }
 
@@ -96,27 +109,38 @@ func (g *gateway) read(c *conn, req *fasthttp.Request) error {
 	if err := req.Header.Read(c.reader); err != nil {
 		return err
 	}
-	// Callers without a token may not take the room for large requests.
 	const chunked = -1
-	limit := maxBodyBytes
-	if n := req.Header.ContentLength(); (n > smallBodyBytes || n == chunked) && g.authorize(&req.Header, anyToken) != nil {
+	size, limit := req.Header.ContentLength(), maxBodyBytes
+	switch {
+	case size != chunked && size <= smallBodyBytes:
+	case g.authorize(&req.Header, anyToken) != nil:
+		// Callers without a token may not take the room for large requests.
 		limit = smallBodyBytes
+	case size == chunked || size > largeRequestBytes && size <= limit:
+		// The parser allocates what is announced, whether or not it comes.
+		if !c.beginLarge() {
+			return errTooManyLarge
+		}
 	}
-	if req.MayContinue() && req.Header.IsHTTP11() && req.Header.ContentLength() <= limit {
+	if req.MayContinue() && req.Header.IsHTTP11() && size <= limit {
 		if err := c.send(time.Now(), []byte("HTTP/1.1 100 Continue\r\n\r\n")); err != nil {
 			return err
 		}
 	}
 	const parseForms = false
-	return req.ContinueReadBody(c.reader, limit, parseForms)
+	err := req.ContinueReadBody(c.reader, limit, parseForms)
+	if c.large && len(req.Body()) <= largeRequestBytes {
+		c.endLarge()
+	}
+	return err
 }
 
 // whyUnreadable never quotes err, which may quote the request, token and all.
-func whyUnreadable(c *conn, bodyBytes int, err error) *problem {
+func whyUnreadable(bodyBytes int, err error) *problem {
 	_, longHeader := errors.AsType[*fasthttp.ErrSmallBuffer](err)
 	netErr, fromNet := errors.AsType[net.Error](err)
 	switch {
-	case c.turnedAway:
+	case errors.Is(err, errTooManyLarge):
 		return errOverloaded.because(errTooManyLarge.Error())
 	case longHeader:
 		return errLongHeader

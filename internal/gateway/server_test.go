@@ -57,9 +57,8 @@ func TestUnreadableRequests(t *testing.T) {
 	r.dial(t, r.head(maxBodyBytes+1)).answer().is(413, "too_large")
 	r.dial(t, r.head(8*maxBodyBytes)+padded(8*maxBodyBytes)).answer().is(413, "too_large")
 
-	chunked := strings.Replace(r.head(0), "Content-Length: 0", "Transfer-Encoding: chunked", 1)
-	r.dial(t, chunked+"c\r\n"+five+"\r\n0\r\n\r\n").answer().is(404)
-	r.dial(t, chunked+"100001\r\n").answer().is(413, "too_large")
+	r.dial(t, r.chunked()+"c\r\n"+five+"\r\n0\r\n\r\n").answer().is(404)
+	r.dial(t, r.chunked()+"100001\r\n").answer().is(413, "too_large")
 
 	r.dial(t, "GET /"+strings.Repeat("x", maxHeaderBytes)).answer().is(431, "too_large")
 	r.dial(t, "nonsense\r\n\r\n").answer().is(400, "invalid_request")
@@ -104,6 +103,72 @@ func TestLargeRequestsShareABudget(t *testing.T) {
 		c.Close()
 	}
 	eventually(t, "the budget is free", func() bool { return r.clients.large.Load() == 0 })
+}
+
+// chunked starts a deposit whose body comes in chunks.
+func (r *rig) chunked() string {
+	return strings.Replace(r.head(0), "Content-Length: 0", "Transfer-Encoding: chunked", 1)
+}
+
+func TestAnnouncedBodiesCountAsLarge(t *testing.T) {
+	r := newRig(t, Options{})
+	r.move(6, cell.Isolated, false)
+	small := r.dial(t, r.chunked()+"c\r\n"+five+"\r\n0\r\n\r\n")
+	r.awaitWaiting(t, 1)
+	if n := r.clients.large.Load(); n != 0 {
+		t.Errorf("a small body in chunks is held as %d large requests", n)
+	}
+	sized, chunks := r.dial(t, r.head(maxBodyBytes)), r.dial(t, r.chunked()+"fffff\r\n")
+	eventually(t, "both count", func() bool { return r.clients.large.Load() == 2 })
+	_, _ = sized.Close(), chunks.Close()
+	eventually(t, "neither counts", func() bool { return r.clients.large.Load() == 0 })
+	r.move(9, cell.Open, false)
+	small.answer().is(404)
+}
+
+// A proxy in front must agree with the gateway on where each request ends.
+func TestABodyIsNeverTakenForARequest(t *testing.T) {
+	r := newRig(t, Options{})
+	const inner = "GET /v1/cells HTTP/1.1\r\nHost: x\r\n\r\n"
+	sized := fmt.Sprintf("Content-Length: %d\r\n", len(inner))
+	chunks := fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(inner), inner)
+	for _, request := range []string{
+		"GET /healthz HTTP/1.1\r\nHost: x\r\n" + sized + "\r\n" + inner,
+		"HEAD /healthz HTTP/1.1\r\nHost: x\r\n" + sized + "\r\n" + inner,
+		"GET /healthz HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n" + chunks,
+		"GET /healthz HTTP/1.1\r\nHost: x\r\nContent-Length: 4\r\nTransfer-Encoding: chunked\r\n\r\n" + chunks,
+		"GET /healthz HTTP/1.1\r\nHost: x\r\nContent-Length: 0\r\n" + sized + "\r\n" + inner,
+		"GET /healthz HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: gzip\r\n\r\n" + inner,
+	} {
+		got := string(must(io.ReadAll(r.dial(t, request+"GET /healthz HTTP/1.0\r\n\r\n"))))
+		if !strings.HasPrefix(got, "HTTP/1.1 ") || strings.Contains(got, "HTTP/1.1 401") {
+			t.Errorf("%q got %q", request, got)
+		}
+	}
+}
+
+func TestLineEndAfterABodyStartsNoRequest(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.dial(t, r.head(len(five))+five+"\r\n")
+	c.answer().is(404)
+	r.stop()
+	if rest, err := io.ReadAll(c.reader); len(rest) > 0 || err != nil {
+		t.Errorf("an idle client got %q, %v", rest, err)
+	}
+}
+
+func TestLastAnswerOutlastsAPipelinedRequest(t *testing.T) {
+	r := newRig(t, Options{})
+	r.move(6, cell.Isolated, false)
+	c := r.dial(t, r.head(len(five))+five)
+	r.awaitWaiting(t, 1)
+	c.send(healthz)
+	r.draining.Store(true)
+	r.move(9, cell.Open, false)
+	c.answer().is(404)
+	if rest, err := io.ReadAll(c.reader); len(rest) > 0 || err != nil {
+		t.Errorf("after the last answer came %q, %v; want a clean close", rest, err)
+	}
 }
 
 func TestConnectionsPastTheLimitAreRefused(t *testing.T) {

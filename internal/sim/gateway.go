@@ -29,11 +29,7 @@ func (w *world) addGateway(id cell.Node) {
 func (g *gatewayHost) boot() {
 	g.router = route.New(g.clock(), route.Config{
 		Topology: g.w.topology, Site: g.Site, Limits: route.DefaultLimits, Seed: g.w.rand.Uint64(), Send: g.send,
-		Inquiry: wallet.Inquiry,
-		Lasting: func(result []byte) bool {
-			var r wallet.Result
-			return r.Decode(result) == nil && r.Code.Final()
-		},
+		Lasting: wallet.Lasting, Inquiry: wallet.Inquiry,
 	})
 }
 

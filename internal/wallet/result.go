@@ -35,6 +35,12 @@ func (c Code) String() string {
 // still in flight may yet take effect.
 func (c Code) Final() bool { return c != AccountNotFound && c != Overloaded && c != KeyUnused }
 
+// Lasting reports whether an encoded Result has a Final code.
+func Lasting(result []byte) bool {
+	var r Result
+	return r.Decode(result) == nil && r.Code.Final()
+}
+
 // Kind is the reason for an Entry. The numbers are stored, so add new ones at the end.
 type Kind uint8
 
