@@ -112,9 +112,9 @@ func (s *shedder) tick(now, unseen time.Duration) (busy bool) {
 		}
 		c.steer(t, unseen, senders)
 	}
-	if s.store.gap() == 0 && float64(all.arrived-rest.arrived) > s.hotShare*float64(all.arrived) {
+	if s.store.gap() == 0 && rest.arrived < all.arrived*2/3 && rest.queued <= rest.taken {
 		// Reading a hot cell's requests delays the others' too. They pay only if
-		// their queue outlasts its being paced.
+		// they pile up themselves, or if their wait outlasts its being paced.
 		rest = tally{}
 	}
 	s.store.steer(rest, unseen, senders)

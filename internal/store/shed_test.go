@@ -179,6 +179,14 @@ func TestHotCellPaysForTheWaitThatItCauses(t *testing.T) {
 	}
 }
 
+func TestHotCellDoesNotHideAnOverloadOfTheRest(t *testing.T) {
+	m := newModel(5)
+	m.shedder = newShedder(maxWorkers)
+	if m.run(5*time.Second, 2, 2); m.shedder.store.gap() == 0 {
+		t.Error("the store gave no pace")
+	}
+}
+
 func TestImpatientCallersArePacedAtOnce(t *testing.T) {
 	m := newModel(5)
 	m.timeout = 250 * time.Millisecond
