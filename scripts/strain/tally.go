@@ -1,0 +1,93 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/check"
+	"github.com/ferrowise/cellgate/internal/history"
+	"github.com/ferrowise/cellgate/internal/lab"
+	"github.com/ferrowise/cellgate/internal/load"
+)
+
+// second counts the attempts that ended in one second, outside the cut site.
+type second struct {
+	codes [history.OutcomeUnknown + 1]int
+	// bystanders counts the failures in cells that were neither stopped nor hot.
+	attempts, served, bystanders, late int
+	// latencies are those of the attempts that were served.
+	latencies []time.Duration
+}
+
+// tally reads the record into one entry for each whole second.
+func (r *run) tally(o load.Options) ([]second, error) {
+	seconds := make([]second, o.Duration/time.Second)
+	for id := range cell.Count {
+		c, err := history.ReadCell(o.Dir, cell.ID(id))
+		if err != nil {
+			return nil, err
+		}
+		for _, a := range c.Attempts {
+			lost := c.Sites[a.From] == r.cut.site && r.cut.covers(a.Received)
+			if i := int(a.Received / time.Second); i < len(seconds) && a.Op != history.Notice && !lost {
+				seconds[i].add(&a, r.cut.stopped[id] || r.hot && c.ID == history.Users.Account(0).Cell())
+			}
+		}
+	}
+	return seconds, nil
+}
+
+func (c *cut) covers(at time.Duration) bool {
+	return at >= c.at && (c.until == 0 || at < c.until+check.Rejoin)
+}
+
+func (s *second) add(a *history.Attempt, involved bool) {
+	s.attempts++
+	s.codes[a.Code]++
+	if load.Late(a) {
+		s.late++
+	}
+	switch {
+	case a.Code.Served():
+		s.served++
+		s.latencies = append(s.latencies, a.Received-a.Sent)
+	case a.Code.Failed() && !involved:
+		s.bystanders++
+	}
+}
+
+func (s *second) percentile(p int) int64 {
+	if len(s.latencies) == 0 {
+		return 0
+	}
+	slices.Sort(s.latencies)
+	return s.latencies[len(s.latencies)*p/100].Milliseconds()
+}
+
+func (r *run) printTraffic(o load.Options) error {
+	seconds, err := r.tally(o)
+	if err != nil {
+		return err
+	}
+	fmt.Println("  s offered served    429    503    504 other bystand  late   p50   p99 |  lag unprot unsettled spread rss | store cpu%/pace in ms")
+	for i, s := range seconds[:min(len(seconds), max(len(r.samples)-1, 0))] {
+		before, now := r.samples[i], r.samples[i+1]
+		fmt.Printf("%3d %7d %6d %6d %6d %6d %5d %7d %5d %5d %5d | %4d %6d %6d %6.0f %6d |", i, s.attempts, s.served,
+			s.codes[history.Overloaded], s.codes[history.CellUnavailable], s.codes[history.OutcomeUnknown],
+			s.codes[history.Dropped]+s.codes[history.Unsent]+s.codes[history.NoAnswer], s.bystanders, s.late, s.percentile(50), s.percentile(99),
+			now.lagMillis, now.unprotected, now.unsettled, now.spreadMillis, now.storeRSS>>20)
+		for _, n := range r.info.Nodes {
+			if isStore(n) {
+				fmt.Printf(" %3.0f/%-4.1f", 100*(now.cpu[n.Name]-before.cpu[n.Name]), 1000*now.pace[n.Name])
+			}
+		}
+		fmt.Println()
+	}
+	return nil
+}
+
+func isStore(n lab.Node) bool { return n.Role == cell.RoleStore }
