@@ -22,6 +22,10 @@ const (
 	// or after so many intervals without a queue.
 	releasePortion, releaseAfter = 2, 80
 
+	// fewRequests in an interval are too few to keep a store busy. If they wait, it
+	// is for a core that something else has, and no pace would shorten that.
+	fewRequests = 64
+
 	// gain is the part of an error that is corrected in one interval.
 	gain = 0.1
 	// A wait's excess over targetWait is worked off in about drainTime, with at
@@ -63,6 +67,9 @@ func (v *valve) steer(t tally, unseen time.Duration, senders int) {
 		wait = unseen + t.waited/time.Duration(t.taken)
 	} else if t.queued > 0 {
 		return // A pause says nothing about the load.
+	}
+	if t.taken+t.queued < fewRequests {
+		wait = 0 // Or capacity would follow its own pace down to nothing.
 	}
 	// A refusal is taken to cost half as much as an answer.
 	done := float64(t.taken) - float64(t.refused)/2

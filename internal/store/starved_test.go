@@ -1,0 +1,26 @@
+package store
+
+import (
+	"testing"
+	"time"
+)
+
+// A store that shares its cores waits however little it is sent.
+func TestStarvedStoreGoesOnServing(t *testing.T) {
+	const (
+		period = 30 * time.Second
+		// leastServed is four fifths of fewRequests in each interval.
+		leastServed = int(period/shedInterval) * fewRequests * 4 / 5
+	)
+	for _, wait := range []time.Duration{2 * targetWait, 5 * targetWait, 16 * targetWait} {
+		m := newModel(5)
+		m.unseen = wait
+		if light := m.run(period, 0.1, 0); light.failed > 0 {
+			t.Errorf("with waits of %v, %d requests of a light load were refused", wait, light.failed)
+		}
+		m.run(period, 0.5, 0)
+		if heavy := m.run(period, 0.5, 0); heavy.served < leastServed {
+			t.Errorf("with waits of %v, only %d requests of a heavy load were served in %v", wait, heavy.served, period)
+		}
+	}
+}
