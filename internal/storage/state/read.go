@@ -3,12 +3,9 @@ package state
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/ferrowise/cellgate/internal/cell"
 )
 
 // firstKey is the least key that is not the engine's own.
@@ -102,16 +99,6 @@ func (s *State) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 	return nil
 }
 
-// readFailed stops the store unless the error is damage. The caller will erase
-// the copy, and a shortage of files or memory would have it erase them all.
-func (s *State) readFailed(err error) error {
-	err = fmt.Errorf("read the state of cell %d: %w", s.name.cell, err)
-	if !isDamage(asDamage(err)) {
-		s.folder.fail(err)
-	}
-	return err
-}
-
 // iterate opens an iterator over [from, to), or returns nil if that is empty.
 func iterate(r pebble.Reader, from, to []byte) (*pebble.Iterator, error) {
 	if bytes.Compare(from, firstKey) < 0 {
@@ -169,70 +156,4 @@ func skip(cursors []cursor, key []byte) []cursor {
 		}
 	}
 	return slices.DeleteFunc(cursors, cursor.ended)
-}
-
-// View is a state as it was at one entry, whatever happens to the copy later. It
-// is a kv.Reader for one goroutine at a time.
-type View struct {
-	state    *State
-	snapshot *pebble.Snapshot
-	applied  cell.Mark
-}
-
-// View returns a cell's state at no earlier an entry than was applied before the
-// call. It waits for a flush. The caller closes it.
-func (f *Folder) View(id cell.ID) (*View, error) {
-	s, err := f.useFlushed(id)
-	if err != nil {
-		return nil, err
-	}
-	v := &View{state: s, snapshot: s.database().NewSnapshot()}
-	if v.applied, err = readMark(v.snapshot); err != nil {
-		return nil, errors.Join(err, v.Close())
-	}
-	return v, nil
-}
-
-// Applied is the last entry whose changes are in the view.
-func (v *View) Applied() cell.Mark { return v.applied }
-
-// Get implements kv.Reader.
-func (v *View) Get(key []byte) ([]byte, error) {
-	value, err := get(v.snapshot, key)
-	return value, v.noteDamage(err)
-}
-
-// Scan implements kv.Reader.
-func (v *View) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	it, err := iterate(v.snapshot, from, to)
-	if err == nil {
-		err = scan(nil, it, visit)
-	}
-	return v.noteDamage(err)
-}
-
-// noteDamage has the copy refilled if a read met damage. A view reads far sooner
-// than the scrubber, and until then the copy would pass for a good one.
-func (v *View) noteDamage(err error) error {
-	if err != nil && isDamage(asDamage(err)) {
-		v.state.report(asDamage(err))
-	}
-	return err
-}
-
-// Close releases the view.
-func (v *View) Close() error {
-	defer v.state.users.Done()
-	return v.snapshot.Close()
-}
-
-func get(r pebble.Reader, key []byte) ([]byte, error) {
-	value, closer, err := r.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	return bytes.Clone(value), closer.Close()
 }

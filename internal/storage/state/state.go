@@ -120,18 +120,3 @@ func (s *State) database() *pebble.DB {
 	defer s.mu.Unlock()
 	return s.mu.db
 }
-
-// spoil stops all writing to the state, and reports whether that is news.
-func (s *State) spoil(err error) bool { return s.damage.CompareAndSwap(nil, &err) }
-
-// report handles an error from work in the background. Damage costs this copy
-// alone; any other error is a failed write, which stops the store.
-func (s *State) report(err error) {
-	switch news := s.spoil(err); {
-	case !news:
-	case !isDamage(err):
-		s.folder.fail(fmt.Errorf("write the state of cell %d: %w", s.name.cell, err))
-	case s.folder.Current(s.name.cell) == s:
-		s.folder.Damaged(s.name.cell, err)
-	}
-}

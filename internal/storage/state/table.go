@@ -1,0 +1,103 @@
+package state
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// tableBytes is the same on every level, and small: a table has one filter
+	// block, which a lookup must read whole if it has left the cache.
+	tableBytes       = 8 << 20
+	filterBitsPerKey = 10
+	flushLevel       = 0
+	bottomLevel      = 6
+	// tableFormat goes with the FormatMajorVersion in options.
+	tableFormat = sstable.TableFormatPebblev6
+)
+
+// tableOptions returns the settings that decide what is in a table.
+func tableOptions() *pebble.Options {
+	o := &pebble.Options{FormatMajorVersion: pebble.FormatTableFormatV6}
+	for level := range o.Levels {
+		o.Levels[level].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
+		o.Levels[level].IndexBlockSize = 32 << 10
+		o.TargetFileSizes[level] = tableBytes
+	}
+	compression := pebble.DBCompressionFastest
+	// A flushed table is soon rewritten, and much read until then.
+	compression.Levels[flushLevel] = sstable.NoCompression
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
+	return o
+}
+
+// tableWriter writes rising keys to as many tables as they need.
+type tableWriter struct {
+	fs      vfs.FS
+	dir     string
+	options sstable.WriterOptions
+	table   *sstable.Writer
+	bytes   int
+	paths   []string
+}
+
+func (w *tableWriter) put(key, value []byte) error {
+	if w.bytes >= tableBytes {
+		if err := w.finish(); err != nil {
+			return err
+		}
+	}
+	if w.table == nil {
+		path := w.fs.PathJoin(w.dir, fmt.Sprintf("incoming-%d", len(w.paths)))
+		file, err := w.fs.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		w.paths = append(w.paths, path)
+		w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), w.options)
+	}
+	w.bytes += len(key) + len(value)
+	if len(value) == 0 {
+		return w.table.Delete(key)
+	}
+	return w.table.Set(key, value)
+}
+
+// finish syncs and closes the table being written.
+func (w *tableWriter) finish() error {
+	table := w.table
+	if table == nil {
+		return nil
+	}
+	w.table, w.bytes = nil, 0
+	return table.Close()
+}
+
+// checkTable verifies the checksum of every block in a table, past the cache.
+func (f *Folder) checkTable(path string) error {
+	file, err := f.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	var closer io.Closer = file
+	defer func() { _ = closer.Close() }() // It was only read.
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return err
+	}
+	table, err := sstable.NewReader(f.ctx, readable, f.tables.MakeReaderOptions())
+	if err == nil {
+		closer = table
+		err = table.ValidateBlockChecksums()
+	}
+	if err != nil {
+		return fmt.Errorf("check %s: %w", path, asDamage(err))
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+)
+
+// View is a state as it was at one entry, whatever happens to the copy later. It
+// is a kv.Reader for one goroutine at a time.
+type View struct {
+	state    *State
+	snapshot *pebble.Snapshot
+	applied  cell.Mark
+}
+
+// View returns a cell's state at no earlier an entry than was applied before the
+// call. It waits for a flush. The caller closes it.
+func (f *Folder) View(id cell.ID) (*View, error) {
+	s, err := f.useFlushed(id)
+	if err != nil {
+		return nil, err
+	}
+	v := &View{state: s, snapshot: s.database().NewSnapshot()}
+	if v.applied, err = readMark(v.snapshot); err != nil {
+		return nil, errors.Join(err, v.Close())
+	}
+	return v, nil
+}
+
+// Applied is the last entry whose changes are in the view.
+func (v *View) Applied() cell.Mark { return v.applied }
+
+// Get implements kv.Reader.
+func (v *View) Get(key []byte) ([]byte, error) {
+	value, err := get(v.snapshot, key)
+	return value, v.noteDamage(err)
+}
+
+// Scan implements kv.Reader.
+func (v *View) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	it, err := iterate(v.snapshot, from, to)
+	if err == nil {
+		err = scan(nil, it, visit)
+	}
+	return v.noteDamage(err)
+}
+
+// noteDamage has the copy refilled if a read met damage. A view reads far sooner
+// than the scrubber, and until then the copy would pass for a good one.
+func (v *View) noteDamage(err error) error {
+	if err != nil && isDamage(asDamage(err)) {
+		v.state.report(asDamage(err))
+	}
+	return err
+}
+
+// Close releases the view.
+func (v *View) Close() error {
+	defer v.state.users.Done()
+	return v.snapshot.Close()
+}
+
+func get(r pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := r.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return bytes.Clone(value), closer.Close()
+}
