@@ -3,6 +3,7 @@
 package cell
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
@@ -32,8 +33,14 @@ type Mark struct {
 }
 
 // Less orders marks by epoch, then by position.
-func (m Mark) Less(o Mark) bool {
-	return m.Epoch < o.Epoch || m.Epoch == o.Epoch && m.Position < o.Position
+func (m Mark) Less(o Mark) bool { return m.Compare(o) < 0 }
+
+// Compare gives the order of Less in the form that package slices takes.
+func (m Mark) Compare(o Mark) int {
+	if m.Epoch != o.Epoch {
+		return cmp.Compare(m.Epoch, o.Epoch)
+	}
+	return cmp.Compare(m.Position, o.Position)
 }
 
 func (m Mark) String() string { return fmt.Sprintf("%d/%d", m.Epoch, m.Position) }

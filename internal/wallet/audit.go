@@ -236,7 +236,7 @@ func (a *auditor) finish() {
 	for _, id := range slices.Sorted(maps.Keys(a.accounts)) {
 		a.Problems.add("account %q has no ledger", id)
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(a.outbox), compareMarks) {
+	for _, id := range slices.SortedFunc(maps.Keys(a.outbox), cell.Mark.Compare) {
 		a.Problems.add("message %v has no debit", id)
 	}
 	if a.keys != 0 || a.returns != 0 {

@@ -42,7 +42,7 @@ func (o *outbox) push(m message) {
 // take removes a message, if it is still there.
 func (o *outbox) take(to cell.ID, id cell.Mark) (message, bool) {
 	q := o.queues[to]
-	i, found := slices.BinarySearchFunc(q, id, func(m message, id cell.Mark) int { return compareMarks(m.id, id) })
+	i, found := slices.BinarySearchFunc(q, id, func(m message, id cell.Mark) int { return m.id.Compare(id) })
 	if !found {
 		return message{}, false
 	}
@@ -71,14 +71,4 @@ func (o *outbox) heads(yield func(cell.ID, cell.Mark) bool) {
 			}
 		}
 	}
-}
-
-func compareMarks(a, b cell.Mark) int {
-	switch {
-	case a.Less(b):
-		return -1
-	case b.Less(a):
-		return 1
-	}
-	return 0
 }
