@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/clock"
 	"github.com/ferrowise/cellgate/internal/msg"
 )
@@ -46,6 +47,26 @@ func TestInboxIsBoundedAndRecovers(t *testing.T) {
 	}
 	if in.requestBytes != 0 {
 		t.Errorf("an empty inbox counts %d bytes", in.requestBytes)
+	}
+}
+
+func TestPeersAreBoundedInBytes(t *testing.T) {
+	var in inbox
+	mebibyte := make([]byte, 1<<20)
+	for range 2 {
+		for _, m := range []msg.Message{&msg.Append{Entries: []cell.Entry{{Changes: mebibyte}}}, &msg.Parcel{Body: mebibyte}} {
+			n := 0
+			for in.put(arrival{m: m}) {
+				n++
+			}
+			if n != maxPeerBytes>>20 {
+				t.Errorf("queued %d MiB of %T, want %d", n, m, maxPeerBytes>>20)
+			}
+		}
+		if !in.put(arrival{m: &msg.Append{}}) || !in.put(arrival{m: &msg.Records{}}) {
+			t.Error("entries left no room for a probe or for records")
+		}
+		in.take(nil, batchRequests)
 	}
 }
 

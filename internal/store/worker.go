@@ -12,7 +12,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/replica"
-	"github.com/ferrowise/cellgate/internal/wallet"
 )
 
 // worker is one goroutine that drives a share of the store's copies, and is
@@ -107,7 +106,7 @@ func (w *worker) Route(id cell.ID) cell.Route { return w.spokesman.route(id) }
 
 // OpenMachine implements replica.Host.
 func (w *worker) OpenMachine(id cell.ID, state kv.Reader) (replica.Machine, error) {
-	return wallet.Open(id, state)
+	return openMachine(id, state, w.node.Log)
 }
 
 // Fetch implements replica.Host.

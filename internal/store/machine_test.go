@@ -1,0 +1,37 @@
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/internal/wallet"
+)
+
+// garbled has an unusable record under every key.
+type garbled struct{ kv.Reader }
+
+func (garbled) Get([]byte) ([]byte, error) { return []byte{0xff}, nil }
+
+func TestARefusedReadIsLoggedOnce(t *testing.T) {
+	var log strings.Builder
+	read := wallet.Command{Op: wallet.OpAccount, Account: "ada"}
+	m, err := openMachine(read.Cell(), kv.Memory{}, slog.New(slog.NewTextHandler(&log, nil)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := m.Query(kv.Memory{}, read.Encode(nil)); err != nil || log.Len() > 0 {
+		t.Errorf("a good read gave %v, and logged %q", err, &log)
+	}
+	for range 2 {
+		if _, err := m.Query(garbled{}, read.Encode(nil)); !errors.Is(err, replica.ErrMachine) {
+			t.Errorf("a read of a bad record gave %v", err)
+		}
+	}
+	if strings.Count(log.String(), "level=ERROR") != 1 {
+		t.Errorf("logged %q, want one error", &log)
+	}
+}
