@@ -17,7 +17,7 @@ func benchCommand() *cobra.Command {
 		Example: "  cellgate bench --users 1000000 --rate 20000 --cut each\n" +
 			"  cellgate bench --workload peers --rate 150000 --cut none\n" +
 			"  cellgate bench --users 10000 --rate 500 --probe-every 1s   # on two cores",
-		Args: labArgs(cobra.NoArgs),
+		Args: cobra.NoArgs,
 	}
 	var options bench.Options
 	shape, output, flags := addLabShape(cmd), addReportOutput(cmd), cmd.Flags()

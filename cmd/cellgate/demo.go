@@ -19,7 +19,7 @@ func demoCommand() *cobra.Command {
 		Long: "Starts five sites in a temporary folder, sends wallet traffic, cuts a site off, heals it, and checks\n" +
 			"every answer. It takes about a minute, and cleans up after itself, on Ctrl-C too.",
 		Example: "  cellgate demo\n  cellgate demo --site a\n  cellgate demo --stay    # then cut and heal sites from the web page",
-		Args:    labArgs(cobra.NoArgs),
+		Args:    cobra.NoArgs,
 	}
 	site := cmd.Flags().String("site", "c", "the `site` to cut off, a to e")
 	stay := cmd.Flags().Bool("stay", false, "stay up after the verdict, until Ctrl-C, and let the web page cut and heal sites")

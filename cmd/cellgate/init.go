@@ -55,7 +55,7 @@ func initCommand() *cobra.Command {
 				return err
 			}
 			changes.RotateTokens, changes.RetireTokens = tokenKinds(rotate), tokenKinds(retire)
-			cfg, err := config.Update(spec, out, changes)
+			cfg, err := config.Init(spec, out, changes)
 			if err != nil {
 				return err
 			}

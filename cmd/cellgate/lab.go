@@ -35,16 +35,6 @@ func labCommand() *cobra.Command {
 	return cmd
 }
 
-// labArgs makes a wrong number of arguments a usage error.
-func labArgs(check cobra.PositionalArgs) cobra.PositionalArgs {
-	return func(cmd *cobra.Command, args []string) error {
-		if err := check(cmd, args); err != nil {
-			return exitError{exitUsage, fmt.Errorf("%w; usage: %s", err, cmd.UseLine())}
-		}
-		return nil
-	}
-}
-
 // labError makes a wrong argument a usage error.
 func labError(err error) error {
 	if errors.Is(err, lab.ErrInvalid) {
@@ -57,7 +47,7 @@ var errNoLabDir = exitError{exitUsage, errors.New("name the lab's folder with --
 
 // onLab completes a command that acts on an existing lab.
 func (c *labCommands) onLab(cmd *cobra.Command, args cobra.PositionalArgs, run func(*lab.Lab, []string) error) *cobra.Command {
-	cmd.Args = labArgs(args)
+	cmd.Args = args
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if c.dir == "" {
 			return errNoLabDir
@@ -113,7 +103,7 @@ func (c *labCommands) up() *cobra.Command {
 		Long: "Starts whatever is down, wakes whatever is paused and heals the network. Returns when every cell serves,\n" +
 			"and leaves the lab running. A flag that is left out keeps the value that the lab has.",
 		Example: "  cellgate lab up --dir /tmp/lab\n  cellgate lab up --dir /tmp/big --stores 2 --gateways 400 --delay-scale 2",
-		Args:    labArgs(cobra.NoArgs),
+		Args:    cobra.NoArgs,
 	}
 	shape := addLabShape(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -23,7 +23,7 @@ func (c *labCommands) seed() *cobra.Command {
 			"cluster: run it for every store, with the same --users, --entries and --seed, before any node starts.",
 		Example: "  cellgate lab seed --users 1000000 --entries 10000000 --dir /tmp/lab && cellgate lab up --dir /tmp/lab\n" +
 			"  cellgate lab seed --users 40000000 --entries 400000000 --config cluster.yaml --name a-store-1",
-		Args: labArgs(cobra.NoArgs),
+		Args: cobra.NoArgs,
 	}
 	var (
 		history lab.History

@@ -27,7 +27,7 @@ func loadCommand() *cobra.Command {
 			"It moves money, so it is for test clusters. Ctrl-C ends it early with a whole record.",
 		Example: "  cellgate load --dir /tmp/lab --record /tmp/record --users 100000 --rate 5000 --duration 1m\n" +
 			"  cellgate load --config cluster.yaml --record record --rate 150000 --client 3/20 --start 2027-01-05T12:00:00Z",
-		Args: labArgs(cobra.NoArgs),
+		Args: cobra.NoArgs,
 	}
 	var (
 		options       load.Options

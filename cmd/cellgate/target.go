@@ -71,7 +71,7 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 		if name == "" {
 			return exitError{exitUsage, errors.New("say which node this is with --name NAME")}
 		}
-		n, err := node.StartWith(cmd.Context(), path, name, role, options)
+		n, err := node.Start(cmd.Context(), path, name, role, options)
 		if err != nil {
 			return err
 		}

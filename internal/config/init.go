@@ -28,11 +28,8 @@ type Changes struct {
 
 // Init writes a cluster's configuration, certificates and tokens to dir. If dir
 // has a cluster already, Init keeps its id, authority, tokens, node ids and
-// ports, and every certificate that still fits.
-func Init(spec *Spec, dir string) (*Cluster, error) { return Update(spec, dir, Changes{}) }
-
-// Update is Init with changes of keys.
-func Update(spec *Spec, dir string, changes Changes) (*Cluster, error) {
+// ports, and every certificate that still fits, but for what changes asks.
+func Init(spec *Spec, dir string, changes Changes) (*Cluster, error) {
 	if err := errors.Join(spec.check(), changes.check()); err != nil {
 		return nil, err
 	}

@@ -41,7 +41,7 @@ func filesIn(t *testing.T, dir string) map[string]string {
 
 func TestInit(t *testing.T) {
 	dir := t.TempDir()
-	c := must(Init(must(specOf(sample)), dir))
+	c := must(Init(must(specOf(sample)), dir, Changes{}))
 	if got := fmt.Sprint(len(c.Topology().Members()), len(c.Topology().Stores()), len(c.Gateways())); got != "5 10 9" {
 		t.Errorf("members, stores and gateways: %s", got)
 	}
@@ -74,21 +74,21 @@ func TestInit(t *testing.T) {
 	}
 
 	before := filesIn(t, dir)
-	if must(Init(must(specOf(sample)), dir)); !maps.Equal(before, filesIn(t, dir)) {
+	if must(Init(must(specOf(sample)), dir, Changes{})); !maps.Equal(before, filesIn(t, dir)) {
 		t.Error("a second run changed the files")
 	}
 }
 
 func TestRerunKeepsWhatNodesDependOn(t *testing.T) {
 	dir := t.TempDir()
-	first := must(Init(must(specOf(sample)), dir))
+	first := must(Init(must(specOf(sample)), dir, Changes{}))
 	text := edited(t, sample,
 		"controller: 10.0.2.1", "controller: 10.0.2.9", // Replaced.
 		"[10.0.1.2, 10.0.1.3]", "[10.0.1.9, 10.0.1.3]", // One removed, one added before the other.
 		"[10.0.3.2,", "[{host: 10.0.3.9, name: c-store-1},", // Moved with its disk.
 		"count: 2}", "count: 1}") // The highest id removed.
-	must(Init(must(specOf(text)), dir))
-	c := must(Init(must(specOf(edited(t, text, "[10.0.4.2,", "[10.0.4.9, 10.0.4.2,"))), dir))
+	must(Init(must(specOf(text)), dir, Changes{}))
+	c := must(Init(must(specOf(edited(t, text, "[10.0.4.2,", "[10.0.4.9, 10.0.4.2,"))), dir, Changes{}))
 
 	for _, name := range []string{"a-store-2", "d-store-1", "e-gateway-1", "a-gateway-1.3"} {
 		if got, want := named(t, c, name), named(t, first, name); got != want {
@@ -113,7 +113,7 @@ func TestRerunKeepsWhatNodesDependOn(t *testing.T) {
 		{"10.0.1.3", "{host: 10.0.1.3, name: b-store-1}", `:6: "b-store-1" is a store of site "b"`},
 		{"10.0.1.3", "{host: 10.0.1.3, name: other}", `:6: this store is named "a-store-2"`},
 	} {
-		_, err := Init(must(specOf(edited(t, text, tc[0], tc[1]))), dir)
+		_, err := Init(must(specOf(edited(t, text, tc[0], tc[1]))), dir, Changes{})
 		expectError(t, err, tc[2])
 	}
 	if !maps.Equal(before, filesIn(t, dir)) {
@@ -124,25 +124,25 @@ func TestRerunKeepsWhatNodesDependOn(t *testing.T) {
 func TestInitNeverReplacesAClusterByAccident(t *testing.T) {
 	for lost, want := range map[string]string{FileName: "belongs to a cluster", "secrets/ca.pem": "needs the folder that init first wrote"} {
 		dir, spec := t.TempDir(), must(specOf(sample))
-		must(Init(spec, dir))
+		must(Init(spec, dir, Changes{}))
 		if err := os.Remove(filepath.Join(dir, lost)); err != nil {
 			t.Fatal(err)
 		}
-		_, err := Init(spec, dir)
+		_, err := Init(spec, dir, Changes{})
 		expectError(t, err, want)
 	}
 }
 
 func TestTokenRotation(t *testing.T) {
 	dir, spec := t.TempDir(), must(specOf(sample))
-	c := must(Init(spec, dir))
+	c := must(Init(spec, dir, Changes{}))
 	old, admin := []byte(must(c.Token(WalletToken))), []byte(must(c.Token(AdminToken)))
-	c = must(Update(spec, dir, Changes{RotateTokens: []TokenKind{WalletToken}}))
+	c = must(Init(spec, dir, Changes{RotateTokens: []TokenKind{WalletToken}}))
 	fresh := []byte(must(c.Token(WalletToken)))
 	if !c.Accepts(WalletToken, old) || !c.Accepts(WalletToken, fresh) {
 		t.Error("both tokens must be valid after a rotation")
 	}
-	c = must(Update(spec, dir, Changes{RetireTokens: []TokenKind{WalletToken}}))
+	c = must(Init(spec, dir, Changes{RetireTokens: []TokenKind{WalletToken}}))
 	if c.Accepts(WalletToken, old) || !c.Accepts(WalletToken, fresh) || !c.Accepts(AdminToken, admin) {
 		t.Error("retiring must end the old wallet token, and no other")
 	}
@@ -152,30 +152,30 @@ func chain(c *pki.Credentials) []*x509.Certificate { return []*x509.Certificate{
 
 func TestCAChangesInSafeSteps(t *testing.T) {
 	dir, spec := t.TempDir(), must(specOf(sample))
-	c := must(Init(spec, dir))
+	c := must(Init(spec, dir, Changes{}))
 	store := named(t, c, "a-store-1")
 	first := must(c.Credentials(store))
 	before := first
 	for _, step := range []Changes{{NewCA: true}, {RenewCerts: true}, {RetireCA: true}} {
 		if step.RenewCerts {
-			_, err := Update(spec, dir, Changes{RetireCA: true})
+			_, err := Init(spec, dir, Changes{RetireCA: true})
 			expectError(t, err, "still rests on an old CA")
 		}
 		// While the files are being copied, nodes of adjacent steps meet.
-		after := must(must(Update(spec, dir, step)).Credentials(store))
+		after := must(must(Init(spec, dir, step)).Credentials(store))
 		must(before.Verify(chain(after)))
 		must(after.Verify(chain(before)))
 		before = after
 	}
 	_, err := before.Verify(chain(first))
 	expectError(t, err, "unknown authority")
-	_, err = Update(spec, dir, Changes{NewCA: true, RenewCerts: true})
+	_, err = Init(spec, dir, Changes{NewCA: true, RenewCerts: true})
 	expectError(t, err, "separate runs")
 }
 
 func TestSaveElsewhereAndMove(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "first")
-	c := must(Init(must(specOf(edited(t, sample, "/var/lib/cellgate", "data"))), dir))
+	c := must(Init(must(specOf(edited(t, sample, "/var/lib/cellgate", "data"))), dir, Changes{}))
 	if err := c.Save(filepath.Join(dir, "sites", "a.yaml")); err != nil {
 		t.Fatal(err)
 	}
@@ -210,11 +210,11 @@ func BenchmarkFullSize(b *testing.B) {
 		}
 		b.Run(fmt.Sprintf("init/perHost=%d", perHost), func(b *testing.B) {
 			for b.Loop() {
-				must(Init(spec, b.TempDir()))
+				must(Init(spec, b.TempDir(), Changes{}))
 			}
 		})
 		b.Run(fmt.Sprintf("load/perHost=%d", perHost), func(b *testing.B) {
-			path := filepath.Join(must(Init(spec, b.TempDir())).KeyDir, FileName)
+			path := filepath.Join(must(Init(spec, b.TempDir(), Changes{})).KeyDir, FileName)
 			b.ReportAllocs()
 			for b.Loop() {
 				must(Load(path))

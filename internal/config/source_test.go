@@ -100,7 +100,7 @@ func TestSitesAsEditorsSaveThem(t *testing.T) {
 
 func sampleCluster(t testing.TB) string {
 	dir := t.TempDir()
-	must(Init(must(specOf(sample)), dir))
+	must(Init(must(specOf(sample)), dir, Changes{}))
 	return string(must(os.ReadFile(filepath.Join(dir, FileName))))
 }
 

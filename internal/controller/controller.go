@@ -63,6 +63,7 @@ type controller struct {
 func Run(ctx context.Context, n *node.Node) (err error) {
 	c := &controller{
 		node:         n,
+		net:          wire.New(n),
 		traffic:      traffic{reports: map[cell.NodeID]trafficReport{}},
 		fromNodes:    make(chan envelope, maxQueuedMessages),
 		fromGateways: make(chan envelope, maxQueuedMessages),
@@ -82,7 +83,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		return err
 	}
 	c.metrics = newMetrics(c)
-	if c.net, err = wire.Start(n, c.receive); err != nil {
+	if err := c.net.Serve(c.receive); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, c.net.Close()) }()

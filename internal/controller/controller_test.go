@@ -54,7 +54,7 @@ func must[T any](v T, err error) T {
 
 func (g *group) start(name string) {
 	ctx, cancel := context.WithCancel(g.t.Context())
-	n := must(node.StartWith(ctx, g.path, name, cell.RoleController, node.Options{Log: io.Discard}))
+	n := must(node.Start(ctx, g.path, name, cell.RoleController, node.Options{Log: io.Discard}))
 	var running sync.WaitGroup
 	running.Go(func() {
 		defer n.Close()

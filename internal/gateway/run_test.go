@@ -19,7 +19,7 @@ import (
 func TestRunServesHTTPSWithTheControllerDown(t *testing.T) {
 	cfg, path := configtest.New(t, 1, 1)
 	start := func(name string, role cell.Role) *node.Node {
-		n := must(node.StartWith(t.Context(), path, name, role, node.Options{Log: io.Discard}))
+		n := must(node.Start(t.Context(), path, name, role, node.Options{Log: io.Discard}))
 		t.Cleanup(func() { n.Close() })
 		return n
 	}

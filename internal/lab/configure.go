@@ -34,7 +34,7 @@ func (l *Lab) tokens() (wallet, admin string, err error) {
 // configure writes the keys, cluster.yaml and every view. The caller holds the
 // lab's lock.
 func (l *Lab) configure(changes config.Changes) error {
-	cluster, err := config.Update(l.spec(), l.dir, changes)
+	cluster, err := config.Init(l.spec(), l.dir, changes)
 	if err != nil {
 		return err
 	}

@@ -80,8 +80,8 @@ type Follower struct {
 // Consensus carries a packet of package consensus between members.
 type Consensus struct{ Packet []byte }
 
-// Gossip is a member's sign of life to the others, with what it hears, in the
-// encoding of package failover.
+// Gossip is a member's sign of life to the others, with what it hears and how
+// many of its gateways are up to date, in the encoding of package member.
 type Gossip struct{ View []byte }
 
 func (*Records) kind() kind   { return kindRecords }

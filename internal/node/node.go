@@ -61,12 +61,7 @@ type settings struct {
 
 // Start reads a node's files, claims its data folder and serves its metrics.
 // The caller must Close it.
-func Start(ctx context.Context, configPath, name string, role cell.Role) (*Node, error) {
-	return StartWith(ctx, configPath, name, role, Options{})
-}
-
-// StartWith is Start with overrides.
-func StartWith(ctx context.Context, configPath, name string, role cell.Role, o Options) (*Node, error) {
+func Start(ctx context.Context, configPath, name string, role cell.Role, o Options) (*Node, error) {
 	configStamp := stampFile(configPath) // Taken first, so that no edit is missed.
 	s, self, err := readSettings(configPath, name, role)
 	if err != nil {

@@ -32,7 +32,7 @@ func must(t *testing.T, err error) {
 func start(t *testing.T, path, name string, role cell.Role, o Options) *Node {
 	t.Helper()
 	o.Log = io.Discard
-	n, err := StartWith(t.Context(), path, name, role, o)
+	n, err := Start(t.Context(), path, name, role, o)
 	must(t, err)
 	t.Cleanup(func() { must(t, n.Close()) })
 	return n
@@ -56,7 +56,7 @@ func TestStartRefusals(t *testing.T) {
 	for name, want := range map[string]string{
 		"nobody": "has no node named", "a-controller": "is a controller, not a store", store.Name: `belongs to gateway "a"`,
 	} {
-		if _, err := Start(t.Context(), path, name, cell.RoleStore); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Start(t.Context(), path, name, cell.RoleStore, Options{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want an error with %q", name, err, want)
 		}
 	}
@@ -120,7 +120,7 @@ func TestHTTPSFollowsRenewal(t *testing.T) {
 	must(t, err)
 
 	before, _ := get(t, client, cfg.URL(n.Self)) //nolint:bodyclose // get closes it.
-	_, err = config.Update(configtest.Spec(1, 1), cfg.KeyDir, config.Changes{RenewCerts: true})
+	_, err = config.Init(configtest.Spec(1, 1), cfg.KeyDir, config.Changes{RenewCerts: true})
 	must(t, errors.Join(err, n.Reload()))
 	after, _ := get(t, client, cfg.URL(n.Self)) //nolint:bodyclose // get closes it.
 	if after.TLS.PeerCertificates[0].Equal(before.TLS.PeerCertificates[0]) {

@@ -24,9 +24,9 @@ type Vitals struct {
 	Fetched func(cell.ID) uint64
 }
 
-// Liaison speaks for a whole store: it beats to the controller with the copies'
-// reports, subscribes to records, and tells gateways the routes that it knows.
-// It is apart from the Groups so that a busy one cannot silence the store.
+// Liaison speaks for a whole store to the controller: it beats with the copies'
+// reports, and subscribes to records. It is apart from the Groups so that a busy
+// one cannot silence the store.
 type Liaison struct {
 	self     cell.Proc
 	send     func(msg.Addr, msg.Message)
@@ -130,36 +130,19 @@ func (l *Liaison) broadcast(m msg.Message) {
 	}
 }
 
-// Step takes a gateway's RouteQuery, or Records, which also go to every Group.
-func (l *Liaison) Step(from msg.Addr, m msg.Message) {
-	switch m := m.(type) {
-	case *msg.RouteQuery:
-		l.send(from, AnswerQuery(m, l.Route))
-	case *msg.Records:
-		if len(m.Records) < cell.Count {
-			return
-		}
-		// A member whose whole table is behind may have lost its disk.
-		newer := &msg.Records{}
-		for _, r := range m.Records {
-			if own := l.records[r.Cell]; own.Epoch > r.Epoch {
-				newer.Records = append(newer.Records, own)
-			}
-		}
-		if len(newer.Records) > 0 {
-			l.send(from, newer)
+// HearRecords takes a member's Records, which also go to every Group. A member
+// whose whole table is behind may have lost its disk, and is sent what it lacks.
+func (l *Liaison) HearRecords(from msg.Addr, m *msg.Records) {
+	if len(m.Records) < cell.Count {
+		return
+	}
+	newer := &msg.Records{}
+	for _, r := range m.Records {
+		if own := l.records[r.Cell]; own.Epoch > r.Epoch {
+			newer.Records = append(newer.Records, own)
 		}
 	}
-}
-
-// AnswerQuery answers a gateway's question from the routes that a store knows.
-func AnswerQuery(q *msg.RouteQuery, route func(cell.ID) cell.Route) *msg.Routes {
-	answer := &msg.Routes{}
-	for _, id := range q.Cells {
-		answer.Routes = append(answer.Routes, route(id))
+	if len(newer.Records) > 0 {
+		l.send(from, newer)
 	}
-	for id := 0; len(q.Cells) == 0 && id < cell.Count; id++ {
-		answer.Routes = append(answer.Routes, route(cell.ID(id)))
-	}
-	return answer
 }

@@ -75,8 +75,10 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 		if int(v.Cell) < s.w.cells {
 			m = s.w.histories[v.Cell].arrive(from.Node, v)
 		}
-	case *msg.Records, *msg.RouteQuery:
-		s.liaison.Step(from, m)
+	case *msg.Records:
+		s.liaison.HearRecords(from, v)
+	case *msg.RouteQuery:
+		s.send(from, replica.AnswerQuery(v, s.liaison.Route))
 	}
 	s.group.Step(s.clock(), from, m)
 }

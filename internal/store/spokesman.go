@@ -45,10 +45,10 @@ func (s *spokesman) route(id cell.ID) cell.Route {
 	return cell.Route{}
 }
 
-func (s *spokesman) step(from msg.Addr, m msg.Message) {
+func (s *spokesman) hearRecords(from msg.Addr, m *msg.Records) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.liaison.Step(from, m)
+	s.liaison.HearRecords(from, m)
 }
 
 func (s *spokesman) duties() int {

@@ -81,7 +81,7 @@ func (c *cluster) start(name string) *endpoint {
 
 func (c *cluster) startWith(name string, handle func(*endpoint, msg.Addr, []msg.Message)) *endpoint {
 	self, _ := c.cfg.Named(name)
-	n, err := node.StartWith(c.t.Context(), c.path, name, self.Role, node.Options{Log: io.Discard})
+	n, err := node.Start(c.t.Context(), c.path, name, self.Role, node.Options{Log: io.Discard})
 	must(c.t, err)
 	e := &endpoint{Net: New(n), t: c.t, addr: msg.To(self.ID), inbox: make(chan delivery, 16)}
 	// A busy test machine must not be taken for a cut.

@@ -57,15 +57,6 @@ type Net struct {
 	wg   sync.WaitGroup
 }
 
-// Start is New and then Serve, for a handler that does not use the Net.
-func Start(n *node.Node, handle Handler) (*Net, error) {
-	w := New(n)
-	if err := w.Serve(handle); err != nil {
-		return nil, err
-	}
-	return w, nil
-}
-
 // New returns a Net that drops what it is given until Serve is called.
 func New(n *node.Node) *Net {
 	w := &Net{node: n, tuning: tuningFor(n.Self.Role), guests: make(map[cell.NodeID]*conn), lastGuest: cell.NodeID(rand.Uint32())}

@@ -295,7 +295,7 @@ func TestCloseWritesWhatWaits(t *testing.T) {
 
 // update runs Init again, keeping the ports that the test was given.
 func (c *cluster) update(stores int, changes config.Changes, running ...*endpoint) {
-	cfg, err := config.Update(configtest.Spec(stores, 1), c.cfg.KeyDir, changes)
+	cfg, err := config.Init(configtest.Spec(stores, 1), c.cfg.KeyDir, changes)
 	must(c.t, err)
 	for i, n := range cfg.Nodes {
 		if _, known := c.cfg.Named(n.Name); !known {

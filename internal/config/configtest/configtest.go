@@ -30,7 +30,7 @@ func Spec(storesPerSite, gatewaysPerSite int) *config.Spec {
 func New(t testing.TB, storesPerSite, gatewaysPerSite int) (*config.Cluster, string) {
 	t.Helper()
 	dir := t.TempDir()
-	cfg, err := config.Init(Spec(storesPerSite, gatewaysPerSite), dir)
+	cfg, err := config.Init(Spec(storesPerSite, gatewaysPerSite), dir, config.Changes{})
 	if err != nil {
 		t.Fatal(err)
 	}
