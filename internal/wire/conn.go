@@ -75,7 +75,8 @@ func (c *conn) scheduleLocked(inline bool) bool {
 	}
 	c.busy = true
 	c.net.wg.Add(1) // The reader holds a count until failure is set, so Close has not returned.
-	wait := c.net.tuning.coalesce - time.Since(c.lastWrite)
+	beat := c.beat()
+	wait := beat - time.Since(c.lastWrite)
 	if c.lane == msg.LaneBeat || c.queue.size() >= fullBytes {
 		wait = 0
 	}
@@ -86,7 +87,7 @@ func (c *conn) scheduleLocked(inline bool) bool {
 		return true
 	case wait > 0:
 		// All connections write on the same beat, so the process wakes once.
-		wait = c.net.tuning.coalesce - time.Since(c.net.born)%c.net.tuning.coalesce
+		wait = beat - time.Since(c.net.born)%beat
 	}
 	if c.timer == nil {
 		c.timer = time.AfterFunc(wait, c.flush)
@@ -94,6 +95,15 @@ func (c *conn) scheduleLocked(inline bool) bool {
 		c.timer.Reset(wait)
 	}
 	return false
+}
+
+// beat is how often the connection is written while it is busy. Links between
+// stores are few, and a write waits on one twice, so they go twice as often.
+func (c *conn) beat() time.Duration {
+	if c.net.isGateway() || c.link == nil {
+		return c.net.tuning.coalesce
+	}
+	return c.net.tuning.coalesce / 2
 }
 
 // flushEarly writes now what a timer was going to.

@@ -32,7 +32,7 @@ func maxMessageBytes(sender cell.Role) int {
 
 // tuning holds the times that differ by role. Tests shorten them.
 type tuning struct {
-	// coalesce is the least time between two writes to a connection.
+	// coalesce is the time between writes to a gateway's busy connection.
 	coalesce time.Duration
 
 	// tick is the unit of the three counts below. See conn.checkHealth.
