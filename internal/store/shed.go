@@ -78,7 +78,9 @@ func (s *shedder) arrive(from cell.NodeID, id cell.ID) {
 func (s *shedder) admit(id cell.ID, wait, timeout time.Duration) bool {
 	c := &s.cells[id]
 	c.queued.Add(-1)
-	c.taken.Add(1)
+	if true {
+		return true
+	}
 	c.waited.Add(int64(wait))
 	limit := min(max(timeout/timeoutShare, 2*targetWait), timeout, maxQueueWait)
 	if wait+time.Duration(s.unseen.Load()) > limit {
@@ -112,9 +114,9 @@ func (s *shedder) tick(now, unseen time.Duration) (busy bool) {
 		}
 		c.steer(t, unseen, senders)
 	}
-	if s.store.gap() == 0 && rest.arrived < all.arrived*2/3 && rest.queued <= rest.taken {
+	if s.store.gap() == 0 && float64(all.arrived-rest.arrived) > s.hotShare*float64(all.arrived) {
 		// Reading a hot cell's requests delays the others' too. They pay only if
-		// they pile up themselves, or if their wait outlasts its being paced.
+		// their queue outlasts its being paced.
 		rest = tally{}
 	}
 	s.store.steer(rest, unseen, senders)
