@@ -12,6 +12,9 @@ import (
 // again, and clients' requests are refused.
 const (
 	maxPeerMessages = 1 << 16
+	// maxPeerBytes is of entries, or of transfers. It does not hold back messages
+	// that have neither, such as records, probes and acknowledgements.
+	maxPeerBytes    = 64 << 20
 	maxCellRequests = 1 << 14
 	maxRequestBytes = 64 << 20
 	// requestOverheadBytes is what a queued request costs beyond its body.
@@ -53,8 +56,8 @@ type arrival struct {
 // taking turns so that a hot one delays only itself.
 type inbox struct {
 	mu          sync.Mutex
-	replication []arrival
-	transfers   []arrival
+	replication peerQueue
+	transfers   peerQueue
 	requests    [cell.Count][]arrival
 	// turns has the cells with queued requests, the next to be served first.
 	turns        []cell.ID
@@ -70,11 +73,11 @@ func (in *inbox) put(a arrival) bool {
 	queue := &in.replication
 	switch m := a.m.(type) {
 	case *msg.Request:
-		_ = m
+		return in.putRequestLocked(a, m)
 	case *msg.Parcel, *msg.Receipt:
+		queue = &in.transfers
 	}
-	*queue = append(*queue, a)
-	return true
+	return queue.put(a)
 }
 
 func (in *inbox) putRequestLocked(a arrival, r *msg.Request) bool {
@@ -94,8 +97,8 @@ func (in *inbox) putRequestLocked(a arrival, r *msg.Request) bool {
 func (in *inbox) take(batch []arrival, requests int) (_ []arrival, more bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	batch = shift(batch, &in.replication, requests)
-	batch = shift(batch, &in.transfers, batchTransfers)
+	batch = in.replication.take(batch, maxPeerMessages)
+	batch = in.transfers.take(batch, batchTransfers)
 	first := len(batch)
 	for len(in.turns) > 0 && len(batch)-first < requests {
 		id := in.turns[0]
@@ -108,7 +111,45 @@ func (in *inbox) take(batch []arrival, requests int) (_ []arrival, more bool) {
 	for _, a := range batch[first:] {
 		in.requestBytes -= requestSize(a.m.(*msg.Request))
 	}
-	return batch, len(in.replication) > 0 || len(in.turns) > 0
+	return batch, len(in.transfers.arrivals) > 0 || len(in.turns) > 0
+}
+
+// peerQueue holds messages from stores and members.
+type peerQueue struct {
+	arrivals     []arrival
+	payloadBytes int
+}
+
+func payloadSize(m msg.Message) (size int) {
+	switch m := m.(type) {
+	case *msg.Append:
+		for i := range m.Entries {
+			size += len(m.Entries[i].Changes)
+		}
+	case *msg.Parcel:
+		size = len(m.Body)
+	case *msg.Receipt:
+		size = len(m.Body)
+	}
+	return size
+}
+
+func (q *peerQueue) put(a arrival) bool {
+	size := payloadSize(a.m)
+	if len(q.arrivals) >= maxPeerMessages || q.payloadBytes+size > maxPeerBytes {
+		return false
+	}
+	q.arrivals, q.payloadBytes = append(q.arrivals, a), q.payloadBytes+size
+	return true
+}
+
+func (q *peerQueue) take(batch []arrival, n int) []arrival {
+	first := len(batch)
+	batch = shift(batch, &q.arrivals, n)
+	for _, a := range batch[first:] {
+		q.payloadBytes -= payloadSize(a.m)
+	}
+	return batch
 }
 
 // shift moves up to n arrivals from the front of a queue to the end of batch.

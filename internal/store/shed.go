@@ -78,9 +78,7 @@ func (s *shedder) arrive(from cell.NodeID, id cell.ID) {
 func (s *shedder) admit(id cell.ID, wait, timeout time.Duration) bool {
 	c := &s.cells[id]
 	c.queued.Add(-1)
-	if true {
-		return true
-	}
+	c.taken.Add(1)
 	c.waited.Add(int64(wait))
 	limit := min(max(timeout/timeoutShare, 2*targetWait), timeout, maxQueueWait)
 	if wait+time.Duration(s.unseen.Load()) > limit {
@@ -114,9 +112,9 @@ func (s *shedder) tick(now, unseen time.Duration) (busy bool) {
 		}
 		c.steer(t, unseen, senders)
 	}
-	if s.store.gap() == 0 && float64(all.arrived-rest.arrived) > s.hotShare*float64(all.arrived) {
+	if s.store.gap() == 0 && rest.arrived < all.arrived*2/3 && rest.queued <= rest.taken {
 		// Reading a hot cell's requests delays the others' too. They pay only if
-		// their queue outlasts its being paced.
+		// they pile up themselves, or if their wait outlasts its being paced.
 		rest = tally{}
 	}
 	s.store.steer(rest, unseen, senders)

@@ -44,8 +44,6 @@ type store struct {
 	canary    *canary
 	spokesman spokesman
 	metrics   metrics
-	// started is closed once the fields above are set.
-	started chan struct{}
 
 	// synced is the disk's latest durable replica.Ticket.
 	synced  atomic.Uint64
@@ -56,7 +54,7 @@ type store struct {
 func Run(ctx context.Context, n *node.Node) (err error) {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	s := &store{node: n, self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, started: make(chan struct{})}
+	s := &store{node: n, self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, net: wire.New(n)}
 	// Most cores are left to the connections and to compaction: fewer workers take larger batches.
 	for range min((threads.Most+2)/3, maxWorkers) {
 		s.workers = append(s.workers, newWorker(s))
@@ -72,17 +70,16 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		return fmt.Errorf("open the data folder: %w", err)
 	}
 	defer func() { err = errors.Join(err, s.engine.Close()) }()
-	if s.net, err = wire.Start(n, s.receive); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, s.net.Close()) }()
 	s.backfill = backfill.New(s.engine, s.net.Send, s.onSnapshot, n.Log)
 	defer s.backfill.Close()
 	s.auditor = verify.NewAuditor(copies{s})
 	defer s.auditor.Close()
 	s.registerMetrics()
 	s.openCopies()
-	close(s.started)
+	if err := s.net.Serve(s.receive); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.net.Close()) }()
 	n.Log.Info("store started", "boot", s.self.Boot, "workers", len(s.workers))
 
 	var wg sync.WaitGroup
@@ -194,7 +191,6 @@ func (s *store) onSnapshot(id cell.ID, snapshot replica.Snapshot) {
 
 // receive sorts a connection's messages to those who handle them.
 func (s *store) receive(from msg.Addr, batch []msg.Message) {
-	<-s.started
 	now := clock.Now()
 	var touched [maxWorkers]bool
 	for _, m := range batch {
@@ -209,7 +205,7 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 				s.enqueue(w, arrival{from, m, now})
 				touched[i] = true
 			}
-			s.spokesman.step(from, m)
+			s.spokesman.hearRecords(from, m)
 		case *msg.RouteQuery:
 			s.net.Send(from, replica.AnswerQuery(m, s.spokesman.route))
 		case *msg.SnapshotQuery, *msg.SnapshotPart:
@@ -227,9 +223,6 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 
 func (s *store) enqueue(w *worker, a arrival) {
 	r, isRequest := a.m.(*msg.Request)
-	if _, ok := a.m.(*msg.Request); ok {
-		spin(270 * time.Microsecond)
-	}
 	if w.inbox.put(a) {
 		if isRequest {
 			s.shedder.arrive(a.from.Node, r.Cell)

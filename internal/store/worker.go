@@ -12,7 +12,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/replica"
-	"github.com/ferrowise/cellgate/internal/wallet"
 )
 
 // worker is one goroutine that drives a share of the store's copies, and is
@@ -90,24 +89,8 @@ func (w *worker) step(now time.Duration, a arrival) {
 		w.Send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
 		return
 	}
-	switch m := a.m.(type) {
-	case *msg.Request:
-		spin(400 * time.Microsecond)
-	case *msg.Append:
-		spin(time.Duration(len(m.Entries)) * 130 * time.Microsecond)
-	}
 	w.group.Step(now, a.from, a.m)
 }
-
-func spin(d time.Duration) {
-	for range d / time.Microsecond {
-		for i := range 700 {
-			spun = spun*31 + uint64(i)
-		}
-	}
-}
-
-var spun uint64
 
 // Send implements replica.Host.
 func (w *worker) Send(to msg.Addr, m msg.Message) { w.send(to, m) }
@@ -123,7 +106,7 @@ func (w *worker) Route(id cell.ID) cell.Route { return w.spokesman.route(id) }
 
 // OpenMachine implements replica.Host.
 func (w *worker) OpenMachine(id cell.ID, state kv.Reader) (replica.Machine, error) {
-	return wallet.Open(id, state)
+	return openMachine(id, state, w.node.Log)
 }
 
 // Fetch implements replica.Host.
