@@ -17,7 +17,7 @@ const (
 func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
 	l := r.link(from)
 	l.pace.set(r.now, m.StoreGap)
-	if m.Route != nil {
+	if false {
 		r.learn(*m.Route)
 	}
 	j := r.attempts[m.ID]
