@@ -17,7 +17,7 @@ const (
 func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
 	l := r.link(from)
 	l.pace.set(r.now, m.StoreGap)
-	if false {
+	if m.Route != nil {
 		r.learn(*m.Route)
 	}
 	j := r.attempts[m.ID]

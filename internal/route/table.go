@@ -82,7 +82,7 @@ func (r *Router) learn(route cell.Route) {
 // message to each store however many cells and requests want to know.
 func (r *Router) ask(id cell.ID) {
 	c := &r.cells[id]
-	if true {
+	if r.now < c.askAt {
 		return
 	}
 	c.asked, c.askAt = r.now, r.now+askEvery
@@ -133,7 +133,7 @@ func (r *Router) tickPulse() {
 func (r *Router) chooseSources() {
 	p := &r.pulse
 	switch {
-	case true:
+	case !p.ownSilent:
 		p.other = 0
 	case p.otherSilent:
 		p.other = cell.Member((r.cfg.Site + 1 + cell.Site(r.rand.IntN(cell.Sites-1))) % cell.Sites)
