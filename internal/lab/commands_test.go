@@ -83,17 +83,29 @@ func (s *shell) expectDown(want ...string) {
 	}
 }
 
-// awaitServingWithout waits until every cell serves, with no part of its pair in a site.
-func (s *shell) awaitServingWithout(site string) {
+// awaitStatus waits until status passes a test.
+func (s *shell) awaitStatus(what string, test func(*admin.Status) bool) {
 	s.Helper()
 	for start := time.Now(); time.Since(start) < check.Bound; time.Sleep(100 * time.Millisecond) {
-		var status admin.Status
-		s.check(json.Unmarshal(s.run("status --json --dir DIR"), &status))
-		if status.Serving() && !slices.ContainsFunc(status.Cells, func(c admin.Cell) bool { return c.Home == site || c.Standby == site }) {
+		if test(s.status()) {
 			return
 		}
 	}
-	s.Fatalf("the cells have not left site %s after %v", site, check.Bound)
+	s.Fatalf("waited %v for %s", check.Bound, what)
+}
+
+func (s *shell) status() (status *admin.Status) {
+	s.Helper()
+	s.check(json.Unmarshal(s.run("status --json --dir DIR"), &status))
+	return status
+}
+
+// awaitServingWithout waits until every cell serves, with no part of its pair in a site.
+func (s *shell) awaitServingWithout(site string) {
+	s.Helper()
+	s.awaitStatus("the cells to leave site "+site, func(status *admin.Status) bool {
+		return status.Serving() && !slices.ContainsFunc(status.Cells, func(c admin.Cell) bool { return c.Home == site || c.Standby == site })
+	})
 }
 
 // request calls site a's gateway, and returns the balance in the answer.
@@ -173,11 +185,15 @@ func TestCommands(t *testing.T) {
 	s.run("lab resume gateway-a1 --dir DIR")
 	s.deposit(balance + 3)
 
-	t.Log("up completes a lab that is partly down")
+	t.Log("up completes a lab that is partly down, and does not wait for the cells to move back")
 	s.run("lab stop gateway-b1 --dir DIR")
 	s.expectDown("gateway-b1")
+	s.awaitStatus("a cell to start moving back", func(status *admin.Status) bool { return !status.Serving() })
 	s.run("lab up --dir DIR")
 	s.expectDown()
+	if !slices.ContainsFunc(s.status().Cells, func(c admin.Cell) bool { return !c.Settled }) {
+		t.Error("up waited until every cell was back")
+	}
 
 	t.Log("the data and the addresses outlast down, and a move of the folder")
 	s.run("lab pause e --dir DIR")

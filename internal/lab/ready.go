@@ -2,6 +2,7 @@ package lab
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -9,10 +10,15 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/failover"
 )
 
-// statusInterval is how often a wait for the cells asks the controller.
-const statusInterval = 100 * time.Millisecond
+const (
+	// statusInterval is how often a wait for the cells asks the controller.
+	statusInterval = 100 * time.Millisecond
+	// movesPause is long enough for the moves under way to end.
+	movesPause = 5 * time.Second
+)
 
 // Admin returns a client for the controller's admin API. Close it after use.
 func (l *Lab) Admin() (*admin.Client, error) {
@@ -51,8 +57,20 @@ func (l *Lab) waitServing(ctx context.Context, needed group) error {
 		if err != nil {
 			return err
 		}
+		if slices.ContainsFunc(status.Cells, func(c admin.Cell) bool { return c.Wait == failover.WaitTurn }) && holdMoves(ctx, client) {
+			return errors.New("cells are moving back")
+		}
 		return explainWait(status)
 	})
+}
+
+// holdMoves pauses the moves that bring cells back after a fault, and reports
+// whether it could. They overlap, so without a pause there is no moment in
+// which every cell serves until the last has ended.
+func holdMoves(ctx context.Context, client *admin.Client) bool {
+	hold := failover.Request{Op: failover.OpHold, By: "lab up", Reason: "waiting for every cell to serve", For: movesPause}
+	_, err := client.Change(ctx, admin.Change{Request: hold})
+	return err == nil
 }
 
 // explainWait says why a cluster does not serve yet, or returns nil if it does.
