@@ -96,7 +96,7 @@ type Options struct {
 
 // The defaults of Options.
 const (
-	DefaultRate   = 600
+	DefaultRate   = 1000
 	DefaultFaults = 30
 )
 

@@ -220,7 +220,6 @@ func (r *run) flushOutDamage(name string) {
 		}
 		return nil
 	})
-	r.spoilt = false // There is no need to verify again at the end.
 }
 
 // stampAs makes a node's empty folder that of its namesake in another cluster.

@@ -45,6 +45,7 @@ var operationDrills = []Drill{
 			r.kill(store("d"))
 			r.resumes()
 			r.repair()
+			r.resumes()
 			r.complete(failover.OpEvacuate, evacuation)
 		},
 	},

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/check"
 	"github.com/ferrowise/cellgate/internal/failover"
+	"github.com/ferrowise/cellgate/internal/replica"
 )
 
 // resumes demands that every cell takes a write from every surviving site,
@@ -36,6 +38,7 @@ func (r *run) resumesWhereItCan() (waiting []admin.Cell) {
 	if len(left) == 0 {
 		return nil
 	}
+	r.cellsWaited = true
 	r.say("%d cells wait, such as cell %d: %s. %s", len(waiting), waiting[0].Cell, waiting[0].Reason, waiting[0].Remedy)
 	return waiting
 }
@@ -133,14 +136,20 @@ func (r *run) refusedAt(site string) {
 	r.say("%s serves no read or write, and is not ready", via.Name)
 }
 
-// refuses tries writes first. They must fail at once, whereas reads are rightly
-// served until the last lease has run out.
-func (r *run) refuses(all []*canary, statuses ...int) {
-	for _, call := range []func(*canary) answer{r.deposit, r.read} {
-		r.callEach(all, call)
-		for _, c := range all {
-			r.demand(slices.Contains(statuses, c.last.status), "wanted one of %v from %s", statuses, c)
-		}
+// refuses demands that writes fail at once, and reads as soon as the longest
+// lease has run out.
+func (r *run) refuses(writes []*canary, statuses ...int) {
+	var reads []*canary
+	for _, c := range writes {
+		reads = append(reads, new(*c))
+	}
+	var writing sync.WaitGroup
+	writing.Go(func() { r.callEach(writes, r.deposit) })
+	r.sleep(replica.MaxLease)
+	r.callEach(reads, r.read)
+	writing.Wait()
+	for _, c := range slices.Concat(writes, reads) {
+		r.demand(slices.Contains(statuses, c.last.status), "wanted one of %v from %s", statuses, c)
 	}
 }
 

@@ -26,8 +26,10 @@ const (
 	users         = 2000
 	seededEntries = 200_000
 	// probeEvery keeps every cell written from every site, however quiet its users.
-	probeEvery = 3 * time.Second
-	warmUp     = time.Second
+	// Below the default rate, which is for a small machine, it is lightProbeEvery.
+	probeEvery, lightProbeEvery = 2 * time.Second, 3 * time.Second
+
+	warmUp = time.Second
 )
 
 // run is one drill under way. Its methods are the vocabulary of schedules. Like
@@ -195,6 +197,9 @@ func (r *run) startLoad() {
 		Target: r.info.Target(), Dir: r.path("record"), Users: users, Workload: load.Reference,
 		Rate: r.options.Rate, Seed: r.result.Seed, ProbeEvery: probeEvery,
 	}
+	if options.Rate < DefaultRate {
+		options.ProbeEvery = lightProbeEvery
+	}
 	if r.traffic != nil {
 		r.traffic(&options)
 	}
@@ -249,6 +254,9 @@ func (r *run) judge(report *check.Report) {
 		r.demand(report.Broken[promise] == 0, "the promise %s was broken", promise)
 		r.say("%s held, which is among the few that this drill keeps", promise)
 	}
+	// This covers the times between the schedule's demands, such as planned work.
+	gap := report.LongestGap
+	r.demand(gap.Length <= check.Bound || r.cellsWaited, "cell %d took no write for %v, from %v on", gap.Cell, gap.Length, gap.From)
 	r.demand(report.Failed == 0 || !r.flawless, "%d requests failed: %v", report.Failed, report.Failures)
 	for second, counts := range report.Series {
 		from := time.Duration(second) * time.Second

@@ -20,6 +20,8 @@ type world struct {
 	disturbances []string
 	// spoilt says that some store has lost data, which must have been refilled.
 	spoilt bool
+	// cellsWaited says that some cell was excused from taking writes for a time.
+	cellsWaited bool
 	// changedAt is the time of the latest fault or repair, or zero if writes have
 	// been demanded since.
 	changedAt time.Duration
