@@ -66,15 +66,12 @@ type StoreStatus struct {
 	Leaving, Full bool
 	// Stall is from its latest beat, and Age is the time since that.
 	Stall, Age time.Duration
-	// TrustedIn is how long it must stay up before cells move back to it.
-	TrustedIn time.Duration
-	Flaps     int
 }
 
 // Store describes a store.
 func (b *Brain) Store(now time.Duration, id cell.NodeID) StoreStatus {
 	s := b.store(id)
-	return StoreStatus{s.health, s.beat.Leaving, s.beat.Full, s.beat.Stall, now - s.beatAt, s.trust.Wait(now), s.trust.Flaps(now)}
+	return StoreStatus{s.health, s.beat.Leaving, s.beat.Full, s.beat.Stall, now - s.beatAt}
 }
 
 // Cell describes a cell. It works on any member, and changes nothing.

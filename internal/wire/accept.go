@@ -136,7 +136,7 @@ func (a *acceptor) authenticate(c *conn) (p *peer, err error) {
 			if id.Role != claimed {
 				return fmt.Errorf("%v claims to be a %q", id, claimed)
 			}
-			p, c.site, err = w.identify(id)
+			p, err = w.identify(id)
 			return err
 		}), next.awaitTurn(w.ctx)
 	}})

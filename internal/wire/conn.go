@@ -29,7 +29,6 @@ type conn struct {
 	socket *socket
 	tls    *tls.Conn
 	peer   cell.NodeID
-	site   cell.Site
 	lane   msg.Lane
 	link   *link // Nil for a guest.
 	opened time.Time

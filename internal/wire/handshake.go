@@ -121,7 +121,7 @@ func (w *Net) dial(p *peer, lane msg.Lane) (*conn, error) {
 	})
 	settings.ServerName = string(w.node.Self.Role) // It picks our lobby at the other end.
 	return w.establish(p.ctx, tcp, w.tuning.handshakeTimeout, func(c *conn) error {
-		c.peer, c.site, c.lane, c.senior = p.id, p.site, lane, w.node.Self.ID > p.id
+		c.peer, c.lane, c.senior = p.id, lane, w.node.Self.ID > p.id
 		c.tls = tls.Client(c.socket, settings)
 		if err := (hello{msg.Version, p.identity.Cluster, lane}).write(c.tls); err != nil {
 			return err
@@ -132,16 +132,16 @@ func (w *Net) dial(p *peer, lane msg.Lane) (*conn, error) {
 }
 
 // identify finds a certificate's holder in the configuration: a member or a
-// store, or else a gateway, of which only the site is known.
-func (w *Net) identify(id pki.Identity) (*peer, cell.Site, error) {
+// store, or else a gateway, which has no peer.
+func (w *Net) identify(id pki.Identity) (*peer, error) {
 	if p := w.peers.Load().byIdentity[id]; p != nil {
-		return p, p.site, nil
+		return p, nil
 	}
 	cfg := w.node.Config()
-	for site, name := range cfg.Sites {
-		if id == (pki.Identity{Cluster: cfg.ID, Role: cell.RoleGateway, Name: name}) {
-			return nil, cell.Site(site), nil
+	for _, site := range cfg.Sites {
+		if id == (pki.Identity{Cluster: cfg.ID, Role: cell.RoleGateway, Name: site}) {
+			return nil, nil
 		}
 	}
-	return nil, 0, fmt.Errorf("%v is not in the configuration", id)
+	return nil, fmt.Errorf("%v is not in the configuration", id)
 }

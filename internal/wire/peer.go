@@ -18,7 +18,6 @@ type directory struct {
 // peer is a member or a store at one address.
 type peer struct {
 	id       cell.NodeID
-	site     cell.Site
 	identity pki.Identity
 	address  string
 	links    [msg.Lanes]link
@@ -29,7 +28,7 @@ type peer struct {
 }
 
 func (w *Net) newPeer(cfg *config.Cluster, n config.Node) *peer {
-	p := &peer{id: n.ID, site: n.Site, identity: cfg.Identity(n), address: n.Address}
+	p := &peer{id: n.ID, identity: cfg.Identity(n), address: n.Address}
 	p.ctx, p.stop = context.WithCancel(w.ctx)
 	for lane := range msg.Lanes {
 		l := &p.links[lane]

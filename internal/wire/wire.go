@@ -142,23 +142,6 @@ func (w *Net) sendFrame(to cell.NodeID, lane msg.Lane, f frame) {
 	}
 }
 
-// Up reports whether there is a connection on LaneMain to a node or a guest. It
-// stays true for the first seconds of a silent cut.
-func (w *Net) Up(id cell.NodeID) bool {
-	if p := w.peers.Load().byID[id]; p != nil {
-		return p.links[msg.LaneMain].current.Load() != nil
-	}
-	return w.guest(id) != nil
-}
-
-// GuestSite returns the site of a gateway that is connected to this node.
-func (w *Net) GuestSite(id cell.NodeID) (cell.Site, bool) {
-	if c := w.guest(id); c != nil {
-		return c.site, true
-	}
-	return 0, false
-}
-
 func (w *Net) isGateway() bool { return w.node.Self.Role == cell.RoleGateway }
 
 func (w *Net) guest(id cell.NodeID) *conn {

@@ -49,10 +49,10 @@ func TestFailoverLinksComeUpUnasked(t *testing.T) {
 	gateway, b, a := c.start("c-gateway-1"), c.start("b-store-1"), c.start("a-store-1")
 	m2, m1 := c.start("b-controller"), c.start("a-controller")
 	eventually(t, "the links", func() bool {
-		return gateway.Up(a.addr.Node) && gateway.Up(b.addr.Node) && a.Up(b.addr.Node) && m1.Up(b.addr.Node) && m1.Up(m2.addr.Node) &&
+		return gateway.up(a.addr.Node) && gateway.up(b.addr.Node) && a.up(b.addr.Node) && m1.up(b.addr.Node) && m1.up(m2.addr.Node) &&
 			a.conn(m2.addr.Node, msg.LaneBeat) != nil && m1.conn(m2.addr.Node, msg.LaneBeat) != nil
 	})
-	if gateway.Up(m1.addr.Node) || a.conn(b.addr.Node, msg.LaneBulk) != nil {
+	if gateway.up(m1.addr.Node) || a.conn(b.addr.Node, msg.LaneBulk) != nil {
 		t.Error("a link that no failover needs was dialled")
 	}
 }
@@ -93,12 +93,12 @@ func TestGuests(t *testing.T) {
 	member := c.start("a-controller")
 	var gateways []*endpoint
 	var guests []msg.Addr
-	for site, name := range []string{"a-gateway-1", "b-gateway-1"} {
+	for _, name := range []string{"a-gateway-1", "b-gateway-1"} {
 		g := c.start(name)
 		g.Send(member.addr, &msg.Subscribe{})
 		from := member.next().from
-		if got, ok := member.GuestSite(from.Node); from.Node.Role() != cell.RoleGateway || !ok || int(got) != site {
-			t.Fatalf("%s appeared as %v in site %d", name, from, got)
+		if from.Node.Role() != cell.RoleGateway || !member.up(from.Node) {
+			t.Fatalf("%s appeared as %v", name, from)
 		}
 		gateways, guests = append(gateways, g), append(guests, from)
 	}
@@ -109,7 +109,7 @@ func TestGuests(t *testing.T) {
 	}
 
 	gateways[0].halt()
-	eventually(t, "the guest to go", func() bool { return !member.Up(guests[0].Node) })
+	eventually(t, "the guest to go", func() bool { return !member.up(guests[0].Node) })
 	c.start("a-gateway-1").Send(member.addr, &msg.Subscribe{})
 	if from := member.next().from; from == guests[0] || from == guests[1] {
 		t.Errorf("guest id %v was used again", from)
@@ -153,7 +153,7 @@ func TestSilentCutIsNoticedAndHealed(t *testing.T) {
 
 			p.cut()
 			from.Send(member.addr, &msg.Subscribe{Sum: 1})
-			eventually(t, "the cut to be noticed", func() bool { return !from.Up(member.addr.Node) })
+			eventually(t, "the cut to be noticed", func() bool { return !from.up(member.addr.Node) })
 			before := count(from.stats.dropped[dropLinkDown])
 			from.Send(member.addr, &msg.Subscribe{Sum: 2})
 			eventually(t, "a dial to fail", func() bool { return count(from.stats.dropped[dropLinkDown]) > before })
@@ -323,10 +323,10 @@ func TestNewCertificatesAndStoresDropNothing(t *testing.T) {
 
 	c.update(2, config.Changes{}, a, gateway)
 	added := c.start("a-store-2") // It trusts only the new CA.
-	eventually(t, "links to the added store", func() bool { return gateway.Up(added.addr.Node) && a.Up(added.addr.Node) })
+	eventually(t, "links to the added store", func() bool { return gateway.up(added.addr.Node) && a.up(added.addr.Node) })
 
 	c.update(1, config.Changes{}, a, gateway)
 	eventually(t, "the removed store to be refused", func() bool {
-		return !added.Up(a.addr.Node) && count(a.stats.failures.refused.count) > 0
+		return !added.up(a.addr.Node) && count(a.stats.failures.refused.count) > 0
 	})
 }
