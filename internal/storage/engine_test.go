@@ -14,6 +14,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/codec"
+	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/storage/wal"
 )
@@ -283,6 +284,41 @@ func TestViewOutlivesChangesAndErase(t *testing.T) {
 	if left := find(t, fs, fs.PathJoin(dataDir, stateDir), ""); len(left) > 0 {
 		t.Errorf("the erased state left %q", left)
 	}
+}
+
+// A value that has been read from the tables is remembered, and must be
+// forgotten whenever they change.
+func TestGetNeverAnswersWithARememberedOldValue(t *testing.T) {
+	e := open(t, Options{FS: vfs.NewMem()})
+	defer e.Close()
+	c, _ := e.Copy(1)
+	var at cell.Mark
+	put := func(value string) {
+		at = cell.Mark{Epoch: 2, Position: at.Position + 1}
+		must(t, c.Apply([]cell.Entry{{Epoch: 2, Changes: kv.Changes{}.Add([]byte("k"), []byte(value))}}, at))
+	}
+	expect := func(want string) {
+		t.Helper()
+		for range 2 {
+			if got, err := c.Get([]byte("k")); string(got) != want || err != nil {
+				t.Fatalf("got %q, %v, want %q", got, err, want)
+			}
+		}
+	}
+	for _, value := range []string{"first", "second", "", "snapshot"} {
+		put(value)
+		expect(value)
+		flush(t, e, 1)
+		expect(value)
+	}
+	snapshot := snapshotOf(t, e, 1)
+	put("later")
+	flush(t, e, 1)
+	expect("later")
+	must(t, c.Install(snapshot))
+	expect("snapshot")
+	c.Erase(false)
+	expect("")
 }
 
 func TestOneStateIsKeptAsideForEachCell(t *testing.T) {
