@@ -29,7 +29,7 @@ def follow(host, start):
 
 
 def note(host, clock, text):
-    with open(host.results / "faults.txt", "a") as notes:
+    with open(host.results / f"faults-{clock.instant}.txt", "a") as notes:
         print(f"{clock.now():.3f} {text}", file=notes)
 
 
@@ -62,7 +62,7 @@ def kill_leader(host, node, step, clock):
         while clock.now() < step["until"]:
             if not (line := log.readline()):
                 time.sleep(0.002)
-            elif '"cell moved"' in line and '"isolated"' in line:
+            elif '"cell moved"' in line and '"isolated"' in line and '"failback"' not in line:
                 host.kill(node["name"])
                 note(host, clock, f"killed {node['name']} after it isolated cell {json.loads(line)['cell']}")
                 clock.sleep_until(step["until"])

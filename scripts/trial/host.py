@@ -127,6 +127,7 @@ class Clock:
     """Seconds since an instant. It reads the wall clock only once, so that may jump."""
 
     def __init__(self, instant):
+        self.instant = instant
         self.origin = time.monotonic() + instant - time.time()
 
     def now(self):

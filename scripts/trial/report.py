@@ -44,7 +44,7 @@ class Run:
         self.roles = {node["name"]: node["role"] for node in host.cluster}
         self.hosts = {node["host"]: node["role"] for node in host.cluster} | dict.fromkeys(host.loaders, "load")
         self.samples = dict(zip(self.hosts, pool.map(self.read_samples, self.hosts)))
-        notes = "".join(pool.map(lambda name: optional(name, "faults.txt"), [name for name, role in self.hosts.items() if role in ("controller", "store")]))
+        notes = "".join(pool.map(lambda name: optional(name, f"faults-{start}.txt"), self.hosts))
         self.notes = sorted((float(at), text) for at, text in (line.split(" ", 1) for line in notes.splitlines()))
         self.events_text = call(host.cellgate, "events", "--json", "--last", 0, "--dir", host.folder)
         self.events = [json.loads(line) for line in self.events_text.splitlines()]
@@ -121,7 +121,11 @@ class Run:
             for state in ("isolated", "open"):
                 if times := [event["at"] - begin for event in moves if event["state"] == state]:
                     yield f"  decided {state}: {min(times):.3f} to {max(times):.3f} s"
-        if notes := [(at - begin, text) for at, text in self.notes if begin <= at < end]:
+        by_verb = {}
+        for at, text in self.notes:
+            if begin <= at < end:
+                by_verb.setdefault(text.split()[0], []).append((at - begin, text))
+        for notes in by_verb.values():
             yield f"  {notes[0][1]} at {notes[0][0]:.3f} s" + (f", and {len(notes) - 1} more by {notes[-1][0]:.3f} s" if notes[1:] else "")
 
     def outage(self, step, index):

@@ -1,0 +1,48 @@
+# Real machines, and what stood in for them
+
+## The problem
+
+The design is for 1,000 one-core machines, and the lab shares one kernel, one page cache and one clock among all its nodes. So it
+cannot drop unsynced data, jump one node's clock, or charge a store for 2,000 real peers. The plan was four runs: the deployment guide,
+faults on 15 to 25 machines, a rehearsal on 100 to 250, and one run on 1,000.
+
+None took place. On 2027-01-05 the provider had no machines to give: it refused requests for 49, 26, 18 and 16 of them, between 13:33
+and 14:23 UTC. [Scale](../docs/scale.md) lists what is therefore unknown. No figure was estimated in their place.
+
+## The shape of the trial
+
+These choices were reasoned, and tried only on loopback addresses.
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| Who causes a fault | Each host, by a timer set beforehand | A coordinator that sends commands | A command can take half a minute to reach 1,000 machines, and the outage is under a second |
+| Timing a cut or a power loss | Each surviving site's longest gap in a cell's writes | The time since the command | The fault reaches each pair at its own instant |
+| Where to check | On the load hosts, a few cells each | One machine | 400 s at peak is 60 million attempts |
+| Where clients sit | Outside the sites, with gateways in all five | Inside each site | A lost site's traffic must move to the survivors, or the test is a fifth too light |
+| The storm | Confined to one step | The whole run | Impatient callers would turn every other failover into failed requests |
+
+## Power loss on one machine
+
+Killing a process keeps its page cache, so it proves nothing about fsync. Shutting down a loop-mounted ext4 without a flush does drop
+unsynced data. The rig needs root and was not kept. Each row is one run of the same three losses, on a machine at a load average of 140
+to 200.
+
+| Build | Outage after everything lost power | Verdict |
+|---|---|---|
+| As it was | 45.5 s or more | `writes_resume` broken; no write lost |
+| Gateways pace their handshakes, 500 a second | 43.8 s or more | `writes_resume` broken twice; no write lost |
+| That, and the generator has at most 32 handshakes in progress to a gateway | 10.3 s | pass |
+| The generator's bound alone (kept) | 12.9 s | pass |
+| That, without the log's sync (the control) | cells stayed closed | no verdict; `verify` found the data faulty |
+
+In the first run the cells had reopened after 9.6 s, yet most failures from then on were dials that timed out. The first guess was that
+the gateways spent their time on handshakes whose clients had left. Pacing them changed nothing, so that change was dropped. Bounding the
+generator ended it: it had dialled once for each waiting request, and thousands of handshakes shared its one thread.
+
+That changed the client, not the service. A gateway still does not pace handshakes, and has not met a crowd of TLS clients that is
+stronger than itself. That is the first thing to try on real machines.
+
+## The guide
+
+Following it in 15 namespaces found one bug. The installer was named `install`, so with the release's folder on `PATH` it hid
+`install(1)` and called itself without end.
