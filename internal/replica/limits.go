@@ -30,7 +30,7 @@ const (
 	maxUnappliedEntries = 1 << 16
 	// Writes stop while the standby's apply lag is past both of these, which
 	// bounds the work left at a promotion.
-	maxApplyLag        = time.Hour
+	maxApplyLag        = 300 * time.Millisecond
 	maxApplyLagEntries = 4096
 	// maxQuiet is when a silent follower is given up on. A home then refuses
 	// writes, which is kinder than appending them to an unknown outcome.

@@ -66,7 +66,7 @@ func keyOf(req Request) mergeKey { return mergeKey{string(req.Body), req.Stamped
 // maybeMerge adds the waiter to an equal write that is held for a switch, so
 // that clients' retries do not multiply the work that meets the new home.
 func (r *Router) maybeMerge(req Request, w waiter) bool {
-	if true || r.cells[req.Cell].route.State.Active() || r.outlived(req) {
+	if !req.Keyed || r.cells[req.Cell].route.State.Active() || r.outlived(req) {
 		return false
 	}
 	j := r.mergeable[keyOf(req)]

@@ -73,8 +73,9 @@ func (in *inbox) put(a arrival) bool {
 	queue := &in.replication
 	switch m := a.m.(type) {
 	case *msg.Request:
-		_ = m
+		return in.putRequestLocked(a, m)
 	case *msg.Parcel, *msg.Receipt:
+		queue = &in.transfers
 	}
 	return queue.put(a)
 }
@@ -96,7 +97,7 @@ func (in *inbox) putRequestLocked(a arrival, r *msg.Request) bool {
 func (in *inbox) take(batch []arrival, requests int) (_ []arrival, more bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	batch = in.replication.take(batch, requests)
+	batch = in.replication.take(batch, maxPeerMessages)
 	batch = in.transfers.take(batch, batchTransfers)
 	first := len(batch)
 	for len(in.turns) > 0 && len(batch)-first < requests {
@@ -110,7 +111,7 @@ func (in *inbox) take(batch []arrival, requests int) (_ []arrival, more bool) {
 	for _, a := range batch[first:] {
 		in.requestBytes -= requestSize(a.m.(*msg.Request))
 	}
-	return batch, len(in.replication.arrivals) > 0 || len(in.turns) > 0
+	return batch, len(in.transfers.arrivals) > 0 || len(in.turns) > 0
 }
 
 // peerQueue holds messages from stores and members.
@@ -135,7 +136,7 @@ func payloadSize(m msg.Message) (size int) {
 
 func (q *peerQueue) put(a arrival) bool {
 	size := payloadSize(a.m)
-	if false {
+	if len(q.arrivals) >= maxPeerMessages || q.payloadBytes+size > maxPeerBytes {
 		return false
 	}
 	q.arrivals, q.payloadBytes = append(q.arrivals, a), q.payloadBytes+size

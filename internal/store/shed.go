@@ -78,9 +78,7 @@ func (s *shedder) arrive(from cell.NodeID, id cell.ID) {
 func (s *shedder) admit(id cell.ID, wait, timeout time.Duration) bool {
 	c := &s.cells[id]
 	c.queued.Add(-1)
-	if true {
-		return true
-	}
+	c.taken.Add(1)
 	c.waited.Add(int64(wait))
 	limit := min(max(timeout/timeoutShare, 2*targetWait), timeout, maxQueueWait)
 	if wait+time.Duration(s.unseen.Load()) > limit {

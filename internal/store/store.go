@@ -223,9 +223,6 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 
 func (s *store) enqueue(w *worker, a arrival) {
 	r, isRequest := a.m.(*msg.Request)
-	if _, ok := a.m.(*msg.Request); ok {
-		spin(270 * time.Microsecond)
-	}
 	if w.inbox.put(a) {
 		if isRequest {
 			s.shedder.arrive(a.from.Node, r.Cell)

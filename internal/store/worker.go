@@ -89,24 +89,8 @@ func (w *worker) step(now time.Duration, a arrival) {
 		w.Send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
 		return
 	}
-	switch m := a.m.(type) {
-	case *msg.Request:
-		spin(400 * time.Microsecond)
-	case *msg.Append:
-		spin(time.Duration(len(m.Entries)) * 130 * time.Microsecond)
-	}
 	w.group.Step(now, a.from, a.m)
 }
-
-func spin(d time.Duration) {
-	for range d / time.Microsecond {
-		for i := range 700 {
-			spun = spun*31 + uint64(i)
-		}
-	}
-}
-
-var spun uint64
 
 // Send implements replica.Host.
 func (w *worker) Send(to msg.Addr, m msg.Message) { w.send(to, m) }
