@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/verify"
+	"github.com/ferrowise/cellgate/internal/verify/audit"
 )
 
-// copies is the store as a verify.Copies.
+// copies is the store as an audit.Copies.
 type copies struct{ *store }
 
-func (c copies) View(id cell.ID) (verify.View, error) {
+func (c copies) View(id cell.ID) (audit.View, error) {
 	view, err := c.engine.States().View(id)
 	if err != nil {
 		return nil, err

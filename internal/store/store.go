@@ -20,7 +20,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/storage"
 	"github.com/ferrowise/cellgate/internal/threads"
-	"github.com/ferrowise/cellgate/internal/verify"
+	"github.com/ferrowise/cellgate/internal/verify/audit"
 	"github.com/ferrowise/cellgate/internal/wire"
 )
 
@@ -37,7 +37,7 @@ type store struct {
 	self      cell.Proc
 	engine    *storage.Engine
 	backfill  *backfill.Service
-	auditor   *verify.Auditor
+	auditor   *audit.Auditor
 	net       *wire.Net
 	workers   []*worker
 	shedder   *shedder
@@ -72,7 +72,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	defer func() { err = errors.Join(err, s.engine.Close()) }()
 	s.backfill = backfill.New(s.engine, s.net.Send, s.onSnapshot, n.Log)
 	defer s.backfill.Close()
-	s.auditor = verify.NewAuditor(copies{s})
+	s.auditor = audit.NewAuditor(copies{s})
 	defer s.auditor.Close()
 	s.registerMetrics()
 	s.openCopies()

@@ -1,7 +1,7 @@
 // Package verify compares each cell's copies, and adds up the money, on a cluster
 // that is taking writes. It writes to no log and holds up no request.
 //
-// Run, in the operator's command, leads an Auditor in each store through four stages:
+// Run, in the operator's command, leads each store's audit.Auditor through four stages:
 //
 //  1. Pinning. The store opens a view of each copy, wherever that has got to.
 //  2. Marking. At one instant every store notes how far each copy has applied. The

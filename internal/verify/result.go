@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/verify/audit"
 	"github.com/ferrowise/cellgate/internal/wallet"
 )
 
@@ -57,7 +58,7 @@ type Copy struct {
 	Store string  `json:"store"`
 	// Counted says that the cell's money was added up in this copy.
 	Counted bool `json:"counted"`
-	Finding
+	audit.Finding
 }
 
 func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
@@ -66,7 +67,7 @@ func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
 	var totals []wallet.Totals
 	for _, p := range r.parties {
 		for i, id := range p.order.Cells {
-			c := Copy{Cell: cell.ID(id), Store: p.store, Finding: Finding{Skipped: fmt.Sprint(p.err)}}
+			c := Copy{Cell: cell.ID(id), Store: p.store, Finding: audit.Finding{Skipped: fmt.Sprint(p.err)}}
 			if i < len(p.findings) {
 				c.Finding = p.findings[i]
 			}

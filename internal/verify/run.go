@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/verify/audit"
 )
 
 const (
@@ -41,7 +42,7 @@ type Options struct {
 // party is a store that takes part in a run.
 type party struct {
 	store, member string
-	order         Order
+	order         audit.Order
 	// err says why the store has dropped out.
 	err     error
 	heardAt time.Time
@@ -53,7 +54,7 @@ type party struct {
 
 	pinned   int
 	marks    []cell.Mark
-	findings []Finding
+	findings []audit.Finding
 }
 
 type run struct {
@@ -110,7 +111,7 @@ func (r *run) firstError() error {
 func (r *run) enlist(s *admin.Status) {
 	id := rand.Uint64()
 	for _, store := range s.Stores {
-		p := &party{store: store.Name, member: s.Member, heardAt: r.start, order: Order{Version: version, Run: id, Share: r.Share}}
+		p := &party{store: store.Name, member: s.Member, heardAt: r.start, order: audit.Order{Version: audit.Version, Run: id, Share: r.Share}}
 		if slices.ContainsFunc(s.Sites, func(site admin.Site) bool { return site.Name == store.Site && site.MemberAlive }) {
 			p.member = r.cluster.MemberAt(store.Site)
 		}
@@ -142,8 +143,13 @@ func (r *run) poll(ctx context.Context, stage string, done func(*party) int) {
 		if r.Progress != nil {
 			r.Progress(stage, passed, total)
 		}
-		if passed >= total || !pause(ctx, pollEvery) {
+		if passed >= total {
 			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pollEvery):
 		}
 	}
 }
@@ -159,7 +165,7 @@ func (r *run) each(do func(*party)) {
 }
 
 func (r *run) ask(ctx context.Context, p *party) {
-	var report Report
+	var report audit.Report
 	sent := time.Now()
 	err := r.cluster.AskStore(ctx, p.member, p.store, p.order, &report)
 	switch {
@@ -184,12 +190,12 @@ func (r *run) ask(ctx context.Context, p *party) {
 // aim gives each cell the furthest of its marks as its target. The copy that
 // was there adds up the money, since it is sure to be able to.
 func (r *run) aim() (targets [cell.Count]cell.Mark) {
-	var furthest [cell.Count]*Target
+	var furthest [cell.Count]*audit.Target
 	for _, p := range r.parties {
 		if p.err != nil || p.marks == nil {
 			continue
 		}
-		p.order.Targets = make([]Target, len(p.marks))
+		p.order.Targets = make([]audit.Target, len(p.marks))
 		for i, id := range p.order.Cells {
 			// Ties go now one way and now the other, which spreads the work.
 			if mark := p.marks[i]; furthest[id] == nil || targets[id].Less(mark) || targets[id] == mark && i%2 == 0 {
@@ -200,7 +206,7 @@ func (r *run) aim() (targets [cell.Count]cell.Mark) {
 	for _, p := range r.parties {
 		for i := range p.order.Targets {
 			id, t := p.order.Cells[i], &p.order.Targets[i]
-			*t = Target{Mark: targets[id], Money: furthest[id] == t}
+			*t = audit.Target{Mark: targets[id], Money: furthest[id] == t}
 		}
 	}
 	return targets

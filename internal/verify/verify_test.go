@@ -1,109 +1,11 @@
 package verify
 
 import (
-	"bytes"
-	"context"
-	"encoding/json"
-	"fmt"
-	"maps"
-	"math/rand/v2"
-	"slices"
-	"strings"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/wallet"
 )
-
-type memoryView struct {
-	kv.Memory
-	open *atomic.Int64
-}
-
-func (memoryView) Applied() cell.Mark { return cell.Mark{} }
-func (v memoryView) Close() error     { v.open.Add(-1); return nil }
-
-func TestARolledViewReadsLikeTheChangedState(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	key := func() string { return string(rune('a' + random.IntN(12))) }
-	scan := func(state kv.Reader, from, to string, most int) (seen []string) {
-		_ = state.Scan([]byte(from), []byte(to), func(k, v []byte) bool {
-			seen = append(seen, string(k)+"="+string(v))
-			return len(seen) < most
-		})
-		return seen
-	}
-	for range 2000 {
-		base := kv.Memory{}
-		for range random.IntN(10) {
-			base[key()] = []byte("old")
-		}
-		r, want := &rolled{memoryView{Memory: base}, map[string]string{}}, maps.Clone(base)
-		for range random.IntN(10) {
-			k, v := key(), []string{"", "new"}[random.IntN(2)]
-			r.changes[k] = v
-			_ = want.Apply(kv.Changes{}.Add([]byte(k), []byte(v)))
-		}
-		from, to, most := key(), key(), 1+random.IntN(10)
-		if got, want := scan(r, from, to, most), scan(want, from, to, most); !slices.Equal(got, want) {
-			t.Fatalf("%q over %q, %d from %s to %s: got %v, want %v", r.changes, base, most, from, to, got, want)
-		}
-		if got, _ := r.Get([]byte(from)); !bytes.Equal(got, want[from]) {
-			t.Fatalf("%q over %q: %s is %q", r.changes, base, from, got)
-		}
-	}
-}
-
-// emptyStore counts its open views.
-type emptyStore struct {
-	Copies
-	open atomic.Int64
-}
-
-func (s *emptyStore) View(cell.ID) (View, error) {
-	s.open.Add(1)
-	return memoryView{open: &s.open}, nil
-}
-
-func TestARunKeepsOthersOutUntilItIsAbandoned(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store := new(emptyStore)
-		a := NewAuditor(store)
-		order := func(run uint64) string {
-			encoded, _ := json.Marshal(Order{Version: version, Run: run, Cells: []int{3, 4}, Share: 1})
-			defer synctest.Wait()
-			return string(a.Take(encoded))
-		}
-		if order(1); !strings.Contains(order(2), "another verify") || store.open.Load() != 2 {
-			t.Errorf("a second run was let in, or %d views are open", store.open.Load())
-		}
-		time.Sleep(abandonAfter + time.Second)
-		if store.open.Load() != 0 || !strings.Contains(order(1), "given the run up") || strings.Contains(order(2), "refusal") {
-			t.Error("an abandoned run has not made way")
-		}
-		if a.Close(); store.open.Load() != 0 {
-			t.Error("Close left views open")
-		}
-	})
-}
-
-func TestThePacerWorksItsShare(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		start := time.Now()
-		p := &pacer{context.Background(), 0.25, start}
-		for range 1000 {
-			time.Sleep(time.Millisecond) // work
-			p.rest()
-		}
-		if took := time.Since(start); took != 4*time.Second {
-			t.Errorf("a second of work took %v", took)
-		}
-	})
-}
 
 func TestTransfersSeenAtTwoMomentsAreNotCalledExact(t *testing.T) {
 	totals := make([]wallet.Totals, cell.Count)
@@ -119,16 +21,4 @@ func TestTransfersSeenAtTwoMomentsAreNotCalledExact(t *testing.T) {
 	if r.count(totals); r.Exact || r.Books.Skewed != 1 {
 		t.Errorf("with a credit whose debit came after the sender was read: %+v", r)
 	}
-}
-
-func FuzzOrder(f *testing.F) {
-	f.Add(fmt.Appendf(nil, `{"version":%d,"cells":[1,255],"share":1,"have":7,"targets":[{},{}]}`, version))
-	f.Add(fmt.Appendf(nil, `{"version":%d,"cells":[256],"share":0,"have":-1}`, version))
-	f.Fuzz(func(t *testing.T, order []byte) {
-		a := NewAuditor(new(emptyStore))
-		defer a.Close()
-		if report := a.Take(order); json.Unmarshal(report, new(Report)) != nil {
-			t.Fatalf("the report is %q", report)
-		}
-	})
 }

@@ -1,4 +1,6 @@
-package verify
+// Package audit is a store's part in a run of package verify, which describes the
+// stages, and the orders and reports that pass between the two.
+package audit
 
 import (
 	"time"
@@ -7,8 +9,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/wallet"
 )
 
-// version numbers the JSON layouts of Order and Report.
-const version = 1
+// Version numbers the JSON layouts of Order and Report.
+const Version = 1
 
 // Order is all that has been asked of a store so far. It is sent again and again
 // as it grows, so any one may be lost or repeated.

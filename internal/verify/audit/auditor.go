@@ -1,4 +1,4 @@
-package verify
+package audit
 
 import (
 	"context"
@@ -100,8 +100,8 @@ func parseOrder(encoded []byte) (o Order, err error) {
 	switch err := json.Unmarshal(encoded, &o); {
 	case err != nil:
 		return o, fmt.Errorf("the order is malformed: %w", err)
-	case o.Version != version:
-		return o, fmt.Errorf("the order is of version %d, and this store takes %d", o.Version, version)
+	case o.Version != Version:
+		return o, fmt.Errorf("the order is of version %d, and this store takes %d", o.Version, Version)
 	case len(o.Cells) > cell.Count || slices.ContainsFunc(o.Cells, func(id int) bool { return id < 0 || id >= cell.Count }),
 		o.Share <= 0 || o.Share > 1 || o.Have < 0 || o.Targets != nil && len(o.Targets) != len(o.Cells):
 		return o, errors.New("the order is out of range")
