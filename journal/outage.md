@@ -79,7 +79,7 @@ Built in commit 47e90dd. Latency is the mean from every site to every cell (`-be
 | homes on the busiest survivor of a cut | 1.25 times its own | 2 times |
 | share of all cells with a copy at the busiest site | 60% | 100% |
 
-The nearest site wins on time, and loses where the brief is most worried: a cut at peak doubles one survivor's load. Every site
+The nearest site wins on time, and loses where it matters most: a cut at peak doubles one survivor's load. Every site
 would need 60% more capacity than with the even spread, and the central one a copy of everything. The even spread stays.
 
 ## Reads under a lease, against reads confirmed by the standby

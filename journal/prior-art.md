@@ -37,6 +37,6 @@ to shed instead.
 ## What we turned down
 
 - *Timeouts that give up unreplicated writes* (Cadence, Temporal Cloud). A cell that cannot be safe waits, and says why.
-- *A Raft group for each cell* (CockroachDB, TiKV). It would do without the controller's two rounds, but the brief asks
-  for one controller and a named home and standby, and 256 elections at once are harder to reason about than one table.
+- *A Raft group for each cell* (CockroachDB, TiKV). It would do without the controller's two rounds, but the product is
+  meant to have one controller and a named home and standby, and 256 elections at once are harder to reason about than one table.
 - *Flap damping that can block a failover* (Orchestrator 1296). Damping here only delays moving cells back.
