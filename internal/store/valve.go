@@ -23,7 +23,8 @@ const (
 	releasePortion, releaseAfter = 2, 80
 
 	// fewRequests in an interval are too few to keep a store busy. If they wait, it
-	// is for a core that something else has, and no pace would shorten that.
+	// is for a core that something else has, and no pace would shorten that. So a pace
+	// leaves room for so many, less those that are queued already.
 	fewRequests = 64
 
 	// gain is the part of an error that is corrected in one interval.
@@ -108,11 +109,12 @@ func (v *valve) judge(t tally, queue bool, backlog time.Duration) (overloaded bo
 // pace corrects the gap. It goes mainly by the rate of arrivals, which answers
 // at once: the wait goes on rising or falling long after the rate is right.
 func (v *valve) pace(t tally, wait time.Duration, senders int) {
-	betweenReplies := float64(senders) / v.capacity * shedInterval.Seconds()
+	capacity := max(v.capacity, float64(fewRequests-t.queued))
+	betweenReplies := float64(senders) / capacity * shedInterval.Seconds()
 	haste := 1 / (1 + betweenReplies/hearingTime.Seconds())
 	drain := 1 + haste*max((targetWait-wait).Seconds()/drainTime.Seconds(), -0.5)
-	wanted, arrived := v.capacity*drain, float64(t.arrived)
+	wanted, arrived := capacity*drain, float64(t.arrived)
 	v.portion *= 1 + haste*(gain*(wanted-arrived)/max(wanted, arrived)+haste*probeStep*float64(v.calm))
-	v.portion = max(v.portion, float64(shedInterval)/float64(maxGap)/v.capacity)
+	v.portion = max(v.portion, float64(shedInterval)/float64(maxGap)/capacity)
 	v.published.Store(int64(float64(shedInterval) / (v.portion * wanted)))
 }
