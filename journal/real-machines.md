@@ -6,8 +6,8 @@ The design is for 1,000 one-core machines, and the lab shares one kernel, one pa
 cannot drop unsynced data, jump one node's clock, or charge a store for 2,000 real peers. The plan was four runs: the deployment guide,
 faults on 15 to 25 machines, a rehearsal on 100 to 250, and one run on 1,000.
 
-None took place. On 2027-01-05 the provider had no machines to give: it refused requests for 49, 26, 18 and 16 of them, between 13:33
-and 14:23 UTC. [Scale](../docs/scale.md) lists what is therefore unknown. No figure was estimated in their place.
+None took place. On 2027-01-05 the provider had no machines to give: it refused requests for 49, 26, 18, 16 and again 16 of them,
+between about 13:35 and 14:45 UTC. [Scale](../docs/scale.md) lists what is therefore unknown. No figure was estimated in their place.
 
 ## The shape of the trial
 
@@ -41,6 +41,14 @@ generator ended it: it had dialled once for each waiting request, and thousands 
 
 That changed the client, not the service. A gateway still does not pace handshakes, and has not met a crowd of TLS clients that is
 stronger than itself. That is the first thing to try on real machines.
+
+## Thirty minutes of loss
+
+The first run (`f9d9376`) had 6,000 requests/s, with each store pinned to a core that other work shared. Nothing was declared dead or
+stalled, the leader kept its term, and the checker passed on 12.2 million attempts. But 348,564 of them failed, within 99 of the 1,800
+seconds, and one cell acknowledged no probe for 50.9 s. Most failures came in a minute in which other work left each store about a sixth
+of a core. The run had no fault, so the checker's 30 s bound did not apply. The cause of that gap was not traced; overload control was
+replaced soon after, for its own reasons.
 
 ## The guide
 
