@@ -34,7 +34,7 @@ No promise was broken.
   the scrubber came round at one table every 4 s. Now damage met by verify sets the copy aside too. The next verify, 5 s later,
   was sound.
 - While cells move back after a fault, a few are always `open`. So "every cell is serving" is false for 30 to 45 s although
-  nothing is wrong, and `status --check` fails meanwhile. This was left as it is.
+  nothing is wrong, and `status --check` fails meanwhile. That was left as it is, but for [`lab up`](#an-outside-check).
 - With seeded stores on a disk that many jobs shared, writes took up to 17 s to resume after stores restarted. On `tmpfs` the same
   drill took at most 4.5 s. A store opens a Pebble database for each copy before it beats, which is the likely cause. It was not
   profiled.
@@ -49,9 +49,58 @@ No promise was broken.
 | `add-and-drain` | The new store was unknown | The drill skipped the manual's step of waiting until status shows it. |
 | `site-cut-long` | 344 dials timed out | Six labs shared ten cores, and the record shows the load itself 2.4 s behind its schedule, just as the drill opened 768 connections. Those are now opened beforehand. |
 
+### Were those changes fair?
+
+They were reviewed against the commits and the failed runs' logs, by a model that had written neither the product nor the drills.
+
+| Change | Was the drill wrong? | Was it as strict afterwards? |
+|---|---|---|
+| The clock restarts | Yes: it timed a wait for planned moves as an outage. | **No.** A comment said that the record shows any outage during planned work, but nothing judged it. Now no cell may go 30 s without a write in any drill that lets none wait. `evacuate-interrupted` also demands writes after its repair again. |
+| `no-quorum` reads later | Yes: a read within the lease is right. | **No.** The writes before them are held for 1.5 s, so a lease that ran nearly four times too long would have passed. Reads now start after the longest lease, 0.4 s. |
+| `rolling-restart` drops idle connections | Yes: the connection was to a process that had gone. | Yes, for callers who follow `/readyz`, which is all that is promised. Others can meet one closed connection. |
+| `add-and-drain` waits | Yes: the step was in the manual 55 minutes earlier. | Yes, and the wait is bounded. |
+| `site-cut-long` dials earlier | Probably: it was not shown that the gateways were blameless. | It no longer tests a burst of dials. Separately, a gateway answered 2,000 new connections in 0.2 s, and in 0.4 s on two cores. |
+| `damaged-blocks` allows unreadable copies for a time | Partly: the failure also found a fault in the product, above. | Yes: it ends by demanding `sound`, which is more than before. It had dropped the final verify, which is back. |
+| Rate 1,000 to 600, and probes 2 s to 3 s | No. The commit gives no reason. | **No.** Both are back. Probes stay at 3 s below the default rate, as in `go test`. |
+
+## A starved cluster shed its writes
+
 One run of `random` with the race detector on, beside other labs, **failed** the 30 s bound with `overloaded` answers, after 47
-faults. Its stores had waited for a core ten times as long as they had run. Its record passed the checker, and no race was
-reported. It was not repeated.
+faults. The same seed on four shared cores failed again once the shedding had been rewritten.
+
+One cause was a bug. A store that waits for a core waits however little it is sent. The valve took that wait for a queue, lowered
+the pace, saw less work done, and lowered its estimate of capacity to match. In the shedder's model, with a fixed wait of 125 ms:
+
+| Offered to a store that can serve 2,000/s | Served before | Served now |
+|---|---|---|
+| 200/s | 49/s | all |
+| 1,000/s | 46/s | 647/s |
+
+Three fixes were tried, each with that seed under the race detector. Other work on the cores varied, so these are not a fair race.
+
+| Fix | Result |
+|---|---|
+| Fewer than 64 requests in an interval are never a queue | Not enough: it failed twice. One late burst still set gaps of up to 0.11 s. |
+| That, and no pace below 64 an interval | `TestPaceEndsAfterALongSlowdown` failed: a store that really is that slow built a backlog. |
+| That, and no pace below 64 less what is queued | Kept. The first 14 demands were met, within 17 s. |
+
+That last run **still failed** later, when another job took two of its four cores. The members could not answer `status` in time
+either, and the cluster served 100 to 250 of about 650 requests a second. So the bound needs enough CPU for the offered load, and the
+guarantees now say so. A floor relative to a store's earlier capacity was considered and not tried: a busy store with a standing
+wait for its core can still be paced down to about 640 requests a second.
+
+## An outside check
+
+A second client and checker were written from the public contract alone, sharing no code with `load` or `check`, and are not kept.
+They sent stamped writes, one key through three gateways at once, time-outs down to 15 ms and ids such as `/` and `..`, through 21
+kinds of schedule. Those included restoring folders that were copied while their nodes ran. A ledger that was cut short on purpose
+failed the checker. The counts are in [the results](../docs/drills.md#results). They found no wrong answer, and two other things:
+
+- `lab up` took 44 to 57 s just after a fault, waiting for a moment with no cell on its way back. It now holds those moves for
+  5 s, and took at most 5.4 s in the next runs. Accepting cells in mid-move was rejected, as `up` promises that all serve.
+- All five members were killed 4 s after a heal, and one cell that was moving back stayed closed until they returned. `no-controller`
+  starts from a calm cluster, so it never met this. It is **not fixed**, only written in the guarantees: a sealed pair cannot reopen
+  without a new record. The check now holds the failback before it kills the members.
 
 ## A drill can fail
 
