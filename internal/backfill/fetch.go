@@ -165,8 +165,10 @@ func (f *fetch) ask() error {
 	return nil
 }
 
-// hasTurnLocked reports whether few enough fetches of its size are ahead of this
-// one. No turn is held, so an urgent fetch overtakes at once.
+// hasTurnLocked reports whether few enough fetches are ahead of this one. A small
+// one ignores the large. A large one counts them all, since any that seems small
+// may be about to learn otherwise. No turn is held, so an urgent fetch overtakes
+// at once.
 func (f *fetch) hasTurnLocked() bool {
 	room := maxSmall
 	if f.large {
@@ -174,7 +176,7 @@ func (f *fetch) hasTurnLocked() bool {
 	}
 	for _, other := range f.service.mu.fetches {
 		ahead := other.urgent && !f.urgent || other.urgent == f.urgent && other.order < f.order
-		if ahead && other.large == f.large && !other.resting {
+		if ahead && (f.large || !other.large) && !other.resting {
 			room--
 		}
 	}
