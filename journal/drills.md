@@ -58,7 +58,7 @@ They were reviewed against the commits and the failed runs' logs, by a model tha
 | The clock restarts | Yes: it timed a wait for planned moves as an outage. | **No.** A comment said that the record shows any outage during planned work, but nothing judged it. Now no cell may go 30 s without a write in any drill that lets none wait. `evacuate-interrupted` also demands writes after its repair again. |
 | `no-quorum` reads later | Yes: a read within the lease is right. | **No.** The writes before them are held for 1.5 s, so a lease that ran nearly four times too long would have passed. Reads now start after the longest lease, 0.4 s. |
 | `rolling-restart` drops idle connections | Yes: the connection was to a process that had gone. | Yes, for callers who follow `/readyz`, which is all that is promised. Others can meet one closed connection. |
-| `add-and-drain` waits | Yes: the step was in the manual 55 minutes earlier. | Yes, and the wait is bounded. |
+| `add-and-drain` waits | Yes: the step was in the manual already. | Yes, and the wait is bounded. |
 | `site-cut-long` dials earlier | Probably: it was not shown that the gateways were blameless. | It no longer tests a burst of dials. Separately, a gateway answered 2,000 new connections in 0.2 s, and in 0.4 s on two cores. |
 | `damaged-blocks` allows unreadable copies for a time | Partly: the failure also found a fault in the product, above. | Yes: it ends by demanding `sound`, which is more than before. It had dropped the final verify, which is back. |
 | Rate 1,000 to 600, and probes 2 s to 3 s | No. The commit gives no reason. | **No.** Both are back. Probes stay at 3 s below the default rate, as in `go test`. |
@@ -84,7 +84,9 @@ Three fixes were tried, each with that seed under the race detector. Other work 
 | That, and no pace below 64 an interval | `TestPaceEndsAfterALongSlowdown` failed: a store that really is that slow built a backlog. |
 | That, and no pace below 64 less what is queued | Kept. The first 14 demands were met, within 17 s. |
 
-That last run **still failed** later, when another job took two of its four cores. The members could not answer `status` in time
+Without the race detector, 25 faults at `--rate 600` passed on two shared cores, before the fix and after; on one shared core, both failed.
+
+The last race run **still failed** later, when another job took two of its four cores. The members could not answer `status` in time
 either, and the cluster served 100 to 250 of about 650 requests a second. So the bound needs enough CPU for the offered load, and the
 guarantees now say so. A floor relative to a store's earlier capacity was considered and not tried: a busy store with a standing
 wait for its core can still be paced down to about 640 requests a second.
