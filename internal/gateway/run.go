@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/route"
 	"github.com/ferrowise/cellgate/internal/wire"
@@ -24,15 +22,14 @@ func Run(ctx context.Context, n *node.Node, o Options) error {
 	defer tcp.Close()
 
 	peers := wire.New(n)
-	relay := newRelay(n)
 	g := newGateway(environment{
 		config:  n.Config,
 		site:    n.Self.Site,
 		log:     n.Log,
 		metrics: n.Metrics,
-		send:    func(to msg.Addr, m msg.Message) { peers.Send(relay.outward(to), m) },
+		send:    peers.Send,
 	}, tcp, o)
-	if err := peers.Serve(func(from msg.Addr, batch []msg.Message) { g.driver.receive(msg.To(from.Node), batch) }); err != nil {
+	if err := peers.Serve(g.driver.receive); err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}
 	defer peers.Close()
@@ -46,25 +43,6 @@ func Run(ctx context.Context, n *node.Node, o Options) error {
 
 	n.Log.Info("serving clients", "address", tcp.Addr().String(), "max_connections", g.options.MaxConns)
 	return g.serve(ctx, n.ServerTLS())
-}
-
-// relay is the store of a gateway's own site that carries its traffic with the others.
-type relay cell.NodeID
-
-func newRelay(n *node.Node) (r relay) {
-	for _, s := range n.Config().Topology().Stores() {
-		if s.Site == n.Self.Site {
-			r = relay(s.ID)
-		}
-	}
-	return r
-}
-
-func (r relay) outward(to msg.Addr) msg.Addr {
-	if to.Node.Role() != cell.RoleStore || to.Node == cell.NodeID(r) {
-		return msg.To(to.Node)
-	}
-	return msg.Addr{Node: to.Node, Via: cell.NodeID(r)}
 }
 
 func (g *gateway) followTopology(n *node.Node, stopped <-chan struct{}) {

@@ -32,7 +32,7 @@ func (w *Net) newPeer(cfg *config.Cluster, n config.Node) *peer {
 	p.ctx, p.stop = context.WithCancel(w.ctx)
 	for lane := range msg.Lanes {
 		l := &p.links[lane]
-		l.net, l.peer, l.lane, l.standing = w, p, lane, w.keepsUp(n.ID, lane) && (!w.isGateway() || n.Site == w.node.Self.Site)
+		l.net, l.peer, l.lane, l.standing = w, p, lane, w.keepsUp(n.ID, lane)
 		l.waiting = queue{net: w, budget: &w.peerBudget}
 	}
 	return p
