@@ -229,7 +229,7 @@ func (d *round) maybeStart() *settings {
 		// A first record needs reports from both of its pair.
 		at := d.upFirst(next.wanted[r.Cell])
 		first := successor(r, cell.Isolated)
-		first.Home.Store, first.Standby.Store = at.Home, at.Standby
+		first.Home.Store, first.Standby.Store, first.Spare = at.Home, at.Standby, at.Spare
 		d.propose(r, reason{cause: CauseFirstBoot}, first)
 	}
 	return next

@@ -142,8 +142,14 @@ func (d *round) chore(r cell.Record) (chore, bool) {
 	if d.state.asked[r.Cell] != "" || !d.welcome(home) || !d.welcome(standby) {
 		c.why.cause = CauseOperator
 	}
-	// No spare is built. One that a fault left behind is kept for the way back.
-	return c, r.Spare != 0 && (d.vacate(&c, home, standby) || d.converge(&c))
+	if d.vacate(&c, home, standby) || d.converge(&c) {
+		return c, true
+	}
+	if d.spareLost(r) {
+		c.why = reason{CauseSpareLost, r.Spare}
+		return c, d.replaceSpare(&c)
+	}
+	return c, false
 }
 
 // vacate takes a store that is not welcome out of the pair, by way of the spare.
