@@ -129,8 +129,10 @@ func (r *run) waits(reason, siteA, siteB string) (stuck []admin.Cell) {
 
 // refusedAt demands that a site which is cut off serves nothing, and says so to a balancer.
 func (r *run) refusedAt(site string) {
-	via := r.node(gateway(site))
+	const promised = 2 * time.Second
+	via, unreadyBy := r.node(gateway(site)), r.now()+promised
 	r.refuses(everyCell(via), http.StatusServiceUnavailable, http.StatusGatewayTimeout)
+	r.sleep(max(unreadyBy-r.now(), 0))
 	ready := r.call(http.MethodGet, via.URL+"/readyz", "", "")
 	r.demand(ready.status == http.StatusServiceUnavailable, "%s is cut off, but /readyz answers %s", via.Name, ready)
 	r.say("%s serves no read or write, and is not ready", via.Name)

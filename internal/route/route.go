@@ -166,7 +166,7 @@ func New(now time.Duration, cfg Config) *Router {
 		attempts:  map[uint64]*job{},
 		mergeable: map[mergeKey]*job{},
 		links:     map[cell.NodeID]*link{},
-		pulse:     pulse{next: now, confirmAt: never, period: firstPulse},
+		pulse:     pulse{next: now, confirmAt: never, recheckAt: never, period: firstPulse},
 	}
 	r.lastAttempt = r.rand.Uint64() >> 16
 	r.SetTopology(cfg.Topology)

@@ -19,6 +19,22 @@ func TestIdleGatewayIsQuiet(t *testing.T) {
 	}
 }
 
+func TestReadinessFollowsACutThatEndsTraffic(t *testing.T) {
+	for seed := range uint64(50) {
+		w := newWorld(seed, DefaultLimits)
+		for range 150 + seed {
+			w.wait(sweepGap)
+			w.Receive(w.now, msg.To(storeOf(0)), &msg.Routes{})
+		}
+		for s := range ownSite {
+			w.dead[storeOf(s)] = true
+		}
+		if w.wait(2 * time.Second); w.Ready() {
+			t.Errorf("seed %d: ready 2 s after its site was cut off", seed)
+		}
+	}
+}
+
 func TestReadinessFollowsACutWhileIdle(t *testing.T) {
 	for seed := range uint64(50) {
 		w := newWorld(seed, DefaultLimits)

@@ -58,27 +58,37 @@ func (r *Router) Ready() bool {
 }
 
 // checkSites is the sites' share of a pulse. It calls those that are out of
-// reach, and one other unless traffic shows that the way out is open. It also
-// tries the direct path to each store that is on a detour.
+// reach, and sees that the way out is open. It also tries the direct path to
+// each store that is on a detour.
 func (r *Router) checkSites() {
-	quiet := true
 	for i := range r.sites {
 		if s := &r.sites[i]; !s.reached {
 			r.call(s)
-		} else if cell.Site(i) != r.cfg.Site && r.now-s.heard < siteDoubt {
-			quiet = false
 		}
 	}
-	if site, ok := r.anySite(func(s cell.Site) bool { return s != r.cfg.Site && r.sites[s].reached }); ok && quiet {
-		if s := &r.sites[site]; s.calls == 0 {
-			r.call(s)
-		}
+	if !r.callOutIfQuiet() {
+		// That traffic may have been the last before a cut.
+		r.pulse.recheckAt = r.now + siteDoubt
 	}
 	for _, n := range r.cfg.Topology.Stores() {
 		if r.link(n.ID).addr.Via != 0 {
 			r.query(msg.To(n.ID), probeCells)
 		}
 	}
+}
+
+// callOutIfQuiet calls another site, unless traffic shows that the way out is open.
+func (r *Router) callOutIfQuiet() (quiet bool) {
+	abroad := func(s cell.Site) bool { return s != r.cfg.Site && r.sites[s].reached }
+	for s := range cell.Site(cell.Sites) {
+		if abroad(s) && r.now-r.sites[s].heard < siteDoubt {
+			return false
+		}
+	}
+	if site, ok := r.anySite(abroad); ok && r.sites[site].calls == 0 {
+		r.call(&r.sites[site])
+	}
+	return true
 }
 
 // call probes one store of a site: the same one for as long as it answers.

@@ -38,6 +38,8 @@ type pulse struct {
 	confirmAt time.Duration
 	// other is the member used while the site's own is silent, or zero.
 	other cell.NodeID
+	// recheckAt is when to see that the traffic which spared a call has gone on.
+	recheckAt time.Duration
 	// ownSilent and otherSilent say that nothing has come since the last pulse.
 	ownSilent, otherSilent bool
 }
@@ -125,7 +127,11 @@ func (r *Router) tickPulse() {
 	case r.now >= p.confirmAt:
 		r.subscribe()
 	}
-	r.wakeAt(min(p.next, p.confirmAt))
+	if r.now >= p.recheckAt {
+		p.recheckAt = never
+		r.callOutIfQuiet()
+	}
+	r.wakeAt(min(p.next, p.confirmAt, p.recheckAt))
 }
 
 // chooseSources falls back from the site's own member to another, and from the
