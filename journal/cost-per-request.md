@@ -1,7 +1,7 @@
 # The cost of a request
 
 **Problem.** The aim was 60 µs of server CPU a request, and 300,000 requests/s on 32 cores. The first run of `baseline` at 100,000/s
-took 263 µs and fell seconds behind. The result is 93 µs and 150,000/s, so both are missed.
+took 263 µs and fell seconds behind. The result is 93 µs, and 150,000/s with a p99 of 45 to 91 ms above the floor, so both are missed.
 [Performance](../docs/performance.md) has the figures.
 
 ## What the profile showed
