@@ -91,7 +91,7 @@ func (s *shell) awaitStatus(what string, test func(*admin.Status) bool) {
 			return
 		}
 	}
-	s.Fatalf("waited %v for %s", check.Bound, what)
+	s.Fatalf("waited %v for %s:\n%s\n%s", check.Bound, what, s.run("status --dir DIR"), s.run("cell show 2 --dir DIR"))
 }
 
 func (s *shell) status() (status *admin.Status) {
