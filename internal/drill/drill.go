@@ -73,7 +73,7 @@ func Select(names ...string) ([]Drill, error) {
 	return chosen, nil
 }
 
-// Options apply to each drill of a session.
+// Options apply to each drill of a run.
 type Options struct {
 	// Dir is where each drill makes its own folder. Empty means the system's
 	// temporary folder. The folder is removed unless the drill fails or Keep is set.
