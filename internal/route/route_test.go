@@ -35,6 +35,22 @@ func TestReadinessFollowsACutThatEndsTraffic(t *testing.T) {
 	}
 }
 
+func TestCutOffSiteIsNotReadyForHavingTheHomes(t *testing.T) {
+	w := newWorld(1, DefaultLimits)
+	for i := range w.truth {
+		w.truth[i].Home, w.truth[i].Standby = storeOf(ownSite), storeOf(0)
+	}
+	if w.wait(3 * time.Second); !w.Ready() {
+		t.Fatal("not ready before the cut")
+	}
+	for s := range ownSite {
+		w.dead[storeOf(s)] = true
+	}
+	if w.wait(2 * time.Second); w.Ready() {
+		t.Error("ready 2 s after its site was cut off")
+	}
+}
+
 func TestReadinessFollowsACutWhileIdle(t *testing.T) {
 	for seed := range uint64(50) {
 		w := newWorld(seed, DefaultLimits)

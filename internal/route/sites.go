@@ -47,6 +47,8 @@ func (r *Router) SetTopology(t *cell.Topology) {
 }
 
 // Ready reports whether the homes of most cells are in sites that can be reached.
+// Another site must be in reach too: after many failovers this one may have most
+// of the homes, and cut off from their standbys they serve nothing.
 func (r *Router) Ready() bool {
 	reached := 0
 	for i := range r.cells {
@@ -54,8 +56,15 @@ func (r *Router) Ready() bool {
 			reached++
 		}
 	}
-	return reached > cell.Count/2
+	for s := range cell.Site(cell.Sites) {
+		if r.reachesAbroad(s) {
+			return reached > cell.Count/2
+		}
+	}
+	return false
 }
+
+func (r *Router) reachesAbroad(s cell.Site) bool { return s != r.cfg.Site && r.sites[s].reached }
 
 // checkSites is the sites' share of a pulse. It calls those that are out of
 // reach, and sees that the way out is open. It also tries the direct path to
@@ -79,13 +88,12 @@ func (r *Router) checkSites() {
 
 // callOutIfQuiet calls another site, unless traffic shows that the way out is open.
 func (r *Router) callOutIfQuiet() (quiet bool) {
-	abroad := func(s cell.Site) bool { return s != r.cfg.Site && r.sites[s].reached }
 	for s := range cell.Site(cell.Sites) {
-		if abroad(s) && r.now-r.sites[s].heard < siteDoubt {
+		if r.reachesAbroad(s) && r.now-r.sites[s].heard < siteDoubt {
 			return false
 		}
 	}
-	if site, ok := r.anySite(abroad); ok && r.sites[site].calls == 0 {
+	if site, ok := r.anySite(r.reachesAbroad); ok && r.sites[site].calls == 0 {
 		r.call(&r.sites[site])
 	}
 	return true
