@@ -55,8 +55,13 @@ Seeds 1 to 100,000 ran once on 03451ee, which has the first four fixes, as ten p
 | time to reopen | median 0.8 s; p99 5.75 to 7.4 s by process; the worst that passed, 23.1 s |
 | cost | 162 CPU minutes, 16 minutes on a shared and busy 32-core AMD EPYC |
 
-With the fifth fix (1f94c19) those three seeds reopen in 8 to 12 s, and seeds 200,001 to 205,000 pass, the slowest in 12.9 s. The
-100,000 were not run again.
+With the fifth fix (1f94c19) those three seeds reopen in 8 to 12 s, and seeds 200,001 to 205,000 pass, the slowest in 12.9 s.
+
+A second 100,000, from seed 1,000,001, ran on e35e535 and all passed. But the slowest, 1092991, took 29.5 s, which is a failure in
+all but name. A home went deaf while still beating, and its standby had a setback of its own from an earlier fault. Both then looked
+equally unsound, the tie went to the home, and four plans in a row stalled on it. Now the witness of a stalled plan costs more than
+the other member, and that seed reopens in 8.3 s (trace `both_suspect`). Our first version penalised whichever store was blamed, in
+any role. A trace showed it passing over an innocent spare for a store with no copy, so it applies to the witness alone.
 
 ## The model
 

@@ -50,10 +50,10 @@ type puppet struct {
 	boot                cell.BootID
 	seq                 uint64
 	down, full, leaving bool
-	// starved says that its snapshots never arrive.
-	starved   bool
-	stalledAt *time.Duration
-	cells     [cell.Count]puppetCopy
+	// starved says that its snapshots never arrive, and deaf that its records never do.
+	starved, deaf bool
+	stalledAt     *time.Duration
+	cells         [cell.Count]puppetCopy
 }
 
 type puppetCopy struct {
@@ -190,7 +190,7 @@ func (c *cluster) runStore(s *puppet) {
 	var ahead msg.Records
 	for id := range s.cells {
 		p := &s.cells[id]
-		if r := c.state.Record(cell.ID(id)); informed && r.Epoch > p.record.Epoch {
+		if r := c.state.Record(cell.ID(id)); informed && !s.deaf && r.Epoch > p.record.Epoch {
 			p.record, p.learned, p.unreached = r, c.now, false
 		} else if r.Epoch < p.record.Epoch {
 			ahead.Records = append(ahead.Records, p.record)

@@ -49,7 +49,9 @@ type watch struct {
 	// progress last changed at progressAt.
 	progress   progress
 	progressAt time.Duration
-	// replans and unreached are kept until the cell is active again.
+	// These are kept until the cell is active again. blamed is the store on which
+	// the last plan stalled: if every choice looks unsound, the other witness gets a turn.
+	blamed    cell.NodeID
 	replans   int
 	unreached []deadEnd
 }
@@ -128,7 +130,7 @@ func (d *round) follow(r *cell.Record) {
 	w.epoch, w.since, w.progressAt = r.Epoch, d.clock, d.clock
 	w.busyUntil, w.proposedSpare = 0, 0
 	if r.State.Active() {
-		w.replans, w.unreached = 0, nil
+		w.blamed, w.replans, w.unreached = 0, 0, nil
 	}
 }
 

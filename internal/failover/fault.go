@@ -120,7 +120,8 @@ func (d *round) planFault(r cell.Record) reason {
 		return reason{}
 	}
 	w.replans++
-	return reason{CauseNoProgress, d.blame(r, members)}
+	w.blamed = d.blame(r, members)
+	return reason{CauseNoProgress, w.blamed}
 }
 
 // fillStalled reports whether an open cell's standby has stopped filling the gap

@@ -33,6 +33,7 @@ func (d *round) bestPlan(r cell.Record) (cell.Plan, cost) {
 		}
 		for _, home := range d.nextHomes(r, witness) {
 			standby, c := d.bestStandby(r, home)
+			c += when(from.ID == d.watch(r.Cell).blamed, costUnsound)
 			if c += d.fitness(r, home) + d.linkCost(from, home); c < least {
 				best, least = cell.Plan{Witness: witness, Home: home.proc(r.Cell), Standby: standby.proc(r.Cell)}, c
 			}

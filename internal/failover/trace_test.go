@@ -24,7 +24,7 @@ import (
 //	run DURATION                 shows those moves, and counts all others
 //	show CELL                    a cell's record, and what it waits for
 //	cut SITE [SITE [one-way]], part STORE STORE, heal
-//	kill|start|wipe|leave|fill|starve|stall|unstall STORE…; damage STORE CELL
+//	kill|start|wipe|leave|fill|starve|deafen|stall|unstall STORE…; damage STORE CELL
 //	write CELL STORE…            adds an entry to these stores' logs
 //	elect SITE, lose-controller, add-store SITE
 //	ask OP [FIELD=VALUE…]        an operator's request
@@ -141,6 +141,8 @@ func (s *script) fault(kind string, store *puppet) {
 		store.leaving = true
 	case "fill":
 		store.full = true
+	case "deafen":
+		store.deaf = true
 	case "starve":
 		store.starved = true
 	case "stall":
