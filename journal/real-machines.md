@@ -34,12 +34,16 @@ to 200.
 | That, and the generator has at most 32 handshakes in progress to a gateway | 10.3 s | pass |
 | The generator's bound alone (kept) | 12.9 s | pass |
 | That, without the log's sync (the control) | cells stayed closed | no verdict; `verify` found the data faulty |
+| The generator's bound, on later code (`caaa171`), on 14 oversubscribed cores | 49.9 s or more | `writes_resume` broken; no write lost |
 
 In the first run the cells had reopened after 9.6 s, yet most failures from then on were dials that timed out. The first guess was that
 the gateways spent their time on handshakes whose clients had left. Pacing them changed nothing, so that change was dropped. Bounding the
 generator ended it: it had dialled once for each waiting request, and thousands of handshakes shared its one thread.
 
-That changed the client, not the service. A gateway still does not pace handshakes, and has not met a crowd of TLS clients that is
+The failure came back in the `caaa171` run. There the rig took 17 s to restart the nodes, the cells reopened at 28 s, and a gateway then
+got 9% of a core while most attempts failed to connect. So the bound is no cure when CPU is that short.
+
+The bound changed the client, not the service. A gateway still does not pace handshakes, and has not met a crowd of TLS clients that is
 stronger than itself. That is the first thing to try on real machines.
 
 ## Thirty minutes of loss
