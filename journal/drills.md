@@ -96,13 +96,21 @@ wait for its core can still be paced down to about 640 requests a second.
 A second client and checker were written from the public contract alone, sharing no code with `load` or `check`, and are not kept.
 They sent stamped writes, one key through three gateways at once, time-outs down to 15 ms and ids such as `/` and `..`, through 21
 kinds of schedule. Those included restoring folders that were copied while their nodes ran. A ledger that was cut short on purpose
-failed the checker. The counts are in [the results](../docs/drills.md#results). They found no wrong answer, and two other things:
+failed the checker. The counts are in [the results](../docs/drills.md#results). They found no wrong answer, and these other things:
 
 - `lab up` took 44 to 57 s just after a fault, waiting for a moment with no cell on its way back. It now holds those moves for
   5 s, and took at most 5.4 s in the next runs. Accepting cells in mid-move was rejected, as `up` promises that all serve.
 - All five members were killed 4 s after a heal, and one cell that was moving back stayed closed until they returned. `no-controller`
   starts from a calm cluster, so it never met this. It is **not fixed**, only written in the guarantees: a sealed pair cannot reopen
   without a new record. The check now holds the failback before it kills the members.
+- After some 90 faults, one site was home to 226 cells, as failback shuns sites that flap. Cut off, it still reached most homes, its
+  own, so `/readyz` passed. Readiness now needs another site too. Nothing limits how many homes gather in one site.
+- Once reads came earlier in `no-quorum`, so did its question to `/readyz`, which still passed 2.1 s after a cut. Traffic just before a
+  gateway's pulse spared it a call for a whole pulse more. It now looks again after 0.3 s.
+
+A script of about 250 checks of the API's errors, import and the lab's commands passed on `442d253`. On `06d69a6`, among eleven labs, five
+failed in the step that pauses a home and then its standby: one answer was late, and two writes succeeded. The likely cause is a
+failover between the two pauses, but the lab was gone before that could be confirmed.
 
 ## A drill can fail
 
