@@ -24,8 +24,8 @@ These choices were reasoned, and tried only on loopback addresses.
 ## Power loss on one machine
 
 Killing a process keeps its page cache, so it proves nothing about fsync. Shutting down a loop-mounted ext4 without a flush does drop
-unsynced data. The rig needs root and was not kept. Each row is one run of the same three losses, on a machine at a load average of 140
-to 200.
+unsynced data. The rig needs root and was not kept. Each row is one run of the same three losses, on a machine at a load average of 70
+to 200 (not recorded for the control).
 
 | Build | Outage after everything lost power | Verdict |
 |---|---|---|
@@ -35,6 +35,7 @@ to 200.
 | The generator's bound alone (kept) | 12.9 s | pass |
 | That, without the log's sync (the control) | cells stayed closed | no verdict; `verify` found the data faulty |
 | The generator's bound, on later code (`caaa171`), on 14 oversubscribed cores | 49.9 s or more | `writes_resume` broken; no write lost |
+| The same build, free to use all 32 cores | 9.1 s | pass |
 
 In the first run the cells had reopened after 9.6 s, yet most failures from then on were dials that timed out. The first guess was that
 the gateways spent their time on handshakes whose clients had left. Pacing them changed nothing, so that change was dropped. Bounding the
@@ -53,6 +54,10 @@ stalled, the leader kept its term, and the checker passed on 12.2 million attemp
 seconds, and one cell acknowledged no probe for 50.9 s. Most failures came in a minute in which other work left each store about a sixth
 of a core. The run had no fault, so the checker's 30 s bound did not apply. The cause of that gap was not traced; overload control was
 replaced soon after, for its own reasons.
+
+The second run (`af56b08`, with the new overload control) had 7,000 requests/s and five stores on two cores. Again there was no verdict
+and no election, and the checker passed. 87,359 attempts failed, and the longest gap was 10.6 s. The conditions differed, so that does not
+show that the first gap is cured. In both runs members often gave up their leader for a moment, about 100 times in all, without deposing it.
 
 ## The guide
 
