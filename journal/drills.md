@@ -110,7 +110,8 @@ failed the checker. The counts are in [the results](../docs/drills.md#results). 
 
 A script of about 250 checks of the API's errors, import and the lab's commands passed on `442d253`. On `06d69a6`, among eleven labs, five
 failed in the step that pauses a home and then its standby: one answer was late, and two writes succeeded. The likely cause is a
-failover between the two pauses, but the lab was gone before that could be confirmed.
+failover between the two pauses, but the lab was gone before that could be confirmed. On `38e1b08` and a calmer machine, all 259
+passed, which fits that guess and does not prove it.
 
 ## A drill can fail
 
