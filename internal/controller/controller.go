@@ -8,8 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,20 +21,10 @@ import (
 )
 
 // A message that meets a full queue is dropped, as the network might drop it.
-const (
-	maxQueuedMessages = 1 << 13
-	maxQueuedPushes   = 256
-	// pushChunk is how many gateways are written to before the loop gets a turn.
-	pushChunk = 64
-)
+const maxQueuedMessages = 1 << 13
 
 type envelope struct {
 	from    msg.Addr
-	message msg.Message
-}
-
-type push struct {
-	to      []msg.Addr
 	message msg.Message
 }
 
@@ -50,6 +38,8 @@ type controller struct {
 	recent  recentStatus
 	relay   relay
 	traffic traffic
+	// announced is the sum of the epochs that announce last logged.
+	announced uint64
 
 	// Gateways have a queue of their own, so that a storm of them costs no beat.
 	fromNodes, fromGateways chan envelope
@@ -152,37 +142,6 @@ func (c *controller) receive(from msg.Addr, batch []msg.Message) {
 			case queue <- envelope{from, m}:
 			default:
 				c.metrics.dropped.Inc()
-			}
-		}
-	}
-}
-
-// send writes to members and stores at once, ahead of any sync that follows.
-func (c *controller) send(to []msg.Addr, m msg.Message) {
-	if to[0].Node.Role() != cell.RoleGateway {
-		for _, addr := range to {
-			c.net.Send(addr, m)
-		}
-		return
-	}
-	select {
-	case c.pushes <- push{to, m}:
-	default:
-		c.metrics.dropped.Inc()
-	}
-}
-
-// fanOut writes to the gateways. Each write wakes a goroutine, and on one core
-// thousands of those would all run before the loop did, so it yields as it goes.
-func (c *controller) fanOut(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case p := <-c.pushes:
-			for to := range slices.Chunk(p.to, pushChunk) {
-				c.net.SendAll(to, p.message)
-				runtime.Gosched()
 			}
 		}
 	}

@@ -111,6 +111,9 @@ type Config struct {
 	// Inquiry turns a keyed write into one that changes nothing, and whose result
 	// is lasting only if it is the one recorded under the key.
 	Inquiry func(write []byte) []byte
+	// Learned, if set, is given the sum of the cells' epochs after each message
+	// that raises it. It must not call the Router.
+	Learned func(epochSum uint64)
 }
 
 // Stats counts what a Router has done.
@@ -142,6 +145,8 @@ type Router struct {
 	due, lastTick time.Duration
 
 	cells [cell.Count]cellState
+	// epochSum adds up the cells' epochs. It tells a member how current the table is.
+	epochSum uint64
 	// attempts finds the job of each attempt that has had no reply.
 	attempts    map[uint64]*job
 	lastAttempt uint64
@@ -192,11 +197,15 @@ func (r *Router) Submit(now time.Duration, req Request, caller Caller) {
 // Receive takes a message from a store or a controller member.
 func (r *Router) Receive(now time.Duration, from msg.Addr, m msg.Message) {
 	r.now = now
+	known := r.epochSum
 	switch m := m.(type) {
 	case *msg.Routes:
 		r.onRoutes(from.Node, m.Routes)
 	case *msg.Reply:
 		r.onReply(from.Node, m)
+	}
+	if r.epochSum != known && r.cfg.Learned != nil {
+		r.cfg.Learned(r.epochSum)
 	}
 	// Last, so that a change of path does not resend what was just answered.
 	if from.Node.Role() == cell.RoleStore {

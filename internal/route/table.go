@@ -72,6 +72,7 @@ func (r *Router) learn(route cell.Route) {
 	if route.Home != c.route.Home {
 		c.pace = pace{}
 	}
+	r.epochSum += uint64(route.Epoch - c.route.Epoch)
 	c.route = route
 	c.homeSaid, c.standbySaid = 0, 0
 	c.askAt = r.now + askEvery
@@ -151,10 +152,7 @@ func (r *Router) chooseSources() {
 }
 
 func (r *Router) subscribe() {
-	m := &msg.Subscribe{}
-	for i := range r.cells {
-		m.Sum += uint64(r.cells[i].route.Epoch)
-	}
+	m := &msg.Subscribe{Sum: r.epochSum}
 	r.cfg.Send(msg.To(cell.Member(r.cfg.Site)), m)
 	if r.pulse.other != 0 {
 		r.cfg.Send(msg.To(r.pulse.other), m)
