@@ -29,6 +29,7 @@ type options struct {
 	lab                      lab.Options
 	load                     load.Options
 	hot, probed              int
+	quota                    float64
 	check                    bool
 }
 
@@ -37,6 +38,7 @@ func main() {
 	flag.StringVar(&o.dir, "dir", "", "the `folder` of a seeded lab that is down")
 	flag.StringVar(&o.binary, "binary", "cellgate", "the `program` that the nodes run")
 	flag.StringVar(&o.pins, "pin", "", "confine nodes to cores, as `store-a1=2,store-b1=3`")
+	flag.Float64Var(&o.quota, "quota", 0, "give each store this `share` of one core (needs root and cgroup v1)")
 	flag.StringVar(&o.steps, "steps", "", "timed faults, as `'10s cut c; 20s heal'`: "+verbs)
 	flag.IntVar(&o.lab.Gateways, "gateways", 0, "gateways in each site")
 	flag.Float64Var(&o.lab.PushShare, "push-share", 0, "the share of gateways that delay-push and block-push act on")
@@ -70,6 +72,7 @@ func strain(ctx context.Context, o options) (err error) {
 	if o.lab.Binary, err = writeLauncher(o); err != nil {
 		return err
 	}
+	defer func() { err = errors.Join(err, removeQuotas()) }()
 	o.lab.Tethered = true
 	began := time.Now()
 	l, err := lab.Up(ctx, o.dir, o.lab)
@@ -84,6 +87,9 @@ func strain(ctx context.Context, o options) (err error) {
 	if r.info, err = l.Info(); err != nil {
 		return err
 	}
+	if err := setQuotas(r.info, o.quota); err != nil {
+		return err
+	}
 	o.load.Target, o.load.Dir = r.info.Target(), filepath.Join(o.dir, fmt.Sprint("record-", began.Unix()))
 	if strings.Contains(o.steps, killGateways) {
 		first, _ := splitGateways(r.info)
@@ -92,23 +98,10 @@ func strain(ctx context.Context, o options) (err error) {
 	if err := r.underLoad(ctx, o, steps); err != nil {
 		return err
 	}
-	if err := errors.Join(r.printTraffic(o.load), r.printEvents(ctx)); err != nil || !o.check {
+	if err := errors.Join(r.printTraffic(o.load), r.printEvents(ctx), r.printPush()); err != nil || !o.check {
 		return err
 	}
 	return r.check(ctx, o.load.Dir)
-}
-
-// writeLauncher writes the script that the lab runs for each node. A store
-// sizes itself as it starts, so it must be confined by then.
-func writeLauncher(o options) (string, error) {
-	script := "#!/bin/sh\ncase \"$*\" in\n"
-	for pin := range strings.FieldsFuncSeq(o.pins, func(r rune) bool { return r == ',' }) {
-		node, cores, _ := strings.Cut(pin, "=")
-		script += fmt.Sprintf("*%q*) unset GOMAXPROCS; exec taskset -c %q %q \"$@\";;\n", node, cores, o.binary)
-	}
-	script += fmt.Sprintf("esac\nexec %q \"$@\"\n", o.binary)
-	path := filepath.Join(o.dir, "launcher")
-	return path, os.WriteFile(path, []byte(script), 0o700) //nolint:gosec // It has to be executable.
 }
 
 // run is a lab under load, and what has been seen of it.
@@ -140,7 +133,8 @@ func (r *run) underLoad(ctx context.Context, o options, steps []step) (err error
 	r.probing.Wait()
 	fmt.Println("attempts:", stats)
 	for role, seconds := range r.cpuByRole() {
-		fmt.Printf("%ss used %.2f cores\n", role, (seconds-before[role])/r.load.Elapsed().Seconds())
+		used := seconds - before[role]
+		fmt.Printf("%ss used %.2f cores, %.0f µs an answer\n", role, used/r.load.Elapsed().Seconds(), 1e6*used/float64(max(stats.Answered, 1)))
 	}
 	return errors.Join(err, loadErr)
 }

@@ -20,6 +20,8 @@ const (
 	probeEvery, probeFor = 100 * time.Millisecond, 6 * time.Second
 	// probeUsers are kept from the load, and are enough to have one in each cell.
 	probeUsers = 4096
+	// never stands for the time of what did not happen.
+	never = time.Hour
 )
 
 // probe times the write outage as `cellgate bench` does, but on a few of the
@@ -75,7 +77,6 @@ func (r *run) probeAccounts(c cut) (accounts []history.Account) {
 
 // timeOutage returns when a probe was first acknowledged with none failing later.
 func (r *run) timeOutage(ctx context.Context, gateways []lab.Node, account history.Account) time.Duration {
-	const never = time.Hour
 	endpoints, err := lab.Info{Token: r.info.Token, Nodes: gateways}.Target().Endpoints()
 	if err != nil {
 		return never

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -23,26 +24,51 @@ type second struct {
 	latencies []time.Duration
 }
 
-// tally reads the record into one entry for each whole second.
-func (r *run) tally(o load.Options) ([]second, error) {
-	seconds := make([]second, o.Duration/time.Second)
+// tally reads the record into one entry for each whole second. It also finds the
+// longest that a cell failed every write that it was sent.
+func (r *run) tally(o load.Options) (seconds []second, longestGap time.Duration, err error) {
+	seconds = make([]second, o.Duration/time.Second)
 	for id := range cell.Count {
 		c, err := history.ReadCell(o.Dir, cell.ID(id))
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
+		longestGap = max(longestGap, r.starved(c))
 		for _, a := range c.Attempts {
-			lost := c.Sites[a.From] == r.cut.site && r.cut.covers(a.Received)
-			if i := int(a.Received / time.Second); i < len(seconds) && a.Op != history.Notice && !lost {
+			if i := int(a.Received / time.Second); i < len(seconds) && a.Op != history.Notice && !r.lost(c, &a) {
 				seconds[i].add(&a, r.cut.stopped[id] || r.hot && c.ID == history.Users.Account(0).Cell())
 			}
 		}
 	}
-	return seconds, nil
+	return seconds, longestGap, nil
 }
 
-func (c *cut) covers(at time.Duration) bool {
-	return at >= c.at && (c.until == 0 || at < c.until+check.Rejoin)
+// starved returns the longest time from a write's failing to the cell's next
+// acknowledgement of one, or to its last failure if none followed.
+func (r *run) starved(c *history.Cell) (longest time.Duration) {
+	writes := slices.DeleteFunc(slices.Clone(c.Attempts), func(a history.Attempt) bool {
+		return a.Op == history.Notice || !a.Op.Writes() || r.lost(c, &a)
+	})
+	slices.SortFunc(writes, func(a, b history.Attempt) int { return cmp.Compare(a.Received, b.Received) })
+	since := never
+	for _, a := range writes {
+		if longest = max(longest, a.Received-since); a.Code.Served() {
+			since = never
+		} else if a.Code.Failed() {
+			since = min(since, a.Received)
+		}
+	}
+	return longest
+}
+
+// lost reports whether an attempt went to a gateway that was cut off.
+func (r *run) lost(c *history.Cell, a *history.Attempt) bool {
+	return c.Sites[a.From] == r.cut.site && r.cut.covers(a.Received, check.Rejoin)
+}
+
+// covers reports whether a time is in the cut, or within grace of its end.
+func (c *cut) covers(at, grace time.Duration) bool {
+	return c.site != "" && at >= c.at && (c.until == 0 || at < c.until+grace)
 }
 
 func (s *second) add(a *history.Attempt, involved bool) {
@@ -69,17 +95,17 @@ func (s *second) percentile(p int) int64 {
 }
 
 func (r *run) printTraffic(o load.Options) error {
-	seconds, err := r.tally(o)
+	seconds, starved, err := r.tally(o)
 	if err != nil {
 		return err
 	}
-	fmt.Println("  s offered served    429    503    504 other bystand  late   p50   p99 |  lag unprot unsettled spread rss | store cpu%/pace in ms")
+	fmt.Println("  s offered served    429    503    504 other bystand  late   p50   p99 |  lag unprot unsettled    rss | store cpu%/pace in ms")
 	for i, s := range seconds[:min(len(seconds), max(len(r.samples)-1, 0))] {
 		before, now := r.samples[i], r.samples[i+1]
-		fmt.Printf("%3d %7d %6d %6d %6d %6d %5d %7d %5d %5d %5d | %4d %6d %6d %6.0f %6d |", i, s.attempts, s.served,
+		fmt.Printf("%3d %7d %6d %6d %6d %6d %5d %7d %5d %5d %5d | %4d %6d %9d %6d |", i, s.attempts, s.served,
 			s.codes[history.Overloaded], s.codes[history.CellUnavailable], s.codes[history.OutcomeUnknown],
 			s.codes[history.Dropped]+s.codes[history.Unsent]+s.codes[history.NoAnswer], s.bystanders, s.late, s.percentile(50), s.percentile(99),
-			now.lagMillis, now.unprotected, now.unsettled, now.spreadMillis, now.storeRSS>>20)
+			now.lagMillis, now.unprotected, now.unsettled, now.storeRSS>>20)
 		for _, n := range r.info.Nodes {
 			if isStore(n) {
 				fmt.Printf(" %3.0f/%-4.1f", 100*(now.cpu[n.Name]-before.cpu[n.Name]), 1000*now.pace[n.Name])
@@ -87,6 +113,7 @@ func (r *run) printTraffic(o load.Options) error {
 		}
 		fmt.Println()
 	}
+	fmt.Printf("longest that a cell failed every write: %.2f s\n", starved.Seconds())
 	return nil
 }
 

@@ -20,13 +20,13 @@ import (
 
 // sample is the servers' state at the end of one second.
 type sample struct {
+	at time.Duration
 	// cpu is each store's CPU seconds so far, and pace the gap that it asks of gateways.
 	cpu, pace map[string]float64
 	storeRSS  int
 	// lagMillis is the worst standby's apply lag, among the serving cells.
 	lagMillis              int64
 	unprotected, unsettled int
-	spreadMillis           float64
 }
 
 func (r *run) watch(ctx context.Context, until time.Duration) (samples []sample) {
@@ -39,7 +39,7 @@ func (r *run) watch(ctx context.Context, until time.Duration) (samples []sample)
 }
 
 func (r *run) sample(ctx context.Context) sample {
-	s := sample{cpu: map[string]float64{}, pace: map[string]float64{}, lagMillis: -1}
+	s := sample{at: r.load.Elapsed(), cpu: map[string]float64{}, pace: map[string]float64{}, lagMillis: -1}
 	var stores []lab.Node
 	for _, n := range r.info.Nodes {
 		if n.Role != cell.RoleStore {
@@ -53,7 +53,6 @@ func (r *run) sample(ctx context.Context) sample {
 		s.pace[n.Name] = paceOf(ctx, n.MetricsURL+"/metrics")
 	}
 	if status, err := r.lab.Status(ctx); err == nil && status.FromLeader() {
-		s.spreadMillis = status.Gateways.SpreadMillis
 		for _, c := range status.Cells {
 			if c.State == cell.Serving {
 				s.lagMillis = max(s.lagMillis, c.StandbyLag.Millis)
