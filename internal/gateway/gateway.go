@@ -83,6 +83,7 @@ func newGateway(env environment, tcp net.Listener, o Options) *gateway {
 		Send:     env.send,
 		Lasting:  wallet.Lasting,
 		Inquiry:  wallet.Inquiry,
+		Learned:  func(sum uint64) { env.log.Debug("routes changed", "epoch_sum", sum) },
 	})
 	clients := &listener{Listener: tcp, limit: int64(o.MaxConns)}
 	return &gateway{environment: env, options: o, clients: clients, driver: d, meters: newMeters(env.metrics, clients, d)}
