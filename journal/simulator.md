@@ -38,8 +38,7 @@ Each is fixed at its root and kept as a test. Only the second did harm to data, 
 | 4 | A home that heard no member never learned that another cell had moved, and its transfers to that cell stopped. | seed 6,003 | After 3 s without a receipt it asks its standby. | `replica/mail_test.go` |
 | 5 | A home that reached no other store was tried with each of them in turn, 5 s at a time. With ten stores that passed 30 s. | 3 of 100,000 | A store that fails with two others is blamed alone. An unsound plan waits up to 1 s for a witness with only a tail to report. | `failover/testdata/traces/lone_store` covers the first half |
 
-One hazard like the second remains, by reasoning; no seed has shown it. A second force, onto a copy that the first force left
-behind, brings back committed transfers whose ids the recipient may have passed.
+No seed showed a hazard like the second, which was found by reasoning: [a second force](wallet-transfers.md#a-second-force).
 
 Three early failures were the simulator's own: it held a read against positions that a force had undone, cut a site before
 `recover` had run, and let a crash fuse burn on after the faults had ended.

@@ -27,11 +27,32 @@ A receipt that says "settled through this id" loses money. A home settles a reje
 commits, sends the next message, and seals. Its successor gets the second receipt and takes the first message as credited.
 So a receipt names each message. `TestLateReceiptDoesNotCoverALostSettlement` is that trace.
 
+## A second force
+
+A force leaves a copy behind whose log has gone another way. If a second force picks that copy, its outbox comes back with ids
+beneath the receiver's last. The receiver took those for repeats, so the sender was told `completed` and nobody was paid. This was
+first reasoned, and then shown by `TestRevivedTransfersAreReturned`. Ids were never reused, as no epoch is.
+
+| option (only the last was built) | why not |
+|---|---|
+| refuse to force onto such a copy | it may be the only data left |
+| the sender numbers its outbox anew after a force | it cannot know which messages were credited, and would pay those twice |
+| the receiver keeps the last id of each epoch, and credits what it passed over | a home that was given up may still be sending, and its debits are lost: that makes money |
+| **the same, but it rejects them** | chosen: the money goes back if the debit exists, and nothing happens if it does not |
+
+It costs one Put for the first transfer between two cells in each of the sender's epochs. Each record points at the epoch before,
+so a missing one means "no word" and gives the old answer. A table of last ids by epoch would have read a missing record as "never
+seen", and returned transfers that an older release had credited.
+
+The same work found money that was made silently by a *single* force. When the lost debit was the newest between two cells,
+`Reconcile` took the receiver's state for the later one, and `verify` said `partial`. It now knows each state's last entry: a
+sender that is past a message's id, and has no such debit, has lost it.
+
 ## Limits
 
 A forced promotion can still make or lose money: a lost debit may have been credited, and a lost credit may have been
-settled. If the promoted copy holds debits that the old log never committed, their ids can be beneath the receiver's last,
-and they are settled without a credit. `Reconcile` reports the pair of cells and the sums; it repairs nothing.
+settled. `Reconcile` reports the pair of cells and the sums; it repairs nothing. A lost credit looks like skew until the next
+transfer between those cells, because nothing orders the receiver's log against the sender's settlement.
 
 `Reconcile` is exact for a pair when neither state has seen a transfer that the other has not. Otherwise it checks a bound
 and counts the pair as skewed. An exact check at any two moments needs the id in each credit's entry and two rounds over

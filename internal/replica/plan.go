@@ -22,8 +22,7 @@ func (c *Copy) joinPlan() {
 		c.unreached = true
 	case plan.Witness == c.self && c.log.span.Last().Less(c.record.Floor):
 		// Only a force gets here. The present pair may have replaced what this
-		// copy has not applied, and a transfer brought back from there would
-		// never be paid: its recipient's cell has handled later ones.
+		// copy has not applied, and then those writes never took effect.
 		c.mark(max(c.applied.Position, c.commit))
 	case plan.Witness == c.self:
 		c.mark(c.log.last())

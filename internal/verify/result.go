@@ -72,6 +72,7 @@ func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
 				c.Finding = p.findings[i]
 			}
 			if c.Totals != nil {
+				c.Totals.At = targets[id]
 				totals, c.Totals, c.Counted = append(totals, *c.Totals), nil, true
 			}
 			if c.Skipped != "" {

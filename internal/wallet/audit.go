@@ -14,10 +14,13 @@ import (
 
 // Totals sums up one cell's state, for Reconcile.
 type Totals struct {
-	Cell     cell.ID `json:"cell"`
-	Accounts int64   `json:"accounts"`
-	Entries  int64   `json:"entries"`
-	Balances Money   `json:"balances"`
+	Cell cell.ID `json:"cell"`
+	// At is the last entry in the state. Audit cannot know it, and leaves it zero.
+	At cell.Mark `json:"at,omitzero"`
+
+	Accounts int64 `json:"accounts"`
+	Entries  int64 `json:"entries"`
+	Balances Money `json:"balances"`
 	// In is openings and deposits, and Out is withdrawals.
 	In  Money `json:"in"`
 	Out Money `json:"out"`

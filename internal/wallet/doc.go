@@ -17,6 +17,12 @@
 // only the last id from each cell to tell new messages from old, and the ids
 // that it rejected to give the same receipt again.
 //
+// A forced promotion can break that order: a home that was given up may still
+// send, and a second force may bring its copy back. So the receiver also keeps
+// the last id from each of the sender's epochs, and rejects a message that it
+// passed over. If the debit still exists the money goes back to the sender, and
+// if it does not, no money is made.
+//
 // A receipt names each message that it covers. "All up to this id" would be
 // wrong: a home may settle a rejected message, send the next one, and lose the
 // settling entry when it seals. Its successor must not take the second receipt

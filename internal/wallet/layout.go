@@ -16,6 +16,7 @@ type table byte
 const (
 	tableAccount  table = 'a' // id                      -> account
 	tableCursor   table = 'c' // source cell             -> the last message id handled
+	tableEarlier  table = 'e' // source cell, epoch      -> the last id handled before the first of that epoch
 	tableFloor    table = 'f' //                         -> an id with only settled messages beneath
 	tableKey      table = 'k' // id, 0, idempotency key  -> outcome
 	tableLedger   table = 'l' // id, 0, inverted version -> line
@@ -44,6 +45,10 @@ func ledgerKey(buf []byte, id string, version uint64) []byte {
 
 func cursorKey(buf []byte, from cell.ID) []byte { return append(tableCursor.key(buf), byte(from)) }
 func outboxKey(buf []byte, id cell.Mark) []byte { return appendMark(tableOutbox.key(buf), id) }
+
+func earlierKey(buf []byte, from cell.ID, epoch cell.Epoch) []byte {
+	return appendOrdered(append(tableEarlier.key(buf), byte(from)), uint64(epoch), ascending)
+}
 
 func rejectedKey(buf []byte, from cell.ID, id cell.Mark) []byte {
 	return appendMark(append(tableRejected.key(buf), byte(from)), id)

@@ -41,7 +41,7 @@ func Reconcile(cells []Totals) Books {
 			out := t.Sent[cell.ID(i)]
 			switch {
 			case other != nil:
-				b.compare(t.Cell, other.Cell, orZero(out), orZero(other.Received[t.Cell]))
+				b.compare(t.Cell, t.At, other.Cell, orZero(out), orZero(other.Received[t.Cell]))
 			case out != nil || t.Received[cell.ID(i)] != nil:
 				b.Skewed++
 			}
@@ -59,7 +59,10 @@ func orZero[T any](p *T) (v T) {
 
 // compare checks one direction between two cells. The receiver handles messages
 // in order, so its last id splits the sender's messages into due and not due.
-func (b *Books) compare(from, to cell.ID, out Outflow, in Inflow) {
+//
+// A sender whose state is at or past that id, and which lacks its debit, has lost
+// it to a forced promotion. That is no skew, and gets the exact check.
+func (b *Books) compare(from cell.ID, at cell.Mark, to cell.ID, out Outflow, in Inflow) {
 	due, unconfirmed := out.Debited, Tally{}
 	for _, m := range out.Unsettled {
 		if in.Last.Less(m.ID) {
@@ -71,7 +74,7 @@ func (b *Books) compare(from, to cell.ID, out Outflow, in Inflow) {
 	handled := in.Credited.add(in.Rejected)
 	var ok bool
 	switch {
-	case out.Last.Less(in.Last): // The receiver's state is the later one.
+	case out.Last.Less(in.Last) && at.Less(in.Last): // The receiver's state is the later one.
 		b.Skewed++
 		ok = due != handled && due.within(handled) && out.Returned.within(in.Rejected)
 	case in.Last.Less(out.LastSettled): // The sender's is.

@@ -20,6 +20,7 @@ type home struct {
 	end, applied kv.Memory
 	at           replica.Stamp
 	committed    cell.Position
+	appliedAt    cell.Mark
 }
 
 func newHome(tb testing.TB, id cell.ID) *home {
@@ -37,7 +38,9 @@ func (h *home) failOver() {
 	must(h, err)
 }
 
-func (h *home) commit() { h.applied, h.committed = maps.Clone(h.end), h.at.Mark.Position }
+func (h *home) commit() {
+	h.applied, h.committed, h.appliedAt = maps.Clone(h.end), h.at.Mark.Position, h.at.Mark
+}
 
 func (h *home) stamp() replica.Stamp {
 	h.at.Mark.Position++
@@ -124,6 +127,7 @@ func (h *home) deliver(to *home) {
 func (h *home) audit() Totals {
 	totals, err := Audit(h.id, h.applied)
 	must(h, err)
+	totals.At = h.appliedAt
 	return totals
 }
 

@@ -142,8 +142,11 @@ func (m *Machine) Receive(tx kv.Tx, at replica.Stamp, from cell.ID, body []byte)
 	for i, msg := range p {
 		r[i].id = msg.id
 		if !handled.Less(msg.id) {
-			r[i].rejected = t.has(rejectedKey(t.key, from, msg.id))
+			r[i].rejected = t.has(rejectedKey(t.key, from, msg.id)) || m.passedOver(from, msg.id)
 			continue
+		}
+		if last := m.cursors[from]; last.Epoch != msg.id.Epoch {
+			t.putMark(earlierKey(t.key, from, msg.id.Epoch), last)
 		}
 		m.cursors[from] = msg.id
 		if !m.credit(msg, at) {
@@ -155,6 +158,27 @@ func (m *Machine) Receive(tx kv.Tx, at replica.Stamp, from cell.ID, body []byte)
 		t.putMark(cursorKey(t.key, from), m.cursors[from])
 	}
 	return m.encode(r.code), t.err
+}
+
+// passedOver reports whether an id beneath the cursor was never handled, which
+// takes a forced promotion. The answer never changes, so it needs no record.
+//
+// Every log holds a prefix of an epoch's entries, so the messages handled from
+// one epoch are a prefix too, and the last of them tells the rest apart.
+func (m *Machine) passedOver(from cell.ID, id cell.Mark) bool {
+	t, last := &m.tables, m.cursors[from]
+	for id.Epoch < last.Epoch {
+		above := last.Epoch
+		// A state that is older than this table has no word on the epoch.
+		if !t.get(earlierKey(t.key, from, above), func(k *codec.Coder) { cell.CodeMark(k, &last) }) {
+			return false
+		}
+		if last.Epoch >= above {
+			t.fail(t.key, errMalformed)
+			return false
+		}
+	}
+	return last.Less(id)
 }
 
 // Settle implements replica.Machine. It ignores a receipt that it cannot read.

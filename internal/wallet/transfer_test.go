@@ -140,6 +140,69 @@ func TestForcedPromotionReusesNoID(t *testing.T) {
 	equal(t, len(Reconcile([]Totals{a.audit(), b.audit()}).Problems), 1)
 }
 
+// A second force picks the copy that the first one gave up. Its outbox holds a
+// transfer that was credited, and two that never left.
+func TestRevivedTransfersAreReturned(t *testing.T) {
+	a, b := newHome(t, 1), newHome(t, 2)
+	ann, bob := a.fund(0, 100), b.fund(0, 0)
+	first, firstPosition := a.applied, a.committed
+	a.do(transfer(ann, "credited", bob, 1), OK)
+	b.receive(a, a.parcel(b))
+	a.do(transfer(ann, "same epoch", bob, 2), OK)
+	a.failOver()
+	a.do(transfer(ann, "next epoch", bob, 4), OK)
+	second, secondPosition, late := a.applied, a.committed, a.parcel(b)
+
+	a.applied, a.committed = first, firstPosition
+	for _, key := range []string{"lost", "lost too"} {
+		a.failOver()
+		a.do(transfer(ann, key, bob, 8), OK)
+		a.deliver(b)
+	}
+	// The home that was given up may still be sending, and its debits are lost.
+	b.receive(a, late)
+	equal(t, b.balance(bob), 17)
+
+	a.applied, a.committed = second, secondPosition
+	a.failOver()
+	b.failOver()
+	a.do(transfer(ann, "new", bob, 32), OK)
+	a.deliver(b)
+	for key, want := range map[string]Status{"credited": Completed, "same epoch": Returned, "next epoch": Returned, "new": Completed} {
+		equal(t, a.status(ann, key), want)
+	}
+	equal(t, a.balance(ann), 100-1-32)
+	equal(t, b.balance(bob), 17+32)
+}
+
+// A state from before tableEarlier cannot show that it never handled a message.
+func TestRepeatIsNotReturnedByAnOlderState(t *testing.T) {
+	a, b := newHome(t, 1), newHome(t, 2)
+	ann, bob := a.fund(0, 100), b.fund(0, 0)
+	for _, key := range []string{"first", "second"} {
+		a.do(transfer(ann, key, bob, 1), OK)
+		a.failOver()
+	}
+	b.receive(a, a.parcel(b))
+	maps.DeleteFunc(b.applied, func(key string, _ []byte) bool { return table(key[0]) == tableEarlier })
+	b.failOver()
+	a.deliver(b)
+	equal(t, balanced(a, b).Balances, MoneyOf(100))
+	equal(t, a.status(ann, "first"), Completed)
+}
+
+func TestCreditOfALostDebitIsAProblemAtOnce(t *testing.T) {
+	a, b := newHome(t, 1), newHome(t, 2)
+	ann, bob := a.fund(0, 100), b.fund(0, 0)
+	old, position := a.applied, a.committed
+	a.do(transfer(ann, "lost", bob, 1), OK)
+	a.deliver(b)
+	a.applied, a.committed = old, position
+	a.failOver()
+	a.do(deposit(ann, "marker", 1), OK)
+	equal(t, len(Reconcile([]Totals{a.audit(), b.audit()}).Problems), 1)
+}
+
 func TestFullOutboxRefusesWithoutUsingTheKey(t *testing.T) {
 	a, b := newHome(t, 1), newHome(t, 2)
 	ann, bob := a.fund(0, MaxAmount), b.fund(0, 0)
