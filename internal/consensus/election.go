@@ -16,7 +16,7 @@ import (
 // its leader. Beats give each member the others' logs and round trips, from
 // which all pick the same heir, who alone stands.
 //
-// Nothing here bears on safety: it decides only who calls Campaign, and when.
+// The election has no bearing on safety: it decides only who calls Campaign, and when.
 
 const (
 	// silence is how long a member may go unheard. One TCP stream under loss can
@@ -55,7 +55,8 @@ const (
 	leading
 )
 
-// beat is a member's sign of life, and its case for being the heir.
+// beat is a member's sign of life, its case for being the heir, and its word on
+// what its disk holds.
 type beat struct {
 	term   uint64
 	stance stance
@@ -233,6 +234,7 @@ func (n *Node) hearBeat(now time.Duration, from cell.NodeID, pk *packet) {
 	if b.stance != leading && b.stance != standing && b.term >= n.Status().Term {
 		n.maybeForget(now, from)
 	}
+	n.maybeLearn()
 	n.maybeStand(now)
 }
 

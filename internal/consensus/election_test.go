@@ -120,9 +120,9 @@ func TestAFailedSyncIsFinal(t *testing.T) {
 	n := leader.node
 	n.log.disk = brokenDisk{}
 	n.Propose(make([]byte, 8))
-	first := n.Flush()
+	first := n.Flush(g.now)
 	n.log.disk = &leader.disk
-	if again := n.Flush(); !errors.Is(first, errBroken) || !errors.Is(again, errBroken) {
+	if again := n.Flush(g.now); !errors.Is(first, errBroken) || !errors.Is(again, errBroken) {
 		t.Errorf("Flush gave %v, and then %v", first, again)
 	}
 }

@@ -1,10 +1,12 @@
 // Package consensus is one of the controller's five Raft members, as a pure
 // core around go.etcd.io/raft.
 //
-// It adds two things to the library. A boot rule (boot.go) keeps the group safe
+// It adds three things to the library. A boot rule (boot.go) keeps the group safe
 // when a member returns with an old or empty disk. An election (election.go)
 // replaces the library's random time-out: the members agree beforehand on who
 // stands next, so a dead leader is replaced in little more than a round trip.
+// And followers count each other's copies (learn.go), so each site knows of a
+// commit about as soon as the leader does.
 //
 // The caller feeds a Node with Step, Tick, Suspect and Propose, and then calls
 // Flush, which does what is owed to the disk, the peers and the Machine.
@@ -184,7 +186,10 @@ func (n *Node) Propose(entry []byte) bool {
 func (n *Node) Confirm() uint64 {
 	n.reads.asked++
 	if n.Leading() {
-		n.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, n.reads.asked))
+		// Followers may have learnt of commits that the leader has not. So the
+		// read waits for the whole log, and its context says how far that is.
+		ticket := binary.BigEndian.AppendUint64(nil, n.reads.asked)
+		n.raft.ReadIndex(binary.BigEndian.AppendUint64(ticket, n.log.last().index))
 	}
 	return n.reads.asked
 }
@@ -194,9 +199,9 @@ func (n *Node) Confirmed() uint64 { return n.reads.confirmed }
 
 // Flush stores, sends and applies all that is due. After an error the Node does
 // nothing more, and the process must end.
-func (n *Node) Flush() error {
+func (n *Node) Flush(now time.Duration) error {
 	for n.failed == nil && n.raft != nil && n.raft.HasReady() {
-		n.failed = n.handle(n.raft.Ready())
+		n.failed = n.handle(now, n.raft.Ready())
 	}
 	return n.failed
 }
@@ -204,7 +209,7 @@ func (n *Node) Flush() error {
 // handle does the work of one Ready. Two things need not wait for the sync. A
 // leader's messages promise nothing about its own disk, since the library counts
 // its copy only after Advance; and committed entries are on a quorum's already.
-func (n *Node) handle(rd raft.Ready) error {
+func (n *Node) handle(now time.Duration, rd raft.Ready) error {
 	leading := n.Leading()
 	if leading {
 		if rd.SoftState != nil {
@@ -226,6 +231,10 @@ func (n *Node) handle(rd raft.Ready) error {
 	}
 	n.sendRaft(rd.Messages, true)
 	n.raft.Advance(rd)
+	if len(rd.Entries) > 0 {
+		n.sendBeats(now)
+		n.maybeLearn()
+	}
 	for _, m := range rd.Messages {
 		if m.GetType() == pb.MsgSnap {
 			// If it is lost, the next probe is rejected and another is sent.
@@ -272,7 +281,10 @@ func (n *Node) apply(entries []*pb.Entry, answers []raft.ReadState) {
 		n.cfg.Machine.Apply(batch)
 	}
 	r := &n.reads
-	r.waiting = append(r.waiting, answers...)
+	for _, answer := range answers {
+		answer.Index = max(answer.Index, binary.BigEndian.Uint64(answer.RequestCtx[8:]))
+		r.waiting = append(r.waiting, answer)
+	}
 	for len(r.waiting) > 0 && r.waiting[0].Index <= n.applied.index {
 		r.confirmed = max(r.confirmed, binary.BigEndian.Uint64(r.waiting[0].RequestCtx))
 		r.waiting = r.waiting[1:]

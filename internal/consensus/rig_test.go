@@ -265,7 +265,7 @@ func (m *member) propose() {
 
 func (m *member) flush() {
 	g, n := m.g, m.node
-	if err := n.Flush(); err != nil {
+	if err := n.Flush(m.clock()); err != nil {
 		g.t.Fatal(err)
 	}
 	s := n.Status()

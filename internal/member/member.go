@@ -134,7 +134,7 @@ func (m *Member) Flush(now time.Duration) error {
 			m.judge(now)
 			m.decide(now)
 		}
-		if err := m.raft.Flush(); err != nil || !m.due {
+		if err := m.raft.Flush(now); err != nil || !m.due {
 			return err
 		}
 	}

@@ -1,0 +1,45 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Learning commits. In plain Raft a follower hears of a commit three hops after
+// the proposal: the entry, the acks, and the leader's word. Here every member
+// beats as soon as it has saved entries, so each can count the copies itself.
+//
+// It counts as the leader would: only logs that ended in the present term while
+// their member was in that term. Such logs are prefixes of the leader's.
+//
+// The boot rule covers this count as it does the leader's. Suppose that one of a
+// quorum has since lost its disk. One of the other two answered its hello, and
+// drew a new token. A leader knows one token of each peer for its whole term, so
+// the answerer took none of that term's entries afterwards. It had the entry when
+// it answered, and the booting member has copied it back.
+
+// maybeLearn commits what the beats show to be on a quorum's disks.
+func (n *Node) maybeLearn() {
+	s, own := n.raft.BasicStatus(), n.log.last()
+	term := s.GetTerm()
+	if s.RaftState != raft.StateFollower || s.Lead == raft.None || own.term != term || own.index <= s.GetCommit() {
+		return
+	}
+	held := []uint64{own.index}
+	for id := range n.others {
+		if b := &n.peers[id].beat; b.term == term && b.last.term == term {
+			held = append(held, min(b.last.index, own.index))
+		}
+	}
+	if len(held) < quorum {
+		return
+	}
+	slices.Sort(held)
+	if index := held[len(held)-quorum]; index > s.GetCommit() {
+		// The library takes a commit only from the leader, so this is the heartbeat
+		// that the leader is about to send. The answer to it promises nothing.
+		_ = n.raft.Step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &s.Lead, Term: &term, Commit: &index})
+	}
+}

@@ -1,0 +1,76 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// keepLeaderUnaware has a, which leads, propose an entry and hear no ack of it.
+// The blank beats of a group without clocks are kept back too.
+func (g *group) keepLeaderUnaware() {
+	g.withhold(func(env envelope) bool { return env.is(pb.MsgAppResp) || env.kind == kindBeat && env.beat.term == 0 })
+	g.members[a].propose()
+}
+
+// tell hands a member a beat that from never sent.
+func (m *member) tell(from cell.NodeID, b beat) {
+	p := &packet{kind: kindBeat, token: m.node.peers[from].token, beat: b}
+	m.receive(envelope{from, m.id, p, &msg.Consensus{Packet: p.encode()}})
+}
+
+func TestFollowersLearnACommitWithoutTheLeader(t *testing.T) {
+	g := newGroup(t, 1)
+	g.settle(a)
+	g.keepLeaderUnaware()
+	// The entry reaches e in 45 ms, and so does word of the copies at a and b soon after.
+	g.run(60 * ms)
+	for _, id := range except(a) {
+		if got := g.members[id].applied; got != 2 {
+			t.Errorf("member %d has applied %d entries, want 2", id, got)
+		}
+	}
+}
+
+func TestAReadCoversWhatFollowersHaveLearnt(t *testing.T) {
+	g := newGroup(t, 1)
+	g.settle(a)
+	g.keepLeaderUnaware()
+	g.run(100 * ms)
+	leader := g.members[a].node
+	ticket := leader.Confirm()
+	if g.run(time.Second); leader.Confirmed() >= ticket {
+		t.Error("a read was confirmed without an entry that others have applied")
+	}
+}
+
+func TestOnlyCopiesOfThisTermCount(t *testing.T) {
+	for name, test := range map[string]struct {
+		spoil   func(*beat)
+		applied int
+	}{
+		"the same log":                 {func(*beat) {}, 2},
+		"a longer log":                 {func(b *beat) { b.last.index++ }, 2},
+		"a shorter log":                {func(b *beat) { b.last.index-- }, 1},
+		"an earlier leader's entry":    {func(b *beat) { b.last.term-- }, 1},
+		"a copy taken in a later term": {func(b *beat) { b.term++ }, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, 1)
+			g.settle(a)
+			g.join(a, b)
+			g.keepLeaderUnaware()
+			g.run(20 * ms)
+			learner := g.members[b]
+			third := learner.node.ownBeat()
+			test.spoil(&third)
+			if learner.tell(c, third); learner.applied != test.applied {
+				t.Errorf("b has applied %d entries, want %d", learner.applied, test.applied)
+			}
+		})
+	}
+}
