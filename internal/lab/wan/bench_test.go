@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/clock"
+	"github.com/ferrowise/cellgate/internal/poll"
 )
 
 // BenchmarkPackets sends 25,000 small packets a second over 100 connections,
 // and reports what one loop adds to their delay.
 func BenchmarkPackets(b *testing.B) {
 	const conns, interval, packetBytes = 100, 40 * time.Microsecond, 100
-	r := newRig(b, newPoller)
+	r := newRig(b, poll.New)
 	var (
 		clients   []io.WriteCloser
 		receivers sync.WaitGroup
@@ -55,7 +56,7 @@ func BenchmarkPackets(b *testing.B) {
 
 // BenchmarkIdle reports what an idle loop adds to the delay.
 func BenchmarkIdle(b *testing.B) {
-	r := newRig(b, newPoller)
+	r := newRig(b, poll.New)
 	client, server := r.pair()
 	var excess []time.Duration
 	for b.Loop() {

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrowise/cellgate/internal/clock"
+	"github.com/ferrowise/cellgate/internal/poll"
 	"github.com/ferrowise/cellgate/internal/rawio"
 )
 
@@ -23,11 +24,11 @@ type end struct {
 	fd      int
 	inbound pipe
 
-	watched   interest // what the poller has been told
-	full      bool     // the socket takes no more until it is writable
-	readDone  bool     // the node has closed its direction
-	writeDone bool     // the close of the other direction has been delivered
-	gone      bool     // the socket is closed for good
+	watched   poll.Interest // what the poller has been told
+	full      bool          // the socket takes no more until it is writable
+	readDone  bool          // the node has closed its direction
+	writeDone bool          // the close of the other direction has been delivered
+	gone      bool          // the socket is closed for good
 
 	due  time.Duration // when inbound next delivers, if scheduled
 	slot int           // place in the loop's schedule, or unscheduled
@@ -80,7 +81,7 @@ func (e *end) read() {
 	n, waited, err := receive(e.fd, buf)
 	now := clock.Now()
 	switch {
-	case wouldBlock(err):
+	case poll.WouldBlock(err):
 	case err != nil:
 		e.fail(now)
 	case n == 0:
@@ -139,7 +140,7 @@ func (e *end) next() (k kind, at time.Duration, ok bool) {
 func (e *end) write(now time.Duration) {
 	payload := e.inbound.arrived(now)
 	n, err := rawio.Write(e.fd, payload)
-	if err != nil && !wouldBlock(err) {
+	if err != nil && !poll.WouldBlock(err) {
 		e.fail(now)
 		return
 	}
@@ -187,12 +188,12 @@ func (e *end) settle() {
 		}
 	}
 	for _, e := range both {
-		var want interest
+		var want poll.Interest
 		if e.wantsRead() {
-			want |= readable
+			want |= poll.Readable
 		}
 		if e.full && !e.gone {
-			want |= writable
+			want |= poll.Writable
 		}
 		e.watch(want)
 		_, at, ok := e.next()
@@ -200,9 +201,9 @@ func (e *end) settle() {
 	}
 }
 
-func (e *end) watch(want interest) {
+func (e *end) watch(want poll.Interest) {
 	if want != e.watched {
-		e.loop.check(e.loop.poller.watch(e.fd, e.watched, want))
+		e.loop.check(e.loop.poller.Watch(e.fd, e.watched, want))
 		e.watched = want
 	}
 }

@@ -3,7 +3,6 @@ package wan
 import (
 	"container/heap"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/clock"
 	"github.com/ferrowise/cellgate/internal/invariant"
+	"github.com/ferrowise/cellgate/internal/poll"
 )
 
 const (
@@ -26,9 +26,8 @@ const (
 // loop carries many connections on one thread. Goroutines and Go timers would
 // be simpler, but an idle Go process sleeps in whole milliseconds.
 type loop struct {
-	poller poller
+	poller poll.Poller
 	tick   time.Duration
-	wake   [2]int // a pipe that interrupts the poller
 
 	// mu is held through each turn, so that whoever takes it finds no write
 	// under way. That is what puts a cut in force at once.
@@ -40,18 +39,8 @@ type loop struct {
 	stopped  bool
 }
 
-func newLoop(p poller, tick time.Duration) (*loop, error) {
-	l := &loop{poller: p, tick: tick, spec: &Spec{}, sockets: map[int]*end{}, buffer: make([]byte, readBytes)}
-	if err := unix.Pipe(l.wake[:]); err != nil {
-		p.close()
-		return nil, fmt.Errorf("make a pipe: %w", err)
-	}
-	for _, fd := range l.wake {
-		unix.CloseOnExec(fd)
-		l.check(unix.SetNonblock(fd, true))
-	}
-	l.check(p.watch(l.wake[0], 0, readable))
-	return l, nil
+func newLoop(p poll.Poller, tick time.Duration) *loop {
+	return &loop{poller: p, tick: tick, spec: &Spec{}, sockets: map[int]*end{}, buffer: make([]byte, readBytes)}
 }
 
 // check stops the process on an error that only a bug can cause.
@@ -66,7 +55,7 @@ func (l *loop) do(f func(now time.Duration)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	f(clock.Now())
-	_, _ = unix.Write(l.wake[1], []byte{0}) // A full pipe wakes the loop as well.
+	l.poller.Wake()
 }
 
 func (l *loop) setSpec(spec *Spec) {
@@ -83,7 +72,7 @@ func (l *loop) stop() { l.do(func(time.Duration) { l.stopped = true }) }
 
 // run turns the loop until it is stopped.
 func (l *loop) run() {
-	var ready []event
+	var ready []poll.Event
 	for {
 		start := clock.Now()
 		next, ok := l.turn(start, ready)
@@ -92,18 +81,16 @@ func (l *loop) run() {
 		}
 		timeout := max(next, start+l.tick) - clock.Now()
 		if timeout <= lazyTicks*l.tick {
-			sleep(timeout)
+			l.poller.Sleep(timeout)
 			timeout = 0
 		}
-		var err error
-		ready, err = l.poller.wait(timeout, ready[:0])
-		l.check(err)
+		ready = l.poller.Wait(timeout, ready[:0])
 	}
 }
 
 // turn handles the ready sockets and the packets that are due, and returns when
 // the next one is.
-func (l *loop) turn(now time.Duration, ready []event) (next time.Duration, running bool) {
+func (l *loop) turn(now time.Duration, ready []poll.Event) (next time.Duration, running bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.stopped {
@@ -124,18 +111,15 @@ func (l *loop) turn(now time.Duration, ready []event) (next time.Duration, runni
 	return l.schedule[0].due, true
 }
 
-func (l *loop) handle(ev event) {
-	e := l.sockets[ev.fd]
+func (l *loop) handle(ev poll.Event) {
+	e := l.sockets[ev.FD]
 	if e == nil {
-		if ev.fd == l.wake[0] {
-			_, _ = unix.Read(ev.fd, l.buffer)
-		}
 		return
 	}
-	if ev.ready&writable != 0 {
+	if ev.Ready&poll.Writable != 0 {
 		e.full = false
 	}
-	if ev.ready&readable != 0 && e.wantsRead() {
+	if ev.Ready&poll.Readable != 0 && e.wantsRead() {
 		e.read()
 	}
 	e.settle()
@@ -145,8 +129,7 @@ func (l *loop) close() {
 	for _, e := range l.sockets {
 		e.close()
 	}
-	l.poller.close()
-	_, _ = unix.Close(l.wake[0]), unix.Close(l.wake[1])
+	l.poller.Close()
 }
 
 // unscheduled is the slot of an end that is not in the schedule.

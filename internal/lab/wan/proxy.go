@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/poll"
 )
 
 // acceptRetry is the pause after a failed accept, as when descriptors run out.
@@ -39,21 +40,18 @@ type Effort struct {
 
 // NewProxy starts a site's proxy. It has no routes yet.
 func NewProxy(site cell.Site, effort Effort, log *slog.Logger) (*Proxy, error) {
-	return newProxy(site, effort, log, newPoller)
+	return newProxy(site, effort, log, poll.New)
 }
 
-func newProxy(site cell.Site, effort Effort, log *slog.Logger, makePoller func() (poller, error)) (*Proxy, error) {
+func newProxy(site cell.Site, effort Effort, log *slog.Logger, makePoller func() (poll.Poller, error)) (*Proxy, error) {
 	p := &Proxy{site: site, log: log, listeners: map[Route]*net.TCPListener{}}
 	for range effort.Threads {
 		poller, err := makePoller()
-		var l *loop
-		if err == nil {
-			l, err = newLoop(poller, effort.Tick)
-		}
 		if err != nil {
 			p.Close()
 			return nil, err
 		}
+		l := newLoop(poller, effort.Tick)
 		p.loops = append(p.loops, l)
 		p.looping.Go(l.run)
 	}

@@ -6,26 +6,16 @@ import (
 	"net/netip"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ferrowise/cellgate/internal/poll"
 )
 
-func wouldBlock(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }
-
-// acceptSocket takes the next connection out of the hands of Go's poller. The
-// socket keeps what Go has set: it does not block, nor delay small writes.
 func acceptSocket(listener *net.TCPListener) (fd int, err error) {
 	conn, err := listener.AcceptTCP()
 	if err != nil {
 		return 0, err
 	}
-	defer func() { _ = conn.Close() }()
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	if err := raw.Control(func(s uintptr) { fd, err = unix.FcntlInt(s, unix.F_DUPFD_CLOEXEC, 0) }); err != nil {
-		return 0, err
-	}
-	return fd, err
+	return poll.Detach(conn)
 }
 
 // dialSocket starts a connection, and returns before it is made.

@@ -8,10 +8,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/rawio"
 )
 
-func newPoller() (poller, error) { return newPortablePoller() }
-
-func sleep(d time.Duration) { time.Sleep(d) }
-
 // stampArrivals does nothing, as only Linux stamps the bytes of a TCP stream.
 func stampArrivals(int) {}
 

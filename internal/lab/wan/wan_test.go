@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/poll"
 )
 
 const (
@@ -37,7 +39,7 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func newRig(t testing.TB, makePoller func() (poller, error)) *rig {
+func newRig(t testing.TB, makePoller func() (poll.Poller, error)) *rig {
 	anyPort := netip.MustParseAddrPort("127.0.0.1:0")
 	r := &rig{TB: t}
 	var err error
@@ -56,8 +58,8 @@ func newRig(t testing.TB, makePoller func() (poller, error)) *rig {
 // withRig runs a test on each poller.
 func withRig(t *testing.T, test func(*rig)) {
 	t.Parallel()
-	t.Run("native", func(t *testing.T) { test(newRig(t, newPoller)) })
-	t.Run("portable", func(t *testing.T) { test(newRig(t, newPortablePoller)) })
+	t.Run("native", func(t *testing.T) { test(newRig(t, poll.New)) })
+	t.Run("portable", func(t *testing.T) { test(newRig(t, poll.NewPortable)) })
 }
 
 func (r *rig) set(f Faults) {
