@@ -12,12 +12,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/load/caller"
 )
 
-const (
-	prepareTries = 10
-	maxDials     = 64
-	// warmFor is the time in flight for which connections are opened beforehand.
-	warmFor = 150 * time.Millisecond
-)
+const prepareTries = 10
 
 // prepare makes true what the checker takes for granted: users and probe
 // accounts exist. It returns the gateways nearest to the hot account.
@@ -76,42 +71,4 @@ func (r *Run) insist(ctx context.Context, call func(*caller.Conn) (*caller.Respo
 			return "", err
 		}
 	}
-}
-
-// warm opens the connections that steady traffic will need, so that the first
-// requests do not pay for them.
-func (r *Run) warm(ctx context.Context) {
-	var dials errgroup.Group
-	dials.SetLimit(maxDials)
-	limit := r.opts.Connections / len(r.gateways)
-	for _, g := range r.gateways {
-		g.site = r.out.Site([]byte(g.siteName))
-		forProbes := r.probeLimit(g, limit)
-		g.traffic.init(g, limit-forProbes)
-		g.probes.init(g, forProbes)
-		r.workers.Go(func() { r.watch(g, max(readyEvery, readyGap*time.Duration(len(r.gateways)))) })
-		for range int(r.rate() * warmFor.Seconds() / float64(len(r.gateways))) {
-			if r.opts.Workload == Hot || !g.traffic.reserve() {
-				break
-			}
-			dials.Go(func() error {
-				conn := g.Conn(answerTimeout)
-				err := conn.Dial(r.stopping)
-				r.workers.Go(func() { r.work(ctx, &g.traffic, conn, nil) })
-				return err
-			})
-		}
-	}
-	_ = dials.Wait() // A gateway that is down fails its requests, on the record.
-}
-
-// probeLimit gives a gateway's probes enough connections for all of them to be
-// held for a second and a half, but at most half of the gateway's limit.
-func (r *Run) probeLimit(g *gateway, limit int) int {
-	if r.opts.ProbeEvery == 0 {
-		return 0
-	}
-	const heldFor = 1500 * time.Millisecond
-	rounds := int(heldFor/r.opts.ProbeEvery) + 2
-	return min(rounds*len(r.probeAccounts())/len(r.bySite[g.siteName])+1, limit/2)
 }

@@ -1,12 +1,11 @@
 package load
 
 import (
-	"context"
+	"container/heap"
 	"math/rand/v2"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/history"
-	"github.com/ferrowise/cellgate/internal/load/caller"
 )
 
 const (
@@ -22,45 +21,82 @@ const (
 	giveUpAfter = 30 * time.Second
 )
 
-// serve makes a job's attempt, and arranges whatever follows from the answer.
-func (r *Run) serve(ctx context.Context, g *gateway, conn *caller.Conn, j job) {
-	code, retryAfter := r.attempt(ctx, g, conn, j)
+// followUp arranges whatever follows from an attempt's outcome.
+func (l *loop) followUp(g *gateway, j job, code history.Code, now, retryAfter time.Duration) {
 	j.try++
-	storming := code.Failed() && r.opts.storming(r.Elapsed())
-	switch {
-	case code.Failed() && r.mayRetry(j, storming):
-		if !storming {
-			r.retryLater(ctx, j, min(retryAfter+rand.N(firstBackoff<<j.try), maxBackoff))
-			return
+	switch storming := l.opts.storming(now); {
+	case l.opts.Workload == Hot && j.Purpose != history.Probe:
+		if code.Failed() {
+			now += firstBackoff
 		}
+		l.callHot(g, now)
+	case code.Failed() && l.mayRetry(&j, now, storming):
+		if !storming {
+			now += min(retryAfter+rand.N(firstBackoff<<j.try), maxBackoff)
+		}
+		l.later.add(pending{job: j, at: now})
 	case code.Decided() && j.Op.Writes() && j.then != history.Traffic:
 		if j.then == history.Reuse {
 			j.Amount++
 		}
 		j.Purpose, j.then = j.then, history.Traffic
-	default:
-		r.requests.Done()
-		return
+		l.later.add(pending{job: j, at: now})
 	}
-	r.dispatch(ctx, &r.pick(r.gateways).traffic, j)
 }
 
-func (r *Run) mayRetry(j job, storming bool) bool {
-	if j.Purpose == history.Probe || r.stopping.Err() != nil || r.Elapsed()-j.Due > giveUpAfter {
+func (l *loop) mayRetry(j *job, now time.Duration, storming bool) bool {
+	if j.Purpose == history.Probe || now-j.Due > giveUpAfter {
 		return false
 	}
 	if storming {
-		return r.stormBudget.Allow()
+		return l.stormBudget.Allow()
 	}
 	return j.try < politeTries
 }
 
-func (r *Run) retryLater(ctx context.Context, j job, wait time.Duration) {
-	r.workers.Go(func() {
-		if Sleep(r.stopping, wait) {
-			r.dispatch(ctx, &r.pick(r.gateways).traffic, j)
-		} else {
-			r.requests.Done()
+// sendLater sends the pending jobs whose time has come, and returns the next one's.
+func (l *loop) sendLater(now time.Duration) time.Duration {
+	if l.stopping.Err() != nil {
+		l.later = nil
+	}
+	for n := 0; len(l.later) > 0; n++ {
+		if l.later[0].at > now || n == turnRequests {
+			return l.later[0].at
 		}
-	})
+		p := l.later.take()
+		if p.gateway == nil {
+			p.gateway = l.pick(l.gateways)
+		}
+		l.dispatch(p.gateway, &p.job, now)
+	}
+	return never
 }
+
+// pending is a job that waits for a time. Its gateway is nil if any will do.
+type pending struct {
+	job
+	gateway *gateway
+	at      time.Duration
+}
+
+// queue is a heap of pending jobs, soonest first. It does without heap.Push and
+// heap.Pop, whose interface values would allocate.
+type queue []pending
+
+func (q *queue) add(p pending) {
+	*q = append(*q, p)
+	heap.Fix(q, len(*q)-1)
+}
+
+func (q *queue) take() pending {
+	first, last := (*q)[0], len(*q)-1
+	(*q)[0], *q = (*q)[last], (*q)[:last]
+	heap.Fix(q, 0)
+	return first
+}
+
+func (q queue) Len() int           { return len(q) }
+func (q queue) Less(i, j int) bool { return q[i].at < q[j].at }
+func (q queue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (*queue) Push(any)            { panic("use add") }
+func (*queue) Pop() any            { panic("use take") }

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -10,9 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/clock"
 	"github.com/ferrowise/cellgate/internal/history"
 )
@@ -44,17 +42,12 @@ type Run struct {
 	gateways []*gateway
 	bySite   map[string][]*gateway
 
-	keys        atomic.Uint64
-	epochs      [cell.Count]atomic.Uint64 // The highest seen, from which stamps are made.
-	stormBudget *rate.Limiter
-
 	answered, failed, dropped, late atomic.Int64
 
-	// A run ends in this order: the schedules, the requests that they started
-	// (retries included), and then the goroutines that served those.
-	stopping                     context.Context
-	stop                         context.CancelFunc
-	schedules, requests, workers sync.WaitGroup
+	stopping context.Context
+	stop     context.CancelFunc
+	// running counts the loop, its recorder and the watchers of readiness.
+	running sync.WaitGroup
 }
 
 // Start checks the cluster, opens connections and begins the run. It returns at
@@ -65,7 +58,6 @@ func Start(ctx context.Context, opts Options) (*Run, error) {
 		return nil, err
 	}
 	r := &Run{opts: opts.withDefaults(), bySite: map[string][]*gateway{}}
-	r.stormBudget = rate.NewLimiter(rate.Limit((opts.Storm-1)*r.rate()), 1+int(opts.Storm*r.rate()/10))
 	if !opts.Start.IsZero() {
 		if time.Until(opts.Start) < 0 {
 			return nil, fmt.Errorf("the agreed start, %s, has passed", opts.Start.Format(time.RFC3339))
@@ -76,20 +68,20 @@ func Start(ctx context.Context, opts Options) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
+	l, err := newLoop(r, home)
+	if err != nil {
+		return nil, errors.Join(err, r.out.Close(r.client))
+	}
 	r.stopping, r.stop = context.WithCancel(ctx)
-	ctx = context.WithoutCancel(ctx) // Attempts in flight are always seen to their end.
-	r.warm(ctx)
+	r.running.Go(func() { l.recorder.run(r.out) })
+	for _, g := range r.gateways {
+		r.running.Go(func() { r.watch(g, max(readyEvery, readyGap*time.Duration(len(r.gateways)))) })
+	}
 	if opts.Start.IsZero() {
+		l.warm()
 		r.setStart(time.Now())
 	}
-	r.schedules.Go(func() { r.sendProbes(ctx) })
-	if r.opts.Workload == Hot {
-		for i := r.opts.Client; i < opts.Callers; i += r.opts.Clients {
-			r.schedules.Go(func() { r.callHot(ctx, home[i/r.opts.Clients%len(home)]) })
-		}
-	} else if opts.Rate > 0 {
-		r.schedules.Go(func() { r.sendTraffic(ctx) })
-	}
+	r.running.Go(l.run)
 	return r, nil
 }
 
@@ -129,8 +121,7 @@ func (r *Run) Stats() Stats {
 	return Stats{r.answered.Load(), r.failed.Load(), r.dropped.Load(), r.late.Load(), r.opts.Seed}
 }
 
-func (r *Run) record(a *history.Attempt) {
-	r.out.Add(a)
+func (r *Run) count(a *history.Attempt) {
 	switch {
 	case a.Code == history.Dropped:
 		r.dropped.Add(1)
@@ -152,16 +143,6 @@ func (r *Run) Stop() { r.stop() }
 
 // Wait returns when the run has ended and its record is complete.
 func (r *Run) Wait() (Stats, error) {
-	r.schedules.Wait()
-	const lastRetries = 3 * time.Second
-	timer := time.AfterFunc(lastRetries, r.stop)
-	r.requests.Wait()
-	timer.Stop()
-	r.stop()
-	for _, g := range r.gateways {
-		g.traffic.close()
-		g.probes.close()
-	}
-	r.workers.Wait()
+	r.running.Wait()
 	return r.Stats(), r.out.Close(r.client)
 }

@@ -1,71 +1,97 @@
 package load
 
 import (
-	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/history"
 )
 
-const (
-	// shortestNap lets requests share a wake-up. The wait counts in their latency.
-	shortestNap = time.Millisecond
-	// longestNap bounds how long a schedule takes to notice that the run has stopped.
-	longestNap = 50 * time.Millisecond
-)
+// hotAccount is the account of the Hot workload.
+var hotAccount = history.Users.Account(0)
 
-// pacer sleeps until requests fall due, reading the clock only when it may be early.
-type pacer struct {
-	*Run
-	now time.Duration
+// schedule is when the next request and the next probe fall due, which no answer
+// has a say in.
+type schedule struct {
+	trafficDue, probeDue time.Duration
+	// Each round of probes writes from each of the sites to each of the accounts.
+	probed []history.Account
+	sites  [][]*gateway
+	probes int // how many accounts have been probed, over all rounds
 }
 
-// reach waits until due, and reports whether the run is still going then.
-func (p *pacer) reach(due time.Duration) bool {
-	if p.opts.Duration > 0 && due >= p.opts.Duration {
-		return false
+// plan sets the schedules going. The Hot workload's callers use the home gateways.
+func (l *loop) plan(home []*gateway) {
+	l.trafficDue, l.probeDue = never, never
+	if l.probed, l.sites = l.probeAccounts(), slices.Collect(maps.Values(l.bySite)); len(l.probed) > 0 {
+		l.planProbe()
 	}
-	for p.now <= due && p.stopping.Err() == nil {
-		if p.now = p.Elapsed(); p.now < due {
-			time.Sleep(min(max(due-p.now, shortestNap), longestNap))
+	if l.opts.Workload != Hot {
+		if l.opts.Rate > 0 {
+			l.trafficDue = 0
 		}
+		return
 	}
-	return p.stopping.Err() == nil
+	for _, g := range home {
+		g.trafficRoom = 0
+	}
+	for i := l.opts.Client; i < l.opts.Callers; i += l.opts.Clients {
+		g := home[i/l.opts.Clients%len(home)]
+		g.trafficRoom, g.warm = g.trafficRoom+1, g.warm+1
+		l.callHot(g, 0)
+	}
 }
 
-// sendTraffic sends this client's share of the rate, as a Poisson process.
-func (r *Run) sendTraffic(ctx context.Context) {
-	g, p := newGenerator(r), pacer{Run: r}
-	meanGap := float64(time.Second) / r.rate()
-	for due := 0.0; p.reach(time.Duration(due)); due += g.random.ExpFloat64() * meanGap {
-		j := g.next(time.Duration(due))
+// within returns due, or never if that is past the run's end.
+func (l *loop) within(due time.Duration) time.Duration {
+	if l.opts.Duration > 0 && due >= l.opts.Duration {
+		return never
+	}
+	return due
+}
+
+// exhausted reports whether no new request will fall due.
+func (l *loop) exhausted(now time.Duration) bool {
+	return l.trafficDue == never && l.probeDue == never && (l.within(now) == never || l.stopping.Err() != nil)
+}
+
+// sendTraffic sends this client's share of the rate, as a Poisson process, and
+// returns when the next request is due.
+func (l *loop) sendTraffic(now time.Duration) time.Duration {
+	for n := 0; l.trafficDue <= now && n < turnRequests; n++ {
+		j := l.requests.next(l.trafficDue)
 		if j.Op == history.Transfer {
-			r.out.Add(&history.Attempt{Request: history.Request{
+			l.recorder.add(&history.Attempt{Request: history.Request{
 				Op: history.Notice, Account: j.Other, Other: j.Account, Key: j.Key, Amount: j.Amount,
 			}})
 		}
-		r.requests.Add(1)
-		r.dispatch(ctx, &r.pick(r.gateways).traffic, j)
+		l.dispatch(l.pick(l.gateways), &j, now)
+		gap := l.requests.random.ExpFloat64() * float64(time.Second) / l.rate()
+		l.trafficDue = l.within(l.trafficDue + time.Duration(min(gap+0.5, float64(never/2))))
 	}
+	return l.trafficDue
 }
 
-// sendProbes writes from each site to each of this client's cells, spread
-// evenly over the interval.
-func (r *Run) sendProbes(ctx context.Context) {
-	accounts, p := r.probeAccounts(), pacer{Run: r}
-	for round := r.opts.ProbeAfter; len(accounts) > 0; round += r.opts.ProbeEvery {
-		for _, account := range accounts {
-			due := round + r.opts.ProbeEvery*time.Duration(account.Cell())/cell.Count
-			if !p.reach(due) {
-				return
-			}
-			for _, gateways := range r.bySite {
-				r.requests.Add(1)
-				r.dispatch(ctx, &r.pick(gateways).probes, r.deposit(account, history.Probe, due))
-			}
+// sendProbes writes from each site to each of this client's cells, and returns
+// when the next cell is due.
+func (l *loop) sendProbes(now time.Duration) time.Duration {
+	for n := 0; l.probeDue <= now && n < turnRequests; n += len(l.sites) {
+		for _, gateways := range l.sites {
+			j := l.requests.deposit(l.probed[l.probes%len(l.probed)], history.Probe, l.probeDue)
+			l.dispatch(l.pick(gateways), &j, now)
 		}
+		l.probes++
+		l.planProbe()
 	}
+	return l.probeDue
+}
+
+// planProbe spreads the cells evenly over the interval.
+func (l *loop) planProbe() {
+	round, account := time.Duration(l.probes/len(l.probed)), l.probed[l.probes%len(l.probed)]
+	l.probeDue = l.within(l.opts.ProbeAfter + l.opts.ProbeEvery*round + l.opts.ProbeEvery*time.Duration(account.Cell())/cell.Count)
 }
 
 func (r *Run) probeAccounts() (accounts []history.Account) {
@@ -77,18 +103,10 @@ func (r *Run) probeAccounts() (accounts []history.Account) {
 	return accounts
 }
 
-// hotAccount is the account of the Hot workload.
-var hotAccount = history.Users.Account(0)
-
-// callHot is one caller of the Hot workload, which sends its next deposit when
-// the last is answered.
-func (r *Run) callHot(ctx context.Context, g *gateway) {
-	conn, p := g.Conn(answerTimeout), pacer{Run: r}
-	defer conn.Close()
-	_ = conn.Dial(ctx) // If this fails, so does the first attempt, on the record.
-	for due := time.Duration(0); p.reach(due); due = r.Elapsed() {
-		if code, _ := r.attempt(ctx, g, conn, r.deposit(hotAccount, history.Traffic, due)); code.Failed() {
-			Sleep(r.stopping, firstBackoff)
-		}
+// callHot is the next deposit of one of the Hot workload's callers, each of whom
+// waits for the answer to the last.
+func (l *loop) callHot(g *gateway, due time.Duration) {
+	if l.within(due) != never {
+		l.later.add(pending{l.requests.deposit(hotAccount, history.Traffic, due), g, due})
 	}
 }

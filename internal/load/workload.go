@@ -32,21 +32,24 @@ type job struct {
 
 // generator draws one client's requests.
 type generator struct {
-	*Run
+	opts   *Options
 	random *rand.Rand
+	keys   uint64
+	// epochs has the highest seen, from which stamps are made.
+	epochs [cell.Count]cell.Epoch
 	// span and power are the constants of the inverse of Zipf's distribution.
 	span, power float64
 }
 
-func newGenerator(r *Run) *generator {
+func newGenerator(opts *Options) *generator {
 	skew := 0.6
-	if r.opts.Workload == Peers {
+	if opts.Workload == Peers {
 		skew = 0.99
 	}
 	return &generator{
-		Run:    r,
-		random: rand.New(rand.NewPCG(r.opts.Seed, uint64(r.opts.Client))),
-		span:   math.Pow(float64(r.opts.Users)+1, 1-skew) - 1,
+		opts:   opts,
+		random: rand.New(rand.NewPCG(opts.Seed, uint64(opts.Client))),
+		span:   math.Pow(float64(opts.Users)+1, 1-skew) - 1,
 		power:  1 / (1 - skew),
 	}
 }
@@ -92,7 +95,7 @@ func (g *generator) next(due time.Duration) job {
 // maybeOddity turns a few requests into ones that test a promise which ordinary
 // traffic would leave untried.
 func (g *generator) maybeOddity(j *job) {
-	epoch := func() cell.Epoch { return cell.Epoch(g.epochs[j.Account.Cell()].Load()) }
+	epoch := func() cell.Epoch { return g.epochs[j.Account.Cell()] }
 	switch int(g.random.Float64() / oddShare) {
 	case 0:
 		j.Stamp = epoch()
@@ -117,8 +120,11 @@ func (g *generator) maybeOddity(j *job) {
 	}
 }
 
-func (r *Run) newKey() history.Key { return history.NewKey(r.opts.Client, r.keys.Add(1)) }
+func (g *generator) newKey() history.Key {
+	g.keys++
+	return history.NewKey(g.opts.Client, g.keys)
+}
 
-func (r *Run) deposit(to history.Account, why history.Purpose, due time.Duration) job {
-	return job{Request: history.Request{Op: history.Deposit, Account: to, Amount: 1, Key: r.newKey(), Purpose: why, Due: due}}
+func (g *generator) deposit(to history.Account, why history.Purpose, due time.Duration) job {
+	return job{Request: history.Request{Op: history.Deposit, Account: to, Amount: 1, Key: g.newKey(), Purpose: why, Due: due}}
 }

@@ -17,7 +17,7 @@ func TestMixes(t *testing.T) {
 		Reference: {[...]float64{0.70, 0.10, 0.03, 0.03, 0.14}, 0.02 + 0.98*0.060},
 		Peers:     {[...]float64{0.70, 0, 0.30, 0, 0}, 0.483},
 	} {
-		g := newGenerator(&Run{opts: Options{Workload: workload, Users: users, Seed: 1}})
+		g := newGenerator(&Options{Workload: workload, Users: users, Seed: 1})
 		var ops [history.Notice]float64
 		var top float64
 		for range draws {

@@ -11,16 +11,13 @@ import (
 // hangUpBits sees a peer's close even behind unread bytes, such as TLS's goodbye.
 const hangUpBits = unix.POLLRDHUP
 
-// maxEvents bounds the sockets that one wait reports, and so the length of a loop's turn.
-const maxEvents = 256
-
 // epoller makes its system calls raw, even those that sleep. Each ordinary call
 // would wake Go's monitor thread, which then costs more CPU than the loop itself.
 // The runtime can still stop a loop, as its signal interrupts the call.
 type epoller struct {
 	bell
 	fd     int
-	events [maxEvents]unix.EpollEvent
+	events [MaxEvents]unix.EpollEvent
 }
 
 // New returns a Poller for a loop that has a thread to itself: it keeps one of
@@ -70,7 +67,7 @@ func (p *epoller) Wait(timeout time.Duration, events []Event) []Event {
 
 // collect appends the sockets that are ready now, and says whether one of them or the bell was.
 func (p *epoller) collect(events []Event) (_ []Event, found bool) {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events)), maxEvents, 0, 0, 0)
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events)), MaxEvents, 0, 0, 0)
 	if errno != 0 {
 		return events, false
 	}

@@ -30,6 +30,10 @@ type Event struct {
 	Ready Interest
 }
 
+// MaxEvents bounds the sockets that one wait on epoll reports, and so the length
+// of a loop's turn. A loop that gets so many should not sleep before the next.
+const MaxEvents = 256
+
 // Forever is the time-out of a wait that only a socket or Wake ends.
 const Forever time.Duration = -1
 

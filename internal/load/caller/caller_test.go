@@ -1,14 +1,12 @@
 package caller
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"net"
 	"strings"
 	"testing"
-	"time"
+	"testing/iotest"
 
 	"github.com/ferrowise/cellgate/internal/history"
 )
@@ -35,37 +33,12 @@ func TestAnswers(t *testing.T) {
 		wire(200, signed, `{"version":1.5}`):                                history.Garbled,
 	} {
 		var r Response
-		in := bufio.NewReader(strings.NewReader(text))
-		keep, err := r.read(in)
+		in := strings.NewReader(text)
+		err := r.read(iotest.OneByteReader(in))
 		a := r.Answer(history.Deposit)
-		if err != nil || !keep || in.Buffered() > 0 || a.Code != want || want == history.OK && (a.Version != 3 || a.Balance != 9 || a.Epoch != 5) {
+		if err != nil || r.Last || in.Len() > 0 || a.Code != want || want == history.OK && (a.Version != 3 || a.Balance != 9 || a.Epoch != 5) {
 			t.Errorf("%q gave %+v, %v; want code %s", text, a, err, want)
 		}
-	}
-}
-
-// echoConn answers every write with the same bytes.
-type echoConn struct {
-	net.Conn
-	answer []byte
-}
-
-func (echoConn) SetDeadline(time.Time) error  { return nil }
-func (echoConn) Write(b []byte) (int, error)  { return len(b), nil }
-func (c echoConn) Read(b []byte) (int, error) { return copy(b, c.answer), nil }
-
-func TestExchangeDoesNotAllocate(t *testing.T) {
-	conn := echoConn{answer: []byte(wire(200, signed, `{"entries":[`+entryJSON+`,`+entryJSON+`]}`))}
-	c := &Conn{to: &Endpoint{}, conn: conn, in: bufio.NewReader(conn), lastUsed: time.Now()}
-	request := history.Request{Op: history.Transfer, Account: history.Users.Account(1), Other: history.Users.Account(2), Key: 1, Stamp: 5}
-	allocations := testing.AllocsPerRun(100, func() {
-		r, err := c.Send(t.Context(), "run-", &request, time.Second)
-		if err != nil || r.Answer(history.ReadPage).Version != 3 {
-			t.Fatal(r, err)
-		}
-	})
-	if allocations > 0 {
-		t.Errorf("%v allocations for each exchange", allocations)
 	}
 }
 
@@ -74,7 +47,7 @@ func FuzzResponse(f *testing.F) {
 	f.Add([]byte(wire(422, signed, `{"code":"key_reused"}`)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var r Response
-		if _, err := r.read(bufio.NewReader(bytes.NewReader(data))); err != nil {
+		if err := r.read(bytes.NewReader(data)); err != nil {
 			return
 		}
 		r.Answer(history.ReadPage)

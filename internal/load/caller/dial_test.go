@@ -23,7 +23,7 @@ func TestHandshakesToOneGatewayAreBounded(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := e.dial(ctx); !errors.Is(err, errNoTurn) {
+	if _, _, err := e.dial(ctx); !errors.Is(err, errNoTurn) {
 		t.Errorf("with every turn taken, a dial gave %v", err)
 	}
 
@@ -36,7 +36,7 @@ func TestHandshakesToOneGatewayAreBounded(t *testing.T) {
 			_ = c.Close()
 		}
 	})
-	if _, err := e.dial(t.Context()); err == nil || errors.Is(err, errNoTurn) || len(e.handshakes) != maxHandshakes-1 {
+	if _, _, err := e.dial(t.Context()); err == nil || errors.Is(err, errNoTurn) || len(e.handshakes) != maxHandshakes-1 {
 		t.Errorf("got %v, with %d turns taken", err, len(e.handshakes))
 	}
 }

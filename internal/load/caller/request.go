@@ -16,22 +16,22 @@ var opPaths = [...]string{
 	history.Transfer:    "/transfers",
 }
 
-func (c *Conn) begin(method string, account history.Account) []byte {
-	return account.Append(append(append(c.out[:0], method...), " /v1/accounts/"...))
+func begin(b []byte, method string, account history.Account) []byte {
+	return account.Append(append(append(b, method...), " /v1/accounts/"...))
 }
 
 func appendHeader(b []byte, name string, value uint64) []byte {
 	return append(strconv.AppendUint(append(append(b, name...), ": "...), value, 10), "\r\n"...)
 }
 
-// Send makes one attempt at a request. If hold is not zero, it limits how long
-// the gateway may keep the request through a switch.
-func (c *Conn) Send(ctx context.Context, run history.Run, r *history.Request, hold time.Duration) (*Response, error) {
+// AppendRequest appends a request as it is sent. If hold is not zero, it limits
+// how long the gateway may keep the request through a switch.
+func (e *Endpoint) AppendRequest(b []byte, run history.Run, r *history.Request, hold time.Duration) []byte {
 	method := "GET"
 	if r.Op.Writes() {
 		method = "POST"
 	}
-	b := append(append(c.begin(method, r.Account), opPaths[r.Op]...), c.to.preamble...)
+	b = append(append(begin(b, method, r.Account), opPaths[r.Op]...), e.preamble...)
 	if r.Stamp != 0 {
 		b = appendHeader(b, "Cellgate-Epoch", uint64(r.Stamp))
 	}
@@ -49,19 +49,24 @@ func (c *Conn) Send(ctx context.Context, run history.Run, r *history.Request, ho
 		b = run.AppendKey(append(b, "Idempotency-Key: "...), r.Key)
 		b = appendHeader(append(b, "\r\nContent-Type: application/json\r\n"...), "Content-Length", uint64(len(body)))
 	}
-	c.out = append(append(b, "\r\n"...), body...)
+	return append(append(b, "\r\n"...), body...)
+}
+
+// Send makes one attempt at a request, with AppendRequest's arguments.
+func (c *Conn) Send(ctx context.Context, run history.Run, r *history.Request, hold time.Duration) (*Response, error) {
+	c.out = c.to.AppendRequest(c.out[:0], run, r, hold)
 	return c.exchange(ctx)
 }
 
 // Open creates an account, unless it exists.
 func (c *Conn) Open(ctx context.Context, account history.Account) (*Response, error) {
-	c.out = append(append(c.begin("PUT", account), c.to.preamble...), "Content-Length: 0\r\n\r\n"...)
+	c.out = append(append(begin(c.out[:0], "PUT", account), c.to.preamble...), "Content-Length: 0\r\n\r\n"...)
 	return c.exchange(ctx)
 }
 
 // Entries asks for an account's entries below a version, or its newest if before is zero.
 func (c *Conn) Entries(ctx context.Context, account history.Account, limit int, before uint64) (*Response, error) {
-	b := strconv.AppendInt(append(c.begin("GET", account), "/entries?limit="...), int64(limit), 10)
+	b := strconv.AppendInt(append(begin(c.out[:0], "GET", account), "/entries?limit="...), int64(limit), 10)
 	if before != 0 {
 		b = strconv.AppendUint(append(b, "&before="...), before, 10)
 	}

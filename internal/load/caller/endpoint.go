@@ -1,0 +1,94 @@
+// Package caller speaks the wallet API over HTTP/1.1 without allocating. The
+// load generator shares a machine with the cluster that it measures, so every
+// microsecond spent here is taken from the servers.
+package caller
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"strings"
+	"time"
+)
+
+const (
+	dialTimeout = 3 * time.Second
+	// maxHandshakes bounds those in progress to one gateway. Thousands at once
+	// would share the generator's core, and all run out of time together.
+	maxHandshakes = 32
+	// MaxIdle is below the time for which gateways and proxies keep an idle
+	// connection, so a request is not sent on one that the peer has closed.
+	MaxIdle = 20 * time.Second
+)
+
+var errNoTurn = errors.New("too many handshakes are in progress")
+
+// Endpoint is a gateway, ready to be dialled.
+type Endpoint struct {
+	address string
+	tls     *tls.Config
+	// handshakes has an item for each that is in progress.
+	handshakes chan struct{}
+	// preamble follows each request's path.
+	preamble string
+}
+
+// NewEndpoint checks a gateway's URL. A nil config trusts the system's roots.
+func NewEndpoint(rawURL, token string, config *tls.Config) (*Endpoint, error) {
+	u, err := url.Parse(rawURL)
+	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" || strings.Trim(u.Path, "/") != "" {
+		return nil, fmt.Errorf("gateway %q is not of the form http[s]://HOST:PORT", rawURL)
+	}
+	if strings.ContainsAny(token, "\r\n") {
+		return nil, errors.New("the token has a line break")
+	}
+	e := &Endpoint{preamble: " HTTP/1.1\r\nHost: " + u.Host + "\r\nAuthorization: Bearer " + token + "\r\n"}
+	port := u.Port()
+	if port == "" {
+		port = u.Scheme
+	}
+	e.address = net.JoinHostPort(u.Hostname(), port)
+	if u.Scheme == "https" {
+		e.tls = &tls.Config{MinVersion: tls.VersionTLS12}
+		if config != nil {
+			e.tls = config.Clone()
+		}
+		e.tls.ServerName = cmp.Or(e.tls.ServerName, u.Hostname())
+		e.handshakes = make(chan struct{}, maxHandshakes)
+		e.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	}
+	return e, nil
+}
+
+// dial returns a socket, and the stream to speak HTTP on: the same, or TLS over it.
+func (e *Endpoint) dial(ctx context.Context) (*socket, net.Conn, error) {
+	if e.tls != nil {
+		select {
+		case e.handshakes <- struct{}{}:
+			defer func() { <-e.handshakes }()
+		case <-time.After(dialTimeout):
+			return nil, nil, errNoTurn
+		case <-ctx.Done():
+			return nil, nil, errNoTurn
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	tcp, err := (&net.Dialer{KeepAlive: -1, Control: tune}).DialContext(ctx, "tcp", e.address)
+	if err != nil {
+		return nil, nil, err
+	}
+	s := &socket{Conn: tcp, fd: attached}
+	if e.tls == nil {
+		return s, s, nil
+	}
+	secure := tls.Client(s, e.tls)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		return nil, nil, errors.Join(err, s.Close())
+	}
+	return s, secure, nil
+}

@@ -1,0 +1,151 @@
+package caller
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"net/http/httputil"
+	"slices"
+	"strconv"
+	"time"
+)
+
+const (
+	maxAnswerBytes = 8 << 20
+	// readBytes is the least room for a read, and holds a page of history.
+	readBytes = 8 << 10
+)
+
+var (
+	errMalformed  = errors.New("malformed HTTP answer")
+	errIncomplete = errors.New("the answer has not all arrived")
+)
+
+// Response is an HTTP answer. Its slices are valid until the next request.
+type Response struct {
+	Status int
+	// Cell is -1 if the header is absent.
+	Cell       int
+	Epoch      uint64
+	Site       []byte
+	Replayed   bool
+	RetryAfter time.Duration
+	Body       []byte
+	// Last says that the connection takes no further request.
+	Last bool
+
+	// wire is what has been read of the answer. Site and Body point into it.
+	wire []byte
+}
+
+// read adds to r.wire until that is a whole answer. It never reads again to see
+// whether more has come, which would be a failed system call for each request.
+func (r *Response) read(from io.Reader) error {
+	for len(r.wire) < maxAnswerBytes {
+		r.wire = slices.Grow(r.wire, readBytes)
+		n, readErr := from.Read(r.wire[len(r.wire):cap(r.wire)])
+		if r.wire = r.wire[:len(r.wire)+n]; n > 0 {
+			if err := r.parse(); !errors.Is(err, errIncomplete) {
+				r.Last = r.Last || readErr != nil
+				return err
+			}
+		}
+		if readErr != nil {
+			return readErr
+		}
+	}
+	return errMalformed
+}
+
+// framing is what the headers say about the body and the connection.
+type framing struct {
+	length         int
+	chunked, close bool
+}
+
+func (r *Response) parse() error {
+	*r = Response{Cell: -1, wire: r.wire}
+	line, rest, whole := bytes.Cut(r.wire, []byte("\n"))
+	if !whole {
+		return errIncomplete
+	}
+	if len(line) < len("HTTP/1.1 200") || !bytes.HasPrefix(line, []byte("HTTP/1.")) {
+		return errMalformed
+	}
+	r.Status = number(line[9:12])
+	var f framing
+	rest, err := r.parseHeaders(rest, &f)
+	switch {
+	case err != nil:
+	case f.chunked:
+		rest, err = r.parseChunks(rest, &f)
+	case f.length < 0 || f.length > maxAnswerBytes:
+		err = errMalformed
+	case f.length > len(rest):
+		err = errIncomplete
+	default:
+		r.Body, rest = rest[:f.length], rest[f.length:]
+	}
+	r.Last = f.close || len(rest) > 0 // Nothing was asked that more bytes could answer.
+	return err
+}
+
+func (r *Response) parseHeaders(text []byte, f *framing) (rest []byte, err error) {
+	for {
+		end := bytes.IndexByte(text, '\n')
+		if end < 0 {
+			return nil, errIncomplete
+		}
+		line, colon := text[:end], bytes.IndexByte(text[:end], ':')
+		if text = text[end+1:]; colon < 0 {
+			return text, nil
+		}
+		for i := range colon {
+			line[i] |= 'a' - 'A'
+		}
+		r.header(line[:colon], bytes.TrimSpace(line[colon+1:]), f)
+	}
+}
+
+// parseChunks allocates, but only a proxy in front of a gateway sends chunks.
+func (r *Response) parseChunks(text []byte, f *framing) (rest []byte, err error) {
+	source := bytes.NewReader(text)
+	in := bufio.NewReader(source)
+	if r.Body, err = io.ReadAll(httputil.NewChunkedReader(in)); errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, errIncomplete
+	} else if err != nil {
+		return nil, errMalformed
+	}
+	return r.parseHeaders(text[len(text)-source.Len()-in.Buffered():], f)
+}
+
+func (r *Response) header(name, value []byte, f *framing) {
+	switch string(name) {
+	case "content-length":
+		f.length = number(value)
+	case "transfer-encoding":
+		f.chunked = true
+	case "connection":
+		f.close = bytes.EqualFold(value, []byte("close"))
+	case "cellgate-cell":
+		r.Cell = number(value)
+	case "cellgate-epoch":
+		r.Epoch = uint64(max(0, number(value)))
+	case "cellgate-site":
+		r.Site = value
+	case "idempotent-replayed":
+		r.Replayed = string(value) == "true"
+	case "retry-after":
+		r.RetryAfter = time.Duration(max(0, number(value))) * time.Second
+	}
+}
+
+// number returns -1 for anything but an integer.
+func number(digits []byte) int {
+	n, err := strconv.Atoi(string(digits))
+	if err != nil {
+		return -1
+	}
+	return n
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package caller
+
+import "syscall"
+
+func tune(string, string, syscall.RawConn) error { return nil }
