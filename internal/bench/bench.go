@@ -140,6 +140,7 @@ type run struct {
 	lab      *lab.Lab
 	info     lab.Info
 	start    time.Time
+	loaders  []int // their process ids
 	scenario check.Scenario
 	result   Result
 }

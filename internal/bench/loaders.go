@@ -19,12 +19,11 @@ const (
 	// startLead gives the load processes time to open their connections.
 	startLead = 3 * time.Second
 	// A process may open 20,000 files. These keep each load process, and each
-	// gateway, within that. Linux is also slow to find a free port once about
-	// 14,000 connections lead to one address.
-	ratePerProcess        = 15_000
+	// gateway, within that, and a load process's loop under half of its core.
+	ratePerProcess        = 20_000
 	callersPerProcess     = 1024
 	gatewaysPerProcess    = 250
-	connectionsPerGateway = 13_000
+	connectionsPerGateway = 18_000
 	// processesForCuts carry the probes and the requests that a cut holds up.
 	processesForCuts = 2
 )
@@ -57,8 +56,9 @@ func (r *run) underLoad(ctx context.Context, record string, f func(context.Conte
 	var running sync.WaitGroup
 	errs := make([]error, r.processes())
 	for i := range errs {
+		wait := r.startLoader(ctx, r.loadArguments(record, i))
 		running.Go(func() {
-			errs[i] = r.runLoader(ctx, r.loadArguments(record, i))
+			errs[i] = wait()
 			stop(errLoadEnded)
 		})
 	}
@@ -68,7 +68,7 @@ func (r *run) underLoad(ctx context.Context, record string, f func(context.Conte
 	return errors.Join(err, cmp.Or(errs...))
 }
 
-func (r *run) runLoader(ctx context.Context, args []string) error {
+func (r *run) startLoader(ctx context.Context, args []string) (wait func() error) {
 	cmd := exec.CommandContext(ctx, r.Lab.Binary, args...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	// Linux may share the cores out by session, and each node has its own. In one
@@ -76,10 +76,16 @@ func (r *run) runLoader(ctx context.Context, args []string) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
-	if err := cmd.Run(); err != nil && !errors.Is(err, context.Canceled) {
-		return fmt.Errorf("load: %w: %s", err, bytes.TrimSpace(stderr.Bytes()))
+	if err := cmd.Start(); err != nil {
+		return func() error { return fmt.Errorf("start the load: %w", err) }
 	}
-	return nil
+	r.loaders = append(r.loaders, cmd.Process.Pid)
+	return func() error {
+		if err := cmd.Wait(); err != nil && !errors.Is(err, context.Canceled) {
+			return fmt.Errorf("load: %w: %s", err, bytes.TrimSpace(stderr.Bytes()))
+		}
+		return nil
+	}
 }
 
 func (r *run) loadArguments(record string, i int) []string {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/admin"
+	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/check"
 	"github.com/ferrowise/cellgate/internal/lab"
 	"github.com/ferrowise/cellgate/internal/load"
@@ -66,11 +67,15 @@ func (r *run) steady(ctx context.Context) error {
 		return err
 	}
 	r.report("steady phase, %s", r.Duration)
-	before := cpuSeconds(r.info.Nodes)
+	nodes := map[cell.Role][]int{}
+	for _, n := range r.info.Nodes {
+		nodes[n.Role] = append(nodes[n.Role], n.PID)
+	}
+	servers, tools := meter(nodes), meter(map[string][]int{toolLoad: r.loaders, toolProxies: r.lab.ProxyPIDs()})
 	if err := r.sleepUntil(ctx, r.scenario.SteadyUntil); err != nil {
 		return err
 	}
-	r.result.Cost.noteCPU(before, cpuSeconds(r.info.Nodes))
+	r.result.Cost.CPUSeconds, r.result.Cost.ToolSeconds = servers(), tools()
 	return nil
 }
 

@@ -26,6 +26,15 @@ func proxyEffort(cores int) wan.Effort {
 	return wan.Effort{Threads: max(1, cores/coresPerThread), Tick: 500 * time.Microsecond}
 }
 
+// ProxyPIDs returns each site's proxy's process id, or zero for one that is down.
+func (l *Lab) ProxyPIDs() (pids []int) {
+	for _, p := range l.proxies() {
+		pid, _ := p.pid()
+		pids = append(pids, pid)
+	}
+	return pids
+}
+
 // RunProxy is the body of a site's proxy process. It returns when ctx ends.
 func (l *Lab) RunProxy(ctx context.Context, siteName string, log *slog.Logger) error {
 	site, err := parseSite(siteName)
