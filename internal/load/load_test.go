@@ -17,7 +17,6 @@ import (
 func start(t *testing.T, opts load.Options, onWrite http.HandlerFunc) (run *load.Run, finish func() []history.Attempt) {
 	t.Helper()
 	wallet := loadtest.NewWallet(10, 1)
-	opts.Dir, opts.Users, opts.Seed = t.TempDir(), 10, 1
 	opts.Target = loadtest.Serve(t, http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost && onWrite != nil {
 			onWrite(out, r)
@@ -25,6 +24,13 @@ func start(t *testing.T, opts load.Options, onWrite http.HandlerFunc) (run *load
 			wallet.ServeHTTP(out, r)
 		}
 	}))
+	return begin(t, opts)
+}
+
+// begin starts a load of ten users. Its finish waits for the end, and reads the record.
+func begin(t *testing.T, opts load.Options) (run *load.Run, finish func() []history.Attempt) {
+	t.Helper()
+	opts.Dir, opts.Users, opts.Seed = t.TempDir(), 10, 1
 	run, err := load.Start(t.Context(), opts)
 	if err != nil {
 		t.Fatal(err)
