@@ -243,6 +243,31 @@ func TestFlushLeavesNothingToApplyAgain(t *testing.T) {
 	}
 }
 
+func TestStartWritesNothingForEachCopy(t *testing.T) {
+	fs := vfs.NewMem()
+	writesToStart := func() (*Engine, int64) {
+		var writes atomic.Int64
+		e := open(t, Options{FS: errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.HasPrefix(op.Path, dataDir+"/"+stateDir+"/") {
+				writes.Add(1)
+			}
+			return nil
+		}))})
+		return e, writes.Load()
+	}
+	want := ""
+	for range 3 {
+		e, writes := writesToStart()
+		if c, _ := e.Copy(1); writes != 0 || mustDump(t, c) != want {
+			t.Errorf("a start made %d writes in databases and found %q, want none and %q", writes, mustDump(t, c), want)
+		}
+		write(t, e, 1, 1)
+		e.Flush()
+		want = mustDump(t, &e.copies[1])
+		must(t, e.Close())
+	}
+}
+
 func TestMalformedEntryIsNeverFlushed(t *testing.T) {
 	e := open(t, Options{FS: vfs.NewMem()})
 	defer e.Close()

@@ -39,7 +39,7 @@ func (g *gate) run(db pebble.DBForCompaction) {
 			return
 		}
 		// A damaged database would fail the same compaction for ever.
-		if g.state.damage.Load() == nil && db.Schedule(g) {
+		if g.state.writable.Load() && g.state.damage.Load() == nil && db.Schedule(g) {
 			<-g.ended
 			g.ask()
 		}

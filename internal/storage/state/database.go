@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"strings"
 
@@ -39,9 +40,11 @@ func (s *State) options() *pebble.Options {
 
 func (s *State) path() string { return s.folder.path(s.name, "") }
 
-// load opens the database that is in the state's folder.
+// load opens the database that is in the state's folder, for reading. Opening it
+// for writing takes several syncs, which a start would wait for once for each
+// copy, so that is left to the first flush.
 func (s *State) load() error {
-	db, mark, err := openExisting(s.path(), s.options())
+	db, mark, err := s.openToRead(s.path())
 	if err != nil {
 		return err
 	}
@@ -51,8 +54,9 @@ func (s *State) load() error {
 	return nil
 }
 
-func openExisting(path string, o *pebble.Options) (*pebble.DB, cell.Mark, error) {
-	o.ErrorIfNotExists = true
+func (s *State) openToRead(path string) (*pebble.DB, cell.Mark, error) {
+	o := s.options()
+	o.FS, o.ReadOnly = unlockedFS{o.FS}, true
 	db, err := pebble.Open(path, o)
 	if err != nil {
 		return nil, cell.Mark{}, asDamage(err)
@@ -77,17 +81,40 @@ func readMark(r pebble.Reader) (cell.Mark, error) {
 	return mark, nil
 }
 
+// openToWrite returns the database ready for writing, and creates it if there is
+// none. Reads go on meanwhile, from the one that load opened.
+func (s *State) openToWrite() (*pebble.DB, error) {
+	old := s.database()
+	if s.writable.Load() {
+		return old, nil
+	}
+	o := s.options()
+	o.ErrorIfNotExists = old != nil
+	db, err := pebble.Open(s.path(), o)
+	if err != nil && old != nil {
+		return nil, asDamage(err)
+	} else if err != nil {
+		return nil, err
+	}
+	s.scanning.Lock()
+	s.mu.Lock()
+	s.dropSeekerLocked()
+	s.mu.db = db
+	s.mu.Unlock()
+	s.scanning.Unlock()
+	if old != nil {
+		err = old.Close()
+	}
+	s.writable.Store(true)
+	return db, err
+}
+
 // ingest adds changes, in key order, and their mark to the database, durably and
-// as one step. It creates the database if there is none.
-func (s *State) ingest(mark cell.Mark, level int, fill func(put func(key, value []byte) error) error) (err error) {
-	db := s.database()
-	if db == nil {
-		if db, err = pebble.Open(s.path(), s.options()); err != nil {
-			return err
-		}
-		s.mu.Lock()
-		s.mu.db = db
-		s.mu.Unlock()
+// as one step.
+func (s *State) ingest(mark cell.Mark, level int, fill func(put func(key, value []byte) error) error) error {
+	db, err := s.openToWrite()
+	if err != nil {
+		return err
 	}
 	w := tableWriter{fs: s.folder.FS, dir: s.path(), options: s.folder.tables.MakeWriterOptions(level, tableFormat)}
 	c := codec.Writer(nil)
@@ -117,6 +144,12 @@ func (o orderedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 	}
 	return o.FS.Create(path, category)
 }
+
+// unlockedFS lets a database be opened for writing while it is still open for
+// reading. The store's lock on its whole folder keeps other processes out.
+type unlockedFS struct{ vfs.FS }
+
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 // logger adapts Pebble's logging.
 type logger struct {

@@ -96,9 +96,7 @@ func (f *Folder) Export(id cell.ID) (*Export, error) {
 // checkManifest opens a checkpoint. A running database never reads its manifest
 // back, and takes a damaged record there for the end of the file.
 func (s *State) checkManifest(path string, flushed cell.Mark) error {
-	o := s.options()
-	o.ReadOnly = true
-	db, mark, err := openExisting(path, o)
+	db, mark, err := s.openToRead(path)
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ const (
 	// bufferShare of the memory is for write buffers, and the rest for the cache.
 	bufferShare   = 4
 	maxOpenTables = 4096
-	// openers is how many databases are opened at once. They mostly wait for syncs.
+	// openers is how many databases are opened or flushed at once. They mostly wait for the disk.
 	openers = 16
 )
 
@@ -239,7 +239,9 @@ func (s *State) listTables() (tables []pebble.SSTableInfo) {
 		return nil
 	}
 	defer s.users.Done()
-	if db := s.database(); db != nil {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if db := s.mu.db; db != nil {
 		levels, _ := db.SSTables() // Without options it reads no file.
 		for _, level := range levels {
 			tables = append(tables, level...)

@@ -84,6 +84,8 @@ func (s *State) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 	var room [8]cursor
 	var below *pebble.Iterator
 	var err error
+	s.scanning.Lock()
+	defer s.scanning.Unlock()
 	s.mu.Lock()
 	cursors := s.mu.frozen.appendCursors(s.mu.active.appendCursors(room[:0], from, to), from, to)
 	if s.mu.db != nil {

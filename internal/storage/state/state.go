@@ -34,11 +34,14 @@ type State struct {
 	buffered atomic.Int64
 	// wanted asks for a flush whatever the size; claimed says that a flusher has it.
 	wanted, claimed atomic.Bool
-	damage          atomic.Pointer[error]
+	// writable says that db is open for writing, and that nothing else has its files open.
+	writable atomic.Bool
+	damage   atomic.Pointer[error]
 
-	// Locks are taken in this order. flushing is held for a whole flush.
-	flushing sync.Mutex
-	marker   struct {
+	// Locks are taken in this order. flushing is held for a whole flush, and
+	// scanning for a whole Scan, so that db is not replaced beneath it.
+	flushing, scanning sync.Mutex
+	marker             struct {
 		sync.Mutex
 		// live says that the marker file exists, and never that it must not.
 		live, never bool
