@@ -2,7 +2,11 @@
 // values, and the changes that one log entry makes to them.
 package kv
 
-import "github.com/ferrowise/cellgate/internal/codec"
+import (
+	"encoding/binary"
+
+	"github.com/ferrowise/cellgate/internal/codec"
+)
 
 // Reader reads a cell's state. Keys that begin with a zero byte belong to the
 // storage engine, and values are never empty.
@@ -12,6 +16,16 @@ type Reader interface {
 	// Scan visits the keys from from up to, but not including, to, in order,
 	// until visit returns false. Its arguments are valid only during the call.
 	Scan(from, to []byte, visit func(key, value []byte) bool) error
+}
+
+// Layered is a Reader whose newer changes lie unordered over the older ones, so
+// that Scan has to search them all. A caller that knows which keys to expect can
+// read the layers apart. A change may pass from newer to older at any time.
+type Layered interface {
+	// GetNewer is like Get, and sees only the newer changes.
+	GetNewer(key []byte) []byte
+	// ScanOlder is like Scan, and may miss the newer changes.
+	ScanOlder(from, to []byte, visit func(key, value []byte) bool) error
 }
 
 // Tx is the state as it will be once every entry now in the log is applied,
@@ -30,24 +44,36 @@ type Changes []byte
 
 // Add appends a put, or a delete if value is empty.
 func (c Changes) Add(key, value []byte) Changes {
-	w := codec.Writer(c)
-	codec.Bytes(&w, &key)
-	codec.Bytes(&w, &value)
-	return w.Buffer()
+	c = append(binary.AppendUvarint(c, uint64(len(key))), key...)
+	return append(binary.AppendUvarint(c, uint64(len(value))), value...)
+}
+
+// Cut returns the first change, which points into c, and the others. The key is
+// empty if it cannot read one.
+func (c Changes) Cut() (key, value []byte, rest Changes) {
+	key, rest, _ = cutField(c)
+	value, rest, ok := cutField(rest)
+	if !ok {
+		return nil, nil, nil
+	}
+	return key, value, rest
+}
+
+func cutField(buf []byte) (field, rest []byte, ok bool) {
+	size, n := binary.Uvarint(buf)
+	if n <= 0 || size > uint64(len(buf)-n) {
+		return nil, nil, false
+	}
+	end := n + int(size)
+	return buf[n:end:end], buf[end:], true
 }
 
 // Each visits the changes in order; an empty value is a delete. The arguments
 // point into c. It returns codec.ErrMalformed at the first one it cannot read.
 func (c Changes) Each(visit func(key, value []byte)) error {
-	r := codec.Reader(c)
-	for len(r.Buffer()) > 0 {
+	for len(c) > 0 {
 		var key, value []byte
-		codec.Bytes(&r, &key)
-		if len(key) == 0 || len(r.Buffer()) == 0 {
-			return codec.ErrMalformed
-		}
-		codec.Bytes(&r, &value)
-		if len(r.Buffer()) == 0 && r.Done() != nil {
+		if key, value, c = c.Cut(); len(key) == 0 {
 			return codec.ErrMalformed
 		}
 		visit(key, value)

@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/codec"
 	"github.com/ferrowise/cellgate/internal/invariant"
+	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/storage/state"
 	"github.com/ferrowise/cellgate/internal/storage/wal"
@@ -44,7 +45,10 @@ type Copy struct {
 	pinnedSince time.Time
 }
 
-var _ replica.Disk = (*Copy)(nil)
+var (
+	_ replica.Disk = (*Copy)(nil)
+	_ kv.Layered   = (*Copy)(nil)
+)
 
 func (c *Copy) state() *state.State { return c.engine.states.Current(c.id) }
 
@@ -175,6 +179,14 @@ func (c *Copy) Get(key []byte) ([]byte, error) { return c.state().Get(key) }
 // Scan implements kv.Reader.
 func (c *Copy) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	return c.state().Scan(from, to, visit)
+}
+
+// GetNewer implements kv.Layered.
+func (c *Copy) GetNewer(key []byte) []byte { return c.state().GetNewer(key) }
+
+// ScanOlder implements kv.Layered.
+func (c *Copy) ScanOlder(from, to []byte, visit func(key, value []byte) bool) error {
+	return c.state().ScanOlder(from, to, visit)
 }
 
 // Apply implements replica.Disk.

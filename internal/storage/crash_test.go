@@ -20,6 +20,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/internal/storage/state"
 )
 
 var crashSeeds = flag.Int("crash-seeds", 6, "how many random histories TestCrashAtAnyPoint runs")
@@ -121,10 +122,13 @@ func (h *history) live(fs *vfs.MemFS) *vfs.MemFS {
 			}
 			return nil
 		})),
-		Synced:  func(t replica.Ticket) { h.promise(func(im *image) { im.synced = t }) },
-		Damaged: func(id cell.ID, err error) { h.Errorf("cell %d: %v", id, err) },
+		Synced:   func(t replica.Ticket) { h.promise(func(im *image) { im.synced = t }) },
+		Damaged:  func(id cell.ID, err error) { h.Errorf("cell %d: %v", id, err) },
+		Resident: 'a',
 	})
+	demands := rand.New(rand.NewPCG(uint64(len(h.states[0])), 1))
 	for range 200 {
+		h.engine.States().Expect(cell.ID(demands.IntN(modelCells)), state.Demand(demands.IntN(3)))
 		h.step(cell.ID(h.rng.IntN(modelCells)))
 	}
 	last := crash(1)

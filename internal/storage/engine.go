@@ -48,9 +48,12 @@ type Options struct {
 	Failed func(error)
 	// Damaged tells of damage to a copy that was found in the background.
 	Damaged func(cell.ID, error)
-	// MemoryBytes is shared by the block cache and the write buffers. The
-	// default is 1.5 GiB, taken only as it is needed.
+	// MemoryBytes is shared by the block cache, the write buffers and the
+	// resident keys. The default is 1.5 GiB, taken only as it is needed.
 	MemoryBytes int64
+	// Resident is the first byte of the keys to keep in memory for the states
+	// that are expected to be read.
+	Resident byte
 	// Entries may be trimmed once they are LogAge old (default 5 minutes), or
 	// the log is above LogBytes (default 1 GiB).
 	LogAge   time.Duration

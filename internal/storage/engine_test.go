@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/codec"
 	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/internal/storage/state"
 	"github.com/ferrowise/cellgate/internal/storage/wal"
 )
 
@@ -311,10 +312,13 @@ func TestViewOutlivesChangesAndErase(t *testing.T) {
 	}
 }
 
-// A value that has been read from the tables is remembered, and must be
-// forgotten whenever they change.
-func TestGetNeverAnswersWithARememberedOldValue(t *testing.T) {
-	e := open(t, Options{FS: vfs.NewMem()})
+// An image must follow the tables whenever they change.
+func TestImageNeverAnswersWithAnOldValue(t *testing.T) {
+	e := open(t, Options{FS: vfs.NewMem(), Resident: 'k'})
+	write(t, e, 1, 1)
+	flush(t, e, 1)
+	e.States().Expect(1, state.ReadNow)
+	await(t, func() bool { return e.Stats().ImageBytes > 0 })
 	defer e.Close()
 	c, _ := e.Copy(1)
 	var at cell.Mark
@@ -344,6 +348,25 @@ func TestGetNeverAnswersWithARememberedOldValue(t *testing.T) {
 	expect("snapshot")
 	c.Erase(false)
 	expect("")
+}
+
+func TestImagesKeepToTheirShareAndPreferStatesBeingRead(t *testing.T) {
+	e := open(t, Options{FS: vfs.NewMem(), Resident: 'k'})
+	defer e.Close()
+	write(t, e, 1, 30_000) // Over half of the room.
+	write(t, e, 2, 40_000)
+	e.Flush()
+	e.States().Expect(1, state.ReadNow)
+	await(t, func() bool { return e.Stats().ImageBytes > 0 })
+	first := e.Stats().ImageBytes
+	e.States().Expect(1, state.ReadLater)
+	e.States().Expect(2, state.ReadNow)
+	await(t, func() bool { n := e.Stats().ImageBytes; return n > first && n < 2*first })
+	for id := range cell.ID(2) {
+		if got, err := e.copies[id+1].Get([]byte("key 1 7")); string(got) != "value 7" || err != nil {
+			t.Errorf("cell %d has %q, %v", id+1, got, err)
+		}
+	}
 }
 
 func TestOneStateIsKeptAsideForEachCell(t *testing.T) {

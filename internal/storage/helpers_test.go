@@ -111,3 +111,13 @@ func flip(t testing.TB, fs *vfs.MemFS, path string, offset int) {
 	must(t, err)
 	data[offset] ^= 0x10
 }
+
+// await waits for work in the background.
+func await(t testing.TB, done func() bool) {
+	t.Helper()
+	for began := time.Now(); !done(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("it did not happen within a minute")
+		}
+	}
+}

@@ -88,6 +88,7 @@ func (e *Engine) openStates() error {
 		Dir:         dir,
 		Log:         e.opts.Log,
 		MemoryBytes: e.opts.MemoryBytes,
+		Resident:    e.opts.Resident,
 		Failed:      e.fail,
 		Damaged:     e.opts.Damaged,
 	})

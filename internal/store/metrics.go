@@ -36,6 +36,7 @@ func (s *store) registerMetrics() {
 	s.metrics.discarded = with.NewCounter(counter("copies_discarded_total", "Copies set aside as damaged or diverged."))
 	with.NewCounterFunc(counter("syncs_total", "Syncs of the log."), func() float64 { return float64(s.engine.Stats().Syncs) })
 	gauge("log_bytes", "Size of the log on disk.", func() float64 { return float64(s.engine.Stats().LogBytes) })
+	gauge("resident_bytes", "Memory that holds the accounts of homes and standbys.", func() float64 { return float64(s.engine.Stats().ImageBytes) })
 	gauge("stall_seconds", "How long the oldest sync or step of work has waited.", func() float64 { return s.vitals().Stall.Seconds() })
 	gauge("pace_seconds", "The time that each gateway must leave between requests; 0 unless overloaded.", func() float64 { return s.shedder.store.gap().Seconds() })
 	gauge("paced_cells", "Hot cells whose requests gateways must pace.", func() float64 { return float64(s.shedder.pacedCells()) })

@@ -21,6 +21,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/storage"
 	"github.com/ferrowise/cellgate/internal/threads"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
+	"github.com/ferrowise/cellgate/internal/wallet"
 	"github.com/ferrowise/cellgate/internal/wire"
 )
 
@@ -65,7 +66,9 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	}
 	go s.canary.run()
 	defer func() { err = errors.Join(err, s.canary.close()) }()
-	s.engine, err = storage.Open(n.Self.DataDir, storage.Options{Log: n.Log, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed})
+	s.engine, err = storage.Open(n.Self.DataDir, storage.Options{
+		Log: n.Log, Resident: wallet.Resident, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,
+	})
 	if err != nil {
 		return fmt.Errorf("open the data folder: %w", err)
 	}

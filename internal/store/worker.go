@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/internal/storage/state"
 )
 
 // worker is one goroutine that drives a share of the store's copies, and is
@@ -96,7 +97,20 @@ func (w *worker) step(now time.Duration, a arrival) {
 func (w *worker) Send(to msg.Addr, m msg.Message) { w.send(to, m) }
 
 // Learned implements replica.Host.
-func (w *worker) Learned(r cell.Record) { w.spokesman.learned(r) }
+func (w *worker) Learned(r cell.Record) {
+	w.spokesman.learned(r)
+	// A home's accounts are kept in memory, and a standby's in case it takes
+	// over. Only a home's are worth loading while the cell is moving.
+	switch states := w.engine.States(); {
+	case r.Home.Store == w.self.Store:
+		states.Expect(r.Cell, state.ReadNow)
+	case r.State != cell.Serving:
+	case r.Standby.Store == w.self.Store:
+		states.Expect(r.Cell, state.ReadLater)
+	default:
+		states.Expect(r.Cell, state.Unread)
+	}
+}
 
 // Report implements replica.Host.
 func (w *worker) Report(r msg.Report) { w.spokesman.report(r) }

@@ -9,6 +9,10 @@ import (
 	"github.com/ferrowise/cellgate/internal/replica"
 )
 
+// Resident is the first byte of the keys that nearly every request reads, which
+// are worth keeping in memory.
+const Resident = byte(tableAccount)
+
 // Machine is one cell's wallet, for one tenure of its home. It implements
 // replica.Machine, and is not safe for concurrent use.
 type Machine struct {
@@ -19,7 +23,9 @@ type Machine struct {
 	outbox outbox
 	// cursors caches tableCursor. Zero means not read yet, or nothing there.
 	cursors [cell.Count]cell.Mark
+	// These are reused from call to call.
 	scratch []byte
+	page    []Entry
 }
 
 var _ replica.Machine = (*Machine)(nil)

@@ -3,10 +3,12 @@ package wallet
 import (
 	"errors"
 	"maps"
+	"reflect"
 	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/codec"
 	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/replica"
@@ -192,4 +194,42 @@ func TestUnreadableStateIsAnErrorAndNoAnswer(t *testing.T) {
 	h.applied.Put(accountKey(nil, ann), []byte{1})
 	_, err = h.Query(h.applied, read.Encode(nil))
 	equal(t, errors.Is(err, codec.ErrMalformed) && errors.Is(err, replica.ErrMachine), true)
+}
+
+// layers is a kv.Layered whose older layer is an earlier state.
+type layers struct {
+	kv.Memory
+	older kv.Memory
+}
+
+func (l layers) GetNewer(key []byte) []byte {
+	if l.older[string(key)] != nil {
+		return nil
+	}
+	return l.Memory[string(key)]
+}
+
+func (l layers) ScanOlder(from, to []byte, visit func(key, value []byte) bool) error {
+	return l.older.Scan(from, to, visit)
+}
+
+func TestPagesAreTheSameWhereverTheLayersMeet(t *testing.T) {
+	const entries = 6
+	h := newHome(t, cell.Of("ann"))
+	h.do(Command{Op: OpOpen, Account: "ann"}, OK)
+	states := []kv.Memory{h.applied}
+	for i := range entries {
+		h.do(Command{Op: OpDeposit, Account: "ann", Key: strconv.Itoa(i), Amount: 1}, OK)
+		states = append(states, h.applied)
+	}
+	for split, older := range states {
+		for before := range uint64(entries + 3) {
+			for limit := 1; limit <= entries+1; limit++ {
+				c := Command{Op: OpEntries, Account: "ann", Limit: limit, Before: before}
+				if got, want := h.result(h.Query(layers{h.applied, older}, c.Encode(nil))), h.start(c); !reflect.DeepEqual(got, want) {
+					t.Fatalf("with %d older entries, %+v gave %+v, want %+v", split, c, got, want)
+				}
+			}
+		}
+	}
 }

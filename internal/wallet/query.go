@@ -1,8 +1,6 @@
 package wallet
 
 import (
-	"math"
-
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/kv"
 )
@@ -15,24 +13,39 @@ func (m *Machine) balance(id string) Result {
 	return Result{Balance: a.balance, Version: a.version}
 }
 
-func (m *Machine) entries(state kv.Reader, c *Command) (r Result) {
+// entries reads a page of a ledger. Versions have no gaps and entries never
+// change, so those among the state's newer changes are at the top and can be
+// asked for by key.
+func (m *Machine) entries(state kv.Reader, c *Command) Result {
 	t := &m.tables
-	newest := uint64(math.MaxUint64)
+	a, exists := t.account(c.Account)
+	if !exists {
+		return Result{Code: AccountNotFound}
+	}
+	next := a.version
 	if c.Before != 0 {
-		newest = c.Before - 1
+		next = min(next, c.Before-1)
 	}
-	if newest > 0 {
-		r.Entries = make([]Entry, 0, min(c.Limit, DefaultPage))
-		t.key, t.value = ledgerKey(t.key, c.Account, newest), ledgerKey(t.value, c.Account, 0)
-		t.scan(state, t.key, t.value, func(key, value []byte) bool {
-			r.Entries = append(r.Entries, t.scannedLine(key, value).Entry)
-			return len(r.Entries) < c.Limit
-		})
+	m.page = m.page[:0]
+	wanted := func() bool { return next > 0 && len(m.page) < c.Limit }
+	add := func(key, value []byte) bool {
+		m.page, next = append(m.page, t.scannedLine(key, value).Entry), next-1
+		return wanted() && t.err == nil
 	}
-	if len(r.Entries) == 0 {
-		r.Code = m.balance(c.Account).Code
+	scan := state.Scan
+	if layers, ok := state.(kv.Layered); ok {
+		for scan = layers.ScanOlder; wanted(); {
+			t.key = ledgerKey(t.key, c.Account, next)
+			if value := layers.GetNewer(t.key); value == nil || !add(t.key, value) {
+				break
+			}
+		}
 	}
-	return r
+	if wanted() {
+		t.key, t.value = ledgerKey(t.key, c.Account, next), ledgerKey(t.value, c.Account, 0)
+		t.fail(t.key, scan(t.key, t.value, add))
+	}
+	return Result{Entries: m.page}
 }
 
 // transferStatus works the status out from the outbox, so that the usual end of

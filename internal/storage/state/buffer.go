@@ -2,7 +2,10 @@ package state
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"hash/maphash"
+	"slices"
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/kv"
@@ -11,64 +14,71 @@ import (
 const (
 	pageBits  = 14
 	pageBytes = 1 << pageBits
-	// itemBytes is roughly what a key costs beyond its own bytes and its
-	// value's: an item, its share of the table and its place in a run.
-	itemBytes = 40
+	slotBytes = 8
+	// groupChanges is how many changes have their slots fetched from memory together.
+	groupChanges = 32
+	// leadShift places a key's first byte in its hash.
+	leadShift = 24
 )
 
 var hashSeed = maphash.MakeSeed()
 
-// extent locates bytes in a buffer's pages.
-type extent struct{ at, size uint32 }
+// hashOf keeps the key's first byte above its hash, so that a scan can pass over
+// other tables' keys without fetching them.
+func hashOf(key []byte) uint32 {
+	return lead(key)<<leadShift | uint32(maphash.Bytes(hashSeed, key))&(1<<leadShift-1)
+}
 
-// item is a key's latest value. An empty one is a delete.
-type item struct{ key, value extent }
+func lead(key []byte) uint32 {
+	if len(key) == 0 {
+		return 0
+	}
+	return uint32(key[0])
+}
+
+// pair is a key and its value. An empty value is a delete.
+type pair struct{ key, value []byte }
 
 // buffer holds changes that are not yet in a table. It is a hash table and not a
-// skip list, because most keys are written and flushed without being read in
-// order: a follower never scans. It holds few pointers, so the collector has
-// little to trace. A nil buffer is empty.
+// skip list, because nearly every key is written and flushed without being read
+// in order. A miss costs one fetch from memory and a hit two, and there are few
+// pointers for the collector to trace. A nil buffer is empty.
 type buffer struct {
-	pages [][]byte
-	items []item
-	// table is open-addressed. A slot holds a hash above an item's number plus one.
+	// pages hold changes as they came. One that has been replaced stays there.
+	pages []kv.Changes
+	// table is open-addressed. A slot holds a hash above a change's address plus one.
 	table []uint64
-	// runs put the first ordered items in key order. Each is more than twice as
-	// long as the next, so there are few.
-	runs    [][]uint32
-	ordered int
-	bytes   int64
+	keys  int
+	bytes int64
+	// fetched keeps the compiler from dropping the reads that putAll makes ahead.
+	fetched uint64
 }
 
-func (b *buffer) read(e extent) []byte {
-	offset := e.at % pageBytes
-	return b.pages[e.at>>pageBits][offset : offset+e.size : offset+e.size]
+func (b *buffer) read(slot uint64) pair {
+	at := uint32(slot) - 1
+	key, value, _ := b.pages[at>>pageBits][at%pageBytes:].Cut()
+	return pair{key, value}
 }
 
-func (b *buffer) key(i uint32) []byte   { return b.read(b.items[i].key) }
-func (b *buffer) value(i uint32) []byte { return b.read(b.items[i].value) }
-
-func (b *buffer) write(data []byte) extent {
-	last := len(b.pages) - 1
-	if last < 0 || len(b.pages[last])+len(data) >= pageBytes {
-		size := max(pageBytes, len(data))
+func (b *buffer) write(p pair) (at uint32) {
+	last, size := len(b.pages)-1, len(p.key)+len(p.value)+2*binary.MaxVarintLen32
+	if last < 0 || len(b.pages[last])+size > pageBytes {
+		size = max(pageBytes, size)
 		b.pages = append(b.pages, make([]byte, 0, size))
 		b.bytes += int64(size)
 		last++
 	}
-	e := extent{at: uint32(last<<pageBits | len(b.pages[last])), size: uint32(len(data))}
-	b.pages[last] = append(b.pages[last], data...)
-	return e
+	at = uint32(last<<pageBits | len(b.pages[last]))
+	b.pages[last] = b.pages[last].Add(p.key, p.value)
+	return at
 }
-
-func hashOf(key []byte) uint32 { return uint32(maphash.Bytes(hashSeed, key)) }
 
 // slot returns the key's slot, or the empty one where it belongs.
 func (b *buffer) slot(key []byte, hash uint32) *uint64 {
 	mask := uint32(len(b.table) - 1)
 	for i := hash & mask; ; i = (i + 1) & mask {
 		s := b.table[i]
-		if s == 0 || uint32(s>>32) == hash && bytes.Equal(b.key(uint32(s)-1), key) {
+		if s == 0 || uint32(s>>32) == hash && bytes.Equal(b.read(s).key, key) {
 			return &b.table[i]
 		}
 	}
@@ -76,39 +86,68 @@ func (b *buffer) slot(key []byte, hash uint32) *uint64 {
 
 // get returns a key's value, which is empty if it was deleted.
 func (b *buffer) get(key []byte, hash uint32) (value []byte, found bool) {
-	if b == nil || len(b.items) == 0 {
+	if b == nil || b.keys == 0 {
 		return nil, false
 	}
 	s := *b.slot(key, hash)
 	if s == 0 {
 		return nil, false
 	}
-	return b.value(uint32(s) - 1), true
+	return b.read(s).value, true
 }
 
-func (b *buffer) put(key, value []byte) {
-	if 3*len(b.items) >= 2*len(b.table) {
+func (b *buffer) apply(entries []cell.Entry) error {
+	var group [groupChanges]pair
+	n := 0
+	for i := range entries {
+		err := kv.Changes(entries[i].Changes).Each(func(key, value []byte) {
+			group[n] = pair{key, value}
+			if n++; n == len(group) {
+				b.putAll(group[:])
+				n = 0
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	b.putAll(group[:n])
+	return nil
+}
+
+// putAll takes up to groupChanges. A slot is seldom in the processor's cache, so
+// it reads them all first, which makes the waits for memory overlap.
+func (b *buffer) putAll(group []pair) {
+	for 3*(b.keys+len(group)) > 2*len(b.table) {
 		b.grow()
 	}
-	hash := hashOf(key)
-	s := b.slot(key, hash)
+	var hashes [groupChanges]uint32
+	for i, p := range group {
+		hashes[i] = hashOf(p.key)
+	}
+	for _, hash := range hashes[:len(group)] {
+		b.fetched += b.table[int(hash)&(len(b.table)-1)]
+	}
+	for i, p := range group {
+		b.put(p, hashes[i])
+	}
+}
+
+func (b *buffer) put(p pair, hash uint32) {
+	s := b.slot(p.key, hash)
 	if *s == 0 {
-		b.items = append(b.items, item{key: b.write(key), value: b.write(value)})
-		b.bytes += itemBytes
-		*s = uint64(hash)<<32 | uint64(len(b.items))
+		b.keys++
+	} else if old := b.read(*s).value; len(old) == len(p.value) {
+		copy(old, p.value) // So a hot account's balance does not fill the buffer.
 		return
 	}
-	// Writing in place keeps a hot account from filling the buffer.
-	if old := &b.items[uint32(*s)-1].value; len(value) <= int(old.size) {
-		old.size = uint32(copy(b.read(*old), value))
-	} else {
-		*old = b.write(value)
-	}
+	*s = uint64(hash)<<32 | uint64(b.write(p)+1)
 }
 
 func (b *buffer) grow() {
 	old := b.table
 	b.table = make([]uint64, max(64, 2*len(old)))
+	b.bytes += int64(len(b.table)-len(old)) * slotBytes
 	mask := uint32(len(b.table) - 1)
 	for _, s := range old {
 		if s == 0 {
@@ -122,12 +161,58 @@ func (b *buffer) grow() {
 	}
 }
 
-func (b *buffer) apply(entries []cell.Entry) error {
-	put := b.put
-	for i := range entries {
-		if err := kv.Changes(entries[i].Changes).Each(put); err != nil {
-			return err
+// between returns the changes to keys from from up to to, in order. It searches
+// the whole table.
+func (b *buffer) between(from, to []byte) []pair {
+	if b == nil {
+		return nil
+	}
+	var slots []uint64
+	for _, s := range b.table {
+		if first := uint32(s >> (32 + leadShift)); s == 0 || first < lead(from) || first > lead(to) {
+			continue
+		}
+		if key := b.read(s).key; bytes.Compare(key, from) >= 0 && bytes.Compare(key, to) < 0 {
+			slots = append(slots, s)
 		}
 	}
-	return nil
+	pairs := make([]pair, 0, len(slots))
+	for _, k := range b.sort(slots) {
+		pairs = append(pairs, b.read(k.slot))
+	}
+	return pairs
+}
+
+// sorted yields all the changes in order of key. It does not change the buffer,
+// so a flush can call it while the buffer is being read.
+func (b *buffer) sorted(yield func(key, value []byte) bool) {
+	for _, k := range b.sort(b.table) {
+		if p := b.read(k.slot); !yield(p.key, p.value) {
+			return
+		}
+	}
+}
+
+// sortKey has a key's first bytes, which settle most comparisons without a trip to its page.
+type sortKey struct{ high, low, slot uint64 }
+
+func (b *buffer) sort(slots []uint64) []sortKey {
+	keys := make([]sortKey, 0, min(len(slots), b.keys))
+	for _, s := range slots {
+		if s != 0 {
+			var p [16]byte
+			copy(p[:], b.read(s).key)
+			keys = append(keys, sortKey{binary.BigEndian.Uint64(p[:]), binary.BigEndian.Uint64(p[8:]), s})
+		}
+	}
+	slices.SortFunc(keys, func(x, y sortKey) int {
+		switch {
+		case x.high != y.high:
+			return cmp.Compare(x.high, y.high)
+		case x.low != y.low:
+			return cmp.Compare(x.low, y.low)
+		}
+		return bytes.Compare(b.read(x.slot).key, b.read(y.slot).key)
+	})
+	return keys
 }

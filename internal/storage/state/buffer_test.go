@@ -10,8 +10,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/kv"
 )
 
-// Two buffers, one over the other, must read like one map, however much of each
-// has been put in order and whatever the sizes of the values.
+// Two buffers, one over the other, must read like one map, whatever
+// the sizes of the values.
 func TestBuffersReadLikeAMap(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	key := func() []byte { return fmt.Appendf(nil, "%s%d", strings.Repeat("k", rng.IntN(20)), rng.IntN(2000)) }
@@ -28,7 +28,7 @@ func TestBuffersReadLikeAMap(t *testing.T) {
 				size = pageBytes - 2 + size
 			}
 			k, value := key(), slices.Repeat([]byte{byte(round)}, size)
-			s.mu.active.put(k, value)
+			s.mu.active.putAll([]pair{{k, value}})
 			if err := model.Apply(kv.Changes(nil).Add(k, value)); err != nil {
 				t.Fatal(err)
 			}

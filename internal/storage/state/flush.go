@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/kv"
 )
 
 const (
@@ -125,9 +126,14 @@ func (s *State) flush() error {
 	if b == nil {
 		return err
 	}
+	image := s.image()
+	var resident kv.Changes
 	err = s.ingest(applied, flushLevel, func(put func(key, value []byte) error) error {
-		for _, i := range b.sorted(numbers(0, len(b.items))) {
-			if err := put(b.key(i), b.value(i)); err != nil {
+		for key, value := range b.sorted {
+			if image != nil && key[0] == s.folder.Resident {
+				resident = resident.Add(key, value)
+			}
+			if err := put(key, value); err != nil {
 				return err
 			}
 		}
@@ -137,10 +143,16 @@ func (s *State) flush() error {
 		s.report(err)
 		return err
 	}
+	if len(resident) > 0 {
+		image = image.with(resident)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dropSeekerLocked()
-	s.mu.frozen, s.mu.recent, s.mu.flushed, s.mu.ingested = nil, nil, applied, true
+	if s.mu.image != nil { // It may have been dropped meanwhile, but none loaded.
+		s.mu.image, s.mu.imageBytes = image, image.bytes()
+	}
+	s.mu.frozen, s.mu.flushed, s.mu.ingested = nil, applied, true
 	s.folder.buffered.Add(-b.bytes)
 	s.folder.flushes.Add(1)
 	return nil

@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// bufferShare of the memory is for write buffers, and the rest for the cache.
-	bufferShare   = 4
+	// These shares of the memory are for write buffers and for images, and the
+	// rest is for the cache.
+	bufferShare, imageShare = 4, 3
+
 	maxOpenTables = 4096
 	// openers is how many databases are opened or flushed at once. They mostly wait for the disk.
 	openers = 16
@@ -29,8 +31,10 @@ type Config struct {
 	FS  vfs.FS
 	Dir string
 	Log *slog.Logger
-	// MemoryBytes covers the block cache and the write buffers.
+	// MemoryBytes covers the block cache, the write buffers and the images.
 	MemoryBytes int64
+	// Resident is the first byte of the keys that images hold, or zero for none.
+	Resident byte
 	// Failed tells of a failed write, and Damaged of damage found in the
 	// background. Neither may wait.
 	Failed  func(error)
@@ -56,6 +60,9 @@ type Folder struct {
 	flushes  atomic.Uint64
 	wake     chan struct{}
 
+	demands [cell.Count]atomic.Uint32
+	replan  chan struct{}
+
 	ctx     context.Context
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -70,12 +77,13 @@ func newFolder(cfg Config) *Folder {
 	procs := threads.Most
 	f := &Folder{
 		Config:      cfg,
-		cache:       pebble.NewCache(cfg.MemoryBytes - cfg.MemoryBytes/bufferShare),
+		cache:       pebble.NewCache(cfg.MemoryBytes - cfg.MemoryBytes/bufferShare - cfg.MemoryBytes/imageShare),
 		files:       pebble.NewFileCache(min(procs, 4), maxOpenTables),
 		tables:      tableOptions(),
 		compactions: make(chan struct{}, min((procs+1)/2, maxCompactions)),
 		budget:      cfg.MemoryBytes / bufferShare,
 		wake:        make(chan struct{}, flushers),
+		replan:      make(chan struct{}, 1),
 	}
 	f.tables.EnsureDefaults()
 	f.asides.of = make(map[cell.ID]name)
@@ -104,6 +112,7 @@ func Open(cfg Config) (*Folder, error) {
 		f.workers.Go(f.runFlusher)
 	}
 	f.workers.Go(f.runScrubber)
+	f.workers.Go(f.runLoader)
 	return f, nil
 }
 
@@ -205,8 +214,8 @@ func (s *State) release(files fate) error {
 
 // Stats is a folder's metrics.
 type Stats struct {
-	// BufferedBytes is in memory only, TableBytes on disk and CacheBytes in both.
-	BufferedBytes, TableBytes, CacheBytes uint64
+	// BufferedBytes is in memory only, TableBytes on disk and the others in both.
+	BufferedBytes, TableBytes, CacheBytes, ImageBytes uint64
 	// These count from Open.
 	Flushes, CacheHits, CacheMisses uint64
 }
@@ -222,7 +231,11 @@ func (f *Folder) Stats() Stats {
 		CacheMisses:   uint64(cache.Misses),
 	}
 	for id := range f.current {
-		stats.TableBytes += f.current[id].Load().tableBytes()
+		s := f.current[id].Load()
+		stats.TableBytes += s.tableBytes()
+		if m := s.image(); m != nil {
+			stats.ImageBytes += uint64(m.bytes())
+		}
 	}
 	return stats
 }

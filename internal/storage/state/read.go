@@ -11,45 +11,41 @@ import (
 // firstKey is the least key that is not the engine's own.
 var firstKey = []byte{1}
 
-// recentShare of a store's memory is what each state may spend on recent values,
-// beyond its budget: 1 MiB by default. Only homes read, so few states do.
-const recentShare = 1536
-
 // Get implements kv.Reader.
 func (s *State) Get(key []byte) ([]byte, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	hash := hashOf(key)
-	value, found := s.mu.active.get(key, hash)
-	if !found {
-		value, found = s.mu.frozen.get(key, hash)
-	}
-	if !found {
-		value, found = s.mu.recent.get(key, hash)
-	}
-	switch {
-	case len(value) > 0:
+	if value, found := s.newerLocked(key, hash); found || s.mu.db == nil {
 		return value, nil
-	case found || s.mu.db == nil:
-		return nil, nil
+	}
+	if s.mu.image != nil && lead(key) == uint32(s.folder.Resident) {
+		return s.mu.image.get(key, hash), nil
 	}
 	value, err := s.seekLocked(key)
 	if err != nil {
 		return nil, s.readFailed(err)
 	}
-	if len(value) > 0 {
-		s.rememberLocked(key, value)
-	}
 	return value, nil
 }
 
-// rememberLocked saves the next Get of a key its walk through the levels. When
-// the room is full it starts again: the keys that matter are soon back.
-func (s *State) rememberLocked(key, value []byte) {
-	if s.mu.recent == nil || s.mu.recent.bytes > s.folder.MemoryBytes/recentShare {
-		s.mu.recent = new(buffer)
+// GetNewer implements kv.Layered.
+func (s *State) GetNewer(key []byte) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	value, _ := s.newerLocked(key, hashOf(key))
+	return value
+}
+
+// newerLocked looks in the buffers. A key that was deleted is found, and nil.
+func (s *State) newerLocked(key []byte, hash uint32) (value []byte, found bool) {
+	if value, found = s.mu.active.get(key, hash); !found {
+		value, found = s.mu.frozen.get(key, hash)
 	}
-	s.mu.recent.put(key, value)
+	if len(value) == 0 {
+		return nil, found
+	}
+	return value, true
 }
 
 // seekLocked looks a key up in the database. Unlike Pebble's Get it asks the
@@ -81,24 +77,39 @@ func (s *State) dropSeekerLocked() {
 
 // Scan implements kv.Reader.
 func (s *State) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	var room [8]cursor
-	var below *pebble.Iterator
-	var err error
+	s.mu.Lock()
+	active, frozen := s.mu.active, s.mu.frozen
+	s.mu.Unlock()
+	// If these are flushed meanwhile, the database only repeats them.
+	return s.scanBeneath(overlay(active.between(from, to), frozen.between(from, to)), from, to, visit)
+}
+
+// ScanOlder implements kv.Layered.
+func (s *State) ScanOlder(from, to []byte, visit func(key, value []byte) bool) error {
+	return s.scanBeneath(nil, from, to, visit)
+}
+
+func (s *State) scanBeneath(newer []pair, from, to []byte, visit func(key, value []byte) bool) (err error) {
 	s.scanning.Lock()
 	defer s.scanning.Unlock()
-	s.mu.Lock()
-	cursors := s.mu.frozen.appendCursors(s.mu.active.appendCursors(room[:0], from, to), from, to)
-	if s.mu.db != nil {
-		below, err = iterate(s.mu.db, from, to)
+	var stored *pebble.Iterator
+	if db := s.database(); db != nil {
+		stored, err = iterate(db, from, to)
 	}
-	s.mu.Unlock()
 	if err == nil {
-		err = scan(cursors, below, visit)
+		err = scan(newer, stored, visit)
 	}
 	if err != nil {
 		return s.readFailed(err)
 	}
 	return nil
+}
+
+// overlay merges two lists that are in order of key. The first one's values win.
+func overlay(newer, older []pair) []pair {
+	all := append(newer, older...) //nolint:gocritic // newer is not used again.
+	slices.SortStableFunc(all, func(x, y pair) int { return bytes.Compare(x.key, y.key) })
+	return slices.CompactFunc(all, func(x, y pair) bool { return bytes.Equal(x.key, y.key) })
 }
 
 // iterate opens an iterator over [from, to), or returns nil if that is empty.
@@ -112,50 +123,30 @@ func iterate(r pebble.Reader, from, to []byte) (*pebble.Iterator, error) {
 	return r.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 }
 
-// scan merges cursors, the newest first, over an iterator, which it closes.
-func scan(cursors []cursor, below *pebble.Iterator, visit func(key, value []byte) bool) (err error) {
-	if below != nil {
-		defer func() { err = errors.Join(err, below.Close()) }()
+// scan visits pairs over an iterator, which may be nil, and closes that.
+func scan(newer []pair, stored *pebble.Iterator, visit func(key, value []byte) bool) (err error) {
+	if stored != nil {
+		defer func() { err = errors.Join(err, stored.Close()) }()
 	}
-	stored := below != nil && below.First()
-	for stored || len(cursors) > 0 {
-		if !stored && below != nil && below.Error() != nil {
+	for more := stored != nil && stored.First(); more || len(newer) > 0; {
+		if !more && stored != nil && stored.Error() != nil {
 			return nil // Close returns it.
 		}
-		key, value := least(cursors)
-		if stored && (key == nil || bytes.Compare(below.Key(), key) < 0) {
-			key = below.Key()
-			if value, err = below.ValueAndErr(); err != nil {
+		var p pair
+		if len(newer) > 0 && (!more || bytes.Compare(newer[0].key, stored.Key()) <= 0) {
+			p, newer = newer[0], newer[1:]
+		} else {
+			p.key = stored.Key()
+			if p.value, err = stored.ValueAndErr(); err != nil {
 				return err
 			}
 		}
-		if len(value) > 0 && !visit(key, value) {
+		if len(p.value) > 0 && !visit(p.key, p.value) {
 			return nil
 		}
-		cursors = skip(cursors, key)
-		if stored && bytes.Equal(below.Key(), key) {
-			stored = below.Next()
+		if more && bytes.Equal(stored.Key(), p.key) {
+			more = stored.Next()
 		}
 	}
 	return nil
-}
-
-// least returns the least key under the cursors, with its newest value.
-func least(cursors []cursor) (key, value []byte) {
-	for i := range cursors {
-		if c := &cursors[i]; key == nil || bytes.Compare(c.key(), key) < 0 {
-			key, value = c.key(), c.buffer.value(c.rest[0])
-		}
-	}
-	return key, value
-}
-
-// skip moves the cursors past key, and drops those that have ended.
-func skip(cursors []cursor, key []byte) []cursor {
-	for i := range cursors {
-		if c := &cursors[i]; bytes.Equal(c.key(), key) {
-			c.rest = c.rest[1:]
-		}
-	}
-	return slices.DeleteFunc(cursors, cursor.ended)
 }

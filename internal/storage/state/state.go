@@ -7,6 +7,9 @@
 // not used: the store's log already has the entries, and one budget can then
 // cover all the copies. A database is created by its state's first flush, so an
 // empty copy has no files and nothing that serves a request waits to make them.
+//
+// Most reads are of one table, the resident one. A state that is being read keeps
+// an image of that table in memory, so those reads never reach Pebble.
 package state
 
 import (
@@ -51,8 +54,10 @@ type State struct {
 		// active lies over frozen, which is being flushed, and that over db.
 		active, frozen *buffer
 		db             *pebble.DB
-		// recent has values that Get has found in db since the last flush.
-		recent *buffer
+		// image, if it is loaded, stands in for db's resident keys. imageBytes
+		// is the room that it took when last seen, or tried.
+		image      *image
+		imageBytes int64
 		// seeker serves Get. Opening one costs more than a lookup, and db's
 		// contents change only with a flush.
 		seeker           *pebble.Iterator
