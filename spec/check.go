@@ -16,17 +16,42 @@ func (g *Gen) settle(s *State) {
 			s.granted |= 1 << me.epoch
 			s.heard.complete = s.heard.complete || now && r.state == open && me.log.complete()
 		case r.state == catchingUp && g.is(s, i, r.next, bootPlan):
-			if !r.marked && !g.on(markerFirst) {
+			if r.marker != 0 || !g.on(markerFirst) {
 				r.pub, r.pubSent = me.log, true
 			}
-			s.heard.homeMarker = s.heard.homeMarker || now && r.marked && me.dur >= r.pub.n && me.log.same(&r.pub, r.pub.n)
-		case r.state == catchingUp && now && r.marked && g.is(s, i, r.nsb, bootPlan):
-			synced := me.dur == me.log.n || !g.on(followerSync)
-			s.heard.standbyMarker = s.heard.standbyMarker || synced && me.log.n == r.pub.n && me.log.same(&r.pub, r.pub.n)
+			s.heard.homeMarker = s.heard.homeMarker || now && r.marker != 0 && me.dur >= r.marker && me.log.same(&r.pub, r.marker)
+		case r.state == catchingUp && now && r.marker != 0 && g.is(s, i, r.nsb, bootPlan):
+			synced := me.dur >= r.marker || !g.on(followerSync)
+			s.heard.standbyMarker = s.heard.standbyMarker || synced && (g.on(marker) || me.log.n == r.marker) && me.log.same(&r.pub, r.marker)
 		}
 		leases |= me.lease
 	}
+	g.acknowledge(s)
 	g.forget(s, leases)
+}
+
+// acknowledge has each standby and next standby say how much of its sender's log it
+// has. That counts in the same pair's later epochs too.
+func (g *Gen) acknowledge(s *State) {
+	var tenure, ack uint8
+	for e := uint8(1); e <= s.cur; e++ {
+		r := &s.slot[e]
+		if r.state == 0 || r.state == isolated && g.on(ackTenure) {
+			continue
+		}
+		p, rule, sending := r.standby, bootStandby, r.active() && r.pubSent
+		if r.state == catchingUp {
+			p, rule, sending = r.nsb, bootPlan, r.marker != 0 && r.pub.n > r.marker
+		}
+		if sb := &s.st[p.id]; sending && g.is(s, int(p.id), p, rule) && (sb.epoch == e || sb.epoch > e && r.active() && !g.on(fence)) {
+			matched, _ := sb.log.match(&r.pub)
+			r.ack = max(r.ack, matched)
+		}
+		if r.tenure(e) == tenure && g.on(marker) || !g.on(ackTenure) {
+			r.ack = max(r.ack, ack)
+		}
+		tenure, ack = r.tenure(e), r.ack
+	}
 }
 
 // forget drops what can no longer matter, so that states which differ only in that are one.
@@ -37,10 +62,6 @@ func (g *Gen) forget(s *State, leases uint32) {
 			continue
 		}
 		can := func(p Proc, rule Rule) bool { return s.st[p.id].epoch <= e && g.is(s, int(p.id), p, rule) }
-		if sb := &s.st[r.standby.id]; r.active() && r.pubSent && g.is(s, int(r.standby.id), r.standby, bootStandby) && (sb.epoch == e || sb.epoch > e && !g.on(fence)) {
-			matched, _ := sb.log.match(&r.pub)
-			r.ack = max(r.ack, matched)
-		}
 		live := e == s.cur
 		switch {
 		case r.active():

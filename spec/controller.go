@@ -79,7 +79,7 @@ func (g *Gen) controller() {
 		if (h.homeMarker || !g.on(homeMarker)) && (h.standbyMarker || !g.on(standbyMarker)) && h.leaseOver {
 			t := g.fork()
 			o := g.move(t, promoted)
-			o.home, o.standby, o.floor = r.next, r.nsb, uint16(s.cur)<<8|uint16(r.pub.n)
+			o.home, o.standby, o.floor = r.next, r.nsb, uint16(s.cur)<<8|uint16(r.marker)
 			if !g.on(marker) {
 				o.floor = r.pub.last()
 			}

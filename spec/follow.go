@@ -95,10 +95,13 @@ func (g *Gen) spare(i int, r *Slot) {
 func (g *Gen) nextHome(i int, r *Slot) {
 	me := &g.s.st[i]
 	l := &me.log
-	if r.marked {
-		if !g.on(commitAtPromoted) && me.epoch == g.s.cur && g.s.heard.standbyMarker && me.dur == l.n && l.applied < l.n {
-			g.fork().apply(i, l.n)
-			g.emit("s%d applies through %d before promoted", i, int(l.n))
+	if r.marker != 0 {
+		if !g.on(commitAtPromoted) && me.epoch == g.s.cur && g.s.heard.standbyMarker && me.dur >= r.marker && l.applied < r.marker {
+			g.fork().apply(i, r.marker)
+			g.emit("s%d applies through %d before promoted", i, int(r.marker))
+		}
+		if g.on(marker) {
+			g.write(i, r)
 		}
 		return
 	}
@@ -115,7 +118,7 @@ func (g *Gen) nextHome(i int, r *Slot) {
 		t.st[i].log.push(me.epoch << 3)
 	}
 	o := &t.slot[me.epoch]
-	o.marked, o.pubSent, o.pub = true, true, t.st[i].log
+	o.marker, o.pubSent, o.pub = t.st[i].log.n, true, t.st[i].log
 	g.emit("s%d appends the marker at %d", i, int(r.src.n+1))
 }
 
@@ -124,7 +127,7 @@ func (g *Gen) nextStandby(i int, r *Slot) {
 		return
 	}
 	g.follow(i, &r.pub)
-	if l := &g.s.st[i].log; !g.on(marker) && r.marked && l.n > r.pub.n {
+	if l := &g.s.st[i].log; !g.on(marker) && r.marker != 0 && l.n > r.pub.n {
 		g.fork().truncate(i, r.pub.n)
 		g.emit("s%d drops from %d", i, int(r.pub.n+1))
 	}

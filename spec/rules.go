@@ -42,6 +42,7 @@ const (
 	promiseSurvives
 	leaseEndsAtSeal
 	floor
+	ackTenure
 
 	// wipeBoth is not a rule: it makes the bad disk both of the pair, empty at once.
 	wipeBoth
@@ -56,6 +57,7 @@ var ruleNames = []string{
 
 	"boot-witness", "marker-first", "tail-from-base", "keep-copies", "reach", "snapshot-keeps", "apply-matched",
 	"unknown-on-seal", "bump-keeps-writes", "seal-on-skip", "promise-survives", "lease-ends-at-seal", "floor",
+	"ack-tenure",
 
 	"wipe-both",
 }

@@ -61,6 +61,8 @@ var removals = []struct {
 	{"boot-standby", "lost-ack", "-crashes 1 -disks 1", true},
 	{"boot-verified", "lost-ack", "-disks 1", false},
 	{"boot-witness", "lost-ack", "-disks 1", false},
+	{"boot-plan", "two-writers", "-crashes 1 -writes 2", false},
+	{"ack-tenure", "lost-ack", walks, false},
 	{"durable-record", "lost-ack", "-crashes 1 -disks 1", true},
 	{"fence", "lost-ack", "", false},
 	{"seal-on-skip", "lost-ack", walks, false},
@@ -97,7 +99,7 @@ var removals = []struct {
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	tested := []string{"wipe-both", "boot-plan"} // README.md says why nothing breaks without boot-plan
+	tested := []string{"wipe-both"}
 	for _, r := range removals {
 		tested = append(tested, r.rule)
 		t.Run(r.rule, func(t *testing.T) { expect(t, "-x "+r.rule+" -only "+r.breaks+" "+r.bounds, r.breaks, r.slow) })

@@ -39,8 +39,8 @@ type Slot struct {
 	src, pub           Log    // sent by the witness; sent by the home or next home
 	floor              uint16 // (epoch, position) of the pair's marker
 	state, base, ack   uint8
+	marker             uint8 // its position, once the next home has appended it
 	srcSent, pubSent   bool
-	marked             bool
 	home, standby      Proc
 	witness, next, nsb Proc
 }
@@ -127,6 +127,14 @@ func (s *State) fail(v uint8) {
 }
 
 func (r *Slot) active() bool { return r.state == open || r.state == serving }
+
+// tenure names the pair that writes under the record of epoch e, by the epoch of its plan.
+func (r *Slot) tenure(e uint8) uint8 {
+	if r.state == catchingUp {
+		return e
+	}
+	return uint8(r.floor >> 8)
+}
 
 // is says whether store i may act as p. The rule is the one that demands the boot id.
 func (g *Gen) is(s *State, i int, p Proc, rule Rule) bool {

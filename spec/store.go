@@ -6,7 +6,8 @@ func (g *Gen) learn(i int, e uint8) {
 	me := &t.st[i]
 	was, r := &t.slot[me.epoch], &t.slot[e]
 	keepsPair := was.active() && r.active() && was.floor == r.floor
-	seals := !keepsPair && (r.state == isolated || g.on(sealOnSkip))
+	opens := was.state == catchingUp && r.active() && r.tenure(e) == me.epoch
+	seals := !keepsPair && !opens && (r.state == isolated || g.on(sealOnSkip))
 	for w := range t.waiter {
 		if x := &t.waiter[w]; x.pos != 0 && int(x.store) == i && (seals || keepsPair && !g.on(bumpKeepsWrites)) {
 			if keepsPair || !g.on(unknownOnSeal) {
@@ -32,8 +33,8 @@ func (g *Gen) enter(t *State, i int) {
 	if r.state == catchingUp && g.is(t, i, r.witness, bootWitness) {
 		r.src, r.srcSent = *l, true
 	}
-	if r.marked && g.is(t, i, r.next, bootPlan) && !l.same(&r.pub, r.pub.n) {
-		r.marked = false // only without boot-plan: it lost its marker, and starts again
+	if r.marker != 0 && g.is(t, i, r.next, bootPlan) && !l.same(&r.pub, r.marker) {
+		r.marker = 0 // only without boot-plan: it lost its marker, and starts again
 	}
 }
 
@@ -120,7 +121,8 @@ func (g *Gen) act(i int, r *Slot, member bool) {
 	}
 }
 
-func (g *Gen) home(i int, r *Slot) {
+// write has store i, the home or a next home that has appended its marker, append a write.
+func (g *Gen) write(i int, r *Slot) {
 	s := g.s
 	me := &s.st[i]
 	l := &me.log
@@ -138,11 +140,18 @@ func (g *Gen) home(i int, r *Slot) {
 		}
 		t.st[i].log.push(me.epoch<<3 | w)
 		t.waiter[w].store, t.waiter[w].pos = uint8(i), l.n+1
-		if r.floor != s.slot[s.cur].floor {
-			t.never |= 1 << w // stamped before the latest promotion
+		if latest := s.slot[s.cur].floor; r.floor != latest && r.tenure(me.epoch) != uint8(latest>>8) {
+			t.never |= 1 << w // taken for a pair that a later one has replaced
 		}
 		g.emit("s%d appends write %d", i, int(w))
 	}
+}
+
+func (g *Gen) home(i int, r *Slot) {
+	s := g.s
+	me := &s.st[i]
+	l := &me.log
+	g.write(i, r)
 	if p := l.applied + 1; l.has(p) && (p <= me.dur || !g.on(homeSync)) && (p <= r.ack || !g.on(standbyAck)) {
 		t := g.fork()
 		t.apply(i, p)

@@ -43,7 +43,7 @@ type Report struct {
 	Beneath, Last, Applied cell.Mark
 	Complete               bool
 	// Marked says that Last is this epoch's marker: the next home or next
-	// standby has done its part.
+	// standby has done its part. Early writes above the marker are left out.
 	Marked bool
 	// LeaseOver says that the copy is sealed and its promises have run out.
 	LeaseOver bool

@@ -37,8 +37,7 @@ type Copy struct {
 	// The roles. With none the copy is sealed.
 	home     *home
 	follower *follower
-	// handover sends the witness's log to the next home, or the next home's
-	// log to the next standby.
+	// handover sends the witness's log to the next home.
 	handover *sender
 	// unreached says that this copy, as next home, cannot reach the witness.
 	unreached bool
@@ -89,8 +88,9 @@ func (c *Copy) learn(r cell.Record) {
 		return
 	}
 	keepsPair := c.record.State.Active() && r.State.Active() && c.record.Floor == r.Floor
+	opens := c.home != nil && r.State.Active() && r.Floor.Epoch == c.home.tenure
 	c.record = r
-	if !keepsPair {
+	if !keepsPair && !opens {
 		c.seal()
 	}
 	// The disk keeps order, so once the record is durable the log is too: the
@@ -223,11 +223,7 @@ func (c *Copy) apply() (more bool) {
 	if c.follower != nil {
 		c.follower.applyDue = more
 	}
-	if c.home != nil && c.home.machine == nil && c.applied.Position >= c.record.Floor.Position {
-		c.home.start()
-		return true
-	}
-	return more
+	return c.home != nil && c.home.maybeStart() || more
 }
 
 // pulse is the copy's periodic work.
@@ -266,7 +262,7 @@ func (c *Copy) lead() {
 	invariant.Check(c.complete() && c.log.durable >= floor, "a home is complete and holds its marker")
 	c.commit = max(c.commit, floor)
 	if c.home == nil {
-		c.home = newHome(c)
+		c.home = newHome(c, c.record.Floor.Epoch)
 	}
 	c.home.enterEpoch()
 }

@@ -55,18 +55,25 @@ func (c *Copy) stamp(m msg.Message) (epoch cell.Epoch, forHome bool) {
 }
 
 // fence is the one epoch check. Nothing reaches a role except through here, in
-// the epoch of a durable record.
+// the epoch of a durable record or, for an early write, in the one that it leads to.
 func (c *Copy) fence(l letter) {
 	epoch, forHome := c.stamp(l.m)
 	switch {
 	case epoch < c.record.Epoch:
+		if ack, ok := l.m.(*msg.Ack); ok && c.home != nil {
+			c.home.ackedEarlier(l.from.Node, ack)
+		}
 		c.turnAway(l, msg.Stale)
 	case epoch > c.record.Epoch && !forHome:
 		c.notify(l.from) // the sender answers with its record
-	case epoch > c.record.Epoch, c.saving != 0, forHome && c.home != nil && c.home.machine == nil:
+	case c.record.State == cell.CatchingUp && c.home != nil && c.home.runsEarly(l.m):
+		c.deliver(l)
+	case epoch > c.record.Epoch, c.saving != 0:
 		c.park(l)
-	case forHome && c.home == nil:
+	case forHome && (c.home == nil || !c.record.State.Active()):
 		c.turnAway(l, msg.Unavailable)
+	case forHome && !c.home.open:
+		c.park(l)
 	default:
 		c.deliver(l)
 	}

@@ -7,12 +7,23 @@ import (
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
-// home is one tenure of a copy as its cell's home. It lasts while the record
-// keeps the pair, through any number of epochs.
+// home is one tenure of a copy as its cell's home. It begins with the marker, and
+// lasts while the record keeps the pair, through any number of epochs.
+//
+// Until the cell opens, the home only runs early writes: those that gateways have
+// stamped with the epoch in which this plan would open. They go to the next
+// standby while the controller agrees on the promotion, which takes the pair's
+// round trip out of the outage. Nothing commits before the cell is open, so a plan
+// that fails leaves them as any seal leaves writes: in one log, and in doubt.
 type home struct {
 	*Copy
-	// machine is nil, and requests are parked, until the marker is applied.
+	// tenure is the epoch of the plan and its marker.
+	tenure cell.Epoch
+	// machine is nil until every entry that is not applied is in tx.
 	machine Machine
+	// open says that the cell is, and that the marker is applied. Until then
+	// all but early writes are parked.
+	open    bool
 	tx      overlay
 	standby *sender
 	spare   *sender
@@ -37,8 +48,8 @@ type waiter struct {
 	answer   msg.Message
 }
 
-func newHome(c *Copy) *home {
-	return &home{Copy: c, tx: overlay{state: c.disk, pending: map[string]change{}}}
+func newHome(c *Copy, tenure cell.Epoch) *home {
+	return &home{Copy: c, tenure: tenure, tx: overlay{state: c.disk, pending: map[string]change{}}}
 }
 
 // enterEpoch starts the senders afresh, since what was in flight in the last
@@ -54,21 +65,53 @@ func (h *home) enterEpoch() {
 
 func (h *home) resume(old *sender, from cell.Position, to cell.NodeID, part part) *sender {
 	s := h.sendFrom(from, to, part)
-	if old != nil && old.to == to {
+	switch {
+	case old == nil || old.to != to:
+	case old.part == part:
 		s.progress = old.progress
+	default:
+		// A next standby's other answers may predate its tail, and so its gap.
+		s.theirDurable, s.next = old.theirDurable, max(from, old.theirDurable)+1
 	}
 	return s
 }
 
-// start opens the machine. The state must hold all that earlier homes committed.
-func (h *home) start() {
-	machine, err := h.host.OpenMachine(h.id, h.disk)
-	if err != nil {
-		h.discard(err)
-		return
+// maybeStart opens the machine, and then the home, each as soon as it can. It
+// reports whether it did either.
+func (h *home) maybeStart() bool {
+	switch {
+	case h.machine == nil && h.applied.Position >= max(h.commit, h.log.cached()):
+		if err := h.openMachine(); err != nil {
+			h.discard(err)
+			return true
+		}
+	case h.machine != nil && !h.open && h.record.State.Active() && h.applied.Position >= h.record.Floor.Position:
+		h.open = true
+	default:
+		return false
 	}
-	h.machine = machine
 	h.unpark()
+	return true
+}
+
+// openMachine opens the machine on the state as it will be at the end of the log.
+func (h *home) openMachine() error {
+	entries := h.log.cache[h.applied.Position-h.log.cached():]
+	if err := h.tx.load(entries, h.applied.Position); err != nil {
+		return err
+	}
+	h.unappliedBytes = sizeOf(entries)
+	machine, err := h.host.OpenMachine(h.id, &h.tx)
+	if err == nil {
+		h.machine = machine
+	}
+	return err
+}
+
+// runsEarly reports whether a message is an early write that can be run now.
+func (h *home) runsEarly(m msg.Message) bool {
+	r, ok := m.(*msg.Request)
+	return ok && r.Write && r.Epoch == h.tenure+planToOpen && h.machine != nil && h.admit() == msg.Done
 }
 
 // resign ends the tenure. An appended write may yet be committed by the next
@@ -157,9 +200,19 @@ func (h *home) acked(from cell.NodeID, m *msg.Ack) {
 	}
 }
 
+// ackedEarlier takes an Ack that a new record has overtaken. What this tenure's
+// standby had on disk it still has: it follows no other log without a new plan.
+func (h *home) ackedEarlier(from cell.NodeID, m *msg.Ack) {
+	if from == h.standby.to && m.Epoch >= h.tenure {
+		h.standby.theirDurable = max(h.standby.theirDurable, m.Durable)
+	}
+}
+
 func (h *home) flush() {
-	// The one place where a write commits: on this disk and on the standby's.
-	h.commit = max(h.commit, min(h.log.durable, h.standby.theirDurable))
+	if h.record.State.Active() {
+		// The one place where a write commits: on this disk and on the standby's.
+		h.commit = max(h.commit, min(h.log.durable, h.standby.theirDurable))
+	}
 	if n := len(h.reads); n > 0 && h.reads[n-1].after == h.seq && h.now-h.standby.sentAt >= minProbeGap {
 		h.standby.probeDue = true
 	}
@@ -169,7 +222,7 @@ func (h *home) flush() {
 func (h *home) pulse() {
 	h.standby.pulse()
 	h.expireReads()
-	if h.machine != nil {
+	if h.open {
 		h.sendMail()
 	}
 	if h.spare != nil {
@@ -192,5 +245,5 @@ func (h *home) describe() *msg.HomeReport {
 }
 
 func (h *home) ready() bool {
-	return h.machine != nil && h.standby.view(h.now, h.commit).Current
+	return h.open && h.standby.view(h.now, h.commit).Current
 }

@@ -10,6 +10,9 @@ const TickInterval = 10 * time.Millisecond
 // the ticks in between, so that no one tick is long.
 const pulseInterval = 50 * time.Millisecond
 
+// planToOpen is the number of epochs from a plan to its opening, past promoted.
+const planToOpen = 2
+
 // Leases.
 const (
 	// MaxLease bounds a standby's promise. A home asks for no more than keeps

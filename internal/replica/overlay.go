@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/invariant"
 	"github.com/ferrowise/cellgate/internal/kv"
@@ -27,6 +29,22 @@ type change struct {
 	position cell.Position
 }
 
+// load takes the changes of entries that another home made, above position applied.
+func (o *overlay) load(entries []cell.Entry, applied cell.Position) error {
+	for i, e := range entries {
+		err := kv.Changes(e.Changes).Each(func(key, value []byte) {
+			if len(value) == 0 {
+				value = nil
+			}
+			o.pending[string(key)] = change{value, applied + cell.Position(i) + 1}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (o *overlay) begin(p cell.Position) { o.position, o.changes = p, nil }
 
 func (o *overlay) Get(key []byte) ([]byte, error) {
@@ -34,6 +52,38 @@ func (o *overlay) Get(key []byte) ([]byte, error) {
 		return c.value, nil
 	}
 	return o.state.Get(key)
+}
+
+// Scan merges the changes into a scan of the state. It looks at every change, so
+// it is for opening a Machine, not for a request.
+func (o *overlay) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	var keys []string
+	for key := range o.pending {
+		if key >= string(from) && key < string(to) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	more := true
+	visitChange := func() {
+		if value := o.pending[keys[0]].value; value != nil {
+			more = visit([]byte(keys[0]), value)
+		}
+		keys = keys[1:]
+	}
+	err := o.state.Scan(from, to, func(key, value []byte) bool {
+		for more && len(keys) > 0 && keys[0] < string(key) {
+			visitChange()
+		}
+		if _, changed := o.pending[string(key)]; more && !changed {
+			more = visit(key, value)
+		}
+		return more
+	})
+	for err == nil && more && len(keys) > 0 {
+		visitChange()
+	}
+	return err
 }
 
 func (o *overlay) Put(key, value []byte) {

@@ -36,16 +36,24 @@ func (c *Copy) joinPlan() {
 // for a later log than the witness's while lacking some of its entries.
 func (c *Copy) mark(above cell.Position) {
 	if c.overwrite(above, []cell.Entry{{Epoch: c.record.Epoch}}) {
-		c.follower = nil
-		c.handover = c.handOver(c.record.Plan.Standby.Store, asNextStandby)
+		c.follower, c.home = nil, newHome(c, c.record.Epoch)
+		c.home.standby = c.handOver(c.record.Plan.Standby.Store, asNextStandby)
 	}
 }
 
-// marked reports whether the log on disk ends at this epoch's marker.
-func (c *Copy) marked() bool {
-	plan := &c.record.Plan
-	return c.record.State == cell.CatchingUp && (plan.Home == c.self || plan.Standby == c.self) &&
-		c.log.span.Last().Epoch == c.record.Epoch && c.log.settled()
+// marker returns this epoch's marker, if the copy is one of the next pair and has
+// it on disk. It is the epoch's first entry: early writes may lie above it.
+func (c *Copy) marker() (m cell.Mark, ok bool) {
+	r, span := &c.record, &c.log.span
+	if r.State != cell.CatchingUp || r.Plan.Home != c.self && r.Plan.Standby != c.self || span.Last().Epoch != r.Epoch {
+		return m, false
+	}
+	beneath := span.Beneath
+	if n := len(span.Ends); n > 1 {
+		beneath = span.Ends[n-2]
+	}
+	m = cell.Mark{Epoch: r.Epoch, Position: beneath.Position + 1}
+	return m, m.Position <= c.log.durable
 }
 
 // overwrite replaces the log above a position. If that would undo committed

@@ -117,7 +117,8 @@ type Host interface {
 	Report(r msg.Report)
 	// Route returns the newest route that the store knows for any cell.
 	Route(id cell.ID) cell.Route
-	// OpenMachine starts a cell's machine on its applied state.
+	// OpenMachine starts a cell's machine on the state as it will be at the end
+	// of the log. The machine must not keep that reader.
 	OpenMachine(id cell.ID, state kv.Reader) (Machine, error)
 	// Fetch asks for a snapshot of the cell from a store, at or above position
 	// least. It is repeated while the copy needs one. The driver hands the

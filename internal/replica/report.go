@@ -13,8 +13,9 @@ type signal struct {
 }
 
 func (c *Copy) signal() signal {
+	_, marked := c.marker()
 	return signal{
-		epoch: c.record.Epoch, boot: c.self.Boot, marked: c.marked(), unreached: c.unreached,
+		epoch: c.record.Epoch, boot: c.self.Boot, marked: marked, unreached: c.unreached,
 		leaseOver: !c.record.State.Active() && c.now >= c.promise,
 		ready:     c.record.State == cell.Open && c.home != nil && c.home.ready(),
 	}
@@ -30,7 +31,10 @@ func (c *Copy) report() {
 		Beneath: beneath, Last: c.log.mark(max(c.log.durable, beneath.Position)), Applied: c.applied, Complete: c.complete(),
 		Marked: c.reported.marked, LeaseOver: c.reported.leaseOver, Unreached: c.unreached,
 	}
-	if c.home != nil {
+	if marker, ok := c.marker(); ok {
+		r.Last = marker
+	}
+	if c.home != nil && c.record.State.Active() {
 		r.Home = c.home.describe()
 	}
 	c.host.Report(r)

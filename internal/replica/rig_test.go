@@ -3,6 +3,7 @@ package replica_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,6 +46,8 @@ type store struct {
 	report       msg.Report
 	source       cell.NodeID
 	cut, stalled bool
+	// detained has messages from this store that were taken out of the network.
+	detained []flight
 }
 
 func newRig() *rig {
@@ -87,6 +90,21 @@ func (r *rig) run(d time.Duration) {
 				continue
 			}
 		}
+	}
+}
+
+func (s *store) detain() {
+	s.flying = slices.DeleteFunc(s.flying, func(f flight) bool {
+		if f.from == s {
+			s.detained = append(s.detained, f)
+		}
+		return f.from == s
+	})
+}
+
+func (s *store) release() {
+	for _, f := range s.detained {
+		f.to.group.Step(s.now, msg.To(s.self.Store), f.m)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 //	write STORE TEXT [epoch=N] | read STORE [TEXT] [epoch=N]
 //	run DURATION | report STORE...
 //	cut | heal | stall | unstall | crash | wipe | damage | trickle | trim | fetch STORE
+//	detain | release STORE               hold back what it has in flight, and deliver that
 //
 // Regenerate with -rewrite, and read the diff.
 func TestTraces(t *testing.T) {
@@ -121,6 +122,10 @@ func (s *script) act(t *testing.T, verb string, st *store) {
 		st.cut = verb == "cut"
 	case "stall", "unstall":
 		st.stalled = verb == "stall"
+	case "detain":
+		st.detain()
+	case "release":
+		st.release()
 	case "crash":
 		st.boot(st.disk.Image())
 	case "wipe":

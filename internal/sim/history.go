@@ -134,9 +134,20 @@ func (h *history) checkComplete(standby cell.Proc) {
 	}
 }
 
+// writers returns a record whose pair is the one that may write in r's epoch, if any may.
+func writers(r cell.Record) cell.Record {
+	switch {
+	case r.State == cell.CatchingUp:
+		r.Home, r.Standby = r.Plan.Home, r.Plan.Standby
+	case !r.State.Active():
+		r.Home, r.Standby = cell.Proc{}, cell.Proc{}
+	}
+	return r
+}
+
 // write checks a copy that is making an entry as home.
 func (h *history) write(c *copyDisk, at cell.Mark) {
-	if r := h.records[at.Epoch]; !r.State.Active() || r.Home != c.self {
+	if r := h.records[at.Epoch]; writers(r).Home != c.self {
 		h.fail("two-writers", "%s writes %v, but the record is %s", h.w.procName(c.self), at, h.w.describe(r))
 	}
 	c.acts(at.Epoch)
@@ -168,7 +179,7 @@ func (h *history) applied(c *copyDisk, state cell.Mark, e cell.Entry) cell.Mark 
 		// The copy has not heard of the force, and is on the branch that was given up.
 	case e.Epoch < h.floor.Epoch || !h.floor.under(next) || !h.tip().under(next):
 		h.fail("stale-applied", "%s applies %v, which is not in the log of the pair promoted with %v", c.store.Name, next.Mark, h.floor.Mark)
-	case !r.State.Active() || !h.onTwoSites(next, r):
+	case !r.State.Active() && e.Epoch != h.floor.Epoch || !h.onTwoSites(next, writers(r)):
 		h.fail("not-durable", "%s applies %v before it is committed", c.store.Name, next.Mark)
 	default:
 		h.choose(next)

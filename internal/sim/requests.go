@@ -83,7 +83,12 @@ func (h *history) reply(to cell.NodeID, r *msg.Reply) {
 	case r.Status != msg.Done:
 	case e == nil || !e.applied:
 		h.fail("not-durable", "a write is acknowledged before its entry %v is applied", a.entry)
+	case !h.records[a.Epoch].State.Active() || h.records[a.Epoch].Floor.Epoch > a.entry.Epoch || a.entry.Epoch > a.Epoch:
+		h.fail("false-answer", "a write stamped with epoch %d is acknowledged as %v", a.Epoch, a.entry)
 	default:
+		if a.entry.Epoch != a.Epoch {
+			h.w.count("early writes acknowledged")
+		}
 		h.show(a.entry)
 	}
 }
