@@ -15,9 +15,10 @@ from host import Clock, metrics
 
 
 def follow(host, start):
+    """Do the steps that are still to come. A host that lost its power runs this again."""
     clock = Clock(start)
     mine = [(step, node) for step in host.plan["steps"] for node in host.nodes
-            if step["do"] in ACTIONS and re.fullmatch(step["on"], node["name"])]
+            if step["do"] in ACTIONS and step["at"] > clock.now() and re.fullmatch(step["on"], node["name"])]
 
     def perform(step, node):
         clock.sleep_until(step["at"])
