@@ -1,6 +1,9 @@
 package route
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// A paced request may go ahead of its turn by 1/leadShare of its timeout,
@@ -8,6 +11,10 @@ const (
 	// not crowded out by a storm of those that cannot.
 	leadShare        = 25
 	minLead, maxLead = 25 * time.Millisecond, 200 * time.Millisecond
+	// Once a cell's reads, or its writes, have all been refused for starveTime, the
+	// next may go further ahead than any other. So busy cells cannot take every turn.
+	starveTime  = 500 * time.Millisecond
+	starvedLead = 2 * maxLead
 	// mergeAge is how long a write takes in equal ones. Without it, a client
 	// that keeps retrying could keep one job and its attempts alive for ever.
 	mergeAge = 5 * time.Second
@@ -22,11 +29,14 @@ type pace struct {
 	turn time.Duration
 }
 
+// set charges the last request at the new gap, so that it counts at once even
+// for a gateway that seldom sends.
 func (p *pace) set(now, gap time.Duration) {
 	if p.gap == 0 {
-		p.turn = now + gap // The request just answered has had the first turn.
+		p.turn = now // The request just answered has had the first turn.
 	}
-	p.gap, p.turn = max(gap, 0), min(p.turn, now+2*gap+maxLead)
+	gap = max(gap, 0)
+	p.gap, p.turn = gap, min(p.turn+gap-p.gap, now+2*gap+starvedLead)
 }
 
 // allows lets a request go one gap early, or a gateway that seldom sends could
@@ -36,7 +46,7 @@ func (p *pace) allows(now, lead time.Duration) bool { return p.gap == 0 || p.tur
 func (p *pace) take(now time.Duration) { p.turn = max(p.turn, now) + p.gap }
 
 // admit decides whether a new request for the cell may wait.
-func (r *Router) admit(c *cellState, timeout time.Duration) bool {
+func (r *Router) admit(c *cellState, req Request) bool {
 	if c.waiting >= r.cfg.Limits.PerCell || r.stats.Waiting >= r.cfg.Limits.Total {
 		r.stats.Full++
 		return false
@@ -44,11 +54,20 @@ func (r *Router) admit(c *cellState, timeout time.Duration) bool {
 	if !c.route.State.Active() {
 		return true
 	}
-	store, lead := &r.link(c.route.Home).pace, min(max(timeout/leadShare, minLead), maxLead)
+	store, lead := &r.link(c.route.Home).pace, min(max(req.Timeout/leadShare, minLead), maxLead)
+	starvesAt := &c.readsStarveAt
+	if req.Write {
+		starvesAt = &c.writesStarveAt
+	}
+	if *starvesAt != 0 && r.now >= *starvesAt {
+		lead = starvedLead
+	}
 	if !c.pace.allows(r.now, lead) || !store.allows(r.now, lead) {
+		*starvesAt = cmp.Or(*starvesAt, r.now+starveTime)
 		r.stats.Shed++
 		return false
 	}
+	*starvesAt = 0
 	c.pace.take(r.now)
 	store.take(r.now)
 	return true

@@ -182,7 +182,7 @@ func New(now time.Duration, cfg Config) *Router {
 func (r *Router) Submit(now time.Duration, req Request, caller Caller) {
 	r.now = now
 	c := &r.cells[req.Cell]
-	if !r.admit(c, req.Timeout) {
+	if !r.admit(c, req) {
 		caller.Answer(Answer{Outcome: Overloaded, Epoch: c.route.Epoch})
 		return
 	}

@@ -179,6 +179,37 @@ func TestGatewayKeepsThePaceThatItIsGiven(t *testing.T) {
 	expect(sameStore, 5000)
 }
 
+func TestBusyCellDoesNotTakeEveryTurn(t *testing.T) {
+	const quietCell = testCell + cell.Sites
+	w := newWorld(1, DefaultLimits)
+	w.wait(time.Second)
+	w.Receive(w.now, msg.To(storeOf(0)), &msg.Reply{StoreGap: 50 * time.Millisecond})
+	passes := func(req Request) bool {
+		shed := w.Stats().Shed
+		req.Timeout = 5 * time.Second
+		w.Submit(w.now, req, &testCaller{answer: func(Answer) {}})
+		return w.Stats().Shed == shed
+	}
+	// Reads of the busy cell ask for each turn first. The others ask ten times a second.
+	quiet := []Request{{Cell: quietCell}, {Cell: quietCell, Write: true}, {Cell: testCell, Write: true}}
+	passed, before := []time.Duration{w.now, w.now, w.now}, w.Stats().Attempts
+	for ms := range 10_000 {
+		w.now += time.Millisecond
+		passes(Request{Cell: testCell})
+		for i, req := range quiet {
+			if ms%100 == 7 && passes(req) {
+				passed[i] = w.now
+			}
+			if w.now-passed[i] > time.Second {
+				t.Fatalf("%+v has been refused for over a second", req)
+			}
+		}
+	}
+	if sent := w.Stats().Attempts - before; sent > 210 {
+		t.Errorf("%d requests were sent in ten seconds, at a pace of 20 a second", sent)
+	}
+}
+
 func BenchmarkRequest(b *testing.B) {
 	w := newWorld(1, DefaultLimits)
 	w.wait(time.Second)

@@ -24,6 +24,8 @@ type cellState struct {
 	// waiting counts the callers of jobs.
 	waiting int
 	pace    pace
+	// These are starveTime after the first of a run of refusals by a pace, or zero.
+	readsStarveAt, writesStarveAt time.Duration
 	// asked is when the cell's stores were last asked, and askAt when they may be again.
 	asked, askAt time.Duration
 	// homeSaid and standbySaid are when each last gave its route.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
 )
 
 const (
@@ -15,11 +16,11 @@ const (
 	targetWait = 25 * time.Millisecond
 	// maxQueueWait is the most that a request may queue, whatever its caller allows.
 	maxQueueWait = 2 * time.Second
-	// A request may queue for 1/timeoutShare of its caller's time. The rest is
-	// for two round trips, and an answer that comes too late is work lost.
-	timeoutShare = 4
+	// A request may queue for one part in so many of its caller's time. The rest is
+	// for a read's round trip, or a write's two: an answer that comes late is work lost.
+	readShare, writeShare = 2, 4
 	// censusPeriod is how long a gateway counts as a sender, at the least.
-	censusPeriod = 2 * time.Second
+	censusPeriod = maxGap
 )
 
 // shedder decides which requests to refuse, in two loops. The fast one refuses
@@ -40,7 +41,39 @@ type shedder struct {
 	senders census
 	// unseen is how long messages last waited before they reached the inbox.
 	unseen atomic.Int64
-	due    time.Duration
+	// ebb is the least that the present interval has seen waiting.
+	ebb   ebb
+	began time.Duration
+}
+
+// ebb is the queue at its lowest. A store works in batches, so requests wait
+// even when it keeps up, and the longer the more it gets done. Only what is
+// still there at the ebb shows that more come than it can serve.
+type ebb struct {
+	seen   bool
+	unseen time.Duration
+	total  int64
+	queued [cell.Count]int64
+}
+
+func (s *shedder) lowerEbb(unseen time.Duration) {
+	e := &s.ebb
+	if !e.seen || unseen < e.unseen {
+		e.unseen = unseen
+	}
+	if e.seen && e.total == 0 {
+		return
+	}
+	var queued [cell.Count]int64
+	var total int64
+	for i := range s.cells {
+		queued[i] = s.cells[i].queued.Load()
+		total += queued[i]
+	}
+	if !e.seen || total < e.total {
+		e.total, e.queued = total, queued
+	}
+	e.seen = true
 }
 
 // newShedder allows for a cell's using up the one worker that it has.
@@ -49,22 +82,24 @@ func newShedder(workers int) *shedder { return &shedder{hotShare: 1 / float64(2+
 type cellLoad struct {
 	valve
 	// queued is a level. The others count from the last tick.
-	queued, arrived, taken, refused, late, waited atomic.Int64
+	queued, arrived, taken, refused, late atomic.Int64
 }
 
-// tally is what one interval's requests went through.
+// tally is what requests went through, scaled to an interval of shedInterval.
 type tally struct {
-	// late ones waited too long for their callers, and queued ones wait still.
-	arrived, taken, refused, late, queued int64
-	waited                                time.Duration
+	// late ones waited too long for their callers.
+	arrived, taken, refused, late float64
+	// queued is how many waited at the ebb.
+	queued float64
 }
 
-func (c *cellLoad) collect() tally {
-	return tally{c.arrived.Swap(0), c.taken.Swap(0), c.refused.Swap(0), c.late.Swap(0), c.queued.Load(), time.Duration(c.waited.Swap(0))}
+func (c *cellLoad) collect(scale float64, queued int64) tally {
+	take := func(n *atomic.Int64) float64 { return scale * float64(n.Swap(0)) }
+	return tally{take(&c.arrived), take(&c.taken), take(&c.refused), take(&c.late), float64(queued)}
 }
 
 func (t tally) plus(u tally) tally {
-	return tally{t.arrived + u.arrived, t.taken + u.taken, t.refused + u.refused, t.late + u.late, t.queued + u.queued, t.waited + u.waited}
+	return tally{t.arrived + u.arrived, t.taken + u.taken, t.refused + u.refused, t.late + u.late, t.queued + u.queued}
 }
 
 // arrive notes that a request was queued.
@@ -75,12 +110,15 @@ func (s *shedder) arrive(from cell.NodeID, id cell.ID) {
 }
 
 // admit reports whether a request that has queued for wait is still worth serving.
-func (s *shedder) admit(id cell.ID, wait, timeout time.Duration) bool {
-	c := &s.cells[id]
+func (s *shedder) admit(r *msg.Request, wait time.Duration) bool {
+	c := &s.cells[r.Cell]
 	c.queued.Add(-1)
 	c.taken.Add(1)
-	c.waited.Add(int64(wait))
-	limit := min(max(timeout/timeoutShare, 2*targetWait), timeout, maxQueueWait)
+	limit := r.Timeout / readShare
+	if r.Write {
+		limit = r.Timeout / writeShare
+	}
+	limit = min(max(limit, 2*targetWait), r.Timeout, maxQueueWait)
 	if wait+time.Duration(s.unseen.Load()) > limit {
 		c.late.Add(1)
 	}
@@ -90,24 +128,27 @@ func (s *shedder) admit(id cell.ID, wait, timeout time.Duration) bool {
 	return wait <= limit
 }
 
-// tick steers the valves if that is due, and reports whether it did so for any requests.
-func (s *shedder) tick(now, unseen time.Duration) (busy bool) {
-	if now < s.due {
-		return false
-	}
-	s.due = now + shedInterval
+// tick steers the valves if that is due. It reports whether unseen, the wait
+// before the inbox, should be measured afresh.
+func (s *shedder) tick(now, unseen time.Duration) (measure bool) {
 	s.unseen.Store(int64(unseen))
+	s.lowerEbb(unseen)
+	if now < s.began+shedInterval {
+		return unseen > targetWait
+	}
+	scale := float64(shedInterval) / float64(now-s.began)
+	s.began, s.ebb.seen, unseen = now, false, s.ebb.unseen
 	senders := s.senders.count(now)
 	var tallies [cell.Count]tally
 	var all, rest tally
 	for i := range s.cells {
-		tallies[i] = s.cells[i].collect()
+		tallies[i] = s.cells[i].collect(scale, s.ebb.queued[i])
 		all = all.plus(tallies[i])
 	}
 	for i, t := range tallies {
 		// A paced cell stays hot, or it would cool by being paced.
 		c := &s.cells[i]
-		if hot := c.gap() > 0 || float64(t.arrived) > s.hotShare*float64(all.arrived); !hot {
+		if hot := c.gap() > 0 || t.arrived > s.hotShare*all.arrived; !hot {
 			rest, t = rest.plus(t), tally{}
 		}
 		c.steer(t, unseen, senders)

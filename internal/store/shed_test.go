@@ -29,7 +29,19 @@ type model struct {
 	// now is the callers' time, and busyUntil the store's.
 	now, busyUntil  time.Duration
 	unseen, timeout time.Duration
+	// roundTrip is how long a new pace takes to show in the requests that arrive.
+	roundTrip time.Duration
+	replies   []modelReply
+	// slowdown multiplies what each request costs.
+	slowdown time.Duration
+	// cutOff is how many of the gateways send nothing.
+	cutOff int
 	outcome
+}
+
+type modelReply struct {
+	*msg.Request
+	due, storeGap, cellGap time.Duration
 }
 
 type modelGateway struct {
@@ -43,6 +55,8 @@ type modelPace struct{ gap, turn time.Duration }
 func (p *modelPace) set(now, gap time.Duration) {
 	if p.gap == 0 {
 		p.turn = now + gap
+	} else {
+		p.turn += gap - p.gap
 	}
 	p.gap = gap
 }
@@ -57,11 +71,12 @@ func (p *modelPace) take(now time.Duration) bool {
 
 type outcome struct {
 	served, failed, failedCold int
-	longestWait                time.Duration
+	// useful is the time spent on answers.
+	useful, longestWait, longestGap time.Duration
 }
 
 func newModel(gateways int) *model {
-	return &model{shedder: newShedder(1), timeout: 5 * time.Second, rand: rand.New(rand.NewPCG(1, 2)), gateways: make([]modelGateway, gateways)}
+	return &model{shedder: newShedder(1), timeout: 5 * time.Second, slowdown: 1, rand: rand.New(rand.NewPCG(1, 2)), gateways: make([]modelGateway, gateways)}
 }
 
 // run offers load times the capacity, and hot times it more to hotCell.
@@ -70,6 +85,7 @@ func (m *model) run(d time.Duration, load, hot float64) outcome {
 	for end := m.now + d; m.now < end; {
 		m.now += time.Duration(m.rand.ExpFloat64() * float64(answerCost) / (load + hot))
 		m.work()
+		m.hearReplies()
 		if m.rand.Float64()*(load+hot) < hot {
 			m.offer(hotCell)
 		} else {
@@ -80,9 +96,9 @@ func (m *model) run(d time.Duration, load, hot float64) outcome {
 }
 
 func (m *model) offer(id cell.ID) {
-	from := m.rand.IntN(len(m.gateways))
+	from := m.rand.IntN(len(m.gateways) - m.cutOff)
 	g := &m.gateways[from]
-	request := &msg.Request{ID: uint64(from), Cell: id, Timeout: m.timeout}
+	request := &msg.Request{ID: uint64(from), Cell: id, Write: m.rand.IntN(5) == 0, Timeout: m.timeout}
 	if !g.cells[id].take(m.now) || !g.store.take(m.now) || !m.inbox.put(arrival{m: request, at: m.now}) {
 		m.fail(id)
 		return
@@ -105,19 +121,28 @@ func (m *model) work() {
 	batch, _ := m.inbox.take(nil, 16)
 	for _, a := range batch {
 		r := a.m.(*msg.Request)
-		if wait := m.now - a.at; m.shedder.admit(r.Cell, wait, r.Timeout) {
+		if wait := m.now - a.at; m.shedder.admit(r, wait) {
 			m.served++
 			m.longestWait = max(m.longestWait, wait)
-			m.busyUntil += answerCost
+			m.busyUntil += answerCost * m.slowdown
+			m.useful += answerCost * m.slowdown
 		} else {
 			m.fail(r.Cell)
-			m.busyUntil += refusalCost
+			m.busyUntil += refusalCost * m.slowdown
 		}
-		g := &m.gateways[r.ID]
-		g.store.set(m.now, m.shedder.store.gap())
-		g.cells[r.Cell].set(m.now, m.shedder.cells[r.Cell].gap())
+		m.replies = append(m.replies, modelReply{r, m.now + m.roundTrip, m.shedder.store.gap(), m.shedder.cells[r.Cell].gap()})
 	}
 	m.shedder.tick(m.now, m.unseen)
+}
+
+func (m *model) hearReplies() {
+	for ; len(m.replies) > 0 && m.replies[0].due <= m.now; m.replies = m.replies[1:] {
+		r := m.replies[0]
+		g := &m.gateways[r.ID]
+		g.store.set(m.now, r.storeGap)
+		g.cells[r.Cell].set(m.now, r.cellGap)
+		m.longestGap = max(m.longestGap, r.storeGap, r.cellGap)
+	}
 }
 
 func TestOverloadIsShedAndEnds(t *testing.T) {
@@ -232,8 +257,12 @@ func TestRequestLeavesItsCallerTimeForTheAnswer(t *testing.T) {
 		{5 * time.Millisecond, 10 * time.Millisecond, true},
 		{15 * time.Millisecond, 10 * time.Millisecond, false},
 	} {
-		if got := s.admit(0, c.wait, c.timeout); got != c.want {
+		if got := s.admit(&msg.Request{Write: true, Timeout: c.timeout}, c.wait); got != c.want {
 			t.Errorf("after %v of %v: admitted %v, want %v", c.wait, c.timeout, got, c.want)
 		}
+	}
+	read := &msg.Request{Timeout: 250 * time.Millisecond}
+	if !s.admit(read, 120*time.Millisecond) || s.admit(read, 130*time.Millisecond) {
+		t.Error("a read may wait for half of its caller's time")
 	}
 }

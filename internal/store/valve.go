@@ -27,19 +27,31 @@ const (
 	// leaves room for so many, less those that are queued already.
 	fewRequests = 64
 
+	// Capacity goes this much of the way up, or down, to what an interval served.
+	// Serving more proves that it can be done, while serving less is mostly a spell
+	// of other work, such as collecting garbage.
+	rise, fall = 1.0 / 2, 1.0 / 8
+	// headStart is how many equal shares each gateway gets at first. An overload
+	// often begins with a cut, and the census still counts the gateways behind it.
+	headStart = 1.25
+
 	// gain is the part of an error that is corrected in one interval.
-	gain = 0.1
-	// A wait's excess over targetWait is worked off in about drainTime, with at
-	// most half of the capacity.
-	drainTime = 500 * time.Millisecond
+	gain = 0.25
+	// A backlog's excess over targetWait is worked off in about drainTime, with at
+	// most maxDrain of the capacity.
+	drainTime, maxDrain = 300 * time.Millisecond, 0.5
 	// Each calm interval in a row tries for probeStep more than the last did, in
 	// case capacity has grown.
 	probeStep = 0.005
 	// Those three suit gateways that hear from the store at once. Each
 	// hearingTime that passes between a gateway's replies slows them as much again.
 	hearingTime = 250 * time.Millisecond
-	// maxGap keeps news coming to every gateway.
-	maxGap = 10 * time.Second
+
+	// A gateway hears of a new pace only in a reply, so a long gap would outlast
+	// its cause. None is over maxGap, or leaves all the gateways together fewer than
+	// leastRequests in an interval. The store itself refuses what it cannot serve of those.
+	maxGap        = 3 * time.Second
+	leastRequests = 4
 )
 
 // valve paces gateways so that the requests which come are just enough to keep
@@ -48,10 +60,13 @@ type valve struct {
 	// published is the gap, and is all that other goroutines may read.
 	published atomic.Int64
 	// portion is the part of capacity that each gateway may use, or zero if there
-	// is no overload. It starts equal, and grows if some gateways use less.
+	// is no overload. It grows if some gateways use less, and is never under an
+	// equal share: what comes beyond that was sent before they heard.
 	portion float64
 	// capacity is what is known to be servable: lately it has been.
 	capacity float64
+	// wanted is the rate that the gap was last set for.
+	wanted float64
 	// standing is how many intervals the queue has stood, and calm how many it has not.
 	standing, calm int
 	// backlogs has the time's worth of work queued after the latest intervals, oldest first.
@@ -61,60 +76,64 @@ type valve struct {
 // gap is the time that a gateway must leave between requests, or zero.
 func (v *valve) gap() time.Duration { return time.Duration(v.published.Load()) }
 
-// steer takes an interval's requests, which waited unseen more than they show.
+// steer takes an interval's requests, which waited at least unseen before the inbox.
 func (v *valve) steer(t tally, unseen time.Duration, senders int) {
-	var wait, backlog time.Duration
-	if t.taken > 0 {
-		wait = unseen + t.waited/time.Duration(t.taken)
-	} else if t.queued > 0 {
+	if t.taken == 0 && t.queued > 0 {
 		return // A pause says nothing about the load.
 	}
-	if t.taken+t.queued < fewRequests {
-		wait = 0 // Or capacity would follow its own pace down to nothing.
-	}
 	// A refusal is taken to cost half as much as an answer.
-	done := float64(t.taken) - float64(t.refused)/2
-	if wait > targetWait || v.portion == 0 || done > v.capacity {
-		v.capacity = max(v.capacity+(done-v.capacity)/8, 1)
+	done := t.taken - t.refused/2
+	if done > v.capacity {
+		v.capacity += rise * (done - v.capacity)
 	}
-	if wait > targetWait {
-		backlog = unseen + time.Duration(float64(t.queued)/max(done, v.capacity)*float64(shedInterval))
+	backlog := unseen + time.Duration(t.queued/max(t.taken, v.capacity, 1)*float64(shedInterval))
+	late := t.late >= max(t.taken/lateShare, minLate)
+	switch {
+	case t.taken+t.queued < fewRequests:
+		backlog = 0 // Or capacity would follow its own pace down to nothing.
+	case late:
+		backlog = max(backlog, 2*targetWait) // Refusals keep the queue shorter than it would be.
 	}
-	if v.judge(t, wait > targetWait, backlog) && v.portion == 0 {
-		v.portion = 1 / float64(senders)
+	if done < v.capacity && (backlog > targetWait || v.portion == 0) {
+		v.capacity = max(v.capacity-fall*(v.capacity-done), 1)
+	}
+	if v.judge(t, late, backlog) && v.portion == 0 {
+		v.portion, v.wanted = headStart/float64(senders), t.arrived
 	}
 	if v.portion == 0 || v.portion >= releasePortion || v.calm >= releaseAfter {
 		v.portion = 0
 		v.published.Store(0)
 		return
 	}
-	v.pace(t, wait, senders)
+	v.pace(t, backlog, float64(senders))
 }
 
 // judge tells overload from a queue that will pass by itself.
-func (v *valve) judge(t tally, queue bool, backlog time.Duration) (overloaded bool) {
+func (v *valve) judge(t tally, late bool, backlog time.Duration) (overloaded bool) {
 	shrinking := backlog < v.backlogs[0]-v.backlogs[0]/16
 	copy(v.backlogs[:], v.backlogs[1:])
 	v.backlogs[trendIntervals-1] = backlog
-	if !queue {
+	if backlog <= targetWait {
 		v.standing, v.calm = v.standing/2, v.calm+1
 		return false
 	}
 	v.standing, v.calm = min(v.standing+1, maxPatience), 0
-	late := t.late >= max(t.taken/lateShare, minLate)
 	flood := v.standing >= floodIntervals && backlog > floodBacklog && t.arrived > t.taken
 	return late || flood || v.standing >= patience && !shrinking || v.standing == maxPatience
 }
 
 // pace corrects the gap. It goes mainly by the rate of arrivals, which answers
-// at once: the wait goes on rising or falling long after the rate is right.
-func (v *valve) pace(t tally, wait time.Duration, senders int) {
-	capacity := max(v.capacity, float64(fewRequests-t.queued))
-	betweenReplies := float64(senders) / capacity * shedInterval.Seconds()
+// at once: the backlog goes on rising or falling long after the rate is right.
+func (v *valve) pace(t tally, backlog time.Duration, senders float64) {
+	capacity := max(v.capacity, fewRequests-t.queued)
+	betweenReplies := senders / capacity * shedInterval.Seconds()
 	haste := 1 / (1 + betweenReplies/hearingTime.Seconds())
-	drain := 1 + haste*max((targetWait-wait).Seconds()/drainTime.Seconds(), -0.5)
-	wanted, arrived := capacity*drain, float64(t.arrived)
-	v.portion *= 1 + haste*(gain*(wanted-arrived)/max(wanted, arrived)+haste*probeStep*float64(v.calm))
-	v.portion = max(v.portion, float64(shedInterval)/float64(maxGap)/capacity)
-	v.published.Store(int64(float64(shedInterval) / (v.portion * wanted)))
+	drain := haste * max((targetWait-backlog).Seconds()/drainTime.Seconds(), -maxDrain)
+	if backlog > floodBacklog {
+		drain = -maxDrain // However slowly gateways hear, this much will outlast their hearing.
+	}
+	shortfall := (v.wanted - t.arrived) / max(v.wanted, t.arrived, 1)
+	v.portion = max(v.portion*(1+haste*(gain*shortfall+haste*probeStep*float64(v.calm))), 1/senders)
+	v.wanted = max(capacity*(1+drain), leastRequests)
+	v.published.Store(int64(min(float64(shedInterval)/(v.portion*v.wanted), float64(maxGap))))
 }

@@ -86,7 +86,7 @@ func (w *worker) run(ctx context.Context) {
 }
 
 func (w *worker) step(now time.Duration, a arrival) {
-	if r, ok := a.m.(*msg.Request); ok && !w.shedder.admit(r.Cell, now-a.at, r.Timeout) {
+	if r, ok := a.m.(*msg.Request); ok && !w.shedder.admit(r, now-a.at) {
 		w.Send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
 		return
 	}

@@ -91,6 +91,8 @@ func strain(ctx context.Context, o options) (err error) {
 		return err
 	}
 	o.load.Target, o.load.Dir = r.info.Target(), filepath.Join(o.dir, fmt.Sprint("record-", began.Unix()))
+	// Each gateway is also watched over a connection, and probes take more.
+	o.load.Connections = load.DefaultConnections - len(r.info.Gateways())
 	if strings.Contains(o.steps, killGateways) {
 		first, _ := splitGateways(r.info)
 		o.load.Target = lab.Info{Token: r.info.Token, Nodes: first}.Target()

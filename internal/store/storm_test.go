@@ -1,0 +1,71 @@
+package store
+
+import (
+	"testing"
+	"time"
+)
+
+// stormModel has impatient callers, a wide-area round trip away.
+func stormModel(gateways int) *model {
+	m := newModel(gateways)
+	m.timeout, m.roundTrip = 250*time.Millisecond, 60*time.Millisecond
+	return m
+}
+
+func expectBusy(t *testing.T, m *model, when string, useful, of time.Duration, least float64) {
+	t.Helper()
+	share := float64(useful) / float64(of)
+	if t.Logf("%d gateways, %s: %.0f%% of the time went on answers", len(m.gateways), when, 100*share); share < least {
+		t.Errorf("that is under %.0f%%", 100*least)
+	}
+}
+
+// The pace must find the capacity at once, though the store has never been full,
+// and a fifth of the gateways that it has lately heard from are gone.
+func TestStormAtACutLosesLittleCapacity(t *testing.T) {
+	for _, gateways := range []int{5, 200} {
+		m := stormModel(gateways)
+		m.run(5*time.Second, 0.64, 0)
+		m.cutOff = gateways / 5
+		// Reopening the cells is work too.
+		m.slowdown = 2
+		m.run(500*time.Millisecond, 4, 0)
+		m.slowdown = 1
+		// This storm starts at full strength, so refusing what came before the first
+		// pace was heard takes much of a second.
+		t.Logf("%d gateways, first second: %v went on answers", gateways, m.run(time.Second, 4, 0).useful)
+		for _, when := range []string{"next second", "third second"} {
+			expectBusy(t, m, when, m.run(time.Second, 4, 0).useful, time.Second, 0.9)
+		}
+	}
+}
+
+// Collecting garbage or flushing to disk slows a small store now and then. The
+// pace must not remember that for longer than it lasts.
+func TestSlowSpellsAreSoonForgotten(t *testing.T) {
+	for _, gateways := range []int{5, 200} {
+		m := stormModel(gateways)
+		m.run(3*time.Second, 4, 0)
+		var useful time.Duration
+		for range 10 {
+			m.slowdown = 3
+			useful += m.run(400*time.Millisecond, 4, 0).useful
+			m.slowdown = 1
+			useful += m.run(2600*time.Millisecond, 4, 0).useful
+		}
+		expectBusy(t, m, "slow for 0.4 s in every 3", useful, 30*time.Second, 0.85)
+	}
+}
+
+// A gateway hears of a new pace only in a reply, so a long gap would shut it out
+// for that long, however soon the store recovered.
+func TestNoPaceShutsAGatewayOut(t *testing.T) {
+	for gateways, most := range map[int]time.Duration{5: 250 * time.Millisecond, 2000: 3 * time.Second} {
+		m := newModel(gateways)
+		m.run(time.Second, 0.8, 0)
+		m.slowdown, m.unseen = 100, 300*time.Millisecond
+		if got := m.run(time.Minute, 0.8, 0.8).longestGap; got == 0 || got > most {
+			t.Errorf("%d gateways were given gaps of up to %v, want some of up to %v", gateways, got, most)
+		}
+	}
+}
