@@ -60,7 +60,7 @@ func loadCommand() *cobra.Command {
 			return err
 		}
 		go threads.Fit(1)
-		collectLess()
+		threads.Prompt()
 		run, err := load.Start(cmd.Context(), options)
 		if err != nil {
 			return err

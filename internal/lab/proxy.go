@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/lab/wan"
+	"github.com/ferrowise/cellgate/internal/threads"
 )
 
 // reloadPath makes a proxy read the lab's wan.json again. The call carries
@@ -23,7 +24,7 @@ func proxyEffort(cores int) wan.Effort {
 	if cores < fewCores {
 		return wan.Effort{Threads: 1, Tick: time.Millisecond}
 	}
-	return wan.Effort{Threads: max(1, cores/coresPerThread), Tick: 500 * time.Microsecond}
+	return wan.Effort{Threads: max(1, cores/coresPerThread), Tick: 250 * time.Microsecond}
 }
 
 // ProxyPIDs returns each site's proxy's process id, or zero for one that is down.
@@ -41,6 +42,7 @@ func (l *Lab) RunProxy(ctx context.Context, siteName string, log *slog.Logger) e
 	if err != nil {
 		return err
 	}
+	threads.Prompt()
 	proxy, err := wan.NewProxy(site, proxyEffort(runtime.NumCPU()), log)
 	if err != nil {
 		return err

@@ -68,6 +68,12 @@ func (l *loop) setSpec(spec *Spec) {
 	})
 }
 
+func (l *loop) size() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.sockets)
+}
+
 func (l *loop) stop() { l.do(func(time.Duration) { l.stopped = true }) }
 
 // run turns the loop until it is stopped.

@@ -1,27 +1,32 @@
 package wan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/poll"
 )
 
-// acceptRetry is the pause after a failed accept, as when descriptors run out.
-const acceptRetry = 50 * time.Millisecond
+const (
+	// acceptRetry is the pause after a failed accept, as when descriptors run out.
+	acceptRetry = 50 * time.Millisecond
+	// fullSockets is what a loop takes before the next is used. One site of a lab
+	// with one store and one gateway in each has about half as many.
+	fullSockets = 128
+)
 
 // Proxy carries the connections that one site's nodes open.
 type Proxy struct {
-	site     cell.Site
-	log      *slog.Logger
-	loops    []*loop
-	accepted atomic.Uint64 // deals the connections out to the loops
+	site  cell.Site
+	log   *slog.Logger
+	loops []*loop
 
 	mu        sync.Mutex
 	listeners map[Route]*net.TCPListener // guarded by mu
@@ -94,9 +99,15 @@ func (p *Proxy) accept(listener *net.TCPListener, route Route) {
 			time.Sleep(acceptRetry)
 			continue
 		}
-		l := p.loops[p.accepted.Add(1)%uint64(len(p.loops))]
+		l := p.loopForNew()
 		l.do(func(now time.Duration) { l.connect(now, route, fd) })
 	}
+}
+
+// loopForNew fills one loop before it starts on the next, since each that has any
+// traffic wakes at nearly every tick. When all are full it takes the emptiest.
+func (p *Proxy) loopForNew() *loop {
+	return slices.MinFunc(p.loops, func(a, b *loop) int { return cmp.Compare(max(a.size(), fullSockets-1), max(b.size(), fullSockets-1)) })
 }
 
 // Close ends every connection, and returns when the proxy's goroutines have.
