@@ -156,14 +156,16 @@ func (m *Member) followRole() bool {
 }
 
 // judge updates the verdicts. A site's comes from many streams, and so sooner
-// than Raft would dare to give up a leader there.
+// than Raft would dare to give up a leader there. For the leader's site this
+// member's own suspicion is enough: deposing takes three members, as a verdict
+// does, so waiting for the verdict first would count the same three twice.
 func (m *Member) judge(now time.Duration) {
 	if gossip := m.brain.Tick(now); gossip != nil {
 		m.sendGossip(gossip)
 	}
 	for site := range cell.Site(cell.Sites) {
-		if m.brain.SiteDead(site) {
-			m.raft.Suspect(now, cell.Member(site))
+		if id := cell.Member(site); m.brain.SiteDead(site) || m.brain.Suspects(site) && id == m.raft.Status().Leader {
+			m.raft.Suspect(now, id)
 		}
 	}
 }

@@ -14,14 +14,8 @@ import (
 // outageCells covers each way of placing a home, a standby and a spare once.
 const outageCells = 60
 
-// timeline is one cut, in times since it began. Each step is the slowest cell's.
-type timeline struct {
-	leaderLost bool
-	// planned and opened are when the controller committed those records.
-	planned, opened time.Duration
-	// nearest is the median over the lost homes' cells, from the nearest site.
-	outage, nearest time.Duration
-}
+// timeline is one cut: when each step was done, in time since the cut began.
+type timeline map[string]time.Duration
 
 // BenchmarkOutage gives the write outage in simulated time, which is what the
 // protocol costs with no machine's noise. Each iteration cuts one site off.
@@ -30,9 +24,11 @@ type timeline struct {
 func BenchmarkOutage(b *testing.B) {
 	samples := map[string][]time.Duration{}
 	for seed := uint64(0); b.Loop(); seed++ {
-		t := cutOnce(seed, cell.Site(seed%cell.Sites))
-		kind := map[bool]string{false: "follower-", true: "leader-"}[t.leaderLost]
-		for step, d := range map[string]time.Duration{"1planned": t.planned, "2opened": t.opened, "3outage": t.outage, "nearest": t.nearest} {
+		w, site, kind := calmWorld(seed), cell.Site(seed%cell.Sites), "follower-"
+		if w.leader().Site == site {
+			kind = "leader-"
+		}
+		for step, d := range w.cutOnce(site) {
 			samples[kind+step] = append(samples[kind+step], d)
 		}
 	}
@@ -97,10 +93,10 @@ func calmWorld(seed uint64) *world {
 	return w
 }
 
-func cutOnce(seed uint64, site cell.Site) (t timeline) {
+// cutOnce cuts a site off. Each numbered step of the result is the slowest cell's.
+// "nearest" is the median over the lost homes' cells, from the nearest site.
+func (w *world) cutOnce(site cell.Site) timeline {
 	const probeEvery = 100 * time.Millisecond
-	w := calmWorld(seed)
-	t.leaderLost = w.leader().Site == site
 	survivors := slices.DeleteFunc(slices.Clone(w.gateways), func(g *gatewayHost) bool { return g.Site == site })
 	nearest := slices.MinFunc(survivors, func(a, b *gatewayHost) int { return int(w.oneWay[site][a.Site] - w.oneWay[site][b.Site]) })
 
@@ -118,21 +114,25 @@ func cutOnce(seed uint64, site cell.Site) (t timeline) {
 	involved := func(r cell.Record) bool {
 		return w.node(r.Home.Store).Site == site || w.node(r.Standby.Store).Site == site
 	}
-	pending := func(o *order) bool { return !o.acked }
+	t, half := timeline{}, len(nearProbes)/2
 	w.cut(w.atSite(site), w.awayFrom(site), bothWays)
-	for half := len(nearProbes) / 2; slices.ContainsFunc(probes, pending); {
+	for since := time.Millisecond; len(probes) > 0; since += time.Millisecond {
 		w.runFor(time.Millisecond)
-		t.outage += time.Millisecond
-		for _, h := range w.histories {
-			if involved(h.latest) {
-				if t.opened = t.outage; h.latest.State.Active() {
-					t.planned = t.outage
-				}
+		pending := func(step string, is bool) {
+			if is {
+				t[step] = since
 			}
 		}
-		if nearProbes = slices.DeleteFunc(nearProbes, func(o *order) bool { return o.acked }); len(nearProbes) > half {
-			t.nearest = t.outage
+		leader := w.leader()
+		pending("1verdict", leader == nil || leader.Site == site || !leader.core.Brain().SiteDead(site))
+		for _, h := range w.histories {
+			pending("2planned", involved(h.latest) && h.latest.State.Active())
+			pending("3opened", involved(h.latest))
 		}
+		acked := func(o *order) bool { return o.acked }
+		probes, nearProbes = slices.DeleteFunc(probes, acked), slices.DeleteFunc(nearProbes, acked)
+		pending("4outage", true)
+		pending("nearest", len(nearProbes) > half)
 	}
 	return t
 }
