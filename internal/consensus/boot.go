@@ -67,12 +67,16 @@ func (n *Node) maybeSayHello(now time.Duration) {
 
 // answerHello is step 5. A member answers even while it boots itself, or a
 // restart of all five would never end.
-func (n *Node) answerHello(from cell.NodeID, nonce uint64) {
+func (n *Node) answerHello(now time.Duration, from cell.NodeID, nonce uint64) {
 	if p := &n.peers[from]; p.nonce != nonce {
 		// The peer's new life may have another clock, and takes no part yet.
 		*p = peer{token: p.token, nonce: nonce, trip: p.trip}
 		n.token = n.cfg.Rand.Uint64()
 		n.watch.nextBeat = 0
+		if n.raft != nil {
+			// Entries that await a Flush would be in a beat, and not in the answer.
+			n.rebuild(now)
+		}
 	}
 	n.send(from, &packet{kind: kindAnswer, nonce: nonce, image: n.log.image()})
 }

@@ -139,7 +139,7 @@ func (n *Node) Step(now time.Duration, from cell.NodeID, m *msg.Consensus) {
 	n.noteToken(now, from, p.token)
 	switch p.kind {
 	case kindHello:
-		n.answerHello(from, p.nonce)
+		n.answerHello(now, from, p.nonce)
 	case kindAnswer:
 		n.takeAnswer(now, from, p)
 	case kindBeat:
