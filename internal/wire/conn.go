@@ -54,6 +54,9 @@ func (c *conn) send(f frame) {
 		c.net.stats.drop(dropLinkDown, 1)
 		return
 	}
+	if f.batch != nil {
+		f.batch.claimLocked(c)
+	}
 	before := c.queue.size()
 	flushNow := c.queue.add(f) && c.scheduleLocked(!f.background)
 	if before < fullBytes && c.queue.size() >= fullBytes && c.timer != nil && c.timer.Stop() {

@@ -50,6 +50,8 @@ type frame struct {
 	encoded []byte
 	// background asks that the sender's goroutine not do the writing.
 	background bool
+	// batch, if set, does the writing.
+	batch *Batch
 }
 
 // appendTo appends the frame to buf, unless its body is longer than maxBody.

@@ -44,6 +44,23 @@ func TestMessagesReachEachRoleOnTheirLane(t *testing.T) {
 	}
 }
 
+func TestABatchTakesOverWhatWaitsForTheBeat(t *testing.T) {
+	c := newCluster(t)
+	gateway, store := c.start("a-gateway-1"), c.start("a-store-1")
+	eventually(t, "the link", func() bool { return gateway.up(store.addr.Node) })
+	batch := gateway.NewBatch()
+	for id := range uint64(100) {
+		gateway.Send(store.addr, &msg.Request{ID: 2 * id})
+		batch.Send(store.addr, &msg.Request{ID: 2*id + 1})
+		batch.Flush()
+		for want := 2 * id; want < 2*id+2; want++ {
+			if got := store.next().message.(*msg.Request).ID; got != want {
+				t.Fatalf("got request %d, want %d", got, want)
+			}
+		}
+	}
+}
+
 func TestFailoverLinksComeUpUnasked(t *testing.T) {
 	c := newCluster(t)
 	gateway, b, a := c.start("c-gateway-1"), c.start("b-store-1"), c.start("a-store-1")
