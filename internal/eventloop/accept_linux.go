@@ -1,0 +1,29 @@
+package eventloop
+
+import "golang.org/x/sys/unix"
+
+// keepAliveSeconds is Go's own default.
+const keepAliveSeconds = 15
+
+// prepare gives a listener the options that its connections inherit, which saves
+// system calls for each. None of them is needed for a right answer.
+func prepare(listener, maxConns int) {
+	_ = unix.SetsockoptInt(listener, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+	_ = unix.SetsockoptInt(listener, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1)
+	_ = unix.SetsockoptInt(listener, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, keepAliveSeconds)
+	_ = unix.SetsockoptInt(listener, unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, keepAliveSeconds)
+
+	// Each doubling of the table of descriptors waits until every processor has
+	// left the old one. That is better done now than in a rush of connections.
+	if fd, err := unix.FcntlInt(uintptr(listener), unix.F_DUPFD_CLOEXEC, maxConns); err == nil {
+		_ = unix.Close(fd)
+	}
+}
+
+func accept(listener int) (int, error) {
+	fd, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(listener), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(fd), nil
+}
