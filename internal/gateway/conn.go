@@ -2,107 +2,119 @@ package gateway
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
-	"io"
 	"net"
 	"sync"
-	"sync/atomic"
-	"syscall"
-	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/valyala/fasthttp"
 
-	"github.com/ferrowise/cellgate/internal/rawio"
-	"github.com/ferrowise/cellgate/internal/route"
+	"github.com/ferrowise/cellgate/internal/eventloop"
 )
 
+// A request is large if its body may pass largeRequestBytes, and at most
+// maxLargeRequests are in progress. So memory grows by kilobytes with each
+// connection, not by maxBodyBytes.
 const (
-	mostConns = 1 << 16
-	// surplusConns are accepted past the limit, only to be told 429. Any more
-	// are closed unread.
-	surplusConns = 256
-	// otherFiles is kept back from the limit on open files, for links to stores.
-	otherFiles = 1024
-	// A request is large if its body may pass largeRequestBytes, and at most
-	// maxLargeRequests are in progress. So memory grows by kilobytes with each
-	// connection, not by maxBodyBytes.
 	largeRequestBytes = 32 << 10
 	maxLargeRequests  = 128
-	// lingerTimeout is how long a client may go on sending after its last answer.
-	lingerTimeout = time.Second
-	acceptPause   = 50 * time.Millisecond
 )
 
 var errTooManyLarge = errors.New("too many large requests are in progress")
 
-func defaultMaxConns() int {
-	var files unix.Rlimit
-	if unix.Getrlimit(unix.RLIMIT_NOFILE, &files) != nil {
-		return mostConns
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxHeaderBytes) }}
+
+// conn is a client's connection. It has one request in progress at a time, and so
+// is also that request's route.Caller.
+type conn struct {
+	*eventloop.Conn
+	gateway *gateway
+	// reader is borrowed while there is input that has not been parsed.
+	reader *bufio.Reader
+	// waiting says that the router owes it an answer. Guarded by driver.mu.
+	waiting bool
+	exchange
+}
+
+// Ready starts the next request, if any of it has come.
+func (c *conn) Ready(inTurn bool) {
+	if c.reader == nil {
+		c.reader = readers.Get().(*bufio.Reader)
+		c.reader.Reset(c.Conn)
 	}
-	n := int(min(files.Cur, mostConns+otherFiles+surplusConns))
-	return max(n-otherFiles-surplusConns, n/2)
+	_, err := c.reader.Peek(1)
+	// Some clients send a line end after a body. Taken for the start of a request,
+	// it would earn an idle client a timeout's answer.
+	_, _ = c.reader.Discard(c.reader.Buffered() - len(bytes.TrimLeft(c.buffered(), "\r\n")))
+	switch {
+	case c.keepsInput():
+		c.begin(inTurn)
+	case err == nil || errors.Is(err, eventloop.ErrWouldBlock):
+		c.Release(false)
+	default:
+		c.Close()
+	}
 }
 
-// listener counts client connections, and the large requests on them.
-type listener struct {
-	net.Listener
-	limit       int64
-	open, large atomic.Int64
+func (c *conn) buffered() []byte {
+	text, _ := c.reader.Peek(c.reader.Buffered())
+	return text
 }
 
-// accept outlasts a shortage of files or memory, which would end the server.
-func (l *listener) accept() (*conn, error) {
-	for {
-		tcp, err := l.Accept()
-		_, shortage := errors.AsType[syscall.Errno](err)
-		switch {
-		case shortage:
-			time.Sleep(acceptPause)
-		case err != nil:
-			return nil, err
-		case l.open.Load() >= l.limit+surplusConns:
-			_ = tcp.Close()
-		default:
-			surplus := l.open.Add(1) > l.limit
-			return &conn{Conn: rawio.Wrap(tcp.(*net.TCPConn)), listener: l, surplus: surplus, answers: make(chan route.Answer, 1)}, nil
+// keepsInput gives back the reader, unless it holds some.
+func (c *conn) keepsInput() bool {
+	if c.reader.Buffered() == 0 {
+		c.reader.Reset(nil)
+		readers.Put(c.reader)
+		c.reader = nil
+	}
+	return c.reader != nil
+}
+
+// read reads a whole request. If it would have to wait and may not, it returns
+// eventloop.ErrWouldBlock, and can be called again. After any other error the
+// connection is of no more use.
+func (c *conn) read() error {
+	req := c.parsed
+	if !c.hasHeader {
+		if !c.Patient() && !bytes.Contains(c.buffered(), []byte("\r\n\r\n")) {
+			return eventloop.ErrWouldBlock
+		}
+		if err := req.Header.Read(c.reader); err != nil {
+			return err
+		}
+		c.hasHeader = true
+	}
+	const chunked = -1
+	size, limit := req.Header.ContentLength(), maxBodyBytes
+	switch {
+	case !c.Patient() && (size == chunked || size > c.reader.Buffered()):
+		return eventloop.ErrWouldBlock
+	case size != chunked && size <= smallBodyBytes:
+	case c.gateway.authorize(&req.Header, anyToken) != nil:
+		// Callers without a token may not take the room for large requests.
+		limit = smallBodyBytes
+	case size == chunked || size > largeRequestBytes && size <= limit:
+		// The parser allocates what is announced, whether or not it comes.
+		if !c.beginLarge() {
+			return errTooManyLarge
 		}
 	}
-}
-
-// conn is a client's connection, beneath any TLS. It has one request in
-// progress at a time, and so is also that request's route.Caller.
-type conn struct {
-	*rawio.Conn
-	listener *listener
-	// stream is this connection or TLS over it, and reader reads that.
-	stream net.Conn
-	reader *bufio.Reader
-	// idle says that no request has begun.
-	idle atomic.Bool
-	// surplus says that the connection came past the limit.
-	surplus bool
-	answers chan route.Answer
-	// large says that its request counts among the large ones.
-	large bool
-	// linger says that the client may still be sending.
-	linger bool
-	closed sync.Once
-}
-
-// send writes to the client, through any TLS.
-func (c *conn) send(now time.Time, p []byte) error {
-	err := c.SetWriteDeadline(now.Add(transferTimeout))
-	if err == nil {
-		_, err = c.stream.Write(p)
+	if req.MayContinue() && req.Header.IsHTTP11() && size <= limit {
+		c.Send([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
+	}
+	const parseForms = false
+	err := req.ContinueReadBody(c.reader, limit, parseForms)
+	if c.large && len(req.Body()) <= largeRequestBytes {
+		c.endLarge()
 	}
 	return err
 }
 
 // beginLarge counts the request among the large ones, if there is room.
 func (c *conn) beginLarge() bool {
-	if c.large = c.listener.large.Add(1) <= maxLargeRequests; !c.large {
-		c.listener.large.Add(-1)
+	if c.large = c.gateway.large.Add(1) <= maxLargeRequests; !c.large {
+		c.gateway.large.Add(-1)
 	}
 	return c.large
 }
@@ -110,36 +122,28 @@ func (c *conn) beginLarge() bool {
 func (c *conn) endLarge() {
 	if c.large {
 		c.large = false
-		c.listener.large.Add(-1)
+		c.gateway.large.Add(-1)
 	}
 }
 
-// Close first lets the client finish sending: closing on unread bytes resets the
-// connection, and the client might never see its last answer.
-func (c *conn) Close() (err error) {
-	c.closed.Do(func() {
-		if c.linger && c.CloseWrite() == nil && c.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
-			_, _ = io.Copy(io.Discard, c.Conn) // However it ends, the close follows.
-		}
-		c.listener.open.Add(-1)
-		err = c.Conn.Close()
-	})
-	return err
-}
-
-// Answer wakes the connection's goroutine.
-func (c *conn) Answer(a route.Answer) { c.answers <- a }
-
-// Gone asks the kernel whether the client has hung up. Nothing reads the
-// connection while its request waits, so there is no other way to learn it.
-func (c *conn) Gone() (gone bool) {
-	raw, err := c.SyscallConn()
-	if err == nil {
-		err = raw.Control(func(fd uintptr) {
-			watch := [1]unix.PollFd{{Fd: int32(fd), Events: pollHangUp}}
-			n, err := unix.Poll(watch[:], 0)
-			gone = err == nil && n > 0
-		})
+// whyUnreadable never quotes err, which may quote the request, token and all.
+func whyUnreadable(bodyBytes int, err error) *problem {
+	_, longHeader := errors.AsType[*fasthttp.ErrSmallBuffer](err)
+	netErr, fromNet := errors.AsType[net.Error](err)
+	switch {
+	case errors.Is(err, errTooManyLarge):
+		return errOverloaded.because(errTooManyLarge.Error())
+	case longHeader:
+		return errLongHeader
+	case fromNet && netErr.Timeout():
+		return errSlow
+	case !errors.Is(err, fasthttp.ErrBodyTooLarge):
+		// fasthttp does not say which header is at fault, so name the one that holds callers' text.
+		return invalid("the request is not valid HTTP/1.1, in which Host is required, and %s and other headers hold no control character", headerKey)
+	case bodyBytes > 0 && bodyBytes <= maxBodyBytes:
+		// It was too large only for a caller without a token.
+		return errUnauthorized
+	default:
+		return errTooLarge
 	}
-	return gone || err != nil
 }

@@ -9,30 +9,58 @@ import (
 	"github.com/ferrowise/cellgate/internal/route"
 )
 
+// sender starts messages on their way, by the time that Flush returns.
+type sender interface {
+	Send(to msg.Addr, m msg.Message)
+	Flush()
+}
+
+// sendFunc is a sender that keeps nothing back.
+type sendFunc func(to msg.Addr, m msg.Message)
+
+func (f sendFunc) Send(to msg.Addr, m msg.Message) { f(to, m) }
+func (sendFunc) Flush()                            {}
+
 // driver shares a route.Router between goroutines, and gives it the time.
 type driver struct {
 	// origin starts the router's clock. A gateway times no lease, so Go's own
 	// clock will do, and it is read without a system call.
 	origin time.Time
 	timer  *time.Timer
-	send   func(to msg.Addr, m msg.Message)
+	direct sendFunc
 
 	mu     sync.Mutex
 	router *route.Router
 	// armed is when timer fires.
 	armed time.Duration
-	// outbox has what the router has sent in the present step.
-	outbox []packet
+	// effects gathers those of the present step.
+	effects *effects
 }
+
+// effects are what a step of the router has sent and answered. They are carried
+// out once the lock is free, since their system calls take far longer than the step.
+type effects struct {
+	packets []packet
+	answers []ending
+}
+
+var spareEffects = sync.Pool{New: func() any { return new(effects) }}
 
 type packet struct {
 	to msg.Addr
 	m  msg.Message
 }
 
+// ending is the router's answer to a connection, unless the router panicked.
+type ending struct {
+	conn    *conn
+	answer  route.Answer
+	failure *problem
+}
+
 func newDriver(cfg route.Config) *driver {
-	d := &driver{origin: time.Now(), timer: time.NewTimer(0), send: cfg.Send}
-	cfg.Send = func(to msg.Addr, m msg.Message) { d.outbox = append(d.outbox, packet{to, m}) }
+	d := &driver{origin: time.Now(), timer: time.NewTimer(0), direct: cfg.Send}
+	cfg.Send = func(to msg.Addr, m msg.Message) { d.effects.packets = append(d.effects.packets, packet{to, m}) }
 	d.router = route.New(0, cfg)
 	return d
 }
@@ -60,30 +88,40 @@ func (d *driver) start() (stop func()) {
 	}
 }
 
-// with lends the router to f. Its messages leave once the lock is free, since a
-// send may make a system call that takes many times as long as the step.
-func (d *driver) with(f func(r *route.Router, now time.Duration)) {
-	var room [2]packet
-	for _, p := range d.step(f, room[:0]) {
-		d.send(p.to, p.m)
-	}
-}
+// with lends the router to f, and then carries out the effects.
+func (d *driver) with(f func(r *route.Router, now time.Duration)) { d.step(f).perform(d.direct) }
 
 // step touches the timer only if f brought the next tick forward, which a
 // request seldom does.
-func (d *driver) step(f func(r *route.Router, now time.Duration), sent []packet) []packet {
+func (d *driver) step(f func(r *route.Router, now time.Duration)) *effects {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.effects = spareEffects.Get().(*effects)
 	now := time.Since(d.origin)
 	f(d.router, now)
 	if due := d.router.Due(); due < d.armed {
 		d.armed = due
 		d.timer.Reset(due - now)
 	}
-	sent = append(sent, d.outbox...)
-	clear(d.outbox)
-	d.outbox = d.outbox[:0]
-	return sent
+	return d.effects
+}
+
+func (e *effects) perform(out sender) {
+	for _, p := range e.packets {
+		out.Send(p.to, p.m)
+	}
+	out.Flush()
+	for i := range e.answers {
+		c, p := e.answers[i].conn, e.answers[i].failure
+		if p == nil {
+			p = c.safely(func() *problem { return c.gateway.report(&c.exchange, &e.answers[i].answer) })
+		}
+		c.respond(p)
+	}
+	clear(e.packets)
+	clear(e.answers)
+	e.packets, e.answers = e.packets[:0], e.answers[:0]
+	spareEffects.Put(e)
 }
 
 func (d *driver) receive(from msg.Addr, batch []msg.Message) {
@@ -94,10 +132,28 @@ func (d *driver) receive(from msg.Addr, batch []msg.Message) {
 	})
 }
 
-// call submits a request on behalf of a connection, and waits for its answer.
-func (d *driver) call(req route.Request, c *conn) route.Answer {
-	d.with(func(r *route.Router, now time.Duration) { r.Submit(now, req, c) })
-	return <-c.answers
+// submit passes the connections' requests to the router. Each connection goes to
+// the goroutine whose step answers it.
+func (d *driver) submit(out sender, conns ...*conn) {
+	d.step(func(r *route.Router, now time.Duration) {
+		for _, c := range conns {
+			c.waiting = true
+			if p := c.safely(func() *problem { r.Submit(now, c.request, c); return nil }); p != nil {
+				d.end(ending{conn: c, failure: p})
+			}
+		}
+	}).perform(out)
+}
+
+// Answer implements route.Caller.
+func (c *conn) Answer(a route.Answer) { c.gateway.driver.end(ending{conn: c, answer: a}) }
+
+// end is called within a step.
+func (d *driver) end(e ending) {
+	if e.conn.waiting {
+		e.conn.waiting = false
+		d.effects.answers = append(d.effects.answers, e)
+	}
 }
 
 func (d *driver) ready() (ready bool) {

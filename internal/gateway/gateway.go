@@ -1,9 +1,9 @@
 // Package gateway is the gateway process: the wallet's HTTP API in front of a
 // route.Router. It keeps no state that matters, and makes no routing decision.
 //
-// Each connection has one goroutine, which parses a request, submits it, sleeps
-// until the router answers, and writes the answer. A request starts no timer
-// and no goroutine of its own.
+// A connection has no goroutine. One event loop reads and parses the requests, and
+// submits each turn's together. The goroutine that reads a store's replies writes
+// their answers. Only a request that arrives in pieces borrows a goroutine.
 //
 // Package fasthttp parses requests, but its server is not used. That keeps some
 // 12 KiB for each connection, all of which leaves the processor's caches while a
@@ -14,7 +14,6 @@ package gateway
 import (
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +21,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/eventloop"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/route"
 	"github.com/ferrowise/cellgate/internal/wallet"
@@ -59,21 +59,27 @@ type environment struct {
 	log     *slog.Logger
 	metrics prometheus.Registerer
 	send    func(to msg.Addr, m msg.Message)
+	// batch sends for the event loop.
+	batch sender
 }
 
 type gateway struct {
 	environment
 	options Options
-	clients *listener
+	clients *eventloop.Loop
 	driver  *driver
 	meters  *meters
+	// gathered has the requests of the loop's present turn.
+	gathered []*conn
+	// large counts the large requests in progress.
+	large atomic.Int64
 	// draining is set once the gateway has been told to stop.
 	draining atomic.Bool
 }
 
-func newGateway(env environment, tcp net.Listener, o Options) *gateway {
+func newGateway(env environment, o Options) *gateway {
 	if o.MaxConns == 0 {
-		o.MaxConns = defaultMaxConns()
+		o.MaxConns = eventloop.MostConns()
 	}
 	d := newDriver(route.Config{
 		Topology: env.config().Topology(),
@@ -85,6 +91,5 @@ func newGateway(env environment, tcp net.Listener, o Options) *gateway {
 		Inquiry:  wallet.Inquiry,
 		Learned:  func(sum uint64) { env.log.Debug("routes changed", "epoch_sum", sum) },
 	})
-	clients := &listener{Listener: tcp, limit: int64(o.MaxConns)}
-	return &gateway{environment: env, options: o, clients: clients, driver: d, meters: newMeters(env.metrics, clients, d)}
+	return &gateway{environment: env, options: o, driver: d, meters: newMeters(env.metrics, d)}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"runtime/debug"
 	"time"
@@ -10,25 +11,34 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/eventloop"
 	"github.com/ferrowise/cellgate/internal/route"
 	"github.com/ferrowise/cellgate/internal/wallet"
 )
 
 // exchange is one request on its way to its answer.
 type exchange struct {
-	conn *conn
-	// endpoint is nil if the request fits none.
-	endpoint *endpoint
-	// command and request are what it asks of a cell, if anything.
-	command wallet.Command
-	request route.Request
+	began time.Time
+	// parsed is borrowed while the request is read, and hasHeader says how far that is.
+	parsed    *fasthttp.Request
+	hasHeader bool
+	// large says that it counts among the large requests.
+	large bool
 	// head says that the answer has no body, and last that the connection then
 	// closes. farewell says that the client asked for that, and has sent all it will.
 	head, last, farewell, oldHTTP bool
+	// endpoint is nil if the request fits none.
+	endpoint *endpoint
 	// failure is what to answer if the gateway itself fails.
 	failure *problem
 	made    *answer
+	// command and request are what it asks of a cell, if anything.
+	request route.Request
+	command wallet.Command
 }
+
+// errIncomplete is no answer: the rest of the request is still to be read.
+var errIncomplete = new(problem)
 
 // answer borrows the answer's memory, as late as it can.
 func (x *exchange) answer() *answer {
@@ -38,88 +48,128 @@ func (x *exchange) answer() *answer {
 	return x.made
 }
 
-// handle reads and answers one request, and reports whether another may follow.
-func (g *gateway) handle(c *conn, began time.Time) bool {
-	x := exchange{conn: c, failure: errInternal}
-	p := g.respondSafely(&x)
-	c.endLarge()
-	a := x.answer()
-	defer a.release()
-	if p != nil {
-		p.write(a)
+// begin takes a request of which something has come. Nearly always all of it has.
+func (c *conn) begin(inTurn bool) {
+	c.exchange = exchange{began: time.Now(), parsed: fasthttp.AcquireRequest(), failure: errInternal}
+	if p := c.safely(c.accept); p != errIncomplete {
+		c.proceed(p, inTurn)
+		return
 	}
-	if x.last = x.last || x.farewell || g.draining.Load(); x.last {
-		c.linger = !x.farewell
-		a.header("Connection", "close")
-	} else if x.oldHTTP {
-		a.header("Connection", "keep-alive")
-	}
-	now := time.Now()
-	g.meters.count(x.endpoint, p, now.Sub(began))
-	return c.send(now, a.encode(now, !x.head)) == nil && !x.last
+	c.Go(func() {
+		var p *problem
+		c.Patiently(func() { p = c.safely(c.accept) })
+		c.proceed(p, false)
+	})
 }
 
-// respondSafely turns a panic into the refusal of one request. Every gateway
-// has the same bugs, so a request that ended one could end them all.
-func (g *gateway) respondSafely(x *exchange) (p *problem) {
+// safely turns a panic into the refusal of one request. Every gateway has the
+// same bugs, so a request that ended one could end them all.
+func (c *conn) safely(step func() *problem) (p *problem) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			g.log.Error("a request caused a panic", "panic", cause, "stack", string(debug.Stack()))
+			c.gateway.log.Error("a request caused a panic", "panic", cause, "stack", string(debug.Stack()))
 			// The router may yet answer, and no later request must take that for its own.
-			x.made, x.last, p = nil, true, x.failure
+			c.made, c.last, p = nil, true, c.failure
 		}
 	}()
-	return g.respond(x)
+	return step()
 }
 
-// respond makes a successful answer, or returns the problem to write instead.
-func (g *gateway) respond(x *exchange) *problem {
-	if p := g.accept(x); p != nil {
-		return p
+// accept reads and checks a request, and keeps all that is needed of it.
+func (c *conn) accept() (p *problem) {
+	h := &c.parsed.Header
+	err := c.read()
+	if errors.Is(err, eventloop.ErrWouldBlock) {
+		return errIncomplete
 	}
-	switch {
-	case x.endpoint.op != 0:
-		return g.forward(x)
-	case x.endpoint.name == "cells":
-		g.writeCells(x.answer())
-	case x.endpoint.name == "readyz" && (g.draining.Load() || !g.driver.ready()):
-		return errNotReady
-	default:
-		x.answer().setJSON(x.answer().body.raw(`{"status":"ok"}`))
-	}
-	return nil
-}
-
-// accept reads and checks a request, and keeps in x all that is needed of it.
-func (g *gateway) accept(x *exchange) (p *problem) {
-	req := fasthttp.AcquireRequest()
-	defer fasthttp.ReleaseRequest(req)
-	defer req.ReleaseBody(smallBodyBytes)
-	h := &req.Header
-	err := g.read(x.conn, req)
-	x.head, x.last, x.oldHTTP = h.IsHead(), err != nil || x.conn.surplus, !h.IsHTTP11()
+	c.head, c.last, c.oldHTTP = h.IsHead(), err != nil || c.Surplus(), !h.IsHTTP11()
 	if err != nil {
 		return whyUnreadable(h.ContentLength(), err)
 	}
-	x.farewell = h.ConnectionClose()
+	c.farewell = h.ConnectionClose()
 	path := splitPath(h.RequestURI())
-	if x.endpoint = path.find(h.Method()); x.conn.surplus {
+	if c.endpoint = path.find(h.Method()); c.Surplus() {
 		return errOverloaded.because("this gateway has too many connections")
 	}
-	if x.endpoint == nil {
+	if c.endpoint == nil {
 		methods := path.methods()
 		if methods == "" {
 			return errNoRoute
 		}
-		x.answer().header("Allow", methods)
+		c.answer().header("Allow", methods)
 		return errMethod
 	}
-	if p := g.authorize(h, x.endpoint.token); p != nil || x.endpoint.op == 0 {
+	if p := c.gateway.authorize(h, c.endpoint.token); p != nil {
 		return p
 	}
-	x.command.Op = x.endpoint.op
-	x.request, p = parse(req, &path, &x.command)
+	if c.endpoint.op == 0 {
+		return c.gateway.answerAlone(c.endpoint, c.answer())
+	}
+	c.command.Op = c.endpoint.op
+	c.request, p = parse(c.parsed, &path, &c.command)
 	return p
+}
+
+// proceed answers a request that has been read, or has a home run it.
+func (c *conn) proceed(p *problem, inTurn bool) {
+	c.parsed.ReleaseBody(smallBodyBytes)
+	fasthttp.ReleaseRequest(c.parsed)
+	c.parsed = nil
+	c.keepsInput()
+	if p != nil || c.endpoint.op == 0 {
+		c.respond(p)
+		return
+	}
+	if c.request.Write {
+		c.failure = errUnknown
+	}
+	if g := c.gateway; inTurn {
+		g.gathered = append(g.gathered, c)
+	} else {
+		g.driver.submit(g.driver.direct, c)
+	}
+}
+
+// respond sends the answer that has been made, or else the problem, and lets go
+// of the connection.
+func (c *conn) respond(p *problem) {
+	c.endLarge()
+	a := c.answer()
+	if p != nil {
+		p.write(a)
+	}
+	if c.last = c.last || c.farewell || c.gateway.draining.Load(); c.last {
+		a.header("Connection", "close")
+	} else if c.oldHTTP {
+		a.header("Connection", "keep-alive")
+	}
+	now := time.Now()
+	c.gateway.meters.count(c.endpoint, p, now.Sub(c.began))
+	c.Send(a.encode(now, !c.head))
+	a.release()
+	last, farewell := c.last, c.farewell
+	c.exchange = exchange{} // An idle connection must not keep a large request alive.
+	switch {
+	case !last:
+		c.Release(c.reader != nil)
+	case farewell:
+		c.Close()
+	default:
+		c.Linger()
+	}
+}
+
+// answerAlone serves the endpoints that need no store.
+func (g *gateway) answerAlone(e *endpoint, a *answer) *problem {
+	switch {
+	case e.name == "cells":
+		g.writeCells(a)
+	case e.name == "readyz" && (g.draining.Load() || !g.driver.ready()):
+		return errNotReady
+	default:
+		a.setJSON(a.body.raw(`{"status":"ok"}`))
+	}
+	return nil
 }
 
 func (g *gateway) authorize(h *fasthttp.RequestHeader, need config.TokenKind) *problem {
@@ -144,13 +194,8 @@ func (g *gateway) authorize(h *fasthttp.RequestHeader, need config.TokenKind) *p
 	return errUnauthorized
 }
 
-// forward has a home run the request.
-func (g *gateway) forward(x *exchange) *problem {
-	if x.request.Write {
-		x.failure = errUnknown
-	}
-	a := g.driver.call(x.request, x.conn)
-
+// report makes a successful answer from the router's, or returns the problem to write instead.
+func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 	h := x.answer()
 	h.numberHeader(headerCell, uint64(x.request.Cell))
 	if a.Outcome == route.Served || a.Outcome == route.StaleEpoch || a.Outcome == route.UnknownEpoch {

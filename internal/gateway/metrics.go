@@ -20,7 +20,7 @@ type meters struct {
 	tally         tally
 }
 
-func newMeters(registry prometheus.Registerer, clients *listener, d *driver) *meters {
+func newMeters(registry prometheus.Registerer, d *driver) *meters {
 	m := &meters{factory: promauto.With(registry)}
 	m.requests = m.factory.NewCounterVec(prometheus.CounterOpts{
 		Name: metricPrefix + "requests_total",
@@ -32,7 +32,6 @@ func newMeters(registry prometheus.Registerer, clients *listener, d *driver) *me
 		Buckets: []float64{.001, .005, .025, .05, .075, .1, .15, .2, .3, .5, .75, 1, 2, 5},
 	}, []string{"kind"})
 	m.reads, m.writes = seconds.WithLabelValues("read"), seconds.WithLabelValues("write")
-	m.gauge("connections", "Client connections that are open.", func() float64 { return float64(clients.open.Load()) })
 	m.watchRouter(d)
 	return m
 }

@@ -127,24 +127,25 @@ func newRig(t testing.TB, o Options) *rig {
 	}
 	r.live.Store(cfg)
 	var network sync.WaitGroup
+	send := func(to msg.Addr, m msg.Message) {
+		network.Go(func() {
+			if answer := r.cluster.answer(m); answer != nil {
+				r.driver.receive(to, []msg.Message{answer})
+			}
+		})
+	}
 	r.gateway = newGateway(environment{
-		config: r.live.Load, log: slog.New(slog.DiscardHandler), metrics: prometheus.NewRegistry(),
-		send: func(to msg.Addr, m msg.Message) {
-			network.Go(func() {
-				if answer := r.cluster.answer(m); answer != nil {
-					r.driver.receive(to, []msg.Message{answer})
-				}
-			})
-		},
-	}, tcp, o)
+		config: r.live.Load, log: slog.New(slog.DiscardHandler), metrics: prometheus.NewRegistry(), send: send, batch: sendFunc(send),
+	}, o)
+	if err := r.listen(tcp.(*net.TCPListener), nil); err != nil {
+		t.Fatal(err)
+	}
 
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(t.Context())
 	go func() {
 		defer close(r.stopped)
-		if err := r.serve(ctx, nil); err != nil {
-			t.Error(err)
-		}
+		r.serve(ctx)
 	}()
 	t.Cleanup(func() {
 		r.client.CloseIdleConnections()

@@ -15,7 +15,9 @@ import (
 // Run is a gateway's life. When ctx ends it drains, and returns once every
 // request that it took has been answered.
 func Run(ctx context.Context, n *node.Node, o Options) error {
-	tcp, err := new(net.ListenConfig).Listen(ctx, "tcp", n.Self.HTTPListenAddress())
+	var settings net.ListenConfig
+	settings.SetMultipathTCP(false) // Its connections would not inherit the listener's options.
+	tcp, err := settings.Listen(ctx, "tcp", n.Self.HTTPListenAddress())
 	if err != nil {
 		return fmt.Errorf("listen for clients: %w", err)
 	}
@@ -28,11 +30,15 @@ func Run(ctx context.Context, n *node.Node, o Options) error {
 		log:     n.Log,
 		metrics: n.Metrics,
 		send:    peers.Send,
-	}, tcp, o)
+		batch:   peers.NewBatch(),
+	}, o)
 	if err := peers.Serve(g.driver.receive); err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}
 	defer peers.Close()
+	if err := g.listen(tcp.(*net.TCPListener), n.ServerTLS()); err != nil {
+		return err
+	}
 
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -42,7 +48,8 @@ func Run(ctx context.Context, n *node.Node, o Options) error {
 	wg.Go(func() { g.reportTraffic(stopped) })
 
 	n.Log.Info("serving clients", "address", tcp.Addr().String(), "max_connections", g.options.MaxConns)
-	return g.serve(ctx, n.ServerTLS())
+	g.serve(ctx)
+	return nil
 }
 
 func (g *gateway) followTopology(n *node.Node, stopped <-chan struct{}) {

@@ -93,7 +93,7 @@ func TestLargeRequestsShareABudget(t *testing.T) {
 	for range maxLargeRequests {
 		stalled = append(stalled, r.dial(t, r.head(size)+padded(size-1)))
 	}
-	eventually(t, "the budget is spent", func() bool { return r.clients.large.Load() == maxLargeRequests })
+	eventually(t, "the budget is spent", func() bool { return r.large.Load() == maxLargeRequests })
 	r.do(t, deposit, padded(size), key).is(429, "large")
 	r.do(t, deposit, five, key).is(404)
 
@@ -102,7 +102,7 @@ func TestLargeRequestsShareABudget(t *testing.T) {
 	for _, c := range stalled {
 		c.Close()
 	}
-	eventually(t, "the budget is free", func() bool { return r.clients.large.Load() == 0 })
+	eventually(t, "the budget is free", func() bool { return r.large.Load() == 0 })
 }
 
 // chunked starts a deposit whose body comes in chunks.
@@ -115,13 +115,13 @@ func TestAnnouncedBodiesCountAsLarge(t *testing.T) {
 	r.move(6, cell.Isolated, false)
 	small := r.dial(t, r.chunked()+"c\r\n"+five+"\r\n0\r\n\r\n")
 	r.awaitWaiting(t, 1)
-	if n := r.clients.large.Load(); n != 0 {
+	if n := r.large.Load(); n != 0 {
 		t.Errorf("a small body in chunks is held as %d large requests", n)
 	}
 	sized, chunks := r.dial(t, r.head(maxBodyBytes)), r.dial(t, r.chunked()+"fffff\r\n")
-	eventually(t, "both count", func() bool { return r.clients.large.Load() == 2 })
+	eventually(t, "both count", func() bool { return r.large.Load() == 2 })
 	_, _ = sized.Close(), chunks.Close()
-	eventually(t, "neither counts", func() bool { return r.clients.large.Load() == 0 })
+	eventually(t, "neither counts", func() bool { return r.large.Load() == 0 })
 	r.move(9, cell.Open, false)
 	small.answer().is(404)
 }
@@ -178,7 +178,7 @@ func TestConnectionsPastTheLimitAreRefused(t *testing.T) {
 	r.dial(t, healthz).answer().is(429, "connections")
 	first.send(healthz).answer().is(200)
 	first.Close()
-	eventually(t, "both are closed", func() bool { return r.clients.open.Load() == 0 })
+	eventually(t, "both are closed", func() bool { return r.clients.Conns() == 0 })
 	r.dial(t, healthz).answer().is(200)
 }
 
