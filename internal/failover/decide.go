@@ -97,10 +97,6 @@ func (b *Brain) Decide(now time.Duration, wall time.Time, state *State) []byte {
 }
 
 func (d *round) decide() {
-	moving := false
-	for _, r := range d.state.records {
-		moving = moving || r.Floor.Epoch != 0 && (!r.State.Active() || r.State == cell.Serving && d.clock < d.watch(r.Cell).busyUntil && d.watch(r.Cell).epoch == r.Epoch)
-	}
 	for id := range d.records(d.state) {
 		r := &d.state.records[id]
 		d.follow(r)
@@ -109,9 +105,7 @@ func (d *round) decide() {
 		}
 		switch r.State {
 		case cell.Serving, cell.Open:
-			if !moving && len(d.steps) == 0 {
-				d.guard(*r)
-			}
+			d.guard(*r)
 		case cell.Isolated:
 			d.seekPlan(*r)
 		case cell.CatchingUp:
