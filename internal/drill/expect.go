@@ -206,7 +206,7 @@ func (r *run) noFailover(action func()) {
 	after := r.mark()
 	action()
 	for _, e := range r.events(after) {
-		r.demand(e.State != cell.Isolated || e.Cause == failover.CauseFailback,
+		r.demand(e.State != cell.Isolated || e.Cause.Routine(),
 			"cell %d failed over without need, in epoch %d: %s %s", *e.Cell, e.Epoch, e.Cause, e.Store)
 	}
 	r.say("no cell failed over")

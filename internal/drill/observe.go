@@ -11,7 +11,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/check"
-	"github.com/ferrowise/cellgate/internal/failover"
 )
 
 const (
@@ -142,7 +141,7 @@ func (r *run) until(state cell.State, action func()) {
 			if after = e.Seq; e.Cell == nil {
 				continue
 			}
-			hit[*e.Cell] = hit[*e.Cell] || e.State == cell.Isolated && e.Cause != failover.CauseFailback
+			hit[*e.Cell] = hit[*e.Cell] || e.State == cell.Isolated && !e.Cause.Routine()
 			if hit[*e.Cell] && e.State == state {
 				r.say("cell %d is %s", *e.Cell, state)
 				return

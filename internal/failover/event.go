@@ -20,6 +20,7 @@ const (
 	CauseNoProgress Cause = "no_progress"
 	CauseUnreached  Cause = "log_unreached"
 	CauseFailback   Cause = "failback"
+	CauseUneven     Cause = "uneven"
 	// CauseOperator is also the cause of every change of settings.
 	CauseOperator Cause = "operator"
 )
@@ -35,6 +36,9 @@ const (
 	CauseForced    Cause = "forced"
 	CauseRecovered Cause = "recovered"
 )
+
+// Routine reports whether the controller chose the move, with no fault to force it.
+func (c Cause) Routine() bool { return c == CauseFailback || c == CauseUneven }
 
 // Event is one move of one cell or, if Epoch is zero, an operator's change.
 type Event struct {

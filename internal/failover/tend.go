@@ -22,6 +22,11 @@ const (
 	// out of the 99th percentile. An operator who is waiting gets a faster pace.
 	failbackEvery = 250 * time.Millisecond
 	askedEvery    = 100 * time.Millisecond
+	// unevenBy is how many more homes than another a site may have. One lost
+	// site's cells fall more evenly than that, so they move only to go back.
+	unevenBy = 4
+	// levelAfter outlasts a first probation, after which a cell simply goes back.
+	levelAfter = 5 * time.Second
 )
 
 // chore is the next thing that a serving cell could do, with no fault to force
@@ -50,7 +55,7 @@ func (c *chore) urgency() int {
 // tend makes the moves that can wait, as far as the pace allows.
 func (d *round) tend() {
 	var chores []chore
-	switching, builds := 0, make(map[cell.NodeID]int)
+	switching, builds, homes := 0, make(map[cell.NodeID]int), d.countHomes()
 	for id := range d.records(d.state) {
 		r := &d.state.records[id]
 		switch {
@@ -71,7 +76,7 @@ func (d *round) tend() {
 		if r.State != cell.Serving || !d.free(r) {
 			continue
 		}
-		if c, ok := d.chore(*r); ok && (c.why.cause == CauseLeaving || d.hold(*r) == nil) {
+		if c, ok := d.chore(*r, &homes); ok && (c.why.cause == CauseLeaving || d.hold(*r) == nil) {
 			chores = append(chores, c)
 		}
 	}
@@ -132,7 +137,7 @@ func (d *round) startMove(c chore) {
 }
 
 // chore returns what a serving cell should do next, if its pair is in good order.
-func (d *round) chore(r cell.Record) (chore, bool) {
+func (d *round) chore(r cell.Record, homes *homeCount) (chore, bool) {
 	home, standby := d.store(r.Home.Store), d.store(r.Standby.Store)
 	h := d.homeReport(r)
 	if h == nil || h.Standby.Quiet >= quietWithCut || !home.calm() || !standby.calm() {
@@ -146,10 +151,49 @@ func (d *round) chore(r cell.Record) (chore, bool) {
 		return c, true
 	}
 	if d.spareLost(r) {
-		c.why = reason{CauseSpareLost, r.Spare}
-		return c, d.replaceSpare(&c)
+		if c.why = (reason{CauseSpareLost, r.Spare}); d.replaceSpare(&c) {
+			return c, true
+		}
 	}
-	return c, false
+	c.why = reason{cause: CauseUneven}
+	return c, d.level(&c, homes)
+}
+
+// homeCount has each site's homes, with room for the site of Brain.nobody.
+type homeCount [cell.Sites + 1]int
+
+// countHomes counts a cell that is switching at its next home.
+func (d *round) countHomes() (homes homeCount) {
+	for id := range d.records(d.state) {
+		r := &d.state.records[id]
+		homes[d.store(cmp.Or(r.Plan.Home.Store, r.Home.Store)).Site]++
+	}
+	return homes
+}
+
+// level moves a home that cannot go back yet to a site with fewer, so that
+// failovers do not pile up on whichever site stays up. It copies nothing.
+//
+// The standby may become the home even on probation: a write needs both, so
+// the cell depends on it already. The spare must be trusted, as in a failback.
+func (d *round) level(c *chore, homes *homeCount) bool {
+	r := c.record
+	home, standby, spare := d.store(r.Home.Store), d.store(r.Standby.Store), d.store(r.Spare)
+	target := d.target(r.Cell)
+	if home.ID == target.Home || d.clock-d.watch(r.Cell).since < levelAfter || d.available(target) {
+		return false
+	}
+	lighter := func(s *store) bool { return d.welcome(s) && homes[s.Site]+unevenBy < homes[home.Site] }
+	if lighter(spare) && d.invited(spare) && d.trusted(spare, standby) && d.moveTo(c, spare, standby) {
+		return true
+	}
+	return lighter(standby) && d.moveTo(c, standby, home)
+}
+
+// available reports whether a cell may be brought to a placement now.
+func (d *round) available(p Placement) bool {
+	home, standby, spare := d.store(p.Home), d.store(p.Standby), d.store(p.Spare)
+	return d.invited(home) && d.invited(standby) && d.trusted(home, standby) && (p.Spare == 0 || d.invited(spare))
 }
 
 // vacate takes a store that is not welcome out of the pair, by way of the spare.

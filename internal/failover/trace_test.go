@@ -23,7 +23,9 @@ import (
 //	watch CELL…                  the cells whose every move is shown
 //	run DURATION                 shows those moves, and counts all others
 //	show CELL                    a cell's record, and what it waits for
+//	sites                        each site's homes and standbys
 //	cut SITE [SITE [one-way]], part STORE STORE, heal
+//	flap SITE N                  cuts a site off N times, for a second each, and shows no moves
 //	kill|start|wipe|leave|fill|starve|deafen|stall|unstall STORE…; damage STORE CELL
 //	write CELL STORE…            adds an entry to these stores' logs
 //	elect SITE, lose-controller, add-store SITE
@@ -97,8 +99,12 @@ func (s *script) do(words []string) {
 		s.trace(must(time.ParseDuration(args[0])))
 	case "show":
 		s.show(cellID(args[0]))
+	case "sites":
+		s.sites()
 	case "cut":
 		s.cutLinks(args)
+	case "flap":
+		s.flap(args[0], must(strconv.Atoi(args[1])))
 	case "part":
 		s.apart[[2]cell.NodeID{s.named(args[0]).ID, s.named(args[1]).ID}] = true
 	case "heal":
@@ -164,6 +170,16 @@ func (s *script) cutLinks(args []string) {
 	}
 }
 
+func (s *script) flap(site string, times int) {
+	for range times {
+		s.cutLinks([]string{site})
+		s.run(time.Second)
+		s.cut = [cell.Sites][cell.Sites]bool{}
+		s.run(time.Second)
+	}
+	s.shown = s.state.LastEvent()
+}
+
 // trace runs the cluster, and prints what happened and how things stand.
 func (s *script) trace(d time.Duration) {
 	start, copies := s.wall(), s.copies
@@ -220,6 +236,15 @@ func (s *script) show(id cell.ID) {
 			s.printf("  remedy: %s", w.Remedy)
 		}
 	}
+}
+
+func (s *script) sites() {
+	homes, standbys := map[string]int{}, map[string]int{}
+	for _, r := range s.state.Records() {
+		homes[siteNames[s.store(r.Home.Store).Site]]++
+		standbys[siteNames[s.store(r.Standby.Store).Site]]++
+	}
+	s.printf("homes: %s; standbys: %s", tally(homes), tally(standbys))
 }
 
 func (s *script) ask(args []string) {
