@@ -32,6 +32,10 @@ const (
 	// maxSmall and maxLarge bound the fetches that run at once.
 	maxSmall = 32
 	maxLarge = 4
+	// maxUnpacking bounds the small snapshots being written, checked or opened.
+	// Many fetches hide the round trips, but if they all compute at once the
+	// store's beats and replication queue behind them, and it is taken for dead.
+	maxUnpacking = 1
 	// A store fetches at between these rates, and sends at up to the ceiling.
 	floorBytesPerSecond   = 4 << 20
 	ceilingBytesPerSecond = 48 << 20
@@ -52,8 +56,9 @@ type Service struct {
 
 	fetched    [cell.Count]atomic.Uint64
 	pull, push *rate.Limiter
-	// exporting holds a token for each snapshot that is being taken.
-	exporting chan struct{}
+	// exporting holds a token for each snapshot that is being taken, and
+	// unpacking one for each small one that is being put on disk.
+	exporting, unpacking chan struct{}
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -76,6 +81,7 @@ func New(engine *storage.Engine, send func(msg.Addr, msg.Message), done func(cel
 		pull:      rate.NewLimiter(ceilingBytesPerSecond, maxLarge*smallBytes),
 		push:      rate.NewLimiter(ceilingBytesPerSecond, maxLarge*smallBytes),
 		exporting: make(chan struct{}, maxExporting),
+		unpacking: make(chan struct{}, maxUnpacking),
 	}
 	s.mu.fetches = make(map[cell.ID]*fetch)
 	s.mu.offers = make(map[offerKey]*offer)

@@ -7,12 +7,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/kv"
@@ -44,6 +46,8 @@ type pair struct {
 	mu sync.Mutex
 	// link may change a message, or return false to lose it.
 	link func(msg.Message) bool
+	// mkdir, if set before any fetch, is called as the target makes a folder.
+	mkdir func()
 }
 
 type arrival struct {
@@ -57,8 +61,14 @@ func withPair(t *testing.T, test func(*pair)) {
 		p := &pair{T: t, stores: map[cell.NodeID]*store{}, done: make(chan arrival, cell.Count)}
 		for _, id := range []cell.NodeID{source, target} {
 			s := &store{fs: vfs.NewMem()}
+			fs := errorfs.Wrap(s.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if id == target && op.Kind == errorfs.OpMkdirAll && p.mkdir != nil {
+					p.mkdir()
+				}
+				return nil
+			}))
 			var err error
-			s.engine, err = storage.Open("/data", storage.Options{FS: s.fs, MemoryBytes: 64 << 20})
+			s.engine, err = storage.Open("/data", storage.Options{FS: fs, MemoryBytes: 64 << 20})
 			p.must(err)
 			p.stores[id] = s
 			p.start(id)
@@ -171,6 +181,27 @@ func TestSmallCellsTakeOneRoundTripTogether(t *testing.T) {
 			cells = append(cells, id)
 		}
 		p.mustGet(2*roundTrip, cells...)
+	})
+}
+
+func TestSmallCellsAreUnpackedInTurn(t *testing.T) {
+	withPair(t, func(p *pair) {
+		var busy, calls atomic.Int32
+		p.mkdir = func() {
+			if n := busy.Add(1); n > maxUnpacking {
+				p.Errorf("%d snapshots are being unpacked at once", n)
+			}
+			time.Sleep(time.Millisecond)
+			calls.Add(1)
+			busy.Add(-1)
+		}
+		cells := []cell.ID{1, 2, 3, 4, 5, 6, 7, 8}
+		for _, id := range cells {
+			p.fill(id, 10, 5)
+		}
+		if p.mustGet(time.Second, cells...); int(calls.Load()) < len(cells) {
+			p.Errorf("the test saw only %d folders made", calls.Load())
+		}
 	})
 }
 

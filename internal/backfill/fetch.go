@@ -74,7 +74,7 @@ func (f *fetch) run() {
 	f.update(func() { f.queued, f.resting = false, true })
 	s.send(msg.To(f.from), &msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Done: true})
 	if err == nil {
-		err = snapshot.Finish()
+		err = f.unpack(snapshot.Finish)
 	}
 	switch {
 	case err == nil:
@@ -217,14 +217,30 @@ func (f *fetch) take(p *msg.SnapshotPart, to *state.Snapshot) error {
 	f.name, f.chunks, f.silent = p.Snapshot, p.Chunks, 0
 	f.early[p.Chunk] = p.Data
 	f.credit(len(p.Data))
-	for ; f.early[f.next] != nil; f.next++ {
-		if _, err := to.Write(f.early[f.next]); err != nil {
-			return err
+	return f.unpack(func() error {
+		for ; f.early[f.next] != nil; f.next++ {
+			if _, err := to.Write(f.early[f.next]); err != nil {
+				return err
+			}
+			delete(f.early, f.next)
 		}
-		delete(f.early, f.next)
+		f.asked = max(f.asked, f.next)
+		return nil
+	})
+}
+
+// unpack does local work on the snapshot, in its turn. Large snapshots are few,
+// and take no turns: a small one would wait too long for them.
+func (f *fetch) unpack(work func() error) error {
+	if s := f.service; f.chunks <= window {
+		select {
+		case s.unpacking <- struct{}{}:
+			defer func() { <-s.unpacking }()
+		case <-s.ctx.Done():
+			return s.ctx.Err()
+		}
 	}
-	f.asked = max(f.asked, f.next)
-	return nil
+	return work()
 }
 
 // expects reports whether a chunk is sound, new and of this snapshot. Any other
