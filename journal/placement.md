@@ -48,3 +48,38 @@ pace is from this arithmetic; the effect on latency was not measured here.
 When two sites returned after more than a minute, four cells replaced the spare that had just come back, because their
 homes still reported it as long silent. A home's word against a spare now counts only once that store is past its
 probation.
+
+## Homes that pile up
+
+Failback waits for probation, and failovers do not. So while sites flap, homes only ever move towards the site that stays up: in one
+run of some 90 faults it gathered 226. The trace `pile_up` cuts four sites seven times each.
+
+| Homes 30 s after the last flap | a | b | c | d | e |
+|---|---|---|---|---|---|
+| Before, and for the next two minutes | 26 | 0 | 115 | 0 | 115 |
+| Now, reached 11 s after the last flap | 67 | 51 | 69 | 0 | 69 |
+
+- Choosing the next home by load during a failover was rejected: any home but the witness must first copy its log, which is a round
+  trip more for every cell.
+- Capping probation would send cells back to a site that is still flapping, and each return costs them an outage.
+- A wanted placement over the trusted sites alone would change with each verdict, and copy cells each time.
+- Chosen: a home changes places with its standby. That needs no probation, because a write needs both anyway, and so the cell is no
+  more exposed than it was. A trusted spare is preferred, as that takes the crowded site out of the pair. Only cells away from their
+  wanted home move, so this never fights a failback or an operator.
+
+The first version started at once, and after a plain restart it moved cells to the restarted store within its first 3 s of
+probation. It now waits until a cell has served for 5 s. It pays in moves: the trace's return took 275 instead of 214. It does not
+even out *pairs*: `e` is still in 154, and `d`, on probation and in none, is home to none.
+
+## A planned move needs the controller twice
+
+A move seals the old pair in one Raft entry and names the new pair in a second. If the quorum is lost between them the cell stays
+closed, which the drill `no-controller-midway` shows. These ways round it were reasoned about, and none was built:
+
+| Option | Why not |
+|---|---|
+| The old pair reopens after a time-out | The second entry may have been committed and heard only by the new pair. If the old home is in neither new role, or has not heard, there are two writers. |
+| The stores finish the move, on records that the first entry reserves | Sound, but a leader that then gives the plan up cannot know which pair is live, and needs a sealed member of *both*. Losing the stores of one pair in mid-move would then stop a cell that survives today, and stores fail more often than three sites' members do. |
+| Start moves only while all five members are up | It does nothing when they die together, and stops all evening out while a site is lost. |
+
+So the guarantees state the limit, and how to avoid it in planned work.
