@@ -34,7 +34,7 @@ No promise was broken.
   the scrubber came round at one table every 4 s. Now damage met by verify sets the copy aside too. The next verify, 5 s later,
   was sound.
 - While cells move back after a fault, a few are always `open`. So "every cell is serving" is false for 30 to 45 s although
-  nothing is wrong, and `status --check` fails meanwhile. That was left as it is, but for [`lab up`](#an-outside-check).
+  nothing is wrong, and `status --check` fails meanwhile. See [what to check](#what-to-check).
 - With seeded stores on a disk that many jobs shared, writes took up to 17 s to resume after stores restarted. On `tmpfs` the same
   drill took at most 4.5 s. A store opens a Pebble database for each copy before it beats, which is the likely cause. It was not
   profiled.
@@ -98,13 +98,13 @@ They sent stamped writes, one key through three gateways at once, time-outs down
 kinds of schedule. Those included restoring folders that were copied while their nodes ran. A ledger that was cut short on purpose
 failed the checker. The counts are in [the results](../docs/drills.md#results). They found no wrong answer, and these other things:
 
-- `lab up` took 44 to 57 s just after a fault, waiting for a moment with no cell on its way back. It now holds those moves for
-  5 s, and took at most 5.4 s in the next runs. Accepting cells in mid-move was rejected, as `up` promises that all serve.
+- `lab up` took 44 to 57 s just after a fault, waiting for a moment with no cell on its way back. It then held those moves for
+  5 s, which was [the wrong fix](#what-to-check).
 - All five members were killed 4 s after a heal, and one cell that was moving back stayed closed until they returned. `no-controller`
-  starts from a calm cluster, so it never met this. It is **not fixed**, only written in the guarantees: a sealed pair cannot reopen
-  without a new record. The check now holds the failback before it kills the members.
+  starts from a calm cluster, so it never met this. It is **not fixed**, only written in the guarantees: [a sealed pair cannot reopen
+  without a new record](placement.md#a-planned-move-needs-the-controller-twice). The check now holds the failback before it kills the members.
 - After some 90 faults, one site was home to 226 cells, as failback shuns sites that flap. Cut off, it still reached most homes, its
-  own, so `/readyz` passed. Readiness now needs another site too. Nothing limits how many homes gather in one site.
+  own, so `/readyz` passed. Readiness now needs another site too. Homes are now [evened out](placement.md#homes-that-pile-up).
 - Once reads came earlier in `no-quorum`, so did its question to `/readyz`, which still passed 2.1 s after a cut. Traffic just before a
   gateway's pulse spared it a call for a whole pulse more. It now looks again after 0.3 s.
 
@@ -112,6 +112,21 @@ A script of about 250 checks of the API's errors, import and the lab's commands 
 failed in the step that pauses a home and then its standby: one answer was late, and two writes succeeded. The likely cause is a
 failover between the two pauses, but the lab was gone before that could be confirmed. On `38e1b08` and a calmer machine, all 259
 passed, which fits that guess and does not prove it.
+
+## What to check
+
+"Every record says `serving`" was the test for health in `status --check`, `lab up` and the manual's rolling restart, and it was wrong
+in both directions. It failed throughout a failback, which no caller notices. And it passed with a store down or a member still
+booting, when the next restart is not safe. `lab up` made its own calm with a 5 s hold, which then refused an operator's `cell move`,
+and the tests' helper waited that out with no bound.
+
+The controller now says which cells are in a planned move that is keeping to time, from the cause and age of their last isolation.
+Any member can tell that from the events, and a move that meets a fault is isolated again under that cause. `--check` lets those
+pass, and `--safe-to-restart` asks the stricter question. The hold and the loop are gone. Making failback faster would have shortened
+the false alarm and not removed it, and would show in the 99th percentile.
+
+`lab up` may now return with a few cells in mid-move, though only in a long failback, and each has answered a read. Releasing the
+hold before returning would have given the same result with one more moving part.
 
 ## A drill can fail
 

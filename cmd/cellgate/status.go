@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -18,13 +17,14 @@ import (
 )
 
 func statusCommand() *cobra.Command {
-	var check bool
+	var check, restart bool
 	cmd := operatorCommand(&cobra.Command{
 		Use:   "status",
 		Short: "Show the cells, sites and stores, and what is being done",
 		Example: `  cellgate status --dir lab
   cellgate status --config /etc/cellgate/cluster.yaml --json
-  cellgate status --dir lab --check || echo "look at the cluster"`,
+  cellgate status --dir lab --check || echo "look at the cluster"
+  until cellgate status --dir lab --safe-to-restart > /dev/null; do sleep 1; done`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, c *console, _ []string) error {
 		s, err := c.Status(ctx)
@@ -34,12 +34,16 @@ func statusCommand() *cobra.Command {
 		if err := c.show(s, func(w io.Writer) { printStatus(w, s) }); err != nil {
 			return err
 		}
-		if check && (!s.FromLeader() || !s.Serving() || s.Closed() > 0) {
-			return errors.New("the controller has no leader, or a cell is not serving")
+		switch {
+		case restart:
+			return s.SafeToRestart()
+		case check:
+			return s.Check()
 		}
 		return nil
 	})
-	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 unless there is a leader and every cell is serving")
+	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 unless there is a leader and every cell takes writes; planned moves pass")
+	cmd.Flags().BoolVar(&restart, "safe-to-restart", false, "like --check, but every member and store must be up too, and every cell have three copies")
 	return cmd
 }
 

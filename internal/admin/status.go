@@ -73,9 +73,12 @@ type Cell struct {
 	HomeStore    string `json:"home_store"`
 	StandbyStore string `json:"standby_store"`
 	SpareStore   string `json:"spare_store"`
-	// Closed says that the cell takes no writes: it is between pairs, or its home
-	// or standby is down and has not been replaced.
+	// Closed says that the cell takes no writes: it is between pairs and not
+	// Moving, or its home or standby is down and has not been replaced.
 	Closed bool `json:"closed"`
+	// Moving says that the cell is in a planned move that is keeping to time.
+	// Gateways hold its requests for a moment, and none fails.
+	Moving bool `json:"moving"`
 	// Stuck says that no safe way to reopen the cell exists at present.
 	Stuck bool `json:"stuck"`
 	// Settled says that the cell is serving where it belongs. If not, Wait is a

@@ -97,9 +97,11 @@ func (v view) cell(id cell.ID) admin.Cell {
 		Cell: id, Epoch: r.Epoch, State: r.State, Stuck: r.Stuck, Settled: known.Settled, Wanted: v.placement(known.Wanted),
 		Home: v.siteOf(r.Home.Store), Standby: v.siteOf(r.Standby.Store), Spare: v.siteOf(r.Spare),
 		HomeStore: v.node(r.Home.Store), StandbyStore: v.node(r.Standby.Store), SpareStore: v.node(r.Spare),
-		Closed: !r.State.Active() || v.down(r.Home.Store) || v.down(r.Standby.Store),
 		Copies: make([]admin.Copy, len(known.Copies)),
 	}
+	pairDown := v.down(r.Home.Store) || v.down(r.Standby.Store)
+	c.Moving = known.Moving && !pairDown
+	c.Closed = pairDown || !r.State.Active() && !c.Moving
 	if w := known.Wait; w != nil {
 		c.Wait, c.Reason, c.Remedy = w.Reason, w.Detail, w.Remedy
 	}

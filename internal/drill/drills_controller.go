@@ -2,6 +2,7 @@ package drill
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/admin"
@@ -48,6 +49,32 @@ var controllerDrills = []Drill{
 			})
 			r.kill(gateway("b"))
 			r.start(gateway("b"))
+			r.resumes()
+		},
+	},
+	{
+		Name: "no-controller-midway", Set: CI, Summary: "all five members are killed during a failback: only the cells in mid-move wait, and only for a quorum",
+		script: func(r *run) {
+			r.cut("c")
+			r.resumes()
+			r.heal()
+			r.awaitStatus(patience, "a cell to move back", func(s *admin.Status) error {
+				if !slices.ContainsFunc(s.Cells, func(c admin.Cell) bool { return c.Moving && c.State == cell.CatchingUp }) {
+					return errors.New("none is between pairs")
+				}
+				return nil
+			})
+			members := r.named(cell.RoleController)
+			r.kill(members...)
+			r.writeEverywhere(func(left []*canary) bool {
+				closed := map[cell.ID]bool{}
+				for _, c := range left {
+					closed[c.cell] = true
+				}
+				return len(closed) <= failover.MaxSwitches
+			})
+			r.cellsWaited = true
+			r.start(members...)
 			r.resumes()
 		},
 	},

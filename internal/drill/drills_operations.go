@@ -89,9 +89,26 @@ var operationDrills = []Drill{
 			for _, n := range r.nodes {
 				r.stop(n.Name)
 				r.start(n.Name)
-				r.whole()
-				r.protected()
+				r.resumes()
+				r.awaitStatus(patience, "the next restart to be safe", (*admin.Status).SafeToRestart)
 			}
+			r.whole()
+			r.protected()
+		},
+	},
+	{
+		Name: "failback", Set: CI, Summary: "while cells move back no request fails, and `status --check` passes at every look",
+		script: func(r *run) {
+			r.cut("c")
+			r.resumes()
+			r.heal()
+			r.whole()
+			r.unnoticed(func() {
+				r.awaitStatus(patience, "the cells to settle", func(s *admin.Status) error {
+					r.must(s.Check())
+					return eachCell(func(c admin.Cell) bool { return c.Settled })(s)
+				})
+			})
 		},
 	},
 	{

@@ -18,7 +18,9 @@ type CellStatus struct {
 	// Settled says that the cell is serving where it belongs, and that its spare,
 	// if up, has a copy.
 	Settled bool
-	Copies  []CopyStatus
+	// Moving says that the cell is in a planned move that is keeping to time.
+	Moving bool
+	Copies []CopyStatus
 	// Home is the home's report in this epoch. Without one, lags are unknown.
 	Home *msg.HomeReport
 	// Wait says why the cell is not Settled.
@@ -83,10 +85,31 @@ func (b *Brain) Cell(now time.Duration, wall time.Time, state *State, id cell.ID
 			status.Copies = append(status.Copies, CopyStatus{s.ID, c.Report, now - c.at})
 		}
 	}
+	if h := status.Home; r.State != cell.Serving || h == nil || !h.Spare.Current {
+		status.Moving = d.moving(id)
+	}
 	if !status.Settled || b.behind(r) {
 		status.Wait = new(d.explain(r))
 	}
 	return status
+}
+
+// moveTime is how long a planned move may take, until its home reports the spare
+// current again, before it counts as trouble. It usually takes about a second.
+const moveTime = 3 * time.Second
+
+// moving reports whether a cell was last isolated by choice, and only just now.
+// A move that meets a fault is isolated again, for that cause.
+func (d *round) moving(id cell.ID) bool {
+	for i := len(d.state.events) - 1; i >= 0; i-- {
+		switch e := &d.state.events[i]; {
+		case d.wall.Sub(e.Time).Abs() > moveTime:
+			return false
+		case e.Cell == id && e.State == cell.Isolated:
+			return e.Cause.Routine() || e.Cause == CauseOperator || e.Cause == CauseLeaving
+		}
+	}
+	return false
 }
 
 func (d *round) settled(r cell.Record) bool {

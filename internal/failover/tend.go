@@ -15,8 +15,9 @@ const (
 	spareGrace = time.Minute
 	// maxBuilds bounds the spares that one store is catching up or feeding.
 	maxBuilds = 4
-	// maxSwitches bounds the cells between pairs when a planned move starts.
-	maxSwitches = 4
+	// MaxSwitches bounds the cells between pairs when a planned move starts, and so
+	// those that stay closed if the controller is lost in the middle of a failback.
+	MaxSwitches = 4
 	// A planned move holds one cell's requests for a few hundred milliseconds.
 	// At one each failbackEvery that is about 0.5% of all requests, which stays
 	// out of the 99th percentile. An operator who is waiting gets a faster pace.
@@ -84,7 +85,7 @@ func (d *round) tend() {
 	for _, c := range chores {
 		if c.spare != nil {
 			d.maybeBuild(c, builds)
-		} else if c.why.cause == CauseLeaving || switching < maxSwitches && d.clock >= d.nextMove {
+		} else if c.why.cause == CauseLeaving || switching < MaxSwitches && d.clock >= d.nextMove {
 			d.startMove(c)
 			switching++
 		}

@@ -194,6 +194,10 @@ func TestCommands(t *testing.T) {
 	if !slices.ContainsFunc(s.status().Cells, func(c admin.Cell) bool { return !c.Settled }) {
 		t.Error("up waited until every cell was back")
 	}
+	s.run("cell move 7 --home b --no-wait --dir DIR")
+	if holds := s.status().Holds; len(holds) > 0 {
+		t.Errorf("up left holds: %+v", holds)
+	}
 
 	t.Log("the data and the addresses outlast down, and a move of the folder")
 	s.run("lab pause e --dir DIR")

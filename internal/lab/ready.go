@@ -2,7 +2,6 @@ package lab
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -16,8 +15,8 @@ import (
 const (
 	// statusInterval is how often a wait for the cells asks the controller.
 	statusInterval = 100 * time.Millisecond
-	// movesPause is long enough for the moves under way to end.
-	movesPause = 5 * time.Second
+	// shortQueue is about five seconds' worth of cells on their way back.
+	shortQueue = 20
 )
 
 // Admin returns a client for the controller's admin API. Close it after use.
@@ -39,7 +38,8 @@ func (l *Lab) Status(ctx context.Context) (*admin.Status, error) {
 	return client.Status(ctx)
 }
 
-// WaitServing returns when the controller's leader says that every cell serves.
+// WaitServing returns when the controller's leader says that every cell serves,
+// but for those in the middle of a long run of planned moves.
 func (l *Lab) WaitServing(ctx context.Context) error { return l.waitServing(ctx, nil) }
 
 // waitServing gives up at once if one of the needed processes exits.
@@ -57,29 +57,25 @@ func (l *Lab) waitServing(ctx context.Context, needed group) error {
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(status.Cells, func(c admin.Cell) bool { return c.Wait == failover.WaitTurn }) && holdMoves(ctx, client) {
-			return errors.New("cells are moving back")
-		}
 		return explainWait(status)
 	})
 }
 
-// holdMoves pauses the moves that bring cells back after a fault, and reports
-// whether it could. They overlap, so without a pause there is no moment in
-// which every cell serves until the last has ended.
-func holdMoves(ctx context.Context, client *admin.Client) bool {
-	hold := failover.Request{Op: failover.OpHold, By: "lab up", Reason: "waiting for every cell to serve", For: movesPause}
-	_, err := client.Change(ctx, admin.Change{Request: hold})
-	return err == nil
-}
-
 // explainWait says why a cluster does not serve yet, or returns nil if it does.
+// Moves back after a fault overlap, so there is no moment in which every record
+// says serving until the last has ended. Only a short queue of them is waited for.
 func explainWait(status *admin.Status) error {
-	if !status.FromLeader() || len(status.Cells) == 0 {
-		return fmt.Errorf("%s knows of no leader with the cells' records", status.Member)
+	if err := status.Check(); err != nil {
+		return err
+	}
+	queued := 0
+	for _, c := range status.Cells {
+		if c.Wait == failover.WaitTurn {
+			queued++
+		}
 	}
 	for _, c := range status.Cells {
-		if c.State != cell.Serving {
+		if c.State != cell.Serving && (!c.Moving || queued <= shortQueue) {
 			return fmt.Errorf("%d of %d cells serve; cell %d is %s: %s",
 				status.Count(cell.Serving), cell.Count, c.Cell, c.State, c.Reason)
 		}

@@ -7,12 +7,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"sync"
 	"testing"
-	"time"
 
-	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/lab"
 )
 
@@ -74,7 +71,7 @@ func Dir(t testing.TB) string {
 }
 
 // Up starts a lab that lasts as long as the test. By default it has one store
-// and one gateway in each site, on any machine. Every cell is in its place.
+// and one gateway in each site, on any machine.
 func Up(t testing.TB, options lab.Options) *lab.Lab {
 	t.Helper()
 	options.Binary, options.Tethered = Binary(t), true
@@ -83,20 +80,5 @@ func Up(t testing.TB, options lab.Options) *lab.Lab {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// On a slow machine cells may open out of place, and then up leaves a hold.
-	client, err := l.Admin()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer client.Close()
-	for {
-		status, err := client.Status(t.Context())
-		if err != nil {
-			t.Fatal(err)
-		}
-		if status.Serving() && len(status.Holds) == 0 && !slices.ContainsFunc(status.Cells, func(c admin.Cell) bool { return !c.Settled }) {
-			return l
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
+	return l
 }

@@ -1,0 +1,48 @@
+package admin
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/failover"
+)
+
+func soundStatus() *Status {
+	s := &Status{Leader: "m", Member: "m", Sites: []Site{{Name: "a", MemberAlive: true}}}
+	c := Cell{State: cell.Serving, HomeStore: "h", StandbyStore: "b", SpareStore: "s", Protected: true}
+	for _, name := range []string{"h", "b", "s"} {
+		s.Stores = append(s.Stores, Store{Name: name, Alive: true})
+		c.Copies = append(c.Copies, Copy{Store: name, Last: cell.Mark{Epoch: 2, Position: 1}, Complete: true, Verified: name != "s"})
+	}
+	s.Cells = []Cell{c}
+	return s
+}
+
+func TestWhatEachCheckLetsPass(t *testing.T) {
+	move := func(c *Cell) { c.State, c.Moving, c.Protected = cell.CatchingUp, true, false }
+	for name, tc := range map[string]struct {
+		change func(*Status, *Cell)
+		served bool
+		unsafe string
+	}{
+		"planned move":           {func(_ *Status, c *Cell) { move(c) }, true, "<nil>"},
+		"move with empty spare":  {func(_ *Status, c *Cell) { move(c); c.Copies[2].Last = cell.Mark{} }, true, "third copy"},
+		"spare behind":           {func(_ *Status, c *Cell) { c.Protected = false }, true, "third copy"},
+		"standby with only tail": {func(_ *Status, c *Cell) { c.State, c.Copies[1].Complete = cell.Open, false }, true, "third copy"},
+		"store down":             {func(s *Status, _ *Cell) { s.Stores[2] = Store{Name: "x", Health: failover.HealthDead} }, true, "x is dead"},
+		"store retired":          {func(s *Status, _ *Cell) { s.Stores[2] = Store{Mode: failover.ModeRetired} }, true, "<nil>"},
+		"store leaving":          {func(s *Status, _ *Cell) { s.Stores[0].Leaving = true }, true, "shutting down"},
+		"member booting":         {func(s *Status, _ *Cell) { s.Sites[0].MemberAlive = false }, true, "still starting"},
+		"failover":               {func(_ *Status, c *Cell) { c.Closed = true }, false, "take no writes"},
+		"no leader":              {func(s *Status, _ *Cell) { s.Leader = "" }, false, "no leader"},
+		"records lost":           {func(s *Status, _ *Cell) { s.Lost = 1 }, false, "lost the records"},
+	} {
+		s := soundStatus()
+		tc.change(s, &s.Cells[0])
+		if served, restart := s.Check(), s.SafeToRestart(); (served == nil) != tc.served || !strings.Contains(fmt.Sprint(restart), tc.unsafe) {
+			t.Errorf("%s: Check says %v, and SafeToRestart %v", name, served, restart)
+		}
+	}
+}
