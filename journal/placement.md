@@ -56,7 +56,7 @@ run of some 90 faults it gathered 226. The trace `pile_up` cuts four sites seven
 
 | Homes 30 s after the last flap | a | b | c | d | e |
 |---|---|---|---|---|---|
-| Before, and for the next two minutes | 26 | 0 | 115 | 0 | 115 |
+| Before, and unchanged 30 s later | 26 | 0 | 115 | 0 | 115 |
 | Now, reached 11 s after the last flap | 67 | 51 | 69 | 0 | 69 |
 
 - Choosing the next home by load during a failover was rejected: any home but the witness must first copy its log, which is a round
