@@ -152,11 +152,15 @@ func seedCopies(ctx context.Context, copies []seedCopy, history History, progres
 		mu   sync.Mutex
 		done int64
 	)
+	seeder, err := wallet.NewSeeder(history)
+	if err != nil {
+		return err
+	}
 	writers, ctx := errgroup.WithContext(ctx)
 	writers.SetLimit(runtime.GOMAXPROCS(0))
 	for _, c := range copies {
 		writers.Go(func() error {
-			if err := c.write(ctx, history); err != nil || progress == nil {
+			if err := c.write(ctx, seeder); err != nil || progress == nil {
 				return err
 			}
 			mu.Lock()
@@ -169,12 +173,12 @@ func seedCopies(ctx context.Context, copies []seedCopy, history History, progres
 	return writers.Wait()
 }
 
-func (c seedCopy) write(ctx context.Context, history History) error {
+func (c seedCopy) write(ctx context.Context, seeder *wallet.Seeder) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	return storage.Seed(c.dir, c.cell, func(put func(key, value []byte) error) error {
-		return wallet.Seed(c.cell, history, func(key, value []byte) error {
+		return seeder.Seed(c.cell, func(key, value []byte) error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}

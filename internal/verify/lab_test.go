@@ -39,7 +39,7 @@ func plant(t *testing.T, dir string, id cell.ID) {
 	}
 	err := storage.Seed(dir, id, func(put func(key, value []byte) error) error {
 		first := true
-		return wallet.Seed(id, history, func(key, value []byte) error {
+		return must(wallet.NewSeeder(history)).Seed(id, func(key, value []byte) error {
 			if first {
 				first, value = false, append([]byte{value[0] ^ 2}, value[1:]...)
 			}

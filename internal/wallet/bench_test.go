@@ -107,7 +107,7 @@ func BenchmarkOpen(b *testing.B) {
 func BenchmarkSeedFullSizeCell(b *testing.B) {
 	var tx meter
 	for b.Loop() {
-		must(b, Seed(0, SeedSpec{Users: 40_000_000, Entries: 400_000_000}, func(key, value []byte) error {
+		must(b, seed(0, SeedSpec{Users: 40_000_000, Entries: 400_000_000}, func(key, value []byte) error {
 			tx.Put(key, value)
 			return nil
 		}))

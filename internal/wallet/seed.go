@@ -58,42 +58,48 @@ func (s SeedSpec) Version(i int) uint64 {
 // Balance returns the balance of user i at the end of the history.
 func (s SeedSpec) Balance(i int) int64 { return s.user(i).balance(s.Version(i)) }
 
-// Seed gives put the records of one cell's share of a history, in key order.
-// The arguments of put are valid only during the call. Seed keeps 8 bytes for
-// each of the cell's users, and nothing for an entry.
-func Seed(id cell.ID, spec SeedSpec, put func(key, value []byte) error) error {
+// Seeder writes a history. It is safe for concurrent use, and keeps 4 bytes for
+// each user and nothing for an entry.
+type Seeder struct {
+	spec SeedSpec
+	// users lists each cell's in the order of their ids: 1, 10, 11, 2.
+	users [cell.Count][]uint32
+}
+
+// NewSeeder sorts a history's users into their cells.
+func NewSeeder(spec SeedSpec) (*Seeder, error) {
 	if spec.Users < 0 || spec.Entries < 0 || max(spec.Users, spec.Entries) > seedMaxEntries {
-		return fmt.Errorf("cannot seed %d users with %d entries: each must be from 0 to %d", spec.Users, spec.Entries, seedMaxEntries)
+		return nil, fmt.Errorf("cannot seed %d users with %d entries: each must be from 0 to %d", spec.Users, spec.Entries, seedMaxEntries)
 	}
-	s := seeder{sink: put}
-	users := seededUsers(id, spec.Users)
-	for _, write := range []func(seedUser){s.account, s.outcomes, s.ledger} {
-		for _, i := range users {
-			if write(spec.user(i)); s.err != nil {
-				return s.err
+	s := &Seeder{spec: spec}
+	s.list(append(make([]byte, 0, 32), seedPrefix...), 0)
+	return s, nil
+}
+
+// list adds the ten users from first, whose ids are name and a digit, and all whose ids begin with theirs.
+func (s *Seeder) list(name []byte, first int) {
+	name = append(name, 0)
+	for i := first; i < min(first+10, s.spec.Users); i++ {
+		name[len(name)-1] = byte('0' + i%10)
+		id := cell.Of(string(name))
+		if s.users[id] = append(s.users[id], uint32(i)); i > 0 && i*10 < s.spec.Users {
+			s.list(name, i*10)
+		}
+	}
+}
+
+// Seed gives put the records of one cell, in key order. The arguments of put are
+// valid only during the call.
+func (s *Seeder) Seed(id cell.ID, put func(key, value []byte) error) error {
+	w := seedWriter{sink: put}
+	for _, write := range []func(seedUser){w.account, w.outcomes, w.ledger} {
+		for _, i := range s.users[id] {
+			if write(s.spec.user(int(i))); w.err != nil {
+				return w.err
 			}
 		}
 	}
 	return nil
-}
-
-// seededUsers lists a cell's users in the order of their ids: 1, 10, 11, 2.
-func seededUsers(id cell.ID, users int) (list []int) {
-	var walk func(name []byte, first, end int)
-	walk = func(name []byte, first, end int) {
-		name = append(name, 0)
-		for i := first; i < min(end, users); i++ {
-			name[len(name)-1] = byte('0' + i%10)
-			if cell.Of(string(name)) == id {
-				list = append(list, i)
-			}
-			if i > 0 && i*10 < users {
-				walk(name, i*10, i*10+10)
-			}
-		}
-	}
-	walk(append(make([]byte, 0, 32), seedPrefix...), 0, 10)
-	return list
 }
 
 // seedUser works out any entry from its version alone, so that a history can be
@@ -140,33 +146,33 @@ func (u seedUser) key(version uint64) string {
 	return string(text[:])
 }
 
-// seeder writes records to sink, and keeps the first failure in err.
-type seeder struct {
+// seedWriter writes records to sink, and keeps the first failure in err.
+type seedWriter struct {
 	sink  func(key, value []byte) error
 	err   error
 	key   []byte
 	coder codec.Coder
 }
 
-func (s *seeder) put(key []byte, code func(*codec.Coder)) {
+func (s *seedWriter) put(key []byte, code func(*codec.Coder)) {
 	s.key, s.coder = key, codec.Writer(s.coder.Buffer()[:0])
 	code(&s.coder)
 	s.err = s.sink(key, s.coder.Buffer())
 }
 
-func (s *seeder) account(u seedUser) {
+func (s *seedWriter) account(u seedUser) {
 	a := account{u.balance(u.version), u.version, u.unixMicro(u.version)}
 	s.put(accountKey(s.key, u.id), a.code)
 }
 
-func (s *seeder) outcomes(u seedUser) {
+func (s *seedWriter) outcomes(u seedUser) {
 	for v := uint64(1); v <= u.version && s.err == nil; v++ {
 		o := outcome{version: v}
 		s.put(outcomeKey(s.key, u.id, u.key(v)), o.code)
 	}
 }
 
-func (s *seeder) ledger(u seedUser) {
+func (s *seedWriter) ledger(u seedUser) {
 	for v := u.version; v > 0 && s.err == nil; v-- {
 		l := line{Entry: Entry{Kind: KindDeposit, Balance: u.balance(v), Key: u.key(v), UnixMicro: u.unixMicro(v)}}
 		if l.Amount = l.Balance - u.balance(v-1); l.Amount < 0 {

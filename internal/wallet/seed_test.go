@@ -10,10 +10,18 @@ import (
 	"github.com/ferrowise/cellgate/internal/cell"
 )
 
+func seed(id cell.ID, spec SeedSpec, put func(key, value []byte) error) error {
+	s, err := NewSeeder(spec)
+	if err != nil {
+		return err
+	}
+	return s.Seed(id, put)
+}
+
 func seededHome(tb testing.TB, id cell.ID, spec SeedSpec) *home {
 	h := newHome(tb, id)
 	var last []byte
-	must(tb, Seed(id, spec, func(key, value []byte) error {
+	must(tb, seed(id, spec, func(key, value []byte) error {
 		if bytes.Compare(last, key) >= 0 {
 			tb.Fatalf("key %q follows %q", key, last)
 		}
@@ -64,7 +72,7 @@ func TestFullSizeSeedIsUneven(t *testing.T) {
 // Copies that were seeded by different builds must hold the same bytes.
 func TestSeedAndLayoutDoNotChange(t *testing.T) {
 	sum := xxhash.New()
-	must(t, Seed(cell.Of(SeedAccount(0)), SeedSpec{5000, 50_000, 1}, func(key, value []byte) error {
+	must(t, seed(cell.Of(SeedAccount(0)), SeedSpec{5000, 50_000, 1}, func(key, value []byte) error {
 		_, err := sum.Write(append(bytes.Clone(key), value...))
 		return err
 	}))
@@ -73,7 +81,7 @@ func TestSeedAndLayoutDoNotChange(t *testing.T) {
 
 func TestSeedStopsAtTheFirstError(t *testing.T) {
 	puts := 0
-	err := Seed(0, SeedSpec{Users: 5000}, func(_, _ []byte) error { puts++; return errDisk })
+	err := seed(0, SeedSpec{Users: 5000}, func(_, _ []byte) error { puts++; return errDisk })
 	equal(t, errors.Is(err, errDisk), true)
 	equal(t, puts, 1)
 }
