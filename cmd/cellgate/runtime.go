@@ -14,6 +14,9 @@ const roomyGCPercent = 200
 
 // tuneRuntime suits Go's runtime to a node's role, for the life of the process.
 func tuneRuntime(role cell.Role) {
+	if role == cell.RoleStore {
+		return // Its loop wakes other threads only when it needs them.
+	}
 	least := 2 // One may be waiting for the disk.
 	if role == cell.RoleGateway {
 		least = 1

@@ -129,6 +129,10 @@ func (e *Engine) Copy(id cell.ID) (*Copy, replica.Saved) {
 // snapshots.
 func (e *Engine) States() *state.Folder { return e.states }
 
+// Submit starts to make the copies' writes durable. Until then they gather, to
+// share one sync.
+func (e *Engine) Submit() { e.log.Submit() }
+
 // Stall is the age of the oldest write that is not yet durable.
 func (e *Engine) Stall() time.Duration { return e.log.Stall() }
 

@@ -32,6 +32,7 @@ func (e *Engine) keep(ctx context.Context) {
 			}
 			return
 		}
+		e.log.Submit() // What it has moved or carried over.
 	}
 }
 

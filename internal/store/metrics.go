@@ -40,7 +40,7 @@ func (s *store) registerMetrics() {
 	gauge("stall_seconds", "How long the oldest sync or step of work has waited.", func() float64 { return s.vitals().Stall.Seconds() })
 	gauge("pace_seconds", "The time that each gateway must leave between requests; 0 unless overloaded.", func() float64 { return s.shedder.store.gap().Seconds() })
 	gauge("paced_cells", "Hot cells whose requests gateways must pace.", func() float64 { return float64(s.shedder.pacedCells()) })
-	gauge("read_wait_seconds", "How long messages last waited to be read, while there were requests.", func() float64 { return s.canary.wait(clock.Now()).Seconds() })
+	gauge("read_wait_seconds", "How long messages last waited to be read, while there were requests.", func() float64 { return s.readWait(clock.Now()).Seconds() })
 	gauge("disk_full", "1 while the disk has too little room for more copies.", func() float64 {
 		if s.engine.Full() {
 			return 1

@@ -40,6 +40,7 @@ type store struct {
 	backfill  *backfill.Service
 	auditor   *audit.Auditor
 	net       *wire.Net
+	pump      *wire.Pump
 	workers   []*worker
 	shedder   *shedder
 	canary    *canary
@@ -49,6 +50,10 @@ type store struct {
 	// synced is the disk's latest durable replica.Ticket.
 	synced  atomic.Uint64
 	leaving atomic.Bool
+	// working counts the workers that are running apart from the loop.
+	working atomic.Int32
+	// roundTime is how long the loop's last round took.
+	roundTime atomic.Int64
 }
 
 // Run runs a store until ctx ends, when it first hands its cells over.
@@ -56,6 +61,12 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	s := &store{node: n, self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, net: wire.New(n)}
+	poller, err := newPoller()
+	if err != nil {
+		return err
+	}
+	defer poller.Close()
+	s.pump = s.net.Pump(poller)
 	// Most cores are left to the connections and to compaction: fewer workers take larger batches.
 	for range min((threads.Most+2)/3, maxWorkers) {
 		s.workers = append(s.workers, newWorker(s))
@@ -90,6 +101,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		wg.Go(func() { w.run(running) })
 	}
 	wg.Go(func() { s.tick(running) })
+	wg.Go(func() { s.loop(running) })
 	<-ctx.Done()
 	s.handOver()
 	stop()
@@ -125,7 +137,7 @@ func (s *store) tick(ctx context.Context) {
 			return
 		case <-ticker.C:
 			s.spokesman.tick()
-			if now := clock.Now(); s.shedder.tick(now, s.canary.wait(now)) {
+			if now := clock.Now(); s.shedder.tick(now, s.readWait(now)) {
 				s.canary.send()
 			}
 			s.pokeAll()

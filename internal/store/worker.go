@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"math/rand/v2"
 	"sync/atomic"
@@ -15,30 +14,39 @@ import (
 	"github.com/ferrowise/cellgate/internal/storage/state"
 )
 
-// worker is one goroutine that drives a share of the store's copies, and is
-// their replica.Host.
+// usualTurns is about how many turns a worker's usual time is taken from.
+const usualTurns = 8
+
+// worker drives a share of the store's copies, a turn at a time, and is their
+// replica.Host.
 type worker struct {
 	*store
 	inbox inbox
 	// chores come from the disk and from backfill, and run on the worker.
 	chores chan func(now time.Duration)
-	wake   chan struct{}
+	// due says that the worker needs a turn. apart says that its own goroutine,
+	// which start sets going, takes the turns, and not the store's loop.
+	due, apart atomic.Bool
+	start      chan struct{}
 	// busySince is when the present batch was taken, or zero when idle.
 	busySince atomic.Int64
 
-	// Used only by run.
+	// These belong to the goroutine that takes the turns.
 	group *replica.Group
+	batch []arrival
+	// requests is the most to take in a turn, and usual is how long turns have lately been.
+	requests int
+	usual    time.Duration
+	heard    uint64
 }
 
 func newWorker(s *store) *worker {
-	return &worker{store: s, chores: make(chan func(time.Duration), 2*cell.Count), wake: make(chan struct{}, 1)}
+	return &worker{store: s, chores: make(chan func(time.Duration), 2*cell.Count), start: make(chan struct{}, 1), requests: batchRequests}
 }
 
 func (w *worker) poke() {
-	select {
-	case w.wake <- struct{}{}:
-	default:
-	}
+	w.due.Store(true)
+	w.pump.Wake()
 }
 
 // do queues a chore. Those who send them repeat them, so one may be dropped.
@@ -50,39 +58,36 @@ func (w *worker) do(chore func(now time.Duration)) {
 	}
 }
 
-// run is the loop that package replica asks of a driver.
-func (w *worker) run(ctx context.Context) {
-	var batch []arrival
-	var synced uint64
-	for requests := batchRequests; ctx.Err() == nil; {
-		var more bool
-		batch, more = w.inbox.take(batch[:0], requests)
-		now := clock.Now()
-		w.busySince.Store(int64(now))
+// turn is one pass of the loop that package replica asks of a driver. It reports
+// whether more work is waiting.
+func (w *worker) turn() (more bool) {
+	w.due.Store(false)
+	w.batch, more = w.inbox.take(w.batch[:0], w.requests)
+	now := clock.Now()
+	w.busySince.Store(int64(now))
+	defer w.busySince.Store(0)
 
-		if ticket := w.synced.Load(); ticket != synced {
-			synced = ticket
-			w.group.Synced(now, replica.Ticket(ticket))
-		}
-		for len(w.chores) > 0 {
-			(<-w.chores)(now)
-		}
-		for _, a := range batch {
-			w.step(now, a)
-		}
-		clear(batch)
-		w.group.Tick(now)
-		more = w.group.Flush(now) || more
-		w.spokesman.sendNews()
-
-		w.busySince.Store(0)
-		if len(batch) >= requests {
-			requests = resize(requests, clock.Now()-now)
-		}
-		if !more {
-			<-w.wake // at the next tick, if not before
-		}
+	if ticket := w.synced.Load(); ticket != w.heard {
+		w.heard = ticket
+		w.group.Synced(now, replica.Ticket(ticket))
 	}
+	if len(w.chores) > 0 { // Only one, since it may wait for the disk.
+		(<-w.chores)(now)
+	}
+	for _, a := range w.batch {
+		w.step(now, a)
+	}
+	clear(w.batch)
+	w.group.Tick(now)
+	more = w.group.Flush(now) || more || len(w.chores) > 0
+	w.spokesman.sendNews()
+
+	took := clock.Now() - now
+	w.usual += (took - w.usual) / usualTurns
+	if len(w.batch) >= w.requests {
+		w.requests = resize(w.requests, took)
+	}
+	return more
 }
 
 func (w *worker) step(now time.Duration, a arrival) {

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"sync"
 	"time"
 
@@ -24,9 +25,13 @@ const (
 // within tuning.coalesce of the last write leaves its frame in the queue, and a
 // timer writes all that have gathered. Only if the kernel's buffer is full does
 // a goroutine stay to wait.
+//
+// If the node has a Pump, that does the reading and takes the timer's place.
 type conn struct {
 	net    *Net
 	socket *socket
+	// polled is set if the Pump has adopted the connection.
+	polled *polled
 	tls    *tls.Conn
 	peer   cell.NodeID
 	lane   msg.Lane
@@ -77,6 +82,10 @@ func (c *conn) scheduleLocked(inline bool) bool {
 	}
 	c.busy = true
 	c.net.wg.Add(1) // The reader holds a count until failure is set, so Close has not returned.
+	if c.polled != nil {
+		c.net.pump.schedule(c)
+		return false
+	}
 	beat := c.beat()
 	wait := beat - time.Since(c.lastWrite)
 	if c.lane == msg.LaneBeat || c.queue.size() >= fullBytes {
@@ -100,7 +109,7 @@ func (c *conn) scheduleLocked(inline bool) bool {
 }
 
 // beat is how often the connection is written while it is busy. Links between
-// stores are few, and a write waits on one twice, so they go twice as often.
+// members and stores are few, and a failover waits on them, so they go twice as often.
 func (c *conn) beat() time.Duration {
 	if c.net.isGateway() || c.link == nil {
 		return c.net.tuning.coalesce
@@ -182,8 +191,18 @@ func (c *conn) run(ctx context.Context) {
 	defer up.Dec()
 	stop := context.AfterFunc(ctx, func() { _ = c.socket.Close() })
 	defer stop()
-	cause := c.close(newReceiver(c).run())
+	cause := c.read()
 	if ctx.Err() == nil {
 		c.net.stats.lost(c, cause)
 	}
+}
+
+// read returns once the connection is closed, with the cause.
+func (c *conn) read() error {
+	if c.polled == nil {
+		return c.close(newReceiver(c).run())
+	}
+	c.net.pump.serve(c)
+	defer c.net.pump.Flush() // A flush that is owed holds a count in Net.wg, and the loop may have ended.
+	return c.close(net.ErrClosed)
 }

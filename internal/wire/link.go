@@ -136,6 +136,7 @@ func (l *link) attach(c *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c.link = l
+	l.net.pump.adopt(c)
 	at := len(l.conns)
 	if at == 0 {
 		c.mu.Lock()

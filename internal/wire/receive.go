@@ -10,20 +10,22 @@ import (
 // receiver is the reading side of a connection, and the one place where what a
 // peer sends is checked against its role.
 type receiver struct {
-	conn *conn
+	conn   *conn
+	frames frameReader
 	// batch holds messages of one sender, not yet handled.
 	batch []msg.Message
 	from  msg.Addr
 }
 
-func newReceiver(c *conn) *receiver { return &receiver{conn: c} }
+func newReceiver(c *conn) *receiver {
+	return &receiver{conn: c, frames: frameReader{source: c.tls, maxBody: maxMessageBytes(c.peer.Role())}}
+}
 
-// run hands messages to the handler until the connection fails.
+// run hands messages to the handler until a read fails.
 func (r *receiver) run() error {
 	c := r.conn
-	reader := frameReader{source: c.tls, maxBody: maxMessageBytes(c.peer.Role())}
 	for {
-		frames, err := reader.read()
+		frames, err := r.frames.read()
 		if err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/config/configtest"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/poll"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -89,13 +90,39 @@ func (c *cluster) startWith(name string, handle func(*endpoint, msg.Addr, []msg.
 	if c.tune != nil {
 		c.tune(&e.tuning)
 	}
+	stopPump := func() {}
+	if self.Role == cell.RoleStore {
+		stopPump = e.runPump()
+	}
 	must(c.t, e.Serve(func(from msg.Addr, batch []msg.Message) { handle(e, from, batch) }))
 	e.halt = sync.OnceFunc(func() {
 		must(c.t, e.Close())
+		stopPump()
 		must(c.t, n.Close())
 	})
 	c.t.Cleanup(e.halt)
 	return e
+}
+
+// runPump gives a node a loop like a store's. It ends with the Net, so that a
+// handler may wait for that.
+func (e *endpoint) runPump() (stop func()) {
+	poller, err := poll.NewParking()
+	must(e.t, err)
+	pump := e.Pump(poller)
+	running := func() bool { return e.ctx.Err() == nil }
+	var loop sync.WaitGroup
+	loop.Go(func() {
+		for running() {
+			pump.Read(running)
+			pump.Flush()
+		}
+	})
+	return func() {
+		pump.Wake()
+		loop.Wait()
+		poller.Close()
+	}
 }
 
 func (e *endpoint) next() delivery {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"syscall"
 
 	"github.com/ferrowise/cellgate/internal/rawio"
 )
@@ -20,7 +19,8 @@ const maxHandshakeBytes = 64 << 10
 // waiting if it can, and in one system call however many there are.
 type socket struct {
 	net.Conn
-	raw syscall.RawConn
+	// use calls f on the descriptor, unless it is closed.
+	use func(f func(fd uintptr) bool)
 	// established is set once, before the connection is shared.
 	established   bool
 	handshakeRead int
@@ -42,7 +42,7 @@ func newSocket(c net.Conn) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{Conn: wrapped, raw: raw}
+	s := &socket{Conn: wrapped, use: func(f func(uintptr) bool) { _ = raw.Write(f) }}
 	s.attempt.run = func(fd uintptr) bool {
 		s.attempt.written, _ = rawio.Write(int(fd), s.attempt.bytes)
 		return true
@@ -88,7 +88,7 @@ func (s *socket) takeRecords() *buffer {
 // any error for the write of that rest to find. Calls must not overlap.
 func (s *socket) tryWrite(p []byte) (rest []byte) {
 	s.attempt.bytes, s.attempt.written = p, 0
-	_ = s.raw.Write(s.attempt.run)
+	s.use(s.attempt.run)
 	s.attempt.bytes = nil
 	return p[s.attempt.written:]
 }

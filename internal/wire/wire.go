@@ -9,8 +9,8 @@
 // that a failover needs. Gateways only dial. The node that accepts one gives it
 // a guest id, which lasts as long as the connection.
 //
-// Locks are taken in the order Net.guestsMu, link.mu, conn.mu, socket.mu. None is
-// held across I/O or a call of the handler.
+// Locks are taken in the order Net.guestsMu, link.mu, conn.mu, Pump.mu, and then
+// socket.mu or polled.mu. None is held across I/O that waits, or a call of the handler.
 package wire
 
 import (
@@ -40,6 +40,9 @@ type Net struct {
 	stats  *stats
 	// born is the origin of the beat on which busy connections write.
 	born time.Time
+
+	// pump is nil unless the node has a loop of its own.
+	pump *Pump
 
 	peers atomic.Pointer[directory]
 
@@ -93,6 +96,9 @@ func (w *Net) Serve(handle Handler) error {
 func (w *Net) Close() error {
 	for _, c := range w.connections(nil) {
 		c.flushEarly()
+	}
+	if w.pump != nil {
+		w.pump.Flush()
 	}
 	w.stop()
 	w.wg.Wait()
@@ -158,6 +164,7 @@ func (w *Net) addGuest(c *conn) {
 	for {
 		if w.lastGuest = max(w.lastGuest+1, cell.FirstGuest); w.guests[w.lastGuest] == nil {
 			c.peer, w.guests[w.lastGuest] = w.lastGuest, c
+			w.pump.adopt(c)
 			return
 		}
 	}

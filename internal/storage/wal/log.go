@@ -83,23 +83,25 @@ type Log struct {
 		// progress is signalled when synced or stopped changes.
 		progress sync.Cond
 		// segments have consecutive numbers, and the last takes appends.
-		segments       []*segment
-		queue          []*batch
-		queuedBytes    int
-		free           []byte
-		issued, synced uint64
-		stopped        bool
-		syncs, written uint64
+		segments    []*segment
+		queue       []*batch
+		queuedBytes int
+		free        [][]byte
+		// The writer takes batches until synced reaches submitted.
+		issued, submitted, synced uint64
+		stopped                   bool
+		syncs, written            uint64
 	}
 }
 
 // Append queues a record and returns its address and its ticket. It waits only
-// if the disk is maxQueuedBytes behind.
+// if the disk is maxQueuedBytes behind. Submit or Sync starts the writing.
 func (l *Log) Append(record []byte) (Addr, uint64) {
 	invariant.Check(len(record) <= maxPayloadBytes, "a log record fits in a frame")
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for l.mu.queuedBytes > maxQueuedBytes && !l.mu.stopped {
+		l.submitLocked()
 		l.mu.progress.Wait()
 	}
 	if l.mu.stopped {
@@ -137,15 +139,31 @@ func (l *Log) openBatchLocked(s *segment) *batch {
 	if n := len(l.mu.queue); n > 0 && !l.mu.queue[n-1].taken && l.mu.queue[n-1].segment == s {
 		return l.mu.queue[n-1]
 	}
-	b := &batch{segment: s, offset: s.size, buf: l.mu.free[:0], since: time.Now()}
-	l.mu.free = nil
+	b := &batch{segment: s, offset: s.size, since: time.Now()}
+	if n := len(l.mu.free); n > 0 {
+		b.buf, l.mu.free = l.mu.free[n-1][:0], l.mu.free[:n-1]
+	}
 	if s.size == 0 {
 		b.buf = s.salt.appendHeader(b.buf)
 	}
 	b.buf = s.salt.appendFrame(b.buf, kindBatch, s.salt[:])
 	l.mu.queue = append(l.mu.queue, b)
-	l.wakeWriter()
 	return b
+}
+
+// Submit has every record appended so far made durable, and does not wait. A sync
+// costs about 100 µs of CPU, so the caller chooses how many records share one.
+func (l *Log) Submit() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.submitLocked()
+}
+
+func (l *Log) submitLocked() {
+	if l.mu.submitted < l.mu.issued {
+		l.mu.submitted = l.mu.issued
+		l.wakeWriter()
+	}
 }
 
 func (l *Log) wakeWriter() {
@@ -159,6 +177,7 @@ func (l *Log) wakeWriter() {
 func (l *Log) Sync() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.submitLocked()
 	for ticket := l.mu.issued; l.mu.synced < ticket; l.mu.progress.Wait() {
 		if l.mu.stopped {
 			return ErrStopped

@@ -141,6 +141,7 @@ func TestStalledDiskShowsAndThenSyncsAllAtOnce(t *testing.T) {
 	l, err := Open(cfg, nil)
 	must(t, err)
 	l.Append([]byte("first"))
+	l.Submit()
 	<-entered
 	for range 1000 {
 		l.Append([]byte("queued"))
@@ -172,8 +173,10 @@ func TestPrepareLeavesASegmentInTheMakingAlone(t *testing.T) {
 	want := []string{strings.Repeat("a", 150), strings.Repeat("b", 150)}
 	holdAt.Store(new("1.log"))
 	l.Append([]byte(want[0]))
+	l.Submit()
 	<-entered
 	l.Append([]byte(want[1]))
+	l.Submit()
 	must(t, l.Prepare())
 	holdAt.Store(new("2.log"))
 	release <- struct{}{}

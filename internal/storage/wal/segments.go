@@ -15,6 +15,9 @@ const (
 	// fillBytes is how much of a new spare is synced at a time, so that the
 	// log's own syncs never queue behind much.
 	fillBytes = 1 << 20
+	// pieceBytes is how much is written at a time. Linux caches a file in units
+	// as large as its first writes, and each sync walks the whole of a unit.
+	pieceBytes = 16 << 10
 )
 
 func (l *Log) path(number uint32) string {
@@ -100,9 +103,11 @@ func (l *Log) Prepare() (err error) {
 	if err != nil {
 		return fmt.Errorf("prepare a log segment: %w", err)
 	}
-	zeros := make([]byte, min(fillBytes, l.SegmentBytes))
-	for offset := 0; offset < l.SegmentBytes && err == nil; offset += len(zeros) {
-		err = writeSynced(file, zeros, offset)
+	zeros := make([]byte, min(pieceBytes, l.SegmentBytes))
+	for end := len(zeros); end <= l.SegmentBytes && err == nil; end += len(zeros) {
+		if _, err = file.WriteAt(zeros, int64(end-len(zeros))); err == nil && (end%fillBytes == 0 || end+len(zeros) > l.SegmentBytes) {
+			err = file.SyncData()
+		}
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return fmt.Errorf("prepare a log segment: %w", err)

@@ -8,21 +8,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	// syncInterval spaces syncs. Each costs about 100 µs of CPU, so this keeps a
-	// busy log near a twentieth of a core. A record that finds it idle does not wait.
-	syncInterval = 2 * time.Millisecond
-	// A batch of fullBytes has shared its sync widely, so the next waits half as long.
-	fullBytes = 12 << 10
-	// maxFreeBytes bounds the buffer that is kept for the next batch.
-	maxFreeBytes = 4 << 20
-)
+// maxFreeBytes bounds a buffer that is kept for a later batch. One batch fills
+// while another is written, so maxFree are kept.
+const maxFreeBytes, maxFree = 4 << 20, 2
 
 // write makes batches durable until the log stops. It never retries: after a
 // failed sync the kernel may have dropped the pages and forgotten the error.
 func (l *Log) write() {
 	for b := l.take(); b != nil; b = l.take() {
-		began := time.Now()
 		file, err := l.store(b)
 		if err != nil {
 			l.Stop()
@@ -31,13 +24,6 @@ func (l *Log) write() {
 		}
 		l.finish(b, file)
 		l.Synced(b.last)
-		switch {
-		case b.closes:
-		case len(b.buf) >= fullBytes:
-			time.Sleep(syncInterval/2 - time.Since(began))
-		default:
-			time.Sleep(syncInterval - time.Since(began))
-		}
 	}
 }
 
@@ -47,7 +33,7 @@ func (l *Log) take() *batch {
 		var b *batch
 		l.mu.Lock()
 		stopped := l.mu.stopped
-		if len(l.mu.queue) > 0 && !stopped {
+		if l.mu.synced < l.mu.submitted && !stopped {
 			b = l.mu.queue[0]
 			b.taken = true
 		}
@@ -93,8 +79,8 @@ func (l *Log) finish(b *batch, file vfs.File) {
 	}
 	l.mu.queue = slices.Delete(l.mu.queue, 0, 1)
 	l.mu.queuedBytes -= len(b.buf)
-	if cap(b.buf) <= maxFreeBytes {
-		l.mu.free = b.buf
+	if cap(b.buf) <= maxFreeBytes && len(l.mu.free) < maxFree {
+		l.mu.free = append(l.mu.free, b.buf)
 	}
 	l.mu.synced = b.last
 	l.mu.syncs++

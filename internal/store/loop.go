@@ -1,0 +1,104 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/clock"
+	"github.com/ferrowise/cellgate/internal/poll"
+	"github.com/ferrowise/cellgate/internal/threads"
+)
+
+const (
+	// roundInterval is how often a busy store goes round. A packet, a sync and a
+	// wake-up each cost as much as several requests, so all in a round share them.
+	roundInterval = time.Millisecond
+	// inlineTime is how much of the workers' work the loop does itself in a round.
+	inlineTime = roundInterval / 2
+	// minThreadsToKeepOne leaves one for the log's sync and one for everything else.
+	minThreadsToKeepOne = 3
+)
+
+func newPoller() (poll.Poller, error) {
+	if threads.Most < minThreadsToKeepOne {
+		return poll.NewParking()
+	}
+	return poll.New()
+}
+
+// loop reads the connections, gives each worker that has work a turn, and sends
+// and syncs what they produced. After a round it sleeps out the interval, so a
+// message that finds the store idle does not wait.
+func (s *store) loop(ctx context.Context) {
+	defer func() {
+		for _, w := range s.workers {
+			close(w.start)
+		}
+	}()
+	idle := func() bool { return ctx.Err() == nil && !s.anyDue() }
+	for ctx.Err() == nil {
+		began := s.pump.Read(idle)
+		s.giveTurns()
+		s.engine.Submit()
+		s.pump.Flush()
+		s.roundTime.Store(int64(clock.Now() - began))
+		s.pump.Sleep(began + roundInterval - clock.Now())
+	}
+}
+
+// readWait is how long messages have lately waited before the store read them:
+// for a thread, or for the loop to come round.
+func (s *store) readWait(now time.Duration) time.Duration {
+	return max(s.canary.wait(now), time.Duration(s.roundTime.Load())/2)
+}
+
+func (s *store) anyDue() bool {
+	for _, w := range s.workers {
+		if w.due.Load() {
+			return true
+		}
+	}
+	return false
+}
+
+// giveTurns runs light turns itself, since waking another thread would cost more
+// than they do. It starts the others first, so that they run meanwhile.
+func (s *store) giveTurns() {
+	var room [maxWorkers]*worker
+	inline, left := room[:0], inlineTime
+	for _, w := range s.workers {
+		switch {
+		case !w.due.Load() || w.apart.Load():
+		case w.usual <= left:
+			inline, left = append(inline, w), left-w.usual
+		default:
+			w.runApart()
+		}
+	}
+	for _, w := range inline {
+		if w.turn() {
+			w.runApart()
+		}
+	}
+}
+
+// runApart has the worker's own goroutine take its turns, until it has no more to do.
+func (w *worker) runApart() {
+	w.apart.Store(true)
+	w.working.Add(1)
+	w.start <- struct{}{}
+}
+
+// run is the worker's own goroutine. The last one at work writes to the
+// connections for all; what is left, the loop writes in its next round.
+func (w *worker) run(ctx context.Context) {
+	for range w.start {
+		for w.turn() && ctx.Err() == nil {
+			w.engine.Submit()
+		}
+		w.apart.Store(false)
+		if w.engine.Submit(); w.working.Add(-1) == 0 {
+			w.pump.Flush()
+		}
+	}
+}
