@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"io"
 	"log/slog"
 	"net"
@@ -107,6 +108,7 @@ type rig struct {
 	cluster       *fakeCluster
 	live          atomic.Pointer[config.Cluster]
 	address       string
+	secure        bool
 	wallet, admin string
 	client        *http.Client
 	// stop tells the gateway to stop, and stopped is closed when it has.
@@ -114,7 +116,10 @@ type rig struct {
 	stopped chan struct{}
 }
 
-func newRig(t testing.TB, o Options) *rig {
+func newRig(t testing.TB, o Options) *rig { return newRigWith(t, o, nil) }
+
+// newRigWith can serve TLS, to the clients that dial makes.
+func newRigWith(t testing.TB, o Options, secure *tls.Config) *rig {
 	cfg, _ := configtest.New(t, 1, 1)
 	tcp := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
 	r := &rig{
@@ -123,6 +128,7 @@ func newRig(t testing.TB, o Options) *rig {
 		wallet:  must(cfg.Token(config.WalletToken)),
 		admin:   must(cfg.Token(config.AdminToken)),
 		client:  &http.Client{Transport: &http.Transport{}},
+		secure:  secure != nil,
 		stopped: make(chan struct{}),
 	}
 	r.live.Store(cfg)
@@ -137,7 +143,7 @@ func newRig(t testing.TB, o Options) *rig {
 	r.gateway = newGateway(environment{
 		config: r.live.Load, log: slog.New(slog.DiscardHandler), metrics: prometheus.NewRegistry(), send: send, batch: sendFunc(send),
 	}, o)
-	if err := r.listen(tcp.(*net.TCPListener), nil); err != nil {
+	if err := r.listen(tcp.(*net.TCPListener), secure); err != nil {
 		t.Fatal(err)
 	}
 

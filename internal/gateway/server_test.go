@@ -2,11 +2,15 @@ package gateway
 
 import (
 	"bufio"
+	"crypto/tls"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,6 +26,9 @@ type rawClient struct {
 
 func (r *rig) dial(t *testing.T, text string) *rawClient {
 	c := must(new(net.Dialer).DialContext(t.Context(), "tcp", r.address))
+	if r.secure {
+		c = tls.Client(c, &tls.Config{InsecureSkipVerify: true})
+	}
 	t.Cleanup(func() { c.Close() })
 	return (&rawClient{c, t, bufio.NewReader(c)}).send(text)
 }
@@ -83,6 +90,43 @@ func TestTheFormsOfHTTP(t *testing.T) {
 		if got := string(must(io.ReadAll(r.dial(t, last)))); !strings.HasPrefix(got, "HTTP/1.1 200") || !strings.HasSuffix(got, "\r\n\r\n") {
 			t.Errorf("%q got %q, want headers alone and then a close", last, got)
 		}
+	}
+}
+
+// A request may be read whole in a turn of the loop, or wait in a goroutine for any
+// part of itself, or lie behind another in the gateway's buffer or in that of TLS.
+func TestRequestsMayArriveInAnyPieces(t *testing.T) {
+	lender := httptest.NewTLSServer(nil)
+	lender.Close()
+	for name, secure := range map[string]*tls.Config{"plain": nil, "TLS": {Certificates: lender.TLS.Certificates}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRigWith(t, Options{}, secure)
+			c := r.dial(t, strings.Replace(r.head(0), deposit, "PUT /v1/accounts/ada", 1))
+			c.answer().is(201)
+			const deposits = 300
+			var stream string
+			for i := range deposits {
+				body := padded(len(five) + rand.N(1<<rand.N(14)))
+				request := r.head(len(body)) + body + strings.Repeat("\r\n", rand.N(2))
+				if i%5 == 0 {
+					request = fmt.Sprintf("%s%x\r\n%s\r\n0\r\n\r\n", r.chunked(), len(body), body)
+				}
+				stream += strings.Replace(request, key, fmt.Sprint(key, i), 1)
+			}
+			var writer sync.WaitGroup
+			defer writer.Wait()
+			writer.Go(func() {
+				for stream != "" {
+					n := min(1+rand.N(1<<rand.N(14)), len(stream))
+					c.send(stream[:n])
+					stream = stream[n:]
+					time.Sleep(rand.N(time.Millisecond))
+				}
+			})
+			for i := range deposits {
+				c.answer().is(200, fmt.Sprintf(`"balance":%d,`, 5*(i+1)))
+			}
+		})
 	}
 }
 
