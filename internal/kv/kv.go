@@ -28,6 +28,15 @@ type Layered interface {
 	ScanOlder(from, to []byte, visit func(key, value []byte) bool) error
 }
 
+// Habits tells a storage engine how a machine reads. Each field is the first byte
+// of some keys, or zero. They affect only speed.
+type Habits struct {
+	// Resident keys are read by most requests, and are worth keeping in memory.
+	Resident byte
+	// Sparse keys are often looked for and seldom there.
+	Sparse byte
+}
+
 // Tx is the state as it will be once every entry now in the log is applied,
 // together with the changes of the entry being made.
 type Tx interface {

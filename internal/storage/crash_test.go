@@ -122,9 +122,9 @@ func (h *history) live(fs *vfs.MemFS) *vfs.MemFS {
 			}
 			return nil
 		})),
-		Synced:   func(t replica.Ticket) { h.promise(func(im *image) { im.synced = t }) },
-		Damaged:  func(id cell.ID, err error) { h.Errorf("cell %d: %v", id, err) },
-		Resident: 'a',
+		Synced:  func(t replica.Ticket) { h.promise(func(im *image) { im.synced = t }) },
+		Damaged: func(id cell.ID, err error) { h.Errorf("cell %d: %v", id, err) },
+		Habits:  kv.Habits{Resident: 'a', Sparse: 'b'},
 	})
 	demands := rand.New(rand.NewPCG(uint64(len(h.states[0])), 1))
 	for range 200 {
@@ -213,7 +213,10 @@ func (h *history) append(c *Copy, m *modelCopy) {
 	h.wrote(c.Append(keep+1, entries))
 }
 
-func (h *history) key() []byte { return fmt.Appendf(nil, "a long shared prefix %d", h.rng.IntN(60)) }
+func (h *history) key() []byte {
+	n := h.rng.IntN(60)
+	return fmt.Appendf(nil, "%c long shared prefix %d", 'a'+n%3, n)
+}
 
 func (h *history) apply(c *Copy, m *modelCopy) {
 	s := h.state(c.id)

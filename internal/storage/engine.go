@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/storage/state"
 	"github.com/ferrowise/cellgate/internal/storage/wal"
@@ -51,9 +52,8 @@ type Options struct {
 	// MemoryBytes is shared by the block cache, the write buffers and the
 	// resident keys. The default is 1.5 GiB, taken only as it is needed.
 	MemoryBytes int64
-	// Resident is the first byte of the keys to keep in memory for the states
-	// that are expected to be read.
-	Resident byte
+	// Habits says what to keep in memory for the states that are expected to be read.
+	Habits kv.Habits
 	// Entries may be trimmed once they are LogAge old (default 5 minutes), or
 	// the log is above LogBytes (default 1 GiB).
 	LogAge   time.Duration

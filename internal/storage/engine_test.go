@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -312,9 +313,15 @@ func TestViewOutlivesChangesAndErase(t *testing.T) {
 	}
 }
 
-// An image must follow the tables whenever they change.
-func TestImageNeverAnswersWithAnOldValue(t *testing.T) {
-	e := open(t, Options{FS: vfs.NewMem(), Resident: 'k'})
+// Images, sieves and iterators must follow the tables whenever they change.
+func TestGetNeverAnswersWithAnOldValue(t *testing.T) {
+	for _, habits := range []kv.Habits{{}, {Resident: 'k'}, {Sparse: 'k'}} {
+		t.Run(fmt.Sprint(habits), func(t *testing.T) { testGetAfterChanges(t, habits) })
+	}
+}
+
+func testGetAfterChanges(t *testing.T, habits kv.Habits) {
+	e := open(t, Options{FS: vfs.NewMem(), Habits: habits})
 	write(t, e, 1, 1)
 	flush(t, e, 1)
 	e.States().Expect(1, state.ReadNow)
@@ -351,10 +358,10 @@ func TestImageNeverAnswersWithAnOldValue(t *testing.T) {
 }
 
 func TestImagesKeepToTheirShareAndPreferStatesBeingRead(t *testing.T) {
-	e := open(t, Options{FS: vfs.NewMem(), Resident: 'k'})
+	e := open(t, Options{FS: vfs.NewMem(), Habits: kv.Habits{Resident: 'k'}})
 	defer e.Close()
-	write(t, e, 1, 30_000) // Over half of the room.
-	write(t, e, 2, 40_000)
+	write(t, e, 1, 45_000) // Over half of the room.
+	write(t, e, 2, 60_000)
 	e.Flush()
 	e.States().Expect(1, state.ReadNow)
 	await(t, func() bool { return e.Stats().ImageBytes > 0 })

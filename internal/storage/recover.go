@@ -88,7 +88,7 @@ func (e *Engine) openStates() error {
 		Dir:         dir,
 		Log:         e.opts.Log,
 		MemoryBytes: e.opts.MemoryBytes,
-		Resident:    e.opts.Resident,
+		Habits:      e.opts.Habits,
 		Failed:      e.fail,
 		Damaged:     e.opts.Damaged,
 	})

@@ -14,7 +14,7 @@ const (
 	// wake-up each cost as much as several requests, so all in a round share them.
 	roundInterval = time.Millisecond
 	// inlineTime is how much of the workers' work the loop does itself in a round.
-	inlineTime = roundInterval / 2
+	inlineTime = roundInterval * 7 / 10
 	// minThreadsToKeepOne leaves one for the log's sync and one for everything else.
 	minThreadsToKeepOne = 3
 )
@@ -35,15 +35,30 @@ func (s *store) loop(ctx context.Context) {
 			close(w.start)
 		}
 	}()
-	idle := func() bool { return ctx.Err() == nil && !s.anyDue() }
+	idle := func() bool { return ctx.Err() == nil && s.working.Load() == 0 && !s.anyDue() }
 	for ctx.Err() == nil {
 		began := s.pump.Read(idle)
+		if s.working.Add(1) > 1 {
+			s.passOn() // A worker is still at it, and the others must not wait for that.
+		}
 		s.giveTurns()
-		s.engine.Submit()
-		s.pump.Flush()
+		s.leave()
 		s.roundTime.Store(int64(clock.Now() - began))
 		s.pump.Sleep(began + roundInterval - clock.Now())
 	}
+}
+
+// leave ends a goroutine's part in a round. The last to leave passes on for all.
+func (s *store) leave() {
+	if s.working.Add(-1) == 0 {
+		s.passOn()
+	}
+}
+
+// passOn starts the sync and the sending of what the workers have produced.
+func (s *store) passOn() {
+	s.engine.Submit()
+	s.pump.Flush()
 }
 
 // readWait is how long messages have lately waited before the store read them:
@@ -89,16 +104,13 @@ func (w *worker) runApart() {
 	w.start <- struct{}{}
 }
 
-// run is the worker's own goroutine. The last one at work writes to the
-// connections for all; what is left, the loop writes in its next round.
+// run is the worker's own goroutine.
 func (w *worker) run(ctx context.Context) {
 	for range w.start {
-		for w.turn() && ctx.Err() == nil {
-			w.engine.Submit()
+		for more := true; more && ctx.Err() == nil; {
+			more = w.turn()
 		}
 		w.apart.Store(false)
-		if w.engine.Submit(); w.working.Add(-1) == 0 {
-			w.pump.Flush()
-		}
+		w.leave()
 	}
 }

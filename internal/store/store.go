@@ -50,7 +50,7 @@ type store struct {
 	// synced is the disk's latest durable replica.Ticket.
 	synced  atomic.Uint64
 	leaving atomic.Bool
-	// working counts the workers that are running apart from the loop.
+	// working counts the goroutines that are giving or taking turns.
 	working atomic.Int32
 	// roundTime is how long the loop's last round took.
 	roundTime atomic.Int64
@@ -78,7 +78,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	go s.canary.run()
 	defer func() { err = errors.Join(err, s.canary.close()) }()
 	s.engine, err = storage.Open(n.Self.DataDir, storage.Options{
-		Log: n.Log, Resident: wallet.Resident, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,
+		Log: n.Log, Habits: wallet.Habits, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,
 	})
 	if err != nil {
 		return fmt.Errorf("open the data folder: %w", err)

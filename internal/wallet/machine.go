@@ -9,9 +9,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/replica"
 )
 
-// Resident is the first byte of the keys that nearly every request reads, which
-// are worth keeping in memory.
-const Resident = byte(tableAccount)
+// Habits says that nearly every request reads an account, and that nearly every
+// write brings a new idempotency key.
+var Habits = kv.Habits{Resident: byte(tableAccount), Sparse: byte(tableKey)}
 
 // Machine is one cell's wallet, for one tenure of its home. It implements
 // replica.Machine, and is not safe for concurrent use.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,7 +51,7 @@ func (s *State) load() error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.mu.db, s.mu.applied, s.mu.flushed = db, mark, mark
+	s.mu.db, s.mu.readers, s.mu.applied, s.mu.flushed = db, new(sync.WaitGroup), mark, mark
 	return nil
 }
 
@@ -96,13 +97,13 @@ func (s *State) openToWrite() (*pebble.DB, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	s.scanning.Lock()
 	s.mu.Lock()
 	s.dropSeekerLocked()
-	s.mu.db = db
+	readers := s.mu.readers
+	s.mu.db, s.mu.readers = db, nil
 	s.mu.Unlock()
-	s.scanning.Unlock()
 	if old != nil {
+		readers.Wait()
 		err = old.Close()
 	}
 	s.writable.Store(true)

@@ -126,7 +126,7 @@ func (s *State) flush() error {
 	if b == nil {
 		return err
 	}
-	image := s.image()
+	image, sieve := s.resident()
 	var resident kv.Changes
 	err = s.ingest(applied, flushLevel, func(put func(key, value []byte) error) error {
 		for key, value := range b.sorted {
@@ -143,14 +143,14 @@ func (s *State) flush() error {
 		s.report(err)
 		return err
 	}
-	if len(resident) > 0 {
-		image = image.with(resident)
+	if image != nil {
+		image, sieve = image.with(resident), s.sift(sieve)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dropSeekerLocked()
 	if s.mu.image != nil { // It may have been dropped meanwhile, but none loaded.
-		s.mu.image, s.mu.imageBytes = image, image.bytes()
+		s.mu.image, s.mu.sieve, s.mu.imageBytes = image, sieve, image.bytes()+sieve.bytes()
 	}
 	s.mu.frozen, s.mu.flushed, s.mu.ingested = nil, applied, true
 	s.folder.buffered.Add(-b.bytes)

@@ -13,13 +13,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/threads"
 )
 
 const (
 	// These shares of the memory are for write buffers and for images, and the
 	// rest is for the cache.
-	bufferShare, imageShare = 4, 3
+	bufferShare, imageShare = 4, 2
 
 	maxOpenTables = 4096
 	// openers is how many databases are opened or flushed at once. They mostly wait for the disk.
@@ -33,8 +34,7 @@ type Config struct {
 	Log *slog.Logger
 	// MemoryBytes covers the block cache, the write buffers and the images.
 	MemoryBytes int64
-	// Resident is the first byte of the keys that images hold, or zero for none.
-	Resident byte
+	kv.Habits
 	// Failed tells of a failed write, and Damaged of damage found in the
 	// background. Neither may wait.
 	Failed  func(error)
@@ -233,8 +233,8 @@ func (f *Folder) Stats() Stats {
 	for id := range f.current {
 		s := f.current[id].Load()
 		stats.TableBytes += s.tableBytes()
-		if m := s.image(); m != nil {
-			stats.ImageBytes += uint64(m.bytes())
+		if m, v := s.resident(); m != nil {
+			stats.ImageBytes += uint64(m.bytes() + v.bytes())
 		}
 	}
 	return stats

@@ -13,20 +13,36 @@ var firstKey = []byte{1}
 
 // Get implements kv.Reader.
 func (s *State) Get(key []byte) ([]byte, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	hash := hashOf(key)
-	if value, found := s.newerLocked(key, hash); found || s.mu.db == nil {
+	if value, known := s.recall(key); known {
 		return value, nil
 	}
-	if s.mu.image != nil && lead(key) == uint32(s.folder.Resident) {
-		return s.mu.image.get(key, hash), nil
+	s.value = s.value[:0]
+	err := s.withSeeker(nil, nil, func(stored *pebble.Iterator) error {
+		if stored == nil || !stored.SeekPrefixGE(key) {
+			return nil
+		}
+		value, err := stored.ValueAndErr()
+		s.value = append(s.value, value...) // The seeker may be closed while the caller has it.
+		return err
+	})
+	if err != nil || len(s.value) == 0 {
+		return nil, err
 	}
-	value, err := s.seekLocked(key)
-	if err != nil {
-		return nil, s.readFailed(err)
+	return s.value, nil
+}
+
+// recall answers a Get from memory, if it can.
+func (s *State) recall(key []byte) (value []byte, known bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	hash, table := hashOf(key), byte(lead(key))
+	switch value, found := s.newerLocked(key, hash); {
+	case found:
+		return value, true
+	case table == s.folder.Resident && s.mu.image != nil:
+		return s.mu.image.get(key, hash), true
 	}
-	return value, nil
+	return nil, table == s.folder.Sparse && s.mu.sieve != nil && !s.mu.sieve.mayHave(key)
 }
 
 // GetNewer implements kv.Layered.
@@ -48,29 +64,48 @@ func (s *State) newerLocked(key []byte, hash uint32) (value []byte, found bool) 
 	return value, true
 }
 
-// seekLocked looks a key up in the database. Unlike Pebble's Get it asks the
-// filters of the bottom level, where most fresh idempotency keys are ruled out.
-func (s *State) seekLocked(key []byte) (value []byte, err error) {
-	if s.mu.seeker == nil {
-		if s.mu.seeker, err = s.mu.db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
-			return nil, err
-		}
+// withSeeker lends an iterator with these bounds, or nil if there is no database.
+func (s *State) withSeeker(from, to []byte, read func(*pebble.Iterator) error) error {
+	s.mu.Lock()
+	seeker, seekers, db := s.mu.seeker, s.mu.seekers, s.mu.db
+	s.mu.seeker = nil
+	readers := s.mu.readers
+	if readers != nil {
+		readers.Add(1)
+		defer readers.Done()
 	}
-	if !s.mu.seeker.SeekPrefixGE(key) {
-		return nil, s.mu.seeker.Error()
+	s.mu.Unlock()
+
+	var err error
+	if seeker == nil && db != nil {
+		// Unlike Pebble's Get, it asks the filters of the bottom level too.
+		seeker, err = db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	}
-	if value, err = s.mu.seeker.ValueAndErr(); err != nil {
-		return nil, err
+	if seeker != nil {
+		seeker.SetBounds(from, to)
+		err = errors.Join(read(seeker), seeker.Error())
+	} else if err == nil {
+		err = read(nil)
 	}
-	// The seeker may be closed in the background while the caller has the value.
-	s.mu.value = append(s.mu.value[:0], value...)
-	return s.mu.value, nil
+
+	s.mu.Lock()
+	if err == nil && s.mu.seekers == seekers && s.mu.seeker == nil {
+		s.mu.seeker = seeker
+	} else if seeker != nil {
+		_ = seeker.Close() // It would only repeat err.
+	}
+	s.mu.Unlock()
+	if err != nil {
+		return s.readFailed(err)
+	}
+	return nil
 }
 
-// dropSeekerLocked lets go of the tables that the seeker has pinned.
+// dropSeekerLocked lets go of the tables that the seeker has pinned. One that is
+// in use is closed when it comes back.
 func (s *State) dropSeekerLocked() {
-	if s.mu.seeker != nil {
-		_ = s.mu.seeker.Close() // Get has already returned any error.
+	if s.mu.seekers++; s.mu.seeker != nil {
+		_ = s.mu.seeker.Close() // A seeker that has failed is not kept.
 		s.mu.seeker = nil
 	}
 }
@@ -89,20 +124,12 @@ func (s *State) ScanOlder(from, to []byte, visit func(key, value []byte) bool) e
 	return s.scanBeneath(nil, from, to, visit)
 }
 
-func (s *State) scanBeneath(newer []pair, from, to []byte, visit func(key, value []byte) bool) (err error) {
-	s.scanning.Lock()
-	defer s.scanning.Unlock()
-	var stored *pebble.Iterator
-	if db := s.database(); db != nil {
-		stored, err = iterate(db, from, to)
+func (s *State) scanBeneath(newer []pair, from, to []byte, visit func(key, value []byte) bool) error {
+	from, ok := clip(from, to)
+	if !ok {
+		return nil
 	}
-	if err == nil {
-		err = scan(newer, stored, visit)
-	}
-	if err != nil {
-		return s.readFailed(err)
-	}
-	return nil
+	return s.withSeeker(from, to, func(stored *pebble.Iterator) error { return scan(newer, stored, visit) })
 }
 
 // overlay merges two lists that are in order of key. The first one's values win.
@@ -112,25 +139,32 @@ func overlay(newer, older []pair) []pair {
 	return slices.CompactFunc(all, func(x, y pair) bool { return bytes.Equal(x.key, y.key) })
 }
 
-// iterate opens an iterator over [from, to), or returns nil if that is empty.
-func iterate(r pebble.Reader, from, to []byte) (*pebble.Iterator, error) {
+// clip keeps a scan off the engine's own keys, and reports whether any range is left.
+func clip(from, to []byte) ([]byte, bool) {
 	if bytes.Compare(from, firstKey) < 0 {
 		from = firstKey
 	}
-	if bytes.Compare(from, to) >= 0 {
-		return nil, nil
-	}
-	return r.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	return from, bytes.Compare(from, to) < 0
 }
 
-// scan visits pairs over an iterator, which may be nil, and closes that.
-func scan(newer []pair, stored *pebble.Iterator, visit func(key, value []byte) bool) (err error) {
-	if stored != nil {
-		defer func() { err = errors.Join(err, stored.Close()) }()
+// scanOnce scans with an iterator of its own, so any goroutine may call it.
+func scanOnce(r pebble.Reader, from, to []byte, visit func(key, value []byte) bool) error {
+	from, ok := clip(from, to)
+	if !ok {
+		return nil
 	}
+	stored, err := r.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	if err != nil {
+		return err
+	}
+	return errors.Join(scan(nil, stored, visit), stored.Close())
+}
+
+// scan visits pairs over an iterator, which may be nil. The caller checks that for an error.
+func scan(newer []pair, stored *pebble.Iterator, visit func(key, value []byte) bool) (err error) {
 	for more := stored != nil && stored.First(); more || len(newer) > 0; {
 		if !more && stored != nil && stored.Error() != nil {
-			return nil // Close returns it.
+			return nil
 		}
 		var p pair
 		if len(newer) > 0 && (!more || bytes.Compare(newer[0].key, stored.Key()) <= 0) {

@@ -74,7 +74,7 @@ func (f *Folder) plan() (next *State, itsDemand Demand, itsRoom int64) {
 			s.mu.Lock()
 			switch size := s.mu.imageBytes; {
 			case demand == Unread || size > room:
-				s.mu.image = nil
+				s.mu.image, s.mu.sieve = nil, nil
 			case s.mu.image != nil:
 				room -= size
 			case next == nil && s.mu.db != nil && s.damage.Load() == nil:
@@ -98,31 +98,29 @@ func (s *State) loadImage(pairs kv.Changes, room int64) kv.Changes {
 	defer s.flushing.Unlock()
 
 	keys, table := 0, s.folder.Resident
-	stored, err := iterate(s.database(), []byte{table}, []byte{table + 1})
-	if err == nil {
-		err = scan(nil, stored, func(key, value []byte) bool {
-			pairs, keys = pairs.Add(key, value), keys+1
-			return int64(len(pairs)) <= room
-		})
-	}
+	err := scanOnce(s.database(), []byte{table}, []byte{table + 1}, func(key, value []byte) bool {
+		pairs, keys = pairs.Add(key, value), keys+1
+		return int64(len(pairs)) <= room
+	})
 	if err != nil {
 		s.report(asDamage(err))
 		return pairs
 	}
 	var m *image
+	var v *sieve
 	size := int64(len(pairs))
 	if size <= room {
-		m = newImage(pairs, keys)
-		size = m.bytes()
+		m, v = newImage(pairs, keys), s.sift(nil)
+		size = m.bytes() + v.bytes()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.mu.image, s.mu.imageBytes = m, size
+	s.mu.image, s.mu.sieve, s.mu.imageBytes = m, v, size
 	return pairs
 }
 
-func (s *State) image() *image {
+func (s *State) resident() (*image, *sieve) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.mu.image
+	return s.mu.image, s.mu.sieve
 }

@@ -55,7 +55,7 @@ func (w *scrubber) step(f *Folder) {
 		w.state = f.Current(w.next)
 		w.next++
 		for _, t := range w.state.listTables() {
-			w.paths = append(w.paths, f.FS.PathJoin(w.state.path(), t.BackingSSTNum.String()+tableSuffix))
+			w.paths = append(w.paths, w.state.tablePath(t))
 		}
 	}
 	err := f.checkTable(w.paths[0])

@@ -9,7 +9,8 @@
 // empty copy has no files and nothing that serves a request waits to make them.
 //
 // Most reads are of one table, the resident one. A state that is being read keeps
-// an image of that table in memory, so those reads never reach Pebble.
+// an image of that table in memory, and a sieve for the table in which most lookups
+// find nothing, so neither kind of read reaches Pebble.
 package state
 
 import (
@@ -41,10 +42,12 @@ type State struct {
 	writable atomic.Bool
 	damage   atomic.Pointer[error]
 
-	// Locks are taken in this order. flushing is held for a whole flush, and
-	// scanning for a whole Scan, so that db is not replaced beneath it.
-	flushing, scanning sync.Mutex
-	marker             struct {
+	// value holds what Get last returned from db.
+	value []byte
+
+	// Locks are taken in this order. flushing is held for a whole flush.
+	flushing sync.Mutex
+	marker   struct {
 		sync.Mutex
 		// live says that the marker file exists, and never that it must not.
 		live, never bool
@@ -54,14 +57,18 @@ type State struct {
 		// active lies over frozen, which is being flushed, and that over db.
 		active, frozen *buffer
 		db             *pebble.DB
-		// image, if it is loaded, stands in for db's resident keys. imageBytes
-		// is the room that it took when last seen, or tried.
+		// readers counts the reads of db while it is read-only, and so to be replaced.
+		readers *sync.WaitGroup
+		// image, if it is loaded, stands in for db's resident keys, and sieve comes
+		// with it. imageBytes is the room that they took when last seen, or tried.
 		image      *image
+		sieve      *sieve
 		imageBytes int64
-		// seeker serves Get. Opening one costs more than a lookup, and db's
-		// contents change only with a flush.
+		// seeker is an iterator that no read is using. Opening one costs more
+		// than a lookup, and db's contents change only with a flush. seekers
+		// counts the times that they have been dropped.
 		seeker           *pebble.Iterator
-		value            []byte
+		seekers          uint64
 		applied, flushed cell.Mark
 		// ingested says that db has been written since it was opened. Before
 		// that, Pebble's checkpoint of it has an empty manifest.

@@ -14,10 +14,10 @@ import (
 const (
 	// tableBytes is the same on every level, and small: a table has one filter
 	// block, which a lookup must read whole if it has left the cache.
-	tableBytes       = 8 << 20
-	filterBitsPerKey = 10
-	flushLevel       = 0
-	bottomLevel      = 6
+	tableBytes   = 8 << 20
+	filterPolicy = bloom.FilterPolicy(10) // bits for each key
+	flushLevel   = 0
+	bottomLevel  = 6
 	// tableFormat goes with the FormatMajorVersion in options.
 	tableFormat = sstable.TableFormatPebblev6
 )
@@ -26,7 +26,7 @@ const (
 func tableOptions() *pebble.Options {
 	o := &pebble.Options{FormatMajorVersion: pebble.FormatTableFormatV6}
 	for level := range o.Levels {
-		o.Levels[level].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
+		o.Levels[level].FilterPolicy = filterPolicy
 		o.Levels[level].IndexBlockSize = 32 << 10
 		o.TargetFileSizes[level] = tableBytes
 	}
@@ -81,6 +81,15 @@ func (w *tableWriter) finish() error {
 
 // checkTable verifies the checksum of every block in a table, past the cache.
 func (f *Folder) checkTable(path string) error {
+	return f.readTable(path, (*sstable.Reader).ValidateBlockChecksums)
+}
+
+func (s *State) tablePath(t pebble.SSTableInfo) string {
+	return s.folder.FS.PathJoin(s.path(), t.BackingSSTNum.String()+tableSuffix)
+}
+
+// readTable opens a table apart from its database.
+func (f *Folder) readTable(path string, read func(*sstable.Reader) error) error {
 	file, err := f.FS.Open(path)
 	if err != nil {
 		return err
@@ -94,10 +103,10 @@ func (f *Folder) checkTable(path string) error {
 	table, err := sstable.NewReader(f.ctx, readable, f.tables.MakeReaderOptions())
 	if err == nil {
 		closer = table
-		err = table.ValidateBlockChecksums()
+		err = read(table)
 	}
 	if err != nil {
-		return fmt.Errorf("check %s: %w", path, asDamage(err))
+		return fmt.Errorf("read %s: %w", path, asDamage(err))
 	}
 	return nil
 }

@@ -42,11 +42,7 @@ func (v *View) Get(key []byte) ([]byte, error) {
 
 // Scan implements kv.Reader.
 func (v *View) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	it, err := iterate(v.snapshot, from, to)
-	if err == nil {
-		err = scan(nil, it, visit)
-	}
-	return v.noteDamage(err)
+	return v.noteDamage(scanOnce(v.snapshot, from, to, visit))
 }
 
 // noteDamage has the copy refilled if a read met damage. A view reads far sooner
