@@ -118,8 +118,10 @@ func (s *shedder) admit(r *msg.Request, wait time.Duration) bool {
 	if r.Write {
 		limit = r.Timeout / writeShare
 	}
-	limit = min(max(limit, 2*targetWait), r.Timeout, maxQueueWait)
-	if wait+time.Duration(s.unseen.Load()) > limit {
+	// The wait before the inbox has been spent too, and the answer may meet it again.
+	unseen := time.Duration(s.unseen.Load())
+	limit = min(max(limit-2*unseen, 2*targetWait), r.Timeout, maxQueueWait)
+	if wait > limit || unseen > r.Timeout/writeShare {
 		c.late.Add(1)
 	}
 	if wait > limit {
