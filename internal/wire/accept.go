@@ -2,7 +2,6 @@ package wire
 
 import (
 	"container/list"
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -10,26 +9,15 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/pki"
-	"github.com/ferrowise/cellgate/internal/threads"
 )
 
 // Limits on peers that have not yet proved who they are.
 const (
 	// lobbySize lets all of a cluster's gateways arrive at once.
 	lobbySize = 2048
-	// handshakesPerCore is how many a lobby starts each second. The limit is a
-	// rate, not a number at a time, since a handshake mostly waits for the network
-	// and a slow peer would keep its turn.
-	handshakesPerCore = 500
-	handshakeBurst    = 16
-	// maxAdmissionWait is the longest wait for a turn. A peer that would wait
-	// longer is refused at once.
-	maxAdmissionWait = 2 * time.Second
 	// acceptRetry is the pause when accepting fails, as it does with no files left.
 	acceptRetry = 100 * time.Millisecond
 )
@@ -37,7 +25,7 @@ const (
 // lobby holds connections during their handshake. When full it closes the one
 // that has been there longest, so peers that stall cannot keep others out.
 type lobby struct {
-	pace *rate.Limiter
+	turnstile turnstile
 
 	mu      sync.Mutex
 	waiting list.List // Of net.Conn.
@@ -57,15 +45,6 @@ func (l *lobby) enter(tcp net.Conn) (leave func()) {
 	}
 }
 
-func (l *lobby) awaitTurn(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, maxAdmissionWait)
-	defer cancel()
-	if err := l.pace.Wait(ctx); err != nil {
-		return fmt.Errorf("too many peers are connecting: %w", err)
-	}
-	return nil
-}
-
 // acceptor sorts arrivals by the role that their first TLS message claims, so
 // that a crowd of gateways never stands before a store or a member.
 type acceptor struct {
@@ -75,9 +54,8 @@ type acceptor struct {
 
 // accept serves the listener until Close.
 func (w *Net) accept(listener net.Listener) {
-	pace := rate.Limit(handshakesPerCore * threads.Most)
 	a := &acceptor{net: w}
-	a.gateways.pace, a.peers.pace = rate.NewLimiter(pace, handshakeBurst), rate.NewLimiter(pace, handshakeBurst)
+	a.gateways.turnstile, a.peers.turnstile = newTurnstile(maxGuestRest), newTurnstile(0)
 	w.wg.Go(func() {
 		<-w.ctx.Done()
 		_ = listener.Close() // Nothing is lost if this fails.
@@ -138,7 +116,7 @@ func (a *acceptor) authenticate(c *conn) (p *peer, err error) {
 			}
 			p, err = w.identify(id)
 			return err
-		}), next.awaitTurn(w.ctx)
+		}), next.turnstile.pass(w.ctx)
 	}})
 	err = c.tls.Handshake() // establish closes the socket when its context ends.
 	return p, err
