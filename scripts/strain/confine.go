@@ -27,7 +27,7 @@ func writeLauncher(o options) (string, error) {
 	script += "case \"$*\" in\n"
 	for pin := range strings.FieldsFuncSeq(o.pins, func(r rune) bool { return r == ',' }) {
 		node, cores, _ := strings.Cut(pin, "=")
-		script += fmt.Sprintf("*%q*) unset GOMAXPROCS; exec taskset -c %q %q \"$@\";;\n", node, cores, o.binary)
+		script += fmt.Sprintf("*%q*) [ \"$1\" = gateway ] || unset GOMAXPROCS; exec taskset -c %q %q \"$@\";;\n", node, cores, o.binary)
 	}
 	script += fmt.Sprintf("esac\nexec %q \"$@\"\n", o.binary)
 	path := filepath.Join(o.dir, "launcher")

@@ -37,7 +37,7 @@ func main() {
 	var o options
 	flag.StringVar(&o.dir, "dir", "", "the `folder` of a seeded lab that is down")
 	flag.StringVar(&o.binary, "binary", "cellgate", "the `program` that the nodes run")
-	flag.StringVar(&o.pins, "pin", "", "confine nodes to cores, as `store-a1=2,store-b1=3`")
+	flag.StringVar(&o.pins, "pin", "", "confine nodes to cores, as `store-a1=2,store-b1=3,gateway=8-15`")
 	flag.Float64Var(&o.quota, "quota", 0, "give each store this `share` of one core (needs root and cgroup v1)")
 	flag.StringVar(&o.steps, "steps", "", "timed faults, as `'10s cut c; 20s heal'`: "+verbs)
 	flag.IntVar(&o.lab.Gateways, "gateways", 0, "gateways in each site")
