@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
@@ -58,11 +59,14 @@ func (s *subscribers) subscribe(now time.Duration, from msg.Addr, sum uint64) {
 		sub = &subscriber{addr: from}
 		s.byAddr[from], s.list = sub, append(s.list, sub)
 	}
+	// A gateway confirms each push, and needs no answer to that. If it has missed
+	// one, its next Subscribe has the same sum, and is answered.
+	confirms := sub.pushed && sum > sub.sum && from.Node.Role() == cell.RoleGateway
 	sub.heard, sub.sum = now, sum
 	if sub.pushed && sum >= s.sum {
 		sub.pushed, s.spread = false, now-s.pushedAt
 	}
-	if !sub.owed {
+	if !sub.owed && !confirms {
 		sub.owed, s.owed = true, append(s.owed, sub)
 	}
 }

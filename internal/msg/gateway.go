@@ -58,8 +58,8 @@ type Reply struct {
 
 // Subscribe asks a controller member for changes from now on, and is repeated
 // to keep them coming. A gateway gets Routes and a store gets Records. The
-// member always answers: with its whole table if Sum differs from its own, and
-// with an empty list otherwise.
+// member answers with its whole table if Sum differs from its own, and with an
+// empty list otherwise. Only a gateway's confirming a push gets no answer.
 type Subscribe struct {
 	// Sum adds up the epochs that the sender knows. It only ever rises.
 	Sum uint64

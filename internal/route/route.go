@@ -204,6 +204,7 @@ func (r *Router) Receive(now time.Duration, from msg.Addr, m msg.Message) {
 	case *msg.Reply:
 		r.onReply(from.Node, m)
 	}
+	r.wakeAt(r.pulse.confirmAt)
 	if r.epochSum != known && r.cfg.Learned != nil {
 		r.cfg.Learned(r.epochSum)
 	}

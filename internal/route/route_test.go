@@ -114,11 +114,18 @@ func TestChangeIsConfirmedOnce(t *testing.T) {
 	}
 	for id := range 3 {
 		w.truth[id].Epoch++
-		w.Receive(w.now, msg.To(cell.Member(ownSite)), &msg.Routes{Routes: w.truth[id : id+1]})
+		w.Receive(w.now, msg.To(storeOf(0)), &msg.Routes{Routes: w.truth[id : id+1]})
 	}
 	w.wait(2 * sweepGap)
 	if want := uint64(firstEpoch)*cell.Count + 3; len(sums) != 1 || sums[0] != want {
 		t.Errorf("subscribed with sums %v, want only %d", sums, want)
+	}
+	w.truth[0].Epoch++
+	for range 2 {
+		w.Receive(w.now, msg.To(cell.Member(ownSite)), &msg.Routes{Routes: w.truth[:1]})
+	}
+	if len(sums) != 2 || sums[1] != sums[0]+1 || w.wait(2*sweepGap) > 0 {
+		t.Errorf("subscribed with sums %v, want a push confirmed once, without a tick", sums)
 	}
 }
 

@@ -63,6 +63,10 @@ func (r *Router) onRoutes(from cell.NodeID, routes []cell.Route) {
 			c.standbySaid = r.now
 		}
 	}
+	if from.Role() == cell.RoleController && r.pulse.confirmAt != never {
+		// At once, since waking again later would cost as much as the push did.
+		r.subscribe()
+	}
 }
 
 // learn keeps a route if it is the newest, whoever brought it.
@@ -79,7 +83,6 @@ func (r *Router) learn(route cell.Route) {
 	c.homeSaid, c.standbySaid = 0, 0
 	c.askAt = r.now + askEvery
 	r.pulse.confirmAt = min(r.pulse.confirmAt, r.now+sweepGap)
-	r.wakeAt(r.pulse.confirmAt)
 	r.reroute(c)
 }
 
