@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -64,6 +65,7 @@ func (w *Net) accept(listener net.Listener) {
 		tcp, err := listener.Accept()
 		if err == nil {
 			w.wg.Go(func() { a.admit(tcp) })
+			runtime.Gosched() // Or a whole crowd would be ready to run ahead of the work in hand.
 		} else if !errors.Is(err, net.ErrClosed) {
 			w.stats.refused(listener.Addr(), err)
 			pause(w.ctx, acceptRetry)
