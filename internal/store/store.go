@@ -67,8 +67,8 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	}
 	defer poller.Close()
 	s.pump = s.net.Pump(poller)
-	// Most cores are left to the connections and to compaction: fewer workers take larger batches.
-	for range min((threads.Most+2)/3, maxWorkers) {
+	// Half of the cores are left to the loop, the log and compaction.
+	for range min((threads.Most+1)/2, maxWorkers) {
 		s.workers = append(s.workers, newWorker(s))
 	}
 	s.shedder = newShedder(len(s.workers))

@@ -14,6 +14,9 @@ const (
 	flushers = 2
 	// maxBufferBytes is the size at which a buffer is flushed even within budget.
 	maxBufferBytes = 32 << 20
+	// When a segment of the log falls due, every copy may ask for a flush at once.
+	// A flusher rests after each of those, but for no longer than maxFlushRest.
+	maxFlushRest = 250 * time.Millisecond
 	// Apply waits, a backlogWait at a time, while the buffers hold backlogFactor
 	// times their budget. Only a disk that cannot keep up causes that.
 	backlogFactor = 2
@@ -51,7 +54,8 @@ func (f *Folder) wakeFlusher() {
 
 func (f *Folder) runFlusher() {
 	for f.ctx.Err() == nil {
-		s := f.nextToFlush()
+		s, urgent := f.nextToFlush()
+		began := time.Now()
 		if s == nil {
 			select {
 			case <-f.wake:
@@ -62,14 +66,16 @@ func (f *Folder) runFlusher() {
 				_ = s.flush() // It reports its own errors.
 				s.users.Done()
 			}
-			s.claimed.Store(false)
+			if s.claimed.Store(false); !urgent {
+				f.rest(min(restFactor*time.Since(began), maxFlushRest), nil)
+			}
 		}
 	}
 }
 
 // nextToFlush prefers the largest buffer, which frees the most memory for the
 // least rewriting of the tables beneath it.
-func (f *Folder) nextToFlush() *State {
+func (f *Folder) nextToFlush() (_ *State, urgent bool) {
 	var largest, wanted *State
 	var most int64
 	for id := range f.current {
@@ -85,9 +91,9 @@ func (f *Folder) nextToFlush() *State {
 		}
 	}
 	if most >= maxBufferBytes || most > 0 && f.buffered.Load() > f.budget {
-		return largest
+		return largest, true
 	}
-	return wanted
+	return wanted, false
 }
 
 // Flush flushes every buffer, and waits for that.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,6 +26,8 @@ const (
 	maxOpenTables = 4096
 	// openers is how many databases are opened or flushed at once. They mostly wait for the disk.
 	openers = 16
+	// Work that is not urgent is followed by a rest of restFactor times its length.
+	restFactor = 7
 )
 
 // Config says where the states are and whom they tell of trouble.
@@ -141,6 +144,15 @@ func (f *Folder) newState(id cell.ID) *State { return &State{folder: f, name: f.
 func (f *Folder) fail(err error) {
 	f.stop()
 	f.Failed(err)
+}
+
+// rest waits for a time, a signal or Close.
+func (f *Folder) rest(d time.Duration, signal <-chan struct{}) {
+	select {
+	case <-time.After(d):
+	case <-signal:
+	case <-f.ctx.Done():
+	}
 }
 
 // Current returns a cell's state.

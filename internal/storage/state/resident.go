@@ -21,12 +21,8 @@ const (
 	ReadNow
 )
 
-const (
-	// planInterval is how soon a state that is new, or has grown, is noticed.
-	planInterval = time.Second
-	// After a load that is not urgent, the loader rests for restFactor times as long.
-	restFactor = 7
-)
+// planInterval is how soon a state that is new, or has grown, is noticed.
+const planInterval = time.Second
 
 // Expect sets the demand for a cell's state, which starts as Unread.
 func (f *Folder) Expect(id cell.ID, d Demand) {
@@ -53,11 +49,7 @@ func (f *Folder) runLoader() {
 		} else {
 			scratch = nil
 		}
-		select {
-		case <-time.After(rest):
-		case <-f.replan:
-		case <-f.ctx.Done():
-		}
+		f.rest(rest, f.replan)
 	}
 }
 
