@@ -11,10 +11,9 @@ import (
 )
 
 const (
-	// Connections are opened beforehand for the requests of steadyFlight, or of
-	// faultFlight if the run has probes. A lost site holds up two fifths of the
-	// requests for most of a second, and then the machine has no time to spare.
-	steadyFlight, faultFlight = 200 * time.Millisecond, 500 * time.Millisecond
+	// warmFor is the time in flight for which connections are opened beforehand. A
+	// stall holds up that many requests, and then the machine has no time for dials.
+	warmFor = 500 * time.Millisecond
 	// One request in oldestEvery takes the connection that has been idle longest,
 	// which keeps them all open for a burst.
 	oldestEvery = 16
@@ -76,7 +75,7 @@ func (l *loop) sizePools() {
 	limit := l.opts.Connections / len(l.gateways)
 	for _, g := range l.gateways {
 		g.site = l.out.Site([]byte(g.siteName))
-		perSecond, flight := l.rate()/float64(len(l.gateways)), steadyFlight
+		perSecond := l.rate() / float64(len(l.gateways))
 		if l.opts.Workload == Hot {
 			perSecond = 0
 		}
@@ -85,10 +84,10 @@ func (l *loop) sizePools() {
 			const heldFor = 1500 * time.Millisecond
 			perRound := float64(len(l.probeAccounts())) / float64(len(l.bySite[g.siteName]))
 			g.probeRoom = max(1, min(int(perRound*float64(heldFor/l.opts.ProbeEvery+2))+1, limit/2))
-			perSecond, flight = perSecond+perRound/l.opts.ProbeEvery.Seconds(), faultFlight
+			perSecond += perRound / l.opts.ProbeEvery.Seconds()
 		}
 		g.trafficRoom = max(1, limit-g.probeRoom)
-		g.warm = min(int(math.Ceil(perSecond*flight.Seconds())), limit)
+		g.warm = min(int(math.Ceil(perSecond*warmFor.Seconds())), limit)
 	}
 	l.cold = slices.Clone(l.gateways)
 }

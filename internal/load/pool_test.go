@@ -30,7 +30,7 @@ func TestConnectionsAreOpenBeforeTheyAreNeeded(t *testing.T) {
 			opened.Add(1)
 		}
 	}
-	run, finish := startOn(t, server, load.Options{Rate: 500, Start: time.Now().Add(time.Hour)})
+	run, finish := startOn(t, server, load.Options{Rate: 200, Start: time.Now().Add(time.Hour)})
 	for opened.Load() < 100 {
 		time.Sleep(time.Millisecond)
 	}
@@ -51,7 +51,7 @@ func TestAnAnswerMayCloseItsConnection(t *testing.T) {
 
 func TestRequestsToADeadGatewayAreUnsent(t *testing.T) {
 	server := httptest.NewUnstartedServer(loadtest.NewWallet(10, 1))
-	run, finish := startOn(t, server, load.Options{Rate: 500})
+	run, finish := startOn(t, server, load.Options{Rate: 200})
 	server.Close()
 	for run.Stats().Failed < 200 {
 		time.Sleep(time.Millisecond)
