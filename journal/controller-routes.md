@@ -17,6 +17,8 @@ These choices were reasoned, not measured against their alternatives:
 - **Gateway counts ride on gossip,** so the leader's status covers the fleet without waiting for a
   member that may be cut off.
 
-On a lab with 10 gateways, `cellgate status` showed 34 to 42 ms from a member's applying a change to
-the last confirmation, which includes the gateway's own wait before it confirms. With 2,000 gateways
-the logic has only been run on a simulated clock.
+Each commit first woke a gateway three times: for the push, for a confirmation 20 ms later, and for the member's answer to that.
+A confirmation that crossed the next push drew the whole table. In a failback, with several commits a second, that was most of what
+2,000 nearly idle gateways did. A push is now confirmed in the same wake-up, and the confirmation is not answered. Leaving it to the
+next second's subscription would save one more message, but `cellgate status` could then time the push only if the message changed,
+and a new layout would stop old and new nodes from talking. [Routing](scale-routing.md#timing-the-push) has the measurements.

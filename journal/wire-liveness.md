@@ -24,3 +24,16 @@ silence closes both, and five more cuts were noticed in 2.4 to 2.9 s and healed 
 throttles distant peers and lets a few slow ones hold every place. The limit is a rate instead, with separate queues for gateways
 and for other nodes. It began at 750 a second for each core; a handshake then measured 1.9 ms for both ends, so it is now 500,
 about half a core. Turning off the post-quantum key exchange gave 1.5 ms, within the runs' spread, and it stays on.
+
+**A fixed rate was still too much.** Half a core is more than a small container has. In these runs 2,000 connections with a gateway's
+certificate dialled one loaded store at the same instant, and redialled as gateways do. One run each, on four cores of a busy machine:
+
+| Design | A quarter of a core, 6,000 requests/s in the cluster | One core, 10,000 requests/s |
+|---|---|---|
+| 500 a second (`08479b0`) | The store was failed over: **103 cells moved** | Worst second's p99 327 ms, from 170. All in after 4.2 s |
+| A turn that is put off when its own timer is late | No move, but p99 up to 1.3 s, and 12 failures | |
+| That, and a yield after each `accept` (chosen) | No move or failure, p99 up to 507 ms. 491 were in after 10 s | 200 ms. All in after 8.7 s |
+
+The guess was that the cryptography is the cost. But in a profile of the last row, accepting and reading first messages that were then
+refused took as long. And since Go runs goroutines in order, 2,000 new ones stood before the store's loop; that is what the yield mends.
+Remembering verified certificates would save about a fifth of a handshake, by its profile, and was not built.
