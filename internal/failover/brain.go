@@ -18,7 +18,7 @@ const (
 	minStall, maxStall = 2 * time.Second, 15 * time.Second
 	stallFactor        = 4
 	// calmStall is the wait above which a store is no better than a stalled one.
-	calmStall = time.Second
+	calmStall = msg.BusyStall
 	// beatFresh is how long a store's latest beat is taken to describe it.
 	beatFresh = 2 * time.Second
 )

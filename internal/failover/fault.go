@@ -57,7 +57,9 @@ func (d *round) pairFault(r cell.Record) (why reason, sure bool) {
 	}
 	home, standby := d.store(r.Home.Store), d.store(r.Standby.Store)
 	if quiet := d.pairQuiet(r); quiet >= quietWithCut {
-		if quiet >= quietAlone && home.calm() && standby.calm() {
+		// Silence from a time when either was behind with its work may be a queue.
+		calmFor := d.now - max(home.calmSince, standby.calmSince)
+		if quiet >= quietAlone && home.calm() && standby.calm() && (calmFor >= quietAlone || quiet >= maxStall) {
 			return reason{CauseLinkCut, standby.ID}, true
 		}
 		if d.link(home.Site, standby.Site).FailingFor(d.clock) >= cutFor {

@@ -48,6 +48,8 @@ type store struct {
 	health Health
 	stalls detect.Peak
 	trust  detect.Trust
+	// calmSince is when a beat last said that the store was not keeping pace.
+	calmSince time.Duration
 }
 
 // life is a boot of a store, and the highest Seq heard from it.
@@ -77,7 +79,9 @@ func (s *store) hear(now time.Duration, b *msg.Beat) (urgent bool) {
 			s.leavingAt, urgent = now, true
 		}
 		s.seq, s.beat, s.beatAt = b.Seq, *b, now
-		s.stalls.Note(now, b.Stall)
+		if s.stalls.Note(now, b.Stall); b.Stall >= calmStall {
+			s.calmSince = now
+		}
 	}
 	if b.Seq < s.wholeSeq {
 		return urgent

@@ -12,6 +12,10 @@ import (
 // its own, which happens only to a lagging member or after lost disks.
 type Records struct{ Records []cell.Record }
 
+// BusyStall is the most that a Beat's Stall says of work that is slow but moving.
+// Such a store is given nothing by choice, and loses nothing that it has.
+const BusyStall = time.Second
+
 // Beat is a store's sign of life, sent to every member on a steady cycle, and
 // at once when a move waits for one of its reports.
 type Beat struct {

@@ -155,9 +155,7 @@ func (s *store) vitals() replica.Vitals {
 	v := replica.Vitals{Stall: s.engine.Stall(), Full: s.engine.Full(), Leaving: s.leaving.Load(), Fetched: s.backfill.Fetched}
 	now := clock.Now()
 	for _, w := range s.workers {
-		if since := time.Duration(w.busySince.Load()); since != 0 {
-			v.Stall = max(v.Stall, now-since)
-		}
+		v.Stall = max(v.Stall, w.stall(now))
 	}
 	return v
 }

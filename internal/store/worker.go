@@ -17,6 +17,9 @@ import (
 // usualTurns is about how many turns a worker's usual time is taken from.
 const usualTurns = 8
 
+// stepsPerStamp is how many messages share one reading of the clock.
+const stepsPerStamp = 32
+
 // worker drives a share of the store's copies, a turn at a time, and is their
 // replica.Host.
 type worker struct {
@@ -28,8 +31,9 @@ type worker struct {
 	// which start sets going, takes the turns, and not the store's loop.
 	due, apart atomic.Bool
 	start      chan struct{}
-	// busySince is when the present batch was taken, or zero when idle.
-	busySince atomic.Int64
+	// busySince is when the present batch was taken, or zero when idle, and
+	// movedAt when the turn was last seen to get somewhere.
+	busySince, movedAt atomic.Int64
 
 	// These belong to the goroutine that takes the turns.
 	group *replica.Group
@@ -74,8 +78,10 @@ func (w *worker) turn() (more bool) {
 	if len(w.chores) > 0 { // Only one, since it may wait for the disk.
 		(<-w.chores)(now)
 	}
-	for _, a := range w.batch {
-		w.step(now, a)
+	for i, a := range w.batch {
+		if w.step(now, a); i%stepsPerStamp == stepsPerStamp-1 {
+			w.noteProgress()
+		}
 	}
 	clear(w.batch)
 	w.group.Tick(now)
@@ -88,6 +94,19 @@ func (w *worker) turn() (more bool) {
 		w.requests = resize(w.requests, took)
 	}
 	return more
+}
+
+func (w *worker) noteProgress() { w.movedAt.Store(int64(clock.Now())) }
+
+// stall is how long the worker has been stuck. A long turn that keeps moving
+// only counts as busy: were its cells moved, the next store would have as long a one.
+func (w *worker) stall(now time.Duration) time.Duration {
+	began := time.Duration(w.busySince.Load())
+	if began == 0 {
+		return 0
+	}
+	stuck := now - max(began, time.Duration(w.movedAt.Load()))
+	return max(stuck, min(now-began, msg.BusyStall))
 }
 
 func (w *worker) step(now time.Duration, a arrival) {
@@ -118,7 +137,10 @@ func (w *worker) Learned(r cell.Record) {
 }
 
 // Report implements replica.Host.
-func (w *worker) Report(r msg.Report) { w.spokesman.report(r) }
+func (w *worker) Report(r msg.Report) {
+	w.noteProgress()
+	w.spokesman.report(r)
+}
 
 // Route implements replica.Host.
 func (w *worker) Route(id cell.ID) cell.Route { return w.spokesman.route(id) }
