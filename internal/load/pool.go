@@ -17,6 +17,9 @@ const (
 	// One request in oldestEvery takes the connection that has been idle longest,
 	// which keeps them all open for a burst.
 	oldestEvery = 16
+	// maxDiscards bounds the unfit connections that one request closes before it
+	// dials, since closing a whole pool at once would make other requests late.
+	maxDiscards = 8
 )
 
 // conn is a connection, with its attempt if it has one.
@@ -102,7 +105,7 @@ func (l *loop) dispatch(g *gateway, j *job, now time.Duration) {
 	}
 	*room--
 	l.attempts++
-	for len(g.idle) > 0 {
+	for range min(len(g.idle), maxDiscards) {
 		c := g.pop()
 		if !c.closed && c.breaks == g.breaks.Load() && l.start.Add(now).Sub(c.freed) < caller.MaxIdle {
 			l.send(c, j)
