@@ -262,3 +262,19 @@ func TestLossStallsForOneRetransmission(t *testing.T) {
 		t.Errorf("a lost packet that another follows arrives at %v", at)
 	}
 }
+
+func TestALoopIsFilledBeforeTheNextIsUsed(t *testing.T) {
+	for sizes, want := range map[[2]int]int{{0, 0}: 0, {fullSockets - 1, 0}: 0, {fullSockets, 9}: 1, {fullSockets + 2, fullSockets}: 1} {
+		var p Proxy
+		for _, size := range sizes {
+			l := newLoop(nil, 0)
+			for fd := range size {
+				l.sockets[fd] = nil
+			}
+			p.loops = append(p.loops, l)
+		}
+		if p.loopForNew() != p.loops[want] {
+			t.Errorf("with %v sockets, loop %d was not chosen", sizes, want)
+		}
+	}
+}
