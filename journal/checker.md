@@ -26,24 +26,7 @@ With 55,000 attempts, each of two parts was 40 KB. The record takes about 40 byt
 
 ## What the generator costs
 
-Measured against a server with canned answers, on a 32-core virtual machine that other work was also using. Each figure is one run, in
-user plus system time for each request.
-
-| generator | requests/s | µs |
-|---|---|---|
-| a goroutine for each connection, no allocation, all 32 cores allowed | 40,000 | 129 |
-| limited to 3 cores | 25,000 | 67 |
-| and waking at most once a millisecond (shipped) | 25,000 | 50 |
-| limited to 1 core and saturated | 38,000 | 29 |
-
-The guess was 15 to 20 µs, and that allocation and parsing would matter most. It was wrong: system calls were 57% of a profile, and with
-idle cores Go's scheduler tripled the cost. Reading the clock through a system call was another 5%, so attempts use Go's clock, tied once
-to the one that processes share. At 300,000 requests/s the generator needs at least 9 cores. An epoll loop would drop the scheduler and one
-failed read for each request, but HTTPS would need a second engine; it was not built or measured.
-
-A generator that falls behind finds no idle connection, dials more, and falls further behind. On one core at 40,000 requests/s it dialled up to its limit
-of 16,000 connections and sent only 13,000 requests/s. Yielding before each dial helped little, and on a busy machine it put the schedule seconds behind, so it was taken out; with a limit of 3,000, and 50,000 offered, it sent 38,000. So bench adds
-processes early and bounds the connections to each gateway, and drops and late sends are always printed.
+See [the load generator](load-generator.md).
 
 ## Choices that affect the figures
 

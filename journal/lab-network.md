@@ -17,7 +17,7 @@ The excess is the median over the configured one-way delay, with the receiver's 
 | Plus the kernel's arrival stamps, and waking 300 µs early | 0.43 ms | 0.29 ms | 1.28 cores |
 | Stamps, 250 µs tick, deaf until a delivery within 1 ms, raw system calls | 0.57 ms | 0.54 ms | 0.57 to 0.72 cores |
 
-The last is kept. It misses the aim of 0.3 ms, but an idle lab with the second took 3.2 cores, which no two-core laptop has.
+The last was kept at first; [the load generator](load-generator.md) has what followed. It misses the aim of 0.3 ms, but an idle lab with the second took 3.2 cores, which no two-core laptop has.
 
 **What was guessed wrong.** The loop's own code was expected to matter, and is about a tenth of its time. A packet costs about
 10 µs to read and 15 µs to write, in the kernel, and one thread saturated at 50,000 packets/s. The proxies have not been run at

@@ -1,0 +1,83 @@
+# Tools that do not distort what they measure
+
+**Problem.** The generator and the lab's proxies share a machine with the cluster. At 150,000 requests/s the generator took 43 µs a
+request, sent late, and in five cuts had no connection for 13,000 to 36,000 requests at surviving sites. So nobody could tell whose
+fault an outage of 0.7 to 1.1 s was. The aims were 15 µs, and no request dropped or late.
+
+**Result.** 27 to 29 µs, so the first aim is missed. At 150,000/s nothing was dropped at a surviving site, in seven cuts, and at most
+622 requests of a run were over 10 ms late. Unless a line says otherwise, figures are single runs on a 32-core EPYC virtual machine
+that ran nothing else, with one store and one gateway a site and a million users.
+
+## The first design: a goroutine for each connection
+
+It allocated nothing, and was guessed to cost 15 to 20 µs. Against canned answers it took 129 µs with all 32 cores allowed, 67 on three,
+50 when it also woke at most once a millisecond, and 29 on one saturated core. Its last commit is fafc05d. In a profile, system calls
+were 55% and Go's scheduler 13%. Most of the rest was cache misses, on a stack and buffers that had gone cold during the round trip.
+
+It was also unstable. A generator that falls behind finds no idle connection, dials more, and falls further behind. One run at
+150,000/s, while the host was busy, did so with no fault at all: 71 µs a request, 401,048 dropped, and a p99 of 2.3 s. The next run, with
+the loop below, dropped none and had a p99 of 45 ms.
+
+## The second: one loop
+
+- **One goroutine sends and reads,** with one request buffer and one answer buffer for all connections. It reads a socket only when
+  epoll reports it, and stops at the end of the answer, so no read fails.
+- **HTTPS takes the same path.** We had thought it needed a second engine. But `crypto/tls` resumes after a temporary error from the
+  connection beneath, so only the handshake needs a goroutine.
+- **Connections are opened beforehand,** for 500 ms of requests. With 200 ms, the pools grew by thousands of dials in runs at 300,000/s.
+- **A request that finds none idle takes the first to come free,** whether by an answer or a dial. Its wait now counts as late.
+- **A gateway may have 18,000 connections.** The limit had been 13,000, with a third kept for probes, because Linux tries all 14,000 even
+  ports before an odd one. Setting `IP_LOCAL_PORT_RANGE` turns that off.
+- **Another goroutine writes the record,** since a write can wait for a disk that the stores are syncing.
+
+| Variant | µs a request | Kept |
+|---|---|---|
+| Turns 0.5 ms apart | 26 to 29 | yes |
+| Turns 1 ms apart | 24.9 at 150,000/s and 26.3 at 300,000/s, but the medians rose by about 1 ms | no: latency comes before CPU |
+| Six processes instead of eight | 27.0 against 27.4 | no |
+| Raw waits that hold a thread, not Go's poller* | 28.0 against 29.0 | no: tests and drills run the load beside other goroutines |
+| Reno instead of the machine's BBR* | 28.5 against 27.6 | no |
+| No sleep for the hot account's closed loop | 35 against 25, and no lower latency | no |
+
+\* Two generators side by side on a busy machine, and again with their cores exchanged.
+
+**Why 15 µs is out of reach.** In a profile on a busy machine, four fifths of the time is in the kernel. `sendto` alone is 52%, or about 14 µs, since on loopback the
+sender also runs the gateway's half of TCP, on sockets that another core touched last. `recvfrom` is 7%, epoll and sleeping 15%, and
+drawing, parsing and recording together about 15%. io_uring was not built: it would save the calls' entry and the descriptor's lookup,
+which are under a tenth, and none of TCP. Pipelining would share packets, but real clients do not pipeline.
+
+**What still drops.** A cut-off site's gateway holds each request for 5 s. At 150,000/s that is 36,000 to 52,000 more requests a cut
+than its 18,000 connections can carry. They are counted apart, and no figure depends on them.
+
+## The proxies
+
+Lateness here is from when a packet was due until the proxy wrote it, measured inside one proxy at 150,000 requests/s.
+
+| Threads, tick | Five proxies | Late, p50 / p99 |
+|---|---|---|
+| Two, 500 µs (before) | 1.5 cores | 0.33 / 1.6 ms |
+| One, 500 µs | 1.2 | 0.40 / 1.6 ms |
+| One, 250 µs | 1.5 | 0.23 / 1.3 ms |
+| One, 500 µs, short time slices* | 1.3 | 0.38 / 0.87 ms |
+| **One, 250 µs, short time slices*** | **1.5** | **0.22 / 0.83 ms** |
+
+\* With Reno too, which was not kept. Short slices alone took the p99 from 3.3 to 1.1 ms at 250,000/s.
+
+The second thread's wake-ups paid for the shorter tick, so the proxies are more punctual and no cheaper. They are 85% kernel, and their
+cost follows the nodes' packets, not the requests: 1.3 cores at 300,000/s. Reading less often would be cheaper, but a read has one
+arrival stamp, so all but the last packet in it would be late. Short slices in the nodes themselves changed nothing that we could measure.
+
+## What was left of the outage
+
+Seven cuts at 150,000/s on commit 08479b0, from the controllers' logs and the record. That commit also has the gateways' and stores'
+loops and a shorter protocol, so the gain is not the generator's alone. Times are ms since the cut, over all affected cells.
+
+| Step | Leader elsewhere, 4 cuts | Leader lost, 3 cuts | One cut at 8,000/s |
+|---|---|---|---|
+| `isolated` decided | 186 to 196 | 215 to 261 | 180 |
+| `open` decided | 256 to 364 | 305 to 440 | 254 to 304 |
+| A write acknowledged at the slowest site | 338 to 507 | 391 to 566 | 331 to 394 |
+
+The first two rows leave out one cut that overlapped a failback. No request failed at a survivor. Ten or more cores stayed idle, and
+local reads of untouched cells had a p90 of 14 ms at worst. So load adds little to the protocol's own time. The 74 `overloaded`
+answers did not recur, and their cause was never found.
