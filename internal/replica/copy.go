@@ -176,7 +176,9 @@ func (c *Copy) flush() (more bool) {
 	if c.handover != nil {
 		c.handover.send(maxWindowBytes)
 	}
-	c.log.write()
+	if c.home == nil || !c.home.gathering() {
+		c.log.write()
+	}
 	if c.follower != nil {
 		c.follower.flush()
 	}

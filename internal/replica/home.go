@@ -31,8 +31,11 @@ type home struct {
 	// waiters has the answers held back for their entries, in log order.
 	waiters        []waiter
 	unappliedBytes int
-	// freshBytes is what has been appended since the last pulse.
+	// freshBytes is what has been appended since the spare was last fed.
 	freshBytes int
+	// mailed counts the entries at the end of the log that mail has made since
+	// the last pulse.
+	mailed cell.Position
 
 	// lease is until when the standby's promise lets this home answer reads.
 	lease time.Duration
@@ -155,6 +158,7 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 	// Even a write that changed nothing takes an entry: its result may rest on
 	// entries that are not committed, or on a home that has been replaced.
 	h.appendEntry()
+	h.mailed = 0
 	h.hold(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result})
 }
 
@@ -216,14 +220,29 @@ func (h *home) flush() {
 	if n := len(h.reads); n > 0 && h.reads[n-1].after == h.seq && h.now-h.standby.sentAt >= minProbeGap {
 		h.standby.probeDue = true
 	}
-	h.standby.send(maxWindowBytes)
+	if !h.gathering() {
+		h.mailed = 0
+		h.standby.send(maxWindowBytes)
+	}
+}
+
+// gathering reports whether all that is unsent can wait for the next write or
+// pulse. Mail makes most entries and no caller waits for them, so they are not
+// worth a packet each way and two syncs of their own.
+func (h *home) gathering() bool {
+	return h.mailed > 0 && !h.standby.probeDue && h.standby.next+h.mailed > h.log.last()
 }
 
 func (h *home) pulse() {
+	h.mailed = 0
 	h.standby.pulse()
 	h.expireReads()
 	if h.open {
 		h.sendMail()
+	}
+	if h.spare != nil && h.spare.resting() {
+		h.spare.sample(h.now, h.commit)
+		return
 	}
 	if h.spare != nil {
 		h.spare.pulse()

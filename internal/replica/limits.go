@@ -54,6 +54,9 @@ const (
 	// spareCatchUpBytes is what a spare is sent at each pulse beyond twice the
 	// cell's own writing, so that it always gains and never floods the home.
 	spareCatchUpBytes = 32 << 10
+	// spareBatchEntries is enough for a spare to be fed at each pulse, and not
+	// at every other.
+	spareBatchEntries = 64
 	// nearEntries is how far behind a follower may be and still be better
 	// served by the log than by a tail and a snapshot.
 	nearEntries = 4096

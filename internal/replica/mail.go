@@ -86,6 +86,7 @@ func (h *home) receive(from msg.Addr, p *msg.Parcel) {
 		return
 	}
 	h.appendEntry()
+	h.mailed++
 	h.hold(from, &msg.Receipt{Cell: p.From, From: h.id, Seq: p.Seq, Body: receipt})
 }
 
@@ -98,6 +99,7 @@ func (h *home) settle(r *msg.Receipt) {
 	}
 	if len(h.tx.changes) > 0 {
 		h.appendEntry()
+		h.mailed++
 	}
 	if c := &h.mail[r.From]; c.seq == r.Seq {
 		if c.tries > 0 {

@@ -117,6 +117,12 @@ func (s *sender) pulse() {
 	s.sample(s.now, s.commit)
 }
 
+// resting reports whether a spare can go without this pulse: it was fed at the
+// last one, and little has come since.
+func (s *sender) resting() bool {
+	return !s.probeDue && s.now-s.sentAt < pulseInterval*3/2 && s.log.last() < s.next+spareBatchEntries
+}
+
 func (s *sender) acked(m *msg.Ack) {
 	s.answered = true
 	s.note(s.now, m)
