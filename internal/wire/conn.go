@@ -45,7 +45,9 @@ type conn struct {
 	queue queue
 	// busy says that a flush is running or its timer is set. Only that flush
 	// writes, and it holds a count in Net.wg.
-	busy      bool
+	busy bool
+	// deferred says that the Pump will come back for patient frames.
+	deferred  bool
 	lastWrite time.Time
 	timer     *time.Timer
 	// failure is why the connection was closed, or nil while it is open.
@@ -63,7 +65,7 @@ func (c *conn) send(f frame) {
 		f.batch.claimLocked(c)
 	}
 	before := c.queue.size()
-	flushNow := c.queue.add(f) && c.scheduleLocked(!f.background)
+	flushNow := c.queue.add(f) && (!f.patient || !c.deferLocked()) && c.scheduleLocked(!f.background)
 	if before < fullBytes && c.queue.size() >= fullBytes && c.timer != nil && c.timer.Stop() {
 		c.timer.Reset(0)
 	}

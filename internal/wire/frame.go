@@ -50,6 +50,8 @@ type frame struct {
 	encoded []byte
 	// background asks that the sender's goroutine not do the writing.
 	background bool
+	// patient lets it wait for others, if a Pump writes the connection.
+	patient bool
 	// batch, if set, does the writing.
 	batch *Batch
 }

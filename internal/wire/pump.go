@@ -2,6 +2,7 @@ package wire
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -13,8 +14,12 @@ import (
 	"github.com/ferrowise/cellgate/internal/poll"
 )
 
-// maxPolls bounds the looks at the sockets in one Read.
-const maxPolls = 8
+const (
+	// maxPolls bounds the looks at the sockets in one Read.
+	maxPolls = 8
+	// gatherTime is the least time between writes that carry only patient frames.
+	gatherTime = 25 * time.Millisecond
+)
 
 // Pump lets a node's own loop decide when its busy connections are read and
 // written: those with gateways, and the main and spare lanes between stores. The
@@ -38,6 +43,13 @@ type Pump struct {
 	fresh []*receiver
 	// unsent has the connections whose next flush is the Pump's to make.
 	unsent []*conn
+	// later has those with patient frames.
+	later []deferral
+}
+
+type deferral struct {
+	conn *conn
+	due  time.Time
 }
 
 // Pump hands the busy connections to the caller's loop. Call it before Serve. The
@@ -53,8 +65,8 @@ func (w *Net) Pump(poller poll.Poller) *Pump {
 func (p *Pump) Read(idle func() bool) (began time.Duration) {
 	if p.events = p.poller.Wait(0, p.events[:0]); len(p.events) == 0 {
 		p.waiting.Store(true)
-		if p.quiet() && idle() {
-			p.events = p.poller.Wait(poll.Forever, p.events)
+		if limit := p.leisure(); limit != 0 && idle() {
+			p.events = p.poller.Wait(limit, p.events)
 		}
 		p.waiting.Store(false)
 	}
@@ -67,10 +79,17 @@ func (p *Pump) Read(idle func() bool) (began time.Duration) {
 	return began
 }
 
-func (p *Pump) quiet() bool {
+// leisure is how long the Pump itself has nothing to do.
+func (p *Pump) leisure() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.fresh) == 0 && len(p.unsent) == 0
+	switch {
+	case len(p.fresh) > 0 || len(p.unsent) > 0:
+		return 0
+	case len(p.later) > 0:
+		return gatherTime
+	}
+	return poll.Forever
 }
 
 func (p *Pump) readReady() {
@@ -105,6 +124,12 @@ func (p *Pump) Wake() {
 
 // Flush writes what has been sent since the last one, without waiting for the network.
 func (p *Pump) Flush() {
+	for _, c := range p.takeDue() {
+		c.mu.Lock()
+		c.deferred = false
+		c.scheduleLocked(false)
+		c.mu.Unlock()
+	}
 	p.mu.Lock()
 	unsent := p.unsent
 	p.unsent = nil
@@ -112,6 +137,37 @@ func (p *Pump) Flush() {
 	for _, c := range unsent {
 		c.flush()
 	}
+}
+
+func (p *Pump) takeDue() (due []*conn) {
+	now := time.Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.later = slices.DeleteFunc(p.later, func(d deferral) bool {
+		if now.After(d.due) {
+			due = append(due, d.conn)
+		}
+		return now.After(d.due)
+	})
+	return due
+}
+
+// deferLocked reports whether the queue can wait, and if so sees that it is written later.
+func (c *conn) deferLocked() bool {
+	if c.polled == nil || c.queue.size() > maxInlineBytes {
+		return false
+	}
+	if c.deferred {
+		return true
+	}
+	due, p := c.lastWrite.Add(gatherTime), c.net.pump
+	if c.deferred = time.Now().Before(due); c.deferred {
+		p.mu.Lock()
+		p.later = append(p.later, deferral{c, due})
+		p.mu.Unlock()
+		p.Wake()
+	}
+	return c.deferred
 }
 
 func (p *Pump) schedule(c *conn) {

@@ -105,6 +105,21 @@ func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 	}
 }
 
+func TestPatientMessagesKeepTheirOrderAndNeedNoCompany(t *testing.T) {
+	c := newCluster(t)
+	from, to := c.start("a-store-1"), c.start("b-store-1")
+	from.connect(to, msg.LaneMain)
+	for seq := range uint64(5) {
+		from.SendPatiently(to.addr, msg.LaneMain, &msg.Ack{Seq: 2 * seq})
+		if seq%2 == 1 {
+			from.Send(to.addr, &msg.Ack{Seq: 2*seq + 1})
+		}
+		if to.expect(from.addr, &msg.Ack{Seq: 2 * seq}); seq%2 == 1 {
+			to.expect(from.addr, &msg.Ack{Seq: 2*seq + 1})
+		}
+	}
+}
+
 func TestGuests(t *testing.T) {
 	c := newCluster(t)
 	member := c.start("a-controller")
