@@ -45,6 +45,13 @@ func (p *pace) allows(now, lead time.Duration) bool { return p.gap == 0 || p.tur
 
 func (p *pace) take(now time.Duration) { p.turn = max(p.turn, now) + p.gap }
 
+// reserve takes the next turn, and returns how long it is until then.
+func (p *pace) reserve(now time.Duration) time.Duration {
+	wait := p.turn - p.gap - maxLead - now
+	p.take(now)
+	return wait
+}
+
 // admit decides whether a new request for the cell may wait.
 func (r *Router) admit(c *cellState, req Request) bool {
 	if c.waiting >= r.cfg.Limits.PerCell || r.stats.Waiting >= r.cfg.Limits.Total {

@@ -112,11 +112,15 @@ func (r *Router) onSetback(j *job, a attempt, status msg.Status) {
 	case store != a.store || epoch != a.epoch:
 		r.retry(j)
 	default:
-		if status != msg.Overloaded {
+		pause := r.jitter(backoff(firstPause, j.setbacks, maxPause))
+		if status == msg.Overloaded {
+			// Outside the pace, such retries could keep the store overloaded by themselves.
+			pause = max(pause, r.link(store).pace.reserve(r.now))
+		} else {
 			r.markHeld(j)
 			r.ask(j.Cell)
 		}
-		r.sleep(j, r.jitter(backoff(firstPause, j.setbacks, maxPause)))
+		r.sleep(j, pause)
 		j.setbacks++
 	}
 }

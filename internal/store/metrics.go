@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -41,6 +43,7 @@ func (s *store) registerMetrics() {
 	gauge("pace_seconds", "The time that each gateway must leave between requests; 0 unless overloaded.", func() float64 { return s.shedder.store.gap().Seconds() })
 	gauge("paced_cells", "Hot cells whose requests gateways must pace.", func() float64 { return float64(s.shedder.pacedCells()) })
 	gauge("read_wait_seconds", "How long messages last waited to be read, while there were requests.", func() float64 { return s.readWait(clock.Now()).Seconds() })
+	gauge("host_delay_seconds", "How long packets to every site queue outside the process.", func() float64 { return time.Duration(s.shedder.outside.Load()).Seconds() })
 	gauge("disk_full", "1 while the disk has too little room for more copies.", func() float64 {
 		if s.engine.Full() {
 			return 1

@@ -20,7 +20,7 @@ const (
 	// for a read's round trip, or a write's two: an answer that comes late is work lost.
 	readShare, writeShare = 2, 4
 	// censusPeriod is how long a gateway counts as a sender, at the least.
-	censusPeriod = maxGap
+	censusPeriod = maxGap / 2
 )
 
 // shedder decides which requests to refuse, in two loops. The fast one refuses
@@ -41,6 +41,10 @@ type shedder struct {
 	senders census
 	// unseen is how long messages last waited before they reached the inbox.
 	unseen atomic.Int64
+	// hostDelay measures how long packets queue outside the process.
+	hostDelay func(now time.Duration) time.Duration
+	// outside is its latest result.
+	outside atomic.Int64
 	// ebb is the least that the present interval has seen waiting.
 	ebb   ebb
 	began time.Duration
@@ -77,7 +81,9 @@ func (s *shedder) lowerEbb(unseen time.Duration) {
 }
 
 // newShedder allows for a cell's using up the one worker that it has.
-func newShedder(workers int) *shedder { return &shedder{hotShare: 1 / float64(2+2*workers)} }
+func newShedder(workers int, hostDelay func(now time.Duration) time.Duration) *shedder {
+	return &shedder{hotShare: 1 / float64(2+2*workers), hostDelay: hostDelay}
+}
 
 type cellLoad struct {
 	valve
@@ -140,7 +146,8 @@ func (s *shedder) tick(now, unseen time.Duration) (measure bool) {
 	}
 	scale := float64(shedInterval) / float64(now-s.began)
 	s.began, s.ebb.seen, unseen = now, false, s.ebb.unseen
-	senders := s.senders.count(now)
+	senders, outside := s.senders.count(now), s.hostDelay(now)
+	s.outside.Store(int64(outside))
 	var tallies [cell.Count]tally
 	var all, rest tally
 	for i := range s.cells {
@@ -153,14 +160,14 @@ func (s *shedder) tick(now, unseen time.Duration) (measure bool) {
 		if hot := c.gap() > 0 || t.arrived > s.hotShare*all.arrived; !hot {
 			rest, t = rest.plus(t), tally{}
 		}
-		c.steer(t, unseen, senders)
+		c.steer(t, unseen, 0, senders)
 	}
-	if s.store.gap() == 0 && rest.arrived < all.arrived*2/3 && rest.queued <= rest.taken {
+	if s.store.gap() == 0 && rest.arrived < all.arrived*2/3 && rest.queued <= rest.taken && outside == 0 {
 		// Reading a hot cell's requests delays the others' too. They pay only if
 		// they pile up themselves, or if their wait outlasts its being paced.
 		rest = tally{}
 	}
-	s.store.steer(rest, unseen, senders)
+	s.store.steer(rest, unseen, outside, senders)
 	return all.arrived > 0
 }
 

@@ -34,6 +34,9 @@ type model struct {
 	replies   []modelReply
 	// slowdown multiplies what each request costs.
 	slowdown time.Duration
+	// Requests cross the host one in each packetCost. packets has those on their way.
+	packetCost time.Duration
+	packets    []arrival
 	// cutOff is how many of the gateways send nothing.
 	cutOff int
 	outcome
@@ -72,11 +75,13 @@ func (p *modelPace) take(now time.Duration) bool {
 type outcome struct {
 	served, failed, failedCold int
 	// useful is the time spent on answers.
-	useful, longestWait, longestGap time.Duration
+	useful, longestWait, longestGap, longestDelay time.Duration
 }
 
 func newModel(gateways int) *model {
-	return &model{shedder: newShedder(1), timeout: 5 * time.Second, slowdown: 1, rand: rand.New(rand.NewPCG(1, 2)), gateways: make([]modelGateway, gateways)}
+	m := &model{timeout: 5 * time.Second, slowdown: 1, rand: rand.New(rand.NewPCG(1, 2)), gateways: make([]modelGateway, gateways)}
+	m.shedder = newShedder(1, m.hostDelay)
+	return m
 }
 
 // run offers load times the capacity, and hot times it more to hotCell.
@@ -84,6 +89,7 @@ func (m *model) run(d time.Duration, load, hot float64) outcome {
 	m.outcome = outcome{}
 	for end := m.now + d; m.now < end; {
 		m.now += time.Duration(m.rand.ExpFloat64() * float64(answerCost) / (load + hot))
+		m.deliver()
 		m.work()
 		m.hearReplies()
 		if m.rand.Float64()*(load+hot) < hot {
@@ -99,11 +105,30 @@ func (m *model) offer(id cell.ID) {
 	from := m.rand.IntN(len(m.gateways) - m.cutOff)
 	g := &m.gateways[from]
 	request := &msg.Request{ID: uint64(from), Cell: id, Write: m.rand.IntN(5) == 0, Timeout: m.timeout}
-	if !g.cells[id].take(m.now) || !g.store.take(m.now) || !m.inbox.put(arrival{m: request, at: m.now}) {
+	if !g.cells[id].take(m.now) || !g.store.take(m.now) {
 		m.fail(id)
 		return
 	}
-	m.shedder.arrive(cell.NodeID(from), id)
+	m.packets = append(m.packets, arrival{m: request, at: m.now + m.hostDelay(m.now) + m.packetCost})
+	m.deliver()
+}
+
+func (m *model) hostDelay(now time.Duration) time.Duration {
+	if len(m.packets) == 0 {
+		return 0
+	}
+	return max(m.packets[len(m.packets)-1].at-now, 0)
+}
+
+func (m *model) deliver() {
+	for ; len(m.packets) > 0 && m.packets[0].at <= m.now; m.packets = m.packets[1:] {
+		if r := m.packets[0].m.(*msg.Request); m.inbox.put(m.packets[0]) {
+			m.shedder.arrive(cell.NodeID(r.ID), r.Cell)
+		} else {
+			m.fail(r.Cell)
+		}
+	}
+	m.longestDelay = max(m.longestDelay, m.hostDelay(m.now))
 }
 
 func (m *model) fail(id cell.ID) {
@@ -206,7 +231,7 @@ func TestHotCellPaysForTheWaitThatItCauses(t *testing.T) {
 
 func TestHotCellDoesNotHideAnOverloadOfTheRest(t *testing.T) {
 	m := newModel(5)
-	m.shedder = newShedder(maxWorkers)
+	m.shedder = newShedder(maxWorkers, m.hostDelay)
 	if m.run(5*time.Second, 2, 2); m.shedder.store.gap() == 0 {
 		t.Error("the store gave no pace")
 	}
@@ -245,7 +270,7 @@ func TestQueueBeforeTheInboxIsShed(t *testing.T) {
 }
 
 func TestRequestLeavesItsCallerTimeForTheAnswer(t *testing.T) {
-	s := newShedder(1)
+	s := newShedder(1, nil)
 	for _, c := range []struct {
 		wait, timeout time.Duration
 		want          bool

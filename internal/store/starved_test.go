@@ -29,13 +29,13 @@ func TestStarvedStoreEasesItsPaceAfterABurst(t *testing.T) {
 	const gateways = 5
 	var v valve
 	for range 50 {
-		v.steer(tally{arrived: 10, taken: 10}, targetWait, gateways)
+		v.steer(tally{arrived: 10, taken: 10}, targetWait, 0, gateways)
 	}
-	v.steer(tally{arrived: 250, taken: 20, late: 20, queued: 230}, 0, gateways)
+	v.steer(tally{arrived: 250, taken: 20, late: 20, queued: 230}, 0, 0, gateways)
 	if v.gap() == 0 {
 		t.Fatal("a burst that came too late set no pace")
 	}
-	v.steer(tally{arrived: 5, taken: 5}, targetWait, gateways)
+	v.steer(tally{arrived: 5, taken: 5}, targetWait, 0, gateways)
 	if most := 2 * gateways * shedInterval / fewRequests; v.gap() > most {
 		t.Errorf("the gap is %v, want one of up to %v", v.gap(), most)
 	}

@@ -71,7 +71,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	for range min((threads.Most+1)/2, maxWorkers) {
 		s.workers = append(s.workers, newWorker(s))
 	}
-	s.shedder = newShedder(len(s.workers))
+	s.shedder = newShedder(len(s.workers), s.net.HostDelay)
 	if s.canary, err = newCanary(); err != nil {
 		return err
 	}

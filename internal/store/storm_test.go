@@ -60,12 +60,37 @@ func TestSlowSpellsAreSoonForgotten(t *testing.T) {
 // A gateway hears of a new pace only in a reply, so a long gap would shut it out
 // for that long, however soon the store recovered.
 func TestNoPaceShutsAGatewayOut(t *testing.T) {
-	for gateways, most := range map[int]time.Duration{5: 250 * time.Millisecond, 2000: 3 * time.Second} {
+	for gateways, most := range map[int]time.Duration{5: 250 * time.Millisecond, 2000: maxGap} {
 		m := newModel(gateways)
 		m.run(time.Second, 0.8, 0)
 		m.slowdown, m.unseen = 100, 300*time.Millisecond
 		if got := m.run(time.Minute, 0.8, 0.8).longestGap; got == 0 || got > most {
 			t.Errorf("%d gateways were given gaps of up to %v, want some of up to %v", gateways, got, most)
+		}
+	}
+}
+
+// This host passes 500 requests a second, and the store behind it never has a queue.
+func TestQueueInTheHostIsShed(t *testing.T) {
+	const hostCapacity = 500
+	for _, gateways := range []int{5, 2000} {
+		for _, overload := range []float64{1.15, 2} {
+			m := newModel(gateways)
+			m.packetCost = time.Second / hostCapacity
+			load := float64(hostCapacity) / capacity
+			m.run(10*time.Second, 0.8*load, 0)
+			onset := m.run(20*time.Second, overload*load, 0)
+			got := m.run(60*time.Second, overload*load, 0)
+			share := float64(got.served) / (60 * hostCapacity)
+			t.Logf("%d gateways at %v times: queue up to %v at first and then %v, %.0f%% served", gateways, overload, onset.longestDelay, got.longestDelay, 100*share)
+			// Each of 2,000 gateways hears from this store only every few seconds.
+			most, least := 500*time.Millisecond, 0.9
+			if gateways == 2000 && overload == 2 {
+				most, least = 2*time.Second, 0.8
+			}
+			if got.longestDelay > most || share < least {
+				t.Errorf("want a queue of up to %v, and %.0f%% served", most, 100*least)
+			}
 		}
 	}
 }

@@ -18,6 +18,9 @@ const (
 	// Nor is there any waiting once floodBacklog of work is queued, and more
 	// still comes after floodIntervals.
 	floodBacklog, floodIntervals = time.Second, 3
+	// Beats cannot go ahead of a queue outside the process, so there congestion is
+	// as bad as floodBacklog is within.
+	congestion = 100 * time.Millisecond
 	// An overload is over when one gateway alone could send twice the capacity,
 	// or after so many intervals without a queue.
 	releasePortion, releaseAfter = 2, 80
@@ -50,7 +53,7 @@ const (
 	// A gateway hears of a new pace only in a reply, so a long gap would outlast
 	// its cause. None is over maxGap, or leaves all the gateways together fewer than
 	// leastRequests in an interval. The store itself refuses what it cannot serve of those.
-	maxGap        = 3 * time.Second
+	maxGap        = 10 * time.Second
 	leastRequests = 4
 )
 
@@ -65,6 +68,8 @@ type valve struct {
 	portion float64
 	// capacity is what is known to be servable: lately it has been.
 	capacity float64
+	// hostBound says that this overload has queued packets, as even fewRequests can.
+	hostBound bool
 	// wanted is the rate that the gap was last set for.
 	wanted float64
 	// standing is how many intervals the queue has stood, and calm how many it has not.
@@ -76,8 +81,9 @@ type valve struct {
 // gap is the time that a gateway must leave between requests, or zero.
 func (v *valve) gap() time.Duration { return time.Duration(v.published.Load()) }
 
-// steer takes an interval's requests, which waited at least unseen before the inbox.
-func (v *valve) steer(t tally, unseen time.Duration, senders int) {
+// steer takes an interval's requests, which waited at least unseen before the
+// inbox, and outside before they reached the process.
+func (v *valve) steer(t tally, unseen, outside time.Duration, senders int) {
 	if t.taken == 0 && t.queued > 0 {
 		return // A pause says nothing about the load.
 	}
@@ -94,22 +100,24 @@ func (v *valve) steer(t tally, unseen time.Duration, senders int) {
 	case late:
 		backlog = max(backlog, 2*targetWait) // Refusals keep the queue shorter than it would be.
 	}
+	// However few they are, requests add to the host's queue.
+	backlog += outside
 	if done < v.capacity && (backlog > targetWait || v.portion == 0) {
 		v.capacity = max(v.capacity-fall*(v.capacity-done), 1)
 	}
-	if v.judge(t, late, backlog) && v.portion == 0 {
+	if v.judge(t, late, backlog, outside) && v.portion == 0 {
 		v.portion, v.wanted = headStart/float64(senders), t.arrived
 	}
 	if v.portion == 0 || v.portion >= releasePortion || v.calm >= releaseAfter {
-		v.portion = 0
+		v.portion, v.hostBound = 0, false
 		v.published.Store(0)
 		return
 	}
-	v.pace(t, backlog, float64(senders))
+	v.pace(t, backlog, outside, float64(senders))
 }
 
 // judge tells overload from a queue that will pass by itself.
-func (v *valve) judge(t tally, late bool, backlog time.Duration) (overloaded bool) {
+func (v *valve) judge(t tally, late bool, backlog, outside time.Duration) (overloaded bool) {
 	shrinking := backlog < v.backlogs[0]-v.backlogs[0]/16
 	copy(v.backlogs[:], v.backlogs[1:])
 	v.backlogs[trendIntervals-1] = backlog
@@ -118,18 +126,21 @@ func (v *valve) judge(t tally, late bool, backlog time.Duration) (overloaded boo
 		return false
 	}
 	v.standing, v.calm = min(v.standing+1, maxPatience), 0
-	flood := v.standing >= floodIntervals && backlog > floodBacklog && t.arrived > t.taken
+	flood := v.standing >= floodIntervals && (backlog > floodBacklog && t.arrived > t.taken || outside > congestion && !shrinking)
 	return late || flood || v.standing >= patience && !shrinking || v.standing == maxPatience
 }
 
 // pace corrects the gap. It goes mainly by the rate of arrivals, which answers
 // at once: the backlog goes on rising or falling long after the rate is right.
-func (v *valve) pace(t tally, backlog time.Duration, senders float64) {
-	capacity := max(v.capacity, fewRequests-t.queued)
+func (v *valve) pace(t tally, backlog, outside time.Duration, senders float64) {
+	capacity := max(v.capacity, leastRequests)
+	if v.hostBound = v.hostBound || outside > targetWait; !v.hostBound {
+		capacity = max(capacity, fewRequests-t.queued)
+	}
 	betweenReplies := senders / capacity * shedInterval.Seconds()
 	haste := 1 / (1 + betweenReplies/hearingTime.Seconds())
 	drain := haste * max((targetWait-backlog).Seconds()/drainTime.Seconds(), -maxDrain)
-	if backlog > floodBacklog {
+	if backlog > floodBacklog || outside > 4*congestion {
 		drain = -maxDrain // However slowly gateways hear, this much will outlast their hearing.
 	}
 	shortfall := (v.wanted - t.arrived) / max(v.wanted, t.arrived, 1)

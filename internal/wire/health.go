@@ -69,7 +69,7 @@ func (c *conn) checkHealth() {
 	}
 	inUse := c.link != nil && c.link.current.Load() == c
 	switch {
-	case h.waitedTicks > t.silentTicks:
+	case h.waitedTicks > t.silentTicks && h.waitedTicks > t.silentTicks+c.slowTicks():
 		c.link.closeSilent()
 	case h.quietTicks > t.idleTicks:
 		_ = c.close(errIdle)
@@ -78,6 +78,14 @@ func (c *conn) checkHealth() {
 	case inUse && !waiting && h.quietTicks >= t.pingTicks && rand.N(pingSpreadTicks) == 0:
 		c.send(frame{kind: framePing})
 	}
+}
+
+// slowTicks is the further patience that a congested path is owed. A new
+// connection would share the path, and its handshake would add to the queue. A
+// cut brings no measurements, so it does not make a path seem slow.
+func (c *conn) slowTicks() int {
+	const factor, most = 4, 30
+	return min(int(factor*c.socket.path().slowness()/c.net.tuning.tick), most)
 }
 
 // closeSilent closes each connection that has been quiet for long enough. They

@@ -20,6 +20,7 @@ type peer struct {
 	id       cell.NodeID
 	identity pki.Identity
 	address  string
+	site     cell.Site
 	links    [msg.Lanes]link
 
 	// ctx ends when the peer leaves the configuration, or the Net closes.
@@ -28,7 +29,7 @@ type peer struct {
 }
 
 func (w *Net) newPeer(cfg *config.Cluster, n config.Node) *peer {
-	p := &peer{id: n.ID, identity: cfg.Identity(n), address: n.Address}
+	p := &peer{id: n.ID, identity: cfg.Identity(n), address: n.Address, site: n.Site}
 	p.ctx, p.stop = context.WithCancel(w.ctx)
 	for lane := range msg.Lanes {
 		l := &p.links[lane]

@@ -42,7 +42,7 @@ func (s *socket) detach(poller poll.Poller) *polled {
 		return nil
 	}
 	p := &polled{Conn: s.Conn, poller: poller, fd: fd, closed: make(chan struct{})}
-	s.Conn, s.use = p, p.use
+	s.Conn, s.use, s.inspect = p, p.use, p.use
 	return p
 }
 

@@ -21,6 +21,8 @@ type socket struct {
 	net.Conn
 	// use calls f on the descriptor, unless it is closed.
 	use func(f func(fd uintptr) bool)
+	// inspect is like use, but does not wait for a write that is under way.
+	inspect func(f func(fd uintptr) bool)
 	// established is set once, before the connection is shared.
 	established   bool
 	handshakeRead int
@@ -43,6 +45,7 @@ func newSocket(c net.Conn) (*socket, error) {
 		return nil, err
 	}
 	s := &socket{Conn: wrapped, use: func(f func(uintptr) bool) { _ = raw.Write(f) }}
+	s.inspect = func(f func(uintptr) bool) { _ = raw.Control(func(fd uintptr) { f(fd) }) }
 	s.attempt.run = func(fd uintptr) bool {
 		s.attempt.written, _ = rawio.Write(int(fd), s.attempt.bytes)
 		return true

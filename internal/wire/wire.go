@@ -44,7 +44,8 @@ type Net struct {
 	// pump is nil unless the node has a loop of its own.
 	pump *Pump
 
-	peers atomic.Pointer[directory]
+	peers  atomic.Pointer[directory]
+	delays siteDelays // Only HostDelay touches it.
 
 	guestsMu sync.RWMutex
 	guests   map[cell.NodeID]*conn
