@@ -28,8 +28,8 @@ type Conn struct {
 	surplus bool
 	// tls is set once the handshake is over.
 	tls *tls.Conn
-	// expires is when a rest ends. Only an answer puts it off, not mere input.
-	expires time.Duration
+	// active is when it was opened or last sent something. Mere input keeps no connection open.
+	active time.Duration
 	transfers
 
 	mu sync.Mutex
@@ -51,10 +51,7 @@ type Conn struct {
 }
 
 func newConn(l *Loop, fd int, surplus bool) *Conn {
-	c := &Conn{loop: l, fd: fd, surplus: surplus, stirred: make(chan struct{}, 1), expires: l.now() + l.cfg.Idle}
-	if l.cfg.TLS != nil {
-		c.expires = min(c.expires, l.now()+l.cfg.Patience)
-	}
+	c := &Conn{loop: l, fd: fd, surplus: surplus, stirred: make(chan struct{}, 1), active: l.now()}
 	c.timer = time.AfterFunc(never, c.review)
 	return c
 }
@@ -96,7 +93,7 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 // Send writes through any TLS, and keeps what the socket has no room for. If it
 // fails, so do later reads, and Release closes the connection.
 func (c *Conn) Send(p []byte) {
-	c.expires = c.loop.now() + c.loop.cfg.Idle
+	c.active = c.loop.now()
 	var stream io.Writer = socket{c}
 	if c.tls != nil {
 		stream = c.tls
@@ -109,17 +106,21 @@ func (c *Conn) Send(p []byte) {
 // Release gives the connection back, until it has input and the peer has taken all
 // that was sent. unread says that the handler has kept some input of its own.
 func (c *Conn) Release(unread bool) {
-	if !unread && c.drained && len(c.unsent) == 0 && c.broken == nil {
-		c.rest()
-		return
+	switch {
+	case c.broken != nil:
+		c.free()
+	case len(c.unsent) > 0:
+		c.Go(func() {
+			c.Patiently(c.flush)
+			c.Release(unread)
+		})
+	case unread || !c.drained:
+		// No poller sees that input, but a socket with room is reported at the next
+		// turn. So a peer that never stops sending gets one share of each, like any other.
+		c.rest(poll.Writable)
+	default:
+		c.rest(poll.Readable)
 	}
-	c.Go(func() {
-		if c.Patiently(c.flush); c.broken != nil || !unread && c.left() <= 0 {
-			c.Close()
-		} else {
-			c.handler.Ready(false)
-		}
-	})
 }
 
 // Close ends the connection once the peer has taken all that was sent.
@@ -178,7 +179,7 @@ func (c *Conn) watchLocked(want poll.Interest) error {
 func (c *Conn) stir() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.resting && (c.tls != nil || c.loop.cfg.TLS == nil) {
+	if c.resting && c.established() {
 		c.resting, c.dry = false, false
 		return true
 	}
@@ -202,18 +203,24 @@ func (c *Conn) seize() (seized bool) {
 	return seized
 }
 
-// left is how much longer the connection may stay unanswered.
-func (c *Conn) left() time.Duration {
-	return min(c.expires, time.Duration(c.loop.expires.Load())) - c.loop.now()
+// leftLocked is how much longer the connection may rest.
+func (c *Conn) leftLocked() time.Duration {
+	l, limit := c.loop, c.loop.cfg.Idle
+	if c.watched == poll.Writable || !c.established() {
+		limit = min(limit, l.cfg.Patience)
+	}
+	return min(c.active+limit, time.Duration(l.expires.Load())) - l.now()
 }
 
-// rest leaves the connection to the loop.
-func (c *Conn) rest() {
+func (c *Conn) established() bool { return c.tls != nil || c.loop.cfg.TLS == nil }
+
+// rest leaves the connection to the loop, until its socket is ready.
+func (c *Conn) rest(until poll.Interest) {
 	c.mu.Lock()
-	err := c.watchLocked(poll.Readable)
-	if c.resting = err == nil; c.resting && !c.timed {
+	err := c.watchLocked(until)
+	if c.resting = err == nil; c.resting && (!c.timed || until == poll.Writable) {
 		c.timed = true
-		c.timer.Reset(c.left())
+		c.timer.Reset(c.leftLocked())
 	}
 	c.mu.Unlock()
 	if err != nil {
@@ -224,10 +231,10 @@ func (c *Conn) rest() {
 // review closes a connection that has rested too long, or sets its timer again.
 func (c *Conn) review() {
 	c.mu.Lock()
-	over := c.resting && c.left() <= 0
+	over := c.resting && c.leftLocked() <= 0
 	c.resting = c.resting && !over
 	if c.timed = c.resting; c.timed {
-		c.timer.Reset(c.left())
+		c.timer.Reset(c.leftLocked())
 	}
 	c.mu.Unlock()
 	if over {

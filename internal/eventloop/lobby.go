@@ -106,7 +106,7 @@ func (c *Conn) handshake() {
 		c.free()
 		return
 	}
-	c.tls, c.expires = secure, c.loop.now()+c.loop.cfg.Idle
+	c.tls, c.active = secure, c.loop.now()
 	c.handler.Ready(false) // A request may have come with the handshake's last bytes.
 }
 

@@ -253,7 +253,7 @@ func (l *Loop) add(c *Conn) {
 	l.open++
 	l.mu.Unlock()
 	c.handler = l.cfg.Open(c)
-	c.rest()
+	c.rest(poll.Readable)
 }
 
 // remove must come before the descriptor is closed, and so free for another connection.

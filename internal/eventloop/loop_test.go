@@ -13,10 +13,12 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"go.uber.org/goleak"
+	"golang.org/x/sys/unix"
 
 	"github.com/ferrowise/cellgate/internal/poll"
 )
@@ -50,7 +52,7 @@ var certificate = sync.OnceValue(func() *tls.Certificate {
 type echo struct{ *Conn }
 
 func (e echo) Ready(bool) {
-	buf := make([]byte, 4096)
+	buf := make([]byte, 16<<10)
 	n, err := e.Read(buf)
 	switch text := string(buf[:n]); {
 	case errors.Is(err, ErrWouldBlock) || strings.HasPrefix(text, "hush"):
@@ -88,7 +90,7 @@ func secure(greet func(name string)) *tls.Config {
 
 func usual(settings *tls.Config) Config {
 	return Config{
-		TLS: settings, MaxConns: 5000, Beat: time.Millisecond, Patience: time.Minute, Idle: time.Minute,
+		TLS: settings, MaxConns: 5000, Beat: 100 * time.Microsecond, Patience: time.Minute, Idle: time.Minute,
 		Open: func(c *Conn) Handler { return echo{c} }, EndTurn: func() {},
 	}
 }
@@ -178,7 +180,7 @@ func TestAClientThatStopsReadingLosesNothingAndDelaysNobody(t *testing.T) {
 		var writer sync.WaitGroup
 		defer writer.Wait()
 		writer.Go(func() { must(slow.Write(sent)) })
-		eventually(r.t, "the socket is full", func() bool { return r.watching(poll.Writable) })
+		eventually(r.t, "the socket is full", r.jammed)
 		r.exchange(r.dial(), "hello", "hello")
 		got := make([]byte, len(sent))
 		if must(io.ReadFull(slow, got)); !bytes.Equal(got, sent) {
@@ -187,18 +189,45 @@ func TestAClientThatStopsReadingLosesNothingAndDelaysNobody(t *testing.T) {
 	})
 }
 
-// watching reports whether some connection waits for this.
-func (r *rig) watching(want poll.Interest) (found bool) {
+// jammed reports whether some socket has no room for what is to be written.
+func (r *rig) jammed() (found bool) {
 	for _, c := range r.all() {
 		c.mu.Lock()
-		found = found || c.watched == want
+		found = found || c.watched == poll.Writable && !hasRoom(c.fd)
 		c.mu.Unlock()
 	}
 	return found
 }
 
+func hasRoom(fd int) bool {
+	n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
+	return n != 0
+}
+
+func TestAFloodIsReadOnlyInTheLoopsTurns(t *testing.T) {
+	var outOfTurn atomic.Int32
+	cfg := usual(nil)
+	cfg.Open = func(c *Conn) Handler {
+		return handlerFunc(func(inTurn bool) {
+			if !inTurn {
+				outOfTurn.Add(1)
+			}
+			echo{c}.Ready(inTurn)
+		})
+	}
+	r := newRig(t, poll.NewParking, cfg)
+	flood := strings.Repeat("x", 48<<10)
+	if r.exchange(r.dial(), flood, flood); outOfTurn.Load() > 0 {
+		t.Errorf("it was read %d times between turns", outOfTurn.Load())
+	}
+}
+
+type handlerFunc func(inTurn bool)
+
+func (f handlerFunc) Ready(inTurn bool) { f(inTurn) }
+
 func TestAClientThatNeverReadsIsClosed(t *testing.T) {
-	inEachForm(t, func(cfg *Config) { cfg.Patience = time.Second }, func(r *rig) {
+	inEachForm(t, func(cfg *Config) { cfg.Patience, cfg.Idle = time.Second, time.Hour }, func(r *rig) {
 		c, chunk := r.dial(), make([]byte, 1<<20)
 		for err := error(nil); err == nil; {
 			_, err = c.Write(chunk)
