@@ -26,6 +26,10 @@ const (
 // Member returns the id of a site's controller member.
 func Member(s Site) NodeID { return NodeID(s) + 1 }
 
+// FewStores is the most stores in a small site. In a larger one each store beats
+// less often, and takes a share of pushing routes to gateways.
+const FewStores = 2
+
 // Role is what a peer's certificate lets it do.
 type Role string
 

@@ -9,7 +9,9 @@ import (
 func TestTheKernelKeepsOutACrowdWhileItLasts(t *testing.T) {
 	c := newCrowd(t, 10)
 	// For a listener, this field is the length of its queue.
-	queue := func() int { return int(must(unix.GetsockoptTCPInfo(c.listener, unix.IPPROTO_TCP, unix.TCP_INFO)).Sacked) }
+	queue := func() int {
+		return int(must(unix.GetsockoptTCPInfo(c.listener, unix.IPPROTO_TCP, unix.TCP_INFO)).Sacked)
+	}
 	wide := queue()
 	c.join("late")
 	eventually(t, "the queue is short", func() bool { return queue() == min(greetingsPerTurn(), wide) })

@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/consensus"
 	"github.com/ferrowise/cellgate/internal/failover"
+	"github.com/ferrowise/cellgate/internal/fanout"
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
@@ -50,7 +51,7 @@ type Member struct {
 	doubt   doubt
 	pending []pendingChange
 
-	stores, gateways subscribers
+	stores, gateways fanout.Set
 	census           census
 }
 
@@ -104,9 +105,9 @@ func (m *Member) Step(now time.Duration, from msg.Addr, message msg.Message) {
 		m.brain.HearRecords(now, from.Node, v)
 	case *msg.Subscribe:
 		if from.Node.Role() == cell.RoleStore {
-			m.stores.subscribe(now, from, v.Sum)
+			m.stores.Subscribe(now, from, v)
 		} else {
-			m.gateways.subscribe(now, from, v.Sum)
+			m.gateways.Subscribe(now, from, v)
 		}
 	}
 }

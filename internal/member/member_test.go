@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/consensus"
 	"github.com/ferrowise/cellgate/internal/failover"
+	"github.com/ferrowise/cellgate/internal/fanout"
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
@@ -241,6 +242,7 @@ func TestGatewaysAreAnsweredPushedCountedAndForgotten(t *testing.T) {
 			m.Step(c.now, msg.To(cell.FirstGuest+i), &msg.Subscribe{Sum: sum})
 		}
 	}
+	var writtenAt time.Duration
 	// expect runs for a second, and checks that each gateway got one list of n routes.
 	expect := func(n, mostInATick int) {
 		t.Helper()
@@ -255,7 +257,7 @@ func TestGatewaysAreAnsweredPushedCountedAndForgotten(t *testing.T) {
 				if routes := l.message.(*msg.Routes).Routes; len(routes) != n || got[key] {
 					t.Fatalf("gateway %d got %d routes, want %d; repeated: %v", l.to, len(routes), n, got[key])
 				}
-				got[key] = true
+				got[key], writtenAt = true, c.now-TickEvery // Mail takes a tick.
 			}
 		}
 		if len(got) == 0 || len(got)%gateways != 0 {
@@ -270,9 +272,9 @@ func TestGatewaysAreAnsweredPushedCountedAndForgotten(t *testing.T) {
 	}
 	subscribe(0)
 	subscribe(0)
-	expect(cell.Count, answersPerTick)
-	subscribe(m.gateways.sum)
-	expect(0, answersPerTick)
+	expect(cell.Count, fanout.AnswersPerTick)
+	subscribe(m.gateways.Sum())
+	expect(0, fanout.AnswersPerTick)
 	counted(gateways, gateways)
 
 	standby, _ := c.topology.Node(m.state.Record(0).Standby.Store)
@@ -282,12 +284,12 @@ func TestGatewaysAreAnsweredPushedCountedAndForgotten(t *testing.T) {
 	expect(1, gateways)
 	counted(gateways, 0)
 	c.run(time.Second)
-	subscribe(m.gateways.sum)
-	want := c.now - m.gateways.pushedAt
+	subscribe(m.gateways.Sum())
+	want := c.now - writtenAt
 	c.run(time.Second)
 	if counted(gateways, gateways); leader.Gateways(c.now).Spread != want {
 		t.Errorf("the spread is %v, want %v", leader.Gateways(c.now).Spread, want)
 	}
-	c.run(subscriptionLife)
+	c.run(fanout.Life)
 	counted(0, 0)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/codec"
+	"github.com/ferrowise/cellgate/internal/fanout"
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
@@ -51,17 +52,17 @@ func (m *Member) publish(records []cell.Record) {
 	for id := range cell.Count {
 		sum += uint64(m.state.Record(cell.ID(id)).Epoch)
 	}
-	if to := m.stores.push(m.now, sum); len(to) > 0 {
+	if to := m.stores.Push(m.now, sum); len(to) > 0 {
 		m.cfg.Send(to, recordsMessage(records))
 	}
-	if to := m.gateways.push(m.now, sum); len(to) > 0 {
+	if to := m.gateways.Push(m.now, sum); len(to) > 0 {
 		m.cfg.Send(to, routesMessage(records))
 	}
 }
 
 // answer replies to the next batch of Subscribes.
-func (m *Member) answer(s *subscribers, message func([]cell.Record) msg.Message) {
-	level, differing := s.due()
+func (m *Member) answer(s *fanout.Set, message func([]cell.Record) msg.Message) {
+	level, differing := s.Due()
 	if len(differing) > 0 {
 		m.cfg.Send(differing, message(m.table()))
 	}
@@ -99,34 +100,32 @@ const (
 // census has each member's count of its own gateways. The counts ride on gossip,
 // so that any member can speak for all the gateways.
 type census [cell.Sites]struct {
-	Currency
+	msg.Currency
 	at time.Duration
 }
 
 func (m *Member) countSubscribers(now time.Duration) {
 	if own := &m.census[m.cfg.Site]; now-own.at >= censusEvery {
-		m.stores.expire(now)
-		m.gateways.expire(now)
-		own.Currency, own.at = m.gateways.currency(), now
+		m.stores.Expire(now)
+		m.gateways.Expire(now)
+		own.Currency, own.at = m.gateways.Currency(), now
 	}
 }
 
-// Gateways says how current the gateways of all members in reach are.
-func (m *Member) Gateways(now time.Duration) Currency {
-	var all Currency
+// Gateways says how current the gateways of all members and stores in reach are.
+func (m *Member) Gateways(now time.Duration) msg.Currency {
+	all := m.stores.Below()
 	for _, c := range m.census {
 		if now-c.at <= censusLife {
-			all = Currency{all.Count + c.Count, all.Current + c.Current, max(all.Spread, c.Spread)}
+			all = all.Plus(c.Currency)
 		}
 	}
 	return all
 }
 
 // codeGossip gives the layout of a Gossip's View: the count, then the brain's view.
-func codeGossip(c *codec.Coder, count *Currency, view *[]byte) {
-	codec.Int(c, &count.Count)
-	codec.Int(c, &count.Current)
-	codec.Int(c, &count.Spread)
+func codeGossip(c *codec.Coder, count *msg.Currency, view *[]byte) {
+	msg.CodeCurrency(c, count)
 	codec.Bytes(c, view)
 }
 
@@ -138,7 +137,7 @@ func (m *Member) sendGossip(g *msg.Gossip) {
 
 func (m *Member) hearGossip(now time.Duration, from cell.NodeID, g *msg.Gossip) (urgent bool) {
 	var (
-		count Currency
+		count msg.Currency
 		inner msg.Gossip
 	)
 	c := codec.Reader(g.View)

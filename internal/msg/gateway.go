@@ -56,13 +56,35 @@ type Reply struct {
 	Body              []byte
 }
 
-// Subscribe asks a controller member for changes from now on, and is repeated
+// Subscribe asks a member or a store for changes from now on, and is repeated
 // to keep them coming. A gateway gets Routes and a store gets Records. The
-// member answers with its whole table if Sum differs from its own, and with an
+// source answers with its whole table if Sum differs from its own, and with an
 // empty list otherwise. Only a gateway's confirming a push gets no answer.
 type Subscribe struct {
 	// Sum adds up the epochs that the sender knows. It only ever rises.
 	Sum uint64
+	// Gateways is a store's word on those that subscribe to it.
+	Gateways Currency
+}
+
+// Currency says how current a set of gateways is.
+type Currency struct {
+	// Current of the Count gateways have confirmed the present table.
+	Count, Current int
+	// Spread is the time from the latest change to its latest confirmation.
+	Spread time.Duration
+}
+
+// Plus joins two sets.
+func (c Currency) Plus(d Currency) Currency {
+	return Currency{c.Count + d.Count, c.Current + d.Current, max(c.Spread, d.Spread)}
+}
+
+// CodeCurrency gives the layout of a Currency.
+func CodeCurrency(c *codec.Coder, v *Currency) {
+	codec.Int(c, &v.Count)
+	codec.Int(c, &v.Current)
+	codec.Int(c, &v.Spread)
 }
 
 // Routes tells a gateway of routes. For each cell it keeps the highest epoch.
@@ -96,6 +118,10 @@ func (m *Reply) code(c *codec.Coder) {
 	codec.Bytes(c, &m.Body)
 }
 
-func (m *Subscribe) code(c *codec.Coder)  { codec.Uint(c, &m.Sum) }
+func (m *Subscribe) code(c *codec.Coder) {
+	codec.Uint(c, &m.Sum)
+	CodeCurrency(c, &m.Gateways)
+}
+
 func (m *Routes) code(c *codec.Coder)     { codec.Slice(c, &m.Routes, cell.Count, cell.CodeRoute) }
 func (m *RouteQuery) code(c *codec.Coder) { codec.Slice(c, &m.Cells, cell.Count, codec.Uint[cell.ID]) }

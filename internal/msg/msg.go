@@ -11,7 +11,7 @@ import (
 )
 
 // Version numbers the layouts in this package. Peers compare it on connecting.
-const Version = 1
+const Version = 2
 
 // MaxBytes bounds an encoded message.
 const MaxBytes = 8 << 20

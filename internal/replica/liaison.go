@@ -8,12 +8,13 @@ import (
 )
 
 const (
-	// beatInterval suits a site with few stores. In a larger one each beats
-	// half as often: its site is still heard from all the time.
-	beatInterval      = 20 * time.Millisecond
-	fewStores         = 2
-	wholeInterval     = 200 * time.Millisecond
-	subscribeInterval = time.Second
+	// beatInterval suits a site with few stores. In a larger one they share the
+	// work of being heard, so that a member's load hardly grows with their number.
+	// The longest interval leaves several beats in the wait for a lone store.
+	beatInterval                      = 20 * time.Millisecond
+	siteBeatInterval, maxBeatInterval = 10 * time.Millisecond, 100 * time.Millisecond
+	wholeInterval                     = 200 * time.Millisecond
+	subscribeInterval                 = time.Second
 )
 
 // Vitals is what a store's driver knows of its own health.
@@ -25,8 +26,8 @@ type Vitals struct {
 }
 
 // Liaison speaks for a whole store to the controller: it beats with the copies'
-// reports, and subscribes to records. It is apart from the Groups so that a busy
-// one cannot silence the store.
+// reports, subscribes to records, and passes them on to gateways. It is apart from
+// the Groups so that a busy one cannot silence the store.
 type Liaison struct {
 	self     cell.Proc
 	send     func(msg.Addr, msg.Message)
@@ -36,7 +37,8 @@ type Liaison struct {
 	records [cell.Count]cell.Record
 	reports [cell.Count]msg.Report
 	// news says that a move waits for a report that has not been sent.
-	news bool
+	news   bool
+	herald herald
 
 	seq                          uint64
 	beatAt, wholeAt, subscribeAt time.Duration
@@ -45,14 +47,17 @@ type Liaison struct {
 // NewLiaison returns the Liaison of a store whose process has just started.
 func NewLiaison(self cell.Proc, t *cell.Topology, send func(msg.Addr, msg.Message)) *Liaison {
 	l := &Liaison{self: self, send: send, interval: beatInterval, cells: t.Cells()}
-	if len(t.Stores()) > fewStores*cell.Sites {
-		l.interval = pulseInterval
+	if stores := len(t.Stores()) / cell.Sites; stores > cell.FewStores {
+		l.interval = min(max(time.Duration(stores)*siteBeatInterval, pulseInterval), maxBeatInterval)
 	}
 	return l
 }
 
 // Learned implements part of Host.
-func (l *Liaison) Learned(r cell.Record) { l.records[r.Cell] = r }
+func (l *Liaison) Learned(r cell.Record) {
+	l.records[r.Cell] = r
+	l.herald.learn(r)
+}
 
 // Route implements part of Host.
 func (l *Liaison) Route(id cell.ID) cell.Route { return l.records[id].Route() }
@@ -96,19 +101,25 @@ func (l *Liaison) Duties() (n int) {
 	return n
 }
 
-// Tick beats and subscribes when either is due.
+// Tick beats, subscribes and pushes routes, when each is due.
 func (l *Liaison) Tick(now time.Duration, v Vitals) {
+	if now >= l.beatAt || l.news {
+		l.beat(now, v)
+	}
+	l.herald.tick(now, l.send)
 	if now >= l.subscribeAt {
 		l.subscribeAt = now + subscribeInterval
-		var sum uint64
-		for i := range l.records {
-			sum += uint64(l.records[i].Epoch)
-		}
-		l.broadcast(&msg.Subscribe{Sum: sum})
+		l.herald.gateways.Expire(now)
+		l.broadcast(&msg.Subscribe{Sum: l.herald.sum, Gateways: l.herald.gateways.Currency()})
 	}
-	if now < l.beatAt && !l.news {
-		return
-	}
+}
+
+// HearSubscribe takes a gateway's Subscribe.
+func (l *Liaison) HearSubscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
+	l.herald.gateways.Subscribe(now, from, m)
+}
+
+func (l *Liaison) beat(now time.Duration, v Vitals) {
 	l.seq++
 	beat := &msg.Beat{Boot: l.self.Boot, Seq: l.seq, Stall: v.Stall, Full: v.Full, Leaving: v.Leaving}
 	if beat.Whole = now >= l.wholeAt; beat.Whole {

@@ -78,8 +78,7 @@ func (r *Router) checkStamp(j *job) {
 		r.conclude(j, r.refuse(j, UnknownEpoch))
 		return
 	}
-	c.askAt = min(c.askAt, c.asked+stampCheck)
-	r.ask(j.Cell)
+	r.askPair(j.Cell)
 	r.sleep(j, stampCheck)
 }
 
@@ -111,7 +110,7 @@ func (r *Router) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	r.cfg.Send(l.addr, &msg.Request{
 		ID: j.current.id, Cell: j.Cell, Epoch: epoch, Write: j.Write, Timeout: deadline - r.now, Body: body,
 	})
-	r.sleep(j, l.patience())
+	r.sleep(j, r.patience(l))
 }
 
 func (r *Router) early(j *job) bool { return j.current.epoch > r.cells[j.Cell].route.Epoch }
@@ -119,13 +118,13 @@ func (r *Router) early(j *job) bool { return j.current.epoch > r.cells[j.Cell].r
 // chase looks after an attempt that is overdue.
 func (r *Router) chase(j *job) {
 	l := r.link(j.current.store)
-	resendAt := j.since + backoff(l.resendAfter(), j.setbacks, maxResendAfter)
+	resendAt := j.since + backoff(r.resendAfter(l), j.setbacks, maxResendAfter)
 	if r.early(j) {
 		r.ask(j.Cell)
 		resendAt += earlyKeep
 	}
 	switch {
-	case r.now-max(l.heard, j.since) >= l.patience():
+	case r.now-max(l.heard, j.since) >= r.patience(l):
 		// Another attempt down a dead path would only add doubt.
 		r.ask(j.Cell)
 		r.probe(l)
@@ -135,7 +134,7 @@ func (r *Router) chase(j *job) {
 		r.ask(j.Cell)
 		r.retry(j)
 	default:
-		r.sleep(j, min(resendAt-r.now, l.patience()))
+		r.sleep(j, min(resendAt-r.now, r.patience(l)))
 	}
 }
 

@@ -37,12 +37,11 @@ type link struct {
 	heard time.Duration
 	// latency is the smoothed time from a request to its result.
 	latency time.Duration
-	// probes counts the probes since heard, and probeAt is when the next may go.
+	// probes counts the probes since heard, and probeAt is when the next may go,
+	// or never while it waits for its turn.
 	probes  int
 	probeAt time.Duration
 	pace    pace
-	// questions are the cells to ask about at the next tick.
-	questions []cell.ID
 }
 
 func (r *Router) link(store cell.NodeID) *link {
@@ -54,26 +53,19 @@ func (r *Router) link(store cell.NodeID) *link {
 	return l
 }
 
-func (l *link) sample(latency time.Duration) { l.latency += (latency - l.latency) / 8 }
-
-func (l *link) patience() time.Duration { return min(max(3*l.latency, minPatience), maxPatience) }
-
-func (l *link) resendAfter() time.Duration {
-	return min(max(4*l.latency, minResendAfter), maxResendFirst)
+func (r *Router) sample(l *link, latency time.Duration) {
+	l.latency += (latency - l.latency) / 8
+	r.latency += (latency - r.latency) / 8
 }
 
-// probe tries a silent store directly and through a third site. Requests move
-// only to a path that has answered, so a dead store draws no relayed traffic.
-func (r *Router) probe(l *link) {
-	if r.now < l.probeAt {
-		return
-	}
-	l.probeAt = r.now + backoff(firstProbeGap, l.probes, maxProbeGap)
-	l.probes++
-	r.query(msg.To(l.addr.Node), probeCells)
-	if via := r.anyStore(func(s cell.Site) bool { return s != l.site && s != r.cfg.Site }); via != 0 {
-		r.query(msg.Addr{Node: l.addr.Node, Via: via}, probeCells)
-	}
+// patience is how long a store may be silent before that is looked into. While
+// all the answers are slow, it takes longer for one store's silence to mean anything.
+func (r *Router) patience(l *link) time.Duration {
+	return max(min(3*l.latency, maxPatience), minPatience, 2*r.latency)
+}
+
+func (r *Router) resendAfter(l *link) time.Duration {
+	return max(min(4*l.latency, maxResendFirst), minResendAfter, 4*r.latency)
 }
 
 // heard notes a sign of life. The direct path is taken whenever it answers,

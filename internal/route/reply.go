@@ -45,7 +45,7 @@ func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
 	switch {
 	case m.Status == msg.Done:
 		if wasCurrent && !j.held {
-			l.sample(r.now - j.since)
+			r.sample(l, r.now-j.since)
 		}
 		r.onResult(j, a, m.Body)
 	case r.outlived(j.Request) && !j.inDoubt():

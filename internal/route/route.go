@@ -145,7 +145,7 @@ type Router struct {
 	due, lastTick time.Duration
 
 	cells [cell.Count]cellState
-	// epochSum adds up the cells' epochs. It tells a member how current the table is.
+	// epochSum adds up the cells' epochs. It tells a source how current the table is.
 	epochSum uint64
 	// attempts finds the job of each attempt that has had no reply.
 	attempts    map[uint64]*job
@@ -154,10 +154,11 @@ type Router struct {
 	mergeable map[mergeKey]*job
 
 	links map[cell.NodeID]*link
-	// asking lists the links with cells to ask about at the next tick.
-	asking []*link
-	sites  [cell.Sites]siteState
-	pulse  pulse
+	// latency is smoothed over all the links.
+	latency  time.Duration
+	inquirer inquirer
+	sites    [cell.Sites]siteState
+	pulse    pulse
 }
 
 // New returns a Router that knows no routes. Its first Tick is due at once.
@@ -171,6 +172,7 @@ func New(now time.Duration, cfg Config) *Router {
 		attempts:  map[uint64]*job{},
 		mergeable: map[mergeKey]*job{},
 		links:     map[cell.NodeID]*link{},
+		inquirer:  inquirer{asks: allowance{gap: askGap}, probes: allowance{gap: probeGap}},
 		pulse:     pulse{next: now, confirmAt: never, recheckAt: never, period: firstPulse},
 	}
 	r.lastAttempt = r.rand.Uint64() >> 16
@@ -186,6 +188,8 @@ func (r *Router) Submit(now time.Duration, req Request, caller Caller) {
 		caller.Answer(Answer{Outcome: Overloaded, Epoch: c.route.Epoch})
 		return
 	}
+	r.inquirer.asks.earn()
+	r.inquirer.probes.earn()
 	c.waiting++
 	r.stats.Waiting++
 	w := waiter{caller, now + req.Timeout}
@@ -215,12 +219,7 @@ func (r *Router) Receive(now time.Duration, from msg.Addr, m msg.Message) {
 }
 
 // Due is when Tick should next be called. It may have passed.
-func (r *Router) Due() time.Duration {
-	if len(r.asking) > 0 {
-		return r.lastTick + sweepGap
-	}
-	return max(r.due, r.lastTick+sweepGap)
-}
+func (r *Router) Due() time.Duration { return max(r.due, r.lastTick+sweepGap) }
 
 // Tick does the work that waits for a time. Calling it early is harmless.
 func (r *Router) Tick(now time.Duration) {
@@ -232,7 +231,8 @@ func (r *Router) Tick(now time.Duration) {
 	}
 	r.tickPulse()
 	r.tickSites()
-	r.flushQueries()
+	r.tickAsks()
+	r.tickProbes()
 }
 
 // Route returns the newest route known for a cell. Its Epoch is zero if none is.

@@ -44,6 +44,7 @@ func (r *Router) SetTopology(t *cell.Topology) {
 	for i := range r.sites {
 		r.sites[i].contact = r.rand.IntN(max(len(r.sites[i].stores), 1))
 	}
+	r.pulse.own = r.drawSource(r.cfg.Site)
 }
 
 // Ready reports whether the homes of most cells are in sites that can be reached.

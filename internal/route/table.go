@@ -8,10 +8,6 @@ import (
 )
 
 const (
-	// askEvery is the time between questions about one cell, and the head
-	// start that the push gets after each change. It bounds what a blocked
-	// push adds to an outage.
-	askEvery = 200 * time.Millisecond
 	// The pulse starts fast, as the first messages may find no connection, and
 	// slows to about pulsePeriod.
 	firstPulse  = 200 * time.Millisecond
@@ -26,8 +22,8 @@ type cellState struct {
 	pace    pace
 	// These are starveTime after the first of a run of refusals by a pace, or zero.
 	readsStarveAt, writesStarveAt time.Duration
-	// asked is when the cell's stores were last asked, and askAt when they may be again.
-	asked, askAt time.Duration
+	// askAt is when a store may next be asked about the cell, and pairAskAt when its pair may.
+	askAt, pairAskAt time.Duration
 	// homeSaid and standbySaid are when each last gave its route.
 	homeSaid, standbySaid time.Duration
 }
@@ -36,10 +32,10 @@ type cellState struct {
 // that it can still reach another site.
 type pulse struct {
 	next, period time.Duration
-	// confirmAt is when to tell the members of a change, by subscribing.
+	// confirmAt is when to tell the sources of a change, by subscribing.
 	confirmAt time.Duration
-	// other is the member used while the site's own is silent, or zero.
-	other cell.NodeID
+	// own is the source of routes in this site. other is used while that is silent, or is zero.
+	own, other cell.NodeID
 	// recheckAt is when to see that the traffic which spared a call has gone on.
 	recheckAt time.Duration
 	// ownSilent and otherSilent say that nothing has come since the last pulse.
@@ -48,7 +44,7 @@ type pulse struct {
 
 func (r *Router) onRoutes(from cell.NodeID, routes []cell.Route) {
 	switch from {
-	case cell.Member(r.cfg.Site):
+	case r.pulse.own:
 		r.pulse.ownSilent = false
 	case r.pulse.other:
 		r.pulse.otherSilent = false
@@ -63,7 +59,7 @@ func (r *Router) onRoutes(from cell.NodeID, routes []cell.Route) {
 			c.standbySaid = r.now
 		}
 	}
-	if from.Role() == cell.RoleController && r.pulse.confirmAt != never {
+	if (from == r.pulse.own || from == r.pulse.other) && r.pulse.confirmAt != never {
 		// At once, since waking again later would cost as much as the push did.
 		r.subscribe()
 	}
@@ -86,41 +82,6 @@ func (r *Router) learn(route cell.Route) {
 	r.reroute(c)
 }
 
-// ask has the cell's stores asked for its route at the next tick, in one
-// message to each store however many cells and requests want to know.
-func (r *Router) ask(id cell.ID) {
-	c := &r.cells[id]
-	if r.now < c.askAt {
-		return
-	}
-	c.asked, c.askAt = r.now, r.now+askEvery
-	for _, store := range [...]cell.NodeID{c.route.Home, c.route.Standby, c.route.Spare, c.route.NextHome} {
-		if store == 0 {
-			continue
-		}
-		l := r.link(store)
-		if len(l.questions) == 0 {
-			r.asking = append(r.asking, l)
-		}
-		if n := len(l.questions); n < cell.Count && (n == 0 || l.questions[n-1] != id) {
-			l.questions = append(l.questions, id)
-		}
-	}
-}
-
-func (r *Router) flushQueries() {
-	for _, l := range r.asking {
-		r.query(l.addr, l.questions)
-		l.questions = nil
-	}
-	r.asking = r.asking[:0]
-}
-
-func (r *Router) query(to msg.Addr, cells []cell.ID) {
-	r.stats.Queries++
-	r.cfg.Send(to, &msg.RouteQuery{Cells: cells})
-}
-
 func (r *Router) tickPulse() {
 	p := &r.pulse
 	switch {
@@ -140,25 +101,35 @@ func (r *Router) tickPulse() {
 	r.wakeAt(min(p.next, p.confirmAt, p.recheckAt))
 }
 
-// chooseSources falls back from the site's own member to another, and from the
-// controller to any store, each of which knows every route.
+// chooseSources falls back from the gateway's own source to one at another site,
+// and from there to any store, each of which knows every route.
 func (r *Router) chooseSources() {
 	p := &r.pulse
 	switch {
 	case !p.ownSilent:
 		p.other = 0
 	case p.otherSilent:
-		p.other = cell.Member((r.cfg.Site + 1 + cell.Site(r.rand.IntN(cell.Sites-1))) % cell.Sites)
-		if store := r.anyStore(func(cell.Site) bool { return true }); store != 0 {
+		p.own = r.drawSource(r.cfg.Site)
+		p.other = r.drawSource((r.cfg.Site + 1 + cell.Site(r.rand.IntN(cell.Sites-1))) % cell.Sites)
+		if store := r.anyStore(func(cell.Site) bool { return true }); store != 0 && p.other.Role() == cell.RoleController {
 			r.query(r.link(store).addr, nil)
 		}
 	}
 	p.ownSilent, p.otherSilent = true, true
 }
 
+// drawSource picks whom to subscribe to in a site. Many stores share the work of
+// pushing, but one or two have more on their hands than the member has.
+func (r *Router) drawSource(site cell.Site) cell.NodeID {
+	if stores := r.sites[site].stores; len(stores) > cell.FewStores {
+		return stores[r.rand.IntN(len(stores))]
+	}
+	return cell.Member(site)
+}
+
 func (r *Router) subscribe() {
 	m := &msg.Subscribe{Sum: r.epochSum}
-	r.cfg.Send(msg.To(cell.Member(r.cfg.Site)), m)
+	r.cfg.Send(msg.To(r.pulse.own), m)
 	if r.pulse.other != 0 {
 		r.cfg.Send(msg.To(r.pulse.other), m)
 	}

@@ -64,7 +64,7 @@ func newScript(t *testing.T) *script {
 		case *msg.RouteQuery:
 			if slices.Contains(m.Cells, testCell) && s.asked != s.now {
 				s.asked = s.now
-				s.print("asks the cell's stores")
+				s.print("asks a store")
 			}
 		}
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	maxNodes = 3*cell.Sites + gatewayCount
+	maxNodes = (1+largeSite)*cell.Sites + gatewayCount
 	// maxStraggle bounds the extra delay of a message that is overtaken. A
 	// recovery assumes that no record is in flight for 3 s.
 	maxStraggle = 2 * time.Second

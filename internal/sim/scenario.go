@@ -55,7 +55,14 @@ type scenario struct {
 	ambush float64
 }
 
-func (w *world) drawScenario() scenario {
+// Seeds from LargeSites on have largeSite stores in each site, where gateways take
+// their routes from stores. They cost more, so they have a range of their own.
+const (
+	LargeSites = 1_000_000_000_000
+	largeSite  = cell.FewStores + 1
+)
+
+func (w *world) drawScenario(seed uint64) scenario {
 	const ms = time.Millisecond
 	s := scenario{
 		mode:          pick(w, modeSafe, modeSafe, modeSafe, modeSafe, modeSafe, modeWipe, modeForce, modeRecover),
@@ -71,6 +78,9 @@ func (w *world) drawScenario() scenario {
 		faultTime:     3*time.Second + w.upTo(6*time.Second),
 		faultsAtBoot:  w.chance(0.1),
 		ambush:        pick(w, 0, 0.05, 0.2),
+	}
+	if seed >= LargeSites {
+		s.storesPerSite = largeSite
 	}
 	if w.chance(0.002) {
 		s.faultTime, s.faultGap = 2*time.Minute, 20*time.Second // long enough for a lost spare to be replaced

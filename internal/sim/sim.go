@@ -97,7 +97,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		w.result.Elapsed = w.now
 		result = w.result
 	}()
-	w.scenario = w.drawScenario()
+	w.scenario = w.drawScenario(seed)
 	w.logf("seed %d: %v", seed, &w.scenario)
 	w.build()
 	w.play()

@@ -32,14 +32,21 @@ func TestSeeds(t *testing.T) {
 		}
 		return
 	}
+	runSeeds(t, *first, *seeds)
+}
+
+func TestLargeSites(t *testing.T) { runSeeds(t, sim.LargeSites+*first, *seeds/5) }
+
+func runSeeds(t *testing.T, first, seeds uint64) {
+	t.Helper()
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // the live heap is tiny
 	s := summary{counts: map[string]int{}}
 	var taken atomic.Uint64
 	var wg sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		wg.Go(func() {
-			for n := taken.Add(1); n <= *seeds; n = taken.Add(1) {
-				seed := *first + n - 1
+			for n := taken.Add(1); n <= seeds; n = taken.Add(1) {
+				seed := first + n - 1
 				r := sim.Run(seed, sim.Trace{})
 				if r.Violation != nil {
 					t.Errorf("replay with -seed=%d: %v", seed, r.Violation)

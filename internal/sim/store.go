@@ -77,6 +77,8 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 		}
 	case *msg.Records:
 		s.liaison.HearRecords(from, v)
+	case *msg.Subscribe:
+		s.liaison.HearSubscribe(s.clock(), from, v)
 	case *msg.RouteQuery:
 		s.send(from, replica.AnswerQuery(v, s.liaison.Route))
 	}

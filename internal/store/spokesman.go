@@ -3,6 +3,7 @@ package store
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/clock"
@@ -49,6 +50,12 @@ func (s *spokesman) hearRecords(from msg.Addr, m *msg.Records) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.liaison.HearRecords(from, m)
+}
+
+func (s *spokesman) hearSubscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.liaison.HearSubscribe(now, from, m)
 }
 
 func (s *spokesman) duties() int {

@@ -219,6 +219,8 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 				touched[i] = true
 			}
 			s.spokesman.hearRecords(from, m)
+		case *msg.Subscribe:
+			s.spokesman.hearSubscribe(now, from, m)
 		case *msg.RouteQuery:
 			s.net.Send(from, replica.AnswerQuery(m, s.spokesman.route))
 		case *msg.SnapshotQuery, *msg.SnapshotPart:

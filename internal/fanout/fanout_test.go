@@ -1,4 +1,4 @@
-package member
+package fanout
 
 import (
 	"testing"
@@ -8,18 +8,18 @@ import (
 )
 
 func TestConfirmationsAreNotAnswered(t *testing.T) {
-	var s subscribers
+	var s Set
 	expect := func(what string, sum uint64, wantLevel, wantTables int) {
 		t.Helper()
-		s.subscribe(0, msg.To(cell.FirstGuest), sum)
-		if level, differing := s.due(); len(level) != wantLevel || len(differing) != wantTables {
+		s.Subscribe(0, msg.To(cell.FirstGuest), &msg.Subscribe{Sum: sum})
+		if level, differing := s.Due(); len(level) != wantLevel || len(differing) != wantTables {
 			t.Errorf("%s got %d empty answers and %d tables, want %d and %d", what, len(level), len(differing), wantLevel, wantTables)
 		}
 	}
-	s.push(0, 10)
+	s.Push(0, 10)
 	expect("a newcomer", 5, 0, 1)
-	s.push(0, 11)
-	s.push(0, 12)
+	s.Push(0, 11)
+	s.Push(0, 12)
 	expect("confirming the first of two pushes", 11, 0, 0)
 	expect("a gateway that missed the second", 11, 0, 1)
 	expect("confirming the table", 12, 0, 0)

@@ -1,4 +1,9 @@
-package member
+// Package fanout keeps subscribers informed of a table that only moves forward.
+// Members use it for stores and gateways, and stores for gateways.
+//
+// A table is known by the sum of its epochs, so one number says whether a
+// subscriber has missed anything.
+package fanout
 
 import (
 	"slices"
@@ -9,12 +14,12 @@ import (
 )
 
 const (
-	// subscriptionLife is several of the subscribers' one-second cycles.
-	subscriptionLife = 5 * time.Second
-	maxSubscribers   = 1 << 14
-	// answersPerTick bounds the work that a storm of Subscribes can cause. It
+	// Life is how long a subscription lasts: several of the subscribers' cycles.
+	Life = 5 * time.Second
+	// AnswersPerTick bounds the work that a storm of Subscribes can cause. It
 	// answers 2,000 gateways in a fifth of a second.
-	answersPerTick = 100
+	AnswersPerTick = 100
+	maxSubscribers = 1 << 14
 )
 
 type subscriber struct {
@@ -25,10 +30,12 @@ type subscriber struct {
 	owed bool
 	// pushed says that it was sent the latest change, and has yet to confirm it.
 	pushed bool
+	// below is a store's word on the gateways that subscribe to it in turn.
+	below msg.Currency
 }
 
-// subscribers is the set of stores, or of gateways, that a member keeps informed.
-type subscribers struct {
+// Set is the stores, or the gateways, that a node keeps informed.
+type Set struct {
 	byAddr map[msg.Addr]*subscriber
 	// list has the same subscribers in the order of their arrival, and owed those
 	// who await an answer, each once.
@@ -39,15 +46,11 @@ type subscribers struct {
 	pushedAt, spread time.Duration
 }
 
-// Currency says how current a set of gateways is.
-type Currency struct {
-	// Current of the Count gateways have confirmed the present table.
-	Count, Current int
-	// Spread is the time from the latest change to its latest confirmation.
-	Spread time.Duration
-}
+// Sum returns the table's sum at the latest Push.
+func (s *Set) Sum() uint64 { return s.sum }
 
-func (s *subscribers) subscribe(now time.Duration, from msg.Addr, sum uint64) {
+// Subscribe takes a subscription, a renewal or a confirmation.
+func (s *Set) Subscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
 	sub := s.byAddr[from]
 	if sub == nil {
 		if len(s.list) >= maxSubscribers {
@@ -61,9 +64,11 @@ func (s *subscribers) subscribe(now time.Duration, from msg.Addr, sum uint64) {
 	}
 	// A gateway confirms each push, and needs no answer to that. If it has missed
 	// one, its next Subscribe has the same sum, and is answered.
-	confirms := sub.pushed && sum > sub.sum && from.Node.Role() == cell.RoleGateway
-	sub.heard, sub.sum = now, sum
-	if sub.pushed && sum >= s.sum {
+	confirms := sub.pushed && m.Sum > sub.sum && from.Node.Role() == cell.RoleGateway
+	sub.heard, sub.sum, sub.below = now, m.Sum, m.Gateways
+	if m.Sum < s.sum {
+		sub.below.Current = 0
+	} else if sub.pushed {
 		sub.pushed, s.spread = false, now-s.pushedAt
 	}
 	if !sub.owed && !confirms {
@@ -71,8 +76,8 @@ func (s *subscribers) subscribe(now time.Duration, from msg.Addr, sum uint64) {
 	}
 }
 
-// push notes a change of the table, and returns everyone who is to be told.
-func (s *subscribers) push(now time.Duration, sum uint64) []msg.Addr {
+// Push notes a change of the table, and returns everyone who is to be told.
+func (s *Set) Push(now time.Duration, sum uint64) []msg.Addr {
 	s.sum, s.pushedAt = sum, now
 	to := make([]msg.Addr, len(s.list))
 	for i, sub := range s.list {
@@ -81,9 +86,9 @@ func (s *subscribers) push(now time.Duration, sum uint64) []msg.Addr {
 	return to
 }
 
-// due returns the next subscribers to answer: those who have the table, and the others.
-func (s *subscribers) due() (level, differing []msg.Addr) {
-	n := min(len(s.owed), answersPerTick)
+// Due returns the next subscribers to answer: those who have the table, and the others.
+func (s *Set) Due() (level, differing []msg.Addr) {
+	n := min(len(s.owed), AnswersPerTick)
 	for _, sub := range s.owed[:n] {
 		if sub.owed = false; sub.sum == s.sum {
 			level = append(level, sub.addr)
@@ -95,8 +100,9 @@ func (s *subscribers) due() (level, differing []msg.Addr) {
 	return level, differing
 }
 
-func (s *subscribers) expire(now time.Duration) {
-	silent := func(sub *subscriber) bool { return now-sub.heard > subscriptionLife }
+// Expire forgets those who have not renewed.
+func (s *Set) Expire(now time.Duration) {
+	silent := func(sub *subscriber) bool { return now-sub.heard > Life }
 	for _, sub := range s.list {
 		if silent(sub) {
 			delete(s.byAddr, sub.addr)
@@ -105,12 +111,21 @@ func (s *subscribers) expire(now time.Duration) {
 	s.list, s.owed = slices.DeleteFunc(s.list, silent), slices.DeleteFunc(s.owed, silent)
 }
 
-func (s *subscribers) currency() Currency {
-	c := Currency{Count: len(s.list), Spread: s.spread}
+// Currency says how current the subscribers are.
+func (s *Set) Currency() msg.Currency {
+	c := msg.Currency{Count: len(s.list), Spread: s.spread}
 	for _, sub := range s.list {
 		if sub.sum >= s.sum {
 			c.Current++
 		}
 	}
 	return c
+}
+
+// Below says how current the subscribers' own subscribers were, when each last renewed.
+func (s *Set) Below() (all msg.Currency) {
+	for _, sub := range s.list {
+		all = all.Plus(sub.below)
+	}
+	return all
 }
