@@ -8,6 +8,7 @@ import argparse
 import sys
 from pathlib import Path
 
+import clocks
 import faults
 import layout
 import report
@@ -54,7 +55,7 @@ def parser():
     on_host.add_argument("--data", type=Path, required=True, help="a folder for the nodes' data")
     on_host.add_argument("--work", type=Path, required=True, help="a folder for logs, records and results")
     on_host.add_argument("--cellgate", default="cellgate", help="the program")
-    for name, function in [("seed", Host.seed), ("start", Host.start), ("ready", Host.ready), ("stop", Host.stop), ("watch", watch.watch)]:
+    for name, function in [("seed", Host.seed), ("start", Host.start), ("align", clocks.align), ("ready", Host.ready), ("stop", Host.stop), ("watch", watch.watch)]:
         command(name, function, [on_host])
     for name, function in [("run", run), ("judge", judge)]:
         command(name, function, [on_host]).add_argument("--start", type=int, required=True, help="the agreed start, in Unix seconds")

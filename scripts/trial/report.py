@@ -63,7 +63,7 @@ class Run:
 
     def rows(self, role, begin, end):
         """Return the samples of each host that has the role."""
-        return [within(rows, begin, end) for name, rows in self.samples.items() if self.hosts[name] == role]
+        return {name: within(rows, begin, end) for name, rows in self.samples.items() if self.hosts[name] == role}
 
     def nodes(self, role, begin, end):
         return [(row, name, node) for rows in self.samples.values() for row in within(rows, begin, end)
@@ -93,8 +93,9 @@ class Run:
         yield from self.control(begin, end)
 
     def usage(self, role, begin, end):
-        hosts = [(rows[0], rows[-1]) for rows in self.rows(role, begin, end) if len(rows) > 1]
-        text = "host busy % " + spread([100 * (last["busy"] - first["busy"]) / (last["ticks"] - first["ticks"]) for first, last in hosts])
+        named = {name: (rows[0], rows[-1]) for name, rows in self.rows(role, begin, end).items() if len(rows) > 1}
+        busy = {name: 100 * (last["busy"] - first["busy"]) / (last["ticks"] - first["ticks"]) for name, (first, last) in named.items()}
+        hosts, text = named.values(), f"host busy % {spread(busy.values())} ({max(busy, key=busy.get, default='none')})"
         used = [100 * (node["cpu"] - first["nodes"][name]["cpu"]) / (last["at"] - first["at"])
                 for first, last in hosts for name, node in last["nodes"].items() if name in first["nodes"] and self.roles[name] == role]
         if nodes := [node for _, _, node in self.nodes(role, begin, end)]:

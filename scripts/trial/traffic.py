@@ -6,6 +6,7 @@ import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
+import clocks
 from layout import TrialError, call
 from watch import fetch
 
@@ -29,6 +30,7 @@ def gateway_flags(host):
 
 
 def load(host, start):
+    clocks.require_agreement(host)
     plan, record = host.plan, host.work / f"record-{start}"
     flags = ["--users", plan["users"], "--rate", plan["rate"], "--duration", f"{plan['seconds']}s",
              "--probe-every", plan.get("probe_every", "100ms"), "--client", f"{host.client}/{len(host.loaders)}", "--start", start]
@@ -47,6 +49,7 @@ def faults(plan):
 def scenario(host, start):
     plan = host.plan
     known = {
+        "skew_ns": clocks.skew_ms(host) * SECOND // 1000,
         "steady_from_ns": plan["steady"][0] * SECOND, "steady_until_ns": plan["steady"][1] * SECOND,
         "faults": [{"name": step["name"], "sites": step["lost"], "at_ns": step["at"] * SECOND, "until_ns": step["until"] * SECOND,
                     "excused": step.get("excused", False)} for step in faults(plan)],

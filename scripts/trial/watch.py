@@ -15,6 +15,7 @@ from layout import TrialError
 
 PORT = 11999
 SAMPLES = "samples.jsonl"
+CLOCK = "clock"
 SAMPLE_SECONDS = {"controller": 0.5, "store": 2}
 OTHER_SECONDS = 5
 
@@ -37,6 +38,14 @@ class Server(http.server.ThreadingHTTPServer):
 
 
 class Files(http.server.SimpleHTTPRequestHandler):
+    def do_GET(self):
+        if self.path != f"/{CLOCK}":
+            super().do_GET()
+            return
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(repr(time.time()).encode())
+
     def log_message(self, *_):
         pass
 
