@@ -91,6 +91,48 @@ either, and the cluster served 100 to 250 of about 650 requests a second. So the
 guarantees now say so. A floor relative to a store's earlier capacity was considered and not tried: a busy store with a standing
 wait for its core can still be paced down to about 640 requests a second.
 
+## Livelock, or no CPU?
+
+Both, as it turned out. These runs were on one or two cores of a shared AMD EPYC virtual machine, with data on `tmpfs` except in
+`TestCommands`. Each is a single run, and the code changed in other ways between some of them.
+
+**A refill made its own store look dead.** `TestCommands` sometimes waited 30 s for a failback. Four copies of it at once on two cores
+failed twice in that way. The emptied store was unpacking 32 snapshots at once, and its worker installed all that were ready in one
+turn. So it was declared stalled or dead three times, and each verdict doubled its probation, to as much as 48 s. With that store
+alone on a fiftieth of a core:
+
+| Design | Longest stall seen | False verdicts | Refill | First failback |
+|---|---|---|---|---|
+| Before | 3.8 s | 3 | 20 s | 6 s |
+| One install a turn | 1.6 s | 3 | 36 s | 36 s |
+| One snapshot unpacked at a time | 1.3 s | 0 | 40 s | 6 s |
+| Both, which is kept | 1.0 s | 0 | 52 s | 8 s |
+
+The refill is slower when starved, as replication and beats now get their turn. In four more copies of the test, none timed out: the
+failback began within 4 to 13 s in three, and the fourth failed earlier, when a lone deposit was shed.
+
+**Each failover caused the next.** With all 15 nodes on one core, `random --rate 600 --seed 7` isolated 159 to 375 cells as
+`store_stalled` in the 30 s after its first large round of faults. Stack dumps showed no stuck worker, but turns of up to 8 s that
+were opening the cells of the last failover. Moving those cells gave the next store as long a turn, and the silence was then taken
+for a cut link. Plans given up (2) and elections played almost no part.
+
+- Having the controller excuse a store whose reports advance needs no change in stores, but one worker's progress would hide
+  another that hangs.
+- Longer waits after a false verdict would also slow the failover from a disk that stalls again and again.
+- Chosen: each worker reports how long it has got nowhere, and a long turn that moves counts only as busy. The same run then had no
+  false verdict in that round, and the cells were open within 12 s of the last fault.
+
+**The rest is CPU.** That run still **fails**, with the controller quiet: the drill offers about 1,250 requests a second to a core
+that serves about 1,500, and then adds 1,280 writes that retry at once. Gateways' retries of held writes are not paced, which adds to
+it. At `--rate 200`, with the drill on the same core, the seven demands that a run reached in four minutes were met in 5 to 19.5 s,
+with no stall or cut declared. The build before met all eleven in 1 to 10 s, despite 157 such isolations, and then failed for a
+gap of 51 s during slow backups of two stopped stores. The two drew different faults, and those times include the drill's own waits for stores
+to stop and start, so they show no gain in time. Under the race detector two cores serve about 300 requests a second, of the 630
+offered at that rate, and the bound fails with no unplanned move at all.
+
+One trap: Linux shares a core equally between sessions, and each node of a lab has its own. On one core the drill got 6% of it, and
+reported that no member answered while they were moving cells at full pace.
+
 ## An outside check
 
 A second client and checker were written from the public contract alone, sharing no code with `load` or `check`, and are not kept.
