@@ -1,5 +1,6 @@
 """Agreement between the hosts' wall clocks, on which the check's order of events rests."""
 
+import random
 import time
 
 from layout import TrialError
@@ -12,11 +13,12 @@ PATIENCE_SECONDS = 60
 def offset(host):
     """Return how far this clock is ahead of the first load host's, by the quickest of some exchanges."""
     def once():
+        time.sleep(random.uniform(0, 0.2))  # Every host asks at once.
         sent = time.time()
         theirs = float(fetch(host.loaders[0], CLOCK, PATIENCE_SECONDS))
         half = (time.time() - sent) / 2
         return sent + half - theirs, half
-    return min((once() for _ in range(8)), key=lambda reading: reading[1])[0]
+    return min((once() for _ in range(16)), key=lambda reading: reading[1])[0]
 
 
 def align(host):
