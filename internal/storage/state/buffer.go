@@ -193,26 +193,54 @@ func (b *buffer) sorted(yield func(key, value []byte) bool) {
 	}
 }
 
-// sortKey has a key's first bytes, which settle most comparisons without a trip to its page.
+// sortKey has some of a key's bytes, so that comparing it takes no trip to its page.
 type sortKey struct{ high, low, slot uint64 }
+
+const sortKeyBytes = 16
+
+func (x sortKey) compare(y sortKey) int {
+	if x.high != y.high {
+		return cmp.Compare(x.high, y.high)
+	}
+	return cmp.Compare(x.low, y.low)
+}
 
 func (b *buffer) sort(slots []uint64) []sortKey {
 	keys := make([]sortKey, 0, min(len(slots), b.keys))
 	for _, s := range slots {
 		if s != 0 {
-			var p [16]byte
-			copy(p[:], b.read(s).key)
-			keys = append(keys, sortKey{binary.BigEndian.Uint64(p[:]), binary.BigEndian.Uint64(p[8:]), s})
+			keys = append(keys, sortKey{slot: s})
 		}
 	}
-	slices.SortFunc(keys, func(x, y sortKey) int {
-		switch {
-		case x.high != y.high:
-			return cmp.Compare(x.high, y.high)
-		case x.low != y.low:
-			return cmp.Compare(x.low, y.low)
-		}
-		return bytes.Compare(b.read(x.slot).key, b.read(y.slot).key)
-	})
+	b.sortFrom(keys, 0)
 	return keys
+}
+
+// sortFrom orders keys that agree in their first depth bytes, with zeros for those
+// that they lack. It goes deeper only where they still agree, as one account's do.
+func (b *buffer) sortFrom(keys []sortKey, depth int) {
+	ended := true
+	for i := range keys {
+		var part [sortKeyBytes]byte
+		if key := b.read(keys[i].slot).key; len(key) > depth {
+			copy(part[:], key[depth:])
+			ended = false
+		}
+		keys[i].high, keys[i].low = binary.BigEndian.Uint64(part[:]), binary.BigEndian.Uint64(part[8:])
+	}
+	if ended {
+		slices.SortFunc(keys, func(x, y sortKey) int { return len(b.read(x.slot).key) - len(b.read(y.slot).key) })
+		return
+	}
+	slices.SortFunc(keys, sortKey.compare)
+	for len(keys) > 0 {
+		n := 1
+		for n < len(keys) && keys[n].compare(keys[0]) == 0 {
+			n++
+		}
+		if n > 1 {
+			b.sortFrom(keys[:n], depth+sortKeyBytes)
+		}
+		keys = keys[n:]
+	}
 }

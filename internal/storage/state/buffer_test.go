@@ -14,7 +14,9 @@ import (
 // the sizes of the values.
 func TestBuffersReadLikeAMap(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
-	key := func() []byte { return fmt.Appendf(nil, "%s%d", strings.Repeat("k", rng.IntN(20)), rng.IntN(2000)) }
+	key := func() []byte {
+		return fmt.Appendf(nil, "%s%d%s", strings.Repeat("k", rng.IntN(40)), rng.IntN(200), strings.Repeat("\x00", 9*rng.IntN(4)))
+	}
 	var s State
 	model := kv.Memory{}
 	s.mu.active = new(buffer)
