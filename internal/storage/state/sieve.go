@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 
@@ -60,10 +59,10 @@ func (s *State) sift(old *sieve) *sieve {
 		if filter == nil {
 			filter, err = s.folder.readFilter(path)
 		}
-		if err != nil {
-			if !errors.Is(err, fs.ErrNotExist) { // Else it has just been compacted away.
-				s.report(err)
-			}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // It may just have been compacted away.
+			s.report(err)
+		}
+		if filter == nil {
 			return nil
 		}
 		v.bounds = v.bounds.Add(t.Smallest.UserKey, t.Largest.UserKey)
@@ -81,6 +80,7 @@ func (v *sieve) filterOf(path string) []byte {
 	return nil
 }
 
+// readFilter returns a table's filter, or nil if it has none.
 func (f *Folder) readFilter(path string) (filter []byte, err error) {
 	err = f.readTable(path, func(table *sstable.Reader) error {
 		layout, err := table.Layout()
@@ -89,7 +89,7 @@ func (f *Folder) readFilter(path string) (filter []byte, err error) {
 		}
 		at, ok := layout.FilterByName("fullfilter." + filterPolicy.Name())
 		if !ok {
-			return fmt.Errorf("%w: it has no filter", ErrDamaged)
+			return nil
 		}
 		noMetadata := func(*block.Metadata, []byte) error { return nil }
 		buf, err := table.BlockReader().Read(f.ctx, block.NoReadEnv, nil, at, blockkind.Filter, noMetadata)
