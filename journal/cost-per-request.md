@@ -1,16 +1,17 @@
 # The cost of a request
 
 **Problem.** The aim was 60 µs of server CPU a request, and 300,000 requests/s on 32 cores. The first run of `baseline` at 100,000/s
-took 263 µs and fell seconds behind. The result is 93 µs, and 150,000/s with a p99 of 45 to 91 ms above the floor, so both are missed.
+took 263 µs and fell seconds behind. A first round of tuning reached 93 µs. A second replaced goroutines with loops in
+[the gateway](gateway-front-end.md) and [the store](wire-writes.md#a-stores-loop), and took [reads out of Pebble](storage-state.md#reads-from-memory).
 [Performance](../docs/performance.md) has the figures.
 
-## What the profile showed
+## What the first profile showed
 
 No function stood out. The time went to sleeping, waking and cold caches. On this virtual machine a dependent read takes 200 ns in
 4 MiB and 530 ns in 256 MiB, and idle controllers spent about 65 µs for each sleep. The same gateway cost 43 µs a request when `wrk`
 kept it saturated, and 90 µs at 8,000/s.
 
-What is left, from `perf record -g` with reference traffic at 40,000/s on a busy machine:
+What was left after the first round, from `perf record -g` with reference traffic at 40,000/s on a busy machine:
 
 | Gateway | Share | Store | Share |
 |---|---|---|---|
@@ -26,17 +27,17 @@ everything, would leave about 30 µs for the gateways' own code, the stores and 
 
 ## Tried
 
-Single runs of 5 s at 80,000/s with ten gateways and five stores, unless a row says otherwise. Gaps under 15% may be noise.
+In the first round. Single runs of 5 s at 80,000/s with ten gateways and five stores, unless a row says otherwise. Gaps under 15% may be noise.
 
 | Design | Result | Kept |
 |---|---|---|
 | Raw socket calls, which leave Go's monitor thread asleep | Members' sleeps fell from 10,800 to 3,600 a second | yes |
-| Fewer threads | Gateways 97 µs with three, 78 with one. Stores 81 with six, 66 with two | yes: `internal/threads` follows the load |
+| Fewer threads | Gateways 97 µs with three, 78 with one. Stores 81 with six, 66 with two | yes, until stores had a loop: `internal/threads` follows the load |
 | One thread for a store | 49 µs against 59 with two, but write p50 rose by 1.7 ms, probably as a sync holds the only thread | two at least |
-| Links every 2 ms, syncs every 3 ms, a lazier proxy, together | 149 to 137 µs, and proxies from 2.5 to 1.6 cores | links and syncs at 2 ms, less for large batches |
+| Links every 2 ms, syncs every 3 ms, a lazier proxy, together | 149 to 137 µs, and proxies from 2.5 to 1.6 cores | until the loops |
 | Links between stores back at 1 ms | Write p50 at 150,000/s 9.5 and 10.8 ms, against 11 to 19. Meant to lift the hot account past 100,000/s, which it did not | yes |
 | The gateway's own connection loop, with borrowed memory | fasthttp's loop and headers were about a sixth of the profile, and have left it. Five gateways: 66 to 60 µs, with other changes | yes |
-| Remembering values read from Pebble | Lookups were 15% of a store. Not measured alone | yes |
+| Remembering values read from Pebble | Lookups were 15% of a store. Not measured alone | until accounts were kept in memory |
 | One session for each load process | The kernel shared cores by session. With the generator's share raised, late requests fell from 1.5 million to 81,000 | yes |
 | Sleeping between batches, deaf to sockets (31e61ab) | One gateway at 8,000/s: 90 µs, 71 with 1 ms naps, 67 with 2 ms | no |
 | Pinning each process to its cores | The same CPU, but read p99 22 ms against 362, and 14 against 22 | no |
@@ -49,18 +50,29 @@ batches by itself. Pinning belongs to the machine and not the product, and a cut
 We blamed the thousands of connections that wait through a round trip. With no delay between sites few are in use, yet a gateway cost
 70 µs against 72. Small batches mattered more than cold connections.
 
-## Reasoned about, not built
+## What a store costs now
 
-- **An event loop for HTTP** would remove the scheduler's share and one failed read a request, and could sleep between batches on any
-  number of threads. It might halve a gateway's cost. gnet has no TLS, which is the default, so it meant a second server or our own
-  TLS glue. This is the next thing to try.
-- **Huge pages** cut a read in 256 MiB from 530 to 310 ns, but each first touch stalled for about 10 ms.
+Shares of `perf record -g` at 100,000 requests/s with 40 million users, on eight busy cores. The reference column is from before the
+filters were kept in memory. The profile is flat, and its leaves are waits for memory.
 
-## The other missed rows
+| | Peers' workload | Reference traffic |
+|---|---|---|
+| Running requests, parcels and appends | 26% | 39%, of which history pages 11% |
+| Applying, logging and sending what they produced | 17% | 16% |
+| Syncing the log | 13% | 9% |
+| Writing connections | 13% | 8% |
+| Reading connections | 11% | 9% |
+| Go's scheduler | 9% | 6% |
 
-- **p99 within 10 ms.** A write waits for four batches, a sync, four proxy deliveries and the generator's own beat, which is 9 ms at
-  the median. Shorter beats cost CPU, and at 150,000/s waiting for a core is the larger part of the tail. Only reads meet it, up to 80,000/s.
-- **The outage at 150,000/s** was 0.69 to 1.14 s, against 0.51 s for one cut at 100,000/s. The likely cause is that held requests need
-  thousands of new connections, and are then released into a machine with little to spare. That was not profiled. [The outage](outage.md)
-  has the protocol's side.
-- **One hot account** needs 41 ms a write for 100,000/s, and takes 41.6. Halving the waits for large batches moved it from 95,700 to 98,000.
+The aim for stores was 20 to 25 µs. At 150,000/s, in the first seconds after a cold start, they take 27 to 29 µs with the peers'
+workload and 40 to 48 with reference traffic. At 300,000/s reference traffic takes 23, since a round costs the same however full it is.
+Flushes were 7% of a store at the end of a run of 200 s. Compaction at a full history is still unmeasured.
+
+Profile-guided optimisation was tried and left out. Server CPU was 82 µs with it and 86 without for reference traffic, and 65 against
+60 for the peers' workload, in single runs. That is within the noise, and a first build took three more minutes of CPU.
+
+## The write's p99
+
+It is 13 to 17 ms above the floor with the peers' workload and 19 to 29 ms with reference traffic, against a target of 10. The median
+is 8 to 11 ms: a write waits for a gateway's beat, three rounds of the stores' loops, a sync and four deliveries by the lab's proxies,
+and each has a tail of 1 to 3 ms. Neither [shorter rounds nor a disk in memory](wire-writes.md#a-stores-loop) reached it.

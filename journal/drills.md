@@ -36,8 +36,7 @@ No promise was broken.
 - While cells move back after a fault, a few are always `open`. So "every cell is serving" is false for 30 to 45 s although
   nothing is wrong, and `status --check` fails meanwhile. See [what to check](#what-to-check).
 - With seeded stores on a disk that many jobs shared, writes took up to 17 s to resume after stores restarted. On `tmpfs` the same
-  drill took at most 4.5 s. A store opens a Pebble database for each copy before it beats, which is the likely cause. It was not
-  profiled.
+  drill took at most 4.5 s. A store then synced each copy's database before it beat, which [it no longer does](storage-state.md#starting).
 
 ## Failures that were the drills' own
 

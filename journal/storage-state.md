@@ -31,17 +31,51 @@ was a throwaway benchmark on the same workload, with 2 MiB memtables (32 MiB for
 With 154 copies the databases are young, about 39,000 writes each: compaction at full history will
 cost more, and has not been measured here.
 
-Reads of one copy with 1.5 million writes, all in cache (`-bench Read`): an account 1.7 µs, a fresh
-idempotency key 5.4 µs, an account's ten ledger entries 36 µs. The scan is the weak point: in a profile
-about half of it was Pebble seeking on each level, and a third searching the buffer.
-
 Owning the buffer also gave one budget for the store, no database until the first flush, and no
-write stall in Pebble. Because the database changes only at a flush, `Get` keeps one iterator open.
+write stall in Pebble. Because the database changes only at a flush, reads share one open iterator.
+
+## Reads from memory
+
+With 40 million users, stores that started cold at 150,000 requests/s failed 620,724 requests in a run of 14 s. The traffic is so flat
+that most balance reads were the first of their block, and took a system call, a decompression and fresh memory, whose first touch is
+slow on a virtual machine. The queues then passed the shedder's limit. Even when warm, Pebble's lookups were 22% of a
+store's profile and history scans 12%, nearly all of it waiting for memory.
+
+| Read | Before | Now | Share of a store |
+|---|---|---|---|
+| An account | Pebble, behind 1 MiB of recent values | A packed hash table of the cell's accounts, about 30 bytes each | 24% to 7% |
+| A new idempotency key | An iterator on each level, to reach its Bloom filter | Copies of those filters | 5% to 1% |
+| A history page | Sorted runs of the write buffer, merged with Pebble | The newest entries by key, since versions have no gaps; then Pebble alone | 12% to 11% |
+
+The shares are from `perf` at 100,000 requests/s on eight busy cores. The same cold start then failed no request, in four runs with
+reference traffic and seven with the peers' workload.
+
+The hash table never changes: a flush makes the next one by copying whole buckets. So followers do no more work for a write, and reads
+need no lock beyond the one that they had. Standbys are loaded too, slowly, so that a failover does not begin with a cold start. Until
+that ends, half a minute or so after a start, it costs an eighth of a core.
+
+Considered and not built:
+
+- **A cache of accounts, filled by reads.** That is what there was. It cannot help the first read, and cannot say that an account is absent.
+- **Our own filter of idempotency keys.** It would have to read every key of the history at each start. The tables' filters are 10 bits a key.
+- **Filters by account in Pebble,** which would let a history page skip levels. It changes how keys are split in every table, and so the format.
+
+## Starting
+
+Opening a database for writing syncs several times, and a store did that for 154 copies before it beat. It now opens them read-only,
+and each again for writing at its first flush. With four `dd` jobs syncing to the same disk, a seeded store started in 0.18 and 0.16 s,
+against 1.28 and 1.59 s. The 17 s once seen on a far busier disk was not reproduced. A test counts a start's writes to databases: none.
+
+After a crash, a store must also apply again what was only in its buffers. Five stores with 321 MiB of log each, sharing eight cores,
+read their logs in 0.9 s and served after 8.7 s. Over half of that work is one read of the log for each append, since the copies'
+entries are interleaved. It is bounded by the buffers' budget, and was left.
 
 ## What was guessed wrong
 
 - The first scan of a buffer sorted all of it. A follower never scans, so that cost fell on a new
-  home as it opened each cell. A scan now sorts a bounded share and picks through the rest.
+  home as it opened each cell. A scan now sorts only the keys in its range.
+- A flush compared keys by their first 16 bytes, and fetched the rest on a tie. One account's keys always tie, so under a hot account
+  sorting was 30% of the stores' CPU. Ties are now sorted by their next 16 bytes: 308 ms for 400,000 such keys, against 708.
 - Pebble 2.1.7 writes an empty manifest into a checkpoint of a database that has been reopened but not
   yet written. A store that had just restarted could not have served a snapshot. The random crash
   test found it; an export now ingests the applied mark first, and opens its own checkpoint.
