@@ -41,6 +41,8 @@ type shedder struct {
 	senders census
 	// unseen is how long messages last waited before they reached the inbox.
 	unseen atomic.Int64
+	// light says that the last interval had too few requests for a refusal to save anything.
+	light atomic.Bool
 	// hostDelay measures how long packets queue outside the process.
 	hostDelay func(now time.Duration) time.Duration
 	// outside is its latest result.
@@ -130,6 +132,9 @@ func (s *shedder) admit(r *msg.Request, wait time.Duration) bool {
 	if wait > limit || unseen > r.Timeout/writeShare {
 		c.late.Add(1)
 	}
+	if s.light.Load() {
+		limit = r.Timeout
+	}
 	if wait > limit {
 		c.refused.Add(1)
 	}
@@ -168,6 +173,7 @@ func (s *shedder) tick(now, unseen time.Duration) (measure bool) {
 		rest = tally{}
 	}
 	s.store.steer(rest, unseen, outside, senders)
+	s.light.Store(all.taken+all.queued < fewRequests && s.store.gap() == 0)
 	return all.arrived > 0
 }
 

@@ -3,6 +3,8 @@ package store
 import (
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/msg"
 )
 
 // A store that shares its cores waits however little it is sent.
@@ -38,5 +40,15 @@ func TestStarvedStoreEasesItsPaceAfterABurst(t *testing.T) {
 	v.steer(tally{arrived: 5, taken: 5}, targetWait, 0, gateways)
 	if most := 2 * gateways * shedInterval / fewRequests; v.gap() > most {
 		t.Errorf("the gap is %v, want one of up to %v", v.gap(), most)
+	}
+}
+
+func TestLoneRequestIsServedWhileItsCallerWaits(t *testing.T) {
+	m := newModel(5)
+	m.unseen = time.Second
+	m.run(time.Second, 0.05, 0)
+	write := &msg.Request{Write: true, Timeout: 5 * time.Second}
+	if !m.shedder.admit(write, 4*time.Second) || m.shedder.admit(write, 6*time.Second) {
+		t.Error("a nearly idle store must refuse only what has outlasted its timeout")
 	}
 }
