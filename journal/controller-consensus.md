@@ -59,8 +59,26 @@ At twice the round trips the first two medians are 672 and 495 ms.
   probe, so we add the entries to that probe. The new leader may not have applied its predecessor's
   last entries yet; every move is a compare-and-set, so a stale one merely fails.
 
+These rows predate the next section, with which the second is 314 and 465 ms.
+
 The p99 is about 350 ms above the median. We did not trace why. A lost vote request, which waits out
 the 250 ms left to a ballot, would explain it.
 
 Not tried: moving the leadership back to the best-placed site. The boot rule has not been checked
 with leadership transfer.
+
+## Learning of a commit
+
+A follower heard of a commit three hops after the proposal, and its site's stores and gateways with it.
+Now each member beats as soon as it has saved entries, and counts the beats whose log ends in the present
+term (`internal/consensus/learn.go`). [The outage](outage.md#the-second-pass) has the gain.
+
+- **It broke ReadIndex**, and 3 of the 24 default seeds of `TestRandomFaults` said so at once. A follower
+  can apply an entry before the leader knows that it is committed, so the leader's commit index no longer
+  bounds what has been seen. A read now waits for the leader's whole log.
+- **The boot rule needed no new field.** The first version put a sum of all five tokens in each beat,
+  and counted only equal sums. But a leader knows one token of each peer for its whole term, so a member
+  that has answered a hello takes no more of that term's entries. The one gap was an entry taken and not
+  yet saved when the hello came; answering now drops those. We found no schedule that loses an entry
+  through that gap, so no test covers it.
+- Removing each step of the boot rule still fails the same races.

@@ -13,7 +13,7 @@ cuts. So every figure here is simulated time, from the real cores on the lab's r
 That is 100 cuts, 20 of each site, over 60 cells that cover every placement. It shows what the protocol costs.
 [Performance](../docs/performance.md) has what real processes do at peak.
 
-## The timeline
+## The first design's timeline
 
 Median over the cuts, slowest cell, in ms since the cut:
 
@@ -26,13 +26,13 @@ Median over the cuts, slowest cell, in ms since the cut:
 
 The lease does not appear: the promise has run out before the first commit.
 
-## What each idea is worth
+## What each of its ideas is worth
 
-Each row changes one thing in the shipped design. Figures are median / worst, in ms.
+Each row changes one thing in that design. [The second pass](#the-second-pass) has today's figures. Figures are median / worst, in ms.
 
 | design | leader elsewhere | leader lost | nearest site, median cell |
 |---|---|---|---|
-| **shipped** | **565 / 633** | **630 / 723** | **447** |
+| **the first design** | **565 / 633** | **630 / 723** | **447** |
 | a verdict after 300 ms, as one stream needs | 713 / 793 | 742 / 923 | 595 |
 | the next home first asks what the next standby has | 653 / 721 | 720 / 808 | 493 |
 | a fixed lease of 400 ms | 656 / 733 | 669 / 747 | 557 |
@@ -58,15 +58,79 @@ Not kept:
 - **A verdict after 100 ms** is only a shorter time-out. It leaves no room for one lost packet and a busy moment.
 - **The nearest site as standby**: see below.
 
-## The 0.37 s aim is missed
+## The second pass
 
-The shipped design gives 0.45 s, and even both rejected changes together give 0.38 s. Two controller rounds, with a marker
-and a report between them, are about 240 ms on these links whatever the verdict.
+The first design missed the 0.37 s aim by 77 ms before any process had run. After the verdict a cell waited for nine one-way
+trips in a row: three for each controller round, and one each for the marker, the report and the answer. The write's round trip
+came on top. No time-out was changed.
 
-One idea was reasoned about and not built. The next home could run the held writes and send them to the next standby while the
-second round is under way, and answer at `open`. That takes the pair's round trip, 30 to 90 ms, out of every outage. But it admits
-writes in a state that the model says admits none, and needs the wallet opened on entries that are not committed. We judged a tenth
-of the outage not worth a new safety argument.
+| design | leader elsewhere | leader lost | nearest site, median cell (leader lost) |
+|---|---|---|---|
+| before | 564 / 633 | 628 / 720 | 448 (513) |
+| **shipped** | **437 / 498** | **484 / 540** | **367 (406)** |
+| without early writes | 518 / 591 | 561 / 632 | 412 (455) |
+| with them, but dropping an ack that a record has overtaken | 480 / 527 | 553 / 566 | 372 (407) |
+| without followers counting commits | 478 / 558 | 537 / 599 | 396 (457) |
+| giving up the leader only at the verdict | 437 / 498 | 510 / 580 | 367 (430) |
+| not kept: members tick every 2 ms, not 10 | 428 / 478 | 474 / 528 | 358 (402) |
+| not kept: a verdict after 100 ms | 386 / 449 | 432 / 499 | 318 (355) |
+
+The slowest cell's timeline is now:
+
+| step | leader elsewhere | leader lost |
+|---|---|---|
+| a leader has the verdict | 201 | 246 |
+| `isolated` and `catching_up` commit | 239 | 283 |
+| `promoted` and `open` commit | 368 | 414 |
+| the answer reaches the furthest site | 437 | 484 |
+
+**Early writes** (81 ms). The next home runs held writes as soon as it has appended its marker, and commits them at `open`.
+The first pass had judged this not worth a new safety argument. The argument turned out to be an old one: an early write is an
+uncommitted entry of the plan's epoch, as the marker is, and the rules that dispose of a failed plan's marker dispose of it too.
+The model passes with the overlap in every search and walk. It costs:
+
+- The wallet opens on entries that are not applied, so the overlay had to learn to load and to scan.
+- A held write that meets a failed plan is in doubt, where it used to be refused. The gateway sends it again, so a caller sees
+  `outcome_unknown` only if the cell stays down past its deadline.
+- `boot-plan`, which no search had needed, is now needed: a restarted next home would give one position out twice.
+- The marker is no longer a log's last entry, so reports name it.
+
+Half of the slowest cell's gain depends on one more rule. The standby's ack bears the plan's epoch, and on a long link the
+`open` record overtakes it. Dropping it as stale costs the round trip after all. So a home takes the durable position, and
+nothing else, from an earlier ack of the same tenure (`ack-tenure` in the model).
+
+**Followers count commits** (41 ms). Members already beat to each other with their log's end, so it took one more beat after
+each save, and no new message. [Consensus](controller-consensus.md#learning-of-a-commit) has the argument and the bug it caused.
+
+**Giving up the leader on suspicion** (26 ms, if it was lost). An election needs three members to have given it up, and each
+waited for a verdict of three first.
+
+Measured, and not worth a change: a lease 60 ms shorter gains nothing, and the leader is in one of the three central sites in
+98 runs of 100 already. Only reasoned about:
+
+- Sealing on an uncommitted proposal. With followers counting, it would save part of one hop, and stores would act on records
+  that may never exist.
+- Letting the next standby write its own marker, at a position named in the plan. That saves one hop, but the early writes'
+  round trip would then be the longer path, and a marker could lie on a log that lacks the witness's last entries.
+
+### On real processes
+
+One cut of each site in a fresh lab, in turns with a build that has the three changes switched off:
+
+    cellgate bench --users 5000 --rate 500 --warmup 8s --duration 3s --cut a --cut-for 2s --failback 1s --probe-every 200ms
+
+All of it ran on four cores of a busy machine, 47 to 88% used during the cut. No request failed, and every check passed.
+
+| ms, for cuts of a to e (only that of b took the leader) | switched off | shipped |
+|---|---|---|
+| slowest cell | 602, 623, 637, 601, 593 | 469, 540, 456, 554, 597 |
+| nearest site, median cell | 544, 521, 551, 509, 512 | 408, 461, 378, 445, 526 |
+| of which until the leader's first proposal | 191, 254, 203, 201, 225 | 208, 264, 181, 258, 312 |
+
+From that proposal to the median answer now takes 187 to 214 ms, and took 267 to 353. **The 0.37 s aim is still missed on real
+processes**, by 8 ms at best. The spread is in the verdict. With probes every 100 ms and five cuts in a row the cores
+were saturated, members stalled for up to 240 ms, and the detector lengthened its wait as it is meant to: the nearest-site
+median was 384 to 720 ms, against 457 to 802 switched off. What is left is 150 ms of silence and hops that each carry a decision.
 
 ## The nearest site as standby, against an even spread
 

@@ -66,66 +66,78 @@ any role. A trace showed it passing over an innocent spare for a store with no c
 
 We guessed that dropping a follower's log at a tail, tails on spares, or trimming with no history of epochs might break the
 model. None did; `spec/README.md` has the runs. Two things changed. The next home now always cuts its log back to the witness's
-end, as the code does, and with that no search needs `boot-plan`. And `spare-committed`, which the first model already found
+end, as the code does, and with that no search needed `boot-plan` until [early writes](outage.md#the-second-pass). And `spare-committed`, which the first model already found
 needless, is in neither the model nor the code.
 
 ## Mutants
 
-`go run ./internal/sim/mutate -seeds 1000`, on bb59c33 with the changes of 3f7eb14 and 844a92f. Seeds run in parallel, so the one shown is an early one and
+`go run ./internal/sim/mutate -seeds 1000`, on ffbf707. Seeds run in parallel, so the one shown is an early one and
 not always the lowest. An empty cell means that nothing was caught there. The rows from `restart-promise` on are not rules of the
 model.
 
 | rule removed | simulator | directed test |
 |---|---|---|
-| boot-home | two-writers, seed 1 | TestTraces/poison |
+| boot-home | two-writers, seed 2 | TestTraces/poison |
 | boot-standby |  | TestTraces/restart |
-| boot-verified | stuck, seed 4 | TestWitnessRule |
-| boot-plan |  | TestPromotionNeedsEveryReport |
-| durable-record | record-not-durable, seed 1 | TestTraces/seal |
+| boot-verified | lost-write, seed 4 | TestWitnessRule |
+| boot-plan | two-writers, seed 23 | TestPromotionNeedsEveryReport |
+| durable-record | record-not-durable, seed 2 | TestTraces/early-writes |
 | fence |  | TestTraces/seal |
-| home-sync | not-durable, seed 5 |  |
-| follower-sync | not-durable, seed 3 | TestTraces/commit |
+| home-sync | not-durable, seed 1 |  |
+| follower-sync | not-durable, seed 1 | TestTraces/commit |
 | standby-ack | not-durable, seed 3 | TestTraces/apply-matched |
-| apply-committed | not-durable, seed 2 | TestTraces/seal |
-| read-lease | stale-read, seed 9 | TestTraces/lease-margin |
-| lease-wait | stale-read, seed 88 | TestTraces/lost-home |
-| both-report | stuck, seed 70 | TestWitnessRule |
-| greater-last | diverged, seed 600 | TestWitnessRule |
+| apply-committed | not-durable, seed 4 | TestTraces/early-tenure |
+| read-lease | stale-read, seed 8 | TestTraces/early-writes |
+| lease-wait | stale-read, seed 17 | TestTraces/lost-home |
+| both-report | diverged, seed 178 | TestWitnessRule |
+| greater-last | lost-write, seed 326 | TestWitnessRule |
 | epoch-first |  | TestWitnessRule |
-| marker | out-of-order, seed 8 | TestTraces/apply-matched |
-| home-marker | not-durable, seed 3 | TestPromotionNeedsEveryReport |
+| marker | not-durable, seed 6 | TestTraces/apply-matched |
+| home-marker | not-durable, seed 7 | TestPromotionNeedsEveryReport |
 | standby-marker | not-durable, seed 4 | TestPromotionNeedsEveryReport |
-| pair-at-promoted | out-of-order, seed 7 | TestOperatorsChangeIsOvertaken |
-| commit-at-promoted | not-durable, seed 3 | TestTraces/forced-trimmed |
-| apply-first | lost-write, seed 8 |  |
-| complete-home | stuck, seed 8 | TestTraces/tail-first |
-| serving-complete | incomplete-standby, seed 7 | TestTraces/no_progress |
-| divergence | lost-write, seed 184 | TestTraces/apply-matched |
-| fresh-reports | not-durable, seed 9 | TestWitnessRule |
-| boot-witness | diverged, seed 68 | TestPromotionNeedsEveryReport |
-| marker-first | diverged, seed 849 | TestTraces/marker-first |
-| tail-from-base |  | TestBase |
+| pair-at-promoted | out-of-order, seed 4 | TestOperatorsChangeIsOvertaken |
+| commit-at-promoted | not-durable, seed 3 | TestTraces/early-abandoned |
+| apply-first | money, seed 1 |  |
+| complete-home | stuck, seed 12 | TestTraces/tail-first |
+| serving-complete | incomplete-standby, seed 4 | TestTraces/no_progress |
+| divergence | stuck, seed 10 | TestTraces/apply-matched |
+| fresh-reports | out-of-order, seed 19 | TestWitnessRule |
+| boot-witness | diverged, seed 300 | TestPromotionNeedsEveryReport |
+| marker-first | panic, seed 235 | TestTraces/early-tenure |
+| tail-from-base | stuck, seed 12 | TestBase |
 | keep-copies |  | TestTraces/keep-copies |
 | reach |  | TestTraces/reach |
-| snapshot-keeps | lost-write, seed 147 | TestTraces/keep-copies |
-| apply-matched | diverged, seed 161 | TestTraces/apply-matched |
-| unknown-on-seal | refused-applied, seed 7 | TestTraces/apply-matched |
-| bump-keeps-writes | refused-applied, seed 5 | TestTraces/same-pair |
-| seal-on-skip | not-durable, seed 9 | TestTraces/lost-home |
+| snapshot-keeps | panic, seed 45 | TestTraces/keep-copies |
+| apply-matched | diverged, seed 113 | TestTraces/apply-matched |
+| unknown-on-seal | refused-applied, seed 1 | TestTraces/apply-matched |
+| bump-keeps-writes | refused-applied, seed 3 | TestTraces/early-overtaken |
+| seal-on-skip | two-writers, seed 9 | TestTraces/lost-home |
 | promise-survives |  | TestTraces/promise |
 | lease-ends-at-seal |  | TestTraces/lease-sealed |
-| floor | diverged, seed 23 | TestWitnessRule |
+| floor | diverged, seed 4 | TestWitnessRule |
+| ack-tenure |  | TestTraces/early-tenure |
 | restart-promise |  | TestTraces/promise |
 | lease-margin |  | TestTraces/lease-margin |
-| mail-applied | money, seed 5 | TestUncommittedWorkIsNeitherSentNorSeen |
+| mail-applied | money, seed 3 | TestUncommittedWorkIsNeitherSentNorSeen |
 | credit-once | money, seed 3 | TestRejectionStandsAfterTheRecipientOpens |
-| key-once | doubled, seed 2 | TestKeyGivesItsFirstResultForEver |
-| doubt-before-refusal | refused-applied, seed 7 | TestRefusedWritesAreNeverApplied |
+| key-once | doubled, seed 3 | TestKeyGivesItsFirstResultForEver |
+| doubt-before-refusal | refused-applied, seed 3 | TestRefusedWritesAreNeverApplied |
 | force-fence |  | TestTraces/force |
-| recover-leap |  | TestTraces/recover |
+| recover-leap | out-of-order, seed 136 | TestTraces/recover |
 | member-boot |  | TestRacesWithALostDisk/c_briefly_meets_one_who_has_the_entry_that_it_acked |
+| early-commit | not-durable, seed 4 | TestTraces/early-abandoned |
+| early-stamp | false-answer, seed 14 | TestTraces/early-writes |
+| early-read | two-writers, seed 4 | TestTraces/early-writes |
+| early-state | money, seed 4 | TestTraces/early-writes |
+| early-outbox | stuck, seed 4 |  |
+| early-marker | not-durable, seed 3 | TestTraces/early-writes |
+| early-opens | stale-applied, seed 56 | TestTraces/early-abandoned |
+| learn-quorum | two-records, seed 114 | TestRacesWithALostDisk/c_meets_only_those_who_lack_the_entry_that_it_acked |
+| learn-log-term |  | TestOnlyCopiesOfThisTermCount/an_earlier_leader's_entry |
+| learn-member-term |  | TestOnlyCopiesOfThisTermCount/a_copy_taken_in_a_later_term |
+| read-whole-log |  | TestRandomFaults/seed=6 |
 
-All 47 are caught, 33 of them by the simulator. `small-limits`, which must pass, passed its 1,000 seeds.
+All 59 are caught, 44 of them by the simulator. `small-limits`, which must pass, passed its 1,000 seeds.
 
 On the first run nine survived everything: `marker-first`, `keep-copies`, `reach`, `apply-matched`, `promise-survives`,
 `lease-ends-at-seal`, `restart-promise`, `lease-margin` and `boot-plan`. The first eight got traces. The patch for `boot-plan` had
