@@ -127,8 +127,8 @@ All of it ran on four cores of a busy machine, 47 to 88% used during the cut. No
 | nearest site, median cell | 544, 521, 551, 509, 512 | 408, 461, 378, 445, 526 |
 | of which until the leader's first proposal | 191, 254, 203, 201, 225 | 208, 264, 181, 258, 312 |
 
-From that proposal to the median answer now takes 187 to 214 ms, and took 267 to 353. **The 0.37 s aim is still missed on real
-processes**, by 8 ms at best. The spread is in the verdict. With probes every 100 ms and five cuts in a row the cores
+From that proposal to the median answer now takes 187 to 214 ms, and took 267 to 353. **The 0.37 s aim is missed in these
+runs**, by 8 ms at best; [Performance](../docs/performance.md) has a whole machine's figures. The spread is in the verdict. With probes every 100 ms and five cuts in a row the cores
 were saturated, members stalled for up to 240 ms, and the detector lengthened its wait as it is meant to: the nearest-site
 median was 384 to 720 ms, against 457 to 802 switched off. What is left is 150 ms of silence and hops that each carry a decision.
 
