@@ -289,6 +289,28 @@ func TestSendNeverWaitsForAStuckPeer(t *testing.T) {
 	eventually(t, "the budget to be repaid", func() bool { return gateway.peerBudget.free.Load() == peerBudgetBytes })
 }
 
+func TestPumpNeverWaitsForAStuckPeer(t *testing.T) {
+	c := newCluster(t)
+	store, stuck := c.start("a-store-1"), c.start("b-store-1")
+	store.connect(stuck, msg.LaneMain)
+	body := make([]byte, 20<<10)
+	fill := func() (sent uint64) { // Nobody empties the inbox meanwhile.
+		for full := count(store.stats.dropped[dropQueueFull]); count(store.stats.dropped[dropQueueFull]) == full; sent++ {
+			store.Send(stuck.addr, &msg.Parcel{Seq: sent, Body: body})
+			store.pump.Flush()
+		}
+		return sent - 1
+	}
+	for seq := range fill() {
+		stuck.expect(store.addr, &msg.Parcel{Seq: seq, Body: body})
+	}
+	fill()
+	store.halt() // It must end the write that is waiting.
+	if free := store.peerBudget.free.Load(); free != peerBudgetBytes {
+		t.Errorf("%d bytes of the budget were not repaid", peerBudgetBytes-free)
+	}
+}
+
 func TestQueuesShareABudget(t *testing.T) {
 	w := newCluster(t).start("a-gateway-1").Net
 	var shared budget
@@ -313,8 +335,11 @@ func TestCloseWritesWhatWaits(t *testing.T) {
 	gateway := c.start("a-gateway-1")
 	gateway.Send(store.addr, &msg.Request{ID: 1})
 	from := store.next().from
-	link := gateway.conn(store.addr.Node, msg.LaneMain)
 	eventually(t, "the first write to end", func() bool {
+		link := gateway.conn(store.addr.Node, msg.LaneMain)
+		if link == nil { // A connection takes what waited for it before it becomes current.
+			return false
+		}
 		link.mu.Lock()
 		defer link.mu.Unlock()
 		return !link.busy
