@@ -65,6 +65,8 @@ Considered and not built:
 Opening a database for writing syncs several times, and a store did that for 154 copies before it beat. It now opens them read-only,
 and each again for writing at its first flush. With four `dd` jobs syncing to the same disk, a seeded store started in 0.18 and 0.16 s,
 against 1.28 and 1.59 s. The 17 s once seen on a far busier disk was not reproduced. A test counts a start's writes to databases: none.
+The random drill that once took 29.9 s to resume (`--faults 110 --seed 530019988`) took at most 5.5 s on three cores. Much else had
+changed by then, so that does not show its cause.
 
 After a crash, a store must also apply again what was only in its buffers. Five stores with 321 MiB of log each, sharing eight cores,
 read their logs in 0.9 s and served after 8.7 s. Over half of that work is one read of the log for each append, since the copies'
