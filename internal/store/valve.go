@@ -144,6 +144,9 @@ func (v *valve) pace(t tally, backlog, outside time.Duration, senders float64) {
 		drain = -maxDrain // However slowly gateways hear, this much will outlast their hearing.
 	}
 	shortfall := (v.wanted - t.arrived) / max(v.wanted, t.arrived, 1)
+	if backlog > targetWait {
+		shortfall = min(shortfall, 0) // While a queue stands enough has come, whatever was wanted.
+	}
 	v.portion = max(v.portion*(1+haste*(gain*shortfall+haste*probeStep*float64(v.calm))), 1/senders)
 	v.wanted = max(capacity*(1+drain), leastRequests)
 	v.published.Store(int64(min(float64(shedInterval)/(v.portion*v.wanted), float64(maxGap))))
