@@ -7,7 +7,7 @@
 // a slow client, borrows a goroutine for that time only.
 //
 // A busy loop turns on a beat, and is deaf in between. So it wakes once for many
-// connections, and nobody pays for waking it.
+// connections, and nobody pays for waking it. A large turn is shared among threads.
 //
 // Locks are taken in the order Conn.mu, Loop.mu.
 package eventloop
@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrowise/cellgate/internal/poll"
+	"github.com/ferrowise/cellgate/internal/threads"
 )
 
 const (
@@ -47,8 +48,9 @@ const (
 
 // Handler is the other side of one connection.
 type Handler interface {
-	// Ready hands over the connection, which may have input. If inTurn, it runs on
-	// the loop's goroutine and must not wait, and Config.EndTurn will follow.
+	// Ready hands over the connection, which may have input. If inTurn, the loop
+	// waits for it, so it must not wait itself, and Config.EndTurn will follow.
+	// Other connections' calls may run at the same time.
 	Ready(inTurn bool)
 }
 
@@ -60,6 +62,8 @@ type Config struct {
 	MaxConns int
 	// Beat is the longest time between the turns of a busy loop.
 	Beat time.Duration
+	// Portion is how many connections one thread serves in a turn before another helps.
+	Portion int
 	// Patience bounds a handshake, a call of Conn.Patiently, and the wait for a
 	// peer to take what was written. Idle bounds the time between two sends.
 	Patience, Idle time.Duration
@@ -202,16 +206,13 @@ func (l *Loop) turnUntil(done func() bool) {
 // turn serves the connections that it has before it spends anything on new ones.
 // It reports whether handshakes are left waiting.
 func (l *Loop) turn(events []poll.Event) (backlog bool) {
-	knocked := false
-	for _, event := range events {
-		if event.FD == l.listener {
-			knocked = true
-		} else if c := l.find(event.FD); c != nil && c.stir() {
+	threads.Share(len(events), l.cfg.Portion, func(i int) {
+		if c := l.find(events[i].FD); c != nil && c.stir() {
 			c.handler.Ready(true)
 		}
-	}
+	})
 	l.cfg.EndTurn()
-	if knocked {
+	if slices.ContainsFunc(events, func(e poll.Event) bool { return e.FD == l.listener }) {
 		l.acceptSome()
 	}
 	if l.cfg.TLS == nil {
@@ -222,9 +223,13 @@ func (l *Loop) turn(events []poll.Event) (backlog bool) {
 	return backlog
 }
 
+// find returns nil for the listener, and for a connection that has closed.
 func (l *Loop) find(fd int) *Conn {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if fd >= len(l.conns) {
+		return nil
+	}
 	return l.conns[fd]
 }
 

@@ -28,7 +28,7 @@ type transfers struct {
 }
 
 // Patiently runs f, during which reads wait for input, up to Config.Patience in all.
-// It is not for the loop's goroutine.
+// It is not for use in a turn.
 func (c *Conn) Patiently(f func()) { c.within(c.loop.cfg.Patience, f) }
 
 // Patient reports whether reads wait for input.

@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/route"
+	"github.com/ferrowise/cellgate/internal/threads"
 )
 
 // sender starts messages on their way, by the time that Flush returns.
@@ -56,6 +57,14 @@ type ending struct {
 	conn    *conn
 	answer  route.Answer
 	failure *problem
+}
+
+func (e *ending) deliver() {
+	c, p := e.conn, e.failure
+	if p == nil {
+		p = c.safely(func() *problem { return c.gateway.report(&c.exchange, &e.answer) })
+	}
+	c.respond(p)
 }
 
 func newDriver(cfg route.Config) *driver {
@@ -111,13 +120,7 @@ func (e *effects) perform(out sender) {
 		out.Send(p.to, p.m)
 	}
 	out.Flush()
-	for i := range e.answers {
-		c, p := e.answers[i].conn, e.answers[i].failure
-		if p == nil {
-			p = c.safely(func() *problem { return c.gateway.report(&c.exchange, &e.answers[i].answer) })
-		}
-		c.respond(p)
-	}
+	threads.Share(len(e.answers), portion, func(i int) { e.answers[i].deliver() })
 	clear(e.packets)
 	clear(e.answers)
 	e.packets, e.answers = e.packets[:0], e.answers[:0]

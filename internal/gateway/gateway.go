@@ -3,7 +3,8 @@
 //
 // A connection has no goroutine. One event loop reads and parses the requests, and
 // submits each turn's together. The goroutine that reads a store's replies writes
-// their answers. Only a request that arrives in pieces borrows a goroutine.
+// their answers. Each shares a large batch with other threads. Only a request that
+// arrives in pieces borrows a goroutine.
 //
 // Package fasthttp parses requests, but its server is not used. That keeps some
 // 12 KiB for each connection, all of which leaves the processor's caches while a
@@ -14,6 +15,7 @@ package gateway
 import (
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -69,8 +71,10 @@ type gateway struct {
 	clients *eventloop.Loop
 	driver  *driver
 	meters  *meters
-	// gathered has the requests of the loop's present turn.
-	gathered []*conn
+	// gathered has the requests of the loop's present turn. The threads that share
+	// the turn hold gathering to add to it.
+	gathered  []*conn
+	gathering sync.Mutex
 	// large counts the large requests in progress.
 	large atomic.Int64
 	// draining is set once the gateway has been told to stop.

@@ -124,7 +124,7 @@ func (c *conn) proceed(p *problem, inTurn bool) {
 		c.failure = errUnknown
 	}
 	if g := c.gateway; inTurn {
-		g.gathered = append(g.gathered, c)
+		g.gather(c)
 	} else {
 		g.driver.submit(g.driver.direct, c)
 	}

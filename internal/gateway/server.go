@@ -14,12 +14,17 @@ import (
 // at once, so this wait takes the place of the one that fills a link's packets.
 const beat = 2 * time.Millisecond
 
+// portion is how many requests one thread reads, or answers, before another helps.
+// That is over half a millisecond of work, and more than a beat brings at 30,000 a second.
+const portion = 64
+
 // listen takes over the listener. secure is nil for plain HTTP.
 func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 	g.clients, err = eventloop.New(tcp, eventloop.Config{
 		TLS:      secure,
 		MaxConns: g.options.MaxConns,
 		Beat:     beat,
+		Portion:  portion,
 		Patience: transferTimeout,
 		Idle:     idleTimeout,
 		Open:     func(c *eventloop.Conn) eventloop.Handler { return &conn{Conn: c, gateway: g} },
@@ -30,6 +35,13 @@ func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 	}
 	g.meters.gauge("connections", "Client connections that are open.", func() float64 { return float64(g.clients.Conns()) })
 	return nil
+}
+
+// gather keeps a request for the end of the turn.
+func (g *gateway) gather(c *conn) {
+	g.gathering.Lock()
+	defer g.gathering.Unlock()
+	g.gathered = append(g.gathered, c)
 }
 
 // endTurn sends the requests that a turn has read, in one write to each store.
