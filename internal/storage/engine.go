@@ -93,6 +93,8 @@ type Engine struct {
 	// moveAt is how much the log must have written before the keeper moves
 	// entries again.
 	moveAt uint64
+	// statesSynced says that the keeper has made durable the states that Open found.
+	statesSynced bool
 }
 
 // Open opens or creates the data in dir, which the caller has locked. Damage is
@@ -116,7 +118,7 @@ func Open(dir string, opts Options) (*Engine, error) {
 	return e, nil
 }
 
-// Copy returns a cell's disk, and what it holds. That is all durable if the copy
+// Copy returns a cell's disk, and what it holds. No crash can lose that if the copy
 // has not been used since Open. A cell with no data costs nothing.
 func (e *Engine) Copy(id cell.ID) (*Copy, replica.Saved) {
 	c := &e.copies[id]

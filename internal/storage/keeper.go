@@ -43,6 +43,12 @@ func (e *Engine) shorten() error {
 	if due == 0 {
 		return nil
 	}
+	if !e.statesSynced {
+		if err := e.states.SyncLoaded(); err != nil {
+			return err
+		}
+		e.statesSynced = true
+	}
 	free := due
 	var stuck []*Copy
 	for id := range e.copies {

@@ -55,6 +55,51 @@ func (s *State) load() error {
 	return nil
 }
 
+// SyncLoaded makes durable the databases that are still as a start found them. A
+// killed process may have left its last flush in the page cache, so call it before
+// dropping the entries that such a flush covers.
+func (f *Folder) SyncLoaded() error {
+	for id := range f.current {
+		if s := f.current[id].Load(); s.use() {
+			err := s.syncManifests()
+			if s.users.Done(); isDamage(err) {
+				s.report(err)
+			} else if err != nil {
+				return fmt.Errorf("sync the state of cell %d: %w", id, err)
+			}
+		}
+	}
+	return nil
+}
+
+// syncManifests is enough, since Pebble syncs a table before it lists it. Opening
+// for writing does as much.
+func (s *State) syncManifests() error {
+	s.flushing.Lock()
+	defer s.flushing.Unlock()
+	if s.database() == nil || s.writable.Load() {
+		return nil
+	}
+	fs := s.folder.FS
+	names, err := fs.List(s.path())
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !strings.HasPrefix(name, "MANIFEST-") {
+			continue
+		}
+		file, err := fs.Open(fs.PathJoin(s.path(), name))
+		if err == nil {
+			err = errors.Join(file.Sync(), file.Close())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return SyncDir(fs, s.path())
+}
+
 func (s *State) openToRead(path string) (*pebble.DB, cell.Mark, error) {
 	o := s.options()
 	o.FS, o.ReadOnly = unlockedFS{o.FS}, true

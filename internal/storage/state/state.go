@@ -103,7 +103,7 @@ func (s *State) Apply(entries []cell.Entry, last cell.Mark) error {
 	return err
 }
 
-// Flushed is the last entry that no crash can undo.
+// Flushed is the last entry that no crash can undo, once Folder.SyncLoaded has run.
 func (s *State) Flushed() cell.Mark {
 	s.mu.Lock()
 	defer s.mu.Unlock()
