@@ -15,7 +15,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/backfill"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/clock"
-	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/storage"
@@ -200,85 +199,4 @@ func (s *store) onDamaged(id cell.ID, cause error) {
 func (s *store) onSnapshot(id cell.ID, snapshot replica.Snapshot) {
 	w := s.workerOf(id)
 	w.do(func(now time.Duration) { w.group.Install(now, id, snapshot) })
-}
-
-// receive sorts a connection's messages to those who handle them.
-func (s *store) receive(from msg.Addr, batch []msg.Message) {
-	now := clock.Now()
-	var touched [maxWorkers]bool
-	for _, m := range batch {
-		if id, ok := replica.CellOf(m); ok {
-			s.enqueue(s.workerOf(id), arrival{from, m, now})
-			touched[int(id)%len(s.workers)] = true
-			continue
-		}
-		switch m := m.(type) {
-		case *msg.Records:
-			for i, w := range s.workers {
-				s.enqueue(w, arrival{from, m, now})
-				touched[i] = true
-			}
-			s.spokesman.hearRecords(from, m)
-		case *msg.Subscribe:
-			s.spokesman.hearSubscribe(now, from, m)
-		case *msg.RouteQuery:
-			s.net.Send(from, replica.AnswerQuery(m, s.spokesman.route))
-		case *msg.SnapshotQuery, *msg.SnapshotPart:
-			s.backfill.Handle(from, m)
-		case *msg.Verify:
-			s.net.Send(from, &msg.Verified{ID: m.ID, Report: s.auditor.Take(m.Order)})
-		}
-	}
-	for i, w := range s.workers {
-		if touched[i] {
-			w.poke()
-		}
-	}
-}
-
-func (s *store) enqueue(w *worker, a arrival) {
-	r, isRequest := a.m.(*msg.Request)
-	if w.inbox.put(a) {
-		if isRequest {
-			s.shedder.arrive(a.from.Node, r.Cell)
-		}
-		return
-	}
-	s.metrics.dropped.Inc()
-	if isRequest {
-		s.send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
-	}
-}
-
-func (s *store) send(to msg.Addr, m msg.Message) {
-	if r, ok := m.(*msg.Reply); ok {
-		r.StoreGap, r.CellGap = s.shedder.store.gap(), s.shedder.cells[r.Cell].gap()
-		s.metrics.replies[r.Status].Inc()
-	}
-	if to.Node == s.self.Store {
-		s.receive(msg.To(s.self.Store), []msg.Message{m})
-		return
-	}
-	if lane, patient := s.laneOf(m); patient {
-		s.net.SendPatiently(to, lane, m)
-	} else {
-		s.net.Send(to, m)
-	}
-}
-
-// laneOf reports whether a message can wait, because neither a client nor a
-// failover does for it. A spare answers on the lane that feeds it, so that one
-// packet also does for TCP's acknowledgement.
-func (s *store) laneOf(m msg.Message) (_ msg.Lane, patient bool) {
-	switch m := m.(type) {
-	case *msg.Parcel, *msg.Receipt:
-		patient = true
-	case *msg.Append:
-		patient = m.ToSpare
-	case *msg.Ack:
-		if r := s.spokesman.route(m.Cell); r.State.Active() && r.Spare == s.self.Store {
-			return msg.LaneSpare, true
-		}
-	}
-	return msg.LaneOf(m), patient
 }

@@ -117,9 +117,6 @@ func (w *worker) step(now time.Duration, a arrival) {
 	w.group.Step(now, a.from, a.m)
 }
 
-// Send implements replica.Host.
-func (w *worker) Send(to msg.Addr, m msg.Message) { w.send(to, m) }
-
 // Learned implements replica.Host.
 func (w *worker) Learned(r cell.Record) {
 	w.spokesman.learned(r)
