@@ -59,11 +59,7 @@ func (c *controller) announce(m msg.Message) {
 	if _, ok := m.(*msg.Records); !ok || !c.node.Log.Enabled(context.Background(), slog.LevelDebug) {
 		return
 	}
-	var sum uint64
-	for id := range cell.Count {
-		sum += uint64(c.member.State().Record(cell.ID(id)).Epoch)
-	}
-	if sum != c.announced {
+	if sum := c.member.State().EpochSum(); sum != c.announced {
 		c.announced = sum
 		c.node.Log.Debug("records committed", "epoch_sum", sum)
 	}

@@ -140,6 +140,14 @@ func (s *State) Started() bool { return s.records[0].Epoch > 0 }
 // Record returns a cell's record, whose epoch is zero until the state has Started.
 func (s *State) Record(id cell.ID) cell.Record { return s.records[id] }
 
+// EpochSum adds up the cells' epochs. It rises with every change of a record.
+func (s *State) EpochSum() (sum uint64) {
+	for i := range s.records {
+		sum += uint64(s.records[i].Epoch)
+	}
+	return sum
+}
+
 // Records returns a copy of every record, by cell. It is a whole table even before
 // the state has Started: a store answers only that with its own later records.
 func (s *State) Records() []cell.Record { return slices.Clone(s.records[:]) }

@@ -48,10 +48,7 @@ func (m *Member) publish(records []cell.Record) {
 	if len(records) == 0 {
 		return
 	}
-	var sum uint64
-	for id := range cell.Count {
-		sum += uint64(m.state.Record(cell.ID(id)).Epoch)
-	}
+	sum := m.state.EpochSum()
 	if to := m.stores.Push(m.now, sum); len(to) > 0 {
 		m.cfg.Send(to, recordsMessage(records))
 	}
