@@ -47,9 +47,9 @@ type proposal struct {
 
 type puppet struct {
 	cell.Node
-	boot                cell.BootID
-	seq                 uint64
-	down, full, leaving bool
+	boot                         cell.BootID
+	seq                          uint64
+	down, full, leaving, crowded bool
 	// starved says that its snapshots never arrive, and deaf that its records never do.
 	starved, deaf bool
 	stalledAt     *time.Duration
@@ -183,7 +183,7 @@ func (c *cluster) runStore(s *puppet) {
 		informed = informed || !c.cut[site][s.Site] && !c.cut[c.leader][site]
 	}
 	s.seq++
-	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full, Leaving: s.leaving, Whole: s.seq%20 == 1}
+	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full, Leaving: s.leaving, Crowded: s.crowded, Whole: s.seq%20 == 1}
 	if s.stalledAt != nil {
 		beat.Stall, informed = c.now-*s.stalledAt, false
 	}

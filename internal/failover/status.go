@@ -191,6 +191,8 @@ func (d *round) explainServing(r cell.Record) Wait {
 			return Wait{WaitStore, fmt.Sprintf("belongs on %s, which is %s", d.names(id), s.health), "bring it back, or run `cellgate store retire`"}
 		case s.trust.Wait(d.now) > 0:
 			return Wait{Reason: WaitStore, Detail: fmt.Sprintf("belongs on %s, which must stay up for another %v", s.Name, s.trust.Wait(d.now).Round(time.Second))}
+		case s.beat.Crowded:
+			return Wait{Reason: WaitStore, Detail: "belongs on " + s.Name + ", to which many gateways are connecting"}
 		case s.beat.Full && !r.Names(id):
 			return Wait{WaitStore, "belongs on " + s.Name + ", whose disk is full", "free some of its disk, or run `cellgate store drain`"}
 		}

@@ -26,7 +26,7 @@ import (
 //	sites                        each site's homes and standbys
 //	cut SITE [SITE [one-way]], part STORE STORE, heal
 //	flap SITE N                  cuts a site off N times, for a second each, and shows no moves
-//	kill|start|wipe|leave|fill|starve|deafen|stall|unstall STORE…; damage STORE CELL
+//	kill|start|wipe|leave|fill|starve|deafen|stall|unstall|crowd|uncrowd STORE…; damage STORE CELL
 //	write CELL STORE…            adds an entry to these stores' logs
 //	elect SITE, lose-controller, add-store SITE
 //	ask OP [FIELD=VALUE…]        an operator's request
@@ -147,6 +147,8 @@ func (s *script) fault(kind string, store *puppet) {
 		store.leaving = true
 	case "fill":
 		store.full = true
+	case "crowd", "uncrowd":
+		store.crowded = kind == "crowd"
 	case "deafen":
 		store.deaf = true
 	case "starve":

@@ -29,6 +29,8 @@ type Beat struct {
 	Full bool
 	// Leaving says that the store is shutting down and wants its cells moved.
 	Leaving bool
+	// Crowded says that gateways are connecting in numbers, which takes much of a core.
+	Crowded bool
 	// Whole says that Reports has every copy that has data, has a part in its
 	// record or has a boot id of its own. Otherwise it has only urgent ones.
 	Whole   bool
@@ -103,6 +105,7 @@ func (m *Beat) code(c *codec.Coder) {
 	codec.Int(c, &m.Stall)
 	codec.Bool(c, &m.Full)
 	codec.Bool(c, &m.Leaving)
+	codec.Bool(c, &m.Crowded)
 	codec.Bool(c, &m.Whole)
 	codec.Slice(c, &m.Reports, cell.Count, CodeReport)
 }

@@ -15,12 +15,16 @@ const (
 	siteBeatInterval, maxBeatInterval = 10 * time.Millisecond, 100 * time.Millisecond
 	wholeInterval                     = 200 * time.Millisecond
 	subscribeInterval                 = time.Second
+	// crowd is how many handshakes in a subscribeInterval make a store crowded.
+	crowd = 20
 )
 
 // Vitals is what a store's driver knows of its own health.
 type Vitals struct {
 	Stall         time.Duration
 	Full, Leaving bool
+	// Knocks counts the handshakes that gateways have begun.
+	Knocks uint64
 	// Fetched returns the snapshot bytes received for a cell.
 	Fetched func(cell.ID) uint64
 }
@@ -39,6 +43,9 @@ type Liaison struct {
 	// news says that a move waits for a report that has not been sent.
 	news   bool
 	herald herald
+	// knocks is Vitals.Knocks when crowded was last judged.
+	knocks  uint64
+	crowded bool
 
 	seq                          uint64
 	beatAt, wholeAt, subscribeAt time.Duration
@@ -109,6 +116,7 @@ func (l *Liaison) Tick(now time.Duration, v Vitals) {
 	l.herald.tick(now, l.send)
 	if now >= l.subscribeAt {
 		l.subscribeAt = now + subscribeInterval
+		l.crowded, l.knocks = v.Knocks-l.knocks >= crowd, v.Knocks
 		l.herald.gateways.Expire(now)
 		l.broadcast(&msg.Subscribe{Sum: l.herald.sum, Gateways: l.herald.gateways.Currency()})
 	}
@@ -121,7 +129,7 @@ func (l *Liaison) HearSubscribe(now time.Duration, from msg.Addr, m *msg.Subscri
 
 func (l *Liaison) beat(now time.Duration, v Vitals) {
 	l.seq++
-	beat := &msg.Beat{Boot: l.self.Boot, Seq: l.seq, Stall: v.Stall, Full: v.Full, Leaving: v.Leaving}
+	beat := &msg.Beat{Boot: l.self.Boot, Seq: l.seq, Stall: v.Stall, Full: v.Full, Leaving: v.Leaving, Crowded: l.crowded}
 	if beat.Whole = now >= l.wholeAt; beat.Whole {
 		l.wholeAt = now + wholeInterval
 	}

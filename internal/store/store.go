@@ -151,7 +151,7 @@ func (s *store) pokeAll() {
 }
 
 func (s *store) vitals() replica.Vitals {
-	v := replica.Vitals{Stall: s.engine.Stall(), Full: s.engine.Full(), Leaving: s.leaving.Load(), Fetched: s.backfill.Fetched}
+	v := replica.Vitals{Stall: s.engine.Stall(), Full: s.engine.Full(), Leaving: s.leaving.Load(), Knocks: s.net.Knocks(), Fetched: s.backfill.Fetched}
 	now := clock.Now()
 	for _, w := range s.workers {
 		v.Stall = max(v.Stall, w.stall(now))

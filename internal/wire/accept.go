@@ -109,6 +109,8 @@ func (a *acceptor) authenticate(c *conn) (p *peer, err error) {
 		claimed, next := cell.Role(first.ServerName), &a.gateways
 		if claimed == cell.RoleStore || claimed == cell.RoleController {
 			next = &a.peers
+		} else {
+			w.knocks.Add(1)
 		}
 		leave()
 		leave = next.enter(c.socket)

@@ -52,6 +52,7 @@ type Net struct {
 	// lastGuest starts at random, so that an answer still being relayed to a
 	// guest of this node's last life does not reach another gateway.
 	lastGuest cell.NodeID
+	knocks    atomic.Uint64
 
 	// Guests have a budget of their own, so they cannot crowd out replication.
 	guestBudget, peerBudget budget
@@ -60,6 +61,9 @@ type Net struct {
 	stop context.CancelFunc
 	wg   sync.WaitGroup
 }
+
+// Knocks returns how many handshakes gateways have begun.
+func (w *Net) Knocks() uint64 { return w.knocks.Load() }
 
 // New returns a Net that drops what it is given until Serve is called.
 func New(n *node.Node) *Net {
