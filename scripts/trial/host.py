@@ -57,12 +57,14 @@ class Host:
 
     def spawn(self, name, *command):
         # The process inherits the lock on its pid file, so a stale id is never signalled.
+        if self.pid(name):
+            return
         with open(self.work / f"{name}.pid", "a") as lock, open(self.log(name), "a") as log:
-            if try_lock(lock):
-                process = subprocess.Popen([str(word) for word in command], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                                           pass_fds=[lock.fileno()], start_new_session=True)
-                lock.truncate(0)
-                lock.write(str(process.pid))
+            fcntl.flock(lock, fcntl.LOCK_EX)  # It waits only for others who are asking for the id.
+            lock.truncate(0)
+            process = subprocess.Popen([str(word) for word in command], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                                       pass_fds=[lock.fileno()], start_new_session=True)
+            lock.write(str(process.pid))
 
     def log(self, name):
         return self.results / f"{name}.log"
@@ -70,7 +72,7 @@ class Host:
     def pid(self, name):
         """Return a running process's id, or None."""
         with contextlib.suppress(FileNotFoundError, ValueError), open(self.work / f"{name}.pid") as lock:
-            if not try_lock(lock, fcntl.LOCK_SH):
+            if not is_free(lock):
                 return int(lock.read())
         return None
 
@@ -106,9 +108,9 @@ class Host:
             time.sleep(1)
 
 
-def try_lock(file, kind=fcntl.LOCK_EX):
+def is_free(file):
     try:
-        fcntl.flock(file, kind | fcntl.LOCK_NB)
+        fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
     except BlockingIOError:
         return False
     return True
