@@ -17,8 +17,10 @@ These choices were reasoned, not measured against their alternatives:
 - **Gateway counts ride on gossip,** so the leader's status covers the fleet without waiting for a
   member that may be cut off.
 
+On [real one-core machines](real-machines.md) a packet cost far more, and writing to 400 gateways left a member no time for the failover. So where a
+site has more than two stores, the member pushes to those and they push to the gateways (`524ec6c`). The rest of this page is about smaller sites.
+
 Each commit first woke a gateway three times: for the push, for a confirmation 20 ms later, and for the member's answer to that.
 A confirmation that crossed the next push drew the whole table. In a failback, with several commits a second, that was most of what
 2,000 nearly idle gateways did. A push is now confirmed in the same wake-up, and the confirmation is not answered. Leaving it to the
-next second's subscription would save one more message, but `cellgate status` could then time the push only if the message changed,
-and a new layout would stop old and new nodes from talking. [Routing](scale-routing.md#timing-the-push) has the measurements.
+next second's subscription would save one more message, but `cellgate status` could then not time the push. [Routing](scale-routing.md#timing-the-push) has the measurements.

@@ -11,6 +11,15 @@ From 5 s after the cut the waiting gateways took nine cores, the machine was sta
 
 Gateways that also ask the cell's stores, and learn from refusals, had an outage of 0.93 s under the same delay.
 
+## Timing the push
+
+The first figures, 68 to 425 ms, ran from each member's applying a commit to the last confirmation. They included a wait of 20 ms and left out the
+commit's trip to the member. Members and gateways now log each table, and `scripts/strain` compares the times. On a quiet machine, before confirmations were
+[made cheaper](controller-routes.md), the worst push was 171 ms in a failover and 122 ms in a failback, at 20,000 requests/s. Afterwards the same machine gave both
+better and worse, so that change is not shown to shorten it: 2,000 processes on eighteen cores mostly measure the wait for a core.
+
+With the leader killed just after a commit, 5 gateways had it only after 208 and 451 ms, which is about when the next leader took over.
+
 ## The lock
 
 The first heal with 2,000 gateways stopped every cell for about 40 s. Three seconds after it stores were declared dead, and later
@@ -29,5 +38,19 @@ The run also showed that a pace set during a long stall could take minutes to en
 ## Many moves
 
 With 5 gateways and 10,000 requests/s, 102 cells went from `isolated` to `open` in 173 to 176 ms, and the slowest of them alone in 169 to 172 ms.
-The moves share two Raft entries, so their number hardly counts. A controller that moves one cell at a time was not built: at 100 to 170 ms
-a move it would take 10 to 17 s.
+The moves share two Raft entries, so their number hardly counts. A controller that moves one cell at a time (`8c04b3a`) reopened the last of
+them 18.7 to 18.9 s after the cut, in three runs at 2,000 requests/s, against 0.36 to 0.43 s.
+
+## Growth on one machine
+
+Each store had one thread and 1,000 requests/s, with ten gateways in all, on a quiet machine. One run each.
+
+| Stores | Stores' CPU for a request | Controller, in cores |
+|---|---|---|
+| 5 | 331 µs | 0.79 |
+| 20 | 315 µs | 0.97 |
+| 80 | Not measured: the machine sent only 26,000 of 80,000 requests/s | 0.93 |
+
+On earlier code, at 800 requests/s for each store, it was 319, 317 and 243 µs, the last with a fifth of the load unsent. So a store's own
+cost does not grow up to 20 stores, and showed no sign of it at 80. But at this load most of it is the cost of being awake. This is no
+measure of capacity, and packets are nearly free on one machine. On [real machines](real-machines.md) they were the limit.

@@ -3,7 +3,7 @@
 ## The problem, and how it was made to happen
 
 A site is cut while the other four are about 75% busy, and callers give up after 250 ms and retry at once, up to five times the rate.
-[Overload](../docs/overload.md#measurements) has the setting. All runs shared their machine with other work.
+[Overload](../docs/overload.md#measurements) has today's setting. The runs up to "Real stores" shared their machine with other work.
 
 With the protections removed (`be64c8f`: one unbounded queue, no pace, no bound on apply lag, no merging), the cells reopened and the
 cluster then never recovered. From the third second it served **nothing** of 22,000 attempts a second, apply lag grew by a second each
@@ -42,8 +42,53 @@ because it is what spares the burst at a reopening.
 - **That yielding after batches of 16 would help replication.** In one noisy run it left a fifth of the core idle and served a third less. Batches are
   sized by time instead.
 
+## Real stores
+
+Design 3 served 69 to 84% of the slowed stores' capacity in the two seconds after a cut, and 89% in a lasting storm. Real stores under a
+CPU quota, on a quiet machine, showed a worse fault. A real store gets more done the longer its batches are, so it is always busy and its
+requests always wait. The valve took that wait for overload, and then its own pace for the capacity. Each garbage collection started the
+fall again.
+
+| Four stores of 0.2 core, one run each | 3. Mean wait | 4. The queue's ebb (`ac8ac51`, `8d3f2e2`; **chosen**) |
+|---|---|---|
+| 40,000 requests/s from patient callers | 243,417 refused; 16,000 to 38,000 served a second | None refused |
+| The same rate, as a storm of 3 times | 10,000 to 33,400 served a second | 27,800 to 47,500 |
+| A cut at 25,000/s, with a storm of 5 times | 70,915 refused; outage 0.58 s | 6,087; 0.57 s |
+| Model with 5 and 200 gateways: second second after a cut | 88 and 74% useful | 97 and 96% |
+| Model: a third of the speed for 0.4 s in every 3 | 79 and 72% | 90 and 86% |
+
+Design 4 also believes a rise in capacity sooner than a fall, never gives a gateway less than an equal share, and lets a read wait twice as long
+as a write. A sweep of 32 settings of its gains moved the model's lasting results by a few points, so the gain is from the design.
+
+These were tried and dropped. The runs on real stores were too noisy to rank them, except as stated.
+
+| Tried | Result |
+|---|---|
+| Counting a refusal as a quarter of an answer, or as nothing when capacity rises | 80 to 82% in the model's second second, and less served in both pairs of real runs of the latter |
+| Reads limited like writes; pacing when a sixteenth are late | No difference beyond the noise |
+| No gap over 3 s (`ac8ac51`) | With 2,000 gateways it lets in 667 requests/s, about all that a store on a small real machine could take |
+
+## Starvation
+
+A cell once acknowledged no probe for 10.6 s. That was not traced, but the model of design 3 gave gaps of 10.1 s when its store stalled, and a
+gateway hears of a better pace only in a reply. A gap is now at most 25 ms for each gateway that sends, and a cell that a gateway has
+refused for 0.5 s goes first. With 400 gateways or more a gap can still be 10 s, but others then serve the cell.
+
+## A queue outside the process
+
+On [real machines](real-machines.md) the host ran out of packets while the store had time to spare, and no pace came. A lab in a network namespace, with
+all traffic between nodes behind a deep queue at 70% of the bandwidth that it needed, did the same. One run each:
+
+| Design | Served, of 3,000 requests/s |
+|---|---|
+| No view of the host | **Nothing** from the 11th second on, and no pace |
+| The kernel's round trips as part of the queue (`fe7014c`) | 600 to 2,600 in most seconds, with a p50 of up to 3.8 s |
+| That, and gateways ration their questions (`524ec6c`) | About 2,500, with a p50 of 0.2 to 1.8 s |
+
+A time stamp in each message would work on any system, but needs new layouts and clocks that do not drift. The kernel already has the round trips.
+
 ## Left open
 
-In the storm's first two seconds the estimate of capacity is low, since the failover's own work is in it, and a lasting storm loses
-about a tenth to answers that come after their callers have gone. Both miss the aim of 90%. Measuring the worker's idle time might
-mend the first, and a lower target wait the second. Neither was tried.
+In a storm on stores of 0.15 core, thousands of answers a second still come after their callers have gone, most of them writes that met several of the
+quota's stops. A cell with a distant standby can then time out every impatient write for seconds. The store cannot see that an answer was late.
+Gateways could tell it, or it could serve the newest request first. Neither was built.
