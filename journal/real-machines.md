@@ -1,17 +1,90 @@
-# Real machines, and what stood in for them
+# Real machines
 
 ## The problem
 
 The design is for 1,000 one-core machines, and the lab shares one kernel, one page cache and one clock among all its nodes. So it
-cannot drop unsynced data, jump one node's clock, or charge a store for 2,000 real peers. The plan was four runs: the deployment guide,
-faults on 15 to 25 machines, a rehearsal on 100 to 250, and one run on 1,000.
+cannot drop unsynced data, jump one node's clock, or charge a store for 2,000 real peers. [Scale](../docs/scale.md) has the present
+results. This file has what the machines showed that the lab had not.
 
-None took place. On 2027-01-05 the provider had no machines to give: it refused requests for 49, 26, 18, 16 and again 16 of them,
-between about 13:35 and 14:45 UTC. [Scale](../docs/scale.md) lists what is therefore unknown. No figure was estimated in their place.
+Machines were scarce. On 2027-01-05 the provider refused six requests, for 16 to 49, before it gave 6. Adding to those gave about 85%
+of each request, and sometimes none.
+
+## Packets, not requests
+
+The first run had stores whose processes used 23% of a core on hosts that were 90% busy. Traffic goes through a tunnel on the node's own
+core, and each packet costs about 100 µs there, a bare TCP acknowledgement too. The lab's loopback costs a tenth of that, and every
+profile had been of our own process. We had tuned the wrong thing for such machines: with 35 stores and 2,000 gateways nothing batches, and
+a request took about 11 packets.
+
+That one fact explains the next three findings.
+
+## A member cannot push to 400 gateways
+
+With 40 million users, 35 stores and 2,000 gateways at 10,000 requests/s, the leader's site was frozen. One run each:
+
+| | Members push (`77db78a`) | Stores push (`524ec6c`) |
+|---|---|---|
+| A member's host, busy: steady; in the failback | 58%; 96% | 35%; 50% |
+| Cells isolated, after the freeze | 0.53 s | 0.30 s |
+| Last cell decided `open` | 1.27 s | 0.62 s |
+| Push to the last gateway's confirmation, median | 1,773 ms | 76 ms |
+
+A push to one gateway is four packets, and a failover has three pushes. They queued in the tunnel ahead of Raft's own messages, where no
+yielding inside our process could help. Stores hear of every record anyway, and each gateway already has a connection to each, so in a site
+with more than two stores a gateway now subscribes to one of them. That adds no role and no connection. A site with one or two keeps the
+member, since its stores would be the busier machines. Relays among the gateways were not built: gateways listen for no node.
+
+The second column also has rarer beats in large sites, and [fewer packets between stores](wire-writes.md).
+
+## A small overload became a collapse
+
+The same cluster was offered 25,000 requests/s for 25 s. In the lab, overload had only ever meant shedding.
+
+| Build | Served a second, after 10 s | Failed attempts | Cells isolated in those 15 s |
+|---|---|---|---|
+| `77db78a` | 1,980 | 701,111 | 170 `store_dead`, 33 `link_cut`, 150 `no_progress` |
+| Questions rationed, stores push, fewer packets (`524ec6c`) | 24,232 | 51,181 | 8 `link_cut` |
+| And a pace for the host's queue (`e431eb0`) | 24,407 | 5,831 | 1 `link_cut` |
+
+The first run went on failing cells over for a minute after its load had ended, and no answer was wrong. Its course:
+
+1. A store's host filled up. The queue was in the tunnel, so the store saw an empty inbox and set no pace for 8 to 15 s.
+2. Each late answer made its gateway ask up to four stores for the route every 200 ms, and probe the home directly and through a third store.
+3. Those packets filled the other stores, the gateways' hosts, and then the members. Beats came late, and healthy stores were failed over.
+
+The design had warned that 2,000 small retry budgets add up to a storm. We had budgeted the retries and not the questions. Now a gateway
+asks one store, at most twice a second plus once for each 32 requests, and its patience grows with the latency of all its answers. The
+cost is up to half a second more of outage for a gateway whose push is blocked. [The store's side](scale-storm.md) reads the kernel's round trips.
+
+The second build also needs fewer packets, so part of its gain is that 25,000/s was no longer as far over its capacity.
+
+## Cells came back too soon
+
+When a frozen site woke, 1,600 gateways dialled each of its stores, which kept them over 90% busy for 20 s. Failback began after 3 s. In
+that minute 1,954 requests failed, and the median second's read p99 was 489 ms against 104. A store now says when gateways are crowding in,
+and gets no cell by choice until that is over (`c64fb2b`).
+
+We first thought to hold failback from any store that is setting a pace. But a move back also needs the cell's other stores to be willing,
+so four overloaded sites would have kept the fifth idle for ever.
+
+## Six stale reads that were not
+
+Two runs ended with `reads_see_writes` broken six times: each a read of the version just before a write that another client had seen
+acknowledged 55 to 73 ms earlier. The checker allows 50 ms between clocks. A UDP exchange, with round trips of about 1 ms, put the load hosts
+89 ms apart. A review of the read path found no other explanation. With the clocks aligned and the allowance cut to 20 ms, the same load
+passed, as has every run since. The trial now refuses to start on clocks that disagree.
+
+The first version of that guard timed the TCP connect with the request, and so erred by half a round trip. The review caught it.
+
+## The machines differ
+
+One store's host was 99% busy where its neighbours were 55%, with the same cells and load, and was once declared dead for 0.1 s. Another
+filled up for some seconds just before a cut, which made that cut's longest gap 3.8 s though its cells reopened in 0.4 s. Placement takes no
+account of a store's speed, so the slowest machine sets the cluster's capacity. The first of those was left out of later runs.
 
 ## The shape of the trial
 
-These choices were reasoned, and tried only on loopback addresses.
+These choices were reasoned beforehand, and held.
 
 | Question | Chosen | Instead of | Why |
 |---|---|---|---|
@@ -44,10 +117,10 @@ generator ended it: it had dialled once for each waiting request, and thousands 
 The failure came back in the `caaa171` run. There the rig took 17 s to restart the nodes, the cells reopened at 28 s, and a gateway then
 got 9% of a core while most attempts failed to connect. So the bound is no cure when CPU is that short.
 
-The bound changed the client, not the service. A gateway still does not pace handshakes, and has not met a crowd of TLS clients that is
-stronger than itself. That is the first thing to try on real machines.
+The bound changed the client, not the service. The gateway's own cure came later, with
+[its event loop](gateway-front-end.md#the-collapse).
 
-## Thirty minutes of loss
+## Thirty minutes of loss on one machine
 
 The first run (`f9d9376`) had 6,000 requests/s, with each store pinned to a core that other work shared. Nothing was declared dead or
 stalled, the leader kept its term, and the checker passed on 12.2 million attempts. But 348,564 of them failed, within 99 of the 1,800
