@@ -39,7 +39,8 @@ At 75/s there is nothing to batch: a request is three wakes with cold caches, in
   during a beat, and a timerfd ends it, as Go's timers keep only whole milliseconds in an idle process.
 - **There is one parser.** A request that has arrived whole is parsed in the turn. Any other borrows a goroutine and goes on through the
   same code with reads that wait, so no guard was written twice. TLS reads through the same adapter.
-- **There is one loop,** because each further one would wake on its own beat. Answers are written by the links' readers, in parallel.
+- **There is one loop,** because each further one would wake on its own beat. Answers are written by the links' readers, and
+  [a large batch is shared](#more-than-one-core).
 
 ### What is left
 
@@ -60,6 +61,26 @@ It is one read and one write a request, and the hottest lines are first touches 
 - **Touching a batch's connections first,** so that the misses overlap, took the gateway's own share from 37.7 and 38.7% to 36.4 and 36.0%.
   That is about 1 µs for code that needs `unsafe`, so it was not kept.
 - **io_uring** was not tried. Entering the kernel is under 3% of the profile, and the rest of a write would remain.
+
+## More than one core
+
+Writes to one account had fallen from 93,000 to 98,000 a second, and the loop was blamed for a ceiling of 33,000 at exactly one core.
+That was probably the lab's doing: with fewer than ten cores, it gives a gateway one thread. On 32 cores the ceiling was 70,000. One
+goroutine read every request, and since one store sent every reply, one goroutine also wrote every answer.
+
+Further loops would have spread only the reading, and would have had to move connections as the load changed. Instead, whoever has
+more than 64 requests or answers shares them with another thread for each further 64, and waits for those (`030fd80`). There is still
+one beat, and one write to each store.
+
+| [One hot account](../docs/performance.md#one-hot-account), 3 s a run | Writes/s | Gateway, µs |
+|---|---|---|
+| No sharing | 69,800 | 26 |
+| **Portions of 64 (kept)** | 97,400 and 95,000; 96,800 with two gateways a site | 29 and 32; 29 |
+| Portions of 32 | 94,800 | 32 |
+| Portions of 64, and a 1 ms beat | 98,700 | 28 |
+
+The target of 100,000 is missed. With 4,096 callers it needs a mean of 41 ms, and the median is 41.4 to 42.7. One gateway also served
+65,000/s of reference traffic, on 2.4 cores. The router's lock and its sweep of waiting requests were each 2% or less of that profile.
 
 ## The collapse
 
