@@ -60,6 +60,9 @@ fall again.
 Design 4 also believes a rise in capacity sooner than a fall, never gives a gateway less than an equal share, and lets a read wait twice as long
 as a write. A sweep of 32 settings of its gains moved the model's lasting results by a few points, so the gain is from the design.
 
+One more rule came last (`14d98c9`): the pace does not widen while a queue stands. Lasting storms on stores of 0.15 core served 77 to 84% of capacity before
+it and 97 to 99% after, and a cell's longest run of failed writes fell from 8.6 s to 2.8. The host was also quieter the second time, and a noisy side-by-side run showed no gain.
+
 These were tried and dropped. The runs on real stores were too noisy to rank them, except as stated.
 
 | Tried | Result |
@@ -89,6 +92,6 @@ A time stamp in each message would work on any system, but needs new layouts and
 
 ## Left open
 
-In a storm on stores of 0.15 core, thousands of answers a second still come after their callers have gone, most of them writes that met several of the
-quota's stops. A cell with a distant standby can then time out every impatient write for seconds. The store cannot see that an answer was late.
+In a storm on stores of 0.15 core, thousands of answers a second still come after their callers have gone, probably because they met several of the
+quota's stops. At 80% of capacity that keeps a storm going once a cut has started it. A cell with a distant standby can then time out every impatient write for seconds. The store cannot see that an answer was late.
 Gateways could tell it, or it could serve the newest request first. Neither was built.
