@@ -75,11 +75,13 @@ one beat, and one write to each store.
 | [One hot account](../docs/performance.md#one-hot-account), 3 s a run | Writes/s | Gateway, µs |
 |---|---|---|
 | No sharing | 69,800 | 26 |
-| **Portions of 64 (kept)** | 97,400 and 95,000; 96,800 with two gateways a site | 29 and 32; 29 |
+| **Portions of 64 (kept)** | 97,400 and 95,000; 96,800 and 97,800 with two gateways a site | 29 and 32; 29 and 30 |
 | Portions of 32 | 94,800 | 32 |
 | Portions of 64, and a 1 ms beat | 98,700 | 28 |
 
-The target of 100,000 is missed. With 4,096 callers it needs a mean of 41 ms, and the median is 41.4 to 42.7. One gateway also served
+At 150,000/s few batches are so large. In three pairs of runs a gateway cost 32.8, 31.6 and 31.4 µs with sharing, and 32.8, 30.8 and 30.8 without.
+
+The target of 100,000 is missed. With 4,096 callers it needs a mean of 41 ms, and the median is 41.3 to 42.7. One gateway also served
 65,000/s of reference traffic, on 2.4 cores. The router's lock and its sweep of waiting requests were each 2% or less of that profile.
 
 ## The collapse

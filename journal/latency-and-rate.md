@@ -43,8 +43,8 @@ Not built: starting a round as the sync ends, in place of on the clock. On paper
 
 ## The highest rate
 
-Reference traffic, 40 million users and 60 million entries. Each shape's rates ran in order on one lab, for only 4 s each. No request
-failed or went unsent, and every check passed.
+Reference traffic, 40 million users and 60 million entries. Each shape's rates ran in order on one lab, for only 4 s each; the last
+row's 260,000 and 300,000 ran on another. No request went unsent, and every check passed.
 
 ```sh
 BIG="--dir big --users 40000000 --entries 60000000"
@@ -58,9 +58,13 @@ The table has the p99 above the floor in ms, for reads and then writes, and the 
 |---|---|---|---|
 | 1 and 1, on a busy host | 30, 60; 74 µs | 47, 70; 65 µs | |
 | 1 and 2 | 12, 32; 71 µs | 22, 53; 68 µs | 28, 63; 61 µs |
-| **2 and 2, the default** | 13, 24; 80 µs | 24, 48; 73 µs | |
+| **2 and 2, the default** | 13, 24; 80 µs | 24, 48; 73 µs | 96, 160; 71 µs * |
 
-So the highest rate within 50 ms is 230,000/s, and the default shape stays. A second store costs CPU, but shortens the writes' tail.
+\* The only run with failures: 6,491 requests, on a lab that had just started. Their cause was not looked into. At 300,000/s that lab
+then served 293,500, with a write p99 of 509 ms.
+
+So the highest rate within 50 ms is 230,000/s, in one run, and only in the default shape. But that shape is dear: on the peers' workload
+at 150,000/s it cost 88 µs with a write p99 of 24 ms, where one store and one gateway cost 58 to 61 µs with 13 to 15 ms.
 
 At 300,000/s, with 1 million users and a busy host, only one store and two gateways a site kept up, with a write p99 of 315 ms. The
 servers take 16 of the 32 cores at that rate, and the generator and the proxies about 9 more.
