@@ -145,10 +145,14 @@ func writers(r cell.Record) cell.Record {
 	return r
 }
 
-// write checks a copy that is making an entry as home.
-func (h *history) write(c *copyDisk, at cell.Mark) {
-	if r := h.records[at.Epoch]; writers(r).Home != c.self {
-		h.fail("two-writers", "%s writes %v, but the record is %s", h.w.procName(c.self), at, h.w.describe(r))
+// write checks a copy that is making an entry as home, for a request with a stamp.
+// Mail has none. A next home may write only above its marker, and only what is
+// stamped with the epoch that follows its promotion.
+func (h *history) write(c *copyDisk, at cell.Mark, stamp cell.Epoch) {
+	r := h.records[at.Epoch]
+	early := stamp == r.Epoch+2 && c.span.Last().Epoch == r.Epoch
+	if writers(r).Home != c.self || !r.State.Active() && !early {
+		h.fail("two-writers", "%s writes %v for stamp %d, but the record is %s", h.w.procName(c.self), at, stamp, h.w.describe(r))
 	}
 	c.acts(at.Epoch)
 }

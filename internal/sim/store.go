@@ -180,8 +180,8 @@ type watchedMachine struct {
 }
 
 func (m watchedMachine) Execute(tx kv.Tx, at replica.Stamp, tagged []byte) ([]byte, error) {
-	m.at.history.write(m.at, at.Mark)
 	a, body := m.at.history.untag(tagged)
+	m.at.history.write(m.at, at.Mark, a.Epoch)
 	result, err := m.Machine.Execute(tx, at, body)
 	if err == nil {
 		a.entry = at.Mark
@@ -199,11 +199,11 @@ func (m watchedMachine) Query(state kv.Reader, tagged []byte) ([]byte, error) {
 }
 
 func (m watchedMachine) Receive(tx kv.Tx, at replica.Stamp, from cell.ID, parcel []byte) ([]byte, error) {
-	m.at.history.write(m.at, at.Mark)
+	m.at.history.write(m.at, at.Mark, 0)
 	return m.Machine.Receive(tx, at, from, parcel)
 }
 
 func (m watchedMachine) Settle(tx kv.Tx, at replica.Stamp, from cell.ID, receipt []byte) error {
-	m.at.history.write(m.at, at.Mark)
+	m.at.history.write(m.at, at.Mark, 0)
 	return m.Machine.Settle(tx, at, from, receipt)
 }
