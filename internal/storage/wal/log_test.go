@@ -145,6 +145,7 @@ func TestStalledDiskShowsAndThenSyncsAllAtOnce(t *testing.T) {
 	<-entered
 	for range 1000 {
 		l.Append([]byte("queued"))
+		l.Submit()
 	}
 	if l.Stall() <= 0 {
 		t.Error("no stall is reported")
