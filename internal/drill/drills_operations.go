@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/check"
 	"github.com/ferrowise/cellgate/internal/config"
 	"github.com/ferrowise/cellgate/internal/failover"
 	"github.com/ferrowise/cellgate/internal/lab"
@@ -90,7 +91,12 @@ var operationDrills = []Drill{
 				r.stop(n.Name)
 				r.start(n.Name)
 				r.resumes()
-				r.awaitStatus(patience, "the next restart to be safe", (*admin.Status).SafeToRestart)
+				bound := patience
+				if n.Role == cell.RoleController {
+					bound = check.Bound
+				}
+				r.awaitStatus(bound, "the next restart to be safe", (*admin.Status).SafeToRestart)
+				r.must(r.booted()) // No request would fail if the controller were wrong about this.
 			}
 			r.whole()
 			r.protected()

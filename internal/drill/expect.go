@@ -159,15 +159,7 @@ func (r *run) refuses(writes []*canary, statuses ...int) {
 // loss of any one disk. It is for when no fault is in force.
 func (r *run) whole() {
 	r.resumes()
-	r.await(check.Bound, "every member to boot", func() error {
-		for _, n := range r.working(cell.RoleController) {
-			var status admin.Status
-			if err := r.ask(n, "/v1/status", &status); err != nil || status.Booting {
-				return fmt.Errorf("%s has not (error: %w)", n.Name, err)
-			}
-		}
-		return nil
-	})
+	r.await(check.Bound, "every member to boot", r.booted)
 	r.awaitStatus(patience, "two complete copies of each cell", eachCellOnce(func(c admin.Cell) bool {
 		sound := slices.DeleteFunc(slices.Clone(c.Copies), func(copy admin.Copy) bool { return !copy.Verified || !copy.Complete })
 		return c.State == cell.Serving && len(sound) == 2
@@ -175,6 +167,17 @@ func (r *run) whole() {
 	for _, n := range r.nodes {
 		n.restarted = false
 	}
+}
+
+// booted asks each working member itself whether it has booted.
+func (r *run) booted() error {
+	for _, n := range r.working(cell.RoleController) {
+		var status admin.Status
+		if err := r.ask(n, "/v1/status", &status); err != nil || status.Booting {
+			return fmt.Errorf("%s has not booted (error: %w)", n.Name, err)
+		}
+	}
+	return nil
 }
 
 // protected waits until each cell has a ready spare too.

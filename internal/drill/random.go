@@ -22,6 +22,10 @@ var randomDrills = []Drill{
 		Name: "random-two-stores", Set: All, Summary: "the same with two stores in each site",
 		shape: lab.Options{PushShare: 0.4, Stores: 2}, seeded: true, script: (*run).chaos,
 	},
+	{
+		Name: "random-three-stores", Set: All, Summary: "the same with three, where gateways take their routes from stores",
+		shape: lab.Options{PushShare: 0.4, Stores: 3}, seeded: true, script: (*run).chaos,
+	},
 }
 
 const (
