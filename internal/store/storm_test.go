@@ -94,3 +94,14 @@ func TestQueueInTheHostIsShed(t *testing.T) {
 		}
 	}
 }
+
+func TestBurstOfRefusalsIsNotCapacity(t *testing.T) {
+	const senders = 2000
+	var v valve
+	for range 10 {
+		v.steer(tally{arrived: 400, taken: 2000, refused: 1990, late: 1990, queued: 500}, 0, 0, senders)
+	}
+	if allowed := senders * shedInterval.Seconds() / v.gap().Seconds(); allowed > 2*fewRequests {
+		t.Errorf("a store that served 10 in an interval lets %.0f come", allowed)
+	}
+}

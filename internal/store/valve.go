@@ -34,6 +34,8 @@ const (
 	// Serving more proves that it can be done, while serving less is mostly a spell
 	// of other work, such as collecting garbage.
 	rise, fall = 1.0 / 2, 1.0 / 8
+	// refusalCredit bounds what refusals add to capacity, as a multiple of the answers.
+	refusalCredit = 8
 	// headStart is how many equal shares each gateway gets at first. An overload
 	// often begins with a cut, and the census still counts the gateways behind it.
 	headStart = 1.25
@@ -87,8 +89,10 @@ func (v *valve) steer(t tally, unseen, outside time.Duration, senders int) {
 	if t.taken == 0 && t.queued > 0 {
 		return // A pause says nothing about the load.
 	}
-	// A refusal is taken to cost half as much as an answer.
-	done := t.taken - t.refused/2
+	// A refusal is taken to cost half as much as an answer. But a store that has been
+	// starved refuses thousands in a burst, so refusals alone raise no capacity.
+	served := t.taken - t.refused
+	done := served + min(t.refused/2, max(refusalCredit*served, v.capacity-served))
 	if done > v.capacity {
 		v.capacity += rise * (done - v.capacity)
 	}
