@@ -37,8 +37,7 @@ def configure(hosts, plan, out, cellgate):
             site["stores"].append(host)
         else:
             site["gateways"].append({"host": host})
-    for site in sites.values():
-        share(site["gateways"], max(plan.get("gateways", 0), len(gateways)) // len(sites))
+    share([host for site in sites.values() for host in site["gateways"]], plan.get("gateways", len(gateways)))
     out.mkdir(parents=True, exist_ok=True)
     (out / "sites.yaml").write_text(json.dumps({"plain_http": plan.get("plain_http", False), "sites": list(sites.values())}))
     nodes = json.loads(call(cellgate, "init", out / "sites.yaml", "--out", out, "--json"))["nodes"]
