@@ -82,6 +82,38 @@ One store's host was 99% busy where its neighbours were 55%, with the same cells
 filled up for some seconds just before a cut, which made that cut's longest gap 3.8 s though its cells reopened in 0.4 s. Placement takes no
 account of a store's speed, so the slowest machine sets the cluster's capacity. The first of those was left out of later runs.
 
+## A starved store set a pace ten times too loose
+
+In the second rehearsal one store's share of its core fell from 21% to 9% for half a minute. It served as few as 56 requests a second, refused up
+to 4,100, and one of its cells took no write for 18 s. Its gaps of 0.13 to 0.43 s allowed 2,000 gateways 5,000 to 15,000 requests a second. The
+cause seems to be that a refusal counted as half an answer toward capacity, and a starved process refuses in bursts.
+
+| Most that refusals may add to capacity | The model's storm tests |
+|---|---|
+| As much as the answers, or 64 | fail: 56% of the time on answers, a second after a cut |
+| 2 or 4 times the answers, or what keeps capacity level | fail: 74% and 83% |
+| **8 times, or that** (`df9a715`) | pass |
+
+In the large run such stores set gaps of up to 2.3 s, and still shed for tens of seconds. So this is a part of a cure at most.
+
+## What only 544 machines showed
+
+Of 854 more machines, 433 started, in 15 minutes. They came in the order asked for, so the last site and the load hosts got almost none.
+Interleaving the request would have given an even cluster, and three times the rate.
+
+- **Among 80 small machines, one is nearly always ill.** With 35 we met one slow host a run, and called it bad luck. Here seven filled up in
+  five minutes. A store that is slow but alive keeps its cells, as designed, and they shed until it recovers. That broke the 30 s rule twice.
+  The design moves cells for death and never for slowness. A pace that lasts, on one store among calm ones, should move them: that is not built.
+- **The pace does not reach a seldom sender in time.** [The model](../docs/overload.md#at-ten-times-the-size) had put that limit at ten times the
+  size. It depends on the time between a gateway's replies from one store, which was 5 s here, and it showed in the storm. Stores now push routes
+  to every gateway within 100 ms, so paces could ride the same way. That is not built either.
+- **The rehearsal's storm was no test.** Its stores kept up, so callers had little to retry, and made 15,000 attempts a second at most.
+- **A fault that spreads over seconds is many faults.** The cut became 18 `store_dead`, 37 `link_cut` and 64 `site_dead` moves. The state
+  machine took them in any order, and no answer was wrong.
+- **Gateways are counted twice over while they start.** `status` showed 5,479 for 2,000, as they tried one crowded store after another.
+
+A last run, of 80 stores at 200,000 requests/s, had given no report after four minutes, and the machines were returned with its logs.
+
 ## The shape of the trial
 
 These choices were reasoned beforehand, and held.
@@ -134,5 +166,5 @@ show that the first gap is cured. In both runs members often gave up their leade
 
 ## The guide
 
-Following it in 15 namespaces found one bug. The installer was named `install`, so with the release's folder on `PATH` it hid
+On real machines, under systemd, it worked as written. Following it in 15 namespaces before that had found one bug. The installer was named `install`, so with the release's folder on `PATH` it hid
 `install(1)` and called itself without end.
