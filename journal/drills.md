@@ -62,6 +62,16 @@ They were reviewed against the commits and the failed runs' logs, by a model tha
 | `damaged-blocks` allows unreadable copies for a time | Partly: the failure also found a fault in the product, above. | Yes: it ends by demanding `sound`, which is more than before. It had dropped the final verify, which is back. |
 | Rate 1,000 to 600, and probes 2 s to 3 s | No. The commit gives no reason. | **No.** Both are back. Probes stay at 3 s below the default rate, as in `go test`. |
 
+Five later changes to tests were reviewed in the same way.
+
+| Change | Was it as strict afterwards? |
+|---|---|
+| `rolling-restart` waits for `SafeToRestart` | **No.** It restarts sooner, which is harder, but it took the controller's word that a member had booted, and waited 4 minutes for that instead of 30 s. A wrong word would fail no request. Each member is now asked too, within the old bound. |
+| The log's tests call `Submit` | **No**, in one. With no `Submit` behind the 1,000 queued records, one sync was certain whether or not the log merged requests. Each now has its own. |
+| The trace `lost-home` has an early write | **No.** Its write and its `open` were in one step, so an answer before the record would have passed. They are now two steps. |
+| The load's test of allocations uses a socket | Yes. It skips TLS, which the old one did not cover either. |
+| `TestCloseWritesWhatWaits` waits for its link | Yes. Only the set-up changed. |
+
 ## A starved cluster shed its writes
 
 One run of `random` with the race detector on, beside other labs, **failed** the 30 s bound with `overloaded` answers, after 47
@@ -132,6 +142,11 @@ offered at that rate, and the bound fails with no unplanned move at all.
 One trap: Linux shares a core equally between sessions, and each node of a lab has its own. On one core the drill got 6% of it, and
 reported that no member answered while they were moving cells at full pace.
 
+With event loops in gateways and stores, one core **still fails**. The lab's processes fill the core before the load starts, and a
+drill beside them gets 3 to 5% of it. On `ffc5a33` one run timed out in its set-up, and the next missed the bound. So we gave the drill a core of
+its own, to see whether it was the only one starving. It was not: cells that were `serving` answered 429, and one took no write for
+52 s. `a4a2fd0` took 30.4 s in that arrangement, and two cores passed on both commits. No further design was tried.
+
 ## An outside check
 
 A second client and checker were written from the public contract alone, sharing no code with `load` or `check`, and are not kept.
@@ -154,6 +169,34 @@ failed in the step that pauses a home and then its standby: one answer was late,
 failover between the two pauses, but the lab was gone before that could be confirmed. On `38e1b08` and a calmer machine, all 259
 passed, which fits that guess and does not prove it.
 
+### Again, after early writes
+
+A next home now runs writes before its promotion commits, so a refusal is easier to get wrong. The same client was read and extended by
+a model that had written none of the product. Around each failover it sends 1,000 requests a second, each once, with time-outs from 1 ms
+to 1.5 s and stamps up to eight epochs ahead. New schedules put a second fault 0.15 to 0.5 s after the first, or in a failback. Others
+freeze all members or kill every store in mid-failover, storm stores that share one core, and hang up in mid-request.
+
+A ledger does not show a refused write that was recorded as a decline. So refused withdrawals and transfers are tried again at the end with another amount,
+and must find their keys unused. Up to 30,000 old keys are replayed too, which tests the filters in memory.
+
+To prove the checker, six of the simulator's mutants were built into real nodes:
+
+| Mutant | What the checker said |
+|---|---|
+| `doubt-before-refusal` | 716 refused writes applied, and 489 refused keys used |
+| `unknown-on-seal` | **Nothing** in a first run of two schedules without those short time-outs; with them, 11 refused writes applied |
+| `standby-ack` | 59 acknowledged writes lost |
+| `read-lease` | 1 stale read, and 5 answers from an old epoch |
+| `key-once` | 7,941 entries doubled |
+| `credit-once` | 2 transfers settled wrongly, and money not conserved |
+
+[The results](../docs/drills.md#results) are for `a4a2fd0`. Before that, `ffc5a33` passed `ci` and 1,111 random faults, with a slowest resume of 5.4 s,
+and the script's 258 checks. This client found no wrong answer in it either, in 293 faults and 2.1 million requests. Its slowest resume was 10.7 s, for a cut under 10%
+loss at twice the delay. No drill had had three stores in a site, where routes take another path, so `random-three-stores` was added.
+
+On the crowded machine up to 0.9% of answers came over a second after their time-out. Some were from frozen gateways, and the client was short of CPU too. Alone on
+the cores and with no gateway frozen, the latest was 0.09 s over.
+
 ## What to check
 
 "Every record says `serving`" was the test for health in `status --check`, `lab up` and the manual's rolling restart, and it was wrong
@@ -167,7 +210,9 @@ pass, and `--safe-to-restart` asks the stricter question. The hold and the loop 
 the false alarm and not removed it, and would show in the 99th percentile.
 
 `lab up` may now return with a few cells in mid-move, though only in a long failback, and each has answered a read. Releasing the
-hold before returning would have given the same result with one more moving part.
+hold before returning would have given the same result with one more moving part. That is common after a fault: in 36 of 40 such calls, a
+`status` soon afterwards showed a cell that was not `serving`. But each time a write to every cell succeeded at the first try, so
+every cell does serve its callers. Waiting for the records too would cost 26 s for each site that is moving back.
 
 ## A drill can fail
 

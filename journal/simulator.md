@@ -62,6 +62,14 @@ equally unsound, the tie went to the home, and four plans in a row stalled on it
 the other member, and that seed reopens in 8.3 s (trace `both_suspect`). Our first version penalised whichever store was blamed, in
 any role. A trace showed it passing over an innocent spare for a store with no copy, so it applies to the witness alone.
 
+A third 100,000, from seed 7,000,001, and 20,000 with three stores a site ran on df9a715, whose Go code is that of a4a2fd0. All
+passed, the slowest reopening in 15.2 s. The first range acknowledged 6.8 million early writes.
+
+Early writes had loosened two checks. `not-durable` lets an entry of a plan's epoch be applied, but only once that plan's pair is
+promoted and both have synced it, which is as strict as before. `two-writers` had come to let a next home write anything, mail
+included, and at any time in its plan. It now admits only a request stamped for the opening, above the marker. So the mutant
+`early-stamp` is caught when it writes, and not only if it answers.
+
 ## The model
 
 We guessed that dropping a follower's log at a tail, tails on spares, or trimming with no history of epochs might break the
@@ -71,73 +79,74 @@ needless, is in neither the model nor the code.
 
 ## Mutants
 
-`go run ./internal/sim/mutate -seeds 1000`, on ffbf707. Seeds run in parallel, so the one shown is an early one and
+`go run ./internal/sim/mutate -seeds 1000`, on a4a2fd0. Seeds run in parallel, so the one shown is an early one and
 not always the lowest. An empty cell means that nothing was caught there. The rows from `restart-promise` on are not rules of the
 model.
 
 | rule removed | simulator | directed test |
 |---|---|---|
-| boot-home | two-writers, seed 2 | TestTraces/poison |
+| boot-home | two-writers, seed 8 | TestTraces/poison |
 | boot-standby |  | TestTraces/restart |
-| boot-verified | lost-write, seed 4 | TestWitnessRule |
-| boot-plan | two-writers, seed 23 | TestPromotionNeedsEveryReport |
-| durable-record | record-not-durable, seed 2 | TestTraces/early-writes |
-| fence |  | TestTraces/seal |
+| boot-verified | diverged, seed 4 | TestWitnessRule |
+| boot-plan | two-writers, seed 8 | TestPromotionNeedsEveryReport |
+| durable-record | record-not-durable, seed 3 | TestTraces/early-writes |
+| fence | lost-write, seed 765 | TestTraces/seal |
 | home-sync | not-durable, seed 1 |  |
-| follower-sync | not-durable, seed 1 | TestTraces/commit |
-| standby-ack | not-durable, seed 3 | TestTraces/apply-matched |
-| apply-committed | not-durable, seed 4 | TestTraces/early-tenure |
-| read-lease | stale-read, seed 8 | TestTraces/early-writes |
-| lease-wait | stale-read, seed 17 | TestTraces/lost-home |
-| both-report | diverged, seed 178 | TestWitnessRule |
-| greater-last | lost-write, seed 326 | TestWitnessRule |
+| follower-sync | not-durable, seed 3 | TestTraces/commit |
+| standby-ack | not-durable, seed 2 | TestTraces/apply-matched |
+| apply-committed | not-durable, seed 2 | TestTraces/early-tenure |
+| read-lease | stale-read, seed 1 | TestTraces/early-writes |
+| lease-wait | stale-read, seed 76 | TestTraces/lost-home |
+| both-report | lost-write, seed 22 | TestWitnessRule |
+| greater-last | lost-write, seed 22 | TestWitnessRule |
 | epoch-first |  | TestWitnessRule |
-| marker | not-durable, seed 6 | TestTraces/apply-matched |
-| home-marker | not-durable, seed 7 | TestPromotionNeedsEveryReport |
-| standby-marker | not-durable, seed 4 | TestPromotionNeedsEveryReport |
+| marker | not-durable, seed 17 | TestTraces/apply-matched |
+| home-marker | not-durable, seed 37 | TestPromotionNeedsEveryReport |
+| standby-marker | not-durable, seed 7 | TestPromotionNeedsEveryReport |
 | pair-at-promoted | out-of-order, seed 4 | TestOperatorsChangeIsOvertaken |
 | commit-at-promoted | not-durable, seed 3 | TestTraces/early-abandoned |
-| apply-first | money, seed 1 |  |
-| complete-home | stuck, seed 12 | TestTraces/tail-first |
+| apply-first | stale-read, seed 17 |  |
+| complete-home | stuck, seed 27 | TestTraces/tail-first |
 | serving-complete | incomplete-standby, seed 4 | TestTraces/no_progress |
-| divergence | stuck, seed 10 | TestTraces/apply-matched |
-| fresh-reports | out-of-order, seed 19 | TestWitnessRule |
-| boot-witness | diverged, seed 300 | TestPromotionNeedsEveryReport |
-| marker-first | panic, seed 235 | TestTraces/early-tenure |
-| tail-from-base | stuck, seed 12 | TestBase |
+| divergence | lost-write, seed 23 | TestTraces/apply-matched |
+| fresh-reports | not-durable, seed 46 | TestWitnessRule |
+| boot-witness | diverged, seed 535 | TestPromotionNeedsEveryReport |
+| marker-first | panic, seed 167 | TestTraces/early-tenure |
+| tail-from-base |  | TestBase |
 | keep-copies |  | TestTraces/keep-copies |
 | reach |  | TestTraces/reach |
-| snapshot-keeps | panic, seed 45 | TestTraces/keep-copies |
-| apply-matched | diverged, seed 113 | TestTraces/apply-matched |
-| unknown-on-seal | refused-applied, seed 1 | TestTraces/apply-matched |
+| snapshot-keeps | diverged, seed 8 | TestTraces/keep-copies |
+| apply-matched | diverged, seed 62 | TestTraces/apply-matched |
+| unknown-on-seal | refused-applied, seed 8 | TestTraces/apply-matched |
 | bump-keeps-writes | refused-applied, seed 3 | TestTraces/early-overtaken |
-| seal-on-skip | two-writers, seed 9 | TestTraces/lost-home |
-| promise-survives |  | TestTraces/promise |
+| seal-on-skip | not-durable, seed 53 | TestTraces/lost-home |
+| promise-survives | stale-read, seed 365 | TestTraces/promise |
 | lease-ends-at-seal |  | TestTraces/lease-sealed |
 | floor | diverged, seed 4 | TestWitnessRule |
 | ack-tenure |  | TestTraces/early-tenure |
 | restart-promise |  | TestTraces/promise |
 | lease-margin |  | TestTraces/lease-margin |
-| mail-applied | money, seed 3 | TestUncommittedWorkIsNeitherSentNorSeen |
-| credit-once | money, seed 3 | TestRejectionStandsAfterTheRecipientOpens |
-| key-once | doubled, seed 3 | TestKeyGivesItsFirstResultForEver |
-| doubt-before-refusal | refused-applied, seed 3 | TestRefusedWritesAreNeverApplied |
+| mail-applied | money, seed 5 | TestUncommittedWorkIsNeitherSentNorSeen |
+| credit-once | money, seed 5 | TestRejectionStandsAfterTheRecipientOpens |
+| key-once | doubled, seed 10 | TestKeyGivesItsFirstResultForEver |
+| doubt-before-refusal | refused-applied, seed 15 | TestRefusedWritesAreNeverApplied |
 | force-fence |  | TestTraces/force |
-| recover-leap | out-of-order, seed 136 | TestTraces/recover |
+| recover-leap | out-of-order, seed 59 | TestTraces/recover |
 | member-boot |  | TestRacesWithALostDisk/c_briefly_meets_one_who_has_the_entry_that_it_acked |
-| early-commit | not-durable, seed 4 | TestTraces/early-abandoned |
-| early-stamp | false-answer, seed 14 | TestTraces/early-writes |
+| early-commit | not-durable, seed 3 | TestTraces/early-abandoned |
+| early-stamp | two-writers, seed 17 | TestTraces/early-writes |
 | early-read | two-writers, seed 4 | TestTraces/early-writes |
-| early-state | money, seed 4 | TestTraces/early-writes |
-| early-outbox | stuck, seed 4 |  |
+| early-state | lost-write, seed 8 | TestTraces/early-writes |
+| early-outbox | money, seed 17 |  |
 | early-marker | not-durable, seed 3 | TestTraces/early-writes |
-| early-opens | stale-applied, seed 56 | TestTraces/early-abandoned |
-| learn-quorum | two-records, seed 114 | TestRacesWithALostDisk/c_meets_only_those_who_lack_the_entry_that_it_acked |
+| early-opens | panic, seed 231 | TestTraces/early-abandoned |
+| learn-quorum | two-records, seed 22 | TestRacesWithALostDisk/c's_ack_arrives_after_its_boot |
 | learn-log-term |  | TestOnlyCopiesOfThisTermCount/an_earlier_leader's_entry |
 | learn-member-term |  | TestOnlyCopiesOfThisTermCount/a_copy_taken_in_a_later_term |
 | read-whole-log |  | TestRandomFaults/seed=6 |
 
-All 59 are caught, 44 of them by the simulator. `small-limits`, which must pass, passed its 1,000 seeds.
+All 59 are caught, 45 of them by the simulator. Which ones a seed catches shifts as the code does: on ffbf707 a seed caught
+`tail-from-base`, and none caught `fence` or `promise-survives`. `small-limits`, which must pass, passed its 1,000 seeds.
 
 On the first run nine survived everything: `marker-first`, `keep-copies`, `reach`, `apply-matched`, `promise-survives`,
 `lease-ends-at-seal`, `restart-promise`, `lease-margin` and `boot-plan`. The first eight got traces. The patch for `boot-plan` had
