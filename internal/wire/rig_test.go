@@ -138,10 +138,16 @@ func (e *endpoint) next() delivery {
 
 // connect waits until both ends of a link have it up, so that no message sent
 // next is dropped with a dial that failed before the peer had started.
+//
+// Only one end dials. If both did, one connection could take over from the other
+// after connect had returned, and messages could then overtake each other.
 func (e *endpoint) connect(to *endpoint, lane msg.Lane) {
 	e.t.Helper()
+	peerDials := !e.isGateway() && to.keepsUp(e.addr.Node, lane)
 	eventually(e.t, "a connection", func() bool {
-		e.sendFrame(to.addr.Node, lane, frame{kind: framePing})
+		if !peerDials {
+			e.sendFrame(to.addr.Node, lane, frame{kind: framePing})
+		}
 		return e.conn(to.addr.Node, lane) != nil && (e.isGateway() || to.conn(e.addr.Node, lane) != nil)
 	})
 }
