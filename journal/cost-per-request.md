@@ -66,13 +66,22 @@ filters were kept in memory. The profile is flat, and its leaves are waits for m
 
 The aim for stores was 20 to 25 µs. At 150,000/s, in the first seconds after a cold start, they take 27 to 29 µs with the peers'
 workload and 40 to 48 with reference traffic. At 300,000/s reference traffic takes 23, since a round costs the same however full it is.
-Flushes were 7% of a store at the end of a run of 200 s. Compaction at a full history is still unmeasured.
+Flushes were 7% of a store at the end of a run of 200 s. Compaction at a full history has not been profiled.
 
 Profile-guided optimisation was tried and left out. Server CPU was 82 µs with it and 86 without for reference traffic, and 65 against
 60 for the peers' workload, in single runs. That is within the noise, and a first build took three more minutes of CPU.
 
-## The write's p99
+## Where it ended
 
-It is 13 to 17 ms above the floor with the peers' workload and 19 to 29 ms with reference traffic, against a target of 10. The median
-is 8 to 11 ms: a write waits for a gateway's beat, three rounds of the stores' loops, a sync and four deliveries by the lab's proxies,
-and each has a tail of 1 to 3 ms. Neither [shorter rounds nor a disk in memory](wire-writes.md#a-stores-loop) reached it.
+At 9b79cac the peers' workload costs about 60 µs at 150,000/s, so the first aim is met and the further one of 25 µs is not. What remains is
+in the profiles above and [the gateway's](gateway-front-end.md#what-is-left), where one read and one write of a client's socket are over half.
+
+The margin depends on the sitting. PostgreSQL behind HAProxy cost 151 µs at best beside the final runs, but 129 µs beside the first
+round, and half of that is 65.
+
+The aim of 300,000/s is missed for latency, no longer for CPU: the servers take under 18 cores at that rate.
+[A write's latency, and the highest rate](latency-and-rate.md) has the steps and the designs tried. Its 230,000/s within 50 ms did not
+repeat in three longer runs.
+
+A run of 110 s has a write p99 over five times that of a run of 6 s. It also has 40 times the users, and flushes. Its worst seconds
+came in bursts, and we did not separate the stores' share in them from the host's.
