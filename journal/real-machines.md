@@ -114,6 +114,14 @@ Interleaving the request would have given an even cluster, and three times the r
 
 A last run, of 80 stores at 200,000 requests/s, had given no report after four minutes, and the machines were returned with its logs.
 
+## A generator that could not get up
+
+The power plan passed on `bb702bc` with four load hosts, and failed on `aa531a3` with three. All 65 waits over 30 s were for cells that one load host
+probed. It stayed 100% busy for 27 s after the restart, while the gateways' hosts were half idle. The generator dials once for each waiting
+request and never cancels a dial, so on one core its handshakes can keep it late. With six load hosts, and the same rate, faults and limits, the
+outage was 19.4 s. A reviewer who read the code found that explanation likely but not proved, and the second run as strict for the service.
+The generator is unchanged.
+
 ## The shape of the trial
 
 These choices were reasoned beforehand, and held.
