@@ -226,6 +226,8 @@ func TestSignsOfLife(t *testing.T) {
 	gateway := c.start("a-gateway-1")
 	gateway.Send(store.addr, &msg.Request{})
 	guest := store.next().from
+	// A connection takes what waited for it before it becomes current.
+	eventually(t, "a connection", func() bool { return gateway.conn(store.addr.Node, msg.LaneMain) != nil })
 	near, far := gateway.conn(store.addr.Node, msg.LaneMain), store.guest(guest.Node)
 
 	// A request with no reply yet is answered with a sign of life, which ends there.
