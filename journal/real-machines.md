@@ -122,6 +122,13 @@ request and never cancels a dial, so on one core its handshakes can keep it late
 outage was 19.4 s. A reviewer who read the code found that explanation likely but not proved, and the second run as strict for the service.
 The generator is unchanged.
 
+## One stall in thirty minutes of loss
+
+With 2% loss and jitter on 15 machines, nothing was declared dead. But after 22 minutes one store was declared stalled, and its 103 cells failed
+over and came back. Its sampled stall never passed 0.34 s, so the samples missed whatever it reported. Some 850 machines were being started at the
+provider then, which is a guess at the cause and no more. We had meant the stores to be saturated, and raised the rate from 7,000 to 12,000
+requests/s for that. Their hosts stayed at 65 to 74%, probably as more load only made larger batches.
+
 ## The shape of the trial
 
 These choices were reasoned beforehand, and held.

@@ -38,7 +38,7 @@ type inquirer struct {
 	// cells are to be asked about, and silent are to be probed, oldest first.
 	cells  []cell.ID
 	silent []*link
-	// abroad alternates between the site's own stores, which answer soonest, and all.
+	// abroad alternates between the site's own stores, which answer soonest, and the others'.
 	abroad bool
 }
 
