@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
@@ -14,6 +15,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/check"
 )
+
+// partProgressEvery is how often a part tells of its progress, which goes to a log.
+const partProgressEvery = 10 * time.Second
 
 var errBroken = errors.New("a promise was broken")
 
@@ -33,15 +37,26 @@ func checkCommand() *cobra.Command {
 	scenario := flags.String("scenario", "", "a JSON `file` of the run's faults and round trips (default: "+check.ScenarioFile+" in the record, if any)")
 	flags.Var(&partFlag{&options.Part, &options.Parts}, "cells", "check only the cells that leave I when divided by N, and print a summary for --merge")
 	merge := flags.Bool("merge", false, "give the verdict from the summaries that --cells printed")
+	measure := flags.Bool("measure", false, "check nothing, but print a summary for --merge of the figures in this client's own record")
 	cmd.RunE = func(cmd *cobra.Command, files []string) (err error) {
 		if *merge != (len(files) > 0) || *merge == (options.Dir != "") {
 			return exitError{exitUsage, errors.New("give either --record DIR, or --merge and the summaries' files")}
+		}
+		if *measure && (*merge || options.Parts != 0) {
+			return exitError{exitUsage, errors.New("--measure takes a whole record, so it goes with neither --merge nor --cells")}
 		}
 		if *merge {
 			return mergeSummaries(files, output)
 		}
 		if options.Scenario, err = loadScenario(*scenario, options.Dir); err != nil {
 			return err
+		}
+		if *measure {
+			summary, err := check.Measure(options.Dir, options.Scenario)
+			if err != nil {
+				return err
+			}
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(summary)
 		}
 		t, err := gateways()
 		if err != nil {
@@ -52,7 +67,7 @@ func checkCommand() *cobra.Command {
 			bar.ChangeMax(total)
 			_ = bar.Set(done) // A bar that cannot be drawn is no reason to stop.
 		}
-		summary, err := check.Summarize(cmd.Context(), options)
+		summary, err := summarize(cmd, options)
 		if err != nil {
 			return err
 		}
@@ -65,6 +80,26 @@ func checkCommand() *cobra.Command {
 		return errBroken
 	}
 	return cmd
+}
+
+// summarize checks the cells. A part may have only one, so it also counts ledgers aloud.
+func summarize(cmd *cobra.Command, options check.Options) (summary *check.Summary, err error) {
+	options.Reading = new(check.Reading)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		summary, err = check.Summarize(cmd.Context(), options)
+	}()
+	for {
+		select {
+		case <-done:
+			return summary, err
+		case <-time.After(partProgressEvery):
+			if options.Parts != 0 {
+				cmd.PrintErrf("read %d of %d ledgers in the cells begun\n", options.Reading.Done.Load(), options.Reading.Known.Load())
+			}
+		}
+	}
 }
 
 func loadScenario(path, record string) (check.Scenario, error) {
@@ -121,7 +156,7 @@ func (o *reportOutput) write(report *check.Report, whole any, printText func(io.
 	if o.series != "" {
 		err = errors.Join(err, os.WriteFile(o.series, report.SeriesCSV(), 0o600))
 	}
-	if !report.Passed() {
+	if len(report.Broken) > 0 {
 		return errors.Join(err, errBroken)
 	}
 	return err

@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,7 +27,9 @@ import (
 const (
 	// Memory holds the attempts of at most maxCellsAtOnce cells.
 	minCellsAtOnce, maxCellsAtOnce = 4, 16
-	readersPerCell                 = 64
+	// A cell has up to readersPerCell reads under way, and all parts together up to
+	// maxReaders, so that a check on many machines does not overload the stores.
+	readersPerCell, maxReaders = 64, 4096
 )
 
 // Ledgers gives the accounts' final ledgers.
@@ -51,7 +54,14 @@ type Options struct {
 	Part, Parts int
 	// Progress, if set, is called after each cell, from one goroutine at a time.
 	Progress func(done, total int)
+	// Reading, if set, is kept up to date during the check.
+	Reading *Reading
 }
+
+// Reading counts the ledgers of the cells begun so far, and those that are done.
+type Reading struct{ Done, Known atomic.Int64 }
+
+func cellsAtOnce() int { return min(max(runtime.GOMAXPROCS(0), minCellsAtOnce), maxCellsAtOnce) }
 
 // Run checks a whole record. An error means that there is no verdict.
 func Run(ctx context.Context, opts Options) (*Report, error) {
@@ -80,7 +90,8 @@ func Summarize(ctx context.Context, opts Options) (*Summary, error) {
 	var mu sync.Mutex
 	total := newSummary(first.Run, opts.Scenario)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(max(runtime.GOMAXPROCS(0), minCellsAtOnce), maxCellsAtOnce))
+	group.SetLimit(cellsAtOnce())
+	opts.Parts, opts.Reading = parts, cmp.Or(opts.Reading, new(Reading))
 	for id := opts.Part; id < cell.Count; id += parts {
 		group.Go(func() error {
 			summary, err := checkCell(ctx, opts, cell.ID(id))
@@ -118,23 +129,30 @@ func checkCell(ctx context.Context, opts Options, id cell.ID) (*Summary, error) 
 	if err != nil {
 		return nil, err
 	}
-	c := &cellCheck{Cell: record, summary: newSummary(record.Run, opts.Scenario)}
+	c, attempts, requests := measureCell(record, opts.Scenario)
 	if record.Machines > 1 {
 		c.skew = cmp.Or(opts.Skew, DefaultSkew)
 	}
-	attempts := make([]*history.Attempt, len(record.Attempts))
+	c.checkFencing(requests)
+	return c.summary, c.checkAccounts(ctx, opts, attempts)
+}
+
+// measureCell takes a cell's figures. It also returns the attempts in the order
+// sent, with the notices and without.
+func measureCell(record *history.Cell, scenario Scenario) (c *cellCheck, attempts, requests []*history.Attempt) {
+	c = &cellCheck{Cell: record, summary: newSummary(record.Run, scenario)}
+	attempts = make([]*history.Attempt, len(record.Attempts))
 	for i := range attempts {
 		attempts[i] = &record.Attempts[i]
 	}
 	slices.SortFunc(attempts, func(a, b *history.Attempt) int { return cmp.Compare(a.Sent, b.Sent) })
-	requests := slices.DeleteFunc(slices.Clone(attempts), func(a *history.Attempt) bool { return a.Op == history.Notice })
-	c.checkFencing(requests)
+	requests = slices.DeleteFunc(slices.Clone(attempts), func(a *history.Attempt) bool { return a.Op == history.Notice })
 	c.measure(requests)
 	c.summary.Cells = []CellSummary{c.outages(requests)}
-	return c.summary, c.checkAccounts(ctx, opts.Ledgers, attempts)
+	return c, attempts, requests
 }
 
-func (c *cellCheck) checkAccounts(ctx context.Context, ledgers Ledgers, bySent []*history.Attempt) error {
+func (c *cellCheck) checkAccounts(ctx context.Context, opts Options, bySent []*history.Attempt) error {
 	accounts := map[history.Account][]*history.Attempt{}
 	for _, a := range bySent {
 		accounts[a.Account] = append(accounts[a.Account], a)
@@ -145,14 +163,16 @@ func (c *cellCheck) checkAccounts(ctx context.Context, ledgers Ledgers, bySent [
 	}
 	close(queue)
 	group, ctx := errgroup.WithContext(ctx)
-	for range min(readersPerCell, len(accounts)) {
+	opts.Reading.Known.Add(int64(len(accounts)))
+	for range min(readersPerCell, maxReaders/min(opts.Parts*cellsAtOnce(), cell.Count), len(accounts)) {
 		group.Go(func() error {
 			for id := range queue {
 				a := newAccount(c, id, accounts[id])
-				if err := a.readLedger(ctx, ledgers); err != nil {
+				if err := a.readLedger(ctx, opts.Ledgers); err != nil {
 					return fmt.Errorf("read the ledger of %s: %w", id, err)
 				}
 				a.check()
+				opts.Reading.Done.Add(1)
 			}
 			return nil
 		})

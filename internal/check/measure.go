@@ -1,9 +1,12 @@
 package check
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/history"
 	"github.com/ferrowise/cellgate/internal/load"
 )
@@ -13,6 +16,38 @@ const (
 	steadyWidth, seriesWidth = 1, 5
 	maxSeries                = 7 * 24 * time.Hour
 )
+
+// Measure takes the figures of whichever clients recorded in dir, and checks
+// nothing. It needs no cluster and no other client's files, as a cell's probes
+// all come from one client. Merge joins the clients' summaries.
+func Measure(dir string, scenario Scenario) (total *Summary, err error) {
+	for id := range cell.Count {
+		record, err := history.ReadShare(dir, cell.ID(id))
+		if err != nil {
+			return nil, err
+		}
+		c, _, requests := measureCell(record, scenario)
+		if !slices.ContainsFunc(requests, func(a *history.Attempt) bool { return a.Purpose == history.Probe }) {
+			c.summary.Cells = nil
+		}
+		total = cmp.Or(total, newSummary(record.Run, scenario))
+		if err := total.add(c.summary); err != nil {
+			return nil, err
+		}
+	}
+	total.Unchecked = true
+	return total, nil
+}
+
+// Codes counts attempts by the name of their code.
+type Codes map[string]int64
+
+func (c *Codes) count(name string, n int64) {
+	if *c == nil {
+		*c = Codes{}
+	}
+	(*c)[name] += n
+}
 
 // Counts tallies attempts. Retries are counted as attempts of their own.
 type Counts struct {
@@ -63,6 +98,19 @@ func (l *Latencies) add(o Latencies) {
 type Second struct {
 	Counts
 	Latencies
+	// Codes divides FailedAtSurvivors.
+	Codes Codes `json:"codes,omitempty"`
+	// ProbesLate is the most by which a surviving site's probe left late.
+	ProbesLate time.Duration `json:"probes_late_ns,omitempty"`
+}
+
+func (s *Second) add(o Second) {
+	s.Counts.add(o.Counts)
+	s.Latencies.add(o.Latencies)
+	for name, n := range o.Codes {
+		s.Codes.count(name, n)
+	}
+	s.ProbesLate = max(s.ProbesLate, o.ProbesLate)
 }
 
 func (s *Summary) second(at time.Duration) *Second {
@@ -81,6 +129,10 @@ func (c *cellCheck) measure(attempts []*history.Attempt) {
 		second.Counts.add(counts)
 		if counts.FailedAtSurvivors > 0 {
 			s.Failures[a.Code.String()+" at "+c.Sites[a.From]]++
+			second.Codes.count(a.Code.String(), 1)
+		}
+		if a.Purpose == history.Probe && !s.Scenario.lost(c.Sites[a.From], a.Due, a.Sent) {
+			second.ProbesLate = max(second.ProbesLate, a.Sent-a.Due)
 		}
 		s.End = max(s.End, a.Received)
 		if a.Purpose != history.Traffic || !a.Code.Decided() {

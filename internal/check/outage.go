@@ -25,6 +25,10 @@ type CellOutage struct {
 	Home string `json:"home"`
 	// Sites has the wait of each surviving site that probed the cell.
 	Sites map[string]Wait `json:"sites"`
+	// Codes counts those sites' probes that fell due during the fault and were not
+	// acknowledged, and Late is the most by which one of their probes left late.
+	Codes Codes         `json:"codes,omitempty"`
+	Late  time.Duration `json:"late_ns"`
 }
 
 // Wait is the time from a fault to the first acknowledgement of a probe sent
@@ -35,7 +39,8 @@ type Wait struct {
 	Unended bool `json:"unended,omitempty"`
 	// Gap is the longest time between acknowledgements of the probes sent while
 	// the fault lasted. It times a fault that reached each cell at its own instant.
-	Gap time.Duration `json:"gap_ns"`
+	Gap     time.Duration `json:"gap_ns"`
+	GapFrom time.Duration `json:"gap_from_ns"`
 }
 
 // Gap is a time in which a cell acknowledged no probe.
@@ -60,10 +65,16 @@ func (c *cellCheck) outages(bySent []*history.Attempt) CellSummary {
 			if a.Code.Served() && a.Received < f.At {
 				o.Home = c.Sites[a.Site]
 			}
+			if a.Purpose == history.Probe && f.covers(a.Due) && !c.summary.Scenario.lostDuring(c.Sites[a.From], f) {
+				if o.Late = max(o.Late, a.Sent-a.Due); a.Code != history.OK {
+					o.Codes.count(a.Code.String(), 1)
+				}
+			}
 		}
 		for site, probes := range bySite {
 			if w, probed := wait(probes, f); probed && !c.summary.Scenario.lostDuring(site, f) {
-				w.Gap = c.longestGap(sentDuring(probes, f)).Length
+				gap := c.longestGap(sentDuring(probes, f))
+				w.Gap, w.GapFrom = gap.Length, gap.From
 				o.Sites[site] = w
 			}
 		}
@@ -80,10 +91,10 @@ func (s *Scenario) lostDuring(site string, f Fault) bool {
 }
 
 func sentDuring(bySent []*history.Attempt, f Fault) []*history.Attempt {
-	return slices.DeleteFunc(slices.Clone(bySent), func(p *history.Attempt) bool {
-		return p.Sent < f.At || f.Until != 0 && p.Sent >= f.Until
-	})
+	return slices.DeleteFunc(slices.Clone(bySent), func(p *history.Attempt) bool { return !f.covers(p.Sent) })
 }
+
+func (f Fault) covers(t time.Duration) bool { return t >= f.At && (f.Until == 0 || t < f.Until) }
 
 func wait(bySent []*history.Attempt, f Fault) (w Wait, probed bool) {
 	w.Unended = true

@@ -8,10 +8,14 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/history"
 )
 
 // Report is the verdict on a whole run, with its measurements.
 type Report struct {
+	// Unchecked means that the run was only measured, so there is no verdict.
+	Unchecked bool `json:"unchecked,omitempty"`
 	// Broken counts the violations of each promise, and Violations has examples.
 	Broken     map[Promise]int `json:"broken"`
 	Violations []Violation     `json:"violations"`
@@ -46,8 +50,8 @@ func (h Histogram) percentiles() Percentiles { return Percentiles{h.Quantile(0.5
 func (s *Summary) report() *Report {
 	r := &Report{
 		Failures: s.Failures, Books: s.Books, Cells: s.Cells, Series: s.Series,
-		Requests: s.Requests,
-		Reads:    s.Steady.Reads.percentiles(), ReadsAboveFloor: s.AboveFloor.Reads.percentiles(),
+		Requests: s.Requests, Unchecked: s.Unchecked,
+		Reads: s.Steady.Reads.percentiles(), ReadsAboveFloor: s.AboveFloor.Reads.percentiles(),
 		Writes: s.Steady.Writes.percentiles(), WritesAboveFloor: s.AboveFloor.Writes.percentiles(),
 	}
 	if length := s.Scenario.steadyEnd(s.End) - s.Scenario.SteadyFrom; length > 0 {
@@ -58,22 +62,27 @@ func (s *Summary) report() *Report {
 	}
 	for i := range s.Scenario.Faults {
 		o := s.outage(i)
-		if o.Longest > Bound && !o.Fault.Excused {
+		if o.Longest > Bound && !o.Fault.Excused && !s.Unchecked {
 			s.violate(WritesResume, fmt.Sprintf("cell %d: site %s could not write for %s after %q", o.Cell, o.Site, o.seconds(), o.Fault.Name))
 		}
 		r.Outages = append(r.Outages, o)
 	}
-	r.LongestGap = slices.MaxFunc(s.Cells, func(a, b CellSummary) int { return cmp.Compare(a.Gap.Length, b.Gap.Length) }).Gap
+	if len(s.Cells) > 0 {
+		r.LongestGap = slices.MaxFunc(s.Cells, func(a, b CellSummary) int { return cmp.Compare(a.Gap.Length, b.Gap.Length) }).Gap
+	}
 	r.Broken, r.Violations = s.Broken, s.Violations
 	slices.SortFunc(r.Violations, func(a, b Violation) int { return cmp.Compare(a.String(), b.String()) })
 	return r
 }
 
 // Passed reports whether every promise held.
-func (r *Report) Passed() bool { return len(r.Broken) == 0 }
+func (r *Report) Passed() bool { return len(r.Broken) == 0 && !r.Unchecked }
 
-// Verdict is "PASS" or "FAIL", and then what that rests on.
+// Verdict is "PASS", "FAIL" or "NONE", and then what that rests on.
 func (r *Report) Verdict() string {
+	if r.Unchecked {
+		return "NONE (nothing was checked: these are the clients' figures alone)"
+	}
 	if r.Passed() {
 		return fmt.Sprintf("PASS (%d attempts, %d acknowledged writes, %d transfers, %d ledgers)",
 			r.Attempts, r.Acknowledged, r.Books.Transfers, r.Books.Accounts)
@@ -145,11 +154,22 @@ func (r *Report) Print(w io.Writer, extra ...string) {
 
 // SeriesCSV has a row for each second of the run.
 func (r *Report) SeriesCSV() []byte {
-	csv := []byte("second,requests,answered,failed,failed_at_survivors,dropped,late,read_p50_ms,read_p99_ms,write_p50_ms,write_p99_ms\n")
+	csv := []byte("second,requests,answered,failed,failed_at_survivors,dropped,late,read_p50_ms,read_p99_ms,write_p50_ms,write_p99_ms,probes_late_ms")
+	var failures []string
+	for code := range history.OutcomeUnknown + 1 {
+		if code.Failed() {
+			failures = append(failures, code.String())
+		}
+	}
+	csv = fmt.Appendf(csv, ",%s\n", strings.Join(failures, ","))
 	for i, s := range r.Series {
 		csv = fmt.Appendf(csv, "%d,%d,%d,%d,%d,%d,%d", i, s.Reads.Total()+s.Writes.Total(), s.Answered, s.Failed, s.FailedAtSurvivors, s.Dropped, s.Late)
 		for _, p := range []Percentiles{s.Reads.percentiles(), s.Writes.percentiles()} {
 			csv = fmt.Appendf(csv, ",%s,%s", milliseconds(p.P50), milliseconds(p.P99))
+		}
+		csv = fmt.Appendf(csv, ",%s", milliseconds(s.ProbesLate))
+		for _, name := range failures {
+			csv = fmt.Appendf(csv, ",%d", s.Codes[name])
 		}
 		csv = append(csv, '\n')
 	}

@@ -61,9 +61,33 @@ func TestGapIsTimedForEachSiteWithinTheFault(t *testing.T) {
 	w := cutWorld()
 	w.probe(siteB, 2000*ms, 2900*ms, h.OK)
 	w.probe(siteC, 9000*ms, 9100*ms, h.OK) // After the fault.
-	sites := w.check(t).Cells[7].Faults[0].Sites
-	if sites["b"].Gap != 1400*ms || sites["c"].Gap != 350*ms {
-		t.Errorf("got %+v", sites)
+	o := w.check(t).Cells[7].Faults[0]
+	if b := o.Sites["b"]; b.Gap != 1400*ms || b.GapFrom != 1500*ms || o.Sites["c"].Gap != 350*ms {
+		t.Errorf("got %+v", o.Sites)
+	}
+	if want := (check.Codes{"cell_unavailable": 1, "dropped": 1}); !reflect.DeepEqual(o.Codes, want) {
+		t.Errorf("the surviving sites' probes had %v, want %v", o.Codes, want)
+	}
+}
+
+func TestMeasuringGivesTheSameFiguresAndNoVerdict(t *testing.T) {
+	options := cutWorld().options(t)
+	part, err := check.Summarize(t.Context(), options)
+	must(t, err)
+	whole, err := check.Merge(part)
+	must(t, err)
+	own, err := check.Measure(options.Dir, options.Scenario)
+	must(t, err)
+	r, err := check.Merge(own)
+	must(t, err)
+	if r.Passed() || !strings.HasPrefix(r.Verdict(), "NONE (nothing was checked") {
+		t.Errorf("the verdict is %s", r.Verdict())
+	}
+	if !reflect.DeepEqual(r.Outages, whole.Outages) || !reflect.DeepEqual(r.Series, whole.Series) || r.Writes != whole.Writes {
+		t.Errorf("measured: %+v\nchecked: %+v", r, whole)
+	}
+	if _, err := check.Merge(part, own); err == nil {
+		t.Error("a verdict was given on a part that was only measured")
 	}
 }
 

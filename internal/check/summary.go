@@ -23,6 +23,8 @@ type Summary struct {
 	Run      history.Run   `json:"run"`
 	Scenario Scenario      `json:"scenario"`
 	Cells    []CellSummary `json:"cells"`
+	// Unchecked marks a summary from Measure, which has figures and no judgement.
+	Unchecked bool `json:"unchecked,omitempty"`
 	// Broken counts the violations of each promise, and Violations has examples.
 	Broken     map[Promise]int `json:"broken"`
 	Violations []Violation     `json:"violations"`
@@ -77,9 +79,7 @@ func (s *Summary) add(o *Summary) error {
 		s.Failures[cause] += n
 	}
 	for i, second := range o.Series {
-		mine := s.second(time.Duration(i) * time.Second)
-		mine.Counts.add(second.Counts)
-		mine.Latencies.add(second.Latencies)
+		s.second(time.Duration(i) * time.Second).add(second)
 	}
 	s.Cells, s.End = append(s.Cells, o.Cells...), max(s.End, o.End)
 	s.Requests += o.Requests
@@ -90,18 +90,25 @@ func (s *Summary) add(o *Summary) error {
 }
 
 // Merge joins the summaries of a run, which must cover each cell once, and
-// gives the verdict.
+// gives the verdict. If they are from Measure, it gives their figures alone.
 func Merge(parts ...*Summary) (*Report, error) {
 	if len(parts) == 0 {
 		return nil, errors.New("there are no summaries to merge")
 	}
 	s := newSummary(parts[0].Run, parts[0].Scenario)
+	s.Unchecked = parts[0].Unchecked
 	for _, part := range parts {
+		if part.Unchecked != s.Unchecked {
+			return nil, errors.New("some parts were checked, and some only measured")
+		}
 		if err := s.add(part); err != nil {
 			return nil, err
 		}
 	}
 	slices.SortFunc(s.Cells, func(a, b CellSummary) int { return cmp.Compare(a.Cell, b.Cell) })
+	if s.Unchecked {
+		return s.report(), nil
+	}
 	var times [cell.Count]int
 	for _, c := range s.Cells {
 		times[c.Cell]++

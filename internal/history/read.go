@@ -39,6 +39,25 @@ func ReadCell(dir string, id cell.ID) (*Cell, error) {
 	if err != nil {
 		return nil, err
 	}
+	for i, f := range files {
+		if f.Index != i || f.Count != len(files) {
+			return nil, fmt.Errorf("%s needs one file from each of %d clients, and has %d", cellDir(dir, id), f.Count, len(files))
+		}
+	}
+	return join(id, files)
+}
+
+// ReadShare reads a cell's files from whichever clients wrote to dir. That is
+// enough to measure their traffic, but not to judge the cell.
+func ReadShare(dir string, id cell.ID) (*Cell, error) {
+	files, err := readFiles(dir, id)
+	if err != nil {
+		return nil, err
+	}
+	return join(id, files)
+}
+
+func join(id cell.ID, files []clientFile) (*Cell, error) {
 	total := 0
 	for _, f := range files {
 		total += f.Attempts
@@ -87,12 +106,9 @@ func readFiles(dir string, id cell.ID) ([]clientFile, error) {
 		return nil, fmt.Errorf("%s holds no record", folder)
 	}
 	slices.SortFunc(files, func(a, b clientFile) int { return a.Index - b.Index })
-	for i, f := range files {
-		switch {
-		case f.Run != files[0].Run || f.Cell != id:
+	for _, f := range files {
+		if f.Run != files[0].Run || f.Cell != id {
 			return nil, fmt.Errorf("%s belongs to another run or cell", f.path)
-		case f.Index != i || f.Count != len(files):
-			return nil, fmt.Errorf("%s needs one file from each of %d clients, and has %d", folder, f.Count, len(files))
 		}
 	}
 	return files, nil
