@@ -6,6 +6,7 @@ host and do that host's part. None of them starts anything on another machine.
 
 import argparse
 import sys
+import time
 from pathlib import Path
 
 import clocks
@@ -13,25 +14,42 @@ import faults
 import layout
 import report
 import traffic
+import verdict
 import watch
 from host import Host
 
 
-def run(host, start):
-    """Follow the plan from the agreed start, then check the record and report."""
+def run(host, start, no_check):
+    """Follow the plan from the agreed start, then report and check the record."""
     if host.client is None:
         faults.follow(host, start)
         return
-    traffic.load(host, start)
-    judge(host, start)
+    if host.client == 0:
+        report.note_placement(host, start)
+    try:
+        traffic.load(host, start)
+        traffic.measure(host, start)
+    except layout.TrialError as error:
+        if host.client != 0 or time.time() < start:
+            raise
+        host.say(error)  # The others' figures are still worth having.
+    figures(host, start)
+    if not no_check:
+        judge(host, start)
+
+
+def figures(host, start):
+    """Print a finished load's report, which checks nothing. The first load host does it."""
+    if host.client == 0:
+        report.write(host, start)
 
 
 def judge(host, start):
-    """Check this host's share of a finished load. The first load host reports."""
-    if host.client is not None:
-        traffic.check(host, start)
+    """Check this host's share of a finished load. The first load host gives the verdict."""
     if host.client == 0:
-        report.write(host, start)
+        verdict.give(host, start)
+    elif host.client is not None:
+        traffic.check(host, start)
 
 
 def parser():
@@ -57,8 +75,11 @@ def parser():
     on_host.add_argument("--cellgate", default="cellgate", help="the program")
     for name, function in [("seed", Host.seed), ("start", Host.start), ("align", clocks.align), ("ready", Host.ready), ("stop", Host.stop), ("watch", watch.watch)]:
         command(name, function, [on_host])
-    for name, function in [("run", run), ("judge", judge)]:
-        command(name, function, [on_host]).add_argument("--start", type=int, required=True, help="the agreed start, in Unix seconds")
+    for name, function in [("run", run), ("report", figures), ("judge", judge)]:
+        sub = command(name, function, [on_host])
+        sub.add_argument("--start", type=int, required=True, help="the agreed start, in Unix seconds")
+        if function is run:
+            sub.add_argument("--no-check", action="store_true", help="end with the report, and check nothing")
     return top
 
 

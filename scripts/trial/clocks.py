@@ -5,8 +5,8 @@ import http.client
 import random
 import time
 
+from exchange import CLOCK, PORT, fetch
 from layout import TrialError
-from watch import CLOCK, PORT, fetch
 
 SKEW_MS = 50
 PATIENCE_SECONDS = 60

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import http.client
 import json
 import os
 import resource
@@ -15,6 +16,7 @@ from pathlib import Path
 from layout import FILE, TrialError, call
 
 READY_SECONDS = 180
+ASK_SECONDS = 20
 # A host's own addresses are never reached through a proxy.
 direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -69,6 +71,14 @@ class Host:
     def log(self, name):
         return self.results / f"{name}.log"
 
+    def say(self, text):
+        """Log progress. Only the first load host prints it too, since it speaks for all."""
+        line = f"{time.strftime('%H:%M:%S')} {text}"
+        with open(self.log("trial"), "a") as log:
+            print(line, file=log)
+        if self.client == 0:
+            print(line, flush=True)
+
     def pid(self, name):
         """Return a running process's id, or None."""
         with contextlib.suppress(FileNotFoundError, ValueError), open(self.work / f"{name}.pid") as lock:
@@ -97,7 +107,7 @@ class Host:
         while True:
             state = "no member answers"
             with contextlib.suppress(TrialError):
-                status = json.loads(call(self.cellgate, "status", "--json", "--dir", self.folder))
+                status = json.loads(call(self.cellgate, "status", "--json", "--dir", self.folder, timeout=ASK_SECONDS))
                 settled, current = sum(cell["settled"] for cell in status["cells"]), status["gateways"]["current"]
                 state = f"{settled} cells settled, {current} of {wanted} gateways current, leader {status['leader']}"
                 if settled == len(status["cells"]) and current >= wanted:
@@ -119,7 +129,7 @@ def is_free(file):
 def metrics(node):
     """Return those of a node's metrics that belong to its role, by their short names."""
     prefix = f"cellgate_{node['role']}_"
-    with contextlib.suppress(OSError), direct.open(f"http://{node['metrics']}/metrics", timeout=1) as answer:
+    with contextlib.suppress(OSError, http.client.HTTPException), direct.open(f"http://{node['metrics']}/metrics", timeout=1) as answer:
         lines = [line.removeprefix(prefix).rsplit(" ", 1) for line in answer.read().decode().splitlines() if line.startswith(prefix)]
         return {name: float(value) for name, value in lines}
     return {}

@@ -12,10 +12,13 @@ class TrialError(Exception):
     """A failure that needs no traceback."""
 
 
-def call(*command, **options):
-    """Run a program to its end, and return what it printed."""
-    done = subprocess.run([str(word) for word in command], stdout=subprocess.PIPE, text=True, **options)
-    if done.returncode:
+def call(*command, may_fail=False, **options):
+    """Run a program to its end, and return what it printed. With may_fail, any output will do."""
+    try:
+        done = subprocess.run([str(word) for word in command], stdout=subprocess.PIPE, text=True, **options)
+    except subprocess.TimeoutExpired as error:
+        raise TrialError(f"`{command[0]} {command[1]}` had not ended after {error.timeout:.0f} s") from error
+    if done.returncode and not (may_fail and done.stdout):
         raise TrialError(f"`{command[0]} {command[1]}` exited with {done.returncode}")
     return done.stdout
 

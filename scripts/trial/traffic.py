@@ -1,18 +1,19 @@
 """A load host's share of the traffic, and then of the check."""
 
+import io
 import json
-import random
 import shutil
-import subprocess
-from concurrent.futures import ThreadPoolExecutor
+import time
 
 import clocks
+from exchange import CELLS_OF, fetch, gather, lacking, publishing, record_file, share
 from layout import TrialError, call
-from watch import fetch
 
-CELLS = 256
 SECOND = 10**9
-PATIENCE_SECONDS = 120
+# How long a load may outlast its plan, and its figures take.
+GRACE_SECONDS = 90
+RECORD_SECONDS = 90
+CHECK_SECONDS = 900
 
 
 def gateway_flags(host):
@@ -30,16 +31,19 @@ def gateway_flags(host):
 
 
 def load(host, start):
-    clocks.require_agreement(host)
     plan, record = host.plan, host.work / f"record-{start}"
     flags = ["--users", plan["users"], "--rate", plan["rate"], "--duration", f"{plan['seconds']}s",
              "--probe-every", plan.get("probe_every", "100ms"), "--client", f"{host.client}/{len(host.loaders)}", "--start", start]
     for step in plan["steps"]:
         if "storm" in step:
             flags += ["--storm", step["storm"], "--storm-from", f"{step['at']}s", "--storm-until", f"{step['until']}s"]
-    with open(host.log("load"), "a") as log:
-        print(call(host.cellgate, "load", "--record", record, *flags, *gateway_flags(host), stderr=log), end="", flush=True)
-    record.rename(host.results / record.name)  # Checkers wait for it there, so they see only whole files.
+    with publishing(host, f"load-{start}") as publish, open(host.log("load"), "a") as log:
+        clocks.require_agreement(host)
+        totals = call(host.cellgate, "load", "--record", record, *flags, *gateway_flags(host), stderr=log,
+                      timeout=start - time.time() + plan["seconds"] + GRACE_SECONDS)
+        record.rename(host.results / record.name)
+        publish(totals)
+    host.say(f"load ended: {totals.strip()}")
 
 
 def faults(plan):
@@ -59,25 +63,44 @@ def scenario(host, start):
     return path
 
 
+def measure(host, start):
+    """Take the figures of this host's own record, for the first load host to fetch."""
+    with publishing(host, f"figures-{start}") as publish:
+        publish(call(host.cellgate, "check", "--measure", "--record", host.results / f"record-{start}",
+                     "--scenario", scenario(host, start), timeout=GRACE_SECONDS))
+
+
+def check_seconds(host):
+    return host.plan.get("check_seconds", CHECK_SECONDS)
+
+
 def check(host, start):
-    cells = host.work / "cells"
+    """Check this host's share of the cells, for the first load host to fetch."""
+    with publishing(host, f"part-{start}") as publish, open(host.log("check"), "w") as log:
+        cells = collect_cells(host, start)
+        # A part that found a broken promise exits with 1, and still belongs in the verdict.
+        publish(call(host.cellgate, "check", "--record", cells, "--scenario", scenario(host, start),
+                     "--cells", f"{host.client}/{len(host.loaders)}", *gateway_flags(host),
+                     may_fail=True, stderr=log, timeout=check_seconds(host)))
+
+
+def collect_cells(host, start):
+    """Copy this host's cells from every load host's record, and return their folder."""
+    cells, clients = host.work / "cells", len(host.loaders)
     shutil.rmtree(cells, ignore_errors=True)
 
-    def copy(wanted):
-        cell, client = wanted
-        path = f"cell-{cell:03}/client-{client}.rec"
-        (cells / path).parent.mkdir(parents=True, exist_ok=True)
-        (cells / path).write_bytes(fetch(host.loaders[client], f"record-{start}/{path}", PATIENCE_SECONDS))
+    def copy(name):
+        client = host.loaders.index(name)
+        bundle = io.BytesIO(fetch(name, f"{CELLS_OF}/{start}/{client}/{host.client}/{clients}", RECORD_SECONDS))
+        for cell in share(host.client, clients):
+            path = cells / record_file(cell, client)
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(bundle.read(int(bundle.readline())))
 
-    clients = len(host.loaders)
-    files = [(cell, client) for cell in range(host.client, CELLS, clients) for client in range(clients)]
-    random.shuffle(files)
-    with ThreadPoolExecutor(16) as pool:
-        list(pool.map(copy, files))
-    command = [host.cellgate, "check", "--record", cells, "--scenario", scenario(host, start), "--cells", f"{host.client}/{clients}"]
-    # A part that found a broken promise exits with 1, and still belongs in the verdict.
-    part = subprocess.run([str(word) for word in command + gateway_flags(host)], stdout=subprocess.PIPE).stdout
-    (host.work / "part").write_bytes(part)
-    (host.work / "part").rename(host.results / f"part-{start}.json")
-    if not part:
-        raise TrialError("the check gave no result")
+    # Each host begins with a different peer, so none is asked by all at once.
+    peers = host.loaders[host.client:] + host.loaders[:host.client]
+    _, missing = gather(peers, copy, RECORD_SECONDS)
+    if missing:
+        raise TrialError(f"no record from {lacking(missing)}")
+    host.say(f"has its cells from {clients} load hosts")
+    return cells
