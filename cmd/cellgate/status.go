@@ -117,7 +117,7 @@ func printSites(w io.Writer, s *admin.Status) {
 		for _, store := range s.Stores {
 			if store.Site == site.Name {
 				row("  "+store.Name, string(store.Health)+note(store.Mode != failover.ModeActive, string(store.Mode))+
-					note(store.Leaving, "shutting down")+note(store.Full, "disk full"), store.Load)
+					note(store.Slow, "slow")+note(store.Leaving, "shutting down")+note(store.Full, "disk full"), store.Load)
 			}
 		}
 	}

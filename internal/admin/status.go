@@ -162,6 +162,14 @@ type Store struct {
 	// no room for more copies.
 	Leaving bool `json:"leaving"`
 	Full    bool `json:"full"`
+	// Slow says that the store fell behind with less work than others do, and has not
+	// yet been well for long enough to get its cells back.
+	Slow bool `json:"slow"`
+	// Work and CPU are the last second's units of work, and the cores that they took.
+	// WaitMillis is the longest that any of it has lately waited.
+	Work       uint64  `json:"work"`
+	CPU        float64 `json:"cpu"`
+	WaitMillis int64   `json:"wait_ms"`
 	// StallMillis is how long its oldest sync or step of work has waited.
 	StallMillis int64 `json:"stall_ms"`
 	Load

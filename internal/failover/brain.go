@@ -38,6 +38,8 @@ type Brain struct {
 	cells [cell.Count]hearsay
 	// highestAt is when a store last showed a higher epoch than any before.
 	highestAt time.Duration
+	// weighedAt is when slowness was last judged, on the attentive clock.
+	weighedAt time.Duration
 
 	gossiper
 	// lead is nil unless this member leads.
@@ -139,6 +141,7 @@ func (b *Brain) noteEpoch(now time.Duration, id cell.ID, e cell.Epoch) {
 func (b *Brain) Tick(now time.Duration) *msg.Gossip {
 	view := b.detector.Tick(now)
 	b.judgeStores(now)
+	b.weighStores(now)
 	for x := range cell.Site(cell.Sites) {
 		for y := range x {
 			b.link(x, y).Set(b.detector.Attentive(), b.LinkCut(x, y) || b.LinkCut(y, x))

@@ -168,9 +168,11 @@ func (d *round) guard(r cell.Record) {
 // maybeReplace gives up a pair that may yet be working, but only for a sound one.
 func (d *round) maybeReplace(r cell.Record, why reason) {
 	sealed := d.isolate(r)
-	if plan, cost := d.bestPlan(sealed); cost < costUnsound {
-		d.propose(r, why, sealed, catchingUp(sealed, plan))
+	plan, cost := d.bestPlan(sealed)
+	if cost >= costUnsound || why.cause == CauseSlow && burdens(r, d.store(plan.Home.Store), d.store(plan.Standby.Store)) {
+		return
 	}
+	d.propose(r, why, sealed, catchingUp(sealed, plan))
 }
 
 // failOver isolates a cell, and starts a plan in the same step if one is known.

@@ -14,6 +14,7 @@ const (
 	CauseSiteDead   Cause = "site_dead"
 	CauseStoreDead  Cause = "store_dead"
 	CauseStalled    Cause = "store_stalled"
+	CauseSlow       Cause = "store_slow"
 	CauseRestarted  Cause = "store_restarted"
 	CauseLinkCut    Cause = "link_cut"
 	CauseLeaving    Cause = "store_leaving"

@@ -71,6 +71,11 @@ func (d *round) pairFault(r cell.Record) (why reason, sure bool) {
 			return reason{CauseLeaving, s.ID}, false
 		}
 	}
+	for _, s := range [...]*store{home, standby} {
+		if s.ailing {
+			return reason{CauseSlow, s.ID}, false
+		}
+	}
 	return reason{}, false
 }
 

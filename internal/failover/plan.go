@@ -131,7 +131,7 @@ func (d *round) fitness(r cell.Record, s *store) cost {
 		when(!d.welcome(s), costUnwelcome) +
 		when(!hasCopy, costNoCopy) +
 		when(!hasCopy && s.beat.Full, costUnsound) +
-		when(s.beat.Leaving || !s.calm() || d.setBack(s.ID, s.ID), costUnsound)
+		when(s.beat.Leaving || s.slow || !s.calm() || d.setBack(s.ID, s.ID), costUnsound)
 }
 
 // linkCost is the cost of relying on two stores to reach each other both ways.

@@ -66,6 +66,9 @@ const (
 type StoreStatus struct {
 	Health        Health
 	Leaving, Full bool
+	// Slow says that the store has lost its cells for slowness, or is to.
+	Slow   bool
+	Effort msg.Effort
 	// Stall is from its latest beat, and Age is the time since that.
 	Stall, Age time.Duration
 }
@@ -73,7 +76,7 @@ type StoreStatus struct {
 // Store describes a store.
 func (b *Brain) Store(now time.Duration, id cell.NodeID) StoreStatus {
 	s := b.store(id)
-	return StoreStatus{s.health, s.beat.Leaving, s.beat.Full, s.beat.Stall, now - s.beatAt}
+	return StoreStatus{s.health, s.beat.Leaving, s.beat.Full, s.slow, s.beat.Effort, s.beat.Stall, now - s.beatAt}
 }
 
 // Cell describes a cell. It works on any member, and changes nothing.
@@ -191,6 +194,9 @@ func (d *round) explainServing(r cell.Record) Wait {
 			return Wait{WaitStore, fmt.Sprintf("belongs on %s, which is %s", d.names(id), s.health), "bring it back, or run `cellgate store retire`"}
 		case s.trust.Wait(d.now) > 0:
 			return Wait{Reason: WaitStore, Detail: fmt.Sprintf("belongs on %s, which must stay up for another %v", s.Name, s.trust.Wait(d.now).Round(time.Second))}
+		case s.slow:
+			return Wait{WaitStore, fmt.Sprintf("belongs on %s, which was slow and must be well for another %v", s.Name, s.slowFor(d.clock).Round(time.Second)),
+				"if its machine is well again, restart the store to end the wait"}
 		case s.beat.Crowded:
 			return Wait{Reason: WaitStore, Detail: "belongs on " + s.Name + ", to which many gateways are connecting"}
 		case s.beat.Full && !r.Names(id):
@@ -199,6 +205,9 @@ func (d *round) explainServing(r cell.Record) Wait {
 	}
 	if h := d.homeReport(r); r.Spare != 0 && (h == nil || !h.Spare.Current) {
 		return Wait{Reason: WaitSpareCopying, Detail: "waiting for " + d.names(r.Spare) + " to catch up"}
+	}
+	if target := d.target(r.Cell); burdens(r, d.store(target.Home), d.store(target.Standby)) {
+		return Wait{Reason: WaitTurn, Detail: "waiting for " + d.names(target.Home, target.Standby) + " to keep up with their work"}
 	}
 	return Wait{Reason: WaitTurn, Detail: "cells move a few at a time, over links that have been sound for a while"}
 }

@@ -50,6 +50,7 @@ type store struct {
 	trust  detect.Trust
 	// calmSince is when a beat last said that the store was not keeping pace.
 	calmSince time.Duration
+	vigour
 }
 
 // life is a boot of a store, and the highest Seq heard from it.
@@ -78,6 +79,7 @@ func (s *store) hear(now time.Duration, b *msg.Beat) (urgent bool) {
 		if b.Leaving && !s.beat.Leaving {
 			s.leavingAt, urgent = now, true
 		}
+		s.timeBeat(now, b)
 		s.seq, s.beat, s.beatAt = b.Seq, *b, now
 		if s.stalls.Note(now, b.Stall); b.Stall >= calmStall {
 			s.calmSince = now
@@ -92,6 +94,9 @@ func (s *store) hear(now time.Duration, b *msg.Beat) (urgent bool) {
 		}
 		if old := &s.reports[r.Cell]; b.Seq >= old.seq {
 			urgent = urgent || r.Home == nil && isNews(old.Report, r)
+			if r.Home != nil && old.Home == nil {
+				s.warmAt = now + warmUp
+			}
 			*old = report{r, b.Seq, now}
 		}
 	}

@@ -212,7 +212,7 @@ func (d *round) vacate(c *chore, home, standby *store) bool {
 		c.why = reason{CauseLeaving, out.ID}
 		return !spare.beat.Leaving && !stay.beat.Leaving && d.moveTo(c, stay, spare)
 	case d.welcome(spare) && !d.spareLost(c.record):
-		return d.trusted(stay, spare) && d.moveTo(c, stay, spare)
+		return !spare.slow && d.trusted(stay, spare) && d.moveTo(c, stay, spare)
 	}
 	return d.replaceSpare(c)
 }
@@ -275,7 +275,7 @@ func (d *round) moveTo(c *chore, home, standby *store) bool {
 			return false
 		}
 	}
-	if home.Site == standby.Site || d.linkCost(home, standby) > 0 {
+	if home.Site == standby.Site || d.linkCost(home, standby) > 0 || c.why.cause.Routine() && burdens(r, home, standby) {
 		return false
 	}
 	c.home, c.standby = home, standby
@@ -284,7 +284,7 @@ func (d *round) moveTo(c *chore, home, standby *store) bool {
 
 // invited reports whether a store may be given a part by choice.
 func (d *round) invited(s *store) bool {
-	return d.welcome(s) && s.calm() && !s.beat.Crowded && s.trust.Wait(d.now) == 0 && !d.setBack(s.ID, s.ID)
+	return d.welcome(s) && s.calm() && !s.slow && !s.beat.Crowded && s.trust.Wait(d.now) == 0 && !d.setBack(s.ID, s.ID)
 }
 
 // trusted reports whether two stores have reached each other for long enough.

@@ -31,10 +31,27 @@ type Beat struct {
 	Leaving bool
 	// Crowded says that gateways are connecting in numbers, which takes much of a core.
 	Crowded bool
+	// Paired says that the store is in some cell's pair, or in a plan.
+	Paired bool
+	Effort Effort
 	// Whole says that Reports has every copy that has data, has a part in its
 	// record or has a boot id of its own. Otherwise it has only urgent ones.
 	Whole   bool
 	Reports []Report
+}
+
+// Effort says how hard a store finds its work, and how much it gets done.
+type Effort struct {
+	// At is the store's monotonic clock, by which a member sees that beats come late.
+	At time.Duration
+	// Wait is the longest that a message or a timer has waited in the last 0.4 s,
+	// and Shedding says that requests were paced or refused in that time.
+	Wait     time.Duration
+	Shedding bool
+	// Work counts the last second's answers, and its entries sent and received.
+	// CPU is the time that the process got in that second.
+	Work uint64
+	CPU  time.Duration
 }
 
 // Report describes one copy, as it is on disk. It counts only in its own Epoch,
@@ -106,6 +123,12 @@ func (m *Beat) code(c *codec.Coder) {
 	codec.Bool(c, &m.Full)
 	codec.Bool(c, &m.Leaving)
 	codec.Bool(c, &m.Crowded)
+	codec.Bool(c, &m.Paired)
+	codec.Int(c, &m.Effort.At)
+	codec.Int(c, &m.Effort.Wait)
+	codec.Bool(c, &m.Effort.Shedding)
+	codec.Uint(c, &m.Effort.Work)
+	codec.Int(c, &m.Effort.CPU)
 	codec.Bool(c, &m.Whole)
 	codec.Slice(c, &m.Reports, cell.Count, CodeReport)
 }

@@ -23,6 +23,7 @@ const (
 type Vitals struct {
 	Stall         time.Duration
 	Full, Leaving bool
+	Effort        msg.Effort
 	// Knocks counts the handshakes that gateways have begun.
 	Knocks uint64
 	// Fetched returns the snapshot bytes received for a cell.
@@ -130,6 +131,7 @@ func (l *Liaison) HearSubscribe(now time.Duration, from msg.Addr, m *msg.Subscri
 func (l *Liaison) beat(now time.Duration, v Vitals) {
 	l.seq++
 	beat := &msg.Beat{Boot: l.self.Boot, Seq: l.seq, Stall: v.Stall, Full: v.Full, Leaving: v.Leaving, Crowded: l.crowded}
+	beat.Paired, beat.Effort = l.Duties() > 0, v.Effort
 	if beat.Whole = now >= l.wholeAt; beat.Whole {
 		l.wholeAt = now + wholeInterval
 	}

@@ -59,6 +59,7 @@ func (s *store) enqueue(w *worker, a arrival) {
 
 // Send implements replica.Host, for every worker.
 func (s *store) Send(to msg.Addr, m msg.Message) {
+	s.effort.sent(m)
 	if r, ok := m.(*msg.Reply); ok {
 		r.StoreGap, r.CellGap = s.shedder.store.gap(), s.shedder.cells[r.Cell].gap()
 		s.metrics.replies[r.Status].Inc()

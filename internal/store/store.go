@@ -43,6 +43,7 @@ type store struct {
 	workers   []*worker
 	shedder   *shedder
 	canary    *canary
+	effort    effort
 	spokesman spokesman
 	metrics   metrics
 
@@ -153,6 +154,7 @@ func (s *store) pokeAll() {
 func (s *store) vitals() replica.Vitals {
 	v := replica.Vitals{Stall: s.engine.Stall(), Full: s.engine.Full(), Leaving: s.leaving.Load(), Knocks: s.net.Knocks(), Fetched: s.backfill.Fetched}
 	now := clock.Now()
+	v.Effort = s.measureEffort(now)
 	for _, w := range s.workers {
 		v.Stall = max(v.Stall, w.stall(now))
 	}

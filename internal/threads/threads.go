@@ -33,9 +33,9 @@ func Fit(least int) {
 	}
 	g := governor{least: least, most: Most, threads: Most}
 	ticker := time.NewTicker(interval)
-	for then, used := time.Now(), cpuTime(); ; {
+	for then, used := time.Now(), CPUTime(); ; {
 		<-ticker.C
-		now, total := time.Now(), cpuTime()
+		now, total := time.Now(), CPUTime()
 		if before := g.threads; g.step(float64(total-used)/float64(now.Sub(then))) != before {
 			runtime.GOMAXPROCS(g.threads)
 		}
@@ -43,7 +43,8 @@ func Fit(least int) {
 	}
 }
 
-func cpuTime() time.Duration {
+// CPUTime returns what the process has used so far.
+func CPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for a wrong argument.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	verbs        = "cut SITE, heal, kill|start|pause|resume NODE|SITE|leader, kill-gateways, up, delay-push 10s, block-push"
+	verbs        = "cut SITE, heal, kill|start|pause|resume NODE|SITE|leader, starve STORE=0.02, feed STORE, kill-gateways, up, delay-push 10s, block-push"
 	killGateways = "kill-gateways"
 )
 
@@ -88,6 +88,8 @@ func (r *run) take(ctx context.Context, s step) error {
 	switch act := onNodes[s.verb]; {
 	case act != nil:
 		return act(s.object)
+	case s.verb == "starve" || s.verb == "feed":
+		return r.starve(s)
 	case s.verb == killGateways:
 		return r.killGateways()
 	case s.verb == "up":

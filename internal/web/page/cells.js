@@ -35,7 +35,7 @@ function describeSite(s, site) {
     site.evacuated && 'evacuated',
     !site.member_alive && 'member down',
     ...stores.map(store => {
-      const remark = !store.alive ? store.health : store.leaving ? 'stopping' : store.full ? 'disk full' : store.mode !== 'active' && store.mode;
+      const remark = !store.alive ? store.health : store.leaving ? 'stopping' : store.slow ? 'slow' : store.full ? 'disk full' : store.mode !== 'active' && store.mode;
       return remark && `${store.name} ${remark}`;
     }),
   ].filter(Boolean);

@@ -11,7 +11,7 @@ function title(event, siteOf) {
   switch (event.cause) {
     case 'site_dead': return `Failover: site ${siteOf(event.store)} lost`;
     case 'link_cut': return 'Failover: link cut';
-    case 'store_dead': case 'store_stalled': case 'store_restarted': return `Failover: ${words(event.cause)}`;
+    case 'store_dead': case 'store_stalled': case 'store_slow': case 'store_restarted': return `Failover: ${words(event.cause)}`;
     case 'store_leaving': return 'Hand-over: store stopping';
     case 'operator': return 'Planned move';
     case 'failback': return 'Failback';

@@ -1,0 +1,166 @@
+package failover
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/failover/detect"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// This file tells a slow store from a busy one. Both are strained: their work
+// waits, or they shed it. But a busy store gets more done than the calm ones do,
+// so its cells would strain any other store too. A slow one gets less done.
+
+const (
+	weighEvery = 50 * time.Millisecond
+	// A store is strained if it sheds while work waits for sheddingWait: a pace
+	// alone may have outlived its cause. Without shedding it takes longWait, and
+	// stallFactor times the median store's wait.
+	sheddingWait, longWait = 25 * time.Millisecond, 200 * time.Millisecond
+	// A store lags if it gets no more than lagShare of the work done, or of the CPU
+	// time, that a quarter of the calm stores do. The margin is for stores that are
+	// all close to their limit, of which one must be the first to reach it.
+	lagShare = 0.8
+	// slowAfter is how long a store must be strained and lag. It outlasts what a
+	// pause leaves behind. Other time counts against it, at half the rate.
+	slowAfter = 1500 * time.Millisecond
+	// warmUp is the time after a home opens in which it may be loading accounts.
+	warmUp = 2 * time.Second
+	// No store is found slow while over one in troubledShare is in trouble, or
+	// while one in slowShare is slow already. Each allows for one store at least.
+	troubledShare, slowShare = 8, 10
+	// troubleMemory makes stores that are strained by turns count together.
+	troubleMemory = time.Second
+	// slowProbation stretches a Trust's times. A store without cells shows little of
+	// its health, and each try that fails makes callers wait again.
+	slowProbation = 8
+	// clockDrift: a store's clock and a member's part by less than one in so many.
+	clockDrift = 1000
+)
+
+// vigour is what a member makes of a store's Efforts. Its times are on the
+// attentive clock, but for those that hear notes.
+type vigour struct {
+	// transit is the least that a beat has taken, plus the difference between the
+	// clocks, and late is how much longer the latest took.
+	transit, late time.Duration
+	// warmAt is warmUp after the store last opened a cell as its home.
+	warmAt time.Duration
+
+	strained      bool
+	troubledUntil time.Duration
+	// evidence runs from zero to slowAfter. ailing is set at the top and cleared at
+	// the bottom, and slow lasts on through the probation that follows.
+	evidence     time.Duration
+	ailing, slow bool
+	recovery     detect.Trust
+}
+
+// timeBeat sees the queues outside the store's process, which the store cannot.
+func (s *store) timeBeat(now time.Duration, b *msg.Beat) {
+	took := now - b.Effort.At
+	if s.transit += (now - s.beatAt) / clockDrift; s.seq == 0 || took < s.transit {
+		s.transit = took
+	}
+	s.late = took - s.transit
+}
+
+func (s *store) wait() time.Duration { return max(s.beat.Effort.Wait, s.late) }
+
+// slowFor returns how much longer a slow store must be well.
+func (s *store) slowFor(clock time.Duration) time.Duration {
+	return slowProbation * s.recovery.Wait(clock/slowProbation)
+}
+
+// weighStores brings the verdicts of slowness up to date.
+func (b *Brain) weighStores(now time.Duration) {
+	clock := b.detector.Attentive()
+	passed := clock - b.weighedAt
+	if passed < weighEvery {
+		return
+	}
+	b.weighedAt = clock
+	f := b.survey(clock)
+	for _, s := range b.stores {
+		suspect := s.slow || s.beat.Paired && now >= s.warmAt && f.troubled <= max(f.paired/troubledShare, 1) && f.lags(s)
+		if s.strained && suspect {
+			s.evidence = min(s.evidence+passed, slowAfter)
+		} else {
+			s.evidence = max(s.evidence-passed/2, 0)
+		}
+		switch {
+		case s.evidence == 0:
+			s.ailing = false
+		case s.evidence < slowAfter:
+		case s.slow:
+			s.ailing = true
+		case f.slow < max(f.up/slowShare, 1):
+			s.ailing = true
+			f.slow++
+		}
+		s.recovery.Set(clock/slowProbation, s.ailing)
+		s.slow = s.slowFor(clock) > 0
+	}
+}
+
+// field is the stores that are up, taken together.
+type field struct {
+	// Only stores that are in a pair, and not slow, count as paired or troubled.
+	up, slow, paired, troubled int
+	// work and cpu are sorted, and come from the paired stores that are not troubled.
+	work []uint64
+	cpu  []time.Duration
+}
+
+// survey also says which stores are strained.
+func (b *Brain) survey(clock time.Duration) (f field) {
+	waits := []time.Duration{0}
+	for _, s := range b.stores {
+		if s.up() {
+			waits = append(waits, s.wait())
+		}
+	}
+	slices.Sort(waits)
+	long := max(longWait, stallFactor*waits[len(waits)/2])
+	for _, s := range b.stores {
+		if s.strained = s.up() && (s.wait() >= long || s.beat.Effort.Shedding && s.wait() >= sheddingWait); !s.up() {
+			continue
+		}
+		if f.up++; s.strained || s.beat.Crowded {
+			s.troubledUntil = clock + troubleMemory
+		}
+		switch {
+		case s.slow:
+			f.slow++
+		case !s.beat.Paired:
+		case clock < s.troubledUntil:
+			f.paired, f.troubled = f.paired+1, f.troubled+1
+		default:
+			f.paired++
+			f.work, f.cpu = append(f.work, s.beat.Effort.Work), append(f.cpu, s.beat.Effort.CPU)
+		}
+	}
+	slices.Sort(f.work)
+	slices.Sort(f.cpu)
+	return f
+}
+
+// lags looks at the work done for a processor that is slow, and at the CPU time for
+// one that is taken away: a starved store can refuse more than a calm one answers.
+func (f *field) lags(s *store) bool {
+	if len(f.work) < 2 {
+		return false
+	}
+	quartile := (len(f.work) - 1) * 3 / 4
+	return float64(s.beat.Effort.Work) < lagShare*float64(f.work[quartile]) ||
+		float64(s.beat.Effort.CPU) < lagShare*float64(f.cpu[quartile])
+}
+
+// burdens reports whether a next pair would give more to do to a store that is
+// slow or strained. A home that becomes the standby has less.
+func burdens(r cell.Record, home, standby *store) bool {
+	weak := func(s *store) bool { return s.ID != r.Home.Store && (s.slow || s.strained) }
+	return weak(home) || standby.ID != r.Standby.Store && weak(standby)
+}

@@ -1,0 +1,106 @@
+package store
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/internal/threads"
+)
+
+const (
+	// An Effort's rates cover rateSpells spells, and its distress the last distressSpells.
+	spellTime                  = 100 * time.Millisecond
+	rateSpells, distressSpells = 10, 4
+	// replyBytesPerUnit makes a page of history count for more than a balance.
+	replyBytesPerUnit = 256
+)
+
+// effort measures how hard the store finds its work, and how much it gets done,
+// so that the controller can tell a slow store from a busy one.
+type effort struct {
+	// These gather the present spell. work is in halves of msg.Effort's unit.
+	work, wait atomic.Int64
+	refused    atomic.Bool
+
+	mu sync.Mutex
+	// spells has the latest, oldest first.
+	spells [rateSpells + 1]spell
+	latest msg.Effort
+}
+
+// spell has the totals at its end, and the worst that happened within it.
+type spell struct {
+	end, cpu, wait time.Duration
+	work           int64
+	shedding       bool
+}
+
+// took counts a message that a worker is about to act on, after it queued for wait.
+func (e *effort) took(m msg.Message, wait time.Duration) {
+	e.waited(wait)
+	if m, ok := m.(*msg.Append); ok && len(m.Entries) > 0 {
+		e.work.Add(2 * int64(len(m.Entries)))
+	}
+}
+
+// sent counts a message that the store has produced.
+func (e *effort) sent(m msg.Message) {
+	switch m := m.(type) {
+	case *msg.Append:
+		e.work.Add(2 * int64(len(m.Entries)))
+	case *msg.Reply:
+		if m.Status == msg.Overloaded {
+			e.refused.Store(true)
+			e.work.Add(1)
+		} else {
+			e.work.Add(2 + int64(2*len(m.Body)/replyBytesPerUnit))
+		}
+	}
+}
+
+// waited may lose one of two waits that are noted at once, which a spell can spare.
+func (e *effort) waited(wait time.Duration) {
+	if int64(wait) > e.wait.Load() {
+		e.wait.Store(int64(wait))
+	}
+}
+
+// measure must be called at every tick, since a spell that ends late counts as a wait.
+// pacing and cpu are called only when one ends.
+func (e *effort) measure(now time.Duration, pacing func() bool, cpu func() time.Duration) msg.Effort {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if last := e.spells[rateSpells].end; last == 0 {
+		for i := range e.spells {
+			e.spells[i] = spell{end: now, cpu: cpu()}
+		}
+	} else if late := now - last - spellTime; late >= 0 {
+		e.waited(late - replica.TickInterval)
+		copy(e.spells[:], e.spells[1:])
+		e.spells[rateSpells] = spell{now, cpu(), time.Duration(e.wait.Swap(0)), e.work.Load(), e.refused.Swap(false) || pacing()}
+		e.latest = e.sum()
+	}
+	e.latest.At = now
+	return e.latest
+}
+
+func (e *effort) sum() msg.Effort {
+	first, last := &e.spells[0], &e.spells[rateSpells]
+	span := last.end - first.end
+	sum := msg.Effort{
+		Work: uint64(float64(last.work-first.work) / 2 / span.Seconds()),
+		CPU:  time.Duration(float64(last.cpu-first.cpu) / span.Seconds()),
+	}
+	for _, s := range e.spells[len(e.spells)-distressSpells:] {
+		sum.Wait, sum.Shedding = max(sum.Wait, s.wait), sum.Shedding || s.shedding
+	}
+	return sum
+}
+
+func (s *store) measureEffort(now time.Duration) msg.Effort {
+	s.effort.waited(s.readWait(now) + time.Duration(s.shedder.outside.Load()))
+	return s.effort.measure(now, func() bool { return s.shedder.store.gap() > 0 || s.shedder.pacedCells() > 0 }, threads.CPUTime)
+}
