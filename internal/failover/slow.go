@@ -19,10 +19,11 @@ const (
 	// alone may have outlived its cause. Without shedding it takes longWait, and
 	// stallFactor times the median store's wait.
 	sheddingWait, longWait = 25 * time.Millisecond, 200 * time.Millisecond
-	// A store lags if it gets no more than lagShare of the work done, or of the CPU
-	// time, that a quarter of the calm stores do. The margin is for stores that are
-	// all close to their limit, of which one must be the first to reach it.
-	lagShare = 0.8
+	// A store lags if it gets under lagShare of the work done that a quarter of the
+	// calm stores do, or of the CPU time that half of them get. The margin is for
+	// stores that are all near their limit, of which one must be the first to reach it.
+	// One that does busyFactor times that work never lags: its processor may be fast.
+	lagShare, busyFactor = 0.8, 2
 	// slowAfter is how long a store must be strained and lag. It outlasts what a
 	// pause leaves behind. Other time counts against it, at half the rate.
 	slowAfter = 1500 * time.Millisecond
@@ -153,9 +154,9 @@ func (f *field) lags(s *store) bool {
 	if len(f.work) < 2 {
 		return false
 	}
-	quartile := (len(f.work) - 1) * 3 / 4
-	return float64(s.beat.Effort.Work) < lagShare*float64(f.work[quartile]) ||
-		float64(s.beat.Effort.CPU) < lagShare*float64(f.cpu[quartile])
+	last, own := len(f.work)-1, &s.beat.Effort
+	work, cpu := float64(f.work[last*3/4]), float64(f.cpu[last/2])
+	return float64(own.Work) < lagShare*work || float64(own.CPU) < lagShare*cpu && float64(own.Work) < busyFactor*work
 }
 
 // burdens reports whether a next pair would give more to do to a store that is
