@@ -19,6 +19,8 @@ const (
 	copyTime   = time.Second
 )
 
+var usualEffort = msg.Effort{Wait: 2 * time.Millisecond, Work: 1000, CPU: 200 * time.Millisecond}
+
 var siteNames = [cell.Sites]string{"a", "b", "c", "d", "e"}
 
 // cluster runs five real Brains and one real State against puppet stores, which
@@ -53,7 +55,10 @@ type puppet struct {
 	// starved says that its snapshots never arrive, and deaf that its records never do.
 	starved, deaf bool
 	stalledAt     *time.Duration
-	cells         [cell.Count]puppetCopy
+	// effort is what it says of its work, in beats that arrive late by so much.
+	effort msg.Effort
+	late   time.Duration
+	cells  [cell.Count]puppetCopy
 }
 
 type puppetCopy struct {
@@ -98,7 +103,7 @@ func (c *cluster) addStore(site cell.Site) {
 			n++
 		}
 	}
-	s := &puppet{Node: cell.Node{ID: cell.FirstStore + cell.NodeID(len(c.stores)), Name: fmt.Sprint(siteNames[site], n), Site: site}}
+	s := &puppet{Node: cell.Node{ID: cell.FirstStore + cell.NodeID(len(c.stores)), Name: fmt.Sprint(siteNames[site], n), Site: site}, effort: usualEffort}
 	c.restart(s)
 	c.stores = append(c.stores, s)
 	c.topology = &cell.Topology{SiteNames: siteNames, Nodes: append(c.topology.Nodes, s.Node)}
@@ -184,6 +189,8 @@ func (c *cluster) runStore(s *puppet) {
 	}
 	s.seq++
 	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full, Leaving: s.leaving, Crowded: s.crowded, Whole: s.seq%20 == 1}
+	beat.Effort = s.effort
+	beat.Effort.At = c.now + time.Duration(s.ID)*time.Hour - s.late
 	if s.stalledAt != nil {
 		beat.Stall, informed = c.now-*s.stalledAt, false
 	}
@@ -195,6 +202,7 @@ func (c *cluster) runStore(s *puppet) {
 		} else if r.Epoch < p.record.Epoch {
 			ahead.Records = append(ahead.Records, p.record)
 		}
+		beat.Paired = beat.Paired || s.ID == p.record.Home.Store || s.ID == p.record.Standby.Store
 		if p.record.Names(s.ID) {
 			c.act(s, p)
 		} else if p.record.State == cell.Serving {

@@ -27,6 +27,7 @@ import (
 //	cut SITE [SITE [one-way]], part STORE STORE, heal
 //	flap SITE N                  cuts a site off N times, for a second each, and shows no moves
 //	kill|start|wipe|leave|fill|starve|deafen|stall|unstall|crowd|uncrowd STORE…; damage STORE CELL
+//	effort STORE… [wait=D] [late=D] [work=N] [cpu=D] [shedding]   the usual is work=1000 cpu=200ms
 //	write CELL STORE…            adds an entry to these stores' logs
 //	elect SITE, lose-controller, add-store SITE
 //	ask OP [FIELD=VALUE…]        an operator's request
@@ -118,6 +119,8 @@ func (s *script) do(words []string) {
 		for _, name := range args[1:] {
 			s.named(name).cells[cellID(args[0])].last.Position++
 		}
+	case "effort":
+		s.setEffort(args)
 	case "elect":
 		s.elect(site(args[0]))
 	case "lose-controller":
@@ -159,6 +162,27 @@ func (s *script) fault(kind string, store *puppet) {
 		store.stalledAt = nil
 	default:
 		s.t.Fatalf("no command %q", kind)
+	}
+}
+
+func (s *script) setEffort(args []string) {
+	var stores []*puppet
+	effort, late := usualEffort, time.Duration(0)
+	durations := map[string]*time.Duration{"wait": &effort.Wait, "cpu": &effort.CPU, "late": &late}
+	for _, arg := range args {
+		switch key, value, _ := strings.Cut(arg, "="); {
+		case durations[key] != nil:
+			*durations[key] = must(time.ParseDuration(value))
+		case key == "work":
+			effort.Work = must(strconv.ParseUint(value, 10, 64))
+		case key == "shedding":
+			effort.Shedding = true
+		default:
+			stores = append(stores, s.named(arg))
+		}
+	}
+	for _, store := range stores {
+		store.effort, store.late = effort, late
 	}
 }
 

@@ -23,7 +23,7 @@ func init() {
 	faultKinds = []faultKind{
 		{"site cut", cutSite}, {"link cut", cutLink}, {"node cut", cutNode}, {"weather", badWeather}, {"zombie home", hideHome}, {"cascade", cascade},
 		{"crash", crashNode}, {"crash", crashNode}, {"power loss", losePower}, {"pause", pauseNodes},
-		{"shutdown", shutDown}, {"stalled disk", stallDisk}, {"full disk", fillDisk},
+		{"slow store", starveStore}, {"shutdown", shutDown}, {"stalled disk", stallDisk}, {"full disk", fillDisk},
 		{"bad disk", swapDisk}, {"bad disk", swapDisk}, {"damage", damageCopy},
 		{"clock jump", jumpClock}, {"stale gateway", deafenGateway}, {"operator", operate}, {"operator", operate},
 	}
@@ -32,6 +32,7 @@ func init() {
 // lastingKinds each touch one site, so the cluster must serve while one of them lasts.
 var lastingKinds = []faultKind{
 	{"site cut", cutSite}, {"link cut", cutLink}, {"node cut", cutNode}, {"crash", kill}, {"stalled disk", stallDisk},
+	{"slow store", starveStore},
 	{"site down", func(w *world, n *node) (string, func()) { return w.stopAll(w.atSite(n.Site)) }},
 }
 
@@ -192,6 +193,22 @@ func pauseNodes(w *world, n *node) (string, func()) {
 		resumes = append(resumes, n.pause())
 	}
 	return names(nodes), func() { callAll(resumes) }
+}
+
+// starvedFor is the longest that a slow store stands still.
+const starvedFor = 300 * time.Millisecond
+
+// starveStore lets a store run only for a moment at a time.
+func starveStore(w *world, n *node) (string, func()) {
+	s, lasts, resume := w.storeNear(n), true, func() {}
+	s.starved++
+	w.repeat(starvedFor, func() bool {
+		if resume(); lasts {
+			resume = s.pause()
+		}
+		return lasts
+	})
+	return s.Name, func() { s.starved, lasts = s.starved-1, false }
 }
 
 // shutDown has a store ask for its cells to be moved, and restart when the fault ends.

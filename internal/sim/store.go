@@ -21,6 +21,8 @@ type storeHost struct {
 	// copies is by cell, and nil while the process is down.
 	copies        []*copyDisk
 	leaving, full bool
+	// starved counts the faults that take its processor away.
+	starved int
 }
 
 func (w *world) addStore(id cell.Node) {
@@ -64,9 +66,18 @@ func (s *storeHost) die() {
 
 func (s *storeHost) beat() {
 	s.liaison.Tick(s.clock(), replica.Vitals{
-		Stall: s.stall(), Full: s.full, Leaving: s.leaving,
+		Stall: s.stall(), Full: s.full, Leaving: s.leaving, Effort: s.effort(),
 		Fetched: func(id cell.ID) uint64 { return s.copies[id].fetched() },
 	})
+}
+
+// effort is made up, as work takes no time here. Its clock is true: no real one
+// drifts as these do.
+func (s *storeHost) effort() msg.Effort {
+	if s.starved > 0 {
+		return msg.Effort{At: s.w.now, Wait: starvedFor, Shedding: true, Work: 300, CPU: 50 * time.Millisecond}
+	}
+	return msg.Effort{At: s.w.now, Work: 1000, CPU: 200 * time.Millisecond}
 }
 
 func (s *storeHost) receive(from msg.Addr, m msg.Message) {

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/replica"
+)
+
+func TestEffort(t *testing.T) {
+	var e effort
+	now, cpu := time.Hour, time.Minute
+	run := func(d time.Duration, eachTick func()) (got msg.Effort) {
+		for end := now + d; now < end; now += replica.TickInterval {
+			eachTick()
+			got = e.measure(now, func() bool { return false }, func() time.Duration { return cpu })
+		}
+		got.At = 0
+		return got
+	}
+	expect := func(what string, got, want msg.Effort) {
+		t.Helper()
+		if got != want {
+			t.Errorf("%s: got %+v, want %+v", what, got, want)
+		}
+	}
+	entries := &msg.Append{Entries: make([]cell.Entry, 2)}
+	expect("at work", run(2*time.Second, func() {
+		cpu += 3 * time.Millisecond
+		e.took(entries, 5*time.Millisecond)
+		e.sent(entries)
+		e.sent(&msg.Reply{})
+		e.sent(&msg.Reply{Body: make([]byte, 4*replyBytesPerUnit)})
+	}), msg.Effort{Wait: 5 * time.Millisecond, Work: 100 * (2 + 2 + 1 + 5), CPU: 300 * time.Millisecond})
+	expect("refusing", run(2*time.Second, func() { e.sent(&msg.Reply{Status: msg.Overloaded}) }), msg.Effort{Shedding: true, Work: 50})
+	expect("idle", run(2*time.Second, func() {}), msg.Effort{})
+
+	now += 700 * time.Millisecond
+	if got := run(300*time.Millisecond, func() {}); got.Wait < 700*time.Millisecond-spellTime {
+		t.Errorf("a pause of 700ms shows as a wait of %v", got.Wait)
+	}
+	expect("after a pause", run(200*time.Millisecond, func() {}), msg.Effort{})
+}
