@@ -35,6 +35,7 @@ func (e *Engine) replayLog() error {
 		FS:           e.opts.FS,
 		Dir:          dir,
 		SegmentBytes: int(min(e.opts.LogBytes, defaultLogBytes) / segmentsInLog),
+		MaxRest:      e.opts.MaxSyncRest,
 		Synced:       func(ticket uint64) { e.opts.Synced(replica.Ticket(ticket)) },
 		Failed:       e.fail,
 	}, func(at wal.Addr, record []byte) error {

@@ -79,6 +79,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	defer func() { err = errors.Join(err, s.canary.close()) }()
 	s.engine, err = storage.Open(n.Self.DataDir, storage.Options{
 		Log: n.Log, Habits: wallet.Habits, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,
+		MaxSyncRest: maxSyncRest(),
 	})
 	if err != nil {
 		return fmt.Errorf("open the data folder: %w", err)
@@ -108,6 +109,15 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	wg.Wait()
 	s.engine.Flush()
 	return nil
+}
+
+// maxSyncRest is zero if the log has a core to itself. Otherwise the kernel's work
+// for a sync is taken from requests.
+func maxSyncRest() time.Duration {
+	if threads.Most >= minThreadsToKeepOne {
+		return 0
+	}
+	return 10 * time.Millisecond
 }
 
 func (s *store) workerOf(id cell.ID) *worker { return s.workers[int(id)%len(s.workers)] }

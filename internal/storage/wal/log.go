@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,6 +36,9 @@ type Config struct {
 	Dir string
 	// SegmentBytes is the size past which a new segment is started.
 	SegmentBytes int
+	// MaxRest bounds the writer's rest between syncs. It adds to each write's wait,
+	// and saves a small machine the CPU that syncs back to back would take.
+	MaxRest time.Duration
 	// Synced is told that every record through a ticket is durable, and Failed
 	// that none ever will be again. Both run on the writer and must not wait.
 	Synced func(ticket uint64)
@@ -53,6 +57,8 @@ type segment struct {
 	closed time.Time
 	// file is nil until the segment's first batch is durable.
 	file vfs.File
+	// filled is how much of the file has been written, if only with zeros. It is the writer's.
+	filled int
 }
 
 // batch is one write and one sync.
@@ -75,8 +81,10 @@ type Log struct {
 	// spares names files whose blocks are allocated and written, so that a
 	// sync there has no metadata to commit.
 	spares chan string
-	wake   chan struct{}
-	writer sync.WaitGroup
+	// Each of these holds at most one signal for the writer.
+	wake, hurried chan struct{}
+	hurriedAt     atomic.Pointer[time.Time]
+	writer        sync.WaitGroup
 
 	mu struct {
 		sync.Mutex
@@ -152,7 +160,7 @@ func (l *Log) openBatchLocked(s *segment) *batch {
 }
 
 // Submit has every record appended so far made durable, and does not wait. A sync
-// costs about 100 µs of CPU, so the caller chooses how many records share one.
+// costs from 0.1 to 1 ms of CPU, so the caller chooses how many records share one.
 func (l *Log) Submit() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -162,13 +170,13 @@ func (l *Log) Submit() {
 func (l *Log) submitLocked() {
 	if l.mu.submitted < l.mu.issued {
 		l.mu.submitted = l.mu.issued
-		l.wakeWriter()
+		signal(l.wake)
 	}
 }
 
-func (l *Log) wakeWriter() {
+func signal(c chan<- struct{}) {
 	select {
-	case l.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -234,7 +242,7 @@ func (l *Log) Stats() (held, written, syncs uint64) {
 func (l *Log) Close() error {
 	err := l.Sync()
 	l.Stop()
-	l.wakeWriter()
+	signal(l.wake)
 	l.writer.Wait()
 	return errors.Join(err, l.closeFiles())
 }

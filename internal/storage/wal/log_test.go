@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -65,6 +67,7 @@ func contents(t testing.TB, fs *vfs.MemFS, segment uint32) []byte {
 func TestEveryFlippedByteIsDamageExceptInTheLastBatch(t *testing.T) {
 	original, records, last := written(t)
 	lastBatch := int(last.Offset) - frameHeaderBytes - len(salt{})
+	end := int(last.Offset) + frameHeaderBytes + len(records[len(records)-1])
 	for segment := uint32(1); segment <= last.Segment; segment++ {
 		for offset := range contents(t, original, segment) {
 			fs := original.CrashClone(vfs.CrashCloneCfg{})
@@ -76,8 +79,12 @@ func TestEveryFlippedByteIsDamageExceptInTheLastBatch(t *testing.T) {
 				}
 				continue
 			}
+			want := records[:len(records)-1]
+			if offset >= end {
+				want = records // These bytes were written ahead, and hold nothing.
+			}
 			again, errAgain := replay(fs)
-			if want := records[:len(records)-1]; err != nil || errAgain != nil || !slices.Equal(got, want) || !slices.Equal(again, want) {
+			if err != nil || errAgain != nil || !slices.Equal(got, want) || !slices.Equal(again, want) {
 				t.Fatalf("torn at byte %d: got %q, %v, then %q, %v", offset, got, err, again, errAgain)
 			}
 		}
@@ -208,5 +215,57 @@ func FuzzScanFrames(f *testing.F) {
 		if err != nil || found.end > len(data) {
 			t.Fatalf("got %+v, %v", found, err)
 		}
+	})
+}
+
+func TestMostSyncsDoNotLengthenTheFile(t *testing.T) {
+	fs := vfs.NewMem()
+	cfg := config(fs)
+	cfg.SegmentBytes = 4 * aheadBytes
+	l, err := Open(cfg, nil)
+	must(t, err)
+	const records = 400
+	lengths := map[int]bool{}
+	for range records {
+		l.Append(bytes.Repeat([]byte{1}, 1000))
+		must(t, l.Sync())
+		lengths[len(contents(t, fs, 1))] = true
+	}
+	must(t, l.Close())
+	if got, err := replay(fs); len(lengths) != 4 || len(got) != records || err != nil {
+		t.Errorf("the file had %d lengths, and gave back %d records, %v", len(lengths), len(got), err)
+	}
+}
+
+func TestTheWriterRestsUnlessHurried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const syncTime, maxRest = 2 * time.Millisecond, 5 * time.Millisecond
+		cfg := config(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData {
+				time.Sleep(syncTime)
+			}
+			return nil
+		})))
+		cfg.SegmentBytes, cfg.MaxRest = 1<<20, maxRest
+		l, err := Open(cfg, nil)
+		must(t, err)
+		wantWrite := func(when string, want time.Duration) {
+			began := time.Now()
+			l.Append([]byte("entry"))
+			must(t, l.Sync())
+			if got := time.Since(began); got != want {
+				t.Errorf("a write %s took %v, want %v", when, got, want)
+			}
+			synctest.Wait()
+		}
+		wantWrite("to an idle log", syncTime)
+		wantWrite("just after another", maxRest+syncTime)
+		l.Hurry()
+		wantWrite("in a hurry", syncTime)
+		wantWrite("soon after that", syncTime)
+		time.Sleep(hurryTime)
+		wantWrite("to an idle log", syncTime)
+		wantWrite("once the hurry is over", maxRest+syncTime)
+		must(t, l.Close())
 	})
 }

@@ -18,7 +18,18 @@ const (
 	// pieceBytes is how much is written at a time. Linux caches a file in units
 	// as large as its first writes, and each sync walks the whole of a unit.
 	pieceBytes = 16 << 10
+	// aheadBytes is how much a segment that had no spare grows by at a time.
+	aheadBytes = 128 << 10
 )
+
+var zeros [pieceBytes]byte
+
+func writeZeros(file vfs.File, from, to int) (err error) {
+	for ; from < to && err == nil; from += pieceBytes {
+		_, err = file.WriteAt(zeros[:min(pieceBytes, to-from)], int64(from))
+	}
+	return err
+}
 
 func (l *Log) path(number uint32) string {
 	return l.FS.PathJoin(l.Dir, fmt.Sprintf(segmentPattern, number))
@@ -103,9 +114,8 @@ func (l *Log) Prepare() (err error) {
 	if err != nil {
 		return fmt.Errorf("prepare a log segment: %w", err)
 	}
-	zeros := make([]byte, min(pieceBytes, l.SegmentBytes))
-	for end := len(zeros); end <= l.SegmentBytes && err == nil; end += len(zeros) {
-		if _, err = file.WriteAt(zeros, int64(end-len(zeros))); err == nil && (end%fillBytes == 0 || end+len(zeros) > l.SegmentBytes) {
+	for from := 0; from < l.SegmentBytes && err == nil; from += fillBytes {
+		if err = writeZeros(file, from, min(from+fillBytes, l.SegmentBytes)); err == nil {
 			err = file.SyncData()
 		}
 	}

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -12,10 +13,18 @@ import (
 // while another is written, so maxFree are kept.
 const maxFreeBytes, maxFree = 4 << 20, 2
 
+const (
+	// A writer that may rest does so for restFactor times as long as its last sync took.
+	restFactor = 4
+	// hurryTime covers the steps of a move that follow from one record.
+	hurryTime = 250 * time.Millisecond
+)
+
 // write makes batches durable until the log stops. It never retries: after a
 // failed sync the kernel may have dropped the pages and forgotten the error.
 func (l *Log) write() {
 	for b := l.take(); b != nil; b = l.take() {
+		began := time.Now()
 		file, err := l.store(b)
 		if err != nil {
 			l.Stop()
@@ -24,7 +33,25 @@ func (l *Log) write() {
 		}
 		l.finish(b, file)
 		l.Synced(b.last)
+		l.rest(min(restFactor*time.Since(began), l.MaxRest))
 	}
+}
+
+// rest lets records gather after a sync, unless some are wanted in a hurry.
+func (l *Log) rest(d time.Duration) {
+	if d == 0 || time.Since(*l.hurriedAt.Load()) < hurryTime {
+		return
+	}
+	select {
+	case <-time.After(d):
+	case <-l.hurried:
+	}
+}
+
+// Hurry ends the writer's rest, and keeps it from another for hurryTime.
+func (l *Log) Hurry() {
+	l.hurriedAt.Store(new(time.Now()))
+	signal(l.hurried)
 }
 
 // take waits for a batch. It returns nil once the log has stopped.
@@ -49,18 +76,19 @@ func (l *Log) take() *batch {
 // name only once its first batch is synced, so a bad header is always damage.
 func (l *Log) store(b *batch) (vfs.File, error) {
 	if file := b.segment.file; file != nil {
-		return file, writeSynced(file, b.buf, b.offset)
+		return file, l.writeBatch(b, file)
 	}
 	spare := l.path(b.segment.number) + spareSuffix
 	select {
 	case spare = <-l.spares:
+		b.segment.filled = math.MaxInt
 	default:
 	}
 	file, err := l.FS.OpenReadWrite(spare, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	if err = writeSynced(file, b.buf, 0); err == nil {
+	if err = l.writeBatch(b, file); err == nil {
 		err = l.rename(spare, l.path(b.segment.number))
 	}
 	if err != nil {
@@ -68,6 +96,18 @@ func (l *Log) store(b *batch) (vfs.File, error) {
 		return nil, err
 	}
 	return file, nil
+}
+
+// writeBatch writes a batch and syncs it. A sync that lengthens the file also commits
+// the file system's journal, so such a one lengthens it for many.
+func (l *Log) writeBatch(b *batch, file vfs.File) error {
+	if s, end := b.segment, b.offset+len(b.buf); end > s.filled {
+		s.filled = max(end, min(end+aheadBytes, l.SegmentBytes))
+		if err := writeZeros(file, end, s.filled); err != nil {
+			return err
+		}
+	}
+	return writeSynced(file, b.buf, b.offset)
 }
 
 func (l *Log) finish(b *batch, file vfs.File) {
