@@ -81,3 +81,36 @@ loops and a shorter protocol, so the gain is not the generator's alone. Times ar
 The first two rows leave out one cut that overlapped a failback. No request failed at a survivor. Ten or more cores stayed idle, and
 local reads of untouched cells had a p90 of 14 ms at worst. So load adds little to the protocol's own time. The 74 `overloaded`
 answers did not recur, and their cause was never found.
+
+## On a starved core
+
+**Problem.** On one-core machines the generator [stayed saturated](real-machines.md#a-generator-that-could-not-get-up) after a mass
+reconnect, and we suspected that a storm delayed its own probes. Both were reproduced against a mock: 100 TLS gateways that answer in
+60 ms, and one generator at 1,500 requests/s with 200 probes a second. Seven busy loops left it an eighth of its core. In one case the
+gateways were down for 3 s. In the other they refused all but probes after 250 ms, for 10 s of a fivefold storm. Each cell is one run.
+
+| | An eighth of a core, before | After | A whole core, before | After |
+|---|---|---|---|---|
+| Restart: outage (the true one is 3 s) | 25 s, and it never recovered | 3.8 s | 4.6 s | 3.2 s |
+| Restart: connections opened | 5,185 | 828 | 5,499 | 1,106 |
+| Storm: outage (there is none) | 18.7 s | 0.14 s | 0.14 s | 0.14 s |
+| Storm: the latest probe | 4,089 ms | 70 ms | 72 ms | 8 ms |
+| Storm: failed attempts a second | under 1,000 | 2,900 | 7,500 | 7,500 |
+
+The bound of 32 handshakes was for each gateway, so 100 gateways allowed 3,200. The loop queued behind them all, and they ran out of time
+together. Each waiting request also kept its own dial, long after another connection had served it.
+
+- **Handshakes compute only when the loop lets them,** eight steps a turn, and new dials get what is left. A bound on dials in progress
+  for the whole process would be simpler, but a frozen site's mute gateways would take every place.
+- **A pool has at most 32 dials, and no queue of them.** So few are needless that none is cancelled. A gateway now meets a fifth as many
+  handshakes after a restart, which makes the generator a gentler crowd than [Go's own client](gateway-front-end.md#the-collapse).
+- **Probes have their own connections and their own epoll,** which the loop asks after every 32 pieces of other work.
+- **Idle connections are kept for four minutes, not 20 s.** A trial's start is often agreed further ahead than that, so its warm
+  connections had expired by its first request.
+
+A starved generator still offers less than the storm's rate, and says so by its `late` count. Nor can a process put its probes ahead in
+the machine's own packet queue, so `--probers` gives them machines of their own. That has not been measured on real machines.
+
+A request costs up to four packets, two of them bare acknowledgements. The client's rides on the next request if the connection is reused within 40 ms,
+which taking the last one used already favours. Choosing the gateway by its warm connection was not built: it would steer load away from
+slow gateways, and so flatter the service.

@@ -46,6 +46,7 @@ func loadCommand() *cobra.Command {
 	flags.DurationVar(&options.StormFrom, "storm-from", 0, "begin the storm this long after the start")
 	flags.DurationVar(&options.StormUntil, "storm-until", 0, "end the storm this long after the start; 0 means never")
 	flags.BoolVar(&options.ProbeAll, "probe-all", false, "probe every cell from this client, not its share; give it to one client in each site")
+	flags.IntVar(&options.Probers, "probers", 0, "have the last `N` clients send every probe and nothing else, so that no storm can delay one")
 	flags.IntVar(&options.Connections, "connections", load.DefaultConnections, "the most connections to open")
 	flags.BoolVar(&asJSON, "json", false, "print the totals as JSON")
 	flags.BoolVar(&quiet, "quiet", false, "print no progress")

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/history"
 	"github.com/ferrowise/cellgate/internal/load"
@@ -141,5 +143,51 @@ func TestBadStartIsExplained(t *testing.T) {
 		if _, err := load.Start(t.Context(), options); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("got %v, want an error about %q", err, cause)
 		}
+	}
+}
+
+func TestProbersSendEveryProbeAndTheOthersAllTheTraffic(t *testing.T) {
+	options := load.Options{
+		Target: loadtest.Serve(t, loadtest.NewWallet(10, 1)), Dir: t.TempDir(), Users: 10, Seed: 1, Workload: load.Peers,
+		Rate: 600, Duration: time.Second, ProbeEvery: time.Second, Clients: 3, Probers: 2, Start: time.Now().Add(2 * time.Second),
+	}
+	var clients errgroup.Group
+	for i := range options.Clients {
+		own := options
+		own.Client = i
+		clients.Go(func() error {
+			run, err := load.Start(t.Context(), own)
+			if err == nil {
+				_, err = run.Wait()
+			}
+			return err
+		})
+	}
+	if err := clients.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	requests := 0
+	for id := range cell.Count {
+		c, err := history.ReadCell(options.Dir, cell.ID(id))
+		if err != nil {
+			t.Fatal(err)
+		}
+		probes := 0
+		for _, a := range c.Attempts {
+			if a.Purpose == history.Probe {
+				probes++
+			} else if a.Try == 0 {
+				requests++
+			}
+			if a.Op.Writes() && (a.Purpose == history.Probe) == (a.Key.Client() == 0) {
+				t.Errorf("client %d sent %+v", a.Key.Client(), a)
+			}
+		}
+		if probes != 2 {
+			t.Errorf("cell %d had %d probes from two sites", id, probes)
+		}
+	}
+	if requests < 500 || requests > 700 {
+		t.Errorf("%d requests fell due in a second at 600", requests)
 	}
 }

@@ -20,6 +20,9 @@ const (
 	// turnRequests bounds what one schedule sends in a turn, so that a loop that
 	// has fallen behind still reads answers.
 	turnRequests = 256
+	// probesEvery is how many answers and requests of traffic may pass before the
+	// probes are tended again.
+	probesEvery = 32
 	// answerTimeout outlasts a gateway's longest default hold. Deadlines are
 	// looked at every sweepEvery.
 	answerTimeout, sweepEvery = 8 * time.Second, 100 * time.Millisecond
@@ -34,8 +37,16 @@ const (
 // each on memory that had gone cold during the round trip.
 type loop struct {
 	*Run
-	poller   poll.Poller
-	events   []poll.Event
+	poller poll.Poller
+	events []poll.Event
+	// probePoller also watches the probes' connections, so that their answers need
+	// not queue behind a storm's. probesTended is when it was last asked, and
+	// sinceProbes counts the other work since.
+	probePoller  poll.Poller
+	probeEvents  []poll.Event
+	probesTended time.Duration
+	sinceProbes  int
+
 	recorder *recorder
 	requests *generator
 	schedule
@@ -61,11 +72,16 @@ func newLoop(r *Run, home []*gateway) (*loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &loop{
-		Run: r, poller: poller, recorder: newRecorder(), requests: newGenerator(&r.opts),
-		stormBudget: rate.NewLimiter(rate.Limit((r.opts.Storm-1)*r.rate()), 1+int(r.opts.Storm*r.rate()/10)),
-		dialler:     dialler{dialled: make(chan dial, turnRequests)},
+	probePoller, err := poll.New()
+	if err != nil {
+		poller.Close()
+		return nil, err
 	}
+	l := &loop{
+		Run: r, poller: poller, probePoller: probePoller, recorder: newRecorder(), requests: newGenerator(&r.opts),
+		stormBudget: rate.NewLimiter(rate.Limit((r.opts.Storm-1)*r.rate()), 1+int(r.opts.Storm*r.rate()/10)),
+	}
+	l.initDials()
 	l.sizePools()
 	l.plan(home)
 	return l, nil
@@ -91,20 +107,48 @@ func (l *loop) run() {
 	l.closeAll()
 	l.dialling.Wait()
 	l.poller.Close()
+	l.probePoller.Close()
 	l.recorder.close()
 }
 
 // turn takes the answers that have come and sends what is due. It returns when
 // there is next something to send.
 func (l *loop) turn(now time.Duration) (next time.Duration) {
+	l.tendProbes(len(l.events) >= probesEvery)
 	for _, event := range l.events {
 		l.receive(l.conns[event.FD])
+		l.worked()
 	}
 	l.tendDials()
 	if now >= l.nextSweep {
 		l.sweep(now)
 	}
-	return min(l.sendProbes(now), l.sendTraffic(now), l.sendLater(l.Elapsed()))
+	next = min(l.sendTraffic(now), l.sendLater(l.Elapsed()))
+	return min(next, l.probeDue)
+}
+
+// worked follows each piece of work that is not the probes'.
+func (l *loop) worked() {
+	if l.sinceProbes++; l.sinceProbes == probesEvery {
+		l.tendProbes(true)
+	}
+}
+
+// tendProbes sends the probes that are due. If their answers may be far down the
+// loop's list, or not on it, it first takes those.
+func (l *loop) tendProbes(listen bool) {
+	if listen && len(l.probed) > 0 {
+		l.probeEvents = l.probePoller.Wait(0, l.probeEvents[:0])
+		for _, event := range l.probeEvents {
+			l.receive(l.conns[event.FD])
+		}
+	}
+	now := l.Elapsed()
+	if deaf := int64(now - max(l.probesTended, 0)); deaf > l.deaf.Load() && len(l.probed) > 0 {
+		l.deaf.Store(deaf)
+	}
+	l.probesTended, l.sinceProbes = now, 0
+	l.sendProbes(now)
 }
 
 // wait follows a turn. The loop is deaf for the rest of its beat, unless it is behind.
@@ -112,7 +156,9 @@ func (l *loop) wait(began, next time.Duration) {
 	var timeout time.Duration
 	if next > began && len(l.events) < poll.MaxEvents && len(l.dialled) == 0 {
 		l.poller.Sleep(began + beat - l.Elapsed())
-		timeout = max(0, min(next, began+longestWait)-l.Elapsed())
+		if !l.dialsPending() {
+			timeout = max(0, min(next, began+longestWait)-l.Elapsed())
+		}
 	}
 	l.events = l.poller.Wait(timeout, l.events[:0])
 }
@@ -125,7 +171,7 @@ func (l *loop) send(c *conn, j *job) {
 	if l.opts.storming(c.sent) && j.Purpose != history.Probe {
 		hold = stormPatience
 	}
-	l.request = c.gateway.AppendRequest(l.request[:0], l.client.Run, &j.Request, hold)
+	l.request = c.pool.gateway.AppendRequest(l.request[:0], l.client.Run, &j.Request, hold)
 	l.deadlines[c.FD()] = c.sent + answerTimeout
 	if c.Send(l.request) != nil {
 		l.broken(c)
@@ -140,7 +186,7 @@ func (l *loop) receive(c *conn) {
 	response := &l.response
 	whole, err := c.Receive(response)
 	switch awaited := l.deadlines[c.FD()] != 0; {
-	case err == nil && !whole:
+	case err == nil && !whole: // Or the other poller reported it first.
 	case !awaited:
 		l.close(c) // The gateway has closed it, or spoken out of turn.
 	case err != nil:
@@ -154,19 +200,19 @@ func (l *loop) receive(c *conn) {
 		} else {
 			l.free(c, l.start.Add(received))
 		}
-		l.finish(c.gateway, &j, answer, sent, received)
+		l.finish(c.pool.gateway, &j, answer, sent, received)
 	}
 }
 
 func (l *loop) broken(c *conn) {
-	c.gateway.breaks.Add(1)
+	c.pool.gateway.breaks.Add(1)
 	l.abandon(c)
 }
 
 // abandon gives up on a connection's answer.
 func (l *loop) abandon(c *conn) {
 	l.close(c)
-	l.finish(c.gateway, &c.job, history.Answer{Code: history.NoAnswer}, c.sent, l.Elapsed())
+	l.finish(c.pool.gateway, &c.job, history.Answer{Code: history.NoAnswer}, c.sent, l.Elapsed())
 }
 
 func (l *loop) sweep(now time.Duration) {
@@ -176,12 +222,16 @@ func (l *loop) sweep(now time.Duration) {
 			l.abandon(l.conns[fd])
 		}
 	}
+	for _, g := range l.gateways {
+		l.expire(&g.probes, now)
+		l.expire(&g.traffic, now)
+	}
 }
 
 // finish ends an attempt that dispatch let through.
 func (l *loop) finish(g *gateway, j *job, answer history.Answer, sent, received time.Duration) {
 	l.attempts--
-	*g.roomFor(j)++
+	g.poolFor(j).room++
 	var retryAfter time.Duration
 	if answer.Status != 0 {
 		retryAfter = l.response.RetryAfter

@@ -98,6 +98,9 @@ type Options struct {
 	// every site, unless ProbeAll has it write to every cell from the sites it has.
 	ProbeEvery, ProbeAfter time.Duration
 	ProbeAll               bool
+	// Probers, if set, is how many of the last clients send all the probes and
+	// nothing else. The others share the rate.
+	Probers int
 	// Balanced has the load act as a strict load balancer. It sends nothing, not
 	// even a probe, to a gateway that is not ready while another is, and drops its
 	// idle connections to that gateway.
@@ -130,6 +133,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("client %d/%d: the index must be below the count, which is at most %d", o.Client, o.Clients, history.MaxClients)
 	case o.Clients > 1 && o.Start.IsZero():
 		return errors.New("several clients need an agreed start")
+	case o.Probers < 0 || o.Probers >= o.Clients || o.Probers > 0 && (o.ProbeAll || o.Workload == Hot):
+		return errors.New("the probers must be fewer than the clients, and go with neither probing all cells nor the hot workload")
 	case o.Storm != 0 && !(o.Storm > 1):
 		return errors.New("a storm must be a multiple above 1")
 	case o.StormFrom < 0 || o.StormUntil != 0 && o.StormUntil <= o.StormFrom:

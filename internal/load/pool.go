@@ -2,7 +2,6 @@ package load
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/history"
@@ -17,6 +16,9 @@ const (
 	// One request in oldestEvery takes the connection that has been idle longest,
 	// which keeps them all open for a burst.
 	oldestEvery = 16
+	// maxIdle is below the five minutes for which a gateway keeps an idle connection.
+	// The loop sees at once if a proxy closes one sooner.
+	maxIdle = 4 * time.Minute
 	// maxDiscards bounds the unfit connections that one request closes before it
 	// dials, since closing a whole pool at once would make other requests late.
 	maxDiscards = 8
@@ -25,37 +27,43 @@ const (
 // conn is a connection, with its attempt if it has one.
 type conn struct {
 	caller.Stream
-	gateway *gateway
-	job     job
-	sent    time.Duration
+	pool *pool
+	job  job
+	sent time.Duration
 	// freed is when it became idle, and breaks its gateway's count when it was dialled.
 	freed  time.Time
 	breaks uint64
 	closed bool
 }
 
-// pool is one gateway's connections. Only the loop touches it.
+// pool is one gateway's connections for traffic, or those for probes. Traffic never
+// gets a probes' connection, while a probe that has none takes one of traffic's for
+// good. Only the loop touches a pool.
 type pool struct {
-	// trafficRoom and probeRoom are how many more attempts may be in progress.
-	// Probes have their own, which traffic cannot use up.
-	trafficRoom, probeRoom int
+	gateway *gateway
+	lane    *lane
+	// room is how many more attempts may be in progress.
+	room int
 	// idle has the last used at the end, and may list some that have been closed.
 	idle  []*conn
 	taken uint
 	// waiting are the jobs that found no idle connection. They take the first to
-	// become free, and there are never fewer dials in progress.
+	// become free. If there are fewer dials than they may have, the pool is inLine.
 	waiting []pending
+	inLine  bool
 	// open counts the connections and the dials, and warm is what it should reach
 	// before the run.
 	open, dials, warm int
 }
 
-func (p *pool) roomFor(j *job) *int {
+func (g *gateway) poolFor(j *job) *pool {
 	if j.Purpose == history.Probe {
-		return &p.probeRoom
+		return &g.probes
 	}
-	return &p.trafficRoom
+	return &g.traffic
 }
+
+func (p *pool) isProbes() bool { return p == &p.gateway.probes }
 
 // pop takes the connection that was used last, like most HTTP clients: its memory
 // is still in the processor's caches at both ends.
@@ -76,69 +84,106 @@ func (p *pool) nextWaiting() (j pending) {
 // sizePools shares the limit on connections among the gateways.
 func (l *loop) sizePools() {
 	limit := l.opts.Connections / len(l.gateways)
+	warm := func(perSecond float64) int { return int(math.Ceil(perSecond * warmFor.Seconds())) }
+	probed := len(l.probeAccounts())
 	for _, g := range l.gateways {
 		g.site = l.out.Site([]byte(g.siteName))
-		perSecond := l.rate() / float64(len(l.gateways))
-		if l.opts.Workload == Hot {
-			perSecond = 0
-		}
+		g.traffic, g.probes = pool{gateway: g, lane: &l.trafficLane}, pool{gateway: g, lane: &l.probeLane}
 		if l.opts.ProbeEvery > 0 {
 			// There is room for all to be held for a while, within half of the limit.
 			const heldFor = 1500 * time.Millisecond
-			perRound := float64(len(l.probeAccounts())) / float64(len(l.bySite[g.siteName]))
-			g.probeRoom = max(1, min(int(perRound*float64(heldFor/l.opts.ProbeEvery+2))+1, limit/2))
-			perSecond += perRound / l.opts.ProbeEvery.Seconds()
+			perRound := float64(probed) / float64(len(l.bySite[g.siteName]))
+			g.probes.room = max(1, min(int(perRound*float64(heldFor/l.opts.ProbeEvery+2))+1, limit/2))
+			g.probes.warm = min(warm(perRound/l.opts.ProbeEvery.Seconds()), g.probes.room)
 		}
-		g.trafficRoom = max(1, limit-g.probeRoom)
-		g.warm = min(int(math.Ceil(perSecond*warmFor.Seconds())), limit)
+		if g.traffic.room = max(1, limit-g.probes.room); l.opts.Workload != Hot {
+			g.traffic.warm = min(warm(l.rate()/float64(len(l.gateways))), g.traffic.room)
+		}
+		l.cold = append(l.cold, &g.probes, &g.traffic)
 	}
-	l.cold = slices.Clone(l.gateways)
 }
 
 // dispatch sends a job on an idle connection, or asks for a new one. It never
 // waits, since that would close the loop.
 func (l *loop) dispatch(g *gateway, j *job, now time.Duration) {
-	room := g.roomFor(j)
-	if *room == 0 {
+	p := g.poolFor(j)
+	if p.room == 0 {
 		l.record(g, j, history.Answer{Code: history.Dropped}, now, now)
 		return
 	}
-	*room--
+	p.room--
 	l.attempts++
-	for range min(len(g.idle), maxDiscards) {
-		c := g.pop()
-		if !c.closed && c.breaks == g.breaks.Load() && l.start.Add(now).Sub(c.freed) < caller.MaxIdle {
-			l.send(c, j)
-			return
+	c := l.takeIdle(p, now)
+	if c == nil && p.isProbes() {
+		if c = l.takeIdle(&g.traffic, now); c != nil {
+			l.giveToProbes(c)
+		}
+	}
+	if c != nil {
+		l.send(c, j)
+		return
+	}
+	p.waiting = append(p.waiting, pending{job: *j, at: now})
+	p.askForDial()
+}
+
+func (l *loop) takeIdle(p *pool, now time.Duration) *conn {
+	for range min(len(p.idle), maxDiscards) {
+		c := p.pop()
+		if !c.closed && c.breaks == p.gateway.breaks.Load() && l.start.Add(now).Sub(c.freed) < maxIdle {
+			return c
 		}
 		l.close(c)
 	}
-	if g.waiting = append(g.waiting, pending{job: *j, at: now}); g.dials < len(g.waiting) {
-		l.dial(g)
+	return nil
+}
+
+func (l *loop) giveToProbes(c *conn) {
+	c.pool.open--
+	c.pool = &c.pool.gateway.probes
+	c.pool.open++
+	l.watchProbe(c)
+}
+
+func (l *loop) watchProbe(c *conn) {
+	_ = l.probePoller.Watch(c.FD(), 0, poll.Readable) // If this fails, the main poller still reports it.
+}
+
+// free gives a connection to the job that has waited longest, probes first, or makes it idle.
+func (l *loop) free(c *conn, now time.Time) {
+	if !c.pool.isProbes() && len(c.pool.gateway.probes.waiting) > 0 {
+		l.giveToProbes(c)
+	}
+	if p := c.pool; len(p.waiting) > 0 {
+		j := p.nextWaiting()
+		l.send(c, &j.job)
+	} else {
+		c.freed, p.idle = now, append(p.idle, c)
 	}
 }
 
-// free gives a connection to the job that has waited longest, or makes it idle.
-func (l *loop) free(c *conn, now time.Time) {
-	if g := c.gateway; len(g.waiting) > 0 {
-		j := g.nextWaiting()
-		l.send(c, &j.job)
-	} else {
-		c.freed, g.idle = now, append(g.idle, c)
+// expire fails the jobs that have waited for a connection as long as a dial may take.
+func (l *loop) expire(p *pool, now time.Duration) {
+	for len(p.waiting) > 0 && now-p.waiting[0].at > caller.DialTimeout {
+		l.giveUp(p)
 	}
 }
 
 func (l *loop) close(c *conn) {
-	if !c.closed {
-		c.closed, l.conns[c.FD()], l.deadlines[c.FD()] = true, nil, 0
-		c.gateway.open--
-		_ = l.poller.Watch(c.FD(), poll.Readable, 0) // Closing the socket does as much.
-		c.Close()
+	if c.closed {
+		return
 	}
+	c.closed, l.conns[c.FD()], l.deadlines[c.FD()] = true, nil, 0
+	c.pool.open--
+	_ = l.poller.Watch(c.FD(), poll.Readable, 0) // Closing the socket does as much.
+	if c.pool.isProbes() {
+		_ = l.probePoller.Watch(c.FD(), poll.Readable, 0)
+	}
+	c.Close()
 }
 
 func (l *loop) closeAll() {
-	for l.dials > 0 {
+	for l.cancel(); l.dials > 0; {
 		l.adopt(<-l.dialled)
 	}
 	for _, c := range l.conns {

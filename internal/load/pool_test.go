@@ -1,13 +1,18 @@
 package load_test
 
 import (
+	"crypto/tls"
+	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/history"
 	"github.com/ferrowise/cellgate/internal/load"
 	"github.com/ferrowise/cellgate/internal/load/loadtest"
@@ -64,5 +69,57 @@ func TestRequestsToADeadGatewayAreUnsent(t *testing.T) {
 	// Only a request on one of the 100 warm connections can have been sent in vain.
 	if codes[history.Unsent] < 100 || codes[history.Dropped] > 0 {
 		t.Error(codes)
+	}
+}
+
+// Traffic is stuck on every connection that it has, and no handshake ends.
+func TestAStormNeitherFloodsAGatewayWithDialsNorTakesTheProbesConnections(t *testing.T) {
+	var (
+		stuck  atomic.Bool
+		hellos atomic.Int64
+	)
+	wallet, unstick := loadtest.NewWallet(10, 1), make(chan struct{})
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if stuck.Load() && strings.Contains(r.URL.Path, "user-") {
+			<-unstick
+		}
+		wallet.ServeHTTP(out, r)
+	}))
+	server.Config.ErrorLog = log.New(io.Discard, "", 0)
+	server.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		if stuck.Load() {
+			hellos.Add(1)
+			<-unstick
+		}
+		return nil, nil //nolint:nilnil // That keeps the server's own.
+	}}
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	target := load.Target{
+		Gateways: []load.Gateway{{URL: server.URL, Site: "a"}}, Token: "token",
+		TLS: server.Client().Transport.(*http.Transport).TLSClientConfig,
+	}
+	run, finish := begin(t, load.Options{Target: target, Rate: 200, Storm: 5, ProbeEvery: 2 * time.Second})
+	stuck.Store(true)
+	for run.Stats().Failed == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	// Some 600 requests have waited by now. Each pool has had 32 dials at most, and
+	// may have begun to replace them.
+	if n := hellos.Load(); n < 32 || n > 4*32 {
+		t.Errorf("%d handshakes were begun", n)
+	}
+	run.Stop()
+	close(unstick)
+	probes := 0
+	for _, a := range finish() {
+		if a.Purpose == history.Probe && a.Code == history.OK {
+			probes++
+		} else if a.Code.Failed() && (a.Purpose == history.Probe || a.Code != history.Unsent) {
+			t.Errorf("got %+v", a)
+		}
+	}
+	if probes < cell.Count {
+		t.Errorf("%d probes were acknowledged", probes)
 	}
 }

@@ -68,6 +68,7 @@ func (l *loop) sendLater(now time.Duration) time.Duration {
 			p.gateway = l.pick(l.gateways)
 		}
 		l.dispatch(p.gateway, &p.job, now)
+		l.worked()
 	}
 	return never
 }

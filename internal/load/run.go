@@ -24,13 +24,16 @@ type Stats struct {
 	Answered int64 `json:"answered"`
 	Failed   int64 `json:"failed"`
 	// Dropped and Late count where the generator fell short.
-	Dropped int64  `json:"dropped"`
-	Late    int64  `json:"late"`
-	Seed    uint64 `json:"seed,string"`
+	Dropped int64 `json:"dropped"`
+	Late    int64 `json:"late"`
+	// Deaf is the longest time for which the generator did not look at its probes,
+	// and so the most that it can have added to one's answer.
+	Deaf time.Duration `json:"deaf_ns"`
+	Seed uint64        `json:"seed,string"`
 }
 
 func (s Stats) String() string {
-	return fmt.Sprintf("%d answered, %d failed, %d dropped, %d late", s.Answered, s.Failed, s.Dropped, s.Late)
+	return fmt.Sprintf("%d answered, %d failed, %d dropped, %d late, deaf for at most %d ms", s.Answered, s.Failed, s.Dropped, s.Late, s.Deaf.Milliseconds())
 }
 
 // Run is a load that is under way.
@@ -42,7 +45,7 @@ type Run struct {
 	gateways []*gateway
 	bySite   map[string][]*gateway
 
-	answered, failed, dropped, late atomic.Int64
+	answered, failed, dropped, late, deaf atomic.Int64
 
 	stopping context.Context
 	stop     context.CancelFunc
@@ -111,14 +114,20 @@ func readClocks() (own time.Time, shared time.Duration) {
 	return own, shared
 }
 
-func (r *Run) rate() float64 { return r.opts.Rate / float64(r.opts.Clients) }
+// rate is this client's share of the traffic.
+func (r *Run) rate() float64 {
+	if senders := r.opts.Clients - r.opts.Probers; r.opts.Client < senders {
+		return r.opts.Rate / float64(senders)
+	}
+	return 0
+}
 
 // Elapsed is the time since the run's start, on the record's clock.
 func (r *Run) Elapsed() time.Duration { return time.Since(r.start) }
 
 // Stats returns the counts so far.
 func (r *Run) Stats() Stats {
-	return Stats{r.answered.Load(), r.failed.Load(), r.dropped.Load(), r.late.Load(), r.opts.Seed}
+	return Stats{r.answered.Load(), r.failed.Load(), r.dropped.Load(), r.late.Load(), time.Duration(r.deaf.Load()), r.opts.Seed}
 }
 
 func (r *Run) count(a *history.Attempt) {

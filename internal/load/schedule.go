@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -29,17 +30,17 @@ func (l *loop) plan(home []*gateway) {
 		l.planProbe()
 	}
 	if l.opts.Workload != Hot {
-		if l.opts.Rate > 0 {
+		if l.rate() > 0 {
 			l.trafficDue = 0
 		}
 		return
 	}
 	for _, g := range home {
-		g.trafficRoom = 0
+		g.traffic.room = 0
 	}
 	for i := l.opts.Client; i < l.opts.Callers; i += l.opts.Clients {
 		g := home[i/l.opts.Clients%len(home)]
-		g.trafficRoom, g.warm = g.trafficRoom+1, g.warm+1
+		g.traffic.room, g.traffic.warm = g.traffic.room+1, g.traffic.warm+1
 		l.callHot(g, 0)
 	}
 }
@@ -68,15 +69,15 @@ func (l *loop) sendTraffic(now time.Duration) time.Duration {
 			}})
 		}
 		l.dispatch(l.pick(l.gateways), &j, now)
+		l.worked()
 		gap := l.requests.random.ExpFloat64() * float64(time.Second) / l.rate()
 		l.trafficDue = l.within(l.trafficDue + time.Duration(min(gap+0.5, float64(never/2))))
 	}
 	return l.trafficDue
 }
 
-// sendProbes writes from each site to each of this client's cells, and returns
-// when the next cell is due.
-func (l *loop) sendProbes(now time.Duration) time.Duration {
+// sendProbes writes from each site to each of this client's cells that is due.
+func (l *loop) sendProbes(now time.Duration) {
 	for n := 0; l.probeDue <= now && n < turnRequests; n += len(l.sites) {
 		for _, gateways := range l.sites {
 			j := l.requests.deposit(l.probed[l.probes%len(l.probed)], history.Probe, l.probeDue)
@@ -85,7 +86,6 @@ func (l *loop) sendProbes(now time.Duration) time.Duration {
 		l.probes++
 		l.planProbe()
 	}
-	return l.probeDue
 }
 
 // planProbe spreads the cells evenly over the interval.
@@ -95,8 +95,9 @@ func (l *loop) planProbe() {
 }
 
 func (r *Run) probeAccounts() (accounts []history.Account) {
+	probers := cmp.Or(r.opts.Probers, r.opts.Clients)
 	for id, account := range history.ProbeAccounts() {
-		if r.opts.ProbeEvery > 0 && (r.opts.ProbeAll || id%r.opts.Clients == r.opts.Client) {
+		if r.opts.ProbeEvery > 0 && (r.opts.ProbeAll || r.opts.Clients-probers+id%probers == r.opts.Client) {
 			accounts = append(accounts, account)
 		}
 	}

@@ -32,7 +32,8 @@ type gateway struct {
 	// so that a gateway's crash fails the requests that it had in flight, and
 	// not one more on each idle connection.
 	breaks atomic.Uint64
-	pool
+
+	traffic, probes pool
 }
 
 // pick chooses a gateway as an edge load balancer would, steering away from

@@ -29,6 +29,8 @@ def configure(hosts, plan, out, cellgate):
     gateways, loaders = ([host for host, _, role in listed if role == wanted] for wanted in ("gateway", "load"))
     if not 1 <= len(loaders) <= 256:
         raise TrialError(f"{hosts} must have from 1 to 256 load hosts")
+    if not 0 <= plan.get("probe_hosts", 0) < len(loaders):
+        raise TrialError("the plan's probe_hosts must be fewer than the load hosts")
     sites = {}
     for host, name, role in listed:
         if role == "load":

@@ -5,6 +5,7 @@ import contextlib
 import csv
 import gzip
 import json
+import re
 import statistics
 import threading
 import time
@@ -22,7 +23,7 @@ SAMPLES_SECONDS, FIGURES_SECONDS = 30, 45
 MERGE_SECONDS = 120
 FULL_PERCENT = 90
 BUSIEST_STORES, FULL_STORES, SLOWEST_CELLS = 3, 6, 5
-ROLES = ("store", "controller", "gateway", "load")
+ROLES = ("store", "controller", "gateway", "load", "probe")
 CODES = ("overloaded", "cell_unavailable", "outcome_unknown", "no_answer", "unsent", "garbled")
 # These lines of the checker's report add to ours.
 TOTALS = ("outage of", "read latency:", "write latency:", "requests/s:")
@@ -78,7 +79,8 @@ class Run:
     def __init__(self, host, start):
         self.plan, self.start = host.plan, start
         self.nodes = {node["name"]: node for node in host.cluster}
-        self.roles = {node["host"]: node["role"] for node in host.cluster} | dict.fromkeys(host.loaders, "load")
+        probers = host.loaders[len(host.loaders) - self.plan.get("probe_hosts", 0):]
+        self.roles = {node["host"]: node["role"] for node in host.cluster} | dict.fromkeys(host.loaders, "load") | dict.fromkeys(probers, "probe")
         self.usage, self.leaders, self.events, self.first_places = {}, [], [], {}
         self.cells, self.series, self.totals = [], [], []
         self.gaps = []  # What could not be had.
@@ -103,12 +105,19 @@ class Run:
         self.events = [{**event, "at": datetime.fromisoformat(event["time"]).timestamp() - self.start} for event in events if "state" in event]
 
     def read_figures(self, host, out):
-        summaries, missing = gather(host.loaders, lambda name: result(name, "figures", self.start, FIGURES_SECONDS), FIGURES_SECONDS)
+        def figures(name):
+            deaf[name] = int(re.search(rb"deaf for at most (\d+) ms", result(name, "load", self.start, FIGURES_SECONDS))[1])
+            return result(name, "figures", self.start, FIGURES_SECONDS)
+
+        deaf = {}
+        summaries, missing = gather(host.loaders, figures, FIGURES_SECONDS)
         if missing:
             self.gaps.append(f"traffic and probes of load hosts: {lacking(missing)}")
         if summaries:
             text = merge(host, "figures", summaries.values(), "--series", out / "series.csv")
             self.totals = [line for line in text.splitlines() if line.startswith(TOTALS)]
+            if probers := [deaf[name] for name in summaries if deaf[name]]:
+                self.totals.append(f"longest that a load host did not look at its probes, ms: {spread(probers)}")
             self.cells = [cell for summary in summaries.values() for cell in json.loads(summary)["cells"] or []]
             self.series = [{key: float(value) for key, value in row.items()} for row in csv.DictReader((out / "series.csv").read_text().splitlines())]
 
@@ -139,7 +148,7 @@ class Run:
     def window(self, name, begin, end):
         yield f"\n{name} ({begin} to {end} s)"
         yield from self.traffic(self.series[begin:end])
-        for role in ROLES:
+        for role in filter(self.hosts, ROLES):
             yield f" {role:<10} {self.role(role, begin, end)}"
         yield from self.stores(begin, end)
         yield from self.control(begin, end)

@@ -17,15 +17,19 @@ CHECK_SECONDS = 900
 
 
 def gateway_flags(host):
-    """Deal each site's gateways out to the load hosts, so that each has some in every site."""
+    """Deal each site's gateways out to the load hosts, so that each has some in every site.
+
+    If some hosts only probe, they are dealt all the gateways too.
+    """
+    senders = len(host.loaders) - host.plan.get("probe_hosts", 0)
+    client, clients = (host.client, senders) if host.client < senders else (host.client - senders, len(host.loaders) - senders)
     sites, flags = {}, ["--dir", host.folder]
     for node in host.cluster:
         if node["role"] == "gateway":
             sites.setdefault(node["site"], []).append(node["url"])
     for site, urls in sites.items():
-        clients = len(host.loaders)
         hands = max(len(urls), clients)
-        for i in range(hands * host.client // clients, hands * (host.client + 1) // clients):
+        for i in range(hands * client // clients, hands * (client + 1) // clients):
             flags += ["--gateway", f"{site}={urls[i % len(urls)]}"]
     return flags
 
@@ -33,7 +37,8 @@ def gateway_flags(host):
 def load(host, start):
     plan, record = host.plan, host.work / f"record-{start}"
     flags = ["--users", plan["users"], "--rate", plan["rate"], "--duration", f"{plan['seconds']}s",
-             "--probe-every", plan.get("probe_every", "100ms"), "--client", f"{host.client}/{len(host.loaders)}", "--start", start]
+             "--probe-every", plan.get("probe_every", "100ms"), "--client", f"{host.client}/{len(host.loaders)}", "--start", start,
+             "--probers", plan.get("probe_hosts", 0)]
     for step in plan["steps"]:
         if "storm" in step:
             flags += ["--storm", step["storm"], "--storm-from", f"{step['at']}s", "--storm-until", f"{step['until']}s"]

@@ -31,9 +31,9 @@ func (c *Conn) Close() {
 
 // exchange sends c.out and reads the answer.
 func (c *Conn) exchange(ctx context.Context) (_ *Response, err error) {
-	if c.conn == nil || time.Since(c.lastUsed) >= MaxIdle {
+	if c.conn == nil || time.Since(c.lastUsed) >= maxIdle {
 		c.Close()
-		if _, c.conn, err = c.to.dial(ctx); err != nil {
+		if _, c.conn, err = c.to.dial(ctx, nil); err != nil {
 			return nil, fmt.Errorf("cannot connect: %w", err)
 		}
 	}

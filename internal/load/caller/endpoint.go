@@ -16,23 +16,17 @@ import (
 )
 
 const (
-	dialTimeout = 3 * time.Second
-	// maxHandshakes bounds those in progress to one gateway. Thousands at once
-	// would share the generator's core, and all run out of time together.
-	maxHandshakes = 32
-	// MaxIdle is below the time for which gateways and proxies keep an idle
+	// DialTimeout bounds a connect and its handshake together.
+	DialTimeout = 3 * time.Second
+	// maxIdle is below the time for which gateways and proxies keep an idle
 	// connection, so a request is not sent on one that the peer has closed.
-	MaxIdle = 20 * time.Second
+	maxIdle = 20 * time.Second
 )
-
-var errNoTurn = errors.New("too many handshakes are in progress")
 
 // Endpoint is a gateway, ready to be dialled.
 type Endpoint struct {
 	address string
 	tls     *tls.Config
-	// handshakes has an item for each that is in progress.
-	handshakes chan struct{}
 	// preamble follows each request's path.
 	preamble string
 }
@@ -58,25 +52,15 @@ func NewEndpoint(rawURL, token string, config *tls.Config) (*Endpoint, error) {
 			e.tls = config.Clone()
 		}
 		e.tls.ServerName = cmp.Or(e.tls.ServerName, u.Hostname())
-		e.handshakes = make(chan struct{}, maxHandshakes)
 		e.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	}
 	return e, nil
 }
 
 // dial returns a socket, and the stream to speak HTTP on: the same, or TLS over it.
-func (e *Endpoint) dial(ctx context.Context) (*socket, net.Conn, error) {
-	if e.tls != nil {
-		select {
-		case e.handshakes <- struct{}{}:
-			defer func() { <-e.handshakes }()
-		case <-time.After(dialTimeout):
-			return nil, nil, errNoTurn
-		case <-ctx.Done():
-			return nil, nil, errNoTurn
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+// Unless steps is nil, a handshake takes one from it before each stretch of computing.
+func (e *Endpoint) dial(ctx context.Context, steps <-chan struct{}) (*socket, net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, DialTimeout)
 	defer cancel()
 	tcp, err := (&net.Dialer{KeepAlive: -1, Control: tune}).DialContext(ctx, "tcp", e.address)
 	if err != nil {
@@ -87,8 +71,18 @@ func (e *Endpoint) dial(ctx context.Context) (*socket, net.Conn, error) {
 		return s, s, nil
 	}
 	secure := tls.Client(s, e.tls)
+	if steps != nil {
+		s.pause = func() {
+			select {
+			case <-steps:
+			case <-ctx.Done(): // The handshake then fails.
+			}
+		}
+		s.pause()
+	}
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return nil, nil, errors.Join(err, s.Close())
 	}
+	s.pause = nil
 	return s, secure, nil
 }

@@ -18,11 +18,17 @@ const attached = -1
 type socket struct {
 	net.Conn
 	fd int
+	// pause, if set, follows each read of a handshake.
+	pause func()
 }
 
 func (s *socket) Read(p []byte) (int, error) {
 	if s.fd == attached {
-		return s.Conn.Read(p)
+		n, err := s.Conn.Read(p)
+		if err == nil && s.pause != nil {
+			s.pause()
+		}
+		return n, err
 	}
 	n, err := rawio.Read(s.fd, p)
 	if n == 0 && err == nil {
@@ -60,9 +66,10 @@ type Stream struct {
 }
 
 // Stream connects, and waits for any handshake. The stream is valid only if
-// there is no error, and must be closed once.
-func (e *Endpoint) Stream(ctx context.Context) (s Stream, err error) {
-	socket, stream, err := e.dial(ctx)
+// there is no error, and must be closed once. Unless steps is nil, the handshake
+// takes one from it before each stretch of computing.
+func (e *Endpoint) Stream(ctx context.Context, steps <-chan struct{}) (s Stream, err error) {
+	socket, stream, err := e.dial(ctx, steps)
 	if err != nil {
 		return s, err
 	}

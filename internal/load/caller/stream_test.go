@@ -39,7 +39,7 @@ func withStreams(t *testing.T, test func(t *testing.T, e *Endpoint, s *Stream, s
 			}()
 			e, err := NewEndpoint(scheme+"://"+listener.Addr().String(), "token", keys.Client().Transport.(*http.Transport).TLSClientConfig)
 			must(t, err)
-			s, err := e.Stream(t.Context())
+			s, err := e.Stream(t.Context(), nil)
 			must(t, err)
 			defer s.Close()
 			server := <-accepted
