@@ -2,9 +2,11 @@ package wire
 
 import (
 	"container/list"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"runtime"
 	"sync"
@@ -29,14 +31,14 @@ type lobby struct {
 	turnstile turnstile
 
 	mu      sync.Mutex
-	waiting list.List // Of net.Conn.
+	waiting list.List // Of io.Closer.
 }
 
-func (l *lobby) enter(tcp net.Conn) (leave func()) {
+func (l *lobby) enter(tcp io.Closer) (leave func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.waiting.Len() >= lobbySize {
-		_ = l.waiting.Remove(l.waiting.Front()).(net.Conn).Close() // The list holds nothing else.
+		_ = l.waiting.Remove(l.waiting.Front()).(io.Closer).Close() // The list holds nothing else.
 	}
 	place := l.waiting.PushBack(tcp)
 	return func() {
@@ -44,6 +46,17 @@ func (l *lobby) enter(tcp net.Conn) (leave func()) {
 		defer l.mu.Unlock()
 		l.waiting.Remove(place)
 	}
+}
+
+// waiter is a connection that gives up its place in the line when it is closed.
+type waiter struct {
+	tcp   net.Conn
+	evict context.CancelFunc
+}
+
+func (w waiter) Close() error {
+	w.evict()
+	return w.tcp.Close()
 }
 
 // acceptor sorts arrivals by the role that their first TLS message claims, so
@@ -56,7 +69,7 @@ type acceptor struct {
 // accept serves the listener until Close.
 func (w *Net) accept(listener net.Listener) {
 	a := &acceptor{net: w}
-	a.gateways.turnstile, a.peers.turnstile = newTurnstile(maxGuestRest), newTurnstile(0)
+	a.gateways.turnstile, a.peers.turnstile = w.guestTurns, newTurnstile(0)
 	w.wg.Go(func() {
 		<-w.ctx.Done()
 		_ = listener.Close() // Nothing is lost if this fails.
@@ -109,18 +122,24 @@ func (a *acceptor) authenticate(c *conn) (p *peer, err error) {
 		claimed, next := cell.Role(first.ServerName), &a.gateways
 		if claimed == cell.RoleStore || claimed == cell.RoleController {
 			next = &a.peers
-		} else {
-			w.knocks.Add(1)
 		}
 		leave()
-		leave = next.enter(c.socket)
+		waiting, evict := context.WithCancel(w.ctx)
+		defer evict()
+		leave = next.enter(waiter{c.socket, evict})
+		if err := next.turnstile.pass(waiting); err != nil {
+			return nil, err
+		}
+		if next == &a.gateways {
+			w.knocks.Add(1)
+		}
 		return w.tlsConfig(func(id pki.Identity) (err error) {
 			if id.Role != claimed {
 				return fmt.Errorf("%v claims to be a %q", id, claimed)
 			}
 			p, err = w.identify(id)
 			return err
-		}), next.turnstile.pass(w.ctx)
+		}), c.socket.SetDeadline(time.Now().Add(w.tuning.acceptTimeout)) // The wait was not the peer's doing.
 	}})
 	err = c.tls.Handshake() // establish closes the socket when its context ends.
 	return p, err

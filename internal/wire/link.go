@@ -12,8 +12,12 @@ import (
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
-// maxLinkConns bounds the connections that one link reads from.
-const maxLinkConns = 3
+const (
+	// maxLinkConns bounds the connections that one link reads from.
+	maxLinkConns = 3
+	// maxHold is how long messages wait for a connection.
+	maxHold = 5 * time.Second
+)
 
 var errReplaced = errors.New("newer connections have replaced it")
 
@@ -35,7 +39,8 @@ type link struct {
 	mu    sync.Mutex
 	conns []*conn
 	// waiting holds frames only while there is no connection.
-	waiting queue
+	waiting      queue
+	waitingSince time.Time
 	// hurry is set while the dialling goroutine runs. It cuts its first pause short.
 	hurry context.CancelFunc
 }
@@ -57,6 +62,7 @@ func (l *link) hold(f frame) *conn {
 	if c := l.current.Load(); c != nil {
 		return c
 	}
+	l.dropStaleLocked()
 	if l.peer.ctx.Err() != nil {
 		l.net.stats.drop(dropLinkDown, 1)
 	} else if l.waiting.add(f) {
@@ -66,6 +72,15 @@ func (l *link) hold(f frame) *conn {
 		}
 	}
 	return nil
+}
+
+// dropStaleLocked keeps a long wait for a turn from ending in a burst of messages
+// that nobody awaits.
+func (l *link) dropStaleLocked() {
+	if l.waiting.size() == 0 || time.Since(l.waitingSince) > maxHold {
+		l.waiting.discard()
+		l.waitingSince = time.Now()
+	}
 }
 
 func (l *link) dropWaiting() {
@@ -139,6 +154,7 @@ func (l *link) attach(c *conn) {
 	l.net.pump.adopt(c)
 	at := len(l.conns)
 	if at == 0 {
+		l.dropStaleLocked()
 		c.mu.Lock()
 		c.queue.buf, c.queue.borrowed = l.waiting.take()
 		c.health.waiting.Store(c.queue.size() > 0)

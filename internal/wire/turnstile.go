@@ -18,8 +18,9 @@ const (
 	restFactor = 8
 	// maxGuestRest lets the busiest core take in some 80 gateways a second.
 	maxGuestRest = 10 * time.Millisecond
-	// maxAdmissionWait is the longest wait for a turn.
-	maxAdmissionWait = 2 * time.Second
+	// maxAdmissionWait is the longest wait for a turn, and is enough for a full lobby.
+	// Waiting costs nothing, while a refusal and a new dial cost ten packets.
+	maxAdmissionWait = 25 * time.Second
 )
 
 var errCrowded = errors.New("too many peers are connecting")

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/msg"
 )
 
 func TestTurnstileLetsACrowdInByTurnsAndRefusesTheRest(t *testing.T) {
@@ -46,5 +48,33 @@ func TestOnlyGatewaysWaitForABusyNode(t *testing.T) {
 		if got := gateways.rest(late); got != want || peers.rest(late) != 0 {
 			t.Errorf("a turn that was %v late has gateways wait %v and peers %v, want %v and 0", late, got, peers.rest(late), want)
 		}
+	}
+}
+
+func TestAGatewayKeepsItsPlaceInALongLine(t *testing.T) {
+	c := newCluster(t)
+	c.tune = func(t *tuning) { t.acceptTimeout = time.Second }
+	store := c.start("a-store-1")
+	turns := store.guestTurns.turns
+	for range cap(turns) {
+		turns <- struct{}{}
+	}
+	gateway := c.start("a-gateway-1")
+	gateway.Send(store.addr, &msg.Request{ID: 1})
+	link := &gateway.peers.Load().byID[store.addr.Node].links[msg.LaneMain]
+	<-time.After(2 * store.tuning.acceptTimeout) // The sockets' deadlines are on the real clock.
+
+	link.mu.Lock()
+	link.waitingSince = link.waitingSince.Add(-maxHold)
+	link.mu.Unlock()
+	gateway.Send(store.addr, &msg.Request{ID: 2})
+	if store.Knocks() != 0 {
+		t.Error("a handshake was counted before its turn")
+	}
+	for range cap(turns) {
+		<-turns
+	}
+	if got := store.next().message.(*msg.Request).ID; got != 2 || store.Knocks() != 1 {
+		t.Errorf("request %d came first, after %d handshakes; want request 2, after one", got, store.Knocks())
 	}
 }

@@ -52,7 +52,9 @@ type Net struct {
 	// lastGuest starts at random, so that an answer still being relayed to a
 	// guest of this node's last life does not reach another gateway.
 	lastGuest cell.NodeID
-	knocks    atomic.Uint64
+	// guestTurns starts gateways' handshakes, and knocks counts them.
+	guestTurns turnstile
+	knocks     atomic.Uint64
 
 	// Guests have a budget of their own, so they cannot crowd out replication.
 	guestBudget, peerBudget budget
@@ -68,7 +70,7 @@ func (w *Net) Knocks() uint64 { return w.knocks.Load() }
 // New returns a Net that drops what it is given until Serve is called.
 func New(n *node.Node) *Net {
 	w := &Net{node: n, tuning: tuningFor(n.Self.Role), guests: make(map[cell.NodeID]*conn), lastGuest: cell.NodeID(rand.Uint32())}
-	w.stats, w.born = newStats(n), time.Now()
+	w.stats, w.born, w.guestTurns = newStats(n), time.Now(), newTurnstile(maxGuestRest)
 	w.peers.Store(new(directory))
 	w.guestBudget.free.Store(guestBudgetBytes)
 	w.peerBudget.free.Store(peerBudgetBytes)
