@@ -108,6 +108,9 @@ together. Each waiting request also kept its own dial, long after another connec
 - **Idle connections are kept for four minutes, not 20 s.** A trial's start is often agreed further ahead than that, so its warm
   connections had expired by its first request.
 
+On real machines a calm generator dropped probes, which lengthened the cells' gaps. A gateway's room for probes had been sized by its mean
+share, and that was four when a host had 166 gateways to pick from by chance. Each now has 32 more, within half of its connections.
+
 A starved generator still offers less than the storm's rate, and says so by its `late` count. Nor can a process put its probes ahead in
 the machine's own packet queue, so `--probers` gives them machines of their own. That has not been measured on real machines.
 

@@ -2,6 +2,7 @@ package load_test
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -189,5 +190,27 @@ func TestProbersSendEveryProbeAndTheOthersAllTheTraffic(t *testing.T) {
 	}
 	if requests < 500 || requests > 700 {
 		t.Errorf("%d requests fell due in a second at 600", requests)
+	}
+}
+
+func TestProbesSpreadOverManyGatewaysAreNotDropped(t *testing.T) {
+	wallet, release := loadtest.NewWallet(10, 1), make(chan struct{})
+	var held atomic.Int64
+	target := loadtest.Serve(t, http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			held.Add(1)
+			<-release
+		}
+		wallet.ServeHTTP(out, r)
+	}))
+	// A round gives each gateway two probes on average, and some of them six.
+	target.Gateways = slices.Repeat(target.Gateways[:1], cell.Count/2)
+	run, finish := begin(t, load.Options{Target: target, Duration: 2 * time.Second, ProbeEvery: 2 * time.Second})
+	for held.Load()+run.Stats().Dropped+run.Stats().Failed < cell.Count {
+		time.Sleep(time.Millisecond)
+	}
+	close(release)
+	if finish(); run.Stats().Answered != cell.Count {
+		t.Error(run.Stats())
 	}
 }

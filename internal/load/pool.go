@@ -89,11 +89,12 @@ func (l *loop) sizePools() {
 	for _, g := range l.gateways {
 		g.site = l.out.Site([]byte(g.siteName))
 		g.traffic, g.probes = pool{gateway: g, lane: &l.trafficLane}, pool{gateway: g, lane: &l.probeLane}
-		if l.opts.ProbeEvery > 0 {
-			// There is room for all to be held for a while, within half of the limit.
-			const heldFor = 1500 * time.Millisecond
+		if probed > 0 {
+			// There is room for all to be held for a while, within half of the limit. Gateways
+			// are picked by chance, so one with a small share may get several times that.
+			const heldFor, byChance = 1500 * time.Millisecond, 32
 			perRound := float64(probed) / float64(len(l.bySite[g.siteName]))
-			g.probes.room = max(1, min(int(perRound*float64(heldFor/l.opts.ProbeEvery+2))+1, limit/2))
+			g.probes.room = max(1, min(int(perRound*float64(heldFor/l.opts.ProbeEvery+2))+byChance, limit/2))
 			g.probes.warm = min(warm(perRound/l.opts.ProbeEvery.Seconds()), g.probes.room)
 		}
 		if g.traffic.room = max(1, limit-g.probes.room); l.opts.Workload != Hot {
