@@ -153,7 +153,10 @@ func (e *endpoint) connect(to *endpoint, lane msg.Lane) {
 }
 
 func (e *endpoint) conn(peer cell.NodeID, lane msg.Lane) *conn {
-	return e.peers.Load().byID[peer].links[lane].current.Load()
+	l := &e.peers.Load().byID[peer].links[lane]
+	l.mu.Lock() // A connection takes what waited for it before it becomes current.
+	defer l.mu.Unlock()
+	return l.current.Load()
 }
 
 func eventually(t testing.TB, what string, done func() bool) {
