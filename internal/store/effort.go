@@ -14,6 +14,9 @@ const (
 	// An Effort's rates cover rateSpells spells, and its distress the last distressSpells.
 	spellTime                  = 100 * time.Millisecond
 	rateSpells, distressSpells = 10, 4
+	// workUnit is how many refusals count as one answer. They cost more than that,
+	// but a slow store attracts them, and must not pass for a busy one.
+	workUnit = 4
 	// replyBytesPerUnit makes a page of history count for more than a balance.
 	replyBytesPerUnit = 256
 )
@@ -21,7 +24,7 @@ const (
 // effort measures how hard the store finds its work, and how much it gets done,
 // so that the controller can tell a slow store from a busy one.
 type effort struct {
-	// These gather the present spell. work is in halves of msg.Effort's unit.
+	// These gather the present spell. work is counted in refusals.
 	work, wait atomic.Int64
 	refused    atomic.Bool
 
@@ -42,7 +45,7 @@ type spell struct {
 func (e *effort) took(m msg.Message, wait time.Duration) {
 	e.waited(wait)
 	if m, ok := m.(*msg.Append); ok && len(m.Entries) > 0 {
-		e.work.Add(2 * int64(len(m.Entries)))
+		e.work.Add(workUnit * int64(len(m.Entries)))
 	}
 }
 
@@ -50,13 +53,13 @@ func (e *effort) took(m msg.Message, wait time.Duration) {
 func (e *effort) sent(m msg.Message) {
 	switch m := m.(type) {
 	case *msg.Append:
-		e.work.Add(2 * int64(len(m.Entries)))
+		e.work.Add(workUnit * int64(len(m.Entries)))
 	case *msg.Reply:
 		if m.Status == msg.Overloaded {
 			e.refused.Store(true)
 			e.work.Add(1)
 		} else {
-			e.work.Add(2 + int64(2*len(m.Body)/replyBytesPerUnit))
+			e.work.Add(workUnit + int64(workUnit*len(m.Body)/replyBytesPerUnit))
 		}
 	}
 }
@@ -91,7 +94,7 @@ func (e *effort) sum() msg.Effort {
 	first, last := &e.spells[0], &e.spells[rateSpells]
 	span := last.end - first.end
 	sum := msg.Effort{
-		Work: uint64(float64(last.work-first.work) / 2 / span.Seconds()),
+		Work: uint64(float64(last.work-first.work) / workUnit / span.Seconds()),
 		CPU:  time.Duration(float64(last.cpu-first.cpu) / span.Seconds()),
 	}
 	for _, s := range e.spells[len(e.spells)-distressSpells:] {

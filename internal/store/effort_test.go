@@ -34,7 +34,7 @@ func TestEffort(t *testing.T) {
 		e.sent(&msg.Reply{})
 		e.sent(&msg.Reply{Body: make([]byte, 4*replyBytesPerUnit)})
 	}), msg.Effort{Wait: 5 * time.Millisecond, Work: 100 * (2 + 2 + 1 + 5), CPU: 300 * time.Millisecond})
-	expect("refusing", run(2*time.Second, func() { e.sent(&msg.Reply{Status: msg.Overloaded}) }), msg.Effort{Shedding: true, Work: 50})
+	expect("refusing", run(2*time.Second, func() { e.sent(&msg.Reply{Status: msg.Overloaded}) }), msg.Effort{Shedding: true, Work: 25})
 	expect("idle", run(2*time.Second, func() {}), msg.Effort{})
 
 	now += 700 * time.Millisecond
