@@ -162,7 +162,20 @@ func (d *round) guard(r cell.Record) {
 		d.failOver(r, why)
 		return
 	}
+	if why.cause == CauseSlow && d.switching() >= MaxSwitches {
+		return
+	}
 	d.maybeReplace(r, why)
+}
+
+// switching counts the cells that are between pairs, or about to be.
+func (d *round) switching() (n int) {
+	for _, r := range d.records(d.state) {
+		if !r.State.Active() && !r.Stuck || r.State == cell.Serving && !d.free(&r) {
+			n++
+		}
+	}
+	return n
 }
 
 // maybeReplace gives up a pair that may yet be working, but only for a sound one.
