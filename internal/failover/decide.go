@@ -162,20 +162,7 @@ func (d *round) guard(r cell.Record) {
 		d.failOver(r, why)
 		return
 	}
-	if why.cause == CauseSlow && d.switching() >= MaxSwitches {
-		return
-	}
 	d.maybeReplace(r, why)
-}
-
-// switching counts the cells that are between pairs, or about to be.
-func (d *round) switching() (n int) {
-	for _, r := range d.records(d.state) {
-		if !r.State.Active() && !r.Stuck || r.State == cell.Serving && !d.free(&r) {
-			n++
-		}
-	}
-	return n
 }
 
 // maybeReplace gives up a pair that may yet be working, but only for a sound one.
@@ -184,6 +171,9 @@ func (d *round) maybeReplace(r cell.Record, why reason) {
 	plan, cost := d.bestPlan(sealed)
 	if cost >= costUnsound || why.cause == CauseSlow && burdens(r, d.store(plan.Home.Store), d.store(plan.Standby.Store)) {
 		return
+	}
+	if why.cause == CauseSlow && r.State == cell.Serving {
+		plan.Witness = r.Home
 	}
 	d.propose(r, why, sealed, catchingUp(sealed, plan))
 }
