@@ -172,9 +172,6 @@ func (d *round) maybeReplace(r cell.Record, why reason) {
 	if cost >= costUnsound || why.cause == CauseSlow && burdens(r, d.store(plan.Home.Store), d.store(plan.Standby.Store)) {
 		return
 	}
-	if why.cause == CauseSlow && r.State == cell.Serving {
-		plan.Witness = r.Home
-	}
 	d.propose(r, why, sealed, catchingUp(sealed, plan))
 }
 
