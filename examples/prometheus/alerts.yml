@@ -35,6 +35,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.store }} is down or stalled"}
+      - alert: CellgateStoreSlow
+        expr: max by (site, store) (avg_over_time(cellgate_controller_store_slow[30m]) and on (instance) cellgate_controller_leading == 1) > 0.5
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.store }} keeps losing its cells for being slow"}
       - alert: CellgateMemberDown
         expr: min by (site) (cellgate_controller_member_up and on (instance) cellgate_controller_leading == 1) == 0
         for: 5m
