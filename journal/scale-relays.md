@@ -26,5 +26,13 @@ Straight. A gateway that sends a few requests a second has nothing to batch, so 
 saves, and the hop comes on top. What it saves is 34 KiB a connection, and it puts a process that can fail in front of 400 gateways. The
 10% in CPU is within this machine's noise, so the finding is only that relays gain nothing.
 
-The lab had five stores. With 80, each gateway has 80 connections, and the case for relays is stronger; that was not measured. At
-[ten times the size](../docs/overload.md#at-ten-times-the-size) they are the next step.
+## Again, on small machines
+
+There a store runs out of packets at about 1,150 requests/s, so we looked at relays a second time. The same 15 stores took 600 requests/s each
+through all 2,000 gateways, and then through 25 of them, which is what relays would look like to a store. Its host received 2,310 to 2,640 packets
+a second in the first case and 2,110 to 2,570 in the second, and was as busy. At 24 requests a second on a link there is still nothing to
+batch, and only some acknowledgements are saved.
+
+Batching needs hundreds of requests a second on each link, and so relays that each serve only a few stores. But then a gateway needs a link to every
+relay, and the relay pays the four packets for a lone request that the store paid. The machines would do more as stores. At
+[ten times the size](../docs/overload.md#at-ten-times-the-size) the number of connections, and not packets, makes the case for relays.

@@ -16,8 +16,29 @@ for each append finds it.
 Opening a store of 154 copies with 924 MiB of log took 1.5 and 1.8 s in two runs, with the files in the
 page cache, on a busy machine (`go test ./internal/storage -run xxx -bench Open -cpu 2`).
 
-Space is written ahead, or recycled, only once a segment is half used, so a lab of small stores
-allocates nothing. A random salt in each checksum makes a recycled file's old frames invalid.
+The next segment is written ahead, or recycled, only once the present one is half used, so a lab of small stores
+allocates little. A random salt in each checksum makes a recycled file's old frames invalid.
+
+## What a sync costs on one core
+
+The 100 µs was measured on a large machine. On one-core virtual machines, 15 stores at 600 requests/s each kept their hosts 85% busy, of which
+our process had 21% and the network's tunnel 23%. Each made 180 syncs a second, and those became 1,200 to 1,800 writes to the disk. At that
+rate a store takes minutes to fill its first segment, which had not been written ahead, so every sync also committed the file system's journal.
+
+Three builds ran side by side on five stores each, once at each rate. The figures are means, and the hosts' processors differ.
+
+| Build | Disk writes a second, at 600 requests/s | Host idle, at 600 | At 1,000 |
+|---|---|---|---|
+| As it was (four of the hosts, in an earlier run) | 1,150 | 16% | |
+| A new segment grows by 128 KiB at a time | 530 | 19% | 5% |
+| **And the writer rests four times as long as its last sync took, up to 10 ms** | 350 | 27% | 20% |
+| And the store goes round every 5 ms, not every 1 | 350 | 33% | 17% |
+
+The runs at 600 shared each host with a sampler's shell, which took about 14%. That first made the syncs look like two fifths of the host, and not a fifth.
+
+The rest adds up to 10 ms to a write, so only a store with one or two cores takes it, and none does within 250 ms of saving a record: a failover
+waits for five syncs in a row. The longer round would have added as much again, for no sure gain. Syncing the home's own copy lazily, within
+the standby's round trip, was not built, since the standby's appends alone would ask for over 100 syncs a second.
 
 ## Torn or damaged
 

@@ -37,3 +37,18 @@ certificate dialled one loaded store at the same instant, and redialled as gatew
 The guess was that the cryptography is the cost. But in a profile of the last row, accepting and reading first messages that were then
 refused took as long. And since Go runs goroutines in order, 2,000 new ones stood before the store's loop; that is what the yield mends.
 Remembering verified certificates would save about a fifth of a handshake, by its profile, and was not built.
+
+**A place in the line.** A gateway that had waited 2 s was refused, and dialled again. Where a packet costs 100 µs, each such round costs ten of
+them and brings nobody in. It now waits for up to 25 s. We expected much from that, and got little. On 57 one-core machines, with 2,000 gateways
+restarting under 7,000 requests/s, one run each:
+
+| | Refused after 2 s | Keeps its place |
+|---|---|---|
+| Failed at a store (`overloaded`, `cell_unavailable`, `outcome_unknown`) | 713 | 176 |
+| Failed because the gateway was down | 17,431 | 15,480 |
+| Segments a second at the median store | 10,695 | 9,605 |
+| Cells moved | 0 | 0 |
+
+The restart itself took 20 s on hosts with 80 gateways each, so no store met the whole crowd at once. The first version also broke the sign
+that keeps cells from a crowded store, as that counted arrivals, and they now all came in the first second. Failback began after 3 s and not 8, and
+331 requests were shed. It now counts turns.
