@@ -209,10 +209,17 @@ Any member can tell that from the events, and a move that meets a fault is isola
 pass, and `--safe-to-restart` asks the stricter question. The hold and the loop are gone. Making failback faster would have shortened
 the false alarm and not removed it, and would show in the 99th percentile.
 
-`lab up` may now return with a few cells in mid-move, though only in a long failback, and each has answered a read. Releasing the
-hold before returning would have given the same result with one more moving part. That is common after a fault: in 36 of 40 such calls, a
-`status` soon afterwards showed a cell that was not `serving`. But each time a write to every cell succeeded at the first try, so
-every cell does serve its callers. Waiting for the records too would cost 26 s for each site that is moving back.
+For a while `lab up` then returned in the middle of any failback of over 20 cells, once each cell had answered a read. A write to every cell
+succeeded at the first try, but in 36 of 40 such calls a `status` soon afterwards showed a cell that was not `serving`, which is not what
+`up` promises. The other ways were reasoned about:
+
+| `up` returns | Why not |
+|---|---|
+| At the first moment when all records say `serving` | The next move begins within a second, so a script's own `status` would still see one. |
+| When every cell is where it belongs | A hold, or a probation that has doubled a few times, would keep it waiting for minutes. |
+| **When all serve, and either all are where they belong or nothing has happened for 4 s** | Chosen. That outlasts a first probation, and a calm lab waits for nothing. |
+
+The price is the failback itself, 26 s for each site. A longer probation can still end just after `up` has returned.
 
 ## A drill can fail
 

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/admin"
+	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/check"
 	"github.com/ferrowise/cellgate/internal/lab"
 	"github.com/ferrowise/cellgate/internal/lab/labtest"
@@ -185,14 +186,14 @@ func TestCommands(t *testing.T) {
 	s.run("lab resume gateway-a1 --dir DIR")
 	s.deposit(balance + 3)
 
-	t.Log("up completes a lab that is partly down, and does not wait for the cells to move back")
+	t.Log("up completes a lab that is partly down, and returns with no cell in mid-move")
 	s.run("lab stop gateway-b1 --dir DIR")
 	s.expectDown("gateway-b1")
 	s.awaitStatus("a cell to start moving back", func(status *admin.Status) bool { return !status.Serving() })
 	s.run("lab up --dir DIR")
 	s.expectDown()
-	if !slices.ContainsFunc(s.status().Cells, func(c admin.Cell) bool { return !c.Settled }) {
-		t.Error("up waited until every cell was back")
+	if status := s.status(); !status.Serving() {
+		t.Errorf("only %d cells serve after up", status.Count(cell.Serving))
 	}
 	s.run("cell move 7 --home b --no-wait --dir DIR")
 	if holds := s.status().Holds; len(holds) > 0 {

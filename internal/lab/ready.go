@@ -5,18 +5,19 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/failover"
 )
 
 const (
 	// statusInterval is how often a wait for the cells asks the controller.
-	statusInterval = 100 * time.Millisecond
-	// shortQueue is about five seconds' worth of cells on their way back.
-	shortQueue = 20
+	statusInterval = 200 * time.Millisecond
+	// restFor is longer than the pauses in a failback, and than the probation of a
+	// store that has failed once, which comes before it.
+	restFor = 4 * time.Second
 )
 
 // Admin returns a client for the controller's admin API. Close it after use.
@@ -38,17 +39,15 @@ func (l *Lab) Status(ctx context.Context) (*admin.Status, error) {
 	return client.Status(ctx)
 }
 
-// WaitServing returns when the controller's leader says that every cell serves,
-// but for those in the middle of a long run of planned moves.
-func (l *Lab) WaitServing(ctx context.Context) error { return l.waitServing(ctx, nil) }
-
-// waitServing gives up at once if one of the needed processes exits.
-func (l *Lab) waitServing(ctx context.Context, needed group) error {
+// awaitStatus returns when the controller's status passes a test. It gives up at
+// once if a member or a store exits.
+func (l *Lab) awaitStatus(ctx context.Context, test func(*admin.Status) error) error {
 	client, err := l.Admin()
 	if err != nil {
 		return err
 	}
 	defer client.Close()
+	needed := l.group(slices.DeleteFunc(l.nodes(), func(n Node) bool { return n.Role == cell.RoleGateway }))
 	return retry(ctx, statusInterval, func() error {
 		if i := slices.IndexFunc(needed, func(p process) bool { return !p.running() }); i >= 0 {
 			return fatalError{needed[i].failure()}
@@ -57,30 +56,47 @@ func (l *Lab) waitServing(ctx context.Context, needed group) error {
 		if err != nil {
 			return err
 		}
-		return explainWait(status)
+		return test(status)
 	})
 }
 
-// explainWait says why a cluster does not serve yet, or returns nil if it does.
-// Moves back after a fault overlap, so there is no moment in which every record
-// says serving until the last has ended. Only a short queue of them is waited for.
-func explainWait(status *admin.Status) error {
+// rest tells when every cell serves and none is about to move. Cells that are held,
+// or that wait out a long probation, may be away from where they belong.
+type rest struct {
+	// lastEvent has been the latest event at each look from since on.
+	lastEvent uint64
+	since     time.Time
+}
+
+// check says why the cells are not at rest, or returns nil if they are.
+func (r *rest) check(now time.Time, status *admin.Status) error {
 	if err := status.Check(); err != nil {
+		r.since = time.Time{}
 		return err
 	}
-	queued := 0
-	for _, c := range status.Cells {
-		if c.Wait == failover.WaitTurn {
-			queued++
-		}
+	if r.since.IsZero() || status.LastEvent != r.lastEvent {
+		r.lastEvent, r.since = status.LastEvent, now
 	}
 	for _, c := range status.Cells {
-		if c.State != cell.Serving && (!c.Moving || queued <= shortQueue) {
-			return fmt.Errorf("%d of %d cells serve; cell %d is %s: %s",
-				status.Count(cell.Serving), cell.Count, c.Cell, c.State, c.Reason)
+		if c.State != cell.Serving || !c.Settled && now.Sub(r.since) < restFor {
+			return fmt.Errorf("cell %d is %s, and not yet where it belongs: %s", c.Cell, c.State, c.Reason)
 		}
 	}
 	return nil
+}
+
+// waitAtRest returns when the cells are at rest.
+func (l *Lab) waitAtRest(ctx context.Context, options Options) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, restPatience, errTimedOut)
+	defer cancel()
+	var cells rest
+	explain := sync.OnceFunc(func() { options.report("waiting for cells that are moving back; requests are served meanwhile") })
+	return l.awaitStatus(ctx, func(status *admin.Status) error {
+		if slices.ContainsFunc(status.Cells, func(c admin.Cell) bool { return c.Moving }) {
+			explain()
+		}
+		return cells.check(time.Now(), status)
+	})
 }
 
 // waitReady returns when the whole lab takes requests. The controller's word is
@@ -92,8 +108,7 @@ func (l *Lab) waitReady(ctx context.Context) error {
 		return err
 	}
 	gateways := info.Gateways()
-	lasting := l.group(info.Nodes[:len(info.Nodes)-len(gateways)])
-	if err := l.waitServing(ctx, lasting); err != nil {
+	if err := l.awaitStatus(ctx, (*admin.Status).Check); err != nil {
 		return err
 	}
 	err = each(ctx, gateways, func(ctx context.Context, n Node) error {
@@ -102,15 +117,11 @@ func (l *Lab) waitReady(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = each(ctx, accountInEachCell(), func(ctx context.Context, account string) error {
+	return each(ctx, accountInEachCell(), func(ctx context.Context, account string) error {
 		return l.process(gateways[0].Name).poll(ctx, func() error {
 			return call(ctx, http.MethodGet, gateways[0].URL+"/v1/accounts/"+account, info.Token, http.StatusNotFound)
 		})
 	})
-	if err != nil {
-		return err
-	}
-	return l.waitServing(ctx, lasting)
 }
 
 // accountInEachCell returns an account id for each cell. The accounts need not

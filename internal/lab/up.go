@@ -15,32 +15,39 @@ import (
 	"github.com/ferrowise/cellgate/internal/config"
 )
 
-// upPatience is how long a lab may take to serve.
-const upPatience = 3 * time.Minute
+const (
+	// upPatience is how long a lab may take to answer requests.
+	upPatience = 3 * time.Minute
+	// restPatience is then long enough for every cell to move back in several steps.
+	restPatience = 5 * time.Minute
+)
 
 var errTimedOut = errors.New("timed out")
 
 // Up makes the lab in dir whole, creating it if need be: it starts whatever is
 // down, resumes whatever is paused and heals the network. It returns when every
-// cell serves and every gateway is ready, and the lab then runs until Down. If
-// it fails or ctx ends, it kills the processes that it started.
+// gateway is ready, every cell serves and no failback is under way, and the lab
+// then runs until Down. If it fails or ctx ends, it kills the processes that it started.
 func Up(ctx context.Context, dir string, options Options) (*Lab, error) {
 	l, err := reserve(dir, options)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, upPatience, errTimedOut)
+	starting, cancel := context.WithTimeoutCause(ctx, upPatience, errTimedOut)
 	defer cancel()
 	var started group
 	err = l.locked(func() error {
 		before := l.alive()
-		err := l.start(ctx, options)
+		err := l.start(starting, options)
 		started = slices.DeleteFunc(l.alive(), func(p process) bool { return slices.Contains(before, p) })
 		return err
 	})
 	if err == nil {
 		options.report("waiting for every cell to serve")
-		err = l.waitReady(ctx)
+		err = l.waitReady(starting)
+	}
+	if err == nil {
+		err = l.waitAtRest(ctx, options)
 	}
 	if err != nil {
 		return nil, errors.Join(err, started.kill())

@@ -111,7 +111,8 @@ func TestKeepData(t *testing.T) {
 	}
 	ada := got(l.Status(ctx)).Cells[cell.Of("ada")]
 	for _, store := range []string{ada.HomeStore, ada.StandbyStore, ada.SpareStore} {
-		done(t, errors.Join(l.Stop(store), l.Start(store), l.WaitServing(ctx)))
+		done(t, l.Stop(store))
+		got(lab.Up(ctx, l.Dir(), lab.Options{Binary: labtest.Binary(t), Tethered: true}))
 	}
 	got(wallet.Withdraw(ctx, "ada", 7, client.WithKey("logged")))
 	got(adminOf(t, l).Change(ctx, admin.Change{Request: failover.Request{Op: failover.OpHold, By: keptOperator, Reason: "kept", For: time.Minute}}))
