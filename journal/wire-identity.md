@@ -14,8 +14,19 @@ gateway's key cannot be withdrawn alone.
 
 **Tokens.** Nodes hold only hashes, so `cluster.yaml` can be copied and reviewed freely.
 
-**Renewal keeps connections.** Closing them would fail requests in flight on every link at once. So a leaked key keeps an open
-connection until one end restarts, and the documentation says so.
+**Renewal keeps connections.** Closing them would fail requests in flight on every link at once.
+
+**A stolen key.** At first the only remedy was a new authority, three rounds of copying and a restart of every node, since a thief's
+open connection outlived all the rest.
+
+| Option | Why not |
+|---|---|
+| Close every connection that rests on a retired authority | Honest ones do too, so 2,000 gateways would shake hands with every store at once. |
+| A list of serial numbers | A renewal leaves the earlier certificates valid, and `init` keeps no record of them. The thief may hold any. |
+| Refuse a holder's certificates from before a time | It rests on the clock of whichever machine ran `init`, to the second. |
+| **A generation in the certificate, and the least good one in `cluster.yaml`** | Chosen. Existing certificates are generation 0, and a new one works with peers that have not yet heard. |
+
+Each connection is checked at every tick, and not once at a reload, because a handshake may straddle the reload.
 
 **Wrong files.** The YAML library's strict mode stops at a type with its own decoder, names Go types in its errors, and reads `010`
 as 8. A short walk over the parsed tree replaced it. Of 59 resaved and mistyped variants of the two files none was misread, but a

@@ -31,6 +31,10 @@ keeps the cluster's id, CA and tokens, and each node's name, id and ports.
 A machine needs cluster.yaml, ca.crt and its own nodes' files from certs/.
 Running nodes pick up new copies by themselves. No node needs secrets/.`
 
+const revokeAdvice = `Copy each new certificate to its machines first, and then %s to every machine.
+A node refuses the revoked certificates only once it has that file.
+`
+
 func initCommand() *cobra.Command {
 	var (
 		out            string
@@ -44,6 +48,7 @@ func initCommand() *cobra.Command {
 		Long:  initHelp,
 		Example: `  cellgate init sites.yaml --out prod
   cellgate init sites.yaml --out prod --renew-certs
+  cellgate init sites.yaml --out prod --revoke a-store-1
   cellgate init sites.yaml --out prod --rotate-token wallet
   cellgate init sites.yaml --out prod --retire-token wallet`,
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -62,6 +67,9 @@ func initCommand() *cobra.Command {
 			if asJSON {
 				return printInitJSON(cmd.OutOrStdout(), cfg)
 			}
+			if len(changes.Revoke) > 0 {
+				defer fmt.Fprintf(cmd.OutOrStdout(), "\n"+revokeAdvice, config.FileName)
+			}
 			return printInit(cmd.OutOrStdout(), cfg, out)
 		},
 	}
@@ -70,6 +78,7 @@ func initCommand() *cobra.Command {
 	flags.BoolVar(&changes.RenewCerts, "renew-certs", false, "give every node a new certificate, from the newest CA")
 	flags.BoolVar(&changes.NewCA, "new-ca", false, "make a new CA, trusted beside the old; then renew the certificates")
 	flags.BoolVar(&changes.RetireCA, "retire-ca", false, "trust only the newest CA, once the certificates are renewed")
+	flags.StringSliceVar(&changes.Revoke, "revoke", nil, "refuse every certificate that this `node` has had, and give it a new one; a site's gateways share theirs")
 	flags.StringSliceVar(&rotate, "rotate-token", nil, "make a new token of this `kind` (wallet or admin); the old stays valid")
 	flags.StringSliceVar(&retire, "retire-token", nil, "leave only the newest token of this `kind` valid")
 	flags.BoolVar(&asJSON, "json", false, "print each process and its certificate as JSON")

@@ -105,6 +105,7 @@ func (c *Cluster) check() error {
 	for i, n := range c.Nodes {
 		c.checkNode(&v, at("nodes", i), n)
 	}
+	c.checkRevoked(&v)
 	for i, site := range c.Sites {
 		for _, role := range []cell.Role{cell.RoleController, cell.RoleStore} {
 			found := slices.ContainsFunc(c.Nodes, func(n Node) bool { return n.SiteName == site && n.Role == role })

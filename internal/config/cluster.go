@@ -41,6 +41,8 @@ type Cluster struct {
 	Nodes []Node `yaml:"nodes"`
 	// Retired lists removed stores, so that Init never reuses a name or an id.
 	Retired []Retired `yaml:"retired,omitempty"`
+	// Revoked lists the certificates that nodes and commands refuse.
+	Revoked []Revoked `yaml:"revoked,omitempty"`
 	// Ports is what Init counted from. While it is unchanged, nodes keep theirs.
 	Ports Ports `yaml:"ports,flow,omitempty"`
 
@@ -88,6 +90,7 @@ func (c *Cluster) Clone() *Cluster {
 	d := *c
 	d.WalletTokens, d.AdminTokens = slices.Clone(c.WalletTokens), slices.Clone(c.AdminTokens)
 	d.Sites, d.Nodes, d.Retired = slices.Clone(c.Sites), slices.Clone(c.Nodes), slices.Clone(c.Retired)
+	d.Revoked = slices.Clone(c.Revoked)
 	return &d
 }
 

@@ -24,6 +24,8 @@ type Changes struct {
 	RenewCerts bool
 	// RetireCA leaves only the newest authority trusted.
 	RetireCA bool
+	// Revoke names nodes whose certificates so far are refused. Each gets a new one.
+	Revoke []string
 }
 
 // Init writes a cluster's configuration, certificates and tokens to dir. If dir
@@ -45,6 +47,11 @@ func Init(spec *Spec, dir string, changes Changes) (*Cluster, error) {
 	c, err := layOut(spec, old)
 	if err != nil {
 		return nil, spec.source.locate(err)
+	}
+	for _, name := range changes.Revoke {
+		if err := c.revoke(name); err != nil {
+			return nil, err
+		}
 	}
 	// cluster.yaml comes last, so it never names a file that is not there.
 	if err := c.writeKeys(spec, changes, len(old.Nodes) == 0); err != nil {

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"io/fs"
@@ -171,6 +172,42 @@ func TestCAChangesInSafeSteps(t *testing.T) {
 	expectError(t, err, "unknown authority")
 	_, err = Init(spec, dir, Changes{NewCA: true, RenewCerts: true})
 	expectError(t, err, "separate runs")
+}
+
+func TestRevokingCoversEveryEarlierCertificate(t *testing.T) {
+	for revoked, name := range map[string]string{"a-store-1": "a-store-1", "b-controller": "b-controller", "a.gateways": "a-gateway-1", "a-gateway-1.2": "a-gateway-1"} {
+		dir, spec := t.TempDir(), must(specOf(sample))
+		step := func(changes Changes) (own, peer *pki.Credentials) {
+			c := must(Init(spec, dir, changes))
+			return must(c.Credentials(named(t, c, name))), must(c.Credentials(named(t, c, "e-controller")))
+		}
+		first, uninformed := step(Changes{})
+		renewed, _ := step(Changes{RenewCerts: true})
+		second, _ := step(Changes{Revoke: []string{revoked}})
+		third, _ := step(Changes{Revoke: []string{revoked}})
+		latest, peer := step(Changes{RenewCerts: true})
+		for _, stolen := range []*pki.Credentials{first, renewed, second} {
+			_, err := peer.Verify(chain(stolen))
+			expectError(t, err, "revoked")
+			err = must(must(Load(filepath.Join(dir, FileName))).ClientTLS()).VerifyConnection(tls.ConnectionState{PeerCertificates: chain(stolen)})
+			expectError(t, err, "revoked")
+		}
+		for _, good := range []*pki.Credentials{third, latest, uninformed} {
+			must(peer.Verify(chain(good)))
+			must(uninformed.Verify(chain(good)))
+		}
+	}
+}
+
+func TestRevokingNobodyIsRefused(t *testing.T) {
+	dir, spec := t.TempDir(), must(specOf(sample))
+	c := must(Init(spec, dir, Changes{}))
+	for _, name := range []string{"a-store-9", "f.gateways", "a", ""} {
+		_, err := Init(spec, dir, Changes{Revoke: []string{name}})
+		expectError(t, err, "cannot revoke")
+	}
+	c.Revoked = []Revoked{{cell.RoleController, "a-store-1", 1}}
+	expectError(t, c.Save(filepath.Join(dir, FileName)), "no certificate belongs to")
 }
 
 func TestSaveElsewhereAndMove(t *testing.T) {

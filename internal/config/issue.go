@@ -14,17 +14,18 @@ import (
 
 // wanted is what one certificate must say.
 type wanted struct {
-	identity pki.Identity
-	hosts    []string
+	identity   pki.Identity
+	generation pki.Generation
+	hosts      []string
 }
 
 // wantedCertificates returns the cluster's certificates, by file.
 func (c *Cluster) wantedCertificates(publicNames []string) map[string]*wanted {
-	files := make(map[string]*wanted)
+	files, revoked := make(map[string]*wanted), c.revocations()
 	for _, n := range c.Nodes {
 		w := files[c.CertFile(n)]
 		if w == nil {
-			w = &wanted{identity: c.Identity(n)}
+			w = &wanted{identity: c.Identity(n), generation: revoked[c.Identity(n)]}
 			files[c.CertFile(n)] = w
 		}
 		if n.Role != cell.RoleStore { // Stores serve no HTTPS, and must not pass for one who does.
@@ -44,7 +45,7 @@ func (c *Cluster) wantedCertificates(publicNames []string) map[string]*wanted {
 // isIn reports whether the file has a fitting certificate from these authorities.
 func (w *wanted) isIn(path string, trusted pki.Bundle) bool {
 	pair, err := pki.ReadPair(path)
-	if err != nil || pki.IdentityOf(pair.Cert) != w.identity || trusted.Issuer(pair.Cert) == nil {
+	if err != nil || pki.IdentityOf(pair.Cert) != w.identity || pki.GenerationOf(pair.Cert) != w.generation || trusted.Issuer(pair.Cert) == nil {
 		return false
 	}
 	return !slices.ContainsFunc(w.hosts, func(host string) bool { return pair.Cert.VerifyHostname(host) != nil })
@@ -80,7 +81,7 @@ func (c *Cluster) updateCertificates(publicNames []string, ch Changes, first boo
 			if !ch.RenewCerts && w.isIn(path, trusted) {
 				return nil
 			}
-			pair, err := authority.Issue(w.identity, w.hosts)
+			pair, err := authority.Issue(w.identity, w.generation, w.hosts)
 			if err != nil {
 				return err
 			}

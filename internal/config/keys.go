@@ -18,6 +18,9 @@ const (
 	secretsDir = "secrets"
 )
 
+// gatewaysSuffix names a site's gateways together. No node's name has a dot before a letter.
+const gatewaysSuffix = ".gateways"
+
 // CAFile holds the certificates of the authorities that the cluster trusts.
 func (c *Cluster) CAFile() string { return filepath.Join(c.KeyDir, "ca.crt") }
 
@@ -25,7 +28,7 @@ func (c *Cluster) CAFile() string { return filepath.Join(c.KeyDir, "ca.crt") }
 func (c *Cluster) CertFile(n Node) string {
 	name := n.Name
 	if n.Role == cell.RoleGateway {
-		name = n.SiteName + ".gateways" // No node's name has a dot before a letter.
+		name = n.SiteName + gatewaysSuffix
 	}
 	return filepath.Join(c.KeyDir, certsDir, name+".pem")
 }
@@ -42,7 +45,7 @@ func (c *Cluster) Identity(n Node) pki.Identity {
 
 // Credentials reads and checks a node's certificate and the authorities.
 func (c *Cluster) Credentials(n Node) (*pki.Credentials, error) {
-	return pki.Load(c.CAFile(), c.CertFile(n), c.Identity(n))
+	return pki.Load(c.CAFile(), c.CertFile(n), c.Identity(n), c.revocations())
 }
 
 // ClientTLS returns settings that trust the cluster's gateways and members, and
@@ -55,7 +58,12 @@ func (c *Cluster) ClientTLS() (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tls.Config{RootCAs: bundle.Pool(), MinVersion: tls.VersionTLS12}, nil
+	revoked := c.revocations()
+	return &tls.Config{
+		RootCAs:          bundle.Pool(),
+		MinVersion:       tls.VersionTLS12,
+		VerifyConnection: func(state tls.ConnectionState) error { return revoked.Check(state.PeerCertificates[0]) },
+	}, nil
 }
 
 // HTTPClient returns a client for the cluster's gateways and members. It uses

@@ -144,6 +144,10 @@ var operationDrills = []Drill{
 		},
 	},
 	{
+		Name: "revoke-keys", Set: CI, Summary: "three certificates are revoked with no failed request, and a running gateway with a stolen one is shut out",
+		flawless: true, script: (*run).revokeKeys,
+	},
+	{
 		Name: "hold", Set: CI, Summary: "a hold stops failback but not failover, and a release ends it",
 		script: func(r *run) {
 			r.begin(failover.Request{Op: failover.OpHold, Reason: "a drill", For: time.Hour})

@@ -21,6 +21,15 @@ func (l *Lab) UpdateKeys(changes config.Changes) error {
 	return l.locked(func() error { return l.configure(changes) })
 }
 
+// IssueKeys is the first half of UpdateKeys: nodes get their new certificates, but
+// keep their configurations until the next UpdateKeys.
+func (l *Lab) IssueKeys(changes config.Changes) error {
+	return l.locked(func() error {
+		_, err := l.writeKeys(changes)
+		return err
+	})
+}
+
 func (l *Lab) tokens() (wallet, admin string, err error) {
 	cluster, err := l.Config()
 	if err != nil {
@@ -34,14 +43,10 @@ func (l *Lab) tokens() (wallet, admin string, err error) {
 // configure writes the keys, cluster.yaml and every view. The caller holds the
 // lab's lock.
 func (l *Lab) configure(changes config.Changes) error {
-	cluster, err := config.Init(l.spec(), l.dir, changes)
+	cluster, err := l.writeKeys(changes)
 	if err != nil {
 		return err
 	}
-	for i := range cluster.Nodes {
-		l.setAddresses(&cluster.Nodes[i])
-	}
-	err = cluster.Save(l.ConfigPath())
 	for _, site := range SiteNames {
 		err = errors.Join(err, l.saveView(cluster, view{site, false}))
 		if l.PushShare > 0 {
@@ -49,6 +54,18 @@ func (l *Lab) configure(changes config.Changes) error {
 		}
 	}
 	return err
+}
+
+// writeKeys writes the keys and cluster.yaml. The caller holds the lab's lock.
+func (l *Lab) writeKeys(changes config.Changes) (*config.Cluster, error) {
+	cluster, err := config.Init(l.spec(), l.dir, changes)
+	if err != nil {
+		return nil, err
+	}
+	for i := range cluster.Nodes {
+		l.setAddresses(&cluster.Nodes[i])
+	}
+	return cluster, cluster.Save(l.ConfigPath())
 }
 
 // spec describes the lab as an operator would describe a real cluster.

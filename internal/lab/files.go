@@ -84,7 +84,8 @@ func (l *Lab) locked(f func() error) error {
 	return f()
 }
 
-func (l *Lab) binary() string { return l.path("bin", "cellgate") }
+// Binary is the copy of the program that the nodes run.
+func (l *Lab) Binary() string { return l.path("bin", "cellgate") }
 
 // install copies the program that the nodes run into the lab. The original may
 // be rebuilt or, by `go run`, deleted.
@@ -99,14 +100,14 @@ func (l *Lab) install(program string) (err error) {
 		return fmt.Errorf("copy the program: %w", err)
 	}
 	defer func() { _ = source.Close() }()
-	if err := os.MkdirAll(filepath.Dir(l.binary()), folderMode); err != nil {
+	if err := os.MkdirAll(filepath.Dir(l.Binary()), folderMode); err != nil {
 		return err
 	}
 	// A child forked meanwhile would hold the copy open for writing, and nothing
 	// could run it until that child let go.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	return replaceFile(l.binary(), folderMode, func(w io.Writer) error {
+	return replaceFile(l.Binary(), folderMode, func(w io.Writer) error {
 		_, err := io.Copy(w, source)
 		return err
 	})

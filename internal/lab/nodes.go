@@ -99,7 +99,7 @@ func (l *Lab) launch(ctx context.Context, nodes []Node) ([]Node, error) {
 
 // command prepares a run of the lab's own copy of the program.
 func (l *Lab) command(threads int, args ...string) *exec.Cmd {
-	cmd := exec.Command(l.binary(), args...)
+	cmd := exec.Command(l.Binary(), args...)
 	cmd.Dir = l.dir
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threads))
 	return cmd

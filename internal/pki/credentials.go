@@ -14,6 +14,8 @@ type Credentials struct {
 	Certificate *tls.Certificate
 	// Trusted lists the authorities of its peers.
 	Trusted Bundle
+	// Revoked takes back some of what they have issued.
+	Revoked Revocations
 	// AuthorityExpiry is when the authority behind Certificate runs out.
 	AuthorityExpiry time.Time
 
@@ -21,7 +23,7 @@ type Credentials struct {
 }
 
 // Load reads a node's credentials, and checks that its peers will take them.
-func Load(bundlePath, pairPath string, want Identity) (*Credentials, error) {
+func Load(bundlePath, pairPath string, want Identity, revoked Revocations) (*Credentials, error) {
 	bundle, err := ReadBundle(bundlePath)
 	if err != nil {
 		return nil, err
@@ -33,7 +35,11 @@ func Load(bundlePath, pairPath string, want Identity) (*Credentials, error) {
 	c := &Credentials{
 		Certificate: &tls.Certificate{Certificate: [][]byte{pair.Cert.Raw}, PrivateKey: pair.Key, Leaf: pair.Cert},
 		Trusted:     bundle,
+		Revoked:     revoked,
 		pool:        bundle.Pool(),
+	}
+	if err := revoked.Check(pair.Cert); err != nil {
+		return nil, fmt.Errorf("%s: %w: copy the new file from the folder that init wrote", pairPath, err)
 	}
 	got, err := c.Verify([]*x509.Certificate{pair.Cert})
 	if err != nil {
@@ -55,5 +61,5 @@ func (c *Credentials) Verify(presented []*x509.Certificate) (Identity, error) {
 	if _, err := presented[0].Verify(options); err != nil {
 		return Identity{}, err
 	}
-	return IdentityOf(presented[0]), nil
+	return IdentityOf(presented[0]), c.Revoked.Check(presented[0])
 }

@@ -71,11 +71,14 @@ func NewAuthority(cluster string) (Pair, error) {
 }
 
 // Issue makes a node's pair. Hosts are the names that HTTPS clients may use.
-func (p Pair) Issue(id Identity, hosts []string) (Pair, error) {
+func (p Pair) Issue(id Identity, generation Generation, hosts []string) (Pair, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{Organization: []string{id.Cluster}, OrganizationalUnit: []string{string(id.Role)}, CommonName: id.Name},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	if generation > 0 {
+		template.Subject.SerialNumber = fmt.Sprint(generation)
 	}
 	for _, host := range hosts {
 		if ip, err := netip.ParseAddr(host); err == nil {

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"sync"
 	"time"
@@ -37,6 +38,8 @@ type conn struct {
 	lane   msg.Lane
 	link   *link // Nil for a guest.
 	opened time.Time
+	// certificate is what the peer proved itself with.
+	certificate *x509.Certificate
 	// senior says that the node with the higher id dialled it.
 	senior bool
 	health health

@@ -105,6 +105,7 @@ func (w *Net) establish(ctx context.Context, tcp net.Conn, timeout time.Duration
 		return nil, err
 	}
 	c.socket.established, c.opened = true, time.Now()
+	c.certificate = c.tls.ConnectionState().PeerCertificates[0]
 	return c, nil
 }
 

@@ -118,7 +118,12 @@ func (w *Net) maintain(changed <-chan struct{}) {
 			w.updatePeers()
 		case <-ticker.C:
 			conns = w.connections(conns[:0])
+			// A handshake that began before a revocation may end after it, so one sweep would not do.
+			revoked := w.node.Credentials().Revoked
 			for _, c := range conns {
+				if err := revoked.Check(c.certificate); err != nil {
+					_ = c.close(err)
+				}
 				c.checkHealth()
 			}
 			clear(conns)

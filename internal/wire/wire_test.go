@@ -2,6 +2,8 @@ package wire
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
 	"reflect"
 	"sync"
 	"testing"
@@ -388,4 +390,35 @@ func TestNewCertificatesAndStoresDropNothing(t *testing.T) {
 	eventually(t, "the removed store to be refused", func() bool {
 		return !added.up(a.addr.Node) && count(a.stats.failures.refused.count) > 0
 	})
+}
+
+// The holder of the stolen key never reloads its files. It dials in the first two
+// cases, and answers in the last.
+func TestARevokedCertificateLosesItsConnections(t *testing.T) {
+	for _, name := range []string{"a-gateway-1", "e-store-1", "a-controller"} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			honest, bystander := c.start("b-store-1"), c.start("c-store-1")
+			bystander.connect(honest, msg.LaneMain)
+			kept := honest.conn(bystander.addr.Node, msg.LaneMain)
+
+			copied := *c
+			copied.path = filepath.Join(t.TempDir(), config.FileName)
+			must(t, os.CopyFS(filepath.Dir(copied.path), os.DirFS(filepath.Dir(c.path))))
+			thief := copied.start(name)
+			thief.connect(honest, msg.LaneMain)
+
+			c.update(1, config.Changes{Revoke: []string{name}}, honest, bystander)
+			eventually(t, "the thief to be cut off and then refused", func() bool {
+				thief.sendFrame(honest.addr.Node, msg.LaneMain, frame{kind: framePing})
+				return !thief.up(honest.addr.Node) && count(honest.stats.failures.refused.count) > 0
+			})
+			if honest.conn(bystander.addr.Node, msg.LaneMain) != kept {
+				t.Error("a bystander lost its connection")
+			}
+
+			thief.halt()
+			c.start(name).connect(honest, msg.LaneMain)
+		})
+	}
 }
