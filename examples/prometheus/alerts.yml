@@ -83,7 +83,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The store at {{ $labels.instance }} is short of disk"}
       - alert: CellgateStoreOverloaded
-        expr: cellgate_store_pace_seconds > 0 or cellgate_store_paced_cells > 0
+        expr: cellgate_store_admitted_ratio < 1
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The store at {{ $labels.instance }} has gateways turn requests away"}

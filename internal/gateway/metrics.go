@@ -70,7 +70,7 @@ func (m *meters) watchRouter(d *driver) {
 	counter("early", "Attempts sent to a next home before it opened.", func(s route.Stats) uint64 { return s.Early })
 	counter("held", "Requests that waited for a switch.", func(s route.Stats) uint64 { return s.Held })
 	counter("merged", "Requests that joined an equal held write.", func(s route.Stats) uint64 { return s.Merged })
-	counter("shed", "Requests refused unsent at a store's wish.", func(s route.Stats) uint64 { return s.Shed })
+	counter("shed", "Times that a request was kept back at a store's wish.", func(s route.Stats) uint64 { return s.Shed })
 	counter("full", "Requests refused because too many were waiting.", func(s route.Stats) uint64 { return s.Full })
 	counter("route_queries", "Questions and probes sent to stores.", func(s route.Stats) uint64 { return s.Queries })
 	counter("detours", "Times that a store had to be reached through another.", func(s route.Stats) uint64 { return s.Detours })

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/codec"
+	"github.com/ferrowise/cellgate/internal/throttle"
 )
 
 // Request is one attempt at a client's request, from a gateway to a home.
@@ -19,6 +20,12 @@ type Request struct {
 	Write bool
 	// Timeout is how long the request is worth keeping in a queue.
 	Timeout time.Duration
+	// Sent is the gateway's clock in milliseconds, from an origin of its own. It
+	// shows the store how much longer than usual the request took to come.
+	Sent uint32
+	// Odds are those that the request beat to be sent.
+	Odds      throttle.Odds
+	Bulletins []throttle.Bulletin
 	// Body is a command or query for the cell's machine.
 	Body []byte
 }
@@ -49,11 +56,9 @@ type Reply struct {
 	Cell   cell.ID
 	Status Status
 	// Route is the store's view of the cell, unless the status is Done.
-	Route *cell.Route
-	// StoreGap and CellGap are the mean time that the gateway must leave between
-	// new requests to this store, and to this cell. It refuses the rest unsent.
-	StoreGap, CellGap time.Duration
-	Body              []byte
+	Route     *cell.Route
+	Bulletins []throttle.Bulletin
+	Body      []byte
 }
 
 // Subscribe asks a member or a store for changes from now on, and is repeated
@@ -105,6 +110,9 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Uint(c, &m.Epoch)
 	codec.Bool(c, &m.Write)
 	codec.Int(c, &m.Timeout)
+	codec.Uint(c, &m.Sent)
+	codec.Uint(c, &m.Odds)
+	throttle.CodeBulletins(c, &m.Bulletins)
 	codec.Bytes(c, &m.Body)
 }
 
@@ -113,8 +121,7 @@ func (m *Reply) code(c *codec.Coder) {
 	codec.Uint(c, &m.Cell)
 	codec.Uint(c, &m.Status)
 	codec.Optional(c, &m.Route, cell.CodeRoute)
-	codec.Int(c, &m.StoreGap)
-	codec.Int(c, &m.CellGap)
+	throttle.CodeBulletins(c, &m.Bulletins)
 	codec.Bytes(c, &m.Body)
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // Version numbers the layouts in this package. Peers compare it on connecting.
-const Version = 2
+const Version = 3
 
 // MaxBytes bounds an encoded message.
 const MaxBytes = 8 << 20

@@ -1,83 +1,57 @@
 package route
 
 import (
-	"cmp"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/throttle"
 )
 
 const (
-	// A paced request may go ahead of its turn by 1/leadShare of its timeout,
-	// within these bounds. So a caller that can afford to queue at the store is
-	// not crowded out by a storm of those that cannot.
-	leadShare        = 25
-	minLead, maxLead = 25 * time.Millisecond, 200 * time.Millisecond
-	// Once a cell's reads, or its writes, have all been refused for starveTime, the
-	// next may go further ahead than any other. So busy cells cannot take every turn.
-	starveTime  = 500 * time.Millisecond
-	starvedLead = 2 * maxLead
+	// Between draws a throttled job waits as long as it has so far, within these bounds.
+	minDrawGap, maxDrawGap = 200 * time.Millisecond, 2 * time.Second
+	// One that loses its last draw is refused at once if it has waited for leastHold, and else at its deadline.
+	leastHold = time.Second
+	// lastDraw is the least time that a caller must have left for another: that of the slowest write.
+	lastDraw = minResendAfter / 2
 	// mergeAge is how long a write takes in equal ones. Without it, a client
 	// that keeps retrying could keep one job and its attempts alive for ever.
 	mergeAge = 5 * time.Second
 )
 
-// pace is a store's limit on how often requests may be sent. It needs no end:
-// some always pass, and their replies bring the news.
-type pace struct {
-	// gap is the mean time between requests, or zero for no limit.
-	gap time.Duration
-	// turn is when the next request is due.
-	turn time.Duration
-}
-
-// set charges the last request at the new gap, so that it counts at once even
-// for a gateway that seldom sends.
-func (p *pace) set(now, gap time.Duration) {
-	if p.gap == 0 {
-		p.turn = now // The request just answered has had the first turn.
-	}
-	gap = max(gap, 0)
-	p.gap, p.turn = gap, min(p.turn+gap-p.gap, now+2*gap+starvedLead)
-}
-
-// allows lets a request go one gap early, or a gateway that seldom sends could
-// never make up for the turns that it missed by chance.
-func (p *pace) allows(now, lead time.Duration) bool { return p.gap == 0 || p.turn-p.gap-lead <= now }
-
-func (p *pace) take(now time.Duration) { p.turn = max(p.turn, now) + p.gap }
-
-// reserve takes the next turn, and returns how long it is until then.
-func (p *pace) reserve(now time.Duration) time.Duration {
-	wait := p.turn - p.gap - maxLead - now
-	p.take(now)
-	return wait
-}
-
 // admit decides whether a new request for the cell may wait.
-func (r *Router) admit(c *cellState, req Request) bool {
+func (r *Router) admit(c *cellState) bool {
 	if c.waiting >= r.cfg.Limits.PerCell || r.stats.Waiting >= r.cfg.Limits.Total {
 		r.stats.Full++
 		return false
 	}
-	if !c.route.State.Active() {
-		return true
-	}
-	store, lead := &r.link(c.route.Home).pace, min(max(req.Timeout/leadShare, minLead), maxLead)
-	starvesAt := &c.readsStarveAt
-	if req.Write {
-		starvesAt = &c.writesStarveAt
-	}
-	if *starvesAt != 0 && r.now >= *starvesAt {
-		lead = starvedLead
-	}
-	if !c.pace.allows(r.now, lead) || !store.allows(r.now, lead) {
-		*starvesAt = cmp.Or(*starvesAt, r.now+starveTime)
-		r.stats.Shed++
-		return false
-	}
-	*starvesAt = 0
-	c.pace.take(r.now)
-	store.take(r.now)
 	return true
+}
+
+// draw decides whether a job may be sent now, and at what odds. One that loses waits,
+// for another draw or for its deadline. Were it refused at once, a caller that retries at
+// once would draw until it won, and no level could hold a storm back.
+func (r *Router) draw(j *job, store cell.NodeID, left time.Duration) (_ throttle.Odds, won bool) {
+	level := r.board.Level(r.now, store, j.Cell)
+	if route := r.cells[j.Cell].route; j.Write && route.State.Active() {
+		level = max(level, r.board.Level(r.now, route.Standby, j.Cell))
+	}
+	odds := level.Against(throttle.ClassOf(left, j.Write))
+	if odds == 0 || r.rand.Float64()*odds.Weight() < 1 {
+		return odds, true
+	}
+	r.stats.Shed++
+	j.refusal = Overloaded
+	pause := r.jitter(min(max(r.now-j.arrived, minDrawGap), maxDrawGap))
+	switch {
+	case left-pause >= lastDraw:
+		r.sleep(j, pause)
+	case r.now-j.arrived >= leastHold && !j.inDoubt():
+		r.conclude(j, r.refuse(j, Overloaded))
+	default:
+		r.sleep(j, left)
+	}
+	return 0, false
 }
 
 // mergeKey is a Request without the caller's patience. The body names the account.

@@ -68,7 +68,14 @@ func (r *Router) askPair(id cell.ID) {
 
 // probe has a silent store tried directly and through a third site. Requests move
 // only to a path that has answered, so a dead store draws no relayed traffic.
-func (r *Router) probe(l *link) {
+//
+// A store that is throttling, or whose neighbours answer, is more likely slow than
+// cut off. It is left alone for longer, or the probes themselves would keep it slow.
+func (r *Router) probe(l *link, silentSince time.Duration) {
+	busy := r.board.Throttling(r.now, l.addr.Node) || l.addr.Via == 0 && l.site < cell.Sites && r.sites[l.site].heardDirectly > silentSince+firstLatency
+	if busy && r.now < max(silentSince, l.probed)+busyPatience {
+		return
+	}
 	if q := &r.inquirer; r.now >= l.probeAt {
 		l.probeAt, q.silent = never, append(q.silent, l)
 		r.wakeAt(q.probes.readyAt())
@@ -109,7 +116,7 @@ func (r *Router) tickProbes() {
 		}
 		q.probes.take(r.now)
 		l.probeAt = r.now + backoff(firstProbeGap, l.probes, maxProbeGap)
-		l.probes++
+		l.probes, l.probed = l.probes+1, r.now
 		r.query(msg.To(l.addr.Node), probeCells)
 		if via := r.anyStore(func(s cell.Site) bool { return s != l.site && s != r.cfg.Site }); via != 0 {
 			r.query(msg.Addr{Node: l.addr.Node, Via: via}, probeCells)

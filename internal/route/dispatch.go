@@ -83,6 +83,14 @@ func (r *Router) checkStamp(j *job) {
 }
 
 func (r *Router) send(j *job, store cell.NodeID, epoch cell.Epoch) {
+	var left time.Duration
+	for _, w := range j.waiters {
+		left = max(left, w.deadline-r.now)
+	}
+	odds, won := r.draw(j, store, left)
+	if !won {
+		return
+	}
 	r.lastAttempt++
 	j.current = attempt{id: r.lastAttempt, epoch: epoch, store: store}
 	j.open = append(j.open, j.current)
@@ -99,16 +107,13 @@ func (r *Router) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 		r.markHeld(j)
 	}
 
-	var deadline time.Duration
-	for _, w := range j.waiters {
-		deadline = max(deadline, w.deadline)
-	}
 	l, body := r.link(store), j.Body
 	if j.inquires(j.current) {
 		body = r.cfg.Inquiry(body)
 	}
 	r.cfg.Send(l.addr, &msg.Request{
-		ID: j.current.id, Cell: j.Cell, Epoch: epoch, Write: j.Write, Timeout: deadline - r.now, Body: body,
+		ID: j.current.id, Cell: j.Cell, Epoch: epoch, Write: j.Write, Timeout: left, Body: body,
+		Sent: r.origin + uint32(r.now.Milliseconds()), Odds: odds, Bulletins: r.board.Tell(r.now, &l.told),
 	})
 	r.sleep(j, r.patience(l))
 }
@@ -127,7 +132,7 @@ func (r *Router) chase(j *job) {
 	case r.now-max(l.heard, j.since) >= r.patience(l):
 		// Another attempt down a dead path would only add doubt.
 		r.ask(j.Cell)
-		r.probe(l)
+		r.probe(l, max(l.heard, j.since))
 		r.sleep(j, firstProbeGap)
 	case r.now >= resendAt:
 		j.setbacks++

@@ -22,6 +22,8 @@ const (
 	// The gap between probes of a silent store doubles between these.
 	firstProbeGap = 100 * time.Millisecond
 	maxProbeGap   = 800 * time.Millisecond
+	// busyPatience is the wait before each probe of one that seems only to be slow.
+	busyPatience = 2 * time.Second
 )
 
 // probeCells is what a probe asks about: any one cell makes a short answer.
@@ -38,10 +40,11 @@ type link struct {
 	// latency is the smoothed time from a request to its result.
 	latency time.Duration
 	// probes counts the probes since heard, and probeAt is when the next may go,
-	// or never while it waits for its turn.
-	probes  int
-	probeAt time.Duration
-	pace    pace
+	// or never while it waits for its turn. probed is when the last one went.
+	probes          int
+	probeAt, probed time.Duration
+	// told is when the store was last given the bulletins.
+	told time.Duration
 }
 
 func (r *Router) link(store cell.NodeID) *link {
@@ -73,7 +76,7 @@ func (r *Router) resendAfter(l *link) time.Duration {
 func (r *Router) heard(from msg.Addr) {
 	l := r.link(from.Node)
 	if l.site < cell.Sites {
-		r.sites[l.site].noteHeard(r.now)
+		r.sites[l.site].noteHeard(r.now, from)
 	}
 	silent, moved := l.probes > 0, from != l.addr
 	if moved && from.Via != 0 && !silent {

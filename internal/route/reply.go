@@ -15,8 +15,7 @@ const (
 )
 
 func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
-	l := r.link(from)
-	l.pace.set(r.now, m.StoreGap)
+	r.board.Hear(r.now, m.Bulletins...)
 	if m.Route != nil {
 		r.learn(*m.Route)
 	}
@@ -29,7 +28,6 @@ func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
 	if a.store != from {
 		return
 	}
-	r.cells[j.Cell].pace.set(r.now, m.CellGap)
 
 	wasCurrent := a.id == j.current.id
 	if wasCurrent {
@@ -45,7 +43,7 @@ func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
 	switch {
 	case m.Status == msg.Done:
 		if wasCurrent && !j.held {
-			r.sample(l, r.now-j.since)
+			r.sample(r.link(from), r.now-j.since)
 		}
 		r.onResult(j, a, m.Body)
 	case r.outlived(j.Request) && !j.inDoubt():
@@ -112,15 +110,11 @@ func (r *Router) onSetback(j *job, a attempt, status msg.Status) {
 	case store != a.store || epoch != a.epoch:
 		r.retry(j)
 	default:
-		pause := r.jitter(backoff(firstPause, j.setbacks, maxPause))
-		if status == msg.Overloaded {
-			// Outside the pace, such retries could keep the store overloaded by themselves.
-			pause = max(pause, r.link(store).pace.reserve(r.now))
-		} else {
+		if status != msg.Overloaded {
 			r.markHeld(j)
 			r.ask(j.Cell)
 		}
-		r.sleep(j, pause)
+		r.sleep(j, r.jitter(backoff(firstPause, j.setbacks, maxPause)))
 		j.setbacks++
 	}
 }

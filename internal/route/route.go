@@ -18,6 +18,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/throttle"
 )
 
 // sweepGap is the least time between two ticks, so that a busy gateway looks
@@ -125,7 +126,7 @@ type Stats struct {
 	Attempts, Resent, Early uint64
 	// Held requests waited for a switch, and Merged ones joined such a request.
 	Held, Merged uint64
-	// Shed requests were refused at a store's wish, and Full ones by Limits.
+	// Shed counts the draws that throttled requests lost, and Full the refusals by Limits.
 	Shed, Full uint64
 	// Queries is the RouteQuery messages sent.
 	Queries uint64
@@ -159,6 +160,9 @@ type Router struct {
 	inquirer inquirer
 	sites    [cell.Sites]siteState
 	pulse    pulse
+	board    throttle.Board
+	// origin starts the clock that requests carry. It is random, so that a store can tell a restart from a delay.
+	origin uint32
 }
 
 // New returns a Router that knows no routes. Its first Tick is due at once.
@@ -176,6 +180,7 @@ func New(now time.Duration, cfg Config) *Router {
 		pulse:     pulse{next: now, confirmAt: never, recheckAt: never, period: firstPulse},
 	}
 	r.lastAttempt = r.rand.Uint64() >> 16
+	r.origin = uint32(r.lastAttempt)
 	r.SetTopology(cfg.Topology)
 	return r
 }
@@ -184,7 +189,7 @@ func New(now time.Duration, cfg Config) *Router {
 func (r *Router) Submit(now time.Duration, req Request, caller Caller) {
 	r.now = now
 	c := &r.cells[req.Cell]
-	if !r.admit(c, req) {
+	if !r.admit(c) {
 		caller.Answer(Answer{Outcome: Overloaded, Epoch: c.route.Epoch})
 		return
 	}

@@ -22,14 +22,19 @@ type siteState struct {
 	// contact is the index in stores of the one to call.
 	contact int
 	// reached is false until the site is heard, and once a call has failed.
-	reached bool
-	heard   time.Duration
+	reached              bool
+	heard, heardDirectly time.Duration
 	// calls counts the unanswered calls to a reached site, the first at called.
 	calls  int
 	called time.Duration
 }
 
-func (s *siteState) noteHeard(now time.Duration) { s.reached, s.heard, s.calls = true, now, 0 }
+func (s *siteState) noteHeard(now time.Duration, from msg.Addr) {
+	s.reached, s.heard, s.calls = true, now, 0
+	if from.Via == 0 {
+		s.heardDirectly = now
+	}
+}
 
 // SetTopology replaces the list of nodes.
 func (r *Router) SetTopology(t *cell.Topology) {

@@ -19,9 +19,6 @@ type cellState struct {
 	jobs  jobList
 	// waiting counts the callers of jobs.
 	waiting int
-	pace    pace
-	// These are starveTime after the first of a run of refusals by a pace, or zero.
-	readsStarveAt, writesStarveAt time.Duration
 	// askAt is when a store may next be asked about the cell, and pairAskAt when its pair may.
 	askAt, pairAskAt time.Duration
 	// homeSaid and standbySaid are when each last gave its route.
@@ -70,9 +67,6 @@ func (r *Router) learn(route cell.Route) {
 	c := &r.cells[route.Cell]
 	if route.Epoch <= c.route.Epoch {
 		return
-	}
-	if route.Home != c.route.Home {
-		c.pace = pace{}
 	}
 	r.epochSum += uint64(route.Epoch - c.route.Epoch)
 	c.route = route

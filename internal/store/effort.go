@@ -104,6 +104,7 @@ func (e *effort) sum() msg.Effort {
 }
 
 func (s *store) measureEffort(now time.Duration) msg.Effort {
-	s.effort.waited(s.readWait(now) + time.Duration(s.shedder.outside.Load()))
-	return s.effort.measure(now, func() bool { return s.shedder.store.gap() > 0 || s.shedder.pacedCells() > 0 }, threads.CPUTime)
+	d := s.shedder.distress()
+	s.effort.waited(max(d.arrivalDelay, d.hostDelay))
+	return s.effort.measure(now, func() bool { return d.admitted < 1 }, threads.CPUTime)
 }

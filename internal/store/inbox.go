@@ -2,6 +2,7 @@ package store
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
@@ -62,6 +63,11 @@ type inbox struct {
 	// turns has the cells with queued requests, the next to be served first.
 	turns        []cell.ID
 	requestBytes int
+	// queued counts the requests, and tally what they have done since it was collected.
+	queued int
+	tally  tally
+	// spared counts those that were taken and not served.
+	spared atomic.Int64
 }
 
 func requestSize(r *msg.Request) int { return len(r.Body) + requestOverheadBytes }
@@ -81,6 +87,7 @@ func (in *inbox) put(a arrival) bool {
 }
 
 func (in *inbox) putRequestLocked(a arrival, r *msg.Request) bool {
+	in.tally.offer(r)
 	queue := &in.requests[r.Cell]
 	if len(*queue) >= maxCellRequests || in.requestBytes > maxRequestBytes {
 		return false
@@ -90,6 +97,7 @@ func (in *inbox) putRequestLocked(a arrival, r *msg.Request) bool {
 	}
 	*queue = append(*queue, a)
 	in.requestBytes += requestSize(r)
+	in.queued++
 	return true
 }
 
@@ -111,7 +119,22 @@ func (in *inbox) take(batch []arrival, requests int) (_ []arrival, more bool) {
 	for _, a := range batch[first:] {
 		in.requestBytes -= requestSize(a.m.(*msg.Request))
 	}
+	in.queued -= len(batch) - first
+	in.tally.taken += len(batch) - first
+	in.tally.ebb = min(in.tally.ebb, in.queued)
 	return batch, len(in.transfers.arrivals) > 0 || len(in.turns) > 0
+}
+
+// collect moves the tally to t, and begins the next.
+func (in *inbox) collect(t *tally) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	*t, in.tally = in.tally, tally{ebb: in.queued}
+	t.spared = int(in.spared.Swap(0))
+	for _, id := range in.turns {
+		t.round += min(len(in.requests[id]), turnRequests)
+		t.backedUp[id] = len(in.requests[id]) > turnRequests
+	}
 }
 
 // peerQueue holds messages from stores and members.

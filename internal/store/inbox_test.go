@@ -1,12 +1,10 @@
 package store
 
 import (
-	"runtime"
 	"testing"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/clock"
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
@@ -82,26 +80,5 @@ func TestBatchesFollowTheCostOfARequest(t *testing.T) {
 		if requests != c.want {
 			t.Errorf("at %v a request, batches settled at %d, want %d", c.cost, requests, c.want)
 		}
-	}
-}
-
-func TestCanaryCountsTheTimeUnread(t *testing.T) {
-	c, err := newCanary()
-	if err != nil {
-		t.Fatal(err)
-	}
-	c.send()
-	if got := c.wait(clock.Now() + time.Hour); got < time.Hour {
-		t.Errorf("an hour after it was sent, an unread canary has waited %v", got)
-	}
-	go c.run()
-	for c.sent.Load() != 0 {
-		runtime.Gosched()
-	}
-	if got := c.wait(clock.Now() + time.Hour); got <= 0 || got >= time.Hour {
-		t.Errorf("once read, it reports %v", got)
-	}
-	if err := c.close(); err != nil {
-		t.Error(err)
 	}
 }

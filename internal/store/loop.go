@@ -43,7 +43,6 @@ func (s *store) loop(ctx context.Context) {
 		}
 		s.giveTurns()
 		s.leave()
-		s.roundTime.Store(int64(clock.Now() - began))
 		s.pump.Sleep(began + roundInterval - clock.Now())
 	}
 }
@@ -59,12 +58,6 @@ func (s *store) leave() {
 func (s *store) passOn() {
 	s.engine.Submit()
 	s.pump.Flush()
-}
-
-// readWait is how long messages have lately waited before the store read them:
-// for a thread, or for the loop to come round.
-func (s *store) readWait(now time.Duration) time.Duration {
-	return max(s.canary.wait(now), time.Duration(s.roundTime.Load())/2)
 }
 
 func (s *store) anyDue() bool {

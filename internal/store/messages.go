@@ -11,6 +11,7 @@ import (
 // receive sorts a connection's messages to those who handle them.
 func (s *store) receive(from msg.Addr, batch []msg.Message) {
 	now := clock.Now()
+	s.shedder.hear(now, from, batch)
 	touched := make([]*worker, 0, maxWorkers)
 	enqueue := func(w *worker, m msg.Message) {
 		if s.enqueue(w, arrival{from, m, now}); !slices.Contains(touched, w) {
@@ -44,15 +45,11 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 }
 
 func (s *store) enqueue(w *worker, a arrival) {
-	r, isRequest := a.m.(*msg.Request)
 	if w.inbox.put(a) {
-		if isRequest {
-			s.shedder.arrive(a.from.Node, r.Cell)
-		}
 		return
 	}
 	s.metrics.dropped.Inc()
-	if isRequest {
+	if r, ok := a.m.(*msg.Request); ok {
 		s.Send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
 	}
 }
@@ -61,7 +58,7 @@ func (s *store) enqueue(w *worker, a arrival) {
 func (s *store) Send(to msg.Addr, m msg.Message) {
 	s.effort.sent(m)
 	if r, ok := m.(*msg.Reply); ok {
-		r.StoreGap, r.CellGap = s.shedder.store.gap(), s.shedder.cells[r.Cell].gap()
+		r.Bulletins = s.shedder.tell(to)
 		s.metrics.replies[r.Status].Inc()
 	}
 	if to.Node == s.self.Store {

@@ -1,12 +1,9 @@
 package store
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/ferrowise/cellgate/internal/clock"
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
@@ -40,10 +37,10 @@ func (s *store) registerMetrics() {
 	gauge("log_bytes", "Size of the log on disk.", func() float64 { return float64(s.engine.Stats().LogBytes) })
 	gauge("resident_bytes", "Memory that holds the accounts of homes and standbys.", func() float64 { return float64(s.engine.Stats().ImageBytes) })
 	gauge("stall_seconds", "How long the oldest sync or step of work has waited.", func() float64 { return s.vitals().Stall.Seconds() })
-	gauge("pace_seconds", "The time that each gateway must leave between requests; 0 unless overloaded.", func() float64 { return s.shedder.store.gap().Seconds() })
-	gauge("paced_cells", "Hot cells whose requests gateways must pace.", func() float64 { return float64(s.shedder.pacedCells()) })
-	gauge("read_wait_seconds", "How long messages last waited to be read, while there were requests.", func() float64 { return s.readWait(clock.Now()).Seconds() })
-	gauge("host_delay_seconds", "How long packets to every site queue outside the process.", func() float64 { return time.Duration(s.shedder.outside.Load()).Seconds() })
+	gauge("admitted_ratio", "The part of what is offered that gateways may send; 1 unless overloaded.", func() float64 { return s.shedder.distress().admitted })
+	gauge("throttled_cells", "Cells whose requests gateways must hold back.", func() float64 { return float64(s.shedder.distress().cells) })
+	gauge("arrival_delay_seconds", "How much longer than usual most requests take to reach the store and be read.", func() float64 { return s.shedder.distress().arrivalDelay.Seconds() })
+	gauge("host_delay_seconds", "How long packets to every site queue outside the process.", func() float64 { return s.shedder.distress().hostDelay.Seconds() })
 	gauge("disk_full", "1 while the disk has too little room for more copies.", func() float64 {
 		if s.engine.Full() {
 			return 1

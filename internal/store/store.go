@@ -42,7 +42,6 @@ type store struct {
 	pump      *wire.Pump
 	workers   []*worker
 	shedder   *shedder
-	canary    *canary
 	effort    effort
 	spokesman spokesman
 	metrics   metrics
@@ -52,8 +51,6 @@ type store struct {
 	leaving atomic.Bool
 	// working counts the goroutines that are giving or taking turns.
 	working atomic.Int32
-	// roundTime is how long the loop's last round took.
-	roundTime atomic.Int64
 }
 
 // Run runs a store until ctx ends, when it first hands its cells over.
@@ -68,15 +65,12 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	defer poller.Close()
 	s.pump = s.net.Pump(poller)
 	// Half of the cores are left to the loop, the log and compaction.
+	var inboxes []*inbox
 	for range min((threads.Most+1)/2, maxWorkers) {
-		s.workers = append(s.workers, newWorker(s))
+		w := newWorker(s)
+		s.workers, inboxes = append(s.workers, w), append(inboxes, &w.inbox)
 	}
-	s.shedder = newShedder(len(s.workers), s.net.HostDelay)
-	if s.canary, err = newCanary(); err != nil {
-		return err
-	}
-	go s.canary.run()
-	defer func() { err = errors.Join(err, s.canary.close()) }()
+	s.shedder = newShedder(s.self.Store, inboxes, s.net.HostDelay)
 	s.engine, err = storage.Open(n.Self.DataDir, storage.Options{
 		Log: n.Log, Habits: wallet.Habits, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,
 		MaxSyncRest: maxSyncRest(),
@@ -147,9 +141,7 @@ func (s *store) tick(ctx context.Context) {
 			return
 		case <-ticker.C:
 			s.spokesman.tick()
-			if now := clock.Now(); s.shedder.tick(now, s.readWait(now)) {
-				s.canary.send()
-			}
+			s.shedder.tick(clock.Now())
 			s.pokeAll()
 		}
 	}

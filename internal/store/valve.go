@@ -1,157 +1,187 @@
 package store
 
 import (
-	"sync/atomic"
+	"math"
+	"slices"
+	"sort"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/throttle"
 )
 
 const (
-	// A queue is overload once it has stood for patience intervals without
-	// shrinking, or for maxPatience whatever it does. What a reopening or a pause
-	// leaves behind is shrinking by then.
-	patience, maxPatience = 12, 50
-	// trendIntervals is how far back a backlog is compared to see that it shrinks.
-	trendIntervals = 8
-	// A queue is overload at once if it makes 1/lateShare of the requests late,
-	// and at least minLate. Their callers will retry, so it would feed itself.
-	lateShare, minLate = 4, 8
-	// Nor is there any waiting once floodBacklog of work is queued, and more
-	// still comes after floodIntervals.
-	floodBacklog, floodIntervals = time.Second, 3
-	// Beats cannot go ahead of a queue outside the process, so there congestion is
-	// as bad as floodBacklog is within.
-	congestion = 100 * time.Millisecond
-	// An overload is over when one gateway alone could send twice the capacity,
-	// or after so many intervals without a queue.
-	releasePortion, releaseAfter = 2, 80
-
-	// fewRequests in an interval are too few to keep a store busy. If they wait, it
-	// is for a core that something else has, and no pace would shorten that. So a pace
-	// leaves room for so many, less those that are queued already.
-	fewRequests = 64
-
-	// Capacity goes this much of the way up, or down, to what an interval served.
-	// Serving more proves that it can be done, while serving less is mostly a spell
-	// of other work, such as collecting garbage.
-	rise, fall = 1.0 / 2, 1.0 / 8
-	// refusalCredit bounds what refusals add to capacity, as a multiple of the answers.
-	refusalCredit = 8
-	// headStart is how many equal shares each gateway gets at first. An overload
-	// often begins with a cut, and the census still counts the gateways behind it.
-	headStart = 1.25
-
-	// gain is the part of an error that is corrected in one interval.
-	gain = 0.25
-	// A backlog's excess over targetWait is worked off in about drainTime, with at
-	// most maxDrain of the capacity.
-	drainTime, maxDrain = 300 * time.Millisecond, 0.5
-	// Each calm interval in a row tries for probeStep more than the last did, in
-	// case capacity has grown.
-	probeStep = 0.005
-	// Those three suit gateways that hear from the store at once. Each
-	// hearingTime that passes between a gateway's replies slows them as much again.
-	hearingTime = 250 * time.Millisecond
-
-	// A gateway hears of a new pace only in a reply, so a long gap would outlast
-	// its cause. None is over maxGap, or leaves all the gateways together fewer than
-	// leastRequests in an interval. The store itself refuses what it cannot serve of those.
-	maxGap        = 10 * time.Second
-	leastRequests = 4
+	// targetWait is the queue that an overloaded store settles at.
+	targetWait = 15 * time.Millisecond
+	// Patient callers may at first make it burstWait longer, and by burstLife no
+	// longer at all. What a reopening or a pause leaves behind has gone by then.
+	burstWait, burstLife = 350 * time.Millisecond, 5 * time.Second
+	// Each drainTime of queue past the target cuts what is let in by a factor of e.
+	drainTime = 150 * time.Millisecond
+	// Each calm interval tries for trimStep more than the last, in case capacity has grown. While
+	// a queue lasts each tries for less, since chance errors in the cells' demand let too many in.
+	trimStep, maxTrim = 0.005, 0.5
+	// leastRate is always let in. So is lightRate from patient callers, unless the kernel shows a
+	// queue of packets: so few requests wait for a core that something else has, not for each other.
+	leastRate, lightRate = 50, 640
+	// sparedCost is that of a request which is refused or dropped, beside an answer.
+	sparedCost = 0.3
+	// Each estimate goes this much of the way to what an interval showed.
+	demandStep, capacityStep = 0.5, 0.1
 )
 
-// valve paces gateways so that the requests which come are just enough to keep
-// a short queue. Its rates are in requests for each interval.
-type valve struct {
-	// published is the gap, and is all that other goroutines may read.
-	published atomic.Int64
-	// portion is the part of capacity that each gateway may use, or zero if there
-	// is no overload. It grows if some gateways use less, and is never under an
-	// equal share: what comes beyond that was sent before they heard.
-	portion float64
-	// capacity is what is known to be servable: lately it has been.
-	capacity float64
-	// hostBound says that this overload has queued packets, as even fewRequests can.
-	hostBound bool
-	// wanted is the rate that the gap was last set for.
-	wanted float64
-	// standing is how many intervals the queue has stood, and calm how many it has not.
-	standing, calm int
-	// backlogs has the time's worth of work queued after the latest intervals, oldest first.
-	backlogs [trendIntervals]time.Duration
+// demand is the requests offered to one cell, by class.
+type demand [throttle.Classes]float64
+
+// at returns how many of them a level lets through.
+func (d *demand) at(level throttle.Level) (sum float64) {
+	for class, n := range d {
+		if n > 0 {
+			sum += n / level.Against(throttle.Class(class)).Weight()
+		}
+	}
+	return sum
 }
 
-// gap is the time that a gateway must leave between requests, or zero.
-func (v *valve) gap() time.Duration { return time.Duration(v.published.Load()) }
+// levelFor returns the lowest level that lets no more than so many through.
+func (d *demand) levelFor(most float64) throttle.Level {
+	return throttle.Level(sort.Search(int(throttle.MaxLevel), func(l int) bool { return d.at(throttle.Level(l)) <= most }))
+}
 
-// steer takes an interval's requests, which waited at least unseen before the
-// inbox, and outside before they reached the process.
-func (v *valve) steer(t tally, unseen, outside time.Duration, senders int) {
-	if t.taken == 0 && t.queued > 0 {
+// follow takes an interval's count, which is scale times a rate. That none of a class
+// came says little if the level would have stopped them, so then the estimate stays.
+func (d *demand) follow(count *demand, scale float64, level throttle.Level) {
+	for class, n := range count {
+		step := demandStep
+		if odds := level.Against(throttle.Class(class)); n == 0 && odds > 0 {
+			step *= min(d[class]*scale/odds.Weight(), 1)
+		}
+		if d[class] += step * (n/scale - d[class]); d[class] < 1.0/leastRate {
+			d[class] = 0
+		}
+	}
+}
+
+// tally is what an inbox saw in one interval.
+type tally struct {
+	offered       [cell.Count]demand
+	taken, spared int
+	// ebb is the fewest that waited. A store works in batches, so requests wait even when
+	// it keeps up. Only what is still there at the ebb shows that more come than it can serve.
+	ebb int
+	// At the end, round requests were to be taken at their cell's next turn, and backedUp cells had more.
+	round    int
+	backedUp [cell.Count]bool
+}
+
+// offer counts a request for all those that lost the same draw. So the store knows
+// what gateways are offered, however old the levels that they went by.
+func (t *tally) offer(r *msg.Request) {
+	t.offered[r.Cell][throttle.ClassOf(r.Timeout, r.Write)] += r.Odds.Weight()
+}
+
+// valve sets the levels of one worker's cells, so that the requests which come are
+// just enough to keep a short queue. Its rates are in requests a second.
+type valve struct {
+	levels [cell.Count]throttle.Level
+	demand [cell.Count]demand
+	// capacity is what has lately been served.
+	capacity float64
+	// queued says that the last interval's queue was past the target.
+	queued bool
+	// trim corrects the rate that is let in. It is a logarithm.
+	trim float64
+	// throttled is for how long some cell has had a level.
+	throttled time.Duration
+}
+
+// steer takes an interval's requests, and what they met before the inbox.
+func (v *valve) steer(t *tally, span time.Duration, before *approach) {
+	if t.taken == 0 && t.ebb > 0 {
 		return // A pause says nothing about the load.
 	}
-	// A refusal is taken to cost half as much as an answer. But a store that has been
-	// starved refuses thousands in a burst, so refusals alone raise no capacity.
-	served := t.taken - t.refused
-	done := served + min(t.refused/2, max(refusalCredit*served, v.capacity-served))
-	if done > v.capacity {
-		v.capacity += rise * (done - v.capacity)
+	for id := range v.demand {
+		if t.offered[id] != (demand{}) || v.demand[id] != (demand{}) {
+			v.demand[id].follow(&t.offered[id], span.Seconds()/before.surge(), max(v.levels[id], before.floor))
+		}
 	}
-	backlog := unseen + time.Duration(t.queued/max(t.taken, v.capacity, 1)*float64(shedInterval))
-	late := t.late >= max(t.taken/lateShare, minLate)
-	switch {
-	case t.taken+t.queued < fewRequests:
-		backlog = 0 // Or capacity would follow its own pace down to nothing.
-	case late:
-		backlog = max(backlog, 2*targetWait) // Refusals keep the queue shorter than it would be.
+	served := (float64(t.taken) - (1-sparedCost)*float64(t.spared)) / span.Seconds()
+	if v.throttled == 0 || v.queued || served > v.capacity {
+		v.capacity = max(v.capacity+capacityStep*(served-v.capacity), leastRate)
 	}
-	// However few they are, requests add to the host's queue.
-	backlog += outside
-	if done < v.capacity && (backlog > targetWait || v.portion == 0) {
-		v.capacity = max(v.capacity-fall*(v.capacity-done), 1)
+	waitFor := func(requests int) time.Duration {
+		return before.queue() + scaled(time.Second, float64(requests)/max(v.capacity, served))
 	}
-	if v.judge(t, late, backlog, outside) && v.portion == 0 {
-		v.portion, v.wanted = headStart/float64(senders), t.arrived
+	queue, was := waitFor(t.ebb), v.queued
+	switch v.queued = queue > targetWait; {
+	case v.throttled == 0:
+		v.trim = 0
+	case !v.queued:
+		v.trim += trimStep
+	case v.throttled < burstLife:
+		v.trim = 0
+	default:
+		v.trim = max(min(v.trim, 0)-trimStep, -maxTrim)
 	}
-	if v.portion == 0 || v.portion >= releasePortion || v.calm >= releaseAfter {
-		v.portion, v.hostBound = 0, false
-		v.published.Store(0)
+	// A queue must be seen twice, so that a stall alone throttles nobody.
+	if v.throttled == 0 && (!was || !v.queued) {
 		return
 	}
-	v.pace(t, backlog, outside, float64(senders))
+	allowed := scaled(burstWait, max(1-v.throttled.Seconds()/burstLife.Seconds(), 0))
+	sharesAt := func(queue time.Duration) shares {
+		patient := v.rateAt(queue + before.outlook() - allowed)
+		if !before.inHost {
+			patient = max(patient, lightRate)
+		}
+		return shares{v.fairShare(patient), v.fairShare(v.rateAt(queue))}
+	}
+	// Cells take turns, so one that is not backed up waits for a round at most.
+	backedUp, others := sharesAt(queue), sharesAt(waitFor(min(t.ebb, t.round)))
+	var highest throttle.Level
+	for id := range v.levels {
+		level := others.level(&v.demand[id])
+		if t.backedUp[id] {
+			level = backedUp.level(&v.demand[id])
+		}
+		v.levels[id] = max(level, v.levels[id].Less(throttle.Halving))
+		highest = max(highest, v.levels[id])
+	}
+	if v.throttled += span; highest == 0 {
+		v.throttled = 0
+	}
 }
 
-// judge tells overload from a queue that will pass by itself.
-func (v *valve) judge(t tally, late bool, backlog, outside time.Duration) (overloaded bool) {
-	shrinking := backlog < v.backlogs[0]-v.backlogs[0]/16
-	copy(v.backlogs[:], v.backlogs[1:])
-	v.backlogs[trendIntervals-1] = backlog
-	if backlog <= targetWait {
-		v.standing, v.calm = v.standing/2, v.calm+1
-		return false
+// shares are the most that a cell may be sent: before patient callers are held back, and before any are.
+type shares struct{ patient, hurried float64 }
+
+func (s shares) level(d *demand) throttle.Level {
+	if level := d.levelFor(s.patient); level > throttle.Patient {
+		return level
 	}
-	v.standing, v.calm = min(v.standing+1, maxPatience), 0
-	flood := v.standing >= floodIntervals && (backlog > floodBacklog && t.arrived > t.taken || outside > congestion && !shrinking)
-	return late || flood || v.standing >= patience && !shrinking || v.standing == maxPatience
+	return min(d.levelFor(s.hurried), throttle.Patient)
 }
 
-// pace corrects the gap. It goes mainly by the rate of arrivals, which answers
-// at once: the backlog goes on rising or falling long after the rate is right.
-func (v *valve) pace(t tally, backlog, outside time.Duration, senders float64) {
-	capacity := max(v.capacity, leastRequests)
-	if v.hostBound = v.hostBound || outside > targetWait; !v.hostBound {
-		capacity = max(capacity, fewRequests-t.queued)
+// rateAt returns what to let in behind such a queue.
+func (v *valve) rateAt(queue time.Duration) float64 {
+	return max(v.capacity*math.Exp(float64(targetWait-queue)/float64(drainTime)+v.trim), leastRate)
+}
+
+// fairShare returns the most that any cell may have, if all together may have total. Those
+// that ask for less get it all, so a hot cell is throttled before the others.
+func (v *valve) fairShare(total float64) float64 {
+	asked := make([]float64, 0, cell.Count)
+	for id := range v.demand {
+		if n := v.demand[id].at(0); n > 0 {
+			asked = append(asked, n)
+		}
 	}
-	betweenReplies := senders / capacity * shedInterval.Seconds()
-	haste := 1 / (1 + betweenReplies/hearingTime.Seconds())
-	drain := haste * max((targetWait-backlog).Seconds()/drainTime.Seconds(), -maxDrain)
-	if backlog > floodBacklog || outside > 4*congestion {
-		drain = -maxDrain // However slowly gateways hear, this much will outlast their hearing.
+	slices.Sort(asked)
+	for i, n := range asked {
+		if share := total / float64(len(asked)-i); n > share {
+			return share
+		}
+		total -= n
 	}
-	shortfall := (v.wanted - t.arrived) / max(v.wanted, t.arrived, 1)
-	if backlog > targetWait {
-		shortfall = min(shortfall, 0) // While a queue stands enough has come, whatever was wanted.
-	}
-	v.portion = max(v.portion*(1+haste*(gain*shortfall+haste*probeStep*float64(v.calm))), 1/senders)
-	v.wanted = max(capacity*(1+drain), leastRequests)
-	v.published.Store(int64(min(float64(shedInterval)/(v.portion*v.wanted), float64(maxGap))))
+	return math.Inf(1)
 }

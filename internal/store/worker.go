@@ -111,9 +111,14 @@ func (w *worker) stall(now time.Duration) time.Duration {
 
 func (w *worker) step(now time.Duration, a arrival) {
 	w.effort.took(a.m, now-a.at)
-	if r, ok := a.m.(*msg.Request); ok && !w.shedder.admit(r, now-a.at) {
-		w.Send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
-		return
+	if r, ok := a.m.(*msg.Request); ok {
+		switch w.shedder.judge(&w.inbox, r, now-a.at) {
+		case refuse:
+			w.Send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
+			return
+		case drop:
+			return
+		}
 	}
 	w.group.Step(now, a.from, a.m)
 }

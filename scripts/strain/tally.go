@@ -99,7 +99,7 @@ func (r *run) printTraffic(o load.Options) error {
 	if err != nil {
 		return err
 	}
-	fmt.Println("  s offered served    429    503    504 other bystand  late   p50   p99 |  lag unprot unsettled    rss | store cpu%/pace in ms")
+	fmt.Println("  s offered served    429    503    504 other bystand  late   p50   p99 |  lag unprot unsettled    rss | store cpu%/admitted%")
 	for i, s := range seconds[:min(len(seconds), max(len(r.samples)-1, 0))] {
 		before, now := r.samples[i], r.samples[i+1]
 		fmt.Printf("%3d %7d %6d %6d %6d %6d %5d %7d %5d %5d %5d | %4d %6d %9d %6d |", i, s.attempts, s.served,
@@ -108,7 +108,7 @@ func (r *run) printTraffic(o load.Options) error {
 			now.lagMillis, now.unprotected, now.unsettled, now.storeRSS>>20)
 		for _, n := range r.info.Nodes {
 			if isStore(n) {
-				fmt.Printf(" %3.0f/%-4.1f", 100*(now.cpu[n.Name]-before.cpu[n.Name]), 1000*now.pace[n.Name])
+				fmt.Printf(" %3.0f/%-3.0f", 100*(now.cpu[n.Name]-before.cpu[n.Name]), 100*now.admitted[n.Name])
 			}
 		}
 		fmt.Println()

@@ -21,9 +21,9 @@ import (
 // sample is the servers' state at the end of one second.
 type sample struct {
 	at time.Duration
-	// cpu is each store's CPU seconds so far, and pace the gap that it asks of gateways.
-	cpu, pace map[string]float64
-	storeRSS  int
+	// cpu is each store's CPU seconds so far, and admitted the part of the demand that it lets in.
+	cpu, admitted map[string]float64
+	storeRSS      int
 	// lagMillis is the worst standby's apply lag, among the serving cells.
 	lagMillis              int64
 	unprotected, unsettled int
@@ -39,7 +39,7 @@ func (r *run) watch(ctx context.Context, until time.Duration) (samples []sample)
 }
 
 func (r *run) sample(ctx context.Context) sample {
-	s := sample{at: r.load.Elapsed(), cpu: map[string]float64{}, pace: map[string]float64{}, lagMillis: -1}
+	s := sample{at: r.load.Elapsed(), cpu: map[string]float64{}, admitted: map[string]float64{}, lagMillis: -1}
 	var stores []lab.Node
 	for _, n := range r.info.Nodes {
 		if n.Role != cell.RoleStore {
@@ -50,7 +50,7 @@ func (r *run) sample(ctx context.Context) sample {
 		s.cpu[n.Name], s.storeRSS = stat.CPUTime(), max(s.storeRSS, stat.ResidentMemory())
 	}
 	for _, n := range stores {
-		s.pace[n.Name] = paceOf(ctx, n.MetricsURL+"/metrics")
+		s.admitted[n.Name] = admittedOf(ctx, n.MetricsURL+"/metrics")
 	}
 	if status, err := r.lab.Status(ctx); err == nil && status.FromLeader() {
 		for _, c := range status.Cells {
@@ -84,10 +84,10 @@ func (r *run) cpuByRole() map[cell.Role]float64 {
 	return seconds
 }
 
-var paceLine = regexp.MustCompile(`(?m)^cellgate_store_pace_seconds (.*)$`)
+var admittedLine = regexp.MustCompile(`(?m)^cellgate_store_admitted_ratio (.*)$`)
 
-// paceOf is zero for a store that does not answer.
-func paceOf(ctx context.Context, url string) (seconds float64) {
+// admittedOf is zero for a store that does not answer.
+func admittedOf(ctx context.Context, url string) (ratio float64) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return 0
@@ -98,10 +98,10 @@ func paceOf(ctx context.Context, url string) (seconds float64) {
 	}
 	defer func() { _ = response.Body.Close() }()
 	text, _ := io.ReadAll(response.Body)
-	if match := paceLine.FindSubmatch(text); match != nil {
-		seconds, _ = strconv.ParseFloat(string(match[1]), 64)
+	if match := admittedLine.FindSubmatch(text); match != nil {
+		ratio, _ = strconv.ParseFloat(string(match[1]), 64)
 	}
-	return seconds
+	return ratio
 }
 
 // printEvents sums up the moves since the run began, and tests their order.

@@ -191,11 +191,12 @@ class Run:
     def control(self, begin, end):
         leaders = within(self.leaders, begin, end)
         lag = [1000 * row.get('lag_seconds{follower="standby"}', 0) for row in leaders]
-        paces = [1000 * node["metrics"].get("pace_seconds", 0) for _, _, node in self.samples("store", begin, end)]
+        arrival = [1000 * node["metrics"].get("arrival_delay_seconds", 0) for _, _, node in self.samples("store", begin, end)]
+        shed = [100 * (1 - node["metrics"].get("admitted_ratio", 1)) for _, _, node in self.samples("store", begin, end)]
         states = {"unsettled": lambda row: row.get("cells_unsettled"), "unprotected": lambda row: row.get("cells_unprotected"),
                   "gateways behind": lambda row: row.get("gateways_current", 0) < 0.99 * row.get("gateways", 0)}
         last = {state: times[-1] for state, holds in states.items() if (times := [row["at"] for row in leaders if holds(row)])}
-        yield (f" leader {','.join(dict.fromkeys(self.nodes[row['name']]['site'] for row in leaders))}; apply lag ms {spread(lag)}; pace ms {spread(paces)}"
+        yield (f" leader {','.join(dict.fromkeys(self.nodes[row['name']]['site'] for row in leaders))}; apply lag ms {spread(lag)}; held back % {spread(shed)}; arrival delay ms {spread(arrival)}"
                + "".join(f"; {state} to {'the end' if at == leaders[-1]['at'] else f'{at - begin:.1f}'}" for state, at in last.items()))
         if moves := within(self.events, begin, end):
             # A spread that is sampled again before the next push is the same spread.

@@ -1,0 +1,110 @@
+package store
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/throttle"
+)
+
+const (
+	// A gateway's usual transit is its shortest in the last floorLife or two, so a
+	// delay that no throttling removes is taken to be the new distance.
+	floorLife = 15 * time.Second
+	// A transit that is off by restartJump is from a new process, with a new clock.
+	restartJump = time.Minute
+	// delayStep is the resolution of a delays.
+	delayStep = 4 * time.Millisecond
+	// A delay's growth goes growthStep of the way to what an interval showed, and is believed up to maxGrowth.
+	growthStep, maxGrowth = 0.35, 0.8
+	// Patient callers who lose a draw come back, so they are held back by what
+	// a delay will be after foresight. Growth under noiseGrowth is left out.
+	foresight, noiseGrowth = 2 * time.Second, 0.1
+	// floorEasing is the most that a floor falls in an interval. It is small, as
+	// nothing shows how many writes it is keeping from a standby.
+	floorEasing = throttle.Halving / 4
+)
+
+// transit follows how long one gateway's requests take to be read. The two clocks
+// share no origin, so only the rise over the usual is known. It covers every queue
+// on the way: in a tunnel, the kernel, a socket or the scheduler.
+type transit struct {
+	// least and earlier are the shortest until turnAt, and in the floorLife before.
+	// They are in milliseconds, and wrap round.
+	least, earlier uint32
+	turnAt         time.Duration
+}
+
+// delay takes a request's stamp. The first from a gateway only sets its floor, and
+// not even that if there is known to be a queue.
+func (t *transit) delay(now time.Duration, sent uint32, queued bool) (_ time.Duration, known bool) {
+	took := uint32(now.Milliseconds()) - sent
+	over := func(floor uint32) time.Duration { return time.Duration(int32(took-floor)) * time.Millisecond }
+	switch {
+	case t.turnAt == 0 || over(t.least).Abs() > restartJump:
+		if !queued {
+			*t = transit{took, took, now + floorLife}
+		}
+		return 0, false
+	case now >= t.turnAt:
+		*t = transit{took, t.least, now + floorLife}
+	case over(t.least) < 0:
+		t.least = took
+	}
+	return max(over(t.least), over(t.earlier)), true
+}
+
+// delays counts an interval's requests by their delay, up to four seconds.
+type delays struct {
+	counts [1024]int32
+	total  int32
+}
+
+func (d *delays) add(delay time.Duration) {
+	d.counts[min(int(delay/delayStep), len(d.counts)-1)]++
+	d.total++
+}
+
+// shared is the delay that three quarters of the requests had. A stall, a slow
+// gateway or a lossy link leaves more than the rest unharmed, and so does not count.
+func (d *delays) shared() time.Duration {
+	var seen int32
+	for i, n := range d.counts {
+		if seen += n; seen > d.total/4 {
+			return time.Duration(i) * delayStep
+		}
+	}
+	return 0
+}
+
+// approach is the queue before the inboxes, which all of a store's work passes.
+type approach struct {
+	delay time.Duration
+	// growth is how fast delay rises, in seconds a second.
+	growth float64
+	// inHost says that the kernel's round trips show it too.
+	inHost bool
+	// floor holds back the callers who cannot wait that long, whatever their cell.
+	floor throttle.Level
+}
+
+func (a *approach) follow(arrivalDelay, hostDelay, span time.Duration) {
+	delay := max(arrivalDelay, hostDelay)
+	a.inHost = hostDelay > 0
+	standing := min(delay, a.delay) > targetWait
+	a.growth += growthStep * (min(max(float64(delay-a.delay)/float64(span), -1), 1) - a.growth)
+	if a.delay, a.floor = delay, a.floor.Less(floorEasing); standing {
+		a.floor = max(a.floor, throttle.ForDelay(a.queue()))
+	}
+}
+
+// surge is how many requests enter the queue for each that leaves it. Those that
+// leave show only its capacity, and the rest shows in the growth of their delay.
+func (a *approach) surge() float64 { return 1 / (1 - min(a.growth, maxGrowth)) }
+
+// queue is the wait of a request that enters now.
+func (a *approach) queue() time.Duration { return scaled(a.delay, a.surge()) }
+
+// outlook is how much it may grow before a level has had its effect.
+func (a *approach) outlook() time.Duration { return scaled(foresight, max(a.growth-noiseGrowth, 0)) }
+
+func scaled(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }

@@ -1,0 +1,139 @@
+package throttle
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/codec"
+)
+
+const (
+	// A node passes a bulletin on for relayTime after it first hears it, and knows it
+	// again for keepTime. So one that is no longer renewed dies out.
+	relayTime, keepTime = time.Second, 10 * time.Second
+	// Each fadeTime without news doubles the chances, so that no level outlasts its cause.
+	fadeTime = time.Second
+	// tellGap is the least time between two tellings to one peer.
+	tellGap = 25 * time.Millisecond
+	// maxBulletins bounds a message and a Board. No more stores than this can be homes.
+	maxBulletins = cell.Count
+)
+
+// Bulletin is one store's word on its levels.
+type Bulletin struct {
+	Store cell.NodeID
+	// Seq orders one store's bulletins. It wraps round.
+	Seq uint16
+	// Floor is the level for every request that needs the store, as home or as standby.
+	Floor Level
+	// Levels has two bytes for each throttled cell: its id and its Level.
+	Levels []byte
+}
+
+// Throttles reports whether it sets any level.
+func (b *Bulletin) Throttles() bool { return b.Floor > 0 || len(b.Levels) > 0 }
+
+// CodeBulletins gives the layout of a list of them.
+func CodeBulletins(c *codec.Coder, v *[]Bulletin) {
+	codec.Slice(c, v, maxBulletins, func(c *codec.Coder, b *Bulletin) {
+		codec.Uint(c, &b.Store)
+		codec.Uint(c, &b.Seq)
+		codec.Uint(c, &b.Floor)
+		codec.Bytes(c, &b.Levels)
+	})
+}
+
+// Board holds the newest bulletin of each store that has lately throttled.
+//
+// One of 2,000 gateways hears from a given store only every few seconds, but from
+// some store many times a second. So requests and replies carry all the bulletins
+// that their sender knows, and news reaches everyone in three hops and no new packet.
+//
+// The zero Board is empty. It is not safe for concurrent use.
+type Board struct {
+	// posts is in order of store.
+	posts []post
+	// changed is when a bulletin was last new.
+	changed time.Duration
+}
+
+type post struct {
+	Bulletin
+	heard time.Duration
+}
+
+func (b *Board) find(store cell.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(b.posts, store, func(p post, id cell.NodeID) int { return int(p.Store) - int(id) })
+}
+
+// Hear keeps the bulletins that are new.
+func (b *Board) Hear(now time.Duration, bulletins ...Bulletin) {
+	for _, news := range bulletins {
+		if len(b.posts) == maxBulletins {
+			b.posts = slices.DeleteFunc(b.posts, func(p post) bool { return now-p.heard > keepTime })
+		}
+		switch i, known := b.find(news.Store); {
+		case known && int16(news.Seq-b.posts[i].Seq) <= 0 && now-b.posts[i].heard <= keepTime:
+			continue
+		case known:
+			b.posts[i] = post{news.clone(), now}
+		case len(b.posts) < maxBulletins:
+			b.posts = slices.Insert(b.posts, i, post{news.clone(), now})
+		}
+		b.changed = now
+	}
+}
+
+// clone lets go of the message that the bulletin came in.
+func (b *Bulletin) clone() Bulletin { return Bulletin{b.Store, b.Seq, b.Floor, slices.Clone(b.Levels)} }
+
+// Tell returns what is news to a peer, and notes in told that it has had it.
+func (b *Board) Tell(now time.Duration, told *time.Duration) (news []Bulletin) {
+	if !b.Fresh(now) || b.changed < *told || now < *told+tellGap {
+		return nil
+	}
+	for _, p := range b.posts {
+		if p.heard >= *told && now-p.heard < relayTime {
+			news = append(news, p.Bulletin)
+		}
+	}
+	*told = now
+	return news
+}
+
+// Level returns the level that a store has set for a cell.
+func (b *Board) Level(now time.Duration, store cell.NodeID, id cell.ID) Level {
+	i, known := b.find(store)
+	if !known || now-b.posts[i].heard > keepTime {
+		return 0
+	}
+	p := &b.posts[i]
+	level := p.Floor
+	for pair := p.Levels; len(pair) >= 2; pair = pair[2:] {
+		if cell.ID(pair[0]) == id {
+			level = max(level, Level(pair[1]))
+			break
+		}
+	}
+	return level.Less(Halving * int((now-p.heard)/fadeTime))
+}
+
+// Throttling reports whether a store has just been heard to have a level set.
+func (b *Board) Throttling(now time.Duration, store cell.NodeID) bool {
+	i, known := b.find(store)
+	return known && b.posts[i].Throttles() && now-b.posts[i].heard < relayTime
+}
+
+// Issue posts a store's own bulletin. It is numbered after any that the board has
+// heard, which may be from before a restart.
+func (b *Board) Issue(now time.Duration, own Bulletin) {
+	own.Seq = 1
+	if i, known := b.find(own.Store); known {
+		own.Seq += b.posts[i].Seq
+	}
+	b.Hear(now, own)
+}
+
+// Fresh reports whether Tell may have anything to say.
+func (b *Board) Fresh(now time.Duration) bool { return len(b.posts) > 0 && now-b.changed < relayTime }
