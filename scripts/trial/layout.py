@@ -1,11 +1,18 @@
 """Turns a list of hosts and a plan into a cluster's configuration."""
 
 import json
+import re
 import subprocess
 
 ROLES = ("controller", "store", "gateway", "load")
 ACTIONS = ("freeze", "restart", "yield", "kill-leader", "outside", "mark")
 FILE = "trial.json"
+
+WHOLE, NUMBER = ("a whole number, without quotes or a point", int), ("a number, without quotes", int, float)
+TEXT, FLAG, LIST = ("text", str), ("true or false", bool), ("a list", list)
+PLAN_KEYS = {"users": WHOLE, "entries": WHOLE, "gateways": WHOLE, "rate": NUMBER, "seconds": WHOLE, "steady": LIST, "steps": LIST,
+             "probe_every": TEXT, "probe_hosts": WHOLE, "plain_http": FLAG, "skew_ms": WHOLE, "check_seconds": WHOLE}
+STEP_KEYS = {"do": TEXT, "at": WHOLE, "until": WHOLE, "on": TEXT, "name": TEXT, "lost": LIST, "storm": NUMBER, "excused": FLAG}
 
 
 class TrialError(Exception):
@@ -25,7 +32,7 @@ def call(*command, may_fail=False, **options):
 
 def configure(hosts, plan, out, cellgate):
     """Write a cluster's configuration, keys and plan. Run it again to change the plan."""
-    listed, plan = read_hosts(hosts), read_plan(plan)
+    listed, plan_file, plan = read_hosts(hosts), plan, read_plan(plan)
     gateways, loaders = ([host for host, _, role in listed if role == wanted] for wanted in ("gateway", "load"))
     if not 1 <= len(loaders) <= 256:
         raise TrialError(f"{hosts} must have from 1 to 256 load hosts")
@@ -46,6 +53,7 @@ def configure(hosts, plan, out, cellgate):
     out.mkdir(parents=True, exist_ok=True)
     (out / "sites.yaml").write_text(json.dumps({"plain_http": plan.get("plain_http", False), "sites": list(sites.values())}))
     nodes = json.loads(call(cellgate, "init", out / "sites.yaml", "--out", out, "--json"))["nodes"]
+    check_targets(plan_file, plan, nodes)
     (out / FILE).write_text(json.dumps({"plan": plan, "nodes": nodes, "loaders": loaders}))
     print(f"{len(nodes)} nodes and {len(loaders)} load hosts. Copy {out} to every host; it holds the cluster's secrets.")
 
@@ -71,10 +79,45 @@ def read_plan(path):
         plan = json.loads(path.read_text("utf-8-sig"))
     except ValueError as error:
         raise TrialError(f"{path}: {error}") from error
-    for key in ("users", "entries", "rate", "seconds", "steady", "steps"):
-        if key not in plan:
-            raise TrialError(f'{path} has no "{key}"')
+    check_keys(path, plan, PLAN_KEYS, ("users", "entries", "rate", "seconds", "steady", "steps"))
+    if len(plan["steady"]) != 2 or not all(type(n) is int for n in plan["steady"]) or not 0 <= plan["steady"][0] < plan["steady"][1] <= plan["seconds"]:
+        raise TrialError(f'{path}: "steady" must be [FROM, UNTIL], in whole seconds within the run')
     for number, step in enumerate(plan["steps"], 1):
-        if step.get("do") not in ACTIONS or not 0 < step.get("at", 0) < step.get("until", 0) <= plan["seconds"]:
-            raise TrialError(f'{path}: step {number} needs "at" and "until" within the run, and a "do" of {", ".join(ACTIONS)}')
+        where = f"{path}: step {number}"
+        check_keys(where, step, STEP_KEYS, ("do", "at", "until"))
+        if step["do"] not in ACTIONS:
+            raise TrialError(f'{where}: "do" is "{step["do"]}", and must be one of {", ".join(ACTIONS)}')
+        if not 0 < step["at"] < step["until"] <= plan["seconds"]:
+            raise TrialError(f'{where}: "at" and then "until" must be within the run')
+        if "lost" in step and "name" not in step:
+            raise TrialError(f'{where} has "lost", and so needs a "name"')
     return plan
+
+
+def check_keys(where, values, known, needed):
+    """A key that is misspelt must not turn into a run without its fault."""
+    if not isinstance(values, dict):
+        raise TrialError(f"{where} must be an object, with keys out of {', '.join(known)}")
+    for key, value in values.items():
+        if key not in known:
+            raise TrialError(f'{where}: unknown key "{key}"; the keys here are {", ".join(known)}')
+        what, *types = known[key]
+        if type(value) not in types:
+            raise TrialError(f'{where}: "{key}" must be {what}, not {json.dumps(value)}')
+    for key in needed:
+        if key not in values:
+            raise TrialError(f'{where} has no "{key}"')
+
+
+def check_targets(path, plan, nodes):
+    """Refuse a step that would touch no node, or that names an unknown site."""
+    for number, step in enumerate(plan["steps"], 1):
+        try:
+            pattern = re.compile(step.get("on", ""))
+        except re.error as error:
+            raise TrialError(f'{path}: step {number}: "on" is not a regular expression: {error}') from error
+        if step["do"] not in ("outside", "mark") and not any(pattern.fullmatch(node["name"]) for node in nodes):
+            raise TrialError(f'{path}: step {number} needs an "on" that matches the whole name of a node, such as {nodes[0]["name"]}')
+        for site in step.get("lost", []):
+            if not any(site == node["site"] for node in nodes):
+                raise TrialError(f'{path}: step {number}: "lost" has {json.dumps(site)}, which is not a site')
