@@ -43,6 +43,13 @@ A switch holds one cell's requests for about 0.3 s. Eight at a time would finish
 of all requests, which sets the 99th percentile. One every 250 ms holds about 0.5%, and returned 103 cells in 26 s. That
 pace is from this arithmetic; the effect on latency was not measured here.
 
+With 2,000 gateways on small machines that pace was 12 pushes a second to each, and lifted the stores' hosts from 73% to 88% busy. So moves now
+start four together, once a second, which holds the same share of requests. A group is of moves to the same two sites, so that they end together,
+and `serving` waits for the cells that opened last. In one lab run each, with 15 stores at 6,000 requests/s, a site's return took 98 entries
+instead of 296. It ended after 26 s instead of 29, no request failed, and a typical second's p99 was about 181 ms against 177.
+
+Evening out stays one at a time. In groups it overshot, and the trace `pile_up` made 169 such moves instead of 98.
+
 ## What the traces caught
 
 When two sites returned after more than a minute, four cells replaced the spare that had just come back, because their

@@ -37,6 +37,8 @@ type leadership struct {
 	// majorityAt is when most stores of a new cluster had been heard.
 	majorityAt         *time.Duration
 	nextTend, nextMove time.Duration
+	// lastOpened is when a cell was last seen to open.
+	lastOpened time.Duration
 }
 
 // watch follows one cell.
@@ -129,6 +131,9 @@ func (d *round) follow(r *cell.Record) {
 	}
 	w.epoch, w.since, w.progressAt = r.Epoch, d.clock, d.clock
 	w.busyUntil, w.proposedSpare = 0, 0
+	if r.State == cell.Open {
+		d.lastOpened = d.clock
+	}
 	if r.State.Active() {
 		w.blamed, w.replans, w.unreached = 0, 0, nil
 	}

@@ -21,6 +21,7 @@ const (
 	// A planned move holds one cell's requests for a few hundred milliseconds.
 	// At one each failbackEvery that is about 0.5% of all requests, which stays
 	// out of the 99th percentile. An operator who is waiting gets a faster pace.
+	// Moves start MaxSwitches at a time, since each entry is pushed to every gateway.
 	failbackEvery = 250 * time.Millisecond
 	askedEvery    = 100 * time.Millisecond
 	// unevenBy is how many more homes than another a site may have. One lost
@@ -53,6 +54,15 @@ func (c *chore) urgency() int {
 	return 0
 }
 
+// path is the same for moves to the same two sites. Those take about as long as each
+// other, and so tend to end in one entry.
+func (c *chore) path() int {
+	if c.home == nil || c.why.cause == CauseUneven {
+		return cell.Sites * cell.Sites
+	}
+	return int(c.home.Site)*cell.Sites + int(c.standby.Site)
+}
+
 // tend makes the moves that can wait, as far as the pace allows.
 func (d *round) tend() {
 	var chores []chore
@@ -81,21 +91,24 @@ func (d *round) tend() {
 			chores = append(chores, c)
 		}
 	}
-	slices.SortStableFunc(chores, func(a, b chore) int { return b.urgency() - a.urgency() })
+	slices.SortStableFunc(chores, func(a, b chore) int { return cmp.Or(b.urgency()-a.urgency(), a.path()-b.path()) })
+	due := d.clock >= d.nextMove
 	for _, c := range chores {
 		if c.spare != nil {
 			d.maybeBuild(c, builds)
-		} else if c.why.cause == CauseLeaving || switching < MaxSwitches && d.clock >= d.nextMove {
+		} else if c.why.cause == CauseLeaving || due && switching < MaxSwitches {
 			d.startMove(c)
-			switching++
+			// Evening out goes by counts that each move changes.
+			switching, due = switching+1, due && c.why.cause != CauseUneven
 		}
 	}
 }
 
-// tendOpen ends a move, or tries another standby if this one cannot end it.
+// tendOpen ends a move, or tries another standby if this one cannot end it. Cells
+// that opened at about the same time end together.
 func (d *round) tendOpen(r cell.Record) {
-	switch {
-	case d.ready(r) && d.clock-d.watch(r.Cell).since >= openFor:
+	switch opened := d.watch(r.Cell).since; {
+	case d.ready(r) && d.clock >= min(d.lastOpened, opened+openFor)+openFor:
 		d.propose(r, reason{cause: CauseReady}, serving(r))
 	case d.fillStalled(r) && d.hold(r) == nil:
 		d.noteSetback(r.Home.Store, r.Standby.Store)
@@ -131,9 +144,13 @@ func (d *round) startMove(c chore) {
 	r := c.record
 	sealed := d.isolate(r)
 	d.propose(r, c.why, sealed, catchingUp(sealed, cell.Plan{Witness: r.Home, Home: c.home.proc(r.Cell), Standby: c.standby.proc(r.Cell)}))
-	d.nextMove = d.clock + failbackEvery
-	if c.why.cause == CauseOperator {
-		d.nextMove = d.clock + askedEvery
+	switch start := max(d.nextMove, d.clock); c.why.cause {
+	case CauseLeaving:
+		d.nextMove = max(start, d.clock+failbackEvery)
+	case CauseOperator:
+		d.nextMove = start + askedEvery
+	default:
+		d.nextMove = start + failbackEvery
 	}
 }
 
