@@ -23,7 +23,8 @@ type Request struct {
 	// Sent is the gateway's clock in milliseconds, from an origin of its own. It
 	// shows the store how much longer than usual the request took to come.
 	Sent uint32
-	// Odds are those that the request beat to be sent.
+	// Odds are those that the request beat to be sent, as one of its Class.
+	Class     throttle.Class
 	Odds      throttle.Odds
 	Bulletins []throttle.Bulletin
 	// Body is a command or query for the cell's machine.
@@ -111,6 +112,7 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Bool(c, &m.Write)
 	codec.Int(c, &m.Timeout)
 	codec.Uint(c, &m.Sent)
+	codec.Uint(c, &m.Class)
 	codec.Uint(c, &m.Odds)
 	throttle.CodeBulletins(c, &m.Bulletins)
 	codec.Bytes(c, &m.Body)

@@ -14,6 +14,8 @@ const (
 	leastHold = time.Second
 	// lastDraw is the least time that a caller must have left for another: that of the slowest write.
 	lastDraw = minResendAfter / 2
+	// lapseMemory is how long one caller's timing out counts.
+	lapseMemory = time.Second
 	// mergeAge is how long a write takes in equal ones. Without it, a client
 	// that keeps retrying could keep one job and its attempts alive for ever.
 	mergeAge = 5 * time.Second
@@ -31,14 +33,15 @@ func (r *Router) admit(c *cellState) bool {
 // draw decides whether a job may be sent now, and at what odds. One that loses waits,
 // for another draw or for its deadline. Were it refused at once, a caller that retries at
 // once would draw until it won, and no level could hold a storm back.
-func (r *Router) draw(j *job, store cell.NodeID, left time.Duration) (_ throttle.Odds, won bool) {
+func (r *Router) draw(j *job, store cell.NodeID, left time.Duration) (_ throttle.Class, _ throttle.Odds, won bool) {
 	level := r.board.Level(r.now, store, j.Cell)
 	if route := r.cells[j.Cell].route; j.Write && route.State.Active() {
 		level = max(level, r.board.Level(r.now, route.Standby, j.Cell))
 	}
-	odds := level.Against(throttle.ClassOf(left, j.Write))
+	class := throttle.ClassOf(left-*r.tripOf(j, store), j.Write)
+	odds := level.Against(class)
 	if odds == 0 || r.rand.Float64()*odds.Weight() < 1 {
-		return odds, true
+		return class, odds, true
 	}
 	r.stats.Shed++
 	j.refusal = Overloaded
@@ -51,7 +54,24 @@ func (r *Router) draw(j *job, store cell.NodeID, left time.Duration) (_ throttle
 	default:
 		r.sleep(j, left)
 	}
-	return 0, false
+	return 0, 0, false
+}
+
+// tripOf is about the least time that such a job takes, which depends on the sites that it visits.
+// Only the rest of its time can be spent in queues, so that is what ranks it.
+func (r *Router) tripOf(j *job, home cell.NodeID) *time.Duration {
+	site := r.link(home).site
+	if standby := r.cells[j.Cell].route.Standby; j.Write && standby != 0 {
+		return &r.trips[site][r.link(standby).site]
+	}
+	return &r.trips[site][site]
+}
+
+// sitsOut reports whether a job that has met a switch is better not sent. While callers are
+// timing out, those with little time left are mostly retries. Released together, they would
+// make each other late, and everyone else. Their next tries come spread out, with all their time.
+func (r *Router) sitsOut(j *job, left time.Duration) bool {
+	return left < lastDraw && r.now < r.lapsesUntil && (j.held || !r.cells[j.Cell].route.State.Active())
 }
 
 // mergeKey is a Request without the caller's patience. The body names the account.

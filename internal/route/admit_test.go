@@ -29,9 +29,9 @@ func (w *world) passes(req Request) (sent int, weight float64) {
 
 func TestGatewayKeepsToTheLevels(t *testing.T) {
 	const hurried, patient = 250 * time.Millisecond, 5 * time.Second
-	quarter := throttle.Patient.Less(9*throttle.Halving) + 2*throttle.Halving // for hurried reads
+	quarter := throttle.Patient.Less(6*throttle.Halving) + 2*throttle.Halving // for hurried reads
 	ofHome := throttle.Bulletin{Store: storeOf(0), Levels: []byte{byte(testCell), byte(quarter)}}
-	ofStandby := throttle.Bulletin{Store: storeOf(1), Floor: throttle.Patient + throttle.Halving}
+	ofStandby := throttle.Bulletin{Store: storeOf(1), Floor: throttle.Patient + 4*throttle.Halving}
 	for name, c := range map[string]struct {
 		throttle.Bulletin
 		Request
@@ -97,5 +97,51 @@ func TestBusyStoreIsSeldomProbed(t *testing.T) {
 	}
 	if detours != 1 {
 		t.Errorf("another way was tried %d times in 3 s, want once", detours)
+	}
+}
+
+func TestHurriedCallersSitOutASwitchOnlyWhileOthersTimeOut(t *testing.T) {
+	for _, lapsed := range []bool{false, true} {
+		w := newWorld(1, DefaultLimits)
+		w.wait(time.Second)
+		move := func(state cell.State, epochs cell.Epoch) {
+			w.truth[testCell].State, w.truth[testCell].Epoch = state, firstEpoch+epochs
+			w.Receive(w.now, msg.To(storeOf(3)), &msg.Routes{Routes: w.truth[testCell : testCell+1]})
+		}
+		submit := func(timeout time.Duration) {
+			w.Submit(w.now, Request{Cell: testCell, Timeout: timeout}, &testCaller{answer: func(Answer) {}})
+		}
+		want := uint64(2)
+		if move(cell.Isolated, 1); lapsed {
+			submit(50 * time.Millisecond)
+			want = 1
+		}
+		submit(300 * time.Millisecond)
+		submit(5 * time.Second)
+		w.wait(100 * time.Millisecond)
+		if move(cell.Open, 4); w.Stats().Attempts != want {
+			t.Errorf("with a time-out: %v; %d were sent at the reopening, want %d", lapsed, w.Stats().Attempts, want)
+		}
+	}
+}
+
+func TestDistanceCountsAgainstAHurriedRequest(t *testing.T) {
+	w := newWorld(1, DefaultLimits)
+	w.wait(time.Second)
+	var last *msg.Request
+	w.sent = func(p packet) {
+		if r, ok := p.m.(*msg.Request); ok {
+			last = r
+		}
+	}
+	submit := func() throttle.Class {
+		w.Submit(w.now, Request{Cell: testCell, Timeout: 250 * time.Millisecond}, &testCaller{answer: func(Answer) {}})
+		return last.Class
+	}
+	near := submit()
+	w.wait(200 * time.Millisecond)
+	w.Receive(w.now, msg.To(storeOf(0)), &msg.Reply{ID: last.ID})
+	if far := submit(); far != near-2 {
+		t.Errorf("class %d with 250 ms to spare, and %d with 50", near, far)
 	}
 }

@@ -87,7 +87,12 @@ func (r *Router) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	for _, w := range j.waiters {
 		left = max(left, w.deadline-r.now)
 	}
-	odds, won := r.draw(j, store, left)
+	if r.sitsOut(j, left) {
+		r.markHeld(j)
+		r.sleep(j, left)
+		return
+	}
+	class, odds, won := r.draw(j, store, left)
 	if !won {
 		return
 	}
@@ -113,7 +118,7 @@ func (r *Router) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	}
 	r.cfg.Send(l.addr, &msg.Request{
 		ID: j.current.id, Cell: j.Cell, Epoch: epoch, Write: j.Write, Timeout: left, Body: body,
-		Sent: r.origin + uint32(r.now.Milliseconds()), Odds: odds, Bulletins: r.board.Tell(r.now, &l.told),
+		Sent: r.origin + uint32(r.now.Milliseconds()), Class: class, Odds: odds, Bulletins: r.board.Tell(r.now, &l.told),
 	})
 	r.sleep(j, r.patience(l))
 }

@@ -167,6 +167,9 @@ func (r *Router) dropWaiters(j *job) {
 			r.wakeAt(w.deadline)
 			return false
 		}
+		if r.now >= w.deadline {
+			r.lapsesUntil = r.now + lapseMemory
+		}
 		outcome := j.refusal
 		if j.inDoubt() {
 			outcome = Unknown

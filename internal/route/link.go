@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
@@ -56,7 +57,10 @@ func (r *Router) link(store cell.NodeID) *link {
 	return l
 }
 
-func (r *Router) sample(l *link, latency time.Duration) {
+func (r *Router) sample(j *job, store cell.NodeID) {
+	l, trip, latency := r.link(store), r.tripOf(j, store), r.now-j.since
+	// It creeps up, in case the way has become longer.
+	*trip = min(latency, cmp.Or(*trip, latency)+latency/1024)
 	l.latency += (latency - l.latency) / 8
 	r.latency += (latency - r.latency) / 8
 }

@@ -43,7 +43,7 @@ func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
 	switch {
 	case m.Status == msg.Done:
 		if wasCurrent && !j.held {
-			r.sample(r.link(from), r.now-j.since)
+			r.sample(j, from)
 		}
 		r.onResult(j, a, m.Body)
 	case r.outlived(j.Request) && !j.inDoubt():

@@ -156,11 +156,15 @@ type Router struct {
 
 	links map[cell.NodeID]*link
 	// latency is smoothed over all the links.
-	latency  time.Duration
+	latency time.Duration
+	// trips is by the home's site and, for writes, the standby's. The last of each is for unlisted stores.
+	trips    [cell.Sites + 1][cell.Sites + 1]time.Duration
 	inquirer inquirer
 	sites    [cell.Sites]siteState
 	pulse    pulse
 	board    throttle.Board
+	// lapsesUntil is lapseMemory after a caller last ran out of time.
+	lapsesUntil time.Duration
 	// origin starts the clock that requests carry. It is random, so that a store can tell a restart from a delay.
 	origin uint32
 }

@@ -78,7 +78,7 @@ type tally struct {
 // offer counts a request for all those that lost the same draw. So the store knows
 // what gateways are offered, however old the levels that they went by.
 func (t *tally) offer(r *msg.Request) {
-	t.offered[r.Cell][throttle.ClassOf(r.Timeout, r.Write)] += r.Odds.Weight()
+	t.offered[r.Cell][min(r.Class, throttle.Classes-1)] += r.Odds.Weight()
 }
 
 // valve sets the levels of one worker's cells, so that the requests which come are

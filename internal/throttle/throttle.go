@@ -15,7 +15,7 @@ type Level uint8
 // Odds is one over a request's chance of being sent, on Level's scale.
 type Odds uint8
 
-// Class ranks a request by the time that its caller has left.
+// Class ranks a request by the time that it can spend in queues.
 type Class uint8
 
 const (
@@ -24,14 +24,14 @@ const (
 	// MaxLevel leaves the most patient callers one chance in 2,000.
 	MaxLevel Level = math.MaxUint8
 
-	// Class 0 has under leastTime left. Each later one has twice the time and eight
+	// Class 0 has under leastTime. Each later one has twice the time and eight
 	// times the chance, so a storm of short timeouts cannot crowd out those who wait.
 	// The top class has a second or more.
 	Classes   = 8
 	leastTime = 16 * time.Millisecond
 	classStep = 3 * Halving
-	// Patient is the highest level that holds back none of the top class.
-	Patient Level = (Classes - 1) * classStep
+	// Patient is the highest level that holds back no patient caller: one with half a second or more.
+	Patient Level = (Classes - 2) * classStep
 )
 
 // ClassOf ranks a request. A write has two round trips to make, and so half the time for each.
