@@ -92,7 +92,7 @@ func TestBusyStoreIsSeldomProbed(t *testing.T) {
 	}
 	w.Submit(w.now, Request{Cell: testCell, Timeout: 5 * time.Second}, &testCaller{answer: func(Answer) {}})
 	for seq := range uint16(30) {
-		w.hear(throttle.Bulletin{Store: storeOf(0), Seq: seq, Floor: 1})
+		w.hear(throttle.Bulletin{Store: storeOf(0), Seq: seq, Floor: throttle.Patient})
 		w.wait(100 * time.Millisecond)
 	}
 	if detours != 1 {

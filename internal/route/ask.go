@@ -69,10 +69,10 @@ func (r *Router) askPair(id cell.ID) {
 // probe has a silent store tried directly and through a third site. Requests move
 // only to a path that has answered, so a dead store draws no relayed traffic.
 //
-// A store that is throttling, or whose neighbours answer, is more likely slow than
+// A store that says it is congested, or whose neighbours answer, is more likely slow than
 // cut off. It is left alone for longer, or the probes themselves would keep it slow.
 func (r *Router) probe(l *link, silentSince time.Duration) {
-	busy := r.board.Throttling(r.now, l.addr.Node) || l.addr.Via == 0 && l.site < cell.Sites && r.sites[l.site].heardDirectly > silentSince+firstLatency
+	busy := r.board.Congested(r.now, l.addr.Node) || l.addr.Via == 0 && l.site < cell.Sites && r.sites[l.site].heardDirectly > silentSince+firstLatency
 	if busy && r.now < max(silentSince, l.probed)+busyPatience {
 		return
 	}

@@ -83,7 +83,7 @@ func (s *shedder) hear(now time.Duration, from msg.Addr, batch []msg.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.now = max(s.now, now)
-	g, queued := s.gateways[from], s.distress().arrivalDelay > targetWait
+	g, queued := s.gateways[from], s.distress().arrivalDelay > 2*targetWait
 	if g == nil {
 		if g = new(gatewayState); len(s.gateways) < maxGateways {
 			s.gateways[from] = g

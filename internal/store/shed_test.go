@@ -154,6 +154,18 @@ func TestStarvedStoreGoesOnServing(t *testing.T) {
 	}, few)
 }
 
+// Busy gateways or a busy network delay every request, whatever the store does.
+func TestSlightDelayOnTheWayHoldsNoPatientCallerBack(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		m.stores[0].lag = 50 * time.Millisecond
+		m.run(10*time.Second, 0.7, 0)
+		m.run(100*time.Millisecond, 2, 0)
+		if m.run(2*time.Second, 0.7, 0); m.gateways[0].Stats().Shed > 0 {
+			t.Errorf("%d draws were lost", m.gateways[0].Stats().Shed)
+		}
+	}, few)
+}
+
 func TestRequestLeavesItsCallerTimeForTheAnswer(t *testing.T) {
 	const ms = time.Millisecond
 	for _, c := range []struct {

@@ -104,6 +104,9 @@ func (a *approach) surge() float64 { return 1 / (1 - min(a.growth, maxGrowth)) }
 // queue is the wait of a request that enters now.
 func (a *approach) queue() time.Duration { return scaled(a.delay, a.surge()) }
 
+// pastFar is the part of it that counts for patient callers.
+func (a *approach) pastFar() time.Duration { return max(a.queue()-farWait, 0) }
+
 // outlook is how much it may grow before a level has had its effect.
 func (a *approach) outlook() time.Duration { return scaled(foresight, max(a.growth-noiseGrowth, 0)) }
 

@@ -13,10 +13,13 @@ import (
 
 const (
 	// targetWait is the queue that an overloaded store settles at.
-	targetWait = 15 * time.Millisecond
+	targetWait = 7 * time.Millisecond
 	// Patient callers may at first make it burstWait longer, and by burstLife no
 	// longer at all. What a reopening or a pause leaves behind has gone by then.
 	burstWait, burstLife = 350 * time.Millisecond, 5 * time.Second
+	// They are never held back for the first farWait before the inbox, which
+	// may be a busy gateway's or the network's.
+	farWait = 75 * time.Millisecond
 	// Each drainTime of queue past the target cuts what is let in by a factor of e.
 	drainTime = 150 * time.Millisecond
 	// Each calm interval tries for trimStep more than the last, in case capacity has grown. While
@@ -92,8 +95,10 @@ type valve struct {
 	queued bool
 	// trim corrects the rate that is let in. It is a logarithm.
 	trim float64
-	// throttled is for how long some cell has had a level.
-	throttled time.Duration
+	// highest is the highest level.
+	highest throttle.Level
+	// strain runs up to burstLife while patient callers meet a queue, and down while they do not.
+	strain time.Duration
 }
 
 // steer takes an interval's requests, and what they met before the inbox.
@@ -107,49 +112,58 @@ func (v *valve) steer(t *tally, span time.Duration, before *approach) {
 		}
 	}
 	served := (float64(t.taken) - (1-sparedCost)*float64(t.spared)) / span.Seconds()
-	if v.throttled == 0 || v.queued || served > v.capacity {
+	if v.highest == 0 || v.queued || served > v.capacity {
 		v.capacity = max(v.capacity+capacityStep*(served-v.capacity), leastRate)
 	}
 	waitFor := func(requests int) time.Duration {
-		return before.queue() + scaled(time.Second, float64(requests)/max(v.capacity, served))
+		return scaled(time.Second, float64(requests)/max(v.capacity, served))
 	}
-	queue, was := waitFor(t.ebb), v.queued
-	switch v.queued = queue > targetWait; {
-	case v.throttled == 0:
-		v.trim = 0
-	case !v.queued:
-		v.trim += trimStep
-	case v.throttled < burstLife:
-		v.trim = 0
-	default:
-		v.trim = max(min(v.trim, 0)-trimStep, -maxTrim)
-	}
+	wait, was := waitFor(t.ebb), v.queued
+	v.queued = before.queue()+wait > targetWait
 	// A queue must be seen twice, so that a stall alone throttles nobody.
-	if v.throttled == 0 && (!was || !v.queued) {
+	if v.highest == 0 && (!was || !v.queued) {
+		v.trim, v.strain = 0, 0
 		return
 	}
-	allowed := scaled(burstWait, max(1-v.throttled.Seconds()/burstLife.Seconds(), 0))
-	sharesAt := func(queue time.Duration) shares {
-		patient := v.rateAt(queue + before.outlook() - allowed)
-		if !before.inHost {
-			patient = max(patient, lightRate)
-		}
-		return shares{v.fairShare(patient), v.fairShare(v.rateAt(queue))}
-	}
+	v.adapt(span, before.pastFar()+wait)
 	// Cells take turns, so one that is not backed up waits for a round at most.
-	backedUp, others := sharesAt(queue), sharesAt(waitFor(min(t.ebb, t.round)))
-	var highest throttle.Level
+	backedUp, others := v.sharesAt(wait, before), v.sharesAt(waitFor(min(t.ebb, t.round)), before)
+	v.highest = 0
 	for id := range v.levels {
-		level := others.level(&v.demand[id])
+		s := others
 		if t.backedUp[id] {
-			level = backedUp.level(&v.demand[id])
+			s = backedUp
 		}
-		v.levels[id] = max(level, v.levels[id].Less(throttle.Halving))
-		highest = max(highest, v.levels[id])
+		v.levels[id] = max(s.level(&v.demand[id]), v.levels[id].Less(throttle.Halving))
+		v.highest = max(v.highest, v.levels[id])
 	}
-	if v.throttled += span; highest == 0 {
-		v.throttled = 0
+}
+
+// adapt follows the queue that counts for patient callers.
+func (v *valve) adapt(span, queue time.Duration) {
+	if v.highest > throttle.Patient || queue > farWait {
+		v.strain = min(v.strain+span, burstLife)
+	} else {
+		v.strain = max(v.strain-span, 0)
 	}
+	switch lasting := v.strain == burstLife; {
+	case lasting && queue > targetWait:
+		v.trim = max(min(v.trim, 0)-trimStep, -maxTrim)
+	case lasting || !v.queued:
+		v.trim += trimStep
+	default:
+		v.trim = 0
+	}
+}
+
+// sharesAt returns the shares of cells whose requests wait so long in the inbox.
+func (v *valve) sharesAt(wait time.Duration, before *approach) shares {
+	allowed := scaled(burstWait, 1-v.strain.Seconds()/burstLife.Seconds())
+	patient := v.rateAt(before.pastFar() + before.outlook() + wait - allowed)
+	if !before.inHost {
+		patient = max(patient, lightRate)
+	}
+	return shares{v.fairShare(patient), v.fairShare(v.rateAt(before.queue() + wait))}
 }
 
 // shares are the most that a cell may be sent: before patient callers are held back, and before any are.

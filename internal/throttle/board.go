@@ -20,6 +20,8 @@ const (
 	maxBulletins = cell.Count
 )
 
+var congested = ForDelay(25 * time.Millisecond)
+
 // Bulletin is one store's word on its levels.
 type Bulletin struct {
 	Store cell.NodeID
@@ -119,10 +121,10 @@ func (b *Board) Level(now time.Duration, store cell.NodeID, id cell.ID) Level {
 	return level.Less(Halving * int((now-p.heard)/fadeTime))
 }
 
-// Throttling reports whether a store has just been heard to have a level set.
-func (b *Board) Throttling(now time.Duration, store cell.NodeID) bool {
+// Congested reports whether a store has just said that all its messages queue on the way in.
+func (b *Board) Congested(now time.Duration, store cell.NodeID) bool {
 	i, known := b.find(store)
-	return known && b.posts[i].Throttles() && now-b.posts[i].heard < relayTime
+	return known && b.posts[i].Floor >= congested && now-b.posts[i].heard < relayTime
 }
 
 // Issue posts a store's own bulletin. It is numbered after any that the board has

@@ -52,7 +52,7 @@ func TestBoardIsBounded(t *testing.T) {
 	if len(b.posts) != maxBulletins {
 		t.Errorf("it has %d bulletins", len(b.posts))
 	}
-	if b.Hear(2*keepTime, Bulletin{Store: 9999, Floor: 1}); !b.Throttling(2*keepTime, 9999) {
+	if b.Hear(2*keepTime, Bulletin{Store: 9999, Floor: Patient}); !b.Congested(2*keepTime, 9999) {
 		t.Error("old bulletins made no room")
 	}
 }
