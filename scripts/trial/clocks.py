@@ -10,12 +10,14 @@ from layout import TrialError
 
 SKEW_MS = 50
 PATIENCE_SECONDS = 60
+# A host reads until it is this sure, or for this long. While hundreds are asking, an answer may wait in a queue.
+EXACT_SECONDS, READING_SECONDS = 0.003, 15
 
 
 def offset(host):
     """Return how far this clock is ahead of the first load host's, and the most by which that can be wrong."""
-    def once():
-        time.sleep(random.uniform(0, 0.2))  # Every host asks at once.
+    def once(spread):
+        time.sleep(random.uniform(0, spread))  # Every host asks at once.
         with contextlib.closing(http.client.HTTPConnection(host.loaders[0], PORT, timeout=20)) as server:
             server.connect()  # Timed with the request, it would shift the result by half a round trip.
             sent = time.time()
@@ -24,7 +26,10 @@ def offset(host):
             half = (time.time() - sent) / 2
         return sent + half - theirs, half
     fetch(host.loaders[0], CLOCK, PATIENCE_SECONDS)  # It may still be starting.
-    return min((once() for _ in range(16)), key=lambda reading: reading[1])
+    readings, deadline = [], time.monotonic() + READING_SECONDS
+    while not readings or time.monotonic() < deadline and readings[-1][1] > EXACT_SECONDS:
+        readings.append(once(min(0.2 * len(readings), 2)))
+    return min(readings, key=lambda reading: reading[1])
 
 
 def align(host):
