@@ -168,7 +168,6 @@ func (s *shedder) tick(now time.Duration) {
 		d.admitted = admitted / offered
 	}
 	b := &s.bulletin
-	wasThrottling := b.Throttles()
 	b.Floor, b.Levels = s.approach.floor, b.Levels[:0]
 	for id, level := range d.levels {
 		if level > 0 {
@@ -177,7 +176,7 @@ func (s *shedder) tick(now time.Duration) {
 		}
 	}
 	s.state.Store(d)
-	s.publish(now, wasThrottling || b.Throttles())
+	s.publish(now)
 }
 
 func (s *shedder) collectDelay() time.Duration {
@@ -189,12 +188,11 @@ func (s *shedder) collectDelay() time.Duration {
 }
 
 // publish posts the bulletin if there is one, and forgets the gateways that have gone.
-func (s *shedder) publish(now time.Duration, due bool) {
+func (s *shedder) publish(now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.now = max(s.now, now); due {
-		s.board.Issue(s.now, s.bulletin)
-	}
+	s.now = max(s.now, now)
+	s.board.Issue(s.now, s.bulletin)
 	s.newsy.Store(s.board.Fresh(s.now))
 	if now >= s.sweepAt {
 		s.sweepAt = now + floorLife

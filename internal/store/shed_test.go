@@ -213,3 +213,15 @@ func TestTransitKnowsADelayFromANewClock(t *testing.T) {
 	expect("restarted", 34*s, 345*ms, 0, false)
 	expect("queued again", 35*s, 445*ms, 100*ms, false)
 }
+
+// A node that was paused or cut off passes on what it read before, as news.
+func TestCalmStoreWithdrawsAnOldBulletin(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		old := throttle.Bulletin{Store: cell.FirstStore, Seq: 500, Floor: throttle.MaxLevel}
+		m.gateways[0].Receive(m.now, msg.To(cell.FirstStore+1), &msg.Reply{Bulletins: []throttle.Bulletin{old}})
+		// One gateway in some hundreds has no reply while the store repeats itself.
+		if got := m.run(12*time.Second, 0.5, 0); got.failed > len(m.gateways)/100 {
+			t.Errorf("it cost %d requests", got.failed)
+		}
+	}, few, many)
+}

@@ -14,6 +14,9 @@ const (
 	relayTime, keepTime = time.Second, 10 * time.Second
 	// Each fadeTime without news doubles the chances, so that no level outlasts its cause.
 	fadeTime = time.Second
+	// repeatTime is how long a store goes on saying that it no longer throttles. A
+	// quiet gateway may hear from nobody within one relayTime.
+	repeatTime = 3 * time.Second
 	// tellGap is the least time between two tellings to one peer.
 	tellGap = 25 * time.Millisecond
 	// maxBulletins bounds a message and a Board. No more stores than this can be homes.
@@ -42,7 +45,9 @@ func CodeBulletins(c *codec.Coder, v *[]Bulletin) {
 		codec.Uint(c, &b.Store)
 		codec.Uint(c, &b.Seq)
 		codec.Uint(c, &b.Floor)
-		codec.Bytes(c, &b.Levels)
+		if codec.Bytes(c, &b.Levels); c.Reading() && len(b.Levels) > 2*cell.Count {
+			c.Fail()
+		}
 	})
 }
 
@@ -56,8 +61,8 @@ func CodeBulletins(c *codec.Coder, v *[]Bulletin) {
 type Board struct {
 	// posts is in order of store.
 	posts []post
-	// changed is when a bulletin was last new.
-	changed time.Duration
+	// changed is when a bulletin was last new, and issueUntil when Issue may fall silent.
+	changed, issueUntil time.Duration
 }
 
 type post struct {
@@ -127,14 +132,20 @@ func (b *Board) Congested(now time.Duration, store cell.NodeID) bool {
 	return known && b.posts[i].Floor >= congested && now-b.posts[i].heard < relayTime
 }
 
-// Issue posts a store's own bulletin. It is numbered after any that the board has
-// heard, which may be from before a restart.
+// Issue posts a store's own bulletin, if it or the last one heard in its name has
+// lately throttled. It is numbered after that one, which may be from before a restart,
+// or an old one that a paused node has set going again.
 func (b *Board) Issue(now time.Duration, own Bulletin) {
-	own.Seq = 1
+	var last Bulletin
 	if i, known := b.find(own.Store); known {
-		own.Seq += b.posts[i].Seq
+		last = b.posts[i].Bulletin
 	}
-	b.Hear(now, own)
+	if own.Throttles() || last.Throttles() {
+		b.issueUntil = now + repeatTime
+	}
+	if own.Seq = last.Seq + 1; now < b.issueUntil {
+		b.Hear(now, own)
+	}
 }
 
 // Fresh reports whether Tell may have anything to say.

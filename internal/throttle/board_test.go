@@ -3,6 +3,9 @@ package throttle
 import (
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/codec"
 )
 
 func TestNewestBulletinCountsAndFades(t *testing.T) {
@@ -54,5 +57,17 @@ func TestBoardIsBounded(t *testing.T) {
 	}
 	if b.Hear(2*keepTime, Bulletin{Store: 9999, Floor: Patient}); !b.Congested(2*keepTime, 9999) {
 		t.Error("old bulletins made no room")
+	}
+}
+
+// Every node would keep it, and put it in its messages.
+func TestOversizedBulletinIsMalformed(t *testing.T) {
+	for size, fits := range map[int]bool{2 * cell.Count: true, 2*cell.Count + 2: false} {
+		w := codec.Writer(nil)
+		CodeBulletins(&w, &[]Bulletin{{Levels: make([]byte, size)}})
+		r := codec.Reader(w.Buffer())
+		if CodeBulletins(&r, new([]Bulletin)); (r.Done() == nil) != fits {
+			t.Errorf("reading %d bytes of levels: %v", size, r.Done())
+		}
 	}
 }
