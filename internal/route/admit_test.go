@@ -145,3 +145,18 @@ func TestDistanceCountsAgainstAHurriedRequest(t *testing.T) {
 		t.Errorf("class %d with 250 ms to spare, and %d with 50", near, far)
 	}
 }
+
+// No one of these callers waits for as long as a busy store is left alone.
+func TestHurriedCallersFindADetourToo(t *testing.T) {
+	w := newWorld(1, DefaultLimits)
+	w.wait(3 * time.Second)
+	w.cut[storeOf(0)] = true
+	for seq := range uint16(30) {
+		w.Submit(w.now, Request{Cell: testCell, Timeout: time.Second}, &testCaller{answer: func(Answer) {}})
+		w.hear(throttle.Bulletin{Store: storeOf(0), Seq: seq, Floor: throttle.Patient})
+		w.wait(100 * time.Millisecond)
+	}
+	if w.Stats().Detours != 1 {
+		t.Errorf("%d detours after 3 s of silence, want 1", w.Stats().Detours)
+	}
+}

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -72,8 +73,9 @@ func (r *Router) askPair(id cell.ID) {
 // A store that says it is congested, or whose neighbours answer, is more likely slow than
 // cut off. It is left alone for longer, or the probes themselves would keep it slow.
 func (r *Router) probe(l *link, silentSince time.Duration) {
+	l.missed = cmp.Or(l.missed, silentSince)
 	busy := r.board.Congested(r.now, l.addr.Node) || l.addr.Via == 0 && l.site < cell.Sites && r.sites[l.site].heardDirectly > silentSince+firstLatency
-	if busy && r.now < max(silentSince, l.probed)+busyPatience {
+	if busy && r.now < max(l.missed, l.probed)+busyPatience {
 		return
 	}
 	if q := &r.inquirer; r.now >= l.probeAt {

@@ -36,8 +36,9 @@ type link struct {
 	addr msg.Addr
 	// site is the store's, or cell.Sites if the topology does not list it.
 	site cell.Site
-	// heard is when something last came by addr.
-	heard time.Duration
+	// heard is when something last came by addr. missed is when the first request
+	// since then began to wait in vain, or zero. Its caller may be long gone.
+	heard, missed time.Duration
 	// latency is the smoothed time from a request to its result.
 	latency time.Duration
 	// probes counts the probes since heard, and probeAt is when the next may go,
@@ -86,7 +87,7 @@ func (r *Router) heard(from msg.Addr) {
 	if moved && from.Via != 0 && !silent {
 		return
 	}
-	l.addr, l.heard, l.probes, l.probeAt = from, r.now, 0, 0
+	l.addr, l.heard, l.missed, l.probes, l.probeAt = from, r.now, 0, 0, 0
 	if !moved || !silent {
 		return
 	}
