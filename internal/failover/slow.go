@@ -15,7 +15,7 @@ import (
 
 const (
 	weighEvery = 50 * time.Millisecond
-	// A store is strained if it sheds while work waits for sheddingWait: a pace
+	// A store is strained if it sheds while work waits for sheddingWait: a level
 	// alone may have outlived its cause. Without shedding it takes longWait, and
 	// stallFactor times the median store's wait.
 	sheddingWait, longWait = 25 * time.Millisecond, 200 * time.Millisecond
@@ -39,6 +39,9 @@ const (
 	slowProbation = 8
 	// clockDrift: a store's clock and a member's part by less than one in so many.
 	clockDrift = 1000
+	// Lateness that lasts fades by a factor of e in each lateMemory. It is more
+	// likely a longer way, or a clock that stood still, than a queue.
+	lateMemory = 30 * time.Second
 )
 
 // vigour is what a member makes of a store's Efforts. Its times are on the
@@ -61,8 +64,9 @@ type vigour struct {
 
 // timeBeat sees the queues outside the store's process, which the store cannot.
 func (s *store) timeBeat(now time.Duration, b *msg.Beat) {
-	took := now - b.Effort.At
-	if s.transit += (now - s.beatAt) / clockDrift; s.seq == 0 || took < s.transit {
+	took, passed := now-b.Effort.At, now-s.beatAt
+	faded := time.Duration(float64(s.late) * passed.Seconds() / lateMemory.Seconds())
+	if s.transit += passed/clockDrift + faded; s.seq == 0 || took < s.transit {
 		s.transit = took
 	}
 	s.late = took - s.transit
