@@ -45,7 +45,7 @@ type Effort struct {
 	// At is the store's monotonic clock, by which a member sees that beats come late.
 	At time.Duration
 	// Wait is the longest that a message or a timer has waited in the last 0.4 s,
-	// and Shedding says that requests were paced or refused in that time.
+	// and Shedding says that requests were throttled or refused in that time.
 	Wait     time.Duration
 	Shedding bool
 	// Work counts the last second's answers, and its entries sent and received.

@@ -13,7 +13,7 @@ const (
 	// lengthens a round trip though nothing is queued.
 	ackDelay = 40 * time.Millisecond
 	// A path's floor is its shortest round trip in the last floorLife or two, so
-	// a delay that no pace removes is taken to be the new distance.
+	// a delay that no throttling removes is taken to be the new distance.
 	floorLife = 15 * time.Second
 	// A site's delay counts for freshFor after a packet has shown it.
 	freshFor = 500 * time.Millisecond
