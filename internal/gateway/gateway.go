@@ -56,11 +56,12 @@ type Options struct {
 // environment is what a gateway takes from its process.
 type environment struct {
 	// config returns the present configuration.
-	config  func() *config.Cluster
-	site    cell.Site
-	log     *slog.Logger
-	metrics prometheus.Registerer
-	send    func(to msg.Addr, m msg.Message)
+	config    func() *config.Cluster
+	site      cell.Site
+	log       *slog.Logger
+	metrics   prometheus.Registerer
+	send      func(to msg.Addr, m msg.Message)
+	connected func(store cell.NodeID) bool
 	// batch sends for the event loop.
 	batch sender
 }
@@ -86,14 +87,15 @@ func newGateway(env environment, o Options) *gateway {
 		o.MaxConns = eventloop.MostConns()
 	}
 	d := newDriver(route.Config{
-		Topology: env.config().Topology(),
-		Site:     env.site,
-		Limits:   route.DefaultLimits,
-		Seed:     rand.Uint64(),
-		Send:     env.send,
-		Lasting:  wallet.Lasting,
-		Inquiry:  wallet.Inquiry,
-		Learned:  func(sum uint64) { env.log.Debug("routes changed", "epoch_sum", sum) },
+		Topology:  env.config().Topology(),
+		Site:      env.site,
+		Limits:    route.DefaultLimits,
+		Seed:      rand.Uint64(),
+		Send:      env.send,
+		Connected: env.connected,
+		Lasting:   wallet.Lasting,
+		Inquiry:   wallet.Inquiry,
+		Learned:   func(sum uint64) { env.log.Debug("routes changed", "epoch_sum", sum) },
 	})
 	return &gateway{environment: env, options: o, driver: d, meters: newMeters(env.metrics, d)}
 }

@@ -25,12 +25,13 @@ func Run(ctx context.Context, n *node.Node, o Options) error {
 
 	peers := wire.New(n)
 	g := newGateway(environment{
-		config:  n.Config,
-		site:    n.Self.Site,
-		log:     n.Log,
-		metrics: n.Metrics,
-		send:    peers.Send,
-		batch:   peers.NewBatch(),
+		config:    n.Config,
+		site:      n.Self.Site,
+		log:       n.Log,
+		metrics:   n.Metrics,
+		send:      peers.Send,
+		connected: peers.Connected,
+		batch:     peers.NewBatch(),
 	}, o)
 	if err := peers.Serve(g.driver.receive); err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)

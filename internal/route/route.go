@@ -105,6 +105,8 @@ type Config struct {
 	Seed uint64
 	// Send sends a message, or loses it. It must not call the Router.
 	Send func(to msg.Addr, m msg.Message)
+	// Connected, if set, reports whether there is a connection to a store.
+	Connected func(store cell.NodeID) bool
 	// Lasting reports whether a write's result makes all its other attempts
 	// harmless, as one recorded under its key does. "No such account" does
 	// not: another attempt may arrive after the account has been opened.
@@ -162,7 +164,9 @@ type Router struct {
 	inquirer inquirer
 	sites    [cell.Sites]siteState
 	pulse    pulse
-	board    throttle.Board
+	// warmBy is when the gateway is ready even without its connections, or never while it is out of reach.
+	warmBy time.Duration
+	board  throttle.Board
 	// lapsesUntil is lapseMemory after a caller last ran out of time.
 	lapsesUntil time.Duration
 	// origin starts the clock that requests carry. It is random, so that a store can tell a restart from a delay.
@@ -177,6 +181,7 @@ func New(now time.Duration, cfg Config) *Router {
 		now:       now,
 		due:       now,
 		lastTick:  now - sweepGap,
+		warmBy:    never,
 		attempts:  map[uint64]*job{},
 		mergeable: map[mergeKey]*job{},
 		links:     map[cell.NodeID]*link{},

@@ -84,6 +84,30 @@ func TestReadinessFollowsACutWhileIdle(t *testing.T) {
 	}
 }
 
+func TestReadinessWaitsForConnectionsOnlyAfterAStartOrACut(t *testing.T) {
+	w, connected := newWorld(1, DefaultLimits), false
+	w.cfg.Connected = func(store cell.NodeID) bool { return connected || store != storeOf(0) }
+	want := func(after time.Duration, ready bool, when string) {
+		t.Helper()
+		if w.wait(after); w.Ready() != ready {
+			t.Fatalf("ready is %v %s", !ready, when)
+		}
+	}
+	want(3*time.Second, false, "with no connection to a fifth of the homes")
+	connected = true
+	want(0, true, "once connected")
+	connected = false
+	want(3*time.Second, true, "after losing one store's connection")
+
+	for s := range ownSite {
+		w.dead[storeOf(s)] = true
+	}
+	w.wait(4 * time.Second)
+	clear(w.dead)
+	want(maxWarmUp-time.Second, false, "after a cut, and not yet connected")
+	want(4*time.Second, true, "when the connection has not come in time")
+}
+
 func TestRoutesComeFromWhoeverAnswers(t *testing.T) {
 	for name, deadMembers := range map[string][]cell.Site{"own member down": {ownSite}, "controller down": {0, 1, 2, 3, 4}} {
 		t.Run(name, func(t *testing.T) {

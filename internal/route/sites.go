@@ -13,6 +13,9 @@ const (
 	siteDoubt = 300 * time.Millisecond
 	// siteLost is how long it takes for the site to count as out of reach.
 	siteLost = 2 * siteDoubt
+	// A gateway is ready once it lacks a connection for only fewCells, or after maxWarmUp.
+	fewCells  = cell.Count / 32
+	maxWarmUp = 15 * time.Second
 )
 
 // siteState says whether a site can be reached. It is kept by site and not by
@@ -52,13 +55,43 @@ func (r *Router) SetTopology(t *cell.Topology) {
 	r.pulse.own = r.drawSource(r.cfg.Site)
 }
 
-// Ready reports whether the homes of most cells are in sites that can be reached.
+// Ready reports whether requests should come here. After a start or a cut they should
+// not until the connections are made. Stores let a crowd in slowly, and meanwhile each
+// request would wait, and then go round by another store at twice the cost.
+func (r *Router) Ready() bool {
+	switch {
+	case !r.inReach():
+		r.warmBy = never
+	case r.now < r.warmBy && r.unconnected() <= fewCells:
+		r.warmBy = r.now
+	default:
+		r.warmBy = min(r.warmBy, r.now+maxWarmUp)
+	}
+	return r.now >= r.warmBy
+}
+
+// unconnected counts the cells whose home is in a site that answers, and has no connection.
+func (r *Router) unconnected() (n int) {
+	for i := range r.cells {
+		if home := r.cells[i].route.Home; r.cfg.Connected != nil && r.reaches(home) && !r.cfg.Connected(home) {
+			n++
+		}
+	}
+	return n
+}
+
+func (r *Router) reaches(store cell.NodeID) bool {
+	l := r.links[store]
+	return l != nil && l.site < cell.Sites && r.sites[l.site].reached
+}
+
+// inReach reports whether the homes of most cells are in sites that can be reached.
 // Another site must be in reach too: after many failovers this one may have most
 // of the homes, and cut off from their standbys they serve nothing.
-func (r *Router) Ready() bool {
+func (r *Router) inReach() bool {
 	reached := 0
 	for i := range r.cells {
-		if l := r.links[r.cells[i].route.Home]; l != nil && l.site < cell.Sites && r.sites[l.site].reached {
+		if r.reaches(r.cells[i].route.Home) {
 			reached++
 		}
 	}
@@ -76,6 +109,7 @@ func (r *Router) reachesAbroad(s cell.Site) bool { return s != r.cfg.Site && r.s
 // reach, and sees that the way out is open. It also tries the direct path to
 // each store that is on a detour.
 func (r *Router) checkSites() {
+	r.Ready() // A cut must be noted even if nobody asks during it.
 	for i := range r.sites {
 		if s := &r.sites[i]; !s.reached {
 			r.call(s)

@@ -28,7 +28,7 @@ const (
 // lobby holds connections during their handshake. When full it closes the one
 // that has been there longest, so peers that stall cannot keep others out.
 type lobby struct {
-	turnstile turnstile
+	turnstile *turnstile
 
 	mu      sync.Mutex
 	waiting list.List // Of io.Closer.

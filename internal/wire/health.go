@@ -101,6 +101,9 @@ func (l *link) closeSilent() {
 // pingSpreadTicks keeps links that came up together from pinging together.
 const pingSpreadTicks = 4
 
+// servedTicks is how long a guest counts as being served after it has spoken.
+const servedTicks = 10
+
 // maintain follows the configuration and checks each connection, until Close.
 func (w *Net) maintain(changed <-chan struct{}) {
 	ticker := time.NewTicker(w.tuning.tick)
@@ -120,12 +123,16 @@ func (w *Net) maintain(changed <-chan struct{}) {
 			conns = w.connections(conns[:0])
 			// A handshake that began before a revocation may end after it, so one sweep would not do.
 			revoked := w.node.Credentials().Revoked
+			var served int64
 			for _, c := range conns {
 				if err := revoked.Check(c.certificate); err != nil {
 					_ = c.close(err)
 				}
-				c.checkHealth()
+				if c.checkHealth(); c.link == nil && c.health.quietTicks < servedTicks {
+					served++
+				}
 			}
+			w.guestTurns.served.Store(served)
 			clear(conns)
 		}
 	}

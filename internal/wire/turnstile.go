@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/threads"
@@ -12,11 +13,13 @@ const (
 	// handshakeGap is the least time between the handshakes that one core starts.
 	// Each takes about a third of that.
 	handshakeGap = 2 * time.Millisecond
+	// maxHandshakeGap is what it grows to when those who wait are few beside those being served.
+	maxHandshakeGap = 40 * time.Millisecond
 	// timerSlack is how late a timer may be in a process that has nothing to do.
 	timerSlack = time.Millisecond
 	// A turn that ends late is followed by a rest of restFactor times the delay.
 	restFactor = 8
-	// maxGuestRest lets the busiest core take in some 80 gateways a second.
+	// maxGuestRest lets the busiest core take in up to 80 gateways a second.
 	maxGuestRest = 10 * time.Millisecond
 	// maxAdmissionWait is the longest wait for a turn, and is enough for a full lobby.
 	// Waiting costs nothing, while a refusal and a new dial cost ten packets.
@@ -30,34 +33,41 @@ var errCrowded = errors.New("too many peers are connecting")
 // mostly waits for the network, and a slow peer would keep its turn.
 //
 // A turn is ended by a timer, which waits for a core as requests do. So its being
-// late shows that requests are waiting, and the next turn is put off.
+// late shows that requests are waiting, and the next turn is put off. But a timer
+// does not wait for packets. So those in line also get only their share of the time,
+// beside the peers that are being served.
 type turnstile struct {
 	// turns has an element for each turn that has not ended, one to a core.
 	turns   chan struct{}
 	maxRest time.Duration
+	// waiting is the length of the line. served is its owner's to keep.
+	waiting, served atomic.Int64
 }
 
-func newTurnstile(maxRest time.Duration) turnstile {
-	return turnstile{make(chan struct{}, threads.Most), maxRest}
+func newTurnstile(maxRest time.Duration) *turnstile {
+	return &turnstile{turns: make(chan struct{}, threads.Most), maxRest: maxRest}
 }
 
 // pass waits for a turn.
-func (t turnstile) pass(ctx context.Context) error {
+func (t *turnstile) pass(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, maxAdmissionWait, errCrowded)
 	defer cancel()
+	t.waiting.Add(1)
+	defer t.waiting.Add(-1)
 	select {
 	case t.turns <- struct{}{}:
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	due := time.Now().Add(handshakeGap)
-	time.AfterFunc(handshakeGap, func() {
+	gap := min(handshakeGap+handshakeGap*time.Duration(t.served.Load())/time.Duration(t.waiting.Load()), maxHandshakeGap)
+	due := time.Now().Add(gap)
+	time.AfterFunc(gap, func() {
 		time.Sleep(t.rest(time.Since(due)))
 		<-t.turns
 	})
 	return nil
 }
 
-func (t turnstile) rest(late time.Duration) time.Duration {
+func (t *turnstile) rest(late time.Duration) time.Duration {
 	return min(max(late-timerSlack, 0)*restFactor, t.maxRest)
 }

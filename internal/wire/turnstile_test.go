@@ -15,7 +15,7 @@ import (
 func TestTurnstileLetsACrowdInByTurnsAndRefusesTheRest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const fit = int(maxAdmissionWait / handshakeGap)
-		gate := turnstile{make(chan struct{}, 1), maxGuestRest}
+		gate := turnstile{turns: make(chan struct{}, 1), maxRest: maxGuestRest}
 		var passed atomic.Int64
 		var crowd sync.WaitGroup
 		for range 2 * fit {
@@ -36,6 +36,36 @@ func TestTurnstileLetsACrowdInByTurnsAndRefusesTheRest(t *testing.T) {
 			t.Error("the last turn has not ended")
 		}
 	})
+}
+
+func TestALineGetsItsShareBesideThoseBeingServed(t *testing.T) {
+	for _, tc := range []struct {
+		waiting, served int
+		least, most     time.Duration
+	}{
+		{400, 0, 700 * time.Millisecond, time.Second},
+		{400, 1600, 8 * time.Second, 10 * time.Second},
+		{1, 2000, 0, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := turnstile{turns: make(chan struct{}, 1)}
+			gate.served.Store(int64(tc.served))
+			began := time.Now()
+			var crowd sync.WaitGroup
+			for range tc.waiting {
+				crowd.Go(func() {
+					if err := gate.pass(context.Background()); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			crowd.Wait()
+			if took := time.Since(began); took < tc.least || took > tc.most {
+				t.Errorf("%d beside %d took %v, want %v to %v", tc.waiting, tc.served, took, tc.least, tc.most)
+			}
+			time.Sleep(2 * maxHandshakeGap)
+		})
+	}
 }
 
 func TestOnlyGatewaysWaitForABusyNode(t *testing.T) {

@@ -53,7 +53,7 @@ type Net struct {
 	// guest of this node's last life does not reach another gateway.
 	lastGuest cell.NodeID
 	// guestTurns starts gateways' handshakes, and knocks counts them.
-	guestTurns turnstile
+	guestTurns *turnstile
 	knocks     atomic.Uint64
 
 	// Guests have a budget of their own, so they cannot crowd out replication.
@@ -66,6 +66,12 @@ type Net struct {
 
 // Knocks returns how many handshakes gateways have begun.
 func (w *Net) Knocks() uint64 { return w.knocks.Load() }
+
+// Connected reports whether a message to a store would leave at once.
+func (w *Net) Connected(store cell.NodeID) bool {
+	p := w.peers.Load().byID[store]
+	return p != nil && p.links[msg.LaneMain].current.Load() != nil
+}
 
 // New returns a Net that drops what it is given until Serve is called.
 func New(n *node.Node) *Net {
