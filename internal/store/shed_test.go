@@ -194,18 +194,6 @@ func TestRequestLeavesItsCallerTimeForTheAnswer(t *testing.T) {
 	}
 }
 
-func TestOnlyADelayThatAllShareCounts(t *testing.T) {
-	for _, queue := range []time.Duration{0, 100 * time.Millisecond} {
-		var d delays
-		for ms := range time.Duration(64) {
-			d.add(queue + ms*time.Millisecond)
-		}
-		if got := d.shared(); got != queue {
-			t.Errorf("a queue of %v, read in rounds of 64 ms, shows as %v", queue, got)
-		}
-	}
-}
-
 func TestTransitKnowsADelayFromANewClock(t *testing.T) {
 	var tr transit
 	origin := uint32(1<<32 - 1500) // It wraps round.

@@ -13,7 +13,7 @@ const (
 	// A transit that is off by restartJump is from a new process, with a new clock.
 	restartJump = time.Minute
 	// delayStep is the resolution of a delays.
-	delayStep = 2 * time.Millisecond
+	delayStep = 4 * time.Millisecond
 	// A delay's growth goes growthStep of the way to what an interval showed, and is believed up to maxGrowth.
 	growthStep, maxGrowth = 0.35, 0.8
 	// Patient callers who lose a draw come back, so they are held back by what
@@ -55,7 +55,7 @@ func (t *transit) delay(now time.Duration, sent uint32, queued bool) (_ time.Dur
 
 // delays counts an interval's requests by their delay, up to four seconds.
 type delays struct {
-	counts [2048]int32
+	counts [1024]int32
 	total  int32
 }
 
@@ -64,15 +64,12 @@ func (d *delays) add(delay time.Duration) {
 	d.total++
 }
 
-// shared is the delay that all the requests had. A store that reads in rounds, or stands still
-// now and then, spreads their delays evenly from there on, so it is as far below the first quartile
-// as the median is above. A slow gateway or a lossy link does not move those two.
-func (d *delays) shared() time.Duration { return max(2*d.quartile(1)-d.quartile(2), 0) }
-
-func (d *delays) quartile(q int32) time.Duration {
+// shared is the delay that three quarters of the requests had. A stall, a slow
+// gateway or a lossy link leaves more than the rest unharmed, and so does not count.
+func (d *delays) shared() time.Duration {
 	var seen int32
 	for i, n := range d.counts {
-		if seen += n; seen > q*d.total/4 {
+		if seen += n; seen > d.total/4 {
 			return time.Duration(i) * delayStep
 		}
 	}
