@@ -21,6 +21,10 @@ const reloadPath = "/reload"
 // a proxy takes a core from a node.
 func proxyEffort(cores int) wan.Effort {
 	const coresPerThread, fewCores = 16, 8
+	if cores == 1 {
+		// Heartbeats alone would fill the core, and a packet would wait longer than this for it.
+		return wan.Effort{Threads: 1, Tick: 10 * time.Millisecond, InStep: true}
+	}
 	if cores < fewCores {
 		return wan.Effort{Threads: 1, Tick: time.Millisecond}
 	}

@@ -27,7 +27,7 @@ const (
 // be simpler, but an idle Go process sleeps in whole milliseconds.
 type loop struct {
 	poller poll.Poller
-	tick   time.Duration
+	effort Effort
 
 	// mu is held through each turn, so that whoever takes it finds no write
 	// under way. That is what puts a cut in force at once.
@@ -39,8 +39,8 @@ type loop struct {
 	stopped  bool
 }
 
-func newLoop(p poll.Poller, tick time.Duration) *loop {
-	return &loop{poller: p, tick: tick, spec: &Spec{}, sockets: map[int]*end{}, buffer: make([]byte, readBytes)}
+func newLoop(p poll.Poller, effort Effort) *loop {
+	return &loop{poller: p, effort: effort, spec: &Spec{}, sockets: map[int]*end{}, buffer: make([]byte, readBytes)}
 }
 
 // check stops the process on an error that only a bug can cause.
@@ -85,8 +85,9 @@ func (l *loop) run() {
 		if !ok {
 			return
 		}
-		timeout := max(next, start+l.tick) - clock.Now()
-		if timeout <= lazyTicks*l.tick {
+		until, lazy := l.effort.wait(start, next)
+		timeout := until - clock.Now()
+		if timeout <= lazy {
 			l.poller.Sleep(timeout)
 			timeout = 0
 		}

@@ -41,6 +41,18 @@ type Effort struct {
 	// Tick is the shortest time between a thread's deliveries. A packet may be
 	// that much late, and is never early.
 	Tick time.Duration
+	// InStep has all of the machine's proxies deliver at the same instants, so that
+	// a node wakes once for what every site has sent it.
+	InStep bool
+}
+
+// wait returns when a loop's next turn is, given when its last began and when a
+// packet is due. The loop may sleep deaf to its sockets if that is within lazy.
+func (e Effort) wait(began, due time.Duration) (until, lazy time.Duration) {
+	if e.InStep {
+		return max(due+e.Tick-1, began+e.Tick).Truncate(e.Tick), e.Tick
+	}
+	return max(due, began+e.Tick), lazyTicks * e.Tick
 }
 
 // NewProxy starts a site's proxy. It has no routes yet.
@@ -56,7 +68,7 @@ func newProxy(site cell.Site, effort Effort, log *slog.Logger, makePoller func()
 			p.Close()
 			return nil, err
 		}
-		l := newLoop(poller, effort.Tick)
+		l := newLoop(poller, effort)
 		p.loops = append(p.loops, l)
 		p.looping.Go(l.run)
 	}
