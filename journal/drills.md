@@ -145,7 +145,41 @@ reported that no member answered while they were moving cells at full pace.
 With event loops in gateways and stores, one core **still fails**. The lab's processes fill the core before the load starts, and a
 drill beside them gets 3 to 5% of it. On `ffc5a33` one run timed out in its set-up, and the next missed the bound. So we gave the drill a core of
 its own, to see whether it was the only one starving. It was not: cells that were `serving` answered 429, and one took no write for
-52 s. `a4a2fd0` took 30.4 s in that arrangement, and two cores passed on both commits. No further design was tried.
+52 s. `a4a2fd0` took 30.4 s in that arrangement, and two cores passed on both commits.
+
+## One core, again
+
+The miss is **not fixed**, but its causes are now measured. A single cut is not the trouble: writes resumed within 3.3 s in four runs of
+four. The round that fails loses three sites' stores and two members within a few seconds.
+
+1. **An idle lab takes 97% of the core.** Beats, gossip and pulses are about 3,300 messages a second, by their intervals, and each wakes a
+   proxy and then a node. Half of the time is the kernel's, and the profile is flat. Requests run only as far as batches grow to make room.
+2. **Every store gets the same share, 7%, whatever it holds.** Each process always has something to do, so the scheduler divides evenly.
+3. **The faults leave one store home to 153 cells.** It admitted 4 to 14% of its demand for 50 s, while the other four admitted nearly all.
+   Failback took it down by about 1.5 homes a second.
+
+Handshakes and restarted plans are not the cause: in the runs that were traced, the cells were open again 10 to 20 s after the repair.
+
+**Fewer wake-ups.** If all proxies deliver at the same instants, a node wakes once for what every site sent it. These are passes of
+`random --rate 600 --seed 7`, with the drill on the lab's core. The machine grew busier between the two sets, which slows each of its cores,
+so they do not compare the two kinds of overload control.
+
+| Proxies deliver | Idle lab, calm and busy machine | With the pace; load average about 30 | With levels; load average 80 to 140 |
+|---|---|---|---|
+| Every 1 ms | 97%, 89 to 95% | 0 of 3 | 0 of 9 |
+| Every 5 ms, together | 76%, 82% | 1 of 2 | 0 of 2 |
+| **Every 10 ms, together** | 44%, 92 to 97% | 1 of 1, and one stopped after a resume of 23.6 s | 1 of 12 |
+
+The last is kept, for one core only. It adds up to 10 ms to each crossing, and yet lowered latency: side by side at 600 requests/s,
+the median write took 189 ms against 318, and at 1,500 half as many requests failed. At `--rate 200` it passed where 1 ms failed. Those are single pairs.
+
+| Also tried | Result |
+|---|---|
+| One thread for each store, `SCHED_BATCH`, or both | An idle lab took 82 to 86% against 92%, which is within the noise. |
+| Moves that take a home from a strained store go first | 0 of 2 passed. |
+| The same, and outside the failback's pace | 0 of 4 passed. |
+
+The last two were a few lines each and are not kept. Slower heartbeats would free the core, but a lab would then no longer time the failover that is shipped.
 
 ## An outside check
 
