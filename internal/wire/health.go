@@ -104,6 +104,12 @@ const pingSpreadTicks = 4
 // servedTicks is how long a guest counts as being served after it has spoken.
 const servedTicks = 10
 
+// isServed reports whether the line of handshakes must leave time for a connection. One
+// that came with the present crowd does not count, or a crowd would slow its own tail.
+func (c *conn) isServed() bool {
+	return c.link == nil && c.health.quietTicks < servedTicks && time.Since(c.opened) > maxAdmissionWait
+}
+
 // maintain follows the configuration and checks each connection, until Close.
 func (w *Net) maintain(changed <-chan struct{}) {
 	ticker := time.NewTicker(w.tuning.tick)
@@ -128,7 +134,7 @@ func (w *Net) maintain(changed <-chan struct{}) {
 				if err := revoked.Check(c.certificate); err != nil {
 					_ = c.close(err)
 				}
-				if c.checkHealth(); c.link == nil && c.health.quietTicks < servedTicks {
+				if c.checkHealth(); c.isServed() {
 					served++
 				}
 			}

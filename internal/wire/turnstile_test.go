@@ -68,6 +68,29 @@ func TestALineGetsItsShareBesideThoseBeingServed(t *testing.T) {
 	}
 }
 
+// A store that has restarted serves nobody but those whom it has just let in.
+func TestACrowdDoesNotSlowItsOwnTail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, began := turnstile{turns: make(chan struct{}, 1)}, time.Now()
+		var crowd sync.WaitGroup
+		for range lobbySize {
+			crowd.Go(func() {
+				if gate.pass(context.Background()) == nil && (&conn{opened: time.Now()}).isServed() {
+					gate.served.Add(1)
+				}
+			})
+		}
+		crowd.Wait()
+		if took := time.Since(began); took > lobbySize*handshakeGap {
+			t.Errorf("a full lobby took %v", took)
+		}
+		early := &conn{opened: began}
+		if time.Sleep(maxAdmissionWait); !early.isServed() {
+			t.Error("the next crowd would leave no time for this one")
+		}
+	})
+}
+
 func TestOnlyGatewaysWaitForABusyNode(t *testing.T) {
 	gateways, peers := newTurnstile(maxGuestRest), newTurnstile(0)
 	for late, want := range map[time.Duration]time.Duration{
