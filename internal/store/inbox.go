@@ -32,6 +32,8 @@ const (
 	// batchTime is how long a batch should take. Fewer requests are taken when
 	// they are slow, as they are on a cold cache.
 	batchTime = 10 * time.Millisecond
+	// Sending what it produced may take sendFactor times as long.
+	sendFactor = 4
 )
 
 // resize returns how many requests to take after a full batch took so long.

@@ -82,3 +82,21 @@ func TestBatchesFollowTheCostOfARequest(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchesShrinkUntilSendingThemIsBrief(t *testing.T) {
+	w := newWorker(&store{})
+	settle := func(waiting int, sendEach time.Duration) int {
+		for range 10 {
+			w.batch = make([]arrival, min(waiting, w.requests))
+			w.sendTime.Store(int64(time.Duration(len(w.batch)) * sendEach))
+			w.fitBatch()
+		}
+		return w.requests
+	}
+	if got := settle(batchRequests-1, time.Millisecond); got != 32 {
+		t.Errorf("at 1 ms to send each, a batch has %d requests", got)
+	}
+	if got := settle(batchRequests, 10*time.Microsecond); got != batchRequests {
+		t.Errorf("once sending is quick again, a batch has %d requests", got)
+	}
+}

@@ -56,9 +56,15 @@ func (s *store) leave() {
 
 // passOn starts the sync and the sending of what the workers have produced.
 func (s *store) passOn() {
+	began := clock.Now()
 	s.engine.Submit()
-	s.pump.Flush()
+	if s.pump.Flush(); s.small() {
+		s.sendTime.Add(int64(clock.Now() - began))
+	}
 }
+
+// small reports whether the store has one worker, and so no core to spare for sending.
+func (s *store) small() bool { return len(s.workers) == 1 }
 
 func (s *store) anyDue() bool {
 	for _, w := range s.workers {
@@ -101,7 +107,9 @@ func (w *worker) runApart() {
 func (w *worker) run(ctx context.Context) {
 	for range w.start {
 		for more := true; more && ctx.Err() == nil; {
-			more = w.turn()
+			if more = w.turn(); more && w.small() {
+				w.passOn()
+			}
 		}
 		w.apart.Store(false)
 		w.leave()

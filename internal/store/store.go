@@ -51,6 +51,8 @@ type store struct {
 	leaving atomic.Bool
 	// working counts the goroutines that are giving or taking turns.
 	working atomic.Int32
+	// sendTime is what a small store has spent on sending since its worker last looked.
+	sendTime atomic.Int64
 }
 
 // Run runs a store until ctx ends, when it first hands its cells over.

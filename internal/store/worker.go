@@ -38,10 +38,11 @@ type worker struct {
 	// These belong to the goroutine that takes the turns.
 	group *replica.Group
 	batch []arrival
-	// requests is the most to take in a turn, and usual is how long turns have lately been.
+	// requests is the most to take in a turn.
 	requests int
-	usual    time.Duration
-	heard    uint64
+	// took is how long the last turn was, and usual how long they have lately been.
+	took, usual time.Duration
+	heard       uint64
 }
 
 func newWorker(s *store) *worker {
@@ -66,6 +67,7 @@ func (w *worker) do(chore func(now time.Duration)) {
 // whether more work is waiting.
 func (w *worker) turn() (more bool) {
 	w.due.Store(false)
+	w.fitBatch()
 	w.batch, more = w.inbox.take(w.batch[:0], w.requests)
 	now := clock.Now()
 	w.busySince.Store(int64(now))
@@ -88,12 +90,19 @@ func (w *worker) turn() (more bool) {
 	more = w.group.Flush(now) || more || len(w.chores) > 0
 	w.spokesman.sendNews()
 
-	took := clock.Now() - now
-	w.usual += (took - w.usual) / usualTurns
-	if len(w.batch) >= w.requests {
-		w.requests = resize(w.requests, took)
-	}
+	w.took = clock.Now() - now
+	w.usual += (w.took - w.usual) / usualTurns
 	return more
+}
+
+// fitBatch sizes the next batch by the last, and by the sending of what that produced.
+// On a small host sending is most of the work. If it were left out, a full store would
+// take all that waits and then send for half a second, with no sync and no sign of a queue.
+func (w *worker) fitBatch() {
+	sending := time.Duration(w.sendTime.Swap(0)) / sendFactor
+	if len(w.batch) >= w.requests || sending > batchTime {
+		w.requests = resize(w.requests, max(w.took, sending))
+	}
 }
 
 func (w *worker) noteProgress() { w.movedAt.Store(int64(clock.Now())) }
