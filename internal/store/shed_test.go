@@ -133,6 +133,18 @@ func TestThrottleEndsAfterALongSlowdown(t *testing.T) {
 	}, few, many)
 }
 
+func TestFeebleStoreGoesOnServing(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		m.stores[0].slowdown = 10
+		m.run(10*time.Second, 0.25, 0)
+		got := m.run(20*time.Second, 0.25, 0)
+		// The other four stores serve all of theirs.
+		if served := got.share*5*m.capacity - m.capacity; served < 160 || got.longestWait > time.Second {
+			t.Errorf("a store that can serve 200 of its 500 a second served %.0f, after waits of up to %v", served, got.longestWait)
+		}
+	}, few)
+}
+
 // A store that shares its cores waits however little it is sent.
 func TestStarvedStoreGoesOnServing(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {

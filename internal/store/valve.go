@@ -28,6 +28,8 @@ const (
 	// leastRate is always let in. So is lightRate from patient callers, unless the kernel shows a
 	// queue of packets: so few requests wait for a core that something else has, not for each other.
 	leastRate, lightRate = 50, 640
+	// Those in the inbox do wait for each other, so nothing is left of lightRate once it has lightQueue.
+	lightQueue = 64
 	// sparedCost is that of a request which is refused or dropped, beside an answer.
 	sparedCost = 0.3
 	// Each estimate goes this much of the way to what an interval showed.
@@ -127,7 +129,7 @@ func (v *valve) steer(t *tally, span time.Duration, before *approach) {
 	}
 	v.adapt(span, before.pastFar()+wait)
 	// Cells take turns, so one that is not backed up waits for a round at most.
-	backedUp, others := v.sharesAt(wait, before), v.sharesAt(waitFor(min(t.ebb, t.round)), before)
+	backedUp, others := v.sharesAt(wait, t.ebb, before), v.sharesAt(waitFor(min(t.ebb, t.round)), min(t.ebb, t.round), before)
 	v.highest = 0
 	for id := range v.levels {
 		s := others
@@ -156,12 +158,12 @@ func (v *valve) adapt(span, queue time.Duration) {
 	}
 }
 
-// sharesAt returns the shares of cells whose requests wait so long in the inbox.
-func (v *valve) sharesAt(wait time.Duration, before *approach) shares {
+// sharesAt returns the shares of cells whose requests wait so long in the inbox, behind so many.
+func (v *valve) sharesAt(wait time.Duration, queued int, before *approach) shares {
 	allowed := scaled(burstWait, 1-v.strain.Seconds()/burstLife.Seconds())
 	patient := v.rateAt(before.pastFar() + before.outlook() + wait - allowed)
 	if !before.inHost {
-		patient = max(patient, lightRate)
+		patient = max(patient, lightRate*(1-float64(queued)/lightQueue))
 	}
 	return shares{v.fairShare(patient), v.fairShare(v.rateAt(before.queue() + wait))}
 }
