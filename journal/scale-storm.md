@@ -1,4 +1,7 @@
-# A pace, not a share: surviving a retry storm
+# Surviving a retry storm
+
+Three designs were shipped in turn: a share to refuse, a pace, and [levels](#levels-a-share-again-with-losers-that-wait). The first half of this file is about the
+first two.
 
 ## The problem, and how it was made to happen
 
@@ -20,7 +23,7 @@ in reading it, so a refusal is not cheap.
 |---|---|
 | 1. A share to refuse for the store, from its least delayed cell, and one for each cell (before `f4e7337`) | Dropped on reasoning; its runs were too noisy to count. Cells take turns, so some cell never waits and the store's share cannot rise. That leaves the cells' shares, which each of 2,000 gateways would hear of once in three seconds. |
 | 2. A share steered by the rate of arrivals, after 1.2 s of standing queue (`f4e7337`) | Good in a model with callers that do not retry: 93 to 97% of capacity. In the real storm it served 600 to 2,400 requests/s for ten seconds, and had not recovered after 15. |
-| 3. A pace: a gap between each gateway's requests, begun at once when callers' time is being lost (`c7f91fb`) | Over 4,000 requests/s in the second after the cut's, and hardly a refusal from the fourth. **Chosen.** |
+| 3. A pace: a gap between each gateway's requests, begun at once when callers' time is being lost (`c7f91fb`) | Over 4,000 requests/s in the second after the cut's, and hardly a refusal from the fourth. Chosen then. |
 
 A share fails because a refused caller is back within a millisecond. Until the storm is at its limit, raising the share changes nothing
 at the store; and when one store recovers, the whole storm moves to the next. A pace does not depend on what is offered, and its first
@@ -90,8 +93,75 @@ all traffic between nodes behind a deep queue at 70% of the bandwidth that it ne
 
 A time stamp in each message would work on any system, but needs new layouts and clocks that do not drift. The kernel already has the round trips.
 
+## Levels: a share again, with losers that wait
+
+On [544 machines](real-machines.md) the pace failed: one cell took no write for 12.4 s. Each of 2,000 gateways heard from a store every five seconds.
+State for each pair means nothing at that rate. Every pair has a turn saved up, so a storm's first blow is 2,000 requests, and the news comes after it.
+
+A share needs no such state. It had lost because a refused caller is back in a millisecond, and nothing made us refuse at once. A loser that
+**waits** until its deadline can offer no more than one request for each timeout. Four things followed (`6863cd0`):
+
+- Each request carries the odds that it beat, so the store measures demand directly. The census of gateways and the scaled gains went.
+- Being throttled costs a patient caller time and not an error, so the store may act at once. The rules for telling a burst from overload mostly went.
+- A level is the same for every gateway, so anyone can pass it on. It rides on requests and replies, with no new packet and no controller.
+- Requests carry the gateway's clock, which shows the queue in the host. The pipe that measured part of it went.
+
+| Considered | Why not |
+|---|---|
+| Spread the pace faster, through beats and pushes | It costs packets where they are scarce, and leaves the saved turns |
+| A window for each gateway and store | One request each is already 2 to 3 s of queue |
+| A budget for the whole gateway, with no feedback | A storm aims all its retries at the one store that fails, and such a budget would punish the other 79 |
+| One draw for each request, kept until the level falls to it | Every fall would release seconds of backlog at once |
+
+Those four were only reasoned about.
+
+### How it was measured
+
+The model in `internal/store/model_test.go` now drives real routers, and charges a host for each packet. The old one had a copy of the gateway's
+rule, and so could not show what else gateways send. The smoothly slowed build spins in `messages.go`: two fifths of the cost for each message from a gateway,
+one for each reply, and two more if it is an answer. The shared machine was at a load average of 50 to 120, so pairs were run in turn.
+
+| A storm at a cut | The pace (`6ec6d79`, or `cc7e7fc` for the first and last) | Levels (`7e08882`, or a prototype for the first) |
+|---|---|---|
+| Model, 2,000 gateways and 5 stores: longest gap; failed probes | 2.11 s; 1,853 | 0.92 s; 0 |
+| Smoothly slowed stores, three runs: outage | 0.68 to 0.77 s | 0.57 to 0.60 s |
+| Their second after the cut's, of 6,400 requests/s | 1,848 to 4,659 served | 6,875 to 7,093 |
+| Their return to normal | After 6 s, after 7 s, and not in 8 | After 3 to 4 s |
+| 750 gateways and 15 stores, one run | Nothing served from the third second on, and 118 more isolations | The full rate after 8 s; outage 3.5 s |
+| Stores that stand still for 25 ms, three runs: failures in the seventh second | 1,661 to 3,164 | **14,041 to 40,413** |
+
+Calm cuts at 150,000 requests/s failed no request with either, at 64 to 72 µs a request against 59 to 69 (`c98af19`, three runs each). With the leader outside the cut
+the outage was 0.48 to 0.55 s against 0.49.
+
+### What was guessed wrong
+
+- **That the store can see its demand.** Behind a full host it sees only what the host passes. The first prototype therefore cut a quarter of the
+  wrong number, and the queue grew for ever. The growth of the delay gives the rest, and there is no bound on the cut.
+- **That requests are the load.** A gateway probed a silent store two ways, up to five times for each late request. With that rule
+  put back, the model's cut with patient callers serves 55% of the hosts' capacity instead of 65%, and fails requests.
+- **That 640 requests/s are always harmless.** That floor spares a store which waits for a shared core. On real machines a store then refused nearly all that it was sent,
+  for seconds. In the model, one that could serve 200 a second served none, as its queue stood at the limit. The floor now shrinks as the inbox fills.
+- **That only homes need protecting.** A slow host drowned in other homes' writes. Its level now holds those back too.
+- **That a timeout says how hurried a caller is.** The storm is soon made of distant writes, which cost most and come late. And the retries held
+  through a switch made everything behind them late. One run each, with failures in the eighth second (`c98af19` has the last):
+
+| Rank by | Hurried callers in a switch | Served in the second after the cut's | Failures |
+|---|---|---|---|
+| Time to spare | Sent early | 2,774 | 14,896 |
+| Time to spare | Released at the reopening | 1,901 | 19,781 |
+| Timeout | Not released | 4,186 | 18,469 |
+| Time to spare | Not released | 5,322 | 1,790 |
+
+| Also tried | Result |
+|---|---|
+| A target of 15 ms, not 7 | 795 to 1,422 failures in the second after the cut's, against 74 to 526, in three runs each. Three later runs at 7 ms had 1,168 to 1,595, so it may be noise |
+| Smoothing a quiet cell's demand for longer | A sudden storm in the model was served at 34%, not 97% |
+| Taking the spread of delays out of the delay on the way in (`240fa56`) | No gain on stores that stand still, and the one storm on smooth ones did not end. Removed |
+| Easing levels faster | With 750 gateways the outage was 1.9 s against 4.3, in one run each on that build. It broke the model's bound on waits, and was not kept |
+
 ## Left open
 
-In a storm on stores of 0.15 core, thousands of answers a second still come after their callers have gone, probably because they met several of the
-quota's stops. At 80% of capacity that keeps a storm going once a cut has started it. A cell with a distant standby can then time out every impatient write for seconds. The store cannot see that an answer was late.
-Gateways could tell it, or it could serve the newest request first. Neither was built.
+- On stores that stand still, levels are worse than the pace was. Distant writes cannot be done in 250 ms there, and their retries pile up. The
+  likely reason is that the pace's instant refusals used up the generator's budget for retries, so that it gave those writes up. That was not tested.
+- A jump to 2.5 times what every host can carry, from patient callers, built a queue of 1.2 s in the model's first version. News crosses that queue three times.
+- In lasting overload a patient caller now waits for seconds, and holds a connection, where it used to be refused at once.
