@@ -72,8 +72,8 @@ func (e *effort) waited(wait time.Duration) {
 }
 
 // measure must be called at every tick, since a spell that ends late counts as a wait.
-// pacing and cpu are called only when one ends.
-func (e *effort) measure(now time.Duration, pacing func() bool, cpu func() time.Duration) msg.Effort {
+// cpu is called only when one ends.
+func (e *effort) measure(now time.Duration, throttling bool, cpu func() time.Duration) msg.Effort {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if last := e.spells[rateSpells].end; last == 0 {
@@ -83,7 +83,7 @@ func (e *effort) measure(now time.Duration, pacing func() bool, cpu func() time.
 	} else if late := now - last - spellTime; late >= 0 {
 		e.waited(late - replica.TickInterval)
 		copy(e.spells[:], e.spells[1:])
-		e.spells[rateSpells] = spell{now, cpu(), time.Duration(e.wait.Swap(0)), e.work.Load(), e.refused.Swap(false) || pacing()}
+		e.spells[rateSpells] = spell{now, cpu(), time.Duration(e.wait.Swap(0)), e.work.Load(), e.refused.Swap(false) || throttling}
 		e.latest = e.sum()
 	}
 	e.latest.At = now
@@ -106,5 +106,5 @@ func (e *effort) sum() msg.Effort {
 func (s *store) measureEffort(now time.Duration) msg.Effort {
 	d := s.shedder.distress()
 	s.effort.waited(max(d.arrivalDelay, d.hostDelay))
-	return s.effort.measure(now, func() bool { return d.admitted < 1 }, threads.CPUTime)
+	return s.effort.measure(now, d.admitted < 1, threads.CPUTime)
 }

@@ -15,7 +15,7 @@ func TestEffort(t *testing.T) {
 	run := func(d time.Duration, eachTick func()) (got msg.Effort) {
 		for end := now + d; now < end; now += replica.TickInterval {
 			eachTick()
-			got = e.measure(now, func() bool { return false }, func() time.Duration { return cpu })
+			got = e.measure(now, false, func() time.Duration { return cpu })
 		}
 		got.At = 0
 		return got
