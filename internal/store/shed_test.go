@@ -44,7 +44,7 @@ func (m *model) throttledCells() (n int) {
 
 func TestOverloadIsShedAndEnds(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
-		for _, load := range []float64{1.2, 4} {
+		for _, load := range []float64{1.2, 2, 4} {
 			m.run(10*time.Second, load, 0)
 			got := m.run(4*time.Second, load, 0)
 			expectShare(t, "overloaded", got, 0.9)
@@ -141,6 +141,37 @@ func TestFeebleStoreGoesOnServing(t *testing.T) {
 		// The other four stores serve all of theirs.
 		if served := got.share*5*m.capacity - m.capacity; served < 160 || got.longestWait > time.Second {
 			t.Errorf("a store that can serve 200 of its 500 a second served %.0f, after waits of up to %v", served, got.longestWait)
+		}
+	}, few)
+}
+
+// What it refuses or drops in each burst must not pass for capacity.
+func TestStoreThatRunsInBurstsThrottlesAndRecovers(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		m.timeout = hurried
+		for range 20 {
+			m.stores[0].busyUntil = m.now + 450*time.Millisecond
+			m.run(452*time.Millisecond, 0.8, 0)
+		}
+		if admitted := m.stores[0].shedder.distress().admitted; admitted > 0.1 {
+			t.Errorf("a store that hardly ran lets in %.2f of its requests", admitted)
+		}
+		if m.run(10*time.Second, 0.8, 0); m.throttledCells() > 0 {
+			t.Errorf("10 s after it recovered, %d cells are still throttled", m.throttledCells())
+		}
+	}, few)
+}
+
+// Nothing tells a longer way from a queue, until it has lasted.
+func TestLongDelayOnTheWayIsShedUntilItIsTheDistance(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		m.stores[0].lag = 200 * time.Millisecond
+		if got := m.run(2*floorLife, 0.5, 0); got.failed == 0 {
+			t.Error("nothing was shed, though messages waited to be read")
+		}
+		m.run(patient, 0.5, 0)
+		if got := m.run(patient, 0.5, 0); got.failed > 0 || m.throttledCells() > 0 {
+			t.Errorf("%d requests were still refused, and %d cells throttled", got.failed, m.throttledCells())
 		}
 	}, few)
 }

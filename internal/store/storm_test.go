@@ -85,14 +85,15 @@ func TestSlowSpellsAreSoonForgotten(t *testing.T) {
 func TestQueueInTheHostIsShed(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
 		for _, load := range []float64{1.15, 2} {
-			m.run(15*time.Second, load, 0)
-			got := m.run(45*time.Second, load, 0)
+			m.run(20*time.Second, load, 0)
+			got := m.run(60*time.Second, load, 0)
 			expectShare(t, "overloaded", got, 0.9)
 			if t.Logf("queue up to %v", got.longestQueue); got.longestQueue > 500*time.Millisecond {
 				t.Error("that is over 0.5 s")
 			}
 		}
-	}, shape{stores: 5, gateways: 5, capacity: 500, hostBound: true, kernelSees: true})
+	}, shape{stores: 5, gateways: 5, capacity: 500, hostBound: true, kernelSees: true},
+		shape{stores: 5, gateways: 2000, capacity: 500, hostBound: true, kernelSees: true})
 }
 
 // A storm aims all its retries at the one store that fails, and gateways that wait for it would probe it.
