@@ -251,7 +251,7 @@ succeeded at the first try, but in 36 of 40 such calls a `status` soon afterward
 |---|---|
 | At the first moment when all records say `serving` | The next move begins within a second, so a script's own `status` would still see one. |
 | When every cell is where it belongs | A hold, or a probation that has doubled a few times, would keep it waiting for minutes. |
-| **When all serve, and either all are where they belong or nothing has happened for 4 s** | Chosen. That outlasts a first probation, and a calm lab waits for nothing. |
+| **When all serve, and either all are where they belong or nothing has happened for 7 s** | Chosen. That outlasts a second probation, and a calm lab waits for nothing. |
 
 The price is the failback itself, 26 s for each site. A longer probation can still end just after `up` has returned.
 

@@ -16,8 +16,8 @@ const (
 	// statusInterval is how often a wait for the cells asks the controller.
 	statusInterval = 200 * time.Millisecond
 	// restFor is longer than the pauses in a failback, and than the probation of a
-	// store that has failed once, which comes before it.
-	restFor = 4 * time.Second
+	// store that has failed once or twice, which comes before it.
+	restFor = 7 * time.Second
 )
 
 // Admin returns a client for the controller's admin API. Close it after use.
