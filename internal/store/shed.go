@@ -18,6 +18,8 @@ const (
 	// rest is for a read's round trip, or a write's two: an answer that comes late is work lost.
 	readShare, writeShare = 2, 4
 	leastPatience         = 50 * time.Millisecond
+	// mostReserve is enough for those trips, however long the caller can wait.
+	mostReserve = time.Second
 	// maxGateways bounds the gateways that are followed. Others are served all the same.
 	maxGateways = 1 << 15
 )
@@ -63,6 +65,9 @@ type distress struct {
 	// The delays are before the inbox, as requests and as the kernel show them.
 	arrivalDelay, hostDelay time.Duration
 }
+
+// queueing reports whether the store has had a queue that held anyone back, or would have.
+func (d *distress) queueing() bool { return d.admitted < 1 || d.arrivalDelay > 3*targetWait }
 
 func newShedder(self cell.NodeID, inboxes []*inbox, hostDelay func(now time.Duration) time.Duration) *shedder {
 	s := &shedder{
@@ -134,7 +139,7 @@ func (s *shedder) judge(in *inbox, r *msg.Request, wait time.Duration) verdict {
 		if limit /= readShare; r.Write {
 			limit = r.Timeout / writeShare
 		}
-		limit = min(max(limit, leastPatience), r.Timeout)
+		limit = min(max(limit, leastPatience, r.Timeout-mostReserve), r.Timeout)
 	}
 	if wait <= limit {
 		return serve

@@ -143,7 +143,9 @@ func (s *store) tick(ctx context.Context) {
 			return
 		case <-ticker.C:
 			s.spokesman.tick()
-			s.shedder.tick(clock.Now())
+			if s.shedder.tick(clock.Now()); s.shedder.distress().queueing() {
+				s.net.NoteBusy()
+			}
 			s.pokeAll()
 		}
 	}

@@ -15,6 +15,8 @@ const (
 	handshakeGap = 2 * time.Millisecond
 	// maxHandshakeGap is what it grows to when those who wait are few beside those being served.
 	maxHandshakeGap = 40 * time.Millisecond
+	// busyGap is the gap for busyTime after the node has had a queue, unless most are in line.
+	busyGap, busyTime = 200 * time.Millisecond, time.Second
 	// timerSlack is how late a timer may be in a process that has nothing to do.
 	timerSlack = time.Millisecond
 	// A turn that ends late is followed by a rest of restFactor times the delay.
@@ -42,6 +44,8 @@ type turnstile struct {
 	maxRest time.Duration
 	// waiting is the length of the line. served is its owner's to keep.
 	waiting, served atomic.Int64
+	// busyUntil is in Unix nanoseconds. If the clock steps, it is merely ignored.
+	busyUntil atomic.Int64
 }
 
 func newTurnstile(maxRest time.Duration) *turnstile {
@@ -59,13 +63,21 @@ func (t *turnstile) pass(ctx context.Context) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	gap := min(handshakeGap+handshakeGap*time.Duration(t.served.Load())/time.Duration(t.waiting.Load()), maxHandshakeGap)
+	gap := t.gap()
 	due := time.Now().Add(gap)
 	time.AfterFunc(gap, func() {
 		time.Sleep(t.rest(time.Since(due)))
 		<-t.turns
 	})
 	return nil
+}
+
+func (t *turnstile) gap() time.Duration {
+	waiting, served := t.waiting.Load(), t.served.Load()
+	if left := time.Until(time.Unix(0, t.busyUntil.Load())); served > waiting && left > 0 && left <= busyTime {
+		return busyGap
+	}
+	return min(handshakeGap+handshakeGap*time.Duration(served)/time.Duration(waiting), maxHandshakeGap)
 }
 
 func (t *turnstile) rest(late time.Duration) time.Duration {

@@ -68,6 +68,23 @@ func TestALineGetsItsShareBesideThoseBeingServed(t *testing.T) {
 	}
 }
 
+func TestABusyNodeKeepsALineWaitingUnlessMostAreInIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &Net{guestTurns: newTurnstile(0)}
+		gapFor := func(waiting, served int64) time.Duration {
+			w.guestTurns.waiting.Store(waiting)
+			w.guestTurns.served.Store(served)
+			return w.guestTurns.gap()
+		}
+		w.NoteBusy()
+		few, most := gapFor(400, 1600), gapFor(1600, 400)
+		time.Sleep(busyTime)
+		if after := gapFor(400, 1600); few != busyGap || most >= 2*handshakeGap || after != 5*handshakeGap {
+			t.Errorf("the gap is %v for a few, %v for most, and %v once the node is calm", few, most, after)
+		}
+	})
+}
+
 // A store that has restarted serves nobody but those whom it has just let in.
 func TestACrowdDoesNotSlowItsOwnTail(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

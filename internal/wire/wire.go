@@ -67,6 +67,9 @@ type Net struct {
 // Knocks returns how many handshakes gateways have begun.
 func (w *Net) Knocks() uint64 { return w.knocks.Load() }
 
+// NoteBusy says that requests are queueing, so that gateways which are not yet in must wait.
+func (w *Net) NoteBusy() { w.guestTurns.busyUntil.Store(time.Now().Add(busyTime).UnixNano()) }
+
 // Connected reports whether a message to a store would leave at once.
 func (w *Net) Connected(store cell.NodeID) bool {
 	p := w.peers.Load().byID[store]
