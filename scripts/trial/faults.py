@@ -55,7 +55,7 @@ def give_way(host, node, step, clock):
 
 
 def kill_leader(host, node, step, clock):
-    """Kill the member that leads now, as soon as it has begun a site's failover."""
+    """Kill the member that leads now, as soon as it has begun a failover."""
     if not metrics(node).get("leading"):
         return
     with open(host.log(node["name"])) as log:
@@ -63,7 +63,7 @@ def kill_leader(host, node, step, clock):
         while clock.now() < step["until"]:
             if not (line := log.readline()):
                 time.sleep(0.002)
-            elif '"cell moved"' in line and '"isolated"' in line and '"site_dead"' in line:
+            elif '"cell moved"' in line and '"isolated"' in line and re.search('"(site_dead|store_dead|link_cut)"', line):
                 host.kill(node["name"])
                 note(host, clock, f"killed {node['name']} after it isolated cell {json.loads(line)['cell']}")
                 clock.sleep_until(step["until"])
