@@ -17,6 +17,8 @@ const (
 	maxHandshakeGap = 40 * time.Millisecond
 	// busyGap is the gap for busyTime after the node has had a queue, unless most are in line.
 	busyGap, busyTime = 200 * time.Millisecond, time.Second
+	// maxBusyWait is the wait after which that no longer applies, as an overload may last.
+	maxBusyWait = 10 * time.Second
 	// timerSlack is how late a timer may be in a process that has nothing to do.
 	timerSlack = time.Millisecond
 	// A turn that ends late is followed by a rest of restFactor times the delay.
@@ -56,6 +58,7 @@ func newTurnstile(maxRest time.Duration) *turnstile {
 func (t *turnstile) pass(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, maxAdmissionWait, errCrowded)
 	defer cancel()
+	arrived := time.Now()
 	t.waiting.Add(1)
 	defer t.waiting.Add(-1)
 	select {
@@ -63,7 +66,7 @@ func (t *turnstile) pass(ctx context.Context) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	gap := t.gap()
+	gap := t.gap(time.Since(arrived))
 	due := time.Now().Add(gap)
 	time.AfterFunc(gap, func() {
 		time.Sleep(t.rest(time.Since(due)))
@@ -72,9 +75,9 @@ func (t *turnstile) pass(ctx context.Context) error {
 	return nil
 }
 
-func (t *turnstile) gap() time.Duration {
+func (t *turnstile) gap(waited time.Duration) time.Duration {
 	waiting, served := t.waiting.Load(), t.served.Load()
-	if left := time.Until(time.Unix(0, t.busyUntil.Load())); served > waiting && left > 0 && left <= busyTime {
+	if left := time.Until(time.Unix(0, t.busyUntil.Load())); served > waiting && waited < maxBusyWait && left > 0 && left <= busyTime {
 		return busyGap
 	}
 	return min(handshakeGap+handshakeGap*time.Duration(served)/time.Duration(waiting), maxHandshakeGap)

@@ -74,10 +74,13 @@ func TestABusyNodeKeepsALineWaitingUnlessMostAreInIt(t *testing.T) {
 		gapFor := func(waiting, served int64) time.Duration {
 			w.guestTurns.waiting.Store(waiting)
 			w.guestTurns.served.Store(served)
-			return w.guestTurns.gap()
+			return w.guestTurns.gap(0)
 		}
 		w.NoteBusy()
 		few, most := gapFor(400, 1600), gapFor(1600, 400)
+		if gapFor(400, 1600); w.guestTurns.gap(maxBusyWait) == busyGap {
+			t.Error("a lasting overload keeps the line waiting for ever")
+		}
 		time.Sleep(busyTime)
 		if after := gapFor(400, 1600); few != busyGap || most >= 2*handshakeGap || after != 5*handshakeGap {
 			t.Errorf("the gap is %v for a few, %v for most, and %v once the node is calm", few, most, after)
