@@ -174,7 +174,7 @@ func (d *round) guard(r cell.Record) {
 func (d *round) maybeReplace(r cell.Record, why reason) {
 	sealed := d.isolate(r)
 	plan, cost := d.bestPlan(sealed)
-	if cost >= costUnsound || why.cause == CauseSlow && burdens(r, d.store(plan.Home.Store), d.store(plan.Standby.Store)) {
+	if cost >= costUnsound || why.cause == CauseSlow && !d.relieves(r, d.store(why.store), plan) {
 		return
 	}
 	d.propose(r, why, sealed, catchingUp(sealed, plan))

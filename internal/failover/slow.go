@@ -27,6 +27,9 @@ const (
 	// slowAfter is how long a store must be strained and lag. It outlasts what a
 	// pause leaves behind. Other time counts against it, at half the rate.
 	slowAfter = 1500 * time.Millisecond
+	// copyAfter is how much longer a store must ail before a cell is copied to relieve it. That
+	// loads two other stores for many seconds, and losing its other cells is often enough.
+	copyAfter = 10 * time.Second
 	// warmUp is the time after a home opens in which it may be loading accounts.
 	warmUp = 2 * time.Second
 	// No store is found slow while over one in troubledShare is in trouble, or
@@ -59,6 +62,7 @@ type vigour struct {
 	// the bottom, and slow lasts on through the probation that follows.
 	evidence     time.Duration
 	ailing, slow bool
+	ailingFor    time.Duration
 	recovery     detect.Trust
 }
 
@@ -104,6 +108,9 @@ func (b *Brain) weighStores(now time.Duration) {
 		case f.slow < max(f.up/slowShare, 1):
 			s.ailing = true
 			f.slow++
+		}
+		if s.ailingFor += passed; !s.ailing {
+			s.ailingFor = 0
 		}
 		s.recovery.Set(clock/slowProbation, s.ailing)
 		s.slow = s.slowFor(clock) > 0
@@ -161,6 +168,12 @@ func (f *field) lags(s *store) bool {
 	last, own := len(f.work)-1, &s.beat.Effort
 	work, cpu := float64(f.work[last*3/4]), float64(f.cpu[last/2])
 	return float64(own.Work) < lagShare*work || float64(own.CPU) < lagShare*cpu && float64(own.Work) < busyFactor*work
+}
+
+// relieves reports whether a plan is worth starting for the sake of a slow store.
+func (d *round) relieves(r cell.Record, slow *store, plan cell.Plan) bool {
+	home, standby := d.store(plan.Home.Store), d.store(plan.Standby.Store)
+	return !burdens(r, home, standby) && (standby.hasCopy(r.Cell) || slow.ailingFor >= copyAfter)
 }
 
 // burdens reports whether a next pair would give more to do to a store that is
