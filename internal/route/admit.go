@@ -57,6 +57,25 @@ func (r *Router) draw(j *job, store cell.NodeID, left time.Duration) (_ throttle
 	return 0, 0, false
 }
 
+// liftIfIdle drops the old levels of stores that are home to nothing. A store that is healed reads
+// a backlog, sets the top level, and then has no reply on which to withdraw it.
+func (r *Router) liftIfIdle(stores ...cell.NodeID) {
+	for _, store := range stores {
+		if r.board.Stale(r.now, store) && !r.isHome(store) {
+			r.board.Lift(store)
+		}
+	}
+}
+
+func (r *Router) isHome(store cell.NodeID) bool {
+	for i := range r.cells {
+		if route := &r.cells[i].route; route.Home == store && route.State.Active() {
+			return true
+		}
+	}
+	return false
+}
+
 // tripOf is about the least time that such a job takes, which depends on the sites that it visits.
 // Only the rest of its time can be spent in queues, so that is what ranks it.
 func (r *Router) tripOf(j *job, home cell.NodeID) *time.Duration {

@@ -68,6 +68,35 @@ func TestThrottledCallerCannotSpin(t *testing.T) {
 	}
 }
 
+func TestAHealedStoresLastLevelDoesNotMeetItsNextCell(t *testing.T) {
+	healed := storeOf(3)
+	for name, c := range map[string]struct {
+		homeElsewhere bool
+		join          func(*cell.Route)
+		want          int
+	}{
+		"as home":                    {false, func(r *cell.Route) { r.Home = healed }, 1000},
+		"as standby":                 {false, func(r *cell.Route) { r.Standby = healed }, 1000},
+		"a busy store keeps its own": {true, func(r *cell.Route) { r.Home = healed }, 0},
+	} {
+		w := newWorld(1, DefaultLimits)
+		for i := range w.truth {
+			if w.truth[i].Home == healed && !c.homeElsewhere {
+				w.truth[i].Home = storeOf(2)
+			}
+		}
+		w.wait(time.Second)
+		w.hear(throttle.Bulletin{Store: healed, Floor: throttle.MaxLevel})
+		w.wait(2 * time.Second)
+		w.truth[testCell].Epoch += switchEpochs
+		c.join(&w.truth[testCell])
+		w.Receive(w.now, msg.To(storeOf(0)), &msg.Routes{Routes: w.truth[testCell : testCell+1]})
+		if sent, _ := w.passes(Request{Cell: testCell, Timeout: 5 * time.Second, Write: true}); sent < c.want || sent > c.want+20 {
+			t.Errorf("%s: %d writes of 1,000 were sent, want %d", name, sent, c.want)
+		}
+	}
+}
+
 func TestThrottledRequestGoesWhenTheLevelFalls(t *testing.T) {
 	w := newWorld(1, DefaultLimits)
 	w.wait(time.Second)

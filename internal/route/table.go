@@ -68,6 +68,7 @@ func (r *Router) learn(route cell.Route) {
 	if route.Epoch <= c.route.Epoch {
 		return
 	}
+	r.liftIfIdle(route.Home, route.Standby, route.NextHome)
 	r.epochSum += uint64(route.Epoch - c.route.Epoch)
 	c.route = route
 	c.homeSaid, c.standbySaid = 0, 0

@@ -126,6 +126,19 @@ func (b *Board) Level(now time.Duration, store cell.NodeID, id cell.ID) Level {
 	return level.Less(Halving * int((now-p.heard)/fadeTime))
 }
 
+// Stale reports whether a store has a level that it has not just renewed.
+func (b *Board) Stale(now time.Duration, store cell.NodeID) bool {
+	i, known := b.find(store)
+	return known && b.posts[i].Throttles() && now-b.posts[i].heard >= relayTime
+}
+
+// Lift ends a store's levels until it next sets one.
+func (b *Board) Lift(store cell.NodeID) {
+	if i, known := b.find(store); known {
+		b.posts[i].Floor, b.posts[i].Levels = 0, nil
+	}
+}
+
 // Congested reports whether a store has just said that all its messages queue on the way in.
 func (b *Board) Congested(now time.Duration, store cell.NodeID) bool {
 	i, known := b.find(store)
