@@ -103,16 +103,17 @@ Interleaving the request would have given an even cluster, and three times the r
 
 - **Among 80 small machines, one is nearly always ill.** With 35 we met one slow host a run, and called it bad luck. Here seven filled up in
   five minutes. A store that is slow but alive keeps its cells, as designed, and they shed until it recovers. That broke the 30 s rule twice.
-  The design moves cells for death and never for slowness. A pace that lasts, on one store among calm ones, should move them: that is not built.
-- **The pace does not reach a seldom sender in time.** [The model](../docs/overload.md#at-ten-times-the-size) had put that limit at ten times the
-  size. It depends on the time between a gateway's replies from one store, which was 5 s here, and it showed in the storm. Stores now push routes
-  to every gateway within 100 ms, so paces could ride the same way. That is not built either.
+  The design moved cells for death and never for slowness. [That has since changed](slow-stores.md).
+- **The pace does not reach a seldom sender in time.** Our model had put that limit at ten times the
+  size. It depends on the time between a gateway's replies from one store, which was 5 s here, and it showed in the storm. [Levels](scale-storm.md#levels-a-share-again-with-losers-that-wait)
+  replaced the pace.
 - **The rehearsal's storm was no test.** Its stores kept up, so callers had little to retry, and made 15,000 attempts a second at most.
 - **A fault that spreads over seconds is many faults.** The cut became 18 `store_dead`, 37 `link_cut` and 64 `site_dead` moves. The state
   machine took them in any order, and no answer was wrong.
 - **Gateways are counted twice over while they start.** `status` showed 5,479 for 2,000, as they tried one crowded store after another.
 
-A last run, of 80 stores at 200,000 requests/s, had given no report after four minutes, and the machines were returned with its logs.
+That run (`a4a2fd0`, 25,000 requests/s) broke the 30 s rule twice, at 59 and 62 s. Its slowest cells' gaps were 12.4 s for the frozen site, 11.4 s for the
+cut and 4.0 s for the power loss. [Later runs](large-runs.md) repeated it, and corrected some of the guesses above.
 
 ## A generator that could not get up
 
@@ -120,7 +121,7 @@ The power plan passed on `bb702bc` with four load hosts, and failed on `aa531a3`
 probed. It stayed 100% busy for 27 s after the restart, while the gateways' hosts were half idle. The generator dials once for each waiting
 request and never cancels a dial, so on one core its handshakes can keep it late. With six load hosts, and the same rate, faults and limits, the
 outage was 19.4 s. A reviewer who read the code found that explanation likely but not proved, and the second run as strict for the service.
-The generator is unchanged.
+It was later [reproduced and fixed](load-generator.md#on-a-starved-core).
 
 ## One stall in thirty minutes of loss
 

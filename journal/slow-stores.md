@@ -76,6 +76,8 @@ of a minute, the starved store went on showing strain as a spare, and was never 
 Failback now waits while a store that would gain a role is strained. It ignores the stores that would be relieved, or four overloaded sites would keep
 the fifth idle. Under the lasting storm, 43 to 49 cells had gone back by the end of the run, against 45 to 59 without that.
 
+A cell with no spare at first moved with the rest, tail first. [That overloaded a neighbour](large-runs.md#relief-that-cost-more-than-it-gave), and it now waits 10 s more.
+
 ## What is left
 
 - Callers can be refused in the 2 to 3 s before the move. The checker's outage lasts until no later probe fails, so one such probe late in a fault's step
