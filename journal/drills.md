@@ -186,7 +186,7 @@ The last two were a few lines each and are not kept. Slower heartbeats would fre
 A second client and checker were written from the public contract alone, sharing no code with `load` or `check`, and are not kept.
 They sent stamped writes, one key through three gateways at once, time-outs down to 15 ms and ids such as `/` and `..`, through 21
 kinds of schedule. Those included restoring folders that were copied while their nodes ran. A ledger that was cut short on purpose
-failed the checker. The counts are in [the results](../docs/drills.md#results). They found no wrong answer, and these other things:
+failed the checker. In 175 faults and 1.15 million requests on `a4a2fd0` they found no wrong answer, and these other things:
 
 - `lab up` took 44 to 57 s just after a fault, waiting for a moment with no cell on its way back. It then held those moves for
   5 s, which was [the wrong fix](#what-to-check).
@@ -230,6 +230,16 @@ loss at twice the delay. No drill had had three stores in a site, where routes t
 
 On the crowded machine up to 0.9% of answers came over a second after their time-out. Some were from frozen gateways, and the client was short of CPU too. Alone on
 the cores and with no gateway frozen, the latest was 0.09 s over.
+
+After the throttle was replaced, another pair was written in the same way, and caught all 15 faults that were planted in a record.
+[The results](../docs/drills.md#results) are theirs. They found no wrong answer, and these other things:
+
+- Slowing handshakes at a busy store had no end. With 200 gateways a site and a lasting storm, a healed site's last gateway wrote after
+  27.3 s on `c9301c6`, against 13.9 s without the rule. Ending the rule after a wait of 10 s made it 16.8 s. Each is one run.
+- `lab up` could return a second before a failback began, after all five stores had restarted. It now waits longer for rest.
+- A lasting overload by patient callers is served more slowly than under the pace. Five stores with 0.15 of a core each gave 8,000 callers
+  7,800 and 8,400 answers a second on `c9301c6`, and about 13,000 twice on `cc7e7fc`. With 0.25 and 10,000 callers it was 19,000 against
+  23,600. The rate sinks after the first seconds, perhaps because the quota's stops are as long as the queue that is allowed. It is **not fixed**.
 
 ## What to check
 
