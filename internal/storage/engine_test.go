@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"strings"
@@ -137,8 +138,15 @@ func TestDamageFoundThroughAViewIsReportedAtOnce(t *testing.T) {
 
 func TestDamageFoundInTheBackgroundIsReported(t *testing.T) {
 	for name, provoke := range map[string]func(*Engine){
-		"scrub":  func(*Engine) {},
-		"export": func(e *Engine) { _, _ = e.States().Export(1) },
+		"scrub": func(*Engine) {},
+		"export": func(e *Engine) {
+			x, err := e.States().Export(1)
+			must(t, err)
+			if n, err := io.Copy(io.Discard, io.NewSectionReader(x, 0, x.Size())); err == nil || n >= 20_000 {
+				t.Errorf("%d bytes were given out, and then: %v", n, err)
+			}
+			must(t, x.Close())
+		},
 		"compaction": func(e *Engine) {
 			c := &e.copies[1]
 			for i := range 20 {

@@ -53,12 +53,16 @@ func (l *listing) code(c *codec.Coder) {
 
 // Export is a snapshot of a state, to be read as a stream. Its tables are hard
 // links, so it takes no room at first and outlives the state that it came from.
+// It is for one goroutine.
 type Export struct {
 	folder *Folder
+	source *State
 	path   string
 	head   []byte
 	files  []listedFile
 	size   int64
+	// unchecked names the tables of which nothing has been read.
+	unchecked map[string]bool
 }
 
 // Describe returns the last entry applied to a cell's state, and roughly its size.
@@ -71,15 +75,14 @@ func (f *Folder) Describe(id cell.ID) (applied cell.Mark, bytes uint64) {
 }
 
 // Export takes a snapshot of a cell's state, at no earlier an entry than was
-// applied before the call. It checks every file, so that damage is reported here,
-// where it is, and not passed on. The caller closes the Export.
+// applied before the call. The caller closes the Export.
 func (f *Folder) Export(id cell.ID) (*Export, error) {
 	s, err := f.useFlushed(id)
 	if err != nil {
 		return nil, err
 	}
 	defer s.users.Done()
-	x := &Export{folder: f, path: f.path(f.newName(id), "")}
+	x := &Export{folder: f, source: s, path: f.path(f.newName(id), ""), unchecked: map[string]bool{}}
 	flushed := s.Flushed()
 	if err = asDamage(s.database().Checkpoint(x.path)); err == nil {
 		err = errors.Join(x.list(id), s.checkManifest(x.path, flushed))
@@ -117,14 +120,11 @@ func (x *Export) list(id cell.ID) error {
 		if strings.HasSuffix(name, ".log") {
 			continue
 		}
-		path := fs.PathJoin(x.path, name)
-		info, err := fs.Stat(path)
-		if err == nil && strings.HasSuffix(name, tableSuffix) {
-			err = x.folder.checkTable(path)
-		}
+		info, err := fs.Stat(fs.PathJoin(x.path, name))
 		if err != nil {
 			return err
 		}
+		x.unchecked[name] = strings.HasSuffix(name, tableSuffix)
 		x.files = append(x.files, listedFile{name, info.Size()})
 		x.size += info.Size()
 	}
@@ -142,7 +142,8 @@ func (x *Export) list(id cell.ID) error {
 // Size is the length of the stream.
 func (x *Export) Size() int64 { return x.size }
 
-// ReadAt implements io.ReaderAt.
+// ReadAt implements io.ReaderAt. It checks each table before it gives any of it,
+// so that the checking goes at the reader's pace.
 func (x *Export) ReadAt(p []byte, offset int64) (n int, err error) {
 	if offset < int64(len(x.head)) {
 		n = copy(p, x.head[offset:])
@@ -166,12 +167,31 @@ func (x *Export) ReadAt(p []byte, offset int64) (n int, err error) {
 }
 
 func (x *Export) readFile(name string, p []byte, offset int64) error {
+	if x.unchecked[name] {
+		if err := x.check(name); err != nil {
+			return err
+		}
+		x.unchecked[name] = false
+	}
 	file, err := x.folder.FS.Open(x.folder.FS.PathJoin(x.path, name))
 	if err != nil {
 		return err
 	}
 	_, err = io.ReadFull(io.NewSectionReader(file, offset, int64(len(p))), p)
 	return errors.Join(err, file.Close())
+}
+
+// check has damage reported here, where it is, and not passed on. A table that has
+// since been compacted away spoils only the snapshot: the state may be the last whole one.
+func (x *Export) check(table string) error {
+	fs := x.folder.FS
+	err := x.folder.checkTable(fs.PathJoin(x.path, table))
+	if isDamage(err) {
+		if _, gone := fs.Stat(fs.PathJoin(x.source.path(), table)); gone == nil {
+			x.source.report(err)
+		}
+	}
+	return err
 }
 
 // Close removes the snapshot.
