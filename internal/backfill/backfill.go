@@ -1,7 +1,7 @@
 // Package backfill copies snapshots of cells between stores, in the background.
 //
-// The store that needs one pulls it, a window of chunks at a time, so it sets the
-// pace and the source keeps nothing but the snapshot itself. Any message may be
+// The store that needs one pulls it, a window of chunks at a time, so the source
+// keeps nothing but the snapshot itself. Either end slows it when busy. Any message may be
 // lost: the fetch asks again, and so carries on where it was when a broken link
 // comes back. Each fetch and each offered snapshot has a goroutine of its own.
 package backfill
@@ -12,8 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
@@ -36,11 +34,6 @@ const (
 	// Many fetches hide the round trips, but if they all compute at once the
 	// store's beats and replication queue behind them, and it is taken for dead.
 	maxUnpacking = 1
-	// A store fetches at between these rates, and sends at up to the ceiling.
-	floorBytesPerSecond   = 4 << 20
-	ceilingBytesPerSecond = 48 << 20
-	// busyStall is the wait for a sync at which copying slows down.
-	busyStall = 20 * time.Millisecond
 )
 
 // tick is the unit of every wait. Waits are counted in ticks and not read from a
@@ -54,8 +47,8 @@ type Service struct {
 	done   func(cell.ID, replica.Snapshot)
 	log    *slog.Logger
 
-	fetched    [cell.Count]atomic.Uint64
-	pull, push *rate.Limiter
+	fetched [cell.Count]atomic.Uint64
+	pace    *pace
 	// exporting holds a token for each snapshot that is being taken, and
 	// unpacking one for each small one that is being put on disk.
 	exporting, unpacking chan struct{}
@@ -77,9 +70,7 @@ type Service struct {
 // snapshot; one that is not installed within a minute is removed.
 func New(engine *storage.Engine, send func(msg.Addr, msg.Message), done func(cell.ID, replica.Snapshot), log *slog.Logger) *Service {
 	s := &Service{
-		engine: engine, send: send, done: done, log: log,
-		pull:      rate.NewLimiter(ceilingBytesPerSecond, maxLarge*smallBytes),
-		push:      rate.NewLimiter(ceilingBytesPerSecond, maxLarge*smallBytes),
+		engine: engine, send: send, done: done, log: log, pace: newPace(),
 		exporting: make(chan struct{}, maxExporting),
 		unpacking: make(chan struct{}, maxUnpacking),
 	}
@@ -125,22 +116,15 @@ func (s *Service) Handle(from msg.Addr, m msg.Message) {
 // received for the cell, and those received for others while it waited its turn.
 func (s *Service) Fetched(id cell.ID) uint64 { return s.fetched[id].Load() }
 
+// NoteBusy slows copying, in both directions. Call it at each tick while the store's other work waits.
+func (s *Service) NoteBusy() { s.pace.busy.Store(true) }
+
 // Close ends every transfer and removes the snapshots that were not installed.
 func (s *Service) Close() {
 	s.mu.Lock()
 	s.stop()
 	s.mu.Unlock()
 	s.workers.Wait()
-}
-
-// adjustPace halves the rate while the log's syncs are slow, and otherwise raises
-// it a little. It is called for each chunk.
-func (s *Service) adjustPace() {
-	pace := s.pull.Limit() + 4*chunkBytes
-	if s.engine.Stall() > busyStall {
-		pace = s.pull.Limit() / 2
-	}
-	s.pull.SetLimit(min(max(pace, floorBytesPerSecond), ceilingBytesPerSecond))
 }
 
 func sendOrDrop[T any](c chan<- T, v T) {

@@ -115,10 +115,8 @@ func (f *fetch) wait(ticks <-chan time.Time, n int, enough func() bool) {
 // pull writes the whole stream to the snapshot.
 func (f *fetch) pull(to *state.Snapshot, ticks <-chan time.Time) error {
 	for f.chunks == 0 || f.next < f.chunks {
-		err := f.ask()
-		if err != nil {
-			return err
-		}
+		f.ask()
+		var err error
 		select {
 		case part := <-f.parts:
 			err = f.take(part, to)
@@ -135,7 +133,7 @@ func (f *fetch) pull(to *state.Snapshot, ticks <-chan time.Time) error {
 }
 
 // ask fills the window, if it is this fetch's turn.
-func (f *fetch) ask() error {
+func (f *fetch) ask() {
 	s := f.service
 	query := msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Snapshot: f.name}
 	var queued bool
@@ -152,17 +150,10 @@ func (f *fetch) ask() error {
 		if f.early[f.asked] != nil {
 			continue
 		}
-		// The first chunk is free, so that small cells wait for nothing.
-		if f.asked > 0 {
-			if err := s.pull.WaitN(s.ctx, chunkBytes); err != nil {
-				return err
-			}
-		}
 		q := query
 		q.Chunk = f.asked
 		s.send(msg.To(f.from), &q)
 	}
-	return nil
 }
 
 // hasTurnLocked reports whether few enough fetches are ahead of this one. A small
@@ -217,6 +208,10 @@ func (f *fetch) take(p *msg.SnapshotPart, to *state.Snapshot) error {
 	f.name, f.chunks, f.silent = p.Snapshot, p.Chunks, 0
 	f.early[p.Chunk] = p.Data
 	f.credit(len(p.Data))
+	// A chunk is paid for when it comes, so that asking a slow source again costs nothing.
+	if s := f.service; s.pace.wait(s.ctx, s.pace.pull, len(p.Data)) != nil {
+		return s.ctx.Err()
+	}
 	return f.unpack(func() error {
 		for ; f.early[f.next] != nil; f.next++ {
 			if _, err := to.Write(f.early[f.next]); err != nil {
@@ -254,7 +249,6 @@ func (f *fetch) expects(p *msg.SnapshotPart) bool {
 // credit counts received bytes as progress, for those in the queue as well.
 func (f *fetch) credit(bytes int) {
 	s := f.service
-	s.adjustPace()
 	f.update(func() {
 		for id, other := range s.mu.fetches {
 			if other == f || other.queued {

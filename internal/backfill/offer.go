@@ -20,6 +20,9 @@ const (
 	// offerIdle is how long a snapshot is kept with no query: the longest break
 	// in a link after which its fetch can carry on.
 	offerIdle = 2 * time.Minute
+	// crossingTime outlasts a round trip. A query that comes within it of the chunk's
+	// leaving was sent before the chunk could arrive.
+	crossingTime = 250 * time.Millisecond
 )
 
 type offerKey struct {
@@ -36,10 +39,16 @@ type offer struct {
 	// name is new for each snapshot taken, so a fetch can never mix two.
 	name   uint64
 	export *state.Export
+	// sent has the latest chunks, by their place in the window.
+	sent [window]struct {
+		chunk uint64
+		at    time.Time
+	}
 }
 
 type query struct {
 	from msg.Addr
+	at   time.Time
 	*msg.SnapshotQuery
 }
 
@@ -54,7 +63,7 @@ func (s *Service) queryLocked(from msg.Addr, q *msg.SnapshotQuery) {
 		s.mu.offers[key] = o
 		s.workers.Go(o.run)
 	}
-	sendOrDrop(o.queries, query{from, q})
+	sendOrDrop(o.queries, query{from, time.Now(), q})
 }
 
 func (o *offer) run() {
@@ -108,9 +117,16 @@ func (o *offer) answer(q query) error {
 		part.Status = msg.SnapshotGone
 	}
 	if part.Status == msg.SnapshotChunk {
+		// A fetch cannot tell a slow source from a loss, so it asks again. Answering
+		// each time would spend all of a busy store's pace on repeats.
+		last := &o.sent[q.Chunk%window]
+		if q.Chunk <= last.chunk && q.at.Before(last.at.Add(crossingTime)) {
+			return nil
+		}
 		if err := o.read(q.Chunk, part); err != nil {
 			return err
 		}
+		last.chunk, last.at = q.Chunk, time.Now()
 	}
 	s.send(q.from, part)
 	return nil
@@ -136,7 +152,8 @@ func (o *offer) read(chunk uint64, part *msg.SnapshotPart) error {
 	}
 	offset := chunk * chunkBytes
 	part.Data = make([]byte, min(chunkBytes, size-offset))
-	if err := o.service.push.WaitN(o.service.ctx, len(part.Data)); err != nil {
+	s := o.service
+	if err := s.pace.wait(s.ctx, s.pace.push, len(part.Data)); err != nil {
 		return err
 	}
 	if _, err := o.export.ReadAt(part.Data, int64(offset)); err != nil {

@@ -26,6 +26,8 @@ import (
 
 const (
 	maxWorkers = 8
+	// busyStall is the wait for a sync at which copying slows down.
+	busyStall = 20 * time.Millisecond
 	// A store that is told to stop waits for its cells to be moved, unless
 	// none has been for handoverPatience, or maxHandover has passed.
 	handoverPatience = 3 * time.Second
@@ -143,11 +145,21 @@ func (s *store) tick(ctx context.Context) {
 			return
 		case <-ticker.C:
 			s.spokesman.tick()
-			if s.shedder.tick(clock.Now()); s.shedder.distress().queueing() {
-				s.net.NoteBusy()
-			}
+			s.shedder.tick(clock.Now())
+			s.holdBackground()
 			s.pokeAll()
 		}
+	}
+}
+
+// holdBackground slows handshakes and copying while they would make requests wait.
+func (s *store) holdBackground() {
+	queueing := s.shedder.distress().queueing()
+	if queueing {
+		s.net.NoteBusy()
+	}
+	if queueing || s.engine.Stall() > busyStall {
+		s.backfill.NoteBusy()
 	}
 }
 

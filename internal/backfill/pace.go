@@ -1,0 +1,66 @@
+package backfill
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// A store fetches at between these rates, and sends at the same. The floor lets a
+	// copy end under any load, and takes a few hundredths of a slow core.
+	floorBytesPerSecond   = 1 << 20
+	ceilingBytesPerSecond = 48 << 20
+	// Copying begins at startBytesPerSecond, and again after it has paused for idleAfter.
+	startBytesPerSecond = 4 << 20
+	idleAfter           = 2 * time.Second
+	// Each paceInterval the rate is halved if the store has been busy, and otherwise rises by
+	// one part in paceGrowth, or by paceStep if that is more.
+	paceInterval         = 100 * time.Millisecond
+	paceGrowth, paceStep = 8, 512 << 10
+)
+
+// pace keeps copying to what a store has to spare. That cannot be read from its
+// use of the CPU, which is high at any load, so the pace feels for a queue.
+type pace struct {
+	pull, push *rate.Limiter
+	// busy says that work has waited since the last adjustment.
+	busy atomic.Bool
+
+	mu         sync.Mutex
+	adjustedAt time.Time
+}
+
+func newPace() *pace {
+	return &pace{pull: rate.NewLimiter(startBytesPerSecond, smallBytes), push: rate.NewLimiter(startBytesPerSecond, smallBytes)}
+}
+
+// wait returns when so many bytes may pass one of the limiters.
+func (p *pace) wait(ctx context.Context, way *rate.Limiter, bytes int) error {
+	p.adjust()
+	return way.WaitN(ctx, bytes)
+}
+
+func (p *pace) adjust() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	passed := time.Since(p.adjustedAt)
+	if passed < paceInterval {
+		return
+	}
+	p.adjustedAt = time.Now()
+	limit := p.pull.Limit()
+	switch busy := p.busy.Swap(false); {
+	case passed >= idleAfter:
+		limit = startBytesPerSecond
+	case busy:
+		limit = max(limit/2, floorBytesPerSecond)
+	default:
+		limit = min(limit+max(limit/paceGrowth, paceStep), ceilingBytesPerSecond)
+	}
+	p.pull.SetLimit(limit)
+	p.push.SetLimit(limit)
+}
