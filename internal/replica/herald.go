@@ -8,47 +8,67 @@ import (
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
-// herald passes routes on to the gateways that subscribe to this store. A member
-// that wrote to all of a site's gateways itself would have no time for the failover.
-type herald struct {
-	routes   [cell.Count]cell.Route
-	sum      uint64
-	changed  [cell.Count]bool
-	gateways fanout.Set
+const subscribeInterval = time.Second
+
+// Herald subscribes a store to the records, and passes the routes on to the gateways
+// that subscribe to it in turn. A member that wrote to all of a site's gateways itself
+// would have no time for the failover. It shares nothing with the Liaison, so that a
+// driver can keep a crowd of gateways out of the way of beats.
+type Herald struct {
+	// route is Host.Route.
+	route func(cell.ID) cell.Route
+	send  func(msg.Addr, msg.Message)
+	// pushed is each cell's epoch at the latest push.
+	pushed      []cell.Epoch
+	gateways    fanout.Set
+	subscribeAt time.Duration
 }
 
-func (h *herald) learn(r cell.Record) {
-	if known := h.routes[r.Cell].Epoch; r.Epoch > known {
-		h.sum += uint64(r.Epoch - known)
-		h.routes[r.Cell], h.changed[r.Cell] = r.Route(), true
-	}
+// NewHerald returns the Herald of a store whose process has just started.
+func NewHerald(t *cell.Topology, route func(cell.ID) cell.Route, send func(msg.Addr, msg.Message)) *Herald {
+	return &Herald{route: route, send: send, pushed: make([]cell.Epoch, t.Cells())}
 }
 
-// tick pushes what has changed, and answers Subscribes.
-func (h *herald) tick(now time.Duration, send func(msg.Addr, msg.Message)) {
-	if h.sum == 0 {
-		return // With no table, silence sends gateways elsewhere.
-	}
-	tell := func(to []msg.Addr, routes []cell.Route) {
-		m := &msg.Routes{Routes: routes}
-		for _, addr := range to {
-			send(addr, m)
+// HearSubscribe takes a gateway's Subscribe.
+func (h *Herald) HearSubscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
+	h.gateways.Subscribe(now, from, m)
+}
+
+// Tick pushes what has changed, answers Subscribes, and subscribes when that is due.
+func (h *Herald) Tick(now time.Duration) {
+	var changed []cell.Route
+	sum := h.gateways.Sum()
+	for id, known := range h.pushed {
+		if r := h.route(cell.ID(id)); r.Epoch > known {
+			changed, h.pushed[id], sum = append(changed, r), r.Epoch, sum+uint64(r.Epoch-known)
 		}
 	}
-	if h.sum != h.gateways.Sum() {
-		tell(h.gateways.Push(now, h.sum), h.pick(func(id int) bool { return h.changed[id] }))
-		clear(h.changed[:])
+	if len(changed) > 0 {
+		h.tell(h.gateways.Push(now, sum), changed)
 	}
-	level, differing := h.gateways.Due()
-	if tell(level, nil); len(differing) > 0 {
-		tell(differing, h.pick(func(id int) bool { return h.routes[id].Epoch > 0 }))
+	if sum > 0 { // With no table, silence sends gateways elsewhere.
+		level, differing := h.gateways.Due()
+		if h.tell(level, nil); len(differing) > 0 {
+			h.tell(differing, h.table())
+		}
+	}
+	if now >= h.subscribeAt {
+		h.subscribeAt = now + subscribeInterval
+		h.gateways.Expire(now)
+		toMembers(h.send, &msg.Subscribe{Sum: sum, Gateways: h.gateways.Currency()})
 	}
 }
 
-func (h *herald) pick(wanted func(id int) bool) (routes []cell.Route) {
-	for id := range h.routes {
-		if wanted(id) {
-			routes = append(routes, h.routes[id])
+func (h *Herald) tell(to []msg.Addr, routes []cell.Route) {
+	for _, addr := range to {
+		h.send(addr, &msg.Routes{Routes: routes})
+	}
+}
+
+func (h *Herald) table() (routes []cell.Route) {
+	for id, epoch := range h.pushed {
+		if epoch > 0 {
+			routes = append(routes, h.route(cell.ID(id)))
 		}
 	}
 	return routes

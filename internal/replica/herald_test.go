@@ -15,9 +15,11 @@ func TestStorePassesRoutesOnAndCountsItsGateways(t *testing.T) {
 		now      time.Duration
 		lengths  []int
 		reported msg.Currency
+		epochs   [cell.Count]cell.Epoch
 	)
 	gateway := msg.To(cell.FirstGuest)
-	l := replica.NewLiaison(cell.Proc{Store: cell.FirstStore}, &cell.Topology{Nodes: make([]cell.Node, cell.Sites)}, func(_ msg.Addr, m msg.Message) {
+	route := func(id cell.ID) cell.Route { return cell.Route{Cell: id, Epoch: epochs[id]} }
+	h := replica.NewHerald(&cell.Topology{}, route, func(_ msg.Addr, m msg.Message) {
 		switch m := m.(type) {
 		case *msg.Routes:
 			lengths = append(lengths, len(m.Routes))
@@ -28,20 +30,18 @@ func TestStorePassesRoutesOnAndCountsItsGateways(t *testing.T) {
 	expect := func(what string, current int, want ...int) {
 		t.Helper()
 		now, lengths = now+time.Second, nil
-		if l.Tick(now, replica.Vitals{}); !slices.Equal(lengths, want) || reported.Count != 1 || reported.Current != current {
+		if h.Tick(now); !slices.Equal(lengths, want) || reported.Count != 1 || reported.Current != current {
 			t.Errorf("%s: sent lists of %v routes and reported %+v, want %v and %d of 1 current", what, lengths, reported, want, current)
 		}
 	}
-	l.HearSubscribe(now, gateway, &msg.Subscribe{})
+	h.HearSubscribe(now, gateway, &msg.Subscribe{})
 	expect("a store that knows nothing", 1)
-	l.Learned(cell.Record{Cell: 1, Epoch: 4})
-	l.Learned(cell.Record{Cell: 2, Epoch: 4})
+	epochs[1], epochs[2] = 4, 4
 	expect("the first table", 0, 2, 2)
-	l.HearSubscribe(now, gateway, &msg.Subscribe{Sum: 8})
+	h.HearSubscribe(now, gateway, &msg.Subscribe{Sum: 8})
 	expect("a confirmation", 1)
-	l.HearSubscribe(now, gateway, &msg.Subscribe{Sum: 8})
+	h.HearSubscribe(now, gateway, &msg.Subscribe{Sum: 8})
 	expect("a renewal", 1, 0)
-	l.Learned(cell.Record{Cell: 2, Epoch: 5})
-	l.Learned(cell.Record{Cell: 2, Epoch: 6})
+	epochs[2] = 6
 	expect("two moves of one cell", 0, 1)
 }

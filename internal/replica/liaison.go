@@ -14,9 +14,8 @@ const (
 	beatInterval                      = 20 * time.Millisecond
 	siteBeatInterval, maxBeatInterval = 10 * time.Millisecond, 100 * time.Millisecond
 	wholeInterval                     = 200 * time.Millisecond
-	subscribeInterval                 = time.Second
-	// crowd is how many handshakes in a subscribeInterval make a store crowded.
-	crowd = 20
+	// crowd is how many handshakes in a crowdInterval make a store crowded.
+	crowd, crowdInterval = 20, time.Second
 )
 
 // Vitals is what a store's driver knows of its own health.
@@ -31,8 +30,7 @@ type Vitals struct {
 }
 
 // Liaison speaks for a whole store to the controller: it beats with the copies'
-// reports, subscribes to records, and passes them on to gateways. It is apart from
-// the Groups so that a busy one cannot silence the store.
+// reports. It is apart from the Groups so that a busy one cannot silence the store.
 type Liaison struct {
 	self     cell.Proc
 	send     func(msg.Addr, msg.Message)
@@ -42,14 +40,13 @@ type Liaison struct {
 	records [cell.Count]cell.Record
 	reports [cell.Count]msg.Report
 	// news says that a move waits for a report that has not been sent.
-	news   bool
-	herald herald
+	news bool
 	// knocks is Vitals.Knocks when crowded was last judged.
 	knocks  uint64
 	crowded bool
 
-	seq                          uint64
-	beatAt, wholeAt, subscribeAt time.Duration
+	seq                      uint64
+	beatAt, wholeAt, judgeAt time.Duration
 }
 
 // NewLiaison returns the Liaison of a store whose process has just started.
@@ -62,10 +59,7 @@ func NewLiaison(self cell.Proc, t *cell.Topology, send func(msg.Addr, msg.Messag
 }
 
 // Learned implements part of Host.
-func (l *Liaison) Learned(r cell.Record) {
-	l.records[r.Cell] = r
-	l.herald.learn(r)
-}
+func (l *Liaison) Learned(r cell.Record) { l.records[r.Cell] = r }
 
 // Route implements part of Host.
 func (l *Liaison) Route(id cell.ID) cell.Route { return l.records[id].Route() }
@@ -109,23 +103,15 @@ func (l *Liaison) Duties() (n int) {
 	return n
 }
 
-// Tick beats, subscribes and pushes routes, when each is due.
+// Tick beats, when that is due.
 func (l *Liaison) Tick(now time.Duration, v Vitals) {
 	if now >= l.beatAt || l.news {
 		l.beat(now, v)
 	}
-	l.herald.tick(now, l.send)
-	if now >= l.subscribeAt {
-		l.subscribeAt = now + subscribeInterval
+	if now >= l.judgeAt {
+		l.judgeAt = now + crowdInterval
 		l.crowded, l.knocks = v.Knocks-l.knocks >= crowd, v.Knocks
-		l.herald.gateways.Expire(now)
-		l.broadcast(&msg.Subscribe{Sum: l.herald.sum, Gateways: l.herald.gateways.Currency()})
 	}
-}
-
-// HearSubscribe takes a gateway's Subscribe.
-func (l *Liaison) HearSubscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
-	l.herald.gateways.Subscribe(now, from, m)
 }
 
 func (l *Liaison) beat(now time.Duration, v Vitals) {
@@ -142,12 +128,12 @@ func (l *Liaison) beat(now time.Duration, v Vitals) {
 		}
 	}
 	l.beatAt, l.news = now+l.interval-TickInterval/2, false
-	l.broadcast(beat)
+	toMembers(l.send, beat)
 }
 
-func (l *Liaison) broadcast(m msg.Message) {
+func toMembers(send func(msg.Addr, msg.Message), m msg.Message) {
 	for site := range cell.Site(cell.Sites) {
-		l.send(msg.To(cell.Member(site)), m)
+		send(msg.To(cell.Member(site)), m)
 	}
 }
 

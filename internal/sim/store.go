@@ -18,6 +18,7 @@ type storeHost struct {
 	drive
 	group   *replica.Group
 	liaison *replica.Liaison
+	herald  *replica.Herald
 	// copies is by cell, and nil while the process is down.
 	copies        []*copyDisk
 	leaving, full bool
@@ -55,13 +56,14 @@ func (s *storeHost) boot() {
 		c.scrub()
 	}
 	s.liaison = replica.NewLiaison(self, s.w.topology, s.send)
+	s.herald = replica.NewHerald(s.w.topology, s.Route, s.send)
 	s.group = replica.NewGroup(s.clock(), self, s, stored)
 	s.every(replica.TickInterval, s.beat)
 }
 
 func (s *storeHost) die() {
 	s.loseUnsynced()
-	s.group, s.liaison, s.copies, s.leaving = nil, nil, nil, false
+	s.group, s.liaison, s.herald, s.copies, s.leaving = nil, nil, nil, nil, false
 }
 
 func (s *storeHost) beat() {
@@ -69,6 +71,7 @@ func (s *storeHost) beat() {
 		Stall: s.stall(), Full: s.full, Leaving: s.leaving, Effort: s.effort(),
 		Fetched: func(id cell.ID) uint64 { return s.copies[id].fetched() },
 	})
+	s.herald.Tick(s.clock())
 }
 
 // effort is made up, as work takes no time here. Its clock is true: no real one
@@ -89,7 +92,7 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 	case *msg.Records:
 		s.liaison.HearRecords(from, v)
 	case *msg.Subscribe:
-		s.liaison.HearSubscribe(s.clock(), from, v)
+		s.herald.HearSubscribe(s.clock(), from, v)
 	case *msg.RouteQuery:
 		s.send(from, replica.AnswerQuery(v, s.liaison.Route))
 	}

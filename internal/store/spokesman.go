@@ -11,8 +11,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/replica"
 )
 
-// spokesman shares the store's replica.Liaison between the workers, the
-// connections' readers and the ticker.
+// spokesman shares the store's replica.Liaison and replica.Herald between the
+// workers, the connections' readers and the ticker. Nothing that a gateway sends
+// or is sent takes mu, which beats need. The two locks are never held together.
 type spokesman struct {
 	vitals func() replica.Vitals
 	// news mirrors Liaison.HasNews, so that workers need not lock to see it.
@@ -23,6 +24,9 @@ type spokesman struct {
 
 	mu      sync.Mutex
 	liaison *replica.Liaison
+
+	heraldMu sync.Mutex
+	herald   *replica.Herald
 }
 
 func (s *spokesman) learned(r cell.Record) {
@@ -53,9 +57,9 @@ func (s *spokesman) hearRecords(from msg.Addr, m *msg.Records) {
 }
 
 func (s *spokesman) hearSubscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.liaison.HearSubscribe(now, from, m)
+	s.heraldMu.Lock()
+	defer s.heraldMu.Unlock()
+	s.herald.HearSubscribe(now, from, m)
 }
 
 func (s *spokesman) duties() int {
@@ -65,6 +69,15 @@ func (s *spokesman) duties() int {
 }
 
 func (s *spokesman) tick() {
+	s.beat()
+	// Whoever has the lock may be pushing to every gateway, and the next tick will do.
+	if s.heraldMu.TryLock() {
+		defer s.heraldMu.Unlock()
+		s.herald.Tick(clock.Now())
+	}
+}
+
+func (s *spokesman) beat() {
 	vitals := s.vitals()
 	s.mu.Lock()
 	defer s.mu.Unlock()

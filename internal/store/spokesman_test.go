@@ -4,17 +4,47 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/clock"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/replica"
 )
 
-func TestRoutesAreReadWithoutTheLockThatBeatsNeed(t *testing.T) {
-	s := spokesman{liaison: &replica.Liaison{}}
+func TestGatewaysAreServedWithoutTheLockThatBeatsNeed(t *testing.T) {
+	var (
+		s             spokesman
+		beats, pushes int
+	)
+	send := func(_ msg.Addr, m msg.Message) {
+		switch m.(type) {
+		case *msg.Beat:
+			beats++
+		case *msg.Routes:
+			if pushes++; !s.mu.TryLock() {
+				t.Fatal("routes are pushed under the lock")
+			}
+			s.mu.Unlock()
+		}
+	}
+	topology := &cell.Topology{Nodes: make([]cell.Node, cell.Sites)}
+	s.vitals = func() replica.Vitals { return replica.Vitals{} }
+	s.liaison, s.herald = replica.NewLiaison(cell.Proc{}, topology, send), replica.NewHerald(topology, s.route, send)
 	s.learned(cell.Record{Cell: 3, Epoch: 9})
+
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.hearSubscribe(clock.Now(), msg.To(cell.FirstGuest), &msg.Subscribe{})
 	got := replica.AnswerQuery(&msg.RouteQuery{Cells: []cell.ID{3, 4}}, s.route).Routes
+	s.mu.Unlock()
 	if len(got) != 2 || got[0].Epoch != 9 || got[1].Epoch != 0 {
 		t.Errorf("got %+v, want epochs 9 and 0", got)
+	}
+
+	s.heraldMu.Lock()
+	s.tick()
+	s.heraldMu.Unlock()
+	if beats != cell.Sites {
+		t.Errorf("%d members got a beat while the herald was busy", beats)
+	}
+	if s.tick(); pushes == 0 {
+		t.Error("the next tick pushed nothing")
 	}
 }

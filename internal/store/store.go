@@ -123,6 +123,7 @@ func (s *store) workerOf(id cell.ID) *worker { return s.workers[int(id)%len(s.wo
 func (s *store) openCopies() {
 	s.spokesman.vitals = s.vitals
 	s.spokesman.liaison = replica.NewLiaison(s.self, s.node.Config().Topology(), s.net.Send)
+	s.spokesman.herald = replica.NewHerald(s.node.Config().Topology(), s.spokesman.route, s.net.Send)
 	shares := map[*worker][]replica.Stored{}
 	for i := range cell.Count {
 		id := cell.ID(i)
