@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	verbs        = "cut SITE, heal, kill|start|pause|resume NODE|SITE|leader, starve STORE=0.02, feed STORE, kill-gateways, up, delay-push 10s, block-push"
+	verbs        = "cut SITE, heal, kill|start|pause|resume NODE|SITE|leader, starve STORE=0.02, feed STORE, kill-gateways, up, restart-gateways, delay-push 10s, block-push"
 	killGateways = "kill-gateways"
 )
 
@@ -92,6 +92,8 @@ func (r *run) take(ctx context.Context, s step) error {
 		return r.starve(s)
 	case s.verb == killGateways:
 		return r.killGateways()
+	case s.verb == "restart-gateways":
+		return r.restartGateways(ctx)
 	case s.verb == "up":
 		_, err := lab.Up(ctx, r.lab.Dir(), r.labOptions)
 		return err
