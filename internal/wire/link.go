@@ -15,8 +15,9 @@ import (
 const (
 	// maxLinkConns bounds the connections that one link reads from.
 	maxLinkConns = 3
-	// maxHold is how long messages wait for a connection.
-	maxHold = 5 * time.Second
+	// maxHold is how long a message waits for a connection. Those that come within
+	// holdGrain of each other are given up together.
+	maxHold, holdGrain = 5 * time.Second, 100 * time.Millisecond
 )
 
 var errReplaced = errors.New("newer connections have replaced it")
@@ -39,10 +40,17 @@ type link struct {
 	mu    sync.Mutex
 	conns []*conn
 	// waiting holds frames only while there is no connection.
-	waiting      queue
-	waitingSince time.Time
+	waiting queue
+	// arrivals parts those frames by their age, oldest first.
+	arrivals []arrival
 	// hurry is set while the dialling goroutine runs. It cuts its first pause short.
 	hurry context.CancelFunc
+}
+
+// arrival is the bytes that began to wait from a time on.
+type arrival struct {
+	at    time.Time
+	bytes int
 }
 
 func (l *link) send(f frame) {
@@ -63,9 +71,13 @@ func (l *link) hold(f frame) *conn {
 		return c
 	}
 	l.dropStaleLocked()
-	if l.peer.ctx.Err() != nil {
+	if before := l.waiting.size(); l.peer.ctx.Err() != nil {
 		l.net.stats.drop(dropLinkDown, 1)
 	} else if l.waiting.add(f) {
+		if n := len(l.arrivals); n == 0 || time.Since(l.arrivals[n-1].at) > holdGrain {
+			l.arrivals = append(l.arrivals, arrival{at: time.Now()})
+		}
+		l.arrivals[len(l.arrivals)-1].bytes += l.waiting.size() - before
 		l.maybeDialLocked()
 		if l.hurry != nil {
 			l.hurry()
@@ -75,11 +87,13 @@ func (l *link) hold(f frame) *conn {
 }
 
 // dropStaleLocked keeps a long wait for a turn from ending in a burst of messages
-// that nobody awaits.
+// that nobody awaits. It spares the later ones, whose callers are still there.
 func (l *link) dropStaleLocked() {
-	if l.waiting.size() == 0 || time.Since(l.waitingSince) > maxHold {
-		l.waiting.discard()
-		l.waitingSince = time.Now()
+	if l.waiting.size() == 0 {
+		l.arrivals = nil
+	}
+	for ; len(l.arrivals) > 0 && time.Since(l.arrivals[0].at) > maxHold; l.arrivals = l.arrivals[1:] {
+		l.waiting.discardFirst(l.arrivals[0].bytes)
 	}
 }
 

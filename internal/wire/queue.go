@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -94,4 +95,14 @@ func (q *queue) discard() {
 		q.budget.repay(borrowed)
 		buf.release()
 	}
+}
+
+// discardFirst drops the oldest frames, which must make up just these bytes.
+func (q *queue) discardFirst(bytes int) {
+	if bytes == q.size() {
+		q.discard()
+		return
+	}
+	q.net.stats.drop(dropLinkDown, countFrames(q.buf.bytes[:bytes]))
+	q.buf.bytes = slices.Delete(q.buf.bytes, 0, bytes)
 }

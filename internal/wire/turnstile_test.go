@@ -137,10 +137,10 @@ func TestAGatewayKeepsItsPlaceInALongLine(t *testing.T) {
 	link := &gateway.peers.Load().byID[store.addr.Node].links[msg.LaneMain]
 	<-time.After(2 * store.tuning.acceptTimeout) // The sockets' deadlines are on the real clock.
 
-	link.mu.Lock()
-	link.waitingSince = link.waitingSince.Add(-maxHold)
-	link.mu.Unlock()
 	gateway.Send(store.addr, &msg.Request{ID: 2})
+	link.mu.Lock()
+	link.arrivals[0].at = link.arrivals[0].at.Add(-maxHold)
+	link.mu.Unlock()
 	if store.Knocks() != 0 {
 		t.Error("a handshake was counted before its turn")
 	}
