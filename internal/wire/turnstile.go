@@ -32,6 +32,13 @@ const (
 
 var errCrowded = errors.New("too many peers are connecting")
 
+// rank is a gateway's place among others that connect at the same time, lowest first.
+// Each process draws one. A gateway is of use once it is in at nearly every store. If
+// each store had an order of its own, none would be until the lines were almost empty.
+type rank int
+
+const ranks = 1 << 16
+
 // turnstile starts handshakes in the order of their arrival, with the time that
 // the node can spare. It limits their rate and not their number, since a handshake
 // mostly waits for the network, and a slow peer would keep its turn.
