@@ -30,7 +30,8 @@ type subscriber struct {
 	owed bool
 	// pushed says that it was sent the latest change, and has yet to confirm it.
 	pushed bool
-	// below is a store's word on the gateways that subscribe to it in turn.
+	// below is a store's word on the gateways that subscribe to it in turn, or a
+	// gateway's on itself.
 	below msg.Currency
 }
 
@@ -100,22 +101,26 @@ func (s *Set) Due() (level, differing []msg.Addr) {
 	return level, differing
 }
 
-// Expire forgets those who have not renewed.
-func (s *Set) Expire(now time.Duration) {
-	silent := func(sub *subscriber) bool { return now-sub.heard > Life }
+// Expire forgets those who have not renewed, and those who are no longer connected.
+// A gateway that has restarted comes back at another address. connected may be nil.
+func (s *Set) Expire(now time.Duration, connected func(cell.NodeID) bool) {
 	for _, sub := range s.list {
-		if silent(sub) {
+		if now-sub.heard > Life || connected != nil && !connected(sub.addr.Node) {
 			delete(s.byAddr, sub.addr)
 		}
 	}
-	s.list, s.owed = slices.DeleteFunc(s.list, silent), slices.DeleteFunc(s.owed, silent)
+	gone := func(sub *subscriber) bool { return s.byAddr[sub.addr] == nil }
+	s.list, s.owed = slices.DeleteFunc(s.list, gone), slices.DeleteFunc(s.owed, gone)
 }
 
-// Currency says how current the subscribers are.
+// Currency says how current the gateways are that have asked to be counted here.
 func (s *Set) Currency() msg.Currency {
-	c := msg.Currency{Count: len(s.list), Spread: s.spread}
+	c := msg.Currency{Spread: s.spread}
 	for _, sub := range s.list {
-		if sub.sum >= s.sum {
+		if sub.below.Count == 0 {
+			continue
+		}
+		if c.Count++; sub.sum >= s.sum {
 			c.Current++
 		}
 	}

@@ -32,6 +32,8 @@ type Config struct {
 	// Send sends one message to nodes of one role. It must not block, and it may
 	// keep to, which can list thousands of gateways.
 	Send func(to []msg.Addr, m msg.Message)
+	// Connected, if set, reports whether a gateway's connection is still open.
+	Connected func(gateway cell.NodeID) bool
 }
 
 // Member is one member of the controller. It is not safe for concurrent use.

@@ -103,8 +103,8 @@ type census [cell.Sites]struct {
 
 func (m *Member) countSubscribers(now time.Duration) {
 	if own := &m.census[m.cfg.Site]; now-own.at >= censusEvery {
-		m.stores.Expire(now)
-		m.gateways.Expire(now)
+		m.stores.Expire(now, nil)
+		m.gateways.Expire(now, m.cfg.Connected)
 		own.Currency, own.at = m.gateways.Currency(), now
 	}
 }

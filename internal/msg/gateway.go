@@ -69,7 +69,8 @@ type Reply struct {
 type Subscribe struct {
 	// Sum adds up the epochs that the sender knows. It only ever rises.
 	Sum uint64
-	// Gateways is a store's word on those that subscribe to it.
+	// Gateways is a store's word on those that subscribe to it. A gateway may try
+	// several sources, and gives a Count of 1 to the one that is to count it.
 	Gateways Currency
 }
 

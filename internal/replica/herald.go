@@ -35,7 +35,8 @@ func (h *Herald) HearSubscribe(now time.Duration, from msg.Addr, m *msg.Subscrib
 }
 
 // Tick pushes what has changed, answers Subscribes, and subscribes when that is due.
-func (h *Herald) Tick(now time.Duration) {
+// connected, if set, reports whether a gateway's connection is still open.
+func (h *Herald) Tick(now time.Duration, connected func(cell.NodeID) bool) {
 	var changed []cell.Route
 	sum := h.gateways.Sum()
 	for id, known := range h.pushed {
@@ -54,7 +55,7 @@ func (h *Herald) Tick(now time.Duration) {
 	}
 	if now >= h.subscribeAt {
 		h.subscribeAt = now + subscribeInterval
-		h.gateways.Expire(now)
+		h.gateways.Expire(now, connected)
 		toMembers(h.send, &msg.Subscribe{Sum: sum, Gateways: h.gateways.Currency()})
 	}
 }

@@ -17,7 +17,7 @@ func TestStorePassesRoutesOnAndCountsItsGateways(t *testing.T) {
 		reported msg.Currency
 		epochs   [cell.Count]cell.Epoch
 	)
-	gateway := msg.To(cell.FirstGuest)
+	gateway, itself := msg.To(cell.FirstGuest), msg.Currency{Count: 1}
 	route := func(id cell.ID) cell.Route { return cell.Route{Cell: id, Epoch: epochs[id]} }
 	h := replica.NewHerald(&cell.Topology{}, route, func(_ msg.Addr, m msg.Message) {
 		switch m := m.(type) {
@@ -30,17 +30,17 @@ func TestStorePassesRoutesOnAndCountsItsGateways(t *testing.T) {
 	expect := func(what string, current int, want ...int) {
 		t.Helper()
 		now, lengths = now+time.Second, nil
-		if h.Tick(now); !slices.Equal(lengths, want) || reported.Count != 1 || reported.Current != current {
+		if h.Tick(now, nil); !slices.Equal(lengths, want) || reported.Count != 1 || reported.Current != current {
 			t.Errorf("%s: sent lists of %v routes and reported %+v, want %v and %d of 1 current", what, lengths, reported, want, current)
 		}
 	}
-	h.HearSubscribe(now, gateway, &msg.Subscribe{})
+	h.HearSubscribe(now, gateway, &msg.Subscribe{Gateways: itself})
 	expect("a store that knows nothing", 1)
 	epochs[1], epochs[2] = 4, 4
 	expect("the first table", 0, 2, 2)
-	h.HearSubscribe(now, gateway, &msg.Subscribe{Sum: 8})
+	h.HearSubscribe(now, gateway, &msg.Subscribe{Sum: 8, Gateways: itself})
 	expect("a confirmation", 1)
-	h.HearSubscribe(now, gateway, &msg.Subscribe{Sum: 8})
+	h.HearSubscribe(now, gateway, &msg.Subscribe{Sum: 8, Gateways: itself})
 	expect("a renewal", 1, 0)
 	epochs[2] = 6
 	expect("two moves of one cell", 0, 1)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/fanout"
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
@@ -52,5 +53,51 @@ func TestLargeSiteTakesRoutesFromAStoreThatAnswers(t *testing.T) {
 	}
 	if len(w.dead) != cell.FewStores {
 		t.Errorf("it had %d sources in turn", len(w.dead))
+	}
+}
+
+// A crowded source hears a gateway long before, or long after, its answer is of any use.
+func TestAGatewayIsCountedByOneSourceHoweverManyItTries(t *testing.T) {
+	for _, moreStores := range []cell.NodeID{0, 8} {
+		w := newWorld(1, DefaultLimits)
+		for i := range moreStores {
+			w.topology.Nodes = append(w.topology.Nodes, cell.Node{ID: cell.FirstStore + cell.Sites + i, Site: ownSite})
+		}
+		w.SetTopology(w.topology)
+		sources := map[cell.NodeID]*fanout.Set{}
+		for _, n := range w.topology.Nodes {
+			sources[n.ID] = new(fanout.Set)
+		}
+		w.sent = func(p packet) {
+			if m, ok := p.m.(*msg.Subscribe); ok {
+				sources[p.addr.Node].Subscribe(w.now, msg.To(cell.FirstGuest), m)
+			}
+		}
+		expect := func(when string, want int, answers func(cell.Node) bool) {
+			t.Helper()
+			for _, n := range w.topology.Nodes {
+				w.dead[n.ID] = !answers(n)
+			}
+			count := 0
+			for end := w.now + 2*fanout.Life; w.now < end; {
+				w.wait(sweepGap)
+				count = 0
+				for _, s := range sources {
+					s.Expire(w.now, nil)
+					count += s.Currency().Count
+				}
+				if count > 1 {
+					t.Fatalf("%s, with %d more stores: counted %d times at %v", when, moreStores, count, w.now)
+				}
+			}
+			if count != want {
+				t.Errorf("%s, with %d more stores: counted %d times, want %d", when, moreStores, count, want)
+			}
+		}
+		expect("before any answer", 0, func(cell.Node) bool { return false })
+		expect("fed from abroad", 1, func(n cell.Node) bool { return n.Site != ownSite })
+		expect("fed at home", 1, func(cell.Node) bool { return true })
+		first := w.pulse.own
+		expect("after losing its source", 1, func(n cell.Node) bool { return n.ID != first })
 	}
 }

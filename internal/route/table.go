@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
@@ -33,6 +34,9 @@ type pulse struct {
 	confirmAt time.Duration
 	// own is the source of routes in this site. other is used while that is silent, or is zero.
 	own, other cell.NodeID
+	// feeder is the source that routes last came from, and counter the one that was last
+	// asked to count this gateway. However many it tries, only one has been.
+	feeder, counter cell.NodeID
 	// recheckAt is when to see that the traffic which spared a call has gone on.
 	recheckAt time.Duration
 	// ownSilent and otherSilent say that nothing has come since the last pulse.
@@ -42,9 +46,11 @@ type pulse struct {
 func (r *Router) onRoutes(from cell.NodeID, routes []cell.Route) {
 	switch from {
 	case r.pulse.own:
-		r.pulse.ownSilent = false
+		r.pulse.ownSilent, r.pulse.feeder = false, from
 	case r.pulse.other:
-		r.pulse.otherSilent = false
+		if r.pulse.otherSilent = false; r.pulse.ownSilent {
+			r.pulse.feeder = from
+		}
 	}
 	for _, route := range routes {
 		r.learn(route)
@@ -123,10 +129,19 @@ func (r *Router) drawSource(site cell.Site) cell.NodeID {
 }
 
 func (r *Router) subscribe() {
-	m := &msg.Subscribe{Sum: r.epochSum}
-	r.cfg.Send(msg.To(r.pulse.own), m)
-	if r.pulse.other != 0 {
-		r.cfg.Send(msg.To(r.pulse.other), m)
+	p := &r.pulse
+	sources := []cell.NodeID{p.own, p.other, 0}
+	if p.counter != p.feeder && !slices.Contains(sources, p.counter) {
+		sources[2] = p.counter // It would go on counting until the subscription ran out.
 	}
-	r.pulse.confirmAt = never
+	for _, source := range sources {
+		m := &msg.Subscribe{Sum: r.epochSum}
+		if source == p.feeder {
+			m.Gateways.Count = 1
+		}
+		if source != 0 {
+			r.cfg.Send(msg.To(source), m)
+		}
+	}
+	p.counter, p.confirmAt = p.feeder, never
 }

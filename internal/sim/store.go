@@ -71,7 +71,7 @@ func (s *storeHost) beat() {
 		Stall: s.stall(), Full: s.full, Leaving: s.leaving, Effort: s.effort(),
 		Fetched: func(id cell.ID) uint64 { return s.copies[id].fetched() },
 	})
-	s.herald.Tick(s.clock())
+	s.herald.Tick(s.clock(), nil)
 }
 
 // effort is made up, as work takes no time here. Its clock is true: no real one

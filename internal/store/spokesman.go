@@ -15,7 +15,8 @@ import (
 // workers, the connections' readers and the ticker. Nothing that a gateway sends
 // or is sent takes mu, which beats need. The two locks are never held together.
 type spokesman struct {
-	vitals func() replica.Vitals
+	vitals    func() replica.Vitals
+	connected func(cell.NodeID) bool
 	// news mirrors Liaison.HasNews, so that workers need not lock to see it.
 	news atomic.Bool
 	// routes mirrors Liaison.Route. Gateways ask by the thousand when cells are
@@ -73,7 +74,7 @@ func (s *spokesman) tick() {
 	// Whoever has the lock may be pushing to every gateway, and the next tick will do.
 	if s.heraldMu.TryLock() {
 		defer s.heraldMu.Unlock()
-		s.herald.Tick(clock.Now())
+		s.herald.Tick(clock.Now(), s.connected)
 	}
 }
 

@@ -121,7 +121,7 @@ func maxSyncRest() time.Duration {
 func (s *store) workerOf(id cell.ID) *worker { return s.workers[int(id)%len(s.workers)] }
 
 func (s *store) openCopies() {
-	s.spokesman.vitals = s.vitals
+	s.spokesman.vitals, s.spokesman.connected = s.vitals, s.net.Connected
 	s.spokesman.liaison = replica.NewLiaison(s.self, s.node.Config().Topology(), s.net.Send)
 	s.spokesman.herald = replica.NewHerald(s.node.Config().Topology(), s.spokesman.route, s.net.Send)
 	shares := map[*worker][]replica.Stored{}

@@ -232,11 +232,3 @@ func (p *proxy) serve(in net.Conn, target string) {
 	pass(out, in)
 	wg.Wait()
 }
-
-// up reports whether there is a connection on LaneMain to a node or a guest.
-func (e *endpoint) up(id cell.NodeID) bool {
-	if p := e.peers.Load().byID[id]; p != nil {
-		return p.links[msg.LaneMain].current.Load() != nil
-	}
-	return e.guest(id) != nil
-}

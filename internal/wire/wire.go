@@ -71,10 +71,12 @@ func (w *Net) Knocks() uint64 { return w.knocks.Load() }
 // NoteBusy says that requests are queueing, so that gateways which are not yet in must wait.
 func (w *Net) NoteBusy() { w.guestTurns.busyUntil.Store(time.Now().Add(busyTime).UnixNano()) }
 
-// Connected reports whether a message to a store would leave at once.
-func (w *Net) Connected(store cell.NodeID) bool {
-	p := w.peers.Load().byID[store]
-	return p != nil && p.links[msg.LaneMain].current.Load() != nil
+// Connected reports whether a message to a node or a guest would leave at once.
+func (w *Net) Connected(id cell.NodeID) bool {
+	if p := w.peers.Load().byID[id]; p != nil {
+		return p.links[msg.LaneMain].current.Load() != nil
+	}
+	return w.guest(id) != nil
 }
 
 // New returns a Net that drops what it is given until Serve is called.

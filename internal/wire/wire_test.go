@@ -49,7 +49,7 @@ func TestMessagesReachEachRoleOnTheirLane(t *testing.T) {
 func TestABatchTakesOverWhatWaitsForTheBeat(t *testing.T) {
 	c := newCluster(t)
 	gateway, store := c.start("a-gateway-1"), c.start("a-store-1")
-	eventually(t, "the link", func() bool { return gateway.up(store.addr.Node) })
+	eventually(t, "the link", func() bool { return gateway.Connected(store.addr.Node) })
 	batch := gateway.NewBatch()
 	for id := range uint64(100) {
 		gateway.Send(store.addr, &msg.Request{ID: 2 * id})
@@ -68,10 +68,10 @@ func TestFailoverLinksComeUpUnasked(t *testing.T) {
 	gateway, b, a := c.start("c-gateway-1"), c.start("b-store-1"), c.start("a-store-1")
 	m2, m1 := c.start("b-controller"), c.start("a-controller")
 	eventually(t, "the links", func() bool {
-		return gateway.up(a.addr.Node) && gateway.up(b.addr.Node) && a.up(b.addr.Node) && m1.up(b.addr.Node) && m1.up(m2.addr.Node) &&
+		return gateway.Connected(a.addr.Node) && gateway.Connected(b.addr.Node) && a.Connected(b.addr.Node) && m1.Connected(b.addr.Node) && m1.Connected(m2.addr.Node) &&
 			a.conn(m2.addr.Node, msg.LaneBeat) != nil && m1.conn(m2.addr.Node, msg.LaneBeat) != nil
 	})
-	if gateway.up(m1.addr.Node) || a.conn(b.addr.Node, msg.LaneBulk) != nil {
+	if gateway.Connected(m1.addr.Node) || a.conn(b.addr.Node, msg.LaneBulk) != nil {
 		t.Error("a link that no failover needs was dialled")
 	}
 }
@@ -131,7 +131,7 @@ func TestGuests(t *testing.T) {
 		g := c.start(name)
 		g.Send(member.addr, &msg.Subscribe{})
 		from := member.next().from
-		if from.Node.Role() != cell.RoleGateway || !member.up(from.Node) {
+		if from.Node.Role() != cell.RoleGateway || !member.Connected(from.Node) {
 			t.Fatalf("%s appeared as %v", name, from)
 		}
 		gateways, guests = append(gateways, g), append(guests, from)
@@ -143,7 +143,7 @@ func TestGuests(t *testing.T) {
 	}
 
 	gateways[0].halt()
-	eventually(t, "the guest to go", func() bool { return !member.up(guests[0].Node) })
+	eventually(t, "the guest to go", func() bool { return !member.Connected(guests[0].Node) })
 	c.start("a-gateway-1").Send(member.addr, &msg.Subscribe{})
 	if from := member.next().from; from == guests[0] || from == guests[1] {
 		t.Errorf("guest id %v was used again", from)
@@ -187,7 +187,7 @@ func TestSilentCutIsNoticedAndHealed(t *testing.T) {
 
 			p.cut()
 			from.Send(member.addr, &msg.Subscribe{Sum: 1})
-			eventually(t, "the cut to be noticed", func() bool { return !from.up(member.addr.Node) })
+			eventually(t, "the cut to be noticed", func() bool { return !from.Connected(member.addr.Node) })
 			before := count(from.stats.dropped[dropLinkDown])
 			from.Send(member.addr, &msg.Subscribe{Sum: 2})
 			eventually(t, "a dial to fail", func() bool { return count(from.stats.dropped[dropLinkDown]) > before })
@@ -384,11 +384,11 @@ func TestNewCertificatesAndStoresDropNothing(t *testing.T) {
 
 	c.update(2, config.Changes{}, a, gateway)
 	added := c.start("a-store-2") // It trusts only the new CA.
-	eventually(t, "links to the added store", func() bool { return gateway.up(added.addr.Node) && a.up(added.addr.Node) })
+	eventually(t, "links to the added store", func() bool { return gateway.Connected(added.addr.Node) && a.Connected(added.addr.Node) })
 
 	c.update(1, config.Changes{}, a, gateway)
 	eventually(t, "the removed store to be refused", func() bool {
-		return !added.up(a.addr.Node) && count(a.stats.failures.refused.count) > 0
+		return !added.Connected(a.addr.Node) && count(a.stats.failures.refused.count) > 0
 	})
 }
 
@@ -411,7 +411,7 @@ func TestARevokedCertificateLosesItsConnections(t *testing.T) {
 			c.update(1, config.Changes{Revoke: []string{name}}, honest, bystander)
 			eventually(t, "the thief to be cut off and then refused", func() bool {
 				thief.sendFrame(honest.addr.Node, msg.LaneMain, frame{kind: framePing})
-				return !thief.up(honest.addr.Node) && count(honest.stats.failures.refused.count) > 0
+				return !thief.Connected(honest.addr.Node) && count(honest.stats.failures.refused.count) > 0
 			})
 			if honest.conn(bystander.addr.Node, msg.LaneMain) != kept {
 				t.Error("a bystander lost its connection")
