@@ -127,7 +127,7 @@ func (a *acceptor) authenticate(c *conn) (p *peer, err error) {
 		waiting, evict := context.WithCancel(w.ctx)
 		defer evict()
 		leave = next.enter(waiter{c.socket, evict})
-		if err := next.turnstile.pass(waiting, rankIn(first.SupportedProtos)); err != nil {
+		if err := next.turnstile.pass(waiting); err != nil {
 			return nil, err
 		}
 		if next == &a.gateways {

@@ -121,9 +121,6 @@ func (w *Net) dial(p *peer, lane msg.Lane) (*conn, error) {
 		return nil
 	})
 	settings.ServerName = string(w.node.Self.Role) // It picks our lobby at the other end.
-	if w.isGateway() {
-		settings.NextProtos = []string{w.rank.protocol()}
-	}
 	return w.establish(p.ctx, tcp, w.tuning.handshakeTimeout, func(c *conn) error {
 		c.peer, c.lane, c.senior = p.id, lane, w.node.Self.ID > p.id
 		c.tls = tls.Client(c.socket, settings)

@@ -135,9 +135,7 @@ func (l *link) keepDialling() bool {
 
 func (l *link) dialLoop(unhurried context.Context) {
 	t := &l.net.tuning
-	spread := t.spreadPerPeer * time.Duration(len(l.net.peers.Load().byID))
-	pause(unhurried, t.minBackoff)
-	sleep(unhurried, spread/ranks*time.Duration(l.net.rank))
+	pause(unhurried, t.minBackoff+t.spreadPerPeer*time.Duration(len(l.net.peers.Load().byID)))
 	for backoff := t.minBackoff; l.keepDialling(); backoff = min(2*backoff, t.maxBackoff) {
 		c, err := l.net.dial(l.peer, l.lane)
 		if err == nil {
@@ -153,10 +151,8 @@ func (l *link) dialLoop(unhurried context.Context) {
 }
 
 // pause waits for a random time, from a quarter of limit up to it, or until ctx ends.
-func pause(ctx context.Context, limit time.Duration) { sleep(ctx, limit-rand.N(limit*3/4)) }
-
-func sleep(ctx context.Context, d time.Duration) {
-	timer := time.NewTimer(d)
+func pause(ctx context.Context, limit time.Duration) {
+	timer := time.NewTimer(limit - rand.N(limit*3/4))
 	defer timer.Stop()
 	select {
 	case <-ctx.Done():

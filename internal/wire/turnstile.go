@@ -3,11 +3,6 @@ package wire
 import (
 	"context"
 	"errors"
-	"slices"
-	"sort"
-	"strconv"
-	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,31 +32,7 @@ const (
 
 var errCrowded = errors.New("too many peers are connecting")
 
-// rank is a gateway's place among others that connect at the same time, lowest first.
-// Each process draws one. A gateway is of use once it is in at nearly every store. If
-// each store had an order of its own, none would be until the lines were almost empty.
-type rank int
-
-const ranks = 1 << 16
-
-// rankPrefix begins the name of the TLS application protocol that carries a rank.
-const rankPrefix = "rank-"
-
-func (r rank) protocol() string { return rankPrefix + strconv.Itoa(int(r)) }
-
-// rankIn puts a peer that gives no rank last.
-func rankIn(protocols []string) rank {
-	for _, p := range protocols {
-		if digits, ok := strings.CutPrefix(p, rankPrefix); ok {
-			if n, err := strconv.ParseUint(digits, 10, 16); err == nil {
-				return rank(n)
-			}
-		}
-	}
-	return ranks
-}
-
-// turnstile starts handshakes by rank and then by arrival, with the time that
+// turnstile starts handshakes in the order of their arrival, with the time that
 // the node can spare. It limits their rate and not their number, since a handshake
 // mostly waits for the network, and a slow peer would keep its turn.
 //
@@ -70,87 +41,38 @@ func rankIn(protocols []string) rank {
 // does not wait for packets. So those in line also get only their share of the time,
 // beside the peers that are being served.
 type turnstile struct {
+	// turns has an element for each turn that has not ended, one to a core.
+	turns   chan struct{}
 	maxRest time.Duration
-
-	mu sync.Mutex
-	// free counts the turns that may begin, one to a core. While there is one, line is empty.
-	free int
-	line []place
-
 	// waiting is the length of the line. served is its owner's to keep.
 	waiting, served atomic.Int64
 	// busyUntil is in Unix nanoseconds. If the clock steps, it is merely ignored.
 	busyUntil atomic.Int64
 }
 
-type place struct {
-	rank rank
-	// turn is closed when it begins.
-	turn chan struct{}
-}
-
 func newTurnstile(maxRest time.Duration) *turnstile {
-	return &turnstile{free: threads.Most, maxRest: maxRest}
+	return &turnstile{turns: make(chan struct{}, threads.Most), maxRest: maxRest}
 }
 
 // pass waits for a turn.
-func (t *turnstile) pass(ctx context.Context, r rank) error {
+func (t *turnstile) pass(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, maxAdmissionWait, errCrowded)
 	defer cancel()
 	arrived := time.Now()
 	t.waiting.Add(1)
 	defer t.waiting.Add(-1)
-	turn := t.join(r)
 	select {
-	case <-turn:
+	case t.turns <- struct{}{}:
 	case <-ctx.Done():
-		if t.leave(turn) {
-			return context.Cause(ctx)
-		}
+		return context.Cause(ctx)
 	}
 	gap := t.gap(time.Since(arrived))
 	due := time.Now().Add(gap)
 	time.AfterFunc(gap, func() {
 		time.Sleep(t.rest(time.Since(due)))
-		t.endTurn()
+		<-t.turns
 	})
 	return nil
-}
-
-func (t *turnstile) join(r rank) (turn chan struct{}) {
-	turn = make(chan struct{})
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.free > 0 {
-		t.free--
-		close(turn)
-	} else {
-		at := sort.Search(len(t.line), func(i int) bool { return t.line[i].rank > r })
-		t.line = slices.Insert(t.line, at, place{r, turn})
-	}
-	return turn
-}
-
-// leave gives a place up, unless its turn has begun.
-func (t *turnstile) leave(turn chan struct{}) (left bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	at := slices.IndexFunc(t.line, func(p place) bool { return p.turn == turn })
-	if at >= 0 {
-		t.line = slices.Delete(t.line, at, at+1)
-	}
-	return at >= 0
-}
-
-func (t *turnstile) endTurn() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if len(t.line) == 0 {
-		t.free++
-		return
-	}
-	close(t.line[0].turn)
-	t.line = t.line[1:]
 }
 
 func (t *turnstile) gap(waited time.Duration) time.Duration {

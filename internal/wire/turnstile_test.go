@@ -10,18 +10,17 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/msg"
-	"github.com/ferrowise/cellgate/internal/threads"
 )
 
 func TestTurnstileLetsACrowdInByTurnsAndRefusesTheRest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const fit = int(maxAdmissionWait / handshakeGap)
-		gate := turnstile{free: 1, maxRest: maxGuestRest}
+		gate := turnstile{turns: make(chan struct{}, 1), maxRest: maxGuestRest}
 		var passed atomic.Int64
 		var crowd sync.WaitGroup
 		for range 2 * fit {
 			crowd.Go(func() {
-				if err := gate.pass(context.Background(), 0); err == nil {
+				if err := gate.pass(context.Background()); err == nil {
 					passed.Add(1)
 				} else if !errors.Is(err, errCrowded) {
 					t.Error(err)
@@ -33,7 +32,7 @@ func TestTurnstileLetsACrowdInByTurnsAndRefusesTheRest(t *testing.T) {
 			t.Errorf("%d passed in %v, want %d", got, maxAdmissionWait, fit)
 		}
 		time.Sleep(2 * handshakeGap)
-		if gate.mu.Lock(); gate.free != 1 {
+		if len(gate.turns) > 0 {
 			t.Error("the last turn has not ended")
 		}
 	})
@@ -49,13 +48,13 @@ func TestALineGetsItsShareBesideThoseBeingServed(t *testing.T) {
 		{1, 2000, 0, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			gate := turnstile{free: 1}
+			gate := turnstile{turns: make(chan struct{}, 1)}
 			gate.served.Store(int64(tc.served))
 			began := time.Now()
 			var crowd sync.WaitGroup
 			for range tc.waiting {
 				crowd.Go(func() {
-					if err := gate.pass(context.Background(), 0); err != nil {
+					if err := gate.pass(context.Background()); err != nil {
 						t.Error(err)
 					}
 				})
@@ -92,11 +91,11 @@ func TestABusyNodeKeepsALineWaitingUnlessMostAreInIt(t *testing.T) {
 // A store that has restarted serves nobody but those whom it has just let in.
 func TestACrowdDoesNotSlowItsOwnTail(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate, began := turnstile{free: 1}, time.Now()
+		gate, began := turnstile{turns: make(chan struct{}, 1)}, time.Now()
 		var crowd sync.WaitGroup
 		for range lobbySize {
 			crowd.Go(func() {
-				if gate.pass(context.Background(), 0) == nil && (&conn{opened: time.Now()}).isServed() {
+				if gate.pass(context.Background()) == nil && (&conn{opened: time.Now()}).isServed() {
 					gate.served.Add(1)
 				}
 			})
@@ -129,8 +128,9 @@ func TestAGatewayKeepsItsPlaceInALongLine(t *testing.T) {
 	c := newCluster(t)
 	c.tune = func(t *tuning) { t.acceptTimeout = time.Second }
 	store := c.start("a-store-1")
-	for range threads.Most {
-		<-store.guestTurns.join(0)
+	turns := store.guestTurns.turns
+	for range cap(turns) {
+		turns <- struct{}{}
 	}
 	gateway := c.start("a-gateway-1")
 	gateway.Send(store.addr, &msg.Request{ID: 1})
@@ -144,7 +144,9 @@ func TestAGatewayKeepsItsPlaceInALongLine(t *testing.T) {
 	if store.Knocks() != 0 {
 		t.Error("a handshake was counted before its turn")
 	}
-	store.guestTurns.endTurn()
+	for range cap(turns) {
+		<-turns
+	}
 	if got := store.next().message.(*msg.Request).ID; got != 2 || store.Knocks() != 1 {
 		t.Errorf("request %d came first, after %d handshakes; want request 2, after one", got, store.Knocks())
 	}

@@ -40,7 +40,6 @@ type Net struct {
 	stats  *stats
 	// born is the origin of the beat on which busy connections write.
 	born time.Time
-	rank rank
 
 	// pump is nil unless the node has a loop of its own.
 	pump *Pump
@@ -83,7 +82,6 @@ func (w *Net) Connected(id cell.NodeID) bool {
 func New(n *node.Node) *Net {
 	w := &Net{node: n, tuning: tuningFor(n.Self.Role), guests: make(map[cell.NodeID]*conn), lastGuest: cell.NodeID(rand.Uint32())}
 	w.stats, w.born, w.guestTurns = newStats(n), time.Now(), newTurnstile(maxGuestRest)
-	w.rank = rand.N[rank](ranks)
 	w.peers.Store(new(directory))
 	w.guestBudget.free.Store(guestBudgetBytes)
 	w.peerBudget.free.Store(peerBudgetBytes)
