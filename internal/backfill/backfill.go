@@ -119,6 +119,9 @@ func (s *Service) Fetched(id cell.ID) uint64 { return s.fetched[id].Load() }
 // NoteBusy slows copying, in both directions. Call it at each tick while the store's other work waits.
 func (s *Service) NoteBusy() { s.pace.busy.Store(true) }
 
+// CatchUpBytes is one cell's share of the pace, for one pulse of sending its log to a spare.
+func (s *Service) CatchUpBytes() int { return int(s.pace.adjust() / catchUpShare) }
+
 // Close ends every transfer and removes the snapshots that were not installed.
 func (s *Service) Close() {
 	s.mu.Lock()

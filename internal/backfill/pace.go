@@ -21,6 +21,9 @@ const (
 	// one part in paceGrowth, or by paceStep if that is more.
 	paceInterval         = 100 * time.Millisecond
 	paceGrowth, paceStep = 8, 512 << 10
+	// catchUpShare turns the rate into a cell's bytes of log for a pulse. There are 20 pulses a
+	// second, and a store may be home to 50 cells. Entries cost more to send than tables do.
+	catchUpShare = 2048
 )
 
 // pace keeps copying to what a store has to spare. That cannot be read from its
@@ -44,15 +47,15 @@ func (p *pace) wait(ctx context.Context, way *rate.Limiter, bytes int) error {
 	return way.WaitN(ctx, bytes)
 }
 
-func (p *pace) adjust() {
+// adjust returns the rate. It is called only while something is being copied.
+func (p *pace) adjust() rate.Limit {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	passed := time.Since(p.adjustedAt)
+	passed, limit := time.Since(p.adjustedAt), p.pull.Limit()
 	if passed < paceInterval {
-		return
+		return limit
 	}
 	p.adjustedAt = time.Now()
-	limit := p.pull.Limit()
 	switch busy := p.busy.Swap(false); {
 	case passed >= idleAfter:
 		limit = startBytesPerSecond
@@ -63,4 +66,5 @@ func (p *pace) adjust() {
 	}
 	p.pull.SetLimit(limit)
 	p.push.SetLimit(limit)
+	return limit
 }

@@ -31,8 +31,9 @@ type home struct {
 	// waiters has the answers held back for their entries, in log order.
 	waiters        []waiter
 	unappliedBytes int
-	// freshBytes is what has been appended since the spare was last fed.
+	// freshBytes is what has been appended since the spare was last fed, when the log ended at fed.
 	freshBytes int
+	fed        cell.Position
 	// mailed counts the entries at the end of the log that mail has made since
 	// the last pulse.
 	mailed cell.Position
@@ -246,9 +247,19 @@ func (h *home) pulse() {
 	}
 	if h.spare != nil {
 		h.spare.pulse()
-		h.spare.send(spareCatchUpBytes + 2*h.freshBytes)
+		h.spare.send(h.spareBudget())
 	}
-	h.freshBytes = 0
+	h.freshBytes, h.fed = 0, h.log.last()
+}
+
+// spareBudget is twice the cell's own writing, so that a spare always gains. One that has
+// fallen behind gets what the store can spare too: a returning site has many such at once.
+func (h *home) spareBudget() int {
+	budget := 2 * h.freshBytes
+	if h.spare.flowing() && h.spare.next <= h.fed {
+		budget += h.host.CatchUpBytes()
+	}
+	return budget
 }
 
 func (h *home) describe() *msg.HomeReport {

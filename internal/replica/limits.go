@@ -51,9 +51,6 @@ const (
 	maxWindowBytes = 4 << 20
 	maxCacheBytes  = maxUnappliedBytes + maxWindowBytes
 	maxApplyBytes  = 256 << 10
-	// spareCatchUpBytes is what a spare is sent at each pulse beyond twice the
-	// cell's own writing, so that it always gains and never floods the home.
-	spareCatchUpBytes = 32 << 10
 	// spareBatchEntries is enough for a spare to be fed at each pulse, and not
 	// at every other.
 	spareBatchEntries = 64

@@ -125,6 +125,9 @@ type Host interface {
 	// snapshot to Group.Install. urgent says that the cell is short of a copy,
 	// and not just of a spare.
 	Fetch(id cell.ID, from cell.NodeID, least cell.Position, urgent bool)
+	// CatchUpBytes returns how much old log a spare that is behind may be sent at
+	// this pulse. It is more than zero.
+	CatchUpBytes() int
 	// Damaged tells of a copy that is being discarded, or that stands down
 	// after ErrMachine, and returns its new boot id.
 	Damaged(id cell.ID, cause error) cell.BootID

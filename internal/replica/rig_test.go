@@ -121,6 +121,7 @@ func (s *store) Send(to msg.Addr, m msg.Message) {
 func (s *store) Learned(cell.Record)      {}
 func (s *store) Report(r msg.Report)      { s.report = r }
 func (s *store) Route(cell.ID) cell.Route { return cell.Route{} }
+func (s *store) CatchUpBytes() int        { return 32 << 10 }
 func (s *store) UnixMicro() int64         { return 0 }
 
 func (s *store) Fetch(_ cell.ID, from cell.NodeID, _ cell.Position, _ bool) { s.source = from }

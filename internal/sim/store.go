@@ -183,6 +183,9 @@ func (s *storeHost) Fetch(id cell.ID, from cell.NodeID, least cell.Position, _ b
 	})
 }
 
+// CatchUpBytes is the least that a real store gives.
+func (s *storeHost) CatchUpBytes() int { return 512 }
+
 func (c *copyDisk) fetched() uint64 {
 	return uint64(min(c.store.w.now, c.flowsUntil) / time.Millisecond)
 }

@@ -167,6 +167,9 @@ func (w *worker) Fetch(id cell.ID, from cell.NodeID, least cell.Position, urgent
 	w.backfill.Want(id, from, least, urgent)
 }
 
+// CatchUpBytes implements replica.Host.
+func (w *worker) CatchUpBytes() int { return w.backfill.CatchUpBytes() }
+
 // Damaged implements replica.Host.
 func (w *worker) Damaged(id cell.ID, cause error) cell.BootID {
 	if errors.Is(cause, replica.ErrMachine) {
