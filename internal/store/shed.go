@@ -97,7 +97,7 @@ func (s *shedder) hear(now time.Duration, from msg.Addr, batch []msg.Message) {
 	for _, m := range batch {
 		if r, ok := m.(*msg.Request); ok {
 			if delay, known := g.delay(now, r.Sent, queued); known {
-				s.delays.add(delay)
+				s.delays.add(now, delay)
 			}
 			if len(r.Bulletins) > 0 {
 				s.board.Hear(s.now, r.Bulletins...)
@@ -187,9 +187,7 @@ func (s *shedder) tick(now time.Duration) {
 func (s *shedder) collectDelay() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delay := s.delays.shared()
-	s.delays = delays{}
-	return delay
+	return s.delays.collect()
 }
 
 // publish posts the bulletin if there is one, and forgets the gateways that have gone.

@@ -12,6 +12,8 @@ const (
 	floorLife = 15 * time.Second
 	// A transit that is off by restartJump is from a new process, with a new clock.
 	restartJump = time.Minute
+	// A request that was sent overtakenBy before those already read did not wait in their queue.
+	overtakenBy = 500 * time.Millisecond
 	// delayStep is the resolution of a delays.
 	delayStep = 4 * time.Millisecond
 	// A delay's growth goes growthStep of the way to what an interval showed, and is believed up to maxGrowth.
@@ -57,11 +59,28 @@ func (t *transit) delay(now time.Duration, sent uint32, queued bool) (_ time.Dur
 type delays struct {
 	counts [1024]int32
 	total  int32
+	// sent is the mean time at which they set out, and front that of the last interval that had any.
+	sent, front time.Duration
 }
 
-func (d *delays) add(delay time.Duration) {
+// add leaves out what was held up on a way of its own. A link that heals delivers
+// seconds of such requests at once, and they would pass for the store's queue.
+func (d *delays) add(now, delay time.Duration) {
+	if now-delay < d.front-overtakenBy {
+		return
+	}
 	d.counts[min(int(delay/delayStep), len(d.counts)-1)]++
 	d.total++
+	d.sent += (now - delay - d.sent) / time.Duration(d.total)
+}
+
+// collect ends an interval, and returns its shared delay.
+func (d *delays) collect() time.Duration {
+	delay := d.shared()
+	if d.total > 0 {
+		*d = delays{front: d.sent}
+	}
+	return delay
 }
 
 // shared is the delay that three quarters of the requests had. A stall, a slow
