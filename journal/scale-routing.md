@@ -35,6 +35,67 @@ one run each, and the machine was less busy for the second.
 
 The run also showed that a pace set during a long stall could take minutes to end. It now ends after 8 s without a queue.
 
+Subscriptions and the push still took that lock, and the store kept the routes three times. The herald now reads the lock-free table and has a lock of
+its own (`f95d376`). That is 21 more lines, not fewer, and the push is no faster for it: with 1,000 gateways and three stores a site, a failover's
+median push was 128, 187 and 135 ms before, and 122, 178 and 199 ms after. No run had shown a beat delayed by this path.
+
+## Every gateway at once
+
+On [560 machines](../docs/scale.md#the-large-run) a restart of all gateways failed 224,333 attempts, and the last had its routes after 11 s. We took that for
+the line of handshakes. We no longer had the failures' codes, so two labs stood in, on 11 cores of a shared machine. In both the generator was patched to ask
+`/readyz` about as often as a trial's does (`readyGap` of 500 µs).
+
+**Most failures are probably of gateways that are not up.** A refused connection fails at once, and a polite caller tries six times, so each second with no gateway fails
+three to four seconds' worth of requests. At the large run's 31,400 a second, two such seconds would make the whole figure.
+
+```sh
+strain -gateways 200 -pin store=15-16,controller=17,gateway=18-22 -quota 0.1 -rate 2800 -duration 20s -steps '3s restart-gateways'   # 3 stores a site
+```
+
+There the stores were about 80% busy, no cell moved, and 93 to 99% of 40,000 to 57,000 failures had reached no gateway. The last gateway had its routes after 15 to 22 s, only
+1 to 2.5 s before it was ready. Routes do wait in the same line as everything else, but they are of no use without the connections.
+
+**The rest wait their full 5 s for a connection.** To see them we kept the 80 stores, and scaled the crowd: 200 gateways, and `turnstile.gap` patched to 60 ms for them, so
+that a line lasts 12 s. The gateways were down for under a second, which failed 3,800 to 5,900 attempts in every design.
+
+```sh
+strain -gateways 40 -quota 1 -rate 2500 -duration 22s -steps '2s restart-gateways'   # 16 stores a site
+```
+
+| Design | Failed in a gateway | A tenth, and half, were ready after | Last routes |
+|---|---|---|---|
+| As it was | 6,092, 5,793, 6,004 | 12.5, 13 s | 1.8 s |
+| **Drop only the held messages that are 5 s old** (`07883e2`, kept, and part of all below) | 5,051, 4,592, 4,018 | 12.7, 13.2 s | 1.8 to 2.7 s |
+| A gateway dials all stores at one time of its own (`5fa3109`) | 5,157 | 7.9, 11.9 s | 1.7 s |
+| No spread of dials | 6,104 | 11.4, 12.9 s | 3.5 s |
+| One time, and a rank that orders every store's line alike (`50850b4`) | 4,403, 4,333, 4,199 | 2.7, 7.4 s | 13 s |
+| Questions and probes go by a store that is connected | 5,076, 5,472 | 12.8, 13.5 s | 1.9 s |
+| A request for an unconnected home goes at once by a neighbour | 1,642 | 12.6, 13.5 s | 1.7 s |
+
+The kept change mends a bug: when a link's first message had waited 5 s, all that came after it were dropped too. In the first lab its gain is lost in the noise: 288, 2,963 and
+1,027 failed in a gateway before, and 483, 1,063 and 3,954 after.
+
+We expected the most from the rank. Each store has an order of its own, so no gateway is ready until nearly all are, and a balancer has nowhere to steer. With a rank they are ready
+one after another. But the requests of the first seconds are then stuck in gateways that come last, and the result depends on the balancer:
+
+| Failed in a gateway, when callers | By arrival | By rank |
+|---|---|---|
+| never use one that is not ready, if any is | 4,409, 4,474 | 2,644, 2,876 |
+| ignore readiness | 4,282, 4,731 | 6,936, 7,533 |
+
+It would also have let a stranger claim the head of the line. Going by a neighbour wins while stores are idle. In the first lab it gave 204 against 278, one run each. On small hosts a relayed
+request takes packets from the handshakes, and such traffic [has caused a collapse](real-machines.md#a-small-overload-became-a-collapse), so it was not kept without a run on them.
+
+Cheaper handshakes would not help much. Resumption needs a ticket, which a killed gateway has lost, unless it keeps a secret on disk. `BenchmarkHandshake` gave 0.87, 0.86 and 1.09 ms
+for both ends, and 0.70, 0.82 and 0.90 ms without the post-quantum exchange. That saves a store under 0.1 ms, which is the price of one packet on those machines.
+
+## Counting gateways
+
+`status` showed 5,479 gateways for 2,000. Each source that a gateway tried counted it for 5 s, and so did those of its last life. Giving gateways an identity, and having the leader
+merge sets of them, would be exact, but changes the wire and puts thousands of ids in gossip. Instead a gateway asks only the source that feeds it to count it, in a field that
+`Subscribe` had for stores, and sources forget closed connections (`a4a6826`). In the second lab the highest count for 200 fell from 1,007 to 202. The rest is that stores report once a second,
+each at its own time.
+
 ## Many moves
 
 With 5 gateways and 10,000 requests/s, 102 cells went from `isolated` to `open` in 173 to 176 ms, and the slowest of them alone in 169 to 172 ms.
