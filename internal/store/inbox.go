@@ -29,6 +29,9 @@ const (
 	batchRequests  = 256
 	// turnRequests is what one cell may take before the next has its turn.
 	turnRequests = 16
+	// A batch takes a request for every peersPerRequest of peers' messages, however slow the last was.
+	// Those may be what made it slow, and then fewer requests would only leave a queue.
+	peersPerRequest = 4
 	// batchTime is how long a batch should take. Fewer requests are taken when
 	// they are slow, as they are on a cold cache.
 	batchTime = 10 * time.Millisecond
@@ -110,6 +113,7 @@ func (in *inbox) take(batch []arrival, requests int) (_ []arrival, more bool) {
 	batch = in.replication.take(batch, maxPeerMessages)
 	batch = in.transfers.take(batch, batchTransfers)
 	first := len(batch)
+	requests = max(requests, min(first/peersPerRequest, batchRequests))
 	for len(in.turns) > 0 && len(batch)-first < requests {
 		id := in.turns[0]
 		in.turns = in.turns[1:]

@@ -23,6 +23,21 @@ func TestInboxServesPeersFirstAndCellsInTurn(t *testing.T) {
 	}
 }
 
+func TestPeersDoNotCrowdRequestsOutOfABatch(t *testing.T) {
+	for acks, want := range map[int]int{0: turnRequests, 64: turnRequests, 512: 128, 8192: batchRequests} {
+		var in inbox
+		for range 10 * batchRequests {
+			in.put(arrival{m: &msg.Request{}})
+		}
+		for range acks {
+			in.put(arrival{m: &msg.Ack{}})
+		}
+		if batch, _ := in.take(nil, turnRequests); len(batch)-acks != want {
+			t.Errorf("the smallest batch had %d requests beside %d acks, want %d", len(batch)-acks, acks, want)
+		}
+	}
+}
+
 func TestInboxIsBoundedAndRecovers(t *testing.T) {
 	var in inbox
 	fill := func(r *msg.Request) (n int) {
