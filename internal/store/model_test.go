@@ -83,6 +83,9 @@ type modelStore struct {
 	// slowdown multiplies its costs, and lag delays all that it reads.
 	slowdown float64
 	lag      time.Duration
+	// While it is stopped, what its gateways send is left unread.
+	stopped bool
+	unread  []arrival
 }
 
 type event struct {
@@ -121,7 +124,12 @@ func newModel(s shape, seed uint64) *model {
 		})
 		m.stores = append(m.stores, st)
 		m.topology.Nodes = append(m.topology.Nodes, cell.Node{ID: st.id, Site: st.site})
-		m.every(replica.TickInterval, func() { m.work(st); st.tick(m.now) })
+		m.every(replica.TickInterval, func() {
+			if !st.stopped {
+				m.work(st)
+				st.tick(m.now)
+			}
+		})
 	}
 	for i := range m.routes {
 		home := i % s.stores
@@ -279,11 +287,14 @@ func (m *model) fromGateway(g *modelGateway, to msg.Addr, out msg.Message) {
 	}
 	s, from := m.store(to.Node), msg.Addr{Node: g.id, Via: to.Via}
 	read := func() {
-		if r, ok := out.(*msg.Request); ok {
-			s.receive(arrival{from, r, m.now})
-			m.work(s)
-		} else {
+		switch r, ok := out.(*msg.Request); {
+		case !ok:
 			m.toGateway(s, from, &msg.Routes{})
+		case s.stopped:
+			s.unread = append(s.unread, arrival{from: from, m: r})
+		default:
+			s.receive(m.now, from, r)
+			m.work(s)
 		}
 	}
 	m.travelVia(g.site, to.Via, s.site, func() { m.cross(s, func() { m.after(s.lag, read) }) })
@@ -336,6 +347,30 @@ func (m *model) work(s *modelStore) {
 		s.busyUntil = m.now + m.cost(s, spent)
 		m.after(s.busyUntil-m.now, func() { m.work(s) })
 	}
+}
+
+// jerk has a store run as under a CPU quota, at the same capacity: for 4 ms at a time, and a
+// share of the time in all. For a sixth of every 1.5 s, collecting garbage takes most of that.
+func (m *model) jerk(s *modelStore, share float64) {
+	const slice, cycle, collecting, collectorShare = 4 * time.Millisecond, 1500 * time.Millisecond, 1.0 / 6, 0.8
+	phase := time.Duration(m.rand.Int64N(int64(cycle)))
+	var run func()
+	run = func() {
+		s.stopped, s.slowdown = false, share*(1-collecting*collectorShare)
+		if (m.now+phase)%cycle < scaled(cycle, collecting) {
+			s.slowdown /= 1 - collectorShare
+		}
+		s.tick(m.now)
+		s.readBacklog(m.now)
+		m.work(s)
+		m.after(slice, func() {
+			stop := scaled(slice, (1/share-1)*(0.5+m.rand.Float64()))
+			s.stopped, s.busyUntil = true, max(s.busyUntil, m.now)+stop
+			m.after(stop, run)
+			m.after(s.busyUntil-m.now, func() { m.work(s) })
+		})
+	}
+	run()
 }
 
 func (m *model) serve(s *modelStore, a arrival) {

@@ -36,8 +36,9 @@ type shedder struct {
 	valves   []valve
 	tally    tally
 	bulletin throttle.Bulletin
-	began    time.Duration
-	approach approach
+	// began is when the interval did, and ticked when tick was last called.
+	began, ticked time.Duration
+	approach      approach
 
 	state atomic.Pointer[distress]
 	// newsy says that the board may have something to tell. A calm store's replies take no lock.
@@ -152,6 +153,8 @@ func (s *shedder) judge(in *inbox, r *msg.Request, wait time.Duration) verdict {
 
 // tick steers the valves if that is due.
 func (s *shedder) tick(now time.Duration) {
+	s.approach.noteTick(now - s.ticked)
+	s.ticked = now
 	span := now - s.began
 	if span < shedInterval {
 		return

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/throttle"
 )
 
@@ -160,6 +161,40 @@ func TestStoreThatRunsInBurstsThrottlesAndRecovers(t *testing.T) {
 			t.Errorf("10 s after it recovered, %d cells are still throttled", m.throttledCells())
 		}
 	}, few)
+}
+
+// A stop leaves a queue though the store has room. If each one lowered the
+// capacity, less would be let in, and so less served, and so on down.
+func TestStoreUnderAQuotaIsKeptBusy(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		for _, s := range m.stores {
+			m.jerk(s, 0.06)
+		}
+		m.run(10*time.Second, 1.5, 0)
+		got := m.run(10*time.Second, 1.5, 0)
+		if expectShare(t, "overloaded", got, 0.9); got.longestWait > time.Second {
+			t.Errorf("waits in a store were up to %v", got.longestWait)
+		}
+	}, few, shape{stores: 5, gateways: 200, capacity: 2000})
+}
+
+func TestStopIsBoundedAndForgotten(t *testing.T) {
+	var a approach
+	if a.noteTick(2 * replica.TickInterval); a.stop > 0 {
+		t.Errorf("a late tick counts as a stop of %v", a.stop)
+	}
+	if a.noteTick(time.Minute); a.forPatient(time.Second) != time.Second-maxStop {
+		t.Errorf("after a long stop, a wait of a second counts as %v", a.forPatient(time.Second))
+	}
+	if a.inHost = true; a.onlyStops(0) {
+		t.Error("a stop accounts for a queue that the kernel shows")
+	}
+	for range 2 * time.Second / replica.TickInterval {
+		a.noteTick(replica.TickInterval)
+	}
+	if a.stop > 0 {
+		t.Errorf("2 s later, a stop of %v is remembered", a.stop)
+	}
 }
 
 // Nothing tells a longer way from a queue, until it has lasted.

@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/throttle"
 )
 
@@ -21,6 +22,8 @@ const (
 	// Patient callers who lose a draw come back, so they are held back by what
 	// a delay will be after foresight. Growth under noiseGrowth is left out.
 	foresight, noiseGrowth = 2 * time.Second, 0.1
+	// A stop counts for maxStop at most, and is forgotten over stopFading times its length.
+	maxStop, stopFading = 50 * time.Millisecond, 20
 	// floorEasing is the most that a floor falls in an interval. It is small, as
 	// nothing shows how many writes it is keeping from a standby.
 	floorEasing = throttle.Halving / 4
@@ -104,6 +107,15 @@ type approach struct {
 	inHost bool
 	// floor holds back the callers who cannot wait that long, whatever their cell.
 	floor throttle.Level
+	// stop is the longest that the process has lately stood still, as under a CPU quota.
+	stop time.Duration
+}
+
+// noteTick takes the time since the last tick. Only one that was missed shows a stop.
+func (a *approach) noteTick(gap time.Duration) {
+	if a.stop = max(a.stop-gap/stopFading, 0); gap > 2*replica.TickInterval {
+		a.stop = max(a.stop, min(gap, maxStop))
+	}
 }
 
 func (a *approach) follow(arrivalDelay, hostDelay, span time.Duration) {
@@ -125,6 +137,17 @@ func (a *approach) queue() time.Duration { return scaled(a.delay, a.surge()) }
 
 // pastFar is the part of it that counts for patient callers.
 func (a *approach) pastFar() time.Duration { return max(a.queue()-farWait, 0) }
+
+// forPatient is the queue that counts for patient callers who wait so long in the inbox. A store
+// that runs in jerks needs a stop's worth at hand, or it is idle for some of the time that it has.
+func (a *approach) forPatient(wait time.Duration) time.Duration {
+	return a.pastFar() + max(wait-a.stop, 0)
+}
+
+// onlyStops reports whether stops account for the queue, as they leave one at any load.
+func (a *approach) onlyStops(wait time.Duration) bool {
+	return a.stop > 0 && !a.inHost && a.pastFar() == 0 && a.forPatient(wait) <= targetWait
+}
 
 // outlook is how much it may grow before a level has had its effect.
 func (a *approach) outlook() time.Duration { return scaled(foresight, max(a.growth-noiseGrowth, 0)) }

@@ -95,6 +95,8 @@ type valve struct {
 	capacity float64
 	// queued says that the last interval's queue was past the target.
 	queued bool
+	// full says that it was more than stops account for, so that serving less lowers the capacity.
+	full bool
 	// trim corrects the rate that is let in. It is a logarithm.
 	trim float64
 	// highest is the highest level.
@@ -114,7 +116,7 @@ func (v *valve) steer(t *tally, span time.Duration, before *approach) {
 		}
 	}
 	served := (float64(t.taken) - (1-sparedCost)*float64(t.spared)) / span.Seconds()
-	if v.highest == 0 || v.queued || served > v.capacity {
+	if v.highest == 0 || v.full || served > v.capacity {
 		v.capacity = max(v.capacity+capacityStep*(served-v.capacity), leastRate)
 	}
 	waitFor := func(requests int) time.Duration {
@@ -127,7 +129,7 @@ func (v *valve) steer(t *tally, span time.Duration, before *approach) {
 		v.trim, v.strain = 0, 0
 		return
 	}
-	v.adapt(span, before.pastFar()+wait)
+	v.adapt(span, before.forPatient(wait))
 	// Cells take turns, so one that is not backed up waits for a round at most.
 	backedUp, others := v.sharesAt(wait, t.ebb, before), v.sharesAt(waitFor(min(t.ebb, t.round)), min(t.ebb, t.round), before)
 	v.highest = 0
@@ -139,6 +141,8 @@ func (v *valve) steer(t *tally, span time.Duration, before *approach) {
 		v.levels[id] = max(s.level(&v.demand[id]), v.levels[id].Less(throttle.Halving))
 		v.highest = max(v.highest, v.levels[id])
 	}
+	// Hurried callers cannot wait a stop out, so for them every queue counts.
+	v.full = v.queued && (v.highest <= throttle.Patient || !before.onlyStops(wait))
 }
 
 // adapt follows the queue that counts for patient callers.
@@ -161,7 +165,7 @@ func (v *valve) adapt(span, queue time.Duration) {
 // sharesAt returns the shares of cells whose requests wait so long in the inbox, behind so many.
 func (v *valve) sharesAt(wait time.Duration, queued int, before *approach) shares {
 	allowed := scaled(burstWait, 1-v.strain.Seconds()/burstLife.Seconds())
-	patient := v.rateAt(before.pastFar() + before.outlook() + wait - allowed)
+	patient := v.rateAt(before.forPatient(wait) + before.outlook() - allowed)
 	if !before.inHost {
 		patient = max(patient, lightRate*(1-float64(queued)/lightQueue))
 	}
