@@ -31,7 +31,7 @@ const (
 	turnRequests = 16
 	// A batch takes a request for every peersPerRequest of peers' messages, however slow the last was.
 	// Those may be what made it slow, and then fewer requests would only leave a queue.
-	peersPerRequest = 4
+	peersPerRequest = 2
 	// batchTime is how long a batch should take. Fewer requests are taken when
 	// they are slow, as they are on a cold cache.
 	batchTime = 10 * time.Millisecond

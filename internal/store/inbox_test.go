@@ -24,7 +24,7 @@ func TestInboxServesPeersFirstAndCellsInTurn(t *testing.T) {
 }
 
 func TestPeersDoNotCrowdRequestsOutOfABatch(t *testing.T) {
-	for acks, want := range map[int]int{0: turnRequests, 64: turnRequests, 512: 128, 8192: batchRequests} {
+	for acks, want := range map[int]int{0: turnRequests, 32: turnRequests, 256: 128, 8192: batchRequests} {
 		var in inbox
 		for range 10 * batchRequests {
 			in.put(arrival{m: &msg.Request{}})
