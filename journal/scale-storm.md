@@ -159,9 +159,53 @@ the outage was 0.48 to 0.55 s against 0.49.
 | Taking the spread of delays out of the delay on the way in (`240fa56`) | No gain on stores that stand still, and the one storm on smooth ones did not end. Removed |
 | Easing levels faster | With 750 gateways the outage was 1.9 s against 4.3, in one run each on that build. It broke the model's bound on waits, and was not kept |
 
+## Under a CPU quota
+
+[A drill](drills.md) found that five stores of 0.15 core served 8,000 patient callers at about 60% of the pace's rate. To repeat it, `strain` was patched
+to keep a fixed number of callers in a closed loop, five in six of them writing. The shared machine's speed varied threefold within an hour, and at its
+fastest those callers were no overload. So builds ran side by side, changing cores each round. A figure is the mean of a run's second half, in answers a second.
+
+Traces of the valve and of the worker's turns showed two causes.
+
+- **The batch collapsed.** A turn that met a stop was slow by the clock, so the next took half as many requests. But its work was mostly peers' messages. For two
+  seconds on end, each turn took about 20 requests while 500 waited. In another trace 200 such requests took a millisecond. The levels took that queue for overload. Now a batch
+  has a request for every two messages from peers (`ce71dca`, `cf1631b`).
+- **The capacity followed its own cuts down.** Every stop leaves a queue. That cut what was let in, less was served, and the capacity fell to it, with the inbox
+  empty at some time in 70 to 80% of intervals. Now a missed tick shows a stop, and a stop's worth of the inbox does not count for patient callers (`57b6c7a`).
+
+| Each run, in thousands | Before | With both, and a request for every four messages | For every two (**chosen**) | The pace (`cc7e7fc`) |
+|---|---|---|---|---|
+| 0.15 core, 8,000 callers | 6.8, 11.9, 11.7, 10.1 | 8.5, 12.4, 12.9, 10.7 | 11.7, 14.5, 14.3, 12.2 | 12.3, 15.0, 15.6, 14.7 |
+| Their failures a second | 524 to 1,057 | 148 to 505 | 0 | 316 to 1,687 |
+| 0.25 core, 10,000 callers | 27.0, 28.8, 34.3 | | 28.2, 30.6, 33.6 | 31.3, 30.4, 37.6 |
+| Model, running 6% of the time at 1.5 times its capacity | 80 and 81% | | 93 and 95% | |
+
+Prototypes were compared at 0.06 core, where both causes are stronger. In three rounds the old build served 3,500, a slower fall of the capacity 4,100, a request for every
+four messages 4,800, both 5,400, and both with one for every two 5,800. The last had an apply lag of 0.8 to 0.9 s, against 0.3 to 0.6. At 0.15 core it was 0.37 s at most.
+
+| Also tried | Result |
+|---|---|
+| Lowering the capacity only once a queue has stood for 0.5 s | 91 to 93% in the model, but it also changed stores that never stop, and two of the model's tests failed |
+| Letting the trim stay above zero | 94% in the model, and no gain on real stores |
+| Timing a batch by its requests alone | Patient callers were still refused. The time spent sending probably still halved it |
+| Always taking 256 | As good as the chosen rule, but it drops the bound that small hosts need |
+| The delay of only the newest request in each read | It helped the model with 5 gateways. Real stores showed the same delay as before |
+| Tolerating stops for hurried callers too | The model's storm nearly ended, but real ones failed **more**: 15,000 to 34,000 attempts a second against 6,000 to 25,000 |
+| Easing levels three times as fast; not refusing late requests | No difference beyond the noise |
+
+The first guess was that the trim sank to its bound. It stayed within 0.25 of zero. The model was no guide to the batch, since it has no peers' messages in an inbox.
+
+It also seemed that levels made a storm at a cut worse than the pace had. Side by side at 0.15 core, the pace served 13,700 to 14,600 a second and levels
+15,200 to 16,700, and neither ended the storm. Nor did a build with no throttle, in three runs of four at 0.1 core. On the machine at its fastest, both ended it within a second.
+
 ## Left open
 
-- On stores that stand still, levels are worse than the pace was. Distant writes cannot be done in 250 ms there, and their retries pile up. The
-  likely reason is that the pace's instant refusals used up the generator's budget for retries, so that it gave those writes up. That was not tested.
+- On stores that stand still, a storm at a cut may not end. Distant writes cannot be done in 250 ms there, and their retries pile up. The changes for patient callers did
+  not help: 14,400 to 15,600 served a second, against 15,100 to 16,600 before them.
+- A lasting overload under a quota is still served at about 92% of the pace's rate.
+- The rule for batches can raise one above what the time spent sending allows. It has not run on small real machines.
+- Patient overload of the smoothly slowed stores gives an apply lag of 1.3 to 1.8 s. One worker took 3,000 requests in 56 ms, and others of its turns lasted 0.3 s or more.
+  Probably reads are cheap to take while they wait for a lease, and are then all answered in one turn. A bound on the answers in a turn was not tried.
+  Counting those turns' time in the capacity changed nothing, in one run.
 - A jump to 2.5 times what every host can carry, from patient callers, built a queue of 1.2 s in the model's first version. News crosses that queue three times.
 - In lasting overload a patient caller now waits for seconds, and holds a connection, where it used to be refused at once.
