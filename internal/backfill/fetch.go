@@ -19,6 +19,8 @@ const (
 	// silentTicks without one give the fetch's turn to another.
 	silentTicks   = int(2 * time.Second / tick)
 	unwantedTicks = int(3 * time.Second / tick)
+	// A fetch that was overtaken asks for a chunk each remindTicks, so that its source keeps the snapshot.
+	remindTicks = int(offerIdle / 4 / tick)
 	// restTicks follow the end of a fetch, before another of that cell.
 	restTicks = int(time.Second / tick)
 	// installTicks is how long a snapshot may wait to be installed.
@@ -53,7 +55,7 @@ type fetch struct {
 	// Chunks beneath next are written, and those beneath asked are asked for.
 	next, asked uint64
 	early       map[uint64][]byte
-	silent      int
+	silent, age int
 }
 
 func newFetch(s *Service, id cell.ID, from cell.NodeID, order uint64) *fetch {
@@ -166,6 +168,9 @@ func (f *fetch) hasTurnLocked() bool {
 		room = maxLarge
 	}
 	for _, other := range f.service.mu.fetches {
+		if f.large && !f.urgent && other.urgent && !other.resting {
+			return false
+		}
 		ahead := other.urgent && !f.urgent || other.urgent == f.urgent && other.order < f.order
 		if ahead && (f.large || !other.large) && !other.resting {
 			room--
@@ -182,6 +187,9 @@ func (f *fetch) tick() error {
 	})
 	if !wanted {
 		return errUnwanted
+	}
+	if f.age++; f.age%remindTicks == 0 && f.queued && f.name != 0 {
+		f.service.send(msg.To(f.from), &msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Snapshot: f.name, Chunk: f.next})
 	}
 	if f.asked > f.next {
 		if f.silent++; f.silent%askAgainTicks == 0 {
