@@ -38,6 +38,7 @@ type shedder struct {
 	bulletin throttle.Bulletin
 	// began is when the interval did, and ticked when tick was last called.
 	began, ticked time.Duration
+	sceptic       sceptic
 	approach      approach
 
 	state atomic.Pointer[distress]
@@ -98,7 +99,7 @@ func (s *shedder) hear(now time.Duration, from msg.Addr, batch []msg.Message) {
 	for _, m := range batch {
 		if r, ok := m.(*msg.Request); ok {
 			if delay, known := g.delay(now, r.Sent, queued); known {
-				s.delays.add(now, delay)
+				s.delays.add(delay)
 			}
 			if len(r.Bulletins) > 0 {
 				s.board.Hear(s.now, r.Bulletins...)
@@ -160,7 +161,7 @@ func (s *shedder) tick(now time.Duration) {
 		return
 	}
 	s.began = now
-	d := &distress{admitted: 1, arrivalDelay: s.collectDelay(), hostDelay: s.hostDelay(now)}
+	d := &distress{admitted: 1, arrivalDelay: s.collectDelay(span), hostDelay: s.hostDelay(now)}
 	s.approach.follow(d.arrivalDelay, d.hostDelay, span)
 	var offered, admitted float64
 	for i, in := range s.inboxes {
@@ -187,10 +188,12 @@ func (s *shedder) tick(now time.Duration) {
 	s.publish(now)
 }
 
-func (s *shedder) collectDelay() time.Duration {
+func (s *shedder) collectDelay(span time.Duration) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.delays.collect()
+	delay := s.sceptic.weigh(&s.delays, span)
+	s.delays = delays{}
+	return delay
 }
 
 // publish posts the bulletin if there is one, and forgets the gateways that have gone.

@@ -13,10 +13,10 @@ const (
 	floorLife = 15 * time.Second
 	// A transit that is off by restartJump is from a new process, with a new clock.
 	restartJump = time.Minute
-	// A request that was sent overtakenBy before those already read did not wait in their queue.
-	overtakenBy = 500 * time.Millisecond
-	// delayStep is the resolution of a delays.
-	delayStep = 4 * time.Millisecond
+	// A delay may leap by mostLeap over what a queue could have grown to, and still be believed.
+	mostLeap = 500 * time.Millisecond
+	// A delays counts in steps of delayStep, up to maxDelay.
+	delayStep, maxDelay = 4 * time.Millisecond, 4096 * time.Millisecond
 	// A delay's growth goes growthStep of the way to what an interval showed, and is believed up to maxGrowth.
 	growthStep, maxGrowth = 0.35, 0.8
 	// Patient callers who lose a draw come back, so they are held back by what
@@ -58,32 +58,15 @@ func (t *transit) delay(now time.Duration, sent uint32, queued bool) (_ time.Dur
 	return max(over(t.least), over(t.earlier)), true
 }
 
-// delays counts an interval's requests by their delay, up to four seconds.
+// delays counts an interval's requests by their delay.
 type delays struct {
-	counts [1024]int32
+	counts [maxDelay / delayStep]int32
 	total  int32
-	// sent is the mean time at which they set out, and front that of the last interval that had any.
-	sent, front time.Duration
 }
 
-// add leaves out what was held up on a way of its own. A link that heals delivers
-// seconds of such requests at once, and they would pass for the store's queue.
-func (d *delays) add(now, delay time.Duration) {
-	if now-delay < d.front-overtakenBy {
-		return
-	}
+func (d *delays) add(delay time.Duration) {
 	d.counts[min(int(delay/delayStep), len(d.counts)-1)]++
 	d.total++
-	d.sent += (now - delay - d.sent) / time.Duration(d.total)
-}
-
-// collect ends an interval, and returns its shared delay.
-func (d *delays) collect() time.Duration {
-	delay := d.shared()
-	if d.total > 0 {
-		*d = delays{front: d.sent}
-	}
-	return delay
 }
 
 // shared is the delay that three quarters of the requests had. A stall, a slow
@@ -96,6 +79,26 @@ func (d *delays) shared() time.Duration {
 		}
 	}
 	return 0
+}
+
+// sceptic passes on only the delays that could be a queue's, which grows no faster than time passes.
+// A link that heals delivers seconds of one site's requests at once, while the others' had no wait.
+type sceptic struct {
+	// reach is how long the queue may be by now, and believed the last delay that was.
+	reach, believed time.Duration
+}
+
+// weigh returns the delay of an interval that lasted for span.
+func (s *sceptic) weigh(d *delays, span time.Duration) time.Duration {
+	switch delay, grown := d.shared(), min(s.reach+span, maxDelay); {
+	case d.total == 0:
+		s.reach, s.believed = grown, 0
+	case delay > grown+mostLeap:
+		s.reach = grown
+	default:
+		s.reach, s.believed = max(delay, s.reach-span), delay
+	}
+	return s.believed
 }
 
 // approach is the queue before the inboxes, which all of a store's work passes.

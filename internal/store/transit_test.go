@@ -19,7 +19,7 @@ func TestDelayIsTheStoresOwnOnlyIfNothingOvertookIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newShedder(1, nil, func(time.Duration) time.Duration { return 0 })
-			now := time.Hour
+			now := shedInterval
 			// arrive has a gateway's requests read now, so long after they were sent.
 			arrive := func(gateway cell.NodeID, n int, delay time.Duration) {
 				for range n {
@@ -44,5 +44,50 @@ func TestDelayIsTheStoresOwnOnlyIfNothingOvertookIt(t *testing.T) {
 				t.Errorf("the store takes its queue for %v, and not %v", got, c.want)
 			}
 		})
+	}
+}
+
+// Nine requests in ten pass a queue that grows to a second and stands. The tenth has a way round it.
+func TestStandingQueueIsSeenAfterOneHiccup(t *testing.T) {
+	for name, hiccup := range map[string]bool{"steady": false, "one interval with no far request": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newShedder(1, nil, func(time.Duration) time.Duration { return 0 })
+			now := time.Hour
+			arrive := func(gateway cell.NodeID, n int, delay time.Duration) {
+				for range n {
+					s.hear(now, msg.To(cell.FirstGuest+gateway), []msg.Message{&msg.Request{Sent: uint32((now - delay).Milliseconds())}})
+				}
+			}
+			blind := 0
+			for i := range 240 {
+				arrive(1, 10, 0)
+				if !hiccup || i != 60 {
+					arrive(2, 90, min(time.Duration(i)*25*time.Millisecond, time.Second))
+				}
+				now += shedInterval
+				if s.tick(now); i > 60 && s.distress().arrivalDelay < time.Second/2 {
+					blind++
+				}
+			}
+			if blind > 2 {
+				t.Errorf("the queue was not seen in %d of 179 intervals", blind)
+			}
+		})
+	}
+}
+
+// A starved store reads each of 60 sockets every 3 s, and finds requests of all ages in it.
+func TestSocketsReadInTurn(t *testing.T) {
+	s := newShedder(1, nil, func(time.Duration) time.Duration { return 0 })
+	now := time.Hour
+	for i := range 240 {
+		for age := 3 * time.Second; age >= 0; age -= 30 * time.Millisecond {
+			s.hear(now, msg.To(cell.FirstGuest+cell.NodeID(i%60)), []msg.Message{&msg.Request{Sent: uint32((now - age).Milliseconds())}})
+		}
+		now += shedInterval
+		s.tick(now)
+	}
+	if got := s.distress().arrivalDelay; got < 700*time.Millisecond {
+		t.Errorf("three quarters waited 750 ms, and the store sees %v", got)
 	}
 }
