@@ -21,7 +21,7 @@ const (
 	planPatience = 2 * time.Second
 	maxDoublings = 2
 	// fillPatience is how long an open cell's standby may go without a byte of
-	// its snapshot. The home first flushes and checks the whole cell.
+	// its snapshot. The home first flushes the cell, and may have others to send.
 	fillPatience = time.Minute
 )
 

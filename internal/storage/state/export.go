@@ -124,7 +124,9 @@ func (x *Export) list(id cell.ID) error {
 		if err != nil {
 			return err
 		}
-		x.unchecked[name] = strings.HasSuffix(name, tableSuffix)
+		if strings.HasSuffix(name, tableSuffix) {
+			x.unchecked[name] = true
+		}
 		x.files = append(x.files, listedFile{name, info.Size()})
 		x.size += info.Size()
 	}
@@ -171,7 +173,7 @@ func (x *Export) readFile(name string, p []byte, offset int64) error {
 		if err := x.check(name); err != nil {
 			return err
 		}
-		x.unchecked[name] = false
+		delete(x.unchecked, name)
 	}
 	file, err := x.folder.FS.Open(x.folder.FS.PathJoin(x.path, name))
 	if err != nil {
@@ -187,7 +189,7 @@ func (x *Export) check(table string) error {
 	fs := x.folder.FS
 	err := x.folder.checkTable(fs.PathJoin(x.path, table))
 	if isDamage(err) {
-		if _, gone := fs.Stat(fs.PathJoin(x.source.path(), table)); gone == nil {
+		if _, statErr := fs.Stat(fs.PathJoin(x.source.path(), table)); statErr == nil {
 			x.source.report(err)
 		}
 	}
