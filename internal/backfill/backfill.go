@@ -116,8 +116,11 @@ func (s *Service) Handle(from msg.Addr, m msg.Message) {
 // received for the cell, and those received for others while it waited its turn.
 func (s *Service) Fetched(id cell.ID) uint64 { return s.fetched[id].Load() }
 
-// NoteBusy slows copying, in both directions. Call it at each tick while the store's other work waits.
+// NoteBusy slows copying, in both directions. Call it at each tick while the store's requests wait.
 func (s *Service) NoteBusy() { s.pace.busy.Store(true) }
+
+// NoteStall is like NoteBusy, for a sync of the log that is late. It slows copying less.
+func (s *Service) NoteStall() { s.pace.stalled.Store(true) }
 
 // CatchUpBytes is one cell's share of the pace, for one pulse of sending its log to a spare.
 func (s *Service) CatchUpBytes() int { return int(s.pace.adjust() / catchUpShare) }

@@ -30,8 +30,8 @@ const (
 // use of the CPU, which is high at any load, so the pace feels for a queue.
 type pace struct {
 	pull, push *rate.Limiter
-	// busy says that work has waited since the last adjustment.
-	busy atomic.Bool
+	// busy says that requests have waited since the last adjustment, and stalled that a sync has.
+	busy, stalled atomic.Bool
 
 	mu         sync.Mutex
 	adjustedAt time.Time
@@ -56,11 +56,14 @@ func (p *pace) adjust() rate.Limit {
 		return limit
 	}
 	p.adjustedAt = time.Now()
-	switch busy := p.busy.Swap(false); {
+	switch busy, stalled := p.busy.Swap(false), p.stalled.Swap(false); {
 	case passed >= idleAfter:
 		limit = startBytesPerSecond
 	case busy:
 		limit = max(limit/2, floorBytesPerSecond)
+	case stalled:
+		// Some disks are always this slow, so that alone does not mean a trickle.
+		limit = max(limit/2, min(limit+paceStep, startBytesPerSecond))
 	default:
 		limit = min(limit+max(limit/paceGrowth, paceStep), ceilingBytesPerSecond)
 	}

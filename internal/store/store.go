@@ -155,12 +155,12 @@ func (s *store) tick(ctx context.Context) {
 
 // holdBackground slows handshakes and copying while they would make requests wait.
 func (s *store) holdBackground() {
-	queueing := s.shedder.distress().queueing()
-	if queueing {
+	if s.shedder.distress().queueing() {
 		s.net.NoteBusy()
-	}
-	if queueing || s.engine.Stall() > busyStall {
 		s.backfill.NoteBusy()
+	}
+	if s.engine.Stall() > busyStall {
+		s.backfill.NoteStall()
 	}
 }
 
