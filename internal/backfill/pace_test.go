@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -67,5 +68,38 @@ func TestBusySourceSpendsItsPaceOnNewChunks(t *testing.T) {
 		defer p.keepBusy(source)()
 		least := time.Duration(len(cells)*largeKeys*1024) * time.Second / floorBytesPerSecond
 		p.mustGet(least*5/4, cells...)
+	})
+}
+
+func TestUrgentCopyHasABusyStoresWholePace(t *testing.T) {
+	withPair(t, func(p *pair) {
+		cells := []cell.ID{1, 2, 3, 0}
+		for _, id := range cells {
+			p.fill(id, 4*largeKeys, 5)
+		}
+		defer p.keepBusy(source)()
+		p.want(time.Second, 1, 2, 3)
+		// The others each have a window under way.
+		alone := time.Duration(4*largeKeys*1024+3*smallBytes) * time.Second / floorBytesPerSecond
+		if arrived := p.want(alone*5/4, cells...); !slices.Contains(arrived, 0) {
+			p.Errorf("only %v arrived", arrived)
+		}
+	})
+}
+
+func TestOvertakenFetchKeepsItsSnapshot(t *testing.T) {
+	withPair(t, func(p *pair) {
+		// At the floor, the urgent cell takes longer than a source waits for a query.
+		p.fill(0, int(offerIdle/time.Second+10)*floorBytesPerSecond/1024, 5)
+		p.fill(1, 4*largeKeys, 5)
+		defer p.keepBusy(target)()
+		p.want(time.Second, 1)
+		p.setLink(func(m msg.Message) bool {
+			if part, ok := m.(*msg.SnapshotPart); ok && part.Status == msg.SnapshotGone {
+				p.Error("the source dropped a snapshot that was still wanted")
+			}
+			return true
+		})
+		p.mustGet(2*offerIdle, 1, 0)
 	})
 }
