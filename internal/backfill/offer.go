@@ -16,7 +16,7 @@ const (
 	// maxOffers bounds the snapshots held for others, and maxExporting those
 	// being taken. Queries beyond them are lost or wait.
 	maxOffers    = 2 * cell.Count
-	maxExporting = 8
+	maxExporting = 1
 	// offerIdle is how long a snapshot is kept with no query: the longest break
 	// in a link after which its fetch can carry on.
 	offerIdle = 2 * time.Minute
@@ -139,7 +139,9 @@ func (o *offer) take() (err error) {
 	case <-s.ctx.Done():
 		return s.ctx.Err()
 	}
+	began := time.Now()
 	o.export, err = s.engine.States().Export(o.key.cell)
+	s.pace.rest(s.ctx, time.Since(began))
 	<-s.exporting
 	return err
 }

@@ -14,9 +14,10 @@ const (
 	// copy end under any load, and takes a few hundredths of a slow core.
 	floorBytesPerSecond   = 1 << 20
 	ceilingBytesPerSecond = 48 << 20
-	// Copying begins at startBytesPerSecond, and again after it has paused for idleAfter.
-	startBytesPerSecond = 4 << 20
-	idleAfter           = 2 * time.Second
+	// Only requests that wait keep it under easyBytesPerSecond.
+	easyBytesPerSecond = 4 << 20
+	// Copying begins at the floor after a pause of idleAfter, since that is mostly in a failover.
+	idleAfter = 2 * time.Second
 	// Each paceInterval the rate is halved if the store has been busy, and otherwise rises by
 	// one part in paceGrowth, or by paceStep if that is more.
 	paceInterval         = 100 * time.Millisecond
@@ -38,13 +39,21 @@ type pace struct {
 }
 
 func newPace() *pace {
-	return &pace{pull: rate.NewLimiter(startBytesPerSecond, smallBytes), push: rate.NewLimiter(startBytesPerSecond, smallBytes)}
+	return &pace{pull: rate.NewLimiter(floorBytesPerSecond, smallBytes), push: rate.NewLimiter(floorBytesPerSecond, smallBytes)}
 }
 
 // wait returns when so many bytes may pass one of the limiters.
 func (p *pace) wait(ctx context.Context, way *rate.Limiter, bytes int) error {
 	p.adjust()
 	return way.WaitN(ctx, bytes)
+}
+
+// rest follows work that is not counted in bytes, and so keeps it to a part of the time.
+func (p *pace) rest(ctx context.Context, worked time.Duration) {
+	select {
+	case <-time.After(time.Duration(float64(worked) * float64(easyBytesPerSecond/p.adjust()-1))):
+	case <-ctx.Done():
+	}
 }
 
 // adjust returns the rate. It is called only while something is being copied.
@@ -58,12 +67,12 @@ func (p *pace) adjust() rate.Limit {
 	p.adjustedAt = time.Now()
 	switch busy, stalled := p.busy.Swap(false), p.stalled.Swap(false); {
 	case passed >= idleAfter:
-		limit = startBytesPerSecond
+		limit = floorBytesPerSecond
 	case busy:
 		limit = max(limit/2, floorBytesPerSecond)
 	case stalled:
 		// Some disks are always this slow, so that alone does not mean a trickle.
-		limit = max(limit/2, min(limit+paceStep, startBytesPerSecond))
+		limit = max(limit/2, min(limit+paceStep, easyBytesPerSecond))
 	default:
 		limit = min(limit+max(limit/paceGrowth, paceStep), ceilingBytesPerSecond)
 	}
