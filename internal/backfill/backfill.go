@@ -70,7 +70,7 @@ type Service struct {
 // snapshot; one that is not installed within a minute is removed.
 func New(engine *storage.Engine, send func(msg.Addr, msg.Message), done func(cell.ID, replica.Snapshot), log *slog.Logger) *Service {
 	s := &Service{
-		engine: engine, send: send, done: done, log: log, pace: newPace(),
+		engine: engine, send: send, done: done, log: log, pace: newPace(engine.Stall),
 		exporting: make(chan struct{}, maxExporting),
 		unpacking: make(chan struct{}, maxUnpacking),
 	}
@@ -118,9 +118,6 @@ func (s *Service) Fetched(id cell.ID) uint64 { return s.fetched[id].Load() }
 
 // NoteBusy slows copying, in both directions. Call it at each tick while the store's requests wait.
 func (s *Service) NoteBusy() { s.pace.busy.Store(true) }
-
-// NoteStall is like NoteBusy, for a sync of the log that is late. It slows copying less.
-func (s *Service) NoteStall() { s.pace.stalled.Store(true) }
 
 // CatchUpBytes is one cell's share of the pace, for one pulse of sending its log to a spare.
 func (s *Service) CatchUpBytes() int { return int(s.pace.adjust() / catchUpShare) }

@@ -14,7 +14,9 @@ const (
 	// copy end under any load, and takes a few hundredths of a slow core.
 	floorBytesPerSecond   = 1 << 20
 	ceilingBytesPerSecond = 48 << 20
-	// Only requests that wait keep it under easyBytesPerSecond.
+	// busyStall is the wait for a sync at which copying slows down.
+	busyStall = 20 * time.Millisecond
+	// Only work that waits keeps it under easyBytesPerSecond.
 	easyBytesPerSecond = 4 << 20
 	// Copying begins at the floor after a pause of idleAfter, since that is mostly in a failover.
 	idleAfter = 2 * time.Second
@@ -31,15 +33,17 @@ const (
 // use of the CPU, which is high at any load, so the pace feels for a queue.
 type pace struct {
 	pull, push *rate.Limiter
-	// busy says that requests have waited since the last adjustment, and stalled that a sync has.
-	busy, stalled atomic.Bool
+	// busy says that work has waited since the last adjustment.
+	busy atomic.Bool
+	// stall is how long the log's oldest sync has waited.
+	stall func() time.Duration
 
 	mu         sync.Mutex
 	adjustedAt time.Time
 }
 
-func newPace() *pace {
-	return &pace{pull: rate.NewLimiter(floorBytesPerSecond, smallBytes), push: rate.NewLimiter(floorBytesPerSecond, smallBytes)}
+func newPace(stall func() time.Duration) *pace {
+	return &pace{stall: stall, pull: rate.NewLimiter(floorBytesPerSecond, smallBytes), push: rate.NewLimiter(floorBytesPerSecond, smallBytes)}
 }
 
 // wait returns when so many bytes may pass one of the limiters.
@@ -65,12 +69,12 @@ func (p *pace) adjust() rate.Limit {
 		return limit
 	}
 	p.adjustedAt = time.Now()
-	switch busy, stalled := p.busy.Swap(false), p.stalled.Swap(false); {
+	switch busy := p.busy.Swap(false); {
 	case passed >= idleAfter:
 		limit = floorBytesPerSecond
 	case busy:
 		limit = max(limit/2, floorBytesPerSecond)
-	case stalled:
+	case p.stall() > busyStall:
 		// Some disks are always this slow, so that alone does not mean a trickle.
 		limit = max(limit/2, min(limit+paceStep, easyBytesPerSecond))
 	default:

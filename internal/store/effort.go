@@ -71,6 +71,9 @@ func (e *effort) waited(wait time.Duration) {
 	}
 }
 
+// spellWait is the longest wait in the present spell.
+func (e *effort) spellWait() time.Duration { return time.Duration(e.wait.Load()) }
+
 // measure must be called at every tick, since a spell that ends late counts as a wait.
 // cpu is called only when one ends.
 func (e *effort) measure(now time.Duration, throttling bool, cpu func() time.Duration) msg.Effort {

@@ -26,8 +26,8 @@ import (
 
 const (
 	maxWorkers = 8
-	// busyStall is the wait for a sync at which copying slows down.
-	busyStall = 20 * time.Millisecond
+	// busyWait is the wait in an inbox at which copying slows down.
+	busyWait = 30 * time.Millisecond
 	// A store that is told to stop waits for its cells to be moved, unless
 	// none has been for handoverPatience, or maxHandover has passed.
 	handoverPatience = 3 * time.Second
@@ -155,12 +155,12 @@ func (s *store) tick(ctx context.Context) {
 
 // holdBackground slows handshakes and copying while they would make requests wait.
 func (s *store) holdBackground() {
-	if s.shedder.distress().queueing() {
+	queueing := s.shedder.distress().queueing()
+	if queueing {
 		s.net.NoteBusy()
-		s.backfill.NoteBusy()
 	}
-	if s.engine.Stall() > busyStall {
-		s.backfill.NoteStall()
+	if queueing || s.effort.spellWait() > busyWait {
+		s.backfill.NoteBusy()
 	}
 }
 
