@@ -139,14 +139,6 @@ func TestDamageFoundThroughAViewIsReportedAtOnce(t *testing.T) {
 func TestDamageFoundInTheBackgroundIsReported(t *testing.T) {
 	for name, provoke := range map[string]func(*Engine){
 		"scrub": func(*Engine) {},
-		"export": func(e *Engine) {
-			x, err := e.States().Export(1)
-			must(t, err)
-			if n, err := io.Copy(io.Discard, io.NewSectionReader(x, 0, x.Size())); err == nil || n >= 20_000 {
-				t.Errorf("%d bytes were given out, and then: %v", n, err)
-			}
-			must(t, x.Close())
-		},
 		"compaction": func(e *Engine) {
 			c := &e.copies[1]
 			for i := range 20 {
@@ -174,6 +166,24 @@ func TestDamageFoundInTheBackgroundIsReported(t *testing.T) {
 			flush(t, e, 1)
 		})
 	}
+}
+
+func TestDamagedTableIsReportedAndNotExported(t *testing.T) {
+	fs, damaged := vfs.NewMem(), make(chan cell.ID, 1)
+	e := open(t, Options{FS: fs, Damaged: func(id cell.ID, _ error) { damaged <- id }})
+	defer e.Close()
+	write(t, e, 1, 3000)
+	flush(t, e, 1)
+	flip(t, fs, find(t, fs, dataDir, ".sst")[0], 20_000)
+	x, err := e.States().Export(1)
+	must(t, err)
+	if n, err := io.Copy(io.Discard, io.NewSectionReader(x, 0, x.Size())); err == nil || n >= 20_000 || len(damaged) != 1 || <-damaged != 1 {
+		t.Fatalf("%d bytes were given out, and then %v, with no report of cell 1", n, err)
+	}
+	must(t, x.Close())
+	e.copies[1].Erase(true)
+	write(t, e, 1, 1)
+	flush(t, e, 1)
 }
 
 func TestDamagedManifestIsNotExported(t *testing.T) {
