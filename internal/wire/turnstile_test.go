@@ -151,3 +151,26 @@ func TestAGatewayKeepsItsPlaceInALongLine(t *testing.T) {
 		t.Errorf("request %d came first, after %d handshakes; want request 2, after one", got, store.Knocks())
 	}
 }
+
+func TestStaleMessagesMakeRoomWhileTheWaitLasts(t *testing.T) {
+	c := newCluster(t)
+	store := c.start("a-store-1")
+	turns := store.guestTurns.turns
+	for range cap(turns) {
+		turns <- struct{}{}
+	}
+	gateway := c.start("a-gateway-1")
+	gateway.Send(store.addr, &msg.Request{ID: 1})
+	link := &gateway.peers.Load().byID[store.addr.Node].links[msg.LaneMain]
+	link.mu.Lock()
+	one := link.waiting.size()
+	link.arrivals[0].at = link.arrivals[0].at.Add(-maxHold)
+	link.mu.Unlock()
+
+	gateway.Send(store.addr, &msg.Request{ID: 2})
+	link.mu.Lock()
+	defer link.mu.Unlock()
+	if got := link.waiting.size(); got != one {
+		t.Errorf("%d bytes wait, and one request has %d", got, one)
+	}
+}
