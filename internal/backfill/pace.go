@@ -14,9 +14,8 @@ const (
 	// copy end under any load, and takes a few hundredths of a slow core.
 	floorBytesPerSecond   = 1 << 20
 	ceilingBytesPerSecond = 48 << 20
-	// busyStall is the wait for a sync at which copying slows down.
-	busyStall = 20 * time.Millisecond
-	// Only work that waits keeps it under easyBytesPerSecond.
+	// A sync that has waited for busyStall slows copying too, but only to easyBytesPerSecond.
+	busyStall          = 20 * time.Millisecond
 	easyBytesPerSecond = 4 << 20
 	// Copying begins at the floor after a pause of idleAfter, since that is mostly in a failover.
 	idleAfter = 2 * time.Second
@@ -52,7 +51,8 @@ func (p *pace) wait(ctx context.Context, way *rate.Limiter, bytes int) error {
 	return way.WaitN(ctx, bytes)
 }
 
-// rest follows work that is not counted in bytes, and so keeps it to a part of the time.
+// rest follows work that is not counted in bytes. That then has a quarter of the time at
+// the floor, and all of it from easyBytesPerSecond up.
 func (p *pace) rest(ctx context.Context, worked time.Duration) {
 	select {
 	case <-time.After(time.Duration(float64(worked) * float64(easyBytesPerSecond/p.adjust()-1))):
