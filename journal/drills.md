@@ -239,7 +239,7 @@ After the throttle was replaced, another pair was written in the same way, and c
 - `lab up` could return a second before a failback began, after all five stores had restarted. It now waits longer for rest.
 - A lasting overload by patient callers is served more slowly than under the pace. Five stores with 0.15 of a core each gave 8,000 callers
   7,800 and 8,400 answers a second on `c9301c6`, and about 13,000 twice on `cc7e7fc`. With 0.25 and 10,000 callers it was 19,000 against
-  23,600. The rate sinks after the first seconds, perhaps because the quota's stops are as long as the queue that is allowed. It is **not fixed**.
+  23,600. The rate sinks after the first seconds, perhaps because the quota's stops are as long as the queue that is allowed. [The cause was another](scale-storm.md#under-a-cpu-quota).
 
 ## What to check
 
