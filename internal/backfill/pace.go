@@ -19,6 +19,8 @@ const (
 	easyBytesPerSecond = 4 << 20
 	// Copying begins at the floor after a pause of idleAfter, since that is mostly in a failover.
 	idleAfter = 2 * time.Second
+	// Work that took longer than maxWorked was mostly a stall, which a rest would only lengthen.
+	maxWorked = 500 * time.Millisecond
 	// Each paceInterval the rate is halved if the store has been busy, and otherwise rises by
 	// one part in paceGrowth, or by paceStep if that is more.
 	paceInterval         = 100 * time.Millisecond
@@ -55,7 +57,7 @@ func (p *pace) wait(ctx context.Context, way *rate.Limiter, bytes int) error {
 // the floor, and all of it from easyBytesPerSecond up.
 func (p *pace) rest(ctx context.Context, worked time.Duration) {
 	select {
-	case <-time.After(time.Duration(float64(worked) * float64(easyBytesPerSecond/p.adjust()-1))):
+	case <-time.After(time.Duration(float64(min(worked, maxWorked)) * float64(easyBytesPerSecond/p.adjust()-1))):
 	case <-ctx.Done():
 	}
 }

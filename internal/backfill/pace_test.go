@@ -103,3 +103,14 @@ func TestOvertakenFetchKeepsItsSnapshot(t *testing.T) {
 		p.mustGet(2*offerIdle, 1, 0)
 	})
 }
+
+// A source whose disk stalls, or that is frozen, while it takes a snapshot has not worked for that long.
+func TestAStallInOneSnapshotDoesNotHoldUpTheNext(t *testing.T) {
+	withPair(t, func(p *pair) {
+		s, began := p.stores[source].service, time.Now()
+		s.pace.rest(s.ctx, time.Minute)
+		if rested := time.Since(began); rested > 2*time.Second {
+			p.Errorf("no snapshot could be taken for %v", rested)
+		}
+	})
+}
