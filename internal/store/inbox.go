@@ -31,7 +31,9 @@ const (
 	turnRequests = 16
 	// A batch takes a request for every peersPerRequest of peers' messages, however slow the last was.
 	// Those may be what made it slow, and then fewer requests would only leave a queue.
-	peersPerRequest = 2
+	// A long send gathers more of them, so that rule yields once sending takes peersSendFactor times its allowance.
+	// That is longer than a CPU quota's stop.
+	peersPerRequest, peersSendFactor = 2, 3
 	// batchTime is how long a batch should take. Fewer requests are taken when
 	// they are slow, as they are on a cold cache.
 	batchTime = 10 * time.Millisecond
@@ -106,14 +108,15 @@ func (in *inbox) putRequestLocked(a arrival, r *msg.Request) bool {
 	return true
 }
 
-// take appends the next batch, with about so many requests, and reports whether more is waiting.
-func (in *inbox) take(batch []arrival, requests int) (_ []arrival, more bool) {
+// take appends the next batch, and reports whether more is waiting. It has about so many
+// requests, or up to most beside many messages from peers.
+func (in *inbox) take(batch []arrival, requests, most int) (_ []arrival, more bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	batch = in.replication.take(batch, maxPeerMessages)
 	batch = in.transfers.take(batch, batchTransfers)
 	first := len(batch)
-	requests = max(requests, min(first/peersPerRequest, batchRequests))
+	requests = max(requests, min(first/peersPerRequest, most))
 	for len(in.turns) > 0 && len(batch)-first < requests {
 		id := in.turns[0]
 		in.turns = in.turns[1:]

@@ -330,7 +330,7 @@ func (m *model) work(s *modelStore) {
 	if s.busyUntil > m.now {
 		return
 	}
-	batch, _ := s.inbox.take(nil, turnRequests)
+	batch, _ := s.inbox.take(nil, turnRequests, batchRequests)
 	var spent float64
 	for _, a := range batch {
 		spent += 0.5

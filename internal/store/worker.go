@@ -38,15 +38,15 @@ type worker struct {
 	// These belong to the goroutine that takes the turns.
 	group *replica.Group
 	batch []arrival
-	// requests is the most to take in a turn.
-	requests int
+	// requests is how many to take in a turn, and most how far peers' messages may raise that.
+	requests, most int
 	// took is how long the last turn was, and usual how long they have lately been.
 	took, usual time.Duration
 	heard       uint64
 }
 
 func newWorker(s *store) *worker {
-	return &worker{store: s, chores: make(chan func(time.Duration), 2*cell.Count), start: make(chan struct{}, 1), requests: batchRequests}
+	return &worker{store: s, chores: make(chan func(time.Duration), 2*cell.Count), start: make(chan struct{}, 1), requests: batchRequests, most: batchRequests}
 }
 
 func (w *worker) poke() {
@@ -68,7 +68,7 @@ func (w *worker) do(chore func(now time.Duration)) {
 func (w *worker) turn() (more bool) {
 	w.due.Store(false)
 	w.fitBatch()
-	w.batch, more = w.inbox.take(w.batch[:0], w.requests)
+	w.batch, more = w.inbox.take(w.batch[:0], w.requests, w.most)
 	now := clock.Now()
 	w.busySince.Store(int64(now))
 	defer w.busySince.Store(0)
@@ -102,6 +102,7 @@ func (w *worker) fitBatch() {
 	sending := time.Duration(w.sendTime.Swap(0)) / sendFactor
 	if len(w.batch) >= w.requests || sending > batchTime {
 		w.requests = resize(w.requests, max(w.took, sending))
+		w.most = resize(w.most, sending/peersSendFactor)
 	}
 }
 
