@@ -15,8 +15,8 @@ const (
 	restartJump = time.Minute
 	// A delay may leap by mostLeap over what a queue could have grown to, and still be believed.
 	mostLeap = 500 * time.Millisecond
-	// A delays counts in steps of delayStep, up to maxDelay.
-	delayStep, maxDelay = 4 * time.Millisecond, 4096 * time.Millisecond
+	// delayStep is the resolution of a delays.
+	delayStep = 4 * time.Millisecond
 	// A delay's growth goes growthStep of the way to what an interval showed, and is believed up to maxGrowth.
 	growthStep, maxGrowth = 0.35, 0.8
 	// Patient callers who lose a draw come back, so they are held back by what
@@ -58,9 +58,9 @@ func (t *transit) delay(now time.Duration, sent uint32, queued bool) (_ time.Dur
 	return max(over(t.least), over(t.earlier)), true
 }
 
-// delays counts an interval's requests by their delay.
+// delays counts an interval's requests by their delay, up to four seconds.
 type delays struct {
-	counts [maxDelay / delayStep]int32
+	counts [1024]int32
 	total  int32
 }
 
@@ -84,19 +84,19 @@ func (d *delays) shared() time.Duration {
 // sceptic passes on only the delays that could be a queue's, which grows no faster than time passes.
 // A link that heals delivers seconds of one site's requests at once, while the others' had no wait.
 type sceptic struct {
-	// reach is how long the queue may be by now, and believed the last delay that was.
-	reach, believed time.Duration
+	// believed is the last delay that was passed on, and since the time that has passed.
+	believed, since time.Duration
+	// peak is the longest delay or stop of late.
+	peak time.Duration
 }
 
 // weigh returns the delay of an interval that lasted for span.
 func (s *sceptic) weigh(d *delays, span time.Duration) time.Duration {
-	switch delay, grown := d.shared(), min(s.reach+span, maxDelay); {
-	case d.total == 0:
-		s.reach, s.believed = grown, 0
-	case delay > grown+mostLeap:
-		s.reach = grown
-	default:
-		s.reach, s.believed = max(delay, s.reach-span), delay
+	s.since += span
+	if delay := d.shared(); d.total == 0 {
+		s.believed = 0
+	} else if delay <= s.peak+s.since+mostLeap {
+		*s = sceptic{believed: delay, peak: max(delay, span, s.peak-s.since)}
 	}
 	return s.believed
 }

@@ -91,3 +91,26 @@ func TestSocketsReadInTurn(t *testing.T) {
 		t.Errorf("three quarters waited 750 ms, and the store sees %v", got)
 	}
 }
+
+func TestScepticAllowsForAStopAndNotForLightLoad(t *testing.T) {
+	one := func(delay time.Duration) *delays {
+		var d delays
+		d.add(delay)
+		return &d
+	}
+	var stopped sceptic
+	stopped.weigh(one(0), 2*time.Second)
+	if got := stopped.weigh(one(2*time.Second), shedInterval); got != 2*time.Second {
+		t.Errorf("the backlog of a stop of 2 s counts for %v", got)
+	}
+	var quiet sceptic
+	for range 100 {
+		for range 4 {
+			quiet.weigh(new(delays), shedInterval)
+		}
+		quiet.weigh(one(0), shedInterval)
+	}
+	if got := quiet.weigh(one(4*time.Second), shedInterval); got != 0 {
+		t.Errorf("a quiet store takes a healed link's backlog for a queue of %v", got)
+	}
+}
