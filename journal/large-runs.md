@@ -73,8 +73,7 @@ Such cells now wait 10 s more, as losing the others is often enough. A trace sho
 full stores shed probes meanwhile. The lag began some 4 s after the cut, too soon for the new wait. A failover also passes over a slow spare, which may be what
 started it, but the events were not kept. The machine time was then spent.
 
-What we would try next: a store with a queue sends snapshots at a trickle, and a failover takes a slow spare before a store with no copy. The price of the first is that
-a cell has one complete copy for longer. Placement that weighs a store's hot accounts and its processor would also help, since the same few hosts were full in every run.
+Snapshots' harm, and a fault in the first second of a heal, were later [reproduced and cured on one machine](copying.md). Placement that weighs a store's hot accounts and its processor would also help, since the same few hosts were full in every run.
 
 ## A level that nobody could withdraw
 

@@ -202,7 +202,8 @@ It also seemed that levels made a storm at a cut worse than the pace had. Side b
 
 - On stores that stand still, a storm at a cut may not end. Distant writes cannot be done in 250 ms there, and their retries pile up. The changes for patient callers did
   not help: 14,400 to 15,600 served a second, against 15,100 to 16,600 before them.
-- A lasting overload under a quota is still served at about 92% of the pace's rate.
+- A lasting overload under a quota is still served at 83 to 92% of the pace's rate. With the limit below, three more rounds at 0.15 core gave 18,100, 16,300 and 15,000
+  a second with no failure, against 14,800, 11,500 and 16,000 before the changes, and 20,700, 18,500 and 20,500 for the pace.
 - The rule for batches has not run on small real machines. Review showed that it could bring back [the long send](large-runs.md#a-store-that-sent-for-350-ms), since a long
   send gathers more of peers' messages. It now yields once sending takes 120 ms.
 - Patient overload of the smoothly slowed stores gives an apply lag of 1.3 to 1.8 s. One worker took 3,000 requests in 56 ms, and others of its turns lasted 0.3 s or more.

@@ -1,0 +1,78 @@
+# Copying without tipping a store over
+
+## The problem
+
+[The large runs](large-runs.md) failed their check in two ways: full stores shed while a snapshot was copied, and probes were shed in the first second of a site's
+return. The machine time was spent, so both were looked for on one machine. Ten stores each get a part of a core that they already use up at 12,000 requests/s,
+which is 1 million users with 40 million entries. A site is cut, and five seconds later another store is killed. Then 39 cells of 15 MiB need a snapshot.
+
+```sh
+cellgate lab seed --users 1000000 --entries 40000000 --stores 2 --gateways 1 --dir lab
+strain -dir lab -quota 0.18 -rate 12000 -duration 50s -probed 0 -steps '3s cut c; 8s kill store-d1'
+strain -dir lab -quota 0.14 -rate 12000 -duration 52s -probed 0 -steps '2s cut c; 36s heal'      # with 4 million entries
+```
+
+The machine was shared, and its speed drifted by a factor of two within the hour. Only runs that alternated are compared.
+
+| Three runs each | Before (`cd374f9`) | After (`457c7b4`) |
+|---|---|---|
+| Snapshots: failed attempts at surviving sites | 55,094, 3,358, 2,928 | 0, 0, 0 |
+| Worst second's p99, from 2 s after the kill | 4.7, 4.1, 4.2 s | 0.42, 0.41, 0.40 s |
+| From the kill until the last cell had two whole copies | 28 to 29 s | 47 and 50 s; over 48 s in one |
+| The heal (after: `de77c0e`): worst second's p99, from about 220 ms | 703, 694, 466 ms | 364, 394, 258 ms |
+| From the heal until nearly every spare was current | 1 s | 3 to 4 s |
+
+The price is time with fewer copies. With room to spare it is small: at 0.9 of a core the last cell was whole after 14 s, against 11.
+
+## Snapshots
+
+Copying had a pace, but only the fetching end obeyed it, only the disk moved it, and it began at its ceiling of 48 MiB/s.
+
+| Step | Result |
+|---|---|
+| Both ends yield to a queue, from 4 MiB/s down to 1, and grow by 0.25 MiB/s in 100 ms | p99 was flat, but an idle store took twice as long. One stall at the start sent it to the floor |
+| That stall was eight whole cells being checked at once. Check each table as it is sent, and grow faster (`ea4e7db`, `23327f3`) | At 0.16 core the p99 was normal after 2 or 3 s, against 6 to 12 s, in three runs each. We thought it done |
+| The same on a slower hour, with a floor of 4 for slow syncs (`21ef02c`) | **14,996, 19,149 and 0 failed.** With no snapshots at all, none in three runs |
+| Pay for taking a snapshot as for 1 MiB | No gain to be seen, and small cells lost their single round trip. Dropped |
+| Take one at a time, rest after each, and begin at the floor (`eb3bb9e`) | None failed in six runs |
+
+**The wrong guess was that bytes are the cost.** Taking a snapshot flushes the cell and opens two databases. Eight goroutines doing so on one thread each get
+10 ms before the worker gets its next turn, just as the gateways release what they held.
+
+### What counts as busy
+
+A store's use of the CPU says nothing: it batches, and so uses all that it is given at any load.
+
+| Sign | Result |
+|---|---|
+| The throttle's queue, or any sync over 20 ms (`23327f3`) | p99 250 to 460 ms. But two slow syncs a second held an idle store at 2 MiB/s, and many disks have those |
+| The same, but syncs slow it only to 4 MiB/s (`21ef02c`) | p99 mostly 350 to 900 ms. Under a quota, late syncs had been the early sign of a short CPU |
+| **The queue, or a wait of 30 ms in the inbox. Syncs are only sampled** (`f4126b0`) | p99 200 to 420 ms in the final runs, and no effect of a rare slow sync |
+
+### What a slow pace broke
+
+- A fetch takes a slow source for a lossy link, and asks again. Unfiltered, none of eight cells arrived in the time that all should take. Merging the waiting queries still
+  wasted a quarter, on those that crossed their answers. The source now skips a chunk that it sent too lately for the asker to have seen.
+- Three spares took three quarters of the floor from a cell that had one whole copy: 90 s for 23 MB, against 22. They now wait.
+- A fetch that waited for two minutes lost its snapshot at the source.
+- The rest after a snapshot was three times its duration, so a freeze of a minute would have stopped all copying for three.
+
+A fetch's source does not know which fetch is urgent, so other stores' spares still share its pace. We also meant to prefer a slow spare to a store with no copy. That was not
+built: nothing showed that the choice had come up, and a copy now costs less.
+
+## The heal
+
+Two things happen in its first second.
+
+**Each home sends its spare the log that it missed,** and did so at 640 KB/s a cell whatever the load. At 40 KB/s the worst p99 fell from 407 and 462 ms to 204 and 226. A
+fixed rate that low would take minutes after an import, so the cell now has a share of the store's pace (`2f62a76`).
+
+**The cut-off gateways' last requests arrive,** seconds late and all at once. One run had 100 refusals at the heal, and a trace showed each *surviving* store measuring a
+delay of 3.8 s for one interval. It took that for its own queue, and refused callers who had 5 s to wait. With 1,000 gateways and 15 stores the heal's p99 was about
+3.7 s in five runs of six, and 0.26 to 0.57 s with the first cure below. The shed probes of the large runs came in that same second. That they had this cause is likely, and not shown.
+
+| Cure | Result |
+|---|---|
+| Leave out a request that was sent long before others already read (`3f7075f`) | Lost. After one interval in which only near gateways were heard, it never saw a standing queue of 1 s again |
+| Cap the delay's growth at the time that has passed | Only reasoned. The growth itself would still throttle |
+| **Do not believe a leap that no queue could have made** (`dfaae5f`, `457c7b4`) | It remembers the recent peak, so a gap hides nothing. A true leap is believed once that much time has passed |
