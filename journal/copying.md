@@ -69,7 +69,7 @@ fixed rate that low would take minutes after an import, so the cell now has a sh
 
 **The cut-off gateways' last requests arrive,** seconds late and all at once. One run had 100 refusals at the heal, and a trace showed each *surviving* store measuring a
 delay of 3.8 s for one interval. It took that for its own queue, and refused callers who had 5 s to wait. With 1,000 gateways and 15 stores the heal's p99 was about
-3.7 s in five runs of six, and 0.26 to 0.57 s with the first cure below. The shed probes of the large runs came in that same second. That they had this cause is likely, and not shown.
+3.7 s in five runs of six, and 0.26 to 0.57 s with the first cure below. With 500 it was 3.7 s in one run of three, and at most 0.58 s with the last. The shed probes of the large runs came in that same second. That they had this cause is likely, and not shown.
 
 | Cure | Result |
 |---|---|
