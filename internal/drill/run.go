@@ -145,8 +145,10 @@ func (r *run) path(elem ...string) string {
 
 func (r *run) setUp() {
 	r.must(r.ctx.Err())
-	var err error
-	r.result.Dir, err = os.MkdirTemp(r.options.Dir, "cellgate-drill-"+r.Name+"-")
+	dir, err := os.MkdirTemp(r.options.Dir, "cellgate-drill-"+r.Name+"-")
+	r.must(err)
+	// Paths under it are written to files, which would take them as relative to themselves.
+	r.result.Dir, err = filepath.Abs(dir)
 	r.must(err)
 	r.atEnd(r.removeFolder)
 	r.atEnd(r.http.CloseIdleConnections)
