@@ -269,3 +269,8 @@ The price is the failback itself, 26 s for each site. A longer probation can sti
 
 `TestADrillFailsIfWritesAreLost` takes every store and member back to a backup, which is beyond the promises, and expects
 `write_kept` to break. No fault was planted in the product to test the demands that writes resume and that nothing moves.
+
+## A drill that failed for its folder's name
+
+On `457c7b4`, 51 of 52 `ci` drills passed. `revoke-keys` failed before its first fault, because `--in` was a relative path, which it wrote into a gateway's configuration.
+`fa2ca07` makes the folder absolute and changes no check. All 52 then passed, in one run with a relative path.

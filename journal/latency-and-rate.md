@@ -68,3 +68,15 @@ at 150,000/s it cost 88 µs with a write p99 of 24 ms, where one store and one g
 
 At 300,000/s, with 1 million users and a busy host, only one store and two gateways a site kept up, with a write p99 of 315 ms. The
 servers take 16 of the 32 cores at that rate, and the generator and the proxies about 9 more.
+
+## Is the top rate worse with levels?
+
+At 300,000/s with 40 million users, `9b79cac` had a write p99 of 105 and 124 ms above the floor. On another day `457c7b4` had 189 to 839. So the two were run in turn, each on its own lab.
+
+| Three runs | Served a second | Write p99 above the floor | CPU per request |
+|---|---|---|---|
+| `9b79cac` | 245,000†, 303,000, 250,000† | 882†, 574, 909† ms | 70†, 58, 68† µs |
+| `457c7b4`'s nodes | 274,000, 277,000, 300,000 | 1,411, 1,575, 163 ms | 63, 65, 57 µs |
+
+The host took cores in the runs marked †, and the first of them failed 38 requests. The old commit did not repeat its own figure, and the new one has both the best run and the two worst. The machine
+is full at that rate, so this neither shows a regression nor rules one out. Levels make callers wait in overload, which could lengthen the tail.
