@@ -119,13 +119,21 @@ func TestDamagedStateCostsOnlyItsCopy(t *testing.T) {
 	}
 }
 
-func TestDamageFoundThroughAViewIsReportedAtOnce(t *testing.T) {
+const badOffset = 20_000
+
+// openWithBadTable flips a byte at badOffset in a table of cell 1. The channel gets the cells that are reported.
+func openWithBadTable(t *testing.T) (*Engine, chan cell.ID) {
 	fs, damaged := vfs.NewMem(), make(chan cell.ID, 1)
 	e := open(t, Options{FS: fs, Damaged: func(id cell.ID, _ error) { damaged <- id }})
-	defer e.Close()
 	write(t, e, 1, 3000)
 	flush(t, e, 1)
-	flip(t, fs, find(t, fs, dataDir, ".sst")[0], 20_000)
+	flip(t, fs, find(t, fs, dataDir, ".sst")[0], badOffset)
+	return e, damaged
+}
+
+func TestDamageFoundThroughAViewIsReportedAtOnce(t *testing.T) {
+	e, damaged := openWithBadTable(t)
+	defer e.Close()
 	view, err := e.States().View(1)
 	if err != nil {
 		t.Fatal(err)
@@ -151,12 +159,8 @@ func TestDamageFoundInTheBackgroundIsReported(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			fs, damaged := vfs.NewMem(), make(chan cell.ID, 1)
-			e := open(t, Options{FS: fs, Damaged: func(id cell.ID, _ error) { damaged <- id }})
+			e, damaged := openWithBadTable(t)
 			defer e.Close()
-			write(t, e, 1, 3000)
-			flush(t, e, 1)
-			flip(t, fs, find(t, fs, dataDir, ".sst")[0], 20_000)
 			provoke(e)
 			if id := <-damaged; id != 1 {
 				t.Fatalf("cell %d is reported", id)
@@ -169,15 +173,11 @@ func TestDamageFoundInTheBackgroundIsReported(t *testing.T) {
 }
 
 func TestDamagedTableIsReportedAndNotExported(t *testing.T) {
-	fs, damaged := vfs.NewMem(), make(chan cell.ID, 1)
-	e := open(t, Options{FS: fs, Damaged: func(id cell.ID, _ error) { damaged <- id }})
+	e, damaged := openWithBadTable(t)
 	defer e.Close()
-	write(t, e, 1, 3000)
-	flush(t, e, 1)
-	flip(t, fs, find(t, fs, dataDir, ".sst")[0], 20_000)
 	x, err := e.States().Export(1)
 	must(t, err)
-	if n, err := io.Copy(io.Discard, io.NewSectionReader(x, 0, x.Size())); err == nil || n >= 20_000 || len(damaged) != 1 || <-damaged != 1 {
+	if n, err := io.Copy(io.Discard, io.NewSectionReader(x, 0, x.Size())); err == nil || n >= badOffset || len(damaged) != 1 || <-damaged != 1 {
 		t.Fatalf("%d bytes were given out, and then %v, with no report of cell 1", n, err)
 	}
 	must(t, x.Close())

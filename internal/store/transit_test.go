@@ -8,6 +8,30 @@ import (
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
+// reader is a shedder that does nothing but read requests.
+type reader struct {
+	*shedder
+	clock time.Duration
+}
+
+func newReader() *reader {
+	return &reader{shedder: newShedder(1, nil, func(time.Duration) time.Duration { return 0 }), clock: shedInterval}
+}
+
+// arrive has a gateway's requests read now, so long after they were sent.
+func (r *reader) arrive(gateway cell.NodeID, n int, delay time.Duration) {
+	for range n {
+		r.hear(r.clock, msg.To(cell.FirstGuest+gateway), []msg.Message{&msg.Request{Sent: uint32((r.clock - delay).Milliseconds())}})
+	}
+}
+
+// pass ends an interval, and returns the delay that it showed.
+func (r *reader) pass() time.Duration {
+	r.clock += shedInterval
+	r.tick(r.clock)
+	return r.distress().arrivalDelay
+}
+
 func TestDelayIsTheStoresOwnOnlyIfNothingOvertookIt(t *testing.T) {
 	const stop = 4 * time.Second
 	for name, c := range map[string]struct {
@@ -18,29 +42,17 @@ func TestDelayIsTheStoresOwnOnlyIfNothingOvertookIt(t *testing.T) {
 		"the host stood still": {othersFlow: false, want: stop},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newShedder(1, nil, func(time.Duration) time.Duration { return 0 })
-			now := shedInterval
-			// arrive has a gateway's requests read now, so long after they were sent.
-			arrive := func(gateway cell.NodeID, n int, delay time.Duration) {
-				for range n {
-					r := &msg.Request{Sent: uint32((now - delay).Milliseconds())}
-					s.hear(now, msg.To(cell.FirstGuest+gateway), []msg.Message{r})
-				}
-			}
-			pass := func() {
-				now += shedInterval
-				s.tick(now)
-			}
-			arrive(1, 10, 0)
-			arrive(2, 10, 0)
-			for end := now + stop; now < end; pass() {
+			r := newReader()
+			r.arrive(1, 10, 0)
+			r.arrive(2, 10, 0)
+			for range stop / shedInterval {
 				if c.othersFlow {
-					arrive(1, 10, 0)
+					r.arrive(1, 10, 0)
 				}
+				r.pass()
 			}
-			arrive(2, 500, stop)
-			pass()
-			if got := s.distress().arrivalDelay; got != c.want {
+			r.arrive(2, 500, stop)
+			if got := r.pass(); got != c.want {
 				t.Errorf("the store takes its queue for %v, and not %v", got, c.want)
 			}
 		})
@@ -51,21 +63,13 @@ func TestDelayIsTheStoresOwnOnlyIfNothingOvertookIt(t *testing.T) {
 func TestStandingQueueIsSeenAfterOneHiccup(t *testing.T) {
 	for name, hiccup := range map[string]bool{"steady": false, "one interval with no far request": true} {
 		t.Run(name, func(t *testing.T) {
-			s := newShedder(1, nil, func(time.Duration) time.Duration { return 0 })
-			now := time.Hour
-			arrive := func(gateway cell.NodeID, n int, delay time.Duration) {
-				for range n {
-					s.hear(now, msg.To(cell.FirstGuest+gateway), []msg.Message{&msg.Request{Sent: uint32((now - delay).Milliseconds())}})
-				}
-			}
-			blind := 0
+			r, blind := newReader(), 0
 			for i := range 240 {
-				arrive(1, 10, 0)
+				r.arrive(1, 10, 0)
 				if !hiccup || i != 60 {
-					arrive(2, 90, min(time.Duration(i)*25*time.Millisecond, time.Second))
+					r.arrive(2, 90, min(time.Duration(i)*25*time.Millisecond, time.Second))
 				}
-				now += shedInterval
-				if s.tick(now); i > 60 && s.distress().arrivalDelay < time.Second/2 {
+				if delay := r.pass(); i > 60 && delay < time.Second/2 {
 					blind++
 				}
 			}
@@ -78,16 +82,14 @@ func TestStandingQueueIsSeenAfterOneHiccup(t *testing.T) {
 
 // A starved store reads each of 60 sockets every 3 s, and finds requests of all ages in it.
 func TestSocketsReadInTurn(t *testing.T) {
-	s := newShedder(1, nil, func(time.Duration) time.Duration { return 0 })
-	now := time.Hour
+	r := newReader()
 	for i := range 240 {
 		for age := 3 * time.Second; age >= 0; age -= 30 * time.Millisecond {
-			s.hear(now, msg.To(cell.FirstGuest+cell.NodeID(i%60)), []msg.Message{&msg.Request{Sent: uint32((now - age).Milliseconds())}})
+			r.arrive(cell.NodeID(i%60), 1, age)
 		}
-		now += shedInterval
-		s.tick(now)
+		r.pass()
 	}
-	if got := s.distress().arrivalDelay; got < 700*time.Millisecond {
+	if got := r.distress().arrivalDelay; got < 700*time.Millisecond {
 		t.Errorf("three quarters waited 750 ms, and the store sees %v", got)
 	}
 }

@@ -127,14 +127,7 @@ func TestOnlyGatewaysWaitForABusyNode(t *testing.T) {
 func TestAGatewayKeepsItsPlaceInALongLine(t *testing.T) {
 	c := newCluster(t)
 	c.tune = func(t *tuning) { t.acceptTimeout = time.Second }
-	store := c.start("a-store-1")
-	turns := store.guestTurns.turns
-	for range cap(turns) {
-		turns <- struct{}{}
-	}
-	gateway := c.start("a-gateway-1")
-	gateway.Send(store.addr, &msg.Request{ID: 1})
-	link := &gateway.peers.Load().byID[store.addr.Node].links[msg.LaneMain]
+	store, gateway, link := c.startInLine()
 	<-time.After(2 * store.tuning.acceptTimeout) // The sockets' deadlines are on the real clock.
 
 	gateway.Send(store.addr, &msg.Request{ID: 2})
@@ -144,8 +137,8 @@ func TestAGatewayKeepsItsPlaceInALongLine(t *testing.T) {
 	if store.Knocks() != 0 {
 		t.Error("a handshake was counted before its turn")
 	}
-	for range cap(turns) {
-		<-turns
+	for range cap(store.guestTurns.turns) {
+		<-store.guestTurns.turns
 	}
 	if got := store.next().message.(*msg.Request).ID; got != 2 || store.Knocks() != 1 {
 		t.Errorf("request %d came first, after %d handshakes; want request 2, after one", got, store.Knocks())
@@ -154,14 +147,7 @@ func TestAGatewayKeepsItsPlaceInALongLine(t *testing.T) {
 
 func TestStaleMessagesMakeRoomWhileTheWaitLasts(t *testing.T) {
 	c := newCluster(t)
-	store := c.start("a-store-1")
-	turns := store.guestTurns.turns
-	for range cap(turns) {
-		turns <- struct{}{}
-	}
-	gateway := c.start("a-gateway-1")
-	gateway.Send(store.addr, &msg.Request{ID: 1})
-	link := &gateway.peers.Load().byID[store.addr.Node].links[msg.LaneMain]
+	store, gateway, link := c.startInLine()
 	link.mu.Lock()
 	one := link.waiting.size()
 	link.arrivals[0].at = link.arrivals[0].at.Add(-maxHold)
@@ -173,4 +159,16 @@ func TestStaleMessagesMakeRoomWhileTheWaitLasts(t *testing.T) {
 	if got := link.waiting.size(); got != one {
 		t.Errorf("%d bytes wait, and one request has %d", got, one)
 	}
+}
+
+// startInLine starts a store whose turns are all taken, and a gateway whose link holds request 1 for it.
+func (c *cluster) startInLine() (store, gateway *endpoint, held *link) {
+	store = c.start("a-store-1")
+	turns := store.guestTurns.turns
+	for range cap(turns) {
+		turns <- struct{}{}
+	}
+	gateway = c.start("a-gateway-1")
+	gateway.Send(store.addr, &msg.Request{ID: 1})
+	return store, gateway, &gateway.peers.Load().byID[store.addr.Node].links[msg.LaneMain]
 }
