@@ -76,3 +76,6 @@ delay of 3.8 s for one interval. It took that for its own queue, and refused cal
 | Leave out a request that was sent long before others already read (`3f7075f`) | Lost. After one interval in which only near gateways were heard, it never saw a standing queue of 1 s again |
 | Cap the delay's growth at the time that has passed | Only reasoned. The growth itself would still throttle |
 | **Do not believe a leap that no queue could have made** (`dfaae5f`, `457c7b4`) | It remembers the recent peak, so a gap hides nothing. A true leap is believed once that much time has passed |
+
+`457c7b4` let that peak be as long as an interval, with no bound. The clock counts from the machine's start, so a store that was sent requests in its first
+interval believed every delay for as long as the machine had been up. Two tests began at one hour, and so passed without trying the rule. A last read of the tests found it, and the peak is now at most 4 s.

@@ -15,8 +15,8 @@ const (
 	restartJump = time.Minute
 	// A delay may leap by mostLeap over what a queue could have grown to, and still be believed.
 	mostLeap = 500 * time.Millisecond
-	// delayStep is the resolution of a delays.
-	delayStep = 4 * time.Millisecond
+	// A delays counts in steps of delayStep, up to maxDelay.
+	delayStep, maxDelay = 4 * time.Millisecond, 4096 * time.Millisecond
 	// A delay's growth goes growthStep of the way to what an interval showed, and is believed up to maxGrowth.
 	growthStep, maxGrowth = 0.35, 0.8
 	// Patient callers who lose a draw come back, so they are held back by what
@@ -58,9 +58,9 @@ func (t *transit) delay(now time.Duration, sent uint32, queued bool) (_ time.Dur
 	return max(over(t.least), over(t.earlier)), true
 }
 
-// delays counts an interval's requests by their delay, up to four seconds.
+// delays counts an interval's requests by their delay.
 type delays struct {
-	counts [1024]int32
+	counts [maxDelay / delayStep]int32
 	total  int32
 }
 
@@ -96,7 +96,7 @@ func (s *sceptic) weigh(d *delays, span time.Duration) time.Duration {
 	if delay := d.shared(); d.total == 0 {
 		s.believed = 0
 	} else if delay <= s.peak+s.since+mostLeap {
-		*s = sceptic{believed: delay, peak: max(delay, span, s.peak-s.since)}
+		*s = sceptic{believed: delay, peak: max(delay, min(span, maxDelay), s.peak-s.since)}
 	}
 	return s.believed
 }

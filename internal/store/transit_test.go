@@ -116,3 +116,17 @@ func TestScepticAllowsForAStopAndNotForLightLoad(t *testing.T) {
 		t.Errorf("a quiet store takes a healed link's backlog for a queue of %v", got)
 	}
 }
+
+// The clock counts from the machine's start, so a store's first interval seems to have been that long.
+func TestScepticSoonForgetsAnIntervalOfDays(t *testing.T) {
+	r := newReader()
+	r.clock += 48 * time.Hour
+	for range 5 * time.Second / shedInterval {
+		r.arrive(1, 10, 0)
+		r.pass()
+	}
+	r.arrive(1, 500, 4*time.Second)
+	if got := r.pass(); got != 0 {
+		t.Errorf("the store takes a healed link's backlog for a queue of %v", got)
+	}
+}
