@@ -274,3 +274,8 @@ The price is the failback itself, 26 s for each site. A longer probation can sti
 
 On `457c7b4`, 51 of 52 `ci` drills passed. `revoke-keys` failed before its first fault, because `--in` was a relative path, which it wrote into a gateway's configuration.
 `fa2ca07` makes the folder absolute and changes no check. All 52 then passed, in one run with a relative path.
+
+## A verify that met a failback
+
+On `1e91eed` the `ci` drills passed, 52 of 52. The outside client found no breach in 61 faults and 451,532 requests, but **failed its last step**: `cellgate verify` said `partial`, where it demands `sound`.
+Two of 768 copies were skipped, as they had not applied far enough. The rest agreed, and the money was exact. The logs show both cells moving in that second, in a failback, which is the likely cause. It was not rerun.
