@@ -42,8 +42,8 @@ func statusCommand() *cobra.Command {
 		}
 		return nil
 	})
-	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 unless there is a leader and every cell takes writes; planned moves pass")
-	cmd.Flags().BoolVar(&restart, "safe-to-restart", false, "like --check, but every member and store must be up too, and every cell have three copies")
+	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 at any outage: callers are not being served; planned moves pass")
+	cmd.Flags().BoolVar(&restart, "safe-to-restart", false, "exit with 1 at any outage or risk: a node is down or could not start again, or cells lack a copy or have yet to move back")
 	return cmd
 }
 
@@ -65,7 +65,7 @@ func printStatus(w io.Writer, s *admin.Status) {
 	}
 	fmt.Fprintln(w)
 	if s.Lost > 0 {
-		fmt.Fprintf(w, "RECORDS LOST\t%d cells cannot fail over until `cellgate recover` is run\n", s.Lost)
+		fmt.Fprintf(w, "RECORDS LOST\t%d cells\n", s.Lost)
 	}
 	for _, l := range s.Links {
 		fmt.Fprintf(w, "Cut link\tfrom %s to %s\n", l.From, l.To)
@@ -75,6 +75,9 @@ func printStatus(w io.Writer, s *admin.Status) {
 	}
 	for _, op := range s.Operations {
 		fmt.Fprintf(w, "Under way\t%s: %d cells to go\n", strings.TrimSpace(op.Kind+" "+op.Target), op.Remaining)
+	}
+	for _, f := range s.Diagnose() {
+		fmt.Fprintf(w, "%s\t%s: %s\n", strings.ToUpper(string(f.Severity)), f.Code, f.Detail)
 	}
 	printSites(w, s)
 	printWaiting(w, s.Cells)

@@ -5,6 +5,17 @@ groups:
   - name: cellgate-leader
     # A member that is cut off sees every other site as down, so only the leader's view counts.
     rules:
+      # The first two cover every finding of `cellgate status`, so that none goes without an alert.
+      - alert: CellgateOutage
+        expr: max by (code) (cellgate_controller_finding{level="outage"} and on (instance) cellgate_controller_leading == 1) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Callers are not being served: {{ $labels.code }}"}
+      - alert: CellgateFinding
+        expr: max by (code) (cellgate_controller_finding{level!="outage"} and on (instance) cellgate_controller_leading == 1) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "`cellgate status` has reported {{ $labels.code }} for half an hour"}
       - alert: CellgateCellsStuck
         expr: max(cellgate_controller_cells_stuck and on (instance) cellgate_controller_leading == 1) > 0
         for: 15s

@@ -1,46 +1,69 @@
 package admin
 
 import (
-	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ferrowise/cellgate/internal/failover"
 )
 
-// Check returns nil if callers are being served: there is a leader, and every
-// cell takes writes at two sites. Planned moves do not count against that.
-func (s *Status) Check() error {
-	switch {
-	case !s.FromLeader():
-		return errors.New("the controller has no leader")
-	case s.Lost > 0:
-		return fmt.Errorf("the controller has lost the records of %d cells", s.Lost)
-	}
-	return s.demand("take no writes", func(c Cell) bool { return !c.Closed })
+// Rules lists all that can be wrong with a cluster. A line here is all that a new
+// finding needs to reach `status`, its checks, the page, the metrics and the alerts.
+var Rules = []Rule{
+	{"no_leader", Outage, noLeader},
+	{"records_lost", Outage, recordsLost},
+	{"cells_closed", Outage, cellsClosed},
+	{"no_gateway", Outage, when(func(s *Status) bool { return s.Gateways.Count == 0 }, "no gateway is running, or none reaches the cluster")},
+
+	{"site_down", Risk, sites("down or cut off", func(s Site) bool { return !s.Alive })},
+	{"store_down", Risk, storesDown},
+	{"link_cut", Risk, linksCut},
+	{"member_down", Risk, sites("without a controller member: it is down or still starting", func(s Site) bool { return !s.MemberAlive })},
+	{"store_leaving", Risk, stores("shutting down", func(s Store) bool { return s.Alive && s.Leaving })},
+	{"store_full", Risk, stores("short of disk", func(s Store) bool { return s.Alive && s.Full })},
+	{"failover_held", Risk, when(failoverHeld, "a hold keeps cells from failing over")},
+	{"cells_unprotected", Risk, cells("lack a third copy that is ready", func(c Cell) bool { return !c.redundant() })},
+	{"cells_away", Risk, cells("are not yet where they belong", func(c Cell) bool { return !c.Settled })},
+
+	{"store_slow", Notice, stores("kept from cells for being slow", func(s Store) bool { return s.Slow })},
 }
 
-// SafeToRestart returns nil if any one store or member can be stopped without a
-// failed request. Cells need not be back where they belong.
-func (s *Status) SafeToRestart() error {
-	if err := s.Check(); err != nil {
-		return err
+var (
+	noLeader    = when(func(s *Status) bool { return !s.FromLeader() }, "the controller has no leader")
+	cellsClosed = cells("take no writes", func(c Cell) bool { return c.Closed })
+)
+
+func recordsLost(s *Status) string {
+	if s.Lost == 0 {
+		return ""
 	}
-	for _, site := range s.Sites {
-		if !site.MemberAlive {
-			return fmt.Errorf("the controller member at %s is down or still starting", site.Name)
-		}
-	}
+	return fmt.Sprintf("the controller has lost the records of %d cells, which cannot fail over until `cellgate recover` is run", s.Lost)
+}
+
+func failoverHeld(s *Status) bool {
+	return slices.ContainsFunc(s.Holds, func(h Hold) bool { return h.Failover })
+}
+
+func storesDown(s *Status) string {
+	var down []string
 	for _, store := range s.Stores {
-		switch {
-		case store.Mode == failover.ModeRetired:
-		case !store.Alive:
-			return fmt.Errorf("%s is %s", store.Name, store.Health)
-		case store.Leaving:
-			return fmt.Errorf("%s is shutting down", store.Name)
+		if !store.Alive && store.Mode != failover.ModeRetired {
+			down = append(down, fmt.Sprintf("%s is %s", store.Name, store.Health))
 		}
 	}
-	return s.demand("lack a third copy that is ready", Cell.redundant)
+	return some(down)
+}
+
+func linksCut(s *Status) string {
+	var links []string
+	for _, l := range s.Links {
+		links = append(links, l.From+" to "+l.To)
+	}
+	if links == nil {
+		return ""
+	}
+	return "nothing gets from " + some(links)
 }
 
 // redundant reports whether the cell has a sound pair and a spare to hand over
@@ -54,15 +77,80 @@ func (c Cell) redundant() bool {
 	return has(c.HomeStore, true) && has(c.StandbyStore, true) && (c.Protected || c.Moving && has(c.SpareStore, false))
 }
 
-// demand returns an error that counts the cells which fail a test, and explains the first.
-func (s *Status) demand(failure string, test func(Cell) bool) error {
-	failing := slices.DeleteFunc(slices.Clone(s.Cells), test)
-	if len(failing) == 0 {
-		return nil
+// when finds a fault of the whole cluster.
+func when(faulty func(*Status) bool, detail string) func(*Status) string {
+	return func(s *Status) string {
+		if faulty(s) {
+			return detail
+		}
+		return ""
 	}
-	err := fmt.Errorf("%d cells %s, such as cell %d, which is %s", len(failing), failure, failing[0].Cell, failing[0].State)
-	if reason := failing[0].Reason; reason != "" {
-		return fmt.Errorf("%w: %s", err, reason)
+}
+
+// cells counts the cells that have a fault, and explains one: if it can, one that an operator can help.
+func cells(fault string, faulty func(Cell) bool) func(*Status) string {
+	return func(s *Status) string {
+		n, shown := 0, Cell{}
+		for _, c := range s.Cells {
+			if !faulty(c) {
+				continue
+			}
+			if n++; n == 1 || shown.Remedy == "" && c.Remedy != "" {
+				shown = c
+			}
+		}
+		if n == 0 {
+			return ""
+		}
+		detail := fmt.Sprintf("%d cells %s, such as cell %d, which is %s", n, fault, shown.Cell, shown.State)
+		if shown.Reason != "" {
+			detail += ": " + shown.Reason
+		}
+		return detail
 	}
-	return err
+}
+
+// stores names the stores that have a fault, other than retired ones.
+func stores(fault string, faulty func(Store) bool) func(*Status) string {
+	return func(s *Status) string {
+		var names []string
+		for _, store := range s.Stores {
+			if store.Mode != failover.ModeRetired && faulty(store) {
+				names = append(names, store.Name)
+			}
+		}
+		return are("store", names, fault)
+	}
+}
+
+// sites names the sites that have a fault.
+func sites(fault string, faulty func(Site) bool) func(*Status) string {
+	return func(s *Status) string {
+		var names []string
+		for _, site := range s.Sites {
+			if faulty(site) {
+				names = append(names, site.Name)
+			}
+		}
+		return are("site", names, fault)
+	}
+}
+
+func are(noun string, names []string, fault string) string {
+	switch len(names) {
+	case 0:
+		return ""
+	case 1:
+		return fmt.Sprintf("%s %s is %s", noun, names[0], fault)
+	}
+	return fmt.Sprintf("%ss %s are %s", noun, some(names), fault)
+}
+
+// some lists the first few items, and counts the rest.
+func some(items []string) string {
+	const most = 5
+	if len(items) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(items[:most], ", "), len(items)-most)
+	}
+	return strings.Join(items, ", ")
 }

@@ -10,8 +10,8 @@ import (
 )
 
 func soundStatus() *Status {
-	s := &Status{Leader: "m", Member: "m", Sites: []Site{{Name: "a", MemberAlive: true}}}
-	c := Cell{State: cell.Serving, HomeStore: "h", StandbyStore: "b", SpareStore: "s", Protected: true}
+	s := &Status{Leader: "m", Member: "m", Sites: []Site{{Name: "a", Alive: true, MemberAlive: true}}, Gateways: Gateways{Count: 1}}
+	c := Cell{State: cell.Serving, HomeStore: "h", StandbyStore: "b", SpareStore: "s", Protected: true, Settled: true}
 	for _, name := range []string{"h", "b", "s"} {
 		s.Stores = append(s.Stores, Store{Name: name, Alive: true})
 		c.Copies = append(c.Copies, Copy{Store: name, Last: cell.Mark{Epoch: 2, Position: 1}, Complete: true, Verified: name != "s"})
@@ -21,13 +21,19 @@ func soundStatus() *Status {
 }
 
 func TestWhatEachCheckLetsPass(t *testing.T) {
-	move := func(c *Cell) { c.State, c.Moving, c.Protected = cell.CatchingUp, true, false }
+	move := func(c *Cell) { c.State, c.Moving, c.Protected, c.Settled = cell.CatchingUp, true, false, false }
 	for name, tc := range map[string]struct {
 		change func(*Status, *Cell)
 		served bool
 		unsafe string
 	}{
-		"planned move":           {func(_ *Status, c *Cell) { move(c) }, true, "<nil>"},
+		"all well":               {func(*Status, *Cell) {}, true, "<nil>"},
+		"planned move":           {func(_ *Status, c *Cell) { move(c) }, true, "where they belong"},
+		"not moved back":         {func(_ *Status, c *Cell) { c.Settled = false }, true, "where they belong"},
+		"no gateway":             {func(s *Status, _ *Cell) { s.Gateways = Gateways{} }, false, "no gateway"},
+		"link cut":               {func(s *Status, _ *Cell) { s.Links = []Link{{"a", "b"}} }, true, "from a to b"},
+		"disk full":              {func(s *Status, _ *Cell) { s.Stores[0].Full = true }, true, "h is short of disk"},
+		"failover held":          {func(s *Status, _ *Cell) { s.Holds = []Hold{{Failover: true}} }, true, "from failing over"},
 		"move with empty spare":  {func(_ *Status, c *Cell) { move(c); c.Copies[2].Last = cell.Mark{} }, true, "third copy"},
 		"spare behind":           {func(_ *Status, c *Cell) { c.Protected = false }, true, "third copy"},
 		"standby with only tail": {func(_ *Status, c *Cell) { c.State, c.Copies[1].Complete = cell.Open, false }, true, "third copy"},

@@ -35,6 +35,8 @@ type Status struct {
 	Gateways   Gateways    `json:"gateways"`
 	Holds      []Hold      `json:"holds"`
 	Operations []Operation `json:"operations"`
+	// Findings is what Diagnose makes of all the above.
+	Findings []Finding `json:"findings"`
 }
 
 // Count returns the number of cells in a state.

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -64,6 +65,10 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	g.set("route_spread_seconds", "From the latest change to its latest confirmation by a gateway.", s.Gateways.SpreadMillis/1000, nil)
 	g.cells(s)
 	g.nodes(s)
+	for _, rule := range admin.Rules {
+		found := slices.ContainsFunc(s.Findings, func(f admin.Finding) bool { return f.Code == rule.Code })
+		g.set("finding", "1 while `cellgate status` has this finding.", one(found), prometheus.Labels{"code": rule.Code, "level": string(rule.Severity)})
+	}
 }
 
 type gauges chan<- prometheus.Metric

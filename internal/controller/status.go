@@ -87,6 +87,7 @@ func (v view) status(self string) *admin.Status {
 	}
 	s.Sites, s.Stores = v.sitesAndStores()
 	s.Operations = operations(s)
+	s.Findings = s.Diagnose()
 	return s
 }
 

@@ -70,7 +70,7 @@ type rest struct {
 
 // check says why the cells are not at rest, or returns nil if they are.
 func (r *rest) check(now time.Time, status *admin.Status) error {
-	if err := status.Check(); err != nil {
+	if err := status.CheckCells(); err != nil {
 		r.since = time.Time{}
 		return err
 	}

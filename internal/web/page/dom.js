@@ -36,7 +36,6 @@ export const shapes = { serving: '', isolated: '×', catching_up: '▲', promote
 export const words = code => code.replaceAll('_', ' ');
 export const number = n => (n > 0 && n < 1 ? n.toFixed(1) : Math.round(n).toLocaleString('en'));
 export const plural = (n, noun) => `${n} ${noun}${n === 1 ? '' : 's'}`;
-export const list = items => new Intl.ListFormat('en-GB').format(items);
 export const duration = ms => (ms < 1000 ? `${Math.round(ms)} ms` : `${+(ms / 1000).toFixed(ms < 10000 ? 2 : 0)} s`);
 
 // moment gives a time in UTC, with its date unless that is today's.

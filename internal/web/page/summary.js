@@ -1,25 +1,8 @@
 // The headline, the figures, and the list of what waits.
 
-import { $, duration, html, list, moment, number, plural, setText, show, withCode, words } from './dom.js';
+import { $, duration, html, moment, number, plural, setText, show, withCode, words } from './dom.js';
 
-const named = (noun, items) => `${noun}${items.length > 1 ? 's' : ''} ${list(items.map(item => item.name))}`;
-const are = items => (items.length > 1 ? 'are' : 'is');
-
-// faults describes what is wrong, the gravest first.
-function faults(s) {
-  const dead = s.sites.filter(site => !site.alive);
-  const live = name => s.sites.some(site => site.name === name && site.alive);
-  const stores = s.stores.filter(store => !store.alive && live(store.site));
-  const full = s.stores.filter(store => store.full);
-  const members = s.sites.filter(site => site.alive && !site.member_alive);
-  return [
-    dead.length && `${named('Site', dead)} ${are(dead)} down or cut off`,
-    stores.length && `${named('Store', stores)} ${are(stores)} down or stalled`,
-    s.cut_links.length && `Nothing gets from ${list(s.cut_links.map(link => `${link.from} to ${link.to}`))}`,
-    full.length && `${named('Store', full)} ${are(full)} short of disk`,
-    members.length && `The leader does not hear the member in ${named('site', members)}`,
-  ].filter(Boolean);
-}
+const sentence = text => text[0].toUpperCase() + text.slice(1);
 
 // verdict returns the headline's tone, its words, and what follows them.
 export function verdict(s) {
@@ -30,18 +13,20 @@ export function verdict(s) {
   if (s.leader !== s.member) {
     return ['warn', `The leader, ${s.leader}, does not answer this browser`, `This is the view of ${s.member}.`];
   }
-  const wrong = faults(s);
-  const rest = (...sentences) => sentences.filter(Boolean).map(sentence => `${sentence}.`).join(' ');
+  const rest = (...sentences) => sentences.filter(Boolean).map(text => `${sentence(text)}.`).join(' ');
   const stuck = s.cells.filter(cell => cell.stuck).length;
   const closed = s.cells.filter(cell => cell.closed).length;
-  const astray = s.cells.filter(cell => !cell.settled).length;
-  if (s.records_lost) return ['bad', `The controller has lost the records of ${plural(s.records_lost, 'cell')}`, rest('They cannot fail over', ...wrong)];
-  if (stuck) return ['bad', `${plural(stuck, 'cell')} stuck, and taking no requests`, rest(closed > stuck && `${closed - stuck} more taking no writes`, ...wrong)];
+  // The member has put the gravest finding first. The list below the headline has them all.
+  const [worst, next] = s.findings;
+  if (!worst) return ['calm', 'Every cell is serving', 'Every site, store, link and gateway is up.'];
+  const cause = s.findings.find(finding => finding.severity !== 'outage')?.detail;
+  if (s.records_lost) return ['bad', `The controller has lost the records of ${plural(s.records_lost, 'cell')}`, rest('They cannot fail over', cause)];
+  if (stuck) return ['bad', `${plural(stuck, 'cell')} stuck, and taking no requests`, rest(closed > stuck && `${closed - stuck} more taking no writes`, cause)];
   if (s.cells[0].epoch === 0) return ['warn', 'The cluster has not started', s.cells[0].reason];
-  const writes = closed ? `${plural(closed, 'cell')} taking no writes` : 'Every cell takes writes';
-  if (wrong.length) return [closed ? 'bad' : 'warn', wrong[0], rest(writes, ...wrong.slice(1))];
-  if (astray) return ['calm', `${plural(astray, 'cell')} yet to settle`, rest('Every site and store is up', writes)];
-  return ['calm', 'Every cell is serving', 'Every site, store and link is up.'];
+  if (worst.code === 'cells_closed') return ['bad', `${plural(closed, 'cell')} taking no writes`, rest(next?.detail)];
+  if (worst.severity === 'outage') return ['bad', sentence(worst.detail), rest(next?.detail)];
+  if (worst.code.startsWith('cells_')) return ['warn', 'Cells have yet to settle', rest('Every cell takes writes', worst.detail)];
+  return ['warn', sentence(worst.detail), rest('Every cell takes writes', next?.detail)];
 }
 
 export function showHeadline([tone, title, detail]) {
@@ -68,7 +53,7 @@ export function showFigures(s, flow) {
     figure('Requests a second', flow ? number(flow.answered) : 'unknown', reporting),
     figure('Failed a second', flow ? number(flow.failed) : 'unknown', `429 and 5xx, ${reporting}`, flow?.failed > 0 && 'bad'),
     figure('Worst standby lag', duration(worst('standby_lag')), 'in applying; writes are on its disk', worst('standby_lag') > slowLagMillis && 'warn'),
-    figure('Gateways with present routes', `${g.current} / ${g.count}`, `last change took ${duration(g.spread_ms)}`, g.current < g.count && 'warn'));
+    figure('Gateways with present routes', `${g.current} / ${g.count}`, `last change took ${duration(g.spread_ms)}`, g.count === 0 ? 'bad' : g.current < g.count && 'warn'));
 }
 
 const mostNamed = 12;
@@ -86,6 +71,9 @@ function waiting(cells) {
 export function showAttention(s) {
   const groups = Map.groupBy(s.cells.filter(cell => cell.wait), cell => `${cell.stuck} ${cell.wait}`);
   const items = [
+    ...s.findings.map(finding => html('li', { class: finding.severity === 'outage' ? 'bad' : 'warn' },
+      html('p', {}, html('b', { class: 'toned' }, `${sentence(finding.severity)}: ${finding.code}`)),
+      html('p', {}, withCode(finding.detail)))),
     ...[...groups.values()].sort((a, b) => b[0].stuck - a[0].stuck).map(waiting),
     ...s.holds.map(hold => html('li', { class: 'warn' },
       html('p', {}, html('b', { class: 'toned' }, `Hold: ${hold.scope}${hold.failover ? ', failovers too' : ''}`), ` · until ${moment(hold.expires)}`),

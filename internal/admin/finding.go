@@ -1,0 +1,80 @@
+package admin
+
+import (
+	"errors"
+	"slices"
+)
+
+// Severity says what a Finding means for callers.
+type Severity string
+
+// The severities, the gravest first.
+const (
+	// Outage means that callers are not being served. It fails both checks.
+	Outage Severity = "outage"
+	// Risk means that a restart could do harm. It fails SafeToRestart.
+	Risk Severity = "risk"
+	// Notice needs someone's attention, and fails no check.
+	Notice Severity = "notice"
+)
+
+var severities = []Severity{Outage, Risk, Notice}
+
+// Finding is something that is wrong with a cluster. The command line, the page
+// and the metrics all show the same findings, so none can miss what another sees.
+type Finding struct {
+	Code     string   `json:"code"`
+	Severity Severity `json:"severity"`
+	Detail   string   `json:"detail"`
+}
+
+// Rule looks for one kind of Finding.
+type Rule struct {
+	Code     string
+	Severity Severity
+	// find returns the detail, or "" if all is well.
+	find func(*Status) string
+}
+
+// Diagnose applies the Rules, and returns the findings, the gravest first.
+func (s *Status) Diagnose() []Finding {
+	findings := []Finding{}
+	for _, severity := range severities {
+		for _, rule := range Rules {
+			if rule.Severity != severity {
+				continue
+			}
+			if detail := rule.find(s); detail != "" {
+				findings = append(findings, Finding{rule.Code, severity, detail})
+			}
+		}
+	}
+	return findings
+}
+
+// Check returns nil if callers are being served. Planned moves do not count against that.
+func (s *Status) Check() error { return s.refuse(Outage) }
+
+// SafeToRestart returns nil if any one node can be stopped without a failed request,
+// can be started again, and the cells are back from the last restart.
+func (s *Status) SafeToRestart() error { return s.refuse(Outage, Risk) }
+
+func (s *Status) refuse(grave ...Severity) error {
+	var errs []error
+	for _, f := range s.Diagnose() {
+		if slices.Contains(grave, f.Severity) {
+			errs = append(errs, errors.New(f.Detail))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// CheckCells is Check without the gateways and the nodes' files.
+func (s *Status) CheckCells() error {
+	for _, find := range []func(*Status) string{noLeader, recordsLost, cellsClosed} {
+		if detail := find(s); detail != "" {
+			return errors.New(detail)
+		}
+	}
+	return nil
+}
