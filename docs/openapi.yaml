@@ -5,12 +5,15 @@ info:
   description: |
     Served by every gateway. api.md explains retries, epochs and limits.
     Account ids and keys are percent-encoded in paths, and paths are not normalised.
+    A parameter, field or precondition that an operation does not list is refused with 400.
+    After 429, any 5xx (a load balancer's 502 too) or a broken connection, send the same request with the same key.
 security:
   - wallet: []
 paths:
   /v1/accounts/{id}:
     parameters:
       - $ref: "#/components/parameters/Id"
+      - $ref: "#/components/parameters/IdAgain"
       - $ref: "#/components/parameters/Epoch"
       - $ref: "#/components/parameters/Timeout"
     put:
@@ -46,6 +49,7 @@ paths:
       summary: Read a page of an account's ledger, newest first
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IdAgain"
         - $ref: "#/components/parameters/Epoch"
         - $ref: "#/components/parameters/Timeout"
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 20}}
@@ -55,7 +59,7 @@ paths:
           description: A page, which may be empty.
           headers: &served
             Cellgate-Cell: {$ref: "#/components/headers/Cell"}
-            Cellgate-Epoch: {$ref: "#/components/headers/Epoch"}
+            Cellgate-Epoch: {$ref: "#/components/headers/ServedEpoch"}
             Cellgate-Site: {$ref: "#/components/headers/Site"}
           content:
             application/json:
@@ -78,13 +82,16 @@ paths:
       summary: Add money
       parameters: &keyed
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IdAgain"
         - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/Epoch"
         - $ref: "#/components/parameters/Timeout"
-      requestBody: {$ref: "#/components/requestBodies/Amount"}
+      requestBody: {$ref: "#/components/requestBodies/AmountBody"}
       responses: &payment
-        "200": {$ref: "#/components/responses/Entry"}
+        "200": {$ref: "#/components/responses/Applied"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/Declined"}
         "422": {$ref: "#/components/responses/Declined"}
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Refused"}
@@ -99,7 +106,7 @@ paths:
       operationId: withdraw
       summary: Take money out
       parameters: *keyed
-      requestBody: {$ref: "#/components/requestBodies/Amount"}
+      requestBody: {$ref: "#/components/requestBodies/AmountBody"}
       responses: *payment
   /v1/accounts/{id}/transfers:
     post:
@@ -123,9 +130,12 @@ paths:
     get:
       operationId: getTransfer
       summary: See how far a transfer has got
-      parameters:
+      description: A 404 means only "not so far". getKey also shows a decline, and cancelKey gives the final answer.
+      parameters: &ofKey
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IdAgain"
         - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+        - $ref: "#/components/parameters/KeyAgain"
         - $ref: "#/components/parameters/Epoch"
         - $ref: "#/components/parameters/Timeout"
       responses:
@@ -150,6 +160,38 @@ paths:
         "413": {$ref: "#/components/responses/Refused"}
         "429": {$ref: "#/components/responses/TryLater"}
         "503": {$ref: "#/components/responses/TryLater"}
+  /v1/accounts/{id}/keys/{key}:
+    get:
+      operationId: getKey
+      summary: See what became of a deposit, withdrawal or transfer
+      description: A 404 means only "not so far", since the write may still be on its way.
+      parameters: *ofKey
+      responses:
+        "200": {$ref: "#/components/responses/Recorded"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Refused"}
+        "403": {$ref: "#/components/responses/Refused"}
+        "409": {$ref: "#/components/responses/WrongEpoch"}
+        "413": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/TryLater"}
+        "503": {$ref: "#/components/responses/TryLater"}
+  /v1/accounts/{id}/keys/{key}/cancel:
+    post:
+      operationId: cancelKey
+      summary: Get a key's final result, and cancel the key if it has none
+      description: It undoes nothing. Only a 200 is final, so repeat the request after anything else.
+      parameters: *ofKey
+      responses:
+        "200": {$ref: "#/components/responses/Recorded"}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Refused"}
+        "403": {$ref: "#/components/responses/Refused"}
+        "409": {$ref: "#/components/responses/WrongEpoch"}
+        "413": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/TryLater"}
+        "503": {$ref: "#/components/responses/TryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
   /v1/admin/import:
     post:
       operationId: importAccounts
@@ -223,6 +265,7 @@ paths:
                         state: {type: string, enum: [unknown, serving, isolated, catching_up, promoted, open]}
                         home: {type: string, description: "A site, or empty if none is known."}
                         standby: {type: string}
+        "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Refused"}
   /healthz:
     get:
@@ -231,6 +274,7 @@ paths:
       security: []
       responses:
         "200": {$ref: "#/components/responses/Healthy"}
+        "400": {$ref: "#/components/responses/Refused"}
   /readyz:
     get:
       operationId: ready
@@ -238,6 +282,7 @@ paths:
       security: []
       responses:
         "200": {$ref: "#/components/responses/Healthy"}
+        "400": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
 components:
   securitySchemes:
@@ -245,7 +290,29 @@ components:
     admin: {type: http, scheme: bearer}
   parameters:
     Id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
-    Key: {name: Idempotency-Key, in: header, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    IdAgain:
+      name: Cellgate-Account
+      in: header
+      description: The id again, percent-encoded. If a proxy has rewritten the path, the request is refused.
+      schema: {type: string}
+    KeyAgain:
+      name: Cellgate-Key
+      in: header
+      description: The path's key again, percent-encoded, for the same check.
+      schema: {type: string}
+    Key:
+      name: Idempotency-Key
+      in: header
+      required: true
+      description: |
+        Use printable ASCII with no space at either end, such as a UUID. Some HTTP libraries turn other characters into "?",
+        so that two payments share a key. Every byte counts, and so the quotes of "k" are part of the key.
+      schema: {type: string, minLength: 1, maxLength: 128, pattern: "^[!-~]([ -~]*[!-~])?$"}
+    IfMatch:
+      name: If-Match
+      in: header
+      description: The version that the account must have, such as "7". A result that the key already has comes first.
+      schema: {type: string}
     Epoch:
       name: Cellgate-Epoch
       in: header
@@ -258,11 +325,11 @@ components:
       schema: {type: integer, format: int64, minimum: 1, default: 5000}
   headers:
     Cell: {required: true, description: The account's cell., schema: {type: integer, minimum: 0, maximum: 255}}
-    Epoch: {required: true, description: The epoch in which the store took the request., schema: {type: integer, format: int64, minimum: 1}}
+    ServedEpoch: {required: true, description: The epoch in which the store took the request., schema: {type: integer, format: int64, minimum: 1}}
     Site: {required: true, description: That store's site., schema: {type: string}}
     Replayed: {description: The result was recorded under the key earlier., schema: {type: string, enum: ["true"]}}
   requestBodies:
-    Amount:
+    AmountBody:
       required: true
       content:
         application/json:
@@ -285,16 +352,22 @@ components:
               id: {$ref: "#/components/schemas/Name"}
               balance: {$ref: "#/components/schemas/Balance"}
               version: {type: integer, format: int64, minimum: 0, description: The number of entries in its ledger.}
-    Entry:
+    Applied:
       description: The ledger entry, which is durable at two sites.
       headers: &recorded
         Cellgate-Cell: {$ref: "#/components/headers/Cell"}
-        Cellgate-Epoch: {$ref: "#/components/headers/Epoch"}
+        Cellgate-Epoch: {$ref: "#/components/headers/ServedEpoch"}
         Cellgate-Site: {$ref: "#/components/headers/Site"}
         Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Entry"}
+    Recorded:
+      description: What the key stands for, which never changes.
+      headers: *served
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/KeyResult"}
     Healthy:
       description: All is well.
       content:
@@ -310,7 +383,7 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
     NotFound:
-      description: account_not_found or transfer_not_found. The key stays unused.
+      description: account_not_found, transfer_not_found or key_not_found, so far. The key stays unused.
       headers: *served
       content: *problem
     WrongEpoch:
@@ -319,7 +392,7 @@ components:
         Cellgate-Epoch: {required: true, description: The cell's current epoch., schema: {type: integer, format: int64, minimum: 1}}
       content: *problem
     Declined:
-      description: insufficient_funds or balance_limit, which are recorded under the key, or key_reused.
+      description: insufficient_funds, balance_limit or precondition_failed (412), which are recorded under the key, or key_reused or key_cancelled.
       headers: *recorded
       content: *problem
     TryLater:
@@ -328,7 +401,7 @@ components:
         Retry-After: {required: true, description: Seconds., schema: {type: integer}}
       content: *problem
     OutcomeUnknown:
-      description: outcome_unknown. Send the request again with the same key.
+      description: outcome_unknown. Send the request again with the same key, or cancel the key.
       content: *problem
   schemas:
     Name: {type: string, minLength: 1, maxLength: 128, description: 1 to 128 bytes of UTF-8 with no control character.}
@@ -352,6 +425,14 @@ components:
         key: {type: string, description: "The sender's key in all entries of a transfer, and empty in an opening entry."}
         counterparty: {type: string, description: "The other account of a transfer, or empty."}
         time: {type: string, format: date-time}
+    KeyResult:
+      type: object
+      required: [key, status]
+      properties:
+        key: {$ref: "#/components/schemas/Name"}
+        status: {type: string, enum: [applied, declined, cancelled]}
+        entry: {$ref: "#/components/schemas/Entry"}
+        code: {type: string, enum: [insufficient_funds, balance_limit, precondition_failed], description: Why it was declined.}
     Problem:
       type: object
       required: [title, status, code, detail]
@@ -368,6 +449,7 @@ components:
             - not_found
             - account_not_found
             - transfer_not_found
+            - key_not_found
             - method_not_allowed
             - request_timeout
             - stale_epoch
@@ -375,7 +457,9 @@ components:
             - too_large
             - insufficient_funds
             - balance_limit
+            - precondition_failed
             - key_reused
+            - key_cancelled
             - overloaded
             - internal_error
             - cell_unavailable

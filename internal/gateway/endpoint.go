@@ -26,8 +26,11 @@ type endpoint struct {
 
 func segments(path string) []string { return strings.Split(path, "/") }
 
+// has reports whether the endpoint's path has an id or a key at that place.
+func (e *endpoint) has(segment int) bool { return segment < len(e.path) && e.path[segment] == "*" }
+
 // maxSegments is one more than in the longest path, so that a longer one matches none.
-const maxSegments = 7
+const maxSegments = 8
 
 // endpoints is the whole API, the busiest first.
 var endpoints = []endpoint{
@@ -37,6 +40,8 @@ var endpoints = []endpoint{
 	{"deposit", "POST", segments("/v1/accounts/*/deposits"), config.WalletToken, wallet.OpDeposit},
 	{"withdrawal", "POST", segments("/v1/accounts/*/withdrawals"), config.WalletToken, wallet.OpWithdraw},
 	{"transfer_status", "GET", segments("/v1/accounts/*/transfers/*"), config.WalletToken, wallet.OpTransferStatus},
+	{"key_status", "GET", segments("/v1/accounts/*/keys/*"), config.WalletToken, wallet.OpKeyStatus},
+	{"cancel", "POST", segments("/v1/accounts/*/keys/*/cancel"), config.WalletToken, wallet.OpCancel},
 	{"open", "PUT", segments("/v1/accounts/*"), config.WalletToken, wallet.OpOpen},
 	{"import", "POST", segments("/v1/admin/import"), config.AdminToken, wallet.OpImport},
 	{"cells", "GET", segments("/v1/cells"), anyToken, 0},
@@ -50,6 +55,8 @@ type path struct {
 	segments [maxSegments][]byte
 	n        int
 	query    []byte
+	// fragment says that the target has a "#", which no client should send.
+	fragment bool
 }
 
 // The places of the account id and the key.
@@ -60,7 +67,8 @@ const (
 
 // splitPath takes a request's target, which may name a scheme and a host.
 func splitPath(target []byte) (p path) {
-	raw, _, _ := bytes.Cut(target, []byte("#"))
+	raw, _, fragment := bytes.Cut(target, []byte("#"))
+	p.fragment = fragment
 	raw, p.query, _ = bytes.Cut(raw, []byte("?"))
 	if !bytes.HasPrefix(raw, []byte("/")) {
 		_, raw, _ = bytes.Cut(raw, []byte("://"))

@@ -19,6 +19,8 @@ func FuzzParse(f *testing.F) {
 	f.Add("GET /v1/accounts/a/transfers/%2F", "Cellgate-Timeout-Ms: 9", "")
 	f.Add("PUT /v1/accounts/a", key, "{}")
 	f.Add(deposit, key, five)
+	f.Add(deposit, key+"\r\nIf-Match: \"3\"\r\nCellgate-Account: %61da", five)
+	f.Add("POST /v1/accounts/a/keys/%2F/cancel", "Cellgate-Key: /", "")
 	f.Add("POST /v1/accounts/a/transfers", key, `{"to":"b\u00e9","amount":5}`)
 	f.Add("POST /v1/admin/import", key, `{"accounts":[{"id":"a","balance":5}]}`)
 	f.Fuzz(func(t *testing.T, line, header, body string) {
@@ -26,14 +28,17 @@ func FuzzParse(f *testing.F) {
 		if req.Header.Read(bufio.NewReader(bytes.NewBufferString(line+" HTTP/1.1\r\nHost: x\r\n"+header+"\r\n\r\n"))) != nil {
 			return
 		}
-		req.SetBodyString(body)
 		path := splitPath(req.Header.RequestURI())
 		e := path.find(req.Header.Method())
 		if e == nil || e.op == 0 {
 			return
 		}
-		cmd := wallet.Command{Op: e.op}
-		sent, p := parse(&req, &path, &cmd)
+		var h headers
+		if h.read(&req.Header) != nil {
+			return
+		}
+		var cmd wallet.Command
+		sent, p := parse(e, &path, &h, []byte(body), &cmd)
 		if p != nil {
 			var a answer
 			if p.write(&a); p.status != 400 || !json.Valid(a.body) {
@@ -49,7 +54,7 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("the timeout is %v", sent.Timeout)
 		}
 		var second wallet.Command
-		if keyed(cmd.Op) && (json.Unmarshal([]byte(body), &second) != nil || second.Amount != cmd.Amount || second.To != cmd.To) {
+		if cmd.Op.Keyed() && (json.Unmarshal([]byte(body), &second) != nil || second.Amount != cmd.Amount || second.To != cmd.To) {
 			t.Fatalf("%q was read as %+v", body, cmd)
 		}
 	})

@@ -86,6 +86,11 @@ func (c *conn) accept() (p *problem) {
 	if err != nil {
 		return whyUnreadable(h.ContentLength(), err)
 	}
+	var headers headers
+	if p := headers.read(h); p != nil {
+		c.last = true
+		return p
+	}
 	c.farewell = h.ConnectionClose()
 	path := splitPath(h.RequestURI())
 	if c.endpoint = path.find(h.Method()); c.Surplus() {
@@ -102,11 +107,10 @@ func (c *conn) accept() (p *problem) {
 	if p := c.gateway.authorize(h, c.endpoint.token); p != nil {
 		return p
 	}
-	if c.endpoint.op == 0 {
+	c.request, p = parse(c.endpoint, &path, &headers, c.parsed.Body(), &c.command)
+	if p == nil && c.endpoint.op == 0 {
 		return c.gateway.answerAlone(c.endpoint, c.answer())
 	}
-	c.command.Op = c.endpoint.op
-	c.request, p = parse(c.parsed, &path, &c.command)
 	return p
 }
 
@@ -211,13 +215,8 @@ func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 		g.log.Error("a store's result cannot be read", "store", a.Store, "error", err)
 		return x.failure
 	}
-	result.Replayed = result.Replayed || a.Merged && recorded(result.Code)
+	result.Replayed = result.Replayed || a.Merged && (result.Code == wallet.OK || result.Code.Declined())
 	return writeResult(x, &result)
-}
-
-// recorded reports whether a keyed write with this code left its result under its key.
-func recorded(c wallet.Code) bool {
-	return c == wallet.OK || c == wallet.InsufficientFunds || c == wallet.BalanceLimit
 }
 
 func writeResult(x *exchange, r *wallet.Result) *problem {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/url"
 	"reflect"
+	"slices"
 	"strconv"
 	"time"
 
@@ -19,22 +20,17 @@ import (
 	"github.com/ferrowise/cellgate/internal/wallet"
 )
 
-// The API's own headers.
-const (
-	headerKey      = "Idempotency-Key"
-	headerReplayed = "Idempotent-Replayed"
-	headerTimeout  = "Cellgate-Timeout-Ms"
-	headerEpoch    = "Cellgate-Epoch"
-	headerCell     = "Cellgate-Cell"
-	headerSite     = "Cellgate-Site"
-)
-
-// maxQuotedBytes bounds what a detail repeats of a client's field name.
+// maxQuotedBytes bounds what a detail repeats of a name that a client gave.
 const maxQuotedBytes = 64
 
 // parser reads the parts of a request, and keeps the first thing wrong with them.
+// Each part is taken by the code that honours it, and whatever is left over is
+// refused: a caller who sent it expects it to have an effect.
 type parser struct {
-	req     *fasthttp.Request
+	// These lose each part as it is taken.
+	headers     *headers
+	query, text []byte
+
 	problem *problem
 }
 
@@ -44,23 +40,35 @@ func (p *parser) fail(format string, args ...any) {
 	}
 }
 
-// parse fills in a valid command, and returns the request that carries it.
-func parse(req *fasthttp.Request, path *path, cmd *wallet.Command) (route.Request, *problem) {
-	p := parser{req: req}
-	p.command(path, cmd)
-	if err := cmd.Validate(); err != nil {
-		p.fail("%v", err)
+// parse fills in a valid command, and returns the request that carries it. For an
+// endpoint that the gateway answers by itself, it only looks for a problem.
+func parse(e *endpoint, path *path, h *headers, body []byte, cmd *wallet.Command) (route.Request, *problem) {
+	p := parser{headers: h, query: path.query, text: body, problem: h.problem}
+	if path.fragment {
+		p.fail("the path must not have a #; in an id or a key, send it as %%23")
 	}
-	stamp, stamped := p.number(headerEpoch, req.Header.PeekAll(headerEpoch))
+	if e.token == "" {
+		// A balancer's probe may be dressed up in any way. It asks one thing only.
+		p.query, p.text = nil, nil
+	}
+	var stamp uint64
+	var stamped bool
+	if cmd.Op = e.op; e.op != 0 {
+		p.command(e, path, cmd)
+		if err := cmd.Validate(); err != nil {
+			p.fail("%v", err)
+		}
+		stamp, stamped = p.numberHeader(slotEpoch)
+	}
 	timeout := p.timeout()
-	if p.problem != nil {
+	if p.refuseRest(); p.problem != nil || e.op == 0 {
 		return route.Request{}, p.problem
 	}
 	const framingBytes = 24
 	return route.Request{
 		Cell:    cmd.Cell(),
 		Write:   cmd.Op.Writes(),
-		Keyed:   keyed(cmd.Op),
+		Keyed:   cmd.Op.Keyed(),
 		Stamped: stamped,
 		Stamp:   cell.Epoch(stamp),
 		Timeout: timeout,
@@ -68,38 +76,58 @@ func parse(req *fasthttp.Request, path *path, cmd *wallet.Command) (route.Reques
 	}, nil
 }
 
-func keyed(op wallet.Op) bool {
-	return op == wallet.OpDeposit || op == wallet.OpWithdraw || op == wallet.OpTransfer
-}
-
-func (p *parser) command(path *path, cmd *wallet.Command) {
-	if cmd.Op == wallet.OpImport {
-		cmd.Accounts = p.openings()
-		return
+func (p *parser) command(e *endpoint, path *path, cmd *wallet.Command) {
+	if e.has(idSegment) {
+		cmd.Account = p.name("id", path.segments[idSegment], slotAccount)
 	}
-	cmd.Account = p.unescape("id", path.segments[idSegment])
+	if e.has(keySegment) {
+		cmd.Key = p.name("key", path.segments[keySegment], slotPathKey)
+	}
 	switch {
-	case keyed(cmd.Op):
+	case cmd.Op.Keyed():
 		p.payment(cmd)
 	case cmd.Op == wallet.OpEntries:
-		p.page(path.query, cmd)
-	case cmd.Op == wallet.OpTransferStatus:
-		cmd.Key = p.unescape("key", path.segments[keySegment])
+		p.page(cmd)
+	case cmd.Op == wallet.OpImport:
+		cmd.Accounts = p.openings()
 	case cmd.Op == wallet.OpOpen:
-		// A balance sent here must not be taken for one that was granted.
-		if len(p.req.Body()) > 0 {
-			p.body(&struct{}{})
-		}
 		cmd.Key = strconv.FormatUint(rand.Uint64(), 36)
 	}
 }
 
+// refuseRest refuses the parts that nothing has taken.
+func (p *parser) refuseRest() {
+	// Some clients put a key on every request. Those that move no money are safe to repeat anyway.
+	p.headers.take(slotKey)
+	for slot, name := range slotNames {
+		if p.headers.present[slot] {
+			p.fail("%s is not a header of this request", name)
+		}
+	}
+	if len(p.query) > 0 {
+		p.parameters()
+	}
+	if len(p.text) > 0 {
+		p.body(&struct{}{})
+	}
+}
+
+// name reads an id or a key from the path. A proxy that decodes and cleans paths
+// turns the id "x/../bob" into "bob", so a caller may repeat it in a header.
+func (p *parser) name(what string, segment []byte, repeat slot) string {
+	name := p.unescape(what, segment)
+	if again, ok := p.headers.take(repeat); ok && !bytes.Equal(again, segment) && p.unescape(slotNames[repeat], again) != name {
+		p.fail("%s is not the %s in the path: percent-encode both, and let no proxy rewrite the path", slotNames[repeat], what)
+	}
+	return name
+}
+
 func (p *parser) payment(cmd *wallet.Command) {
-	key, ok := p.single(headerKey, p.req.Header.PeekAll(headerKey))
+	key, ok := p.headers.take(slotKey)
 	if !ok {
 		p.fail("the %s header is required", headerKey)
 	}
-	cmd.Key = string(key)
+	cmd.Key, cmd.IfVersion = string(key), p.ifMatch()
 	// An absent or null field stays zero, which Command.Validate refuses by name.
 	if cmd.Op == wallet.OpTransfer {
 		var body struct {
@@ -117,18 +145,61 @@ func (p *parser) payment(cmd *wallet.Command) {
 	cmd.Amount = body.Amount
 }
 
-func (p *parser) page(rawQuery []byte, cmd *wallet.Command) {
-	query := fasthttp.AcquireArgs()
-	defer fasthttp.ReleaseArgs(query)
-	query.ParseBytes(rawQuery)
-	cmd.Limit = wallet.DefaultPage
-	if limit, ok := p.number("limit", query.PeekMulti("limit")); ok {
-		cmd.Limit = int(min(limit, math.MaxInt32))
+// ifMatch reads the version that a payment insists on, with or without the quotes
+// of an entity tag. "*" asks only that the account exist, as every payment does.
+func (p *parser) ifMatch() *uint64 {
+	tag, ok := p.headers.take(slotIfMatch)
+	if !ok || string(tag) == "*" {
+		return nil
 	}
-	if before, ok := p.number("before", query.PeekMulti("before")); ok {
-		cmd.Before = max(before, 1)
+	if n := len(tag); n > 1 && tag[0] == '"' && tag[n-1] == '"' {
+		tag = tag[1 : n-1]
+	}
+	version, err := strconv.ParseUint(string(tag), 10, 64)
+	if err != nil {
+		p.fail(`%s must be one version of the account, such as "7"`, headerIfMatch)
+	}
+	return &version
+}
+
+func (p *parser) page(cmd *wallet.Command) {
+	limit, before := parameter{name: "limit"}, parameter{name: "before"}
+	p.parameters(&limit, &before)
+	cmd.Limit = wallet.DefaultPage
+	if limit.present {
+		cmd.Limit = int(min(limit.value, math.MaxInt32))
+	}
+	if before.present {
+		cmd.Before = max(before.value, 1)
 	}
 }
+
+// parameter is a number in the query.
+type parameter struct {
+	name    string
+	value   uint64
+	present bool
+}
+
+// parameters takes the whole query, which may have only the known names, once each.
+func (p *parser) parameters(known ...*parameter) {
+	query := fasthttp.AcquireArgs()
+	defer fasthttp.ReleaseArgs(query)
+	query.ParseBytes(p.query)
+	p.query = nil
+	for name, value := range query.All() {
+		switch i := slices.IndexFunc(known, func(k *parameter) bool { return k.name == string(name) }); {
+		case i < 0:
+			p.fail("%s is not a parameter of this request", shorten(name))
+		case known[i].present:
+			p.fail("%s must be given only once", shorten(name))
+		default:
+			known[i].value, known[i].present = p.number(known[i].name, value), true
+		}
+	}
+}
+
+func shorten(name []byte) string { return string(name[:min(len(name), maxQuotedBytes)]) }
 
 func (p *parser) openings() []wallet.Opening {
 	var body struct {
@@ -152,7 +223,7 @@ type importRows []struct {
 }
 
 func (p *parser) timeout() time.Duration {
-	ms, ok := p.number(headerTimeout, p.req.Header.PeekAll(headerTimeout))
+	ms, ok := p.numberHeader(slotTimeout)
 	if !ok {
 		return defaultTimeout
 	}
@@ -162,28 +233,20 @@ func (p *parser) timeout() time.Duration {
 	return time.Duration(min(ms, uint64(maxTimeout/time.Millisecond))) * time.Millisecond
 }
 
-// single returns the value of a header or parameter. Of two, a proxy on the way
-// might have believed the other.
-func (p *parser) single(name string, values [][]byte) (value []byte, present bool) {
-	if len(values) == 0 {
-		return nil, false
-	}
-	if len(values) > 1 {
-		p.fail("%s must be given only once", name)
-	}
-	return values[0], true
-}
-
-func (p *parser) number(name string, values [][]byte) (n uint64, present bool) {
-	text, present := p.single(name, values)
+func (p *parser) numberHeader(s slot) (n uint64, present bool) {
+	text, present := p.headers.take(s)
 	if !present {
 		return 0, false
 	}
+	return p.number(slotNames[s], text), true
+}
+
+func (p *parser) number(name string, text []byte) uint64 {
 	n, err := strconv.ParseUint(string(text), 10, 64)
 	if err != nil {
 		p.fail("%s must be an integer, not negative and below 2^64", name)
 	}
-	return n, true
+	return n
 }
 
 func (p *parser) unescape(name string, segment []byte) string {
@@ -196,10 +259,11 @@ func (p *parser) unescape(name string, segment []byte) string {
 
 var strictJSON = json.RejectUnknownMembers(true)
 
-// body reads one JSON object. The library refuses repeated names, invalid
+// body takes one JSON object. The library refuses repeated names, invalid
 // UTF-8, trailing data, and a fraction or an exponent where an integer belongs.
 func (p *parser) body(into any) {
-	text := p.req.Body()
+	text := p.text
+	p.text = nil
 	if !bytes.HasPrefix(bytes.TrimLeft(text, " \t\r\n"), []byte("{")) {
 		p.fail("body must be a JSON object%s", fieldsOf(into))
 		return

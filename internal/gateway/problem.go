@@ -35,7 +35,7 @@ var (
 	errLongHeader   = &problem{431, "too_large", "the request line and headers must be at most 4 KiB"}
 	errInternal     = &problem{500, "internal_error", "the gateway failed, and the request was not applied"}
 	errNotReady     = &problem{503, "not_ready", "this gateway is stopping, or can reach too few homes"}
-	errUnknown      = &problem{504, "outcome_unknown", "the write may have been applied; send it again with the same key"}
+	errUnknown      = &problem{504, "outcome_unknown", "the write may have been applied, or may yet be; send it again with the same key, or cancel the key"}
 )
 
 // refusals has the answer for each outcome but route.Served.
@@ -47,14 +47,19 @@ var refusals = [...]*problem{
 	route.Unavailable:  {503, "cell_unavailable", "the account's cell is not serving, and the request was not applied"},
 }
 
+const finalAnswer = "; POST /v1/accounts/{id}/keys/{key}/cancel gives the final answer"
+
 // declines has the answer for each of the wallet's codes that carries no detail.
 var declines = map[wallet.Code]*problem{
-	wallet.AccountNotFound:   {404, wallet.AccountNotFound.String(), "the account does not exist"},
-	wallet.TransferNotFound:  {404, wallet.TransferNotFound.String(), "the account has sent no transfer with this key"},
-	wallet.InsufficientFunds: {422, wallet.InsufficientFunds.String(), "the balance is less than the amount"},
-	wallet.BalanceLimit:      {422, wallet.BalanceLimit.String(), "the balance could pass 2^53 - 1"},
-	wallet.KeyReused:         {422, wallet.KeyReused.String(), "the Idempotency-Key was used for another request"},
-	wallet.Overloaded:        errOverloaded,
+	wallet.AccountNotFound:    {404, wallet.AccountNotFound.String(), "the account does not exist"},
+	wallet.TransferNotFound:   {404, wallet.TransferNotFound.String(), "the account has sent no transfer with this key so far: it may be on its way, or declined or cancelled" + finalAnswer},
+	wallet.KeyUnused:          {404, wallet.KeyUnused.String(), "the key has no result so far, and a write may still be on its way" + finalAnswer},
+	wallet.PreconditionFailed: {412, wallet.PreconditionFailed.String(), "the account's version was not the one in If-Match; try again with a new key"},
+	wallet.KeyCancelled:       {422, wallet.KeyCancelled.String(), "the Idempotency-Key was cancelled, and no request with it is ever applied"},
+	wallet.InsufficientFunds:  {422, wallet.InsufficientFunds.String(), "the balance is less than the amount"},
+	wallet.BalanceLimit:       {422, wallet.BalanceLimit.String(), "the balance could pass 2^53 - 1"},
+	wallet.KeyReused:          {422, wallet.KeyReused.String(), "the Idempotency-Key was used for another request"},
+	wallet.Overloaded:         errOverloaded,
 }
 
 func (p *problem) write(a *answer) {

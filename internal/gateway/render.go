@@ -45,11 +45,24 @@ func renderResult(b jsonText, cmd *wallet.Command, r *wallet.Result) jsonText {
 	case wallet.OpTransferStatus:
 		return b.text(`{"key":`, cmd.Key).text(`,"to":`, r.Transfer.To).number(`,"amount":`, r.Transfer.Amount).
 			text(`,"status":`, r.Transfer.Status.String()).raw("}")
+	case wallet.OpKeyStatus, wallet.OpCancel:
+		return renderRecorded(b.text(`{"key":`, cmd.Key), r).raw("}")
 	case wallet.OpImport:
 		b = b.number(`{"opened":`, int64(r.Imported.Opened)).number(`,"existing":`, int64(r.Imported.Existing))
 		return list(b.raw(`,"conflicts":`), r.Imported.Conflicts, renderOpening).raw("}")
 	default:
 		return renderEntry(b, &r.Entry)
+	}
+}
+
+func renderRecorded(b jsonText, r *wallet.Result) jsonText {
+	switch r.Recorded {
+	case wallet.OK:
+		return renderEntry(b.raw(`,"status":"applied","entry":`), &r.Entry)
+	case wallet.KeyCancelled:
+		return b.raw(`,"status":"cancelled"`)
+	default:
+		return b.text(`,"status":"declined","code":`, r.Recorded.String())
 	}
 }
 

@@ -24,17 +24,22 @@ type Op uint8
 // The operations, each with the fields of Command that it uses.
 const (
 	OpOpen           Op = iota + 1 // Account, Key (optional)
-	OpDeposit                      // Account, Key, Amount
-	OpWithdraw                     // Account, Key, Amount
-	OpTransfer                     // Account, Key, Amount, To
+	OpDeposit                      // Account, Key, Amount, IfVersion (optional)
+	OpWithdraw                     // as OpDeposit
+	OpTransfer                     // as OpDeposit, and To
 	OpImport                       // Accounts
 	OpAccount                      // Account
 	OpEntries                      // Account, Limit, Before
 	OpTransferStatus               // Account, Key
+	OpKeyStatus                    // Account, Key
+	OpCancel                       // Account, Key
 )
 
 // Writes reports whether the operation goes through the log.
-func (op Op) Writes() bool { return op >= OpOpen && op <= OpImport }
+func (op Op) Writes() bool { return op >= OpOpen && op <= OpImport || op == OpCancel }
+
+// Keyed reports whether the operation moves money, once for each idempotency key.
+func (op Op) Keyed() bool { return op >= OpDeposit && op <= OpTransfer }
 
 // Command is a client's request. Running one twice has the effect of running it
 // once, so a gateway may always send it again.
@@ -46,6 +51,9 @@ type Command struct {
 	Key    string
 	To     string
 	Amount int64
+	// IfVersion, if set, declines the write unless the account has this version.
+	// It is no part of what the key stands for: a recorded result comes first.
+	IfVersion *uint64
 	// Limit is the most entries to return, from 1 to MaxPage.
 	Limit int
 	// Before selects the versions below it. Zero selects all of them, so a
@@ -85,7 +93,7 @@ func (c *Command) validateArguments() error {
 		return field("nonce", unless(len(c.Key) <= MaxNameBytes, errNameLength))
 	case OpEntries:
 		return field("limit", unless(c.Limit >= 1 && c.Limit <= MaxPage, errLimit))
-	case OpTransferStatus:
+	case OpTransferStatus, OpKeyStatus, OpCancel:
 		return field("key", CheckName(c.Key))
 	case OpDeposit, OpWithdraw, OpTransfer:
 		err := cmp.Or(field("Idempotency-Key", CheckName(c.Key)), field("amount", CheckAmount(c.Amount)))
@@ -138,7 +146,7 @@ func (c *Command) code(k *codec.Coder) {
 	}
 	codec.String(k, &c.Account)
 	switch c.Op {
-	case OpOpen, OpTransferStatus:
+	case OpOpen, OpTransferStatus, OpKeyStatus, OpCancel:
 		codec.String(k, &c.Key)
 	case OpEntries:
 		codec.Int(k, &c.Limit)
@@ -149,6 +157,7 @@ func (c *Command) code(k *codec.Coder) {
 		if c.Op == OpTransfer {
 			codec.String(k, &c.To)
 		}
+		codec.Optional(k, &c.IfVersion, codec.Uint)
 	}
 }
 

@@ -27,6 +27,7 @@ func sampleCommands(ann string) []Command {
 		{Op: OpOpen, Account: ann, Key: "n"}, deposit(ann, "d", 1), withdraw(ann, "w", 1), transfer(ann, "t", "bob", 1),
 		{Op: OpImport, Accounts: []Opening{{ann, 1}}}, {Op: OpAccount, Account: ann},
 		{Op: OpEntries, Account: ann, Limit: 5, Before: 9}, {Op: OpTransferStatus, Account: ann, Key: "k"},
+		{Op: OpKeyStatus, Account: ann, Key: "k"}, {Op: OpCancel, Account: ann, Key: "c"}, ifVersion(deposit(ann, "v", 1), 2),
 	}
 }
 

@@ -140,6 +140,7 @@ type request struct {
 
 // outcome is what became of an idempotency key. A write that was applied points
 // at its entry, which holds the request and the result. A decline holds both itself.
+// A cancelled key is stored as a decline with KeyCancelled and no request.
 type outcome struct {
 	version  uint64 // zero for a decline
 	returned bool

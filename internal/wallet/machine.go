@@ -58,6 +58,8 @@ func (m *Machine) Execute(tx kv.Tx, at replica.Stamp, command []byte) ([]byte, e
 		r = m.recorded(&c)
 	case c.Op == OpOpen:
 		r = m.open(&c)
+	case c.Op == OpCancel:
+		r = m.cancel(&c)
 	case c.Op == OpImport:
 		r = m.importAccounts(c.Accounts, at)
 	default:
@@ -77,6 +79,8 @@ func (m *Machine) Query(state kv.Reader, query []byte) ([]byte, error) {
 			r = m.entries(state, &c)
 		case OpTransferStatus:
 			r = m.transferStatus(&c)
+		case OpKeyStatus:
+			r = m.keyStatus(&c)
 		default:
 			r = m.balance(c.Account)
 		}

@@ -15,7 +15,8 @@ func (m *Machine) balance(id string) Result {
 
 // entries reads a page of a ledger. Versions have no gaps and entries never
 // change, so those among the state's newer changes are at the top and can be
-// asked for by key.
+// asked for by key. A state that lacks an entry of the page is damaged, and gives
+// an error: the caller would take the others for the whole ledger.
 func (m *Machine) entries(state kv.Reader, c *Command) Result {
 	t := &m.tables
 	a, exists := t.account(c.Account)
@@ -29,7 +30,11 @@ func (m *Machine) entries(state kv.Reader, c *Command) Result {
 	m.page = m.page[:0]
 	wanted := func() bool { return next > 0 && len(m.page) < c.Limit }
 	add := func(key, value []byte) bool {
-		m.page, next = append(m.page, t.scannedLine(key, value).Entry), next-1
+		entry := t.scannedLine(key, value).Entry
+		if entry.Version != next {
+			return false
+		}
+		m.page, next = append(m.page, entry), next-1
 		return wanted() && t.err == nil
 	}
 	scan := state.Scan
@@ -45,7 +50,22 @@ func (m *Machine) entries(state kv.Reader, c *Command) Result {
 		t.key, t.value = ledgerKey(t.key, c.Account, next), ledgerKey(t.value, c.Account, 0)
 		t.fail(t.key, scan(t.key, t.value, add))
 	}
+	if wanted() {
+		t.fail(ledgerKey(t.key, c.Account, next), errMissing)
+	}
 	return Result{Entries: m.page}
+}
+
+// keyStatus says what is recorded under a key, whether or not the account exists.
+func (m *Machine) keyStatus(c *Command) Result {
+	o, used := m.tables.outcome(c.Account, c.Key)
+	switch {
+	case !used:
+		return Result{Code: KeyUnused}
+	case o.version == 0:
+		return Result{Recorded: o.decline}
+	}
+	return Result{Entry: m.tables.line(c.Account, o.version).Entry}
 }
 
 // transferStatus works the status out from the outbox, so that the usual end of

@@ -20,14 +20,23 @@ const (
 	KeyReused
 	// Overloaded refuses a transfer because the outbox is full.
 	Overloaded
-	// KeyUnused answers an Inquiry, and is never shown to a client.
+	// KeyUnused answers an Inquiry or OpKeyStatus. It means only "not so far".
 	KeyUnused
+	// PreconditionFailed declines a write whose IfVersion is not the account's.
+	PreconditionFailed
+	// KeyCancelled refuses every write whose key an OpCancel reached first.
+	KeyCancelled
 )
 
 // String gives the code's name in the HTTP API.
 func (c Code) String() string {
 	return name(c, "ok", "invalid_request", "account_not_found", "transfer_not_found",
-		"insufficient_funds", "balance_limit", "key_reused", "overloaded", "key_unused")
+		"insufficient_funds", "balance_limit", "key_reused", "overloaded", "key_not_found", "precondition_failed", "key_cancelled")
+}
+
+// Declined reports whether a write was turned down, and that recorded under its key.
+func (c Code) Declined() bool {
+	return c == InsufficientFunds || c == BalanceLimit || c == PreconditionFailed
 }
 
 // Final reports whether every other attempt at the same write must end the same
@@ -123,7 +132,9 @@ type Result struct {
 	Created bool
 	Balance int64
 	Version uint64
-	// Entry answers OpDeposit, OpWithdraw and OpTransfer.
+	// Recorded answers OpKeyStatus and OpCancel: it is OK, a decline or KeyCancelled.
+	Recorded Code
+	// Entry answers OpDeposit, OpWithdraw and OpTransfer, and goes with a Recorded of OK.
 	Entry Entry
 	// Entries answers OpEntries, newest first.
 	Entries  []Entry
@@ -163,6 +174,10 @@ func (r *Result) code(k *codec.Coder) {
 		codec.Uint(k, &r.Version)
 	case OpDeposit, OpWithdraw, OpTransfer:
 		codeEntry(k, &r.Entry)
+	case OpKeyStatus, OpCancel:
+		if codec.Uint(k, &r.Recorded); r.Recorded == OK {
+			codeEntry(k, &r.Entry)
+		}
 	case OpEntries:
 		codec.Slice(k, &r.Entries, MaxPage, codeEntry)
 	case OpTransferStatus:

@@ -76,7 +76,11 @@ func (m *Machine) move(c *Command, at replica.Stamp) Result {
 	if !exists {
 		return Result{Code: AccountNotFound}
 	}
-	if code := m.afford(c.Account, a, req.amount); code != OK {
+	code := m.afford(c.Account, a, req.amount)
+	if c.IfVersion != nil && *c.IfVersion != a.version {
+		code = PreconditionFailed
+	}
+	if code != OK {
 		t.putOutcome(c.Account, c.Key, outcome{decline: code, request: req})
 		return Result{Code: code}
 	}
@@ -101,6 +105,9 @@ func (m *Machine) recorded(c *Command) Result {
 	if !used {
 		return Result{Code: KeyUnused}
 	}
+	if o.decline == KeyCancelled {
+		return Result{Code: KeyCancelled}
+	}
 	r := Result{Code: o.decline, Replayed: true}
 	if o.version != 0 {
 		r.Entry = m.tables.line(c.Account, o.version).Entry
@@ -110,6 +117,17 @@ func (m *Machine) recorded(c *Command) Result {
 		return Result{Code: KeyReused}
 	}
 	return r
+}
+
+// cancel gives a key's result, and first takes the key if it has none. The log
+// orders it with every write of that key, so one that comes later finds the key
+// taken. It needs no account, since one could be opened before such a write came.
+func (m *Machine) cancel(c *Command) Result {
+	if r := m.keyStatus(c); r.Code != KeyUnused {
+		return r
+	}
+	m.tables.putOutcome(c.Account, c.Key, outcome{decline: KeyCancelled})
+	return Result{Recorded: KeyCancelled}
 }
 
 // afford says whether amount may be added to an account. Unsettled debits count

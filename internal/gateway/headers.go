@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"bytes"
+
+	"github.com/valyala/fasthttp"
+)
+
+// The API's headers.
+const (
+	headerKey      = "Idempotency-Key"
+	headerReplayed = "Idempotent-Replayed"
+	headerIfMatch  = "If-Match"
+	headerAccount  = "Cellgate-Account"
+	headerPathKey  = "Cellgate-Key"
+	headerTimeout  = "Cellgate-Timeout-Ms"
+	headerEpoch    = "Cellgate-Epoch"
+	headerCell     = "Cellgate-Cell"
+	headerSite     = "Cellgate-Site"
+)
+
+// slot is the place of a header that some endpoint honours.
+type slot int
+
+const (
+	slotKey slot = iota
+	slotIfMatch
+	slotAccount
+	slotPathKey
+	slotTimeout
+	slotEpoch
+	slots
+)
+
+var slotNames = [slots]string{headerKey, headerIfMatch, headerAccount, headerPathKey, headerTimeout, headerEpoch}
+
+// headers has those of a request that change what it asks. It points into the
+// parsed request.
+type headers struct {
+	values  [slots][]byte
+	present [slots]bool
+	// problem is the first header that no endpoint would honour.
+	problem *problem
+}
+
+// read sorts a request's headers. It returns a problem if a proxy in front may
+// disagree about where the request ends or what its headers are, and the
+// connection must then close.
+func (h *headers) read(all *fasthttp.RequestHeader) *problem {
+	// A proxy routes, logs and filters by the headers that come before the body.
+	if trailers := all.PeekTrailerKeys(); len(trailers) > 0 {
+		return invalid("%s must be a header, and not in the trailer of a chunked body", shorten(trailers[0]))
+	}
+	authorized := false
+	// Only the headers as they were sent show a Transfer-Encoding of "identity",
+	// which fasthttp drops. It would then take the body for the next request.
+	for name, value := range all.AllInOrder() {
+		switch string(name) {
+		case "Host", "Content-Length", "Content-Type":
+		case "Transfer-Encoding":
+			if !bytes.EqualFold(value, []byte("chunked")) {
+				return invalid("Transfer-Encoding must be chunked, or absent")
+			}
+		case "Authorization":
+			h.refuseIf(authorized, name, onlyOnce)
+			authorized = true
+		case "Content-Encoding":
+			h.refuseIf(!bytes.EqualFold(value, []byte("identity")), name, unsupported)
+		case "Expect":
+			h.refuseIf(!bytes.EqualFold(value, []byte("100-continue")), name, "must be 100-continue, or absent")
+		case "If", "Range", "Content-Range", "X-Http-Method", "X-Http-Method-Override", "X-Method-Override":
+			h.refuseIf(true, name, unsupported)
+		default:
+			h.keep(name, value)
+		}
+	}
+	return nil
+}
+
+const (
+	// Of two values, a proxy on the way might have believed the other.
+	onlyOnce    = "must be given only once"
+	unsupported = "is not a header of this API"
+)
+
+// keep puts a header in its slot. Proxies and tracers add headers of their own,
+// so the only others refused are preconditions and misspellings of ours.
+func (h *headers) keep(name, value []byte) {
+	for slot, known := range slotNames {
+		if known == string(name) {
+			h.refuseIf(h.present[slot], name, onlyOnce)
+			h.values[slot], h.present[slot] = value, true
+			return
+		}
+	}
+	h.refuseIf(bytes.HasPrefix(name, []byte("If-")) || bytes.HasPrefix(name, []byte("Cellgate")), name, unsupported)
+}
+
+func (h *headers) refuseIf(bad bool, name []byte, complaint string) {
+	if bad && h.problem == nil {
+		h.problem = invalid("%s %s", shorten(name), complaint)
+	}
+}
+
+// take returns a header to the code that honours it, and empties its slot.
+func (h *headers) take(s slot) (value []byte, present bool) {
+	present, h.present[s] = h.present[s], false
+	return h.values[s], present
+}
