@@ -55,4 +55,7 @@ type Entry struct {
 	// Changes is what the entry does to the state, in the form of kv.Changes.
 	// It is empty for a marker and for a write that changed nothing.
 	Changes []byte
+	// Reads has the keys and values of the home's state that the entry was made
+	// from, in the same form. It is for the standby to check, and is not stored.
+	Reads []byte
 }

@@ -55,6 +55,10 @@ func (d *round) pairFault(r cell.Record) (why reason, sure bool) {
 	if why := d.firstFault(r.Cell, r.Home, r.Standby); why.cause != "" {
 		return why, true
 	}
+	// Another pair would take one side of a dispute for the truth.
+	if h := d.homeReport(r); h != nil && h.Disputed {
+		return reason{}, false
+	}
 	home, standby := d.store(r.Home.Store), d.store(r.Standby.Store)
 	if quiet := d.pairQuiet(r); quiet >= quietWithCut {
 		// Silence from a time when either was behind with its work may be a queue.

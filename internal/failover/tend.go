@@ -158,7 +158,7 @@ func (d *round) startMove(c chore) {
 func (d *round) chore(r cell.Record, homes *homeCount) (chore, bool) {
 	home, standby := d.store(r.Home.Store), d.store(r.Standby.Store)
 	h := d.homeReport(r)
-	if h == nil || h.Standby.Quiet >= quietWithCut || !home.calm() || !standby.calm() {
+	if h == nil || h.Disputed || h.Standby.Quiet >= quietWithCut || !home.calm() || !standby.calm() {
 		return chore{}, false
 	}
 	c := chore{record: r, why: reason{cause: CauseFailback}}

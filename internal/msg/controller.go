@@ -86,6 +86,9 @@ type HomeReport struct {
 	// complete: the cell may go from open to serving.
 	Ready          bool
 	Standby, Spare Follower
+	// Disputed says that the standby's state differs from the home's. The cell
+	// serves nobody until the spare has shown which is wrong.
+	Disputed bool
 }
 
 // Follower is a home's view of its standby or spare.
@@ -158,4 +161,5 @@ func codeHomeReport(c *codec.Coder, h *HomeReport) {
 		codec.Int(c, &f.LagTime)
 		codec.Bool(c, &f.Current)
 	}
+	codec.Bool(c, &h.Disputed)
 }

@@ -49,6 +49,16 @@ type Append struct {
 	Final bool
 	// Sent is the sender's clock, and Lease the promise that it asks for.
 	Sent, Lease time.Duration
+	// Dispute is what the home has at a key where its standby has something else,
+	// and Upheld says that the spare has the same as the home.
+	Dispute *Reading
+	Upheld  bool
+}
+
+// Reading is a copy's value for a key, just beneath the entry at Position.
+type Reading struct {
+	Position   cell.Position
+	Key, Value []byte
 }
 
 // Ack answers the Append with the same Seq, and all before it.
@@ -64,6 +74,8 @@ type Ack struct {
 	Complete bool
 	// Rejected is the follower's log, if that did not meet the Append.
 	Rejected *cell.Span
+	// Reading is a standby's reason for refusing an entry, or a spare's answer to a Dispute.
+	Reading *Reading
 }
 
 // Parcel carries messages from the outbox of cell From to the home of Cell.
@@ -105,6 +117,17 @@ func (m *Append) code(c *codec.Coder) {
 	codec.Bool(c, &m.Final)
 	codec.Int(c, &m.Sent)
 	codec.Int(c, &m.Lease)
+	for i := range m.Entries {
+		codec.Bytes(c, &m.Entries[i].Reads)
+	}
+	codec.Optional(c, &m.Dispute, codeReading)
+	codec.Bool(c, &m.Upheld)
+}
+
+func codeReading(c *codec.Coder, r *Reading) {
+	codec.Uint(c, &r.Position)
+	codec.Bytes(c, &r.Key)
+	codec.Bytes(c, &r.Value)
 }
 
 func (m *Ack) code(c *codec.Coder) {
@@ -117,6 +140,7 @@ func (m *Ack) code(c *codec.Coder) {
 	codec.Uint(c, &m.Applied)
 	codec.Bool(c, &m.Complete)
 	codec.Optional(c, &m.Rejected, cell.CodeSpan)
+	codec.Optional(c, &m.Reading, codeReading)
 }
 
 func (m *Parcel) code(c *codec.Coder) {

@@ -41,6 +41,8 @@ type Copy struct {
 	handover *sender
 	// unreached says that this copy, as next home, cannot reach the witness.
 	unreached bool
+	// disputed is the last entry of this process that a standby refused.
+	disputed cell.Mark
 
 	parked   parking
 	reported signal
@@ -220,6 +222,9 @@ func (c *Copy) apply() (more bool) {
 		c.applied, more = last, last.Position < to
 		if c.home != nil {
 			c.home.answer(entries)
+		}
+		if c.follower != nil && len(c.follower.ahead.pending) > 0 {
+			c.follower.ahead.forget(entries, last.Position)
 		}
 	}
 	if c.follower != nil {

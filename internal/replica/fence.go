@@ -66,6 +66,8 @@ func (c *Copy) fence(l letter) {
 		c.turnAway(l, msg.Stale)
 	case epoch > c.record.Epoch && !forHome:
 		c.notify(l.from) // the sender answers with its record
+	case forHome && c.home != nil && c.home.dispute != nil:
+		c.turnAway(l, msg.Unavailable)
 	case c.record.State == cell.CatchingUp && c.home != nil && c.home.runsEarly(l.m):
 		c.deliver(l)
 	case epoch > c.record.Epoch, c.saving != 0:

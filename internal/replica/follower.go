@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
 )
@@ -32,6 +34,7 @@ type follower struct {
 	applyDue bool
 	// stranded says that the logs have not met, and that no tail can be started.
 	stranded bool
+	checker
 }
 
 func (f *follower) take(m *msg.Append) {
@@ -43,6 +46,9 @@ func (f *follower) take(m *msg.Append) {
 	// The next home has sent its log, so it needs no more from this witness.
 	f.handover = nil
 
+	if f.hearDispute(m); f.follower != f {
+		return // the copy was discarded
+	}
 	n, ok := f.meet(m)
 	if !ok && f.maybeStart(m) {
 		n, ok = 0, true
@@ -56,10 +62,18 @@ func (f *follower) take(m *msg.Append) {
 		f.send(ack)
 		return
 	}
-	if n < len(m.Entries) && !f.overwrite(m.Prev.Position+cell.Position(n), m.Entries[n:]) {
-		return
+	end := m.Prev.Position + cell.Position(n)
+	if n < len(m.Entries) {
+		entries, err := f.accept(end, m.Entries[n:])
+		if err != nil {
+			f.discard(err)
+			return
+		}
+		if len(entries) > 0 && !f.overwrite(end, entries) {
+			return
+		}
+		end += cell.Position(len(entries))
 	}
-	end := m.Prev.Position + cell.Position(len(m.Entries))
 	f.matched, f.stranded = max(f.matched, end), false
 	f.commit = max(f.commit, min(m.Commit, f.matched))
 	f.applyDue = f.applyDue || f.commit > f.applied.Position+nearEntries/4
@@ -91,6 +105,7 @@ func (f *follower) meet(m *msg.Append) (int, bool) {
 func (f *follower) maybeStart(m *msg.Append) bool {
 	switch {
 	case m.Start == msg.StartNone || f.part == asStandby:
+	case f.asked != nil: // a spare that copied the home's state could only side with it
 	case f.part == asNextHome:
 		f.unreached = m.Start == msg.StartSnapshot
 	case m.Start == msg.StartSnapshot:
@@ -124,11 +139,15 @@ func (f *follower) flush() {
 
 func (f *follower) pulse() {
 	f.applyDue = true
+	if err := f.maybeVote(); err != nil {
+		f.discard(err)
+		return
+	}
 	if f.owed {
 		f.answer()
 	}
 	// A tail's gap is filled only once the cell has reopened.
-	if !f.complete() && f.record.State.Active() {
+	if !f.complete() && f.record.State.Active() && f.asked == nil {
 		f.host.Fetch(f.id, f.source, f.log.span.Beneath.Position, f.part != asSpare)
 	}
 }
@@ -142,6 +161,7 @@ func (f *follower) answer() {
 
 func (f *follower) send(ack msg.Ack) {
 	ack.Durable, ack.Applied, ack.Complete = f.durable(), f.applied.Position, f.complete()
+	ack.Reading = cmp.Or(f.refused, f.vote)
 	f.host.Send(msg.To(f.source), &ack)
 }
 
@@ -151,6 +171,9 @@ func (c *Copy) install(s Snapshot) {
 	useful := c.applied.Less(at) && at.Position >= c.log.span.Beneath.Position
 	if c.follower == nil || c.saving != 0 || !useful {
 		return
+	}
+	if c.follower.asked != nil {
+		return // see maybeStart
 	}
 	// A snapshot from a later epoch may hold what this epoch's home has never
 	// seen, and one from before a force what the log has lost. A stranded copy

@@ -42,6 +42,9 @@ type home struct {
 	lease time.Duration
 	reads []waitingRead
 
+	// dispute, once set, stops all work for callers.
+	dispute *dispute
+
 	mail [cell.Count]courier
 }
 
@@ -126,10 +129,15 @@ func (h *home) resign() {
 			h.fail(w.to, reply.ID, msg.Unknown)
 		}
 	}
+	h.waiters = nil
+	h.turnAwayReads()
+}
+
+func (h *home) turnAwayReads() {
 	for _, r := range h.reads {
 		h.turnAway(r.letter, msg.Unavailable)
 	}
-	h.waiters, h.reads = nil, nil
+	h.reads = nil
 }
 
 // admit says whether a write may be appended, or why not.
@@ -171,7 +179,7 @@ func (h *home) begin() Stamp {
 }
 
 func (h *home) appendEntry() {
-	entry := []cell.Entry{{Epoch: h.record.Epoch, Changes: h.tx.changes}}
+	entry := []cell.Entry{{Epoch: h.record.Epoch, Changes: h.tx.changes, Reads: h.tx.reads}}
 	h.log.append(entry...)
 	h.unappliedBytes += sizeOf(entry)
 	h.freshBytes += sizeOf(entry)
@@ -198,10 +206,16 @@ func (h *home) answer(entries []cell.Entry) {
 func (h *home) acked(from cell.NodeID, m *msg.Ack) {
 	switch {
 	case from == h.standby.to:
+		if m.Reading != nil {
+			h.beginDispute(*m.Reading)
+		}
 		h.standby.acked(m)
 		h.confirmed(m)
 	case h.spare != nil && from == h.spare.to:
 		h.spare.acked(m)
+		if m.Reading != nil {
+			h.countVote(*m.Reading)
+		}
 	}
 }
 
@@ -221,7 +235,11 @@ func (h *home) flush() {
 	if n := len(h.reads); n > 0 && h.reads[n-1].after == h.seq && h.now-h.standby.sentAt >= minProbeGap {
 		h.standby.probeDue = true
 	}
-	if !h.gathering() {
+	if h.dispute != nil {
+		// The standby has all beneath the refused entry, and is only probed.
+		h.standby.next = h.disputed.Position
+		h.standby.send(0)
+	} else if !h.gathering() {
 		h.mailed = 0
 		h.standby.send(maxWindowBytes)
 	}
@@ -238,7 +256,7 @@ func (h *home) pulse() {
 	h.mailed = 0
 	h.standby.pulse()
 	h.expireReads()
-	if h.open {
+	if h.open && h.dispute == nil {
 		h.sendMail()
 	}
 	if h.spare != nil && h.spare.resting() {
@@ -263,7 +281,7 @@ func (h *home) spareBudget() int {
 }
 
 func (h *home) describe() *msg.HomeReport {
-	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standby.view(h.now, h.commit)}
+	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standby.view(h.now, h.commit), Disputed: h.dispute != nil}
 	if h.spare != nil {
 		r.Spare = h.spare.view(h.now, h.commit)
 		if r.Spare.Current {

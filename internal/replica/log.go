@@ -28,7 +28,7 @@ type write struct {
 
 func sizeOf(entries []cell.Entry) (bytes int) {
 	for _, e := range entries {
-		bytes += len(e.Changes) + itemOverheadBytes
+		bytes += len(e.Changes) + len(e.Reads) + itemOverheadBytes
 	}
 	return bytes
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/kv"
 )
 
-// typicalChangesBytes fits the changes of most writes.
-const typicalChangesBytes = 224
+// typicalChangesBytes fits the changes of most writes, and typicalReadsBytes their reads.
+const typicalChangesBytes, typicalReadsBytes = 224, 96
 
 // overlay is the kv.Tx of a home: the applied state under the changes of the
 // entries that are not yet applied. Writes to one account therefore follow each
@@ -18,9 +18,9 @@ const typicalChangesBytes = 224
 type overlay struct {
 	state   kv.Reader
 	pending map[string]change
-	// The entry being made.
-	position cell.Position
-	changes  kv.Changes
+	// The entry being made, if position is not zero, and what it has read from the state.
+	position       cell.Position
+	changes, reads kv.Changes
 }
 
 // change is a key's newest value, nil if deleted, and the entry that set it.
@@ -45,13 +45,20 @@ func (o *overlay) load(entries []cell.Entry, applied cell.Position) error {
 	return nil
 }
 
-func (o *overlay) begin(p cell.Position) { o.position, o.changes = p, nil }
+func (o *overlay) begin(p cell.Position) { o.position, o.changes, o.reads = p, nil, nil }
 
 func (o *overlay) Get(key []byte) ([]byte, error) {
 	if c, ok := o.pending[string(key)]; ok {
 		return c.value, nil
 	}
-	return o.state.Get(key)
+	value, err := o.state.Get(key)
+	if o.position != 0 {
+		if o.reads == nil {
+			o.reads = make(kv.Changes, 0, typicalReadsBytes)
+		}
+		o.reads = o.reads.Add(key, value)
+	}
+	return value, err
 }
 
 // Scan merges the changes into a scan of the state. It looks at every change, so
@@ -108,6 +115,6 @@ func (o *overlay) forget(entries []cell.Entry, applied cell.Position) {
 				delete(o.pending, string(key))
 			}
 		})
-		invariant.Check(err == nil, "a home can read its own changes")
+		invariant.Check(err == nil, "changes that were applied can be read")
 	}
 }

@@ -24,6 +24,10 @@ func (c *Copy) joinPlan() {
 		// Only a force gets here. The present pair may have replaced what this
 		// copy has not applied, and then those writes never took effect.
 		c.mark(max(c.applied.Position, c.commit))
+	case plan.Witness == c.self && c.disputed.Epoch >= c.record.Floor.Epoch && c.disputed.Position > c.commit && c.log.span.Contains(c.disputed):
+		// The standby refused this entry, so neither it nor any above was answered.
+		// Beneath a marker they would commit unchecked.
+		c.mark(c.disputed.Position - 1)
 	case plan.Witness == c.self:
 		c.mark(c.log.last())
 	default:

@@ -89,6 +89,9 @@ func (s *sender) flowing() bool {
 }
 
 func (s *sender) emit(entries []cell.Entry) (bytes int) {
+	if s.part == asSpare {
+		entries = withoutReads(entries)
+	}
 	s.seq++
 	m := &msg.Append{
 		Cell: s.id, Epoch: s.record.Epoch, Seq: s.seq, Prev: s.log.mark(s.next - 1), Entries: entries,
@@ -97,6 +100,9 @@ func (s *sender) emit(entries []cell.Entry) (bytes int) {
 	if !s.answered {
 		record := s.record
 		m.Record = &record
+	}
+	if s.home != nil && s.home.dispute != nil {
+		m.Dispute, m.Upheld = &s.home.dispute.home, s.home.dispute.upheld
 	}
 	if s.part == asStandby {
 		m.Lease = min(MaxLease, s.roundTrip+pulseInterval+leaseSlack)

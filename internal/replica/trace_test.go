@@ -21,7 +21,7 @@ import (
 //	tell STORE...                        hand the newest record to stores
 //	write STORE TEXT [epoch=N] | read STORE [TEXT] [epoch=N]
 //	run DURATION | report STORE...
-//	cut | heal | stall | unstall | crash | wipe | damage | trickle | trim | fetch STORE
+//	cut | heal | stall | unstall | crash | wipe | damage | falsify | trickle | trim | fetch STORE
 //	detain | release STORE               hold back what it has in flight, and deliver that
 //
 // Regenerate with -rewrite, and read the diff.
@@ -132,6 +132,8 @@ func (s *script) act(t *testing.T, verb string, st *store) {
 		st.boot(&memdisk.Disk{})
 	case "damage":
 		disk.Damaged = true
+	case "falsify":
+		disk.State().Put([]byte("k"), []byte(strings.ToUpper(st.name)))
 	case "trickle":
 		disk.Trickle = true
 	case "trim":
@@ -154,7 +156,7 @@ func (s *script) describe(st *store) {
 		set  bool
 	}{
 		{"incomplete", !r.Complete}, {"marked", r.Marked}, {"lease over", r.LeaseOver}, {"unreached", r.Unreached},
-		{"home", r.Home != nil}, {"ready", r.Home != nil && r.Home.Ready},
+		{"home", r.Home != nil}, {"ready", r.Home != nil && r.Home.Ready}, {"disputed", r.Home != nil && r.Home.Disputed},
 	} {
 		if flag.set {
 			s.out.WriteString(", " + flag.name)

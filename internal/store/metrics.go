@@ -15,6 +15,7 @@ var statusNames = [...]string{
 type metrics struct {
 	replies            [len(statusNames)]prometheus.Counter
 	dropped, discarded prometheus.Counter
+	disputed           prometheus.Gauge
 }
 
 func (s *store) registerMetrics() {
@@ -33,6 +34,7 @@ func (s *store) registerMetrics() {
 	}
 	s.metrics.dropped = with.NewCounter(counter("queue_full_total", "Messages turned away by a full queue."))
 	s.metrics.discarded = with.NewCounter(counter("copies_discarded_total", "Copies set aside as damaged or diverged."))
+	s.metrics.disputed = with.NewGauge(prometheus.GaugeOpts(opts("disputed_cells", "Cells of this home that are closed because the standby's state differs.")))
 	with.NewCounterFunc(counter("syncs_total", "Syncs of the log."), func() float64 { return float64(s.engine.Stats().Syncs) })
 	gauge("log_bytes", "Size of the log on disk.", func() float64 { return float64(s.engine.Stats().LogBytes) })
 	gauge("resident_bytes", "Memory that holds the accounts of homes and standbys.", func() float64 { return float64(s.engine.Stats().ImageBytes) })

@@ -43,6 +43,7 @@ type worker struct {
 	// took is how long the last turn was, and usual how long they have lately been.
 	took, usual time.Duration
 	heard       uint64
+	disputed    [cell.Count]bool
 }
 
 func newWorker(s *store) *worker {
@@ -153,6 +154,20 @@ func (w *worker) Learned(r cell.Record) {
 func (w *worker) Report(r msg.Report) {
 	w.noteProgress()
 	w.spokesman.report(r)
+	w.noteDispute(r.Cell, r.Home != nil && r.Home.Disputed)
+}
+
+// noteDispute tells the operator of a cell that is waiting for its spare's vote.
+func (w *worker) noteDispute(id cell.ID, disputed bool) {
+	if disputed == w.disputed[id] {
+		return
+	}
+	if w.disputed[id] = disputed; !disputed {
+		w.metrics.disputed.Dec()
+		return
+	}
+	w.metrics.disputed.Inc()
+	w.node.Log.Error("the standby's state differs from this home's; the cell is closed until its spare shows which is wrong", "cell", id)
 }
 
 // Route implements replica.Host.
