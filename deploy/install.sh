@@ -10,6 +10,7 @@ id cellgate >/dev/null 2>&1 || useradd --system --user-group --home-dir /var/lib
 install -d -o root -g cellgate -m 750 /etc/cellgate /etc/cellgate/certs
 install -d -o cellgate -g cellgate -m 700 /var/lib/cellgate
 install -D -m 755 cellgate /usr/local/bin/cellgate
+install -D -m 755 check-mount.sh /usr/local/lib/cellgate/check-mount.sh
 install -D -m 644 -t /etc/systemd/system systemd/*.service
 mkdir -p /usr/local/share/doc/cellgate
 cp -R docs/. /usr/local/share/doc/cellgate

@@ -2,9 +2,14 @@ package main
 
 import (
 	"os"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/threads"
 )
 
@@ -14,6 +19,9 @@ const roomyGCPercent = 200
 
 // tuneRuntime suits Go's runtime to a node's role, for the life of the process.
 func tuneRuntime(role cell.Role) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(node.MemoryBytes() / 4 * 3) // The rest is for the kernel and the page cache.
+	}
 	if role == cell.RoleStore {
 		return // Its loop wakes other threads only when it needs them.
 	}
@@ -23,6 +31,22 @@ func tuneRuntime(role cell.Role) {
 		collectLess()
 	}
 	go threads.Fit(least)
+}
+
+// outlastSideChannels keeps a node from being ended by a SIGHUP that comes while it
+// starts or stops, or by the loss of its log's reader. A reader that has stalled
+// does not keep it from ending on an error.
+func outlastSideChannels(cmd *cobra.Command) {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
+	cmd.Root().SetErr(lastWords{node.NewLogQueue(cmd.ErrOrStderr())})
+}
+
+// lastWords waits for each write, but not for long.
+type lastWords struct{ queue *node.LogQueue }
+
+func (w lastWords) Write(text []byte) (int, error) {
+	defer w.queue.Flush()
+	return w.queue.Write(text)
 }
 
 func collectLess() {

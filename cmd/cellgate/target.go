@@ -64,6 +64,7 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 	}
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		outlastSideChannels(cmd)
 		path, err := cluster.path()
 		if err != nil {
 			return err

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"strconv"
@@ -16,6 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/config"
 	"github.com/ferrowise/cellgate/internal/failover"
 	"github.com/ferrowise/cellgate/internal/member"
+	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/web"
 )
 
@@ -23,22 +23,12 @@ import (
 const (
 	maxAdminCalls  = 64
 	maxChangeBytes = 16 << 10
-	maxHeaderBytes = 16 << 10
-	readTimeout    = 10 * time.Second
-	writeTimeout   = 20 * time.Second
-	idleTimeout    = 2 * time.Minute
 )
 
+var adminLimits = node.HTTPLimits{Conns: 256, PerSecond: 500}
+
 func (c *controller) serveAdmin(ctx context.Context, listener net.Listener) error {
-	server := &http.Server{
-		Handler:     c.routes(),
-		BaseContext: func(net.Listener) context.Context { return ctx },
-		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		// Clients hang up on four members in five, often in mid-handshake.
-		ErrorLog: slog.NewLogLogger(c.node.Log.Handler(), slog.LevelDebug),
-	}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := c.node.Serve(ctx, listener, c.routes(), adminLimits); err != nil {
 		return fmt.Errorf("serve the admin API: %w", err)
 	}
 	return nil

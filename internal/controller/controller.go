@@ -23,6 +23,13 @@ import (
 // A message that meets a full queue is dropped, as the network might drop it.
 const maxQueuedMessages = 1 << 13
 
+// The admin API and the metrics get one part in callShare of the loop's time, so that
+// no number of callers delays a failover. maxCallRest is for a process that was paused.
+const (
+	callShare   = 5
+	maxCallRest = 500 * time.Millisecond
+)
+
 type envelope struct {
 	from    msg.Addr
 	message msg.Message
@@ -94,7 +101,12 @@ func (c *controller) loop(ctx context.Context) error {
 	defer close(c.stopped)
 	ticker := time.NewTicker(member.TickEvery)
 	defer ticker.Stop()
+	var restUntil time.Duration
 	for {
+		calls := c.calls
+		if clock.Now() < restUntil {
+			calls = nil
+		}
 		select {
 		case <-ctx.Done():
 			return nil
@@ -109,8 +121,11 @@ func (c *controller) loop(ctx context.Context) error {
 				c.member.SetTopology(clock.Now(), t)
 			}
 			c.member.Tick(clock.Now())
-		case call := <-c.calls:
-			call(clock.Now())
+		case call := <-calls:
+			began := clock.Now()
+			call(began)
+			took := clock.Now() - began
+			restUntil = max(restUntil, began-member.TickEvery) + min(callShare*took, maxCallRest)
 		}
 		if err := c.member.Flush(clock.Now()); err != nil {
 			return err

@@ -2,29 +2,28 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-
-	"github.com/ferrowise/cellgate/internal/config"
 )
 
-// Limits on the metrics server, which anyone on the network can reach.
 const (
-	maxScrapes     = 4
-	maxHeaderBytes = 16 << 10
-	requestTimeout = 10 * time.Second
-	idleTimeout    = 2 * time.Minute
+	maxScrapes = 4
+	// A profile costs CPU, and a trace memory, for as long as it runs.
+	maxProfiles       = 2
+	maxProfileSeconds = 120
 )
+
+var metricsLimits = HTTPLimits{Conns: 32, PerSecond: 50}
 
 func (n *Node) registerMetrics() {
 	n.Metrics = prometheus.NewRegistry()
@@ -41,6 +40,10 @@ func (n *Node) registerMetrics() {
 		Name: "cellgate_config_reload_failed",
 		Help: "1 while the files on disk are wrong and the node runs on older ones.",
 	})
+	metrics.NewCounterFunc(prometheus.CounterOpts{
+		Name: "cellgate_log_dropped_lines_total",
+		Help: "Lines that were lost because standard error did not take them.",
+	}, func() float64 { return float64(n.logQueue.dropped.Load()) })
 	expiry := func(certificate string, at func() time.Time) {
 		metrics.NewGaugeFunc(prometheus.GaugeOpts{
 			Name:        "cellgate_certificate_expiry_timestamp_seconds",
@@ -61,21 +64,10 @@ func (n *Node) serveMetrics(ctx context.Context, address string) error {
 	if err != nil {
 		return fmt.Errorf("serve metrics: %w", err)
 	}
-	server := &http.Server{
-		Handler:        n.metricsHandler(),
-		BaseContext:    func(net.Listener) context.Context { return ctx },
-		ReadTimeout:    requestTimeout,
-		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: maxHeaderBytes,
-	}
 	n.wg.Go(func() {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := n.Serve(ctx, listener, n.metricsHandler(), metricsLimits); err != nil {
 			n.Log.Error("metrics are no longer served", "error", err)
 		}
-	})
-	n.wg.Go(func() {
-		<-ctx.Done()
-		_ = server.Close() // Only the listener can fail to close, and it is done with.
 	})
 	return nil
 }
@@ -88,14 +80,26 @@ func (n *Node) metricsHandler() http.Handler {
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	running := make(chan struct{}, maxProfiles)
 	mux.HandleFunc("GET /debug/pprof/", func(w http.ResponseWriter, r *http.Request) {
-		// A profile costs CPU, so strangers may not ask for one.
+		// This server has no TLS, so it must not invite callers to send a token.
 		peer, _ := netip.ParseAddrPort(r.RemoteAddr) // The zero address is not loopback.
-		if !peer.Addr().IsLoopback() && !n.Config().AcceptsHeader(config.AdminToken, r.Header.Get("Authorization")) {
-			http.Error(w, "profiles need a loopback connection or the admin token", http.StatusForbidden)
+		if !peer.Addr().IsLoopback() {
+			http.Error(w, "profiles need a loopback connection", http.StatusForbidden)
 			return
 		}
-		profiles.ServeHTTP(w, r)
+		// Package pprof deals with what is not a number.
+		if seconds, _ := strconv.ParseFloat(r.FormValue("seconds"), 64); seconds > maxProfileSeconds {
+			http.Error(w, fmt.Sprintf("a profile may last %d seconds at most", maxProfileSeconds), http.StatusBadRequest)
+			return
+		}
+		select {
+		case running <- struct{}{}:
+			defer func() { <-running }()
+			profiles.ServeHTTP(w, r)
+		default:
+			http.Error(w, "too many profiles at once", http.StatusTooManyRequests)
+		}
 	})
 	return mux
 }

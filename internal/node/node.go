@@ -40,8 +40,9 @@ type Node struct {
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
 
-	path    string
-	current atomic.Pointer[settings]
+	path     string
+	logQueue *LogQueue
+	current  atomic.Pointer[settings]
 	// reloading keeps a slow reload from replacing the result of a later one.
 	reloading    sync.Mutex
 	reloadFailed prometheus.Gauge
@@ -73,8 +74,9 @@ func Start(ctx context.Context, configPath, name string, role cell.Role, o Optio
 			return nil, err
 		}
 	}
-	handler := slog.NewJSONHandler(cmp.Or[io.Writer](o.Log, os.Stderr), &slog.HandlerOptions{Level: o.LogLevel})
-	n := &Node{Self: self, path: configPath, Log: slog.New(handler).With("node", name, "site", self.SiteName)}
+	logQueue := NewLogQueue(cmp.Or[io.Writer](o.Log, os.Stderr))
+	handler := slog.NewJSONHandler(logQueue, &slog.HandlerOptions{Level: o.LogLevel})
+	n := &Node{Self: self, path: configPath, logQueue: logQueue, Log: slog.New(handler).With("node", name, "site", self.SiteName)}
 	n.current.Store(s)
 	n.registerMetrics()
 	if role != cell.RoleGateway {
@@ -114,6 +116,7 @@ func readSettings(path, name string, role cell.Role) (*settings, config.Node, er
 func (n *Node) Close() error {
 	n.stop()
 	n.wg.Wait()
+	n.FlushLog()
 	if n.claim == nil {
 		return nil
 	}

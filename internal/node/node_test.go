@@ -145,7 +145,7 @@ func TestMetricsAndProfiles(t *testing.T) {
 	for _, tc := range []struct {
 		from, token string
 		want        int
-	}{{"127.0.0.1:1", "", http.StatusOK}, {"192.0.2.1:1", admin, http.StatusOK}, {"192.0.2.1:1", wallet, http.StatusForbidden}} {
+	}{{"127.0.0.1:1", "", http.StatusOK}, {"192.0.2.1:1", admin, http.StatusForbidden}, {"192.0.2.1:1", wallet, http.StatusForbidden}} {
 		request, answer := httptest.NewRequest(http.MethodGet, "/debug/pprof/heap", nil), httptest.NewRecorder()
 		request.RemoteAddr = tc.from
 		request.Header.Set("Authorization", "Bearer "+tc.token)

@@ -77,7 +77,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	s.shedder = newShedder(s.self.Store, inboxes, s.net.HostDelay)
 	s.engine, err = storage.Open(n.Self.DataDir, storage.Options{
 		Log: n.Log, Habits: wallet.Habits, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,
-		MaxSyncRest: maxSyncRest(),
+		MaxSyncRest: maxSyncRest(), MemoryBytes: node.MemoryBytes() / 8 * 3,
 	})
 	if err != nil {
 		return fmt.Errorf("open the data folder: %w", err)
@@ -209,6 +209,7 @@ func (s *store) onSynced(t replica.Ticket) {
 // is there, under a new boot id.
 func (s *store) onFailed(err error) {
 	s.node.Log.Error("the disk failed, stopping", "error", err)
+	s.node.FlushLog()
 	os.Exit(1)
 }
 
