@@ -28,9 +28,27 @@ On a busy 32-core AMD EPYC, with 40 million rows (869 MB), one run each:
 The first version kept waiting rows as strings, and a profile put a quarter of the time in copying them out of scattered
 memory. The sending time is 64 batches in flight over that wait, so it is the importer's floor and says nothing of the stores.
 
+## What is left out must be no account
+
+Six kinds of file imported with exit code 0 and accounts missing or wrong. The tests had only checked the rows that were read. Every
+fault was in what was *not* read: lines above the header, text inside quotes, and the other columns.
+
+| option | why not |
+|---|---|
+| the header on line 1, and no line ends inside quotes | spreadsheets save titles and notes |
+| refuse every row of another width | `ann,1,234` under `id,balance,note` has the right width |
+| refuse every balance that is followed by three digits | a column of branch codes would never import |
+| **one test, "has an id and an amount in their columns", for all that is left out; and a verdict on split balances from the whole file** | chosen |
+
+Line ends used to be guessed from the first 64 KiB and mapped by character, which also replaced bytes that were not UTF-8. Now CR,
+LF and CRLF are all line ends everywhere, mapped by byte, so there is nothing to guess.
+
+The first version read the lines above the header as lenient CSV. A test that writes 1,000 careless files (header moved, quotes not
+escaped, line ends mixed) found 7 in which a stray quote hid such a row, so they are now also read with no regard to quotes.
+
 ## Refusals
 
-Two small files were rewritten in 126 ways in which people and spreadsheets save them. None was misread. Of the
+Three small files were rewritten in 183 ways in which people and spreadsheets save them. None was misread. Of the
 ordinary forms, exponents (`1.2E+06`) and an id with spaces around it are refused on purpose: the first has usually lost
 digits, and ids are compared byte for byte. `12.00` is refused too, although it is whole, since a column formatted as
 money is probably in major units, and every balance would be a hundred times too small.

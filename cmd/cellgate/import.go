@@ -124,6 +124,12 @@ func (r *importRun) report(cmd *cobra.Command, failure error) error {
 	}
 	if f := r.File; f != nil && f.BadRows.Count == 0 {
 		fmt.Fprintf(out, "checked: %d accounts, %v in all, %d repeated rows\n", f.Accounts, f.Total, f.Repeats)
+		if len(f.IgnoredColumns) > 0 {
+			fmt.Fprintf(out, "ignored columns: %q\n", f.IgnoredColumns)
+		}
+		if f.IgnoredLines > 0 {
+			fmt.Fprintf(out, "ignored lines above the header: %d\n", f.IgnoredLines)
+		}
 	}
 	if s := r.Import; s != nil {
 		printBadRows(cmd.ErrOrStderr(), s.Conflicts)

@@ -23,6 +23,9 @@ type File struct {
 	// Repeats counts the rows that say just what an earlier row said.
 	Repeats int64    `json:"repeats"`
 	BadRows Problems `json:"bad_rows"`
+	// IgnoredColumns and IgnoredLines, above the header, are what is not imported.
+	IgnoredColumns []string `json:"ignored_columns,omitempty"`
+	IgnoredLines   int64    `json:"ignored_lines,omitempty"`
 
 	spool   *os.File
 	size    int64
@@ -44,7 +47,7 @@ func Read(ctx context.Context, source io.Reader, options Options) (*File, error)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{}
+	f := &File{BadRows: table.refused, IgnoredColumns: table.ignored(), IgnoredLines: table.above}
 	if f.spool, err = os.CreateTemp("", "cellgate-import-"); err != nil {
 		return nil, fmt.Errorf("make a temporary file (TMPDIR sets where): %w", err)
 	}
@@ -54,6 +57,9 @@ func Read(ctx context.Context, source io.Reader, options Options) (*File, error)
 	}
 	if err == nil {
 		err = f.findRepeats(ctx)
+	}
+	if err == nil && f.Accounts == 0 && f.BadRows.Count == 0 {
+		err = Problem{table.above + 1, "there are no accounts beneath this header"}
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
@@ -97,6 +103,7 @@ func (f *File) fill(ctx context.Context, t *table) error {
 			return err
 		}
 	}
+	f.BadRows.merge(t.splitRows())
 	for partial := range b.rest {
 		if err := f.save(partial); err != nil {
 			return err
@@ -155,4 +162,9 @@ func (f *File) load(e extent) ([]row, error) {
 		return nil, fmt.Errorf("read a temporary file: %w", err)
 	}
 	return b.decode()
+}
+
+func (p *Problems) merge(o Problems) {
+	p.Count += o.Count
+	p.List = append(p.List, o.List[:min(len(o.List), maxProblems-len(p.List))]...)
 }

@@ -1,18 +1,15 @@
 package importer
 
 import (
-	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/runes"
-	"golang.org/x/text/transform"
+	"unicode/utf8"
 )
 
 const (
@@ -34,6 +31,12 @@ type table struct {
 	header
 	// line is where the last row began.
 	line int64
+	// lossy is as for decode.
+	lossy bool
+	// refused has the rows that were found in or above the header.
+	refused    Problems
+	splits     splits
+	currencies []currency
 }
 
 type header struct {
@@ -41,19 +44,33 @@ type header struct {
 	// above counts the lines above the header, and offset their bytes.
 	above  int64
 	offset int
-	// id and balance are columns, of width in all.
-	id, balance, width int
+	// id and balance are columns among names.
+	id, balance int
+	names       []string
+}
+
+// last returns the later of the two columns that are imported.
+func (h *header) last() int { return max(h.id, h.balance) }
+
+// ignored names the other columns.
+func (h *header) ignored() (names []string) {
+	for i, name := range h.names {
+		if i != h.id && i != h.balance {
+			names = append(names, cmp.Or(name, fmt.Sprint("column ", i+1)))
+		}
+	}
+	return names
 }
 
 func openTable(source io.Reader, options Options) (*table, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	text, head, err := peek(transform.NewReader(source, unicode.BOMOverride(transform.Nop)))
-	if err == nil && bytes.ContainsRune(head, '\r') && !bytes.ContainsRune(head, '\n') {
-		// Excel's "CSV (Macintosh)" ends lines with a carriage return alone.
-		text, head, err = peek(transform.NewReader(text, runes.Map(returnToNewline)))
+	text, lossy, err := decode(source)
+	if err != nil {
+		return nil, err
 	}
+	head, err := peek(text, headBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -61,29 +78,17 @@ func openTable(source io.Reader, options Options) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
+	t := &table{budget: &budget{source: text}, options: options, header: h, lossy: lossy, currencies: currencyColumns(h.names)}
+	t.checkAbove(head[:h.offset])
 	if _, err := text.Discard(h.offset); err != nil {
 		return nil, err
 	}
-	t := &table{budget: &budget{source: text}, options: options, header: h}
 	t.csv = newCSV(t.budget, h.delimiter)
-	_, err = t.record()
-	return t, err
-}
-
-func peek(r io.Reader) (*bufio.Reader, []byte, error) {
-	text := bufio.NewReaderSize(r, headBytes)
-	head, err := text.Peek(headBytes)
-	if errors.Is(err, io.EOF) {
-		err = nil
+	names, err := t.record()
+	if err != nil {
+		return nil, err
 	}
-	return text, head, err
-}
-
-func returnToNewline(r rune) rune {
-	if r == '\r' {
-		return '\n'
-	}
-	return r
+	return t, t.checkQuoted(names, 0)
 }
 
 func newCSV(r io.Reader, delimiter rune) *csv.Reader {
@@ -110,17 +115,19 @@ func findHeader(head []byte) (h header, err error) {
 	case bytes.IndexByte(head, 0) >= 0:
 		return h, errors.New(`this is not CSV text; it may be a workbook, an archive, or UTF-16 with no byte order mark; save it as "CSV UTF-8"`)
 	}
-	return h, fmt.Errorf(`no header row with the columns "id" and "balance"; the file begins %s`, quote(string(bytes.TrimSpace(first))))
+	return h, fmt.Errorf(`no header row with the columns "id" and "balance" on lines 1 to %d; the file begins %s`, h.above, quote(string(bytes.TrimSpace(first))))
 }
 
 // parse tries the row at the start of text as the header, with each delimiter.
 func (h *header) parse(text []byte) (found bool, err error) {
 	for _, h.delimiter = range delimiters {
 		names, err := newCSV(bytes.NewReader(text), h.delimiter).Read()
+		h.names = make([]string, len(names))
 		for i, name := range names {
-			names[i] = strings.ToLower(strings.TrimFunc(name, invisible))
+			h.names[i] = strings.TrimFunc(name, invisible)
+			names[i] = strings.ToLower(h.names[i])
 		}
-		h.id, h.balance, h.width = slices.Index(names, "id"), slices.Index(names, "balance"), len(names)
+		h.id, h.balance = slices.Index(names, "id"), slices.Index(names, "balance")
 		if err != nil || h.id < 0 || h.balance < 0 {
 			continue
 		}
@@ -141,17 +148,27 @@ func (t *table) next() (r row, err error) {
 		}
 	}
 	r.line = t.line
+	if err := t.checkQuoted(fields, 1); err != nil {
+		return r, err
+	}
 	if !t.aligned(fields) {
 		return r, Problem{t.line, fmt.Sprintf("%s has %d columns, but the header has %d; a value with %q in it needs quotes",
-			quote(strings.Join(fields, string(t.delimiter))), len(fields), t.width, t.delimiter)}
+			quote(strings.Join(fields, string(t.delimiter))), len(fields), len(t.names), t.delimiter)}
 	}
 	r.ID = fields[t.id]
 	if err := t.options.checkID(r.ID); err != nil {
 		return r, Problem{t.line, fmt.Sprintf("id %s %v", quote(r.ID), err)}
 	}
+	if t.lossy && strings.ContainsRune(r.ID, utf8.RuneError) {
+		return r, Problem{t.line, fmt.Sprintf(`id %s may not be valid UTF-16; save the file as "CSV UTF-8"`, quote(r.ID))}
+	}
 	if r.Balance, err = t.options.parseBalance(fields[t.balance]); err != nil {
 		return r, Problem{t.line, fmt.Sprintf("balance %s of id %q %v", quote(fields[t.balance]), r.ID, err)}
 	}
+	if err := t.checkCurrency(fields); err != nil {
+		return r, err
+	}
+	t.noteSplit(fields)
 	return r, nil
 }
 
@@ -173,14 +190,14 @@ func (t *table) record() ([]string, error) {
 	return fields, nil
 }
 
-// aligned reports whether the id and the balance are surely under their names.
+// aligned reports whether the id and the balance can be under their names.
 // A row of another width may have had a value split, as by 1,234 without quotes.
 func (t *table) aligned(fields []string) bool {
-	last := max(t.id, t.balance)
+	last, width := t.last(), len(t.names)
 	switch {
-	case len(fields) > t.width:
-		return last == t.width-1 && blank(fields[t.width:])
-	case len(fields) < t.width:
+	case len(fields) > width:
+		return last == width-1 && blank(fields[width:])
+	case len(fields) < width:
 		return last == 1 && len(fields) > last
 	}
 	return true

@@ -36,7 +36,7 @@ var (
 	// These can only separate thousands, unlike a comma or a point.
 	spacers = strings.NewReplacer(" ", "_", "\u00a0", "_", "\u202f", "_", "'", "_", "’", "_")
 	// footers label a spreadsheet's sums, which would double the money.
-	footers = []string{"total", "totals", "total:", "subtotal", "grand total", "sum"}
+	footers = []string{"total", "totals", "subtotal", "sub-total", "grand total", "sum", "summe", "gesamt", "totaal", "totale"}
 )
 
 // checkID returns an error that reads on from the id.
@@ -57,12 +57,18 @@ func (o Options) checkID(id string) error {
 		doubt = "looks like a long number that a spreadsheet has rounded"
 	case strings.HasPrefix(id, `="`) || id[0] == '#' && (id == "#N/A" || strings.HasSuffix(id, "!")):
 		doubt = "looks like a spreadsheet's formula or error"
-	case slices.ContainsFunc(footers, func(f string) bool { return len(f) == len(id) && strings.EqualFold(f, id) }):
+	case isFooter(id):
 		doubt = "looks like the sum of the other rows"
 	default:
 		return nil
 	}
 	return errors.New(doubt + "; if that really is the id, pass --verbatim-ids")
+}
+
+// isFooter knows a label also with a colon or a remark, as in "Total (EUR):".
+func isFooter(id string) bool {
+	label, _, _ := strings.Cut(strings.TrimSuffix(id, ":"), " (")
+	return slices.ContainsFunc(footers, func(f string) bool { return len(f) == len(label) && strings.EqualFold(f, label) })
 }
 
 func invisible(r rune) bool {

@@ -1,0 +1,174 @@
+package importer
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A file can be valid CSV and still not mean what it parses to. The checks here
+// look at what the import leaves out (lines above the header, and the other
+// columns), and refuse it if it could be an account or part of a balance.
+
+var (
+	// amount is any way to write money, also those that parseBalance refuses:
+	// a row with a bad balance must not vanish either.
+	amount = regexp.MustCompile(`^[-+(]?(\p{Sc}|[A-Z]{3} )? ?-?\d+([,.'’_\p{Zs}]\d{3})*([.,]\d+)?([Ee][+-]?\d+)?\p{Zs}?(\p{Sc}|[A-Z]{3})?[-)]?$`)
+	// thousands and digits are what follows the comma of a number.
+	thousands = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}(\.\d+)?$`)
+	digits    = regexp.MustCompile(`^\d+(\.\d+)?$`)
+)
+
+// readsAsRow reports whether fields have an id and an amount where the header has them.
+func (t *table) readsAsRow(fields []string) bool {
+	if len(fields) <= t.last() {
+		return false
+	}
+	bare := func(field string) string { return strings.Trim(strings.TrimFunc(field, invisible), `"`) }
+	id := bare(fields[t.id])
+	return id != "" && (t.options.VerbatimIDs || !isFooter(id)) && amount.MatchString(bare(fields[t.balance]))
+}
+
+// checkAbove refuses the rows among the lines above the header. It reads them as
+// CSV, and again with no regard to quotes, in case one is stray.
+func (t *table) checkAbove(text []byte) {
+	lines := strings.Split(string(text), "\n")
+	isRow := make([]bool, len(lines))
+	for _, delimiter := range delimiters {
+		c := newCSV(bytes.NewReader(text), delimiter)
+		c.LazyQuotes = true
+		for fields, err := c.Read(); err == nil; fields, err = c.Read() {
+			if line, _ := c.FieldPos(0); t.readsAsRow(fields) {
+				isRow[line-1] = true
+			}
+		}
+		for i, line := range lines {
+			isRow[i] = isRow[i] || t.readsAsRow(strings.Split(line, string(delimiter))) && !isOneValue(line)
+		}
+	}
+	for i, line := range lines {
+		if isRow[i] {
+			t.refused.add(int64(i)+1, "%s reads as an account's row, but is above the header on line %d; move the header to the top, or remove this line",
+				quote(line), t.above+1)
+		}
+	}
+}
+
+// isOneValue reports whether a line is one quoted value, as a spreadsheet saves a title.
+func isOneValue(line string) bool {
+	line = strings.TrimRight(line, delimiters)
+	return strings.Count(line, `"`) == 2 && line[0] == '"' && line[len(line)-1] == '"'
+}
+
+// checkQuoted refuses a record whose quotes have swallowed a row, as two stray
+// ones do to all the lines between them. own is the number of accounts that the
+// record stands for: one of its outer lines may read as that row.
+func (t *table) checkQuoted(fields []string, own int) error {
+	if !slices.ContainsFunc(fields, func(f string) bool { return strings.Contains(f, "\n") }) {
+		return nil
+	}
+	delimiter, values := string(t.delimiter), slices.Clone(fields)
+	for i, v := range values {
+		if !strings.Contains(v, "\n") {
+			values[i] = strings.ReplaceAll(v, delimiter, " ") // It stays one column.
+		}
+	}
+	lines := strings.Split(strings.Join(values, delimiter), "\n")
+	for i, line := range lines {
+		if !t.readsAsRow(strings.Split(line, delimiter)) {
+			continue
+		}
+		if outer := i == 0 || i == len(lines)-1; outer && own > 0 {
+			own--
+			continue
+		}
+		return Problem{t.line + int64(i), fmt.Sprintf(
+			`%s reads as an account's row, but is inside quotes in the row that begins on line %d; look for a stray ", or put the note on one line`,
+			quote(line), t.line)}
+	}
+	return nil
+}
+
+// splits finds balances that a comma may have cut in two, as in ann,1,234, where
+// the second part has taken the place of a column that was left out. No row shows
+// that by itself, so the verdict waits for the end of the file.
+type splits struct {
+	// numbers has the rows whose balance is followed by a number, and thousands
+	// those of them where the two read as one number with a thousands separator.
+	numbers, thousands Problems
+	// ragged says that a row leaves columns out, and words that the column after
+	// the balance is not one of numbers.
+	ragged, words bool
+}
+
+func (t *table) noteSplit(fields []string) {
+	s := &t.splits
+	s.ragged = s.ragged || len(fields) < len(t.names)
+	if t.delimiter != ',' || len(fields) <= t.last()+1 {
+		return
+	}
+	balance, next := strings.TrimSpace(fields[t.balance]), strings.TrimSpace(fields[t.balance+1])
+	if !digits.MatchString(next) {
+		s.words = s.words || next != "" && !amount.MatchString(next)
+		return
+	}
+	_, from := t.csv.FieldPos(t.balance)
+	_, to := t.csv.FieldPos(t.balance + 1)
+	if quoted := to-from > len(fields[t.balance])+1; quoted || blank(fields[t.last()+1:]) {
+		return
+	}
+	const cause = "balance %q of id %q is followed by %q, and the two may be one number; put the whole balance in quotes"
+	s.numbers.add(t.line, cause, balance, fields[t.id], next)
+	if len(next) >= 3 && len(balance) <= 3 && thousands.MatchString(balance+","+next) {
+		s.thousands.add(t.line, cause, balance, fields[t.id], next)
+	}
+}
+
+// splitRows returns the verdict, once every row has been read.
+func (t *table) splitRows() Problems {
+	switch s := &t.splits; {
+	case s.numbers.Count == 0:
+	case s.ragged || t.names[t.balance+1] == "":
+		return s.numbers
+	case s.words:
+		return s.thousands
+	}
+	return Problems{}
+}
+
+// currency is a column that names each row's currency, with its first value.
+type currency struct {
+	column int
+	value  string
+	line   int64
+}
+
+func currencyColumns(names []string) (columns []currency) {
+	separators := strings.NewReplacer(" ", "", "_", "", "-", "")
+	for i, name := range names {
+		if slices.Contains([]string{"currency", "currencycode", "ccy"}, separators.Replace(strings.ToLower(name))) {
+			columns = append(columns, currency{column: i})
+		}
+	}
+	return columns
+}
+
+// checkCurrency refuses a second currency, since the wallet keeps none.
+func (t *table) checkCurrency(fields []string) error {
+	for i := range t.currencies {
+		c := &t.currencies[i]
+		if c.column >= len(fields) {
+			continue
+		}
+		switch value := strings.TrimFunc(fields[c.column], invisible); {
+		case c.value == "":
+			c.value, c.line = value, t.line
+		case value != "" && !strings.EqualFold(value, c.value):
+			return Problem{t.line, fmt.Sprintf("currency is %s here, but %s on line %d; a cluster holds one currency, so import only its rows",
+				quote(value), quote(c.value), c.line)}
+		}
+	}
+	return nil
+}
