@@ -6,7 +6,7 @@
 //
 // A write that fails matches exactly one of [ErrNotApplied] and
 // [ErrOutcomeUnknown]. After the second, make the same call again later, with
-// [WithKey] and the key in the [Error].
+// [WithKey] and the key in the [Error], or settle it with [Client.Cancel].
 package client
 
 import (

@@ -86,6 +86,8 @@ func TestOutcomeOfAWrite(t *testing.T) {
 		"refused, 429 overloaded":                     {ErrNotApplied, ErrOverloaded},
 		"503 cell_unavailable":                        {ErrNotApplied, ErrCellUnavailable},
 		"504 outcome_unknown, 422 insufficient_funds": {ErrNotApplied, ErrInsufficientFunds},
+		"502, 412 precondition_failed":                {ErrNotApplied, ErrPreconditionFailed},
+		"504 outcome_unknown, 422 key_cancelled":      {ErrNotApplied, ErrKeyCancelled},
 		"reset, 422 key_reused":                       {ErrNotApplied, ErrKeyReused},
 		"504 outcome_unknown, 503 cell_unavailable":   {ErrOutcomeUnknown},
 		"504 outcome_unknown, 404 account_not_found":  {ErrOutcomeUnknown},

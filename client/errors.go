@@ -20,25 +20,28 @@ type Code string
 
 func (c Code) Error() string { return string(c) }
 
-// The codes.
+// The codes. ErrTransferNotFound and ErrKeyNotFound mean only "not so far".
 const (
-	ErrInvalidRequest    Code = "invalid_request"
-	ErrUnauthorized      Code = "unauthorized"
-	ErrForbidden         Code = "forbidden"
-	ErrAccountNotFound   Code = "account_not_found"
-	ErrTransferNotFound  Code = "transfer_not_found"
-	ErrTooLarge          Code = "too_large"
-	ErrInsufficientFunds Code = "insufficient_funds"
-	ErrBalanceLimit      Code = "balance_limit"
-	ErrKeyReused         Code = "key_reused"
-	ErrOverloaded        Code = "overloaded"
-	ErrCellUnavailable   Code = "cell_unavailable"
+	ErrInvalidRequest     Code = "invalid_request"
+	ErrUnauthorized       Code = "unauthorized"
+	ErrForbidden          Code = "forbidden"
+	ErrAccountNotFound    Code = "account_not_found"
+	ErrTransferNotFound   Code = "transfer_not_found"
+	ErrKeyNotFound        Code = "key_not_found"
+	ErrTooLarge           Code = "too_large"
+	ErrInsufficientFunds  Code = "insufficient_funds"
+	ErrBalanceLimit       Code = "balance_limit"
+	ErrPreconditionFailed Code = "precondition_failed"
+	ErrKeyCancelled       Code = "key_cancelled"
+	ErrKeyReused          Code = "key_reused"
+	ErrOverloaded         Code = "overloaded"
+	ErrCellUnavailable    Code = "cell_unavailable"
 )
 
 // recorded reports whether the code comes from what is stored under the key, and
 // so speaks for every attempt, not just the one that it answers.
 func (c Code) recorded() bool {
-	return c == ErrInsufficientFunds || c == ErrBalanceLimit || c == ErrKeyReused
+	return c == ErrInsufficientFunds || c == ErrBalanceLimit || c == ErrPreconditionFailed || c == ErrKeyReused || c == ErrKeyCancelled
 }
 
 // Error is the type of every error from a call.

@@ -48,6 +48,9 @@ func (c *Client) pick() *gateway {
 type call struct {
 	method, path, key string
 	body              any
+	// account and pathKey are the names in the path, escaped as they are there.
+	account, pathKey string
+	ifMatch          string
 	// invalid, if set, says why the call must not be sent.
 	invalid string
 }
@@ -150,8 +153,13 @@ func (c *Client) request(ctx context.Context, g *gateway, w call) (*http.Request
 	if w.body != nil {
 		req.Header.Set("Content-Type", "application/json")
 	}
-	if w.key != "" {
-		req.Header.Set("Idempotency-Key", w.key)
+	// With the names repeated, the gateway can tell if a proxy has rewritten the path.
+	for _, h := range [...][2]string{
+		{"Idempotency-Key", w.key}, {"If-Match", w.ifMatch}, {"Cellgate-Account", w.account}, {"Cellgate-Key", w.pathKey},
+	} {
+		if h[1] != "" {
+			req.Header.Set(h[0], h[1])
+		}
 	}
 	// Have the gateway give up first: its refusal is definite, and our time-out is not.
 	deadline, _ := ctx.Deadline()

@@ -72,12 +72,12 @@ type Transfer struct {
 
 // Open makes an account with nothing in it, unless it exists, and returns it.
 func (c *Client) Open(ctx context.Context, id string) (Account, error) {
-	return do[Account](ctx, c, call{method: http.MethodPut, path: accountPath(id), invalid: checkNames("id", id)})
+	return do[Account](ctx, c, accountCall(http.MethodPut, id, ""))
 }
 
 // Account reads an account. It sees every write that has been acknowledged.
 func (c *Client) Account(ctx context.Context, id string) (Account, error) {
-	return do[Account](ctx, c, call{method: http.MethodGet, path: accountPath(id), invalid: checkNames("id", id)})
+	return do[Account](ctx, c, accountCall(http.MethodGet, id, ""))
 }
 
 // Page selects part of a ledger. The zero Page is the newest 20 entries.
@@ -97,8 +97,8 @@ func (c *Client) Entries(ctx context.Context, id string, page Page) ([]Entry, er
 	if page.Before != 0 {
 		query.Set("before", strconv.FormatUint(page.Before, 10))
 	}
-	path := strings.TrimSuffix(accountPath(id)+"/entries?"+query.Encode(), "?")
-	answer, err := do[struct{ Entries []Entry }](ctx, c, call{method: http.MethodGet, path: path, invalid: checkNames("id", id)})
+	suffix := strings.TrimSuffix("/entries?"+query.Encode(), "?")
+	answer, err := do[struct{ Entries []Entry }](ctx, c, accountCall(http.MethodGet, id, suffix))
 	return answer.Entries, err
 }
 
@@ -130,6 +130,12 @@ type Option func(*call)
 // the first result again, for ever.
 func WithKey(key string) Option { return func(c *call) { c.key = key } }
 
+// IfVersion declines a write, with ErrPreconditionFailed, unless the account has
+// this version. The decline is recorded, so a further try needs a new key.
+func IfVersion(version uint64) Option {
+	return func(c *call) { c.ifMatch = `"` + strconv.FormatUint(version, 10) + `"` }
+}
+
 // Deposit adds money to an account.
 func (c *Client) Deposit(ctx context.Context, id string, amount int64, options ...Option) (Entry, error) {
 	return c.move(ctx, id, "/deposits", movement{Amount: amount}, options)
@@ -147,9 +153,9 @@ func (c *Client) Transfer(ctx context.Context, from, to string, amount int64, op
 }
 
 // TransferStatus looks up the transfer that an account made with a key.
+// ErrTransferNotFound does not show that none will be made: only Cancel does.
 func (c *Client) TransferStatus(ctx context.Context, from, key string) (Transfer, error) {
-	path := accountPath(from) + "/transfers/" + escape(key)
-	return do[Transfer](ctx, c, call{method: http.MethodGet, path: path, invalid: checkNames("id", from, "key", key)})
+	return do[Transfer](ctx, c, keyCall(http.MethodGet, from, "/transfers/", key, ""))
 }
 
 type movement struct {
@@ -158,7 +164,8 @@ type movement struct {
 }
 
 func (c *Client) move(ctx context.Context, id, suffix string, body movement, options []Option) (Entry, error) {
-	w := call{method: http.MethodPost, path: accountPath(id) + suffix, body: body, key: NewKey()}
+	w := accountCall(http.MethodPost, id, suffix)
+	w.body, w.key = body, NewKey()
 	for _, apply := range options {
 		apply(&w)
 	}
@@ -210,7 +217,16 @@ func checkNames(pairs ...string) string {
 	return ""
 }
 
-func accountPath(id string) string { return "/v1/accounts/" + escape(id) }
+func accountCall(method, id, suffix string) call {
+	account := escape(id)
+	return call{method: method, path: "/v1/accounts/" + account + suffix, account: account, invalid: checkNames("id", id)}
+}
+
+func keyCall(method, id, before, key, after string) call {
+	w := accountCall(method, id, before+escape(key)+after)
+	w.pathKey, w.invalid = escape(key), checkNames("id", id, "key", key)
+	return w
+}
 
 // escape encodes a path segment. url.PathEscape leaves "." and "..", which a
 // proxy would resolve.
