@@ -114,11 +114,12 @@ func (a *account) check() {
 	for i, at := range a.attempts {
 		if at.Code == history.AccountNotFound {
 			a.violate(ReadsTrue, "%s, but the account existed before the run", a.describe(at))
-		} else if at.Code == history.OK && !at.Op.Writes() {
+		} else if at.Code == history.OK && at.Op.Reads() {
 			a.checkRead(at, a.floor[i])
 		}
 	}
 	writes := a.gatherWrites()
+	a.checkKeyAnswers(writes)
 	a.checkEntries(writes)
 	for _, w := range writes {
 		a.checkOutcome(w)

@@ -186,12 +186,12 @@ func (c *cellCheck) violate(promise Promise, format string, args ...any) {
 	c.summary.violate(promise, fmt.Sprintf("cell %d: ", c.ID)+fmt.Sprintf(format, args...))
 }
 
-var opNames = [...]string{"balance read", "history read", "deposit", "withdrawal", "transfer", "notice"}
+var opNames = [...]string{"balance read", "history read", "deposit", "withdrawal", "transfer", "notice", "key lookup", "cancel"}
 
 // describe gives enough of an attempt to find it in the servers' logs.
 func (c *cellCheck) describe(a *history.Attempt) string {
 	s := opNames[a.Op] + " of " + a.Account.String()
-	if a.Op.Writes() {
+	if a.Op.Writes() || a.Op.OfKey() {
 		s += fmt.Sprintf(" (key %s, amount %d, try %d)", c.key(a.Key), a.Amount, a.Try+1)
 	}
 	s += fmt.Sprintf(" through site %s from %.6f to %.6f s, answered %d %s",

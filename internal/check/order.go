@@ -84,8 +84,12 @@ func misplacedCode(a *history.Attempt) bool {
 		return a.Stamp == 0 || a.Epoch <= a.Stamp
 	case history.UnknownEpoch:
 		return a.Stamp == 0
-	case history.InsufficientFunds, history.BalanceLimit, history.KeyReused:
+	case history.InsufficientFunds, history.BalanceLimit, history.KeyCancelled:
+		return a.Op.Reads()
+	case history.KeyReused:
 		return !a.Op.Writes()
+	case history.KeyNotFound:
+		return a.Op != history.LookUp
 	}
 	return false
 }

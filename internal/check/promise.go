@@ -9,11 +9,12 @@ const (
 	WriteKept Promise = "write_kept"
 	// WriteOnce: a key makes at most one entry, however often it is sent.
 	WriteOnce Promise = "write_once"
-	// RefusalFinal: a write that was only ever refused, or was declined, has no entry.
+	// RefusalFinal: a write that was only ever refused, or was declined or cancelled, has no entry.
 	RefusalFinal Promise = "refusal_final"
-	// SameResult: a key gives its first result again, and refuses another request.
+	// SameResult: a key gives its first result again, to a lookup and a cancel too, and refuses another request.
 	SameResult Promise = "same_result"
-	// FairDecline: the balance called for a decline at some moment of the request.
+	// FairDecline: the balance called for a decline at some moment of the request,
+	// and a key is cancelled only if a client asked for that.
 	FairDecline Promise = "fair_decline"
 	// OneWriter: one site serves a cell in each epoch.
 	OneWriter Promise = "one_writer"

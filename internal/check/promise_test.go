@@ -25,9 +25,25 @@ func cleanWorld() *world {
 	w.withdraw(1, h.OutcomeUnknown)
 	w.post(alice, h.KindWithdrawal, -1, w.withdraw(1, h.NoAnswer).Key, 0)
 	w.read(h.ReadBalance, 0).Stamp = 5
+	w.ask(h.LookUp, w.again(w.withdraw(1e9, h.InsufficientFunds)), h.InsufficientFunds)
+	w.ask(h.Cancel, w.attempts[1], h.OK) // An old entry is no read of the present.
+	refused := w.withdraw(1, h.Dropped)
+	w.ask(h.LookUp, refused, h.KeyNotFound)
+	w.ask(h.Cancel, refused, h.KeyCancelled)
+	w.answer(refused.Request, h.KeyCancelled)
+	w.answer(refused.Request, h.KeyCancelled)
 	write := w.deposit(alice)
 	w.read(h.ReadBalance, 1).Sent = write.Received - ms // They overlap, so either order is right.
 	return w
+}
+
+// ask looks up or cancels a write's key.
+func (w *world) ask(op h.Op, write *h.Attempt, code h.Code) *h.Attempt {
+	a := w.answer(h.Request{Op: op, Account: write.Account, Key: write.Key, Purpose: h.Ask}, code)
+	if code == h.OK {
+		a.Version, a.Balance, a.Digest = write.Version, write.Balance, write.Digest
+	}
+	return a
 }
 
 func TestCleanRecordPasses(t *testing.T) {
@@ -80,6 +96,35 @@ var breaches = []struct {
 		w.read(h.ReadBalance, 0)
 		w.acknowledge(w.withdraw(200, h.OK), h.KindWithdrawal, -200)
 	}, promises{check.FairDecline}},
+	{"cancelled write applied", func(w *world) {
+		late := w.withdraw(1, h.OutcomeUnknown)
+		w.ask(h.Cancel, late, h.KeyCancelled)
+		w.post(alice, h.KindWithdrawal, -1, late.Key, 0)
+	}, promises{check.RefusalFinal}},
+	{"acknowledged write cancelled", func(w *world) { w.ask(h.Cancel, w.deposit(alice), h.KeyCancelled) }, promises{check.SameResult}},
+	{"key cancelled unasked", func(w *world) { w.withdraw(1, h.KeyCancelled) }, promises{check.FairDecline}},
+	{"key cancelled by a refused cancel", func(w *world) {
+		first := w.withdraw(1, h.OutcomeUnknown)
+		w.ask(h.Cancel, first, h.CellUnavailable)
+		w.answer(first.Request, h.KeyCancelled)
+	}, promises{check.FairDecline}},
+	{"cancel forgotten", func(w *world) {
+		first := w.withdraw(1, h.OutcomeUnknown)
+		w.ask(h.Cancel, first, h.KeyCancelled)
+		w.ask(h.LookUp, first, h.KeyNotFound)
+	}, promises{check.ReadsSeeWrites}},
+	{"lookup misses a write", func(w *world) { w.ask(h.LookUp, w.deposit(alice), h.KeyNotFound) }, promises{check.ReadsSeeWrites}},
+	{"lookup gives another entry", func(w *world) { w.ask(h.LookUp, w.deposit(alice), h.OK).Digest++ }, promises{check.SameResult}},
+	{"write lost after a lookup showed it", func(w *world) {
+		first := w.deposit(alice)
+		w.ask(h.LookUp, first, h.OK)
+		first.Code = h.OutcomeUnknown
+		w.unpost(alice)
+	}, promises{check.WriteKept}},
+	{"decline of a write that was never let in", func(w *world) {
+		w.ask(h.LookUp, w.withdraw(1e9, h.Overloaded), h.InsufficientFunds)
+	}, promises{check.RefusalFinal}},
+	{"cancel that is not final", func(w *world) { w.ask(h.Cancel, w.withdraw(1, h.OutcomeUnknown), h.KeyNotFound) }, promises{check.WellFormed}},
 	{"two sites in one epoch", func(w *world) { w.deposit(alice).Site = siteC }, promises{check.OneWriter}},
 	{"served outside the stamp", func(w *world) { w.deposit(alice).Stamp = 4 }, promises{check.Fenced}},
 	{"old epoch serves on", func(w *world) { w.deposit(alice).Epoch = 9; w.deposit(alice) }, promises{check.Fenced}},

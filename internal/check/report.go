@@ -156,7 +156,7 @@ func (r *Report) Print(w io.Writer, extra ...string) {
 func (r *Report) SeriesCSV() []byte {
 	csv := []byte("second,requests,answered,failed,failed_at_survivors,dropped,late,read_p50_ms,read_p99_ms,write_p50_ms,write_p99_ms,probes_late_ms")
 	var failures []string
-	for code := range history.OutcomeUnknown + 1 {
+	for code := range history.Codes {
 		if code.Failed() {
 			failures = append(failures, code.String())
 		}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/history"
@@ -17,19 +18,22 @@ type write struct {
 	earliest int
 	// result is the first answer that decided the write.
 	result *history.Attempt
+	// cancel is the first cancel that may have taken effect, and known the first
+	// answer of any kind to arrive with the key's result.
+	cancel, known *history.Attempt
 	// entry and refund are what the ledger has under the key.
 	entry, refund *history.Entry
 }
 
 // gatherWrites groups the attempts by key, and checks that their answers agree.
-// A key's attempts never overlap, so the order sent is the order answered.
+// A write's attempts never overlap, so the order sent is the order answered.
 func (a *account) gatherWrites() (writes map[history.Key]*write) {
 	for i, at := range a.attempts {
+		if writes == nil && !at.Op.Reads() {
+			writes = map[history.Key]*write{}
+		}
 		if !at.Op.Writes() {
 			continue
-		}
-		if writes == nil {
-			writes = map[history.Key]*write{}
 		}
 		w := writes[at.Key]
 		if w == nil {
@@ -48,12 +52,43 @@ func (a *account) gatherWrites() (writes map[history.Key]*write) {
 		switch {
 		case !at.Code.Decided():
 		case w.result == nil:
-			w.result = at
-		case at.Code != w.result.Code || at.Digest != w.result.Digest || !at.Replayed:
+			w.result, w.known = at, at
+		case at.Code != w.result.Code || at.Digest != w.result.Digest || !at.Replayed && at.Code != history.KeyCancelled:
 			a.violate(SameResult, "%s (replayed: %t) does not replay %s", a.describe(at), at.Replayed, a.describe(w.result))
 		}
 	}
 	return writes
+}
+
+// checkKeyAnswers holds the lookups and cancels to their keys' results, or takes
+// the result from them. They may overlap the write's attempts, but come from the
+// same client, so their times compare exactly.
+func (a *account) checkKeyAnswers(writes map[history.Key]*write) {
+	for _, at := range a.attempts {
+		if !at.Op.OfKey() {
+			continue
+		}
+		w := writes[at.Key]
+		if w == nil {
+			w = &write{first: at, earliest: -1}
+			writes[at.Key] = w
+		}
+		if w.cancel == nil && at.Op == history.Cancel && (at.Code.Decided() || at.Code.Unknown()) {
+			w.cancel = at
+		}
+		if at.Code == history.KeyNotFound && w.known != nil && w.known.Received < at.Sent {
+			a.violate(ReadsSeeWrites, "%s was sent after %s", a.describe(at), a.describe(w.known))
+		}
+		if !at.Code.Decided() {
+			continue
+		}
+		if w.known == nil || at.Received < w.known.Received {
+			w.known = at
+		}
+		if w.result = cmp.Or(w.result, at); at.Code != w.result.Code || at.Digest != w.result.Digest {
+			a.violate(SameResult, "%s contradicts %s", a.describe(at), a.describe(w.result))
+		}
+	}
 }
 
 var entryKinds = [...]history.Kind{
@@ -62,7 +97,7 @@ var entryKinds = [...]history.Kind{
 
 // asked reports whether an entry is the one that a request asks for.
 func asked(r history.Request, e *history.Entry) bool {
-	return e.Kind == entryKinds[r.Op] && max(e.Amount, -e.Amount) == r.Amount && e.Counterparty == r.Other
+	return r.Op.Writes() && e.Kind == entryKinds[r.Op] && max(e.Amount, -e.Amount) == r.Amount && e.Counterparty == r.Other
 }
 
 // entriesOfRun returns the part of the ledger that was written during the run:
@@ -118,7 +153,14 @@ func (a *account) checkOutcome(w *write) {
 			a.violate(WritesInOrder, "%s made %s, but was sent after %s",
 				a.describe(a.attempts[w.earliest]), a.show(*w.entry), a.describe(floor))
 		}
-	case w.result != nil && !a.fairDecline(w):
+	case w.result == nil:
+	case w.result.Code == history.KeyCancelled:
+		if w.cancel == nil || w.cancel.Sent > w.known.Received {
+			a.violate(FairDecline, "%s, but no cancel had been let in", a.describe(w.known))
+		}
+	case w.earliest < 0:
+		a.violate(RefusalFinal, "%s, but %s was never let in", a.describe(w.result), a.describe(w.first))
+	case !a.fairDecline(w):
 		a.violate(FairDecline, "%s, but no balance of that time calls for it", a.describe(w.result))
 	}
 	if w.entry != nil && w.first.Op == history.Transfer {
@@ -140,7 +182,7 @@ func (a *account) fairDecline(w *write) bool {
 		from = max(from, floor.Version)
 	}
 	for _, later := range a.attempts[w.earliest:] {
-		if later.Code == history.OK && !later.Op.Writes() && later.Sent > w.result.Received+a.skew {
+		if later.Code == history.OK && later.Op.Reads() && later.Sent > w.result.Received+a.skew {
 			to = min(to, later.Version)
 			break
 		}

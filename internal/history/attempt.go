@@ -26,7 +26,17 @@ const (
 	// Notice is not a request. It tells a recipient's cell that a transfer was
 	// sent its way, so that each cell can be checked from its own files.
 	Notice
+	// LookUp and Cancel ask what became of a write's key. Their 200 is recorded as
+	// the answer that the write itself would get, with its code, entry and digest.
+	LookUp
+	Cancel
 )
+
+// Reads reports whether the answer shows the account as it is.
+func (op Op) Reads() bool { return op <= ReadPage }
+
+// OfKey reports whether the request asks about a write's key.
+func (op Op) OfKey() bool { return op == LookUp || op == Cancel }
 
 // Writes reports whether the request can add an entry to its account.
 func (op Op) Writes() bool { return op >= Deposit && op <= Transfer }
@@ -40,6 +50,7 @@ const (
 	Probe                  // a write that measures the outage; never retried
 	Replay                 // an answered write, sent again
 	Reuse                  // an answered write's key, with another amount
+	Ask                    // a lookup or a cancel of a write's key
 )
 
 // Code is the code of an error answer, or the reason why there was no answer.
@@ -61,11 +72,16 @@ const (
 	Overloaded
 	CellUnavailable
 	OutcomeUnknown
+	KeyNotFound
+	KeyCancelled
+	// Codes is the number of codes.
+	Codes
 )
 
 var codeNames = []string{
 	"ok", "dropped", "unsent", "no_answer", "garbled", "account_not_found", "stale_epoch", "unknown_epoch",
 	"insufficient_funds", "balance_limit", "key_reused", "overloaded", "cell_unavailable", "outcome_unknown",
+	"key_not_found", "key_cancelled",
 }
 
 func (c Code) String() string { return codeNames[min(int(c), len(codeNames)-1)] }
@@ -73,7 +89,7 @@ func (c Code) String() string { return codeNames[min(int(c), len(codeNames)-1)] 
 // ParseCode reads the code of an error answer. One that the API does not give
 // with that status is Garbled.
 func ParseCode(status int, name []byte) Code {
-	for c := AccountNotFound; c <= OutcomeUnknown; c++ {
+	for c := AccountNotFound; c < Codes; c++ {
 		if codeNames[c] == string(name) && c.comesWith(status) {
 			return c
 		}
@@ -83,7 +99,7 @@ func ParseCode(status int, name []byte) Code {
 
 func (c Code) comesWith(status int) bool {
 	switch c {
-	case AccountNotFound:
+	case AccountNotFound, KeyNotFound:
 		return status == http.StatusNotFound
 	case StaleEpoch, UnknownEpoch:
 		return status == http.StatusConflict
@@ -99,10 +115,12 @@ func (c Code) comesWith(status int) bool {
 func (c Code) Declined() bool { return c == InsufficientFunds || c == BalanceLimit }
 
 // Decided reports whether the answer is a write's lasting result.
-func (c Code) Decided() bool { return c == OK || c.Declined() }
+func (c Code) Decided() bool { return c == OK || c.Declined() || c == KeyCancelled }
 
 // Served reports whether a store took the request.
-func (c Code) Served() bool { return c.Decided() || c == AccountNotFound || c == KeyReused }
+func (c Code) Served() bool {
+	return c.Decided() || c == AccountNotFound || c == KeyReused || c == KeyNotFound
+}
 
 // Unknown reports whether the client cannot tell if the request was applied.
 func (c Code) Unknown() bool { return c == NoAnswer || c == Garbled || c == OutcomeUnknown }

@@ -144,7 +144,7 @@ func (c *Cell) add(f clientFile, machine uint16, shift time.Duration) error {
 	for range f.Attempts {
 		var a Attempt
 		codeAttempt(&r, &a)
-		if int(max(a.From, a.Site)) >= len(sites) || a.Op > Notice || a.Code > OutcomeUnknown {
+		if int(max(a.From, a.Site)) >= len(sites) || a.Op > Cancel || a.Code >= Codes {
 			return codec.ErrMalformed
 		}
 		a.From, a.Site, a.Machine = sites[a.From], sites[a.Site], machine

@@ -30,6 +30,8 @@ func (l *loop) followUp(g *gateway, j job, code history.Code, now, retryAfter ti
 			now += firstBackoff
 		}
 		l.callHot(g, now)
+	case j.Op.Writes() && j.ask.OfKey() && !j.race:
+		l.later.add(pending{job: j.question(), at: now})
 	case code.Failed() && l.mayRetry(&j, now, storming):
 		if !storming {
 			now += min(retryAfter+rand.N(firstBackoff<<j.try), maxBackoff)

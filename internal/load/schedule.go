@@ -68,6 +68,9 @@ func (l *loop) sendTraffic(now time.Duration) time.Duration {
 				Op: history.Notice, Account: j.Other, Other: j.Account, Key: j.Key, Amount: j.Amount,
 			}})
 		}
+		if j.race {
+			l.later.add(pending{job: j.question(), at: now})
+		}
 		l.dispatch(l.pick(l.gateways), &j, now)
 		l.worked()
 		gap := l.requests.random.ExpFloat64() * float64(time.Second) / l.rate()

@@ -28,6 +28,15 @@ type job struct {
 	try uint32
 	// then is Replay or Reuse if the write is to be sent again once it is answered.
 	then history.Purpose
+	// ask, if it is LookUp or Cancel, follows the write's first attempt in place of
+	// any retry. With race, it is sent beside that attempt instead.
+	ask  history.Op
+	race bool
+}
+
+// question returns the job that asks about a write's key.
+func (j *job) question() job {
+	return job{Request: history.Request{Op: j.ask, Account: j.Account, Key: j.Key, Purpose: history.Ask, Due: j.Due}, try: j.try}
 }
 
 // generator draws one client's requests.
@@ -117,6 +126,12 @@ func (g *generator) maybeOddity(j *job) {
 		j.then = history.Replay
 	case 6:
 		j.then = history.Reuse
+	case 7:
+		j.ask = history.LookUp
+	case 8:
+		j.ask = history.Cancel
+	case 9:
+		j.ask, j.race = history.Cancel, j.Op.Writes()
 	}
 }
 

@@ -21,15 +21,21 @@ type clients struct {
 type order struct {
 	wallet.Command
 	// waiting counts the tries under way, and inDoubt says that one ended unknown.
-	waiting                  int
-	inDoubt, acked, declined bool
+	waiting        int
+	inDoubt, acked bool
 	// line is the order's line in the ledger. payouts counts its credits and returns.
 	line    *wallet.Entry
 	payouts int
+	// refusal is the decline or KeyCancelled that a client was told. told says that
+	// it was told the key's result, whichever that is.
+	refusal wallet.Code
+	told    bool
+	// about is the payment that a lookup or a cancel names, and cancel is the way back.
+	about, cancel *order
 }
 
 func (o *order) String() string {
-	op := [...]string{"", "open", "deposit", "withdraw", "transfer", "import", "read", "history", "status"}[o.Op]
+	op := [...]string{"", "open", "deposit", "withdraw", "transfer", "import", "read", "history", "status", "lookup", "cancel"}[o.Op]
 	return fmt.Sprintf("%s %s (cell %d, account %s)", op, o.Key, o.Cell(), o.Account)
 }
 
@@ -79,13 +85,20 @@ func (w *world) newOrder(c wallet.Command) *order {
 func (w *world) anyAccount() string { return pick(w, accountNames()[w.rand.IntN(w.cells)]...) }
 
 func (w *world) drawOrder() *order {
-	if recent := w.clients.writes[max(0, len(w.clients.writes)-20):]; w.chance(0.15) {
+	recent := w.clients.writes[max(0, len(w.clients.writes)-20):]
+	if w.chance(0.15) {
 		return pick(w, recent...) // a retry, whether or not the last try has ended
+	}
+	if o := pick(w, recent[len(recent)/2:]...); o.Op.Keyed() && w.chance(0.1) {
+		return w.drawQuestion(o)
 	}
 	c := wallet.Command{Account: w.anyAccount()}
 	c.Op = pick(w, wallet.OpAccount, wallet.OpAccount, wallet.OpDeposit, wallet.OpWithdraw, wallet.OpTransfer, wallet.OpTransfer)
 	if c.Op.Writes() {
 		c.Amount = 1 + w.rand.Int64N(100)
+	}
+	if c.Op.Writes() && w.chance(0.1) {
+		c.IfVersion = new(w.books.accounts[c.Account].seen)
 	}
 	if c.Op == wallet.OpDeposit {
 		c.Amount *= 4
@@ -131,7 +144,9 @@ type call struct {
 	gateway *gatewayHost
 	request route.Request
 	// before is what clients had been told of the account when the call began.
-	before         account
+	before account
+	// toldBefore says that the key which it asks about had a known result by then.
+	toldBefore     bool
 	gone, answered bool
 }
 
@@ -140,12 +155,13 @@ func (w *world) submit(o *order, g *gatewayHost) {
 		return
 	}
 	c := &call{order: o, gateway: g, before: *w.books.accounts[o.Account], gone: w.chance(0.02), request: route.Request{
-		Cell: o.Cell(), Write: o.Op.Writes(), Keyed: o.Op.Writes() && o.Op != wallet.OpOpen,
+		Cell: o.Cell(), Write: o.Op.Writes(), Keyed: o.Op.Keyed(),
 		Timeout: pick(w, 300*time.Millisecond, 2*time.Second, 2*time.Second), Body: o.Encode(nil),
 	}}
 	if epoch := w.histories[o.Cell()].latest.Epoch; epoch > 0 && w.chance(0.05) {
 		c.request.Stamped, c.request.Stamp = true, epoch+pick[cell.Epoch](w, 0, 1, 1, 3)-1
 	}
+	c.toldBefore = o.about != nil && o.about.told
 	o.waiting++
 	g.calls = append(g.calls, c)
 	g.later(0, func() { g.router.Submit(g.clock(), c.request, c) })
@@ -167,7 +183,6 @@ func (c *call) Answer(a route.Answer) {
 			w.fail("false-answer", "%v is served in epoch %d with %+v", c.order, a.Epoch, r)
 		}
 		c.acked = c.acked || r.Code == wallet.OK
-		c.declined = c.declined || r.Code == wallet.InsufficientFunds
 	}
 	if w.trace.Messages {
 		w.logf("%s answers %v: %v %v", c.gateway.Name, c.order, a.Outcome, r.Code)
@@ -178,7 +193,7 @@ func (c *call) Answer(a route.Answer) {
 	if a.Outcome == route.Served {
 		c.checkResult(&r)
 	}
-	if c.line != nil && (c.declined || !c.mayApply()) {
+	if c.line != nil && (c.refusal != wallet.OK || !c.mayApply()) {
 		w.fail("refused-applied", "%v is refused, and is in the ledger", c.order)
 	}
 }
@@ -187,17 +202,20 @@ func (c *call) checkResult(r *wallet.Result) {
 	w := c.gateway.w
 	a := w.books.accounts[c.Account]
 	switch {
+	case c.about != nil:
+		c.checkAnswerAboutKey(r)
+		return
 	case r.Code == wallet.AccountNotFound && c.before.seenOpen:
 		w.fail("stale-read", "%v finds no account, after it was seen", c.order)
-	case r.Code == wallet.AccountNotFound || r.Code == wallet.InsufficientFunds:
+	case r.Code == wallet.AccountNotFound:
 		return
-	case r.Code != wallet.OK:
-		w.fail("false-answer", "%v is answered %v", c.order, r.Code)
-	case c.Op != wallet.OpOpen && c.Op != wallet.OpAccount:
-		if c.line == nil || *c.line != r.Entry {
-			w.fail("lost-write", "%v is acknowledged as %+v, and the ledger has %+v", c.order, r.Entry, c.line)
+	case c.Op.Keyed():
+		if w.checkKeyResult(c.order, r.Code, r.Entry); r.Code != wallet.OK {
+			return
 		}
 		r.Version = r.Entry.Version
+	case r.Code != wallet.OK:
+		w.fail("false-answer", "%v is answered %v", c.order, r.Code)
 	case r.Version < c.before.seen:
 		w.fail("stale-read", "%v gives version %d, after %d was seen", c.order, r.Version, c.before.seen)
 	case int(r.Version) > len(a.lines) || r.Balance != a.balanceAt(r.Version):

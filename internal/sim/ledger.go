@@ -132,9 +132,11 @@ func (b *books) post(name string, line wallet.Entry) {
 	switch {
 	case o == nil || o.Account != name || line.Amount != o.signedAmount() || line.Counterparty != o.To:
 		b.w.fail("money", "nobody asked for %+v of %s", line, name)
+	case o.IfVersion != nil && line.Version != *o.IfVersion+1:
+		b.w.fail("money", "%v asked for version %d, and made entry %d", o, *o.IfVersion, line.Version)
 	case o.line != nil:
 		b.w.fail("doubled", "%v is applied twice", o)
-	case !b.lossy && (o.declined || !o.mayApply()):
+	case !b.lossy && (o.refusal != wallet.OK || !o.mayApply()):
 		b.w.fail("refused-applied", "%v is applied after it was refused", o)
 	}
 	o.line = &line

@@ -17,7 +17,7 @@ import (
 
 // second counts the attempts that ended in one second, outside the cut site.
 type second struct {
-	codes [history.OutcomeUnknown + 1]int
+	codes [history.Codes]int
 	// bystanders counts the failures in cells that were neither stopped nor hot.
 	attempts, served, bystanders, late int
 	// latencies are those of the attempts that were served.

@@ -20,7 +20,12 @@ func (r *Response) Answer(op history.Op) history.Answer {
 	s := scanner{rest: r.Body}
 	switch {
 	case r.Status != http.StatusOK:
-		a.Code = r.Code()
+		if a.Code = r.Code(); op.OfKey() && a.Code.Decided() {
+			a.Code = history.Garbled // Only a 200 gives a key's result.
+		}
+	case op.OfKey():
+		s.keyResult(&a)
+		err = s.done()
 	case op == history.ReadPage:
 		err = r.EachEntry("", func(e history.Entry) {
 			if a.Version == 0 {
@@ -83,6 +88,35 @@ func (r *Response) EachEntry(run history.Run, visit func(history.Entry)) error {
 		return errBody
 	}
 	return s.done()
+}
+
+// keyResult reads the answer to a lookup or a cancel.
+func (s *scanner) keyResult(a *history.Answer) {
+	var status string
+	var decline history.Code
+	var e history.Entry
+	for more := s.open('{', '}'); more; more = s.next('}') {
+		switch string(s.name()) {
+		case "status":
+			status = string(s.text())
+		case "code":
+			decline = history.ParseCode(http.StatusUnprocessableEntity, s.text())
+		case "entry":
+			e = s.entry("")
+		default:
+			s.skip(0)
+		}
+	}
+	switch {
+	case status == "applied" && e.Version != 0:
+		a.Version, a.Balance, a.Digest = e.Version, e.Balance, history.Fold(0, e)
+	case status == "declined" && decline.Declined():
+		a.Code = decline
+	case status == "cancelled":
+		a.Code = history.KeyCancelled
+	default:
+		a.Code = history.Garbled
+	}
 }
 
 // entry reads an entry, or the version and balance of an account.

@@ -14,6 +14,8 @@ var opPaths = [...]string{
 	history.Deposit:     "/deposits",
 	history.Withdraw:    "/withdrawals",
 	history.Transfer:    "/transfers",
+	history.LookUp:      "",
+	history.Cancel:      "/cancel",
 }
 
 func begin(b []byte, method string, account history.Account) []byte {
@@ -28,10 +30,16 @@ func appendHeader(b []byte, name string, value uint64) []byte {
 // how long the gateway may keep the request through a switch.
 func (e *Endpoint) AppendRequest(b []byte, run history.Run, r *history.Request, hold time.Duration) []byte {
 	method := "GET"
-	if r.Op.Writes() {
+	if r.Op.Writes() || r.Op == history.Cancel {
 		method = "POST"
 	}
-	b = append(append(begin(b, method, r.Account), opPaths[r.Op]...), e.preamble...)
+	if b = begin(b, method, r.Account); r.Op.OfKey() {
+		b = run.AppendKey(append(b, "/keys/"...), r.Key)
+	}
+	b = append(append(b, opPaths[r.Op]...), e.preamble...)
+	if r.Op == history.Cancel {
+		b = appendHeader(b, "Content-Length", 0)
+	}
 	if r.Stamp != 0 {
 		b = appendHeader(b, "Cellgate-Epoch", uint64(r.Stamp))
 	}

@@ -64,6 +64,8 @@ func NewWallet(users, entries int) *Wallet {
 	w.route("GET /v1/accounts/{id}", w.read)
 	w.route("GET /v1/accounts/{id}/entries", w.page)
 	w.route("POST /v1/accounts/{id}/{op}", w.write)
+	w.route("GET /v1/accounts/{id}/keys/{key}", w.key)
+	w.route("POST /v1/accounts/{id}/keys/{key}/cancel", w.key)
 	return w
 }
 
@@ -155,12 +157,29 @@ func (w *Wallet) write(id string, r *http.Request, h http.Header) answer {
 	case !used:
 		first = result{o, w.apply(id, r.PathValue("op"), key, o)}
 		w.results[[2]string{id, key}] = first
+	case first.order == order{}:
+		// It was cancelled.
 	case first.order != o:
 		return problem(http.StatusUnprocessableEntity, "key_reused")
 	default:
 		h.Set("Idempotent-Replayed", "true")
 	}
 	return first.answer
+}
+
+func (w *Wallet) key(id string, r *http.Request, _ http.Header) answer {
+	key := r.PathValue("key")
+	first, used := w.results[[2]string{id, key}]
+	switch {
+	case !used && r.Method == http.MethodGet:
+		return problem(http.StatusNotFound, "key_not_found")
+	case first.order == order{}:
+		w.results[[2]string{id, key}] = result{answer: problem(http.StatusUnprocessableEntity, "key_cancelled")}
+		return answer{http.StatusOK, map[string]any{"key": key, "status": "cancelled"}}
+	case first.status == http.StatusOK:
+		return answer{http.StatusOK, map[string]any{"key": key, "status": "applied", "entry": first.body}}
+	}
+	return answer{http.StatusOK, map[string]any{"key": key, "status": "declined", "code": "insufficient_funds"}}
 }
 
 func (w *Wallet) apply(id, op, key string, o order) answer {
