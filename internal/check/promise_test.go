@@ -25,13 +25,6 @@ func cleanWorld() *world {
 	w.withdraw(1, h.OutcomeUnknown)
 	w.post(alice, h.KindWithdrawal, -1, w.withdraw(1, h.NoAnswer).Key, 0)
 	w.read(h.ReadBalance, 0).Stamp = 5
-	w.ask(h.LookUp, w.again(w.withdraw(1e9, h.InsufficientFunds)), h.InsufficientFunds)
-	w.ask(h.Cancel, w.attempts[1], h.OK) // An old entry is no read of the present.
-	refused := w.withdraw(1, h.Dropped)
-	w.ask(h.LookUp, refused, h.KeyNotFound)
-	w.ask(h.Cancel, refused, h.KeyCancelled)
-	w.answer(refused.Request, h.KeyCancelled)
-	w.answer(refused.Request, h.KeyCancelled)
 	write := w.deposit(alice)
 	w.read(h.ReadBalance, 1).Sent = write.Received - ms // They overlap, so either order is right.
 	return w
@@ -96,6 +89,15 @@ var breaches = []struct {
 		w.read(h.ReadBalance, 0)
 		w.acknowledge(w.withdraw(200, h.OK), h.KindWithdrawal, -200)
 	}, promises{check.FairDecline}},
+	{"lookups and cancels that agree", func(w *world) {
+		w.ask(h.LookUp, w.again(w.withdraw(1e9, h.InsufficientFunds)), h.InsufficientFunds)
+		w.ask(h.Cancel, w.attempts[1], h.OK) // An old entry is no read of the present.
+		refused := w.withdraw(1, h.Dropped)
+		w.ask(h.LookUp, refused, h.KeyNotFound)
+		w.ask(h.Cancel, refused, h.KeyCancelled)
+		w.answer(refused.Request, h.KeyCancelled)
+		w.answer(refused.Request, h.KeyCancelled)
+	}, nil},
 	{"cancelled write applied", func(w *world) {
 		late := w.withdraw(1, h.OutcomeUnknown)
 		w.ask(h.Cancel, late, h.KeyCancelled)
