@@ -25,6 +25,7 @@ func TestContract(t *testing.T) {
 		c.transfers()
 		c.limits()
 		c.oneKeyFromEverySite()
+		c.cancelsInDoubt()
 		c.throughFaults()
 	}})
 }
@@ -94,6 +95,9 @@ func (c *caller) badRequests() {
 	c.want(`400 .*limit`, "GET ada/entries?limit=1001", "")
 	c.want(`400 .*before`, "GET ada/entries?before=x", "")
 	c.want(`400 .*Cellgate-Epoch`, "GET ada", "", "Cellgate-Epoch", "soon")
+	c.want(`400 .*dry_run`, "POST ada/deposits?dry_run=true", `{"amount":1}`, key, "bad")
+	c.want(`400 .*befor`, "GET ada/entries?befor=2", "")
+	c.want(`400 .*Cellgate-Account`, "POST ada/deposits", `{"amount":1}`, key, "bad", "Cellgate-Account", "x%2F..%2Fada")
 	c.want(`401 .*unauthorized`, "GET ada", "", "Authorization", "Bearer wrong")
 	c.want(`403 .*forbidden`, "GET ada", "", "Authorization", "Bearer "+c.info.AdminToken)
 	c.want(`200 .*"version":0`, "GET ada", "")
@@ -112,6 +116,10 @@ func (c *caller) keys() {
 	c.want(`422 .*key_reused`, "POST bo/withdrawals", `{"amount":50}`, key, "first")
 	c.want(`422 .*key_reused`, "POST bo/deposits", `{"amount":5}`, key, "declined")
 	c.want(`200 {"version":2,`, "POST bo/deposits", `{"amount":50}`, key, "First")
+	c.want(`412 .*precondition_failed`, "POST bo/withdrawals", `{"amount":5}`, key, "stale", "If-Match", `"1"`)
+	c.want(`200 {"key":"stale","status":"declined","code":"precondition_failed"}`, "GET bo/keys/stale", "")
+	c.want(`200 {"key":"first","status":"applied","entry":{"version":1,`, "POST bo/keys/first/cancel", "")
+	c.want(`404 .*key_not_found`, "GET bo/keys/unsent", "")
 }
 
 func (c *caller) transfers() {
@@ -152,6 +160,24 @@ func (c *caller) oneKeyFromEverySite() {
 	c.want(`200 .*"balance":3,"version":1`, "GET a+b", "")
 }
 
+// cancelsInDoubt gives up on deposits that are still crossing the network, and
+// cancels each from the next site. The cancels alone must tell the balance.
+func (c *caller) cancelsInDoubt() {
+	c.want(`201 `, "PUT hasty", "")
+	applied := 0
+	for i := range 2 * cell.Sites {
+		k := fmt.Sprint(i)
+		c.send("POST hasty/deposits", `{"amount":1}`, key, k, "Cellgate-Timeout-Ms", "2")
+		if final := c.want(`200 .*"status":"(applied|cancelled)"`, "POST hasty/keys/"+k+"/cancel", ""); strings.Contains(string(final.body), "applied") {
+			applied++
+			c.want(`200 `, "POST hasty/deposits", `{"amount":1}`, key, k)
+		} else {
+			c.want(`422 .*key_cancelled`, "POST hasty/deposits", `{"amount":1}`, key, k)
+		}
+	}
+	c.want(fmt.Sprintf(`200 .*"balance":%d,`, applied), "GET hasty", "")
+}
+
 // throughFaults stops a recipient's cell, which the sender's must not need.
 func (c *caller) throughFaults() {
 	cells := c.status().Cells
@@ -165,10 +191,12 @@ func (c *caller) throughFaults() {
 	c.want(`200 `, "GET "+recipient, "", "Cellgate-Epoch", old)
 	c.want(`409 .*unknown_epoch`, "GET "+recipient, "", "Cellgate-Epoch", "1000000")
 
+	c.want(`200 .*"cancelled"`, "POST "+recipient+"/keys/cancelled/cancel", "")
 	c.kill(cells[stopped].HomeStore, cells[stopped].StandbyStore)
 	c.waits(failover.WaitPairDown, cells[stopped].Home, cells[stopped].Standby)
 	refusal := c.want(`503 .*cell_unavailable`, "POST "+recipient+"/deposits", `{"amount":1}`, key, "refused")
 	c.demand(refusal.header.Get("Retry-After") != "", "a 503 without Retry-After")
+	c.want(`503 .*cell_unavailable`, "POST "+recipient+"/keys/refused/cancel", "")
 	c.want(`200 `, "POST rich/transfers", `{"to":"`+recipient+`","amount":1000}`, key, "t4")
 	c.want(`200 .*"status":"pending"`, "GET rich/transfers/t4", "")
 	c.want(`422 .*balance_limit`, "POST rich/deposits", `{"amount":1}`, key, "no room for a return")
@@ -178,5 +206,6 @@ func (c *caller) throughFaults() {
 	c.comesTo(`"status":"completed"`, "GET rich/transfers/t4")
 	stale := c.want(`409 .*stale_epoch`, "POST "+recipient+"/deposits", `{"amount":1}`, key, "refused", "Cellgate-Epoch", old)
 	c.demand(!slices.Contains([]string{"", old}, stale.header.Get("Cellgate-Epoch")), "stale_epoch does not give the present epoch")
-	c.want(`200 `, "POST "+recipient+"/deposits", `{"amount":2}`, key, "refused") // Neither refusal used the key.
+	c.want(`200 `, "POST "+recipient+"/deposits", `{"amount":2}`, key, "refused") // No refusal used the key.
+	c.want(`422 .*key_cancelled`, "POST "+recipient+"/deposits", `{"amount":2}`, key, "cancelled")
 }
