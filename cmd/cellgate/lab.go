@@ -18,7 +18,7 @@ type labCommands struct{ dir string }
 func labCommand() *cobra.Command {
 	c := new(labCommands)
 	cmd := commandGroup("lab", "Run five sites on this machine, and break them",
-		c.up(), c.info(), c.cut(), c.degrade(), c.push(), c.seed(), c.proxy(),
+		c.up(), c.info(), c.cut(), c.degrade(), c.limit(), c.push(), c.seed(), c.proxy(),
 		c.whole("down", "Stop the lab, keeping its data", (*lab.Lab).Down),
 		c.whole("heal", "End every cut and other network fault", (*lab.Lab).Heal),
 		c.onNodes("kill", "Kill a node or a site with SIGKILL", (*lab.Lab).Kill),
@@ -175,6 +175,20 @@ func (c *labCommands) degrade() *cobra.Command {
 	loss := cmd.Flags().Float64("loss", 0, "the `percent` of packets lost each way")
 	jitter := cmd.Flags().Duration("jitter", 0, "the most that is added at random to a round trip")
 	return c.onLab(cmd, cobra.NoArgs, func(l *lab.Lab, _ []string) error { return l.Degrade(*loss, *jitter) })
+}
+
+func (c *labCommands) limit() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "limit SITE",
+		Short:   "Let only some traffic pass between a site and the others",
+		Example: "  cellgate lab limit c --packet-bytes 8500 --dir /tmp/lab\n  cellgate lab limit c --inward --kbit 500 --dir /tmp/lab",
+	}
+	var limit lab.Limit
+	cmd.Flags().IntVar(&limit.PacketBytes, "packet-bytes", 0, "a write of more `bytes` is lost, and holds up its connection")
+	cmd.Flags().IntVar(&limit.Kbit, "kbit", 0, "the `rate` of each link, in kbit/s")
+	cmd.Flags().Float64Var(&limit.DeadPercent, "dead", 0, "the `percent` of connections that carry nothing")
+	cmd.Flags().BoolVar(&limit.Inward, "inward", false, "limit only what goes to the site")
+	return c.onLab(cmd, cobra.ExactArgs(1), func(l *lab.Lab, args []string) error { return l.Limit(args[0], limit) })
 }
 
 func (c *labCommands) push() *cobra.Command {

@@ -1,6 +1,7 @@
 package wan
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +24,8 @@ type end struct {
 	server  bool
 	fd      int
 	inbound pipe
+	// lot, from 0 to 1, is the same at both ends. See Limits.DeadShare.
+	lot float64
 
 	watched   poll.Interest // what the poller has been told
 	full      bool          // the socket takes no more until it is writable
@@ -36,9 +39,10 @@ type end struct {
 
 // connect starts a connection for an accepted socket. The target hears of it
 // only when the opening packet arrives.
-func (l *loop) connect(now time.Duration, route Route, fd int) {
-	client := &end{loop: l, route: route, fd: fd, slot: unscheduled}
-	server := &end{loop: l, route: route, fd: noSocket, slot: unscheduled, server: true, peer: client}
+func (l *loop) connect(now time.Duration, route Route, fd int, queues *queues) {
+	client := &end{loop: l, route: route, fd: fd, slot: unscheduled, lot: rand.Float64()}
+	server := &end{loop: l, route: route, fd: noSocket, slot: unscheduled, server: true, peer: client, lot: client.lot}
+	server.inbound.queue, client.inbound.queue = &queues[route.From][route.To], &queues[route.To][route.From]
 	client.peer = server
 	l.adopt(client)
 	client.setPaths(now)
@@ -58,6 +62,7 @@ func (e *end) setPaths(now time.Duration) {
 		client, server = server, client
 	}
 	out, back := e.loop.spec.paths(e.route)
+	out.cut, back.cut = out.cut || e.lot < out.DeadShare, back.cut || e.lot < back.DeadShare
 	server.inbound.setPath(now, out)
 	client.inbound.setPath(now, back)
 }

@@ -40,6 +40,9 @@ type packet struct {
 	sent    time.Duration
 	// late is what jitter and loss add to the path's delay.
 	late time.Duration
+	// queued is its wait at a thin link, and tooLarge says that it never gets across.
+	queued   time.Duration
+	tooLarge bool
 }
 
 // pipe is one direction of a connection: the packets on their way, in order.
@@ -51,6 +54,9 @@ type pipe struct {
 	data    bytes.Buffer // the payloads, end to end
 	// notBefore holds every packet back, through a handshake or after a heal.
 	notBefore time.Duration
+	// queue is that of a thin link on the way, which the last packet leaves at drainedAt.
+	queue     *queue
+	drainedAt time.Duration
 }
 
 // send adds a packet that left its node at now.
@@ -62,6 +68,12 @@ func (p *pipe) send(now time.Duration, k kind, payload []byte) {
 	if p.path.loss > 0 {
 		p.revealLoss(now)
 		p.lose(&next)
+	}
+	next.tooLarge = p.path.PacketBytes > 0 && next.size > p.path.PacketBytes
+	if rate := p.path.BytesPerSecond; rate > 0 {
+		takes := time.Duration(next.size) * time.Second / time.Duration(rate)
+		p.drainedAt = max(p.drainedAt, p.queue.join(now, takes)) + takes
+		next.queued = p.drainedAt - now
 	}
 	p.packets = append(p.packets, next)
 	p.data.Write(payload)
@@ -104,6 +116,12 @@ func (p *pipe) setPath(now time.Duration, next path) {
 	if p.path.cut && !next.cut {
 		p.notBefore = now + next.delay
 	}
+	if p.path.Limits != next.Limits {
+		p.notBefore, p.drainedAt = max(p.notBefore, now+next.delay), 0
+		for i := range p.packets {
+			p.packets[i].queued, p.packets[i].tooLarge = 0, false
+		}
+	}
 	p.path = next
 }
 
@@ -112,7 +130,7 @@ func (p *pipe) room() int   { return windowBytes - p.data.Len() }
 
 // next returns the first packet's kind and when it arrives, if it ever will.
 func (p *pipe) next() (k kind, at time.Duration, ok bool) {
-	if p.empty() || p.path.cut {
+	if p.empty() || p.path.cut || p.packets[p.head].tooLarge {
 		return 0, 0, false
 	}
 	first := p.packets[p.head]
@@ -120,14 +138,14 @@ func (p *pipe) next() (k kind, at time.Duration, ok bool) {
 }
 
 func (p *pipe) arrival(of packet) time.Duration {
-	return max(of.sent+p.path.delay+of.late, p.notBefore)
+	return max(of.sent+p.path.delay+of.late+of.queued, p.notBefore)
 }
 
 // arrived returns the payloads of the leading packets that have arrived by now.
 func (p *pipe) arrived(now time.Duration) []byte {
 	size := 0
 	for _, next := range p.packets[p.head:] {
-		if next.kind != kindData || p.arrival(next) > now {
+		if next.kind != kindData || next.tooLarge || p.arrival(next) > now {
 			break
 		}
 		size += next.size

@@ -24,9 +24,10 @@ const (
 
 // Proxy carries the connections that one site's nodes open.
 type Proxy struct {
-	site  cell.Site
-	log   *slog.Logger
-	loops []*loop
+	site   cell.Site
+	log    *slog.Logger
+	loops  []*loop
+	queues queues
 
 	mu        sync.Mutex
 	listeners map[Route]*net.TCPListener // guarded by mu
@@ -112,7 +113,7 @@ func (p *Proxy) accept(listener *net.TCPListener, route Route) {
 			continue
 		}
 		l := p.loopForNew()
-		l.do(func(now time.Duration) { l.connect(now, route, fd) })
+		l.do(func(now time.Duration) { l.connect(now, route, fd, &p.queues) })
 	}
 }
 

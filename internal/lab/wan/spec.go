@@ -39,6 +39,8 @@ type Route struct {
 type Faults struct {
 	// Cut silences the direction from the first site to the second.
 	Cut [cell.Sites][cell.Sites]bool `json:"cut"`
+	// Limits restricts the direction from the first site to the second.
+	Limits [cell.Sites][cell.Sites]Limits `json:"limits"`
 	// Loss is the share of packets lost between sites, each way.
 	Loss float64 `json:"loss"`
 	// Jitter is the most that is added at random to a round trip between sites.
@@ -48,11 +50,25 @@ type Faults struct {
 	PushCut   bool          `json:"push_cut"`
 }
 
+// Limits lets some traffic through and not the rest, so that signs of life can
+// arrive while work does not. A field that is zero sets no limit.
+type Limits struct {
+	// PacketBytes is the largest write that arrives. A larger one holds up all that
+	// follows it on its connection, as when a path's MTU is smaller than its ends think.
+	PacketBytes int `json:"packet_bytes,omitempty"`
+	// BytesPerSecond is the rate of each connection. Those of one proxy share a queue too.
+	BytesPerSecond int `json:"bytes_per_second,omitempty"`
+	// DeadShare of the connections carry nothing, as when one of several parallel
+	// links has failed. Each new connection draws its lot.
+	DeadShare float64 `json:"dead_share,omitempty"`
+}
+
 // path is what one direction of a route does to traffic.
 type path struct {
 	delay, roundTrip, jitter time.Duration
 	loss                     float64
 	cut                      bool
+	Limits
 }
 
 func (s *Spec) path(from, to cell.Site) path {
@@ -65,6 +81,7 @@ func (s *Spec) path(from, to cell.Site) path {
 		jitter:    s.Faults.Jitter / 2,
 		loss:      s.Faults.Loss,
 		cut:       s.Faults.Cut[from][to],
+		Limits:    s.Faults.Limits[from][to],
 	}
 }
 
