@@ -88,7 +88,16 @@ type HomeReport struct {
 	Standby, Spare Follower
 	// Disputed says that the standby's state differs from the home's. The cell
 	// serves nobody until the spare has shown which is wrong.
-	Disputed bool
+	Disputed    bool
+	Uncommitted Uncommitted
+}
+
+// Uncommitted describes the entries that a home has appended and not yet committed.
+type Uncommitted struct {
+	Entries uint64
+	// Age is how long the oldest has waited, and Pause how much of that time has
+	// passed since anything committed.
+	Age, Pause time.Duration
 }
 
 // Follower is a home's view of its standby or spare.
@@ -162,4 +171,7 @@ func codeHomeReport(c *codec.Coder, h *HomeReport) {
 		codec.Bool(c, &f.Current)
 	}
 	codec.Bool(c, &h.Disputed)
+	codec.Uint(c, &h.Uncommitted.Entries)
+	codec.Int(c, &h.Uncommitted.Age)
+	codec.Int(c, &h.Uncommitted.Pause)
 }

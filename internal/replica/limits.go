@@ -35,6 +35,9 @@ const (
 	// bounds the work left at a promotion.
 	maxApplyLag        = 300 * time.Millisecond
 	maxApplyLagEntries = 4096
+	// Writes also stop while one has waited maxCommitAge to commit. That keeps a link
+	// that is only overloaded well short of the age at which its pair is given up.
+	maxCommitAge = 2 * time.Second
 	// maxQuiet is when a silent follower is given up on. A home then refuses
 	// writes, which is kinder than appending them to an unknown outcome.
 	maxQuiet        = 1500 * time.Millisecond

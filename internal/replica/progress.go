@@ -20,14 +20,8 @@ type progress struct {
 	// caughtUp says that it has been level with a commit position of this
 	// sender. Until then its lag, as a time, is unknown.
 	caughtUp bool
-	// unapplied has commit positions that the follower has yet to apply, with
-	// when the sender reached them, oldest first.
-	unapplied []commitSample
-}
-
-type commitSample struct {
-	at     time.Duration
-	commit cell.Position
+	// unapplied has commit positions that the follower has yet to apply.
+	unapplied backlog
 }
 
 func (p *progress) note(now time.Duration, m *msg.Ack) {
@@ -38,30 +32,22 @@ func (p *progress) note(now time.Duration, m *msg.Ack) {
 	}
 	p.seen, p.theirApplied, p.theirsComplete = m.Seq, m.Applied, m.Complete && m.Rejected == nil
 	p.roundTrip = max(min(now-m.Sent, MaxLease), p.roundTrip-p.roundTrip/16)
-	for len(p.unapplied) > 0 && p.unapplied[0].commit <= m.Applied {
-		p.unapplied, p.caughtUp = p.unapplied[1:], true
-	}
+	p.caughtUp = p.unapplied.reach(m.Applied) || p.caughtUp
 }
 
 func (p *progress) sample(now time.Duration, commit cell.Position) {
-	switch n := len(p.unapplied); {
-	case commit <= p.theirApplied:
+	if commit <= p.theirApplied {
 		p.caughtUp = true
-	case n > 0 && p.unapplied[n-1].commit == commit:
-	case n == maxLagSamples:
-		p.unapplied[n-1].commit = commit // which can only overstate the lag
-	default:
-		p.unapplied = append(p.unapplied, commitSample{now, commit})
+	} else {
+		p.unapplied.add(now, commit)
 	}
 }
 
 // view sums the follower up, given the sender's commit position.
 func (p *progress) view(now time.Duration, commit cell.Position) msg.Follower {
 	v := msg.Follower{Quiet: now - p.heard, Lag: uint64(commit - min(commit, p.theirApplied))}
-	if len(p.unapplied) > 0 {
-		// News of a commit, and of its being applied, takes a round trip.
-		v.LagTime = max(0, now-p.unapplied[0].at-p.roundTrip)
-	}
+	// News of a commit, and of its being applied, takes a round trip.
+	v.LagTime = max(0, p.unapplied.age(now)-p.roundTrip)
 	v.Current = p.theirsComplete && p.caughtUp && max(v.Quiet, v.LagTime) < maxCurrentLag
 	return v
 }

@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// backlog has log positions that wait for something, with since when, oldest first.
+type backlog []sample
+
+type sample struct {
+	at       time.Duration
+	position cell.Position
+}
+
+// add notes that all up to a position now waits.
+func (b *backlog) add(now time.Duration, p cell.Position) {
+	switch n := len(*b); {
+	case n > 0 && (*b)[n-1].position == p:
+	case n == maxLagSamples:
+		(*b)[n-1].position = p // which can only overstate the wait
+	default:
+		*b = append(*b, sample{now, p})
+	}
+}
+
+// reach ends the wait of all up to a position, and reports whether any sample was waiting.
+func (b *backlog) reach(p cell.Position) (some bool) {
+	for len(*b) > 0 && (*b)[0].position <= p {
+		*b, some = (*b)[1:], true
+	}
+	return some
+}
+
+// age is how long the oldest has waited.
+func (b backlog) age(now time.Duration) time.Duration {
+	if len(b) == 0 {
+		return 0
+	}
+	return now - b[0].at
+}
+
+// commitClock times a home's writes from their append to their commit. Probes are
+// small, and can be answered on a path that no entry gets across.
+type commitClock struct {
+	waiting backlog
+	// commit was first seen at movedAt.
+	commit  cell.Position
+	movedAt time.Duration
+}
+
+// sample is called at each pulse.
+func (c *commitClock) sample(now time.Duration, commit, last cell.Position) {
+	if commit != c.commit {
+		c.commit, c.movedAt = commit, now
+	}
+	c.waiting.reach(commit)
+	if last > commit {
+		c.waiting.add(now, last)
+	}
+}
+
+func (c *commitClock) view(now time.Duration) msg.Uncommitted {
+	n := len(c.waiting)
+	if n == 0 {
+		return msg.Uncommitted{}
+	}
+	age := c.waiting.age(now)
+	return msg.Uncommitted{Entries: uint64(c.waiting[n-1].position - c.commit), Age: age, Pause: min(age, now-c.movedAt)}
+}
