@@ -31,8 +31,8 @@ type conn struct {
 	gateway *gateway
 	// reader is borrowed while there is input that has not been parsed.
 	reader *bufio.Reader
-	// waiting says that the router owes it an answer. Guarded by driver.mu.
-	waiting bool
+	// place is its place in driver.owed, counted from 1, or zero. Guarded by driver.mu.
+	place int
 	exchange
 }
 

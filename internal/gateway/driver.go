@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -30,8 +33,13 @@ type driver struct {
 	timer  *time.Timer
 	direct sendFunc
 
+	log *slog.Logger
+
 	mu     sync.Mutex
+	cfg    route.Config
 	router *route.Router
+	// owed has the connections to which the router owes an answer. Each knows its place.
+	owed []*conn
 	// armed is when timer fires.
 	armed time.Duration
 	// effects gathers those of the present step.
@@ -67,11 +75,42 @@ func (e *ending) deliver() {
 	c.respond(p)
 }
 
-func newDriver(cfg route.Config) *driver {
-	d := &driver{origin: time.Now(), timer: time.NewTimer(0), direct: cfg.Send}
+func newDriver(cfg route.Config, log *slog.Logger) *driver {
+	d := &driver{origin: time.Now(), timer: time.NewTimer(0), direct: cfg.Send, log: log}
 	cfg.Send = func(to msg.Addr, m msg.Message) { d.effects.packets = append(d.effects.packets, packet{to, m}) }
-	d.router = route.New(0, cfg)
+	d.cfg = cfg
+	d.renew(0)
 	return d
+}
+
+func (d *driver) renew(now time.Duration) {
+	d.cfg.Seed = rand.Uint64()
+	d.router = route.New(now, d.cfg)
+}
+
+// guard runs f, and replaces the router if that panics. Every gateway has the same
+// bugs, so a message that ended one could end them all. What the old router knew of
+// its attempts cannot be trusted, so no write that it held is called refused.
+func (d *driver) guard(now time.Duration, f func(r *route.Router, now time.Duration)) {
+	defer func() {
+		cause := recover()
+		if cause == nil {
+			return
+		}
+		d.log.Error("routing caused a panic, and starts afresh", "panic", cause, "stack", string(debug.Stack()), "requests", len(d.owed))
+		for len(d.owed) > 0 {
+			d.end(ending{conn: d.owed[0], failure: d.owed[0].failure})
+		}
+		d.renew(now)
+	}()
+	f(d.router, now)
+}
+
+func (d *driver) setTopology(t *cell.Topology, callers int) {
+	d.with(func(r *route.Router, _ time.Duration) {
+		d.cfg.Topology, d.cfg.Callers = t, callers
+		r.SetTopology(t, callers)
+	})
 }
 
 // start runs the router's ticks until stop is called.
@@ -107,7 +146,7 @@ func (d *driver) step(f func(r *route.Router, now time.Duration)) *effects {
 	defer d.mu.Unlock()
 	d.effects = spareEffects.Get().(*effects)
 	now := time.Since(d.origin)
-	f(d.router, now)
+	d.guard(now, f)
 	if due := d.router.Due(); due < d.armed {
 		d.armed = due
 		d.timer.Reset(due - now)
@@ -140,7 +179,8 @@ func (d *driver) receive(from msg.Addr, batch []msg.Message) {
 func (d *driver) submit(out sender, conns ...*conn) {
 	d.step(func(r *route.Router, now time.Duration) {
 		for _, c := range conns {
-			c.waiting = true
+			d.owed = append(d.owed, c)
+			c.place = len(d.owed)
 			if p := c.safely(func() *problem { r.Submit(now, c.request, c); return nil }); p != nil {
 				d.end(ending{conn: c, failure: p})
 			}
@@ -153,10 +193,14 @@ func (c *conn) Answer(a route.Answer) { c.gateway.driver.end(ending{conn: c, ans
 
 // end is called within a step.
 func (d *driver) end(e ending) {
-	if e.conn.waiting {
-		e.conn.waiting = false
-		d.effects.answers = append(d.effects.answers, e)
+	place, last := e.conn.place, len(d.owed)-1
+	if place == 0 {
+		return
 	}
+	d.owed[place-1], d.owed[last].place = d.owed[last], place
+	d.owed[last], d.owed = nil, d.owed[:last]
+	e.conn.place = 0
+	d.effects.answers = append(d.effects.answers, e)
 }
 
 func (d *driver) ready() (ready bool) {

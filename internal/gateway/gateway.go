@@ -14,7 +14,6 @@ package gateway
 
 import (
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,12 +89,12 @@ func newGateway(env environment, o Options) *gateway {
 		Topology:  env.config().Topology(),
 		Site:      env.site,
 		Limits:    route.DefaultLimits,
-		Seed:      rand.Uint64(),
+		Callers:   env.config().Callers(env.site),
 		Send:      env.send,
 		Connected: env.connected,
 		Lasting:   wallet.Lasting,
 		Inquiry:   wallet.Inquiry,
 		Learned:   func(sum uint64) { env.log.Debug("routes changed", "epoch_sum", sum) },
-	})
+	}, env.log)
 	return &gateway{environment: env, options: o, driver: d, meters: newMeters(env.metrics, d)}
 }

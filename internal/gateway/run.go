@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/ferrowise/cellgate/internal/node"
-	"github.com/ferrowise/cellgate/internal/route"
 	"github.com/ferrowise/cellgate/internal/wire"
 )
 
@@ -56,7 +54,8 @@ func Run(ctx context.Context, n *node.Node, o Options) error {
 func (g *gateway) followTopology(n *node.Node, stopped <-chan struct{}) {
 	for {
 		changed := n.Changed()
-		g.driver.with(func(r *route.Router, _ time.Duration) { r.SetTopology(n.Config().Topology()) })
+		cfg := n.Config()
+		g.driver.setTopology(cfg.Topology(), cfg.Callers(g.site))
 		select {
 		case <-changed:
 		case <-stopped:

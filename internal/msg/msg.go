@@ -22,6 +22,9 @@ type Addr struct {
 	// Via, if not zero, is the store that passes the message on. It lets two
 	// nodes talk across a cut link. An answer goes back the same way.
 	Via cell.NodeID
+	// Far, if not zero, is a second such store, between Via and Node. Two are
+	// enough to join any site to three that all reach each other, and to their partners.
+	Far cell.NodeID
 }
 
 // To returns the direct address of a node.

@@ -99,7 +99,9 @@ func (r *Router) tickAsks() {
 	for _, id := range q.cells {
 		r.cells[id].askAt = r.now + askEvery
 	}
-	if store := r.anyStore(func(s cell.Site) bool { return (s != r.cfg.Site) == q.abroad }); store != 0 {
+	// The question arose because that home is silent, perhaps with all its site.
+	silent := r.link(r.cells[q.cells[0]].route.Home).site
+	if store := r.anyStore(func(s cell.Site) bool { return (s != r.cfg.Site) == q.abroad && (s != silent || !q.abroad) }); store != 0 {
 		r.query(r.link(store).addr, q.cells)
 	}
 	q.cells, q.abroad = nil, !q.abroad
@@ -118,11 +120,8 @@ func (r *Router) tickProbes() {
 		}
 		q.probes.take(r.now)
 		l.probeAt = r.now + backoff(firstProbeGap, l.probes, maxProbeGap)
-		l.probes, l.probed = l.probes+1, r.now
-		r.query(msg.To(l.addr.Node), probeCells)
-		if via := r.anyStore(func(s cell.Site) bool { return s != l.site && s != r.cfg.Site }); via != 0 {
-			r.query(msg.Addr{Node: l.addr.Node, Via: via}, probeCells)
-		}
+		l.probed = r.now
+		r.tryPaths(l)
 	}
 }
 

@@ -30,7 +30,7 @@ func TestLargeSiteTakesRoutesFromAStoreThatAnswers(t *testing.T) {
 	for i := range cell.NodeID(cell.FewStores) {
 		w.topology.Nodes = append(w.topology.Nodes, cell.Node{ID: cell.FirstStore + cell.Sites + i, Site: ownSite})
 	}
-	w.SetTopology(w.topology)
+	w.SetTopology(w.topology, w.cfg.Callers)
 	sources := func() map[cell.NodeID]bool {
 		w.wait(10 * time.Second)
 		seen := map[cell.NodeID]bool{}
@@ -63,7 +63,7 @@ func TestAGatewayIsCountedByOneSourceHoweverManyItTries(t *testing.T) {
 		for i := range moreStores {
 			w.topology.Nodes = append(w.topology.Nodes, cell.Node{ID: cell.FirstStore + cell.Sites + i, Site: ownSite})
 		}
-		w.SetTopology(w.topology)
+		w.SetTopology(w.topology, w.cfg.Callers)
 		sources := map[cell.NodeID]*fanout.Set{}
 		for _, n := range w.topology.Nodes {
 			sources[n.ID] = new(fanout.Set)

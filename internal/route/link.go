@@ -76,29 +76,65 @@ func (r *Router) resendAfter(l *link) time.Duration {
 	return max(min(4*l.latency, maxResendFirst), minResendAfter, 4*r.latency)
 }
 
-// heard notes a sign of life. The direct path is taken whenever it answers,
-// and another only while the one in use is silent.
+// heard notes a sign of life. A shorter path is taken whenever it answers,
+// and any other only while the one in use is silent.
 func (r *Router) heard(from msg.Addr) {
 	l := r.link(from.Node)
-	if l.site < cell.Sites {
-		r.sites[l.site].noteHeard(r.now, from)
-	}
-	silent, moved := l.probes > 0, from != l.addr
-	if moved && from.Via != 0 && !silent {
+	r.heardSite(l, from)
+	old, silent, moved := l.addr, l.probes > 0, from != l.addr
+	if moved && !silent && relays(from) >= relays(old) {
 		return
 	}
 	l.addr, l.heard, l.missed, l.probes, l.probeAt = from, r.now, 0, 0, 0
 	if !moved || !silent {
 		return
 	}
-	if from.Via != 0 {
-		r.stats.Detours++
+	r.resend(from.Node)
+	if from.Via == 0 || l.site == cell.Sites {
+		return
 	}
+	r.stats.Detours++
+	// A cut is usually of a whole link between sites, so the store's quiet neighbours follow it.
+	for _, store := range r.sites[l.site].stores {
+		if n := r.link(store); n.addr.Via == old.Via && n.addr.Far == old.Far && r.now-n.heard > siteDoubt {
+			n.addr.Via, n.addr.Far = from.Via, from.Far
+			r.resend(store)
+		}
+	}
+}
+
+func relays(path msg.Addr) int { return int(min(path.Via, 1) + min(path.Far, 1)) }
+
+// resend tries again what was sent to a store by a path that has been given up.
+func (r *Router) resend(store cell.NodeID) {
 	for i := range r.cells {
 		for j := range r.cells[i].jobs.all {
-			if j.current.store == from.Node {
+			if j.current.store == store {
 				r.retry(j)
 			}
+		}
+	}
+}
+
+// tryPaths asks a silent store directly, and by the next of the detours that may
+// lead to it: the way to another site that answers, and one step on from there.
+func (r *Router) tryPaths(l *link) {
+	store := l.addr.Node
+	r.query(msg.To(store), probeCells)
+	l.probes++
+	for range cell.Sites {
+		site := &r.detourOver[l.site]
+		*site = (*site + 1) % cell.Sites
+		if *site == l.site || !r.reachesAbroad(*site) {
+			continue
+		}
+		switch relay := r.link(r.sites[*site].contact).addr; {
+		case relay.Via == 0:
+			r.query(msg.Addr{Node: store, Via: relay.Node}, probeCells)
+			return
+		case relay.Far == 0 && r.link(relay.Via).site != l.site:
+			r.query(msg.Addr{Node: store, Via: relay.Via, Far: relay.Node}, probeCells)
+			return
 		}
 	}
 }

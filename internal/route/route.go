@@ -98,8 +98,11 @@ var DefaultLimits = Limits{PerCell: 1 << 14, Total: 1 << 17}
 type Config struct {
 	Topology *cell.Topology
 	// Site is the gateway's own.
-	Site   cell.Site
-	Limits Limits
+	Site cell.Site
+	// Callers is how many nodes of the site, this one included, send to the stores.
+	// The fewer they are, the more often each can afford to look for a cut.
+	Callers int
+	Limits  Limits
 	// Seed must differ between the lives of a gateway: attempts are numbered
 	// from it, and a late reply must not meet a new attempt of the same number.
 	Seed uint64
@@ -163,7 +166,10 @@ type Router struct {
 	trips    [cell.Sites + 1][cell.Sites + 1]time.Duration
 	inquirer inquirer
 	sites    [cell.Sites]siteState
-	pulse    pulse
+	// detourOver has, for each site, the one through which it was last tried. The last is for unlisted stores.
+	detourOver [cell.Sites + 1]cell.Site
+	watch      watch
+	pulse      pulse
 	// warmBy is when the gateway is ready even without its connections, or never while it is out of reach.
 	warmBy time.Duration
 	board  throttle.Board
@@ -186,11 +192,11 @@ func New(now time.Duration, cfg Config) *Router {
 		mergeable: map[mergeKey]*job{},
 		links:     map[cell.NodeID]*link{},
 		inquirer:  inquirer{asks: allowance{gap: askGap}, probes: allowance{gap: probeGap}},
-		pulse:     pulse{next: now, confirmAt: never, recheckAt: never, period: firstPulse},
+		pulse:     pulse{next: now, confirmAt: never, period: firstPulse},
 	}
 	r.lastAttempt = r.rand.Uint64() >> 16
 	r.origin = uint32(r.lastAttempt)
-	r.SetTopology(cfg.Topology)
+	r.SetTopology(cfg.Topology, cfg.Callers)
 	return r
 }
 
@@ -244,7 +250,7 @@ func (r *Router) Tick(now time.Duration) {
 		}
 	}
 	r.tickPulse()
-	r.tickSites()
+	r.tickWatch()
 	r.tickAsks()
 	r.tickProbes()
 }

@@ -8,40 +8,66 @@ import (
 )
 
 const (
-	// siteDoubt is how long a site may leave a call unanswered before every
-	// site is called: this gateway's own may be the one that is cut off.
+	// siteDoubt is how long a site may leave a call unanswered before other
+	// stores and other paths are tried, and siteLost before it is out of reach.
 	siteDoubt = 300 * time.Millisecond
-	// siteLost is how long it takes for the site to count as out of reach.
-	siteLost = 2 * siteDoubt
+	siteLost  = 2 * siteDoubt
+	// Quiet sites are called in turn, callGap apart. After cutOffCalls with no word
+	// from any other site, the node's own is taken to be cut off.
+	callGap     = 80 * time.Millisecond
+	cutOffCalls = 8
+	// fewCallers can all keep calling at that pace. More begin only at each pulse.
+	fewCallers = 20
 	// A gateway is ready once it lacks a connection for only fewCells, or after maxWarmUp.
 	fewCells  = cell.Count / 32
 	maxWarmUp = 15 * time.Second
 )
 
 // siteState says whether a site can be reached. It is kept by site and not by
-// store, so that an idle gateway sends one probe a pulse in a cluster of any size.
+// store, so that the calls do not grow with the cluster.
 type siteState struct {
 	stores []cell.NodeID
-	// contact is the index in stores of the one to call.
-	contact int
-	// reached is false until the site is heard, and once a call has failed.
+	// contact is the store to call: the last that was heard, or the next to try.
+	contact cell.NodeID
+	// reached is false until the site is heard, and once calls have failed for siteLost.
 	reached              bool
 	heard, heardDirectly time.Duration
-	// calls counts the unanswered calls to a reached site, the first at called.
+	// calls counts the unanswered calls, the first of which went at called.
 	calls  int
 	called time.Duration
 }
 
-func (s *siteState) noteHeard(now time.Duration, from msg.Addr) {
-	s.reached, s.heard, s.calls = true, now, 0
+// watch looks for a cut of the node's own site. It counts calls and not time, so
+// a process that was itself paused does not blame the network.
+type watch struct {
+	// at is when the site in turn is next called, unless it has just been heard.
+	at time.Duration
+	// turn counts from the own site.
+	turn cell.Site
+	// missed counts the turns since something last came from another site.
+	missed int
+}
+
+func (w *watch) cutOff() bool { return w.missed >= cutOffCalls }
+
+func (r *Router) heardSite(l *link, from msg.Addr) {
+	if l.site == cell.Sites {
+		return
+	}
+	s := &r.sites[l.site]
+	s.reached, s.heard, s.calls, s.contact = true, r.now, 0, from.Node
 	if from.Via == 0 {
-		s.heardDirectly = now
+		s.heardDirectly = r.now
+	}
+	if l.site != r.cfg.Site {
+		r.watch.missed = 0
+		r.restWatch()
 	}
 }
 
-// SetTopology replaces the list of nodes.
-func (r *Router) SetTopology(t *cell.Topology) {
-	r.cfg.Topology = t
+// SetTopology replaces Config's Topology and Callers.
+func (r *Router) SetTopology(t *cell.Topology, callers int) {
+	r.cfg.Topology, r.cfg.Callers = t, callers
 	for i := range r.sites {
 		r.sites[i].stores = nil
 	}
@@ -50,9 +76,15 @@ func (r *Router) SetTopology(t *cell.Topology) {
 		r.sites[n.Site].stores = append(r.sites[n.Site].stores, n.ID)
 	}
 	for i := range r.sites {
-		r.sites[i].contact = r.rand.IntN(max(len(r.sites[i].stores), 1))
+		r.drawContact(&r.sites[i])
 	}
 	r.pulse.own = r.drawSource(r.cfg.Site)
+}
+
+func (r *Router) drawContact(s *siteState) {
+	if s.contact = 0; len(s.stores) > 0 {
+		s.contact = s.stores[r.rand.IntN(len(s.stores))]
+	}
 }
 
 // Ready reports whether requests should come here. After a start or a cut they should
@@ -70,10 +102,10 @@ func (r *Router) Ready() bool {
 	return r.now >= r.warmBy
 }
 
-// unconnected counts the cells whose home is in a site that answers, and has no connection.
+// unconnected counts the cells whose home is in a site that answers directly, and has no connection.
 func (r *Router) unconnected() (n int) {
 	for i := range r.cells {
-		if home := r.cells[i].route.Home; r.cfg.Connected != nil && r.reaches(home) && !r.cfg.Connected(home) {
+		if home := r.cells[i].route.Home; r.cfg.Connected != nil && r.reaches(home) && r.link(home).addr.Via == 0 && !r.cfg.Connected(home) {
 			n++
 		}
 	}
@@ -85,96 +117,96 @@ func (r *Router) reaches(store cell.NodeID) bool {
 	return l != nil && l.site < cell.Sites && r.sites[l.site].reached
 }
 
-// inReach reports whether the homes of most cells are in sites that can be reached.
-// Another site must be in reach too: after many failovers this one may have most
-// of the homes, and cut off from their standbys they serve nothing.
+// inReach reports whether every cell that is promised writes can be reached.
+//
+// Such a cell has a store among three sites that all reach each other. Any three
+// sites include one of those, and detours lead on from there. With two sites in
+// reach, the homes of all the cells that are not stuck must be in them.
 func (r *Router) inReach() bool {
-	reached := 0
+	sites, homes, lost := r.sitesReached(), 0, 0
 	for i := range r.cells {
-		if r.reaches(r.cells[i].route.Home) {
-			reached++
+		switch route := &r.cells[i].route; {
+		case route.Epoch == 0 || route.Stuck:
+		case r.reaches(route.Home):
+			homes++
+		default:
+			lost++
 		}
 	}
-	for s := range cell.Site(cell.Sites) {
-		if r.reachesAbroad(s) {
-			return reached > cell.Count/2
+	return !r.watch.cutOff() && homes > 0 && (sites > cell.Sites/2 || sites > 1 && lost == 0)
+}
+
+func (r *Router) sitesReached() (n int) {
+	for i := range r.sites {
+		if r.sites[i].reached {
+			n++
 		}
 	}
-	return false
+	return n
 }
 
 func (r *Router) reachesAbroad(s cell.Site) bool { return s != r.cfg.Site && r.sites[s].reached }
 
-// checkSites is the sites' share of a pulse. It calls those that are out of
-// reach, and sees that the way out is open. It also tries the direct path to
-// each store that is on a detour.
+// checkSites is the sites' share of a pulse. It calls those that are out of reach or
+// in doubt, and tries the shorter paths to each store that is on a detour.
 func (r *Router) checkSites() {
 	r.Ready() // A cut must be noted even if nobody asks during it.
 	for i := range r.sites {
-		if s := &r.sites[i]; !s.reached {
+		// The own site matters only when few others are left.
+		if s := &r.sites[i]; !s.reached || s.calls > 0 || cell.Site(i) == r.cfg.Site && r.sitesReached() <= cell.Sites/2+1 {
 			r.call(s)
 		}
 	}
-	if !r.callOutIfQuiet() {
-		// That traffic may have been the last before a cut.
-		r.pulse.recheckAt = r.now + siteDoubt
-	}
+	r.watch.at = min(r.watch.at, r.now)
 	for _, n := range r.cfg.Topology.Stores() {
-		if r.link(n.ID).addr.Via != 0 {
+		path := r.link(n.ID).addr
+		if path.Via != 0 {
 			r.query(msg.To(n.ID), probeCells)
 		}
-	}
-}
-
-// callOutIfQuiet calls another site, unless traffic shows that the way out is open.
-func (r *Router) callOutIfQuiet() (quiet bool) {
-	for s := range cell.Site(cell.Sites) {
-		if r.reachesAbroad(s) && r.now-r.sites[s].heard < siteDoubt {
-			return false
+		if path.Far != 0 {
+			r.query(msg.Addr{Node: n.ID, Via: path.Via}, probeCells)
+			r.query(msg.Addr{Node: n.ID, Via: path.Far}, probeCells)
 		}
 	}
-	if site, ok := r.anySite(r.reachesAbroad); ok && r.sites[site].calls == 0 {
-		r.call(&r.sites[site])
-	}
-	return true
 }
 
-// call probes one store of a site: the same one for as long as it answers.
+// call probes one store of a site. Once that is overdue, each further call tries
+// another store and another path.
 func (r *Router) call(s *siteState) {
-	if len(s.stores) == 0 {
-		return
-	}
-	if !s.reached || s.calls > 0 {
-		s.contact++
-	}
-	r.query(r.link(s.stores[s.contact%len(s.stores)]).addr, probeCells)
 	if s.calls == 0 {
 		s.called = r.now
 	}
-	if s.reached {
-		s.calls++
+	s.calls++
+	s.reached = s.reached && (s.calls <= 2 || r.now < s.called+siteLost)
+	switch {
+	case s.contact == 0:
+	case r.now < s.called+siteDoubt:
+		r.query(r.link(s.contact).addr, probeCells)
+	default:
+		r.drawContact(s)
+		r.tryPaths(r.link(s.contact))
 	}
 }
 
-func (r *Router) tickSites() {
-	rollCall := false
-	for i := range r.sites {
-		switch s := &r.sites[i]; {
-		case s.calls == 1 && r.now >= s.called+siteDoubt:
-			rollCall = true
+func (r *Router) tickWatch() {
+	w := &r.watch
+	if r.now >= w.at {
+		w.missed++
+		w.turn, w.at = w.turn%(cell.Sites-1)+1, max(w.at+callGap, r.now+callGap/2)
+		if s := &r.sites[(r.cfg.Site+w.turn)%cell.Sites]; r.now-s.heard >= callGap {
 			r.call(s)
-		case s.calls > 1 && r.now >= s.called+siteLost:
-			s.reached, s.calls = false, 0
+		}
+		if w.cutOff() {
+			r.restWatch()
 		}
 	}
-	for i := range r.sites {
-		s := &r.sites[i]
-		if rollCall && s.reached && s.calls == 0 {
-			r.call(s)
-		}
-		if s.calls > 0 {
-			r.wakeAt(s.called + time.Duration(s.calls)*siteDoubt)
-		}
+	r.wakeAt(w.at)
+}
+
+// restWatch has one of many callers call no more until its next pulse.
+func (r *Router) restWatch() {
+	if r.cfg.Callers > fewCallers {
+		r.watch.at = never
 	}
 }
 

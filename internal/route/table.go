@@ -37,8 +37,6 @@ type pulse struct {
 	// feeder is the source that routes last came from, and counter the one that was last
 	// asked to count this gateway. However many it tries, only one has been.
 	feeder, counter cell.NodeID
-	// recheckAt is when to see that the traffic which spared a call has gone on.
-	recheckAt time.Duration
 	// ownSilent and otherSilent say that nothing has come since the last pulse.
 	ownSilent, otherSilent bool
 }
@@ -95,11 +93,7 @@ func (r *Router) tickPulse() {
 	case r.now >= p.confirmAt:
 		r.subscribe()
 	}
-	if r.now >= p.recheckAt {
-		p.recheckAt = never
-		r.callOutIfQuiet()
-	}
-	r.wakeAt(min(p.next, p.confirmAt, p.recheckAt))
+	r.wakeAt(min(p.next, p.confirmAt))
 }
 
 // chooseSources falls back from the gateway's own source to one at another site,
@@ -110,7 +104,9 @@ func (r *Router) chooseSources() {
 	case !p.ownSilent:
 		p.other = 0
 	case p.otherSilent:
-		p.own = r.drawSource(r.cfg.Site)
+		if stores := r.sites[r.cfg.Site].stores; p.own.Role() == cell.RoleStore {
+			p.own = stores[(slices.Index(stores, p.own)+1)%len(stores)]
+		}
 		p.other = r.drawSource((r.cfg.Site + 1 + cell.Site(r.rand.IntN(cell.Sites-1))) % cell.Sites)
 		if store := r.anyStore(func(cell.Site) bool { return true }); store != 0 && p.other.Role() == cell.RoleController {
 			r.query(r.link(store).addr, nil)

@@ -48,7 +48,9 @@ type world struct {
 	truth    [cell.Count]cell.Route
 	// dead nodes answer nothing, and cut ones only through another store.
 	dead, cut map[cell.NodeID]bool
-	outbox    []packet
+	// apart has the pairs of sites that cannot talk.
+	apart  [cell.Sites][cell.Sites]bool
+	outbox []packet
 	// sent sees every message from the router.
 	sent func(packet)
 }
@@ -62,7 +64,7 @@ func newWorld(seed uint64, limits Limits) *world {
 		}
 	}
 	w.Router = New(0, Config{
-		Topology: w.topology, Site: ownSite, Limits: limits, Seed: seed,
+		Topology: w.topology, Site: ownSite, Callers: 400, Limits: limits, Seed: seed,
 		Send: func(to msg.Addr, m msg.Message) {
 			w.sent(packet{to, m})
 			w.outbox = append(w.outbox, packet{to, m})
@@ -74,10 +76,18 @@ func newWorld(seed uint64, limits Limits) *world {
 }
 
 func (w *world) reachable(a msg.Addr) bool {
-	if a.Via != 0 {
-		return !w.dead[a.Node] && w.reachable(msg.To(a.Via))
+	at := ownSite
+	for _, id := range []cell.NodeID{a.Via, a.Far, a.Node} {
+		n, listed := w.topology.Node(id)
+		if !listed {
+			continue
+		}
+		if w.dead[id] || w.apart[at][n.Site] || at == ownSite && w.cut[id] {
+			return false
+		}
+		at = n.Site
 	}
-	return !w.dead[a.Node] && !w.cut[a.Node]
+	return true
 }
 
 // settle answers the router's questions.

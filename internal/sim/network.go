@@ -41,7 +41,10 @@ func (n *node) send(to msg.Addr, m msg.Message) {
 	next := n.w.node(to.Node)
 	if to.Via != 0 {
 		n.w.count("messages relayed")
-		next, e.onward = n.w.node(to.Via), next
+		next, e.onward = n.w.node(to.Via), []*node{next}
+		if to.Far != 0 {
+			e.onward = []*node{n.w.node(to.Far), e.onward[0]}
+		}
 	}
 	n.transmit(next, e)
 }

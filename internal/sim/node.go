@@ -137,8 +137,8 @@ func (n *node) run(batch ...event) {
 		switch {
 		case e.call != nil:
 			e.call()
-		case e.onward != nil:
-			n.transmit(e.onward, event{from: msg.Addr{Node: e.from.Node, Via: n.ID}, m: e.m})
+		case len(e.onward) > 0:
+			n.transmit(e.onward[0], event{from: msg.Addr{Node: e.from.Node, Via: n.ID, Far: e.from.Via}, onward: e.onward[1:], m: e.m})
 		default:
 			n.w.logMessage(e.from, n, e.m)
 			n.program.receive(e.from, e.m)

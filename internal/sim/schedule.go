@@ -15,8 +15,8 @@ type event struct {
 
 	from msg.Addr
 	m    msg.Message
-	// onward is the node to which this one is to pass the message.
-	onward *node
+	// onward has the nodes to which the message is still to be passed, in turn.
+	onward []*node
 }
 
 // schedule is the true clock, and the events to come. Its heap holds small keys

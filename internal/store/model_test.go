@@ -139,7 +139,7 @@ func newModel(s shape, seed uint64) *model {
 	for i := range s.gateways {
 		g := &modelGateway{id: cell.FirstGuest + cell.NodeID(i), site: cell.Site(i % cell.Sites), armed: time.Hour}
 		g.Router = route.New(0, route.Config{
-			Topology: &m.topology, Site: g.site, Limits: route.DefaultLimits, Seed: m.rand.Uint64(),
+			Topology: &m.topology, Site: g.site, Callers: 400, Limits: route.DefaultLimits, Seed: m.rand.Uint64(),
 			Send:    func(to msg.Addr, out msg.Message) { m.fromGateway(g, to, out) },
 			Lasting: func([]byte) bool { return true },
 		})

@@ -10,11 +10,11 @@ import (
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
-// A frame is a kind (1 byte), the length of what follows (3 bytes), a node id
-// (4 bytes, only in the two kinds for relays) and a body. Numbers are big-endian.
+// A frame is a kind (1 byte), the length of what follows (3 bytes), two node ids
+// (4 bytes each, only in the kinds for relays) and a body. Numbers are big-endian.
 const (
 	headerBytes = 4
-	nodeBytes   = 4
+	nodeBytes   = 8
 	lengthMask  = 1<<24 - 1
 )
 
@@ -24,9 +24,9 @@ type frameKind uint8
 const (
 	// frameMessage holds a message from the sender to the receiver.
 	frameMessage frameKind = iota
-	// frameRelay asks a store to pass a message on to the node named.
+	// frameRelay asks a store to pass a message on to node, through the store other if that is set.
 	frameRelay
-	// frameRelayed holds a message that a store passes on from the node named.
+	// frameRelayed holds a message that a store passes on from node, which came through the store other if that is set.
 	frameRelayed
 	// framePing is empty. Like a message, it calls for a sign of life.
 	framePing
@@ -34,17 +34,19 @@ const (
 	framePong
 	// frameHello is each side's first frame.
 	frameHello
+	// frameOnward asks a second store to pass a message of other's on to node.
+	frameOnward
 	frameKinds
 )
 
-func (k frameKind) hasNode() bool { return k == frameRelay || k == frameRelayed }
+func (k frameKind) hasNode() bool { return k == frameRelay || k == frameRelayed || k == frameOnward }
 
 // errProtocol means that a peer sent what no correct peer would.
 var errProtocol = errors.New("protocol violation")
 
 type frame struct {
-	kind frameKind
-	node cell.NodeID
+	kind        frameKind
+	node, other cell.NodeID
 	// The body is message if that is set, and otherwise encoded.
 	message msg.Message
 	encoded []byte
@@ -62,6 +64,7 @@ func (f frame) appendTo(buf []byte, maxBody int) (_ []byte, ok bool) {
 	buf = append(buf, make([]byte, headerBytes)...)
 	if f.kind.hasNode() {
 		buf = binary.BigEndian.AppendUint32(buf, uint32(f.node))
+		buf = binary.BigEndian.AppendUint32(buf, uint32(f.other))
 	}
 	body := len(buf)
 	if f.message != nil {
@@ -96,7 +99,8 @@ func cutFrame(buf []byte) (f frame, rest []byte) {
 	size := frameSize(buf)
 	f = frame{kind: frameKind(buf[0]), encoded: buf[headerBytes:size:size]}
 	if f.kind.hasNode() {
-		f.node, f.encoded = cell.NodeID(binary.BigEndian.Uint32(f.encoded)), f.encoded[nodeBytes:]
+		f.node, f.other = cell.NodeID(binary.BigEndian.Uint32(f.encoded)), cell.NodeID(binary.BigEndian.Uint32(f.encoded[nodeBytes/2:]))
+		f.encoded = f.encoded[nodeBytes:]
 	}
 	return f, buf[size:]
 }

@@ -58,10 +58,8 @@ func (r *receiver) receive(frames []byte) error {
 		if !msg.Allowed(from.Node.Role(), m) {
 			return fmt.Errorf("%w: a %s may not send %T", errProtocol, from.Node.Role(), m)
 		}
-		if f.kind == frameRelay {
-			// It has been checked, so it cannot cost us the connection onward.
-			r.conn.net.stats.relayed.Inc()
-			r.conn.net.sendFrame(f.node, msg.LaneOf(m), frame{kind: frameRelayed, node: from.Node, encoded: f.encoded})
+		if f.kind == frameRelay || f.kind == frameOnward {
+			r.passOn(from, f, msg.LaneOf(m))
 			continue
 		}
 		if from != r.from {
@@ -72,17 +70,31 @@ func (r *receiver) receive(frames []byte) error {
 	return nil
 }
 
+// passOn relays a frame. It has been checked, so it cannot cost us the connection onward.
+func (r *receiver) passOn(from msg.Addr, f frame, lane msg.Lane) {
+	w := r.conn.net
+	w.stats.relayed.Inc()
+	if f.kind == frameRelay && f.other != 0 {
+		w.sendFrame(f.other, lane, frame{kind: frameOnward, node: f.node, other: from.Node, encoded: f.encoded})
+		return
+	}
+	w.sendFrame(f.node, lane, frame{kind: frameRelayed, node: from.Node, other: from.Via, encoded: f.encoded})
+}
+
 // sender says whose message a frame holds. A peer never names itself, and only
 // a store can name another.
 func (r *receiver) sender(f frame) (msg.Addr, error) {
 	peer, self := r.conn.peer, r.conn.net.node.Self.Role
+	storeOrNone := f.other == 0 || f.other.Role() == cell.RoleStore
 	switch {
 	case f.kind == frameMessage:
 		return msg.To(peer), nil
-	case f.kind == frameRelay && self == cell.RoleStore && relayable(peer.Role(), f.node.Role()):
+	case f.kind == frameRelay && self == cell.RoleStore && relayable(peer.Role(), f.node.Role()) && storeOrNone:
 		return msg.To(peer), nil
-	case f.kind == frameRelayed && peer.Role() == cell.RoleStore && relayable(f.node.Role(), self):
-		return msg.Addr{Node: f.node, Via: peer}, nil
+	case f.kind == frameOnward && self == cell.RoleStore && peer.Role() == cell.RoleStore && relayable(f.other.Role(), f.node.Role()):
+		return msg.Addr{Node: f.other, Via: peer}, nil
+	case f.kind == frameRelayed && peer.Role() == cell.RoleStore && relayable(f.node.Role(), self) && storeOrNone:
+		return msg.Addr{Node: f.node, Via: peer, Far: f.other}, nil
 	}
 	return msg.Addr{}, fmt.Errorf("%w: a %s may not send a %s a frame of kind %d for node %d", errProtocol, peer.Role(), self, f.kind, f.node)
 }

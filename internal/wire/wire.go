@@ -153,7 +153,7 @@ func (w *Net) route(to msg.Addr, lane msg.Lane, f frame) {
 		w.stats.drop(dropNoRoute, 1)
 		return
 	}
-	f.kind, f.node = frameRelay, to.Node
+	f.kind, f.node, f.other = frameRelay, to.Node, to.Far
 	w.sendFrame(to.Via, lane, f)
 }
 

@@ -168,6 +168,14 @@ func TestRelay(t *testing.T) {
 	home.Send(got.from, &msg.Reply{ID: 1})
 	gateway.expect(through, &msg.Reply{ID: 1})
 
+	further := msg.Addr{Node: home.addr.Node, Via: relay.addr.Node, Far: other.addr.Node}
+	gateway.Send(further, &msg.Request{ID: 2})
+	if got = home.next(); got.from.Node.Role() != cell.RoleGateway || got.from.Via != other.addr.Node {
+		t.Fatalf("the request through two stores came from %v", got.from)
+	}
+	home.Send(got.from, &msg.Reply{ID: 2})
+	gateway.expect(further, &msg.Reply{ID: 2})
+
 	other.Send(through, &msg.Parcel{Seq: 2})
 	home.expect(msg.Addr{Node: other.addr.Node, Via: relay.addr.Node}, &msg.Parcel{Seq: 2})
 	if len(relay.inbox) > 0 {

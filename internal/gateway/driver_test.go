@@ -1,0 +1,22 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+func TestPanicInRoutingEndsOnlyTheRequestsInHand(t *testing.T) {
+	r := newRig(t, Options{})
+	r.do(t, "PUT /v1/accounts/ada", "").is(201)
+	r.move(6, cell.Isolated, false)
+	held := r.dial(t, r.head(len(five))+five)
+	r.awaitWaiting(t, 1)
+
+	r.driver.receive(msg.To(cell.FirstStore), []msg.Message{(*msg.Reply)(nil)})
+	held.answer().is(504, "outcome_unknown")
+
+	r.move(9, cell.Open, false)
+	r.do(t, deposit, five, key).is(200, `"balance":5`)
+}
