@@ -9,8 +9,8 @@ still holds a valid certificate for its name.
 
 **Gateways.** They have no state and equal rights, so a site's gateways share a certificate, and a host's are one entry with a
 count. With 100 stores and 2,000 gateways, `BenchmarkFullSize` on a busy machine gave 0.15 s for `init` and 6 ms and 1 MB of
-allocation for a load when the gateways are on five hosts. On 1,000 hosts it gave 0.36 s, and 48 ms and 8 MB. The price is that one
-gateway's key cannot be withdrawn alone.
+allocation for a load when the gateways are on five hosts. On 1,000 hosts it gave 0.36 s, and 48 ms and 8 MB. The price was that one
+host's key could not be withdrawn alone, and [departed-machines.md](departed-machines.md) says why each host now has its own.
 
 **Tokens.** Nodes hold only hashes, so `cluster.yaml` can be copied and reviewed freely.
 

@@ -2,18 +2,22 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/failover"
 )
 
 const initHelp = `Write a cluster's configuration, certificates and tokens, from a file like this:
@@ -26,13 +30,15 @@ const initHelp = `Write a cluster's configuration, certificates and tokens, from
     # ...and four more sites
 
 To change the cluster, edit the file and run init again on the same folder. It
-keeps the cluster's id, CA and tokens, and each node's name, id and ports.
+keeps the cluster's id, CA and tokens, and each node's name, id and ports. A
+machine that is no longer in the file loses its rights. A store is dropped only
+if --remove-store names it, or the running controller has it as retired.
 
 A machine needs cluster.yaml, ca.crt and its own nodes' files from certs/.
 Running nodes pick up new copies by themselves. No node needs secrets/.`
 
-const revokeAdvice = `Copy each new certificate to its machines first, and then %s to every machine.
-A node refuses the revoked certificates only once it has that file.
+const copyAdvice = `Copy each new certificate to its machine first, and then %s to every machine.
+A node follows the changes only once it has that file: status names those that lack revision %d.
 `
 
 func initCommand() *cobra.Command {
@@ -40,13 +46,15 @@ func initCommand() *cobra.Command {
 		out            string
 		changes        config.Changes
 		rotate, retire []string
-		asJSON         bool
+		asJSON, dryRun bool
 	)
 	cmd := &cobra.Command{
 		Use:   "init SITES.yaml --out DIR",
 		Short: "Make or update a cluster's configuration, certificates and tokens",
 		Long:  initHelp,
 		Example: `  cellgate init sites.yaml --out prod
+  cellgate init sites.yaml --out prod --dry-run
+  cellgate init sites.yaml --out prod --remove-store a-store-2
   cellgate init sites.yaml --out prod --renew-certs
   cellgate init sites.yaml --out prod --revoke a-store-1
   cellgate init sites.yaml --out prod --rotate-token wallet
@@ -60,17 +68,20 @@ func initCommand() *cobra.Command {
 				return err
 			}
 			changes.RotateTokens, changes.RetireTokens = tokenKinds(rotate), tokenKinds(retire)
-			cfg, err := config.Init(spec, out, changes)
-			if err != nil {
+			plan, err := planInit(cmd.Context(), spec, out, changes)
+			if err == nil && !dryRun {
+				_, err = plan.Apply()
+			}
+			switch {
+			case err != nil:
 				return err
+			case asJSON:
+				return printInitJSON(cmd.OutOrStdout(), plan)
+			case dryRun:
+				printDryRun(cmd.OutOrStdout(), plan)
+				return nil
 			}
-			if asJSON {
-				return printInitJSON(cmd.OutOrStdout(), cfg)
-			}
-			if len(changes.Revoke) > 0 {
-				defer fmt.Fprintf(cmd.OutOrStdout(), "\n"+revokeAdvice, config.FileName)
-			}
-			return printInit(cmd.OutOrStdout(), cfg, out)
+			return printInit(cmd.OutOrStdout(), plan, out)
 		},
 	}
 	flags := cmd.Flags()
@@ -78,11 +89,47 @@ func initCommand() *cobra.Command {
 	flags.BoolVar(&changes.RenewCerts, "renew-certs", false, "give every node a new certificate, from the newest CA")
 	flags.BoolVar(&changes.NewCA, "new-ca", false, "make a new CA, trusted beside the old; then renew the certificates")
 	flags.BoolVar(&changes.RetireCA, "retire-ca", false, "trust only the newest CA, once the certificates are renewed")
-	flags.StringSliceVar(&changes.Revoke, "revoke", nil, "refuse every certificate that this `node` has had, and give it a new one; a site's gateways share theirs")
+	flags.StringSliceVar(&changes.Revoke, "revoke", nil, "refuse every certificate that this `node` has had, and give it a new one; a host's gateways share theirs")
 	flags.StringSliceVar(&rotate, "rotate-token", nil, "make a new token of this `kind` (wallet or admin); the old stays valid")
 	flags.StringSliceVar(&retire, "retire-token", nil, "leave only the newest token of this `kind` valid")
+	flags.StringSliceVar(&changes.RemoveStores, "remove-store", nil, "let this `store`, which the file of sites no longer has, leave the cluster")
+	flags.StringSliceVar(&changes.RestoreStores, "restore-store", nil, "undo the removal of this `store`, which the file of sites has again")
+	flags.BoolVar(&dryRun, "dry-run", false, "say what would change, and write nothing")
 	flags.BoolVar(&asJSON, "json", false, "print each process and its certificate as JSON")
 	return cmd
+}
+
+// planInit is config.NewPlan, but takes `cellgate store retire` for the word that a
+// store may go. It asks the controller only if stores are missing.
+func planInit(ctx context.Context, spec *config.Spec, dir string, changes config.Changes) (*config.Plan, error) {
+	plan, refusal := config.NewPlan(spec, dir, changes)
+	missing, ok := errors.AsType[*config.MissingStores](refusal)
+	if !ok {
+		return plan, refusal
+	}
+	status, err := statusOf(ctx, filepath.Join(dir, config.FileName))
+	if err != nil {
+		return nil, fmt.Errorf("%w\n(no member of the controller answered to say which stores are retired)", refusal)
+	}
+	for _, n := range missing.Stores {
+		if slices.ContainsFunc(status.Stores, func(s admin.Store) bool { return s.Name == n.Name && s.Mode == failover.ModeRetired }) {
+			changes.RemoveStores = append(changes.RemoveStores, n.Name)
+		}
+	}
+	return config.NewPlan(spec, dir, changes)
+}
+
+func statusOf(ctx context.Context, path string) (*admin.Status, error) {
+	cfg, err := config.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	client, err := admin.NewClient(cfg)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	return client.Status(ctx)
 }
 
 func tokenKinds(names []string) (kinds []config.TokenKind) {
@@ -98,7 +145,21 @@ func relativeCertFile(cfg *config.Cluster, n config.Node) string {
 	return filepath.Join(filepath.Base(folder), file)
 }
 
-func printInit(w io.Writer, cfg *config.Cluster, dir string) error {
+func printChanges(w io.Writer, title string, lines []string) {
+	if len(lines) > 0 {
+		fmt.Fprintf(w, "%s:\n  %s\n\n", title, strings.Join(lines, "\n  "))
+	}
+}
+
+func printDryRun(w io.Writer, plan *config.Plan) {
+	printChanges(w, "Would", plan.Describe())
+	printChanges(w, "Would write", plan.Files())
+	fmt.Fprintf(w, "%d files would change. Nothing was written.\n", len(plan.Files()))
+}
+
+func printInit(w io.Writer, plan *config.Plan, dir string) error {
+	cfg := plan.Cluster
+	printChanges(w, "Changes", plan.Describe())
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tROLE\tADDRESS\tCERTIFICATE")
 	for _, n := range cfg.Nodes {
@@ -114,10 +175,14 @@ func printInit(w io.Writer, cfg *config.Cluster, dir string) error {
 	fmt.Fprintf(table, "\nCluster %s is in %s. Copy %s, ca.crt and each node's certificate to its machine, then run\n"+
 		"  cellgate ROLE --config %[3]s --name NAME\nKeep %s off the nodes: it has the tokens and the CA's key.\n",
 		cfg.ID, dir, config.FileName, filepath.Join(dir, "secrets"))
+	if len(plan.Describe()) > 0 {
+		fmt.Fprintf(table, "\n"+copyAdvice, config.FileName, cfg.Revision)
+	}
 	return table.Flush()
 }
 
-func printInitJSON(w io.Writer, cfg *config.Cluster) error {
+func printInitJSON(w io.Writer, plan *config.Plan) error {
+	cfg := plan.Cluster
 	type process struct {
 		Name        string    `json:"name"`
 		Role        cell.Role `json:"role"`
@@ -136,5 +201,8 @@ func printInitJSON(w io.Writer, cfg *config.Cluster) error {
 		}
 		nodes = append(nodes, p)
 	}
-	return json.NewEncoder(w).Encode(map[string]any{"cluster": cfg.ID, "nodes": nodes})
+	return json.NewEncoder(w).Encode(map[string]any{
+		"cluster": cfg.ID, "revision": cfg.Revision, "nodes": nodes,
+		"changes": append([]string{}, plan.Describe()...), "files": append([]string{}, plan.Files()...),
+	})
 }

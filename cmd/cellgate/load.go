@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/config"
 	"github.com/ferrowise/cellgate/internal/load"
 	"github.com/ferrowise/cellgate/internal/pki"
@@ -154,7 +155,7 @@ func configuredGateways(cluster *target) (t load.Target, err error) {
 	if t.Token, err = cfg.Token(config.WalletToken); err != nil {
 		return t, err
 	}
-	t.TLS, err = cfg.ClientTLS()
+	t.TLS, err = cfg.ClientTLS(cell.RoleGateway)
 	return t, err
 }
 

@@ -52,7 +52,7 @@ func (n *loneNode) start() {
 // serves waits until the node's metrics and its HTTP API both answer.
 func (n *loneNode) serves() {
 	n.Helper()
-	client, err := n.cfg.HTTPClient()
+	client, err := n.cfg.HTTPClient(n.self.Role)
 	noError(n.T, err)
 	client.Timeout = 2 * time.Second
 	defer client.CloseIdleConnections()

@@ -72,12 +72,19 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 		if name == "" {
 			return exitError{exitUsage, errors.New("say which node this is with --name NAME")}
 		}
-		n, err := node.Start(cmd.Context(), path, name, role, options)
+		ctx, stop := context.WithCancelCause(cmd.Context())
+		defer stop(nil)
+		options.Removed = stop
+		n, err := node.Start(ctx, path, name, role, options)
 		if err != nil {
 			return err
 		}
 		tuneRuntime(role)
-		return errors.Join(run(cmd.Context(), n), n.Close())
+		err = errors.Join(run(ctx, n), n.Close())
+		if cause := context.Cause(ctx); errors.Is(cause, node.ErrRemoved) {
+			return errors.Join(cause, err)
+		}
+		return err
 	}
 	return cmd
 }

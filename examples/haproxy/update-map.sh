@@ -12,9 +12,13 @@ shift
 trap 'rm -f "$map.new"' EXIT
 
 for member; do
+	# Only members' certificates have this name, so no other node on the host gets the token.
+	url=${member%%://*}://controller.cellgate.internal
+	address=${member#*://}
 	# On standard input, the token stays out of the list of processes.
 	echo "Authorization: Bearer $CELLGATE_ADMIN_TOKEN" |
-		curl --silent --show-error --fail --max-time 3 --header @- --output "$map.new" "$member/v1/table.map" || continue
+		curl --silent --show-error --fail --max-time 3 --header @- --noproxy '*' --connect-to "::${address%/}" \
+			--output "$map.new" "$url/v1/table.map" || continue
 	cmp -s "$map.new" "$map" && exit 3
 	mv "$map.new" "$map"
 	exit 0

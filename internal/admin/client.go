@@ -64,7 +64,7 @@ func NewClient(cfg *config.Cluster) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client, err := cfg.HTTPClient()
+	client, err := cfg.HTTPClient(cell.RoleController)
 	if err != nil {
 		return nil, err
 	}

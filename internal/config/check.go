@@ -87,7 +87,7 @@ func (v *checker) address(p place, n Node, key, address string, needed bool) {
 
 func (c *Cluster) check() error {
 	var v checker
-	v.require(c.Version == Version, at("version"), "version is %d, and this program reads version %d", c.Version, Version)
+	v.require(c.Version >= 1 && c.Version <= Version, at("version"), "version is %d, and this program reads versions 1 to %d", c.Version, Version)
 	v.require(nameSyntax.MatchString(c.ID), at("id"), "the cluster's id is missing or damaged")
 	v.require(len(c.WalletTokens) > 0, at("wallet_token_sha256"), "there is no wallet token")
 	v.require(len(c.AdminTokens) > 0, at("admin_token_sha256"), "there is no admin token")
@@ -101,6 +101,10 @@ func (c *Cluster) check() error {
 	for i, r := range c.Retired {
 		v.name(at("retired", i, "name"), "node", r.Name)
 		v.once(at("retired", i, "id"), fmt.Sprintf("id %d", r.ID), "")
+		if r.Address != "" {
+			_, _, err := splitAddress(r.Address)
+			v.require(err == nil, at("retired", i, "address"), "address %q is wrong: %v", r.Address, err)
+		}
 	}
 	for i, n := range c.Nodes {
 		c.checkNode(&v, at("nodes", i), n)

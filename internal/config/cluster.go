@@ -19,7 +19,8 @@ const (
 	// FileName is the name that Init gives a cluster's configuration.
 	FileName = "cluster.yaml"
 	// Version numbers the layout of cluster.yaml and the files beside it.
-	Version = 1
+	// Version 1 had no revision, no last line, and one certificate for a site's gateways.
+	Version = 2
 )
 
 // Cluster is a cluster's configuration. It holds no secret. A running node
@@ -27,6 +28,8 @@ const (
 type Cluster struct {
 	Version int    `yaml:"version"`
 	ID      string `yaml:"id"`
+	// Revision rises with each run of Init that changes something.
+	Revision uint64 `yaml:"revision,omitempty"`
 	// KeyDir holds the certificates and tokens. Load makes it absolute.
 	KeyDir string `yaml:"key_dir"`
 	// PlainHTTP turns TLS off for the wallet and admin APIs, never between nodes.
@@ -45,6 +48,8 @@ type Cluster struct {
 	Revoked []Revoked `yaml:"revoked,omitempty"`
 	// Ports is what Init counted from. While it is unchanged, nodes keep theirs.
 	Ports Ports `yaml:"ports,flow,omitempty"`
+	// Complete is the file's last key, so a file that was cut short lacks it.
+	Complete bool `yaml:"complete,omitempty"`
 
 	topology *cell.Topology
 }
@@ -74,12 +79,6 @@ type Node struct {
 	// named NAME, NAME.2, NAME.3 and so on. Each of 2,000 gateways reads the
 	// file, so it must not grow with their number.
 	Count int `yaml:"count,omitempty"`
-}
-
-// Retired is a store that has been removed from the cluster.
-type Retired struct {
-	Name string      `yaml:"name"`
-	ID   cell.NodeID `yaml:"id"`
 }
 
 // Topology returns the sites, members and stores, as they were when loaded.

@@ -28,6 +28,9 @@ func parseCluster(src *source) (*Cluster, error) {
 	if err := src.decode(c); err != nil && c.Version <= Version {
 		return nil, err
 	}
+	if c.Version == Version && !c.Complete {
+		return nil, fmt.Errorf("%s: the file is cut short: its last line should be %q; copy it again", src.path, lastLine)
+	}
 	if err := c.check(); err != nil {
 		return nil, src.locate(err)
 	}
@@ -56,7 +59,11 @@ func (c *Cluster) mapPaths(change func(string) string) {
 	c.KeyDir = change(c.KeyDir)
 }
 
-const fileHeader = "# Written by `cellgate init`. Change the file of sites and run it again.\n"
+const (
+	fileHeader = "# Written by `cellgate init`. Change the file of sites and run it again.\n"
+	// lastLine has no line end, so that the file needs every one of its bytes.
+	lastLine = "complete: true"
+)
 
 // Save checks the configuration and replaces the file at path with it. The file
 // may be in any folder: it still finds the same keys and data.
@@ -64,12 +71,22 @@ func (c *Cluster) Save(path string) error {
 	if err := c.check(); err != nil {
 		return fmt.Errorf("save %s: %w", path, err)
 	}
+	text, err := c.encode(path)
+	if err := errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o755)); err != nil {
+		return fmt.Errorf("save %s: %w", path, err)
+	}
+	return atomicfile.Write(path, text, publicMode)
+}
+
+// encode returns the text of the configuration, for a file at path.
+func (c *Cluster) encode(path string) ([]byte, error) {
 	dir, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// Paths inside the cluster's folder are relative, so the folder can be copied.
 	portable := c.Clone()
+	portable.Complete = c.Version == Version
 	portable.mapPaths(func(path string) string {
 		inside, err1 := filepath.Rel(c.KeyDir, path)
 		relative, err2 := filepath.Rel(dir, path)
@@ -81,8 +98,6 @@ func (c *Cluster) Save(path string) error {
 	text := bytes.NewBufferString(fileHeader)
 	encoder := yaml.NewEncoder(text)
 	encoder.SetIndent(2)
-	if err := errors.Join(encoder.Encode(portable), encoder.Close(), os.MkdirAll(dir, 0o755)); err != nil {
-		return fmt.Errorf("save %s: %w", path, err)
-	}
-	return atomicfile.Write(path, text.Bytes(), 0o644)
+	err = errors.Join(encoder.Encode(portable), encoder.Close())
+	return bytes.TrimSuffix(text.Bytes(), []byte("\n")), err
 }

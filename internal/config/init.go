@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -11,8 +12,9 @@ import (
 	"strings"
 )
 
-// Changes asks Update to replace keys. Each replacement has separate steps, so
-// that the files can reach every machine in between and no connection fails.
+// Changes asks Init for what the file of sites does not say. Each replacement of
+// a key has separate steps, so that the files can reach every machine in between
+// and no connection fails.
 type Changes struct {
 	// RotateTokens makes a new token of each kind listed. Older ones stay valid.
 	RotateTokens []TokenKind
@@ -26,12 +28,26 @@ type Changes struct {
 	RetireCA bool
 	// Revoke names nodes whose certificates so far are refused. Each gets a new one.
 	Revoke []string
+	// RemoveStores names the stores that may leave the configuration.
+	RemoveStores []string
+	// RestoreStores names removed stores that come back, with their ids.
+	RestoreStores []string
 }
 
 // Init writes a cluster's configuration, certificates and tokens to dir. If dir
 // has a cluster already, Init keeps its id, authority, tokens, node ids and
 // ports, and every certificate that still fits, but for what changes asks.
 func Init(spec *Spec, dir string, changes Changes) (*Cluster, error) {
+	plan, err := NewPlan(spec, dir, changes)
+	if err != nil {
+		return nil, err
+	}
+	return plan.Apply()
+}
+
+// NewPlan works out all that Init would write, and writes nothing. If the spec
+// leaves out stores that changes does not name, the error is a *MissingStores.
+func NewPlan(spec *Spec, dir string, changes Changes) (*Plan, error) {
 	if err := errors.Join(spec.check(), changes.check()); err != nil {
 		return nil, err
 	}
@@ -39,28 +55,59 @@ func Init(spec *Spec, dir string, changes Changes) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	path := filepath.Join(dir, FileName)
-	old, err := loadOrBegin(path)
+	p := &Plan{path: filepath.Join(dir, FileName)}
+	if p.old, err = loadOrBegin(p.path); err != nil {
+		return nil, err
+	}
+	base, err := p.old.withStores(changes.RestoreStores)
 	if err != nil {
 		return nil, err
 	}
-	c, err := layOut(spec, old)
-	if err != nil {
+	if p.Cluster, err = layOut(spec, base); err != nil {
 		return nil, spec.source.locate(err)
 	}
+	c := p.Cluster
+	if err := c.checkRemovals(base, changes); err != nil {
+		return nil, err
+	}
+	c.revokeDeparted(base)
 	for _, name := range changes.Revoke {
 		if err := c.revoke(name); err != nil {
 			return nil, err
 		}
 	}
-	// cluster.yaml comes last, so it never names a file that is not there.
-	if err := c.writeKeys(spec, changes, len(old.Nodes) == 0); err != nil {
+	if err := p.planCertificates(spec.PublicNames, changes); err != nil {
 		return nil, err
 	}
-	if err := c.Save(path); err != nil {
-		return nil, err
+	for _, kind := range []TokenKind{WalletToken, AdminToken} {
+		if err := p.planToken(kind, slices.Contains(changes.RotateTokens, kind), slices.Contains(changes.RetireTokens, kind)); err != nil {
+			return nil, err
+		}
 	}
-	return Load(path)
+	return p, p.planConfiguration()
+}
+
+// planConfiguration gives the configuration a new revision if anything that
+// nodes read has changed.
+func (p *Plan) planConfiguration() error {
+	before, err := p.old.encode(p.path)
+	if err != nil {
+		return err
+	}
+	c := p.Cluster
+	c.Version = Version
+	if err := c.check(); err != nil {
+		return err
+	}
+	c.index()
+	after, err := c.encode(p.path)
+	if err != nil || bytes.Equal(before, after) && len(p.authorities)+len(p.certificates) == 0 {
+		return err
+	}
+	c.Revision++
+	after, err = c.encode(p.path)
+	p.configuration = []file{{p.path, after, publicMode}}
+	return err
 }
 
 func (ch Changes) check() error {
@@ -88,22 +135,4 @@ func loadOrBegin(path string) (*Cluster, error) {
 			"or use an empty folder for a new cluster", path, c.authorityFile())
 	}
 	return c, nil
-}
-
-func (c *Cluster) writeKeys(spec *Spec, ch Changes, first bool) error {
-	if err := os.MkdirAll(filepath.Join(c.KeyDir, certsDir), 0o755); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(filepath.Join(c.KeyDir, secretsDir), 0o700); err != nil {
-		return err
-	}
-	if err := c.updateCertificates(spec.PublicNames, ch, first); err != nil {
-		return err
-	}
-	for _, kind := range []TokenKind{WalletToken, AdminToken} {
-		if err := c.updateToken(kind, slices.Contains(ch.RotateTokens, kind), slices.Contains(ch.RetireTokens, kind)); err != nil {
-			return err
-		}
-	}
-	return nil
 }

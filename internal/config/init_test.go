@@ -88,7 +88,7 @@ func TestRerunKeepsWhatNodesDependOn(t *testing.T) {
 		"[10.0.1.2, 10.0.1.3]", "[10.0.1.9, 10.0.1.3]", // One removed, one added before the other.
 		"[10.0.3.2,", "[{host: 10.0.3.9, name: c-store-1},", // Moved with its disk.
 		"count: 2}", "count: 1}") // The highest id removed.
-	must(Init(must(specOf(text)), dir, Changes{}))
+	must(Init(must(specOf(text)), dir, Changes{RemoveStores: []string{"a-store-1", "e-store-2"}}))
 	c := must(Init(must(specOf(edited(t, text, "[10.0.4.2,", "[10.0.4.9, 10.0.4.2,"))), dir, Changes{}))
 
 	for _, name := range []string{"a-store-2", "d-store-1", "e-gateway-1", "a-gateway-1.3"} {
@@ -189,7 +189,7 @@ func TestRevokingCoversEveryEarlierCertificate(t *testing.T) {
 		for _, stolen := range []*pki.Credentials{first, renewed, second} {
 			_, err := peer.Verify(chain(stolen))
 			expectError(t, err, "revoked")
-			err = must(must(Load(filepath.Join(dir, FileName))).ClientTLS()).VerifyConnection(tls.ConnectionState{PeerCertificates: chain(stolen)})
+			err = must(must(Load(filepath.Join(dir, FileName))).ClientTLS(pki.IdentityOf(stolen.Certificate.Leaf).Role)).VerifyConnection(tls.ConnectionState{PeerCertificates: chain(stolen)})
 			expectError(t, err, "revoked")
 		}
 		for _, good := range []*pki.Credentials{third, latest, uninformed} {

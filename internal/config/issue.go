@@ -2,94 +2,89 @@ package config
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/ferrowise/cellgate/internal/atomicfile"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/pki"
 )
 
+// ServerName is a DNS name in each certificate of a role that serves HTTPS, and in
+// no other. A client that demands it, such as a load balancer, cannot be led to send
+// its token to a node of another role.
+func ServerName(role cell.Role) string { return string(role) + ".cellgate.internal" }
+
 // wanted is what one certificate must say.
 type wanted struct {
+	path       string
 	identity   pki.Identity
 	generation pki.Generation
 	hosts      []string
 }
 
-// wantedCertificates returns the cluster's certificates, by file.
-func (c *Cluster) wantedCertificates(publicNames []string) map[string]*wanted {
-	files, revoked := make(map[string]*wanted), c.revocations()
+// wantedCertificates returns a certificate for each entry of Nodes.
+func (c *Cluster) wantedCertificates(publicNames []string) (all []wanted) {
+	holders := c.holders()
 	for _, n := range c.Nodes {
-		w := files[c.CertFile(n)]
-		if w == nil {
-			w = &wanted{identity: c.Identity(n), generation: revoked[c.Identity(n)]}
-			files[c.CertFile(n)] = w
+		w := wanted{path: c.CertFile(n), identity: c.Identity(n), generation: holders[c.Identity(n)]}
+		if n.HTTP != "" { // One who serves no HTTPS must not pass for one who does.
+			w.hosts = []string{n.Host(), "localhost", "127.0.0.1", ServerName(n.Role)}
 		}
-		if n.Role != cell.RoleStore { // Stores serve no HTTPS, and must not pass for one who does.
-			w.hosts = append(w.hosts, n.Host(), "localhost", "127.0.0.1")
-		}
-	}
-	for _, w := range files {
-		if w.identity.Role == cell.RoleGateway {
+		if n.Role == cell.RoleGateway {
 			w.hosts = append(w.hosts, publicNames...)
 		}
 		slices.Sort(w.hosts)
 		w.hosts = slices.Compact(w.hosts)
+		all = append(all, w)
 	}
-	return files
+	return all
 }
 
-// isIn reports whether the file has a fitting certificate from these authorities.
-func (w *wanted) isIn(path string, trusted pki.Bundle) bool {
-	pair, err := pki.ReadPair(path)
+// isIssued reports whether the file has a fitting certificate from these authorities.
+func (w wanted) isIssued(trusted pki.Bundle) bool {
+	pair, err := pki.ReadPair(w.path)
 	if err != nil || pki.IdentityOf(pair.Cert) != w.identity || pki.GenerationOf(pair.Cert) != w.generation || trusted.Issuer(pair.Cert) == nil {
 		return false
 	}
 	return !slices.ContainsFunc(w.hosts, func(host string) bool { return pair.Cert.VerifyHostname(host) != nil })
 }
 
-// parallelWrites lets the syncs of many small files share the disk's commits.
-const parallelWrites = 16
-
-func (c *Cluster) updateCertificates(publicNames []string, ch Changes, first bool) error {
+func (p *Plan) planCertificates(publicNames []string, ch Changes) error {
 	var (
 		authority pki.Pair
 		trusted   pki.Bundle
 		err       error
 	)
-	if first {
-		authority, trusted, err = c.addAuthority(nil)
+	if p.isFirst() {
+		authority, trusted, err = p.addAuthority(nil)
 	} else {
-		authority, trusted, err = c.readAuthority()
+		authority, trusted, err = p.Cluster.readAuthority()
 	}
 	if err != nil {
 		return err
 	}
-	files := c.wantedCertificates(publicNames)
+	all := p.Cluster.wantedCertificates(publicNames)
 	if ch.RetireCA {
-		if err := c.retireAuthorities(authority, trusted, files); err != nil {
+		if err := p.retireAuthorities(authority, trusted, all); err != nil {
 			return err
 		}
+		trusted = pki.Bundle{authority.Cert}
 	}
-	var group errgroup.Group
-	group.SetLimit(parallelWrites)
-	for path, w := range files {
-		group.Go(func() error {
-			if !ch.RenewCerts && w.isIn(path, trusted) {
-				return nil
-			}
-			pair, err := authority.Issue(w.identity, w.generation, w.hosts)
-			if err != nil {
-				return err
-			}
-			return writePair(path, pair)
-		})
+	for _, w := range all {
+		if !ch.RenewCerts && w.isIssued(trusted) {
+			continue
+		}
+		pair, err := authority.Issue(w.identity, w.generation, w.hosts)
+		if err != nil {
+			return err
+		}
+		text, err := pair.PEM()
+		if err != nil {
+			return err
+		}
+		p.certificates = append(p.certificates, file{w.path, text, secretMode})
 	}
-	if err = group.Wait(); err == nil && ch.NewCA && !first {
-		_, _, err = c.addAuthority(trusted)
+	if ch.NewCA && !p.isFirst() {
+		_, _, err = p.addAuthority(trusted)
 	}
 	return err
 }
@@ -108,32 +103,26 @@ func (c *Cluster) readAuthority() (pki.Pair, pki.Bundle, error) {
 
 // addAuthority has a new authority trusted before it can sign anything, so a
 // crash between the two writes leaves a cluster that works.
-func (c *Cluster) addAuthority(trusted pki.Bundle) (pki.Pair, pki.Bundle, error) {
+func (p *Plan) addAuthority(trusted pki.Bundle) (pki.Pair, pki.Bundle, error) {
+	c := p.Cluster
 	authority, err := pki.NewAuthority(c.ID)
 	if err != nil {
 		return pki.Pair{}, nil, err
 	}
 	trusted = append(trusted, authority.Cert)
-	if err := atomicfile.Write(c.CAFile(), trusted.PEM(), 0o644); err != nil {
-		return pki.Pair{}, nil, err
-	}
-	return authority, trusted, writePair(c.authorityFile(), authority)
+	text, err := authority.PEM()
+	p.authorities = []file{{c.CAFile(), trusted.PEM(), publicMode}, {c.authorityFile(), text, secretMode}}
+	return authority, trusted, err
 }
 
-func (c *Cluster) retireAuthorities(newest pki.Pair, trusted pki.Bundle, files map[string]*wanted) error {
+func (p *Plan) retireAuthorities(newest pki.Pair, trusted pki.Bundle, all []wanted) error {
 	remaining := pki.Bundle{newest.Cert}
-	for _, path := range slices.Sorted(maps.Keys(files)) {
-		if w := files[path]; w.isIn(path, trusted) && !w.isIn(path, remaining) {
-			return fmt.Errorf("%s still rests on an old CA: renew the certificates and copy them to every machine first", path)
+	for _, w := range all {
+		pair, err := pki.ReadPair(w.path)
+		if err == nil && trusted.Issuer(pair.Cert) != nil && remaining.Issuer(pair.Cert) == nil {
+			return fmt.Errorf("%s still rests on an old CA: renew the certificates and copy them to every machine first", w.path)
 		}
 	}
-	return atomicfile.Write(c.CAFile(), remaining.PEM(), 0o644)
-}
-
-func writePair(path string, pair pki.Pair) error {
-	text, err := pair.PEM()
-	if err != nil {
-		return err
-	}
-	return atomicfile.Write(path, text, 0o600)
+	p.authorities = []file{{p.Cluster.CAFile(), remaining.PEM(), publicMode}}
+	return nil
 }

@@ -82,8 +82,8 @@ func recognise(v *checker, slots []*slot, old *Cluster) []Node {
 		claim(s, func(n Node) bool { return n.Name == s.Name })
 		v.require(s.was.Name == "" || s.was.Role == s.Role && s.was.SiteName == s.SiteName, s.place.at("name"),
 			"%q is a %s of site %q, and cannot change its role or site", s.Name, s.was.Role, s.was.SiteName)
-		v.require(!slices.ContainsFunc(old.Retired, func(r Retired) bool { return r.Name == s.Name }), s.place.at("name"),
-			"store %q was removed, and its name cannot be used again", s.Name)
+		v.require(!old.isRetired(s.Name), s.place.at("name"),
+			"store %q was removed, and its name cannot be used again; --restore-store brings the same store back", s.Name)
 	}
 	for _, s := range slots {
 		claim(s, func(n Node) bool {
@@ -94,14 +94,6 @@ func recognise(v *checker, slots []*slot, old *Cluster) []Node {
 			"this %s is named %q, and cannot be renamed", s.Role, s.was.Name)
 	}
 	return left
-}
-
-func (c *Cluster) retire(removed []Node) {
-	for _, n := range removed {
-		if n.Role == cell.RoleStore {
-			c.Retired = append(c.Retired, Retired{n.Name, n.ID})
-		}
-	}
 }
 
 // name gives each new node the first free name like a-store-1.

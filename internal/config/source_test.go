@@ -107,16 +107,16 @@ func sampleCluster(t testing.TB) string {
 func TestWrongClusterNamesLineAndCause(t *testing.T) {
 	text := sampleCluster(t)
 	for _, tc := range [][3]string{
-		{"version: 1", "version: 2\nnovelty: true", `:2: version is 2, and this program reads version 1`},
-		{"admin_token_sha256:\n  - ", "admin_token_sha256:\n  - x", `:9: an item of admin_token_sha256 must be 64 hexadecimal digits`},
-		{"role: controller", "role: leader", `:13: role "leader" is not`},
-		{"site: a", "site: z", `:14: site "z" is not one of a, b, c, d, e`},
-		{"id: 1\n", "id: 2\n", `:15: the controller of site "a" must have id 1`},
-		{"id: 11\n", "id: 10\n", `:30: id 10 appears twice`},
-		{"10.0.1.1:7000", "10.0.1.1", `:16: address "10.0.1.1" is wrong: it should be HOST:PORT`},
-		{"10.0.1.3:7100", "10.0.1.2:7100", `:31: address 10.0.1.2:7100 appears twice`},
-		{"    address: 10.0.1.2:7100\n", "", `:20: store "a-store-1" has no address`},
-		{"10.0.1.4:8000", "10.0.1.4:65533", `:37: 4 ports from 65533 pass 65535`},
+		{"version: 2", "version: 3\nnovelty: true", `:2: version is 3, and this program reads versions 1 to 2`},
+		{"admin_token_sha256:\n  - ", "admin_token_sha256:\n  - x", `:10: an item of admin_token_sha256 must be 64 hexadecimal digits`},
+		{"role: controller", "role: leader", `:14: role "leader" is not`},
+		{"site: a", "site: z", `:15: site "z" is not one of a, b, c, d, e`},
+		{"id: 1\n", "id: 2\n", `:16: the controller of site "a" must have id 1`},
+		{"id: 11\n", "id: 10\n", `:31: id 10 appears twice`},
+		{"10.0.1.1:7000", "10.0.1.1", `:17: address "10.0.1.1" is wrong: it should be HOST:PORT`},
+		{"10.0.1.3:7100", "10.0.1.2:7100", `:32: address 10.0.1.2:7100 appears twice`},
+		{"    address: 10.0.1.2:7100\n", "", `:21: store "a-store-1" has no address`},
+		{"10.0.1.4:8000", "10.0.1.4:65533", `:38: 4 ports from 65533 pass 65535`},
 	} {
 		_, err := clusterOf(edited(t, text, tc[0], tc[1]))
 		expectError(t, err, tc[2])

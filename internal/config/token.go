@@ -14,8 +14,6 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
-
-	"github.com/ferrowise/cellgate/internal/atomicfile"
 )
 
 // TokenKind says what a bearer token is good for. No token is good for both.
@@ -96,33 +94,55 @@ func (c *Cluster) readToken(kind TokenKind) (string, error) {
 	return strings.TrimSpace(string(text)), err
 }
 
-// minTokenBytes keeps an emptied or mistyped token file from becoming valid.
-const minTokenBytes = 20
+const (
+	// minTokenBytes keeps an emptied or mistyped token file from becoming valid.
+	minTokenBytes = 20
+	// drawnBytes is the length of rand.Text, which follows the prefix of a token that Init draws.
+	drawnBytes = 26
+)
 
-// updateToken makes the token in the file valid, after drawing a new one if
-// there has never been one or if asked to. A lost file alone changes nothing.
-func (c *Cluster) updateToken(kind TokenKind, rotate, retire bool) error {
-	hashes := c.hashes(kind)
+func (kind TokenKind) prefix() string { return "cg_" + string(kind) + "_" }
+
+func hashOf(token string) TokenHash { return sha256.Sum256([]byte(token)) }
+
+// planToken keeps the token's file and the last of its kind's hashes alike. A token
+// that someone has written to the file takes the place of the one that it overwrote.
+// A lost file alone changes nothing.
+func (p *Plan) planToken(kind TokenKind, rotate, retire bool) error {
+	c := p.Cluster
+	hashes := *c.hashes(kind)
 	token, err := c.readToken(kind)
 	missing := errors.Is(err, fs.ErrNotExist)
-	if rotate || missing && len(*hashes) == 0 {
-		token = "cg_" + string(kind) + "_" + rand.Text()
-		err = atomicfile.Write(c.TokenFile(kind), []byte(token+"\n"), 0o600)
-	} else if missing && !retire {
+	switch {
+	case rotate || missing && len(hashes) == 0:
+		token = kind.prefix() + rand.Text()
+		p.tokens = append(p.tokens, file{c.TokenFile(kind), []byte(token + "\n"), secretMode})
+	case missing && !retire:
 		return nil
-	}
-	if err != nil {
+	case err != nil:
 		return fmt.Errorf("%s token: %w", kind, err)
+	default:
+		if err := kind.check(token); err != nil && !slices.Contains(hashes, hashOf(token)) {
+			return fmt.Errorf("%s: %w", c.TokenFile(kind), err)
+		}
+		hashes = hashes[:max(len(hashes)-1, 0)]
 	}
-	if len(token) < minTokenBytes {
-		return fmt.Errorf("%s: a token must have at least %d characters", c.TokenFile(kind), minTokenBytes)
-	}
-	hash := TokenHash(sha256.Sum256([]byte(token)))
-	if retire {
-		*hashes = nil
-	}
-	if !slices.Contains(*hashes, hash) {
-		*hashes = append(*hashes, hash)
+	older := slices.DeleteFunc(hashes, func(h TokenHash) bool { return retire || h == hashOf(token) })
+	*c.hashes(kind) = append(older, hashOf(token))
+	return nil
+}
+
+// check refuses a file's content that no client would send. Taking it for a new
+// token would end the one that clients have.
+func (kind TokenKind) check(token string) error {
+	drawn, ours := strings.CutPrefix(token, kind.prefix())
+	switch {
+	case strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }):
+		return errors.New("a token must be one line of ASCII, with no space and no byte order mark")
+	case len(token) < minTokenBytes:
+		return fmt.Errorf("a token must have at least %d characters", minTokenBytes)
+	case ours && len(drawn) < drawnBytes:
+		return fmt.Errorf("the token is cut short: one that starts with %s has at least %d characters more", kind.prefix(), drawnBytes)
 	}
 	return nil
 }

@@ -109,7 +109,7 @@ func TestStatusOutlastsAFrozenLeaderAndAnEmptyDisk(t *testing.T) {
 func TestBadCallsAreRefused(t *testing.T) {
 	g := startGroup(t)
 	base := g.cfg.URL(g.nodes[g.leaderStatus().Leader].Self)
-	token, client := must(g.cfg.Token(config.AdminToken)), must(g.cfg.HTTPClient())
+	token, client := must(g.cfg.Token(config.AdminToken)), must(g.cfg.HTTPClient(cell.RoleController))
 	defer client.CloseIdleConnections()
 	for _, test := range []struct{ method, path, token, body, code string }{
 		{"GET", "/v1/status", "", "", admin.CodeUnauthorized},

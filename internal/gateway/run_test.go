@@ -42,7 +42,7 @@ func TestRunServesHTTPSWithTheControllerDown(t *testing.T) {
 	ended := make(chan error, 1)
 	go func() { ended <- Run(ctx, n, Options{}) }()
 
-	client := must(cfg.HTTPClient())
+	client := must(cfg.HTTPClient(cell.RoleGateway))
 	status := func(method, path string) int {
 		req := must(http.NewRequestWithContext(t.Context(), method, cfg.URL(n.Self)+path, nil))
 		req.Header.Set("Authorization", "Bearer "+must(cfg.Token(config.WalletToken)))

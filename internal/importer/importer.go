@@ -53,7 +53,7 @@ func TargetOf(cfg *config.Cluster) (t Target, err error) {
 	if t.Token, err = cfg.Token(config.AdminToken); err != nil {
 		return t, err
 	}
-	t.TLS, err = cfg.ClientTLS()
+	t.TLS, err = cfg.ClientTLS(cell.RoleGateway)
 	return t, err
 }
 

@@ -8,8 +8,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/config"
 )
 
-// maxListedGateways is the most gateways in a site for which each view lists
-// those of all the others. Every gateway parses its view when it starts.
+// maxListedGateways is the most gateways in a site for which their view lists
+// those of all the others. Every gateway parses its view when it starts. Stores and
+// members need the whole list, as they let in nobody else.
 const maxListedGateways = 20
 
 // Config loads the configuration for tools.
@@ -48,9 +49,9 @@ func (l *Lab) configure(changes config.Changes) error {
 		return err
 	}
 	for _, site := range SiteNames {
-		err = errors.Join(err, l.saveView(cluster, view{site, false}))
+		err = errors.Join(err, l.saveView(cluster, view{site: site}), l.saveView(cluster, view{site: site, gateways: true}))
 		if l.PushShare > 0 {
-			err = errors.Join(err, l.saveView(cluster, view{site, true}))
+			err = errors.Join(err, l.saveView(cluster, view{site: site, push: true, gateways: true}))
 		}
 	}
 	return err
@@ -97,7 +98,7 @@ func (l *Lab) setAddresses(n *config.Node) {
 // addresses. Admin and metrics addresses stay direct, as they are for clients.
 func (l *Lab) saveView(direct *config.Cluster, v view) error {
 	cluster := direct.Clone()
-	if l.Gateways > maxListedGateways {
+	if v.gateways && l.Gateways > maxListedGateways {
 		cluster.Nodes = slices.DeleteFunc(cluster.Nodes, func(n config.Node) bool {
 			return n.Role == cell.RoleGateway && n.SiteName != v.site
 		})

@@ -142,9 +142,11 @@ type view struct {
 	site string
 	// push is set for the gateways that push faults act on.
 	push bool
+	// gateways is set for gateways, which need not know of one another.
+	gateways bool
 }
 
-func viewOf(n Node) view { return view{n.Site, n.PushFaults} }
+func viewOf(n Node) view { return view{n.Site, n.PushFaults, n.Role == cell.RoleGateway} }
 
 func (v view) name() string {
 	if v.push {
@@ -153,7 +155,12 @@ func (v view) name() string {
 	return "site-" + v.site
 }
 
-func (v view) file() string { return v.name() + ".yaml" }
+func (v view) file() string {
+	if v.gateways && !v.push {
+		return v.name() + "-gateways.yaml"
+	}
+	return v.name() + ".yaml"
+}
 
 // detour is a proxy's listener that stands for a node in a view.
 type detour struct {
@@ -168,10 +175,10 @@ func (l *Lab) detours() []detour {
 	for _, n := range l.nodes() {
 		for _, site := range SiteNames {
 			if n.Role != cell.RoleGateway && n.Site != site {
-				detours = append(detours, detour{view{site, false}, n})
+				detours = append(detours, detour{view{site: site}, n})
 			}
 			if n.Role == cell.RoleController && l.PushShare > 0 {
-				detours = append(detours, detour{view{site, true}, n})
+				detours = append(detours, detour{view{site: site, push: true}, n})
 			}
 		}
 	}

@@ -31,6 +31,8 @@ type Options struct {
 	// Log receives JSON lines. The default is standard error.
 	Log      io.Writer
 	LogLevel slog.Level
+	// Removed, if set, is called when a gateway finds that it has left the configuration.
+	Removed func(cause error)
 }
 
 // Node is one running process of a cluster.
@@ -40,11 +42,11 @@ type Node struct {
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
 
-	path     string
-	logQueue *LogQueue
-	current  atomic.Pointer[settings]
-	// reloading keeps a slow reload from replacing the result of a later one.
-	reloading    sync.Mutex
+	path         string
+	logQueue     *LogQueue
+	current      atomic.Pointer[settings]
+	reloads      reloads
+	refusals     refusals
 	reloadFailed prometheus.Gauge
 	claim        io.Closer // Nil for a gateway.
 
@@ -64,7 +66,11 @@ type settings struct {
 // The caller must Close it.
 func Start(ctx context.Context, configPath, name string, role cell.Role, o Options) (*Node, error) {
 	configStamp := stampFile(configPath) // Taken first, so that no edit is missed.
-	s, self, err := readSettings(configPath, name, role)
+	cfg, err := config.Load(configPath)
+	if err != nil {
+		return nil, err
+	}
+	s, self, err := readSettings(cfg, configPath, name, role)
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +84,7 @@ func Start(ctx context.Context, configPath, name string, role cell.Role, o Optio
 	handler := slog.NewJSONHandler(logQueue, &slog.HandlerOptions{Level: o.LogLevel})
 	n := &Node{Self: self, path: configPath, logQueue: logQueue, Log: slog.New(handler).With("node", name, "site", self.SiteName)}
 	n.current.Store(s)
+	n.reloads.removed = o.Removed
 	n.registerMetrics()
 	if role != cell.RoleGateway {
 		if n.claim, err = Claim(self.DataDir, s.config.ID, self); err != nil {
@@ -96,11 +103,7 @@ func Start(ctx context.Context, configPath, name string, role cell.Role, o Optio
 	return n, nil
 }
 
-func readSettings(path, name string, role cell.Role) (*settings, config.Node, error) {
-	cfg, err := config.Load(path)
-	if err != nil {
-		return nil, config.Node{}, err
-	}
+func readSettings(cfg *config.Cluster, path, name string, role cell.Role) (*settings, config.Node, error) {
 	self, ok := cfg.Named(name)
 	if !ok {
 		return nil, self, fmt.Errorf("%s has no node named %q", path, name)

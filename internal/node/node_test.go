@@ -54,7 +54,7 @@ func TestStartRefusals(t *testing.T) {
 	store, _ := cfg.Named("b-store-1")
 	must(t, os.Rename(cfg.CertFile(cfg.Gateways()[0]), cfg.CertFile(store)))
 	for name, want := range map[string]string{
-		"nobody": "has no node named", "a-controller": "is a controller, not a store", store.Name: `belongs to gateway "a"`,
+		"nobody": "has no node named", "a-controller": "is a controller, not a store", store.Name: `belongs to gateway "a-gateway-1"`,
 	} {
 		if _, err := Start(t.Context(), path, name, cell.RoleStore, Options{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want an error with %q", name, err, want)
@@ -116,7 +116,7 @@ func TestHTTPSFollowsRenewal(t *testing.T) {
 	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.NotFoundHandler()}}
 	server.Start()
 	defer server.Close()
-	client, err := cfg.HTTPClient()
+	client, err := cfg.HTTPClient(cell.RoleGateway)
 	must(t, err)
 
 	before, _ := get(t, client, cfg.URL(n.Self)) //nolint:bodyclose // get closes it.

@@ -3,9 +3,13 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/signal"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,32 +20,121 @@ import (
 // pollInterval is how soon a changed file is noticed without a SIGHUP.
 const pollInterval = 2 * time.Second
 
+// ErrRemoved is why a gateway stops by itself. Its host may keep its certificate, so
+// if it went on it would serve for ever with the tokens of its last configuration.
+var ErrRemoved = errors.New("this gateway is no longer in the configuration")
+
+// reloads is the state of a node's reloading.
+type reloads struct {
+	removed func(cause error)
+	// routes is set by KeepStores.
+	routes atomic.Pointer[func() []cell.Route]
+	// failure says why the files on disk are not in use, if they are not.
+	failure atomic.Pointer[string]
+
+	// mu keeps a slow reload from replacing the result of a later one.
+	mu sync.Mutex
+	// waiting is a configuration whose only fault is that it drops stores in use.
+	waiting *config.Cluster
+}
+
+// KeepStores has the node refuse a configuration that drops a store which any of
+// these routes names, for as long as one does. Only reloads call routes.
+func (n *Node) KeepStores(routes func() []cell.Route) { n.reloads.routes.Store(&routes) }
+
+// ReloadFailure says why the node runs on older files than its disk has, or is empty.
+func (n *Node) ReloadFailure() string {
+	if why := n.reloads.failure.Load(); why != nil {
+		return *why
+	}
+	return ""
+}
+
 // Reload reads the node's files again. If they are wrong it logs and returns
 // the reason, and the node carries on with what it had.
 func (n *Node) Reload() error {
-	n.reloading.Lock()
-	defer n.reloading.Unlock()
-	next, _, err := readSettings(n.path, n.Self.Name, n.Self.Role)
-	if err == nil {
-		err = checkSuccessor(n.Config(), next.config)
-	}
+	n.reloads.mu.Lock()
+	defer n.reloads.mu.Unlock()
+	next, err := n.readNextLocked()
 	if err != nil {
+		n.reloads.failure.Store(new(err.Error()))
 		n.reloadFailed.Set(1)
 		n.Log.Error("new configuration ignored", "error", err)
+		if errors.Is(err, ErrRemoved) && n.reloads.removed != nil {
+			n.reloads.removed(err)
+		}
 		return err
 	}
+	n.reloads.failure.Store(nil)
 	n.reloadFailed.Set(0)
 	close(n.current.Swap(next).replaced)
-	n.Log.Info("configuration reloaded", "stores", len(next.config.Topology().Stores()),
+	n.Log.Info("configuration reloaded", "revision", next.config.Revision, "stores", len(next.config.Topology().Stores()),
 		"certificate_expiry", next.credentials.Certificate.Leaf.NotAfter)
 	return nil
 }
 
-// checkSuccessor refuses a configuration that changes what an id means.
+func (n *Node) readNextLocked() (*settings, error) {
+	n.reloads.waiting = nil
+	cfg, err := config.Load(n.path)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkSuccessor(n.Config(), cfg); err != nil {
+		return nil, err
+	}
+	// A file of version 1 may only have been cut short.
+	if _, listed := cfg.Named(n.Self.Name); !listed && cfg.Complete && n.Self.Role == cell.RoleGateway {
+		return nil, ErrRemoved
+	}
+	if err := n.checkDroppedStores(cfg); err != nil {
+		n.reloads.waiting = cfg
+		return nil, err
+	}
+	next, _, err := readSettings(cfg, n.path, n.Self.Name, n.Self.Role)
+	return next, err
+}
+
+// checkDroppedStores refuses a configuration without a store that holds cells. Its
+// copies would be out of reach, and a cell that lost both of its pair would stick.
+func (n *Node) checkDroppedStores(next *config.Cluster) error {
+	dropped := slices.DeleteFunc(n.Config().Stores(), func(store config.Node) bool {
+		_, stays := next.Node(store.ID)
+		return stays
+	})
+	source := n.reloads.routes.Load()
+	if len(dropped) == 0 || source == nil {
+		return nil
+	}
+	routes := (*source)()
+	var inUse []string
+	for _, store := range dropped {
+		if slices.ContainsFunc(routes, func(r cell.Route) bool {
+			return slices.Contains([]cell.NodeID{r.Home, r.Standby, r.Spare, r.NextHome}, store.ID)
+		}) {
+			inUse = append(inUse, store.Name)
+		}
+	}
+	if len(inUse) > 0 {
+		return fmt.Errorf("it drops stores that hold cells (%s): drain or retire them, or run init with --restore-store", strings.Join(inUse, ", "))
+	}
+	return nil
+}
+
+// waitIsOver reports whether the stores that a refused configuration drops are now empty.
+func (n *Node) waitIsOver() bool {
+	n.reloads.mu.Lock()
+	defer n.reloads.mu.Unlock()
+	return n.reloads.waiting != nil && n.checkDroppedStores(n.reloads.waiting) == nil
+}
+
+// checkSuccessor refuses a configuration that changes what an id means, or that
+// would bring back revoked certificates and retired tokens.
 func checkSuccessor(old, next *config.Cluster) error {
 	switch {
 	case old.ID != next.ID:
 		return errors.New("it belongs to another cluster")
+	case next.Revision < old.Revision:
+		return fmt.Errorf("it is revision %d, and this node has had revision %d", next.Revision, old.Revision)
 	case !slices.Equal(old.Sites, next.Sites):
 		return errors.New("it renames or reorders the sites")
 	case old.PlainHTTP != next.PlainHTTP:
@@ -74,7 +167,7 @@ func (n *Node) watch(ctx context.Context, seen fileStamps) {
 			case <-poll.C:
 			}
 			// Stamps are taken first, so a write during the reload causes another.
-			if now := n.stampFiles(); asked || now != seen {
+			if now := n.stampFiles(); asked || now != seen || n.waitIsOver() {
 				seen = now
 				_ = n.Reload() // Logged, and shown in the metrics.
 			}
@@ -94,7 +187,7 @@ type fileStamps [3]fileStamp
 
 func (n *Node) stampFiles() fileStamps {
 	cfg := n.Config()
-	return fileStamps{stampFile(n.path), stampFile(cfg.CAFile()), stampFile(cfg.CertFile(n.Self))}
+	return fileStamps{stampFile(n.path), stampFile(cfg.CAFile()), stampFile(cfg.CertFileInUse(n.Self))}
 }
 
 func stampFile(path string) fileStamp {

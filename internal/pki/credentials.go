@@ -14,8 +14,8 @@ type Credentials struct {
 	Certificate *tls.Certificate
 	// Trusted lists the authorities of its peers.
 	Trusted Bundle
-	// Revoked takes back some of what they have issued.
-	Revoked Revocations
+	// Holders says which of the certificates that they have issued are still good.
+	Holders Holders
 	// AuthorityExpiry is when the authority behind Certificate runs out.
 	AuthorityExpiry time.Time
 
@@ -23,7 +23,7 @@ type Credentials struct {
 }
 
 // Load reads a node's credentials, and checks that its peers will take them.
-func Load(bundlePath, pairPath string, want Identity, revoked Revocations) (*Credentials, error) {
+func Load(bundlePath, pairPath string, want Identity, holders Holders) (*Credentials, error) {
 	bundle, err := ReadBundle(bundlePath)
 	if err != nil {
 		return nil, err
@@ -35,18 +35,17 @@ func Load(bundlePath, pairPath string, want Identity, revoked Revocations) (*Cre
 	c := &Credentials{
 		Certificate: &tls.Certificate{Certificate: [][]byte{pair.Cert.Raw}, PrivateKey: pair.Key, Leaf: pair.Cert},
 		Trusted:     bundle,
-		Revoked:     revoked,
+		Holders:     holders,
 		pool:        bundle.Pool(),
 	}
-	if err := revoked.Check(pair.Cert); err != nil {
+	if got := IdentityOf(pair.Cert); got != want {
+		return nil, fmt.Errorf("%s belongs to %v, not to %v", pairPath, got, want)
+	}
+	if err := holders.Check(pair.Cert); err != nil {
 		return nil, fmt.Errorf("%s: %w: copy the new file from the folder that init wrote", pairPath, err)
 	}
-	got, err := c.Verify([]*x509.Certificate{pair.Cert})
-	if err != nil {
+	if _, err := c.Verify([]*x509.Certificate{pair.Cert}); err != nil {
 		return nil, fmt.Errorf("%s is not valid under %s: %w", pairPath, bundlePath, err)
-	}
-	if got != want {
-		return nil, fmt.Errorf("%s belongs to %v, not to %v", pairPath, got, want)
 	}
 	c.AuthorityExpiry = bundle.Issuer(pair.Cert).NotAfter
 	return c, nil
@@ -61,5 +60,5 @@ func (c *Credentials) Verify(presented []*x509.Certificate) (Identity, error) {
 	if _, err := presented[0].Verify(options); err != nil {
 		return Identity{}, err
 	}
-	return IdentityOf(presented[0]), c.Revoked.Check(presented[0])
+	return IdentityOf(presented[0]), c.Holders.Check(presented[0])
 }

@@ -33,7 +33,7 @@ const (
 type Identity struct {
 	Cluster string
 	Role    cell.Role
-	// Name is a member's or a store's name. Gateways have their site's.
+	// Name is the node's. The gateways of one host have their group's.
 	Name string
 }
 
@@ -132,6 +132,10 @@ func ReadPair(path string) (Pair, error) {
 // Bundle lists the authorities that are trusted, oldest first.
 type Bundle []*x509.Certificate
 
+// bundleHeader opens a file of several certificates, whose first would otherwise
+// pass for the whole. Readers of PEM skip text outside its blocks.
+const bundleHeader = "# %d certificates\n"
+
 // ReadBundle reads a file of one or more certificates.
 func ReadBundle(path string) (Bundle, error) {
 	text, err := os.ReadFile(path)
@@ -149,12 +153,20 @@ func ReadBundle(path string) (Bundle, error) {
 	if len(b) == 0 {
 		return nil, fmt.Errorf("%s: the file holds no certificate", path)
 	}
+	var stated int
+	_, _ = fmt.Sscanf(string(text), bundleHeader, &stated) // A file need not state its count.
+	if len(b) < stated {
+		return nil, fmt.Errorf("%s: the file is cut short: it holds %d of its %d certificates", path, len(b), stated)
+	}
 	return b, nil
 }
 
 // PEM encodes the bundle for its file.
 func (b Bundle) PEM() []byte {
 	var text []byte
+	if len(b) > 1 {
+		text = fmt.Appendf(text, bundleHeader, len(b))
+	}
 	for _, cert := range b {
 		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw})...)
 	}

@@ -132,17 +132,12 @@ func (w *Net) dial(p *peer, lane msg.Lane) (*conn, error) {
 	})
 }
 
-// identify finds a certificate's holder in the configuration: a member or a
-// store, or else a gateway, which has no peer.
+// identify finds the holder of a certificate that has been verified: a member or
+// a store, or else a gateway, which has no peer.
 func (w *Net) identify(id pki.Identity) (*peer, error) {
-	if p := w.peers.Load().byIdentity[id]; p != nil {
-		return p, nil
+	p := w.peers.Load().byIdentity[id]
+	if p == nil && id.Role != cell.RoleGateway {
+		return nil, fmt.Errorf("%v: %w", id, pki.ErrNotListed) // The directory follows a reload a moment later.
 	}
-	cfg := w.node.Config()
-	for _, site := range cfg.Sites {
-		if id == (pki.Identity{Cluster: cfg.ID, Role: cell.RoleGateway, Name: site}) {
-			return nil, nil
-		}
-	}
-	return nil, fmt.Errorf("%v is not in the configuration", id)
+	return p, nil
 }

@@ -128,10 +128,10 @@ func (w *Net) maintain(changed <-chan struct{}) {
 		case <-ticker.C:
 			conns = w.connections(conns[:0])
 			// A handshake that began before a revocation may end after it, so one sweep would not do.
-			revoked := w.node.Credentials().Revoked
+			holders := w.node.Credentials().Holders
 			var served int64
 			for _, c := range conns {
-				if err := revoked.Check(c.certificate); err != nil {
+				if err := holders.Check(c.certificate); err != nil {
 					_ = c.close(err)
 				}
 				if c.checkHealth(); c.isServed() {

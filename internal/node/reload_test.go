@@ -1,0 +1,76 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/config/configtest"
+)
+
+func TestAStoreIsKeptWhileItHoldsCells(t *testing.T) {
+	cfg, path := configtest.New(t, 2, 1)
+	n := start(t, path, "a-gateway-1", cell.RoleGateway, Options{})
+	var route atomic.Pointer[cell.Route]
+	store, _ := cfg.Named("b-store-2")
+	route.Store(&cell.Route{Home: store.ID})
+	n.KeepStores(func() []cell.Route { return []cell.Route{{}, *route.Load()} })
+
+	changed, spec := n.Changed(), configtest.Spec(2, 1)
+	spec.Sites[1].Stores[0].Count = nil
+	_, err := config.Init(spec, cfg.KeyDir, config.Changes{RemoveStores: []string{store.Name}})
+	must(t, err)
+	for _, r := range []cell.Route{{Home: store.ID}, {Standby: store.ID}, {Spare: store.ID}, {NextHome: store.ID}} {
+		route.Store(&r)
+		if n.Reload() == nil || !strings.Contains(n.ReloadFailure(), "hold cells (b-store-2)") {
+			t.Fatalf("with %+v the failure is %q", r, n.ReloadFailure())
+		}
+	}
+	route.Store(&cell.Route{})
+	select {
+	case <-changed:
+	case <-time.After(time.Minute):
+		t.Fatal("the configuration was not taken once the store was empty")
+	}
+	if _, kept := n.Config().Named(store.Name); kept || n.ReloadFailure() != "" {
+		t.Errorf("kept is %v, and the failure %q", kept, n.ReloadFailure())
+	}
+}
+
+func TestAnOlderFileBringsNothingBack(t *testing.T) {
+	cfg, path := configtest.New(t, 1, 1)
+	old, err := os.ReadFile(path)
+	must(t, err)
+	token, err := cfg.Token(config.WalletToken)
+	must(t, err)
+	wallet := []config.TokenKind{config.WalletToken}
+	_, err = config.Init(configtest.Spec(1, 1), cfg.KeyDir, config.Changes{RotateTokens: wallet, RetireTokens: wallet})
+	must(t, err)
+	n := start(t, path, "a-gateway-1", cell.RoleGateway, Options{})
+	must(t, os.WriteFile(path, old, 0o600))
+	if err := n.Reload(); err == nil || n.Config().Accepts(config.WalletToken, []byte(token)) {
+		t.Errorf("the retired token is back, and the error is %v", err)
+	}
+}
+
+func TestAGatewayBeyondItsHostsCountIsToldToStop(t *testing.T) {
+	dir, spec := t.TempDir(), configtest.Spec(1, 1)
+	spec.Sites[0].Gateways[0].Count = new(2)
+	_, err := config.Init(spec, dir, config.Changes{})
+	must(t, err)
+	var causes [2]atomic.Value
+	var nodes []*Node
+	for i, name := range []string{"a-gateway-1", "a-gateway-1.2"} {
+		nodes = append(nodes, start(t, dir+"/"+config.FileName, name, cell.RoleGateway, Options{Removed: func(err error) { causes[i].Store(err) }}))
+	}
+	_, err = config.Init(configtest.Spec(1, 1), dir, config.Changes{})
+	must(t, errors.Join(err, nodes[0].Reload()))
+	if err := nodes[1].Reload(); !errors.Is(err, ErrRemoved) || causes[1].Load() == nil || causes[0].Load() != nil {
+		t.Errorf("got %v, with the causes %v and %v", err, causes[0].Load(), causes[1].Load())
+	}
+}
