@@ -16,6 +16,7 @@ var Rules = []Rule{
 	{"cells_closed", Outage, cellsClosed},
 	{"no_gateway", Outage, when(func(s *Status) bool { return s.Gateways.Count == 0 }, "no gateway is running, or none reaches the cluster")},
 
+	{"records_unconfirmed", Risk, recordsUnconfirmed},
 	{"site_down", Risk, sites("down or cut off", func(s Site) bool { return !s.Alive })},
 	{"store_down", Risk, storesDown},
 	{"link_cut", Risk, linksCut},
@@ -26,6 +27,7 @@ var Rules = []Rule{
 	{"cells_unprotected", Risk, cells("lack a third copy that is ready", func(c Cell) bool { return !c.redundant() })},
 	{"cells_away", Risk, cells("are not yet where they belong", func(c Cell) bool { return !c.Settled })},
 
+	{"force_unsigned", Notice, forcesUnsigned},
 	{"store_slow", Notice, stores("kept from cells for being slow", func(s Store) bool { return s.Slow })},
 }
 
@@ -39,6 +41,30 @@ func recordsLost(s *Status) string {
 		return ""
 	}
 	return fmt.Sprintf("the controller has lost the records of %d cells, which cannot fail over until `cellgate recover` is run", s.Lost)
+}
+
+func recordsUnconfirmed(s *Status) string {
+	if !slices.ContainsFunc(s.Cells, func(c Cell) bool { return c.Unconfirmed }) {
+		return ""
+	}
+	detail := "all five members have restarted, and cells cannot fail over until their records are confirmed"
+	if s.Unreported != nil {
+		detail += "; no report from " + strings.Join(s.Unreported, ", ")
+	}
+	return detail
+}
+
+func forcesUnsigned(s *Status) string {
+	var forced []string
+	for _, c := range s.Cells {
+		if c.Force != nil {
+			forced = append(forced, fmt.Sprint("cell ", c.Cell))
+		}
+	}
+	if forced == nil {
+		return ""
+	}
+	return "a force may have lost writes of " + some(forced) + ": see `cellgate cell lost`, and then `cellgate cell sign-off`"
 }
 
 func failoverHeld(s *Status) bool {

@@ -25,6 +25,9 @@ type Status struct {
 	Booting bool `json:"booting"`
 	// Lost counts the cells whose latest records the controller has lost.
 	Lost int `json:"records_lost"`
+	// Unreported names the stores that have not reported their records, while any
+	// cell is Unconfirmed.
+	Unreported []string `json:"unreported_stores,omitempty"`
 	// Cells has every cell, in order. Before the first records exist, each has
 	// epoch 0 and says what it waits for.
 	Cells []Cell `json:"cells"`
@@ -83,6 +86,11 @@ type Cell struct {
 	Moving bool `json:"moving"`
 	// Stuck says that no safe way to reopen the cell exists at present.
 	Stuck bool `json:"stuck"`
+	// Unconfirmed says that all five members have restarted, and the cell cannot move
+	// until the stores have shown that its record is the newest.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Force is the cell's latest force, until an operator signs it off.
+	Force *cell.Force `json:"unsigned_force,omitempty"`
 	// Settled says that the cell is serving where it belongs. If not, Wait is a
 	// code for what it waits for, Reason says so in words, and Remedy says what
 	// an operator can do, if anything.

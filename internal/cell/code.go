@@ -49,8 +49,28 @@ func CodeRecord(c *codec.Coder, r *Record) {
 	CodeMark(c, &r.Floor)
 	codec.Uint(c, &r.Base)
 	codec.Uint(c, &r.Forced)
-	codec.Bool(c, &r.Stuck)
+	var flags uint8
+	if r.Stuck {
+		flags |= flagStuck
+	}
+	if r.Kept != (Mark{}) || r.Earlier != (Force{}) {
+		flags |= flagKept
+	}
+	if codec.Uint(c, &flags); c.Reading() {
+		r.Stuck, r.Kept, r.Earlier = flags&flagStuck != 0, Mark{}, Force{}
+	}
+	if flags&flagKept != 0 {
+		CodeMark(c, &r.Kept)
+		codec.Uint(c, &r.Earlier.Epoch)
+		CodeMark(c, &r.Earlier.Kept)
+	}
 }
+
+// The flags of an encoded Record. flagKept says that Kept and Earlier follow.
+const (
+	flagStuck = 1 << iota
+	flagKept
+)
 
 // CodeRoute gives the layout of a Route.
 func CodeRoute(c *codec.Coder, r *Route) {

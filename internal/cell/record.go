@@ -63,6 +63,13 @@ type Plan struct {
 	Standby Proc `json:"standby"`
 }
 
+// Force is a promotion whose witness an operator chose.
+type Force struct {
+	Epoch Epoch `json:"epoch"`
+	// Kept is the last entry that it kept. Later ones of earlier epochs are lost.
+	Kept Mark `json:"kept"`
+}
+
 // Record is all that the cluster agrees on about one cell. Only the controller
 // makes records, and no two records of a cell share an epoch.
 type Record struct {
@@ -85,6 +92,10 @@ type Record struct {
 	// Forced is the epoch of the latest plan whose witness an operator chose.
 	// A copy may have applied older entries that the cell's log has lost.
 	Forced Epoch `json:"forced"`
+	// Kept is the last entry that the force kept, and Earlier the force before it,
+	// for a copy that was away through both.
+	Kept    Mark  `json:"kept,omitzero"`
+	Earlier Force `json:"earlier,omitzero"`
 	// Stuck marks an isolated cell for which no safe plan exists at present.
 	Stuck bool `json:"stuck"`
 }

@@ -27,6 +27,10 @@ import (
 // part, the member has now copied a term and a log that cover it. If it gives its
 // part later, the part bears a new token, and the count starts again. This needs
 // no clock, but it allows only one bad disk at a time.
+//
+// Five disks that go back together pass that rule, so a log is also vouched for,
+// in memory only. The word passes from member to member for as long as one of them
+// lives. If none has, the Machine must make itself safe and call Vouch.
 
 const (
 	helloEvery  = 100 * time.Millisecond
@@ -39,6 +43,19 @@ type boot struct {
 	nextHello time.Duration
 	answers   [cell.Sites + 1]*image
 	answered  int
+}
+
+// Vouch says that the log is safe to act on, even if every disk was an old one.
+func (n *Node) Vouch() { n.vouched = true }
+
+// maybeInheritVouch takes the word of a peer that has lived alongside this process,
+// if this log holds all of that peer's.
+func (n *Node) maybeInheritVouch(p *packet) {
+	if n.vouched || !p.beat.vouched || p.toToken != n.token {
+		return
+	}
+	term, err := n.log.Term(p.beat.last.index)
+	n.vouched = err == nil && term == p.beat.last.term
 }
 
 // noteToken is step 2.

@@ -66,6 +66,7 @@ type beat struct {
 	// sent is the sender's clock. echo is the receiver's clock, from its last
 	// beat, plus the time for which the sender has held that.
 	sent, echo time.Duration
+	vouched    bool
 }
 
 // watch holds the election's timers.
@@ -193,7 +194,7 @@ func (n *Node) sendBeats(now time.Duration) {
 
 func (n *Node) ownBeat() beat {
 	s := n.raft.BasicStatus()
-	b := beat{term: s.GetTerm(), last: n.log.last()}
+	b := beat{term: s.GetTerm(), last: n.log.last(), vouched: n.vouched}
 	switch {
 	case s.RaftState == raft.StateLeader:
 		b.stance = leading
@@ -231,6 +232,7 @@ func (n *Node) hearBeat(now time.Duration, from cell.NodeID, pk *packet) {
 	if n.raft == nil {
 		return
 	}
+	n.maybeInheritVouch(pk)
 	if b.stance != leading && b.stance != standing && b.term >= n.Status().Term {
 		n.maybeForget(now, from)
 	}

@@ -69,6 +69,8 @@ type Status struct {
 	Applied uint64
 	// Settled says that the Machine has all that earlier terms committed.
 	Settled bool
+	// Vouched is false from a restart of all five members until Vouch; see boot.go.
+	Vouched bool
 }
 
 // Node is a Raft member. It is not safe for concurrent use.
@@ -80,9 +82,10 @@ type Node struct {
 	// peers is indexed by member id. The node's own slot holds its own beat.
 	peers [cell.Sites + 1]peer
 	// token names this process's present set of promises; see boot.go.
-	token uint64
-	boot  boot
-	watch watch
+	token   uint64
+	boot    boot
+	vouched bool
+	watch   watch
 
 	applied position
 	reads   reads
@@ -124,7 +127,7 @@ func (n *Node) Status() Status {
 		return Status{Booting: true}
 	}
 	s := n.raft.BasicStatus()
-	return Status{Leader: cell.NodeID(s.Lead), Term: s.GetTerm(), Applied: n.applied.index, Settled: n.applied.term == s.GetTerm()}
+	return Status{Leader: cell.NodeID(s.Lead), Term: s.GetTerm(), Applied: n.applied.index, Settled: n.applied.term == s.GetTerm(), Vouched: n.vouched}
 }
 
 // Leading reports whether the member believes that it leads.

@@ -88,6 +88,7 @@ func codeBeat(c *codec.Coder, b *beat) {
 	}
 	codec.Int(c, &b.sent)
 	codec.Int(c, &b.echo)
+	codec.Bool(c, &b.vouched)
 }
 
 func codePosition(c *codec.Coder, p *position) {

@@ -87,6 +87,11 @@ func (v view) status(self string) *admin.Status {
 	}
 	s.Sites, s.Stores = v.sitesAndStores()
 	s.Operations = operations(s)
+	if slices.ContainsFunc(s.Cells, func(c admin.Cell) bool { return c.Unconfirmed }) {
+		for _, id := range v.member.Brain().Unreported(v.member.State()) {
+			s.Unreported = append(s.Unreported, v.node(id))
+		}
+	}
 	s.Findings = s.Diagnose()
 	return s
 }
@@ -99,6 +104,10 @@ func (v view) cell(id cell.ID) admin.Cell {
 		Home: v.siteOf(r.Home.Store), Standby: v.siteOf(r.Standby.Store), Spare: v.siteOf(r.Spare),
 		HomeStore: v.node(r.Home.Store), StandbyStore: v.node(r.Standby.Store), SpareStore: v.node(r.Spare),
 		Copies: make([]admin.Copy, len(known.Copies)),
+	}
+	c.Unconfirmed = v.member.State().Unconfirmed(id)
+	if v.member.State().UnsignedForce(id) {
+		c.Force = &cell.Force{Epoch: r.Forced, Kept: r.Kept}
 	}
 	pairDown := v.down(r.Home.Store) || v.down(r.Standby.Store)
 	c.Moving = known.Moving && !pairDown

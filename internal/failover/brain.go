@@ -36,8 +36,6 @@ type Brain struct {
 	// links is filled in for a < b. Its times are on the attentive clock.
 	links [cell.Sites][cell.Sites]detect.Trust
 	cells [cell.Count]hearsay
-	// highestAt is when a store last showed a higher epoch than any before.
-	highestAt time.Duration
 	// weighedAt is when slowness was last judged, on the attentive clock.
 	weighedAt time.Duration
 
@@ -48,8 +46,10 @@ type Brain struct {
 
 // hearsay is the most that any store has said of a cell. It outlives the store.
 type hearsay struct {
-	epoch  cell.Epoch
-	record cell.Record
+	// epoch was first heard of at epochAt.
+	epoch   cell.Epoch
+	epochAt time.Duration
+	record  cell.Record
 	// base is a committed position, and the epoch in which a home said so.
 	base cell.Mark
 }
@@ -133,7 +133,7 @@ func (b *Brain) HearRecords(now time.Duration, from cell.NodeID, m *msg.Records)
 
 func (b *Brain) noteEpoch(now time.Duration, id cell.ID, e cell.Epoch) {
 	if h := &b.cells[id]; e > h.epoch {
-		h.epoch, b.highestAt = e, now
+		h.epoch, h.epochAt = e, now
 	}
 }
 

@@ -26,6 +26,7 @@ type draft struct {
 	*round
 	Request
 	next     *settings
+	signed   *signOff
 	summary  string
 	warnings []string
 }
@@ -34,7 +35,7 @@ var operations = map[Op]func(*draft) error{
 	OpMove: (*draft).move, OpEvacuate: (*draft).evacuate, OpRestore: (*draft).restore,
 	OpAdd: (*draft).add, OpDrain: (*draft).drain, OpRetire: (*draft).retire, OpRebalance: (*draft).rebalance,
 	OpHold: (*draft).placeHold, OpRelease: (*draft).release, OpStop: (*draft).stop,
-	OpForce: (*draft).force, OpRecover: (*draft).recoverRecords,
+	OpForce: (*draft).force, OpSignOff: (*draft).signOff, OpRecover: (*draft).recoverRecords,
 }
 
 // Change checks an operator's request against the state and the health of the
@@ -48,7 +49,7 @@ func (b *Brain) Change(now time.Duration, wall time.Time, state *State, req Requ
 	if err := operations[req.Op](d); err != nil {
 		return Change{}, err
 	}
-	cmd := command{time: wall, steps: d.steps, settings: d.next, by: cmp.Or(req.By, "operator"), note: d.summary, asks: d.redirected()}
+	cmd := command{time: wall, steps: d.steps, settings: d.next, by: cmp.Or(req.By, "operator"), note: d.summary, asks: d.redirected(), signOff: d.signed}
 	if req.IfEpoch != 0 {
 		cmd.ifCell, cmd.ifEpoch = *req.Cell, req.IfEpoch
 	}
@@ -76,7 +77,7 @@ func (d *draft) check() error {
 		return refuse(CodeInvalid, "unknown operation %q", d.Op)
 	case !plainText(d.By) || !plainText(d.Reason):
 		return refuse(CodeInvalid, "a name or a reason is at most %d bytes of text on one line", maxTextBytes)
-	case d.Cell == nil && (d.IfEpoch != 0 || d.Op == OpMove || d.Op == OpForce):
+	case d.Cell == nil && (d.IfEpoch != 0 || d.Op == OpMove || d.Op == OpForce || d.Op == OpSignOff):
 		return refuse(CodeInvalid, "name a cell")
 	case !d.state.Started() && d.Op != OpRecover && d.Op != OpRetire:
 		return refuse(CodeNotNow, "the controller has no records yet")
@@ -92,7 +93,7 @@ func plainText(s string) bool {
 
 // redirected lists the cells that the new settings send somewhere they are not.
 func (d *draft) redirected() []cell.ID {
-	if d.steps != nil || !d.state.Started() || d.Op == OpHold || d.Op == OpRelease {
+	if d.steps != nil || !d.state.Started() || d.Op == OpHold || d.Op == OpRelease || d.Op == OpSignOff {
 		return nil
 	}
 	var ids []cell.ID

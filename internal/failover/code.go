@@ -47,6 +47,13 @@ func codeState(c *codec.Coder, s *State) {
 	}
 	codeSettings(c, &s.settings)
 	codec.Slice(c, &s.events, MaxEvents, codeEvent)
+	if ended(c) {
+		return
+	}
+	for id := range s.records {
+		codec.Bool(c, &s.unconfirmed[id])
+		codec.Uint(c, &s.signedOff[id])
+	}
 }
 
 func codeCommand(c *codec.Coder, cmd *command) {
@@ -58,7 +65,18 @@ func codeCommand(c *codec.Coder, cmd *command) {
 	codec.Slice(c, &cmd.asks, cell.Count, codec.Uint[cell.ID])
 	codec.Uint(c, &cmd.ifCell)
 	codec.Uint(c, &cmd.ifEpoch)
+	if ended(c) {
+		return
+	}
+	codec.Bool(c, &cmd.restarted)
+	codec.Optional(c, &cmd.signOff, func(c *codec.Coder, s *signOff) {
+		codec.Uint(c, &s.cell)
+		codec.Uint(c, &s.forced)
+	})
 }
+
+// ended reports whether the input stops here, as that of an earlier release does.
+func ended(c *codec.Coder) bool { return c.Reading() && len(c.Buffer()) == 0 }
 
 func codeStep(c *codec.Coder, s *step) {
 	codec.Uint(c, &s.cell)

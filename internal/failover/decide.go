@@ -102,6 +102,9 @@ func (d *round) decide() {
 	for id := range d.records(d.state) {
 		r := &d.state.records[id]
 		d.follow(r)
+		if d.state.unconfirmed[id] {
+			d.confirm(*r)
+		}
 		if !d.free(r) {
 			continue
 		}
@@ -141,7 +144,7 @@ func (d *round) follow(r *cell.Record) {
 
 // free reports whether a move from r may be proposed.
 func (d *round) free(r *cell.Record) bool {
-	return d.clock >= d.watch(r.Cell).busyUntil && !d.behind(*r)
+	return d.clock >= d.watch(r.Cell).busyUntil && !d.behind(*r) && !d.state.unconfirmed[r.Cell]
 }
 
 func (d *round) propose(from cell.Record, why reason, records ...cell.Record) {

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"strings"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
@@ -20,6 +21,9 @@ const (
 // It may lose writes. It never allows a second home.
 func (d *draft) force() error {
 	r := d.record()
+	if d.state.unconfirmed[r.Cell] {
+		return refuse(CodeNotNow, "%s", d.explain(r).Detail)
+	}
 	if _, cost := d.bestPlan(r); !r.Stuck || cost < costImpossible || d.behind(r) {
 		return refuse(CodeNotNow, "cell %d does not need forcing: it is not stuck for want of a witness", r.Cell)
 	}
@@ -36,13 +40,17 @@ func (d *draft) force() error {
 	}
 	next := catchingUp(r, cell.Plan{Witness: chosen.proc(r.Cell), Home: chosen.proc(r.Cell), Standby: standby.proc(r.Cell)})
 	next.Forced, next.Base = next.Epoch, report.Applied.Position
+	kept := keptByForce(report)
+	next.Kept, next.Earlier = kept, cell.Force{Epoch: r.Forced, Kept: r.Kept}
 	d.steps = []step{{r.Cell, r.Epoch, []cell.Record{next}, CauseForced, chosen.ID}}
 
-	kept := keptByForce(r, report)
 	d.say("force cell %d onto the copy of %s, which ends at entry %v, with standby %s", r.Cell, chosen.Name, kept, standby.Name)
 	d.warn("every write after entry %v is lost, acknowledged or not; transfers among them may already have been credited elsewhere", kept)
 	if kept.Epoch < r.Forced && r.Forced <= r.Floor.Epoch {
 		d.warn("this copy is older than the force in epoch %d: every write since is lost, and any that it gave up and this copy holds come back", r.Forced)
+	}
+	if kept.Less(r.Floor) && kept != report.Applied {
+		d.warn("this copy is older than the cell's last pair: writes at the end of its log that were never acknowledged take effect too")
 	}
 	if known := max(r.Base, r.Floor.Position, d.cells[r.Cell].base.Position); known > kept.Position {
 		d.warn("position %d was committed, so at least %d entries are lost", known, known-kept.Position)
@@ -75,10 +83,27 @@ func (d *draft) needFence(r cell.Record) error {
 	return nil
 }
 
-// keptByForce is where a forced copy's log ends. It drops a tail that it cannot
-// reach, and entries of an earlier pair that it does not know to be committed.
-func keptByForce(r cell.Record, c *msg.Report) cell.Mark {
-	if c.Complete && !c.Last.Less(r.Floor) {
+// signOff records that an operator has dealt with what a cell's forces have lost.
+func (d *draft) signOff() error {
+	r := d.record()
+	switch {
+	case strings.TrimSpace(d.Reason) == "":
+		return refuse(CodeInvalid, "a sign-off needs a reason")
+	case !d.state.UnsignedForce(r.Cell):
+		return refuse(CodeNotNow, "cell %d has no force to sign off", r.Cell)
+	}
+	d.signed = &signOff{r.Cell, r.Forced}
+	d.say("sign off the force of cell %d in epoch %d: %s", r.Cell, r.Forced, d.Reason)
+	if absent := d.absentStores(); absent != nil {
+		d.warn("a store that is not up may hold lost writes that have not been listed: %s", d.names(absent...))
+	}
+	return nil
+}
+
+// keptByForce is where a forced copy's log ends. It keeps all but a tail that it
+// cannot reach: what it has applied says little, as a restart undoes that.
+func keptByForce(c *msg.Report) cell.Mark {
+	if c.Complete {
 		return c.Last
 	}
 	return c.Applied
@@ -93,14 +118,14 @@ func (d *draft) forcedCopy(r cell.Record) (*store, *msg.Report, error) {
 			return nil, nil, err
 		}
 		report, sealed := d.fresh(r, s.ID)
-		if !sealed || !d.usable(s) {
+		if !sealed || !s.up() {
 			return nil, nil, refuse(CodeNotNow, "%s is not up with a sealed copy of cell %d", s.Name, r.Cell)
 		}
 		return s, report, nil
 	}
 	best, most := d.nobody, new(msg.Report)
 	for _, s := range d.stores {
-		if report, sealed := d.fresh(r, s.ID); sealed && d.usable(s) && keptByForce(r, most).Less(keptByForce(r, report)) {
+		if report, sealed := d.fresh(r, s.ID); sealed && s.up() && keptByForce(most).Less(keptByForce(report)) {
 			best, most = s, report
 		}
 	}
@@ -120,27 +145,21 @@ func (d *draft) recoverRecords() error {
 	if absent := d.absentStores(); absent != nil {
 		return refuse(CodeUnsafe, "a store that is not up may hold later records; start or retire %s", d.names(absent...))
 	}
-	if d.now-d.highestAt < recoverAfter {
-		return refuse(CodeNotNow, "the stores' records are still changing; try again in a few seconds")
-	}
-	var highest cell.Epoch
-	for _, r := range d.records(d.state) {
-		highest = max(highest, r.Epoch, d.cells[r.Cell].epoch)
-	}
 	for _, r := range d.records(d.state) {
 		heard, latest := &d.cells[r.Cell], r
+		if (d.behind(r) || d.state.unconfirmed[r.Cell]) && d.now-heard.epochAt < recoverAfter {
+			return refuse(CodeNotNow, "the stores' records are still changing; try again in a few seconds")
+		}
 		if heard.record.Epoch >= r.Epoch {
 			latest = heard.record
 		}
 		if latest.Epoch == 0 || latest.Epoch < heard.epoch {
 			return refuse(CodeNotNow, "no store has sent the latest record of cell %d yet; try again in a few seconds", r.Cell)
 		}
-		sealed := d.isolate(latest)
-		sealed.Epoch = highest + epochLeap
-		d.steps = append(d.steps, step{r.Cell, r.Epoch, []cell.Record{sealed}, CauseRecovered, 0})
+		d.steps = append(d.steps, step{r.Cell, r.Epoch, []cell.Record{d.leap(latest)}, CauseRecovered, 0})
 	}
 	d.next.respread(d.topology)
-	d.say("rebuild all records from the stores, sealing every cell in epoch %d", highest+epochLeap)
+	d.say("rebuild all records from the stores, sealing every cell in epoch %d", d.highestEpoch()+epochLeap)
 	d.warn("every cell pauses while it pairs again; holds, drains and evacuations were lost with the records")
 	return nil
 }

@@ -17,6 +17,8 @@ const (
 	costUnnamed   cost = 4
 	costUnwelcome cost = 20
 	costNoCopy    cost = 50
+	// costRetired is for a next home, which may be a retired store if no other will do.
+	costRetired cost = 500
 	// costUnsound is for each sign that the plan will fail or be undone at once.
 	costUnsound    cost = 1000
 	costCut             = 2 * costUnsound
@@ -33,7 +35,7 @@ func (d *round) bestPlan(r cell.Record) (cell.Plan, cost) {
 		}
 		for _, home := range d.nextHomes(r, witness) {
 			standby, c := d.bestStandby(r, home)
-			c += when(from.ID == d.watch(r.Cell).blamed, costUnsound)
+			c += when(from.ID == d.watch(r.Cell).blamed, costUnsound) + when(!d.usable(home), costRetired)
 			if c += d.fitness(r, home) + d.linkCost(from, home); c < least {
 				best, least = cell.Plan{Witness: witness, Home: home.proc(r.Cell), Standby: standby.proc(r.Cell)}, c
 			}
@@ -53,10 +55,11 @@ func (d *round) mayImprove(r cell.Record, best cost) bool {
 }
 
 // nextHomes lists the complete copies that seem to reach the witness's log.
-// Each checks for itself, and says so if it does not.
+// Each checks for itself, and says so if it does not. A retired store that is up
+// counts too: it may have the only such copy, and is moved out once the cell serves.
 func (d *round) nextHomes(r cell.Record, witness cell.Proc) []*store {
 	from := d.store(witness.Store)
-	usable := func(s *store) bool { return d.usable(s) && !d.isDeadEnd(r.Cell, witness, s.proc(r.Cell)) }
+	usable := func(s *store) bool { return s.up() && !d.isDeadEnd(r.Cell, witness, s.proc(r.Cell)) }
 	if usable(from) && d.seemsComplete(r, from) {
 		return []*store{from}
 	}
@@ -113,7 +116,7 @@ func lot(id cell.ID, store cell.NodeID) uint64 {
 	return (x ^ x>>32) * golden
 }
 
-// usable reports whether a store may be put in a pair at all.
+// usable reports whether a store may be given a copy, or be put in a pair by choice.
 func (d *round) usable(s *store) bool { return s.up() && d.state.Mode(s.ID) != ModeRetired }
 
 // welcome reports whether a store's operators are content for it to be in a pair.

@@ -23,6 +23,7 @@ const (
 	OpRelease   Op = "release"   // Cell or Site, or neither for every hold.
 	OpStop      Op = "stop"      // Cell, or nothing for every cell.
 	OpForce     Op = "force"     // Cell; optionally Store and ConfirmStopped.
+	OpSignOff   Op = "sign_off"  // Cell and Reason.
 	OpRecover   Op = "recover"   // Nothing.
 )
 
@@ -39,7 +40,7 @@ type Request struct {
 	// Home and Standby each name a store, or a site to choose one from.
 	Home    string `json:"home,omitempty"`
 	Standby string `json:"standby,omitempty"`
-	// Reason, For and Failover describe a Hold.
+	// Reason, For and Failover describe a Hold. A sign-off has a Reason too.
 	Reason   string        `json:"reason,omitempty"`
 	For      time.Duration `json:"for_ns,omitempty"`
 	Failover bool          `json:"failover,omitempty"`

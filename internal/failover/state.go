@@ -25,6 +25,10 @@ type State struct {
 	// asked has who asked for each cell's move, until the cell has arrived.
 	asked  [cell.Count]string
 	events []Event
+	// unconfirmed marks the records that may not be the newest; see restart.go.
+	unconfirmed [cell.Count]bool
+	// signedOff has the epoch of each cell's latest force that was signed off.
+	signedOff [cell.Count]cell.Epoch
 }
 
 // command is one entry of the replicated log.
@@ -40,6 +44,16 @@ type command struct {
 	// ifEpoch, unless zero, must be the epoch of ifCell for the settings to change.
 	ifCell  cell.ID
 	ifEpoch cell.Epoch
+	// restarted makes every record unconfirmed.
+	restarted bool
+	// signOff, if set, signs a force off.
+	signOff *signOff
+}
+
+// signOff names a force by its cell and epoch.
+type signOff struct {
+	cell   cell.ID
+	forced cell.Epoch
 }
 
 // step takes one cell through one or more records. They stand or fall together:
@@ -69,13 +83,21 @@ func (s *State) Apply(encoded []byte) ([]cell.Record, error) {
 	if err := decode(encoded, &cmd, codeCommand); err != nil {
 		return nil, fmt.Errorf("read command: %w", err)
 	}
-	stale := func(st step) bool { return s.records[st.cell].Epoch != st.from }
+	// A new leader may have made a step before it learnt that the record is unconfirmed.
+	stale := func(st step) bool {
+		return s.records[st.cell].Epoch != st.from || s.unconfirmed[st.cell] && st.cause != CauseRecovered
+	}
 	if cmd.settings != nil {
 		moved := cmd.ifEpoch != 0 && s.records[cmd.ifCell].Epoch != cmd.ifEpoch
 		if moved || cmd.settings.revision != s.settings.revision+1 || slices.ContainsFunc(cmd.steps, stale) {
 			return nil, ErrOvertaken
 		}
 		s.applySettings(&cmd)
+	}
+	if cmd.restarted {
+		for id := range s.unconfirmed {
+			s.unconfirmed[id] = true
+		}
 	}
 	var changed []cell.Record
 	for _, st := range cmd.steps {
@@ -93,6 +115,9 @@ func (s *State) applySettings(cmd *command) {
 	for _, id := range cmd.asks {
 		s.asked[id] = cmd.by
 	}
+	if cmd.signOff != nil {
+		s.signedOff[cmd.signOff.cell] = cmd.signOff.forced
+	}
 	if cmd.note != "" {
 		s.log(Event{Time: cmd.time, Cause: CauseOperator, By: cmd.by, Note: cmd.note})
 	}
@@ -102,6 +127,9 @@ func (s *State) applyStep(cmd *command, st step) {
 	by := cmd.by
 	if st.cause == CauseOperator {
 		by = s.asked[st.cell]
+	}
+	if st.cause == CauseRecovered {
+		s.unconfirmed[st.cell] = false
 	}
 	for _, r := range st.records {
 		s.records[st.cell] = r
@@ -139,6 +167,9 @@ func (s *State) Started() bool { return s.records[0].Epoch > 0 }
 
 // Record returns a cell's record, whose epoch is zero until the state has Started.
 func (s *State) Record(id cell.ID) cell.Record { return s.records[id] }
+
+// UnsignedForce reports whether a cell has been forced since an operator last signed it off.
+func (s *State) UnsignedForce(id cell.ID) bool { return s.records[id].Forced > s.signedOff[id] }
 
 // EpochSum adds up the cells' epochs. It rises with every change of a record.
 func (s *State) EpochSum() (sum uint64) {

@@ -45,6 +45,7 @@ type Wait struct {
 const (
 	WaitFirstBoot      = "first_boot"
 	WaitRecordsLost    = "records_lost"
+	WaitUnconfirmed    = "unconfirmed"
 	WaitPairDown       = "pair_down"
 	WaitUnverified     = "unverified"
 	WaitBelowFloor     = "below_floor"
@@ -120,7 +121,7 @@ func (d *round) settled(r cell.Record) bool {
 	if spare := d.store(r.Spare); r.State != cell.Serving || spare.up() && !spare.hasCopy(r.Cell) {
 		return false
 	}
-	if d.firstFault(r.Cell, r.Home, r.Standby).cause != "" {
+	if d.firstFault(r.Cell, r.Home, r.Standby).cause != "" || d.state.unconfirmed[r.Cell] {
 		return false
 	}
 	// With two of its three sites evacuated, a cell has to borrow a store.
@@ -135,6 +136,8 @@ func (d *round) explain(r cell.Record) Wait {
 	case d.behind(r):
 		return Wait{WaitRecordsLost, fmt.Sprintf("a store knows epoch %d, and this member only %d", d.cells[r.Cell].epoch, r.Epoch),
 			"if this lasts, the controller has lost its disks: run `cellgate recover`"}
+	case d.state.unconfirmed[r.Cell]:
+		return d.explainUnconfirmed(r)
 	case r.Epoch == 0:
 		return Wait{WaitFirstBoot, "the cluster starts once its stores are up; not up: " + d.names(d.absentStores()...), "start the stores"}
 	case r.State == cell.Isolated:
@@ -178,14 +181,28 @@ func (d *round) explainIsolated(r cell.Record) Wait {
 		return Wait{WaitNoCompleteCopy, "the surviving copy has only the end of the log, and no complete copy that is up reaches it",
 			"bring back a store that held the cell, such as " + d.names(r.Home.Store) + "; " + force}
 	case witnessUp && cost >= costImpossible:
-		return Wait{WaitNoSecondSite, "no store at a second site is up", "bring up a store at another site"}
+		return d.explainNoSecondSite()
 	}
 	return Wait{Reason: WaitSwitching, Detail: "waiting for " + d.names(r.Home.Store, r.Standby.Store) + " to seal"}
 }
 
+func (d *round) explainNoSecondSite() Wait {
+	for _, s := range d.stores {
+		if s.up() && !d.usable(s) {
+			return Wait{WaitNoSecondSite, "no store at a second site is up and in use; " + s.Name + " is up, but retired",
+				"bring up a store at another site, or run `cellgate store add` for a retired one"}
+		}
+	}
+	return Wait{WaitNoSecondSite, "no store at a second site is up", "bring up a store at another site"}
+}
+
+func explainHold(h *Hold) Wait {
+	return Wait{WaitHeld, fmt.Sprintf("held by %s until %s: %s", h.By, h.Until.Format(time.RFC3339), h.Reason), "run `cellgate release`"}
+}
+
 func (d *round) explainServing(r cell.Record) Wait {
 	if h := d.hold(r); h != nil {
-		return Wait{WaitHeld, fmt.Sprintf("held by %s until %s: %s", h.By, h.Until.Format(time.RFC3339), h.Reason), "run `cellgate release`"}
+		return explainHold(h)
 	}
 	for _, id := range d.target(r.Cell).Stores() {
 		switch s := d.store(id); {

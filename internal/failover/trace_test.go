@@ -30,6 +30,7 @@ import (
 //	effort STORE… [wait=D] [late=D] [work=N] [cpu=D] [shedding]   the usual is work=1000 cpu=200ms
 //	write CELL STORE…            adds an entry to these stores' logs
 //	elect SITE, lose-controller, add-store SITE
+//	restart-controller, back-up, restore-controller   all five members, on their disks or on the backup
 //	ask OP [FIELD=VALUE…]        an operator's request
 func TestTraces(t *testing.T) {
 	datadriven.Walk(t, "testdata/traces", func(t *testing.T, path string) {
@@ -56,6 +57,7 @@ type script struct {
 	out     strings.Builder
 	watched []cell.ID
 	shown   uint64
+	backup  []byte
 }
 
 func (s *script) printf(format string, args ...any) { fmt.Fprintf(&s.out, format+"\n", args...) }
@@ -126,6 +128,12 @@ func (s *script) do(words []string) {
 	case "lose-controller":
 		s.newController()
 		s.shown = 0
+	case "back-up":
+		s.backup = s.state.Snapshot()
+	case "restart-controller":
+		s.restartController(s.state.Snapshot())
+	case "restore-controller":
+		s.restartController(s.backup)
 	case "add-store":
 		s.addStore(site(args[0]))
 	case "ask":
@@ -135,6 +143,14 @@ func (s *script) do(words []string) {
 			s.fault(words[0], s.named(name))
 		}
 	}
+}
+
+func (s *script) restartController(disk []byte) {
+	s.newController()
+	if err := errors.Join(s.state.Restore(disk), s.apply(failover.Restarted(s.wall()))); err != nil {
+		s.t.Fatal(err)
+	}
+	s.shown = s.state.LastEvent()
 }
 
 func (s *script) fault(kind string, store *puppet) {

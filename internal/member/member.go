@@ -50,8 +50,10 @@ type Member struct {
 	due bool
 	// ledTerm is the term that this member leads, or zero.
 	ledTerm uint64
-	doubt   doubt
-	pending []pendingChange
+	// restartAt is when a leader that is not vouched for says that all five have restarted.
+	restartAt time.Duration
+	doubt     doubt
+	pending   []pendingChange
 
 	stores, gateways fanout.Set
 	census           census
@@ -68,6 +70,10 @@ type doubt struct {
 
 // confirmAgain is how long a ReadIndex is awaited.
 const confirmAgain = time.Second
+
+// survivorPatience is how long a new leader waits for a member that has lived through
+// the restart of the others. It covers a beat and a round trip at twice the delay.
+const survivorPatience = 300 * time.Millisecond
 
 // New loads the member's disk. It takes part once three others have answered it.
 func New(now time.Duration, cfg Config) (*Member, error) {
@@ -152,7 +158,7 @@ func (m *Member) followRole() bool {
 	if term == m.ledTerm {
 		return false
 	}
-	m.ledTerm, m.doubt = term, doubt{}
+	m.ledTerm, m.doubt, m.restartAt = term, doubt{}, m.now+survivorPatience
 	m.brain.SetLeading(term != 0)
 	m.abandonChanges()
 	return true
@@ -177,6 +183,10 @@ func (m *Member) decide(now time.Duration) {
 	if m.ledTerm == 0 {
 		return
 	}
+	m.maybeVouch(now)
+	if !m.raft.Status().Vouched {
+		return
+	}
 	if command := m.brain.Decide(now, m.cfg.Wall(), m.state); command != nil {
 		m.raft.Propose(command) // If it is dropped, the brain makes it again.
 	}
@@ -188,6 +198,19 @@ func (m *Member) decide(now time.Duration) {
 		d.lost = behind
 	case now >= d.askAgain:
 		d.ticket, d.askAgain = m.raft.Confirm(), now+confirmAgain
+	}
+}
+
+// maybeVouch makes a log that may be a backup safe to act on, by having every record
+// in it marked unconfirmed.
+func (m *Member) maybeVouch(now time.Duration) {
+	switch s := m.raft.Status(); {
+	case s.Vouched || !s.Settled:
+	case m.state.NothingToConfirm():
+		m.raft.Vouch()
+	case now >= m.restartAt:
+		m.raft.Propose(failover.Restarted(m.cfg.Wall()))
+		m.restartAt = now + confirmAgain
 	}
 }
 

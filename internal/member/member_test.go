@@ -22,6 +22,7 @@ type cluster struct {
 	now      time.Duration
 	topology *cell.Topology
 	members  [cell.Sites]*Member
+	disks    [cell.Sites]consensus.MemoryDisk
 	stores   [cell.Sites][cell.Count]cell.Record
 	cut      [cell.Sites]bool
 	mail     []letter
@@ -50,10 +51,16 @@ func newCluster(t *testing.T) *cluster {
 
 func storeAt(site cell.Site) cell.NodeID { return cell.FirstStore + cell.NodeID(site) }
 
+// startMembers starts all five on empty disks.
 func (c *cluster) startMembers() {
-	for site := range cell.Site(cell.Sites) {
+	c.disks = [cell.Sites]consensus.MemoryDisk{}
+	c.restart(0, 1, 2, 3, 4)
+}
+
+func (c *cluster) restart(sites ...cell.Site) {
+	for _, site := range sites {
 		m, err := New(c.now, Config{
-			Site: site, Topology: c.topology, Rand: rand.New(rand.NewPCG(uint64(site), uint64(c.now))), Disk: new(consensus.MemoryDisk),
+			Site: site, Topology: c.topology, Rand: rand.New(rand.NewPCG(uint64(site), uint64(c.now))), Disk: &c.disks[site],
 			Wall: func() time.Time { return time.Unix(0, int64(c.now)) },
 			Send: func(to []msg.Addr, m msg.Message) {
 				for _, addr := range to {
@@ -229,6 +236,26 @@ func TestLostRecordsStopTheLeaderUntilARecovery(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.await("every cell serves again", func() bool { return c.serving() && c.leader().Lost() == 0 })
+}
+
+func TestEpochsLeapOnlyAfterAllFiveHaveRestarted(t *testing.T) {
+	c := newCluster(t)
+	c.run(time.Second)
+	before := c.leader().state.Records()
+	for _, sites := range [][]cell.Site{{0, 1, 2, 3}, {1, 2, 3, 4}, {0}, {1}, {2}, {3}, {4}} {
+		c.restart(sites...)
+		c.run(time.Second)
+		if m := c.leader(); !m.Raft().Vouched || !slices.Equal(m.state.Records(), before) || m.state.Unconfirmed(0) {
+			t.Fatalf("a restart of only %v cast doubt on the records", sites)
+		}
+	}
+	// What the last processes sent arrives after the restart, and vouches for nothing.
+	c.run(40 * time.Millisecond)
+	c.restart(0, 1, 2, 3, 4)
+	c.run(2 * time.Second)
+	if r := c.leader().state.Record(0); !c.serving() || r.Epoch < 1<<20 {
+		t.Fatalf("2 s after a restart of all five, cell 0 has %+v", r)
+	}
 }
 
 func TestGatewaysAreAnsweredPushedCountedAndForgotten(t *testing.T) {

@@ -20,10 +20,6 @@ func (c *Copy) joinPlan() {
 	case plan.Home != c.self:
 	case !c.complete():
 		c.unreached = true
-	case plan.Witness == c.self && c.log.span.Last().Less(c.record.Floor):
-		// Only a force gets here. The present pair may have replaced what this
-		// copy has not applied, and then those writes never took effect.
-		c.mark(max(c.applied.Position, c.commit))
 	case plan.Witness == c.self && c.disputed.Epoch >= c.record.Floor.Epoch && c.disputed.Position > c.commit && c.log.span.Contains(c.disputed):
 		// The standby refused this entry, so neither it nor any above was answered.
 		// Beneath a marker they would commit unchecked.

@@ -71,7 +71,7 @@ func swapDisk(w *world, n *node) (string, func()) {
 }
 
 func (m *memberHost) swapDisk() (string, func()) {
-	if m.w.mode == modeRecover || slices.ContainsFunc(m.w.members, func(o *memberHost) bool { return o != m && o.badDisk }) {
+	if m.w.mode == modeRecover || m.w.mode == modeRestore || slices.ContainsFunc(m.w.members, func(o *memberHost) bool { return o != m && o.badDisk }) {
 		return "", nil
 	}
 	m.stop()

@@ -21,11 +21,14 @@ var successors = map[cell.State][]cell.State{
 type moves struct {
 	agreed []failover.Event
 	last   [cell.Count]failover.Event
+	// rewound says that the members have gone back to backups, and not yet left agreed.
+	rewound bool
 }
 
 // noteEvent takes an event that a member has applied.
 func (w *world) noteEvent(e failover.Event, by *memberHost) {
 	m := &w.moves
+	m.maybeRewind(e)
 	if int(e.Seq) <= len(m.agreed) {
 		if first := m.agreed[e.Seq-1]; e != first {
 			w.fail("two-records", "%s applies %+v in place of %+v", by.Name, e, first)

@@ -59,6 +59,7 @@ func (w *world) startDisaster() {
 		modeWipe:    {"both disks of a pair", wipePair},
 		modeForce:   {"pair lost", strandCell},
 		modeRecover: {"all controller disks", wipeController},
+		modeRestore: {"old controller disks", restoreController},
 	}[w.mode]
 	if !ok {
 		return
@@ -66,7 +67,7 @@ func (w *world) startDisaster() {
 	w.after(w.upTo(w.faultTime/2), func() { w.inject(kind, nil) })
 	w.repeat(time.Second, func() bool {
 		switch {
-		case w.mode == modeRecover:
+		case w.mode == modeRecover || w.mode == modeRestore:
 			w.ask(func(*failover.State) failover.Request { return failover.Request{Op: failover.OpRecover} })
 		case w.mode == modeForce || !w.faults.on:
 			w.forceStuckCells()

@@ -33,6 +33,8 @@ const (
 	modeForce mode = "force"
 	// modeRecover loses all five controller disks.
 	modeRecover mode = "recover"
+	// modeRestore puts all five members back on backups; see restore.go.
+	modeRestore mode = "restore"
 )
 
 // scenario is the shape of a run. Each seed has its own, and only some kinds of
@@ -85,6 +87,7 @@ func (w *world) drawScenario(seed uint64) scenario {
 	if w.chance(0.002) {
 		s.faultTime, s.faultGap = 2*time.Minute, 20*time.Second // long enough for a lost spare to be replaced
 	}
+	s.maybeRestore(seed)
 	s.faultsAtBoot = s.faultsAtBoot && s.mode == modeSafe
 	for a := range cell.Sites {
 		s.oneWay[a][a] = ms / 4
