@@ -113,6 +113,32 @@ func TestASitesSharedCertificateLastsUntilOneOfItsHostsLeaves(t *testing.T) {
 	must(peer.Verify(chain(released["b-gateway-1"])))
 }
 
+func TestAStoreLeavesOnlyByName(t *testing.T) {
+	dir := t.TempDir()
+	first := must(Init(must(specOf(sample)), dir, Changes{}))
+	before := filesIn(t, dir)
+	spec := must(specOf(edited(t, sample, "10.0.1.2", "10.0.1.8", "10.0.2.3", "10.0.2.8")))
+	for want, names := range map[string][]string{
+		"no longer has a-store-1, b-store-2,": nil,
+		"no longer has b-store-2,":            {"a-store-1"},
+		`cannot remove "c-store-1"`:           {"a-store-1", "b-store-2", "c-store-1"},
+	} {
+		_, err := Init(spec, dir, Changes{RemoveStores: names})
+		expectError(t, err, want)
+	}
+	_, err := Init(must(specOf(edited(t, sample, "count: 2", "count: 1"))), dir, Changes{})
+	expectError(t, err, "no longer has e-store-2,")
+	if !maps.Equal(before, filesIn(t, dir)) {
+		t.Fatal("a refused run changed the files")
+	}
+
+	must(Init(spec, dir, Changes{RemoveStores: []string{"a-store-1", "b-store-2"}}))
+	c := must(Init(must(specOf(sample)), dir, Changes{RestoreStores: []string{"a-store-1", "b-store-2"}, RemoveStores: []string{"a-store-3", "b-store-3"}}))
+	if !slices.Equal(c.Nodes, first.Nodes) || filesIn(t, dir)[c.CertFile(named(t, c, "a-store-1"))] != before[c.CertFile(named(t, c, "a-store-1"))] {
+		t.Errorf("the removal was not undone: %+v", c.Stores())
+	}
+}
+
 func TestAPlanWritesNothingAndListsWhatItWould(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "new")
 	plan := must(NewPlan(must(specOf(sample)), dir, Changes{}))

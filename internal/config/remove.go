@@ -51,6 +51,10 @@ func (c *Cluster) checkRemovals(old *Cluster, ch Changes) error {
 			return fmt.Errorf("cannot remove %q: give the name of a store that the file of sites no longer has", name)
 		}
 	}
+	missing := slices.DeleteFunc(old.Stores(), func(n Node) bool { return !c.isRetired(n.Name) || slices.Contains(ch.RemoveStores, n.Name) })
+	if len(missing) > 0 {
+		return &MissingStores{missing}
+	}
 	return nil
 }
 

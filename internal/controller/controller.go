@@ -89,6 +89,10 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		return fmt.Errorf("serve the admin API: %w", err)
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	n.KeepStores(func(id cell.ID) cell.Route {
+		route, _ := inLoop(ctx, c, func(time.Duration) cell.Route { return c.member.State().Record(id).Route() }) // It fails only as the member stops.
+		return route
+	})
 	group.Go(func() error { return c.loop(ctx) })
 	group.Go(func() error { return c.serveAdmin(ctx, listener) })
 	group.Go(func() error { c.fanOut(ctx); return nil })

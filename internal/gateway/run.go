@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
+	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/route"
 	"github.com/ferrowise/cellgate/internal/wire"
 )
 
@@ -38,6 +41,11 @@ func Run(ctx context.Context, n *node.Node, o Options) error {
 	if err := g.listen(tcp.(*net.TCPListener), n.ServerTLS()); err != nil {
 		return err
 	}
+
+	n.KeepStores(func(id cell.ID) (known cell.Route) {
+		g.driver.with(func(r *route.Router, _ time.Duration) { known = r.Route(id) })
+		return known
+	})
 
 	var wg sync.WaitGroup
 	defer wg.Wait()

@@ -27,8 +27,8 @@ var ErrRemoved = errors.New("this gateway is no longer in the configuration")
 // reloads is the state of a node's reloading.
 type reloads struct {
 	removed func(cause error)
-	// routes is set by KeepStores.
-	routes atomic.Pointer[func() []cell.Route]
+	// route is set by KeepStores.
+	route atomic.Pointer[func(cell.ID) cell.Route]
 	// failure says why the files on disk are not in use, if they are not.
 	failure atomic.Pointer[string]
 
@@ -38,9 +38,9 @@ type reloads struct {
 	waiting *config.Cluster
 }
 
-// KeepStores has the node refuse a configuration that drops a store which any of
-// these routes names, for as long as one does. Only reloads call routes.
-func (n *Node) KeepStores(routes func() []cell.Route) { n.reloads.routes.Store(&routes) }
+// KeepStores has the node refuse a configuration that drops a store which any cell's
+// route names, for as long as one does. Route is called from a goroutine of the Node.
+func (n *Node) KeepStores(route func(cell.ID) cell.Route) { n.reloads.route.Store(&route) }
 
 // ReloadFailure says why the node runs on older files than its disk has, or is empty.
 func (n *Node) ReloadFailure() string {
@@ -101,16 +101,18 @@ func (n *Node) checkDroppedStores(next *config.Cluster) error {
 		_, stays := next.Node(store.ID)
 		return stays
 	})
-	source := n.reloads.routes.Load()
-	if len(dropped) == 0 || source == nil {
+	route := n.reloads.route.Load()
+	if len(dropped) == 0 || route == nil {
 		return nil
 	}
-	routes := (*source)()
+	named := make(map[cell.NodeID]bool)
+	for id := range cell.Count {
+		r := (*route)(cell.ID(id))
+		named[r.Home], named[r.Standby], named[r.Spare], named[r.NextHome] = true, true, true, true
+	}
 	var inUse []string
 	for _, store := range dropped {
-		if slices.ContainsFunc(routes, func(r cell.Route) bool {
-			return slices.Contains([]cell.NodeID{r.Home, r.Standby, r.Spare, r.NextHome}, store.ID)
-		}) {
+		if named[store.ID] {
 			inUse = append(inUse, store.Name)
 		}
 	}

@@ -19,7 +19,12 @@ func TestAStoreIsKeptWhileItHoldsCells(t *testing.T) {
 	var route atomic.Pointer[cell.Route]
 	store, _ := cfg.Named("b-store-2")
 	route.Store(&cell.Route{Home: store.ID})
-	n.KeepStores(func() []cell.Route { return []cell.Route{{}, *route.Load()} })
+	n.KeepStores(func(id cell.ID) cell.Route {
+		if id != cell.Count-1 {
+			return cell.Route{}
+		}
+		return *route.Load()
+	})
 
 	changed, spec := n.Changed(), configtest.Spec(2, 1)
 	spec.Sites[1].Stores[0].Count = nil

@@ -90,6 +90,7 @@ func (s *stats) dialFailed(p *peer, err error) {
 }
 
 func (s *stats) refused(from net.Addr, err error) {
+	s.node.NoteRefusal(from, err)
 	s.report(&s.failures.refused, "connection refused", "address", from.String(), "error", err)
 }
 

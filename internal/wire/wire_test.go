@@ -394,7 +394,7 @@ func TestNewCertificatesAndStoresDropNothing(t *testing.T) {
 	added := c.start("a-store-2") // It trusts only the new CA.
 	eventually(t, "links to the added store", func() bool { return gateway.Connected(added.addr.Node) && a.Connected(added.addr.Node) })
 
-	c.update(1, config.Changes{}, a, gateway)
+	c.update(1, config.Changes{RemoveStores: []string{"a-store-2", "b-store-2", "c-store-2", "d-store-2", "e-store-2"}}, a, gateway)
 	eventually(t, "the removed store to be refused", func() bool {
 		return !added.Connected(a.addr.Node) && count(a.stats.failures.refused.count) > 0
 	})
