@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/dial"
 	"github.com/ferrowise/cellgate/internal/pki"
 )
 
@@ -119,7 +120,7 @@ func (c *Cluster) HTTPClient(role cell.Role) (*http.Client, error) {
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+			DialContext:         (&dial.Dialer{Dialer: net.Dialer{Timeout: connectTimeout}}).DialContext,
 			TLSClientConfig:     settings,
 			TLSHandshakeTimeout: connectTimeout,
 			IdleConnTimeout:     idleTimeout,
