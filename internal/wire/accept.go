@@ -59,8 +59,8 @@ func (w waiter) Close() error {
 	return w.tcp.Close()
 }
 
-// acceptor sorts arrivals by the role that their first TLS message claims, so
-// that a crowd of gateways never stands before a store or a member.
+// acceptor sorts arrivals by whether their first TLS message has a pass, so
+// that a crowd of gateways or strangers never stands before a store or a member.
 type acceptor struct {
 	net                     *Net
 	silent, gateways, peers lobby
@@ -105,6 +105,7 @@ func (a *acceptor) admit(tcp net.Conn) {
 		c.peer, c.senior = p.id, p.id > w.node.Self.ID
 		p.links[c.lane].attach(c)
 	default:
+		w.knocks.Add(1)
 		c.queue.budget = &w.guestBudget
 		w.addGuest(c)
 		w.wg.Go(func() {
@@ -120,7 +121,7 @@ func (a *acceptor) authenticate(c *conn) (p *peer, err error) {
 	defer func() { leave() }()
 	c.tls = tls.Server(c.socket, &tls.Config{GetConfigForClient: func(first *tls.ClientHelloInfo) (*tls.Config, error) {
 		claimed, next := cell.Role(first.ServerName), &a.gateways
-		if claimed == cell.RoleStore || claimed == cell.RoleController {
+		if w.hasPass(first.SupportedProtos) {
 			next = &a.peers
 		}
 		leave()
@@ -129,9 +130,6 @@ func (a *acceptor) authenticate(c *conn) (p *peer, err error) {
 		leave = next.enter(waiter{c.socket, evict})
 		if err := next.turnstile.pass(waiting); err != nil {
 			return nil, err
-		}
-		if next == &a.gateways {
-			w.knocks.Add(1)
 		}
 		return w.tlsConfig(func(id pki.Identity) (err error) {
 			if id.Role != claimed {

@@ -110,7 +110,7 @@ func (w *Net) establish(ctx context.Context, tcp net.Conn, timeout time.Duration
 }
 
 func (w *Net) dial(p *peer, lane msg.Lane) (*conn, error) {
-	tcp, err := (&net.Dialer{Timeout: w.tuning.connectTimeout, KeepAlive: -1}).DialContext(p.ctx, "tcp", p.address)
+	tcp, err := w.dialer.DialContext(p.ctx, "tcp", p.address)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +120,12 @@ func (w *Net) dial(p *peer, lane msg.Lane) (*conn, error) {
 		}
 		return nil
 	})
-	settings.ServerName = string(w.node.Self.Role) // It picks our lobby at the other end.
+	settings.ServerName = string(w.node.Self.Role)
+	if !w.isGateway() {
+		if settings.NextProtos, err = writePass(w.node.Credentials(), p.identity); err != nil {
+			return nil, errors.Join(err, tcp.Close())
+		}
+	}
 	return w.establish(p.ctx, tcp, w.tuning.handshakeTimeout, func(c *conn) error {
 		c.peer, c.lane, c.senior = p.id, lane, w.node.Self.ID > p.id
 		c.tls = tls.Client(c.socket, settings)

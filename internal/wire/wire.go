@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/dial"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/node"
 )
@@ -44,6 +45,7 @@ type Net struct {
 	// pump is nil unless the node has a loop of its own.
 	pump *Pump
 
+	dialer dial.Dialer
 	peers  atomic.Pointer[directory]
 	delays siteDelays // Only HostDelay touches it.
 
@@ -64,7 +66,7 @@ type Net struct {
 	wg   sync.WaitGroup
 }
 
-// Knocks returns how many handshakes gateways have begun.
+// Knocks returns how many handshakes gateways have completed. Strangers do not count.
 func (w *Net) Knocks() uint64 { return w.knocks.Load() }
 
 // NoteBusy says that requests are queueing, so that gateways which are not yet in must wait.
@@ -92,7 +94,7 @@ func New(n *node.Node) *Net {
 // Serve starts to accept and dial, and returns at once. It may call handle
 // before it returns. If it succeeds, the caller must Close the Net.
 func (w *Net) Serve(handle Handler) error {
-	w.handle = handle
+	w.handle, w.dialer.Dialer = handle, net.Dialer{Timeout: w.tuning.connectTimeout, KeepAlive: -1}
 	var listener net.Listener
 	if !w.isGateway() {
 		var err error
