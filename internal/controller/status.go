@@ -111,7 +111,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 	}
 	pairDown := v.down(r.Home.Store) || v.down(r.Standby.Store)
 	c.Moving = known.Moving && !pairDown
-	c.Closed = pairDown || !r.State.Active() && !c.Moving
+	c.Closed = pairDown || known.Disputed() || !r.State.Active() && !c.Moving
 	if w := known.Wait; w != nil {
 		c.Wait, c.Reason, c.Remedy = w.Reason, w.Detail, w.Remedy
 	}

@@ -52,6 +52,7 @@ const (
 	WaitNoCompleteCopy = "no_complete_copy"
 	WaitNoSecondSite   = "no_second_site"
 	WaitSwitching      = "switching"
+	WaitDisputed       = "disputed"
 )
 
 // The reasons for which a cell is active but not settled.
@@ -95,8 +96,18 @@ func (b *Brain) Cell(now time.Duration, wall time.Time, state *State, id cell.ID
 	if !status.Settled || b.behind(r) {
 		status.Wait = new(d.explain(r))
 	}
+	if status.Disputed() {
+		status.Settled, status.Wait = false, &Wait{
+			WaitDisputed,
+			fmt.Sprintf("the states of %s differ, and the spare has not sided with either", d.names(r.Home.Store, r.Standby.Store)),
+			"bring back the spare; failing that, find the wrong copy with `cellgate verify` and restart its store on an empty folder",
+		}
+	}
 	return status
 }
+
+// Disputed reports whether the cell is closed until its spare shows which of the pair is wrong.
+func (s CellStatus) Disputed() bool { return s.Home != nil && s.Home.Disputed }
 
 // moveTime is how long a planned move may take, until its home reports the spare
 // current again, before it counts as trouble. It usually takes about a second.

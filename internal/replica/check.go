@@ -113,7 +113,7 @@ func (f *follower) check(e cell.Entry) error {
 // maybeVote has a spare read a disputed key. The entries beneath the disputed one
 // commit and that one does not, so the spare's state comes to rest just there.
 func (f *follower) maybeVote() error {
-	if f.asked == nil || f.vote != nil || f.applied.Position+1 != f.asked.Position || f.matched < f.applied.Position {
+	if f.asked == nil || f.vote != nil || !f.complete() || f.applied.Position+1 != f.asked.Position || f.matched < f.applied.Position {
 		return nil
 	}
 	value, err := f.disk.Get(f.asked.Key)
