@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/invariant"
+	"github.com/ferrowise/cellgate/internal/storage/files"
 )
 
 const (
@@ -57,6 +58,8 @@ type segment struct {
 	closed time.Time
 	// file is nil until the segment's first batch is durable.
 	file vfs.File
+	// id is the file's, and is set before file.
+	id files.ID
 	// filled is how much of the file has been written, if only with zeros. It is the writer's.
 	filled int
 }
@@ -67,6 +70,7 @@ type batch struct {
 	offset  int
 	buf     []byte
 	last    uint64
+	newest  Addr
 	since   time.Time
 	// taken says that the writer has it, so it may not grow.
 	taken bool
@@ -81,6 +85,8 @@ type Log struct {
 	// spares names files whose blocks are allocated and written, so that a
 	// sync there has no metadata to commit.
 	spares chan string
+	// prepared counts the spares that Prepare has made.
+	prepared int
 	// Each of these holds at most one signal for the writer.
 	wake, hurried chan struct{}
 	hurriedAt     atomic.Pointer[time.Time]
@@ -97,8 +103,10 @@ type Log struct {
 		free        [][]byte
 		// The writer takes batches until synced reaches submitted.
 		issued, submitted, synced uint64
-		stopped                   bool
-		syncs, written            uint64
+		// newest is the last durable record.
+		newest         Addr
+		stopped        bool
+		syncs, written uint64
 	}
 }
 
@@ -138,6 +146,9 @@ func (l *Log) addFrameLocked(k kind, payload []byte) Addr {
 	at := Addr{Segment: s.number, Offset: uint32(b.offset + len(b.buf))}
 	b.buf = s.salt.appendFrame(b.buf, k, payload)
 	b.last, b.closes = l.mu.issued, k == kindEnd
+	if k == kindRecord {
+		b.newest = at
+	}
 	l.mu.queuedBytes += b.offset + len(b.buf) - s.size
 	s.size = b.offset + len(b.buf)
 	return at
@@ -198,18 +209,19 @@ func (l *Log) Sync() error {
 // that the segment is not dropped meanwhile.
 func (l *Log) Read(at Addr) ([]byte, error) {
 	l.mu.Lock()
-	s := *l.mu.segments[at.Segment-l.mu.segments[0].number]
+	s := l.mu.segments[at.Segment-l.mu.segments[0].number]
+	file := s.file
 	l.mu.Unlock()
-	invariant.Check(s.file != nil, "only durable records are read")
+	invariant.Check(file != nil, "only durable records are read")
 
 	buf := make([]byte, readAheadBytes)
-	n, err := s.file.ReadAt(buf, int64(at.Offset))
+	n, err := file.ReadAt(buf, int64(at.Offset))
 	if size, ok := frameBytes(buf[:n]); ok && size > n {
 		buf = make([]byte, size)
-		n, err = s.file.ReadAt(buf, int64(at.Offset))
+		n, err = file.ReadAt(buf, int64(at.Offset))
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("read log: %w", err)
+		return nil, fmt.Errorf("read log: %w", files.Unreadable(err))
 	}
 	k, record, ok := s.salt.parseFrame(buf[:n])
 	if !ok || k != kindRecord {

@@ -6,10 +6,11 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/internal/storage/files"
 )
 
 // Open visits the records of a log in order, drops a torn tail, and starts a new
@@ -17,11 +18,12 @@ import (
 // its visit.
 //
 // If the error is ErrDamaged, Open has changed no segment, and has visited every
-// record that it could still read: some between them are missing.
+// record that it could still read: some between them are missing. A read that
+// fails is files.ErrUnreadable, and is never taken for damage.
 func Open(cfg Config, visit func(at Addr, record []byte) error) (*Log, error) {
 	dir, err := cfg.FS.OpenDir(cfg.Dir)
 	if err != nil {
-		return nil, err
+		return nil, files.Unreadable(err)
 	}
 	l := &Log{Config: cfg, dir: dir, spares: make(chan string, maxSpares), wake: make(chan struct{}, 1), hurried: make(chan struct{}, 1)}
 	l.hurriedAt.Store(new(time.Time))
@@ -46,8 +48,9 @@ func (l *Log) recover(visit func(Addr, []byte) error) error {
 	var damage error
 	var buf []byte
 	for i, number := range numbers {
-		closed, err := l.replay(number, &buf, visit)
-		if last := i == len(numbers)-1; err == nil && !last && (!closed || numbers[i+1] != number+1) {
+		last := i == len(numbers)-1
+		closed, err := l.replay(number, last, &buf, visit)
+		if err == nil && !last && (!closed || numbers[i+1] != number+1) {
 			err = fmt.Errorf("%w: its end, or the next segment, is missing", ErrDamaged)
 		}
 		if err == nil {
@@ -72,7 +75,7 @@ func (l *Log) recover(visit func(Addr, []byte) error) error {
 func (l *Log) list() ([]uint32, error) {
 	names, err := l.FS.List(l.Dir)
 	if err != nil {
-		return nil, err
+		return nil, files.Unreadable(err)
 	}
 	var numbers []uint32
 	for _, name := range names {
@@ -88,15 +91,24 @@ func (l *Log) list() ([]uint32, error) {
 }
 
 // replay reads one segment through buf and adds it to the log.
-func (l *Log) replay(number uint32, buf *[]byte, visit func(Addr, []byte) error) (closed bool, err error) {
+func (l *Log) replay(number uint32, last bool, buf *[]byte, visit func(Addr, []byte) error) (closed bool, err error) {
 	file, err := l.FS.OpenReadWrite(l.path(number), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return false, err
+		return false, files.Unreadable(err)
 	}
 	s := &segment{number: number, file: file, closed: time.Now()}
 	l.mu.segments = append(l.mu.segments, s)
-	if *buf, err = readAll(file, *buf); err != nil {
-		return false, err
+	// Only the last write can have failed, so only its segment may differ from the disk.
+	if last {
+		if err := errors.Join(file.SyncData(), files.DropCache(file)); err != nil {
+			return false, err
+		}
+	}
+	if s.id, err = files.Identify(file.Stat()); err == nil {
+		*buf, err = readAll(file, *buf)
+	}
+	if err != nil {
+		return false, files.Unreadable(err)
 	}
 	if s.salt, err = parseHeader(*buf); err != nil {
 		return false, err
@@ -118,8 +130,5 @@ func readAll(file vfs.File, buf []byte) ([]byte, error) {
 	}
 	buf = slices.Grow(buf[:0], int(info.Size()))[:info.Size()]
 	_, err = io.ReadFull(io.NewSectionReader(file, 0, info.Size()), buf)
-	if errors.Is(err, syscall.EIO) {
-		err = fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
 	return buf, err
 }

@@ -102,14 +102,15 @@ func (l *Log) recycle(s *segment) error {
 // no old one is free. So a store that writes little allocates nothing ahead.
 func (l *Log) Prepare() (err error) {
 	l.mu.Lock()
-	tail := *l.tailLocked()
+	tail := l.tailLocked()
+	halfUsed := tail.file != nil && tail.size >= l.SegmentBytes/2
 	l.mu.Unlock()
-	// Until the segment has its name, the writer may be filling the very file
-	// that would be replaced here.
-	if len(l.spares) > 0 || tail.file == nil || tail.size < l.SegmentBytes/2 {
+	if len(l.spares) > 0 || !halfUsed {
 		return nil
 	}
-	spare := l.path(tail.number) + ".next" + spareSuffix
+	// No name is used twice: the writer may have taken the last spare, and be filling it.
+	l.prepared++
+	spare := fmt.Sprintf("%s.next%d%s", l.path(tail.number), l.prepared, spareSuffix)
 	file, err := l.FS.Create(spare, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("prepare a log segment: %w", err)

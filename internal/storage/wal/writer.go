@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/internal/storage/files"
 )
 
 // maxFreeBytes bounds a buffer that is kept for a later batch. One batch fills
@@ -25,13 +27,16 @@ const (
 func (l *Log) write() {
 	for b := l.take(); b != nil; b = l.take() {
 		began := time.Now()
-		file, err := l.store(b)
+		err := l.store(b)
+		if err == nil {
+			err = l.checkPlace(b.segment)
+		}
 		if err != nil {
 			l.Stop()
 			l.Failed(fmt.Errorf("write %s: %w", l.path(b.segment.number), err))
 			return
 		}
-		l.finish(b, file)
+		l.finish(b)
 		l.Synced(b.last)
 		l.rest(min(restFactor*time.Since(began), l.MaxRest))
 	}
@@ -72,11 +77,11 @@ func (l *Log) take() *batch {
 	}
 }
 
-// store makes a batch durable and returns its segment's file. A segment gets its
+// store makes a batch durable. A segment gets its
 // name only once its first batch is synced, so a bad header is always damage.
-func (l *Log) store(b *batch) (vfs.File, error) {
+func (l *Log) store(b *batch) error {
 	if file := b.segment.file; file != nil {
-		return file, l.writeBatch(b, file)
+		return l.writeBatch(b, file)
 	}
 	spare := l.path(b.segment.number) + spareSuffix
 	select {
@@ -86,16 +91,22 @@ func (l *Log) store(b *batch) (vfs.File, error) {
 	}
 	file, err := l.FS.OpenReadWrite(spare, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if err = l.writeBatch(b, file); err == nil {
+	if b.segment.id, err = files.Identify(file.Stat()); err == nil {
+		err = l.writeBatch(b, file)
+	}
+	if err == nil {
 		err = l.rename(spare, l.path(b.segment.number))
 	}
 	if err != nil {
 		_ = file.Close() // The first error is the one that matters.
-		return nil, err
+		return err
 	}
-	return file, nil
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	b.segment.file = file
+	return nil
 }
 
 // writeBatch writes a batch and syncs it. A sync that lengthens the file also commits
@@ -110,10 +121,12 @@ func (l *Log) writeBatch(b *batch, file vfs.File) error {
 	return writeSynced(file, b.buf, b.offset)
 }
 
-func (l *Log) finish(b *batch, file vfs.File) {
+func (l *Log) finish(b *batch) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	b.segment.file = file
+	if b.newest != (Addr{}) {
+		l.mu.newest = b.newest
+	}
 	if b.closes {
 		b.segment.closed = time.Now()
 	}
