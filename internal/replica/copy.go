@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
@@ -28,6 +27,9 @@ type Copy struct {
 	// to be committed.
 	applied cell.Mark
 	commit  cell.Position
+	// unsound says that the disk has failed the copy. It then counts as a tail,
+	// and keeps its state unused until the disk recovers or a snapshot replaces it.
+	unsound bool
 	// promise is when the last lease that this process granted runs out. It
 	// outlives every epoch and role.
 	promise time.Duration
@@ -64,13 +66,16 @@ func open(now time.Duration, self cell.Proc, host Host, s Stored) *Copy {
 	return c
 }
 
-// complete reports whether the log carries on from the state without a gap.
-func (c *Copy) complete() bool { return c.log.span.Contains(c.applied) }
+// joined reports whether the log carries on from the state without a gap.
+func (c *Copy) joined() bool { return c.log.span.Contains(c.applied) }
+
+// complete reports whether the copy can bring its state to the end of its log.
+func (c *Copy) complete() bool { return c.joined() && !c.unsound }
 
 // meetState restarts the log at the state if the state has overtaken it or
 // contradicts it, as after a snapshot. A tail above the state stays.
 func (c *Copy) meetState() {
-	if !c.complete() && c.log.span.Beneath.Position <= c.applied.Position {
+	if !c.joined() && c.log.span.Beneath.Position <= c.applied.Position {
 		c.resetLog(c.applied)
 	}
 }
@@ -137,22 +142,7 @@ func (c *Copy) hasData() bool { return c.applied != cell.Mark{} || c.log.last() 
 
 func (c *Copy) erase(aside bool) {
 	c.log.restart(cell.Mark{}, c.disk.Erase(aside))
-	c.applied, c.commit = cell.Mark{}, 0
-}
-
-// discard gives up a copy that cannot be trusted. Its new boot id ends its
-// standing in the record, so the controller pairs the cell again without
-// relying on it, and it is refilled from a good copy. After ErrMachine only the
-// tenure is spoilt, so the data stays, as it would through a restart.
-func (c *Copy) discard(cause error) {
-	c.seal()
-	c.self.Boot = c.host.Damaged(c.id, cause)
-	if !errors.Is(cause, ErrMachine) {
-		c.erase(true)
-	}
-	if c.saving == 0 {
-		c.takeRoles()
-	}
+	c.applied, c.commit, c.unsound = cell.Mark{}, 0, false
 }
 
 func (c *Copy) synced(ticket Ticket) {
@@ -236,6 +226,7 @@ func (c *Copy) apply() (more bool) {
 // pulse is the copy's periodic work.
 func (c *Copy) pulse() {
 	c.expireParked()
+	c.recheck()
 	if c.saving != 0 {
 		return
 	}

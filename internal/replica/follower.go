@@ -119,7 +119,7 @@ func (f *follower) maybeStart(m *msg.Append) bool {
 		}
 	case m.Prev.Position <= f.applied.Position:
 		f.discard(ErrDiverged)
-	case m.Start == msg.StartTailIfFar && f.hasData() && f.complete() && f.log.last()+nearEntries > m.Prev.Position:
+	case m.Start == msg.StartTailIfFar && f.hasData() && f.joined() && f.log.last()+nearEntries > m.Prev.Position:
 	default:
 		// Prev is committed and this log lacks it, so all that is dropped here
 		// is either divergent or held by both of the last serving pair.
@@ -165,10 +165,10 @@ func (f *follower) send(ack msg.Ack) {
 	f.host.Send(msg.To(f.source), &ack)
 }
 
-// install fills the gap beneath a tail, or stands in for a trimmed log.
+// install fills the gap beneath a tail, or stands in for a trimmed log or an unsound state.
 func (c *Copy) install(s Snapshot) {
 	at := s.Applied()
-	useful := c.applied.Less(at) && at.Position >= c.log.span.Beneath.Position
+	useful := (c.applied.Less(at) || c.unsound && at == c.applied) && at.Position >= c.log.span.Beneath.Position
 	if c.follower == nil || c.saving != 0 || !useful {
 		return
 	}
@@ -181,11 +181,11 @@ func (c *Copy) install(s Snapshot) {
 	if at.Epoch > c.record.Epoch || at.Epoch < c.record.Forced && !c.follower.stranded {
 		return
 	}
-	if err := c.disk.Install(s); err != nil {
-		c.discard(err)
-		return
+	if c.disk.Install(s) != nil {
+		return // It had expired, and the next pulse asks for another.
 	}
 	c.applied = at
+	c.recheck()
 	c.meetState()
 	c.follower.applyDue = true
 }

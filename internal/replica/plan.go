@@ -6,7 +6,7 @@ import "github.com/ferrowise/cellgate/internal/cell"
 // as one of the next pair.
 func (c *Copy) joinPlan() {
 	plan := c.record.Plan
-	if plan.Witness == c.self && c.record.Forced == c.record.Epoch && !c.complete() {
+	if plan.Witness == c.self && c.record.Forced == c.record.Epoch && !c.joined() {
 		// The operator chose this copy's state, and with it the loss of a tail
 		// that nothing connects to that state.
 		c.resetLog(c.applied)

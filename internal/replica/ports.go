@@ -41,10 +41,13 @@ type Snapshot interface {
 
 // Disk is one copy's share of its store's disk. The methods that return a
 // Ticket do not wait; the driver calls Group.Synced once the write is durable.
-// Any error but ErrTrimmed means that the copy is damaged.
+// An error from a read or from Apply, but for ErrTrimmed, means that the copy is
+// damaged or cannot be read, and is not to be used until it is Sound.
 type Disk interface {
 	// Reader reads the applied state.
 	kv.Reader
+	// Sound reports whether the cause of every error has gone.
+	Sound() bool
 	// SaveRecord replaces the record.
 	SaveRecord(r cell.Record) Ticket
 	// Append replaces the log from position first on, as one step. first is
@@ -63,6 +66,7 @@ type Disk interface {
 	// far. The latest limit holds, and before the first it is zero.
 	Trim(limit cell.Position) cell.Position
 	// Install replaces the state, durably and as one step. It leaves the log.
+	// An error says that the snapshot could not be used, and nothing about the copy.
 	Install(s Snapshot) error
 	// Erase drops the state and the log, and keeps the record. If aside is
 	// true the state is kept where an operator can find it. A crash may leave
@@ -86,7 +90,7 @@ type Stamp struct {
 // from the state it was opened on and the writes it has run since.
 //
 // Bad input is answered in the result. An error is ErrMachine, or else comes
-// from reading the state and means that the copy is damaged.
+// from reading the state and means that the copy is not sound.
 type Machine interface {
 	// Execute runs a client's write.
 	Execute(tx kv.Tx, at Stamp, command []byte) (result []byte, err error)
@@ -128,8 +132,8 @@ type Host interface {
 	// CatchUpBytes returns how much old log a spare that is behind may be sent at
 	// this pulse. It is more than zero.
 	CatchUpBytes() int
-	// Damaged tells of a copy that is being discarded, or that stands down
-	// after ErrMachine, and returns its new boot id.
+	// Damaged tells of a copy that stands down after an error,
+	// and returns its new boot id.
 	Damaged(id cell.ID, cause error) cell.BootID
 	// UnixMicro reads the wall clock.
 	UnixMicro() int64

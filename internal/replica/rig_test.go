@@ -130,7 +130,7 @@ func (s *store) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { retur
 
 func (s *store) Damaged(_ cell.ID, cause error) cell.BootID {
 	verb := "discards"
-	if errors.Is(cause, replica.ErrMachine) {
+	if errors.Is(cause, replica.ErrMachine) || errors.Is(cause, memdisk.ErrDamaged) {
 		verb = "stands down, and keeps"
 	}
 	fmt.Fprintf(&s.out, "%s %s its copy: %v\n", s.name, verb, cause)

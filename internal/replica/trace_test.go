@@ -21,7 +21,7 @@ import (
 //	tell STORE...                        hand the newest record to stores
 //	write STORE TEXT [epoch=N] | read STORE [TEXT] [epoch=N]
 //	run DURATION | report STORE...
-//	cut | heal | stall | unstall | crash | wipe | damage | falsify | trickle | trim | fetch STORE
+//	cut | heal | stall | unstall | crash | wipe | damage | recover | falsify | trickle | trim | fetch STORE
 //	detain | release STORE               hold back what it has in flight, and deliver that
 //
 // Regenerate with -rewrite, and read the diff.
@@ -130,8 +130,8 @@ func (s *script) act(t *testing.T, verb string, st *store) {
 		st.boot(st.disk.Image())
 	case "wipe":
 		st.boot(&memdisk.Disk{})
-	case "damage":
-		disk.Damaged = true
+	case "damage", "recover":
+		disk.Damaged = verb == "damage"
 	case "falsify":
 		disk.State().Put([]byte("k"), []byte(strings.ToUpper(st.name)))
 	case "trickle":

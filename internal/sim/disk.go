@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
@@ -152,7 +153,7 @@ func (c *copyDisk) Reset(beneath cell.Mark) replica.Ticket {
 // Entries often returns fewer than it could, so that short logs too are sent and applied in parts.
 func (c *copyDisk) Entries(from, to cell.Position, maxBytes int) ([]cell.Entry, error) {
 	if c.Damaged {
-		return nil, memdisk.ErrDamaged
+		return nil, errors.Join(memdisk.ErrDamaged, replica.ErrLogLost)
 	}
 	return c.Copy.Entries(from, to, pick(c.store.w, 1, 500, maxBytes))
 }

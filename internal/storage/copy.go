@@ -41,6 +41,10 @@ type Copy struct {
 	// rewrites counts the ops that did more to the log than extend it.
 	rewrites uint64
 	scratch  []byte
+	// bad is the chunk that a read has failed on, until it is read or dropped.
+	bad *chunk
+	// hadData says that a log that was set aside had entries of this copy.
+	hadData bool
 	// pinnedSince is when the copy began to hold back a segment that is due.
 	pinnedSince time.Time
 }
@@ -140,7 +144,7 @@ func (c *Copy) entriesLocked(from, to cell.Position, maxBytes int) ([]cell.Entry
 	for i := c.index.find(from); ; i++ {
 		held, err := c.readChunkLocked(i)
 		if err != nil {
-			return nil, fmt.Errorf("read entry %d of cell %d: %w", from, c.id, err)
+			return nil, fmt.Errorf("read entry %d of cell %d: %w", from, c.id, c.noteBadLocked(i, err))
 		}
 		for _, e := range held[from-c.index.chunks[i].first:] {
 			entries = append(entries, e)
@@ -202,7 +206,11 @@ func (c *Copy) Install(s replica.Snapshot) error {
 	invariant.Check(ok, "a snapshot comes from this engine")
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.engine.states.Install(c.id, snapshot)
+	if err := c.engine.states.Install(c.id, snapshot); err != nil {
+		return err
+	}
+	c.dropBadLocked()
+	return nil
 }
 
 // Erase implements replica.Disk. If the state has files, it waits for one sync
@@ -214,6 +222,6 @@ func (c *Copy) Erase(aside bool) replica.Ticket {
 		c.engine.log.Stop()
 		c.engine.fail(err)
 	}
-	c.limit = 0
+	c.limit, c.bad = 0, nil
 	return c.writeLocked(op{kind: opReset})
 }

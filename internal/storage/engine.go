@@ -45,9 +45,10 @@ type Options struct {
 	// Synced says that every write through a ticket is durable. Tickets are
 	// numbered across all copies.
 	Synced func(replica.Ticket)
-	// Failed says, once, that a write or a sync failed. The process must exit.
+	// Failed says, once, that a write or a sync failed, or that the files are no
+	// longer in their place. The process must exit.
 	Failed func(error)
-	// Damaged tells of damage to a copy that was found in the background.
+	// Damaged tells of damage to a copy, or of ErrUnreadable, met in the background.
 	Damaged func(cell.ID, error)
 	// MemoryBytes is shared by the block cache, the write buffers and the
 	// resident keys. The default is 1.5 GiB, taken only as it is needed.
@@ -98,11 +99,13 @@ type Engine struct {
 	moveAt uint64
 	// statesSynced says that the keeper has made durable the states that Open found.
 	statesSynced bool
+	// logReplaced says that Open set the log aside.
+	logReplaced bool
 }
 
 // Open opens or creates the data in dir, which the caller has locked. Damage is
 // no error: what is damaged is set aside and logged, and the store starts as if
-// from an older disk.
+// from an older disk. After ErrUnreadable nothing has been set aside for it.
 func Open(dir string, opts Options) (*Engine, error) {
 	e := &Engine{opts: opts.withDefaults(), dir: dir}
 	for id := range e.copies {

@@ -15,7 +15,7 @@ const (
 	moveAfterShare = 10
 )
 
-// keep is the goroutine that keeps the log short.
+// keep is the goroutine that keeps the log short, and watches over it.
 func (e *Engine) keep(ctx context.Context) {
 	tick := time.NewTicker(keepInterval)
 	defer tick.Stop()
@@ -25,15 +25,26 @@ func (e *Engine) keep(ctx context.Context) {
 			return
 		case <-tick.C:
 		}
-		e.checkRoom()
-		if err := errors.Join(e.shorten(), e.log.Prepare()); err != nil {
-			if !errors.Is(err, wal.ErrStopped) {
+		if err := e.tend(); err != nil {
+			if e.log.Stop(); !errors.Is(err, wal.ErrStopped) {
 				e.fail(err)
 			}
 			return
 		}
-		e.log.Submit() // What it has moved or carried over.
 	}
+}
+
+// tend is one round of the keeper's work. After an error the store must stop.
+func (e *Engine) tend() error {
+	if err := e.checkPlace(); err != nil {
+		return err
+	}
+	e.checkRoom()
+	for id := range e.copies {
+		e.copies[id].recheckLog()
+	}
+	defer e.log.Submit() // What it has moved or carried over.
+	return errors.Join(e.shorten(), e.log.Prepare())
 }
 
 // shorten drops the segments that are due and that no copy needs, and works on
@@ -78,7 +89,11 @@ func (e *Engine) shorten() error {
 func (c *Copy) trim(due uint32) (pinned uint32, overdue bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.index.trim(min(c.limit, c.state().Flushed().Position), due)
+	if s := c.state(); s.Sound() { // Otherwise its flushes may not be on the disk.
+		c.index.trim(min(c.limit, s.Flushed().Position), due)
+	} else {
+		c.limit = 0
+	}
 	if !c.index.pins(due) {
 		c.pinnedSince = time.Time{}
 		return 0, false

@@ -25,6 +25,9 @@ func (e *Engine) moveAll(copies []*Copy) error {
 	}
 	var bytes uint64
 	for _, c := range copies {
+		if c.logIsBad() {
+			continue // Its entries stay where they are until they can be read, or are dropped.
+		}
 		m := mover{Copy: c}
 		switch err := m.run(); {
 		case errors.Is(err, wal.ErrStopped):

@@ -53,6 +53,7 @@ func (e *Engine) replayLog() error {
 // committed entries and is a point that the copy really passed through. The
 // newest records that could be read are kept, as any peer would send them again.
 func (e *Engine) replaceLog(damage error) error {
+	e.logReplaced = true
 	fs := e.opts.FS
 	aside := fs.PathJoin(e.dir, damagedLogDir)
 	e.opts.Log.Error("the log is damaged and is being set aside; every copy goes back to its last flushed state and must catch up from its peers",
@@ -68,6 +69,7 @@ func (e *Engine) replaceLog(damage error) error {
 	}
 	for id := range e.copies {
 		c := &e.copies[id]
+		c.hadData = c.logIn != 0
 		c.index, c.moving, c.logIn = index{}, index{}, 0
 		if c.recordIn != 0 {
 			c.SaveRecord(c.record)

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,6 +46,7 @@ type store struct {
 	effort    effort
 	spokesman spokesman
 	metrics   metrics
+	faults    diskFaults
 
 	// synced is the disk's latest durable replica.Ticket.
 	synced  atomic.Uint64
@@ -75,7 +75,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		s.workers, inboxes = append(s.workers, w), append(inboxes, &w.inbox)
 	}
 	s.shedder = newShedder(s.self.Store, inboxes, s.net.HostDelay)
-	s.engine, err = storage.Open(n.Self.DataDir, storage.Options{
+	s.engine, err = s.openEngine(ctx, storage.Options{
 		Log: n.Log, Habits: wallet.Habits, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,
 		MaxSyncRest: maxSyncRest(), MemoryBytes: node.MemoryBytes() / 8 * 3,
 	})
@@ -88,6 +88,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	s.auditor = audit.NewAuditor(copies{s})
 	defer s.auditor.Close()
 	s.registerMetrics()
+	s.noteDamage(s.engine.DamagedAtStart())
 	s.openCopies()
 	if err := s.net.Serve(s.receive); err != nil {
 		return err
@@ -202,20 +203,6 @@ func (s *store) handOver() {
 func (s *store) onSynced(t replica.Ticket) {
 	s.synced.Store(uint64(t))
 	s.pokeAll()
-}
-
-// onFailed ends the process at once. After a failed write or sync nobody knows
-// what the disk holds, so it is never tried again: the next process reads what
-// is there, under a new boot id.
-func (s *store) onFailed(err error) {
-	s.node.Log.Error("the disk failed, stopping", "error", err)
-	s.node.FlushLog()
-	os.Exit(1)
-}
-
-func (s *store) onDamaged(id cell.ID, cause error) {
-	w := s.workerOf(id)
-	w.do(func(now time.Duration) { w.group.Discard(now, id, cause) })
 }
 
 func (s *store) onSnapshot(id cell.ID, snapshot replica.Snapshot) {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -185,17 +184,6 @@ func (w *worker) Fetch(id cell.ID, from cell.NodeID, least cell.Position, urgent
 
 // CatchUpBytes implements replica.Host.
 func (w *worker) CatchUpBytes() int { return w.backfill.CatchUpBytes() }
-
-// Damaged implements replica.Host.
-func (w *worker) Damaged(id cell.ID, cause error) cell.BootID {
-	if errors.Is(cause, replica.ErrMachine) {
-		w.node.Log.Error("standing down as home, with the copy kept", "cell", id, "cause", cause)
-		return newBootID()
-	}
-	w.node.Log.Error("copy set aside, to be refilled from another", "cell", id, "cause", cause)
-	w.metrics.discarded.Inc()
-	return newBootID()
-}
 
 // UnixMicro implements replica.Host.
 func (w *worker) UnixMicro() int64 { return time.Now().UnixMicro() }

@@ -92,7 +92,7 @@ type Copy struct {
 	Record cell.Record
 	Span   cell.Span
 	Log    []cell.Entry
-	// Damaged makes each use of the state fail, until it is erased.
+	// Damaged makes each use of the state fail, until it is erased or replaced.
 	Damaged bool
 	// Trickle makes Entries return one at a time, as if each were large.
 	Trickle bool
@@ -128,6 +128,9 @@ func (c *Copy) health() error {
 	}
 	return nil
 }
+
+// Sound implements replica.Disk.
+func (c *Copy) Sound() bool { return !c.Damaged }
 
 // Get implements kv.Reader.
 func (c *Copy) Get(key []byte) ([]byte, error) { return c.state.Memory[string(key)], c.health() }
@@ -181,6 +184,9 @@ func (c *Copy) Entries(from, to cell.Position, maxBytes int) ([]cell.Entry, erro
 func (c *Copy) Apply(entries []cell.Entry, last cell.Mark) error {
 	invariant.Check(c.state.Mark.Position+cell.Position(len(entries)) == last.Position, "entries are applied in order")
 	err := c.health()
+	if err != nil {
+		return err
+	}
 	for _, e := range entries {
 		err = errors.Join(err, c.state.Apply(e.Changes))
 	}

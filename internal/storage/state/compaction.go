@@ -11,6 +11,15 @@ import (
 // the processor from requests.
 const maxCompactions = 4
 
+// openDatabase is pebble.Open, which leaves its scheduler running when it fails.
+func openDatabase(path string, o *pebble.Options) (*pebble.DB, error) {
+	db, err := pebble.Open(path, o)
+	if err != nil {
+		o.Experimental.CompactionScheduler.Unregister()
+	}
+	return db, err
+}
+
 // gate is one database's pebble.CompactionScheduler. It runs one compaction at a
 // time, each in its turn for one of the folder's slots.
 type gate struct {
@@ -18,6 +27,7 @@ type gate struct {
 	// Each of these holds at most one signal.
 	asked, ended chan struct{}
 	closed       chan struct{}
+	closing      sync.Once
 	running      sync.WaitGroup
 }
 
@@ -39,10 +49,12 @@ func (g *gate) run(db pebble.DBForCompaction) {
 			return
 		}
 		// A damaged database would fail the same compaction for ever.
-		if g.state.writable.Load() && g.state.damage.Load() == nil && db.Schedule(g) {
+		g.state.compacting.Lock()
+		if g.state.writable.Load() && g.state.Sound() && db.Schedule(g) {
 			<-g.ended
 			g.ask()
 		}
+		g.state.compacting.Unlock()
 		<-slots
 	}
 }
@@ -57,7 +69,7 @@ func (g *gate) ask() {
 func (g *gate) Register(_ int, db pebble.DBForCompaction) { g.running.Go(func() { g.run(db) }) }
 
 func (g *gate) Unregister() {
-	close(g.closed)
+	g.closing.Do(func() { close(g.closed) })
 	g.running.Wait()
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/codec"
+	"github.com/ferrowise/cellgate/internal/storage/files"
 )
 
 // markKey holds the last entry whose changes are in a database.
@@ -22,7 +23,7 @@ var markKey = []byte("\x00applied")
 func (s *State) options() *pebble.Options {
 	f := s.folder
 	o := tableOptions()
-	o.FS, o.Cache, o.FileCache = orderedFS{f.FS}, f.cache, f.files
+	o.FS, o.Cache, o.FileCache = orderedFS{s.fs}, f.cache, f.files
 	o.Logger = logger{f.Log.With("cell", s.name.cell), f.fail}
 	o.DisableWAL, o.MemTableSize = true, 16<<10
 	o.DisableTableStats = true
@@ -34,7 +35,7 @@ func (s *State) options() *pebble.Options {
 		BackgroundError: s.report,
 		// The default ends the process. The read or the compaction that met the
 		// damage also fails, and that is where it is handled.
-		DataCorruption: func(pebble.DataCorruptionInfo) {},
+		DataCorruption: func(info pebble.DataCorruptionInfo) { s.suspects.Store(info.Path, nil) },
 	}
 	return o
 }
@@ -43,9 +44,12 @@ func (s *State) path() string { return s.folder.path(s.name, "") }
 
 // load opens the database that is in the state's folder, for reading. Opening it
 // for writing takes several syncs, which a start would wait for once for each
-// copy, so that is left to the first flush.
-func (s *State) load() error {
-	db, mark, err := s.openToRead(s.path())
+// copy, so that is left to the first flush. The database must have reached least.
+func (s *State) load(least cell.Mark) (err error) {
+	if s.place, err = files.Identify(s.fs.Stat(s.path())); err != nil {
+		return err
+	}
+	db, mark, err := s.openToRead(s.path(), least)
 	if err != nil {
 		return err
 	}
@@ -61,8 +65,10 @@ func (s *State) load() error {
 func (f *Folder) SyncLoaded() error {
 	for id := range f.current {
 		if s := f.current[id].Load(); s.use() {
-			err := s.syncManifests()
-			if s.users.Done(); isDamage(err) {
+			s.flushing.Lock()
+			err := s.syncManifestsLocked()
+			s.flushing.Unlock()
+			if s.users.Done(); isFault(err) {
 				s.report(err)
 			} else if err != nil {
 				return fmt.Errorf("sync the state of cell %d: %w", id, err)
@@ -72,46 +78,61 @@ func (f *Folder) SyncLoaded() error {
 	return nil
 }
 
-// syncManifests is enough, since Pebble syncs a table before it lists it. Opening
-// for writing does as much.
-func (s *State) syncManifests() error {
-	s.flushing.Lock()
-	defer s.flushing.Unlock()
+// syncManifestsLocked is enough, since Pebble syncs a table before it lists it. Opening
+// for writing does as much. The caller holds s.flushing.
+func (s *State) syncManifestsLocked() error {
 	if s.database() == nil || s.writable.Load() {
 		return nil
 	}
-	fs := s.folder.FS
-	names, err := fs.List(s.path())
+	if err := s.eachManifest(vfs.File.Sync); err != nil {
+		return err
+	}
+	return SyncDir(s.fs, s.path())
+}
+
+func (s *State) eachManifest(do func(vfs.File) error) error {
+	names, err := s.fs.List(s.path())
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		if !strings.HasPrefix(name, "MANIFEST-") {
+		if !strings.HasPrefix(name, manifestPrefix) {
 			continue
 		}
-		file, err := fs.Open(fs.PathJoin(s.path(), name))
+		file, err := s.fs.Open(s.fs.PathJoin(s.path(), name))
 		if err == nil {
-			err = errors.Join(file.Sync(), file.Close())
+			err = errors.Join(do(file), file.Close())
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return SyncDir(fs, s.path())
+	return nil
 }
 
-func (s *State) openToRead(path string) (*pebble.DB, cell.Mark, error) {
+func (s *State) openToRead(path string, least cell.Mark) (*pebble.DB, cell.Mark, error) {
 	o := s.options()
 	o.FS, o.ReadOnly = unlockedFS{o.FS}, true
-	db, err := pebble.Open(path, o)
-	if err != nil {
-		return nil, cell.Mark{}, asDamage(err)
+	return s.openExisting(path, o, least)
+}
+
+// openExisting opens a database that is known to have reached least. Pebble takes a
+// damaged record in a manifest for its end, and would open an older one.
+func (s *State) openExisting(path string, o *pebble.Options, least cell.Mark) (db *pebble.DB, mark cell.Mark, err error) {
+	o.ErrorIfNotExists = true
+	err = s.reading(func() (err error) {
+		if db, err = openDatabase(path, o); err != nil {
+			return err
+		}
+		if mark, err = readMark(db); err == nil && mark.Less(least) {
+			return fmt.Errorf("%w: the manifest in %s ends at %v, beneath %v", ErrDamaged, path, mark, least)
+		}
+		return err
+	})
+	if err != nil && db != nil {
+		return nil, cell.Mark{}, errors.Join(err, db.Close())
 	}
-	mark, err := readMark(db)
-	if err != nil {
-		return nil, cell.Mark{}, errors.Join(asDamage(err), db.Close())
-	}
-	return db, mark, nil
+	return db, mark, err
 }
 
 func readMark(r pebble.Reader) (cell.Mark, error) {
@@ -134,12 +155,12 @@ func (s *State) openToWrite() (*pebble.DB, error) {
 	if s.writable.Load() {
 		return old, nil
 	}
-	o := s.options()
-	o.ErrorIfNotExists = old != nil
-	db, err := pebble.Open(s.path(), o)
-	if err != nil && old != nil {
-		return nil, asDamage(err)
-	} else if err != nil {
+	open := s.reopenToWrite
+	if old == nil {
+		open = s.create
+	}
+	db, err := open()
+	if err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
@@ -152,6 +173,27 @@ func (s *State) openToWrite() (*pebble.DB, error) {
 		err = old.Close()
 	}
 	s.writable.Store(true)
+	return db, err
+}
+
+func (s *State) create() (db *pebble.DB, err error) {
+	// An attempt that met a failed read may have left a part of one.
+	if err := errors.Join(s.fs.RemoveAll(s.path()), s.fs.MkdirAll(s.path(), 0o700), SyncDir(s.fs, s.folder.Dir)); err != nil {
+		return nil, err
+	}
+	if s.place, err = files.Identify(s.fs.Stat(s.path())); err != nil {
+		return nil, err
+	}
+	return openDatabase(s.path(), s.options())
+}
+
+// reopenToWrite checks the manifest first, because opening for writing deletes the
+// tables that it does not list.
+func (s *State) reopenToWrite() (*pebble.DB, error) {
+	if err := s.checkOwnManifest(); err != nil {
+		return nil, err
+	}
+	db, _, err := s.openExisting(s.path(), s.options(), s.Flushed())
 	return db, err
 }
 
@@ -174,7 +216,7 @@ func (s *State) ingest(mark cell.Mark, level int, fill func(put func(key, value 
 	if err = db.Ingest(context.Background(), w.paths); err != nil {
 		return err
 	}
-	return s.publish()
+	return s.publish(mark)
 }
 
 // orderedFS syncs a folder before Pebble puts a marker in it. Pebble creates a new
@@ -183,7 +225,7 @@ func (s *State) ingest(mark cell.Mark, level int, fill func(put func(key, value 
 type orderedFS struct{ vfs.FS }
 
 func (o orderedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if strings.HasPrefix(o.PathBase(path), "marker.manifest.") {
+	if strings.HasPrefix(o.PathBase(path), manifestMarkerPrefix) {
 		if err := SyncDir(o.FS, o.PathDir(path)); err != nil {
 			return nil, err
 		}

@@ -88,25 +88,12 @@ func (f *Folder) Export(id cell.ID) (*Export, error) {
 		err = errors.Join(x.list(id), s.checkManifest(x.path, flushed))
 	}
 	if err != nil {
-		if isDamage(err) {
+		if isFault(err) {
 			s.report(err)
 		}
 		return nil, fmt.Errorf("take a snapshot of cell %d: %w", id, errors.Join(err, x.Close()))
 	}
 	return x, nil
-}
-
-// checkManifest opens a checkpoint. A running database never reads its manifest
-// back, and takes a damaged record there for the end of the file.
-func (s *State) checkManifest(path string, flushed cell.Mark) error {
-	db, mark, err := s.openToRead(path)
-	if err != nil {
-		return err
-	}
-	if mark.Less(flushed) {
-		err = fmt.Errorf("%w: its manifest ends at %v, beneath %v", ErrDamaged, mark, flushed)
-	}
-	return errors.Join(err, db.Close())
 }
 
 func (x *Export) list(id cell.ID) error {
@@ -187,9 +174,11 @@ func (x *Export) readFile(name string, p []byte, offset int64) error {
 // since been compacted away spoils only the snapshot: the state may be the last whole one.
 func (x *Export) check(table string) error {
 	fs := x.folder.FS
-	err := x.folder.checkTable(fs.PathJoin(x.path, table))
-	if isDamage(err) {
-		if _, statErr := fs.Stat(fs.PathJoin(x.source.path(), table)); statErr == nil {
+	err := x.source.checkTable(fs.PathJoin(x.path, table))
+	if isFault(err) {
+		own := fs.PathJoin(x.source.path(), table)
+		if _, statErr := fs.Stat(own); statErr == nil {
+			x.source.suspects.Store(own, nil)
 			x.source.report(err)
 		}
 	}

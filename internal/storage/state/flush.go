@@ -34,11 +34,11 @@ func (f *Folder) charge(size, grown int64) {
 	}
 }
 
-// flushable reports whether waiting can free anything. A damaged state keeps its
-// buffers until it is erased, perhaps by the very goroutine that would wait.
+// flushable reports whether waiting can free anything. A state with a fault keeps
+// its buffers until it is replaced, perhaps by the very goroutine that would wait.
 func (f *Folder) flushable() bool {
 	for id := range f.current {
-		if s := f.current[id].Load(); s.claimed.Load() || s.buffered.Load() > 0 && s.damage.Load() == nil {
+		if s := f.current[id].Load(); s.claimed.Load() || s.buffered.Load() > 0 && s.Sound() {
 			return true
 		}
 	}
@@ -80,7 +80,7 @@ func (f *Folder) nextToFlush() (_ *State, urgent bool) {
 	var most int64
 	for id := range f.current {
 		s := f.current[id].Load()
-		if s.claimed.Load() || s.damage.Load() != nil {
+		if s.claimed.Load() || !s.Sound() {
 			continue
 		}
 		if size := s.buffered.Load(); size > most {
@@ -128,6 +128,19 @@ func (f *Folder) useFlushed(id cell.ID) (*State, error) {
 func (s *State) flush() error {
 	s.flushing.Lock()
 	defer s.flushing.Unlock()
+	s.mu.Lock()
+	leftOver := s.mu.frozen != nil
+	s.mu.Unlock()
+	if leftOver {
+		if err := s.flushOneLocked(); err != nil {
+			return err
+		}
+	}
+	return s.flushOneLocked()
+}
+
+// flushOneLocked flushes the older buffer. The caller holds s.flushing.
+func (s *State) flushOneLocked() error {
 	b, applied, err := s.freeze()
 	if b == nil {
 		return err
@@ -168,13 +181,16 @@ func (s *State) flush() error {
 func (s *State) freeze() (*buffer, cell.Mark, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := s.damage.Load(); err != nil {
+	if err := s.fault.Load(); err != nil {
 		return nil, cell.Mark{}, *err
+	}
+	if s.mu.frozen != nil {
+		return s.mu.frozen, s.mu.frozenAt, nil
 	}
 	if s.mu.active == nil && !s.mu.ingested {
 		s.mu.active = new(buffer)
 	}
-	s.mu.frozen, s.mu.active = s.mu.active, nil
+	s.mu.frozen, s.mu.frozenAt, s.mu.active = s.mu.active, s.mu.applied, nil
 	s.buffered.Store(0)
 	s.wanted.Store(false)
 	return s.mu.frozen, s.mu.applied, nil

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate/internal/storage/files"
 	"github.com/ferrowise/cellgate/internal/threads"
 )
 
@@ -38,7 +39,7 @@ type Config struct {
 	// MemoryBytes covers the block cache, the write buffers and the images.
 	MemoryBytes int64
 	kv.Habits
-	// Failed tells of a failed write, and Damaged of damage found in the
+	// Failed tells of a failed write, and Damaged of a fault found in the
 	// background. Neither may wait.
 	Failed  func(error)
 	Damaged func(cell.ID, error)
@@ -52,6 +53,9 @@ type Folder struct {
 	current [cell.Count]atomic.Pointer[State]
 	// generation is the highest in any name.
 	generation atomic.Uint64
+	place      files.ID
+	// setAside says which states Open found damaged.
+	setAside [cell.Count]bool
 
 	cache       *pebble.Cache
 	files       *pebble.FileCache
@@ -95,10 +99,14 @@ func newFolder(cfg Config) *Folder {
 }
 
 // Open opens the states in an existing folder. One that is damaged is set aside,
-// and its copy starts with none.
+// and its copy starts with none. A read that fails is files.ErrUnreadable.
 func Open(cfg Config) (*Folder, error) {
 	f := newFolder(cfg)
 	live, err := f.tidy()
+	if err == nil {
+		f.place, err = files.Identify(f.FS.Stat(f.Dir))
+		err = files.Unreadable(err)
+	}
 	for id := range f.current {
 		f.current[id].Store(f.newState(cell.ID(id)))
 	}
@@ -120,9 +128,16 @@ func Open(cfg Config) (*Folder, error) {
 }
 
 func (f *Folder) reopen(n name) error {
-	s := &State{folder: f, name: n}
+	s := f.stateNamed(n)
 	s.marker.live = true
-	err := s.load()
+	least, err := s.readLowMark()
+	if err == nil {
+		// A manifest is the one file that is relied on before its sync has returned.
+		err = s.eachManifest(files.DropCache)
+	}
+	if err == nil {
+		err = s.load(least)
+	}
 	if err == nil {
 		f.current[n.cell].Store(s)
 		return nil
@@ -131,6 +146,7 @@ func (f *Folder) reopen(n name) error {
 		return fmt.Errorf("cell %d: %w", n.cell, err)
 	}
 	f.Log.Error("a copy's state is damaged and is being set aside", "cell", n.cell, "error", err)
+	f.setAside[n.cell] = true
 	if err := s.withdraw(true); err != nil {
 		return err
 	}
@@ -139,7 +155,19 @@ func (f *Folder) reopen(n name) error {
 
 func (f *Folder) newName(id cell.ID) name { return name{id, f.generation.Add(1)} }
 
-func (f *Folder) newState(id cell.ID) *State { return &State{folder: f, name: f.newName(id)} }
+func (f *Folder) newState(id cell.ID) *State { return f.stateNamed(f.newName(id)) }
+
+func (f *Folder) stateNamed(n name) *State {
+	s := &State{folder: f, name: n}
+	s.fs = files.WatchReads(f.FS, s.noteUnreadable)
+	return s
+}
+
+// SetAsideAtStart reports whether Open found a cell's state damaged.
+func (f *Folder) SetAsideAtStart(id cell.ID) bool { return f.setAside[id] }
+
+// CheckPlace returns files.ErrDisplaced if a restart would not find the folder.
+func (f *Folder) CheckPlace() error { return files.CheckPlace(f.FS, f.Dir, f.place) }
 
 func (f *Folder) fail(err error) {
 	f.stop()
@@ -184,21 +212,21 @@ const (
 )
 
 // retire closes the state in the background, once nothing uses it.
-func (s *State) retire(files fate) {
+func (s *State) retire(its fate) {
 	s.mu.Lock()
 	s.mu.retired = true
 	s.mu.Unlock()
 	s.folder.workers.Go(func() {
 		s.users.Wait()
-		if err := s.release(files); err != nil {
+		if err := s.release(its); err != nil {
 			s.folder.Log.Warn("could not release a state", "path", s.path(), "error", err)
 		}
 	})
 }
 
-func (s *State) release(files fate) error {
+func (s *State) release(its fate) error {
 	f := s.folder
-	if files == setAside && s.buffered.Load() > 0 {
+	if its == setAside && s.buffered.Load() > 0 {
 		_ = s.flush() // If it is damaged, what was flushed before is all there is.
 	}
 	s.mu.Lock()
@@ -216,9 +244,9 @@ func (s *State) release(files fate) error {
 		err = db.Close()
 	}
 	switch {
-	case files == setAside && db != nil:
+	case its == setAside && db != nil:
 		return errors.Join(err, f.mark(s.name, asideSuffix), f.keepAside(s.name))
-	case files != keepFiles:
+	case its != keepFiles:
 		return errors.Join(err, f.FS.RemoveAll(s.path()))
 	}
 	return err

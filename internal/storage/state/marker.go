@@ -3,15 +3,17 @@ package state
 import (
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/storage/files"
 )
 
-// A database's folder never moves, since Pebble may still be writing in it. An
-// empty marker file beside it says what it is, so creating, replacing or erasing
+// A database's folder never moves, since Pebble may still be writing in it. A
+// marker file beside it says what it is, so creating, replacing or erasing
 // a state is one change to one name. A folder with no marker is rubbish.
 const (
 	liveSuffix  = ".live"
@@ -63,15 +65,31 @@ func (f *Folder) remark(from, to string) error {
 	return SyncDir(f.FS, f.Dir)
 }
 
-// publish makes the state's database the one that a restart will find.
-func (s *State) publish() error {
+// publish makes the state's database the one that a restart will find, and
+// notes a mark that it has reached.
+func (s *State) publish(flushed cell.Mark) error {
 	s.marker.Lock()
 	defer s.marker.Unlock()
-	if s.marker.live || s.marker.never {
+	if s.marker.never {
 		return nil
 	}
-	s.marker.live = true
-	return s.folder.mark(s.name, liveSuffix)
+	if !s.marker.live {
+		s.marker.live = true
+		if err := s.folder.mark(s.name, liveSuffix); err != nil {
+			return err
+		}
+	}
+	return s.writeLowMarkLocked(flushed)
+}
+
+// checkMarker makes sure that a state that has been published still is.
+func (s *State) checkMarker() (err error) {
+	s.marker.Lock()
+	defer s.marker.Unlock()
+	if s.marker.live && !s.marker.never {
+		_, err = s.fs.Stat(s.folder.path(s.name, liveSuffix))
+	}
+	return err
 }
 
 // takeMarker stops the state from being published, and reports whether it has been.
@@ -91,16 +109,23 @@ func (s *State) withdraw(aside bool) error {
 	case aside:
 		return f.remark(f.path(s.name, liveSuffix), f.path(s.name, asideSuffix))
 	}
-	return errors.Join(f.FS.Remove(f.path(s.name, liveSuffix)), SyncDir(f.FS, f.Dir))
+	return errors.Join(f.FS.RemoveAll(f.path(s.name, liveSuffix)), SyncDir(f.FS, f.Dir))
 }
 
 // replace publishes s in place of old.
 func (s *State) replace(old *State) error {
-	if !old.takeMarker() {
-		return s.publish()
+	f := s.folder
+	if old.takeMarker() {
+		// A marker that was lost may be why the state is being replaced.
+		err := f.remark(f.path(old.name, liveSuffix), f.path(s.name, liveSuffix))
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		s.marker.Lock()
+		s.marker.live = err == nil
+		s.marker.Unlock()
 	}
-	s.marker.live = true
-	return s.folder.remark(s.folder.path(old.name, liveSuffix), s.folder.path(s.name, liveSuffix))
+	return s.publish(s.Flushed())
 }
 
 // keepAside notes a closed state that has been set aside. Only each cell's newest
@@ -122,20 +147,20 @@ func (f *Folder) keepAside(n name) error {
 
 // tidy removes what a crash left behind, and returns each cell's live name.
 func (f *Folder) tidy() (map[cell.ID]name, error) {
-	files, err := f.FS.List(f.Dir)
+	names, err := f.FS.List(f.Dir)
 	if err != nil {
-		return nil, err
+		return nil, files.Unreadable(err)
 	}
 	live := make(map[cell.ID]name)
 	newest := map[string]map[cell.ID]name{liveSuffix: live, asideSuffix: f.asides.of}
-	for _, file := range files {
+	for _, file := range names {
 		n, suffix, _ := parseName(file)
 		f.generation.Store(max(f.generation.Load(), n.generation))
 		if of := newest[suffix]; of != nil && n.generation > of[n.cell].generation {
 			of[n.cell] = n
 		}
 	}
-	for _, file := range files {
+	for _, file := range names {
 		n, suffix, ours := parseName(file)
 		keep := n == live[n.cell] && suffix != asideSuffix || n == f.asides.of[n.cell]
 		if ours && !keep {

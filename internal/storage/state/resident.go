@@ -69,7 +69,7 @@ func (f *Folder) plan() (next *State, itsDemand Demand, itsRoom int64) {
 				s.mu.image, s.mu.sieve = nil, nil
 			case s.mu.image != nil:
 				room -= size
-			case next == nil && s.mu.db != nil && s.damage.Load() == nil:
+			case next == nil && s.mu.db != nil && s.Sound():
 				next, itsDemand, itsRoom = s, demand, room
 				room -= size
 			}

@@ -9,16 +9,19 @@ import (
 )
 
 const (
+	// watchInterval is how soon a lost file, or the end of a fault, is noticed.
+	watchInterval = time.Second
 	// tendInterval bounds how long a seeker keeps compacted tables on the disk.
 	tendInterval = 10 * time.Second
 	// The scrubber checks one table each scrubInterval: about 2 MiB/s at most.
 	scrubInterval = 4 * time.Second
 )
 
-// runScrubber reads every table now and then. Most of a ledger is never read, and
-// damage there would otherwise be found only when the other copies are needed.
+// runScrubber reads every table and manifest now and then. Most of a ledger is never
+// read, and damage there would otherwise be found only when the other copies are needed.
 func (f *Folder) runScrubber() {
-	tend, scrub := time.NewTicker(tendInterval), time.NewTicker(scrubInterval)
+	watch, tend, scrub := time.NewTicker(watchInterval), time.NewTicker(tendInterval), time.NewTicker(scrubInterval)
+	defer watch.Stop()
 	defer tend.Stop()
 	defer scrub.Stop()
 	var walk scrubber
@@ -26,6 +29,8 @@ func (f *Folder) runScrubber() {
 		select {
 		case <-f.ctx.Done():
 			return
+		case <-watch.C:
+			f.Watch()
 		case <-scrub.C:
 			walk.step(f)
 		case <-tend.C:
@@ -39,6 +44,16 @@ func (f *Folder) runScrubber() {
 	}
 }
 
+// Watch looks for lost files, and for faults that have ended. The folder does so
+// by itself every second.
+func (f *Folder) Watch() {
+	for id := range f.current {
+		s := f.current[id].Load()
+		s.recheck()
+		s.inspect(s.checkNames)
+	}
+}
+
 // scrubber walks round the cells' tables.
 type scrubber struct {
 	next  cell.ID
@@ -46,7 +61,7 @@ type scrubber struct {
 	paths []string
 }
 
-// step checks one table, if there is any.
+// step checks one table, if there is any, and a state's manifest with its first.
 func (w *scrubber) step(f *Folder) {
 	for tried := 0; len(w.paths) == 0; tried++ {
 		if tried == cell.Count {
@@ -54,14 +69,15 @@ func (w *scrubber) step(f *Folder) {
 		}
 		w.state = f.Current(w.next)
 		w.next++
+		w.state.inspect(w.state.checkOwnManifest)
 		for _, t := range w.state.listTables() {
 			w.paths = append(w.paths, w.state.tablePath(t))
 		}
 	}
-	err := f.checkTable(w.paths[0])
+	err := w.state.checkTable(w.paths[0])
 	w.paths = w.paths[1:]
 	// A table may have been compacted away since it was listed.
-	if isDamage(err) && !errors.Is(err, fs.ErrNotExist) {
+	if isFault(err) && !errors.Is(err, fs.ErrNotExist) {
 		w.state.report(err)
 	}
 }

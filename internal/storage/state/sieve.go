@@ -57,7 +57,7 @@ func (s *State) sift(old *sieve) *sieve {
 		path := s.tablePath(t)
 		filter, err := old.filterOf(path), error(nil)
 		if filter == nil {
-			filter, err = s.folder.readFilter(path)
+			filter, err = s.readFilter(path)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) { // It may just have been compacted away.
 			s.report(err)
@@ -81,8 +81,8 @@ func (v *sieve) filterOf(path string) []byte {
 }
 
 // readFilter returns a table's filter, or nil if it has none.
-func (f *Folder) readFilter(path string) (filter []byte, err error) {
-	err = f.readTable(path, func(table *sstable.Reader) error {
+func (s *State) readFilter(path string) (filter []byte, err error) {
+	err = s.readTable(path, func(table *sstable.Reader) error {
 		layout, err := table.Layout()
 		if err != nil {
 			return err
@@ -92,7 +92,7 @@ func (f *Folder) readFilter(path string) (filter []byte, err error) {
 			return nil
 		}
 		noMetadata := func(*block.Metadata, []byte) error { return nil }
-		buf, err := table.BlockReader().Read(f.ctx, block.NoReadEnv, nil, at, blockkind.Filter, noMetadata)
+		buf, err := table.BlockReader().Read(s.folder.ctx, block.NoReadEnv, nil, at, blockkind.Filter, noMetadata)
 		if err != nil {
 			return err
 		}

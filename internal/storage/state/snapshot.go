@@ -94,7 +94,7 @@ func (s *Snapshot) writeFile(data []byte) (err error) {
 	err = errors.Join(s.file.Sync(), s.file.Close())
 	s.file, s.files = nil, s.files[1:]
 	if err == nil && strings.HasSuffix(path, tableSuffix) {
-		err = f.checkTable(path)
+		err = s.state.checkTable(path)
 	}
 	return err
 }
@@ -108,7 +108,7 @@ func (s *Snapshot) Finish() error {
 	if err := errors.Join(SyncDir(f.FS, s.state.path()), SyncDir(f.FS, f.Dir)); err != nil {
 		return err
 	}
-	if err := s.state.load(); err != nil {
+	if err := s.state.load(cell.Mark{}); err != nil {
 		return err
 	}
 	s.applied = s.state.Flushed()
@@ -145,6 +145,10 @@ func (f *Folder) Install(id cell.ID, s *Snapshot) error {
 		f.fail(err)
 		return err
 	}
-	old.retire(deleteFiles)
+	if old.Sound() {
+		old.retire(deleteFiles)
+	} else {
+		old.retire(setAside)
+	}
 	return nil
 }

@@ -20,8 +20,10 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/storage/files"
 )
 
 // ErrReplaced means that a state was erased or replaced before it could be read.
@@ -32,6 +34,10 @@ var ErrReplaced = errors.New("the state has been replaced")
 type State struct {
 	folder *Folder
 	name   name
+	// fs is the folder's, with its failed reads told to noteUnreadable.
+	fs vfs.FS
+	// place is the database's folder. It is set before db.
+	place files.ID
 	// users counts the work in the background that needs db to stay open.
 	users sync.WaitGroup
 	// buffered is the size of active, for choosing what to flush.
@@ -39,15 +45,18 @@ type State struct {
 	// wanted asks for a flush whatever the size; claimed says that a flusher has it.
 	wanted, claimed atomic.Bool
 	// writable says that db is open for writing, and that nothing else has its files open.
-	writable atomic.Bool
-	damage   atomic.Pointer[error]
+	writable              atomic.Bool
+	fault, lastUnreadable atomic.Pointer[error]
+	// suspects has, as its keys, the paths of files whose reads or checks have failed.
+	suspects sync.Map
 
 	// value holds what Get last returned from db.
 	value []byte
 
-	// Locks are taken in this order. flushing is held for a whole flush.
-	flushing sync.Mutex
-	marker   struct {
+	// Locks are taken in this order. flushing is held for a whole flush, and
+	// compacting for a whole compaction.
+	flushing, compacting sync.Mutex
+	marker               struct {
 		sync.Mutex
 		// live says that the marker file exists, and never that it must not.
 		live, never bool
@@ -55,7 +64,9 @@ type State struct {
 	mu struct {
 		sync.Mutex
 		// active lies over frozen, which is being flushed, and that over db.
+		// frozen ends at frozenAt, and outlasts a flush that fails.
 		active, frozen *buffer
+		frozenAt       cell.Mark
 		db             *pebble.DB
 		// readers counts the reads of db while it is read-only, and so to be replaced.
 		readers *sync.WaitGroup
@@ -79,7 +90,7 @@ type State struct {
 
 // Apply adds the entries that end at last.
 func (s *State) Apply(entries []cell.Entry, last cell.Mark) error {
-	if err := s.damage.Load(); err != nil {
+	if err := s.fault.Load(); err != nil {
 		return *err
 	}
 	s.mu.Lock()
@@ -91,7 +102,7 @@ func (s *State) Apply(entries []cell.Entry, last cell.Mark) error {
 		s.mu.applied = last
 	} else {
 		// The buffer holds part of an entry, and must never be flushed.
-		err = fmt.Errorf("apply entries through %v to cell %d: %w", last, s.name.cell, err)
+		err = fmt.Errorf("apply entries through %v to cell %d: %w: %w", last, s.name.cell, errSpoilt, err)
 		s.spoil(err)
 	}
 	size := s.mu.active.bytes
@@ -114,7 +125,7 @@ func (s *State) Flushed() cell.Mark {
 func (s *State) FlushSoon() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.mu.active != nil {
+	if s.mu.active != nil || s.mu.frozen != nil {
 		s.wanted.Store(true)
 		s.folder.wakeFlusher()
 	}

@@ -1,8 +1,10 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -80,8 +82,12 @@ func (w *tableWriter) finish() error {
 }
 
 // checkTable verifies the checksum of every block in a table, past the cache.
-func (f *Folder) checkTable(path string) error {
-	return f.readTable(path, (*sstable.Reader).ValidateBlockChecksums)
+func (s *State) checkTable(path string) error {
+	err := s.readTable(path, (*sstable.Reader).ValidateBlockChecksums)
+	if isFault(err) && !errors.Is(err, fs.ErrNotExist) {
+		s.suspects.Store(path, nil)
+	}
+	return err
 }
 
 func (s *State) tablePath(t pebble.SSTableInfo) string {
@@ -89,8 +95,9 @@ func (s *State) tablePath(t pebble.SSTableInfo) string {
 }
 
 // readTable opens a table apart from its database.
-func (f *Folder) readTable(path string, read func(*sstable.Reader) error) error {
-	file, err := f.FS.Open(path)
+func (s *State) readTable(path string, read func(*sstable.Reader) error) error {
+	f := s.folder
+	file, err := s.fs.Open(path)
 	if err != nil {
 		return err
 	}

@@ -45,10 +45,10 @@ func (v *View) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	return v.noteDamage(scanOnce(v.snapshot, from, to, visit))
 }
 
-// noteDamage has the copy refilled if a read met damage. A view reads far sooner
+// noteDamage reports a fault that a read has met. A view reads far sooner
 // than the scrubber, and until then the copy would pass for a good one.
 func (v *View) noteDamage(err error) error {
-	if err != nil && isDamage(asDamage(err)) {
+	if err != nil && isFault(asDamage(err)) {
 		v.state.report(asDamage(err))
 	}
 	return err

@@ -1,0 +1,87 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/internal/storage"
+)
+
+const (
+	// reopenInterval is the wait between starts on a disk that cannot be read.
+	reopenInterval = time.Second
+	// faultShownFor is how long status shows a fault of the disk. The alert uses the same.
+	faultShownFor = time.Hour
+)
+
+// diskFaults has the Unix times at which the store last found damage, and last
+// failed to read. Zero is never.
+type diskFaults struct{ damaged, unreadable atomic.Int64 }
+
+func (d *diskFaults) recent() bool {
+	return time.Since(time.Unix(max(d.damaged.Load(), d.unreadable.Load()), 0)) < faultShownFor
+}
+
+// openEngine opens the data folder. It waits for a disk that fails its reads: the
+// data is most likely whole, and other stores may be waiting for the same disks.
+func (s *store) openEngine(ctx context.Context, opts storage.Options) (*storage.Engine, error) {
+	for {
+		engine, err := storage.Open(s.node.Self.DataDir, opts)
+		if !errors.Is(err, storage.ErrUnreadable) {
+			return engine, err
+		}
+		s.faults.unreadable.Store(time.Now().Unix())
+		s.node.Log.Error("cannot read the data folder, trying again; if this lasts, start the store on an empty one", "error", err)
+		select {
+		case <-ctx.Done():
+			return nil, err
+		case <-time.After(reopenInterval):
+		}
+	}
+}
+
+// noteDamage counts copies that were found damaged.
+func (s *store) noteDamage(copies int) {
+	if copies > 0 {
+		s.metrics.discarded.Add(float64(copies))
+		s.faults.damaged.Store(time.Now().Unix())
+	}
+}
+
+// Damaged implements replica.Host.
+func (w *worker) Damaged(id cell.ID, cause error) cell.BootID {
+	log := w.node.Log.With("cell", id, "cause", cause)
+	switch {
+	case errors.Is(cause, replica.ErrMachine):
+		log.Error("standing down as home, with the copy kept")
+	case errors.Is(cause, storage.ErrUnreadable):
+		log.Error("copy cannot be read, and is kept out of use until it can be, or has been refilled")
+		w.faults.unreadable.Store(time.Now().Unix())
+	case errors.Is(cause, replica.ErrDiverged):
+		log.Error("copy set aside, to be refilled from another")
+		w.metrics.discarded.Inc()
+	default:
+		log.Error("copy set aside as damaged, to be refilled from another")
+		w.noteDamage(1)
+	}
+	return newBootID()
+}
+
+func (s *store) onDamaged(id cell.ID, cause error) {
+	w := s.workerOf(id)
+	w.do(func(now time.Duration) { w.group.Discard(now, id, cause) })
+}
+
+// onFailed ends the process at once. After a failed write or sync, or with its
+// files gone, nobody knows what the disk holds, so it is never tried again: the
+// next process reads what is there, under a new boot id.
+func (s *store) onFailed(err error) {
+	s.node.Log.Error("the disk failed, stopping", "error", err)
+	s.node.FlushLog()
+	os.Exit(1)
+}
