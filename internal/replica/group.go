@@ -109,6 +109,7 @@ func (g *Group) Tick(now time.Duration) {
 	if ticks == g.ticks {
 		return
 	}
+	g.shareBacklogReads(now)
 	for _, c := range g.all {
 		turn := int64(c.id) % turns
 		if (ticks+turn)/turns != (g.ticks+turn)/turns {

@@ -45,7 +45,8 @@ type home struct {
 	// dispute, once set, stops all work for callers.
 	dispute *dispute
 
-	mail [cell.Count]courier
+	mail    [cell.Count]courier
+	backlog backlogPace
 }
 
 // waiter is an answer that may be sent once the entry at position is applied.
@@ -256,8 +257,9 @@ func (h *home) pulse() {
 	h.mailed = 0
 	h.standby.pulse()
 	h.expireReads()
-	if h.open && h.dispute == nil {
-		h.sendMail()
+	if err := h.sendMail(); err != nil {
+		h.discard(err)
+		return
 	}
 	if h.spare != nil && h.spare.resting() {
 		h.spare.sample(h.now, h.commit)

@@ -22,30 +22,119 @@ type courier struct {
 	viaUntil time.Duration
 	// askAt is when to doubt the route, or zero while receipts are coming.
 	askAt time.Duration
+	// waiting says that messages have waited since waitingSince, and that none
+	// was settled meanwhile.
+	waiting      bool
+	waitingSince time.Duration
+}
+
+// maxBacklogReads is how many messages a group's homes read from disk in a pulse.
+// When stuck cells reopen, every backlog is due at once, and reading them all in
+// one turn would stall the store.
+const maxBacklogReads = 4000
+
+// backlogPace is a home's part in maxBacklogReads.
+type backlogPace struct {
+	// share is for each pulse. The home counts as reading until the time until.
+	share int
+	until time.Duration
+	// next is the destination at which the last pulse ran out, so that they take turns.
+	next int
+}
+
+// shareBacklogReads divides maxBacklogReads among the homes that are reading.
+// One that starts gets a single message first, since many may start together.
+func (g *Group) shareBacklogReads(now time.Duration) {
+	reading := 0
+	for _, c := range g.all {
+		if c.home != nil && now < c.home.backlog.until {
+			reading++
+		}
+	}
+	for _, c := range g.all {
+		if c.home != nil && now < c.home.backlog.until {
+			c.home.backlog.share = maxBacklogReads / reading
+		} else if c.home != nil {
+			c.home.backlog.share = 1
+		}
+	}
+}
+
+// Outboxes sums up the outboxes of some homes.
+type Outboxes struct {
+	// Pending counts the unsettled messages.
+	Pending int
+	// Stalled is the longest that a home has waited for a cell to settle any.
+	Stalled time.Duration
+}
+
+// Outboxes describes the group's open homes.
+func (g *Group) Outboxes(now time.Duration) (o Outboxes) {
+	for _, c := range g.all {
+		h := c.home
+		if h == nil || !h.open {
+			continue
+		}
+		o.Pending += h.machine.Pending()
+		h.machine.Mail(h.applied.Position, func(to cell.ID) {
+			if c := &h.mail[to]; c.waiting {
+				o.Stalled = max(o.Stalled, now-c.waitingSince)
+			}
+		})
+	}
+	return o
 }
 
 // sendMail sends each cell the applied messages that it has not confirmed.
-func (h *home) sendMail() {
+func (h *home) sendMail() (err error) {
+	if !h.open || h.dispute != nil {
+		return nil
+	}
+	left, first := h.backlog.share, h.backlog.next
+	h.backlog.next = 0
 	h.machine.Mail(h.applied.Position, func(to cell.ID) {
 		c, route := &h.mail[to], h.host.Route(to)
-		h.maybeAskRoute(c, to)
-		switch {
-		case !route.State.Active():
-			return
-		case c.seq == 0 || route.Epoch != c.epoch:
-			c.tries = 0
-		case h.now < c.retryAt:
-			return
-		default:
-			c.tries++
+		if !c.waiting {
+			c.waiting, c.waitingSince = true, h.now
 		}
-		h.seq++
-		c.seq, c.epoch, c.via = h.seq, route.Epoch, h.detour(c, route.Home)
-		c.retryAt = h.now + parcelTimeout*time.Duration(min(c.tries+1, maxParcelTries))
-		h.host.Send(msg.Addr{Node: route.Home, Via: c.via}, &msg.Parcel{
-			Cell: to, Epoch: route.Epoch, From: h.id, Seq: c.seq, Body: h.machine.Parcel(to, h.applied.Position),
-		})
+		h.maybeAskRoute(c, to)
+		retry := c.seq != 0 && route.Epoch == c.epoch
+		if err != nil || !route.State.Active() || retry && h.now < c.retryAt {
+			return
+		}
+		maxRead := left
+		if int(to) < first {
+			maxRead = 0
+		} else if retry {
+			maxRead = min(left, 1) // A silent cell must not use up the others' share.
+		}
+		var body []byte
+		var read int
+		body, read, err = h.machine.Parcel(&h.tx, to, h.applied.Position, maxRead)
+		if left -= read; read > 0 && left == 0 {
+			h.backlog.next = int(to) + 1
+		}
+		if read > 0 {
+			h.backlog.until = h.now + parcelTimeout
+		}
+		if body != nil && err == nil {
+			h.post(to, route, body, retry)
+		}
 	})
+	return err
+}
+
+func (h *home) post(to cell.ID, route cell.Route, body []byte, retry bool) {
+	c := &h.mail[to]
+	if retry {
+		c.tries++
+	} else {
+		c.tries = 0
+	}
+	h.seq++
+	c.seq, c.epoch, c.via = h.seq, route.Epoch, h.detour(c, route.Home)
+	c.retryAt = h.now + parcelTimeout*time.Duration(min(c.tries+1, maxParcelTries))
+	h.host.Send(msg.Addr{Node: route.Home, Via: c.via}, &msg.Parcel{Cell: to, Epoch: route.Epoch, From: h.id, Seq: c.seq, Body: body})
 }
 
 // maybeAskRoute asks the standby for the record of a cell whose mail is held up.
@@ -100,6 +189,7 @@ func (h *home) settle(r *msg.Receipt) {
 	if len(h.tx.changes) > 0 {
 		h.appendEntry()
 		h.mailed++
+		h.mail[r.From].waiting = false
 	}
 	if c := &h.mail[r.From]; c.seq == r.Seq {
 		if c.tries > 0 {

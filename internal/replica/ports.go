@@ -100,9 +100,12 @@ type Machine interface {
 	// Mail visits, in a fixed order, each cell for which the outbox has an
 	// unsettled message that was made at or below the position applied.
 	Mail(applied cell.Position, visit func(to cell.ID))
-	// Parcel returns the oldest such messages for a cell, or nil. A parcel may
-	// arrive late, twice, or after a later one.
-	Parcel(to cell.ID, applied cell.Position) []byte
+	// Parcel returns the oldest such messages for a cell, or nil. Those that are
+	// not in memory it reads from the state at the end of the log, at most
+	// maxRead of them. A parcel may arrive late, twice, or after a later one.
+	Parcel(state kv.Reader, to cell.ID, applied cell.Position, maxRead int) (parcel []byte, read int, err error)
+	// Pending counts the unsettled messages.
+	Pending() int
 	// Receive runs a parcel from a cell as a write. Each message in it takes
 	// effect once, however often it arrives.
 	Receive(tx kv.Tx, at Stamp, from cell.ID, parcel []byte) (receipt []byte, err error)

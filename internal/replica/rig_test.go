@@ -160,3 +160,5 @@ func (appender) Query(state kv.Reader, query []byte) ([]byte, error) {
 }
 
 func (appender) Mail(cell.Position, func(cell.ID)) {}
+
+func (appender) Pending() int { return 0 }

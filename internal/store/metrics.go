@@ -45,6 +45,8 @@ func (s *store) registerMetrics() {
 	gauge("throttled_cells", "Cells whose requests gateways must hold back.", func() float64 { return float64(s.shedder.distress().cells) })
 	gauge("arrival_delay_seconds", "How much longer than usual most requests take to reach the store and be read.", func() float64 { return s.shedder.distress().arrivalDelay.Seconds() })
 	gauge("host_delay_seconds", "How long packets to every site queue outside the process.", func() float64 { return s.shedder.distress().hostDelay.Seconds() })
+	gauge("pending_transfers", "Transfers from this store's homes that are not yet credited or returned.", func() float64 { return float64(s.outboxTotals().Pending) })
+	gauge("transfers_stalled_seconds", "The longest that a home has waited for a cell to take any of its transfers.", func() float64 { return s.outboxTotals().Stalled.Seconds() })
 	gauge("disk_full", "1 while the disk has too little room for more copies.", func() float64 {
 		if s.engine.Full() {
 			return 1

@@ -33,6 +33,7 @@ type worker struct {
 	// busySince is when the present batch was taken, or zero when idle, and
 	// movedAt when the turn was last seen to get somewhere.
 	busySince, movedAt atomic.Int64
+	outboxes           outboxSample
 
 	// These belong to the goroutine that takes the turns.
 	group *replica.Group
@@ -87,6 +88,7 @@ func (w *worker) turn() (more bool) {
 	}
 	clear(w.batch)
 	w.group.Tick(now)
+	w.outboxes.maybeSample(now, w.group)
 	more = w.group.Flush(now) || more || len(w.chores) > 0
 	w.spokesman.sendNews()
 

@@ -77,7 +77,6 @@ func Audit(id cell.ID, state kv.Reader) (Totals, error) {
 	}
 	t := &a.tables
 	t.reading(state)
-	a.floor = t.mark(tableFloor.key(nil))
 	for _, pass := range []struct {
 		table table
 		visit func(key, value []byte)
@@ -89,6 +88,9 @@ func Audit(id cell.ID, state kv.Reader) (Totals, error) {
 			pass.visit(key, value)
 			return true
 		})
+		if pass.table == tableOutbox {
+			a.backlogs(state) // before the ledgers explain the messages away
+		}
 	}
 	a.finish()
 	return a.Totals, t.err
@@ -97,7 +99,6 @@ func Audit(id cell.ID, state kv.Reader) (Totals, error) {
 type auditor struct {
 	Totals
 	tables tables
-	floor  cell.Mark
 	// accounts and outbox hold the records that no entry has explained yet.
 	accounts map[string]account
 	outbox   map[cell.Mark]message
@@ -135,9 +136,6 @@ func (a *auditor) message(key, value []byte) {
 	a.outbox[m.id] = m
 	out := flow(a.Sent, cell.Of(m.to))
 	out.Unsettled = append(out.Unsettled, Unsettled{m.id, m.amount})
-	if m.id.Less(a.floor) {
-		a.Problems.add("message %v is beneath the outbox's floor, %v", m.id, a.floor)
-	}
 }
 
 func (a *auditor) line(key, value []byte) {

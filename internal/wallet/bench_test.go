@@ -54,8 +54,9 @@ func BenchmarkTransfer(b *testing.B) {
 	tx.Memory.Put(accountKey(nil, c.To), to.end[string(accountKey(nil, c.To))])
 	for b.Loop() {
 		_, sendErr := from.Execute(tx, from.stamp(), command)
-		receipt, err := to.Receive(tx, to.stamp(), from.id, from.Parcel(to.id, from.at.Mark.Position))
-		if err = cmp.Or(sendErr, err, from.Settle(tx, from.stamp(), to.id, receipt)); err != nil {
+		body, _, parcelErr := from.Parcel(tx, to.id, from.at.Mark.Position, 0)
+		receipt, err := to.Receive(tx, to.stamp(), from.id, body)
+		if err = cmp.Or(sendErr, parcelErr, err, from.Settle(tx, from.stamp(), to.id, receipt)); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -86,7 +87,7 @@ func (l listed) Scan(_, _ []byte, visit func(key, value []byte) bool) error {
 }
 
 func BenchmarkOpen(b *testing.B) {
-	for _, unsettled := range []int{20, maxQueueMessages} {
+	for _, unsettled := range []int{20, recentMessages} {
 		b.Run(fmt.Sprint(unsettled, " unsettled"), func(b *testing.B) {
 			h := newHome(b, 1)
 			ann, bob := h.fund(0, MaxAmount), newHome(b, 2).name(0)

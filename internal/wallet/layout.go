@@ -15,14 +15,18 @@ type table byte
 // The tables. An account id holds no control character, so a zero byte ends it.
 const (
 	tableAccount  table = 'a' // id                      -> account
+	tableLink     table = 'b' // message id              -> the next id in its backlog
 	tableCursor   table = 'c' // source cell             -> the last message id handled
 	tableEarlier  table = 'e' // source cell, epoch      -> the last id handled before the first of that epoch
-	tableFloor    table = 'f' //                         -> an id with only settled messages beneath
+	tableOldFloor table = 'f' //                         -> an id with only settled messages beneath; no longer written
+	tableFloor    table = 'g' //                         -> an id with only settled or backlogged messages beneath
 	tableKey      table = 'k' // id, 0, idempotency key  -> outcome
 	tableLedger   table = 'l' // id, 0, inverted version -> line
 	tableNonce    table = 'n' // id                      -> the nonce of the OpOpen that made it
 	tableOutbox   table = 'o' // message id              -> message
+	tableBacklog  table = 'p' // destination cell        -> backlog; must follow tableOutbox, see outbox.load
 	tableRejected table = 'r' // source cell, message id -> the amount sent back
+	tableDebt     table = 'w' // id                      -> the sum of its messages in backlogs
 )
 
 func (t table) key(buf []byte) []byte { return append(buf[:0], byte(t)) }
@@ -45,6 +49,10 @@ func ledgerKey(buf []byte, id string, version uint64) []byte {
 
 func cursorKey(buf []byte, from cell.ID) []byte { return append(tableCursor.key(buf), byte(from)) }
 func outboxKey(buf []byte, id cell.Mark) []byte { return appendMark(tableOutbox.key(buf), id) }
+
+func backlogKey(buf []byte, to cell.ID) []byte { return append(tableBacklog.key(buf), byte(to)) }
+func linkKey(buf []byte, id cell.Mark) []byte  { return appendMark(tableLink.key(buf), id) }
+func debtKey(buf []byte, id string) []byte     { return append(tableDebt.key(buf), id...) }
 
 func earlierKey(buf []byte, from cell.ID, epoch cell.Epoch) []byte {
 	return appendOrdered(append(tableEarlier.key(buf), byte(from)), uint64(epoch), ascending)

@@ -26,20 +26,19 @@ type Machine struct {
 	// These are reused from call to call.
 	scratch []byte
 	page    []Entry
+	parcel  parcel
 }
 
 var _ replica.Machine = (*Machine)(nil)
 
 // Open starts a cell's wallet on a state to which the whole log is applied. A
-// failover waits for it, so it reads nothing but the outbox above its floor.
+// failover waits for it, so it reads nothing but the outbox's recent messages and
+// the ends of its backlogs.
 func Open(id cell.ID, state kv.Reader) (*Machine, error) {
-	m := &Machine{id: id, outbox: outbox{owed: map[string]int64{}}}
+	m := &Machine{id: id}
 	t := &m.tables
 	t.reading(state)
-	t.scan(state, outboxKey(nil, t.mark(tableFloor.key(nil))), tableOutbox.end(), func(key, value []byte) bool {
-		m.outbox.push(t.scannedMessage(key, value))
-		return true
-	})
+	m.outbox.load(t, state)
 	if t.err != nil {
 		return nil, t.err
 	}

@@ -25,6 +25,8 @@ func (m Money) Sub(o Money) Money {
 	return Money{m.high - o.high - borrow, low}
 }
 
+func (m Money) negative() bool { return int64(m.high) < 0 }
+
 func (m Money) String() string {
 	x := big.NewInt(int64(m.high))
 	return x.Lsh(x, 64).Add(x, new(big.Int).SetUint64(m.low)).String()
@@ -57,7 +59,7 @@ func (t Tally) sub(o Tally) Tally  { return Tally{t.Count - o.Count, t.Sum.Sub(o
 // within reports whether t could tally some or all of the transfers in o.
 func (t Tally) within(o Tally) bool {
 	rest := o.sub(t)
-	return rest == Tally{} || rest.Count > 0 && rest.Sum != Money{} && int64(rest.Sum.high) >= 0
+	return rest == Tally{} || rest.Count > 0 && rest.Sum != Money{} && !rest.Sum.negative()
 }
 
 func (t Tally) String() string { return fmt.Sprintf("%v in %d transfers", t.Sum, t.Count) }

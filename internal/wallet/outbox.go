@@ -2,71 +2,205 @@ package wallet
 
 import (
 	"math/bits"
-	"slices"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/kv"
 )
 
-// The outbox's limits. One stuck cell can fill only its own share, so transfers
-// to the others go on.
 const (
-	maxQueueMessages  = 25_000
-	maxOutboxMessages = 100_000
+	// maxQueueMessages bounds the unsettled messages for one cell. No limit is
+	// shared between destinations, so stuck cells cannot block the others.
+	maxQueueMessages = 25_000
+	// recentMessages is how many later messages a message may see in memory. It
+	// bounds a home's memory, and what a failover reads.
+	recentMessages = 1024
+	// maxSpills keeps an entry short. More than one is due only in a state from
+	// before there were backlogs, whose whole outbox is above the floor.
+	maxSpills = 32
+	// floorEvery is the number of messages that leave memory between writes of
+	// tableFloor. Open steps over those that are still above the floor.
+	floorEvery = 256
 )
 
-// outbox is tableOutbox in memory, split by destination.
+// outbox indexes tableOutbox by destination.
+//
+// Most messages are settled within a second. They are indexed in memory alone,
+// and Open finds them again above the floor. One that is overtaken by
+// recentMessages others is spilled to its destination's backlog, an index on
+// disk, and the floor passes over it. So a stuck cell costs only disk.
 type outbox struct {
-	// Each queue is in order of id, and so of position.
-	queues [cell.Count][]message
+	queues [cell.Count]queue
 	// busy has a bit for each queue that is not empty.
 	busy [cell.Count / 64]uint64
 	size int
-	// owed adds up the messages by sender, and holds no zeros.
+	// sent has the latest messages in order, settled or not.
+	sent []sent
+	// owed adds up the messages in memory by sender, and holds no zeros.
 	owed map[string]int64
-	// sinceFloor counts the messages settled since tableFloor was written.
+	// backlogged adds up the messages in all backlogs.
+	backlogged Money
+	// sinceFloor counts the messages that left memory since tableFloor was written.
 	sinceFloor int
 }
 
-func (o *outbox) full(to cell.ID) bool {
-	return len(o.queues[to]) >= maxQueueMessages || o.size >= maxOutboxMessages
+// queue is the unsettled messages for one cell, in order of id: those in the
+// backlog, and then the recent ones.
+type queue struct {
+	backlog backlog
+	recent  []message
 }
 
-func (o *outbox) push(m message) {
+type sent struct {
+	to cell.ID
+	id cell.Mark
+}
+
+func (q *queue) len() int { return q.backlog.count + len(q.recent) }
+
+// oldest returns the first id in a queue that is not empty.
+func (q *queue) oldest() cell.Mark {
+	if q.backlog.count > 0 {
+		return q.backlog.first
+	}
+	return q.recent[0].id
+}
+
+// load reads the messages above the floor, and the ends of each backlog. A scan
+// costs as much as the state's unflushed changes, so one covers both tables.
+func (o *outbox) load(t *tables, state kv.Reader) {
+	o.owed = map[string]int64{}
+	var above []message
+	t.scan(state, outboxKey(nil, t.floor()), tableBacklog.end(), func(key, value []byte) bool {
+		if table(key[0]) == tableOutbox {
+			above = append(above, t.scannedMessage(key, value))
+			return true
+		}
+		to, b := t.scannedBacklog(key, value)
+		o.queues[to].backlog, o.backlogged = b, o.backlogged.Add(b.sum)
+		o.resize(to, b.count)
+		return true
+	})
+	for _, m := range above {
+		if o.queues[cell.Of(m.to)].backlog.last.Less(m.id) {
+			o.remember(m)
+		}
+	}
+}
+
+func (o *outbox) full(to cell.ID) bool { return o.queues[to].len() >= maxQueueMessages }
+
+// resize notes that a queue's length has changed by n.
+func (o *outbox) resize(to cell.ID, n int) {
+	o.size += n
+	o.busy[to/64] &^= 1 << (to % 64)
+	if o.queues[to].len() > 0 {
+		o.busy[to/64] |= 1 << (to % 64)
+	}
+}
+
+// push adds a message, and spills the one that is no longer recent.
+func (o *outbox) push(t *tables, m message) {
+	t.put(outboxKey(t.key, m.id), m.code)
+	o.remember(m)
+	for range min(len(o.sent)-recentMessages, maxSpills) {
+		old := o.sent[0]
+		o.sent = o.sent[1:]
+		if recent := o.queues[old.to].recent; len(recent) > 0 && recent[0].id == old.id {
+			o.spill(t, old.to)
+		}
+	}
+	o.maybeRaiseFloor(t, m.id)
+}
+
+func (o *outbox) remember(m message) {
 	to := cell.Of(m.to)
-	o.queues[to] = append(o.queues[to], m)
-	o.busy[to/64] |= 1 << (to % 64)
-	o.size++
+	o.queues[to].recent = append(o.queues[to].recent, m)
+	o.sent = append(o.sent, sent{to, m.id})
 	o.owed[m.from] += m.amount
+	o.resize(to, 1)
 }
 
-// take removes a message, if it is still there.
-func (o *outbox) take(to cell.ID, id cell.Mark) (message, bool) {
-	q := o.queues[to]
-	i, found := slices.BinarySearchFunc(q, id, func(m message, id cell.Mark) int { return m.id.Compare(id) })
-	if !found {
-		return message{}, false
+// forget takes a queue's first recent message out of memory.
+func (o *outbox) forget(q *queue) message {
+	m := q.recent[0]
+	q.recent[0] = message{}
+	if q.recent = q.recent[1:]; len(q.recent) == 0 {
+		q.recent = nil
 	}
-	m := q[i]
-	// It is nearly always the first, so close the gap from the front.
-	copy(q[1:], q[:i])
-	q[0] = message{}
-	if o.queues[to] = q[1:]; len(q) == 1 {
-		o.queues[to] = nil
-		o.busy[to/64] &^= 1 << (to % 64)
-	}
-	o.size--
 	if o.owed[m.from] -= m.amount; o.owed[m.from] == 0 {
 		delete(o.owed, m.from)
 	}
-	return m, true
+	o.sinceFloor++
+	return m
 }
 
-// heads yields each destination with the id of its oldest message.
-func (o *outbox) heads(yield func(cell.ID, cell.Mark) bool) {
+func (o *outbox) spill(t *tables, to cell.ID) {
+	q := &o.queues[to]
+	m := o.forget(q)
+	q.backlog.push(t, m)
+	q.backlog.save(t, to)
+	o.backlogged = o.backlogged.Add(MoneyOf(m.amount))
+}
+
+// settle removes the messages that a receipt covers, and hands the rejected ones
+// to giveBack. It goes strictly from the oldest: a message that the receipt
+// covers out of turn is sent again, and meets the same fate.
+func (o *outbox) settle(t *tables, to cell.ID, r receipt, giveBack func(message)) {
+	q := &o.queues[to]
+	before := q.backlog.count
+	for _, f := range r {
+		if q.len() == 0 || q.oldest() != f.id {
+			continue
+		}
+		var m message
+		if q.backlog.count > 0 {
+			m = q.backlog.pop(t)
+			o.backlogged = o.backlogged.Sub(MoneyOf(m.amount))
+		} else {
+			m = o.forget(q)
+		}
+		o.resize(to, -1)
+		t.delete(outboxKey(t.key, f.id))
+		if f.rejected {
+			giveBack(m)
+		}
+	}
+	if q.backlog.count != before {
+		q.backlog.save(t, to)
+	}
+}
+
+// maybeRaiseFloor records the oldest id in memory, or else now, which is beneath
+// all future ids.
+func (o *outbox) maybeRaiseFloor(t *tables, now cell.Mark) {
+	if o.sinceFloor < floorEvery {
+		return
+	}
+	floor := now
+	for _, q := range o.busyQueues {
+		if len(q.recent) > 0 && q.recent[0].id.Less(floor) {
+			floor = q.recent[0].id
+		}
+	}
+	t.putMark(tableFloor.key(t.key), floor)
+	o.sinceFloor = 0
+}
+
+// owesAtMost reports whether an account's unsettled debits add up to no more than
+// limit. It reads the disk only if all backlogs together could pass the limit.
+func (o *outbox) owesAtMost(t *tables, id string, limit int64) bool {
+	if limit -= o.owed[id]; limit < 0 {
+		return false
+	}
+	return !MoneyOf(limit).Sub(o.backlogged).negative() || t.backlogDebt(id) <= limit
+}
+
+// busyQueues yields the queues that are not empty, in order of destination.
+func (o *outbox) busyQueues(yield func(cell.ID, *queue) bool) {
 	for i, word := range o.busy {
 		for ; word != 0; word &= word - 1 {
 			to := cell.ID(i*64 + bits.TrailingZeros64(word))
-			if q := o.queues[to]; len(q) > 0 && !yield(to, q[0].id) {
+			if !yield(to, &o.queues[to]) {
 				return
 			}
 		}

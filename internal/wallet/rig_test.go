@@ -104,7 +104,11 @@ func (h *home) status(id, key string) Status {
 	return r.Transfer.Status
 }
 
-func (h *home) parcel(to *home) []byte { return h.Parcel(to.id, h.committed) }
+func (h *home) parcel(to *home) []byte {
+	body, _, err := h.Parcel(h.end, to.id, h.committed, maxParcelMessages)
+	must(h, err)
+	return body
+}
 
 // receive commits, because a receipt leaves only from applied state.
 func (h *home) receive(from *home, parcel []byte) []byte {

@@ -9,13 +9,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/replica"
 )
 
-const (
-	// maxParcelMessages keeps a parcel under 512 KiB, and its entry short.
-	maxParcelMessages = 1000
-	// floorEvery is the number of settled messages between writes of tableFloor.
-	// Each leaves a tombstone, and Open steps over those above the floor.
-	floorEvery = 256
-)
+// maxParcelMessages keeps a parcel under 512 KiB, and its entry short.
+const maxParcelMessages = 1000
 
 // parcel is messages for one cell, in order of id.
 type parcel []message
@@ -69,8 +64,7 @@ func (m *Machine) decodes(buf []byte, code func(*codec.Coder)) bool {
 // send follows a debit. A message with no id stays in the cell, and ends here.
 func (m *Machine) send(msg message, at replica.Stamp) {
 	if msg.id != (cell.Mark{}) {
-		m.tables.put(outboxKey(m.tables.key, msg.id), msg.code)
-		m.outbox.push(msg)
+		m.outbox.push(&m.tables, msg)
 	} else if !m.credit(msg, at) {
 		m.giveBack(msg, at)
 	}
@@ -102,27 +96,38 @@ func (m *Machine) giveBack(msg message, at replica.Stamp) {
 	t.putOutcome(msg.from, msg.key, o)
 }
 
+// Pending implements replica.Machine.
+func (m *Machine) Pending() int { return m.outbox.size }
+
 // Mail implements replica.Machine.
 func (m *Machine) Mail(applied cell.Position, visit func(to cell.ID)) {
-	for to, oldest := range m.outbox.heads {
-		if oldest.Position <= applied {
+	for to, q := range m.outbox.busyQueues {
+		if q.oldest().Position <= applied {
 			visit(to)
 		}
 	}
 }
 
 // Parcel implements replica.Machine.
-func (m *Machine) Parcel(to cell.ID, applied cell.Position) []byte {
-	q := m.outbox.queues[to]
-	n := 0
-	for n < min(len(q), maxParcelMessages) && q[n].id.Position <= applied {
-		n++
+func (m *Machine) Parcel(state kv.Reader, to cell.ID, applied cell.Position, maxRead int) (body []byte, read int, err error) {
+	t, q := &m.tables, m.outbox.queues[to]
+	t.reading(state)
+	p := m.parcel[:0]
+	for q.len() > 0 && len(p) < maxParcelMessages && q.oldest().Position <= applied && t.err == nil {
+		if q.backlog.count == 0 {
+			p, q.recent = append(p, q.recent[0]), q.recent[1:]
+		} else if read < maxRead {
+			p, read = append(p, q.backlog.next(t)), read+1
+		} else {
+			break
+		}
 	}
-	if n == 0 {
-		return nil
+	if len(p) > 0 {
+		body = m.encode(p.code)
 	}
-	p := parcel(q[:n])
-	return m.encode(p.code)
+	clear(p)
+	m.parcel = p
+	return body, read, t.err
 }
 
 // Receive implements replica.Machine. A parcel that no correct home could have
@@ -189,31 +194,7 @@ func (m *Machine) Settle(tx kv.Tx, at replica.Stamp, from cell.ID, body []byte) 
 	if !m.decodes(body, r.code) {
 		return nil
 	}
-	for _, f := range r {
-		msg, unsettled := m.outbox.take(from, f.id)
-		if !unsettled {
-			continue
-		}
-		t.key = outboxKey(t.key, f.id)
-		tx.Delete(t.key)
-		m.outbox.sinceFloor++
-		if f.rejected {
-			m.giveBack(msg, at)
-		}
-	}
-	if m.outbox.sinceFloor >= floorEvery {
-		m.raiseFloor(at.Mark)
-	}
+	m.outbox.settle(t, from, r, func(msg message) { m.giveBack(msg, at) })
+	m.outbox.maybeRaiseFloor(t, at.Mark)
 	return t.err
-}
-
-// raiseFloor records the oldest unsettled id, or else one beneath all future ids.
-func (m *Machine) raiseFloor(floor cell.Mark) {
-	for _, oldest := range m.outbox.heads {
-		if oldest.Less(floor) {
-			floor = oldest
-		}
-	}
-	m.tables.putMark(tableFloor.key(m.tables.key), floor)
-	m.outbox.sinceFloor = 0
 }

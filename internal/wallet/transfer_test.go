@@ -203,7 +203,7 @@ func TestCreditOfALostDebitIsAProblemAtOnce(t *testing.T) {
 	equal(t, len(Reconcile([]Totals{a.audit(), b.audit()}).Problems), 1)
 }
 
-func TestFullOutboxRefusesWithoutUsingTheKey(t *testing.T) {
+func TestFullQueueRefusesOnlyItsOwnCellWithoutUsingTheKey(t *testing.T) {
 	a, b := newHome(t, 1), newHome(t, 2)
 	ann, bob := a.fund(0, MaxAmount), b.fund(0, 0)
 	fill := func(to string) {
@@ -215,10 +215,10 @@ func TestFullOutboxRefusesWithoutUsingTheKey(t *testing.T) {
 	}
 	fill(bob)
 	a.do(transfer(ann, "k", bob, 1), Overloaded)
-	for i := range cell.ID(maxOutboxMessages/maxQueueMessages - 1) {
+	for i := range cell.ID(4) {
 		fill(newHome(t, 3+i).name(0))
 	}
-	a.do(transfer(ann, "k", newHome(t, 99).name(0), 1), Overloaded)
+	a.do(transfer(ann, "to a cell that serves", newHome(t, 99).name(0), 1), OK)
 	a.settle(b, b.receive(a, a.parcel(b)))
 	equal(t, b.balance(bob), maxParcelMessages)
 	equal(t, a.do(transfer(ann, "k", bob, 1), OK).Replayed, false)

@@ -136,7 +136,7 @@ func (m *Machine) afford(id string, a account, amount int64) Code {
 	switch {
 	case a.balance+amount < 0:
 		return InsufficientFunds
-	case amount > 0 && a.balance+m.outbox.owed[id]+amount > MaxBalance:
+	case amount > 0 && !m.outbox.owesAtMost(&m.tables, id, MaxBalance-a.balance-amount):
 		return BalanceLimit
 	}
 	return OK
