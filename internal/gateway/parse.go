@@ -28,7 +28,7 @@ const maxQuotedBytes = 64
 // refused: a caller who sent it expects it to have an effect.
 type parser struct {
 	// These lose each part as it is taken.
-	headers     *headers
+	headers     headers
 	query, text []byte
 
 	problem *problem
@@ -43,7 +43,7 @@ func (p *parser) fail(format string, args ...any) {
 // parse fills in a valid command, and returns the request that carries it. For an
 // endpoint that the gateway answers by itself, it only looks for a problem.
 func parse(e *endpoint, path *path, h *headers, body []byte, cmd *wallet.Command) (route.Request, *problem) {
-	p := parser{headers: h, query: path.query, text: body, problem: h.problem}
+	p := parser{headers: *h, query: path.query, text: body, problem: h.problem}
 	if path.fragment {
 		p.fail("the path must not have a #; in an id or a key, send it as %%23")
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"io"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -72,7 +73,7 @@ func TestWhatClientsAndProxiesAddIsAccepted(t *testing.T) {
 		line, body, headers := r.sample(&e)
 		headers = append(headers, "X-Forwarded-For: 192.0.2.1", "Via: 1.1 proxy", "Traceparent: 00-1-2-01", "Cookie: a=b", "Cache-Control: no-cache",
 			"Accept: */*", "Content-Type: application/x-www-form-urlencoded", "Content-Encoding: identity", "Cellgate-Timeout-Ms: 9000")
-		if got := r.do(t, line+"?", body, headers...); got.StatusCode == 400 {
+		if got := r.do(t, line+"?", body, headers...); got.StatusCode == http.StatusBadRequest {
 			t.Errorf("%s got %s", line, got.body)
 		}
 	}
