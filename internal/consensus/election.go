@@ -66,7 +66,10 @@ type beat struct {
 	// sent is the sender's clock. echo is the receiver's clock, from its last
 	// beat, plus the time for which the sender has held that.
 	sent, echo time.Duration
-	vouched    bool
+	// sight and unfit are from the sender's fitness.
+	sight   uint8
+	unfit   bool
+	vouched bool
 }
 
 // watch holds the election's timers.
@@ -107,6 +110,7 @@ func (n *Node) watchPeers(now time.Duration) {
 			n.peers[id].heard, n.peers[id].beat.sent = now, 0
 		}
 	}
+	n.maybeYield(now, min(now-w.lastTick, stall))
 	w.lastTick = now
 	heard := 1
 	for id := range n.others {
@@ -194,7 +198,7 @@ func (n *Node) sendBeats(now time.Duration) {
 
 func (n *Node) ownBeat() beat {
 	s := n.raft.BasicStatus()
-	b := beat{term: s.GetTerm(), last: n.log.last(), vouched: n.vouched}
+	b := beat{term: s.GetTerm(), last: n.log.last(), sight: n.fitness.sight, unfit: n.fitness.unfit > 0, vouched: n.vouched}
 	switch {
 	case s.RaftState == raft.StateLeader:
 		b.stance = leading
@@ -278,7 +282,7 @@ func (n *Node) countOrphans(now time.Duration, own beat) {
 	}
 }
 
-// heir returns who should stand: of the members that reach a quorum, the one
+// heir returns who should stand: of the fit members that reach a quorum, the one
 // with the most advanced log, and then with the nearest quorum.
 func (n *Node) heir() cell.NodeID {
 	var (
@@ -288,7 +292,7 @@ func (n *Node) heir() cell.NodeID {
 	)
 	for id := cell.NodeID(1); id <= cell.Sites; id++ {
 		last, reach := n.peers[id].beat.last, n.reach(id)
-		if reach != unreachable && (bestLast.less(last) || bestLast == last && reach < bestReach) {
+		if reach != unreachable && !n.peers[id].beat.unfit && (bestLast.less(last) || bestLast == last && reach < bestReach) {
 			best, bestLast, bestReach = id, last, reach
 		}
 	}

@@ -87,6 +87,8 @@ type Node struct {
 	vouched bool
 	watch   watch
 
+	fitness fitness
+
 	applied position
 	reads   reads
 	// failed is the first error of the disk or the Machine. It is final.

@@ -89,6 +89,8 @@ func codeBeat(c *codec.Coder, b *beat) {
 	codec.Int(c, &b.sent)
 	codec.Int(c, &b.echo)
 	codec.Bool(c, &b.vouched)
+	codec.Uint(c, &b.sight)
+	codec.Bool(c, &b.unfit)
 }
 
 func codePosition(c *codec.Coder, p *position) {

@@ -97,6 +97,9 @@ func (b *Brain) store(id cell.NodeID) *store {
 func (b *Brain) HearBeat(now time.Duration, from cell.NodeID, beat *msg.Beat) (urgent bool) {
 	b.detector.HearStore(now, from)
 	urgent = b.learn(now, from, beat)
+	if s := b.byID[from]; s != nil && beat.Whole {
+		s.directAt = now
+	}
 	b.maybeRelay(now, from, beat, urgent)
 	return urgent
 }
@@ -154,14 +157,7 @@ func (b *Brain) link(x, y cell.Site) *detect.Trust { return &b.links[min(x, y)][
 
 func (b *Brain) judgeStores(now time.Duration) {
 	for _, s := range b.stores {
-		switch {
-		case b.detector.StoreDead(s.ID):
-			s.health = HealthDead
-		case !s.whole || now-s.beatAt > beatFresh:
-			s.health = HealthUnknown
-		default:
-			s.health = HealthUp
-		}
+		b.judgeContact(now, s)
 	}
 	for _, s := range b.stores {
 		if s.up() && s.beat.Stall >= minStall && b.stalledAlone(now, s) {

@@ -51,6 +51,8 @@ type watch struct {
 	// progress last changed at progressAt.
 	progress   progress
 	progressAt time.Duration
+	// promptAt is when the pair was last seen not to lag.
+	promptAt time.Duration
 	// These are kept until the cell is active again. blamed is the store on which
 	// the last plan stalled: if every choice looks unsound, the other witness gets a turn.
 	blamed    cell.NodeID
@@ -69,6 +71,7 @@ type round struct {
 	now, clock time.Duration
 	wall       time.Time
 	steps      []step
+	usual      *usual
 }
 
 func (b *Brain) newRound(now time.Duration, wall time.Time, state *State) *round {

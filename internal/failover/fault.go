@@ -70,6 +70,14 @@ func (d *round) pairFault(r cell.Record) (why reason, sure bool) {
 			return reason{CauseLinkCut, standby.ID}, false
 		}
 	}
+	if d.watchLag(r) {
+		return reason{CauseLinkCut, standby.ID}, false
+	}
+	for _, s := range [...]*store{home, standby} {
+		if d.outOfTouch(r, s) {
+			return reason{CauseLinkCut, s.ID}, false
+		}
+	}
 	for _, s := range [...]*store{home, standby} {
 		if s.beat.Leaving && d.now-s.leavingAt >= leavingFor {
 			return reason{CauseLeaving, s.ID}, false
@@ -184,7 +192,7 @@ func (d *round) noteSetback(a, b cell.NodeID) {
 	t := d.setbacks[pairOf(a, b)]
 	t.Blip(d.clock + setbackFor)
 	d.setbacks[pairOf(a, b)] = t
-	// A store that fails with two others is taken for the cause. Otherwise one
+	// A store that fails with two other sites is taken for the cause. Otherwise one
 	// that reaches no other store would be tried with each of them in turn.
 	for _, id := range [...]cell.NodeID{a, b} {
 		if d.failedPartners(id) >= 2 {
@@ -193,13 +201,15 @@ func (d *round) noteSetback(a, b cell.NodeID) {
 	}
 }
 
-func (d *round) failedPartners(id cell.NodeID) (n int) {
+// failedPartners counts the sites with some store of which a store has had a setback.
+func (d *round) failedPartners(id cell.NodeID) int {
+	var sites siteSet
 	for _, s := range d.stores {
 		if s.ID != id && d.setBack(id, s.ID) {
-			n++
+			sites.add(s.Site)
 		}
 	}
-	return n
+	return sites.count()
 }
 
 func (d *round) setBack(a, b cell.NodeID) bool {

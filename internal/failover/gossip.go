@@ -22,7 +22,7 @@ const (
 // gossip is what a member tells the other four.
 type gossip struct {
 	view detect.View
-	// wants lists, from the leader, the live stores whose beats it is missing.
+	// wants lists, from the leader, the stores whose beats it is missing.
 	wants []cell.NodeID
 	// relays has beats of those stores that the sender did hear.
 	relays []relay
@@ -82,7 +82,7 @@ func (b *Brain) maybeGossip(now time.Duration, view *detect.View) *msg.Gossip {
 	}
 	g := gossip{view: *view, relays: b.relays}
 	if b.lead != nil {
-		g.wants = b.detector.Missing()
+		g.wants = b.missing(now)
 	}
 	b.sent, b.relays, b.hurry = *view, nil, false
 	return &msg.Gossip{View: encode(&g, codeGossip)}

@@ -134,6 +134,7 @@ func (d *round) fitness(r cell.Record, s *store) cost {
 		when(!d.welcome(s), costUnwelcome) +
 		when(!hasCopy, costNoCopy) +
 		when(!hasCopy && s.beat.Full, costUnsound) +
+		when(s.remote, costCut) +
 		when(s.beat.Leaving || s.slow || !s.calm() || d.setBack(s.ID, s.ID), costUnsound)
 }
 

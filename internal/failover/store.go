@@ -51,6 +51,7 @@ type store struct {
 	// calmSince is when a beat last said that the store was not keeping pace.
 	calmSince time.Duration
 	vigour
+	contact
 }
 
 // life is a boot of a store, and the highest Seq heard from it.
@@ -101,6 +102,9 @@ func (s *store) hear(now time.Duration, b *msg.Beat) (urgent bool) {
 		}
 	}
 	if b.Whole {
+		if b.Seq > s.wholeSeq {
+			s.wholeAt = now
+		}
 		s.whole, s.wholeSeq = true, b.Seq
 		for id := range s.reports {
 			if r := &s.reports[id]; r.Boot != 0 && r.seq < b.Seq {
@@ -130,7 +134,7 @@ func (s *store) reboot(now time.Duration, b *msg.Beat) bool {
 		s.former = append(s.former[max(0, len(s.former)-maxFormerBoots+1):], s.life)
 		s.trust.Blip(now)
 	}
-	*s = store{Node: s.Node, life: life{boot: b.Boot}, former: s.former, health: HealthUnknown, trust: s.trust}
+	*s = store{Node: s.Node, life: life{boot: b.Boot}, former: s.former, health: HealthUnknown, trust: s.trust, contact: s.contact}
 	return true
 }
 

@@ -301,7 +301,7 @@ func (d *round) moveTo(c *chore, home, standby *store) bool {
 
 // invited reports whether a store may be given a part by choice.
 func (d *round) invited(s *store) bool {
-	return d.welcome(s) && s.calm() && !s.slow && !s.beat.Crowded && s.trust.Wait(d.now) == 0 && !d.setBack(s.ID, s.ID)
+	return d.welcome(s) && s.calm() && !s.remote && !s.slow && !s.beat.Crowded && s.trust.Wait(d.now) == 0 && !d.setBack(s.ID, s.ID)
 }
 
 // trusted reports whether two stores have reached each other for long enough.

@@ -123,6 +123,7 @@ func (m *Member) Step(now time.Duration, from msg.Addr, message msg.Message) {
 // Tick lets time pass.
 func (m *Member) Tick(now time.Duration) {
 	m.due = true
+	m.raft.SetSight(uint8(m.brain.Sight(now)))
 	m.raft.Tick(now)
 	m.countSubscribers(now)
 	// A booting member has no table. Its silence sends gateways to another.
@@ -168,12 +169,13 @@ func (m *Member) followRole() bool {
 // than Raft would dare to give up a leader there. For the leader's site this
 // member's own suspicion is enough: deposing takes three members, as a verdict
 // does, so waiting for the verdict first would count the same three twice.
+// A member that this one hears is never given up, since it may be of the quorum.
 func (m *Member) judge(now time.Duration) {
 	if gossip := m.brain.Tick(now); gossip != nil {
 		m.sendGossip(gossip)
 	}
 	for site := range cell.Site(cell.Sites) {
-		if id := cell.Member(site); m.brain.SiteDead(site) || m.brain.Suspects(site) && id == m.raft.Status().Leader {
+		if id := cell.Member(site); m.brain.Suspects(site) && (m.brain.SiteDead(site) || id == m.raft.Status().Leader) {
 			m.raft.Suspect(now, id)
 		}
 	}

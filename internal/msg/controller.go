@@ -95,9 +95,8 @@ type HomeReport struct {
 // Uncommitted describes the entries that a home has appended and not yet committed.
 type Uncommitted struct {
 	Entries uint64
-	// Age is how long the oldest has waited, and Pause how much of that time has
-	// passed since anything committed.
-	Age, Pause time.Duration
+	// Age is how long the oldest has waited.
+	Age time.Duration
 }
 
 // Follower is a home's view of its standby or spare.
@@ -110,6 +109,8 @@ type Follower struct {
 	LagTime time.Duration
 	// Current says that it is complete and close enough to become home.
 	Current bool
+	// RoundTrip is how long its latest answer took.
+	RoundTrip time.Duration
 }
 
 // Consensus carries a packet of package consensus between members.
@@ -169,9 +170,9 @@ func codeHomeReport(c *codec.Coder, h *HomeReport) {
 		codec.Uint(c, &f.Lag)
 		codec.Int(c, &f.LagTime)
 		codec.Bool(c, &f.Current)
+		codec.Int(c, &f.RoundTrip)
 	}
 	codec.Bool(c, &h.Disputed)
 	codec.Uint(c, &h.Uncommitted.Entries)
 	codec.Int(c, &h.Uncommitted.Age)
-	codec.Int(c, &h.Uncommitted.Pause)
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/msg"
 )
 
 // backlog has log positions that wait for something, with since when, oldest first.
@@ -40,33 +39,4 @@ func (b backlog) age(now time.Duration) time.Duration {
 		return 0
 	}
 	return now - b[0].at
-}
-
-// commitClock times a home's writes from their append to their commit. Probes are
-// small, and can be answered on a path that no entry gets across.
-type commitClock struct {
-	waiting backlog
-	// commit was first seen at movedAt.
-	commit  cell.Position
-	movedAt time.Duration
-}
-
-// sample is called at each pulse.
-func (c *commitClock) sample(now time.Duration, commit, last cell.Position) {
-	if commit != c.commit {
-		c.commit, c.movedAt = commit, now
-	}
-	c.waiting.reach(commit)
-	if last > commit {
-		c.waiting.add(now, last)
-	}
-}
-
-func (c *commitClock) view(now time.Duration) msg.Uncommitted {
-	n := len(c.waiting)
-	if n == 0 {
-		return msg.Uncommitted{}
-	}
-	age := c.waiting.age(now)
-	return msg.Uncommitted{Entries: uint64(c.waiting[n-1].position - c.commit), Age: age, Pause: min(age, now-c.movedAt)}
 }

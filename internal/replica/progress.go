@@ -12,8 +12,9 @@ type progress struct {
 	// heard is when it last answered, and seen the highest Seq that it has.
 	heard time.Duration
 	seen  uint64
-	// roundTrip follows slow answers at once and fast ones gradually.
-	roundTrip time.Duration
+	// roundTrip follows slow answers at once and fast ones gradually, up to
+	// MaxLease. lastTrip is the latest as it was.
+	roundTrip, lastTrip time.Duration
 
 	theirDurable, theirApplied cell.Position
 	theirsComplete             bool
@@ -31,7 +32,8 @@ func (p *progress) note(now time.Duration, m *msg.Ack) {
 		return
 	}
 	p.seen, p.theirApplied, p.theirsComplete = m.Seq, m.Applied, m.Complete && m.Rejected == nil
-	p.roundTrip = max(min(now-m.Sent, MaxLease), p.roundTrip-p.roundTrip/16)
+	p.lastTrip = now - m.Sent
+	p.roundTrip = max(min(p.lastTrip, MaxLease), p.roundTrip-p.roundTrip/16)
 	p.caughtUp = p.unapplied.reach(m.Applied) || p.caughtUp
 }
 
@@ -45,7 +47,7 @@ func (p *progress) sample(now time.Duration, commit cell.Position) {
 
 // view sums the follower up, given the sender's commit position.
 func (p *progress) view(now time.Duration, commit cell.Position) msg.Follower {
-	v := msg.Follower{Quiet: now - p.heard, Lag: uint64(commit - min(commit, p.theirApplied))}
+	v := msg.Follower{Quiet: now - p.heard, Lag: uint64(commit - min(commit, p.theirApplied)), RoundTrip: p.lastTrip}
 	// News of a commit, and of its being applied, takes a round trip.
 	v.LagTime = max(0, p.unapplied.age(now)-p.roundTrip)
 	v.Current = p.theirsComplete && p.caughtUp && max(v.Quiet, v.LagTime) < maxCurrentLag

@@ -59,7 +59,8 @@ type Detector struct {
 	stores []*store
 	byID   map[cell.NodeID]*store
 	// cut[a][b] says that b does not hear a.
-	cut [cell.Sites][cell.Sites]bool
+	cut    [cell.Sites][cell.Sites]bool
+	joined [cell.Sites]bool
 }
 
 // stream is a source of signs of life. Its times are on the attentive clock.
@@ -76,10 +77,18 @@ type site struct {
 	lastAwake time.Duration
 	// streams is how many of its streams were running when it was last heard.
 	streams int
-	// view is its member's latest, which arrived at viewAt.
-	view   *View
-	viewAt time.Duration
-	dead   bool
+	// view is its member's latest, which arrived at viewAt. One last came
+	// straight from that member at directAt.
+	view             *View
+	viewAt, directAt time.Duration
+	dead             bool
+}
+
+// takeView reports whether the member's opinion has changed.
+func (s *site) takeView(now time.Duration, v *View) bool {
+	changed := s.view == nil || !s.view.SameOpinion(v)
+	s.view, s.viewAt = v, now
+	return changed
 }
 
 type store struct {
@@ -118,19 +127,19 @@ func (d *Detector) HearStore(now time.Duration, id cell.NodeID) {
 	}
 }
 
-// HearMember takes another member's view, and reports whether its opinion changed.
+// HearMember takes another member's view, and reports whether any opinion changed.
 func (d *Detector) HearMember(now time.Duration, from cell.Site, v *View) bool {
 	d.advance(now)
 	s := &d.sites[from]
 	d.hear(&s.member, 0)
 	d.hearSite(from)
+	s.directAt = d.now
+	changed := d.hearPassed(&v.Passed)
 	// A view from the past is late, unless the sender's machine has restarted.
 	if s.view != nil && v.Sent < s.view.Sent && d.now-s.viewAt < viewFresh {
-		return false
+		return changed
 	}
-	changed := s.view == nil || !s.view.SameOpinion(v)
-	s.view, s.viewAt = v, d.now
-	return changed
+	return s.takeView(d.now, v) || changed
 }
 
 func (d *Detector) hearSite(id cell.Site) {
@@ -201,7 +210,9 @@ func (d *Detector) Tick(now time.Duration) *View {
 	d.countStreams()
 	own := &d.sites[d.self]
 	own.view, own.viewAt = d.look(), d.now
+	own.view.Passed = d.passOn()
 	d.judge()
+	d.judgeLinks()
 	return own.view
 }
 
@@ -241,9 +252,6 @@ func (d *Detector) judge() {
 	for id := range cell.Site(cell.Sites) {
 		s := &d.sites[id]
 		s.dead = d.verdict(s.dead, func(v *View) bool { return v.Sites[id] })
-		for from := range d.cut {
-			d.cut[from][id] = s.view != nil && d.now-s.viewAt < viewStale && s.view.Unheard[from]
-		}
 	}
 	for _, s := range d.stores {
 		s.dead = d.verdict(s.dead, func(v *View) bool {
@@ -291,9 +299,6 @@ func (d *Detector) StoreDead(id cell.NodeID) bool {
 	s := d.byID[id]
 	return s == nil || s.dead || d.sites[s.Site].dead
 }
-
-// LinkCut reports whether the member at to says that it hears nothing from from.
-func (d *Detector) LinkCut(from, to cell.Site) bool { return d.cut[from][to] }
 
 // Attentive returns a clock that runs only while this member is neither stalled
 // nor cut off, for timing how long others take.

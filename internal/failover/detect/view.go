@@ -21,15 +21,24 @@ type View struct {
 	// Unheard has the sites from which nothing has come for a long while. It
 	// is filled in even when the sender abstains, and shows cut links.
 	Unheard [cell.Sites]bool
+	// Passed has other members' views, which the sender passes on. Theirs are left out.
+	Passed [cell.Sites]*View
 }
 
-// SameOpinion reports whether two views differ only in their time.
+// SameOpinion reports whether two views differ only in their time, and in what they pass on.
 func (v *View) SameOpinion(o *View) bool {
 	return v.Abstains == o.Abstains && v.Sites == o.Sites && v.Unheard == o.Unheard && slices.Equal(v.Stores, o.Stores)
 }
 
 // CodeView gives the layout of a View.
 func CodeView(c *codec.Coder, v *View, maxStores int) {
+	codeOpinion(c, v, maxStores)
+	for site := range v.Passed {
+		codec.Optional(c, &v.Passed[site], func(c *codec.Coder, v *View) { codeOpinion(c, v, maxStores) })
+	}
+}
+
+func codeOpinion(c *codec.Coder, v *View, maxStores int) {
 	codec.Int(c, &v.Sent)
 	codec.Bool(c, &v.Abstains)
 	for site := range cell.Sites {

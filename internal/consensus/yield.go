@@ -1,0 +1,66 @@
+package consensus
+
+import "time"
+
+// Heartbeats are small and have a connection of their own, so a leader can keep its
+// quorum while it gets nothing done. It therefore judges itself by its work, and
+// yields if its entries do not commit, or if a follower sees more than it does.
+
+const (
+	// yieldAfter is how long either must last. Time with enough sight counts
+	// against the second at half the rate, so a link that works in fits is caught too.
+	yieldAfter = 2 * time.Second
+	// A member that has yielded does not stand for standAside. For unfitFor it is nobody's
+	// heir, and does not yield again: if it is elected all the same, no other could be.
+	standAside, unfitFor = 2 * time.Second, 10 * time.Second
+)
+
+// fitness is a member's account of its own work as leader.
+type fitness struct {
+	sight uint8
+	// blind is the evidence that a follower has more sight.
+	blind time.Duration
+	// The entry at index awaited has gone uncommitted for waited.
+	awaited uint64
+	waited  time.Duration
+	// unfit is what is left of unfitFor.
+	unfit time.Duration
+}
+
+// SetSight says how much this member knows of what a leader must know, in any unit
+// that all members share.
+func (n *Node) SetSight(sight uint8) { n.fitness.sight = sight }
+
+// maybeYield lets time pass, and steps down if this member leads and cannot do the work.
+func (n *Node) maybeYield(now, passed time.Duration) {
+	f := &n.fitness
+	f.unfit = max(f.unfit-passed, 0)
+	if !n.Leading() {
+		f.blind, f.awaited = 0, 0
+		return
+	}
+	f.waited += passed
+	if n.applied.index >= f.awaited {
+		f.awaited, f.waited = n.log.last().index, 0
+	}
+	if n.outseen() {
+		f.blind += passed
+	} else {
+		f.blind = max(f.blind-passed/2, 0)
+	}
+	if f.unfit == 0 && max(f.blind, f.waited) >= yieldAfter {
+		f.unfit = unfitFor
+		n.rebuild(now)
+		n.watch.standAfter = now + standAside
+	}
+}
+
+// outseen reports whether a follower that was last heard to be in touch has more sight.
+func (n *Node) outseen() bool {
+	for id := range n.others {
+		if p := &n.peers[id]; p.alive && p.beat.stance == following && p.beat.sight > n.fitness.sight {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,87 @@
+package failover
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// This file judges a pair by its writes. A path that loses large packets, or is too
+// thin, still lets probes through, so the standby is never silent for long.
+//
+// Overload delays writes too. But a home refuses new ones while the oldest has waited
+// as long as minLag, so a queue of its own making drains. And overload shows on most
+// pairs at once, or else on stores that do far more than the others.
+
+const (
+	// A pair lags while its delay is above minLag, and stallFactor times the usual.
+	minLag = 2 * time.Second
+	// After lagNoted without a break it has a setback, and after lagLimit it is given up.
+	// The time between lets all of a store's pairs tell on it before any plan is made.
+	lagNoted, lagLimit = 2 * time.Second, 5 * time.Second
+	// stoppedAfter is the delay from which a cell is said to take no writes.
+	stoppedAfter = 5 * time.Second
+)
+
+// pairDelay is the age of the oldest uncommitted write or, in case none is waiting,
+// what one could expect.
+func pairDelay(h *msg.HomeReport) time.Duration {
+	if h == nil {
+		return 0
+	}
+	return max(h.Uncommitted.Age, h.Standby.RoundTrip, h.Standby.Quiet)
+}
+
+// usual is what most of the cluster manages.
+type usual struct {
+	// delay is the pairs' lower quartile, since three sound sites hold only 30% of them.
+	delay time.Duration
+	// work is the median store's.
+	work uint64
+}
+
+// norm is worked out at most once in a round, and only if some pair may lag.
+func (d *round) norm() *usual {
+	if d.usual != nil {
+		return d.usual
+	}
+	delays, work := []time.Duration{0}, []uint64{0}
+	for _, r := range d.records(d.state) {
+		if h := d.homeReport(r); h != nil {
+			delays = append(delays, pairDelay(h))
+		}
+	}
+	for _, s := range d.stores {
+		if s.up() && s.beat.Paired {
+			work = append(work, s.beat.Effort.Work)
+		}
+	}
+	slices.Sort(delays)
+	slices.Sort(work)
+	d.usual = &usual{delays[len(delays)/4], work[len(work)/2]}
+	return d.usual
+}
+
+// watchLag follows an active cell's delay, and reports whether its pair should be given up.
+func (d *round) watchLag(r cell.Record) bool {
+	w, delay := d.watch(r.Cell), pairDelay(d.homeReport(r))
+	if delay < minLag || delay < stallFactor*d.norm().delay {
+		w.promptAt = d.clock
+		return false
+	}
+	home, standby := d.store(r.Home.Store), d.store(r.Standby.Store)
+	if !home.calm() || !standby.calm() {
+		w.promptAt = d.clock
+		return false
+	}
+	lagged := d.clock - max(w.promptAt, w.since)
+	if max(home.beat.Effort.Work, standby.beat.Effort.Work) > busyFactor*d.norm().work {
+		lagged -= maxStall - lagLimit
+	}
+	if lagged >= lagNoted {
+		d.noteSetback(home.ID, standby.ID)
+	}
+	return lagged >= lagLimit
+}
