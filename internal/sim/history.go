@@ -38,7 +38,7 @@ type entry struct {
 	applied  bool
 }
 
-type storeSet uint16
+type storeSet uint64
 
 func (s *storeSet) add(id cell.NodeID)     { *s |= 1 << (id - cell.FirstStore) }
 func (s storeSet) has(id cell.NodeID) bool { return s&(1<<(id-cell.FirstStore)) != 0 }

@@ -8,21 +8,28 @@ import (
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
-const (
-	maxNodes = (1+largeSite)*cell.Sites + gatewayCount
-	// maxStraggle bounds the extra delay of a message that is overtaken. A
-	// recovery assumes that no record is in flight for 3 s.
-	maxStraggle = 2 * time.Second
-)
+// maxStraggle bounds the extra delay of a message that is overtaken. A
+// recovery assumes that no record is in flight for 3 s.
+const maxStraggle = 2 * time.Second
 
 // network has a link from each node to each other.
-type network [maxNodes][maxNodes]link
+type network [][]link
+
+// newNetwork has room for a member, the stores and a gateway in each site.
+func newNetwork(storesPerSite int) network {
+	n := make(network, (storesPerSite+2)*cell.Sites)
+	for i := range n {
+		n[i] = make([]link, len(n))
+	}
+	return n
+}
 
 // link is one direction between two nodes. In good health it keeps order.
 type link struct {
 	// cuts counts the faults that cut it.
 	cuts int
 	weather
+	path        *path
 	lastArrival time.Duration
 }
 
@@ -54,8 +61,12 @@ func (n *node) transmit(to *node, e event) {
 	if l.cuts > 0 || w.chance(l.loss) {
 		return
 	}
+	wait, arrives := l.path.carry(w.now, e.m)
+	if !arrives {
+		return
+	}
 	e.node = to
-	at := w.now + w.oneWay[n.Site][to.Site] + l.delay + w.upTo(time.Millisecond/4+l.jitter)
+	at := w.now + wait + w.oneWay[n.Site][to.Site] + l.delay + w.upTo(time.Millisecond/4+l.jitter)
 	if _, isRequest := e.m.(*msg.Request); !isRequest && w.chance(l.repeat) {
 		w.add(at+w.upTo(maxStraggle), e)
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/route"
 	"github.com/ferrowise/cellgate/internal/wallet"
 )
 
@@ -61,33 +60,12 @@ func BenchmarkLatency(b *testing.B) {
 	}
 }
 
-// submitPlainly sends an order once, with no stamp and a patient caller.
-func (g *gatewayHost) submitPlainly(o *order) {
-	o.waiting++
-	request := route.Request{Cell: o.Cell(), Write: o.Op.Writes(), Timeout: 5 * time.Second, Body: o.Encode(nil)}
-	g.later(0, func() { g.router.Submit(g.clock(), request, &call{order: o, gateway: g, request: request}) })
-}
-
 func median(all []time.Duration) time.Duration { return slices.Sorted(slices.Values(all))[len(all)/2] }
 
 // calmWorld is a cluster on the reference network, with a gateway in each site.
 func calmWorld(seed uint64) *world {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), result: Result{Counts: map[string]int{}}}
-	w.scenario = scenario{mode: modeSafe, cells: outageCells, storesPerSite: 1, syncTime: time.Millisecond, copyTime: time.Second, trimGap: time.Minute}
-	for a := range cell.Sites {
-		for b := range cell.Sites {
-			w.oneWay[a][b] = roundTripsMs[a][b] * time.Millisecond / 2
-		}
-	}
-	w.build()
-	for site := range cell.Site(cell.Sites) {
-		if !slices.ContainsFunc(w.gateways, func(g *gatewayHost) bool { return g.Site == site }) {
-			w.addGateway(cell.Node{ID: cell.FirstGuest + cell.NodeID(len(w.gateways)), Site: site})
-			w.gateways[len(w.gateways)-1].start()
-		}
-	}
-	w.clients.orders = map[string]*order{}
-	w.await("the first boot", w.allServing)
+	w.startCalm(outageCells, 1, 1)
 	w.reopen(w.gateways)
 	w.runFor(3*time.Second + w.upTo(time.Second))
 	return w

@@ -83,7 +83,16 @@ type world struct {
 }
 
 // Run runs the cluster that a seed describes.
-func Run(seed uint64, trace Trace) (result Result) {
+func Run(seed uint64, trace Trace) Result {
+	return run(seed, trace, func(w *world) {
+		w.scenario = w.drawScenario(seed)
+		w.logf("seed %d: %v", seed, &w.scenario)
+		w.build()
+		w.play()
+	})
+}
+
+func run(seed uint64, trace Trace, script func(*world)) (result Result) {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace}
 	w.result.Counts = map[string]int{}
 	defer func() {
@@ -97,14 +106,12 @@ func Run(seed uint64, trace Trace) (result Result) {
 		w.result.Elapsed = w.now
 		result = w.result
 	}()
-	w.scenario = w.drawScenario(seed)
-	w.logf("seed %d: %v", seed, &w.scenario)
-	w.build()
-	w.play()
+	script(w)
 	return w.result
 }
 
 func (w *world) build() {
+	w.net = newNetwork(w.storesPerSite)
 	w.topology = &cell.Topology{SiteNames: [...]string{"a", "b", "c", "d", "e"}, Idle: cell.Count - w.cells}
 	for site, name := range w.topology.SiteNames {
 		w.addMember(cell.Node{ID: cell.Member(cell.Site(site)), Name: name + "-ctl", Site: cell.Site(site)})
