@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
 )
 
 // backlog has log positions that wait for something, with since when, oldest first.
@@ -39,4 +40,17 @@ func (b backlog) age(now time.Duration) time.Duration {
 		return 0
 	}
 	return now - b[0].at
+}
+
+// timeCommits is called at each pulse. Probes are small, and can be answered on a path
+// that no entry gets across, so the controller goes by the age of the oldest write.
+func (h *home) timeCommits() {
+	h.uncommitted.reach(h.commit)
+	if h.record.State.Active() && h.log.last() > h.commit {
+		h.uncommitted.add(h.now, h.log.last())
+	}
+}
+
+func (h *home) describeUncommitted() msg.Uncommitted {
+	return msg.Uncommitted{Entries: uint64(h.log.last() - h.commit), Age: h.uncommitted.age(h.now)}
 }

@@ -31,6 +31,7 @@ type home struct {
 	// waiters has the answers held back for their entries, in log order.
 	waiters        []waiter
 	unappliedBytes int
+	uncommitted    backlog
 	// freshBytes is what has been appended since the spare was last fed, when the log ended at fed.
 	freshBytes int
 	fed        cell.Position
@@ -147,7 +148,7 @@ func (h *home) admit() msg.Status {
 	switch {
 	case v.Quiet > maxQuiet:
 		return msg.Unavailable
-	case h.unappliedBytes > maxUnappliedBytes || len(h.waiters) >= maxUnappliedEntries,
+	case h.unappliedBytes > maxUnappliedBytes || len(h.waiters) >= maxUnappliedEntries || h.uncommitted.age(h.now) > maxCommitAge,
 		h.record.State == cell.Serving && v.LagTime > maxApplyLag+v.Quiet && v.Lag > maxApplyLagEntries:
 		return msg.Overloaded
 	}
@@ -255,6 +256,7 @@ func (h *home) gathering() bool {
 
 func (h *home) pulse() {
 	h.mailed = 0
+	h.timeCommits()
 	h.standby.pulse()
 	h.expireReads()
 	if err := h.sendMail(); err != nil {
@@ -284,6 +286,7 @@ func (h *home) spareBudget() int {
 
 func (h *home) describe() *msg.HomeReport {
 	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standby.view(h.now, h.commit), Disputed: h.dispute != nil}
+	r.Uncommitted = h.describeUncommitted()
 	if h.spare != nil {
 		r.Spare = h.spare.view(h.now, h.commit)
 		if r.Spare.Current {
