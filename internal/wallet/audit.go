@@ -39,6 +39,31 @@ type Outflow struct {
 	Last        cell.Mark   `json:"last"`
 	LastSettled cell.Mark   `json:"last_settled"`
 	Unsettled   []Unsettled `json:"unsettled"`
+	// Unlisted is the messages after those in Unsettled, if the outbox is large.
+	Unlisted Tally `json:"unlisted,omitzero"`
+}
+
+// maxListed bounds the unsettled messages that Totals lists, so that it fits in
+// a message between nodes.
+const maxListed = 64 << 10
+
+// shortenLists leaves each destination an equal part of maxListed, if all the
+// lists together are longer.
+func (t *Totals) shortenLists() {
+	listed := 0
+	for _, out := range t.Sent {
+		listed += len(out.Unsettled)
+	}
+	if listed <= maxListed {
+		return
+	}
+	for _, out := range t.Sent {
+		keep := min(len(out.Unsettled), maxListed/len(t.Sent))
+		for _, m := range out.Unsettled[keep:] {
+			out.Unlisted.note(m.Amount)
+		}
+		out.Unsettled = slices.Clone(out.Unsettled[:keep])
+	}
 }
 
 // Unsettled is a message in an outbox. The receiver may have handled it.
@@ -93,6 +118,7 @@ func Audit(id cell.ID, state kv.Reader) (Totals, error) {
 		}
 	}
 	a.finish()
+	a.shortenLists()
 	return a.Totals, t.err
 }
 

@@ -130,6 +130,28 @@ func TestAuditCatchesABrokenBacklog(t *testing.T) {
 	}
 }
 
+func TestLargeOutboxIsAuditedInShort(t *testing.T) {
+	a, b, c, d := newHome(t, 1), newHome(t, 2), newHome(t, 3), newHome(t, 4)
+	const each = maxListed/3 + 500
+	ann, bob := a.fund(0, MaxAmount), b.fund(0, 0)
+	a.flood(ann, 3*each, bob, c.name(0), d.name(0))
+	sender := a.audit()
+	equal(t, sender.Sent[b.id].Unlisted, Tally{500, MoneyOf(500)})
+	receivers := []Totals{c.audit(), d.audit()}
+	// The receiver's state is before, among and after the unlisted messages.
+	for _, stage := range []struct{ handled, skewed int }{{0, 0}, {each - 345, 1}, {each, 0}} {
+		for b.balance(bob) < int64(stage.handled) {
+			body, _, err := a.Parcel(a.end, b.id, a.committed, maxParcelMessages)
+			must(t, err)
+			a.settle(b, b.receive(a, body))
+		}
+		books := Reconcile(append(receivers, sender, b.audit()))
+		equal(t, books.Problems, nil)
+		equal(t, books.Skewed, stage.skewed)
+		equal(t, books.Balances.Add(books.InFlight) == books.In, stage.skewed == 0)
+	}
+}
+
 // The first release wrote these states. An account in cell 1 had 10,000, and has sent 1 to
 // cell 2 in 1,500 transfers: 300 are settled, and 1,000 more credited without a receipt.
 func TestFirstReleasesPendingTransfersAreDeliveredOnce(t *testing.T) {

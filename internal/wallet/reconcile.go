@@ -71,9 +71,23 @@ func (b *Books) compare(from cell.ID, at cell.Mark, to cell.ID, out Outflow, in 
 			unconfirmed.note(m.Amount)
 		}
 	}
+	// The receiver has handled none of the unlisted messages, all, or some.
+	among := false
+	switch n := len(out.Unsettled); {
+	case out.Unlisted.Count == 0:
+	case n > 0 && !out.Unsettled[n-1].ID.Less(in.Last):
+		due = due.sub(out.Unlisted)
+	case !in.Last.Less(out.Last):
+		unconfirmed = unconfirmed.add(out.Unlisted)
+	default:
+		among = true
+	}
 	handled := in.Credited.add(in.Rejected)
 	var ok bool
 	switch {
+	case among:
+		b.Skewed++
+		ok = due.sub(out.Unlisted).within(handled) && handled.within(due) && out.Returned.within(in.Rejected)
 	case out.Last.Less(in.Last) && at.Less(in.Last): // The receiver's state is the later one.
 		b.Skewed++
 		ok = due != handled && due.within(handled) && out.Returned.within(in.Rejected)
