@@ -111,14 +111,25 @@ func testMetrics(t *testing.T, info lab.Info) {
 	}
 }
 
-func startHAProxy(t *testing.T, info lab.Info) (base string) {
+// startHAProxy also returns a function that updates the map and replaces the process, as the manual does.
+func startHAProxy(t *testing.T, info lab.Info) (base string, reload func()) {
 	haproxy, _ := tool(t, "haproxy"), tool(t, "curl")
 	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	socket := must(listener.(*net.TCPListener).File())
-	defer socket.Close()
+	t.Cleanup(func() { _ = socket.Close() })
 
 	cellMap := filepath.Join(t.TempDir(), "cells.map")
+	proxy := runHAProxy(t, haproxy, cellMap, socket, info, func() {})
+	return "http://" + listener.Addr().String(), func() {
+		if err := os.Remove(cellMap); err != nil { // The map then counts as changed.
+			t.Fatal(err)
+		}
+		proxy = runHAProxy(t, haproxy, cellMap, socket, info, func() { _, _ = proxy.Process.Kill(), proxy.Wait() })
+	}
+}
+
+func runHAProxy(t *testing.T, haproxy, cellMap string, socket *os.File, info lab.Info, stopOld func()) *exec.Cmd {
 	update, proxy := exec.Command("haproxy/update-map.sh", cellMap), exec.CommandContext(t.Context(), haproxy, "-f", "haproxy/haproxy.cfg", "-n", "100")
 	update.Env = append(os.Environ(), "CELLGATE_ADMIN_TOKEN="+info.AdminToken)
 	proxy.Env, proxy.ExtraFiles, proxy.Stderr = []string{"LISTEN=fd@3", "CELL_MAP=" + cellMap}, []*os.File{socket}, t.Output()
@@ -130,15 +141,17 @@ func startHAProxy(t *testing.T, info lab.Info) (base string) {
 		}
 	}
 	run(t, update)
+	stopOld()
 	if err := proxy.Start(); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = proxy.Wait() })
-	return "http://" + listener.Addr().String()
+	return proxy
 }
 
 func testHAProxy(t *testing.T, l *lab.Lab, info lab.Info) {
-	base, cells := startHAProxy(t, info), must(l.Status(t.Context())).Cells
+	base, reload := startHAProxy(t, info)
+	cells := must(l.Status(t.Context())).Cells
 	// await opens an account until that succeeds through a gateway in a fitting site.
 	await := func(id string, fits func(site string) bool) {
 		t.Helper()
@@ -164,6 +177,26 @@ func testHAProxy(t *testing.T, l *lab.Lab, info lab.Info) {
 			inC = id
 		}
 	}
+	// A frozen gateway still accepts connections, so only its checks show that it is dead.
+	if err := l.Pause("gateway-c1"); err != nil {
+		t.Fatal(err)
+	}
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
+		hasty := http.Client{Timeout: time.Second}
+		if resp, err := hasty.Get(base + "/v1/accounts/" + url.PathEscape(inC)); err == nil {
+			_ = resp.Body.Close()
+			break
+		}
+	}
+	reload()
+	if a := call(t, http.MethodGet, base+"/v1/accounts/"+url.PathEscape(inC), info.Token); a.status != http.StatusOK {
+		t.Errorf("just after a reload, with a dead gateway: %+v", a)
+	}
+	if err := l.Resume("gateway-c1"); err != nil {
+		t.Fatal(err)
+	}
+	await(inC, func(site string) bool { return site == "c" })
+
 	if err := l.Cut("c"); err != nil {
 		t.Fatal(err)
 	}

@@ -9,7 +9,13 @@ set -eu
 map=${1:?usage: update-map.sh MAP MEMBER_URL...}
 shift
 : "${CELLGATE_ADMIN_TOKEN:?}"
-trap 'rm -f "$map.new"' EXIT
+
+# The gateways' states are saved last, and at every run, so that they are fresh for any reload.
+save_states() {
+	echo 'show servers state' | curl --silent --max-time 2 --unix-socket "$map.sock" telnet://haproxy >"$map.new" &&
+		[ -s "$map.new" ] && mv "$map.new" "$map.state"
+}
+trap 'save_states || rm -f "$map.new"' EXIT
 
 for member; do
 	# Only members' certificates have this name, so no other node on the host gets the token.

@@ -14,13 +14,19 @@ var Rules = []Rule{
 	{"no_leader", Outage, noLeader},
 	{"records_lost", Outage, recordsLost},
 	{"cells_closed", Outage, cellsClosed},
-	{"no_gateway", Outage, when(func(s *Status) bool { return s.Gateways.Count == 0 }, "no gateway is running, or none reaches the cluster")},
+	{"no_gateway", Outage, noGateway},
+	{"requests_failing", Outage, requestsFailing},
+	{"certificate_expired", Outage, nodes("no new connection can be made, as a certificate has run out", func(n Node) bool { return n.CertificateSeconds <= 0 })},
 
 	{"records_unconfirmed", Risk, recordsUnconfirmed},
 	{"site_down", Risk, sites("down or cut off", func(s Site) bool { return !s.Alive })},
 	{"store_down", Risk, storesDown},
 	{"link_cut", Risk, linksCut},
 	{"member_down", Risk, sites("without a controller member: it is down or still starting", func(s Site) bool { return !s.MemberAlive })},
+	{"runs_twice", Risk, nodes("two processes run under one name", func(n Node) bool { return n.Twice })},
+	{"store_unreached", Risk, storesUnreached},
+	{"reload_failed", Risk, nodes("running on older files, and would not start on those on disk", func(n Node) bool { return n.ReloadFailed > 0 })},
+	{"certificate_ending", Risk, nodes("a certificate runs out within an hour", expiresIn(0, restartMargin))},
 	{"store_leaving", Risk, stores("shutting down", func(s Store) bool { return s.Alive && s.Leaving })},
 	{"store_full", Risk, stores("short of disk", func(s Store) bool { return s.Alive && s.Full })},
 	{"failover_held", Risk, when(failoverHeld, "a hold keeps cells from failing over")},
@@ -28,6 +34,9 @@ var Rules = []Rule{
 	{"cells_away", Risk, cells("are not yet where they belong", func(c Cell) bool { return !c.Settled })},
 
 	{"force_unsigned", Notice, forcesUnsigned},
+	{"gateways_missing", Notice, gatewaysMissing},
+	{"certificate_expiring", Notice, nodes("a certificate runs out within three weeks", expiresIn(restartMargin, renewalMargin))},
+	{"store_unused", Notice, storesUnused},
 	{"store_slow", Notice, stores("kept from cells for being slow", func(s Store) bool { return s.Slow })},
 }
 

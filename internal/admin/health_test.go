@@ -17,6 +17,7 @@ func soundStatus() *Status {
 		c.Copies = append(c.Copies, Copy{Store: name, Last: cell.Mark{Epoch: 2, Position: 1}, Complete: true, Verified: name != "s"})
 	}
 	s.Cells = []Cell{c}
+	s.Nodes = []Node{{Role: cell.RoleGateway, Configured: 1, Reporting: 1, Ready: 1, CertificateSeconds: 1e8}}
 	return s
 }
 
@@ -31,6 +32,11 @@ func TestWhatEachCheckLetsPass(t *testing.T) {
 		"planned move":           {func(_ *Status, c *Cell) { move(c) }, true, "where they belong"},
 		"not moved back":         {func(_ *Status, c *Cell) { c.Settled = false }, true, "where they belong"},
 		"no gateway":             {func(s *Status, _ *Cell) { s.Gateways = Gateways{} }, false, "no gateway"},
+		"no gateway ready":       {func(s *Status, _ *Cell) { s.Nodes[0].Ready = 0 }, false, "no gateway is ready"},
+		"gateways unheard":       {func(s *Status, _ *Cell) { s.Nodes[0] = Node{Role: cell.RoleGateway, Configured: 1} }, true, "<nil>"},
+		"requests failing":       {func(s *Status, _ *Cell) { s.FailedShare = 0.2 }, false, "20% of requests"},
+		"certificate expired":    {func(s *Status, _ *Cell) { s.Nodes[0].CertificateSeconds = 0 }, false, "has run out"},
+		"certificate due":        {func(s *Status, _ *Cell) { s.Nodes[0].CertificateSeconds = 86400 }, true, "<nil>"},
 		"link cut":               {func(s *Status, _ *Cell) { s.Links = []Link{{"a", "b"}} }, true, "from a to b"},
 		"disk full":              {func(s *Status, _ *Cell) { s.Stores[0].Full = true }, true, "h is short of disk"},
 		"failover held":          {func(s *Status, _ *Cell) { s.Holds = []Hold{{Failover: true}} }, true, "from failing over"},

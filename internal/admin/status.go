@@ -38,6 +38,9 @@ type Status struct {
 	Gateways   Gateways    `json:"gateways"`
 	Holds      []Hold      `json:"holds"`
 	Operations []Operation `json:"operations"`
+	Nodes      []Node      `json:"nodes"`
+	// FailedShare is the share of requests that failed in each of the last five seconds, at least.
+	FailedShare float64 `json:"failed_share"`
 	// Findings is what Diagnose makes of all the above.
 	Findings []Finding `json:"findings"`
 }
@@ -79,7 +82,7 @@ type Cell struct {
 	StandbyStore string `json:"standby_store"`
 	SpareStore   string `json:"spare_store"`
 	// Closed says that the cell takes no writes: it is between pairs and not
-	// Moving, or its home or standby is down and has not been replaced.
+	// Moving, or its pair is down or broken and has not been replaced.
 	Closed bool `json:"closed"`
 	// Moving says that the cell is in a planned move that is keeping to time.
 	// Gateways hold its requests for a moment, and none fails.

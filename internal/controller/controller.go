@@ -45,6 +45,7 @@ type controller struct {
 	recent  recentStatus
 	relay   relay
 	traffic traffic
+	health  healthReports
 	// announced is the sum of the epochs that announce last logged.
 	announced uint64
 
@@ -98,6 +99,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	group.Go(func() error { c.fanOut(ctx); return nil })
 	group.Go(func() error { c.narrate(ctx); return nil })
 	group.Go(func() error { c.shareTraffic(ctx); return nil })
+	group.Go(func() error { n.ReportHealth(ctx, c.net.Connected, c.sendHealth); return nil })
 	return group.Wait()
 }
 
@@ -154,6 +156,8 @@ func (c *controller) receive(from msg.Addr, batch []msg.Message) {
 		switch m := m.(type) {
 		case *msg.Traffic:
 			c.traffic.hear(from.Node, m)
+		case *msg.Health:
+			c.health.hear(from.Node, m)
 		case *msg.Verified:
 			c.relay.hear(from.Node, m)
 		default:

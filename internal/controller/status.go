@@ -28,7 +28,11 @@ type recentStatus struct {
 func (c *controller) status(ctx context.Context) (*admin.Status, error) {
 	return inLoop(ctx, c, func(now time.Duration) *admin.Status {
 		if r, raft := &c.recent, c.member.Raft(); r.status == nil || r.raft != raft || now-r.at > statusLife {
-			*r = recentStatus{view{c.member, names{c.member.Topology()}, now, time.Now()}.status(c.node.Self.Name), raft, now}
+			v := view{c.member, names{c.member.Topology()}, now, time.Now()}
+			s := v.status(c.node.Self.Name)
+			s.Nodes, s.FailedShare = c.describeNodes(v), c.traffic.failedShare()
+			s.Findings = s.Diagnose()
+			*r = recentStatus{s, raft, now}
 		}
 		return c.recent.status
 	})
@@ -92,7 +96,6 @@ func (v view) status(self string) *admin.Status {
 			s.Unreported = append(s.Unreported, v.node(id))
 		}
 	}
-	s.Findings = s.Diagnose()
 	return s
 }
 
@@ -109,11 +112,14 @@ func (v view) cell(id cell.ID) admin.Cell {
 	if v.member.State().UnsignedForce(id) {
 		c.Force = &cell.Force{Epoch: r.Forced, Kept: r.Kept}
 	}
-	pairDown := v.down(r.Home.Store) || v.down(r.Standby.Store)
+	pairDown := v.down(r.Home.Store) || v.down(r.Standby.Store) || known.PairBroken
 	c.Moving = known.Moving && !pairDown
 	c.Closed = pairDown || known.Disputed() || !r.State.Active() && !c.Moving
 	if w := known.Wait; w != nil {
 		c.Wait, c.Reason, c.Remedy = w.Reason, w.Detail, w.Remedy
+	}
+	if known.PairBroken && c.Reason == "" {
+		c.Reason = c.StandbyStore + " does not acknowledge the writes of " + c.HomeStore
 	}
 	if h := known.Home; h != nil {
 		c.StandbyLag, c.SpareLag = lag(h.Standby), lag(h.Spare)

@@ -16,9 +16,10 @@ import (
 const (
 	sampleEvery = time.Second
 	// reportLife lets a report that is a little late stand in for the next.
-	reportLife = 2500 * time.Millisecond
-	maxSamples = 300
-	maxReports = 1 << 14
+	reportLife     = 2500 * time.Millisecond
+	maxSamples     = 300
+	failingSamples = 5
+	maxReports     = 1 << 14
 )
 
 // traffic keeps the last minutes of what gateways say that they answered. It is
@@ -28,6 +29,8 @@ type traffic struct {
 	// reports has the latest from each gateway of this site, and each other member.
 	reports map[cell.NodeID]trafficReport
 	samples []admin.Sample
+	// health is that of each site's gateways, at the latest sample.
+	health [cell.Sites]msg.Health
 }
 
 type trafficReport struct {
@@ -49,11 +52,14 @@ func (t *traffic) sample(now time.Time, self cell.Site, topology *cell.Topology)
 	defer t.mu.Unlock()
 	maps.DeleteFunc(t.reports, func(_ cell.NodeID, r trafficReport) bool { return now.Sub(r.at) > reportLife })
 	sites := map[string]admin.Flow{}
+	clear(t.health[:])
 	for from, r := range t.reports {
-		site := topology.SiteNames[self]
-		if from.Role() == cell.RoleController {
-			site = names{topology}.siteOf(from)
+		id := self
+		if n, ok := topology.Node(from); ok {
+			id = n.Site
 		}
+		site := topology.SiteNames[id]
+		t.health[id] = t.health[id].Plus(r.Health)
 		sum := sites[site]
 		sites[site] = admin.Flow{
 			Answered:      sum.Answered + float64(r.Answered)/r.Span.Seconds(),
@@ -64,6 +70,31 @@ func (t *traffic) sample(now time.Time, self cell.Site, topology *cell.Topology)
 	t.samples = append(t.samples[max(len(t.samples)+1-maxSamples, 0):], admin.Sample{Time: now, Sites: sites})
 	own, reported = sites[topology.SiteNames[self]]
 	return own, reported
+}
+
+func (t *traffic) gateways() [cell.Sites]msg.Health {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.health
+}
+
+// failedShare returns the least share of requests that failed in any of the last
+// failingSamples seconds, so that a failover which is over does not count.
+func (t *traffic) failedShare() float64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.samples) < failingSamples {
+		return 0
+	}
+	least := 1.0
+	for _, sample := range t.samples[len(t.samples)-failingSamples:] {
+		var answered, failed float64
+		for _, flow := range sample.Sites {
+			answered, failed = answered+flow.Answered, failed+flow.Failed
+		}
+		least = min(least, failed/max(answered, 1))
+	}
+	return least
 }
 
 // shareTraffic samples the traffic, and tells the other members of this site's.
@@ -83,7 +114,7 @@ func (c *controller) shareTraffic(ctx context.Context) {
 			if reported && site != c.node.Self.Site {
 				c.net.Send(msg.To(cell.Member(site)), &msg.Traffic{
 					Span: span, Answered: uint64(own.Answered * span.Seconds()), Failed: uint64(own.Failed * span.Seconds()),
-					Slowest: time.Duration(own.SlowestMillis) * time.Millisecond,
+					Slowest: time.Duration(own.SlowestMillis) * time.Millisecond, Health: c.traffic.gateways()[c.node.Self.Site],
 				})
 			}
 		}

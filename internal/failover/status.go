@@ -20,7 +20,9 @@ type CellStatus struct {
 	Settled bool
 	// Moving says that the cell is in a planned move that is keeping to time.
 	Moving bool
-	Copies []CopyStatus
+	// PairBroken says that the cell is active by its record, but its pair can commit nothing.
+	PairBroken bool
+	Copies     []CopyStatus
 	// Home is the home's report in this epoch. Without one, lags are unknown.
 	Home *msg.HomeReport
 	// Wait says why the cell is not Settled.
@@ -84,7 +86,7 @@ func (b *Brain) Store(now time.Duration, id cell.NodeID) StoreStatus {
 // Cell describes a cell. It works on any member, and changes nothing.
 func (b *Brain) Cell(now time.Duration, wall time.Time, state *State, id cell.ID) CellStatus {
 	d, r := b.newRound(now, wall, state), state.Record(id)
-	status := CellStatus{Record: r, Wanted: d.target(id), Settled: d.settled(r), Home: b.homeReport(r)}
+	status := CellStatus{Record: r, Wanted: d.target(id), Settled: d.settled(r), Home: b.homeReport(r), PairBroken: d.pairBroken(r)}
 	for _, s := range b.stores {
 		if c := &s.reports[id]; c.Boot != 0 && (r.Names(s.ID) || c.Last.Position > 0) {
 			status.Copies = append(status.Copies, CopyStatus{s.ID, c.Report, now - c.at})
@@ -232,12 +234,12 @@ func (d *round) explainServing(r cell.Record) Wait {
 		}
 	}
 	if h := d.homeReport(r); r.Spare != 0 && (h == nil || !h.Spare.Current) {
-		return Wait{Reason: WaitSpareCopying, Detail: "waiting for " + d.names(r.Spare) + " to catch up"}
+		return Wait{Reason: WaitSpareCopying, Detail: "waiting for " + d.names(r.Spare) + " to catch up" + d.obstacle(r)}
 	}
 	if target := d.target(r.Cell); burdens(r, d.store(target.Home), d.store(target.Standby)) {
-		return Wait{Reason: WaitTurn, Detail: "waiting for " + d.names(target.Home, target.Standby) + " to keep up with their work"}
+		return Wait{Reason: WaitTurn, Detail: "waiting for " + d.names(target.Home, target.Standby) + " to keep up with their work" + d.obstacle(r)}
 	}
-	return Wait{Reason: WaitTurn, Detail: "cells move a few at a time, over links that have been sound for a while"}
+	return Wait{Reason: WaitTurn, Detail: "cells move a few at a time, over links that have been sound for a while" + d.obstacle(r)}
 }
 
 // names lists stores for a person to read.

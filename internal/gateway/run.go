@@ -52,7 +52,7 @@ func Run(ctx context.Context, n *node.Node, o Options) error {
 	stopped := make(chan struct{})
 	defer close(stopped)
 	wg.Go(func() { g.followTopology(n, stopped) })
-	wg.Go(func() { g.reportTraffic(stopped) })
+	wg.Go(func() { g.reportTraffic(n, stopped) })
 
 	n.Log.Info("serving clients", "address", tcp.Addr().String(), "max_connections", g.options.MaxConns)
 	g.serve(ctx)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/node"
 )
 
 const reportEvery = time.Second
@@ -28,8 +29,8 @@ func (t *tally) count(p *problem, took time.Duration) {
 	}
 }
 
-// reportTraffic tells the site's member what the gateway answers, for the web page.
-func (g *gateway) reportTraffic(stopped <-chan struct{}) {
+// reportTraffic tells the site's member what the gateway answers and how it is, for operators.
+func (g *gateway) reportTraffic(n *node.Node, stopped <-chan struct{}) {
 	ticker := time.NewTicker(reportEvery)
 	defer ticker.Stop()
 	for t, since := &g.meters.tally, time.Now(); ; since = time.Now() {
@@ -38,8 +39,13 @@ func (g *gateway) reportTraffic(stopped <-chan struct{}) {
 			return
 		case <-ticker.C:
 		}
+		health := n.Health(g.connected)
+		if !g.draining.Load() && g.driver.ready() {
+			health.Ready = 1
+		}
 		g.send(msg.To(cell.Member(g.site)), &msg.Traffic{
 			Span: time.Since(since), Answered: t.answered.Swap(0), Failed: t.failed.Swap(0), Slowest: time.Duration(t.slowest.Swap(0)),
+			Health: health,
 		})
 	}
 }

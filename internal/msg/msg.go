@@ -77,6 +77,7 @@ const (
 	kindVerify
 	kindVerified
 	kindTraffic
+	kindHealth
 )
 
 // senders is a set of roles.
@@ -114,6 +115,7 @@ var kinds = [...]struct {
 	kindVerify:        {func() Message { return new(Verify) }, byController, LaneBulk},
 	kindVerified:      {func() Message { return new(Verified) }, byStore, LaneBulk},
 	kindTraffic:       {func() Message { return new(Traffic) }, byGateway | byController, LaneMain},
+	kindHealth:        {func() Message { return new(Health) }, byStore | byController, LaneMain},
 }
 
 // Allowed reports whether a peer in this role may send m.

@@ -28,6 +28,7 @@ type Traffic struct {
 	Span             time.Duration
 	Answered, Failed uint64
 	Slowest          time.Duration
+	Health           Health
 }
 
 func (*Verify) kind() kind   { return kindVerify }
@@ -49,4 +50,5 @@ func (m *Traffic) code(c *codec.Coder) {
 	codec.Uint(c, &m.Answered)
 	codec.Uint(c, &m.Failed)
 	codec.Int(c, &m.Slowest)
+	m.Health.code(c)
 }

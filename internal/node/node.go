@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -48,6 +49,8 @@ type Node struct {
 	reloads      reloads
 	refusals     refusals
 	reloadFailed prometheus.Gauge
+	started      time.Time
+	overrides    string
 	claim        io.Closer // Nil for a gateway.
 
 	stop context.CancelFunc
@@ -74,6 +77,7 @@ func Start(ctx context.Context, configPath, name string, role cell.Role, o Optio
 	if err != nil {
 		return nil, err
 	}
+	configured := self
 	self.Listen, self.HTTPListen = cmp.Or(o.Listen, self.Listen), cmp.Or(o.HTTPListen, self.HTTPListen)
 	if o.DataDir != "" {
 		if self.DataDir, err = filepath.Abs(o.DataDir); err != nil {
@@ -83,6 +87,7 @@ func Start(ctx context.Context, configPath, name string, role cell.Role, o Optio
 	logQueue := NewLogQueue(cmp.Or[io.Writer](o.Log, os.Stderr))
 	handler := slog.NewJSONHandler(logQueue, &slog.HandlerOptions{Level: o.LogLevel})
 	n := &Node{Self: self, path: configPath, logQueue: logQueue, Log: slog.New(handler).With("node", name, "site", self.SiteName)}
+	n.started, n.overrides = time.Now(), describeOverrides(configured, self)
 	n.current.Store(s)
 	n.reloads.removed = o.Removed
 	n.registerMetrics()

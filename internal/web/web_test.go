@@ -105,6 +105,11 @@ func TestThePageFollowsAFailoverOfItsOwnSite(t *testing.T) {
 	b.await(`text('#headline').includes('Site c is down or cut off') && all('#sites line.bad').length >= 4`)
 	b.await(`text('#episodes').includes('Failover: site c lost') && /Site c.*\s+0 homes/.test(text('#rows'))`)
 
+	for _, gateway := range info.Gateways() {
+		b.check(l.Kill(gateway.Name))
+	}
+	b.await(`text('#headline.bad').includes('No gateway is running')`)
+
 	for _, site := range []string{"a", "b", "d", "e"} {
 		b.check(l.Kill("controller-" + site))
 	}

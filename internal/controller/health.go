@@ -1,0 +1,89 @@
+package controller
+
+import (
+	"sync"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/admin"
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+// twiceLife is how long two processes of one name are reported after the older was heard.
+const twiceLife = 5 * time.Second
+
+// healthReports has the latest word of each store and member on itself.
+type healthReports struct {
+	mu   sync.Mutex
+	byID map[cell.NodeID]healthReport
+}
+
+type healthReport struct {
+	msg.Health
+	at time.Time
+	// twiceAt is when a process was last heard after one that started later.
+	twiceAt time.Time
+}
+
+func (h *healthReports) hear(from cell.NodeID, m *msg.Health) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.byID == nil {
+		h.byID = map[cell.NodeID]healthReport{}
+	}
+	r := h.byID[from]
+	if m.Started < r.Started {
+		r.twiceAt = time.Now()
+	}
+	h.byID[from] = healthReport{*m, time.Now(), r.twiceAt}
+}
+
+func (h *healthReports) of(id cell.NodeID, now time.Time) healthReport {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if r := h.byID[id]; now.Sub(r.at) <= reportLife {
+		return r
+	}
+	return healthReport{}
+}
+
+// sendHealth stands in for the network when the member reports to itself.
+func (c *controller) sendHealth(to msg.Addr, m msg.Message) {
+	if to.Node == c.node.Self.ID {
+		c.receive(to, []msg.Message{m})
+	} else {
+		c.net.Send(to, m)
+	}
+}
+
+// describeNodes gives what each member, each store and each site's gateways have reported.
+func (c *controller) describeNodes(v view) (nodes []admin.Node) {
+	describe := func(name string, role cell.Role, configured int, r healthReport) {
+		n := admin.Node{
+			Name: name, Role: role, Configured: configured, Reporting: r.Processes, Ready: r.Ready,
+			ReloadFailed: r.ReloadFailed, Overrides: r.Overrides, Twice: v.wall.Sub(r.twiceAt) < twiceLife,
+		}
+		if r.Processes > 0 {
+			n.CertificateSeconds = r.Expires - v.wall.Unix()
+		}
+		for _, store := range r.Unreached {
+			if !v.down(store) {
+				n.Unreached = append(n.Unreached, v.node(store))
+			}
+		}
+		nodes = append(nodes, n)
+	}
+	for _, n := range v.Nodes {
+		describe(n.Name, n.ID.Role(), 1, c.health.of(n.ID, v.wall))
+	}
+	var gateways [cell.Sites]int
+	for _, n := range c.node.Config().Nodes {
+		if n.Role == cell.RoleGateway {
+			gateways[n.Site] += max(n.Count, 1)
+		}
+	}
+	for site, health := range c.traffic.gateways() {
+		describe("gateways at "+v.SiteNames[site], cell.RoleGateway, gateways[site], healthReport{Health: health})
+	}
+	return nodes
+}

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+const healthEvery = time.Second
+
+// Health describes this process for `cellgate status`.
+func (n *Node) Health(connected func(cell.NodeID) bool) msg.Health {
+	credentials := n.Credentials()
+	h := msg.Health{
+		Processes: 1, Started: n.started.UnixNano(), Overrides: n.overrides,
+		Expires: min(credentials.Certificate.Leaf.NotAfter.Unix(), credentials.AuthorityExpiry.Unix()),
+	}
+	if n.ReloadFailure() != "" {
+		h.ReloadFailed = 1
+	}
+	for _, store := range n.Config().Topology().Stores() {
+		if store.ID != n.Self.ID && !connected(store.ID) && len(h.Unreached) < msg.MaxUnreached {
+			h.Unreached = append(h.Unreached, store.ID)
+		}
+	}
+	return h
+}
+
+// ReportHealth tells every member of a store's or a member's Health, until ctx ends.
+func (n *Node) ReportHealth(ctx context.Context, connected func(cell.NodeID) bool, send func(msg.Addr, msg.Message)) {
+	ticker := time.NewTicker(healthEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		health := n.Health(connected)
+		for site := range cell.Site(cell.Sites) {
+			send(msg.To(cell.Member(site)), &health)
+		}
+	}
+}
+
+// describeOverrides lists the flags that have changed a node's configuration.
+func describeOverrides(configured, self config.Node) string {
+	var flags []string
+	note := func(flag, was, is string) {
+		if was != is {
+			flags = append(flags, flag+" "+is+" in place of "+was)
+		}
+	}
+	note("--listen", configured.ListenAddress(), self.ListenAddress())
+	note("--http", configured.HTTPListenAddress(), self.HTTPListenAddress())
+	note("--data", configured.DataDir, self.DataDir)
+	return strings.Join(flags, " and ")
+}
