@@ -12,6 +12,8 @@ import (
 // drive is a store's disk, and the fsync under way on it.
 type drive struct {
 	disk *memdisk.Disk
+	// engine, if the run has one, does the real work, and disk is its model.
+	engine *engineHost
 	// backups are earlier images of the disk.
 	backups []*memdisk.Disk
 	// syncSince is when the fsync began, or zero if there is none.
@@ -50,6 +52,7 @@ func (s *storeHost) maybeSync() {
 			return
 		}
 		s.syncSince = 0
+		s.engine.sync()
 		s.group.Synced(s.clock(), s.sync(n))
 	}
 	s.later(s.w.upTo(2*s.w.syncTime), finish)
@@ -75,6 +78,7 @@ func (s *storeHost) loseUnsynced() {
 		}
 	}
 	s.disk, s.syncSince, s.unsynced = s.disk.Image(), 0, nil
+	s.engine.crash()
 }
 
 // tidy is the storage engine's background work. It trims far sooner than the real one.

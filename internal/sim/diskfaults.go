@@ -25,7 +25,7 @@ func (w *world) expose(s *storeHost, histories ...*history) {
 
 // mayLose reports whether cells are bound to survive the loss of a store's data.
 func (w *world) mayLose(s *storeHost, histories ...*history) bool {
-	return w.mode == modeSafe && !slices.ContainsFunc(histories, func(h *history) bool {
+	return w.mode == modeSafe && (w.rotten == nil || w.rotten == s) && !slices.ContainsFunc(histories, func(h *history) bool {
 		x, r := h.exposure, h.latest
 		if x.store == nil || x.store == s {
 			return false

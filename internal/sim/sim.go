@@ -9,7 +9,8 @@
 // callers are told.
 //
 // Nothing here reads a real clock, ranges over a map or shares state between
-// runs, so a seed always gives the same run.
+// runs, so a seed always gives the same run. The exception is the range of seeds
+// that run the real storage engine (engine.go).
 package sim
 
 import (
@@ -74,6 +75,8 @@ type world struct {
 	gateways []*gatewayHost
 	// lastBoot makes boot ids rise, so that a fault can tell which came later.
 	lastBoot cell.BootID
+	// rotten is the store whose engine has had a file damaged, if any.
+	rotten *storeHost
 
 	histories []*history
 	moves     moves
@@ -88,7 +91,12 @@ func Run(seed uint64, trace Trace) Result {
 		w.scenario = w.drawScenario(seed)
 		w.logf("seed %d: %v", seed, &w.scenario)
 		w.build()
+		if seed >= RealEngine && seed < LargeSites {
+			defer w.closeEngines()
+			w.addEngines()
+		}
 		w.play()
+		w.checkEngines()
 	})
 }
 

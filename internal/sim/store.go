@@ -47,11 +47,12 @@ func (w *world) newBoot() cell.BootID {
 
 func (s *storeHost) boot() {
 	self := cell.Proc{Store: s.ID, Boot: s.w.newBoot()}
+	s.engine.start()
 	var stored []replica.Stored
 	for _, h := range s.w.histories {
 		found := s.disk.Stored(h.id)
 		c := &copyDisk{Copy: s.disk.Copy(h.id), store: s, history: h, self: self, span: found.Saved.Log.Clone()}
-		found.Disk = c
+		found.Disk = s.engine.beneath(c)
 		s.copies, stored = append(s.copies, c), append(stored, found)
 		c.scrub()
 	}
@@ -152,6 +153,7 @@ func (s *storeHost) Damaged(id cell.ID, cause error) cell.BootID {
 	switch {
 	case errors.Is(cause, memdisk.ErrDamaged):
 		s.w.expose(s, c.history)
+	case s.engine.explains(cause):
 	case !errors.Is(cause, replica.ErrDiverged) || c.history.forced == 0:
 		s.w.fail("diverged", "%s discards cell %d, which is neither damaged nor forced: %v", s.Name, id, cause)
 	}
@@ -174,7 +176,12 @@ func (s *storeHost) Fetch(id cell.ID, from cell.NodeID, least cell.Position, _ b
 			c.fetching = 0
 			return
 		}
-		snapshot, takes := theirs.Snapshot(), w.upTo(w.copyTime)
+		snapshot, ok := s.engine.fetch(source.engine, id, theirs.Snapshot())
+		if !ok {
+			c.fetching = 0
+			return
+		}
+		takes := w.upTo(w.copyTime)
 		c.flowsUntil = max(c.flowsUntil, w.now+takes)
 		s.later(takes, func() {
 			c.fetching = 0

@@ -27,7 +27,7 @@ import (
 var directed = []string{"./internal/replica", "./internal/failover", "./internal/route", "./internal/wallet", "./internal/consensus"}
 
 var (
-	seedFailed = regexp.MustCompile(`replay with -seed=(\d+): (\S+) at`)
+	seedFailed = regexp.MustCompile(`replay with .*-seed=(\d+): (\S+) at`)
 	testFailed = regexp.MustCompile(`(?m)^\s*--- FAIL: (\S+)`)
 )
 
@@ -103,7 +103,11 @@ func try(m *mutant, seeds int) (bySeed, byTest string, err error) {
 		return "", "", err
 	}
 
-	out, failed := goTest("-overlay", overlay, "./internal/sim", "-run", "TestSeeds", "-failures=1", "-seeds", strconv.Itoa(seeds))
+	test, count := "TestSeeds", "-seeds"
+	if strings.HasPrefix(m.edits[0].file, "storage/") {
+		test, count = "TestRealEngine", "-engine-seeds"
+	}
+	out, failed := goTest("-overlay", overlay, "./internal/sim", "-run", test, "-failures=1", count, strconv.Itoa(seeds))
 	if match := seedFailed.FindStringSubmatch(out); match != nil {
 		bySeed = fmt.Sprintf("%s, seed %s", match[2], match[1])
 	} else if failed != nil {

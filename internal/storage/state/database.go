@@ -27,7 +27,7 @@ func (s *State) options() *pebble.Options {
 	o.Logger = logger{f.Log.With("cell", s.name.cell), f.fail}
 	o.DisableWAL, o.MemTableSize = true, 16<<10
 	o.DisableTableStats = true
-	o.MaxManifestFileSize = 256 << 10
+	o.MaxManifestFileSize = min(256<<10, f.MemoryBytes/256) // So that small limits have it replaced too.
 	o.L0CompactionThreshold, o.LBaseMaxBytes = 8, 32<<20
 	o.Experimental.ReadSamplingMultiplier = -1
 	o.Experimental.CompactionScheduler = newGate(s)

@@ -1,0 +1,152 @@
+// Package faultfs is a file system in memory that can lose power or fail between
+// any two operations, whichever goroutine makes them, and whose files can be damaged.
+package faultfs
+
+import (
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// Disk is one machine's files and faults, which outlive its processes.
+type Disk struct {
+	mu    sync.Mutex
+	rand  *rand.Rand
+	files *vfs.MemFS
+	trap  Trap
+	// failingReads is the share of reads that fail, among those of paths that contain readsOf.
+	failingReads float64
+	readsOf      string
+}
+
+// Trap is a fault that waits for a write. The zero Trap is none.
+type Trap struct {
+	// It springs at the Countdown-th write to a path that contains Path.
+	Path      string
+	Countdown int
+	// Err is what that write returns. If it is nil, the power fails just before it.
+	Err error
+}
+
+// New returns an empty disk.
+func New(seed uint64) *Disk {
+	return &Disk{rand: rand.New(rand.NewPCG(seed, 0)), files: vfs.NewCrashableMem()}
+}
+
+// SetTrap replaces the trap.
+func (d *Disk) SetTrap(t Trap) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.trap = t
+}
+
+// FailReads makes a share of the reads of some paths fail with EIO, until the next call.
+func (d *Disk) FailReads(path string, share float64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.readsOf, d.failingReads = path, share
+}
+
+// Mount is the disk as one process sees it. After a crash it goes on working, so
+// that the process can be closed in good order, but the disk no longer sees that.
+type Mount struct {
+	vfs.FS
+	disk *Disk
+	// These are guarded by the disk's mu. failed counts the operations that were made to fail.
+	crashed bool
+	failed  int
+}
+
+// Mount gives the disk to a new process. The last one must have crashed.
+func (d *Disk) Mount() *Mount {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	m := &Mount{disk: d}
+	m.FS = errorfs.Wrap(guarded{d.files, &d.mu}, errorfs.InjectorFunc(m.inject))
+	return m
+}
+
+// Unfaulted returns the files themselves, with no fault in the way.
+func (d *Disk) Unfaulted() vfs.FS {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return guarded{d.files, &d.mu}
+}
+
+// Crash leaves on the disk what was synced, and none, some or all of the rest.
+func (m *Mount) Crash() {
+	m.disk.mu.Lock()
+	defer m.disk.mu.Unlock()
+	m.crashLocked()
+}
+
+func (m *Mount) crashLocked() {
+	if d := m.disk; !m.crashed {
+		m.crashed = true
+		d.files = d.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * d.rand.IntN(3), RNG: d.rand})
+	}
+}
+
+// State reports whether the process has crashed, and how many of its operations have been failed.
+func (m *Mount) State() (crashed bool, failed int) {
+	m.disk.mu.Lock()
+	defer m.disk.mu.Unlock()
+	return m.crashed, m.failed
+}
+
+func (m *Mount) inject(op errorfs.Op) error {
+	d := m.disk
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case m.crashed:
+	case op.Kind.ReadOrWrite() == errorfs.OpIsRead:
+		if d.failingReads > 0 && strings.Contains(op.Path, d.readsOf) && d.rand.Float64() < d.failingReads {
+			m.failed++
+			return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+	case d.trap.Countdown > 0 && strings.Contains(op.Path, d.trap.Path):
+		if d.trap.Countdown--; d.trap.Countdown > 0 {
+			break
+		}
+		if d.trap.Err == nil || endsPebble(op) {
+			m.crashLocked()
+			break
+		}
+		m.failed++
+		return &fs.PathError{Op: "write", Path: op.Path, Err: d.trap.Err}
+	}
+	return nil
+}
+
+// endsPebble reports whether Pebble may answer the failure of a write by ending the
+// process on the spot, with its locks held. A crash stands in for that.
+func endsPebble(op errorfs.Op) bool {
+	return strings.Contains(op.Path, "MANIFEST") || strings.Contains(op.Path, "marker.") ||
+		op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "-") && !strings.Contains(op.Path, ".")
+}
+
+// guarded keeps a crash out of two calls in which MemFS takes its locks in the
+// wrong order, and would deadlock with CrashClone.
+type guarded struct {
+	vfs.FS
+	crashing *sync.Mutex
+}
+
+func (g guarded) Link(from, to string) error {
+	g.crashing.Lock()
+	defer g.crashing.Unlock()
+	return g.FS.Link(from, to)
+}
+
+func (g guarded) Lock(name string) (io.Closer, error) {
+	g.crashing.Lock()
+	defer g.crashing.Unlock()
+	return g.FS.Lock(name)
+}
