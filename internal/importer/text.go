@@ -23,7 +23,7 @@ func decode(source io.Reader) (text *bufio.Reader, lossy bool, err error) {
 // peek returns the next n bytes, or all that are left.
 func peek(r *bufio.Reader, n int) ([]byte, error) {
 	head, err := r.Peek(n)
-	if err == io.EOF { //nolint:errorlint // Readers return it bare.
+	if err == io.EOF {
 		err = nil
 	}
 	return head, err
