@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/failover/detect"
 	"github.com/ferrowise/cellgate/internal/failover/place"
 )
 
@@ -33,7 +32,7 @@ type leadership struct {
 	watches [cell.Count]watch
 	// setbacks has the pairs of stores that failed to work together. A store
 	// paired with itself failed alone.
-	setbacks map[storePair]detect.Trust
+	setbacks map[storePair]setback
 	// majorityAt is when most stores of a new cluster had been heard.
 	majorityAt         *time.Duration
 	nextTend, nextMove time.Duration
@@ -60,7 +59,7 @@ type watch struct {
 	unreached []deadEnd
 }
 
-func newLeadership() *leadership { return &leadership{setbacks: make(map[storePair]detect.Trust)} }
+func newLeadership() *leadership { return &leadership{setbacks: make(map[storePair]setback)} }
 
 // round is one call of Decide, Change or Cell.
 type round struct {
@@ -71,7 +70,9 @@ type round struct {
 	now, clock time.Duration
 	wall       time.Time
 	steps      []step
-	usual      *usual
+	// usual and culprits are worked out when first needed.
+	usual    *usual
+	culprits map[cell.NodeID]culprit
 }
 
 func (b *Brain) newRound(now time.Duration, wall time.Time, state *State) *round {
@@ -159,6 +160,7 @@ func (d *round) isolate(r cell.Record) cell.Record { return isolated(r, d.cells[
 
 // guard fails an active cell over if its pair has a fault.
 func (d *round) guard(r cell.Record) {
+	d.watchSpare(r)
 	why, sure := d.pairFault(r)
 	if why.cause == "" {
 		return

@@ -74,7 +74,7 @@ func (d *round) pairFault(r cell.Record) (why reason, sure bool) {
 		return reason{CauseLinkCut, standby.ID}, false
 	}
 	for _, s := range [...]*store{home, standby} {
-		if d.outOfTouch(r, s) {
+		if d.outOfTouch(r, s) || d.badlyLinked(s) {
 			return reason{CauseLinkCut, s.ID}, false
 		}
 	}
@@ -173,48 +173,6 @@ func (d *round) blame(r cell.Record, members [3]cell.NodeID) cell.NodeID {
 	}
 	d.noteSetback(home, standby)
 	return standby
-}
-
-// storePair is two stores, the lower id first.
-type storePair [2]cell.NodeID
-
-func pairOf(a, b cell.NodeID) storePair { return storePair{min(a, b), max(a, b)} }
-
-// setbackFor is how long a setback counts in full, before its probation begins.
-// It outlasts several plans, so that those try something else each time.
-const setbackFor = 20 * time.Second
-
-// noteSetback counts one failure for all the cells that meet it together.
-func (d *round) noteSetback(a, b cell.NodeID) {
-	if d.setBack(a, b) {
-		return
-	}
-	t := d.setbacks[pairOf(a, b)]
-	t.Blip(d.clock + setbackFor)
-	d.setbacks[pairOf(a, b)] = t
-	// A store that fails with two other sites is taken for the cause. Otherwise one
-	// that reaches no other store would be tried with each of them in turn.
-	for _, id := range [...]cell.NodeID{a, b} {
-		if d.failedPartners(id) >= 2 {
-			d.noteSetback(id, id)
-		}
-	}
-}
-
-// failedPartners counts the sites with some store of which a store has had a setback.
-func (d *round) failedPartners(id cell.NodeID) int {
-	var sites siteSet
-	for _, s := range d.stores {
-		if s.ID != id && d.setBack(id, s.ID) {
-			sites.add(s.Site)
-		}
-	}
-	return sites.count()
-}
-
-func (d *round) setBack(a, b cell.NodeID) bool {
-	t := d.setbacks[pairOf(a, b)]
-	return t.Wait(d.clock) > 0
 }
 
 // deadEnd is a next home that could not reach a witness's log.

@@ -83,5 +83,16 @@ func (d *round) watchLag(r cell.Record) bool {
 	if lagged >= lagNoted {
 		d.noteSetback(home.ID, standby.ID)
 	}
+	if lagged >= lagLimit {
+		d.noteLag(home.ID, standby.ID)
+	}
 	return lagged >= lagLimit
+}
+
+// watchSpare keeps cells from going back to a badly linked store while it is still so.
+// It is in no pair by then, but as a spare it is sent the same entries.
+func (d *round) watchSpare(r cell.Record) {
+	if h, spare := d.homeReport(r), d.store(r.Spare); h != nil && max(h.Spare.Quiet, h.Spare.RoundTrip) >= minLag && spare.calm() && d.badlyLinked(spare) {
+		d.noteLag(r.Home.Store, spare.ID)
+	}
 }

@@ -135,7 +135,7 @@ func (d *round) fitness(r cell.Record, s *store) cost {
 		when(!hasCopy, costNoCopy) +
 		when(!hasCopy && s.beat.Full, costUnsound) +
 		when(s.remote, costCut) +
-		when(s.beat.Leaving || s.slow || !s.calm() || d.setBack(s.ID, s.ID), costUnsound)
+		when(s.beat.Leaving || s.slow || !s.calm() || d.atFault(s), costUnsound)
 }
 
 // linkCost is the cost of relying on two stores to reach each other both ways.

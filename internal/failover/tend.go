@@ -205,7 +205,7 @@ func (d *round) level(c *chore, homes *homeCount) bool {
 	if lighter(spare) && d.invited(spare) && d.trusted(spare, standby) && d.moveTo(c, spare, standby) {
 		return true
 	}
-	return lighter(standby) && d.moveTo(c, standby, home)
+	return lighter(standby) && !standby.remote && !d.atFault(standby) && d.moveTo(c, standby, home)
 }
 
 // available reports whether a cell may be brought to a placement now.
@@ -301,7 +301,7 @@ func (d *round) moveTo(c *chore, home, standby *store) bool {
 
 // invited reports whether a store may be given a part by choice.
 func (d *round) invited(s *store) bool {
-	return d.welcome(s) && s.calm() && !s.remote && !s.slow && !s.beat.Crowded && s.trust.Wait(d.now) == 0 && !d.setBack(s.ID, s.ID)
+	return d.welcome(s) && s.calm() && !s.remote && !s.slow && !s.beat.Crowded && s.trust.Wait(d.now) == 0 && !d.atFault(s)
 }
 
 // trusted reports whether two stores have reached each other for long enough.

@@ -64,9 +64,9 @@ type Lasting struct {
 	// Leader is the site that leads when the fault begins.
 	Leader cell.Site
 	Cuts   Cuts
-	// Path draws a fault at one site that depends on a message's size or on its
-	// connection, or a thin link. Callers then avoid that site, and write in bursts.
-	Path bool
+	// Paths is how many faults are drawn, each at one site, that depend on a message's size
+	// or connection, or are thin links. Callers then avoid those sites, and write in bursts.
+	Paths int
 	// Kill has a store die once the cells have come to rest: Victim, or else any in a pair.
 	Kill   bool
 	Victim string
@@ -92,7 +92,7 @@ func RunLasting(l Lasting, trace Trace) Result {
 				}
 			}
 		}
-		if l.Path {
+		for range l.Paths {
 			site := w.spoilPaths()
 			for other := range avoided {
 				avoided[site][other], avoided[other][site] = true, true
@@ -193,7 +193,7 @@ func (w *world) keepWriting(l Lasting, cuts Cuts) {
 			movedAt, moves = w.now, len(w.moves.agreed)
 		}
 		lastRound = w.now-movedAt >= stillFor || w.now-start >= watchFor
-		if l.Path {
+		if l.Paths > 0 {
 			w.burst(pick(w, covered...), cuts)
 		}
 		w.writeRound(l, covered, cuts)
@@ -246,7 +246,7 @@ func (w *world) written(l Lasting, h *history, bySite *[cell.Sites]*order, cuts 
 		if l.EveryGateway && reached >= 2 && !bySite[site].acked {
 			return false
 		}
-		counts := slices.Contains(joined, site) || !l.Path && site == w.node(h.latest.Home.Store).Site
+		counts := slices.Contains(joined, site) || l.Paths == 0 && site == w.node(h.latest.Home.Store).Site
 		some = some || counts && bySite[site].acked
 	}
 	return some

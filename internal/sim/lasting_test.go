@@ -51,7 +51,7 @@ func oneWay(n uint64) sim.Lasting {
 }
 
 func paths(n uint64) sim.Lasting {
-	return sim.Lasting{Seed: n, StoresPerSite: 1, Leader: cell.Site(n % cell.Sites), Path: true, Kill: n%2 == 0}
+	return sim.Lasting{Seed: n, StoresPerSite: 1, Leader: cell.Site(n % cell.Sites), Paths: 1 + int(n%3/2), Kill: n%2 == 0}
 }
 
 func twelveStores(n uint64) sim.Lasting {

@@ -39,6 +39,9 @@ func (t *Trust) Blip(now time.Duration) {
 	}
 }
 
+// Prolong says that the latest failure, which is over, lasted until then.
+func (t *Trust) Prolong(until time.Duration) { t.since = max(t.since, until) }
+
 // FailingFor returns how long the present failure has lasted, or zero.
 func (t *Trust) FailingFor(now time.Duration) time.Duration {
 	if !t.failing {
