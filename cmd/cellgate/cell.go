@@ -16,7 +16,8 @@ import (
 )
 
 func cellCommand() *cobra.Command {
-	return commandGroup("cell", "Show, move or force one cell", cellShowCommand(), cellMoveCommand(), cellForceCommand())
+	return commandGroup("cell", "Show, move or force one cell",
+		cellShowCommand(), cellMoveCommand(), cellForceCommand(), cellLostCommand(), cellSignOffCommand())
 }
 
 func cellShowCommand() *cobra.Command {

@@ -28,8 +28,8 @@ func verifyCommand() *cobra.Command {
 
 Every copy is read whole, as it was at one instant. Nothing is changed, except that
 a copy which fails its checksums is set aside and refilled, as after any other read.
-It exits with 0 if all is sound, with 1 if it finds a fault or cannot run, and with 4
-if it finds none but could not check everything, as when a store is down.`,
+It exits with 0 if all is sound; with 1 if it finds a fault, cannot run, or a force has
+not been signed off; and with 4 if it could not check everything, as when a store is down.`,
 		Example: `  cellgate verify --dir lab
   cellgate verify --cpu 10 --json --config /etc/cellgate/cluster.yaml`,
 		Args: cobra.NoArgs,
@@ -47,6 +47,8 @@ if it finds none but could not check everything, as when a store is down.`,
 		switch result.Verdict {
 		case verify.Faulty:
 			return errors.New(`the cluster's data is faulty: see "Verify finds a fault" in docs/runbook.md`)
+		case verify.Forced:
+			return errors.New("a force may have lost acknowledged writes: list them with `cellgate cell lost`, and then run `cellgate cell sign-off`")
 		case verify.Partial:
 			return exitError{exitPartial, errors.New("nothing wrong was found, but not everything was checked")}
 		}
@@ -89,7 +91,16 @@ func printVerified(w io.Writer, r *verify.Result) {
 		fmt.Fprintf(w, "Held\t%v = %v in accounts + %v in transit\n", b.Balances.Add(b.InFlight), b.Balances, b.InFlight)
 		fmt.Fprintf(w, "Owed\t%v = %v paid in - %v paid out\n", b.In.Sub(b.Out), b.In, b.Out)
 	} else {
-		fmt.Fprintf(w, "Money\tNOT EXACT: %d cells were not counted, and transfers between %d pairs of cells were only bounded\n", cell.Count-r.Counted, b.Skewed)
+		fmt.Fprintf(w, "Money\tNOT EXACT: %v in the accounts of %d cells; transfers between %d pairs of cells were only bounded\n", b.Balances, r.Counted, b.Skewed)
+	}
+	for _, f := range r.Forces {
+		fmt.Fprintf(w, "POSSIBLE LOSS\tcell %d was forced in epoch %d, and that has not been signed off\n", f.Cell, f.Epoch)
+	}
+	if len(r.Unvouched) > 0 {
+		fmt.Fprintf(w, "Unvouched\t%s had no verified home, so what was read may lack acknowledged writes\n", listCells(r.Unvouched))
+	}
+	if len(r.Moving) > 0 {
+		fmt.Fprintf(w, "Moving\t%d copies were being filled or dropped by a move, and were not compared\n", len(r.Moving))
 	}
 	for _, problem := range b.Problems {
 		fmt.Fprintf(w, "PROBLEM\t%s\n", problem)

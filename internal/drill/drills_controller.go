@@ -2,6 +2,7 @@ package drill
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/check"
 	"github.com/ferrowise/cellgate/internal/failover"
+	"github.com/ferrowise/cellgate/internal/lab"
 )
 
 var controllerDrills = []Drill{
@@ -182,6 +184,58 @@ var overrideDrills = []Drill{
 		Name: "recover-from-backup", Set: CI, Summary: "the whole controller is restored from an old backup, and reuses no epoch",
 		script: controllerLoses((*run).rollBack),
 	},
+	{
+		Name: "old-controller", Set: CI, Summary: "all five members return on backups before the stores that saw the last failover, and move nothing",
+		shape: lab.Options{Stores: 3}, script: oldController,
+	},
+}
+
+func oldController(r *run) {
+	members := r.named(cell.RoleController)
+	r.freeze(members...)
+	for _, name := range members {
+		r.backUp(name)
+	}
+	r.wake(members...)
+	r.cut("e")
+	r.whole()
+	r.cut("d")
+	r.resumesWhereItCan()
+
+	var informed []string
+	for _, n := range r.working(cell.RoleStore) {
+		informed = append(informed, n.Name)
+	}
+	r.kill(slices.Concat(members, informed)...)
+	for _, name := range members {
+		r.rollBack(name)
+	}
+	r.cellsWaited = true
+	r.heal()
+	r.start(members...)
+	r.awaitStatus(check.Bound, "status to name the missing stores, and take them for dead", func(s *admin.Status) error {
+		dead := slices.DeleteFunc(slices.Clone(s.Stores), func(store admin.Store) bool { return store.Health != failover.HealthDead })
+		if len(dead) != len(informed) || len(s.Unreported) != len(informed) {
+			return fmt.Errorf("%d are dead, and it names %v", len(dead), s.Unreported)
+		}
+		return nil
+	})
+	r.sleep(2 * time.Second)
+	r.awaitStatus(check.Bound, "every cell to be where the backup has it", func(s *admin.Status) error {
+		if !s.Serving() || slices.ContainsFunc(s.Cells, func(c admin.Cell) bool { return !c.Unconfirmed }) {
+			return errors.New("some have moved")
+		}
+		return nil
+	})
+	r.start(informed...)
+	r.awaitStatus(check.Bound, "every store to be up", func(s *admin.Status) error {
+		if slices.ContainsFunc(s.Stores, func(store admin.Store) bool { return !store.Alive }) {
+			return errors.New("some are not")
+		}
+		return nil
+	})
+	r.operate(failover.Request{Op: failover.OpRecover})
+	r.whole()
 }
 
 func controllerLoses(spoil func(*run, string)) func(*run) {

@@ -103,7 +103,7 @@ func (d *draft) signOff() error {
 // keptByForce is where a forced copy's log ends. It keeps all but a tail that it
 // cannot reach: what it has applied says little, as a restart undoes that.
 func keptByForce(c *msg.Report) cell.Mark {
-	if c.Complete {
+	if c.Beneath.Position <= c.Applied.Position {
 		return c.Last
 	}
 	return c.Applied

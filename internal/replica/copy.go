@@ -94,6 +94,7 @@ func (c *Copy) learn(r cell.Record) {
 	if r.Epoch <= c.record.Epoch {
 		return
 	}
+	c.maybeSetAside(r)
 	keepsPair := c.record.State.Active() && r.State.Active() && c.record.Floor == r.Floor
 	opens := c.home != nil && r.State.Active() && r.Floor.Epoch == c.home.tenure
 	c.record = r
@@ -133,7 +134,7 @@ func (c *Copy) takeRoles() {
 	default:
 		c.follower = nil
 		if r.State == cell.Serving && !r.Names(c.self.Store) && c.hasData() {
-			c.erase(false)
+			c.erase(c.holdsLostState())
 		}
 	}
 }
@@ -248,6 +249,8 @@ func (c *Copy) trimLimit() cell.Position {
 	switch {
 	case !c.complete():
 		return 0
+	case c.record.State == cell.Serving && c.home == nil && c.follower == nil:
+		return 0 // It has restarted, and may yet learn that a force has lost its entries.
 	case c.record.State == cell.Serving:
 		return c.applied.Position
 	}

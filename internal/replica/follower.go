@@ -123,6 +123,9 @@ func (f *follower) maybeStart(m *msg.Append) bool {
 	default:
 		// Prev is committed and this log lacks it, so all that is dropped here
 		// is either divergent or held by both of the last serving pair.
+		if f.holdsLostState() {
+			f.erase(true) // The snapshot that fills the gap would replace it.
+		}
 		f.resetLog(m.Prev)
 		return true
 	}

@@ -138,6 +138,9 @@ type Host interface {
 	// Damaged tells of a copy that stands down after an error,
 	// and returns its new boot id.
 	Damaged(id cell.ID, cause error) cell.BootID
+	// SetAside keeps what a force has lost, for an operator. Unlike the other methods
+	// it waits: the copy may drop those entries once it returns.
+	SetAside(Lost)
 	// UnixMicro reads the wall clock.
 	UnixMicro() int64
 }

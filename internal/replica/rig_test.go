@@ -124,6 +124,14 @@ func (s *store) Route(cell.ID) cell.Route { return cell.Route{} }
 func (s *store) CatchUpBytes() int        { return 32 << 10 }
 func (s *store) UnixMicro() int64         { return 0 }
 
+func (s *store) SetAside(lost replica.Lost) {
+	fmt.Fprintf(&s.out, "%s sets aside what the force of epoch %d lost:", s.name, lost.Epoch)
+	for mark := range lost.Entries {
+		fmt.Fprint(&s.out, " ", mark)
+	}
+	fmt.Fprintln(&s.out)
+}
+
 func (s *store) Fetch(_ cell.ID, from cell.NodeID, _ cell.Position, _ bool) { s.source = from }
 
 func (s *store) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { return appender{}, nil }

@@ -92,7 +92,8 @@ func (s *script) move(st step) {
 		r.State = cell.CatchingUp
 		r.Plan = cell.Plan{Witness: s.named(st.words[1]).self, Home: s.named(st.words[2]).self, Standby: s.named(st.words[3]).self}
 		if len(st.words) > 4 {
-			r.Forced = r.Epoch
+			r.Earlier = cell.Force{Epoch: r.Forced, Kept: r.Kept}
+			r.Forced, r.Kept = r.Epoch, s.named(st.words[1]).report.Last
 		}
 	case "open":
 		r.Floor = s.stores[r.Plan.Home.Store-cell.FirstStore].report.Last

@@ -39,6 +39,7 @@ type store struct {
 	engine    *storage.Engine
 	backfill  *backfill.Service
 	auditor   *audit.Auditor
+	losses    *audit.Losses
 	net       *wire.Net
 	pump      *wire.Pump
 	workers   []*worker
@@ -85,7 +86,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	defer func() { err = errors.Join(err, s.engine.Close()) }()
 	s.backfill = backfill.New(s.engine, s.net.Send, s.onSnapshot, n.Log)
 	defer s.backfill.Close()
-	s.auditor = audit.NewAuditor(copies{s})
+	s.auditor = audit.NewAuditor(copies{s}, s.openLosses())
 	defer s.auditor.Close()
 	s.registerMetrics()
 	s.noteDamage(s.engine.DamagedAtStart())

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/failover"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
 	"github.com/ferrowise/cellgate/internal/wallet"
 )
@@ -15,10 +17,13 @@ type Verdict string
 
 // The verdicts.
 const (
-	// Sound means that every copy was compared, and every transfer accounted for.
+	// Sound means that every copy that is in place was compared, and every transfer accounted for.
 	Sound Verdict = "sound"
 	// Partial means that nothing wrong was found, but that not all was checked.
 	Partial Verdict = "partial"
+	// Forced means that nothing wrong was found, but that a force may have lost
+	// writes, and no operator has signed it off.
+	Forced Verdict = "forced"
 	// Faulty means that copies differ or cannot be read, or the money does not add up.
 	Faulty Verdict = "faulty"
 )
@@ -38,8 +43,16 @@ type Result struct {
 	Differing []Cell `json:"differing"`
 	// Skipped has the copies that could not be compared.
 	Skipped []Copy `json:"skipped"`
-	// Counted is the number of cells whose money is in Books. Only if Exact is
-	// that all of them, with every transfer matched and none merely bounded.
+	// Moving has the third copies that a move was filling or dropping. They were not
+	// compared either, but the cell's other two were.
+	Moving []Copy `json:"moving"`
+	// Forces has those that may have lost writes, until they are signed off.
+	Forces []Unsigned `json:"unsigned_forces"`
+	// Unvouched has the cells whose copies may lack acknowledged writes, as no
+	// verified home was taking them.
+	Unvouched []int `json:"unvouched"`
+	// Counted is the number of cells whose money is in Books. Only if Exact is that all
+	// of them, with every transfer matched, and nothing above that casts doubt on it.
 	Counted int          `json:"counted"`
 	Exact   bool         `json:"exact"`
 	Books   wallet.Books `json:"books"`
@@ -62,7 +75,7 @@ type Copy struct {
 }
 
 func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
-	result := &Result{At: at, Differing: []Cell{}, Skipped: []Copy{}}
+	result := &Result{At: at, Differing: []Cell{}, Skipped: []Copy{}, Moving: []Copy{}, Unvouched: []int{}, Forces: unsigned(r.last)}
 	var copies [cell.Count][]Copy
 	var totals []wallet.Totals
 	for _, p := range r.parties {
@@ -75,26 +88,55 @@ func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
 				c.Totals.At = targets[id]
 				totals, c.Totals, c.Counted = append(totals, *c.Totals), nil, true
 			}
-			if c.Skipped != "" {
-				result.Skipped = append(result.Skipped, c)
-			} else {
+			switch {
+			case c.Skipped == "":
 				copies[id] = append(copies[id], c)
+			case p.err == nil && r.moved(id):
+				result.Moving = append(result.Moving, c)
+			default:
+				result.Skipped = append(result.Skipped, c)
 			}
 		}
 	}
 	for id := range copies {
 		result.compare(Cell{cell.ID(id), targets[id], copies[id]})
+		if !r.vouched(id) {
+			result.Unvouched = append(result.Unvouched, id)
+		}
 	}
 	result.count(totals)
 	switch {
 	case len(result.Differing) > 0 || len(result.Books.Problems) > 0:
 		result.Verdict = Faulty
+	case len(result.Forces) > 0:
+		result.Verdict = Forced
 	case len(result.Skipped) > 0 || result.Agreed < cell.Count || !result.Exact:
 		result.Verdict = Partial
 	default:
 		result.Verdict = Sound
 	}
 	return result
+}
+
+// moved reports whether a cell was in a move during the run, with no sign of a fault.
+func (r *run) moved(id int) bool {
+	first, marked, last := r.first.Cells[id], r.marked.Cells[id], r.last.Cells[id]
+	return (first.Moving || first.Epoch != last.Epoch) && !first.Closed && !marked.Closed && !last.Closed
+}
+
+// vouched reports whether a cell's target covers its acknowledged writes. Only the
+// mark of a verified home that is taking writes shows that.
+func (r *run) vouched(id int) bool {
+	first, marked := r.first.Cells[id], r.marked.Cells[id]
+	return !first.Closed && !marked.Closed && marked.Wait != failover.WaitRecordsLost &&
+		slices.ContainsFunc(first.Copies, func(c admin.Copy) bool { return c.Store == first.HomeStore && c.Verified }) &&
+		slices.ContainsFunc(r.parties, func(p *party) bool { return p.store == first.HomeStore && p.marks != nil })
+}
+
+// spoiltByMove reports whether nothing but a move can have left a result partial. That
+// takes a cell that left two of its stores within the run, so another is worth trying.
+func (r *run) spoiltByMove(result *Result) bool {
+	return result.Verdict == Partial && len(result.Skipped) == 0 && len(result.Unvouched) == 0 && len(result.Moving) > 0
 }
 
 func (r *Result) compare(c Cell) {
@@ -114,6 +156,7 @@ func (r *Result) count(totals []wallet.Totals) {
 	if held, owed := b.Balances.Add(b.InFlight), b.In.Sub(b.Out); r.Exact && held != owed {
 		b.Problems = append(b.Problems, fmt.Sprintf("accounts and transfers hold %v, but what was paid in and not out is %v", held, owed))
 	}
+	r.Exact = r.Exact && len(b.Problems)+len(r.Differing)+len(r.Forces)+len(r.Unvouched) == 0
 	if b.Problems == nil {
 		b.Problems = wallet.Problems{}
 	}

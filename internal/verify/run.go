@@ -22,6 +22,8 @@ const (
 	endTimeout  = 2 * time.Second
 	// clockSamples is the least number of answers that a store's clock is read from.
 	clockSamples = 5
+	// maxRuns bounds the runs that planned moves can spoil.
+	maxRuns = 3
 )
 
 // Cluster is the part of an admin.Client that Run uses.
@@ -62,17 +64,27 @@ type run struct {
 	cluster Cluster
 	start   time.Time
 	parties []*party
+	// These are the cluster at the start, just after the instant of marking, and at the end.
+	first, marked, last *admin.Status
 }
 
 // Run verifies a cluster. An error means that it has no result: whatever it finds
 // wrong, or cannot check, is in the Result.
 func Run(ctx context.Context, cluster Cluster, options Options) (*Result, error) {
-	status, err := cluster.Status(ctx)
-	if err != nil {
+	for runs := 1; ; runs++ {
+		r := &run{Options: options, cluster: cluster, start: time.Now()}
+		result, err := r.do(ctx)
+		if err != nil || runs == maxRuns || !r.spoiltByMove(result) {
+			return result, err
+		}
+	}
+}
+
+func (r *run) do(ctx context.Context) (_ *Result, err error) {
+	if r.first, err = r.cluster.Status(ctx); err != nil {
 		return nil, err
 	}
-	r := &run{Options: options, cluster: cluster, start: time.Now()}
-	r.enlist(status)
+	r.enlist(r.first)
 	defer r.end(ctx)
 
 	r.poll(ctx, "pinning copies", func(p *party) int {
@@ -87,12 +99,19 @@ func Run(ctx context.Context, cluster Cluster, options Options) (*Result, error)
 	}
 	r.poll(ctx, "choosing an instant", func(p *party) int { return len(p.marks) })
 	targets := r.aim()
+	r.each(func(p *party) { r.ask(ctx, p) })
+	if r.marked, err = r.cluster.Status(ctx); err != nil {
+		return nil, err
+	}
 	r.poll(ctx, "reading copies", func(p *party) int { return len(p.findings) })
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	if !slices.ContainsFunc(r.parties, func(p *party) bool { return len(p.findings) > 0 }) {
 		return nil, fmt.Errorf("no store read a copy: %w", r.firstError())
+	}
+	if r.last, err = r.cluster.Status(ctx); err != nil {
+		return nil, err
 	}
 	return r.judge(r.start.Add(markAt), targets), nil
 }
@@ -106,15 +125,19 @@ func (r *run) firstError() error {
 	return fmt.Errorf("the controller has placed none of the %d cells", cell.Count)
 }
 
-// enlist asks each store for the copies that the records give it, through the
-// nearest member that is up.
+// memberFor returns the nearest member to a store that is up.
+func memberFor(cluster Cluster, s *admin.Status, store admin.Store) string {
+	if slices.ContainsFunc(s.Sites, func(site admin.Site) bool { return site.Name == store.Site && site.MemberAlive }) {
+		return cluster.MemberAt(store.Site)
+	}
+	return s.Member
+}
+
+// enlist asks each store for the copies that the records give it.
 func (r *run) enlist(s *admin.Status) {
 	id := rand.Uint64()
 	for _, store := range s.Stores {
-		p := &party{store: store.Name, member: s.Member, heardAt: r.start, order: audit.Order{Version: audit.Version, Run: id, Share: r.Share}}
-		if slices.ContainsFunc(s.Sites, func(site admin.Site) bool { return site.Name == store.Site && site.MemberAlive }) {
-			p.member = r.cluster.MemberAt(store.Site)
-		}
+		p := &party{store: store.Name, member: memberFor(r.cluster, s, store), heardAt: r.start, order: audit.Order{Version: audit.Version, Run: id, Share: r.Share}}
 		if !store.Alive {
 			p.err = fmt.Errorf("the store is %s", store.Health)
 		}

@@ -48,6 +48,7 @@ type Copies interface {
 // Auditor does a store's part, for one run at a time. It is safe for concurrent use.
 type Auditor struct {
 	copies Copies
+	losses *Losses
 	wg     sync.WaitGroup
 
 	// mu guards the fields below, and what an audit has to report.
@@ -73,7 +74,9 @@ type audit struct {
 }
 
 // NewAuditor returns an Auditor, which costs nothing until it gets an order.
-func NewAuditor(copies Copies) *Auditor { return &Auditor{copies: copies} }
+func NewAuditor(copies Copies, losses *Losses) *Auditor {
+	return &Auditor{copies: copies, losses: losses}
+}
 
 // Close ends any run, and returns when its views are closed.
 func (a *Auditor) Close() {
@@ -102,6 +105,7 @@ func parseOrder(encoded []byte) (o Order, err error) {
 		return o, fmt.Errorf("the order is malformed: %w", err)
 	case o.Version != Version:
 		return o, fmt.Errorf("the order is of version %d, and this store takes %d", o.Version, Version)
+	case o.Lost != nil:
 	case len(o.Cells) > cell.Count || slices.ContainsFunc(o.Cells, func(id int) bool { return id < 0 || id >= cell.Count }),
 		o.Share <= 0 || o.Share > 1 || o.Have < 0 || o.Targets != nil && len(o.Targets) != len(o.Cells):
 		return o, errors.New("the order is out of range")
@@ -113,6 +117,10 @@ func (a *Auditor) take(encoded []byte) (Report, error) {
 	o, err := parseOrder(encoded)
 	if err != nil {
 		return Report{}, err
+	}
+	if o.Lost != nil {
+		loss, next := a.losses.page(*o.Lost)
+		return Report{Loss: loss, Next: next}, nil
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -189,6 +197,8 @@ func (a *audit) update(change func()) {
 type subject struct {
 	id cell.ID
 	rolled
+	// at is how far it has been rolled.
+	at  cell.Mark
 	err error
 }
 
@@ -219,13 +229,7 @@ func (a *audit) work(ctx context.Context) {
 	}
 	// All are rolled before any is read, as the log is kept for only so long.
 	r := roller{a.copies, pace, maxRolledBytes, time.Now().Add(applyPatience)}
-	for i := range subjects {
-		if s := &subjects[i]; s.err == nil {
-			if err := r.roll(s, targets[i].Mark); err != nil {
-				s.release(err)
-			}
-		}
-	}
+	r.rollAll(subjects, targets)
 	for i := range subjects {
 		finding := subjects[i].read(pace, targets[i].Money)
 		if subjects[i].release(nil); ctx.Err() != nil {
@@ -260,13 +264,32 @@ type roller struct {
 	deadline  time.Time
 }
 
-func (r *roller) roll(s *subject, target cell.Mark) error {
-	s.changes = map[string]string{}
-	for at := s.view.Applied(); at != target; {
-		entries, err := r.copies.Entries(r.ctx, s.id, at, target)
-		if errors.Is(err, replica.ErrNotApplied) && time.Now().Before(r.deadline) && pause(r.ctx, applyPoll) {
-			continue
+// rollAll comes back to the copies that are behind. Were it to wait for one, a move
+// could take the others away meanwhile.
+func (r *roller) rollAll(subjects []subject, targets []Target) {
+	for again := true; again; again = again && pause(r.ctx, applyPoll) {
+		again = false
+		for i := range subjects {
+			s := &subjects[i]
+			if s.err != nil {
+				continue
+			}
+			switch err := r.roll(s, targets[i].Mark); {
+			case errors.Is(err, replica.ErrNotApplied) && time.Now().Before(r.deadline):
+				again = true
+			case err != nil:
+				s.release(err)
+			}
 		}
+	}
+}
+
+func (r *roller) roll(s *subject, target cell.Mark) error {
+	if s.changes == nil {
+		s.changes, s.at = map[string]string{}, s.view.Applied()
+	}
+	for s.at != target {
+		entries, err := r.copies.Entries(r.ctx, s.id, s.at, target)
 		for _, e := range entries {
 			err = errors.Join(err, kv.Changes(e.Changes).Each(func(key, value []byte) {
 				if _, again := s.changes[string(key)]; !again {
@@ -274,7 +297,7 @@ func (r *roller) roll(s *subject, target cell.Mark) error {
 				}
 				s.changes[string(key)] = string(value)
 			}))
-			at = cell.Mark{Epoch: e.Epoch, Position: at.Position + 1}
+			s.at = cell.Mark{Epoch: e.Epoch, Position: s.at.Position + 1}
 		}
 		switch {
 		case err != nil:

@@ -28,6 +28,14 @@ type Order struct {
 	Have int `json:"have"`
 	// End ends the run, finished or not.
 	End bool `json:"end,omitempty"`
+	// Lost, if set, asks only for a page of the store's lost writes.
+	Lost *Page `json:"lost,omitempty"`
+}
+
+// Page is a place in a store's lost writes. The zero Page is the first.
+type Page struct {
+	Loss  uint `json:"loss"`
+	Write uint `json:"write"`
 }
 
 // Target says where to read a copy, and whether to add up its money.
@@ -47,6 +55,9 @@ type Report struct {
 	Marks []cell.Mark `json:"marks,omitempty"`
 	// Findings has the next few after the order's Have.
 	Findings []Finding `json:"findings,omitempty"`
+	// Loss is the page of lost writes that was asked for, unless they have ended.
+	Loss *Loss `json:"loss,omitempty"`
+	Next Page  `json:"next,omitzero"`
 }
 
 // Finding is what a store read in one copy, at its target.

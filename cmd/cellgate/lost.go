@@ -1,0 +1,96 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowise/cellgate/internal/failover"
+	"github.com/ferrowise/cellgate/internal/verify"
+)
+
+func cellLostCommand() *cobra.Command {
+	return operatorCommand(&cobra.Command{
+		Use:   "lost [CELL]",
+		Short: "List the writes that forces have lost, by account, key and amount",
+		Long: `List the writes that forces have lost, by account, key and amount.
+
+A store sets them aside when it learns of a force. The last few may never have been
+acknowledged, and a caller may since have sent one again: look its key up first.
+It exits with 4 if the list may be short, as when a store is down.`,
+		Example: `  cellgate cell lost --dir lab
+  cellgate cell lost 17 --json --dir lab`,
+		Args: cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, c *console, args []string) error {
+		unwanted := func(verify.Force) bool { return false }
+		if len(args) > 0 {
+			id, err := parseCell(args[0])
+			if err != nil {
+				return err
+			}
+			unwanted = func(f verify.Force) bool { return f.Cell != *id }
+		}
+		l, err := verify.ListLost(ctx, c.Client)
+		if err != nil {
+			return err
+		}
+		l.Forces = slices.DeleteFunc(l.Forces, unwanted)
+		if err := c.show(l, func(w io.Writer) { printLost(w, l) }); err != nil {
+			return err
+		}
+		if len(l.Unasked) > 0 || slices.ContainsFunc(l.Forces, func(f verify.Force) bool { return f.Unlisted > 0 }) {
+			return exitError{exitPartial, errors.New("more may have been lost than is listed")}
+		}
+		return nil
+	})
+}
+
+func printLost(w io.Writer, l *verify.Losses) {
+	if len(l.Forces) == 0 {
+		fmt.Fprintln(w, "No force awaits a sign-off, and no store that answered holds lost writes.")
+	}
+	for _, f := range l.Forces {
+		fmt.Fprintf(w, "Cell %d, forced in epoch %d%s: %d writes after entry %v, set aside by %s\n", f.Cell, f.Epoch,
+			note(f.SignedOff, "signed off"), len(f.Writes), f.Kept, cmp.Or(strings.Join(f.Stores, ", "), "no store"))
+		if f.Unlisted > 0 {
+			fmt.Fprintf(w, "  %d more log entries were trimmed or unreadable, and cannot be listed\n", f.Unlisted)
+		}
+		if len(f.Writes) > 0 {
+			fmt.Fprint(w, "  ACCOUNT\tKEY\tAMOUNT\tKIND\tCOUNTERPARTY\tTIME\n")
+		}
+		for _, lost := range f.Writes {
+			fmt.Fprintf(w, "  %q\t%q\t%d\t%s\t%q\t%s\n", lost.Account, lost.Key, lost.Amount, lost.Kind, lost.Counterparty, lost.Time.Local().Format(time.DateTime))
+		}
+	}
+	for _, store := range slices.Sorted(maps.Keys(l.Unasked)) {
+		fmt.Fprintf(w, "Not asked: %s: %s\n", store, l.Unasked[store])
+	}
+}
+
+func cellSignOffCommand() *cobra.Command {
+	req := newChange(failover.OpSignOff)
+	cmd := changeCommand(&cobra.Command{
+		Use:   "sign-off CELL",
+		Short: "Record that what a cell's forces have lost has been dealt with",
+		Long: `Record that what a cell's forces have lost has been dealt with.
+
+Until then verify reports the possible loss, and calls no total exact. The stores keep
+the writes that they have set aside.`,
+		Example: `  cellgate cell sign-off 17 --reason "ten withdrawals posted again" --dir lab`,
+		Args:    cobra.ExactArgs(1),
+	}, req, func(args []string) (err error) {
+		req.Cell, err = parseCell(args[0])
+		return err
+	})
+	cmd.Flags().StringVar(&req.Reason, "reason", "", "what was done about the loss, for the events")
+	ifEpochFlag(cmd, req)
+	return cmd
+}

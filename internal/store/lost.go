@@ -1,0 +1,32 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/internal/verify/audit"
+)
+
+func (s *store) openLosses() *audit.Losses {
+	s.losses = audit.OpenLosses(s.node.Self.DataDir, func(path string, err error) {
+		s.node.Log.Error("cannot read a list of lost writes", "path", path, "error", err)
+	})
+	promauto.With(s.node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "cellgate_store_writes_set_aside_timestamp_seconds", Help: "When writes that a force lost were last set aside, or 0.",
+	}, func() float64 { return float64(max(s.losses.Latest().Unix(), 0)) })
+	return s.losses
+}
+
+// SetAside implements replica.Host.
+func (w *worker) SetAside(lost replica.Lost) {
+	loss, err := w.losses.Keep(lost)
+	if err != nil {
+		w.onFailed(fmt.Errorf("set aside the lost writes of cell %d: %w", lost.Cell, err))
+		return
+	}
+	w.node.Log.Error("writes that a force lost are set aside; see `cellgate cell lost`",
+		"cell", loss.Cell, "forced", loss.Epoch, "writes", len(loss.Writes), "unlisted_entries", loss.Unlisted)
+}

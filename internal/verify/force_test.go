@@ -1,0 +1,102 @@
+package verify_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/admin"
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/failover"
+	"github.com/ferrowise/cellgate/internal/lab"
+	"github.com/ferrowise/cellgate/internal/lab/labtest"
+	"github.com/ferrowise/cellgate/internal/verify"
+)
+
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it never came true that ", what)
+		}
+	}
+}
+
+// write sends a request to the gateway at site d until it succeeds.
+func write(t *testing.T, l *lab.Lab, method, path, key, body string) {
+	info := must(l.Info())
+	gateway := info.Nodes[slices.IndexFunc(info.Nodes, func(n lab.Node) bool { return n.Name == "gateway-d1" })]
+	await(t, method+" "+path+" succeeds", func() bool {
+		req := must(http.NewRequestWithContext(t.Context(), method, gateway.URL+"/v1/accounts/"+path, strings.NewReader(body)))
+		req.Header.Set("Authorization", "Bearer "+info.Token)
+		if key != "" {
+			req.Header.Set("Idempotency-Key", key)
+		}
+		resp, err := http.DefaultClient.Do(req)
+		return err == nil && resp.Body.Close() == nil && resp.StatusCode/100 == 2
+	})
+}
+
+func TestWritesThatAForceLostAreListedAndReportedUntilSignedOff(t *testing.T) {
+	l := labtest.Up(t, lab.Options{Stores: 1, Gateways: 1})
+	client := must(l.Admin())
+	defer client.Close()
+	status := func() *admin.Status { return must(client.Status(t.Context())) }
+	do := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	account, cells := "", status().Cells
+	var id cell.ID
+	for i := 0; account == "" || cells[id].Home+cells[id].Standby+cells[id].Spare != "abc"; i++ {
+		account = fmt.Sprint("u", i)
+		id = cell.Of(account)
+	}
+	write(t, l, http.MethodPut, account, "", "")
+	write(t, l, http.MethodPost, account+"/deposits", "pay", `{"amount":1000}`)
+	await(t, "the spare has the deposit", func() bool {
+		copies := status().Cells[id].Copies
+		return len(copies) == 3 && !slices.ContainsFunc(copies, func(c admin.Copy) bool { return c.Last.Position < 3 })
+	})
+	do(l.Kill("store-c1"))
+	write(t, l, http.MethodPost, account+"/withdrawals", "atm-1", `{"amount":100}`)
+	write(t, l, http.MethodPost, account+"/withdrawals", "atm-2", `{"amount":200}`)
+	do(errors.Join(l.Kill("store-a1"), l.Kill("store-b1")))
+	do(l.Start("store-c1"))
+	await(t, "the cell is stuck", func() bool { s := status(); return s.Cells[id].Stuck && s.Stores[2].Alive })
+	if r := run(t, l); r.Exact || !slices.Contains(r.Unvouched, int(id)) {
+		t.Errorf("with only a stale spare of cell %d: %+v", id, r)
+	}
+
+	must(client.Change(t.Context(), admin.Change{Request: failover.Request{Op: failover.OpForce, Cell: &id, ConfirmStopped: true}}))
+	write(t, l, http.MethodPost, account+"/withdrawals", "again", `{"amount":1000}`)
+	if lost := must(verify.ListLost(t.Context(), client)); len(lost.Forces) != 1 || len(lost.Unasked) != 2 {
+		t.Errorf("while the old pair is away: %+v", lost)
+	}
+	do(errors.Join(l.Start("store-a1"), l.Start("store-b1")))
+	var lost *verify.Losses
+	await(t, "both have set the writes aside", func() bool {
+		lost = must(verify.ListLost(t.Context(), client))
+		return len(lost.Forces[0].Stores) == 2
+	})
+	var got []string
+	for _, w := range lost.Forces[0].Writes {
+		got = append(got, fmt.Sprint(w.Account, " ", w.Key, " ", w.Amount))
+	}
+	if want := []string{account + " atm-1 -100", account + " atm-2 -200"}; !slices.Equal(got, want) || lost.Forces[0].Unlisted != 0 {
+		t.Errorf("got %+v, want %q", lost, want)
+	}
+	await(t, "every cell takes writes", func() bool { return status().Closed() == 0 })
+	if r := run(t, l); r.Verdict != verify.Forced || r.Exact || len(r.Forces) != 1 || r.Forces[0].Cell != id {
+		t.Errorf("before the sign-off: %+v", r)
+	}
+	must(client.Change(t.Context(), admin.Change{Request: failover.Request{Op: failover.OpSignOff, Cell: &id, Reason: "repaid"}}))
+	if r := run(t, l); r.Verdict == verify.Forced || r.Verdict == verify.Faulty || len(r.Forces) > 0 {
+		t.Errorf("after the sign-off: %+v", r)
+	}
+}

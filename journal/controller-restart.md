@@ -1,0 +1,50 @@
+# When all five members restart
+
+## The problem
+
+The boot rule lets a member return on any disk because three others correct it. Five members that go back to one backup agree with each
+other, and Raft sees nothing wrong. The only defence was that a leader leaves a cell alone once a store has shown it a later epoch. With
+those stores still down, it failed the cell over from the old record: two sites wrote in one epoch, and an acknowledged deposit was lost.
+
+The simulator missed it because `recover` mode only emptied the disks, and an empty controller waits for most stores. The drill
+`recover-from-backup` used backups with every store up, so the later epochs were heard within a beat.
+
+## The design
+
+Nothing on five disks can show that they are the newest, so the evidence is kept in memory and in the stores.
+
+1. A member is *vouched for* once its log holds all of a vouched peer's that has lived alongside it. A restart of all five loses that bit.
+2. A leader without it commits one entry that marks every record unconfirmed. That is safe on any log, so it is then vouched for.
+3. An unconfirmed cell is sealed 2^20 epochs higher once every store outside one site has reported, and none knows a later epoch. If one does,
+   the cell waits for `recover`, since operators' settings were lost too and someone should know.
+
+A promotion needs the plan's record on disk at two sites, so one missing site cannot hide one. The exception is a record that is itself
+`catching_up`: its promotion may be known only to the missing member of the next pair. That cell waits if the other member has the marker.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Keep the doubt in the leader's memory | One cell that must wait would hold up all 256, or the next leader would forget it. |
+| Leap at a cell's next move, with no pause now | A missing site's later record could arrive first and seal a serving cell, which then needs an operator. |
+| Leap a serving cell without sealing it | A member of its pair may have written a lost plan's marker. Sealing costs one planned move's pause. |
+| Wait for every store, as `recover` does | A site lost in the same power cut would stop a fifth of the cells until someone retired its stores. |
+
+These were rejected by argument, and not built.
+
+## What the new mode found
+
+In 1 of the first 500 seeds (5000000000056 at the time) a vouched member restarted, was elected, and proposed a failover before it had applied the
+entry that marks the records. Steps were conditional only on the epoch, which that entry does not change. `Apply` now refuses any step
+but a leap on an unconfirmed record.
+
+## Cost
+
+With all stores up, the wait is 300 ms for a surviving member's word, and one more entry. With a site missing it is 3 s, which a site that has never been
+heard got already. The drill `kill-everything` had its writes back in 1.6 s (one run, on a busy machine).
+
+## Not covered
+
+- Four backups and a fifth member that lived, but was cut off before they were taken. It vouches for them.
+- A store that the backup calls retired, and that was added again later.
+- Two restores of one backup, if only a missing site saw the first leap: both leap to the same epoch.

@@ -1,0 +1,36 @@
+# What a force keeps, and what it admits to
+
+## It dropped the log
+
+A force onto a copy that was older than the last pair kept only what the copy had *applied*, so that a write which never committed would not come back.
+But a restart undoes all that was applied since the last flush. 29 accounts that were spent to 0 had 1,000 again. A copy cannot tell its committed
+entries from the rest, as the commit position is not on disk, and putting it there would add to every write. So a force now keeps the whole log, and warns that
+its end may never have been acknowledged. That is what `outcome_unknown` allows anyway.
+
+The simulator missed it because it excuses every loss in a cell that was forced, and no test compared what was kept with what the copy held.
+
+## It left no trace
+
+Lost entries left a returning store in five ways: overwritten, replaced by a tail, replaced by a snapshot, discarded as diverged, or erased because the store
+had no part. Only one of them logged anything, and only if the entries had been applied.
+
+| Option | Verdict |
+|---|---|
+| Catch each way out | Five places, and three do not know where the histories part. |
+| Compare a kept state with the live one | Finds trimmed entries too, but reads two whole cells, and says nothing until someone asks. |
+| Put the last kept entry in the record | Chosen. One check, where a copy learns a record, before any of the five can happen. |
+
+The store writes the list before it saves the record. A restarted copy trims nothing until it has a role, or an old log could go first. The record's
+`Stuck` byte became flags, so records without a force are encoded as before.
+
+The list has only what the log holds: entries trimmed earlier are counted, and not listed. A copy that is away through three forces misses the first.
+A force that the old pair's return overtakes lists writes that were in fact kept.
+
+## Verify
+
+Lost withdrawals leave books that add up, so no audit can find them. `verify` therefore reports the force itself until it is signed off. It also called a total exact
+when it had counted a stale spare of a closed cell (500,000 against a true 471,000); a cell now counts as vouched for only if its verified home gave a mark.
+
+During a drain, 2 of 3 runs ended `partial`. It waited 10 s for a spare that was still being filled, and meanwhile the move erased other copies that it had yet to roll
+forward, once the one that was to count a cell. It now leaves out spares that a planned move is filling, returns to slow copies instead of waiting for them, and
+lists a third copy that a move took away as `moving`. If a move leaves a cell with fewer than two, it runs again.
