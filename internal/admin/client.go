@@ -122,6 +122,10 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		}
 		return nil, fmt.Errorf("no controller member answered:\n%w", errors.Join(errs...))
 	}
+	if c.cfg.Revision > best.Rollout.Revision { // The caller's files have reached no node yet.
+		best.Rollout.Revision = c.cfg.Revision
+		best.Findings = best.Diagnose()
+	}
 	return best, nil
 }
 

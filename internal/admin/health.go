@@ -25,7 +25,7 @@ var Rules = []Rule{
 	{"member_down", Risk, sites("without a controller member: it is down or still starting", func(s Site) bool { return !s.MemberAlive })},
 	{"runs_twice", Risk, nodes("two processes run under one name", func(n Node) bool { return n.Twice })},
 	{"store_unreached", Risk, storesUnreached},
-	{"reload_failed", Risk, nodes("running on older files, and would not start on those on disk", func(n Node) bool { return n.ReloadFailed > 0 })},
+	{"reload_failed", Risk, reloadFailed},
 	{"certificate_ending", Risk, nodes("a certificate runs out within an hour", expiresIn(0, restartMargin))},
 	{"store_leaving", Risk, stores("shutting down", func(s Store) bool { return s.Alive && s.Leaving })},
 	{"store_full", Risk, stores("short of disk", func(s Store) bool { return s.Alive && s.Full })},
@@ -34,6 +34,8 @@ var Rules = []Rule{
 	{"cells_away", Risk, cells("are not yet where they belong", func(c Cell) bool { return !c.Settled })},
 
 	{"force_unsigned", Notice, forcesUnsigned},
+	{"config_old", Notice, configOld},
+	{"machine_refused", Notice, machinesRefused},
 	{"gateways_missing", Notice, gatewaysMissing},
 	{"certificate_expiring", Notice, nodes("a certificate runs out within three weeks", expiresIn(restartMargin, renewalMargin))},
 	{"store_unused", Notice, storesUnused},

@@ -26,7 +26,7 @@ type Node struct {
 	Configured int `json:"configured"`
 	Reporting  int `json:"reporting"`
 	Ready      int `json:"ready"`
-	// ReloadFailed counts the processes that would not start on the files on their disks.
+	// ReloadFailed counts the processes that have refused the files on their disks.
 	ReloadFailed int `json:"reload_failed"`
 	// CertificateSeconds is the time until the first certificate in use runs out.
 	CertificateSeconds int64 `json:"certificate_seconds"`

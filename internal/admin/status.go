@@ -39,6 +39,7 @@ type Status struct {
 	Holds      []Hold      `json:"holds"`
 	Operations []Operation `json:"operations"`
 	Nodes      []Node      `json:"nodes"`
+	Rollout    Rollout     `json:"rollout"`
 	// FailedShare is the share of requests that failed in each of the last five seconds, at least.
 	FailedShare float64 `json:"failed_share"`
 	// Findings is what Diagnose makes of all the above.

@@ -53,6 +53,9 @@ func (c *Cluster) hashes(kind TokenKind) *[]TokenHash {
 	return &c.WalletTokens
 }
 
+// OlderTokens counts the valid tokens of a kind, besides the newest.
+func (c *Cluster) OlderTokens(kind TokenKind) int { return len(*c.hashes(kind)) - 1 }
+
 // Accepts reports whether token is a valid one of this kind. Its time does not
 // depend on how nearly the token matches, and it allocates nothing.
 func (c *Cluster) Accepts(kind TokenKind, token []byte) bool {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -86,4 +87,27 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 		describe("gateways at "+v.SiteNames[site], cell.RoleGateway, gateways[site], healthReport{Health: health})
 	}
 	return nodes
+}
+
+// describeRollout joins what all nodes have reported of their configurations.
+func (c *controller) describeRollout(v view) admin.Rollout {
+	all := admin.Rollout{Revisions: map[string]uint64{}, Failures: []string{}, Refused: []string{}}
+	add := func(r msg.Rollout) {
+		all.Revision, all.Refused = max(all.Revision, r.Newest), append(all.Refused, r.Refused...)
+		for _, p := range r.Oldest {
+			all.Revisions[p.Name] = p.Revision
+		}
+		if r.Failure != "" {
+			all.Failures = append(all.Failures, r.Failure)
+		}
+	}
+	for _, n := range v.Nodes {
+		add(c.health.of(n.ID, v.wall).Rollout)
+	}
+	for _, health := range c.traffic.gateways() {
+		add(health.Rollout)
+	}
+	slices.Sort(all.Refused)
+	all.Refused = slices.Compact(all.Refused)
+	return all
 }

@@ -31,6 +31,7 @@ func (c *controller) status(ctx context.Context) (*admin.Status, error) {
 			v := view{c.member, names{c.member.Topology()}, now, time.Now()}
 			s := v.status(c.node.Self.Name)
 			s.Nodes, s.FailedShare = c.describeNodes(v), c.traffic.failedShare()
+			s.Rollout = c.describeRollout(v)
 			s.Findings = s.Diagnose()
 			*r = recentStatus{s, raft, now}
 		}

@@ -15,7 +15,7 @@ const MaxUnreached = 1024
 type Health struct {
 	// Processes is 1, or the number summed. Ready counts the gateways whose /readyz passes.
 	Processes, Ready int
-	// ReloadFailed counts the processes that would not start on the files on their disks.
+	// ReloadFailed counts the processes that have refused the files on their disks.
 	ReloadFailed int
 	// Expires is when the first certificate in use runs out, in Unix seconds.
 	Expires int64
@@ -25,6 +25,7 @@ type Health struct {
 	Unreached []cell.NodeID
 	// Overrides has the flags with which the process departs from its configuration.
 	Overrides string
+	Rollout   Rollout
 }
 
 // Plus sums the health of two sets of gateways.
@@ -37,6 +38,7 @@ func (h Health) Plus(o Health) Health {
 	}
 	return Health{
 		Processes: h.Processes + o.Processes, Ready: h.Ready + o.Ready, ReloadFailed: h.ReloadFailed + o.ReloadFailed,
+		Rollout:   h.Rollout.Plus(o.Rollout),
 		Expires:   min(h.Expires, o.Expires),
 		Unreached: slices.DeleteFunc(slices.Clone(h.Unreached), func(id cell.NodeID) bool { return !slices.Contains(o.Unreached, id) }),
 	}
@@ -52,4 +54,5 @@ func (h *Health) code(c *codec.Coder) {
 	codec.Int(c, &h.Started)
 	codec.Slice(c, &h.Unreached, MaxUnreached, codec.Uint[cell.NodeID])
 	codec.String(c, &h.Overrides)
+	h.Rollout.code(c)
 }

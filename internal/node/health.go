@@ -16,7 +16,7 @@ const healthEvery = time.Second
 func (n *Node) Health(connected func(cell.NodeID) bool) msg.Health {
 	credentials := n.Credentials()
 	h := msg.Health{
-		Processes: 1, Started: n.started.UnixNano(), Overrides: n.overrides,
+		Processes: 1, Started: n.started.UnixNano(), Overrides: n.overrides, Rollout: n.rollout(),
 		Expires: min(credentials.Certificate.Leaf.NotAfter.Unix(), credentials.AuthorityExpiry.Unix()),
 	}
 	if n.ReloadFailure() != "" {

@@ -2,20 +2,19 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"net"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/pki"
 )
 
-const (
-	// refusalLife is longer than the longest pause between a node's dials.
-	refusalLife = 30 * time.Second
-	maxRefusals = 16
-)
+// refusalLife is well above the longest pause between a node's dials.
+const refusalLife = 30 * time.Second
 
 // refusals remembers the machines that have left the configuration and still knock.
 type refusals struct {
@@ -42,17 +41,27 @@ func (n *Node) NoteRefusal(from net.Addr, err error) {
 	if r.last == nil {
 		r.last = make(map[string]time.Time)
 	}
-	if _, known := r.last[machine]; known || len(r.last) < maxRefusals {
+	if _, known := r.last[machine]; known || len(r.last) < msg.MaxRolloutNames {
 		r.last[machine] = time.Now()
 	}
 }
 
-// Refused names the machines that were lately refused, like "c-controller from 10.0.3.1".
-func (n *Node) Refused() []string {
-	n.refusals.mu.Lock()
-	defer n.refusals.mu.Unlock()
-	n.refusals.expireLocked()
-	return slices.Sorted(maps.Keys(n.refusals.last))
+// rollout describes the node's configuration for `cellgate status`.
+func (n *Node) rollout() msg.Rollout {
+	revision := n.Config().Revision
+	r := msg.Rollout{Newest: revision, Oldest: []msg.ProcessRevision{{Name: n.Self.Name, Revision: revision}}, Refused: n.refusals.list()}
+	if why := n.ReloadFailure(); why != "" {
+		r.Failure = fmt.Sprintf("%s: %.*s", n.Self.Name, msg.MaxRolloutText, why)
+	}
+	return r
+}
+
+// list names the machines, like "c-controller from 10.0.3.1".
+func (r *refusals) list() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.expireLocked()
+	return slices.Sorted(maps.Keys(r.last))
 }
 
 func (r *refusals) expireLocked() {
