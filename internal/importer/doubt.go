@@ -132,7 +132,7 @@ func (t *table) splitRows() Problems {
 	case s.numbers.Count == 0:
 	case s.ragged || t.names[t.balance+1] == "":
 		return s.numbers
-	case s.words:
+	case s.words || s.thousands.Count == s.numbers.Count: // Nothing shows a column of numbers.
 		return s.thousands
 	}
 	return Problems{}
