@@ -102,6 +102,15 @@ groups:
         expr: increase(cellgate_store_copies_discarded_total[1h]) > 0
         labels: {severity: ticket}
         annotations: {summary: "The store at {{ $labels.instance }} set a damaged copy aside"}
+      # Damage that a start finds is there at the first scrape, so no counter is seen to rise.
+      - alert: CellgateDiskDamaged
+        expr: time() - (cellgate_store_damage_timestamp_seconds > 0) < 3600
+        labels: {severity: ticket}
+        annotations: {summary: "The store at {{ $labels.instance }} has found damage on its disk"}
+      - alert: CellgateDiskUnreadable
+        expr: time() - (cellgate_store_read_error_timestamp_seconds > 0) < 3600
+        labels: {severity: ticket}
+        annotations: {summary: "The store at {{ $labels.instance }} has failed to read its disk"}
       - alert: CellgateGatewayNotReady
         expr: cellgate_gateway_ready == 0 or up{job="cellgate", role="gateway"} == 0
         for: 5m

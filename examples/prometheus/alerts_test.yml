@@ -36,3 +36,22 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: 0.4% of requests fail}
+  - name: one store finds damage as it starts, and another fails a read later
+    interval: 1m
+    input_series:
+      - {series: 'cellgate_store_damage_timestamp_seconds{instance="a"}', values: _x2 100x70}
+      - {series: 'cellgate_store_damage_timestamp_seconds{instance="b"}', values: 0x72}
+      - {series: 'cellgate_store_read_error_timestamp_seconds{instance="b"}', values: 0x9 590x62}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: CellgateDiskDamaged
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: The store at a has found damage on its disk}
+      - {eval_time: 65m, alertname: CellgateDiskDamaged}
+      - {eval_time: 3m, alertname: CellgateDiskUnreadable}
+      - eval_time: 11m
+        alertname: CellgateDiskUnreadable
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: b}
+            exp_annotations: {summary: The store at b has failed to read its disk}
