@@ -19,6 +19,7 @@ import (
 
 const (
 	smallDiskBytes = 256 << 20
+	syncCalls      = "fsync,fdatasync"
 	// longestStall outlasts any drill, so only mend ends a stall.
 	longestStall = 10 * time.Minute
 )
@@ -87,22 +88,32 @@ func flipByte(path string, share float64) error {
 
 // stallDisk makes a node's syncs hang, while the rest of it runs.
 func (r *run) stallDisk(name string) {
-	r.tamper(name, fmt.Sprint("delay_enter=", longestStall.Microseconds()), "stall the disk of %s")
+	r.tamper(name, syncCalls, fmt.Sprint("delay_enter=", longestStall.Microseconds()), "stall the disk of %s")
 }
 
-func (r *run) failSyncs(name string) { r.tamper(name, "error=EIO", "fail every sync of %s") }
+func (r *run) failSyncs(name string) { r.tamper(name, syncCalls, "error=EIO", "fail every sync of %s") }
 
-// tamper attaches strace to a node, to change what its syncs do.
-func (r *run) tamper(name, injection, account string) {
-	const syncs = "fsync,fdatasync"
+// failReads fails a node's reads of its tables and its log.
+func (r *run) failReads(name string) { r.tamper(name, "pread64", "error=EIO", "fail the reads of %s") }
+
+// takeFolder moves a running node's data folder away, as an unmount does.
+func (r *run) takeFolder(name string) {
+	n := r.node(name)
+	r.spoils(name)
+	n.mend = func() { r.exits(name) }
+	r.fault(func() error { return os.Rename(n.DataDir, n.DataDir+".gone") }, "take the folder of %s away", name)
+}
+
+// tamper attaches strace to a node, to change what some system calls do.
+func (r *run) tamper(name, calls, injection, account string) {
 	pid := r.pids()[name]
 	r.demand(pid != 0, "%s is down", name)
 	var complaint bytes.Buffer
 	strace := exec.CommandContext(r.ctx, "strace", "-f", "-qq", "-o", os.DevNull,
-		"-e", "trace="+syncs, "-e", "inject="+syncs+":"+injection, "-p", strconv.Itoa(pid))
+		"-e", "trace="+calls, "-e", "inject="+calls+":"+injection, "-p", strconv.Itoa(pid))
 	strace.Stderr = &complaint
 	if err := strace.Start(); err != nil {
-		r.skip("tampering with syncs needs Linux and strace: %v", err)
+		r.skip("tampering with system calls needs Linux and strace: %v", err)
 	}
 	ended := make(chan struct{})
 	go func() {

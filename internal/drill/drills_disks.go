@@ -22,8 +22,9 @@ import (
 
 // The files of a store.
 const (
-	logFiles   = "log/*.log"
-	tableFiles = "state/*/*.sst"
+	logFiles      = "log/*.log"
+	tableFiles    = "state/*/*.sst"
+	manifestFiles = "state/*/MANIFEST-*"
 )
 
 var diskDrills = []Drill{
@@ -67,6 +68,45 @@ var diskDrills = []Drill{
 			r.whole()
 			r.relyOn("d")
 			r.flushOutDamage(store("d"))
+		},
+	},
+	{
+		Name: "damaged-manifests", Set: CI, Summary: "a byte is flipped in every manifest of a running store, which then flushes and restarts",
+		seeded: true,
+		script: func(r *run) {
+			r.damage(store("b"), manifestFiles)
+			r.stop(store("b"))
+			r.start(store("b"))
+			r.whole()
+			r.logs(store("b"), "damaged")
+			r.relyOn("b")
+		},
+	},
+	{
+		Name: "read-errors", Set: CI, Summary: "every store's reads fail for some seconds: no copy is given up, and writes resume",
+		seeded: true,
+		script: func(r *run) {
+			var stores []string
+			for _, site := range []string{"a", "b", "c", "d", "e"} {
+				stores = append(stores, store(site))
+				r.failReads(store(site))
+			}
+			r.sleep(5 * time.Second)
+			for _, name := range stores {
+				r.logs(name, "cannot be read")
+				r.mend(name)
+			}
+			r.resumes()
+			r.whole()
+		},
+	},
+	{
+		Name: "lost-folder", Set: CI, Summary: "a running store's folder goes away, and the store stops",
+		script: func(r *run) {
+			r.takeFolder(store("d"))
+			r.exits(store("d"))
+			r.logs(store("d"), "deleted, replaced or unmounted")
+			r.resumes()
 		},
 	},
 	{

@@ -75,12 +75,13 @@ type StoreStatus struct {
 	Effort msg.Effort
 	// Stall is from its latest beat, and Age is the time since that.
 	Stall, Age time.Duration
+	DiskFault  bool
 }
 
 // Store describes a store.
 func (b *Brain) Store(now time.Duration, id cell.NodeID) StoreStatus {
 	s := b.store(id)
-	return StoreStatus{s.health, s.beat.Leaving, s.beat.Full, s.slow, s.beat.Effort, s.beat.Stall, now - s.beatAt}
+	return StoreStatus{s.health, s.beat.Leaving, s.beat.Full, s.slow, s.beat.Effort, s.beat.Stall, now - s.beatAt, s.beat.DiskFault}
 }
 
 // Cell describes a cell. It works on any member, and changes nothing.
@@ -190,6 +191,9 @@ func (d *round) explainIsolated(r cell.Record) Wait {
 	case !witnessUp && homeSealed && standbySealed:
 		return Wait{WaitBelowFloor, fmt.Sprintf("%s have both lost data: neither log reaches entry %v", d.names(r.Home.Store, r.Standby.Store), r.Floor),
 			"restart either on its latest data folder; " + force}
+	case witnessUp && !homeFound && (d.store(r.Home.Store).beat.DiskFault || d.store(r.Standby.Store).beat.DiskFault):
+		return Wait{WaitNoCompleteCopy, "no copy that is up is both whole and readable, and the pair's disks have had faults; the data is kept",
+			"check the disks of " + d.names(r.Home.Store, r.Standby.Store) + ", or bring back a store that held the cell; it reopens once one copy can be read"}
 	case witnessUp && !homeFound:
 		return Wait{WaitNoCompleteCopy, "the surviving copy has only the end of the log, and no complete copy that is up reaches it",
 			"bring back a store that held the cell, such as " + d.names(r.Home.Store) + "; " + force}

@@ -38,6 +38,8 @@ type Beat struct {
 	// record or has a boot id of its own. Otherwise it has only urgent ones.
 	Whole   bool
 	Reports []Report
+	// DiskFault says that the store has lately found damage, or failed to read.
+	DiskFault bool
 }
 
 // Effort says how hard a store finds its work, and how much it gets done.
@@ -144,6 +146,7 @@ func (m *Beat) code(c *codec.Coder) {
 	codec.Int(c, &m.Effort.CPU)
 	codec.Bool(c, &m.Whole)
 	codec.Slice(c, &m.Reports, cell.Count, CodeReport)
+	codec.Bool(c, &m.DiskFault)
 }
 
 // CodeReport gives the layout of a Report.

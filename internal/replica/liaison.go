@@ -22,6 +22,7 @@ const (
 type Vitals struct {
 	Stall         time.Duration
 	Full, Leaving bool
+	DiskFault     bool
 	Effort        msg.Effort
 	// Knocks counts the handshakes that gateways have begun.
 	Knocks uint64
@@ -117,7 +118,7 @@ func (l *Liaison) Tick(now time.Duration, v Vitals) {
 func (l *Liaison) beat(now time.Duration, v Vitals) {
 	l.seq++
 	beat := &msg.Beat{Boot: l.self.Boot, Seq: l.seq, Stall: v.Stall, Full: v.Full, Leaving: v.Leaving, Crowded: l.crowded}
-	beat.Paired, beat.Effort = l.Duties() > 0, v.Effort
+	beat.Paired, beat.Effort, beat.DiskFault = l.Duties() > 0, v.Effort, v.DiskFault
 	if beat.Whole = now >= l.wholeAt; beat.Whole {
 		l.wholeAt = now + wholeInterval
 	}

@@ -175,7 +175,7 @@ func (s *store) pokeAll() {
 func (s *store) vitals() replica.Vitals {
 	v := replica.Vitals{Stall: s.engine.Stall(), Full: s.engine.Full(), Leaving: s.leaving.Load(), Knocks: s.net.Knocks(), Fetched: s.backfill.Fetched}
 	now := clock.Now()
-	v.Effort = s.measureEffort(now)
+	v.Effort, v.DiskFault = s.measureEffort(now), s.faults.recent()
 	for _, w := range s.workers {
 		v.Stall = max(v.Stall, w.stall(now))
 	}
