@@ -103,6 +103,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	}
 	wg.Go(func() { s.tick(running) })
 	wg.Go(func() { s.loop(running) })
+	wg.Go(func() { n.ReportHealth(running, s.net.Connected, s.net.Send) })
 	<-ctx.Done()
 	s.handOver()
 	stop()
