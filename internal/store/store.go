@@ -91,6 +91,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	s.registerMetrics()
 	s.noteDamage(s.engine.DamagedAtStart())
 	s.openCopies()
+	n.KeepStores(s.spokesman.route)
 	if err := s.net.Serve(s.receive); err != nil {
 		return err
 	}
