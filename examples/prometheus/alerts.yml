@@ -98,6 +98,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The store at {{ $labels.instance }} has gateways turn requests away"}
+      - alert: CellgateTransfersStalled
+        expr: max(cellgate_store_transfers_stalled_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Transfers have waited {{ $value | humanizeDuration }} for a recipient's cell"}
       - alert: CellgateCopyDiscarded
         expr: increase(cellgate_store_copies_discarded_total[1h]) > 0
         labels: {severity: ticket}

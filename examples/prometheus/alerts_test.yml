@@ -16,6 +16,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, site: c}
             exp_annotations: {summary: Site c is down or cut off}
+  - name: transfers that wait out a failover are no alert, and those that stay stalled are
+    interval: 1m
+    input_series:
+      - {series: 'cellgate_store_transfers_stalled_seconds{instance="a"}', values: 0 25 0 0 0 0 0 0 0}
+      - {series: 'cellgate_store_transfers_stalled_seconds{instance="b"}', values: 0 0 0 0 60 120 180 240 0}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: CellgateTransfersStalled}
+      - eval_time: 6m
+        alertname: CellgateTransfersStalled
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Transfers have waited 3m 0s for a recipient's cell"}
+      - {eval_time: 8m, alertname: CellgateTransfersStalled}
   - name: no member can be scraped
     interval: 1m
     alert_rule_test:
