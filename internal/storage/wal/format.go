@@ -37,6 +37,10 @@ const (
 	kindBatch
 	// kindEnd closes a segment.
 	kindEnd
+	// kindOldest holds the number of a segment that has not been dropped. Without it,
+	// a log that has lost its first files would pass for one that had been trimmed.
+	// Each segment starts with one, and each Drop with a later one.
+	kindOldest
 )
 
 // ErrDamaged means that synced bytes are no longer as they were written.
@@ -112,6 +116,8 @@ type scan struct {
 	// damage is set if a bad frame lies before a later batch. A bad frame with
 	// no batch after it may be a write that a crash tore.
 	damage error
+	// oldest is from the last kindOldest, or zero.
+	oldest uint32
 }
 
 // scanFrames visits every sound record of a segment, also those past damage.
@@ -132,6 +138,9 @@ func (s salt) scanFrames(data []byte, visit func(offset int, record []byte) erro
 			if err := visit(found.end, payload); err != nil {
 				return found, fmt.Errorf("record at offset %d: %w", found.end, err)
 			}
+		}
+		if k == kindOldest && len(payload) == 4 {
+			found.oldest = binary.LittleEndian.Uint32(payload)
 		}
 		found.end += frameHeaderBytes + len(payload)
 		found.closed = k == kindEnd

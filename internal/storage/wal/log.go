@@ -8,6 +8,7 @@ package wal
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -97,7 +98,9 @@ type Log struct {
 		// progress is signalled when synced or stopped changes.
 		progress sync.Cond
 		// segments have consecutive numbers, and the last takes appends.
-		segments    []*segment
+		segments []*segment
+		// oldest is the first of them that Drop has not begun on.
+		oldest      uint32
 		queue       []*batch
 		queuedBytes int
 		free        [][]byte
@@ -166,9 +169,14 @@ func (l *Log) openBatchLocked(s *segment) *batch {
 		b.buf = s.salt.appendHeader(b.buf)
 	}
 	b.buf = s.salt.appendFrame(b.buf, kindBatch, s.salt[:])
+	if s.size == 0 {
+		b.buf = s.salt.appendFrame(b.buf, kindOldest, l.oldestLocked())
+	}
 	l.mu.queue = append(l.mu.queue, b)
 	return b
 }
+
+func (l *Log) oldestLocked() []byte { return binary.LittleEndian.AppendUint32(nil, l.mu.oldest) }
 
 // Submit has every record appended so far made durable, and does not wait. A sync
 // costs from 0.1 to 1 ms of CPU, so the caller chooses how many records share one.

@@ -99,6 +99,23 @@ func TestMissingSegmentIsDamage(t *testing.T) {
 	}
 }
 
+func TestMissingFirstSegmentIsDamageUnlessItWasDropped(t *testing.T) {
+	for dropped := range uint32(3) {
+		fs, _, _ := written(t)
+		if dropped > 0 {
+			l, err := Open(config(fs), func(Addr, []byte) error { return nil })
+			must(t, err)
+			must(t, errors.Join(l.Drop(dropped), l.Close()))
+		}
+		_, err := replay(fs)
+		must(t, err)
+		must(t, fs.Remove(fmt.Sprintf(segmentPattern, dropped+1)))
+		if _, err := replay(fs); !errors.Is(err, ErrDamaged) {
+			t.Errorf("with %d dropped: got %v", dropped, err)
+		}
+	}
+}
+
 func TestAnotherVersionIsRefusedAndNotCalledDamage(t *testing.T) {
 	fs, _, _ := written(t)
 	header := contents(t, fs, 1)[:headerBytes]

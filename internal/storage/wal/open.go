@@ -36,6 +36,7 @@ func Open(cfg Config, visit func(at Addr, record []byte) error) (*Log, error) {
 		next = l.tailLocked().number + 1
 	}
 	l.startSegmentLocked(next)
+	l.mu.oldest = max(l.mu.oldest, l.mu.segments[0].number)
 	l.writer.Go(l.write)
 	return l, nil
 }
@@ -61,6 +62,9 @@ func (l *Log) recover(visit func(Addr, []byte) error) error {
 			return err
 		}
 		damage = err
+	}
+	if damage == nil && l.mu.oldest != 0 && l.mu.oldest < numbers[0] {
+		damage = fmt.Errorf("%w: %s is missing", ErrDamaged, l.path(l.mu.oldest))
 	}
 	if damage != nil {
 		return damage
@@ -116,7 +120,7 @@ func (l *Log) replay(number uint32, last bool, buf *[]byte, visit func(Addr, []b
 	found, err := s.salt.scanFrames(*buf, func(offset int, record []byte) error {
 		return visit(Addr{Segment: number, Offset: uint32(offset)}, record)
 	})
-	s.size = found.end
+	s.size, l.mu.oldest = found.end, max(l.mu.oldest, found.oldest)
 	if err != nil {
 		return false, err
 	}

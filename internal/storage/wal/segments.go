@@ -69,6 +69,11 @@ func (l *Log) Oldest() uint32 {
 // the log, since what makes their records needless may still be queued. Drop and
 // Prepare are called by one goroutine.
 func (l *Log) Drop(number uint32) error {
+	l.mu.Lock()
+	l.mu.oldest = max(l.mu.oldest, number+1)
+	l.mu.issued++
+	l.addFrameLocked(kindOldest, l.oldestLocked())
+	l.mu.Unlock()
 	if err := l.Sync(); err != nil {
 		return err
 	}
