@@ -33,6 +33,9 @@ Three things would have let the wrong side win, and each has a trace:
 - The first version let a standby pass over the check until it had replayed its log. `dispute-undecided` showed the early write slipping
   through just then. It now reads back up to 4,096 entries, and only beyond that goes unchecked rather than lengthen a failover.
 
+The simulator's `TestAWrongStateIsOutvoted` then found a dispute that could never end: the home had trimmed the entries that the absent spare
+needed. A home now trims nothing during one. A spare that was behind the log already cannot vote, and an operator must decide.
+
 Left open: reads are not checked. An entry that was in doubt when a pair sealed is committed by the marker unchecked. A spare that was copied
 from a wrong home earlier votes with it.
 

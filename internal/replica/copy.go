@@ -249,6 +249,8 @@ func (c *Copy) trimLimit() cell.Position {
 	switch {
 	case !c.complete():
 		return 0
+	case c.home != nil && c.home.dispute != nil:
+		return 0 // A spare that is away can vote only if it catches up from the log.
 	case c.record.State == cell.Serving && c.home == nil && c.follower == nil:
 		return 0 // It has restarted, and may yet learn that a force has lost its entries.
 	case c.record.State == cell.Serving:

@@ -14,6 +14,8 @@ type drive struct {
 	disk *memdisk.Disk
 	// engine, if the run has one, does the real work, and disk is its model.
 	engine *engineHost
+	// falsified says that a state on the disk has been changed behind its copy's back.
+	falsified bool
 	// backups are earlier images of the disk.
 	backups []*memdisk.Disk
 	// syncSince is when the fsync began, or zero if there is none.

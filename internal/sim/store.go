@@ -153,7 +153,7 @@ func (s *storeHost) Damaged(id cell.ID, cause error) cell.BootID {
 	switch {
 	case errors.Is(cause, memdisk.ErrDamaged):
 		s.w.expose(s, c.history)
-	case s.engine.explains(cause):
+	case s.engine.explains(cause), s.falsified && errors.Is(cause, replica.ErrOutvoted):
 	case !errors.Is(cause, replica.ErrDiverged) || c.history.forced == 0:
 		s.w.fail("diverged", "%s discards cell %d, which is neither damaged nor forced: %v", s.Name, id, cause)
 	}
