@@ -29,6 +29,18 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "Transfers have waited 3m 0s for a recipient's cell"}
       - {eval_time: 8m, alertname: CellgateTransfersStalled}
+  - name: every gateway is dead, so no request is counted
+    interval: 1m
+    input_series:
+      - {series: 'cellgate_controller_leading{instance="a"}', values: 1x5}
+      - {series: 'cellgate_controller_finding{instance="a",code="no_gateway",level="outage"}', values: 1x5}
+      - {series: 'cellgate_controller_finding{instance="c",code="cells_closed",level="outage"}', values: 1x5}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: CellgateOutage
+        exp_alerts:
+          - exp_labels: {severity: page, code: no_gateway}
+            exp_annotations: {summary: "Callers are not being served: no_gateway"}
   - name: no member can be scraped
     interval: 1m
     alert_rule_test:
