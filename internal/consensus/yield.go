@@ -4,7 +4,7 @@ import "time"
 
 // Heartbeats are small and have a connection of their own, so a leader can keep its
 // quorum while it gets nothing done. It therefore judges itself by its work, and
-// yields if its entries do not commit, or if a follower sees more than it does.
+// yields if its entries do not commit, or if most members see more than it does.
 
 const (
 	// yieldAfter is how long either must last. Time with enough sight counts
@@ -18,7 +18,7 @@ const (
 // fitness is a member's account of its own work as leader.
 type fitness struct {
 	sight uint8
-	// blind is the evidence that a follower has more sight.
+	// blind is the evidence that a quorum has more sight.
 	blind time.Duration
 	// The entry at index awaited has gone uncommitted for waited.
 	awaited uint64
@@ -55,12 +55,14 @@ func (n *Node) maybeYield(now, passed time.Duration) {
 	}
 }
 
-// outseen reports whether a follower that was last heard to be in touch has more sight.
+// outseen reports whether a quorum has more sight. Fewer would not do: a member whose
+// site can hear but hardly speak sees more than any other, and no leader could match it.
 func (n *Node) outseen() bool {
+	better := 0
 	for id := range n.others {
-		if p := &n.peers[id]; p.alive && p.beat.stance == following && p.beat.sight > n.fitness.sight {
-			return true
+		if p := &n.peers[id]; p.alive && p.beat.sight > n.fitness.sight {
+			better++
 		}
 	}
-	return false
+	return better >= quorum
 }
