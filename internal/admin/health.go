@@ -22,11 +22,12 @@ var Rules = []Rule{
 	{"site_down", Risk, sites("down or cut off", func(s Site) bool { return !s.Alive })},
 	{"store_down", Risk, storesDown},
 	{"link_cut", Risk, linksCut},
-	{"member_down", Risk, sites("without a controller member: it is down or still starting", func(s Site) bool { return !s.MemberAlive })},
+	{"member_down", Risk, sites("without a controller member: it is down or still starting, which takes answers from three other members", func(s Site) bool { return !s.MemberAlive })},
 	{"runs_twice", Risk, nodes("two processes run under one name", func(n Node) bool { return n.Twice })},
 	{"store_unreached", Risk, storesUnreached},
 	{"reload_failed", Risk, reloadFailed},
 	{"certificate_ending", Risk, nodes("a certificate runs out within an hour", expiresIn(0, restartMargin))},
+	{"store_remote", Risk, stores("kept from cells, as its links fail or few members hear it", func(s Store) bool { return s.Alive && s.Remote })},
 	{"store_leaving", Risk, stores("shutting down", func(s Store) bool { return s.Alive && s.Leaving })},
 	{"store_full", Risk, stores("short of disk", func(s Store) bool { return s.Alive && s.Full })},
 	{"failover_held", Risk, when(failoverHeld, "a hold keeps cells from failing over")},
@@ -43,7 +44,7 @@ var Rules = []Rule{
 }
 
 var (
-	noLeader    = when(func(s *Status) bool { return !s.FromLeader() }, "the controller has no leader")
+	noLeader    = when(func(s *Status) bool { return !s.FromLeader() }, "the controller has no leader: three members must reach each other, and one that has restarted counts only once three others have answered it")
 	cellsClosed = cells("take no writes", func(c Cell) bool { return c.Closed })
 )
 

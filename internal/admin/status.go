@@ -104,7 +104,8 @@ type Cell struct {
 	Remedy  string `json:"remedy,omitempty"`
 	// Wanted is where the cell belongs.
 	Wanted Placement `json:"wanted"`
-	// StandbyLag and SpareLag are the home's view of its followers.
+	// StandbyLag and SpareLag are the home's view of its followers. The standby's includes
+	// the writes that have yet to commit, and is at least the age of the oldest.
 	StandbyLag Lag `json:"standby_lag"`
 	SpareLag   Lag `json:"spare_lag"`
 	// Protected says that the spare is complete and close enough to take over.
@@ -179,6 +180,8 @@ type Store struct {
 	// Slow says that the store fell behind with less work than others do, and has not
 	// yet been well for long enough to get its cells back.
 	Slow bool `json:"slow"`
+	// Remote says that the store is up, but cut off from most members or badly linked to other stores.
+	Remote bool `json:"remote"`
 	// Work and CPU are the last second's units of work, and the cores that they took.
 	// WaitMillis is the longest that any of it has lately waited.
 	Work       uint64  `json:"work"`

@@ -115,7 +115,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 	}
 	pairDown := v.down(r.Home.Store) || v.down(r.Standby.Store) || known.PairBroken
 	c.Moving = known.Moving && !pairDown
-	c.Closed = pairDown || known.Disputed() || !r.State.Active() && !c.Moving
+	c.Closed = pairDown || known.Disputed() || known.Stopped() || !r.State.Active() && !c.Moving
 	if w := known.Wait; w != nil {
 		c.Wait, c.Reason, c.Remedy = w.Reason, w.Detail, w.Remedy
 	}
@@ -124,6 +124,8 @@ func (v view) cell(id cell.ID) admin.Cell {
 	}
 	if h := known.Home; h != nil {
 		c.StandbyLag, c.SpareLag = lag(h.Standby), lag(h.Spare)
+		c.StandbyLag.Entries += h.Uncommitted.Entries
+		c.StandbyLag.Millis = max(c.StandbyLag.Millis, h.Uncommitted.Age.Milliseconds())
 		c.Protected = h.Spare.Current && !v.down(r.Spare)
 	}
 	for i, held := range known.Copies {
@@ -165,7 +167,7 @@ func (v view) sitesAndStores() ([]admin.Site, []admin.Store) {
 		store := admin.Store{
 			Name: n.Name, Site: v.SiteNames[n.Site], Alive: known.Health == failover.HealthUp, Health: known.Health,
 			Mode: state.Mode(n.ID), Leaving: known.Leaving, Full: known.Full, StallMillis: known.Stall.Milliseconds(),
-			Slow: known.Slow, Work: known.Effort.Work, CPU: known.Effort.CPU.Seconds(), WaitMillis: known.Effort.Wait.Milliseconds(),
+			Slow: known.Slow, Remote: brain.Remote(n.ID), Work: known.Effort.Work, CPU: known.Effort.CPU.Seconds(), WaitMillis: known.Effort.Wait.Milliseconds(),
 		}
 		addLoad(&store.Load, records, n.ID)
 		addLoad(&sites[n.Site].Load, records, n.ID)

@@ -58,7 +58,9 @@ type puppet struct {
 	// effort is what it says of its work, in beats that arrive late by so much.
 	effort msg.Effort
 	late   time.Duration
-	cells  [cell.Count]puppetCopy
+	// lag is the age of the oldest write in each of its pairs, whose probes are answered.
+	lag   time.Duration
+	cells [cell.Count]puppetCopy
 }
 
 type puppetCopy struct {
@@ -292,6 +294,7 @@ func (c *cluster) report(s *puppet, id cell.ID) msg.Report {
 		return msg.Follower{Quiet: quiet, Current: f.complete() && f.last == p.last && f.heard >= p.learned && quiet <= tick}
 	}
 	report.Home = &msg.HomeReport{Base: p.last.Position, Standby: follower(r.Standby.Store), Spare: follower(r.Spare)}
+	report.Home.Uncommitted.Age = max(s.lag, c.store(r.Standby.Store).lag)
 	report.Home.Ready = report.Home.Standby.Current
 	return report
 }

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -94,5 +95,16 @@ func (d *round) watchLag(r cell.Record) bool {
 func (d *round) watchSpare(r cell.Record) {
 	if h, spare := d.homeReport(r), d.store(r.Spare); h != nil && max(h.Spare.Quiet, h.Spare.RoundTrip) >= minLag && spare.calm() && d.badlyLinked(spare) {
 		d.noteLag(r.Home.Store, spare.ID)
+	}
+}
+
+// Stopped reports whether the cell's writes wait too long for its standby to be of use.
+func (s CellStatus) Stopped() bool { return !s.Disputed() && pairDelay(s.Home) >= stoppedAfter }
+
+func (d *round) explainStopped(r cell.Record, h *msg.HomeReport) *Wait {
+	return &Wait{
+		WaitNotCommitting,
+		fmt.Sprintf("%s has waited %v for %s", d.names(r.Home.Store), pairDelay(h).Round(time.Second), d.names(r.Standby.Store)),
+		"if this lasts, no sound store can take over: check both stores' disks, and the link between them for lost large packets or saturation",
 	}
 }

@@ -76,7 +76,11 @@ func (b *Brain) missing(now time.Duration) []cell.NodeID {
 
 // Sight counts the sites of whose stores this member has a timely account. Relays give
 // a leader all that its followers have, so one with less sight than they is deaf.
+// One that hears no majority has none: it times nothing, and so gives up no plan.
 func (b *Brain) Sight(now time.Duration) int {
+	if b.sent.Abstains {
+		return 0
+	}
 	var seen siteSet
 	for _, s := range b.stores {
 		if s.whole && now-s.wholeAt+s.late < sightFor {
@@ -84,4 +88,10 @@ func (b *Brain) Sight(now time.Duration) int {
 		}
 	}
 	return seen.count()
+}
+
+// Remote reports whether a store is kept out of pairs for want of sound links.
+func (b *Brain) Remote(id cell.NodeID) bool {
+	s := b.store(id)
+	return s.remote || b.newRound(0, time.Time{}, nil).badlyLinked(s)
 }

@@ -53,6 +53,7 @@ const (
 	WaitBelowFloor     = "below_floor"
 	WaitNoCompleteCopy = "no_complete_copy"
 	WaitNoSecondSite   = "no_second_site"
+	WaitNotCommitting  = "not_committing"
 	WaitSwitching      = "switching"
 	WaitDisputed       = "disputed"
 )
@@ -98,6 +99,9 @@ func (b *Brain) Cell(now time.Duration, wall time.Time, state *State, id cell.ID
 	}
 	if !status.Settled || b.behind(r) {
 		status.Wait = new(d.explain(r))
+	}
+	if status.Stopped() && !state.unconfirmed[id] {
+		status.Settled, status.Wait = false, d.explainStopped(r, status.Home)
 	}
 	if status.Disputed() {
 		status.Settled, status.Wait = false, &Wait{
@@ -226,6 +230,8 @@ func (d *round) explainServing(r cell.Record) Wait {
 		case id == 0:
 		case !s.up():
 			return Wait{WaitStore, fmt.Sprintf("belongs on %s, which is %s", d.names(id), s.health), "bring it back, or run `cellgate store retire`"}
+		case s.remote || d.badlyLinked(s):
+			return Wait{WaitStore, "belongs on " + s.Name + ", whose links to other sites are failing", "mend its links, or run `cellgate store drain`"}
 		case s.trust.Wait(d.now) > 0:
 			return Wait{Reason: WaitStore, Detail: fmt.Sprintf("belongs on %s, which must stay up for another %v", s.Name, s.trust.Wait(d.now).Round(time.Second))}
 		case s.slow:

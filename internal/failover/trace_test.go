@@ -28,6 +28,7 @@ import (
 //	flap SITE N                  cuts a site off N times, for a second each, and shows no moves
 //	kill|start|wipe|leave|fill|starve|deafen|stall|unstall|crowd|uncrowd STORE…; damage STORE CELL
 //	effort STORE… [wait=D] [late=D] [work=N] [cpu=D] [shedding]   the usual is work=1000 cpu=200ms
+//	lag DURATION STORE…          writes wait so long in these stores' pairs, while probes pass
 //	write CELL STORE…            adds an entry to these stores' logs
 //	elect SITE, lose-controller, add-store SITE
 //	restart-controller, back-up, restore-controller   all five members, on their disks or on the backup
@@ -120,6 +121,10 @@ func (s *script) do(words []string) {
 	case "write":
 		for _, name := range args[1:] {
 			s.named(name).cells[cellID(args[0])].last.Position++
+		}
+	case "lag":
+		for _, name := range args[1:] {
+			s.named(name).lag = must(time.ParseDuration(args[0]))
 		}
 	case "effort":
 		s.setEffort(args)

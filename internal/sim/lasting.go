@@ -64,6 +64,8 @@ type Lasting struct {
 	// Leader is the site that leads when the fault begins.
 	Leader cell.Site
 	Cuts   Cuts
+	// Closing has each one-way cut stop the other way too after a time, as it does to TCP.
+	Closing bool
 	// Paths is how many faults are drawn, each at one site, that depend on a message's size
 	// or connection, or are thin links. Callers then avoid those sites, and write in bursts.
 	Paths int
@@ -84,14 +86,7 @@ func RunLasting(l Lasting, trace Trace) Result {
 		w.elect(l.Leader)
 		w.runFor(w.upTo(time.Second))
 		avoided := l.Cuts
-		w.logf("FAULT cuts: %v", l.Cuts)
-		for from := range cell.Site(cell.Sites) {
-			for to := range cell.Site(cell.Sites) {
-				if l.Cuts[from][to] {
-					w.cut(w.atSite(from), w.atSite(to), outward)
-				}
-			}
-		}
+		w.cutSites(l.Cuts, l.Closing)
 		for range l.Paths {
 			site := w.spoilPaths()
 			for other := range avoided {
@@ -138,6 +133,21 @@ func (w *world) elect(site cell.Site) {
 	mend := setPath(w.links(others, others, outward), path{deadLanes: [msg.Lanes]bool{msg.LaneMain: true}})
 	w.await("the chosen leader", func() bool { return w.allServing() && w.leader().Site == site })
 	mend()
+}
+
+func (w *world) cutSites(cuts Cuts, closing bool) {
+	w.logf("FAULT cuts: %v", cuts)
+	for from := range cell.Site(cell.Sites) {
+		for to := range cell.Site(cell.Sites) {
+			if !cuts[from][to] {
+				continue
+			}
+			w.cut(w.atSite(from), w.atSite(to), outward)
+			if closing {
+				w.after(w.upTo(redialAfter*2), func() { w.cut(w.atSite(from), w.atSite(to), inward) })
+			}
+		}
+	}
 }
 
 // spoilPaths draws a fault for the links of one site, or of its member or one of its stores.

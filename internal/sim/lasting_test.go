@@ -39,7 +39,7 @@ func twoWay(n uint64) sim.Lasting {
 // oneWay draws one-way cuts that leave three sites joined.
 func oneWay(n uint64) sim.Lasting {
 	random := rand.New(rand.NewPCG(n, 1))
-	l, share := sim.Lasting{Seed: n, StoresPerSite: 1, Leader: cell.Site(n % cell.Sites), Kill: n%4 == 0}, 0.15+0.5*random.Float64()
+	l, share := sim.Lasting{Seed: n, StoresPerSite: 1, Leader: cell.Site(n % cell.Sites), Closing: n%3 != 0, Kill: n%4 == 0}, 0.15+0.5*random.Float64()
 	for l.Cuts == (sim.Cuts{}) || len(l.Cuts.Triangles()) == 0 {
 		for a := range cell.Sites {
 			for b := range cell.Sites {
@@ -120,7 +120,7 @@ func TestLasting(t *testing.T) {
 func TestKnownCuts(t *testing.T) {
 	for _, l := range []sim.Lasting{
 		{Cuts: cuts("c-e c-b d-a d-e d-b"), Kill: true, Victim: "e1"},
-		{Cuts: cuts("a>b a>e b>a b>d c>b c>e d>b e>c e>d")},
+		{Cuts: cuts("a>b a>e b>a b>d c>b c>e d>b e>c e>d"), Closing: true},
 	} {
 		for l.Leader = range cell.Site(cell.Sites) {
 			t.Run(fmt.Sprint(l.Cuts, " led by ", l.Leader), func(t *testing.T) {
