@@ -26,6 +26,7 @@ const initHelp = `Write a cluster's configuration, certificates and tokens, from
     - name: a
       controller: 10.0.1.1
       stores: [10.0.1.2, 10.0.1.3]
+      routers: [10.0.1.5, 10.0.1.6]     # optional; for hundreds of gateways
       gateways: [{host: 10.0.1.4, count: 4}]
     # ...and four more sites
 
@@ -199,7 +200,7 @@ func printInitJSON(w io.Writer, plan *config.Plan) error {
 		Certificate string    `json:"certificate"`
 	}
 	var nodes []process
-	for _, n := range slices.Concat(cfg.Members(), cfg.Stores(), cfg.Gateways()) {
+	for _, n := range slices.Concat(cfg.Members(), cfg.Stores(), cfg.Routers(), cfg.Gateways()) {
 		p := process{n.Name, n.Role, n.SiteName, n.Host(), "", n.Metrics, n.DataDir, relativeCertFile(cfg, n)}
 		if n.HTTP != "" {
 			p.URL = cfg.URL(n)

@@ -45,7 +45,7 @@ func rootCommand() *cobra.Command {
 	group("Try and test", demoCommand(), labCommand(), drillCommand(), benchCommand(), loadCommand(), checkCommand())
 	group("Look at a cluster", statusCommand(), cellCommand(), locateCommand(), eventsCommand(), verifyCommand())
 	group("Change a cluster", siteCommand(), rebalanceCommand(), holdCommand(), releaseCommand(), stopCommand(), recoverCommand(), importCommand())
-	group("Set up and run nodes", initCommand(), controllerCommand(), storeCommand(), gatewayCommand(), versionCommand())
+	group("Set up and run nodes", initCommand(), controllerCommand(), storeCommand(), routerCommand(), gatewayCommand(), versionCommand())
 	return root
 }
 

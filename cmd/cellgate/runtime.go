@@ -26,7 +26,7 @@ func tuneRuntime(role cell.Role) {
 		return // Its loop wakes other threads only when it needs them.
 	}
 	least := 2 // One may be waiting for the disk.
-	if role == cell.RoleGateway {
+	if !role.KeepsData() {
 		least = 1
 		collectLess()
 	}

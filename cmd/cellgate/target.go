@@ -55,11 +55,13 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 	flags.StringVar(&name, "name", "", "this node's `name` in the configuration")
 	flags.StringVar(&options.Metrics, "metrics", "", "serve metrics on this `address`, not the configured one")
 	flags.TextVar(&options.LogLevel, "log-level", options.LogLevel, "the least `level` to log: debug, info, warn or error")
-	if role != cell.RoleGateway {
+	if role.KeepsData() {
 		flags.StringVar(&options.DataDir, "data", "", "keep data in this `folder`, not the configured one")
+	}
+	if role != cell.RoleGateway {
 		flags.StringVar(&options.Listen, "listen", "", "accept other nodes on this `address`, not the configured one")
 	}
-	if role != cell.RoleStore {
+	if role == cell.RoleGateway || role == cell.RoleController {
 		flags.StringVar(&options.HTTPListen, "http", "", "serve HTTP on this `address`, not the configured one")
 	}
 	cmd.Args = cobra.NoArgs

@@ -18,9 +18,13 @@ type NodeID uint32
 const (
 	// FirstStore is the lowest id of a store. Members have the ids 1 to Sites.
 	FirstStore NodeID = 10
-	// FirstGuest is the lowest of the ids that a node gives to the gateways
-	// and tools connected to it. Such an id means nothing to any other node.
+	// FirstRouter is the lowest id of a router. Only those who dial it use that id.
+	FirstRouter NodeID = 1 << 19
+	// FirstGuest is the lowest of the ids that a node gives to the gateways, routers
+	// and tools that connect to it. Such an id means nothing to any other node.
 	FirstGuest NodeID = 1 << 20
+	// FirstRouterGuest is the lowest of those that it gives to routers, which speak for many gateways.
+	FirstRouterGuest NodeID = 1 << 31
 )
 
 // Member returns the id of a site's controller member.
@@ -38,13 +42,20 @@ const (
 	RoleController Role = "controller"
 	RoleStore      Role = "store"
 	RoleGateway    Role = "gateway"
+	RoleRouter     Role = "router"
 )
 
-// Role returns the role of the node with this id.
+// KeepsData reports whether nodes of the role have a data folder. The others only carry requests.
+func (r Role) KeepsData() bool { return r == RoleController || r == RoleStore }
+
+// Role returns the role of the node with this id. A router that has dialled is a
+// guest, and has a gateway's rights.
 func (id NodeID) Role() Role {
 	switch {
 	case id >= FirstGuest:
 		return RoleGateway
+	case id >= FirstRouter:
+		return RoleRouter
 	case id >= FirstStore:
 		return RoleStore
 	}

@@ -128,21 +128,27 @@ func (c *Cluster) checkNode(v *checker, p place, n Node) {
 		want := cell.Member(cell.Site(site))
 		v.require(n.ID == want, p.at("id"), "the controller of site %q must have id %d", n.SiteName, want)
 	case cell.RoleStore:
-		v.require(n.ID.Role() == cell.RoleStore, p.at("id"), "a store's id must be from %d to %d", cell.FirstStore, cell.FirstGuest-1)
+		v.require(n.ID.Role() == cell.RoleStore, p.at("id"), "a store's id must be from %d to %d", cell.FirstStore, cell.FirstRouter-1)
+	case cell.RoleRouter:
+		v.require(n.ID.Role() == cell.RoleRouter, p.at("id"), "a router's id must be from %d to %d", cell.FirstRouter, cell.FirstGuest-1)
 	case cell.RoleGateway:
 		v.require(n.ID == 0, p.at("id"), "a gateway has no id")
 		v.require(n.Count >= 0 && n.Count <= maxPerHost, p.at("count"), "count %d is not from 1 to %d", n.Count, maxPerHost)
 	default:
-		v.require(false, p.at("role"), "role %q is not controller, store or gateway", n.Role)
+		v.require(false, p.at("role"), "role %q is not controller, store, router or gateway", n.Role)
 	}
+	v.require(n.Router == "" || n.Role == cell.RoleGateway && slices.ContainsFunc(c.Nodes, func(r Node) bool {
+		return r.Name == n.Router && r.HostRouter && r.SiteName == n.SiteName
+	}), p.at("router"), "%q is not a host's router in the site of a gateway", n.Router)
+	v.require(!n.HostRouter || n.Role == cell.RoleRouter, p.at("host_router"), "only a router can be a host's router")
 	lasting := n.Role != cell.RoleGateway
 	if lasting {
 		v.once(p.at("id"), fmt.Sprintf("id %d", n.ID), "")
 		v.require(n.Count == 0, p.at("count"), "only gateways have a count")
-		v.require(n.DataDir != "", p.at("data_dir"), "%s %q has no data_dir", n.Role, n.Name)
+		v.require(n.DataDir != "" || !n.Role.KeepsData(), p.at("data_dir"), "%s %q has no data_dir", n.Role, n.Name)
 	}
 	v.address(p, n, "address", n.Address, lasting)
-	v.address(p, n, "http", n.HTTP, n.Role != cell.RoleStore)
+	v.address(p, n, "http", n.HTTP, n.Role == cell.RoleGateway || n.Role == cell.RoleController)
 	v.address(p, n, "listen", n.Listen, false)
 	v.address(p, n, "http_listen", n.HTTPListen, false)
 	v.address(p, n, "metrics", n.Metrics, false)

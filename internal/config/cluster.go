@@ -63,7 +63,7 @@ type Node struct {
 	Site cell.Site `yaml:"-"`
 	// ID is zero for a gateway.
 	ID cell.NodeID `yaml:"id,omitempty"`
-	// Address is where other nodes dial a member or a store.
+	// Address is where other nodes dial a member, a store or a router.
 	Address string `yaml:"address,omitempty"`
 	// HTTP is where clients reach a gateway's wallet API or a member's admin API.
 	HTTP string `yaml:"http,omitempty"`
@@ -79,6 +79,10 @@ type Node struct {
 	// named NAME, NAME.2, NAME.3 and so on. Each of 2,000 gateways reads the
 	// file, so it must not grow with their number.
 	Count int `yaml:"count,omitempty"`
+	// Router names the router on a gateway's host, if there is one.
+	Router string `yaml:"router,omitempty"`
+	// HostRouter marks a router that serves one host's gateways, and not its whole site.
+	HostRouter bool `yaml:"host_router,omitempty"`
 }
 
 // Topology returns the sites, members and stores, as they were when loaded.
@@ -124,6 +128,9 @@ func (c *Cluster) Members() []Node { return c.withRole(cell.RoleController) }
 
 // Stores returns the stores, by id.
 func (c *Cluster) Stores() []Node { return c.withRole(cell.RoleStore) }
+
+// Routers returns the sites' and the hosts' routers, by id.
+func (c *Cluster) Routers() []Node { return c.withRole(cell.RoleRouter) }
 
 // Gateways returns each gateway process.
 func (c *Cluster) Gateways() []Node { return c.withRole(cell.RoleGateway) }

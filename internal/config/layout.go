@@ -17,6 +17,8 @@ type slot struct {
 	place place
 	// was is the same node in the old configuration, or the zero Node.
 	was Node
+	// router is the slot of the router on a gateway's host, if it has one.
+	router *slot
 }
 
 // layOut gives each host of a spec its names, ids and ports. A node of the old
@@ -38,7 +40,10 @@ func layOut(spec *Spec, old *Cluster) (*Cluster, error) {
 	c.number(slots, old)
 	assignPorts(&v, slots, c.Ports, old.Ports, !spec.NoMetrics)
 	for _, s := range slots {
-		if s.Role != cell.RoleGateway {
+		if s.router != nil {
+			s.Router = s.router.Name
+		}
+		if s.Role.KeepsData() {
 			s.DataDir = filepath.Join(absolute(c.KeyDir, cmp.Or(spec.DataDir, DefaultDataDir)), s.Name)
 		}
 		c.Nodes = append(c.Nodes, s.Node)
@@ -60,8 +65,24 @@ func slotsOf(spec *Spec) []*slot {
 				add(cell.RoleStore, h, "stores", j)
 			}
 		}
+		for j, h := range site.Routers {
+			for range h.count() {
+				add(cell.RoleRouter, h, "routers", j)
+			}
+		}
+		gateways, routers := map[string]int{}, map[string]*slot{}
+		for _, h := range site.Gateways {
+			gateways[cmp.Or(h.Machine, h.Host)] += h.count()
+		}
 		for j, h := range site.Gateways {
-			if s := add(cell.RoleGateway, h, "gateways", j); h.count() > 1 {
+			machine := cmp.Or(h.Machine, h.Host)
+			if len(site.Routers) > 0 && gateways[machine] > 1 && routers[machine] == nil {
+				routers[machine] = add(cell.RoleRouter, Host{Host: h.Host, Name: h.Machine}, "gateways", j)
+				routers[machine].HostRouter = true
+			}
+			s := add(cell.RoleGateway, h, "gateways", j)
+			s.router = routers[machine]
+			if h.count() > 1 {
 				s.Count = h.count()
 			}
 		}
@@ -87,10 +108,10 @@ func recognise(v *checker, slots []*slot, old *Cluster) []Node {
 	}
 	for _, s := range slots {
 		claim(s, func(n Node) bool {
-			return n.Role == s.Role && n.SiteName == s.SiteName && (n.Role == cell.RoleController || n.Host() == s.host)
+			return n.Role == s.Role && n.HostRouter == s.HostRouter && n.SiteName == s.SiteName && (n.Role == cell.RoleController || n.Host() == s.host)
 		})
 		// A mistaken name must not pass for one store removed and another added.
-		v.require(s.Role == cell.RoleGateway || s.was.Name == "" || s.was.Name == s.Name, s.place.at("name"),
+		v.require(!s.Role.KeepsData() || s.was.Name == "" || s.was.Name == s.Name, s.place.at("name"),
 			"this %s is named %q, and cannot be renamed", s.Role, s.was.Name)
 	}
 	return left
@@ -108,6 +129,9 @@ func (c *Cluster) name(slots []*slot) {
 	last := make(map[string]int)
 	for _, s := range slots {
 		stem := s.SiteName + "-" + string(s.Role)
+		if s.HostRouter {
+			stem = s.SiteName + "-host-router"
+		}
 		if s.Name == "" && s.Role == cell.RoleController && !taken[stem] {
 			s.Name = stem
 		}
@@ -120,22 +144,23 @@ func (c *Cluster) name(slots []*slot) {
 	}
 }
 
-// number gives each new store an id above all that the cluster has ever used.
+// number gives each new store an id above all that the cluster has ever used,
+// and each new router one above the other routers'.
 func (c *Cluster) number(slots []*slot, old *Cluster) {
-	last := cell.FirstStore - 1
+	last := map[cell.Role]cell.NodeID{cell.RoleStore: cell.FirstStore - 1, cell.RoleRouter: cell.FirstRouter - 1}
 	for _, n := range old.Nodes {
-		last = max(last, n.ID)
+		last[n.Role] = max(last[n.Role], n.ID)
 	}
 	for _, r := range old.Retired {
-		last = max(last, r.ID)
+		last[cell.RoleStore] = max(last[cell.RoleStore], r.ID)
 	}
 	for _, s := range slots {
 		switch {
 		case s.Role == cell.RoleController:
 			s.ID = cell.Member(cell.Site(slices.Index(c.Sites, s.SiteName)))
-		case s.Role == cell.RoleStore && s.was.ID == 0:
-			last++
-			s.ID = last
+		case s.Role != cell.RoleGateway && s.was.ID == 0:
+			last[s.Role]++
+			s.ID = last[s.Role]
 		default:
 			s.ID = s.was.ID
 		}
@@ -160,6 +185,8 @@ func (s *slot) portClaims(ports, old Ports, metrics bool) []portClaim {
 			portClaim{s, &s.HTTP, ports.Admin, old.Admin, s.was.HTTP})
 	case cell.RoleStore:
 		claims = append(claims, portClaim{s, &s.Address, ports.Store, old.Store, s.was.Address})
+	case cell.RoleRouter:
+		claims = append(claims, portClaim{s, &s.Address, ports.Router, old.Router, s.was.Address})
 	case cell.RoleGateway:
 		claims = append(claims, portClaim{s, &s.HTTP, ports.Gateway, old.Gateway, s.was.HTTP})
 	}

@@ -82,11 +82,11 @@ func (c *Cluster) raiseGeneration(id pki.Identity) {
 	c.Revoked = append(c.Revoked, Revoked{id.Role, id.Name, 1})
 }
 
-// checkRevoked refuses an entry that would shut out nobody. Gateways leave no
+// checkRevoked refuses an entry that would shut out nobody. Gateways and routers leave no
 // trace but this one when they are removed, so any name may be theirs.
 func (c *Cluster) checkRevoked(v *checker) {
 	for i, r := range c.Revoked {
-		known := r.Role == cell.RoleGateway && nameSyntax.MatchString(r.Name) || r.Role == cell.RoleStore && c.isRetired(r.Name) ||
+		known := (r.Role == cell.RoleGateway || r.Role == cell.RoleRouter) && nameSyntax.MatchString(r.Name) || r.Role == cell.RoleStore && c.isRetired(r.Name) ||
 			slices.ContainsFunc(c.Nodes, func(n Node) bool { return n.Name == r.Name && n.Role == r.Role })
 		v.require(known, at("revoked", i), "no certificate belongs to %s %q", r.Role, r.Name)
 		v.require(r.Before > 0, at("revoked", i), "before_generation must be at least 1")

@@ -31,7 +31,9 @@ type SiteSpec struct {
 	Name       string `yaml:"name"`
 	Controller Host   `yaml:"controller"`
 	Stores     []Host `yaml:"stores"`
-	Gateways   []Host `yaml:"gateways"`
+	// Routers are the site's own. If it has any, each host with several gateways gets one too.
+	Routers  []Host `yaml:"routers"`
+	Gateways []Host `yaml:"gateways"`
 }
 
 // Host is a machine and what runs on it. In a file, a bare string is its Host.
@@ -41,8 +43,11 @@ type Host struct {
 	// Name names the node. Without one, Init makes a name and recognises the
 	// node on a later run by its site and host.
 	Name string `yaml:"name"`
-	// Count is the number of stores or gateways on the host. Nil means one.
+	// Count is the number of stores, routers or gateways on the host. Nil means one.
 	Count *int `yaml:"count"`
+	// Machine, if set, stands for Host in deciding which gateways share a router, and
+	// names that router. It lets a lab pretend to have many hosts.
+	Machine string `yaml:"-"`
 }
 
 // UnmarshalYAML reads either form of a Host.
@@ -68,6 +73,7 @@ type Ports struct {
 	Store      int `yaml:"store"`
 	Gateway    int `yaml:"gateway"`
 	Metrics    int `yaml:"metrics"`
+	Router     int `yaml:"router,omitempty"`
 }
 
 // DefaultDataDir is where nodes keep their data unless the Spec says otherwise.
@@ -82,6 +88,7 @@ func (p Ports) withDefaults() Ports {
 		Controller: cmp.Or(p.Controller, 7000),
 		Admin:      cmp.Or(p.Admin, 7050),
 		Store:      cmp.Or(p.Store, 7100),
+		Router:     cmp.Or(p.Router, 7500),
 		Gateway:    cmp.Or(p.Gateway, 8000),
 		Metrics:    cmp.Or(p.Metrics, 12000),
 	}
@@ -117,7 +124,7 @@ func (s *Spec) check() error {
 	for _, port := range []struct {
 		key   string
 		first int
-	}{{"controller", p.Controller}, {"admin", p.Admin}, {"store", p.Store}, {"gateway", p.Gateway}, {"metrics", p.Metrics}} {
+	}{{"controller", p.Controller}, {"admin", p.Admin}, {"store", p.Store}, {"router", p.Router}, {"gateway", p.Gateway}, {"metrics", p.Metrics}} {
 		v.require(port.first >= 0 && port.first <= maxPort, at("ports", port.key), "port %d is not from 1 to %d", port.first, maxPort)
 	}
 	for i, site := range s.Sites {
@@ -132,17 +139,17 @@ func (s SiteSpec) check(v *checker, p place) {
 	s.Controller.check(v, p.at("controller"))
 	v.require(s.Controller.count() == 1, p.at("controller", "count"), "a site has exactly one controller")
 	v.require(len(s.Stores) > 0, p.at("stores"), "site %q has no stores", s.Name)
-	for i, h := range s.Stores {
-		h.check(v, p.at("stores", i))
-		v.require(h.Name == "" || h.count() == 1, p.at("stores", i, "count"), "stores with a name must be listed one by one")
+	s.checkHosts(v, p.at("stores"), cell.RoleStore, s.Stores)
+	s.checkHosts(v, p.at("routers"), cell.RoleRouter, s.Routers)
+	s.checkHosts(v, p.at("gateways"), cell.RoleGateway, s.Gateways)
+}
+
+func (s SiteSpec) checkHosts(v *checker, p place, role cell.Role, hosts []Host) {
+	for i, h := range hosts {
+		h.check(v, p.at(i))
+		v.require(role == cell.RoleGateway || h.Name == "" || h.count() == 1, p.at(i, "count"), "%ss with a name must be listed one by one", role)
 		if h.Name == "" {
-			v.once(p.at("stores", i), fmt.Sprintf("store host %q of site %q", h.Host, s.Name), "; give it a count or a name to run several")
-		}
-	}
-	for i, h := range s.Gateways {
-		h.check(v, p.at("gateways", i))
-		if h.Name == "" {
-			v.once(p.at("gateways", i), fmt.Sprintf("gateway host %q of site %q", h.Host, s.Name), "; give it a count or a name to run several")
+			v.once(p.at(i), fmt.Sprintf("%s host %q of site %q", role, h.Host, s.Name), "; give it a count or a name to run several")
 		}
 	}
 }

@@ -30,7 +30,7 @@ type subscriber struct {
 	owed bool
 	// pushed says that it was sent the latest change, and has yet to confirm it.
 	pushed bool
-	// below is a store's word on the gateways that subscribe to it in turn, or a
+	// below is a store's or a router's word on the gateways that subscribe to it in turn, or a
 	// gateway's on itself.
 	below msg.Currency
 }
@@ -67,6 +67,10 @@ func (s *Set) Subscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
 	// one, its next Subscribe has the same sum, and is answered.
 	confirms := sub.pushed && m.Sum > sub.sum && from.Node.Role() == cell.RoleGateway
 	sub.heard, sub.sum, sub.below = now, m.Sum, m.Gateways
+	if from.Node >= cell.FirstGuest && from.Node < cell.FirstRouterGuest {
+		one := min(max(m.Gateways.Count, 0), 1) // A gateway speaks only for itself.
+		sub.below = msg.Currency{Count: one, Current: one}
+	}
 	if m.Sum < s.sum {
 		sub.below.Current = 0
 	} else if sub.pushed {
@@ -115,15 +119,15 @@ func (s *Set) Expire(now time.Duration, connected func(cell.NodeID) bool) {
 
 // Currency says how current the gateways are that have asked to be counted here.
 func (s *Set) Currency() msg.Currency {
-	c := msg.Currency{Spread: s.spread}
+	var c msg.Currency
 	for _, sub := range s.list {
-		if sub.below.Count == 0 {
-			continue
+		below := sub.below
+		if sub.sum < s.sum {
+			below.Current = 0
 		}
-		if c.Count++; sub.sum >= s.sum {
-			c.Current++
-		}
+		c = c.Plus(below)
 	}
+	c.Spread += s.spread
 	return c
 }
 

@@ -25,9 +25,9 @@ type sendFunc func(to msg.Addr, m msg.Message)
 func (f sendFunc) Send(to msg.Addr, m msg.Message) { f(to, m) }
 func (sendFunc) Flush()                            {}
 
-// driver shares a route.Router between goroutines, and gives it the time.
+// driver shares a route.Dispatcher between goroutines, and gives it the time.
 type driver struct {
-	// origin starts the router's clock. A gateway times no lease, so Go's own
+	// origin starts the dispatcher's clock. A gateway times no lease, so Go's own
 	// clock will do, and it is read without a system call.
 	origin time.Time
 	timer  *time.Timer
@@ -35,10 +35,10 @@ type driver struct {
 
 	log *slog.Logger
 
-	mu     sync.Mutex
-	cfg    route.Config
-	router *route.Router
-	// owed has the connections to which the router owes an answer. Each knows its place.
+	mu   sync.Mutex
+	cfg  route.Config
+	core *route.Dispatcher
+	// owed has the connections to which the dispatcher owes an answer. Each knows its place.
 	owed []*conn
 	// armed is when timer fires.
 	armed time.Duration
@@ -46,7 +46,7 @@ type driver struct {
 	effects *effects
 }
 
-// effects are what a step of the router has sent and answered. They are carried
+// effects are what a step of the dispatcher has sent and answered. They are carried
 // out once the lock is free, since their system calls take far longer than the step.
 type effects struct {
 	packets []packet
@@ -60,7 +60,7 @@ type packet struct {
 	m  msg.Message
 }
 
-// ending is the router's answer to a connection, unless the router panicked.
+// ending is the dispatcher's answer to a connection, unless the dispatcher panicked.
 type ending struct {
 	conn    *conn
 	answer  route.Answer
@@ -85,13 +85,13 @@ func newDriver(cfg route.Config, log *slog.Logger) *driver {
 
 func (d *driver) renew(now time.Duration) {
 	d.cfg.Seed = rand.Uint64()
-	d.router = route.New(now, d.cfg)
+	d.core = route.NewDispatcher(now, d.cfg)
 }
 
-// guard runs f, and replaces the router if that panics. Every gateway has the same
-// bugs, so a message that ended one could end them all. What the old router knew of
+// guard runs f, and replaces the dispatcher if that panics. Every gateway has the same
+// bugs, so a message that ended one could end them all. What the old dispatcher knew of
 // its attempts cannot be trusted, so no write that it held is called refused.
-func (d *driver) guard(now time.Duration, f func(r *route.Router, now time.Duration)) {
+func (d *driver) guard(now time.Duration, f func(r *route.Dispatcher, now time.Duration)) {
 	defer func() {
 		cause := recover()
 		if cause == nil {
@@ -103,17 +103,26 @@ func (d *driver) guard(now time.Duration, f func(r *route.Router, now time.Durat
 		}
 		d.renew(now)
 	}()
-	f(d.router, now)
+	f(d.core, now)
 }
 
-func (d *driver) setTopology(t *cell.Topology, callers int) {
-	d.with(func(r *route.Router, _ time.Duration) {
-		d.cfg.Topology, d.cfg.Callers = t, callers
-		r.SetTopology(t, callers)
+func (d *driver) setLayout(layout route.Layout) {
+	d.with(func(r *route.Dispatcher, _ time.Duration) {
+		d.cfg.Layout = layout
+		r.SetLayout(layout)
 	})
 }
 
-// start runs the router's ticks until stop is called.
+func (d *driver) disconnected(peer cell.NodeID) {
+	d.with(func(r *route.Dispatcher, now time.Duration) { r.Disconnected(now, peer) })
+}
+
+func (d *driver) collector() (node cell.NodeID) {
+	d.with(func(r *route.Dispatcher, _ time.Duration) { node = r.Collector() })
+	return node
+}
+
+// start runs the dispatcher's ticks until stop is called.
 func (d *driver) start() (stop func()) {
 	quit := make(chan struct{})
 	var wg sync.WaitGroup
@@ -123,7 +132,7 @@ func (d *driver) start() (stop func()) {
 			case <-quit:
 				return
 			case <-d.timer.C:
-				d.with(func(r *route.Router, now time.Duration) {
+				d.with(func(r *route.Dispatcher, now time.Duration) {
 					d.armed = now + time.Hour
 					r.Tick(now)
 				})
@@ -136,18 +145,18 @@ func (d *driver) start() (stop func()) {
 	}
 }
 
-// with lends the router to f, and then carries out the effects.
-func (d *driver) with(f func(r *route.Router, now time.Duration)) { d.step(f).perform(d.direct) }
+// with lends the dispatcher to f, and then carries out the effects.
+func (d *driver) with(f func(r *route.Dispatcher, now time.Duration)) { d.step(f).perform(d.direct) }
 
 // step touches the timer only if f brought the next tick forward, which a
 // request seldom does.
-func (d *driver) step(f func(r *route.Router, now time.Duration)) *effects {
+func (d *driver) step(f func(r *route.Dispatcher, now time.Duration)) *effects {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.effects = spareEffects.Get().(*effects)
 	now := time.Since(d.origin)
 	d.guard(now, f)
-	if due := d.router.Due(); due < d.armed {
+	if due := d.core.Due(); due < d.armed {
 		d.armed = due
 		d.timer.Reset(due - now)
 	}
@@ -167,17 +176,17 @@ func (e *effects) perform(out sender) {
 }
 
 func (d *driver) receive(from msg.Addr, batch []msg.Message) {
-	d.with(func(r *route.Router, now time.Duration) {
+	d.with(func(r *route.Dispatcher, now time.Duration) {
 		for _, m := range batch {
 			r.Receive(now, from, m)
 		}
 	})
 }
 
-// submit passes the connections' requests to the router. Each connection goes to
+// submit passes the connections' requests to the dispatcher. Each connection goes to
 // the goroutine whose step answers it.
 func (d *driver) submit(out sender, conns ...*conn) {
-	d.step(func(r *route.Router, now time.Duration) {
+	d.step(func(r *route.Dispatcher, now time.Duration) {
 		for _, c := range conns {
 			d.owed = append(d.owed, c)
 			c.place = len(d.owed)
@@ -204,12 +213,12 @@ func (d *driver) end(e ending) {
 }
 
 func (d *driver) ready() (ready bool) {
-	d.with(func(r *route.Router, _ time.Duration) { ready = r.Ready() })
+	d.with(func(r *route.Dispatcher, _ time.Duration) { ready = r.Ready() })
 	return ready
 }
 
 func (d *driver) routes() (routes [cell.Count]cell.Route) {
-	d.with(func(r *route.Router, _ time.Duration) {
+	d.with(func(r *route.Dispatcher, _ time.Duration) {
 		for i := range routes {
 			routes[i] = r.Route(cell.ID(i))
 			routes[i].Cell = cell.ID(i)
@@ -219,6 +228,6 @@ func (d *driver) routes() (routes [cell.Count]cell.Route) {
 }
 
 func (d *driver) stats() (s route.Stats) {
-	d.with(func(r *route.Router, _ time.Duration) { s = r.Stats() })
+	d.with(func(r *route.Dispatcher, _ time.Duration) { s = r.Stats() })
 	return s
 }

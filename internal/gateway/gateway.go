@@ -1,5 +1,5 @@
 // Package gateway is the gateway process: the wallet's HTTP API in front of a
-// route.Router. It keeps no state that matters, and makes no routing decision.
+// route.Dispatcher. It keeps no state that matters, and makes no routing decision.
 //
 // A connection has no goroutine. One event loop reads and parses the requests, and
 // submits each turn's together. The goroutine that reads a store's replies writes
@@ -56,7 +56,7 @@ type Options struct {
 type environment struct {
 	// config returns the present configuration.
 	config    func() *config.Cluster
-	site      cell.Site
+	self      config.Node
 	log       *slog.Logger
 	metrics   prometheus.Registerer
 	send      func(to msg.Addr, m msg.Message)
@@ -86,15 +86,14 @@ func newGateway(env environment, o Options) *gateway {
 		o.MaxConns = eventloop.MostConns()
 	}
 	d := newDriver(route.Config{
-		Topology:  env.config().Topology(),
-		Site:      env.site,
-		Limits:    route.DefaultLimits,
-		Callers:   env.config().Callers(env.site),
-		Send:      env.send,
-		Connected: env.connected,
-		Lasting:   wallet.Lasting,
-		Inquiry:   wallet.Inquiry,
-		Learned:   func(sum uint64) { env.log.Debug("routes changed", "epoch_sum", sum) },
+		Layout: env.config().Layout(env.self),
+		Network: route.Network{
+			Send: env.send, Connected: env.connected,
+			Learned: func(sum uint64) { env.log.Debug("routes changed", "epoch_sum", sum) },
+		},
+		Limits:  route.DefaultLimits,
+		Lasting: wallet.Lasting,
+		Inquiry: wallet.Inquiry,
 	}, env.log)
 	return &gateway{environment: env, options: o, driver: d, meters: newMeters(env.metrics, d)}
 }

@@ -68,7 +68,7 @@ func (c *conn) safely(step func() *problem) (p *problem) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			c.gateway.log.Error("a request caused a panic", "panic", cause, "stack", string(debug.Stack()))
-			// The router may yet answer, and no later request must take that for its own.
+			// The dispatcher may yet answer, and no later request must take that for its own.
 			c.made, c.last, p = nil, true, c.failure
 		}
 	}()
@@ -198,7 +198,7 @@ func (g *gateway) authorize(h *fasthttp.RequestHeader, need config.TokenKind) *p
 	return errUnauthorized
 }
 
-// report makes a successful answer from the router's, or returns the problem to write instead.
+// report makes a successful answer from the dispatcher's, or returns the problem to write instead.
 func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 	h := x.answer()
 	h.numberHeader(headerCell, uint64(x.request.Cell))
@@ -251,7 +251,7 @@ func siteOf(t *cell.Topology, store cell.NodeID) string {
 func (g *gateway) writeCells(a *answer) {
 	routes := g.driver.routes()
 	t := g.config().Topology()
-	b := a.body.text(`{"site":`, t.SiteNames[g.site]).raw(`,"cells":`)
+	b := a.body.text(`{"site":`, t.SiteNames[g.self.Site]).raw(`,"cells":`)
 	a.setJSON(list(b, routes[:], func(b jsonText, r *cell.Route) jsonText {
 		return b.number(`{"cell":`, int64(r.Cell)).number(`,"epoch":`, int64(r.Epoch)).text(`,"state":`, r.State.String()).
 			text(`,"home":`, siteOf(t, r.Home)).text(`,"standby":`, siteOf(t, r.Standby)).raw("}")

@@ -12,7 +12,7 @@ import (
 const metricPrefix = "cellgate_gateway_"
 
 // meters are the gateway's metrics. A request touches one counter and one
-// histogram; the rest are read from the router when they are scraped.
+// histogram; the rest are read from the dispatcher when they are scraped.
 type meters struct {
 	factory       promauto.Factory
 	requests      *prometheus.CounterVec
@@ -32,7 +32,7 @@ func newMeters(registry prometheus.Registerer, d *driver) *meters {
 		Buckets: []float64{.001, .005, .025, .05, .075, .1, .15, .2, .3, .5, .75, 1, 2, 5},
 	}, []string{"kind"})
 	m.reads, m.writes = seconds.WithLabelValues("read"), seconds.WithLabelValues("write")
-	m.watchRouter(d)
+	m.watchDispatcher(d)
 	return m
 }
 
@@ -60,7 +60,7 @@ func (m *meters) gauge(name, help string, read func() float64) {
 	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, read)
 }
 
-func (m *meters) watchRouter(d *driver) {
+func (m *meters) watchDispatcher(d *driver) {
 	counter := func(name, help string, read func(route.Stats) uint64) {
 		opts := prometheus.CounterOpts{Name: metricPrefix + name + "_total", Help: help}
 		m.factory.NewCounterFunc(opts, func() float64 { return float64(read(d.stats())) })

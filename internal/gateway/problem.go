@@ -45,6 +45,7 @@ var refusals = [...]*problem{
 	route.UnknownEpoch: {409, "unknown_epoch", "the cell has not reached the epoch in the request's Cellgate-Epoch header"},
 	route.Overloaded:   errOverloaded,
 	route.Unavailable:  {503, "cell_unavailable", "the account's cell is not serving, and the request was not applied"},
+	route.CutOff:       {503, "cell_unavailable", "this gateway's site is cut off from the others, and the request was not applied; try another site"},
 }
 
 const finalAnswer = "; POST /v1/accounts/{id}/keys/{key}/cancel gives the final answer"

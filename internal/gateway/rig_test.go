@@ -79,7 +79,10 @@ func (f *fakeCluster) answer(m msg.Message) msg.Message {
 	if !ok {
 		return f.routes()
 	}
-	reply := &msg.Reply{ID: req.ID, Status: msg.Unavailable}
+	reply := &msg.Reply{ID: req.ID, Cell: req.Cell, Status: msg.Unavailable}
+	if req.Epoch == 0 {
+		reply.Route = &f.routes().Routes[req.Cell]
+	}
 	if req.Epoch == f.route.Epoch && f.route.State.Active() {
 		reply.Status, reply.Body = msg.Done, f.run(req)
 	}

@@ -27,13 +27,14 @@ func Run(ctx context.Context, n *node.Node, o Options) error {
 	peers := wire.New(n)
 	g := newGateway(environment{
 		config:    n.Config,
-		site:      n.Self.Site,
+		self:      n.Self,
 		log:       n.Log,
 		metrics:   n.Metrics,
 		send:      peers.Send,
 		connected: peers.Connected,
 		batch:     peers.NewBatch(),
 	}, o)
+	peers.OnDisconnect(g.driver.disconnected)
 	if err := peers.Serve(g.driver.receive); err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}
@@ -43,7 +44,7 @@ func Run(ctx context.Context, n *node.Node, o Options) error {
 	}
 
 	n.KeepStores(func(id cell.ID) (known cell.Route) {
-		g.driver.with(func(r *route.Router, _ time.Duration) { known = r.Route(id) })
+		g.driver.with(func(r *route.Dispatcher, _ time.Duration) { known = r.Route(id) })
 		return known
 	})
 
@@ -62,8 +63,7 @@ func Run(ctx context.Context, n *node.Node, o Options) error {
 func (g *gateway) followTopology(n *node.Node, stopped <-chan struct{}) {
 	for {
 		changed := n.Changed()
-		cfg := n.Config()
-		g.driver.setTopology(cfg.Topology(), cfg.Callers(g.site))
+		g.driver.setLayout(n.Config().Layout(n.Self))
 		select {
 		case <-changed:
 		case <-stopped:

@@ -6,7 +6,6 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/node"
 )
@@ -43,7 +42,7 @@ func (g *gateway) reportTraffic(n *node.Node, stopped <-chan struct{}) {
 		if !g.draining.Load() && g.driver.ready() {
 			health.Ready = 1
 		}
-		g.send(msg.To(cell.Member(g.site)), &msg.Traffic{
+		g.send(msg.To(g.driver.collector()), &msg.Traffic{
 			Span: time.Since(since), Answered: t.answered.Swap(0), Failed: t.failed.Swap(0), Slowest: time.Duration(t.slowest.Swap(0)),
 			Health: health,
 		})

@@ -10,12 +10,13 @@ import (
 
 // Request is one attempt at a client's request, from a gateway to a home.
 type Request struct {
-	// ID is the gateway's name for this attempt; the Reply repeats it.
+	// ID is the sender's name for this attempt; the Reply repeats it.
 	ID   uint64
 	Cell cell.ID
 	// Epoch is the only epoch in which the request may be taken. A store that
 	// has not reached it keeps the request for a moment, so a gateway may send
 	// held requests to a next home, stamped with the epoch that will be open.
+	// A request of epoch zero only draws a refusal, with the store's own route.
 	Epoch cell.Epoch
 	Write bool
 	// Timeout is how long the request is worth keeping in a queue.
@@ -29,6 +30,8 @@ type Request struct {
 	Bulletins []throttle.Bulletin
 	// Body is a command or query for the cell's machine.
 	Body []byte
+	// Store is the store that the gateway chose, to which routers deliver it.
+	Store cell.NodeID
 }
 
 // Status is the fate of a Request.
@@ -47,7 +50,8 @@ const (
 	Unavailable
 	// Overloaded means that a queue or a limit is full.
 	Overloaded
-	// Unknown means that the write was appended and the home has since sealed.
+	// Unknown means that the write was appended and the home has since sealed, or
+	// that a router forwarded the request and has since lost its next hop.
 	Unknown
 )
 
@@ -69,8 +73,8 @@ type Reply struct {
 type Subscribe struct {
 	// Sum adds up the epochs that the sender knows. It only ever rises.
 	Sum uint64
-	// Gateways is a store's word on those that subscribe to it. A gateway may try
-	// several sources, and gives a Count of 1 to the one that is to count it.
+	// Gateways is a store's or a router's word on those beneath it, or a gateway's on
+	// itself. Of the sources that a gateway or router tries, only one is given it.
 	Gateways Currency
 }
 
@@ -95,7 +99,24 @@ func CodeCurrency(c *codec.Coder, v *Currency) {
 }
 
 // Routes tells a gateway of routes. For each cell it keeps the highest epoch.
-type Routes struct{ Routes []cell.Route }
+type Routes struct {
+	Routes []cell.Route
+	// Reach is set only by routers.
+	Reach Reach
+}
+
+// Reach says how much use a router is. A higher one is better.
+type Reach uint8
+
+// The kinds of Reach.
+const (
+	// CutOff means that no other site answers, so no request can be served.
+	CutOff Reach = iota
+	// Unready means that requests are forwarded, but would do better elsewhere.
+	Unready
+	// Ready means that every cell which is promised writes can be reached.
+	Ready
+)
 
 // RouteQuery asks a store for Routes: those of Cells, or all if there are none.
 type RouteQuery struct{ Cells []cell.ID }
@@ -117,6 +138,7 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Uint(c, &m.Odds)
 	throttle.CodeBulletins(c, &m.Bulletins)
 	codec.Bytes(c, &m.Body)
+	codec.Uint(c, &m.Store)
 }
 
 func (m *Reply) code(c *codec.Coder) {
@@ -133,5 +155,9 @@ func (m *Subscribe) code(c *codec.Coder) {
 	CodeCurrency(c, &m.Gateways)
 }
 
-func (m *Routes) code(c *codec.Coder)     { codec.Slice(c, &m.Routes, cell.Count, cell.CodeRoute) }
+func (m *Routes) code(c *codec.Coder) {
+	codec.Slice(c, &m.Routes, cell.Count, cell.CodeRoute)
+	codec.Uint(c, &m.Reach)
+}
+
 func (m *RouteQuery) code(c *codec.Coder) { codec.Slice(c, &m.Cells, cell.Count, codec.Uint[cell.ID]) }

@@ -80,16 +80,17 @@ const (
 	kindHealth
 )
 
-// senders is a set of roles.
+// senders is a set of roles. A router has a gateway's rights on a connection that it has dialled.
 type senders uint8
 
 const (
 	byGateway senders = 1 << iota
 	byStore
 	byController
+	byRouter
 )
 
-var roleBits = map[cell.Role]senders{cell.RoleGateway: byGateway, cell.RoleStore: byStore, cell.RoleController: byController}
+var roleBits = map[cell.Role]senders{cell.RoleGateway: byGateway, cell.RoleStore: byStore, cell.RoleController: byController, cell.RoleRouter: byRouter}
 
 var kinds = [...]struct {
 	make    func() Message
@@ -97,9 +98,9 @@ var kinds = [...]struct {
 	lane    Lane
 }{
 	kindRequest:       {func() Message { return new(Request) }, byGateway, LaneMain},
-	kindReply:         {func() Message { return new(Reply) }, byStore, LaneMain},
+	kindReply:         {func() Message { return new(Reply) }, byStore | byRouter, LaneMain},
 	kindSubscribe:     {func() Message { return new(Subscribe) }, byGateway | byStore, LaneMain},
-	kindRoutes:        {func() Message { return new(Routes) }, byStore | byController, LaneMain},
+	kindRoutes:        {func() Message { return new(Routes) }, byStore | byController | byRouter, LaneMain},
 	kindRouteQuery:    {func() Message { return new(RouteQuery) }, byGateway, LaneMain},
 	kindRecords:       {func() Message { return new(Records) }, byController | byStore, LaneMain},
 	kindNotice:        {func() Message { return new(Notice) }, byStore, LaneMain},

@@ -91,7 +91,7 @@ func Start(ctx context.Context, configPath, name string, role cell.Role, o Optio
 	n.current.Store(s)
 	n.reloads.removed = o.Removed
 	n.registerMetrics()
-	if role != cell.RoleGateway {
+	if role.KeepsData() {
 		if n.claim, err = Claim(self.DataDir, s.config.ID, self); err != nil {
 			return nil, err
 		}

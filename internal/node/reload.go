@@ -83,7 +83,7 @@ func (n *Node) readNextLocked() (*settings, error) {
 		return nil, err
 	}
 	// A file of version 1 may only have been cut short.
-	if _, listed := cfg.Named(n.Self.Name); !listed && cfg.Complete && n.Self.Role == cell.RoleGateway {
+	if _, listed := cfg.Named(n.Self.Name); !listed && cfg.Complete && !n.Self.Role.KeepsData() {
 		return nil, ErrRemoved
 	}
 	if err := n.checkDroppedStores(cfg); err != nil {

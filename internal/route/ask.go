@@ -17,7 +17,7 @@ const (
 	// to an outage, and probe once in probeGap. Either may be saved up savedTurns times.
 	askGap, probeGap = 500 * time.Millisecond, time.Second
 	savedTurns       = 5
-	// requestsPerTurn is how many callers' requests earn one more of each.
+	// requestsPerTurn is how many fresh attempts earn one more of each.
 	requestsPerTurn = 32
 )
 
@@ -45,25 +45,10 @@ type inquirer struct {
 
 // ask has a store asked for the cell's route, in one message however many cells
 // and requests want to know. Any store will do, as each hears of every record.
-func (r *Router) ask(id cell.ID) {
-	c, q := &r.cells[id], &r.inquirer
-	if r.now >= c.askAt && !slices.Contains(q.cells, id) {
+func (s *stores) ask(id cell.ID) {
+	if q := &s.inquirer; s.now >= s.askAt[id] && !slices.Contains(q.cells, id) {
 		q.cells = append(q.cells, id)
-		r.wakeAt(q.asks.readyAt())
-	}
-}
-
-// askPair asks the two stores whose word on a cell counts.
-func (r *Router) askPair(id cell.ID) {
-	c := &r.cells[id]
-	if r.now < c.pairAskAt {
-		return
-	}
-	c.pairAskAt = r.now + stampCheck
-	for _, store := range [...]cell.NodeID{c.route.Home, c.route.Standby} {
-		if store != 0 {
-			r.query(r.link(store).addr, []cell.ID{id})
-		}
+		s.wakeAt(q.asks.readyAt())
 	}
 }
 
@@ -72,60 +57,60 @@ func (r *Router) askPair(id cell.ID) {
 //
 // A store that says it is congested, or whose neighbours answer, is more likely slow than
 // cut off. It is left alone for longer, or the probes themselves would keep it slow.
-func (r *Router) probe(l *link, silentSince time.Duration) {
+func (s *stores) probe(l *link, silentSince time.Duration) {
 	l.missed = cmp.Or(l.missed, silentSince)
-	busy := r.board.Congested(r.now, l.addr.Node) || l.addr.Via == 0 && l.site < cell.Sites && r.sites[l.site].heardDirectly > silentSince+firstLatency
-	if busy && r.now < max(l.missed, l.probed)+busyPatience {
+	busy := s.board.Congested(s.now, l.store) || l.addr.Via == 0 && l.site < cell.Sites && s.sites[l.site].heardDirectly > silentSince+firstLatency
+	if busy && s.now < max(l.missed, l.probed)+busyPatience {
 		return
 	}
-	if q := &r.inquirer; r.now >= l.probeAt {
+	if q := &s.inquirer; s.now >= l.probeAt {
 		l.probeAt, q.silent = never, append(q.silent, l)
-		r.wakeAt(q.probes.readyAt())
+		s.wakeAt(q.probes.readyAt())
 	}
 }
 
-func (r *Router) tickAsks() {
-	q := &r.inquirer
+func (s *stores) tickAsks() {
+	q := &s.inquirer
 	// A push may have answered meanwhile.
-	q.cells = slices.DeleteFunc(q.cells, func(id cell.ID) bool { return r.now < r.cells[id].askAt })
+	q.cells = slices.DeleteFunc(q.cells, func(id cell.ID) bool { return s.now < s.askAt[id] })
 	if len(q.cells) == 0 {
 		return
 	}
-	if r.now < q.asks.readyAt() {
-		r.wakeAt(q.asks.readyAt())
+	if s.now < q.asks.readyAt() {
+		s.wakeAt(q.asks.readyAt())
 		return
 	}
-	q.asks.take(r.now)
+	q.asks.take(s.now)
 	for _, id := range q.cells {
-		r.cells[id].askAt = r.now + askEvery
+		s.askAt[id] = s.now + askEvery
 	}
 	// The question arose because that home is silent, perhaps with all its site.
-	silent := r.link(r.cells[q.cells[0]].route.Home).site
-	if store := r.anyStore(func(s cell.Site) bool { return (s != r.cfg.Site) == q.abroad && (s != silent || !q.abroad) }); store != 0 {
-		r.query(r.link(store).addr, q.cells)
+	silent := s.link(s.routes[q.cells[0]].Home).site
+	if store := s.anyStore(func(site cell.Site) bool { return (site != s.layout.Site) == q.abroad && (site != silent || !q.abroad) }); store != 0 {
+		s.query(s.link(store).addr, q.cells)
 	}
 	q.cells, q.abroad = nil, !q.abroad
 }
 
-func (r *Router) tickProbes() {
-	q := &r.inquirer
+func (s *stores) tickProbes() {
+	q := &s.inquirer
 	for ; len(q.silent) > 0; q.silent = q.silent[1:] {
 		l := q.silent[0]
 		if l.probeAt != never {
 			continue // It has been heard since.
 		}
-		if r.now < q.probes.readyAt() {
-			r.wakeAt(q.probes.readyAt())
+		if s.now < q.probes.readyAt() {
+			s.wakeAt(q.probes.readyAt())
 			return
 		}
-		q.probes.take(r.now)
-		l.probeAt = r.now + backoff(firstProbeGap, l.probes, maxProbeGap)
-		l.probed = r.now
-		r.tryPaths(l)
+		q.probes.take(s.now)
+		l.probeAt = s.now + backoff(firstProbeGap, l.probes, maxProbeGap)
+		l.probed = s.now
+		s.tryPaths(l)
 	}
 }
 
-func (r *Router) query(to msg.Addr, cells []cell.ID) {
-	r.stats.Queries++
-	r.cfg.Send(to, &msg.RouteQuery{Cells: cells})
+func (s *stores) query(to msg.Addr, cells []cell.ID) {
+	s.stats.Queries++
+	s.net.Send(to, &msg.RouteQuery{Cells: cells})
 }

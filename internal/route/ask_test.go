@@ -30,7 +30,7 @@ func TestLargeSiteTakesRoutesFromAStoreThatAnswers(t *testing.T) {
 	for i := range cell.NodeID(cell.FewStores) {
 		w.topology.Nodes = append(w.topology.Nodes, cell.Node{ID: cell.FirstStore + cell.Sites + i, Site: ownSite})
 	}
-	w.SetTopology(w.topology, w.cfg.Callers)
+	w.setCallers(400)
 	sources := func() map[cell.NodeID]bool {
 		w.wait(10 * time.Second)
 		seen := map[cell.NodeID]bool{}
@@ -63,7 +63,7 @@ func TestAGatewayIsCountedByOneSourceHoweverManyItTries(t *testing.T) {
 		for i := range moreStores {
 			w.topology.Nodes = append(w.topology.Nodes, cell.Node{ID: cell.FirstStore + cell.Sites + i, Site: ownSite})
 		}
-		w.SetTopology(w.topology, w.cfg.Callers)
+		w.setCallers(400)
 		sources := map[cell.NodeID]*fanout.Set{}
 		for _, n := range w.topology.Nodes {
 			sources[n.ID] = new(fanout.Set)
@@ -97,7 +97,7 @@ func TestAGatewayIsCountedByOneSourceHoweverManyItTries(t *testing.T) {
 		expect("before any answer", 0, func(cell.Node) bool { return false })
 		expect("fed from abroad", 1, func(n cell.Node) bool { return n.Site != ownSite })
 		expect("fed at home", 1, func(cell.Node) bool { return true })
-		first := w.pulse.own
+		first := w.direct().sources.own
 		expect("after losing its source", 1, func(n cell.Node) bool { return n.ID != first })
 	}
 }

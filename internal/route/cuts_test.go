@@ -48,7 +48,7 @@ func TestReadyGatewayReachesEveryPromisedCellUnderAnyCuts(t *testing.T) {
 			for i := cell.Sites; i < shape.stores*cell.Sites; i++ {
 				w.topology.Nodes = append(w.topology.Nodes, cell.Node{ID: cell.FirstStore + cell.NodeID(i), Site: cell.Site(i % cell.Sites)})
 			}
-			w.SetTopology(w.topology, shape.callers)
+			w.setCallers(shape.callers)
 			w.wait(3 * time.Second)
 			w.cutLinks(links)
 			w.wait(20 * time.Second)
@@ -79,7 +79,7 @@ func TestStuckCellsMakeNoGatewayUnready(t *testing.T) {
 func TestOneOfFewCallersSeesItsCutAtOnce(t *testing.T) {
 	for seed := range uint64(50) {
 		w := newWorld(seed, DefaultLimits)
-		w.SetTopology(w.topology, fewCallers)
+		w.setCallers(fewCallers)
 		w.wait(3*time.Second + time.Duration(seed)*7*time.Millisecond)
 		w.cutLinks(1<<10 - 1)
 		if w.wait(650 * time.Millisecond); w.Ready() {

@@ -39,143 +39,172 @@ func target(route cell.Route) (store cell.NodeID, epoch cell.Epoch) {
 
 // dispatch starts a job afresh on the present route: it is sent, held or refused.
 // An attempt that was in flight stays open, and its reply still counts.
-func (r *Router) dispatch(j *job) {
-	c := &r.cells[j.Cell]
+func (d *Dispatcher) dispatch(j *job) {
+	route := &d.routes[j.Cell]
 	j.current, j.verdict = attempt{}, nil
-	store, epoch := target(c.route)
+	store, epoch := target(*route)
 	// A write whose epoch has ended cannot be sent again. But rather than leave
 	// its caller in doubt, the next home is asked whether it took effect.
-	inquire := r.outlived(j.Request) && j.Keyed && j.inDoubt()
+	inquire := d.outlived(j.Request) && j.Keyed && j.inDoubt()
 	switch {
-	case r.outlived(j.Request) && !inquire:
-		r.conclude(j, r.refuse(j, StaleEpoch))
-	case j.Stamped && j.Stamp > c.route.Epoch:
-		r.checkStamp(j)
-	case c.route.Stuck:
+	case d.outlived(j.Request) && !inquire:
+		d.conclude(j, d.refuse(j, StaleEpoch))
+	case j.Stamped && j.Stamp > route.Epoch:
+		d.checkStamp(j)
+	case route.Stuck:
 		// The news that it is free again may be what this gateway lacks.
-		r.ask(j.Cell)
-		r.conclude(j, r.refuse(j, Unavailable))
+		d.way.ask(j.Cell)
+		d.conclude(j, d.refuse(j, Unavailable))
 	case store == 0 || j.Stamped && j.Stamp != epoch && !inquire:
-		r.markHeld(j)
-		r.ask(j.Cell)
-		r.sleep(j, askEvery)
+		d.markHeld(j)
+		d.way.ask(j.Cell)
+		d.sleep(j, askEvery)
+	case d.link(store).addr.Node == 0:
+		d.sleep(j, sweepGap) // No router answers.
 	default:
-		r.send(j, store, epoch)
+		d.send(j, store, epoch)
 	}
 }
 
 // outlived reports whether a request is stamped with an epoch that has ended.
-func (r *Router) outlived(req Request) bool {
-	return req.Stamped && req.Stamp < r.cells[req.Cell].route.Epoch
+func (d *Dispatcher) outlived(req Request) bool {
+	return req.Stamped && req.Stamp < d.routes[req.Cell].Epoch
 }
 
 // checkStamp handles a stamp above the known epoch, where this gateway may be
 // the one behind. No later epoch serves unless a member of the pair has learnt
 // of it, so the stamp is refused only on the word of both.
-func (r *Router) checkStamp(j *job) {
-	c := &r.cells[j.Cell]
+func (d *Dispatcher) checkStamp(j *job) {
+	c := &d.cells[j.Cell]
 	if min(c.homeSaid, c.standbySaid) > j.arrived+stampCheck {
-		r.conclude(j, r.refuse(j, UnknownEpoch))
+		d.conclude(j, d.refuse(j, UnknownEpoch))
 		return
 	}
-	r.askPair(j.Cell)
-	r.sleep(j, stampCheck)
+	d.askPair(j.Cell)
+	d.sleep(j, stampCheck)
 }
 
-func (r *Router) send(j *job, store cell.NodeID, epoch cell.Epoch) {
-	var left time.Duration
-	for _, w := range j.waiters {
-		left = max(left, w.deadline-r.now)
-	}
-	if r.sitsOut(j, left) {
-		r.markHeld(j)
-		r.sleep(j, left)
+// askPair asks the two stores whose word on a cell counts, with a request of no
+// epoch. The fence refuses that, with the store's route. Its id names the store.
+func (d *Dispatcher) askPair(id cell.ID) {
+	c := &d.cells[id]
+	if d.now < c.pairAskAt {
 		return
 	}
-	class, odds, won := r.draw(j, store, left)
+	c.pairAskAt = d.now + stampCheck
+	for _, store := range [...]cell.NodeID{d.routes[id].Home, d.routes[id].Standby} {
+		if store != 0 && d.link(store).addr.Node != 0 {
+			d.stats.Queries++
+			d.net.Send(d.link(store).addr, &msg.Request{ID: questionID(store), Cell: id, Store: store, Timeout: time.Second})
+		}
+	}
+}
+
+// questionID lies above the ids of attempts.
+func questionID(store cell.NodeID) uint64 { return 1<<63 | uint64(store) }
+
+// hearPair takes a reply that belongs to no attempt.
+func (d *Dispatcher) hearPair(m *msg.Reply) {
+	if m.Route == nil {
+		return // Only a store adds the route to this refusal.
+	}
+	switch c, route := &d.cells[m.Cell], &d.routes[m.Cell]; m.ID {
+	case questionID(route.Home):
+		c.homeSaid = d.now
+	case questionID(route.Standby):
+		c.standbySaid = d.now
+	}
+}
+
+func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
+	var left time.Duration
+	for _, w := range j.waiters {
+		left = max(left, w.deadline-d.now)
+	}
+	if d.sitsOut(j, left) {
+		d.markHeld(j)
+		d.sleep(j, left)
+		return
+	}
+	class, odds, won := d.draw(j, store, left)
 	if !won {
 		return
 	}
-	r.lastAttempt++
-	j.current = attempt{id: r.lastAttempt, epoch: epoch, store: store}
+	l, body := d.link(store), j.Body
+	j.current = attempt{epoch: epoch, store: store, hop: l.addr.Node}
+	if j.inquires(j.current) {
+		body = d.cfg.Inquiry(body)
+	}
+	j.current.id = d.forward(l, &msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Timeout: left, Body: body, Class: class, Odds: odds}, !j.sent)
 	j.open = append(j.open, j.current)
-	j.since = r.now
-	r.attempts[j.current.id] = j
+	j.since = d.now
+	d.attempts[j.current.id] = j
 
-	r.stats.Attempts++
 	if j.sent {
-		r.stats.Resent++
+		d.stats.Resent++
 	}
 	j.sent = true
-	if r.early(j) {
-		r.stats.Early++
-		r.markHeld(j)
+	if d.early(j) {
+		d.stats.Early++
+		d.markHeld(j)
 	}
-
-	l, body := r.link(store), j.Body
-	if j.inquires(j.current) {
-		body = r.cfg.Inquiry(body)
-	}
-	r.cfg.Send(l.addr, &msg.Request{
-		ID: j.current.id, Cell: j.Cell, Epoch: epoch, Write: j.Write, Timeout: left, Body: body,
-		Sent: r.origin + uint32(r.now.Milliseconds()), Class: class, Odds: odds, Bulletins: r.board.Tell(r.now, &l.told),
-	})
-	r.sleep(j, r.patience(l))
+	d.sleep(j, d.patience(l))
 }
 
-func (r *Router) early(j *job) bool { return j.current.epoch > r.cells[j.Cell].route.Epoch }
+func (d *Dispatcher) early(j *job) bool { return j.current.epoch > d.routes[j.Cell].Epoch }
 
 // chase looks after an attempt that is overdue.
-func (r *Router) chase(j *job) {
-	l := r.link(j.current.store)
-	resendAt := j.since + backoff(r.resendAfter(l), j.setbacks, maxResendAfter)
-	if r.early(j) {
-		r.ask(j.Cell)
+func (d *Dispatcher) chase(j *job) {
+	l := d.link(j.current.store)
+	resendAt := j.since + backoff(d.resendAfter(l), j.setbacks, maxResendAfter)
+	if d.early(j) {
+		d.way.ask(j.Cell)
 		resendAt += earlyKeep
 	}
 	switch {
-	case r.now-max(l.heard, j.since) >= r.patience(l):
+	case d.way.overdue(l, j.since):
 		// Another attempt down a dead path would only add doubt.
-		r.ask(j.Cell)
-		r.probe(l, max(l.heard, j.since))
-		r.sleep(j, firstProbeGap)
-	case r.now >= resendAt:
+		d.way.ask(j.Cell)
+		d.sleep(j, firstProbeGap)
+	case d.now >= resendAt:
 		j.setbacks++
-		r.ask(j.Cell)
-		r.retry(j)
+		d.way.ask(j.Cell)
+		d.retry(j)
 	default:
-		r.sleep(j, min(resendAt-r.now, r.patience(l)))
+		d.sleep(j, min(resendAt-d.now, d.patience(l)))
 	}
 }
 
 // retry dispatches a job again, unless its callers' time has run out since the
 // last tick: they must not be left in doubt by an attempt that nobody awaits.
-func (r *Router) retry(j *job) {
+func (d *Dispatcher) retry(j *job) {
 	for _, w := range j.waiters {
-		if r.now < w.deadline {
-			r.dispatch(j)
+		if d.now < w.deadline {
+			d.dispatch(j)
 			return
 		}
 	}
 }
 
-// reroute brings a cell's jobs in line with its new route.
-func (r *Router) reroute(c *cellState) {
-	store, epoch := target(c.route)
+// rerouted brings a cell's jobs in line with its new route.
+func (d *Dispatcher) rerouted(id cell.ID) {
+	c, route := &d.cells[id], &d.routes[id]
+	c.homeSaid, c.standbySaid = 0, 0
+	store, epoch := target(*route)
 	for j := range c.jobs.all {
 		switch a := j.current; {
 		case !j.inFlight():
 		case a.store == store && a.epoch == epoch:
 			// Forwarded early, and it is there already.
-			j.since = r.now
+			j.since = d.now
 			continue
-		case a.store == store && c.route.State.Active() && epoch-a.epoch < switchEpochs:
+		case a.store == store && route.State.Active() && epoch-a.epoch < switchEpochs:
 			// The home has not sealed, so it will answer.
 			continue
 		default:
-			r.markHeld(j)
+			d.markHeld(j)
 		}
 		j.setbacks = 0
-		r.retry(j)
+		d.retry(j)
 	}
 }

@@ -61,9 +61,10 @@ type waiter struct {
 type attempt struct {
 	id    uint64
 	epoch cell.Epoch
-	store cell.NodeID
-	// sealed says that the home appended it and then sealed: no reply will
-	// tell its fate, only the result of a later attempt.
+	// hop is where it was sent: to the store, or to a router.
+	store, hop cell.NodeID
+	// sealed says that the home appended it and then sealed, or that a router lost
+	// track of it: no reply will tell its fate, only the result of a later attempt.
 	sealed bool
 }
 
@@ -124,103 +125,103 @@ func (l *jobList) all(yield func(*job) bool) {
 	}
 }
 
-func (r *Router) newJob(req Request, w waiter) *job {
-	j := &job{Request: req, arrived: r.now, lookAt: r.now + goneEvery, refusal: Unavailable}
+func (d *Dispatcher) newJob(req Request, w waiter) *job {
+	j := &job{Request: req, arrived: d.now, lookAt: d.now + goneEvery, refusal: Unavailable}
 	j.waiters = append(j.firstWaiter[:0], w)
 	j.open = j.firstAttempt[:0]
-	r.cells[req.Cell].jobs.push(j)
-	r.wakeAt(w.deadline)
+	d.cells[req.Cell].jobs.push(j)
+	d.wakeAt(w.deadline)
 	return j
 }
 
-func (r *Router) sleep(j *job, d time.Duration) {
-	j.due = r.now + d
-	r.wakeAt(j.due)
+func (d *Dispatcher) sleep(j *job, pause time.Duration) {
+	j.due = d.now + pause
+	d.wakeAt(j.due)
 }
 
 // review is a job's share of a tick.
-func (r *Router) review(j *job) {
-	if r.dropWaiters(j); len(j.waiters) == 0 {
-		r.forget(j)
+func (d *Dispatcher) review(j *job) {
+	if d.dropWaiters(j); len(j.waiters) == 0 {
+		d.forget(j)
 		return
 	}
 	switch {
-	case r.now < j.due:
-		r.wakeAt(j.due)
+	case d.now < j.due:
+		d.wakeAt(j.due)
 	case j.verdict != nil:
-		r.finish(j, r.refuse(j, Unknown))
+		d.finish(j, d.refuse(j, Unknown))
 	case j.inFlight():
-		r.chase(j)
+		d.chase(j)
 	default:
-		r.dispatch(j)
+		d.dispatch(j)
 	}
 }
 
 // dropWaiters answers the callers that are past their deadline or have gone.
-func (r *Router) dropWaiters(j *job) {
-	look := r.now >= j.lookAt
+func (d *Dispatcher) dropWaiters(j *job) {
+	look := d.now >= j.lookAt
 	if look {
-		j.lookAt = r.now + goneEvery
+		j.lookAt = d.now + goneEvery
 	}
 	j.waiters = slices.DeleteFunc(j.waiters, func(w waiter) bool {
-		if r.now < w.deadline && (!look || !w.caller.Gone()) {
-			r.wakeAt(w.deadline)
+		if d.now < w.deadline && (!look || !w.caller.Gone()) {
+			d.wakeAt(w.deadline)
 			return false
 		}
-		if r.now >= w.deadline {
-			r.lapsesUntil = r.now + lapseMemory
+		if d.now >= w.deadline {
+			d.lapsesUntil = d.now + lapseMemory
 		}
 		outcome := j.refusal
 		if j.inDoubt() {
 			outcome = Unknown
 		}
-		r.answer(j, w, r.refuse(j, outcome))
+		d.answer(j, w, d.refuse(j, outcome))
 		return true
 	})
 }
 
-func (r *Router) refuse(j *job, o Outcome) Answer {
-	return Answer{Outcome: o, Epoch: r.cells[j.Cell].route.Epoch}
+func (d *Dispatcher) refuse(j *job, o Outcome) Answer {
+	return Answer{Outcome: o, Epoch: d.routes[j.Cell].Epoch}
 }
 
 // conclude ends a job with an answer that says "not applied". Every such answer
 // but a deadline's passes through here, and none leaves while it could be false.
-func (r *Router) conclude(j *job, a Answer) {
+func (d *Dispatcher) conclude(j *job, a Answer) {
 	switch {
 	case !j.inDoubt():
-		r.finish(j, a)
+		d.finish(j, a)
 	case !slices.ContainsFunc(j.open, func(a attempt) bool { return !a.sealed }):
-		r.finish(j, r.refuse(j, Unknown))
+		d.finish(j, d.refuse(j, Unknown))
 	case j.verdict == nil:
-		r.sleep(j, verdictWait)
+		d.sleep(j, verdictWait)
 		fallthrough
 	default:
 		j.verdict = new(a)
 	}
 }
 
-func (r *Router) finish(j *job, a Answer) {
+func (d *Dispatcher) finish(j *job, a Answer) {
 	for _, w := range j.waiters {
-		r.answer(j, w, a)
+		d.answer(j, w, a)
 		a.Merged = a.Outcome == Served
 	}
-	r.forget(j)
+	d.forget(j)
 }
 
-func (r *Router) answer(j *job, w waiter, a Answer) {
-	r.cells[j.Cell].waiting--
-	r.stats.Waiting--
+func (d *Dispatcher) answer(j *job, w waiter, a Answer) {
+	d.cells[j.Cell].waiting--
+	d.stats.Waiting--
 	w.caller.Answer(a)
 }
 
-func (r *Router) forget(j *job) {
-	r.cells[j.Cell].jobs.remove(j)
+func (d *Dispatcher) forget(j *job) {
+	d.cells[j.Cell].jobs.remove(j)
 	for _, a := range j.open {
-		delete(r.attempts, a.id)
+		delete(d.attempts, a.id)
 	}
 	if j.held && j.Keyed {
-		if key := keyOf(j.Request); r.mergeable[key] == j {
-			delete(r.mergeable, key)
+		if key := keyOf(j.Request); d.mergeable[key] == j {
+			delete(d.mergeable, key)
 		}
 	}
 }

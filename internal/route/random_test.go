@@ -45,7 +45,7 @@ type chaos struct {
 
 func (c *chaos) run() {
 	c.sent = func(p packet) {
-		if _, ok := p.m.(*msg.Request); ok {
+		if m, ok := p.m.(*msg.Request); ok && m.Epoch != 0 {
 			c.network = append(c.network, p)
 		}
 	}

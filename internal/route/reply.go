@@ -14,18 +14,15 @@ const (
 	maxPause   = 800 * time.Millisecond
 )
 
-func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
-	r.board.Hear(r.now, m.Bulletins...)
-	if m.Route != nil {
-		r.learn(*m.Route)
-	}
-	j := r.attempts[m.ID]
+func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
+	j := d.attempts[m.ID]
 	if j == nil {
+		d.hearPair(m)
 		return
 	}
 	i := slices.IndexFunc(j.open, func(a attempt) bool { return a.id == m.ID })
 	a := j.open[i]
-	if a.store != from {
+	if a.hop != from {
 		return
 	}
 
@@ -33,7 +30,7 @@ func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
 	if wasCurrent {
 		j.current = attempt{}
 	}
-	delete(r.attempts, a.id)
+	delete(d.attempts, a.id)
 	if refusal(m.Status) || m.Status == msg.Done {
 		j.open = slices.Delete(j.open, i, i+1)
 	} else {
@@ -43,15 +40,15 @@ func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
 	switch {
 	case m.Status == msg.Done:
 		if wasCurrent && !j.held {
-			r.sample(j, from)
+			d.sample(j, a.store)
 		}
-		r.onResult(j, a, m.Body)
-	case r.outlived(j.Request) && !j.inDoubt():
-		r.finish(j, r.refuse(j, StaleEpoch))
+		d.onResult(j, a, m.Body)
+	case d.outlived(j.Request) && !j.inDoubt():
+		d.finish(j, d.refuse(j, StaleEpoch))
 	case j.verdict != nil:
-		r.conclude(j, *j.verdict)
+		d.conclude(j, *j.verdict)
 	case wasCurrent:
-		r.onSetback(j, a, m.Status)
+		d.onSetback(j, a, m.Status)
 	}
 }
 
@@ -60,18 +57,18 @@ func refusal(s msg.Status) bool {
 	return s == msg.Stale || s == msg.Behind || s == msg.Unavailable || s == msg.Overloaded
 }
 
-func (r *Router) onResult(j *job, a attempt, body []byte) {
+func (d *Dispatcher) onResult(j *job, a attempt, body []byte) {
 	answer := Answer{Outcome: Served, Epoch: a.epoch, Store: a.store, Body: body}
-	lasting := !j.Write || r.cfg.Lasting(body)
+	lasting := !j.Write || d.cfg.Lasting(body)
 	if j.inquires(a) {
 		if original, ok := j.doubted(); ok && lasting {
 			answer.Epoch, answer.Store = original.epoch, original.store
 		} else {
-			answer = r.refuse(j, StaleEpoch)
+			answer = d.refuse(j, StaleEpoch)
 		}
 	}
 	if lasting {
-		r.finish(j, answer)
+		d.finish(j, answer)
 		return
 	}
 	// An attempt of an earlier epoch is either beneath this one in the log,
@@ -79,7 +76,7 @@ func (r *Router) onResult(j *job, a attempt, body []byte) {
 	// the same epoch may still be on its way.
 	j.open = slices.DeleteFunc(j.open, func(o attempt) bool {
 		if o.epoch < a.epoch && o.id != j.current.id {
-			delete(r.attempts, o.id)
+			delete(d.attempts, o.id)
 			return true
 		}
 		return false
@@ -89,32 +86,32 @@ func (r *Router) onResult(j *job, a attempt, body []byte) {
 		// The newer attempt decides.
 	case a.id <= j.mergedAfter:
 		// The result may have stopped being true before the newest caller came.
-		r.retry(j)
+		d.retry(j)
 	default:
-		r.conclude(j, answer)
+		d.conclude(j, answer)
 	}
 }
 
 // onSetback handles the failure of the attempt that a job was waiting for.
-func (r *Router) onSetback(j *job, a attempt, status msg.Status) {
+func (d *Dispatcher) onSetback(j *job, a attempt, status msg.Status) {
 	j.refusal = Unavailable
 	if status == msg.Overloaded {
 		j.refusal = Overloaded
 	}
-	store, epoch := target(r.cells[j.Cell].route)
+	store, epoch := target(d.routes[j.Cell])
 	switch {
 	case status == msg.Overloaded && !j.held && !j.inDoubt():
 		// Retrying would turn overload into a storm. The burst that a switch
 		// releases is different: it is of this gateway's making, and passes.
-		r.conclude(j, r.refuse(j, Overloaded))
+		d.conclude(j, d.refuse(j, Overloaded))
 	case store != a.store || epoch != a.epoch:
-		r.retry(j)
+		d.retry(j)
 	default:
 		if status != msg.Overloaded {
-			r.markHeld(j)
-			r.ask(j.Cell)
+			d.markHeld(j)
+			d.way.ask(j.Cell)
 		}
-		r.sleep(j, r.jitter(backoff(firstPause, j.setbacks, maxPause)))
+		d.sleep(j, d.jitter(backoff(firstPause, j.setbacks, maxPause)))
 		j.setbacks++
 	}
 }

@@ -86,7 +86,7 @@ func TestReadinessFollowsACutWhileIdle(t *testing.T) {
 
 func TestReadinessWaitsForConnectionsOnlyAfterAStartOrACut(t *testing.T) {
 	w, connected := newWorld(1, DefaultLimits), false
-	w.cfg.Connected = func(store cell.NodeID) bool { return connected || store != storeOf(0) }
+	w.net.Connected = func(store cell.NodeID) bool { return connected || store != storeOf(0) }
 	want := func(after time.Duration, ready bool, when string) {
 		t.Helper()
 		if w.wait(after); w.Ready() != ready {
@@ -129,7 +129,7 @@ func TestRoutesComeFromWhoeverAnswers(t *testing.T) {
 func TestChangeIsConfirmedOnce(t *testing.T) {
 	w := newWorld(1, DefaultLimits)
 	w.wait(3 * time.Second)
-	w.wait(w.pulse.next - w.now)
+	w.wait(w.pulseAt - w.now)
 	var sums []uint64
 	w.sent = func(p packet) {
 		if m, ok := p.m.(*msg.Subscribe); ok {
@@ -179,7 +179,7 @@ func TestLimitsRefuseAtOnce(t *testing.T) {
 func BenchmarkRequest(b *testing.B) {
 	w := newWorld(1, DefaultLimits)
 	w.wait(time.Second)
-	w.cfg.Send = func(msg.Addr, msg.Message) {}
+	w.net.Send = func(msg.Addr, msg.Message) {}
 	caller := &testCaller{answer: func(Answer) {}}
 	reply := &msg.Reply{}
 	for b.Loop() {

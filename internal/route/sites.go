@@ -18,7 +18,7 @@ const (
 	cutOffCalls = 8
 	// fewCallers can all keep calling at that pace. More begin only at each pulse.
 	fewCallers = 20
-	// A gateway is ready once it lacks a connection for only fewCells, or after maxWarmUp.
+	// A node is ready once it lacks a connection for only fewCells, or after maxWarmUp.
 	fewCells  = cell.Count / 32
 	maxWarmUp = 15 * time.Second
 )
@@ -50,71 +50,62 @@ type watch struct {
 
 func (w *watch) cutOff() bool { return w.missed >= cutOffCalls }
 
-func (r *Router) heardSite(l *link, from msg.Addr) {
+func (s *stores) heardSite(l *link, from msg.Addr) {
 	if l.site == cell.Sites {
 		return
 	}
-	s := &r.sites[l.site]
-	s.reached, s.heard, s.calls, s.contact = true, r.now, 0, from.Node
+	site := &s.sites[l.site]
+	site.reached, site.heard, site.calls, site.contact = true, s.now, 0, from.Node
 	if from.Via == 0 {
-		s.heardDirectly = r.now
+		site.heardDirectly = s.now
 	}
-	if l.site != r.cfg.Site {
-		r.watch.missed = 0
-		r.restWatch()
-	}
-}
-
-// SetTopology replaces Config's Topology and Callers.
-func (r *Router) SetTopology(t *cell.Topology, callers int) {
-	r.cfg.Topology, r.cfg.Callers = t, callers
-	for i := range r.sites {
-		r.sites[i].stores = nil
-	}
-	for _, n := range t.Stores() {
-		r.link(n.ID).site = n.Site
-		r.sites[n.Site].stores = append(r.sites[n.Site].stores, n.ID)
-	}
-	for i := range r.sites {
-		r.drawContact(&r.sites[i])
-	}
-	r.pulse.own = r.drawSource(r.cfg.Site)
-}
-
-func (r *Router) drawContact(s *siteState) {
-	if s.contact = 0; len(s.stores) > 0 {
-		s.contact = s.stores[r.rand.IntN(len(s.stores))]
+	if l.site != s.layout.Site {
+		s.watch.missed = 0
+		s.restWatch()
 	}
 }
 
-// Ready reports whether requests should come here. After a start or a cut they should
-// not until the connections are made. Stores let a crowd in slowly, and meanwhile each
-// request would wait, and then go round by another store at twice the cost.
-func (r *Router) Ready() bool {
+func (s *stores) drawContact(site *siteState) {
+	if site.contact = 0; len(site.stores) > 0 {
+		site.contact = site.stores[s.rand.IntN(len(site.stores))]
+	}
+}
+
+func (s *stores) cutOff() bool { return s.watch.cutOff() }
+
+// reach is not Ready, after a start or a cut, until the connections are made. Stores let a crowd in
+// slowly, and meanwhile each request would wait, and then go round by another store at twice the cost.
+func (s *stores) reach() msg.Reach {
 	switch {
-	case !r.inReach():
-		r.warmBy = never
-	case r.now < r.warmBy && r.unconnected() <= fewCells:
-		r.warmBy = r.now
+	case !s.inReach():
+		s.warmBy = never
+	case s.now < s.warmBy && s.unconnected() <= fewCells:
+		s.warmBy = s.now
 	default:
-		r.warmBy = min(r.warmBy, r.now+maxWarmUp)
+		s.warmBy = min(s.warmBy, s.now+maxWarmUp)
 	}
-	return r.now >= r.warmBy
+	switch {
+	case s.cutOff():
+		return msg.CutOff
+	case s.now < s.warmBy:
+		return msg.Unready
+	}
+	return msg.Ready
 }
 
 // unconnected counts the cells whose home is in a site that answers directly, and has no connection.
-func (r *Router) unconnected() (n int) {
-	for i := range r.cells {
-		if home := r.cells[i].route.Home; r.cfg.Connected != nil && r.reaches(home) && r.link(home).addr.Via == 0 && !r.cfg.Connected(home) {
+func (s *stores) unconnected() (n int) {
+	for i := range s.routes {
+		if home := s.routes[i].Home; s.net.Connected != nil && s.reaches(home) && s.link(home).addr.Via == 0 && !s.net.Connected(home) {
 			n++
 		}
 	}
 	return n
 }
 
-func (r *Router) reaches(store cell.NodeID) bool {
-	l := r.links[store]
-	return l != nil && l.site < cell.Sites && r.sites[l.site].reached
+func (s *stores) reaches(store cell.NodeID) bool {
+	l := s.links[store]
+	return l != nil && l.site < cell.Sites && s.sites[l.site].reached
 }
 
 // inReach reports whether every cell that is promised writes can be reached.
@@ -122,118 +113,120 @@ func (r *Router) reaches(store cell.NodeID) bool {
 // Such a cell has a store among three sites that all reach each other. Any three
 // sites include one of those, and detours lead on from there. With two sites in
 // reach, the homes of all the cells that are not stuck must be in them.
-func (r *Router) inReach() bool {
-	sites, homes, lost := r.sitesReached(), 0, 0
-	for i := range r.cells {
-		switch route := &r.cells[i].route; {
+func (s *stores) inReach() bool {
+	sites, homes, lost := s.sitesReached(), 0, 0
+	for i := range s.routes {
+		switch route := &s.routes[i]; {
 		case route.Epoch == 0 || route.Stuck:
-		case r.reaches(route.Home):
+		case s.reaches(route.Home):
 			homes++
 		default:
 			lost++
 		}
 	}
-	return !r.watch.cutOff() && homes > 0 && (sites > cell.Sites/2 || sites > 1 && lost == 0)
+	return !s.watch.cutOff() && homes > 0 && (sites > cell.Sites/2 || sites > 1 && lost == 0)
 }
 
-func (r *Router) sitesReached() (n int) {
-	for i := range r.sites {
-		if r.sites[i].reached {
+func (s *stores) sitesReached() (n int) {
+	for i := range s.sites {
+		if s.sites[i].reached {
 			n++
 		}
 	}
 	return n
 }
 
-func (r *Router) reachesAbroad(s cell.Site) bool { return s != r.cfg.Site && r.sites[s].reached }
+func (s *stores) reachesAbroad(site cell.Site) bool {
+	return site != s.layout.Site && s.sites[site].reached
+}
 
 // checkSites is the sites' share of a pulse. It calls those that are out of reach or
 // in doubt, and tries the shorter paths to each store that is on a detour.
-func (r *Router) checkSites() {
-	r.Ready() // A cut must be noted even if nobody asks during it.
-	for i := range r.sites {
+func (s *stores) checkSites() {
+	s.reach() // A cut must be noted even if nobody asks during it.
+	for i := range s.sites {
 		// The own site matters only when few others are left.
-		if s := &r.sites[i]; !s.reached || s.calls > 0 || cell.Site(i) == r.cfg.Site && r.sitesReached() <= cell.Sites/2+1 {
-			r.call(s)
+		if site := &s.sites[i]; !site.reached || site.calls > 0 || cell.Site(i) == s.layout.Site && s.sitesReached() <= cell.Sites/2+1 {
+			s.call(site)
 		}
 	}
-	r.watch.at = min(r.watch.at, r.now)
-	for _, n := range r.cfg.Topology.Stores() {
-		path := r.link(n.ID).addr
+	s.watch.at = min(s.watch.at, s.now)
+	for _, n := range s.layout.Topology.Stores() {
+		path := s.link(n.ID).addr
 		if path.Via != 0 {
-			r.query(msg.To(n.ID), probeCells)
+			s.query(msg.To(n.ID), probeCells)
 		}
 		if path.Far != 0 {
-			r.query(msg.Addr{Node: n.ID, Via: path.Via}, probeCells)
-			r.query(msg.Addr{Node: n.ID, Via: path.Far}, probeCells)
+			s.query(msg.Addr{Node: n.ID, Via: path.Via}, probeCells)
+			s.query(msg.Addr{Node: n.ID, Via: path.Far}, probeCells)
 		}
 	}
 }
 
 // call probes one store of a site. Once that is overdue, each further call tries
 // another store and another path.
-func (r *Router) call(s *siteState) {
-	if s.calls == 0 {
-		s.called = r.now
+func (s *stores) call(site *siteState) {
+	if site.calls == 0 {
+		site.called = s.now
 	}
-	s.calls++
-	s.reached = s.reached && (s.calls <= 2 || r.now < s.called+siteLost)
+	site.calls++
+	site.reached = site.reached && (site.calls <= 2 || s.now < site.called+siteLost)
 	switch {
-	case s.contact == 0:
-	case r.now < s.called+siteDoubt:
-		r.query(r.link(s.contact).addr, probeCells)
+	case site.contact == 0:
+	case s.now < site.called+siteDoubt:
+		s.query(s.link(site.contact).addr, probeCells)
 	default:
-		r.drawContact(s)
-		r.tryPaths(r.link(s.contact))
+		s.drawContact(site)
+		s.tryPaths(s.link(site.contact))
 	}
 }
 
-func (r *Router) tickWatch() {
-	w := &r.watch
-	if r.now >= w.at {
+func (s *stores) tickWatch() {
+	w := &s.watch
+	if s.now >= w.at {
 		w.missed++
-		w.turn, w.at = w.turn%(cell.Sites-1)+1, max(w.at+callGap, r.now+callGap/2)
-		if s := &r.sites[(r.cfg.Site+w.turn)%cell.Sites]; r.now-s.heard >= callGap {
-			r.call(s)
+		w.turn, w.at = w.turn%(cell.Sites-1)+1, max(w.at+callGap, s.now+callGap/2)
+		if site := &s.sites[(s.layout.Site+w.turn)%cell.Sites]; s.now-site.heard >= callGap {
+			s.call(site)
 		}
 		if w.cutOff() {
-			r.restWatch()
+			s.restWatch()
 		}
 	}
-	r.wakeAt(w.at)
+	s.wakeAt(w.at)
 }
 
 // restWatch has one of many callers call no more until its next pulse.
-func (r *Router) restWatch() {
-	if r.cfg.Callers > fewCallers {
-		r.watch.at = never
+func (s *stores) restWatch() {
+	if s.layout.Callers > fewCallers {
+		s.watch.at = never
 	}
 }
 
 // anySite draws a site that fits and has a store, one within reach if it can.
-func (r *Router) anySite(fits func(cell.Site) bool) (site cell.Site, ok bool) {
-	first := r.rand.IntN(cell.Sites)
+func (s *stores) anySite(fits func(cell.Site) bool) (found cell.Site, ok bool) {
+	first := s.rand.IntN(cell.Sites)
 	for i := range cell.Sites {
-		s := cell.Site((first + i) % cell.Sites)
-		if len(r.sites[s].stores) == 0 || !fits(s) {
+		site := cell.Site((first + i) % cell.Sites)
+		if len(s.sites[site].stores) == 0 || !fits(site) {
 			continue
 		}
-		if r.sites[s].reached {
-			return s, true
+		if s.sites[site].reached {
+			return site, true
 		}
 		if !ok {
-			site, ok = s, true
+			found, ok = site, true
 		}
 	}
-	return site, ok
+	return found, ok
 }
 
 // anyStore draws a store of such a site, or returns zero.
-func (r *Router) anyStore(fits func(cell.Site) bool) cell.NodeID {
-	site, ok := r.anySite(fits)
+func (s *stores) anyStore(fits func(cell.Site) bool) cell.NodeID {
+	site, ok := s.anySite(fits)
 	if !ok {
 		return 0
 	}
-	stores := r.sites[site].stores
-	return stores[r.rand.IntN(len(stores))]
+	there := s.sites[site].stores
+	return there[s.rand.IntN(len(there))]
 }

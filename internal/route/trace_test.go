@@ -58,17 +58,27 @@ func newScript(t *testing.T) *script {
 	s.sent = func(p packet) {
 		switch m := p.m.(type) {
 		case *msg.Request:
+			if m.Epoch == 0 {
+				s.noteQuestion()
+				return
+			}
 			s.requests = append(s.requests, p)
 			kind := map[bool]string{false: "attempt", true: "inquiry"}[string(m.Body) == inquiry+"body"]
 			s.print("%s %d to %s, epoch %d", kind, len(s.requests), s.name(p.addr), m.Epoch)
 		case *msg.RouteQuery:
-			if slices.Contains(m.Cells, testCell) && s.asked != s.now {
-				s.asked = s.now
-				s.print("asks a store")
+			if slices.Contains(m.Cells, testCell) {
+				s.noteQuestion()
 			}
 		}
 	}
 	return s
+}
+
+func (s *script) noteQuestion() {
+	if s.asked != s.now {
+		s.asked = s.now
+		s.print("asks a store")
+	}
 }
 
 func (s *script) print(format string, args ...any) {

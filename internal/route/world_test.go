@@ -39,10 +39,10 @@ type packet struct {
 	m    msg.Message
 }
 
-// world is the cluster as a Router sees it. Members and stores answer questions
+// world is the cluster as a Dispatcher sees it. Members and stores answer questions
 // about routes at once, unless they are silent. Requests are left to the test.
 type world struct {
-	*Router
+	*Dispatcher
 	now      time.Duration
 	topology *cell.Topology
 	truth    [cell.Count]cell.Route
@@ -63,16 +63,24 @@ func newWorld(seed uint64, limits Limits) *world {
 			Cell: cell.ID(i), Epoch: firstEpoch, State: cell.Serving, Home: storeOf(s), Standby: storeOf(s + 1), Spare: storeOf(s + 2),
 		}
 	}
-	w.Router = New(0, Config{
-		Topology: w.topology, Site: ownSite, Callers: 400, Limits: limits, Seed: seed,
-		Send: func(to msg.Addr, m msg.Message) {
+	w.Dispatcher = NewDispatcher(0, Config{
+		Layout: Layout{Topology: w.topology, Site: ownSite, Callers: 400}, Limits: limits,
+		Network: Network{Seed: seed, Send: func(to msg.Addr, m msg.Message) {
 			w.sent(packet{to, m})
 			w.outbox = append(w.outbox, packet{to, m})
-		},
+		}},
 		Inquiry: func(write []byte) []byte { return append([]byte(inquiry), write...) },
 		Lasting: func(result []byte) bool { return !strings.HasPrefix(string(result), missing) },
 	})
 	return w
+}
+
+// direct is the way of a dispatcher that has no routers.
+func (w *world) direct() *stores { return w.way.(*stores) }
+
+// setCallers also makes the dispatcher see changes to the topology.
+func (w *world) setCallers(n int) {
+	w.SetLayout(Layout{Topology: w.topology, Site: ownSite, Callers: n})
 }
 
 func (w *world) reachable(a msg.Addr) bool {
@@ -98,6 +106,9 @@ func (w *world) settle() {
 		routes := w.truth[:]
 		switch m := p.m.(type) {
 		case *msg.Request:
+			if m.Epoch == 0 && w.reachable(p.addr) {
+				w.Receive(w.now, p.addr, &msg.Reply{ID: m.ID, Cell: m.Cell, Status: msg.Stale, Route: new(w.truth[m.Cell])})
+			}
 			continue
 		case *msg.RouteQuery:
 			if len(m.Cells) > 0 {

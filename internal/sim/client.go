@@ -151,7 +151,7 @@ type call struct {
 }
 
 func (w *world) submit(o *order, g *gatewayHost) {
-	if g.router == nil {
+	if g.core == nil {
 		return
 	}
 	c := &call{order: o, gateway: g, before: *w.books.accounts[o.Account], gone: w.chance(0.02), request: route.Request{
@@ -164,7 +164,7 @@ func (w *world) submit(o *order, g *gatewayHost) {
 	c.toldBefore = o.about != nil && o.about.told
 	o.waiting++
 	g.calls = append(g.calls, c)
-	g.later(0, func() { g.router.Submit(g.clock(), c.request, c) })
+	g.later(0, func() { g.core.Submit(g.clock(), c.request, c) })
 }
 
 func (c *call) Gone() bool { return c.gone }

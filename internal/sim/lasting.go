@@ -72,9 +72,8 @@ type Lasting struct {
 	// Kill has a store die once the cells have come to rest: Victim, or else any in a pair.
 	Kill   bool
 	Victim string
-	// EveryGateway demands a write through each gateway whose site reaches two
-	// others. Otherwise one will do, in the home's site or in a triangle.
-	EveryGateway bool
+	// Routers puts routers between the gateways and the stores.
+	Routers bool
 }
 
 // RunLasting runs a cluster under a fault that never ends. The result's Reopen is
@@ -82,6 +81,7 @@ type Lasting struct {
 func RunLasting(l Lasting, trace Trace) Result {
 	return run(l.Seed, trace, func(w *world) {
 		// Twenty cells have every pair of sites as home and standby.
+		w.withRouters = l.Routers
 		w.startCalm(20*min(l.StoresPerSite, 3), l.StoresPerSite, pick[time.Duration](w, 1, 1, 2))
 		w.elect(l.Leader)
 		w.runFor(w.upTo(time.Second))
@@ -110,7 +110,7 @@ func RunLasting(l Lasting, trace Trace) Result {
 // startCalm starts a cluster on the reference network, with a gateway in each
 // site, and returns when all its cells serve.
 func (w *world) startCalm(cells, storesPerSite int, delayScale time.Duration) {
-	w.scenario = scenario{mode: modeSafe, cells: cells, storesPerSite: storesPerSite, syncTime: time.Millisecond, copyTime: time.Second, trimGap: time.Minute}
+	w.scenario = scenario{mode: modeSafe, cells: cells, storesPerSite: storesPerSite, syncTime: time.Millisecond, copyTime: time.Second, trimGap: time.Minute, withRouters: w.withRouters}
 	for a := range cell.Sites {
 		for b := range cell.Sites {
 			w.oneWay[a][b] = delayScale * roundTripsMs[a][b] * time.Millisecond / 2
@@ -119,8 +119,11 @@ func (w *world) startCalm(cells, storesPerSite int, delayScale time.Duration) {
 	w.build()
 	for site := range cell.Site(cell.Sites) {
 		if !slices.ContainsFunc(w.gateways, func(g *gatewayHost) bool { return g.Site == site }) {
+			first := len(w.nodes)
 			w.addGateway(cell.Node{ID: cell.FirstGuest + cell.NodeID(len(w.gateways)), Name: w.topology.SiteNames[site] + "-gw", Site: site})
-			w.gateways[len(w.gateways)-1].start()
+			for _, n := range w.nodes[first:] {
+				n.start()
+			}
 		}
 	}
 	w.clients.orders = map[string]*order{}
@@ -243,17 +246,13 @@ func (w *world) writeRound(l Lasting, cells []*history, cuts Cuts) {
 	w.result.Reopen = max(w.result.Reopen, w.now-start)
 }
 
-// written reports whether a cell has taken the writes that are demanded of it.
+// written reports whether a cell has taken a write through each gateway that is ready,
+// and through at least one in a triangle or in its home's site.
 func (w *world) written(l Lasting, h *history, bySite *[cell.Sites]*order, cuts Cuts) bool {
 	joined, some := slices.Concat(cuts.Triangles()...), false
-	for site := range cell.Site(cell.Sites) {
-		reached := 0
-		for other := range cell.Site(cell.Sites) {
-			if other != site && cuts.linked(site, other) {
-				reached++
-			}
-		}
-		if l.EveryGateway && reached >= 2 && !bySite[site].acked {
+	for _, g := range w.gateways {
+		site := g.Site
+		if l.Paths == 0 && g.core.Ready() && !bySite[site].acked {
 			return false
 		}
 		counts := slices.Contains(joined, site) || l.Paths == 0 && site == w.node(h.latest.Home.Store).Site
@@ -266,5 +265,5 @@ func (w *world) written(l Lasting, h *history, bySite *[cell.Sites]*order, cuts 
 func (g *gatewayHost) submitPlainly(o *order) {
 	o.waiting++
 	request := route.Request{Cell: o.Cell(), Write: o.Op.Writes(), Timeout: 5 * time.Second, Body: o.Encode(nil)}
-	g.later(0, func() { g.router.Submit(g.clock(), request, &call{order: o, gateway: g, request: request}) })
+	g.later(0, func() { g.core.Submit(g.clock(), request, &call{order: o, gateway: g, request: request}) })
 }

@@ -16,10 +16,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/sim"
 )
 
-var (
-	stride       = flag.Uint64("stride", 397, "TestLasting runs one case in so many; 1 runs all")
-	everyGateway = flag.Bool("every-gateway", false, "TestLasting demands a write through every gateway whose site reaches two others")
-)
+var stride = flag.Uint64("stride", 397, "TestLasting runs one case in so many; 1 runs all")
 
 const linkCount = cell.Sites * (cell.Sites - 1) / 2
 
@@ -86,7 +83,7 @@ func TestLasting(t *testing.T) {
 		t.Run(family.name, func(t *testing.T) {
 			run := func(n uint64, trace sim.Trace) sim.Result {
 				l := family.draw(n)
-				l.EveryGateway = *everyGateway
+				l.Routers = n%7 < 2
 				r := sim.RunLasting(l, trace)
 				if r.Violation != nil {
 					t.Errorf("replay with -run Lasting/%s -seed=%d: %+v: %v", family.name, n, l, r.Violation)

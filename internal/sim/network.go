@@ -15,9 +15,9 @@ const maxStraggle = 2 * time.Second
 // network has a link from each node to each other.
 type network [][]link
 
-// newNetwork has room for a member, the stores and a gateway in each site.
+// newNetwork has room for a member, the stores, a gateway and its routers in each site.
 func newNetwork(storesPerSite int) network {
-	n := make(network, (storesPerSite+2)*cell.Sites)
+	n := make(network, (storesPerSite+3+siteRouters)*cell.Sites)
 	for i := range n {
 		n[i] = make([]link, len(n))
 	}
@@ -44,7 +44,7 @@ func (w *world) link(from, to *node) *link { return &w.net[from.index][to.index]
 // send is the node's side of the network.
 func (n *node) send(to msg.Addr, m msg.Message) {
 	n.effect()
-	e := event{from: msg.To(n.ID), m: m}
+	e := event{from: msg.To(n.idAt(m)), m: m}
 	next := n.w.node(to.Node)
 	if to.Via != 0 {
 		n.w.count("messages relayed")

@@ -53,7 +53,12 @@ func (w *world) addNode(id cell.Node, p program) *node {
 
 func (w *world) node(id cell.NodeID) *node {
 	switch id.Role() {
+	case cell.RoleRouter:
+		return w.routers[id-cell.FirstRouter].node
 	case cell.RoleGateway:
+		if id >= cell.FirstRouterGuest {
+			return w.routers[id-cell.FirstRouterGuest].node
+		}
 		return w.gateways[id-cell.FirstGuest].node
 	case cell.RoleStore:
 		return w.store(id).node

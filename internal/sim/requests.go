@@ -75,7 +75,9 @@ func (h *history) reply(to cell.NodeID, r *msg.Reply) {
 	if a == nil {
 		h.fail("false-answer", "a reply names no request")
 	}
-	delete(h.byName, attemptName{to, r.ID})
+	if a.Epoch != 0 { // Requests of no epoch only ask for the route, and share their ids.
+		delete(h.byName, attemptName{to, r.ID})
+	}
 	switch e := h.entries[a.entry]; {
 	case !a.Write || r.Status == msg.Unknown:
 	case r.Status != msg.Done && a.entry != cell.Mark{}:

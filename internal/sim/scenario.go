@@ -42,6 +42,7 @@ const (
 type scenario struct {
 	mode                 mode
 	cells, storesPerSite int
+	withRouters          bool
 	geography            string
 	oneWay               [cell.Sites][cell.Sites]time.Duration
 	// syncTime is a typical fsync, and copyTime a slow snapshot.
@@ -81,7 +82,8 @@ func (w *world) drawScenario(seed uint64) scenario {
 		faultsAtBoot:  w.chance(0.1),
 		ambush:        pick(w, 0, 0.05, 0.2),
 	}
-	if seed >= LargeSites {
+	s.withRouters = seed/LargeSites == WithRouters/LargeSites
+	if seed >= LargeSites && (!s.withRouters || seed%4 == 0) {
 		s.storesPerSite = largeSite
 	}
 	if w.chance(0.002) {
@@ -108,6 +110,9 @@ func (w *world) drawScenario(seed uint64) scenario {
 				s.kinds = append(s.kinds, k)
 			}
 		}
+	}
+	if s.withRouters {
+		s.kinds = append(s.kinds, faultKind{"router", upsetRouter})
 	}
 	return s
 }

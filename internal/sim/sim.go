@@ -68,11 +68,12 @@ type world struct {
 
 	topology *cell.Topology
 	net      network
-	// nodes has the members, then the stores, then the gateways.
+	// nodes has the members, then the stores, then the gateways and their routers.
 	nodes    []*node
 	members  []*memberHost
 	stores   []*storeHost
 	gateways []*gatewayHost
+	routers  []*routerHost
 	// lastBoot makes boot ids rise, so that a fault can tell which came later.
 	lastBoot cell.BootID
 	// rotten is the store whose engine has had a file damaged, if any.

@@ -37,6 +37,8 @@ func TestSeeds(t *testing.T) {
 
 func TestLargeSites(t *testing.T) { runSeeds(t, sim.LargeSites+*first, *seeds/5) }
 
+func TestRouters(t *testing.T) { runSeeds(t, sim.WithRouters+*first, *seeds/2) }
+
 func runSeeds(t *testing.T, first, seeds uint64) {
 	t.Helper()
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // the live heap is tiny

@@ -67,7 +67,7 @@ type outcome struct {
 }
 
 type modelGateway struct {
-	*route.Router
+	*route.Dispatcher
 	id    cell.NodeID
 	site  cell.Site
 	armed time.Duration
@@ -138,9 +138,9 @@ func newModel(s shape, seed uint64) *model {
 	}
 	for i := range s.gateways {
 		g := &modelGateway{id: cell.FirstGuest + cell.NodeID(i), site: cell.Site(i % cell.Sites), armed: time.Hour}
-		g.Router = route.New(0, route.Config{
-			Topology: &m.topology, Site: g.site, Callers: 400, Limits: route.DefaultLimits, Seed: m.rand.Uint64(),
-			Send:    func(to msg.Addr, out msg.Message) { m.fromGateway(g, to, out) },
+		g.Dispatcher = route.NewDispatcher(0, route.Config{
+			Layout: route.Layout{Topology: &m.topology, Site: g.site, Callers: 400}, Limits: route.DefaultLimits,
+			Network: route.Network{Seed: m.rand.Uint64(), Send: func(to msg.Addr, out msg.Message) { m.fromGateway(g, to, out) }},
 			Lasting: func([]byte) bool { return true },
 		})
 		m.gateways = append(m.gateways, g)

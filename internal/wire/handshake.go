@@ -9,7 +9,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/codec"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/pki"
@@ -138,11 +137,13 @@ func (w *Net) dial(p *peer, lane msg.Lane) (*conn, error) {
 }
 
 // identify finds the holder of a certificate that has been verified: a member or
-// a store, or else a gateway, which has no peer.
+// a store, or else a gateway or a router, which comes as a guest and has no peer.
 func (w *Net) identify(id pki.Identity) (*peer, error) {
-	p := w.peers.Load().byIdentity[id]
-	if p == nil && id.Role != cell.RoleGateway {
-		return nil, fmt.Errorf("%v: %w", id, pki.ErrNotListed) // The directory follows a reload a moment later.
+	if !id.Role.KeepsData() {
+		return nil, nil
 	}
-	return p, nil
+	if p := w.peers.Load().byIdentity[id]; p != nil {
+		return p, nil
+	}
+	return nil, fmt.Errorf("%v: %w", id, pki.ErrNotListed) // The directory follows a reload a moment later.
 }

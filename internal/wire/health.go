@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
 )
 
 var (
@@ -73,7 +75,7 @@ func (c *conn) checkHealth() {
 		c.link.closeSilent()
 	case h.quietTicks > t.idleTicks:
 		_ = c.close(errIdle)
-	case (h.owing.Load() || handling) && !c.net.isGateway():
+	case (h.owing.Load() || handling) && (c.link == nil || c.net.rights() != cell.RoleGateway):
 		c.send(frame{kind: framePong})
 	case inUse && !waiting && h.quietTicks >= t.pingTicks && rand.N(pingSpreadTicks) == 0:
 		c.send(frame{kind: framePing})

@@ -22,7 +22,7 @@ const (
 
 var errReplaced = errors.New("newer connections have replaced it")
 
-// link is one lane to a member or a store, across its successive connections.
+// link is one lane to a member, a store or a router, across its successive connections.
 //
 // It writes to the newest: a peer that dials again has given up on the last. It
 // closes none in favour of another, because two nodes that dial each other at
@@ -185,20 +185,26 @@ func (l *link) attach(c *conn) {
 	l.current.Store(l.conns[len(l.conns)-1])
 	l.net.wg.Go(func() {
 		c.run(l.peer.ctx)
-		l.detach(c)
+		inUse := l.detach(c)
+		if inUse && l.lane == msg.LaneMain && l.net.disconnected != nil && l.net.ctx.Err() == nil {
+			l.net.disconnected(l.peer.id)
+		}
 	})
 }
 
-func (l *link) detach(c *conn) {
+// detach removes a connection that has closed, and reports whether it was the one in use.
+func (l *link) detach(c *conn) (inUse bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	inUse = l.current.Load() == c
 	l.conns = slices.DeleteFunc(l.conns, func(other *conn) bool { return other == c })
 	if len(l.conns) > 0 {
 		l.current.Store(l.conns[len(l.conns)-1])
-		return
+		return inUse
 	}
 	l.current.Store(nil)
 	l.maybeDialLocked()
+	return inUse
 }
 
 func (l *link) appendConns(all []*conn) []*conn {

@@ -9,10 +9,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/pki"
 )
 
-// A pass lets a member or a store go before the gateways that wait for a handshake.
+// A pass lets a member, a store or a router go before the gateways that wait for a handshake.
 // The choice is made on TLS's first message, before any certificate has been shown,
 // so that message must carry the proof: the dialler's certificate, and its signature
 // of the acceptor's name. They travel as names of protocols, which nobody selects.
@@ -38,14 +39,14 @@ func writePass(own *pki.Credentials, acceptor pki.Identity) (protocols []string,
 	return protocols, err
 }
 
-// hasPass reports whether the protocols make a pass of a member or a store in the configuration.
+// hasPass reports whether the protocols make a pass of a node in the configuration, other than a gateway.
 func (w *Net) hasPass(protocols []string) bool {
 	first, second, _ := strings.Cut(strings.Join(protocols, ""), ".")
 	// What cannot be decoded fails the checks that follow.
 	signature, _ := base64.RawStdEncoding.DecodeString(first)
 	raw, _ := base64.RawStdEncoding.DecodeString(second)
 	certificate, err := x509.ParseCertificate(raw)
-	if err != nil || certificate.PublicKeyAlgorithm != x509.ECDSA || w.peers.Load().byIdentity[pki.IdentityOf(certificate)] == nil {
+	if err != nil || certificate.PublicKeyAlgorithm != x509.ECDSA || pki.IdentityOf(certificate).Role == cell.RoleGateway {
 		return false
 	}
 	if certificate.CheckSignature(x509.ECDSAWithSHA256, passText(w.node.Config().Identity(w.node.Self)), signature) != nil {

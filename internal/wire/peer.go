@@ -2,20 +2,22 @@ package wire
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/config"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/pki"
+	"github.com/ferrowise/cellgate/internal/route"
 )
 
-// directory lists the members and stores. It is replaced, never changed.
+// directory lists the nodes that this one may dial. It is replaced, never changed.
 type directory struct {
 	byID       map[cell.NodeID]*peer
 	byIdentity map[pki.Identity]*peer
 }
 
-// peer is a member or a store at one address.
+// peer is a member, a store or a router at one address.
 type peer struct {
 	id       cell.NodeID
 	identity pki.Identity
@@ -28,12 +30,12 @@ type peer struct {
 	stop context.CancelFunc
 }
 
-func (w *Net) newPeer(cfg *config.Cluster, n config.Node) *peer {
+func (w *Net) newPeer(cfg *config.Cluster, n config.Node, layout route.Layout) *peer {
 	p := &peer{id: n.ID, identity: cfg.Identity(n), address: n.Address, site: n.Site}
 	p.ctx, p.stop = context.WithCancel(w.ctx)
 	for lane := range msg.Lanes {
 		l := &p.links[lane]
-		l.net, l.peer, l.lane, l.standing = w, p, lane, w.keepsUp(n.ID, lane)
+		l.net, l.peer, l.lane, l.standing = w, p, lane, w.keepsUp(n.ID, lane, layout)
 		l.waiting = queue{net: w, budget: &w.peerBudget}
 	}
 	return p
@@ -41,11 +43,27 @@ func (w *Net) newPeer(cfg *config.Cluster, n config.Node) *peer {
 
 // keepsUp reports whether this node dials a link before it has anything to send:
 // a failover has no time for handshakes.
-func (w *Net) keepsUp(peer cell.NodeID, lane msg.Lane) bool {
-	if w.isGateway() {
-		return lane == msg.LaneMain && peer.Role() == cell.RoleStore
+func (w *Net) keepsUp(peer cell.NodeID, lane msg.Lane, layout route.Layout) bool {
+	switch {
+	case w.node.Self.Role.KeepsData():
+		return w.node.Self.ID > peer && (lane == msg.LaneMain || lane == msg.LaneBeat && peer.Role() == cell.RoleController)
+	case lane != msg.LaneMain:
+		return false
+	case layout.HostRouter != 0:
+		return peer == layout.HostRouter
+	case len(layout.SiteRouters) > 0:
+		return peer.Role() == cell.RoleRouter
 	}
-	return w.node.Self.ID > peer && (lane == msg.LaneMain || lane == msg.LaneBeat && peer.Role() == cell.RoleController)
+	return peer.Role() == cell.RoleStore
+}
+
+// mayDial keeps a node that has routers from going past them, which would bring the
+// fan-in back at the worst time.
+func mayDial(layout route.Layout, n config.Node) bool {
+	if len(layout.SiteRouters) == 0 {
+		return n.Role.KeepsData()
+	}
+	return n.Role == cell.RoleRouter && (n.ID == layout.HostRouter || slices.Contains(layout.SiteRouters, n.ID))
 }
 
 // close ends the peer's connections and dials. None can start afterwards.
@@ -61,13 +79,17 @@ func (p *peer) close() {
 func (w *Net) updatePeers() {
 	cfg, old := w.node.Config(), w.peers.Load()
 	next := &directory{make(map[cell.NodeID]*peer), make(map[pki.Identity]*peer)}
+	var layout route.Layout
+	if !w.node.Self.Role.KeepsData() {
+		layout = cfg.Layout(w.node.Self)
+	}
 	for _, n := range cfg.Nodes {
-		if n.Role == cell.RoleGateway {
+		if !mayDial(layout, n) {
 			continue
 		}
 		p := old.byID[n.ID]
-		if p == nil || p.address != n.Address {
-			p = w.newPeer(cfg, n)
+		if p == nil || p.address != n.Address || p.links[msg.LaneMain].standing != w.keepsUp(n.ID, msg.LaneMain, layout) {
+			p = w.newPeer(cfg, n, layout)
 		}
 		next.byID[p.id], next.byIdentity[p.identity] = p, p
 	}

@@ -177,10 +177,15 @@ func (p *Pump) schedule(c *conn) {
 	p.Wake()
 }
 
+// Pumped reports whether a node's Pump, if it has one, reads and writes its main connection with a peer.
+func Pumped(peer cell.NodeID) bool {
+	return peer.Role() == cell.RoleStore || peer.Role() == cell.RoleGateway
+}
+
 // adopt takes over a connection that is not yet shared, if it is of the busy
 // kind. One that cannot be taken over is closed, and fails at its first read.
 func (p *Pump) adopt(c *conn) {
-	if p == nil || c.peer.Role() == cell.RoleController || c.lane != msg.LaneMain && c.lane != msg.LaneSpare {
+	if p == nil || !Pumped(c.peer) || c.lane != msg.LaneMain && c.lane != msg.LaneSpare {
 		return
 	}
 	c.polled = c.socket.detach(p.poller)

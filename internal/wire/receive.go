@@ -84,7 +84,7 @@ func (r *receiver) passOn(from msg.Addr, f frame, lane msg.Lane) {
 // sender says whose message a frame holds. A peer never names itself, and only
 // a store can name another.
 func (r *receiver) sender(f frame) (msg.Addr, error) {
-	peer, self := r.conn.peer, r.conn.net.node.Self.Role
+	peer, self := r.conn.peer, r.conn.net.rights()
 	storeOrNone := f.other == 0 || f.other.Role() == cell.RoleStore
 	switch {
 	case f.kind == frameMessage:

@@ -18,6 +18,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/poll"
+	"github.com/ferrowise/cellgate/internal/route"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -143,7 +144,7 @@ func (e *endpoint) next() delivery {
 // after connect had returned, and messages could then overtake each other.
 func (e *endpoint) connect(to *endpoint, lane msg.Lane) {
 	e.t.Helper()
-	peerDials := !e.isGateway() && to.keepsUp(e.addr.Node, lane)
+	peerDials := !e.isGateway() && to.keepsUp(e.addr.Node, lane, route.Layout{})
 	eventually(e.t, "a connection", func() bool {
 		if !peerDials {
 			e.sendFrame(to.addr.Node, lane, frame{kind: framePing})

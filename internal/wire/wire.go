@@ -6,8 +6,9 @@
 //
 // Each pair of nodes has a connection for each lane that it uses. Of two members
 // or stores either may dial, and the one with the higher id keeps up the lanes
-// that a failover needs. Gateways only dial. The node that accepts one gives it
-// a guest id, which lasts as long as the connection.
+// that a failover needs. Gateways and routers dial their next hops, and are never
+// dialled by them. The node that accepts one gives it a guest id, which lasts as long
+// as the connection.
 //
 // Locks are taken in the order Net.guestsMu, link.mu, conn.mu, Pump.mu, and then
 // socket.mu or polled.mu. None is held across I/O that waits, or a call of the handler.
@@ -26,6 +27,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/dial"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/pki"
 )
 
 // Handler takes the messages of one read from one sender, whose role is proved.
@@ -37,8 +39,10 @@ type Handler func(from msg.Addr, batch []msg.Message)
 type Net struct {
 	node   *node.Node
 	handle Handler
-	tuning tuning
-	stats  *stats
+	// disconnected is nil unless OnDisconnect was called.
+	disconnected func(cell.NodeID)
+	tuning       tuning
+	stats        *stats
 	// born is the origin of the beat on which busy connections write.
 	born time.Time
 
@@ -90,6 +94,10 @@ func New(n *node.Node) *Net {
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	return w
 }
+
+// OnDisconnect has f called when the main connection to a node that has an id closes, so
+// that what was last sent on it may be lost. Call it before Serve. f may call Send.
+func (w *Net) OnDisconnect(f func(cell.NodeID)) { w.disconnected = f }
 
 // Serve starts to accept and dial, and returns at once. It may call handle
 // before it returns. If it succeeds, the caller must Close the Net.
@@ -151,7 +159,7 @@ func (w *Net) route(to msg.Addr, lane msg.Lane, f frame) {
 		w.sendFrame(to.Node, lane, f)
 		return
 	}
-	if to.Via.Role() != cell.RoleStore || !relayable(w.node.Self.Role, to.Node.Role()) {
+	if to.Via.Role() != cell.RoleStore || !relayable(w.rights(), to.Node.Role()) {
 		w.stats.drop(dropNoRoute, 1)
 		return
 	}
@@ -177,24 +185,34 @@ func (w *Net) sendFrame(to cell.NodeID, lane msg.Lane, f frame) {
 
 func (w *Net) isGateway() bool { return w.node.Self.Role == cell.RoleGateway }
 
+// rights is the role in which the nodes that this one dials know it.
+func (w *Net) rights() cell.Role {
+	if w.node.Self.Role == cell.RoleRouter {
+		return cell.RoleGateway
+	}
+	return w.node.Self.Role
+}
+
 func (w *Net) guest(id cell.NodeID) *conn {
 	w.guestsMu.RLock()
 	defer w.guestsMu.RUnlock()
 	return w.guests[id]
 }
 
-// addGuest gives c the next free guest id. One comes round again only after four
-// billion connections.
+// addGuest gives c the next free guest id of its role. One comes round again only
+// after two billion connections.
 func (w *Net) addGuest(c *conn) {
 	w.guestsMu.Lock()
 	defer w.guestsMu.Unlock()
-	for {
-		if w.lastGuest = max(w.lastGuest+1, cell.FirstGuest); w.guests[w.lastGuest] == nil {
-			c.peer, w.guests[w.lastGuest] = w.lastGuest, c
-			w.pump.adopt(c)
-			return
+	for c.peer = 0; c.peer == 0 || w.guests[c.peer] != nil; {
+		w.lastGuest = max((w.lastGuest+1)%cell.FirstRouterGuest, cell.FirstGuest)
+		c.peer = w.lastGuest
+		if pki.IdentityOf(c.certificate).Role == cell.RoleRouter {
+			c.peer += cell.FirstRouterGuest
 		}
 	}
+	w.guests[c.peer] = c
+	w.pump.adopt(c)
 }
 
 func (w *Net) removeGuest(c *conn) {

@@ -1,0 +1,18 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/router"
+)
+
+func routerCommand() *cobra.Command {
+	return runAsNode(&cobra.Command{
+		Use:   "router",
+		Short: "Run a router, which carries many gateways' requests in batches",
+		Long: "Run a router, which carries many gateways' requests in batches: those of one host,\n" +
+			"or a site's for a share of the stores. It keeps no data, and can be stopped at any time.",
+		Example: "  cellgate router --config /etc/cellgate/cluster.yaml --name a-router-1",
+	}, cell.RoleRouter, router.Run)
+}

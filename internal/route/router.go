@@ -1,0 +1,219 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/fanout"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+const (
+	// maxForwarded bounds a router's unanswered attempts: 5 s of them, at 50,000 a second.
+	maxForwarded = 1 << 18
+	// replyGrace is how long after its caller's time an attempt's reply is still passed back.
+	replyGrace = time.Second
+	// maxQuietStart is how long a starting router may keep from its senders that it is there.
+	maxQuietStart = 2 * time.Second
+)
+
+// forwarded is an attempt that a router has passed on.
+type forwarded struct {
+	// id is its name on the next link, or zero once it has ended.
+	id uint64
+	// from and theirID say whose it is.
+	from    msg.Addr
+	theirID uint64
+
+	cell          cell.ID
+	epoch         cell.Epoch
+	link          *link
+	hop           cell.NodeID
+	sent, expires time.Duration
+}
+
+// Router passes gateways' attempts on towards the stores, and the replies and routes back.
+// It forwards an attempt at most once, unchanged but for its id. It is not safe for
+// concurrent use. After any call the driver arranges for Tick to be called at Due.
+type Router struct {
+	uplink
+	byID map[uint64]*forwarded
+	// inOrder has the same attempts, oldest first, and some that have ended.
+	inOrder  []*forwarded
+	reviewAt time.Duration
+
+	senders fanout.Set
+	// changed are the routes that the senders have yet to be told, and said is the reach that they were.
+	changed []cell.Route
+	said    msg.Reach
+	// quietUntil is when it starts to answer subscriptions, unless it is ready sooner.
+	// Senders would otherwise leave a working stand-in for it.
+	quietUntil time.Duration
+}
+
+// NewRouter returns a Router that knows no routes. Its first Tick is due at once.
+func NewRouter(now time.Duration, layout Layout, net Network) *Router {
+	r := &Router{byID: map[uint64]*forwarded{}, said: msg.Unready, quietUntil: now + maxQuietStart}
+	r.start(now, layout, net, r)
+	return r
+}
+
+// Receive takes a message from a sender, or from further up.
+func (r *Router) Receive(now time.Duration, from msg.Addr, m msg.Message) {
+	r.now = now
+	switch m := m.(type) {
+	case *msg.Request:
+		r.onRequest(from, m)
+	case *msg.Subscribe:
+		r.senders.Subscribe(now, from, m)
+		r.publish()
+	case *msg.Routes:
+		r.hear(now, from, m, nil)
+		r.publish()
+	case *msg.Reply:
+		r.hear(now, from, m, r.onReply)
+		if len(r.changed) > 0 {
+			r.publish()
+		}
+	}
+}
+
+func (r *Router) onRequest(from msg.Addr, m *msg.Request) {
+	refuse := func(status msg.Status, route *cell.Route) {
+		r.net.Send(from, &msg.Reply{ID: m.ID, Cell: m.Cell, Status: status, Route: route})
+	}
+	if m.Store.Role() != cell.RoleStore {
+		refuse(msg.Unavailable, nil)
+		return
+	}
+	switch l, route := r.link(m.Store), &r.routes[m.Cell]; {
+	case m.Epoch != 0 && m.Epoch < route.Epoch:
+		r.stats.Redirected++
+		refuse(msg.Stale, new(*route))
+	case l.addr.Node == 0 || r.way.cutOff():
+		refuse(msg.Unavailable, nil)
+	case len(r.byID) >= maxForwarded:
+		r.stats.Full++
+		refuse(msg.Overloaded, nil)
+	default:
+		onward := *m
+		f := &forwarded{
+			id: r.forward(l, &onward, true), from: from, theirID: m.ID, cell: m.Cell, epoch: m.Epoch, link: l, hop: l.addr.Node,
+			sent: r.now, expires: r.now + min(m.Timeout, time.Hour) + replyGrace,
+		}
+		r.byID[f.id], r.inOrder = f, append(r.inOrder, f)
+		r.stats.Waiting++
+		r.wakeAt(max(r.reviewAt, r.now+minPatience))
+	}
+}
+
+func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
+	f := r.byID[m.ID]
+	if f == nil || f.hop != from {
+		return
+	}
+	if m.Status == msg.Done {
+		r.noteLatency(f.link, min(r.now-f.sent, maxPatience))
+	}
+	back := *m
+	back.ID = f.theirID
+	r.end(f)
+	r.net.Send(f.from, &back)
+}
+
+func (r *Router) end(f *forwarded) {
+	delete(r.byID, f.id)
+	f.id = 0
+	r.stats.Waiting--
+}
+
+// abandon tells the senders at once that nobody will say what became of their attempts.
+func (r *Router) abandon(hop cell.NodeID) {
+	for _, f := range r.inOrder {
+		if f.id != 0 && f.hop == hop {
+			r.stats.Lost++
+			r.end(f)
+			r.net.Send(f.from, &msg.Reply{ID: f.theirID, Cell: f.cell, Status: msg.Unknown})
+		}
+	}
+}
+
+func (r *Router) rerouted(id cell.ID) { r.changed = append(r.changed, r.routes[id]) }
+
+func (r *Router) gateways() msg.Currency { return r.senders.Currency() }
+
+// Tick does the work that waits for a time. Calling it early is harmless.
+func (r *Router) Tick(now time.Duration) {
+	r.tick(now, r.review)
+	r.publish()
+}
+
+// review looks into the attempts that are overdue, and the switches whose end it has not heard of.
+func (r *Router) review() {
+	if r.now >= r.reviewAt {
+		r.reviewAt = r.now + firstProbeGap
+		r.senders.Expire(r.now, r.net.Connected)
+		r.inOrder = slices.DeleteFunc(r.inOrder, func(f *forwarded) bool {
+			r.chase(f)
+			return f.id == 0
+		})
+		for i := range r.routes {
+			if route := &r.routes[i]; route.Epoch != 0 && !route.State.Active() {
+				r.way.ask(route.Cell)
+			}
+		}
+	}
+	if len(r.inOrder) > 0 {
+		r.wakeAt(r.reviewAt)
+	}
+}
+
+func (r *Router) chase(f *forwarded) {
+	switch {
+	case f.id == 0:
+	case r.now >= f.expires:
+		r.end(f)
+	case r.now-f.sent >= minPatience && f.epoch >= r.routes[f.cell].Epoch && r.way.overdue(f.link, f.sent):
+		r.way.ask(f.cell)
+	}
+}
+
+// publish pushes what has changed to the senders, and answers their subscriptions.
+func (r *Router) publish() {
+	reach := r.way.reach()
+	if reach == msg.Ready {
+		r.quietUntil = min(r.quietUntil, r.now)
+	}
+	if r.now < r.quietUntil {
+		r.wakeAt(r.quietUntil)
+		return
+	}
+	if len(r.changed) > cell.Count {
+		r.changed = r.table()
+	}
+	tell := func(to []msg.Addr, routes []cell.Route) {
+		m := &msg.Routes{Routes: routes, Reach: reach}
+		for _, addr := range to {
+			r.net.Send(addr, m)
+		}
+	}
+	if len(r.changed) > 0 || reach != r.said {
+		tell(r.senders.Push(r.now, r.epochSum), r.changed)
+		r.changed, r.said = nil, reach
+	}
+	for {
+		level, differing := r.senders.Due()
+		if len(level)+len(differing) == 0 {
+			return
+		}
+		tell(level, nil)
+		if len(differing) > 0 {
+			tell(differing, r.table())
+		}
+	}
+}
+
+func (r *Router) table() []cell.Route {
+	return slices.DeleteFunc(slices.Clone(r.routes[:]), func(route cell.Route) bool { return route.Epoch == 0 })
+}

@@ -1,0 +1,144 @@
+// Package router is the router process: a route.Router on the wire. It keeps no
+// state that matters, and makes no decision but how long to gather messages.
+//
+// One loop reads the senders and the stores, and writes each connection once a
+// round. Members and other routers are read by goroutines of their own, and what
+// they send is passed on at once: routes must not wait, and another router has
+// gathered its replies already.
+package router
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/clock"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/pace"
+	"github.com/ferrowise/cellgate/internal/poll"
+	"github.com/ferrowise/cellgate/internal/route"
+	"github.com/ferrowise/cellgate/internal/wire"
+)
+
+type router struct {
+	node   *node.Node
+	net    *wire.Net
+	pump   *wire.Pump
+	window *pace.Window
+	timer  *time.Timer
+
+	mu   sync.Mutex
+	core *route.Router
+	// batch has what is bound for members and other routers, which the pump does not write.
+	batch *wire.Batch
+	// armed is when timer fires.
+	armed time.Duration
+}
+
+// Run runs a router until ctx ends. It need not drain: its senders try again elsewhere.
+func Run(ctx context.Context, n *node.Node) error {
+	poller, err := poll.NewParking()
+	if err != nil {
+		return err
+	}
+	defer poller.Close()
+	r := &router{node: n, net: wire.New(n), window: pace.New(pace.SiteRouter), timer: time.NewTimer(0)}
+	if n.Self.HostRouter {
+		r.window = pace.New(pace.HostRouter)
+	}
+	r.pump, r.batch = r.net.Pump(poller), r.net.NewBatch()
+	changed := n.Changed()
+	r.core = route.NewRouter(clock.Now(), n.Config().Layout(n.Self), route.Network{
+		Seed: rand.Uint64(), Send: r.send, Connected: r.net.Connected,
+		Learned: func(sum uint64) { n.Log.Debug("routes changed", "epoch_sum", sum) },
+	})
+	r.registerMetrics()
+	r.net.OnDisconnect(func(peer cell.NodeID) {
+		r.step(func(now time.Duration) { r.core.Disconnected(now, peer) })
+		r.flush()
+	})
+	if err := r.net.Serve(r.receive); err != nil {
+		return err
+	}
+	n.Log.Info("routing", "address", n.Self.ListenAddress())
+
+	var wg sync.WaitGroup
+	wg.Go(func() { r.window.Follow(ctx) })
+	wg.Go(func() { r.tick(ctx, changed) })
+	r.loop(ctx)
+	wg.Wait()
+	return r.net.Close()
+}
+
+// loop sleeps out the window after each round, so a message that finds the router idle does not wait.
+func (r *router) loop(ctx context.Context) {
+	defer context.AfterFunc(ctx, r.pump.Wake)()
+	running := func() bool { return ctx.Err() == nil }
+	for running() {
+		began := r.pump.Read(running)
+		r.flush()
+		if rest := began + r.window.Get() - clock.Now(); rest > 0 {
+			r.pump.Sleep(rest)
+		}
+	}
+}
+
+func (r *router) tick(ctx context.Context, changed <-chan struct{}) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+			changed = r.node.Changed()
+			r.step(func(time.Duration) { r.core.SetLayout(r.node.Config().Layout(r.node.Self)) })
+		case <-r.timer.C:
+			r.step(func(now time.Duration) {
+				r.armed = now + time.Hour
+				r.core.Tick(now)
+			})
+			r.flush()
+		}
+	}
+}
+
+func (r *router) receive(from msg.Addr, batch []msg.Message) {
+	r.step(func(now time.Duration) {
+		for _, m := range batch {
+			r.core.Receive(now, from, m)
+		}
+	})
+	if !wire.Pumped(from.Node) {
+		r.flush()
+	}
+}
+
+// step lends the core to f.
+func (r *router) step(f func(now time.Duration)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := clock.Now()
+	f(now)
+	if due := r.core.Due(); due < r.armed {
+		r.armed = due
+		r.timer.Reset(due - now)
+	}
+}
+
+func (r *router) send(to msg.Addr, m msg.Message) {
+	if wire.Pumped(to.Node) {
+		r.net.Send(to, m)
+	} else {
+		r.batch.Send(to, m)
+	}
+}
+
+// flush writes all that the core has sent. No write waits for the network.
+func (r *router) flush() {
+	r.pump.Flush()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.batch.Flush()
+}
