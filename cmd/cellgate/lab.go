@@ -81,6 +81,8 @@ func addLabShape(cmd *cobra.Command) func() (lab.Options, error) {
 	flags.IntVar(&options.Stores, "stores", 0, "run `N` stores in each site (default 1, or 2 with 16 cores)")
 	flags.IntVar(&options.Gateways, "gateways", 0, "run `N` gateways in each site (default 1, or 2 with 16 cores)")
 	flags.Float64Var(&options.DelayScale, "delay-scale", 0, "multiply the round trips by `X` (default 1)")
+	flags.IntVar(&options.Routers, "routers", 0, "run `N` routers in each site (default none)")
+	flags.IntVar(&options.GatewaysPerHost, "gateways-per-host", 0, "with --routers, give each `N` gateways a further router, as on one host")
 	flags.Float64Var(&options.PushShare, "push-share", 0, "the `share` of gateways, 0 to 1, that \"lab push\" acts on")
 	return func() (lab.Options, error) {
 		switch {

@@ -80,7 +80,12 @@ func (l *Lab) spec() *config.Spec {
 			site.Name, site.Controller = n.Site, host
 		case cell.RoleStore:
 			site.Stores = append(site.Stores, host)
+		case cell.RoleRouter:
+			if !n.onHost { // Init adds the others.
+				site.Routers = append(site.Routers, host)
+			}
 		case cell.RoleGateway:
+			host.Machine = l.hostRouter(n.Site, len(site.Gateways)).Name
 			site.Gateways = append(site.Gateways, host)
 		}
 	}
@@ -107,7 +112,7 @@ func (l *Lab) saveView(direct *config.Cluster, v view) error {
 		switch {
 		case n.Role == cell.RoleController && v.push:
 			cluster.Nodes[i].Address = l.address(v.name(), n.Name).String()
-		case n.Role != cell.RoleGateway && n.SiteName != v.site:
+		case n.Role.KeepsData() && n.SiteName != v.site:
 			cluster.Nodes[i].Address = l.address(view{site: v.site}.name(), n.Name).String()
 		}
 	}

@@ -97,7 +97,9 @@ type Info struct {
 type Node struct {
 	Name string    `json:"name"`
 	Role cell.Role `json:"role"`
-	Site string    `json:"site"`
+	// onHost marks the router of a host.
+	onHost bool
+	Site   string `json:"site"`
 	// PID is zero if the node is down.
 	PID int `json:"pid"`
 	// DataDir stays empty for a gateway, which keeps nothing.

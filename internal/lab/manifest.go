@@ -17,6 +17,7 @@ import (
 const (
 	MaxStores     = 16
 	MaxGateways   = 1000
+	MaxRouters    = 16
 	maxDelayScale = 100
 	// manyCores is the size of machine from which a lab has two stores and two
 	// gateways in each site.
@@ -32,6 +33,9 @@ type Options struct {
 	// Stores and Gateways are for each site. The default is 1, or 2 on a
 	// machine with 16 cores. Stores can be added to a lab, but not removed.
 	Stores, Gateways int
+	// Routers is for each site. The default is none. With routers, each GatewaysPerHost
+	// gateways share a further one, as those of one host would. The default is 1.
+	Routers, GatewaysPerHost int
 	// DelayScale multiplies the round trips. The default is 1.
 	DelayScale float64
 	// PushShare is the share of the gateways, from 0 to 1, that reach the
@@ -52,6 +56,10 @@ func (o Options) check() error {
 		return fmt.Errorf("%w: a site has 1 to %d stores, not %d", ErrInvalid, MaxStores, o.Stores)
 	case o.Gateways < 0 || o.Gateways > MaxGateways:
 		return fmt.Errorf("%w: a site has 1 to %d gateways, not %d", ErrInvalid, MaxGateways, o.Gateways)
+	case o.Routers < 0 || o.Routers > MaxRouters:
+		return fmt.Errorf("%w: a site has up to %d routers, not %d", ErrInvalid, MaxRouters, o.Routers)
+	case o.GatewaysPerHost < 0:
+		return fmt.Errorf("%w: a host cannot have %d gateways", ErrInvalid, o.GatewaysPerHost)
 	case o.DelayScale != NoDelay && !within(o.DelayScale, maxDelayScale):
 		return fmt.Errorf("%w: the delay scale is from 0 to %d, not %v", ErrInvalid, maxDelayScale, o.DelayScale)
 	case !within(o.PushShare, 1):
@@ -71,10 +79,12 @@ func (o Options) report(format string, args ...any) {
 
 // shape is what Options decide.
 type shape struct {
-	Stores     int     `json:"stores"`
-	Gateways   int     `json:"gateways"`
-	DelayScale float64 `json:"delay_scale"`
-	PushShare  float64 `json:"push_share"`
+	Stores          int     `json:"stores"`
+	Gateways        int     `json:"gateways"`
+	Routers         int     `json:"routers,omitempty"`
+	GatewaysPerHost int     `json:"gateways_per_host,omitempty"`
+	DelayScale      float64 `json:"delay_scale"`
+	PushShare       float64 `json:"push_share"`
 }
 
 func defaultShape() shape {
@@ -86,10 +96,12 @@ func defaultShape() shape {
 
 func (s shape) with(o Options) shape {
 	return shape{
-		Stores:     cmp.Or(o.Stores, s.Stores),
-		Gateways:   cmp.Or(o.Gateways, s.Gateways),
-		DelayScale: max(0, cmp.Or(o.DelayScale, s.DelayScale)),
-		PushShare:  cmp.Or(o.PushShare, s.PushShare),
+		Stores:          cmp.Or(o.Stores, s.Stores),
+		Gateways:        cmp.Or(o.Gateways, s.Gateways),
+		Routers:         cmp.Or(o.Routers, s.Routers),
+		GatewaysPerHost: cmp.Or(o.GatewaysPerHost, s.GatewaysPerHost),
+		DelayScale:      max(0, cmp.Or(o.DelayScale, s.DelayScale)),
+		PushShare:       cmp.Or(o.PushShare, s.PushShare),
 	}
 }
 
@@ -124,6 +136,7 @@ const (
 var usesByRole = map[cell.Role][]string{
 	cell.RoleController: {useAdmin, useWire, useMetrics},
 	cell.RoleStore:      {useWire, useMetrics},
+	cell.RoleRouter:     {useWire, useMetrics},
 	cell.RoleGateway:    {useHTTP, useMetrics},
 }
 
@@ -135,7 +148,7 @@ func (m *manifest) address(owner, use string) netip.AddrPort {
 
 func (m *manifest) url(owner, use string) string { return "http://" + m.address(owner, use).String() }
 
-// nodes lists the members, then the stores, then the gateways, without pids.
+// nodes lists the members, the stores, the routers and then the gateways, without pids.
 func (l *Lab) nodes() []Node {
 	var nodes []Node
 	for _, site := range SiteNames {
@@ -146,6 +159,14 @@ func (l *Lab) nodes() []Node {
 	for _, site := range SiteNames {
 		for i := range l.Stores {
 			nodes = append(nodes, l.node(cell.RoleStore, site, fmt.Sprint(i+1)))
+		}
+	}
+	for _, site := range SiteNames {
+		for i := range l.Routers {
+			nodes = append(nodes, l.node(cell.RoleRouter, site, fmt.Sprint(i+1)))
+		}
+		for i := 0; l.Routers > 0 && l.GatewaysPerHost > 1 && i+1 < l.Gateways; i += l.GatewaysPerHost {
+			nodes = append(nodes, l.hostRouter(site, i))
 		}
 	}
 	// The first gateway of every site is chosen for push faults before the
@@ -162,6 +183,13 @@ func (l *Lab) nodes() []Node {
 		}
 	}
 	return nodes
+}
+
+// hostRouter returns the router that a site's i-th gateway has on its host, if it shares that with others.
+func (l *Lab) hostRouter(site string, i int) Node {
+	n := l.node(cell.RoleRouter, site, fmt.Sprint("-host", i/max(l.GatewaysPerHost, 1)+1))
+	n.onHost = true
+	return n
 }
 
 func (l *Lab) node(role cell.Role, site, number string) Node {

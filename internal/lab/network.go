@@ -174,7 +174,7 @@ func (l *Lab) detours() []detour {
 	var detours []detour
 	for _, n := range l.nodes() {
 		for _, site := range SiteNames {
-			if n.Role != cell.RoleGateway && n.Site != site {
+			if n.Role.KeepsData() && n.Site != site {
 				detours = append(detours, detour{view{site: site}, n})
 			}
 			if n.Role == cell.RoleController && l.PushShare > 0 {

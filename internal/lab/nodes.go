@@ -115,6 +115,8 @@ func (l *Lab) threads(role cell.Role) int {
 	switch role {
 	case cell.RoleController:
 		return min(maxMemberThreads, max(1, cores/cell.Sites))
+	case cell.RoleRouter:
+		return 1 // One loop does its work.
 	case cell.RoleStore:
 		return max(minStoreThreads, cores/(cell.Sites*l.Stores))
 	default:

@@ -47,7 +47,7 @@ func (l *Lab) awaitStatus(ctx context.Context, test func(*admin.Status) error) e
 		return err
 	}
 	defer client.Close()
-	needed := l.group(slices.DeleteFunc(l.nodes(), func(n Node) bool { return n.Role == cell.RoleGateway }))
+	needed := l.group(slices.DeleteFunc(l.nodes(), func(n Node) bool { return !n.Role.KeepsData() }))
 	return retry(ctx, statusInterval, func() error {
 		if i := slices.IndexFunc(needed, func(p process) bool { return !p.running() }); i >= 0 {
 			return fatalError{needed[i].failure()}

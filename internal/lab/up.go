@@ -137,8 +137,8 @@ func (l *Lab) reshape(options Options, running bool) error {
 	if next.Stores < l.Stores {
 		return fmt.Errorf("%w: the lab has %s in each site, and those may hold data", ErrInvalid, plural(l.Stores, "store"))
 	}
-	if running && (next.Gateways < l.Gateways || next.PushShare != l.PushShare) {
-		return fmt.Errorf("%w: take the lab down before removing gateways or changing the push share", ErrInvalid)
+	if running && (next.Gateways < l.Gateways || next.Routers < l.Routers || next.PushShare != l.PushShare || next.GatewaysPerHost != l.GatewaysPerHost) {
+		return fmt.Errorf("%w: take the lab down before removing gateways or routers, or changing their hosts or the push share", ErrInvalid)
 	}
 	l.shape = next
 	return nil

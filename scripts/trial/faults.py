@@ -8,10 +8,12 @@ import json
 import os
 import re
 import signal
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from host import Clock, metrics
+from layout import call
 
 
 def follow(host, start):
@@ -46,6 +48,27 @@ def restart(host, node, _step, _clock):
     host.start_node(node)
 
 
+def kill(host, node, step, clock):
+    host.kill(node["name"])
+    note(host, clock, f"killed {node['name']}")
+    clock.sleep_until(step["until"])
+    host.start_node(node)
+
+
+def cut(host, node, step, clock):
+    """Drop this host's packets to and from the other sites' nodes. It needs root and nftables."""
+    if node is not host.nodes[0]:
+        return
+    others = ", ".join({socket.gethostbyname(other["host"]) for other in host.cluster if other["site"] != node["site"]})
+    call("nft", "-f", "-", input=f"""table ip cellgate_trial {{
+        chain in {{ type filter hook input priority 0; ip saddr {{ {others} }} drop; }}
+        chain out {{ type filter hook output priority 0; ip daddr {{ {others} }} drop; }}
+    }}""")
+    note(host, clock, f"cut {host.name}")
+    clock.sleep_until(step["until"])
+    call("nft", "delete table ip cellgate_trial")
+
+
 def give_way(host, node, step, clock):
     """Pause a member whenever it leads, so that the leader ends up at another site."""
     while clock.now() < step["until"]:
@@ -70,4 +93,4 @@ def kill_leader(host, node, step, clock):
     host.start_node(node)
 
 
-ACTIONS = {"freeze": freeze, "restart": restart, "yield": give_way, "kill-leader": kill_leader}
+ACTIONS = {"freeze": freeze, "restart": restart, "kill": kill, "cut": cut, "yield": give_way, "kill-leader": kill_leader}

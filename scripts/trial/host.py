@@ -37,7 +37,7 @@ class Host:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
     def flags(self, node):
-        data = [] if node["role"] == "gateway" else ["--data", self.data / node["name"]]
+        data = [] if node["role"] in ("gateway", "router") else ["--data", self.data / node["name"]]
         return ["--config", self.folder / "cluster.yaml", "--name", node["name"], *data]
 
     def seed(self):

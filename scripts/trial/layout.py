@@ -4,14 +4,15 @@ import json
 import re
 import subprocess
 
-ROLES = ("controller", "store", "gateway", "load")
-ACTIONS = ("freeze", "restart", "yield", "kill-leader", "outside", "mark")
+ROLES = ("controller", "store", "router", "gateway", "load")
+ACTIONS = ("freeze", "restart", "kill", "cut", "yield", "kill-leader", "outside", "mark")
 FILE = "trial.json"
 
 WHOLE, NUMBER = ("a whole number, without quotes or a point", int), ("a number, without quotes", int, float)
 TEXT, FLAG, LIST = ("text", str), ("true or false", bool), ("a list", list)
 PLAN_KEYS = {"users": WHOLE, "entries": WHOLE, "gateways": WHOLE, "rate": NUMBER, "seconds": WHOLE, "steady": LIST, "steps": LIST,
-             "probe_every": TEXT, "probe_hosts": WHOLE, "plain_http": FLAG, "skew_ms": WHOLE, "check_seconds": WHOLE}
+             "probe_every": TEXT, "probe_hosts": WHOLE, "plain_http": FLAG, "skew_ms": WHOLE, "check_seconds": WHOLE,
+             "round_trips_ms": LIST}
 STEP_KEYS = {"do": TEXT, "at": WHOLE, "until": WHOLE, "on": TEXT, "name": TEXT, "lost": LIST, "storm": NUMBER, "excused": FLAG}
 
 
@@ -42,11 +43,11 @@ def configure(hosts, plan, out, cellgate):
     for host, name, role in listed:
         if role == "load":
             continue
-        site = sites.setdefault(name, {"name": name, "stores": [], "gateways": []})
+        site = sites.setdefault(name, {"name": name, "stores": [], "routers": [], "gateways": []})
         if role == "controller":
             site["controller"] = host
-        elif role == "store":
-            site["stores"].append(host)
+        elif role in ("store", "router"):
+            site[role + "s"].append(host)
         else:
             site["gateways"].append({"host": host})
     share([host for site in sites.values() for host in site["gateways"]], plan.get("gateways", len(gateways)))

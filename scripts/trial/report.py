@@ -23,10 +23,10 @@ SAMPLES_SECONDS, FIGURES_SECONDS = 30, 45
 MERGE_SECONDS = 120
 FULL_PERCENT = 90
 BUSIEST_STORES, FULL_STORES, SLOWEST_CELLS = 3, 6, 5
-ROLES = ("store", "controller", "gateway", "load", "probe")
+ROLES = ("store", "controller", "router", "gateway", "load", "probe")
 CODES = ("overloaded", "cell_unavailable", "outcome_unknown", "no_answer", "unsent", "garbled")
 # These lines of the checker's report add to ours.
-TOTALS = ("outage of", "read latency:", "write latency:", "requests/s:")
+TOTALS = ("outage of", "read latency", "write latency", "requests/s:")
 LEGEND = """Times are s from the step's start. x/y is median/most, over hosts or over seconds. A role's columns:
   hosts' % busy, steal, kernel, iowait | MB/s read, written | TCP segments/s in, out, resent | a process's CPU %, most MiB
 busiest: a store (b3 is b-store-3), its host's % busy, steal, its CPU %, replies/s, of them shed, and segments/s both ways
@@ -126,7 +126,8 @@ class Run:
 
     def processes(self, role):
         """Return the usage of each node's host, by the node's name."""
-        return {name: self.usage[node["host"]] for name, node in self.nodes.items() if node["role"] == role and node["host"] in self.usage}
+        return {name: self.usage[node["host"]] for name, node in self.nodes.items() 
+                if node["role"] == role == self.roles[node["host"]] and node["host"] in self.usage}
 
     def samples(self, role, begin, end):
         return [(row, name, row["nodes"][name]) for name, usage in self.processes(role).items() for row in usage.within(begin, end) if name in row["nodes"]]
@@ -150,6 +151,9 @@ class Run:
         yield from self.traffic(self.series[begin:end])
         for role in filter(self.hosts, ROLES):
             yield f" {role:<10} {self.role(role, begin, end)}"
+        if cpu := [self.usage[node["host"]].cpu(name, begin, end) for name, node in self.nodes.items()
+                   if node["role"] == "router" != self.roles[node["host"]] and node["host"] in self.usage]:
+            yield f" hosts' routers, CPU % {spread(cpu)}"
         yield from self.stores(begin, end)
         yield from self.control(begin, end)
 

@@ -43,6 +43,8 @@ def load(host, start):
         if "storm" in step:
             flags += ["--storm", step["storm"], "--storm-from", f"{step['at']}s", "--storm-until", f"{step['until']}s"]
     with publishing(host, f"load-{start}") as publish, open(host.log("load"), "a") as log:
+        if "round_trips_ms" in plan:
+            (host.work / "status.json").write_text(call(host.cellgate, "status", "--json", "--dir", host.folder))
         clocks.require_agreement(host)
         totals = call(host.cellgate, "load", "--record", record, *flags, *gateway_flags(host), stderr=log,
                       timeout=start - time.time() + plan["seconds"] + GRACE_SECONDS)
@@ -63,6 +65,10 @@ def scenario(host, start):
         "faults": [{"name": step["name"], "sites": step["lost"], "at_ns": step["at"] * SECOND, "until_ns": step["until"] * SECOND,
                     "excused": step.get("excused", False)} for step in faults(plan)],
     }
+    if "round_trips_ms" in plan:  # Rows and columns follow the sites' names in order.
+        sites = sorted({node["site"] for node in host.cluster})
+        known["round_trips_ns"] = {a: {b: ms * SECOND // 1000 for b, ms in zip(sites, row) if a != b} for a, row in zip(sites, plan["round_trips_ms"])}
+        known["standbys"] = [cell["standby"] for cell in json.loads((host.work / "status.json").read_text())["cells"]]
     path = host.work / f"scenario-{start}.json"
     path.write_text(json.dumps(known))
     return path

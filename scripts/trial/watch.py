@@ -10,7 +10,7 @@ from pathlib import Path
 from exchange import SAMPLES, Server
 from host import Clock, metrics
 
-SAMPLE_SECONDS = {"controller": 0.5, "store": 2, "gateway": 5}
+SAMPLE_SECONDS = {"controller": 0.5, "store": 2, "router": 2, "gateway": 5}
 LOAD_SECONDS = 1
 SECTOR_BYTES = 512
 
@@ -18,7 +18,7 @@ SECTOR_BYTES = 512
 def watch(host):
     """Sample this host and serve its results, read-only. `start` runs it."""
     threading.Thread(target=Server(host).serve_forever, daemon=True).start()
-    every = min((SAMPLE_SECONDS[node["role"]] for node in host.nodes), default=LOAD_SECONDS)
+    every = max((SAMPLE_SECONDS[node["role"]] for node in host.nodes), default=LOAD_SECONDS)
     clock = Clock(0)
     with open(host.results / SAMPLES, "a", buffering=1) as samples:
         while True:
