@@ -33,6 +33,7 @@ var Rules = []Rule{
 	{"failover_held", Risk, when(failoverHeld, "a hold keeps cells from failing over")},
 	{"cells_unprotected", Risk, cells("lack a third copy that is ready", func(c Cell) bool { return !c.redundant() })},
 	{"cells_away", Risk, cells("are not yet where they belong", func(c Cell) bool { return !c.Settled })},
+	{"unreported", Risk, unreported},
 
 	{"force_unsigned", Notice, forcesUnsigned},
 	{"config_old", Notice, configOld},

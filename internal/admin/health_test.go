@@ -37,6 +37,7 @@ func TestWhatEachCheckLetsPass(t *testing.T) {
 		"requests failing":       {func(s *Status, _ *Cell) { s.FailedShare = 0.2 }, false, "20% of requests"},
 		"certificate expired":    {func(s *Status, _ *Cell) { s.Nodes[0].CertificateSeconds = 0 }, false, "has run out"},
 		"certificate due":        {func(s *Status, _ *Cell) { s.Nodes[0].CertificateSeconds = 86400 }, true, "<nil>"},
+		"store unheard":          {func(s *Status, _ *Cell) { s.Nodes = append(s.Nodes, Node{Name: "h"}) }, true, "no word on"},
 		"link cut":               {func(s *Status, _ *Cell) { s.Links = []Link{{"a", "b"}} }, true, "from a to b"},
 		"disk full":              {func(s *Status, _ *Cell) { s.Stores[0].Full = true }, true, "h is short of disk"},
 		"failover held":          {func(s *Status, _ *Cell) { s.Holds = []Hold{{Failover: true}} }, true, "from failing over"},
