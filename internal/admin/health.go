@@ -41,6 +41,7 @@ var Rules = []Rule{
 	{"gateways_missing", Notice, gatewaysMissing},
 	{"certificate_expiring", Notice, nodes("a certificate runs out within three weeks", expiresIn(restartMargin, renewalMargin))},
 	{"store_unused", Notice, storesUnused},
+	{"store_disk_fault", Notice, stores("on a disk that was damaged or unreadable within the hour", func(s Store) bool { return s.DiskFault })},
 	{"store_slow", Notice, stores("kept from cells for being slow", func(s Store) bool { return s.Slow })},
 }
 

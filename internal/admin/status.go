@@ -177,6 +177,8 @@ type Store struct {
 	// no room for more copies.
 	Leaving bool `json:"leaving"`
 	Full    bool `json:"full"`
+	// DiskFault says that it has found damage, or failed to read, in the last hour.
+	DiskFault bool `json:"disk_fault"`
 	// Slow says that the store fell behind with less work than others do, and has not
 	// yet been well for long enough to get its cells back.
 	Slow bool `json:"slow"`

@@ -78,7 +78,7 @@ var diskDrills = []Drill{
 			r.stop(store("b"))
 			r.start(store("b"))
 			r.whole()
-			r.logs(store("b"), "damaged")
+			r.awaitStore(store("b"), "having had a disk fault", func(s admin.Store) bool { return s.DiskFault })
 			r.relyOn("b")
 		},
 	},
