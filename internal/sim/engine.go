@@ -238,8 +238,17 @@ func (e *engineHost) crash() {
 	for _, s := range l.snapshots {
 		s.Discard()
 	}
-	_ = l.Close() // It repeats any failure.
-	synctest.Wait()
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		_ = l.Close() // It repeats any failure.
+	}()
+	select {
+	case <-closed:
+		synctest.Wait()
+	case <-time.After(time.Minute):
+		e.store.w.fail("engine", "%s cannot close its engine", e.store.Name)
+	}
 }
 
 // carriedSnapshot is a snapshot for both the model and the engine.

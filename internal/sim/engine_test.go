@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"runtime"
 	"strings"
@@ -18,13 +19,22 @@ var engineSeeds = flag.Uint64("engine-seeds", 30, "the number of seeds on the re
 // traceTail is how much of a failed run's trace is shown, since a replay may differ.
 const traceTail = 16 << 10
 
+// runInBubble also fails a run that leaves a goroutine behind.
+func runInBubble(t *testing.T, seed uint64, trace sim.Trace) (r sim.Result) {
+	defer func() {
+		if cause := recover(); cause != nil && r.Violation == nil {
+			r.Violation = &sim.Violation{Promise: "engine", At: r.Elapsed, Detail: fmt.Sprint(cause)}
+		}
+	}()
+	synctest.Test(t, func(*testing.T) { r = sim.Run(seed, trace) })
+	return r
+}
+
 func TestRealEngine(t *testing.T) {
 	if *seed != 0 {
-		synctest.Test(t, func(t *testing.T) {
-			if v := sim.Run(*seed, sim.Trace{To: os.Stdout, Messages: *messages}).Violation; v != nil {
-				t.Fatal(v)
-			}
-		})
+		if v := runInBubble(t, *seed, sim.Trace{To: os.Stdout, Messages: *messages}).Violation; v != nil {
+			t.Fatal(v)
+		}
 		return
 	}
 	s := summary{counts: map[string]int{}}
@@ -34,9 +44,8 @@ func TestRealEngine(t *testing.T) {
 		wg.Go(func() {
 			for n := taken.Add(1); n <= *engineSeeds; n = taken.Add(1) {
 				seed := sim.RealEngine + *first + n - 1
-				var r sim.Result
 				var trace strings.Builder
-				synctest.Test(t, func(*testing.T) { r = sim.Run(seed, sim.Trace{To: &trace}) })
+				r := runInBubble(t, seed, sim.Trace{To: &trace})
 				if text := trace.String(); r.Violation != nil {
 					t.Errorf("%s\nreplay with -run RealEngine -seed=%d: %v", text[max(0, len(text)-traceTail):], seed, r.Violation)
 				}

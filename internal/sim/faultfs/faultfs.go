@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -101,35 +102,44 @@ func (m *Mount) State() (crashed bool, failed int) {
 }
 
 func (m *Mount) inject(op errorfs.Op) error {
-	d := m.disk
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	switch {
-	case m.crashed:
-	case op.Kind.ReadOrWrite() == errorfs.OpIsRead:
-		if d.failingReads > 0 && strings.Contains(op.Path, d.readsOf) && d.rand.Float64() < d.failingReads {
-			m.failed++
-			return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
-		}
-	case d.trap.Countdown > 0 && strings.Contains(op.Path, d.trap.Path):
-		if d.trap.Countdown--; d.trap.Countdown > 0 {
-			break
-		}
-		if d.trap.Err == nil || endsPebble(op) {
-			m.crashLocked()
-			break
-		}
+	m.disk.mu.Lock()
+	defer m.disk.mu.Unlock()
+	if m.crashed {
+		return nil
+	}
+	switch fault, hit := m.disk.faultLocked(op); {
+	case !hit:
+	case fault.Err == nil || endsPebble(op):
+		m.crashLocked()
+	default:
 		m.failed++
-		return &fs.PathError{Op: "write", Path: op.Path, Err: d.trap.Err}
+		return &fault
 	}
 	return nil
 }
 
-// endsPebble reports whether Pebble may answer the failure of a write by ending the
-// process on the spot, with its locks held. A crash stands in for that.
+func (d *Disk) faultLocked(op errorfs.Op) (fault fs.PathError, hit bool) {
+	if op.Kind.ReadOrWrite() == errorfs.OpIsRead {
+		hit = d.failingReads > 0 && strings.Contains(op.Path, d.readsOf) && d.rand.Float64() < d.failingReads
+		return fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}, hit
+	}
+	if d.trap.Countdown > 0 && strings.Contains(op.Path, d.trap.Path) {
+		d.trap.Countdown--
+		hit = d.trap.Countdown == 0
+	}
+	return fs.PathError{Op: "write", Path: op.Path, Err: d.trap.Err}, hit
+}
+
+// databaseFolder matches the folder of a Pebble database, and manifestFile the files that say what is in it.
+var databaseFolder, manifestFile = regexp.MustCompile(`/\d+-\d+$`), regexp.MustCompile(`/(MANIFEST-|marker\.)[^/]*$`)
+
+// endsPebble reports whether Pebble may answer a failure by ending the process on
+// the spot, with its locks held. A crash stands in for that.
 func endsPebble(op errorfs.Op) bool {
-	return strings.Contains(op.Path, "MANIFEST") || strings.Contains(op.Path, "marker.") ||
-		op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "-") && !strings.Contains(op.Path, ".")
+	if op.Kind == errorfs.OpOpenDir || op.Kind == errorfs.OpFileSync && !manifestFile.MatchString(op.Path) {
+		return databaseFolder.MatchString(op.Path)
+	}
+	return op.Kind.ReadOrWrite() == errorfs.OpIsWrite && manifestFile.MatchString(op.Path)
 }
 
 // guarded keeps a crash out of two calls in which MemFS takes its locks in the
