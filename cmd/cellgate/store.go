@@ -1,20 +1,29 @@
 package main
 
 import (
+	"context"
+
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/store"
 )
 
 func storeCommand() *cobra.Command {
+	var memoryMiB, logMiB uint16
+	run := func(ctx context.Context, n *node.Node) error {
+		return store.Run(ctx, n, store.Limits{MemoryBytes: int64(memoryMiB) << 20, LogBytes: int64(logMiB) << 20})
+	}
 	cmd := runAsNode(&cobra.Command{
 		Use:   "store",
 		Short: "Run a store, which holds copies of cells",
 		Long: "Run a store, which holds copies of cells on its disk.\n\n" +
 			"On SIGTERM it has its cells moved to other stores before it stops.",
 		Example: "  cellgate store --config /etc/cellgate/cluster.yaml --name a-store-1",
-	}, cell.RoleStore, store.Run)
+	}, cell.RoleStore, run)
+	cmd.Flags().Uint16Var(&memoryMiB, "memory-mib", 0, "keep `N` MiB of cache, buffers and accounts (default 3/8 of the memory, at most 1536)")
+	cmd.Flags().Uint16Var(&logMiB, "log-mib", 0, "trim the log when it is above `N` MiB (default 1024)")
 	cmd.AddCommand(storePlacementCommands()...)
 	return cmd
 }

@@ -8,10 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"os"
-	"regexp"
-	"strconv"
 	"strings"
 	"time"
 
@@ -148,18 +145,11 @@ func callWithoutCertificate(ctx context.Context, address string) error {
 	return nil
 }
 
-var memoryMetric = regexp.MustCompile(`(?m)^go_memstats_sys_bytes (\S+)$`)
-
 // memory returns what each of a site's nodes has taken from the system, which never falls.
 func (r *run) memory(site string) map[string]float64 {
 	sizes := map[string]float64{}
 	for _, n := range r.find(site) {
-		page := r.call(http.MethodGet, n.MetricsURL+"/metrics", "", "")
-		match := memoryMetric.FindSubmatch(page.body)
-		r.demand(match != nil, "the metrics of %s do not give its memory: %s", n.Name, page)
-		size, err := strconv.ParseFloat(string(match[1]), 64)
-		r.must(err)
-		sizes[n.Name] = size
+		sizes[n.Name] = r.metric(n.Name, "go_memstats_sys_bytes")
 	}
 	return sizes
 }

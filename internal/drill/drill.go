@@ -55,7 +55,7 @@ var sets = []Set{Quick, CI, All}
 
 // Catalog returns every drill.
 func Catalog() []Drill {
-	return slices.Concat(siteDrills, linkDrills, lastingDrills, controllerDrills, diskDrills, overrideDrills, loadDrills, operationDrills, randomDrills)
+	return slices.Concat(siteDrills, linkDrills, lastingDrills, controllerDrills, diskDrills, engineDrills, overrideDrills, loadDrills, operationDrills, randomDrills)
 }
 
 // Select returns the drills that are named, singly or by set.

@@ -48,6 +48,8 @@ var (
 type Lab struct {
 	dir      string // absolute
 	tethered bool
+	// storeFlags is Options.StoreFlags.
+	storeFlags []string
 	manifest
 }
 

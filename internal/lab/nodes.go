@@ -93,6 +93,9 @@ func (l *Lab) launch(ctx context.Context, nodes []Node) ([]Node, error) {
 			return err
 		}
 		args := []string{string(n.Role), "--config", l.path(viewOf(n).file()), "--name", n.Name}
+		if n.Role == cell.RoleStore {
+			args = append(args, l.storeFlags...)
+		}
 		return l.process(n.Name).start(l.command(l.threads(n.Role), args...))
 	})
 }

@@ -64,7 +64,7 @@ func reserve(dir string, options Options) (*Lab, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Lab{dir: abs, tethered: options.Tethered}, os.MkdirAll(abs, folderMode)
+	return &Lab{dir: abs, tethered: options.Tethered, storeFlags: options.StoreFlags}, os.MkdirAll(abs, folderMode)
 }
 
 // start runs every process, and returns when each has opened its port.

@@ -4,6 +4,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,8 +59,17 @@ type store struct {
 	sendTime atomic.Int64
 }
 
+// Limits sizes a store's storage engine. A field that is zero takes the default.
+type Limits struct {
+	// MemoryBytes is for the cache, the write buffers and the accounts. The default
+	// is three eighths of the node's memory.
+	MemoryBytes int64
+	// LogBytes is the size above which the log is trimmed, however new its entries are.
+	LogBytes int64
+}
+
 // Run runs a store until ctx ends, when it first hands its cells over.
-func Run(ctx context.Context, n *node.Node) (err error) {
+func Run(ctx context.Context, n *node.Node, limits Limits) (err error) {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	s := &store{node: n, self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, net: wire.New(n)}
@@ -78,7 +88,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	s.shedder = newShedder(s.self.Store, inboxes, s.net.HostDelay)
 	s.engine, err = s.openEngine(ctx, storage.Options{
 		Log: n.Log, Habits: wallet.Habits, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,
-		MaxSyncRest: maxSyncRest(), MemoryBytes: node.MemoryBytes() / 8 * 3,
+		MaxSyncRest: maxSyncRest(), MemoryBytes: cmp.Or(limits.MemoryBytes, node.MemoryBytes()/8*3), LogBytes: limits.LogBytes,
 	})
 	if err != nil {
 		return fmt.Errorf("open the data folder: %w", err)
