@@ -14,6 +14,7 @@ The simulator missed it because `recover` mode only emptied the disks, and an em
 Nothing on five disks can show that they are the newest, so the evidence is kept in memory and in the stores.
 
 1. A member is *vouched for* once its log holds all of a vouched peer's that has lived alongside it. A restart of all five loses that bit.
+   A booting member whose three answers lack it waits 300 ms for the fourth, so four backups cannot outvote a survivor that is in reach.
 2. A leader without it commits one entry that marks every record unconfirmed. That is safe on any log, so it is then vouched for.
 3. An unconfirmed cell is sealed 2^20 epochs higher once every store outside one site has reported, and none knows a later epoch. If one does,
    the cell waits for `recover`, since operators' settings were lost too and someone should know.
@@ -40,11 +41,13 @@ but a leap on an unconfirmed record.
 
 ## Cost
 
-With all stores up, the wait is 300 ms for a surviving member's word, and one more entry. With a site missing it is 3 s, which a site that has never been
-heard got already. The drill `kill-everything` had its writes back in 1.6 s (one run, on a busy machine).
+With all stores up the cost is one more entry. With a site missing it is 3 s, which a site that has never been heard got already.
+
+The first version had the new leader wait 300 ms for a survivor's word, on every restart of all five. The drill `kill-everything` then had its writes back in 1.3 s,
+against 1.0 s for the first release (three runs each, alternating, on a busy machine). Moving the wait into the boot rule, where four answers end it, gave 1.1 to 1.2 s against 1.1 s.
 
 ## Not covered
 
-- Four backups and a fifth member that lived, but was cut off before they were taken. It vouches for them.
+- Four backups and a fifth member that lived out of their reach. If it was cut off before they were taken, it vouches for them.
 - A store that the backup calls retired, and that was added again later.
 - Two restores of one backup, if only a missing site saw the first leap: both leap to the same epoch.

@@ -30,11 +30,14 @@ import (
 //
 // Five disks that go back together pass that rule, so a log is also vouched for,
 // in memory only. The word passes from member to member for as long as one of them
-// lives. If none has, the Machine must make itself safe and call Vouch.
+// lives, so a member whose three answers lack it waits a little for the fourth. If
+// none has lived, the Machine must make itself safe and call Vouch.
 
 const (
 	helloEvery  = 100 * time.Millisecond
 	bootAnswers = 3
+	// survivorPatience covers a hello and its answer at twice the delay.
+	survivorPatience = 300 * time.Millisecond
 )
 
 // boot is the state of steps 4 to 6.
@@ -43,6 +46,9 @@ type boot struct {
 	nextHello time.Duration
 	answers   [cell.Sites + 1]*image
 	answered  int
+	// vouched says that some answer was. Without one, the boot may end at patientUntil.
+	vouched      bool
+	patientUntil time.Duration
 }
 
 // Vouch says that the log is safe to act on, even if every disk was an old one.
@@ -95,7 +101,7 @@ func (n *Node) answerHello(now time.Duration, from cell.NodeID, nonce uint64) {
 			n.rebuild(now)
 		}
 	}
-	n.send(from, &packet{kind: kindAnswer, nonce: nonce, image: n.log.image()})
+	n.send(from, &packet{kind: kindAnswer, nonce: nonce, image: n.log.image(), vouched: n.vouched})
 }
 
 func (n *Node) takeAnswer(now time.Duration, from cell.NodeID, p *packet) {
@@ -104,9 +110,16 @@ func (n *Node) takeAnswer(now time.Duration, from cell.NodeID, p *packet) {
 		return
 	}
 	b.answers[from] = &p.image
-	if b.answered++; b.answered < bootAnswers {
+	b.answered, b.vouched, b.patientUntil = b.answered+1, b.vouched || p.vouched, now+survivorPatience
+	n.maybeEndBoot(now)
+}
+
+func (n *Node) maybeEndBoot(now time.Duration) {
+	b := &n.boot
+	if b.answered < bootAnswers || b.answered == bootAnswers && !b.vouched && now < b.patientUntil {
 		return
 	}
+	n.vouched = b.vouched
 	if n.failed = n.adopt(); n.failed == nil {
 		n.rebuild(now)
 	}

@@ -170,6 +170,7 @@ func (n *Node) Tick(now time.Duration) {
 	case n.failed != nil:
 	case n.raft == nil:
 		n.maybeSayHello(now)
+		n.maybeEndBoot(now)
 	default:
 		n.watchPeers(now)
 	}

@@ -26,10 +26,11 @@ type packet struct {
 	// token is the sender's, and toToken the receiver's as the sender knows it.
 	token, toToken uint64
 
-	raft  *pb.Message // kindRaft
-	nonce uint64      // kindHello, kindAnswer
-	image image       // kindAnswer
-	beat  beat        // kindBeat
+	raft    *pb.Message // kindRaft
+	nonce   uint64      // kindHello, kindAnswer
+	image   image       // kindAnswer
+	vouched bool        // kindAnswer
+	beat    beat        // kindBeat
 }
 
 func (p *packet) encode() []byte {
@@ -58,6 +59,7 @@ func (p *packet) code(c *codec.Coder) {
 		if codeImage(c, &p.image); p.image.snapshot == nil {
 			c.Fail()
 		}
+		codec.Bool(c, &p.vouched)
 	case kindBeat:
 		codeBeat(c, &p.beat)
 	default:

@@ -50,7 +50,7 @@ type Member struct {
 	due bool
 	// ledTerm is the term that this member leads, or zero.
 	ledTerm uint64
-	// restartAt is when a leader that is not vouched for says that all five have restarted.
+	// restartAt is when a leader that is not vouched for may say again that all five have restarted.
 	restartAt time.Duration
 	doubt     doubt
 	pending   []pendingChange
@@ -70,10 +70,6 @@ type doubt struct {
 
 // confirmAgain is how long a ReadIndex is awaited.
 const confirmAgain = time.Second
-
-// survivorPatience is how long a new leader waits for a member that has lived through
-// the restart of the others. It covers a beat and a round trip at twice the delay.
-const survivorPatience = 300 * time.Millisecond
 
 // New loads the member's disk. It takes part once three others have answered it.
 func New(now time.Duration, cfg Config) (*Member, error) {
@@ -159,7 +155,7 @@ func (m *Member) followRole() bool {
 	if term == m.ledTerm {
 		return false
 	}
-	m.ledTerm, m.doubt, m.restartAt = term, doubt{}, m.now+survivorPatience
+	m.ledTerm, m.doubt, m.restartAt = term, doubt{}, 0
 	m.brain.SetLeading(term != 0)
 	m.abandonChanges()
 	return true

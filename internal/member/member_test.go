@@ -258,6 +258,27 @@ func TestEpochsLeapOnlyAfterAllFiveHaveRestarted(t *testing.T) {
 	}
 }
 
+func TestFourBackupsTakeTheLogOfASlowSurvivor(t *testing.T) {
+	c := newCluster(t)
+	var backups [cell.Sites]consensus.MemoryDisk
+	for site, disk := range c.disks {
+		backups[site] = slices.Clone(disk)
+	}
+	if err := c.change(c.leader(), hold, false); err != nil {
+		t.Fatal(err)
+	}
+	c.run(time.Second)
+	copy(c.disks[:4], backups[:])
+	c.cut[4] = true
+	c.restart(0, 1, 2, 3)
+	c.run(150 * time.Millisecond)
+	c.cut[4] = false
+	c.run(2 * time.Second)
+	if m := c.leader(); len(m.state.Holds(m.cfg.Wall())) != 1 || m.state.Record(0).Epoch >= 1<<20 {
+		t.Errorf("the leader has the holds %v, and %+v", m.state.Holds(m.cfg.Wall()), m.state.Record(0))
+	}
+}
+
 func TestGatewaysAreAnsweredPushedCountedAndForgotten(t *testing.T) {
 	const gateways = 2000
 	c := newCluster(t)
