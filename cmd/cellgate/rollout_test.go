@@ -1,0 +1,122 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/lab"
+	"github.com/ferrowise/cellgate/internal/lab/labtest"
+)
+
+// keepFiles returns a function that puts a lab's files back as they are now.
+func keepFiles(t *testing.T, l *lab.Lab, names ...string) (restore func()) {
+	texts := make(map[string][]byte)
+	for _, name := range names {
+		text, err := os.ReadFile(filepath.Join(l.Dir(), name))
+		noError(t, err)
+		texts[name] = text
+	}
+	return func() {
+		for name, text := range texts {
+			noError(t, os.WriteFile(filepath.Join(l.Dir(), name), text, 0o600))
+		}
+	}
+}
+
+func TestStatusNamesOldConfigurationsAndMachines(t *testing.T) {
+	t.Parallel()
+	l := labtest.Up(t, lab.Options{DelayScale: lab.NoDelay})
+	o := operator{t, l.Dir()}
+	noError(t, l.IssueKeys(config.Changes{RotateTokens: []config.TokenKind{config.WalletToken}}))
+	o.retypes("status", 0, `config_old: .*: controller-a, controller-b.* and 10 more\n`)
+
+	// Two machines are passed over when the files are copied.
+	restore := keepFiles(t, l, "site-b-gateways.yaml", "certs/gateway-b1.pem", "site-c-gateways.yaml")
+	noError(t, errors.Join(l.Kill("gateway-b1"), l.Kill("gateway-c1"), l.UpdateKeys(config.Changes{Revoke: []string{"gateway-b1"}})))
+	restore()
+	noError(t, errors.Join(l.Start("gateway-b1"), l.Start("gateway-c1")))
+	o.retypes("status", 0, `config_old: .*: gateway-c1\n`)
+	o.retypes("status", 0, `machine_refused: .*: gateway-b1 from 127\.`)
+}
+
+// replaceStore puts another store in the place of store-a1.
+func replaceStore(cfg *config.Cluster) *config.Node {
+	n := &cfg.Nodes[slices.IndexFunc(cfg.Nodes, func(n config.Node) bool { return n.Name == "store-a1" })]
+	n.Name, n.ID = "store-a9", 99
+	return n
+}
+
+func sitesOf(cfg *config.Cluster) *config.Spec {
+	spec := &config.Spec{Sites: make([]config.SiteSpec, cell.Sites)}
+	for _, n := range cfg.Nodes {
+		switch site, host := &spec.Sites[n.Site], (config.Host{Host: n.Host(), Name: n.Name}); n.Role {
+		case cell.RoleController:
+			site.Name, site.Controller = n.SiteName, host
+		case cell.RoleStore:
+			site.Stores = append(site.Stores, host)
+		case cell.RoleGateway:
+			site.Gateways = append(site.Gateways, host)
+		}
+	}
+	return spec
+}
+
+func awaitMetric(t *testing.T, n lab.Node, line string) {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		answer, err := http.Get(strings.TrimSuffix(n.MetricsURL, "/metrics") + "/metrics")
+		noError(t, err)
+		text, err := io.ReadAll(answer.Body)
+		noError(t, errors.Join(err, answer.Body.Close()))
+		if strings.Contains(string(text), "\n"+line+"\n") {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("%s does not have %s", n.Name, line)
+		}
+	}
+}
+
+func TestAStoreLeavesOnlyOnceItIsRetired(t *testing.T) {
+	t.Parallel()
+	l := labtest.Up(t, lab.Options{DelayScale: lab.NoDelay})
+	o := operator{t, l.Dir()}
+	cfg, err1 := l.Config()
+	info, err2 := l.Info()
+	noError(t, errors.Join(err1, err2))
+	replaceStore(cfg).Address = "another-host:7100" // It is only planned, never dialled.
+	spec := sitesOf(cfg)
+	if _, err := planInit(t.Context(), spec, l.Dir(), config.Changes{}); err == nil || !strings.Contains(err.Error(), "no longer has store-a1") {
+		t.Fatalf("init gave %v", err)
+	}
+
+	for _, name := range []string{"site-b.yaml", "site-b-gateways.yaml"} {
+		view, err := config.Load(filepath.Join(l.Dir(), name))
+		noError(t, err)
+		replaceStore(view)
+		noError(t, view.Save(filepath.Join(l.Dir(), name)))
+	}
+	inB := slices.DeleteFunc(info.Nodes, func(n lab.Node) bool { return n.Site != "b" })
+	for _, n := range inB {
+		awaitMetric(t, n, "cellgate_config_reload_failed 1")
+	}
+	o.retypes("status", 0, `reload_failed: .*hold cells \(store-a1\)`)
+
+	noError(t, l.Kill("store-a1"))
+	o.retypes("store retire store-a1 --no-wait", 0, "")
+	for _, n := range inB {
+		awaitMetric(t, n, "cellgate_config_reload_failed 0")
+	}
+	plan, err := planInit(t.Context(), spec, l.Dir(), config.Changes{})
+	if err != nil || len(plan.Cluster.Retired) != 1 {
+		t.Fatalf("init gave %v", err)
+	}
+}
