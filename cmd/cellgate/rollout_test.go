@@ -63,6 +63,8 @@ func sitesOf(cfg *config.Cluster) *config.Spec {
 			site.Name, site.Controller = n.SiteName, host
 		case cell.RoleStore:
 			site.Stores = append(site.Stores, host)
+		case cell.RoleRouter:
+			site.Routers = append(site.Routers, host)
 		case cell.RoleGateway:
 			site.Gateways = append(site.Gateways, host)
 		}
@@ -87,7 +89,7 @@ func awaitMetric(t *testing.T, n lab.Node, line string) {
 
 func TestAStoreLeavesOnlyOnceItIsRetired(t *testing.T) {
 	t.Parallel()
-	l := labtest.Up(t, lab.Options{DelayScale: lab.NoDelay})
+	l := labtest.Up(t, lab.Options{Routers: 1, DelayScale: lab.NoDelay})
 	o := operator{t, l.Dir()}
 	cfg, err1 := l.Config()
 	info, err2 := l.Info()
@@ -98,7 +100,9 @@ func TestAStoreLeavesOnlyOnceItIsRetired(t *testing.T) {
 		t.Fatalf("init gave %v", err)
 	}
 
-	for _, name := range []string{"site-b.yaml", "site-b-gateways.yaml"} {
+	views := []string{"site-b.yaml", "site-b-gateways.yaml"}
+	restore := keepFiles(t, l, views...)
+	for _, name := range views {
 		view, err := config.Load(filepath.Join(l.Dir(), name))
 		noError(t, err)
 		replaceStore(view)
@@ -115,6 +119,9 @@ func TestAStoreLeavesOnlyOnceItIsRetired(t *testing.T) {
 	for _, n := range inB {
 		awaitMetric(t, n, "cellgate_config_reload_failed 0")
 	}
+	// Init asks members that have not yet had its file, and so still know the store.
+	restore()
+	o.retypes("status", 0, `store-a1 .*retired`)
 	plan, err := planInit(t.Context(), spec, l.Dir(), config.Changes{})
 	if err != nil || len(plan.Cluster.Retired) != 1 {
 		t.Fatalf("init gave %v", err)

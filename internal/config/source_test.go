@@ -54,7 +54,7 @@ func expectError(t *testing.T, err error, want string) {
 
 func TestWrongSitesNameLineAndCause(t *testing.T) {
 	for _, tc := range [][3]string{
-		{"stores: [10.0.2.2", "store: [10.0.2.2", `sites.yaml:13: unknown key "store"; the keys here are name, controller, stores, gateways`},
+		{"stores: [10.0.2.2", "store: [10.0.2.2", `sites.yaml:13: unknown key "store"; the keys here are name, controller, stores, routers, gateways`},
 		{"count: 4", "cuont: 4", `:9: unknown key "cuont"`},
 		{"count: 4", "count: 4\n        count: 5", `:10: key "count" appears twice; the first is on line 9`},
 		{"count: 4", "count: 4.5", `:9: count must be a whole number`},

@@ -56,6 +56,10 @@ func Run(ctx context.Context, n *node.Node) error {
 		Learned: func(sum uint64) { n.Log.Debug("routes changed", "epoch_sum", sum) },
 	})
 	r.registerMetrics()
+	n.KeepStores(func(id cell.ID) (known cell.Route) {
+		r.step(func(time.Duration) { known = r.core.Route(id) })
+		return known
+	})
 	r.net.OnDisconnect(func(peer cell.NodeID) {
 		r.step(func(now time.Duration) { r.core.Disconnected(now, peer) })
 		r.flush()
