@@ -95,7 +95,10 @@ func (r *run) burstTo(site string) {
 // others, at once and again when cells have moved. It excuses only the cells that
 // had neither of their pair at a sound site, whatever the controller does with the rest.
 func (r *run) outlast(unsound []string, fault func()) {
-	before := r.status().Cells
+	// The leader may be at an unsound site, where run.status would not look.
+	status, err := r.admin.Status(r.ctx)
+	r.must(err)
+	before := status.Cells
 	r.severed = append(r.severed, unsound...)
 	fault()
 	excused := func(id cell.ID) bool {
