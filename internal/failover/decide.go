@@ -170,7 +170,7 @@ func (d *round) guard(r cell.Record) {
 	}
 	if sure {
 		if why.cause == CauseLinkCut {
-			d.noteSetback(r.Home.Store, r.Standby.Store)
+			d.noteSilence(r)
 		}
 		d.failOver(r, why)
 		return

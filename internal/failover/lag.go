@@ -65,27 +65,40 @@ func (d *round) norm() *usual {
 	return d.usual
 }
 
+// lags reports whether a pair's delay stands out, and whether either store's work does.
+func (d *round) lags(r cell.Record) (lags, busy bool) {
+	home, standby, delay := d.store(r.Home.Store), d.store(r.Standby.Store), pairDelay(d.homeReport(r))
+	if delay < minLag || !home.calm() || !standby.calm() {
+		return false, false
+	}
+	return delay >= stallFactor*d.norm().delay, max(home.beat.Effort.Work, standby.beat.Effort.Work) > busyFactor*d.norm().work
+}
+
+// noteSilence notes the setback of a pair that is given up because its standby is silent.
+func (d *round) noteSilence(r cell.Record) {
+	d.noteSetback(r.Home.Store, r.Standby.Store)
+	if lags, busy := d.lags(r); lags && !busy {
+		d.noteLag(r.Home.Store, r.Standby.Store)
+	}
+}
+
 // watchLag follows an active cell's delay, and reports whether its pair should be given up.
 func (d *round) watchLag(r cell.Record) bool {
-	w, delay := d.watch(r.Cell), pairDelay(d.homeReport(r))
-	if delay < minLag || delay < stallFactor*d.norm().delay {
-		w.promptAt = d.clock
-		return false
-	}
-	home, standby := d.store(r.Home.Store), d.store(r.Standby.Store)
-	if !home.calm() || !standby.calm() {
+	w := d.watch(r.Cell)
+	lags, busy := d.lags(r)
+	if !lags {
 		w.promptAt = d.clock
 		return false
 	}
 	lagged := d.clock - max(w.promptAt, w.since)
-	if max(home.beat.Effort.Work, standby.beat.Effort.Work) > busyFactor*d.norm().work {
+	if busy {
 		lagged -= maxStall - lagLimit
 	}
 	if lagged >= lagNoted {
-		d.noteSetback(home.ID, standby.ID)
+		d.noteSetback(r.Home.Store, r.Standby.Store)
 	}
 	if lagged >= lagLimit {
-		d.noteLag(home.ID, standby.ID)
+		d.noteLag(r.Home.Store, r.Standby.Store)
 	}
 	return lagged >= lagLimit
 }
