@@ -52,7 +52,7 @@ func (d *round) confirm(r cell.Record) {
 	}
 	// A site that is only slow to report should not lose its cells, and a plan's
 	// promotion may still be on its way to the stores.
-	if (missing != nil || r.State == cell.CatchingUp) && d.now-d.cells[r.Cell].epochAt < recoverAfter {
+	if (missing != nil || d.mayBePromoted(r, missing)) && d.now-d.cells[r.Cell].epochAt < recoverAfter {
 		return
 	}
 	d.propose(r, reason{cause: CauseRecovered}, d.leap(r))
@@ -68,13 +68,17 @@ func (d *round) mayHideRecord(r cell.Record, missing []cell.NodeID) bool {
 	if sites.count() > 1 {
 		return true
 	}
-	// A plan whose marker is on both disks may have been promoted, and one store
-	// that knows so is enough to open the cell with the other.
+	// One store that knows of a promotion is enough to open the cell with the other.
+	planMissing := slices.Contains(missing, r.Plan.Home.Store) || slices.Contains(missing, r.Plan.Standby.Store)
+	return planMissing && d.mayBePromoted(r, missing)
+}
+
+// mayBePromoted reports whether r is a plan whose marker may be on both disks.
+func (d *round) mayBePromoted(r cell.Record, missing []cell.NodeID) bool {
 	mayHaveMarker := func(p cell.Proc) bool {
 		return slices.Contains(missing, p.Store) || d.store(p.Store).reports[r.Cell].Last.Epoch == r.Epoch
 	}
-	return (slices.Contains(missing, r.Plan.Home.Store) || slices.Contains(missing, r.Plan.Standby.Store)) &&
-		mayHaveMarker(r.Plan.Home) && mayHaveMarker(r.Plan.Standby)
+	return r.State == cell.CatchingUp && mayHaveMarker(r.Plan.Home) && mayHaveMarker(r.Plan.Standby)
 }
 
 // leap seals a cell in an epoch that no lost record can have.
