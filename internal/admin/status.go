@@ -88,6 +88,8 @@ type Cell struct {
 	// Moving says that the cell is in a planned move that is keeping to time.
 	// Gateways hold its requests for a moment, and none fails.
 	Moving bool `json:"moving"`
+	// FillingSpare says that a planned move has named a spare that is not current yet.
+	FillingSpare bool `json:"filling_spare,omitempty"`
 	// Stuck says that no safe way to reopen the cell exists at present.
 	Stuck bool `json:"stuck"`
 	// Unconfirmed says that all five members have restarted, and the cell cannot move

@@ -109,7 +109,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 		HomeStore: v.node(r.Home.Store), StandbyStore: v.node(r.Standby.Store), SpareStore: v.node(r.Spare),
 		Copies: make([]admin.Copy, len(known.Copies)),
 	}
-	c.Unconfirmed = v.member.State().Unconfirmed(id)
+	c.Unconfirmed, c.FillingSpare = v.member.State().Unconfirmed(id), known.FillingSpare
 	if v.member.State().UnsignedForce(id) {
 		c.Force = &cell.Force{Epoch: r.Forced, Kept: r.Kept}
 	}

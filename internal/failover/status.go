@@ -22,7 +22,9 @@ type CellStatus struct {
 	Moving bool
 	// PairBroken says that the cell is active by its record, but its pair can commit nothing.
 	PairBroken bool
-	Copies     []CopyStatus
+	// FillingSpare says that a planned move has named a spare that is not current yet.
+	FillingSpare bool
+	Copies       []CopyStatus
 	// Home is the home's report in this epoch. Without one, lags are unknown.
 	Home *msg.HomeReport
 	// Wait says why the cell is not Settled.
@@ -95,7 +97,7 @@ func (b *Brain) Cell(now time.Duration, wall time.Time, state *State, id cell.ID
 		}
 	}
 	if h := status.Home; r.State != cell.Serving || h == nil || !h.Spare.Current {
-		status.Moving = d.moving(id)
+		status.Moving, status.FillingSpare = d.moving(id), d.fillingSpare(r)
 	}
 	if !status.Settled || b.behind(r) {
 		status.Wait = new(d.explain(r))
@@ -129,6 +131,19 @@ func (d *round) moving(id cell.ID) bool {
 			return false
 		case e.Cell == id && e.State == cell.Isolated:
 			return e.Cause.Routine() || e.Cause == CauseOperator || e.Cause == CauseLeaving
+		}
+	}
+	return false
+}
+
+// fillingSpare reports whether a cell's last change was the choice of a spare that is up.
+func (d *round) fillingSpare(r cell.Record) bool {
+	if r.State != cell.Serving || !d.store(r.Spare).up() {
+		return false
+	}
+	for i := len(d.state.events) - 1; i >= 0; i-- {
+		if e := &d.state.events[i]; e.Cell == r.Cell && e.Epoch == r.Epoch {
+			return e.Cause.Routine() || e.Cause == CauseOperator
 		}
 	}
 	return false

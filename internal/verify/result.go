@@ -100,6 +100,9 @@ func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
 	}
 	for id := range copies {
 		result.compare(Cell{cell.ID(id), targets[id], copies[id]})
+		if c := r.first.Cells[id]; c.FillingSpare {
+			result.Moving = append(result.Moving, Copy{Cell: c.Cell, Store: c.SpareStore, Finding: audit.Finding{Skipped: "the copy is being filled"}})
+		}
 		if !r.vouched(id) {
 			result.Unvouched = append(result.Unvouched, id)
 		}

@@ -133,7 +133,8 @@ func memberFor(cluster Cluster, s *admin.Status, store admin.Store) string {
 	return s.Member
 }
 
-// enlist asks each store for the copies that the records give it.
+// enlist asks each store for the copies that the records give it, but for those
+// that a planned move has yet to fill.
 func (r *run) enlist(s *admin.Status) {
 	id := rand.Uint64()
 	for _, store := range s.Stores {
@@ -142,7 +143,7 @@ func (r *run) enlist(s *admin.Status) {
 			p.err = fmt.Errorf("the store is %s", store.Health)
 		}
 		for _, c := range s.Cells {
-			if c.HomeStore == store.Name || c.StandbyStore == store.Name || c.SpareStore == store.Name {
+			if c.HomeStore == store.Name || c.StandbyStore == store.Name || c.SpareStore == store.Name && !c.FillingSpare {
 				p.order.Cells = append(p.order.Cells, int(c.Cell))
 			}
 		}

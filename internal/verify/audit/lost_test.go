@@ -36,7 +36,7 @@ func TestLostWritesComeInPagesAndABadFileIsNamed(t *testing.T) {
 			n++
 		}
 	}
-	if got := fmt.Sprint(cells, n, skipped); got != "[1 1 1 3] 513 [002-9.aside]" {
+	if got := fmt.Sprintf("%d %d %s", cells, n, skipped); got != "[1 1 1 3] 513 [002-9.aside]" {
 		t.Errorf("got the pages, writes and skipped files %s", got)
 	}
 }
