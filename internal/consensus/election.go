@@ -159,8 +159,10 @@ func (n *Node) noteRaft(now time.Duration, from cell.NodeID, t pb.MessageType, b
 	}
 }
 
+// awaitBallot adds a random time. Under partial cuts two members can each take
+// themselves for the heir, and in step they would split every vote.
 func (n *Node) awaitBallot(now time.Duration) {
-	n.watch.standAfter = now + ballotTime
+	n.watch.standAfter = now + ballotTime + time.Duration(n.cfg.Rand.Int64N(int64(ballotTime)))
 	n.renewPatience(now)
 }
 

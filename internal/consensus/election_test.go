@@ -145,3 +145,20 @@ func BenchmarkSuccession(b *testing.B) {
 		}
 	}
 }
+
+// With c away and b heard only by a, both a and d take themselves for the heir, and
+// each gets one other vote if they stand together.
+func TestTwoHeirsDoNotSplitTheVoteForEver(t *testing.T) {
+	eachSeed(t, 16, func(_ *testing.T, g *group) {
+		g.jitter = 0
+		g.warm()
+		g.join()
+		g.run(time.Second)
+		g.join(a, d, e)
+		g.cut[a][b], g.cut[b][a] = false, false
+		for _, m := range g.members[1:] {
+			m.node.watch.standAfter = g.now + time.Second
+		}
+		g.mustProgress(a, d, e)
+	})
+}
