@@ -167,7 +167,7 @@ func (v view) sitesAndStores() ([]admin.Site, []admin.Store) {
 		store := admin.Store{
 			Name: n.Name, Site: v.SiteNames[n.Site], Alive: known.Health == failover.HealthUp, Health: known.Health,
 			Mode: state.Mode(n.ID), Leaving: known.Leaving, Full: known.Full, StallMillis: known.Stall.Milliseconds(),
-			DiskFault: known.DiskFault, Slow: known.Slow, Remote: brain.Remote(n.ID), Work: known.Effort.Work, CPU: known.Effort.CPU.Seconds(), WaitMillis: known.Effort.Wait.Milliseconds(),
+			DiskFault: known.DiskFault, Slow: known.Slow, Remote: brain.Remote(v.now, state, n.ID), Work: known.Effort.Work, CPU: known.Effort.CPU.Seconds(), WaitMillis: known.Effort.Wait.Milliseconds(),
 		}
 		addLoad(&store.Load, records, n.ID)
 		addLoad(&sites[n.Site].Load, records, n.ID)

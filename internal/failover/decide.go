@@ -70,9 +70,10 @@ type round struct {
 	now, clock time.Duration
 	wall       time.Time
 	steps      []step
-	// usual and culprits are worked out when first needed.
+	// These are worked out when first needed.
 	usual    *usual
 	culprits map[cell.NodeID]culprit
+	silentTo map[cell.NodeID]siteSet
 }
 
 func (b *Brain) newRound(now time.Duration, wall time.Time, state *State) *round {

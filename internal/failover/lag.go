@@ -106,7 +106,8 @@ func (d *round) watchLag(r cell.Record) bool {
 // watchSpare keeps cells from going back to a badly linked store while it is still so.
 // It is in no pair by then, but as a spare it is sent the same entries.
 func (d *round) watchSpare(r cell.Record) {
-	if h, spare := d.homeReport(r), d.store(r.Spare); h != nil && max(h.Spare.Quiet, h.Spare.RoundTrip) >= minLag && spare.calm() && d.badlyLinked(spare) {
+	h, spare := d.homeReport(r), d.store(r.Spare)
+	if h != nil && max(h.Spare.Quiet, h.Spare.RoundTrip) >= minLag && spare.calm() && d.lagsWidely(spare) {
 		d.noteLag(r.Home.Store, spare.ID)
 	}
 }

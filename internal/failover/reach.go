@@ -91,7 +91,7 @@ func (b *Brain) Sight(now time.Duration) int {
 }
 
 // Remote reports whether a store is kept out of pairs for want of sound links.
-func (b *Brain) Remote(id cell.NodeID) bool {
+func (b *Brain) Remote(now time.Duration, state *State, id cell.NodeID) bool {
 	s := b.store(id)
-	return s.remote || b.newRound(0, time.Time{}, nil).badlyLinked(s)
+	return s.remote || b.newRound(now, time.Time{}, state).badlyLinked(s)
 }

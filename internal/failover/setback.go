@@ -51,7 +51,7 @@ func (d *round) setBack(a, b cell.NodeID) bool {
 }
 
 // culprit has the sites with whose stores one store has failed: all of them, those
-// for which it takes the blame, and those of the latter that lagged.
+// for which it takes the blame, and those that lagged and for which it takes it alone.
 type culprit struct{ failed, blamed, lagged siteSet }
 
 // culpritOf shares the blame out, once for each change of the setbacks. Of two stores
@@ -75,7 +75,7 @@ func (d *round) culpritOf(s *store) culprit {
 	eachEnd(func(own *culprit, other *store, t setback) {
 		if theirs := d.culprits[other.ID].failed; own.failed.count() >= theirs.count() {
 			own.blamed.add(other.Site)
-			own.lagged[other.Site] = own.lagged[other.Site] || t.lagged
+			own.lagged[other.Site] = own.lagged[other.Site] || t.lagged && own.failed.count() > theirs.count()
 		}
 	})
 	return d.culprits[s.ID]
@@ -85,12 +85,40 @@ func (d *round) culpritOf(s *store) culprit {
 // Otherwise one that reaches no other store would be tried with each of them in turn.
 func (d *round) atFault(s *store) bool {
 	c := d.culpritOf(s)
-	return c.blamed.count() >= 2 || d.setBack(s.ID, s.ID)
+	return c.blamed.count() >= 2 || d.setBack(s.ID, s.ID) || d.badlyLinked(s)
 }
 
-// badlyLinked reports whether a store is to blame for lag with two sites. Gateways
-// then fare no better, so even those of its cells whose pairs look well must leave.
-func (d *round) badlyLinked(s *store) bool {
+// badlyLinked reports whether a store is to blame for lag with two sites, or is out of
+// reach of three. Gateways then fare no better, so even those of its cells whose pairs
+// look well must leave.
+func (d *round) badlyLinked(s *store) bool { return d.lagsWidely(s) || d.unreached(s) }
+
+func (d *round) lagsWidely(s *store) bool {
 	c := d.culpritOf(s)
 	return c.lagged.count() >= 2
+}
+
+// unreached reports whether homes at three sites get no answer from a sound store as
+// their spare. That evidence lasts when its pairs with them have been given up.
+func (d *round) unreached(s *store) bool {
+	if d.silentTo == nil {
+		d.silentTo = make(map[cell.NodeID]siteSet)
+		for id := range d.records(d.state) {
+			r := &d.state.records[id]
+			h := d.homeReport(*r)
+			if h == nil || h.Spare.Quiet < quietAlone {
+				continue
+			}
+			// Silence from a time when either was behind with its work may be a queue.
+			calmFor := d.now - max(d.store(r.Home.Store).calmSince, d.store(r.Spare).calmSince)
+			if min(h.Spare.Quiet, calmFor) >= max(quietAlone, stallFactor*d.norm().delay) {
+				sites := d.silentTo[r.Spare]
+				sites.add(d.store(r.Home.Store).Site)
+				d.silentTo[r.Spare] = sites
+			}
+		}
+	}
+	// A store that has just come back has not had time to answer.
+	sites := d.silentTo[s.ID]
+	return sites.count() >= 3 && s.calm() && !s.strained && s.trust.Wait(d.now) == 0
 }
