@@ -99,7 +99,7 @@ func (r *run) loadArguments(record string, i int) []string {
 	for name, value := range map[string]any{
 		"dir": r.lab.Dir(), "record": record, "client": fmt.Sprintf("%d/%d", i, n), "start": r.start.Format(time.RFC3339Nano),
 		"users": r.Load.Users, "workload": cmp.Or(r.Load.Workload, load.Reference), "rate": r.Load.Rate, "callers": r.Load.Callers,
-		"seed": r.Load.Seed, "storm": r.Load.Storm, "duration": longest, "probe-every": probeEvery, "probe-after": r.Warmup + r.Duration,
+		"seed": r.Load.Seed, "storm": r.Load.Storm, "hang-up": r.Load.HangUp, "duration": longest, "probe-every": probeEvery, "probe-after": r.Warmup + r.Duration,
 		"connections": min(load.DefaultConnections, connectionsPerGateway*len(r.info.Gateways())/n),
 	} {
 		args = append(args, fmt.Sprintf("--%s=%v", name, value))

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxDials bounds one pool's dials in progress. A job beyond that has no dial
-	// of its own, since an answer will most likely free a connection first.
+	// maxDials bounds one pool's dials in progress for polite callers. A job beyond that
+	// has no dial of its own, since an answer will most likely free a connection first.
 	maxDials = 32
 	// maxWarmDials bounds the dials in progress that no request is waiting for.
 	maxWarmDials = 64
@@ -51,6 +51,8 @@ type lane struct {
 type dial struct {
 	*conn
 	err error
+	// abandoned says that its caller hung up first.
+	abandoned bool
 }
 
 func (d *dialler) initDials() {
@@ -60,7 +62,9 @@ func (d *dialler) initDials() {
 	d.wanted, d.cancel = context.WithCancel(context.Background())
 }
 
-func (p *pool) lacksDial() bool { return p.dials < min(len(p.waiting), maxDials) }
+func (p *pool) lacksDial() bool {
+	return p.dials < len(p.waiting) && (p.dials < maxDials || p.impatient())
+}
 
 // askForDial puts the pool in line, if it lacks one.
 func (p *pool) askForDial() {
@@ -71,9 +75,17 @@ func (p *pool) askForDial() {
 
 func (l *loop) dial(p *pool) {
 	l.dials, p.dials, p.open = l.dials+1, p.dials+1, p.open+1
+	patience := never
+	if p.impatient() {
+		patience = l.opts.HangUp
+	}
 	l.dialling.Go(func() {
+		ctx, cancel := context.WithTimeout(l.wanted, patience)
+		defer cancel()
+		began := time.Now()
 		d := dial{conn: &conn{pool: p, breaks: p.gateway.breaks.Load()}}
-		d.Stream, d.err = p.gateway.Stream(l.wanted, p.lane.steps)
+		d.Stream, d.err = p.gateway.Stream(ctx, p.lane.steps)
+		d.abandoned = time.Since(began) >= patience
 		l.dialled <- d
 	})
 }
@@ -140,7 +152,7 @@ func (l *loop) adopt(d dial) {
 		}
 	}
 	if d.err != nil {
-		if p.open, p.warm = p.open-1, 0; p.dials < len(p.waiting) {
+		if p.open, p.warm = p.open-1, 0; p.dials < len(p.waiting) && !d.abandoned {
 			l.giveUp(p)
 		}
 		return

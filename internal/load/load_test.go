@@ -1,6 +1,7 @@
 package load_test
 
 import (
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -76,10 +77,8 @@ func TestRetriesKeepTheKeyAndTheDueTime(t *testing.T) {
 	for name, storm := range map[string]float64{"polite": 0, "storm": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var impatient atomic.Bool
 			options := load.Options{Rate: 200, Workload: load.Peers, Duration: 200 * time.Millisecond, Storm: storm}
 			_, finish := start(t, options, func(out http.ResponseWriter, r *http.Request) {
-				impatient.Store(r.Header.Get("Cellgate-Timeout-Ms") != "")
 				out.Header().Set("Retry-After", "1")
 				loadtest.Refuse(out, http.StatusServiceUnavailable, "overloaded")
 			})
@@ -93,10 +92,52 @@ func TestRetriesKeepTheKeyAndTheDueTime(t *testing.T) {
 				}
 				previous[a.Key] = a
 			}
-			if retries == 0 || impatient.Load() != (storm > 0) {
-				t.Errorf("%d retries; impatient: %t", retries, impatient.Load())
+			if retries == 0 {
+				t.Error("nothing was retried")
 			}
 		})
+	}
+}
+
+func TestAStormsCallersHangUpAndComeBackOnANewConnection(t *testing.T) {
+	const hangUp = 250 * time.Millisecond
+	options := load.Options{Rate: 200, Workload: load.Peers, Duration: 500 * time.Millisecond, Storm: 5, HangUp: hangUp}
+	_, finish := start(t, options, func(_ http.ResponseWriter, r *http.Request) {
+		for name := range r.Header {
+			if strings.HasPrefix(name, "Cellgate-") {
+				t.Errorf("a caller sent %s", name)
+			}
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		<-r.Context().Done() // Only a closed connection ends this.
+	})
+	retries := 0
+	for _, a := range finish() {
+		if a.Op.Writes() && a.Code == history.NoAnswer && a.Try > 0 {
+			retries++
+		}
+		if a.Op.Writes() && a.Try == 0 && a.Received-a.Due < hangUp {
+			t.Errorf("%+v ended before its caller would hang up", a)
+		}
+	}
+	if retries < 30 {
+		t.Errorf("%d retries were sent and given up", retries)
+	}
+}
+
+func TestASurgeMultipliesTheNewRequestsWhileItLasts(t *testing.T) {
+	const third = 300 * time.Millisecond
+	_, finish := start(t, load.Options{Rate: 500, Workload: load.Peers, Duration: 3 * third, Surge: 4, SurgeFrom: third, SurgeUntil: 2 * third}, nil)
+	var due [3]int
+	for _, a := range finish() {
+		if a.Try == 0 {
+			due[a.Due/third]++
+		}
+	}
+	for i, want := range [...]int{150, 600, 150} {
+		if due[i] < want*3/4 || due[i] > want*5/4 {
+			t.Errorf("%d requests fell due in part %d, want about %d", due[i], i, want)
+		}
 	}
 }
 

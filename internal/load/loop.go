@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -25,7 +26,7 @@ const (
 	probesEvery = 32
 	// answerTimeout outlasts a gateway's longest default hold. Deadlines are
 	// looked at every sweepEvery.
-	answerTimeout, sweepEvery = 8 * time.Second, 100 * time.Millisecond
+	answerTimeout, sweepEvery = 8 * time.Second, 10 * time.Millisecond
 	// lastRetries is how long retries go on after the schedules have ended.
 	lastRetries = 3 * time.Second
 
@@ -79,7 +80,7 @@ func newLoop(r *Run, home []*gateway) (*loop, error) {
 	}
 	l := &loop{
 		Run: r, poller: poller, probePoller: probePoller, recorder: newRecorder(), requests: newGenerator(&r.opts),
-		stormBudget: rate.NewLimiter(rate.Limit((r.opts.Storm-1)*r.rate()), 1+int(r.opts.Storm*r.rate()/10)),
+		stormBudget: rate.NewLimiter(rate.Limit((r.opts.Storm-1)*r.rate()), int(math.Ceil((r.opts.Storm-1)*r.rate()/10))),
 	}
 	l.initDials()
 	l.sizePools()
@@ -167,12 +168,8 @@ func (l *loop) wait(began, next time.Duration) {
 // show every request that may have taken effect.
 func (l *loop) send(c *conn, j *job) {
 	c.job, c.sent = *j, l.Elapsed()
-	var hold time.Duration
-	if l.opts.storming(c.sent) && j.Purpose != history.Probe {
-		hold = stormPatience
-	}
-	l.request = c.pool.gateway.AppendRequest(l.request[:0], l.client.Run, &j.Request, hold)
-	l.deadlines[c.FD()] = c.sent + answerTimeout
+	l.request = c.pool.gateway.AppendRequest(l.request[:0], l.client.Run, &j.Request, 0)
+	l.deadlines[c.FD()] = cmp.Or(j.hangUp, c.sent+answerTimeout)
 	if c.Send(l.request) != nil {
 		l.broken(c)
 	}

@@ -65,6 +65,9 @@ const (
 // DefaultConnections leaves room for the record's files in a process that may open 20,000.
 const DefaultConnections = 16_000
 
+// DefaultHangUp is how long a storm's callers wait for an answer.
+const DefaultHangUp = time.Second
+
 const maxRate = 100_000_000
 
 // Options describes one client's part in a run.
@@ -87,12 +90,18 @@ type Options struct {
 	Start           time.Time
 	// Seed fixes the requests and their schedule. Zero draws a fresh one.
 	Seed uint64
-	// Storm, if above 1, makes callers impatient, and has them retry at once
-	// until they offer this multiple of the rate.
+	// Storm, if set, makes callers impatient. They send no Cellgate header, hang up
+	// after HangUp, and retry at once until they offer this multiple of the new requests.
 	Storm float64
+	// HangUp includes any wait for a connection. Zero means DefaultHangUp.
+	HangUp time.Duration
 	// StormFrom and StormUntil confine the storm to part of the run, outside
 	// which callers are polite. A zero StormUntil means to the end.
 	StormFrom, StormUntil time.Duration
+	// Surge, if set, multiplies the rate from SurgeFrom until SurgeUntil. A zero
+	// SurgeUntil means to the end.
+	Surge                 float64
+	SurgeFrom, SurgeUntil time.Duration
 	// ProbeEvery is how often each site writes to each cell, from ProbeAfter on.
 	// Zero means never. The clients divide the cells, so each needs a gateway in
 	// every site, unless ProbeAll has it write to every cell from the sites it has.
@@ -114,6 +123,7 @@ func (o Options) withDefaults() Options {
 	o.Clients = cmp.Or(o.Clients, 1)
 	o.Seed = cmp.Or(o.Seed, rand.Uint64())
 	o.Connections = cmp.Or(o.Connections, DefaultConnections)
+	o.HangUp = cmp.Or(o.HangUp, DefaultHangUp)
 	return o
 }
 
@@ -127,7 +137,7 @@ func (o Options) Validate() error {
 		return errors.New("there must be at least 2 users")
 	case !(o.Rate >= 0 && o.Rate <= maxRate):
 		return fmt.Errorf("the rate must be from 0 to %d", maxRate)
-	case o.Duration < 0 || o.ProbeEvery < 0 || o.ProbeAfter < 0:
+	case o.Duration < 0 || o.ProbeEvery < 0 || o.ProbeAfter < 0 || o.HangUp < 0:
 		return errors.New("a duration cannot be negative")
 	case o.Clients > history.MaxClients || o.Client < 0 || o.Client >= o.Clients:
 		return fmt.Errorf("client %d/%d: the index must be below the count, which is at most %d", o.Client, o.Clients, history.MaxClients)
@@ -135,8 +145,12 @@ func (o Options) Validate() error {
 		return errors.New("several clients need an agreed start")
 	case o.Probers < 0 || o.Probers >= o.Clients || o.Probers > 0 && (o.ProbeAll || o.Workload == Hot):
 		return errors.New("the probers must be fewer than the clients, and go with neither probing all cells nor the hot workload")
-	case o.Storm != 0 && !(o.Storm > 1):
-		return errors.New("a storm must be a multiple above 1")
+	case o.Storm != 0 && !(o.Storm >= 1):
+		return errors.New("a storm must be a multiple of at least 1")
+	case o.Surge != 0 && !(o.Surge >= 1 && o.Surge*o.Rate <= maxRate):
+		return fmt.Errorf("a surge must be a multiple of at least 1, and keep the rate within %d", maxRate)
+	case o.SurgeFrom < 0 || o.SurgeUntil != 0 && o.SurgeUntil <= o.SurgeFrom:
+		return errors.New("a surge must begin within the run, and end after it begins")
 	case o.StormFrom < 0 || o.StormUntil != 0 && o.StormUntil <= o.StormFrom:
 		return errors.New("a storm must begin within the run, and end after it begins")
 	case o.Connections < 0 || o.Workload == Hot && (o.Callers < 1 || o.Callers > o.Connections*o.Clients):
@@ -147,5 +161,15 @@ func (o Options) Validate() error {
 
 // storming reports whether callers are impatient at a time in the run.
 func (o *Options) storming(at time.Duration) bool {
-	return o.Storm > 0 && at >= o.StormFrom && (o.StormUntil == 0 || at < o.StormUntil)
+	return o.Storm > 0 && during(at, o.StormFrom, o.StormUntil)
 }
+
+// multiple is what the rate is multiplied by at a time in the run.
+func (o *Options) multiple(at time.Duration) float64 {
+	if o.Surge > 0 && during(at, o.SurgeFrom, o.SurgeUntil) {
+		return o.Surge
+	}
+	return 1
+}
+
+func during(at, from, until time.Duration) bool { return at >= from && (until == 0 || at < until) }

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -81,6 +82,20 @@ func (p *pool) nextWaiting() (j pending) {
 	return j
 }
 
+// nextServed takes the job that a free connection goes to. Impatient callers do not
+// queue: each waits for its own dial, while a free connection goes to the latest to come.
+func (p *pool) nextServed() (j pending) {
+	if !p.impatient() {
+		return p.nextWaiting()
+	}
+	last := len(p.waiting) - 1
+	j, p.waiting = p.waiting[last], p.waiting[:last]
+	return j
+}
+
+// impatient reports whether the latest job to wait is one that hangs up.
+func (p *pool) impatient() bool { return len(p.waiting) > 0 && p.waiting[len(p.waiting)-1].hangUp != 0 }
+
 // sizePools shares the limit on connections among the gateways.
 func (l *loop) sizePools() {
 	limit := l.opts.Connections / len(l.gateways)
@@ -114,6 +129,9 @@ func (l *loop) dispatch(g *gateway, j *job, now time.Duration) {
 	}
 	p.room--
 	l.attempts++
+	if j.hangUp = 0; l.opts.storming(now) && !p.isProbes() {
+		j.hangUp = now + l.opts.HangUp
+	}
 	c := l.takeIdle(p, now)
 	if c == nil && p.isProbes() {
 		if c = l.takeIdle(&g.traffic, now); c != nil {
@@ -150,22 +168,23 @@ func (l *loop) watchProbe(c *conn) {
 	_ = l.probePoller.Watch(c.FD(), 0, poll.Readable) // If this fails, the main poller still reports it.
 }
 
-// free gives a connection to the job that has waited longest, probes first, or makes it idle.
+// free gives a connection to a job that waits, probes first, or makes it idle.
 func (l *loop) free(c *conn, now time.Time) {
 	if !c.pool.isProbes() && len(c.pool.gateway.probes.waiting) > 0 {
 		l.giveToProbes(c)
 	}
 	if p := c.pool; len(p.waiting) > 0 {
-		j := p.nextWaiting()
+		j := p.nextServed()
 		l.send(c, &j.job)
 	} else {
 		c.freed, p.idle = now, append(p.idle, c)
 	}
 }
 
-// expire fails the jobs that have waited for a connection as long as a dial may take.
+// expire fails the jobs that have waited for a connection as long as a dial may
+// take, or as their callers will.
 func (l *loop) expire(p *pool, now time.Duration) {
-	for len(p.waiting) > 0 && now-p.waiting[0].at > caller.DialTimeout {
+	for len(p.waiting) > 0 && now > cmp.Or(p.waiting[0].hangUp, p.waiting[0].at+caller.DialTimeout) {
 		l.giveUp(p)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"io"
 	"log"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -73,7 +74,15 @@ func TestRequestsToADeadGatewayAreUnsent(t *testing.T) {
 }
 
 // Traffic is stuck on every connection that it has, and no handshake ends.
-func TestAStormNeitherFloodsAGatewayWithDialsNorTakesTheProbesConnections(t *testing.T) {
+func TestOnlyAStormFloodsAGatewayWithDialsAndNoneTakesTheProbesConnections(t *testing.T) {
+	// Some 600 requests will have waited. Each pool of polite callers has had 32 dials
+	// at most, and may have begun to replace them.
+	t.Run("polite", func(t *testing.T) { stickTraffic(t, 0, 32, 4*32) })
+	t.Run("storm", func(t *testing.T) { stickTraffic(t, 5, 4*32, math.MaxInt64) })
+}
+
+func stickTraffic(t *testing.T, storm float64, leastHellos, mostHellos int64) {
+	t.Parallel()
 	var (
 		stuck  atomic.Bool
 		hellos atomic.Int64
@@ -99,14 +108,12 @@ func TestAStormNeitherFloodsAGatewayWithDialsNorTakesTheProbesConnections(t *tes
 		Gateways: []load.Gateway{{URL: server.URL, Site: "a"}}, Token: "token",
 		TLS: server.Client().Transport.(*http.Transport).TLSClientConfig,
 	}
-	run, finish := begin(t, load.Options{Target: target, Rate: 200, Storm: 5, ProbeEvery: 2 * time.Second})
+	run, finish := begin(t, load.Options{Target: target, Rate: 200, Storm: storm, HangUp: 3 * time.Second, ProbeEvery: 2 * time.Second})
 	stuck.Store(true)
 	for run.Stats().Failed == 0 {
 		time.Sleep(time.Millisecond)
 	}
-	// Some 600 requests have waited by now. Each pool has had 32 dials at most, and
-	// may have begun to replace them.
-	if n := hellos.Load(); n < 32 || n > 4*32 {
+	if n := hellos.Load(); n < leastHellos || n > mostHellos {
 		t.Errorf("%d handshakes were begun", n)
 	}
 	run.Stop()
@@ -115,7 +122,7 @@ func TestAStormNeitherFloodsAGatewayWithDialsNorTakesTheProbesConnections(t *tes
 	for _, a := range finish() {
 		if a.Purpose == history.Probe && a.Code == history.OK {
 			probes++
-		} else if a.Code.Failed() && (a.Purpose == history.Probe || a.Code != history.Unsent) {
+		} else if a.Code.Failed() && (a.Purpose == history.Probe || a.Code != history.Unsent && storm == 0) {
 			t.Errorf("got %+v", a)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ferrowise/cellgate/internal/history"
 )
 
@@ -14,9 +16,6 @@ const (
 	politeTries  = 6
 	firstBackoff = 100 * time.Millisecond
 	maxBackoff   = 5 * time.Second
-	// stormPatience is how long a storm's caller lets a gateway hold a request.
-	// Patient callers would see no error in a failover, and so make no storm.
-	stormPatience = 250 * time.Millisecond
 	// giveUpAfter is the promised bound on an outage.
 	giveUpAfter = 30 * time.Second
 )
@@ -51,6 +50,7 @@ func (l *loop) mayRetry(j *job, now time.Duration, storming bool) bool {
 		return false
 	}
 	if storming {
+		l.stormBudget.SetLimit(rate.Limit((l.opts.Storm - 1) * l.rate() * l.opts.multiple(now)))
 		return l.stormBudget.Allow()
 	}
 	return j.try < politeTries

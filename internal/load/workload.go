@@ -32,6 +32,8 @@ type job struct {
 	// any retry. With race, it is sent beside that attempt instead.
 	ask  history.Op
 	race bool
+	// hangUp is when an impatient caller gives up the present attempt, and otherwise zero.
+	hangUp time.Duration
 }
 
 // question returns the job that asks about a write's key.
