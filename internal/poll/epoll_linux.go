@@ -83,6 +83,8 @@ func (*epoller) Sleep(d time.Duration) {
 	}
 }
 
+func (*epoller) Rouse() {}
+
 // ppoll counts in nanoseconds, where epoll_wait counts in milliseconds.
 func ppoll(fds *unix.PollFd, count uintptr, timeout time.Duration) (ready bool) {
 	var limit *unix.Timespec

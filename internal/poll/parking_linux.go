@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -23,6 +24,7 @@ type parking struct {
 	gate          *os.File
 	raw           syscall.RawConn
 	open          bool
+	roused        atomic.Bool
 
 	// The state of one park, kept here so that it allocates nothing.
 	timeout time.Duration
@@ -62,7 +64,21 @@ func (p *parking) Wait(timeout time.Duration, events []Event) []Event {
 	return p.events
 }
 
-func (p *parking) Sleep(d time.Duration) { p.park(false, max(d, 1)) }
+func (p *parking) Sleep(d time.Duration) {
+	p.park(false, max(d, 1))
+	p.roused.Store(false)
+}
+
+func (p *parking) Rouse() {
+	if !p.roused.Swap(true) {
+		p.setTimer(1)
+	}
+}
+
+func (p *parking) setTimer(d time.Duration) {
+	once := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&once)), 0, 0, 0)
+}
 
 func (p *parking) park(open bool, timeout time.Duration) {
 	if open != p.open {
@@ -86,10 +102,9 @@ func (p *parking) attempt(uintptr) (done bool) {
 		return true
 	}
 	if p.parked = true; p.timeout != Forever {
-		once := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(p.timeout))}
-		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&once)), 0, 0, 0)
+		p.setTimer(p.timeout)
 	}
-	return false
+	return !p.open && p.roused.Load() // A Rouse after this finds the timer set, and sets it again.
 }
 
 func (p *parking) Close() {

@@ -47,6 +47,9 @@ type Poller interface {
 	// Sleep passes at most the given time, deaf to the sockets. A busy loop
 	// sleeps so that it wakes once for many of them.
 	Sleep(time.Duration)
+	// Rouse ends the present Sleep, or else the next. The Poller that New returns
+	// may ignore it: a loop with a thread to itself has no need of long sleeps.
+	Rouse()
 	// Wake ends the present wait, or else the next.
 	Wake()
 	Close()

@@ -61,6 +61,20 @@ func TestASocketIsReportedWhileItIsReadyAndWanted(t *testing.T) {
 	})
 }
 
+func TestRouseEndsASleepWheneverItComes(t *testing.T) {
+	for _, open := range []func() (Poller, error){NewParking, NewPortable} {
+		p, err := open()
+		check(t, err)
+		for i := range 200 {
+			roused := make(chan struct{})
+			time.AfterFunc(time.Duration(i)*time.Microsecond, func() { p.Rouse(); close(roused) })
+			p.Sleep(time.Hour)
+			<-roused
+		}
+		p.Close()
+	}
+}
+
 func TestOtherGoroutinesCanEndAWait(t *testing.T) {
 	withEach(t, func(t *testing.T, p Poller, near, _ int) {
 		p.Wake()

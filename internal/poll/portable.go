@@ -9,7 +9,8 @@ import (
 
 type portable struct {
 	bell
-	fds []unix.PollFd
+	fds    []unix.PollFd
+	roused chan struct{}
 
 	mu     sync.Mutex
 	wanted map[int]Interest
@@ -24,7 +25,7 @@ func NewPortable() (Poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &portable{bell: b, wanted: map[int]Interest{b.in: Readable}}, nil
+	return &portable{bell: b, roused: make(chan struct{}, 1), wanted: map[int]Interest{b.in: Readable}}, nil
 }
 
 func (p *portable) Watch(fd int, _, after Interest) error {
@@ -67,6 +68,18 @@ func (p *portable) Wait(timeout time.Duration, events []Event) []Event {
 	return events
 }
 
-func (*portable) Sleep(d time.Duration) { time.Sleep(d) }
+func (p *portable) Sleep(d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-p.roused:
+	}
+}
+
+func (p *portable) Rouse() {
+	select {
+	case p.roused <- struct{}{}:
+	default:
+	}
+}
 
 func (p *portable) Close() { p.close() }

@@ -67,6 +67,8 @@ const (
 
 // Mail.
 const (
+	// MaxMailDelay is how long a driver may keep a parcel or a receipt, to share a packet.
+	MaxMailDelay   = 150 * time.Millisecond
 	parcelTimeout  = 500 * time.Millisecond
 	maxParcelTries = 4 // beyond which the time-out stops growing
 	// routePatience outlasts a failover, so that asking adds nothing to one.

@@ -133,7 +133,7 @@ func (h *home) post(to cell.ID, route cell.Route, body []byte, retry bool) {
 	}
 	h.seq++
 	c.seq, c.epoch, c.via = h.seq, route.Epoch, h.detour(c, route.Home)
-	c.retryAt = h.now + parcelTimeout*time.Duration(min(c.tries+1, maxParcelTries))
+	c.retryAt = h.now + 2*MaxMailDelay + parcelTimeout*time.Duration(min(c.tries+1, maxParcelTries))
 	h.host.Send(msg.Addr{Node: route.Home, Via: c.via}, &msg.Parcel{Cell: to, Epoch: route.Epoch, From: h.id, Seq: c.seq, Body: body})
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
@@ -50,9 +51,11 @@ type conn struct {
 	// busy says that a flush is running or its timer is set. Only that flush
 	// writes, and it holds a count in Net.wg.
 	busy bool
-	// deferred says that the Pump will come back for patient frames.
-	deferred  bool
-	lastWrite time.Time
+	// due is the Net.age by which the Pump is to write the queue, or zero.
+	// It changes under mu. listed, which Pump.mu guards, says that the Pump knows.
+	due       atomic.Int64
+	listed    bool
+	lastWrite time.Duration
 	timer     *time.Timer
 	// failure is why the connection was closed, or nil while it is open.
 	failure error
@@ -68,8 +71,11 @@ func (c *conn) send(f frame) {
 	if f.batch != nil {
 		f.batch.claimLocked(c)
 	}
+	if f.patient {
+		f.gap = gatherTime
+	}
 	before := c.queue.size()
-	flushNow := c.queue.add(f) && (!f.patient || !c.deferLocked()) && c.scheduleLocked(!f.background)
+	flushNow := c.queue.add(f) && !c.deferLocked(f.gap) && c.scheduleLocked(!f.background)
 	if before < fullBytes && c.queue.size() >= fullBytes && c.timer != nil && c.timer.Stop() {
 		c.timer.Reset(0)
 	}
@@ -93,8 +99,8 @@ func (c *conn) scheduleLocked(inline bool) bool {
 		return false
 	}
 	beat := c.beat()
-	wait := beat - time.Since(c.lastWrite)
-	if c.lane == msg.LaneBeat || c.queue.size() >= fullBytes {
+	wait := beat - (c.net.age() - c.lastWrite)
+	if c.lastWrite == 0 || c.lane == msg.LaneBeat || c.queue.size() >= fullBytes {
 		wait = 0
 	}
 	switch {
@@ -104,7 +110,7 @@ func (c *conn) scheduleLocked(inline bool) bool {
 		return true
 	case wait > 0:
 		// All connections write on the same beat, so the process wakes once.
-		wait = beat - time.Since(c.net.born)%beat
+		wait = beat - c.net.age()%beat
 	}
 	if c.timer == nil {
 		c.timer = time.AfterFunc(wait, c.flush)
@@ -137,7 +143,8 @@ func (c *conn) flushEarly() {
 func (c *conn) flush() {
 	c.mu.Lock()
 	frames, borrowed := c.queue.take()
-	c.lastWrite = time.Now()
+	c.lastWrite = c.net.age()
+	c.due.Store(0)
 	c.mu.Unlock()
 	if frames == nil { // Closed since the timer was set.
 		c.flushed(0, nil)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
@@ -52,7 +53,9 @@ type frame struct {
 	encoded []byte
 	// background asks that the sender's goroutine not do the writing.
 	background bool
-	// patient lets it wait for others, if a Pump writes the connection.
+	// gap lets it wait until so long after the last write, if a Pump writes the connection.
+	gap time.Duration
+	// patient stands for a gap of gatherTime.
 	patient bool
 	// batch, if set, does the writing.
 	batch *Batch

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -14,12 +13,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/poll"
 )
 
-const (
-	// maxPolls bounds the looks at the sockets in one Read.
-	maxPolls = 8
-	// gatherTime is the least time between writes that carry only patient frames.
-	gatherTime = 25 * time.Millisecond
-)
+// maxPolls bounds the looks at the sockets in one Read.
+const maxPolls = 8
 
 // Pump lets a node's own loop decide when its busy connections are read and
 // written: those with gateways, and the main and spare lanes between stores. The
@@ -29,6 +24,7 @@ const (
 //
 // One goroutine calls Read and Sleep. Any may call Flush and Wake.
 type Pump struct {
+	net    *Net
 	poller poll.Poller
 	// waiting says that Read is about to block, or has.
 	waiting atomic.Bool
@@ -43,19 +39,14 @@ type Pump struct {
 	fresh []*receiver
 	// unsent has the connections whose next flush is the Pump's to make.
 	unsent []*conn
-	// later has those with patient frames.
-	later []deferral
-}
-
-type deferral struct {
-	conn *conn
-	due  time.Time
+	// later has those whose frames are waiting for company.
+	later []*conn
 }
 
 // Pump hands the busy connections to the caller's loop. Call it before Serve. The
 // loop must have ended by Close, and the poller be closed after it.
 func (w *Net) Pump(poller poll.Poller) *Pump {
-	w.pump = &Pump{poller: poller, receivers: make(map[int]*receiver)}
+	w.pump = &Pump{net: w, poller: poller, receivers: make(map[int]*receiver)}
 	return w.pump
 }
 
@@ -83,13 +74,10 @@ func (p *Pump) Read(idle func() bool) (began time.Duration) {
 func (p *Pump) leisure() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch {
-	case len(p.fresh) > 0 || len(p.unsent) > 0:
+	if len(p.fresh) > 0 || len(p.unsent) > 0 {
 		return 0
-	case len(p.later) > 0:
-		return gatherTime
 	}
-	return poll.Forever
+	return p.untilDueLocked()
 }
 
 func (p *Pump) readReady() {
@@ -115,6 +103,9 @@ func (p *Pump) readReady() {
 // Sleep passes at most the given time, deaf to the connections and to Wake.
 func (p *Pump) Sleep(d time.Duration) { p.poller.Sleep(d) }
 
+// Rouse ends the present Sleep, or else the next, if the poller can do that.
+func (p *Pump) Rouse() { p.poller.Rouse() }
+
 // Wake ends a Read that is waiting. Call it after making idle return false.
 func (p *Pump) Wake() {
 	if p.waiting.Load() && p.waiting.Swap(false) {
@@ -126,7 +117,7 @@ func (p *Pump) Wake() {
 func (p *Pump) Flush() {
 	for _, c := range p.takeDue() {
 		c.mu.Lock()
-		c.deferred = false
+		c.due.Store(0)
 		c.scheduleLocked(false)
 		c.mu.Unlock()
 	}
@@ -137,37 +128,6 @@ func (p *Pump) Flush() {
 	for _, c := range unsent {
 		c.flush()
 	}
-}
-
-func (p *Pump) takeDue() (due []*conn) {
-	now := time.Now()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.later = slices.DeleteFunc(p.later, func(d deferral) bool {
-		if now.After(d.due) {
-			due = append(due, d.conn)
-		}
-		return now.After(d.due)
-	})
-	return due
-}
-
-// deferLocked reports whether the queue can wait, and if so sees that it is written later.
-func (c *conn) deferLocked() bool {
-	if c.polled == nil || c.queue.size() > maxInlineBytes {
-		return false
-	}
-	if c.deferred {
-		return true
-	}
-	due, p := c.lastWrite.Add(gatherTime), c.net.pump
-	if c.deferred = time.Now().Before(due); c.deferred {
-		p.mu.Lock()
-		p.later = append(p.later, deferral{c, due})
-		p.mu.Unlock()
-		p.Wake()
-	}
-	return c.deferred
 }
 
 func (p *Pump) schedule(c *conn) {

@@ -112,13 +112,27 @@ func TestPatientMessagesKeepTheirOrderAndNeedNoCompany(t *testing.T) {
 	from, to := c.start("a-store-1"), c.start("b-store-1")
 	from.connect(to, msg.LaneMain)
 	for seq := range uint64(5) {
-		from.SendPatiently(to.addr, msg.LaneMain, &msg.Ack{Seq: 2 * seq})
+		from.SendSpaced(to.addr, msg.LaneMain, &msg.Ack{Seq: 2 * seq}, 25*time.Millisecond)
 		if seq%2 == 1 {
 			from.Send(to.addr, &msg.Ack{Seq: 2*seq + 1})
 		}
 		if to.expect(from.addr, &msg.Ack{Seq: 2 * seq}); seq%2 == 1 {
 			to.expect(from.addr, &msg.Ack{Seq: 2*seq + 1})
 		}
+	}
+}
+
+func TestASpacedMessageWaitsOnlyForTheShortestGap(t *testing.T) {
+	c := newCluster(t)
+	from, to := c.start("a-store-1"), c.start("b-store-1")
+	from.connect(to, msg.LaneMain)
+	for _, gap := range []time.Duration{0, 5 * time.Millisecond} {
+		from.Send(to.addr, &msg.Ack{Seq: 1})
+		to.expect(from.addr, &msg.Ack{Seq: 1})
+		from.SendSpaced(to.addr, msg.LaneMain, &msg.Ack{Seq: 2}, time.Hour)
+		from.SendSpaced(to.addr, msg.LaneMain, &msg.Ack{Seq: 3}, gap)
+		to.expect(from.addr, &msg.Ack{Seq: 2})
+		to.expect(from.addr, &msg.Ack{Seq: 3})
 	}
 }
 
