@@ -9,7 +9,7 @@ import (
 // are used only in a site that has routers of its own.
 func (c *Cluster) Layout(self Node) route.Layout {
 	layout := route.Layout{Topology: c.topology, Site: self.Site}
-	gateways := 0
+	gateways, hosts := 0, 0
 	for _, n := range c.Nodes {
 		switch {
 		case n.Site != self.Site:
@@ -21,6 +21,8 @@ func (c *Cluster) Layout(self Node) route.Layout {
 			}
 		case n.Role == cell.RoleRouter && !n.HostRouter:
 			layout.SiteRouters = append(layout.SiteRouters, n.ID)
+		case n.Role == cell.RoleRouter:
+			hosts++
 		}
 	}
 	switch {
@@ -28,6 +30,10 @@ func (c *Cluster) Layout(self Node) route.Layout {
 		layout.Callers, layout.HostRouter = gateways, 0
 	case self.Role == cell.RoleRouter && !self.HostRouter:
 		layout.Callers, layout.SiteRouters = len(layout.SiteRouters), nil
+	case self.HostRouter:
+		layout.Callers = hosts
+	default:
+		layout.Callers = gateways
 	}
 	return layout
 }

@@ -72,6 +72,7 @@ func parse(e *endpoint, path *path, h *headers, body []byte, cmd *wallet.Command
 		Stamped: stamped,
 		Stamp:   cell.Epoch(stamp),
 		Timeout: timeout,
+		Cost:    cmd.Cost(),
 		Body:    cmd.Encode(make([]byte, 0, len(cmd.Account)+len(cmd.Key)+len(cmd.To)+framingBytes)),
 	}, nil
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/codec"
-	"github.com/ferrowise/cellgate/internal/throttle"
 )
 
 // Request is one attempt at a client's request, from a gateway to a home.
@@ -21,13 +20,13 @@ type Request struct {
 	Write bool
 	// Timeout is how long the request is worth keeping in a queue.
 	Timeout time.Duration
-	// Sent is the gateway's clock in milliseconds, from an origin of its own. It
-	// shows the store how much longer than usual the request took to come.
+	// Sent is the sender's clock in milliseconds, from an origin of its own. It
+	// shows the next hop how much longer than usual the request took to come.
 	Sent uint32
-	// Odds are those that the request beat to be sent, as one of its Class.
-	Class     throttle.Class
-	Odds      throttle.Odds
-	Bulletins []throttle.Bulletin
+	// Cost is the work that it asks of the store, in the application's cheapest requests.
+	Cost uint32
+	// WantsCredit asks for a Credit as soon as the next hop takes it.
+	WantsCredit bool
 	// Body is a command or query for the cell's machine.
 	Body []byte
 	// Store is the store that the gateway chose, to which routers deliver it.
@@ -37,8 +36,8 @@ type Request struct {
 // Status is the fate of a Request.
 type Status uint8
 
-// Every status but Done and Unknown is a refusal: that attempt was not appended
-// and never will be.
+// Every status but Done, Unknown and Queued is a refusal: that attempt was not
+// appended and never will be.
 const (
 	// Done means that the Reply's Body is the machine's answer.
 	Done Status = iota
@@ -53,6 +52,8 @@ const (
 	// Unknown means that the write was appended and the home has since sealed, or
 	// that a router forwarded the request and has since lost its next hop.
 	Unknown
+	// Queued means that it is still waiting in a router, and that another Reply will follow.
+	Queued
 )
 
 // Reply answers a Request.
@@ -61,9 +62,8 @@ type Reply struct {
 	Cell   cell.ID
 	Status Status
 	// Route is the store's view of the cell, unless the status is Done.
-	Route     *cell.Route
-	Bulletins []throttle.Bulletin
-	Body      []byte
+	Route *cell.Route
+	Body  []byte
 }
 
 // Subscribe asks a member or a store for changes from now on, and is repeated
@@ -134,9 +134,8 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Bool(c, &m.Write)
 	codec.Int(c, &m.Timeout)
 	codec.Uint(c, &m.Sent)
-	codec.Uint(c, &m.Class)
-	codec.Uint(c, &m.Odds)
-	throttle.CodeBulletins(c, &m.Bulletins)
+	codec.Uint(c, &m.Cost)
+	codec.Bool(c, &m.WantsCredit)
 	codec.Bytes(c, &m.Body)
 	codec.Uint(c, &m.Store)
 }
@@ -146,7 +145,6 @@ func (m *Reply) code(c *codec.Coder) {
 	codec.Uint(c, &m.Cell)
 	codec.Uint(c, &m.Status)
 	codec.Optional(c, &m.Route, cell.CodeRoute)
-	throttle.CodeBulletins(c, &m.Bulletins)
 	codec.Bytes(c, &m.Body)
 }
 

@@ -78,6 +78,7 @@ const (
 	kindVerified
 	kindTraffic
 	kindHealth
+	kindCredit
 )
 
 // senders is a set of roles. A router has a gateway's rights on a connection that it has dialled.
@@ -116,6 +117,7 @@ var kinds = [...]struct {
 	kindVerify:        {func() Message { return new(Verify) }, byController, LaneBulk},
 	kindVerified:      {func() Message { return new(Verified) }, byStore, LaneBulk},
 	kindTraffic:       {func() Message { return new(Traffic) }, byGateway | byController, LaneMain},
+	kindCredit:        {func() Message { return new(Credit) }, byStore | byRouter, LaneMain},
 	kindHealth:        {func() Message { return new(Health) }, byStore | byController, LaneMain},
 }
 

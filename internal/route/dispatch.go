@@ -41,7 +41,7 @@ func target(route cell.Route) (store cell.NodeID, epoch cell.Epoch) {
 // An attempt that was in flight stays open, and its reply still counts.
 func (d *Dispatcher) dispatch(j *job) {
 	route := &d.routes[j.Cell]
-	j.current, j.verdict = attempt{}, nil
+	j.current, j.verdict, j.place = attempt{}, nil, nil
 	store, epoch := target(*route)
 	// A write whose epoch has ended cannot be sent again. But rather than leave
 	// its caller in doubt, the next home is asked whether it took effect.
@@ -61,8 +61,10 @@ func (d *Dispatcher) dispatch(j *job) {
 		d.sleep(j, askEvery)
 	case d.link(store).addr.Node == 0:
 		d.sleep(j, sweepGap) // No router answers.
-	default:
+	case d.mayPass(d.link(store), j.Cell):
 		d.send(j, store, epoch)
+	default:
+		d.wait(j, store, epoch)
 	}
 }
 
@@ -121,23 +123,17 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	for _, w := range j.waiters {
 		left = max(left, w.deadline-d.now)
 	}
-	if d.sitsOut(j, left) {
-		d.markHeld(j)
-		d.sleep(j, left)
-		return
-	}
-	class, odds, won := d.draw(j, store, left)
-	if !won {
-		return
+	if left == 0 {
+		return // Its callers are about to be told so, and must not be left in doubt.
 	}
 	l, body := d.link(store), j.Body
 	j.current = attempt{epoch: epoch, store: store, hop: l.addr.Node}
 	if j.inquires(j.current) {
 		body = d.cfg.Inquiry(body)
 	}
-	j.current.id = d.forward(l, &msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Timeout: left, Body: body, Class: class, Odds: odds}, !j.sent)
+	j.current.id = d.forward(l, &msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Timeout: left, Body: body, Cost: j.Cost}, !j.sent)
 	j.open = append(j.open, j.current)
-	j.since = d.now
+	j.since, j.resendFrom = d.now, 0
 	d.attempts[j.current.id] = j
 
 	if j.sent {
@@ -156,7 +152,7 @@ func (d *Dispatcher) early(j *job) bool { return j.current.epoch > d.routes[j.Ce
 // chase looks after an attempt that is overdue.
 func (d *Dispatcher) chase(j *job) {
 	l := d.link(j.current.store)
-	resendAt := j.since + backoff(d.resendAfter(l), j.setbacks, maxResendAfter)
+	resendAt := max(j.since+backoff(d.resendAfter(l), j.setbacks, maxResendAfter), j.resendFrom)
 	if d.early(j) {
 		d.way.ask(j.Cell)
 		resendAt += earlyKeep
@@ -193,6 +189,8 @@ func (d *Dispatcher) rerouted(id cell.ID) {
 	store, epoch := target(*route)
 	for j := range c.jobs.all {
 		switch a := j.current; {
+		case j.place != nil && j.place.store == store && j.place.epoch == epoch:
+			continue
 		case !j.inFlight():
 		case a.store == store && a.epoch == epoch:
 			// Forwarded early, and it is there already.

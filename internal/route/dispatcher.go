@@ -19,6 +19,8 @@ type Request struct {
 	Stamp   cell.Epoch
 	// Timeout is how long the caller will wait.
 	Timeout time.Duration
+	// Cost is the work that it asks of a store, in the application's cheapest requests.
+	Cost uint32
 	// Body must not change afterwards.
 	Body []byte
 }
@@ -112,10 +114,6 @@ type Dispatcher struct {
 	attempts map[uint64]*job
 	// mergeable finds held writes by what they ask.
 	mergeable map[mergeKey]*job
-	// trips is by the home's site and, for writes, the standby's. The last of each is for unlisted stores.
-	trips [cell.Sites + 1][cell.Sites + 1]time.Duration
-	// lapsesUntil is lapseMemory after a caller last ran out of time.
-	lapsesUntil time.Duration
 }
 
 // NewDispatcher returns a Dispatcher that knows no routes. Its first Tick is due at once.

@@ -15,11 +15,12 @@ const (
 	verdictWait = 500 * time.Millisecond
 )
 
-// A job is one request, from its arrival to its answer. It is in one of three
+// A job is one request, from its arrival to its answer. It is in one of four
 // states, each of which ends by due:
 //
 //   - in flight: current names the attempt whose reply it expects;
 //   - concluded: verdict is its answer, once no attempt is in doubt;
+//   - queued: place is its entry in a link's queue;
 //   - waiting: for a route, or for a pause after a refusal.
 type job struct {
 	Request
@@ -32,10 +33,13 @@ type job struct {
 	open    []attempt
 	current attempt
 	verdict *Answer
+	place   *place
 
 	due time.Duration
 	// since is when the current attempt could first have been served.
 	since time.Duration
+	// resendFrom is the earliest that the current attempt is repeated, if a router has said that it is queued.
+	resendFrom time.Duration
 	// lookAt is when to ask next whether the callers have gone.
 	lookAt time.Duration
 	// setbacks counts time-outs and refusals on the present route.
@@ -152,6 +156,8 @@ func (d *Dispatcher) review(j *job) {
 		d.finish(j, d.refuse(j, Unknown))
 	case j.inFlight():
 		d.chase(j)
+	case j.place != nil:
+		d.chaseQueued(j)
 	default:
 		d.dispatch(j)
 	}
@@ -167,9 +173,6 @@ func (d *Dispatcher) dropWaiters(j *job) {
 		if d.now < w.deadline && (!look || !w.caller.Gone()) {
 			d.wakeAt(w.deadline)
 			return false
-		}
-		if d.now >= w.deadline {
-			d.lapsesUntil = d.now + lapseMemory
 		}
 		outcome := j.refusal
 		if j.inDoubt() {
@@ -187,6 +190,7 @@ func (d *Dispatcher) refuse(j *job, o Outcome) Answer {
 // conclude ends a job with an answer that says "not applied". Every such answer
 // but a deadline's passes through here, and none leaves while it could be false.
 func (d *Dispatcher) conclude(j *job, a Answer) {
+	j.place = nil
 	switch {
 	case !j.inDoubt():
 		d.finish(j, a)
@@ -215,6 +219,7 @@ func (d *Dispatcher) answer(j *job, w waiter, a Answer) {
 }
 
 func (d *Dispatcher) forget(j *job) {
+	j.place = nil
 	d.cells[j.Cell].jobs.remove(j)
 	for _, a := range j.open {
 		delete(d.attempts, a.id)

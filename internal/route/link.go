@@ -3,6 +3,7 @@ package route
 import (
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
 )
@@ -31,8 +32,10 @@ type link struct {
 	addr msg.Addr
 	// latency is the smoothed time from a request to its result.
 	latency time.Duration
-	// told is when the store was last given the bulletins.
-	told time.Duration
+	// queue has the requests for which window has no room. That is of the path windowFor.
+	queue     admission.Queue[queued]
+	window    admission.Window
+	windowFor msg.Addr
 	silence
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
 )
@@ -18,6 +19,7 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 	j := d.attempts[m.ID]
 	if j == nil {
 		d.hearPair(m)
+		d.answeredLate(m)
 		return
 	}
 	i := slices.IndexFunc(j.open, func(a attempt) bool { return a.id == m.ID })
@@ -27,6 +29,11 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 	}
 
 	wasCurrent := a.id == j.current.id
+	if m.Status == msg.Queued {
+		j.resendFrom = d.now + admission.LongestBurst + minResendAfter
+		return
+	}
+	defer d.answered(d.link(a.store), a.id)
 	if wasCurrent {
 		j.current = attempt{}
 	}
@@ -40,7 +47,7 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 	switch {
 	case m.Status == msg.Done:
 		if wasCurrent && !j.held {
-			d.sample(j, a.store)
+			d.noteLatency(d.link(a.store), d.now-j.since)
 		}
 		d.onResult(j, a, m.Body)
 	case d.outlived(j.Request) && !j.inDoubt():
@@ -49,6 +56,13 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 		d.conclude(j, *j.verdict)
 	case wasCurrent:
 		d.onSetback(j, a, m.Status)
+	}
+}
+
+// answeredLate returns the credit of an attempt whose job has ended.
+func (d *Dispatcher) answeredLate(m *msg.Reply) {
+	if home := d.routes[m.Cell].Home; home != 0 && m.Status != msg.Queued {
+		d.answered(d.link(home), m.ID)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/fanout"
 	"github.com/ferrowise/cellgate/internal/msg"
@@ -12,6 +13,8 @@ import (
 const (
 	// maxForwarded bounds a router's unanswered attempts: 5 s of them, at 50,000 a second.
 	maxForwarded = 1 << 18
+	// maxQueued bounds those that wait for one store's window.
+	maxQueued = 1 << 15
 	// replyGrace is how long after its caller's time an attempt's reply is still passed back.
 	replyGrace = time.Second
 	// maxQuietStart is how long a starting router may keep from its senders that it is there.
@@ -35,13 +38,17 @@ type forwarded struct {
 
 // Router passes gateways' attempts on towards the stores, and the replies and routes back.
 // It forwards an attempt at most once, unchanged but for its id. It is not safe for
-// concurrent use. After any call the driver arranges for Tick to be called at Due.
+// concurrent use. After any call the driver soon calls Flush, and arranges for Tick to be called at Due.
 type Router struct {
 	uplink
 	byID map[uint64]*forwarded
 	// inOrder has the same attempts, oldest first, and some that have ended.
 	inOrder  []*forwarded
 	reviewAt time.Duration
+
+	// granters size the senders' windows for each store. owing have credit to send.
+	granters map[cell.NodeID]*admission.Granter
+	owing    []*admission.Granter
 
 	senders fanout.Set
 	// changed are the routes that the senders have yet to be told, and said is the reach that they were.
@@ -54,7 +61,7 @@ type Router struct {
 
 // NewRouter returns a Router that knows no routes. Its first Tick is due at once.
 func NewRouter(now time.Duration, layout Layout, net Network) *Router {
-	r := &Router{byID: map[uint64]*forwarded{}, said: msg.Unready, quietUntil: now + maxQuietStart}
+	r := &Router{byID: map[uint64]*forwarded{}, granters: map[cell.NodeID]*admission.Granter{}, said: msg.Unready, quietUntil: now + maxQuietStart}
 	r.start(now, layout, net, r)
 	return r
 }
@@ -68,6 +75,8 @@ func (r *Router) Receive(now time.Duration, from msg.Addr, m msg.Message) {
 	case *msg.Subscribe:
 		r.senders.Subscribe(now, from, m)
 		r.publish()
+	case *msg.Credit:
+		r.hear(now, from, m, nil)
 	case *msg.Routes:
 		r.hear(now, from, m, nil)
 		r.publish()
@@ -76,35 +85,6 @@ func (r *Router) Receive(now time.Duration, from msg.Addr, m msg.Message) {
 		if len(r.changed) > 0 {
 			r.publish()
 		}
-	}
-}
-
-func (r *Router) onRequest(from msg.Addr, m *msg.Request) {
-	refuse := func(status msg.Status, route *cell.Route) {
-		r.net.Send(from, &msg.Reply{ID: m.ID, Cell: m.Cell, Status: status, Route: route})
-	}
-	if m.Store.Role() != cell.RoleStore {
-		refuse(msg.Unavailable, nil)
-		return
-	}
-	switch l, route := r.link(m.Store), &r.routes[m.Cell]; {
-	case m.Epoch != 0 && m.Epoch < route.Epoch:
-		r.stats.Redirected++
-		refuse(msg.Stale, new(*route))
-	case l.addr.Node == 0 || r.way.cutOff():
-		refuse(msg.Unavailable, nil)
-	case len(r.byID) >= maxForwarded:
-		r.stats.Full++
-		refuse(msg.Overloaded, nil)
-	default:
-		onward := *m
-		f := &forwarded{
-			id: r.forward(l, &onward, true), from: from, theirID: m.ID, cell: m.Cell, epoch: m.Epoch, link: l, hop: l.addr.Node,
-			sent: r.now, expires: r.now + min(m.Timeout, time.Hour) + replyGrace,
-		}
-		r.byID[f.id], r.inOrder = f, append(r.inOrder, f)
-		r.stats.Waiting++
-		r.wakeAt(max(r.reviewAt, r.now+minPatience))
 	}
 }
 
@@ -118,8 +98,11 @@ func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
 	}
 	back := *m
 	back.ID = f.theirID
-	r.end(f)
 	r.net.Send(f.from, &back)
+	if m.Status != msg.Queued {
+		r.end(f)
+		r.answered(f.link, m.ID)
+	}
 }
 
 func (r *Router) end(f *forwarded) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
-	"github.com/ferrowise/cellgate/internal/throttle"
 )
 
 const (
@@ -30,8 +29,8 @@ type Layout struct {
 	SiteRouters []cell.NodeID
 	// HostRouter, if not zero, is used in their place for as long as it answers.
 	HostRouter cell.NodeID
-	// Callers is how many nodes of the site send to the stores. The fewer they
-	// are, the more often each can afford to look for a cut.
+	// Callers is how many nodes of the site send as this one does. The fewer they are, the
+	// larger each one's first window, and the more often it can afford to look for a cut.
 	Callers int
 }
 
@@ -58,8 +57,8 @@ type Stats struct {
 	Attempts, Resent, Early uint64
 	// Held requests waited for a switch, and Merged ones joined such a request.
 	Held, Merged uint64
-	// Shed counts the draws that throttled requests lost, and Full the refusals by Limits.
-	Shed, Full uint64
+	// Queued requests waited for a window, and Shed ones were refused there. Full counts the refusals by Limits.
+	Queued, Shed, Full uint64
 	// Queries is the RouteQuery messages sent.
 	Queries uint64
 	// Detours is how often a store had to be reached through another, or a router replaced.
@@ -128,7 +127,8 @@ type uplink struct {
 	links       map[cell.NodeID]*link
 	// latency is smoothed over all the links.
 	latency time.Duration
-	board   throttle.Board
+	// backlog has the links whose queues may not be empty.
+	backlog []*link
 	// origin starts the clock that requests carry. It is random, so that a store can tell a restart from a delay.
 	origin uint32
 }
@@ -176,6 +176,7 @@ func (u *uplink) Collector() cell.NodeID { return u.way.collector() }
 // Disconnected says that the connection to a store or a router has closed.
 func (u *uplink) Disconnected(now time.Duration, node cell.NodeID) {
 	u.now = now
+	u.resetWindows(node)
 	u.way.disconnected(node)
 }
 
@@ -189,8 +190,9 @@ func (u *uplink) hear(now time.Duration, from msg.Addr, m msg.Message, onReply f
 			u.learn(route)
 		}
 		u.way.heardRoutes(from.Node, m)
+	case *msg.Credit:
+		u.hearCredit(from, m)
 	case *msg.Reply:
-		u.board.Hear(now, m.Bulletins...)
 		if m.Route != nil {
 			u.learn(*m.Route)
 		}
@@ -210,7 +212,6 @@ func (u *uplink) learn(route cell.Route) {
 	if route.Epoch <= known.Epoch {
 		return
 	}
-	u.liftIfIdle(route.Home, route.Standby, route.NextHome)
 	u.epochSum += uint64(route.Epoch - known.Epoch)
 	*known = route
 	u.askAt[route.Cell] = u.now + askEvery
@@ -227,11 +228,14 @@ func (u *uplink) subscription(counts bool) *msg.Subscribe {
 	return m
 }
 
-// forward sends an attempt on a link that has a next hop, and returns its new id.
+// forward sends an attempt on a link that is open, and returns its new id.
 func (u *uplink) forward(l *link, m *msg.Request, fresh bool) uint64 {
 	u.lastAttempt++
 	u.stats.Attempts++
-	m.ID, m.Sent, m.Bulletins = u.lastAttempt, u.origin+uint32(u.now.Milliseconds()), u.board.Tell(u.now, &l.told)
+	m.ID, m.Sent, m.WantsCredit = u.lastAttempt, u.origin+uint32(u.now.Milliseconds()), false
+	if u.windowed(l) {
+		l.window.Send(u.now, u.layout.Callers, m)
+	}
 	u.way.sent(l, fresh)
 	u.net.Send(l.addr, m)
 	return m.ID
@@ -241,6 +245,7 @@ func (u *uplink) forward(l *link, m *msg.Request, fresh bool) uint64 {
 func (u *uplink) tick(now time.Duration, review func()) {
 	u.now, u.lastTick, u.due = now, now, never
 	review()
+	u.tickQueues()
 	switch {
 	case now >= u.pulseAt:
 		u.way.pulse()

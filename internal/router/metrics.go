@@ -27,6 +27,8 @@ func (r *router) registerMetrics() {
 	counter("forwarded", "Attempts passed on.", func(s route.Stats) uint64 { return s.Attempts })
 	counter("redirected", "Attempts refused for an old epoch, with the newer route.", func(s route.Stats) uint64 { return s.Redirected })
 	counter("lost", "Attempts that had been passed to a next hop which then failed.", func(s route.Stats) uint64 { return s.Lost })
+	counter("queued", "Attempts that waited for the next hop's window.", func(s route.Stats) uint64 { return s.Queued })
+	counter("shed", "Attempts refused because they had waited too long for it.", func(s route.Stats) uint64 { return s.Shed })
 	counter("full", "Attempts refused because too many were unanswered.", func(s route.Stats) uint64 { return s.Full })
 	counter("detours", "Times that a store had to be reached through another, or a router was given up.", func(s route.Stats) uint64 { return s.Detours })
 	gauge("waiting", "Attempts passed on and not yet answered.", func() float64 { return float64(stats().Waiting) })

@@ -132,7 +132,9 @@ func (r *router) step(f func(now time.Duration)) {
 }
 
 func (r *router) send(to msg.Addr, m msg.Message) {
-	if wire.Pumped(to.Node) {
+	if _, ok := m.(*msg.Credit); ok {
+		r.net.SendPatiently(to, msg.LaneMain, m)
+	} else if wire.Pumped(to.Node) {
 		r.net.Send(to, m)
 	} else {
 		r.batch.Send(to, m)
@@ -141,6 +143,7 @@ func (r *router) send(to msg.Addr, m msg.Message) {
 
 // flush writes all that the core has sent. No write waits for the network.
 func (r *router) flush() {
+	r.step(func(time.Duration) { r.core.Flush() })
 	r.pump.Flush()
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -73,7 +73,10 @@ func (r *routerHost) receive(from msg.Addr, m msg.Message) {
 	r.core.Receive(r.clock(), from, m)
 }
 
-func (r *routerHost) flush() { r.keep(r.node, r.core) }
+func (r *routerHost) flush() {
+	r.keep(r.node, r.core)
+	r.core.Flush()
+}
 
 // upsetRouter aims a fault at a router.
 func upsetRouter(w *world, _ *node) (string, func()) {

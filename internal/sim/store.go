@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/msg"
@@ -19,6 +20,7 @@ type storeHost struct {
 	group   *replica.Group
 	liaison *replica.Liaison
 	herald  *replica.Herald
+	granter *admission.Granter
 	// copies is by cell, and nil while the process is down.
 	copies        []*copyDisk
 	leaving, full bool
@@ -58,6 +60,7 @@ func (s *storeHost) boot() {
 	}
 	s.liaison = replica.NewLiaison(self, s.w.topology, s.send)
 	s.herald = replica.NewHerald(s.w.topology, s.Route, s.send)
+	s.granter = &admission.Granter{Store: s.ID}
 	s.group = replica.NewGroup(s.clock(), self, s, stored)
 	s.every(replica.TickInterval, s.beat)
 }
@@ -87,6 +90,10 @@ func (s *storeHost) effort() msg.Effort {
 func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 	switch v := m.(type) {
 	case *msg.Request:
+		if from.Node != spy {
+			s.granter.Arrived(s.clock(), from, v)
+			s.granter.Took(s.clock(), from, v, admission.Backlog{})
+		}
 		if int(v.Cell) < s.w.cells {
 			m = s.w.histories[v.Cell].arrive(from.Node, v)
 		}
@@ -102,6 +109,7 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 
 func (s *storeHost) flush() {
 	now := s.clock()
+	s.granter.Flush(s.send)
 	s.group.Tick(now)
 	for s.group.Flush(now) {
 		continue

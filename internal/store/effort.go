@@ -107,7 +107,7 @@ func (e *effort) sum() msg.Effort {
 }
 
 func (s *store) measureEffort(now time.Duration) msg.Effort {
-	d := s.shedder.distress()
-	s.effort.waited(max(d.arrivalDelay, d.hostDelay))
-	return s.effort.measure(now, d.admitted < 1, threads.CPUTime)
+	load := s.load.Load()
+	s.effort.waited(load.Transit)
+	return s.effort.measure(now, load.Held > 0, threads.CPUTime)
 }

@@ -2,10 +2,9 @@ package store
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
@@ -27,7 +26,8 @@ const (
 const (
 	batchTransfers = 256
 	batchRequests  = 256
-	// turnRequests is what one cell may take before the next has its turn.
+	batchCost      = 4 * batchRequests
+	// turnRequests is the cost that one cell may take before the next has its turn, and that of the smallest batch.
 	turnRequests = 16
 	// A batch takes a request for every peersPerRequest of peers' messages, however slow the last was.
 	// Those may be what made it slow, and then fewer requests would only leave a queue.
@@ -63,18 +63,14 @@ type arrival struct {
 // and replication, then transfers between cells, then clients, with the cells
 // taking turns so that a hot one delays only itself.
 type inbox struct {
-	mu          sync.Mutex
-	replication peerQueue
-	transfers   peerQueue
-	requests    [cell.Count][]arrival
-	// turns has the cells with queued requests, the next to be served first.
-	turns        []cell.ID
+	mu           sync.Mutex
+	replication  peerQueue
+	transfers    peerQueue
+	requests     admission.Queue[arrival]
 	requestBytes int
-	// queued counts the requests, and tally what they have done since it was collected.
-	queued int
-	tally  tally
-	// spared counts those that were taken and not served.
-	spared atomic.Int64
+	granter      admission.Granter
+	// sweepAt is when to look next for requests that have waited too long.
+	sweepAt time.Duration
 }
 
 func requestSize(r *msg.Request) int { return len(r.Body) + requestOverheadBytes }
@@ -94,56 +90,60 @@ func (in *inbox) put(a arrival) bool {
 }
 
 func (in *inbox) putRequestLocked(a arrival, r *msg.Request) bool {
-	in.tally.offer(r)
-	queue := &in.requests[r.Cell]
-	if len(*queue) >= maxCellRequests || in.requestBytes > maxRequestBytes {
+	in.granter.Arrived(a.at, a.from, r)
+	if in.requests.LenOf(r.Cell) >= maxCellRequests || in.requestBytes > maxRequestBytes {
 		return false
 	}
-	if len(*queue) == 0 {
-		in.turns = append(in.turns, r.Cell)
-	}
-	*queue = append(*queue, a)
+	in.requests.Turn = turnRequests
+	in.requests.Push(a.at, r.Cell, r.Cost, r.Timeout, a)
 	in.requestBytes += requestSize(r)
-	in.queued++
 	return true
 }
 
 // take appends the next batch, and reports whether more is waiting. It has about so many
-// requests, or up to most beside many messages from peers.
-func (in *inbox) take(batch []arrival, requests, most int) (_ []arrival, more bool) {
+// requests, or up to most beside many messages from peers. Costly ones end it sooner.
+func (in *inbox) take(now time.Duration, batch []arrival, requests, most int) (_ []arrival, more bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	batch = in.replication.take(batch, maxPeerMessages)
 	batch = in.transfers.take(batch, batchTransfers)
-	first := len(batch)
-	requests = max(requests, min(first/peersPerRequest, most))
-	for len(in.turns) > 0 && len(batch)-first < requests {
-		id := in.turns[0]
-		in.turns = in.turns[1:]
-		batch = shift(batch, &in.requests[id], turnRequests)
-		if len(in.requests[id]) > 0 {
-			in.turns = append(in.turns, id)
+	requests = max(requests, min(len(batch)/peersPerRequest, most))
+	for cost := 0; requests > 0 && cost < batchCost; requests-- {
+		a, left, ok := in.requests.Pop(now, nil)
+		if !ok {
+			break
 		}
+		r := a.m.(*msg.Request)
+		in.granter.Took(now, a.from, r, left)
+		in.requestBytes -= requestSize(r)
+		batch, cost = append(batch, a), cost+int(r.Cost)
 	}
-	for _, a := range batch[first:] {
-		in.requestBytes -= requestSize(a.m.(*msg.Request))
-	}
-	in.queued -= len(batch) - first
-	in.tally.taken += len(batch) - first
-	in.tally.ebb = min(in.tally.ebb, in.queued)
-	return batch, len(in.transfers.arrivals) > 0 || len(in.turns) > 0
+	return batch, len(in.transfers.arrivals) > 0 || in.requests.Len() > 0
 }
 
-// collect moves the tally to t, and begins the next.
-func (in *inbox) collect(t *tally) {
+// settle returns the credit for what has been taken, and refuses what has waited too long.
+func (in *inbox) settle(now time.Duration, send func(msg.Addr, msg.Message)) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	*t, in.tally = in.tally, tally{ebb: in.queued}
-	t.spared = int(in.spared.Swap(0))
-	for _, id := range in.turns {
-		t.round += min(len(in.requests[id]), turnRequests)
-		t.backedUp[id] = len(in.requests[id]) > turnRequests
+	in.granter.Flush(send)
+	if now < in.sweepAt {
+		return
 	}
+	in.sweepAt = now + admission.Target
+	in.requests.Sweep(now, func(a arrival, _ time.Duration, overdue bool) bool {
+		if r := a.m.(*msg.Request); overdue {
+			in.requestBytes -= requestSize(r)
+			send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
+		}
+		return overdue
+	})
+}
+
+func (in *inbox) status(now time.Duration) admission.Status {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.granter.Tick(now)
+	return in.granter.Status()
 }
 
 // peerQueue holds messages from stores and members.

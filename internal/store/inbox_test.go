@@ -17,7 +17,7 @@ func TestInboxServesPeersFirstAndCellsInTurn(t *testing.T) {
 	for _, m := range []msg.Message{cold, parcel, ack} {
 		in.put(arrival{m: m})
 	}
-	batch, more := in.take(nil, batchRequests, batchRequests)
+	batch, more := in.take(0, nil, batchRequests, batchRequests)
 	if !more || batch[0].m != ack || batch[1].m != parcel || batch[2+turnRequests].m != cold {
 		t.Errorf("want the ack, the parcel, one turn of the hot cell, and then the cold one; more = %v", more)
 	}
@@ -32,7 +32,7 @@ func TestPeersDoNotCrowdRequestsOutOfABatch(t *testing.T) {
 		for range acks {
 			in.put(arrival{m: &msg.Ack{}})
 		}
-		if batch, _ := in.take(nil, turnRequests, batchRequests); len(batch)-acks != want {
+		if batch, _ := in.take(0, nil, turnRequests, batchRequests); len(batch)-acks != want {
 			t.Errorf("the smallest batch had %d requests beside %d acks, want %d", len(batch)-acks, acks, want)
 		}
 	}
@@ -56,7 +56,7 @@ func TestInboxIsBoundedAndRecovers(t *testing.T) {
 		t.Error("clients' requests left no room for replication")
 	}
 	for more := true; more; {
-		_, more = in.take(nil, batchRequests, batchRequests)
+		_, more = in.take(0, nil, batchRequests, batchRequests)
 	}
 	if in.requestBytes != 0 {
 		t.Errorf("an empty inbox counts %d bytes", in.requestBytes)
@@ -79,7 +79,7 @@ func TestPeersAreBoundedInBytes(t *testing.T) {
 		if !in.put(arrival{m: &msg.Append{}}) || !in.put(arrival{m: &msg.Records{}}) {
 			t.Error("entries left no room for a probe or for records")
 		}
-		in.take(nil, batchRequests, batchRequests)
+		in.take(0, nil, batchRequests, batchRequests)
 	}
 }
 
@@ -129,9 +129,9 @@ func TestPeersDoNotKeepAStoreSending(t *testing.T) {
 			w.inbox.put(arrival{m: &msg.Ack{}})
 		}
 		w.fitBatch()
-		queued := w.inbox.queued
-		w.batch, _ = w.inbox.take(w.batch[:0], w.requests, w.most)
-		sending = time.Duration(queued-w.inbox.queued) * sendEach
+		queued := w.inbox.requests.Len()
+		w.batch, _ = w.inbox.take(0, w.batch[:0], w.requests, w.most)
+		sending = time.Duration(queued-w.inbox.requests.Len()) * sendEach
 		w.sendTime.Store(int64(sending))
 		if turn > 10 && sending > 150*time.Millisecond {
 			t.Fatalf("turn %d sends for %v, though its batch was sized at %d requests", turn, sending, w.requests)

@@ -11,7 +11,6 @@ import (
 // receive sorts a connection's messages to those who handle them.
 func (s *store) receive(from msg.Addr, batch []msg.Message) {
 	now := clock.Now()
-	s.shedder.hear(now, from, batch)
 	touched := make([]*worker, 0, maxWorkers)
 	enqueue := func(w *worker, m msg.Message) {
 		if s.enqueue(w, arrival{from, m, now}); !slices.Contains(touched, w) {
@@ -58,7 +57,6 @@ func (s *store) enqueue(w *worker, a arrival) {
 func (s *store) Send(to msg.Addr, m msg.Message) {
 	s.effort.sent(m)
 	if r, ok := m.(*msg.Reply); ok {
-		r.Bulletins = s.shedder.tell(to)
 		s.metrics.replies[r.Status].Inc()
 	}
 	if to.Node == s.self.Store {
@@ -77,7 +75,7 @@ func (s *store) Send(to msg.Addr, m msg.Message) {
 // packet also does for TCP's acknowledgement.
 func (s *store) laneOf(m msg.Message) (_ msg.Lane, patient bool) {
 	switch m := m.(type) {
-	case *msg.Parcel, *msg.Receipt:
+	case *msg.Parcel, *msg.Receipt, *msg.Credit:
 		patient = true
 	case *msg.Append:
 		patient = m.ToSpare

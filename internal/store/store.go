@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/backfill"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/clock"
@@ -26,8 +27,6 @@ import (
 
 const (
 	maxWorkers = 8
-	// busyWait is the wait in an inbox at which copying slows down.
-	busyWait = 30 * time.Millisecond
 	// A store that is told to stop waits for its cells to be moved, unless
 	// none has been for handoverPatience, or maxHandover has passed.
 	handoverPatience = 3 * time.Second
@@ -44,14 +43,15 @@ type store struct {
 	net       *wire.Net
 	pump      *wire.Pump
 	workers   []*worker
-	shedder   *shedder
 	effort    effort
 	spokesman spokesman
 	metrics   metrics
 	faults    diskFaults
 
 	// synced is the disk's latest durable replica.Ticket.
-	synced  atomic.Uint64
+	synced atomic.Uint64
+	// load is what the inboxes showed at the last tick.
+	load    atomic.Pointer[admission.Status]
 	leaving atomic.Bool
 	// working counts the goroutines that are giving or taking turns.
 	working atomic.Int32
@@ -78,14 +78,11 @@ func Run(ctx context.Context, n *node.Node, limits Limits) (err error) {
 		return err
 	}
 	defer poller.Close()
+	s.load.Store(new(admission.Status))
 	s.pump = s.net.Pump(poller)
-	// Half of the cores are left to the loop, the log and compaction.
-	var inboxes []*inbox
-	for range min((threads.Most+1)/2, maxWorkers) {
-		w := newWorker(s)
-		s.workers, inboxes = append(s.workers, w), append(inboxes, &w.inbox)
+	for range workerCount() {
+		s.workers = append(s.workers, newWorker(s))
 	}
-	s.shedder = newShedder(s.self.Store, inboxes, s.net.HostDelay)
 	s.engine, err = s.openEngine(ctx, storage.Options{
 		Log: n.Log, Habits: wallet.Habits, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,
 		MaxSyncRest: maxSyncRest(), MemoryBytes: cmp.Or(limits.MemoryBytes, node.MemoryBytes()/8*3), LogBytes: limits.LogBytes,
@@ -160,21 +157,9 @@ func (s *store) tick(ctx context.Context) {
 			return
 		case <-ticker.C:
 			s.spokesman.tick()
-			s.shedder.tick(clock.Now())
 			s.holdBackground()
 			s.pokeAll()
 		}
-	}
-}
-
-// holdBackground slows handshakes and copying while they would make requests wait.
-func (s *store) holdBackground() {
-	queueing := s.shedder.distress().queueing()
-	if queueing {
-		s.net.NoteBusy()
-	}
-	if queueing || s.effort.spellWait() > busyWait {
-		s.backfill.NoteBusy()
 	}
 }
 

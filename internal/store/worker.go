@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/storage/state"
+	"github.com/ferrowise/cellgate/internal/threads"
 )
 
 // usualTurns is about how many turns a worker's usual time is taken from.
@@ -46,8 +47,13 @@ type worker struct {
 	disputed    [cell.Count]bool
 }
 
+// workerCount leaves half of the cores to the loop, the log and compaction.
+func workerCount() int { return min((threads.Most+1)/2, maxWorkers) }
+
 func newWorker(s *store) *worker {
-	return &worker{store: s, chores: make(chan func(time.Duration), 2*cell.Count), start: make(chan struct{}, 1), requests: batchRequests, most: batchRequests}
+	w := &worker{store: s, chores: make(chan func(time.Duration), 2*cell.Count), start: make(chan struct{}, 1), requests: batchRequests, most: batchRequests}
+	w.inbox.granter.Store, w.inbox.granter.Queues = s.self.Store, workerCount()
+	return w
 }
 
 func (w *worker) poke() {
@@ -69,8 +75,10 @@ func (w *worker) do(chore func(now time.Duration)) {
 func (w *worker) turn() (more bool) {
 	w.due.Store(false)
 	w.fitBatch()
-	w.batch, more = w.inbox.take(w.batch[:0], w.requests, w.most)
+	w.batch, more = w.inbox.take(clock.Now(), w.batch[:0], w.requests, w.most)
+	// Read afresh, since a lease must cover a time after each request arrived.
 	now := clock.Now()
+	w.inbox.settle(now, w.Send)
 	w.busySince.Store(int64(now))
 	defer w.busySince.Store(0)
 
@@ -123,15 +131,6 @@ func (w *worker) stall(now time.Duration) time.Duration {
 
 func (w *worker) step(now time.Duration, a arrival) {
 	w.effort.took(a.m, now-a.at)
-	if r, ok := a.m.(*msg.Request); ok {
-		switch w.shedder.judge(&w.inbox, r, now-a.at) {
-		case refuse:
-			w.Send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
-			return
-		case drop:
-			return
-		}
-	}
 	w.group.Step(now, a.from, a.m)
 }
 

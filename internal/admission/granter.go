@@ -1,0 +1,228 @@
+package admission
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+const (
+	// senderLife is how long a silent sender is remembered. A transit that is off by
+	// as much is from a new process, with a new clock.
+	senderLife = 30 * time.Second
+	// clockDrift is how fast a sender's usual transit may rise unnoticed.
+	clockDrift = 1.0 / 4096
+	forever    = time.Duration(1<<63 - 1)
+)
+
+// Granter sizes the windows of those who send to one Queue, and returns their credit.
+//
+// It keeps a limit on each sender's requests, steered by the wait that most cells have, and
+// one on its cost in each cell, steered by that cell's own wait. So a hot cell pays alone.
+type Granter struct {
+	// Store is the store that the queue leads to.
+	Store cell.NodeID
+	// Queues is how many like it share the senders' windows for that store, if more than one.
+	Queues int
+
+	limit limit
+	// served is of requests. engaged is what it was when the limit was set.
+	served  meter
+	engaged float64
+	senders map[msg.Addr]*sender
+	cells   map[cell.ID]*cellLoad
+	// owed has the senders with credit to come.
+	owed []*sender
+
+	stepAt, forgetAt time.Duration
+	backlogged       bool
+	seen             observations
+	waits            []time.Duration
+	status           Status
+}
+
+// observations are those of the present step.
+type observations struct {
+	// transit is the least delay before the queue. first and several say who showed it.
+	transit time.Duration
+	first   *sender
+	several bool
+	// emptied says that the queue has been empty.
+	emptied bool
+	busiest float64
+}
+
+type sender struct {
+	addr   msg.Addr
+	heard  time.Duration
+	served meter
+	// usual is its shortest transit, on two clocks that share no origin. It is known if timed.
+	usual  time.Duration
+	timed  bool
+	credit *msg.Credit
+}
+
+type cellLoad struct {
+	limit  limit
+	served meter
+	// wait is the least in this step, or forever if nothing was taken.
+	wait                time.Duration
+	emptied, backlogged bool
+}
+
+// Status is what the last step showed.
+type Status struct {
+	// Wait is the standing wait of most cells, of which Transit was before the queue.
+	Wait, Transit time.Duration
+	// Cells is the number that are held back, and Held how far, from 0 to under 1.
+	Cells int
+	Held  float64
+}
+
+// Status tells background work whether clients leave it any room.
+func (g *Granter) Status() Status { return g.status }
+
+func (g *Granter) sender(now time.Duration, from msg.Addr) *sender {
+	s := g.senders[from]
+	if s == nil {
+		if g.senders == nil {
+			g.senders, g.cells = map[msg.Addr]*sender{}, map[cell.ID]*cellLoad{}
+		}
+		s = &sender{addr: from, heard: now}
+		g.senders[from] = s
+	}
+	return s
+}
+
+// Arrived notes how much longer than usual a request took to come. A small host fills
+// in its tunnel, its kernel or its sockets, while the process sees an empty queue.
+func (g *Granter) Arrived(now time.Duration, from msg.Addr, r *msg.Request) {
+	s, seen := g.sender(now, from), &g.seen
+	took := time.Duration(int32(uint32(now.Milliseconds())-r.Sent)) * time.Millisecond
+	s.usual, s.heard = min(s.usual+time.Duration(float64(now-s.heard)*clockDrift), took), now
+	switch delay := took - s.usual; {
+	case !s.timed || delay > senderLife:
+		s.usual, s.timed = took, true
+	case seen.first == nil:
+		seen.transit, seen.first = delay, s
+	default:
+		seen.transit, seen.several = min(seen.transit, delay), seen.several || s != seen.first
+	}
+}
+
+// Took notes that a request has left the queue to be served.
+func (g *Granter) Took(now time.Duration, from msg.Addr, r *msg.Request, left Backlog) {
+	g.Tick(now)
+	s, c := g.sender(now, from), g.cells[r.Cell]
+	if c == nil {
+		c = &cellLoad{wait: forever}
+		g.cells[r.Cell] = c
+	}
+	g.served.add(now, 1)
+	c.served.add(now, charge(r.Cost))
+	g.seen.busiest = max(g.seen.busiest, s.served.add(now, 1))
+	c.wait, c.emptied, c.backlogged = min(c.wait, left.Wait), c.emptied || !left.InCell, left.InCell
+	g.seen.emptied, g.backlogged = g.seen.emptied || !left.InQueue, left.InQueue
+	if !r.WantsCredit && g.limit.rate == 0 && c.limit.rate == 0 {
+		return // The reply will do.
+	}
+	if s.credit == nil {
+		s.credit, g.owed = &msg.Credit{Store: g.Store}, append(g.owed, s)
+	}
+	s.credit.Taken = append(s.credit.Taken, msg.Taken{ID: r.ID, Cell: r.Cell, Rate: c.limit.grant()})
+}
+
+// Flush sends the credit that is owed.
+func (g *Granter) Flush(send func(msg.Addr, msg.Message)) {
+	for _, s := range g.owed {
+		s.credit.Rate = g.limit.grant() * msg.Rate(max(g.Queues, 1))
+		send(s.addr, s.credit)
+		s.credit = nil
+	}
+	g.owed = g.owed[:0]
+}
+
+// Tick moves the limits if that is due. Only Status needs it to be called.
+func (g *Granter) Tick(now time.Duration) {
+	if now < g.stepAt {
+		return
+	}
+	if now >= g.forgetAt {
+		g.forgetAt = now + memory
+		maps.DeleteFunc(g.senders, func(_ msg.Addr, s *sender) bool { return now-s.heard > senderLife })
+	}
+	g.status = Status{}
+	g.stepLink(now, g.stepCells(now))
+	g.stepAt, g.seen = now+Step, observations{}
+}
+
+// stepCells returns the median wait of the cells that had a turn, or forever if none did.
+// A step in which a backlog did not move was a pause, and says nothing of the load.
+func (g *Granter) stepCells(now time.Duration) time.Duration {
+	g.waits = g.waits[:0]
+	for id, c := range g.cells {
+		served := c.served.rate(now)
+		switch mean := served / float64(max(len(g.senders), 1)); {
+		case c.emptied || !c.backlogged:
+			c.limit.step(0, served, mean)
+		case c.wait != forever:
+			c.limit.step(c.wait, served, mean)
+		}
+		if c.limit.rate > 0 {
+			g.status.Cells++
+			g.status.Held = max(g.status.Held, held(c.limit, served))
+		}
+		if c.wait != forever {
+			g.waits = append(g.waits, c.wait)
+		}
+		if c.wait, c.emptied = forever, false; served < leastRate/maxCost {
+			delete(g.cells, id)
+		}
+	}
+	if len(g.waits) == 0 {
+		return forever
+	}
+	slices.Sort(g.waits)
+	return g.waits[(len(g.waits)-1)/2]
+}
+
+func (g *Granter) stepLink(now, wait time.Duration) {
+	seen, served := &g.seen, g.served.rate(now)
+	if seen.emptied || !g.backlogged {
+		wait = 0
+	}
+	// One sender's clock must not hold the others back.
+	if seen.several || len(g.senders) == 1 {
+		g.status.Transit = seen.transit
+	}
+	if g.limit.rate == 0 {
+		g.engaged = served
+	}
+	most := seen.busiest
+	if most == 0 {
+		most = served
+	}
+	switch {
+	case wait == forever:
+	case g.status.Transit > Target && wait < Target && served < g.engaged/headroom:
+		// A queue would have kept the node busy. This is a longer way, or a core that something else has.
+		g.limit = limit{}
+		for _, s := range g.senders {
+			s.timed = false
+		}
+	default:
+		g.status.Wait = wait + g.status.Transit
+		g.limit.step(g.status.Wait, most, served/float64(max(len(g.senders), 1)))
+	}
+	if g.limit.rate > 0 {
+		g.status.Cells, g.status.Held = len(g.cells), max(g.status.Held, held(g.limit, most))
+	}
+}
+
+// held is how far a limit is from being lifted.
+func held(l limit, most float64) float64 {
+	return 1 - min(l.rate/(headroom*headroom*most), 1-gain)
+}

@@ -1,0 +1,161 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+)
+
+const (
+	// StaleWait is the wait after which a queue serves the newest first. The oldest's callers are then
+	// the likeliest to have gone. Any sooner, and an ordinary burst would be reordered.
+	StaleWait = 400 * time.Millisecond
+	// LongestBurst is how long a queue may stay stale before that is taken for overload.
+	LongestBurst = 3 * time.Second
+	// overloadWait is all that a request may wait from then on, which leaves its caller time for the answer.
+	overloadWait = 100 * time.Millisecond
+	// memory is how long a queue counts as stale after it last was.
+	memory = time.Second
+	// maxCost bounds what one request is charged.
+	maxCost = 4096
+)
+
+func charge(cost uint32) float64 { return float64(min(max(cost, 1), maxCost)) }
+
+// Queue holds requests. Cells take turns, and share by cost. The zero Queue is empty.
+type Queue[T any] struct {
+	// Turn is the cost that one cell may take before the next has its turn. It is at least 1.
+	Turn float64
+
+	lines map[cell.ID]*line[T]
+	// turns has the lines that are not empty, the next to be served first.
+	turns []*line[T]
+	size  int
+	// The queue has been stale from staleSince, and counts as such until staleUntil.
+	staleSince, staleUntil, swept time.Duration
+}
+
+// line is one cell's requests, oldest first.
+type line[T any] struct {
+	cell    cell.ID
+	entries []entry[T]
+	// deficit is what is left of its turn. A costly request leaves it in debt.
+	deficit float64
+}
+
+type entry[T any] struct {
+	item      T
+	cost      float64
+	at, until time.Duration
+}
+
+// Backlog is what a request left behind it in a Queue.
+type Backlog struct {
+	// Wait is the age of its cell's oldest request, which may be itself.
+	Wait time.Duration
+	// InCell and InQueue say that others are waiting.
+	InCell, InQueue bool
+}
+
+// Len is the number of requests.
+func (q *Queue[T]) Len() int { return q.size }
+
+// LenOf is the number of one cell's requests.
+func (q *Queue[T]) LenOf(id cell.ID) int {
+	if l := q.lines[id]; l != nil {
+		return len(l.entries)
+	}
+	return 0
+}
+
+// Push adds a request. It is overdue a little before its timeout, so that a refusal still finds its caller.
+func (q *Queue[T]) Push(now time.Duration, id cell.ID, cost uint32, timeout time.Duration, item T) {
+	l := q.lines[id]
+	if l == nil {
+		if q.lines == nil {
+			q.lines = map[cell.ID]*line[T]{}
+		}
+		l = &line[T]{cell: id}
+		q.lines[id] = l
+	}
+	if len(l.entries) == 0 {
+		q.turns = append(q.turns, l)
+	}
+	timeout = min(max(timeout, 0), time.Hour)
+	l.entries = append(l.entries, entry[T]{item, charge(cost), now, now + max(timeout-overloadWait, timeout/2)})
+	q.size++
+}
+
+// Pop takes the next request of a cell that is ready. A nil ready allows every cell.
+func (q *Queue[T]) Pop(now time.Duration, ready func(cell.ID) bool) (item T, _ Backlog, ok bool) {
+	for unready := 0; unready < len(q.turns); {
+		l := q.turns[0]
+		switch {
+		case ready != nil && !ready(l.cell):
+			unready++
+		case l.deficit > 0:
+			item, wait := q.take(now, l)
+			return item, Backlog{wait, len(l.entries) > 0, q.size > 0}, true
+		default:
+			unready = 0
+			l.deficit += max(q.Turn, 1)
+		}
+		q.turns = append(q.turns[1:], l)
+	}
+	return item, Backlog{}, false
+}
+
+func (q *Queue[T]) take(now time.Duration, l *line[T]) (_ T, wait time.Duration) {
+	if wait = now - l.entries[0].at; wait >= StaleWait {
+		q.markStale(now)
+	}
+	var e entry[T]
+	if last := len(l.entries) - 1; now < q.staleUntil || last == 0 {
+		e, l.entries[last], l.entries = l.entries[last], e, l.entries[:last]
+	} else {
+		e, l.entries[0], l.entries = l.entries[0], e, l.entries[1:]
+	}
+	q.size--
+	if l.deficit -= e.cost; len(l.entries) == 0 {
+		q.turns = q.turns[1:]
+	}
+	return e.item, wait
+}
+
+func (q *Queue[T]) markStale(now time.Duration) {
+	if now >= q.staleUntil {
+		q.staleSince = now
+	}
+	q.staleUntil = now + memory
+}
+
+// Sweep shows remove each cell's oldest request, those that are overdue, and those that have just
+// waited StaleWait. It should take the overdue, may take others, and must not use the Queue. Call
+// Sweep some tens of times a second while any wait.
+//
+// A caller that leaves after a long wait shows the queue to be stale, as the oldest would have.
+func (q *Queue[T]) Sweep(now time.Duration, remove func(item T, wait time.Duration, overdue bool) bool) {
+	overloaded, last := now < q.staleUntil && now-q.staleSince >= LongestBurst, q.swept
+	q.swept = now
+	q.turns = slices.DeleteFunc(q.turns, func(l *line[T]) bool {
+		oldest := true
+		l.entries = slices.DeleteFunc(l.entries, func(e entry[T]) bool {
+			wait := now - e.at
+			overdue := now >= e.until || overloaded && wait >= overloadWait
+			if !oldest && !overdue && (wait < StaleWait || last-e.at >= StaleWait) {
+				return false
+			}
+			removed := remove(e.item, wait, overdue)
+			oldest = oldest && removed
+			if removed {
+				q.size--
+			}
+			if wait >= StaleWait || removed && wait >= overloadWait {
+				q.markStale(now)
+			}
+			return removed
+		})
+		return len(l.entries) == 0
+	})
+}

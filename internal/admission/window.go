@@ -1,0 +1,160 @@
+package admission
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+const (
+	// slack is added to the round trip, for the gathering at both ends and a short queue.
+	slack = 30 * time.Millisecond
+	// firstRoundTrip stands in until one is measured. The least of them may rise by roundTripRise of the time that passes.
+	firstRoundTrip, roundTripRise = 100 * time.Millisecond, 0.01
+	// A site's senders together may start at startRate requests a second, and each with leastWindow.
+	startRate, leastWindow = 5000, 4
+	// longestRest bounds the pause that a window of less than one request imposes. A grant lasts twice as long.
+	longestRest = 2 * time.Second
+)
+
+// Window bounds what a sender has on its way to one store, or waiting in the next hop's queue.
+// Credit returns when that hop takes a request, or answers it, or after a second of silence.
+// The zero Window is that of a new connection.
+type Window struct {
+	// flights are in the order of their ids. Some have ended.
+	flights []flight
+	// all counts requests, and cells cost.
+	all   share
+	cells map[cell.ID]*share
+	// served is the rate at which credit returns, and heard is when it last did.
+	served           meter
+	roundTrip, heard time.Duration
+	// dither goes evenly over 0 to 1, so that a window of 1.5 has two places half of the time.
+	dither float64
+}
+
+type flight struct {
+	id   uint64
+	cell *share
+	cost float64
+	sent time.Duration
+}
+
+// share is one window's use, and its grant.
+type share struct {
+	out float64
+	// rate is zero if there is no limit. It holds until expires.
+	rate    float64
+	expires time.Duration
+	// The last request to end cost so much, and was out from began to ended.
+	cost         float64
+	began, ended time.Duration
+}
+
+func (s *share) limited(now time.Duration) bool { return s.rate > 0 && now < s.expires }
+
+func (s *share) grant(now time.Duration, rate msg.Rate) {
+	s.rate, s.expires = float64(rate)/msg.PerSecond, now+2*longestRest
+}
+
+// open reports whether the grant allows another request. A window of half a request is in use for half of the time.
+func (s *share) open(now time.Duration, w *Window) bool {
+	if !s.limited(now) {
+		return true
+	}
+	size := s.rate * w.span()
+	if s.out > 0 {
+		return s.out+w.dither*s.cost < size
+	}
+	rest := (s.ended - s.began).Seconds() * (s.cost/size - 1)
+	return (now - s.ended).Seconds() >= min(rest, longestRest.Seconds())*(0.5+w.dither)
+}
+
+// span is the seconds of a rate that a window holds.
+func (w *Window) span() float64 { return (cmp.Or(w.roundTrip, firstRoundTrip) + slack).Seconds() }
+
+// most is the window without a grant. It bounds the queues that no receiver has yet seen.
+func (w *Window) most(now time.Duration, peers int) float64 {
+	return max(max(startRate/float64(max(peers, 1)), headroom*w.served.rate(now))*w.span(), leastWindow)
+}
+
+// Open reports whether a request may be sent, if its cell is open too. peers is how many of the site send this way.
+func (w *Window) Open(now time.Duration, peers int) bool {
+	for len(w.flights) > 0 && (w.flights[0].cell == nil || now-w.flights[0].sent >= memory) {
+		w.release(&w.flights[0])
+		w.flights = w.flights[1:]
+	}
+	return w.all.out < w.most(now, peers) && w.all.open(now, w)
+}
+
+// OpenFor reports whether a cell has room.
+func (w *Window) OpenFor(now time.Duration, id cell.ID) bool {
+	c := w.cells[id]
+	return c == nil || c.open(now, w)
+}
+
+func (w *Window) cell(id cell.ID) *share {
+	c := w.cells[id]
+	if c == nil {
+		if w.cells == nil {
+			w.cells = map[cell.ID]*share{}
+		}
+		c = new(share)
+		w.cells[id] = c
+	}
+	return c
+}
+
+// Send charges a request, whose id must be the highest so far, and sets its WantsCredit.
+// While most of the window is free, the reply is soon enough.
+func (w *Window) Send(now time.Duration, peers int, r *msg.Request) {
+	c, cost := w.cell(r.Cell), charge(r.Cost)
+	r.WantsCredit = w.all.out >= w.most(now, peers)/leastWindow || w.all.limited(now) || c.limited(now)
+	w.all.out++
+	c.out += cost
+	w.flights = append(w.flights, flight{r.ID, c, cost, now})
+	_, w.dither = math.Modf(w.dither + math.Phi)
+}
+
+func (w *Window) release(f *flight) {
+	if f.cell != nil {
+		w.all.out--
+		f.cell.out -= f.cost
+		f.cell = nil
+	}
+}
+
+// Return takes back a request's credit, if it is still out.
+func (w *Window) Return(now time.Duration, id uint64) {
+	i, found := slices.BinarySearchFunc(w.flights, id, func(f flight, id uint64) int { return cmp.Compare(f.id, id) })
+	if !found || w.flights[i].cell == nil {
+		return
+	}
+	f := &w.flights[i]
+	took := max(now-f.sent, 1)
+	w.roundTrip = min(took, cmp.Or(w.roundTrip, took)+time.Duration(float64(now-w.heard)*roundTripRise))
+	w.heard = now
+	w.served.add(now, 1)
+	w.all.cost, w.all.began, w.all.ended = 1, f.sent, now
+	f.cell.cost, f.cell.began, f.cell.ended = f.cost, f.sent, now
+	w.release(f)
+}
+
+// Hear takes credit and grants.
+func (w *Window) Hear(now time.Duration, m *msg.Credit) {
+	w.all.grant(now, m.Rate)
+	for _, t := range m.Taken {
+		w.cell(t.Cell).grant(now, t.Rate)
+		w.Return(now, t.ID)
+	}
+}
+
+// Limited reports whether the next hop has said that it is full.
+func (w *Window) Limited(now time.Duration) bool { return w.all.limited(now) }
+
+// Stalled reports whether the next hop has stopped taking requests, as a dead one does and a full one does not.
+func (w *Window) Stalled(now time.Duration) bool { return w.all.out > 0 && now-w.heard >= memory }
