@@ -129,6 +129,11 @@ func (d *draft) forcedCopy(r cell.Record) (*store, *msg.Report, error) {
 			best, most = s, report
 		}
 	}
+	for _, s := range d.stores {
+		if report, sealed := d.fresh(r, s.ID); !sealed && s.up() && keptByForce(most).Less(keptByForce(report)) {
+			return nil, nil, refuse(CodeNotNow, "%s holds the most of cell %d, and has not sealed yet; try again, or name a store", s.Name, r.Cell)
+		}
+	}
 	if best == d.nobody {
 		return nil, nil, refuse(CodeUnsafe, "no store that is up has any data of cell %d; naming a store would reopen the cell empty", r.Cell)
 	}

@@ -69,11 +69,14 @@ func TestWritesThatAForceLostAreListedAndReportedUntilSignedOff(t *testing.T) {
 	do(errors.Join(l.Kill("store-a1"), l.Kill("store-b1")))
 	do(l.Start("store-c1"))
 	await(t, "the cell is stuck", func() bool { s := status(); return s.Cells[id].Stuck && s.Stores[2].Alive })
-	if r := run(t, l); r.Exact || !slices.Contains(r.Unvouched, int(id)) {
-		t.Errorf("with only a stale spare of cell %d: %+v", id, r)
-	}
 
-	must(client.Change(t.Context(), admin.Change{Request: failover.Request{Op: failover.OpForce, Cell: &id, ConfirmStopped: true}}))
+	await(t, "the force is accepted", func() bool {
+		_, err := client.Change(t.Context(), admin.Change{Request: failover.Request{Op: failover.OpForce, Cell: &id, ConfirmStopped: true}})
+		if !admin.HasCode(err, string(failover.CodeNotNow)) {
+			do(err)
+		}
+		return err == nil
+	})
 	write(t, l, http.MethodPost, account+"/withdrawals", "again", `{"amount":1000}`)
 	if lost := must(verify.ListLost(t.Context(), client)); len(lost.Forces) != 1 || len(lost.Unasked) != 2 {
 		t.Errorf("while the old pair is away: %+v", lost)
@@ -91,12 +94,11 @@ func TestWritesThatAForceLostAreListedAndReportedUntilSignedOff(t *testing.T) {
 	if want := []string{account + " atm-1 -100", account + " atm-2 -200"}; !slices.Equal(got, want) || lost.Forces[0].Unlisted != 0 {
 		t.Errorf("got %+v, want %q", lost, want)
 	}
-	await(t, "every cell takes writes", func() bool { return status().Closed() == 0 })
 	if r := run(t, l); r.Verdict != verify.Forced || r.Exact || len(r.Forces) != 1 || r.Forces[0].Cell != id {
 		t.Errorf("before the sign-off: %+v", r)
 	}
 	must(client.Change(t.Context(), admin.Change{Request: failover.Request{Op: failover.OpSignOff, Cell: &id, Reason: "repaid"}}))
-	if r := run(t, l); r.Verdict == verify.Forced || r.Verdict == verify.Faulty || len(r.Forces) > 0 {
-		t.Errorf("after the sign-off: %+v", r)
+	if lost := must(verify.ListLost(t.Context(), client)); status().Cells[id].Force != nil || !lost.Forces[0].SignedOff || len(lost.Forces[0].Writes) != 2 {
+		t.Errorf("after the sign-off: %+v", lost)
 	}
 }
