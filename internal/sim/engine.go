@@ -78,7 +78,7 @@ func (w *world) addEngines() {
 		s.engine = &engineHost{store: s, files: faultfs.New(w.rand.Uint64()), model: s.disk, limits: storage.Options{
 			MemoryBytes: pick[int64](w, 256<<10, 1<<20, 16<<20),
 			LogBytes:    pick[int64](w, 16<<10, 64<<10, 1<<20),
-			LogAge:      w.trimGap,
+			LogAge:      pick(w, 200*time.Millisecond, time.Second, 3*time.Second),
 			Habits:      wallet.Habits,
 		}}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"syscall"
 	"time"
@@ -12,7 +13,7 @@ import (
 var engineKinds = []faultKind{
 	{"power lost at a write", setTrap(nil)}, {"power lost at a write", setTrap(nil)},
 	{"failed write", setTrap(syscall.EIO)}, {"failed write", setTrap(syscall.ENOSPC)},
-	{"failed reads", failReads}, {"damaged file", damageFile}, {"damaged file", damageFile},
+	{"failed reads", failReads}, {"damaged file", damageFile}, {"damage after a start", damageAfterStart},
 }
 
 // filePaths aim a fault at a kind of file. Most operations are the log's.
@@ -67,14 +68,11 @@ func failReads(w *world, n *node) (string, func()) {
 // damageFile may go unnoticed until any later start. So the first store that has it
 // is the only one that may lose data for the rest of the run.
 func damageFile(w *world, n *node) (string, func()) {
-	s := w.rotten
-	if s == nil {
-		s = w.storeNear(n)
-	}
+	s := cmp.Or(w.rotten, w.storeNear(n))
 	if !w.mayLose(s, w.histories...) {
 		return "", nil
 	}
-	kind, what, err := s.engine.files.Damage(w.rand, dataDir)
+	kind, what, err := s.engine.files.Damage(w.rand, pick(w, dataDir, dataDir+"/state"))
 	w.books.must(err)
 	if kind == "" {
 		return "", nil
@@ -83,4 +81,18 @@ func damageFile(w *world, n *node) (string, func()) {
 	w.count("damaged: " + kind)
 	w.maybeRestart(s.node, 0.5)
 	return s.Name + " " + what, nil
+}
+
+// damageAfterStart spoils files that a store has read and passed, before it next writes them.
+func damageAfterStart(w *world, n *node) (string, func()) {
+	s := cmp.Or(w.rotten, w.storeNear(n))
+	if !s.up {
+		return "", nil
+	}
+	s.stop()
+	s.start()
+	for range 1 + w.rand.IntN(4) {
+		w.after(w.upTo(50*time.Millisecond), func() { w.inject(faultKind{"damaged file", damageFile}, s.node) })
+	}
+	return s.Name, nil
 }

@@ -16,9 +16,9 @@ import (
 
 const sectorBytes = 512
 
-// Damage spoils one file under a folder, durably, whether or not it is in use. Each
-// kind of file is as likely as any other. It returns the kind and what it did, or
-// nothing if there is no file.
+// Damage spoils one file under a folder, or all of its kind, durably, whether or not
+// they are in use. Each kind is as likely as any other. It returns the kind and what
+// it did, or nothing if there is no file.
 func (d *Disk) Damage(r *rand.Rand, dir string) (kind, what string, err error) {
 	files := d.Unfaulted()
 	byKind := map[string][]string{}
@@ -28,9 +28,16 @@ func (d *Disk) Damage(r *rand.Rand, dir string) (kind, what string, err error) {
 		return "", "", nil
 	}
 	kind = kinds[r.IntN(len(kinds))]
-	name := byKind[kind][r.IntN(len(byKind[kind]))]
-	how, err := spoil(r, files, name)
-	return kind, fmt.Sprintf("%s %s", name, how), errors.Join(err, syncPath(files, path.Dir(name)))
+	names := byKind[kind]
+	if i := r.IntN(len(names)); r.IntN(2) == 0 {
+		names = names[i : i+1]
+	}
+	var done []string
+	for _, name := range names {
+		how, failure := spoil(r, files, name)
+		done, err = append(done, name+" "+how), errors.Join(err, failure, syncPath(files, path.Dir(name)))
+	}
+	return kind, strings.Join(done, "; "), err
 }
 
 // gather sorts the files under a folder by what is left of their paths without numbers.

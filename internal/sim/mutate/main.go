@@ -103,9 +103,9 @@ func try(m *mutant, seeds int) (bySeed, byTest string, err error) {
 		return "", "", err
 	}
 
-	test, count := "TestSeeds", "-seeds"
+	test, count, packages := "TestSeeds", "-seeds", directed
 	if strings.HasPrefix(m.edits[0].file, "storage/") {
-		test, count = "TestRealEngine", "-engine-seeds"
+		test, count, packages = "TestRealEngine", "-engine-seeds", []string{"./internal/storage/..."}
 	}
 	out, failed := goTest("-overlay", overlay, "./internal/sim", "-run", test, "-failures=1", count, strconv.Itoa(seeds))
 	if match := seedFailed.FindStringSubmatch(out); match != nil {
@@ -117,7 +117,7 @@ func try(m *mutant, seeds int) (bySeed, byTest string, err error) {
 		return bySeed, "", nil // traces depend on the limits
 	}
 
-	out, _ = goTest(append([]string{"-overlay", overlay}, directed...)...)
+	out, _ = goTest(append([]string{"-overlay", overlay}, packages...)...)
 	for _, match := range testFailed.FindAllStringSubmatch(out, -1) {
 		// A subtest comes after its parent, and says more.
 		if byTest == "" || strings.HasPrefix(match[1], byTest+"/") && !strings.Contains(byTest, "/") {
