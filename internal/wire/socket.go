@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"syscall"
 
 	"github.com/ferrowise/cellgate/internal/rawio"
 )
@@ -39,8 +40,11 @@ type socket struct {
 }
 
 func newSocket(c net.Conn) (*socket, error) {
-	wrapped := rawio.Wrap(c.(*net.TCPConn))
-	raw, err := wrapped.SyscallConn() // It is always TCP.
+	wrapped := rawio.Wrap(c.(interface {
+		net.Conn
+		syscall.Conn
+	}))
+	raw, err := wrapped.SyscallConn() // It is always a TCP or a Unix socket.
 	if err != nil {
 		return nil, err
 	}
