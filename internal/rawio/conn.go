@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// Conn is a stream socket that transfers with Read and Write, and whose deadlines
+// Conn is a TCP connection that transfers with Read and Write, and whose deadlines
 // cost nothing to put off. One goroutine may read it while another writes.
 type Conn struct {
 	net.Conn
@@ -33,10 +33,7 @@ type direction struct {
 }
 
 // Wrap takes over a connection.
-func Wrap(tcp interface {
-	net.Conn
-	syscall.Conn
-}) *Conn {
+func Wrap(tcp *net.TCPConn) *Conn {
 	raw, _ := tcp.SyscallConn() // It fails only for a nil connection.
 	c := &Conn{Conn: tcp, raw: raw}
 	c.in.try, c.in.arm = c.in.read, tcp.SetReadDeadline

@@ -109,7 +109,7 @@ func (w *Net) establish(ctx context.Context, tcp net.Conn, timeout time.Duration
 }
 
 func (w *Net) dial(p *peer, lane msg.Lane) (*conn, error) {
-	tcp, err := w.connect(p)
+	tcp, err := w.dialer.DialContext(p.ctx, "tcp", p.address)
 	if err != nil {
 		return nil, err
 	}

@@ -23,9 +23,7 @@ type peer struct {
 	identity pki.Identity
 	address  string
 	site     cell.Site
-	// onHost says that it is the router of this node's host.
-	onHost bool
-	links  [msg.Lanes]link
+	links    [msg.Lanes]link
 
 	// ctx ends when the peer leaves the configuration, or the Net closes.
 	ctx  context.Context // It is the peer's lifetime.
@@ -33,7 +31,7 @@ type peer struct {
 }
 
 func (w *Net) newPeer(cfg *config.Cluster, n config.Node, layout route.Layout) *peer {
-	p := &peer{id: n.ID, identity: cfg.Identity(n), address: n.Address, site: n.Site, onHost: n.HostRouter}
+	p := &peer{id: n.ID, identity: cfg.Identity(n), address: n.Address, site: n.Site}
 	p.ctx, p.stop = context.WithCancel(w.ctx)
 	for lane := range msg.Lanes {
 		l := &p.links[lane]

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"syscall"
 
 	"github.com/ferrowise/cellgate/internal/rawio"
 )
@@ -40,11 +39,8 @@ type socket struct {
 }
 
 func newSocket(c net.Conn) (*socket, error) {
-	wrapped := rawio.Wrap(c.(interface {
-		net.Conn
-		syscall.Conn
-	}))
-	raw, err := wrapped.SyscallConn() // It is always a TCP or a Unix socket.
+	wrapped := rawio.Wrap(c.(*net.TCPConn))
+	raw, err := wrapped.SyscallConn() // It is always TCP.
 	if err != nil {
 		return nil, err
 	}

@@ -111,7 +111,6 @@ func (w *Net) Serve(handle Handler) error {
 		}
 	}
 	changed := w.node.Changed()
-	w.listenOnHost()
 	w.updatePeers()
 	w.wg.Go(func() { w.maintain(changed) })
 	if listener != nil {
