@@ -90,8 +90,13 @@ func addLabShape(cmd *cobra.Command) func() (lab.Options, error) {
 			return options, exitError{exitUsage, errors.New("a site needs at least one store and one gateway")}
 		case options.DelayScale < 0:
 			return options, exitError{exitUsage, errors.New("--delay-scale must not be negative")}
+		case options.Routers < 0:
+			return options, exitError{exitUsage, errors.New("--routers must not be negative")}
 		case flags.Changed("delay-scale") && options.DelayScale == 0:
 			options.DelayScale = lab.NoDelay
+		}
+		if flags.Changed("routers") && options.Routers == 0 {
+			options.Routers = lab.NoRouters
 		}
 		options.Progress = func(step string) { cmd.PrintErrln(step) }
 		return options, nil

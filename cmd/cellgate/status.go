@@ -64,6 +64,8 @@ func printStatus(w io.Writer, s *admin.Status) {
 		fmt.Fprintf(w, "; the last change reached them in %.0f ms", s.Gateways.SpreadMillis)
 	}
 	fmt.Fprintln(w)
+	printRouters(w, s)
+	printVersions(w, s)
 	if s.Lost > 0 {
 		fmt.Fprintf(w, "RECORDS LOST\t%d cells\n", s.Lost)
 	}

@@ -41,6 +41,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Site {{ $labels.site }} is down or cut off"}
+      - alert: CellgateRouterDown
+        expr: max(cellgate_controller_finding{code="router_down"} and on (instance) cellgate_controller_leading == 1) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A site has lost routers: `cellgate status` names them"}
       - alert: CellgateStoreDown
         expr: min by (site, store) (cellgate_controller_store_up and on (instance) cellgate_controller_leading == 1) == 0
         for: 5m

@@ -23,6 +23,9 @@ func soundStatus() *Status {
 
 func TestWhatEachCheckLetsPass(t *testing.T) {
 	move := func(c *Cell) { c.State, c.Moving, c.Protected, c.Settled = cell.CatchingUp, true, false, false }
+	router := func(reporting int, ofHost bool) Node {
+		return Node{Name: "r", Role: cell.RoleRouter, Site: "a", HostRouter: ofHost, Configured: 1, Reporting: reporting, CertificateSeconds: 1e8}
+	}
 	for name, tc := range map[string]struct {
 		change func(*Status, *Cell)
 		served bool
@@ -38,6 +41,9 @@ func TestWhatEachCheckLetsPass(t *testing.T) {
 		"certificate expired":    {func(s *Status, _ *Cell) { s.Nodes[0].CertificateSeconds = 0 }, false, "has run out"},
 		"certificate due":        {func(s *Status, _ *Cell) { s.Nodes[0].CertificateSeconds = 86400 }, true, "<nil>"},
 		"store unheard":          {func(s *Status, _ *Cell) { s.Nodes = append(s.Nodes, Node{Name: "h"}) }, true, "no word on"},
+		"router missing":         {func(s *Status, _ *Cell) { s.Nodes = append(s.Nodes, router(0, false)) }, true, "a has 0 of its 1 routers (r is missing)"},
+		"router unready":         {func(s *Status, _ *Cell) { s.Nodes = append(s.Nodes, router(1, false)) }, true, "r is not ready"},
+		"host's router missing":  {func(s *Status, _ *Cell) { s.Nodes = append(s.Nodes, router(0, true)) }, true, "<nil>"},
 		"link cut":               {func(s *Status, _ *Cell) { s.Links = []Link{{"a", "b"}} }, true, "from a to b"},
 		"disk full":              {func(s *Status, _ *Cell) { s.Stores[0].Full = true }, true, "h is short of disk"},
 		"failover held":          {func(s *Status, _ *Cell) { s.Holds = []Hold{{Failover: true}} }, true, "from failing over"},

@@ -17,15 +17,21 @@ const (
 	maxFailedShare = 0.01
 )
 
-// Node is what a member, a store or all of a site's gateways say of themselves.
+// Node is what a member, a store, a router or all of a site's gateways say of themselves.
 type Node struct {
 	Name string    `json:"name"`
 	Role cell.Role `json:"role"`
+	Site string    `json:"site"`
+	// HostRouter marks the router of a gateways' host.
+	HostRouter bool `json:"host_router,omitempty"`
 	// Of the Configured processes, Reporting have been heard in the last seconds. The
-	// fields below speak only of those. Ready counts gateways whose /readyz passes.
+	// fields below speak only of those. Ready counts gateways whose /readyz passes,
+	// and is 1 for a router that can reach the cells.
 	Configured int `json:"configured"`
 	Reporting  int `json:"reporting"`
 	Ready      int `json:"ready"`
+	// Versions counts the processes that run each version of the program.
+	Versions map[string]int `json:"versions"`
 	// ReloadFailed counts the processes that have refused the files on their disks.
 	ReloadFailed int `json:"reload_failed"`
 	// CertificateSeconds is the time until the first certificate in use runs out.

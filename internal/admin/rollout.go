@@ -10,7 +10,7 @@ import (
 type Rollout struct {
 	// Revision is the newest that any node has, or the caller of Client.Status.
 	Revision uint64 `json:"revision"`
-	// Revisions has that of each member and store, and of the 16 gateways in each site that have the oldest.
+	// Revisions has that of each member, store and router, and of the 16 gateways in each site that have the oldest.
 	Revisions map[string]uint64 `json:"revisions"`
 	// Failures says why nodes ignore the files on their disks, for one gateway of a site at most.
 	Failures []string `json:"failures"`

@@ -92,12 +92,16 @@ func microsEach[K comparable](seconds map[K]float64, requests int64) map[K]float
 	return micros
 }
 
-// Print writes the result, in lines whose forms never change.
+// Print writes the result, in lines whose forms never change. Routers come last, if there are any.
 func (r *Result) Print(w io.Writer) {
 	cpu, tools, memory := "n/a", "n/a", "n/a"
 	if by := r.Cost.MicrosPerRequest; len(by) > 0 {
-		cpu = fmt.Sprintf("%.1f us (gateways %.1f, stores %.1f, controllers %.1f)",
+		cpu = fmt.Sprintf("%.1f us (gateways %.1f, stores %.1f, controllers %.1f",
 			r.Cost.TotalMicros, by[cell.RoleGateway], by[cell.RoleStore], by[cell.RoleController])
+		if micros, ok := by[cell.RoleRouter]; ok {
+			cpu += fmt.Sprintf(", routers %.1f", micros)
+		}
+		cpu += ")"
 	}
 	if by := r.Cost.ToolMicros; len(by) > 0 {
 		tools = fmt.Sprintf("load %.1f us, proxies %.1f us", by[toolLoad], by[toolProxies])
@@ -105,6 +109,9 @@ func (r *Result) Print(w io.Writer) {
 	if by := r.Cost.PeakBytes; len(by) > 0 {
 		memory = fmt.Sprintf("gateway %d MiB, store %d MiB, controller %d MiB",
 			by[cell.RoleGateway]>>20, by[cell.RoleStore]>>20, by[cell.RoleController]>>20)
+		if size, ok := by[cell.RoleRouter]; ok {
+			memory += fmt.Sprintf(", router %d MiB", size>>20)
+		}
 	}
 	r.Report.Print(w, "server CPU per request: "+cpu, "tools' CPU for each: "+tools, "peak RSS: "+memory)
 }

@@ -62,7 +62,6 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	c := &controller{
 		node:         n,
 		net:          wire.New(n),
-		traffic:      traffic{reports: map[cell.NodeID]trafficReport{}},
 		fromNodes:    make(chan envelope, maxQueuedMessages),
 		fromGateways: make(chan envelope, maxQueuedMessages),
 		pushes:       make(chan push, maxQueuedPushes),
@@ -155,7 +154,7 @@ func (c *controller) receive(from msg.Addr, batch []msg.Message) {
 	for _, m := range batch {
 		switch m := m.(type) {
 		case *msg.Traffic:
-			c.traffic.hear(from.Node, m)
+			c.traffic.reports.Hear(time.Now(), from.Node, m)
 		case *msg.Health:
 			c.health.hear(from.Node, m)
 		case *msg.Verified:

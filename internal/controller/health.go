@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/node"
 )
 
 // twiceLife is how long two processes of one name are reported after the older was heard.
@@ -42,7 +43,7 @@ func (h *healthReports) hear(from cell.NodeID, m *msg.Health) {
 func (h *healthReports) of(id cell.NodeID, now time.Time) healthReport {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if r := h.byID[id]; now.Sub(r.at) <= reportLife {
+	if r := h.byID[id]; now.Sub(r.at) <= node.ReportLife {
 		return r
 	}
 	return healthReport{}
@@ -57,13 +58,11 @@ func (c *controller) sendHealth(to msg.Addr, m msg.Message) {
 	}
 }
 
-// describeNodes gives what each member, each store and each site's gateways have reported.
+// describeNodes gives what each member, store and router, and each site's gateways, have reported.
 func (c *controller) describeNodes(v view) (nodes []admin.Node) {
-	describe := func(name string, role cell.Role, configured int, r healthReport) {
-		n := admin.Node{
-			Name: name, Role: role, Configured: configured, Reporting: r.Processes, Ready: r.Ready,
-			ReloadFailed: r.ReloadFailed, Overrides: r.Overrides, Twice: v.wall.Sub(r.twiceAt) < twiceLife,
-		}
+	describe := func(n admin.Node, r healthReport) {
+		n.Reporting, n.Ready, n.ReloadFailed, n.Overrides = r.Processes, r.Ready, r.ReloadFailed, r.Overrides
+		n.Twice, n.Versions = v.wall.Sub(r.twiceAt) < twiceLife, map[string]int{}
 		if r.Processes > 0 {
 			n.CertificateSeconds = r.Expires - v.wall.Unix()
 		}
@@ -72,19 +71,31 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 				n.Unreached = append(n.Unreached, v.node(store))
 			}
 		}
+		for _, build := range r.Builds {
+			n.Versions[build.Version] = build.Processes
+		}
 		nodes = append(nodes, n)
 	}
 	for _, n := range v.Nodes {
-		describe(n.Name, n.ID.Role(), 1, c.health.of(n.ID, v.wall))
+		describe(admin.Node{Name: n.Name, Role: n.ID.Role(), Site: v.SiteNames[n.Site], Configured: 1}, c.health.of(n.ID, v.wall))
+	}
+	sums, routers := c.traffic.bySite(), map[cell.NodeID]msg.Health{}
+	for _, sum := range sums {
+		for _, r := range sum.Routers {
+			routers[r.ID] = r.Health
+		}
 	}
 	var gateways [cell.Sites]int
 	for _, n := range c.node.Config().Nodes {
-		if n.Role == cell.RoleGateway {
+		switch n.Role {
+		case cell.RoleGateway:
 			gateways[n.Site] += max(n.Count, 1)
+		case cell.RoleRouter:
+			describe(admin.Node{Name: n.Name, Role: n.Role, Site: n.SiteName, HostRouter: n.HostRouter, Configured: 1}, healthReport{Health: routers[n.ID]})
 		}
 	}
-	for site, health := range c.traffic.gateways() {
-		describe("gateways at "+v.SiteNames[site], cell.RoleGateway, gateways[site], healthReport{Health: health})
+	for site, name := range v.SiteNames {
+		describe(admin.Node{Name: "gateways at " + name, Role: cell.RoleGateway, Site: name, Configured: gateways[site]}, healthReport{Health: sums[site].Health})
 	}
 	return nodes
 }
@@ -104,8 +115,11 @@ func (c *controller) describeRollout(v view) admin.Rollout {
 	for _, n := range v.Nodes {
 		add(c.health.of(n.ID, v.wall).Rollout)
 	}
-	for _, health := range c.traffic.gateways() {
-		add(health.Rollout)
+	for _, sum := range c.traffic.bySite() {
+		add(sum.Health.Rollout)
+		for _, router := range sum.Routers {
+			add(router.Health.Rollout)
+		}
 	}
 	slices.Sort(all.Refused)
 	all.Refused = slices.Compact(all.Refused)

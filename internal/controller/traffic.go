@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -11,71 +10,54 @@ import (
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/node"
 )
 
 const (
-	sampleEvery = time.Second
-	// reportLife lets a report that is a little late stand in for the next.
-	reportLife     = 2500 * time.Millisecond
+	sampleEvery    = time.Second
 	maxSamples     = 300
 	failingSamples = 5
-	maxReports     = 1 << 14
 )
 
 // traffic keeps the last minutes of what gateways say that they answered. It is
 // for display, and stays out of the loop: no decision rests on it.
 type traffic struct {
-	mu sync.Mutex
-	// reports has the latest from each gateway of this site, and each other member.
-	reports map[cell.NodeID]trafficReport
+	// reports has the latest from each gateway or router of this site, and each other member.
+	reports node.Reports
+
+	mu      sync.Mutex
 	samples []admin.Sample
-	// health is that of each site's gateways, at the latest sample.
-	health [cell.Sites]msg.Health
+	// sums has each site's reports, at the latest sample.
+	sums [cell.Sites]msg.Traffic
 }
 
-type trafficReport struct {
-	*msg.Traffic
-	at time.Time
-}
-
-func (t *traffic) hear(from cell.NodeID, m *msg.Traffic) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if _, known := t.reports[from]; m.Span > 0 && (known || len(t.reports) < maxReports) {
-		t.reports[from] = trafficReport{m, time.Now()}
-	}
-}
-
-// sample adds a sample, and returns the sum of this site's gateways, if any reported.
-func (t *traffic) sample(now time.Time, self cell.Site, topology *cell.Topology) (own admin.Flow, reported bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	maps.DeleteFunc(t.reports, func(_ cell.NodeID, r trafficReport) bool { return now.Sub(r.at) > reportLife })
-	sites := map[string]admin.Flow{}
-	clear(t.health[:])
-	for from, r := range t.reports {
-		id := self
+// sample adds a sample.
+func (t *traffic) sample(now time.Time, self cell.Site, topology *cell.Topology, connected func(cell.NodeID) bool) {
+	var sums [cell.Sites]msg.Traffic
+	for from, report := range t.reports.Fresh(now, connected) {
+		site := self
 		if n, ok := topology.Node(from); ok {
-			id = n.Site
+			site = n.Site
 		}
-		site := topology.SiteNames[id]
-		t.health[id] = t.health[id].Plus(r.Health)
-		sum := sites[site]
-		sites[site] = admin.Flow{
-			Answered:      sum.Answered + float64(r.Answered)/r.Span.Seconds(),
-			Failed:        sum.Failed + float64(r.Failed)/r.Span.Seconds(),
-			SlowestMillis: max(sum.SlowestMillis, r.Slowest.Milliseconds()),
+		sums[site].Add(report)
+	}
+	sites := map[string]admin.Flow{}
+	for site, sum := range sums {
+		if sum.Health.Processes > 0 {
+			sites[topology.SiteNames[site]] = admin.Flow{
+				Answered: float64(sum.Answered) / sum.Span.Seconds(), Failed: float64(sum.Failed) / sum.Span.Seconds(), SlowestMillis: sum.Slowest.Milliseconds(),
+			}
 		}
 	}
-	t.samples = append(t.samples[max(len(t.samples)+1-maxSamples, 0):], admin.Sample{Time: now, Sites: sites})
-	own, reported = sites[topology.SiteNames[self]]
-	return own, reported
-}
-
-func (t *traffic) gateways() [cell.Sites]msg.Health {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.health
+	t.sums, t.samples = sums, append(t.samples[max(len(t.samples)+1-maxSamples, 0):], admin.Sample{Time: now, Sites: sites})
+}
+
+func (t *traffic) bySite() [cell.Sites]msg.Traffic {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.sums
 }
 
 // failedShare returns the least share of requests that failed in any of the last
@@ -99,8 +81,6 @@ func (t *traffic) failedShare() float64 {
 
 // shareTraffic samples the traffic, and tells the other members of this site's.
 func (c *controller) shareTraffic(ctx context.Context) {
-	// Counts are whole numbers, so a rate travels as a count over a long span.
-	const span = 1000 * time.Second
 	ticker := time.NewTicker(sampleEvery)
 	defer ticker.Stop()
 	for {
@@ -109,13 +89,12 @@ func (c *controller) shareTraffic(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		own, reported := c.traffic.sample(time.Now(), c.node.Self.Site, c.node.Config().Topology())
+		self := c.node.Self.Site
+		c.traffic.sample(time.Now(), self, c.node.Config().Topology(), c.net.Connected)
+		own := c.traffic.bySite()[self]
 		for site := range cell.Site(cell.Sites) {
-			if reported && site != c.node.Self.Site {
-				c.net.Send(msg.To(cell.Member(site)), &msg.Traffic{
-					Span: span, Answered: uint64(own.Answered * span.Seconds()), Failed: uint64(own.Failed * span.Seconds()),
-					Slowest: time.Duration(own.SlowestMillis) * time.Millisecond, Health: c.traffic.gateways()[c.node.Self.Site],
-				})
+			if own.Span > 0 && site != self {
+				c.net.Send(msg.To(cell.Member(site)), &own)
 			}
 		}
 	}

@@ -35,6 +35,8 @@ type Drill struct {
 	prepare func(*run)
 	// flawless demands that no request fails, at any site or time.
 	flawless bool
+	// slowest, if set, bounds the time of every answer to the load.
+	slowest time.Duration
 	// only, if set, names the promises that must hold, because the schedule has
 	// an operator give up the others.
 	only   []check.Promise
@@ -55,7 +57,7 @@ var sets = []Set{Quick, CI, All}
 
 // Catalog returns every drill.
 func Catalog() []Drill {
-	return slices.Concat(siteDrills, linkDrills, lastingDrills, controllerDrills, diskDrills, engineDrills, overrideDrills, loadDrills, operationDrills, randomDrills)
+	return slices.Concat(siteDrills, linkDrills, lastingDrills, controllerDrills, diskDrills, engineDrills, overrideDrills, loadDrills, routerDrills, operationDrills, randomDrills)
 }
 
 // Select returns the drills that are named, singly or by set.
@@ -88,6 +90,9 @@ type Options struct {
 	Seed uint64
 	// Faults is how many faults a random drill makes, at least.
 	Faults int
+	// Routers, if not zero, sends requests through a host's router and this many
+	// in each site, unless the drill has routers of its own.
+	Routers int
 	// Parallel is how many drills run at once.
 	Parallel int
 	// Progress, if set, gets each line of each account as it happens, in one write.
@@ -104,6 +109,9 @@ const (
 func (o Options) Validate() error {
 	if !(o.Rate > 0) || o.Faults < 1 || o.Parallel < 1 {
 		return errors.New("the rate, the number of faults and the number of drills at once must be above zero")
+	}
+	if o.Routers < 0 || o.Routers > lab.MaxRouters {
+		return fmt.Errorf("a site has 0 to %d routers", lab.MaxRouters)
 	}
 	return nil
 }

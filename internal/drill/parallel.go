@@ -40,7 +40,7 @@ func (d Drill) runApart(ctx context.Context, o Options) Result {
 		o.Binary, lost = os.Executable()
 	}
 	child := exec.CommandContext(ctx, o.Binary, "drill", d.Name, "--json", "--in="+o.Dir, fmt.Sprint("--keep=", o.Keep),
-		fmt.Sprint("--rate=", o.Rate), fmt.Sprint("--seed=", o.Seed), fmt.Sprint("--faults=", o.Faults))
+		fmt.Sprint("--rate=", o.Rate), fmt.Sprint("--seed=", o.Seed), fmt.Sprint("--faults=", o.Faults), fmt.Sprint("--routers=", o.Routers))
 	child.Stderr = o.Progress
 	// A lab sizes its nodes by this. And Linux shares a busy machine out by
 	// session, so the loads would starve in one between them, with one for each node.

@@ -153,7 +153,10 @@ func (r *run) setUp() {
 	r.atEnd(r.removeFolder)
 	r.atEnd(r.http.CloseIdleConnections)
 
-	r.shape.Stores, r.shape.Gateways = max(r.shape.Stores, 1), 1
+	if r.options.Routers > 0 && r.shape.Routers == 0 {
+		r.shape = throughRouters(r.shape, r.options.Routers)
+	}
+	r.shape.Stores, r.shape.Gateways = max(r.shape.Stores, 1), max(r.shape.Gateways, 1)
 	r.shape.Binary, r.shape.Tethered = r.options.Binary, true
 	if r.seeded {
 		r.must(lab.Seed(r.ctx, r.path("lab"), r.shape, lab.History{Users: users, Entries: seededEntries}, nil))
@@ -260,12 +263,18 @@ func (r *run) judge(report *check.Report) {
 	gap := report.LongestGap
 	r.demand(gap.Length <= check.Bound || r.cellsWaited, "cell %d took no write for %v, from %v on", gap.Cell, gap.Length, gap.From)
 	r.demand(report.Failed == 0 || !r.flawless, "%d requests failed: %v", report.Failed, report.Failures)
+	var slowest time.Duration
 	for second, counts := range report.Series {
+		slowest = max(slowest, counts.Reads.Quantile(1), counts.Writes.Quantile(1))
 		from := time.Duration(second) * time.Second
 		calm := slices.ContainsFunc(r.calms, func(p period) bool { return p.from <= from && from+time.Second <= p.until })
 		r.demand(counts.FailedAtSurvivors == 0 || !calm,
 			"%d requests failed at surviving sites in second %d, when all should have been calm; the whole run had %v",
 			counts.FailedAtSurvivors, second, report.Failures)
+	}
+	if r.slowest > 0 {
+		r.say("the slowest answer took %.2f s", slowest.Seconds())
+		r.demand(slowest <= r.slowest, "an answer took %v, and may take %v", slowest, r.slowest)
 	}
 }
 

@@ -86,17 +86,24 @@ func (w *world) hasQuorum() bool {
 // changed notes the time of a fault or repair, and which sites' callers it cost.
 func (w *world) changed(began, now time.Duration) {
 	w.changedAt = began
-	for _, gateway := range w.those(func(n *node) bool { return n.Role == cell.RoleGateway }) {
-		open := slices.IndexFunc(w.losses, func(f check.Fault) bool { return f.Until == 0 && f.Sites[0] == gateway.Site })
-		switch lost := w.out(gateway); {
+	for _, site := range lab.SiteNames {
+		open := slices.IndexFunc(w.losses, func(f check.Fault) bool { return f.Until == 0 && f.Sites[0] == site })
+		switch lost := w.failsCallers(site); {
 		case lost && open < 0:
 			// The checker cannot tell overlapping faults apart, so the bound on
 			// an outage is left to run.resumes.
-			w.losses = append(w.losses, check.Fault{Name: "loss of " + gateway.Site, Sites: []string{gateway.Site}, At: began, InForce: now, Excused: true})
+			w.losses = append(w.losses, check.Fault{Name: "loss of " + site, Sites: []string{site}, At: began, InForce: now, Excused: true})
 		case !lost && open >= 0:
 			w.losses[open].Until = now
 		}
 	}
+}
+
+// failsCallers reports whether a site has lost a gateway, or all of its own routers.
+func (w *world) failsCallers(site string) bool {
+	gateways := w.those(func(n *node) bool { return n.Site == site && n.Role == cell.RoleGateway })
+	routers := w.those(func(n *node) bool { return n.Site == site && n.Role == cell.RoleRouter && !n.OnHost() })
+	return slices.ContainsFunc(gateways, w.out) || len(routers) > 0 && !slices.ContainsFunc(routers, func(n *node) bool { return !w.out(n) })
 }
 
 func store(site string) string   { return "store-" + site + "1" }

@@ -27,6 +27,9 @@ const (
 // NoDelay as Options.DelayScale removes the delay between sites.
 const NoDelay = -1
 
+// NoRouters as Options.Routers removes the routers.
+const NoRouters = -1
+
 // Options shape a lab. A zero field keeps what the lab has, and in a new lab
 // takes the default.
 type Options struct {
@@ -58,7 +61,7 @@ func (o Options) check() error {
 		return fmt.Errorf("%w: a site has 1 to %d stores, not %d", ErrInvalid, MaxStores, o.Stores)
 	case o.Gateways < 0 || o.Gateways > MaxGateways:
 		return fmt.Errorf("%w: a site has 1 to %d gateways, not %d", ErrInvalid, MaxGateways, o.Gateways)
-	case o.Routers < 0 || o.Routers > MaxRouters:
+	case o.Routers < NoRouters || o.Routers > MaxRouters:
 		return fmt.Errorf("%w: a site has up to %d routers, not %d", ErrInvalid, MaxRouters, o.Routers)
 	case o.GatewaysPerHost < 0:
 		return fmt.Errorf("%w: a host cannot have %d gateways", ErrInvalid, o.GatewaysPerHost)
@@ -100,7 +103,7 @@ func (s shape) with(o Options) shape {
 	return shape{
 		Stores:          cmp.Or(o.Stores, s.Stores),
 		Gateways:        cmp.Or(o.Gateways, s.Gateways),
-		Routers:         cmp.Or(o.Routers, s.Routers),
+		Routers:         max(0, cmp.Or(o.Routers, s.Routers)),
 		GatewaysPerHost: cmp.Or(o.GatewaysPerHost, s.GatewaysPerHost),
 		DelayScale:      max(0, cmp.Or(o.DelayScale, s.DelayScale)),
 		PushShare:       cmp.Or(o.PushShare, s.PushShare),
@@ -186,6 +189,9 @@ func (l *Lab) nodes() []Node {
 	}
 	return nodes
 }
+
+// OnHost reports whether the node is the router of a host.
+func (n Node) OnHost() bool { return n.onHost }
 
 // hostRouter returns the router that a site's i-th gateway has on its host, if it shares that with others.
 func (l *Lab) hostRouter(site string, i int) Node {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/config"
 )
 
@@ -137,8 +138,8 @@ func (l *Lab) reshape(options Options, running bool) error {
 	if next.Stores < l.Stores {
 		return fmt.Errorf("%w: the lab has %s in each site, and those may hold data", ErrInvalid, plural(l.Stores, "store"))
 	}
-	if running && (next.Gateways < l.Gateways || next.Routers < l.Routers || next.PushShare != l.PushShare || next.GatewaysPerHost != l.GatewaysPerHost) {
-		return fmt.Errorf("%w: take the lab down before removing gateways or routers, or changing their hosts or the push share", ErrInvalid)
+	if running && (next.Gateways < l.Gateways || next.PushShare != l.PushShare || next.GatewaysPerHost != l.GatewaysPerHost) {
+		return fmt.Errorf("%w: take the lab down before removing gateways, or changing their hosts or the push share", ErrInvalid)
 	}
 	l.shape = next
 	return nil
@@ -154,6 +155,17 @@ func (l *Lab) alive() group {
 		}
 	}
 	return g
+}
+
+// NoStrays names a router that has been removed and has yet to exit, if there is one.
+func (l *Lab) NoStrays() error {
+	for _, p := range l.alive() {
+		listed := slices.ContainsFunc(l.nodes(), func(n Node) bool { return n.Name == p.name })
+		if !listed && strings.HasPrefix(p.name, string(cell.RoleRouter)) {
+			return fmt.Errorf("%s still runs", p.name)
+		}
+	}
+	return nil
 }
 
 // Down ends every process, paused or not, and keeps the data. It kills them: a

@@ -12,15 +12,21 @@ import (
 
 const healthEvery = time.Second
 
+var ownVersion = Build().Version
+
 // Health describes this process for `cellgate status`.
 func (n *Node) Health(connected func(cell.NodeID) bool) msg.Health {
 	credentials := n.Credentials()
 	h := msg.Health{
 		Processes: 1, Started: n.started.UnixNano(), Overrides: n.overrides, Rollout: n.rollout(),
+		Builds:  []msg.Build{{Version: ownVersion, Processes: 1}},
 		Expires: min(credentials.Certificate.Leaf.NotAfter.Unix(), credentials.AuthorityExpiry.Unix()),
 	}
 	if n.ReloadFailure() != "" {
 		h.ReloadFailed = 1
+	}
+	if !n.Self.Role.KeepsData() && len(n.Config().Layout(n.Self).SiteRouters) > 0 {
+		return h // It dials no store. The site's routers say which they miss.
 	}
 	for _, store := range n.Config().Topology().Stores() {
 		if store.ID != n.Self.ID && !connected(store.ID) && len(h.Unreached) < msg.MaxUnreached {

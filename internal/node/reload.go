@@ -20,9 +20,9 @@ import (
 // pollInterval is how soon a changed file is noticed without a SIGHUP.
 const pollInterval = 2 * time.Second
 
-// ErrRemoved is why a gateway stops by itself. Its host may keep its certificate, so
+// ErrRemoved is why a gateway or a router stops by itself. A gateway's host may keep its certificate, so
 // if it went on it would serve for ever with the tokens of its last configuration.
-var ErrRemoved = errors.New("this gateway is no longer in the configuration")
+var ErrRemoved = errors.New("this node is no longer in the configuration")
 
 // reloads is the state of a node's reloading.
 type reloads struct {
@@ -68,6 +68,7 @@ func (n *Node) Reload() error {
 	n.reloads.failure.Store(nil)
 	n.reloadFailed.Set(0)
 	close(n.current.Swap(next).replaced)
+	n.refusals.forget()
 	n.Log.Info("configuration reloaded", "revision", next.config.Revision, "stores", len(next.config.Topology().Stores()),
 		"certificate_expiry", next.credentials.Certificate.Leaf.NotAfter)
 	return nil

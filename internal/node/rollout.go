@@ -64,6 +64,13 @@ func (r *refusals) list() []string {
 	return slices.Sorted(maps.Keys(r.last))
 }
 
+// forget is for a new configuration, which may let the machines in. The rest will knock again.
+func (r *refusals) forget() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	clear(r.last)
+}
+
 func (r *refusals) expireLocked() {
 	maps.DeleteFunc(r.last, func(_ string, at time.Time) bool { return time.Since(at) > refusalLife })
 }

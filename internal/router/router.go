@@ -29,6 +29,8 @@ type router struct {
 	pump   *wire.Pump
 	window *pace.Window
 	timer  *time.Timer
+	// reports has the senders' latest word on their traffic.
+	reports node.Reports
 
 	mu   sync.Mutex
 	core *route.Router
@@ -72,6 +74,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	var wg sync.WaitGroup
 	wg.Go(func() { r.window.Follow(ctx) })
 	wg.Go(func() { r.tick(ctx, changed) })
+	wg.Go(func() { r.report(ctx) })
 	r.loop(ctx)
 	wg.Wait()
 	return r.net.Close()
@@ -111,7 +114,11 @@ func (r *router) tick(ctx context.Context, changed <-chan struct{}) {
 func (r *router) receive(from msg.Addr, batch []msg.Message) {
 	r.step(func(now time.Duration) {
 		for _, m := range batch {
-			r.core.Receive(now, from, m)
+			if report, ok := m.(*msg.Traffic); ok {
+				r.reports.Hear(time.Now(), from.Node, report)
+			} else {
+				r.core.Receive(now, from, m)
+			}
 		}
 	})
 	if !wire.Pumped(from.Node) {

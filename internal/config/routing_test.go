@@ -1,0 +1,59 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+func TestInitAddsKeepsAndRemovesRouters(t *testing.T) {
+	dir := t.TempDir()
+	withRouters := func(hosts string) *Cluster {
+		text := edited(t, sample, "    gateways:\n", "    routers: ["+hosts+"]\n    gateways:\n")
+		return must(Init(must(specOf(text)), dir, Changes{}))
+	}
+	expect := func(c *Cluster, want string) {
+		t.Helper()
+		var got []string
+		for _, n := range c.Routers() {
+			got = append(got, n.Name+" "+n.Address)
+		}
+		if slices.Sort(got); fmt.Sprint(got) != want {
+			t.Fatalf("the routers are %v, want %s", got, want)
+		}
+	}
+	gateway := must(withRouters("").Credentials(named(t, withRouters(""), "a-gateway-1")))
+
+	// Only the host with several gateways gets a router of its own.
+	two := withRouters("10.0.1.6, 10.0.1.7")
+	expect(two, "[a-host-router-1 10.0.1.4:7500 a-router-1 10.0.1.6:7500 a-router-2 10.0.1.7:7500]")
+	host := named(t, two, "a-host-router-1")
+	for name, want := range map[string]struct {
+		onHost bool
+		inSite int
+	}{"a-gateway-1.3": {true, 2}, "a-gateway-2": {false, 2}, "a-host-router-1": {false, 2}, "a-router-1": {}, "b-gateway-1": {}} {
+		if layout := two.Layout(named(t, two, name)); (layout.HostRouter == host.ID) != want.onHost || len(layout.SiteRouters) != want.inSite {
+			t.Errorf("%s sends to %d and %v", name, layout.HostRouter, layout.SiteRouters)
+		}
+	}
+	before := credentialsOf(t, two)
+
+	one := withRouters("10.0.1.7")
+	expect(one, "[a-host-router-1 10.0.1.4:7500 a-router-2 10.0.1.7:7500]")
+	if was, is := named(t, two, "a-router-2"), named(t, one, "a-router-2"); was.ID != is.ID {
+		t.Errorf("a-router-2 had id %d, and has %d", was.ID, is.ID)
+	}
+	store := credentialsOf(t, one)["b-store-1"]
+	for name, stays := range map[string]bool{"a-router-1": false, "a-router-2": true, "a-host-router-1": true} {
+		if _, err := store.Verify(chain(before[name])); (err == nil) != stays {
+			t.Errorf("the old certificate of %s: %v", name, err)
+		}
+	}
+
+	none := withRouters("")
+	expect(none, "[]")
+	must(credentialsOf(t, none)["b-store-1"].Verify(chain(gateway)))
+	if layout := none.Layout(named(t, none, "a-gateway-1")); layout.HostRouter != 0 || layout.SiteRouters != nil {
+		t.Errorf("a gateway still sends to %+v", layout)
+	}
+}

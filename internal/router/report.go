@@ -1,0 +1,38 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+const reportEvery = time.Second
+
+// report sends the sum of the senders' reports one level up, with the router's word on
+// itself. So a member gets one message a second from each of its site's routers.
+func (r *router) report(ctx context.Context) {
+	ticker := time.NewTicker(reportEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		self := msg.RouterHealth{ID: r.node.Self.ID, Health: r.node.Health(r.net.Connected)}
+		var collector cell.NodeID
+		r.step(func(time.Duration) {
+			collector = r.core.Collector()
+			if r.core.Ready() {
+				self.Health.Ready = 1
+			}
+		})
+		sum := &msg.Traffic{Span: msg.SumSpan, Routers: []msg.RouterHealth{self}}
+		for _, report := range r.reports.Fresh(time.Now(), r.net.Connected) {
+			sum.Add(report)
+		}
+		r.net.Send(msg.To(collector), sum)
+	}
+}
