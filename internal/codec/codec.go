@@ -3,6 +3,7 @@
 //
 // A type describes its layout once, in a function that hands each field to a
 // Coder. The same function writes and reads, so the two cannot drift apart.
+// On disk a layout is exact. On the wire it can gain fields: see WireWriter.
 package codec
 
 import (
@@ -18,6 +19,7 @@ var ErrMalformed = errors.New("malformed encoding")
 type Coder struct {
 	buf     []byte
 	reading bool
+	wire    bool
 	failed  bool
 }
 
@@ -36,9 +38,9 @@ func (c *Coder) Buffer() []byte { return c.buf }
 // Fail marks the input as malformed.
 func (c *Coder) Fail() { c.failed, c.buf = true, nil }
 
-// Done returns ErrMalformed if a read failed or input is left over.
+// Done returns ErrMalformed if a read failed or, but for the wire, input is left over.
 func (c *Coder) Done() error {
-	if c.failed || c.reading && len(c.buf) > 0 {
+	if c.failed || c.reading && !c.wire && len(c.buf) > 0 {
 		return ErrMalformed
 	}
 	return nil
@@ -52,7 +54,9 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, v *T) {
 	}
 	x, n := binary.Uvarint(c.buf)
 	if n <= 0 || uint64(T(x)) != x {
-		c.Fail()
+		if !c.wire || len(c.buf) > 0 {
+			c.Fail()
+		}
 		*v = 0
 		return
 	}
@@ -112,7 +116,7 @@ func Slice[T any](c *Coder, v *[]T, limit int, item func(*Coder, *T)) {
 		}
 	}
 	for i := range *v {
-		item(c, &(*v)[i])
+		announced(c, &(*v)[i], item)
 	}
 }
 
@@ -126,7 +130,7 @@ func Optional[T any](c *Coder, v **T, item func(*Coder, *T)) {
 	if c.reading {
 		*v = new(T)
 	}
-	item(c, *v)
+	announced(c, *v, item)
 }
 
 // length codes a count, which on reading cannot exceed the bytes left.

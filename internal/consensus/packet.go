@@ -20,7 +20,7 @@ const (
 	kindBeat
 )
 
-// packet is what members send each other. Its layout is part of msg.Version.
+// packet is what members send each other. It can gain fields as a message can, and one of an unknown kind is ignored.
 type packet struct {
 	kind kind
 	// token is the sender's, and toToken the receiver's as the sender knows it.
@@ -34,13 +34,13 @@ type packet struct {
 }
 
 func (p *packet) encode() []byte {
-	c := codec.Writer(nil)
+	c := codec.WireWriter(nil)
 	p.code(&c)
 	return c.Buffer()
 }
 
 func decodePacket(buf []byte) (*packet, error) {
-	p, c := new(packet), codec.Reader(buf)
+	p, c := new(packet), codec.WireReader(buf)
 	p.code(&c)
 	return p, c.Done()
 }
@@ -56,7 +56,7 @@ func (p *packet) code(c *codec.Coder) {
 		codec.Uint(c, &p.nonce)
 	case kindAnswer:
 		codec.Uint(c, &p.nonce)
-		if codeImage(c, &p.image); p.image.snapshot == nil {
+		if codec.Struct(c, &p.image, codeImage); p.image.snapshot == nil {
 			c.Fail()
 		}
 		codec.Bool(c, &p.vouched)

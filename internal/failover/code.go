@@ -9,7 +9,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/failover/detect"
 )
 
-// formatVersion is the first byte of every command, snapshot and gossip.
+// formatVersion is the first byte of every command and snapshot.
 const formatVersion = 1
 
 // Limits on what is decoded.
@@ -157,7 +157,7 @@ func codeTime(c *codec.Coder, t *time.Time) {
 }
 
 func codeGossip(c *codec.Coder, g *gossip) {
-	detect.CodeView(c, &g.view, maxStores)
+	codec.Struct(c, &g.view, func(c *codec.Coder, v *detect.View) { detect.CodeView(c, v, maxStores) })
 	codec.Slice(c, &g.wants, maxStores, codec.Uint[cell.NodeID])
 	codec.Slice(c, &g.relays, maxRelays, func(c *codec.Coder, r *relay) {
 		codec.Uint(c, &r.store)

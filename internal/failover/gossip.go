@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/codec"
 	"github.com/ferrowise/cellgate/internal/failover/detect"
 	"github.com/ferrowise/cellgate/internal/msg"
 )
@@ -48,7 +49,9 @@ type gossiper struct {
 // verdict or let a move go on. Gossip that cannot be read counts as silence.
 func (b *Brain) HearGossip(now time.Duration, from cell.NodeID, m *msg.Gossip) (urgent bool) {
 	var g gossip
-	if from < cell.Member(0) || from > cell.Member(cell.Sites-1) || from == cell.Member(b.self) || decode(m.View, &g, codeGossip) != nil {
+	c := codec.WireReader(m.View)
+	codeGossip(&c, &g)
+	if from < cell.Member(0) || from > cell.Member(cell.Sites-1) || from == cell.Member(b.self) || c.Done() != nil {
 		return false
 	}
 	urgent = b.detector.HearMember(now, cell.Site(from-cell.Member(0)), &g.view)
@@ -85,5 +88,7 @@ func (b *Brain) maybeGossip(now time.Duration, view *detect.View) *msg.Gossip {
 		g.wants = b.missing(now)
 	}
 	b.sent, b.relays, b.hurry = *view, nil, false
-	return &msg.Gossip{View: encode(&g, codeGossip)}
+	c := codec.WireWriter(nil)
+	codeGossip(&c, &g)
+	return &msg.Gossip{View: c.Buffer()}
 }

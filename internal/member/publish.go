@@ -122,12 +122,12 @@ func (m *Member) Gateways(now time.Duration) msg.Currency {
 
 // codeGossip gives the layout of a Gossip's View: the count, then the brain's view.
 func codeGossip(c *codec.Coder, count *msg.Currency, view *[]byte) {
-	msg.CodeCurrency(c, count)
+	codec.Struct(c, count, msg.CodeCurrency)
 	codec.Bytes(c, view)
 }
 
 func (m *Member) sendGossip(g *msg.Gossip) {
-	c := codec.Writer(nil)
+	c := codec.WireWriter(nil)
 	codeGossip(&c, &m.census[m.cfg.Site].Currency, &g.View)
 	m.cfg.Send(m.peers, &msg.Gossip{View: c.Buffer()})
 }
@@ -137,7 +137,7 @@ func (m *Member) hearGossip(now time.Duration, from cell.NodeID, g *msg.Gossip) 
 		count msg.Currency
 		inner msg.Gossip
 	)
-	c := codec.Reader(g.View)
+	c := codec.WireReader(g.View)
 	codeGossip(&c, &count, &inner.View)
 	peer, known := m.cfg.Topology.Node(from)
 	if c.Done() != nil || !known || from.Role() != cell.RoleController || peer.Site == m.cfg.Site {

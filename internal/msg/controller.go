@@ -139,14 +139,18 @@ func (m *Beat) code(c *codec.Coder) {
 	codec.Bool(c, &m.Leaving)
 	codec.Bool(c, &m.Crowded)
 	codec.Bool(c, &m.Paired)
-	codec.Int(c, &m.Effort.At)
-	codec.Int(c, &m.Effort.Wait)
-	codec.Bool(c, &m.Effort.Shedding)
-	codec.Uint(c, &m.Effort.Work)
-	codec.Int(c, &m.Effort.CPU)
+	codec.Struct(c, &m.Effort, codeEffort)
 	codec.Bool(c, &m.Whole)
 	codec.Slice(c, &m.Reports, cell.Count, CodeReport)
 	codec.Bool(c, &m.DiskFault)
+}
+
+func codeEffort(c *codec.Coder, e *Effort) {
+	codec.Int(c, &e.At)
+	codec.Int(c, &e.Wait)
+	codec.Bool(c, &e.Shedding)
+	codec.Uint(c, &e.Work)
+	codec.Int(c, &e.CPU)
 }
 
 // CodeReport gives the layout of a Report.
@@ -168,14 +172,17 @@ func CodeReport(c *codec.Coder, r *Report) {
 func codeHomeReport(c *codec.Coder, h *HomeReport) {
 	codec.Uint(c, &h.Base)
 	codec.Bool(c, &h.Ready)
-	for _, f := range [...]*Follower{&h.Standby, &h.Spare} {
-		codec.Int(c, &f.Quiet)
-		codec.Uint(c, &f.Lag)
-		codec.Int(c, &f.LagTime)
-		codec.Bool(c, &f.Current)
-		codec.Int(c, &f.RoundTrip)
-	}
+	codec.Struct(c, &h.Standby, codeFollower)
+	codec.Struct(c, &h.Spare, codeFollower)
 	codec.Bool(c, &h.Disputed)
 	codec.Uint(c, &h.Uncommitted.Entries)
 	codec.Int(c, &h.Uncommitted.Age)
+}
+
+func codeFollower(c *codec.Coder, f *Follower) {
+	codec.Int(c, &f.Quiet)
+	codec.Uint(c, &f.Lag)
+	codec.Int(c, &f.LagTime)
+	codec.Bool(c, &f.Current)
+	codec.Int(c, &f.RoundTrip)
 }

@@ -150,7 +150,7 @@ func (m *Reply) code(c *codec.Coder) {
 
 func (m *Subscribe) code(c *codec.Coder) {
 	codec.Uint(c, &m.Sum)
-	CodeCurrency(c, &m.Gateways)
+	codec.Struct(c, &m.Gateways, CodeCurrency)
 }
 
 func (m *Routes) code(c *codec.Coder) {

@@ -70,7 +70,9 @@ func (h Health) Plus(o Health) Health {
 
 func (*Health) kind() kind { return kindHealth }
 
-func (h *Health) code(c *codec.Coder) {
+func (h *Health) code(c *codec.Coder) { codeHealth(c, h) }
+
+func codeHealth(c *codec.Coder, h *Health) {
 	codec.Int(c, &h.Processes)
 	codec.Int(c, &h.Ready)
 	codec.Int(c, &h.ReloadFailed)
@@ -78,7 +80,7 @@ func (h *Health) code(c *codec.Coder) {
 	codec.Int(c, &h.Started)
 	codec.Slice(c, &h.Unreached, MaxUnreached, codec.Uint[cell.NodeID])
 	codec.String(c, &h.Overrides)
-	h.Rollout.code(c)
+	codec.Struct(c, &h.Rollout, codeRollout)
 	codec.Slice(c, &h.Builds, maxBuilds, func(c *codec.Coder, b *Build) {
 		codec.String(c, &b.Version)
 		codec.Int(c, &b.Processes)

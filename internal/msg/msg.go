@@ -6,12 +6,18 @@
 package msg
 
 import (
+	"errors"
+
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/codec"
 )
 
-// Version numbers the layouts in this package. Peers compare it on connecting.
-const Version = 3
+// Version numbers the wire, and peers of different versions refuse each other. It
+// stays as it is when a kind is added, or a field at the end of a struct: see docs/wire.md.
+const Version = 4
+
+// ErrUnknownKind means that a message is of a kind that only a later release knows.
+var ErrUnknownKind = errors.New("unknown kind of message")
 
 // MaxBytes bounds an encoded message.
 const MaxBytes = 8 << 20
@@ -134,19 +140,22 @@ func LaneOf(m Message) Lane {
 
 // Encode appends m to buf.
 func Encode(buf []byte, m Message) []byte {
-	c := codec.Writer(append(buf, byte(m.kind())))
+	c := codec.WireWriter(append(buf, byte(m.kind())))
 	m.code(&c)
 	return c.Buffer()
 }
 
 // Decode reads one message, which keeps pointers into buf. Any input gives
-// either a message or codec.ErrMalformed.
+// a message, ErrUnknownKind or codec.ErrMalformed.
 func Decode(buf []byte) (Message, error) {
-	if len(buf) == 0 || int(buf[0]) >= len(kinds) {
+	if len(buf) == 0 {
 		return nil, codec.ErrMalformed
 	}
+	if int(buf[0]) >= len(kinds) {
+		return nil, ErrUnknownKind
+	}
 	m := kinds[buf[0]].make()
-	c := codec.Reader(buf[1:])
+	c := codec.WireReader(buf[1:])
 	m.code(&c)
 	if err := c.Done(); err != nil {
 		return nil, err

@@ -47,16 +47,20 @@ func samples(seed uint64) (all []Message) {
 	return all
 }
 
-func TestEveryFieldSurvivesAndNoPrefixDecodes(t *testing.T) {
+func TestEveryFieldSurvivesAndAddedOnesAreSkipped(t *testing.T) {
 	for seed := range uint64(20) {
 		for _, m := range samples(seed) {
 			encoded := Encode(nil, m)
 			if got, err := Decode(encoded); err != nil || !reflect.DeepEqual(got, m) {
 				t.Fatalf("sent %+v, got %+v, %v", m, got, err)
 			}
-			for n := range encoded {
-				if _, err := Decode(encoded[:n]); err == nil {
-					t.Fatalf("%T decodes from %d of its %d bytes", m, n, len(encoded))
+			if got, err := Decode(append(encoded, "fields of a later release"...)); err != nil || !reflect.DeepEqual(got, m) {
+				t.Fatalf("sent %+v and more, got %+v, %v", m, got, err)
+			}
+			// Frames have lengths, so a short message is an earlier release's. It is cut between fields.
+			for n := 1; n < len(encoded); n++ {
+				if got, err := Decode(encoded[:n]); err == nil && !bytes.HasPrefix(Encode(nil, got), encoded[:n]) {
+					t.Fatalf("%d bytes of %+v decode as %+v", n, m, got)
 				}
 			}
 		}

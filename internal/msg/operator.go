@@ -76,9 +76,9 @@ func (m *Traffic) code(c *codec.Coder) {
 	codec.Uint(c, &m.Answered)
 	codec.Uint(c, &m.Failed)
 	codec.Int(c, &m.Slowest)
-	m.Health.code(c)
+	codec.Struct(c, &m.Health, codeHealth)
 	codec.Slice(c, &m.Routers, maxRouters, func(c *codec.Coder, r *RouterHealth) {
 		codec.Uint(c, &r.ID)
-		r.Health.code(c)
+		codec.Struct(c, &r.Health, codeHealth)
 	})
 }

@@ -39,7 +39,7 @@ func (r Rollout) Plus(o Rollout) Rollout {
 	return Rollout{Newest: max(r.Newest, o.Newest), Oldest: oldest[:min(len(oldest), MaxRolloutNames)], Failure: max(r.Failure, o.Failure)}
 }
 
-func (r *Rollout) code(c *codec.Coder) {
+func codeRollout(c *codec.Coder, r *Rollout) {
 	codec.Uint(c, &r.Newest)
 	codec.Slice(c, &r.Oldest, MaxRolloutNames, func(c *codec.Coder, p *ProcessRevision) {
 		codec.String(c, &p.Name)

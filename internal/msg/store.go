@@ -102,7 +102,7 @@ func (*Ack) kind() kind     { return kindAck }
 func (*Parcel) kind() kind  { return kindParcel }
 func (*Receipt) kind() kind { return kindReceipt }
 
-func (m *Notice) code(c *codec.Coder) { cell.CodeRecord(c, &m.Record) }
+func (m *Notice) code(c *codec.Coder) { codec.Struct(c, &m.Record, cell.CodeRecord) }
 
 func (m *Append) code(c *codec.Coder) {
 	codec.Uint(c, &m.Cell)

@@ -109,13 +109,13 @@ func (m *Machine) admit(c *Command, buf []byte, write bool) Result {
 
 func (m *Machine) answer(op Op, r *Result) ([]byte, error) {
 	r.Op = op
-	return m.encode(r.code), m.tables.err
+	return m.encode(codec.WireWriter, r.code), m.tables.err
 }
 
 // encode returns bytes for the caller to keep, in one allocation.
-func (m *Machine) encode(code func(*codec.Coder)) []byte {
+func (m *Machine) encode(writer func([]byte) codec.Coder, code func(*codec.Coder)) []byte {
 	k := &m.tables.coder
-	*k = codec.Writer(m.scratch[:0])
+	*k = writer(m.scratch[:0])
 	code(k)
 	m.scratch = k.Buffer()
 	return bytes.Clone(m.scratch)

@@ -144,7 +144,7 @@ type Result struct {
 
 // Encode appends the result to buf.
 func (r *Result) Encode(buf []byte) []byte {
-	w := codec.Writer(buf)
+	w := codec.WireWriter(buf)
 	r.code(&w)
 	return w.Buffer()
 }
@@ -153,7 +153,7 @@ func (r *Result) Encode(buf []byte) []byte {
 // keeps no pointer into buf.
 func (r *Result) Decode(buf []byte) error {
 	*r = Result{}
-	k := codec.Reader(buf)
+	k := codec.WireReader(buf)
 	r.code(&k)
 	return k.Done()
 }

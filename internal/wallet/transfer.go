@@ -123,7 +123,7 @@ func (m *Machine) Parcel(state kv.Reader, to cell.ID, applied cell.Position, max
 		}
 	}
 	if len(p) > 0 {
-		body = m.encode(p.code)
+		body = m.encode(codec.Writer, p.code)
 	}
 	clear(p)
 	m.parcel = p
@@ -162,7 +162,7 @@ func (m *Machine) Receive(tx kv.Tx, at replica.Stamp, from cell.ID, body []byte)
 	if m.cursors[from] != handled {
 		t.putMark(cursorKey(t.key, from), m.cursors[from])
 	}
-	return m.encode(r.code), t.err
+	return m.encode(codec.Writer, r.code), t.err
 }
 
 // passedOver reports whether an id beneath the cursor was never handled, which

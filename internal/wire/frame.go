@@ -21,7 +21,7 @@ const (
 
 type frameKind uint8
 
-// A kind's number is part of the wire format.
+// A kind's number is part of the wire format. A node skips a kind that it does not know.
 const (
 	// frameMessage holds a message from the sender to the receiver.
 	frameMessage frameKind = iota
@@ -91,7 +91,7 @@ func checkHeader(buf []byte, maxBody int) error {
 	if kind.hasNode() {
 		body -= nodeBytes
 	}
-	if kind >= frameKinds || body < 0 || body > maxBody {
+	if body < 0 || body > maxBody {
 		return fmt.Errorf("%w: a frame of kind %d with a body of %d bytes", errProtocol, kind, body)
 	}
 	return nil

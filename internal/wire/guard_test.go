@@ -91,6 +91,26 @@ func TestDiallerChecksWhoAnswers(t *testing.T) {
 	}
 }
 
+func TestWhatALaterReleaseAddsIsSkipped(t *testing.T) {
+	c := newCluster(t)
+	store := c.start("a-store-1")
+	client := c.client(t, store, "a-gateway-1", cell.RoleGateway)
+	must(t, hello{msg.Version, c.cfg.ID, msg.LaneMain}.write(client))
+	for _, f := range []frame{
+		{kind: 200, encoded: []byte("a new frame")},
+		{encoded: []byte("\xf0a new message")},
+		{kind: frameRelay, node: cell.FirstStore + 2, encoded: []byte("\xf0a new message")},
+		{encoded: append(msg.Encode(nil, &msg.Request{ID: 7}), "a new field"...)},
+	} {
+		_, err := client.Write(encodeFrame(f))
+		must(t, err)
+	}
+	eventually(t, "the request to arrive", func() bool { return len(store.inbox) == 1 })
+	if skipped, relayed := count(store.stats.skipped), count(store.stats.relayed); skipped != 3 || relayed != 0 {
+		t.Errorf("%v were skipped, and %v relayed", skipped, relayed)
+	}
+}
+
 func TestViolationsCloseTheConnection(t *testing.T) {
 	c := newCluster(t)
 	store, member := c.start("a-store-1"), c.start("a-controller")
@@ -111,7 +131,7 @@ func TestViolationsCloseTheConnection(t *testing.T) {
 		"a store votes":                    {"b-store-1", member, frame{message: &msg.Consensus{}}},
 		"a store names a member":           {"b-store-1", store, frame{kind: frameRelayed, node: 1, message: &msg.Records{}}},
 		"a relayed gateway appends":        {"b-store-1", store, frame{kind: frameRelayed, node: cell.FirstGuest, message: &msg.Append{}}},
-		"a malformed message":              {"b-store-1", store, frame{encoded: []byte{0xff}}},
+		"a malformed message":              {"b-store-1", store, frame{encoded: append(msg.Encode(nil, &msg.Ack{})[:1], 0xff)}},
 		"a second hello":                   {"b-store-1", store, frame{kind: frameHello}},
 	} {
 		t.Run(name, func(t *testing.T) {

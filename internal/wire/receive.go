@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/ferrowise/cellgate/internal/cell"
@@ -47,11 +48,20 @@ func (r *receiver) receive(frames []byte) error {
 		if f, frames = cutFrame(frames); f.kind == framePing || f.kind == framePong {
 			continue
 		}
+		if f.kind >= frameKinds {
+			r.conn.net.stats.skipped.Inc()
+			continue
+		}
 		from, err := r.sender(f)
 		if err != nil {
 			return err
 		}
 		m, err := msg.Decode(f.encoded)
+		if errors.Is(err, msg.ErrUnknownKind) {
+			// Nor is it relayed: this node cannot tell who may send it, or on which lane.
+			r.conn.net.stats.skipped.Inc()
+			continue
+		}
 		if err != nil {
 			return fmt.Errorf("%w: %w", errProtocol, err)
 		}

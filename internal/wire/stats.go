@@ -35,6 +35,7 @@ type stats struct {
 	dropped  [dropReasons]prometheus.Counter
 	links    *prometheus.GaugeVec
 	relayed  prometheus.Counter
+	skipped  prometheus.Counter
 	failures struct{ dial, refused, silent, closed, violation failure }
 }
 
@@ -58,6 +59,9 @@ func newStats(n *node.Node) *stats {
 	s.relayed = prometheus.NewCounter(prometheus.CounterOpts{
 		Name: "cellgate_wire_relayed_messages_total", Help: "Messages passed on for other nodes.",
 	})
+	s.skipped = prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "cellgate_wire_skipped_total", Help: "Frames and messages of kinds that only a later release knows.",
+	})
 	for reason, name := range dropNames {
 		s.dropped[reason] = dropped.WithLabelValues(name)
 	}
@@ -67,7 +71,7 @@ func newStats(n *node.Node) *stats {
 	} {
 		kind.count, kind.log.Interval = failures.WithLabelValues(name), logInterval
 	}
-	s.collectors = []prometheus.Collector{dropped, failures, s.links, s.relayed}
+	s.collectors = []prometheus.Collector{dropped, failures, s.links, s.relayed, s.skipped}
 	n.Metrics.MustRegister(s.collectors...)
 	return s
 }
