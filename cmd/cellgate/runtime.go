@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"syscall"
 
@@ -23,6 +24,9 @@ func tuneRuntime(role cell.Role) {
 		debug.SetMemoryLimit(node.MemoryBytes() / 4 * 3) // The rest is for the kernel and the page cache.
 	}
 	if role == cell.RoleStore {
+		if runtime.NumCPU() == 1 {
+			threads.Batch()
+		}
 		return // Its loop wakes other threads only when it needs them.
 	}
 	least := 2 // One may be waiting for the disk.

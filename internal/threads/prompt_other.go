@@ -4,3 +4,6 @@ package threads
 
 // Prompt does nothing, as only Linux lets a thread ask for shorter turns.
 func Prompt() {}
+
+// Batch does nothing, as only Linux has such a policy.
+func Batch() {}
