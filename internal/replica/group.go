@@ -22,8 +22,14 @@ type Group struct {
 	// writes under way.
 	dirty, waiting copySet
 	synced         Ticket
+	// dormant has the copies that need no pulse until their next event. In a large
+	// cluster that is nearly all.
+	dormant [cell.Count]bool
 	// ticks counts the TickIntervals that have been dealt with.
 	ticks int64
+	// together says that the copies do not take turns to pulse.
+	together bool
+	awake    []*Copy
 }
 
 // NewGroup opens copies for a store whose process has just started.
@@ -36,6 +42,10 @@ func NewGroup(now time.Duration, self cell.Proc, host Host, stored []Stored) *Gr
 	}
 	return g
 }
+
+// PulseTogether has all copies do their periodic work at the same tick, so that they
+// share a wake-up and packets. On a store that carries much, that makes a long turn.
+func (g *Group) PulseTogether() { g.together = true }
 
 // CellOf returns the cell that a message for a Group is about. Records, which
 // are about many, and messages that are not for a Group give false.
@@ -61,7 +71,7 @@ func CellOf(m msg.Message) (cell.ID, bool) {
 func (g *Group) touch(now time.Duration, id cell.ID) *Copy {
 	c := g.copies[id]
 	if c != nil {
-		c.now = now
+		c.now, g.dormant[id] = now, false
 		g.dirty.add(c)
 	}
 	return c
@@ -109,16 +119,32 @@ func (g *Group) Tick(now time.Duration) {
 	if ticks == g.ticks {
 		return
 	}
+	g.awake = g.awake[:0]
+	for id, c := range &g.copies {
+		if c != nil && !g.dormant[id] {
+			g.awake = append(g.awake, c)
+		}
+	}
 	g.shareBacklogReads(now)
-	for _, c := range g.all {
+	for _, c := range g.awake {
 		turn := int64(c.id) % turns
+		if g.together {
+			turn = 0
+		}
 		if (ticks+turn)/turns != (g.ticks+turn)/turns {
 			g.touch(now, c.id).pulse()
+			g.dormant[c.id] = c.onlyKeepsRecord()
 		} else if !c.record.State.Active() || c.home != nil && len(c.home.reads) > 0 {
 			g.touch(now, c.id) // a promise may have run out, or a probe be due
 		}
 	}
 	g.ticks = ticks
+}
+
+// onlyKeepsRecord reports whether the copy is empty, of a cell that serves elsewhere.
+func (c *Copy) onlyKeepsRecord() bool {
+	return c.record.State == cell.Serving && !c.record.Names(c.self.Store) && !c.hasData() &&
+		!c.waiting() && !c.unsound && len(c.parked.letters) == 0
 }
 
 // Flush writes, applies and sends what the calls since the last Flush made due.

@@ -10,6 +10,10 @@ const TickInterval = 10 * time.Millisecond
 // the ticks in between, so that no one tick is long.
 const pulseInterval = 50 * time.Millisecond
 
+// CalmTickInterval is often enough for the Tick of a Group that pulses together, while
+// none of its cells is moving. It is due at each multiple.
+const CalmTickInterval = pulseInterval
+
 // planToOpen is the number of epochs from a plan to its opening, past promoted.
 const planToOpen = 2
 

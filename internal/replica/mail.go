@@ -46,12 +46,12 @@ type backlogPace struct {
 // One that starts gets a single message first, since many may start together.
 func (g *Group) shareBacklogReads(now time.Duration) {
 	reading := 0
-	for _, c := range g.all {
+	for _, c := range g.awake {
 		if c.home != nil && now < c.home.backlog.until {
 			reading++
 		}
 	}
-	for _, c := range g.all {
+	for _, c := range g.awake {
 		if c.home != nil && now < c.home.backlog.until {
 			c.home.backlog.share = maxBacklogReads / reading
 		} else if c.home != nil {

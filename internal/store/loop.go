@@ -2,32 +2,28 @@ package store
 
 import (
 	"context"
-	"time"
+	"sync"
 
 	"github.com/ferrowise/cellgate/internal/clock"
 	"github.com/ferrowise/cellgate/internal/poll"
-	"github.com/ferrowise/cellgate/internal/threads"
 )
 
 const (
-	// roundInterval is how often a busy store goes round. A packet, a sync and a
-	// wake-up each cost as much as several requests, so all in a round share them.
-	roundInterval = time.Millisecond
 	// inlineTime is how much of the workers' work the loop does itself in a round.
-	inlineTime = roundInterval * 7 / 10
+	inlineTime = minRound * 7 / 10
 	// minThreadsToKeepOne leaves one for the log's sync and one for everything else.
 	minThreadsToKeepOne = 3
 )
 
 func newPoller() (poll.Poller, error) {
-	if threads.Most < minThreadsToKeepOne {
+	if fewCores() {
 		return poll.NewParking()
 	}
 	return poll.New()
 }
 
 // loop reads the connections, gives each worker that has work a turn, and sends
-// and syncs what they produced. After a round it sleeps out the interval, so a
+// and syncs what they produced. After a round it sleeps out the round's time, so a
 // message that finds the store idle does not wait.
 func (s *store) loop(ctx context.Context) {
 	defer func() {
@@ -35,6 +31,9 @@ func (s *store) loop(ctx context.Context) {
 			close(w.start)
 		}
 	}()
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { s.pacer.follow(ctx) })
 	idle := func() bool { return ctx.Err() == nil && s.working.Load() == 0 && !s.anyDue() }
 	for ctx.Err() == nil {
 		began := s.pump.Read(idle)
@@ -43,7 +42,8 @@ func (s *store) loop(ctx context.Context) {
 		}
 		s.giveTurns()
 		s.leave()
-		s.pump.Sleep(began + roundInterval - clock.Now())
+		now := clock.Now()
+		s.pump.Sleep(began + s.pacer.round(now) - now)
 	}
 }
 

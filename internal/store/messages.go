@@ -27,6 +27,7 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			for _, w := range s.workers {
 				enqueue(w, m)
 			}
+			s.hurryFor(m.Records...)
 			s.spokesman.hearRecords(from, m)
 		case *msg.Subscribe:
 			s.spokesman.hearSubscribe(now, from, m)
@@ -63,26 +64,5 @@ func (s *store) Send(to msg.Addr, m msg.Message) {
 		s.receive(msg.To(s.self.Store), []msg.Message{m})
 		return
 	}
-	if lane, patient := s.laneOf(m); patient {
-		s.net.SendPatiently(to, lane, m)
-	} else {
-		s.net.Send(to, m)
-	}
-}
-
-// laneOf reports whether a message can wait, because neither a client nor a
-// failover does for it. A spare answers on the lane that feeds it, so that one
-// packet also does for TCP's acknowledgement.
-func (s *store) laneOf(m msg.Message) (_ msg.Lane, patient bool) {
-	switch m := m.(type) {
-	case *msg.Parcel, *msg.Receipt, *msg.Credit:
-		patient = true
-	case *msg.Append:
-		patient = m.ToSpare
-	case *msg.Ack:
-		if r := s.spokesman.route(m.Cell); r.State.Active() && r.Spare == s.self.Store {
-			return msg.LaneSpare, true
-		}
-	}
-	return msg.LaneOf(m), patient
+	s.transmit(to, m)
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/storage"
-	"github.com/ferrowise/cellgate/internal/threads"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
 	"github.com/ferrowise/cellgate/internal/wallet"
 	"github.com/ferrowise/cellgate/internal/wire"
@@ -42,6 +41,7 @@ type store struct {
 	losses    *audit.Losses
 	net       *wire.Net
 	pump      *wire.Pump
+	pacer     *pacer
 	workers   []*worker
 	effort    effort
 	spokesman spokesman
@@ -72,7 +72,7 @@ type Limits struct {
 func Run(ctx context.Context, n *node.Node, limits Limits) (err error) {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	s := &store{node: n, self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, net: wire.New(n)}
+	s := &store{node: n, self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, net: wire.New(n), pacer: newPacer()}
 	poller, err := newPoller()
 	if err != nil {
 		return err
@@ -123,7 +123,7 @@ func Run(ctx context.Context, n *node.Node, limits Limits) (err error) {
 // maxSyncRest is zero if the log has a core to itself. Otherwise the kernel's work
 // for a sync is taken from requests.
 func maxSyncRest() time.Duration {
-	if threads.Most >= minThreadsToKeepOne {
+	if !fewCores() {
 		return 0
 	}
 	return 10 * time.Millisecond
@@ -143,6 +143,9 @@ func (s *store) openCopies() {
 	}
 	for _, w := range s.workers {
 		w.group = replica.NewGroup(clock.Now(), s.self, w, shares[w])
+		if fewCores() {
+			w.group.PulseTogether()
+		}
 	}
 }
 
@@ -158,7 +161,9 @@ func (s *store) tick(ctx context.Context) {
 		case <-ticker.C:
 			s.spokesman.tick()
 			s.holdBackground()
-			s.pokeAll()
+			if s.pacer.tickDue(clock.Now()) {
+				s.pokeAll()
+			}
 		}
 	}
 }

@@ -136,6 +136,7 @@ func (w *worker) step(now time.Duration, a arrival) {
 
 // Learned implements replica.Host.
 func (w *worker) Learned(r cell.Record) {
+	w.hurryFor(r)
 	w.spokesman.learned(r)
 	// A home's accounts are kept in memory, and a standby's in case it takes
 	// over. Only a home's are worth loading while the cell is moving.

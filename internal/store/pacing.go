@@ -1,0 +1,135 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/clock"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/pace"
+	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/internal/threads"
+)
+
+const (
+	// minRound is how often a store goes round at most. A packet, a sync and a
+	// wake-up each cost as much as several requests, so all in a round share them.
+	minRound = time.Millisecond
+	// hurryTime outlasts a step of a move, from one record to the next, at twice the delay.
+	hurryTime = 500 * time.Millisecond
+	// What no client waits for is written to a connection once in minBackgroundGap at most.
+	minBackgroundGap = 25 * time.Millisecond
+	// maxSpareGap is short, as what a spare lacks must be sent to it during a failover.
+	maxSpareGap = 90 * time.Millisecond
+)
+
+// pacer says how long a round lasts, and how long each message may wait for others to
+// share its packet. Both grow with the window, which is zero unless the machine is
+// small and busy. A cell's move waits for neither.
+type pacer struct {
+	window *pace.Window
+	// The store hurries until the clock.Now in hurried, for the cells that have one in moving.
+	hurried atomic.Int64
+	moving  [cell.Count]atomic.Int64
+	ticked  time.Duration
+}
+
+// fewCores reports whether the kernel's work for packets and syncs is taken from requests.
+func fewCores() bool { return threads.Most < minThreadsToKeepOne }
+
+func newPacer() *pacer { return &pacer{window: pace.New(pace.Store)} }
+
+// follow keeps the window up to date. With cores to spare for packets it stays shut.
+func (p *pacer) follow(ctx context.Context) {
+	if fewCores() {
+		p.window.Follow(ctx)
+	}
+}
+
+// hurry says that a cell has taken a step that concerns this store.
+func (p *pacer) hurry(now time.Duration, id cell.ID) {
+	p.moving[id].Store(int64(now + hurryTime))
+	p.hurried.Store(int64(now + hurryTime))
+}
+
+func (p *pacer) round(now time.Duration) time.Duration {
+	if int64(now) < p.hurried.Load() {
+		return minRound
+	}
+	return max(p.window.Get(), minRound)
+}
+
+// tickDue reports whether the workers are to be woken for periodic work. It is for one goroutine.
+func (p *pacer) tickDue(now time.Duration) bool {
+	last := p.ticked
+	p.ticked = now.Truncate(replica.CalmTickInterval)
+	return !fewCores() || p.ticked != last || int64(now) < p.hurried.Load()
+}
+
+// isMoving reads the clock only for a cell that has lately moved.
+func (p *pacer) isMoving(id cell.ID) bool {
+	until := p.moving[id].Load()
+	if until != 0 && int64(clock.Now()) >= until {
+		p.moving[id].CompareAndSwap(until, 0)
+		return false
+	}
+	return until != 0
+}
+
+// gap is how long after the last write to its connection a message may leave.
+//
+// Answers go in the round that makes them, and their gap only keeps the short rounds of
+// a hurry from multiplying packets. A write may take twice as long as a read, so the
+// log goes to a standby every other round, which halves the acknowledgements too.
+func gap(m msg.Message, lane msg.Lane, window time.Duration) time.Duration {
+	switch m.(type) {
+	case *msg.Parcel, *msg.Receipt:
+		return max(replica.MaxMailDelay*window/pace.Store, minBackgroundGap)
+	case *msg.Append:
+		if lane == msg.LaneSpare {
+			return max(maxSpareGap*window/pace.Store, minBackgroundGap)
+		}
+		return window * 3 / 2
+	case *msg.Ack:
+		if lane == msg.LaneSpare {
+			return minBackgroundGap
+		}
+		return window / 2
+	case *msg.Credit:
+		return minBackgroundGap
+	case *msg.Reply:
+		return window / 2
+	}
+	return 0
+}
+
+// transmit sends a worker's message to another node.
+func (s *store) transmit(to msg.Addr, m msg.Message) {
+	lane, window := msg.LaneOf(m), s.pacer.window.Get()
+	id, _ := replica.CellOf(m)
+	switch m := m.(type) {
+	case *msg.Reply:
+		id = m.Cell
+	case *msg.Ack:
+		// A spare answers on the lane that feeds it, so that one packet also does for TCP's acknowledgement.
+		if r := s.spokesman.route(id); r.State.Active() && r.Spare == s.self.Store {
+			lane = msg.LaneSpare
+		}
+	}
+	if window > 0 && s.pacer.isMoving(id) {
+		window = 0
+	}
+	s.net.SendSpaced(to, lane, m, gap(m, lane, window))
+}
+
+// hurryFor ends the loop's sleep if any of some records is news that concerns this store.
+func (s *store) hurryFor(records ...cell.Record) {
+	for _, r := range records {
+		if r.Names(s.self.Store) && r.Epoch > s.spokesman.route(r.Cell).Epoch {
+			s.pacer.hurry(clock.Now(), r.Cell)
+			s.pump.Rouse()
+		}
+	}
+}
