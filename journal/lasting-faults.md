@@ -1,0 +1,81 @@
+# Failing over while a partial fault lasts
+
+## The problem
+
+The controller judged by signs of life: three accusers made a store dead, and a standby that answered probes was well. Four faults
+on real processes each left three sites sound, and still stopped cells for as long as they lasted.
+
+| Fault | Cause | Stopped |
+|---|---|---|
+| Cuts c-e, c-b, d-a, d-e, d-b, and then a store's death | The leader had a quorum, but heard only one other accuser | 108 cells |
+| Nine one-way cuts | Cells were moved onto two sites that reached each other, and that TCP then cut off | 29 cells |
+| One site loses packets over 8,500 bytes | Probes passed and entries did not. Lag counted only committed entries | 45 cells |
+| Packets over 1,400 bytes are lost on the way to the leader | Raft's heartbeats passed and the stores' beats did not | 103 cells |
+
+## Why the simulator missed them
+
+It demanded writes after all faults had ended, or under one fault at one site. Its messages had no size and no connection, so a link
+treated a probe and an entry alike. And its one-way cuts stayed one-way. Even with the new check, the second fault did not show until
+a one-way cut also stopped the other way a few seconds later, as it does to TCP.
+
+## The design
+
+Any leader's quorum shares a member with any three members that reach each other. So with one hop of relaying, **every possible leader can
+know all about every site that the promise covers.** Nobody needs to elect a better-placed leader, or to count accusers more cleverly.
+Four things follow, and a fifth catches what links between sites do not explain.
+
+1. Members pass on the views that another is missing, so the leader knows the links of the sites that matter.
+2. A plan keeps to *joined* sites, so no move takes a cell out of the promise.
+3. A store whose beats keep coming is not dead, however many accuse it.
+4. A leader that knows less than three other members, or commits nothing, has a fault of its own, and steps down.
+5. A pair is judged by its delay: the age of its oldest uncommitted write, or of a probe.
+
+## What each part gains
+
+One case in 53 of `TestLasting`, at `d752282` with one part switched off. The first row is the controller before these changes, under
+an earlier form of the check that demanded a write through only one gateway.
+
+| Controller | Failures in 377 one-way sets | Worst of the rest | Failures in 94 bad paths |
+|---|---|---|---|
+| Before | 4 | 11.9 s | 28 |
+| All parts | 0 | 5.2 s | 0 |
+| Views not passed on | 1 | 7.6 s | |
+| Joined sites not preferred | 4 | 5.2 s | |
+| Accusers outweigh beats | 0 | 5.2 s | |
+| Pairs not judged by delay | | | 23 |
+| The leader never steps down | | | 0 |
+
+Two parts gain nothing in that sample. Without the fourth, the deaf leader on real processes still stops 103 cells. The third frees
+cells that the promise does not cover, as in the last part of the trace `partial_cuts`.
+
+A whole site's loss is no slower. `BenchmarkOutage`, median of 100 simulated cuts: 435 ms before and 432 ms after for a follower's site,
+479 and 478 ms for the leader's. On a sound network no view is passed on, and stores send no more messages than before.
+
+On real processes in network namespaces, with writes 2 s apart, the longest time without one is now 7.6 s under the third fault and 3.5 s
+under the fourth. With every link of the lab held to 1 Mbit/s, an import of 150,000 accounts moved no cell and took 27 s. Before, it
+gave up after 64 s, since nothing stopped a home from queueing more behind writes that were already too old.
+
+## What failed or was guessed wrong
+
+- **Judging by a commit that stands still.** It cannot be mistaken for overload, but on a thin link commits move steadily, 4 s late.
+  Four of 135 cases stuck. The delay itself is judged now, and overload is told apart by shedding and by comparison.
+- **Moving only the pairs that lag.** On real processes 7 cells still stopped. Their home had the bad link, so the large requests never
+  reached it and its pairs looked well. A store that lags with two sites now loses all its cells. A drill then found the same with a
+  store whose pairs had been given up as cut links, in two runs of four: hence the rule on silent spares.
+- **Blaming any store that failed with two others.** With two bad sites that is every store, and then no plan is sound.
+  Blame now goes to the end that has failed with more sites.
+- **Stepping down for one follower that sees more.** A site that hears all and can hardly speak sees more than any leader can, so each
+  stepped down in turn, and forgot its setbacks. It takes three now.
+- **An older fault.** In 2 of the 5,120 two-way cases nobody was elected: two members each took themselves for the heir, and their
+  fixed waits kept them splitting the vote. The wait after a vote is now random.
+
+## Only reasoned about
+
+- Padding beats to the size of work would turn lost large packets into plain silence. It adds traffic for every store, and does
+  nothing for a thin link or a dead connection.
+- Declaring a store dead only when nobody hears it would wait for the farthest member in every failover.
+
+## Left open
+
+The controller learns nothing from gateways. If large requests to a home are lost while all its entries and its partners' stay small,
+no cell moves. A new leader also starts with no setbacks, and may try a bad store again.
