@@ -15,13 +15,15 @@ const (
 	senderLife = 30 * time.Second
 	// clockDrift is how fast a sender's usual transit may rise unnoticed.
 	clockDrift = 1.0 / 4096
-	forever    = time.Duration(1<<63 - 1)
+	// A stop counts for maxStop at most, and is forgotten over memory.
+	maxStop = 100 * time.Millisecond
+	forever = time.Duration(1<<63 - 1)
 )
 
 // Granter sizes the windows of those who send to one Queue, and returns their credit.
 //
 // It keeps a limit on each sender's requests, steered by the wait that most cells have, and
-// one on its cost in each cell, steered by that cell's own wait. So a hot cell pays alone.
+// one on its cost in each cell, steered by how much longer that cell waits. So a hot cell pays alone.
 type Granter struct {
 	// Store is the store that the queue leads to.
 	Store cell.NodeID
@@ -29,19 +31,22 @@ type Granter struct {
 	Queues int
 
 	limit limit
-	// served is of requests. engaged is what it was when the limit was set.
-	served  meter
-	engaged float64
-	senders map[msg.Addr]*sender
-	cells   map[cell.ID]*cellLoad
+	// peak is the most that has been served since the limit was set.
+	peak float64
+	// promptAt is when requests last came with no delay.
+	promptAt time.Duration
+	senders  map[msg.Addr]*sender
+	cells    map[cell.ID]*cellLoad
 	// owed has the senders with credit to come.
 	owed []*sender
 
 	stepAt, forgetAt time.Duration
-	backlogged       bool
-	seen             observations
-	waits            []time.Duration
-	status           Status
+	// took is when a request was last taken, and stop the longest that a backlog has lately stood still.
+	took, stop time.Duration
+	backlogged bool
+	seen       observations
+	waits      []time.Duration
+	status     Status
 }
 
 // observations are those of the present step.
@@ -52,7 +57,6 @@ type observations struct {
 	several bool
 	// emptied says that the queue has been empty.
 	emptied bool
-	busiest float64
 }
 
 type sender struct {
@@ -66,8 +70,7 @@ type sender struct {
 }
 
 type cellLoad struct {
-	limit  limit
-	served meter
+	limit
 	// wait is the least in this step, or forever if nothing was taken.
 	wait                time.Duration
 	emptied, backlogged bool
@@ -97,6 +100,15 @@ func (g *Granter) sender(now time.Duration, from msg.Addr) *sender {
 	return s
 }
 
+func (g *Granter) cell(id cell.ID) *cellLoad {
+	c := g.cells[id]
+	if c == nil {
+		c = &cellLoad{wait: forever}
+		g.cells[id] = c
+	}
+	return c
+}
+
 // Arrived notes how much longer than usual a request took to come. A small host fills
 // in its tunnel, its kernel or its sockets, while the process sees an empty queue.
 func (g *Granter) Arrived(now time.Duration, from msg.Addr, r *msg.Request) {
@@ -113,26 +125,28 @@ func (g *Granter) Arrived(now time.Duration, from msg.Addr, r *msg.Request) {
 	}
 }
 
-// Took notes that a request has left the queue to be served.
+// Took notes that a request has left the queue to be served. A node that works in
+// jerks, as under a CPU quota, needs a stop's worth of work at hand, so that wait does not count.
 func (g *Granter) Took(now time.Duration, from msg.Addr, r *msg.Request, left Backlog) {
 	g.Tick(now)
-	s, c := g.sender(now, from), g.cells[r.Cell]
-	if c == nil {
-		c = &cellLoad{wait: forever}
-		g.cells[r.Cell] = c
+	s, c := g.sender(now, from), g.cell(r.Cell)
+	if g.backlogged {
+		g.stop = max(g.stop, min(now-g.took, maxStop))
 	}
-	g.served.add(now, 1)
-	c.served.add(now, charge(r.Cost))
-	g.seen.busiest = max(g.seen.busiest, s.served.add(now, 1))
-	c.wait, c.emptied, c.backlogged = min(c.wait, left.Wait), c.emptied || !left.InCell, left.InCell
+	g.took = now
+	rate, cost := s.served.add(now, 1), charge(r.Cost)
+	g.limit.served.add(now, 1)
+	c.served.add(now, cost)
+	g.limit.busiest, c.busiest = max(g.limit.busiest, rate), max(c.busiest, rate*cost)
+	c.wait, c.emptied, c.backlogged = min(c.wait, max(left.Wait-g.stop, 0)), c.emptied || !left.InCell, left.InCell
 	g.seen.emptied, g.backlogged = g.seen.emptied || !left.InQueue, left.InQueue
-	if !r.WantsCredit && g.limit.rate == 0 && c.limit.rate == 0 {
+	if !r.WantsCredit && g.limit.rate == 0 && c.rate == 0 {
 		return // The reply will do.
 	}
 	if s.credit == nil {
 		s.credit, g.owed = &msg.Credit{Store: g.Store}, append(g.owed, s)
 	}
-	s.credit.Taken = append(s.credit.Taken, msg.Taken{ID: r.ID, Cell: r.Cell, Rate: c.limit.grant()})
+	s.credit.Taken = append(s.credit.Taken, msg.Taken{ID: r.ID, Cell: r.Cell, Rate: c.grant()})
 }
 
 // Flush sends the credit that is owed.
@@ -155,31 +169,22 @@ func (g *Granter) Tick(now time.Duration) {
 		maps.DeleteFunc(g.senders, func(_ msg.Addr, s *sender) bool { return now-s.heard > senderLife })
 	}
 	g.status = Status{}
-	g.stepLink(now, g.stepCells(now))
-	g.stepAt, g.seen = now+Step, observations{}
+	usual := g.usualWait()
+	g.stepCells(now, usual)
+	g.stepLink(now, usual)
+	g.stepAt, g.seen, g.stop = now+Step, observations{}, g.stop-g.stop*Step/memory
 }
 
-// stepCells returns the median wait of the cells that had a turn, or forever if none did.
+// usualWait returns the median wait of the cells that had a turn, or forever if none did.
 // A step in which a backlog did not move was a pause, and says nothing of the load.
-func (g *Granter) stepCells(now time.Duration) time.Duration {
+func (g *Granter) usualWait() time.Duration {
+	if g.seen.emptied || !g.backlogged {
+		return 0
+	}
 	g.waits = g.waits[:0]
-	for id, c := range g.cells {
-		served := c.served.rate(now)
-		switch mean := served / float64(max(len(g.senders), 1)); {
-		case c.emptied || !c.backlogged:
-			c.limit.step(0, served, mean)
-		case c.wait != forever:
-			c.limit.step(c.wait, served, mean)
-		}
-		if c.limit.rate > 0 {
-			g.status.Cells++
-			g.status.Held = max(g.status.Held, held(c.limit, served))
-		}
+	for _, c := range g.cells {
 		if c.wait != forever {
 			g.waits = append(g.waits, c.wait)
-		}
-		if c.wait, c.emptied = forever, false; served < leastRate/maxCost {
-			delete(g.cells, id)
 		}
 	}
 	if len(g.waits) == 0 {
@@ -189,40 +194,48 @@ func (g *Granter) stepCells(now time.Duration) time.Duration {
 	return g.waits[(len(g.waits)-1)/2]
 }
 
+// stepCells holds back the cells that wait far longer than the rest.
+func (g *Granter) stepCells(now, usual time.Duration) {
+	for id, c := range g.cells {
+		switch {
+		case c.emptied || !c.backlogged:
+			c.step(now, 0, len(g.senders))
+		case c.wait != forever:
+			c.step(now, max(c.wait-headroom*usual, 0), len(g.senders))
+		}
+		if c.rate > 0 {
+			g.status.Cells, g.status.Held = g.status.Cells+1, max(g.status.Held, c.held)
+		}
+		if c.wait, c.emptied = forever, false; !c.backlogged && c.served.rate(now) < leastRate/maxCost {
+			delete(g.cells, id)
+		}
+	}
+}
+
 func (g *Granter) stepLink(now, wait time.Duration) {
-	seen, served := &g.seen, g.served.rate(now)
-	if seen.emptied || !g.backlogged {
-		wait = 0
-	}
+	seen, served := &g.seen, g.limit.served.rate(now)
 	// One sender's clock must not hold the others back.
-	if seen.several || len(g.senders) == 1 {
-		g.status.Transit = seen.transit
+	if seen.several || seen.first != nil && len(g.senders) == 1 {
+		if g.status.Transit = seen.transit; seen.transit <= Target {
+			g.promptAt = now
+		}
 	}
-	if g.limit.rate == 0 {
-		g.engaged = served
-	}
-	most := seen.busiest
-	if most == 0 {
-		most = served
+	if g.peak = max(g.peak, served); g.limit.rate == 0 {
+		g.peak = served
 	}
 	switch {
 	case wait == forever:
-	case g.status.Transit > Target && wait < Target && served < g.engaged/headroom:
+	case wait < Target && g.status.Transit > Target && now-g.promptAt > memory && served < g.peak/headroom:
 		// A queue would have kept the node busy. This is a longer way, or a core that something else has.
-		g.limit = limit{}
+		g.peak = served
 		for _, s := range g.senders {
 			s.timed = false
 		}
 	default:
 		g.status.Wait = wait + g.status.Transit
-		g.limit.step(g.status.Wait, most, served/float64(max(len(g.senders), 1)))
+		g.limit.step(now, g.status.Wait, len(g.senders))
 	}
 	if g.limit.rate > 0 {
-		g.status.Cells, g.status.Held = len(g.cells), max(g.status.Held, held(g.limit, most))
+		g.status.Cells, g.status.Held = len(g.cells), max(g.status.Held, g.limit.held)
 	}
-}
-
-// held is how far a limit is from being lifted.
-func held(l limit, most float64) float64 {
-	return 1 - min(l.rate/(headroom*headroom*most), 1-gain)
 }

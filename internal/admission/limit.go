@@ -11,11 +11,13 @@ import (
 const (
 	// Step is how often a limit moves.
 	Step = 50 * time.Millisecond
-	// Target is the standing wait that a limit steers to. It is over twice the longest
+	// Target is the standing wait that a limit steers to. It is twice the longest
 	// time for which a node gathers its work, so gathering never passes for a queue.
-	Target = 25 * time.Millisecond
+	Target = 20 * time.Millisecond
 	// A limit gains this part in a step with no wait, and loses maxCut at most.
 	gain, maxCut = 0.05, 0.15
+	// leastShare is the part of the senders' mean rate below which it is never cut.
+	leastShare = 0.8
 	// headroom is how many times its present rate a sender may have on its way.
 	headroom = 2
 	// meterTime is about how far back a rate looks.
@@ -40,29 +42,36 @@ func (m *meter) rate(now time.Duration) float64 { return m.add(now, 0) }
 
 // limit is the rate that each sender is granted, or zero for no limit.
 type limit struct {
-	rate float64
-	// idle counts the steps in a row that have had no wait at all.
-	idle float64
+	rate   float64
+	served meter
+	// busiest is at least the rate of any sender that was served in this step.
+	busiest float64
+	// idle is how long there has been no wait at all.
+	idle time.Duration
+	// held is how far it is from being lifted, from 0 to under 1.
+	held float64
 }
 
-// step is the control law. most is at least the busiest sender's rate, and mean at most the senders' mean.
-func (l *limit) step(wait time.Duration, most, mean float64) {
-	switch {
-	case l.rate == 0 && wait <= Target:
-		return
-	case l.rate == 0 || wait > Target:
-		l.rate = min(cmp.Or(l.rate, most), headroom*most)
-	}
-	change := max(gain*(1-float64(wait)/float64(Target)), -maxCut)
-	if l.idle++; wait > 0 {
+// step is the control law.
+func (l *limit) step(now, wait time.Duration, senders int) {
+	served := l.served.rate(now)
+	most := min(cmp.Or(l.busiest, served), served)
+	if l.busiest, l.idle = 0, l.idle+Step; wait > 0 {
 		l.idle = 0
 	}
+	if l.rate == 0 && wait <= Target {
+		return
+	}
+	if wait > Target {
+		l.rate = min(cmp.Or(l.rate, most), headroom*most)
+	}
 	// Capacity that stays unused is claimed ever faster.
-	change *= max(l.idle*Step.Seconds()/meterTime.Seconds(), 1)
-	// While a backlog drains, the rate served is the capacity, and far less than a share of that would be too little.
-	l.rate = max(l.rate*(1+change), mean/headroom, leastRate)
-	if wait < Target && l.rate > headroom*headroom*most {
-		*l = limit{}
+	l.rate *= 1 + max(gain*(1-float64(wait)/float64(Target)), -maxCut)*max(float64(l.idle)/float64(Step)/headroom, 1)
+	// A backlog takes time to drain, and meanwhile the rate served is the capacity. Less than a share of that would be too little.
+	l.rate = max(l.rate, leastShare*served/float64(max(senders, 1)), leastRate)
+	lifted := headroom * headroom * max(most, leastRate)
+	if l.held = 1 - min(l.rate/lifted, 1-gain); wait <= Target && l.rate > lifted {
+		l.rate, l.held = 0, 0
 	}
 }
 

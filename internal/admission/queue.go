@@ -27,6 +27,9 @@ func charge(cost uint32) float64 { return float64(min(max(cost, 1), maxCost)) }
 type Queue[T any] struct {
 	// Turn is the cost that one cell may take before the next has its turn. It is at least 1.
 	Turn float64
+	// Granted says that a Granter keeps the queue short. A refusal here is of work
+	// that has travelled, so in overload it is put off until StaleWait.
+	Granted bool
 
 	lines map[cell.ID]*line[T]
 	// turns has the lines that are not empty, the next to be served first.
@@ -34,6 +37,9 @@ type Queue[T any] struct {
 	size  int
 	// The queue has been stale from staleSince, and counts as such until staleUntil.
 	staleSince, staleUntil, swept time.Duration
+	// peak is its largest size in that time, and overloaded says that this is no burst.
+	peak       int
+	overloaded bool
 }
 
 // line is one cell's requests, oldest first.
@@ -43,6 +49,8 @@ type line[T any] struct {
 	// deficit is what is left of its turn. A costly request leaves it in debt.
 	deficit float64
 }
+
+func (l *line[T]) newest() time.Duration { return l.entries[len(l.entries)-1].at }
 
 type entry[T any] struct {
 	item      T
@@ -89,10 +97,19 @@ func (q *Queue[T]) Push(now time.Duration, id cell.ID, cost uint32, timeout time
 
 // Pop takes the next request of a cell that is ready. A nil ready allows every cell.
 func (q *Queue[T]) Pop(now time.Duration, ready func(cell.ID) bool) (item T, _ Backlog, ok bool) {
+	// A stale queue passes over the cells whose newest request is itself much older than another's.
+	oldest := -forever
+	if now < q.staleUntil {
+		for _, l := range q.turns {
+			if l.newest()-overloadWait/2 > oldest && (ready == nil || ready(l.cell)) {
+				oldest = l.newest() - overloadWait/2
+			}
+		}
+	}
 	for unready := 0; unready < len(q.turns); {
 		l := q.turns[0]
 		switch {
-		case ready != nil && !ready(l.cell):
+		case l.newest() < oldest || ready != nil && !ready(l.cell):
 			unready++
 		case l.deficit > 0:
 			item, wait := q.take(now, l)
@@ -125,7 +142,7 @@ func (q *Queue[T]) take(now time.Duration, l *line[T]) (_ T, wait time.Duration)
 
 func (q *Queue[T]) markStale(now time.Duration) {
 	if now >= q.staleUntil {
-		q.staleSince = now
+		q.staleSince, q.peak, q.overloaded = now, 0, false
 	}
 	q.staleUntil = now + memory
 }
@@ -136,13 +153,18 @@ func (q *Queue[T]) markStale(now time.Duration) {
 //
 // A caller that leaves after a long wait shows the queue to be stale, as the oldest would have.
 func (q *Queue[T]) Sweep(now time.Duration, remove func(item T, wait time.Duration, overdue bool) bool) {
-	overloaded, last := now < q.staleUntil && now-q.staleSince >= LongestBurst, q.swept
-	q.swept = now
+	last, hold := q.swept, overloadWait
+	if q.Granted {
+		hold = StaleWait
+	}
+	q.swept, q.peak = now, max(q.peak, q.size)
+	// What a burst leaves behind has been shrinking.
+	q.overloaded = now < q.staleUntil && (q.overloaded || now-q.staleSince >= LongestBurst && q.size > q.peak/2)
 	q.turns = slices.DeleteFunc(q.turns, func(l *line[T]) bool {
 		oldest := true
 		l.entries = slices.DeleteFunc(l.entries, func(e entry[T]) bool {
 			wait := now - e.at
-			overdue := now >= e.until || overloaded && wait >= overloadWait
+			overdue := now >= e.until || q.overloaded && wait >= hold
 			if !oldest && !overdue && (wait < StaleWait || last-e.at >= StaleWait) {
 				return false
 			}

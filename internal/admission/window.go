@@ -13,10 +13,13 @@ import (
 const (
 	// slack is added to the round trip, for the gathering at both ends and a short queue.
 	slack = 30 * time.Millisecond
-	// firstRoundTrip stands in until one is measured. The least of them may rise by roundTripRise of the time that passes.
-	firstRoundTrip, roundTripRise = 100 * time.Millisecond, 0.01
+	// firstRoundTrip stands in until one is measured. The least of them may rise by a part of the time
+	// that passes: slowly while the next hop says that it has a queue, and otherwise fast.
+	firstRoundTrip, slowRise, fastRise = 100 * time.Millisecond, 0.01, 0.25
 	// A site's senders together may start at startRate requests a second, and each with leastWindow.
-	startRate, leastWindow = 5000, 4
+	startRate, leastWindow = 1000, 3
+	// reserve is the part of a window that one cell may not take, and that may wait for replies instead of credit.
+	reserve = 0.25
 	// longestRest bounds the pause that a window of less than one request imposes. A grant lasts twice as long.
 	longestRest = 2 * time.Second
 )
@@ -33,6 +36,8 @@ type Window struct {
 	// served is the rate at which credit returns, and heard is when it last did.
 	served           meter
 	roundTrip, heard time.Duration
+	// size is the most that may be out, as of the last Open.
+	size float64
 	// dither goes evenly over 0 to 1, so that a window of 1.5 has two places half of the time.
 	dither float64
 }
@@ -46,7 +51,8 @@ type flight struct {
 
 // share is one window's use, and its grant.
 type share struct {
-	out float64
+	// out is what is charged for so many requests.
+	out, requests float64
 	// rate is zero if there is no limit. It holds until expires.
 	rate    float64
 	expires time.Duration
@@ -88,13 +94,16 @@ func (w *Window) Open(now time.Duration, peers int) bool {
 		w.release(&w.flights[0])
 		w.flights = w.flights[1:]
 	}
-	return w.all.out < w.most(now, peers) && w.all.open(now, w)
+	if w.size = w.most(now, peers); w.all.limited(now) {
+		w.size = max(w.size, w.all.rate*w.span())
+	}
+	return w.all.out < w.size && w.all.open(now, w)
 }
 
-// OpenFor reports whether a cell has room.
+// OpenFor follows Open, and reports whether a cell has room. One cell always leaves some for the others.
 func (w *Window) OpenFor(now time.Duration, id cell.ID) bool {
 	c := w.cells[id]
-	return c == nil || c.open(now, w)
+	return c == nil || c.requests+1 <= w.size*(1-reserve) && c.open(now, w)
 }
 
 func (w *Window) cell(id cell.ID) *share {
@@ -109,13 +118,13 @@ func (w *Window) cell(id cell.ID) *share {
 	return c
 }
 
-// Send charges a request, whose id must be the highest so far, and sets its WantsCredit.
+// Send follows Open. It charges a request, whose id must be the highest so far, and sets its WantsCredit.
 // While most of the window is free, the reply is soon enough.
-func (w *Window) Send(now time.Duration, peers int, r *msg.Request) {
+func (w *Window) Send(now time.Duration, r *msg.Request) {
 	c, cost := w.cell(r.Cell), charge(r.Cost)
-	r.WantsCredit = w.all.out >= w.most(now, peers)/leastWindow || w.all.limited(now) || c.limited(now)
+	r.WantsCredit = w.all.out >= w.size*reserve || w.all.limited(now) || c.limited(now)
 	w.all.out++
-	c.out += cost
+	c.out, c.requests = c.out+cost, c.requests+1
 	w.flights = append(w.flights, flight{r.ID, c, cost, now})
 	_, w.dither = math.Modf(w.dither + math.Phi)
 }
@@ -123,7 +132,7 @@ func (w *Window) Send(now time.Duration, peers int, r *msg.Request) {
 func (w *Window) release(f *flight) {
 	if f.cell != nil {
 		w.all.out--
-		f.cell.out -= f.cost
+		f.cell.out, f.cell.requests = f.cell.out-f.cost, f.cell.requests-1
 		f.cell = nil
 	}
 }
@@ -136,7 +145,11 @@ func (w *Window) Return(now time.Duration, id uint64) {
 	}
 	f := &w.flights[i]
 	took := max(now-f.sent, 1)
-	w.roundTrip = min(took, cmp.Or(w.roundTrip, took)+time.Duration(float64(now-w.heard)*roundTripRise))
+	rise := fastRise
+	if w.all.limited(now) || f.cell.limited(now) {
+		rise = slowRise
+	}
+	w.roundTrip = min(took, cmp.Or(w.roundTrip, took)+time.Duration(float64(now-w.heard)*rise))
 	w.heard = now
 	w.served.add(now, 1)
 	w.all.cost, w.all.began, w.all.ended = 1, f.sent, now

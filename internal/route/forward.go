@@ -49,7 +49,7 @@ func (r *Router) granter(l *link) *admission.Granter {
 	g := r.granters[l.store]
 	if g == nil {
 		g = &admission.Granter{Store: l.store}
-		r.granters[l.store] = g
+		r.granters[l.store], l.queue.Granted = g, true
 	}
 	return g
 }

@@ -27,7 +27,11 @@ func (u *uplink) open(l *link) bool {
 	if l.windowFor != l.addr {
 		l.window, l.windowFor = admission.Window{}, l.addr
 	}
-	return l.addr.Node != 0 && (!u.windowed(l) || l.window.Open(u.now, u.layout.Callers))
+	peers := u.layout.Callers
+	if _, router := u.owner.(*Router); router && len(u.layout.SiteRouters) == 0 {
+		peers = 1 // A site's routers divide the stores among them.
+	}
+	return l.addr.Node != 0 && (!u.windowed(l) || l.window.Open(u.now, peers))
 }
 
 // mayPass reports whether a request for the cell need not queue.

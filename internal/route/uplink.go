@@ -234,7 +234,7 @@ func (u *uplink) forward(l *link, m *msg.Request, fresh bool) uint64 {
 	u.stats.Attempts++
 	m.ID, m.Sent, m.WantsCredit = u.lastAttempt, u.origin+uint32(u.now.Milliseconds()), false
 	if u.windowed(l) {
-		l.window.Send(u.now, u.layout.Callers, m)
+		l.window.Send(u.now, m)
 	}
 	u.way.sent(l, fresh)
 	u.net.Send(l.addr, m)

@@ -94,7 +94,6 @@ func (in *inbox) putRequestLocked(a arrival, r *msg.Request) bool {
 	if in.requests.LenOf(r.Cell) >= maxCellRequests || in.requestBytes > maxRequestBytes {
 		return false
 	}
-	in.requests.Turn = turnRequests
 	in.requests.Push(a.at, r.Cell, r.Cost, r.Timeout, a)
 	in.requestBytes += requestSize(r)
 	return true

@@ -9,7 +9,7 @@ import (
 )
 
 func TestInboxServesPeersFirstAndCellsInTurn(t *testing.T) {
-	var in inbox
+	in := &newWorker(&store{}).inbox
 	for range 10 * batchRequests {
 		in.put(arrival{m: &msg.Request{Cell: 1}})
 	}

@@ -53,6 +53,7 @@ func workerCount() int { return min((threads.Most+1)/2, maxWorkers) }
 func newWorker(s *store) *worker {
 	w := &worker{store: s, chores: make(chan func(time.Duration), 2*cell.Count), start: make(chan struct{}, 1), requests: batchRequests, most: batchRequests}
 	w.inbox.granter.Store, w.inbox.granter.Queues = s.self.Store, workerCount()
+	w.inbox.requests.Turn, w.inbox.requests.Granted = turnRequests, true
 	return w
 }
 
