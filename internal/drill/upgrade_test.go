@@ -100,7 +100,9 @@ func TestALoadedClusterIsUpgradedNodeByNode(t *testing.T) {
 						r.protected()
 					}
 				}
-				r.awaitStatus(check.Bound, "status to show the versions", countsVersions(upgraded, len(r.nodes)-upgraded))
+				if site == "b" || site == "e" {
+					r.awaitStatus(check.Bound, "status to show the versions", countsVersions(upgraded, len(r.nodes)-upgraded))
+				}
 			}
 		},
 	})

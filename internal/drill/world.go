@@ -60,7 +60,13 @@ func (w *world) those(match func(*node) bool) []*node {
 
 // out reports whether a node is of no use to the other sites.
 func (w *world) out(n *node) bool {
-	return n.down || n.paused || n.mend != nil || slices.Contains(w.severed, n.Site)
+	return n.down || n.paused || n.mend != nil || slices.Contains(w.severed, n.Site) || n.Role == cell.RoleGateway && w.lostRouters(n.Site)
+}
+
+// lostRouters reports whether a site has routers of its own, and all are out. Its gateways never go past them.
+func (w *world) lostRouters(site string) bool {
+	routers := w.those(func(n *node) bool { return n.Site == site && n.Role == cell.RoleRouter && !n.OnHost() })
+	return len(routers) > 0 && !slices.ContainsFunc(routers, func(n *node) bool { return !w.out(n) })
 }
 
 // working returns the nodes of a role that are not out.
@@ -88,7 +94,8 @@ func (w *world) changed(began, now time.Duration) {
 	w.changedAt = began
 	for _, site := range lab.SiteNames {
 		open := slices.IndexFunc(w.losses, func(f check.Fault) bool { return f.Until == 0 && f.Sites[0] == site })
-		switch lost := w.failsCallers(site); {
+		lost := slices.ContainsFunc(w.find(site), func(n *node) bool { return n.Role == cell.RoleGateway && w.out(n) })
+		switch {
 		case lost && open < 0:
 			// The checker cannot tell overlapping faults apart, so the bound on
 			// an outage is left to run.resumes.
@@ -97,13 +104,6 @@ func (w *world) changed(began, now time.Duration) {
 			w.losses[open].Until = now
 		}
 	}
-}
-
-// failsCallers reports whether a site has lost a gateway, or all of its own routers.
-func (w *world) failsCallers(site string) bool {
-	gateways := w.those(func(n *node) bool { return n.Site == site && n.Role == cell.RoleGateway })
-	routers := w.those(func(n *node) bool { return n.Site == site && n.Role == cell.RoleRouter && !n.OnHost() })
-	return slices.ContainsFunc(gateways, w.out) || len(routers) > 0 && !slices.ContainsFunc(routers, func(n *node) bool { return !w.out(n) })
 }
 
 func store(site string) string   { return "store-" + site + "1" }

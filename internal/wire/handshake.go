@@ -31,7 +31,7 @@ func (h *hello) code(c *codec.Coder) {
 }
 
 func (h hello) write(to io.Writer) error {
-	c := codec.Writer(nil)
+	c := codec.WireWriter(nil)
 	h.code(&c)
 	buf, _ := frame{kind: frameHello, encoded: c.Buffer()}.appendTo(nil, lengthMask)
 	_, err := to.Write(buf)
@@ -52,7 +52,7 @@ func readHello(from io.Reader, cluster string) (hello, error) {
 	if _, err := io.ReadFull(from, body); err != nil {
 		return h, err
 	}
-	c := codec.Reader(body)
+	c := codec.WireReader(body)
 	switch h.code(&c); {
 	case h.version != msg.Version:
 		return h, fmt.Errorf("%w: the peer speaks version %d, and this node version %d", errProtocol, h.version, msg.Version)

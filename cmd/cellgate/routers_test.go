@@ -1,0 +1,29 @@
+package main
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/lab"
+	"github.com/ferrowise/cellgate/internal/lab/labtest"
+)
+
+func TestStatusSeesRoutersAndTheGatewaysBehindThem(t *testing.T) {
+	t.Parallel()
+	l := labtest.Up(t, lab.Options{Routers: 1, Gateways: 2, GatewaysPerHost: 2, DelayScale: lab.NoDelay})
+	o := operator{t, l.Dir()}
+	o.retypes("status --safe-to-restart", 0, `Routers +ready: 1 of 1 at a.*\nHosts' routers +ready: 1 of 1 at a.*\nVersion +\S+ on 30 nodes\n\n`)
+
+	noError(t, errors.Join(l.Kill("gateway-a2"), l.Kill("router-b-host1"), l.Kill("router-c1")))
+	o.retypes("status --safe-to-restart", exitFailed, `(?s)router_down: site c has 0 of its 1 routers \(router-c1 is missing\)\n`+
+		`.*gateways_missing: not known to be ready: 1 of the 2 gateways at a, 2 of the 2 gateways at c\n`+
+		`.*host_router_down: router-b-host1 is missing\n`)
+	o.types("status --check", 0, "")
+
+	restore := keepFiles(t, l, "site-c.yaml")
+	noError(t, errors.Join(l.Kill("c"), l.UpdateKeys(config.Changes{RotateTokens: []config.TokenKind{config.WalletToken}})))
+	restore()
+	noError(t, l.Start("c"))
+	o.retypes("status", 0, `config_old: .*: controller-c, router-c-host1, router-c1, store-c1\n`)
+}
