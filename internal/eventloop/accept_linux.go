@@ -2,8 +2,13 @@ package eventloop
 
 import "golang.org/x/sys/unix"
 
-// keepAliveSeconds is Go's own default.
-const keepAliveSeconds = 15
+const (
+	// keepAliveSeconds is Go's own default.
+	keepAliveSeconds = 15
+	// Left alone, the kernel keeps megabytes for a peer that sends and never reads. These
+	// bound what waits to be sent, though not what is on its way, and what waits to be read.
+	notSentBytes, receiveBytes = 16 << 10, 64 << 10
+)
 
 // prepare gives a listener the options that its connections inherit, which saves
 // system calls for each. None of them is needed for a right answer.
@@ -12,6 +17,8 @@ func prepare(listener, maxConns int) {
 	_ = unix.SetsockoptInt(listener, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1)
 	_ = unix.SetsockoptInt(listener, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, keepAliveSeconds)
 	_ = unix.SetsockoptInt(listener, unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, keepAliveSeconds)
+	_ = unix.SetsockoptInt(listener, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, notSentBytes)
+	_ = unix.SetsockoptInt(listener, unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBytes)
 
 	// Each doubling of the table of descriptors waits until every processor has
 	// left the old one. That is better done now than in a rush of connections.

@@ -26,6 +26,8 @@ type Conn struct {
 	handler Handler
 	fd      int
 	surplus bool
+	// established says that it has no more need of the lobby.
+	established bool
 	// tls is set once the handshake is over.
 	tls *tls.Conn
 	// active is when it was opened or last sent something. Mere input keeps no connection open.
@@ -52,6 +54,7 @@ type Conn struct {
 
 func newConn(l *Loop, fd int, surplus bool) *Conn {
 	c := &Conn{loop: l, fd: fd, surplus: surplus, stirred: make(chan struct{}, 1), active: l.now()}
+	c.established = l.cfg.TLS == nil && !l.Behind() && !l.narrow()
 	c.timer = time.AfterFunc(never, c.review)
 	return c
 }
@@ -160,6 +163,10 @@ func (c *Conn) free() {
 	_ = c.watchLocked(0) // Closing has the same effect.
 	c.timer.Stop()
 	c.loop.remove(c)
+	if c.broken != nil {
+		// Or the kernel would keep what is unsent for minutes, for a peer that does not read.
+		_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	}
 	_ = unix.Close(c.fd)
 }
 
@@ -179,7 +186,7 @@ func (c *Conn) watchLocked(want poll.Interest) error {
 func (c *Conn) stir() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.resting && c.established() {
+	if c.resting && c.established {
 		c.resting, c.dry = false, false
 		return true
 	}
@@ -206,13 +213,11 @@ func (c *Conn) seize() (seized bool) {
 // leftLocked is how much longer the connection may rest.
 func (c *Conn) leftLocked() time.Duration {
 	l, limit := c.loop, c.loop.cfg.Idle
-	if c.watched == poll.Writable || !c.established() {
+	if c.watched == poll.Writable || l.cfg.TLS != nil && !c.established {
 		limit = min(limit, l.cfg.Patience)
 	}
 	return min(c.active+limit, time.Duration(l.expires.Load())) - l.now()
 }
-
-func (c *Conn) established() bool { return c.tls != nil || c.loop.cfg.TLS == nil }
 
 // rest leaves the connection to the loop, until its socket is ready.
 func (c *Conn) rest(until poll.Interest) {

@@ -12,23 +12,39 @@ import (
 	"github.com/ferrowise/cellgate/internal/poll"
 )
 
-// A handshake costs as much as tens of requests, and a crowd can ask for them
-// faster than they can be made. Taken in order, or all at once, each would end
-// just after its client had given up and dialled again, and nobody would be served.
+// A new client brings more work, and with TLS a handshake that costs as much as tens
+// of requests. A crowd can come faster than it can be served. Taken in order, or all at
+// once, each would be answered just after it had given up and dialled again.
 //
-// So a client that has said hello waits in the lobby, where it costs nothing. Each
-// turn lets in a few, the newest first, and passes over those that have gone.
+// So a loop serves the connections that it has first. A new client that has spoken waits
+// in the lobby, where it costs nothing. Each turn lets in a few, the newest first, and
+// passes over those that have gone. Without TLS, the lobby is used only under overload.
 
 const (
 	// greetingsPerThread bounds the handshakes that compute between two turns, and so
 	// what they add to the wait of a connection that is already in use.
 	greetingsPerThread = 8
-	// crowdedAfter is the wait in the lobby that shows a crowd. It is also how soon
-	// a client's kernel repeats a request to connect that got no answer.
-	crowdedAfter = time.Second
+	// crowdedAfter is the wait in the lobby that shows a crowd.
+	crowdedAfter = 400 * time.Millisecond
+	// longestQueue is cut by the kernel to its own limit.
+	longestQueue = math.MaxUint16
 )
 
 func greetingsPerTurn() int { return greetingsPerThread * runtime.GOMAXPROCS(0) }
+
+// allowance is how many clients the present turn may let in. It is never zero, or
+// the clients who keep a loop busy could keep all others out.
+func (l *Loop) allowance() int {
+	switch {
+	case l.lag.late && l.Behind():
+		return 1
+	case l.cfg.TLS != nil:
+		return greetingsPerTurn()
+	}
+	return fullTurn
+}
+
+func (l *Loop) narrow() bool { return l.queue < longestQueue }
 
 // fitDoor has the kernel ignore most of a crowd, until the lobby is empty. Merely
 // to accept and close them all can take the whole processor, and the listener's
@@ -36,16 +52,16 @@ func greetingsPerTurn() int { return greetingsPerThread * runtime.GOMAXPROCS(0) 
 func (l *Loop) fitDoor() {
 	l.mu.Lock()
 	oldest := l.lobby.Front()
-	narrow := oldest != nil && (l.narrow || l.now()-oldest.Value.(*Conn).entered > crowdedAfter)
+	crowded := oldest != nil && (l.narrow() || l.now()-oldest.Value.(*Conn).entered > crowdedAfter)
 	l.mu.Unlock()
-	if narrow == l.narrow {
-		return
+	queue := longestQueue
+	if crowded {
+		queue = l.allowance()
 	}
-	queue := math.MaxUint16 // The kernel cuts it to its own limit.
-	if l.narrow = narrow; narrow {
-		queue = greetingsPerTurn()
+	if queue != l.queue {
+		l.queue = queue
+		_ = unix.Listen(l.listener, queue) // It fails only once the listener is closed.
 	}
-	_ = unix.Listen(l.listener, queue) // It fails only once the listener is closed.
 }
 
 func (l *Loop) enterLobby(c *Conn) {
@@ -76,9 +92,12 @@ func (l *Loop) evict() {
 	}
 }
 
-// greetSome starts a turn's handshakes, and reports whether others may be waiting.
+// greetSome lets in a turn's clients, and reports whether others may be waiting.
 func (l *Loop) greetSome() (backlog bool) {
-	room := greetingsPerTurn() - int(l.greeting.Load())
+	if l.lobbyEmpty() {
+		return false
+	}
+	room := l.allowance() - int(l.greeting.Load())
 	for looked := 0; room > 0 && looked < fullTurn; looked++ {
 		switch c, empty := l.leaveLobby((*list.List).Back); {
 		case empty:
@@ -86,6 +105,10 @@ func (l *Loop) greetSome() (backlog bool) {
 		case c == nil:
 		case poll.HungUp(c.fd):
 			c.free()
+		case l.cfg.TLS == nil:
+			room--
+			c.established = true
+			c.rest(poll.Readable)
 		default:
 			room--
 			l.greeting.Add(1)
@@ -94,6 +117,12 @@ func (l *Loop) greetSome() (backlog bool) {
 		}
 	}
 	return true
+}
+
+func (l *Loop) lobbyEmpty() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lobby.Len() == 0
 }
 
 func (c *Conn) handshake() {
@@ -106,7 +135,7 @@ func (c *Conn) handshake() {
 		c.free()
 		return
 	}
-	c.tls, c.active = secure, c.loop.now()
+	c.tls, c.established, c.active = secure, true, c.loop.now()
 	c.handler.Ready(false) // A request may have come with the handshake's last bytes.
 }
 

@@ -89,8 +89,9 @@ type Loop struct {
 	poller   poll.Poller
 	listener int
 	origin   time.Time
-	// narrow says that the listener's queue has been cut short. See fitDoor.
-	narrow bool
+	// queue is the length of the listener's queue. See fitDoor.
+	queue int
+	lag   lag
 	// greeting counts the handshakes that are using the processor.
 	greeting atomic.Int32
 	// stopping is closed under mu.
@@ -103,8 +104,9 @@ type Loop struct {
 	// conns is indexed by descriptor.
 	conns []*Conn
 	open  int
-	// lobby has the connections that wait to begin a handshake, oldest first.
-	lobby list.List
+	// lobby has the connections that wait to be let in, oldest first.
+	lobby   list.List
+	stalled stalled
 }
 
 // New takes over a listener. If it succeeds, the caller must Run the Loop.
@@ -128,7 +130,7 @@ func newLoop(poller poll.Poller, listener *net.TCPListener, cfg Config) (*Loop, 
 		return nil, fmt.Errorf("watch the listener: %w", err)
 	}
 	prepare(fd, cfg.MaxConns)
-	l := &Loop{cfg: cfg, poller: poller, listener: fd, origin: time.Now(), stopping: make(chan struct{})}
+	l := &Loop{cfg: cfg, poller: poller, listener: fd, queue: longestQueue, origin: time.Now(), stopping: make(chan struct{})}
 	l.expires.Store(int64(never))
 	return l, nil
 }
@@ -187,7 +189,8 @@ func (l *Loop) turnUntil(done func() bool) {
 		due    time.Duration
 	)
 	for busy := false; !done(); {
-		if !busy {
+		waited := !busy
+		if waited {
 			events = l.poller.Wait(poll.Forever, events[:0])
 			busy = l.now() < due
 		}
@@ -196,6 +199,7 @@ func (l *Loop) turnUntil(done func() bool) {
 			events = l.poller.Wait(0, events[:0])
 		}
 		began := l.now()
+		l.lag.beginTurn(began, len(events), waited)
 		backlog := l.turn(events)
 		// The larger the batch, the less there is to gain by waiting for more.
 		due = began + l.cfg.Beat*time.Duration(fullTurn-len(events))/fullTurn
@@ -204,7 +208,7 @@ func (l *Loop) turnUntil(done func() bool) {
 }
 
 // turn serves the connections that it has before it spends anything on new ones.
-// It reports whether handshakes are left waiting.
+// It reports whether new clients are left waiting.
 func (l *Loop) turn(events []poll.Event) (backlog bool) {
 	threads.Share(len(events), l.cfg.Portion, func(i int) {
 		if c := l.find(events[i].FD); c != nil && c.stir() {
@@ -214,9 +218,6 @@ func (l *Loop) turn(events []poll.Event) (backlog bool) {
 	l.cfg.EndTurn()
 	if slices.ContainsFunc(events, func(e poll.Event) bool { return e.FD == l.listener }) {
 		l.acceptSome()
-	}
-	if l.cfg.TLS == nil {
-		return false
 	}
 	backlog = l.greetSome()
 	l.fitDoor()

@@ -63,6 +63,9 @@ func (c *Conn) await(want poll.Interest) error {
 
 // flush waits until nothing is unsent, or the connection is broken.
 func (c *Conn) flush() {
+	if len(c.unsent) > 0 {
+		defer c.loop.beginStall(c.fd, cap(c.unsent))()
+	}
 	for len(c.unsent) > 0 && c.broken == nil {
 		if c.broken = c.await(poll.Writable); c.broken == nil {
 			c.unsent = c.write(c.unsent)

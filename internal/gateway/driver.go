@@ -39,7 +39,8 @@ type driver struct {
 	cfg  route.Config
 	core *route.Dispatcher
 	// owed has the connections to which the dispatcher owes an answer. Each knows its place.
-	owed []*conn
+	owed  []*conn
+	pages pageWindow
 	// armed is when timer fires.
 	armed time.Duration
 	// effects gathers those of the present step.
@@ -78,7 +79,7 @@ func (e *ending) deliver() {
 func newDriver(cfg route.Config, log *slog.Logger) *driver {
 	d := &driver{origin: time.Now(), timer: time.NewTimer(0), direct: cfg.Send, log: log}
 	cfg.Send = func(to msg.Addr, m msg.Message) { d.effects.packets = append(d.effects.packets, packet{to, m}) }
-	d.cfg = cfg
+	d.cfg, d.pages.entryBytes = cfg, usualEntryBytes
 	d.renew(0)
 	return d
 }
@@ -156,7 +157,8 @@ func (d *driver) step(f func(r *route.Dispatcher, now time.Duration)) *effects {
 	d.effects = spareEffects.Get().(*effects)
 	now := time.Since(d.origin)
 	d.guard(now, f)
-	if due := d.core.Due(); due < d.armed {
+	d.guard(now, d.tendPages)
+	if due := d.due(); due < d.armed {
 		d.armed = due
 		d.timer.Reset(due - now)
 	}
@@ -188,13 +190,22 @@ func (d *driver) receive(from msg.Addr, batch []msg.Message) {
 func (d *driver) submit(out sender, conns ...*conn) {
 	d.step(func(r *route.Dispatcher, now time.Duration) {
 		for _, c := range conns {
-			d.owed = append(d.owed, c)
-			c.place = len(d.owed)
-			if p := c.safely(func() *problem { r.Submit(now, c.request, c); return nil }); p != nil {
-				d.end(ending{conn: c, failure: p})
+			if c.wantsLongPage() {
+				d.pages.push(now, c)
+			} else {
+				d.hand(r, now, c)
 			}
 		}
 	}).perform(out)
+}
+
+// hand is called within a step.
+func (d *driver) hand(r *route.Dispatcher, now time.Duration, c *conn) {
+	d.owed = append(d.owed, c)
+	c.place = len(d.owed)
+	if p := c.safely(func() *problem { r.Submit(now, c.request, c); return nil }); p != nil {
+		d.end(ending{conn: c, failure: p})
+	}
 }
 
 // Answer implements route.Caller.
@@ -209,6 +220,7 @@ func (d *driver) end(e ending) {
 	d.owed[place-1], d.owed[last].place = d.owed[last], place
 	d.owed[last], d.owed = nil, d.owed[:last]
 	e.conn.place = 0
+	d.pages.release(e.conn, &e.answer)
 	d.effects.answers = append(d.effects.answers, e)
 }
 

@@ -95,5 +95,7 @@ func newGateway(env environment, o Options) *gateway {
 		Lasting: wallet.Lasting,
 		Inquiry: wallet.Inquiry,
 	}, env.log)
-	return &gateway{environment: env, options: o, driver: d, meters: newMeters(env.metrics, d)}
+	g := &gateway{environment: env, options: o, driver: d, meters: newMeters(env.metrics, d)}
+	d.pages.behind = func() bool { return g.clients.Behind() }
+	return g
 }

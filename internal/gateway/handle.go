@@ -35,6 +35,7 @@ type exchange struct {
 	// command and request are what it asks of a cell, if anything.
 	request route.Request
 	command wallet.Command
+	page    pageTicket
 }
 
 // errIncomplete is no answer: the rest of the request is still to be read.
@@ -120,6 +121,9 @@ func (c *conn) proceed(p *problem, inTurn bool) {
 	fasthttp.ReleaseRequest(c.parsed)
 	c.parsed = nil
 	c.keepsInput()
+	if p == nil && c.endpoint.op != 0 && c.Abandoned() {
+		p = errOverloaded
+	}
 	if p != nil || c.endpoint.op == 0 {
 		c.respond(p)
 		return
@@ -168,13 +172,15 @@ func (g *gateway) answerAlone(e *endpoint, a *answer) *problem {
 	switch {
 	case e.name == "cells":
 		g.writeCells(a)
-	case e.name == "readyz" && (g.draining.Load() || !g.driver.ready()):
+	case e.name == "readyz" && !g.ready():
 		return errNotReady
 	default:
 		a.setJSON(a.body.raw(`{"status":"ok"}`))
 	}
 	return nil
 }
+
+func (g *gateway) ready() bool { return !g.draining.Load() && g.driver.ready() }
 
 func (g *gateway) authorize(h *fasthttp.RequestHeader, need config.TokenKind) *problem {
 	if need == "" {

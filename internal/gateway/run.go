@@ -43,6 +43,7 @@ func Run(ctx context.Context, n *node.Node, o Options) error {
 		return err
 	}
 
+	n.ReportReadiness(g.ready)
 	n.KeepStores(func(id cell.ID) (known cell.Route) {
 		g.driver.with(func(r *route.Dispatcher, _ time.Duration) { known = r.Route(id) })
 		return known

@@ -72,6 +72,10 @@ func (n *Node) serveMetrics(ctx context.Context, address string) error {
 	return nil
 }
 
+// ReportReadiness has the metrics address answer /readyz, which until then fails. A balancer
+// can still connect there while a full gateway leaves new connections to the kernel.
+func (n *Node) ReportReadiness(ready func() bool) { n.ready.Store(&ready) }
+
 func (n *Node) metricsHandler() http.Handler {
 	profiles := http.NewServeMux()
 	profiles.HandleFunc("/debug/pprof/", pprof.Index)
@@ -80,6 +84,11 @@ func (n *Node) metricsHandler() http.Handler {
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if ready := n.ready.Load(); ready == nil || !(*ready)() {
+			http.Error(w, "not ready", http.StatusServiceUnavailable)
+		}
+	})
 	running := make(chan struct{}, maxProfiles)
 	mux.HandleFunc("GET /debug/pprof/", func(w http.ResponseWriter, r *http.Request) {
 		// This server has no TLS, so it must not invite callers to send a token.

@@ -49,6 +49,7 @@ type Node struct {
 	reloads      reloads
 	refusals     refusals
 	reloadFailed prometheus.Gauge
+	ready        atomic.Pointer[func() bool]
 	started      time.Time
 	overrides    string
 	claim        io.Closer // Nil for a gateway.

@@ -1,0 +1,46 @@
+package eventloop
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/poll"
+)
+
+const (
+	// A turn is late if it is full, or begins over lateAfter after the last one did.
+	lateAfter = 20 * time.Millisecond
+	// A loop is behind once it has spent behindAfter longer in late turns than in others, and
+	// until it has made that up. One turn counts for a quarter at most, so a pause is not enough.
+	behindAfter = 200 * time.Millisecond
+)
+
+// lag tells a loop that is short of processor time from one that has met a burst.
+// Only the loop's goroutine changes it.
+type lag struct {
+	behind atomic.Bool
+	// late is about the present turn, which began at began.
+	late        bool
+	began, debt time.Duration
+}
+
+// beginTurn is told whether the loop had been waiting for input.
+func (g *lag) beginTurn(now time.Duration, events int, waited bool) {
+	gap := now - g.began
+	g.began, g.late = now, events >= poll.MaxEvents || gap > lateAfter && !waited
+	if g.late {
+		g.debt = min(g.debt+min(gap, behindAfter/4), behindAfter)
+	} else {
+		g.debt = max(g.debt-gap, 0)
+	}
+	if g.debt == 0 || g.debt == behindAfter {
+		g.behind.Store(g.debt > 0)
+	}
+}
+
+// Behind reports whether the open connections ask for more than the loop can do.
+func (l *Loop) Behind() bool { return l.lag.behind.Load() }
+
+// Abandoned reports whether the peer hung up while its input waited for a loop that
+// is behind. At other times that is too rare to be worth a system call.
+func (c *Conn) Abandoned() bool { return c.loop.Behind() && poll.HungUp(c.fd) }
