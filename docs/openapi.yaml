@@ -327,6 +327,7 @@ components:
     Cell: {required: true, description: The account's cell., schema: {type: integer, minimum: 0, maximum: 255}}
     ServedEpoch: {required: true, description: The epoch in which the store took the request., schema: {type: integer, format: int64, minimum: 1}}
     Site: {required: true, description: That store's site., schema: {type: string}}
+    Ready: {description: This gateway is cut off or stopping. Try another site without waiting., schema: {type: string, enum: ["false"]}}
     Replayed: {description: The result was recorded under the key earlier., schema: {type: string, enum: ["true"]}}
   requestBodies:
     AmountBody:
@@ -399,9 +400,12 @@ components:
       description: overloaded, cell_unavailable or not_ready. Never applied.
       headers:
         Retry-After: {required: true, description: Seconds., schema: {type: integer}}
+        Cellgate-Ready: {$ref: "#/components/headers/Ready"}
       content: *problem
     OutcomeUnknown:
       description: outcome_unknown. Send the request again with the same key, or cancel the key.
+      headers:
+        Cellgate-Ready: {$ref: "#/components/headers/Ready"}
       content: *problem
   schemas:
     Name: {type: string, minLength: 1, maxLength: 128, description: 1 to 128 bytes of UTF-8 with no control character.}

@@ -96,7 +96,9 @@ func usual(settings *tls.Config) Config {
 }
 
 func newRig(t *testing.T, open func() (poll.Poller, error), cfg Config) *rig {
-	listener := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	var settings net.ListenConfig
+	settings.SetMultipathTCP(false) // As in a gateway, so that connections inherit the listener's options.
+	listener := must(settings.Listen(t.Context(), "tcp", "127.0.0.1:0")).(*net.TCPListener)
 	r := &rig{t: t, address: listener.Addr().String(), Loop: must(newLoop(must(open()), listener, cfg))}
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(t.Context())

@@ -146,6 +146,10 @@ func (c *conn) respond(p *problem) {
 	if p != nil {
 		p.write(a)
 	}
+	a.header(headerGatewaySite, c.gateway.self.SiteName)
+	if a.status >= http.StatusServiceUnavailable && !c.gateway.ready() {
+		a.header(headerReady, "false")
+	}
 	if c.last = c.last || c.farewell || c.gateway.draining.Load(); c.last {
 		a.header("Connection", "close")
 	} else if c.oldHTTP {

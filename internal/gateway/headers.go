@@ -17,6 +17,9 @@ const (
 	headerEpoch    = "Cellgate-Epoch"
 	headerCell     = "Cellgate-Cell"
 	headerSite     = "Cellgate-Site"
+	// These two let a client tell a gateway's trouble from a cell's, and find another site.
+	headerGatewaySite = "Cellgate-Gateway-Site"
+	headerReady       = "Cellgate-Ready"
 )
 
 // slot is the place of a header that some endpoint honours.

@@ -12,8 +12,8 @@ import (
 const (
 	// smallPage is the most entries that a request may ask for and bypass the page window.
 	smallPage = 20
-	// pageWindowBytes bounds the replies that are on their way. That is some 60 full pages,
-	// and 30 ms of work. One cell may use one of pageShares, as may a gateway that is behind.
+	// pageWindowBytes bounds the replies that are on their way. That is some 30 full pages,
+	// and 40 ms of work. A gateway that is behind uses half of it, and one cell one of pageShares.
 	pageWindowBytes, pageShares = 2 << 20, 4
 	// An entry that is asked for is first taken to bring usualEntryBytes. The estimate then
 	// follows the last entryMemory replies or so, since many ledgers are shorter than a page.
@@ -58,7 +58,7 @@ func (w *pageWindow) push(now time.Duration, c *conn) {
 // pop returns the next request that there is room for, or nil.
 func (w *pageWindow) pop(now time.Duration) *conn {
 	const share = pageWindowBytes / pageShares
-	if w.queue.Len() == 0 || w.out >= pageWindowBytes || w.out >= share && w.behind() {
+	if w.queue.Len() == 0 || w.out >= pageWindowBytes || w.out >= pageWindowBytes/2 && w.behind() {
 		return nil
 	}
 	c, _, ok := w.queue.Pop(now, func(id cell.ID) bool { return w.outOf[id] < share })
