@@ -11,6 +11,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
@@ -21,6 +22,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/dial"
 )
 
 const (
@@ -33,7 +36,7 @@ const (
 // Config says how to reach a cluster.
 type Config struct {
 	// Gateways are base URLs, such as https://gw1.example.com:8443. Calls go to
-	// each in turn, and pass over one that has just failed.
+	// each in turn, and pass over one that has just failed. List those of at least two sites.
 	Gateways []string
 	Token    string
 	// TLS, if set, replaces the system's certificate authorities.
@@ -76,13 +79,25 @@ func New(config Config) (*Client, error) {
 	c.config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
 	if config.Transport == nil {
 		c.config.Transport = &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			DialContext:         newDialer(),
 			TLSClientConfig:     config.TLS,
 			MaxIdleConnsPerHost: maxIdleConns,
 			IdleConnTimeout:     time.Minute,
 		}
 	}
 	return c, nil
+}
+
+// newDialer's dials outlast a silent name server, which a lost site may take along.
+func newDialer() func(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := &dial.Dialer{Dialer: net.Dialer{Timeout: dialTimeout}}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dialer.DialContext(ctx, network, address)
+		if _, lookup := errors.AsType[*net.DNSError](err); lookup {
+			return nil, &net.OpError{Op: "dial", Net: network, Err: err}
+		}
+		return conn, err
+	}
 }
 
 // Close closes idle connections. The client can still be used afterwards.

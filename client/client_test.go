@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -20,14 +21,17 @@ import (
 // script is a transport that gives one answer for each attempt, and then the
 // last one for ever. An answer is a status with a code, or a kind of failure.
 type script struct {
+	mu      sync.Mutex
 	answers []string
 	seen    []*http.Request
 	times   []time.Time
 }
 
 func (s *script) RoundTrip(r *http.Request) (*http.Response, error) {
+	s.mu.Lock()
 	answer := s.answers[min(len(s.seen), len(s.answers)-1)]
 	s.seen, s.times = append(s.seen, r), append(s.times, time.Now())
+	s.mu.Unlock()
 	status, code, _ := strings.Cut(answer, " ")
 	body := fmt.Sprintf(`{"code":%q,"version":7}`, code)
 	switch answer {
@@ -119,7 +123,7 @@ func TestOutcomeOfAWrite(t *testing.T) {
 	}
 }
 
-func TestRetryWaitsWithJitterAndAvoidsTheGateway(t *testing.T) {
+func TestRetryWaitsWithJitterAndTakesTheNextGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		waits := map[time.Duration]bool{}
 		for range 10 {
@@ -132,7 +136,7 @@ func TestRetryWaitsWithJitterAndAvoidsTheGateway(t *testing.T) {
 			if waits[wait] = true; wait < time.Second || wait > 2*time.Second {
 				t.Errorf("waited %v after Retry-After: 1", wait)
 			}
-			if slices.ContainsFunc(s.seen[1:], func(r *http.Request) bool { return r.Host == s.seen[0].Host }) {
+			if s.seen[1].Host == s.seen[0].Host {
 				t.Error("went back to the gateway that had just failed")
 			}
 			if s.seen[2].Header.Get("Idempotency-Key") == s.seen[3].Header.Get("Idempotency-Key") {
@@ -147,7 +151,8 @@ func TestRetryWaitsWithJitterAndAvoidsTheGateway(t *testing.T) {
 
 func TestContextEndsACall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, s := scripted(t, "silent")
+		s := &script{answers: []string{"silent"}}
+		c := newClient(t, s, "http://a.test")
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err := c.Deposit(ctx, "ann", 5)

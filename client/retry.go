@@ -1,48 +1,24 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"crypto/tls"
-	"encoding/json"
-	"errors"
-	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
-	"net/http/httptrace"
-	"strconv"
-	"sync/atomic"
+	"slices"
 	"time"
 )
 
 const (
 	firstBackoff = 50 * time.Millisecond
 	maxBackoff   = 2 * time.Second
-	// avoidFor is how long a gateway is passed over after a failure.
-	avoidFor = 5 * time.Second
-	// gatewayHold is the gateway's default for Cellgate-Timeout-Ms.
-	gatewayHold = 5 * time.Second
-	// maxAnswerBytes is above a full page with every character escaped.
-	maxAnswerBytes = 4 << 20
+	// hedgeAfter is the silence after which a call is sent to another site as well. It is
+	// above the slowest calm write, and about as long as the cluster takes to give up a site.
+	// Each further hedge waits twice as long, and maxInFlight attempts are open at most.
+	hedgeAfter  = 600 * time.Millisecond
+	maxInFlight = 3
+	// promptAttempts is how many of a call's attempts may go elsewhere without a backoff.
+	promptAttempts = 5
 )
-
-type gateway struct {
-	base   string
-	failed atomic.Pointer[time.Time]
-}
-
-// pick returns the next gateway that has not just failed, or any if all have.
-func (c *Client) pick() *gateway {
-	n := uint64(len(c.gateways))
-	for range n {
-		g := &c.gateways[c.turn.Add(1)%n]
-		if at := g.failed.Load(); at == nil || time.Since(*at) > avoidFor {
-			return g
-		}
-	}
-	return &c.gateways[c.turn.Add(1)%n]
-}
 
 // call is one use of the API, which may take several attempts.
 type call struct {
@@ -51,52 +27,10 @@ type call struct {
 	// account and pathKey are the names in the path, escaped as they are there.
 	account, pathKey string
 	ifMatch          string
+	// bulk says that it is slow by nature, and so is never hedged.
+	bulk bool
 	// invalid, if set, says why the call must not be sent.
 	invalid string
-}
-
-// failure is what one attempt came to. Its Unknown speaks only for that attempt.
-type failure struct {
-	Error
-	retry      bool
-	retryAfter time.Duration
-}
-
-// do makes attempts until one is answered for good, or there is no more time.
-func do[T any](ctx context.Context, c *Client, w call) (answer T, err error) {
-	if w.invalid != "" || ctx.Err() != nil {
-		return answer, w.unsent(ctx)
-	}
-	giveUp := time.Now().Add(c.config.RetryFor)
-	if deadline, ok := ctx.Deadline(); ok && deadline.Before(giveUp) {
-		giveUp = deadline
-	}
-	unknown := false
-	for attempts, backoff := 1, firstBackoff; ; attempts, backoff = attempts+1, min(2*backoff, maxBackoff) {
-		var got T
-		g := c.pick()
-		f := c.attempt(ctx, g, w, &got)
-		if f == nil {
-			return got, nil
-		}
-		// A refusal speaks only for its own attempt, so doubt stays until the
-		// key's recorded result ends it.
-		unknown = (unknown || f.Unknown) && w.method != http.MethodGet && !f.Code.recorded()
-		f.Unknown, f.Key, f.Attempts = unknown, w.key, attempts
-		if f.retry && ctx.Err() == nil {
-			g.failed.Store(new(time.Now()))
-		}
-		wait := f.retryAfter + rand.N(backoff+f.retryAfter/2)
-		if !f.retry || time.Until(giveUp) < wait {
-			return answer, &f.Error
-		}
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-			f.Err = ctx.Err()
-			return answer, &f.Error
-		}
-	}
 }
 
 func (w call) unsent(ctx context.Context) error {
@@ -106,95 +40,137 @@ func (w call) unsent(ctx context.Context) error {
 	return &Error{Key: w.key, Err: ctx.Err()}
 }
 
-// attempt sends one request, and returns nil if it has filled in answer.
-func (c *Client) attempt(ctx context.Context, g *gateway, w call, answer any) *failure {
-	ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
-	defer cancel()
-	// net/http resends by itself when a kept connection breaks. Only the count
-	// of connections shows that what it returns was not the only try.
-	var conns atomic.Int32
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { conns.Add(1) }})
-	req, err := c.request(ctx, g, w)
-	if err != nil {
-		return &failure{Error: Error{Err: err}}
-	}
-	resp, err := c.config.Transport.RoundTrip(req)
-	if err != nil {
-		return connectionFailure(err, conns.Load() > 0)
-	}
-	defer resp.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(resp.Body, maxAnswerBytes))
-	if err == nil && resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusCreated {
-		return refusal(resp, body, conns.Load() > 1)
-	}
-	if err == nil {
-		err = json.Unmarshal(body, answer)
-	}
-	if err != nil {
-		return &failure{Error: Error{Unknown: true, Status: resp.StatusCode, Err: err}, retry: true}
-	}
-	return nil
+// attempts is the course of one call.
+type attempts[T any] struct {
+	client *Client
+	call
+	giveUp time.Time
+	// tried has each attempt's gateway. The last had given heard answers when its attempt began.
+	tried []*gateway
+	heard uint64
+	// ended gets the result of the attempt at each of the gateways inFlight.
+	ended    chan result[T]
+	inFlight []*gateway
+	// unknown says that an attempt that has ended may take effect.
+	unknown bool
+	backoff time.Duration
 }
 
-func (c *Client) request(ctx context.Context, g *gateway, w call) (*http.Request, error) {
-	var body bytes.Buffer
-	if w.body != nil {
-		encoder := json.NewEncoder(&body)
-		encoder.SetEscapeHTML(false)
-		if err := encoder.Encode(w.body); err != nil {
-			return nil, err
+type result[T any] struct {
+	gateway *gateway
+	answer  T
+	failure *failure
+}
+
+// do makes attempts until one is answered for good, or there is no more time.
+func do[T any](ctx context.Context, c *Client, w call) (answer T, err error) {
+	if w.invalid != "" || ctx.Err() != nil {
+		return answer, w.unsent(ctx)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // That ends the attempts that have been outrun.
+	a := attempts[T]{
+		client: c, call: w, giveUp: time.Now().Add(c.config.RetryFor), ended: make(chan result[T], maxInFlight), backoff: firstBackoff,
+	}
+	if deadline, ok := ctx.Deadline(); ok && deadline.Before(a.giveUp) {
+		a.giveUp = deadline
+	}
+	for g := c.next(); ; {
+		a.begin(ctx, g)
+		answer, f := a.await(ctx)
+		if f == nil {
+			return answer, nil
+		}
+		f.Unknown, f.Key, f.Attempts = a.unknown, w.key, len(a.tried)
+		var wait time.Duration
+		if g, wait = a.plan(f); !f.retry || ctx.Err() != nil || time.Until(a.giveUp) < wait {
+			return answer, &f.Error
+		}
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			f.Err = ctx.Err()
+			return answer, &f.Error
+		}
+		if g == nil {
+			g = c.next()
 		}
 	}
-	req, err := http.NewRequestWithContext(ctx, w.method, g.base+w.path, &body)
-	if err != nil {
-		return nil, err
-	}
-	req.Header.Set("Authorization", "Bearer "+c.config.Token)
-	if w.body != nil {
-		req.Header.Set("Content-Type", "application/json")
-	}
-	// With the names repeated, the gateway can tell if a proxy has rewritten the path.
-	for _, h := range [...][2]string{
-		{"Idempotency-Key", w.key}, {"If-Match", w.ifMatch}, {"Cellgate-Account", w.account}, {"Cellgate-Key", w.pathKey},
-	} {
-		if h[1] != "" {
-			req.Header.Set(h[0], h[1])
+}
+
+func (a *attempts[T]) begin(ctx context.Context, g *gateway) {
+	a.tried, a.heard = append(a.tried, g), g.answers.Load()
+	a.inFlight = append(a.inFlight, g)
+	go func() {
+		r := result[T]{gateway: g}
+		switch r.failure = a.client.attempt(ctx, g, a.call, &r.answer); {
+		case r.failure == nil || !r.failure.ofGateway:
+			g.answers.Add(1)
+			g.failed.Store(nil)
+		case r.failure.retry && ctx.Err() == nil:
+			g.avoid()
+		}
+		a.ended <- r
+	}()
+}
+
+// await returns the first answer that settles the call, or else a failure once no
+// attempt is in flight. Meanwhile it hedges.
+func (a *attempts[T]) await(ctx context.Context) (none T, last *failure) {
+	silence := time.NewTimer(hedgeAfter)
+	defer silence.Stop()
+	for len(a.inFlight) > 0 {
+		select {
+		case <-silence.C:
+			if last == nil || last.retry {
+				a.hedge(ctx)
+				silence.Reset(hedgeAfter << (len(a.inFlight) - 1))
+			}
+		case r := <-a.ended:
+			a.inFlight = slices.DeleteFunc(a.inFlight, func(g *gateway) bool { return g == r.gateway })
+			f := r.failure
+			if f == nil {
+				return r.answer, nil
+			}
+			// A refusal speaks only for its own attempt, so doubt stays until the
+			// key's recorded result ends it.
+			harmless := a.method == http.MethodGet || f.Code.recorded()
+			if a.unknown = (a.unknown || f.Unknown) && !harmless; harmless && !f.retry {
+				return none, f
+			}
+			if last == nil || last.retry {
+				last = f
+			}
+			if f.retryAfter > 0 {
+				silence.Reset(f.retryAfter)
+			}
 		}
 	}
-	// Have the gateway give up first: its refusal is definite, and our time-out is not.
-	deadline, _ := ctx.Deadline()
-	if hold := time.Until(deadline) * 4 / 5; hold < gatewayHold {
-		req.Header.Set("Cellgate-Timeout-Ms", strconv.FormatInt(max(1, hold.Milliseconds()), 10))
-	}
-	return req, nil
+	return none, last
 }
 
-func connectionFailure(err error, connected bool) *failure {
-	op, ok := errors.AsType[*net.OpError](err)
-	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	unsent := !connected && (untrusted || ok && op.Op == "dial")
-	return &failure{Error: Error{Unknown: !unsent, Err: err}, retry: !untrusted}
+// hedge adds an attempt at another site. Those in flight go on, since a sound gateway
+// is also silent while it holds a request through a failover.
+func (a *attempts[T]) hedge(ctx context.Context) {
+	if a.bulk || len(a.inFlight) == maxInFlight || time.Now().After(a.giveUp) {
+		return
+	}
+	if latest := a.tried[len(a.tried)-1]; latest.answers.Load() == a.heard {
+		latest.avoid() // It has answered no other call either.
+	}
+	if g := a.client.elsewhere(a.inFlight); g != nil {
+		a.begin(ctx, g)
+	}
 }
 
-// refusal reads an error answer. One without a code is some proxy's, and
-// promises nothing about what the gateway did.
-func refusal(resp *http.Response, body []byte, resent bool) *failure {
-	var problem struct {
-		Code   Code
-		Detail string
+// plan says where and when to try again. A nil gateway means the next in turn.
+func (a *attempts[T]) plan(f *failure) (*gateway, time.Duration) {
+	if f.ofGateway && len(a.tried) < promptAttempts {
+		if g := a.client.elsewhere(a.tried); g != nil {
+			return g, 0
+		}
 	}
-	if json.Unmarshal(body, &problem) != nil {
-		problem.Code = ""
-	}
-	status := resp.StatusCode
-	serverFault := status >= http.StatusInternalServerError
-	f := &failure{
-		Error: Error{Status: status, Code: problem.Code, Detail: problem.Detail},
-		retry: serverFault || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout,
-	}
-	f.Unknown = resent || f.Code == "" || serverFault && f.Code != ErrOverloaded && f.Code != ErrCellUnavailable
-	if seconds, err := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16); err == nil {
-		f.retryAfter = time.Duration(seconds) * time.Second
-	}
-	return f
+	wait := f.retryAfter + rand.N(a.backoff+f.retryAfter/2)
+	a.backoff = min(2*a.backoff, maxBackoff)
+	return nil, wait
 }

@@ -197,7 +197,7 @@ type Imported struct {
 // ImportBatch opens up to 1,000 accounts of one cell, and is safe to repeat. It
 // needs the admin token. `cellgate import` splits a file into such batches.
 func (c *Client) ImportBatch(ctx context.Context, accounts []Opening) (Imported, error) {
-	w := call{method: http.MethodPost, path: "/v1/admin/import", body: map[string][]Opening{"accounts": accounts}}
+	w := call{method: http.MethodPost, path: "/v1/admin/import", bulk: true, body: map[string][]Opening{"accounts": accounts}}
 	for i := 0; i < len(accounts) && w.invalid == ""; i++ {
 		w.invalid = checkNames("id", accounts[i].ID)
 	}

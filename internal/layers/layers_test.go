@@ -147,11 +147,14 @@ func impurity(node ast.Node) string {
 
 // Callers of the client should not have to build the servers' dependencies.
 func TestClientStandsAlone(t *testing.T) {
-	sources(t, "client", func(name string, file *ast.File) {
-		for _, imported := range imports(file) {
-			if strings.HasPrefix(imported, internal) {
-				t.Errorf("%s imports %s", name, imported)
+	for _, dir := range []string{"client", "internal/dial"} {
+		sources(t, dir, func(name string, file *ast.File) {
+			for _, imported := range imports(file) {
+				host, _, _ := strings.Cut(imported, "/")
+				if strings.Contains(host, ".") && !strings.HasSuffix(imported, "/cellgate/internal/dial") {
+					t.Errorf("%s imports %s", name, imported)
+				}
 			}
-		}
-	})
+		})
+	}
 }

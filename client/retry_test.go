@@ -1,0 +1,145 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// sites is a transport to the gateways a1, a2, b1 and b2, whose sites are their first letters.
+type sites struct {
+	mu sync.Mutex
+	// answer gives a status and a code, after any wait. Status zero is silence.
+	answer func(gateway string) (int, string)
+	hosts  []string
+	keys   map[string]bool
+}
+
+func (s *sites) RoundTrip(r *http.Request) (*http.Response, error) {
+	s.mu.Lock()
+	s.hosts, s.keys[r.Header.Get("Idempotency-Key")] = append(s.hosts, r.Host), true
+	answer := s.answer
+	s.mu.Unlock()
+	status, code := answer(r.Host)
+	if status == 0 {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	w := httptest.NewRecorder()
+	w.Header().Set("Cellgate-Gateway-Site", r.Host[:1])
+	w.Header().Set("Retry-After", "1")
+	code, unready := strings.CutSuffix(code, " unready")
+	if unready {
+		w.Header().Set("Cellgate-Ready", "false")
+	}
+	w.WriteHeader(status)
+	fmt.Fprintf(w, `{"code":%q}`, code)
+	return w.Result(), nil
+}
+
+func (s *sites) set(answer func(gateway string) (int, string)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.answer, s.hosts, s.keys = answer, nil, map[string]bool{}
+}
+
+// knownSites returns a client that has heard from every gateway, and will next use a1.
+func knownSites(t *testing.T) (*Client, *sites) {
+	s := new(sites)
+	s.set(func(string) (int, string) { return 200, "" })
+	c := newClient(t, s, "http://b2", "http://a1", "http://a2", "http://b1")
+	for range 4 {
+		_, err := c.Account(t.Context(), "ann")
+		checkMatches(t, err)
+	}
+	return c, s
+}
+
+func TestAWriteMovesToAnotherSite(t *testing.T) {
+	type answer struct {
+		after  time.Duration
+		status int
+		code   string
+	}
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		a, b answer
+		took time.Duration
+		want []error
+	}{
+		"cut off":                      {answer{0, 503, "cell_unavailable unready"}, answer{0, 200, ""}, 0, nil},
+		"let go in doubt":              {answer{500 * ms, 504, "outcome_unknown unready"}, answer{0, 200, ""}, 500 * ms, nil},
+		"frozen":                       {answer{}, answer{0, 200, ""}, hedgeAfter, nil},
+		"held, and the other frozen":   {answer{800 * ms, 200, ""}, answer{}, 800 * ms, nil},
+		"frozen, and declined":         {answer{}, answer{0, 422, "insufficient_funds"}, hedgeAfter, []error{ErrNotApplied, ErrInsufficientFunds}},
+		"a refusal is not the last":    {answer{time.Second, 200, ""}, answer{0, 404, "account_not_found"}, time.Second, nil},
+		"a refusal leaves the doubt":   {answer{}, answer{0, 404, "account_not_found"}, defaultAttemptTimeout, []error{ErrOutcomeUnknown}},
+		"two refusals leave no doubts": {answer{time.Second, 429, "overloaded"}, answer{0, 404, "account_not_found"}, time.Second, []error{ErrNotApplied, ErrAccountNotFound}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, s := knownSites(t)
+				s.set(func(gateway string) (int, string) {
+					a := map[byte]answer{'a': test.a, 'b': test.b}[gateway[0]]
+					time.Sleep(a.after)
+					return a.status, a.code
+				})
+				began := time.Now()
+				_, err := c.Deposit(t.Context(), "ann", 5)
+				checkMatches(t, err, test.want...)
+				synctest.Wait()
+				if took := time.Since(began); took != test.took || len(s.hosts) != 2 || s.hosts[0] != "a1" || s.hosts[1][0] != 'b' || len(s.keys) != 1 {
+					t.Errorf("took %v, through %v, with the keys %v", took, s.hosts, s.keys)
+				}
+			})
+		})
+	}
+}
+
+func TestOnlyAGatewaysOwnFailureIsHeldAgainstIt(t *testing.T) {
+	for _, test := range []struct {
+		status  int
+		code    string
+		avoided bool
+	}{
+		{503, "cell_unavailable", false}, {429, "overloaded", false}, {504, "outcome_unknown", false},
+		{503, "cell_unavailable unready", true}, {502, "", true}, {0, "", true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, s := knownSites(t)
+			s.set(func(gateway string) (int, string) {
+				if gateway == "a1" {
+					return test.status, test.code
+				}
+				return 200, ""
+			})
+			for range 8 {
+				_, err := c.Deposit(t.Context(), "ann", 5)
+				checkMatches(t, err)
+			}
+			if avoided := strings.Count(fmt.Sprint(s.hosts), "a1") == 1; avoided != test.avoided {
+				t.Errorf("after %d %q, the calls went to %v", test.status, test.code, s.hosts)
+			}
+		})
+	}
+}
+
+func TestSilenceEverywhereIsNotMultiplied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, s := knownSites(t)
+		s.set(func(string) (int, string) { return 0, "" })
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := c.Deposit(ctx, "ann", 5)
+		checkMatches(t, err, ErrOutcomeUnknown, context.DeadlineExceeded)
+		if len(s.hosts) > maxInFlight {
+			t.Errorf("it went to %v", s.hosts)
+		}
+	})
+}
