@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -92,6 +93,20 @@ func microsEach[K comparable](seconds map[K]float64, requests int64) map[K]float
 	return micros
 }
 
+func (r *Result) longestWrite() string {
+	if len(r.Cuts) == 0 {
+		return "n/a"
+	}
+	var longest time.Duration
+	for _, cut := range r.Cuts {
+		if cut.Client == 0 {
+			return "failed"
+		}
+		longest = max(longest, cut.Client)
+	}
+	return fmt.Sprintf("%.2f s", longest.Seconds())
+}
+
 // Print writes the result, in lines whose forms never change. Routers come last, if there are any.
 func (r *Result) Print(w io.Writer) {
 	cpu, tools, memory := "n/a", "n/a", "n/a"
@@ -113,5 +128,5 @@ func (r *Result) Print(w io.Writer) {
 			memory += fmt.Sprintf(", router %d MiB", size>>20)
 		}
 	}
-	r.Report.Print(w, "server CPU per request: "+cpu, "tools' CPU for each: "+tools, "peak RSS: "+memory)
+	r.Report.Print(w, "Go client's longest write: "+r.longestWrite(), "server CPU per request: "+cpu, "tools' CPU for each: "+tools, "peak RSS: "+memory)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/check"
 	"github.com/ferrowise/cellgate/internal/lab"
 	"github.com/ferrowise/cellgate/internal/load"
+	"github.com/ferrowise/cellgate/internal/load/follow"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	// the steady phase, where they would change the mix whose cost is measured.
 	probeLead   = 2 * time.Second
 	statusEvery = 250 * time.Millisecond
+	// clientLead is long enough for some of the Go client's writes to be in flight at a cut.
+	clientLead = 300 * time.Millisecond
 )
 
 // Cut describes one cut, beyond its outage.
@@ -28,6 +31,9 @@ type Cut struct {
 	// Failback is the time from the heal until the site had its cells again and
 	// every cell a ready spare. It is zero if the wait was given up.
 	Failback time.Duration `json:"failback_ns"`
+	// Client is the longest that a write of the Go client took, whichever site it tried first.
+	// It is zero if one failed.
+	Client time.Duration `json:"client_ns"`
 }
 
 func (r *run) elapsed() time.Duration { return time.Since(r.start) }
@@ -87,12 +93,23 @@ func (r *run) cut(ctx context.Context, i int) error {
 	cut := r.chooseCut(i, before.Leader)
 	leader := map[bool]string{true: "there", false: "elsewhere"}[cut.LeaderThere]
 	fault := check.Fault{Name: fmt.Sprintf("cut %d (site %s, leader %s)", i+1, cut.Site, leader), Sites: []string{cut.Site}}
+	callers, err := follow.Start(ctx, r.info.Target())
+	if err != nil {
+		return err
+	}
+	load.Sleep(ctx, clientLead)
 	r.report("%s at %.1f s", fault.Name, r.elapsed().Seconds())
+	callers.Fault()
 	fault.At = r.elapsed()
 	err = r.lab.Cut(cut.Site)
 	fault.InForce = r.elapsed()
 	if err == nil {
 		err = r.holdCut(ctx, fault)
+	}
+	if longest, failure := callers.Stop(); failure == nil {
+		cut.Client = longest
+	} else {
+		r.report("a write of the Go client failed: %v", failure)
 	}
 	fault.Until = r.elapsed()
 	if err := errors.Join(err, r.lab.Heal()); err != nil {

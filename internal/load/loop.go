@@ -229,15 +229,18 @@ func (l *loop) sweep(now time.Duration) {
 func (l *loop) finish(g *gateway, j *job, answer history.Answer, sent, received time.Duration) {
 	l.attempts--
 	g.poolFor(j).room++
-	var retryAfter time.Duration
+	var told advice
 	if answer.Status != 0 {
-		retryAfter = l.response.RetryAfter
+		told = advice{l.response.RetryAfter, l.response.Unready}
+	}
+	if told.unready {
+		g.unready.Store(true)
 	}
 	if epoch := &l.requests.epochs[answer.Cell]; answer.Code.Served() {
 		*epoch = max(*epoch, answer.Epoch)
 	}
 	l.record(g, j, answer, sent, received)
-	l.followUp(g, *j, answer.Code, received, retryAfter)
+	l.followUp(g, *j, answer.Code, received, told)
 }
 
 func (l *loop) record(g *gateway, j *job, answer history.Answer, sent, received time.Duration) {

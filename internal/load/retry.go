@@ -20,8 +20,14 @@ const (
 	giveUpAfter = 30 * time.Second
 )
 
+// advice is what a failed answer says about trying again.
+type advice struct {
+	retryAfter time.Duration
+	unready    bool
+}
+
 // followUp arranges whatever follows from an attempt's outcome.
-func (l *loop) followUp(g *gateway, j job, code history.Code, now, retryAfter time.Duration) {
+func (l *loop) followUp(g *gateway, j job, code history.Code, now time.Duration, told advice) {
 	j.try++
 	switch storming := l.opts.storming(now); {
 	case l.opts.Workload == Hot && j.Purpose != history.Probe:
@@ -32,10 +38,14 @@ func (l *loop) followUp(g *gateway, j job, code history.Code, now, retryAfter ti
 	case j.Op.Writes() && j.ask.OfKey() && !j.race:
 		l.later.add(pending{job: j.question(), at: now})
 	case code.Failed() && l.mayRetry(&j, now, storming):
-		if !storming {
-			now += min(retryAfter+rand.N(firstBackoff<<j.try), maxBackoff)
+		var next *gateway
+		if told.unready {
+			next = l.readyElsewhere(g)
 		}
-		l.later.add(pending{job: j, at: now})
+		if !storming && next == nil {
+			now += min(told.retryAfter+rand.N(firstBackoff<<j.try), maxBackoff)
+		}
+		l.later.add(pending{j, next, now})
 	case code.Decided() && j.Op.Writes() && j.then != history.Traffic:
 		if j.then == history.Reuse {
 			j.Amount++

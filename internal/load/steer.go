@@ -51,6 +51,16 @@ func (r *Run) pick(gateways []*gateway) *gateway {
 	return g
 }
 
+// readyElsewhere draws a ready gateway of another site. It is nil if a few draws find none.
+func (r *Run) readyElsewhere(from *gateway) *gateway {
+	for range 16 {
+		if g := r.gateways[rand.IntN(len(r.gateways))]; g.site != from.site && !g.unready.Load() {
+			return g
+		}
+	}
+	return nil
+}
+
 // watch follows a gateway's readiness until the run stops.
 func (r *Run) watch(g *gateway, every time.Duration) {
 	ctx := r.stopping

@@ -32,6 +32,8 @@ type Response struct {
 	Replayed   bool
 	RetryAfter time.Duration
 	Body       []byte
+	// Unready says that the gateway failed the request, and that another may do better.
+	Unready bool
 	// Last says that the connection takes no further request.
 	Last bool
 
@@ -136,6 +138,8 @@ func (r *Response) header(name, value []byte, f *framing) {
 		r.Site = value
 	case "idempotent-replayed":
 		r.Replayed = string(value) == "true"
+	case "cellgate-ready":
+		r.Unready = string(value) == "false"
 	case "retry-after":
 		r.RetryAfter = time.Duration(max(0, number(value))) * time.Second
 	}
