@@ -32,15 +32,15 @@ type Granter struct {
 
 	limit limit
 	// peak is the most that has been served since the limit was set.
-	peak float64
-	// promptAt is when requests last came with no delay.
-	promptAt time.Duration
-	senders  map[msg.Addr]*sender
-	cells    map[cell.ID]*cellLoad
+	peak    float64
+	senders map[msg.Addr]*sender
+	cells   map[cell.ID]*cellLoad
 	// owed has the senders with credit to come.
 	owed []*sender
 
 	stepAt, forgetAt time.Duration
+	// timedAt is when the transit was last measured.
+	timedAt time.Duration
 	// took is when a request was last taken, and stop the longest that a backlog has lately stood still.
 	took, stop time.Duration
 	backlogged bool
@@ -168,7 +168,7 @@ func (g *Granter) Tick(now time.Duration) {
 		g.forgetAt = now + memory
 		maps.DeleteFunc(g.senders, func(_ msg.Addr, s *sender) bool { return now-s.heard > senderLife })
 	}
-	g.status = Status{}
+	g.status = Status{Transit: g.status.Transit}
 	usual := g.usualWait()
 	g.stepCells(now, usual)
 	g.stepLink(now, usual)
@@ -198,7 +198,7 @@ func (g *Granter) usualWait() time.Duration {
 func (g *Granter) stepCells(now, usual time.Duration) {
 	for id, c := range g.cells {
 		switch {
-		case c.emptied || !c.backlogged:
+		case c.emptied || !c.backlogged || g.seen.emptied:
 			c.step(now, 0, len(g.senders))
 		case c.wait != forever:
 			c.step(now, max(c.wait-headroom*usual, 0), len(g.senders))
@@ -216,16 +216,16 @@ func (g *Granter) stepLink(now, wait time.Duration) {
 	seen, served := &g.seen, g.limit.served.rate(now)
 	// One sender's clock must not hold the others back.
 	if seen.several || seen.first != nil && len(g.senders) == 1 {
-		if g.status.Transit = seen.transit; seen.transit <= Target {
-			g.promptAt = now
-		}
+		g.status.Transit, g.timedAt = seen.transit, now
+	} else if now-g.timedAt > meterTime {
+		g.status.Transit = 0
 	}
 	if g.peak = max(g.peak, served); g.limit.rate == 0 {
 		g.peak = served
 	}
 	switch {
 	case wait == forever:
-	case wait < Target && g.status.Transit > Target && now-g.promptAt > memory && served < g.peak/headroom:
+	case wait < Target && g.status.Transit > Target && now-g.limit.metAt > memory && served < g.peak*leastShare:
 		// A queue would have kept the node busy. This is a longer way, or a core that something else has.
 		g.peak = served
 		for _, s := range g.senders {

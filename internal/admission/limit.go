@@ -16,7 +16,7 @@ const (
 	Target = 20 * time.Millisecond
 	// A limit gains this part in a step with no wait, and loses maxCut at most.
 	gain, maxCut = 0.05, 0.15
-	// leastShare is the part of the senders' mean rate below which it is never cut.
+	// leastShare is the part of the senders' mean rate below which it is not cut for the first second.
 	leastShare = 0.8
 	// headroom is how many times its present rate a sender may have on its way.
 	headroom = 2
@@ -46,8 +46,10 @@ type limit struct {
 	served meter
 	// busiest is at least the rate of any sender that was served in this step.
 	busiest float64
-	// idle is how long there has been no wait at all.
+	// idle is how long the wait has been under half of the target.
 	idle time.Duration
+	// metAt is when the wait was last within the target.
+	metAt time.Duration
 	// held is how far it is from being lifted, from 0 to under 1.
 	held float64
 }
@@ -56,8 +58,11 @@ type limit struct {
 func (l *limit) step(now, wait time.Duration, senders int) {
 	served := l.served.rate(now)
 	most := min(cmp.Or(l.busiest, served), served)
-	if l.busiest, l.idle = 0, l.idle+Step; wait > 0 {
+	if l.busiest, l.idle = 0, l.idle+Step; wait > Target/2 {
 		l.idle = 0
+	}
+	if wait <= Target || l.rate == 0 {
+		l.metAt = now
 	}
 	if l.rate == 0 && wait <= Target {
 		return
@@ -68,7 +73,9 @@ func (l *limit) step(now, wait time.Duration, senders int) {
 	// Capacity that stays unused is claimed ever faster.
 	l.rate *= 1 + max(gain*(1-float64(wait)/float64(Target)), -maxCut)*max(float64(l.idle)/float64(Step)/headroom, 1)
 	// A backlog takes time to drain, and meanwhile the rate served is the capacity. Less than a share of that would be too little.
-	l.rate = max(l.rate, leastShare*served/float64(max(senders, 1)), leastRate)
+	if l.rate = max(l.rate, leastRate); now-l.metAt < memory {
+		l.rate = max(l.rate, leastShare*served/float64(max(senders, 1)))
+	}
 	lifted := headroom * headroom * max(most, leastRate)
 	if l.held = 1 - min(l.rate/lifted, 1-gain); wait <= Target && l.rate > lifted {
 		l.rate, l.held = 0, 0

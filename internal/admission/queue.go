@@ -27,8 +27,9 @@ func charge(cost uint32) float64 { return float64(min(max(cost, 1), maxCost)) }
 type Queue[T any] struct {
 	// Turn is the cost that one cell may take before the next has its turn. It is at least 1.
 	Turn float64
-	// Granted says that a Granter keeps the queue short. A refusal here is of work
-	// that has travelled, so in overload it is put off until StaleWait.
+	// Granted says that a Granter keeps the queue short. It then never counts as stale, since work
+	// that has travelled is better served than refused. Only a cell whose windows have failed to
+	// do that, and whose oldest has waited for a second, is served newest first.
 	Granted bool
 
 	lines map[cell.ID]*line[T]
@@ -108,39 +109,49 @@ func (q *Queue[T]) Pop(now time.Duration, ready func(cell.ID) bool) (item T, _ B
 	}
 	for unready := 0; unready < len(q.turns); {
 		l := q.turns[0]
-		switch {
-		case l.newest() < oldest || ready != nil && !ready(l.cell):
+		if l.newest() < oldest || ready != nil && !ready(l.cell) {
 			unready++
-		case l.deficit > 0:
-			item, wait := q.take(now, l)
-			return item, Backlog{wait, len(l.entries) > 0, q.size > 0}, true
-		default:
-			unready = 0
+			q.rotate()
+			continue
+		}
+		if unready = 0; l.deficit <= 0 {
 			l.deficit += max(q.Turn, 1)
 		}
-		q.turns = append(q.turns[1:], l)
+		if l.deficit > 0 {
+			item, wait := q.take(now, l)
+			return item, Backlog{wait, len(l.entries) > 0, q.size > 0}, true
+		}
+		q.rotate()
 	}
 	return item, Backlog{}, false
 }
+
+func (q *Queue[T]) rotate() { q.turns = append(q.turns[1:], q.turns[0]) }
 
 func (q *Queue[T]) take(now time.Duration, l *line[T]) (_ T, wait time.Duration) {
 	if wait = now - l.entries[0].at; wait >= StaleWait {
 		q.markStale(now)
 	}
 	var e entry[T]
-	if last := len(l.entries) - 1; now < q.staleUntil || last == 0 {
+	if last := len(l.entries) - 1; now < q.staleUntil || wait >= memory || last == 0 {
 		e, l.entries[last], l.entries = l.entries[last], e, l.entries[:last]
 	} else {
 		e, l.entries[0], l.entries = l.entries[0], e, l.entries[1:]
 	}
 	q.size--
-	if l.deficit -= e.cost; len(l.entries) == 0 {
+	switch l.deficit -= e.cost; {
+	case len(l.entries) == 0:
 		q.turns = q.turns[1:]
+	case l.deficit <= 0:
+		q.rotate()
 	}
 	return e.item, wait
 }
 
 func (q *Queue[T]) markStale(now time.Duration) {
+	if q.Granted {
+		return
+	}
 	if now >= q.staleUntil {
 		q.staleSince, q.peak, q.overloaded = now, 0, false
 	}
@@ -153,10 +164,7 @@ func (q *Queue[T]) markStale(now time.Duration) {
 //
 // A caller that leaves after a long wait shows the queue to be stale, as the oldest would have.
 func (q *Queue[T]) Sweep(now time.Duration, remove func(item T, wait time.Duration, overdue bool) bool) {
-	last, hold := q.swept, overloadWait
-	if q.Granted {
-		hold = StaleWait
-	}
+	last := q.swept
 	q.swept, q.peak = now, max(q.peak, q.size)
 	// What a burst leaves behind has been shrinking.
 	q.overloaded = now < q.staleUntil && (q.overloaded || now-q.staleSince >= LongestBurst && q.size > q.peak/2)
@@ -164,7 +172,7 @@ func (q *Queue[T]) Sweep(now time.Duration, remove func(item T, wait time.Durati
 		oldest := true
 		l.entries = slices.DeleteFunc(l.entries, func(e entry[T]) bool {
 			wait := now - e.at
-			overdue := now >= e.until || q.overloaded && wait >= hold
+			overdue := now >= e.until || q.overloaded && wait >= overloadWait
 			if !oldest && !overdue && (wait < StaleWait || last-e.at >= StaleWait) {
 				return false
 			}
