@@ -153,6 +153,7 @@ func (g *Granter) Took(now time.Duration, from msg.Addr, r *msg.Request, left Ba
 func (g *Granter) Flush(send func(msg.Addr, msg.Message)) {
 	for _, s := range g.owed {
 		s.credit.Rate = g.limit.grant() * msg.Rate(max(g.Queues, 1))
+		s.credit.Stop = g.stop
 		send(s.addr, s.credit)
 		s.credit = nil
 	}
@@ -175,7 +176,7 @@ func (g *Granter) Tick(now time.Duration) {
 	g.stepAt, g.seen, g.stop = now+Step, observations{}, g.stop-g.stop*Step/memory
 }
 
-// usualWait returns the median wait of the cells that had a turn, or forever if none did.
+// usualWait returns the wait that three quarters of the cells which had a turn were within, or forever if none did.
 // A step in which a backlog did not move was a pause, and says nothing of the load.
 func (g *Granter) usualWait() time.Duration {
 	if g.seen.emptied || !g.backlogged {
@@ -191,7 +192,7 @@ func (g *Granter) usualWait() time.Duration {
 		return forever
 	}
 	slices.Sort(g.waits)
-	return g.waits[(len(g.waits)-1)/2]
+	return g.waits[(len(g.waits)-1)*3/4]
 }
 
 // stepCells holds back the cells that wait far longer than the rest.

@@ -36,6 +36,7 @@ type Window struct {
 	// served is the rate at which credit returns, and heard is when it last did.
 	served           meter
 	roundTrip, heard time.Duration
+	stop             time.Duration
 	// size is the most that may be out, as of the last Open.
 	size float64
 	// dither goes evenly over 0 to 1, so that a window of 1.5 has two places half of the time.
@@ -81,7 +82,9 @@ func (s *share) open(now time.Duration, w *Window) bool {
 }
 
 // span is the seconds of a rate that a window holds.
-func (w *Window) span() float64 { return (cmp.Or(w.roundTrip, firstRoundTrip) + slack).Seconds() }
+func (w *Window) span() float64 {
+	return (cmp.Or(w.roundTrip, firstRoundTrip) + slack + w.stop).Seconds()
+}
 
 // most is the window without a grant. It bounds the queues that no receiver has yet seen.
 func (w *Window) most(now time.Duration, peers int) float64 {
@@ -160,6 +163,7 @@ func (w *Window) Return(now time.Duration, id uint64) {
 // Hear takes credit and grants.
 func (w *Window) Hear(now time.Duration, m *msg.Credit) {
 	w.all.grant(now, m.Rate)
+	w.stop = min(max(m.Stop, 0), maxStop)
 	for _, t := range m.Taken {
 		w.cell(t.Cell).grant(now, t.Rate)
 		w.Return(now, t.ID)

@@ -1,6 +1,8 @@
 package msg
 
 import (
+	"time"
+
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/codec"
 )
@@ -18,6 +20,8 @@ type Credit struct {
 	// Rate limits the requests to all the store's cells.
 	Rate  Rate
 	Taken []Taken
+	// Stop is the longest that the receiver has lately stood still. Windows must hold that much more.
+	Stop time.Duration
 }
 
 // Taken names a Request, and limits the cost that is sent to its cell.
@@ -37,4 +41,5 @@ func (m *Credit) code(c *codec.Coder) {
 		codec.Uint(c, &t.Cell)
 		codec.Uint(c, &t.Rate)
 	})
+	codec.Int(c, &m.Stop)
 }
