@@ -29,6 +29,8 @@ const (
 	// bootSilence is how long a boot must be silent before an earlier one that
 	// still beats is believed instead.
 	bootSilence = 500 * time.Millisecond
+	// loadedShare is low, since on a small machine the kernel's work for a process takes as much again.
+	loadedShare = 0.2
 )
 
 // store is what a member has heard from one store in its present life.
@@ -44,6 +46,7 @@ type store struct {
 	whole    bool
 	wholeSeq uint64
 	reports  [cell.Count]report
+	usage
 
 	health Health
 	stalls detect.Peak
@@ -52,6 +55,21 @@ type store struct {
 	calmSince time.Duration
 	vigour
 	contact
+}
+
+// usage is a store's latest msg.Usage, if measured says that there has been one.
+type usage struct {
+	measured  bool
+	cores     uint32
+	freeBytes uint64
+	copies    [cell.Count]msg.CopyUsage
+}
+
+func (u *usage) note(m *msg.Usage) {
+	*u = usage{measured: true, cores: m.Cores, freeBytes: m.FreeBytes}
+	for _, c := range m.Copies {
+		u.copies[c.Cell] = c
+	}
 }
 
 // life is a boot of a store, and the highest Seq heard from it.
@@ -88,6 +106,9 @@ func (s *store) hear(now time.Duration, b *msg.Beat) (urgent bool) {
 	}
 	if b.Seq < s.wholeSeq {
 		return urgent
+	}
+	if b.Usage != nil {
+		s.usage.note(b.Usage)
 	}
 	for _, r := range b.Reports {
 		if r.Boot == 0 {
@@ -142,6 +163,11 @@ func (s *store) up() bool { return s.health == HealthUp }
 
 // calm reports whether the store is up and keeping pace with its work.
 func (s *store) calm() bool { return s.up() && s.beat.Stall < calmStall }
+
+// loaded reports whether the store has so little time to spare that it should take over one cell at a time.
+func (s *store) loaded() bool {
+	return s.wait() >= sheddingWait || s.measured && s.beat.Effort.CPU.Seconds() >= loadedShare*float64(s.cores)
+}
 
 // proc names the store's copy of a cell in its present life. Without a whole
 // beat the copy might have a boot id of its own, so the Boot is then zero.

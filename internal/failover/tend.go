@@ -67,8 +67,10 @@ func (c *chore) path() int {
 func (d *round) tend() {
 	var chores []chore
 	switching, builds, homes := 0, make(map[cell.NodeID]int), d.countHomes()
+	moving := make(map[cell.NodeID]bool)
 	for id := range d.records(d.state) {
 		r := &d.state.records[id]
+		moving[r.Plan.Home.Store], moving[r.Plan.Standby.Store] = true, true
 		switch {
 		case !r.State.Active():
 			if !r.Stuck {
@@ -96,8 +98,9 @@ func (d *round) tend() {
 	for _, c := range chores {
 		if c.spare != nil {
 			d.maybeBuild(c, builds)
-		} else if c.why.cause == CauseLeaving || due && switching < MaxSwitches {
+		} else if c.why.cause == CauseLeaving || due && switching < MaxSwitches && !(c.home.loaded() && moving[c.home.ID] || c.standby.loaded() && moving[c.standby.ID]) {
 			d.startMove(c)
+			moving[c.home.ID], moving[c.standby.ID] = true, true
 			// Evening out goes by counts that each move changes.
 			switching, due = switching+1, due && c.why.cause != CauseUneven
 		}
@@ -288,7 +291,7 @@ func (d *round) moveTo(c *chore, home, standby *store) bool {
 		current := s.ID == r.Home.Store ||
 			s.ID == r.Standby.Store && h.Standby.Current ||
 			s.ID == r.Spare && h.Spare.Current && h.Spare.Quiet < quietWithCut && s.hasCopy(r.Cell)
-		if !current || !s.calm() || !d.usable(s) {
+		if !current || !s.calm() || !d.usable(s) || s.copies[r.Cell].Cold && c.why.cause != CauseLeaving {
 			return false
 		}
 	}

@@ -40,6 +40,8 @@ type Beat struct {
 	Reports []Report
 	// DiskFault says that the store has lately found damage, or failed to read.
 	DiskFault bool
+	// Usage comes with about one whole beat in each second.
+	Usage *Usage
 }
 
 // Effort says how hard a store finds its work, and how much it gets done.
@@ -143,6 +145,7 @@ func (m *Beat) code(c *codec.Coder) {
 	codec.Bool(c, &m.Whole)
 	codec.Slice(c, &m.Reports, cell.Count, CodeReport)
 	codec.Bool(c, &m.DiskFault)
+	codec.Optional(c, &m.Usage, codeUsage)
 }
 
 func codeEffort(c *codec.Coder, e *Effort) {

@@ -28,6 +28,8 @@ type Vitals struct {
 	Knocks uint64
 	// Fetched returns the snapshot bytes received for a cell.
 	Fetched func(cell.ID) uint64
+	// Usage is the latest measured, or nil. Each is sent once.
+	Usage *msg.Usage
 }
 
 // Liaison speaks for a whole store to the controller: it beats with the copies'
@@ -45,6 +47,8 @@ type Liaison struct {
 	// knocks is Vitals.Knocks when crowded was last judged.
 	knocks  uint64
 	crowded bool
+	// usage is the last that was sent.
+	usage *msg.Usage
 
 	seq                      uint64
 	beatAt, wholeAt, judgeAt time.Duration
@@ -121,6 +125,9 @@ func (l *Liaison) beat(now time.Duration, v Vitals) {
 	beat.Paired, beat.Effort, beat.DiskFault = l.Duties() > 0, v.Effort, v.DiskFault
 	if beat.Whole = now >= l.wholeAt; beat.Whole {
 		l.wholeAt = now + wholeInterval
+	}
+	if beat.Whole && v.Usage != l.usage {
+		beat.Usage, l.usage = v.Usage, v.Usage
 	}
 	for i := range l.cells {
 		if r := &l.reports[i]; beat.Whole && l.matters(r) || l.urgent(r) {

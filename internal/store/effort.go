@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/threads"
@@ -27,6 +28,8 @@ type effort struct {
 	// These gather the present spell. work is counted in refusals.
 	work, wait atomic.Int64
 	refused    atomic.Bool
+	// cells has the work done as each cell's home since usage was last measured.
+	cells [cell.Count]struct{ answers, entries atomic.Int64 }
 
 	mu sync.Mutex
 	// spells has the latest, oldest first.
@@ -53,14 +56,19 @@ func (e *effort) took(m msg.Message, wait time.Duration) {
 func (e *effort) sent(m msg.Message) {
 	switch m := m.(type) {
 	case *msg.Append:
-		e.work.Add(workUnit * int64(len(m.Entries)))
+		work := workUnit * int64(len(m.Entries))
+		e.work.Add(work)
+		if !m.ToSpare {
+			e.cells[m.Cell].entries.Add(work)
+		}
 	case *msg.Reply:
+		work := workUnit + int64(workUnit*len(m.Body)/replyBytesPerUnit)
 		if m.Status == msg.Overloaded {
 			e.refused.Store(true)
-			e.work.Add(1)
-		} else {
-			e.work.Add(workUnit + int64(workUnit*len(m.Body)/replyBytesPerUnit))
+			work = 1
 		}
+		e.work.Add(work)
+		e.cells[m.Cell].answers.Add(work)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backfill"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/clock"
+	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/storage"
@@ -52,6 +53,7 @@ type store struct {
 	synced atomic.Uint64
 	// load is what the inboxes showed at the last tick.
 	load    atomic.Pointer[admission.Status]
+	usage   atomic.Pointer[msg.Usage]
 	leaving atomic.Bool
 	// working counts the goroutines that are giving or taking turns.
 	working atomic.Int32
@@ -111,6 +113,7 @@ func Run(ctx context.Context, n *node.Node, limits Limits) (err error) {
 	}
 	wg.Go(func() { s.tick(running) })
 	wg.Go(func() { s.loop(running) })
+	wg.Go(func() { s.reportUsage(running) })
 	wg.Go(func() { n.ReportHealth(running, s.net.Connected, s.net.Send) })
 	<-ctx.Done()
 	s.handOver()
@@ -177,7 +180,7 @@ func (s *store) pokeAll() {
 func (s *store) vitals() replica.Vitals {
 	v := replica.Vitals{Stall: s.engine.Stall(), Full: s.engine.Full(), Leaving: s.leaving.Load(), Knocks: s.net.Knocks(), Fetched: s.backfill.Fetched}
 	now := clock.Now()
-	v.Effort, v.DiskFault = s.measureEffort(now), s.faults.recent()
+	v.Effort, v.DiskFault, v.Usage = s.measureEffort(now), s.faults.recent(), s.usage.Load()
 	for _, w := range s.workers {
 		v.Stall = max(v.Stall, w.stall(now))
 	}

@@ -139,13 +139,13 @@ func (w *worker) step(now time.Duration, a arrival) {
 func (w *worker) Learned(r cell.Record) {
 	w.hurryFor(r)
 	w.spokesman.learned(r)
-	// A home's accounts are kept in memory, and a standby's in case it takes
+	// A home's accounts are kept in memory, and the other copies' in case they take
 	// over. Only a home's are worth loading while the cell is moving.
 	switch states := w.engine.States(); {
 	case r.Home.Store == w.self.Store:
 		states.Expect(r.Cell, state.ReadNow)
 	case r.State != cell.Serving:
-	case r.Standby.Store == w.self.Store:
+	case r.Standby.Store == w.self.Store || r.Spare == w.self.Store:
 		states.Expect(r.Cell, state.ReadLater)
 	default:
 		states.Expect(r.Cell, state.Unread)

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/threads"
+)
+
+const usageInterval = time.Second
+
+// reportUsage leaves a msg.Usage for the next whole beat, once a second. It takes
+// the engine's locks, for which a beat must not wait.
+func (s *store) reportUsage(ctx context.Context) {
+	ticker := time.NewTicker(usageInterval)
+	defer ticker.Stop()
+	for last := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			now := time.Now()
+			s.usage.Store(s.measureUsage(now.Sub(last)))
+			last = now
+		}
+	}
+}
+
+func (s *store) measureUsage(span time.Duration) *msg.Usage {
+	states := s.engine.States()
+	u, cold := &msg.Usage{Cores: uint32(threads.Most), FreeBytes: math.MaxInt64}, states.Cold()
+	rate := func(work int64) uint64 { return uint64(math.Round(float64(work) / workUnit / span.Seconds())) }
+	for i := range cell.Count {
+		id, work := cell.ID(i), &s.effort.cells[i]
+		c := msg.CopyUsage{Cell: id, Answers: rate(work.answers.Swap(0)), Entries: rate(work.entries.Swap(0)), Cold: cold[id]}
+		if applied, bytes := states.Describe(id); applied.Position > 0 {
+			c.Bytes = bytes
+			u.Copies = append(u.Copies, c)
+		}
+	}
+	return u
+}
