@@ -42,6 +42,8 @@ type home struct {
 	// lease is until when the standby's promise lets this home answer reads.
 	lease time.Duration
 	reads []waitingRead
+	// usedAt is about when the cell was last read or written.
+	usedAt time.Duration
 
 	// dispute, once set, stops all work for callers.
 	dispute *dispute
@@ -58,7 +60,7 @@ type waiter struct {
 }
 
 func newHome(c *Copy, tenure cell.Epoch) *home {
-	return &home{Copy: c, tenure: tenure, tx: overlay{state: c.disk, pending: map[string]change{}}}
+	return &home{Copy: c, tenure: tenure, usedAt: c.now, tx: overlay{state: c.disk, pending: map[string]change{}}}
 }
 
 // enterEpoch starts the senders afresh, since what was in flight in the last
@@ -257,6 +259,10 @@ func (h *home) gathering() bool {
 func (h *home) pulse() {
 	h.mailed = 0
 	h.timeCommits()
+	if !h.standby.level() {
+		h.usedAt = h.now
+	}
+	h.standby.idle = h.record.State == cell.Serving && h.now-h.usedAt > idleAfter
 	h.standby.pulse()
 	h.expireReads()
 	if err := h.sendMail(); err != nil {

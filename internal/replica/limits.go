@@ -14,6 +14,15 @@ const pulseInterval = 50 * time.Millisecond
 // none of its cells is moving. It is due at each multiple.
 const CalmTickInterval = pulseInterval
 
+// A follower is sent something at each multiple of one of these, at most, so that
+// cells which share a follower also share packets.
+const (
+	spareInterval     = 2 * pulseInterval
+	idleSpareInterval = 4 * pulseInterval
+	// idleProbeInterval is for the standby of a cell that has had no request for idleAfter.
+	idleProbeInterval, idleAfter = 2 * pulseInterval, time.Second
+)
+
 // planToOpen is the number of epochs from a plan to its opening, past promoted.
 const planToOpen = 2
 

@@ -23,6 +23,10 @@ type sender struct {
 	rewound  uint64
 	probeDue bool
 	sentAt   time.Duration
+	// idle says that a standby is to be probed less often, and restUntil until when the
+	// last lease that was asked for allows that.
+	idle      bool
+	restUntil time.Duration
 	// window has the Appends not yet acknowledged, oldest first.
 	window      []batch
 	windowBytes int
@@ -105,7 +109,10 @@ func (s *sender) emit(entries []cell.Entry) (bytes int) {
 		m.Dispute, m.Upheld = &s.home.dispute.home, s.home.dispute.upheld
 	}
 	if s.part == asStandby {
-		m.Lease = min(MaxLease, s.roundTrip+pulseInterval+leaseSlack)
+		m.Lease, s.restUntil = min(MaxLease, s.roundTrip+pulseInterval+leaseSlack), 0
+	}
+	if long := s.roundTrip + idleProbeInterval + leaseSlack; s.idle && long <= MaxLease {
+		m.Lease, s.restUntil = long, s.now.Truncate(idleProbeInterval)+idleProbeInterval
 	}
 	s.next += cell.Position(len(entries))
 	m.Final = s.part == asNextHome && s.next > s.log.last()
@@ -119,15 +126,22 @@ func (s *sender) emit(entries []cell.Entry) (bytes int) {
 }
 
 func (s *sender) pulse() {
-	s.probeDue = s.probeDue || s.now-s.sentAt > pulseInterval/2
+	s.probeDue = s.probeDue || s.now-s.sentAt > pulseInterval/2 && s.now >= s.restUntil
 	s.sample(s.now, s.commit)
 }
 
-// resting reports whether a spare can go without this pulse: it was fed at the
-// last one, and little has come since.
+// resting reports whether a spare can go without this pulse: it was fed lately, and
+// little has come since.
 func (s *sender) resting() bool {
-	return !s.probeDue && s.now-s.sentAt < pulseInterval*3/2 && s.log.last() < s.next+spareBatchEntries
+	interval := spareInterval
+	if s.level() {
+		interval = idleSpareInterval
+	}
+	return !s.probeDue && s.now/interval == s.sentAt/interval && s.log.last() < s.next+spareBatchEntries
 }
+
+// level reports whether the follower has applied the whole log.
+func (s *sender) level() bool { return s.theirsComplete && s.theirApplied == s.log.last() }
 
 func (s *sender) acked(m *msg.Ack) {
 	s.answered = true

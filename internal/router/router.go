@@ -138,9 +138,12 @@ func (r *router) step(f func(now time.Duration)) {
 	}
 }
 
+// creditGap is how long a credit may wait for a reply to carry it.
+const creditGap = 25 * time.Millisecond
+
 func (r *router) send(to msg.Addr, m msg.Message) {
 	if _, ok := m.(*msg.Credit); ok {
-		r.net.SendPatiently(to, msg.LaneMain, m)
+		r.net.SendSpaced(to, msg.LaneMain, m, creditGap)
 	} else if wire.Pumped(to.Node) {
 		r.net.Send(to, m)
 	} else {

@@ -34,7 +34,9 @@ func (s *store) loop(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { s.pacer.follow(ctx) })
-	idle := func() bool { return ctx.Err() == nil && s.working.Load() == 0 && !s.anyDue() }
+	idle := func() bool {
+		return ctx.Err() == nil && s.working.Load() == 0 && !s.anyDue() && !s.pacer.syncOwed.Load()
+	}
 	for ctx.Err() == nil {
 		began := s.pump.Read(idle)
 		if s.working.Add(1) > 1 {
@@ -57,7 +59,11 @@ func (s *store) leave() {
 // passOn starts the sync and the sending of what the workers have produced.
 func (s *store) passOn() {
 	began := clock.Now()
-	s.engine.Submit()
+	if s.pacer.takeSync(began) {
+		s.engine.Submit()
+	} else {
+		s.pump.Wake()
+	}
 	if s.pump.Flush(); s.small() {
 		s.sendTime.Add(int64(clock.Now() - began))
 	}

@@ -34,6 +34,9 @@ type pacer struct {
 	hurried atomic.Int64
 	moving  [cell.Count]atomic.Int64
 	ticked  time.Duration
+	// syncedAt is when a sync was last asked for, and syncOwed says that one has been put off since.
+	syncedAt atomic.Int64
+	syncOwed atomic.Bool
 }
 
 // fewCores reports whether the kernel's work for packets and syncs is taken from requests.
@@ -61,6 +64,19 @@ func (p *pacer) round(now time.Duration) time.Duration {
 	return max(p.window.Get(), minRound)
 }
 
+// everyOtherRound is the least gap that lets one round in two pass, however they jitter.
+// A write may take twice as long as a read, so its steps are taken at that pace.
+func everyOtherRound(window time.Duration) time.Duration { return window * 3 / 2 }
+
+// takeSync reports whether the log is to be synced now. If not, the loop owes another round.
+func (p *pacer) takeSync(now time.Duration) bool {
+	due := int64(now) < p.hurried.Load() || now-time.Duration(p.syncedAt.Load()) >= everyOtherRound(p.window.Get())
+	if p.syncOwed.Store(!due); due {
+		p.syncedAt.Store(int64(now))
+	}
+	return due
+}
+
 // tickDue reports whether the workers are to be woken for periodic work. It is for one goroutine.
 func (p *pacer) tickDue(now time.Duration) bool {
 	last := p.ticked
@@ -81,8 +97,7 @@ func (p *pacer) isMoving(id cell.ID) bool {
 // gap is how long after the last write to its connection a message may leave.
 //
 // Answers go in the round that makes them, and their gap only keeps the short rounds of
-// a hurry from multiplying packets. A write may take twice as long as a read, so the
-// log goes to a standby every other round, which halves the acknowledgements too.
+// a hurry from multiplying packets.
 func gap(m msg.Message, lane msg.Lane, window time.Duration) time.Duration {
 	switch m.(type) {
 	case *msg.Parcel, *msg.Receipt:
@@ -91,7 +106,7 @@ func gap(m msg.Message, lane msg.Lane, window time.Duration) time.Duration {
 		if lane == msg.LaneSpare {
 			return max(maxSpareGap*window/pace.Store, minBackgroundGap)
 		}
-		return window * 3 / 2
+		return everyOtherRound(window)
 	case *msg.Ack:
 		if lane == msg.LaneSpare {
 			return minBackgroundGap

@@ -71,9 +71,6 @@ func (c *conn) send(f frame) {
 	if f.batch != nil {
 		f.batch.claimLocked(c)
 	}
-	if f.patient {
-		f.gap = gatherTime
-	}
 	before := c.queue.size()
 	flushNow := c.queue.add(f) && !c.deferLocked(f.gap) && c.scheduleLocked(!f.background)
 	if before < fullBytes && c.queue.size() >= fullBytes && c.timer != nil && c.timer.Stop() {

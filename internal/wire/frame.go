@@ -55,8 +55,6 @@ type frame struct {
 	background bool
 	// gap lets it wait until so long after the last write, if a Pump writes the connection.
 	gap time.Duration
-	// patient stands for a gap of gatherTime.
-	patient bool
 	// batch, if set, does the writing.
 	batch *Batch
 }

@@ -8,7 +8,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/poll"
 )
 
-const gatherTime = 25 * time.Millisecond
+// delayedAck is how long Linux waits for data to carry an acknowledgement.
+const delayedAck = 40 * time.Millisecond
 
 // SendSpaced is Send, on a lane of the caller's choice, for a message that can wait
 // for others to share its packet. If a Pump writes the connection, the message leaves
@@ -41,6 +42,22 @@ func (c *conn) deferLocked(gap time.Duration) bool {
 	p.mu.Unlock()
 	p.Wake()
 	return true
+}
+
+// answerEarly is called after a read. TCP is about to spend a packet on acknowledging
+// that, so a write that is due only afterwards goes now, unless the last was as recent.
+// Two nodes that have little for each other then fall into step, and save a packet in four.
+func (c *conn) answerEarly() {
+	now := c.net.age()
+	left := time.Duration(c.due.Load()) - now
+	if left <= delayedAck {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now-c.lastWrite > left {
+		c.scheduleLocked(false)
+	}
 }
 
 // untilDueLocked is the time until the first deferred write.

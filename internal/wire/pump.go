@@ -95,6 +95,7 @@ func (p *Pump) readReady() {
 			_ = r.conn.close(err)
 			p.forget(r)
 		}
+		r.conn.answerEarly()
 	}
 	clear(p.ready)
 	p.ready = p.ready[:0]

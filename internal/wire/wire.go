@@ -138,13 +138,6 @@ func (w *Net) Close() error {
 // network, and is safe from any goroutine.
 func (w *Net) Send(to msg.Addr, m msg.Message) { w.route(to, msg.LaneOf(m), frame{message: m}) }
 
-// SendPatiently is Send, on a lane of the caller's choice, for a message that no
-// client waits for. If a Pump has lately written the connection, the message waits
-// up to gatherTime for others to share its packet.
-func (w *Net) SendPatiently(to msg.Addr, lane msg.Lane, m msg.Message) {
-	w.route(to, lane, frame{message: m, patient: true})
-}
-
 // SendAll sends m to many, and encodes it once. It leaves the writing to other
 // goroutines, so that 2,000 system calls do not hold up the caller.
 func (w *Net) SendAll(to []msg.Addr, m msg.Message) {
