@@ -7,9 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/storage"
+	"github.com/ferrowise/cellgate/internal/storage/files"
 )
 
 const (
@@ -30,6 +33,9 @@ func (d *diskFaults) recent() bool {
 // openEngine opens the data folder. It waits for a disk that fails its reads: the
 // data is most likely whole, and other stores may be waiting for the same disks.
 func (s *store) openEngine(ctx context.Context, opts storage.Options) (*storage.Engine, error) {
+	if fewCores() {
+		opts.FS = files.Resting(vfs.Default, s.pacer.backgroundRest)
+	}
 	for {
 		engine, err := storage.Open(s.node.Self.DataDir, opts)
 		if !errors.Is(err, storage.ErrUnreadable) {

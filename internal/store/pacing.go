@@ -77,6 +77,9 @@ func (p *pacer) takeSync(now time.Duration) bool {
 	return due
 }
 
+// backgroundRest is how long flushes and compactions leave the thread to the loop.
+func (p *pacer) backgroundRest() time.Duration { return max(p.window.Get()/2, minRound) }
+
 // tickDue reports whether the workers are to be woken for periodic work. It is for one goroutine.
 func (p *pacer) tickDue(now time.Duration) bool {
 	last := p.ticked
