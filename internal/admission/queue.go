@@ -28,8 +28,8 @@ type Queue[T any] struct {
 	// Turn is the cost that one cell may take before the next has its turn. It is at least 1.
 	Turn float64
 	// Granted says that a Granter keeps the queue short. It then never counts as stale, since work
-	// that has travelled is better served than refused. Only a cell whose windows have failed to
-	// do that, and whose oldest has waited for a second, is served newest first.
+	// that has travelled is better served than refused. A cell is served newest first only
+	// for as long as its own oldest has waited StaleWait.
 	Granted bool
 
 	lines map[cell.ID]*line[T]
@@ -133,7 +133,7 @@ func (q *Queue[T]) take(now time.Duration, l *line[T]) (_ T, wait time.Duration)
 		q.markStale(now)
 	}
 	var e entry[T]
-	if last := len(l.entries) - 1; now < q.staleUntil || wait >= memory || last == 0 {
+	if last := len(l.entries) - 1; now < q.staleUntil || wait >= StaleWait || last == 0 {
 		e, l.entries[last], l.entries = l.entries[last], e, l.entries[:last]
 	} else {
 		e, l.entries[0], l.entries = l.entries[0], e, l.entries[1:]

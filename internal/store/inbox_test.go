@@ -138,3 +138,24 @@ func TestPeersDoNotKeepAStoreSending(t *testing.T) {
 		}
 	}
 }
+
+// Nor must the time that its requests take. Its queue would be hidden within the turn.
+func TestPeersDoNotKeepASlowStoreInOneTurn(t *testing.T) {
+	const each, peerEvery = 1500 * time.Microsecond, 500 * time.Microsecond
+	w := newWorker(&store{})
+	for turn := range 40 {
+		for range batchRequests {
+			w.inbox.put(arrival{m: &msg.Request{}})
+		}
+		for range w.took / peerEvery {
+			w.inbox.put(arrival{m: &msg.Ack{}})
+		}
+		w.fitBatch()
+		queued := w.inbox.requests.Len()
+		w.batch, _ = w.inbox.take(0, w.batch[:0], w.requests, w.most)
+		w.took = time.Duration(queued-w.inbox.requests.Len()) * each
+		if turn > 10 && w.took > 100*time.Millisecond {
+			t.Fatalf("turn %d takes %v", turn, w.took)
+		}
+	}
+}

@@ -111,9 +111,10 @@ func (w *worker) turn() (more bool) {
 // take all that waits and then send for half a second, with no sync and no sign of a queue.
 func (w *worker) fitBatch() {
 	sending := time.Duration(w.sendTime.Swap(0)) / sendFactor
-	if len(w.batch) >= w.requests || sending > batchTime {
+	if len(w.batch) >= w.requests || max(w.took, sending) > batchTime {
 		w.requests = resize(w.requests, max(w.took, sending))
-		w.most = resize(w.most, sending/peersSendFactor)
+		// A long turn also gathers more from peers, and would grow until leases ran out within it.
+		w.most = resize(w.most, max(sending/peersSendFactor, w.took/sendFactor))
 	}
 }
 
