@@ -67,7 +67,7 @@ func (r *run) writeEverywhere(excused func(left []*canary) bool) []*canary {
 	}
 	r.demand(slowest <= check.Bound, "writes took %v to resume", slowest)
 	r.result.SlowestResume = max(r.result.SlowestResume, slowest)
-	r.say("%d of %d writes, one from each of %d sites to each cell, succeeded within %.1f s",
+	r.say("%d of %d writes, one from each of %d gateways to each cell, succeeded within %.1f s",
 		len(gateways)*cell.Count-len(left), len(gateways)*cell.Count, len(gateways), slowest.Seconds())
 	return left
 }
