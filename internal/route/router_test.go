@@ -74,13 +74,18 @@ func (s *site) pass(d time.Duration) {
 }
 
 func (s *site) deliver(l letter) {
-	_, isRequest := l.m.(*msg.Request)
+	r, isRequest := l.m.(*msg.Request)
 	switch c := s.cores[l.to]; {
 	case s.dead[l.to]:
 	case c != nil:
 		c.Receive(s.now, msg.To(l.from), l.m)
+		if router, ok := c.(*Router); ok {
+			router.Flush()
+		}
 	case isRequest:
-		s.arrived = append(s.arrived, l)
+		if s.arrived = append(s.arrived, l); r.WantsCredit {
+			s.mail = append(s.mail, letter{l.to, l.from, &msg.Credit{Store: l.to, Taken: []msg.Taken{{ID: r.ID, Cell: r.Cell}}}})
+		}
 	default:
 		s.mail = append(s.mail, letter{l.to, l.from, &msg.Routes{Routes: s.truth[:]}})
 	}
