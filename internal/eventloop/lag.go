@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A turn is late if it is full, or begins over lateAfter after the last one did.
+	// A turn is late if it or the host is full, or it begins over lateAfter after the last one did.
 	lateAfter = 20 * time.Millisecond
 	// A loop is behind once it has spent behindAfter longer in late turns than in others, and
 	// until it has made that up. One turn counts for a quarter at most, so a pause is not enough.
@@ -24,10 +24,10 @@ type lag struct {
 	began, debt time.Duration
 }
 
-// beginTurn is told whether the loop had been waiting for input.
-func (g *lag) beginTurn(now time.Duration, events int, waited bool) {
+// beginTurn is told whether the loop had been waiting for input, and whether its host is full.
+func (g *lag) beginTurn(now time.Duration, events int, waited, hostFull bool) {
 	gap := now - g.began
-	g.began, g.late = now, events >= poll.MaxEvents || gap > lateAfter && !waited
+	g.began, g.late = now, events >= poll.MaxEvents || gap > lateAfter && !waited || hostFull
 	if g.late {
 		g.debt = min(g.debt+min(gap, behindAfter/4), behindAfter)
 	} else {
@@ -36,6 +36,11 @@ func (g *lag) beginTurn(now time.Duration, events int, waited bool) {
 	if g.debt == 0 || g.debt == behindAfter {
 		g.behind.Store(g.debt > 0)
 	}
+}
+
+// hostFull asks the owner, if new clients have come lately.
+func (l *Loop) hostFull(now time.Duration) bool {
+	return l.cfg.HostFull != nil && (now-l.acceptedAt < crowdedAfter || l.narrow()) && l.cfg.HostFull()
 }
 
 // Behind reports whether the open connections ask for more than the loop can do.

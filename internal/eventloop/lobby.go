@@ -26,22 +26,39 @@ const (
 	greetingsPerThread = 8
 	// crowdedAfter is the wait in the lobby that shows a crowd.
 	crowdedAfter = 400 * time.Millisecond
+	// A loop that is behind lets in one client for each rationEvents, or else in each rationGap.
+	// With none at all, the clients who keep it busy could keep all others out.
+	rationEvents, rationGap = 128, 250 * time.Millisecond
 	// longestQueue is cut by the kernel to its own limit.
 	longestQueue = math.MaxUint16
 )
 
 func greetingsPerTurn() int { return greetingsPerThread * runtime.GOMAXPROCS(0) }
 
-// allowance is how many clients the present turn may let in. It is never zero, or
-// the clients who keep a loop busy could keep all others out.
+// door is the state of the way in. Only the loop's goroutine uses it.
+type door struct {
+	// queue is the length of the listener's queue, and shut says that it is not watched.
+	queue int
+	shut  bool
+	// served counts the events since admittedAt, when a client was last let in.
+	served                 int
+	admittedAt, acceptedAt time.Duration
+}
+
+// rationed reports whether more clients would only lengthen the wait of those who are in.
+func (l *Loop) rationed() bool { return l.lag.late && l.Behind() }
+
+// allowance is how many clients the present turn may let in.
 func (l *Loop) allowance() int {
 	switch {
-	case l.lag.late && l.Behind():
-		return 1
-	case l.cfg.TLS != nil:
+	case !l.rationed() && l.cfg.TLS != nil:
 		return greetingsPerTurn()
+	case !l.rationed():
+		return fullTurn
+	case l.served >= rationEvents || l.now()-l.admittedAt >= rationGap:
+		return 1
 	}
-	return fullTurn
+	return 0
 }
 
 func (l *Loop) narrow() bool { return l.queue < longestQueue }
@@ -58,9 +75,18 @@ func (l *Loop) fitDoor() {
 	if crowded {
 		queue = l.allowance()
 	}
-	if queue != l.queue {
+	if l.listener < 0 {
+		return
+	}
+	// None of these calls can fail on a listener that is open.
+	if shut := queue == 0; shut && !l.shut {
+		_ = l.poller.Watch(l.listener, poll.Readable, 0)
+	} else if !shut && l.shut {
+		_ = l.poller.Watch(l.listener, 0, poll.Readable)
+	}
+	if l.shut, queue = queue == 0, max(queue, 1); queue != l.queue {
 		l.queue = queue
-		_ = unix.Listen(l.listener, queue) // It fails only once the listener is closed.
+		_ = unix.Listen(l.listener, queue)
 	}
 }
 
@@ -106,11 +132,11 @@ func (l *Loop) greetSome() (backlog bool) {
 		case poll.HungUp(c.fd):
 			c.free()
 		case l.cfg.TLS == nil:
-			room--
+			room, l.served, l.admittedAt = room-1, 0, l.now()
 			c.established = true
 			c.rest(poll.Readable)
 		default:
-			room--
+			room, l.served, l.admittedAt = room-1, 0, l.now()
 			l.greeting.Add(1)
 			c.greeting = true
 			c.Go(c.handshake)

@@ -71,6 +71,9 @@ type Config struct {
 	Open func(*Conn) Handler
 	// EndTurn finishes what a turn's calls of Ready have gathered.
 	EndTurn func()
+	// HostFull, if set, reports whether other processes that serve the same clients are short
+	// of processor time. It is asked in each turn while new clients are coming.
+	HostFull func() bool
 }
 
 // MostConns is the highest MaxConns that the limit on open files allows, up to 65,536.
@@ -89,9 +92,8 @@ type Loop struct {
 	poller   poll.Poller
 	listener int
 	origin   time.Time
-	// queue is the length of the listener's queue. See fitDoor.
-	queue int
-	lag   lag
+	door
+	lag lag
 	// greeting counts the handshakes that are using the processor.
 	greeting atomic.Int32
 	// stopping is closed under mu.
@@ -130,7 +132,7 @@ func newLoop(poller poll.Poller, listener *net.TCPListener, cfg Config) (*Loop, 
 		return nil, fmt.Errorf("watch the listener: %w", err)
 	}
 	prepare(fd, cfg.MaxConns)
-	l := &Loop{cfg: cfg, poller: poller, listener: fd, queue: longestQueue, origin: time.Now(), stopping: make(chan struct{})}
+	l := &Loop{cfg: cfg, poller: poller, listener: fd, door: door{queue: longestQueue}, origin: time.Now(), stopping: make(chan struct{})}
 	l.expires.Store(int64(never))
 	return l, nil
 }
@@ -187,11 +189,13 @@ func (l *Loop) turnUntil(done func() bool) {
 	var (
 		events []poll.Event
 		due    time.Duration
+		// rest is how long a lull may last before the next turn.
+		rest = poll.Forever
 	)
 	for busy := false; !done(); {
 		waited := !busy
 		if waited {
-			events = l.poller.Wait(poll.Forever, events[:0])
+			events = l.poller.Wait(rest, events[:0])
 			busy = l.now() < due
 		}
 		if busy {
@@ -199,8 +203,11 @@ func (l *Loop) turnUntil(done func() bool) {
 			events = l.poller.Wait(0, events[:0])
 		}
 		began := l.now()
-		l.lag.beginTurn(began, len(events), waited)
+		l.lag.beginTurn(began, len(events), waited, l.hostFull(began))
 		backlog := l.turn(events)
+		if rest = poll.Forever; backlog && l.rationed() {
+			backlog, rest = false, lateAfter
+		}
 		// The larger the batch, the less there is to gain by waiting for more.
 		due = began + l.cfg.Beat*time.Duration(fullTurn-len(events))/fullTurn
 		busy = backlog || len(events) > 0 && (busy || l.now() >= due)
@@ -216,7 +223,9 @@ func (l *Loop) turn(events []poll.Event) (backlog bool) {
 		}
 	})
 	l.cfg.EndTurn()
-	if slices.ContainsFunc(events, func(e poll.Event) bool { return e.FD == l.listener }) {
+	l.served += len(events)
+	if l.shut && l.allowance() > 0 || slices.ContainsFunc(events, func(e poll.Event) bool { return e.FD == l.listener }) {
+		l.acceptedAt = l.now()
 		l.acceptSome()
 	}
 	backlog = l.greetSome()

@@ -22,7 +22,7 @@ func TestOnlyLastingLatenessIsBeingBehind(t *testing.T) {
 		t.Helper()
 		for range n {
 			now += gap
-			g.beginTurn(now, events, waited)
+			g.beginTurn(now, events, waited, false)
 		}
 		if g.behind.Load() != want {
 			t.Errorf("after %d turns of %d events, %v apart: behind is %t", n, events, gap, !want)
@@ -126,4 +126,32 @@ func TestTheLongestStalledMakeRoomForOtherAnswers(t *testing.T) {
 		t.Errorf("128 MiB were kept for clients that did not read: %v", err)
 	}
 	must(io.CopyN(io.Discard, clients[7], size-1))
+}
+
+// Gateways that had time to spare once spent it on handshakes, while their host's router starved.
+func TestAFullHostRationsNewClientsThoughTheLoopIsIdle(t *testing.T) {
+	var (
+		full   atomic.Bool
+		hellos atomic.Int64
+	)
+	cfg := usual(secure(func(string) { hellos.Add(1) }))
+	cfg.HostFull = full.Load
+	r := newRig(t, poll.NewParking, cfg)
+	full.Store(true)
+	eventually(t, "it is behind", func() bool {
+		r.dialTCP().Close()
+		return r.Behind()
+	})
+	var crowd sync.WaitGroup
+	began := time.Now()
+	for range 100 {
+		c := r.dial()
+		crowd.Go(func() { r.exchange(c, "hello", "hello") })
+	}
+	eventually(t, "some are let in", func() bool { return hellos.Load() >= 4 })
+	if in, took := hellos.Load(), time.Since(began); in > 4+int64(took/rationGap) {
+		t.Errorf("%d were let in within %v", in, took)
+	}
+	full.Store(false)
+	crowd.Wait()
 }

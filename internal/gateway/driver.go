@@ -229,6 +229,11 @@ func (d *driver) ready() (ready bool) {
 	return ready
 }
 
+func (d *driver) hostDelay() (delay time.Duration) {
+	d.with(func(r *route.Dispatcher, now time.Duration) { delay = r.HostDelay(now) })
+	return delay
+}
+
 func (d *driver) routes() (routes [cell.Count]cell.Route) {
 	d.with(func(r *route.Dispatcher, _ time.Duration) {
 		for i := range routes {

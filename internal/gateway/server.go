@@ -18,6 +18,10 @@ const beat = 2 * time.Millisecond
 // That is over half a millisecond of work, and more than a beat brings at 30,000 a second.
 const portion = 64
 
+// fullHostDelay is the round trip to the host's router that shows a full host. A gateway
+// among many may get all the time that it asks for, while the router that they share starves.
+const fullHostDelay = 30 * time.Millisecond
+
 // listen takes over the listener. secure is nil for plain HTTP.
 func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 	g.clients, err = eventloop.New(tcp, eventloop.Config{
@@ -29,6 +33,7 @@ func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 		Idle:     idleTimeout,
 		Open:     func(c *eventloop.Conn) eventloop.Handler { return &conn{Conn: c, gateway: g} },
 		EndTurn:  g.endTurn,
+		HostFull: func() bool { return g.driver.hostDelay() > fullHostDelay },
 	})
 	if err != nil {
 		return fmt.Errorf("listen for clients: %w", err)

@@ -29,6 +29,7 @@ type hop struct {
 	// pingAt is when to ask it for a sign of life, or never if it owes nothing.
 	pingAt time.Duration
 	pings  int
+	timing timing
 }
 
 // rank orders routers by their use. One that is cut off still serves to say so.
@@ -134,6 +135,7 @@ func (r *routers) heardRoutes(from cell.NodeID, m *msg.Routes) {
 	if h == nil {
 		return
 	}
+	h.timing.answered(r.now)
 	if !h.up || h.reach != m.Reach {
 		h.up, h.reach = true, m.Reach
 		r.divide()

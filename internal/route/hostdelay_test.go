@@ -1,0 +1,29 @@
+package route
+
+import (
+	"testing"
+	"time"
+)
+
+func TestHostDelayIsTheWaitForTheHostsRouter(t *testing.T) {
+	s := newSite()
+	expect := func(want time.Duration) {
+		t.Helper()
+		if got := s.gateway.HostDelay(s.now); got != want {
+			t.Errorf("at %v it is %v, want %v", s.now, got, want)
+		}
+	}
+	const starved = 40 * time.Millisecond
+	expect(0)
+	s.now += starved
+	expect(starved) // The answer need not have come.
+	if len(s.mail) != 1 {
+		t.Errorf("%d questions were sent", len(s.mail))
+	}
+	s.pass(0)
+	expect(starved)
+	s.pass(timingGap)
+	expect(starved)
+	s.pass(0)
+	expect(0)
+}
