@@ -51,7 +51,7 @@ cells that the promise does not cover, as in the last part of the trace `partial
 A whole site's loss is no slower. `BenchmarkOutage`, median of 100 simulated cuts: 435 ms before and 432 ms after for a follower's site,
 479 and 478 ms for the leader's. On a sound network no view is passed on, and stores send no more messages than before.
 
-On real processes in network namespaces, with writes 2 s apart, the longest time without one is now 7.6 s under the third fault and 3.5 s
+On real processes in network namespaces, with writes 2 s apart, the longest time without one is now 6.6 s under the third fault and 3.4 s
 under the fourth. With every link of the lab held to 1 Mbit/s, an import of 150,000 accounts moved no cell and took 27 s. Before, it
 gave up after 64 s, since nothing stopped a home from queueing more behind writes that were already too old.
 
