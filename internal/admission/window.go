@@ -18,7 +18,7 @@ const (
 	firstRoundTrip, slowRise, fastRise = 100 * time.Millisecond, 0.01, 0.25
 	// A site's senders together may start at startRate requests a second, and each with leastWindow.
 	startRate, leastWindow = 300, 3
-	// reserve is the part of a window that one cell may not take, and that may wait for replies instead of credit.
+	// reserve is the part of a window that one cell may not take, and how much more may go free.
 	reserve = 0.25
 	// longestRest bounds the pause that a window of less than one request imposes. A grant lasts twice as long.
 	longestRest = 2 * time.Second
@@ -39,6 +39,8 @@ type Window struct {
 	stop             time.Duration
 	// size is the most that may be out, as of the last Open.
 	size float64
+	// free counts the flights that are not charged.
+	free float64
 	// dither goes evenly over 0 to 1, so that a window of 1.5 has two places half of the time.
 	dither float64
 }
@@ -48,6 +50,7 @@ type flight struct {
 	cell *share
 	cost float64
 	sent time.Duration
+	free bool
 }
 
 // share is one window's use, and its grant.
@@ -121,21 +124,29 @@ func (w *Window) cell(id cell.ID) *share {
 	return c
 }
 
-// Send follows Open. It charges a request, whose id must be the highest so far, and sets its WantsCredit.
-// While most of the window is free, the reply is soon enough.
+// Send follows Open, and takes a request whose id must be the highest so far. It sets WantsCredit,
+// unless few are out. Those go free, as only their replies will end them, and a write's may be long in coming.
 func (w *Window) Send(now time.Duration, r *msg.Request) {
-	c, cost := w.cell(r.Cell), charge(r.Cost)
-	r.WantsCredit = w.all.out >= w.size*reserve || w.all.limited(now) || c.limited(now)
-	w.all.out++
-	c.out, c.requests = c.out+cost, c.requests+1
-	w.flights = append(w.flights, flight{r.ID, c, cost, now})
+	f := flight{id: r.ID, cell: w.cell(r.Cell), cost: charge(r.Cost), sent: now}
+	f.free = w.free < w.size*reserve && !w.all.limited(now) && !f.cell.limited(now)
+	r.WantsCredit = !f.free
+	w.count(&f, 1)
+	w.flights = append(w.flights, f)
 	_, w.dither = math.Modf(w.dither + math.Phi)
+}
+
+func (w *Window) count(f *flight, n float64) {
+	if f.free {
+		w.free += n
+		return
+	}
+	w.all.out += n
+	f.cell.out, f.cell.requests = f.cell.out+n*f.cost, f.cell.requests+n
 }
 
 func (w *Window) release(f *flight) {
 	if f.cell != nil {
-		w.all.out--
-		f.cell.out, f.cell.requests = f.cell.out-f.cost, f.cell.requests-1
+		w.count(f, -1)
 		f.cell = nil
 	}
 }

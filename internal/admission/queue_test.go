@@ -1,0 +1,96 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+func popAll(q *Queue[int], now time.Duration) (order []int) {
+	for q.Len() > 0 {
+		item, _, _ := q.Pop(now, nil)
+		order = append(order, item)
+	}
+	return order
+}
+
+func TestOldestGoesFirstUntilItIsStale(t *testing.T) {
+	for now, want := range map[time.Duration][]int{StaleWait - 1: {0, 1, 2}, StaleWait: {2, 1, 0}} {
+		var q Queue[int]
+		for i := range 3 {
+			q.Push(time.Duration(i), 7, 1, time.Minute, i)
+		}
+		if got := popAll(&q, now); !slices.Equal(got, want) {
+			t.Errorf("after %v the order was %v, want %v", now, got, want)
+		}
+	}
+}
+
+func TestCellsShareByCost(t *testing.T) {
+	var q Queue[int]
+	for range 200 {
+		q.Push(0, 1, 50, time.Minute, 50)
+		q.Push(0, 2, 1, time.Minute, 1)
+	}
+	spent := map[int]int{}
+	for _, cost := range popAll(&q, 0)[:153] {
+		spent[cost] += cost
+	}
+	if spent[1] != 150 || spent[50] != 150 {
+		t.Errorf("the cheap cell was served %d, and the costly one %d", spent[1], spent[50])
+	}
+}
+
+func TestCellWithoutRoomHoldsNoOtherUp(t *testing.T) {
+	var q Queue[int]
+	q.Push(0, 1, 1, time.Minute, 1)
+	q.Push(0, 2, 1, time.Minute, 2)
+	ready := func(id cell.ID) bool { return id == 2 }
+	first, _, _ := q.Pop(0, ready)
+	if _, _, more := q.Pop(0, ready); first != 2 || more {
+		t.Errorf("got cell %d, and then more = %v", first, more)
+	}
+}
+
+func TestRefusalComesBeforeTheTimeout(t *testing.T) {
+	var q Queue[int]
+	q.Push(0, 1, 1, time.Minute, 0)
+	q.Push(0, 1, 1, time.Second, 1)
+	for now, left := range []int{2, 1} {
+		q.Sweep(time.Duration(now)+time.Second-overloadWait-1, func(_ int, _ time.Duration, overdue bool) bool { return overdue })
+		if q.Len() != left {
+			t.Errorf("%d are left, want %d", q.Len(), left)
+		}
+	}
+}
+
+func TestCreditReturnsOnceByAnyWay(t *testing.T) {
+	for name, giveBack := range map[string]func(w *Window) time.Duration{
+		"taken": func(w *Window) time.Duration {
+			for range 2 {
+				w.Hear(1, &msg.Credit{Taken: []msg.Taken{{ID: 2, Cell: 2}}})
+			}
+			return 1
+		},
+		"answered": func(w *Window) time.Duration { w.Return(1, 2); w.Return(1, 2); return 1 },
+		"lost":     func(*Window) time.Duration { return memory },
+	} {
+		var w Window
+		var id uint64
+		// The first request goes free, and the second is as old.
+		fill := func(now time.Duration) (sent int) {
+			for ; w.Open(now, 1000); sent++ {
+				id++
+				w.Send(now+time.Duration(min(sent/2, 1)), &msg.Request{ID: id, Cell: cell.ID(id)})
+			}
+			return sent
+		}
+		lostFree := map[string]int{"lost": 1}[name]
+		if first, then := fill(0), fill(giveBack(&w)); first != leastWindow+1 || then != 1+lostFree {
+			t.Errorf("%s: %d were sent, and then %d", name, first, then)
+		}
+	}
+}
