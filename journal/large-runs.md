@@ -92,3 +92,6 @@ writes were refused, and the outage was 1.1 to 1.6 s in five runs of five.
 A lone request costs a store about six packets, so one of these machines carries 800 to 1,300 a second. A cell at the full rate is 586, and after a cut some store is home to two,
 however many there are. More than about 100 stores would also fill the members, whose hosts are 50 to 60% busy with 80. So on these machines the limit is the
 machine, at any count. That is arithmetic, and was not run.
+
+**That conclusion was wrong.** The six packets were not the machine's doing but ours: each store had 2,000 senders, so no request shared a packet. With one
+sender in each site, 40 of the same stores served 150,000 a second. We had measured what a request cost, and never asked whether it had to. See [routers](routers.md).
