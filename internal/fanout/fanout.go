@@ -74,7 +74,10 @@ func (s *Set) Subscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
 	if m.Sum < s.sum {
 		sub.below.Current = 0
 	} else if sub.pushed {
-		sub.pushed, s.spread = false, now-s.pushedAt
+		sub.pushed = false
+		if sub.below.Count > 0 { // The others confirm only when they next renew.
+			s.spread = now - s.pushedAt
+		}
 	}
 	if !sub.owed && !confirms {
 		sub.owed, s.owed = true, append(s.owed, sub)

@@ -13,7 +13,7 @@ const (
 	// A router that has been sent something and stays silent is asked for a sign of
 	// life after each pingGap, and given up when maxPings have gone unanswered. Routers
 	// stand in the node's own site, and answer at once however slow the stores are.
-	pingGap  = 150 * time.Millisecond
+	pingGap  = 120 * time.Millisecond
 	maxPings = 2
 	// hostRouterGrace is how long a starting gateway waits for its host's router
 	// before it turns to the site's.
@@ -199,9 +199,12 @@ func (r *routers) pulse() {
 		r.subscribe(r.host)
 		r.await(r.host)
 	}
-	if r.now < r.fallbackAt || r.host != nil && r.host.up {
-		return
+	if r.now >= r.fallbackAt && (r.host == nil || !r.host.up) {
+		r.callSite()
 	}
+}
+
+func (r *routers) callSite() {
 	for _, h := range r.site {
 		r.subscribe(h)
 		r.await(h)
@@ -226,6 +229,9 @@ func (r *routers) check(h *hop) {
 	default:
 		h.pings, h.pingAt = h.pings+1, r.now+pingGap
 		r.subscribe(h)
+		if h == r.host && h.up && h.pings == maxPings {
+			r.callSite() // So that the connections are made by the time it is given up.
+		}
 	}
 	r.wakeAt(h.pingAt)
 }

@@ -13,7 +13,7 @@ TEXT, FLAG, LIST = ("text", str), ("true or false", bool), ("a list", list)
 PLAN_KEYS = {"users": WHOLE, "entries": WHOLE, "gateways": WHOLE, "rate": NUMBER, "seconds": WHOLE, "steady": LIST, "steps": LIST,
              "probe_every": TEXT, "probe_hosts": WHOLE, "plain_http": FLAG, "skew_ms": WHOLE, "check_seconds": WHOLE,
              "round_trips_ms": LIST}
-STEP_KEYS = {"do": TEXT, "at": WHOLE, "until": WHOLE, "on": TEXT, "name": TEXT, "lost": LIST, "storm": NUMBER, "excused": FLAG}
+STEP_KEYS = {"do": TEXT, "at": WHOLE, "until": WHOLE, "on": TEXT, "name": TEXT, "lost": LIST, "storm": NUMBER, "surge": NUMBER, "excused": FLAG}
 
 
 class TrialError(Exception):

@@ -40,8 +40,9 @@ def load(host, start):
              "--probe-every", plan.get("probe_every", "100ms"), "--client", f"{host.client}/{len(host.loaders)}", "--start", start,
              "--probers", plan.get("probe_hosts", 0)]
     for step in plan["steps"]:
-        if "storm" in step:
-            flags += ["--storm", step["storm"], "--storm-from", f"{step['at']}s", "--storm-until", f"{step['until']}s"]
+        for kind in ("storm", "surge"):
+            if kind in step:
+                flags += [f"--{kind}", step[kind], f"--{kind}-from", f"{step['at']}s", f"--{kind}-until", f"{step['until']}s"]
     with publishing(host, f"load-{start}") as publish, open(host.log("load"), "a") as log:
         if "round_trips_ms" in plan:
             (host.work / "status.json").write_text(call(host.cellgate, "status", "--json", "--dir", host.folder))
