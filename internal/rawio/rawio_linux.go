@@ -13,13 +13,21 @@ import (
 )
 
 // Read is read(2) on a non-blocking socket.
-func Read(fd int, p []byte) (int, error) { return transfer(unix.SYS_RECVFROM, fd, p) }
+func Read(fd int, p []byte) (int, error) { return transfer(unix.SYS_RECVFROM, fd, p, 0) }
+
+// Peek is Read, but leaves the bytes in a TCP socket until Skip is called.
+func Peek(fd int, p []byte) (int, error) { return transfer(unix.SYS_RECVFROM, fd, p, unix.MSG_PEEK) }
+
+// Skip drops the n bytes that Peek returned. They stay queued through any failure of the connection.
+func Skip(fd, n int) {
+	_, _, _ = unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(fd), 0, uintptr(n), unix.MSG_DONTWAIT|unix.MSG_TRUNC, 0, 0)
+}
 
 // Write is write(2) on a non-blocking socket. It raises no SIGPIPE.
-func Write(fd int, p []byte) (int, error) { return transfer(unix.SYS_SENDTO, fd, p) }
+func Write(fd int, p []byte) (int, error) { return transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL) }
 
-func transfer(call uintptr, fd int, p []byte) (int, error) {
-	const flags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
+func transfer(call uintptr, fd int, p []byte, flags uintptr) (int, error) {
+	flags |= unix.MSG_DONTWAIT
 	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
 	if errno != 0 {
 		return 0, errno

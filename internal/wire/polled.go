@@ -26,6 +26,8 @@ type polled struct {
 	fd     int
 	// allowed is how much more Read may take in this turn.
 	allowed int
+	// peeked is how much that Read has returned is still in the socket.
+	peeked int
 
 	// mu is read-locked through each use of fd, so that none meets another
 	// socket under the same number.
@@ -78,13 +80,19 @@ func (p *polled) allowReads() { p.allowed = turnBytes }
 
 // Read takes a short read to mean that the socket is empty, which saves asking.
 // If more has come, the poller reports it again.
+//
+// It leaves the bytes in the socket until release. Once two small packets have come,
+// Linux sends a bare acknowledgement as soon as the socket is emptied, though a reply
+// that could carry it is about to follow.
 func (p *polled) Read(buf []byte) (n int, err error) {
 	if p.allowed <= 0 {
 		return 0, syscall.EAGAIN
 	}
 	err = net.ErrClosed
 	p.use(func(fd uintptr) bool {
-		n, err = rawio.Read(int(fd), buf)
+		p.skipLocked()
+		n, err = rawio.Peek(int(fd), buf)
+		p.peeked = n
 		return true
 	})
 	if p.allowed -= n; n < len(buf) {
@@ -97,6 +105,20 @@ func (p *polled) Read(buf []byte) (n int, err error) {
 		return 0, io.EOF
 	}
 	return n, err
+}
+
+// release takes from the socket what has been read. Until then the poller reports it as ready.
+func (p *polled) release() {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	p.skipLocked()
+}
+
+func (p *polled) skipLocked() {
+	if p.peeked > 0 {
+		rawio.Skip(p.fd, p.peeked)
+		p.peeked = 0
+	}
 }
 
 // Write waits until the kernel has taken everything. That is rare, so it lends
@@ -122,6 +144,7 @@ func (p *polled) Close() error {
 		return net.ErrClosed
 	}
 	close(p.closed)
+	p.skipLocked()                          // Or the close would be a reset.
 	_ = unix.Shutdown(p.fd, unix.SHUT_RDWR) // It ends a Write, and fails only if the peer has gone.
 	return errors.Join(p.poller.Watch(p.fd, p.watched, 0), unix.Close(p.fd))
 }

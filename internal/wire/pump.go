@@ -31,7 +31,8 @@ type Pump struct {
 
 	// Used only by Read.
 	events []poll.Event
-	ready  []*receiver
+	// ready has those that are being read, or were last.
+	ready []*receiver
 
 	mu        sync.Mutex
 	receivers map[int]*receiver
@@ -54,7 +55,7 @@ func (w *Net) Pump(poller poll.Poller) *Pump {
 // for Flush, and idle returns true, it first waits for a message or for Wake.
 // It returns the clock.Now at which the waiting ended.
 func (p *Pump) Read(idle func() bool) (began time.Duration) {
-	if p.events = p.poller.Wait(0, p.events[:0]); len(p.events) == 0 {
+	if p.look(); len(p.events) == 0 {
 		p.waiting.Store(true)
 		if limit := p.leisure(); limit != 0 && idle() {
 			p.events = p.poller.Wait(limit, p.events)
@@ -64,7 +65,7 @@ func (p *Pump) Read(idle func() bool) (began time.Duration) {
 	began = clock.Now()
 	p.readReady()
 	for i := 1; i < maxPolls && len(p.events) >= poll.MaxEvents-1; i++ {
-		p.events = p.poller.Wait(0, p.events[:0])
+		p.look()
 		p.readReady()
 	}
 	return began
@@ -97,8 +98,15 @@ func (p *Pump) readReady() {
 		}
 		r.conn.answerEarly()
 	}
+}
+
+// look finds the sockets that have more than was last read.
+func (p *Pump) look() {
+	for _, r := range p.ready {
+		r.conn.polled.release()
+	}
 	clear(p.ready)
-	p.ready = p.ready[:0]
+	p.ready, p.events = p.ready[:0], p.poller.Wait(0, p.events[:0])
 }
 
 // Sleep passes at most the given time, deaf to the connections and to Wake.
