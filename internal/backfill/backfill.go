@@ -4,6 +4,9 @@
 // keeps nothing but the snapshot itself. Either end slows it when busy. Any message may be
 // lost: the fetch asks again, and so carries on where it was when a broken link
 // comes back. Each fetch and each offered snapshot has a goroutine of its own.
+//
+// A store that holds an older state of the cell says so, and is sent only the
+// difference if the source can prove that state to be in its own history.
 package backfill
 
 import (
@@ -49,6 +52,8 @@ type Service struct {
 
 	fetched [cell.Count]atomic.Uint64
 	pace    *pace
+	// refusedAt has when each cell's copy was last found not to fit, unless it has fitted since.
+	refusedAt [cell.Count]atomic.Pointer[time.Time]
 	// exporting holds a token for each snapshot that is being taken, and
 	// unpacking one for each small one that is being put on disk.
 	exporting, unpacking chan struct{}

@@ -34,6 +34,7 @@ type store struct {
 	fs      *vfs.MemFS
 	engine  *storage.Engine
 	service *Service
+	used    atomic.Uint64
 }
 
 // pair is two stores and the link between them, on a fake clock.
@@ -68,7 +69,7 @@ func withPair(t *testing.T, test func(*pair)) {
 				return nil
 			}))
 			var err error
-			s.engine, err = storage.Open("/data", storage.Options{FS: fs, MemoryBytes: 64 << 20})
+			s.engine, err = storage.Open("/data", storage.Options{FS: sizedFS{fs, &s.used}, MemoryBytes: 64 << 20})
 			p.must(err)
 			p.stores[id] = s
 			p.start(id)

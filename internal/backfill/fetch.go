@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -52,6 +53,9 @@ type fetch struct {
 
 	// The rest belong to run. name and chunks are zero until the first chunk.
 	name, chunks uint64
+	base         state.Point
+	// received counts bytes.
+	received int
 	// Chunks beneath next are written, and those beneath asked are asked for.
 	next, asked uint64
 	early       map[uint64][]byte
@@ -71,6 +75,7 @@ func (f *fetch) run() {
 	defer ticks.Stop()
 	snapshot := s.engine.States().Receive(f.cell)
 	defer snapshot.Discard()
+	f.base = snapshot.Base()
 
 	err := f.pull(snapshot, ticks.C)
 	f.update(func() { f.queued, f.resting = false, true })
@@ -78,17 +83,24 @@ func (f *fetch) run() {
 	if err == nil {
 		err = f.unpack(snapshot.Finish)
 	}
+	rest := restTicks
 	switch {
 	case err == nil:
-		s.log.Info("fetched a snapshot", "cell", f.cell, "from", f.from, "applied", snapshot.Applied(), "chunks", f.chunks)
+		s.log.Info("fetched a snapshot", "cell", f.cell, "from", f.from, "applied", snapshot.Applied(),
+			"difference", snapshot.IsDifference(), "bytes", f.received)
 		s.done(f.cell, snapshot)
 	case errors.Is(err, errUnwanted) || s.ctx.Err() != nil:
 		snapshot.Discard()
+	case isNoRoom(err):
+		s.log.Error("stopped copying a cell for lack of room on the disk", "cell", f.cell, "error", err)
+		s.refusedAt[f.cell].Store(new(time.Now()))
+		snapshot.Discard()
+		rest = retryRoomTicks
 	default:
 		s.log.Warn("could not fetch a snapshot", "cell", f.cell, "from", f.from, "error", err)
 		snapshot.Discard()
 	}
-	f.wait(ticks.C, restTicks, func() bool { return errors.Is(err, errUnwanted) })
+	f.wait(ticks.C, rest, func() bool { return errors.Is(err, errUnwanted) })
 	f.update(func() {
 		if s.mu.fetches[f.cell] == f {
 			delete(s.mu.fetches, f.cell)
@@ -137,7 +149,7 @@ func (f *fetch) pull(to *state.Snapshot, ticks <-chan time.Time) error {
 // ask fills the window, if it is this fetch's turn.
 func (f *fetch) ask() {
 	s := f.service
-	query := msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Snapshot: f.name}
+	query := msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Snapshot: f.name, Base: f.base.Position, BaseStamp: f.base.Stamp}
 	var queued bool
 	f.update(func() {
 		f.resting = f.silent >= silentTicks
@@ -215,6 +227,7 @@ func (f *fetch) take(p *msg.SnapshotPart, to *state.Snapshot) error {
 	}
 	f.name, f.chunks, f.silent = p.Snapshot, p.Chunks, 0
 	f.early[p.Chunk] = p.Data
+	f.received += len(p.Data)
 	f.credit(len(p.Data))
 	// A chunk is paid for when it comes, so that asking a slow source again costs nothing.
 	if s := f.service; s.pace.wait(s.ctx, s.pace.pull, len(p.Data)) != nil {
@@ -225,8 +238,10 @@ func (f *fetch) take(p *msg.SnapshotPart, to *state.Snapshot) error {
 			if _, err := to.Write(f.early[f.next]); err != nil {
 				return err
 			}
-			delete(f.early, f.next)
+			f.next += uint64(to.Skip(chunkBytes))
 		}
+		maps.DeleteFunc(f.early, func(chunk uint64, _ []byte) bool { return chunk < f.next })
+		f.service.refusedAt[f.cell].Store(nil)
 		f.asked = max(f.asked, f.next)
 		return nil
 	})

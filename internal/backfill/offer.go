@@ -39,6 +39,8 @@ type offer struct {
 	// name is new for each snapshot taken, so a fetch can never mix two.
 	name   uint64
 	export *state.Export
+	// freeAtFirst is the disk's free space when the snapshot was taken.
+	freeAtFirst uint64
 	// sent has the latest chunks, by their place in the window.
 	sent [window]struct {
 		chunk uint64
@@ -81,7 +83,10 @@ func (o *offer) run() {
 }
 
 func (o *offer) serve() error {
-	for {
+	for heard := time.Now(); time.Since(heard) < offerIdle; {
+		if o.mustLetGo() {
+			return errors.New("the disk is filling")
+		}
 		select {
 		case q := <-o.queries:
 			if q.Done {
@@ -90,12 +95,13 @@ func (o *offer) serve() error {
 			if err := o.answer(q); err != nil {
 				return err
 			}
-		case <-time.After(offerIdle):
-			return nil
+			heard = time.Now()
+		case <-time.After(time.Second):
 		case <-o.service.ctx.Done():
 			return nil
 		}
 	}
+	return nil
 }
 
 func (o *offer) answer(q query) error {
@@ -109,7 +115,7 @@ func (o *offer) answer(q query) error {
 		// A large one is taken only when its turn has come, so that it is fresh.
 		if q.Small && bytes > smallBytes {
 			part.Status = msg.SnapshotLarge
-		} else if err := o.take(); err != nil {
+		} else if err := o.take(state.Point{Position: q.Base, Stamp: q.BaseStamp}); err != nil {
 			return err
 		}
 	}
@@ -132,7 +138,7 @@ func (o *offer) answer(q query) error {
 	return nil
 }
 
-func (o *offer) take() (err error) {
+func (o *offer) take(base state.Point) (err error) {
 	s := o.service
 	select {
 	case s.exporting <- struct{}{}:
@@ -140,7 +146,8 @@ func (o *offer) take() (err error) {
 		return s.ctx.Err()
 	}
 	began := time.Now()
-	o.export, err = s.engine.States().Export(o.key.cell)
+	o.freeAtFirst = s.engine.Room().Free
+	o.export, err = s.engine.States().ExportSince(o.key.cell, base)
 	s.pace.rest(s.ctx, time.Since(began))
 	<-s.exporting
 	return err

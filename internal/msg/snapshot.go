@@ -18,6 +18,10 @@ type SnapshotQuery struct {
 	Chunk    uint64
 	// Done says that the asker needs no more of it, and has no answer.
 	Done bool
+	// Base and BaseStamp name an older state that the asker holds, if Base is not
+	// zero. The snapshot may then be only the difference from there.
+	Base      cell.Position
+	BaseStamp uint64
 }
 
 // SnapshotStatus says what a SnapshotPart holds.
@@ -57,6 +61,8 @@ func (m *SnapshotQuery) code(c *codec.Coder) {
 	codec.Bool(c, &m.Small)
 	codec.Uint(c, &m.Chunk)
 	codec.Bool(c, &m.Done)
+	codec.Uint(c, &m.Base)
+	codec.Uint(c, &m.BaseStamp)
 }
 
 func (m *SnapshotPart) code(c *codec.Coder) {

@@ -267,13 +267,16 @@ func (e *engineHost) fetch(from *engineHost, id cell.ID, model memdisk.State) (r
 	}
 	w, snapshot := e.store.w, e.life.States().Receive(id)
 	e.life.snapshots = append(e.life.snapshots, snapshot)
-	export, err := from.life.States().Export(id)
+	export, err := from.life.States().ExportSince(id, snapshot.Base())
 	if err == nil {
 		_, err = io.CopyBuffer(snapshot, io.NewSectionReader(export, 0, export.Size()), make([]byte, 1+w.rand.IntN(4096)))
 		err = errors.Join(err, export.Close())
 	}
 	if err == nil {
 		err = snapshot.Finish()
+	}
+	if err == nil && snapshot.IsDifference() {
+		w.count("engine: differences")
 	}
 	switch {
 	case err != nil && !e.excused() && !from.excused():

@@ -57,7 +57,7 @@ func TestRealEngine(t *testing.T) {
 	}
 	wg.Wait()
 	t.Log(&s)
-	for _, what := range []string{"engine: flushes", "engine: trims", "snapshots installed"} {
+	for _, what := range []string{"engine: flushes", "engine: trims", "engine: differences", "snapshots installed"} {
 		if s.counts[what] == 0 {
 			t.Errorf("no run had %q", what)
 		}

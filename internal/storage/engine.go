@@ -31,9 +31,6 @@ const (
 	defaultLogAge      = 5 * time.Minute
 	// The log's size limit is split into this many segments.
 	segmentsInLog = 64
-	// A disk is full when it has less room than both of these.
-	fullBelowBytes   = 2 << 30
-	fullBelowPercent = 5
 )
 
 // Options configures an Engine. Every field may be left zero. The callbacks run
@@ -90,7 +87,7 @@ type Engine struct {
 	states *state.Folder
 	copies [cell.Count]Copy
 
-	full   atomic.Bool
+	room   atomic.Pointer[state.Room]
 	failed sync.Once
 	stop   context.CancelFunc
 	keeper sync.WaitGroup
@@ -145,13 +142,15 @@ func (e *Engine) Submit() { e.log.Submit() }
 func (e *Engine) Stall() time.Duration { return e.log.Stall() }
 
 // Full reports whether the disk has too little room for more copies.
-func (e *Engine) Full() bool { return e.full.Load() }
-
-func (e *Engine) checkRoom() {
-	if u, err := e.opts.FS.GetDiskUsage(e.dir); err == nil {
-		e.full.Store(u.AvailBytes < min(fullBelowBytes, u.TotalBytes/100*fullBelowPercent))
-	}
+func (e *Engine) Full() bool {
+	r := e.Room()
+	return r.Free < r.Reserve()
 }
+
+// Room returns the disk's space, as of a moment ago.
+func (e *Engine) Room() state.Room { return *e.room.Load() }
+
+func (e *Engine) checkRoom() { e.room.Store(new(e.states.Room())) }
 
 // Stats is an engine's metrics.
 type Stats struct {

@@ -322,6 +322,8 @@ func TestViewOutlivesChangesAndErase(t *testing.T) {
 	write(t, e, 1, 5)
 	flush(t, e, 1)
 	c.Erase(false)
+	must(t, c.Install(snapshotOf(t, e, 1))) // It takes the place of what Erase has kept.
+	c.Erase(false)
 	if got := mustDump(t, v); got != want || v.Applied() != at {
 		t.Errorf("the view has %q at %v", got, v.Applied())
 	}

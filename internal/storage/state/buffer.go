@@ -52,6 +52,20 @@ type buffer struct {
 	bytes int64
 	// fetched keeps the compiler from dropping the reads that putAll makes ahead.
 	fetched uint64
+	// trail tells of the entries in the buffer, and digest is as of the last one.
+	trail  trail
+	digest uint64
+}
+
+// follow adds the entries that end at last to the trail.
+func (b *buffer) follow(entries []cell.Entry, last cell.Mark) {
+	position := last.Position - cell.Position(len(entries))
+	for i := range entries {
+		position++
+		b.digest = roll(b.digest, entries[i].Changes)
+		b.trail.stamps = byteOrder.AppendUint64(b.trail.stamps, pointAt(cell.Mark{Epoch: entries[i].Epoch, Position: position}, b.digest).Stamp)
+	}
+	b.bytes += int64(len(entries)) * stampBytes
 }
 
 func (b *buffer) read(slot uint64) pair {
@@ -135,11 +149,16 @@ func (b *buffer) putAll(group []pair) {
 
 func (b *buffer) put(p pair, hash uint32) {
 	s := b.slot(p.key, hash)
+	b.trail.sum += p.sum()
 	if *s == 0 {
 		b.keys++
-	} else if old := b.read(*s).value; len(old) == len(p.value) {
-		copy(old, p.value) // So a hot account's balance does not fill the buffer.
-		return
+	} else {
+		old := b.read(*s)
+		b.trail.sum -= old.sum()
+		if len(old.value) == len(p.value) {
+			copy(old.value, p.value) // So a hot account's balance does not fill the buffer.
+			return
+		}
 	}
 	*s = uint64(hash)<<32 | uint64(b.write(p)+1)
 }

@@ -53,9 +53,28 @@ func (s *State) load(least cell.Mark) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := s.standAt(db, mark); err != nil {
+		return errors.Join(err, db.Close())
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.mu.db, s.mu.readers, s.mu.applied, s.mu.flushed = db, new(sync.WaitGroup), mark, mark
+	s.mu.db, s.mu.readers = db, new(sync.WaitGroup)
+	return nil
+}
+
+// standAt takes the state's place in the log from a database with that mark.
+func (s *State) standAt(db *pebble.DB, mark cell.Mark) error {
+	var digest uint64
+	err := s.reading(func() (err error) {
+		digest, err = readDigest(db)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mu.applied, s.mu.flushed, s.mu.digest, s.mu.flushedDigest = mark, mark, digest, digest
 	return nil
 }
 
@@ -198,25 +217,41 @@ func (s *State) reopenToWrite() (*pebble.DB, error) {
 }
 
 // ingest adds changes, in key order, and their mark to the database, durably and
-// as one step.
-func (s *State) ingest(mark cell.Mark, level int, fill func(put func(key, value []byte) error) error) error {
+// as one step. They come from a buffer, which has their digest and trail.
+func (s *State) ingest(mark cell.Mark, from *buffer, level int, fill func(put func(key, value []byte) error) error) error {
 	db, err := s.openToWrite()
 	if err != nil {
 		return err
 	}
 	w := tableWriter{fs: s.folder.FS, dir: s.path(), options: s.folder.tables.MakeWriterOptions(level, tableFormat)}
-	c := codec.Writer(nil)
-	cell.CodeMark(&c, &mark)
-	if err = w.put(markKey, c.Buffer()); err == nil {
+	marked, trailed := codec.Writer(nil), codec.Writer(nil)
+	cell.CodeMark(&marked, &mark)
+	from.trail.code(&trailed)
+	for _, p := range []pair{{markKey, marked.Buffer()}, {digestKey, byteOrder.AppendUint64(nil, from.digest)}, {trailKey, trailed.Buffer()}} {
+		if err == nil {
+			err = w.put(p.key, p.value)
+		}
+	}
+	if err == nil {
 		err = fill(w.put)
 	}
 	if err = errors.Join(err, w.finish()); err != nil {
 		return err
 	}
-	if err = db.Ingest(context.Background(), w.paths); err != nil {
+	if err = s.adopt(db, &from.trail, w.paths); err != nil {
 		return err
 	}
 	return s.publish(mark)
+}
+
+// adopt moves a delta's tables into the database, and into the history.
+func (s *State) adopt(db *pebble.DB, t *trail, paths []string) error {
+	if len(t.stamps) > 0 {
+		if err := s.remember(t.to(), paths); err != nil {
+			s.folder.Log.Warn("could not add to a copy's history", "cell", s.name.cell, "error", err)
+		}
+	}
+	return db.Ingest(context.Background(), paths)
 }
 
 // orderedFS syncs a folder before Pebble puts a marker in it. Pebble creates a new

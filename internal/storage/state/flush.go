@@ -101,11 +101,13 @@ func (f *Folder) Flush() {
 	var all errgroup.Group
 	all.SetLimit(openers)
 	for id := range f.current {
-		if s := f.current[id].Load(); s.buffered.Load() > 0 && s.use() {
-			all.Go(func() error {
-				defer s.users.Done()
-				return s.flush()
-			})
+		for _, s := range []*State{f.current[id].Load(), f.kept[id].Load()} {
+			if s != nil && s.buffered.Load() > 0 && s.use() {
+				all.Go(func() error {
+					defer s.users.Done()
+					return s.flush()
+				})
+			}
 		}
 	}
 	_ = all.Wait() // A flush reports its own errors.
@@ -147,7 +149,7 @@ func (s *State) flushOneLocked() error {
 	}
 	image, sieve := s.resident()
 	var resident kv.Changes
-	err = s.ingest(applied, flushLevel, func(put func(key, value []byte) error) error {
+	err = s.ingest(applied, b, flushLevel, func(put func(key, value []byte) error) error {
 		for key, value := range b.sorted {
 			if image != nil && key[0] == s.folder.Resident {
 				resident = resident.Add(key, value)
@@ -171,7 +173,7 @@ func (s *State) flushOneLocked() error {
 	if s.mu.image != nil { // It may have been dropped meanwhile, but none loaded.
 		s.mu.image, s.mu.sieve, s.mu.imageBytes = image, sieve, image.bytes()+sieve.bytes()
 	}
-	s.mu.frozen, s.mu.flushed, s.mu.ingested = nil, applied, true
+	s.mu.frozen, s.mu.flushed, s.mu.flushedDigest, s.mu.ingested = nil, applied, b.digest, true
 	s.folder.buffered.Add(-b.bytes)
 	s.folder.flushes.Add(1)
 	return nil
@@ -188,7 +190,7 @@ func (s *State) freeze() (*buffer, cell.Mark, error) {
 		return s.mu.frozen, s.mu.frozenAt, nil
 	}
 	if s.mu.active == nil && !s.mu.ingested {
-		s.mu.active = new(buffer)
+		s.mu.active = s.newBufferLocked()
 	}
 	s.mu.frozen, s.mu.frozenAt, s.mu.active = s.mu.active, s.mu.applied, nil
 	s.buffered.Store(0)

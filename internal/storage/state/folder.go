@@ -51,6 +51,15 @@ type Config struct {
 type Folder struct {
 	Config
 	current [cell.Count]atomic.Pointer[State]
+	// kept has each cell's erased state, if any. keeping is held to flush one.
+	kept    [cell.Count]atomic.Pointer[State]
+	keeping sync.Mutex
+	// partials has when each cell's partial folder was last added to, if it has one.
+	partials [cell.Count]atomic.Pointer[time.Time]
+	// expected is what the snapshots on their way have still to write. reclaim says
+	// that one would fit if all that is reclaimable were gone.
+	expected atomic.Int64
+	reclaim  atomic.Bool
 	// generation is the highest in any name.
 	generation atomic.Uint64
 	place      files.ID
@@ -102,7 +111,7 @@ func newFolder(cfg Config) *Folder {
 // and its copy starts with none. A read that fails is files.ErrUnreadable.
 func Open(cfg Config) (*Folder, error) {
 	f := newFolder(cfg)
-	live, err := f.tidy()
+	live, kept, err := f.tidy()
 	if err == nil {
 		f.place, err = files.Identify(f.FS.Stat(f.Dir))
 		err = files.Unreadable(err)
@@ -114,6 +123,11 @@ func Open(cfg Config) (*Folder, error) {
 	opening.SetLimit(openers)
 	for _, n := range live {
 		opening.Go(func() error { return f.reopen(n) })
+	}
+	for id, n := range kept {
+		if n != live[id] {
+			opening.Go(func() error { f.reopenKept(n); return nil })
+		}
 	}
 	if err = errors.Join(err, opening.Wait()); err != nil {
 		f.Close()
@@ -187,16 +201,25 @@ func (f *Folder) rest(d time.Duration, signal <-chan struct{}) {
 func (f *Folder) Current(id cell.ID) *State { return f.current[id].Load() }
 
 // Erase durably empties a cell's state. If aside is true its files are kept, in
-// place of any that were set aside for that cell before.
+// place of any that were set aside for that cell before. Otherwise it stays
+// for a time, as a base for a difference.
 func (f *Folder) Erase(id cell.ID, aside bool) error {
 	old := f.current[id].Swap(f.newState(id))
-	if err := old.withdraw(aside); err != nil {
+	var err error
+	keep := !aside && old.Sound() && old.point() != Point{}
+	if keep {
+		err = f.keep(old)
+	} else {
+		err = old.withdraw(aside)
+	}
+	switch {
+	case err != nil:
 		old.retire(keepFiles)
 		return fmt.Errorf("erase the state of cell %d: %w", id, err)
-	}
-	if aside {
+	case aside:
 		old.retire(setAside)
-	} else {
+		f.dropKept(f.kept[id].Load()) // It may be wrong in the same way.
+	case !keep:
 		old.retire(deleteFiles)
 	}
 	return nil
@@ -247,7 +270,7 @@ func (s *State) release(its fate) error {
 	case its == setAside && db != nil:
 		return errors.Join(err, f.mark(s.name, asideSuffix), f.keepAside(s.name))
 	case its != keepFiles:
-		return errors.Join(err, f.FS.RemoveAll(s.path()))
+		return errors.Join(err, s.remove())
 	}
 	return err
 }
@@ -287,6 +310,8 @@ func (s *State) tableBytes() (total uint64) {
 	return total
 }
 
+func (s *State) measure() { s.size.Store(s.tableBytes()) }
+
 func (s *State) listTables() (tables []pebble.SSTableInfo) {
 	if !s.use() {
 		return nil
@@ -308,6 +333,9 @@ func (f *Folder) Close() {
 	f.stop()
 	for id := range f.current {
 		if s := f.current[id].Load(); s != nil {
+			s.retire(keepFiles)
+		}
+		if s := f.kept[id].Swap(nil); s != nil {
 			s.retire(keepFiles)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 const (
 	liveSuffix  = ".live"
 	asideSuffix = ".aside"
+	keptSuffix  = ".kept"
 	namePattern = "%03d-%d"
 )
 
@@ -145,15 +146,16 @@ func (f *Folder) keepAside(n name) error {
 	return errors.Join(f.FS.RemoveAll(f.path(older, asideSuffix)), f.FS.RemoveAll(f.path(older, "")))
 }
 
-// tidy removes what a crash left behind, and returns each cell's live name.
-func (f *Folder) tidy() (map[cell.ID]name, error) {
+// tidy removes what a crash left behind, and returns each cell's live and kept names.
+func (f *Folder) tidy() (live, kept map[cell.ID]name, err error) {
 	names, err := f.FS.List(f.Dir)
 	if err != nil {
-		return nil, files.Unreadable(err)
+		return nil, nil, files.Unreadable(err)
 	}
-	live := make(map[cell.ID]name)
-	newest := map[string]map[cell.ID]name{liveSuffix: live, asideSuffix: f.asides.of}
+	live, kept = make(map[cell.ID]name), make(map[cell.ID]name)
+	newest := map[string]map[cell.ID]name{liveSuffix: live, asideSuffix: f.asides.of, keptSuffix: kept}
 	for _, file := range names {
+		f.notePartial(file)
 		n, suffix, _ := parseName(file)
 		f.generation.Store(max(f.generation.Load(), n.generation))
 		if of := newest[suffix]; of != nil && n.generation > of[n.cell].generation {
@@ -162,11 +164,11 @@ func (f *Folder) tidy() (map[cell.ID]name, error) {
 	}
 	for _, file := range names {
 		n, suffix, ours := parseName(file)
-		keep := n == live[n.cell] && suffix != asideSuffix || n == f.asides.of[n.cell]
+		keep := n == live[n.cell] && suffix != asideSuffix || n == f.asides.of[n.cell] || n == kept[n.cell]
 		if ours && !keep {
 			err = errors.Join(err, f.FS.RemoveAll(f.FS.PathJoin(f.Dir, file)))
 		}
 	}
 	// A killed process may have left a marker that is not yet durable.
-	return live, errors.Join(err, SyncDir(f.FS, f.Dir))
+	return live, kept, errors.Join(err, SyncDir(f.FS, f.Dir))
 }

@@ -116,3 +116,9 @@ func (s *State) resident() (*image, *sieve) {
 	defer s.mu.Unlock()
 	return s.mu.image, s.mu.sieve
 }
+
+func (s *State) dropResident() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mu.image, s.mu.sieve = nil, nil
+}

@@ -31,6 +31,7 @@ func (f *Folder) runScrubber() {
 			return
 		case <-watch.C:
 			f.Watch()
+			f.Prune()
 		case <-scrub.C:
 			walk.step(f)
 		case <-tend.C:

@@ -34,7 +34,7 @@ func Seed(fs vfs.FS, dir string, id cell.ID, fill func(put func(key, value []byt
 		return err
 	}
 	f.current[id].Store(s)
-	return s.ingest(cell.Seeded, bottomLevel, func(put func(key, value []byte) error) error {
+	return s.ingest(cell.Seeded, new(buffer), bottomLevel, func(put func(key, value []byte) error) error {
 		var last []byte
 		return fill(func(key, value []byte) error {
 			if bytes.Compare(key, firstKey) < 0 || bytes.Compare(key, last) <= 0 || len(value) == 0 {

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"strings"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,21 +18,83 @@ import (
 // and then installed or discarded. It implements replica.Snapshot.
 type Snapshot struct {
 	state *State
+	// base is what a difference would be applied to, or nil.
+	base *State
 	// head gathers the listing. Then files are those still to come, and the
 	// first one's size is what it still lacks.
 	head    []byte
 	listed  bool
-	files   []listedFile
-	file    vfs.File
-	applied cell.Mark
+	listing listing
+	// bytes is the size of all the files.
+	bytes int64
+	// expected is this snapshot's part of the folder's.
+	expected atomic.Int64
+	files    []listedFile
+	file     vfs.File
+	applied  cell.Mark
 	// spent says that it has been installed or discarded.
 	spent atomic.Bool
 }
 
 // Receive starts a snapshot of a cell. Until it is installed, a restart removes it.
-func (f *Folder) Receive(id cell.ID) *Snapshot { return &Snapshot{state: f.newState(id)} }
+func (f *Folder) Receive(id cell.ID) *Snapshot {
+	return &Snapshot{state: f.newState(id), base: f.baseFor(id)}
+}
 
-// Write takes the next bytes of the stream.
+// Base is the point to give to the source's ExportSince.
+func (s *Snapshot) Base() Point {
+	if s.base == nil {
+		return Point{}
+	}
+	return s.base.point()
+}
+
+// IsDifference reports whether the source has sent only what Base lacks.
+func (s *Snapshot) IsDifference() bool { return s.listing.isDifference() }
+
+// Skip passes over as many whole units of the stream as an earlier attempt has
+// already brought, and returns their number.
+func (s *Snapshot) Skip(unitBytes int64) int64 {
+	var held int64
+	for i := 0; i < len(s.files) && s.files[i].held; i++ {
+		held += s.files[i].size
+	}
+	for left := held - held%unitBytes; left > 0; {
+		n := min(left, s.files[0].size)
+		s.passOver(n)
+		left -= n
+	}
+	return held / unitBytes
+}
+
+func (s *Snapshot) passOver(bytes int64) {
+	if s.files[0].size -= bytes; s.files[0].size == 0 {
+		s.files = s.files[1:]
+	}
+}
+
+// expect changes what the snapshot has still to write.
+func (s *Snapshot) expect(bytes int64) {
+	s.expected.Add(bytes)
+	s.state.folder.expected.Add(bytes)
+}
+
+func (s *Snapshot) pathOf(file listedFile) string {
+	return s.state.folder.FS.PathJoin(s.state.path(), file.name)
+}
+
+// failed sees to it that the next attempt does not meet the same damage.
+func (s *Snapshot) failed(err error) error {
+	if isDamage(err) {
+		s.state.folder.dropPartial(s.state.name.cell)
+		if s.IsDifference() && s.base != nil {
+			s.base.distrusted.Store(true)
+		}
+	}
+	return err
+}
+
+// Write takes the next bytes of the stream. It returns ErrNoRoom rather than fill the disk.
 func (s *Snapshot) Write(p []byte) (int, error) {
 	data := p
 	if !s.listed {
@@ -43,7 +105,9 @@ func (s *Snapshot) Write(p []byte) (int, error) {
 	}
 	for len(s.files) > 0 && (len(data) > 0 || s.files[0].size == 0) {
 		n := min(int64(len(data)), s.files[0].size)
-		if err := s.writeFile(data[:n]); err != nil {
+		if s.files[0].held {
+			s.passOver(n)
+		} else if err := s.writeFile(data[:n]); err != nil {
 			return 0, err
 		}
 		data = data[n:]
@@ -72,15 +136,39 @@ func (s *Snapshot) takeListing(p []byte) (rest []byte, err error) {
 		return nil, fmt.Errorf("%w: the snapshot's listing is malformed, of another version or of another cell", ErrDamaged)
 	}
 	rest = s.head[end:]
-	s.head, s.listed, s.files = nil, true, l.files
-	return rest, s.state.folder.FS.MkdirAll(s.state.path(), 0o700)
+	s.head, s.listed, s.listing, s.files = nil, true, l, slices.Clone(l.files)
+	return rest, s.failed(s.begin())
+}
+
+// begin makes the snapshot's folder, with what need not be fetched, if the rest will fit.
+func (s *Snapshot) begin() (err error) {
+	if s.IsDifference() {
+		err = s.cloneBase()
+	} else {
+		err = s.state.folder.FS.MkdirAll(s.state.path(), 0o700)
+	}
+	if err != nil {
+		return err
+	}
+	s.reusePartial()
+	for _, file := range s.files {
+		s.bytes += file.size
+		if !file.held {
+			s.expect(file.size)
+		}
+	}
+	return s.state.folder.checkRoom()
 }
 
 // writeFile adds to the first of files, and syncs and checks it once it is whole.
 func (s *Snapshot) writeFile(data []byte) (err error) {
-	f := s.state.folder
-	path := f.FS.PathJoin(s.state.path(), s.files[0].name)
+	f, file := s.state.folder, s.files[0]
+	path := s.pathOf(file)
 	if s.file == nil {
+		// The store's own writes may have taken the room since the last one.
+		if err := f.checkRoom(); err != nil {
+			return err
+		}
 		if s.file, err = f.FS.Create(path, vfs.WriteCategoryUnspecified); err != nil {
 			return err
 		}
@@ -88,15 +176,20 @@ func (s *Snapshot) writeFile(data []byte) (err error) {
 	if _, err := s.file.Write(data); err != nil {
 		return err
 	}
+	s.expect(-int64(len(data)))
 	if s.files[0].size -= int64(len(data)); s.files[0].size > 0 {
 		return nil
 	}
 	err = errors.Join(s.file.Sync(), s.file.Close())
 	s.file, s.files = nil, s.files[1:]
-	if err == nil && strings.HasSuffix(path, tableSuffix) {
-		err = s.state.checkTable(path)
+	if err != nil || !file.isTable() {
+		return err
 	}
-	return err
+	if err := s.state.checkTable(path); err != nil {
+		return err
+	}
+	s.savePartial(file)
+	return nil
 }
 
 // Finish makes the snapshot durable and opens it, so that Install has little to do.
@@ -108,11 +201,12 @@ func (s *Snapshot) Finish() error {
 	if err := errors.Join(SyncDir(f.FS, s.state.path()), SyncDir(f.FS, f.Dir)); err != nil {
 		return err
 	}
-	if err := s.state.load(cell.Mark{}); err != nil {
-		return err
+	err := s.state.load(cell.Mark{})
+	if err == nil && s.IsDifference() {
+		err = s.applyDeltas()
 	}
 	s.applied = s.state.Flushed()
-	return nil
+	return s.failed(err)
 }
 
 // Applied is the last entry whose changes are in a finished snapshot.
@@ -129,6 +223,7 @@ func (s *Snapshot) Discard() {
 	if s.file != nil {
 		_ = s.file.Close() // It is about to be removed.
 	}
+	s.expect(-s.expected.Load())
 	s.state.retire(deleteFiles)
 }
 
@@ -137,6 +232,10 @@ func (f *Folder) Install(id cell.ID, s *Snapshot) error {
 	invariant.Check(s.state.folder == f && s.state.name.cell == id, "a snapshot is installed where it was received")
 	if s.spent.Swap(true) {
 		return fmt.Errorf("install a snapshot of cell %d: it has expired", id)
+	}
+	if !s.state.Sound() { // A compaction has met damage in what was cloned.
+		s.state.retire(deleteFiles)
+		return s.failed(*s.state.fault.Load())
 	}
 	old := f.current[id].Swap(s.state)
 	if err := s.state.replace(old); err != nil {
@@ -150,5 +249,7 @@ func (f *Folder) Install(id cell.ID, s *Snapshot) error {
 	} else {
 		old.retire(setAside)
 	}
+	f.dropKept(f.kept[id].Load())
+	f.workers.Go(func() { f.dropPartial(id) })
 	return nil
 }

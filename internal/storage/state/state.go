@@ -11,6 +11,9 @@
 // Most reads are of one table, the resident one. A state that is being read keeps
 // an image of that table in memory, and a sieve for the table in which most lookups
 // find nothing, so neither kind of read reaches Pebble.
+//
+// The tables of the latest flushes are kept, so that a copy that was away can be sent
+// only the difference (history.go).
 package state
 
 import (
@@ -18,6 +21,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,6 +54,20 @@ type State struct {
 	// suspects has, as its keys, the paths of files whose reads or checks have failed.
 	suspects sync.Map
 
+	// size is that of the tables, when they were last measured.
+	size atomic.Uint64
+	// distrusted says that a difference has failed on this state, so no other is tried.
+	distrusted atomic.Bool
+	// keptAt is when the state was erased, if it is a kept one.
+	keptAt  time.Time
+	history struct {
+		sync.Mutex
+		listed bool
+		// tables is in the order of their deltas.
+		tables []deltaTable
+		bytes  atomic.Int64
+	}
+
 	// value holds what Get last returned from db.
 	value []byte
 
@@ -81,6 +99,8 @@ type State struct {
 		seeker           *pebble.Iterator
 		seekers          uint64
 		applied, flushed cell.Mark
+		// digest is as of applied, and flushedDigest as of flushed.
+		digest, flushedDigest uint64
 		// ingested says that db has been written since it was opened. Before
 		// that, Pebble's checkpoint of it has an empty manifest.
 		ingested bool
@@ -95,11 +115,12 @@ func (s *State) Apply(entries []cell.Entry, last cell.Mark) error {
 	}
 	s.mu.Lock()
 	if s.mu.active == nil {
-		s.mu.active = new(buffer)
+		s.mu.active = s.newBufferLocked()
 	}
 	err := s.mu.active.apply(entries)
 	if err == nil {
-		s.mu.applied = last
+		s.mu.active.follow(entries, last)
+		s.mu.applied, s.mu.digest = last, s.mu.active.digest
 	} else {
 		// The buffer holds part of an entry, and must never be flushed.
 		err = fmt.Errorf("apply entries through %v to cell %d: %w: %w", last, s.name.cell, errSpoilt, err)
@@ -112,6 +133,10 @@ func (s *State) Apply(entries []cell.Entry, last cell.Mark) error {
 		s.folder.charge(size, grown)
 	}
 	return err
+}
+
+func (s *State) newBufferLocked() *buffer {
+	return &buffer{trail: trail{from: pointAt(s.mu.applied, s.mu.digest)}, digest: s.mu.digest}
 }
 
 // Flushed is the last entry that no crash can undo, once Folder.SyncLoaded has run.

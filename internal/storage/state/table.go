@@ -57,6 +57,10 @@ func (w *tableWriter) put(key, value []byte) error {
 	}
 	if w.table == nil {
 		path := w.fs.PathJoin(w.dir, fmt.Sprintf("incoming-%d", len(w.paths)))
+		// A flush that failed may have left this name to a table of the history.
+		if err := w.fs.RemoveAll(path); err != nil {
+			return err
+		}
 		file, err := w.fs.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
