@@ -93,8 +93,11 @@ func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
 	if f == nil || f.hop != from {
 		return
 	}
-	if m.Status == msg.Done {
+	switch m.Status {
+	case msg.Done:
 		r.noteLatency(f.link, min(r.now-f.sent, maxPatience))
+	case msg.Unavailable, msg.Behind, msg.Unknown:
+		r.way.ask(f.cell) // That store may be as far behind as this router's source of routes.
 	}
 	back := *m
 	back.ID = f.theirID
