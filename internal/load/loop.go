@@ -228,6 +228,7 @@ func (l *loop) sweep(now time.Duration) {
 // finish ends an attempt that dispatch let through.
 func (l *loop) finish(g *gateway, j *job, answer history.Answer, sent, received time.Duration) {
 	l.attempts--
+	g.attempts--
 	g.poolFor(j).room++
 	var told advice
 	if answer.Status != 0 {

@@ -114,6 +114,11 @@ type Options struct {
 	// even a probe, to a gateway that is not ready while another is, and drops its
 	// idle connections to that gateway.
 	Balanced bool
+	// LeastBusy sends each request to the less busy of two gateways of a site, as a balancer
+	// that counts connections would. It keeps one slow host from setting the p99. It is off
+	// because callers without a balancer do meet that host; turn it on to measure a site
+	// that has one. See journal/gateway-overload.md.
+	LeastBusy bool
 	// Connections bounds this process's connections. Zero means DefaultConnections.
 	Connections int
 }

@@ -129,6 +129,7 @@ func (l *loop) dispatch(g *gateway, j *job, now time.Duration) {
 	}
 	p.room--
 	l.attempts++
+	g.attempts++
 	if j.hangUp = 0; l.opts.storming(now) && !p.isProbes() {
 		j.hangUp = now + l.opts.HangUp
 	}

@@ -34,6 +34,8 @@ type gateway struct {
 	breaks atomic.Uint64
 
 	traffic, probes pool
+	// attempts counts those in progress. Only the loop touches it.
+	attempts int
 }
 
 // pick chooses a gateway as an edge load balancer would, steering away from
@@ -47,6 +49,12 @@ func (r *Run) pick(gateways []*gateway) *gateway {
 	}
 	for tries := 0; tries < 8 && g.unready.Load() && rand.Float64() > unreadyShare; tries++ {
 		g = gateways[rand.IntN(len(gateways))]
+	}
+	if r.opts.LeastBusy {
+		site := r.bySite[g.siteName]
+		if other := site[rand.IntN(len(site))]; other.attempts < g.attempts && !other.unready.Load() {
+			return other
+		}
 	}
 	return g
 }

@@ -3,6 +3,8 @@ package load_test
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,5 +39,30 @@ func TestCallersLeaveAnUnreadyGatewayWithoutWaiting(t *testing.T) {
 	// The run ends before Retry-After would.
 	if refused == 0 || retried != refused {
 		t.Errorf("%d writes were refused, and %d served at their next try", refused, retried)
+	}
+}
+
+func TestBalancingSparesASlowGateway(t *testing.T) {
+	var writes atomic.Int64
+	wallet, release := loadtest.NewWallet(10, 1), make(chan struct{})
+	slow := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			writes.Add(1)
+			<-release
+		}
+		wallet.ServeHTTP(out, r)
+	}))
+	t.Cleanup(slow.Close)
+	target := loadtest.Serve(t, wallet)
+	target.Gateways = append(slices.Repeat(target.Gateways[:1], 3), load.Gateway{URL: slow.URL, Site: target.Gateways[0].Site})
+	run, finish := begin(t, load.Options{Target: target, Rate: 1000, Workload: load.Peers, LeastBusy: true})
+	for run.Stats().Answered < 2000 {
+		time.Sleep(time.Millisecond)
+	}
+	run.Stop()
+	close(release)
+	// By chance alone it would get a quarter of some 650 writes, and not a sixteenth.
+	if finish(); writes.Load() > 100 {
+		t.Errorf("it got %d writes", writes.Load())
 	}
 }
