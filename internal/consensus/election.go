@@ -269,6 +269,9 @@ func (n *Node) maybeStand(now time.Duration) {
 
 // countOrphans takes each orphan's beat as its pre-vote. It says all that the
 // pre-vote would, and it was sent unasked, which saves up to a round trip.
+//
+// A pre-vote binds nobody and changes nothing on a disk. A wrong one only lets this member
+// ask for real votes, as plain Raft does unasked. Those are never made up.
 func (n *Node) countOrphans(now time.Duration, own beat) {
 	for id := range n.others {
 		p := &n.peers[id]

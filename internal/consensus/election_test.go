@@ -162,3 +162,32 @@ func TestTwoHeirsDoNotSplitTheVoteForEver(t *testing.T) {
 		g.mustProgress(a, d, e)
 	})
 }
+
+// Beats that stand in for pre-votes may be stale or wrong. They must start a ballot at most.
+func TestOrphansBeatsElectNobody(t *testing.T) {
+	g := newGroup(t, 1)
+	old := g.warm()
+	behind := g.members[except(old.id)[0]]
+	g.join(except(behind.id)...)
+	g.run(time.Second)
+	term, leaders := behind.node.Status().Term, len(g.leaders)
+	claim := behind.node.ownBeat()
+	for _, id := range everyone {
+		claim.trips[id] = tripStep
+	}
+	claim.unfit = true // So the member that is behind takes itself for the heir.
+	for range 20 {
+		for _, id := range except(behind.id) {
+			behind.tell(id, claim)
+		}
+		g.run(10 * ms)
+	}
+	if behind.node.Status().Term == term {
+		t.Fatal("the beats started no ballot: the test shows nothing")
+	}
+	if len(g.leaders) != leaders {
+		t.Fatal("a member has led with no vote but its own")
+	}
+	g.join(everyone...)
+	g.mustProgress(everyone...) // The group checks that each leader has all that was committed.
+}

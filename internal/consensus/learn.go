@@ -19,6 +19,14 @@ import (
 // drew a new token. A leader knows one token of each peer for its whole term, so
 // the answerer took none of that term's entries afterwards. It had the entry when
 // it answered, and the booting member has copied it back.
+//
+// The library is told by a heartbeat in the leader's name, which has three effects:
+//   - The commit index rises to an entry of the present term that a quorum has saved in
+//     that term. That is Raft's own rule, and it does not depend on who counts.
+//   - The library's election timer starts again. A follower's is never ticked, and this
+//     package's own is not touched, so a dead leader is given up no later.
+//   - An answer goes to the leader. It names no read, so it confirms none, and says
+//     only what is true: this member is alive and in the leader's term.
 
 // maybeLearn commits what the beats show to be on a quorum's disks.
 func (n *Node) maybeLearn() {
@@ -38,8 +46,6 @@ func (n *Node) maybeLearn() {
 	}
 	slices.Sort(held)
 	if index := held[len(held)-quorum]; index > s.GetCommit() {
-		// The library takes a commit only from the leader, so this is the heartbeat
-		// that the leader is about to send. The answer to it promises nothing.
 		_ = n.raft.Step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &s.Lead, Term: &term, Commit: &index})
 	}
 }

@@ -74,3 +74,29 @@ func TestOnlyCopiesOfThisTermCount(t *testing.T) {
 		})
 	}
 }
+
+// The followers answer the heartbeats that they make up. A leader that took those answers
+// for a confirmation could serve a stale read after it had been replaced.
+func TestLearningConfirmsNoRead(t *testing.T) {
+	g := newGroup(t, 1)
+	g.settle(a)
+	answers := 0
+	g.run(200 * ms)
+	g.withhold(func(env envelope) bool {
+		if env.is(pb.MsgHeartbeatResp) {
+			answers++
+		}
+		return env.is(pb.MsgHeartbeat)
+	})
+	g.run(200 * ms)
+	leader := g.members[a]
+	leader.propose()
+	ticket := leader.node.Confirm()
+	answers = 0
+	if g.run(200 * ms); answers < quorum-1 || leader.applied != 2 {
+		t.Fatalf("%d made-up heartbeats were answered and %d entries applied: the test shows nothing", answers, leader.applied)
+	}
+	if leader.node.Confirmed() >= ticket {
+		t.Error("a read was confirmed by followers that never heard of it")
+	}
+}
