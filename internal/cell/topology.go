@@ -34,6 +34,9 @@ func Member(s Site) NodeID { return NodeID(s) + 1 }
 // less often, and takes a share of pushing routes to gateways.
 const FewStores = 2
 
+// maxAggregators is how many stores of a site beat straight to the members in calm times.
+const maxAggregators = 3
+
 // Role is what a peer's certificate lets it do.
 type Role string
 
@@ -78,6 +81,9 @@ type Topology struct {
 	// Idle is how many of the highest cells never get a record. It is zero in a
 	// real cluster. The simulator runs a few cells, for many more seeds an hour.
 	Idle int
+	// LastAggregate makes a site's last stores its aggregators. It is for the simulator,
+	// whose few cells all lie on the first. A real site must keep its own as it grows.
+	LastAggregate bool
 }
 
 // Cells returns the number of cells in use.
@@ -103,6 +109,28 @@ func (t *Topology) Named(name string) (Node, bool) {
 
 // Members returns the controller's members, by site.
 func (t *Topology) Members() []Node { return t.Nodes[:Sites] }
+
+// Aggregators returns a site's first stores, which carry the beats of any others.
+func (t *Topology) Aggregators(site Site) (ids []NodeID) {
+	nodes := slices.All(t.Nodes)
+	if t.LastAggregate {
+		nodes = slices.Backward(t.Nodes)
+	}
+	for _, n := range nodes {
+		if n.Site == site && n.ID.Role() == RoleStore {
+			if ids = append(ids, n.ID); len(ids) == maxAggregators {
+				break
+			}
+		}
+	}
+	return ids
+}
+
+// Aggregated reports whether a node is a store whose beats go through aggregators.
+func (t *Topology) Aggregated(id NodeID) bool {
+	n, ok := t.Node(id)
+	return ok && id.Role() == RoleStore && !slices.Contains(t.Aggregators(n.Site), id)
+}
 
 // Stores returns the stores, by id.
 func (t *Topology) Stores() []Node { return t.Nodes[Sites:] }

@@ -153,6 +153,10 @@ func (c *controller) receive(from msg.Addr, batch []msg.Message) {
 	}
 	for _, m := range batch {
 		switch m := m.(type) {
+		case *msg.Digest:
+			for store, inner := range m.Unpack(c.node.Config().Topology(), from.Node) {
+				c.receive(store, []msg.Message{inner})
+			}
 		case *msg.Traffic:
 			c.traffic.reports.Hear(time.Now(), from.Node, m)
 		case *msg.Health:

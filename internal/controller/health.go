@@ -49,12 +49,14 @@ func (h *healthReports) of(id cell.NodeID, now time.Time) healthReport {
 	return healthReport{}
 }
 
-// sendHealth stands in for the network when the member reports to itself.
-func (c *controller) sendHealth(to msg.Addr, m msg.Message) {
-	if to.Node == c.node.Self.ID {
-		c.receive(to, []msg.Message{m})
-	} else {
-		c.net.Send(to, m)
+// sendHealth tells every member, this one too.
+func (c *controller) sendHealth(m msg.Message) {
+	for site := range cell.Site(cell.Sites) {
+		if to := msg.To(cell.Member(site)); site == c.node.Self.Site {
+			c.receive(to, []msg.Message{m})
+		} else {
+			c.net.Send(to, m)
+		}
 	}
 }
 

@@ -96,10 +96,14 @@ func (b *Brain) store(id cell.NodeID) *store {
 // HearBeat takes a store's beat, and reports whether a move may be waiting for it.
 func (b *Brain) HearBeat(now time.Duration, from cell.NodeID, beat *msg.Beat) (urgent bool) {
 	b.detector.HearStore(now, from)
-	urgent = b.learn(now, from, beat)
-	if s := b.byID[from]; s != nil && beat.Whole {
+	s := b.byID[from]
+	if s != nil && beat.Whole {
 		s.directAt = now
 	}
+	if b.detector.Aggregated(from) && s.life == (life{beat.Boot, beat.Seq}) {
+		return false // The other aggregator was quicker.
+	}
+	urgent = b.learn(now, from, beat)
 	b.maybeRelay(now, from, beat, urgent)
 	return urgent
 }

@@ -15,7 +15,7 @@ import (
 // Limits on a lab's size, for each site. A proxy needs two descriptors for each
 // connection between a local gateway and a remote store.
 const (
-	MaxStores     = 16
+	MaxStores     = 32
 	MaxGateways   = 1000
 	MaxRouters    = 16
 	maxDelayScale = 100

@@ -96,7 +96,7 @@ func (m *Member) SetTopology(now time.Duration, t *cell.Topology) {
 	m.brain.SetTopology(now, t)
 }
 
-// Step takes a message, and ignores one that is not for a member.
+// Step takes a message, and ignores one that is not for a member. The driver unpacks a Digest.
 func (m *Member) Step(now time.Duration, from msg.Addr, message msg.Message) {
 	switch v := message.(type) {
 	case *msg.Consensus:
@@ -122,10 +122,17 @@ func (m *Member) Tick(now time.Duration) {
 	m.raft.SetSight(uint8(m.brain.Sight(now)))
 	m.raft.Tick(now)
 	m.countSubscribers(now)
+	m.summon(now)
 	// A booting member has no table. Its silence sends gateways to another.
 	if !m.raft.Status().Booting {
 		m.answer(&m.stores, recordsMessage)
 		m.answer(&m.gateways, routesMessage)
+	}
+}
+
+func (m *Member) summon(now time.Duration) {
+	for _, store := range m.brain.Summon(now, m.state) {
+		m.cfg.Send([]msg.Addr{msg.To(store)}, &msg.Summons{})
 	}
 }
 

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
@@ -50,11 +51,25 @@ func (m *Member) publish(records []cell.Record) {
 	}
 	sum := m.state.EpochSum()
 	if to := m.stores.Push(m.now, sum); len(to) > 0 {
-		m.cfg.Send(to, recordsMessage(records))
+		m.cfg.Send(m.nearFirst(to), recordsMessage(records))
 	}
 	if to := m.gateways.Push(m.now, sum); len(to) > 0 {
 		m.cfg.Send(to, routesMessage(records))
 	}
+}
+
+// nearFirst puts this site's stores before the others, which hear sooner from their
+// own members. What this one sends them is in case theirs is slow or cut off.
+func (m *Member) nearFirst(stores []msg.Addr) []msg.Addr {
+	var near, far []msg.Addr
+	for _, addr := range stores {
+		if n, _ := m.cfg.Topology.Node(addr.Node); n.Site == m.cfg.Site {
+			near = append(near, addr)
+		} else {
+			far = append(far, addr)
+		}
+	}
+	return append(near, far...)
 }
 
 // answer replies to the next batch of Subscribes.
@@ -63,6 +78,8 @@ func (m *Member) answer(s *fanout.Set, message func([]cell.Record) msg.Message) 
 	if len(differing) > 0 {
 		m.cfg.Send(differing, message(m.table()))
 	}
+	// A store waits for no answer, and those behind aggregators are too many to be sent one.
+	level = slices.DeleteFunc(level, func(to msg.Addr) bool { return m.cfg.Topology.Aggregated(to.Node) })
 	if len(level) > 0 {
 		m.cfg.Send(level, message(nil))
 	}

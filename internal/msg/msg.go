@@ -85,6 +85,9 @@ const (
 	kindTraffic
 	kindHealth
 	kindCredit
+	kindBundle
+	kindDigest
+	kindSummons
 )
 
 // senders is a set of roles. A router has a gateway's rights on a connection that it has dialled.
@@ -124,6 +127,9 @@ var kinds = [...]struct {
 	kindVerified:      {func() Message { return new(Verified) }, byStore, LaneBulk},
 	kindTraffic:       {func() Message { return new(Traffic) }, byGateway | byController, LaneMain},
 	kindCredit:        {func() Message { return new(Credit) }, byStore | byRouter, LaneMain},
+	kindBundle:        {func() Message { return new(Bundle) }, byStore, LaneMain},
+	kindDigest:        {func() Message { return new(Digest) }, byStore, LaneBeat},
+	kindSummons:       {func() Message { return new(Summons) }, byController, LaneMain},
 	kindHealth:        {func() Message { return new(Health) }, byStore | byController, LaneMain},
 }
 

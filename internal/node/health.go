@@ -37,7 +37,7 @@ func (n *Node) Health(connected func(cell.NodeID) bool) msg.Health {
 }
 
 // ReportHealth tells every member of a store's or a member's Health, until ctx ends.
-func (n *Node) ReportHealth(ctx context.Context, connected func(cell.NodeID) bool, send func(msg.Addr, msg.Message)) {
+func (n *Node) ReportHealth(ctx context.Context, connected func(cell.NodeID) bool, tellMembers func(msg.Message)) {
 	ticker := time.NewTicker(healthEvery)
 	defer ticker.Stop()
 	for {
@@ -46,10 +46,7 @@ func (n *Node) ReportHealth(ctx context.Context, connected func(cell.NodeID) boo
 			return
 		case <-ticker.C:
 		}
-		health := n.Health(connected)
-		for site := range cell.Site(cell.Sites) {
-			send(msg.To(cell.Member(site)), &health)
-		}
+		tellMembers(new(n.Health(connected)))
 	}
 }
 

@@ -34,9 +34,10 @@ func (h *Herald) HearSubscribe(now time.Duration, from msg.Addr, m *msg.Subscrib
 	h.gateways.Subscribe(now, from, m)
 }
 
-// Tick pushes what has changed, answers Subscribes, and subscribes when that is due.
+// Tick pushes what has changed, and answers Subscribes. When the store's own is due, it
+// returns that, for Liaison.Tell.
 // connected, if set, reports whether a gateway's connection is still open.
-func (h *Herald) Tick(now time.Duration, connected func(cell.NodeID) bool) {
+func (h *Herald) Tick(now time.Duration, connected func(cell.NodeID) bool) *msg.Subscribe {
 	var changed []cell.Route
 	sum := h.gateways.Sum()
 	for id, known := range h.pushed {
@@ -53,11 +54,12 @@ func (h *Herald) Tick(now time.Duration, connected func(cell.NodeID) bool) {
 			h.tell(differing, h.table())
 		}
 	}
-	if now >= h.subscribeAt {
-		h.subscribeAt = now + subscribeInterval
-		h.gateways.Expire(now, connected)
-		toMembers(h.send, &msg.Subscribe{Sum: sum, Gateways: h.gateways.Currency()})
+	if now < h.subscribeAt {
+		return nil
 	}
+	h.subscribeAt = now + subscribeInterval
+	h.gateways.Expire(now, connected)
+	return &msg.Subscribe{Sum: sum, Gateways: h.gateways.Currency()}
 }
 
 func (h *Herald) tell(to []msg.Addr, routes []cell.Route) {

@@ -12,25 +12,19 @@ import (
 
 func TestStorePassesRoutesOnAndCountsItsGateways(t *testing.T) {
 	var (
-		now      time.Duration
-		lengths  []int
-		reported msg.Currency
-		epochs   [cell.Count]cell.Epoch
+		now     time.Duration
+		lengths []int
+		epochs  [cell.Count]cell.Epoch
 	)
 	gateway, itself := msg.To(cell.FirstGuest), msg.Currency{Count: 1}
 	route := func(id cell.ID) cell.Route { return cell.Route{Cell: id, Epoch: epochs[id]} }
 	h := replica.NewHerald(&cell.Topology{}, route, func(_ msg.Addr, m msg.Message) {
-		switch m := m.(type) {
-		case *msg.Routes:
-			lengths = append(lengths, len(m.Routes))
-		case *msg.Subscribe:
-			reported = m.Gateways
-		}
+		lengths = append(lengths, len(m.(*msg.Routes).Routes))
 	})
 	expect := func(what string, current int, want ...int) {
 		t.Helper()
 		now, lengths = now+time.Second, nil
-		if h.Tick(now, nil); !slices.Equal(lengths, want) || reported.Count != 1 || reported.Current != current {
+		if reported := h.Tick(now, nil).Gateways; !slices.Equal(lengths, want) || reported.Count != 1 || reported.Current != current {
 			t.Errorf("%s: sent lists of %v routes and reported %+v, want %v and %d of 1 current", what, lengths, reported, want, current)
 		}
 	}

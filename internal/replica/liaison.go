@@ -8,12 +8,9 @@ import (
 )
 
 const (
-	// beatInterval suits a site with few stores. In a larger one they share the
-	// work of being heard, so that a member's load hardly grows with their number.
-	// The longest interval leaves several beats in the wait for a lone store.
-	beatInterval                      = 20 * time.Millisecond
-	siteBeatInterval, maxBeatInterval = 10 * time.Millisecond, 100 * time.Millisecond
-	wholeInterval                     = 200 * time.Millisecond
+	wholeInterval = 200 * time.Millisecond
+	// doubtAfter is the silence of a standby at which its home may be the one that is cut off.
+	doubtAfter = 300 * time.Millisecond
 	// crowd is how many handshakes in a crowdInterval make a store crowded.
 	crowd, crowdInterval = 20, time.Second
 )
@@ -26,6 +23,8 @@ type Vitals struct {
 	Effort        msg.Effort
 	// Knocks counts the handshakes that gateways have begun.
 	Knocks uint64
+	// Connected reports whether the store has a connection to a node.
+	Connected func(cell.NodeID) bool
 	// Fetched returns the snapshot bytes received for a cell.
 	Fetched func(cell.ID) uint64
 	// Usage is the latest measured, or nil. Each is sent once.
@@ -35,10 +34,9 @@ type Vitals struct {
 // Liaison speaks for a whole store to the controller: it beats with the copies'
 // reports. It is apart from the Groups so that a busy one cannot silence the store.
 type Liaison struct {
-	self     cell.Proc
-	send     func(msg.Addr, msg.Message)
-	interval time.Duration
-	cells    int
+	beatPath
+	self  cell.Proc
+	cells int
 
 	records [cell.Count]cell.Record
 	reports [cell.Count]msg.Report
@@ -56,10 +54,8 @@ type Liaison struct {
 
 // NewLiaison returns the Liaison of a store whose process has just started.
 func NewLiaison(self cell.Proc, t *cell.Topology, send func(msg.Addr, msg.Message)) *Liaison {
-	l := &Liaison{self: self, send: send, interval: beatInterval, cells: t.Cells()}
-	if stores := len(t.Stores()) / cell.Sites; stores > cell.FewStores {
-		l.interval = min(max(time.Duration(stores)*siteBeatInterval, pulseInterval), maxBeatInterval)
-	}
+	l := &Liaison{beatPath: beatPath{id: self.Store, send: send}, self: self, cells: t.Cells()}
+	l.SetTopology(t)
 	return l
 }
 
@@ -120,11 +116,21 @@ func (l *Liaison) Tick(now time.Duration, v Vitals) {
 }
 
 func (l *Liaison) beat(now time.Duration, v Vitals) {
+	l.beatAt, l.news = l.nextBeat(now), false
+	awaited, silent := l.survey()
+	if silent || v.Leaving {
+		l.goDirect(now)
+	}
+	aggregators := l.way(now, v.Connected)
+	direct := aggregators == nil || awaited
+	if !direct && now < l.wholeAt {
+		return
+	}
 	l.seq++
 	beat := &msg.Beat{Boot: l.self.Boot, Seq: l.seq, Stall: v.Stall, Full: v.Full, Leaving: v.Leaving, Crowded: l.crowded}
 	beat.Paired, beat.Effort, beat.DiskFault = l.Duties() > 0, v.Effort, v.DiskFault
 	if beat.Whole = now >= l.wholeAt; beat.Whole {
-		l.wholeAt = now + wholeInterval
+		l.wholeAt = now.Truncate(wholeInterval) + wholeInterval
 	}
 	if beat.Whole && v.Usage != l.usage {
 		beat.Usage, l.usage = v.Usage, v.Usage
@@ -135,14 +141,27 @@ func (l *Liaison) beat(now time.Duration, v Vitals) {
 			beat.Reports = append(beat.Reports, *r)
 		}
 	}
-	l.beatAt, l.news = now+l.interval-TickInterval/2, false
-	toMembers(l.send, beat)
+	if direct {
+		l.sendDirect(now, beat)
+	} else {
+		l.sendThrough(aggregators, beat)
+	}
 }
 
-func toMembers(send func(msg.Addr, msg.Message), m msg.Message) {
-	for site := range cell.Site(cell.Sites) {
-		send(msg.To(cell.Member(site)), m)
+// survey reports whether a move may be waiting for any report, and whether any standby is silent.
+func (l *Liaison) survey() (awaited, silent bool) {
+	for i := range l.cells {
+		r := &l.reports[i]
+		awaited = awaited || l.urgent(r)
+		silent = silent || r.Home != nil && r.Home.Standby.Quiet >= doubtAfter
 	}
+	return awaited, silent
+}
+
+// HearSummons takes a member's Summons.
+func (l *Liaison) HearSummons(now time.Duration) {
+	l.news = l.news || now >= l.directUntil
+	l.goDirect(now)
 }
 
 // HearRecords takes a member's Records, which also go to every Group. A member

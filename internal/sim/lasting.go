@@ -84,6 +84,7 @@ func RunLasting(l Lasting, trace Trace) Result {
 		w.withRouters = l.Routers
 		w.startCalm(20*min(l.StoresPerSite, 3), l.StoresPerSite, pick[time.Duration](w, 1, 1, 2))
 		w.elect(l.Leader)
+		w.awaitAggregation()
 		w.runFor(w.upTo(time.Second))
 		avoided := l.Cuts
 		w.cutSites(l.Cuts, l.Closing)

@@ -20,6 +20,8 @@ type memberHost struct {
 	badDisk bool
 	// seen is the last of the state's events that was checked.
 	seen uint64
+	// messages counts those sent and received.
+	messages int
 }
 
 func (w *world) addMember(id cell.Node) {
@@ -52,6 +54,12 @@ func (m *memberHost) boot() {
 func (m *memberHost) die() { m.core = nil }
 
 func (m *memberHost) receive(from msg.Addr, message msg.Message) {
+	m.messages++
+	if digest, ok := message.(*msg.Digest); ok {
+		for store, inner := range digest.Unpack(m.w.topology, from.Node) {
+			m.core.Step(m.clock(), store, inner)
+		}
+	}
 	m.core.Step(m.clock(), from, message)
 }
 
@@ -69,6 +77,7 @@ func (m *memberHost) check(err error) {
 
 func (m *memberHost) sendAll(to []msg.Addr, message msg.Message) {
 	m.observe()
+	m.messages += len(to)
 	for _, addr := range to {
 		m.send(addr, message)
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -12,6 +13,8 @@ import (
 
 // outageCells covers each way of placing a home, a standby and a spare once.
 const outageCells = 60
+
+var outageStores = flag.Int("outage-stores", 1, "BenchmarkOutage has so many stores in each site")
 
 // timeline is one cut: when each step was done, in time since the cut began.
 type timeline map[string]time.Duration
@@ -65,8 +68,9 @@ func median(all []time.Duration) time.Duration { return slices.Sorted(slices.Val
 // calmWorld is a cluster on the reference network, with a gateway in each site.
 func calmWorld(seed uint64) *world {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), result: Result{Counts: map[string]int{}}}
-	w.startCalm(outageCells, 1, 1)
+	w.startCalm(outageCells, *outageStores, 1)
 	w.reopen(w.gateways)
+	w.awaitAggregation()
 	w.runFor(3*time.Second + w.upTo(time.Second))
 	return w
 }

@@ -65,6 +65,12 @@ const (
 	largeSite  = cell.FewStores + 1
 )
 
+// Seeds from AggregatedSites on have stores that beat through aggregators.
+const (
+	AggregatedSites = 9 * LargeSites
+	aggregatedSite  = 5
+)
+
 func (w *world) drawScenario(seed uint64) scenario {
 	const ms = time.Millisecond
 	s := scenario{
@@ -85,6 +91,9 @@ func (w *world) drawScenario(seed uint64) scenario {
 	s.withRouters = seed/LargeSites == WithRouters/LargeSites
 	if seed >= LargeSites && (!s.withRouters || seed%4 == 0) {
 		s.storesPerSite = largeSite
+	}
+	if seed/LargeSites == AggregatedSites/LargeSites {
+		s.storesPerSite = aggregatedSite
 	}
 	if w.chance(0.002) {
 		s.faultTime, s.faultGap = 2*time.Minute, 20*time.Second // long enough for a lost spare to be replaced

@@ -121,7 +121,7 @@ func run(seed uint64, trace Trace, script func(*world)) (result Result) {
 
 func (w *world) build() {
 	w.net = newNetwork(w.storesPerSite)
-	w.topology = &cell.Topology{SiteNames: [...]string{"a", "b", "c", "d", "e"}, Idle: cell.Count - w.cells}
+	w.topology = &cell.Topology{SiteNames: [...]string{"a", "b", "c", "d", "e"}, Idle: cell.Count - w.cells, LastAggregate: true}
 	for site, name := range w.topology.SiteNames {
 		w.addMember(cell.Node{ID: cell.Member(cell.Site(site)), Name: name + "-ctl", Site: cell.Site(site)})
 	}
@@ -149,6 +149,7 @@ func (w *world) play() {
 	w.startClients()
 	if !w.faultsAtBoot {
 		w.await("the first boot", w.allServing)
+		w.awaitAggregation()
 	}
 	w.startFaults()
 	w.runFor(w.faultTime)
@@ -161,6 +162,13 @@ func (w *world) play() {
 	w.clients.stopped = true
 	w.await("the settling of transfers", w.settled)
 	w.closeBooks()
+}
+
+// awaitAggregation outlasts the time for which stores that have just started go direct.
+func (w *world) awaitAggregation() {
+	if w.topology.Aggregated(cell.FirstStore) {
+		w.runFor(6 * time.Second)
+	}
 }
 
 // reopen demands an acknowledged write in every cell from each of the gateways.

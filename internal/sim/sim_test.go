@@ -37,6 +37,8 @@ func TestSeeds(t *testing.T) {
 
 func TestLargeSites(t *testing.T) { runSeeds(t, sim.LargeSites+*first, *seeds/5) }
 
+func TestAggregatedSites(t *testing.T) { runSeeds(t, sim.AggregatedSites+*first, *seeds/10) }
+
 func TestRouters(t *testing.T) { runSeeds(t, sim.WithRouters+*first, *seeds/2) }
 
 func runSeeds(t *testing.T, first, seeds uint64) {

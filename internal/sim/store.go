@@ -26,6 +26,8 @@ type storeHost struct {
 	leaving, full bool
 	// starved counts the faults that take its processor away.
 	starved int
+	// reached is when the process last had a link to each node that it has asked about.
+	reached map[cell.NodeID]time.Duration
 }
 
 func (w *world) addStore(id cell.Node) {
@@ -60,6 +62,7 @@ func (s *storeHost) boot() {
 	}
 	s.liaison = replica.NewLiaison(self, s.w.topology, s.send)
 	s.herald = replica.NewHerald(s.w.topology, s.Route, s.send)
+	s.reached = map[cell.NodeID]time.Duration{}
 	s.granter = &admission.Granter{Store: s.ID}
 	s.group = replica.NewGroup(s.clock(), self, s, stored)
 	s.every(replica.TickInterval, s.beat)
@@ -73,9 +76,21 @@ func (s *storeHost) die() {
 func (s *storeHost) beat() {
 	s.liaison.Tick(s.clock(), replica.Vitals{
 		Stall: s.stall(), Full: s.full, Leaving: s.leaving, Effort: s.effort(),
-		Fetched: func(id cell.ID) uint64 { return s.copies[id].fetched() },
+		Fetched:   func(id cell.ID) uint64 { return s.copies[id].fetched() },
+		Connected: func(id cell.NodeID) bool { return s.connected(s.w.node(id)) },
 	})
-	s.herald.Tick(s.clock(), nil)
+	if m := s.herald.Tick(s.clock(), nil); m != nil {
+		s.liaison.Tell(s.clock(), m)
+	}
+}
+
+// connected stands in for the transport, which takes a while to notice a fault.
+func (s *storeHost) connected(to *node) bool {
+	if s.w.reach(s.node, to) {
+		s.reached[to.ID] = s.w.now
+	}
+	at, ever := s.reached[to.ID]
+	return ever && s.w.now-at < redialAfter
 }
 
 // effort is made up, as work takes no time here. Its clock is true: no real one
@@ -101,6 +116,10 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 		s.liaison.HearRecords(from, v)
 	case *msg.Subscribe:
 		s.herald.HearSubscribe(s.clock(), from, v)
+	case *msg.Bundle:
+		s.liaison.HearBundle(s.clock(), from.Node, v)
+	case *msg.Summons:
+		s.liaison.HearSummons(s.clock())
 	case *msg.RouteQuery:
 		s.send(from, replica.AnswerQuery(v, s.liaison.Route))
 	}

@@ -83,7 +83,7 @@ func (e *effort) waited(wait time.Duration) {
 func (e *effort) spellWait() time.Duration { return time.Duration(e.wait.Load()) }
 
 // measure must be called at every tick, since a spell that ends late counts as a wait.
-// cpu is called only when one ends.
+// Spells end at multiples of spellTime, where even a calm store ticks. cpu is called only when one ends.
 func (e *effort) measure(now time.Duration, throttling bool, cpu func() time.Duration) msg.Effort {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -91,7 +91,7 @@ func (e *effort) measure(now time.Duration, throttling bool, cpu func() time.Dur
 		for i := range e.spells {
 			e.spells[i] = spell{end: now, cpu: cpu()}
 		}
-	} else if late := now - last - spellTime; late >= 0 {
+	} else if late := now - last.Truncate(spellTime) - spellTime; late >= 0 {
 		e.waited(late - replica.TickInterval)
 		copy(e.spells[:], e.spells[1:])
 		e.spells[rateSpells] = spell{now, cpu(), time.Duration(e.wait.Swap(0)), e.work.Load(), e.refused.Swap(false) || throttling}

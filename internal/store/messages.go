@@ -31,6 +31,10 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			s.spokesman.hearRecords(from, m)
 		case *msg.Subscribe:
 			s.spokesman.hearSubscribe(now, from, m)
+		case *msg.Bundle:
+			s.spokesman.hearBundle(now, from.Node, m)
+		case *msg.Summons:
+			s.spokesman.hearSummons(now)
 		case *msg.RouteQuery:
 			s.net.Send(from, replica.AnswerQuery(m, s.spokesman.route))
 		case *msg.SnapshotQuery, *msg.SnapshotPart:

@@ -22,6 +22,8 @@ type spokesman struct {
 	// routes mirrors Liaison.Route. Gateways ask by the thousand when cells are
 	// moving, and beats and workers must not queue for the lock behind them.
 	routes [cell.Count]atomic.Pointer[cell.Route]
+	// changed has a token once a record is learnt, until the ticker takes it.
+	changed chan struct{}
 
 	mu      sync.Mutex
 	liaison *replica.Liaison
@@ -35,6 +37,10 @@ func (s *spokesman) learned(r cell.Record) {
 	defer s.mu.Unlock()
 	s.liaison.Learned(r)
 	s.routes[r.Cell].Store(new(r.Route()))
+	select {
+	case s.changed <- struct{}{}:
+	default:
+	}
 }
 
 func (s *spokesman) report(r msg.Report) {
@@ -63,6 +69,33 @@ func (s *spokesman) hearSubscribe(now time.Duration, from msg.Addr, m *msg.Subsc
 	s.herald.HearSubscribe(now, from, m)
 }
 
+func (s *spokesman) hearBundle(now time.Duration, from cell.NodeID, m *msg.Bundle) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.liaison.HearBundle(now, from, m)
+}
+
+func (s *spokesman) hearSummons(now time.Duration) {
+	s.mu.Lock()
+	s.liaison.HearSummons(now)
+	s.mu.Unlock()
+	s.beat()
+}
+
+func (s *spokesman) tell(m msg.Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.liaison.Tell(clock.Now(), m)
+}
+
+// follow passes the list of nodes on, and reports whether beats can do with slow ticks.
+func (s *spokesman) follow(t *cell.Topology) (slowly bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.liaison.SetTopology(t)
+	return s.liaison.TicksSlowly()
+}
+
 func (s *spokesman) duties() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -72,14 +105,19 @@ func (s *spokesman) duties() int {
 func (s *spokesman) tick() {
 	s.beat()
 	// Whoever has the lock may be pushing to every gateway, and the next tick will do.
-	if s.heraldMu.TryLock() {
-		defer s.heraldMu.Unlock()
-		s.herald.Tick(clock.Now(), s.connected)
+	if !s.heraldMu.TryLock() {
+		return
+	}
+	subscribe := s.herald.Tick(clock.Now(), s.connected)
+	s.heraldMu.Unlock()
+	if subscribe != nil {
+		s.tell(subscribe)
 	}
 }
 
 func (s *spokesman) beat() {
 	vitals := s.vitals()
+	vitals.Connected = s.connected
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.liaison.Tick(clock.Now(), vitals)

@@ -114,7 +114,7 @@ func Run(ctx context.Context, n *node.Node, limits Limits) (err error) {
 	wg.Go(func() { s.tick(running) })
 	wg.Go(func() { s.loop(running) })
 	wg.Go(func() { s.reportUsage(running) })
-	wg.Go(func() { n.ReportHealth(running, s.net.Connected, s.net.Send) })
+	wg.Go(func() { n.ReportHealth(running, s.net.Connected, s.spokesman.tell) })
 	<-ctx.Done()
 	s.handOver()
 	stop()
@@ -135,7 +135,7 @@ func maxSyncRest() time.Duration {
 func (s *store) workerOf(id cell.ID) *worker { return s.workers[int(id)%len(s.workers)] }
 
 func (s *store) openCopies() {
-	s.spokesman.vitals, s.spokesman.connected = s.vitals, s.net.Connected
+	s.spokesman.vitals, s.spokesman.connected, s.spokesman.changed = s.vitals, s.net.Connected, make(chan struct{}, 1)
 	s.spokesman.liaison = replica.NewLiaison(s.self, s.node.Config().Topology(), s.net.Send)
 	s.spokesman.herald = replica.NewHerald(s.node.Config().Topology(), s.spokesman.route, s.net.Send)
 	shares := map[*worker][]replica.Stored{}
@@ -148,25 +148,6 @@ func (s *store) openCopies() {
 		w.group = replica.NewGroup(clock.Now(), s.self, w, shares[w])
 		if fewCores() {
 			w.group.PulseTogether()
-		}
-	}
-}
-
-// tick beats, and wakes the workers for their periodic work and for their end.
-func (s *store) tick(ctx context.Context) {
-	ticker := time.NewTicker(replica.TickInterval)
-	defer ticker.Stop()
-	defer s.pokeAll()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			s.spokesman.tick()
-			s.holdBackground()
-			if s.pacer.tickDue(clock.Now()) {
-				s.pokeAll()
-			}
 		}
 	}
 }

@@ -94,7 +94,7 @@ func (s *site) takeView(now time.Duration, v *View) bool {
 type store struct {
 	cell.Node
 	stream
-	dead bool
+	aggregated, dead bool
 }
 
 // New returns the detector of the member at a site.
@@ -113,12 +113,12 @@ func (d *Detector) SetTopology(t *cell.Topology) {
 		if s == nil {
 			s = &store{stream: stream{last: d.attentive}}
 		}
-		s.Node = n
+		s.Node, s.aggregated = n, t.Aggregated(n.ID)
 		d.stores, d.byID[n.ID] = append(d.stores, s), s
 	}
 }
 
-// HearStore notes a beat that came straight from a store.
+// HearStore notes a beat that came straight from a store, or from an aggregator in its site.
 func (d *Detector) HearStore(now time.Duration, id cell.NodeID) {
 	if s := d.byID[id]; s != nil {
 		d.advance(now)
@@ -241,7 +241,7 @@ func (d *Detector) look() *View {
 		}
 	}
 	for _, s := range d.stores {
-		if !v.Abstains && d.silence(&s.stream) > d.patience(&s.stream, minStorePatience, maxStorePatience) {
+		if !v.Abstains && d.silence(&s.stream) > d.patience(&s.stream, minStorePatience+s.allowance(), maxStorePatience) {
 			v.Stores = append(v.Stores, s.ID)
 		}
 	}
@@ -308,7 +308,7 @@ func (d *Detector) Attentive() time.Duration { return d.attentive }
 func (d *Detector) Missing() []cell.NodeID {
 	var ids []cell.NodeID
 	for _, s := range d.stores {
-		if d.silence(&s.stream) > minSitePatience && !d.StoreDead(s.ID) {
+		if d.overdue(s) > minSitePatience && !d.StoreDead(s.ID) {
 			ids = append(ids, s.ID)
 		}
 	}
