@@ -226,7 +226,7 @@ func (g *Granter) stepLink(now, wait time.Duration) {
 	}
 	switch {
 	case wait == forever:
-	case wait < Target && g.status.Transit > Target && now-g.limit.metAt > memory && served < g.peak*leastShare:
+	case wait < Target && g.status.Transit > Target && g.limit.over >= memory && served < g.peak*leastShare:
 		// A queue would have kept the node busy. This is a longer way, or a core that something else has.
 		g.peak = served
 		for _, s := range g.senders {

@@ -46,10 +46,8 @@ type limit struct {
 	served meter
 	// busiest is at least the rate of any sender that was served in this step.
 	busiest float64
-	// idle is how long the wait has been under half of the target.
-	idle time.Duration
-	// metAt is when the wait was last within the target.
-	metAt time.Duration
+	// idle is how long the wait has been under half of the target, and over how long above the target.
+	idle, over time.Duration
 	// held is how far it is from being lifted, from 0 to under 1.
 	held float64
 }
@@ -61,10 +59,11 @@ func (l *limit) step(now, wait time.Duration, senders int) {
 	if l.busiest, l.idle = 0, l.idle+Step; wait > Target/2 {
 		l.idle = 0
 	}
-	if wait <= Target || l.rate == 0 {
-		l.metAt = now
+	if l.over += Step; wait <= Target {
+		l.over = 0
 	}
-	if l.rate == 0 && wait <= Target {
+	// A wait must be seen twice, so that a stall alone limits nobody.
+	if l.rate == 0 && l.over <= Step {
 		return
 	}
 	if wait > Target {
@@ -73,7 +72,7 @@ func (l *limit) step(now, wait time.Duration, senders int) {
 	// Capacity that stays unused is claimed ever faster.
 	l.rate *= 1 + max(gain*(1-float64(wait)/float64(Target)), -maxCut)*max(float64(l.idle)/float64(Step)/headroom, 1)
 	// A backlog takes time to drain, and meanwhile the rate served is the capacity. Less than a share of that would be too little.
-	if l.rate = max(l.rate, leastRate); now-l.metAt < memory {
+	if l.rate = max(l.rate, leastRate); l.over < memory {
 		l.rate = max(l.rate, leastShare*served/float64(max(senders, 1)))
 	}
 	lifted := headroom * headroom * max(most, leastRate)

@@ -17,7 +17,7 @@ const (
 	// that passes: slowly while the next hop says that it has a queue, and otherwise fast.
 	firstRoundTrip, slowRise, fastRise = 100 * time.Millisecond, 0.01, 0.25
 	// A site's senders together may start at startRate requests a second, and each with leastWindow.
-	startRate, leastWindow = 300, 3
+	startRate, leastWindow = 500, 3
 	// reserve is the part of a window that one cell may not take, and how much more may go free.
 	reserve = 0.25
 	// longestRest bounds the pause that a window of less than one request imposes. A grant lasts twice as long.

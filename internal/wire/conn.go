@@ -44,7 +44,6 @@ type conn struct {
 	// senior says that the node with the higher id dialled it.
 	senior bool
 	health health
-	floor  pathFloor // Only Net.HostDelay touches it.
 
 	mu    sync.Mutex
 	queue queue

@@ -51,7 +51,6 @@ type Net struct {
 
 	dialer dial.Dialer
 	peers  atomic.Pointer[directory]
-	delays siteDelays // Only HostDelay touches it.
 
 	guestsMu sync.RWMutex
 	guests   map[cell.NodeID]*conn

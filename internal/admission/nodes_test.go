@@ -1,0 +1,311 @@
+package admission_test
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/admission"
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/route"
+)
+
+const (
+	// A store gathers for storeGather, and a batch costs it batchCost at most.
+	storeGather, batchCost = 8 * ms, 16
+	// A refusal costs a store refusalCost of an answer.
+	refusalCost = 0.5
+	// creditPatience is how long credit waits for another message to ride with.
+	creditPatience = 25 * ms
+)
+
+type packet struct {
+	peer msg.Addr
+	m    msg.Message
+}
+
+// node is a process that reads all that has come, works, sends, and sleeps out its gathering time.
+type node struct {
+	id   cell.NodeID
+	site cell.Site
+	// core is nil in a store.
+	core interface {
+		Receive(time.Duration, msg.Addr, msg.Message)
+		Tick(time.Duration)
+		Due() time.Duration
+		Stats() route.Stats
+	}
+	// direct says that it sends to the stores.
+	direct bool
+	armed  time.Duration
+
+	gather time.Duration
+	// round does the work, and returns what that cost in requests.
+	round          func(read []packet) (cost float64, more bool)
+	unread, unsent []packet
+	credit         map[msg.Addr][]msg.Message
+	scheduled      bool
+	// busyUntil and hostUntil are when the process and its host will be free.
+	busyUntil, hostUntil time.Duration
+	// slowdown multiplies its costs, and lag delays all that it reads.
+	slowdown float64
+	lag      time.Duration
+}
+
+func (m *model) addNode(id cell.NodeID, site cell.Site, gather time.Duration) *node {
+	n := &node{id: id, site: site, gather: gather, armed: time.Hour, slowdown: 1, credit: map[msg.Addr][]msg.Message{}}
+	m.nodes[id] = n
+	return n
+}
+
+func (m *model) addGateway(layout route.Layout) {
+	n := m.addNode(cell.FirstGuest+cell.NodeID(len(m.gateways)), layout.Site, 0)
+	n.core = route.NewDispatcher(0, route.Config{
+		Layout: layout, Limits: route.DefaultLimits, Lasting: func([]byte) bool { return true },
+		Network: route.Network{Seed: m.rand.Uint64(), Send: func(to msg.Addr, out msg.Message) { m.transmit(n, to, out) }},
+	})
+	m.gateways = append(m.gateways, n)
+	m.addUplink(n, layout)
+}
+
+func (m *model) addRouter(layout route.Layout, gather time.Duration) cell.NodeID {
+	n := m.addNode(cell.FirstRouter+cell.NodeID(len(m.uplinks)-len(m.gateways)), layout.Site, gather)
+	r := route.NewRouter(0, layout, route.Network{Seed: m.rand.Uint64(), Send: func(to msg.Addr, out msg.Message) { m.send(n, to, out) }})
+	n.core, n.round = r, func(read []packet) (cost float64, _ bool) {
+		for len(read) > 0 && cost < batchCost {
+			r.Receive(m.now, read[0].peer, read[0].m)
+			switch read[0].m.(type) {
+			case *msg.Request, *msg.Reply:
+				if m.full == siteRouter && n.direct {
+					cost += 0.5
+				}
+			}
+			read = read[1:]
+		}
+		r.Flush()
+		m.arm(n)
+		n.unread = read
+		return cost, len(read) > 0
+	}
+	m.addUplink(n, layout)
+	return n.id
+}
+
+func (m *model) addUplink(n *node, layout route.Layout) {
+	n.direct, m.uplinks = len(layout.SiteRouters) == 0, append(m.uplinks, n)
+	if m.arm(n); n.direct {
+		m.deliver(n, msg.To(cell.Member(n.site)), &msg.Routes{Routes: m.routes[:]})
+	}
+}
+
+func (m *model) arm(n *node) {
+	if due := n.core.Due(); due < n.armed {
+		n.armed = due
+		m.after(due-m.now, func() {
+			if n.armed == due {
+				n.armed = time.Hour
+				n.core.Tick(m.now)
+				m.arm(n)
+				m.wake(n)
+			}
+		})
+	}
+}
+
+func (m *model) deliver(n *node, from msg.Addr, in msg.Message) {
+	if n.round == nil {
+		n.core.Receive(m.now, from, in)
+		m.arm(n)
+		return
+	}
+	n.unread = append(n.unread, packet{from, in})
+	m.wake(n)
+}
+
+func (m *model) wake(n *node) {
+	if n.round != nil && !n.scheduled {
+		n.scheduled = true
+		m.after(n.busyUntil-m.now, func() { m.goRound(n) })
+	}
+}
+
+func (m *model) goRound(n *node) {
+	if n.busyUntil > m.now {
+		m.after(n.busyUntil-m.now, func() { m.goRound(n) })
+		return
+	}
+	read := n.unread
+	n.unread = nil
+	cost, more := n.round(read)
+	took, unsent := m.cost(n, cost), n.unsent
+	n.unsent, n.scheduled, n.busyUntil = nil, false, m.now+took
+	m.after(took, func() {
+		for _, p := range unsent {
+			m.sendCredit(n, p.peer)
+			m.transmit(n, p.peer, p.m)
+		}
+	})
+	if more {
+		m.wake(n)
+	} else {
+		n.busyUntil = max(n.busyUntil, m.now+n.gather)
+	}
+}
+
+func (m *model) cost(n *node, requests float64) time.Duration {
+	return time.Duration(requests * n.slowdown * float64(second) / m.capacity)
+}
+
+// send leaves a message for the end of a round.
+func (m *model) send(n *node, to msg.Addr, out msg.Message) {
+	if _, ok := out.(*msg.Credit); !ok {
+		n.unsent = append(n.unsent, packet{to, out})
+	} else if n.credit[to] = append(n.credit[to], out); len(n.credit[to]) == 1 {
+		m.after(creditPatience, func() { m.sendCredit(n, to) })
+	}
+}
+
+func (m *model) sendCredit(n *node, to msg.Addr) {
+	for _, c := range n.credit[to] {
+		m.transmit(n, to, c)
+	}
+	delete(n.credit, to)
+}
+
+// transmit takes a message to another node. Relays cost only their distance.
+func (m *model) transmit(n *node, to msg.Addr, out msg.Message) {
+	peer := m.nodes[to.Node]
+	if peer == nil {
+		m.after(ms, func() { m.deliver(n, to, &msg.Routes{}) }) // It is a member.
+		return
+	}
+	var delay time.Duration
+	at := n.site
+	for _, id := range []cell.NodeID{to.Via, to.Far, to.Node} {
+		if next := m.nodes[id]; next != nil {
+			if at != next.site && (at == m.lost || next.site == m.lost) {
+				return
+			}
+			delay, at = delay+m.oneWay(at, next.site), next.site
+		}
+	}
+	from := msg.Addr{Node: n.id, Via: to.Via}
+	if to.Far != 0 {
+		from.Via, from.Far = to.Far, to.Via
+	}
+	if m.full != storeHost {
+		m.after(delay+peer.lag, func() { m.deliver(peer, from, out) })
+		return
+	}
+	m.cross(n, out, func() {
+		m.after(delay+peer.lag, func() { m.cross(peer, out, func() { m.deliver(peer, from, out) }) })
+	})
+}
+
+func (m *model) oneWay(from, to cell.Site) time.Duration {
+	if from == to {
+		return ms / 2
+	}
+	return roundTrips[from][to] * ms / 2 * m.stretch
+}
+
+// cross takes a message through a store's host. A request and its reply are half of the cost each.
+func (m *model) cross(n *node, out msg.Message, then func()) {
+	if n.core != nil {
+		then()
+		return
+	}
+	n.hostUntil = max(n.hostUntil, m.now)
+	switch out.(type) {
+	case *msg.Request, *msg.Reply:
+		n.hostUntil += m.cost(n, 0.5)
+	}
+	m.longestQueue = max(m.longestQueue, n.hostUntil-m.now)
+	m.after(n.hostUntil-m.now, then)
+}
+
+type store struct {
+	*node
+	m       *model
+	inbox   admission.Queue[packet]
+	granter admission.Granter
+}
+
+func (m *model) addStore(id cell.NodeID, site cell.Site) {
+	s := &store{node: m.addNode(id, site, storeGather), m: m, granter: admission.Granter{Store: id}, inbox: admission.Queue[packet]{Turn: batchCost, Granted: true}}
+	s.round, m.stores = s.work, append(m.stores, s)
+	m.topology.Nodes = append(m.topology.Nodes, cell.Node{ID: id, Site: site})
+	m.every(admission.Step/2, func() { s.granter.Tick(m.now) })
+}
+
+func (s *store) work(read []packet) (cost float64, more bool) {
+	m := s.m
+	for _, p := range read {
+		if r, ok := p.m.(*msg.Request); ok {
+			s.granter.Arrived(m.now, p.peer, r)
+			s.inbox.Push(m.now, r.Cell, r.Cost, r.Timeout, p)
+		} else {
+			m.send(s.node, p.peer, &msg.Routes{})
+		}
+	}
+	// Refusals are spread over rounds, or a change of speed would not reach those of a long one.
+	s.inbox.Sweep(m.now, func(p packet, _ time.Duration, overdue bool) bool {
+		if overdue = overdue && cost < batchCost/4; overdue {
+			cost += refusalCost
+			s.reply(p, msg.Overloaded)
+		}
+		return overdue
+	})
+	for taken := 0.0; taken < batchCost && s.inbox.Len() > 0; {
+		p, left, _ := s.inbox.Pop(m.now, nil)
+		r := p.m.(*msg.Request)
+		s.granter.Took(m.now, p.peer, r, left)
+		taken, cost, m.longestWait = taken+float64(max(r.Cost, 1)), cost+float64(max(r.Cost, 1)), max(m.longestWait, left.Wait)
+		s.serve(p, m.now)
+	}
+	s.granter.Flush(func(to msg.Addr, out msg.Message) { m.send(s.node, to, out) })
+	if m.full != storeProcess {
+		cost = 0
+	}
+	return cost, s.inbox.Len() > 0
+}
+
+func (s *store) reply(p packet, status msg.Status) {
+	r := p.m.(*msg.Request)
+	s.m.send(s.node, p.peer, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: status})
+}
+
+func (s *store) serve(p packet, since time.Duration) {
+	m, r := s.m, p.m.(*msg.Request)
+	switch route := m.routes[r.Cell]; {
+	case r.Epoch > route.Epoch && m.now-since > second:
+		s.reply(p, msg.Behind)
+	case r.Epoch > route.Epoch:
+		m.after(20*ms, func() { s.serve(p, since); m.wake(s.node) })
+	case r.Epoch < route.Epoch || !route.State.Active():
+		s.reply(p, msg.Stale)
+	case !r.Write:
+		s.reply(p, msg.Done)
+	case m.nodes[route.Standby].site != m.lost:
+		m.after(2*m.oneWay(s.site, m.nodes[route.Standby].site), func() { s.reply(p, msg.Done); m.wake(s.node) })
+	}
+}
+
+// jerk has a store run as under a CPU quota, at the same capacity: for 4 ms at a time, and a
+// share of the time in all. For a sixth of every 1.5 s, collecting garbage takes most of that.
+func (m *model) jerk(s *store, share float64) {
+	const slice, cycle, collecting, collectorShare = 4 * ms, 1500 * ms, 1.0 / 6, 0.8
+	phase := time.Duration(m.rand.Int64N(int64(cycle)))
+	var run func()
+	run = func() {
+		s.slowdown = share * (1 - collecting*collectorShare)
+		if float64((m.now+phase)%cycle) < float64(cycle)*collecting {
+			s.slowdown /= 1 - collectorShare
+		}
+		m.after(slice, func() {
+			stop := time.Duration(float64(slice) * (1/share - 1) * (0.5 + m.rand.Float64()))
+			s.busyUntil = max(s.busyUntil, m.now) + stop
+			m.after(stop, run)
+		})
+	}
+	run()
+}

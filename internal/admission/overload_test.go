@@ -1,0 +1,325 @@
+package admission_test
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+var (
+	direct = shape{name: "5 gateways", stores: 5, gateways: 1, capacity: 2000}
+	crowd  = shape{name: "200 gateways", stores: 5, gateways: 40, capacity: 2000}
+	routed = shape{name: "routers", stores: 5, gateways: 8, hosts: 4, capacity: 2000}
+	// In wide, a host sends a store as few requests as at full size.
+	wide    = shape{name: "175 hosts", stores: 5, gateways: 35, hosts: 35, capacity: 2000}
+	tunnels = shape{name: "full tunnels", stores: 5, gateways: 8, hosts: 4, capacity: 2000, full: storeHost}
+	routers = shape{name: "full routers", stores: 5, gateways: 35, hosts: 35, capacity: 2000, full: siteRouter}
+	// In throng, each gateway hears from a store about once a second.
+	throng = shape{name: "2,000 gateways", stores: 5, gateways: 400, capacity: 2000}
+)
+
+var everyShape = flag.Bool("every-shape", false, "run each test in all of its shapes, and not only in the first")
+
+func inShapes(t *testing.T, test func(t *testing.T, m *model), shapes ...shape) {
+	t.Parallel()
+	if !*everyShape {
+		shapes = shapes[:1]
+	}
+	for _, s := range shapes {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			m := newModel(s, 1)
+			m.run(second, 0.45, 0)
+			test(t, m)
+		})
+	}
+}
+
+func expectShare(t *testing.T, when string, got outcome, least float64) {
+	t.Helper()
+	if t.Logf("%s: %.0f%% of capacity served, p99 %v, worst site %.0f%%", when, 100*got.share, got.p99(), 100*got.worstSite); got.share < least {
+		t.Errorf("that is under %.0f%%", 100*least)
+	}
+}
+
+func expectNoFailure(t *testing.T, when string, got ...outcome) {
+	t.Helper()
+	for _, o := range got {
+		if t.Logf("%s: %d failed, p99 %v", when, o.failed, o.p99()); o.failed > 0 {
+			t.Error("none should")
+		}
+	}
+}
+
+func (o *outcome) p99() time.Duration {
+	if slices.Sort(o.cold); len(o.cold) == 0 {
+		return 0
+	}
+	return o.cold[len(o.cold)*99/100].Round(ms)
+}
+
+func (m *model) heldCells() (n int) {
+	for _, s := range m.stores {
+		n += s.granter.Status().Cells
+	}
+	return n
+}
+
+// surge is of callers who hang up. The load counts their retries.
+func surge(t *testing.T, m *model, hangUp time.Duration, load float64) {
+	m.hangUp, m.tries = hangUp, 2
+	expectShare(t, "first 2 s", m.run(2*second, (load+1)/2, 0), 0.5)
+	got := m.run(3*second, (load+1)/2, 0)
+	if expectShare(t, "next 3 s", got, 0.9); got.longestWait > 100*ms && m.shape.gateways == 1 || got.longestQueue > 500*ms {
+		t.Errorf("waits were up to %v in a store, and %v in its host", got.longestWait, got.longestQueue)
+	}
+	m.run(3*second, 0.8, 0)
+	expectNoFailure(t, "3 s afterwards", m.run(second, 0.8, 0))
+}
+
+func TestSlightOverload(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) { surge(t, m, patient, 1.4) }, direct, routed)
+}
+
+func TestTwiceTheCapacity(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) { surge(t, m, second, 2) }, routers, direct, crowd, routed, wide, tunnels)
+}
+
+func TestFiveTimesTheCapacity(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) { surge(t, m, 500*ms, 5) }, tunnels, direct, crowd, routed, wide, routers)
+}
+
+func TestTenTimesTheCapacity(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) { surge(t, m, 500*ms, 10) }, routed, wide, routers)
+}
+
+// Such a cluster need not be fast, but must recover.
+func TestThousandsOfGatewaysWithoutRoutersRecover(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		m.hangUp, m.tries = second, 2
+		m.run(4*second, 1.5, 0)
+		expectShare(t, "overloaded", m.run(3*second, 1.5, 0), 0.6)
+		m.run(7*second, 0.8, 0)
+		expectNoFailure(t, "7 s afterwards", m.run(second, 0.8, 0))
+	}, throng)
+}
+
+// stormAtACut leaves the survivors 80% busy, probes included.
+func stormAtACut(t *testing.T, m *model, hangUp time.Duration, surge float64) (first outcome) {
+	const load = 0.8 - cell.Count*float64(second/probeEvery)/8000
+	m.probe()
+	m.run(second, load*(cell.Sites-1)/cell.Sites, 0)
+	m.hangUp, m.tries = hangUp, 5
+	m.cut(2)
+	first = m.run(2*second, surge*load, 0)
+	t.Logf("the cut: %d failed and %d probes, longest gap %v", first.failed, first.failedProbes, first.longestGap)
+	return first
+}
+
+func TestStormAtACutEndsByItself(t *testing.T) {
+	for hangUp, shapes := range map[time.Duration][]shape{
+		250 * ms: {crowd, direct}, 500 * ms: {wide, direct, crowd, tunnels}, patient: {tunnels, direct, crowd, wide},
+	} {
+		t.Run(hangUp.String(), func(t *testing.T) {
+			inShapes(t, func(t *testing.T, m *model) {
+				first := stormAtACut(t, m, hangUp, 1)
+				then := m.run(3*second, 0.64, 0)
+				expectShare(t, "from 2 s after the cut", then, 0.78)
+				if max(first.longestGap, then.longestGap) > 1500*ms || first.failedProbes+then.failedProbes > 0 {
+					t.Errorf("%d probes failed, and a gap was %v", first.failedProbes+then.failedProbes, max(first.longestGap, then.longestGap))
+				}
+				if hangUp == patient {
+					expectNoFailure(t, "patient callers", first, then)
+				}
+			}, shapes...)
+		})
+	}
+}
+
+// Through routers the longest write leaves these callers 50 ms, which is less than the standing waits.
+func TestStormOfHurriedCallersThroughRoutersEnds(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		stormAtACut(t, m, 250*ms, 1)
+		m.run(7*second, 0.64, 0)
+		expectNoFailure(t, "9 s after the cut", m.run(second, 0.64, 0))
+	}, wide)
+}
+
+func TestStormOfNewRequestsAtACutEnds(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		stormAtACut(t, m, 500*ms, 5)
+		m.run(7*second, 0.64, 0)
+		expectNoFailure(t, "9 s after the cut", m.run(second, 0.64, 0))
+	}, direct, wide)
+}
+
+func TestBurstsAreNotRefused(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		calm := m.run(second, 0.8, 0)
+		if expectNoFailure(t, "calm", calm); calm.p99() > 220*ms {
+			t.Error("and p99 is over 220 ms, where the longest write takes 180")
+		}
+		for range 2 {
+			expectNoFailure(t, "bursts that average 80%", m.run(200*ms, 2, 0), m.run(800*ms, 0.5, 0))
+		}
+		// Two fifths of the load was held for a second and a half.
+		expectNoFailure(t, "a reopening", m.run(100*ms, 0.8+0.4*0.8*15, 0), m.run(5*second, 0.8, 0))
+	}, routed, direct, crowd, wide, tunnels, routers)
+}
+
+func TestPausesAreNotRefused(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		for range 3 {
+			m.stores[0].busyUntil = m.now + 500*ms
+			expectNoFailure(t, "a pause of half a second", m.run(4*second, 0.8, 0))
+		}
+	}, direct, routed)
+}
+
+func TestHotCellPaysAlone(t *testing.T) {
+	for cost, shapes := range map[uint32][]shape{1: {wide, direct, crowd}, 25: {wide, direct}} {
+		t.Run(fmt.Sprint("cost ", cost), func(t *testing.T) {
+			inShapes(t, func(t *testing.T, m *model) {
+				calm := m.run(second, 0.5, 0)
+				m.hotCost = cost
+				got := m.run(5*second, 0.5, 3)
+				t.Logf("other cells' p99 went from %v to %v", calm.p99(), got.p99())
+				if got.failed == 0 || got.failedCold > 0 || got.p99() > calm.p99()*6/5 {
+					t.Errorf("%d were refused, %d of them in other cells", got.failed, got.failedCold)
+				}
+			}, shapes...)
+		})
+	}
+}
+
+// Collecting garbage or flushing to disk slows a small store now and then.
+func TestSlowSpellsAreSoonForgotten(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		m.hangUp = 500 * ms
+		m.run(2*second, 2, 0)
+		var useful outcome
+		for range 2 {
+			for slowdown, lasts := range []time.Duration{1: 2600 * ms, 3: 400 * ms} {
+				for _, s := range m.stores {
+					s.slowdown = float64(slowdown)
+				}
+				if lasts > 0 {
+					useful.share += m.run(lasts, 2, 0).share * lasts.Seconds() / (2 * (2.6 + 0.4/3))
+				}
+			}
+		}
+		expectShare(t, "slow for 0.4 s in every 3", useful, 0.85)
+	}, direct, wide)
+}
+
+func TestFeebleStoreGoesOnServing(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		m.stores[0].slowdown = 10
+		m.run(4*second, 0.25, 0)
+		got := m.run(6*second, 0.25, 0)
+		// The other four stores serve all of theirs.
+		if served := got.share*5*m.capacity - m.capacity; served < 160 || got.longestWait > second {
+			t.Errorf("a store that can serve 200 of its 500 a second served %.0f, after waits of up to %v", served, got.longestWait)
+		}
+	}, direct, routed)
+}
+
+func TestLimitsEndAfterALongSlowdown(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		m.stores[0].slowdown = 100
+		if m.run(6*second, 0.25, 0); m.heldCells() == 0 {
+			t.Fatal("a store that hardly ran held nobody back")
+		}
+		m.stores[0].slowdown = 1
+		if m.run(10*second, 0.25, 0); m.heldCells() > 0 {
+			t.Errorf("10 s after it recovered, %d cells are still held back", m.heldCells())
+		}
+		expectNoFailure(t, "recovered", m.run(second, 0.6, 0))
+	}, direct, crowd, routed)
+}
+
+// A stop leaves a queue though the store has room.
+func TestStoreUnderAQuotaIsKeptBusy(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		for _, s := range m.stores {
+			m.jerk(s, 0.06)
+		}
+		m.run(3*second, 1.5, 0)
+		expectShare(t, "overloaded", m.run(3*second, 1.5, 0), 0.9)
+	}, direct, crowd, routed)
+}
+
+// A store that shares its cores waits however little it is sent, and so does one whose way has grown longer.
+func TestDelayThatIsNoQueueIsNotTakenForOne(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		for _, lag := range []time.Duration{50 * ms, 125 * ms, 400 * ms} {
+			m.stores[0].lag = lag
+			expectNoFailure(t, lag.String()+" at a light load", m.run(4*second, 0.1, 0))
+			m.stores[0].lag = 0
+			m.run(second, 0.5, 0)
+			m.stores[0].lag = lag
+			if first := m.run(8*second, 0.5, 0); lag < 400*ms {
+				expectNoFailure(t, lag.String(), first)
+			}
+			expectNoFailure(t, lag.String()+" once it is the distance", m.run(second, 0.5, 0))
+			m.stores[0].lag = 0
+			m.run(second, 0.5, 0)
+		}
+	}, direct, routed)
+}
+
+func TestTwiceTheDelayCostsNoCapacity(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		m.hangUp = second
+		m.run(2*second, 2, 0)
+		m.stretch = 2
+		m.run(second, 2, 0)
+		expectShare(t, "overloaded", m.run(2*second, 2, 0), 0.9)
+	}, direct, wide)
+}
+
+func TestQueueInTheHostDoesNotCreepUp(t *testing.T) {
+	small := tunnels
+	small.capacity = 300
+	inShapes(t, func(t *testing.T, m *model) {
+		m.run(20*second, 2, 0)
+		got := m.run(60*second, 2, 0)
+		if expectShare(t, "overloaded", got, 0.9); got.longestQueue > 500*ms {
+			t.Errorf("the queue was up to %v", got.longestQueue)
+		}
+	}, small)
+}
+
+// A storm aims all its retries at the one store that fails.
+func TestIllHostIsNotBuried(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		m.hangUp, m.tries, m.stores[3].slowdown = 500*ms, 5, 3
+		m.run(2*second, 0.48, 0)
+		got := m.run(4*second, 0.48, 0)
+		if expectShare(t, "one store at a third", got, 0.48*0.8+0.9/3*0.2); got.longestQueue > second {
+			t.Errorf("the queue was up to %v", got.longestQueue)
+		}
+	}, tunnels)
+}
+
+// All that a sender tells a store of load is its clock. This one's says that each request is later than the last.
+func TestOneGatewaysWordHoldsNoOtherBack(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		liar := m.gateways[0]
+		m.every(5*ms, func() {
+			m.deliver(m.stores[0].node, msg.To(liar.id), &msg.Request{Epoch: 1, Timeout: patient, WantsCredit: true})
+		})
+		m.gateways = m.gateways[1:]
+		for _, load := range []float64{0.002, 0.5} {
+			m.run(3*second, load, 0)
+			if m.heldCells() > 0 {
+				t.Errorf("%d cells are held back", m.heldCells())
+			}
+		}
+	}, direct)
+}
