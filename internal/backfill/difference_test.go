@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // sizedFS is a disk of diskBytes, of which the test says how much is used.

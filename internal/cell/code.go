@@ -1,6 +1,6 @@
 package cell
 
-import "github.com/ferrowise/cellgate/internal/codec"
+import "github.com/ferrowise/cellgate/codec"
 
 // maxSpanEpochs bounds the epochs in a decoded Span.
 const maxSpanEpochs = 1 << 16

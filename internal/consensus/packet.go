@@ -4,7 +4,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/ferrowise/cellgate/internal/codec"
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/invariant"
 )
 

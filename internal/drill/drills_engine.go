@@ -11,11 +11,11 @@ import (
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/failover"
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/lab"
 	"github.com/ferrowise/cellgate/internal/storage"
 	"github.com/ferrowise/cellgate/internal/verify"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // smallLimits has stores flush and trim within seconds. With the usual ones, no

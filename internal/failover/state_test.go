@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
 	"github.com/ferrowise/cellgate/internal/failover"
 	"github.com/ferrowise/cellgate/internal/msg"
 )

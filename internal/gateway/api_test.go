@@ -10,7 +10,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 const (

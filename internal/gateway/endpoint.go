@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/ferrowise/cellgate/internal/config"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // anyToken is the need of an endpoint that takes a token of either kind.

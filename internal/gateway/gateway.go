@@ -25,7 +25,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/eventloop"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/route"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // The limits of the HTTP server.

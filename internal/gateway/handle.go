@@ -13,7 +13,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/config"
 	"github.com/ferrowise/cellgate/internal/eventloop"
 	"github.com/ferrowise/cellgate/internal/route"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // exchange is one request on its way to its answer.

@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"github.com/ferrowise/cellgate/internal/route"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // problem is an error answer, as RFC 9457 lays it out.

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/msg"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // sample is a valid request to an endpoint.

@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
 )
 
 // PageSize is the number of entries that a history read asks for.

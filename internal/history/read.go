@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
 )
 
 // Cell is everything that a run's clients recorded about one cell.

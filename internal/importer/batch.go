@@ -2,9 +2,9 @@ package importer
 
 import (
 	"github.com/ferrowise/cellgate/client"
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // row is an account to open, with where it came from.

@@ -8,7 +8,7 @@ import (
 	"os"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // File is a CSV file that has been checked.

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 func read(tb testing.TB, text string, options Options) *File {

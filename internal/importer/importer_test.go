@@ -12,9 +12,9 @@ import (
 
 	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/replica"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // gateway runs import requests on real wallets, held in memory.

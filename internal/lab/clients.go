@@ -7,7 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/importer"
 	"github.com/ferrowise/cellgate/internal/load"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // Target is the lab as a load generator or a checker sees it.

@@ -20,7 +20,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/failover"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/storage"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // History is a made-up past for the accounts user-0, user-1 and so on.

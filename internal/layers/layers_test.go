@@ -14,7 +14,10 @@ import (
 	"testing"
 )
 
-const internal = "github.com/ferrowise/cellgate/internal/"
+const (
+	module   = "github.com/ferrowise/cellgate"
+	internal = module + "/internal/"
+)
 
 var repository = os.DirFS("../..")
 
@@ -116,7 +119,7 @@ func TestPurePackagesTouchNothingOutside(t *testing.T) {
 		}
 		checked++
 		for _, imported := range imports(file) {
-			if !strings.HasPrefix(imported, internal) && !slices.Contains(pureImports, imported) {
+			if !strings.HasPrefix(imported, module) && !slices.Contains(pureImports, imported) {
 				t.Errorf("%s is pure, and imports %s", name, imported)
 			}
 		}

@@ -3,8 +3,8 @@ package msg
 import (
 	"time"
 
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
 )
 
 // Records gives committed records, at most one for each cell. A member sends

@@ -4,8 +4,8 @@ import (
 	"iter"
 	"time"
 
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
 )
 
 const (

@@ -3,8 +3,8 @@ package msg
 import (
 	"time"
 
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
 )
 
 // Request is one attempt at a client's request, from a gateway to a home.

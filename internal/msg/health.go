@@ -3,8 +3,8 @@ package msg
 import (
 	"slices"
 
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
 )
 
 // MaxUnreached bounds a Health's list of peers.

@@ -8,8 +8,8 @@ package msg
 import (
 	"errors"
 
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
 )
 
 // Version numbers the wire, and peers of different versions refuse each other. It

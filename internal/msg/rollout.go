@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/ferrowise/cellgate/internal/codec"
+	"github.com/ferrowise/cellgate/codec"
 )
 
 // MaxRolloutNames bounds each list of a Rollout, and MaxRolloutText its Failure.

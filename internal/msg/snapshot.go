@@ -1,8 +1,8 @@
 package msg
 
 import (
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
 )
 
 // SnapshotQuery asks a store for one chunk of a snapshot of a cell.

@@ -3,8 +3,8 @@ package msg
 import (
 	"time"
 
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
 )
 
 // MaxAppendEntries bounds the entries in one Append.

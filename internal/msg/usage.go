@@ -1,8 +1,8 @@
 package msg
 
 import (
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
 )
 
 // Usage is what a store has room for, and what its copies cost. The controller places cells by it.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // Followers copy changes, so a home whose state has gone wrong unnoticed would

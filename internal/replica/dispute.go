@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // ErrOutvoted means that a copy's state differs from both other copies, which agree.

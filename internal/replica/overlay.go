@@ -5,7 +5,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/invariant"
-	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // typicalChangesBytes fits the changes of most writes, and typicalReadsBytes their reads.

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 func TestOverlayScansTheEndOfTheLog(t *testing.T) {

@@ -3,9 +3,10 @@ package replica
 import (
 	"errors"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // Ticket numbers a write to a store's disk. Writes become durable in ticket
@@ -19,11 +20,8 @@ var ErrTrimmed = errors.New("log entries have been trimmed")
 // Only a forced promotion, or two bad disks in one pair, can bring that about.
 var ErrDiverged = errors.New("the copy has applied entries that the cell's log has lost")
 
-// ErrMachine means that a Machine could make no sense of a state that the disk
-// read correctly: a bug, or a record from another version. Every copy holds the
-// same bytes, so discarding this one would cure nothing, and retries of one
-// request would go on to discard the others.
-var ErrMachine = errors.New("the state is intact, and this program cannot use it")
+// ErrMachine means that the state is intact, and the Machine cannot use it.
+var ErrMachine = cellgate.ErrMachine
 
 // Saved is a copy as a store finds it on starting. All of it is durable.
 type Saved struct {
@@ -74,45 +72,11 @@ type Disk interface {
 	Erase(aside bool) Ticket
 }
 
+// Machine is the application in a cell, for one tenure of a home.
+type Machine = cellgate.Machine
+
 // Stamp is the place and time of the entry being made.
-type Stamp struct {
-	Mark cell.Mark
-	// UnixMicro is the home's wall clock, which may jump.
-	UnixMicro int64
-}
-
-// Machine is the application in a cell, for one tenure of a home. Only the home
-// runs it: an entry holds the changes that it made, which followers copy.
-//
-// A write runs when it is appended, against the state at the end of the log,
-// and its result is held back until the entry is applied. The Machine is
-// dropped when the home seals, so it may keep in memory anything that follows
-// from the state it was opened on and the writes it has run since.
-//
-// Bad input is answered in the result. An error is ErrMachine, or else comes
-// from reading the state and means that the copy is not sound.
-type Machine interface {
-	// Execute runs a client's write.
-	Execute(tx kv.Tx, at Stamp, command []byte) (result []byte, err error)
-	// Query answers a client's read from the applied state.
-	Query(state kv.Reader, query []byte) (result []byte, err error)
-
-	// Mail visits, in a fixed order, each cell for which the outbox has an
-	// unsettled message that was made at or below the position applied.
-	Mail(applied cell.Position, visit func(to cell.ID))
-	// Parcel returns the oldest such messages for a cell, or nil. Those that are
-	// not in memory it reads from the state at the end of the log, at most
-	// maxRead of them. A parcel may arrive late, twice, or after a later one.
-	Parcel(state kv.Reader, to cell.ID, applied cell.Position, maxRead int) (parcel []byte, read int, err error)
-	// Pending counts the unsettled messages.
-	Pending() int
-	// Receive runs a parcel from a cell as a write. Each message in it takes
-	// effect once, however often it arrives.
-	Receive(tx kv.Tx, at Stamp, from cell.ID, parcel []byte) (receipt []byte, err error)
-	// Settle runs a receipt from a cell as a write, which removes the messages
-	// that it covers. A receipt too may arrive late or twice.
-	Settle(tx kv.Tx, at Stamp, from cell.ID, receipt []byte) error
-}
+type Stamp = cellgate.Stamp
 
 // Host is the store around a copy. No method waits, or calls back into the copy.
 type Host interface {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // One of a pair loses a deposit from its state, with no error to show for it. The

@@ -15,7 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/sim/memdisk"
 	"github.com/ferrowise/cellgate/internal/storage"
 	"github.com/ferrowise/cellgate/internal/storage/state"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // Seeds from RealEngine up to LargeSites run each store on package storage, with

@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/storage"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // engineCopy is a copy's replica.Disk on the real engine. The tickets are the

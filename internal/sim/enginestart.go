@@ -5,11 +5,11 @@ import (
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/sim/faultfs"
 	"github.com/ferrowise/cellgate/internal/sim/memdisk"
 	"github.com/ferrowise/cellgate/internal/storage"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // promise is what a copy's files may hold after a crash. The protocol survives the

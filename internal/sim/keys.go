@@ -1,6 +1,6 @@
 package sim
 
-import "github.com/ferrowise/cellgate/internal/wallet"
+import "github.com/ferrowise/cellgate/wallet"
 
 // drawQuestion returns a lookup or a cancel of a payment's key. The payment may be
 // on its way still, and may be tried again later.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // outageCells covers each way of placing a home, a standby and a spare once.

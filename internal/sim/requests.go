@@ -6,7 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // spy is a gateway that is next to every store, and always has the stalest route.

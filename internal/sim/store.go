@@ -6,11 +6,11 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/sim/memdisk"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // storeHost drives a store as package store does, and is its replica.Host.

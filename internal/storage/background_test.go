@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/storage/state"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // A read races with flushes, compactions, the loading and dropping of images, and

@@ -18,9 +18,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/storage/state"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 var crashSeeds = flag.Int("crash-seeds", 6, "how many random histories TestCrashAtAnyPoint runs")

@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/storage/state"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // sizedFS is a disk in memory whose free space the test sets.

@@ -3,8 +3,8 @@ package storage
 import (
 	"math"
 
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
 )
 
 // opKind is part of the disk format: add new ones at the end.

@@ -5,9 +5,9 @@ import (
 	"log/slog"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/replica"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // machine is a cell's wallet, with a word to the operator about a read that it

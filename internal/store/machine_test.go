@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/replica"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // garbled has an unusable record under every key.

@@ -21,8 +21,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/storage"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
-	"github.com/ferrowise/cellgate/internal/wallet"
 	"github.com/ferrowise/cellgate/internal/wire"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/clock"
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/storage/state"
 	"github.com/ferrowise/cellgate/internal/threads"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // usualTurns is about how many turns a worker's usual time is taken from.

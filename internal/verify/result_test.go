@@ -8,7 +8,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // soundRun has every cell on a, b and c, with equal copies.

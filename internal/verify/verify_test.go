@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 func TestTransfersSeenAtTwoMomentsAreNotCalledExact(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/codec"
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/pki"
 )

@@ -11,8 +11,8 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/invariant"
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // ErrDamaged is what a damaged copy's state answers.

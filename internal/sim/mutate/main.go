@@ -24,7 +24,7 @@ import (
 )
 
 // directed lists the packages whose traces and directed tests are tried.
-var directed = []string{"./internal/replica", "./internal/failover", "./internal/route", "./internal/wallet", "./internal/consensus"}
+var directed = []string{"./internal/replica", "./internal/failover", "./internal/route", "./wallet", "./internal/consensus"}
 
 var (
 	seedFailed = regexp.MustCompile(`replay with .*-seed=(\d+): (\S+) at`)

@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
 	"github.com/ferrowise/cellgate/internal/storage/files"
 )
 

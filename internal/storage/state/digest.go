@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // A mark alone does not say which history a state belongs to: a cell that is restored

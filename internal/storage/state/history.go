@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
 )
 
 // The tables that one flush writes are a delta: the last value of every key that was

@@ -5,8 +5,8 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
 )
 
 // A snapshot travels as one stream: the length of a listing in four bytes, the

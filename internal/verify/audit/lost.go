@@ -14,7 +14,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/atomicfile"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/replica"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // Version numbers the JSON layouts of Order and Report.

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // rolled is a view with later changes laid over it.

@@ -1,8 +1,8 @@
 package wallet
 
 import (
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 func (m *Machine) balance(id string) Result {
@@ -87,7 +87,7 @@ func (m *Machine) transferStatus(c *Command) Result {
 	switch {
 	case o.returned:
 		status = Returned
-	case debit.message != cell.Mark{} && t.has(outboxKey(t.key, debit.message)):
+	case debit.message != cellgate.Mark{} && t.has(outboxKey(t.key, debit.message)):
 		status = Pending
 	}
 	return Result{Transfer: Transfer{To: debit.Counterparty, Amount: -debit.Amount, Status: status}}

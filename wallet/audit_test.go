@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate"
 )
 
 func TestAuditCatchesPlantedFaults(t *testing.T) {
@@ -19,9 +19,9 @@ func TestAuditCatchesPlantedFaults(t *testing.T) {
 		},
 		"belongs to cell 2":  func(a, b *home, _ string) { a.tables.put(accountKey(nil, b.name(5)), new(account).code) },
 		"keys do not match":  func(a, _ *home, ann string) { a.end.Delete(outcomeKey(nil, ann, "first")) },
-		"the outbox's floor": func(a, _ *home, _ string) { a.tables.putMark(tableFloor.key(nil), cell.Mark{Epoch: 99}) },
+		"the outbox's floor": func(a, _ *home, _ string) { a.tables.putMark(tableFloor.key(nil), cellgate.Mark{Epoch: 99}) },
 		"message 4/9 has no ": func(a, b *home, ann string) {
-			a.send(message{cell.Mark{Epoch: 4, Position: 9}, ann, b.name(0), "x", 1}, a.at)
+			a.send(message{cellgate.Mark{Epoch: 4, Position: 9}, ann, b.name(0), "x", 1}, a.at)
 		},
 		"credited 6 in 2": func(_, b *home, ann string) { // twice
 			b.credit(message{from: ann, to: b.name(0), key: "first", amount: 3}, b.at)

@@ -3,15 +3,14 @@ package wallet
 import (
 	"fmt"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
-	"github.com/ferrowise/cellgate/internal/kv"
-	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 var (
-	errMissing   = fmt.Errorf("%w: a record that another one points at is missing", replica.ErrMachine)
-	errMalformed = fmt.Errorf("%w: %w", replica.ErrMachine, codec.ErrMalformed)
+	errMissing   = fmt.Errorf("%w: a record that another one points at is missing", cellgate.ErrMachine)
+	errMalformed = fmt.Errorf("%w: %w", cellgate.ErrMachine, codec.ErrMalformed)
 )
 
 // tables reads and writes the wallet's records for one call of a Machine.
@@ -114,13 +113,13 @@ func (t *tables) post(id string, a account, l line, unixMicro int64) Entry {
 }
 
 // mark reads a record that is just a message id, or gives zero.
-func (t *tables) mark(key []byte) (m cell.Mark) {
-	t.get(key, func(k *codec.Coder) { cell.CodeMark(k, &m) })
+func (t *tables) mark(key []byte) (m cellgate.Mark) {
+	t.get(key, func(k *codec.Coder) { cellgate.CodeMark(k, &m) })
 	return m
 }
 
-func (t *tables) putMark(key []byte, m cell.Mark) {
-	t.put(key, func(k *codec.Coder) { cell.CodeMark(k, &m) })
+func (t *tables) putMark(key []byte, m cellgate.Mark) {
+	t.put(key, func(k *codec.Coder) { cellgate.CodeMark(k, &m) })
 }
 
 func (t *tables) has(key []byte) bool {

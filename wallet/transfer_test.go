@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 func (h *home) newest(id string) Entry {
@@ -16,13 +16,13 @@ func (h *home) newest(id string) Entry {
 	return e
 }
 
-func (h *home) mail() (to []cell.ID) {
-	h.Mail(h.committed, func(id cell.ID) { to = append(to, id) })
+func (h *home) mail() (to []cellgate.Cell) {
+	h.Mail(h.committed, func(id cellgate.Cell) { to = append(to, id) })
 	return to
 }
 
 func TestTransferIsCreditedOrReturned(t *testing.T) {
-	for name, to := range map[string]cell.ID{"within a cell": 1, "between cells": 200} {
+	for name, to := range map[string]cellgate.Cell{"within a cell": 1, "between cells": 200} {
 		t.Run(name, func(t *testing.T) {
 			a := newHome(t, 1)
 			b := a
@@ -72,7 +72,7 @@ func TestUncommittedWorkIsNeitherSentNorSeen(t *testing.T) {
 	equal(t, a.parcel(b), nil)
 	a.commit()
 	a.start(transfer(ann, "next", bob, 2))
-	equal(t, a.mail(), []cell.ID{2})
+	equal(t, a.mail(), []cellgate.Cell{2})
 	a.settle(b, b.receive(a, a.parcel(b)))
 	equal(t, b.balance(bob), 1)
 	equal(t, a.status(ann, "k"), Pending)
@@ -215,7 +215,7 @@ func TestFullQueueRefusesOnlyItsOwnCellWithoutUsingTheKey(t *testing.T) {
 	}
 	fill(bob)
 	a.do(transfer(ann, "k", bob, 1), Overloaded)
-	for i := range cell.ID(4) {
+	for i := range cellgate.Cell(4) {
 		fill(newHome(t, 3+i).name(0))
 	}
 	a.do(transfer(ann, "to a cell that serves", newHome(t, 99).name(0), 1), OK)
@@ -238,7 +238,7 @@ func (s *scanStart) Scan(from, to []byte, visit func(key, value []byte) bool) er
 func TestOpenSkipsSettledMessagesButNoOthers(t *testing.T) {
 	a, b, stuck := newHome(t, 1), newHome(t, 2), newHome(t, 3)
 	ann, bob := a.fund(0, 1000), b.fund(0, 0)
-	var oldest cell.Mark
+	var oldest cellgate.Mark
 	for i := range 2 * floorEvery {
 		if i == 100 {
 			a.start(transfer(ann, "stuck", stuck.name(0), 1))
@@ -252,7 +252,7 @@ func TestOpenSkipsSettledMessagesButNoOthers(t *testing.T) {
 	must(t, err)
 	equal(t, state.from, outboxKey(nil, oldest))
 	a.failOver()
-	equal(t, a.mail(), []cell.ID{3})
+	equal(t, a.mail(), []cellgate.Cell{3})
 }
 
 func TestMisaddressedParcelChangesNothing(t *testing.T) {
@@ -263,7 +263,7 @@ func TestMisaddressedParcelChangesNothing(t *testing.T) {
 	a.settle(b, b.receive(c, a.parcel(b)))
 	equal(t, b.end, before)
 	equal(t, len(c.end), 0)
-	equal(t, a.mail(), []cell.ID{2})
+	equal(t, a.mail(), []cellgate.Cell{2})
 }
 
 // world is a few cells joined by a network that keeps every parcel and receipt,
@@ -285,7 +285,7 @@ type packet struct {
 
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0))}
-	for _, id := range []cell.ID{0, 64, 255} {
+	for _, id := range []cellgate.Cell{0, 64, 255} {
 		h := newHome(t, id)
 		w.homes = append(w.homes, h)
 		w.names = append(w.names, []string{h.fund(0, 100), h.fund(1, MaxBalance-20), h.name(2)})

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
 )
 
 // wireVersion begins each command, result, parcel and receipt.
@@ -70,11 +70,11 @@ type Opening struct {
 }
 
 // Cell returns the cell that runs a valid command.
-func (c *Command) Cell() cell.ID {
+func (c *Command) Cell() cellgate.Cell {
 	if c.Op == OpImport && len(c.Accounts) > 0 {
-		return cell.Of(c.Accounts[0].ID)
+		return cellgate.CellOf(c.Accounts[0].ID)
 	}
-	return cell.Of(c.Account)
+	return cellgate.CellOf(c.Account)
 }
 
 // Validate returns a *FieldError if the command breaks a rule of the API.
@@ -114,7 +114,7 @@ func (c *Command) validateImport() error {
 		if err := cmp.Or(field("id", CheckName(a.ID)), field("balance", CheckBalance(a.Balance))); err != nil {
 			return field(fmt.Sprintf("accounts[%d]", i), err)
 		}
-		if cell.Of(a.ID) != id {
+		if cellgate.CellOf(a.ID) != id {
 			return field("accounts", errBatchCells)
 		}
 	}

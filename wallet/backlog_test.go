@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // flood starts n transfers of 1, to each recipient in turn.
@@ -46,7 +46,7 @@ func (h *home) checkBounded() {
 	next, err := Open(h.id, state)
 	must(h, err)
 	equal(h, next.Pending(), h.Pending())
-	if held > recentMessages || state.reads > recentMessages+floorEvery+cell.Count {
+	if held > recentMessages || state.reads > recentMessages+floorEvery+cellgate.Cells {
 		h.Fatalf("%d pending transfers: %d in memory, and %d reads to open", h.Pending(), held, state.reads)
 	}
 }
@@ -90,7 +90,7 @@ func TestOneStuckTransferDoesNotHoldTheFloor(t *testing.T) {
 	}
 	a.failOver()
 	equal(t, oldest.Less(a.tables.floor()), true)
-	equal(t, a.mail(), []cell.ID{3})
+	equal(t, a.mail(), []cellgate.Cell{3})
 	equal(t, a.status(ann, "stuck"), Pending)
 }
 

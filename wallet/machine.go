@@ -3,10 +3,9 @@ package wallet
 import (
 	"bytes"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
-	"github.com/ferrowise/cellgate/internal/kv"
-	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // Habits says that nearly every request reads an account, and that nearly every
@@ -14,27 +13,27 @@ import (
 var Habits = kv.Habits{Resident: byte(tableAccount), Sparse: byte(tableKey)}
 
 // Machine is one cell's wallet, for one tenure of its home. It implements
-// replica.Machine, and is not safe for concurrent use.
+// cellgate.Machine, and is not safe for concurrent use.
 type Machine struct {
-	id     cell.ID
+	id     cellgate.Cell
 	tables tables
 	// outbox and cursors follow the end of the log, not the applied state, so
 	// no query may look at them.
 	outbox outbox
 	// cursors caches tableCursor. Zero means not read yet, or nothing there.
-	cursors [cell.Count]cell.Mark
+	cursors [cellgate.Cells]cellgate.Mark
 	// These are reused from call to call.
 	scratch []byte
 	page    []Entry
 	parcel  parcel
 }
 
-var _ replica.Machine = (*Machine)(nil)
+var _ cellgate.Machine = (*Machine)(nil)
 
 // Open starts a cell's wallet on a state to which the whole log is applied. A
 // failover waits for it, so it reads nothing but the outbox's recent messages and
 // the ends of its backlogs.
-func Open(id cell.ID, state kv.Reader) (*Machine, error) {
+func Open(id cellgate.Cell, state kv.Reader) (*Machine, error) {
 	m := &Machine{id: id}
 	t := &m.tables
 	t.reading(state)
@@ -46,7 +45,7 @@ func Open(id cell.ID, state kv.Reader) (*Machine, error) {
 }
 
 // Execute runs an encoded Command that writes, or an Inquiry, and returns an encoded Result.
-func (m *Machine) Execute(tx kv.Tx, at replica.Stamp, command []byte) ([]byte, error) {
+func (m *Machine) Execute(tx kv.Tx, at cellgate.Stamp, command []byte) ([]byte, error) {
 	m.tables.writing(tx)
 	var c Command
 	command, inquiry := bytes.CutPrefix(command, []byte(inquiryPrefix))

@@ -1,6 +1,6 @@
 package wallet
 
-import "github.com/ferrowise/cellgate/internal/cell"
+import "github.com/ferrowise/cellgate"
 
 // Books is the money of many cells, added up.
 //
@@ -26,7 +26,7 @@ type Books struct {
 // states may be from different moments.
 func Reconcile(cells []Totals) Books {
 	var b Books
-	var byID [cell.Count]*Totals
+	var byID [cellgate.Cells]*Totals
 	for i, t := range cells {
 		byID[t.Cell] = &cells[i]
 		b.Accounts += t.Accounts
@@ -38,11 +38,11 @@ func Reconcile(cells []Totals) Books {
 	}
 	for _, t := range cells {
 		for i, other := range byID {
-			out := t.Sent[cell.ID(i)]
+			out := t.Sent[cellgate.Cell(i)]
 			switch {
 			case other != nil:
 				b.compare(t.Cell, t.At, other.Cell, orZero(out), orZero(other.Received[t.Cell]))
-			case out != nil || t.Received[cell.ID(i)] != nil:
+			case out != nil || t.Received[cellgate.Cell(i)] != nil:
 				b.Skewed++
 			}
 		}
@@ -62,7 +62,7 @@ func orZero[T any](p *T) (v T) {
 //
 // A sender whose state is at or past that id, and which lacks its debit, has lost
 // it to a forced promotion. That is no skew, and gets the exact check.
-func (b *Books) compare(from cell.ID, at cell.Mark, to cell.ID, out Outflow, in Inflow) {
+func (b *Books) compare(from cellgate.Cell, at cellgate.Mark, to cellgate.Cell, out Outflow, in Inflow) {
 	due, unconfirmed := out.Debited, Tally{}
 	for _, m := range out.Unsettled {
 		if in.Last.Less(m.ID) {

@@ -1,11 +1,11 @@
-// Package kv is the state of a cell as the cell layer sees it: ordered keys with
-// values, and the changes that one log entry makes to them.
+// Package kv is the state of a cell: ordered keys with values, and the changes that
+// one log entry makes to them.
 package kv
 
 import (
 	"encoding/binary"
 
-	"github.com/ferrowise/cellgate/internal/codec"
+	"github.com/ferrowise/cellgate/codec"
 )
 
 // Reader reads a cell's state. Keys that begin with a zero byte belong to the

@@ -3,10 +3,9 @@ package wallet
 import (
 	"cmp"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
-	"github.com/ferrowise/cellgate/internal/kv"
-	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // maxParcelMessages keeps a parcel under 512 KiB, and its entry short.
@@ -18,17 +17,17 @@ type parcel []message
 func (p *parcel) code(k *codec.Coder) {
 	codeVersion(k)
 	codec.Slice(k, (*[]message)(p), maxParcelMessages, func(k *codec.Coder, m *message) {
-		cell.CodeMark(k, &m.id)
+		cellgate.CodeMark(k, &m.id)
 		m.code(k)
 	})
 }
 
 // valid reports whether a correct home of one cell could send p to the other.
-func (p *parcel) valid(from, to cell.ID) bool {
-	var last cell.Mark
+func (p *parcel) valid(from, to cellgate.Cell) bool {
+	var last cellgate.Mark
 	for _, m := range *p {
 		if cmp.Or(CheckName(m.from), CheckName(m.to), CheckName(m.key), CheckAmount(m.amount)) != nil ||
-			cell.Of(m.from) != from || cell.Of(m.to) != to || !last.Less(m.id) {
+			cellgate.CellOf(m.from) != from || cellgate.CellOf(m.to) != to || !last.Less(m.id) {
 			return false
 		}
 		last = m.id
@@ -38,7 +37,7 @@ func (p *parcel) valid(from, to cell.ID) bool {
 
 // fate is what the receiver did with a message.
 type fate struct {
-	id       cell.Mark
+	id       cellgate.Mark
 	rejected bool
 }
 
@@ -48,7 +47,7 @@ type receipt []fate
 func (r *receipt) code(k *codec.Coder) {
 	codeVersion(k)
 	codec.Slice(k, (*[]fate)(r), maxParcelMessages, func(k *codec.Coder, f *fate) {
-		cell.CodeMark(k, &f.id)
+		cellgate.CodeMark(k, &f.id)
 		codec.Bool(k, &f.rejected)
 	})
 }
@@ -62,8 +61,8 @@ func (m *Machine) decodes(buf []byte, code func(*codec.Coder)) bool {
 }
 
 // send follows a debit. A message with no id stays in the cell, and ends here.
-func (m *Machine) send(msg message, at replica.Stamp) {
-	if msg.id != (cell.Mark{}) {
+func (m *Machine) send(msg message, at cellgate.Stamp) {
+	if msg.id != (cellgate.Mark{}) {
 		m.outbox.push(&m.tables, msg)
 	} else if !m.credit(msg, at) {
 		m.giveBack(msg, at)
@@ -71,7 +70,7 @@ func (m *Machine) send(msg message, at replica.Stamp) {
 }
 
 // credit pays a message to its recipient, if that exists and can hold it.
-func (m *Machine) credit(msg message, at replica.Stamp) bool {
+func (m *Machine) credit(msg message, at cellgate.Stamp) bool {
 	a, exists := m.tables.account(msg.to)
 	if !exists || m.afford(msg.to, a, msg.amount) != OK {
 		return false
@@ -82,7 +81,7 @@ func (m *Machine) credit(msg message, at replica.Stamp) bool {
 }
 
 // giveBack pays a rejected message to its sender.
-func (m *Machine) giveBack(msg message, at replica.Stamp) {
+func (m *Machine) giveBack(msg message, at cellgate.Stamp) {
 	t := &m.tables
 	a, exists := t.account(msg.from)
 	o, used := t.outcome(msg.from, msg.key)
@@ -96,11 +95,11 @@ func (m *Machine) giveBack(msg message, at replica.Stamp) {
 	t.putOutcome(msg.from, msg.key, o)
 }
 
-// Pending implements replica.Machine.
+// Pending implements cellgate.Machine.
 func (m *Machine) Pending() int { return m.outbox.size }
 
-// Mail implements replica.Machine.
-func (m *Machine) Mail(applied cell.Position, visit func(to cell.ID)) {
+// Mail implements cellgate.Machine.
+func (m *Machine) Mail(applied cellgate.Position, visit func(to cellgate.Cell)) {
 	for to, q := range m.outbox.busyQueues {
 		if q.oldest().Position <= applied {
 			visit(to)
@@ -108,8 +107,8 @@ func (m *Machine) Mail(applied cell.Position, visit func(to cell.ID)) {
 	}
 }
 
-// Parcel implements replica.Machine.
-func (m *Machine) Parcel(state kv.Reader, to cell.ID, applied cell.Position, maxRead int) (body []byte, read int, err error) {
+// Parcel implements cellgate.Machine.
+func (m *Machine) Parcel(state kv.Reader, to cellgate.Cell, applied cellgate.Position, maxRead int) (body []byte, read int, err error) {
 	t, q := &m.tables, m.outbox.queues[to]
 	t.reading(state)
 	p := m.parcel[:0]
@@ -130,16 +129,16 @@ func (m *Machine) Parcel(state kv.Reader, to cell.ID, applied cell.Position, max
 	return body, read, t.err
 }
 
-// Receive implements replica.Machine. A parcel that no correct home could have
+// Receive implements cellgate.Machine. A parcel that no correct home could have
 // sent changes nothing, and gets a receipt that covers nothing.
-func (m *Machine) Receive(tx kv.Tx, at replica.Stamp, from cell.ID, body []byte) ([]byte, error) {
+func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, body []byte) ([]byte, error) {
 	t := &m.tables
 	t.writing(tx)
 	var p parcel
 	if !m.decodes(body, p.code) || !p.valid(from, m.id) {
 		p = nil
 	}
-	if m.cursors[from] == (cell.Mark{}) {
+	if m.cursors[from] == (cellgate.Mark{}) {
 		m.cursors[from] = t.mark(cursorKey(t.key, from))
 	}
 	handled := m.cursors[from]
@@ -170,12 +169,12 @@ func (m *Machine) Receive(tx kv.Tx, at replica.Stamp, from cell.ID, body []byte)
 //
 // Every log holds a prefix of an epoch's entries, so the messages handled from
 // one epoch are a prefix too, and the last of them tells the rest apart.
-func (m *Machine) passedOver(from cell.ID, id cell.Mark) bool {
+func (m *Machine) passedOver(from cellgate.Cell, id cellgate.Mark) bool {
 	t, last := &m.tables, m.cursors[from]
 	for id.Epoch < last.Epoch {
 		above := last.Epoch
 		// A state that is older than this table has no word on the epoch.
-		if !t.get(earlierKey(t.key, from, above), func(k *codec.Coder) { cell.CodeMark(k, &last) }) {
+		if !t.get(earlierKey(t.key, from, above), func(k *codec.Coder) { cellgate.CodeMark(k, &last) }) {
 			return false
 		}
 		if last.Epoch >= above {
@@ -186,8 +185,8 @@ func (m *Machine) passedOver(from cell.ID, id cell.Mark) bool {
 	return last.Less(id)
 }
 
-// Settle implements replica.Machine. It ignores a receipt that it cannot read.
-func (m *Machine) Settle(tx kv.Tx, at replica.Stamp, from cell.ID, body []byte) error {
+// Settle implements cellgate.Machine. It ignores a receipt that it cannot read.
+func (m *Machine) Settle(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, body []byte) error {
 	t := &m.tables
 	t.writing(tx)
 	var r receipt

@@ -6,8 +6,9 @@ import (
 	"maps"
 	"testing"
 
-	"github.com/ferrowise/cellgate/internal/kv"
-	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate"
+
+	"github.com/ferrowise/cellgate/kv"
 )
 
 func ifVersion(c Command, version uint64) Command {
@@ -125,7 +126,7 @@ func TestPageWithAGapIsNotServed(t *testing.T) {
 				page := Command{Op: OpEntries, Account: ann, Limit: limit, Before: top + 1}
 				hasGap := lost <= top && int(top-lost) < limit
 				for _, reader := range []kv.Reader{state, layered} {
-					if _, err := h.Query(reader, page.Encode(nil)); errors.Is(err, replica.ErrMachine) != hasGap {
+					if _, err := h.Query(reader, page.Encode(nil)); errors.Is(err, cellgate.ErrMachine) != hasGap {
 						t.Errorf("without entry %d, %d entries from version %d of %T gave the error %v", lost, limit, top, reader, err)
 					}
 				}

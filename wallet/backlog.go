@@ -5,23 +5,23 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
-	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // backlog is the ends of a linked list of the older messages for one cell. The
 // messages stay in tableOutbox, and the links are in tableLink. A list is read by
 // key, where a range of keys would need a scan, which a write cannot afford.
 type backlog struct {
-	first, last cell.Mark
+	first, last cellgate.Mark
 	count       int
 	sum         Money
 }
 
 func (b *backlog) code(k *codec.Coder) {
-	cell.CodeMark(k, &b.first)
-	cell.CodeMark(k, &b.last)
+	cellgate.CodeMark(k, &b.first)
+	cellgate.CodeMark(k, &b.last)
 	codec.Int(k, &b.count)
 	codec.Uint(k, &b.sum.high)
 	codec.Uint(k, &b.sum.low)
@@ -64,7 +64,7 @@ func (b *backlog) pop(t *tables) message {
 }
 
 // save must follow push and pop in the same entry.
-func (b *backlog) save(t *tables, to cell.ID) {
+func (b *backlog) save(t *tables, to cellgate.Cell) {
 	if b.count == 0 {
 		t.delete(backlogKey(t.key, to))
 	} else {
@@ -78,20 +78,20 @@ func (t *tables) delete(key []byte) {
 }
 
 // floor returns an id beneath which every message is settled or in a backlog.
-func (t *tables) floor() cell.Mark {
-	if floor := t.mark(tableFloor.key(t.key)); floor != (cell.Mark{}) {
+func (t *tables) floor() cellgate.Mark {
+	if floor := t.mark(tableFloor.key(t.key)); floor != (cellgate.Mark{}) {
 		return floor
 	}
 	return t.mark(tableOldFloor.key(t.key))
 }
 
 // scannedBacklog decodes a pair from tableBacklog.
-func (t *tables) scannedBacklog(key, value []byte) (to cell.ID, b backlog) {
+func (t *tables) scannedBacklog(key, value []byte) (to cellgate.Cell, b backlog) {
 	if len(key) != 2 || !t.decode(key, value, b.code) || b.count <= 0 {
 		t.fail(key, errMalformed)
 		return 0, backlog{}
 	}
-	return cell.ID(key[1]), b
+	return cellgate.Cell(key[1]), b
 }
 
 // backlogDebt returns the sum of an account's messages in backlogs.
@@ -113,7 +113,7 @@ func (t *tables) addBacklogDebt(id string, amount int64) {
 // backlog lists the oldest for its cell, and the rest are above the floor.
 func (a *auditor) backlogs(state kv.Reader) {
 	t := &a.tables
-	var all [cell.Count]backlog
+	var all [cellgate.Cells]backlog
 	t.scan(state, tableBacklog.key(nil), tableBacklog.end(), func(key, value []byte) bool {
 		to, b := t.scannedBacklog(key, value)
 		all[to] = b
@@ -121,7 +121,7 @@ func (a *auditor) backlogs(state kv.Reader) {
 	})
 	floor, debts := t.floor(), map[string]int64{}
 	for i, b := range all {
-		unsettled := orZero(a.Sent[cell.ID(i)]).Unsettled
+		unsettled := orZero(a.Sent[cellgate.Cell(i)]).Unsettled
 		listed := unsettled[:min(b.count, len(unsettled))]
 		var want backlog
 		linked := true

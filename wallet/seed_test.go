@@ -7,10 +7,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate"
 )
 
-func seed(id cell.ID, spec SeedSpec, put func(key, value []byte) error) error {
+func seed(id cellgate.Cell, spec SeedSpec, put func(key, value []byte) error) error {
 	s, err := NewSeeder(spec)
 	if err != nil {
 		return err
@@ -18,7 +18,7 @@ func seed(id cell.ID, spec SeedSpec, put func(key, value []byte) error) error {
 	return s.Seed(id, put)
 }
 
-func seededHome(tb testing.TB, id cell.ID, spec SeedSpec) *home {
+func seededHome(tb testing.TB, id cellgate.Cell, spec SeedSpec) *home {
 	h := newHome(tb, id)
 	var last []byte
 	must(tb, seed(id, spec, func(key, value []byte) error {
@@ -36,15 +36,15 @@ func seededHome(tb testing.TB, id cell.ID, spec SeedSpec) *home {
 func TestSeedIsAHistoryThatTheAPICouldHaveMade(t *testing.T) {
 	for _, spec := range []SeedSpec{{3000, 30_000, 7}, {1, 300, 0}, {100, 0, 0}, {}} {
 		var homes []*home
-		for id := range cell.Count {
-			homes = append(homes, seededHome(t, cell.ID(id), spec))
+		for id := range cellgate.Cells {
+			homes = append(homes, seededHome(t, cellgate.Cell(id), spec))
 		}
 		books := balanced(homes...)
 		equal(t, books.Accounts, int64(spec.Users))
 		equal(t, books.Entries, int64(max(spec.Users, spec.Entries)))
 		for i := range spec.Users {
 			id := SeedAccount(i)
-			got := homes[cell.Of(id)].start(Command{Op: OpAccount, Account: id})
+			got := homes[cellgate.CellOf(id)].start(Command{Op: OpAccount, Account: id})
 			equal(t, got, Result{Op: OpAccount, Balance: spec.Balance(i), Version: spec.Version(i)})
 			equal(t, got.Balance >= SeedBalance, true)
 		}
@@ -53,7 +53,7 @@ func TestSeedIsAHistoryThatTheAPICouldHaveMade(t *testing.T) {
 
 func TestSeededKeysReplay(t *testing.T) {
 	id := SeedAccount(0)
-	h := seededHome(t, cell.Of(id), SeedSpec{Users: 100, Entries: 2000})
+	h := seededHome(t, cellgate.CellOf(id), SeedSpec{Users: 100, Entries: 2000})
 	for _, e := range h.do(Command{Op: OpEntries, Account: id, Limit: 20}, OK).Entries {
 		c := deposit(id, e.Key, e.Amount)
 		if e.Amount < 0 {
@@ -72,7 +72,7 @@ func TestFullSizeSeedIsUneven(t *testing.T) {
 // Copies that were seeded by different builds must hold the same bytes.
 func TestSeedAndLayoutDoNotChange(t *testing.T) {
 	sum := xxhash.New()
-	must(t, seed(cell.Of(SeedAccount(0)), SeedSpec{5000, 50_000, 1}, func(key, value []byte) error {
+	must(t, seed(cellgate.CellOf(SeedAccount(0)), SeedSpec{5000, 50_000, 1}, func(key, value []byte) error {
 		_, err := sum.Write(append(bytes.Clone(key), value...))
 		return err
 	}))

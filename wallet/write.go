@@ -1,9 +1,8 @@
 package wallet
 
 import (
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
-	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
 )
 
 // open makes an empty account. The nonce has a record of its own, so that it is
@@ -24,7 +23,7 @@ func (m *Machine) open(c *Command) Result {
 	return Result{Created: true}
 }
 
-func (m *Machine) importAccounts(accounts []Opening, at replica.Stamp) (r Result) {
+func (m *Machine) importAccounts(accounts []Opening, at cellgate.Stamp) (r Result) {
 	t := &m.tables
 	for _, o := range accounts {
 		a, exists := t.account(o.ID)
@@ -66,7 +65,7 @@ func requestOf(c *Command) request {
 }
 
 // move runs a deposit, a withdrawal or a transfer, once for each key.
-func (m *Machine) move(c *Command, at replica.Stamp) Result {
+func (m *Machine) move(c *Command, at cellgate.Stamp) Result {
 	t := &m.tables
 	req := requestOf(c)
 	if r := m.recorded(c); r.Code != KeyUnused {
@@ -85,8 +84,8 @@ func (m *Machine) move(c *Command, at replica.Stamp) Result {
 		return Result{Code: code}
 	}
 	l := line{Entry: Entry{Kind: req.kind, Amount: req.amount, Key: c.Key, Counterparty: req.to}}
-	if c.Op == OpTransfer && cell.Of(c.To) != m.id {
-		if m.outbox.full(cell.Of(c.To)) {
+	if c.Op == OpTransfer && cellgate.CellOf(c.To) != m.id {
+		if m.outbox.full(cellgate.CellOf(c.To)) {
 			return Result{Code: Overloaded}
 		}
 		l.message = at.Mark

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"math/bits"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
 )
 
 // table is the first byte of a key. It stands for the layout of the key and its
@@ -47,18 +47,20 @@ func ledgerKey(buf []byte, id string, version uint64) []byte {
 	return appendOrdered(append(append(tableLedger.key(buf), id...), 0), version, descending)
 }
 
-func cursorKey(buf []byte, from cell.ID) []byte { return append(tableCursor.key(buf), byte(from)) }
-func outboxKey(buf []byte, id cell.Mark) []byte { return appendMark(tableOutbox.key(buf), id) }
+func cursorKey(buf []byte, from cellgate.Cell) []byte {
+	return append(tableCursor.key(buf), byte(from))
+}
+func outboxKey(buf []byte, id cellgate.Mark) []byte { return appendMark(tableOutbox.key(buf), id) }
 
-func backlogKey(buf []byte, to cell.ID) []byte { return append(tableBacklog.key(buf), byte(to)) }
-func linkKey(buf []byte, id cell.Mark) []byte  { return appendMark(tableLink.key(buf), id) }
-func debtKey(buf []byte, id string) []byte     { return append(tableDebt.key(buf), id...) }
+func backlogKey(buf []byte, to cellgate.Cell) []byte { return append(tableBacklog.key(buf), byte(to)) }
+func linkKey(buf []byte, id cellgate.Mark) []byte    { return appendMark(tableLink.key(buf), id) }
+func debtKey(buf []byte, id string) []byte           { return append(tableDebt.key(buf), id...) }
 
-func earlierKey(buf []byte, from cell.ID, epoch cell.Epoch) []byte {
+func earlierKey(buf []byte, from cellgate.Cell, epoch cellgate.Epoch) []byte {
 	return appendOrdered(append(tableEarlier.key(buf), byte(from)), uint64(epoch), ascending)
 }
 
-func rejectedKey(buf []byte, from cell.ID, id cell.Mark) []byte {
+func rejectedKey(buf []byte, from cellgate.Cell, id cellgate.Mark) []byte {
 	return appendMark(append(tableRejected.key(buf), byte(from)), id)
 }
 
@@ -102,14 +104,14 @@ func cutOrdered(buf []byte, o order) (x uint64, rest []byte) {
 	return x, buf[1+n:]
 }
 
-func appendMark(buf []byte, m cell.Mark) []byte {
+func appendMark(buf []byte, m cellgate.Mark) []byte {
 	return appendOrdered(appendOrdered(buf, uint64(m.Epoch), ascending), uint64(m.Position), ascending)
 }
 
-func parseMark(buf []byte) cell.Mark {
+func parseMark(buf []byte) cellgate.Mark {
 	epoch, buf := cutOrdered(buf, ascending)
 	position, _ := cutOrdered(buf, ascending)
-	return cell.Mark{Epoch: cell.Epoch(epoch), Position: cell.Position(position)}
+	return cellgate.Mark{Epoch: cellgate.Epoch(epoch), Position: cellgate.Position(position)}
 }
 
 // account repeats the newest entry's figures, so that one Get finds them.
@@ -129,13 +131,13 @@ func (a *account) code(k *codec.Coder) {
 type line struct {
 	Entry
 	// message is the id of a debit's message, or zero if it never left the cell.
-	message cell.Mark
+	message cellgate.Mark
 }
 
 func (l *line) code(k *codec.Coder) {
 	l.codeBody(k)
 	if l.Kind == KindTransferOut {
-		cell.CodeMark(k, &l.message)
+		cellgate.CodeMark(k, &l.message)
 	}
 }
 
@@ -170,7 +172,7 @@ func (o *outcome) code(k *codec.Coder) {
 
 // message is money on its way from one account to another.
 type message struct {
-	id            cell.Mark
+	id            cellgate.Mark
 	from, to, key string
 	amount        int64
 }

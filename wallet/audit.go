@@ -7,16 +7,16 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
-	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // Totals sums up one cell's state, for Reconcile.
 type Totals struct {
-	Cell cell.ID `json:"cell"`
+	Cell cellgate.Cell `json:"cell"`
 	// At is the last entry in the state. Audit cannot know it, and leaves it zero.
-	At cell.Mark `json:"at,omitzero"`
+	At cellgate.Mark `json:"at,omitzero"`
 
 	Accounts int64 `json:"accounts"`
 	Entries  int64 `json:"entries"`
@@ -25,8 +25,8 @@ type Totals struct {
 	In  Money `json:"in"`
 	Out Money `json:"out"`
 	// Sent is by destination and Received by source. Both include this cell.
-	Sent     map[cell.ID]*Outflow `json:"sent"`
-	Received map[cell.ID]*Inflow  `json:"received"`
+	Sent     map[cellgate.Cell]*Outflow `json:"sent"`
+	Received map[cellgate.Cell]*Inflow  `json:"received"`
 	// Problems says where the state contradicts itself.
 	Problems Problems `json:"problems"`
 }
@@ -36,9 +36,9 @@ type Outflow struct {
 	Debited  Tally `json:"debited"`
 	Returned Tally `json:"returned"`
 	// Last is the newest message, and LastSettled the newest that is settled.
-	Last        cell.Mark   `json:"last"`
-	LastSettled cell.Mark   `json:"last_settled"`
-	Unsettled   []Unsettled `json:"unsettled"`
+	Last        cellgate.Mark `json:"last"`
+	LastSettled cellgate.Mark `json:"last_settled"`
+	Unsettled   []Unsettled   `json:"unsettled"`
 	// Unlisted is the messages after those in Unsettled, if the outbox is large.
 	Unlisted Tally `json:"unlisted,omitzero"`
 }
@@ -68,8 +68,8 @@ func (t *Totals) shortenLists() {
 
 // Unsettled is a message in an outbox. The receiver may have handled it.
 type Unsettled struct {
-	ID     cell.Mark `json:"id"`
-	Amount int64     `json:"amount"`
+	ID     cellgate.Mark `json:"id"`
+	Amount int64         `json:"amount"`
 }
 
 // Inflow is the receiver's side of the transfers from one cell to another.
@@ -77,7 +77,7 @@ type Inflow struct {
 	Credited Tally `json:"credited"`
 	Rejected Tally `json:"rejected"`
 	// Last is the newest message handled.
-	Last cell.Mark `json:"last"`
+	Last cellgate.Mark `json:"last"`
 }
 
 const maxProblems = 20
@@ -94,11 +94,11 @@ func (p *Problems) add(format string, args ...any) {
 // Audit reads the whole of a cell's state, which must not change meanwhile. It
 // adds up the money, and checks that accounts, ledgers, idempotency keys and the
 // outbox agree. An error means that the state could not be read.
-func Audit(id cell.ID, state kv.Reader) (Totals, error) {
+func Audit(id cellgate.Cell, state kv.Reader) (Totals, error) {
 	a := auditor{
-		Totals:   Totals{Cell: id, Sent: map[cell.ID]*Outflow{}, Received: map[cell.ID]*Inflow{}},
+		Totals:   Totals{Cell: id, Sent: map[cellgate.Cell]*Outflow{}, Received: map[cellgate.Cell]*Inflow{}},
 		accounts: map[string]account{},
-		outbox:   map[cell.Mark]message{},
+		outbox:   map[cellgate.Mark]message{},
 	}
 	t := &a.tables
 	t.reading(state)
@@ -127,7 +127,7 @@ type auditor struct {
 	tables tables
 	// accounts and outbox hold the records that no entry has explained yet.
 	accounts map[string]account
-	outbox   map[cell.Mark]message
+	outbox   map[cellgate.Mark]message
 	// holder is the account whose ledger is being read, and next is what its
 	// newer entries say of the one to come.
 	holder string
@@ -136,7 +136,7 @@ type auditor struct {
 	keys, returns uint64
 }
 
-func flow[T any](flows map[cell.ID]*T, id cell.ID) *T {
+func flow[T any](flows map[cellgate.Cell]*T, id cellgate.Cell) *T {
 	if flows[id] == nil {
 		flows[id] = new(T)
 	}
@@ -152,15 +152,15 @@ func (a *auditor) account(key, value []byte) {
 	if acct != (account{}) {
 		a.accounts[id] = acct
 	}
-	if cell.Of(id) != a.Cell {
-		a.Problems.add("account %q belongs to cell %d", id, cell.Of(id))
+	if cellgate.CellOf(id) != a.Cell {
+		a.Problems.add("account %q belongs to cell %d", id, cellgate.CellOf(id))
 	}
 }
 
 func (a *auditor) message(key, value []byte) {
 	m := a.tables.scannedMessage(key, value)
 	a.outbox[m.id] = m
-	out := flow(a.Sent, cell.Of(m.to))
+	out := flow(a.Sent, cellgate.CellOf(m.to))
 	out.Unsettled = append(out.Unsettled, Unsettled{m.id, m.amount})
 }
 
@@ -191,7 +191,7 @@ func (a *auditor) endLedger() {
 
 func (a *auditor) count(l line) {
 	a.Entries++
-	other := cell.Of(l.Counterparty)
+	other := cellgate.CellOf(l.Counterparty)
 	switch l.Kind {
 	case KindOpening, KindDeposit:
 		a.In = a.In.Add(MoneyOf(l.Amount))
@@ -244,12 +244,12 @@ func (a *auditor) inflow(key []byte) *Inflow {
 		a.tables.fail(key, codec.ErrMalformed)
 		return new(Inflow)
 	}
-	return flow(a.Received, cell.ID(key[1]))
+	return flow(a.Received, cellgate.Cell(key[1]))
 }
 
 func (a *auditor) cursor(key, value []byte) {
 	in := a.inflow(key)
-	a.tables.decode(key, value, func(k *codec.Coder) { cell.CodeMark(k, &in.Last) })
+	a.tables.decode(key, value, func(k *codec.Coder) { cellgate.CodeMark(k, &in.Last) })
 }
 
 func (a *auditor) rejected(key, value []byte) {
@@ -263,7 +263,7 @@ func (a *auditor) finish() {
 	for _, id := range slices.Sorted(maps.Keys(a.accounts)) {
 		a.Problems.add("account %q has no ledger", id)
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(a.outbox), cell.Mark.Compare) {
+	for _, id := range slices.SortedFunc(maps.Keys(a.outbox), cellgate.Mark.Compare) {
 		a.Problems.add("message %v has no debit", id)
 	}
 	if a.keys != 0 || a.returns != 0 {

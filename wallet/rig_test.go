@@ -6,24 +6,23 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
-	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // home stands in for the cell layer: it runs writes against the end of the log,
 // and can lose those that are not committed.
 type home struct {
 	testing.TB
-	id cell.ID
+	id cellgate.Cell
 	*Machine
 	end, applied kv.Memory
-	at           replica.Stamp
-	committed    cell.Position
-	appliedAt    cell.Mark
+	at           cellgate.Stamp
+	committed    cellgate.Position
+	appliedAt    cellgate.Mark
 }
 
-func newHome(tb testing.TB, id cell.ID) *home {
+func newHome(tb testing.TB, id cellgate.Cell) *home {
 	h := &home{TB: tb, id: id, applied: kv.Memory{}}
 	h.failOver()
 	return h
@@ -33,7 +32,7 @@ func newHome(tb testing.TB, id cell.ID) *home {
 func (h *home) failOver() {
 	var err error
 	h.end = maps.Clone(h.applied)
-	h.at.Mark = cell.Mark{Epoch: h.at.Mark.Epoch + 4, Position: h.committed}
+	h.at.Mark = cellgate.Mark{Epoch: h.at.Mark.Epoch + 4, Position: h.committed}
 	h.Machine, err = Open(h.id, h.applied)
 	must(h, err)
 }
@@ -42,7 +41,7 @@ func (h *home) commit() {
 	h.applied, h.committed, h.appliedAt = maps.Clone(h.end), h.at.Mark.Position, h.at.Mark
 }
 
-func (h *home) stamp() replica.Stamp {
+func (h *home) stamp() cellgate.Stamp {
 	h.at.Mark.Position++
 	h.at.UnixMicro++
 	return h.at
@@ -77,7 +76,7 @@ func (h *home) do(c Command, want Code) Result {
 // name returns the nth account id that belongs to the cell.
 func (h *home) name(n int) string {
 	for i := 0; ; i++ {
-		if id := "u" + strconv.Itoa(i); cell.Of(id) == h.id {
+		if id := "u" + strconv.Itoa(i); cellgate.CellOf(id) == h.id {
 			if n--; n < 0 {
 				return id
 			}

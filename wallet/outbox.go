@@ -3,8 +3,8 @@ package wallet
 import (
 	"math/bits"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 const (
@@ -29,9 +29,9 @@ const (
 // recentMessages others is spilled to its destination's backlog, an index on
 // disk, and the floor passes over it. So a stuck cell costs only disk.
 type outbox struct {
-	queues [cell.Count]queue
+	queues [cellgate.Cells]queue
 	// busy has a bit for each queue that is not empty.
-	busy [cell.Count / 64]uint64
+	busy [cellgate.Cells / 64]uint64
 	size int
 	// sent has the latest messages in order, settled or not.
 	sent []sent
@@ -51,14 +51,14 @@ type queue struct {
 }
 
 type sent struct {
-	to cell.ID
-	id cell.Mark
+	to cellgate.Cell
+	id cellgate.Mark
 }
 
 func (q *queue) len() int { return q.backlog.count + len(q.recent) }
 
 // oldest returns the first id in a queue that is not empty.
-func (q *queue) oldest() cell.Mark {
+func (q *queue) oldest() cellgate.Mark {
 	if q.backlog.count > 0 {
 		return q.backlog.first
 	}
@@ -81,16 +81,16 @@ func (o *outbox) load(t *tables, state kv.Reader) {
 		return true
 	})
 	for _, m := range above {
-		if o.queues[cell.Of(m.to)].backlog.last.Less(m.id) {
+		if o.queues[cellgate.CellOf(m.to)].backlog.last.Less(m.id) {
 			o.remember(m)
 		}
 	}
 }
 
-func (o *outbox) full(to cell.ID) bool { return o.queues[to].len() >= maxQueueMessages }
+func (o *outbox) full(to cellgate.Cell) bool { return o.queues[to].len() >= maxQueueMessages }
 
 // resize notes that a queue's length has changed by n.
-func (o *outbox) resize(to cell.ID, n int) {
+func (o *outbox) resize(to cellgate.Cell, n int) {
 	o.size += n
 	o.busy[to/64] &^= 1 << (to % 64)
 	if o.queues[to].len() > 0 {
@@ -113,7 +113,7 @@ func (o *outbox) push(t *tables, m message) {
 }
 
 func (o *outbox) remember(m message) {
-	to := cell.Of(m.to)
+	to := cellgate.CellOf(m.to)
 	o.queues[to].recent = append(o.queues[to].recent, m)
 	o.sent = append(o.sent, sent{to, m.id})
 	o.owed[m.from] += m.amount
@@ -134,7 +134,7 @@ func (o *outbox) forget(q *queue) message {
 	return m
 }
 
-func (o *outbox) spill(t *tables, to cell.ID) {
+func (o *outbox) spill(t *tables, to cellgate.Cell) {
 	q := &o.queues[to]
 	m := o.forget(q)
 	q.backlog.push(t, m)
@@ -145,7 +145,7 @@ func (o *outbox) spill(t *tables, to cell.ID) {
 // settle removes the messages that a receipt covers, and hands the rejected ones
 // to giveBack. It goes strictly from the oldest: a message that the receipt
 // covers out of turn is sent again, and meets the same fate.
-func (o *outbox) settle(t *tables, to cell.ID, r receipt, giveBack func(message)) {
+func (o *outbox) settle(t *tables, to cellgate.Cell, r receipt, giveBack func(message)) {
 	q := &o.queues[to]
 	before := q.backlog.count
 	for _, f := range r {
@@ -172,7 +172,7 @@ func (o *outbox) settle(t *tables, to cell.ID, r receipt, giveBack func(message)
 
 // maybeRaiseFloor records the oldest id in memory, or else now, which is beneath
 // all future ids.
-func (o *outbox) maybeRaiseFloor(t *tables, now cell.Mark) {
+func (o *outbox) maybeRaiseFloor(t *tables, now cellgate.Mark) {
 	if o.sinceFloor < floorEvery {
 		return
 	}
@@ -196,10 +196,10 @@ func (o *outbox) owesAtMost(t *tables, id string, limit int64) bool {
 }
 
 // busyQueues yields the queues that are not empty, in order of destination.
-func (o *outbox) busyQueues(yield func(cell.ID, *queue) bool) {
+func (o *outbox) busyQueues(yield func(cellgate.Cell, *queue) bool) {
 	for i, word := range o.busy {
 		for ; word != 0; word &= word - 1 {
-			to := cell.ID(i*64 + bits.TrailingZeros64(word))
+			to := cellgate.Cell(i*64 + bits.TrailingZeros64(word))
 			if !yield(to, &o.queues[to]) {
 				return
 			}

@@ -1,7 +1,7 @@
 package wallet
 
 import (
-	"github.com/ferrowise/cellgate/internal/codec"
+	"github.com/ferrowise/cellgate/codec"
 )
 
 // Code is the outcome of a Command. The numbers are stored, so add new ones at the end.

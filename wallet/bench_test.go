@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // meter counts what a write asks of storage. It keeps only the records that the

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
 )
 
 const (
@@ -63,7 +63,7 @@ func (s SeedSpec) Balance(i int) int64 { return s.user(i).balance(s.Version(i)) 
 type Seeder struct {
 	spec SeedSpec
 	// users lists each cell's in the order of their ids: 1, 10, 11, 2.
-	users [cell.Count][]uint32
+	users [cellgate.Cells][]uint32
 }
 
 // NewSeeder sorts a history's users into their cells.
@@ -81,7 +81,7 @@ func (s *Seeder) list(name []byte, first int) {
 	name = append(name, 0)
 	for i := first; i < min(first+10, s.spec.Users); i++ {
 		name[len(name)-1] = byte('0' + i%10)
-		id := cell.Of(string(name))
+		id := cellgate.CellOf(string(name))
 		if s.users[id] = append(s.users[id], uint32(i)); i > 0 && i*10 < s.spec.Users {
 			s.list(name, i*10)
 		}
@@ -90,7 +90,7 @@ func (s *Seeder) list(name []byte, first int) {
 
 // Seed gives put the records of one cell, in key order. The arguments of put are
 // valid only during the call.
-func (s *Seeder) Seed(id cell.ID, put func(key, value []byte) error) error {
+func (s *Seeder) Seed(id cellgate.Cell, put func(key, value []byte) error) error {
 	w := seedWriter{sink: put}
 	for _, write := range []func(seedUser){w.account, w.outcomes, w.ledger} {
 		for _, i := range s.users[id] {

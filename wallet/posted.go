@@ -3,7 +3,7 @@ package wallet
 import (
 	"cmp"
 
-	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // Posted visits the ledger entries that a log entry's changes add, with their accounts.

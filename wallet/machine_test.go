@@ -8,10 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
-	"github.com/ferrowise/cellgate/internal/kv"
-	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 func TestOpenIsCreatedOnlyForItsOwnResend(t *testing.T) {
@@ -188,12 +187,12 @@ func TestUnreadableStateIsAnErrorAndNoAnswer(t *testing.T) {
 	write, read := deposit(ann, "k", 1), Command{Op: OpAccount, Account: ann}
 	_, err := h.Execute(brokenDisk{h.end}, h.stamp(), write.Encode(nil))
 	equal(t, errors.Is(err, errDisk), true)
-	equal(t, errors.Is(err, replica.ErrMachine), false)
+	equal(t, errors.Is(err, cellgate.ErrMachine), false)
 	_, err = Open(h.id, brokenDisk{h.end})
 	equal(t, errors.Is(err, errDisk), true)
 	h.applied.Put(accountKey(nil, ann), []byte{1})
 	_, err = h.Query(h.applied, read.Encode(nil))
-	equal(t, errors.Is(err, codec.ErrMalformed) && errors.Is(err, replica.ErrMachine), true)
+	equal(t, errors.Is(err, codec.ErrMalformed) && errors.Is(err, cellgate.ErrMachine), true)
 }
 
 // layers is a kv.Layered whose older layer is an earlier state.
@@ -215,7 +214,7 @@ func (l layers) ScanOlder(from, to []byte, visit func(key, value []byte) bool) e
 
 func TestPagesAreTheSameWhereverTheLayersMeet(t *testing.T) {
 	const entries = 6
-	h := newHome(t, cell.Of("ann"))
+	h := newHome(t, cellgate.CellOf("ann"))
 	h.do(Command{Op: OpOpen, Account: "ann"}, OK)
 	states := []kv.Memory{h.applied}
 	for i := range entries {

@@ -1,0 +1,85 @@
+package cellgate
+
+import (
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// App is an application. Name, Open, Endpoints, Final and Inquiry are required.
+type App struct {
+	// Name is written in a cluster's configuration and data folders, which programs
+	// of any other name then refuse. It is lower-case letters, digits and dashes.
+	Name string
+	// Open starts a cell's Machine on its state, and must not keep that reader. A
+	// failover waits for it, so it should read little.
+	Open func(id Cell, state kv.Reader) (Machine, error)
+	// Habits are hints for the storage engine.
+	Habits kv.Habits
+
+	// Endpoints is the HTTP API. They are tried in order, so list the busiest first.
+	Endpoints []Endpoint
+	// Headers names, in canonical form, the headers that Request.Header can return
+	// beside Idempotency-Key. An endpoint refuses those that it does not take.
+	Headers []string
+	// Final reports whether a write's result makes all its other attempts harmless,
+	// as one recorded under its idempotency key does. A refusal that is not recorded
+	// does not: a delayed attempt may yet succeed, so the caller is told "unknown".
+	Final func(result []byte) bool
+	// Inquiry turns the body of a KeyedWrite into that of a write that changes nothing.
+	// Its result is the one recorded under the key, or else is not Final.
+	Inquiry func(body []byte) []byte
+
+	// Tables describes the state for people and other systems. `cell lost` lists the
+	// rows of the first one, which should have a row for each write.
+	Tables []Table
+	// Audit lets `verify` check the application's own rules, beside comparing copies.
+	Audit *Audit
+}
+
+// Cells is the number of cells.
+const Cells = cell.Count
+
+// Cell numbers a cell, from 0 to Cells - 1.
+type Cell = cell.ID
+
+// CellOf returns the cell that holds an id's data. It will never change.
+func CellOf(id string) Cell { return cell.Of(id) }
+
+// Table shows some of the state's keys as rows.
+type Table struct {
+	Name    string
+	Columns []string
+	// Row returns a string, an int64 or a time.Time for each column, or nil if the key is
+	// not of this table. The value is not empty. It may be called concurrently.
+	Row func(key, value []byte) ([]any, error)
+}
+
+// Audit checks rules that span a cell or the cluster, such as that no money is made.
+type Audit struct {
+	// Summarize runs in a store. It reads a cell's state, which does not change
+	// meanwhile, and returns JSON of at most a few megabytes.
+	Summarize func(id Cell, state kv.Reader) ([]byte, error)
+	// Reconcile runs in `verify`, on the summaries of the cells that could be read.
+	// They are of nearly, but not always exactly, one instant.
+	Reconcile func([]Summary) Books
+}
+
+// Summary is what Audit.Summarize made of a cell whose last entry was At.
+type Summary struct {
+	Cell Cell
+	At   Mark
+	JSON []byte
+}
+
+// Books is what Audit.Reconcile found.
+type Books struct {
+	// Problems describes each rule that is broken.
+	Problems []string
+	// Exact says that every rule could be checked in full.
+	Exact bool
+	// Figures is printed by `verify --json`, as "books".
+	Figures any
+	// Text gives lines for `verify`, each a title, a tab and a value. exact is
+	// false if the copies that were read may lack writes, or Exact is false.
+	Text func(exact bool) []string
+}

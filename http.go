@@ -1,0 +1,99 @@
+package cellgate
+
+// Kind says how an endpoint's commands are run.
+type Kind uint8
+
+const (
+	// Read goes to Machine.Query.
+	Read Kind = iota + 1
+	// Write goes to Machine.Execute, and is by its nature safe to repeat.
+	Write
+	// KeyedWrite goes to Machine.Execute, and is safe to repeat because the machine
+	// records its result under an idempotency key. Callers with equal bodies may share a result.
+	KeyedWrite
+)
+
+// Endpoint is one method on one path. A request passes through Parse, one cell, and
+// Render. The gateway does the rest: tokens, limits, timeouts, retries and overload.
+//
+// Parse and Render run on the gateway's event loop, with no goroutine of their own, so
+// they must not wait. They may be called concurrently. A panic fails only that request.
+type Endpoint struct {
+	// Name labels it in metrics.
+	Name   string
+	Method string
+	// Path has at most 7 slashes. A segment such as {id} stands for any text.
+	Path string
+	Kind Kind
+	// Admin says that it takes the admin token, and not the callers'.
+	Admin bool
+	// Parse makes the command, which is dropped if the request has failed.
+	Parse func(r Request) Command
+	// Render makes the answer, and may append to buf for its body. An error is
+	// logged, and the caller told that the outcome is unknown.
+	Render func(buf []byte, r Reply) (Response, error)
+}
+
+// Request is an HTTP request that has been read whole. It, and the bytes that it
+// returns, are valid only during Parse.
+//
+// Parse takes each part that it honours. A parameter, a body or one of App.Headers
+// that is left over fails the request, since its sender expects it to have an effect.
+type Request interface {
+	// Path returns the decoded segment that stands where Endpoint.Path has {name}.
+	Path(name string) string
+	// Query takes a parameter.
+	Query(name string) (value []byte, present bool)
+	// Header takes Idempotency-Key, or one of App.Headers.
+	Header(name string) (value []byte, present bool)
+	// JSON takes the body, one JSON object, into the struct that v points to. Unknown or
+	// repeated fields and wrong types fail the request, with a message that names them.
+	JSON(v any)
+	// Fail has the request answered with 400. The first reason is the one given.
+	Fail(format string, args ...any)
+}
+
+// Command is what a request asks of a cell.
+type Command struct {
+	Cell Cell
+	// Body is for the cell's Machine. Equal requests should have equal bodies.
+	Body []byte
+	// Cost is about how much of a store's time it may take, in reads of one record.
+	Cost uint32
+	// Items is the most that the result may list. Gateways ask for few long lists at once.
+	Items int
+}
+
+// Reply is a cell's result for a command.
+type Reply struct {
+	// Command is Command.Body, and Result what the Machine returned for it.
+	Command, Result []byte
+	// Shared says that an earlier caller is given the same result, so to this one it is a replay.
+	Shared bool
+}
+
+// Response is the answer to a request.
+type Response struct {
+	// Status is 200 if it is zero, and Body is JSON. Neither is used with a Problem.
+	Status  int
+	Body    []byte
+	Problem *Problem
+	// Replayed sets the header Idempotent-Replayed.
+	Replayed bool
+}
+
+// Problem is an error answer, which is sent as RFC 9457 lays out.
+type Problem struct {
+	Status int
+	// Code is for programs, and labels metrics, so there should be few. Detail is for people.
+	Code, Detail string
+}
+
+// Error returns the code and the detail.
+func (p *Problem) Error() string { return p.Code + ": " + p.Detail }
+
+// Invalid is the answer to a request that breaks a rule of the API.
+func Invalid(detail string) *Problem { return &Problem{400, "invalid_request", detail} }
+
+// Overloaded is the answer to a request for which there was no room.
+var Overloaded = &Problem{429, "overloaded", "the request was not applied; send it again later"}

@@ -1,0 +1,74 @@
+package cellgate
+
+import (
+	"errors"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// Epoch rises each time that a cell's roles change.
+type Epoch = cell.Epoch
+
+// Position is a place in one cell's log. The first entry is at 1.
+type Position = cell.Position
+
+// Mark names a log entry by its Epoch and Position. A cell's marks rise, and none is used twice.
+type Mark = cell.Mark
+
+// CodeMark gives the layout of a Mark.
+func CodeMark(c *codec.Coder, m *Mark) { cell.CodeMark(c, m) }
+
+// Stamp is the place and time of the entry being made.
+type Stamp struct {
+	Mark Mark
+	// UnixMicro is the home's wall clock, which may jump.
+	UnixMicro int64
+}
+
+// ErrMachine means that a Machine could make no sense of a state that the disk
+// read correctly: a bug, or a record from another version. Every copy holds the
+// same bytes, so discarding this one would cure nothing, and retries of one
+// request would go on to discard the others.
+var ErrMachine = errors.New("the state is intact, and this program cannot use it")
+
+// Machine is the application in one cell, for as long as one store is its home.
+// Only the home runs it, one call at a time: a log entry holds the changes that
+// it made, which the other copies apply. It must not wait, or do any I/O.
+//
+// A write runs when it is appended, against the state at the end of the log,
+// and its result is held back until the entry is durable at two sites. The Machine
+// is dropped when the cell moves, so it may keep in memory anything that follows
+// from the state it was opened on and the writes it has run since.
+//
+// Bad input is answered in the result. An error is ErrMachine, or else comes
+// from reading the state and means that the copy is not sound. A panic stops the store.
+type Machine interface {
+	// Execute runs a client's write.
+	Execute(tx kv.Tx, at Stamp, command []byte) (result []byte, err error)
+	// Query answers a client's read from the applied state.
+	Query(state kv.Reader, query []byte) (result []byte, err error)
+	Outbox
+}
+
+// Outbox is how a Machine exchanges messages with other cells. A write stores a
+// message with its other changes. Cellgate then carries a batch of messages (a parcel)
+// to the other cell's home and its acknowledgement (a receipt) back, until none is left.
+type Outbox interface {
+	// Mail visits, in a fixed order, each cell for which the outbox has an
+	// unsettled message that was made at or below the position applied.
+	Mail(applied Position, visit func(to Cell))
+	// Parcel returns the oldest such messages for a cell, or nil. Those that are
+	// not in memory it reads from the state at the end of the log, at most
+	// maxRead of them. A parcel may arrive late, twice, or after a later one.
+	Parcel(state kv.Reader, to Cell, applied Position, maxRead int) (parcel []byte, read int, err error)
+	// Pending counts the unsettled messages.
+	Pending() int
+	// Receive runs a parcel from a cell as a write. Each message in it takes
+	// effect once, however often it arrives.
+	Receive(tx kv.Tx, at Stamp, from Cell, parcel []byte) (receipt []byte, err error)
+	// Settle runs a receipt from a cell as a write, which removes the messages
+	// that it covers. A receipt too may arrive late or twice.
+	Settle(tx kv.Tx, at Stamp, from Cell, receipt []byte) error
+}
