@@ -22,22 +22,31 @@ const exitPartial = 4
 func verifyCommand() *cobra.Command {
 	var percent uint
 	cmd := operatorCommand(&cobra.Command{
-		Use:   "verify",
+		Use:   "verify [CELL]",
 		Short: "Compare each cell's copies and add up the money, while traffic runs",
 		Long: `Compare each cell's copies and add up the money, while traffic runs.
 
 Every copy is read whole, as it was at one instant. Nothing is changed, except that
 a copy which fails its checksums is set aside and refilled, as after any other read.
+Given a CELL, it reads only that cell's copies, and leaves out its transfers with others.
 It exits with 0 if all is sound; with 1 if it finds a fault, cannot run, or a force has
 not been signed off; and with 4 if it could not check everything, as when a store is down.`,
 		Example: `  cellgate verify --dir lab
+  cellgate verify 17 --dir lab
   cellgate verify --cpu 10 --json --config /etc/cellgate/cluster.yaml`,
-		Args: cobra.NoArgs,
-	}, func(ctx context.Context, c *console, _ []string) error {
+		Args: cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, c *console, args []string) error {
 		if percent < 1 || percent > 100 {
 			return exitError{exitUsage, errors.New("--cpu is a percentage of one core, from 1 to 100")}
 		}
-		result, err := c.verify(ctx, float64(percent)/100)
+		options := verify.Options{Share: float64(percent) / 100}
+		if len(args) > 0 {
+			var err error
+			if options.Only, err = parseCell(args[0]); err != nil {
+				return err
+			}
+		}
+		result, err := c.verify(ctx, options)
 		if err != nil {
 			return err
 		}
@@ -58,7 +67,7 @@ not been signed off; and with 4 if it could not check everything, as when a stor
 	return cmd
 }
 
-func (c *console) verify(ctx context.Context, share float64) (*verify.Result, error) {
+func (c *console) verify(ctx context.Context, options verify.Options) (*verify.Result, error) {
 	var (
 		bar   *progressbar.ProgressBar
 		shown string
@@ -69,13 +78,14 @@ func (c *console) verify(ctx context.Context, share float64) (*verify.Result, er
 		}
 	}
 	defer wipe()
-	result, err := verify.Run(ctx, c.Client, verify.Options{Share: share, Progress: func(stage string, done, total int) {
+	options.Progress = func(stage string, done, total int) {
 		if stage != shown {
 			wipe()
 			bar, shown = importBar(stage, int64(max(total, 1)), progressbar.OptionShowCount()), stage
 		}
 		_ = bar.Set(done)
-	}})
+	}
+	result, err := verify.Run(ctx, c.Client, options)
 	if err != nil && ctx.Err() != nil {
 		return nil, errors.New("interrupted")
 	}
@@ -83,14 +93,20 @@ func (c *console) verify(ctx context.Context, share float64) (*verify.Result, er
 }
 
 func printVerified(w io.Writer, r *verify.Result) {
-	b := r.Books
+	b, cells := r.Books, cell.Count
+	if r.Only != nil {
+		cells = 1
+	}
 	fmt.Fprintf(w, "As of\t%s\n", r.At.Local().Format(time.DateTime))
-	fmt.Fprintf(w, "Copies\tequal in %d of %d cells; read %d copies, %d keys, %.1f MB\n", r.Agreed, cell.Count, r.Copies, r.Keys, float64(r.Bytes)/1e6)
+	fmt.Fprintf(w, "Copies\tequal in %d of %d cells; read %d copies, %d keys, %.1f MB\n", r.Agreed, cells, r.Copies, r.Keys, float64(r.Bytes)/1e6)
 	fmt.Fprintf(w, "Accounts\t%d, with %d entries, in %d cells\n", b.Accounts, b.Entries, r.Counted)
-	if r.Exact {
+	switch {
+	case r.Only != nil:
+		fmt.Fprintf(w, "Money\t%v in the accounts of cell %d; its transfers with other cells were not checked\n", b.Balances, *r.Only)
+	case r.Exact:
 		fmt.Fprintf(w, "Held\t%v = %v in accounts + %v in transit\n", b.Balances.Add(b.InFlight), b.Balances, b.InFlight)
 		fmt.Fprintf(w, "Owed\t%v = %v paid in - %v paid out\n", b.In.Sub(b.Out), b.In, b.Out)
-	} else {
+	default:
 		fmt.Fprintf(w, "Money\tNOT EXACT: %v in the accounts of %d cells; transfers between %d pairs of cells were only bounded\n", b.Balances, r.Counted, b.Skewed)
 	}
 	for _, f := range r.Forces {

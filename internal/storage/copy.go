@@ -45,6 +45,10 @@ type Copy struct {
 	bad *chunk
 	// hadData says that a log that was set aside had entries of this copy.
 	hadData bool
+	// found is where the log ended at the start. flushed is how far the keeper has seen
+	// the state flushed, and flushedAt when that was last new, or all there was.
+	found, flushed cell.Position
+	flushedAt      time.Time
 	// pinnedSince is when the copy began to hold back a segment that is due.
 	pinnedSince time.Time
 }

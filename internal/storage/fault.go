@@ -42,8 +42,7 @@ func (e *Engine) DamagedAtStart() (copies int) {
 func (c *Copy) noteBadLocked(i int, err error) error {
 	again := c.bad != nil && *c.bad == c.index.chunks[i]
 	c.bad = new(c.index.chunks[i])
-	applied, _ := c.engine.states.Describe(c.id)
-	needed := !c.state().Sound() || c.index.last(i) > applied.Position
+	needed := !c.state().Sound() || c.index.last(i) > c.state().Applied().Position
 	if again && needed && errors.Is(err, wal.ErrDamaged) {
 		return fmt.Errorf("%w: %w", replica.ErrLogLost, err)
 	}

@@ -13,6 +13,8 @@ const (
 	// A copy may hold back a due segment for this share of LogAge before its
 	// entries are moved. Most let go long before, with their next flush.
 	moveAfterShare = 10
+	// A state is flushed at least once in this share of LogAge.
+	flushAfterShare = 2
 )
 
 // keep is the goroutine that keeps the log short, and watches over it.
@@ -42,9 +44,27 @@ func (e *Engine) tend() error {
 	e.checkRoom()
 	for id := range e.copies {
 		e.copies[id].recheckLog()
+		e.copies[id].flushIfOld()
 	}
 	defer e.log.Submit() // What it has moved or carried over.
 	return errors.Join(e.shorten(), e.log.Prepare())
+}
+
+// flushIfOld bounds what a copy has applied and not flushed, however little the store
+// writes. A crash leaves that to be applied again, and a difference repeats as much.
+//
+// The entries that a start found are flushed as soon as they have been applied. So a
+// failover just after the next start has only this process's to wait for.
+func (c *Copy) flushIfOld() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.state()
+	switch applied, flushed := s.Applied().Position, s.Flushed().Position; {
+	case flushed != c.flushed || applied == flushed || c.flushedAt.IsZero():
+		c.flushed, c.flushedAt = flushed, time.Now()
+	case flushed < c.found && c.found <= applied, time.Since(c.flushedAt) >= c.engine.opts.LogAge/flushAfterShare:
+		s.FlushSoon()
+	}
 }
 
 // shorten drops the segments that are due and that no copy needs, and works on

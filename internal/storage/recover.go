@@ -101,9 +101,11 @@ func (e *Engine) openStates() error {
 	for id := range e.copies {
 		// A state of which the log knows nothing was seeded, or has outlived
 		// its log. The copy's log goes on from it.
-		if c := &e.copies[id]; c.logIn == 0 {
+		c := &e.copies[id]
+		if c.logIn == 0 {
 			c.index.span = cell.Span{Beneath: c.state().Flushed()}
 		}
+		c.found = c.index.span.Last().Position
 	}
 	return nil
 }

@@ -72,7 +72,15 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 		plant(t, store.DataDir, everyCopy)
 	}
 
-	r := run(t, must(lab.Up(t.Context(), dir, options)))
+	l := must(lab.Up(t.Context(), dir, options))
+	client := must(l.Admin())
+	defer client.Close()
+	for id, want := range map[cell.ID]verify.Verdict{oneCopy: verify.Faulty, everyCopy: verify.Faulty, 0: verify.Sound} {
+		if r := must(verify.Run(t.Context(), client, verify.Options{Share: 1, Only: &id})); r.Verdict != want || r.Copies != 3 || r.Exact {
+			t.Errorf("cell %d alone: %+v", id, r)
+		}
+	}
+	r := run(t, l)
 	if r.Verdict != verify.Faulty || len(r.Differing) != 1 || r.Differing[0].Cell != oneCopy || r.Agreed != cell.Count-1 {
 		t.Fatalf("got %+v", r)
 	}

@@ -33,6 +33,8 @@ type Result struct {
 	Verdict Verdict `json:"verdict"`
 	// At is the instant that the result describes.
 	At time.Time `json:"at"`
+	// Only is the one cell that was checked, if it was not all. The money is then never Exact.
+	Only *cell.ID `json:"only_cell,omitempty"`
 	// Copies counts those that were read, and Keys and Bytes what they held.
 	Copies int   `json:"copies"`
 	Keys   int64 `json:"keys"`
@@ -76,6 +78,8 @@ type Copy struct {
 
 func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
 	result := &Result{At: at, Differing: []Cell{}, Skipped: []Copy{}, Moving: []Copy{}, Unvouched: []int{}, Forces: unsigned(r.last)}
+	result.Only = r.Only
+	result.Forces = slices.DeleteFunc(result.Forces, func(f Unsigned) bool { return r.skips(f.Cell) })
 	var copies [cell.Count][]Copy
 	var totals []wallet.Totals
 	for _, p := range r.parties {
@@ -99,6 +103,9 @@ func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
 		}
 	}
 	for id := range copies {
+		if r.skips(cell.ID(id)) {
+			continue
+		}
 		result.compare(Cell{cell.ID(id), targets[id], copies[id]})
 		if c := r.first.Cells[id]; c.FillingSpare {
 			result.Moving = append(result.Moving, Copy{Cell: c.Cell, Store: c.SpareStore, Finding: audit.Finding{Skipped: "the copy is being filled"}})
@@ -113,12 +120,20 @@ func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
 		result.Verdict = Faulty
 	case len(result.Forces) > 0:
 		result.Verdict = Forced
-	case len(result.Skipped) > 0 || result.Agreed < cell.Count || !result.Exact:
+	case len(result.Skipped) > 0 || !result.complete():
 		result.Verdict = Partial
 	default:
 		result.Verdict = Sound
 	}
 	return result
+}
+
+// complete reports whether all that was asked for could be checked.
+func (r *Result) complete() bool {
+	if r.Only != nil {
+		return r.Agreed == 1 && r.Counted == 1 && len(r.Unvouched) == 0
+	}
+	return r.Agreed == cell.Count && r.Exact
 }
 
 // moved reports whether a cell was in a move during the run, with no sign of a fault.

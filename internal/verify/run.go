@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -37,9 +38,13 @@ type Cluster interface {
 type Options struct {
 	// Share is the part of one core that each store may use, above 0 and up to 1.
 	Share float64
+	// Only, if set, is the one cell to check. Its transfers with others are then left out.
+	Only *cell.ID
 	// Progress, if set, is told how many copies have passed a stage.
 	Progress func(stage string, done, total int)
 }
+
+func (o Options) skips(id cell.ID) bool { return o.Only != nil && *o.Only != id }
 
 // party is a store that takes part in a run.
 type party struct {
@@ -122,7 +127,7 @@ func (r *run) firstError() error {
 			return fmt.Errorf("%s: %w", p.store, p.err)
 		}
 	}
-	return fmt.Errorf("the controller has placed none of the %d cells", cell.Count)
+	return errors.New("the controller has placed no copy to read")
 }
 
 // memberFor returns the nearest member to a store that is up.
@@ -143,6 +148,9 @@ func (r *run) enlist(s *admin.Status) {
 			p.err = fmt.Errorf("the store is %s", store.Health)
 		}
 		for _, c := range s.Cells {
+			if r.skips(c.Cell) {
+				continue
+			}
 			if c.HomeStore == store.Name || c.StandbyStore == store.Name || c.SpareStore == store.Name && !c.FillingSpare {
 				p.order.Cells = append(p.order.Cells, int(c.Cell))
 			}

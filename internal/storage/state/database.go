@@ -57,8 +57,9 @@ func (s *State) load(least cell.Mark) (err error) {
 		return errors.Join(err, db.Close())
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.mu.db, s.mu.readers = db, new(sync.WaitGroup)
+	s.mu.Unlock()
+	s.measure()
 	return nil
 }
 

@@ -37,10 +37,7 @@ type Export struct {
 // Describe returns the last entry applied to a cell's state, and roughly its size.
 func (f *Folder) Describe(id cell.ID) (applied cell.Mark, bytes uint64) {
 	s := f.Current(id)
-	s.mu.Lock()
-	applied = s.mu.applied
-	s.mu.Unlock()
-	return applied, s.tableBytes() + uint64(s.buffered.Load())
+	return s.Applied(), s.tableBytes() + uint64(s.buffered.Load())
 }
 
 // Export takes a snapshot of a cell's state, at no earlier an entry than was

@@ -171,7 +171,7 @@ func (s *State) flushOneLocked() error {
 	defer s.mu.Unlock()
 	s.dropSeekerLocked()
 	if s.mu.image != nil { // It may have been dropped meanwhile, but none loaded.
-		s.mu.image, s.mu.sieve, s.mu.imageBytes = image, sieve, image.bytes()+sieve.bytes()
+		s.mu.image, s.mu.sieve, s.mu.imageBytes = image, sieve, image.bytes()
 	}
 	s.mu.frozen, s.mu.flushed, s.mu.flushedDigest, s.mu.ingested = nil, applied, b.digest, true
 	s.folder.buffered.Add(-b.bytes)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,6 +26,8 @@ const (
 	bufferShare, imageShare = 4, 2
 
 	maxOpenTables = 4096
+	// This share of the files that the process may open is for reading filters.
+	filterFileShare = 8
 	// openers is how many databases are opened or flushed at once. They mostly wait for the disk.
 	openers = 16
 	// Work that is not urgent is followed by a rest of restFactor times its length.
@@ -76,6 +79,11 @@ type Folder struct {
 	flushes  atomic.Uint64
 	wake     chan struct{}
 
+	// filterShare is the part of its filters that a sieve may hold, out of wholeShare.
+	// filterFilesLeft counts the tables that may yet be kept open for the others.
+	filterShare, filterFilesLeft atomic.Int64
+	watches                      atomic.Uint64
+
 	demands [cell.Count]atomic.Uint32
 	replan  chan struct{}
 
@@ -102,6 +110,9 @@ func newFolder(cfg Config) *Folder {
 		replan:      make(chan struct{}, 1),
 	}
 	f.tables.EnsureDefaults()
+	var openFiles syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles) // At zero, each is opened for each read.
+	f.filterFilesLeft.Store(int64(openFiles.Cur / filterFileShare))
 	f.asides.of = make(map[cell.ID]name)
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	return f

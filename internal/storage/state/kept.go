@@ -54,7 +54,6 @@ func (f *Folder) keep(s *State) error {
 
 func (f *Folder) noteKept(s *State) {
 	s.keptAt = time.Now()
-	s.measure()
 	if older := f.kept[s.name.cell].Swap(s); older != nil {
 		older.retire(deleteFiles)
 	}

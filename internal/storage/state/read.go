@@ -8,6 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// Pebble reads a table's filter whole. The filters of states above this share of the
+// memory do not stay in the cache, and it is cheaper to look for a key without them.
+const cachedFilterShare = 16
+
 // firstKey is the least key that is not the engine's own.
 var firstKey = []byte{1}
 
@@ -17,8 +21,13 @@ func (s *State) Get(key []byte) ([]byte, error) {
 		return value, nil
 	}
 	s.value = s.value[:0]
-	err := s.withSeeker(nil, nil, func(stored *pebble.Iterator) error {
-		if stored == nil || !stored.SeekPrefixGE(key) {
+	var to []byte
+	seek := (*pebble.Iterator).SeekPrefixGE
+	if byte(lead(key)) == s.folder.Sparse && s.size.Load() > uint64(s.folder.MemoryBytes/cachedFilterShare) {
+		to, seek = append(slices.Clip(key), 0), (*pebble.Iterator).SeekGE
+	}
+	err := s.withSeeker(nil, to, func(stored *pebble.Iterator) error {
+		if stored == nil || !seek(stored, key) {
 			return nil
 		}
 		value, err := stored.ValueAndErr()
@@ -42,7 +51,7 @@ func (s *State) recall(key []byte) (value []byte, known bool) {
 	case table == s.folder.Resident && s.mu.image != nil:
 		return s.mu.image.get(key, hash), true
 	}
-	return nil, table == s.folder.Sparse && s.mu.sieve != nil && !s.mu.sieve.mayHave(key)
+	return nil, table == s.folder.Sparse && s.mu.sieve != nil && !s.mayHaveLocked(key)
 }
 
 // GetNewer implements kv.Layered.
@@ -104,6 +113,10 @@ func (s *State) withSeeker(from, to []byte, read func(*pebble.Iterator) error) e
 // dropSeekerLocked lets go of the tables that the seeker has pinned. One that is
 // in use is closed when it comes back.
 func (s *State) dropSeekerLocked() {
+	for _, table := range s.mu.filterFiles {
+		s.closeFilterFile(table)
+	}
+	s.mu.filterFiles = nil
 	if s.mu.seekers++; s.mu.seeker != nil {
 		_ = s.mu.seeker.Close() // A seeker that has failed is not kept.
 		s.mu.seeker = nil

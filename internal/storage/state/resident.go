@@ -40,6 +40,7 @@ func (f *Folder) runLoader() {
 	var scratch kv.Changes
 	for f.ctx.Err() == nil {
 		rest := planInterval
+		f.shareFilters()
 		if s, demand, room := f.plan(); s != nil {
 			began := time.Now()
 			if scratch = s.loadImage(scratch[:0], room); demand == ReadNow {
@@ -103,7 +104,7 @@ func (s *State) loadImage(pairs kv.Changes, room int64) kv.Changes {
 	size := int64(len(pairs))
 	if size <= room {
 		m, v = newImage(pairs, keys), s.sift(nil)
-		size = m.bytes() + v.bytes()
+		size = m.bytes()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -81,7 +81,6 @@ func (f *Folder) Prune() {
 	}
 	for id := range f.current {
 		s := f.current[id].Load()
-		s.measure()
 		limit := max(int64(s.size.Load()), minHistoryBytes)
 		if share < 1 {
 			limit = min(limit, int64(share*float64(s.history.bytes.Load())))

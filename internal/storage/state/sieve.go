@@ -4,101 +4,193 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
-	"slices"
+	"sort"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/kv"
 )
 
+// wholeShare stands for all of a sieve's filters.
+const wholeShare = 1 << 16
+
 // sieve rules out sparse keys that a database lacks. It is the Bloom filters of
 // the tables that hold such keys, which Pebble would reach only after opening an
 // iterator on each level. A compaction adds no key, so a sieve is right until the
-// next flush. It never changes.
+// next flush.
+//
+// When the filters outgrow their room, those of the upper levels stay in memory. The
+// bottom level has nine tenths of the keys, and costs one small read.
 type sieve struct {
-	// bounds pairs each table's least key with its greatest, side by side in memory.
-	bounds  kv.Changes
-	filters [][]byte
-	tables  []string
+	// runs has the tables from the top level down. Those of one run are in order of
+	// key and do not overlap.
+	runs [][]sieveTable
+	// total is the size of all the filters, and held the memory that the sieve takes.
+	total, held int64
+	// share is the part of total that it was allowed, out of wholeShare.
+	share int64
+	// stale says that a filter could not be read, as when its table has been compacted away.
+	stale atomic.Bool
 }
 
-func (v *sieve) mayHave(key []byte) bool {
-	rest := v.bounds
-	for _, filter := range v.filters {
-		var least, greatest []byte
-		least, greatest, rest = rest.Cut()
-		if bytes.Compare(least, key) <= 0 && bytes.Compare(key, greatest) <= 0 && filterPolicy.MayContain(pebble.TableFilter, filter, key) {
+type sieveTable struct {
+	least, greatest []byte
+	filter
+}
+
+// mayHaveLocked asks the sieve, which the state must have.
+func (s *State) mayHaveLocked(key []byte) bool {
+	for _, run := range s.mu.sieve.runs {
+		i := sort.Search(len(run), func(i int) bool { return bytes.Compare(key, run[i].greatest) <= 0 })
+		switch {
+		case i == len(run) || bytes.Compare(key, run[i].least) < 0:
+		case run[i].data == nil:
+			if s.askTableLocked(&run[i].filter, key) {
+				return true
+			}
+		case filterPolicy.MayContain(pebble.TableFilter, run[i].data, key):
 			return true
 		}
 	}
 	return false
 }
 
-func (v *sieve) bytes() (total int64) {
-	if v != nil {
-		for _, filter := range v.filters {
-			total += int64(len(filter))
+// askTableLocked asks a filter that is not in memory. If that fails, the database
+// will be asked instead, and will report any fault.
+func (s *State) askTableLocked(f *filter, key []byte) bool {
+	table := s.mu.filterFiles[f.path]
+	if table == nil {
+		var err error
+		if table, err = s.folder.FS.Open(f.path); err != nil {
+			s.mu.sieve.stale.Store(true)
+			return true
+		}
+		if s.folder.filterFilesLeft.Add(-1) >= 0 {
+			if s.mu.filterFiles == nil {
+				s.mu.filterFiles = make(map[string]vfs.File)
+			}
+			s.mu.filterFiles[f.path] = table
+		} else {
+			defer s.closeFilterFile(table)
 		}
 	}
-	return total
+	return f.ask(table, key, &s.mu.filterPage)
+}
+
+func (s *State) closeFilterFile(table vfs.File) {
+	_ = table.Close() // It was only read.
+	s.folder.filterFilesLeft.Add(1)
+}
+
+func (v *sieve) bytes() int64 {
+	if v == nil {
+		return 0
+	}
+	return v.held
 }
 
 // sift makes the database's sieve, with what it can reuse of an older one. It
 // returns nil if it cannot. The caller holds s.flushing.
 func (s *State) sift(old *sieve) *sieve {
-	v := new(sieve)
-	for _, t := range s.listTables() {
-		if sparse := s.folder.Sparse; t.Smallest.UserKey[0] > sparse || t.Largest.UserKey[0] < sparse {
-			continue
+	known := make(map[string]*filter)
+	for i := 0; old != nil && i < len(old.runs); i++ {
+		for j := range old.runs[i] {
+			known[old.runs[i][j].path] = &old.runs[i][j].filter
 		}
-		path := s.tablePath(t)
-		filter, err := old.filterOf(path), error(nil)
-		if filter == nil {
-			filter, err = s.readFilter(path)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) { // It may just have been compacted away.
-			s.report(err)
-		}
-		if filter == nil {
-			return nil
-		}
-		v.bounds = v.bounds.Add(t.Smallest.UserKey, t.Largest.UserKey)
-		v.filters, v.tables = append(v.filters, filter), append(v.tables, path)
 	}
-	return v
-}
-
-func (v *sieve) filterOf(path string) []byte {
-	if v != nil {
-		if i := slices.Index(v.tables, path); i >= 0 {
-			return v.filters[i]
+	// A table may be compacted away while it is being read.
+	for range 3 {
+		v, err := s.siftOnce(known)
+		if !errors.Is(err, fs.ErrNotExist) {
+			if err != nil {
+				s.report(err)
+			}
+			return v
 		}
 	}
 	return nil
 }
 
-// readFilter returns a table's filter, or nil if it has none.
-func (s *State) readFilter(path string) (filter []byte, err error) {
-	err = s.readTable(path, func(table *sstable.Reader) error {
-		layout, err := table.Layout()
-		if err != nil {
-			return err
+func (s *State) siftOnce(known map[string]*filter) (*sieve, error) {
+	v := &sieve{share: s.folder.filterShare.Load()}
+	var tables []sieveTable
+	// A filter's size is known only once it has been read, so tables stand in for them.
+	var sizes []int64
+	var room int64
+	var bounds kv.Changes
+	for _, t := range s.listTables() {
+		if sparse := s.folder.Sparse; t.Smallest.UserKey[0] <= sparse && sparse <= t.Largest.UserKey[0] {
+			tables, sizes = append(tables, sieveTable{filter: filter{path: s.tablePath(t)}}), append(sizes, int64(t.Size))
+			bounds, room = bounds.Add(t.Smallest.UserKey, t.Largest.UserKey), room+int64(t.Size)
 		}
-		at, ok := layout.FilterByName("fullfilter." + filterPolicy.Name())
-		if !ok {
-			return nil
+	}
+	room = room * v.share / wholeShare
+	start := 0
+	for i := range tables {
+		t := &tables[i]
+		t.least, t.greatest, bounds = bounds.Cut()
+		room -= sizes[i]
+		f := known[t.path]
+		if f == nil || f.data == nil && room >= 0 {
+			var err error
+			if f, err = s.readFilter(t.path); f == nil || err != nil {
+				return nil, err
+			}
 		}
-		noMetadata := func(*block.Metadata, []byte) error { return nil }
-		buf, err := table.BlockReader().Read(s.folder.ctx, block.NoReadEnv, nil, at, blockkind.Filter, noMetadata)
-		if err != nil {
-			return err
+		if t.filter = *f; room < 0 {
+			t.data = nil
 		}
-		defer buf.Release()
-		filter = bytes.Clone(buf.BlockData())
-		return nil
-	})
-	return filter, err
+		known[t.path] = &t.filter
+		v.total, v.held = v.total+t.bytes(), v.held+int64(len(t.data)+4*len(t.sums))
+		if i > 0 && bytes.Compare(t.least, tables[i-1].greatest) <= 0 {
+			v.runs, start = append(v.runs, tables[start:i]), i
+		}
+	}
+	v.runs = append(v.runs, tables[start:])
+	return v, nil
+}
+
+// shareFilters divides the room that the images have left, so that each sieve holds
+// the same part of its filters. It renews those that hold too much, or are stale.
+func (f *Folder) shareFilters() {
+	room, total := f.MemoryBytes/imageShare, int64(0)
+	for id := range f.current {
+		if m, v := f.current[id].Load().resident(); m != nil {
+			if room -= m.bytes(); v != nil {
+				total += v.total
+			}
+		}
+	}
+	share := int64(wholeShare)
+	if total > room {
+		share = max(room, 0) * wholeShare / max(total, 1)
+	}
+	f.filterShare.Store(share)
+	for id := range f.current {
+		s := f.current[id].Load()
+		if _, v := s.resident(); v != nil && (v.stale.Load() || v.share > share+share/8) {
+			s.renewSieve()
+		}
+	}
+}
+
+// renewSieve leaves the work to a flush, if one is under way.
+func (s *State) renewSieve() {
+	if !s.use() {
+		return
+	}
+	defer s.users.Done()
+	if !s.flushing.TryLock() {
+		return
+	}
+	defer s.flushing.Unlock()
+	_, old := s.resident()
+	v := s.sift(old)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.mu.image != nil {
+		s.mu.sieve = v
+	}
 }

@@ -89,10 +89,13 @@ type State struct {
 		// readers counts the reads of db while it is read-only, and so to be replaced.
 		readers *sync.WaitGroup
 		// image, if it is loaded, stands in for db's resident keys, and sieve comes
-		// with it. imageBytes is the room that they took when last seen, or tried.
+		// with it. imageBytes is the room that the image took when last seen, or tried.
 		image      *image
 		sieve      *sieve
 		imageBytes int64
+		// filterFiles has, by path, the tables that are open for the sieve. They go with the seeker.
+		filterFiles map[string]vfs.File
+		filterPage  filterPage
 		// seeker is an iterator that no read is using. Opening one costs more
 		// than a lookup, and db's contents change only with a flush. seekers
 		// counts the times that they have been dropped.
@@ -137,6 +140,13 @@ func (s *State) Apply(entries []cell.Entry, last cell.Mark) error {
 
 func (s *State) newBufferLocked() *buffer {
 	return &buffer{trail: trail{from: pointAt(s.mu.applied, s.mu.digest)}, digest: s.mu.digest}
+}
+
+// Applied is the last entry whose changes are in the state.
+func (s *State) Applied() cell.Mark {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mu.applied
 }
 
 // Flushed is the last entry that no crash can undo, once Folder.SyncLoaded has run.

@@ -108,7 +108,10 @@ func (l *Log) replay(number uint32, last bool, buf *[]byte, visit func(Addr, []b
 			return false, err
 		}
 	}
-	if s.id, err = files.Identify(file.Stat()); err == nil {
+	info, err := file.Stat()
+	if s.id, err = files.Identify(info, err); err == nil {
+		// A start must not make a segment young again, or a store that often restarts would never trim.
+		s.closed = s.closed.Add(-max(0, time.Since(info.ModTime())))
 		*buf, err = readAll(file, *buf)
 	}
 	if err != nil {

@@ -1,0 +1,237 @@
+package storage
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/kv"
+	"github.com/ferrowise/cellgate/internal/storage/state"
+)
+
+// meteredFS tells of each read of a table.
+type meteredFS struct {
+	vfs.FS
+	read func(path string, bytes int)
+}
+
+type meteredFile struct {
+	vfs.File
+	path string
+	read func(path string, bytes int)
+}
+
+func (m meteredFS) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := m.FS.Open(path, opts...)
+	if err != nil || !strings.HasSuffix(path, ".sst") {
+		return file, err
+	}
+	return meteredFile{file, path, m.read}, nil
+}
+
+func (m meteredFile) ReadAt(p []byte, offset int64) (int, error) {
+	m.read(m.path, len(p))
+	return m.File.ReadAt(p, offset)
+}
+
+func seedState(t testing.TB, fs vfs.FS, dir string, id cell.ID, fill func(put func(key, value []byte) error) error) {
+	path, err := makeDir(fs, dir, stateDir)
+	must(t, err)
+	must(t, state.Seed(fs, path, id, fill))
+}
+
+// oldKey has all lengths and bytes at its end, which the filters' hash treats apart.
+func oldKey(i int) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte("k"), uint32(i)), "\xff\x80\x7f"[:i/2%4]...)
+}
+
+func TestNewKeyCostsLittleWhenTheFiltersDoNotFit(t *testing.T) {
+	const keys, memory = 1_000_000, 256 << 10 // 1.25 MB of filters, and room for 128 KiB
+	synctest.Test(t, func(t *testing.T) {
+		var read atomic.Int64
+		mem := vfs.NewMem()
+		fs := meteredFS{mem, func(_ string, bytes int) { read.Add(int64(bytes)) }}
+		seedState(t, fs, dataDir, 1, func(put func(key, value []byte) error) (err error) {
+			for i := 0; i < keys && err == nil; i++ {
+				err = put(oldKey(2*i), []byte("outcome, as long as most are"))
+			}
+			return err
+		})
+		e, err := Open(dataDir, Options{FS: fs, MemoryBytes: memory, Habits: kv.Habits{Resident: 'a', Sparse: 'k'}})
+		must(t, err)
+		defer e.Close()
+		e.States().Expect(1, state.ReadNow)
+		time.Sleep(2 * time.Second)
+		if held := e.Stats().ImageBytes; held == 0 || held > memory/2 {
+			t.Errorf("the sieve takes %d bytes", held)
+		}
+		ask := func(first, step int) {
+			for i := first; i < 2*keys; i += step {
+				if got, err := e.copies[1].Get(oldKey(i)); err != nil || (got != nil) != (i%2 == 0) {
+					t.Fatalf("key %d has %q, %v", i, got, err)
+				}
+			}
+		}
+		read.Store(0)
+		if ask(1, 398); read.Load() > 2*keys/398*4096 {
+			t.Errorf("a new key reads %d bytes", read.Load()/(2*keys/398))
+		}
+		ask(0, 998)
+
+		// A filter that has gone blank on the disk must not hide its keys.
+		for _, path := range find(t, mem, dataDir, ".sst") {
+			data, err := mem.UnsafeGetFileDataBuffer(path)
+			must(t, err)
+			if len(data) > 1<<20 {
+				clear(data[len(data)-100<<10 : len(data)-50<<10])
+			}
+		}
+		for i := 0; i < 2*keys; i += 998 {
+			if got, err := e.copies[1].Get(oldKey(i)); got == nil && err == nil {
+				t.Fatalf("key %d is hidden", i)
+			}
+		}
+	})
+}
+
+func TestScrubberGoesOnWhereTheLastProcessStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		checked := map[string]bool{}
+		fs := meteredFS{vfs.NewMem(), func(string, int) {}}
+		for id := range cell.ID(6) {
+			seedState(t, fs, dataDir, id*40, func(put func(key, value []byte) error) error { return put([]byte("a"), []byte("b")) })
+		}
+		var started atomic.Bool
+		fs.read = func(path string, _ int) {
+			mu.Lock()
+			defer mu.Unlock()
+			if started.Load() {
+				checked[path] = true
+			}
+		}
+		for range 3 {
+			e, err := Open(dataDir, Options{FS: fs})
+			must(t, err)
+			started.Store(true)
+			time.Sleep(9 * time.Second)
+			started.Store(false)
+			must(t, e.Close())
+		}
+		if len(checked) != 6 {
+			t.Errorf("six steps over three starts read %v", checked)
+		}
+	})
+}
+
+func TestFrequentRestartsNeitherLengthenTheLogNorTheWorkOfAStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		for life := range 40 {
+			e, err := Open(dataDir, Options{FS: fs})
+			must(t, err)
+			c, saved := e.Copy(1)
+			last := saved.Log.Last()
+			if behind := last.Position - saved.Applied.Position; behind > 1 {
+				t.Fatalf("start %d has %d entries to apply again", life, behind)
+			} else if behind == 1 {
+				entries, err := c.Entries(last.Position, last.Position, 1)
+				must(t, err)
+				must(t, c.Apply(entries, last))
+			}
+			time.Sleep(30 * time.Second)
+			c.Trim(write(t, e, 1, 1).Position)
+			time.Sleep(time.Second)
+			must(t, e.Close())
+		}
+		if segments := find(t, fs, dataDir+"/log", ".log"); len(segments) > 12 {
+			t.Errorf("after 20 minutes the log has %d segments", len(segments))
+		}
+	})
+}
+
+func TestStoreThatWritesLittleStillFlushes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, err := Open(dataDir, Options{FS: vfs.NewMem()})
+		must(t, err)
+		defer e.Close()
+		at := write(t, e, 1, 1)
+		time.Sleep(3 * time.Minute)
+		if _, saved := e.Copy(1); saved.Applied != at {
+			t.Errorf("the state is flushed through %v", saved.Applied)
+		}
+	})
+}
+
+// BenchmarkAgedWrite is a write on one cell with its share of a store's memory, whose
+// filters have room for about 2.3 million keys. Use -benchtime=2000000x.
+func BenchmarkAgedWrite(b *testing.B) {
+	for _, shape := range []struct {
+		name   string
+		keys   int
+		memory int64
+	}{{"young", 0, 15 << 20}, {"full", 2_300_000, 15 << 20}, {"tenfold", 23_000_000, 15 << 20}} {
+		b.Run(shape.name, func(b *testing.B) {
+			var read atomic.Int64
+			fs, dir, w := meteredFS{vfs.Default, func(_ string, bytes int) { read.Add(int64(bytes)) }}, b.TempDir(), newWorkload()
+			seedState(b, fs, dir, 0, func(put func(key, value []byte) error) error { return w.seed(shape.keys, put) })
+			e, err := Open(dir, Options{FS: fs, MemoryBytes: shape.memory, Habits: kv.Habits{Resident: 'a', Sparse: 'i'}})
+			must(b, err)
+			e.States().Expect(0, state.ReadNow)
+			await(b, func() bool { return e.Stats().ImageBytes > 0 })
+			c, entries := &e.copies[0], make([]cell.Entry, 1)
+			read.Store(0)
+			began := processorTime(b)
+			for at := (cell.Mark{Epoch: 2, Position: cell.Seeded.Position + 1}); b.Loop(); at.Position++ {
+				entries[0] = cell.Entry{Epoch: 2, Changes: w.next(entries[0].Changes)}
+				account, _, rest := kv.Changes(entries[0].Changes).Cut()
+				key, _, _ := rest.Cut()
+				for _, key := range [][]byte{account, key} {
+					_, err := c.Get(key)
+					must(b, err)
+				}
+				c.Append(at.Position, entries)
+				must(b, c.Apply(entries, at))
+				c.Trim(at.Position)
+			}
+			must(b, e.Close())
+			b.ReportMetric(float64(processorTime(b)-began)/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(read.Load())/float64(b.N), "table-B/op")
+		})
+	}
+}
+
+// seed puts the accounts, and the keys and ledger entries of so many writes.
+func (w *workload) seed(writes int, put func(key, value []byte) error) error {
+	var ids []string
+	for account := range benchAccounts {
+		ids = append(ids, string(w.keyOf('a', account)[1:]))
+	}
+	slices.Sort(ids)
+	for _, table := range []struct {
+		kind        byte
+		each, bytes int
+	}{{'a', 1, 16}, {'i', writes / benchAccounts, 16}, {'l', writes / benchAccounts, 40}} {
+		for _, id := range ids {
+			for i := range table.each {
+				key := fmt.Appendf(nil, "%c%s", table.kind, id)
+				if table.kind != 'a' {
+					key = binary.BigEndian.AppendUint64(key, uint64(i)<<56|w.rng.Uint64()>>8)
+				}
+				if err := put(key, w.valueOf(table.bytes)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
