@@ -18,6 +18,9 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 		}
 	}
 	for _, m := range batch {
+		if a, ok := m.(*msg.Append); ok && a.ToSpare && s.backfill.Refused(a.Cell) {
+			continue // To its home it is a lost spare, which the controller replaces.
+		}
 		if id, ok := replica.CellOf(m); ok {
 			enqueue(s.workerOf(id), m)
 			continue
