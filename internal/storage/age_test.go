@@ -3,10 +3,12 @@ package storage
 import (
 	"encoding/binary"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -173,7 +175,8 @@ func TestStoreThatWritesLittleStillFlushes(t *testing.T) {
 }
 
 // BenchmarkAgedWrite is a write on one cell with its share of a store's memory, whose
-// filters have room for about 2.3 million keys. Use -benchtime=2000000x.
+// filters have room for about 2.3 million keys. The writer's CPU leaves out flushes and
+// compactions. Use -benchtime=2000000x.
 func BenchmarkAgedWrite(b *testing.B) {
 	for _, shape := range []struct {
 		name   string
@@ -190,7 +193,9 @@ func BenchmarkAgedWrite(b *testing.B) {
 			await(b, func() bool { return e.Stats().ImageBytes > 0 })
 			c, entries := &e.copies[0], make([]cell.Entry, 1)
 			read.Store(0)
-			began := processorTime(b)
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			began, beganHere := processorTime(b), timeOf(b, syscall.RUSAGE_THREAD)
 			for at := (cell.Mark{Epoch: 2, Position: cell.Seeded.Position + 1}); b.Loop(); at.Position++ {
 				entries[0] = cell.Entry{Epoch: 2, Changes: w.next(entries[0].Changes)}
 				account, _, rest := kv.Changes(entries[0].Changes).Cut()
@@ -205,6 +210,7 @@ func BenchmarkAgedWrite(b *testing.B) {
 			}
 			must(b, e.Close())
 			b.ReportMetric(float64(processorTime(b)-began)/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(timeOf(b, syscall.RUSAGE_THREAD)-beganHere)/float64(b.N), "writer-ns/op")
 			b.ReportMetric(float64(read.Load())/float64(b.N), "table-B/op")
 		})
 	}

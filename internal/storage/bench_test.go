@@ -68,9 +68,11 @@ func benchEngine(b *testing.B, dir string) *Engine {
 	return e
 }
 
-func processorTime(b *testing.B) time.Duration {
+func processorTime(b *testing.B) time.Duration { return timeOf(b, syscall.RUSAGE_SELF) }
+
+func timeOf(b *testing.B, who int) time.Duration {
 	var u syscall.Rusage
-	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &u))
+	must(b, syscall.Getrusage(who, &u))
 	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
 }
 
