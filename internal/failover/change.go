@@ -20,8 +20,8 @@ const (
 	maxTextBytes = 256
 )
 
-// draft is a Change in the making. Most operations only edit the settings; the
-// leader then moves the cells by the same steps as in a failback.
+// draft is a Change in the making. Most operations only edit a constraint, and have the planner
+// derive the wanted placement. The leader then moves the cells by the same steps as in a failback.
 type draft struct {
 	*round
 	Request
@@ -102,11 +102,44 @@ func (d *draft) redirected() []cell.ID {
 		// Asking again for what is under way lists what is left of it.
 		asked := target != d.target(r.Cell) || d.state.asked[r.Cell] != "" && d.Cell == nil ||
 			d.Op == OpRebalance || sameValue(d.Cell, &r.Cell)
-		if asked && target != place.Of(r) {
+		if asked && target != place.Of(r) || d.stranded(r) {
 			ids = append(ids, r.Cell)
 		}
 	}
 	return ids
+}
+
+// stranded reports whether the change tells a cell to leave a store, and no other can take it.
+func (d *draft) stranded(r cell.Record) bool {
+	n, _ := d.topology.Named(d.Store)
+	wanted := d.next.wanted[r.Cell]
+	return d.Op == OpDrain && r.Names(n.ID) && (wanted.Has(n.ID) || wanted.Spare == 0)
+}
+
+// derive has the planner follow a change of the constraints, and warns of what it could not do.
+func (d *draft) derive(improve func(*place.Planner)) {
+	if !d.state.Started() {
+		return
+	}
+	d.next.paused = false
+	was := d.next.wanted
+	d.replan(d.next, improve)
+	var unpinned, stranded int
+	for _, r := range d.records(d.state) {
+		if d.next.pinned[r.Cell] && !d.next.wanted[r.Cell].SamePair(was[r.Cell]) {
+			d.next.pinned[r.Cell] = false
+			unpinned++
+		}
+		if d.stranded(r) {
+			stranded++
+		}
+	}
+	if unpinned > 0 {
+		d.warn("this undoes the move of %d cells", unpinned)
+	}
+	if stranded > 0 {
+		d.warn("%d cells stay until a store at another site is up and has room for them", stranded)
+	}
 }
 
 func (d *draft) record() cell.Record { return d.state.Record(*d.Cell) }
@@ -135,7 +168,7 @@ func (d *draft) namedStore(name string) (*store, error) {
 
 // takesCells reports whether a store is up and, under the new settings, welcome.
 func (d *draft) takesCells(s *store) bool {
-	return s.up() && !s.beat.Leaving && d.next.mode(s.ID) == ModeActive && !d.next.evacuated[s.Site]
+	return s.up() && !s.beat.Leaving && d.next.limit(s.Node) == place.AnyRole
 }
 
 // needTwoSites refuses settings under which a cell could not have a pair.
@@ -179,10 +212,15 @@ func (d *draft) move() error {
 		chosen[role] = s.ID
 		taken.add(s.Site)
 	}
-	// The other roles go to the stores that have copies, in their present order.
+	// The other roles go to the stores that have copies, in their present order. The spare
+	// stays where it belongs, if that store is only away.
 	for role := range chosen {
-		for _, id := range place.Of(r).Stores() {
-			if s := d.store(id); chosen[role] == 0 && s != d.nobody && !taken[s.Site] && (role == 2 || d.takesCells(s)) {
+		stores := place.Of(r).Stores()
+		if wanted := d.target(r.Cell); role == 2 && !d.allUp(wanted) {
+			stores = wanted.Stores()
+		}
+		for _, id := range stores {
+			if s := d.store(id); chosen[role] == 0 && s != d.nobody && !taken[s.Site] && (d.takesCells(s) || role == 2 && d.next.limit(s.Node) != place.NoCopies) {
 				chosen[role] = id
 				taken.add(s.Site)
 			}
@@ -195,7 +233,8 @@ func (d *draft) move() error {
 	if d.linkCost(d.store(to.Home), d.store(to.Standby)) >= costCut {
 		return refuse(CodeUnsafe, "%s do not reach each other", d.names(to.Home, to.Standby))
 	}
-	d.next.wanted[r.Cell] = to
+	d.next.wanted[r.Cell], d.next.pinned[r.Cell] = to, true
+	d.replan(d.next, nil)
 	d.say("move cell %d to home %s and standby %s", r.Cell, d.names(to.Home), d.names(to.Standby))
 	return nil
 }
@@ -206,13 +245,13 @@ func (d *draft) destination(r cell.Record, name string) (*store, error) {
 		return nil, refuse(CodeInvalid, "no site or store is called %q", name)
 	}
 	s, least := d.cheapest(r.Cell, func(s *store) cost {
-		if s.Name != name && d.topology.SiteNames[s.Site] != name || !d.takesCells(s) || s.beat.Full && !r.Names(s.ID) {
+		if s.Name != name && d.topology.SiteNames[s.Site] != name || !d.takesCells(s) || !d.fits(r, s) {
 			return costImpossible
 		}
 		return when(!r.Names(s.ID), costNoCopy)
 	})
 	if least == costImpossible {
-		return nil, refuse(CodeUnsafe, "%s cannot take the cell: it needs a store that is up, has room, and is not drained or evacuated", name)
+		return nil, refuse(CodeUnsafe, "%s cannot take the cell: it needs a store that is up and added, has room, and is not drained or evacuated", name)
 	}
 	return s, nil
 }
@@ -240,24 +279,28 @@ func (d *draft) restore() error {
 	return nil
 }
 
-// setMode gives the named store a mode, and spreads the cells anew.
+// setMode gives the named store a mode.
 func (d *draft) setMode(mode Mode) (*store, error) {
 	s, err := d.namedStore(d.Store)
 	if err != nil {
 		return nil, err
 	}
 	d.next.setMode(s.ID, mode)
-	d.next.respread(d.topology)
 	d.say("%s store %s", d.Op, s.Name)
 	return s, nil
 }
 
 func (d *draft) add() error {
 	s, err := d.setMode(ModeActive)
-	if err == nil && !s.up() {
+	if err != nil {
+		return err
+	}
+	if !s.up() {
 		return refuse(CodeNotNow, "%s is %s; start it first", s.Name, s.health)
 	}
-	return err
+	d.next.add(s.ID)
+	d.derive(func(p *place.Planner) { p.Fill(s.ID) })
+	return nil
 }
 
 func (d *draft) drain() error {
@@ -268,6 +311,7 @@ func (d *draft) drain() error {
 	if d.state.Mode(s.ID) == ModeRetired {
 		return refuse(CodeNotNow, "%s is retired", s.Name)
 	}
+	d.derive(nil)
 	return d.needTwoSites()
 }
 
@@ -291,15 +335,21 @@ func (d *draft) retire() error {
 	if paired > 0 {
 		d.warn("%d cells still have %s in their pair, and may need its data folder: keep it until they serve", paired, s.Name)
 	}
+	d.derive(nil)
 	return d.needTwoSites()
 }
 
 func (d *draft) rebalance() error {
-	d.next.respread(d.topology)
+	d.next.pinned = [cell.Count]bool{}
+	d.derive((*place.Planner).Even)
 	d.say("spread the cells evenly over the active stores")
 	for _, s := range d.stores {
-		if !s.up() && d.next.mode(s.ID) == ModeActive {
-			d.warn("%s is %s, and gets its share once it is back", s.Name, s.health)
+		switch {
+		case d.next.mode(s.ID) != ModeActive:
+		case !d.next.isAdded(s.ID):
+			d.warn("%s gets no cells until `cellgate store add` is run", s.Name)
+		case !s.up():
+			d.warn("%s is %s, and its cells are left as they are", s.Name, s.health)
 		}
 	}
 	return d.needTwoSites()
@@ -353,41 +403,5 @@ func (d *draft) release() error {
 		d.warn("%d other holds remain", len(d.next.holds))
 	}
 	d.say("release %s", what)
-	return nil
-}
-
-// stop makes cells belong where they are, or where a switch is taking them.
-func (d *draft) stop() error {
-	if d.Site != "" {
-		return refuse(CodeInvalid, "stop takes a cell, or nothing for all; restore ends one site's evacuation")
-	}
-	scope, what, _ := d.scope()
-	for _, r := range d.records(d.state) {
-		if !d.covers(scope, r) {
-			continue
-		}
-		if r.State == cell.CatchingUp {
-			r = promoted(r, cell.Mark{}, d.nextSpare(r))
-		}
-		d.next.wanted[r.Cell] = place.Of(r)
-	}
-	d.say("stop moving %s; rebalance evens them out again", what)
-	if scope.Cell != nil {
-		return nil
-	}
-	// A drain or an evacuation that has finished stays in force.
-	for _, p := range d.next.wanted {
-		for role, id := range p.Stores() {
-			s := d.store(id)
-			if d.next.mode(id) == ModeDraining {
-				d.next.setMode(id, ModeActive)
-				d.warn("%s is no longer draining", s.Name)
-			}
-			if role < 2 && s != d.nobody && d.next.evacuated[s.Site] {
-				d.next.evacuated[s.Site] = false
-				d.warn("site %s is no longer being evacuated", d.topology.SiteNames[s.Site])
-			}
-		}
-	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package failover_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -40,6 +41,11 @@ type cluster struct {
 	proposals []proposal
 	// copies counts the whole cells that have been copied.
 	copies int
+	// cellBytes is the size of a copy, and rates has each cell's requests a second, of which a third are writes.
+	cellBytes uint64
+	rates     [cell.Count]float64
+	// overfull counts the copies that were begun on a disk with no room for them.
+	overfull int
 }
 
 type proposal struct {
@@ -61,6 +67,9 @@ type puppet struct {
 	// lag is the age of the oldest write in each of its pairs, whose probes are answered.
 	lag   time.Duration
 	cells [cell.Count]puppetCopy
+	// diskBytes, unless zero, is the size of its disk, and speed of its processor if cells have rates.
+	diskBytes uint64
+	speed     float64
 }
 
 type puppetCopy struct {
@@ -105,7 +114,7 @@ func (c *cluster) addStore(site cell.Site) {
 			n++
 		}
 	}
-	s := &puppet{Node: cell.Node{ID: cell.FirstStore + cell.NodeID(len(c.stores)), Name: fmt.Sprint(siteNames[site], n), Site: site}, effort: usualEffort}
+	s := &puppet{Node: cell.Node{ID: cell.FirstStore + cell.NodeID(len(c.stores)), Name: fmt.Sprint(siteNames[site], n), Site: site}, effort: usualEffort, speed: 1}
 	c.restart(s)
 	c.stores = append(c.stores, s)
 	c.topology = &cell.Topology{SiteNames: siteNames, Nodes: append(c.topology.Nodes, s.Node)}
@@ -193,6 +202,9 @@ func (c *cluster) runStore(s *puppet) {
 	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full, Leaving: s.leaving, Crowded: s.crowded, Whole: s.seq%20 == 1}
 	beat.Effort = s.effort
 	beat.Effort.At = c.now + time.Duration(s.ID)*time.Hour - s.late
+	if s.seq%100 == 1 {
+		beat.Usage = c.usage(s)
+	}
 	if s.stalledAt != nil {
 		beat.Stall, informed = c.now-*s.stalledAt, false
 	}
@@ -220,6 +232,32 @@ func (c *cluster) runStore(s *puppet) {
 			b.HearRecords(c.now, s.ID, &ahead)
 		}
 	}
+}
+
+// usage also sets the store's effort, by costs that differ from those which the controller assumes.
+func (c *cluster) usage(s *puppet) *msg.Usage {
+	const fixedCost, requestCost, entryCost = 50 * time.Millisecond, 100 * time.Microsecond, 90 * time.Microsecond
+	u, cpu := &msg.Usage{Cores: 8, FreeBytes: cmp.Or(s.diskBytes, 1<<40)}, float64(fixedCost)
+	for id := range s.cells {
+		p, rate := &s.cells[id], c.rates[id]
+		if p.last.Position == 0 || !p.complete() {
+			continue
+		}
+		if u.FreeBytes < c.cellBytes {
+			c.overfull++
+		}
+		u.FreeBytes -= min(c.cellBytes, u.FreeBytes)
+		used := msg.CopyUsage{Cell: cell.ID(id), Bytes: max(c.cellBytes, 1)}
+		if cpu += rate / 3 * float64(entryCost); p.record.Home.Store == s.ID {
+			used.Answers, used.Entries = uint64(rate), uint64(rate/3)
+			cpu += rate * float64(requestCost)
+		}
+		u.Copies = append(u.Copies, used)
+	}
+	if c.rates != [cell.Count]float64{} {
+		s.effort.CPU = time.Duration(cpu / s.speed)
+	}
+	return u
 }
 
 // peer returns a copy that s reaches, in the given life and in the epoch of r.

@@ -47,12 +47,19 @@ func codeState(c *codec.Coder, s *State) {
 	}
 	codeSettings(c, &s.settings)
 	codec.Slice(c, &s.events, MaxEvents, codeEvent)
+	if !ended(c) {
+		for id := range s.records {
+			codec.Bool(c, &s.unconfirmed[id])
+			codec.Uint(c, &s.signedOff[id])
+		}
+	}
+	codeConstraints(c, &s.settings)
 	if ended(c) {
 		return
 	}
-	for id := range s.records {
-		codec.Bool(c, &s.unconfirmed[id])
-		codec.Uint(c, &s.signedOff[id])
+	for id := range s.before {
+		codePlacement(c, &s.before[id])
+		codec.Bool(c, &s.displaced[id])
 	}
 }
 
@@ -65,14 +72,39 @@ func codeCommand(c *codec.Coder, cmd *command) {
 	codec.Slice(c, &cmd.asks, cell.Count, codec.Uint[cell.ID])
 	codec.Uint(c, &cmd.ifCell)
 	codec.Uint(c, &cmd.ifEpoch)
+	if !ended(c) {
+		codec.Bool(c, &cmd.restarted)
+		codec.Optional(c, &cmd.signOff, func(c *codec.Coder, s *signOff) {
+			codec.Uint(c, &s.cell)
+			codec.Uint(c, &s.forced)
+		})
+	}
+	if cmd.settings != nil {
+		codeConstraints(c, cmd.settings)
+	}
 	if ended(c) {
 		return
 	}
-	codec.Bool(c, &cmd.restarted)
-	codec.Optional(c, &cmd.signOff, func(c *codec.Coder, s *signOff) {
-		codec.Uint(c, &s.cell)
-		codec.Uint(c, &s.forced)
+	codec.Optional(c, &cmd.replan, func(c *codec.Coder, r *replan) {
+		codec.Uint(c, &r.revision)
+		codec.Slice(c, &r.moves, cell.Count, func(c *codec.Coder, m *plannedMove) {
+			codec.Uint(c, &m.cell)
+			codePlacement(c, &m.to)
+		})
 	})
+}
+
+// codeConstraints has the part of the settings that an earlier release did not write.
+func codeConstraints(c *codec.Coder, s *settings) {
+	if ended(c) {
+		s.addWanted()
+		return
+	}
+	codec.Slice(c, &s.added, maxStores, codec.Uint[cell.NodeID])
+	for id := range s.pinned {
+		codec.Bool(c, &s.pinned[id])
+	}
+	codec.Bool(c, &s.paused)
 }
 
 // ended reports whether the input stops here, as that of an earlier release does.

@@ -34,8 +34,10 @@ type leadership struct {
 	// paired with itself failed alone.
 	setbacks map[storePair]setback
 	// majorityAt is when most stores of a new cluster had been heard.
-	majorityAt         *time.Duration
-	nextTend, nextMove time.Duration
+	majorityAt                                  *time.Duration
+	nextTend, nextMove, nextSample, nextInterim time.Duration
+	loads                                       loads
+	detours                                     [cell.Count]detour
 	// lastOpened is when a cell was last seen to open.
 	lastOpened time.Duration
 }
@@ -45,8 +47,9 @@ type watch struct {
 	// epoch was first seen at since. A move from it is in flight until busyUntil.
 	epoch            cell.Epoch
 	since, busyUntil time.Duration
-	// proposedSpare is set if that move is a change of spare.
+	// proposedSpare is set if that move is a change of spare, and proposedPair if it is a planned switch.
 	proposedSpare cell.NodeID
+	proposedPair  Placement
 	// progress last changed at progressAt.
 	progress   progress
 	progressAt time.Duration
@@ -74,6 +77,7 @@ type round struct {
 	usual    *usual
 	culprits map[cell.NodeID]culprit
 	silentTo map[cell.NodeID]siteSet
+	promised map[cell.NodeID]uint64
 }
 
 func (b *Brain) newRound(now time.Duration, wall time.Time, state *State) *round {
@@ -94,10 +98,11 @@ func (b *Brain) Decide(now time.Duration, wall time.Time, state *State) []byte {
 	cmd := command{time: wall}
 	if state.Started() {
 		d.decide()
+		cmd.replan = d.maybeReplan()
 	} else {
 		cmd.settings = d.maybeStart()
 	}
-	if cmd.steps = d.steps; cmd.steps == nil {
+	if cmd.steps = d.steps; cmd.steps == nil && cmd.replan == nil {
 		return nil
 	}
 	return encode(&cmd, codeCommand)
@@ -138,7 +143,7 @@ func (d *round) follow(r *cell.Record) {
 		return
 	}
 	w.epoch, w.since, w.progressAt = r.Epoch, d.clock, d.clock
-	w.busyUntil, w.proposedSpare = 0, 0
+	w.busyUntil, w.proposedSpare, w.proposedPair = 0, 0, Placement{}
 	if r.State == cell.Open {
 		d.lastOpened = d.clock
 	}

@@ -121,7 +121,7 @@ func (d *round) usable(s *store) bool { return s.up() && d.state.Mode(s.ID) != M
 
 // welcome reports whether a store's operators are content for it to be in a pair.
 func (d *round) welcome(s *store) bool {
-	return s != d.nobody && !s.beat.Leaving && d.state.Mode(s.ID) == ModeActive && !d.state.Evacuated(s.Site)
+	return !s.beat.Leaving && d.state.settings.limit(s.Node) == place.AnyRole
 }
 
 // fitness is the cost of putting a store in a cell's pair.
@@ -133,7 +133,7 @@ func (d *round) fitness(r cell.Record, s *store) cost {
 		when(s.trust.Flaps(d.now) > 1 && s.trust.Wait(d.now) > 0, costFlapping) +
 		when(!d.welcome(s), costUnwelcome) +
 		when(!hasCopy, costNoCopy) +
-		when(!hasCopy && s.beat.Full, costUnsound) +
+		when(!d.fits(r, s), costUnsound) +
 		when(s.remote, costCut) +
 		when(s.beat.Leaving || s.slow || !s.calm() || d.atFault(s), costUnsound)
 }
@@ -168,4 +168,5 @@ func (d *round) nextSpare(r cell.Record) cell.NodeID {
 	return s.ID
 }
 
+// target is where a cell belongs.
 func (d *round) target(id cell.ID) Placement { return d.state.settings.target(d.topology, id) }

@@ -52,7 +52,8 @@ type Hold struct {
 	Until    time.Time `json:"until"`
 }
 
-// settings is what operators have asked for. A change replaces all of it.
+// settings is what operators have asked for, and the placement that the planner has derived
+// from that. An operator's change replaces all of it.
 type settings struct {
 	// revision is to the settings what an epoch is to a record.
 	revision uint64
@@ -61,6 +62,12 @@ type settings struct {
 	modes     []storeMode
 	evacuated [cell.Sites]bool
 	holds     []Hold
+	// added has the stores that a new cluster started with, and those added since. It is sorted.
+	added []cell.NodeID
+	// pinned marks the cells whose wanted pair an operator has chosen.
+	pinned [cell.Count]bool
+	// paused says that an operator has stopped the work under way, so nothing moves for balance.
+	paused bool
 }
 
 type storeMode struct {
@@ -72,7 +79,7 @@ type storeMode struct {
 func (s *settings) next() *settings {
 	n := *s
 	n.revision++
-	n.modes, n.holds = slices.Clone(s.modes), slices.Clone(s.holds)
+	n.modes, n.holds, n.added = slices.Clone(s.modes), slices.Clone(s.holds), slices.Clone(s.added)
 	return &n
 }
 
@@ -97,8 +104,41 @@ func (s *settings) setMode(store cell.NodeID, mode Mode) {
 	}
 }
 
-// target is the wanted placement with stores at evacuated sites put last. An
-// evacuated site thus keeps its copies as spares, and restoring it copies nothing.
+func (s *settings) add(store cell.NodeID) {
+	if i, ok := slices.BinarySearch(s.added, store); !ok {
+		s.added = slices.Insert(s.added, i, store)
+	}
+}
+
+func (s *settings) isAdded(store cell.NodeID) bool {
+	_, ok := slices.BinarySearch(s.added, store)
+	return ok || s.added == nil && store != 0 // Before the first records, any store will do.
+}
+
+// addWanted counts every store in the wanted placement as added.
+func (s *settings) addWanted() {
+	for _, p := range s.wanted {
+		for _, id := range p.Stores() {
+			if id != 0 {
+				s.add(id)
+			}
+		}
+	}
+}
+
+// limit is the most that operators let a store do. An evacuated site keeps its copies as spares.
+func (s *settings) limit(store cell.Node) place.Limit {
+	switch {
+	case !s.isAdded(store.ID) || s.mode(store.ID) != ModeActive:
+		return place.NoCopies
+	case s.evacuated[store.Site]:
+		return place.SparesOnly
+	}
+	return place.AnyRole
+}
+
+// target is the wanted placement with stores at evacuated sites put last. An evacuation
+// leaves the wanted placement as it is, so that restoring the site undoes it exactly.
 func (s *settings) target(t *cell.Topology, id cell.ID) Placement {
 	stores := s.wanted[id].Stores()
 	if s.evacuated == [cell.Sites]bool{} {
@@ -118,8 +158,11 @@ func (s *settings) target(t *cell.Topology, id cell.ID) Placement {
 	return place.From(stores)
 }
 
-// respread evens out the wanted placement over the active stores.
+// respread starts the wanted placement afresh, on all the active stores.
 func (s *settings) respread(t *cell.Topology) {
 	active := slices.DeleteFunc(slices.Clone(t.Stores()), func(n cell.Node) bool { return s.mode(n.ID) != ModeActive })
-	s.wanted = place.Spread(active, &s.wanted)
+	s.wanted, s.pinned = place.Spread(active, &s.wanted), [cell.Count]bool{}
+	for _, n := range active {
+		s.add(n.ID)
+	}
 }

@@ -83,6 +83,9 @@ func (s *store) slowFor(clock time.Duration) time.Duration {
 	return slowProbation * s.recovery.Wait(clock/slowProbation)
 }
 
+// relapsed reports whether the store has been found slow again since it got its cells back.
+func (s *store) relapsed(clock time.Duration) bool { return s.recovery.Flaps(clock/slowProbation) > 1 }
+
 // weighStores brings the verdicts of slowness up to date.
 func (b *Brain) weighStores(now time.Duration) {
 	clock := b.detector.Attentive()

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,8 +24,12 @@ type State struct {
 	records  [cell.Count]cell.Record
 	settings settings
 	// asked has who asked for each cell's move, until the cell has arrived.
-	asked  [cell.Count]string
-	events []Event
+	asked [cell.Count]string
+	// before has where each of those cells belonged until then.
+	before place.Table
+	// displaced marks the cells that a fault has moved, until they are back.
+	displaced [cell.Count]bool
+	events    []Event
 	// unconfirmed marks the records that may not be the newest; see restart.go.
 	unconfirmed [cell.Count]bool
 	// signedOff has the epoch of each cell's latest force that was signed off.
@@ -48,6 +53,19 @@ type command struct {
 	restarted bool
 	// signOff, if set, signs a force off.
 	signOff *signOff
+	replan  *replan
+}
+
+// replan is the planner's own change of the wanted placement. It is dropped if an operator
+// has changed the settings since revision, and never makes an operator's change fail.
+type replan struct {
+	revision uint64
+	moves    []plannedMove
+}
+
+type plannedMove struct {
+	cell cell.ID
+	to   Placement
 }
 
 // signOff names a force by its cell and epoch.
@@ -94,6 +112,13 @@ func (s *State) Apply(encoded []byte) ([]cell.Record, error) {
 		}
 		s.applySettings(&cmd)
 	}
+	if cmd.replan != nil && cmd.replan.revision == s.settings.revision {
+		for _, m := range cmd.replan.moves {
+			s.ask(m.cell, cmp.Or(s.asked[m.cell], byPlanner))
+			s.settings.wanted[m.cell] = m.to
+			s.maybeArrive(m.cell)
+		}
+	}
 	if cmd.restarted {
 		for id := range s.unconfirmed {
 			s.unconfirmed[id] = true
@@ -111,9 +136,13 @@ func (s *State) Apply(encoded []byte) ([]cell.Record, error) {
 }
 
 func (s *State) applySettings(cmd *command) {
-	s.settings = *cmd.settings
 	for _, id := range cmd.asks {
-		s.asked[id] = cmd.by
+		s.ask(id, cmd.by)
+	}
+	s.settings = *cmd.settings
+	// A cell that an evacuation has yet to move is at its wanted placement, and has not arrived.
+	for id := 0; id < cell.Count && s.settings.evacuated == [cell.Sites]bool{}; id++ {
+		s.maybeArrive(cell.ID(id))
 	}
 	if cmd.signOff != nil {
 		s.signedOff[cmd.signOff.cell] = cmd.signOff.forced
@@ -133,14 +162,29 @@ func (s *State) applyStep(cmd *command, st step) {
 	}
 	for _, r := range st.records {
 		s.records[st.cell] = r
+		if r.State == cell.Isolated && st.cause != CauseOperator && !st.cause.Routine() {
+			s.displaced[st.cell] = true
+		}
 		at := place.Of(r)
 		if r.State == cell.CatchingUp {
 			at = Placement{Home: r.Plan.Home.Store, Standby: r.Plan.Standby.Store}
 		}
 		s.log(Event{Time: cmd.time, Cell: r.Cell, Epoch: r.Epoch, State: r.State, Placement: at, Cause: st.cause, Store: st.store, By: by})
 	}
-	if r := s.records[st.cell]; r.State == cell.Serving && place.Of(r) == s.settings.wanted[st.cell] {
-		s.asked[st.cell] = ""
+	s.maybeArrive(st.cell)
+}
+
+// ask notes who is about to change a cell's wanted placement.
+func (s *State) ask(id cell.ID, by string) {
+	if s.asked[id] == "" {
+		s.before[id] = s.settings.wanted[id]
+	}
+	s.asked[id] = by
+}
+
+func (s *State) maybeArrive(id cell.ID) {
+	if r := s.records[id]; r.State == cell.Serving && place.Of(r) == s.settings.wanted[id] {
+		s.asked[id], s.before[id], s.displaced[id] = "", Placement{}, false
 	}
 }
 
@@ -185,6 +229,15 @@ func (s *State) Records() []cell.Record { return slices.Clone(s.records[:]) }
 
 // Mode returns what operators have said of a store.
 func (s *State) Mode(store cell.NodeID) Mode { return s.settings.mode(store) }
+
+// Added reports whether a store has been let take cells, at the first boot or by an operator.
+func (s *State) Added(store cell.NodeID) bool { return s.settings.isAdded(store) }
+
+// Pinned reports whether an operator has chosen a cell's pair.
+func (s *State) Pinned(id cell.ID) bool { return s.settings.pinned[id] }
+
+// Paused reports whether an operator has stopped moves for balance.
+func (s *State) Paused() bool { return s.settings.paused }
 
 // Evacuated reports whether homes and standbys are being kept out of a site.
 func (s *State) Evacuated(site cell.Site) bool { return s.settings.evacuated[site] }

@@ -66,6 +66,7 @@ const (
 	WaitSpareCopying   = "spare_copying"
 	WaitHeld           = "held"
 	WaitStore          = "store_away"
+	WaitBlocked        = "blocked"
 	WaitTurn           = "turn"
 )
 
@@ -158,10 +159,9 @@ func (d *round) settled(r cell.Record) bool {
 		return false
 	}
 	// With two of its three sites evacuated, a cell has to borrow a store.
-	if standby := d.store(target.Standby); standby != d.nobody && d.state.Evacuated(standby.Site) {
-		return d.welcome(d.store(at.Home)) && d.welcome(d.store(at.Standby))
-	}
-	return at == target
+	standby := d.store(target.Standby)
+	borrows := standby != d.nobody && d.state.Evacuated(standby.Site)
+	return (at == target || borrows) && d.withinLimits(at)
 }
 
 func (d *round) explain(r cell.Record) Wait {
@@ -234,37 +234,6 @@ func (d *round) explainNoSecondSite() Wait {
 
 func explainHold(h *Hold) Wait {
 	return Wait{WaitHeld, fmt.Sprintf("held by %s until %s: %s", h.By, h.Until.Format(time.RFC3339), h.Reason), "run `cellgate release`"}
-}
-
-func (d *round) explainServing(r cell.Record) Wait {
-	if h := d.hold(r); h != nil {
-		return explainHold(h)
-	}
-	for _, id := range d.target(r.Cell).Stores() {
-		switch s := d.store(id); {
-		case id == 0:
-		case !s.up():
-			return Wait{WaitStore, fmt.Sprintf("belongs on %s, which is %s", d.names(id), s.health), "bring it back, or run `cellgate store retire`"}
-		case s.remote || d.badlyLinked(s):
-			return Wait{WaitStore, "belongs on " + s.Name + ", whose links to other sites are failing", "mend its links, or run `cellgate store drain`"}
-		case s.trust.Wait(d.now) > 0:
-			return Wait{Reason: WaitStore, Detail: fmt.Sprintf("belongs on %s, which must stay up for another %v", s.Name, s.trust.Wait(d.now).Round(time.Second))}
-		case s.slow:
-			return Wait{WaitStore, fmt.Sprintf("belongs on %s, which was slow and must be well for another %v", s.Name, s.slowFor(d.clock).Round(time.Second)),
-				"if its machine is well again, restart the store to end the wait"}
-		case s.beat.Crowded:
-			return Wait{Reason: WaitStore, Detail: "belongs on " + s.Name + ", to which many gateways are connecting"}
-		case s.beat.Full && !r.Names(id):
-			return Wait{WaitStore, "belongs on " + s.Name + ", whose disk is full", "free some of its disk, or run `cellgate store drain`"}
-		}
-	}
-	if h := d.homeReport(r); r.Spare != 0 && (h == nil || !h.Spare.Current) {
-		return Wait{Reason: WaitSpareCopying, Detail: "waiting for " + d.names(r.Spare) + " to catch up" + d.obstacle(r)}
-	}
-	if target := d.target(r.Cell); burdens(r, d.store(target.Home), d.store(target.Standby)) {
-		return Wait{Reason: WaitTurn, Detail: "waiting for " + d.names(target.Home, target.Standby) + " to keep up with their work" + d.obstacle(r)}
-	}
-	return Wait{Reason: WaitTurn, Detail: "cells move a few at a time, over links that have been sound for a while" + d.obstacle(r)}
 }
 
 // names lists stores for a person to read.

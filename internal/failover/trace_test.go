@@ -29,6 +29,9 @@ import (
 //	kill|start|wipe|leave|fill|starve|deafen|stall|unstall|crowd|uncrowd STORE…; damage STORE CELL
 //	effort STORE… [wait=D] [late=D] [work=N] [cpu=D] [shedding]   the usual is work=1000 cpu=200ms
 //	lag DURATION STORE…          writes wait so long in these stores' pairs, while probes pass
+//	rate N [CELL]                requests a second, for each cell or for one; speed FACTOR STORE…
+//	disk COPIES STORE…           these stores' disks hold so many cells
+//	stores                       each store's roles and CPU time, and what the disks could not absorb
 //	write CELL STORE…            adds an entry to these stores' logs
 //	elect SITE, lose-controller, add-store SITE
 //	restart-controller, back-up, restore-controller   all five members, on their disks or on the backup
@@ -126,6 +129,23 @@ func (s *script) do(words []string) {
 		for _, name := range args[1:] {
 			s.named(name).lag = must(time.ParseDuration(args[0]))
 		}
+	case "rate":
+		for id := range s.rates {
+			if len(args) == 1 || cell.ID(id) == cellID(args[1]) {
+				s.rates[id] = must(strconv.ParseFloat(args[0], 64))
+			}
+		}
+	case "speed":
+		for _, name := range args[1:] {
+			s.named(name).speed = must(strconv.ParseFloat(args[0], 64))
+		}
+	case "disk":
+		s.cellBytes = 1000
+		for _, name := range args[1:] {
+			s.named(name).diskBytes = s.cellBytes * must(strconv.ParseUint(args[0], 10, 64))
+		}
+	case "stores":
+		s.showStores()
 	case "effort":
 		s.setEffort(args)
 	case "elect":
@@ -292,6 +312,21 @@ func (s *script) sites() {
 		standbys[siteNames[s.store(r.Standby.Store).Site]]++
 	}
 	s.printf("homes: %s; standbys: %s", tally(homes), tally(standbys))
+}
+
+func (s *script) showStores() {
+	for _, store := range s.stores {
+		var roles [3]int
+		for _, r := range s.state.Records() {
+			if role := slices.Index([]cell.NodeID{r.Home.Store, r.Standby.Store, r.Spare}, store.ID); role >= 0 {
+				roles[role]++
+			}
+		}
+		s.printf("%s %3d %v", store.Name, roles, store.effort.CPU.Round(10*time.Millisecond))
+	}
+	if s.cellBytes > 0 {
+		s.printf("no room after each site's loss: %v; overfull: %t", s.brains[s.leader].Unabsorbed(s.now, s.state), s.overfull > 0)
+	}
 }
 
 func (s *script) ask(args []string) {

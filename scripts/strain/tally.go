@@ -91,7 +91,7 @@ func (s *second) percentile(p int) int64 {
 		return 0
 	}
 	slices.Sort(s.latencies)
-	return s.latencies[len(s.latencies)*p/100].Milliseconds()
+	return s.latencies[min(len(s.latencies)*p/100, len(s.latencies)-1)].Milliseconds()
 }
 
 func (r *run) printTraffic(o load.Options) error {
@@ -99,12 +99,12 @@ func (r *run) printTraffic(o load.Options) error {
 	if err != nil {
 		return err
 	}
-	fmt.Println("  s offered served    429    503    504 other bystand  late   p50   p99 |  lag unprot unsettled    rss | store cpu%/admitted%")
+	fmt.Println("  s offered served    429    503    504 other bystand  late   p50   p99   max |  lag unprot unsettled    rss | store cpu%/admitted%")
 	for i, s := range seconds[:min(len(seconds), max(len(r.samples)-1, 0))] {
 		before, now := r.samples[i], r.samples[i+1]
-		fmt.Printf("%3d %7d %6d %6d %6d %6d %5d %7d %5d %5d %5d | %4d %6d %9d %6d |", i, s.attempts, s.served,
+		fmt.Printf("%3d %7d %6d %6d %6d %6d %5d %7d %5d %5d %5d %5d | %4d %6d %9d %6d |", i, s.attempts, s.served,
 			s.codes[history.Overloaded], s.codes[history.CellUnavailable], s.codes[history.OutcomeUnknown],
-			s.codes[history.Dropped]+s.codes[history.Unsent]+s.codes[history.NoAnswer], s.bystanders, s.late, s.percentile(50), s.percentile(99),
+			s.codes[history.Dropped]+s.codes[history.Unsent]+s.codes[history.NoAnswer], s.bystanders, s.late, s.percentile(50), s.percentile(99), s.percentile(100),
 			now.lagMillis, now.unprotected, now.unsettled, now.storeRSS>>20)
 		for _, n := range r.info.Nodes {
 			if isStore(n) {

@@ -1,7 +1,7 @@
-// Package place decides where cells belong when nothing is wrong.
+// Package place decides where cells belong.
 //
-// A cell's sites depend only on its id. Its store within each site is chosen to
-// keep the stores even while moving as few copies as possible.
+// Spread gives a new cluster a regular placement, in which each store has few partners.
+// From then on a Planner changes it, as little as load, disks and operators require.
 package place
 
 import (
@@ -36,6 +36,9 @@ func (p Placement) Stores() [roles]cell.NodeID { return [roles]cell.NodeID{p.Hom
 func (p Placement) Has(store cell.NodeID) bool {
 	return store != 0 && (store == p.Home || store == p.Standby || store == p.Spare)
 }
+
+// SamePair reports whether two placements have the same home and the same standby.
+func (p Placement) SamePair(o Placement) bool { return p.Home == o.Home && p.Standby == o.Standby }
 
 // siteOrder ranks the sites for a cell. Each run of 20 cells has every ordered
 // pair of sites once as home and standby, once as home and spare, and once as
