@@ -60,8 +60,9 @@ func stopCommand() *cobra.Command {
 		Short: "End a move, evacuation, drain or rebalance midway",
 		Long: `End a move, evacuation, drain or rebalance midway.
 
-Cells then belong where they are, or where a switch under way is taking them. To
-pause the work and go on with it later, use "cellgate hold" instead.`,
+Cells then belong where they are, or where a switch under way is taking them, and
+nothing moves for balance until "cellgate rebalance". A cell that a fault has moved
+still goes back. To pause that, or any work, use "cellgate hold" instead.`,
 		Example: `  cellgate stop --dir lab
   cellgate stop --cell 17 --dir lab`,
 	}, newChange(failover.OpStop))

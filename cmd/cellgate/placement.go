@@ -44,7 +44,7 @@ func storePlacementCommands() []*cobra.Command {
 func rebalanceCommand() *cobra.Command {
 	return changeCommand(&cobra.Command{
 		Use:   "rebalance",
-		Short: "Spread the cells evenly over the active stores",
+		Short: "Spread the load evenly over the active stores, and undo every cell move",
 		Example: `  cellgate rebalance --dry-run --dir lab
   cellgate rebalance --dir lab`,
 		Args: cobra.NoArgs,

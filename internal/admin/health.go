@@ -42,7 +42,10 @@ var Rules = []Rule{
 	{"gateways_missing", Notice, gatewaysMissing},
 	{"host_router_down", Notice, hostRoutersDown},
 	{"certificate_expiring", Notice, nodes("a certificate runs out within three weeks", expiresIn(restartMargin, renewalMargin))},
-	{"store_unused", Notice, storesUnused},
+	{"store_unused", Notice, stores("given no cells until `cellgate store add` is run", func(s Store) bool { return s.Alive && s.Unused })},
+	{"disks_short", Notice, disksShort},
+	{"evacuated_in_use", Notice, sites("evacuated, but still in some pairs: a cell uses it after a fault, until another store has a copy", func(s Site) bool { return s.Evacuated && s.Homes+s.Standbys > 0 })},
+	{"balance_stopped", Notice, when(func(s *Status) bool { return s.BalanceStopped }, "since `cellgate stop`, nothing moves for balance: `cellgate rebalance` ends that")},
 	{"store_disk_fault", Notice, stores("on a disk that was damaged or unreadable within the hour", func(s Store) bool { return s.DiskFault })},
 	{"store_slow", Notice, stores("kept from cells for being slow", func(s Store) bool { return s.Slow })},
 }
@@ -81,6 +84,19 @@ func forcesUnsigned(s *Status) string {
 		return ""
 	}
 	return "a force may have lost writes of " + some(forced) + ": see `cellgate cell lost`, and then `cellgate cell sign-off`"
+}
+
+func disksShort(s *Status) string {
+	var sites []string
+	for _, site := range s.Sites {
+		if site.Unabsorbed > 0 {
+			sites = append(sites, fmt.Sprintf("%s (%d cells)", site.Name, site.Unabsorbed))
+		}
+	}
+	if sites == nil {
+		return ""
+	}
+	return "the other disks have no room for new third copies after the loss of site " + some(sites) + ": add stores or disk space"
 }
 
 func failoverHeld(s *Status) bool {

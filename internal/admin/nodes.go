@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/failover"
 )
 
 const (
@@ -147,15 +146,4 @@ func storesUnreached(s *Status) string {
 		return detail + "; it was started with " + worst.Overrides
 	}
 	return detail + "; check its address, the firewalls, and that all have the same cluster.yaml"
-}
-
-// storesUnused finds a store that was started, and never added.
-func storesUnused(s *Status) string {
-	wanted := map[string]bool{}
-	for _, c := range s.Cells {
-		wanted[c.Wanted.Home], wanted[c.Wanted.Standby], wanted[c.Wanted.Spare] = true, true, true
-	}
-	return stores("given no cells until `cellgate store add` is run", func(store Store) bool {
-		return store.Alive && store.Mode == failover.ModeActive && store.Load == Load{} && !wanted[store.Name]
-	})(s)
 }

@@ -40,6 +40,8 @@ type Status struct {
 	Operations []Operation `json:"operations"`
 	Nodes      []Node      `json:"nodes"`
 	Rollout    Rollout     `json:"rollout"`
+	// BalanceStopped says that nothing moves for balance, since an operator has stopped the work under way.
+	BalanceStopped bool `json:"balance_stopped,omitempty"`
 	// FailedShare is the share of requests that failed in each of the last five seconds, at least.
 	FailedShare float64 `json:"failed_share"`
 	// Findings is what Diagnose makes of all the above.
@@ -106,6 +108,8 @@ type Cell struct {
 	Remedy  string `json:"remedy,omitempty"`
 	// Wanted is where the cell belongs.
 	Wanted Placement `json:"wanted"`
+	// Pinned says that an operator has chosen its pair, which balancing then leaves alone.
+	Pinned bool `json:"pinned,omitempty"`
 	// StandbyLag and SpareLag are the home's view of its followers. The standby's includes
 	// the writes that have yet to commit, and is at least the age of the oldest.
 	StandbyLag Lag `json:"standby_lag"`
@@ -152,6 +156,8 @@ type Site struct {
 	// MemberAlive says that the site's controller member is heard.
 	MemberAlive bool `json:"member_alive"`
 	Evacuated   bool `json:"evacuated"`
+	// Unabsorbed counts the cells for which no disk would have room for a third copy, if the site were lost.
+	Unabsorbed int `json:"unabsorbed_cells"`
 	Load
 }
 
@@ -175,6 +181,10 @@ type Store struct {
 	Alive  bool            `json:"alive"`
 	Health failover.Health `json:"health"`
 	Mode   failover.Mode   `json:"mode"`
+	// Unused says that it has never been added, and so gets no cells.
+	Unused bool `json:"unused,omitempty"`
+	// FreeBytes is what more copies may take of its disk, once it has said.
+	FreeBytes uint64 `json:"free_bytes"`
 	// Leaving says that the store is shutting down, and Full that its disk has
 	// no room for more copies.
 	Leaving bool `json:"leaving"`

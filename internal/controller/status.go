@@ -91,6 +91,7 @@ func (v view) status(self string) *admin.Status {
 		s.Cells[id] = v.cell(cell.ID(id))
 	}
 	s.Sites, s.Stores = v.sitesAndStores()
+	s.BalanceStopped = v.member.State().Paused()
 	s.Operations = operations(s)
 	if slices.ContainsFunc(s.Cells, func(c admin.Cell) bool { return c.Unconfirmed }) {
 		for _, id := range v.member.Brain().Unreported(v.member.State()) {
@@ -110,6 +111,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 		Copies: make([]admin.Copy, len(known.Copies)),
 	}
 	c.Unconfirmed, c.FillingSpare = v.member.State().Unconfirmed(id), known.FillingSpare
+	c.Pinned = v.member.State().Pinned(id)
 	if v.member.State().UnsignedForce(id) {
 		c.Force = &cell.Force{Epoch: r.Forced, Kept: r.Kept}
 	}
@@ -160,6 +162,9 @@ func (v view) sitesAndStores() ([]admin.Site, []admin.Store) {
 	for id := range cell.Site(cell.Sites) {
 		sites[id] = admin.Site{Name: v.SiteNames[id], Alive: !brain.SiteDead(id), MemberAlive: v.member.Hears(id), Evacuated: state.Evacuated(id)}
 	}
+	for id, cells := range brain.Unabsorbed(v.now, state) {
+		sites[id].Unabsorbed = cells
+	}
 	var stores []admin.Store
 	records := state.Records()
 	for _, n := range v.Stores() {
@@ -169,6 +174,7 @@ func (v view) sitesAndStores() ([]admin.Site, []admin.Store) {
 			Mode: state.Mode(n.ID), Leaving: known.Leaving, Full: known.Full, StallMillis: known.Stall.Milliseconds(),
 			DiskFault: known.DiskFault, Slow: known.Slow, Remote: brain.Remote(v.now, state, n.ID), Work: known.Effort.Work, CPU: known.Effort.CPU.Seconds(), WaitMillis: known.Effort.Wait.Milliseconds(),
 		}
+		store.Unused, store.FreeBytes = !state.Added(n.ID), known.FreeBytes
 		addLoad(&store.Load, records, n.ID)
 		addLoad(&sites[n.Site].Load, records, n.ID)
 		stores = append(stores, store)

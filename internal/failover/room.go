@@ -73,27 +73,33 @@ func (d *round) promise(r cell.Record, s *store) {
 // Unabsorbed counts, for each site, the cells that would find no room for a third copy if it were lost.
 func (b *Brain) Unabsorbed(now time.Duration, state *State) (cells [cell.Sites]int) {
 	d := b.newRound(now, time.Time{}, state)
-	records := slices.Clone(d.records(state))
-	slices.SortStableFunc(records, func(x, y cell.Record) int { return cmp.Compare(d.copyBytes(y), d.copyBytes(x)) })
+	type sized struct {
+		bytes uint64
+		sites siteSet
+	}
+	all := make([]sized, d.topology.Cells())
+	for i, r := range d.records(state) {
+		all[i].bytes = d.copyBytes(r)
+		for _, id := range place.Of(r).Stores() {
+			all[i].sites.add(d.store(id).Site)
+		}
+	}
+	slices.SortStableFunc(all, func(x, y sized) int { return cmp.Compare(y.bytes, x.bytes) })
 	takers := slices.DeleteFunc(slices.Clone(d.stores), func(s *store) bool { return !s.up() || state.settings.limit(s.Node) == place.NoCopies })
 	for lost := range cell.Site(cell.Sites) {
 		room := make([]uint64, len(takers))
 		for i, s := range takers {
 			room[i] = s.room()
 		}
-		for _, r := range records {
-			var used siteSet
-			for _, id := range place.Of(r).Stores() {
-				used.add(d.store(id).Site)
-			}
+		for _, c := range all {
 			roomiest := -1
 			for i, s := range takers {
-				if used[lost] && !used[s.Site] && (roomiest < 0 || room[i] > room[roomiest]) {
+				if c.sites[lost] && !c.sites[s.Site] && (roomiest < 0 || room[i] > room[roomiest]) {
 					roomiest = i
 				}
 			}
-			if bytes := d.copyBytes(r); roomiest >= 0 && bytes <= room[roomiest] {
-				room[roomiest] -= bytes
+			if roomiest >= 0 && c.bytes <= room[roomiest] {
+				room[roomiest] -= c.bytes
 			} else if roomiest >= 0 {
 				cells[lost]++
 			}

@@ -80,12 +80,13 @@ type StoreStatus struct {
 	// Stall is from its latest beat, and Age is the time since that.
 	Stall, Age time.Duration
 	DiskFault  bool
+	FreeBytes  uint64
 }
 
 // Store describes a store.
 func (b *Brain) Store(now time.Duration, id cell.NodeID) StoreStatus {
 	s := b.store(id)
-	return StoreStatus{s.health, s.beat.Leaving, s.beat.Full, s.slow, s.beat.Effort, s.beat.Stall, now - s.beatAt, s.beat.DiskFault}
+	return StoreStatus{s.health, s.beat.Leaving, s.beat.Full, s.slow, s.beat.Effort, s.beat.Stall, now - s.beatAt, s.beat.DiskFault, s.freeBytes}
 }
 
 // Cell describes a cell. It works on any member, and changes nothing.

@@ -31,7 +31,8 @@ func (s *store) reportUsage(ctx context.Context) {
 
 func (s *store) measureUsage(span time.Duration) *msg.Usage {
 	states := s.engine.States()
-	u, cold := &msg.Usage{Cores: uint32(threads.Most), FreeBytes: math.MaxInt64}, states.Cold()
+	room, cold := s.engine.Room(), states.Cold()
+	u := &msg.Usage{Cores: uint32(threads.Most), FreeBytes: max(room.Free+room.Reclaimable, room.Reserve()) - room.Reserve()}
 	rate := func(work int64) uint64 { return uint64(math.Round(float64(work) / workUnit / span.Seconds())) }
 	for i := range cell.Count {
 		id, work := cell.ID(i), &s.effort.cells[i]
