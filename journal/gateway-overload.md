@@ -57,9 +57,12 @@ With 3,360/s before and after, as shares of 4,700:
 |---|---|---|---|---|
 | 1 s | 100% | 97% | 95% | Normal in 2 to 5 s |
 | 0.5 s | 79% | 68% | 62% | **Not normal after 6 s:** 95% or more of the load is served, but a fifth of attempts fail |
+| 0.5 s, without TLS | 91% | 87% | 74% | Normal within 4 s |
+| 0.25 s | 17% | 23% | 31% | **Collapsed** to the end of the run |
 
-The second row misses its aim. Few answers took over 0.3 s there, so the likely cause is callers who get a connection with little time left,
-hang up, and so cost another handshake. That is not proven.
+The rows for 0.5 and 0.25 s miss their aim. At 0.5 s few answers took over 0.3 s, and the main port still took most new connections. So the
+likely cause is that callers who leave within 400 ms never show the lobby a long wait, and each is accepted only to be closed. That is not
+proven. Narrowing the listener's queue as soon as 64 wait in a loop that is behind was tried once, but the machine was too busy for a result.
 
 **Health checks.** The kernel cannot tell a check's SYN from a caller's, and on the main port a third to all of new connections' checks failed
 under these loads. So the metrics port answers `/readyz` too, and there every check passed.
