@@ -56,3 +56,16 @@ func TestAnEmptyCopyStillAnswersWhatItParks(t *testing.T) {
 		t.Errorf("got %q, want the read refused as ahead of the store", got)
 	}
 }
+
+func TestAGroupSaysWhichCellsAwaitTheDisk(t *testing.T) {
+	s := idleCell(t)
+	awaits := func(id cell.ID) bool {
+		return s.named("b").group.AwaitsDisk(func(other cell.ID) bool { return other == id })
+	}
+	if s.play(t, "stall b\nisolate\ntell b\nrun 5ms"); !awaits(theCell) || awaits(theCell+1) {
+		t.Error("only the cell whose record is being saved should be waiting")
+	}
+	if s.play(t, "unstall b\nrun 5ms"); awaits(theCell) {
+		t.Error("the cell is still waiting after the sync")
+	}
+}

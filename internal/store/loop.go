@@ -96,7 +96,7 @@ func (s *store) giveTurns() {
 		}
 	}
 	for _, w := range inline {
-		if w.turn() {
+		if w.pacedTurn() {
 			w.runApart()
 		}
 	}
@@ -113,7 +113,7 @@ func (w *worker) runApart() {
 func (w *worker) run(ctx context.Context) {
 	for range w.start {
 		for more := true; more && ctx.Err() == nil; {
-			if more = w.turn(); more && w.small() {
+			if more = w.pacedTurn(); more && w.small() {
 				w.passOn()
 			}
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	minRound = time.Millisecond
 	// hurryTime outlasts a step of a move, from one record to the next, at twice the delay.
 	hurryTime = 500 * time.Millisecond
+	// An opening needs a round trip for the writes that were held, and the last record only its sync.
+	openingTime, servingTime = 200 * time.Millisecond, 20 * time.Millisecond
 	// What no client waits for is written to a connection once in minBackgroundGap at most.
 	minBackgroundGap = 25 * time.Millisecond
 	// maxSpareGap is short, as what a spare lacks must be sent to it during a failover.
@@ -33,10 +36,16 @@ type pacer struct {
 	// The store hurries until the clock.Now in hurried, for the cells that have one in moving.
 	hurried atomic.Int64
 	moving  [cell.Count]atomic.Int64
+	// hurrying says that the last round was cut short.
+	hurrying atomic.Bool
+	// hurryMu keeps hurried in step with moving.
+	hurryMu sync.Mutex
 	ticked  time.Duration
 	// syncedAt is when a sync was last asked for, and syncOwed says that one has been put off since.
 	syncedAt atomic.Int64
 	syncOwed atomic.Bool
+	// syncUrgent says that a moving cell is waiting for the next.
+	syncUrgent atomic.Bool
 }
 
 // fewCores reports whether the kernel's work for packets and syncs is taken from requests.
@@ -52,13 +61,27 @@ func (p *pacer) follow(ctx context.Context) {
 }
 
 // hurry says that a cell has taken a step that concerns this store.
-func (p *pacer) hurry(now time.Duration, id cell.ID) {
-	p.moving[id].Store(int64(now + hurryTime))
-	p.hurried.Store(int64(now + hurryTime))
+func (p *pacer) hurry(now time.Duration, r cell.Record) {
+	until := now + hurryTime
+	if r.State == cell.Open {
+		until = now + openingTime
+	} else if r.State == cell.Serving {
+		until = now + servingTime
+	}
+	p.hurryMu.Lock()
+	defer p.hurryMu.Unlock()
+	p.moving[r.Cell].Store(int64(until))
+	var last int64
+	for id := range p.moving {
+		last = max(last, p.moving[id].Load())
+	}
+	p.hurried.Store(last)
 }
 
+// round is how long the round that has just been made is to last.
 func (p *pacer) round(now time.Duration) time.Duration {
-	if int64(now) < p.hurried.Load() {
+	hurrying := int64(now) < p.hurried.Load()
+	if p.hurrying.Store(hurrying); hurrying {
 		return minRound
 	}
 	return max(p.window.Get(), minRound)
@@ -70,7 +93,7 @@ func everyOtherRound(window time.Duration) time.Duration { return window * 3 / 2
 
 // takeSync reports whether the log is to be synced now. If not, the loop owes another round.
 func (p *pacer) takeSync(now time.Duration) bool {
-	due := int64(now) < p.hurried.Load() || now-time.Duration(p.syncedAt.Load()) >= everyOtherRound(p.window.Get())
+	due := p.syncUrgent.Swap(false) || now-time.Duration(p.syncedAt.Load()) >= everyOtherRound(p.window.Get())
 	if p.syncOwed.Store(!due); due {
 		p.syncedAt.Store(int64(now))
 	}
@@ -101,7 +124,7 @@ func (p *pacer) isMoving(id cell.ID) bool {
 //
 // Answers go in the round that makes them, and their gap only keeps the short rounds of
 // a hurry from multiplying packets.
-func gap(m msg.Message, lane msg.Lane, window time.Duration) time.Duration {
+func gap(m msg.Message, lane msg.Lane, window time.Duration, hurrying bool) time.Duration {
 	switch m.(type) {
 	case *msg.Parcel, *msg.Receipt:
 		return max(replica.MaxMailDelay*window/pace.Store, minBackgroundGap)
@@ -114,13 +137,24 @@ func gap(m msg.Message, lane msg.Lane, window time.Duration) time.Duration {
 		if lane == msg.LaneSpare {
 			return minBackgroundGap
 		}
-		return window / 2
 	case *msg.Credit:
 		return minBackgroundGap
-	case *msg.Reply:
-		return window / 2
+	case *msg.Notice:
+		return 0
+	}
+	if hurrying {
+		return window
 	}
 	return 0
+}
+
+// pacedTurn is turn, after which a moving cell has its writes synced at once.
+func (w *worker) pacedTurn() (more bool) {
+	more = w.turn()
+	if w.pacer.window.Get() > 0 && w.group.AwaitsDisk(w.pacer.isMoving) {
+		w.pacer.syncUrgent.Store(true)
+	}
+	return more
 }
 
 // transmit sends a worker's message to another node.
@@ -139,14 +173,14 @@ func (s *store) transmit(to msg.Addr, m msg.Message) {
 	if window > 0 && s.pacer.isMoving(id) {
 		window = 0
 	}
-	s.net.SendSpaced(to, lane, m, gap(m, lane, window))
+	s.net.SendSpaced(to, lane, m, gap(m, lane, window, s.pacer.hurrying.Load()))
 }
 
 // hurryFor ends the loop's sleep if any of some records is news that concerns this store.
 func (s *store) hurryFor(records ...cell.Record) {
 	for _, r := range records {
 		if r.Names(s.self.Store) && r.Epoch > s.spokesman.route(r.Cell).Epoch {
-			s.pacer.hurry(clock.Now(), r.Cell)
+			s.pacer.hurry(clock.Now(), r)
 			s.pump.Rouse()
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/clock"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/pace"
@@ -12,7 +13,7 @@ import (
 
 func TestNothingThatIsAwaitedWaitsWhileTheWindowIsShut(t *testing.T) {
 	for _, m := range []msg.Message{&msg.Reply{}, &msg.Append{}, &msg.Ack{}, &msg.Notice{}} {
-		if got := gap(m, msg.LaneMain, 0); got != 0 {
+		if got := gap(m, msg.LaneMain, 0, true); got != 0 {
 			t.Errorf("%T waits %v", m, got)
 		}
 	}
@@ -20,7 +21,7 @@ func TestNothingThatIsAwaitedWaitsWhileTheWindowIsShut(t *testing.T) {
 
 func TestMailIsNotKeptLongerThanItsSenderAllows(t *testing.T) {
 	for _, m := range []msg.Message{&msg.Parcel{}, &msg.Receipt{}} {
-		if got := gap(m, msg.LaneMain, pace.Store); got > replica.MaxMailDelay {
+		if got := gap(m, msg.LaneMain, pace.Store, false); got > replica.MaxMailDelay {
 			t.Errorf("%T waits %v", m, got)
 		}
 	}
@@ -28,9 +29,21 @@ func TestMailIsNotKeptLongerThanItsSenderAllows(t *testing.T) {
 
 func TestAHurryIsForOneCellAndEnds(t *testing.T) {
 	p := newPacer()
-	p.hurry(clock.Now()+time.Hour, 1)
-	p.hurry(clock.Now()-hurryTime, 2)
+	p.hurry(clock.Now()+time.Hour, cell.Record{Cell: 1})
+	p.hurry(clock.Now()-hurryTime, cell.Record{Cell: 2})
 	if !p.isMoving(1) || p.isMoving(2) || p.isMoving(3) {
 		t.Errorf("moving: %v, %v, %v; want only the first", p.isMoving(1), p.isMoving(2), p.isMoving(3))
+	}
+}
+
+func TestAHurryEndsWithTheLastMove(t *testing.T) {
+	p, now := newPacer(), time.Hour
+	for step, r := range []cell.Record{
+		{Cell: 1, State: cell.Isolated}, {Cell: 2, State: cell.CatchingUp}, {Cell: 1, State: cell.Serving}, {Cell: 2, State: cell.Serving},
+	} {
+		p.hurry(now, r)
+		if p.round(now + servingTime); p.hurrying.Load() != (step < 3) {
+			t.Errorf("after record %d, hurrying is %v", step, p.hurrying.Load())
+		}
 	}
 }
