@@ -39,6 +39,7 @@ The runs at 600 shared each host with a sampler's shell, which took about 14%. T
 The rest adds up to 10 ms to a write, so only a store with one or two cores takes it, and none does within 250 ms of saving a record: a failover
 waits for five syncs in a row. The longer round would have added as much again, for no sure gain. Syncing the home's own copy lazily, within
 the standby's round trip, was not built, since the standby's appends alone would ask for over 100 syncs a second.
+The longer round came later, with routers: see [a store's packets](store-packets.md).
 
 ## Torn or damaged
 

@@ -39,6 +39,7 @@ func (s *store) registerMetrics() {
 	gauge("damage_timestamp_seconds", "When damage was last found on the disk, at the start or since; 0 if never.", func() float64 { return float64(s.faults.damaged.Load()) })
 	gauge("read_error_timestamp_seconds", "When a read of the disk last failed; 0 if never.", func() float64 { return float64(s.faults.unreadable.Load()) })
 	with.NewCounterFunc(counter("log_written_bytes_total", "Bytes written to the log."), func() float64 { return float64(s.engine.Stats().LogWrittenBytes) })
+	gauge("window_seconds", "How long the loop gathers work at present.", func() float64 { return s.pacer.window.Get().Seconds() })
 	gauge("log_bytes", "Size of the log on disk.", func() float64 { return float64(s.engine.Stats().LogBytes) })
 	gauge("resident_bytes", "Memory that holds the accounts of homes and standbys.", func() float64 { return float64(s.engine.Stats().ImageBytes) })
 	gauge("stall_seconds", "How long the oldest sync or step of work has waited.", func() float64 { return s.vitals().Stall.Seconds() })
