@@ -63,10 +63,12 @@ func (p *pacer) follow(ctx context.Context) {
 // hurry says that a cell has taken a step that concerns this store.
 func (p *pacer) hurry(now time.Duration, r cell.Record) {
 	until := now + hurryTime
-	if r.State == cell.Open {
+	switch r.State {
+	case cell.Open:
 		until = now + openingTime
-	} else if r.State == cell.Serving {
+	case cell.Serving:
 		until = now + servingTime
+	default:
 	}
 	p.hurryMu.Lock()
 	defer p.hurryMu.Unlock()
