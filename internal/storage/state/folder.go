@@ -217,7 +217,7 @@ func (f *Folder) Current(id cell.ID) *State { return f.current[id].Load() }
 func (f *Folder) Erase(id cell.ID, aside bool) error {
 	old := f.current[id].Swap(f.newState(id))
 	var err error
-	keep := !aside && old.Sound() && old.point() != Point{}
+	keep := !aside && old.Sound() && old.point() != Point{} && !f.Room().short()
 	if keep {
 		err = f.keep(old)
 	} else {

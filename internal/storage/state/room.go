@@ -39,6 +39,8 @@ type Room struct {
 // Reserve is the free space beneath which the disk is full. No copy is made into it.
 func (r Room) Reserve() uint64 { return min(fullBelowBytes, r.Total/100*fullBelowPercent) }
 
+func (r Room) short() bool { return r.Free < shortFactor*r.Reserve() }
+
 // Room measures the disk. One that cannot be measured counts as endless.
 func (f *Folder) Room() Room {
 	r := Room{Total: math.MaxInt64, Free: math.MaxInt64}
@@ -69,7 +71,7 @@ func (f *Folder) checkRoom() error {
 // every second.
 func (f *Folder) Prune() {
 	r := f.Room()
-	short := f.reclaim.Swap(false) || r.Free < shortFactor*r.Reserve()
+	short := f.reclaim.Swap(false) || r.short()
 	var total int64
 	for id := range f.current {
 		total += f.current[id].Load().history.bytes.Load()
