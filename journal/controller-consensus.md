@@ -82,3 +82,17 @@ term (`internal/consensus/learn.go`). [The outage](outage.md#the-second-pass) ha
   yet saved when the hello came; answering now drops those. We found no schedule that loses an entry
   through that gap, so no test covers it.
 - Removing each step of the boot rule still fails the same races.
+
+## Two made-up messages
+
+The library is handed two messages that nobody sent: a pre-vote for each orphan's beat, and a heartbeat that carries a learnt commit.
+Together they save about 60 ms of an outage. Both were kept, and the argument for each stands beside its code.
+
+| Message | It would be unsafe if | Test |
+|---|---|---|
+| Pre-vote | it ever counted as a vote | `TestOrphansBeatsElectNobody` |
+| Heartbeat | it committed on too few copies, or another term's entry | `TestOnlyCopiesOfThisTermCount`, and the mutants `learn-*` |
+| Heartbeat | its answer confirmed a read | `TestLearningConfirmsNoRead` |
+
+The last rests on the library, which ignores an answer with no context, so the test also guards an upgrade. The two new tests were each
+run against a planted bug.

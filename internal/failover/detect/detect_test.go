@@ -30,6 +30,7 @@ var cases = []struct {
 	{"loss and stalls", conditions{storesPerSite: 1, delayScale: 1, loss: 0.02, jitter: 20 * ms, stall: 150 * ms, stallEvery: time.Second}, 700 * ms},
 	{"loss, stalls and twice the delay", conditions{storesPerSite: 1, delayScale: 2, loss: 0.02, jitter: 20 * ms, stall: 150 * ms, stallEvery: time.Second}, 900 * ms},
 	{"loss and stalls with four stores a site", conditions{storesPerSite: 4, delayScale: 1, loss: 0.02, jitter: 20 * ms, stall: 150 * ms, stallEvery: time.Second}, 700 * ms},
+	{"loss and throttled hosts with eight stores a site", conditions{storesPerSite: 8, delayScale: 1, loss: 0.02, jitter: 20 * ms, stall: 300 * ms, stallEvery: 2 * time.Second}, 700 * ms},
 	{"laptop", conditions{storesPerSite: 1, delayScale: 1, jitter: 5 * ms, stall: 120 * ms, stallEvery: 500 * ms, freeze: time.Second}, 1500 * ms},
 }
 

@@ -54,6 +54,8 @@ type process struct {
 	stalledUntil time.Duration
 	// arrives is when its latest packet to each member does.
 	arrives [cell.Sites]time.Duration
+	// gathered has the stores whose beats an aggregator is about to pass on.
+	gathered []cell.NodeID
 }
 
 type event struct {
@@ -89,7 +91,7 @@ func newNetwork(c conditions, seed uint64) *network {
 			n.detectors[node.Site] = detect.New(node.Site, t, 0)
 			n.startMember(p)
 		} else {
-			n.startStore(p)
+			n.startStore(p, t)
 		}
 		if c.stall > 0 {
 			n.atRandom(c.stallEvery, func() { p.stalledUntil = max(p.stalledUntil, n.now+n.upTo(c.stall)) })
@@ -142,13 +144,30 @@ func (n *network) every(p *process, period time.Duration, do func()) {
 	n.as(p, n.upTo(period), loop)
 }
 
-func (n *network) startStore(p *process) {
+// startStore leaves out the Summons, so an aggregated store has no way round its aggregators.
+func (n *network) startStore(p *process, t *cell.Topology) {
+	if t.Aggregated(p.ID) {
+		aggregators := t.Aggregators(p.Site)
+		n.every(p, 200*ms, func() {
+			for i := range 2 {
+				to := n.processes[cell.Sites+int(aggregators[(int(p.ID)+i)%len(aggregators)]-cell.FirstStore)]
+				n.as(to, n.now+ms, func() { to.gathered = append(to.gathered, p.ID) })
+			}
+		})
+		return
+	}
 	period := 25 * ms
 	if n.storesPerSite > 2 {
 		period = 50 * ms
 	}
 	n.every(p, period, func() {
-		n.broadcast(p, func(to cell.Site) { n.detectors[to].HearStore(n.now, p.ID) })
+		stores := append(p.gathered, p.ID)
+		p.gathered = nil
+		n.broadcast(p, func(to cell.Site) {
+			for _, id := range stores {
+				n.detectors[to].HearStore(n.now, id)
+			}
+		})
 	})
 }
 
