@@ -88,6 +88,9 @@ const (
 	kindBundle
 	kindDigest
 	kindSummons
+	kindBackupOrder
+	kindBackupReport
+	kindRestore
 )
 
 // senders is a set of roles. A router has a gateway's rights on a connection that it has dialled.
@@ -131,6 +134,9 @@ var kinds = [...]struct {
 	kindDigest:        {func() Message { return new(Digest) }, byStore, LaneBeat},
 	kindSummons:       {func() Message { return new(Summons) }, byController, LaneMain},
 	kindHealth:        {func() Message { return new(Health) }, byStore | byController, LaneMain},
+	kindBackupOrder:   {func() Message { return new(BackupOrder) }, byController, LaneMain},
+	kindBackupReport:  {func() Message { return new(BackupReport) }, byStore, LaneMain},
+	kindRestore:       {func() Message { return new(Restore) }, byController, LaneBulk},
 }
 
 // Allowed reports whether a peer in this role may send m.

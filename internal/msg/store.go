@@ -86,6 +86,8 @@ type Parcel struct {
 	// Seq is the sender's name for this parcel; the Receipt repeats it.
 	Seq  uint64
 	Body []byte
+	// Cut is the latest that cell From has marked.
+	Cut uint64
 }
 
 // Receipt tells the home of Cell what cell From did with a Parcel. It reports
@@ -94,6 +96,8 @@ type Receipt struct {
 	Cell, From cell.ID
 	Seq        uint64
 	Body       []byte
+	// Cut is the latest that cell From has marked.
+	Cut uint64
 }
 
 func (*Notice) kind() kind  { return kindNotice }
@@ -149,6 +153,7 @@ func (m *Parcel) code(c *codec.Coder) {
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.Seq)
 	codec.Bytes(c, &m.Body)
+	codec.Uint(c, &m.Cut)
 }
 
 func (m *Receipt) code(c *codec.Coder) {
@@ -156,4 +161,5 @@ func (m *Receipt) code(c *codec.Coder) {
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.Seq)
 	codec.Bytes(c, &m.Body)
+	codec.Uint(c, &m.Cut)
 }

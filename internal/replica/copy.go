@@ -35,6 +35,8 @@ type Copy struct {
 	promise time.Duration
 	// seq numbers the Appends and Parcels sent.
 	seq uint64
+	// announced is the controller's latest cut.
+	announced uint64
 
 	// The roles. With none the copy is sealed.
 	home     *home

@@ -46,6 +46,8 @@ func (c *Copy) stamp(m msg.Message) (epoch cell.Epoch, forHome bool) {
 		return m.Epoch, true
 	case *msg.Parcel:
 		return m.Epoch, true
+	case *msg.Restore:
+		return m.Epoch, true
 	case *msg.Append:
 		return m.Epoch, false
 	case *msg.Ack:
@@ -67,6 +69,8 @@ func (c *Copy) fence(l letter) {
 	case epoch > c.record.Epoch && !forHome:
 		c.notify(l.from) // the sender answers with its record
 	case forHome && c.home != nil && c.home.dispute != nil:
+		c.turnAway(l, msg.Unavailable)
+	case forHome && c.home != nil && c.home.closedTo(l.m):
 		c.turnAway(l, msg.Unavailable)
 	case c.record.State == cell.CatchingUp && c.home != nil && c.home.runsEarly(l.m):
 		c.deliver(l)
@@ -93,6 +97,8 @@ func (c *Copy) deliver(l letter) {
 		c.home.receive(l.from, m)
 	case *msg.Receipt:
 		c.home.settle(m)
+	case *msg.Restore:
+		c.home.restore(l.from, m)
 	case *msg.Append:
 		if c.follower != nil && l.from.Node == c.follower.source {
 			c.follower.take(m)
@@ -109,6 +115,8 @@ func (c *Copy) deliver(l letter) {
 // turnAway refuses a message, and tells a sender that is behind what is current.
 func (c *Copy) turnAway(l letter, why msg.Status) {
 	if r, ok := l.m.(*msg.Request); ok {
+		c.fail(l.from, r.ID, why)
+	} else if r, ok := l.m.(*msg.Restore); ok {
 		c.fail(l.from, r.ID, why)
 	} else if why == msg.Stale {
 		c.notify(l.from)
@@ -135,6 +143,8 @@ func (c *Copy) park(l letter) {
 		size += len(m.Body)
 	case *msg.Parcel:
 		size += len(m.Body)
+	case *msg.Restore:
+		size += len(m.Changes)
 	case *msg.Append:
 		size += sizeOf(m.Entries)
 	}

@@ -61,6 +61,8 @@ func CellOf(m msg.Message) (cell.ID, bool) {
 		return m.Cell, true
 	case *msg.Receipt:
 		return m.Cell, true
+	case *msg.Restore:
+		return m.Cell, true
 	case *msg.Notice:
 		return m.Record.Cell, true
 	}

@@ -21,6 +21,8 @@ type home struct {
 	tenure cell.Epoch
 	// machine is nil until every entry that is not applied is in tx.
 	machine Machine
+	// meta is as of the end of the log, once there is a machine.
+	meta Meta
 	// open says that the cell is, and that the marker is applied. Until then
 	// all but early writes are parked.
 	open    bool
@@ -112,11 +114,7 @@ func (h *home) openMachine() error {
 		return err
 	}
 	h.unappliedBytes = sizeOf(entries)
-	machine, err := h.host.OpenMachine(h.id, &h.tx)
-	if err == nil {
-		h.machine = machine
-	}
-	return err
+	return h.startMachine()
 }
 
 // runsEarly reports whether a message is an early write that can be run now.
@@ -179,7 +177,7 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 func (h *home) begin() Stamp {
 	at := cell.Mark{Epoch: h.record.Epoch, Position: h.log.last() + 1}
 	h.tx.begin(at.Position)
-	return Stamp{Mark: at, UnixMicro: h.host.UnixMicro()}
+	return Stamp{Mark: h.machineMark(at), UnixMicro: h.host.UnixMicro()}
 }
 
 func (h *home) appendEntry() {
@@ -257,6 +255,7 @@ func (h *home) gathering() bool {
 }
 
 func (h *home) pulse() {
+	h.markAnnounced()
 	h.mailed = 0
 	h.timeCommits()
 	if !h.standby.level() {

@@ -76,7 +76,7 @@ func (g *Group) Outboxes(now time.Duration) (o Outboxes) {
 			continue
 		}
 		o.Pending += h.machine.Pending()
-		h.machine.Mail(h.applied.Position, func(to cell.ID) {
+		h.machine.Mail(h.machineMark(h.applied).Position, func(to cell.ID) {
 			if c := &h.mail[to]; c.waiting {
 				o.Stalled = max(o.Stalled, now-c.waitingSince)
 			}
@@ -92,7 +92,7 @@ func (h *home) sendMail() (err error) {
 	}
 	left, first := h.backlog.share, h.backlog.next
 	h.backlog.next = 0
-	h.machine.Mail(h.applied.Position, func(to cell.ID) {
+	h.machine.Mail(h.machineMark(h.applied).Position, func(to cell.ID) {
 		c, route := &h.mail[to], h.host.Route(to)
 		if !c.waiting {
 			c.waiting, c.waitingSince = true, h.now
@@ -110,7 +110,7 @@ func (h *home) sendMail() (err error) {
 		}
 		var body []byte
 		var read int
-		body, read, err = h.machine.Parcel(&h.tx, to, h.applied.Position, maxRead)
+		body, read, err = h.machine.Parcel(&h.tx, to, h.machineMark(h.applied).Position, maxRead)
 		if left -= read; read > 0 && left == 0 {
 			h.backlog.next = int(to) + 1
 		}
@@ -134,7 +134,7 @@ func (h *home) post(to cell.ID, route cell.Route, body []byte, retry bool) {
 	h.seq++
 	c.seq, c.epoch, c.via = h.seq, route.Epoch, h.detour(c, route.Home)
 	c.retryAt = h.now + 2*MaxMailDelay + parcelTimeout*time.Duration(min(c.tries+1, maxParcelTries))
-	h.host.Send(msg.Addr{Node: route.Home, Via: c.via}, &msg.Parcel{Cell: to, Epoch: route.Epoch, From: h.id, Seq: c.seq, Body: body})
+	h.host.Send(msg.Addr{Node: route.Home, Via: c.via}, &msg.Parcel{Cell: to, Epoch: route.Epoch, From: h.id, Seq: c.seq, Body: body, Cut: h.meta.Cut})
 }
 
 // maybeAskRoute asks the standby for the record of a cell whose mail is held up.
@@ -169,6 +169,7 @@ func (h *home) receive(from msg.Addr, p *msg.Parcel) {
 	if h.admit() != msg.Done {
 		return
 	}
+	h.markCut(p.Cut)
 	receipt, err := h.machine.Receive(&h.tx, h.begin(), p.From, p.Body)
 	if err != nil {
 		h.discard(err)
@@ -176,12 +177,13 @@ func (h *home) receive(from msg.Addr, p *msg.Parcel) {
 	}
 	h.appendEntry()
 	h.mailed++
-	h.hold(from, &msg.Receipt{Cell: p.From, From: h.id, Seq: p.Seq, Body: receipt})
+	h.hold(from, &msg.Receipt{Cell: p.From, From: h.id, Seq: p.Seq, Body: receipt, Cut: h.meta.Cut})
 }
 
 // settle records what became of a parcel. It is always admitted: the couriers
 // bound it, and it only shortens the outbox.
 func (h *home) settle(r *msg.Receipt) {
+	h.markCut(r.Cut)
 	if err := h.machine.Settle(&h.tx, h.begin(), r.From, r.Body); err != nil {
 		h.discard(err)
 		return

@@ -96,8 +96,12 @@ func Run(seed uint64, trace Trace) Result {
 			defer w.closeEngines()
 			w.addEngines()
 		}
+		if seed/LargeSites == WithCuts/LargeSites {
+			w.startCuts()
+		}
 		w.play()
 		w.checkEngines()
+		w.checkCuts()
 	})
 }
 
