@@ -13,6 +13,9 @@ const (
 	KeyedWrite
 )
 
+// MaxPathSegments bounds the slashes in an Endpoint.Path, and MaxHeaders the length of App.Headers.
+const MaxPathSegments, MaxHeaders = 7, 5
+
 // Endpoint is one method on one path. A request passes through Parse, one cell, and
 // Render. The gateway does the rest: tokens, limits, timeouts, retries and overload.
 //
@@ -22,14 +25,14 @@ type Endpoint struct {
 	// Name labels it in metrics.
 	Name   string
 	Method string
-	// Path has at most 7 slashes. A segment such as {id} stands for any text.
+	// Path begins with a slash. A segment such as {id} stands for any text.
 	Path string
 	Kind Kind
 	// Admin says that it takes the admin token, and not the callers'.
 	Admin bool
 	// Parse makes the command, which is dropped if the request has failed.
 	Parse func(r Request) Command
-	// Render makes the answer, and may append to buf for its body. An error is
+	// Render makes the answer, whose Body is buf with JSON appended. An error is
 	// logged, and the caller told that the outcome is unknown.
 	Render func(buf []byte, r Reply) (Response, error)
 }
@@ -44,6 +47,8 @@ type Request interface {
 	Path(name string) string
 	// Query takes a parameter.
 	Query(name string) (value []byte, present bool)
+	// QueryNumber takes a parameter that must be an integer, and not negative.
+	QueryNumber(name string) (value uint64, present bool)
 	// Header takes Idempotency-Key, or one of App.Headers.
 	Header(name string) (value []byte, present bool)
 	// JSON takes the body, one JSON object, into the struct that v points to. Unknown or

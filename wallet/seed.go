@@ -3,6 +3,7 @@ package wallet
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"math/bits"
 	"strconv"
@@ -74,6 +75,15 @@ func NewSeeder(spec SeedSpec) (*Seeder, error) {
 	s := &Seeder{spec: spec}
 	s.list(append(make([]byte, 0, 32), seedPrefix...), 0)
 	return s, nil
+}
+
+// Records returns the Seed method of the history's Seeder.
+func (s SeedSpec) Records() (func(cellgate.Cell, func(key, value []byte) error) error, error) {
+	if s.Users < 1 || s.Entries < 0 {
+		return nil, errors.New("a history needs at least one user, and its entries cannot be negative")
+	}
+	seeder, err := NewSeeder(s)
+	return seeder.Seed, err
 }
 
 // list adds the ten users from first, whose ids are name and a digit, and all whose ids begin with theirs.

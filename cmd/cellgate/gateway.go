@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/gateway"
 	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/wallet/service"
 )
 
 func gatewayCommand() *cobra.Command {
@@ -33,6 +34,6 @@ On SIGTERM /readyz fails and clients are asked to close their connections. After
 	cmd.Flags().IntVar(&options.MaxConns, "max-connections", 0, "most client connections (default: as the limit on open files allows, up to 65536)")
 	cmd.Flags().DurationVar(&options.Drain, "drain", 2*time.Second, "how long to go on serving after SIGTERM")
 	return runAsNode(cmd, cell.RoleGateway, func(ctx context.Context, n *node.Node) error {
-		return gateway.Run(ctx, n, options)
+		return gateway.Run(ctx, n, service.App, options)
 	})
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/ferrowise/cellgate/internal/importer"
+	"github.com/ferrowise/cellgate/wallet/importer"
 )
 
 // importRun is one run of `cellgate import`. Its exported fields are the JSON output.

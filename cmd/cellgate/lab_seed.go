@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/config"
 	"github.com/ferrowise/cellgate/internal/lab"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 func (c *labCommands) seed() *cobra.Command {
@@ -26,7 +27,7 @@ func (c *labCommands) seed() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	var (
-		history lab.History
+		history wallet.SeedSpec
 		store   storeToSeed
 	)
 	shape, flags := addLabShape(cmd), cmd.Flags()

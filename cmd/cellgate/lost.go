@@ -9,19 +9,21 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/failover"
 	"github.com/ferrowise/cellgate/internal/verify"
+	"github.com/ferrowise/cellgate/internal/verify/audit"
+	"github.com/ferrowise/cellgate/wallet/service"
 )
 
 func cellLostCommand() *cobra.Command {
 	return operatorCommand(&cobra.Command{
 		Use:   "lost [CELL]",
-		Short: "List the writes that forces have lost, by account, key and amount",
-		Long: `List the writes that forces have lost, by account, key and amount.
+		Short: "List the writes that forces have lost",
+		Long: `List the writes that forces have lost.
 
 A store sets them aside when it learns of a force. The last few may never have been
 acknowledged, and a caller may since have sent one again: look its key up first.
@@ -43,7 +45,7 @@ It exits with 4 if the list may be short, as when a store is down.`,
 			return err
 		}
 		l.Forces = slices.DeleteFunc(l.Forces, unwanted)
-		if err := c.show(l, func(w io.Writer) { printLost(w, l) }); err != nil {
+		if err := c.show(l, func(w io.Writer) { printLost(w, l, service.App.Tables) }); err != nil {
 			return err
 		}
 		if len(l.Unasked) > 0 || slices.ContainsFunc(l.Forces, func(f verify.Force) bool { return f.Unlisted > 0 }) {
@@ -53,7 +55,7 @@ It exits with 4 if the list may be short, as when a store is down.`,
 	})
 }
 
-func printLost(w io.Writer, l *verify.Losses) {
+func printLost(w io.Writer, l *verify.Losses, tables []cellgate.Table) {
 	if len(l.Forces) == 0 {
 		fmt.Fprintln(w, "No force awaits a sign-off, and no store that answered holds lost writes.")
 	}
@@ -64,14 +66,23 @@ func printLost(w io.Writer, l *verify.Losses) {
 			fmt.Fprintf(w, "  %d more log entries were trimmed or unreadable, and cannot be listed\n", f.Unlisted)
 		}
 		if len(f.Writes) > 0 {
-			fmt.Fprint(w, "  ACCOUNT\tKEY\tAMOUNT\tKIND\tCOUNTERPARTY\tTIME\n")
-		}
-		for _, lost := range f.Writes {
-			fmt.Fprintf(w, "  %q\t%q\t%d\t%s\t%q\t%s\n", lost.Account, lost.Key, lost.Amount, lost.Kind, lost.Counterparty, lost.Time.Local().Format(time.DateTime))
+			printRows(w, tables[0].Columns, f.Writes)
 		}
 	}
 	for _, store := range slices.Sorted(maps.Keys(l.Unasked)) {
 		fmt.Fprintf(w, "Not asked: %s: %s\n", store, l.Unasked[store])
+	}
+}
+
+// printRows prints values as JSON, so that no caller's text can pass for a line or a column.
+func printRows(w io.Writer, columns []string, rows []audit.LostWrite) {
+	fmt.Fprintf(w, "  %s\n", strings.ToUpper(strings.Join(columns, "\t")))
+	for _, row := range rows {
+		values := make([]string, len(columns))
+		for i, column := range columns {
+			values[i] = string(row[column])
+		}
+		fmt.Fprintf(w, "  %s\n", strings.Join(values, "\t"))
 	}
 }
 

@@ -8,12 +8,13 @@ import (
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/store"
+	"github.com/ferrowise/cellgate/wallet/service"
 )
 
 func storeCommand() *cobra.Command {
 	var memoryMiB, logMiB uint16
 	run := func(ctx context.Context, n *node.Node) error {
-		return store.Run(ctx, n, store.Limits{MemoryBytes: int64(memoryMiB) << 20, LogBytes: int64(logMiB) << 20})
+		return store.Run(ctx, n, service.App, store.Limits{MemoryBytes: int64(memoryMiB) << 20, LogBytes: int64(logMiB) << 20})
 	}
 	cmd := runAsNode(&cobra.Command{
 		Use:   "store",

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/verify"
+	"github.com/ferrowise/cellgate/wallet/service"
 )
 
 // exitPartial is verify's: it found nothing wrong, but could not check everything.
@@ -23,8 +25,8 @@ func verifyCommand() *cobra.Command {
 	var percent uint
 	cmd := operatorCommand(&cobra.Command{
 		Use:   "verify [CELL]",
-		Short: "Compare each cell's copies and add up the money, while traffic runs",
-		Long: `Compare each cell's copies and add up the money, while traffic runs.
+		Short: "Compare each cell's copies and audit the application's data, while traffic runs",
+		Long: `Compare each cell's copies and audit the application's data, while traffic runs.
 
 Every copy is read whole, as it was at one instant. Nothing is changed, except that
 a copy which fails its checksums is set aside and refilled, as after any other read.
@@ -85,7 +87,7 @@ func (c *console) verify(ctx context.Context, options verify.Options) (*verify.R
 		}
 		_ = bar.Set(done)
 	}
-	result, err := verify.Run(ctx, c.Client, options)
+	result, err := verify.Run(ctx, c.Client, service.App, options)
 	if err != nil && ctx.Err() != nil {
 		return nil, errors.New("interrupted")
 	}
@@ -99,15 +101,8 @@ func printVerified(w io.Writer, r *verify.Result) {
 	}
 	fmt.Fprintf(w, "As of\t%s\n", r.At.Local().Format(time.DateTime))
 	fmt.Fprintf(w, "Copies\tequal in %d of %d cells; read %d copies, %d keys, %.1f MB\n", r.Agreed, cells, r.Copies, r.Keys, float64(r.Bytes)/1e6)
-	fmt.Fprintf(w, "Accounts\t%d, with %d entries, in %d cells\n", b.Accounts, b.Entries, r.Counted)
-	switch {
-	case r.Only != nil:
-		fmt.Fprintf(w, "Money\t%v in the accounts of cell %d; its transfers with other cells were not checked\n", b.Balances, *r.Only)
-	case r.Exact:
-		fmt.Fprintf(w, "Held\t%v = %v in accounts + %v in transit\n", b.Balances.Add(b.InFlight), b.Balances, b.InFlight)
-		fmt.Fprintf(w, "Owed\t%v = %v paid in - %v paid out\n", b.In.Sub(b.Out), b.In, b.Out)
-	default:
-		fmt.Fprintf(w, "Money\tNOT EXACT: %v in the accounts of %d cells; transfers between %d pairs of cells were only bounded\n", b.Balances, r.Counted, b.Skewed)
+	if b.Text != nil {
+		fmt.Fprintln(w, strings.Join(b.Text(r.Exact), "\n"))
 	}
 	for _, f := range r.Forces {
 		fmt.Fprintf(w, "POSSIBLE LOSS\tcell %d was forced in epoch %d, and that has not been signed off\n", f.Cell, f.Epoch)
@@ -136,7 +131,7 @@ func printVerified(w io.Writer, r *verify.Result) {
 			if held.Unreadable != "" {
 				fmt.Fprintf(w, "  %s\tunreadable: %s\n", held.Store, held.Unreadable)
 			} else {
-				fmt.Fprintf(w, "  %s\t%.16s\t%d keys%s\n", held.Store, held.Digest, held.Keys, note(held.Counted, "whose money was counted"))
+				fmt.Fprintf(w, "  %s\t%.16s\t%d keys%s\n", held.Store, held.Digest, held.Keys, note(held.Counted, "which was audited"))
 			}
 		}
 	}

@@ -15,6 +15,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/check"
 	"github.com/ferrowise/cellgate/internal/lab"
 	"github.com/ferrowise/cellgate/internal/load"
+	"github.com/ferrowise/cellgate/wallet"
+	"github.com/ferrowise/cellgate/wallet/importer"
 )
 
 // The values of Options.Cut other than a site's name.
@@ -120,7 +122,7 @@ func runIn(ctx context.Context, opts Options) (_ *Result, err error) {
 	opts.Lab.Tethered = !leaveUp
 	if before == nil && opts.Entries > 0 {
 		opts.report("seeding %d users with %d entries", opts.Load.Users, opts.Entries)
-		if err := lab.Seed(ctx, opts.Dir, opts.Lab, lab.History{Users: opts.Load.Users, Entries: opts.Entries}, nil); err != nil {
+		if err := lab.Seed(ctx, opts.Dir, opts.Lab, wallet.SeedSpec{Users: opts.Load.Users, Entries: opts.Entries}, nil); err != nil {
 			return nil, err
 		}
 	}
@@ -151,7 +153,7 @@ func (r *run) measure(ctx context.Context) (_ *Result, err error) {
 	}
 	if r.Entries == 0 {
 		r.report("importing %d users", r.Load.Users)
-		if err := r.lab.OpenUsers(ctx, r.Load.Users, nil); err != nil {
+		if err := importer.OpenUsers(ctx, r.lab, r.Load.Users, nil); err != nil {
 			return nil, fmt.Errorf("import the users: %w", err)
 		}
 	}

@@ -52,6 +52,7 @@ const maxNameBytes = 80
 
 var (
 	nameSyntax = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]*$`)
+	idSyntax   = regexp.MustCompile(`^([a-z][a-z0-9-]*\.)?[A-Za-z0-9][A-Za-z0-9_-]*$`)
 	// The last label must not be a number, or a mistyped IP address would pass.
 	hostSyntax = regexp.MustCompile(`^([A-Za-z0-9][A-Za-z0-9_-]*\.)*[0-9]*[A-Za-z][A-Za-z0-9_-]*$`)
 )
@@ -88,7 +89,7 @@ func (v *checker) address(p place, n Node, key, address string, needed bool) {
 func (c *Cluster) check() error {
 	var v checker
 	v.require(c.Version >= 1 && c.Version <= Version, at("version"), "version is %d, and this program reads versions 1 to %d", c.Version, Version)
-	v.require(nameSyntax.MatchString(c.ID), at("id"), "the cluster's id is missing or damaged")
+	v.require(idSyntax.MatchString(c.ID), at("id"), "the cluster's id is missing or damaged")
 	v.require(len(c.WalletTokens) > 0, at("wallet_token_sha256"), "there is no wallet token")
 	v.require(len(c.AdminTokens) > 0, at("admin_token_sha256"), "there is no admin token")
 	for i, hash := range c.AdminTokens {

@@ -2,14 +2,12 @@ package config
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 )
 
 // Changes asks Init for what the file of sites does not say. Each replacement of
@@ -56,7 +54,10 @@ func NewPlan(spec *Spec, dir string, changes Changes) (*Plan, error) {
 		return nil, err
 	}
 	p := &Plan{path: filepath.Join(dir, FileName)}
-	if p.old, err = loadOrBegin(p.path); err != nil {
+	if p.old, err = loadOrBegin(p.path, spec.Application); err != nil {
+		return nil, err
+	}
+	if err := p.old.CheckApplication(spec.Application); err != nil {
 		return nil, err
 	}
 	base, err := p.old.withStores(changes.RestoreStores)
@@ -124,12 +125,12 @@ func (ch Changes) check() error {
 }
 
 // loadOrBegin returns the cluster at path, or a new one with no nodes.
-func loadOrBegin(path string) (*Cluster, error) {
+func loadOrBegin(path, application string) (*Cluster, error) {
 	c, err := Load(path)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return c, err
 	}
-	c = &Cluster{Version: Version, ID: strings.ToLower(rand.Text()[:16]), KeyDir: filepath.Dir(path)}
+	c = &Cluster{Version: Version, ID: newClusterID(application), KeyDir: filepath.Dir(path)}
 	if _, err := os.Stat(c.authorityFile()); err == nil {
 		return nil, fmt.Errorf("%s is missing, but %s belongs to a cluster: copy the file back from any of its nodes, "+
 			"or use an empty folder for a new cluster", path, c.authorityFile())

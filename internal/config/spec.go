@@ -22,6 +22,8 @@ type Spec struct {
 	PublicNames []string   `yaml:"public_names"`
 	Ports       Ports      `yaml:"ports"`
 	Sites       []SiteSpec `yaml:"sites"`
+	// Application names the program's application. Empty means the wallet.
+	Application string `yaml:"-"`
 
 	source *source
 }

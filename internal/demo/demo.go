@@ -19,6 +19,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/check"
 	"github.com/ferrowise/cellgate/internal/lab"
 	"github.com/ferrowise/cellgate/internal/load"
+	"github.com/ferrowise/cellgate/wallet/importer"
 )
 
 const (
@@ -154,7 +155,7 @@ func (s *show) openAccounts(ctx context.Context) error {
 		return err
 	}
 	s.target = info.Target()
-	if err := s.lab.OpenUsers(ctx, users, nil); err != nil {
+	if err := importer.OpenUsers(ctx, s.lab, users, nil); err != nil {
 		return err
 	}
 	s.screen.say("Each site has a gateway, a store and a controller member. %d cells hold %d accounts.", cell.Count, users)

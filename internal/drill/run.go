@@ -19,6 +19,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/lab"
 	"github.com/ferrowise/cellgate/internal/load"
 	"github.com/ferrowise/cellgate/internal/verify"
+	"github.com/ferrowise/cellgate/wallet"
+	"github.com/ferrowise/cellgate/wallet/importer"
+	"github.com/ferrowise/cellgate/wallet/service"
 )
 
 const (
@@ -159,14 +162,14 @@ func (r *run) setUp() {
 	r.shape.Stores, r.shape.Gateways = max(r.shape.Stores, 1), max(r.shape.Gateways, 1)
 	r.shape.Binary, r.shape.Tethered = r.options.Binary, true
 	if r.seeded {
-		r.must(lab.Seed(r.ctx, r.path("lab"), r.shape, lab.History{Users: users, Entries: seededEntries}, nil))
+		r.must(lab.Seed(r.ctx, r.path("lab"), r.shape, wallet.SeedSpec{Users: users, Entries: seededEntries}, nil))
 	}
 	r.up()
 	r.firstInfo = r.info
 	r.atEnd(func() { r.admin.Close() })
 	r.atEnd(func() { r.must(r.lab.Down()) })
 	if !r.seeded {
-		r.must(r.lab.OpenUsers(r.ctx, users, nil))
+		r.must(importer.OpenUsers(r.ctx, r.lab, users, nil))
 	}
 	r.openCanaries()
 	if r.prepare != nil {
@@ -281,7 +284,7 @@ func (r *run) judge(report *check.Report) {
 // verify compares the copies that no client reads, and adds up all the money.
 // A spare that is still being filled is left out.
 func (r *run) verify() *verify.Result {
-	result, err := verify.Run(r.ctx, r.admin, verify.Options{Share: 1})
+	result, err := verify.Run(r.ctx, r.admin, service.App, verify.Options{Share: 1})
 	r.must(err)
 	r.say("verify: %s, after reading %d copies", result.Verdict, result.Copies)
 	return result

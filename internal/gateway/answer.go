@@ -15,7 +15,7 @@ const maxPooledBytes = 64 << 10
 type answer struct {
 	status  int
 	headers []byte
-	body    jsonText
+	body    []byte
 	// wire is the whole of it, for one write.
 	wire []byte
 }
@@ -42,7 +42,7 @@ func (a *answer) numberHeader(name string, n uint64) {
 	a.headers = append(strconv.AppendUint(append(append(a.headers, name...), ": "...), n, 10), "\r\n"...)
 }
 
-func (a *answer) setJSON(body jsonText) {
+func (a *answer) setJSON(body []byte) {
 	a.header("Content-Type", "application/json")
 	a.body = body
 }

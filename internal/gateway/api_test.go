@@ -27,12 +27,12 @@ func TestSpecListsExactlyTheEndpoints(t *testing.T) {
 	for _, item := range spec().Paths.Map() {
 		operations += len(item.Operations())
 	}
-	if operations != len(endpoints) {
-		t.Errorf("openapi.yaml has %d operations, and the gateway %d", operations, len(endpoints))
+	if operations != len(walletAPI.endpoints) {
+		t.Errorf("openapi.yaml has %d operations, and the gateway %d", operations, len(walletAPI.endpoints))
 	}
-	for _, e := range endpoints {
-		if item := spec().Paths.Value(specPath(&e)); item == nil || item.GetOperation(e.method) == nil {
-			t.Errorf("openapi.yaml lacks %s %s", e.method, specPath(&e))
+	for _, e := range walletAPI.endpoints {
+		if item := spec().Paths.Value(e.Path); item == nil || item.GetOperation(e.Method) == nil {
+			t.Errorf("openapi.yaml lacks %s %s", e.Method, e.Path)
 		}
 	}
 }

@@ -2,52 +2,56 @@ package gateway
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/config"
-	"github.com/ferrowise/cellgate/wallet"
 )
 
 // anyToken is the need of an endpoint that takes a token of either kind.
 const anyToken config.TokenKind = "any"
 
-// An endpoint is one method on one path.
+// An endpoint is one of the application's, or one with no Kind, which the gateway answers by itself.
 type endpoint struct {
-	// name labels it in metrics.
-	name   string
-	method string
-	// path is split at its slashes. "*" stands for an account id or a key.
-	path []string
+	cellgate.Endpoint
+	// segments is Path split at its slashes.
+	segments []string
 	// token is empty if none is needed.
 	token config.TokenKind
-	// op is zero if the gateway answers by itself.
-	op wallet.Op
 }
 
-func segments(path string) []string { return strings.Split(path, "/") }
-
-// has reports whether the endpoint's path has an id or a key at that place.
-func (e *endpoint) has(segment int) bool { return segment < len(e.path) && e.path[segment] == "*" }
+func (e *endpoint) needsCell() bool { return e.Kind != 0 }
 
 // maxSegments is one more than in the longest path, so that a longer one matches none.
-const maxSegments = 8
+const maxSegments = cellgate.MaxPathSegments + 2
 
-// endpoints is the whole API, the busiest first.
-var endpoints = []endpoint{
-	{"account", "GET", segments("/v1/accounts/*"), config.WalletToken, wallet.OpAccount},
-	{"transfer", "POST", segments("/v1/accounts/*/transfers"), config.WalletToken, wallet.OpTransfer},
-	{"entries", "GET", segments("/v1/accounts/*/entries"), config.WalletToken, wallet.OpEntries},
-	{"deposit", "POST", segments("/v1/accounts/*/deposits"), config.WalletToken, wallet.OpDeposit},
-	{"withdrawal", "POST", segments("/v1/accounts/*/withdrawals"), config.WalletToken, wallet.OpWithdraw},
-	{"transfer_status", "GET", segments("/v1/accounts/*/transfers/*"), config.WalletToken, wallet.OpTransferStatus},
-	{"key_status", "GET", segments("/v1/accounts/*/keys/*"), config.WalletToken, wallet.OpKeyStatus},
-	{"cancel", "POST", segments("/v1/accounts/*/keys/*/cancel"), config.WalletToken, wallet.OpCancel},
-	{"open", "PUT", segments("/v1/accounts/*"), config.WalletToken, wallet.OpOpen},
-	{"import", "POST", segments("/v1/admin/import"), config.AdminToken, wallet.OpImport},
-	{"cells", "GET", segments("/v1/cells"), anyToken, 0},
-	{"healthz", "GET", segments("/healthz"), "", 0},
-	{"readyz", "GET", segments("/readyz"), "", 0},
+// api is all that a gateway serves.
+type api struct {
+	endpoints []endpoint
+	// headers names the slots of type headers.
+	headers []string
 }
+
+func newAPI(app cellgate.App) *api {
+	a := &api{headers: slices.Concat(ownHeaders[:], app.Headers)}
+	add := func(e cellgate.Endpoint, token config.TokenKind) {
+		a.endpoints = append(a.endpoints, endpoint{e, strings.Split(e.Path, "/"), token})
+	}
+	for _, e := range app.Endpoints {
+		if e.Admin {
+			add(e, config.AdminToken)
+		} else {
+			add(e, config.WalletToken)
+		}
+	}
+	add(cellgate.Endpoint{Name: "cells", Method: "GET", Path: "/v1/cells"}, anyToken)
+	add(cellgate.Endpoint{Name: "healthz", Method: "GET", Path: "/healthz"}, "")
+	add(cellgate.Endpoint{Name: "readyz", Method: "GET", Path: "/readyz"}, "")
+	return a
+}
+
+func isWildcard(segment string) bool { return strings.HasPrefix(segment, "{") }
 
 // path is a request's path, split before it is decoded and never cleaned, so
 // that "/", "." and ".." are ids like any other.
@@ -58,12 +62,6 @@ type path struct {
 	// fragment says that the target has a "#", which no client should send.
 	fragment bool
 }
-
-// The places of the account id and the key.
-const (
-	idSegment  = 3
-	keySegment = 5
-)
 
 // splitPath takes a request's target, which may name a scheme and a host.
 func splitPath(target []byte) (p path) {
@@ -81,11 +79,11 @@ func splitPath(target []byte) (p path) {
 }
 
 func (p *path) fits(e *endpoint) bool {
-	if p.n != len(e.path) {
+	if p.n != len(e.segments) {
 		return false
 	}
-	for i, want := range e.path {
-		if want != "*" && want != string(p.segments[i]) {
+	for i, want := range e.segments {
+		if want != string(p.segments[i]) && !isWildcard(want) {
 			return false
 		}
 	}
@@ -93,10 +91,10 @@ func (p *path) fits(e *endpoint) bool {
 }
 
 // find returns the endpoint for a method on the path, or nil.
-func (p *path) find(method []byte) *endpoint {
+func (a *api) find(p *path, method []byte) *endpoint {
 	head := string(method) == "HEAD"
-	for i := range endpoints {
-		if e := &endpoints[i]; (e.method == string(method) || head && e.method == "GET") && p.fits(e) {
+	for i := range a.endpoints {
+		if e := &a.endpoints[i]; (e.Method == string(method) || head && e.Method == "GET") && p.fits(e) {
 			return e
 		}
 	}
@@ -104,11 +102,11 @@ func (p *path) find(method []byte) *endpoint {
 }
 
 // methods lists the methods that the path has.
-func (p *path) methods() string {
+func (a *api) methods(p *path) string {
 	var methods []string
-	for i := range endpoints {
-		if e := &endpoints[i]; p.fits(e) {
-			methods = append(methods, e.method)
+	for i := range a.endpoints {
+		if e := &a.endpoints[i]; p.fits(e) {
+			methods = append(methods, e.Method)
 		}
 	}
 	return strings.Join(methods, ", ")

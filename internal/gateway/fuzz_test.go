@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
-	"reflect"
 	"testing"
 
 	"github.com/valyala/fasthttp"
@@ -28,27 +27,23 @@ func FuzzParse(f *testing.F) {
 		if req.Header.Read(bufio.NewReader(bytes.NewBufferString(line+" HTTP/1.1\r\nHost: x\r\n"+header+"\r\n\r\n"))) != nil {
 			return
 		}
-		path := splitPath(req.Header.RequestURI())
-		e := path.find(req.Header.Method())
-		if e == nil || e.op == 0 {
+		r := newRequest(walletAPI, req.Header.RequestURI(), []byte(body))
+		defer r.release()
+		e := walletAPI.find(&r.path, req.Header.Method())
+		if e == nil || !e.needsCell() || r.headers.read(&req.Header) != nil {
 			return
 		}
-		var h headers
-		if h.read(&req.Header) != nil {
-			return
-		}
-		var cmd wallet.Command
-		sent, p := parse(e, &path, &h, []byte(body), &cmd)
+		sent, _, p := r.parse(e)
 		if p != nil {
 			var a answer
-			if p.write(&a); p.status != 400 || !json.Valid(a.body) {
-				t.Fatalf("refused with %d %s", p.status, a.body)
+			if p.write(&a); p.Status != 400 || !json.Valid(a.body) {
+				t.Fatalf("refused with %d %s", p.Status, a.body)
 			}
 			return
 		}
-		var got wallet.Command
-		if err := got.Decode(sent.Body); err != nil || got.Validate() != nil || !reflect.DeepEqual(got, cmd) {
-			t.Fatalf("%+v reaches the store as %+v (%v)", cmd, got, err)
+		var cmd wallet.Command
+		if err := cmd.Decode(sent.Body); err != nil || cmd.Validate() != nil || cmd.Cell() != sent.Cell || !bytes.Equal(cmd.Encode(nil), sent.Body) {
+			t.Fatalf("%q reaches cell %d as %+v (%v)", sent.Body, sent.Cell, cmd, err)
 		}
 		if sent.Timeout <= 0 || sent.Timeout > maxTimeout {
 			t.Fatalf("the timeout is %v", sent.Timeout)

@@ -1,4 +1,4 @@
-// Package gateway is the gateway process: the wallet's HTTP API in front of a
+// Package gateway is the gateway process: an application's HTTP API in front of a
 // route.Dispatcher. It keeps no state that matters, and makes no routing decision.
 //
 // A connection has no goroutine. One event loop reads and parses the requests, and
@@ -20,12 +20,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/config"
 	"github.com/ferrowise/cellgate/internal/eventloop"
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/route"
-	"github.com/ferrowise/cellgate/wallet"
 )
 
 // The limits of the HTTP server.
@@ -67,6 +67,7 @@ type environment struct {
 
 type gateway struct {
 	environment
+	api     *api
 	options Options
 	clients *eventloop.Loop
 	driver  *driver
@@ -81,7 +82,7 @@ type gateway struct {
 	draining atomic.Bool
 }
 
-func newGateway(env environment, o Options) *gateway {
+func newGateway(env environment, app cellgate.App, o Options) *gateway {
 	if o.MaxConns == 0 {
 		o.MaxConns = eventloop.MostConns()
 	}
@@ -92,10 +93,10 @@ func newGateway(env environment, o Options) *gateway {
 			Learned: func(sum uint64) { env.log.Debug("routes changed", "epoch_sum", sum) },
 		},
 		Limits:  route.DefaultLimits,
-		Lasting: wallet.Lasting,
-		Inquiry: wallet.Inquiry,
+		Lasting: app.Final,
+		Inquiry: app.Inquiry,
 	}, env.log)
-	g := &gateway{environment: env, options: o, driver: d, meters: newMeters(env.metrics, d)}
+	g := &gateway{environment: env, api: newAPI(app), options: o, driver: d, meters: newMeters(env.metrics, d)}
 	d.pages.behind = func() bool { return g.clients.Behind() }
 	return g
 }

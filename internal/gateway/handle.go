@@ -2,18 +2,20 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
 	"runtime/debug"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/config"
 	"github.com/ferrowise/cellgate/internal/eventloop"
 	"github.com/ferrowise/cellgate/internal/route"
-	"github.com/ferrowise/cellgate/wallet"
 )
 
 // exchange is one request on its way to its answer.
@@ -32,9 +34,9 @@ type exchange struct {
 	// failure is what to answer if the gateway itself fails.
 	failure *problem
 	made    *answer
-	// command and request are what it asks of a cell, if anything.
+	// request is what it asks of a cell, if anything, and items the most that the result may list.
 	request route.Request
-	command wallet.Command
+	items   int
 	page    pageTicket
 }
 
@@ -87,18 +89,19 @@ func (c *conn) accept() (p *problem) {
 	if err != nil {
 		return whyUnreadable(h.ContentLength(), err)
 	}
-	var headers headers
-	if p := headers.read(h); p != nil {
+	r := newRequest(c.gateway.api, h.RequestURI(), c.parsed.Body())
+	defer r.release()
+	if p := r.headers.read(h); p != nil {
 		c.last = true
 		return p
 	}
 	c.farewell = h.ConnectionClose()
-	path := splitPath(h.RequestURI())
-	if c.endpoint = path.find(h.Method()); c.Surplus() {
+	c.endpoint = c.gateway.api.find(&r.path, h.Method())
+	if c.Surplus() {
 		return errOverloaded.because("this gateway has too many connections")
 	}
 	if c.endpoint == nil {
-		methods := path.methods()
+		methods := c.gateway.api.methods(&r.path)
 		if methods == "" {
 			return errNoRoute
 		}
@@ -108,8 +111,8 @@ func (c *conn) accept() (p *problem) {
 	if p := c.gateway.authorize(h, c.endpoint.token); p != nil {
 		return p
 	}
-	c.request, p = parse(c.endpoint, &path, &headers, c.parsed.Body(), &c.command)
-	if p == nil && c.endpoint.op == 0 {
+	c.request, c.items, p = r.parse(c.endpoint)
+	if p == nil && !c.endpoint.needsCell() {
 		return c.gateway.answerAlone(c.endpoint, c.answer())
 	}
 	return p
@@ -121,10 +124,10 @@ func (c *conn) proceed(p *problem, inTurn bool) {
 	fasthttp.ReleaseRequest(c.parsed)
 	c.parsed = nil
 	c.keepsInput()
-	if p == nil && c.endpoint.op != 0 && c.Abandoned() {
+	if p == nil && c.endpoint.needsCell() && c.Abandoned() {
 		p = errOverloaded
 	}
-	if p != nil || c.endpoint.op == 0 {
+	if p != nil || !c.endpoint.needsCell() {
 		c.respond(p)
 		return
 	}
@@ -174,12 +177,12 @@ func (c *conn) respond(p *problem) {
 // answerAlone serves the endpoints that need no store.
 func (g *gateway) answerAlone(e *endpoint, a *answer) *problem {
 	switch {
-	case e.name == "cells":
+	case e.Name == "cells":
 		g.writeCells(a)
-	case e.name == "readyz" && !g.ready():
+	case e.Name == "readyz" && !g.ready():
 		return errNotReady
 	default:
-		a.setJSON(a.body.raw(`{"status":"ok"}`))
+		a.setJSON(append(a.body, `{"status":"ok"}`...))
 	}
 	return nil
 }
@@ -220,34 +223,19 @@ func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 	}
 	h.header(headerSite, siteOf(g.config().Topology(), a.Store))
 
-	var result wallet.Result
-	if err := result.Decode(a.Body); err != nil {
+	r, err := x.endpoint.Render(h.body, cellgate.Reply{Command: x.request.Body, Result: a.Body, Shared: a.Merged})
+	if err != nil {
 		g.log.Error("a store's result cannot be read", "store", a.Store, "error", err)
 		return x.failure
 	}
-	result.Replayed = result.Replayed || a.Merged && (result.Code == wallet.OK || result.Code.Declined())
-	return writeResult(x, &result)
-}
-
-func writeResult(x *exchange, r *wallet.Result) *problem {
-	a := x.answer()
 	if r.Replayed {
-		a.header(headerReplayed, "true")
+		h.header(headerReplayed, "true")
 	}
-	switch {
-	case r.Code == wallet.OK:
-		if r.Created {
-			a.status = http.StatusCreated
-		}
-		a.setJSON(renderResult(a.body, &x.command, r))
-		return nil
-	case r.Code == wallet.Invalid:
-		return errInvalid.because(r.Detail)
-	case declines[r.Code] != nil:
-		return declines[r.Code]
-	default:
-		return x.failure
+	if r.Problem == nil {
+		h.status = cmp.Or(r.Status, http.StatusOK)
+		h.setJSON(r.Body)
 	}
+	return (*problem)(r.Problem)
 }
 
 // siteOf names a store's site, or returns "" for a store that is not listed.
@@ -261,9 +249,10 @@ func siteOf(t *cell.Topology, store cell.NodeID) string {
 func (g *gateway) writeCells(a *answer) {
 	routes := g.driver.routes()
 	t := g.config().Topology()
-	b := a.body.text(`{"site":`, t.SiteNames[g.self.Site]).raw(`,"cells":`)
-	a.setJSON(list(b, routes[:], func(b jsonText, r *cell.Route) jsonText {
-		return b.number(`{"cell":`, int64(r.Cell)).number(`,"epoch":`, int64(r.Epoch)).text(`,"state":`, r.State.String()).
-			text(`,"home":`, siteOf(t, r.Home)).text(`,"standby":`, siteOf(t, r.Standby)).raw("}")
-	}).raw("}"))
+	b := append(appendText(a.body, `{"site":`, t.SiteNames[g.self.Site]), `,"cells":[`...)
+	for _, r := range routes {
+		b = appendText(fmt.Appendf(b, `{"cell":%d,"epoch":%d`, r.Cell, r.Epoch), `,"state":`, r.State.String())
+		b = append(appendText(appendText(b, `,"home":`, siteOf(t, r.Home)), `,"standby":`, siteOf(t, r.Standby)), "},"...)
+	}
+	a.setJSON(append(bytes.TrimSuffix(b, []byte(",")), "]}"...))
 }

@@ -4,15 +4,14 @@ import (
 	"bytes"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/ferrowise/cellgate"
 )
 
 // The API's headers.
 const (
 	headerKey      = "Idempotency-Key"
 	headerReplayed = "Idempotent-Replayed"
-	headerIfMatch  = "If-Match"
-	headerAccount  = "Cellgate-Account"
-	headerPathKey  = "Cellgate-Key"
 	headerTimeout  = "Cellgate-Timeout-Ms"
 	headerEpoch    = "Cellgate-Epoch"
 	headerCell     = "Cellgate-Cell"
@@ -27,19 +26,19 @@ type slot int
 
 const (
 	slotKey slot = iota
-	slotIfMatch
-	slotAccount
-	slotPathKey
 	slotTimeout
 	slotEpoch
-	slots
+	ownSlots
+	// The application's follow.
+	slots = ownSlots + cellgate.MaxHeaders
 )
 
-var slotNames = [slots]string{headerKey, headerIfMatch, headerAccount, headerPathKey, headerTimeout, headerEpoch}
+var ownHeaders = [ownSlots]string{headerKey, headerTimeout, headerEpoch}
 
 // headers has those of a request that change what it asks. It points into the
 // parsed request.
 type headers struct {
+	names   []string
 	values  [slots][]byte
 	present [slots]bool
 	// problem is the first header that no endpoint would honour.
@@ -89,7 +88,7 @@ const (
 // keep puts a header in its slot. Proxies and tracers add headers of their own,
 // so the only others refused are preconditions and misspellings of ours.
 func (h *headers) keep(name, value []byte) {
-	for slot, known := range slotNames {
+	for slot, known := range h.names {
 		if known == string(name) {
 			h.refuseIf(h.present[slot], name, onlyOnce)
 			h.values[slot], h.present[slot] = value, true

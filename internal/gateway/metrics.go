@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/route"
 )
 
@@ -28,7 +29,7 @@ func newMeters(registry prometheus.Registerer, d *driver) *meters {
 	}, []string{"endpoint", "code"})
 	seconds := m.factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    metricPrefix + "request_seconds",
-		Help:    "Time from reading a wallet request to having its answer.",
+		Help:    "Time from reading a request for a cell to having its answer.",
 		Buckets: []float64{.001, .005, .025, .05, .075, .1, .15, .2, .3, .5, .75, 1, 2, 5},
 	}, []string{"kind"})
 	m.reads, m.writes = seconds.WithLabelValues("read"), seconds.WithLabelValues("write")
@@ -39,16 +40,16 @@ func newMeters(registry prometheus.Registerer, d *driver) *meters {
 func (m *meters) count(e *endpoint, p *problem, took time.Duration) {
 	name, code := "none", "ok"
 	if e != nil {
-		name = e.name
+		name = e.Name
 	}
 	if p != nil {
-		code = p.code
+		code = p.Code
 	}
 	m.requests.WithLabelValues(name, code).Inc()
 	switch {
-	case e == nil || e.op == 0:
+	case e == nil || !e.needsCell():
 		return
-	case e.op.Writes():
+	case e.Kind != cellgate.Read:
 		m.writes.Observe(took.Seconds())
 	default:
 		m.reads.Observe(took.Seconds())

@@ -6,7 +6,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/route"
-	"github.com/ferrowise/cellgate/wallet"
 )
 
 const (
@@ -16,11 +15,11 @@ const (
 	// and 40 ms of work. A gateway that is behind uses half of it, and one cell one of pageShares.
 	pageWindowBytes, pageShares = 2 << 20, 4
 	// An entry that is asked for is first taken to bring usualEntryBytes. The estimate then
-	// follows the last entryMemory replies or so, since many ledgers are shorter than a page.
+	// follows the last entryMemory replies or so, since many lists are shorter than a page.
 	usualEntryBytes, leastEntryBytes, entryMemory = 64, 4, 32
 )
 
-// pageWindow bounds the long pages of history that a gateway has asked for.
+// pageWindow bounds the long lists, such as pages of history, that a gateway has asked for.
 //
 // Asking for one costs no more than any request, while its answer costs as much as
 // tens. So the loop could take on seconds of work before it felt any, and then answer
@@ -47,12 +46,12 @@ type pageTicket struct {
 }
 
 func (c *conn) wantsLongPage() bool {
-	return c.command.Op == wallet.OpEntries && c.command.Limit > smallPage
+	return c.items > smallPage
 }
 
 func (w *pageWindow) push(now time.Duration, c *conn) {
 	c.page.queuedAt = now
-	w.queue.Push(now, c.request.Cell, uint32(c.command.Limit), c.request.Timeout, c)
+	w.queue.Push(now, c.request.Cell, uint32(c.items), c.request.Timeout, c)
 }
 
 // pop returns the next request that there is room for, or nil.
@@ -66,7 +65,7 @@ func (w *pageWindow) pop(now time.Duration) *conn {
 		return nil
 	}
 	c.request.Timeout -= now - c.page.queuedAt
-	c.page.bytes = int(float64(c.command.Limit) * max(w.entryBytes, leastEntryBytes))
+	c.page.bytes = int(float64(c.items) * max(w.entryBytes, leastEntryBytes))
 	w.out += c.page.bytes
 	w.outOf[c.request.Cell] += c.page.bytes
 	return c
@@ -80,7 +79,7 @@ func (w *pageWindow) release(c *conn, a *route.Answer) {
 	w.out -= c.page.bytes
 	w.outOf[c.request.Cell] -= c.page.bytes
 	if c.page.bytes = 0; len(a.Body) > 0 {
-		w.entryBytes += (float64(len(a.Body))/float64(c.command.Limit) - w.entryBytes) / entryMemory
+		w.entryBytes += (float64(len(a.Body))/float64(c.items) - w.entryBytes) / entryMemory
 	}
 }
 

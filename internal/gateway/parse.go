@@ -2,280 +2,222 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
-	"math"
-	"math/rand/v2"
 	"net/url"
 	"reflect"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/valyala/fasthttp"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/route"
-	"github.com/ferrowise/cellgate/wallet"
 )
 
 // maxQuotedBytes bounds what a detail repeats of a name that a client gave.
 const maxQuotedBytes = 64
 
-// parser reads the parts of a request, and keeps the first thing wrong with them.
+// request implements cellgate.Request, and keeps the first thing wrong with it.
 // Each part is taken by the code that honours it, and whatever is left over is
 // refused: a caller who sent it expects it to have an effect.
-type parser struct {
+type request struct {
+	endpoint *endpoint
+	path     path
 	// These lose each part as it is taken.
-	headers     headers
-	query, text []byte
+	headers headers
+	text    []byte
+	query   []parameter
 
 	problem *problem
+	// args holds the bytes of query.
+	args fasthttp.Args
 }
 
-func (p *parser) fail(format string, args ...any) {
-	if p.problem == nil {
-		p.problem = invalid(format, args...)
+type parameter struct{ name, value []byte }
+
+// requests spares an allocation, which a value that is passed as an interface would need.
+var requests = sync.Pool{New: func() any { return new(request) }}
+
+func newRequest(a *api, target, body []byte) *request {
+	r := requests.Get().(*request)
+	r.path, r.headers.names, r.text = splitPath(target), a.headers, body
+	return r
+}
+
+func (r *request) release() {
+	r.path, r.headers, r.text, r.query, r.problem = path{}, headers{}, nil, r.query[:0], nil
+	requests.Put(r)
+}
+
+// Fail implements cellgate.Request.
+func (r *request) Fail(format string, args ...any) {
+	if r.problem == nil {
+		r.problem = invalid(format, args...)
 	}
 }
 
-// parse fills in a valid command, and returns the request that carries it. For an
-// endpoint that the gateway answers by itself, it only looks for a problem.
-func parse(e *endpoint, path *path, h *headers, body []byte, cmd *wallet.Command) (route.Request, *problem) {
-	p := parser{headers: *h, query: path.query, text: body, problem: h.problem}
-	if path.fragment {
-		p.fail("the path must not have a #; in an id or a key, send it as %%23")
+// parse returns what the request asks of a cell, and the most items that the result may
+// list. For an endpoint that the gateway answers by itself, it only looks for a problem.
+func (r *request) parse(e *endpoint) (_ route.Request, items int, _ *problem) {
+	r.endpoint, r.problem = e, r.headers.problem
+	if r.path.fragment {
+		r.Fail("the path must not have a #; in an id or a key, send it as %%23")
 	}
 	if e.token == "" {
 		// A balancer's probe may be dressed up in any way. It asks one thing only.
-		p.query, p.text = nil, nil
+		r.text = nil
+	} else if len(r.path.query) > 0 {
+		r.args.ParseBytes(r.path.query)
+		for name, value := range r.args.All() {
+			r.query = append(r.query, parameter{name, value})
+		}
 	}
+	var cmd cellgate.Command
 	var stamp uint64
 	var stamped bool
-	if cmd.Op = e.op; e.op != 0 {
-		p.command(e, path, cmd)
-		if err := cmd.Validate(); err != nil {
-			p.fail("%v", err)
-		}
-		stamp, stamped = p.numberHeader(slotEpoch)
+	if e.needsCell() {
+		cmd = e.Parse(r)
+		stamp, stamped = r.numberHeader(slotEpoch)
 	}
-	timeout := p.timeout()
-	if p.refuseRest(); p.problem != nil || e.op == 0 {
-		return route.Request{}, p.problem
+	timeout := r.timeout()
+	r.refuseRest()
+	if r.problem != nil || !e.needsCell() {
+		return route.Request{}, 0, r.problem
 	}
-	const framingBytes = 24
 	return route.Request{
-		Cell:    cmd.Cell(),
-		Write:   cmd.Op.Writes(),
-		Keyed:   cmd.Op.Keyed(),
+		Cell:    cmd.Cell,
+		Write:   e.Kind != cellgate.Read,
+		Keyed:   e.Kind == cellgate.KeyedWrite,
 		Stamped: stamped,
 		Stamp:   cell.Epoch(stamp),
 		Timeout: timeout,
-		Cost:    cmd.Cost(),
-		Body:    cmd.Encode(make([]byte, 0, len(cmd.Account)+len(cmd.Key)+len(cmd.To)+framingBytes)),
-	}, nil
-}
-
-func (p *parser) command(e *endpoint, path *path, cmd *wallet.Command) {
-	if e.has(idSegment) {
-		cmd.Account = p.name("id", path.segments[idSegment], slotAccount)
-	}
-	if e.has(keySegment) {
-		cmd.Key = p.name("key", path.segments[keySegment], slotPathKey)
-	}
-	switch {
-	case cmd.Op.Keyed():
-		p.payment(cmd)
-	case cmd.Op == wallet.OpEntries:
-		p.page(cmd)
-	case cmd.Op == wallet.OpImport:
-		cmd.Accounts = p.openings()
-	case cmd.Op == wallet.OpOpen:
-		cmd.Key = strconv.FormatUint(rand.Uint64(), 36)
-	}
+		Cost:    max(cmd.Cost, 1),
+		Body:    cmd.Body,
+	}, cmd.Items, nil
 }
 
 // refuseRest refuses the parts that nothing has taken.
-func (p *parser) refuseRest() {
-	// Some clients put a key on every request. Those that move no money are safe to repeat anyway.
-	p.headers.take(slotKey)
-	for slot, name := range slotNames {
-		if p.headers.present[slot] {
-			p.fail("%s is not a header of this request", name)
+func (r *request) refuseRest() {
+	// Some clients put a key on every request. Those that need none are safe to repeat anyway.
+	r.headers.take(slotKey)
+	for slot, name := range r.headers.names {
+		if r.headers.present[slot] {
+			r.Fail("%s is not a header of this request", name)
 		}
 	}
-	if len(p.query) > 0 {
-		p.parameters()
+	if len(r.query) > 0 {
+		r.Fail("%s is not a parameter of this request", shorten(r.query[0].name))
 	}
-	if len(p.text) > 0 {
-		p.body(&struct{}{})
-	}
-}
-
-// name reads an id or a key from the path. A proxy that decodes and cleans paths
-// turns the id "x/../bob" into "bob", so a caller may repeat it in a header.
-func (p *parser) name(what string, segment []byte, repeat slot) string {
-	name := p.unescape(what, segment)
-	if again, ok := p.headers.take(repeat); ok && !bytes.Equal(again, segment) && p.unescape(slotNames[repeat], again) != name {
-		p.fail("%s is not the %s in the path: percent-encode both, and let no proxy rewrite the path", slotNames[repeat], what)
-	}
-	return name
-}
-
-func (p *parser) payment(cmd *wallet.Command) {
-	key, ok := p.headers.take(slotKey)
-	if !ok {
-		p.fail("the %s header is required", headerKey)
-	}
-	cmd.Key, cmd.IfVersion = string(key), p.ifMatch()
-	// An absent or null field stays zero, which Command.Validate refuses by name.
-	if cmd.Op == wallet.OpTransfer {
-		var body struct {
-			To     string `json:"to"`
-			Amount int64  `json:"amount"`
-		}
-		p.body(&body)
-		cmd.To, cmd.Amount = body.To, body.Amount
-		return
-	}
-	var body struct {
-		Amount int64 `json:"amount"`
-	}
-	p.body(&body)
-	cmd.Amount = body.Amount
-}
-
-// ifMatch reads the version that a payment insists on, with or without the quotes
-// of an entity tag. "*" asks only that the account exist, as every payment does.
-func (p *parser) ifMatch() *uint64 {
-	tag, ok := p.headers.take(slotIfMatch)
-	if !ok || string(tag) == "*" {
-		return nil
-	}
-	if n := len(tag); n > 1 && tag[0] == '"' && tag[n-1] == '"' {
-		tag = tag[1 : n-1]
-	}
-	version, err := strconv.ParseUint(string(tag), 10, 64)
-	if err != nil {
-		p.fail(`%s must be one version of the account, such as "7"`, headerIfMatch)
-	}
-	return &version
-}
-
-func (p *parser) page(cmd *wallet.Command) {
-	limit, before := parameter{name: "limit"}, parameter{name: "before"}
-	p.parameters(&limit, &before)
-	cmd.Limit = wallet.DefaultPage
-	if limit.present {
-		cmd.Limit = int(min(limit.value, math.MaxInt32))
-	}
-	if before.present {
-		cmd.Before = max(before.value, 1)
+	if len(r.text) > 0 {
+		r.JSON(&struct{}{})
 	}
 }
 
-// parameter is a number in the query.
-type parameter struct {
-	name    string
-	value   uint64
-	present bool
-}
-
-// parameters takes the whole query, which may have only the known names, once each.
-func (p *parser) parameters(known ...*parameter) {
-	query := fasthttp.AcquireArgs()
-	defer fasthttp.ReleaseArgs(query)
-	query.ParseBytes(p.query)
-	p.query = nil
-	for name, value := range query.All() {
-		switch i := slices.IndexFunc(known, func(k *parameter) bool { return k.name == string(name) }); {
-		case i < 0:
-			p.fail("%s is not a parameter of this request", shorten(name))
-		case known[i].present:
-			p.fail("%s must be given only once", shorten(name))
-		default:
-			known[i].value, known[i].present = p.number(known[i].name, value), true
+// Path implements cellgate.Request.
+func (r *request) Path(name string) string {
+	for i, segment := range r.endpoint.segments {
+		if isWildcard(segment) && segment[1:len(segment)-1] == name {
+			return r.unescape(name, r.path.segments[i])
 		}
 	}
+	panic(r.endpoint.Path + " has no {" + name + "}")
+}
+
+// Header implements cellgate.Request.
+func (r *request) Header(name string) ([]byte, bool) {
+	i := slices.Index(r.headers.names, name)
+	if i < 0 {
+		panic(name + " is not in App.Headers")
+	}
+	return r.headers.take(slot(i))
+}
+
+// Query implements cellgate.Request.
+func (r *request) Query(name string) ([]byte, bool) {
+	named := func(p parameter) bool { return string(p.name) == name }
+	i := slices.IndexFunc(r.query, named)
+	if i < 0 {
+		return nil, false
+	}
+	value := r.query[i].value
+	r.query = slices.Delete(r.query, i, i+1)
+	if slices.ContainsFunc(r.query, named) {
+		r.Fail("%s %s", name, onlyOnce)
+	}
+	return value, true
+}
+
+// QueryNumber implements cellgate.Request.
+func (r *request) QueryNumber(name string) (uint64, bool) {
+	text, present := r.Query(name)
+	if !present {
+		return 0, false
+	}
+	return r.number(name, text), true
 }
 
 func shorten(name []byte) string { return string(name[:min(len(name), maxQuotedBytes)]) }
 
-func (p *parser) openings() []wallet.Opening {
-	var body struct {
-		Accounts importRows `json:"accounts"`
-	}
-	p.body(&body)
-	openings := make([]wallet.Opening, len(body.Accounts))
-	for i, row := range body.Accounts {
-		if row.Balance == nil {
-			p.fail("accounts/%d/balance is required", i)
-			return nil
-		}
-		openings[i] = wallet.Opening{ID: row.ID, Balance: *row.Balance}
-	}
-	return openings
-}
-
-type importRows []struct {
-	ID      string `json:"id"`
-	Balance *int64 `json:"balance"`
-}
-
-func (p *parser) timeout() time.Duration {
-	ms, ok := p.numberHeader(slotTimeout)
+func (r *request) timeout() time.Duration {
+	ms, ok := r.numberHeader(slotTimeout)
 	if !ok {
 		return defaultTimeout
 	}
 	if ms == 0 {
-		p.fail("%s must be at least 1", headerTimeout)
+		r.Fail("%s must be at least 1", headerTimeout)
 	}
 	return time.Duration(min(ms, uint64(maxTimeout/time.Millisecond))) * time.Millisecond
 }
 
-func (p *parser) numberHeader(s slot) (n uint64, present bool) {
-	text, present := p.headers.take(s)
+func (r *request) numberHeader(s slot) (n uint64, present bool) {
+	text, present := r.headers.take(s)
 	if !present {
 		return 0, false
 	}
-	return p.number(slotNames[s], text), true
+	return r.number(ownHeaders[s], text), true
 }
 
-func (p *parser) number(name string, text []byte) uint64 {
+func (r *request) number(name string, text []byte) uint64 {
 	n, err := strconv.ParseUint(string(text), 10, 64)
 	if err != nil {
-		p.fail("%s must be an integer, not negative and below 2^64", name)
+		r.Fail("%s must be an integer, not negative and below 2^64", name)
 	}
 	return n
 }
 
-func (p *parser) unescape(name string, segment []byte) string {
+func (r *request) unescape(name string, segment []byte) string {
 	text, err := url.PathUnescape(string(segment))
 	if err != nil {
-		p.fail("%s has a %% that is not followed by two hexadecimal digits", name)
+		r.Fail("%s has a %% that is not followed by two hexadecimal digits", name)
 	}
 	return text
 }
 
 var strictJSON = json.RejectUnknownMembers(true)
 
-// body takes one JSON object. The library refuses repeated names, invalid
+// JSON implements cellgate.Request. The library refuses repeated names, invalid
 // UTF-8, trailing data, and a fraction or an exponent where an integer belongs.
-func (p *parser) body(into any) {
-	text := p.text
-	p.text = nil
+func (r *request) JSON(into any) {
+	text := r.text
+	r.text = nil
 	if !bytes.HasPrefix(bytes.TrimLeft(text, " \t\r\n"), []byte("{")) {
-		p.fail("body must be a JSON object%s", fieldsOf(into))
+		r.Fail("body must be a JSON object%s", fieldsOf(into))
 		return
 	}
 	err := json.Unmarshal(text, into, strictJSON)
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		p.fail("%s is not valid JSON at byte %d: %v", fieldName(syntax.JSONPointer), syntax.ByteOffset, syntax.Err)
+		r.Fail("%s is not valid JSON at byte %d: %v", fieldName(syntax.JSONPointer), syntax.ByteOffset, syntax.Err)
 	} else if meaning, ok := errors.AsType[*json.SemanticError](err); ok {
-		p.fail("%s %s", fieldName(meaning.JSONPointer), complaint(meaning))
+		r.Fail("%s %s", fieldName(meaning.JSONPointer), complaint(meaning))
 	} else if err != nil {
-		p.fail("body is not valid JSON")
+		r.Fail("body is not valid JSON")
 	}
 }
 
@@ -283,7 +225,8 @@ func (p *parser) body(into any) {
 func fieldsOf(body any) (names string) {
 	joint := " with "
 	for field := range reflect.TypeOf(body).Elem().Fields() {
-		names += joint + field.Tag.Get("json")
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		names += joint + cmp.Or(name, field.Name)
 		joint = " and "
 	}
 	return names

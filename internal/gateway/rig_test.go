@@ -26,6 +26,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/wallet"
+	"github.com/ferrowise/cellgate/wallet/service"
 )
 
 func must[T any](v T, err error) T {
@@ -145,7 +146,7 @@ func newRigWith(t testing.TB, o Options, secure *tls.Config) *rig {
 	}
 	r.gateway = newGateway(environment{
 		config: r.live.Load, log: slog.New(slog.DiscardHandler), metrics: prometheus.NewRegistry(), send: send, batch: sendFunc(send),
-	}, o)
+	}, service.App, o)
 	if err := r.listen(tcp.(*net.TCPListener), secure); err != nil {
 		t.Fatal(err)
 	}
@@ -238,23 +239,20 @@ func (r response) has(header, want string) response {
 
 var spec = sync.OnceValue(func() *openapi3.T { return must(openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml")) })
 
-// specPath gives an endpoint's path as the OpenAPI file spells it.
-func specPath(e *endpoint) string {
-	return strings.Replace(strings.Replace(strings.Join(e.path, "/"), "*", "{id}", 1), "*", "{key}", 1)
-}
+var walletAPI = newAPI(service.App)
 
 func checkAgainstSpec(t *testing.T, req *http.Request, resp *http.Response, body []byte) {
 	t.Helper()
 	path := splitPath([]byte(req.URL.Opaque))
-	e := path.find([]byte(req.Method))
+	e := walletAPI.find(&path, []byte(req.Method))
 	if e == nil {
 		return
 	}
-	item := spec().Paths.Value(specPath(e))
+	item := spec().Paths.Value(e.Path)
 	err := openapi3filter.ValidateResponse(t.Context(), &openapi3filter.ResponseValidationInput{
 		RequestValidationInput: &openapi3filter.RequestValidationInput{
 			Request: req,
-			Route:   &routers.Route{Spec: spec(), PathItem: item, Method: e.method, Operation: item.GetOperation(e.method)},
+			Route:   &routers.Route{Spec: spec(), PathItem: item, Method: e.Method, Operation: item.GetOperation(e.Method)},
 		},
 		Status: resp.StatusCode, Header: resp.Header, Body: io.NopCloser(bytes.NewReader(body)),
 		Options: &openapi3filter.Options{IncludeResponseStatus: true},

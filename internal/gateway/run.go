@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/route"
@@ -15,7 +16,7 @@ import (
 
 // Run is a gateway's life. When ctx ends it drains, and returns once every
 // request that it took has been answered.
-func Run(ctx context.Context, n *node.Node, o Options) error {
+func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 	var settings net.ListenConfig
 	settings.SetMultipathTCP(false) // Its connections would not inherit the listener's options.
 	tcp, err := settings.Listen(ctx, "tcp", n.Self.HTTPListenAddress())
@@ -33,7 +34,7 @@ func Run(ctx context.Context, n *node.Node, o Options) error {
 		send:      peers.Send,
 		connected: peers.Connected,
 		batch:     peers.NewBatch(),
-	}, o)
+	}, app, o)
 	peers.OnDisconnect(g.driver.disconnected)
 	if err := peers.Serve(g.driver.receive); err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/msg"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/wire"
+	"github.com/ferrowise/cellgate/wallet/service"
 )
 
 // TestRunServesHTTPSWithTheControllerDown runs the whole process, with real
@@ -40,7 +41,7 @@ func TestRunServesHTTPSWithTheControllerDown(t *testing.T) {
 	n := start("a-gateway-1", cell.RoleGateway)
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error, 1)
-	go func() { ended <- Run(ctx, n, Options{}) }()
+	go func() { ended <- Run(ctx, n, service.App, Options{}) }()
 
 	client := must(cfg.HTTPClient(cell.RoleGateway))
 	status := func(method, path string) int {

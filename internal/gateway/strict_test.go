@@ -8,19 +8,19 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/msg"
-	"github.com/ferrowise/cellgate/wallet"
 )
 
 // sample is a valid request to an endpoint.
 func (r *rig) sample(e *endpoint) (line, body string, headers []string) {
-	line = e.method + " " + strings.NewReplacer("{id}", "ada", "{key}", "k").Replace(specPath(e))
-	switch e.op {
-	case wallet.OpDeposit, wallet.OpWithdraw:
+	line = e.Method + " " + strings.NewReplacer("{id}", "ada", "{key}", "k").Replace(e.Path)
+	switch e.Name {
+	case "deposit", "withdrawal":
 		body = five
-	case wallet.OpTransfer:
+	case "transfer":
 		body = `{"to":"bob","amount":5}`
-	case wallet.OpImport:
+	case "import":
 		return line, `{"accounts":[{"id":"ada","balance":5}]}`, []string{"Authorization: Bearer " + r.admin}
 	}
 	return line, body, []string{key}
@@ -28,7 +28,7 @@ func (r *rig) sample(e *endpoint) (line, body string, headers []string) {
 
 func TestNoPartOfARequestIsIgnored(t *testing.T) {
 	r := newRig(t, Options{})
-	for _, e := range endpoints {
+	for _, e := range walletAPI.endpoints {
 		line, body, headers := r.sample(&e)
 		refused := []string{
 			`If-None-Match: *`, "If-Unmodified-Since: Tue, 05 Jan 2027 13:04:05 GMT", "If-Modified-Since: Tue, 05 Jan 2027 13:04:05 GMT",
@@ -36,10 +36,10 @@ func TestNoPartOfARequestIsIgnored(t *testing.T) {
 			"X-Http-Method-Override: GET", "Cellgate-Epoc: 4", "Cellgate-Site: b", "Cellgate_epoch: 4", `If-Match: W/"1"`, `If-Match: "1", "2"`,
 			"If-Match: ", "Cellgate-Account: bob", "Cellgate-Account: ", "Cellgate-Key: other",
 		}
-		if !e.op.Keyed() {
+		if e.Kind != cellgate.KeyedWrite {
 			refused = append(refused, `If-Match: "0"`)
 		}
-		if e.op == 0 {
+		if !e.needsCell() {
 			refused = append(refused, "Cellgate-Epoch: 5")
 		}
 		for _, header := range refused {
@@ -69,7 +69,7 @@ func TestNoPartOfARequestIsIgnored(t *testing.T) {
 
 func TestWhatClientsAndProxiesAddIsAccepted(t *testing.T) {
 	r := newRig(t, Options{})
-	for _, e := range endpoints {
+	for _, e := range walletAPI.endpoints {
 		line, body, headers := r.sample(&e)
 		headers = append(headers, "X-Forwarded-For: 192.0.2.1", "Via: 1.1 proxy", "Traceparent: 00-1-2-01", "Cookie: a=b", "Cache-Control: no-cache",
 			"Accept: */*", "Content-Type: application/x-www-form-urlencoded", "Content-Encoding: identity", "Cellgate-Timeout-Ms: 9000")

@@ -12,7 +12,7 @@ import (
 
 const reportEvery = time.Second
 
-// tally counts wallet requests since the last report to the controller.
+// tally counts requests for cells since the last report to the controller.
 type tally struct {
 	answered, failed atomic.Uint64
 	slowest          atomic.Int64
@@ -20,7 +20,7 @@ type tally struct {
 
 func (t *tally) count(p *problem, took time.Duration) {
 	t.answered.Add(1)
-	if p != nil && (p.status == fasthttp.StatusTooManyRequests || p.status >= fasthttp.StatusInternalServerError) {
+	if p != nil && (p.Status == fasthttp.StatusTooManyRequests || p.Status >= fasthttp.StatusInternalServerError) {
 		t.failed.Add(1)
 	}
 	for was := t.slowest.Load(); int64(took) > was && !t.slowest.CompareAndSwap(was, int64(took)); {

@@ -21,6 +21,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/check"
 	"github.com/ferrowise/cellgate/internal/lab"
 	"github.com/ferrowise/cellgate/internal/lab/labtest"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 func TestMain(m *testing.M) { labtest.Main(m) }
@@ -147,7 +148,7 @@ func TestCommands(t *testing.T) {
 			s.check(l.Down())
 		}
 	})
-	balance := lab.History{Users: 500, Entries: 2000}.Balance(0)
+	balance := wallet.SeedSpec{Users: 500, Entries: 2000}.Balance(0)
 	s.run("lab seed --users 500 --entries 2000 --stores 1 --gateways 1 --dir DIR")
 	s.run("lab --dir DIR up")
 	s.expectDown()

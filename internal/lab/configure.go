@@ -71,7 +71,7 @@ func (l *Lab) writeKeys(changes config.Changes) (*config.Cluster, error) {
 
 // spec describes the lab as an operator would describe a real cluster.
 func (l *Lab) spec() *config.Spec {
-	spec := &config.Spec{DataDir: dataFolder, PlainHTTP: true, Sites: make([]config.SiteSpec, cell.Sites)}
+	spec := &config.Spec{Application: l.Application, DataDir: dataFolder, PlainHTTP: true, Sites: make([]config.SiteSpec, cell.Sites)}
 	for _, n := range l.nodes() {
 		site := &spec.Sites[slices.Index(SiteNames[:], n.Site)]
 		host := config.Host{Host: loopback(0).Addr().String(), Name: n.Name}

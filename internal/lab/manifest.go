@@ -46,6 +46,8 @@ type Options struct {
 	PushShare float64
 	// Binary is the cellgate program that the nodes run. The default is this one.
 	Binary string
+	// Application names the one that Binary is built for. Empty means the wallet.
+	Application string
 	// Tethered ends the processes that this Lab starts when the calling process
 	// ends, even by SIGKILL. It works only on Linux, so call Down as well.
 	Tethered bool
@@ -114,6 +116,8 @@ func (s shape) with(o Options) shape {
 // no path, so the folder can be moved.
 type manifest struct {
 	shape
+	// Application is as in Options.
+	Application string `json:"application,omitempty"`
 	// Ports has each port by its use, such as "store-a1/metrics".
 	Ports map[string]uint16 `json:"ports"`
 }

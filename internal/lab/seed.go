@@ -20,24 +20,31 @@ import (
 	"github.com/ferrowise/cellgate/internal/failover"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/storage"
-	"github.com/ferrowise/cellgate/wallet"
 )
 
-// History is a made-up past for the accounts user-0, user-1 and so on.
-type History = wallet.SeedSpec
+// History is a made-up past for an application.
+type History interface {
+	// Records returns a function that gives put one cell's records, in key order. That
+	// is called concurrently.
+	Records() (func(id cell.ID, put func(key, value []byte) error) error, error)
+}
 
-func checkHistory(history History) error {
-	if history.Users < 1 || history.Entries < 0 {
-		return fmt.Errorf("%w: a history needs at least one user, and its entries cannot be negative", ErrInvalid)
+type records = func(id cell.ID, put func(key, value []byte) error) error
+
+func recordsOf(history History) (records, error) {
+	r, err := history.Records()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	return nil
+	return r, nil
 }
 
 // Seed gives the stores of a lab that has never run a history, by writing their
 // disks directly. It creates the lab if need be. Progress, which may be nil, is
 // told of each copy that is done, by one goroutine at a time.
 func Seed(ctx context.Context, dir string, options Options, history History, progress func(done, total int64)) error {
-	if err := checkHistory(history); err != nil {
+	seeder, err := recordsOf(history)
+	if err != nil {
 		return err
 	}
 	l, err := reserve(dir, options)
@@ -57,7 +64,7 @@ func Seed(ctx context.Context, dir string, options Options, history History, pro
 		if err != nil {
 			return err
 		}
-		return SeedStores(ctx, cluster, cluster.Stores(), history, progress)
+		return seedStores(ctx, cluster, cluster.Stores(), seeder, progress)
 	})
 }
 
@@ -65,10 +72,15 @@ func Seed(ctx context.Context, dir string, options Options, history History, pro
 // cluster's stores, whose data folders must be empty. Before the cluster first
 // runs, every one of its stores must be given the same history: copies are
 // matched by their place in the log, not by their content.
-func SeedStores(ctx context.Context, cluster *config.Cluster, stores []config.Node, history History, progress func(done, total int64)) (err error) {
-	if err := checkHistory(history); err != nil {
+func SeedStores(ctx context.Context, cluster *config.Cluster, stores []config.Node, history History, progress func(done, total int64)) error {
+	seeder, err := recordsOf(history)
+	if err != nil {
 		return err
 	}
+	return seedStores(ctx, cluster, stores, seeder, progress)
+}
+
+func seedStores(ctx context.Context, cluster *config.Cluster, stores []config.Node, seeder records, progress func(done, total int64)) (err error) {
 	var claimed []seedbed
 	defer func() {
 		for _, bed := range claimed {
@@ -83,7 +95,7 @@ func SeedStores(ctx context.Context, cluster *config.Cluster, stores []config.No
 		}
 		claimed, folders[store.ID] = append(claimed, bed), bed.staging()
 	}
-	return seedCopies(ctx, placedCopies(cluster.Topology(), folders), history, progress)
+	return seedCopies(ctx, placedCopies(cluster.Topology(), folders), seeder, progress)
 }
 
 // seedbed is a store's data folder, claimed for seeding. The copies are written
@@ -147,15 +159,11 @@ func placedCopies(topology *cell.Topology, folders map[cell.NodeID]string) []see
 	return copies
 }
 
-func seedCopies(ctx context.Context, copies []seedCopy, history History, progress func(done, total int64)) error {
+func seedCopies(ctx context.Context, copies []seedCopy, seeder records, progress func(done, total int64)) error {
 	var (
 		mu   sync.Mutex
 		done int64
 	)
-	seeder, err := wallet.NewSeeder(history)
-	if err != nil {
-		return err
-	}
 	writers, ctx := errgroup.WithContext(ctx)
 	writers.SetLimit(runtime.GOMAXPROCS(0))
 	for _, c := range copies {
@@ -173,12 +181,12 @@ func seedCopies(ctx context.Context, copies []seedCopy, history History, progres
 	return writers.Wait()
 }
 
-func (c seedCopy) write(ctx context.Context, seeder *wallet.Seeder) error {
+func (c seedCopy) write(ctx context.Context, seeder records) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	return storage.Seed(c.dir, c.cell, func(put func(key, value []byte) error) error {
-		return seeder.Seed(c.cell, func(key, value []byte) error {
+		return seeder(c.cell, func(key, value []byte) error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}

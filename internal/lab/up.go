@@ -128,12 +128,19 @@ func (l *Lab) reshape(options Options, running bool) error {
 		if _, err := os.Stat(l.ConfigPath()); err == nil {
 			return fmt.Errorf("%s belongs to a cluster that is not a lab: use another folder", l.ConfigPath())
 		}
-		l.manifest = manifest{defaultShape().with(options), map[string]uint16{}}
+		l.manifest = manifest{defaultShape().with(options), options.Application, map[string]uint16{}}
 		return nil
 	}
 	if err != nil {
 		return err
 	}
+	// A lab that has no configuration yet has no data either.
+	if cluster, err := l.Config(); err == nil {
+		if err := cluster.CheckApplication(options.Application); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+	}
+	l.Application = options.Application
 	next := l.with(options)
 	if next.Stores < l.Stores {
 		return fmt.Errorf("%w: the lab has %s in each site, and those may hold data", ErrInvalid, plural(l.Stores, "store"))

@@ -5,13 +5,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/codec"
 	"github.com/ferrowise/cellgate/internal/invariant"
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/internal/storage/state"
 	"github.com/ferrowise/cellgate/internal/storage/wal"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 const (

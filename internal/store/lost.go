@@ -11,7 +11,7 @@ import (
 )
 
 func (s *store) openLosses() *audit.Losses {
-	s.losses = audit.OpenLosses(s.node.Self.DataDir, func(path string, err error) {
+	s.losses = audit.OpenLosses(s.node.Self.DataDir, s.app.Tables, func(path string, err error) {
 		s.node.Log.Error("cannot read a list of lost writes", "path", path, "error", err)
 	})
 	promauto.With(s.node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{

@@ -4,24 +4,24 @@ import (
 	"errors"
 	"log/slog"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/kv"
-	"github.com/ferrowise/cellgate/wallet"
 )
 
-// machine is a cell's wallet, with a word to the operator about a read that it
+// machine is the application in a cell, with a word to the operator about a read that it
 // cannot answer. Such a read changes nothing, so nothing else would show it.
 type machine struct {
-	*wallet.Machine
+	cellgate.Machine
 	id  cell.ID
 	log *slog.Logger
 	// told keeps it to one line for each tenure, since the caller will retry.
 	told bool
 }
 
-func openMachine(id cell.ID, state kv.Reader, log *slog.Logger) (replica.Machine, error) {
-	m, err := wallet.Open(id, state)
+func openMachine(app cellgate.App, id cell.ID, state kv.Reader, log *slog.Logger) (replica.Machine, error) {
+	m, err := app.Open(id, state)
 	if err != nil {
 		return nil, err
 	}

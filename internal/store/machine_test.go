@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/wallet"
+	"github.com/ferrowise/cellgate/wallet/service"
 )
 
 // garbled has an unusable record under every key.
@@ -19,7 +20,7 @@ func (garbled) Get([]byte) ([]byte, error) { return []byte{0xff}, nil }
 func TestARefusedReadIsLoggedOnce(t *testing.T) {
 	var log strings.Builder
 	read := wallet.Command{Op: wallet.OpAccount, Account: "ada"}
-	m, err := openMachine(read.Cell(), kv.Memory{}, slog.New(slog.NewTextHandler(&log, nil)))
+	m, err := openMachine(service.App, read.Cell(), kv.Memory{}, slog.New(slog.NewTextHandler(&log, nil)))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/backfill"
 	"github.com/ferrowise/cellgate/internal/cell"
@@ -22,7 +23,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/storage"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
 	"github.com/ferrowise/cellgate/internal/wire"
-	"github.com/ferrowise/cellgate/wallet"
 )
 
 const (
@@ -35,6 +35,7 @@ const (
 
 type store struct {
 	node      *node.Node
+	app       cellgate.App
 	self      cell.Proc
 	engine    *storage.Engine
 	backfill  *backfill.Service
@@ -71,10 +72,10 @@ type Limits struct {
 }
 
 // Run runs a store until ctx ends, when it first hands its cells over.
-func Run(ctx context.Context, n *node.Node, limits Limits) (err error) {
+func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) (err error) {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	s := &store{node: n, self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, net: wire.New(n), pacer: newPacer()}
+	s := &store{node: n, app: app, self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, net: wire.New(n), pacer: newPacer()}
 	poller, err := newPoller()
 	if err != nil {
 		return err
@@ -86,7 +87,7 @@ func Run(ctx context.Context, n *node.Node, limits Limits) (err error) {
 		s.workers = append(s.workers, newWorker(s))
 	}
 	s.engine, err = s.openEngine(ctx, storage.Options{
-		Log: n.Log, Habits: wallet.Habits, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,
+		Log: n.Log, Habits: app.Habits, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,
 		MaxSyncRest: maxSyncRest(), MemoryBytes: cmp.Or(limits.MemoryBytes, node.MemoryBytes()/8*3), LogBytes: limits.LogBytes,
 	})
 	if err != nil {
@@ -95,7 +96,7 @@ func Run(ctx context.Context, n *node.Node, limits Limits) (err error) {
 	defer func() { err = errors.Join(err, s.engine.Close()) }()
 	s.backfill = backfill.New(s.engine, s.net.Send, s.onSnapshot, n.Log)
 	defer s.backfill.Close()
-	s.auditor = audit.NewAuditor(copies{s}, s.openLosses())
+	s.auditor = audit.NewAuditor(app.Audit, copies{s}, s.openLosses())
 	defer s.auditor.Close()
 	s.registerMetrics()
 	s.noteDamage(s.engine.DamagedAtStart())

@@ -178,7 +178,7 @@ func (w *worker) Route(id cell.ID) cell.Route { return w.spokesman.route(id) }
 
 // OpenMachine implements replica.Host.
 func (w *worker) OpenMachine(id cell.ID, state kv.Reader) (replica.Machine, error) {
-	return openMachine(id, state, w.node.Log)
+	return openMachine(w.app, id, state, w.node.Log)
 }
 
 // Fetch implements replica.Host.

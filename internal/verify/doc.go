@@ -12,5 +12,5 @@
 //
 // A transfer is applied in its receiver's cell at least a commit after its sender's,
 // so targets noted closer together than that agree on every transfer. Nothing relies
-// on this: wallet.Reconcile sees where it failed, and the result then says so.
+// on this: the application's audit sees where it failed, and the result then says so.
 package verify

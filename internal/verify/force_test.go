@@ -89,7 +89,7 @@ func TestWritesThatAForceLostAreListedAndReportedUntilSignedOff(t *testing.T) {
 	})
 	var got []string
 	for _, w := range lost.Forces[0].Writes {
-		got = append(got, fmt.Sprint(w.Account, " ", w.Key, " ", w.Amount))
+		got = append(got, strings.ReplaceAll(fmt.Sprintf("%s %s %s", w["account"], w["key"], w["amount"]), `"`, ""))
 	}
 	if want := []string{account + " atm-1 -100", account + " atm-2 -200"}; !slices.Equal(got, want) || lost.Forces[0].Unlisted != 0 {
 		t.Errorf("got %+v, want %q", lost, want)

@@ -16,7 +16,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/load"
 	"github.com/ferrowise/cellgate/internal/storage"
 	"github.com/ferrowise/cellgate/internal/verify"
-	"github.com/ferrowise/cellgate/internal/wallet"
+	"github.com/ferrowise/cellgate/wallet"
+	"github.com/ferrowise/cellgate/wallet/importer"
+	"github.com/ferrowise/cellgate/wallet/service"
 )
 
 func TestMain(m *testing.M) { labtest.Main(m) }
@@ -28,7 +30,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-var history = lab.History{Users: 2000, Entries: 4000}
+var history = wallet.SeedSpec{Users: 2000, Entries: 4000}
 
 // plant seeds a copy again, with one bit changed in its first account's balance.
 func plant(t *testing.T, dir string, id cell.ID) {
@@ -54,7 +56,7 @@ func plant(t *testing.T, dir string, id cell.ID) {
 func run(t *testing.T, l *lab.Lab) *verify.Result {
 	client := must(l.Admin())
 	defer client.Close()
-	return must(verify.Run(t.Context(), client, verify.Options{Share: 1}))
+	return must(verify.Run(t.Context(), client, service.App, verify.Options{Share: 1}))
 }
 
 func TestPlantedFaultsAreFound(t *testing.T) {
@@ -76,7 +78,7 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 	client := must(l.Admin())
 	defer client.Close()
 	for id, want := range map[cell.ID]verify.Verdict{oneCopy: verify.Faulty, everyCopy: verify.Faulty, 0: verify.Sound} {
-		if r := must(verify.Run(t.Context(), client, verify.Options{Share: 1, Only: &id})); r.Verdict != want || r.Copies != 3 || r.Exact {
+		if r := must(verify.Run(t.Context(), client, service.App, verify.Options{Share: 1, Only: &id})); r.Verdict != want || r.Copies != 3 || r.Exact {
 			t.Errorf("cell %d alone: %+v", id, r)
 		}
 	}
@@ -96,7 +98,7 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 
 func TestCopiesAgreeUnderTrafficAndALostStoreIsNamed(t *testing.T) {
 	l := labtest.Up(t, lab.Options{})
-	if err := l.OpenUsers(t.Context(), history.Users, nil); err != nil {
+	if err := importer.OpenUsers(t.Context(), l, history.Users, nil); err != nil {
 		t.Fatal(err)
 	}
 	traffic := must(load.Start(t.Context(), load.Options{Target: must(l.Info()).Target(), Dir: t.TempDir(), Users: history.Users, Rate: 300}))
@@ -104,7 +106,7 @@ func TestCopiesAgreeUnderTrafficAndALostStoreIsNamed(t *testing.T) {
 	r := run(t, l)
 	traffic.Stop()
 	must(traffic.Wait())
-	if r.Verdict == verify.Faulty || r.Agreed != cell.Count || r.Counted != cell.Count || r.Books.Entries <= int64(history.Users) {
+	if r.Verdict == verify.Faulty || r.Agreed != cell.Count || r.Counted != cell.Count || r.Books.Figures.(wallet.Books).Entries <= int64(history.Users) {
 		t.Errorf("under traffic: %+v", r)
 	}
 

@@ -22,7 +22,7 @@ type Force struct {
 	Stores []string `json:"stores"`
 	// Unlisted counts the log entries that even the best of them could not list.
 	Unlisted uint64 `json:"unlisted"`
-	// Writes may include some that were never acknowledged.
+	// Writes are in the order of a log, and may include some that were never acknowledged.
 	Writes []audit.LostWrite `json:"writes"`
 }
 
@@ -59,11 +59,7 @@ func ListLost(ctx context.Context, cluster Cluster) (*Losses, error) {
 		}
 	}
 	for i := range l.Forces {
-		f := &l.Forces[i]
-		slices.SortFunc(f.Writes, func(a, b audit.LostWrite) int {
-			return cmp.Or(cmp.Compare(a.Account, b.Account), a.Mark.Compare(b.Mark), cmp.Compare(a.Version, b.Version))
-		})
-		f.Writes = slices.Compact(f.Writes) // Most are held by two stores.
+		l.Forces[i].dropRepeats()
 	}
 	slices.SortFunc(l.Forces, func(a, b Force) int { return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Epoch, b.Epoch)) })
 	return l, ctx.Err()
@@ -107,6 +103,17 @@ func (f *Force) add(store string, loss audit.Loss) {
 		f.Stores = append(f.Stores, store)
 	}
 	f.Writes = append(f.Writes, loss.Writes...)
+}
+
+// dropRepeats leaves one of each write, as most are held by two stores.
+func (f *Force) dropRepeats() {
+	seen := map[string]bool{}
+	f.Writes = slices.DeleteFunc(f.Writes, func(w audit.LostWrite) bool {
+		text := fmt.Sprintf("%s", w)
+		again := seen[text]
+		seen[text] = true
+		return again
+	})
 }
 
 // Unsigned is a cell's latest force, which no operator has signed off.

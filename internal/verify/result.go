@@ -1,15 +1,16 @@
 package verify
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/failover"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
-	"github.com/ferrowise/cellgate/internal/wallet"
 )
 
 // Verdict sums up a Result.
@@ -17,14 +18,14 @@ type Verdict string
 
 // The verdicts.
 const (
-	// Sound means that every copy that is in place was compared, and every transfer accounted for.
+	// Sound means that every copy that is in place was compared, and the application's audit is exact.
 	Sound Verdict = "sound"
 	// Partial means that nothing wrong was found, but that not all was checked.
 	Partial Verdict = "partial"
 	// Forced means that nothing wrong was found, but that a force may have lost
 	// writes, and no operator has signed it off.
 	Forced Verdict = "forced"
-	// Faulty means that copies differ or cannot be read, or the money does not add up.
+	// Faulty means that copies differ or cannot be read, or the application's audit finds a problem.
 	Faulty Verdict = "faulty"
 )
 
@@ -53,12 +54,18 @@ type Result struct {
 	// Unvouched has the cells whose copies may lack acknowledged writes, as no
 	// verified home was taking them.
 	Unvouched []int `json:"unvouched"`
-	// Counted is the number of cells whose money is in Books. Only if Exact is that all
-	// of them, with every transfer matched, and nothing above that casts doubt on it.
-	Counted int          `json:"counted"`
-	Exact   bool         `json:"exact"`
-	Books   wallet.Books `json:"books"`
+	// Counted is the number of cells that are in Books. Only if Exact are those exact,
+	// with nothing above that casts doubt on them.
+	Counted int   `json:"counted"`
+	Exact   bool  `json:"exact"`
+	Books   Books `json:"books"`
 }
+
+// Books is what the application's audit found.
+type Books struct{ cellgate.Books }
+
+// MarshalJSON gives the figures.
+func (b Books) MarshalJSON() ([]byte, error) { return json.Marshal(b.Figures) }
 
 // Cell is a cell's copies at one entry.
 type Cell struct {
@@ -71,7 +78,7 @@ type Cell struct {
 type Copy struct {
 	Cell  cell.ID `json:"cell"`
 	Store string  `json:"store"`
-	// Counted says that the cell's money was added up in this copy.
+	// Counted says that the application's audit read this copy.
 	Counted bool `json:"counted"`
 	audit.Finding
 }
@@ -81,16 +88,16 @@ func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
 	result.Only = r.Only
 	result.Forces = slices.DeleteFunc(result.Forces, func(f Unsigned) bool { return r.skips(f.Cell) })
 	var copies [cell.Count][]Copy
-	var totals []wallet.Totals
+	var summaries []cellgate.Summary
 	for _, p := range r.parties {
 		for i, id := range p.order.Cells {
 			c := Copy{Cell: cell.ID(id), Store: p.store, Finding: audit.Finding{Skipped: fmt.Sprint(p.err)}}
 			if i < len(p.findings) {
 				c.Finding = p.findings[i]
 			}
-			if c.Totals != nil {
-				c.Totals.At = targets[id]
-				totals, c.Totals, c.Counted = append(totals, *c.Totals), nil, true
+			if c.Summary != nil {
+				summaries = append(summaries, cellgate.Summary{Cell: c.Cell, At: targets[id], JSON: c.Summary})
+				c.Summary, c.Counted = nil, true
 			}
 			switch {
 			case c.Skipped == "":
@@ -114,7 +121,7 @@ func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
 			result.Unvouched = append(result.Unvouched, id)
 		}
 	}
-	result.count(totals)
+	result.count(r.rules, summaries)
 	switch {
 	case len(result.Differing) > 0 || len(result.Books.Problems) > 0:
 		result.Verdict = Faulty
@@ -168,15 +175,12 @@ func (r *Result) compare(c Cell) {
 	}
 }
 
-func (r *Result) count(totals []wallet.Totals) {
-	b := wallet.Reconcile(totals)
-	r.Counted, r.Exact = len(totals), len(totals) == cell.Count && b.Skewed == 0
-	if held, owed := b.Balances.Add(b.InFlight), b.In.Sub(b.Out); r.Exact && held != owed {
-		b.Problems = append(b.Problems, fmt.Sprintf("accounts and transfers hold %v, but what was paid in and not out is %v", held, owed))
+func (r *Result) count(rules *cellgate.Audit, summaries []cellgate.Summary) {
+	b := cellgate.Books{Exact: true}
+	if rules != nil {
+		b = rules.Reconcile(summaries)
+		b.Exact = b.Exact && len(summaries) == cell.Count
 	}
-	r.Exact = r.Exact && len(b.Problems)+len(r.Differing)+len(r.Forces)+len(r.Unvouched) == 0
-	if b.Problems == nil {
-		b.Problems = wallet.Problems{}
-	}
-	r.Books = b
+	r.Counted, r.Books = len(summaries), Books{b}
+	r.Exact = b.Exact && len(b.Problems)+len(r.Differing)+len(r.Forces)+len(r.Unvouched) == 0
 }

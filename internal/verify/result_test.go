@@ -2,18 +2,19 @@ package verify
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
-	"github.com/ferrowise/cellgate/wallet"
+	"github.com/ferrowise/cellgate/wallet/service"
 )
 
 // soundRun has every cell on a, b and c, with equal copies.
 func soundRun() *run {
-	r := &run{first: new(admin.Status), marked: new(admin.Status), last: new(admin.Status)}
+	r := &run{rules: service.App.Audit, first: new(admin.Status), marked: new(admin.Status), last: new(admin.Status)}
 	for _, name := range []string{"a", "b", "c"} {
 		r.parties = append(r.parties, &party{store: name, marks: make([]cell.Mark, cell.Count)})
 	}
@@ -24,7 +25,7 @@ func soundRun() *run {
 		for _, p := range r.parties {
 			p.order.Cells, p.findings = append(p.order.Cells, id), append(p.findings, audit.Finding{Digest: "same"})
 		}
-		r.parties[0].findings[id].Totals = &wallet.Totals{Cell: cell.ID(id)}
+		r.parties[0].findings[id].Summary = fmt.Appendf(nil, `{"cell":%d}`, id)
 	}
 	return r
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
@@ -66,6 +67,8 @@ type party struct {
 
 type run struct {
 	Options
+	// rules is nil if the application has no audit.
+	rules   *cellgate.Audit
 	cluster Cluster
 	start   time.Time
 	parties []*party
@@ -75,9 +78,9 @@ type run struct {
 
 // Run verifies a cluster. An error means that it has no result: whatever it finds
 // wrong, or cannot check, is in the Result.
-func Run(ctx context.Context, cluster Cluster, options Options) (*Result, error) {
+func Run(ctx context.Context, cluster Cluster, app cellgate.App, options Options) (*Result, error) {
 	for runs := 1; ; runs++ {
-		r := &run{Options: options, cluster: cluster, start: time.Now()}
+		r := &run{Options: options, rules: app.Audit, cluster: cluster, start: time.Now()}
 		result, err := r.do(ctx)
 		if err != nil || runs == maxRuns || !r.spoiltByMove(result) {
 			return result, err
@@ -238,7 +241,7 @@ func (r *run) aim() (targets [cell.Count]cell.Mark) {
 	for _, p := range r.parties {
 		for i := range p.order.Targets {
 			id, t := p.order.Cells[i], &p.order.Targets[i]
-			*t = audit.Target{Mark: targets[id], Money: furthest[id] == t}
+			*t = audit.Target{Mark: targets[id], Summarize: furthest[id] == t}
 		}
 	}
 	return targets

@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/lab"
 	"github.com/ferrowise/cellgate/internal/lab/labtest"
 	"github.com/ferrowise/cellgate/internal/load"
+	"github.com/ferrowise/cellgate/wallet/importer"
 )
 
 func TestMain(m *testing.M) { labtest.Main(m) }
@@ -90,7 +91,7 @@ func TestThePageFollowsAFailoverOfItsOwnSite(t *testing.T) {
 	b.await(`text('#board') && !location.href.includes('token')`)
 
 	const users, markup = 100, `<img src=x onerror="document.title='run'"><b id=planted>`
-	b.check(l.OpenUsers(t.Context(), users, nil))
+	b.check(importer.OpenUsers(t.Context(), l, users, nil))
 	traffic := must(load.Start(t.Context(), load.Options{Target: info.Target(), Dir: t.TempDir(), Users: users, Rate: 100}))
 	b.await(`/Requests a second\s+[1-9]\d*\s+from 5 of 5 sites/.test(text('#figures'))`)
 	traffic.Stop()

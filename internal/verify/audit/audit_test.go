@@ -16,6 +16,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/wallet/service"
 )
 
 type memoryView struct {
@@ -71,7 +72,7 @@ func (s *emptyStore) View(cell.ID) (View, error) {
 func TestARunKeepsOthersOutUntilItIsAbandoned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := new(emptyStore)
-		a := NewAuditor(store, new(Losses))
+		a := NewAuditor(service.App.Audit, store, new(Losses))
 		order := func(run uint64) string {
 			encoded, _ := json.Marshal(Order{Version: Version, Run: run, Cells: []int{3, 4}, Share: 1})
 			defer synctest.Wait()
@@ -108,7 +109,7 @@ func FuzzOrder(f *testing.F) {
 	f.Add(fmt.Appendf(nil, `{"version":%d,"cells":[1,255],"share":1,"have":7,"targets":[{},{}]}`, Version))
 	f.Add(fmt.Appendf(nil, `{"version":%d,"cells":[256],"share":0,"have":-1}`, Version))
 	f.Fuzz(func(t *testing.T, order []byte) {
-		a := NewAuditor(new(emptyStore), new(Losses))
+		a := NewAuditor(service.App.Audit, new(emptyStore), new(Losses))
 		defer a.Close()
 		if report := a.Take(order); json.Unmarshal(report, new(Report)) != nil {
 			t.Fatalf("the report is %q", report)

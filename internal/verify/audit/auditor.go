@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/clock"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/kv"
-	"github.com/ferrowise/cellgate/wallet"
 )
 
 const (
@@ -47,6 +47,7 @@ type Copies interface {
 
 // Auditor does a store's part, for one run at a time. It is safe for concurrent use.
 type Auditor struct {
+	rules  *cellgate.Audit
 	copies Copies
 	losses *Losses
 	wg     sync.WaitGroup
@@ -73,9 +74,9 @@ type audit struct {
 	findings []Finding
 }
 
-// NewAuditor returns an Auditor, which costs nothing until it gets an order.
-func NewAuditor(copies Copies, losses *Losses) *Auditor {
-	return &Auditor{copies: copies, losses: losses}
+// NewAuditor returns an Auditor, which costs nothing until it gets an order. rules may be nil.
+func NewAuditor(rules *cellgate.Audit, copies Copies, losses *Losses) *Auditor {
+	return &Auditor{rules: rules, copies: copies, losses: losses}
 }
 
 // Close ends any run, and returns when its views are closed.
@@ -231,7 +232,7 @@ func (a *audit) work(ctx context.Context) {
 	r := roller{a.copies, pace, maxRolledBytes, time.Now().Add(applyPatience)}
 	r.rollAll(subjects, targets)
 	for i := range subjects {
-		finding := subjects[i].read(pace, targets[i].Money)
+		finding := subjects[i].read(pace, a.rules, targets[i].Summarize)
 		if subjects[i].release(nil); ctx.Err() != nil {
 			return
 		}
@@ -311,15 +312,17 @@ func (r *roller) roll(s *subject, target cell.Mark) error {
 	return nil
 }
 
-func (s *subject) read(pace *pacer, money bool) Finding {
+func (s *subject) read(pace *pacer, rules *cellgate.Audit, summarize bool) Finding {
 	if s.err != nil {
 		return Finding{Skipped: s.err.Error()}
 	}
 	state := paced{&s.rolled, pace}
 	f, err := digest(state)
-	if err == nil && money {
-		f.Totals = new(wallet.Totals)
-		*f.Totals, err = wallet.Audit(s.id, state)
+	if err == nil && summarize && rules != nil {
+		f.Summary, err = rules.Summarize(s.id, state)
+		if err == nil && !json.Valid(f.Summary) {
+			err = errors.New("the application's summary is not JSON")
+		}
 	}
 	if err != nil {
 		return Finding{Unreadable: err.Error()}

@@ -11,10 +11,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/atomicfile"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/replica"
-	"github.com/ferrowise/cellgate/wallet"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 const (
@@ -35,24 +36,15 @@ type Loss struct {
 	Writes   []LostWrite `json:"writes"`
 }
 
-// LostWrite is a ledger entry that a force took away.
-type LostWrite struct {
-	// Mark is the log entry that made it.
-	Mark    cell.Mark `json:"mark"`
-	Account string    `json:"account"`
-	Version uint64    `json:"version"`
-	Kind    string    `json:"kind"`
-	Key     string    `json:"key"`
-	// Amount is negative for money going out.
-	Amount       int64     `json:"amount"`
-	Counterparty string    `json:"counterparty"`
-	Time         time.Time `json:"time"`
-}
+// LostWrite is a row of the application's first table that a force took away, by column.
+// Under "mark" it has the log entry that made it.
+type LostWrite map[string]json.RawMessage
 
 // Losses keeps a store's lost writes, in a file for each cell and force. It is safe
 // for concurrent use.
 type Losses struct {
-	dir string
+	dir    string
+	tables []cellgate.Table
 
 	// mu guards all, which only grows, so that a Page keeps its meaning.
 	mu  sync.Mutex
@@ -61,8 +53,8 @@ type Losses struct {
 
 // OpenLosses reads the lost writes in a store's data folder. A file that cannot be
 // read is passed to skipped, and stays where it is.
-func OpenLosses(dataDir string, skipped func(path string, err error)) *Losses {
-	l := &Losses{dir: filepath.Join(dataDir, lostFolder)}
+func OpenLosses(dataDir string, tables []cellgate.Table, skipped func(path string, err error)) *Losses {
+	l := &Losses{dir: filepath.Join(dataDir, lostFolder), tables: tables}
 	files, err := os.ReadDir(l.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		skipped(l.dir, err)
@@ -93,7 +85,7 @@ func readLoss(path string) (loss Loss, err error) {
 
 // Keep lists the writes in lost entries, and returns once the list is durable.
 func (l *Losses) Keep(lost replica.Lost) (Loss, error) {
-	loss := list(lost)
+	loss := l.list(lost)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	// A crash before the record was saved brings the same entries again, or fewer.
@@ -112,21 +104,42 @@ func (l *Losses) Keep(lost replica.Lost) (Loss, error) {
 	return loss, nil
 }
 
-func list(lost replica.Lost) Loss {
+func (l *Losses) list(lost replica.Lost) Loss {
 	loss := Loss{Cell: lost.Cell, Force: lost.Force, Last: lost.Last, At: time.Now().UTC()}
 	var listed cell.Position
 	for mark, e := range lost.Entries {
-		err := wallet.Posted(e.Changes, func(account string, line wallet.Entry) {
-			loss.Writes = append(loss.Writes, LostWrite{
-				mark, account, line.Version, line.Kind.String(), line.Key, line.Amount, line.Counterparty, time.UnixMicro(line.UnixMicro).UTC(),
-			})
-		})
+		writes, err := l.rows(mark, e.Changes)
+		loss.Writes = append(loss.Writes, writes...)
 		if err == nil {
 			listed++
 		}
 	}
 	loss.Unlisted = uint64(lost.Last.Position - min(lost.Last.Position, lost.Kept.Position+listed))
 	return loss
+}
+
+// rows returns those that one entry wrote.
+func (l *Losses) rows(mark cell.Mark, changes kv.Changes) (writes []LostWrite, failure error) {
+	if len(l.tables) == 0 {
+		return nil, errors.New("the application has no table")
+	}
+	table := l.tables[0]
+	err := changes.Each(func(key, value []byte) {
+		if len(value) == 0 {
+			return
+		}
+		row, err := table.Row(key, value)
+		if failure = errors.Join(failure, err); row == nil || err != nil {
+			return
+		}
+		w := LostWrite{}
+		for i, column := range table.Columns {
+			w[column], _ = json.Marshal(row[i]) // No type of column can fail.
+		}
+		w["mark"], _ = json.Marshal(mark)
+		writes = append(writes, w)
+	})
+	return writes, errors.Join(failure, err)
 }
 
 // Latest returns when writes were last set aside, or the zero Time.

@@ -24,14 +24,14 @@ func TestLostWritesComeInPagesAndABadFileIsNamed(t *testing.T) {
 		}
 	}
 	var skipped []string
-	losses := OpenLosses(dir, func(path string, _ error) { skipped = append(skipped, filepath.Base(path)) })
+	losses := OpenLosses(dir, nil, func(path string, _ error) { skipped = append(skipped, filepath.Base(path)) })
 	var cells []cell.ID
 	n := 0
 	for loss, next := losses.page(Page{}); loss != nil; loss, next = losses.page(next) {
 		cells = append(cells, loss.Cell)
 		for _, w := range loss.Writes {
-			if w.Key != fmt.Sprint(n) {
-				t.Fatalf("write %d has key %q", n, w.Key)
+			if string(w["key"]) != fmt.Sprintf(`"%d"`, n) {
+				t.Fatalf("write %d has key %s", n, w["key"])
 			}
 			n++
 		}

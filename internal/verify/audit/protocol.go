@@ -3,10 +3,10 @@
 package audit
 
 import (
+	"encoding/json"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/wallet"
 )
 
 // Version numbers the JSON layouts of Order and Report.
@@ -38,10 +38,10 @@ type Page struct {
 	Write uint `json:"write"`
 }
 
-// Target says where to read a copy, and whether to add up its money.
+// Target says where to read a copy, and whether to have the application summarize it.
 type Target struct {
-	Mark  cell.Mark `json:"mark"`
-	Money bool      `json:"money"`
+	Mark      cell.Mark `json:"mark"`
+	Summarize bool      `json:"money"`
 }
 
 // Report answers an Order.
@@ -63,10 +63,11 @@ type Report struct {
 // Finding is what a store read in one copy, at its target.
 type Finding struct {
 	// Digest is a SHA-256 of every key and value.
-	Digest string         `json:"digest,omitempty"`
-	Keys   int64          `json:"keys"`
-	Bytes  int64          `json:"bytes"`
-	Totals *wallet.Totals `json:"totals,omitempty"`
+	Digest string `json:"digest,omitempty"`
+	Keys   int64  `json:"keys"`
+	Bytes  int64  `json:"bytes"`
+	// Summary is from the application's Audit.
+	Summary json.RawMessage `json:"totals,omitempty"`
 	// Skipped says why the copy could not be brought to its target, and
 	// Unreadable why it could not be read once there.
 	Skipped    string `json:"skipped,omitempty"`

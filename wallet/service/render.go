@@ -1,13 +1,44 @@
-package gateway
+package service
 
 import (
+	"fmt"
+	"net/http"
 	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/wallet"
 )
+
+func render(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
+	var r wallet.Result
+	if err := r.Decode(reply.Result); err != nil {
+		return cellgate.Response{}, err
+	}
+	answer := cellgate.Response{Replayed: r.Replayed || reply.Shared && (r.Code == wallet.OK || r.Code.Declined())}
+	switch {
+	case r.Code == wallet.OK:
+		if r.Created {
+			answer.Status = http.StatusCreated
+		}
+		answer.Body = renderResult(buf, reply.Command, &r)
+	case r.Code == wallet.Invalid:
+		answer.Problem = cellgate.Invalid(r.Detail)
+	case declines[r.Code] != nil:
+		answer.Problem = declines[r.Code]
+	default:
+		return answer, fmt.Errorf("unknown code %d", r.Code)
+	}
+	return answer, nil
+}
+
+// asked decodes a command that parse has encoded.
+func asked(command []byte) (c wallet.Command) {
+	_ = c.Decode(command)
+	return c
+}
 
 // jsonText is JSON being written. Each method appends its first argument as it
 // is, then a value.
@@ -36,17 +67,17 @@ func list[T any](b jsonText, items []T, item func(jsonText, *T) jsonText) jsonTe
 	return b.raw("]")
 }
 
-func renderResult(b jsonText, cmd *wallet.Command, r *wallet.Result) jsonText {
-	switch cmd.Op {
+func renderResult(b jsonText, command []byte, r *wallet.Result) jsonText {
+	switch r.Op {
 	case wallet.OpOpen, wallet.OpAccount:
-		return b.text(`{"id":`, cmd.Account).number(`,"balance":`, r.Balance).number(`,"version":`, int64(r.Version)).raw("}")
+		return b.text(`{"id":`, asked(command).Account).number(`,"balance":`, r.Balance).number(`,"version":`, int64(r.Version)).raw("}")
 	case wallet.OpEntries:
 		return list(b.raw(`{"entries":`), r.Entries, renderEntry).raw("}")
 	case wallet.OpTransferStatus:
-		return b.text(`{"key":`, cmd.Key).text(`,"to":`, r.Transfer.To).number(`,"amount":`, r.Transfer.Amount).
+		return b.text(`{"key":`, asked(command).Key).text(`,"to":`, r.Transfer.To).number(`,"amount":`, r.Transfer.Amount).
 			text(`,"status":`, r.Transfer.Status.String()).raw("}")
 	case wallet.OpKeyStatus, wallet.OpCancel:
-		return renderRecorded(b.text(`{"key":`, cmd.Key), r).raw("}")
+		return renderRecorded(b.text(`{"key":`, asked(command).Key), r).raw("}")
 	case wallet.OpImport:
 		b = b.number(`{"opened":`, int64(r.Imported.Opened)).number(`,"existing":`, int64(r.Imported.Existing))
 		return list(b.raw(`,"conflicts":`), r.Imported.Conflicts, renderOpening).raw("}")

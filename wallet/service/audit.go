@@ -1,0 +1,51 @@
+package service
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/wallet"
+)
+
+func summarize(id cellgate.Cell, state kv.Reader) ([]byte, error) {
+	totals, err := wallet.Audit(id, state)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(totals)
+}
+
+// reconcile adds up the money. Its Figures are a wallet.Books.
+func reconcile(summaries []cellgate.Summary) cellgate.Books {
+	var cells []wallet.Totals
+	problems := wallet.Problems{}
+	for _, s := range summaries {
+		var totals wallet.Totals
+		if err := json.Unmarshal(s.JSON, &totals); err != nil {
+			problems = append(problems, fmt.Sprintf("cell %d: its totals cannot be read: %v", s.Cell, err))
+			continue
+		}
+		totals.At = s.At
+		cells = append(cells, totals)
+	}
+	b := wallet.Reconcile(cells)
+	b.Problems = append(problems, b.Problems...)
+	exact := len(cells) == cellgate.Cells && b.Skewed == 0
+	if held, owed := b.Balances.Add(b.InFlight), b.In.Sub(b.Out); exact && held != owed {
+		b.Problems = append(b.Problems, fmt.Sprintf("accounts and transfers hold %v, but what was paid in and not out is %v", held, owed))
+	}
+	return cellgate.Books{Problems: b.Problems, Exact: exact, Figures: b, Text: func(exact bool) []string { return describe(b, len(cells), exact) }}
+}
+
+func describe(b wallet.Books, cells int, exact bool) []string {
+	accounts := fmt.Sprintf("Accounts\t%d, with %d entries, in %d cells", b.Accounts, b.Entries, cells)
+	if !exact {
+		return []string{accounts,
+			fmt.Sprintf("Money\tNOT EXACT: %v in the accounts of %d cells; transfers between %d pairs of cells were only bounded", b.Balances, cells, b.Skewed)}
+	}
+	return []string{accounts,
+		fmt.Sprintf("Held\t%v = %v in accounts + %v in transit", b.Balances.Add(b.InFlight), b.Balances, b.InFlight),
+		fmt.Sprintf("Owed\t%v = %v paid in - %v paid out", b.In.Sub(b.Out), b.In, b.Out)}
+}

@@ -1,0 +1,47 @@
+// Package service is the wallet as a Cellgate application: its HTTP API, joined to the
+// machine and the audit of package wallet.
+package service
+
+import (
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/wallet"
+)
+
+// App is the wallet. docs/openapi.yaml describes its endpoints.
+var App = cellgate.App{
+	Name:   "wallet",
+	Open:   func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) { return wallet.Open(id, state) },
+	Habits: wallet.Habits,
+	Endpoints: []cellgate.Endpoint{
+		endpoint("account", "GET", "/v1/accounts/{id}", wallet.OpAccount),
+		endpoint("transfer", "POST", "/v1/accounts/{id}/transfers", wallet.OpTransfer),
+		endpoint("entries", "GET", "/v1/accounts/{id}/entries", wallet.OpEntries),
+		endpoint("deposit", "POST", "/v1/accounts/{id}/deposits", wallet.OpDeposit),
+		endpoint("withdrawal", "POST", "/v1/accounts/{id}/withdrawals", wallet.OpWithdraw),
+		endpoint("transfer_status", "GET", "/v1/accounts/{id}/transfers/{key}", wallet.OpTransferStatus),
+		endpoint("key_status", "GET", "/v1/accounts/{id}/keys/{key}", wallet.OpKeyStatus),
+		endpoint("cancel", "POST", "/v1/accounts/{id}/keys/{key}/cancel", wallet.OpCancel),
+		endpoint("open", "PUT", "/v1/accounts/{id}", wallet.OpOpen),
+		endpoint("import", "POST", "/v1/admin/import", wallet.OpImport),
+	},
+	Headers: []string{headerIfMatch, headerAccount, headerPathKey},
+	Final:   wallet.Lasting,
+	Inquiry: wallet.Inquiry,
+	Tables:  wallet.Tables,
+	Audit:   &cellgate.Audit{Summarize: summarize, Reconcile: reconcile},
+}
+
+func endpoint(name, method, path string, op wallet.Op) cellgate.Endpoint {
+	kind := cellgate.Read
+	if op.Keyed() {
+		kind = cellgate.KeyedWrite
+	} else if op.Writes() {
+		kind = cellgate.Write
+	}
+	return cellgate.Endpoint{
+		Name: name, Method: method, Path: path, Kind: kind, Admin: op == wallet.OpImport,
+		Parse:  func(r cellgate.Request) cellgate.Command { return parse(op, r) },
+		Render: render,
+	}
+}
