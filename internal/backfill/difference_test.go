@@ -89,12 +89,15 @@ func TestCopyStopsWhenTheDiskFillsAndGoesOnWhenItHasRoom(t *testing.T) {
 		p.fetchUntil(1)
 		s := p.stores[target]
 		s.used.Store(diskBytes - s.engine.Room().Reserve() - 1<<20)
-		if arrived := p.want(time.Minute, 1); len(arrived) > 0 || !s.service.Refused(1) || s.service.Refused(2) || !s.service.ShortOfRoom() {
+		if arrived := p.want(time.Minute, 1); len(arrived) > 0 || !s.service.Refused(1) || s.service.Refused(2) || !s.engine.Full() {
 			p.Fatalf("%v arrived, and Refused is %v", arrived, s.service.Refused(1))
 		}
 		s.used.Store(0)
-		if p.mustGet(20*time.Second, 1); s.service.ShortOfRoom() {
+		if p.mustGet(20*time.Second, 1); s.service.Refused(1) {
 			p.Error("the store still refuses")
+		}
+		if time.Sleep(time.Minute); s.engine.Full() {
+			p.Error("the store is still full")
 		}
 	})
 }

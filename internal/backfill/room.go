@@ -9,12 +9,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/storage/state"
 )
 
-const (
-	// retryRoomTicks follow a copy that did not fit, before it is tried again.
-	retryRoomTicks = int(10 * time.Second / tick)
-	// refusalLasts outlasts that, so a refusal stands for as long as the copy is wanted.
-	refusalLasts = 30 * time.Second
-)
+// retryRoomTicks follow a copy that did not fit, before it is tried again. That is well
+// within state.RefusalLasts, so a refusal stands for as long as the copy is wanted.
+const retryRoomTicks = int(10 * time.Second / tick)
 
 func isNoRoom(err error) bool {
 	return errors.Is(err, state.ErrNoRoom) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
@@ -28,17 +25,7 @@ func (s *Service) Refused(id cell.ID) bool {
 		return true
 	}
 	at := s.refusedAt[id].Load()
-	return at != nil && time.Since(*at) < refusalLasts
-}
-
-// ShortOfRoom reports whether any cell is Refused.
-func (s *Service) ShortOfRoom() bool {
-	for id := range cell.Count {
-		if s.Refused(cell.ID(id)) {
-			return true
-		}
-	}
-	return false
+	return at != nil && time.Since(*at) < state.RefusalLasts
 }
 
 // mustLetGo reports whether the offer has to end for the sake of the disk. A snapshot

@@ -144,7 +144,7 @@ func (e *Engine) Stall() time.Duration { return e.log.Stall() }
 // Full reports whether the disk has too little room for more copies.
 func (e *Engine) Full() bool {
 	r := e.Room()
-	return r.Free < r.Reserve()
+	return r.Free < r.Reserve() || r.Refusing
 }
 
 // Room returns the disk's space, as of a moment ago.

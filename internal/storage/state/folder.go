@@ -63,6 +63,8 @@ type Folder struct {
 	// that one would fit if all that is reclaimable were gone.
 	expected atomic.Int64
 	reclaim  atomic.Bool
+	// refusedAt is when one last would not.
+	refusedAt atomic.Pointer[time.Time]
 	// generation is the highest in any name.
 	generation atomic.Uint64
 	place      files.ID

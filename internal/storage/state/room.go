@@ -24,6 +24,8 @@ const (
 	// keepFor is how long a kept state or an unfinished snapshot waits to be used,
 	// counted from the start if that is later.
 	keepFor = 24 * time.Hour
+	// RefusalLasts is how long a snapshot that did not fit is remembered.
+	RefusalLasts = 30 * time.Second
 )
 
 // ErrNoRoom means that a snapshot would leave the disk full.
@@ -34,6 +36,8 @@ type Room struct {
 	Total, Free uint64
 	// Reclaimable is used, and is given up as soon as the disk needs it.
 	Reclaimable uint64
+	// Refusing says that a snapshot has lately not fitted.
+	Refusing bool
 }
 
 // Reserve is the free space beneath which the disk is full. No copy is made into it.
@@ -46,6 +50,9 @@ func (f *Folder) Room() Room {
 	r := Room{Total: math.MaxInt64, Free: math.MaxInt64}
 	if u, err := f.FS.GetDiskUsage(f.Dir); err == nil {
 		r.Total, r.Free = u.TotalBytes, u.AvailBytes
+	}
+	if at := f.refusedAt.Load(); at != nil {
+		r.Refusing = time.Since(*at) < RefusalLasts
 	}
 	for id := range f.current {
 		r.Reclaimable += uint64(f.current[id].Load().history.bytes.Load()) + f.Kept(cell.ID(id))
@@ -63,6 +70,8 @@ func (f *Folder) checkRoom() error {
 	}
 	if need <= r.Free+r.Reclaimable {
 		f.reclaim.Store(true) // For the next attempt.
+	} else {
+		f.refusedAt.Store(new(time.Now()))
 	}
 	return fmt.Errorf("%w: it needs %d MiB with the other copies on their way and the reserve, and %d MiB are free", ErrNoRoom, need>>20, r.Free>>20)
 }

@@ -1,0 +1,80 @@
+# Returning by difference
+
+## The problem
+
+A store that was away for 110 s missed 5 MB of writes, and fetched its 1.25 GiB again. Two things did that. After a minute its cells had
+other spares, so on its return it erased its copies. And had it kept them, the homes' logs reach back only five minutes.
+
+## Options
+
+Only the last was built. The others were reasoned about.
+
+| Option | For | Against |
+|---|---|---|
+| Hold the shared log back for an absent copy | No new format | One absent store pins every cell's entries, or has them moved again and again. Each copy that might become the home must know who is absent. A start reads the whole log |
+| Write trimmed entries to a file for each cell | The follower's path does the rest | Every entry is read and written once more, on three copies. The returning store applies each one, hot balances and settled transfers included |
+| A position on each key, and a scan | No history to bound | It reads the whole cell, so it takes ten times as long at ten times the age. Deleted keys need tombstones kept, and every value changes format |
+| Compare hash trees | Repairs anything | Writes are spread over all accounts, so every leaf differs. Keeping the tree needs each key's old value, which a spare never reads |
+| **Keep hard links to the tables of each flush** | They exist anyway, sorted, with deletes, and each key once. The receiver ingests them whole | The first may repeat what the copy has |
+
+A flush's tables give the state at its end when laid over the state at *any* entry within it. So copies need not flush together.
+
+The result is offered to the protocol as an ordinary snapshot: a checkpoint of the old state, with the tables ingested. An erased state is
+kept by the engine alone, and the copy still reports itself empty. So no safety rule changed, and the controller cannot mistake a kept state for a copy.
+
+## Proof and digest
+
+Marks are unique through forces and `recover`, but a cell restored from a backup can use an epoch again. So the proof is a hash of the mark and a digest
+of the entries, kept for each entry at 8 bytes, and followed back from the source's own state.
+
+A digest of the whole log would never agree between copies that were upgraded at different entries. Ours forgets an entry after 64 more, so they come to agree.
+A digest of the whole *state* needs the old value of every changed key, which is a table read for each write on a spare. Instead each buffer keeps a sum of
+its own pairs, where the old value is at hand. The receiver checks the base, the chain and each sum. That shows that it applied the right changes to the right
+state. It cannot show that the old state had not gone wrong by itself: that is left to checksums, the standby's check and `verify`, as after catching up from the log.
+
+## Measured
+
+Two labs of five stores, 100,000 users and 2,000 requests/s. A site was killed for ten minutes, by when the logs had been trimmed. One run each, on a very busy machine.
+
+| Entries seeded | The store's states | Copies that came as differences | Received | From its start until the last had come |
+|---|---|---|---|---|
+| 2 million | 110 MiB | 153 of 153 | 29.5 MB | 31 s |
+| 20 million | 1,023 MiB | 153 of 153 | 29.6 MB | 32 s |
+
+It had missed about 38 MB of log, estimated from what the other stores wrote. The time is the controller's, which gave back about six cells a second.
+
+A state used to be flushed only when its buffer was large or its segment due. A quiet store closes a segment about once an hour, so the first table could have
+repeated an hour of changes. States are now flushed within 2.5 minutes, which bounds the repeat, and what a crash adds to it, at half of a ten minutes' absence.
+
+## A copy that does not fit
+
+The listing gives the size before anything is written, so the receiver refuses there, and checks again at each table. That alone would not do. A spare takes
+the log's tail while it waits for its snapshot, and can trim none of it, so it also stops taking that. The source has the opposite risk: its snapshot keeps the
+tables that compactions replace. It lets go when its disk is full and still filling, which costs little now that a fetch keeps its tables.
+
+# The limits that age brought
+
+| Limit | Cause | Change |
+|---|---|---|
+| Restarts lengthened failovers | A start made each segment young, so nothing was flushed, and each start applied all of it again | A segment's age is its file's. That alone would still let five minutes pile up, so what a start has applied again is flushed at once |
+| No cell over 550 GB could be copied | 65,535 files in a listing | The bound is the listing's bytes, and a chunk's file is found by binary search |
+| The scrubber never reached the later cells | It began at cell 0 | It writes down its place |
+| A write read 150 KB | Without room for all its filters a copy lost them all, and its accounts too. Pebble then read whole filters | Below |
+
+The simulator missed all four: its runs last seconds, and it checks answers, not costs.
+
+## Filters that do not fit
+
+All of a key's bits in Pebble's filter lie in one line of 64 bytes. So the upper levels' filters stay in memory, and of the rest a write reads the 1 KiB page
+with its line. Pebble's checksum covers only the whole filter, and a lost bit would let a payment apply twice, so each page has a checksum in memory. A false
+positive is looked up without filters: through Pebble's it would read a few hundred KiB for one write in thirty.
+
+Smaller tables would have smaller filters, but only for new data, and with many times the files. No filters at all would cost a block and an index on each level.
+
+`go test ./internal/storage -run xxx -bench AgedWrite -benchtime 2000000x -cpu 2` is one cell with its share of the memory. It has the engine alone, with
+compactions, so the same microseconds are a smaller share of a whole write. The load average was 90 to 400.
+
+| Keys | CPU for a write, in two runs | Of which the writer's own, in the second | Tables read |
+|---|---|---|---|
+| What the filters have room for | 25.4 and 32.6 µs | 13.1 µs | 2.8 and 2.6 KB |
+| Ten times that | 32.9 and 30.5 µs | 15.5 µs | 4.1 and 3.8 KB |
