@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
@@ -16,9 +17,9 @@ const (
 	leastLoad = 200
 	// leastCores is the median store's use of the processor under which that is mostly fixed costs.
 	leastCores = 0.05
-	// strainFactor makes a store whose work waits count as busier than its CPU time says: its
-	// host may be keeping the processor from it.
-	strainFactor = 1.5
+	// A store whose work waits counts as strainFactor times as busy as the median, at least.
+	// Its host may be keeping the processor from it.
+	strainFactor = 1.3
 	// A store's capacity is within capacityRange times the median store's, either way.
 	capacityRange = 4
 	// idleShare of the mean cell's load is added to each, so that idle cells are spread too.
@@ -70,13 +71,16 @@ func (d *round) sample() bool {
 		entries := float64(used.Entries)
 		sum[0], sum[1], sum[2] = sum[0]+float64(used.Answers)+1.5*entries, sum[1]+entries, sum[2]+entries/2
 	}
-	for _, s := range d.stores {
-		if !s.up() || !s.measured || s.slow {
-			continue
-		}
-		busy := s.beat.Effort.CPU.Seconds() / float64(max(s.cores, 1))
+	stores := slices.DeleteFunc(slices.Clone(d.stores), func(s *store) bool { return !s.up() || !s.measured || s.slow })
+	var all []float64
+	for _, s := range stores {
+		all = append(all, s.busy())
+	}
+	usual := place.Median(all)
+	for _, s := range stores {
+		busy := s.busy()
 		if s.strained {
-			busy *= strainFactor
+			busy = max(busy, strainFactor*usual)
 		}
 		l.busy[s.ID] = append(l.busy[s.ID], busy)
 	}

@@ -24,6 +24,9 @@ const (
 	// stores that are all near their limit, of which one must be the first to reach it.
 	// One that does busyFactor times that work never lags: its processor may be fast.
 	lagShare, busyFactor = 0.8, 2
+	// Once the median store uses fullShare of its cores, the others have no room for all of a
+	// store's cells. They get them only if it is under fullLagShare. The planner moves a few otherwise.
+	fullShare, fullLagShare = 0.3, 0.4
 	// slowAfter is how long a store must be strained and lag. It outlasts what a
 	// pause leaves behind. Other time counts against it, at half the rate.
 	slowAfter = 1500 * time.Millisecond
@@ -124,7 +127,8 @@ func (b *Brain) weighStores(now time.Duration) {
 type field struct {
 	// Only stores that are in a pair, and not slow, count as paired or troubled.
 	up, slow, paired, troubled int
-	// work and cpu are sorted, and come from the paired stores that are not troubled.
+	// These are sorted, and come from the paired stores that are not troubled.
+	busy []float64
 	work []uint64
 	cpu  []time.Duration
 }
@@ -154,11 +158,13 @@ func (b *Brain) survey(clock time.Duration) (f field) {
 			f.paired, f.troubled = f.paired+1, f.troubled+1
 		default:
 			f.paired++
+			f.busy = append(f.busy, s.busy())
 			f.work, f.cpu = append(f.work, s.beat.Effort.Work), append(f.cpu, s.beat.Effort.CPU)
 		}
 	}
 	slices.Sort(f.work)
 	slices.Sort(f.cpu)
+	slices.Sort(f.busy)
 	return f
 }
 
@@ -170,7 +176,11 @@ func (f *field) lags(s *store) bool {
 	}
 	last, own := len(f.work)-1, &s.beat.Effort
 	work, cpu := float64(f.work[last*3/4]), float64(f.cpu[last/2])
-	return float64(own.Work) < lagShare*work || float64(own.CPU) < lagShare*cpu && float64(own.Work) < busyFactor*work
+	share := lagShare
+	if f.busy[last/2] >= fullShare {
+		share = fullLagShare
+	}
+	return float64(own.Work) < share*work || float64(own.CPU) < share*cpu && float64(own.Work) < busyFactor*work
 }
 
 // relieves reports whether a plan is worth starting for the sake of a slow store.

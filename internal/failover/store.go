@@ -166,7 +166,15 @@ func (s *store) calm() bool { return s.up() && s.beat.Stall < calmStall }
 
 // loaded reports whether the store has so little time to spare that it should take over one cell at a time.
 func (s *store) loaded() bool {
-	return s.wait() >= sheddingWait || s.measured && s.beat.Effort.CPU.Seconds() >= loadedShare*float64(s.cores)
+	return s.wait() >= sheddingWait || s.busy() >= loadedShare
+}
+
+// busy is the share of its cores that the store used in the last second, or zero if it has not said how many it has.
+func (s *store) busy() float64 {
+	if s.cores == 0 {
+		return 0
+	}
+	return s.beat.Effort.CPU.Seconds() / float64(s.cores)
 }
 
 // proc names the store's copy of a cell in its present life. Without a whole

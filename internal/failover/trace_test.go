@@ -26,7 +26,7 @@ import (
 //	sites                        each site's homes and standbys
 //	cut SITE [SITE [one-way]], part STORE STORE, heal
 //	flap SITE N                  cuts a site off N times, for a second each, and shows no moves
-//	kill|start|wipe|leave|fill|starve|deafen|stall|unstall|crowd|uncrowd STORE…; damage STORE CELL
+//	kill|start|wipe|leave|fill|starve|deafen|stall|unstall|strain|crowd|uncrowd STORE…; damage STORE CELL
 //	effort STORE… [wait=D] [late=D] [work=N] [cpu=D] [shedding]   the usual is work=1000 cpu=200ms
 //	lag DURATION STORE…          writes wait so long in these stores' pairs, while probes pass
 //	rate N [CELL]                requests a second, for each cell or for one; speed FACTOR STORE…
@@ -191,6 +191,8 @@ func (s *script) fault(kind string, store *puppet) {
 		store.leaving = true
 	case "fill":
 		store.full = true
+	case "strain":
+		store.effort.Wait, store.effort.Shedding, store.effort.Work = 60*time.Millisecond, true, 700
 	case "crowd", "uncrowd":
 		store.crowded = kind == "crowd"
 	case "deafen":
