@@ -1,5 +1,8 @@
 # Where cells belong, and how they get there
 
+The first placement, the steps and the pace are as below. Quotas, commands that edit the table and the rule for evening out were
+replaced by [one planner](planner.md).
+
 ## The problem
 
 A lost site's cells must fall evenly on the other four, or one survivor takes twice its load at the worst moment.

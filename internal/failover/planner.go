@@ -171,7 +171,7 @@ func (d *round) planInterim() {
 			r = promoted(r, cell.Mark{}, d.nextSpare(r))
 		}
 		goals[r.Cell] = d.goal(r)
-		astray[r.Cell] = goals[r.Cell] != d.target(r.Cell) || !d.withinLimits(goals[r.Cell])
+		astray[r.Cell] = goals[r.Cell] != d.target(r.Cell) || goals[r.Cell].Spare == 0 || !d.withinLimits(goals[r.Cell])
 	}
 	if d.detours = [cell.Count]detour{}; astray == [cell.Count]bool{} {
 		return

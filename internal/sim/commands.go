@@ -75,8 +75,12 @@ func (w *world) unsettled() string {
 		switch r := status.Record; {
 		case !status.Settled && status.Wait.Reason == failover.WaitBlocked && len(open) < 3:
 			w.count("blocked for want of a third site")
+		case !status.Settled && status.Wait.Reason == failover.WaitHeld:
+			// A hold ends by the leader's clock, which may have jumped back.
+			w.ask(func(*failover.State) failover.Request { return failover.Request{Op: failover.OpRelease} })
+			return "a hold is in force"
 		case !status.Settled:
-			return fmt.Sprintf("cell %d waits (%s): %s", h.id, status.Wait.Reason, status.Wait.Detail)
+			return fmt.Sprintf("cell %d belongs on %v, and waits (%s): %s", h.id, status.Wanted, status.Wait.Reason, status.Wait.Detail)
 		case !pairs(r.Home.Store) || !pairs(r.Standby.Store) || r.Spare != 0 && !active(r.Spare) || r.Spare == 0 && len(open) >= 3:
 			return fmt.Sprintf("cell %d is called settled against the constraints", h.id)
 		}

@@ -1,0 +1,83 @@
+# One planner, and a planned move that starts warm
+
+## The problem
+
+Placement counted cells. On real machines the same few hosts were full in every run, and a site's loss filled survivors' disks with
+spares that could not fit. Four rules (failback, evening out, rebalancing, new spares) each chose stores in their own way, and `status`
+had a fifth copy of their conditions. So an evacuation blocked a move while `status` said to wait.
+
+The simulator had missed all this because it asked only that cells serve, never that they arrive. Its stores have no size or speed.
+
+## What to minimise
+
+| Option | Outcome |
+|---|---|
+| The fullest store over six cases, literally | Reasoned only. Once one hot cell sets the maximum, every other move looks alike |
+| An exact solver | Reasoned only. It takes no account of where cells are, so each run would copy most of them |
+| **The sum of fourth powers over the six cases, one move at a time** | Built. The longest unasked plan, with 100 stores, takes 24 ms |
+
+One machine in ten at half speed and one cell at five times the mean, from the first placement. Each figure is the worst of ten seeds
+(`go test ./internal/failover/place -v -run Slow`). A store that one cell fills by itself is left out.
+
+| Stores | Fullest over median, before | After | After, with a site lost | Cells changed | Copies | Partners of a store |
+|---|---|---|---|---|---|---|
+| 10 | 2.17 | 1.12 | 1.23 | 19 | 0 | 5.0 to 5.0 |
+| 30 | 2.04 | 1.14 | 1.32 | 60 | 20 | 7.2 to 7.2 |
+| 40 | 2.86 | 1.16 | 1.30 | 53 | 20 | 8.1 to 8.3 |
+| 50 | 3.45 | 1.16 | 1.28 | 60 | 27 | 5.7 to 6.1 |
+| 100 | 2.13 | 1.16 | 1.70 | 81 | 40 | 8.6 to 8.5 |
+
+The first placement already had few partners: it gives each store a run of neighbouring cells, so stores of the same rank share most of theirs. It was
+kept. A new partner is priced at 2% of a store's load, but only when moves are ranked. If it also decided whether a move is worth making, a new store
+would never get its first cell.
+
+## Making moves stop
+
+With 3% of noise in each measurement, a dead band alone did not do it: a store left at 1.15 crosses 1.17 in the end.
+
+| Option | Cells changed, 100 stores | Seeds of 60 with a late move |
+|---|---|---|
+| A store that leaves the band is brought near the median | 94 | 9, in rounds 60 to 100 |
+| Then *all* are brought near it | 194 | 9 of the 10 with 100 stores alone |
+| **The first, with the mean of all samples since the last jump** | 81 | 0, in rounds 20 to 30, where the first had 2 |
+
+Capacity is load over CPU time, and fixed costs make an empty store look slow. That seemed sure to run away, and a timed probe of the processor was
+considered. But the planner evens out the quotient, which is CPU time itself, so the error only shortens its steps. In the trace `load`, whose stores' costs
+differ from those assumed, a store at 2.05 times the median reaches the band in 25 moves. A spare's cost, half a standby's, is a guess.
+
+## What went wrong first
+
+- **Evacuation as a constraint on the wanted placement.** Evacuating three sites and restoring them then made 196 copies instead of 76, and lost the regular
+  placement. An evacuation is now treated like a fault, in the leader's interim placement.
+- **Filling a new store with the moves that gain most** gave it 63 homes and nothing else. It now takes the role of which it has least: 44, 43 and 42.
+- **`stop` asking whether a store is down now** still cancelled a failback that was under way. The state now notes that a fault moved the cell.
+- **Two steps that undid each other.** With two sites evacuated, a cell swapped its spare for ever between two stand-ins. `TestCommandsSettle` therefore
+  requires that nothing moves once all is settled.
+- **A drain that left two sites** said that cells only waited their turn. Seed 153 of that test found it.
+
+## Full is not slow
+
+The first of many full stores to fall behind does less than the others, which was the sign of a slow one. All its cells then went to neighbours with no room.
+Once the median store uses 30% of its cores, a store must now do under 40% of the others' work, not 80%. Short of that it counts as 1.3 times as busy, and in
+the trace `full` loses 6 cells instead of 51. Both shares are taken from the earlier runs' figures, and were not tuned on real machines.
+
+## The planned move's extra second
+
+Read from the code: a failback makes a spare the home, and spares kept no accounts in memory. So the new home loaded them all at full speed, on the one core,
+just as it opened, and up to four moves could share that core. Links between stores are always kept up, so there was nothing to warm there.
+
+Spares now load their accounts at leisure, a move waits for that, and a store that uses a fifth of its cores joins one new pair at a time. A message that
+warms only the next pair would save memory, but a failover needs the spare warm too, and comes unannounced.
+
+**The lab did not reproduce the extra second, so this cause is not proved.** With ten stores, 39,000 accounts a cell and one run each, on a machine at a load
+average of 60 to 130:
+
+| Share of a core, and requests/s | Slowest request in the return, before | After | The same with no move | Settled after the heal, before and after |
+|---|---|---|---|---|
+| 0.3, 10,000 | 0.51 s | 0.40 s | 0.26 to 0.33 s | 30 and 30 s |
+| 0.12, 1,500 | 0.62 s | 0.87 s | 0.52 to 0.64 s | 30 and 29 s |
+
+## Not done
+
+The controller still has five memories of failure: a store's probation, a link's, a pair's setbacks, slowness, and a cell's dead ends. Planned moves now read
+them in two places, `unfit` and `untrusted`, but they were not merged.
