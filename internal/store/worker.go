@@ -146,8 +146,10 @@ func (w *worker) Learned(r cell.Record) {
 	case r.Home.Store == w.self.Store:
 		states.Expect(r.Cell, state.ReadNow)
 	case r.State != cell.Serving:
-	case r.Standby.Store == w.self.Store || r.Spare == w.self.Store:
+	case r.Standby.Store == w.self.Store:
 		states.Expect(r.Cell, state.ReadLater)
+	case r.Spare == w.self.Store:
+		states.Expect(r.Cell, state.ReadMaybe)
 	default:
 		states.Expect(r.Cell, state.Unread)
 	}

@@ -15,6 +15,8 @@ type Demand uint32
 const (
 	// Unread is a state that only takes changes.
 	Unread Demand = iota
+	// ReadMaybe is one that is loaded only into room that the others leave.
+	ReadMaybe
 	// ReadLater is one that may have to be read at a moment's notice.
 	ReadLater
 	// ReadNow is one that is being read.
@@ -58,7 +60,7 @@ func (f *Folder) runLoader() {
 // load, if any, and the room that there is for it.
 func (f *Folder) plan() (next *State, itsDemand Demand, itsRoom int64) {
 	room := f.MemoryBytes / imageShare
-	for _, demand := range []Demand{ReadNow, ReadLater, Unread} {
+	for _, demand := range []Demand{ReadNow, ReadLater, ReadMaybe, Unread} {
 		for id := range f.current {
 			if Demand(f.demands[id].Load()) != demand {
 				continue
