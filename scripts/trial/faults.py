@@ -9,11 +9,15 @@ import os
 import re
 import signal
 import socket
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from host import Clock, metrics
 from layout import call
+
+# On a busy host nft takes a while to start, so it is started early and waits for its rules.
+CUT_LEAD_SECONDS = 3
 
 
 def follow(host, start):
@@ -23,7 +27,7 @@ def follow(host, start):
             if step["do"] in ACTIONS and step["at"] > clock.now() and re.fullmatch(step["on"], node["name"])]
 
     def perform(step, node):
-        clock.sleep_until(step["at"])
+        clock.sleep_until(step["at"] - (CUT_LEAD_SECONDS if step["do"] == "cut" else 0))
         ACTIONS[step["do"]](host, node, step, clock)
 
     with ThreadPoolExecutor(len(mine) or 1) as pool:
@@ -60,7 +64,9 @@ def cut(host, node, step, clock):
     if node is not host.nodes[0]:
         return
     others = ", ".join({socket.gethostbyname(other["host"]) for other in host.cluster if other["site"] != node["site"]})
-    call("nft", "-f", "-", input=f"""table ip cellgate_trial {{
+    nft = subprocess.Popen(["nft", "-f", "-"], stdin=subprocess.PIPE, text=True)
+    clock.sleep_until(step["at"])
+    nft.communicate(f"""table ip cellgate_trial {{
         chain in {{ type filter hook input priority 0; ip saddr {{ {others} }} drop; }}
         chain out {{ type filter hook output priority 0; ip daddr {{ {others} }} drop; }}
     }}""")
