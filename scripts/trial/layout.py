@@ -12,7 +12,7 @@ WHOLE, NUMBER = ("a whole number, without quotes or a point", int), ("a number, 
 TEXT, FLAG, LIST = ("text", str), ("true or false", bool), ("a list", list)
 PLAN_KEYS = {"users": WHOLE, "entries": WHOLE, "gateways": WHOLE, "rate": NUMBER, "seconds": WHOLE, "steady": LIST, "steps": LIST,
              "probe_every": TEXT, "probe_hosts": WHOLE, "plain_http": FLAG, "skew_ms": WHOLE, "check_seconds": WHOLE,
-             "round_trips_ms": LIST}
+             "round_trips_ms": LIST, "balance": FLAG}
 STEP_KEYS = {"do": TEXT, "at": WHOLE, "until": WHOLE, "on": TEXT, "name": TEXT, "lost": LIST, "storm": NUMBER, "surge": NUMBER, "excused": FLAG}
 
 

@@ -39,6 +39,7 @@ def load(host, start):
     flags = ["--users", plan["users"], "--rate", plan["rate"], "--duration", f"{plan['seconds']}s",
              "--probe-every", plan.get("probe_every", "100ms"), "--client", f"{host.client}/{len(host.loaders)}", "--start", start,
              "--probers", plan.get("probe_hosts", 0)]
+    flags += ["--balance"] * plan.get("balance", False)
     for step in plan["steps"]:
         for kind in ("storm", "surge"):
             if kind in step:
