@@ -29,6 +29,8 @@ type App struct {
 	// Its result is the one recorded under the key, or else is not Final.
 	Inquiry func(body []byte) []byte
 
+	// CheckID lets `locate` refuse an id. Its error reads on from "the id".
+	CheckID func(id string) error
 	// Tables describes the state for people and other systems. `cell lost` lists the
 	// rows of the first one, which should have a row for each write.
 	Tables []Table

@@ -8,8 +8,10 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 )
 
-// Reader reads a cell's state. Keys that begin with a zero byte belong to the
-// storage engine, and values are never empty.
+// FirstKeyByte is the least byte with which an application's key may begin. Lower keys are Cellgate's.
+const FirstKeyByte = 2
+
+// Reader reads a cell's state. Values are never empty.
 type Reader interface {
 	// Get returns a key's value, or nil. The value is valid until the next call.
 	Get(key []byte) ([]byte, error)

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate/internal/bench"
+	"github.com/ferrowise/cellgate/internal/command"
 )
 
 func benchCommand() *cobra.Command {
@@ -20,7 +21,7 @@ func benchCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	var options bench.Options
-	shape, output, flags := addLabShape(cmd), addReportOutput(cmd), cmd.Flags()
+	shape, output, flags := command.AddLabShape(cmd), addReportOutput(cmd), cmd.Flags()
 	addTraffic(cmd, &options.Load)
 	flags.StringVar(&options.Dir, "dir", "", "keep the lab and the record in this `folder`, or use the lab there")
 	flags.IntVar(&options.Entries, "entries", 0, "seed a new lab with this many ledger entries, instead of importing the users")
@@ -36,12 +37,12 @@ func benchCommand() *cobra.Command {
 			return err
 		}
 		if err := options.Validate(); err != nil {
-			return exitError{exitUsage, err}
+			return command.Usage(err)
 		}
 		options.Lab.Progress = func(step string) { cmd.PrintErrln(step) }
 		result, err := bench.Run(cmd.Context(), options)
 		if err != nil {
-			return labError(err)
+			return command.LabError(err)
 		}
 		return output.write(result.Report, result, result.Print)
 	}

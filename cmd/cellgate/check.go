@@ -14,6 +14,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/check"
+	"github.com/ferrowise/cellgate/internal/command"
 )
 
 // partProgressEvery is how often a part tells of its progress, which goes to a log.
@@ -40,10 +41,10 @@ func checkCommand() *cobra.Command {
 	measure := flags.Bool("measure", false, "check nothing, but print a summary for --merge of the figures in this client's own record")
 	cmd.RunE = func(cmd *cobra.Command, files []string) (err error) {
 		if *merge != (len(files) > 0) || *merge == (options.Dir != "") {
-			return exitError{exitUsage, errors.New("give either --record DIR, or --merge and the summaries' files")}
+			return command.Usage(errors.New("give either --record DIR, or --merge and the summaries' files"))
 		}
 		if *measure && (*merge || options.Parts != 0) {
-			return exitError{exitUsage, errors.New("--measure takes a whole record, so it goes with neither --merge nor --cells")}
+			return command.Usage(errors.New("--measure takes a whole record, so it goes with neither --merge nor --cells"))
 		}
 		if *merge {
 			return mergeSummaries(files, output)
@@ -62,7 +63,7 @@ func checkCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		bar := importBar("checking cells", cell.Count, progressbar.OptionShowCount())
+		bar := command.ProgressBar("checking cells", cell.Count, progressbar.OptionShowCount())
 		options.Ledgers, options.Progress = check.API(t), func(done, total int) {
 			bar.ChangeMax(total)
 			_ = bar.Set(done) // A bar that cannot be drawn is no reason to stop.

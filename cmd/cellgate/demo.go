@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/ferrowise/cellgate/internal/command"
 	"github.com/ferrowise/cellgate/internal/demo"
 )
 
@@ -33,7 +34,7 @@ func demoCommand() *cobra.Command {
 		if err != nil && ctx.Err() != nil {
 			return errors.New("interrupted")
 		}
-		return labError(err)
+		return command.LabError(err)
 	}
 	return cmd
 }

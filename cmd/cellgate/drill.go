@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowise/cellgate/internal/command"
 	"github.com/ferrowise/cellgate/internal/drill"
 )
 
@@ -34,21 +35,21 @@ func drillCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		if len(names) == 0 {
 			if !*list {
-				return exitError{exitUsage, errors.New("name a drill or a set: see `cellgate drill --list`")}
+				return command.Usage(errors.New("name a drill or a set: see `cellgate drill --list`"))
 			}
 			names = []string{string(drill.All)}
 		}
 		drills, err := drill.Select(names...)
 		if err = errors.Join(err, options.Validate()); err != nil {
-			return exitError{exitUsage, err}
+			return command.Usage(err)
 		}
-		out := console{out: cmd.OutOrStdout(), json: *asJSON}
+		out := cmd.OutOrStdout()
 		if *list {
-			return out.show(drills, func(w io.Writer) { listDrills(w, drills) })
+			return command.Show(out, *asJSON, drills, func(w io.Writer) { listDrills(w, drills) })
 		}
 		options.Progress = cmd.ErrOrStderr()
 		results := drill.RunAll(cmd.Context(), drills, options)
-		return errors.Join(out.show(results, func(w io.Writer) { printDrills(w, results) }), drill.Verdict(results))
+		return errors.Join(command.Show(out, *asJSON, results, func(w io.Writer) { printDrills(w, results) }), drill.Verdict(results))
 	}
 	return cmd
 }

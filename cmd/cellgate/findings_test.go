@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/command"
 	"github.com/ferrowise/cellgate/internal/config/configtest"
 	"github.com/ferrowise/cellgate/internal/lab"
 	"github.com/ferrowise/cellgate/internal/lab/labtest"
@@ -28,7 +29,7 @@ func (o operator) retypes(line string, code int, want string) {
 		root.SetArgs(append(strings.Fields(line), "--dir", o.dir))
 		root.SetOut(&out)
 		root.SetErr(&out)
-		got := execute(o.Context(), root)
+		got := command.Execute(o.Context(), root)
 		if got == code && regexp.MustCompile(want).MatchString(out.String()) {
 			return
 		}
@@ -69,14 +70,14 @@ func TestChecksFailOnFilesThatWouldNotStartANode(t *testing.T) {
 	noError(t, err)
 	store, _ := cfg.Named("store-b1")
 	noError(t, os.Rename(cfg.CertFile(store), cfg.CertFile(store)+".aside"))
-	o.retypes("status --safe-to-restart", exitFailed, "reload_failed.*store-b1")
+	o.retypes("status --safe-to-restart", 1, "reload_failed.*store-b1")
 	o.types("status --check", 0, "")
 	noError(t, os.Rename(cfg.CertFile(store)+".aside", cfg.CertFile(store)))
 
 	shortenCertificate(t, l, "store-b1", 30*time.Minute)
-	o.retypes("status --safe-to-restart", exitFailed, "certificate_ending.*store-b1")
+	o.retypes("status --safe-to-restart", 1, "certificate_ending.*store-b1")
 	shortenCertificate(t, l, "gateway-d1", 6*time.Second)
-	o.retypes("status --check", exitFailed, "certificate_expired.*gateways at d")
+	o.retypes("status --check", 1, "certificate_expired.*gateways at d")
 }
 
 func TestChecksFailWhileCallersAreNotServed(t *testing.T) {
@@ -84,17 +85,17 @@ func TestChecksFailWhileCallersAreNotServed(t *testing.T) {
 	for _, site := range "abcde" {
 		noError(t, l.Kill(fmt.Sprintf("gateway-%c1", site)))
 	}
-	o.retypes("status --check", exitFailed, "OUTAGE +no_gateway")
+	o.retypes("status --check", 1, "OUTAGE +no_gateway")
 	noError(t, l.Start("gateway-a1"))
 	o.retypes("status --check", 0, "gateways_missing.*gateways at b")
 
 	// The store is up again, but its pairs are over, and the hold lets no new ones form.
 	o.types("hold --reason test --failover", 0, "Recorded")
 	noError(t, errors.Join(l.Kill("store-e1"), l.Start("store-e1")))
-	o.retypes("status --check", exitFailed, `(?s)OUTAGE +cells_closed.*store-e1 +up`)
+	o.retypes("status --check", 1, `(?s)OUTAGE +cells_closed.*store-e1 +up`)
 	o.types("release", 0, "Recorded")
 	o.retypes("status --check", 0, "")
-	o.retypes("status --safe-to-restart", exitFailed, "cells_away")
+	o.retypes("status --safe-to-restart", 1, "cells_away")
 }
 
 func TestStatusNamesAMistakeInStartingAStore(t *testing.T) {
@@ -107,9 +108,9 @@ func TestStatusNamesAMistakeInStartingAStore(t *testing.T) {
 	}
 	noError(t, l.Stop("store-b1"))
 	byHand()
-	o.retypes("status --safe-to-restart", exitFailed, "store_unreached: store-b1 .*started with --listen")
+	o.retypes("status --safe-to-restart", 1, "store_unreached: store-b1 .*started with --listen")
 	byHand()
-	o.retypes("status --safe-to-restart", exitFailed, "runs_twice.*store-b1")
+	o.retypes("status --safe-to-restart", 1, "runs_twice.*store-b1")
 }
 
 // The manual is read by people who paste from it.

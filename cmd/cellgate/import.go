@@ -10,8 +10,8 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
+	"github.com/ferrowise/cellgate/internal/command"
 	"github.com/ferrowise/cellgate/wallet/importer"
 )
 
@@ -21,7 +21,7 @@ type importRun struct {
 	Import *importer.Summary `json:"import,omitempty"`
 	Error  string            `json:"error,omitempty"`
 
-	cluster        *target
+	cluster        *command.Target
 	options        importer.Options
 	dryRun, asJSON bool
 }
@@ -40,16 +40,16 @@ account that exists is never changed, so the command is safe to run again.`,
   zcat accounts.csv.gz | cellgate import --dir lab --json -`,
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) != 1 {
-				return exitError{exitUsage, errors.New("name one CSV file, or - for standard input")}
+				return command.Usage(errors.New("name one CSV file, or - for standard input"))
 			}
 			if err := r.options.Validate(); err != nil {
-				return exitError{exitUsage, err}
+				return command.Usage(err)
 			}
 			return nil
 		},
 		RunE: func(cmd *cobra.Command, args []string) error { return r.report(cmd, r.run(cmd, args[0])) },
 	}
-	r.cluster = addTarget(cmd)
+	r.cluster = command.AddTarget(cmd)
 	flags := cmd.Flags()
 	flags.BoolVar(&r.dryRun, "dry-run", false, "only check the file and add it up; needs no cluster")
 	flags.BoolVar(&r.asJSON, "json", false, "print the result as JSON")
@@ -62,7 +62,7 @@ func (r *importRun) run(cmd *cobra.Command, path string) (err error) {
 	// A wrong configuration should not wait for a large file to be checked.
 	var gateways importer.Target
 	if !r.dryRun {
-		cfg, err := r.cluster.load()
+		cfg, err := r.cluster.Load()
 		if err != nil {
 			return err
 		}
@@ -80,7 +80,7 @@ func (r *importRun) run(cmd *cobra.Command, path string) (err error) {
 	if r.dryRun {
 		return nil
 	}
-	bar := importBar("importing", r.File.Accounts+r.File.Repeats, progressbar.OptionShowCount())
+	bar := command.ProgressBar("importing", r.File.Accounts+r.File.Repeats, progressbar.OptionShowCount())
 	summary, err := r.File.Send(cmd.Context(), gateways, func(done int64) { _ = bar.Set64(done) })
 	_ = bar.Clear()
 	r.Import = &summary
@@ -106,7 +106,7 @@ func (r *importRun) read(cmd *cobra.Command, path string) (*importer.File, error
 		}
 		source = f
 	}
-	bar := importBar("checking", size, progressbar.OptionShowBytes(true))
+	bar := command.ProgressBar("checking", size, progressbar.OptionShowBytes(true))
 	defer func() { _ = bar.Clear() }()
 	return importer.Read(cmd.Context(), io.TeeReader(source, bar), r.options)
 }
@@ -145,14 +145,4 @@ func printBadRows(w io.Writer, problems importer.Problems) {
 	if more := problems.Count - int64(len(problems.List)); more > 0 {
 		fmt.Fprintf(w, "and %d more rows\n", more)
 	}
-}
-
-// importBar returns a progress bar that shows only on a terminal.
-func importBar(what string, total int64, unit progressbar.Option) *progressbar.ProgressBar {
-	return progressbar.NewOptions64(total, unit,
-		progressbar.OptionSetDescription(what),
-		progressbar.OptionSetWriter(os.Stderr),
-		progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
-		progressbar.OptionThrottle(100*time.Millisecond),
-		progressbar.OptionClearOnFinish())
 }

@@ -10,12 +10,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/command"
 	"github.com/ferrowise/cellgate/internal/config"
 	"github.com/ferrowise/cellgate/internal/lab"
 	"github.com/ferrowise/cellgate/wallet"
+	"github.com/ferrowise/cellgate/wallet/service"
 )
 
-func (c *labCommands) seed() *cobra.Command {
+func seedCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "seed",
 		Short: "Write a long history straight to new stores",
@@ -30,7 +32,7 @@ func (c *labCommands) seed() *cobra.Command {
 		history wallet.SeedSpec
 		store   storeToSeed
 	)
-	shape, flags := addLabShape(cmd), cmd.Flags()
+	shape, flags := command.AddLabShape(cmd), cmd.Flags()
 	flags.IntVar(&history.Users, "users", 0, "the number of accounts")
 	flags.IntVar(&history.Entries, "entries", 0, "the number of ledger entries in all; each account has at least one")
 	flags.Uint64Var(&history.Seed, "seed", 0, "picks the amounts and keys")
@@ -42,23 +44,24 @@ func (c *labCommands) seed() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		dir := cmd.Flag("dir").Value.String()
 		start, copies := time.Now(), int64(0)
-		bar := importBar("seeding copies", 1, progressbar.OptionShowCount())
+		bar := command.ProgressBar("seeding copies", 1, progressbar.OptionShowCount())
 		progress := func(done, total int64) {
 			copies = done
 			bar.ChangeMax64(total)
 			_ = bar.Set64(done)
 		}
 		switch {
-		case c.dir != "" && store == storeToSeed{}:
-			err = lab.Seed(cmd.Context(), c.dir, options, history, progress)
-		case c.dir == "" && store.config != "" && store.name != "":
+		case dir != "" && store == storeToSeed{}:
+			err = lab.Seed(cmd.Context(), dir, options, history, progress)
+		case dir == "" && store.config != "" && store.name != "":
 			err = store.seed(cmd.Context(), history, progress)
 		default:
-			return exitError{exitUsage, errors.New("give either --dir DIR, or --config FILE and --name STORE")}
+			return command.Usage(errors.New("give either --dir DIR, or --config FILE and --name STORE"))
 		}
 		if _ = bar.Clear(); err != nil {
-			return labError(err)
+			return command.LabError(err)
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %d copies of cells in %.1f s. The cluster starts with %d users and %d entries.\n",
 			copies, time.Since(start).Seconds(), history.Users, max(history.Users, history.Entries))
@@ -75,9 +78,12 @@ func (s storeToSeed) seed(ctx context.Context, history lab.History, progress fun
 	if err != nil {
 		return err
 	}
+	if err := cluster.CheckApplication(service.App.Name); err != nil {
+		return err
+	}
 	store, ok := cluster.Named(s.name)
 	if !ok || store.Role != cell.RoleStore {
-		return exitError{exitUsage, fmt.Errorf("%s has no store named %q", s.config, s.name)}
+		return command.Usage(fmt.Errorf("%s has no store named %q", s.config, s.name))
 	}
 	if s.data != "" {
 		store.DataDir = s.data

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/command"
 	"github.com/ferrowise/cellgate/internal/config"
 	"github.com/ferrowise/cellgate/internal/load"
 	"github.com/ferrowise/cellgate/internal/pki"
@@ -57,10 +58,10 @@ func loadCommand() *cobra.Command {
 	flags.BoolVar(&quiet, "quiet", false, "print no progress")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if options.Dir == "" {
-			return exitError{exitUsage, errors.New("name a folder for the record with --record DIR")}
+			return command.Usage(errors.New("name a folder for the record with --record DIR"))
 		}
 		if err := options.Validate(); err != nil {
-			return exitError{exitUsage, err}
+			return command.Usage(err)
 		}
 		if options.Target, err = gateways(); err != nil {
 			return err
@@ -117,17 +118,17 @@ func addTraffic(cmd *cobra.Command, o *load.Options) {
 
 // addGateways adds the flags that name gateways and their token.
 func addGateways(cmd *cobra.Command) func() (load.Target, error) {
-	cluster, flags := addTarget(cmd), cmd.Flags()
+	cluster, flags := command.AddTarget(cmd), cmd.Flags()
 	urls := flags.StringSlice("gateway", nil, "use this gateway, as `SITE=URL`, not the configured ones; may be repeated")
 	sites := flags.StringSlice("site", nil, "use only the gateways of this `site`; may be repeated")
 	caFile := flags.String("ca", "", "trust the authorities in this `file`")
 	return func() (t load.Target, err error) {
-		if t.Token = os.Getenv("CELLGATE_WALLET_TOKEN"); len(*urls) == 0 || *cluster != (target{}) {
+		if t.Token = os.Getenv("CELLGATE_WALLET_TOKEN"); len(*urls) == 0 || cluster.Given() {
 			if t, err = configuredGateways(cluster); err != nil {
 				return t, err
 			}
 		} else if t.Token == "" {
-			return t, exitError{exitUsage, errors.New("with --gateway alone, put the token in CELLGATE_WALLET_TOKEN")}
+			return t, command.Usage(errors.New("with --gateway alone, put the token in CELLGATE_WALLET_TOKEN"))
 		}
 		if len(*urls) > 0 {
 			t.Gateways = nil
@@ -135,7 +136,7 @@ func addGateways(cmd *cobra.Command) func() (load.Target, error) {
 		for _, text := range *urls {
 			site, url, _ := strings.Cut(text, "=")
 			if site == "" || url == "" {
-				return t, exitError{exitUsage, fmt.Errorf("--gateway %q is not of the form SITE=URL", text)}
+				return t, command.Usage(fmt.Errorf("--gateway %q is not of the form SITE=URL", text))
 			}
 			t.Gateways = append(t.Gateways, load.Gateway{URL: url, Site: site})
 		}
@@ -149,8 +150,8 @@ func addGateways(cmd *cobra.Command) func() (load.Target, error) {
 	}
 }
 
-func configuredGateways(cluster *target) (t load.Target, err error) {
-	cfg, err := cluster.load()
+func configuredGateways(cluster *command.Target) (t load.Target, err error) {
+	cfg, err := cluster.Load()
 	if err != nil {
 		return t, err
 	}

@@ -1,77 +1,22 @@
-// Command cellgate runs, operates and tests a Cellgate cluster.
+// Command cellgate runs, operates and tests a cluster whose application is the wallet.
 package main
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
-
 	"github.com/spf13/cobra"
+
+	"github.com/ferrowise/cellgate/internal/command"
+	"github.com/ferrowise/cellgate/wallet/service"
 )
 
-// Exit codes.
-const (
-	exitFailed  = 1 // the command ran, and failed or found a problem
-	exitUsage   = 2 // the command line is wrong
-	exitRefused = 3 // the cluster refused a change, and nothing was changed
-)
-
-// exitError gives an error an exit code other than exitFailed.
-type exitError struct {
-	code int
-	error
-}
-
-func (e exitError) Unwrap() error { return e.error }
-
+// rootCommand adds, to the commands that every application gets, the tools that speak the wallet's API.
 func rootCommand() *cobra.Command {
-	root := &cobra.Command{
-		Use:           "cellgate",
-		Short:         "A wallet service that survives the loss of a site",
-		Example:       "  cellgate demo",
-		SilenceUsage:  true,
-		SilenceErrors: true,
-	}
-	group := func(title string, commands ...*cobra.Command) {
-		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
-		for _, command := range commands {
-			command.GroupID = title
-			root.AddCommand(command)
-		}
-	}
-	group("Try and test", demoCommand(), labCommand(), drillCommand(), benchCommand(), loadCommand(), checkCommand())
-	group("Look at a cluster", statusCommand(), cellCommand(), locateCommand(), eventsCommand(), verifyCommand())
-	group("Change a cluster", siteCommand(), rebalanceCommand(), holdCommand(), releaseCommand(), stopCommand(), recoverCommand(), importCommand())
-	group("Set up and run nodes", initCommand(), controllerCommand(), storeCommand(), routerCommand(), gatewayCommand(), versionCommand())
+	root := command.Root(service.App)
+	root.Use, root.Short, root.Example = "cellgate", "A wallet service that survives the loss of a site", "  cellgate demo"
+	command.Add(root, command.GroupTry, demoCommand(), drillCommand(), benchCommand(), loadCommand(), checkCommand())
+	command.Add(root, command.GroupChange, importCommand())
+	lab, _, _ := root.Find([]string{"lab"})
+	lab.AddCommand(seedCommand())
 	return root
 }
 
-// execute runs a command line, and returns its exit code.
-func execute(ctx context.Context, root *cobra.Command) int {
-	// Cobra has no type for its errors, but raises them all before this hook.
-	parsed := false
-	root.PersistentPreRun = func(*cobra.Command, []string) { parsed = true }
-	cmd, err := root.ExecuteContextC(ctx)
-	if err == nil {
-		return 0
-	}
-	fmt.Fprintln(root.ErrOrStderr(), "cellgate:", err)
-	if !parsed {
-		fmt.Fprintf(root.ErrOrStderr(), "See `%s --help`.\n", cmd.CommandPath())
-		return exitUsage
-	}
-	if exit, ok := errors.AsType[exitError](err); ok {
-		return exit.code
-	}
-	return exitFailed
-}
-
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	code := execute(ctx, rootCommand())
-	stop()
-	os.Exit(code)
-}
+func main() { command.Main(rootCommand()) }

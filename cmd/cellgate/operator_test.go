@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate/internal/admin"
+	"github.com/ferrowise/cellgate/internal/command"
 	"github.com/ferrowise/cellgate/internal/lab"
 	"github.com/ferrowise/cellgate/internal/lab/labtest"
 )
@@ -32,7 +33,7 @@ func (o operator) types(line string, code int, want string) string {
 	root.SetArgs(append(strings.Fields(line), "--dir", o.dir))
 	root.SetOut(&out)
 	root.SetErr(&errs)
-	if got := execute(o.Context(), root); got != code || !regexp.MustCompile(want).MatchString(out.String()+errs.String()) {
+	if got := command.Execute(o.Context(), root); got != code || !regexp.MustCompile(want).MatchString(out.String()+errs.String()) {
 		o.Fatalf("cellgate %s exited with %d, want %d and %q:\n%s%s", line, got, code, want, &out, &errs)
 	}
 	return out.String()
@@ -52,10 +53,10 @@ func TestAnOperatorsDay(t *testing.T) {
 	o.types("status", 0, `Leader +controller-`)
 	o.types("locate user-1", 0, `Cell +161\n`)
 	for _, mistake := range []string{"stats", "store drian x", "cell show", "cell show 256", "cell move 17 --home z", "hold", "cell force 17", "status --jsn", "events --since -1m"} {
-		o.types(mistake, exitUsage, "^cellgate: ")
+		o.types(mistake, 2, "^cellgate: ")
 	}
-	o.types("cell move 17 --home a --standby a", exitRefused, "two sites")
-	o.types("cell move 17 --home e --if-epoch 9999", exitRefused, "not 9999")
+	o.types("cell move 17 --home a --standby a", 3, "two sites")
+	o.types("cell move 17 --home e --if-epoch 9999", 3, "not 9999")
 
 	before := o.cell(17).Wanted
 	o.types("cell move 17 --home e --dry-run --json", 0, `"warnings":\[\],"cells":\[17\],"dry_run":true`)
@@ -69,7 +70,7 @@ func TestAnOperatorsDay(t *testing.T) {
 	o.types("events --cell 17", 0, `isolated .* operator, asked by ana`)
 
 	o.types("hold --reason disks --by bo", 0, "Recorded")
-	o.types("site evacuate c --timeout 300ms", exitFailed, `(?s)a hold covers.*The work goes on`)
+	o.types("site evacuate c --timeout 300ms", 1, `(?s)a hold covers.*The work goes on`)
 	o.types("status", 0, `(?s)by "bo": "disks".*Under way +evacuate c`)
 	o.types("stop", 0, "no longer being evacuated")
 	o.types("release", 0, "Recorded")
@@ -82,8 +83,8 @@ func TestAnOperatorsDay(t *testing.T) {
 	for deadline := time.Now().Add(time.Minute); !o.cell(17).Closed && time.Now().Before(deadline); {
 		time.Sleep(50 * time.Millisecond)
 	}
-	o.types("status --check", exitFailed, "TAKE NO WRITES")
-	o.types("verify --cpu 100", exitPartial, `Skipped .* on store-e1: the store is dead`)
+	o.types("status --check", 1, "TAKE NO WRITES")
+	o.types("verify --cpu 100", 4, `Skipped .* on store-e1: the store is dead`)
 }
 
 // Each line of each example must name a command, and give it flags and arguments that it takes.

@@ -16,7 +16,7 @@ func TestStatusSeesRoutersAndTheGatewaysBehindThem(t *testing.T) {
 	o.retypes("status --safe-to-restart", 0, `Routers +ready: 1 of 1 at a.*\nHosts' routers +ready: 1 of 1 at a.*\nVersion +\S+ on 30 nodes\n\n`)
 
 	noError(t, errors.Join(l.Kill("gateway-a2"), l.Kill("router-b-host1"), l.Kill("router-c1")))
-	o.retypes("status --safe-to-restart", exitFailed, `(?s)router_down: site c has 0 of its 1 routers \(router-c1 is missing\)\n`+
+	o.retypes("status --safe-to-restart", 1, `(?s)router_down: site c has 0 of its 1 routers \(router-c1 is missing\)\n`+
 		`.*gateways_missing: not known to be ready: 1 of the 2 gateways at a, 2 of the 2 gateways at c\n`+
 		`.*host_router_down: router-b-host1 is missing\n`)
 	o.types("status --check", 0, "")

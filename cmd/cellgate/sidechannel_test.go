@@ -120,7 +120,7 @@ func TestALogThatNobodyReadsStopsNoNode(t *testing.T) {
 		_, n.cmd.Stderr = fullPipe(t)
 		noError(t, os.Remove(n.path))
 		n.start()
-		if _ = n.exit(); n.cmd.ProcessState.ExitCode() != exitFailed {
+		if _ = n.exit(); n.cmd.ProcessState.ExitCode() != 1 {
 			t.Errorf("it ended with %v", n.cmd.ProcessState)
 		}
 	})

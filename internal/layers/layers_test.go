@@ -21,10 +21,13 @@ const (
 
 var repository = os.DirFS("../..")
 
+// purePublic has the pure packages outside internal.
+var purePublic = []string{".", "kv", "codec", "wallet"}
+
 // pureImports is all that a pure package may import from outside the module.
 var pureImports = []string{
 	"bytes", "cmp", "encoding/binary", "encoding/hex", "errors", "fmt", "iter", "maps", "math", "math/big",
-	"math/bits", "math/rand/v2", "slices", "sort", "strconv", "strings", "time", "unicode", "unicode/utf8",
+	"math/bits", "math/rand/v2", "regexp", "slices", "sort", "strconv", "strings", "time", "unicode", "unicode/utf8",
 	"github.com/cespare/xxhash/v2", "go.etcd.io/raft/v3", "go.etcd.io/raft/v3/raftpb", "google.golang.org/protobuf/proto",
 }
 
@@ -113,8 +116,9 @@ func TestImportsPointDown(t *testing.T) {
 
 func TestPurePackagesTouchNothingOutside(t *testing.T) {
 	layers, checked := readLayers(t), 0
-	sources(t, "internal", func(name string, file *ast.File) {
-		if own, _ := under("internal/", name); !layers[own].pure() {
+	sources(t, ".", func(name string, file *ast.File) {
+		own, isInternal := under("internal/", name)
+		if !slices.Contains(purePublic, path.Dir(name)) && (!isInternal || !layers[own].pure()) {
 			return
 		}
 		checked++

@@ -26,7 +26,9 @@ import (
 
 // Options override what the configuration says about this one process.
 type Options struct {
-	DataDir string
+	// Application names the program's, which must be the cluster's. Empty means the wallet.
+	Application string
+	DataDir     string
 	// Listen, HTTPListen and Metrics are addresses to listen on.
 	Listen, HTTPListen, Metrics string
 	// Log receives JSON lines. The default is standard error.
@@ -73,6 +75,9 @@ func Start(ctx context.Context, configPath, name string, role cell.Role, o Optio
 	cfg, err := config.Load(configPath)
 	if err != nil {
 		return nil, err
+	}
+	if err := cfg.CheckApplication(o.Application); err != nil {
+		return nil, fmt.Errorf("%s: %w", configPath, err)
 	}
 	s, self, err := readSettings(cfg, configPath, name, role)
 	if err != nil {

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
 
 	"github.com/ferrowise/cellgate"
@@ -18,6 +20,7 @@ type machine struct {
 	log *slog.Logger
 	// told keeps it to one line for each tenure, since the caller will retry.
 	told bool
+	tx   checkedTx
 }
 
 func openMachine(app cellgate.App, id cell.ID, state kv.Reader, log *slog.Logger) (replica.Machine, error) {
@@ -26,6 +29,49 @@ func openMachine(app cellgate.App, id cell.ID, state kv.Reader, log *slog.Logger
 		return nil, err
 	}
 	return &machine{Machine: m, id: id, log: log}, nil
+}
+
+func (m *machine) Execute(tx kv.Tx, at cellgate.Stamp, command []byte) ([]byte, error) {
+	m.tx = checkedTx{Tx: tx}
+	result, err := m.Machine.Execute(&m.tx, at, command)
+	return result, cmp.Or(err, m.tx.err)
+}
+
+func (m *machine) Receive(tx kv.Tx, at cellgate.Stamp, from cell.ID, parcel []byte) ([]byte, error) {
+	m.tx = checkedTx{Tx: tx}
+	receipt, err := m.Machine.Receive(&m.tx, at, from, parcel)
+	return receipt, cmp.Or(err, m.tx.err)
+}
+
+func (m *machine) Settle(tx kv.Tx, at cellgate.Stamp, from cell.ID, receipt []byte) error {
+	m.tx = checkedTx{Tx: tx}
+	err := m.Machine.Settle(&m.tx, at, from, receipt)
+	return cmp.Or(err, m.tx.err)
+}
+
+// checkedTx keeps an application from changing the keys that are not its own.
+type checkedTx struct {
+	kv.Tx
+	err error
+}
+
+func (t *checkedTx) Put(key, value []byte) {
+	if t.allows(key) {
+		t.Tx.Put(key, value)
+	}
+}
+
+func (t *checkedTx) Delete(key []byte) {
+	if t.allows(key) {
+		t.Tx.Delete(key)
+	}
+}
+
+func (t *checkedTx) allows(key []byte) bool {
+	if len(key) == 0 || key[0] < kv.FirstKeyByte {
+		t.err = fmt.Errorf("%w: it wrote the key %q, which is reserved", cellgate.ErrMachine, key)
+	}
+	return t.err == nil
 }
 
 func (m *machine) Query(state kv.Reader, query []byte) ([]byte, error) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/replica"
 	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/wallet"
@@ -34,5 +35,23 @@ func TestARefusedReadIsLoggedOnce(t *testing.T) {
 	}
 	if strings.Count(log.String(), "level=ERROR") != 1 {
 		t.Errorf("logged %q, want one error", &log)
+	}
+}
+
+// scribbler writes its command as a key.
+type scribbler struct{ cellgate.Machine }
+
+func (scribbler) Execute(tx kv.Tx, _ cellgate.Stamp, key []byte) ([]byte, error) {
+	tx.Put(key, []byte("x"))
+	return nil, nil
+}
+
+func TestAnApplicationCannotWriteReservedKeys(t *testing.T) {
+	m := &machine{Machine: scribbler{}}
+	for key, allowed := range map[string]bool{"": false, "\x00a": false, "\x01": false, "\x02": true} {
+		state := kv.Memory{}
+		if _, err := m.Execute(state, cellgate.Stamp{}, []byte(key)); errors.Is(err, cellgate.ErrMachine) == allowed || (len(state) > 0) != allowed {
+			t.Errorf("key %q gave %v, and the state %q", key, err, state)
+		}
 	}
 }

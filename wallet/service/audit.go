@@ -36,14 +36,18 @@ func reconcile(summaries []cellgate.Summary) cellgate.Books {
 	if held, owed := b.Balances.Add(b.InFlight), b.In.Sub(b.Out); exact && held != owed {
 		b.Problems = append(b.Problems, fmt.Sprintf("accounts and transfers hold %v, but what was paid in and not out is %v", held, owed))
 	}
-	return cellgate.Books{Problems: b.Problems, Exact: exact, Figures: b, Text: func(exact bool) []string { return describe(b, len(cells), exact) }}
+	return cellgate.Books{Problems: b.Problems, Exact: exact, Figures: b, Text: func(exact bool) []string { return describe(b, cells, exact) }}
 }
 
-func describe(b wallet.Books, cells int, exact bool) []string {
-	accounts := fmt.Sprintf("Accounts\t%d, with %d entries, in %d cells", b.Accounts, b.Entries, cells)
+func describe(b wallet.Books, cells []wallet.Totals, exact bool) []string {
+	accounts := fmt.Sprintf("Accounts\t%d, with %d entries, in %d cells", b.Accounts, b.Entries, len(cells))
+	if len(cells) == 1 {
+		return []string{accounts,
+			fmt.Sprintf("Money\t%v in the accounts of cell %d; its transfers with other cells were not checked", b.Balances, cells[0].Cell)}
+	}
 	if !exact {
 		return []string{accounts,
-			fmt.Sprintf("Money\tNOT EXACT: %v in the accounts of %d cells; transfers between %d pairs of cells were only bounded", b.Balances, cells, b.Skewed)}
+			fmt.Sprintf("Money\tNOT EXACT: %v in the accounts of %d cells; transfers between %d pairs of cells were only bounded", b.Balances, len(cells), b.Skewed)}
 	}
 	return []string{accounts,
 		fmt.Sprintf("Held\t%v = %v in accounts + %v in transit", b.Balances.Add(b.InFlight), b.Balances, b.InFlight),

@@ -28,6 +28,7 @@ var App = cellgate.App{
 	Headers: []string{headerIfMatch, headerAccount, headerPathKey},
 	Final:   wallet.Lasting,
 	Inquiry: wallet.Inquiry,
+	CheckID: wallet.CheckName,
 	Tables:  wallet.Tables,
 	Audit:   &cellgate.Audit{Summarize: summarize, Reconcile: reconcile},
 }

@@ -1,4 +1,4 @@
-package main
+package command
 
 import (
 	"cmp"
@@ -9,15 +9,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/failover"
-	"github.com/ferrowise/cellgate/wallet"
 )
 
-func cellCommand() *cobra.Command {
+func cellCommand(app cellgate.App) *cobra.Command {
 	return commandGroup("cell", "Show, move or force one cell",
-		cellShowCommand(), cellMoveCommand(), cellForceCommand(), cellLostCommand(), cellSignOffCommand())
+		cellShowCommand(), cellMoveCommand(), cellForceCommand(), cellLostCommand(app), cellSignOffCommand())
 }
 
 func cellShowCommand() *cobra.Command {
@@ -36,16 +36,18 @@ func cellShowCommand() *cobra.Command {
 	})
 }
 
-func locateCommand() *cobra.Command {
+func locateCommand(app cellgate.App) *cobra.Command {
 	return operatorCommand(&cobra.Command{
-		Use:   "locate ACCOUNT",
-		Short: "Show the cell that holds an account, whether or not it has been opened",
+		Use:   "locate ID",
+		Short: "Show the cell that holds an id, such as an account's, whether or not it is in use",
 		Example: `  cellgate locate user-42 --dir lab
   cellgate locate --dir lab --json -- -an-id-with-a-dash`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, c *console, args []string) error {
-		if err := wallet.CheckName(args[0]); err != nil {
-			return exitError{exitUsage, fmt.Errorf("an account's id %w", err)}
+		if app.CheckID != nil {
+			if err := app.CheckID(args[0]); err != nil {
+				return Usage(fmt.Errorf("the id %w", err))
+			}
 		}
 		return c.showCell(ctx, cell.Of(args[0]))
 	})
@@ -116,7 +118,7 @@ func cellForceCommand() *cobra.Command {
 		Short: "Reopen a stuck cell on a copy that may lack acknowledged writes",
 		Long: `Reopen a stuck cell on a copy that may lack acknowledged writes.
 
-This can lose money: run it with --dry-run first, which shows what would be lost.
+This can lose writes: run it with --dry-run first, which shows what would be lost.
 It is refused unless the old pair can no longer serve. Either one of the two is up
 and sealed, or you have stopped both and say so with --confirm-stopped. If they are
 only out of reach, that flag lets the cell have two homes.`,

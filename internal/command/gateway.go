@@ -1,4 +1,4 @@
-package main
+package command
 
 import (
 	"context"
@@ -7,18 +7,18 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/gateway"
 	"github.com/ferrowise/cellgate/internal/node"
-	"github.com/ferrowise/cellgate/wallet/service"
 )
 
-func gatewayCommand() *cobra.Command {
+func gatewayCommand(app cellgate.App) *cobra.Command {
 	var options gateway.Options
 	cmd := &cobra.Command{
 		Use:   "gateway",
-		Short: "Run a gateway, which serves the wallet API",
-		Long: `Run a gateway, which serves the wallet API and sends each request to its cell's home.
+		Short: "Run a gateway, which serves the application's API",
+		Long: `Run a gateway, which serves the application's API and sends each request to its cell's home.
 
 On SIGTERM /readyz fails and clients are asked to close their connections. After
 --drain the gateway stops listening, answers the requests that it has, and exits.`,
@@ -34,6 +34,6 @@ On SIGTERM /readyz fails and clients are asked to close their connections. After
 	cmd.Flags().IntVar(&options.MaxConns, "max-connections", 0, "most client connections (default: as the limit on open files allows, up to 65536)")
 	cmd.Flags().DurationVar(&options.Drain, "drain", 2*time.Second, "how long to go on serving after SIGTERM")
 	return runAsNode(cmd, cell.RoleGateway, func(ctx context.Context, n *node.Node) error {
-		return gateway.Run(ctx, n, service.App, options)
+		return gateway.Run(ctx, n, app, options)
 	})
 }

@@ -1,4 +1,4 @@
-package main
+package command
 
 import (
 	"cmp"
@@ -68,6 +68,7 @@ func initCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			spec.Application = application(cmd)
 			changes.RotateTokens, changes.RetireTokens = tokenKinds(rotate), tokenKinds(retire)
 			plan, err := planInit(cmd.Context(), spec, out, changes)
 			if err == nil && !dryRun {

@@ -1,4 +1,4 @@
-package main
+package command
 
 import (
 	"context"
@@ -13,15 +13,15 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/verify"
-	"github.com/ferrowise/cellgate/wallet/service"
 )
 
 // exitPartial is verify's: it found nothing wrong, but could not check everything.
 const exitPartial = 4
 
-func verifyCommand() *cobra.Command {
+func verifyCommand(app cellgate.App) *cobra.Command {
 	var percent uint
 	cmd := operatorCommand(&cobra.Command{
 		Use:   "verify [CELL]",
@@ -48,7 +48,7 @@ not been signed off; and with 4 if it could not check everything, as when a stor
 				return err
 			}
 		}
-		result, err := c.verify(ctx, options)
+		result, err := c.verify(ctx, app, options)
 		if err != nil {
 			return err
 		}
@@ -69,7 +69,7 @@ not been signed off; and with 4 if it could not check everything, as when a stor
 	return cmd
 }
 
-func (c *console) verify(ctx context.Context, options verify.Options) (*verify.Result, error) {
+func (c *console) verify(ctx context.Context, app cellgate.App, options verify.Options) (*verify.Result, error) {
 	var (
 		bar   *progressbar.ProgressBar
 		shown string
@@ -83,11 +83,11 @@ func (c *console) verify(ctx context.Context, options verify.Options) (*verify.R
 	options.Progress = func(stage string, done, total int) {
 		if stage != shown {
 			wipe()
-			bar, shown = importBar(stage, int64(max(total, 1)), progressbar.OptionShowCount()), stage
+			bar, shown = ProgressBar(stage, int64(max(total, 1)), progressbar.OptionShowCount()), stage
 		}
 		_ = bar.Set(done)
 	}
-	result, err := verify.Run(ctx, c.Client, service.App, options)
+	result, err := verify.Run(ctx, c.Client, app, options)
 	if err != nil && ctx.Err() != nil {
 		return nil, errors.New("interrupted")
 	}

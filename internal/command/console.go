@@ -1,14 +1,18 @@
-package main
+package command
 
 import (
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"text/tabwriter"
+	"time"
 
+	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"github.com/ferrowise/cellgate/internal/admin"
 )
@@ -23,10 +27,10 @@ type console struct {
 // operatorCommand gives cmd the flags and the client that all operator's
 // commands share.
 func operatorCommand(cmd *cobra.Command, run func(context.Context, *console, []string) error) *cobra.Command {
-	cluster, c := addTarget(cmd), new(console)
+	cluster, c := AddTarget(cmd), new(console)
 	cmd.Flags().BoolVar(&c.json, "json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cfg, err := cluster.load()
+		cfg, err := cluster.Load()
 		if err != nil {
 			return err
 		}
@@ -40,14 +44,26 @@ func operatorCommand(cmd *cobra.Command, run func(context.Context, *console, []s
 	return cmd
 }
 
-// show prints v as JSON, or else calls text, whose tabs are aligned.
-func (c *console) show(v any, text func(io.Writer)) error {
-	if c.json {
-		return json.NewEncoder(c.out).Encode(v)
+func (c *console) show(v any, text func(io.Writer)) error { return Show(c.out, c.json, v, text) }
+
+// Show prints v as JSON, or else calls text, whose tabs are aligned.
+func Show(out io.Writer, asJSON bool, v any, text func(io.Writer)) error {
+	if asJSON {
+		return json.NewEncoder(out).Encode(v)
 	}
-	w := tabwriter.NewWriter(c.out, 0, 0, 2, ' ', 0)
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	text(w)
 	return w.Flush()
+}
+
+// ProgressBar returns a progress bar that shows only on a terminal.
+func ProgressBar(what string, total int64, unit progressbar.Option) *progressbar.ProgressBar {
+	return progressbar.NewOptions64(total, unit,
+		progressbar.OptionSetDescription(what),
+		progressbar.OptionSetWriter(os.Stderr),
+		progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
+		progressbar.OptionThrottle(100*time.Millisecond),
+		progressbar.OptionClearOnFinish())
 }
 
 // listCells counts cells and names the first few.

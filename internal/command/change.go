@@ -1,4 +1,4 @@
-package main
+package command
 
 import (
 	"context"
@@ -114,7 +114,7 @@ const explainAfter, explainAgain = 5 * time.Second, time.Minute
 
 // await shows progress until the change's cells have arrived.
 func (c *console) await(ctx context.Context, op failover.Op, outcome *admin.Outcome) error {
-	start, bar := time.Now(), importBar("moving cells", int64(len(outcome.Cells)), progressbar.OptionShowCount())
+	start, bar := time.Now(), ProgressBar("moving cells", int64(len(outcome.Cells)), progressbar.OptionShowCount())
 	last, explainAt := admin.Progress{}, start.Add(explainAfter)
 	err := c.Await(ctx, op, outcome, func(p admin.Progress) {
 		if p.Done != last.Done {

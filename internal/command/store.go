@@ -1,20 +1,20 @@
-package main
+package command
 
 import (
 	"context"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/store"
-	"github.com/ferrowise/cellgate/wallet/service"
 )
 
-func storeCommand() *cobra.Command {
+func storeCommand(app cellgate.App) *cobra.Command {
 	var memoryMiB, logMiB uint16
 	run := func(ctx context.Context, n *node.Node) error {
-		return store.Run(ctx, n, service.App, store.Limits{MemoryBytes: int64(memoryMiB) << 20, LogBytes: int64(logMiB) << 20})
+		return store.Run(ctx, n, app, store.Limits{MemoryBytes: int64(memoryMiB) << 20, LogBytes: int64(logMiB) << 20})
 	}
 	cmd := runAsNode(&cobra.Command{
 		Use:   "store",

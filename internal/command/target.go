@@ -1,4 +1,4 @@
-package main
+package command
 
 import (
 	"context"
@@ -12,20 +12,26 @@ import (
 	"github.com/ferrowise/cellgate/internal/node"
 )
 
-// target is the cluster that a command works on.
-type target struct{ dir, config string }
+// Target is the cluster that a command works on.
+type Target struct {
+	dir, config string
+	cmd         *cobra.Command
+}
 
-// addTarget gives a command, and those under it, --dir and --config.
-func addTarget(cmd *cobra.Command) *target {
-	t := new(target)
+// AddTarget gives a command, and those under it, --dir and --config.
+func AddTarget(cmd *cobra.Command) *Target {
+	t := &Target{cmd: cmd}
 	flags := cmd.PersistentFlags()
 	flags.StringVar(&t.dir, "dir", "", "the `folder` of a lab, or one that holds "+config.FileName)
 	flags.StringVar(&t.config, "config", "", "the cluster's configuration `file`")
 	return t
 }
 
+// Given reports whether either flag was given.
+func (t *Target) Given() bool { return t.dir != "" || t.config != "" }
+
 // path returns the configuration file that the flags name.
-func (t *target) path() (string, error) {
+func (t *Target) path() (string, error) {
 	if (t.dir == "") == (t.config == "") {
 		return "", exitError{exitUsage, errors.New("name the cluster with either --dir DIR or --config FILE")}
 	}
@@ -35,13 +41,17 @@ func (t *target) path() (string, error) {
 	return t.config, nil
 }
 
-// load reads the configuration that the flags name.
-func (t *target) load() (*config.Cluster, error) {
+// Load reads the configuration that the flags name, which must be of this program's application.
+func (t *Target) Load() (*config.Cluster, error) {
 	path, err := t.path()
 	if err != nil {
 		return nil, err
 	}
-	return config.Load(path)
+	cluster, err := config.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	return cluster, cluster.CheckApplication(application(t.cmd))
 }
 
 // runAsNode makes cmd run one node of a cluster: it adds the flags that the
@@ -51,7 +61,7 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 		name    string
 		options node.Options
 	)
-	cluster, flags := addTarget(cmd), cmd.Flags()
+	cluster, flags := AddTarget(cmd), cmd.Flags()
 	flags.StringVar(&name, "name", "", "this node's `name` in the configuration")
 	flags.StringVar(&options.Metrics, "metrics", "", "serve metrics on this `address`, not the configured one")
 	flags.TextVar(&options.LogLevel, "log-level", options.LogLevel, "the least `level` to log: debug, info, warn or error")
@@ -76,7 +86,7 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 		}
 		ctx, stop := context.WithCancelCause(cmd.Context())
 		defer stop(nil)
-		options.Removed = stop
+		options.Removed, options.Application = stop, application(cmd)
 		n, err := node.Start(ctx, path, name, role, options)
 		if err != nil {
 			return err

@@ -1,4 +1,4 @@
-package main
+package command
 
 import (
 	"encoding/json"
@@ -18,7 +18,7 @@ type labCommands struct{ dir string }
 func labCommand() *cobra.Command {
 	c := new(labCommands)
 	cmd := commandGroup("lab", "Run five sites on this machine, and break them",
-		c.up(), c.info(), c.cut(), c.degrade(), c.limit(), c.push(), c.seed(), c.proxy(),
+		c.up(), c.info(), c.cut(), c.degrade(), c.limit(), c.push(), c.proxy(),
 		c.whole("down", "Stop the lab, keeping its data", (*lab.Lab).Down),
 		c.whole("heal", "End every cut and other network fault", (*lab.Lab).Heal),
 		c.onNodes("kill", "Kill a node or a site with SIGKILL", (*lab.Lab).Kill),
@@ -35,8 +35,8 @@ func labCommand() *cobra.Command {
 	return cmd
 }
 
-// labError makes a wrong argument a usage error.
-func labError(err error) error {
+// LabError makes a wrong argument a usage error.
+func LabError(err error) error {
 	if errors.Is(err, lab.ErrInvalid) {
 		return exitError{exitUsage, err}
 	}
@@ -56,7 +56,7 @@ func (c *labCommands) onLab(cmd *cobra.Command, args cobra.PositionalArgs, run f
 		if err != nil {
 			return err
 		}
-		return labError(run(l, args))
+		return LabError(run(l, args))
 	}
 	return cmd
 }
@@ -74,8 +74,8 @@ func (c *labCommands) onNodes(name, short string, act func(*lab.Lab, string) err
 	return c.onLab(cmd, cobra.ExactArgs(1), func(l *lab.Lab, args []string) error { return act(l, args[0]) })
 }
 
-// addLabShape gives a command the flags that shape a lab, and returns their reader.
-func addLabShape(cmd *cobra.Command) func() (lab.Options, error) {
+// AddLabShape gives a command the flags that shape a lab, and returns their reader.
+func AddLabShape(cmd *cobra.Command) func() (lab.Options, error) {
 	var options lab.Options
 	flags := cmd.Flags()
 	flags.IntVar(&options.Stores, "stores", 0, "run `N` stores in each site (default 1, or 2 with 16 cores)")
@@ -98,6 +98,7 @@ func addLabShape(cmd *cobra.Command) func() (lab.Options, error) {
 		if flags.Changed("routers") && options.Routers == 0 {
 			options.Routers = lab.NoRouters
 		}
+		options.Application = application(cmd)
 		options.Progress = func(step string) { cmd.PrintErrln(step) }
 		return options, nil
 	}
@@ -112,7 +113,7 @@ func (c *labCommands) up() *cobra.Command {
 		Example: "  cellgate lab up --dir /tmp/lab\n  cellgate lab up --dir /tmp/big --stores 2 --gateways 400 --delay-scale 2",
 		Args:    cobra.NoArgs,
 	}
-	shape := addLabShape(cmd)
+	shape := AddLabShape(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options, err := shape()
 		if err != nil {
@@ -124,14 +125,14 @@ func (c *labCommands) up() *cobra.Command {
 		start := time.Now()
 		l, err := lab.Up(cmd.Context(), c.dir, options)
 		if err != nil {
-			return labError(err)
+			return LabError(err)
 		}
 		info, err := l.Info()
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "The lab is up after %.1f s. Site a's first gateway is %s; `cellgate lab info` has the token.\n",
-			time.Since(start).Seconds(), info.Gateways()[0].URL)
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "The lab is up after %.1f s. Site a's first gateway is %s; `%s lab info` has the token.\n",
+			time.Since(start).Seconds(), info.Gateways()[0].URL, cmd.Root().Name())
 		return err
 	}
 	return cmd

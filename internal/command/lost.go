@@ -1,4 +1,4 @@
-package main
+package command
 
 import (
 	"cmp"
@@ -16,10 +16,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/failover"
 	"github.com/ferrowise/cellgate/internal/verify"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
-	"github.com/ferrowise/cellgate/wallet/service"
 )
 
-func cellLostCommand() *cobra.Command {
+func cellLostCommand(app cellgate.App) *cobra.Command {
 	return operatorCommand(&cobra.Command{
 		Use:   "lost [CELL]",
 		Short: "List the writes that forces have lost",
@@ -45,7 +44,7 @@ It exits with 4 if the list may be short, as when a store is down.`,
 			return err
 		}
 		l.Forces = slices.DeleteFunc(l.Forces, unwanted)
-		if err := c.show(l, func(w io.Writer) { printLost(w, l, service.App.Tables) }); err != nil {
+		if err := c.show(l, func(w io.Writer) { printLost(w, l, app.Tables) }); err != nil {
 			return err
 		}
 		if len(l.Unasked) > 0 || slices.ContainsFunc(l.Forces, func(f verify.Force) bool { return f.Unlisted > 0 }) {

@@ -1,0 +1,118 @@
+package appkit
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
+)
+
+// The first byte of a key in the state. A name holds no control character, so a zero byte ends it.
+const (
+	tableCursor = 'c' // source cell            -> the mark of the last batch that was handled
+	tableKey    = 'k' // id, 0, idempotency key -> outcome
+	tableBatch  = 'o' // destination cell, mark -> batch
+	tableQueue  = 'q' // destination cell       -> queue
+	tableRecord = 'r' // id, 0, name            -> the application's JSON
+)
+
+func keyOf(table byte, id, name string) []byte {
+	return append(append(append([]byte{table}, id...), 0), name...)
+}
+
+func batchKey(to cellgate.Cell, m cellgate.Mark) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{tableBatch, byte(to)}, uint64(m.Epoch)), uint64(m.Position))
+}
+
+func recordRow(key, value []byte) ([]any, error) {
+	if key[0] != tableRecord {
+		return nil, nil
+	}
+	id, name, _ := bytes.Cut(key[1:], []byte{0})
+	return []any{string(id), string(name), string(value)}, nil
+}
+
+// The first byte of a command.
+const (
+	execute byte = iota + 1
+	// inquire asks only for what is recorded under the key.
+	inquire
+)
+
+// The first byte of a result, which an answer follows.
+const (
+	// unrecorded answers a read, or a write that has left its key unused.
+	unrecorded byte = iota + 1
+	recorded
+	replayed
+	// reused says that the key is recorded for another request.
+	reused
+)
+
+// call is one run of an Op. A message is a call of a receiver.
+type call struct {
+	op, id string
+	params []param
+	input  []byte
+}
+
+// param is a part of a path.
+type param struct{ name, value string }
+
+func (c *call) code(k *codec.Coder) {
+	codec.String(k, &c.op)
+	codec.String(k, &c.id)
+	codec.Slice(k, &c.params, cellgate.MaxPathSegments, func(k *codec.Coder, p *param) {
+		codec.String(k, &p.name)
+		codec.String(k, &p.value)
+	})
+	codec.Bytes(k, &c.input)
+}
+
+type command struct {
+	call
+	key string
+}
+
+func (c *command) code(k *codec.Coder) {
+	c.call.code(k)
+	codec.String(k, &c.key)
+}
+
+// answer is JSON, or else a problem.
+type answer struct {
+	body    []byte
+	problem cellgate.Problem
+}
+
+func (a *answer) code(k *codec.Coder) {
+	codec.Bytes(k, &a.body)
+	codec.Int(k, &a.problem.Status)
+	codec.String(k, &a.problem.Code)
+	codec.String(k, &a.problem.Detail)
+}
+
+// outcome is what became of an idempotency key.
+type outcome struct {
+	// request is the SHA-256 of the call.
+	request []byte
+	answer
+}
+
+func (o *outcome) code(k *codec.Coder) {
+	codec.Bytes(k, &o.request)
+	o.answer.code(k)
+}
+
+func encode(buf []byte, code func(*codec.Coder)) []byte {
+	k := codec.Writer(buf)
+	code(&k)
+	return k.Buffer()
+}
+
+func decode(buf []byte, code func(*codec.Coder)) error {
+	k := codec.Reader(buf)
+	code(&k)
+	return k.Done()
+}

@@ -1,0 +1,225 @@
+package appkit
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// The messages that one log entry sends to one cell are a batch, named by the entry's mark.
+// A cell's unsettled batches are a linked list on disk, so a failover reads only the ends.
+//
+// A parcel always starts at the oldest batch, and a batch is removed only on the word of the
+// receiver's applied state. So however late a parcel is, the receiver has handled every batch
+// before it, and one mark for each sender, the cursor, tells new from old. The receipt is that cursor.
+
+const (
+	// maxQueueBatches bounds the batches for one cell. Beyond it, writes that send there are refused.
+	maxQueueBatches = 25_000
+	// A parcel ends with the batch that reaches either of these.
+	maxParcelBatches, maxParcelBytes = 256, 64 << 10
+	// recentBatches is how many of a queue's batches may be read with no regard for maxRead. That
+	// budget is for backlogs, and the batches of a short queue are new, and so still in memory.
+	recentBatches = 64
+)
+
+type queue struct {
+	first, last cellgate.Mark
+	length      int
+}
+
+func (q *queue) code(k *codec.Coder) {
+	cellgate.CodeMark(k, &q.first)
+	cellgate.CodeMark(k, &q.last)
+	codec.Int(k, &q.length)
+}
+
+type batch struct {
+	// next is zero in the last batch of a queue.
+	mark, next cellgate.Mark
+	messages   []call
+}
+
+func (b *batch) code(k *codec.Coder) {
+	cellgate.CodeMark(k, &b.mark)
+	cellgate.CodeMark(k, &b.next)
+	codec.Slice(k, &b.messages, 2*MaxChangeBytes, func(k *codec.Coder, c *call) { c.code(k) })
+}
+
+type parcel []batch
+
+func (p *parcel) code(k *codec.Coder) {
+	codec.Slice(k, (*[]batch)(p), maxParcelBatches, func(k *codec.Coder, b *batch) { b.code(k) })
+}
+
+func markCode(m *cellgate.Mark) func(*codec.Coder) {
+	return func(k *codec.Coder) { cellgate.CodeMark(k, m) }
+}
+
+func (m *machine) loadQueues(state kv.Reader) (bad error) {
+	err := state.Scan([]byte{tableQueue}, []byte{tableQueue + 1}, func(key, value []byte) bool {
+		if len(key) != 2 || decode(value, m.queues[key[1]].code) != nil {
+			bad = malformed(key)
+		}
+		return bad == nil
+	})
+	return cmp.Or(err, bad)
+}
+
+func (m *machine) saveQueue(tx kv.Tx, to cellgate.Cell) {
+	if key, q := []byte{tableQueue, byte(to)}, &m.queues[to]; q.length == 0 {
+		tx.Delete(key)
+	} else {
+		tx.Put(key, encode(nil, q.code))
+	}
+}
+
+func readBatch(state getter, to cellgate.Cell, mark cellgate.Mark) (b batch, err error) {
+	key := batchKey(to, mark)
+	found, err := read(state, key, b.code)
+	if err == nil && !found {
+		err = malformed(key)
+	}
+	return b, err
+}
+
+func destination(c call) cellgate.Cell { return cellgate.CellOf(c.id) }
+
+func (m *machine) wouldOverfill(messages []call) bool {
+	return slices.ContainsFunc(messages, func(c call) bool { return m.queues[destination(c)].length >= maxQueueBatches })
+}
+
+// enqueue stores all of an entry's messages for other cells.
+func (m *machine) enqueue(tx kv.Tx, mark cellgate.Mark, messages []call) error {
+	slices.SortStableFunc(messages, func(a, b call) int { return cmp.Compare(destination(a), destination(b)) })
+	for len(messages) > 0 {
+		to, n := destination(messages[0]), 1
+		for n < len(messages) && destination(messages[n]) == to {
+			n++
+		}
+		q := &m.queues[to]
+		if q.length == 0 {
+			q.first = mark
+		} else {
+			last, err := readBatch(tx, to, q.last)
+			if err != nil {
+				return err
+			}
+			last.next = mark
+			tx.Put(batchKey(to, q.last), encode(nil, last.code))
+		}
+		b := batch{mark: mark, messages: messages[:n]}
+		tx.Put(batchKey(to, mark), encode(nil, b.code))
+		q.last, q.length, messages = mark, q.length+1, messages[n:]
+		m.saveQueue(tx, to)
+	}
+	return nil
+}
+
+func (m *machine) Mail(applied cellgate.Position, visit func(to cellgate.Cell)) {
+	for to := range m.queues {
+		if q := &m.queues[to]; q.length > 0 && q.first.Position <= applied {
+			visit(cellgate.Cell(to))
+		}
+	}
+}
+
+func (m *machine) Pending() (batches int) {
+	for to := range m.queues {
+		batches += m.queues[to].length
+	}
+	return batches
+}
+
+func (m *machine) Parcel(state kv.Reader, to cellgate.Cell, applied cellgate.Position, maxRead int) (body []byte, read int, err error) {
+	q := m.queues[to]
+	most, backlog := min(q.length, maxParcelBatches), q.length > recentBatches
+	if backlog {
+		most = min(most, maxRead)
+	}
+	var p parcel
+	for mark, size := q.first, 0; len(p) < most && size < maxParcelBytes && mark.Position <= applied; {
+		b, err := readBatch(state, to, mark)
+		if err != nil {
+			return nil, 0, err
+		}
+		p, mark, size = append(p, b), b.next, size+len(encode(nil, b.code))
+	}
+	if len(p) == 0 {
+		return nil, 0, nil
+	}
+	if backlog {
+		read = len(p)
+	}
+	return encode(nil, p.code), read, nil
+}
+
+// Receive handles batches in order, each whole or not at all, and stops at the first that
+// fails. The sender offers the rest again.
+func (m *machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, body []byte) ([]byte, error) {
+	var cursor cellgate.Mark
+	key := []byte{tableCursor, byte(from)}
+	if _, err := read(tx, key, markCode(&cursor)); err != nil {
+		return nil, err
+	}
+	var p parcel
+	if decode(body, p.code) != nil {
+		p = nil
+	}
+	before, written := cursor, 0
+	var onward []call
+	for _, b := range p {
+		if !cursor.Less(b.mark) {
+			continue
+		}
+		d := m.newDraft(tx, at)
+		ok := d.deliver(b)
+		if d.unreadable != nil {
+			return nil, d.unreadable
+		}
+		// The onward messages become one batch for each cell, which must be no larger than any other.
+		if written += d.bytes; !ok || written > MaxChangeBytes {
+			break
+		}
+		d.store(tx)
+		cursor, onward = b.mark, append(onward, d.remote...)
+	}
+	if cursor != before {
+		tx.Put(key, encode(nil, markCode(&cursor)))
+	}
+	return encode(nil, markCode(&cursor)), m.enqueue(tx, at.Mark, onward)
+}
+
+func (d *draft) deliver(b batch) bool {
+	for _, c := range b.messages {
+		if _, err := d.run(c); err != nil {
+			d.logFailure(c.op, err)
+			return false
+		}
+	}
+	return true
+}
+
+func (m *machine) Settle(tx kv.Tx, _ cellgate.Stamp, from cellgate.Cell, receipt []byte) error {
+	var cursor cellgate.Mark
+	if decode(receipt, markCode(&cursor)) != nil {
+		return nil
+	}
+	q := &m.queues[from]
+	before := q.length
+	for q.length > 0 && !cursor.Less(q.first) && before-q.length < maxParcelBatches {
+		b, err := readBatch(tx, from, q.first)
+		if err != nil {
+			return err
+		}
+		tx.Delete(batchKey(from, q.first))
+		q.first, q.length = b.next, q.length-1
+	}
+	if q.length != before {
+		m.saveQueue(tx, from)
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package appkit
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/ferrowise/cellgate"
+)
+
+// MaxChangeBytes bounds the records, messages and answer of one write, or of one entry's messages.
+const MaxChangeBytes = 256 << 10
+
+// Tx is what a function has of its id's records. All that it does takes effect together, or
+// not at all. A method that fails, as for a value that cannot be JSON, ends the function.
+type Tx struct {
+	call
+	draft *draft
+}
+
+// ID is the {id} of the path, or the one that a message was sent to.
+func (tx *Tx) ID() string { return tx.id }
+
+// Path returns the part of the path that stands for {name}.
+func (tx *Tx) Path(name string) string {
+	for _, p := range tx.params {
+		if p.name == name {
+			return p.value
+		}
+	}
+	panic("the path has no {" + name + "} but for the id")
+}
+
+// Now is the clock of the cell's home. It may step back when the cell moves.
+func (tx *Tx) Now() time.Time {
+	tx.mustWrite()
+	return time.UnixMicro(tx.draft.at.UnixMicro).UTC()
+}
+
+// Get reads a record into v, and reports whether there is one.
+func (tx *Tx) Get(name string, v any) bool {
+	text := tx.draft.get(keyOf(tableRecord, tx.id, name))
+	if len(text) > 0 {
+		check(json.Unmarshal(text, v))
+	}
+	return len(text) > 0
+}
+
+// Put writes a record.
+func (tx *Tx) Put(name string, v any) { tx.set(name, marshal(v)) }
+
+// Delete removes a record.
+func (tx *Tx) Delete(name string) { tx.set(name, nil) }
+
+func (tx *Tx) set(name string, value []byte) {
+	tx.mustWrite()
+	tx.draft.set(keyOf(tableRecord, tx.id, name), value)
+}
+
+// Send has the receiver of this name run for another id, with v as its input. That happens
+// once, usually within a second, and however long either cell is away. The id must be a ValidName.
+func (tx *Tx) Send(receiver, id string, v any) {
+	tx.mustWrite()
+	if op, ok := tx.draft.ops[receiver]; !ok || op.endpoint != nil || !ValidName(id) {
+		panic(fmt.Sprintf("cannot send to the receiver %q for the id %q", receiver, id))
+	}
+	tx.draft.send(call{op: receiver, id: id, input: marshal(v)})
+}
+
+func (tx *Tx) mustWrite() {
+	if tx.draft.at == (cellgate.Stamp{}) {
+		panic("a read has no clock, and cannot write or send")
+	}
+}
+
+func marshal(v any) []byte {
+	text, err := json.Marshal(v)
+	check(err)
+	return text
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// getter is a kv.Reader or a kv.Tx.
+type getter interface {
+	Get(key []byte) ([]byte, error)
+}
+
+// draft gathers what some calls do, so that it can be dropped if one fails.
+type draft struct {
+	*machine
+	state getter
+	// at is zero in a read.
+	at cellgate.Stamp
+	// changed lists the keys of values in order, so that equal runs make equal entries.
+	values  map[string][]byte
+	changed []string
+	// local has the messages for this cell, which run in the same entry, and remote the others.
+	local, remote []call
+	bytes         int
+	// unreadable is an error from state. It is no fault of a function.
+	unreadable error
+}
+
+func (d *draft) get(key []byte) []byte {
+	if value, ok := d.values[string(key)]; ok {
+		return value
+	}
+	value, err := d.state.Get(key)
+	if err != nil {
+		d.unreadable = err
+		panic(err)
+	}
+	return value
+}
+
+func (d *draft) set(key, value []byte) {
+	d.grow(len(key) + len(value))
+	if _, again := d.values[string(key)]; !again {
+		d.changed = append(d.changed, string(key))
+	}
+	d.values[string(key)] = value
+}
+
+func (d *draft) send(c call) {
+	d.grow(len(c.op) + len(c.id) + len(c.input))
+	if cellgate.CellOf(c.id) == d.id {
+		d.local = append(d.local, c)
+	} else {
+		d.remote = append(d.remote, c)
+	}
+}
+
+func (d *draft) grow(bytes int) {
+	if d.bytes += bytes; d.bytes > MaxChangeBytes {
+		panic(fmt.Sprintf("more than %d bytes are written, sent or returned", MaxChangeBytes))
+	}
+}
+
+// run runs a call, and then the messages that stay in the cell. It returns the call's JSON.
+func (d *draft) run(c call) (body []byte, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%v", cause)
+		}
+	}()
+	out, err := d.invoke(c)
+	if err != nil {
+		return nil, err
+	}
+	for ; len(d.local) > 0; d.local = d.local[1:] {
+		if _, err := d.invoke(d.local[0]); err != nil {
+			return nil, fmt.Errorf("receiver %s: %s", d.local[0].op, err.Error())
+		}
+	}
+	if out != nil {
+		body = marshal(out)
+		d.grow(len(body))
+	}
+	return body, nil
+}
+
+func (d *draft) invoke(c call) (any, error) {
+	op, ok := d.ops[c.op]
+	if !ok {
+		return nil, fmt.Errorf("this program has no operation %q", c.op)
+	}
+	return op.run(&Tx{c, d}, c.input)
+}

@@ -1,0 +1,116 @@
+// Package command is the command line that every application gets: the roles, the
+// operator's commands and the lab.
+package command
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowise/cellgate"
+)
+
+// Exit codes.
+const (
+	exitFailed  = 1 // the command ran, and failed or found a problem
+	exitUsage   = 2 // the command line is wrong
+	exitRefused = 3 // the cluster refused a change, and nothing was changed
+)
+
+// exitError gives an error an exit code other than exitFailed.
+type exitError struct {
+	code int
+	error
+}
+
+func (e exitError) Unwrap() error { return e.error }
+
+// Usage marks an error as one in the command line.
+func Usage(err error) error { return exitError{exitUsage, err} }
+
+// The groups in which help lists the commands.
+const (
+	GroupTry    = "Try and test"
+	GroupLook   = "Look at a cluster"
+	GroupChange = "Change a cluster"
+	GroupNodes  = "Set up and run nodes"
+)
+
+// Root returns the commands of an application's program.
+func Root(app cellgate.App) *cobra.Command {
+	root := &cobra.Command{
+		Use:           app.Name,
+		Short:         "Run " + app.Name + " on Cellgate, across five sites",
+		Annotations:   map[string]string{applicationKey: app.Name},
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	if err := app.Check(); err != nil {
+		root.DisableFlagParsing, root.RunE = true, func(*cobra.Command, []string) error { return err }
+		return root
+	}
+	Add(root, GroupTry, labCommand())
+	Add(root, GroupLook, statusCommand(), cellCommand(app), locateCommand(app), eventsCommand(), verifyCommand(app))
+	Add(root, GroupChange, siteCommand(), rebalanceCommand(), holdCommand(), releaseCommand(), stopCommand(), recoverCommand())
+	Add(root, GroupNodes, initCommand(), controllerCommand(), storeCommand(app), routerCommand(), gatewayCommand(app), versionCommand())
+	return root
+}
+
+// Add puts commands in one of the root's groups.
+func Add(root *cobra.Command, group string, commands ...*cobra.Command) {
+	if !root.ContainsGroup(group) {
+		root.AddGroup(&cobra.Group{ID: group, Title: group + ":"})
+	}
+	for _, command := range commands {
+		command.GroupID = group
+		root.AddCommand(command)
+	}
+}
+
+const applicationKey = "application"
+
+// application names the one whose program cmd is a part of.
+func application(cmd *cobra.Command) string { return cmd.Root().Annotations[applicationKey] }
+
+// nameExamples puts the program's own name in the help of cmd and those under it.
+func nameExamples(cmd *cobra.Command) {
+	cmd.Example = strings.ReplaceAll(cmd.Example, " cellgate ", " "+cmd.Root().Name()+" ")
+	for _, sub := range cmd.Commands() {
+		nameExamples(sub)
+	}
+}
+
+// Execute runs a command line, and returns its exit code.
+func Execute(ctx context.Context, root *cobra.Command) int {
+	nameExamples(root)
+	// Cobra has no type for its errors, but raises them all before this hook.
+	parsed := false
+	root.PersistentPreRun = func(*cobra.Command, []string) { parsed = true }
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(root.ErrOrStderr(), root.Name()+":", err)
+	if !parsed {
+		fmt.Fprintf(root.ErrOrStderr(), "See `%s --help`.\n", cmd.CommandPath())
+		return exitUsage
+	}
+	if exit, ok := errors.AsType[exitError](err); ok {
+		return exit.code
+	}
+	return exitFailed
+}
+
+// Main runs the process's command line, and exits.
+func Main(root *cobra.Command) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	code := Execute(ctx, root)
+	stop()
+	os.Exit(code)
+}
