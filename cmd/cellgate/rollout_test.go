@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/command"
 	"github.com/ferrowise/cellgate/internal/config"
 	"github.com/ferrowise/cellgate/internal/lab"
 	"github.com/ferrowise/cellgate/internal/lab/labtest"
@@ -96,7 +97,7 @@ func TestAStoreLeavesOnlyOnceItIsRetired(t *testing.T) {
 	noError(t, errors.Join(err1, err2))
 	replaceStore(cfg).Address = "another-host:7100" // It is only planned, never dialled.
 	spec := sitesOf(cfg)
-	if _, err := planInit(t.Context(), spec, l.Dir(), config.Changes{}); err == nil || !strings.Contains(err.Error(), "no longer has store-a1") {
+	if _, err := command.PlanInit(t.Context(), spec, l.Dir(), config.Changes{}); err == nil || !strings.Contains(err.Error(), "no longer has store-a1") {
 		t.Fatalf("init gave %v", err)
 	}
 
@@ -122,7 +123,7 @@ func TestAStoreLeavesOnlyOnceItIsRetired(t *testing.T) {
 	// Init asks members that have not yet had its file, and so still know the store.
 	restore()
 	o.retypes("status", 0, `store-a1 .*retired`)
-	plan, err := planInit(t.Context(), spec, l.Dir(), config.Changes{})
+	plan, err := command.PlanInit(t.Context(), spec, l.Dir(), config.Changes{})
 	if err != nil || len(plan.Cluster.Retired) != 1 {
 		t.Fatalf("init gave %v", err)
 	}

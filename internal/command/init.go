@@ -70,7 +70,7 @@ func initCommand() *cobra.Command {
 			}
 			spec.Application = application(cmd)
 			changes.RotateTokens, changes.RetireTokens = tokenKinds(rotate), tokenKinds(retire)
-			plan, err := planInit(cmd.Context(), spec, out, changes)
+			plan, err := PlanInit(cmd.Context(), spec, out, changes)
 			if err == nil && !dryRun {
 				_, err = plan.Apply()
 			}
@@ -101,9 +101,9 @@ func initCommand() *cobra.Command {
 	return cmd
 }
 
-// planInit is config.NewPlan, but takes `cellgate store retire` for the word that a
+// PlanInit is config.NewPlan, but takes `cellgate store retire` for the word that a
 // store may go. It asks the controller only if stores are missing.
-func planInit(ctx context.Context, spec *config.Spec, dir string, changes config.Changes) (*config.Plan, error) {
+func PlanInit(ctx context.Context, spec *config.Spec, dir string, changes config.Changes) (*config.Plan, error) {
 	plan, refusal := config.NewPlan(spec, dir, changes)
 	missing, ok := errors.AsType[*config.MissingStores](refusal)
 	if !ok {
