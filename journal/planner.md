@@ -54,6 +54,8 @@ differ from those assumed, a store at 2.05 times the median reaches the band in 
 - **Two steps that undid each other.** With two sites evacuated, a cell swapped its spare for ever between two stand-ins. `TestCommandsSettle` therefore
   requires that nothing moves once all is settled.
 - **A drain that left two sites** said that cells only waited their turn. Seed 153 of that test found it.
+- **A link that stayed cut for ever** after all members restarted, in seed 16. A view from before the restart had the later clock, and members kept passing it to
+  each other as if it had come straight. Only direct views are passed on now. No other test needs a healed link to be trusted again.
 
 ## Full is not slow
 

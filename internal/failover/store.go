@@ -108,7 +108,7 @@ func (s *store) hear(now time.Duration, b *msg.Beat) (urgent bool) {
 		return urgent
 	}
 	if b.Usage != nil {
-		s.usage.note(b.Usage)
+		s.note(b.Usage)
 	}
 	for _, r := range b.Reports {
 		if r.Boot == 0 {

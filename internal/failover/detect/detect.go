@@ -82,6 +82,9 @@ type site struct {
 	view             *View
 	viewAt, directAt time.Duration
 	dead             bool
+	// direct is the view that arrived at directAt. Only it is passed on: one from before a restart
+	// can seem the newer, and would go round for ever.
+	direct *View
 }
 
 // takeView reports whether the member's opinion has changed.
@@ -133,7 +136,7 @@ func (d *Detector) HearMember(now time.Duration, from cell.Site, v *View) bool {
 	s := &d.sites[from]
 	d.hear(&s.member, 0)
 	d.hearSite(from)
-	s.directAt = d.now
+	s.direct, s.directAt = v, d.now
 	changed := d.hearPassed(&v.Passed)
 	// A view from the past is late, unless the sender's machine has restarted.
 	if s.view != nil && v.Sent < s.view.Sent && d.now-s.viewAt < viewFresh {

@@ -13,12 +13,12 @@ import "github.com/ferrowise/cellgate/internal/cell"
 func (d *Detector) passOn() (views [cell.Sites]*View) {
 	for id := range d.sites {
 		s := &d.sites[id]
-		if cell.Site(id) == d.self || s.view == nil || d.now-s.directAt >= viewFresh {
+		if cell.Site(id) == d.self || s.direct == nil || d.now-s.directAt >= viewFresh {
 			continue
 		}
 		for i := range d.sites {
 			if v := d.recentView(cell.Site(i)); v != nil && (v.Sites[id] || v.Unheard[id]) {
-				views[id] = s.view
+				views[id] = s.direct
 			}
 		}
 	}
