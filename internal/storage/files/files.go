@@ -10,7 +10,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 )
 
 // ErrDisplaced means that a path no longer leads to what was opened there.
@@ -25,7 +24,7 @@ func Identify(info vfs.FileInfo, err error) (ID, error) {
 		return ID{}, err
 	}
 	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
-		return ID{stat.Dev, stat.Ino}, nil
+		return ID{uint64(stat.Dev), stat.Ino}, nil //nolint:unconvert // Dev is narrower on macOS.
 	}
 	return ID{}, nil
 }
@@ -38,14 +37,4 @@ func CheckPlace(in vfs.FS, path string, want ID) error {
 		return fmt.Errorf("%s: %w", path, ErrDisplaced)
 	}
 	return err
-}
-
-// DropCache makes the next reads of a file come from the disk, but for the pages
-// that still wait to be written. After a failed write-back Linux keeps the pages
-// and marks them clean, so they can be read though no sync will ever write them.
-func DropCache(file vfs.File) error {
-	if file.Fd() == vfs.InvalidFd {
-		return nil
-	}
-	return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 }
