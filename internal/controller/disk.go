@@ -11,7 +11,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ferrowise/cellgate/internal/atomicfile"
+	"github.com/ferrowise/cellgate/internal/storage/files"
 )
 
 // The Raft log is one file of frames: a CRC-32C of the rest of the frame and a
@@ -32,7 +35,8 @@ type fileDisk struct {
 	log  *slog.Logger
 	// file is open for appending, from the first Replace on. The boot rule
 	// begins every life with one, which also removes a damaged end.
-	file *os.File
+	file  *os.File
+	place files.ID
 }
 
 func newFileDisk(dir string, log *slog.Logger) *fileDisk {
@@ -70,7 +74,18 @@ func (d *fileDisk) Append(record []byte) error {
 	if _, err := d.file.Write(appendFrame(nil, record)); err != nil {
 		return err
 	}
-	return d.file.Sync()
+	if err := d.file.Sync(); err != nil {
+		return err
+	}
+	return d.checkPlace()
+}
+
+// checkPlace fails if a restart would not find the open file.
+func (d *fileDisk) checkPlace() error {
+	if d.file == nil {
+		return nil
+	}
+	return files.CheckPlace(vfs.Default, d.path, d.place)
 }
 
 // Replace swaps in a file that holds only this record.
@@ -80,6 +95,10 @@ func (d *fileDisk) Replace(record []byte) error {
 		return err
 	}
 	d.file, err = os.OpenFile(d.path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	d.place, err = files.Identify(vfs.Default.Stat(d.path))
 	return err
 }
 

@@ -2,11 +2,15 @@ package controller
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/ferrowise/cellgate/internal/storage/files"
 )
 
 func writtenDisk(t *testing.T) (*fileDisk, [][]byte) {
@@ -48,6 +52,23 @@ func TestDamageLeavesAnOlderDisk(t *testing.T) {
 			if err != nil || len(got) >= len(records) || !slices.EqualFunc(got, records[:len(got)], bytes.Equal) {
 				t.Fatalf("with damage at byte %d, loaded %q, %v", i, got, err)
 			}
+		}
+	}
+}
+
+func TestNoRecordIsVouchedForInALostFolder(t *testing.T) {
+	for name, lose := range map[string]func(dir string) error{
+		"deleted": os.RemoveAll,
+		"replaced by a copy": func(dir string) error {
+			return errors.Join(os.Rename(dir, dir+".old"), os.CopyFS(dir, os.DirFS(dir+".old")))
+		},
+	} {
+		d, _ := writtenDisk(t)
+		if err := errors.Join(d.Replace([]byte("first")), lose(filepath.Dir(d.path))); err != nil {
+			t.Fatal(err)
+		}
+		if err := errors.Join(d.Append([]byte("vote")), d.Close()); !errors.Is(err, files.ErrDisplaced) {
+			t.Errorf("with the folder %s, Append returned %v", name, err)
 		}
 	}
 }
