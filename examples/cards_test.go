@@ -1,0 +1,163 @@
+package examples_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/lab"
+	"github.com/ferrowise/cellgate/internal/lab/labtest"
+)
+
+// runIn runs a program in a folder, and returns all that it printed.
+func runIn(dir, program string, args ...string) (string, error) {
+	cmd := exec.Command(program, args...)
+	cmd.Dir = dir
+	out, err := cmd.CombinedOutput()
+	return string(out), err
+}
+
+func mustRunIn(t *testing.T, dir, program string, args ...string) string {
+	t.Helper()
+	out, err := runIn(dir, program, args...)
+	if err != nil {
+		t.Fatalf("%s %s: %v\n%s", program, args, err, out)
+	}
+	return out
+}
+
+// buildCards does as docs/applications.md says, with a clone of what is committed.
+func buildCards(t *testing.T) string {
+	checkout, dir := must(filepath.Abs("..")), t.TempDir()
+	if _, err := os.Stat(filepath.Join(checkout, ".git")); err != nil || testing.Short() {
+		t.Skip("clones the repository, and runs real processes")
+	}
+	clone, own := filepath.Join(dir, "clone"), filepath.Join(dir, "own")
+	mustRunIn(t, dir, "git", "clone", "--quiet", "--depth=1", "file://"+checkout, clone)
+	if err := os.CopyFS(own, os.DirFS(filepath.Join(clone, "examples", "cards"))); err != nil {
+		t.Fatal(err)
+	}
+	mustRunIn(t, own, "go", "mod", "edit", "-replace", "github.com/ferrowise/cellgate="+clone)
+	mustRunIn(t, own, "go", "build")
+	return filepath.Join(own, "cards")
+}
+
+func TestCardsKeepThePromisesThroughASiteCut(t *testing.T) {
+	cards, dir := buildCards(t), labtest.Dir(t)
+	mustRunIn(t, dir, cards, "lab", "up", "--dir", dir, "--stores", "1", "--gateways", "1")
+	l := must(lab.Open(dir))
+	b := newBank(t, must(l.Info()))
+
+	// Each phase lasts until every holder has made progress in it.
+	holders := make([]*holder, 100)
+	var load sync.WaitGroup
+	var stop atomic.Bool
+	for i := range holders {
+		holders[i] = b.newHolder(i)
+		load.Go(func() {
+			for !stop.Load() && !t.Failed() {
+				holders[i].step()
+			}
+		})
+	}
+	end := func() { stop.Store(true); load.Wait() }
+	defer end()
+	phase := func(name string, writes int64) {
+		before := make([]int64, len(holders))
+		for i, h := range holders {
+			before[i] = h.acknowledged.Load()
+		}
+		for i, h := range holders {
+			b.await("a card takes writes "+name, func() bool { return h.acknowledged.Load() >= before[i]+writes })
+		}
+		t.Logf("%s: the longest write took %v", name, time.Duration(b.longest.Swap(0)).Round(time.Millisecond))
+	}
+	phase("before the cut", 4)
+	mustRunIn(t, dir, cards, "lab", "cut", "c", "--dir", dir)
+	phase("during the cut", 8)
+	moved := 0
+	for _, h := range holders {
+		if h.leftSite("c") {
+			moved++
+		}
+	}
+	mustRunIn(t, dir, cards, "lab", "heal", "--dir", dir)
+	phase("after the heal", 8)
+	end()
+	if moved == 0 {
+		t.Error("no card's home was in the site that was cut")
+	}
+
+	for _, h := range holders {
+		load.Go(h.checkAtEnd)
+	}
+	load.Wait()
+	for i := range b.paid {
+		want := fmt.Sprintf(`{"balance":%d,"payments":%d}`, b.paid[i].Load(), b.payments[i].Load())
+		b.await(fmt.Sprintf("merchant %d has %s", i, want), func() bool {
+			return b.send(0, request{path: fmt.Sprint("/v1/merchants/m", i)}).body == want
+		})
+	}
+	t.Logf("%d answers checked; %d cards failed over; %d stale stamps refused", b.checked.Load(), moved, b.stale.Load())
+	if b.stale.Load() == 0 {
+		t.Error("no write was stamped with a stale epoch")
+	}
+
+	var verified struct{ Verdict string }
+	b.await("verify finds every copy equal", func() bool {
+		out, _ := runIn(dir, cards, "verify", "--json", "--cpu", "100", "--dir", dir)
+		if _ = json.NewDecoder(strings.NewReader(out)).Decode(&verified); verified.Verdict == "faulty" {
+			t.Error(out)
+		}
+		return verified.Verdict == "sound"
+	})
+	t.Run("holds expire", func(t *testing.T) { checkExpiry(t, b) })
+	t.Run("the wallet refuses this cluster", func(t *testing.T) { checkRefusals(t, l, cards) })
+}
+
+func checkExpiry(t *testing.T, b *bank) {
+	post := func(path, key, body string) reply {
+		return b.insist(0, request{path: "/v1/cards/late" + path, key: key, body: body})
+	}
+	post("/funds", "fund", `{"amount":10}`)
+	post("/holds/h", "reserve", `{"merchant":"m","amount":7,"seconds":1}`)
+	sweeps := 0
+	b.await("the hold is released", func() bool {
+		sweeps++
+		return strings.HasPrefix(post("/expire", fmt.Sprint(sweeps), "{}").body, `{"available":10,"reserved":0`)
+	})
+	if got := post("/holds/h/capture", "capture", `{"amount":7}`); !strings.Contains(got.body, "hold_not_open") {
+		t.Errorf("an expired hold's capture got %s", got.body)
+	}
+}
+
+func checkRefusals(t *testing.T, l *lab.Lab, cards string) {
+	wallet, dir, walletDir := labtest.Binary(t), l.Dir(), t.TempDir()
+	nodes := must(l.Info()).Nodes
+	store := nodes[slices.IndexFunc(nodes, func(n lab.Node) bool { return n.Name == "store-a1" })]
+	mustRunIn(t, dir, cards, "lab", "down", "--dir", dir)
+	mustRunIn(t, dir, wallet, "lab", "seed", "--users", "1", "--stores", "1", "--dir", walletDir)
+	const ofCards, ofWallet = `runs the application "cards"`, `runs the application "wallet"`
+	for _, c := range []struct{ program, line, want string }{
+		{wallet, "store --name store-a1 --dir " + dir, ofCards},
+		{wallet, "gateway --name gateway-a1 --dir " + dir, ofCards},
+		{wallet, "controller --name controller-a --dir " + dir, ofCards},
+		{wallet, "verify --dir " + dir, ofCards},
+		{wallet, "lab up --dir " + dir, ofCards},
+		{wallet, "store --name store-a1 --dir " + walletDir + " --data " + store.DataDir, `of cluster "cards.`},
+		{cards, "store --name store-a1 --dir " + walletDir, ofWallet},
+		{cards, "store --name store-a1 --dir " + dir + " --data " + filepath.Join(walletDir, "data", "store-a1"), "it is not this node's"},
+	} {
+		if out, err := runIn(dir, c.program, strings.Fields(c.line)...); err == nil || !strings.Contains(out, c.want) {
+			t.Errorf("%s %s gave %v, want %q:\n%s", filepath.Base(c.program), c.line, err, c.want, out)
+		}
+	}
+}
