@@ -7,7 +7,7 @@ wallet's own work is small beside them, so the count is what to design for.
 
 ## Measured
 
-`go test ./internal/wallet -run - -bench .`, on one core of a busy 32-core AMD EPYC, over a map, with a 36-byte key:
+`go test ./wallet -run - -bench .`, on one core of a busy 32-core AMD EPYC, over a map, with a 36-byte key:
 
 | | Gets | Puts and deletes | bytes | wallet's own time |
 |---|---|---|---|---|

@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/kv"
 	"github.com/ferrowise/cellgate/internal/storage/files"
 	"github.com/ferrowise/cellgate/internal/threads"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 const (
