@@ -45,6 +45,9 @@ Capacity is load over CPU time, and fixed costs make an empty store look slow. T
 considered. But the planner evens out the quotient, which is CPU time itself, so the error only shortens its steps. In the trace `load`, whose stores' costs
 differ from those assumed, a store at 2.05 times the median reaches the band in 25 moves. A spare's cost, half a standby's, is a guess.
 
+On ten running stores at 6,000 requests/s, nothing moved in 50 s of even load. An account with 1,550 writes a second, for the next 50 s, then caused
+41 switches and 2 copies, the last 9 s after it had cooled. No request failed. That is one run of `scripts/strain -hot 200`.
+
 ## What went wrong first
 
 - **Evacuation as a constraint on the wanted placement.** Evacuating three sites and restoring them then made 196 copies instead of 76, and lost the regular

@@ -90,12 +90,19 @@ func (d *round) seemsComplete(r cell.Record, s *store) bool {
 
 // bestStandby returns the cheapest next standby for a next home.
 func (d *round) bestStandby(r cell.Record, home *store) (*store, cost) {
-	return d.cheapest(r.Cell, func(s *store) cost {
-		if s.Site == home.Site || !d.usable(s) {
-			return costImpossible
-		}
-		return d.fitness(r, s) + d.linkCost(home, s)
-	})
+	among := func(anyStore bool) (*store, cost) {
+		return d.cheapest(r.Cell, func(s *store) cost {
+			if s.Site == home.Site || !anyStore && !s.hasCopy(r.Cell) || !d.usable(s) {
+				return costImpossible
+			}
+			return d.fitness(r, s) + d.linkCost(home, s)
+		})
+	}
+	// Usually a store with a copy will do, and the many others need not be priced.
+	if s, c := among(false); c < costNoCopy {
+		return s, c
+	}
+	return among(true)
 }
 
 // cheapest returns the store that costs least, or nobody. Ties go by a hash, so
