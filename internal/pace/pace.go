@@ -15,8 +15,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/threads"
 )
 
-// The longest window of each role. A read passes a host's router once with a wait,
-// a site's router twice and a store once, so together they add about 25 ms at most.
+// The window of each role on a busy machine. A read passes a host's router once with a wait,
+// a site's router twice and a store once, so together they add about 25 ms at most. On a
+// machine that is full they double, since waiting there for the core would take longer.
 const (
 	HostRouter = 10 * time.Millisecond
 	SiteRouter = 4 * time.Millisecond
@@ -25,20 +26,22 @@ const (
 
 const (
 	sampleEvery = 250 * time.Millisecond
-	// The window grows from nothing to its longest between these shares of busy time.
+	// The window grows from nothing to its usual length between these shares of busy time.
 	calm, busy = 0.15, 0.55
-	// manyCores make the longest window too short to be worth measuring for.
+	// It doubles between these, where a virtual machine's quota begins to stop it.
+	throttled, full = 0.65, 0.85
+	// manyCores make the window too short to be worth measuring for.
 	manyCores = 8
 )
 
 // Window follows the machine's load. It is safe for concurrent use.
 type Window struct {
-	longest time.Duration
+	usual   time.Duration
 	present atomic.Int64
 }
 
 // New returns a Window that is zero until Follow has measured the load.
-func New(longest time.Duration) *Window { return &Window{longest: longest} }
+func New(usual time.Duration) *Window { return &Window{usual: usual} }
 
 // Get returns the present length.
 func (w *Window) Get() time.Duration { return time.Duration(w.present.Load()) }
@@ -64,7 +67,8 @@ func (w *Window) Follow(ctx context.Context) {
 
 // adjust opens the window at once and closes it slowly, since a longer window lowers the load.
 func (w *Window) adjust(load float64, cores int) {
-	want := time.Duration(float64(w.longest) * min(max((load-calm)/(busy-calm), 0), 1) / float64(cores))
+	ramp := func(from, to float64) float64 { return min(max((load-from)/(to-from), 0), 1) }
+	want := time.Duration(float64(w.usual) * (ramp(calm, busy) + ramp(throttled, full)) / float64(cores))
 	w.present.Store(int64(max(want, w.Get()*3/4)))
 }
 

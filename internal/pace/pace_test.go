@@ -10,7 +10,7 @@ func TestWindowFollowsLoadAndCores(t *testing.T) {
 		load  float64
 		cores int
 		want  time.Duration
-	}{{0.05, 1, 0}, {0.35, 1, Store / 2}, {1, 1, Store}, {1, 4, Store / 4}} {
+	}{{0.05, 1, 0}, {0.35, 1, Store / 2}, {0.6, 1, Store}, {1, 1, 2 * Store}, {0.6, 4, Store / 4}} {
 		w := New(Store)
 		if w.adjust(tc.load, tc.cores); w.Get().Round(time.Microsecond) != tc.want {
 			t.Errorf("%+v gives %v", tc, w.Get())
