@@ -52,7 +52,9 @@ The listing gives the size before anything is written, so the receiver refuses t
 the log's tail while it waits for its snapshot, and can trim none of it, so it also stops taking that. The source has the opposite risk: its snapshot keeps the
 tables that compactions replace. It lets go when its disk is full and still filling, which costs little now that a fetch keeps its tables.
 
-# The limits that age brought
+With 240 MiB free on two disks and a cell of over 400 MB, both stores refused it and stayed at 86% used for five minutes. Before, both exited.
+
+## The limits that age brought
 
 | Limit | Cause | Change |
 |---|---|---|
@@ -63,7 +65,10 @@ tables that compactions replace. It lets go when its disk is full and still fill
 
 The simulator missed all four: its runs last seconds, and it checks answers, not costs.
 
-## Filters that do not fit
+In a lab at 1,500 requests/s, a site was killed and restarted and then another cut, 129 times in 13 minutes. From the verdict to the last opening, the median was
+0.18 s in the first ten cuts and 0.15 s in the last ten. Cuts 10 to 19 took 0.5 to 1.3 s, while the machine's load average was about 400.
+
+### Filters that do not fit
 
 All of a key's bits in Pebble's filter lie in one line of 64 bytes. So the upper levels' filters stay in memory, and of the rest a write reads the 1 KiB page
 with its line. Pebble's checksum covers only the whole filter, and a lost bit would let a payment apply twice, so each page has a checksum in memory. A false
@@ -74,7 +79,10 @@ Smaller tables would have smaller filters, but only for new data, and with many 
 `go test ./internal/storage -run xxx -bench AgedWrite -benchtime 2000000x -cpu 2` is one cell with its share of the memory. It has the engine alone, with
 compactions, so the same microseconds are a smaller share of a whole write. The load average was 90 to 400.
 
-| Keys | CPU for a write, in two runs | Of which the writer's own, in the second | Tables read |
+| Keys | CPU for a write, in three runs | The writer's own, in the last two | Tables read |
 |---|---|---|---|
-| What the filters have room for | 25.4 and 32.6 µs | 13.1 µs | 2.8 and 2.6 KB |
-| Ten times that | 32.9 and 30.5 µs | 15.5 µs | 4.1 and 3.8 KB |
+| What the filters have room for | 25.4, 32.6, 23.0 µs | 13.1, 10.3 µs | 2.6 to 2.9 KB |
+| Ten times that | 32.9, 30.5, 24.0 µs | 15.5, 12.4 µs | 3.8 to 4.1 KB |
+| Ten times, before the change (one run of 200,000) | 106 µs | 98 µs | 247 KB |
+
+The first pair ran one after the other, and the others side by side.
