@@ -137,6 +137,17 @@ func (c *Command) Decode(buf []byte) error {
 	return r.Done()
 }
 
+// Subject returns the Account of an encoded command, and its Key if it has one. Unlike
+// Decode it allocates nothing: both point into command.
+func Subject(command []byte) (account, key []byte) {
+	k := codec.Reader(command)
+	codeVersion(&k)
+	codec.Uint(&k, new(Op))
+	codec.Bytes(&k, &account)
+	codec.Bytes(&k, &key)
+	return account, key
+}
+
 func (c *Command) code(k *codec.Coder) {
 	codeVersion(k)
 	codec.Uint(k, &c.Op)

@@ -1,4 +1,4 @@
-// Package verify compares each cell's copies, and adds up the money, on a cluster
+// Package verify compares each cell's copies, and runs the application's audit, on a cluster
 // that is taking writes. It writes to no log and holds up no request.
 //
 // Run, in the operator's command, leads each store's audit.Auditor through four stages:
@@ -8,7 +8,7 @@
 //     furthest mark of a cell is its target, and is committed.
 //  3. Rolling. The store reads its own log from each view to the target, into
 //     memory. Every copy can now be read as it was at exactly the target.
-//  4. Reading. The store hashes each copy, slowly, and adds up the money in some.
+//  4. Reading. The store hashes each copy, slowly, and audits some.
 //
 // A transfer is applied in its receiver's cell at least a commit after its sender's,
 // so targets noted closer together than that agree on every transfer. Nothing relies

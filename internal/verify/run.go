@@ -223,7 +223,7 @@ func (r *run) ask(ctx context.Context, p *party) {
 }
 
 // aim gives each cell the furthest of its marks as its target. The copy that
-// was there adds up the money, since it is sure to be able to.
+// was there audits it, since it is sure to be able to.
 func (r *run) aim() (targets [cell.Count]cell.Mark) {
 	var furthest [cell.Count]*audit.Target
 	for _, p := range r.parties {

@@ -34,12 +34,6 @@ func render(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
 	return answer, nil
 }
 
-// asked decodes a command that parse has encoded.
-func asked(command []byte) (c wallet.Command) {
-	_ = c.Decode(command)
-	return c
-}
-
 // jsonText is JSON being written. Each method appends its first argument as it
 // is, then a value.
 type jsonText []byte
@@ -52,6 +46,11 @@ func (b jsonText) number(before string, n int64) jsonText {
 
 func (b jsonText) text(before, s string) jsonText {
 	b, _ = jsontext.AppendQuote(b.raw(before), s) // It repairs invalid UTF-8, which is its only error.
+	return b
+}
+
+func (b jsonText) name(before string, s []byte) jsonText {
+	b, _ = jsontext.AppendQuote(b.raw(before), s)
 	return b
 }
 
@@ -68,16 +67,17 @@ func list[T any](b jsonText, items []T, item func(jsonText, *T) jsonText) jsonTe
 }
 
 func renderResult(b jsonText, command []byte, r *wallet.Result) jsonText {
+	account, key := wallet.Subject(command)
 	switch r.Op {
 	case wallet.OpOpen, wallet.OpAccount:
-		return b.text(`{"id":`, asked(command).Account).number(`,"balance":`, r.Balance).number(`,"version":`, int64(r.Version)).raw("}")
+		return b.name(`{"id":`, account).number(`,"balance":`, r.Balance).number(`,"version":`, int64(r.Version)).raw("}")
 	case wallet.OpEntries:
 		return list(b.raw(`{"entries":`), r.Entries, renderEntry).raw("}")
 	case wallet.OpTransferStatus:
-		return b.text(`{"key":`, asked(command).Key).text(`,"to":`, r.Transfer.To).number(`,"amount":`, r.Transfer.Amount).
+		return b.name(`{"key":`, key).text(`,"to":`, r.Transfer.To).number(`,"amount":`, r.Transfer.Amount).
 			text(`,"status":`, r.Transfer.Status.String()).raw("}")
 	case wallet.OpKeyStatus, wallet.OpCancel:
-		return renderRecorded(b.text(`{"key":`, asked(command).Key), r).raw("}")
+		return renderRecorded(b.name(`{"key":`, key), r).raw("}")
 	case wallet.OpImport:
 		b = b.number(`{"opened":`, int64(r.Imported.Opened)).number(`,"existing":`, int64(r.Imported.Existing))
 		return list(b.raw(`,"conflicts":`), r.Imported.Conflicts, renderOpening).raw("}")
