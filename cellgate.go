@@ -54,6 +54,11 @@ type Table struct {
 	// Row returns a string, an int64 or a time.Time for each column, or nil if the key is
 	// not of this table. The value is not empty. It may be called concurrently.
 	Row func(key, value []byte) ([]any, error)
+	// Prefix, if set, starts all of its keys, so that `export` need not read the others.
+	Prefix string
+	// NewestFirst says that of related rows the later have the lower keys. `export` then
+	// reads the keys backwards, and so gives the rows in the order in which they were written.
+	NewestFirst bool
 }
 
 // Audit checks rules that span a cell or the cluster, such as that no money is made.

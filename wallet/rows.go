@@ -8,8 +8,9 @@ import (
 
 // Tables shows the ledgers and the balances as rows.
 var Tables = []cellgate.Table{
-	{Name: "entries", Columns: []string{"account", "version", "kind", "amount", "balance", "key", "counterparty", "time"}, Row: entryRow},
-	{Name: "accounts", Columns: []string{"account", "balance", "version"}, Row: accountRow},
+	{Name: "entries", Columns: []string{"account", "version", "kind", "amount", "balance", "key", "counterparty", "time"}, Row: entryRow,
+		Prefix: string(tableLedger), NewestFirst: true},
+	{Name: "accounts", Columns: []string{"account", "balance", "version"}, Row: accountRow, Prefix: string(tableAccount)},
 }
 
 func entryRow(key, value []byte) ([]any, error) {

@@ -163,17 +163,21 @@ func (c *Client) AskStore(ctx context.Context, member, store string, order, repo
 
 // call makes one request of one member, and decodes the answer into out.
 func (c *Client) call(ctx context.Context, member, method, path string, in, out any) error {
-	node, ok := c.cfg.Named(member)
-	if !ok {
-		return fmt.Errorf("the configuration has no member %q", member)
-	}
 	var body bytes.Buffer
 	if in != nil {
 		if err := json.NewEncoder(&body).Encode(in); err != nil {
 			return err
 		}
 	}
-	req, err := http.NewRequestWithContext(ctx, method, c.cfg.URL(node)+path, &body)
+	return c.send(ctx, member, method, path, &body, out)
+}
+
+func (c *Client) send(ctx context.Context, member, method, path string, body io.Reader, out any) error {
+	node, ok := c.cfg.Named(member)
+	if !ok {
+		return fmt.Errorf("the configuration has no member %q", member)
+	}
+	req, err := http.NewRequestWithContext(ctx, method, c.cfg.URL(node)+path, body)
 	if err != nil {
 		return err
 	}

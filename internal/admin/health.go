@@ -36,6 +36,8 @@ var Rules = []Rule{
 	{"cells_away", Risk, cells("are not yet where they belong", func(c Cell) bool { return !c.Settled })},
 	{"unreported", Risk, unreported},
 
+	{"backup_stale", Notice, backupStale},
+	{"backup_unexpired", Notice, backupUnexpired},
 	{"force_unsigned", Notice, forcesUnsigned},
 	{"config_old", Notice, configOld},
 	{"machine_refused", Notice, machinesRefused},

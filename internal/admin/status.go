@@ -42,6 +42,8 @@ type Status struct {
 	Rollout    Rollout     `json:"rollout"`
 	// BalanceStopped says that nothing moves for balance, since an operator has stopped the work under way.
 	BalanceStopped bool `json:"balance_stopped,omitempty"`
+	// Backup is nil if none was ever started.
+	Backup *Backup `json:"backup,omitempty"`
 	// FailedShare is the share of requests that failed in each of the last five seconds, at least.
 	FailedShare float64 `json:"failed_share"`
 	// Findings is what Diagnose makes of all the above.

@@ -43,6 +43,9 @@ func (m Mark) Compare(o Mark) int {
 	return cmp.Compare(m.Position, o.Position)
 }
 
+// Plus shifts a mark. A restored cell's application sees its marks above those in the archive.
+func (m Mark) Plus(o Mark) Mark { return Mark{m.Epoch + o.Epoch, m.Position + o.Position} }
+
 func (m Mark) String() string { return fmt.Sprintf("%d/%d", m.Epoch, m.Position) }
 
 // Seeded is the mark of state that was written straight to the stores before

@@ -33,7 +33,7 @@ func changeCommand(cmd *cobra.Command, req *admin.Change, prepare func(args []st
 	flags := cmd.Flags()
 	flags.BoolVar(&req.DryRun, "dry-run", false, "check the change and show it, but do not make it")
 	flags.StringVar(&req.By, "by", "", "the `name` to record in the events (default user@host)")
-	moves := req.Op != failover.OpHold && req.Op != failover.OpRelease && req.Op != failover.OpStop && req.Op != failover.OpSignOff
+	moves := req.Op != failover.OpHold && req.Op != failover.OpRelease && req.Op != failover.OpStop && req.Op != failover.OpSignOff && req.Op != failover.OpBackup
 	if moves {
 		flags.BoolVar(&noWait, "no-wait", false, "return once the change is recorded")
 		flags.DurationVar(&timeout, "timeout", 0, "stop waiting after this long; the work goes on")

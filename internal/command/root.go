@@ -39,6 +39,7 @@ const (
 	GroupTry    = "Try and test"
 	GroupLook   = "Look at a cluster"
 	GroupChange = "Change a cluster"
+	GroupData   = "Back up and export"
 	GroupNodes  = "Set up and run nodes"
 )
 
@@ -58,6 +59,7 @@ func Root(app cellgate.App) *cobra.Command {
 	Add(root, GroupTry, labCommand())
 	Add(root, GroupLook, statusCommand(), cellCommand(app), locateCommand(app), eventsCommand(), verifyCommand(app))
 	Add(root, GroupChange, siteCommand(), rebalanceCommand(), holdCommand(), releaseCommand(), stopCommand(), recoverCommand())
+	Add(root, GroupData, backupCommand(app), restoreCommand(app), exportCommand(app))
 	Add(root, GroupNodes, initCommand(), controllerCommand(), storeCommand(app), routerCommand(), gatewayCommand(app), versionCommand())
 	return root
 }

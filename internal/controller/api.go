@@ -38,14 +38,15 @@ func (c *controller) serveAdmin(ctx context.Context, listener net.Listener) erro
 func (c *controller) routes() *http.ServeMux {
 	mux, slots := http.NewServeMux(), make(chan struct{}, maxAdminCalls)
 	for pattern, h := range map[string]handler{
-		"GET /v1/status":                 c.getStatus,
-		"GET /v1/events":                 c.getEvents,
-		"GET /v1/table":                  c.getTable,
-		"GET /v1/table.map":              c.getTableMap,
-		"GET /v1/traffic":                c.getTraffic,
-		"GET /v1/members":                c.getMembers,
-		"POST /v1/changes":               c.postChange,
-		"POST /v1/stores/{store}/verify": c.postVerify,
+		"GET /v1/status":                  c.getStatus,
+		"GET /v1/events":                  c.getEvents,
+		"GET /v1/table":                   c.getTable,
+		"GET /v1/table.map":               c.getTableMap,
+		"GET /v1/traffic":                 c.getTraffic,
+		"GET /v1/members":                 c.getMembers,
+		"POST /v1/changes":                c.postChange,
+		"POST /v1/stores/{store}/verify":  c.postVerify,
+		"POST /v1/stores/{store}/restore": c.postRestore,
 	} {
 		mux.Handle(pattern, c.guard(slots, h))
 	}

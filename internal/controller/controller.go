@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrowise/cellgate/internal/backup"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/clock"
 	"github.com/ferrowise/cellgate/internal/member"
@@ -46,6 +47,7 @@ type controller struct {
 	relay   relay
 	traffic traffic
 	health  healthReports
+	backup  *backup.Coordinator
 	// announced is the sum of the epochs that announce last logged.
 	announced uint64
 
@@ -79,6 +81,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	if err != nil {
 		return err
 	}
+	c.backup = backup.NewCoordinator(c.net.Send, n.Log)
 	c.metrics = newMetrics(c)
 	if err := c.net.Serve(c.receive); err != nil {
 		return err
@@ -97,6 +100,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	group.Go(func() error { return c.serveAdmin(ctx, listener) })
 	group.Go(func() error { c.fanOut(ctx); return nil })
 	group.Go(func() error { c.narrate(ctx); return nil })
+	group.Go(func() error { c.runBackup(ctx); return nil })
 	group.Go(func() error { c.shareTraffic(ctx); return nil })
 	group.Go(func() error { n.ReportHealth(ctx, c.net.Connected, c.sendHealth); return nil })
 	return group.Wait()
@@ -162,7 +166,13 @@ func (c *controller) receive(from msg.Addr, batch []msg.Message) {
 		case *msg.Health:
 			c.health.hear(from.Node, m)
 		case *msg.Verified:
-			c.relay.hear(from.Node, m)
+			c.relay.hear(from.Node, m.ID, m.Report)
+		case *msg.Reply:
+			c.relay.hear(from.Node, m.ID, msg.Encode(nil, m))
+		case *msg.BackupOrder:
+			c.backup.HearOrder(m)
+		case *msg.BackupReport:
+			c.backup.HearReport(from.Node, m)
 		default:
 			select {
 			case queue <- envelope{from, m}:

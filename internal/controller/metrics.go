@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -63,6 +64,9 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	g.set("gateways", "Subscribed gateways, of all members in reach.", float64(s.Gateways.Count), nil)
 	g.set("gateways_current", "Gateways that have confirmed the present routes.", float64(s.Gateways.Current), nil)
 	g.set("route_spread_seconds", "From the latest change to its latest confirmation by a gateway.", s.Gateways.SpreadMillis/1000, nil)
+	backup := cmp.Or(s.Backup, new(admin.Backup))
+	g.set("backup_on", "1 if the cluster is being backed up.", one(backup.On), nil)
+	g.set("backup_age_seconds", "The age of the newest cut that can be restored, or 0 if the backup is off.", one(backup.On)*backup.AgeSeconds, nil)
 	g.cells(s)
 	g.nodes(s)
 	for _, rule := range admin.Rules {

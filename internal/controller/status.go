@@ -31,7 +31,7 @@ func (c *controller) status(ctx context.Context) (*admin.Status, error) {
 			v := view{c.member, names{c.member.Topology()}, now, time.Now()}
 			s := v.status(c.node.Self.Name)
 			s.Nodes, s.FailedShare = c.describeNodes(v), c.traffic.failedShare()
-			s.Rollout = c.describeRollout(v)
+			s.Rollout, s.Backup = c.describeRollout(v), c.describeBackup(v)
 			s.Findings = s.Diagnose()
 			*r = recentStatus{s, raft, now}
 		}

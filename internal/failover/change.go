@@ -27,6 +27,7 @@ type draft struct {
 	Request
 	next     *settings
 	signed   *signOff
+	backup   *Backup
 	summary  string
 	warnings []string
 }
@@ -35,7 +36,7 @@ var operations = map[Op]func(*draft) error{
 	OpMove: (*draft).move, OpEvacuate: (*draft).evacuate, OpRestore: (*draft).restore,
 	OpAdd: (*draft).add, OpDrain: (*draft).drain, OpRetire: (*draft).retire, OpRebalance: (*draft).rebalance,
 	OpHold: (*draft).placeHold, OpRelease: (*draft).release, OpStop: (*draft).stop,
-	OpForce: (*draft).force, OpSignOff: (*draft).signOff, OpRecover: (*draft).recoverRecords,
+	OpForce: (*draft).force, OpSignOff: (*draft).signOff, OpRecover: (*draft).recoverRecords, OpBackup: (*draft).setBackup,
 }
 
 // Change checks an operator's request against the state and the health of the
@@ -49,7 +50,7 @@ func (b *Brain) Change(now time.Duration, wall time.Time, state *State, req Requ
 	if err := operations[req.Op](d); err != nil {
 		return Change{}, err
 	}
-	cmd := command{time: wall, steps: d.steps, settings: d.next, by: cmp.Or(req.By, "operator"), note: d.summary, asks: d.redirected(), signOff: d.signed}
+	cmd := command{time: wall, steps: d.steps, settings: d.next, by: cmp.Or(req.By, "operator"), note: d.summary, asks: d.redirected(), signOff: d.signed, backup: d.backup}
 	if req.IfEpoch != 0 {
 		cmd.ifCell, cmd.ifEpoch = *req.Cell, req.IfEpoch
 	}
@@ -93,7 +94,7 @@ func plainText(s string) bool {
 
 // redirected lists the cells that the new settings send somewhere they are not.
 func (d *draft) redirected() []cell.ID {
-	if d.steps != nil || !d.state.Started() || d.Op == OpHold || d.Op == OpRelease || d.Op == OpSignOff {
+	if d.steps != nil || !d.state.Started() || d.Op == OpHold || d.Op == OpRelease || d.Op == OpSignOff || d.Op == OpBackup {
 		return nil
 	}
 	var ids []cell.ID

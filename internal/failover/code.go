@@ -61,6 +61,9 @@ func codeState(c *codec.Coder, s *State) {
 		codePlacement(c, &s.before[id])
 		codec.Bool(c, &s.displaced[id])
 	}
+	if !ended(c) {
+		codeBackup(c, &s.backup)
+	}
 }
 
 func codeCommand(c *codec.Coder, cmd *command) {
@@ -92,6 +95,9 @@ func codeCommand(c *codec.Coder, cmd *command) {
 			codePlacement(c, &m.to)
 		})
 	})
+	if !ended(c) {
+		codec.Optional(c, &cmd.backup, codeBackup)
+	}
 }
 
 // codeConstraints has the part of the settings that an earlier release did not write.

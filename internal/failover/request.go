@@ -25,6 +25,7 @@ const (
 	OpForce     Op = "force"     // Cell; optionally Store and ConfirmStopped.
 	OpSignOff   Op = "sign_off"  // Cell and Reason.
 	OpRecover   Op = "recover"   // Nothing.
+	OpBackup    Op = "backup"    // Backup.
 )
 
 // Request is a change that an operator asks for. Sites and stores go by name.
@@ -46,7 +47,8 @@ type Request struct {
 	Failover bool          `json:"failover,omitempty"`
 	// ConfirmStopped is the operator's word that the processes of both members
 	// of the pair are stopped, and not just out of reach.
-	ConfirmStopped bool `json:"confirm_stopped,omitempty"`
+	ConfirmStopped bool    `json:"confirm_stopped,omitempty"`
+	Backup         *Backup `json:"backup,omitempty"`
 }
 
 // Change is an accepted Request. Nothing happens until Command is committed, so

@@ -34,6 +34,7 @@ type State struct {
 	unconfirmed [cell.Count]bool
 	// signedOff has the epoch of each cell's latest force that was signed off.
 	signedOff [cell.Count]cell.Epoch
+	backup    Backup
 }
 
 // command is one entry of the replicated log.
@@ -54,6 +55,7 @@ type command struct {
 	// signOff, if set, signs a force off.
 	signOff *signOff
 	replan  *replan
+	backup  *Backup
 }
 
 // replan is the planner's own change of the wanted placement. It is dropped if an operator
@@ -143,6 +145,9 @@ func (s *State) applySettings(cmd *command) {
 	// A cell that an evacuation has yet to move is at its wanted placement, and has not arrived.
 	for id := 0; id < cell.Count && s.settings.evacuated == [cell.Sites]bool{}; id++ {
 		s.maybeArrive(cell.ID(id))
+	}
+	if cmd.backup != nil {
+		s.backup = *cmd.backup
 	}
 	if cmd.signOff != nil {
 		s.signedOff[cmd.signOff.cell] = cmd.signOff.forced

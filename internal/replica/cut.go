@@ -120,6 +120,4 @@ func (h *home) markAnnounced() {
 }
 
 // machineMark is a mark of this cell's log as its Machine sees it.
-func (h *home) machineMark(m cell.Mark) cell.Mark {
-	return cell.Mark{Epoch: h.meta.Origin.Epoch + m.Epoch, Position: h.meta.Origin.Position + m.Position}
-}
+func (h *home) machineMark(m cell.Mark) cell.Mark { return m.Plus(h.meta.Origin) }

@@ -42,6 +42,8 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			s.net.Send(from, replica.AnswerQuery(m, s.spokesman.route))
 		case *msg.SnapshotQuery, *msg.SnapshotPart:
 			s.backfill.Handle(from, m)
+		case *msg.BackupOrder:
+			s.uploader.Hear(m)
 		case *msg.Verify:
 			s.net.Send(from, &msg.Verified{ID: m.ID, Report: s.auditor.Take(m.Order)})
 		}

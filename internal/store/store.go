@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/backfill"
+	"github.com/ferrowise/cellgate/internal/backup"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/clock"
 	"github.com/ferrowise/cellgate/internal/msg"
@@ -40,6 +41,7 @@ type store struct {
 	engine    *storage.Engine
 	backfill  *backfill.Service
 	auditor   *audit.Auditor
+	uploader  *backup.Uploader
 	losses    *audit.Losses
 	net       *wire.Net
 	pump      *wire.Pump
@@ -98,6 +100,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) (er
 	defer s.backfill.Close()
 	s.auditor = audit.NewAuditor(app.Audit, copies{s}, s.openLosses())
 	defer s.auditor.Close()
+	s.uploader = backup.NewUploader(archived{copies{s}}, n.Log)
 	s.registerMetrics()
 	s.noteDamage(s.engine.DamagedAtStart())
 	s.openCopies()
@@ -115,6 +118,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) (er
 	wg.Go(func() { s.tick(running) })
 	wg.Go(func() { s.loop(running) })
 	wg.Go(func() { s.reportUsage(running) })
+	wg.Go(func() { s.uploader.Run(running) })
 	wg.Go(func() { n.ReportHealth(running, s.net.Connected, s.spokesman.tell) })
 	<-ctx.Done()
 	s.handOver()

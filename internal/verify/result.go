@@ -96,7 +96,7 @@ func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
 				c.Finding = p.findings[i]
 			}
 			if c.Summary != nil {
-				summaries = append(summaries, cellgate.Summary{Cell: c.Cell, At: targets[id], JSON: c.Summary})
+				summaries = append(summaries, cellgate.Summary{Cell: c.Cell, At: targets[id].Plus(c.Origin), JSON: c.Summary})
 				c.Summary, c.Counted = nil, true
 			}
 			switch {

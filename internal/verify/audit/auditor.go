@@ -318,7 +318,15 @@ func (s *subject) read(pace *pacer, rules *cellgate.Audit, summarize bool) Findi
 	}
 	state := paced{&s.rolled, pace}
 	f, err := digest(state)
+	var meta replica.Meta
+	if err == nil {
+		meta, err = replica.ReadMeta(state)
+	}
+	if meta.Closed {
+		return Finding{Skipped: "the cell is being restored"}
+	}
 	if err == nil && summarize && rules != nil {
+		f.Origin = meta.Origin
 		f.Summary, err = rules.Summarize(s.id, state)
 		if err == nil && !json.Valid(f.Summary) {
 			err = errors.New("the application's summary is not JSON")

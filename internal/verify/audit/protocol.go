@@ -68,6 +68,8 @@ type Finding struct {
 	Bytes  int64  `json:"bytes"`
 	// Summary is from the application's Audit.
 	Summary json.RawMessage `json:"totals,omitempty"`
+	// Origin comes with it, and is what the application's marks are above the log's, after a restore.
+	Origin cell.Mark `json:"origin,omitzero"`
 	// Skipped says why the copy could not be brought to its target, and
 	// Unreadable why it could not be read once there.
 	Skipped    string `json:"skipped,omitempty"`

@@ -1,0 +1,95 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// StaleBackup is the age at which a backup is a finding. A failover adds a few seconds to the usual one or two.
+const StaleBackup = 30 * time.Second
+
+// Backup describes the cluster's continuous backup.
+type Backup struct {
+	On bool `json:"on"`
+	// Archive is the id of the archive at URL.
+	URL           string  `json:"url"`
+	Archive       string  `json:"archive"`
+	RetainSeconds float64 `json:"retain_seconds"`
+	// Cut is the newest that can be restored, or zero. It holds every write from before Time.
+	Cut  uint64    `json:"cut"`
+	Time time.Time `json:"time,omitzero"`
+	// AgeSeconds is the time since then, or since the backup was started if there is no cut.
+	AgeSeconds float64 `json:"age_seconds"`
+	// Behind lists the cells that hold back the next cut, and WithoutSnapshot counts those that await a snapshot.
+	Behind          []int `json:"cells_behind"`
+	WithoutSnapshot int   `json:"cells_without_snapshot"`
+	// Failures has the errors that nodes meet in the archive, and ExpiryFailure that of removing old objects.
+	Failures      []string `json:"failures"`
+	ExpiryFailure string   `json:"expiry_failure,omitempty"`
+}
+
+// BackupDelay says what keeps the next cut from the archive, or is empty.
+func (s *Status) BackupDelay() string {
+	b := s.Backup
+	switch {
+	case s.Leader == "":
+		return "the controller has no leader, which holds back every cut"
+	case len(b.Failures) > 0:
+		return fmt.Sprintf("%d nodes cannot use the archive, such as %s", len(b.Failures), b.Failures[0])
+	}
+	for _, id := range b.Behind {
+		if c := s.Cells[id]; c.Closed {
+			return fmt.Sprintf("cell %d takes no writes, which holds back every cut: %s", id, c.Reason)
+		}
+	}
+	switch {
+	case b.WithoutSnapshot > 0:
+		return fmt.Sprintf("%d cells await a snapshot", b.WithoutSnapshot)
+	case len(b.Behind) > 0:
+		return fmt.Sprintf("%d cells are behind, such as cell %d on %s, and any one holds back every cut", len(b.Behind), b.Behind[0], s.Cells[b.Behind[0]].HomeStore)
+	}
+	return ""
+}
+
+func backupStale(s *Status) string {
+	b := s.Backup
+	if b == nil || !b.On || b.AgeSeconds < StaleBackup.Seconds() {
+		return ""
+	}
+	detail := fmt.Sprintf("the backup lacks the last %v of writes", time.Duration(b.AgeSeconds)*time.Second)
+	if b.Cut == 0 {
+		detail = "the backup has no cut that is known to be restorable"
+	}
+	if why := s.BackupDelay(); why != "" {
+		detail += ": " + why
+	}
+	return detail
+}
+
+func backupUnexpired(s *Status) string {
+	if s.Backup == nil || s.Backup.ExpiryFailure == "" {
+		return ""
+	}
+	return "old objects cannot be removed from the backup's archive: " + s.Backup.ExpiryFailure
+}
+
+// RestoreAnswer is a store's reply to a step of a restore, in the encoding of package msg.
+type RestoreAnswer struct {
+	Reply []byte `json:"reply"`
+}
+
+// Restore has a member pass an encoded msg.Restore to a store, and returns the encoded msg.Reply.
+func (c *Client) Restore(ctx context.Context, member, store string, step []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, RestoreTimeout+askTimeout)
+	defer cancel()
+	var answer RestoreAnswer
+	err := c.send(ctx, member, http.MethodPost, "/v1/stores/"+url.PathEscape(store)+"/restore", bytes.NewReader(step), &answer)
+	return answer.Reply, err
+}
+
+// RestoreTimeout is how long a member waits for a store to answer a step of a restore.
+const RestoreTimeout = 10 * time.Second

@@ -1,0 +1,201 @@
+// Package archive reads and writes a cluster's backup, in a folder or in S3-compatible
+// storage. It knows cells, keys and log entries, and nothing of what they mean.
+//
+// Objects are written once. A cell's home writes snapshots of its state, and bundles
+// with the next piece of each of its cells' logs; a piece names the bundle with the one
+// before it. The controller's leader then writes a manifest, which names the last bundle
+// and the snapshots of every cell. A cut can be restored once it has a manifest.
+package archive
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/ferrowise/cellgate/codec"
+)
+
+const (
+	// magic starts every object, and holds the version of the format.
+	magic     = "cellgate-archive 1\n"
+	labelName = "label"
+	// maxObjectBytes is several times the largest object that is written.
+	maxObjectBytes = 256 << 20
+	// callTimeout bounds one call to the storage.
+	callTimeout = time.Minute
+)
+
+// ErrDamaged means that an object is not as it was written.
+var ErrDamaged = errors.New("damaged")
+
+// Archive is one cluster's backup. It is safe for concurrent use.
+type Archive struct {
+	label
+	URL    string
+	bucket bucket
+}
+
+// label is the first object of an archive.
+type label struct {
+	// ID is drawn when the archive is made. All other objects lie beneath it, so a
+	// cluster that was told of another archive in the same place cannot touch them.
+	ID string
+	// Application names the program whose data it holds.
+	Application string
+}
+
+func (l *label) code(c *codec.Coder) {
+	codec.String(c, &l.ID)
+	codec.String(c, &l.Application)
+}
+
+// Create makes an archive in a place that holds nothing.
+func Create(ctx context.Context, url, application string) (*Archive, error) {
+	b, err := openBucket(url)
+	if err != nil {
+		return nil, err
+	}
+	a, found := &Archive{label: label{randomName(), application}, URL: url, bucket: b}, ""
+	if err := a.list(ctx, "", "", func(name string) bool { found = name; return false }); err != nil {
+		return nil, err
+	}
+	if found != "" {
+		return nil, fmt.Errorf("%s is not empty: it holds %s; a new archive needs a place of its own", url, found)
+	}
+	return a, a.putCoded(ctx, labelName, a.code)
+}
+
+// Open opens the archive at a URL.
+func Open(ctx context.Context, url string) (*Archive, error) {
+	b, err := openBucket(url)
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{URL: url, bucket: b}
+	if err := a.getCoded(ctx, labelName, a.code); err != nil {
+		return nil, fmt.Errorf("cannot open an archive: %w", err)
+	}
+	return a, nil
+}
+
+// OpenOwn opens an archive for writing, unless the place has passed to another.
+func OpenOwn(ctx context.Context, url, id string) (*Archive, error) {
+	b, err := openBucket(url)
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{label: label{ID: id}, URL: url, bucket: b}
+	return a, a.Check(ctx)
+}
+
+// Check makes sure that the place still holds this archive.
+func (a *Archive) Check(ctx context.Context) error {
+	var found label
+	if err := a.getCoded(ctx, labelName, found.code); err != nil || found.ID == a.ID {
+		return err
+	}
+	return a.fault(labelName, errors.New("the place now holds another archive"))
+}
+
+// Unused reports whether the archive holds nothing but its label.
+func (a *Archive) Unused(ctx context.Context) (bool, error) {
+	unused := true
+	err := a.list(ctx, a.ID+"/", "", func(string) bool { unused = false; return false })
+	return unused, err
+}
+
+func randomName() string { return strings.ToLower(rand.Text()[:10]) }
+
+// numbered gives names that sort as their numbers do, in folders of 16^digits.
+func numbered(n uint64, digits int) string {
+	s := fmt.Sprintf("%016x", n)
+	return s[:16-digits] + "/" + s[16-digits:]
+}
+
+func (a *Archive) fault(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	place, _, _ := strings.Cut(a.URL, "?")
+	return fmt.Errorf("%s/%s: %w", strings.TrimRight(place, "/"), name, err)
+}
+
+// checksum covers the name too, so that one object cannot pass for another.
+func checksum(name string, data []byte) []byte {
+	h := sha256.New()
+	h.Write([]byte(name + "\x00"))
+	h.Write(data)
+	return h.Sum(nil)
+}
+
+func (a *Archive) put(ctx context.Context, name string, body []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	data := make([]byte, len(magic), len(magic)+s2.MaxEncodedLen(len(body))+sha256.Size)
+	copy(data, magic)
+	data = append(data, s2.Encode(data[len(magic):cap(data)], body)...)
+	return a.fault(name, a.bucket.put(ctx, name, append(data, checksum(name, data)...)))
+}
+
+func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	data, err := a.bucket.get(ctx, name)
+	if err != nil {
+		return nil, a.fault(name, err)
+	}
+	end := len(data) - sha256.Size
+	if end < 0 || !bytes.Equal(data[end:], checksum(name, data[:end])) {
+		return nil, a.fault(name, fmt.Errorf("%w: its checksum is wrong", ErrDamaged))
+	}
+	packed, ok := bytes.CutPrefix(data[:end], []byte(magic))
+	if size, err := s2.DecodedLen(packed); !ok || err != nil || size > maxObjectBytes {
+		return nil, a.fault(name, errors.New("it is in a format that this release does not read"))
+	}
+	body, err := s2.Decode(nil, packed)
+	return body, a.fault(name, err)
+}
+
+func (a *Archive) list(ctx context.Context, folder, after string, visit func(name string) bool) error {
+	// A listing may be long, so the limit is on its silences.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(callTimeout, cancel)
+	defer silence.Stop()
+	return a.fault(folder, a.bucket.list(ctx, folder, after, func(name string) bool {
+		silence.Stop()
+		defer silence.Reset(callTimeout)
+		return visit(name)
+	}))
+}
+
+// Objects are laid out as messages are, so that a later release can add fields.
+
+func (a *Archive) putCoded(ctx context.Context, name string, code func(*codec.Coder)) error {
+	c := codec.WireWriter(nil)
+	code(&c)
+	return a.put(ctx, name, c.Buffer())
+}
+
+func (a *Archive) getCoded(ctx context.Context, name string, code func(*codec.Coder)) error {
+	body, err := a.get(ctx, name)
+	if err != nil {
+		return err
+	}
+	c := codec.WireReader(body)
+	code(&c)
+	return a.fault(name, c.Done())
+}
+
+// Relabel makes a new archive of one that is Unused.
+func (a *Archive) Relabel(ctx context.Context, application string) error {
+	a.label = label{randomName(), application}
+	return a.putCoded(ctx, labelName, a.code)
+}

@@ -1,0 +1,223 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/archive"
+	"github.com/ferrowise/cellgate/internal/atomicfile"
+	"github.com/ferrowise/cellgate/internal/cell"
+)
+
+const (
+	// followEvery is how often a feed looks for a new cut.
+	followEvery = 250 * time.Millisecond
+	// maxExporters bounds the cells whose recent keys are in memory.
+	maxExporters = 16
+	chunkBytes   = 256 << 10
+)
+
+// Export writes the rows of one of the application's tables, from an archive alone.
+// The rows of one cell come in the order in which they were written; cells are mixed.
+type Export struct {
+	Archive *archive.Archive
+	Table   cellgate.Table
+	Format  Format
+	Out     io.Writer
+	// Note is told, in words, of what the reader of the rows should know.
+	Note func(string)
+
+	mu sync.Mutex
+}
+
+// cursor is how far a feed has got.
+type cursor struct {
+	Archive string                `json:"archive"`
+	Table   string                `json:"table"`
+	Cut     uint64                `json:"cut"`
+	Seq     uint64                `json:"seq"`
+	Marks   [cell.Count]cell.Mark `json:"marks"`
+}
+
+// At writes every row at a cut.
+func (e *Export) At(ctx context.Context, m *archive.Manifest) error {
+	if err := e.write(e.Format.header(e.Table.Columns)); err != nil {
+		return err
+	}
+	return e.advance(ctx, m, new(cursor))
+}
+
+// Follow writes every row, and then each that is written, until ctx ends. The file at
+// path keeps its place. It is saved after the rows, so they come at least once.
+func (e *Export) Follow(ctx context.Context, path string) error {
+	c, err := e.readCursor(path)
+	if err == nil && c.Cut == 0 {
+		err = e.write(e.Format.header(e.Table.Columns))
+	}
+	for err == nil {
+		var m *archive.Manifest
+		if m, err = e.Archive.NewestAbove(ctx, c.Cut); err == nil && m != nil {
+			err = e.advance(ctx, m, c)
+		}
+		if err == nil && m != nil {
+			err = e.saveCursor(path, c)
+		}
+		if !pause(ctx, followEvery) {
+			return nil
+		}
+	}
+	return err
+}
+
+func (e *Export) readCursor(path string) (*cursor, error) {
+	c := &cursor{Archive: e.Archive.ID, Table: e.Table.Name}
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return c, e.saveCursor(path, c)
+	} else if err != nil {
+		return nil, err
+	}
+	*c = cursor{}
+	if err := json.Unmarshal(data, c); err != nil {
+		return nil, fmt.Errorf("%s is not a feed's cursor: %w", path, err)
+	}
+	if c.Archive != e.Archive.ID || c.Table != e.Table.Name {
+		return nil, fmt.Errorf("%s is the cursor of another archive or table; name a new file to start from the beginning", path)
+	}
+	return c, nil
+}
+
+func (e *Export) saveCursor(path string, c *cursor) error {
+	if f, ok := e.Out.(*os.File); ok {
+		_ = f.Sync() // A pipe cannot be synced.
+	}
+	data, _ := json.Marshal(c) // No field can fail.
+	return atomicfile.Write(path, data, 0o600)
+}
+
+// advance writes the rows from a cursor to a cut, and moves the cursor there.
+func (e *Export) advance(ctx context.Context, m *archive.Manifest, c *cursor) error {
+	reader, err := e.Archive.Read(m)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	if c.Cut == 0 {
+		c.Seq = m.OldestSeq()
+	}
+	reader.Prefetch(ctx, c.Seq, func() {})
+	all, running := errgroup.WithContext(ctx)
+	all.SetLimit(min(2*runtime.GOMAXPROCS(0), maxExporters))
+	for id := range c.Marks {
+		all.Go(func() (err error) {
+			w := &rowWriter{Export: e}
+			if c.Marks[id], err = w.writeCell(running, reader, cell.ID(id), c.Marks[id]); err != nil {
+				return err
+			}
+			return e.write(w.chunk)
+		})
+	}
+	c.Cut, c.Seq = m.Cut, m.Cut*archive.SeqsPerCut
+	return all.Wait()
+}
+
+func (e *Export) write(chunk []byte) error {
+	if len(chunk) == 0 {
+		return nil
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	_, err := e.Out.Write(chunk)
+	return err
+}
+
+// rowWriter gathers one cell's rows.
+type rowWriter struct {
+	*Export
+	chunk []byte
+}
+
+func (w *rowWriter) inTable(key []byte) bool { return bytes.HasPrefix(key, []byte(w.Table.Prefix)) }
+
+func (w *rowWriter) add(key, value []byte) error {
+	if len(value) == 0 || !w.inTable(key) {
+		return nil
+	}
+	row, err := w.Table.Row(key, value)
+	if err != nil || row == nil {
+		return err
+	}
+	if w.chunk, err = w.Format.appendRow(w.chunk, w.Table.Columns, row); err != nil || len(w.chunk) < chunkBytes {
+		return err
+	}
+	err = w.write(w.chunk)
+	w.chunk = w.chunk[:0]
+	return err
+}
+
+// writeCell writes a cell's rows above an entry, or all of them, and returns its mark of the cut.
+func (w *rowWriter) writeCell(ctx context.Context, r *archive.Reader, id cell.ID, after cell.Mark) (cell.Mark, error) {
+	if err := ctx.Err(); err != nil {
+		return after, err
+	}
+	if after == (cell.Mark{}) {
+		return w.writeWhole(ctx, r, id)
+	}
+	end, err := r.Log(ctx, id, after, w.add)
+	expired := errors.Is(err, archive.ErrMissing) && after.Less(r.Snapshot(id).Applied)
+	if !expired && !errors.Is(err, archive.ErrGap) {
+		return end.Mark, err
+	}
+	w.mu.Lock()
+	w.Note(fmt.Sprintf("all rows of cell %d follow again: %v", id, err))
+	w.mu.Unlock()
+	return w.writeWhole(ctx, r, id)
+}
+
+var errPastTable = errors.New("past the table's keys")
+
+// writeWhole writes the last value of each key: first those of the snapshot, then those of the log.
+func (w *rowWriter) writeWhole(ctx context.Context, r *archive.Reader, id cell.ID) (cell.Mark, error) {
+	after, writes := r.Snapshot(id).Applied, map[string]int{}
+	end, err := r.Log(ctx, id, after, func(key, _ []byte) error {
+		if w.inTable(key) {
+			writes[string(key)]++
+		}
+		return nil
+	})
+	if err != nil {
+		return after, err
+	}
+	err = r.Keys(ctx, id, w.Table.NewestFirst, func(key, value []byte) error {
+		switch {
+		case !w.inTable(key) && (string(key) < w.Table.Prefix) == w.Table.NewestFirst:
+			return errPastTable
+		case writes[string(key)] > 0:
+			return nil
+		}
+		return w.add(key, value)
+	})
+	if err != nil && !errors.Is(err, errPastTable) {
+		return after, err
+	}
+	_, err = r.Log(ctx, id, after, func(key, value []byte) error {
+		if left := writes[string(key)]; left > 1 {
+			writes[string(key)] = left - 1
+			return nil
+		}
+		return w.add(key, value)
+	})
+	return end.Mark, err
+}

@@ -1,0 +1,84 @@
+package backup
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// Format is how rows are written.
+type Format string
+
+// The formats. JSON Lines gives text exactly.
+const (
+	CSV       Format = "csv"
+	JSONLines Format = "jsonl"
+)
+
+func (f Format) header(columns []string) []byte {
+	if f != CSV {
+		return nil
+	}
+	return []byte(strings.Join(columns, ",") + "\n")
+}
+
+func (f Format) appendRow(buf []byte, columns []string, row []any) (_ []byte, err error) {
+	if len(row) != len(columns) {
+		return nil, fmt.Errorf("the application gave %d values for %d columns", len(row), len(columns))
+	}
+	if f == JSONLines {
+		buf = append(buf, '{')
+	}
+	for i, value := range row {
+		if i > 0 {
+			buf = append(buf, ',')
+		}
+		if f == JSONLines {
+			buf, _ = jsontext.AppendQuote(buf, columns[i]) // It replaces what is not UTF-8.
+			buf = append(buf, ':')
+		}
+		if buf, err = f.appendValue(buf, value); err != nil {
+			return nil, err
+		}
+	}
+	if f == JSONLines {
+		buf = append(buf, '}')
+	}
+	return append(buf, '\n'), nil
+}
+
+func (f Format) appendValue(buf []byte, value any) ([]byte, error) {
+	switch v := value.(type) {
+	case int64:
+		return strconv.AppendInt(buf, v, 10), nil
+	case time.Time:
+		return append(v.UTC().AppendFormat(append(buf, '"'), "2006-01-02T15:04:05.000000Z"), '"'), nil
+	case string:
+		if f == CSV {
+			return appendCSVText(buf, v), nil
+		}
+		buf, _ = jsontext.AppendQuote(buf, v)
+		return buf, nil
+	}
+	return nil, fmt.Errorf("the application gave a value of type %T", value)
+}
+
+// formulaStarts has what makes a spreadsheet run a field, also in the full-width forms.
+const formulaStarts = "=+-@＝＋－＠"
+
+// appendCSVText quotes text always, since spreadsheets split at semicolons too. It puts an
+// apostrophe before a formula, and before another apostrophe so that one can always be taken off.
+func appendCSVText(buf []byte, text string) []byte {
+	buf = append(buf, '"')
+	for _, first := range text {
+		if strings.ContainsRune(formulaStarts+"'", first) || unicode.IsSpace(first) {
+			buf = append(buf, '\'')
+		}
+		break
+	}
+	return append(append(buf, strings.ReplaceAll(text, `"`, `""`)...), '"')
+}

@@ -1,0 +1,268 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowise/cellgate/internal/admin"
+	"github.com/ferrowise/cellgate/internal/archive"
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+const (
+	// cellsAtOnce covers the round trip of each one's commits, and is within a member's limit on calls.
+	cellsAtOnce = 48
+	batchBytes  = 512 << 10
+	// A step is tried for stepPatience, which outlasts a failover that is followed by another.
+	stepPatience, stepPause = time.Minute, 200 * time.Millisecond
+)
+
+// Restore fills a cluster from an archive. It closes every cell, loads them all, and
+// only then opens any. The cells keep count, so running it again takes up where it ended.
+type Restore struct {
+	Cluster *admin.Client
+	Archive *archive.Archive
+	// At, unless zero, is the time after which no write is restored.
+	At time.Time
+	// Progress is told of the bytes done and expected, one call at a time.
+	Progress func(done, total int64)
+
+	mu          sync.Mutex
+	status      *admin.Status
+	statusAt    time.Time
+	done, total int64
+	source      string
+	cells       [cell.Count]replica.Restored
+}
+
+// Run returns the cut, once every cell serves it.
+func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
+	m, err := r.choose(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := r.Archive.Read(m)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	for id, h := range m.Heads {
+		r.total += int64(m.Snapshot(cell.ID(id)).Bytes + h.LogBytes)
+	}
+	// The logs are read first: a fault there then leaves the cluster as it was.
+	reader.Prefetch(ctx, m.OldestSeq(), func() { r.advance(0) })
+	var origins [cell.Count]cell.Mark
+	err = eachCell(ctx, func(ctx context.Context, id cell.ID) error {
+		end, err := reader.Log(ctx, id, m.Snapshot(id).Applied, func(_, _ []byte) error { return nil })
+		origins[id] = end.Meta.At.Mark
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := eachCell(ctx, r.close); err != nil {
+		return nil, errors.Join(err, r.reopenUnloaded(ctx))
+	}
+	err = eachCell(ctx, func(ctx context.Context, id cell.ID) error { return r.load(ctx, reader, id) })
+	if err == nil {
+		err = eachCell(ctx, func(ctx context.Context, id cell.ID) error { return r.open(ctx, id, origins[id]) })
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w\nthe restore is unfinished, and the cluster serves nothing of it that is incomplete; run it again to go on, or with an earlier --at", err)
+	}
+	return m, nil
+}
+
+func eachCell(ctx context.Context, f func(context.Context, cell.ID) error) error {
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(cellsAtOnce)
+	for id := 0; id < cell.Count && ctx.Err() == nil; id++ {
+		all.Go(func() error { return f(ctx, cell.ID(id)) })
+	}
+	stopped := ctx.Err()
+	if err := all.Wait(); err != nil {
+		return err
+	}
+	return stopped
+}
+
+// choose looks at every cell, and picks the cut: that of an earlier run, unless a time is given.
+func (r *Restore) choose(ctx context.Context) (m *archive.Manifest, err error) {
+	status, err := r.locate(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if status.Backup != nil && status.Backup.On {
+		return nil, errors.New("this cluster is being backed up; a restore needs a new one, whose backup is started afterwards")
+	}
+	err = eachCell(ctx, func(ctx context.Context, id cell.ID) error { return r.step(ctx, &msg.Restore{Cell: id}) })
+	if err != nil {
+		return nil, err
+	}
+	var begun uint64
+	for _, c := range &r.cells {
+		if cut, ours := strings.CutPrefix(c.Source, r.Archive.ID+"/"); ours && c.Closed {
+			begun, _ = strconv.ParseUint(cut, 10, 64)
+		}
+	}
+	if begun != 0 && r.At.IsZero() {
+		m, err = r.Archive.Numbered(ctx, begun)
+	} else {
+		m, err = r.Archive.Newest(ctx, r.At)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.source = fmt.Sprint(r.Archive.ID, "/", m.Cut)
+	for id, c := range &r.cells {
+		if !c.Empty && !c.Closed && (c.Source != r.source || begun != m.Cut) {
+			return nil, fmt.Errorf("the cluster already holds data, in cell %d for one; a restore needs a new cluster, and nothing was changed", id)
+		}
+	}
+	return m, nil
+}
+
+// finished reports whether an earlier run has opened a cell, which it did only after loading all.
+func (r *Restore) finished(id cell.ID) bool {
+	c := &r.cells[id]
+	return !c.Closed && c.Source == r.source && c.Origin != cell.Mark{}
+}
+
+func (r *Restore) close(ctx context.Context, id cell.ID) error {
+	for c := &r.cells[id]; !r.finished(id) && (!c.Closed || c.Source != r.source); {
+		if err := r.step(ctx, &msg.Restore{Cell: id, Step: msg.RestoreClose}); err != nil {
+			return err
+		}
+		if !c.Closed {
+			return fmt.Errorf("%w, in cell %d", errWritten, id)
+		}
+	}
+	return nil
+}
+
+var errWritten = errors.New("a caller has written to the cluster as the restore began")
+
+// reopenUnloaded undoes the closing of a cluster that turns out to be in use.
+func (r *Restore) reopenUnloaded(ctx context.Context) error {
+	inUse := false
+	err := eachCell(ctx, func(ctx context.Context, id cell.ID) error { return r.step(ctx, &msg.Restore{Cell: id}) })
+	for id, c := range &r.cells {
+		inUse = inUse || !c.Closed && !c.Empty && !r.finished(cell.ID(id))
+	}
+	if err != nil || !inUse {
+		return err
+	}
+	return eachCell(ctx, func(ctx context.Context, id cell.ID) error {
+		return r.step(ctx, &msg.Restore{Cell: id, Step: msg.RestoreOpen, Origin: r.cells[id].Origin})
+	})
+}
+
+// load sends a cell its snapshot and then its log, less what it already has.
+func (r *Restore) load(ctx context.Context, reader *archive.Reader, id cell.ID) error {
+	if r.finished(id) {
+		return nil
+	}
+	var batch kv.Changes
+	var seen uint64
+	c := &r.cells[id]
+	send := func() error {
+		err := r.step(ctx, &msg.Restore{Cell: id, Step: msg.RestoreLoad, Loaded: c.Loaded, Changes: batch})
+		if err == nil && (c.Source != r.source || c.Loaded != seen) {
+			err = fmt.Errorf("another restore is writing to cell %d", id)
+		}
+		r.advance(len(batch))
+		batch = batch[:0]
+		return err
+	}
+	add := func(key, value []byte) error {
+		if seen++; seen <= c.Loaded {
+			r.advance(len(key) + len(value))
+		} else if batch = batch.Add(key, value); len(batch) >= batchBytes {
+			return send()
+		}
+		return nil
+	}
+	err := reader.Keys(ctx, id, false, add)
+	if err == nil {
+		_, err = reader.Log(ctx, id, reader.Snapshot(id).Applied, add)
+	}
+	if err != nil || len(batch) == 0 {
+		return err
+	}
+	return send()
+}
+
+func (r *Restore) open(ctx context.Context, id cell.ID, origin cell.Mark) error {
+	err := r.step(ctx, &msg.Restore{Cell: id, Step: msg.RestoreOpen, Loaded: r.cells[id].Loaded, Origin: origin})
+	if err == nil && !r.finished(id) {
+		err = fmt.Errorf("another restore is writing to cell %d", id)
+	}
+	return err
+}
+
+func (r *Restore) advance(bytes int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.done += int64(bytes)
+	r.Progress(min(r.done, r.total), r.total)
+}
+
+// locate returns a status that is at most a second old.
+func (r *Restore) locate(ctx context.Context) (s *admin.Status, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Since(r.statusAt) > time.Second {
+		if s, err = r.Cluster.Status(ctx); err != nil {
+			return nil, err
+		}
+		r.status, r.statusAt = s, time.Now()
+	}
+	return r.status, nil
+}
+
+// step has a cell take a step, wherever its home is, and notes how it then stands.
+func (r *Restore) step(ctx context.Context, step *msg.Restore) error {
+	step.Source = r.source
+	for try, began := 0, time.Now(); ; try++ {
+		err := r.tryStep(ctx, step, try)
+		if err == nil || admin.HasCode(err, admin.CodeUnauthorized) {
+			return err
+		}
+		if time.Since(began) > stepPatience || !pause(ctx, stepPause) {
+			return fmt.Errorf("cell %d: %w", step.Cell, err)
+		}
+	}
+}
+
+func (r *Restore) tryStep(ctx context.Context, step *msg.Restore, try int) error {
+	status, err := r.locate(ctx)
+	if err != nil {
+		return err
+	}
+	c := status.Cells[step.Cell]
+	if !c.State.Active() || c.Closed {
+		return fmt.Errorf("it takes no writes: %s", c.Reason)
+	}
+	step.Epoch = c.Epoch
+	// The home's own member saves a trip, and the one that gave the status is known to be up.
+	member := [...]string{r.Cluster.MemberAt(c.Home), status.Member}[try%2]
+	answer, err := r.Cluster.Restore(ctx, member, c.HomeStore, msg.Encode(nil, step))
+	if err != nil {
+		return err
+	}
+	m, _ := msg.Decode(answer)
+	if reply, ok := m.(*msg.Reply); ok && reply.Status == msg.Done {
+		return r.cells[step.Cell].Decode(reply.Body)
+	}
+	return fmt.Errorf("its home %s is busy, or is no longer its home", c.HomeStore)
+}

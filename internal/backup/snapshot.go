@@ -1,0 +1,153 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+const (
+	// A cell gets a new snapshot after snapshotEvery, or once its log since the last
+	// is larger than both that and minLogBytes. A restore so reads at most about twice the state.
+	snapshotEvery = 6 * time.Hour
+	minLogBytes   = 16 << 20
+	partBytes     = 4 << 20
+	// After each stepBytes a snapshot rests, for so many times as long as it has worked:
+	// firstRest while the cell has none, which holds back every cut, and laterRest otherwise.
+	stepBytes            = 128 << 10
+	firstRest, laterRest = 3, 50
+	maxRest              = 250 * time.Millisecond
+)
+
+// uploadSnapshots takes those that are due, one at a time.
+func (u *Uploader) uploadSnapshots(ctx context.Context, j *job) {
+	var tried [cell.Count]bool
+	for c, ok := u.nextSnapshot(j, &tried); ok && u.current() == j; c, ok = u.nextSnapshot(j, &tried) {
+		err := u.uploadSnapshot(ctx, j, c)
+		if errors.Is(err, errOvertaken) {
+			continue
+		}
+		if u.noteSnapshot(j, err); err != nil {
+			pause(ctx, assignedFor)
+			return
+		}
+	}
+}
+
+// noteSnapshot leaves a success to the next bundle's report.
+func (u *Uploader) noteSnapshot(j *job, err error) {
+	if err != nil {
+		u.report(j, &j.snapshotFailure, err)
+		return
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	j.snapshotFailure = ""
+}
+
+// nextSnapshot puts the cells that have none first.
+func (u *Uploader) nextSnapshot(j *job, tried *[cell.Count]bool) (next uploaded, ok bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for id, c := range &j.cells {
+		if c.assigned() && c.head.Seq != 0 && !tried[id] && snapshotDue(&c.head) && (!ok || len(c.head.Snapshots) == 0) {
+			next, ok = c, true
+		}
+	}
+	if ok {
+		tried[next.head.Cell] = true
+	} else if *tried == [cell.Count]bool{} {
+		j.snapshotFailure = "" // The cell whose snapshot failed has moved.
+	}
+	return next, ok
+}
+
+func snapshotDue(h *msg.Head) bool {
+	if len(h.Snapshots) == 0 {
+		return true
+	}
+	last := h.Snapshots[len(h.Snapshots)-1]
+	return h.LogBytes > max(last.Bytes, minLogBytes) || time.Since(time.UnixMicro(last.UnixMicro)) > snapshotEvery
+}
+
+// errOvertaken means that a snapshot is no longer wanted from this store.
+var errOvertaken = errors.New("the cell has moved on")
+
+// wanted reports whether a snapshot that was begun for c can still join the cell's log.
+// Unless it is a first one, it gives way to those, which hold back every cut.
+func (u *Uploader) wanted(j *job, c *uploaded) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for i := range j.cells {
+		if other := &j.cells[i]; len(c.head.Snapshots) > 0 && other.assigned() && len(other.head.Snapshots) == 0 {
+			return false
+		}
+	}
+	now := &j.cells[c.head.Cell]
+	return u.job == j && now.breaks == c.breaks && now.assigned()
+}
+
+func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) error {
+	a, err := j.open(ctx)
+	if err != nil {
+		return err
+	}
+	view, err := u.store.View(c.head.Cell)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	meta, err := replica.ReadMeta(view)
+	if err != nil {
+		return err
+	}
+	if view.Applied().Less(c.head.Last) || meta.Closed {
+		return errOvertaken
+	}
+	s := msg.Snapshot{Name: a.NameSnapshot(c.head.Cell, c.head.Seq), Applied: view.Applied(), Cut: meta.Cut, Seq: c.head.Seq, UnixMicro: time.Now().UnixMicro()}
+	rest := time.Duration(laterRest)
+	if len(c.head.Snapshots) == 0 {
+		rest = firstRest
+	}
+	var part kv.Changes
+	putPart := func() error {
+		s.Parts, s.Bytes = s.Parts+1, s.Bytes+uint64(len(part))
+		err := a.PutPart(ctx, s.Name, s.Parts-1, part)
+		part = part[:0]
+		return err
+	}
+	began, step := time.Now(), 0
+	scanErr := replica.ScanApp(view, func(key, value []byte) bool {
+		part, s.Keys = part.Add(key, value), s.Keys+1
+		if step += len(key) + len(value); step < stepBytes {
+			return true
+		}
+		if !pause(ctx, min(rest*time.Since(began), maxRest)) || !u.wanted(j, &c) {
+			err = errOvertaken
+		} else if len(part) >= partBytes {
+			err = putPart()
+		}
+		began, step = time.Now(), 0
+		return err == nil
+	})
+	if err = errors.Join(err, scanErr); err == nil && len(part) > 0 {
+		err = putPart()
+	}
+	if err != nil {
+		return err
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if now := &j.cells[c.head.Cell]; now.breaks == c.breaks {
+		h := &now.head
+		// The last one stays until every cell has marked a cut above this one.
+		h.Snapshots = append(append([]msg.Snapshot{}, h.Snapshots[max(0, len(h.Snapshots)-1):]...), s)
+		h.LogBytes -= c.head.LogBytes
+	}
+	return nil
+}

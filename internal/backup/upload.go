@@ -1,0 +1,335 @@
+// Package backup keeps a cluster's archive current, and fills a cluster or a file from
+// one. It works for any application.
+//
+// The controller's leader announces cuts, and writes a manifest once every cell's mark
+// of one is in the archive (Coordinator). Each home uploads its cells' committed log
+// and snapshots (Uploader). Nothing is queued for the archive: an upload reads the
+// store's own log, and if that has been trimmed meanwhile a snapshot takes its place.
+// So an archive that is slow or down holds no memory, no disk and no write.
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/archive"
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+const (
+	// markTime lets a cut's marks commit before they are read, at twice the usual delay too.
+	markTime = 400 * time.Millisecond
+	// A bundle is closed at maxBundleBytes. An entry counts entryBytes beyond its changes.
+	maxBundleBytes, entryBytes = 8 << 20, 48
+	// assignedFor is how long a store works on a cell after an order has named it.
+	assignedFor = 3 * time.Second
+	// uploadPatience is how long a bundle may take before the members are told.
+	uploadPatience = 10 * time.Second
+	// labelEvery is how often a writer makes sure that the place still holds its archive.
+	labelEvery = 30 * time.Second
+)
+
+// View is a copy's state as it was at one entry.
+type View interface {
+	kv.Reader
+	Applied() cell.Mark
+	Close() error
+}
+
+// Store is a store, as its Uploader sees it.
+type Store interface {
+	View(id cell.ID) (View, error)
+	// Marks returns how far every copy has applied.
+	Marks(ctx context.Context) ([cell.Count]cell.Mark, error)
+	// Entries is like replica.Group.AppliedEntries.
+	Entries(ctx context.Context, id cell.ID, after, last cell.Mark) ([]cell.Entry, error)
+	// Cut has the homes mark a cut. It does not wait.
+	Cut(n uint64)
+	// Tell sends a message to every member.
+	Tell(m msg.Message)
+}
+
+// Uploader does a store's part. It costs nothing until it gets an order.
+type Uploader struct {
+	store Store
+	log   *slog.Logger
+	// bundleDue and snapshotDue wake the two goroutines.
+	bundleDue, snapshotDue chan struct{}
+
+	mu  sync.Mutex
+	job *job
+}
+
+// job is the work for one archive. Uploader.mu guards the fields from cut on.
+type job struct {
+	place
+	cut   uint64
+	cells [cell.Count]uploaded
+	// seq is the number of the last bundle.
+	seq uint64
+	// logFailure and snapshotFailure are the errors of the last uploads.
+	logFailure, snapshotFailure string
+}
+
+// uploaded is what a store knows of one cell in the archive.
+type uploaded struct {
+	head msg.Head
+	// breaks counts the times that head was replaced, and not extended. An upload
+	// that began before one is dropped.
+	breaks     int
+	assignedAt time.Time
+}
+
+func (c *uploaded) assigned() bool { return time.Since(c.assignedAt) < assignedFor }
+
+// newer orders heads. A home that has been replaced may still upload what it had
+// committed, and must not displace its successor.
+func newer(h, than *msg.Head) bool {
+	return h.Last.Epoch > than.Last.Epoch || h.Last.Epoch == than.Last.Epoch && h.Seq > than.Seq
+}
+
+// place is where an archive is, and the archive once it has been found there.
+type place struct {
+	id, url string
+
+	opening  sync.Mutex
+	archive  *archive.Archive
+	openedAt time.Time
+}
+
+func (p *place) open(ctx context.Context) (*archive.Archive, error) {
+	p.opening.Lock()
+	defer p.opening.Unlock()
+	if p.archive == nil {
+		a, err := archive.OpenOwn(ctx, p.url, p.id)
+		if err != nil {
+			return nil, err
+		}
+		p.archive, p.openedAt = a, time.Now()
+	} else if time.Since(p.openedAt) > labelEvery {
+		if err := p.archive.Check(ctx); err != nil {
+			return nil, err
+		}
+		p.openedAt = time.Now()
+	}
+	return p.archive, nil
+}
+
+// NewUploader returns an Uploader, which Run sets going.
+func NewUploader(store Store, log *slog.Logger) *Uploader {
+	return &Uploader{store: store, log: log, bundleDue: make(chan struct{}, 1), snapshotDue: make(chan struct{}, 1)}
+}
+
+// Hear takes an order without waiting. Every member sends much the same one.
+func (u *Uploader) Hear(o *msg.BackupOrder) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if o.URL == "" {
+		u.job = nil
+		return
+	}
+	if u.job == nil || u.job.id != o.Archive || u.job.url != o.URL {
+		u.job = &job{place: place{id: o.Archive, url: o.URL}}
+	}
+	j := u.job
+	for _, h := range o.Heads {
+		c := &j.cells[h.Cell]
+		if c.assignedAt = time.Now(); newer(&h, &c.head) {
+			c.head = h
+			c.breaks++
+		}
+	}
+	if o.Cut > j.cut {
+		j.cut = o.Cut
+		u.store.Cut(o.Cut)
+		wake(u.bundleDue)
+	} else if o.Cut < j.cut {
+		wake(u.bundleDue) // The report tells a controller that has restarted where to go on.
+	}
+}
+
+func wake(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// Run uploads until ctx ends.
+func (u *Uploader) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { u.each(ctx, u.snapshotDue, u.uploadSnapshots) })
+	u.each(ctx, u.bundleDue, u.uploadLog)
+}
+
+func (u *Uploader) each(ctx context.Context, due chan struct{}, work func(context.Context, *job)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-due:
+		}
+		if j := u.current(); j != nil {
+			work(ctx, j)
+		}
+	}
+}
+
+func (u *Uploader) current() *job {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.job
+}
+
+func (u *Uploader) uploadLog(ctx context.Context, j *job) {
+	for more := pause(ctx, markTime); more && u.current() == j; {
+		slow := time.AfterFunc(uploadPatience, func() { u.report(j, &j.logFailure, fmt.Errorf("an upload has taken over %v", uploadPatience)) })
+		var err error
+		more, err = u.uploadBundle(ctx, j)
+		slow.Stop()
+		if u.report(j, &j.logFailure, err); err == nil {
+			wake(u.snapshotDue)
+		}
+	}
+}
+
+// report notes how an upload ended, and tells the members.
+func (u *Uploader) report(j *job, failure *string, err error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	switch {
+	case errors.Is(err, context.Canceled):
+		return
+	case err == nil:
+		*failure = ""
+	case *failure == "":
+		u.log.Warn("cannot write to the backup's archive, and will keep trying", "error", err)
+		fallthrough
+	default:
+		*failure = err.Error()
+	}
+	r := &msg.BackupReport{Archive: j.id, Cut: j.cut, Failure: max(j.logFailure, j.snapshotFailure)}
+	for i := range j.cells {
+		if c := &j.cells[i]; c.assigned() && c.head.Seq != 0 {
+			r.Heads = append(r.Heads, c.head)
+		}
+	}
+	u.store.Tell(r)
+}
+
+// extension is a cell's next piece, and the head that it leads to.
+type extension struct {
+	uploaded
+	piece archive.Piece
+}
+
+// uploadBundle stores what the store's cells have applied, and reports whether more is left.
+func (u *Uploader) uploadBundle(ctx context.Context, j *job) (more bool, err error) {
+	a, err := j.open(ctx)
+	if err != nil {
+		return false, err
+	}
+	applied, err := u.store.Marks(ctx)
+	if err != nil {
+		return false, err
+	}
+	all, seq := u.plan(j, &applied)
+	var pieces []archive.Piece
+	for i := range all {
+		e := &all[i]
+		if err := u.extend(ctx, e, applied[e.head.Cell], maxBundleBytes/len(all)); err != nil {
+			return false, err
+		}
+		if len(e.piece.Entries) > 0 {
+			pieces, more = append(pieces, e.piece), more || e.head.Last != applied[e.head.Cell]
+		}
+	}
+	var name string
+	if pieces != nil {
+		if name, err = a.PutBundle(ctx, seq, pieces); err != nil {
+			return false, err
+		}
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, e := range all {
+		c := &j.cells[e.head.Cell]
+		switch {
+		case c.breaks != e.breaks:
+		case len(e.piece.Entries) > 0:
+			// A snapshot may have been finished meanwhile.
+			e.head.Snapshots, e.head.LogBytes = c.head.Snapshots, c.head.LogBytes+e.head.LogBytes
+			e.head.Seq, e.head.Bundle = seq, name
+			c.head = e.head
+		case e.head.Bundle == "" && e.head.Start != c.head.Start:
+			e.head.Seq = seq
+			c.head = e.head
+			c.breaks++
+		}
+	}
+	return more, nil
+}
+
+// plan returns the cells that have something to upload, and a number for their bundle
+// that is above those of the bundles before it.
+func (u *Uploader) plan(j *job, applied *[cell.Count]cell.Mark) (all []extension, seq uint64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	seq = max(j.seq, j.cut*archive.SeqsPerCut)
+	for id, c := range &j.cells {
+		if c.assigned() && c.head.Last.Less(applied[id]) {
+			c.head.Cell, c.head.LogBytes = cell.ID(id), 0
+			all, seq = append(all, extension{uploaded: c}), max(seq, c.head.Seq)
+		}
+	}
+	j.seq = seq + 1
+	return all, j.seq
+}
+
+// extend reads about maxBytes of a cell's next entries. If the log does not go on from
+// the head, as after a long outage or a forced promotion, it starts a new one.
+func (u *Uploader) extend(ctx context.Context, e *extension, applied cell.Mark, maxBytes int) error {
+	h := &e.head
+	e.piece = archive.Piece{Cell: h.Cell, Beneath: h.Last, Prev: h.Bundle}
+	for broken := h.Seq == 0; h.Last != applied && h.LogBytes < uint64(maxBytes); {
+		var entries []cell.Entry
+		var err error
+		if !broken {
+			entries, err = u.store.Entries(ctx, h.Cell, h.Last, applied)
+			broken = errors.Is(err, replica.ErrTrimmed) || errors.Is(err, replica.ErrNotInLog)
+		}
+		if broken {
+			*h, e.piece = msg.Head{Cell: h.Cell, Start: applied, Last: applied}, archive.Piece{}
+			return nil
+		}
+		if err != nil {
+			return ctx.Err() // The copy has been replaced or is damaged, and another will be home.
+		}
+		for _, entry := range entries {
+			h.Last = cell.Mark{Epoch: entry.Epoch, Position: h.Last.Position + 1}
+			h.LogBytes += uint64(len(entry.Changes)) + entryBytes
+			if meta := replica.MetaIn(entry.Changes); meta.Cut > h.Cut {
+				h.Cut, h.UnixMicro = meta.Cut, meta.At.UnixMicro
+			}
+		}
+		e.piece.Entries = append(e.piece.Entries, entries...)
+	}
+	return nil
+}

@@ -1,0 +1,158 @@
+package command
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/archive"
+	"github.com/ferrowise/cellgate/internal/backup"
+)
+
+// timeLayout is RFC 3339, as --at takes it.
+const timeLayout = "2006-01-02T15:04:05.000000Z07:00"
+
+// source is an archive and a time in it, as flags give them.
+type source struct{ url, at string }
+
+func addSource(cmd *cobra.Command) *source {
+	s := new(source)
+	cmd.Flags().StringVar(&s.url, "from", "", "the archive's `URL`: file:///FOLDER or s3://BUCKET/PREFIX")
+	cmd.Flags().StringVar(&s.at, "at", "", "take the newest cut with no write after this `time`, such as 2027-01-31T09:30:00Z")
+	cmd.Args = cobra.NoArgs
+	return s
+}
+
+func (s *source) open(cmd *cobra.Command, app cellgate.App) (a *archive.Archive, at time.Time, err error) {
+	url, err := archiveURL("--from", s.url)
+	if err != nil {
+		return nil, at, err
+	}
+	if cmd.Flags().Changed("at") {
+		if at, err = time.Parse(time.RFC3339, strings.Replace(s.at, " ", "T", 1)); err != nil || at.IsZero() {
+			return nil, at, Usage(fmt.Errorf("--at %q is not a time with its zone, such as 2027-01-31T09:30:00Z", s.at))
+		}
+	}
+	if a, err = archive.Open(cmd.Context(), url); err == nil && a.Application != app.Name {
+		err = fmt.Errorf("the archive is of the application %q, and this program is %q", a.Application, app.Name)
+	}
+	return a, at, err
+}
+
+// cutTaken describes the cut that was restored or exported.
+type cutTaken struct {
+	Cut      uint64    `json:"cut"`
+	Earliest time.Time `json:"earliest"`
+	Latest   time.Time `json:"latest"`
+}
+
+func describeCut(m *archive.Manifest) cutTaken {
+	earliest, latest := m.Times()
+	return cutTaken{m.Cut, earliest, latest}
+}
+
+func (c cutTaken) String() string {
+	return fmt.Sprintf("cut %d, with the writes before %s and none after %s", c.Cut, c.Earliest.Format(timeLayout), c.Latest.Format(timeLayout))
+}
+
+func restoreCommand(app cellgate.App) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore --from URL",
+		Short: "Fill a new cluster from a backup",
+		Long: `Fill a new cluster from a backup.
+
+The cluster must be running and hold no data, and may have any number of stores. It
+serves nothing until all is loaded. If the command is interrupted, run it again. The
+archive is only read; afterwards, start a backup to a new place.`,
+		Example: `  cellgate restore --from file:///srv/backup --dir lab
+  cellgate restore --from s3://ledger/eu --at 2027-01-31T09:30:00Z --config cluster.yaml`,
+	}
+	from := addSource(cmd)
+	return operatorCommand(cmd, func(ctx context.Context, c *console, _ []string) error {
+		a, at, err := from.open(cmd, app)
+		if err != nil {
+			return err
+		}
+		bar := progressbar.NewOptions64(1, progressbar.OptionSetDescription("restoring"), progressbar.OptionShowBytes(true),
+			progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
+			progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())
+		restore := backup.Restore{Cluster: c.Client, Archive: a, At: at, Progress: func(done, total int64) {
+			if bar.GetMax64() != total+1 {
+				bar.ChangeMax64(total + 1) // It is not full until the cells are open.
+			}
+			_ = bar.Set64(done)
+		}}
+		m, err := restore.Run(ctx)
+		if _ = bar.Clear(); err != nil {
+			return err
+		}
+		cut := describeCut(m)
+		return c.show(cut, func(w io.Writer) {
+			fmt.Fprintf(w, "restored %v\nthis cluster has no backup yet: run `backup start` with a new place\n", cut)
+		})
+	})
+}
+
+func exportCommand(app cellgate.App) *cobra.Command {
+	var names []string
+	for _, table := range app.Tables {
+		names = append(names, table.Name)
+	}
+	tables := strings.Join(names, "|")
+	var format, cursor string
+	cmd := &cobra.Command{
+		Use:   "export " + tables + " --from URL",
+		Short: "Print a table from a backup, at one cut or as a feed",
+		Long: `Print a table from a backup, at one cut or as a feed. It needs no cluster.
+
+With --follow it prints every row, and then each as it is written, until interrupted.
+It keeps its place in that file, and goes on from there when it is run again. Rows
+then come at least once.
+
+In CSV, text that starts with = + - @ ' or a space gets an apostrophe before it, so
+that no spreadsheet runs it. JSON Lines has text exactly.`,
+	}
+	from := addSource(cmd)
+	cmd.Args, cmd.ValidArgs = cobra.MaximumNArgs(1), names
+	cmd.Flags().StringVar(&format, "format", string(backup.CSV), "csv or jsonl")
+	cmd.Flags().StringVar(&cursor, "follow", "", "go on as a feed, whose place is kept in this `file`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		i := slices.Index(names, strings.Join(args, ""))
+		switch follows := cmd.Flags().Changed("follow"); {
+		case i < 0:
+			return Usage(fmt.Errorf("name the table to export: %s", tables))
+		case format != string(backup.CSV) && format != string(backup.JSONLines):
+			return Usage(errors.New("--format is csv or jsonl"))
+		case follows && (cursor == "" || cursor[0] == '-' || cmd.Flags().Changed("at")):
+			return Usage(errors.New("--follow takes the name of a file, and cannot go with --at"))
+		}
+		a, at, err := from.open(cmd, app)
+		if err != nil {
+			return err
+		}
+		export := backup.Export{Archive: a, Table: app.Tables[i], Format: backup.Format(format), Out: cmd.OutOrStdout()}
+		export.Note = func(text string) { fmt.Fprintln(cmd.ErrOrStderr(), text) }
+		if cursor != "" {
+			return export.Follow(cmd.Context(), cursor)
+		}
+		m, err := a.Newest(cmd.Context(), at)
+		if err == nil {
+			err = export.At(cmd.Context(), m)
+		}
+		if err == nil {
+			export.Note(fmt.Sprint("exported ", describeCut(m)))
+		}
+		return err
+	}
+	return cmd
+}
