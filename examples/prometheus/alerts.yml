@@ -31,6 +31,17 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The controller has no leader, so no cell can fail over"}
+      # With no leader, the member that knows of the newest cut is believed.
+      - alert: CellgateBackupStale
+        expr: (max(cellgate_controller_backup_age_seconds and on (instance) cellgate_controller_leading == 1) or min(cellgate_controller_backup_age_seconds)) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The backup is {{ $value | humanizeDuration }} old. One stuck cell, or a controller with no leader, holds back every cut"}
+      - alert: CellgateBackupOff
+        expr: max(cellgate_controller_backup_on) < max(max_over_time(cellgate_controller_backup_on[1d]))
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The cluster is no longer being backed up"}
       - alert: CellgateRecordsLost
         expr: max(cellgate_controller_records_lost) > 0
         for: 1m

@@ -29,6 +29,19 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "Transfers have waited 3m 0s for a recipient's cell"}
       - {eval_time: 8m, alertname: CellgateTransfersStalled}
+  - name: the backup is stale once the leader has gone, and not while only a member is cut off
+    interval: 1m
+    input_series:
+      - {series: 'cellgate_controller_leading{instance="a"}', values: 1 1 1 1 0 0 0 0}
+      - {series: 'cellgate_controller_backup_age_seconds{instance="a"}', values: 1 1 1 1 60 120 180 240}
+      - {series: 'cellgate_controller_backup_age_seconds{instance="c"}', values: 100+60x7}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: CellgateBackupStale}
+      - eval_time: 7m
+        alertname: CellgateBackupStale
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The backup is 4m 0s old. One stuck cell, or a controller with no leader, holds back every cut"}
   - name: every gateway is dead, so no request is counted
     interval: 1m
     input_series:

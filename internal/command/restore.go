@@ -122,6 +122,10 @@ then come at least once.
 In CSV, text that starts with = + - @ ' or a space gets an apostrophe before it, so
 that no spreadsheet runs it. JSON Lines has text exactly.`,
 	}
+	for _, name := range names {
+		cmd.Example += fmt.Sprintf("  cellgate export %s --from file:///srv/backup --format jsonl\n", name)
+	}
+	cmd.Example = strings.TrimSuffix(cmd.Example, "\n")
 	from := addSource(cmd)
 	cmd.Args, cmd.ValidArgs = cobra.MaximumNArgs(1), names
 	cmd.Flags().StringVar(&format, "format", string(backup.CSV), "csv or jsonl")
