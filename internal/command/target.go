@@ -3,6 +3,7 @@ package command
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -91,6 +92,7 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 		if err != nil {
 			return err
 		}
+		slog.SetDefault(n.Log) // An application's own lines then share the format, and never wait.
 		tuneRuntime(role)
 		err = errors.Join(run(ctx, n), n.Close())
 		if cause := context.Cause(ctx); errors.Is(cause, node.ErrRemoved) {
