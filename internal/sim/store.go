@@ -17,10 +17,10 @@ import (
 type storeHost struct {
 	*node
 	drive
-	group   *replica.Group
-	liaison *replica.Liaison
-	herald  *replica.Herald
-	granter *admission.Granter
+	group     *replica.Group
+	liaison   *replica.Liaison
+	publisher *replica.RoutePublisher
+	granter   *admission.Granter
 	// copies is by cell, and nil while the process is down.
 	copies        []*copyDisk
 	leaving, full bool
@@ -61,7 +61,7 @@ func (s *storeHost) boot() {
 		c.scrub()
 	}
 	s.liaison = replica.NewLiaison(self, s.w.topology, s.send)
-	s.herald = replica.NewHerald(s.w.topology, s.Route, s.send)
+	s.publisher = replica.NewRoutePublisher(s.w.topology, s.Route, s.send)
 	s.reached = map[cell.NodeID]time.Duration{}
 	s.granter = &admission.Granter{Store: s.ID}
 	s.group = replica.NewGroup(s.clock(), self, s, stored)
@@ -70,7 +70,7 @@ func (s *storeHost) boot() {
 
 func (s *storeHost) die() {
 	s.loseUnsynced()
-	s.group, s.liaison, s.herald, s.copies, s.leaving = nil, nil, nil, nil, false
+	s.group, s.liaison, s.publisher, s.copies, s.leaving = nil, nil, nil, nil, false
 }
 
 func (s *storeHost) beat() {
@@ -79,7 +79,7 @@ func (s *storeHost) beat() {
 		Fetched:   func(id cell.ID) uint64 { return s.copies[id].fetched() },
 		Connected: func(id cell.NodeID) bool { return s.connected(s.w.node(id)) },
 	})
-	if m := s.herald.Tick(s.clock(), nil); m != nil {
+	if m := s.publisher.Tick(s.clock(), nil); m != nil {
 		s.liaison.Tell(s.clock(), m)
 	}
 }
@@ -115,7 +115,7 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 	case *msg.Records:
 		s.liaison.HearRecords(from, v)
 	case *msg.Subscribe:
-		s.herald.HearSubscribe(s.clock(), from, v)
+		s.publisher.HearSubscribe(s.clock(), from, v)
 	case *msg.Bundle:
 		s.liaison.HearBundle(s.clock(), from.Node, v)
 	case *msg.Summons:

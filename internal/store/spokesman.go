@@ -11,7 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/replica"
 )
 
-// spokesman shares the store's replica.Liaison and replica.Herald between the
+// spokesman shares the store's replica.Liaison and replica.RoutePublisher between the
 // workers, the connections' readers and the ticker. Nothing that a gateway sends
 // or is sent takes mu, which beats need. The two locks are never held together.
 type spokesman struct {
@@ -28,8 +28,8 @@ type spokesman struct {
 	mu      sync.Mutex
 	liaison *replica.Liaison
 
-	heraldMu sync.Mutex
-	herald   *replica.Herald
+	publisherMu sync.Mutex
+	publisher   *replica.RoutePublisher
 }
 
 func (s *spokesman) learned(r cell.Record) {
@@ -64,9 +64,9 @@ func (s *spokesman) hearRecords(from msg.Addr, m *msg.Records) {
 }
 
 func (s *spokesman) hearSubscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
-	s.heraldMu.Lock()
-	defer s.heraldMu.Unlock()
-	s.herald.HearSubscribe(now, from, m)
+	s.publisherMu.Lock()
+	defer s.publisherMu.Unlock()
+	s.publisher.HearSubscribe(now, from, m)
 }
 
 func (s *spokesman) hearBundle(now time.Duration, from cell.NodeID, m *msg.Bundle) {
@@ -105,11 +105,11 @@ func (s *spokesman) duties() int {
 func (s *spokesman) tick() {
 	s.beat()
 	// Whoever has the lock may be pushing to every gateway, and the next tick will do.
-	if !s.heraldMu.TryLock() {
+	if !s.publisherMu.TryLock() {
 		return
 	}
-	subscribe := s.herald.Tick(clock.Now(), s.connected)
-	s.heraldMu.Unlock()
+	subscribe := s.publisher.Tick(clock.Now(), s.connected)
+	s.publisherMu.Unlock()
 	if subscribe != nil {
 		s.tell(subscribe)
 	}

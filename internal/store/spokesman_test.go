@@ -27,7 +27,7 @@ func TestGatewaysAreServedWithoutTheLockThatBeatsNeed(t *testing.T) {
 	}
 	topology := &cell.Topology{Nodes: make([]cell.Node, cell.Sites)}
 	s.vitals = func() replica.Vitals { return replica.Vitals{} }
-	s.liaison, s.herald = replica.NewLiaison(cell.Proc{}, topology, send), replica.NewHerald(topology, s.route, send)
+	s.liaison, s.publisher = replica.NewLiaison(cell.Proc{}, topology, send), replica.NewRoutePublisher(topology, s.route, send)
 	s.learned(cell.Record{Cell: 3, Epoch: 9})
 
 	s.mu.Lock()
@@ -38,11 +38,11 @@ func TestGatewaysAreServedWithoutTheLockThatBeatsNeed(t *testing.T) {
 		t.Errorf("got %+v, want epochs 9 and 0", got)
 	}
 
-	s.heraldMu.Lock()
+	s.publisherMu.Lock()
 	s.tick()
-	s.heraldMu.Unlock()
+	s.publisherMu.Unlock()
 	if beats != cell.Sites {
-		t.Errorf("%d members got a beat while the herald was busy", beats)
+		t.Errorf("%d members got a beat while the route publisher was busy", beats)
 	}
 	if s.tick(); pushes == 0 {
 		t.Error("the next tick pushed nothing")

@@ -18,7 +18,7 @@ func TestStorePassesRoutesOnAndCountsItsGateways(t *testing.T) {
 	)
 	gateway, itself := msg.To(cell.FirstGuest), msg.Currency{Count: 1}
 	route := func(id cell.ID) cell.Route { return cell.Route{Cell: id, Epoch: epochs[id]} }
-	h := replica.NewHerald(&cell.Topology{}, route, func(_ msg.Addr, m msg.Message) {
+	h := replica.NewRoutePublisher(&cell.Topology{}, route, func(_ msg.Addr, m msg.Message) {
 		lengths = append(lengths, len(m.(*msg.Routes).Routes))
 	})
 	expect := func(what string, current int, want ...int) {

@@ -10,11 +10,11 @@ import (
 
 const subscribeInterval = time.Second
 
-// Herald subscribes a store to the records, and passes the routes on to the gateways
+// RoutePublisher subscribes a store to the records, and passes the routes on to the gateways
 // that subscribe to it in turn. A member that wrote to all of a site's gateways itself
 // would have no time for the failover. It shares nothing with the Liaison, so that a
 // driver can keep a crowd of gateways out of the way of beats.
-type Herald struct {
+type RoutePublisher struct {
 	// route is Host.Route.
 	route func(cell.ID) cell.Route
 	send  func(msg.Addr, msg.Message)
@@ -24,20 +24,20 @@ type Herald struct {
 	subscribeAt time.Duration
 }
 
-// NewHerald returns the Herald of a store whose process has just started.
-func NewHerald(t *cell.Topology, route func(cell.ID) cell.Route, send func(msg.Addr, msg.Message)) *Herald {
-	return &Herald{route: route, send: send, pushed: make([]cell.Epoch, t.Cells())}
+// NewRoutePublisher returns the RoutePublisher of a store whose process has just started.
+func NewRoutePublisher(t *cell.Topology, route func(cell.ID) cell.Route, send func(msg.Addr, msg.Message)) *RoutePublisher {
+	return &RoutePublisher{route: route, send: send, pushed: make([]cell.Epoch, t.Cells())}
 }
 
 // HearSubscribe takes a gateway's Subscribe.
-func (h *Herald) HearSubscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
+func (h *RoutePublisher) HearSubscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
 	h.gateways.Subscribe(now, from, m)
 }
 
 // Tick pushes what has changed, and answers Subscribes. When the store's own is due, it
 // returns that, for Liaison.Tell.
 // connected, if set, reports whether a gateway's connection is still open.
-func (h *Herald) Tick(now time.Duration, connected func(cell.NodeID) bool) *msg.Subscribe {
+func (h *RoutePublisher) Tick(now time.Duration, connected func(cell.NodeID) bool) *msg.Subscribe {
 	var changed []cell.Route
 	sum := h.gateways.Sum()
 	for id, known := range h.pushed {
@@ -62,13 +62,13 @@ func (h *Herald) Tick(now time.Duration, connected func(cell.NodeID) bool) *msg.
 	return &msg.Subscribe{Sum: sum, Gateways: h.gateways.Currency()}
 }
 
-func (h *Herald) tell(to []msg.Addr, routes []cell.Route) {
+func (h *RoutePublisher) tell(to []msg.Addr, routes []cell.Route) {
 	for _, addr := range to {
 		h.send(addr, &msg.Routes{Routes: routes})
 	}
 }
 
-func (h *Herald) table() (routes []cell.Route) {
+func (h *RoutePublisher) table() (routes []cell.Route) {
 	for id, epoch := range h.pushed {
 		if epoch > 0 {
 			routes = append(routes, h.route(cell.ID(id)))
