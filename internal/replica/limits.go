@@ -2,7 +2,7 @@ package replica
 
 import "time"
 
-// TickInterval is how often a driver calls Group.Tick, Liaison.Tick and RoutePublisher.Tick.
+// TickInterval is how often a driver calls Group.Tick, Heartbeater.Tick and RoutePublisher.Tick.
 const TickInterval = 10 * time.Millisecond
 
 // pulseInterval is how often a copy probes its followers, feeds its spare,

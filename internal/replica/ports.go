@@ -83,7 +83,7 @@ type Host interface {
 	// Send sends a message, or loses it. It may be addressed to this store.
 	Send(to msg.Addr, m msg.Message)
 	// Learned tells of a copy's new record, and Report of the copy's condition.
-	// Both are for the store's Liaison, which also answers Route.
+	// Both are for the store's Heartbeater, which also answers Route.
 	Learned(r cell.Record)
 	Report(r msg.Report)
 	// Route returns the newest route that the store knows for any cell.

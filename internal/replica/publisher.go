@@ -12,7 +12,7 @@ const subscribeInterval = time.Second
 
 // RoutePublisher subscribes a store to the records, and passes the routes on to the gateways
 // that subscribe to it in turn. A member that wrote to all of a site's gateways itself
-// would have no time for the failover. It shares nothing with the Liaison, so that a
+// would have no time for the failover. It shares nothing with the Heartbeater, so that a
 // driver can keep a crowd of gateways out of the way of beats.
 type RoutePublisher struct {
 	// route is Host.Route.
@@ -35,7 +35,7 @@ func (h *RoutePublisher) HearSubscribe(now time.Duration, from msg.Addr, m *msg.
 }
 
 // Tick pushes what has changed, and answers Subscribes. When the store's own is due, it
-// returns that, for Liaison.Tell.
+// returns that, for Heartbeater.Tell.
 // connected, if set, reports whether a gateway's connection is still open.
 func (h *RoutePublisher) Tick(now time.Duration, connected func(cell.NodeID) bool) *msg.Subscribe {
 	var changed []cell.Route

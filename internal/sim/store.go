@@ -17,10 +17,10 @@ import (
 type storeHost struct {
 	*node
 	drive
-	group     *replica.Group
-	liaison   *replica.Liaison
-	publisher *replica.RoutePublisher
-	granter   *admission.Granter
+	group       *replica.Group
+	heartbeater *replica.Heartbeater
+	publisher   *replica.RoutePublisher
+	granter     *admission.Granter
 	// copies is by cell, and nil while the process is down.
 	copies        []*copyDisk
 	leaving, full bool
@@ -60,7 +60,7 @@ func (s *storeHost) boot() {
 		s.copies, stored = append(s.copies, c), append(stored, found)
 		c.scrub()
 	}
-	s.liaison = replica.NewLiaison(self, s.w.topology, s.send)
+	s.heartbeater = replica.NewHeartbeater(self, s.w.topology, s.send)
 	s.publisher = replica.NewRoutePublisher(s.w.topology, s.Route, s.send)
 	s.reached = map[cell.NodeID]time.Duration{}
 	s.granter = &admission.Granter{Store: s.ID}
@@ -70,17 +70,17 @@ func (s *storeHost) boot() {
 
 func (s *storeHost) die() {
 	s.loseUnsynced()
-	s.group, s.liaison, s.publisher, s.copies, s.leaving = nil, nil, nil, nil, false
+	s.group, s.heartbeater, s.publisher, s.copies, s.leaving = nil, nil, nil, nil, false
 }
 
 func (s *storeHost) beat() {
-	s.liaison.Tick(s.clock(), replica.Vitals{
+	s.heartbeater.Tick(s.clock(), replica.Vitals{
 		Stall: s.stall(), Full: s.full, Leaving: s.leaving, Effort: s.effort(),
 		Fetched:   func(id cell.ID) uint64 { return s.copies[id].fetched() },
 		Connected: func(id cell.NodeID) bool { return s.connected(s.w.node(id)) },
 	})
 	if m := s.publisher.Tick(s.clock(), nil); m != nil {
-		s.liaison.Tell(s.clock(), m)
+		s.heartbeater.Tell(s.clock(), m)
 	}
 }
 
@@ -113,15 +113,15 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 			m = s.w.histories[v.Cell].arrive(from.Node, v)
 		}
 	case *msg.Records:
-		s.liaison.HearRecords(from, v)
+		s.heartbeater.HearRecords(from, v)
 	case *msg.Subscribe:
 		s.publisher.HearSubscribe(s.clock(), from, v)
 	case *msg.Bundle:
-		s.liaison.HearBundle(s.clock(), from.Node, v)
+		s.heartbeater.HearBundle(s.clock(), from.Node, v)
 	case *msg.Summons:
-		s.liaison.HearSummons(s.clock())
+		s.heartbeater.HearSummons(s.clock())
 	case *msg.RouteQuery:
-		s.send(from, replica.AnswerQuery(v, s.liaison.Route))
+		s.send(from, replica.AnswerQuery(v, s.heartbeater.Route))
 	}
 	s.group.Step(s.clock(), from, m)
 }
@@ -133,7 +133,7 @@ func (s *storeHost) flush() {
 	for s.group.Flush(now) {
 		continue
 	}
-	if s.liaison.HasNews() {
+	if s.heartbeater.HasNews() {
 		s.beat()
 	}
 	s.maybeSync()
@@ -157,15 +157,15 @@ func (s *storeHost) Send(to msg.Addr, m msg.Message) {
 func (s *storeHost) Learned(r cell.Record) {
 	s.w.logf("%s learns cell %d epoch %d", s.Name, r.Cell, r.Epoch)
 	s.copies[r.Cell].record = r
-	s.liaison.Learned(r)
+	s.heartbeater.Learned(r)
 }
 
 func (s *storeHost) Report(r msg.Report) {
 	s.copies[r.Cell].acts(r.Epoch)
-	s.liaison.Report(r)
+	s.heartbeater.Report(r)
 }
 
-func (s *storeHost) Route(id cell.ID) cell.Route { return s.liaison.Route(id) }
+func (s *storeHost) Route(id cell.ID) cell.Route { return s.heartbeater.Route(id) }
 
 func (s *storeHost) UnixMicro() int64 { return s.wall().UnixMicro() }
 

@@ -11,22 +11,22 @@ import (
 	"github.com/ferrowise/cellgate/internal/replica"
 )
 
-// spokesman shares the store's replica.Liaison and replica.RoutePublisher between the
+// spokesman shares the store's replica.Heartbeater and replica.RoutePublisher between the
 // workers, the connections' readers and the ticker. Nothing that a gateway sends
 // or is sent takes mu, which beats need. The two locks are never held together.
 type spokesman struct {
 	vitals    func() replica.Vitals
 	connected func(cell.NodeID) bool
-	// news mirrors Liaison.HasNews, so that workers need not lock to see it.
+	// news mirrors Heartbeater.HasNews, so that workers need not lock to see it.
 	news atomic.Bool
-	// routes mirrors Liaison.Route. Gateways ask by the thousand when cells are
+	// routes mirrors Heartbeater.Route. Gateways ask by the thousand when cells are
 	// moving, and beats and workers must not queue for the lock behind them.
 	routes [cell.Count]atomic.Pointer[cell.Route]
 	// changed has a token once a record is learnt, until the ticker takes it.
 	changed chan struct{}
 
-	mu      sync.Mutex
-	liaison *replica.Liaison
+	mu          sync.Mutex
+	heartbeater *replica.Heartbeater
 
 	publisherMu sync.Mutex
 	publisher   *replica.RoutePublisher
@@ -35,7 +35,7 @@ type spokesman struct {
 func (s *spokesman) learned(r cell.Record) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.liaison.Learned(r)
+	s.heartbeater.Learned(r)
 	s.routes[r.Cell].Store(new(r.Route()))
 	select {
 	case s.changed <- struct{}{}:
@@ -46,8 +46,8 @@ func (s *spokesman) learned(r cell.Record) {
 func (s *spokesman) report(r msg.Report) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.liaison.Report(r)
-	s.news.Store(s.liaison.HasNews())
+	s.heartbeater.Report(r)
+	s.news.Store(s.heartbeater.HasNews())
 }
 
 func (s *spokesman) route(id cell.ID) cell.Route {
@@ -60,7 +60,7 @@ func (s *spokesman) route(id cell.ID) cell.Route {
 func (s *spokesman) hearRecords(from msg.Addr, m *msg.Records) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.liaison.HearRecords(from, m)
+	s.heartbeater.HearRecords(from, m)
 }
 
 func (s *spokesman) hearSubscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
@@ -72,12 +72,12 @@ func (s *spokesman) hearSubscribe(now time.Duration, from msg.Addr, m *msg.Subsc
 func (s *spokesman) hearBundle(now time.Duration, from cell.NodeID, m *msg.Bundle) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.liaison.HearBundle(now, from, m)
+	s.heartbeater.HearBundle(now, from, m)
 }
 
 func (s *spokesman) hearSummons(now time.Duration) {
 	s.mu.Lock()
-	s.liaison.HearSummons(now)
+	s.heartbeater.HearSummons(now)
 	s.mu.Unlock()
 	s.beat()
 }
@@ -85,21 +85,21 @@ func (s *spokesman) hearSummons(now time.Duration) {
 func (s *spokesman) tell(m msg.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.liaison.Tell(clock.Now(), m)
+	s.heartbeater.Tell(clock.Now(), m)
 }
 
 // follow passes the list of nodes on, and reports whether beats can do with slow ticks.
 func (s *spokesman) follow(t *cell.Topology) (slowly bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.liaison.SetTopology(t)
-	return s.liaison.TicksSlowly()
+	s.heartbeater.SetTopology(t)
+	return s.heartbeater.TicksSlowly()
 }
 
 func (s *spokesman) duties() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.liaison.Duties()
+	return s.heartbeater.Duties()
 }
 
 func (s *spokesman) tick() {
@@ -120,7 +120,7 @@ func (s *spokesman) beat() {
 	vitals.Connected = s.connected
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.liaison.Tick(clock.Now(), vitals)
+	s.heartbeater.Tick(clock.Now(), vitals)
 	s.news.Store(false)
 }
 

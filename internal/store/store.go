@@ -141,7 +141,7 @@ func (s *store) workerOf(id cell.ID) *worker { return s.workers[int(id)%len(s.wo
 
 func (s *store) openCopies() {
 	s.spokesman.vitals, s.spokesman.connected, s.spokesman.changed = s.vitals, s.net.Connected, make(chan struct{}, 1)
-	s.spokesman.liaison = replica.NewLiaison(s.self, s.node.Config().Topology(), s.net.Send)
+	s.spokesman.heartbeater = replica.NewHeartbeater(s.self, s.node.Config().Topology(), s.net.Send)
 	s.spokesman.publisher = replica.NewRoutePublisher(s.node.Config().Topology(), s.spokesman.route, s.net.Send)
 	shares := map[*worker][]replica.Stored{}
 	for i := range cell.Count {

@@ -31,9 +31,9 @@ type Vitals struct {
 	Usage *msg.Usage
 }
 
-// Liaison speaks for a whole store to the controller: it beats with the copies'
+// Heartbeater speaks for a whole store to the controller: it beats with the copies'
 // reports. It is apart from the Groups so that a busy one cannot silence the store.
-type Liaison struct {
+type Heartbeater struct {
 	beatPath
 	self  cell.Proc
 	cells int
@@ -52,21 +52,21 @@ type Liaison struct {
 	beatAt, wholeAt, judgeAt time.Duration
 }
 
-// NewLiaison returns the Liaison of a store whose process has just started.
-func NewLiaison(self cell.Proc, t *cell.Topology, send func(msg.Addr, msg.Message)) *Liaison {
-	l := &Liaison{beatPath: beatPath{id: self.Store, send: send}, self: self, cells: t.Cells()}
+// NewHeartbeater returns the Heartbeater of a store whose process has just started.
+func NewHeartbeater(self cell.Proc, t *cell.Topology, send func(msg.Addr, msg.Message)) *Heartbeater {
+	l := &Heartbeater{beatPath: beatPath{id: self.Store, send: send}, self: self, cells: t.Cells()}
 	l.SetTopology(t)
 	return l
 }
 
 // Learned implements part of Host.
-func (l *Liaison) Learned(r cell.Record) { l.records[r.Cell] = r }
+func (l *Heartbeater) Learned(r cell.Record) { l.records[r.Cell] = r }
 
 // Route implements part of Host.
-func (l *Liaison) Route(id cell.ID) cell.Route { return l.records[id].Route() }
+func (l *Heartbeater) Route(id cell.ID) cell.Route { return l.records[id].Route() }
 
 // Report implements part of Host.
-func (l *Liaison) Report(r msg.Report) {
+func (l *Heartbeater) Report(r msg.Report) {
 	old := l.reports[r.Cell]
 	l.reports[r.Cell] = r
 	// A cell that is open already loses nothing by waiting for the next beat.
@@ -77,7 +77,7 @@ func (l *Liaison) Report(r msg.Report) {
 }
 
 // urgent reports whether a move may be waiting for a report.
-func (l *Liaison) urgent(r *msg.Report) bool {
+func (l *Heartbeater) urgent(r *msg.Report) bool {
 	record := &l.records[r.Cell]
 	if r.Epoch != record.Epoch || !l.matters(r) {
 		return false
@@ -86,15 +86,15 @@ func (l *Liaison) urgent(r *msg.Report) bool {
 }
 
 // matters reports whether the controller has any use for a report.
-func (l *Liaison) matters(r *msg.Report) bool {
+func (l *Heartbeater) matters(r *msg.Report) bool {
 	return r.Boot != 0 && (r.Boot != l.self.Boot || r.Last.Position > 0 || l.records[r.Cell].Names(l.self.Store))
 }
 
 // HasNews reports whether Tick should be called at once.
-func (l *Liaison) HasNews() bool { return l.news }
+func (l *Heartbeater) HasNews() bool { return l.news }
 
 // Duties returns how many cells have this process in their pair, or in a plan.
-func (l *Liaison) Duties() (n int) {
+func (l *Heartbeater) Duties() (n int) {
 	for i := range l.records {
 		r, self := &l.records[i], cell.Proc{Store: l.self.Store, Boot: l.reports[i].Boot}
 		if r.Home == self || r.Standby == self || r.Plan.Home == self || r.Plan.Standby == self {
@@ -105,7 +105,7 @@ func (l *Liaison) Duties() (n int) {
 }
 
 // Tick beats, when that is due.
-func (l *Liaison) Tick(now time.Duration, v Vitals) {
+func (l *Heartbeater) Tick(now time.Duration, v Vitals) {
 	if now >= l.beatAt || l.news {
 		l.beat(now, v)
 	}
@@ -115,7 +115,7 @@ func (l *Liaison) Tick(now time.Duration, v Vitals) {
 	}
 }
 
-func (l *Liaison) beat(now time.Duration, v Vitals) {
+func (l *Heartbeater) beat(now time.Duration, v Vitals) {
 	l.beatAt, l.news = l.nextBeat(now), false
 	awaited, silent := l.survey()
 	if silent || v.Leaving {
@@ -149,7 +149,7 @@ func (l *Liaison) beat(now time.Duration, v Vitals) {
 }
 
 // survey reports whether a move may be waiting for any report, and whether any standby is silent.
-func (l *Liaison) survey() (awaited, silent bool) {
+func (l *Heartbeater) survey() (awaited, silent bool) {
 	for i := range l.cells {
 		r := &l.reports[i]
 		awaited = awaited || l.urgent(r)
@@ -159,14 +159,14 @@ func (l *Liaison) survey() (awaited, silent bool) {
 }
 
 // HearSummons takes a member's Summons.
-func (l *Liaison) HearSummons(now time.Duration) {
+func (l *Heartbeater) HearSummons(now time.Duration) {
 	l.news = l.news || now >= l.directUntil
 	l.goDirect(now)
 }
 
 // HearRecords takes a member's Records, which also go to every Group. A member
 // whose whole table is behind may have lost its disk, and is sent what it lacks.
-func (l *Liaison) HearRecords(from msg.Addr, m *msg.Records) {
+func (l *Heartbeater) HearRecords(from msg.Addr, m *msg.Records) {
 	if len(m.Records) < cell.Count {
 		return
 	}
