@@ -31,15 +31,15 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 				enqueue(w, m)
 			}
 			s.hurryFor(m.Records...)
-			s.spokesman.hearRecords(from, m)
+			s.controlPlane.hearRecords(from, m)
 		case *msg.Subscribe:
-			s.spokesman.hearSubscribe(now, from, m)
+			s.controlPlane.hearSubscribe(now, from, m)
 		case *msg.Bundle:
-			s.spokesman.hearBundle(now, from.Node, m)
+			s.controlPlane.hearBundle(now, from.Node, m)
 		case *msg.Summons:
-			s.spokesman.hearSummons(now)
+			s.controlPlane.hearSummons(now)
 		case *msg.RouteQuery:
-			s.net.Send(from, replica.AnswerQuery(m, s.spokesman.route))
+			s.net.Send(from, replica.AnswerQuery(m, s.controlPlane.route))
 		case *msg.SnapshotQuery, *msg.SnapshotPart:
 			s.backfill.Handle(from, m)
 		case *msg.BackupOrder:

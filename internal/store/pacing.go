@@ -168,7 +168,7 @@ func (s *store) transmit(to msg.Addr, m msg.Message) {
 		id = m.Cell
 	case *msg.Ack:
 		// A spare answers on the lane that feeds it, so that one packet also does for TCP's acknowledgement.
-		if r := s.spokesman.route(id); r.State.Active() && r.Spare == s.self.Store {
+		if r := s.controlPlane.route(id); r.State.Active() && r.Spare == s.self.Store {
 			lane = msg.LaneSpare
 		}
 	}
@@ -181,7 +181,7 @@ func (s *store) transmit(to msg.Addr, m msg.Message) {
 // hurryFor ends the loop's sleep if any of some records is news that concerns this store.
 func (s *store) hurryFor(records ...cell.Record) {
 	for _, r := range records {
-		if r.Names(s.self.Store) && r.Epoch > s.spokesman.route(r.Cell).Epoch {
+		if r.Names(s.self.Store) && r.Epoch > s.controlPlane.route(r.Cell).Epoch {
 			s.pacer.hurry(clock.Now(), r)
 			s.pump.Rouse()
 		}

@@ -35,22 +35,22 @@ const (
 )
 
 type store struct {
-	node      *node.Node
-	app       cellgate.App
-	self      cell.Proc
-	engine    *storage.Engine
-	backfill  *backfill.Service
-	auditor   *audit.Auditor
-	uploader  *backup.Uploader
-	losses    *audit.Losses
-	net       *wire.Net
-	pump      *wire.Pump
-	pacer     *pacer
-	workers   []*worker
-	effort    effort
-	spokesman spokesman
-	metrics   metrics
-	faults    diskFaults
+	node         *node.Node
+	app          cellgate.App
+	self         cell.Proc
+	engine       *storage.Engine
+	backfill     *backfill.Service
+	auditor      *audit.Auditor
+	uploader     *backup.Uploader
+	losses       *audit.Losses
+	net          *wire.Net
+	pump         *wire.Pump
+	pacer        *pacer
+	workers      []*worker
+	effort       effort
+	controlPlane controlPlane
+	metrics      metrics
+	faults       diskFaults
 
 	// synced is the disk's latest durable replica.Ticket.
 	synced atomic.Uint64
@@ -104,7 +104,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) (er
 	s.registerMetrics()
 	s.noteDamage(s.engine.DamagedAtStart())
 	s.openCopies()
-	n.KeepStores(s.spokesman.route)
+	n.KeepStores(s.controlPlane.route)
 	if err := s.net.Serve(s.receive); err != nil {
 		return err
 	}
@@ -119,7 +119,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) (er
 	wg.Go(func() { s.loop(running) })
 	wg.Go(func() { s.reportUsage(running) })
 	wg.Go(func() { s.uploader.Run(running) })
-	wg.Go(func() { n.ReportHealth(running, s.net.Connected, s.spokesman.tell) })
+	wg.Go(func() { n.ReportHealth(running, s.net.Connected, s.controlPlane.tell) })
 	<-ctx.Done()
 	s.handOver()
 	stop()
@@ -140,9 +140,9 @@ func maxSyncRest() time.Duration {
 func (s *store) workerOf(id cell.ID) *worker { return s.workers[int(id)%len(s.workers)] }
 
 func (s *store) openCopies() {
-	s.spokesman.vitals, s.spokesman.connected, s.spokesman.changed = s.vitals, s.net.Connected, make(chan struct{}, 1)
-	s.spokesman.heartbeater = replica.NewHeartbeater(s.self, s.node.Config().Topology(), s.net.Send)
-	s.spokesman.publisher = replica.NewRoutePublisher(s.node.Config().Topology(), s.spokesman.route, s.net.Send)
+	s.controlPlane.vitals, s.controlPlane.connected, s.controlPlane.changed = s.vitals, s.net.Connected, make(chan struct{}, 1)
+	s.controlPlane.heartbeater = replica.NewHeartbeater(s.self, s.node.Config().Topology(), s.net.Send)
+	s.controlPlane.publisher = replica.NewRoutePublisher(s.node.Config().Topology(), s.controlPlane.route, s.net.Send)
 	shares := map[*worker][]replica.Stored{}
 	for i := range cell.Count {
 		id := cell.ID(i)
@@ -176,7 +176,7 @@ func (s *store) vitals() replica.Vitals {
 // handOver asks the controller to move this store's cells, and waits for that.
 func (s *store) handOver() {
 	s.leaving.Store(true)
-	left, start := s.spokesman.duties(), time.Now()
+	left, start := s.controlPlane.duties(), time.Now()
 	s.node.Log.Info("handing cells over", "cells", left)
 	for moved := start; left > 0; {
 		if time.Since(moved) > handoverPatience || time.Since(start) > maxHandover {
@@ -184,7 +184,7 @@ func (s *store) handOver() {
 			return
 		}
 		time.Sleep(5 * replica.TickInterval)
-		if n := s.spokesman.duties(); n != left {
+		if n := s.controlPlane.duties(); n != left {
 			left, moved = n, time.Now()
 		}
 	}

@@ -21,14 +21,14 @@ func (s *store) tick(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-s.spokesman.changed:
+		case <-s.controlPlane.changed:
 			quickUntil = clock.Now() + hurryTime
 			timer.Reset(untilNext(replica.TickInterval))
 			continue
 		case <-timer.C:
 		}
-		slowly := s.spokesman.follow(s.node.Config().Topology())
-		s.spokesman.tick()
+		slowly := s.controlPlane.follow(s.node.Config().Topology())
+		s.controlPlane.tick()
 		s.holdBackground()
 		now := clock.Now()
 		if s.pacer.tickDue(now) {

@@ -99,7 +99,7 @@ func (w *worker) turn() (more bool) {
 	w.group.Tick(now)
 	w.outboxes.maybeSample(now, w.group)
 	more = w.group.Flush(now) || more || len(w.chores) > 0
-	w.spokesman.sendNews()
+	w.controlPlane.sendNews()
 
 	w.took = clock.Now() - now
 	w.usual += (w.took - w.usual) / usualTurns
@@ -139,7 +139,7 @@ func (w *worker) step(now time.Duration, a arrival) {
 // Learned implements replica.Host.
 func (w *worker) Learned(r cell.Record) {
 	w.hurryFor(r)
-	w.spokesman.learned(r)
+	w.controlPlane.learned(r)
 	// A home's accounts are kept in memory, and the other copies' in case they take
 	// over. Only a home's are worth loading while the cell is moving.
 	switch states := w.engine.States(); {
@@ -158,7 +158,7 @@ func (w *worker) Learned(r cell.Record) {
 // Report implements replica.Host.
 func (w *worker) Report(r msg.Report) {
 	w.noteProgress()
-	w.spokesman.report(r)
+	w.controlPlane.report(r)
 	w.noteDispute(r.Cell, r.Home != nil && r.Home.Disputed)
 }
 
@@ -176,7 +176,7 @@ func (w *worker) noteDispute(id cell.ID, disputed bool) {
 }
 
 // Route implements replica.Host.
-func (w *worker) Route(id cell.ID) cell.Route { return w.spokesman.route(id) }
+func (w *worker) Route(id cell.ID) cell.Route { return w.controlPlane.route(id) }
 
 // OpenMachine implements replica.Host.
 func (w *worker) OpenMachine(id cell.ID, state kv.Reader) (replica.Machine, error) {

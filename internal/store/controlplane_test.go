@@ -11,7 +11,7 @@ import (
 
 func TestGatewaysAreServedWithoutTheLockThatBeatsNeed(t *testing.T) {
 	var (
-		s             spokesman
+		s             controlPlane
 		beats, pushes int
 	)
 	send := func(_ msg.Addr, m msg.Message) {

@@ -11,10 +11,10 @@ import (
 	"github.com/ferrowise/cellgate/internal/replica"
 )
 
-// spokesman shares the store's replica.Heartbeater and replica.RoutePublisher between the
+// controlPlane shares the store's replica.Heartbeater and replica.RoutePublisher between the
 // workers, the connections' readers and the ticker. Nothing that a gateway sends
 // or is sent takes mu, which beats need. The two locks are never held together.
-type spokesman struct {
+type controlPlane struct {
 	vitals    func() replica.Vitals
 	connected func(cell.NodeID) bool
 	// news mirrors Heartbeater.HasNews, so that workers need not lock to see it.
@@ -32,7 +32,7 @@ type spokesman struct {
 	publisher   *replica.RoutePublisher
 }
 
-func (s *spokesman) learned(r cell.Record) {
+func (s *controlPlane) learned(r cell.Record) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.heartbeater.Learned(r)
@@ -43,66 +43,66 @@ func (s *spokesman) learned(r cell.Record) {
 	}
 }
 
-func (s *spokesman) report(r msg.Report) {
+func (s *controlPlane) report(r msg.Report) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.heartbeater.Report(r)
 	s.news.Store(s.heartbeater.HasNews())
 }
 
-func (s *spokesman) route(id cell.ID) cell.Route {
+func (s *controlPlane) route(id cell.ID) cell.Route {
 	if r := s.routes[id].Load(); r != nil {
 		return *r
 	}
 	return cell.Route{}
 }
 
-func (s *spokesman) hearRecords(from msg.Addr, m *msg.Records) {
+func (s *controlPlane) hearRecords(from msg.Addr, m *msg.Records) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.heartbeater.HearRecords(from, m)
 }
 
-func (s *spokesman) hearSubscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
+func (s *controlPlane) hearSubscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
 	s.publisherMu.Lock()
 	defer s.publisherMu.Unlock()
 	s.publisher.HearSubscribe(now, from, m)
 }
 
-func (s *spokesman) hearBundle(now time.Duration, from cell.NodeID, m *msg.Bundle) {
+func (s *controlPlane) hearBundle(now time.Duration, from cell.NodeID, m *msg.Bundle) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.heartbeater.HearBundle(now, from, m)
 }
 
-func (s *spokesman) hearSummons(now time.Duration) {
+func (s *controlPlane) hearSummons(now time.Duration) {
 	s.mu.Lock()
 	s.heartbeater.HearSummons(now)
 	s.mu.Unlock()
 	s.beat()
 }
 
-func (s *spokesman) tell(m msg.Message) {
+func (s *controlPlane) tell(m msg.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.heartbeater.Tell(clock.Now(), m)
 }
 
 // follow passes the list of nodes on, and reports whether beats can do with slow ticks.
-func (s *spokesman) follow(t *cell.Topology) (slowly bool) {
+func (s *controlPlane) follow(t *cell.Topology) (slowly bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.heartbeater.SetTopology(t)
 	return s.heartbeater.TicksSlowly()
 }
 
-func (s *spokesman) duties() int {
+func (s *controlPlane) duties() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.heartbeater.Duties()
 }
 
-func (s *spokesman) tick() {
+func (s *controlPlane) tick() {
 	s.beat()
 	// Whoever has the lock may be pushing to every gateway, and the next tick will do.
 	if !s.publisherMu.TryLock() {
@@ -115,7 +115,7 @@ func (s *spokesman) tick() {
 	}
 }
 
-func (s *spokesman) beat() {
+func (s *controlPlane) beat() {
 	vitals := s.vitals()
 	vitals.Connected = s.connected
 	s.mu.Lock()
@@ -125,7 +125,7 @@ func (s *spokesman) beat() {
 }
 
 // sendNews beats at once if a move is waiting for a report.
-func (s *spokesman) sendNews() {
+func (s *controlPlane) sendNews() {
 	if s.news.Load() {
 		s.tick()
 	}
