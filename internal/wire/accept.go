@@ -19,25 +19,25 @@ import (
 
 // Limits on peers that have not yet proved who they are.
 const (
-	// lobbySize lets all of a cluster's gateways arrive at once.
-	lobbySize = 2048
+	// acceptQueueSize lets all of a cluster's gateways arrive at once.
+	acceptQueueSize = 2048
 	// acceptRetry is the pause when accepting fails, as it does with no files left.
 	acceptRetry = 100 * time.Millisecond
 )
 
-// lobby holds connections during their handshake. When full it closes the one
+// acceptQueue holds connections during their handshake. When full it closes the one
 // that has been there longest, so peers that stall cannot keep others out.
-type lobby struct {
-	turnstile *turnstile
+type acceptQueue struct {
+	limiter *handshakeLimiter
 
 	mu      sync.Mutex
 	waiting list.List // Of io.Closer.
 }
 
-func (l *lobby) enter(tcp io.Closer) (leave func()) {
+func (l *acceptQueue) enter(tcp io.Closer) (leave func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.waiting.Len() >= lobbySize {
+	if l.waiting.Len() >= acceptQueueSize {
 		_ = l.waiting.Remove(l.waiting.Front()).(io.Closer).Close() // The list holds nothing else.
 	}
 	place := l.waiting.PushBack(tcp)
@@ -63,13 +63,13 @@ func (w waiter) Close() error {
 // that a crowd of gateways or strangers never stands before a store or a member.
 type acceptor struct {
 	net                     *Net
-	silent, gateways, peers lobby
+	silent, gateways, peers acceptQueue
 }
 
 // accept serves the listener until Close.
 func (w *Net) accept(listener net.Listener) {
 	a := &acceptor{net: w}
-	a.gateways.turnstile, a.peers.turnstile = w.guestTurns, newTurnstile(0)
+	a.gateways.limiter, a.peers.limiter = w.guestLimiter, newHandshakeLimiter(0)
 	w.wg.Go(func() {
 		<-w.ctx.Done()
 		_ = listener.Close() // Nothing is lost if this fails.
@@ -128,7 +128,7 @@ func (a *acceptor) authenticate(c *conn) (p *peer, err error) {
 		waiting, evict := context.WithCancel(w.ctx)
 		defer evict()
 		leave = next.enter(waiter{c.socket, evict})
-		if err := next.turnstile.pass(waiting); err != nil {
+		if err := next.limiter.pass(waiting); err != nil {
 			return nil, err
 		}
 		return w.tlsConfig(func(id pki.Identity) (err error) {

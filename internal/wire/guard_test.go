@@ -174,9 +174,9 @@ func (c *closeFlag) Close() error {
 	return nil
 }
 
-func TestFullLobbyClosesItsOldest(t *testing.T) {
-	var l lobby
-	conns := make([]closeFlag, lobbySize+2)
+func TestFullAcceptQueueClosesItsOldest(t *testing.T) {
+	var l acceptQueue
+	conns := make([]closeFlag, acceptQueueSize+2)
 	l.enter(&conns[0])()
 	for i := range conns[1:] {
 		l.enter(&conns[i+1])

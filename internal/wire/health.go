@@ -140,7 +140,7 @@ func (w *Net) maintain(changed <-chan struct{}) {
 					served++
 				}
 			}
-			w.guestTurns.served.Store(served)
+			w.guestLimiter.served.Store(served)
 			clear(conns)
 		}
 	}

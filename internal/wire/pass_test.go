@@ -14,7 +14,7 @@ func TestOnlyAProvedPeerGoesBeforeTheGateways(t *testing.T) {
 	store, _, _ := c.startInLine()
 	inLine := func(n int64) {
 		t.Helper()
-		eventually(t, "the line to grow", func() bool { return store.guestTurns.waiting.Load() == n })
+		eventually(t, "the line to grow", func() bool { return store.guestLimiter.waiting.Load() == n })
 	}
 	inLine(1)
 	passOf := func(c *cluster, from, to string) []string {

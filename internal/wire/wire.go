@@ -57,9 +57,9 @@ type Net struct {
 	// lastGuest starts at random, so that an answer still being relayed to a
 	// guest of this node's last life does not reach another gateway.
 	lastGuest cell.NodeID
-	// guestTurns starts gateways' handshakes, and knocks counts them.
-	guestTurns *turnstile
-	knocks     atomic.Uint64
+	// guestLimiter starts gateways' handshakes, and knocks counts them.
+	guestLimiter *handshakeLimiter
+	knocks       atomic.Uint64
 
 	// Guests have a budget of their own, so they cannot crowd out replication.
 	guestBudget, peerBudget budget
@@ -73,7 +73,7 @@ type Net struct {
 func (w *Net) Knocks() uint64 { return w.knocks.Load() }
 
 // NoteBusy says that requests are queueing, so that gateways which are not yet in must wait.
-func (w *Net) NoteBusy() { w.guestTurns.busyUntil.Store(time.Now().Add(busyTime).UnixNano()) }
+func (w *Net) NoteBusy() { w.guestLimiter.busyUntil.Store(time.Now().Add(busyTime).UnixNano()) }
 
 // Connected reports whether a message to a node or a guest would leave at once.
 func (w *Net) Connected(id cell.NodeID) bool {
@@ -86,7 +86,7 @@ func (w *Net) Connected(id cell.NodeID) bool {
 // New returns a Net that drops what it is given until Serve is called.
 func New(n *node.Node) *Net {
 	w := &Net{node: n, tuning: tuningFor(n.Self.Role), guests: make(map[cell.NodeID]*conn), lastGuest: cell.NodeID(rand.Uint32())}
-	w.stats, w.born, w.guestTurns = newStats(n), time.Now(), newTurnstile(maxGuestRest)
+	w.stats, w.born, w.guestLimiter = newStats(n), time.Now(), newHandshakeLimiter(maxGuestRest)
 	w.peers.Store(new(directory))
 	w.guestBudget.free.Store(guestBudgetBytes)
 	w.peerBudget.free.Store(peerBudgetBytes)

@@ -25,14 +25,14 @@ const (
 	restFactor = 8
 	// maxGuestRest lets the busiest core take in up to 80 gateways a second.
 	maxGuestRest = 10 * time.Millisecond
-	// maxAdmissionWait is the longest wait for a turn, and is enough for a full lobby.
+	// maxAdmissionWait is the longest wait for a turn, and is enough for a full accept queue.
 	// Waiting costs nothing, while a refusal and a new dial cost ten packets.
 	maxAdmissionWait = 25 * time.Second
 )
 
 var errCrowded = errors.New("too many peers are connecting")
 
-// turnstile starts handshakes in the order of their arrival, with the time that
+// handshakeLimiter starts handshakes in the order of their arrival, with the time that
 // the node can spare. It limits their rate and not their number, since a handshake
 // mostly waits for the network, and a slow peer would keep its turn.
 //
@@ -40,7 +40,7 @@ var errCrowded = errors.New("too many peers are connecting")
 // late shows that requests are waiting, and the next turn is put off. But a timer
 // does not wait for packets. So those in line also get only their share of the time,
 // beside the peers that are being served.
-type turnstile struct {
+type handshakeLimiter struct {
 	// turns has an element for each turn that has not ended, one to a core.
 	turns   chan struct{}
 	maxRest time.Duration
@@ -50,12 +50,12 @@ type turnstile struct {
 	busyUntil atomic.Int64
 }
 
-func newTurnstile(maxRest time.Duration) *turnstile {
-	return &turnstile{turns: make(chan struct{}, threads.Most), maxRest: maxRest}
+func newHandshakeLimiter(maxRest time.Duration) *handshakeLimiter {
+	return &handshakeLimiter{turns: make(chan struct{}, threads.Most), maxRest: maxRest}
 }
 
 // pass waits for a turn.
-func (t *turnstile) pass(ctx context.Context) error {
+func (t *handshakeLimiter) pass(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, maxAdmissionWait, errCrowded)
 	defer cancel()
 	arrived := time.Now()
@@ -75,7 +75,7 @@ func (t *turnstile) pass(ctx context.Context) error {
 	return nil
 }
 
-func (t *turnstile) gap(waited time.Duration) time.Duration {
+func (t *handshakeLimiter) gap(waited time.Duration) time.Duration {
 	waiting, served := t.waiting.Load(), t.served.Load()
 	if left := time.Until(time.Unix(0, t.busyUntil.Load())); served > waiting && waited < maxBusyWait && left > 0 && left <= busyTime {
 		return busyGap
@@ -83,6 +83,6 @@ func (t *turnstile) gap(waited time.Duration) time.Duration {
 	return min(handshakeGap+handshakeGap*time.Duration(served)/time.Duration(waiting), maxHandshakeGap)
 }
 
-func (t *turnstile) rest(late time.Duration) time.Duration {
+func (t *handshakeLimiter) rest(late time.Duration) time.Duration {
 	return min(max(late-timerSlack, 0)*restFactor, t.maxRest)
 }

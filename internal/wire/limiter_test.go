@@ -12,10 +12,10 @@ import (
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
-func TestTurnstileLetsACrowdInByTurnsAndRefusesTheRest(t *testing.T) {
+func TestHandshakeLimiterLetsACrowdInByTurnsAndRefusesTheRest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const fit = int(maxAdmissionWait / handshakeGap)
-		gate := turnstile{turns: make(chan struct{}, 1), maxRest: maxGuestRest}
+		gate := handshakeLimiter{turns: make(chan struct{}, 1), maxRest: maxGuestRest}
 		var passed atomic.Int64
 		var crowd sync.WaitGroup
 		for range 2 * fit {
@@ -48,7 +48,7 @@ func TestALineGetsItsShareBesideThoseBeingServed(t *testing.T) {
 		{1, 2000, 0, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			gate := turnstile{turns: make(chan struct{}, 1)}
+			gate := handshakeLimiter{turns: make(chan struct{}, 1)}
 			gate.served.Store(int64(tc.served))
 			began := time.Now()
 			var crowd sync.WaitGroup
@@ -70,15 +70,15 @@ func TestALineGetsItsShareBesideThoseBeingServed(t *testing.T) {
 
 func TestABusyNodeKeepsALineWaitingUnlessMostAreInIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := &Net{guestTurns: newTurnstile(0)}
+		w := &Net{guestLimiter: newHandshakeLimiter(0)}
 		gapFor := func(waiting, served int64) time.Duration {
-			w.guestTurns.waiting.Store(waiting)
-			w.guestTurns.served.Store(served)
-			return w.guestTurns.gap(0)
+			w.guestLimiter.waiting.Store(waiting)
+			w.guestLimiter.served.Store(served)
+			return w.guestLimiter.gap(0)
 		}
 		w.NoteBusy()
 		few, most := gapFor(400, 1600), gapFor(1600, 400)
-		if gapFor(400, 1600); w.guestTurns.gap(maxBusyWait) == busyGap {
+		if gapFor(400, 1600); w.guestLimiter.gap(maxBusyWait) == busyGap {
 			t.Error("a lasting overload keeps the line waiting for ever")
 		}
 		time.Sleep(busyTime)
@@ -91,9 +91,9 @@ func TestABusyNodeKeepsALineWaitingUnlessMostAreInIt(t *testing.T) {
 // A store that has restarted serves nobody but those whom it has just let in.
 func TestACrowdDoesNotSlowItsOwnTail(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate, began := turnstile{turns: make(chan struct{}, 1)}, time.Now()
+		gate, began := handshakeLimiter{turns: make(chan struct{}, 1)}, time.Now()
 		var crowd sync.WaitGroup
-		for range lobbySize {
+		for range acceptQueueSize {
 			crowd.Go(func() {
 				if gate.pass(context.Background()) == nil && (&conn{opened: time.Now()}).isServed() {
 					gate.served.Add(1)
@@ -101,8 +101,8 @@ func TestACrowdDoesNotSlowItsOwnTail(t *testing.T) {
 			})
 		}
 		crowd.Wait()
-		if took := time.Since(began); took > lobbySize*handshakeGap {
-			t.Errorf("a full lobby took %v", took)
+		if took := time.Since(began); took > acceptQueueSize*handshakeGap {
+			t.Errorf("a full accept queue took %v", took)
 		}
 		early := &conn{opened: began}
 		if time.Sleep(maxAdmissionWait); !early.isServed() {
@@ -112,7 +112,7 @@ func TestACrowdDoesNotSlowItsOwnTail(t *testing.T) {
 }
 
 func TestOnlyGatewaysWaitForABusyNode(t *testing.T) {
-	gateways, peers := newTurnstile(maxGuestRest), newTurnstile(0)
+	gateways, peers := newHandshakeLimiter(maxGuestRest), newHandshakeLimiter(0)
 	for late, want := range map[time.Duration]time.Duration{
 		timerSlack:                    0,
 		timerSlack + time.Millisecond: restFactor * time.Millisecond,
@@ -137,8 +137,8 @@ func TestAGatewayKeepsItsPlaceInALongLine(t *testing.T) {
 	if store.Knocks() != 0 {
 		t.Error("a handshake was counted before its turn")
 	}
-	for range cap(store.guestTurns.turns) {
-		<-store.guestTurns.turns
+	for range cap(store.guestLimiter.turns) {
+		<-store.guestLimiter.turns
 	}
 	if got := store.next().message.(*msg.Request).ID; got != 2 || store.Knocks() != 1 {
 		t.Errorf("request %d came first, after %d handshakes; want request 2, after one", got, store.Knocks())
@@ -164,7 +164,7 @@ func TestStaleMessagesMakeRoomWhileTheWaitLasts(t *testing.T) {
 // startInLine starts a store whose turns are all taken, and a gateway whose link holds request 1 for it.
 func (c *cluster) startInLine() (store, gateway *endpoint, held *link) {
 	store = c.start("a-store-1")
-	turns := store.guestTurns.turns
+	turns := store.guestLimiter.turns
 	for range cap(turns) {
 		turns <- struct{}{}
 	}
