@@ -21,8 +21,8 @@ type Vitals struct {
 	Full, Leaving bool
 	DiskFault     bool
 	Effort        msg.Effort
-	// Knocks counts the handshakes that gateways have begun.
-	Knocks uint64
+	// Handshakes counts the handshakes that gateways have begun.
+	Handshakes uint64
 	// Connected reports whether the store has a connection to a node.
 	Connected func(cell.NodeID) bool
 	// Fetched returns the snapshot bytes received for a cell.
@@ -42,9 +42,9 @@ type Heartbeater struct {
 	reports [cell.Count]msg.Report
 	// news says that a move waits for a report that has not been sent.
 	news bool
-	// knocks is Vitals.Knocks when crowded was last judged.
-	knocks  uint64
-	crowded bool
+	// handshakes is Vitals.Handshakes when crowded was last judged.
+	handshakes uint64
+	crowded    bool
 	// usage is the last that was sent.
 	usage *msg.Usage
 
@@ -111,7 +111,7 @@ func (l *Heartbeater) Tick(now time.Duration, v Vitals) {
 	}
 	if now >= l.judgeAt {
 		l.judgeAt = now + crowdInterval
-		l.crowded, l.knocks = v.Knocks-l.knocks >= crowd, v.Knocks
+		l.crowded, l.handshakes = v.Handshakes-l.handshakes >= crowd, v.Handshakes
 	}
 }
 

@@ -164,7 +164,7 @@ func (s *store) pokeAll() {
 }
 
 func (s *store) vitals() replica.Vitals {
-	v := replica.Vitals{Stall: s.engine.Stall(), Full: s.engine.Full(), Leaving: s.leaving.Load(), Knocks: s.net.Knocks(), Fetched: s.backfill.Fetched}
+	v := replica.Vitals{Stall: s.engine.Stall(), Full: s.engine.Full(), Leaving: s.leaving.Load(), Handshakes: s.net.Handshakes(), Fetched: s.backfill.Fetched}
 	now := clock.Now()
 	v.Effort, v.DiskFault, v.Usage = s.measureEffort(now), s.faults.recent(), s.usage.Load()
 	for _, w := range s.workers {

@@ -105,7 +105,7 @@ func (a *acceptor) admit(tcp net.Conn) {
 		c.peer, c.senior = p.id, p.id > w.node.Self.ID
 		p.links[c.lane].attach(c)
 	default:
-		w.knocks.Add(1)
+		w.handshakes.Add(1)
 		c.queue.budget = &w.guestBudget
 		w.addGuest(c)
 		w.wg.Go(func() {

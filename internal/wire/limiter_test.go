@@ -134,14 +134,14 @@ func TestAGatewayKeepsItsPlaceInALongLine(t *testing.T) {
 	link.mu.Lock()
 	link.arrivals[0].at = link.arrivals[0].at.Add(-maxHold)
 	link.mu.Unlock()
-	if store.Knocks() != 0 {
+	if store.Handshakes() != 0 {
 		t.Error("a handshake was counted before its turn")
 	}
 	for range cap(store.guestLimiter.turns) {
 		<-store.guestLimiter.turns
 	}
-	if got := store.next().message.(*msg.Request).ID; got != 2 || store.Knocks() != 1 {
-		t.Errorf("request %d came first, after %d handshakes; want request 2, after one", got, store.Knocks())
+	if got := store.next().message.(*msg.Request).ID; got != 2 || store.Handshakes() != 1 {
+		t.Errorf("request %d came first, after %d handshakes; want request 2, after one", got, store.Handshakes())
 	}
 }
 

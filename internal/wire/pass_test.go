@@ -40,7 +40,7 @@ func TestStrangersDoNotCountAsACrowd(t *testing.T) {
 	c := newCluster(t)
 	store := c.start("a-store-1")
 	_, _ = io.Copy(io.Discard, c.client(t, store, "", cell.RoleGateway))
-	if n := store.Knocks(); n != 0 {
+	if n := store.Handshakes(); n != 0 {
 		t.Errorf("%d handshakes were counted", n)
 	}
 }

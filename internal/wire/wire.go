@@ -57,9 +57,9 @@ type Net struct {
 	// lastGuest starts at random, so that an answer still being relayed to a
 	// guest of this node's last life does not reach another gateway.
 	lastGuest cell.NodeID
-	// guestLimiter starts gateways' handshakes, and knocks counts them.
+	// guestLimiter starts gateways' handshakes, and handshakes counts them.
 	guestLimiter *handshakeLimiter
-	knocks       atomic.Uint64
+	handshakes   atomic.Uint64
 
 	// Guests have a budget of their own, so they cannot crowd out replication.
 	guestBudget, peerBudget budget
@@ -69,8 +69,8 @@ type Net struct {
 	wg   sync.WaitGroup
 }
 
-// Knocks returns how many handshakes gateways have completed. Strangers do not count.
-func (w *Net) Knocks() uint64 { return w.knocks.Load() }
+// Handshakes returns how many handshakes gateways have completed. Strangers do not count.
+func (w *Net) Handshakes() uint64 { return w.handshakes.Load() }
 
 // NoteBusy says that requests are queueing, so that gateways which are not yet in must wait.
 func (w *Net) NoteBusy() { w.guestLimiter.busyUntil.Store(time.Now().Add(busyTime).UnixNano()) }
