@@ -74,7 +74,7 @@ func TestNewKeyCostsLittleWhenTheFiltersDoNotFit(t *testing.T) {
 		e.States().Expect(1, state.ReadNow)
 		time.Sleep(2 * time.Second)
 		if held := e.Stats().ImageBytes; held == 0 || held > memory/2 {
-			t.Errorf("the sieve takes %d bytes", held)
+			t.Errorf("the key filter takes %d bytes", held)
 		}
 		ask := func(first, step int) {
 			for i := first; i < 2*keys; i += step {

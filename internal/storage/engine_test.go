@@ -333,7 +333,7 @@ func TestViewOutlivesChangesAndErase(t *testing.T) {
 	}
 }
 
-// Images, sieves and iterators must follow the tables whenever they change.
+// Images, key filters and iterators must follow the tables whenever they change.
 func TestGetNeverAnswersWithAnOldValue(t *testing.T) {
 	for _, habits := range []kv.Habits{{}, {Resident: 'k'}, {Sparse: 'k'}} {
 		t.Run(fmt.Sprint(habits), func(t *testing.T) { testGetAfterChanges(t, habits) })

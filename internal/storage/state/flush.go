@@ -147,7 +147,7 @@ func (s *State) flushOneLocked() error {
 	if b == nil {
 		return err
 	}
-	image, sieve := s.resident()
+	image, keyFilter := s.resident()
 	var resident kv.Changes
 	err = s.ingest(applied, b, flushLevel, func(put func(key, value []byte) error) error {
 		for key, value := range b.sorted {
@@ -165,13 +165,13 @@ func (s *State) flushOneLocked() error {
 		return err
 	}
 	if image != nil {
-		image, sieve = image.with(resident), s.sift(sieve)
+		image, keyFilter = image.with(resident), s.buildKeyFilter(keyFilter)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dropSeekerLocked()
 	if s.mu.image != nil { // It may have been dropped meanwhile, but none loaded.
-		s.mu.image, s.mu.sieve, s.mu.imageBytes = image, sieve, image.bytes()
+		s.mu.image, s.mu.keyFilter, s.mu.imageBytes = image, keyFilter, image.bytes()
 	}
 	s.mu.frozen, s.mu.flushed, s.mu.flushedDigest, s.mu.ingested = nil, applied, b.digest, true
 	s.folder.buffered.Add(-b.bytes)

@@ -81,7 +81,7 @@ type Folder struct {
 	flushes  atomic.Uint64
 	wake     chan struct{}
 
-	// filterShare is the part of its filters that a sieve may hold, out of wholeShare.
+	// filterShare is the part of its filters that a key filter may hold, out of wholeShare.
 	// filterFilesLeft counts the tables that may yet be kept open for the others.
 	filterShare, filterFilesLeft atomic.Int64
 	watches                      atomic.Uint64

@@ -51,7 +51,7 @@ func (s *State) recall(key []byte) (value []byte, known bool) {
 	case table == s.folder.Resident && s.mu.image != nil:
 		return s.mu.image.get(key, hash), true
 	}
-	return nil, table == s.folder.Sparse && s.mu.sieve != nil && !s.mayHaveLocked(key)
+	return nil, table == s.folder.Sparse && s.mu.keyFilter != nil && !s.mayHaveLocked(key)
 }
 
 // GetNewer implements kv.Layered.

@@ -69,7 +69,7 @@ func (f *Folder) plan() (next *State, itsDemand Demand, itsRoom int64) {
 			s.mu.Lock()
 			switch size := s.mu.imageBytes; {
 			case demand == Unread || size > room:
-				s.mu.image, s.mu.sieve = nil, nil
+				s.mu.image, s.mu.keyFilter = nil, nil
 			case s.mu.image != nil:
 				room -= size
 			case next == nil && s.mu.db != nil && s.Sound():
@@ -102,26 +102,26 @@ func (s *State) loadImage(pairs kv.Changes, room int64) kv.Changes {
 		return pairs
 	}
 	var m *image
-	var v *sieve
+	var v *keyFilter
 	size := int64(len(pairs))
 	if size <= room {
-		m, v = newImage(pairs, keys), s.sift(nil)
+		m, v = newImage(pairs, keys), s.buildKeyFilter(nil)
 		size = m.bytes()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.mu.image, s.mu.sieve, s.mu.imageBytes = m, v, size
+	s.mu.image, s.mu.keyFilter, s.mu.imageBytes = m, v, size
 	return pairs
 }
 
-func (s *State) resident() (*image, *sieve) {
+func (s *State) resident() (*image, *keyFilter) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.mu.image, s.mu.sieve
+	return s.mu.image, s.mu.keyFilter
 }
 
 func (s *State) dropResident() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.mu.image, s.mu.sieve = nil, nil
+	s.mu.image, s.mu.keyFilter = nil, nil
 }

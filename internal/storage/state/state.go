@@ -9,7 +9,7 @@
 // empty copy has no files and nothing that serves a request waits to make them.
 //
 // Most reads are of one table, the resident one. A state that is being read keeps
-// an image of that table in memory, and a sieve for the table in which most lookups
+// an image of that table in memory, and a key filter for the table in which most lookups
 // find nothing, so neither kind of read reaches Pebble.
 //
 // The tables of the latest flushes are kept, so that a copy that was away can be sent
@@ -88,12 +88,12 @@ type State struct {
 		db             *pebble.DB
 		// readers counts the reads of db while it is read-only, and so to be replaced.
 		readers *sync.WaitGroup
-		// image, if it is loaded, stands in for db's resident keys, and sieve comes
+		// image, if it is loaded, stands in for db's resident keys, and key filter comes
 		// with it. imageBytes is the room that the image took when last seen, or tried.
 		image      *image
-		sieve      *sieve
+		keyFilter  *keyFilter
 		imageBytes int64
-		// filterFiles has, by path, the tables that are open for the sieve. They go with the seeker.
+		// filterFiles has, by path, the tables that are open for the key filter. They go with the seeker.
 		filterFiles map[string]vfs.File
 		filterPage  filterPage
 		// seeker is an iterator that no read is using. Opening one costs more

@@ -13,21 +13,21 @@ import (
 	"github.com/ferrowise/cellgate/kv"
 )
 
-// wholeShare stands for all of a sieve's filters.
+// wholeShare stands for all of a key filter's filters.
 const wholeShare = 1 << 16
 
-// sieve rules out sparse keys that a database lacks. It is the Bloom filters of
+// keyFilter rules out sparse keys that a database lacks. It is the Bloom filters of
 // the tables that hold such keys, which Pebble would reach only after opening an
-// iterator on each level. A compaction adds no key, so a sieve is right until the
+// iterator on each level. A compaction adds no key, so a key filter is right until the
 // next flush.
 //
 // When the filters outgrow their room, those of the upper levels stay in memory. The
 // bottom level has nine tenths of the keys, and costs one small read.
-type sieve struct {
+type keyFilter struct {
 	// runs has the tables from the top level down. Those of one run are in order of
 	// key and do not overlap.
-	runs [][]sieveTable
-	// total is the size of all the filters, and held the memory that the sieve takes.
+	runs [][]filteredTable
+	// total is the size of all the filters, and held the memory that the key filter takes.
 	total, held int64
 	// share is the part of total that it was allowed, out of wholeShare.
 	share int64
@@ -35,14 +35,14 @@ type sieve struct {
 	stale atomic.Bool
 }
 
-type sieveTable struct {
+type filteredTable struct {
 	least, greatest []byte
 	filter
 }
 
-// mayHaveLocked asks the sieve, which the state must have.
+// mayHaveLocked asks the key filter, which the state must have.
 func (s *State) mayHaveLocked(key []byte) bool {
-	for _, run := range s.mu.sieve.runs {
+	for _, run := range s.mu.keyFilter.runs {
 		i := sort.Search(len(run), func(i int) bool { return bytes.Compare(key, run[i].greatest) <= 0 })
 		switch {
 		case i == len(run) || bytes.Compare(key, run[i].least) < 0:
@@ -64,7 +64,7 @@ func (s *State) askTableLocked(f *filter, key []byte) bool {
 	if table == nil {
 		var err error
 		if table, err = s.folder.FS.Open(f.path); err != nil {
-			s.mu.sieve.stale.Store(true)
+			s.mu.keyFilter.stale.Store(true)
 			return true
 		}
 		if s.folder.filterFilesLeft.Add(-1) >= 0 {
@@ -84,16 +84,16 @@ func (s *State) closeFilterFile(table vfs.File) {
 	s.folder.filterFilesLeft.Add(1)
 }
 
-func (v *sieve) bytes() int64 {
+func (v *keyFilter) bytes() int64 {
 	if v == nil {
 		return 0
 	}
 	return v.held
 }
 
-// sift makes the database's sieve, with what it can reuse of an older one. It
+// buildKeyFilter makes the database's key filter, with what it can reuse of an older one. It
 // returns nil if it cannot. The caller holds s.flushing.
-func (s *State) sift(old *sieve) *sieve {
+func (s *State) buildKeyFilter(old *keyFilter) *keyFilter {
 	known := make(map[string]*filter)
 	for i := 0; old != nil && i < len(old.runs); i++ {
 		for j := range old.runs[i] {
@@ -102,7 +102,7 @@ func (s *State) sift(old *sieve) *sieve {
 	}
 	// A table may be compacted away while it is being read.
 	for range 3 {
-		v, err := s.siftOnce(known)
+		v, err := s.tryBuildKeyFilter(known)
 		if !errors.Is(err, fs.ErrNotExist) {
 			if err != nil {
 				s.report(err)
@@ -113,16 +113,16 @@ func (s *State) sift(old *sieve) *sieve {
 	return nil
 }
 
-func (s *State) siftOnce(known map[string]*filter) (*sieve, error) {
-	v := &sieve{share: s.folder.filterShare.Load()}
-	var tables []sieveTable
+func (s *State) tryBuildKeyFilter(known map[string]*filter) (*keyFilter, error) {
+	v := &keyFilter{share: s.folder.filterShare.Load()}
+	var tables []filteredTable
 	// A filter's size is known only once it has been read, so tables stand in for them.
 	var sizes []int64
 	var room int64
 	var bounds kv.Changes
 	for _, t := range s.listTables() {
 		if sparse := s.folder.Sparse; t.Smallest.UserKey[0] <= sparse && sparse <= t.Largest.UserKey[0] {
-			tables, sizes = append(tables, sieveTable{filter: filter{path: s.tablePath(t)}}), append(sizes, int64(t.Size))
+			tables, sizes = append(tables, filteredTable{filter: filter{path: s.tablePath(t)}}), append(sizes, int64(t.Size))
 			bounds, room = bounds.Add(t.Smallest.UserKey, t.Largest.UserKey), room+int64(t.Size)
 		}
 	}
@@ -152,7 +152,7 @@ func (s *State) siftOnce(known map[string]*filter) (*sieve, error) {
 	return v, nil
 }
 
-// shareFilters divides the room that the images have left, so that each sieve holds
+// shareFilters divides the room that the images have left, so that each key filter holds
 // the same part of its filters. It renews those that hold too much, or are stale.
 func (f *Folder) shareFilters() {
 	room, total := f.MemoryBytes/imageShare, int64(0)
@@ -171,13 +171,13 @@ func (f *Folder) shareFilters() {
 	for id := range f.current {
 		s := f.current[id].Load()
 		if _, v := s.resident(); v != nil && (v.stale.Load() || v.share > share+share/8) {
-			s.renewSieve()
+			s.renewKeyFilter()
 		}
 	}
 }
 
-// renewSieve leaves the work to a flush, if one is under way.
-func (s *State) renewSieve() {
+// renewKeyFilter leaves the work to a flush, if one is under way.
+func (s *State) renewKeyFilter() {
 	if !s.use() {
 		return
 	}
@@ -187,10 +187,10 @@ func (s *State) renewSieve() {
 	}
 	defer s.flushing.Unlock()
 	_, old := s.resident()
-	v := s.sift(old)
+	v := s.buildKeyFilter(old)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.mu.image != nil {
-		s.mu.sieve = v
+		s.mu.keyFilter = v
 	}
 }
