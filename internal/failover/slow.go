@@ -50,9 +50,9 @@ const (
 	lateMemory = 30 * time.Second
 )
 
-// vigour is what a member makes of a store's Efforts. Its times are on the
+// slowness is what a member makes of a store's Efforts. Its times are on the
 // attentive clock, but for those that hear notes.
-type vigour struct {
+type slowness struct {
 	// transit is the least that a beat has taken, plus the difference between the
 	// clocks, and late is how much longer the latest took.
 	transit, late time.Duration

@@ -53,7 +53,7 @@ type store struct {
 	trust  detect.Trust
 	// calmSince is when a beat last said that the store was not keeping pace.
 	calmSince time.Duration
-	vigour
+	slowness
 	contact
 }
 
