@@ -37,6 +37,10 @@ func (a App) Check() error {
 			"endpoint %q needs a Name, a Method, a Kind, Parse and Render", e.Name)
 		require(pathSyntax.MatchString(e.Path) && strings.Count(e.Path, "/") <= MaxPathSegments,
 			"the path %q must be like /v1/things/{id}, with at most %d slashes", e.Path, MaxPathSegments)
+		require(!e.Admin || e.Scopes == nil, "endpoint %q takes only the admin token, so it can have no Scopes", e.Name)
+		for _, scope := range e.Scopes {
+			require(nameSyntax.MatchString(scope), "the scope %q must be up to 32 lower-case letters, digits and dashes", scope)
+		}
 		require(!slices.Contains(ownPaths, e.Path), "the path %q is the gateway's own", e.Path)
 	}
 	for _, t := range a.Tables {

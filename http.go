@@ -1,5 +1,7 @@
 package cellgate
 
+import "slices"
+
 // Kind says how an endpoint's commands are run.
 type Kind uint8
 
@@ -30,11 +32,24 @@ type Endpoint struct {
 	Kind Kind
 	// Admin says that it takes the admin token, and not the callers'.
 	Admin bool
+	// Scopes lists those of which a named token needs one, such as "read". With none, only the
+	// callers' main token will do, which has every scope. A scope is named like an App.
+	Scopes []string
 	// Parse makes the command, which is dropped if the request has failed.
 	Parse func(r Request) Command
 	// Render makes the answer, whose Body is buf with JSON appended. An error is
 	// logged, and the caller told that the outcome is unknown.
 	Render func(buf []byte, r Reply) (Response, error)
+}
+
+// Scopes lists, in order, the scopes that the application's endpoints name.
+func (a App) Scopes() []string {
+	var scopes []string
+	for _, e := range a.Endpoints {
+		scopes = append(scopes, e.Scopes...)
+	}
+	slices.Sort(scopes)
+	return slices.Compact(scopes)
 }
 
 // Request is an HTTP request that has been read whole. It, and the bytes that it

@@ -18,6 +18,7 @@ paths:
       - $ref: "#/components/parameters/Timeout"
     put:
       operationId: openAccount
+      x-scopes: [pay, create-money]
       summary: Open an account with a balance of 0, unless it exists
       responses:
         "200": {$ref: "#/components/responses/Account"}
@@ -32,6 +33,7 @@ paths:
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
     get:
       operationId: getAccount
+      x-scopes: [read]
       summary: Read a balance
       responses:
         "200": {$ref: "#/components/responses/Account"}
@@ -46,6 +48,7 @@ paths:
   /v1/accounts/{id}/entries:
     get:
       operationId: listEntries
+      x-scopes: [read]
       summary: Read a page of an account's ledger, newest first
       parameters:
         - $ref: "#/components/parameters/Id"
@@ -79,6 +82,7 @@ paths:
   /v1/accounts/{id}/deposits:
     post:
       operationId: deposit
+      x-scopes: [create-money]
       summary: Add money
       parameters: &keyed
         - $ref: "#/components/parameters/Id"
@@ -104,6 +108,7 @@ paths:
   /v1/accounts/{id}/withdrawals:
     post:
       operationId: withdraw
+      x-scopes: [pay]
       summary: Take money out
       parameters: *keyed
       requestBody: {$ref: "#/components/requestBodies/AmountBody"}
@@ -111,6 +116,7 @@ paths:
   /v1/accounts/{id}/transfers:
     post:
       operationId: transfer
+      x-scopes: [pay]
       summary: Send money to another account
       description: The answer is the debit. The credit follows once, or the money returns once.
       parameters: *keyed
@@ -129,6 +135,7 @@ paths:
   /v1/accounts/{id}/transfers/{key}:
     get:
       operationId: getTransfer
+      x-scopes: [read, pay]
       summary: See how far a transfer has got
       description: A 404 means only "not so far". getKey also shows a decline, and cancelKey gives the final answer.
       parameters: &ofKey
@@ -163,6 +170,7 @@ paths:
   /v1/accounts/{id}/keys/{key}:
     get:
       operationId: getKey
+      x-scopes: [read, pay, create-money]
       summary: See what became of a deposit, withdrawal or transfer
       description: A 404 means only "not so far", since the write may still be on its way.
       parameters: *ofKey
@@ -179,6 +187,7 @@ paths:
   /v1/accounts/{id}/keys/{key}/cancel:
     post:
       operationId: cancelKey
+      x-scopes: [pay, create-money]
       summary: Get a key's final result, and cancel the key if it has none
       description: It undoes nothing. Only a 200 is final, so repeat the request after anything else.
       parameters: *ofKey
@@ -286,7 +295,10 @@ paths:
         "503": {$ref: "#/components/responses/TryLater"}
 components:
   securitySchemes:
-    wallet: {type: http, scheme: bearer}
+    wallet:
+      type: http
+      scheme: bearer
+      description: The wallet token, or a named token that has one of the operation's x-scopes.
     admin: {type: http, scheme: bearer}
   parameters:
     Id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}

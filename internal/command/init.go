@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/admin"
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/config"
@@ -29,6 +30,8 @@ const initHelp = `Write a cluster's configuration, certificates and tokens, from
       routers: [10.0.1.5, 10.0.1.6]     # optional; for hundreds of gateways
       gateways: [{host: 10.0.1.4, count: 4}]
     # ...and four more sites
+  tokens:                               # optional; each is written to secrets/NAME.token
+    - {name: reports, scopes: [read]}
 
 To change the cluster, edit the file and run init again on the same folder. It
 keeps the cluster's id, CA and tokens, and each node's name, id and ports. A
@@ -42,7 +45,7 @@ const copyAdvice = `Copy each new certificate to its machine first, and then %s 
 A node follows the changes only once it has that file: status names those that lack revision %d.
 `
 
-func initCommand() *cobra.Command {
+func initCommand(app cellgate.App) *cobra.Command {
 	var (
 		out            string
 		changes        config.Changes
@@ -69,6 +72,9 @@ func initCommand() *cobra.Command {
 				return err
 			}
 			spec.Application = application(cmd)
+			if err := spec.CheckScopes(app.Scopes()); err != nil {
+				return err
+			}
 			changes.RotateTokens, changes.RetireTokens = tokenKinds(rotate), tokenKinds(retire)
 			plan, err := PlanInit(cmd.Context(), spec, out, changes)
 			if err == nil && !dryRun {
@@ -92,8 +98,8 @@ func initCommand() *cobra.Command {
 	flags.BoolVar(&changes.NewCA, "new-ca", false, "make a new CA, trusted beside the old; then renew the certificates")
 	flags.BoolVar(&changes.RetireCA, "retire-ca", false, "trust only the newest CA, once the certificates are renewed")
 	flags.StringSliceVar(&changes.Revoke, "revoke", nil, "refuse every certificate that this `node` has had, and give it a new one; a host's gateways share theirs")
-	flags.StringSliceVar(&rotate, "rotate-token", nil, "make a new token of this `kind` (wallet or admin); the old stays valid")
-	flags.StringSliceVar(&retire, "retire-token", nil, "leave only the newest token of this `kind` valid")
+	flags.StringSliceVar(&rotate, "rotate-token", nil, "make a new token of this `name` (wallet, admin or a named one); the old stays valid")
+	flags.StringSliceVar(&retire, "retire-token", nil, "leave only the newest token of this `name` valid")
 	flags.StringSliceVar(&changes.RemoveStores, "remove-store", nil, "let this `store`, which the file of sites no longer has, leave the cluster")
 	flags.StringSliceVar(&changes.RestoreStores, "restore-store", nil, "undo the removal of this `store`, which the file of sites has again")
 	flags.BoolVar(&dryRun, "dry-run", false, "say what would change, and write nothing")
@@ -177,7 +183,7 @@ func printInit(w io.Writer, plan *config.Plan, dir string) error {
 	fmt.Fprintf(table, "\nCluster %s is in %s. Copy %s, ca.crt and each node's certificate to its machine, then run\n"+
 		"  cellgate ROLE --config %[3]s --name NAME\nKeep %s off the nodes: it has the tokens and the CA's key.\n",
 		cfg.ID, dir, config.FileName, filepath.Join(dir, "secrets"))
-	for _, kind := range []config.TokenKind{config.WalletToken, config.AdminToken} {
+	for _, kind := range cfg.TokenKinds() {
 		if older := cfg.OlderTokens(kind); older > 0 {
 			fmt.Fprintf(table, "Older %s tokens that are still valid: %d. --retire-token %[1]s ends them.\n", kind, older)
 		}

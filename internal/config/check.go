@@ -95,6 +95,7 @@ func (c *Cluster) check() error {
 	for i, hash := range c.AdminTokens {
 		v.require(!slices.Contains(c.WalletTokens, hash), at("admin_token_sha256", i), "an admin token is also a wallet token")
 	}
+	c.checkNamedTokens(&v)
 	v.require(len(c.Sites) == cell.Sites, at("sites"), "there must be %d sites, not %d", cell.Sites, len(c.Sites))
 	for i, site := range c.Sites {
 		v.name(at("sites", i), "site", site)

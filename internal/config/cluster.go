@@ -37,6 +37,8 @@ type Cluster struct {
 	// WalletTokens and AdminTokens list the tokens that are valid, oldest first.
 	WalletTokens []TokenHash `yaml:"wallet_token_sha256"`
 	AdminTokens  []TokenHash `yaml:"admin_token_sha256"`
+	// NamedTokens are callers' tokens that are good only within their scopes.
+	NamedTokens []NamedToken `yaml:"tokens,omitempty"`
 	// Sites names the sites. A site's place here is its cell.Site, for ever.
 	Sites []string `yaml:"sites,flow"`
 	// Nodes has an entry for each member and store, and one for each group of
@@ -93,7 +95,11 @@ func (c *Cluster) Clone() *Cluster {
 	d := *c
 	d.WalletTokens, d.AdminTokens = slices.Clone(c.WalletTokens), slices.Clone(c.AdminTokens)
 	d.Sites, d.Nodes, d.Retired = slices.Clone(c.Sites), slices.Clone(c.Nodes), slices.Clone(c.Retired)
-	d.Revoked = slices.Clone(c.Revoked)
+	d.Revoked, d.NamedTokens = slices.Clone(c.Revoked), slices.Clone(c.NamedTokens)
+	for i := range d.NamedTokens {
+		t := &d.NamedTokens[i]
+		t.Scopes, t.Hashes = slices.Clone(t.Scopes), slices.Clone(t.Hashes)
+	}
 	return &d
 }
 

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 )
 
 // Changes asks Init for what the file of sites does not say. Each replacement of
@@ -80,10 +79,8 @@ func NewPlan(spec *Spec, dir string, changes Changes) (*Plan, error) {
 	if err := p.planCertificates(spec.PublicNames, changes); err != nil {
 		return nil, err
 	}
-	for _, kind := range []TokenKind{WalletToken, AdminToken} {
-		if err := p.planToken(kind, slices.Contains(changes.RotateTokens, kind), slices.Contains(changes.RetireTokens, kind)); err != nil {
-			return nil, err
-		}
+	if err := p.planTokens(spec.Tokens, changes); err != nil {
+		return nil, err
 	}
 	return p, p.planConfiguration()
 }
@@ -112,11 +109,6 @@ func (p *Plan) planConfiguration() error {
 }
 
 func (ch Changes) check() error {
-	for _, kind := range slices.Concat(ch.RotateTokens, ch.RetireTokens) {
-		if kind != WalletToken && kind != AdminToken {
-			return fmt.Errorf("the kinds of token are %s and %s, not %q", WalletToken, AdminToken, kind)
-		}
-	}
 	if ch.NewCA && ch.RenewCerts || ch.RetireCA && (ch.NewCA || ch.RenewCerts) {
 		return errors.New("make a new CA, renew the certificates and retire the old CA in separate runs, " +
 			"and copy the files to every machine after each: otherwise nodes would refuse one another")

@@ -29,7 +29,9 @@ type Plan struct {
 	path string
 	old  *Cluster
 	// The files to write. Those of authorities depend on their order.
-	authorities, certificates, configuration, tokens []file
+	authorities, certificates, firstTokens, configuration, tokens []file
+	// endedTokens are files to delete, so that no later token of the name revives theirs.
+	endedTokens []string
 }
 
 type file struct {
@@ -40,15 +42,11 @@ type file struct {
 
 func (p *Plan) isFirst() bool { return len(p.old.Nodes) == 0 }
 
-// batches orders the files so that a crash between any two leaves a cluster that
-// works. cluster.yaml never names a certificate that is not there. A new token's
-// file follows it, or the next run would take the token for an overwritten one.
+// batches orders the files so that a crash between any two leaves a cluster that works.
+// cluster.yaml never names a certificate, or a kind's first token, that is not there. A later
+// token's file follows it, or the next run would take the token for an overwritten one.
 func (p *Plan) batches() [][]file {
-	batches := slices.Collect(slices.Chunk(p.authorities, 1))
-	if p.isFirst() {
-		return append(batches, p.certificates, p.tokens, p.configuration)
-	}
-	return append(batches, p.certificates, p.configuration, p.tokens)
+	return append(slices.Collect(slices.Chunk(p.authorities, 1)), p.certificates, p.firstTokens, p.configuration, p.tokens)
 }
 
 // Apply writes the files, and returns the configuration.
@@ -56,6 +54,11 @@ func (p *Plan) Apply() (*Cluster, error) {
 	dir := p.Cluster.KeyDir
 	if err := errors.Join(os.MkdirAll(filepath.Join(dir, certsDir), 0o755), os.MkdirAll(filepath.Join(dir, secretsDir), 0o700)); err != nil {
 		return nil, err
+	}
+	for _, path := range p.endedTokens {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 	}
 	for _, batch := range p.batches() {
 		var group errgroup.Group
@@ -110,14 +113,7 @@ func (p *Plan) Describe() (lines []string) {
 			say("revoke %s%s.pem: each gateways' host of site %[1]s needs its own certificate first", r.Name, gatewaysSuffix)
 		}
 	}
-	for _, kind := range []TokenKind{WalletToken, AdminToken} {
-		was, now := *p.old.hashes(kind), *p.Cluster.hashes(kind)
-		if !slices.Equal(was, now) {
-			ended := slices.DeleteFunc(slices.Clone(was), func(h TokenHash) bool { return slices.Contains(now, h) })
-			say("%s tokens: %d no longer valid, %d valid", kind, len(ended), len(now))
-		}
-	}
-	return lines
+	return append(lines, p.describeTokens()...)
 }
 
 // entries returns the entries of Nodes, by name.

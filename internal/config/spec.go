@@ -19,9 +19,10 @@ type Spec struct {
 	NoMetrics bool `yaml:"no_metrics"`
 	// PublicNames are more names for the gateways' certificates, such as that
 	// of a load balancer in front of them.
-	PublicNames []string   `yaml:"public_names"`
-	Ports       Ports      `yaml:"ports"`
-	Sites       []SiteSpec `yaml:"sites"`
+	PublicNames []string    `yaml:"public_names"`
+	Ports       Ports       `yaml:"ports"`
+	Sites       []SiteSpec  `yaml:"sites"`
+	Tokens      []TokenSpec `yaml:"tokens"`
 	// Application names the program's application. Empty means the wallet.
 	Application string `yaml:"-"`
 
@@ -131,6 +132,10 @@ func (s *Spec) check() error {
 	}
 	for i, site := range s.Sites {
 		site.check(&v, at("sites", i))
+	}
+	v.require(len(s.Tokens) <= maxNamedTokens, at("tokens"), "there are %d named tokens, and the most is %d", len(s.Tokens), maxNamedTokens)
+	for i, t := range s.Tokens {
+		t.check(&v, at("tokens", i))
 	}
 	return v.err
 }

@@ -16,7 +16,8 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-// TokenKind says what a bearer token is good for. No token is good for both.
+// TokenKind says what a bearer token is good for: it is one of the two below, or
+// the name of a NamedToken. No token is of two kinds.
 type TokenKind string
 
 // The kinds of token.
@@ -46,24 +47,62 @@ func (h *TokenHash) UnmarshalYAML(n *yaml.Node) error {
 	return nil
 }
 
+// TokenKinds lists the cluster's kinds of token.
+func (c *Cluster) TokenKinds() []TokenKind {
+	kinds := []TokenKind{WalletToken, AdminToken}
+	for _, t := range c.NamedTokens {
+		kinds = append(kinds, t.Name)
+	}
+	return kinds
+}
+
+// hashes returns an empty list for a kind that the cluster lacks.
 func (c *Cluster) hashes(kind TokenKind) *[]TokenHash {
-	if kind == AdminToken {
+	switch kind {
+	case WalletToken:
+		return &c.WalletTokens
+	case AdminToken:
 		return &c.AdminTokens
 	}
-	return &c.WalletTokens
+	if t := c.namedToken(kind); t != nil {
+		return &t.Hashes
+	}
+	return new([]TokenHash)
 }
 
 // OlderTokens counts the valid tokens of a kind, besides the newest.
 func (c *Cluster) OlderTokens(kind TokenKind) int { return len(*c.hashes(kind)) - 1 }
 
-// Accepts reports whether token is a valid one of this kind. Its time does not
-// depend on how nearly the token matches, and it allocates nothing.
-func (c *Cluster) Accepts(kind TokenKind, token []byte) bool {
-	sum, matches := sha256.Sum256(token), 0
-	for _, hash := range *c.hashes(kind) {
-		matches |= subtle.ConstantTimeCompare(sum[:], hash[:])
+// Identify returns the kind of a valid token, or "", and its scopes if it is a named
+// one. Its time does not depend on how nearly a token matches, and it allocates nothing.
+func (c *Cluster) Identify(token []byte) (kind TokenKind, scopes []string) {
+	sum := TokenHash(sha256.Sum256(token))
+	switch {
+	case sum.isAmong(c.WalletTokens):
+		return WalletToken, nil
+	case sum.isAmong(c.AdminTokens):
+		return AdminToken, nil
+	}
+	for i := range c.NamedTokens {
+		if t := &c.NamedTokens[i]; sum.isAmong(t.Hashes) {
+			return t.Name, t.Scopes
+		}
+	}
+	return "", nil
+}
+
+func (h *TokenHash) isAmong(hashes []TokenHash) bool {
+	matches := 0
+	for i := range hashes {
+		matches |= subtle.ConstantTimeCompare(h[:], hashes[i][:])
 	}
 	return matches == 1
+}
+
+// Accepts reports whether token is a valid one of this kind.
+func (c *Cluster) Accepts(kind TokenKind, token []byte) bool {
+	found, _ := c.Identify(token)
+	return found != "" && found == kind
 }
 
 // AcceptsHeader is Accepts for the value of an Authorization header.
@@ -119,7 +158,11 @@ func (p *Plan) planToken(kind TokenKind, rotate, retire bool) error {
 	switch {
 	case rotate || missing && len(hashes) == 0:
 		token = kind.prefix() + rand.Text()
-		p.tokens = append(p.tokens, file{c.TokenFile(kind), []byte(token + "\n"), secretMode})
+		if f := (file{c.TokenFile(kind), []byte(token + "\n"), secretMode}); len(hashes) == 0 {
+			p.firstTokens = append(p.firstTokens, f)
+		} else {
+			p.tokens = append(p.tokens, f)
+		}
 	case missing && !retire:
 		return nil
 	case err != nil:

@@ -33,6 +33,7 @@ type conn struct {
 	reader *bufio.Reader
 	// place is its place in driver.owed, counted from 1, or zero. Guarded by driver.mu.
 	place int
+	ids   requestIDs
 	exchange
 }
 
@@ -91,7 +92,7 @@ func (c *conn) read() error {
 	case !c.Patient() && (size == chunked || size > c.reader.Buffered()):
 		return eventloop.ErrWouldBlock
 	case size != chunked && size <= smallBodyBytes:
-	case c.gateway.authorize(&req.Header, anyToken) != nil:
+	case !c.gateway.hasToken(&req.Header):
 		// Callers without a token may not take the room for large requests.
 		limit = smallBodyBytes
 	case size == chunked || size > largeRequestBytes && size <= limit:

@@ -9,16 +9,12 @@ import (
 	"github.com/ferrowise/cellgate/internal/config"
 )
 
-// anyToken is the need of an endpoint that takes a token of either kind.
-const anyToken config.TokenKind = "any"
-
 // An endpoint is one of the application's, or one with no Kind, which the gateway answers by itself.
 type endpoint struct {
 	cellgate.Endpoint
 	// segments is Path split at its slashes.
 	segments []string
-	// token is empty if none is needed.
-	token config.TokenKind
+	need
 }
 
 func (e *endpoint) needsCell() bool { return e.Kind != 0 }
@@ -36,7 +32,7 @@ type api struct {
 func newAPI(app cellgate.App) *api {
 	a := &api{headers: slices.Concat(ownHeaders[:], app.Headers)}
 	add := func(e cellgate.Endpoint, token config.TokenKind) {
-		a.endpoints = append(a.endpoints, endpoint{e, strings.Split(e.Path, "/"), token})
+		a.endpoints = append(a.endpoints, endpoint{e, strings.Split(e.Path, "/"), newNeed(token, e.Scopes)})
 	}
 	for _, e := range app.Endpoints {
 		if e.Admin {

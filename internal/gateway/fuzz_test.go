@@ -30,7 +30,7 @@ func FuzzParse(f *testing.F) {
 		r := newRequest(walletAPI, req.Header.RequestURI(), []byte(body))
 		defer r.release()
 		e := walletAPI.find(&r.path, req.Header.Method())
-		if e == nil || !e.needsCell() || r.headers.read(&req.Header) != nil {
+		if e == nil || !e.needsCell() || r.headers.read(&req.Header, new(requestIDs)) != nil {
 			return
 		}
 		sent, _, p := r.parse(e)

@@ -13,6 +13,7 @@
 package gateway
 
 import (
+	"cmp"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -50,6 +51,8 @@ type Options struct {
 	// Drain is how long a stopping gateway goes on serving with /readyz failing,
 	// so that balancers and clients can leave first.
 	Drain time.Duration
+	// Slow is the time from which a request is logged. Zero means DefaultSlow.
+	Slow time.Duration
 }
 
 // environment is what a gateway takes from its process.
@@ -67,11 +70,12 @@ type environment struct {
 
 type gateway struct {
 	environment
-	api     *api
-	options Options
-	clients *eventloop.Loop
-	driver  *driver
-	meters  *meters
+	api      *api
+	options  Options
+	clients  *eventloop.Loop
+	driver   *driver
+	meters   *meters
+	requests *requestLog
 	// gathered has the requests of the loop's present turn. The threads that share
 	// the turn hold gathering to add to it.
 	gathered  []*conn
@@ -86,6 +90,7 @@ func newGateway(env environment, app cellgate.App, o Options) *gateway {
 	if o.MaxConns == 0 {
 		o.MaxConns = eventloop.MostConns()
 	}
+	o.Slow = cmp.Or(o.Slow, DefaultSlow)
 	d := newDriver(route.Config{
 		Layout: env.config().Layout(env.self),
 		Network: route.Network{
@@ -97,6 +102,7 @@ func newGateway(env environment, app cellgate.App, o Options) *gateway {
 		Inquiry: app.Inquiry,
 	}, env.log)
 	g := &gateway{environment: env, api: newAPI(app), options: o, driver: d, meters: newMeters(env.metrics, d)}
+	g.requests = newRequestLog(g.meters)
 	d.pages.behind = func() bool { return g.clients.Behind() }
 	return g
 }

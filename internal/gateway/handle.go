@@ -38,6 +38,10 @@ type exchange struct {
 	request route.Request
 	items   int
 	page    pageTicket
+	// These are for the log: how long the request took to arrive, who sent it, and what the dispatcher did.
+	reading time.Duration
+	caller  config.TokenKind
+	trace   route.Trace
 }
 
 // errIncomplete is no answer: the rest of the request is still to be read.
@@ -54,6 +58,7 @@ func (x *exchange) answer() *answer {
 // begin takes a request of which something has come. Nearly always all of it has.
 func (c *conn) begin(inTurn bool) {
 	c.exchange = exchange{began: time.Now(), parsed: fasthttp.AcquireRequest(), failure: errInternal}
+	c.ids.reset()
 	if p := c.safely(c.accept); p != errIncomplete {
 		c.proceed(p, inTurn)
 		return
@@ -61,6 +66,7 @@ func (c *conn) begin(inTurn bool) {
 	c.Go(func() {
 		var p *problem
 		c.Patiently(func() { p = c.safely(c.accept) })
+		c.reading = time.Since(c.began)
 		c.proceed(p, false)
 	})
 }
@@ -91,7 +97,7 @@ func (c *conn) accept() (p *problem) {
 	}
 	r := newRequest(c.gateway.api, h.RequestURI(), c.parsed.Body())
 	defer r.release()
-	if p := r.headers.read(h); p != nil {
+	if p := r.headers.read(h, &c.ids); p != nil {
 		c.last = true
 		return p
 	}
@@ -108,7 +114,7 @@ func (c *conn) accept() (p *problem) {
 		c.answer().header("Allow", methods)
 		return errMethod
 	}
-	if p := c.gateway.authorize(h, c.endpoint.token); p != nil {
+	if c.caller, p = c.gateway.authorize(h, c.endpoint.need); p != nil {
 		return p
 	}
 	c.request, c.items, p = r.parse(c.endpoint)
@@ -161,6 +167,9 @@ func (c *conn) respond(p *problem) {
 	now := time.Now()
 	c.gateway.meters.count(c.endpoint, p, now.Sub(c.began))
 	c.Send(a.encode(now, !c.head))
+	if p != nil || now.Sub(c.began) >= c.gateway.options.Slow {
+		c.gateway.requests.maybeLog(now, c, a.status, p)
+	}
 	a.release()
 	last, farewell := c.last, c.farewell
 	c.exchange = exchange{} // An idle connection must not keep a large request alive.
@@ -189,31 +198,10 @@ func (g *gateway) answerAlone(e *endpoint, a *answer) *problem {
 
 func (g *gateway) ready() bool { return !g.draining.Load() && g.driver.ready() }
 
-func (g *gateway) authorize(h *fasthttp.RequestHeader, need config.TokenKind) *problem {
-	if need == "" {
-		return nil
-	}
-	scheme, token, _ := bytes.Cut(h.Peek("Authorization"), []byte(" "))
-	if !bytes.EqualFold(scheme, []byte("Bearer")) {
-		return errUnauthorized
-	}
-	token = bytes.TrimLeft(token, " ")
-	cluster := g.config()
-	for _, kind := range [...]config.TokenKind{config.WalletToken, config.AdminToken} {
-		switch {
-		case !cluster.Accepts(kind, token):
-		case need == kind || need == anyToken:
-			return nil
-		default:
-			return errForbidden
-		}
-	}
-	return errUnauthorized
-}
-
 // report makes a successful answer from the dispatcher's, or returns the problem to write instead.
 func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 	h := x.answer()
+	x.trace = a.Trace
 	h.numberHeader(headerCell, uint64(x.request.Cell))
 	if a.Outcome == route.Served || a.Outcome == route.StaleEpoch || a.Outcome == route.UnknownEpoch {
 		h.numberHeader(headerEpoch, uint64(a.Epoch))

@@ -48,7 +48,7 @@ type headers struct {
 // read sorts a request's headers. It returns a problem if a proxy in front may
 // disagree about where the request ends or what its headers are, and the
 // connection must then close.
-func (h *headers) read(all *fasthttp.RequestHeader) *problem {
+func (h *headers) read(all *fasthttp.RequestHeader, ids *requestIDs) *problem {
 	// A proxy routes, logs and filters by the headers that come before the body.
 	if trailers := all.PeekTrailerKeys(); len(trailers) > 0 {
 		return invalid("%s must be a header, and not in the trailer of a chunked body", shorten(trailers[0]))
@@ -66,6 +66,10 @@ func (h *headers) read(all *fasthttp.RequestHeader) *problem {
 		case "Authorization":
 			h.refuseIf(authorized, name, onlyOnce)
 			authorized = true
+		case "X-Request-Id":
+			ids.request = keepID(ids.request, value)
+		case "Traceparent":
+			ids.trace = keepID(ids.trace, value)
 		case "Content-Encoding":
 			h.refuseIf(!bytes.EqualFold(value, []byte("identity")), name, unsupported)
 		case "Expect":

@@ -115,6 +115,7 @@ type rig struct {
 	secure        bool
 	wallet, admin string
 	client        *http.Client
+	logged        logLines
 	// stop tells the gateway to stop, and stopped is closed when it has.
 	stop    context.CancelFunc
 	stopped chan struct{}
@@ -145,7 +146,7 @@ func newRigWith(t testing.TB, o Options, secure *tls.Config) *rig {
 		})
 	}
 	r.gateway = newGateway(environment{
-		config: r.live.Load, log: slog.New(slog.DiscardHandler), metrics: prometheus.NewRegistry(), send: send, batch: sendFunc(send),
+		config: r.live.Load, log: slog.New(slog.NewJSONHandler(&r.logged, nil)), metrics: prometheus.NewRegistry(), send: send, batch: sendFunc(send),
 	}, service.App, o)
 	if err := r.listen(tcp.(*net.TCPListener), secure); err != nil {
 		t.Fatal(err)

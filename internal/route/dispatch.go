@@ -64,6 +64,7 @@ func (d *Dispatcher) dispatch(j *job) {
 	case d.mayPass(d.link(store), j.Cell):
 		d.send(j, store, epoch)
 	default:
+		j.sends.queued = true
 		d.wait(j, store, epoch)
 	}
 }
@@ -133,6 +134,7 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	}
 	j.current.id = d.forward(l, &msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Timeout: left, Body: body, Cost: j.Cost}, !j.sent)
 	j.open = append(j.open, j.current)
+	j.sends.note(d.now, j.current)
 	j.since, j.resendFrom = d.now, 0
 	d.attempts[j.current.id] = j
 

@@ -62,6 +62,7 @@ type Answer struct {
 	// Merged says that an earlier caller is given the same result, so to this
 	// one it is a replay.
 	Merged bool
+	Trace  Trace
 }
 
 // Caller waits for a request. Its methods must not block or call the Dispatcher.
@@ -137,7 +138,7 @@ func (d *Dispatcher) Submit(now time.Duration, req Request, caller Caller) {
 	}
 	c.waiting++
 	d.stats.Waiting++
-	w := waiter{caller, now + req.Timeout}
+	w := waiter{caller, now, now + req.Timeout}
 	if !d.maybeMerge(req, w) {
 		d.dispatch(d.newJob(req, w))
 	}

@@ -50,6 +50,7 @@ type job struct {
 	held, sent bool
 	// mergedAfter is the last attempt sent before the newest waiter joined.
 	mergedAfter uint64
+	sends       sends
 
 	// Most jobs have one waiter and one attempt, and so cost one allocation.
 	firstWaiter  [1]waiter
@@ -57,8 +58,8 @@ type job struct {
 }
 
 type waiter struct {
-	caller   Caller
-	deadline time.Duration
+	caller            Caller
+	arrived, deadline time.Duration
 }
 
 // attempt is one msg.Request. The zero attempt is none.
@@ -215,6 +216,7 @@ func (d *Dispatcher) finish(j *job, a Answer) {
 func (d *Dispatcher) answer(j *job, w waiter, a Answer) {
 	d.cells[j.Cell].waiting--
 	d.stats.Waiting--
+	a.Trace = d.trace(j, w)
 	w.caller.Answer(a)
 }
 

@@ -8,21 +8,28 @@ import (
 	"github.com/ferrowise/cellgate/wallet"
 )
 
+// The scopes of named tokens. A token that may write may also settle a write in doubt.
+const (
+	scopeRead        = "read"
+	scopePay         = "pay"
+	scopeCreateMoney = "create-money"
+)
+
 // App is the wallet. docs/openapi.yaml describes its endpoints.
 var App = cellgate.App{
 	Name:   "wallet",
 	Open:   func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) { return wallet.Open(id, state) },
 	Habits: wallet.Habits,
 	Endpoints: []cellgate.Endpoint{
-		endpoint("account", "GET", "/v1/accounts/{id}", wallet.OpAccount),
-		endpoint("transfer", "POST", "/v1/accounts/{id}/transfers", wallet.OpTransfer),
-		endpoint("entries", "GET", "/v1/accounts/{id}/entries", wallet.OpEntries),
-		endpoint("deposit", "POST", "/v1/accounts/{id}/deposits", wallet.OpDeposit),
-		endpoint("withdrawal", "POST", "/v1/accounts/{id}/withdrawals", wallet.OpWithdraw),
-		endpoint("transfer_status", "GET", "/v1/accounts/{id}/transfers/{key}", wallet.OpTransferStatus),
-		endpoint("key_status", "GET", "/v1/accounts/{id}/keys/{key}", wallet.OpKeyStatus),
-		endpoint("cancel", "POST", "/v1/accounts/{id}/keys/{key}/cancel", wallet.OpCancel),
-		endpoint("open", "PUT", "/v1/accounts/{id}", wallet.OpOpen),
+		endpoint("account", "GET", "/v1/accounts/{id}", wallet.OpAccount, scopeRead),
+		endpoint("transfer", "POST", "/v1/accounts/{id}/transfers", wallet.OpTransfer, scopePay),
+		endpoint("entries", "GET", "/v1/accounts/{id}/entries", wallet.OpEntries, scopeRead),
+		endpoint("deposit", "POST", "/v1/accounts/{id}/deposits", wallet.OpDeposit, scopeCreateMoney),
+		endpoint("withdrawal", "POST", "/v1/accounts/{id}/withdrawals", wallet.OpWithdraw, scopePay),
+		endpoint("transfer_status", "GET", "/v1/accounts/{id}/transfers/{key}", wallet.OpTransferStatus, scopeRead, scopePay),
+		endpoint("key_status", "GET", "/v1/accounts/{id}/keys/{key}", wallet.OpKeyStatus, scopeRead, scopePay, scopeCreateMoney),
+		endpoint("cancel", "POST", "/v1/accounts/{id}/keys/{key}/cancel", wallet.OpCancel, scopePay, scopeCreateMoney),
+		endpoint("open", "PUT", "/v1/accounts/{id}", wallet.OpOpen, scopePay, scopeCreateMoney),
 		endpoint("import", "POST", "/v1/admin/import", wallet.OpImport),
 	},
 	Headers: []string{headerIfMatch, headerAccount, headerPathKey},
@@ -33,7 +40,7 @@ var App = cellgate.App{
 	Audit:   &cellgate.Audit{Summarize: summarize, Reconcile: reconcile},
 }
 
-func endpoint(name, method, path string, op wallet.Op) cellgate.Endpoint {
+func endpoint(name, method, path string, op wallet.Op, scopes ...string) cellgate.Endpoint {
 	kind := cellgate.Read
 	if op.Keyed() {
 		kind = cellgate.KeyedWrite
@@ -41,7 +48,7 @@ func endpoint(name, method, path string, op wallet.Op) cellgate.Endpoint {
 		kind = cellgate.Write
 	}
 	return cellgate.Endpoint{
-		Name: name, Method: method, Path: path, Kind: kind, Admin: op == wallet.OpImport,
+		Name: name, Method: method, Path: path, Kind: kind, Admin: op == wallet.OpImport, Scopes: scopes,
 		Parse:  func(r cellgate.Request) cellgate.Command { return parse(op, r) },
 		Render: render,
 	}

@@ -1,0 +1,116 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// maxNamedTokens keeps the search for a request's token within about a microsecond.
+const maxNamedTokens = 64
+
+// TokenSpec asks for a callers' token that is good only for the endpoints of some scopes.
+type TokenSpec struct {
+	Name   TokenKind `yaml:"name"`
+	Scopes []string  `yaml:"scopes"`
+}
+
+// NamedToken is a TokenSpec, with the tokens that are valid for it, oldest first.
+type NamedToken struct {
+	Name   TokenKind   `yaml:"name"`
+	Scopes []string    `yaml:"scopes,flow"`
+	Hashes []TokenHash `yaml:"sha256"`
+}
+
+func (c *Cluster) namedToken(name TokenKind) *NamedToken {
+	if i := slices.IndexFunc(c.NamedTokens, func(t NamedToken) bool { return t.Name == name }); i >= 0 {
+		return &c.NamedTokens[i]
+	}
+	return nil
+}
+
+func (t TokenSpec) check(v *checker, p place) {
+	name := string(t.Name)
+	v.name(p.at("name"), "token", name)
+	v.require(name == strings.ToLower(name), p.at("name"), "token name %q must be in lower case", name)
+	v.require(t.Name != WalletToken && t.Name != AdminToken, p.at("name"), "the %s token always exists, and has no scopes; choose another name", name)
+	v.require(len(t.Scopes) > 0, p, "token %q has no scopes", name)
+}
+
+// CheckScopes refuses a token with a scope that is not among the application's.
+func (s *Spec) CheckScopes(known []string) error {
+	var v checker
+	for i, t := range s.Tokens {
+		for j, scope := range t.Scopes {
+			v.require(slices.Contains(known, scope), at("tokens", i, "scopes", j), "the application has no scope %q; its scopes are [%s]", scope, strings.Join(known, ", "))
+		}
+	}
+	if v.err != nil {
+		return s.source.locate(v.err)
+	}
+	return nil
+}
+
+func (c *Cluster) checkNamedTokens(v *checker) {
+	taken := slices.Concat(c.WalletTokens, c.AdminTokens)
+	for i, t := range c.NamedTokens {
+		TokenSpec{t.Name, t.Scopes}.check(v, at("tokens", i))
+		v.require(len(t.Hashes) > 0, at("tokens", i), "token %q has no sha256", t.Name)
+		for _, hash := range t.Hashes {
+			v.require(!slices.Contains(taken, hash), at("tokens", i), "token %q is the same as another, which has other rights", t.Name)
+		}
+		taken = append(taken, t.Hashes...)
+	}
+}
+
+// planTokens gives the cluster the named tokens that are wanted, and no others.
+// One that it has already stays valid, with the scopes that are now wanted.
+func (p *Plan) planTokens(wanted []TokenSpec, changes Changes) error {
+	c := p.Cluster
+	c.NamedTokens = nil
+	for _, t := range wanted {
+		scopes := slices.Compact(slices.Sorted(slices.Values(t.Scopes)))
+		c.NamedTokens = append(c.NamedTokens, NamedToken{t.Name, scopes, slices.Clone(*p.old.hashes(t.Name))})
+	}
+	for _, t := range p.old.NamedTokens {
+		if c.namedToken(t.Name) == nil {
+			p.endedTokens = append(p.endedTokens, c.TokenFile(t.Name))
+		}
+	}
+	for _, kind := range slices.Concat(changes.RotateTokens, changes.RetireTokens) {
+		if !slices.Contains(c.TokenKinds(), kind) {
+			return fmt.Errorf("the kinds of token are %s, not %q", c.TokenKinds(), kind)
+		}
+	}
+	for _, kind := range c.TokenKinds() {
+		if err := p.planToken(kind, slices.Contains(changes.RotateTokens, kind), slices.Contains(changes.RetireTokens, kind)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Plan) describeTokens() (lines []string) {
+	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
+	for _, t := range p.old.NamedTokens {
+		if p.Cluster.namedToken(t.Name) == nil {
+			say("end token %s, and delete its file", t.Name)
+		}
+	}
+	for _, t := range p.Cluster.NamedTokens {
+		switch was := p.old.namedToken(t.Name); {
+		case was == nil:
+			say("add token %s, with scopes %s", t.Name, t.Scopes)
+		case !slices.Equal(was.Scopes, t.Scopes):
+			say("change the scopes of token %s from %s to %s", t.Name, was.Scopes, t.Scopes)
+		}
+	}
+	for _, kind := range p.Cluster.TokenKinds() {
+		was, now := *p.old.hashes(kind), *p.Cluster.hashes(kind)
+		if len(was) > 0 && !slices.Equal(was, now) {
+			ended := slices.DeleteFunc(slices.Clone(was), func(h TokenHash) bool { return slices.Contains(now, h) })
+			say("%s tokens: %d no longer valid, %d valid", kind, len(ended), len(now))
+		}
+	}
+	return lines
+}

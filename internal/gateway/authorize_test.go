@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/wallet/service"
+)
+
+func TestANamedTokenDoesOnlyWhatItsScopesAllow(t *testing.T) {
+	r := newRig(t, Options{})
+	cfg := r.config().Clone()
+	for _, scope := range service.App.Scopes() {
+		cfg.NamedTokens = append(cfg.NamedTokens, config.NamedToken{
+			Name: config.TokenKind(scope), Scopes: []string{scope}, Hashes: []config.TokenHash{sha256.Sum256([]byte("token-" + scope))},
+		})
+	}
+	r.live.Store(cfg)
+	r.do(t, "PUT /v1/accounts/ada", "").is(201)
+	r.do(t, "POST /v1/accounts/ada/deposits", `{"amount":100}`, "Idempotency-Key: first").is(200)
+	r.do(t, "POST /v1/accounts/ada/transfers", `{"to":"bob","amount":10}`, "Idempotency-Key: sent").is(200)
+
+	requests := []struct{ line, body, scopes string }{
+		{"GET /v1/accounts/ada", "", "read"},
+		{"GET /v1/accounts/ada/entries", "", "read"},
+		{"GET /v1/accounts/ada/transfers/sent", "", "read pay"},
+		{"GET /v1/accounts/ada/keys/first", "", "read pay create-money"},
+		{"PUT /v1/accounts/ada", "", "pay create-money"},
+		{"POST /v1/accounts/ada/keys/unused/cancel", "", "pay create-money"},
+		{"POST /v1/accounts/ada/transfers", `{"to":"bob","amount":1}`, "pay"},
+		{"POST /v1/accounts/ada/withdrawals", `{"amount":2}`, "pay"},
+		{"POST /v1/accounts/ada/deposits", `{"amount":1000}`, "create-money"},
+		{"POST /v1/admin/import", `{"accounts":[{"id":"eve","balance":5}]}`, ""},
+	}
+	if len(requests) != len(service.App.Endpoints) {
+		t.Errorf("%d of the wallet's %d endpoints are tried", len(requests), len(service.App.Endpoints))
+	}
+	for i, req := range requests {
+		method, target, _ := strings.Cut(req.line, " ")
+		path := splitPath([]byte(target))
+		documented, _ := spec().Paths.Value(walletAPI.find(&path, []byte(method)).Path).GetOperation(method).Extensions["x-scopes"].([]any)
+		if fmt.Sprint(documented) != "["+req.scopes+"]" {
+			t.Errorf("openapi.yaml gives %s the scopes %v, want %s", req.line, documented, req.scopes)
+		}
+		for _, scope := range []string{"read", "pay", "create-money"} {
+			answer := r.do(t, req.line, req.body, "Authorization: Bearer token-"+scope, fmt.Sprint("Idempotency-Key: ", scope, i))
+			if slices.Contains(strings.Fields(req.scopes), scope) {
+				answer.is(200)
+			} else {
+				answer.is(403, `"forbidden"`, strings.ReplaceAll(req.scopes, " ", " or "))
+			}
+		}
+	}
+	r.do(t, "GET /v1/accounts/ada", "").is(200, `"balance":1087`)
+	r.do(t, "GET /v1/cells", "", "Authorization: Bearer token-pay").is(200)
+}
