@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -141,7 +142,13 @@ func (s *Status) fresherThan(o *Status) bool {
 		}
 		return s.FromLeader() == (other.Leader == "" || other.Term <= leader.Term)
 	}
-	return s.Applied > o.Applied || s.Applied == o.Applied && s.Term > o.Term
+	if s.FromLeader() {
+		return s.Applied > o.Applied || s.Applied == o.Applied && s.Term > o.Term
+	}
+	// A member that is cut off takes all the rest for dead. Ties go by name, so that
+	// the view does not depend on who answered first.
+	worth := func(v *Status) int { return v.MembersHeard() * count(v.Cells[0].Epoch > 0) }
+	return cmp.Or(cmp.Compare(worth(s), worth(o)), cmp.Compare(s.Applied, o.Applied), cmp.Compare(o.Member, s.Member)) > 0
 }
 
 // MemberAt names a site's member.

@@ -46,6 +46,8 @@ type Status struct {
 	Backup *Backup `json:"backup,omitempty"`
 	// FailedShare is the share of requests that failed in each of the last five seconds, at least.
 	FailedShare float64 `json:"failed_share"`
+	// Waits is what GroupWaits makes of the cells.
+	Waits []WaitGroup `json:"waits"`
 	// Findings is what Diagnose makes of all the above.
 	Findings []Finding `json:"findings"`
 }
@@ -119,6 +121,10 @@ type Cell struct {
 	// Protected says that the spare is complete and close enough to take over.
 	Protected bool   `json:"protected"`
 	Copies    []Copy `json:"copies"`
+	// Work and EntriesPerSecond are what its home answered and logged in the last second.
+	// A short answer is one unit of work, and a long one is one more for each 256 bytes.
+	Work             uint64 `json:"work"`
+	EntriesPerSecond uint64 `json:"entries_per_second"`
 }
 
 // Placement names a cell's stores.

@@ -73,6 +73,7 @@ func printCell(w io.Writer, c admin.Cell) {
 	}
 	follower("Standby", c.StandbyStore, c.StandbyLag)
 	follower("Spare", c.SpareStore, c.SpareLag)
+	fmt.Fprintf(w, "Load\t%d units of work and %d log entries a second\n", c.Work, c.EntriesPerSecond)
 	if c.Wait != "" {
 		fmt.Fprintf(w, "Belongs on\t%s, %s and %s\n", cmp.Or(c.Wanted.Home, "none"), cmp.Or(c.Wanted.Standby, "none"), cmp.Or(c.Wanted.Spare, "none"))
 		fmt.Fprintf(w, "Waiting\t%s: %s\n", c.Wait, c.Reason)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -65,6 +63,7 @@ func printStatus(w io.Writer, s *admin.Status) {
 	}
 	fmt.Fprintln(w)
 	printRouters(w, s)
+	printBusiest(w, s)
 	printVersions(w, s)
 	if s.Lost > 0 {
 		fmt.Fprintf(w, "RECORDS LOST\t%d cells\n", s.Lost)
@@ -82,16 +81,27 @@ func printStatus(w io.Writer, s *admin.Status) {
 		fmt.Fprintf(w, "%s\t%s: %s\n", strings.ToUpper(string(f.Severity)), f.Code, f.Detail)
 	}
 	printSites(w, s)
-	printWaiting(w, s.Cells)
+	printWaiting(w, s.GroupWaits())
 }
 
 func describeCells(s *admin.Status) string {
 	if s.Cells[0].Epoch == 0 {
 		return "the controller has no records"
 	}
+	// A cell whose pair is down keeps its state while it cannot fail over, but does not serve.
+	closedIn := map[cell.State]int{}
+	for _, c := range s.Cells {
+		if c.Closed {
+			closedIn[c.State]++
+		}
+	}
 	var parts []string
 	for state := cell.Serving; state <= cell.Open; state++ {
-		if n := s.Count(state); n > 0 || state == cell.Serving {
+		n := s.Count(state)
+		if state.Active() {
+			n -= closedIn[state]
+		}
+		if n > 0 || state == cell.Serving {
 			parts = append(parts, fmt.Sprintf("%d %s", n, state))
 		}
 	}
@@ -128,26 +138,20 @@ func printSites(w io.Writer, s *admin.Status) {
 	}
 }
 
-// printWaiting groups the cells that are not settled by what they wait for, the
-// stuck ones first, and explains the first cell of each group.
-func printWaiting(w io.Writer, cells []admin.Cell) {
-	groups := map[string][]admin.Cell{}
-	for _, c := range cells {
-		if c.Stuck {
-			groups["STUCK, "+c.Wait] = append(groups["STUCK, "+c.Wait], c)
-		} else if c.Wait != "" {
-			groups["Waiting, "+c.Wait] = append(groups["Waiting, "+c.Wait], c)
+// printWaiting explains one cell of each group.
+func printWaiting(w io.Writer, groups []admin.WaitGroup) {
+	for _, g := range groups {
+		title, ids := "Waiting", listCells(g.Cells)
+		if g.Stuck { // An operator may have to act on each.
+			title, ids = "STUCK", fmt.Sprintf("%d cells: %s", len(g.Cells), strings.Trim(fmt.Sprint(g.Cells), "[]"))
 		}
-	}
-	for _, title := range slices.Sorted(maps.Keys(groups)) {
-		first := groups[title][0]
-		var ids []int
-		for _, c := range groups[title] {
-			ids = append(ids, int(c.Cell))
+		fmt.Fprintf(w, "\n%s, %s: %s\n", title, g.Wait, ids)
+		if g.DownStores != nil {
+			fmt.Fprintf(w, "  down, and in their pairs: %s\n", strings.Join(g.DownStores, ", "))
 		}
-		fmt.Fprintf(w, "\n%s: %s\n  cell %d: %s\n", title, listCells(ids), first.Cell, first.Reason)
-		if first.Remedy != "" {
-			fmt.Fprintf(w, "  remedy: %s\n", first.Remedy)
+		fmt.Fprintf(w, "  cell %d: %s\n", g.Example, g.Reason)
+		if g.Remedy != "" {
+			fmt.Fprintf(w, "  remedy: %s\n", g.Remedy)
 		}
 	}
 }

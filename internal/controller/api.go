@@ -43,6 +43,7 @@ func (c *controller) routes() *http.ServeMux {
 		"GET /v1/table":                   c.getTable,
 		"GET /v1/table.map":               c.getTableMap,
 		"GET /v1/traffic":                 c.getTraffic,
+		"GET /v1/locate":                  getLocate,
 		"GET /v1/members":                 c.getMembers,
 		"POST /v1/changes":                c.postChange,
 		"POST /v1/stores/{store}/verify":  c.postVerify,

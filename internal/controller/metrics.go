@@ -69,6 +69,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	g.set("backup_age_seconds", "The age of the newest cut that can be restored, or 0 if the backup is off.", one(backup.On)*backup.AgeSeconds, nil)
 	g.cells(s)
 	g.nodes(s)
+	g.load(s)
 	for _, rule := range admin.Rules {
 		found := slices.ContainsFunc(s.Findings, func(f admin.Finding) bool { return f.Code == rule.Code })
 		g.set("finding", "1 while `cellgate status` has this finding.", one(found), prometheus.Labels{"code": rule.Code, "level": string(rule.Severity)})

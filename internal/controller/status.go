@@ -32,7 +32,7 @@ func (c *controller) status(ctx context.Context) (*admin.Status, error) {
 			s := v.status(c.node.Self.Name)
 			s.Nodes, s.FailedShare = c.describeNodes(v), c.traffic.failedShare()
 			s.Rollout, s.Backup = c.describeRollout(v), c.describeBackup(v)
-			s.Findings = s.Diagnose()
+			s.Waits, s.Findings = s.GroupWaits(), s.Diagnose()
 			*r = recentStatus{s, raft, now}
 		}
 		return c.recent.status
@@ -111,6 +111,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 		Copies: make([]admin.Copy, len(known.Copies)),
 	}
 	c.Unconfirmed, c.FillingSpare = v.member.State().Unconfirmed(id), known.FillingSpare
+	c.Work, c.EntriesPerSecond = known.Usage.Answers, known.Usage.Entries
 	c.Pinned = v.member.State().Pinned(id)
 	if v.member.State().UnsignedForce(id) {
 		c.Force = &cell.Force{Epoch: r.Forced, Kept: r.Kept}
@@ -120,6 +121,9 @@ func (v view) cell(id cell.ID) admin.Cell {
 	c.Closed = pairDown || known.Disputed() || known.Stopped() || !r.State.Active() && !c.Moving
 	if w := known.Wait; w != nil {
 		c.Wait, c.Reason, c.Remedy = w.Reason, w.Detail, w.Remedy
+		if c.Remedy != "" && r.Epoch != 0 && v.member.Raft().Leader == 0 {
+			c.Remedy = "first let three members reach each other, since no cell moves and no change is taken without a leader; then " + c.Remedy
+		}
 	}
 	if known.PairBroken && c.Reason == "" {
 		c.Reason = c.StandbyStore + " does not acknowledge the writes of " + c.HomeStore

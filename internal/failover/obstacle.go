@@ -155,7 +155,7 @@ func (d *round) explainObstacle(lead string, o obstacle) Wait {
 	}
 	switch o.kind {
 	case down:
-		return store("which is "+string(s.health), "bring it back, or run `cellgate store retire`")
+		return store("which is "+string(s.health), d.absenceAdvice(s))
 	case unwelcome:
 		return Wait{WaitBlocked, "no other store can take over from " + s.Name + ", which is drained, retired or evacuated", remedyBlocked}
 	case leaving:
@@ -163,7 +163,7 @@ func (d *round) explainObstacle(lead string, o obstacle) Wait {
 	case stalled:
 		return store(fmt.Sprint("whose work has waited for ", s.beat.Stall.Round(time.Second)), "")
 	case badLinks:
-		return store("whose links to other sites are failing", "mend its links, or run `cellgate store drain`")
+		return store("whose links to other sites are failing", "mend its links, or run `cellgate store drain "+s.Name+"`")
 	case onProbation:
 		return store(fmt.Sprint("which must stay up for another ", s.trust.Wait(d.now).Round(time.Second)), "")
 	case wasSlow:
@@ -176,7 +176,7 @@ func (d *round) explainObstacle(lead string, o obstacle) Wait {
 	case linkDown:
 		return Wait{Reason: WaitStore, Detail: "the link between the sites of " + d.names(s.ID, o.other.ID) + " is cut, or only just back"}
 	case noRoom:
-		return store("whose disk has no room for it", "free some of its disk, or run `cellgate store drain`")
+		return store("whose disk has no room for it", "free some of its disk, or run `cellgate store drain "+s.Name+"`")
 	case behind:
 		return Wait{Reason: WaitSpareCopying, Detail: "waiting for " + d.names(s.ID) + " to catch up"}
 	case cold:
@@ -195,7 +195,7 @@ const remedyBlocked = "add a store or disk space at another site, restore an eva
 // otherwise whatever keeps it from the wanted placement.
 func (d *round) explainServing(r cell.Record) Wait {
 	if h := d.hold(r); h != nil {
-		return explainHold(h)
+		return d.explainHold(h)
 	}
 	at, wanted := place.Of(r), d.target(r.Cell)
 	c, next := d.chore(r)

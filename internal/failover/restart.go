@@ -100,10 +100,10 @@ func (d *round) explainUnconfirmed(r cell.Record) Wait {
 	const cause = "all five members have restarted, so the cell cannot move until "
 	if missing := d.Unreported(d.state); d.mayHideRecord(r, missing) {
 		return Wait{WaitUnconfirmed, cause + "more stores have reported their records; missing: " + d.names(missing...),
-			"start them, or run `cellgate store retire` for each that is gone for good"}
+			"start them, or run `cellgate store retire NAME` for each that is gone for good"}
 	}
 	if h := d.hold(r); h != nil && h.Failover {
-		return explainHold(h)
+		return d.explainHold(h)
 	}
 	return Wait{Reason: WaitUnconfirmed, Detail: cause + "its record is confirmed, which takes a few seconds"}
 }

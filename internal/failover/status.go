@@ -29,6 +29,8 @@ type CellStatus struct {
 	Home *msg.HomeReport
 	// Wait says why the cell is not Settled.
 	Wait *Wait
+	// Usage is what the home last measured, and zero while that is down.
+	Usage msg.CopyUsage
 }
 
 // CopyStatus is a store's latest report on a cell, which may be of an earlier epoch.
@@ -97,6 +99,9 @@ func (b *Brain) Cell(now time.Duration, wall time.Time, state *State, id cell.ID
 		if c := &s.reports[id]; c.Boot != 0 && (r.Names(s.ID) || c.Last.Position > 0) {
 			status.Copies = append(status.Copies, CopyStatus{s.ID, c.Report, now - c.at})
 		}
+	}
+	if home := d.store(r.Home.Store); home.up() {
+		status.Usage = home.copies[id]
 	}
 	if h := status.Home; r.State != cell.Serving || h == nil || !h.Spare.Current {
 		status.Moving, status.FillingSpare = d.moving(id), d.fillingSpare(r)
@@ -186,7 +191,7 @@ func (d *round) explain(r cell.Record) Wait {
 }
 
 func (d *round) explainIsolated(r cell.Record) Wait {
-	force := fmt.Sprintf("`cellgate cell force %d --dry-run` shows what going on without that would lose", r.Cell)
+	force := d.forceAdvice(r)
 	var down []cell.NodeID
 	for _, id := range [...]cell.NodeID{r.Home.Store, r.Standby.Store} {
 		if !d.store(id).up() {
@@ -204,19 +209,20 @@ func (d *round) explainIsolated(r cell.Record) Wait {
 	_, cost := d.bestPlan(r)
 	switch {
 	case len(down) == 2:
-		return Wait{WaitPairDown, "only " + d.names(down...) + " hold every acknowledged write, and neither is up", "bring either back; " + force}
+		return Wait{WaitPairDown, "only " + d.names(down...) + " hold every acknowledged write, and neither is up",
+			"bring back both " + d.names(down...) + ": one is enough only if it has not restarted" + force}
 	case !witnessUp && len(down) == 1:
 		return Wait{WaitUnverified, d.names(down...) + " is not up, and its partner has restarted since they paired, so its disk may lack writes",
-			"bring back " + d.names(down...) + "; " + force}
+			"bring back " + d.names(down...) + force}
 	case !witnessUp && homeSealed && standbySealed:
 		return Wait{WaitBelowFloor, fmt.Sprintf("%s have both lost data: neither log reaches entry %v", d.names(r.Home.Store, r.Standby.Store), r.Floor),
-			"restart either on its latest data folder; " + force}
+			"restart either on its latest data folder" + force}
 	case witnessUp && !homeFound && (d.store(r.Home.Store).beat.DiskFault || d.store(r.Standby.Store).beat.DiskFault):
 		return Wait{WaitNoCompleteCopy, "no copy that is up is both whole and readable, and the pair's disks have had faults; the data is kept",
 			"check the disks of " + d.names(r.Home.Store, r.Standby.Store) + ", or bring back a store that held the cell; it reopens once one copy can be read"}
 	case witnessUp && !homeFound:
 		return Wait{WaitNoCompleteCopy, "the surviving copy has only the end of the log, and no complete copy that is up reaches it",
-			"bring back a store that held the cell, such as " + d.names(r.Home.Store) + "; " + force}
+			"bring back a store that held the cell, such as " + d.names(r.Home.Store) + force}
 	case witnessUp && cost >= costImpossible:
 		return d.explainNoSecondSite()
 	}
@@ -227,14 +233,21 @@ func (d *round) explainNoSecondSite() Wait {
 	for _, s := range d.stores {
 		if s.up() && !d.usable(s) {
 			return Wait{WaitNoSecondSite, "no store at a second site is up and in use; " + s.Name + " is up, but retired",
-				"bring up a store at another site, or run `cellgate store add` for a retired one"}
+				"bring up a store at another site, or run `cellgate store add " + s.Name + "`"}
 		}
 	}
 	return Wait{WaitNoSecondSite, "no store at a second site is up", "bring up a store at another site"}
 }
 
-func explainHold(h *Hold) Wait {
-	return Wait{WaitHeld, fmt.Sprintf("held by %s until %s: %s", h.By, h.Until.Format(time.RFC3339), h.Reason), "run `cellgate release`"}
+// explainHold names the hold's scope, since a bare release ends every hold.
+func (d *round) explainHold(h *Hold) Wait {
+	scope := ""
+	if h.Cell != nil {
+		scope = fmt.Sprint(" --cell ", *h.Cell)
+	} else if h.Site != nil {
+		scope = " --site " + d.topology.SiteNames[*h.Site]
+	}
+	return Wait{WaitHeld, fmt.Sprintf("held by %s until %s: %s", h.By, h.Until.Format(time.RFC3339), h.Reason), "run `cellgate release" + scope + "`"}
 }
 
 // names lists stores for a person to read.

@@ -75,6 +75,7 @@ func (b tab) signIn(token string) {
 }
 
 func TestThePageFollowsAFailoverOfItsOwnSite(t *testing.T) {
+	t.Parallel()
 	b := openBrowser(t)
 	l := labtest.Up(t, lab.Options{})
 	info := must(l.Info())

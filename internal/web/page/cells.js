@@ -1,11 +1,18 @@
-// The cells, in a row for each home site, and the one that is picked.
+// The cells, in a row for each home site.
 
-import { $, duration, html, shapes, show, withCode, words } from './dom.js';
+import { $, html, number, setText, shapes, show, some, words } from './dom.js';
+import { isHot, meanWork, remarkOn } from './machines.js';
 
-// Each cell keeps its button for good, and with it the pointer and the focus.
+const mostRemarks = 3;
+
+// Each cell keeps its button for good. Only that of the cell `stop` is a stop of the tab key.
 const buttons = [];
 const rows = new Map();
-let picked = null;
+let stop = 0;
+
+// condition is a cell's state, unless that would hide that it takes no writes.
+export const condition = cell => (cell.stuck ? 'stuck' : cell.closed && ['serving', 'open'].includes(cell.state) ? 'closed' : cell.state);
+const marks = { ...shapes, closed: '⊘', stuck: '!' };
 
 function rowOf(site) {
   if (!rows.has(site)) {
@@ -15,17 +22,14 @@ function rowOf(site) {
   return rows.get(site);
 }
 
-function buttonOf(cell) {
-  const id = cell.cell;
-  if (!buttons[id]) {
-    buttons[id] = html('button', { 'data-cell': id });
-    buttons[id].addEventListener('click', () => { picked = picked === id ? null : id; });
-  }
-  const button = buttons[id];
-  button.className = `mark ${cell.stuck ? 'stuck' : cell.state}${cell.closed ? ' closed' : ''}${cell.protected ? '' : ' bare'}`;
-  button.textContent = cell.stuck ? '!' : shapes[cell.state] || (cell.closed ? '–' : '');
-  button.title = button.ariaLabel = `Cell ${id}: ${cell.stuck ? 'stuck' : words(cell.state)}, epoch ${cell.epoch}`;
+function buttonOf(cell, picked, mean) {
+  const [id, state] = [cell.cell, condition(cell)];
+  const button = buttons[id] ??= html('button', { 'data-cell': id });
+  button.className = `mark ${state}${cell.protected ? '' : ' bare'}${isHot(cell, mean) ? ' hot' : ''}`;
+  setText(button, marks[state] + id);
+  button.title = button.ariaLabel = `Cell ${id}: ${words(state)}, epoch ${cell.epoch}, work ${number(cell.work)} a second`;
   button.ariaPressed = picked === id;
+  button.tabIndex = stop === id ? 0 : -1;
   return button;
 }
 
@@ -34,52 +38,67 @@ function describeSite(s, site) {
   const remarks = !site.alive ? ['down or cut off'] : [
     site.evacuated && 'evacuated',
     !site.member_alive && 'member down',
-    ...stores.map(store => {
-      const remark = !store.alive ? store.health : store.leaving ? 'stopping' : store.slow ? 'slow' : store.full ? 'disk full' : store.mode !== 'active' && store.mode;
-      return remark && `${store.name} ${remark}`;
-    }),
+    ...stores.map(store => remarkOn(store) && `${store.name} ${remarkOn(store)}`),
   ].filter(Boolean);
   return [
     html('p', {}, html('b', {}, `Site ${site.name} `), remarks.length
-      ? html('span', { class: `toned ${site.alive ? 'warn' : 'bad'}` }, remarks.join(', '))
+      ? html('span', { class: `toned ${site.alive ? 'warn' : 'bad'}` }, some(remarks, mostRemarks))
       : html('span', { class: 'dim' }, `${stores.length} of ${stores.length} stores up`)),
     html('p', { class: 'dim' }, `${site.homes} homes · ${site.standbys} standbys · ${site.spares} spares`),
   ];
 }
 
-function describeCell(cell) {
-  const follower = (store, lag) => (store && !cell.closed ? `${store} (${duration(lag.ms)} behind)` : store || 'none');
-  const line = (tag, ...values) => html('tr', {}, values.map(value => html(tag, {}, value)));
-  return [
-    html('p', {}, html('b', {}, `Cell ${cell.cell}: ${cell.stuck ? 'STUCK' : words(cell.state)}, epoch ${cell.epoch}. `),
-      `Home ${cell.home_store}, standby ${follower(cell.standby_store, cell.standby_lag)}, spare ${follower(cell.spare_store, cell.spare_lag)}.`),
-    cell.wait && html('p', {}, `Waiting, ${cell.wait}: ${cell.reason}`),
-    cell.remedy && html('p', { class: 'dim' }, 'Remedy: ', withCode(cell.remedy)),
-    html('table', {}, line('th', 'Copy', 'Part', 'Epoch', 'Last entry', 'Applied', 'Reported'),
-      cell.copies.map(copy => line('td', copy.store,
-        words(copy.role) + (copy.verified ? ', verified' : '') + (copy.complete ? '' : ', incomplete'),
-        copy.epoch, copy.last.position, copy.applied.position, `${duration(copy.age_ms)} ago`))),
-  ];
-}
-
-function showLegend(cells) {
+function showLegend(cells, mean) {
   const key = (classes, shape, label, test) =>
     html('span', {}, html('span', { class: `mark ${classes}` }, shape), `${cells.filter(test).length} ${label}`);
   show($('#legend'),
-    Object.entries(shapes).map(([state, shape]) => key(state, shape, words(state), cell => cell.state === state && !cell.stuck)),
-    key('stuck', '!', 'stuck', cell => cell.stuck),
-    key('serving bare', '', 'with no ready spare', cell => cell.state === 'serving' && !cell.protected));
+    Object.entries(marks).map(([state, shape]) => key(state, shape, words(state), cell => condition(cell) === state)),
+    key('serving bare', '', 'with no ready spare', cell => condition(cell) === 'serving' && !cell.protected),
+    key('serving hot', '', 'hot', cell => isHot(cell, mean)));
 }
 
-export function showCells(s) {
+// arrange moves only the buttons that have changed rows.
+function arrange(holder, wanted) {
+  for (const button of [...holder.children]) if (!wanted.includes(button)) button.remove();
+  wanted.forEach((button, i) => holder.children[i] !== button && holder.insertBefore(button, holder.children[i] ?? null));
+}
+
+export function showCells(s, picked) {
+  const [focused, mean] = [document.activeElement, meanWork(s)];
   for (const site of s.sites) {
     const [label, holder] = rowOf(site.name).children;
-    const homed = s.cells.filter(cell => cell.home === site.name).map(buttonOf);
     show(label, describeSite(s, site));
-    if (homed.length !== holder.children.length || homed.some((button, i) => button !== holder.children[i])) {
-      holder.replaceChildren(...homed);
-    }
+    arrange(holder, s.cells.filter(cell => cell.home === site.name).map(cell => buttonOf(cell, picked, mean)));
   }
-  showLegend(s.cells.filter(cell => cell.epoch > 0));
-  show($('#cell'), picked === null ? html('p', { class: 'dim' }, 'Pick a cell to see its copies.') : describeCell(s.cells[picked]));
+  // A button that moves loses the focus.
+  if (focused !== document.activeElement && buttons.includes(focused)) focused.focus();
+  showLegend(s.cells.filter(cell => cell.epoch > 0), mean);
 }
+
+// nextLine returns the nearest button on the line below (1) or above (-1).
+function nextLine(all, from, direction) {
+  const here = from.getBoundingClientRect();
+  const ahead = all.map(button => {
+    const { x, y } = button.getBoundingClientRect();
+    return { button, down: Math.round((y - here.y) * direction), across: Math.abs(x - here.x) };
+  }).filter(({ down }) => down > 0);
+  return ahead.sort((a, b) => a.down - b.down || a.across - b.across)[0]?.button;
+}
+
+$('#rows').addEventListener('keydown', event => {
+  const all = [...$('#rows').querySelectorAll('button')];
+  const i = all.indexOf(event.target);
+  const move = {
+    ArrowLeft: () => all[i - 1], ArrowRight: () => all[i + 1], Home: () => all[0], End: () => all.at(-1),
+    ArrowUp: () => nextLine(all, event.target, -1), ArrowDown: () => nextLine(all, event.target, 1),
+  }[event.key];
+  if (!move || event.altKey || event.ctrlKey || event.metaKey) return;
+  event.preventDefault();
+  move()?.focus();
+});
+
+$('#rows').addEventListener('focusin', ({ target }) => {
+  buttons[stop].tabIndex = -1;
+  stop = Number(target.dataset.cell);
+  target.tabIndex = 0;
+});

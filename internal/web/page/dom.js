@@ -12,17 +12,39 @@ export const html = (tag, attributes, ...children) => fill(document.createElemen
 export const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
 
-// show replaces only the children that differ, so that text can be selected and
-// buttons pressed while the page updates.
+// show makes an element's children like those given, by changing them in place. So the
+// focus, a selection and an opened list outlast an update. A child with a data-key is
+// matched by that, and any other by its place.
 export function show(parent, ...children) {
   children = children.flat().filter(Boolean);
+  const keyOf = node => node.dataset?.key;
+  const keys = new Set(children.map(keyOf));
+  for (const old of [...parent.children]) if (keyOf(old) && !keys.has(keyOf(old))) old.remove();
   children.forEach((child, i) => {
-    const old = parent.children[i];
+    const old = parent.childNodes[i];
     if (!old) parent.append(child);
-    else if (!old.isEqualNode(child)) old.replaceWith(child);
+    else if (keyOf(old) !== keyOf(child)) old.before(child);
+    else if (old.nodeName !== child.nodeName) old.replaceWith(child);
+    else if (!old.isEqualNode(child)) update(old, child);
   });
-  while (parent.children.length > children.length) parent.lastElementChild.remove();
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
 }
+
+function update(old, fresh) {
+  if (old.nodeType === Node.TEXT_NODE) return old.replaceData(0, old.length, fresh.data);
+  for (const name of old.getAttributeNames()) if (name !== 'open' && !fresh.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of fresh.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  return show(old, [...fresh.childNodes]);
+}
+
+export const tableRow = (tag, ...values) => html('tr', {}, values.map(value => html(tag, {}, value)));
+
+// some lists the first few items, and counts the rest.
+export const some = (items, most) => items.slice(0, most).join(', ') + (items.length > most ? ` and ${items.length - most} more` : '');
+
+// cellLink picks a cell when it is pressed. The field for a cell's number does the
+// same from a keyboard, so long lists of these need not be stops of the tab key.
+export const cellLink = id => html('button', { class: 'link', 'data-cell': id, tabindex: -1 }, id);
 
 export function setText(element, text) {
   if (element.textContent !== text) element.textContent = text;

@@ -1,9 +1,11 @@
 // Signs in, keeps the source current, and draws it.
 
 import { showCells } from './cells.js';
-import { $, duration, moment, setText } from './dom.js';
+import { pick, picked, showDetail } from './detail.js';
+import { $, duration, html, moment, setText, show } from './dom.js';
+import { showLoad, showMachines } from './machines.js';
 import { showControls, showSites } from './sites.js';
-import { Source, Unauthorized } from './source.js';
+import { knownMembers, Source, Unauthorized } from './source.js';
 import { showAttention, showFigures, showHeadline, verdict } from './summary.js';
 import { showTimeline } from './timeline.js';
 import { showTraffic, total } from './traffic.js';
@@ -14,28 +16,60 @@ const tokenKey = 'cellgate-admin-token';
 
 let source = null;
 
+// showMembers links to the page at each member, for when this one is lost.
+function showMembers() {
+  const links = knownMembers().filter(({ url }) => /^https?:/.test(url)).map(({ name, url }) => html('a', { href: url, title: url }, name));
+  show($('#members'), links.length > 0 && [html('span', {}, 'Also at'), ...links]);
+}
+
 function draw() {
   if (!source) return;
   const { status: s, traffic } = source;
   const age = Date.now() - (source.heardAt || source.openedAt);
   const stale = age > staleAfter;
   $('#board').hidden = !s && !stale;
-  $('#board').className = stale ? 'stale' : '';
+  // Only a leader, or a member that follows one, knows that its view is the cluster's.
+  $('#board').className = stale ? 'stale' : s && !s.leader ? 'doubtful' : '';
+  showMembers();
   if (stale) {
     showHeadline(['bad', 'No controller member answers this browser', s ? `What is below is ${duration(age)} old.` : '']);
     setText($('#source'), 'Not live');
   }
-  if (!s || stale) return;
+  if (!s) return;
+  showCells(s, picked);
+  showDetail(s, source.events);
+  if (stale) return;
   const sample = traffic?.samples?.at(-1);
   setText($('#source'), `${moment(source.heardAt)} · view of ${s.member}${s.leader === s.member ? `, leader in term ${s.term}` : ''}`);
   showHeadline(verdict(s));
   showFigures(s, total(sample));
   showSites(s, sample, source.members);
   showControls(s, source.controls);
-  showCells(s);
   showAttention(s);
+  showLoad(s);
+  showMachines(s);
   showTraffic(traffic);
-  showTimeline(source.events, s.stores);
+  showTimeline(source.events, s.stores, traffic);
+}
+
+function choose(cell, account) {
+  pick(cell, account);
+  setText($('#not-found'), '');
+  draw();
+}
+
+// closeDetail leaves the focus on the cell, if it was in what is about to be hidden.
+function closeDetail() {
+  if ($('#cell').contains(document.activeElement)) $(`#rows [data-cell="${picked}"]`)?.focus();
+  choose(null);
+}
+
+// keepCopy has the browser keep the page's files, so that a reload works while this
+// server is down. Browsers allow that only with HTTPS or on loopback.
+function keepCopy() {
+  const only = { createScriptURL: () => 'worker.js' };
+  const policy = globalThis.trustedTypes?.createPolicy('worker', only) ?? only;
+  navigator.serviceWorker?.register(policy.createScriptURL(''));
 }
 
 // repeat calls read for as long as its source is in use. A failure shows as age.
@@ -70,6 +104,7 @@ function signOut(why) {
   [$('#login').hidden, $('#forget').hidden, $('#board').hidden] = [false, true, true];
   setText($('#refusal'), why);
   setText($('#source'), '');
+  showMembers();
   document.title = 'Cellgate';
   $('#token').focus();
 }
@@ -87,9 +122,26 @@ $('#login').addEventListener('submit', event => {
   signIn($('#token').value.trim());
 });
 $('#forget').addEventListener('click', () => signOut(''));
-$('#rows').addEventListener('click', draw);
+$('#board').addEventListener('click', ({ target }) => {
+  if (target.dataset.cell) choose(Number(target.dataset.cell));
+  if (target.id === 'close') closeDetail();
+});
+$('#rows').addEventListener('focusin', ({ target }) => {
+  if (picked !== null && picked !== Number(target.dataset.cell)) choose(Number(target.dataset.cell));
+});
+addEventListener('keydown', ({ key }) => key === 'Escape' && closeDetail());
+$('#find-cell').addEventListener('submit', event => {
+  event.preventDefault();
+  choose($('#cell-number').valueAsNumber);
+});
+$('#find-account').addEventListener('submit', event => {
+  event.preventDefault();
+  const account = $('#account').value;
+  source.locate(account).then(cell => choose(cell, account), () => setText($('#not-found'), 'No member could look that up.'));
+});
 $('#controls').addEventListener('click', ({ target }) => {
   if (target.dataset.action) source.ask(`/v1/demo/${target.dataset.action}`, 'POST').catch(error => alert(error.message));
 });
 addEventListener('hashchange', start);
 start();
+keepCopy();

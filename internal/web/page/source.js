@@ -7,6 +7,17 @@ export class Unauthorized extends Error {}
 
 const fromLeader = status => status.leader === status.member;
 
+export const membersHeard = status => status.sites.filter(site => site.member_alive).length;
+
+// worth ranks the views of members that do not lead: one with records, then one that
+// hears more of the others, since a member that is cut off takes all the rest for dead.
+const worth = status => (status.cells[0].epoch > 0 ? membersHeard(status) : 0);
+
+// The members are remembered for a page that is loaded while its own server is down.
+const membersKey = 'cellgate-members';
+
+export const knownMembers = () => JSON.parse(localStorage.getItem(membersKey)) ?? [];
+
 export class Source {
   // members and controls are from the server of the page, and member is the one in use.
   members = [];
@@ -33,14 +44,20 @@ export class Source {
   }
 
   async readMembers() {
-    const { members, controls } = await this.ask('/v1/members');
-    // The browser may know this server by another name than the configuration does.
-    this.members = controls ? members : [...members, { url: '' }];
-    this.controls = controls ?? '';
+    try {
+      const { members, controls } = await this.ask('/v1/members');
+      localStorage.setItem(membersKey, JSON.stringify(members));
+      // The browser may know this server by another name than the configuration does.
+      this.members = controls ? members : [...members, { url: '' }];
+      this.controls = controls ?? '';
+    } catch (error) {
+      if (this.members.length === 0 && !(error instanceof Unauthorized)) this.members = knownMembers();
+      throw error;
+    }
   }
 
-  // readStatus stays with a member while it leads. Otherwise it takes the first
-  // leader to answer, or else the member that has applied the most.
+  // readStatus stays with a member while it leads. Otherwise it takes the first leader
+  // to answer, or else the best view. Of equal views it keeps to the one that it has.
   async readStatus() {
     const answers = [];
     const askLeader = async member => {
@@ -50,14 +67,19 @@ export class Source {
       return { member, status };
     };
     const askAll = () => Promise.any(this.members.map(askLeader));
+    const inUse = ({ status }) => status.member === this.status?.member;
     let best;
     try {
       best = await (this.status && fromLeader(this.status) ? askLeader(this.member).catch(askAll) : askAll());
     } catch (failure) {
-      best = answers.sort((a, b) => b.status.applied - a.status.applied)[0];
+      [best] = answers.sort((a, b) => worth(b.status) - worth(a.status) || inUse(b) - inUse(a) || b.status.applied - a.status.applied);
       if (!best) throw failure.errors.find(error => error instanceof Unauthorized) ?? failure;
     }
     Object.assign(this, best, { heardAt: Date.now() });
+  }
+
+  async locate(id) {
+    return (await this.ask(`${this.member.url}/v1/locate?id=${encodeURIComponent(id)}`)).cell;
   }
 
   async readEvents() {

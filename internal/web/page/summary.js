@@ -1,14 +1,27 @@
 // The headline, the figures, and the list of what waits.
 
-import { $, duration, html, moment, number, plural, setText, show, withCode, words } from './dom.js';
+import { $, cellLink, duration, html, moment, number, plural, setText, show, withCode, words } from './dom.js';
+import { membersHeard } from './source.js';
 
 const sentence = text => text[0].toUpperCase() + text.slice(1);
 
+// A finding of more than longestTitle letters is headed by its code.
+const longestTitle = 100;
+
+// alone is true of a member that cannot tell its own isolation from the others' death.
+const alone = s => !s.leader && membersHeard(s) <= 1;
+
 // verdict returns the headline's tone, its words, and what follows them.
 export function verdict(s) {
-  if (!s.leader) {
+  if (alone(s)) {
     return ['bad', 'No controller leader in reach',
-      `This is the view of ${s.member}, which may itself be cut off, so it may be out of date. Without a leader, cells serve on but cannot fail over.`];
+      `This is the view of ${s.member}, which may itself be cut off: it hears no other member. The rest of the cluster may be well. Try the page at another member.`];
+  }
+  if (!s.leader) {
+    const sites = s.sites.filter(site => site.member_alive).map(site => site.name).join(', ');
+    return ['bad', 'No controller leader in reach',
+      `This is the view of ${s.member}, which hears sites ${sites}. There, ${plural(s.cells.filter(cell => !cell.closed).length, 'cell')} take writes. ` +
+      'It cannot tell of the other sites. No cell can fail over until three members reach each other.'];
   }
   if (s.leader !== s.member) {
     return ['warn', `The leader, ${s.leader}, does not answer this browser`, `This is the view of ${s.member}.`];
@@ -24,9 +37,10 @@ export function verdict(s) {
   if (stuck) return ['bad', `${plural(stuck, 'cell')} stuck, and taking no requests`, rest(closed > stuck && `${closed - stuck} more taking no writes`, cause)];
   if (s.cells[0].epoch === 0) return ['warn', 'The cluster has not started', s.cells[0].reason];
   if (worst.code === 'cells_closed') return ['bad', `${plural(closed, 'cell')} taking no writes`, rest(next?.detail)];
-  if (worst.severity === 'outage') return ['bad', sentence(worst.detail), rest(next?.detail)];
+  const [title, detail] = worst.detail.length > longestTitle ? [words(worst.code), worst.detail] : [worst.detail, next?.detail];
+  if (worst.severity === 'outage') return ['bad', sentence(title), rest(detail)];
   if (worst.code.startsWith('cells_')) return ['warn', 'Cells have yet to settle', rest('Every cell takes writes', worst.detail)];
-  return ['warn', sentence(worst.detail), rest('Every cell takes writes', next?.detail)];
+  return ['warn', sentence(title), rest('Every cell takes writes', detail)];
 }
 
 export function showHeadline([tone, title, detail]) {
@@ -41,10 +55,11 @@ const slowLagMillis = 300;
 
 export function showFigures(s, flow) {
   const figure = (label, value, note, tone) =>
-    html('div', { class: tone || '' }, html('span', {}, label), html('b', {}, value), html('span', {}, note));
+    html('div', { class: (!alone(s) && tone) || '' }, html('span', {}, label),
+      html('b', {}, alone(s) ? 'unknown' : value), html('span', {}, alone(s) ? 'no other site is heard' : note));
   const count = test => s.cells.filter(test).length;
   const worst = follower => Math.max(...s.cells.map(cell => cell[follower].ms));
-  const [all, writing, spared] = [s.cells.length, count(cell => !cell.closed), count(cell => cell.protected)];
+  const [all, writing, spared] = [s.cells.length, count(cell => !cell.closed), count(cell => cell.protected && !cell.closed)];
   const reporting = `from ${flow?.sites ?? 0} of ${s.sites.length} sites`;
   const g = s.gateways;
   show($('#figures'),
@@ -53,28 +68,27 @@ export function showFigures(s, flow) {
     figure('Requests a second', flow ? number(flow.answered) : 'unknown', reporting),
     figure('Failed a second', flow ? number(flow.failed) : 'unknown', `429 and 5xx, ${reporting}`, flow?.failed > 0 && 'bad'),
     figure('Worst standby lag', duration(worst('standby_lag')), 'in applying; writes are on its disk', worst('standby_lag') > slowLagMillis && 'warn'),
-    figure('Gateways with present routes', `${g.current} / ${g.count}`, `last change took ${duration(g.spread_ms)}`, g.count === 0 ? 'bad' : g.current < g.count && 'warn'));
+    figure('Gateways with present routes', `${number(g.current)} / ${number(g.count)}`, `last change took ${duration(g.spread_ms)}`, g.count === 0 ? 'bad' : g.current < g.count && 'warn'));
 }
 
-const mostNamed = 12;
-
-function waiting(cells) {
-  const [first] = cells;
-  const ids = cells.slice(0, mostNamed).map(cell => cell.cell).join(' ') + (cells.length > mostNamed ? ' …' : '');
-  return html('li', { class: first.stuck ? 'bad' : first.remedy ? 'warn' : 'calm' },
-    html('p', {}, html('b', { class: 'toned' }, `${first.stuck ? 'STUCK' : 'Waiting'}: ${first.wait}`), ` · ${plural(cells.length, 'cell')}`),
-    first.stuck && html('p', { class: 'dim' }, ids),
-    html('p', {}, `Cell ${first.cell}: ${first.reason}`),
-    first.remedy && html('p', { class: 'dim' }, 'Remedy: ', withCode(first.remedy)));
+function waiting(group) {
+  const { stuck, wait, cells, remedy } = group;
+  const ids = html('p', { class: 'ids' }, cells.map(cellLink));
+  return html('li', { class: stuck ? 'bad' : remedy ? 'warn' : 'calm', 'data-key': `${stuck} ${wait}` },
+    html('p', {}, html('b', { class: 'toned' }, `${stuck ? 'STUCK' : 'Waiting'}: ${wait}`), ` · ${plural(cells.length, 'cell')}`),
+    stuck ? ids : html('details', {}, html('summary', {}, 'Which'), ids),
+    group.down_stores && html('p', { class: 'needed' }, html('b', {}, 'Down, and in their pairs: '), group.down_stores.join(', ')),
+    html('p', {}, `Cell ${group.example}: ${group.reason}`),
+    remedy && html('p', { class: 'dim' }, 'Remedy: ', withCode(remedy)));
 }
 
 export function showAttention(s) {
-  const groups = Map.groupBy(s.cells.filter(cell => cell.wait), cell => `${cell.stuck} ${cell.wait}`);
   const items = [
-    ...s.findings.map(finding => html('li', { class: finding.severity === 'outage' ? 'bad' : 'warn' },
+    ...s.waits.filter(group => group.stuck).map(waiting),
+    ...s.findings.map(finding => html('li', { class: finding.severity === 'outage' ? 'bad' : 'warn', 'data-key': finding.code },
       html('p', {}, html('b', { class: 'toned' }, `${sentence(finding.severity)}: ${finding.code}`)),
       html('p', {}, withCode(finding.detail)))),
-    ...[...groups.values()].sort((a, b) => b[0].stuck - a[0].stuck).map(waiting),
+    ...s.waits.filter(group => !group.stuck).map(waiting),
     ...s.holds.map(hold => html('li', { class: 'warn' },
       html('p', {}, html('b', { class: 'toned' }, `Hold: ${hold.scope}${hold.failover ? ', failovers too' : ''}`), ` · until ${moment(hold.expires)}`),
       html('p', {}, html('bdi', {}, hold.who), ': ', html('bdi', {}, hold.reason)))),
