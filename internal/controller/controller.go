@@ -31,6 +31,9 @@ const (
 	maxCallRest = 500 * time.Millisecond
 )
 
+// watchInterval is how soon an idle member finds its folder gone. It must not learn that at a failover.
+const watchInterval = time.Second
+
 type envelope struct {
 	from    msg.Addr
 	message msg.Message
@@ -96,7 +99,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		route, _ := inLoop(ctx, c, func(time.Duration) cell.Route { return c.member.State().Record(id).Route() }) // It fails only as the member stops.
 		return route
 	})
-	group.Go(func() error { return c.loop(ctx) })
+	group.Go(func() error { return c.loop(ctx, disk) })
 	group.Go(func() error { return c.serveAdmin(ctx, listener) })
 	group.Go(func() error { c.fanOut(ctx); return nil })
 	group.Go(func() error { c.narrate(ctx); return nil })
@@ -106,10 +109,11 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	return group.Wait()
 }
 
-func (c *controller) loop(ctx context.Context) error {
+func (c *controller) loop(ctx context.Context, disk *fileDisk) error {
 	defer close(c.stopped)
-	ticker := time.NewTicker(member.TickEvery)
+	ticker, watch := time.NewTicker(member.TickEvery), time.NewTicker(watchInterval)
 	defer ticker.Stop()
+	defer watch.Stop()
 	var restUntil time.Duration
 	for {
 		calls := c.calls
@@ -130,6 +134,10 @@ func (c *controller) loop(ctx context.Context) error {
 				c.member.SetTopology(clock.Now(), t)
 			}
 			c.member.Tick(clock.Now())
+		case <-watch.C:
+			if err := disk.checkPlace(); err != nil {
+				return err
+			}
 		case call := <-calls:
 			began := clock.Now()
 			call(began)

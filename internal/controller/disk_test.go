@@ -2,14 +2,19 @@ package controller
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/storage/files"
 )
 
@@ -70,6 +75,25 @@ func TestNoRecordIsVouchedForInALostFolder(t *testing.T) {
 		if err := errors.Join(d.Append([]byte("vote")), d.Close()); !errors.Is(err, files.ErrDisplaced) {
 			t.Errorf("with the folder %s, Append returned %v", name, err)
 		}
+	}
+}
+
+func TestAnIdleMemberStopsWhenItsFolderGoes(t *testing.T) {
+	g := startGroup(t)
+	name := g.leaderStatus().Leader
+	g.stop[name]()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	n := must(node.Start(ctx, g.path, name, cell.RoleController, node.Options{Log: io.Discard}))
+	defer n.Close()
+	ended := make(chan error, 1)
+	go func() { ended <- Run(ctx, n) }()
+	for !g.leaderStatus().Sites[n.Self.Site].MemberAlive && ctx.Err() == nil {
+		time.Sleep(20 * time.Millisecond)
+	}
+	time.Sleep(time.Second) // Its boot is over, and nothing more is written.
+	if err := errors.Join(os.RemoveAll(n.Self.DataDir), <-ended); !errors.Is(err, files.ErrDisplaced) {
+		t.Errorf("the member ended with %v", err)
 	}
 }
 
