@@ -41,10 +41,17 @@ func (a App) Check() error {
 		for _, scope := range e.Scopes {
 			require(nameSyntax.MatchString(scope), "the scope %q must be up to 32 lower-case letters, digits and dashes", scope)
 		}
-		require(!slices.Contains(ownPaths, e.Path), "the path %q is the gateway's own", e.Path)
+		require(!slices.ContainsFunc(ownPaths, e.covers), "the path %q would hide one of the gateway's own", e.Path)
 	}
 	for _, t := range a.Tables {
 		require(t.Name != "" && len(t.Columns) > 0 && t.Row != nil, "table %q needs a Name, Columns and Row", t.Name)
 	}
 	return errors.Join(errs...)
+}
+
+// covers reports whether a request for path would fit the endpoint.
+func (e Endpoint) covers(path string) bool {
+	return slices.EqualFunc(strings.Split(e.Path, "/"), strings.Split(path, "/"), func(want, got string) bool {
+		return want == got || strings.HasPrefix(want, "{")
+	})
 }

@@ -21,6 +21,7 @@ func TestCheckNamesEachMistake(t *testing.T) {
 		"Kind":          func(a *cellgate.App) { a.Endpoints[0].Kind = 0 },
 		"must be like":  func(a *cellgate.App) { a.Endpoints[0].Path = "/v1/{id" },
 		"slashes":       func(a *cellgate.App) { a.Endpoints[0].Path = strings.Repeat("/a", cellgate.MaxPathSegments+1) },
+		"would hide":    func(a *cellgate.App) { a.Endpoints[0].Path = "/v1/{id}" },
 		"gateway's own": func(a *cellgate.App) { a.Endpoints[0].Path = "/readyz" },
 	} {
 		app := service.App

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -90,7 +91,7 @@ func (p *path) fits(e *endpoint) bool {
 func (a *api) find(p *path, method []byte) *endpoint {
 	head := string(method) == "HEAD"
 	for i := range a.endpoints {
-		if e := &a.endpoints[i]; (e.Method == string(method) || head && e.Method == "GET") && p.fits(e) {
+		if e := &a.endpoints[i]; (e.Method == string(method) || head && e.Method == http.MethodGet) && p.fits(e) {
 			return e
 		}
 	}

@@ -221,7 +221,8 @@ func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 	}
 	if r.Problem == nil {
 		h.status = cmp.Or(r.Status, http.StatusOK)
-		h.setJSON(r.Body)
+		// The answer's memory is used again, so it must not become a slice that the application keeps.
+		h.setJSON(append(h.body, r.Body...))
 	}
 	return (*problem)(r.Problem)
 }
