@@ -11,7 +11,7 @@ import (
 )
 
 // SeqsPerCut spaces the numbers of bundles, which start from that of the latest cut.
-const SeqsPerCut = 16
+const SeqsPerCut = 64
 
 // Piece is a run of committed entries of one cell.
 type Piece struct {

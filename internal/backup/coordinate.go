@@ -163,6 +163,9 @@ func (c *Coordinator) HearReport(from cell.NodeID, r *msg.BackupReport) {
 
 func (c *Coordinator) takeLocked(p *progress, heads []msg.Head) {
 	for _, h := range heads {
+		for _, s := range h.Snapshots {
+			c.cut = max(c.cut, s.Cut) // The cell may have marked cuts for an earlier archive.
+		}
 		if c.cut = max(c.cut, h.Cut); !newer(&p.heads[h.Cell], &h) {
 			p.heads[h.Cell] = h
 		}

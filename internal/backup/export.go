@@ -44,11 +44,17 @@ type Export struct {
 
 // cursor is how far a feed has got.
 type cursor struct {
-	Archive string                `json:"archive"`
-	Table   string                `json:"table"`
-	Cut     uint64                `json:"cut"`
-	Seq     uint64                `json:"seq"`
-	Marks   [cell.Count]cell.Mark `json:"marks"`
+	Archive string               `json:"archive"`
+	Table   string               `json:"table"`
+	Cut     uint64               `json:"cut"`
+	Seq     uint64               `json:"seq"`
+	Cells   [cell.Count]position `json:"cells"`
+}
+
+// position is a cell's mark of a cut, and the last cut that it stands for.
+type position struct {
+	Mark cell.Mark `json:"mark"`
+	Cut  uint64    `json:"cut"`
 }
 
 // At writes every row at a cut.
@@ -120,12 +126,17 @@ func (e *Export) advance(ctx context.Context, m *archive.Manifest, c *cursor) er
 	reader.Prefetch(ctx, c.Seq, func() {})
 	all, running := errgroup.WithContext(ctx)
 	all.SetLimit(min(2*runtime.GOMAXPROCS(0), maxExporters))
-	for id := range c.Marks {
-		all.Go(func() (err error) {
+	for id, at := range &c.Cells {
+		if at.Cut >= m.Cut {
+			continue
+		}
+		all.Go(func() error {
 			w := &rowWriter{Export: e}
-			if c.Marks[id], err = w.writeCell(running, reader, cell.ID(id), c.Marks[id]); err != nil {
+			end, err := w.writeCell(running, reader, cell.ID(id), at.Mark)
+			if err != nil {
 				return err
 			}
+			c.Cells[id] = position{end.Mark, end.Meta.Cut}
 			return e.write(w.chunk)
 		})
 	}
@@ -168,9 +179,9 @@ func (w *rowWriter) add(key, value []byte) error {
 }
 
 // writeCell writes a cell's rows above an entry, or all of them, and returns its mark of the cut.
-func (w *rowWriter) writeCell(ctx context.Context, r *archive.Reader, id cell.ID, after cell.Mark) (cell.Mark, error) {
+func (w *rowWriter) writeCell(ctx context.Context, r *archive.Reader, id cell.ID, after cell.Mark) (archive.Point, error) {
 	if err := ctx.Err(); err != nil {
-		return after, err
+		return archive.Point{}, err
 	}
 	if after == (cell.Mark{}) {
 		return w.writeWhole(ctx, r, id)
@@ -178,7 +189,7 @@ func (w *rowWriter) writeCell(ctx context.Context, r *archive.Reader, id cell.ID
 	end, err := r.Log(ctx, id, after, w.add)
 	expired := errors.Is(err, archive.ErrMissing) && after.Less(r.Snapshot(id).Applied)
 	if !expired && !errors.Is(err, archive.ErrGap) {
-		return end.Mark, err
+		return end, err
 	}
 	w.mu.Lock()
 	w.Note(fmt.Sprintf("all rows of cell %d follow again: %v", id, err))
@@ -189,7 +200,7 @@ func (w *rowWriter) writeCell(ctx context.Context, r *archive.Reader, id cell.ID
 var errPastTable = errors.New("past the table's keys")
 
 // writeWhole writes the last value of each key: first those of the snapshot, then those of the log.
-func (w *rowWriter) writeWhole(ctx context.Context, r *archive.Reader, id cell.ID) (cell.Mark, error) {
+func (w *rowWriter) writeWhole(ctx context.Context, r *archive.Reader, id cell.ID) (archive.Point, error) {
 	after, writes := r.Snapshot(id).Applied, map[string]int{}
 	end, err := r.Log(ctx, id, after, func(key, _ []byte) error {
 		if w.inTable(key) {
@@ -198,7 +209,7 @@ func (w *rowWriter) writeWhole(ctx context.Context, r *archive.Reader, id cell.I
 		return nil
 	})
 	if err != nil {
-		return after, err
+		return end, err
 	}
 	err = r.Keys(ctx, id, w.Table.NewestFirst, func(key, value []byte) error {
 		switch {
@@ -210,7 +221,7 @@ func (w *rowWriter) writeWhole(ctx context.Context, r *archive.Reader, id cell.I
 		return w.add(key, value)
 	})
 	if err != nil && !errors.Is(err, errPastTable) {
-		return after, err
+		return end, err
 	}
 	_, err = r.Log(ctx, id, after, func(key, value []byte) error {
 		if left := writes[string(key)]; left > 1 {
@@ -219,5 +230,5 @@ func (w *rowWriter) writeWhole(ctx context.Context, r *archive.Reader, id cell.I
 		}
 		return w.add(key, value)
 	})
-	return end.Mark, err
+	return end, err
 }

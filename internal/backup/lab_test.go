@@ -26,13 +26,13 @@ var (
 )
 
 // TestDisasters destroys a busy cluster at a random instant, perhaps in a failover. Each
-// restored cluster is the next to be destroyed. Every other archive is in S3, if there is a server.
+// restored cluster is the next to be destroyed. Every second archive is in S3, if there is a server.
 func TestDisasters(t *testing.T) {
 	dir := t.TempDir()
 	folder := func(name string) string { return "file://" + filepath.Join(dir, name) }
 	places := []func(string) string{folder, folder}
-	if s3test.Installed() {
-		places[0] = s3test.Start(t)
+	if *disasters > 1 && s3test.Installed() {
+		places[1] = s3test.Start(t)
 	}
 	c := newCluster(t, lab.Options{})
 	c.openAccounts()

@@ -126,10 +126,18 @@ func (r *Restore) choose(ctx context.Context) (m *archive.Manifest, err error) {
 	r.source = fmt.Sprint(r.Archive.ID, "/", m.Cut)
 	for id, c := range &r.cells {
 		if !c.Empty && !c.Closed && (c.Source != r.source || begun != m.Cut) {
-			return nil, fmt.Errorf("the cluster already holds data, in cell %d for one; a restore needs a new cluster, and nothing was changed", id)
+			return nil, refuseData(id, c.Source)
 		}
 	}
 	return m, nil
+}
+
+func refuseData(id int, source string) error {
+	where := fmt.Sprintf("in cell %d for one", id)
+	if _, cut, restored := strings.Cut(source, "/"); restored {
+		where = "from a restore of cut " + cut
+	}
+	return fmt.Errorf("the cluster already holds data, %s; a restore needs a new cluster, and nothing was changed", where)
 }
 
 // finished reports whether an earlier run has opened a cell, which it did only after loading all.

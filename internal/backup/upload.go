@@ -26,7 +26,7 @@ import (
 const (
 	// markTime lets a cut's marks commit before they are read, at twice the usual delay too.
 	markTime = 400 * time.Millisecond
-	// A bundle is closed at maxBundleBytes. An entry counts entryBytes beyond its changes.
+	// A bundle holds maxBundleBytes, and one more read for each cell. An entry counts entryBytes beyond its changes.
 	maxBundleBytes, entryBytes = 8 << 20, 48
 	// assignedFor is how long a store works on a cell after an order has named it.
 	assignedFor = 3 * time.Second
@@ -199,7 +199,13 @@ func (u *Uploader) current() *job {
 }
 
 func (u *Uploader) uploadLog(ctx context.Context, j *job) {
-	for more := pause(ctx, markTime); more && u.current() == j; {
+	if pause(ctx, markTime) {
+		u.uploadBundles(ctx, j)
+	}
+}
+
+func (u *Uploader) uploadBundles(ctx context.Context, j *job) {
+	for more := true; more && u.current() == j; {
 		slow := time.AfterFunc(uploadPatience, func() { u.report(j, &j.logFailure, fmt.Errorf("an upload has taken over %v", uploadPatience)) })
 		var err error
 		more, err = u.uploadBundle(ctx, j)
@@ -252,12 +258,13 @@ func (u *Uploader) uploadBundle(ctx context.Context, j *job) (more bool, err err
 	}
 	all, seq := u.plan(j, &applied)
 	var pieces []archive.Piece
+	room := maxBundleBytes
 	for i := range all {
 		e := &all[i]
-		if err := u.extend(ctx, e, applied[e.head.Cell], maxBundleBytes/len(all)); err != nil {
+		if err := u.extend(ctx, e, applied[e.head.Cell], max(room/2, 1)); err != nil {
 			return false, err
 		}
-		if len(e.piece.Entries) > 0 {
+		if room -= int(e.head.LogBytes); len(e.piece.Entries) > 0 {
 			pieces, more = append(pieces, e.piece), more || e.head.Last != applied[e.head.Cell]
 		}
 	}

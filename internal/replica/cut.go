@@ -58,6 +58,9 @@ func (m *Meta) encode() []byte {
 	return c.Buffer()
 }
 
+// Changes returns those of an entry that sets m, and nothing else.
+func (m Meta) Changes() kv.Changes { return kv.Changes{}.Add(metaKey, m.encode()) }
+
 func decodeMeta(value []byte) (m Meta, err error) {
 	c := codec.Reader(bytes.Clone(value))
 	m.code(&c)

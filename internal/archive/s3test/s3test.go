@@ -3,6 +3,7 @@ package s3test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -42,20 +43,16 @@ func Start(t *testing.T) (url func(prefix string) string) {
 	must(t, os.WriteFile(filepath.Join(dir, "s3.json"), []byte(identities), 0o600))
 	args := []string{
 		"server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=1024", "-volume.max=32",
-		"-master.raftHashicorp", "-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock",
+		"-master.electionTimeout=200ms", "-master.heartbeatInterval=50ms",
+
+		"-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock",
 	}
 	var endpoint string
-	var held []net.Listener
 	for _, service := range []string{"master", "volume", "filer", "s3"} {
-		for _, option := range []string{"port.grpc", "port"} {
-			l, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-			must(t, err)
-			held, endpoint = append(held, l), l.Addr().String()
-			args = append(args, fmt.Sprintf("-%s.%s=%d", service, option, l.Addr().(*net.TCPAddr).Port))
-		}
-	}
-	for _, l := range held {
-		must(t, l.Close())
+		port, grpc := freePort(t), freePort(t)
+		endpoint = fmt.Sprint("127.0.0.1:", port)
+		args = append(args, fmt.Sprintf("-%s.port=%d", service, port), fmt.Sprintf("-%s.port.grpc=%d", service, grpc))
+		t.Cleanup(func() { _ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", service, grpc)) }) // No flag moves it.
 	}
 	log, err := os.Create(filepath.Join(dir, "weed.log"))
 	must(t, err)
@@ -76,6 +73,24 @@ func Start(t *testing.T) (url func(prefix string) string) {
 	return func(prefix string) string {
 		return fmt.Sprintf("s3://%s/%s?endpoint=http://%s&region=us-east-1", bucket, prefix, endpoint)
 	}
+}
+
+// The ports lie beneath those of labs and of outgoing connections, either of which could take
+// one before the server does. Each process starts at a random one, and never gives one twice.
+const firstPort, ports = 2048, 8000
+
+var lastPort = rand.IntN(ports)
+
+func freePort(t *testing.T) int {
+	for range ports {
+		lastPort = (lastPort + 1) % ports
+		if l, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", firstPort+lastPort)); err == nil {
+			must(t, l.Close())
+			return firstPort + lastPort
+		}
+	}
+	t.Fatal("no port is free")
+	return 0
 }
 
 func must(t *testing.T, err error) {

@@ -1,0 +1,60 @@
+package backup
+
+import (
+	"bytes"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/archive"
+	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/failover"
+	"github.com/ferrowise/cellgate/internal/msg"
+)
+
+func TestClusterWithNoBackupSendsNothing(t *testing.T) {
+	c := NewCoordinator(func(_ msg.Addr, m msg.Message) { t.Errorf("sent %+v", m) }, slog.New(slog.DiscardHandler))
+	c.tick(Cluster{Leading: true, Stores: []cell.NodeID{cell.FirstStore}, Members: []cell.NodeID{cell.Member(1)}})
+}
+
+func TestCutsGoOnAboveThoseThatCellsHaveMarked(t *testing.T) {
+	a := must(archive.Create(t.Context(), "file://"+t.TempDir(), "app"))
+	var order *msg.BackupOrder
+	c := NewCoordinator(func(_ msg.Addr, m msg.Message) { order = m.(*msg.BackupOrder) }, slog.New(slog.DiscardHandler))
+	cluster := Cluster{Backup: failover.Backup{On: true, Archive: a.ID, URL: a.URL}, Leading: true, Stores: []cell.NodeID{cell.FirstStore}}
+	c.tick(cluster)
+	must(0, c.writeManifest(t.Context(), c.progress))
+	// The cell was backed up elsewhere before all members restarted, so it marks none of their first cuts.
+	c.HearReport(cell.FirstStore, &msg.BackupReport{Archive: a.ID, Heads: []msg.Head{{Seq: 1, Snapshots: []msg.Snapshot{{Cut: 5000}}}}})
+	if c.tick(cluster); order.Cut != 5001 {
+		t.Errorf("the next cut is %d", order.Cut)
+	}
+}
+
+func TestFeedRepeatsNothingForAMarkThatStandsForSeveralCuts(t *testing.T) {
+	b := newBench(t)
+	b.put("second", "2")
+	b.cut += 2
+	b.round()
+	var out bytes.Buffer
+	e, c := &Export{Archive: b.archive, Table: textTable, Format: CSV, Out: &out, Note: func(note string) { t.Error(note) }}, new(cursor)
+	for id := 1; id < cell.Count; id++ {
+		c.Cells[id].Cut = b.cut
+	}
+	for cut := b.cut - 2; cut <= b.cut; cut++ {
+		must(0, e.advance(t.Context(), &archive.Manifest{Cut: cut, Heads: []msg.Head{b.head}}, c))
+	}
+	if n := strings.Count(out.String(), "second"); n != 1 {
+		t.Errorf("the row came %d times", n)
+	}
+}
+
+func TestOldHomeDoesNotDisplaceItsSuccessor(t *testing.T) {
+	c, p := new(Coordinator), new(progress)
+	next := msg.Head{Seq: 10, Last: cell.Mark{Epoch: 7, Position: 50}, UnixMicro: time.Now().UnixMicro()}
+	c.takeLocked(p, []msg.Head{next, {Seq: 99, Last: cell.Mark{Epoch: 4, Position: 40}}})
+	if p.heads[0].Seq != next.Seq {
+		t.Errorf("the head is %+v", p.heads[0])
+	}
+}
