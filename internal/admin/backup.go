@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 )
 
@@ -53,6 +54,11 @@ func (s *Status) BackupDelay() string {
 		return fmt.Sprintf("%d cells are behind, such as cell %d on %s, and any one holds back every cut", len(b.Behind), b.Behind[0], s.Cells[b.Behind[0]].HomeStore)
 	}
 	return ""
+}
+
+// Restoring reports whether a restore has closed any cell.
+func (s *Status) Restoring() bool {
+	return slices.ContainsFunc(s.Cells, func(c Cell) bool { return c.Restoring })
 }
 
 func backupStale(s *Status) string {

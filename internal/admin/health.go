@@ -14,6 +14,7 @@ var Rules = []Rule{
 	{"no_leader", Outage, noLeader},
 	{"records_lost", Outage, recordsLost},
 	{"cells_closed", Outage, cellsClosed},
+	{"restore_unfinished", Outage, when((*Status).Restoring, "a restore keeps cells closed to callers; if `cellgate restore` has ended, run it again")},
 	{"no_gateway", Outage, noGateway},
 	{"requests_failing", Outage, requestsFailing},
 	{"certificate_expired", Outage, nodes("no new connection can be made, as a certificate has run out", func(n Node) bool { return n.CertificateSeconds <= 0 })},

@@ -101,6 +101,8 @@ type Cell struct {
 	// Unconfirmed says that all five members have restarted, and the cell cannot move
 	// until the stores have shown that its record is the newest.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Restoring says that a restore has closed the cell to callers.
+	Restoring bool `json:"restoring,omitempty"`
 	// Force is the cell's latest force, until an operator signs it off.
 	Force *cell.Force `json:"unsigned_force,omitempty"`
 	// Settled says that the cell is serving where it belongs. If not, Wait is a

@@ -187,6 +187,7 @@ func restoreDamaged(t *testing.T, folder string, untouched time.Time) {
 	early := []string{"restore", "--from", url, "--at", untouched.Format(time.RFC3339Nano)}
 	c.refuses(part+": damaged", early...)
 	c.servesNothing()
+	c.refuses("restore", "status", "--check")
 	must(0, c.Kill("a"))
 	must(0, os.WriteFile(part, sound, 0o600))
 	c.run("restore", "--from", url) // It goes on with the earlier cut.

@@ -80,7 +80,20 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w\nthe restore is unfinished, and the cluster serves nothing of it that is incomplete; run it again to go on, or with an earlier --at", err)
 	}
-	return m, nil
+	return m, r.awaitStatus(ctx)
+}
+
+// awaitStatus waits until the controller too has heard that every cell is open.
+func (r *Restore) awaitStatus(ctx context.Context) error {
+	for {
+		s, err := r.Cluster.Status(ctx)
+		if err != nil || !s.Restoring() {
+			return err
+		}
+		if !pause(ctx, stepPause) {
+			return ctx.Err()
+		}
+	}
 }
 
 func eachCell(ctx context.Context, f func(context.Context, cell.ID) error) error {

@@ -57,6 +57,9 @@ empty, or hold this cluster's last archive, which is then continued.`,
 		if err != nil {
 			return err
 		}
+		if s.Restoring() {
+			return exitError{exitRefused, errors.New("refused: a restore is unfinished")}
+		}
 		if b := s.Backup; b != nil && b.Archive != "" && !flags.Changed("retain") {
 			setting.Retain = time.Duration(b.RetainSeconds * float64(time.Second))
 		}

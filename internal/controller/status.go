@@ -132,6 +132,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 		c.StandbyLag, c.SpareLag = lag(h.Standby), lag(h.Spare)
 		c.StandbyLag.Entries += h.Uncommitted.Entries
 		c.StandbyLag.Millis = max(c.StandbyLag.Millis, h.Uncommitted.Age.Milliseconds())
+		c.Restoring = h.Restoring
 		c.Protected = h.Spare.Current && !v.down(r.Spare)
 	}
 	for i, held := range known.Copies {

@@ -94,6 +94,8 @@ type HomeReport struct {
 	// serves nobody until the spare has shown which is wrong.
 	Disputed    bool
 	Uncommitted Uncommitted
+	// Restoring says that a restore has closed the cell to callers.
+	Restoring bool
 }
 
 // Uncommitted describes the entries that a home has appended and not yet committed.
@@ -180,6 +182,7 @@ func codeHomeReport(c *codec.Coder, h *HomeReport) {
 	codec.Bool(c, &h.Disputed)
 	codec.Uint(c, &h.Uncommitted.Entries)
 	codec.Int(c, &h.Uncommitted.Age)
+	codec.Bool(c, &h.Restoring)
 }
 
 func codeFollower(c *codec.Coder, f *Follower) {

@@ -291,7 +291,7 @@ func (h *home) spareBudget() int {
 
 func (h *home) describe() *msg.HomeReport {
 	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standby.view(h.now, h.commit), Disputed: h.dispute != nil}
-	r.Uncommitted = h.describeUncommitted()
+	r.Uncommitted, r.Restoring = h.describeUncommitted(), h.meta.Closed
 	if h.spare != nil {
 		r.Spare = h.spare.view(h.now, h.commit)
 		if r.Spare.Current {

@@ -44,7 +44,6 @@ func Start(t *testing.T) (url func(prefix string) string) {
 	args := []string{
 		"server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=1024", "-volume.max=32",
 		"-master.electionTimeout=200ms", "-master.heartbeatInterval=50ms",
-
 		"-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock",
 	}
 	var endpoint string
