@@ -69,6 +69,7 @@ func (s *stores) pulse() {
 	s.chooseSources()
 	s.confirm()
 	s.checkSites()
+	s.refreshForSenders()
 }
 
 func (s *stores) tick() {

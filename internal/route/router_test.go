@@ -32,6 +32,8 @@ type site struct {
 	mail    []letter
 	// arrived has the requests that have reached a store.
 	arrived []letter
+	// membersTable, if set, is what members answer with: they have lost touch with the leader.
+	membersTable []cell.Route
 }
 
 type letter struct {
@@ -87,8 +89,23 @@ func (s *site) deliver(l letter) {
 			s.mail = append(s.mail, letter{l.to, l.from, &msg.Credit{Store: l.to, Taken: []msg.Taken{{ID: r.ID, Cell: r.Cell}}}})
 		}
 	default:
-		s.mail = append(s.mail, letter{l.to, l.from, &msg.Routes{Routes: s.truth[:]}})
+		s.mail = append(s.mail, letter{l.to, l.from, &msg.Routes{Routes: s.routesFor(l)}})
 	}
+}
+
+// routesFor returns a member's answer to a subscription, or a store's to a query.
+func (s *site) routesFor(l letter) (routes []cell.Route) {
+	if l.to.Role() == cell.RoleController && s.membersTable != nil {
+		return s.membersTable
+	}
+	query, ok := l.m.(*msg.RouteQuery)
+	if !ok || len(query.Cells) == 0 {
+		return s.truth[:]
+	}
+	for _, id := range query.Cells {
+		routes = append(routes, s.truth[id])
+	}
+	return routes
 }
 
 // write submits a write, and returns where its answer will be.
@@ -202,5 +219,22 @@ func TestACutOffSiteLetsItsCallersGo(t *testing.T) {
 	s.pass(660 * time.Millisecond)
 	if fresh := s.write(Request{}); s.gateway.Ready() || !slices.Equal(append(outcomes(held), outcomes(fresh)...), []Outcome{Unknown, CutOff}) {
 		t.Errorf("ready is %v; a write that was sent got %v, and a new one %v", s.gateway.Ready(), outcomes(held), outcomes(fresh))
+	}
+}
+
+// The router that told the gateway of the move has restarted, and the site's member has not heard
+// of it. So no router knows that there is anything to ask about, and the gateway sends nothing.
+func TestAGatewayLearnsOfAMovesEndThatNoRouterSawBegin(t *testing.T) {
+	s := newSite()
+	s.membersTable = slices.Clone(s.truth[:])
+	isolated := s.truth[testCell]
+	isolated.Epoch, isolated.State = firstEpoch+1, cell.Isolated
+	s.cores[hostRouter].Receive(s.now, msg.To(siteRouter1), &msg.Routes{Routes: []cell.Route{isolated}, Reach: msg.Ready})
+	s.pass(0)
+	s.truth[testCell].Epoch, s.truth[testCell].Home = firstEpoch+5, storeOf(1)
+	s.write(Request{})
+	s.pass(2 * pulsePeriod)
+	if len(s.arrived) == 0 || s.arrived[0].to != storeOf(1) {
+		t.Errorf("the gateway has %+v, and the stores got %+v", s.gateway.Route(testCell), s.arrived)
 	}
 }

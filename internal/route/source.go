@@ -55,6 +55,18 @@ func (s *stores) chooseSources() {
 	p.ownSilent, p.otherSilent = true, true
 }
 
+// refreshForSenders has a site's router ask a random store for all its routes. A gateway with no
+// routers asks about each cell for which it holds requests. Behind routers it cannot, and a router
+// does not see those requests. If the router's own source is behind too, nothing else would free them.
+func (s *stores) refreshForSenders() {
+	if _, router := s.owner.(*Router); !router {
+		return
+	}
+	if store := s.anyStore(func(cell.Site) bool { return true }); store != 0 {
+		s.query(s.link(store).addr, nil)
+	}
+}
+
 // drawSource picks whom to subscribe to in a site. The member has the routes first.
 // If many need them, the stores share the work of pushing, unless they are only one or two.
 func (s *stores) drawSource(site cell.Site) cell.NodeID {
