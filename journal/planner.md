@@ -66,6 +66,17 @@ The first of many full stores to fall behind does less than the others, which wa
 Once the median store uses 30% of its cores, a store must now do under 40% of the others' work, not 80%. Short of that it counts as 1.3 times as busy, and in
 the trace `full` loses 6 cells instead of 51. Both shares are taken from the earlier runs' figures, and were not tuned on real machines.
 
+## Nothing to gain in a full cluster
+
+At full size on one-core machines that were all 75 to 98% busy, the planner began 12 to 24 moves in 15 s, and cells were without a current spare meanwhile.
+It compared stores only with the median, and counted each strained one as 1.3 times as busy, so whichever fell behind gave cells to neighbours just as full.
+The traces had missed it because their machines have eight cores and no limit.
+
+The process's own CPU time cannot show a full machine: one that was 85% busy spent 46% in the store, and the rest on packets and syncs. Stores now report their
+cores' busy share, which they already measure to pace their rounds. A move for balance may not raise the role of a saturated store, or have a saturated home
+send a copy that does not relieve it. Pausing all balance above some median load was the other choice, but that leaves a full store beside idle ones.
+In the trace `overloaded`, moves among full stores went from 20 to none. 70% is just under that run's emptiest machine, and was not tuned further.
+
 ## The planned move's extra second
 
 Read from the code: a failback makes a spare the home, and spares kept no accounts in memory. So the new home loaded them all at full speed, on the one core,

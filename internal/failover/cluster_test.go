@@ -70,6 +70,8 @@ type puppet struct {
 	// diskBytes, unless zero, is the size of its disk, and speed of its processor if cells have rates.
 	diskBytes uint64
 	speed     float64
+	// busyPercent is how busy it says that its machine is.
+	busyPercent uint32
 }
 
 type puppetCopy struct {
@@ -237,7 +239,7 @@ func (c *cluster) runStore(s *puppet) {
 // usage also sets the store's effort, by costs that differ from those which the controller assumes.
 func (c *cluster) usage(s *puppet) *msg.Usage {
 	const fixedCost, requestCost, entryCost = 50 * time.Millisecond, 100 * time.Microsecond, 90 * time.Microsecond
-	u, cpu := &msg.Usage{Cores: 8, FreeBytes: cmp.Or(s.diskBytes, 1<<40)}, float64(fixedCost)
+	u, cpu := &msg.Usage{Cores: 8, BusyPercent: s.busyPercent, FreeBytes: cmp.Or(s.diskBytes, 1<<40)}, float64(fixedCost)
 	for id := range s.cells {
 		p, rate := &s.cells[id], c.rates[id]
 		if p.last.Position == 0 || !p.complete() {

@@ -105,9 +105,29 @@ func (d *round) balance(p *place.Planner) {
 	allowed := p.Allows
 	p.Allows = func(id cell.ID, to Placement) bool {
 		asked := d.state.asked[id]
-		return allowed(id, to) && (asked == "" || asked == byPlanner) && d.hold(d.state.Record(id)) == nil
+		return allowed(id, to) && (asked == "" || asked == byPlanner) && d.hold(d.state.Record(id)) == nil &&
+			!d.overloads(d.state.settings.wanted[id], to)
 	}
 	p.Balance(movesAtOnce)
+}
+
+// overloads reports whether a move for balance would give more work to a saturated store. Among
+// stores that are all saturated, moves only pass the queue around, and pause cells for nothing.
+func (d *round) overloads(from, to Placement) bool {
+	saturated := func(id cell.NodeID) bool { return d.clock < d.store(id).saturatedUntil }
+	before := from.Stores()
+	for role, id := range to.Stores() {
+		was := slices.Index(before[:], id)
+		copied := was < 0
+		if (copied || role < was) && saturated(id) {
+			return true
+		}
+		// The home sends the copy, which is worth its while only if it is then relieved.
+		if copied && to.Home == from.Home && saturated(from.Home) {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *round) anySiteAway() bool {
@@ -208,7 +228,7 @@ func (d *round) maySupply(r *cell.Record, from, to Placement) bool {
 func (d *round) maySwap(r *cell.Record, to Placement) bool {
 	at := place.Of(*r)
 	return r.State == cell.Serving && d.clock-d.watch(r.Cell).since >= swapAfter && at.Has(to.Home) && at.Has(to.Standby) && at.Has(to.Spare) &&
-		d.hold(*r) == nil && d.switchObstacle(*r, d.store(to.Home), d.store(to.Standby), CauseUneven) == obstacle{}
+		d.hold(*r) == nil && !d.overloads(at, to) && d.switchObstacle(*r, d.store(to.Home), d.store(to.Standby), CauseUneven) == obstacle{}
 }
 
 // destination is where a serving cell should go now. Its spare is never taken away for nothing.

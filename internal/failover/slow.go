@@ -40,6 +40,9 @@ const (
 	troubledShare, slowShare = 8, 10
 	// troubleMemory makes stores that are strained by turns count together.
 	troubleMemory = time.Second
+	// A store is saturated while it is strained or its machine is saturatedPercent busy,
+	// and for as long afterwards as it takes to measure load.
+	saturatedPercent, saturatedMemory = 70, windowSamples * sampleEvery
 	// slowProbation stretches a Trust's times. A store without cells shows little of
 	// its health, and each try that fails makes callers wait again.
 	slowProbation = 8
@@ -59,8 +62,8 @@ type slowness struct {
 	// warmAt is warmUp after the store last opened a cell as its home.
 	warmAt time.Duration
 
-	strained      bool
-	troubledUntil time.Duration
+	strained                      bool
+	troubledUntil, saturatedUntil time.Duration
 	// evidence runs from zero to slowAfter. ailing is set at the top and cleared at
 	// the bottom, and slow lasts on through the probation that follows.
 	evidence     time.Duration
@@ -133,7 +136,7 @@ type field struct {
 	cpu  []time.Duration
 }
 
-// survey also says which stores are strained.
+// survey also says which stores are strained or saturated.
 func (b *Brain) survey(clock time.Duration) (f field) {
 	waits := []time.Duration{0}
 	for _, s := range b.stores {
@@ -149,6 +152,9 @@ func (b *Brain) survey(clock time.Duration) (f field) {
 		}
 		if f.up++; s.strained || s.beat.Crowded {
 			s.troubledUntil = clock + troubleMemory
+		}
+		if s.strained || s.busyPercent >= saturatedPercent {
+			s.saturatedUntil = clock + saturatedMemory
 		}
 		switch {
 		case s.slow:

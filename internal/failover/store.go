@@ -59,14 +59,15 @@ type store struct {
 
 // usage is a store's latest msg.Usage, if measured says that there has been one.
 type usage struct {
-	measured  bool
-	cores     uint32
-	freeBytes uint64
-	copies    [cell.Count]msg.CopyUsage
+	measured    bool
+	cores       uint32
+	busyPercent uint32
+	freeBytes   uint64
+	copies      [cell.Count]msg.CopyUsage
 }
 
 func (u *usage) note(m *msg.Usage) {
-	*u = usage{measured: true, cores: m.Cores, freeBytes: m.FreeBytes}
+	*u = usage{measured: true, cores: m.Cores, busyPercent: m.BusyPercent, freeBytes: m.FreeBytes}
 	for _, c := range m.Copies {
 		u.copies[c.Cell] = c
 	}

@@ -30,6 +30,7 @@ import (
 //	effort STORE… [wait=D] [late=D] [work=N] [cpu=D] [shedding]   the usual is work=1000 cpu=200ms
 //	lag DURATION STORE…          writes wait so long in these stores' pairs, while probes pass
 //	rate N [CELL]                requests a second, for each cell or for one; speed FACTOR STORE…
+//	machine PERCENT STORE…       these stores' machines are so busy
 //	disk COPIES STORE…           these stores' disks hold so many cells
 //	stores                       each store's roles and CPU time, and what the disks could not absorb
 //	write CELL STORE…            adds an entry to these stores' logs
@@ -138,6 +139,10 @@ func (s *script) do(words []string) {
 	case "speed":
 		for _, name := range args[1:] {
 			s.named(name).speed = must(strconv.ParseFloat(args[0], 64))
+		}
+	case "machine":
+		for _, name := range args[1:] {
+			s.named(name).busyPercent = uint32(must(strconv.ParseUint(args[0], 10, 32)))
 		}
 	case "disk":
 		s.cellBytes = 1000

@@ -12,6 +12,8 @@ type Usage struct {
 	// FreeBytes is what more copies may take of the disk.
 	FreeBytes uint64
 	Copies    []CopyUsage
+	// BusyPercent is how busy its cores are, with the kernel's and other processes' work.
+	BusyPercent uint32
 }
 
 // CopyUsage describes one copy. Its rates are for a second, and zero unless the store is the home.
@@ -34,4 +36,5 @@ func codeUsage(c *codec.Coder, u *Usage) {
 		codec.Uint(c, &u.Entries)
 		codec.Bool(c, &u.Cold)
 	})
+	codec.Uint(c, &u.BusyPercent)
 }

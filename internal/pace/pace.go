@@ -53,15 +53,13 @@ func (w *Window) Follow(ctx context.Context) {
 	}
 	ticker := time.NewTicker(sampleEvery)
 	defer ticker.Stop()
-	for before := read(); ; {
+	for meter := NewMeter(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		now := read()
-		w.adjust(now.loadSince(before), threads.Most)
-		before = now
+		w.adjust(meter.Load(), threads.Most)
 	}
 }
 
@@ -70,6 +68,19 @@ func (w *Window) adjust(load float64, cores int) {
 	ramp := func(from, to float64) float64 { return min(max((load-from)/(to-from), 0), 1) }
 	want := time.Duration(float64(w.usual) * (ramp(calm, busy) + ramp(throttled, full)) / float64(cores))
 	w.present.Store(int64(max(want, w.Get()*3/4)))
+}
+
+// Meter measures how busy the process's cores are. It is for one goroutine.
+type Meter struct{ last reading }
+
+// NewMeter starts measuring.
+func NewMeter() *Meter { return &Meter{read()} }
+
+// Load returns the busy share of the time since the last call.
+func (m *Meter) Load() float64 {
+	before := m.last
+	m.last = read()
+	return m.last.loadSince(before)
 }
 
 // reading is the time that has been spent so far.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/pace"
 	"github.com/ferrowise/cellgate/internal/threads"
 )
 
@@ -17,22 +18,24 @@ const usageInterval = time.Second
 func (s *store) reportUsage(ctx context.Context) {
 	ticker := time.NewTicker(usageInterval)
 	defer ticker.Stop()
+	meter := pace.NewMeter()
 	for last := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 			now := time.Now()
-			s.usage.Store(s.measureUsage(now.Sub(last)))
+			s.usage.Store(s.measureUsage(now.Sub(last), meter.Load()))
 			last = now
 		}
 	}
 }
 
-func (s *store) measureUsage(span time.Duration) *msg.Usage {
+func (s *store) measureUsage(span time.Duration, load float64) *msg.Usage {
 	states := s.engine.States()
 	room, cold := s.engine.Room(), states.Cold()
 	u := &msg.Usage{Cores: uint32(threads.Most), FreeBytes: max(room.Free+room.Reclaimable, room.Reserve()) - room.Reserve()}
+	u.BusyPercent = uint32(100 * load)
 	rate := func(work int64) uint64 { return uint64(math.Round(float64(work) / workUnit / span.Seconds())) }
 	for i := range cell.Count {
 		id, work := cell.ID(i), &s.effort.cells[i]
