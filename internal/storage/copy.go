@@ -109,7 +109,6 @@ func (c *Copy) replay(o *op, at wal.Addr) {
 func (c *Copy) SaveRecord(r cell.Record) replica.Ticket {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.engine.log.Hurry()
 	return c.writeLocked(op{kind: opRecord, record: r})
 }
 

@@ -56,9 +56,6 @@ type Options struct {
 	// the log is above LogBytes (default 1 GiB).
 	LogAge   time.Duration
 	LogBytes int64
-	// MaxSyncRest is how long the log may let entries gather after a slow sync. It
-	// does not while records are being saved.
-	MaxSyncRest time.Duration
 }
 
 func (o Options) withDefaults() Options {

@@ -35,7 +35,6 @@ func (e *Engine) replayLog() error {
 		FS:           e.opts.FS,
 		Dir:          dir,
 		SegmentBytes: int(min(e.opts.LogBytes, defaultLogBytes) / segmentsInLog),
-		MaxRest:      e.opts.MaxSyncRest,
 		Synced:       func(ticket uint64) { e.opts.Synced(replica.Ticket(ticket)) },
 		Failed:       e.fail,
 	}, func(at wal.Addr, record []byte) error {

@@ -90,7 +90,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) (er
 	}
 	s.engine, err = s.openEngine(ctx, storage.Options{
 		Log: n.Log, Habits: app.Habits, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,
-		MaxSyncRest: maxSyncRest(), MemoryBytes: cmp.Or(limits.MemoryBytes, node.MemoryBytes()/8*3), LogBytes: limits.LogBytes,
+		MemoryBytes: cmp.Or(limits.MemoryBytes, node.MemoryBytes()/8*3), LogBytes: limits.LogBytes,
 	})
 	if err != nil {
 		return fmt.Errorf("open the data folder: %w", err)
@@ -126,15 +126,6 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) (er
 	wg.Wait()
 	s.engine.Flush()
 	return nil
-}
-
-// maxSyncRest is zero if the log has a core to itself. Otherwise the kernel's work
-// for a sync is taken from requests.
-func maxSyncRest() time.Duration {
-	if !fewCores() {
-		return 0
-	}
-	return 10 * time.Millisecond
 }
 
 func (s *store) workerOf(id cell.ID) *worker { return s.workers[int(id)%len(s.workers)] }

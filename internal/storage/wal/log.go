@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,9 +37,6 @@ type Config struct {
 	Dir string
 	// SegmentBytes is the size past which a new segment is started.
 	SegmentBytes int
-	// MaxRest bounds the writer's rest between syncs. It adds to each write's wait,
-	// and saves a small machine the CPU that syncs back to back would take.
-	MaxRest time.Duration
 	// Synced is told that every record through a ticket is durable, and Failed
 	// that none ever will be again. Both run on the writer and must not wait.
 	Synced func(ticket uint64)
@@ -88,10 +84,9 @@ type Log struct {
 	spares chan string
 	// prepared counts the spares that Prepare has made.
 	prepared int
-	// Each of these holds at most one signal for the writer.
-	wake, hurried chan struct{}
-	hurriedAt     atomic.Pointer[time.Time]
-	writer        sync.WaitGroup
+	// wake holds at most one signal for the writer.
+	wake   chan struct{}
+	writer sync.WaitGroup
 
 	mu struct {
 		sync.Mutex

@@ -10,8 +10,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -252,37 +250,4 @@ func TestMostSyncsDoNotLengthenTheFile(t *testing.T) {
 	if got, err := replay(fs); len(lengths) != 4 || len(got) != records || err != nil {
 		t.Errorf("the file had %d lengths, and gave back %d records, %v", len(lengths), len(got), err)
 	}
-}
-
-func TestTheWriterRestsUnlessHurried(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const syncTime, maxRest = 2 * time.Millisecond, 5 * time.Millisecond
-		cfg := config(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileSyncData {
-				time.Sleep(syncTime)
-			}
-			return nil
-		})))
-		cfg.SegmentBytes, cfg.MaxRest = 1<<20, maxRest
-		l, err := Open(cfg, nil)
-		must(t, err)
-		wantWrite := func(when string, want time.Duration) {
-			began := time.Now()
-			l.Append([]byte("entry"))
-			must(t, l.Sync())
-			if got := time.Since(began); got != want {
-				t.Errorf("a write %s took %v, want %v", when, got, want)
-			}
-			synctest.Wait()
-		}
-		wantWrite("to an idle log", syncTime)
-		wantWrite("just after another", maxRest+syncTime)
-		l.Hurry()
-		wantWrite("in a hurry", syncTime)
-		wantWrite("soon after that", syncTime)
-		time.Sleep(hurryTime)
-		wantWrite("to an idle log", syncTime)
-		wantWrite("once the hurry is over", maxRest+syncTime)
-		must(t, l.Close())
-	})
 }

@@ -25,8 +25,7 @@ func Open(cfg Config, visit func(at Addr, record []byte) error) (*Log, error) {
 	if err != nil {
 		return nil, files.Unreadable(err)
 	}
-	l := &Log{Config: cfg, dir: dir, spares: make(chan string, maxSpares), wake: make(chan struct{}, 1), hurried: make(chan struct{}, 1)}
-	l.hurriedAt.Store(new(time.Time))
+	l := &Log{Config: cfg, dir: dir, spares: make(chan string, maxSpares), wake: make(chan struct{}, 1)}
 	l.mu.progress.L = &l.mu
 	if err := l.recover(visit); err != nil {
 		return nil, errors.Join(err, l.closeFiles())

@@ -15,18 +15,10 @@ import (
 // while another is written, so maxFree are kept.
 const maxFreeBytes, maxFree = 4 << 20, 2
 
-const (
-	// A writer that may rest does so for restFactor times as long as its last sync took.
-	restFactor = 4
-	// hurryTime covers the steps of a move that follow from one record.
-	hurryTime = 250 * time.Millisecond
-)
-
 // write makes batches durable until the log stops. It never retries: after a
 // failed sync the kernel may have dropped the pages and forgotten the error.
 func (l *Log) write() {
 	for b := l.take(); b != nil; b = l.take() {
-		began := time.Now()
 		err := l.store(b)
 		if err == nil {
 			err = l.checkPlace(b.segment)
@@ -38,25 +30,7 @@ func (l *Log) write() {
 		}
 		l.finish(b)
 		l.Synced(b.last)
-		l.rest(min(restFactor*time.Since(began), l.MaxRest))
 	}
-}
-
-// rest lets records gather after a sync, unless some are wanted in a hurry.
-func (l *Log) rest(d time.Duration) {
-	if d == 0 || time.Since(*l.hurriedAt.Load()) < hurryTime {
-		return
-	}
-	select {
-	case <-time.After(d):
-	case <-l.hurried:
-	}
-}
-
-// Hurry ends the writer's rest, and keeps it from another for hurryTime.
-func (l *Log) Hurry() {
-	l.hurriedAt.Store(new(time.Now()))
-	signal(l.hurried)
 }
 
 // take waits for a batch. It returns nil once the log has stopped.
