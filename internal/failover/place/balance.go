@@ -67,6 +67,9 @@ func (p *Planner) search(outer, inner Band, moves int, filled func(*planned) boo
 			move = p.bestRelief
 		}
 		if best := move(next); best.found() {
+			if from := p.table[best.id]; slices.ContainsFunc(best.to[:], func(s int) bool { return !from.has(s) }) {
+				p.copies++
+			}
 			p.put(best.id, best.to)
 			moves--
 		} else {
@@ -142,7 +145,7 @@ func (p *Planner) bestGift(store int) choice {
 func (p *Planner) tryCopy(id cell.ID, from trio, role, in int, try func(trio)) {
 	to := from
 	to[role] = 0
-	if in != from[role] && p.joins(id, to, in) {
+	if in != from[role] && (p.MostCopies == 0 || p.copies < p.MostCopies) && p.joins(id, to, in) {
 		to[role] = in
 		try(to)
 	}

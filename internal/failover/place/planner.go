@@ -63,6 +63,9 @@ const (
 type Planner struct {
 	// Allows, if set, has the last word on each change.
 	Allows func(id cell.ID, to Placement) bool
+	// MostCopies, if set, bounds the moves for balance that give a cell to another store.
+	MostCopies int
+	copies     int
 
 	cells  []Cell
 	stores []planned
