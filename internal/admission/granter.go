@@ -17,7 +17,9 @@ const (
 	clockDrift = 1.0 / 4096
 	// A stop counts for maxStop at most, and is forgotten over memory.
 	maxStop = 100 * time.Millisecond
-	forever = time.Duration(1<<63 - 1)
+	// pauseMemory spans several of a quota's stops.
+	pauseMemory = 3 * time.Second
+	forever     = time.Duration(1<<63 - 1)
 )
 
 // Granter sizes the windows of those who send to one Queue, and returns their credit.
@@ -44,9 +46,11 @@ type Granter struct {
 	// took is when a request was last taken, and stop the longest that a backlog has lately stood still.
 	took, stop time.Duration
 	backlogged bool
-	seen       observations
-	waits      []time.Duration
-	status     Status
+	// pause is the longest that the whole node has lately stood still while requests were coming.
+	pause  time.Duration
+	seen   observations
+	waits  []time.Duration
+	status Status
 }
 
 // observations are those of the present step.
@@ -55,6 +59,8 @@ type observations struct {
 	transit time.Duration
 	first   *sender
 	several bool
+	// longest is the greatest such delay, and silence the longest that the node did nothing.
+	longest, silence time.Duration
 	// emptied says that the queue has been empty.
 	emptied bool
 }
@@ -119,11 +125,15 @@ func (g *Granter) Arrived(now time.Duration, from msg.Addr, r *msg.Request) {
 	case !s.timed || delay > senderLife:
 		s.usual, s.timed = took, true
 	case seen.first == nil:
-		seen.transit, seen.first = delay, s
+		seen.transit, seen.longest, seen.first = delay, delay, s
 	default:
 		seen.transit, seen.several = min(seen.transit, delay), seen.several || s != seen.first
+		seen.longest = max(seen.longest, delay)
 	}
 }
+
+// Woke notes for how long the whole node has done nothing. If requests come late as well, its host was stopped.
+func (g *Granter) Woke(after time.Duration) { g.seen.silence = max(g.seen.silence, after) }
 
 // Took notes that a request has left the queue to be served. A node that works in
 // jerks, as under a CPU quota, needs a stop's worth of work at hand, so that wait does not count.
@@ -153,7 +163,7 @@ func (g *Granter) Took(now time.Duration, from msg.Addr, r *msg.Request, left Ba
 func (g *Granter) Flush(send func(msg.Addr, msg.Message)) {
 	for _, s := range g.owed {
 		s.credit.Rate = g.limit.grant() * msg.Rate(max(g.Queues, 1))
-		s.credit.Stop = g.stop
+		s.credit.Stop = max(g.stop, g.pause)
 		send(s.addr, s.credit)
 		s.credit = nil
 	}
@@ -170,6 +180,10 @@ func (g *Granter) Tick(now time.Duration) {
 		maps.DeleteFunc(g.senders, func(_ msg.Addr, s *sender) bool { return now-s.heard > senderLife })
 	}
 	g.status = Status{Transit: g.status.Transit}
+	g.pause -= g.pause * Step / pauseMemory
+	if pause := min(g.seen.silence, g.seen.longest, maxStop); pause > Target {
+		g.pause = max(g.pause, pause)
+	}
 	usual := g.usualWait()
 	g.stepCells(now, usual)
 	g.stepLink(now, usual)
@@ -217,7 +231,8 @@ func (g *Granter) stepLink(now, wait time.Duration) {
 	seen, served := &g.seen, g.limit.served.rate(now)
 	// One sender's clock must not hold the others back.
 	if seen.several || seen.first != nil && len(g.senders) == 1 {
-		g.status.Transit, g.timedAt = seen.transit, now
+		// What came during a pause takes long to clear on a busy host, and sending less would not shorten that.
+		g.status.Transit, g.timedAt = seen.transit*Target/(Target+g.pause), now
 	} else if now-g.timedAt > meterTime {
 		g.status.Transit = 0
 	}

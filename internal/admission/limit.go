@@ -16,8 +16,10 @@ const (
 	Target = 20 * time.Millisecond
 	// A limit gains this part in a step with no wait, and loses maxCut at most.
 	gain, maxCut = 0.05, 0.15
-	// leastShare is the part of the senders' mean rate below which it is not cut for the first second.
+	// leastShare is the part of the senders' mean rate below which it is not cut for the first second. After that it is half as much.
 	leastShare = 0.8
+	// leastQueue is the fewest waiting requests, by Little's law, that make a queue. Fewer are only late.
+	leastQueue = 8
 	// headroom is how many times its present rate a sender may have on its way.
 	headroom = 2
 	// meterTime is about how far back a rate looks.
@@ -55,6 +57,10 @@ type limit struct {
 // step is the control law.
 func (l *limit) step(now, wait time.Duration, senders int) {
 	served := l.served.rate(now)
+	// A limit begins at the present rate, which says nothing of the capacity unless requests are queued.
+	if l.rate == 0 && served*wait.Seconds() < leastQueue {
+		wait = 0
+	}
 	most := min(cmp.Or(l.busiest, served), served)
 	if l.busiest, l.idle = 0, l.idle+Step; wait > Target/2 {
 		l.idle = 0
@@ -71,10 +77,13 @@ func (l *limit) step(now, wait time.Duration, senders int) {
 	}
 	// Capacity that stays unused is claimed ever faster.
 	l.rate *= 1 + max(gain*(1-float64(wait)/float64(Target)), -maxCut)*max(float64(l.idle)/float64(Step)/headroom, 1)
-	// A backlog takes time to drain, and meanwhile the rate served is the capacity. Less than a share of that would be too little.
-	if l.rate = max(l.rate, leastRate); l.over < memory {
-		l.rate = max(l.rate, leastShare*served/float64(max(senders, 1)))
+	// A backlog takes time to drain, and meanwhile the rate served is the capacity. Far less
+	// than a share of that would leave the node idle afterwards, with its senders resting.
+	floor := leastShare * served / float64(max(senders, 1))
+	if l.over >= memory {
+		floor /= 2
 	}
+	l.rate = max(l.rate, floor, leastRate)
 	lifted := headroom * headroom * max(most, leastRate)
 	if l.held = 1 - min(l.rate/lifted, 1-gain); wait <= Target && l.rate > lifted {
 		l.rate, l.held = 0, 0

@@ -43,6 +43,8 @@ type shape struct {
 	// capacity is each bottleneck's, in requests a second.
 	capacity float64
 	full     bottleneck
+	// oneStore sends all the load to three cells of the first store, as many as it has at full size.
+	oneStore bool
 }
 
 // model is a cluster of real Dispatchers and Routers, and of stores that use this package
@@ -159,6 +161,9 @@ func (m *model) addSite(site cell.Site) {
 func (m *model) run(d time.Duration, load, hot float64) outcome {
 	m.outcome = outcome{}
 	capacity := m.capacity * float64(len(m.stores))
+	if m.oneStore {
+		capacity = m.capacity
+	}
 	if m.full == siteRouter {
 		capacity = m.capacity * cell.Sites
 	}
@@ -177,6 +182,11 @@ func (m *model) run(d time.Duration, load, hot float64) outcome {
 		}
 		m.now, next = next, next+time.Duration(m.rand.ExpFloat64()*float64(second)/(load+hot))
 		req := route.Request{Cell: cell.ID(m.rand.IntN(cell.Count)), Write: m.rand.IntN(writeEvery) == 0, Cost: 1}
+		if m.oneStore {
+			if req.Cell = req.Cell % 3 * cell.ID(len(m.stores)); req.Write {
+				req.Cost = 3
+			}
+		}
 		if m.rand.Float64()*(load+hot) < hot {
 			req.Cell, req.Cost = hotCell, m.hotCost
 		}

@@ -12,6 +12,8 @@ import (
 const (
 	// A store gathers for storeGather, and a batch costs it batchCost at most.
 	storeGather, batchCost = 8 * ms, 16
+	// storeTick is the longest that an idle one sleeps.
+	storeTick = 50 * ms
 	// A refusal costs a store refusalCost of an answer.
 	refusalCost = 0.5
 	// creditPatience is how long credit waits for another message to ride with.
@@ -44,8 +46,10 @@ type node struct {
 	unread, unsent []packet
 	credit         map[msg.Addr][]msg.Message
 	scheduled      bool
-	// busyUntil and hostUntil are when the process and its host will be free.
-	busyUntil, hostUntil time.Duration
+	// busyUntil is when the process will be free.
+	busyUntil time.Duration
+	// host is nil if that takes no time.
+	host *host
 	// slowdown multiplies its costs, and lag delays all that it reads.
 	slowdown float64
 	lag      time.Duration
@@ -101,7 +105,10 @@ func (m *model) arm(n *node) {
 	if due := n.core.Due(); due < n.armed {
 		n.armed = due
 		m.after(due-m.now, func() {
-			if n.armed == due {
+			if n.host != nil && m.now < n.host.stoppedUntil && n.armed == due {
+				n.armed = time.Hour
+				m.after(n.host.stoppedUntil-m.now, func() { m.arm(n) })
+			} else if n.armed == due {
 				n.armed = time.Hour
 				n.core.Tick(m.now)
 				m.arm(n)
@@ -192,12 +199,8 @@ func (m *model) transmit(n *node, to msg.Addr, out msg.Message) {
 	if to.Far != 0 {
 		from.Via, from.Far = to.Far, to.Via
 	}
-	if m.full != storeHost {
-		m.after(delay+peer.lag, func() { m.deliver(peer, from, out) })
-		return
-	}
-	m.cross(n, out, func() {
-		m.after(delay+peer.lag, func() { m.cross(peer, out, func() { m.deliver(peer, from, out) }) })
+	m.cross(n, peer, out, func() {
+		m.after(delay+peer.lag, func() { m.cross(peer, n, out, func() { m.deliver(peer, from, out) }) })
 	})
 }
 
@@ -208,37 +211,29 @@ func (m *model) oneWay(from, to cell.Site) time.Duration {
 	return roundTrips[from][to] * ms / 2 * m.stretch
 }
 
-// cross takes a message through a store's host. A request and its reply are half of the cost each.
-func (m *model) cross(n *node, out msg.Message, then func()) {
-	if n.core != nil {
-		then()
-		return
-	}
-	n.hostUntil = max(n.hostUntil, m.now)
-	switch out.(type) {
-	case *msg.Request, *msg.Reply:
-		n.hostUntil += m.cost(n, 0.5)
-	}
-	m.longestQueue = max(m.longestQueue, n.hostUntil-m.now)
-	m.after(n.hostUntil-m.now, then)
-}
-
 type store struct {
 	*node
 	m       *model
 	inbox   admission.Queue[packet]
 	granter admission.Granter
+	worked  time.Duration
 }
 
 func (m *model) addStore(id cell.NodeID, site cell.Site) {
 	s := &store{node: m.addNode(id, site, storeGather), m: m, granter: admission.Granter{Store: id}, inbox: admission.Queue[packet]{Turn: batchCost, Granted: true}}
+	if m.full == storeHost {
+		s.host = &host{forRequests: 1}
+	}
 	s.round, m.stores = s.work, append(m.stores, s)
 	m.topology.Nodes = append(m.topology.Nodes, cell.Node{ID: id, Site: site})
 	m.every(admission.Step/2, func() { s.granter.Tick(m.now) })
+	m.every(storeTick, func() { m.wake(s.node) })
 }
 
 func (s *store) work(read []packet) (cost float64, more bool) {
 	m := s.m
+	s.granter.Woke(m.now - s.worked)
+	s.worked = m.now
 	for _, p := range read {
 		if r, ok := p.m.(*msg.Request); ok {
 			s.granter.Arrived(m.now, p.peer, r)
@@ -288,24 +283,4 @@ func (s *store) serve(p packet, since time.Duration) {
 	case m.nodes[route.Standby].site != m.lost:
 		m.after(2*m.oneWay(s.site, m.nodes[route.Standby].site), func() { s.reply(p, msg.Done); m.wake(s.node) })
 	}
-}
-
-// jerk has a store run as under a CPU quota, at the same capacity: for 4 ms at a time, and a
-// share of the time in all. For a sixth of every 1.5 s, collecting garbage takes most of that.
-func (m *model) jerk(s *store, share float64) {
-	const slice, cycle, collecting, collectorShare = 4 * ms, 1500 * ms, 1.0 / 6, 0.8
-	phase := time.Duration(m.rand.Int64N(int64(cycle)))
-	var run func()
-	run = func() {
-		s.slowdown = share * (1 - collecting*collectorShare)
-		if float64((m.now+phase)%cycle) < float64(cycle)*collecting {
-			s.slowdown /= 1 - collectorShare
-		}
-		m.after(slice, func() {
-			stop := time.Duration(float64(slice) * (1/share - 1) * (0.5 + m.rand.Float64()))
-			s.busyUntil = max(s.busyUntil, m.now) + stop
-			m.after(stop, run)
-		})
-	}
-	run()
 }

@@ -21,9 +21,14 @@ var (
 	routers = shape{name: "full routers", stores: 5, gateways: 35, hosts: 35, capacity: 2000, full: siteRouter}
 	// In throng, each gateway hears from a store about once a second.
 	throng = shape{name: "2,000 gateways", stores: 5, gateways: 400, capacity: 2000}
+	// In vast, a gateway hears from a store every four seconds.
+	vast = shape{name: "40 stores", stores: 40, gateways: 400, capacity: 900, full: storeHost}
 )
 
-var everyShape = flag.Bool("every-shape", false, "run each test in all of its shapes, and not only in the first")
+var (
+	everyShape = flag.Bool("every-shape", false, "run each test in all of its shapes, and not only in the first")
+	seed       = flag.Uint64("seed", 1, "the model's seed")
+)
 
 func inShapes(t *testing.T, test func(t *testing.T, m *model), shapes ...shape) {
 	t.Parallel()
@@ -33,7 +38,7 @@ func inShapes(t *testing.T, test func(t *testing.T, m *model), shapes ...shape) 
 	for _, s := range shapes {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
-			m := newModel(s, 1)
+			m := newModel(s, *seed)
 			m.run(second, 0.45, 0)
 			test(t, m)
 		})
@@ -103,15 +108,20 @@ func TestThousandsOfGatewaysWithoutRoutersRecover(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
 		m.hangUp, m.tries = second, 2
 		m.run(4*second, 1.5, 0)
-		expectShare(t, "overloaded", m.run(3*second, 1.5, 0), 0.6)
+		expectShare(t, "overloaded", m.run(3*second, 1.5, 0), 0.7)
 		m.run(7*second, 0.8, 0)
 		expectNoFailure(t, "7 s afterwards", m.run(second, 0.8, 0))
 	}, throng)
 }
 
+// besideProbes is the load that leaves the survivors of a cut 80% busy.
+func (m *model) besideProbes() float64 {
+	return 0.8 - cell.Count*float64(second/probeEvery)/(m.capacity*float64(len(m.stores))*(cell.Sites-1)/cell.Sites)
+}
+
 // stormAtACut leaves the survivors 80% busy, probes included.
 func stormAtACut(t *testing.T, m *model, hangUp time.Duration, surge float64) (first outcome) {
-	const load = 0.8 - cell.Count*float64(second/probeEvery)/8000
+	load := m.besideProbes()
 	m.probe()
 	m.run(second, load*(cell.Sites-1)/cell.Sites, 0)
 	m.hangUp, m.tries = hangUp, 5
@@ -123,12 +133,12 @@ func stormAtACut(t *testing.T, m *model, hangUp time.Duration, surge float64) (f
 
 func TestStormAtACutEndsByItself(t *testing.T) {
 	for hangUp, shapes := range map[time.Duration][]shape{
-		250 * ms: {crowd, direct}, 500 * ms: {wide, direct, crowd, tunnels}, patient: {tunnels, direct, crowd, wide},
+		250 * ms: {crowd, direct, throng}, 500 * ms: {wide, direct, crowd, tunnels, vast}, patient: {tunnels, direct, crowd, wide, throng, vast},
 	} {
 		t.Run(hangUp.String(), func(t *testing.T) {
 			inShapes(t, func(t *testing.T, m *model) {
 				first := stormAtACut(t, m, hangUp, 1)
-				then := m.run(3*second, 0.64, 0)
+				then := m.run(3*second, m.besideProbes(), 0)
 				expectShare(t, "from 2 s after the cut", then, 0.78)
 				if max(first.longestGap, then.longestGap) > 1500*ms || first.failedProbes+then.failedProbes > 0 {
 					t.Errorf("%d probes failed, and a gap was %v", first.failedProbes+then.failedProbes, max(first.longestGap, then.longestGap))
@@ -182,7 +192,7 @@ func TestPausesAreNotRefused(t *testing.T) {
 }
 
 func TestHotCellPaysAlone(t *testing.T) {
-	for cost, shapes := range map[uint32][]shape{1: {wide, direct, crowd}, 25: {wide, direct}} {
+	for cost, shapes := range map[uint32][]shape{1: {wide, direct, crowd}, 25: {wide, direct, crowd}} {
 		t.Run(fmt.Sprint("cost ", cost), func(t *testing.T) {
 			inShapes(t, func(t *testing.T, m *model) {
 				calm := m.run(second, 0.5, 0)
@@ -263,10 +273,7 @@ func TestDelayThatIsNoQueueIsNotTakenForOne(t *testing.T) {
 			m.stores[0].lag = 0
 			m.run(second, 0.5, 0)
 			m.stores[0].lag = lag
-			if first := m.run(8*second, 0.5, 0); lag < 400*ms {
-				expectNoFailure(t, lag.String(), first)
-			}
-			expectNoFailure(t, lag.String()+" once it is the distance", m.run(second, 0.5, 0))
+			expectNoFailure(t, lag.String(), m.run(9*second, 0.5, 0))
 			m.stores[0].lag = 0
 			m.run(second, 0.5, 0)
 		}

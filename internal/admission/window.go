@@ -37,6 +37,8 @@ type Window struct {
 	served           meter
 	roundTrip, heard time.Duration
 	stop             time.Duration
+	// awaited is when credit was first owed since then, or zero.
+	awaited time.Duration
 	// size is the most that may be out, as of the last Open.
 	size float64
 	// free counts the flights that are not charged.
@@ -129,7 +131,9 @@ func (w *Window) cell(id cell.ID) *share {
 func (w *Window) Send(now time.Duration, r *msg.Request) {
 	f := flight{id: r.ID, cell: w.cell(r.Cell), cost: charge(r.Cost), sent: now}
 	f.free = w.free < w.size*reserve && !w.all.limited(now) && !f.cell.limited(now)
-	r.WantsCredit = !f.free
+	if r.WantsCredit = !f.free; r.WantsCredit && w.awaited == 0 {
+		w.awaited = now
+	}
 	w.count(&f, 1)
 	w.flights = append(w.flights, f)
 	_, w.dither = math.Modf(w.dither + math.Phi)
@@ -151,13 +155,36 @@ func (w *Window) release(f *flight) {
 	}
 }
 
-// Return takes back a request's credit, if it is still out.
-func (w *Window) Return(now time.Duration, id uint64) {
+// find returns a request's flight, or nil if it has ended.
+func (w *Window) find(id uint64) *flight {
 	i, found := slices.BinarySearchFunc(w.flights, id, func(f flight, id uint64) int { return cmp.Compare(f.id, id) })
 	if !found || w.flights[i].cell == nil {
-		return
+		return nil
 	}
-	f := &w.flights[i]
+	return &w.flights[i]
+}
+
+// Cancel takes back the credit of a request that the next hop could not deliver. That is no sign of its being at work.
+func (w *Window) Cancel(id uint64) {
+	if f := w.find(id); f != nil {
+		w.release(f)
+	}
+}
+
+// Return takes back a request's credit, if it is still out.
+func (w *Window) Return(now time.Duration, id uint64) {
+	f := w.find(id)
+	if w.awaited = 0; f != nil {
+		w.measure(now, f)
+		w.release(f)
+	}
+	if w.all.out > 0 {
+		w.awaited = now
+	}
+}
+
+// measure notes how long a flight took.
+func (w *Window) measure(now time.Duration, f *flight) {
 	took := max(now-f.sent, 1)
 	rise := fastRise
 	if w.all.limited(now) || f.cell.limited(now) {
@@ -168,7 +195,6 @@ func (w *Window) Return(now time.Duration, id uint64) {
 	w.served.add(now, 1)
 	w.all.cost, w.all.began, w.all.ended = 1, f.sent, now
 	f.cell.cost, f.cell.began, f.cell.ended = f.cost, f.sent, now
-	w.release(f)
 }
 
 // Hear takes credit and grants.
@@ -185,4 +211,11 @@ func (w *Window) Hear(now time.Duration, m *msg.Credit) {
 func (w *Window) Limited(now time.Duration) bool { return w.all.limited(now) }
 
 // Stalled reports whether the next hop has stopped taking requests, as a dead one does and a full one does not.
-func (w *Window) Stalled(now time.Duration) bool { return w.all.out > 0 && now-w.heard >= memory }
+// One that has said that it is full may take longer.
+func (w *Window) Stalled(now time.Duration) bool {
+	patience := StaleWait
+	if w.all.limited(now) {
+		patience = memory
+	}
+	return w.awaited != 0 && now-w.awaited >= patience
+}

@@ -54,6 +54,16 @@ func (r *Router) granter(l *link) *admission.Granter {
 	return g
 }
 
+// wake sets the time, and tells the granters if the router has stood still.
+func (r *Router) wake(now time.Duration) {
+	if still := now - r.now; still > admission.Target {
+		for _, g := range r.granters {
+			g.Woke(still)
+		}
+	}
+	r.now = now
+}
+
 // Flush sends the senders their credit for all that has been forwarded since the last call.
 func (r *Router) Flush() {
 	for _, g := range r.owing {
@@ -98,7 +108,8 @@ func (in *incoming) launch(l *link, left admission.Backlog) {
 	r.byID[f.id], r.inOrder = f, append(r.inOrder, f)
 	r.stats.Waiting++
 	r.wakeAt(max(r.reviewAt, r.now+minPatience))
-	if g := r.granter(l); g != nil {
+	// Behind a silent store, credit would tell the senders that it is only busy.
+	if g := r.granter(l); g != nil && !r.stalled(l) {
 		if g.Took(r.now, in.from, m, left); !slices.Contains(r.owing, g) {
 			r.owing = append(r.owing, g)
 		}

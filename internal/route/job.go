@@ -178,6 +178,8 @@ func (d *Dispatcher) dropWaiters(j *job) {
 		outcome := j.refusal
 		if j.inDoubt() {
 			outcome = Unknown
+		} else if j.place != nil {
+			outcome = j.place.refusal()
 		}
 		d.answer(j, w, d.refuse(j, outcome))
 		return true

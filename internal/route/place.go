@@ -17,7 +17,7 @@ type place struct {
 
 // wait queues a job for the window. Its callers' deadlines are kept by review.
 func (d *Dispatcher) wait(j *job, store cell.NodeID, epoch cell.Epoch) {
-	j.place, j.since, j.refusal = &place{d, j, store, epoch}, d.now, Overloaded
+	j.place, j.since = &place{d, j, store, epoch}, d.now
 	d.enqueue(d.link(store), j.Cell, j.Cost, never, j.place)
 	d.sleep(j, minPatience)
 }
@@ -25,11 +25,19 @@ func (d *Dispatcher) wait(j *job, store cell.NodeID, epoch cell.Epoch) {
 // chaseQueued looks into a next hop that takes nothing. Those who have attempts there may be long gone.
 func (d *Dispatcher) chaseQueued(j *job) {
 	if l := d.link(j.place.store); d.stalled(l) {
-		j.refusal = Unavailable
 		d.way.overdue(l, j.since)
 		d.way.ask(j.Cell)
 	}
 	d.sleep(j, minPatience)
+}
+
+// refusal is the outcome for a job whose time runs out in the queue. It is put down to
+// load only if the next hop is at work, and the job has not spent its time on a switch.
+func (p *place) refusal() Outcome {
+	if p.job.held || p.d.stalled(p.d.link(p.store)) {
+		return Unavailable
+	}
+	return Overloaded
 }
 
 func (p *place) launch(*link, admission.Backlog) {

@@ -78,8 +78,12 @@ func (u *uplink) hearCredit(from msg.Addr, m *msg.Credit) {
 }
 
 // answered returns the credit of an attempt that has had its reply.
-func (u *uplink) answered(l *link, id uint64) {
-	l.window.Return(u.now, id)
+func (u *uplink) answered(l *link, m *msg.Reply) {
+	if m.Status == msg.Unavailable {
+		l.window.Cancel(m.ID)
+	} else {
+		l.window.Return(u.now, m.ID)
+	}
 	u.drain(l)
 }
 

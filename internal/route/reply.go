@@ -33,7 +33,7 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 		j.resendFrom = d.now + admission.LongestBurst + minResendAfter
 		return
 	}
-	defer d.answered(d.link(a.store), a.id)
+	defer d.answered(d.link(a.store), m)
 	if wasCurrent {
 		j.current = attempt{}
 	}
@@ -62,7 +62,7 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 // answeredLate returns the credit of an attempt whose job has ended.
 func (d *Dispatcher) answeredLate(m *msg.Reply) {
 	if home := d.routes[m.Cell].Home; home != 0 && m.Status != msg.Queued {
-		d.answered(d.link(home), m.ID)
+		d.answered(d.link(home), m)
 	}
 }
 

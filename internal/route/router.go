@@ -68,7 +68,7 @@ func NewRouter(now time.Duration, layout Layout, net Network) *Router {
 
 // Receive takes a message from a sender, or from further up.
 func (r *Router) Receive(now time.Duration, from msg.Addr, m msg.Message) {
-	r.now = now
+	r.wake(now)
 	switch m := m.(type) {
 	case *msg.Request:
 		r.onRequest(from, m)
@@ -104,7 +104,7 @@ func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
 	r.net.Send(f.from, &back)
 	if m.Status != msg.Queued {
 		r.end(f)
-		r.answered(f.link, m.ID)
+		r.answered(f.link, m)
 	}
 }
 
@@ -131,6 +131,7 @@ func (r *Router) gateways() msg.Currency { return r.senders.Currency() }
 
 // Tick does the work that waits for a time. Calling it early is harmless.
 func (r *Router) Tick(now time.Duration) {
+	r.wake(now)
 	r.tick(now, r.review)
 	r.publish()
 }

@@ -69,8 +69,8 @@ type inbox struct {
 	requests     admission.Queue[arrival]
 	requestBytes int
 	granter      admission.Granter
-	// sweepAt is when to look next for requests that have waited too long.
-	sweepAt time.Duration
+	// sweepAt is when to look next for requests that have waited too long. takenAt is when the last batch was taken.
+	sweepAt, takenAt time.Duration
 }
 
 func requestSize(r *msg.Request) int { return len(r.Body) + requestOverheadBytes }
@@ -104,6 +104,8 @@ func (in *inbox) putRequestLocked(a arrival, r *msg.Request) bool {
 func (in *inbox) take(now time.Duration, batch []arrival, requests, most int) (_ []arrival, more bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	in.granter.Woke(now - in.takenAt)
+	in.takenAt = now
 	batch = in.replication.take(batch, maxPeerMessages)
 	batch = in.transfers.take(batch, batchTransfers)
 	requests = max(requests, min(len(batch)/peersPerRequest, most))
