@@ -27,7 +27,7 @@ type Copy struct {
 	engine *Engine
 	id     cell.ID
 
-	// mu guards the rest against the engine's keeper. It is held from queueing
+	// mu guards the rest against the engine's log collector. It is held from queueing
 	// an op until it is indexed, so memory and log agree on the order.
 	mu     sync.Mutex
 	record cell.Record
@@ -45,7 +45,7 @@ type Copy struct {
 	bad *chunk
 	// hadData says that a log that was set aside had entries of this copy.
 	hadData bool
-	// found is where the log ended at the start. flushed is how far the keeper has seen
+	// found is where the log ended at the start. flushed is how far the log collector has seen
 	// the state flushed, and flushedAt when that was last new, or all there was.
 	found, flushed cell.Position
 	flushedAt      time.Time
@@ -173,7 +173,7 @@ func (c *Copy) readChunkLocked(i int) ([]cell.Entry, error) {
 	return o.entries[:n], nil
 }
 
-// Trim implements replica.Disk. The engine's keeper does the trimming.
+// Trim implements replica.Disk. The engine's log collector does the trimming.
 func (c *Copy) Trim(limit cell.Position) cell.Position {
 	c.mu.Lock()
 	defer c.mu.Unlock()

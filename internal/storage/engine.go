@@ -84,14 +84,14 @@ type Engine struct {
 	states *state.Folder
 	copies [cell.Count]Copy
 
-	room   atomic.Pointer[state.Room]
-	failed sync.Once
-	stop   context.CancelFunc
-	keeper sync.WaitGroup
-	// moveAt is how much the log must have written before the keeper moves
+	room      atomic.Pointer[state.Room]
+	failed    sync.Once
+	stop      context.CancelFunc
+	collector sync.WaitGroup
+	// moveAt is how much the log must have written before the log collector moves
 	// entries again.
 	moveAt uint64
-	// statesSynced says that the keeper has made durable the states that Open found.
+	// statesSynced says that the log collector has made durable the states that Open found.
 	statesSynced bool
 	// logReplaced says that Open set the log aside.
 	logReplaced bool
@@ -114,7 +114,7 @@ func Open(dir string, opts Options) (*Engine, error) {
 	e.checkRoom()
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())
-	e.keeper.Go(func() { e.keep(ctx) })
+	e.collector.Go(func() { e.collectLog(ctx) })
 	return e, nil
 }
 
@@ -171,7 +171,7 @@ func (e *Engine) Flush() { e.states.Flush() }
 // view and snapshot closed. It does not flush states: the log has their entries.
 func (e *Engine) Close() error {
 	e.stop()
-	e.keeper.Wait()
+	e.collector.Wait()
 	e.states.Close()
 	return e.log.Close()
 }

@@ -26,7 +26,7 @@ func must(t testing.TB, err error) {
 	}
 }
 
-// open starts an engine with tiny segments that are due at once. Its keeper is
+// open starts an engine with tiny segments that are due at once. Its log collector is
 // stopped, so the test decides when the log is shortened.
 func open(t testing.TB, opts Options) *Engine {
 	t.Helper()
@@ -34,7 +34,7 @@ func open(t testing.TB, opts Options) *Engine {
 	e, err := Open(dataDir, opts)
 	must(t, err)
 	e.stop()
-	e.keeper.Wait()
+	e.collector.Wait()
 	return e
 }
 

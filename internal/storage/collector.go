@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	keepInterval = 250 * time.Millisecond
+	collectInterval = 250 * time.Millisecond
 	// A copy may hold back a due segment for this share of LogAge before its
 	// entries are moved. Most let go long before, with their next flush.
 	moveAfterShare = 10
@@ -17,9 +17,9 @@ const (
 	flushAfterShare = 2
 )
 
-// keep is the goroutine that keeps the log short, and watches over it.
-func (e *Engine) keep(ctx context.Context) {
-	tick := time.NewTicker(keepInterval)
+// collectLog is the goroutine that keeps the log short, and watches over it.
+func (e *Engine) collectLog(ctx context.Context) {
+	tick := time.NewTicker(collectInterval)
 	defer tick.Stop()
 	for {
 		select {
@@ -27,7 +27,7 @@ func (e *Engine) keep(ctx context.Context) {
 			return
 		case <-tick.C:
 		}
-		if err := e.tend(); err != nil {
+		if err := e.collectOnce(); err != nil {
 			if e.log.Stop(); !errors.Is(err, wal.ErrStopped) {
 				e.fail(err)
 			}
@@ -36,8 +36,8 @@ func (e *Engine) keep(ctx context.Context) {
 	}
 }
 
-// tend is one round of the keeper's work. After an error the store must stop.
-func (e *Engine) tend() error {
+// collectOnce is one round of the log collector's work. After an error the store must stop.
+func (e *Engine) collectOnce() error {
 	if err := e.checkPlace(); err != nil {
 		return err
 	}
