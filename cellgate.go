@@ -13,8 +13,8 @@ type App struct {
 	// Open starts a cell's Machine on its state, and must not keep that reader. A
 	// failover waits for it, so it should read little.
 	Open func(id Cell, state kv.Reader) (Machine, error)
-	// Habits are hints for the storage engine.
-	Habits kv.Habits
+	// AccessHints are hints for the storage engine.
+	AccessHints kv.AccessHints
 
 	// Endpoints is the HTTP API. They are tried in order, so list the busiest first.
 	Endpoints []Endpoint

@@ -79,12 +79,12 @@ func decoding[In, Out any](run func(*Tx, In) (Out, error)) func(*Tx, []byte) (an
 func New(name string, ops ...Op) cellgate.App {
 	byName := map[string]Op{}
 	app := cellgate.App{
-		Name:    name,
-		Open:    func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) { return open(id, byName, state) },
-		Habits:  kv.Habits{Sparse: tableKey},
-		Final:   func(result []byte) bool { return len(result) > 0 && result[0] != unrecorded },
-		Inquiry: func(body []byte) []byte { return append([]byte{inquire}, body[1:]...) },
-		Tables:  []cellgate.Table{{Name: "records", Columns: []string{"id", "name", "value"}, Row: recordRow}},
+		Name:        name,
+		Open:        func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) { return open(id, byName, state) },
+		AccessHints: kv.AccessHints{Sparse: tableKey},
+		Final:       func(result []byte) bool { return len(result) > 0 && result[0] != unrecorded },
+		Inquiry:     func(body []byte) []byte { return append([]byte{inquire}, body[1:]...) },
+		Tables:      []cellgate.Table{{Name: "records", Columns: []string{"id", "name", "value"}, Row: recordRow}},
 	}
 	for _, op := range ops {
 		if _, taken := byName[op.name]; taken {

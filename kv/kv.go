@@ -30,9 +30,9 @@ type Layered interface {
 	ScanOlder(from, to []byte, visit func(key, value []byte) bool) error
 }
 
-// Habits tells a storage engine how a machine reads. Each field is the first byte
+// AccessHints tells a storage engine how a machine reads. Each field is the first byte
 // of some keys, or zero. They affect only speed.
-type Habits struct {
+type AccessHints struct {
 	// Resident keys are read by most requests, and are worth keeping in memory.
 	Resident byte
 	// Sparse keys are often looked for and seldom there.

@@ -8,9 +8,9 @@ import (
 	"github.com/ferrowise/cellgate/kv"
 )
 
-// Habits says that nearly every request reads an account, and that nearly every
+// AccessHints says that nearly every request reads an account, and that nearly every
 // write brings a new idempotency key.
-var Habits = kv.Habits{Resident: byte(tableAccount), Sparse: byte(tableKey)}
+var AccessHints = kv.AccessHints{Resident: byte(tableAccount), Sparse: byte(tableKey)}
 
 // Machine is one cell's wallet, for one tenure of its home. It implements
 // cellgate.Machine, and is not safe for concurrent use.

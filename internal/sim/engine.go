@@ -79,7 +79,7 @@ func (w *world) addEngines() {
 			MemoryBytes: pick[int64](w, 256<<10, 1<<20, 16<<20),
 			LogBytes:    pick[int64](w, 16<<10, 64<<10, 1<<20),
 			LogAge:      pick(w, 200*time.Millisecond, time.Second, 3*time.Second),
-			Habits:      wallet.Habits,
+			AccessHints: wallet.AccessHints,
 		}}
 	}
 	var step func()

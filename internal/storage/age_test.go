@@ -68,7 +68,7 @@ func TestNewKeyCostsLittleWhenTheFiltersDoNotFit(t *testing.T) {
 			}
 			return err
 		})
-		e, err := Open(dataDir, Options{FS: fs, MemoryBytes: memory, Habits: kv.Habits{Resident: 'a', Sparse: 'k'}})
+		e, err := Open(dataDir, Options{FS: fs, MemoryBytes: memory, AccessHints: kv.AccessHints{Resident: 'a', Sparse: 'k'}})
 		must(t, err)
 		defer e.Close()
 		e.States().Expect(1, state.ReadNow)
@@ -187,7 +187,7 @@ func BenchmarkAgedWrite(b *testing.B) {
 			var read atomic.Int64
 			fs, dir, w := meteredFS{vfs.Default, func(_ string, bytes int) { read.Add(int64(bytes)) }}, b.TempDir(), newWorkload()
 			seedState(b, fs, dir, 0, func(put func(key, value []byte) error) error { return w.seed(shape.keys, put) })
-			e, err := Open(dir, Options{FS: fs, MemoryBytes: shape.memory, Habits: kv.Habits{Resident: 'a', Sparse: 'i'}})
+			e, err := Open(dir, Options{FS: fs, MemoryBytes: shape.memory, AccessHints: kv.AccessHints{Resident: 'a', Sparse: 'i'}})
 			must(b, err)
 			e.States().Expect(0, state.ReadNow)
 			await(b, func() bool { return e.Stats().ImageBytes > 0 })

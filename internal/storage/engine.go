@@ -50,8 +50,8 @@ type Options struct {
 	// MemoryBytes is shared by the block cache, the write buffers and the
 	// resident keys. The default is 1.5 GiB, taken only as it is needed.
 	MemoryBytes int64
-	// Habits says what to keep in memory for the states that are expected to be read.
-	Habits kv.Habits
+	// AccessHints says what to keep in memory for the states that are expected to be read.
+	AccessHints kv.AccessHints
 	// Entries may be trimmed once they are LogAge old (default 5 minutes), or
 	// the log is above LogBytes (default 1 GiB).
 	LogAge   time.Duration

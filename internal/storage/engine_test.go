@@ -335,13 +335,13 @@ func TestViewOutlivesChangesAndErase(t *testing.T) {
 
 // Images, key filters and iterators must follow the tables whenever they change.
 func TestGetNeverAnswersWithAnOldValue(t *testing.T) {
-	for _, habits := range []kv.Habits{{}, {Resident: 'k'}, {Sparse: 'k'}} {
-		t.Run(fmt.Sprint(habits), func(t *testing.T) { testGetAfterChanges(t, habits) })
+	for _, hints := range []kv.AccessHints{{}, {Resident: 'k'}, {Sparse: 'k'}} {
+		t.Run(fmt.Sprint(hints), func(t *testing.T) { testGetAfterChanges(t, hints) })
 	}
 }
 
-func testGetAfterChanges(t *testing.T, habits kv.Habits) {
-	e := open(t, Options{FS: vfs.NewMem(), Habits: habits})
+func testGetAfterChanges(t *testing.T, hints kv.AccessHints) {
+	e := open(t, Options{FS: vfs.NewMem(), AccessHints: hints})
 	write(t, e, 1, 1)
 	flush(t, e, 1)
 	e.States().Expect(1, state.ReadNow)
@@ -378,7 +378,7 @@ func testGetAfterChanges(t *testing.T, habits kv.Habits) {
 }
 
 func TestImagesKeepToTheirShareAndPreferStatesBeingRead(t *testing.T) {
-	e := open(t, Options{FS: vfs.NewMem(), Habits: kv.Habits{Resident: 'k'}})
+	e := open(t, Options{FS: vfs.NewMem(), AccessHints: kv.AccessHints{Resident: 'k'}})
 	defer e.Close()
 	write(t, e, 1, 45_000) // Over half of the room.
 	write(t, e, 2, 60_000)

@@ -90,7 +90,7 @@ func (e *Engine) openStates() error {
 		Dir:         dir,
 		Log:         e.opts.Log,
 		MemoryBytes: e.opts.MemoryBytes,
-		Habits:      e.opts.Habits,
+		AccessHints: e.opts.AccessHints,
 		Failed:      e.fail,
 		Damaged:     e.opts.Damaged,
 	})

@@ -89,7 +89,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) (er
 		s.workers = append(s.workers, newWorker(s))
 	}
 	s.engine, err = s.openEngine(ctx, storage.Options{
-		Log: n.Log, Habits: app.Habits, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,
+		Log: n.Log, AccessHints: app.AccessHints, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,
 		MemoryBytes: cmp.Or(limits.MemoryBytes, node.MemoryBytes()/8*3), LogBytes: limits.LogBytes,
 	})
 	if err != nil {

@@ -17,9 +17,9 @@ const (
 
 // App is the wallet. docs/openapi.yaml describes its endpoints.
 var App = cellgate.App{
-	Name:   "wallet",
-	Open:   func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) { return wallet.Open(id, state) },
-	Habits: wallet.Habits,
+	Name:        "wallet",
+	Open:        func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) { return wallet.Open(id, state) },
+	AccessHints: wallet.AccessHints,
 	Endpoints: []cellgate.Endpoint{
 		endpoint("account", "GET", "/v1/accounts/{id}", wallet.OpAccount, scopeRead),
 		endpoint("transfer", "POST", "/v1/accounts/{id}/transfers", wallet.OpTransfer, scopePay),

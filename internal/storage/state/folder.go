@@ -41,7 +41,7 @@ type Config struct {
 	Log *slog.Logger
 	// MemoryBytes covers the block cache, the write buffers and the images.
 	MemoryBytes int64
-	kv.Habits
+	kv.AccessHints
 	// Failed tells of a failed write, and Damaged of a fault found in the
 	// background. Neither may wait.
 	Failed  func(error)
