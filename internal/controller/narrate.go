@@ -47,13 +47,13 @@ func (c *controller) narrate(ctx context.Context) {
 }
 
 func (c *controller) glimpse(now time.Duration, afterEvent uint64) glimpse {
-	raft, brain, state := c.member.Raft(), c.member.Brain(), c.member.State()
+	raft, coordinator, state := c.member.Raft(), c.member.Coordinator(), c.member.State()
 	g := glimpse{leader: raft.Leader, term: raft.Term, lost: c.member.Lost(), lastEvent: state.LastEvent(), health: map[cell.NodeID]failover.Health{}}
 	for site := range cell.Site(cell.Sites) {
-		g.siteDead[site] = brain.SiteDead(site)
+		g.siteDead[site] = coordinator.SiteDead(site)
 	}
 	for _, n := range c.member.Topology().Stores() {
-		g.health[n.ID] = brain.Store(now, n.ID).Health
+		g.health[n.ID] = coordinator.Store(now, n.ID).Health
 	}
 	// Only the leader tells of moves, so that the cluster's logs have each once.
 	if raft.Leader == c.node.Self.ID {

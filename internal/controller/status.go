@@ -94,7 +94,7 @@ func (v view) status(self string) *admin.Status {
 	s.BalanceStopped = v.member.State().Paused()
 	s.Operations = operations(s)
 	if slices.ContainsFunc(s.Cells, func(c admin.Cell) bool { return c.Unconfirmed }) {
-		for _, id := range v.member.Brain().Unreported(v.member.State()) {
+		for _, id := range v.member.Coordinator().Unreported(v.member.State()) {
 			s.Unreported = append(s.Unreported, v.node(id))
 		}
 	}
@@ -102,7 +102,7 @@ func (v view) status(self string) *admin.Status {
 }
 
 func (v view) cell(id cell.ID) admin.Cell {
-	known := v.member.Brain().Cell(v.now, v.wall, v.member.State(), id)
+	known := v.member.Coordinator().Cell(v.now, v.wall, v.member.State(), id)
 	r := known.Record
 	c := admin.Cell{
 		Cell: id, Epoch: r.Epoch, State: r.State, Stuck: r.Stuck, Settled: known.Settled, Wanted: v.placement(known.Wanted),
@@ -148,7 +148,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 }
 
 func (v view) down(store cell.NodeID) bool {
-	return v.member.Brain().Store(v.now, store).Health != failover.HealthUp
+	return v.member.Coordinator().Store(v.now, store).Health != failover.HealthUp
 }
 
 func lag(f msg.Follower) admin.Lag {
@@ -162,22 +162,22 @@ func role(r cell.Record, store cell.NodeID) string {
 }
 
 func (v view) sitesAndStores() ([]admin.Site, []admin.Store) {
-	brain, state := v.member.Brain(), v.member.State()
+	coordinator, state := v.member.Coordinator(), v.member.State()
 	sites := make([]admin.Site, cell.Sites)
 	for id := range cell.Site(cell.Sites) {
-		sites[id] = admin.Site{Name: v.SiteNames[id], Alive: !brain.SiteDead(id), MemberAlive: v.member.Hears(id), Evacuated: state.Evacuated(id)}
+		sites[id] = admin.Site{Name: v.SiteNames[id], Alive: !coordinator.SiteDead(id), MemberAlive: v.member.Hears(id), Evacuated: state.Evacuated(id)}
 	}
-	for id, cells := range brain.Unabsorbed(v.now, state) {
+	for id, cells := range coordinator.Unabsorbed(v.now, state) {
 		sites[id].Unabsorbed = cells
 	}
 	var stores []admin.Store
 	records := state.Records()
 	for _, n := range v.Stores() {
-		known := brain.Store(v.now, n.ID)
+		known := coordinator.Store(v.now, n.ID)
 		store := admin.Store{
 			Name: n.Name, Site: v.SiteNames[n.Site], Alive: known.Health == failover.HealthUp, Health: known.Health,
 			Mode: state.Mode(n.ID), Leaving: known.Leaving, Full: known.Full, StallMillis: known.Stall.Milliseconds(),
-			DiskFault: known.DiskFault, Slow: known.Slow, Remote: brain.Remote(v.now, state, n.ID), Work: known.Effort.Work, CPU: known.Effort.CPU.Seconds(), WaitMillis: known.Effort.Wait.Milliseconds(),
+			DiskFault: known.DiskFault, Slow: known.Slow, Remote: coordinator.Remote(v.now, state, n.ID), Work: known.Effort.Work, CPU: known.Effort.CPU.Seconds(), WaitMillis: known.Effort.Wait.Milliseconds(),
 		}
 		store.Unused, store.FreeBytes = !state.Added(n.ID), known.FreeBytes
 		addLoad(&store.Load, records, n.ID)
@@ -202,10 +202,10 @@ func addLoad(load *admin.Load, records []cell.Record, store cell.NodeID) {
 
 // cutLinks leaves out the links of a dead site, which would only repeat that.
 func (v view) cutLinks() []admin.Link {
-	links, brain := []admin.Link{}, v.member.Brain()
+	links, coordinator := []admin.Link{}, v.member.Coordinator()
 	for from := range cell.Site(cell.Sites) {
 		for to := range cell.Site(cell.Sites) {
-			if from != to && !brain.SiteDead(from) && !brain.SiteDead(to) && brain.LinkCut(from, to) {
+			if from != to && !coordinator.SiteDead(from) && !coordinator.SiteDead(to) && coordinator.LinkCut(from, to) {
 				links = append(links, admin.Link{From: v.SiteNames[from], To: v.SiteNames[to]})
 			}
 		}

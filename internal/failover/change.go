@@ -41,7 +41,7 @@ var operations = map[Op]func(*draft) error{
 
 // Change checks an operator's request against the state and the health of the
 // stores, and changes neither. An error is a *Refusal.
-func (b *Brain) Change(now time.Duration, wall time.Time, state *State, req Request) (Change, error) {
+func (b *Coordinator) Change(now time.Duration, wall time.Time, state *State, req Request) (Change, error) {
 	d := &draft{round: b.newRound(now, wall, state), Request: req, next: state.settings.next()}
 	d.next.holds = state.Holds(wall)
 	if err := d.check(); err != nil {

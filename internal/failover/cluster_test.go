@@ -24,17 +24,17 @@ var usualEffort = msg.Effort{Wait: 2 * time.Millisecond, Work: 1000, CPU: 200 * 
 
 var siteNames = [cell.Sites]string{"a", "b", "c", "d", "e"}
 
-// cluster runs five real Brains and one real State against puppet stores, which
+// cluster runs five real Coordinators and one real State against puppet stores, which
 // go through the motions of a move without keeping a log.
 type cluster struct {
-	tb       testing.TB
-	now      time.Duration
-	topology *cell.Topology
-	state    *failover.State
-	brains   [cell.Sites]*failover.Brain
-	leader   cell.Site
-	stores   []*puppet
-	boots    cell.BootID
+	tb           testing.TB
+	now          time.Duration
+	topology     *cell.Topology
+	state        *failover.State
+	coordinators [cell.Sites]*failover.Coordinator
+	leader       cell.Site
+	stores       []*puppet
+	boots        cell.BootID
 	// cut[a][b] drops what site a sends to b, and apart what two stores exchange.
 	cut       [cell.Sites][cell.Sites]bool
 	apart     map[[2]cell.NodeID]bool
@@ -105,7 +105,7 @@ func newCluster(tb testing.TB, storesPerSite int) *cluster {
 func (c *cluster) newController() {
 	c.state, c.proposals = failover.NewState(), nil
 	for site := range cell.Site(cell.Sites) {
-		c.brains[site] = failover.NewBrain(site, c.topology, c.now)
+		c.coordinators[site] = failover.NewCoordinator(site, c.topology, c.now)
 	}
 }
 
@@ -120,7 +120,7 @@ func (c *cluster) addStore(site cell.Site) {
 	c.restart(s)
 	c.stores = append(c.stores, s)
 	c.topology = &cell.Topology{SiteNames: siteNames, Nodes: append(c.topology.Nodes, s.Node)}
-	for _, b := range c.brains {
+	for _, b := range c.coordinators {
 		b.SetTopology(c.now, c.topology)
 	}
 }
@@ -138,9 +138,9 @@ func (c *cluster) store(id cell.NodeID) *puppet { return c.stores[id-cell.FirstS
 func (c *cluster) wall() time.Time { return time.Unix(0, 0).Add(c.now).UTC() }
 
 func (c *cluster) elect(site cell.Site) {
-	c.brains[c.leader].SetLeading(false)
+	c.coordinators[c.leader].SetLeading(false)
 	c.leader, c.proposals = site, nil
-	c.brains[site].SetLeading(true)
+	c.coordinators[site].SetLeading(true)
 }
 
 func (c *cluster) run(d time.Duration) {
@@ -156,9 +156,9 @@ func (c *cluster) run(d time.Duration) {
 }
 
 func (c *cluster) runMembers() {
-	for from, b := range c.brains {
+	for from, b := range c.coordinators {
 		g := b.Tick(c.now)
-		for to, other := range c.brains {
+		for to, other := range c.coordinators {
 			if g != nil && to != from && !c.cut[from][to] {
 				other.HearGossip(c.now, cell.Member(cell.Site(from)), g)
 			}
@@ -170,7 +170,7 @@ func (c *cluster) runMembers() {
 		}
 		c.proposals = c.proposals[1:]
 	}
-	if command := c.brains[c.leader].Decide(c.now, c.wall(), c.state); command != nil {
+	if command := c.coordinators[c.leader].Decide(c.now, c.wall(), c.state); command != nil {
 		c.proposals = append(c.proposals, proposal{c.now + commitTime, command})
 	}
 }
@@ -228,7 +228,7 @@ func (c *cluster) runStore(s *puppet) {
 			beat.Reports = append(beat.Reports, c.report(s, cell.ID(id)))
 		}
 	}
-	for site, b := range c.brains {
+	for site, b := range c.coordinators {
 		if !c.cut[s.Site][site] {
 			b.HearBeat(c.now, s.ID, beat)
 			b.HearRecords(c.now, s.ID, &ahead)

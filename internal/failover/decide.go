@@ -66,7 +66,7 @@ func newLeadership() *leadership { return &leadership{setbacks: make(map[storePa
 
 // round is one call of Decide, Change or Cell.
 type round struct {
-	*Brain
+	*Coordinator
 	*leadership
 	state *State
 	// clock is the attentive clock.
@@ -80,8 +80,8 @@ type round struct {
 	promised map[cell.NodeID]uint64
 }
 
-func (b *Brain) newRound(now time.Duration, wall time.Time, state *State) *round {
-	d := &round{Brain: b, leadership: b.lead, state: state, now: now, clock: b.detector.Attentive(), wall: wall}
+func (b *Coordinator) newRound(now time.Duration, wall time.Time, state *State) *round {
+	d := &round{Coordinator: b, leadership: b.lead, state: state, now: now, clock: b.detector.Attentive(), wall: wall}
 	if d.leadership == nil {
 		d.leadership = newLeadership()
 	}
@@ -90,7 +90,7 @@ func (b *Brain) newRound(now time.Duration, wall time.Time, state *State) *round
 
 // Decide returns one command with every move that is due, or nil. It does not
 // repeat a move while that is likely to be on its way through the log.
-func (b *Brain) Decide(now time.Duration, wall time.Time, state *State) []byte {
+func (b *Coordinator) Decide(now time.Duration, wall time.Time, state *State) []byte {
 	if b.lead == nil {
 		b.SetLeading(true)
 	}

@@ -2,15 +2,15 @@
 // It is pure. Time and messages come in, and commands for the replicated log
 // come out.
 //
-// A member has one State and one Brain. The State is the replicated state
-// machine. The Brain holds what this member has heard, none of which is needed
+// A member has one State and one Coordinator. The State is the replicated state
+// machine. The Coordinator holds what this member has heard, none of which is needed
 // for safety, so a new leader simply carries on. A member's duties are:
 //
-//   - hand every beat, gossip and list of records to its Brain;
-//   - call Brain.Tick at least every TickEvery, and after an urgent message,
+//   - hand every beat, gossip and list of records to its Coordinator;
+//   - call Coordinator.Tick at least every TickEvery, and after an urgent message,
 //     and send the gossip that it returns to the other four members;
-//   - tell the Brain when it gains or loses the lead;
-//   - while leading, call Brain.Decide after each Tick and each Apply, and
+//   - tell the Coordinator when it gains or loses the lead;
+//   - while leading, call Coordinator.Decide after each Tick and each Apply, and
 //     propose the command that it returns;
 //   - hand each committed command to State.Apply, and publish what it returns.
 //

@@ -34,7 +34,7 @@ type relay struct {
 	beat  []byte
 }
 
-// gossiper is the part of a Brain that makes gossip.
+// gossiper is the part of a Coordinator that makes gossip.
 type gossiper struct {
 	sent detect.View
 	// wanted is the leader's latest list of wants, which arrived at wantedAt.
@@ -49,7 +49,7 @@ type gossiper struct {
 
 // HearGossip takes another member's gossip, and reports whether it may change a
 // verdict or let a move go on. Gossip that cannot be read counts as silence.
-func (b *Brain) HearGossip(now time.Duration, from cell.NodeID, m *msg.Gossip) (urgent bool) {
+func (b *Coordinator) HearGossip(now time.Duration, from cell.NodeID, m *msg.Gossip) (urgent bool) {
 	var g gossip
 	c := codec.WireReader(m.View)
 	codeGossip(&c, &g)
@@ -81,7 +81,7 @@ func (g *gossiper) maybeRelay(now time.Duration, from cell.NodeID, beat *msg.Bea
 	}
 }
 
-func (b *Brain) maybeGossip(now time.Duration, view *detect.View) *msg.Gossip {
+func (b *Coordinator) maybeGossip(now time.Duration, view *detect.View) *msg.Gossip {
 	if now-b.sent.Sent < gossipEvery && view.SameOpinion(&b.sent) && !b.hurry {
 		return nil
 	}

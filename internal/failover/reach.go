@@ -39,7 +39,7 @@ type contact struct {
 }
 
 // judgeContact says whether a store is up, dead or unknown, and whether it is remote.
-func (b *Brain) judgeContact(now time.Duration, s *store) {
+func (b *Coordinator) judgeContact(now time.Duration, s *store) {
 	accused := b.detector.StoreDead(s.ID)
 	if !accused || now-s.wholeAt > wholeMissed {
 		s.appealSince = now
@@ -66,7 +66,7 @@ func (d *round) outOfTouch(r cell.Record, s *store) bool {
 }
 
 // missing lists the stores whose beats should be relayed to a leader.
-func (b *Brain) missing(now time.Duration) []cell.NodeID {
+func (b *Coordinator) missing(now time.Duration) []cell.NodeID {
 	ids := b.detector.Missing()
 	for _, s := range b.stores {
 		if now-s.directAt > wholeMissed && !slices.Contains(ids, s.ID) {
@@ -79,7 +79,7 @@ func (b *Brain) missing(now time.Duration) []cell.NodeID {
 // Sight counts the sites of whose stores this member has a timely account. Relays give
 // a leader all that its followers have, so one with less sight than they is deaf.
 // One that hears no majority has none: it times nothing, and so gives up no plan.
-func (b *Brain) Sight(now time.Duration) int {
+func (b *Coordinator) Sight(now time.Duration) int {
 	if b.sent.Abstains {
 		return 0
 	}
@@ -93,7 +93,7 @@ func (b *Brain) Sight(now time.Duration) int {
 }
 
 // Remote reports whether a store is kept out of pairs for want of sound links.
-func (b *Brain) Remote(now time.Duration, state *State, id cell.NodeID) bool {
+func (b *Coordinator) Remote(now time.Duration, state *State, id cell.NodeID) bool {
 	s := b.store(id)
 	return s.remote || b.newRound(now, time.Time{}, state).badlyLinked(s)
 }

@@ -27,7 +27,7 @@ func TestReleasedStateOpensAndGoesOn(t *testing.T) {
 	must(c.state.Apply(must(os.ReadFile("testdata/c6eda86/drain"))))
 	c.run(40 * time.Second)
 	for _, r := range c.state.Records() {
-		if status := c.brains[c.leader].Cell(c.now, c.wall(), c.state, r.Cell); !status.Settled || r.Names(a1.ID) || r.Names(unused.ID) {
+		if status := c.coordinators[c.leader].Cell(c.now, c.wall(), c.state, r.Cell); !status.Settled || r.Names(a1.ID) || r.Names(unused.ID) {
 			t.Fatalf("after the drain, cell %d is at %+v and waits for %v", r.Cell, r, status.Wait)
 		}
 	}

@@ -30,7 +30,7 @@ func (s *State) NothingToConfirm() bool {
 
 // Unreported lists the stores that are not retired, and have not told this member
 // of their records.
-func (b *Brain) Unreported(state *State) []cell.NodeID {
+func (b *Coordinator) Unreported(state *State) []cell.NodeID {
 	var ids []cell.NodeID
 	for _, s := range b.stores {
 		if !s.whole && state.Mode(s.ID) != ModeRetired {

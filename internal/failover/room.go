@@ -71,7 +71,7 @@ func (d *round) promise(r cell.Record, s *store) {
 }
 
 // Unabsorbed counts, for each site, the cells that would find no room for a third copy if it were lost.
-func (b *Brain) Unabsorbed(now time.Duration, state *State) (cells [cell.Sites]int) {
+func (b *Coordinator) Unabsorbed(now time.Duration, state *State) (cells [cell.Sites]int) {
 	d := b.newRound(now, time.Time{}, state)
 	type sized struct {
 		bytes uint64

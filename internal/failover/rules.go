@@ -54,21 +54,21 @@ func serving(r cell.Record) cell.Record {
 }
 
 // fresh returns a store's report if it was made in r's epoch [fresh-reports].
-func (b *Brain) fresh(r cell.Record, store cell.NodeID) (*msg.Report, bool) {
+func (b *Coordinator) fresh(r cell.Record, store cell.NodeID) (*msg.Report, bool) {
 	report := &b.store(store).reports[r.Cell].Report
 	return report, report.Boot != 0 && report.Epoch == r.Epoch
 }
 
 // freshFrom is like fresh, for a report that must come from one life of a store
 // [boot-plan, boot-witness].
-func (b *Brain) freshFrom(r cell.Record, p cell.Proc) (*msg.Report, bool) {
+func (b *Coordinator) freshFrom(r cell.Record, p cell.Proc) (*msg.Report, bool) {
 	report, ok := b.fresh(r, p.Store)
 	return report, ok && report.Boot == p.Boot
 }
 
 // verified reports whether a member of the pair was last heard in the life that
 // the record names, and so holds every acknowledged write [boot-verified].
-func (b *Brain) verified(id cell.ID, member cell.Proc) bool {
+func (b *Coordinator) verified(id cell.ID, member cell.Proc) bool {
 	return member.Boot != 0 && b.store(member.Store).proc(id) == member
 }
 
@@ -77,7 +77,7 @@ func (b *Brain) verified(id cell.ID, member cell.Proc) bool {
 //
 // A verified member need not have reported yet [plan-at-once]. If it has in
 // fact restarted, it cannot act on a plan that has its old boot id.
-func (b *Brain) witnesses(r cell.Record) []cell.Proc {
+func (b *Coordinator) witnesses(r cell.Record) []cell.Proc {
 	var found []cell.Proc
 	pair := [2]cell.Proc{r.Home, r.Standby}
 	for _, member := range pair {
@@ -104,7 +104,7 @@ func (b *Brain) witnesses(r cell.Record) []cell.Proc {
 // caughtUp returns the marker of a cell that may be promoted. The lease is
 // waited out here and not before open [wait-at-promoted]: a second failover
 // could otherwise forget that the first old home may still be serving reads.
-func (b *Brain) caughtUp(r cell.Record) (marker cell.Mark, ok bool) {
+func (b *Coordinator) caughtUp(r cell.Record) (marker cell.Mark, ok bool) {
 	home, homeOK := b.freshFrom(r, r.Plan.Home)
 	standby, standbyOK := b.freshFrom(r, r.Plan.Standby)
 	witness, witnessOK := b.freshFrom(r, r.Plan.Witness)
@@ -115,7 +115,7 @@ func (b *Brain) caughtUp(r cell.Record) (marker cell.Mark, ok bool) {
 }
 
 // homeReport returns what the record's home says in this epoch, or nil.
-func (b *Brain) homeReport(r cell.Record) *msg.HomeReport {
+func (b *Coordinator) homeReport(r cell.Record) *msg.HomeReport {
 	if report, ok := b.freshFrom(r, r.Home); ok {
 		return report.Home
 	}
@@ -123,7 +123,7 @@ func (b *Brain) homeReport(r cell.Record) *msg.HomeReport {
 }
 
 // ready reports whether an open cell's standby is complete [serving-complete].
-func (b *Brain) ready(r cell.Record) bool {
+func (b *Coordinator) ready(r cell.Record) bool {
 	h := b.homeReport(r)
 	return h != nil && h.Ready
 }

@@ -25,7 +25,7 @@ type heard struct {
 	msg.Report
 }
 
-func brainHaving(reports ...heard) *Brain {
+func coordinatorHaving(reports ...heard) *Coordinator {
 	t := new(cell.Topology)
 	for i := range 2 * cell.Sites {
 		t.Nodes = append(t.Nodes, cell.Node{ID: cell.Member(cell.Site(i)), Site: cell.Site(i % cell.Sites)})
@@ -33,7 +33,7 @@ func brainHaving(reports ...heard) *Brain {
 			t.Nodes[i].ID = cell.FirstStore + cell.NodeID(i-cell.Sites)
 		}
 	}
-	b := NewBrain(0, t, 0)
+	b := NewCoordinator(0, t, 0)
 	for _, h := range reports {
 		b.HearBeat(0, h.from.Store, &msg.Beat{Boot: h.from.Boot, Seq: 1, Whole: true, Reports: []msg.Report{h.Report}})
 	}
@@ -61,7 +61,7 @@ func TestWitnessRule(t *testing.T) {
 		{"by epoch before position", []heard{at(a, 9, mark(7, 15)), at(b, 9, mark(6, 20))}, []cell.Proc{a}},
 		{"it must reach the floor", []heard{at(a, 9, mark(3, 50)), at(b, 9, mark(0, 0))}, nil},
 	} {
-		if got := brainHaving(c.heard...).witnesses(r); !slices.Equal(got, c.want) {
+		if got := coordinatorHaving(c.heard...).witnesses(r); !slices.Equal(got, c.want) {
 			t.Errorf("%s: witnesses are %v, want %v", c.name, got, c.want)
 		}
 	}
@@ -74,7 +74,7 @@ func TestPromotionNeedsEveryReport(t *testing.T) {
 		{procB, msg.Report{Epoch: 9, Marked: true, Last: mark(9, 21)}},
 		{procC, msg.Report{Epoch: 9, Marked: true, Last: mark(9, 21)}},
 	}
-	if marker, ok := brainHaving(all...).caughtUp(r); !ok || marker != mark(9, 21) {
+	if marker, ok := coordinatorHaving(all...).caughtUp(r); !ok || marker != mark(9, 21) {
 		t.Fatalf("caughtUp = %v, %t", marker, ok)
 	}
 	for i := range all {
@@ -85,7 +85,7 @@ func TestPromotionNeedsEveryReport(t *testing.T) {
 		} {
 			spoiled := slices.Clone(all)
 			spoil(&spoiled[i])
-			if _, ok := brainHaving(spoiled...).caughtUp(r); ok {
+			if _, ok := coordinatorHaving(spoiled...).caughtUp(r); ok {
 				t.Errorf("promoted with flaw %d in the report of store %d", j, all[i].from.Store)
 			}
 		}
@@ -106,7 +106,7 @@ func TestBase(t *testing.T) {
 }
 
 func TestLateBeats(t *testing.T) {
-	b := brainHaving()
+	b := coordinatorHaving()
 	beat := func(now time.Duration, boot cell.BootID, seq uint64, want cell.BootID) {
 		t.Helper()
 		b.HearBeat(now, 10, &msg.Beat{Boot: boot, Seq: seq, Whole: true, Reports: []msg.Report{{Last: mark(1, cell.Position(seq))}}})

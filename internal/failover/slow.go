@@ -93,7 +93,7 @@ func (s *store) slowFor(clock time.Duration) time.Duration {
 func (s *store) relapsed(clock time.Duration) bool { return s.recovery.Flaps(clock/slowProbation) > 1 }
 
 // weighStores brings the verdicts of slowness up to date.
-func (b *Brain) weighStores(now time.Duration) {
+func (b *Coordinator) weighStores(now time.Duration) {
 	clock := b.detector.Attentive()
 	passed := clock - b.weighedAt
 	if passed < weighEvery {
@@ -137,7 +137,7 @@ type field struct {
 }
 
 // survey also says which stores are strained or saturated.
-func (b *Brain) survey(clock time.Duration) (f field) {
+func (b *Coordinator) survey(clock time.Duration) (f field) {
 	waits := []time.Duration{0}
 	for _, s := range b.stores {
 		if s.up() {

@@ -30,7 +30,7 @@ func (c *cluster) nextCommand() []byte {
 }
 
 func (c *cluster) change(req failover.Request) []byte {
-	return must(c.brains[c.leader].Change(c.now, c.wall(), c.state, req)).Command
+	return must(c.coordinators[c.leader].Change(c.now, c.wall(), c.state, req)).Command
 }
 
 func TestOneCommandMovesEveryCellOnce(t *testing.T) {
@@ -134,7 +134,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(c.change(failover.Request{Op: failover.OpHold, Site: "c", Reason: "cabling", For: time.Hour}))
 	c.stores[0].down = true
 	f.Add(c.nextCommand())
-	f.Add(c.brains[0].Tick(c.now + time.Second).View)
+	f.Add(c.coordinators[0].Tick(c.now + time.Second).View)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		state := failover.NewState()
 		if err := state.Restore(base); err != nil {
@@ -144,7 +144,7 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("a command that failed with %v changed the state", err)
 		}
 		_ = state.Restore(data) // either outcome must leave a state that can be used
-		b := failover.NewBrain(0, c.topology, 0)
+		b := failover.NewCoordinator(0, c.topology, 0)
 		b.HearGossip(0, cell.Member(1), &msg.Gossip{View: data})
 		b.Tick(tick)
 		b.Decide(tick, c.wall(), state)
@@ -155,11 +155,11 @@ func FuzzDecode(f *testing.F) {
 // BenchmarkDecide times what a leader of 100 stores does after an urgent beat.
 func BenchmarkDecide(b *testing.B) {
 	c := servingCluster(b, 20)
-	brain := c.brains[c.leader]
+	coordinator := c.coordinators[c.leader]
 	b.Run("nothing due", func(b *testing.B) {
 		for b.Loop() {
-			brain.Tick(c.now)
-			brain.Decide(c.now, c.wall(), c.state)
+			coordinator.Tick(c.now)
+			coordinator.Decide(c.now, c.wall(), c.state)
 		}
 	})
 	for site := 1; site < cell.Sites; site++ {
@@ -168,9 +168,9 @@ func BenchmarkDecide(b *testing.B) {
 	c.nextCommand()
 	b.Run("a site is dead", func(b *testing.B) {
 		for b.Loop() {
-			brain.SetLeading(true)
-			brain.Tick(c.now)
-			if brain.Decide(c.now, c.wall(), c.state) == nil {
+			coordinator.SetLeading(true)
+			coordinator.Tick(c.now)
+			if coordinator.Decide(c.now, c.wall(), c.state) == nil {
 				b.Fatal("no moves")
 			}
 		}

@@ -86,13 +86,13 @@ type StoreStatus struct {
 }
 
 // Store describes a store.
-func (b *Brain) Store(now time.Duration, id cell.NodeID) StoreStatus {
+func (b *Coordinator) Store(now time.Duration, id cell.NodeID) StoreStatus {
 	s := b.store(id)
 	return StoreStatus{s.health, s.beat.Leaving, s.beat.Full, s.slow, s.beat.Effort, s.beat.Stall, now - s.beatAt, s.beat.DiskFault, s.freeBytes}
 }
 
 // Cell describes a cell. It works on any member, and changes nothing.
-func (b *Brain) Cell(now time.Duration, wall time.Time, state *State, id cell.ID) CellStatus {
+func (b *Coordinator) Cell(now time.Duration, wall time.Time, state *State, id cell.ID) CellStatus {
 	d, r := b.newRound(now, wall, state), state.Record(id)
 	status := CellStatus{Record: r, Wanted: d.target(id), Settled: d.settled(r), Home: b.homeReport(r), PairBroken: d.pairBroken(r)}
 	for _, s := range b.stores {

@@ -16,7 +16,7 @@ const (
 )
 
 // Summon returns the stores that are to be sent a Summons.
-func (b *Brain) Summon(now time.Duration, state *State) (stores []cell.NodeID) {
+func (b *Coordinator) Summon(now time.Duration, state *State) (stores []cell.NodeID) {
 	if now-b.summonedAt < summonEvery {
 		return nil
 	}

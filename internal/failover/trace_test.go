@@ -278,7 +278,7 @@ func (s *script) trace(d time.Duration) {
 	}
 	states := map[string]int{}
 	for id := range cell.Count {
-		status := s.brains[s.leader].Cell(s.now, s.wall(), s.state, cell.ID(id))
+		status := s.coordinators[s.leader].Cell(s.now, s.wall(), s.state, cell.ID(id))
 		if status.Wait == nil {
 			states["settled"]++
 		} else {
@@ -300,7 +300,7 @@ func tally(counts map[string]int) string {
 }
 
 func (s *script) show(id cell.ID) {
-	status := s.brains[s.leader].Cell(s.now, s.wall(), s.state, id)
+	status := s.coordinators[s.leader].Cell(s.now, s.wall(), s.state, id)
 	r := status.Record
 	s.printf("cell %d epoch %d %s %s %s %s floor=%v base=%d forced=%d stuck=%t", id, r.Epoch, r.State,
 		s.name(r.Home.Store), s.name(r.Standby.Store), s.name(r.Spare), r.Floor, r.Base, r.Forced, r.Stuck)
@@ -332,7 +332,7 @@ func (s *script) showStores() {
 		s.printf("%s %3d %v", store.Name, roles, store.effort.CPU.Round(10*time.Millisecond))
 	}
 	if s.cellBytes > 0 {
-		s.printf("no room after each site's loss: %v; overfull: %t", s.brains[s.leader].Unabsorbed(s.now, s.state), s.overfull > 0)
+		s.printf("no room after each site's loss: %v; overfull: %t", s.coordinators[s.leader].Unabsorbed(s.now, s.state), s.overfull > 0)
 	}
 }
 
@@ -355,7 +355,7 @@ func (s *script) ask(args []string) {
 			*texts[key] = value
 		}
 	}
-	change, err := s.brains[s.leader].Change(s.now, s.wall(), s.state, req)
+	change, err := s.coordinators[s.leader].Change(s.now, s.wall(), s.state, req)
 	if refusal, ok := errors.AsType[*failover.Refusal](err); ok {
 		s.printf("refused, %s: %s", refusal.Code, refusal.Detail)
 		return

@@ -33,7 +33,7 @@ func (m *Member) Change(now time.Duration, req failover.Request, dryRun bool, do
 		done(failover.Change{}, ErrNotLeader)
 		return
 	}
-	switch change, err := m.brain.Change(now, m.cfg.Wall(), m.state, req); {
+	switch change, err := m.coordinator.Change(now, m.cfg.Wall(), m.state, req); {
 	case err != nil || dryRun:
 		done(change, err)
 	case len(m.pending) >= maxPendingChanges || !m.raft.Propose(change.Command):

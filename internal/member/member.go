@@ -38,11 +38,11 @@ type Config struct {
 
 // Member is one member of the controller. It is not safe for concurrent use.
 type Member struct {
-	cfg   Config
-	raft  *consensus.Node
-	state *failover.State
-	brain *failover.Brain
-	peers []msg.Addr
+	cfg         Config
+	raft        *consensus.Node
+	state       *failover.State
+	coordinator *failover.Coordinator
+	peers       []msg.Addr
 
 	// now is the time of the Flush under way.
 	now time.Duration
@@ -73,7 +73,7 @@ const confirmAgain = time.Second
 
 // New loads the member's disk. It takes part once three others have answered it.
 func New(now time.Duration, cfg Config) (*Member, error) {
-	m := &Member{cfg: cfg, state: failover.NewState(), brain: failover.NewBrain(cfg.Site, cfg.Topology, now)}
+	m := &Member{cfg: cfg, state: failover.NewState(), coordinator: failover.NewCoordinator(cfg.Site, cfg.Topology, now)}
 	for site := range cell.Site(cell.Sites) {
 		if site != cfg.Site {
 			m.peers = append(m.peers, msg.To(cell.Member(site)))
@@ -93,7 +93,7 @@ func New(now time.Duration, cfg Config) (*Member, error) {
 // SetTopology takes a new list of nodes.
 func (m *Member) SetTopology(now time.Duration, t *cell.Topology) {
 	m.cfg.Topology = t
-	m.brain.SetTopology(now, t)
+	m.coordinator.SetTopology(now, t)
 }
 
 // Step takes a message, and ignores one that is not for a member. The driver unpacks a Digest.
@@ -102,11 +102,11 @@ func (m *Member) Step(now time.Duration, from msg.Addr, message msg.Message) {
 	case *msg.Consensus:
 		m.raft.Step(now, from.Node, v)
 	case *msg.Beat:
-		m.due = m.brain.HearBeat(now, from.Node, v) || m.due
+		m.due = m.coordinator.HearBeat(now, from.Node, v) || m.due
 	case *msg.Gossip:
 		m.due = m.hearGossip(now, from.Node, v) || m.due
 	case *msg.Records:
-		m.brain.HearRecords(now, from.Node, v)
+		m.coordinator.HearRecords(now, from.Node, v)
 	case *msg.Subscribe:
 		if from.Node.Role() == cell.RoleStore {
 			m.stores.Subscribe(now, from, v)
@@ -119,7 +119,7 @@ func (m *Member) Step(now time.Duration, from msg.Addr, message msg.Message) {
 // Tick lets time pass.
 func (m *Member) Tick(now time.Duration) {
 	m.due = true
-	m.raft.SetSight(uint8(m.brain.Sight(now)))
+	m.raft.SetSight(uint8(m.coordinator.Sight(now)))
 	m.raft.Tick(now)
 	m.countSubscribers(now)
 	m.summon(now)
@@ -131,7 +131,7 @@ func (m *Member) Tick(now time.Duration) {
 }
 
 func (m *Member) summon(now time.Duration) {
-	for _, store := range m.brain.Summon(now, m.state) {
+	for _, store := range m.coordinator.Summon(now, m.state) {
 		m.cfg.Send([]msg.Addr{msg.To(store)}, &msg.Summons{})
 	}
 }
@@ -163,7 +163,7 @@ func (m *Member) followRole() bool {
 		return false
 	}
 	m.ledTerm, m.doubt, m.restartAt = term, doubt{}, 0
-	m.brain.SetLeading(term != 0)
+	m.coordinator.SetLeading(term != 0)
 	m.abandonChanges()
 	return true
 }
@@ -174,11 +174,11 @@ func (m *Member) followRole() bool {
 // does, so waiting for the verdict first would count the same three twice.
 // A member that this one hears is never given up, since it may be of the quorum.
 func (m *Member) judge(now time.Duration) {
-	if gossip := m.brain.Tick(now); gossip != nil {
+	if gossip := m.coordinator.Tick(now); gossip != nil {
 		m.sendGossip(gossip)
 	}
 	for site := range cell.Site(cell.Sites) {
-		if id := cell.Member(site); m.brain.Suspects(site) && (m.brain.SiteDead(site) || id == m.raft.Status().Leader) {
+		if id := cell.Member(site); m.coordinator.Suspects(site) && (m.coordinator.SiteDead(site) || id == m.raft.Status().Leader) {
 			m.raft.Suspect(now, id)
 		}
 	}
@@ -192,11 +192,11 @@ func (m *Member) decide(now time.Duration) {
 	if !m.raft.Status().Vouched {
 		return
 	}
-	if command := m.brain.Decide(now, m.cfg.Wall(), m.state); command != nil {
-		m.raft.Propose(command) // If it is dropped, the brain makes it again.
+	if command := m.coordinator.Decide(now, m.cfg.Wall(), m.state); command != nil {
+		m.raft.Propose(command) // If it is dropped, the coordinator makes it again.
 	}
-	// The brain already leaves these cells alone. What remains is to know whether to alert.
-	switch behind, d := m.brain.Behind(m.state), &m.doubt; {
+	// The coordinator already leaves these cells alone. What remains is to know whether to alert.
+	switch behind, d := m.coordinator.Behind(m.state), &m.doubt; {
 	case behind == 0:
 		*d = doubt{}
 	case d.ticket != 0 && m.raft.Confirmed() >= d.ticket:
@@ -232,8 +232,8 @@ func (m *Member) Lost() int { return m.doubt.lost }
 // State returns the committed state, for reading.
 func (m *Member) State() *failover.State { return m.state }
 
-// Brain returns what the member has heard, for reading.
-func (m *Member) Brain() *failover.Brain { return m.brain }
+// Coordinator returns what the member has heard, for reading.
+func (m *Member) Coordinator() *failover.Coordinator { return m.coordinator }
 
 // Topology returns the list of nodes that the member works with.
 func (m *Member) Topology() *cell.Topology { return m.cfg.Topology }

@@ -137,7 +137,7 @@ func (m *Member) Gateways(now time.Duration) msg.Currency {
 	return all
 }
 
-// codeGossip gives the layout of a Gossip's View: the count, then the brain's view.
+// codeGossip gives the layout of a Gossip's View: the count, then the coordinator's view.
 func codeGossip(c *codec.Coder, count *msg.Currency, view *[]byte) {
 	codec.Struct(c, count, msg.CodeCurrency)
 	codec.Bytes(c, view)
@@ -161,5 +161,5 @@ func (m *Member) hearGossip(now time.Duration, from cell.NodeID, g *msg.Gossip) 
 		return false
 	}
 	m.census[peer.Site].Currency, m.census[peer.Site].at = count, now
-	return m.brain.HearGossip(now, from, &inner)
+	return m.coordinator.HearGossip(now, from, &inner)
 }

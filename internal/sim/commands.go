@@ -71,7 +71,7 @@ func (w *world) unsettled() string {
 		}
 	}
 	for _, h := range w.histories {
-		status := m.core.Brain().Cell(m.clock(), m.wall(), state, h.id)
+		status := m.core.Coordinator().Cell(m.clock(), m.wall(), state, h.id)
 		switch r := status.Record; {
 		case !status.Settled && status.Wait.Reason == failover.WaitBlocked && len(open) < 3:
 			w.count("blocked for want of a third site")

@@ -106,7 +106,7 @@ func (w *world) cutOnce(site cell.Site) timeline {
 			}
 		}
 		leader := w.leader()
-		pending("1verdict", leader == nil || leader.Site == site || !leader.core.Brain().SiteDead(site))
+		pending("1verdict", leader == nil || leader.Site == site || !leader.core.Coordinator().SiteDead(site))
 		for _, h := range w.histories {
 			pending("2planned", involved(h.latest) && h.latest.State.Active())
 			pending("3opened", involved(h.latest))

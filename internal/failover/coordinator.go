@@ -23,9 +23,9 @@ const (
 	beatFresh = 2 * time.Second
 )
 
-// Brain is one member's knowledge and judgement. Every member keeps one, so that
+// Coordinator is one member's knowledge and judgement. Every member keeps one, so that
 // a new leader starts informed.
-type Brain struct {
+type Coordinator struct {
 	self     cell.Site
 	topology *cell.Topology
 	detector *detect.Detector
@@ -54,16 +54,16 @@ type hearsay struct {
 	base cell.Mark
 }
 
-// NewBrain returns the brain of the member at a site.
-func NewBrain(self cell.Site, t *cell.Topology, now time.Duration) *Brain {
-	b := &Brain{self: self, detector: detect.New(self, t, now), nobody: &store{health: HealthDead}}
+// NewCoordinator returns the coordinator of the member at a site.
+func NewCoordinator(self cell.Site, t *cell.Topology, now time.Duration) *Coordinator {
+	b := &Coordinator{self: self, detector: detect.New(self, t, now), nobody: &store{health: HealthDead}}
 	b.nobody.Site = cell.Sites
 	b.SetTopology(now, t)
 	return b
 }
 
 // SetTopology takes a new list of nodes. A store that is not in it is dead.
-func (b *Brain) SetTopology(now time.Duration, t *cell.Topology) {
+func (b *Coordinator) SetTopology(now time.Duration, t *cell.Topology) {
 	known := b.byID
 	b.topology, b.stores, b.byID = t, nil, make(map[cell.NodeID]*store)
 	for _, n := range t.Stores() {
@@ -79,14 +79,14 @@ func (b *Brain) SetTopology(now time.Duration, t *cell.Topology) {
 
 // SetLeading says whether this member leads. Call it at each change of role or
 // term: what an earlier term proposed may have been lost.
-func (b *Brain) SetLeading(leading bool) {
+func (b *Coordinator) SetLeading(leading bool) {
 	b.lead = nil
 	if leading {
 		b.lead = newLeadership()
 	}
 }
 
-func (b *Brain) store(id cell.NodeID) *store {
+func (b *Coordinator) store(id cell.NodeID) *store {
 	if s := b.byID[id]; s != nil {
 		return s
 	}
@@ -94,7 +94,7 @@ func (b *Brain) store(id cell.NodeID) *store {
 }
 
 // HearBeat takes a store's beat, and reports whether a move may be waiting for it.
-func (b *Brain) HearBeat(now time.Duration, from cell.NodeID, beat *msg.Beat) (urgent bool) {
+func (b *Coordinator) HearBeat(now time.Duration, from cell.NodeID, beat *msg.Beat) (urgent bool) {
 	b.detector.HearStore(now, from)
 	s := b.byID[from]
 	if s != nil && beat.Whole {
@@ -109,7 +109,7 @@ func (b *Brain) HearBeat(now time.Duration, from cell.NodeID, beat *msg.Beat) (u
 }
 
 // learn takes what a beat says, whether it came straight or through a member.
-func (b *Brain) learn(now time.Duration, from cell.NodeID, beat *msg.Beat) (urgent bool) {
+func (b *Coordinator) learn(now time.Duration, from cell.NodeID, beat *msg.Beat) (urgent bool) {
 	s := b.byID[from]
 	if s == nil || beat.Boot == 0 {
 		return false
@@ -126,7 +126,7 @@ func (b *Brain) learn(now time.Duration, from cell.NodeID, beat *msg.Beat) (urge
 
 // HearRecords takes the records that a store sends to a member that is behind.
 // They change nothing by themselves, and are kept for a recovery.
-func (b *Brain) HearRecords(now time.Duration, from cell.NodeID, m *msg.Records) {
+func (b *Coordinator) HearRecords(now time.Duration, from cell.NodeID, m *msg.Records) {
 	if b.byID[from] == nil {
 		return
 	}
@@ -138,14 +138,14 @@ func (b *Brain) HearRecords(now time.Duration, from cell.NodeID, m *msg.Records)
 	}
 }
 
-func (b *Brain) noteEpoch(now time.Duration, id cell.ID, e cell.Epoch) {
+func (b *Coordinator) noteEpoch(now time.Duration, id cell.ID, e cell.Epoch) {
 	if h := &b.cells[id]; e > h.epoch {
 		h.epoch, h.epochAt = e, now
 	}
 }
 
 // Tick brings the verdicts up to date, and returns the gossip to send, if any.
-func (b *Brain) Tick(now time.Duration) *msg.Gossip {
+func (b *Coordinator) Tick(now time.Duration) *msg.Gossip {
 	view := b.detector.Tick(now)
 	b.judgeStores(now)
 	b.weighStores(now)
@@ -157,9 +157,9 @@ func (b *Brain) Tick(now time.Duration) *msg.Gossip {
 	return b.maybeGossip(now, view)
 }
 
-func (b *Brain) link(x, y cell.Site) *detect.Trust { return &b.links[min(x, y)][max(x, y)] }
+func (b *Coordinator) link(x, y cell.Site) *detect.Trust { return &b.links[min(x, y)][max(x, y)] }
 
-func (b *Brain) judgeStores(now time.Duration) {
+func (b *Coordinator) judgeStores(now time.Duration) {
 	for _, s := range b.stores {
 		b.judgeContact(now, s)
 	}
@@ -175,7 +175,7 @@ func (b *Brain) judgeStores(now time.Duration) {
 
 // stalledAlone tells a store that has stopped from a cluster that is slow. It
 // must stand out from the rest, and two other sites must be fit to take over.
-func (b *Brain) stalledAlone(now time.Duration, s *store) bool {
+func (b *Coordinator) stalledAlone(now time.Duration, s *store) bool {
 	var waits []time.Duration
 	var calm siteSet
 	for _, o := range b.stores {
@@ -194,21 +194,21 @@ func (b *Brain) stalledAlone(now time.Duration, s *store) bool {
 }
 
 // SiteDead reports whether a majority of members hear nothing from a site.
-func (b *Brain) SiteDead(site cell.Site) bool { return b.detector.SiteDead(site) }
+func (b *Coordinator) SiteDead(site cell.Site) bool { return b.detector.SiteDead(site) }
 
 // Suspects reports whether this member hears nothing from a site.
-func (b *Brain) Suspects(site cell.Site) bool { return b.detector.Suspects(site) }
+func (b *Coordinator) Suspects(site cell.Site) bool { return b.detector.Suspects(site) }
 
 // LinkCut reports whether the member at to says that it hears nothing from from.
-func (b *Brain) LinkCut(from, to cell.Site) bool { return b.detector.LinkCut(from, to) }
+func (b *Coordinator) LinkCut(from, to cell.Site) bool { return b.detector.LinkCut(from, to) }
 
 // Patience returns the silence after which this member would now suspect a site.
-func (b *Brain) Patience(site cell.Site) time.Duration { return b.detector.Patience(site) }
+func (b *Coordinator) Patience(site cell.Site) time.Duration { return b.detector.Patience(site) }
 
 // Behind counts the cells of which a store knows a higher epoch than the state
 // does. A leader leaves such a cell alone. If that lasts, the members have lost
 // committed records, and need a recovery.
-func (b *Brain) Behind(state *State) int {
+func (b *Coordinator) Behind(state *State) int {
 	n := 0
 	for _, r := range b.records(state) {
 		if b.behind(r) {
@@ -219,12 +219,12 @@ func (b *Brain) Behind(state *State) int {
 }
 
 // records returns the records of the cells in use.
-func (b *Brain) records(state *State) []cell.Record { return state.records[:b.topology.Cells()] }
+func (b *Coordinator) records(state *State) []cell.Record { return state.records[:b.topology.Cells()] }
 
 // behind lets epoch 1 pass: a seeded store may know it, and no write precedes it.
-func (b *Brain) behind(r cell.Record) bool { return b.cells[r.Cell].epoch > max(r.Epoch, 1) }
+func (b *Coordinator) behind(r cell.Record) bool { return b.cells[r.Cell].epoch > max(r.Epoch, 1) }
 
-// siteSet has room for the site of Brain.nobody.
+// siteSet has room for the site of Coordinator.nobody.
 type siteSet [cell.Sites + 1]bool
 
 func (s *siteSet) add(site cell.Site) { s[site] = true }
