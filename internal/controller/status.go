@@ -177,7 +177,7 @@ func (v view) sitesAndStores() ([]admin.Site, []admin.Store) {
 		store := admin.Store{
 			Name: n.Name, Site: v.SiteNames[n.Site], Alive: known.Health == failover.HealthUp, Health: known.Health,
 			Mode: state.Mode(n.ID), Leaving: known.Leaving, Full: known.Full, StallMillis: known.Stall.Milliseconds(),
-			DiskFault: known.DiskFault, Slow: known.Slow, Remote: coordinator.Remote(v.now, state, n.ID), Work: known.Effort.Work, CPU: known.Effort.CPU.Seconds(), WaitMillis: known.Effort.Wait.Milliseconds(),
+			DiskFault: known.DiskFault, Slow: known.Slow, Remote: coordinator.Remote(v.now, state, n.ID), Work: known.Load.Work, CPU: known.Load.CPU.Seconds(), WaitMillis: known.Load.Wait.Milliseconds(),
 		}
 		store.Unused, store.FreeBytes = !state.Added(n.ID), known.FreeBytes
 		addLoad(&store.Load, records, n.ID)

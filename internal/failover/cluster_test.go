@@ -20,7 +20,7 @@ const (
 	copyTime   = time.Second
 )
 
-var usualEffort = msg.Effort{Wait: 2 * time.Millisecond, Work: 1000, CPU: 200 * time.Millisecond}
+var usualLoad = msg.Load{Wait: 2 * time.Millisecond, Work: 1000, CPU: 200 * time.Millisecond}
 
 var siteNames = [cell.Sites]string{"a", "b", "c", "d", "e"}
 
@@ -61,9 +61,9 @@ type puppet struct {
 	// starved says that its snapshots never arrive, and deaf that its records never do.
 	starved, deaf bool
 	stalledAt     *time.Duration
-	// effort is what it says of its work, in beats that arrive late by so much.
-	effort msg.Effort
-	late   time.Duration
+	// load is what it says of its work, in beats that arrive late by so much.
+	load msg.Load
+	late time.Duration
 	// lag is the age of the oldest write in each of its pairs, whose probes are answered.
 	lag   time.Duration
 	cells [cell.Count]puppetCopy
@@ -116,7 +116,7 @@ func (c *cluster) addStore(site cell.Site) {
 			n++
 		}
 	}
-	s := &puppet{Node: cell.Node{ID: cell.FirstStore + cell.NodeID(len(c.stores)), Name: fmt.Sprint(siteNames[site], n), Site: site}, effort: usualEffort, speed: 1}
+	s := &puppet{Node: cell.Node{ID: cell.FirstStore + cell.NodeID(len(c.stores)), Name: fmt.Sprint(siteNames[site], n), Site: site}, load: usualLoad, speed: 1}
 	c.restart(s)
 	c.stores = append(c.stores, s)
 	c.topology = &cell.Topology{SiteNames: siteNames, Nodes: append(c.topology.Nodes, s.Node)}
@@ -202,8 +202,8 @@ func (c *cluster) runStore(s *puppet) {
 	}
 	s.seq++
 	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full, Leaving: s.leaving, Crowded: s.crowded, Whole: s.seq%20 == 1}
-	beat.Effort = s.effort
-	beat.Effort.At = c.now + time.Duration(s.ID)*time.Hour - s.late
+	beat.Load = s.load
+	beat.Load.At = c.now + time.Duration(s.ID)*time.Hour - s.late
 	if s.seq%100 == 1 {
 		beat.Usage = c.usage(s)
 	}
@@ -236,7 +236,7 @@ func (c *cluster) runStore(s *puppet) {
 	}
 }
 
-// usage also sets the store's effort, by costs that differ from those which the controller assumes.
+// usage also sets the store's load, by costs that differ from those which the controller assumes.
 func (c *cluster) usage(s *puppet) *msg.Usage {
 	const fixedCost, requestCost, entryCost = 50 * time.Millisecond, 100 * time.Microsecond, 90 * time.Microsecond
 	u, cpu := &msg.Usage{Cores: 8, BusyPercent: s.busyPercent, FreeBytes: cmp.Or(s.diskBytes, 1<<40)}, float64(fixedCost)
@@ -257,7 +257,7 @@ func (c *cluster) usage(s *puppet) *msg.Usage {
 		u.Copies = append(u.Copies, used)
 	}
 	if c.rates != [cell.Count]float64{} {
-		s.effort.CPU = time.Duration(cpu / s.speed)
+		s.load.CPU = time.Duration(cpu / s.speed)
 	}
 	return u
 }

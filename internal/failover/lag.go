@@ -56,7 +56,7 @@ func (d *round) norm() *usual {
 	}
 	for _, s := range d.stores {
 		if s.up() && s.beat.Paired {
-			work = append(work, s.beat.Effort.Work)
+			work = append(work, s.beat.Load.Work)
 		}
 	}
 	slices.Sort(delays)
@@ -71,7 +71,7 @@ func (d *round) lags(r cell.Record) (lags, busy bool) {
 	if delay < minLag || !home.calm() || !standby.calm() {
 		return false, false
 	}
-	return delay >= stallFactor*d.norm().delay, max(home.beat.Effort.Work, standby.beat.Effort.Work) > busyFactor*d.norm().work
+	return delay >= stallFactor*d.norm().delay, max(home.beat.Load.Work, standby.beat.Load.Work) > busyFactor*d.norm().work
 }
 
 // noteSilence notes the setback of a pair that is given up because its standby is silent.

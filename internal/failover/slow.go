@@ -53,7 +53,7 @@ const (
 	lateMemory = 30 * time.Second
 )
 
-// slowness is what a member makes of a store's Efforts. Its times are on the
+// slowness is what a member makes of a store's Loads. Its times are on the
 // attentive clock, but for those that hear notes.
 type slowness struct {
 	// transit is the least that a beat has taken, plus the difference between the
@@ -74,7 +74,7 @@ type slowness struct {
 
 // timeBeat sees the queues outside the store's process, which the store cannot.
 func (s *store) timeBeat(now time.Duration, b *msg.Beat) {
-	took, passed := now-b.Effort.At, now-s.beatAt
+	took, passed := now-b.Load.At, now-s.beatAt
 	faded := time.Duration(float64(s.late) * passed.Seconds() / lateMemory.Seconds())
 	if s.transit += passed/clockDrift + faded; s.seq == 0 || took < s.transit {
 		s.transit = took
@@ -82,7 +82,7 @@ func (s *store) timeBeat(now time.Duration, b *msg.Beat) {
 	s.late = took - s.transit
 }
 
-func (s *store) wait() time.Duration { return max(s.beat.Effort.Wait, s.late) }
+func (s *store) wait() time.Duration { return max(s.beat.Load.Wait, s.late) }
 
 // slowFor returns how much longer a slow store must be well.
 func (s *store) slowFor(clock time.Duration) time.Duration {
@@ -147,7 +147,7 @@ func (b *Coordinator) survey(clock time.Duration) (f field) {
 	slices.Sort(waits)
 	long := max(longWait, stallFactor*waits[len(waits)/2])
 	for _, s := range b.stores {
-		if s.strained = s.up() && (s.wait() >= long || s.beat.Effort.Shedding && s.wait() >= sheddingWait); !s.up() {
+		if s.strained = s.up() && (s.wait() >= long || s.beat.Load.Shedding && s.wait() >= sheddingWait); !s.up() {
 			continue
 		}
 		if f.up++; s.strained || s.beat.Crowded {
@@ -165,7 +165,7 @@ func (b *Coordinator) survey(clock time.Duration) (f field) {
 		default:
 			f.paired++
 			f.busy = append(f.busy, s.busy())
-			f.work, f.cpu = append(f.work, s.beat.Effort.Work), append(f.cpu, s.beat.Effort.CPU)
+			f.work, f.cpu = append(f.work, s.beat.Load.Work), append(f.cpu, s.beat.Load.CPU)
 		}
 	}
 	slices.Sort(f.work)
@@ -180,7 +180,7 @@ func (f *field) lags(s *store) bool {
 	if len(f.work) < 2 {
 		return false
 	}
-	last, own := len(f.work)-1, &s.beat.Effort
+	last, own := len(f.work)-1, &s.beat.Load
 	work, cpu := float64(f.work[last*3/4]), float64(f.cpu[last/2])
 	share := lagShare
 	if f.busy[last/2] >= fullShare {

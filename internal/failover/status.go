@@ -77,8 +77,8 @@ type StoreStatus struct {
 	Health        Health
 	Leaving, Full bool
 	// Slow says that the store has lost its cells for slowness, or is to.
-	Slow   bool
-	Effort msg.Effort
+	Slow bool
+	Load msg.Load
 	// Stall is from its latest beat, and Age is the time since that.
 	Stall, Age time.Duration
 	DiskFault  bool
@@ -88,7 +88,7 @@ type StoreStatus struct {
 // Store describes a store.
 func (b *Coordinator) Store(now time.Duration, id cell.NodeID) StoreStatus {
 	s := b.store(id)
-	return StoreStatus{s.health, s.beat.Leaving, s.beat.Full, s.slow, s.beat.Effort, s.beat.Stall, now - s.beatAt, s.beat.DiskFault, s.freeBytes}
+	return StoreStatus{s.health, s.beat.Leaving, s.beat.Full, s.slow, s.beat.Load, s.beat.Stall, now - s.beatAt, s.beat.DiskFault, s.freeBytes}
 }
 
 // Cell describes a cell. It works on any member, and changes nothing.

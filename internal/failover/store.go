@@ -175,7 +175,7 @@ func (s *store) busy() float64 {
 	if s.cores == 0 {
 		return 0
 	}
-	return s.beat.Effort.CPU.Seconds() / float64(s.cores)
+	return s.beat.Load.CPU.Seconds() / float64(s.cores)
 }
 
 // proc names the store's copy of a cell in its present life. Without a whole

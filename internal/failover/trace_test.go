@@ -27,7 +27,7 @@ import (
 //	cut SITE [SITE [one-way]], part STORE STORE, heal
 //	flap SITE N                  cuts a site off N times, for a second each, and shows no moves
 //	kill|start|wipe|leave|fill|starve|deafen|stall|unstall|strain|crowd|uncrowd STORE…; damage STORE CELL
-//	effort STORE… [wait=D] [late=D] [work=N] [cpu=D] [shedding]   the usual is work=1000 cpu=200ms
+//	load STORE… [wait=D] [late=D] [work=N] [cpu=D] [shedding]   the usual is work=1000 cpu=200ms
 //	lag DURATION STORE…          writes wait so long in these stores' pairs, while probes pass
 //	rate N [CELL]                requests a second, for each cell or for one; speed FACTOR STORE…
 //	machine PERCENT STORE…       these stores' machines are so busy
@@ -151,8 +151,8 @@ func (s *script) do(words []string) {
 		}
 	case "stores":
 		s.showStores()
-	case "effort":
-		s.setEffort(args)
+	case "load":
+		s.setLoad(args)
 	case "elect":
 		s.elect(site(args[0]))
 	case "lose-controller":
@@ -197,7 +197,7 @@ func (s *script) fault(kind string, store *puppet) {
 	case "fill":
 		store.full = true
 	case "strain":
-		store.effort.Wait, store.effort.Shedding, store.effort.Work = 60*time.Millisecond, true, 700
+		store.load.Wait, store.load.Shedding, store.load.Work = 60*time.Millisecond, true, 700
 	case "crowd", "uncrowd":
 		store.crowded = kind == "crowd"
 	case "deafen":
@@ -213,24 +213,24 @@ func (s *script) fault(kind string, store *puppet) {
 	}
 }
 
-func (s *script) setEffort(args []string) {
+func (s *script) setLoad(args []string) {
 	var stores []*puppet
-	effort, late := usualEffort, time.Duration(0)
-	durations := map[string]*time.Duration{"wait": &effort.Wait, "cpu": &effort.CPU, "late": &late}
+	load, late := usualLoad, time.Duration(0)
+	durations := map[string]*time.Duration{"wait": &load.Wait, "cpu": &load.CPU, "late": &late}
 	for _, arg := range args {
 		switch key, value, _ := strings.Cut(arg, "="); {
 		case durations[key] != nil:
 			*durations[key] = must(time.ParseDuration(value))
 		case key == "work":
-			effort.Work = must(strconv.ParseUint(value, 10, 64))
+			load.Work = must(strconv.ParseUint(value, 10, 64))
 		case key == "shedding":
-			effort.Shedding = true
+			load.Shedding = true
 		default:
 			stores = append(stores, s.named(arg))
 		}
 	}
 	for _, store := range stores {
-		store.effort, store.late = effort, late
+		store.load, store.late = load, late
 	}
 }
 
@@ -329,7 +329,7 @@ func (s *script) showStores() {
 				roles[role]++
 			}
 		}
-		s.printf("%s %3d %v", store.Name, roles, store.effort.CPU.Round(10*time.Millisecond))
+		s.printf("%s %3d %v", store.Name, roles, store.load.CPU.Round(10*time.Millisecond))
 	}
 	if s.cellBytes > 0 {
 		s.printf("no room after each site's loss: %v; overfull: %t", s.coordinators[s.leader].Unabsorbed(s.now, s.state), s.overfull > 0)

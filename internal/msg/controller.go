@@ -33,7 +33,7 @@ type Beat struct {
 	Crowded bool
 	// Paired says that the store is in some cell's pair, or in a plan.
 	Paired bool
-	Effort Effort
+	Load   Load
 	// Whole says that Reports has every copy that has data, has a part in its
 	// record or has a boot id of its own. Otherwise it has only urgent ones.
 	Whole   bool
@@ -44,8 +44,8 @@ type Beat struct {
 	Usage *Usage
 }
 
-// Effort says how hard a store finds its work, and how much it gets done.
-type Effort struct {
+// Load says how hard a store finds its work, and how much it gets done.
+type Load struct {
 	// At is the store's monotonic clock, by which a member sees that beats come late.
 	At time.Duration
 	// Wait is the longest that a message or a timer has waited in the last 0.4 s,
@@ -143,14 +143,14 @@ func (m *Beat) code(c *codec.Coder) {
 	codec.Bool(c, &m.Leaving)
 	codec.Bool(c, &m.Crowded)
 	codec.Bool(c, &m.Paired)
-	codec.Struct(c, &m.Effort, codeEffort)
+	codec.Struct(c, &m.Load, codeLoad)
 	codec.Bool(c, &m.Whole)
 	codec.Slice(c, &m.Reports, cell.Count, CodeReport)
 	codec.Bool(c, &m.DiskFault)
 	codec.Optional(c, &m.Usage, codeUsage)
 }
 
-func codeEffort(c *codec.Coder, e *Effort) {
+func codeLoad(c *codec.Coder, e *Load) {
 	codec.Int(c, &e.At)
 	codec.Int(c, &e.Wait)
 	codec.Bool(c, &e.Shedding)

@@ -47,7 +47,7 @@ func (m *Digest) Unpack(t *cell.Topology, aggregator cell.NodeID) iter.Seq2[Addr
 				inner, _ := Decode(encoded) // One that fails to decode is nil, and so of no kind.
 				switch inner := inner.(type) {
 				case *Beat:
-					inner.Effort.At += b.Held // The wait says nothing of the store's own queues.
+					inner.Load.At += b.Held // The wait says nothing of the store's own queues.
 				case *Subscribe, *Health:
 				default:
 					continue

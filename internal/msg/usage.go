@@ -20,7 +20,7 @@ type Usage struct {
 type CopyUsage struct {
 	Cell  cell.ID
 	Bytes uint64
-	// Answers is in the units of Effort.Work, and Entries counts those sent to the standby.
+	// Answers is in the units of Load.Work, and Entries counts those sent to the standby.
 	Answers, Entries uint64
 	// Cold says that the store has yet to load what it keeps in memory for the copy.
 	Cold bool

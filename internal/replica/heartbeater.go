@@ -20,7 +20,7 @@ type Vitals struct {
 	Stall         time.Duration
 	Full, Leaving bool
 	DiskFault     bool
-	Effort        msg.Effort
+	Load          msg.Load
 	// Handshakes counts the handshakes that gateways have begun.
 	Handshakes uint64
 	// Connected reports whether the store has a connection to a node.
@@ -128,7 +128,7 @@ func (l *Heartbeater) beat(now time.Duration, v Vitals) {
 	}
 	l.seq++
 	beat := &msg.Beat{Boot: l.self.Boot, Seq: l.seq, Stall: v.Stall, Full: v.Full, Leaving: v.Leaving, Crowded: l.crowded}
-	beat.Paired, beat.Effort, beat.DiskFault = l.Duties() > 0, v.Effort, v.DiskFault
+	beat.Paired, beat.Load, beat.DiskFault = l.Duties() > 0, v.Load, v.DiskFault
 	if beat.Whole = now >= l.wholeAt; beat.Whole {
 		l.wholeAt = now.Truncate(wholeInterval) + wholeInterval
 	}

@@ -75,7 +75,7 @@ func (s *storeHost) die() {
 
 func (s *storeHost) beat() {
 	s.heartbeater.Tick(s.clock(), replica.Vitals{
-		Stall: s.stall(), Full: s.full, Leaving: s.leaving, Effort: s.effort(),
+		Stall: s.stall(), Full: s.full, Leaving: s.leaving, Load: s.load(),
 		Fetched:   func(id cell.ID) uint64 { return s.copies[id].fetched() },
 		Connected: func(id cell.NodeID) bool { return s.connected(s.w.node(id)) },
 	})
@@ -93,13 +93,13 @@ func (s *storeHost) connected(to *node) bool {
 	return ever && s.w.now-at < redialAfter
 }
 
-// effort is made up, as work takes no time here. Its clock is true: no real one
+// load is made up, as work takes no time here. Its clock is true: no real one
 // drifts as these do.
-func (s *storeHost) effort() msg.Effort {
+func (s *storeHost) load() msg.Load {
 	if s.starved > 0 {
-		return msg.Effort{At: s.w.now, Wait: starvedFor, Shedding: true, Work: 300, CPU: 50 * time.Millisecond}
+		return msg.Load{At: s.w.now, Wait: starvedFor, Shedding: true, Work: 300, CPU: 50 * time.Millisecond}
 	}
-	return msg.Effort{At: s.w.now, Work: 1000, CPU: 200 * time.Millisecond}
+	return msg.Load{At: s.w.now, Work: 1000, CPU: 200 * time.Millisecond}
 }
 
 func (s *storeHost) receive(from msg.Addr, m msg.Message) {

@@ -65,7 +65,7 @@ func (s *store) enqueue(w *worker, a arrival) {
 
 // Send implements replica.Host, for every worker.
 func (s *store) Send(to msg.Addr, m msg.Message) {
-	s.effort.sent(m)
+	s.meter.sent(m)
 	if r, ok := m.(*msg.Reply); ok {
 		s.metrics.replies[r.Status].Inc()
 	}

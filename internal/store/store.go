@@ -47,7 +47,7 @@ type store struct {
 	pump         *wire.Pump
 	pacer        *pacer
 	workers      []*worker
-	effort       effort
+	meter        loadMeter
 	controlPlane controlPlane
 	metrics      metrics
 	faults       diskFaults
@@ -157,7 +157,7 @@ func (s *store) pokeAll() {
 func (s *store) vitals() replica.Vitals {
 	v := replica.Vitals{Stall: s.engine.Stall(), Full: s.engine.Full(), Leaving: s.leaving.Load(), Handshakes: s.net.Handshakes(), Fetched: s.backfill.Fetched}
 	now := clock.Now()
-	v.Effort, v.DiskFault, v.Usage = s.measureEffort(now), s.faults.recent(), s.usage.Load()
+	v.Load, v.DiskFault, v.Usage = s.measureLoad(now), s.faults.recent(), s.usage.Load()
 	for _, w := range s.workers {
 		v.Stall = max(v.Stall, w.stall(now))
 	}

@@ -38,7 +38,7 @@ func (s *store) measureUsage(span time.Duration, load float64) *msg.Usage {
 	u.BusyPercent = uint32(100 * load)
 	rate := func(work int64) uint64 { return uint64(math.Round(float64(work) / workUnit / span.Seconds())) }
 	for i := range cell.Count {
-		id, work := cell.ID(i), &s.effort.cells[i]
+		id, work := cell.ID(i), &s.meter.cells[i]
 		c := msg.CopyUsage{Cell: id, Answers: rate(work.answers.Swap(0)), Entries: rate(work.entries.Swap(0)), Cold: cold[id]}
 		if applied, bytes := states.Describe(id); applied.Position > 0 {
 			c.Bytes = bytes

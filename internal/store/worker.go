@@ -132,7 +132,7 @@ func (w *worker) stall(now time.Duration) time.Duration {
 }
 
 func (w *worker) step(now time.Duration, a arrival) {
-	w.effort.took(a.m, now-a.at)
+	w.meter.took(a.m, now-a.at)
 	w.group.Step(now, a.from, a.m)
 }
 

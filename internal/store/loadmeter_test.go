@@ -9,10 +9,10 @@ import (
 	"github.com/ferrowise/cellgate/internal/replica"
 )
 
-func TestEffort(t *testing.T) {
-	var e effort
+func TestLoadMeter(t *testing.T) {
+	var e loadMeter
 	now, cpu := time.Hour, time.Minute
-	run := func(d time.Duration, eachTick func()) (got msg.Effort) {
+	run := func(d time.Duration, eachTick func()) (got msg.Load) {
 		for end := now + d; now < end; now += replica.TickInterval {
 			eachTick()
 			got = e.measure(now, false, func() time.Duration { return cpu })
@@ -20,7 +20,7 @@ func TestEffort(t *testing.T) {
 		got.At = 0
 		return got
 	}
-	expect := func(what string, got, want msg.Effort) {
+	expect := func(what string, got, want msg.Load) {
 		t.Helper()
 		if got != want {
 			t.Errorf("%s: got %+v, want %+v", what, got, want)
@@ -33,13 +33,13 @@ func TestEffort(t *testing.T) {
 		e.sent(entries)
 		e.sent(&msg.Reply{})
 		e.sent(&msg.Reply{Body: make([]byte, 4*replyBytesPerUnit)})
-	}), msg.Effort{Wait: 5 * time.Millisecond, Work: 100 * (2 + 2 + 1 + 5), CPU: 300 * time.Millisecond})
-	expect("refusing", run(2*time.Second, func() { e.sent(&msg.Reply{Status: msg.Overloaded}) }), msg.Effort{Shedding: true, Work: 25})
-	expect("idle", run(2*time.Second, func() {}), msg.Effort{})
+	}), msg.Load{Wait: 5 * time.Millisecond, Work: 100 * (2 + 2 + 1 + 5), CPU: 300 * time.Millisecond})
+	expect("refusing", run(2*time.Second, func() { e.sent(&msg.Reply{Status: msg.Overloaded}) }), msg.Load{Shedding: true, Work: 25})
+	expect("idle", run(2*time.Second, func() {}), msg.Load{})
 
 	now += 700 * time.Millisecond
 	if got := run(300*time.Millisecond, func() {}); got.Wait < 700*time.Millisecond-spellTime {
 		t.Errorf("a pause of 700ms shows as a wait of %v", got.Wait)
 	}
-	expect("after a pause", run(200*time.Millisecond, func() {}), msg.Effort{})
+	expect("after a pause", run(200*time.Millisecond, func() {}), msg.Load{})
 }

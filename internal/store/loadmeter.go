@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// An Effort's rates cover rateSpells spells, and its distress the last distressSpells.
+	// A Load's rates cover rateSpells spells, and its distress the last distressSpells.
 	spellTime                  = 100 * time.Millisecond
 	rateSpells, distressSpells = 10, 4
 	// workUnit is how many refusals count as one answer. They cost more than that,
@@ -22,9 +22,9 @@ const (
 	replyBytesPerUnit = 256
 )
 
-// effort measures how hard the store finds its work, and how much it gets done,
+// loadMeter measures how hard the store finds its work, and how much it gets done,
 // so that the controller can tell a slow store from a busy one.
-type effort struct {
+type loadMeter struct {
 	// These gather the present spell. work is counted in refusals.
 	work, wait atomic.Int64
 	refused    atomic.Bool
@@ -34,7 +34,7 @@ type effort struct {
 	mu sync.Mutex
 	// spells has the latest, oldest first.
 	spells [rateSpells + 1]spell
-	latest msg.Effort
+	latest msg.Load
 }
 
 // spell has the totals at its end, and the worst that happened within it.
@@ -45,7 +45,7 @@ type spell struct {
 }
 
 // took counts a message that a worker is about to act on, after it queued for wait.
-func (e *effort) took(m msg.Message, wait time.Duration) {
+func (e *loadMeter) took(m msg.Message, wait time.Duration) {
 	e.waited(wait)
 	if m, ok := m.(*msg.Append); ok && len(m.Entries) > 0 {
 		e.work.Add(workUnit * int64(len(m.Entries)))
@@ -53,7 +53,7 @@ func (e *effort) took(m msg.Message, wait time.Duration) {
 }
 
 // sent counts a message that the store has produced.
-func (e *effort) sent(m msg.Message) {
+func (e *loadMeter) sent(m msg.Message) {
 	switch m := m.(type) {
 	case *msg.Append:
 		work := workUnit * int64(len(m.Entries))
@@ -73,18 +73,18 @@ func (e *effort) sent(m msg.Message) {
 }
 
 // waited may lose one of two waits that are noted at once, which a spell can spare.
-func (e *effort) waited(wait time.Duration) {
+func (e *loadMeter) waited(wait time.Duration) {
 	if int64(wait) > e.wait.Load() {
 		e.wait.Store(int64(wait))
 	}
 }
 
 // spellWait is the longest wait in the present spell.
-func (e *effort) spellWait() time.Duration { return time.Duration(e.wait.Load()) }
+func (e *loadMeter) spellWait() time.Duration { return time.Duration(e.wait.Load()) }
 
 // measure must be called at every tick, since a spell that ends late counts as a wait.
 // Spells end at multiples of spellTime, where even a calm store ticks. cpu is called only when one ends.
-func (e *effort) measure(now time.Duration, throttling bool, cpu func() time.Duration) msg.Effort {
+func (e *loadMeter) measure(now time.Duration, throttling bool, cpu func() time.Duration) msg.Load {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if last := e.spells[rateSpells].end; last == 0 {
@@ -101,10 +101,10 @@ func (e *effort) measure(now time.Duration, throttling bool, cpu func() time.Dur
 	return e.latest
 }
 
-func (e *effort) sum() msg.Effort {
+func (e *loadMeter) sum() msg.Load {
 	first, last := &e.spells[0], &e.spells[rateSpells]
 	span := last.end - first.end
-	sum := msg.Effort{
+	sum := msg.Load{
 		Work: uint64(float64(last.work-first.work) / workUnit / span.Seconds()),
 		CPU:  time.Duration(float64(last.cpu-first.cpu) / span.Seconds()),
 	}
@@ -114,8 +114,8 @@ func (e *effort) sum() msg.Effort {
 	return sum
 }
 
-func (s *store) measureEffort(now time.Duration) msg.Effort {
+func (s *store) measureLoad(now time.Duration) msg.Load {
 	load := s.load.Load()
-	s.effort.waited(load.Transit)
-	return s.effort.measure(now, load.Held > 0, threads.CPUTime)
+	s.meter.waited(load.Transit)
+	return s.meter.measure(now, load.Held > 0, threads.CPUTime)
 }
