@@ -115,7 +115,7 @@ func (l *Lab) applySpec(ctx context.Context, spec *wan.Spec) error {
 	return each(ctx, SiteNames[:], func(ctx context.Context, site string) error {
 		p := l.process(proxyName(site))
 		if !p.running() {
-			threads := proxyEffort(runtime.NumCPU()).Threads + 1
+			threads := proxyAccuracy(runtime.NumCPU()).Threads + 1
 			if err := p.start(l.command(threads, "lab", "proxy", "--dir", l.dir, site)); err != nil {
 				return err
 			}

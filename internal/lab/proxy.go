@@ -17,18 +17,18 @@ import (
 // nothing, so only those who can write that file can change the network.
 const reloadPath = "/reload"
 
-// proxyEffort gives up some accuracy on a small machine, where every wake-up of
+// proxyAccuracy gives up some accuracy on a small machine, where every wake-up of
 // a proxy takes a core from a node.
-func proxyEffort(cores int) wan.Effort {
+func proxyAccuracy(cores int) wan.Accuracy {
 	const coresPerThread, fewCores = 16, 8
 	if cores == 1 {
 		// Heartbeats alone would fill the core, and a packet would wait longer than this for it.
-		return wan.Effort{Threads: 1, Tick: 10 * time.Millisecond, InStep: true}
+		return wan.Accuracy{Threads: 1, Tick: 10 * time.Millisecond, InStep: true}
 	}
 	if cores < fewCores {
-		return wan.Effort{Threads: 1, Tick: time.Millisecond}
+		return wan.Accuracy{Threads: 1, Tick: time.Millisecond}
 	}
-	return wan.Effort{Threads: max(1, cores/coresPerThread), Tick: 250 * time.Microsecond}
+	return wan.Accuracy{Threads: max(1, cores/coresPerThread), Tick: 250 * time.Microsecond}
 }
 
 // ProxyPIDs returns each site's proxy's process id, or zero for one that is down.
@@ -47,7 +47,7 @@ func (l *Lab) RunProxy(ctx context.Context, siteName string, log *slog.Logger) e
 		return err
 	}
 	threads.Prompt()
-	proxy, err := wan.NewProxy(site, proxyEffort(runtime.NumCPU()), log)
+	proxy, err := wan.NewProxy(site, proxyAccuracy(runtime.NumCPU()), log)
 	if err != nil {
 		return err
 	}

@@ -26,8 +26,8 @@ const (
 // loop carries many connections on one thread. Goroutines and Go timers would
 // be simpler, but an idle Go process sleeps in whole milliseconds.
 type loop struct {
-	poller poll.Poller
-	effort Effort
+	poller   poll.Poller
+	accuracy Accuracy
 
 	// mu is held through each turn, so that whoever takes it finds no write
 	// under way. That is what puts a cut in force at once.
@@ -39,8 +39,8 @@ type loop struct {
 	stopped  bool
 }
 
-func newLoop(p poll.Poller, effort Effort) *loop {
-	return &loop{poller: p, effort: effort, spec: &Spec{}, sockets: map[int]*end{}, buffer: make([]byte, readBytes)}
+func newLoop(p poll.Poller, accuracy Accuracy) *loop {
+	return &loop{poller: p, accuracy: accuracy, spec: &Spec{}, sockets: map[int]*end{}, buffer: make([]byte, readBytes)}
 }
 
 // check stops the process on an error that only a bug can cause.
@@ -85,7 +85,7 @@ func (l *loop) run() {
 		if !ok {
 			return
 		}
-		until, lazy := l.effort.wait(start, next)
+		until, lazy := l.accuracy.wait(start, next)
 		timeout := until - clock.Now()
 		if timeout <= lazy {
 			l.poller.Sleep(timeout)

@@ -35,8 +35,8 @@ type Proxy struct {
 	accepting, looping sync.WaitGroup
 }
 
-// Effort trades a proxy's CPU against its accuracy.
-type Effort struct {
+// Accuracy says how much CPU a proxy spends on keeping its delays exact.
+type Accuracy struct {
 	// Threads share the connections. The process needs one more in GOMAXPROCS.
 	Threads int
 	// Tick is the shortest time between a thread's deliveries. A packet may be
@@ -49,7 +49,7 @@ type Effort struct {
 
 // wait returns when a loop's next turn is, given when its last began and when a
 // packet is due. The loop may sleep deaf to its sockets if that is within lazy.
-func (e Effort) wait(began, due time.Duration) (until, lazy time.Duration) {
+func (e Accuracy) wait(began, due time.Duration) (until, lazy time.Duration) {
 	if e.InStep {
 		return max(due+e.Tick-1, began+e.Tick).Truncate(e.Tick), e.Tick
 	}
@@ -57,19 +57,19 @@ func (e Effort) wait(began, due time.Duration) (until, lazy time.Duration) {
 }
 
 // NewProxy starts a site's proxy. It has no routes yet.
-func NewProxy(site cell.Site, effort Effort, log *slog.Logger) (*Proxy, error) {
-	return newProxy(site, effort, log, poll.New)
+func NewProxy(site cell.Site, accuracy Accuracy, log *slog.Logger) (*Proxy, error) {
+	return newProxy(site, accuracy, log, poll.New)
 }
 
-func newProxy(site cell.Site, effort Effort, log *slog.Logger, makePoller func() (poll.Poller, error)) (*Proxy, error) {
+func newProxy(site cell.Site, accuracy Accuracy, log *slog.Logger, makePoller func() (poll.Poller, error)) (*Proxy, error) {
 	p := &Proxy{site: site, log: log, listeners: map[Route]*net.TCPListener{}}
-	for range effort.Threads {
+	for range accuracy.Threads {
 		poller, err := makePoller()
 		if err != nil {
 			p.Close()
 			return nil, err
 		}
-		l := newLoop(poller, effort)
+		l := newLoop(poller, accuracy)
 		p.loops = append(p.loops, l)
 		p.looping.Go(l.run)
 	}

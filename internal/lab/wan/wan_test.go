@@ -46,7 +46,7 @@ func newRig(t testing.TB, makePoller func() (poll.Poller, error)) *rig {
 	r.target, err = net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(anyPort))
 	must(t, err)
 	t.Cleanup(func() { _ = r.target.Close() })
-	r.proxy, err = newProxy(0, Effort{Threads: 1, Tick: 250 * time.Microsecond}, slog.New(slog.DiscardHandler), makePoller)
+	r.proxy, err = newProxy(0, Accuracy{Threads: 1, Tick: 250 * time.Microsecond}, slog.New(slog.DiscardHandler), makePoller)
 	must(t, err)
 	t.Cleanup(r.proxy.Close)
 	r.spec.Routes = []Route{{From: 0, To: 1, Listen: anyPort, Target: netip.MustParseAddrPort(r.target.Addr().String()), Push: true}}
@@ -267,7 +267,7 @@ func TestALoopIsFilledBeforeTheNextIsUsed(t *testing.T) {
 	for sizes, want := range map[[2]int]int{{0, 0}: 0, {fullSockets - 1, 0}: 0, {fullSockets, 9}: 1, {fullSockets + 2, fullSockets}: 1} {
 		var p Proxy
 		for _, size := range sizes {
-			l := newLoop(nil, Effort{})
+			l := newLoop(nil, Accuracy{})
 			for fd := range size {
 				l.sockets[fd] = nil
 			}
@@ -281,14 +281,14 @@ func TestALoopIsFilledBeforeTheNextIsUsed(t *testing.T) {
 
 func TestProxiesInStepDeliverTogetherAndNeverEarly(t *testing.T) {
 	const ms = time.Millisecond
-	effort := Effort{Tick: 10 * ms, InStep: true}
+	accuracy := Accuracy{Tick: 10 * ms, InStep: true}
 	for _, c := range []struct{ began, due, want time.Duration }{
 		{100 * ms, 101 * ms, 110 * ms},
 		{107 * ms, 110 * ms, 110 * ms},
 		{103 * ms, 110*ms + 1, 120 * ms},
 		{110 * ms, 110 * ms, 120 * ms},
 	} {
-		if got, _ := effort.wait(c.began, c.due); got != c.want {
+		if got, _ := accuracy.wait(c.began, c.due); got != c.want {
 			t.Errorf("after a turn at %v, a packet due at %v leaves at %v, want %v", c.began, c.due, got, c.want)
 		}
 	}
