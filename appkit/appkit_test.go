@@ -209,7 +209,7 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 		}
 		for _, h := range w {
 			for key := range h.state {
-				if h.Pending() > 0 || key[0] == tableBatch || key[0] == tableQueue {
+				if h.Pending() > 0 || key[0] == tableGroup || key[0] == tableQueue {
 					t.Fatalf("seed %d: cell %d still has %q", seed, h.id, key)
 				}
 			}
@@ -222,14 +222,14 @@ func TestOnlyAppliedMessagesLeaveAndAFullQueueRefuses(t *testing.T) {
 	post := func(key int, to string) string {
 		return w.execute("ada", posting("ada", fmt.Sprint(key), note{To: []string{to}}))
 	}
-	for i := range maxQueueBatches {
+	for i := range maxQueueGroups {
 		post(i, "bob")
 	}
 	if full, other := post(-1, "bob"), post(-1, "cy"); full != "overloaded replayed=false final=false" || other != `"" replayed=false final=true` {
 		t.Errorf("to the stuck cell: %s; to another: %s", full, other)
 	}
 	h := w.home(cellgate.CellOf("ada"))
-	for _, c := range []struct{ applied, maxRead, want int }{{0, 100, 0}, {3, 100, 3}, {1000, 100, 100}, {1000, 1000, maxParcelBatches}} {
+	for _, c := range []struct{ applied, maxRead, want int }{{0, 100, 0}, {3, 100, 3}, {1000, 100, 100}, {1000, 1000, maxParcelGroups}} {
 		if _, read, err := h.Parcel(h.state, bob, cellgate.Position(c.applied), c.maxRead); read != c.want || err != nil {
 			t.Errorf("%+v: read %d, %v", c, read, err)
 		}

@@ -10,9 +10,9 @@ import (
 
 // The first byte of a key in the state. A name holds no control character, so a zero byte ends it.
 const (
-	tableCursor = 'c' // source cell            -> the mark of the last batch that was handled
+	tableCursor = 'c' // source cell            -> the mark of the last group that was handled
 	tableKey    = 'k' // id, 0, idempotency key -> outcome
-	tableBatch  = 'o' // destination cell, mark -> batch
+	tableGroup  = 'o' // destination cell, mark -> group
 	tableQueue  = 'q' // destination cell       -> queue
 	tableRecord = 'r' // id, 0, name            -> the application's JSON
 )
@@ -21,8 +21,8 @@ func keyOf(table byte, id, name string) []byte {
 	return append(append(append([]byte{table}, id...), 0), name...)
 }
 
-func batchKey(to cellgate.Cell, m cellgate.Mark) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{tableBatch, byte(to)}, uint64(m.Epoch)), uint64(m.Position))
+func groupKey(to cellgate.Cell, m cellgate.Mark) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{tableGroup, byte(to)}, uint64(m.Epoch)), uint64(m.Position))
 }
 
 func recordRow(key, value []byte) ([]any, error) {

@@ -9,21 +9,21 @@ import (
 	"github.com/ferrowise/cellgate/kv"
 )
 
-// The messages that one log entry sends to one cell are a batch, named by the entry's mark.
-// A cell's unsettled batches are a linked list on disk, so a failover reads only the ends.
+// The messages that one log entry sends to one cell are a group, named by the entry's mark.
+// A cell's unsettled groups are a linked list on disk, so a failover reads only the ends.
 //
-// A parcel always starts at the oldest batch, and a batch is removed only on the word of the
-// receiver's applied state. So however late a parcel is, the receiver has handled every batch
+// A parcel always starts at the oldest group, and a group is removed only on the word of the
+// receiver's applied state. So however late a parcel is, the receiver has handled every group
 // before it, and one mark for each sender, the cursor, tells new from old. The receipt is that cursor.
 
 const (
-	// maxQueueBatches bounds the batches for one cell. Beyond it, writes that send there are refused.
-	maxQueueBatches = 25_000
-	// A parcel ends with the batch that reaches either of these.
-	maxParcelBatches, maxParcelBytes = 256, 64 << 10
-	// recentBatches is how many of a queue's batches may be read with no regard for maxRead. That
-	// budget is for backlogs, and the batches of a short queue are new, and so still in memory.
-	recentBatches = 64
+	// maxQueueGroups bounds the groups for one cell. Beyond it, writes that send there are refused.
+	maxQueueGroups = 25_000
+	// A parcel ends with the group that reaches either of these.
+	maxParcelGroups, maxParcelBytes = 256, 64 << 10
+	// recentGroups is how many of a queue's groups may be read with no regard for maxRead. That
+	// budget is for backlogs, and the groups of a short queue are new, and so still in memory.
+	recentGroups = 64
 )
 
 type queue struct {
@@ -37,22 +37,22 @@ func (q *queue) code(k *codec.Coder) {
 	codec.Int(k, &q.length)
 }
 
-type batch struct {
-	// next is zero in the last batch of a queue.
+type group struct {
+	// next is zero in the last group of a queue.
 	mark, next cellgate.Mark
 	messages   []call
 }
 
-func (b *batch) code(k *codec.Coder) {
+func (b *group) code(k *codec.Coder) {
 	cellgate.CodeMark(k, &b.mark)
 	cellgate.CodeMark(k, &b.next)
 	codec.Slice(k, &b.messages, 2*MaxChangeBytes, func(k *codec.Coder, c *call) { c.code(k) })
 }
 
-type parcel []batch
+type parcel []group
 
 func (p *parcel) code(k *codec.Coder) {
-	codec.Slice(k, (*[]batch)(p), maxParcelBatches, func(k *codec.Coder, b *batch) { b.code(k) })
+	codec.Slice(k, (*[]group)(p), maxParcelGroups, func(k *codec.Coder, b *group) { b.code(k) })
 }
 
 func markCode(m *cellgate.Mark) func(*codec.Coder) {
@@ -77,8 +77,8 @@ func (m *machine) saveQueue(tx kv.Tx, to cellgate.Cell) {
 	}
 }
 
-func readBatch(state getter, to cellgate.Cell, mark cellgate.Mark) (b batch, err error) {
-	key := batchKey(to, mark)
+func readGroup(state getter, to cellgate.Cell, mark cellgate.Mark) (b group, err error) {
+	key := groupKey(to, mark)
 	found, err := read(state, key, b.code)
 	if err == nil && !found {
 		err = malformed(key)
@@ -89,7 +89,7 @@ func readBatch(state getter, to cellgate.Cell, mark cellgate.Mark) (b batch, err
 func destination(c call) cellgate.Cell { return cellgate.CellOf(c.id) }
 
 func (m *machine) wouldOverfill(messages []call) bool {
-	return slices.ContainsFunc(messages, func(c call) bool { return m.queues[destination(c)].length >= maxQueueBatches })
+	return slices.ContainsFunc(messages, func(c call) bool { return m.queues[destination(c)].length >= maxQueueGroups })
 }
 
 // enqueue stores all of an entry's messages for other cells.
@@ -104,15 +104,15 @@ func (m *machine) enqueue(tx kv.Tx, mark cellgate.Mark, messages []call) error {
 		if q.length == 0 {
 			q.first = mark
 		} else {
-			last, err := readBatch(tx, to, q.last)
+			last, err := readGroup(tx, to, q.last)
 			if err != nil {
 				return err
 			}
 			last.next = mark
-			tx.Put(batchKey(to, q.last), encode(nil, last.code))
+			tx.Put(groupKey(to, q.last), encode(nil, last.code))
 		}
-		b := batch{mark: mark, messages: messages[:n]}
-		tx.Put(batchKey(to, mark), encode(nil, b.code))
+		b := group{mark: mark, messages: messages[:n]}
+		tx.Put(groupKey(to, mark), encode(nil, b.code))
 		q.last, q.length, messages = mark, q.length+1, messages[n:]
 		m.saveQueue(tx, to)
 	}
@@ -127,22 +127,22 @@ func (m *machine) Mail(applied cellgate.Position, visit func(to cellgate.Cell)) 
 	}
 }
 
-func (m *machine) Pending() (batches int) {
+func (m *machine) Pending() (groups int) {
 	for to := range m.queues {
-		batches += m.queues[to].length
+		groups += m.queues[to].length
 	}
-	return batches
+	return groups
 }
 
 func (m *machine) Parcel(state kv.Reader, to cellgate.Cell, applied cellgate.Position, maxRead int) (body []byte, read int, err error) {
 	q := m.queues[to]
-	most, backlog := min(q.length, maxParcelBatches), q.length > recentBatches
+	most, backlog := min(q.length, maxParcelGroups), q.length > recentGroups
 	if backlog {
 		most = min(most, maxRead)
 	}
 	var p parcel
 	for mark, size := q.first, 0; len(p) < most && size < maxParcelBytes && mark.Position <= applied; {
-		b, err := readBatch(state, to, mark)
+		b, err := readGroup(state, to, mark)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -157,7 +157,7 @@ func (m *machine) Parcel(state kv.Reader, to cellgate.Cell, applied cellgate.Pos
 	return encode(nil, p.code), read, nil
 }
 
-// Receive handles batches in order, each whole or not at all, and stops at the first that
+// Receive handles groups in order, each whole or not at all, and stops at the first that
 // fails. The sender offers the rest again.
 func (m *machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, body []byte) ([]byte, error) {
 	var cursor cellgate.Mark
@@ -180,7 +180,7 @@ func (m *machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, body 
 		if d.unreadable != nil {
 			return nil, d.unreadable
 		}
-		// The onward messages become one batch for each cell, which must be no larger than any other.
+		// The onward messages become one group for each cell, which must be no larger than any other.
 		if written += d.bytes; !ok || written > MaxChangeBytes {
 			break
 		}
@@ -193,7 +193,7 @@ func (m *machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, body 
 	return encode(nil, markCode(&cursor)), m.enqueue(tx, at.Mark, onward)
 }
 
-func (d *draft) deliver(b batch) bool {
+func (d *draft) deliver(b group) bool {
 	for _, c := range b.messages {
 		if _, err := d.run(c); err != nil {
 			d.logFailure(c.op, err)
@@ -210,12 +210,12 @@ func (m *machine) Settle(tx kv.Tx, _ cellgate.Stamp, from cellgate.Cell, receipt
 	}
 	q := &m.queues[from]
 	before := q.length
-	for q.length > 0 && !cursor.Less(q.first) && before-q.length < maxParcelBatches {
-		b, err := readBatch(tx, from, q.first)
+	for q.length > 0 && !cursor.Less(q.first) && before-q.length < maxParcelGroups {
+		b, err := readGroup(tx, from, q.first)
 		if err != nil {
 			return err
 		}
-		tx.Delete(batchKey(from, q.first))
+		tx.Delete(groupKey(from, q.first))
 		q.first, q.length = b.next, q.length-1
 	}
 	if q.length != before {
