@@ -56,9 +56,9 @@ type Machine interface {
 // message with its other changes. Cellgate then carries a batch of messages (a parcel)
 // to the other cell's home and its acknowledgement (a receipt) back, until none is left.
 type Outbox interface {
-	// Mail visits, in a fixed order, each cell for which the outbox has an
+	// Destinations visits, in a fixed order, each cell for which the outbox has an
 	// unsettled message that was made at or below the position applied.
-	Mail(applied Position, visit func(to Cell))
+	Destinations(applied Position, visit func(to Cell))
 	// Parcel returns the oldest such messages for a cell, or nil. Those that are
 	// not in memory it reads from the state at the end of the log, at most
 	// maxRead of them. A parcel may arrive late, twice, or after a later one.

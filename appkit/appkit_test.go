@@ -120,7 +120,7 @@ func (w world) read(op, id string) string {
 func (w world) parcels() (due []func() func()) {
 	for _, id := range slices.Sorted(maps.Keys(w)) {
 		from := w[id]
-		from.Mail(from.last.Position, func(cell cellgate.Cell) {
+		from.Destinations(from.last.Position, func(cell cellgate.Cell) {
 			body, _, err := from.Parcel(from.state, cell, from.last.Position, 100)
 			check(err)
 			due = append(due, func() func() {

@@ -119,7 +119,7 @@ func (m *machine) enqueue(tx kv.Tx, mark cellgate.Mark, messages []call) error {
 	return nil
 }
 
-func (m *machine) Mail(applied cellgate.Position, visit func(to cellgate.Cell)) {
+func (m *machine) Destinations(applied cellgate.Position, visit func(to cellgate.Cell)) {
 	for to := range m.queues {
 		if q := &m.queues[to]; q.length > 0 && q.first.Position <= applied {
 			visit(cellgate.Cell(to))

@@ -90,7 +90,7 @@ func TestOneStuckTransferDoesNotHoldTheFloor(t *testing.T) {
 	}
 	a.failOver()
 	equal(t, oldest.Less(a.tables.floor()), true)
-	equal(t, a.mail(), []cellgate.Cell{3})
+	equal(t, a.destinations(), []cellgate.Cell{3})
 	equal(t, a.status(ann, "stuck"), Pending)
 }
 

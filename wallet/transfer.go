@@ -98,8 +98,8 @@ func (m *Machine) giveBack(msg message, at cellgate.Stamp) {
 // Pending implements cellgate.Machine.
 func (m *Machine) Pending() int { return m.outbox.size }
 
-// Mail implements cellgate.Machine.
-func (m *Machine) Mail(applied cellgate.Position, visit func(to cellgate.Cell)) {
+// Destinations implements cellgate.Machine.
+func (m *Machine) Destinations(applied cellgate.Position, visit func(to cellgate.Cell)) {
 	for to, q := range m.outbox.busyQueues {
 		if q.oldest().Position <= applied {
 			visit(to)

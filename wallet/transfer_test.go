@@ -16,8 +16,8 @@ func (h *home) newest(id string) Entry {
 	return e
 }
 
-func (h *home) mail() (to []cellgate.Cell) {
-	h.Mail(h.committed, func(id cellgate.Cell) { to = append(to, id) })
+func (h *home) destinations() (to []cellgate.Cell) {
+	h.Destinations(h.committed, func(id cellgate.Cell) { to = append(to, id) })
 	return to
 }
 
@@ -68,11 +68,11 @@ func TestUncommittedWorkIsNeitherSentNorSeen(t *testing.T) {
 	a, b := newHome(t, 1), newHome(t, 2)
 	ann, bob := a.fund(0, 100), b.fund(0, 0)
 	a.start(transfer(ann, "k", bob, 1))
-	equal(t, a.mail(), nil)
+	equal(t, a.destinations(), nil)
 	equal(t, a.parcel(b), nil)
 	a.commit()
 	a.start(transfer(ann, "next", bob, 2))
-	equal(t, a.mail(), []cellgate.Cell{2})
+	equal(t, a.destinations(), []cellgate.Cell{2})
 	a.settle(b, b.receive(a, a.parcel(b)))
 	equal(t, b.balance(bob), 1)
 	equal(t, a.status(ann, "k"), Pending)
@@ -252,7 +252,7 @@ func TestOpenSkipsSettledMessagesButNoOthers(t *testing.T) {
 	must(t, err)
 	equal(t, state.from, outboxKey(nil, oldest))
 	a.failOver()
-	equal(t, a.mail(), []cellgate.Cell{3})
+	equal(t, a.destinations(), []cellgate.Cell{3})
 }
 
 func TestMisaddressedParcelChangesNothing(t *testing.T) {
@@ -263,7 +263,7 @@ func TestMisaddressedParcelChangesNothing(t *testing.T) {
 	a.settle(b, b.receive(c, a.parcel(b)))
 	equal(t, b.end, before)
 	equal(t, len(c.end), 0)
-	equal(t, a.mail(), []cellgate.Cell{2})
+	equal(t, a.destinations(), []cellgate.Cell{2})
 }
 
 // world is a few cells joined by a network that keeps every parcel and receipt,

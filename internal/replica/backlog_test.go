@@ -30,7 +30,7 @@ func (d *debtor) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { retu
 func (d *debtor) Route(id cell.ID) cell.Route                             { return cell.Route{Cell: id, Epoch: 1, State: d.state} }
 func (*debtor) Pending() int                                              { return 7 }
 
-func (*debtor) Mail(_ cell.Position, visit func(cell.ID)) {
+func (*debtor) Destinations(_ cell.Position, visit func(cell.ID)) {
 	for i := range cell.ID(backlogs) {
 		visit(otherCell + i)
 	}

@@ -103,7 +103,7 @@ func (g *Group) Cut(n uint64) {
 	}
 }
 
-// markCut logs a mark if the cut is new to this cell. Like mail, it goes to the
+// markCut logs a mark if the cut is new to this cell. Like an entry for messages between cells, it goes to the
 // standby with the next write or pulse.
 func (h *home) markCut(n uint64) {
 	if n <= h.meta.Cut {
@@ -112,7 +112,7 @@ func (h *home) markCut(n uint64) {
 	h.meta.Cut, h.meta.At = n, h.begin()
 	h.tx.Put(metaKey, h.meta.encode())
 	h.appendEntry()
-	h.mailed++
+	h.deferrable++
 }
 
 // markAnnounced marks the controller's latest cut, if the cell is taking writes.

@@ -37,9 +37,9 @@ type home struct {
 	// freshBytes is what has been appended since the spare was last fed, when the log ended at fed.
 	freshBytes int
 	fed        cell.Position
-	// mailed counts the entries at the end of the log that mail has made since
+	// deferrable counts the entries at the end of the log that messages between cells have made since
 	// the last pulse.
-	mailed cell.Position
+	deferrable cell.Position
 
 	// lease is until when the standby's promise lets this home answer reads.
 	lease time.Duration
@@ -50,7 +50,7 @@ type home struct {
 	// dispute, once set, stops all work for callers.
 	dispute *dispute
 
-	mail    [cell.Count]courier
+	outbox  [cell.Count]outboxSender
 	backlog backlogPace
 }
 
@@ -169,7 +169,7 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 	// Even a write that changed nothing takes an entry: its result may rest on
 	// entries that are not committed, or on a home that has been replaced.
 	h.appendEntry()
-	h.mailed = 0
+	h.deferrable = 0
 	h.hold(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result})
 }
 
@@ -242,21 +242,21 @@ func (h *home) flush() {
 		h.standby.next = h.disputed.Position
 		h.standby.send(0)
 	} else if !h.gathering() {
-		h.mailed = 0
+		h.deferrable = 0
 		h.standby.send(maxWindowBytes)
 	}
 }
 
 // gathering reports whether all that is unsent can wait for the next write or
-// pulse. Mail makes most entries and no caller waits for them, so they are not
+// pulse. Messages between cells make most entries and no caller waits for them, so they are not
 // worth a packet each way and two syncs of their own.
 func (h *home) gathering() bool {
-	return h.mailed > 0 && !h.standby.probeDue && h.standby.next+h.mailed > h.log.last()
+	return h.deferrable > 0 && !h.standby.probeDue && h.standby.next+h.deferrable > h.log.last()
 }
 
 func (h *home) pulse() {
 	h.markAnnounced()
-	h.mailed = 0
+	h.deferrable = 0
 	h.timeCommits()
 	if !h.standby.level() {
 		h.usedAt = h.now
@@ -264,7 +264,7 @@ func (h *home) pulse() {
 	h.standby.idle = h.record.State == cell.Serving && h.now-h.usedAt > idleAfter
 	h.standby.pulse()
 	h.expireReads()
-	if err := h.sendMail(); err != nil {
+	if err := h.sendOutbox(); err != nil {
 		h.discard(err)
 		return
 	}

@@ -6,7 +6,7 @@ import "time"
 const TickInterval = 10 * time.Millisecond
 
 // pulseInterval is how often a copy probes its followers, feeds its spare,
-// applies what it follows, sends its mail and reports. Copies take turns over
+// applies what it follows, sends from its outbox and reports. Copies take turns over
 // the ticks in between, so that no one tick is long.
 const pulseInterval = 50 * time.Millisecond
 
@@ -78,10 +78,10 @@ const (
 	maxLagSamples = 256
 )
 
-// Mail.
+// Messages between cells.
 const (
-	// MaxMailDelay is how long a driver may keep a parcel or a receipt, to share a packet.
-	MaxMailDelay   = 150 * time.Millisecond
+	// MaxOutboxDelay is how long a driver may keep a parcel or a receipt, to share a packet.
+	MaxOutboxDelay = 150 * time.Millisecond
 	parcelTimeout  = 500 * time.Millisecond
 	maxParcelTries = 4 // beyond which the time-out stops growing
 	// routePatience outlasts a failover, so that asking adds nothing to one.

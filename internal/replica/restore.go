@@ -37,8 +37,8 @@ func (r *Restored) Decode(body []byte) error {
 // closedMachine stands in while the state is in part restored. The fence lets nothing reach it.
 type closedMachine struct{ Machine }
 
-func (closedMachine) Mail(cell.Position, func(cell.ID)) {}
-func (closedMachine) Pending() int                      { return 0 }
+func (closedMachine) Destinations(cell.Position, func(cell.ID)) {}
+func (closedMachine) Pending() int                              { return 0 }
 
 // closedTo reports whether a restore under way keeps a message from the home.
 func (h *home) closedTo(m msg.Message) bool {
@@ -77,7 +77,7 @@ func (h *home) restore(from msg.Addr, r *msg.Restore) {
 		_ = changes.Each(h.tx.Put) // restoreStep has read them.
 	}
 	h.appendEntry()
-	h.mailed = 0
+	h.deferrable = 0
 	answer := codec.WireWriter(nil)
 	next.code(&answer)
 	h.hold(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: answer.Buffer()})

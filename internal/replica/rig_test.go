@@ -167,6 +167,6 @@ func (appender) Query(state kv.Reader, query []byte) ([]byte, error) {
 	return state.Get([]byte("k"))
 }
 
-func (appender) Mail(cell.Position, func(cell.ID)) {}
+func (appender) Destinations(cell.Position, func(cell.ID)) {}
 
 func (appender) Pending() int { return 0 }

@@ -146,7 +146,7 @@ func writers(r cell.Record) cell.Record {
 }
 
 // write checks a copy that is making an entry as home, for a request with a stamp.
-// Mail has none. A next home may write only above its marker, and only what is
+// Messages between cells have none. A next home may write only above its marker, and only what is
 // stamped with the epoch that follows its promotion.
 func (h *history) write(c *copyDisk, at cell.Mark, stamp cell.Epoch) {
 	r := h.records[at.Epoch]

@@ -188,7 +188,7 @@ func (w *world) settled() bool {
 	for id, state := range w.books.states {
 		m, err := wallet.Open(cell.ID(id), state)
 		w.books.must(err)
-		m.Mail(w.histories[id].tip().Position, func(cell.ID) { empty = false })
+		m.Destinations(w.histories[id].tip().Position, func(cell.ID) { empty = false })
 	}
 	return empty
 }

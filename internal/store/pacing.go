@@ -129,7 +129,7 @@ func (p *pacer) isMoving(id cell.ID) bool {
 func gap(m msg.Message, lane msg.Lane, window time.Duration, hurrying bool) time.Duration {
 	switch m.(type) {
 	case *msg.Parcel, *msg.Receipt:
-		return max(replica.MaxMailDelay*window/pace.Store, minBackgroundGap)
+		return max(replica.MaxOutboxDelay*window/pace.Store, minBackgroundGap)
 	case *msg.Append:
 		if lane == msg.LaneSpare {
 			return max(maxSpareGap*window/pace.Store, minBackgroundGap)

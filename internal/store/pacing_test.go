@@ -19,9 +19,9 @@ func TestNothingThatIsAwaitedWaitsWhileTheWindowIsShut(t *testing.T) {
 	}
 }
 
-func TestMailIsNotKeptLongerThanItsSenderAllows(t *testing.T) {
+func TestOutboxMessagesAreNotKeptLongerThanItsSenderAllows(t *testing.T) {
 	for _, m := range []msg.Message{&msg.Parcel{}, &msg.Receipt{}} {
-		if got := gap(m, msg.LaneMain, pace.Store, false); got > replica.MaxMailDelay {
+		if got := gap(m, msg.LaneMain, pace.Store, false); got > replica.MaxOutboxDelay {
 			t.Errorf("%T waits %v", m, got)
 		}
 	}

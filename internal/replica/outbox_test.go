@@ -13,35 +13,37 @@ import (
 
 const otherCell = theCell + 1
 
-// postOffice is a store with a second cell, for which the first always has mail.
-type postOffice struct {
+// twoCellStore is a store with a second cell, for which the first always has messages.
+type twoCellStore struct {
 	*store
 	other cell.Record
 }
 
-type mailer struct{ appender }
+type sendingMachine struct{ appender }
 
-func (mailer) Mail(_ cell.Position, visit func(cell.ID)) { visit(otherCell) }
+func (sendingMachine) Destinations(_ cell.Position, visit func(cell.ID)) { visit(otherCell) }
 
-func (*postOffice) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { return mailer{}, nil }
+func (*twoCellStore) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) {
+	return sendingMachine{}, nil
+}
 
-func (p *postOffice) Report(r msg.Report) {
+func (p *twoCellStore) Report(r msg.Report) {
 	if r.Cell == theCell {
 		p.report = r
 	}
 }
 
-func (p *postOffice) Learned(r cell.Record) {
+func (p *twoCellStore) Learned(r cell.Record) {
 	if r.Cell == otherCell {
 		p.other = r
 	}
 }
 
-func TestHomeWithHeldMailLearnsTheRouteFromItsStandby(t *testing.T) {
+func TestHomeWithHeldMessagesLearnsTheRouteFromItsStandby(t *testing.T) {
 	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
-	var offices []*postOffice
+	var offices []*twoCellStore
 	for _, st := range s.stores {
-		p, disk := &postOffice{store: st}, &memdisk.Disk{}
+		p, disk := &twoCellStore{store: st}, &memdisk.Disk{}
 		st.disk, st.group = disk, replica.NewGroup(s.now, st.self, p, []replica.Stored{disk.Stored(theCell), disk.Stored(otherCell)})
 		offices = append(offices, p)
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
-// courier carries one cell's outbox to one other cell, a parcel at a time.
-type courier struct {
+// outboxSender carries one cell's outbox to one other cell, a parcel at a time.
+type outboxSender struct {
 	// seq names the parcel under way, or is zero. It was sent in the
 	// destination's epoch, and is sent again at retryAt or in a later epoch.
 	seq     uint64
@@ -76,8 +76,8 @@ func (g *Group) Outboxes(now time.Duration) (o Outboxes) {
 			continue
 		}
 		o.Pending += h.machine.Pending()
-		h.machine.Mail(h.machineMark(h.applied).Position, func(to cell.ID) {
-			if c := &h.mail[to]; c.waiting {
+		h.machine.Destinations(h.machineMark(h.applied).Position, func(to cell.ID) {
+			if c := &h.outbox[to]; c.waiting {
 				o.Stalled = max(o.Stalled, now-c.waitingSince)
 			}
 		})
@@ -85,15 +85,15 @@ func (g *Group) Outboxes(now time.Duration) (o Outboxes) {
 	return o
 }
 
-// sendMail sends each cell the applied messages that it has not confirmed.
-func (h *home) sendMail() (err error) {
+// sendOutbox sends each cell the applied messages that it has not confirmed.
+func (h *home) sendOutbox() (err error) {
 	if !h.open || h.dispute != nil {
 		return nil
 	}
 	left, first := h.backlog.share, h.backlog.next
 	h.backlog.next = 0
-	h.machine.Mail(h.machineMark(h.applied).Position, func(to cell.ID) {
-		c, route := &h.mail[to], h.host.Route(to)
+	h.machine.Destinations(h.machineMark(h.applied).Position, func(to cell.ID) {
+		c, route := &h.outbox[to], h.host.Route(to)
 		if !c.waiting {
 			c.waiting, c.waitingSince = true, h.now
 		}
@@ -125,7 +125,7 @@ func (h *home) sendMail() (err error) {
 }
 
 func (h *home) post(to cell.ID, route cell.Route, body []byte, retry bool) {
-	c := &h.mail[to]
+	c := &h.outbox[to]
 	if retry {
 		c.tries++
 	} else {
@@ -133,13 +133,13 @@ func (h *home) post(to cell.ID, route cell.Route, body []byte, retry bool) {
 	}
 	h.seq++
 	c.seq, c.epoch, c.via = h.seq, route.Epoch, h.detour(c, route.Home)
-	c.retryAt = h.now + 2*MaxMailDelay + parcelTimeout*time.Duration(min(c.tries+1, maxParcelTries))
+	c.retryAt = h.now + 2*MaxOutboxDelay + parcelTimeout*time.Duration(min(c.tries+1, maxParcelTries))
 	h.host.Send(msg.Addr{Node: route.Home, Via: c.via}, &msg.Parcel{Cell: to, Epoch: route.Epoch, From: h.id, Seq: c.seq, Body: body, Cut: h.meta.Cut})
 }
 
-// maybeAskRoute asks the standby for the record of a cell whose mail is held up.
+// maybeAskRoute asks the standby for the record of a cell for which messages are held up.
 // This store may hear no member, and nothing else would tell it of that cell.
-func (h *home) maybeAskRoute(c *courier, to cell.ID) {
+func (h *home) maybeAskRoute(c *outboxSender, to cell.ID) {
 	if h.now < c.askAt {
 		return
 	}
@@ -152,7 +152,7 @@ func (h *home) maybeAskRoute(c *courier, to cell.ID) {
 // detour picks the store, if any, that is to pass a parcel on. The link to the
 // destination may be cut while both cells serve, so retries take turns through
 // this cell's other stores, which are at other sites.
-func (h *home) detour(c *courier, destination cell.NodeID) cell.NodeID {
+func (h *home) detour(c *outboxSender, destination cell.NodeID) cell.NodeID {
 	via := [...]cell.NodeID{0, h.record.Standby.Store, h.record.Spare}[c.tries%3]
 	if c.tries == 0 && h.now < c.viaUntil {
 		via = c.via
@@ -176,11 +176,11 @@ func (h *home) receive(from msg.Addr, p *msg.Parcel) {
 		return
 	}
 	h.appendEntry()
-	h.mailed++
+	h.deferrable++
 	h.hold(from, &msg.Receipt{Cell: p.From, From: h.id, Seq: p.Seq, Body: receipt, Cut: h.meta.Cut})
 }
 
-// settle records what became of a parcel. It is always admitted: the couriers
+// settle records what became of a parcel. It is always admitted: the outbox senders
 // bound it, and it only shortens the outbox.
 func (h *home) settle(r *msg.Receipt) {
 	h.markCut(r.Cut)
@@ -190,10 +190,10 @@ func (h *home) settle(r *msg.Receipt) {
 	}
 	if len(h.tx.changes) > 0 {
 		h.appendEntry()
-		h.mailed++
-		h.mail[r.From].waiting = false
+		h.deferrable++
+		h.outbox[r.From].waiting = false
 	}
-	if c := &h.mail[r.From]; c.seq == r.Seq {
+	if c := &h.outbox[r.From]; c.seq == r.Seq {
 		if c.tries > 0 {
 			c.viaUntil = h.now + detourTime
 		}
