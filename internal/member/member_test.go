@@ -18,20 +18,20 @@ import (
 // cluster is five members, and in each site a store that does at once whatever
 // its records ask. Every message takes one tick.
 type cluster struct {
-	t        *testing.T
-	now      time.Duration
-	topology *cell.Topology
-	members  [cell.Sites]*Member
-	disks    [cell.Sites]consensus.MemoryDisk
-	stores   [cell.Sites][cell.Count]cell.Record
-	cut      [cell.Sites]bool
-	mail     []letter
+	t         *testing.T
+	now       time.Duration
+	topology  *cell.Topology
+	members   [cell.Sites]*Member
+	disks     [cell.Sites]consensus.MemoryDisk
+	stores    [cell.Sites][cell.Count]cell.Record
+	cut       [cell.Sites]bool
+	inTransit []envelope
 	// toGateways has what gateways were sent, and published every record sent to a store.
-	toGateways []letter
+	toGateways []envelope
 	published  map[[2]uint64]cell.Record
 }
 
-type letter struct {
+type envelope struct {
 	from, to cell.NodeID
 	message  msg.Message
 }
@@ -64,7 +64,7 @@ func (c *cluster) restart(sites ...cell.Site) {
 			Wall: func() time.Time { return time.Unix(0, int64(c.now)) },
 			Send: func(to []msg.Addr, m msg.Message) {
 				for _, addr := range to {
-					c.mail = append(c.mail, letter{cell.Member(site), addr.Node, m})
+					c.inTransit = append(c.inTransit, envelope{cell.Member(site), addr.Node, m})
 				}
 			},
 		})
@@ -77,9 +77,9 @@ func (c *cluster) restart(sites ...cell.Site) {
 
 func (c *cluster) tick() {
 	c.now += TickEvery
-	mail := c.mail
-	c.mail = nil
-	for _, l := range mail {
+	inTransit := c.inTransit
+	c.inTransit = nil
+	for _, l := range inTransit {
 		c.deliver(l)
 	}
 	for site := range cell.Site(cell.Sites) {
@@ -93,7 +93,7 @@ func (c *cluster) tick() {
 	}
 }
 
-func (c *cluster) deliver(l letter) {
+func (c *cluster) deliver(l envelope) {
 	from, _ := c.topology.Node(l.from)
 	switch to, lasting := c.topology.Node(l.to); {
 	case !lasting:
@@ -104,7 +104,7 @@ func (c *cluster) deliver(l letter) {
 	default:
 		records := l.message.(*msg.Records).Records
 		if own := c.stores[to.Site]; len(records) == cell.Count && records[0].Epoch < own[0].Epoch {
-			c.mail = append(c.mail, letter{l.to, l.from, &msg.Records{Records: own[:]}})
+			c.inTransit = append(c.inTransit, envelope{l.to, l.from, &msg.Records{Records: own[:]}})
 		}
 		for _, r := range records {
 			key := [2]uint64{uint64(r.Cell), uint64(r.Epoch)}
@@ -134,7 +134,7 @@ func (c *cluster) beat(site cell.Site) {
 		beat.Reports = append(beat.Reports, report)
 	}
 	for _, m := range c.topology.Members() {
-		c.mail = append(c.mail, letter{id, m.ID, beat}, letter{id, m.ID, &msg.Subscribe{Sum: sum}})
+		c.inTransit = append(c.inTransit, envelope{id, m.ID, beat}, envelope{id, m.ID, &msg.Subscribe{Sum: sum}})
 	}
 }
 
@@ -225,7 +225,7 @@ func TestLostRecordsStopTheLeaderUntilARecovery(t *testing.T) {
 	if c.leader().Lost() != 0 {
 		t.Fatal("a sound leader says that it has lost records")
 	}
-	c.mail = nil
+	c.inTransit = nil
 	c.startMembers()
 	c.await("the leader alerts", func() bool { return c.leader() != nil && c.leader().Lost() == cell.Count })
 	c.run(4 * time.Second)
@@ -305,7 +305,7 @@ func TestGatewaysAreAnsweredPushedCountedAndForgotten(t *testing.T) {
 				if routes := l.message.(*msg.Routes).Routes; len(routes) != n || got[key] {
 					t.Fatalf("gateway %d got %d routes, want %d; repeated: %v", l.to, len(routes), n, got[key])
 				}
-				got[key], writtenAt = true, c.now-TickEvery // Mail takes a tick.
+				got[key], writtenAt = true, c.now-TickEvery // A message takes a tick.
 			}
 		}
 		if len(got) == 0 || len(got)%gateways != 0 {

@@ -21,11 +21,11 @@ func (c *Copy) step(from msg.Addr, m msg.Message) {
 			c.learn(*m.Record)
 		}
 	}
-	c.fence(letter{from, m, c.now + patience(m)})
+	c.fence(envelope{from, m, c.now + patience(m)})
 }
 
-// letter is a message with its sender, and the time until which it may wait.
-type letter struct {
+// envelope is a message with its sender, and the time until which it may wait.
+type envelope struct {
 	from  msg.Addr
 	m     msg.Message
 	until time.Duration
@@ -58,7 +58,7 @@ func (c *Copy) stamp(m msg.Message) (epoch cell.Epoch, forHome bool) {
 
 // fence is the one epoch check. Nothing reaches a role except through here, in
 // the epoch of a durable record or, for an early write, in the one that it leads to.
-func (c *Copy) fence(l letter) {
+func (c *Copy) fence(l envelope) {
 	epoch, forHome := c.stamp(l.m)
 	switch {
 	case epoch < c.record.Epoch:
@@ -85,7 +85,7 @@ func (c *Copy) fence(l letter) {
 	}
 }
 
-func (c *Copy) deliver(l letter) {
+func (c *Copy) deliver(l envelope) {
 	switch m := l.m.(type) {
 	case *msg.Request:
 		if m.Write {
@@ -113,7 +113,7 @@ func (c *Copy) deliver(l letter) {
 }
 
 // turnAway refuses a message, and tells a sender that is behind what is current.
-func (c *Copy) turnAway(l letter, why msg.Status) {
+func (c *Copy) turnAway(l envelope, why msg.Status) {
 	if r, ok := l.m.(*msg.Request); ok {
 		c.fail(l.from, r.ID, why)
 	} else if r, ok := l.m.(*msg.Restore); ok {
@@ -132,11 +132,11 @@ func (c *Copy) fail(to msg.Addr, id uint64, status msg.Status) {
 // parking holds the messages that came a moment too early: before their record,
 // before it was durable, or before the home had applied its marker.
 type parking struct {
-	letters []letter
-	bytes   int
+	envelopes []envelope
+	bytes     int
 }
 
-func (c *Copy) park(l letter) {
+func (c *Copy) park(l envelope) {
 	size := itemOverheadBytes
 	switch m := l.m.(type) {
 	case *msg.Request:
@@ -152,22 +152,22 @@ func (c *Copy) park(l letter) {
 		c.turnAway(l, msg.Overloaded)
 		return
 	}
-	c.parked = parking{append(c.parked.letters, l), c.parked.bytes + size}
+	c.parked = parking{append(c.parked.envelopes, l), c.parked.bytes + size}
 }
 
 // unpark passes the parked messages through the fence again.
 func (c *Copy) unpark() {
-	letters := c.parked.letters
+	envelopes := c.parked.envelopes
 	c.parked = parking{}
-	for _, l := range letters {
+	for _, l := range envelopes {
 		c.fence(l)
 	}
 }
 
 func (c *Copy) expireParked() {
-	letters := c.parked.letters
+	envelopes := c.parked.envelopes
 	c.parked = parking{}
-	for _, l := range letters {
+	for _, l := range envelopes {
 		switch epoch, _ := c.stamp(l.m); {
 		case c.now < l.until:
 			c.park(l)

@@ -146,7 +146,7 @@ func (g *Group) Tick(now time.Duration) {
 // onlyKeepsRecord reports whether the copy is empty, of a cell that serves elsewhere.
 func (c *Copy) onlyKeepsRecord() bool {
 	return c.record.State == cell.Serving && !c.record.Names(c.self.Store) && !c.hasData() &&
-		!c.waiting() && !c.unsound && len(c.parked.letters) == 0
+		!c.waiting() && !c.unsound && len(c.parked.envelopes) == 0
 }
 
 // Flush writes, applies and sends what the calls since the last Flush made due.

@@ -137,7 +137,7 @@ func (h *home) resign() {
 
 func (h *home) turnAwayReads() {
 	for _, r := range h.reads {
-		h.turnAway(r.letter, msg.Unavailable)
+		h.turnAway(r.envelope, msg.Unavailable)
 	}
 	h.reads = nil
 }

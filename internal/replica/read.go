@@ -10,7 +10,7 @@ import (
 // waitingRead is a read that found no lease. The standby's answer to any Append
 // above Seq after shows that this copy was still home once the read had arrived.
 type waitingRead struct {
-	letter
+	envelope
 	request *msg.Request
 	after   uint64
 }
@@ -18,7 +18,7 @@ type waitingRead struct {
 // read answers from the applied state. The state cannot change during the call,
 // and now was read after the request arrived, so a lease that covers now covers
 // the read however long the process is paused in between.
-func (h *home) read(l letter, r *msg.Request) {
+func (h *home) read(l envelope, r *msg.Request) {
 	h.usedAt = h.now
 	switch {
 	case h.now < h.lease:
@@ -55,7 +55,7 @@ func (h *home) confirmed(m *msg.Ack) {
 func (h *home) expireReads() {
 	h.reads = slices.DeleteFunc(h.reads, func(r waitingRead) bool {
 		if h.now >= r.until {
-			h.turnAway(r.letter, msg.Unavailable)
+			h.turnAway(r.envelope, msg.Unavailable)
 		}
 		return h.now >= r.until
 	})

@@ -17,8 +17,8 @@ func TestHostDelayIsTheWaitForTheHostsRouter(t *testing.T) {
 	expect(0)
 	s.now += starved
 	expect(starved) // The answer need not have come.
-	if len(s.mail) != 1 {
-		t.Errorf("%d questions were sent", len(s.mail))
+	if len(s.inTransit) != 1 {
+		t.Errorf("%d questions were sent", len(s.inTransit))
 	}
 	s.pass(0)
 	expect(starved)

@@ -27,16 +27,16 @@ type core interface {
 // Messages take no time, and requests wait at the stores until the test answers them.
 type site struct {
 	*world
-	gateway *Dispatcher
-	cores   map[cell.NodeID]core
-	mail    []letter
+	gateway   *Dispatcher
+	cores     map[cell.NodeID]core
+	inTransit []envelope
 	// arrived has the requests that have reached a store.
-	arrived []letter
+	arrived []envelope
 	// membersTable, if set, is what members answer with: they have lost touch with the leader.
 	membersTable []cell.Route
 }
 
-type letter struct {
+type envelope struct {
 	from, to cell.NodeID
 	m        msg.Message
 }
@@ -44,7 +44,7 @@ type letter struct {
 func newSite() *site {
 	s := &site{world: newWorld(1, DefaultLimits), cores: map[cell.NodeID]core{}}
 	network := func(id cell.NodeID) Network {
-		return Network{Seed: uint64(id), Send: func(to msg.Addr, m msg.Message) { s.mail = append(s.mail, letter{id, to.Node, m}) }}
+		return Network{Seed: uint64(id), Send: func(to msg.Addr, m msg.Message) { s.inTransit = append(s.inTransit, envelope{id, to.Node, m}) }}
 	}
 	layout := Layout{Topology: s.topology, Site: ownSite, Callers: 2}
 	s.cores[siteRouter1], s.cores[siteRouter2] = NewRouter(0, layout, network(siteRouter1)), NewRouter(0, layout, network(siteRouter2))
@@ -66,8 +66,8 @@ func (s *site) pass(d time.Duration) {
 				c.Tick(s.now)
 			}
 		}
-		for ; len(s.mail) > 0; s.mail = s.mail[1:] {
-			s.deliver(s.mail[0])
+		for ; len(s.inTransit) > 0; s.inTransit = s.inTransit[1:] {
+			s.deliver(s.inTransit[0])
 		}
 		if s.now >= end {
 			return
@@ -75,7 +75,7 @@ func (s *site) pass(d time.Duration) {
 	}
 }
 
-func (s *site) deliver(l letter) {
+func (s *site) deliver(l envelope) {
 	r, isRequest := l.m.(*msg.Request)
 	switch c := s.cores[l.to]; {
 	case s.dead[l.to]:
@@ -86,15 +86,15 @@ func (s *site) deliver(l letter) {
 		}
 	case isRequest:
 		if s.arrived = append(s.arrived, l); r.WantsCredit {
-			s.mail = append(s.mail, letter{l.to, l.from, &msg.Credit{Store: l.to, Taken: []msg.Taken{{ID: r.ID, Cell: r.Cell}}}})
+			s.inTransit = append(s.inTransit, envelope{l.to, l.from, &msg.Credit{Store: l.to, Taken: []msg.Taken{{ID: r.ID, Cell: r.Cell}}}})
 		}
 	default:
-		s.mail = append(s.mail, letter{l.to, l.from, &msg.Routes{Routes: s.routesFor(l)}})
+		s.inTransit = append(s.inTransit, envelope{l.to, l.from, &msg.Routes{Routes: s.routesFor(l)}})
 	}
 }
 
 // routesFor returns a member's answer to a subscription, or a store's to a query.
-func (s *site) routesFor(l letter) (routes []cell.Route) {
+func (s *site) routesFor(l envelope) (routes []cell.Route) {
 	if l.to.Role() == cell.RoleController && s.membersTable != nil {
 		return s.membersTable
 	}
@@ -119,7 +119,7 @@ func (s *site) write(req Request) *[]Answer {
 
 func (s *site) answer(i int, status msg.Status) {
 	l := s.arrived[i]
-	s.mail = append(s.mail, letter{l.to, l.from, &msg.Reply{ID: l.m.(*msg.Request).ID, Cell: testCell, Status: status}})
+	s.inTransit = append(s.inTransit, envelope{l.to, l.from, &msg.Reply{ID: l.m.(*msg.Request).ID, Cell: testCell, Status: status}})
 	s.pass(0)
 }
 
@@ -179,7 +179,7 @@ func TestARouterRedirectsAndNeverRestamps(t *testing.T) {
 	s := newSite()
 	s.truth[testCell].Epoch++
 	s.cores[hostRouter].Receive(s.now, msg.To(siteRouter1), &msg.Routes{Routes: s.truth[:], Reach: msg.Ready})
-	s.mail = nil // The push to the gateway is lost.
+	s.inTransit = nil // The push to the gateway is lost.
 	if answers := s.write(Request{Stamped: true, Stamp: firstEpoch}); !slices.Equal(outcomes(answers), []Outcome{StaleEpoch}) || len(s.arrived) > 0 {
 		t.Errorf("a stale stamp got %v, and %d attempts reached a store", outcomes(answers), len(s.arrived))
 	}
