@@ -46,7 +46,7 @@ func CodeRecord(c *codec.Coder, r *Record) {
 	codeProc(c, &r.Plan.Witness)
 	codeProc(c, &r.Plan.Home)
 	codeProc(c, &r.Plan.Standby)
-	CodeMark(c, &r.Floor)
+	CodeMark(c, &r.Marker)
 	codec.Uint(c, &r.Base)
 	codec.Uint(c, &r.Forced)
 	var flags uint8

@@ -83,8 +83,8 @@ type Record struct {
 	Spare NodeID `json:"spare"`
 	// Plan is set only while CatchingUp.
 	Plan Plan `json:"plan"`
-	// Floor is the present pair's marker.
-	Floor Mark `json:"floor"`
+	// Marker is the present pair's marker.
+	Marker Mark `json:"floor"`
 	// Base is a position that was committed when the cell left Serving, kept
 	// until it serves again. A next standby's tail starts here, so that each
 	// member of the last serving pair can reach that tail.

@@ -182,7 +182,7 @@ func (c *cluster) apply(command []byte) error {
 		if home.Site == standby.Site || r.Spare != 0 && (c.store(r.Spare).Site == home.Site || c.store(r.Spare).Site == standby.Site) {
 			c.tb.Fatalf("two copies at one site: %+v", r)
 		}
-		if (r.Base == 0) != (r.State == cell.Serving) && r.Floor.Epoch > 3 && r.Forced == 0 {
+		if (r.Base == 0) != (r.State == cell.Serving) && r.Marker.Epoch > 3 && r.Forced == 0 {
 			c.tb.Fatalf("wrong base: %+v", r)
 		}
 	}
@@ -290,7 +290,7 @@ func (c *cluster) act(s *puppet, p *puppetCopy) {
 	case self == r.Plan.Standby:
 		if home := c.peer(s, r, r.Plan.Home); home != nil && home.last.Epoch == r.Epoch {
 			if p.last.Position == 0 && r.Base > 0 {
-				p.beneath = cell.Mark{Epoch: r.Floor.Epoch, Position: r.Base}
+				p.beneath = cell.Mark{Epoch: r.Marker.Epoch, Position: r.Base}
 			}
 			p.last = home.last
 		}

@@ -46,13 +46,13 @@ func (d *draft) force() error {
 
 	d.say("force cell %d onto the copy of %s, which ends at entry %v, with standby %s", r.Cell, chosen.Name, kept, standby.Name)
 	d.warn("every write after entry %v is lost, acknowledged or not; transfers among them may already have been credited elsewhere", kept)
-	if kept.Epoch < r.Forced && r.Forced <= r.Floor.Epoch {
+	if kept.Epoch < r.Forced && r.Forced <= r.Marker.Epoch {
 		d.warn("this copy is older than the force in epoch %d: every write since is lost, and any that it gave up and this copy holds come back", r.Forced)
 	}
-	if kept.Less(r.Floor) && kept != report.Applied {
+	if kept.Less(r.Marker) && kept != report.Applied {
 		d.warn("this copy is older than the cell's last pair: writes at the end of its log that were never acknowledged take effect too")
 	}
-	if known := max(r.Base, r.Floor.Position, d.cells[r.Cell].base.Position); known > kept.Position {
+	if known := max(r.Base, r.Marker.Position, d.cells[r.Cell].base.Position); known > kept.Position {
 		d.warn("position %d was committed, so at least %d entries are lost", known, known-kept.Position)
 	}
 	for _, s := range d.stores {

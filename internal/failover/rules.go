@@ -23,9 +23,9 @@ func successor(r cell.Record, state cell.State) cell.Record {
 func isolated(r cell.Record, heard cell.Mark) cell.Record {
 	next := successor(r, cell.Isolated)
 	if r.State == cell.Serving {
-		next.Base = r.Floor.Position
+		next.Base = r.Marker.Position
 		// An earlier pair's positions may have been lost to a force.
-		if heard.Epoch >= r.Floor.Epoch {
+		if heard.Epoch >= r.Marker.Epoch {
 			next.Base = max(next.Base, heard.Position)
 		}
 	}
@@ -42,7 +42,7 @@ func catchingUp(r cell.Record, plan cell.Plan) cell.Record {
 // promoted makes the plan's pair the cell's pair.
 func promoted(r cell.Record, marker cell.Mark, spare cell.NodeID) cell.Record {
 	next := successor(r, cell.Promoted)
-	next.Home, next.Standby, next.Spare, next.Floor = r.Plan.Home, r.Plan.Standby, spare, marker
+	next.Home, next.Standby, next.Spare, next.Marker = r.Plan.Home, r.Plan.Standby, spare, marker
 	return next
 }
 
@@ -92,9 +92,9 @@ func (b *Coordinator) witnesses(r cell.Record) []cell.Proc {
 	for i, member := range pair {
 		own, reported := b.fresh(r, member.Store)
 		other, otherReported := b.fresh(r, pair[1-i].Store)
-		greatest := !own.Last.Less(other.Last)  // [greater-last, epoch-first]
-		reachesFloor := !own.Last.Less(r.Floor) // [floor]
-		if reported && otherReported && greatest && reachesFloor {
+		greatest := !own.Last.Less(other.Last)    // [greater-last, epoch-first]
+		reachesMarker := !own.Last.Less(r.Marker) // [floor]
+		if reported && otherReported && greatest && reachesMarker {
 			found = append(found, cell.Proc{Store: member.Store, Boot: own.Boot})
 		}
 	}

@@ -41,7 +41,7 @@ func coordinatorHaving(reports ...heard) *Coordinator {
 }
 
 func TestWitnessRule(t *testing.T) {
-	r := cell.Record{Epoch: 9, State: cell.Isolated, Home: procA, Standby: procB, Spare: procC.Store, Floor: mark(4, 10)}
+	r := cell.Record{Epoch: 9, State: cell.Isolated, Home: procA, Standby: procB, Spare: procC.Store, Marker: mark(4, 10)}
 	a, b := restarted(procA), restarted(procB)
 	at := func(p cell.Proc, epoch cell.Epoch, last cell.Mark) heard {
 		return heard{p, msg.Report{Epoch: epoch, Last: last}}
@@ -59,7 +59,7 @@ func TestWitnessRule(t *testing.T) {
 		{"nor is a report of an earlier epoch", []heard{at(a, 8, mark(6, 10)), at(b, 9, mark(6, 20))}, nil},
 		{"the greater last entry wins", []heard{at(a, 9, mark(6, 19)), at(b, 9, mark(6, 20))}, []cell.Proc{b}},
 		{"by epoch before position", []heard{at(a, 9, mark(7, 15)), at(b, 9, mark(6, 20))}, []cell.Proc{a}},
-		{"it must reach the floor", []heard{at(a, 9, mark(3, 50)), at(b, 9, mark(0, 0))}, nil},
+		{"it must reach the pair's marker", []heard{at(a, 9, mark(3, 50)), at(b, 9, mark(0, 0))}, nil},
 	} {
 		if got := coordinatorHaving(c.heard...).witnesses(r); !slices.Equal(got, c.want) {
 			t.Errorf("%s: witnesses are %v, want %v", c.name, got, c.want)
@@ -93,7 +93,7 @@ func TestPromotionNeedsEveryReport(t *testing.T) {
 }
 
 func TestBase(t *testing.T) {
-	r := cell.Record{Epoch: 9, State: cell.Serving, Floor: mark(6, 10)}
+	r := cell.Record{Epoch: 9, State: cell.Serving, Marker: mark(6, 10)}
 	for heard, want := range map[cell.Mark]cell.Position{{}: 10, mark(8, 7): 10, mark(9, 25): 25, mark(5, 99): 10} {
 		if got := isolated(r, heard).Base; got != want {
 			t.Errorf("having heard %v, base is %d, want %d", heard, got, want)

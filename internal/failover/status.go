@@ -215,7 +215,7 @@ func (d *round) explainIsolated(r cell.Record) Wait {
 		return Wait{WaitUnverified, d.names(down...) + " is not up, and its partner has restarted since they paired, so its disk may lack writes",
 			"bring back " + d.names(down...) + force}
 	case !witnessUp && homeSealed && standbySealed:
-		return Wait{WaitBelowFloor, fmt.Sprintf("%s have both lost data: neither log reaches entry %v", d.names(r.Home.Store, r.Standby.Store), r.Floor),
+		return Wait{WaitBelowFloor, fmt.Sprintf("%s have both lost data: neither log reaches entry %v", d.names(r.Home.Store, r.Standby.Store), r.Marker),
 			"restart either on its latest data folder" + force}
 	case witnessUp && !homeFound && (d.store(r.Home.Store).beat.DiskFault || d.store(r.Standby.Store).beat.DiskFault):
 		return Wait{WaitNoCompleteCopy, "no copy that is up is both whole and readable, and the pair's disks have had faults; the data is kept",

@@ -302,8 +302,8 @@ func tally(counts map[string]int) string {
 func (s *script) show(id cell.ID) {
 	status := s.coordinators[s.leader].Cell(s.now, s.wall(), s.state, id)
 	r := status.Record
-	s.printf("cell %d epoch %d %s %s %s %s floor=%v base=%d forced=%d stuck=%t", id, r.Epoch, r.State,
-		s.name(r.Home.Store), s.name(r.Standby.Store), s.name(r.Spare), r.Floor, r.Base, r.Forced, r.Stuck)
+	s.printf("cell %d epoch %d %s %s %s %s marker=%v base=%d forced=%d stuck=%t", id, r.Epoch, r.State,
+		s.name(r.Home.Store), s.name(r.Standby.Store), s.name(r.Spare), r.Marker, r.Base, r.Forced, r.Stuck)
 	if w := status.Wait; w != nil {
 		s.printf("  %s: %s", w.Reason, w.Detail)
 		if w.Remedy != "" {

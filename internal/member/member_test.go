@@ -124,12 +124,12 @@ func (c *cluster) beat(site cell.Site) {
 		if sum += uint64(r.Epoch); !r.Names(id) {
 			continue
 		}
-		report := msg.Report{Cell: r.Cell, Epoch: r.Epoch, Boot: 1, Last: r.Floor, Applied: r.Floor, Complete: true, LeaseOver: !r.State.Active()}
+		report := msg.Report{Cell: r.Cell, Epoch: r.Epoch, Boot: 1, Last: r.Marker, Applied: r.Marker, Complete: true, LeaseOver: !r.State.Active()}
 		if id == r.Plan.Home.Store || id == r.Plan.Standby.Store {
-			report.Marked, report.Last = true, cell.Mark{Epoch: r.Epoch, Position: r.Floor.Position + 1}
+			report.Marked, report.Last = true, cell.Mark{Epoch: r.Epoch, Position: r.Marker.Position + 1}
 		}
 		if r.State.Active() && id == r.Home.Store {
-			report.Home = &msg.HomeReport{Base: r.Floor.Position, Ready: true, Standby: msg.Follower{Current: true}, Spare: msg.Follower{Current: true}}
+			report.Home = &msg.HomeReport{Base: r.Marker.Position, Ready: true, Standby: msg.Follower{Current: true}, Spare: msg.Follower{Current: true}}
 		}
 		beat.Reports = append(beat.Reports, report)
 	}

@@ -60,7 +60,7 @@ func (f *follower) canCheck(p cell.Position) bool {
 // mustCheck passes over an entry of an earlier pair, which may be committed and
 // so cannot be refused.
 func (f *follower) mustCheck(e cell.Entry) bool {
-	tenure := f.record.Floor.Epoch
+	tenure := f.record.Marker.Epoch
 	if f.part == asNextStandby {
 		tenure = f.record.Epoch
 	}

@@ -97,8 +97,8 @@ func (c *Copy) learn(r cell.Record) {
 		return
 	}
 	c.maybeSetAside(r)
-	keepsPair := c.record.State.Active() && r.State.Active() && c.record.Floor == r.Floor
-	opens := c.home != nil && r.State.Active() && r.Floor.Epoch == c.home.tenure
+	keepsPair := c.record.State.Active() && r.State.Active() && c.record.Marker == r.Marker
+	opens := c.home != nil && r.State.Active() && r.Marker.Epoch == c.home.tenure
 	c.record = r
 	if !keepsPair && !opens {
 		c.seal()
@@ -125,7 +125,7 @@ func (c *Copy) takeRoles() {
 	case r.State == cell.CatchingUp:
 		c.joinPlan()
 	case r.State == cell.Promoted && r.Home == c.self:
-		c.commit = max(c.commit, r.Floor.Position)
+		c.commit = max(c.commit, r.Marker.Position)
 	case !r.State.Active():
 	case r.Home == c.self:
 		c.lead()
@@ -263,11 +263,11 @@ func (c *Copy) trimLimit() cell.Position {
 
 // lead makes this copy the home, or carries its tenure into a new epoch.
 func (c *Copy) lead() {
-	floor := c.record.Floor.Position
-	invariant.Check(c.complete() && c.log.durable >= floor, "a home is complete and holds its marker")
-	c.commit = max(c.commit, floor)
+	pairMarker := c.record.Marker.Position
+	invariant.Check(c.complete() && c.log.durable >= pairMarker, "a home is complete and holds its marker")
+	c.commit = max(c.commit, pairMarker)
 	if c.home == nil {
-		c.home = newHome(c, c.record.Floor.Epoch)
+		c.home = newHome(c, c.record.Marker.Epoch)
 	}
 	c.home.enterEpoch()
 }

@@ -98,7 +98,7 @@ func (h *home) maybeStart() bool {
 			h.discard(err)
 			return true
 		}
-	case h.machine != nil && !h.open && h.record.State.Active() && h.applied.Position >= h.record.Floor.Position:
+	case h.machine != nil && !h.open && h.record.State.Active() && h.applied.Position >= h.record.Marker.Position:
 		h.open = true
 	default:
 		return false

@@ -20,7 +20,7 @@ func (c *Copy) joinPlan() {
 	case plan.Home != c.self:
 	case !c.complete():
 		c.unreached = true
-	case plan.Witness == c.self && c.disputed.Epoch >= c.record.Floor.Epoch && c.disputed.Position > c.commit && c.log.span.Contains(c.disputed):
+	case plan.Witness == c.self && c.disputed.Epoch >= c.record.Marker.Epoch && c.disputed.Position > c.commit && c.log.span.Contains(c.disputed):
 		// The standby refused this entry, so neither it nor any above was answered.
 		// Beneath a marker they would commit unchecked.
 		c.mark(c.disputed.Position - 1)

@@ -96,7 +96,7 @@ func (s *script) move(st step) {
 			r.Forced, r.Kept = r.Epoch, s.named(st.words[1]).report.Last
 		}
 	case "open":
-		r.Floor = s.stores[r.Plan.Home.Store-cell.FirstStore].report.Last
+		r.Marker = s.stores[r.Plan.Home.Store-cell.FirstStore].report.Last
 		r.Epoch++
 		r.State, r.Home, r.Standby, r.Spare, r.Plan = cell.Open, r.Plan.Home, r.Plan.Standby, 0, cell.Plan{}
 	case "serve":

@@ -65,7 +65,7 @@ func cascade(w *world, _ *node) (string, func()) {
 	heal := sync.OnceFunc(w.cut(lost, w.nodes, bothWays))
 	w.faults.ends = append(w.faults.ends, heal)
 	w.repeat(200*time.Millisecond, func() bool {
-		if h.latest.Floor == r.Floor {
+		if h.latest.Marker == r.Marker {
 			return w.faults.on
 		}
 		w.after(w.upTo(time.Second), heal)

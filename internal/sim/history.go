@@ -19,8 +19,8 @@ type history struct {
 	forced cell.Epoch
 
 	entries map[cell.Mark]*entry
-	// floor is the latest promoted pair's marker.
-	floor *entry
+	// pairMarker is the latest promoted pair's marker.
+	pairMarker *entry
 	// chosen is the branch that has been applied, by position. Its first
 	// element is the empty log.
 	chosen []*entry
@@ -55,7 +55,7 @@ func newHistory(w *world, id cell.ID) *history {
 	root := &entry{}
 	return &history{
 		w: w, id: id, records: map[cell.Epoch]cell.Record{}, entries: map[cell.Mark]*entry{{}: root},
-		floor: root, chosen: []*entry{root}, requests: requests{byName: map[attemptName]*attempt{}},
+		pairMarker: root, chosen: []*entry{root}, requests: requests{byName: map[attemptName]*attempt{}},
 	}
 }
 
@@ -82,9 +82,9 @@ func (h *history) noteRecord(r cell.Record) {
 	h.latest, h.forced = r, max(h.forced, r.Forced)
 	h.w.books.lossy = h.w.books.lossy || r.Forced != 0
 	switch {
-	case r.Floor != h.floor.Mark:
+	case r.Marker != h.pairMarker.Mark:
 		h.promote(r)
-	case r.Floor != cell.Mark{} && (r.Home != was.Home || r.Standby != was.Standby):
+	case r.Marker != cell.Mark{} && (r.Home != was.Home || r.Standby != was.Standby):
 		h.fail("out-of-order", "the pair changed without a promotion in epoch %d", r.Epoch)
 	}
 	if r.State == cell.Serving && was.State == cell.Open {
@@ -93,11 +93,11 @@ func (h *history) noteRecord(r cell.Record) {
 }
 
 func (h *history) promote(r cell.Record) {
-	marker := h.entries[r.Floor]
+	marker := h.entries[r.Marker]
 	if marker == nil || !h.onTwoSites(marker, r) {
-		h.fail("not-durable", "the pair of epoch %d does not have its marker %v on disk at two sites", r.Epoch, r.Floor)
+		h.fail("not-durable", "the pair of epoch %d does not have its marker %v on disk at two sites", r.Epoch, r.Marker)
 	}
-	h.floor = marker
+	h.pairMarker = marker
 	// A recovery may bring back an earlier pair, whose marker is beneath the tip.
 	if !h.tip().under(marker) && !marker.under(h.tip()) {
 		h.rewind()
@@ -108,9 +108,9 @@ func (h *history) promote(r cell.Record) {
 // rewind gives up the applied entries that the new pair lacks, which only a force may do.
 func (h *history) rewind() {
 	if h.tip().Epoch >= h.forced {
-		h.fail("lost-write", "%v was applied, and is not beneath the new marker %v", h.tip().Mark, h.floor.Mark)
+		h.fail("lost-write", "%v was applied, and is not beneath the new marker %v", h.tip().Mark, h.pairMarker.Mark)
 	}
-	for !h.tip().under(h.floor) {
+	for !h.tip().under(h.pairMarker) {
 		h.chosen = h.chosen[:len(h.chosen)-1]
 	}
 	h.w.logf("cell %d loses what was applied above %v", h.id, h.tip().Mark)
@@ -177,13 +177,13 @@ func (h *history) applied(c *copyDisk, state cell.Mark, e cell.Entry) cell.Mark 
 	next.applied = true
 	switch r := h.records[e.Epoch]; {
 	case h.isChosen(next):
-	case next.under(h.floor):
+	case next.under(h.pairMarker):
 		h.choose(next)
-	case e.Epoch < h.forced && h.floor.Epoch >= h.forced:
+	case e.Epoch < h.forced && h.pairMarker.Epoch >= h.forced:
 		// The copy has not heard of the force, and is on the branch that was given up.
-	case e.Epoch < h.floor.Epoch || !h.floor.under(next) || !h.tip().under(next):
-		h.fail("stale-applied", "%s applies %v, which is not in the log of the pair promoted with %v", c.store.Name, next.Mark, h.floor.Mark)
-	case !r.State.Active() && e.Epoch != h.floor.Epoch || !h.onTwoSites(next, writers(r)):
+	case e.Epoch < h.pairMarker.Epoch || !h.pairMarker.under(next) || !h.tip().under(next):
+		h.fail("stale-applied", "%s applies %v, which is not in the log of the pair promoted with %v", c.store.Name, next.Mark, h.pairMarker.Mark)
+	case !r.State.Active() && e.Epoch != h.pairMarker.Epoch || !h.onTwoSites(next, writers(r)):
 		h.fail("not-durable", "%s applies %v before it is committed", c.store.Name, next.Mark)
 	default:
 		h.choose(next)

@@ -28,16 +28,16 @@ type attemptName struct {
 // attempt is a msg.Request that has reached a store.
 type attempt struct {
 	*msg.Request
-	// shown and floor are the history's at its arrival.
-	shown cell.Position
-	floor cell.Mark
+	// shown and pairMarker are the history's at its arrival.
+	shown      cell.Position
+	pairMarker cell.Mark
 	// entry is the one made for it, if any.
 	entry cell.Mark
 }
 
 // arrive notes a request, and tags its body so that it is known again in the machine.
 func (h *history) arrive(from cell.NodeID, r *msg.Request) *msg.Request {
-	a := &attempt{Request: r, shown: h.shown, floor: h.floor.Mark}
+	a := &attempt{Request: r, shown: h.shown, pairMarker: h.pairMarker.Mark}
 	tagged := *r
 	tagged.Body = binary.AppendUvarint(nil, uint64(len(h.attempts)))
 	h.attempts, h.byName[attemptName{from, r.ID}] = append(h.attempts, a), a
@@ -55,9 +55,9 @@ func (h *history) read(c *copyDisk, a *attempt) {
 	switch r := h.records[a.Epoch]; {
 	case !r.State.Active() || r.Home != c.self:
 		h.fail("two-writers", "%s serves a read, but the record is %s", h.w.procName(c.self), h.w.describe(r))
-	case r.Floor.Less(a.floor):
-		h.fail("stale-read", "%s serves a read of epoch %d that came after the promotion with %v", c.store.Name, a.Epoch, a.floor)
-	case state.Position < a.shown && a.floor.Epoch >= h.forced:
+	case r.Marker.Less(a.pairMarker):
+		h.fail("stale-read", "%s serves a read of epoch %d that came after the promotion with %v", c.store.Name, a.Epoch, a.pairMarker)
+	case state.Position < a.shown && a.pairMarker.Epoch >= h.forced:
 		h.fail("stale-read", "%s serves a read at %v, and position %d had been shown", c.store.Name, state, a.shown)
 	}
 	h.show(state)
@@ -85,7 +85,7 @@ func (h *history) reply(to cell.NodeID, r *msg.Reply) {
 	case r.Status != msg.Done:
 	case e == nil || !e.applied:
 		h.fail("not-durable", "a write is acknowledged before its entry %v is applied", a.entry)
-	case !h.records[a.Epoch].State.Active() || h.records[a.Epoch].Floor.Epoch > a.entry.Epoch || a.entry.Epoch > a.Epoch:
+	case !h.records[a.Epoch].State.Active() || h.records[a.Epoch].Marker.Epoch > a.entry.Epoch || a.entry.Epoch > a.Epoch:
 		h.fail("false-answer", "a write stamped with epoch %d is acknowledged as %v", a.Epoch, a.entry)
 	default:
 		if a.entry.Epoch != a.Epoch {

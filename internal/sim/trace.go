@@ -27,8 +27,8 @@ func (w *world) name(id cell.NodeID) string {
 func (w *world) procName(p cell.Proc) string { return fmt.Sprintf("%s#%d", w.name(p.Store), p.Boot) }
 
 func (w *world) describe(r cell.Record) string {
-	s := fmt.Sprintf("cell %d epoch %d %v home=%s standby=%s spare=%s floor=%v base=%d",
-		r.Cell, r.Epoch, r.State, w.procName(r.Home), w.procName(r.Standby), w.name(r.Spare), r.Floor, r.Base)
+	s := fmt.Sprintf("cell %d epoch %d %v home=%s standby=%s spare=%s marker=%v base=%d",
+		r.Cell, r.Epoch, r.State, w.procName(r.Home), w.procName(r.Standby), w.name(r.Spare), r.Marker, r.Base)
 	if p := r.Plan; r.State == cell.CatchingUp {
 		s += fmt.Sprintf(" witness=%s next=%s,%s", w.procName(p.Witness), w.procName(p.Home), w.procName(p.Standby))
 	}
