@@ -10,14 +10,14 @@ import (
 )
 
 const (
-	// A store fetches at between these rates, and sends at the same. The floor lets a
+	// A store fetches at between these rates, and sends at the same. The minimum lets a
 	// copy end under any load, and takes a few hundredths of a slow core.
-	floorBytesPerSecond   = 1 << 20
+	minBytesPerSecond     = 1 << 20
 	ceilingBytesPerSecond = 48 << 20
 	// A sync that has waited for busyStall slows copying too, but only to easyBytesPerSecond.
 	busyStall          = 20 * time.Millisecond
 	easyBytesPerSecond = 4 << 20
-	// Copying begins at the floor after a pause of idleAfter, since that is mostly in a failover.
+	// Copying begins at the minimum after a pause of idleAfter, since that is mostly in a failover.
 	idleAfter = 2 * time.Second
 	// Work that took longer than maxWorked was mostly a stall, which a rest would only lengthen.
 	maxWorked = 500 * time.Millisecond
@@ -44,7 +44,7 @@ type pace struct {
 }
 
 func newPace(stall func() time.Duration) *pace {
-	return &pace{stall: stall, pull: rate.NewLimiter(floorBytesPerSecond, smallBytes), push: rate.NewLimiter(floorBytesPerSecond, smallBytes)}
+	return &pace{stall: stall, pull: rate.NewLimiter(minBytesPerSecond, smallBytes), push: rate.NewLimiter(minBytesPerSecond, smallBytes)}
 }
 
 // wait returns when so many bytes may pass one of the limiters.
@@ -54,7 +54,7 @@ func (p *pace) wait(ctx context.Context, way *rate.Limiter, bytes int) error {
 }
 
 // rest follows work that is not counted in bytes. That then has a quarter of the time at
-// the floor, and all of it from easyBytesPerSecond up.
+// the minimum, and all of it from easyBytesPerSecond up.
 func (p *pace) rest(ctx context.Context, worked time.Duration) {
 	select {
 	case <-time.After(time.Duration(float64(min(worked, maxWorked)) * float64(easyBytesPerSecond/p.adjust()-1))):
@@ -73,9 +73,9 @@ func (p *pace) adjust() rate.Limit {
 	p.adjustedAt = time.Now()
 	switch busy := p.busy.Swap(false); {
 	case passed >= idleAfter:
-		limit = floorBytesPerSecond
+		limit = minBytesPerSecond
 	case busy:
-		limit = max(limit/2, floorBytesPerSecond)
+		limit = max(limit/2, minBytesPerSecond)
 	case p.stall() > busyStall:
 		// Some disks are always this slow, so that alone does not mean a trickle.
 		limit = max(limit/2, min(limit+paceStep, easyBytesPerSecond))

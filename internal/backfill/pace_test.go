@@ -50,7 +50,7 @@ func TestEitherEndSlowsCopyingWhileItIsBusy(t *testing.T) {
 				stop()
 				p.want(time.Second, 1)
 				calm := p.rateOf(time.Second, 1)
-				if busy < 0.8*floorBytesPerSecond || busy > 1.2*floorBytesPerSecond || calm < 5*floorBytesPerSecond {
+				if busy < 0.8*minBytesPerSecond || busy > 1.2*minBytesPerSecond || calm < 5*minBytesPerSecond {
 					p.Errorf("sent %.0f bytes a second while busy, and %.0f soon after", busy, calm)
 				}
 			})
@@ -66,7 +66,7 @@ func TestBusySourceSpendsItsPaceOnNewChunks(t *testing.T) {
 			p.fill(id, largeKeys, 5)
 		}
 		defer p.keepBusy(source)()
-		least := time.Duration(len(cells)*largeKeys*1024) * time.Second / floorBytesPerSecond
+		least := time.Duration(len(cells)*largeKeys*1024) * time.Second / minBytesPerSecond
 		p.mustGet(least*5/4, cells...)
 	})
 }
@@ -80,7 +80,7 @@ func TestUrgentCopyHasABusyStoresWholePace(t *testing.T) {
 		defer p.keepBusy(source)()
 		p.want(time.Second, 1, 2, 3)
 		// The others each have a window under way.
-		alone := time.Duration(4*largeKeys*1024+3*smallBytes) * time.Second / floorBytesPerSecond
+		alone := time.Duration(4*largeKeys*1024+3*smallBytes) * time.Second / minBytesPerSecond
 		if arrived := p.want(alone*5/4, cells...); !slices.Contains(arrived, 0) {
 			p.Errorf("only %v arrived", arrived)
 		}
@@ -89,8 +89,8 @@ func TestUrgentCopyHasABusyStoresWholePace(t *testing.T) {
 
 func TestOvertakenFetchKeepsItsSnapshot(t *testing.T) {
 	withPair(t, func(p *pair) {
-		// At the floor, the urgent cell takes longer than a source waits for a query.
-		p.fill(0, int(offerIdle/time.Second+10)*floorBytesPerSecond/1024, 5)
+		// At the minimum, the urgent cell takes longer than a source waits for a query.
+		p.fill(0, int(offerIdle/time.Second+10)*minBytesPerSecond/1024, 5)
 		p.fill(1, 4*largeKeys, 5)
 		defer p.keepBusy(target)()
 		p.want(time.Second, 1)
