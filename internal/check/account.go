@@ -14,9 +14,9 @@ const maxPageEntries = 1000
 type account struct {
 	*cellCheck
 	id history.Account
-	// attempts are in the order sent, and floor has the highest version that was
+	// attempts are in the order sent, and lowerBound has the highest version that was
 	// known before each.
-	attempts, floor []*history.Attempt
+	attempts, lowerBound []*history.Attempt
 	// notices are the transfers that clients sent to this account.
 	notices map[history.Key]*history.Attempt
 	// ledger runs from before the run's first entry to the newest.
@@ -35,7 +35,7 @@ func newAccount(c *cellCheck, id history.Account, bySent []*history.Attempt) *ac
 		}
 		return at.Op == history.Notice
 	})
-	a.floor = c.floors(a.attempts, seenVersion)
+	a.lowerBound = c.lowerBounds(a.attempts, seenVersion)
 	return a
 }
 
@@ -115,7 +115,7 @@ func (a *account) check() {
 		if at.Code == history.AccountNotFound {
 			a.violate(ReadsTrue, "%s, but the account existed before the run", a.describe(at))
 		} else if at.Code == history.OK && at.Op.Reads() {
-			a.checkRead(at, a.floor[i])
+			a.checkRead(at, a.lowerBound[i])
 		}
 	}
 	writes := a.gatherWrites()
@@ -144,13 +144,13 @@ func (a *account) checkChain() {
 	}
 }
 
-func (a *account) checkRead(read, floor *history.Attempt) {
-	if floor != nil && read.Version < floor.Version {
+func (a *account) checkRead(read, lowerBound *history.Attempt) {
+	if lowerBound != nil && read.Version < lowerBound.Version {
 		promise := ReadsGoForward
-		if floor.Op.Writes() {
+		if lowerBound.Op.Writes() {
 			promise = ReadsSeeWrites
 		}
-		a.violate(promise, "%s is older than %s", a.describe(read), a.describe(floor))
+		a.violate(promise, "%s is older than %s", a.describe(read), a.describe(lowerBound))
 	}
 	e, found := a.entry(read.Version)
 	switch {

@@ -12,13 +12,13 @@ import (
 // ranking gives the value that an answer proves was reached, or zero for none.
 type ranking func(*history.Attempt) uint64
 
-// floors finds, for each attempt, the highest-ranked answer that had certainly
+// lowerBounds finds, for each attempt, the highest-ranked answer that had certainly
 // arrived before it was sent, or nil. Times from one machine are compared
 // exactly; times from two must differ by more than the skew.
-func (c *cellCheck) floors(bySent []*history.Attempt, rank ranking) []*history.Attempt {
-	floors := make([]*history.Attempt, len(bySent))
+func (c *cellCheck) lowerBounds(bySent []*history.Attempt, rank ranking) []*history.Attempt {
+	lowerBounds := make([]*history.Attempt, len(bySent))
 	if len(bySent) < 2 {
-		return floors
+		return lowerBounds
 	}
 	answers := slices.DeleteFunc(slices.Clone(bySent), func(a *history.Attempt) bool { return rank(a) == 0 })
 	slices.SortFunc(answers, func(a, b *history.Attempt) int { return cmp.Compare(a.Received, b.Received) })
@@ -34,14 +34,14 @@ func (c *cellCheck) floors(bySent []*history.Attempt, rank ranking) []*history.A
 			for ; len(rest) > 0 && rest[0].Received+margin < a.Sent; rest = rest[1:] {
 				best[clock(rest[0])] = higher(best[clock(rest[0])], rest[0])
 			}
-			floors[i] = higher(floors[i], best[clock(a)])
+			lowerBounds[i] = higher(lowerBounds[i], best[clock(a)])
 		}
 	}
 	sweep(0, func(a *history.Attempt) uint16 { return a.Machine })
 	if c.Machines > 1 {
 		sweep(c.skew, func(*history.Attempt) uint16 { return 0 })
 	}
-	return floors
+	return lowerBounds
 }
 
 func servedEpoch(a *history.Attempt) uint64 {
@@ -54,7 +54,7 @@ func servedEpoch(a *history.Attempt) uint64 {
 // checkFencing checks what the answers' headers say about who served the cell.
 func (c *cellCheck) checkFencing(bySent []*history.Attempt) {
 	firstInEpoch := map[cell.Epoch]*history.Attempt{}
-	for i, floor := range c.floors(bySent, servedEpoch) {
+	for i, lowerBound := range c.lowerBounds(bySent, servedEpoch) {
 		a := bySent[i]
 		if a.Code == history.Garbled || a.Code.Served() && a.Cell != c.ID || misplacedCode(a) {
 			c.violate(WellFormed, "%s is not an answer that the API allows", c.describe(a))
@@ -71,8 +71,8 @@ func (c *cellCheck) checkFencing(bySent []*history.Attempt) {
 			c.violate(Fenced, "%s was stamped with epoch %d", c.describe(a), a.Stamp)
 		}
 		// A gateway may join a repeated write to an earlier attempt, and so to its epoch.
-		if floor != nil && a.Epoch < floor.Epoch && (a.Try == 0 || !a.Op.Writes()) {
-			c.violate(Fenced, "%s was served in a stale epoch, after %s", c.describe(a), c.describe(floor))
+		if lowerBound != nil && a.Epoch < lowerBound.Epoch && (a.Try == 0 || !a.Op.Writes()) {
+			c.violate(Fenced, "%s was served in a stale epoch, after %s", c.describe(a), c.describe(lowerBound))
 		}
 	}
 }

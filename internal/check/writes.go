@@ -149,9 +149,9 @@ func (a *account) checkOutcome(w *write) {
 	case w.entry != nil && w.result != nil && !acknowledged:
 		a.violate(RefusalFinal, "%s, yet the ledger has %s", a.describe(w.result), a.show(*w.entry))
 	case w.entry != nil:
-		if floor := a.floor[w.earliest]; floor != nil && w.entry.Version <= floor.Version {
+		if lowerBound := a.lowerBound[w.earliest]; lowerBound != nil && w.entry.Version <= lowerBound.Version {
 			a.violate(WritesInOrder, "%s made %s, but was sent after %s",
-				a.describe(a.attempts[w.earliest]), a.show(*w.entry), a.describe(floor))
+				a.describe(a.attempts[w.earliest]), a.show(*w.entry), a.describe(lowerBound))
 		}
 	case w.result == nil:
 	case w.result.Code == history.KeyCancelled:
@@ -178,8 +178,8 @@ func (a *account) fairDecline(w *write) bool {
 	if a.ledger[0].Key != 0 {
 		from = 0 // The run made the account's first entry.
 	}
-	if floor := a.floor[w.earliest]; floor != nil {
-		from = max(from, floor.Version)
+	if lowerBound := a.lowerBound[w.earliest]; lowerBound != nil {
+		from = max(from, lowerBound.Version)
 	}
 	for _, later := range a.attempts[w.earliest:] {
 		if later.Code == history.OK && later.Op.Reads() && later.Sent > w.result.Received+a.skew {
