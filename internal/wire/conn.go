@@ -94,8 +94,8 @@ func (c *conn) scheduleLocked(inline bool) bool {
 		c.net.pump.schedule(c)
 		return false
 	}
-	beat := c.beat()
-	wait := beat - (c.net.age() - c.lastWrite)
+	interval := c.writeInterval()
+	wait := interval - (c.net.age() - c.lastWrite)
 	if c.lastWrite == 0 || c.lane == msg.LaneBeat || c.queue.size() >= fullBytes {
 		wait = 0
 	}
@@ -105,8 +105,8 @@ func (c *conn) scheduleLocked(inline bool) bool {
 	case wait <= 0 && inline:
 		return true
 	case wait > 0:
-		// All connections write on the same beat, so the process wakes once.
-		wait = beat - c.net.age()%beat
+		// All connections write at the same instants, so the process wakes once.
+		wait = interval - c.net.age()%interval
 	}
 	if c.timer == nil {
 		c.timer = time.AfterFunc(wait, c.flush)
@@ -116,9 +116,9 @@ func (c *conn) scheduleLocked(inline bool) bool {
 	return false
 }
 
-// beat is how often the connection is written while it is busy. Links between
+// writeInterval is how often the connection is written while it is busy. Links between
 // members and stores are few, and a failover waits on them, so they go twice as often.
-func (c *conn) beat() time.Duration {
+func (c *conn) writeInterval() time.Duration {
 	if c.net.isGateway() || c.link == nil {
 		return c.net.tuning.coalesce
 	}

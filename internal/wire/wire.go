@@ -43,7 +43,7 @@ type Net struct {
 	disconnected func(cell.NodeID)
 	tuning       tuning
 	stats        *stats
-	// born is the origin of the beat on which busy connections write.
+	// born is the origin of the interval at which busy connections write.
 	born time.Time
 
 	// pump is nil unless the node has a loop of its own.

@@ -46,7 +46,7 @@ func TestMessagesReachEachRoleOnTheirLane(t *testing.T) {
 	}
 }
 
-func TestABatchTakesOverWhatWaitsForTheBeat(t *testing.T) {
+func TestABatchTakesOverWhatWaitsForTheInterval(t *testing.T) {
 	c := newCluster(t)
 	gateway, store := c.start("a-gateway-1"), c.start("a-store-1")
 	eventually(t, "the link", func() bool { return gateway.Connected(store.addr.Node) })
