@@ -6,7 +6,7 @@
 // closes it. Reads and writes do not wait. What must wait, such as a handshake or
 // a slow client, borrows a goroutine for that time only.
 //
-// A busy loop turns on a beat, and is deaf in between. So it wakes once for many
+// A busy loop turns at intervals, and is deaf in between. So it wakes once for many
 // connections, and nobody pays for waking it. A large turn is shared among threads.
 //
 // Locks are taken in the order Conn.mu, Loop.mu.
@@ -60,8 +60,8 @@ type Config struct {
 	TLS *tls.Config
 	// MaxConns bounds the connections. See Conn.Surplus and MostConns.
 	MaxConns int
-	// Beat is the longest time between the turns of a busy loop.
-	Beat time.Duration
+	// TurnInterval is the longest time between the turns of a busy loop.
+	TurnInterval time.Duration
 	// Portion is how many connections one thread serves in a turn before another helps.
 	Portion int
 	// Patience bounds a handshake, a call of Conn.Patiently, and the wait for a
@@ -209,7 +209,7 @@ func (l *Loop) turnUntil(done func() bool) {
 			backlog, rest = false, lateAfter
 		}
 		// The larger the batch, the less there is to gain by waiting for more.
-		due = began + l.cfg.Beat*time.Duration(fullTurn-len(events))/fullTurn
+		due = began + l.cfg.TurnInterval*time.Duration(fullTurn-len(events))/fullTurn
 		busy = backlog || len(events) > 0 && (busy || l.now() >= due)
 	}
 }

@@ -90,7 +90,7 @@ func secure(greet func(name string)) *tls.Config {
 
 func usual(settings *tls.Config) Config {
 	return Config{
-		TLS: settings, MaxConns: 5000, Beat: 100 * time.Microsecond, Portion: 2, Patience: time.Minute, Idle: time.Minute,
+		TLS: settings, MaxConns: 5000, TurnInterval: 100 * time.Microsecond, Portion: 2, Patience: time.Minute, Idle: time.Minute,
 		Open: func(c *Conn) Handler { return echo{c} }, EndTurn: func() {},
 	}
 }

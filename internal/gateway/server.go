@@ -10,12 +10,12 @@ import (
 	"github.com/ferrowise/cellgate/internal/eventloop"
 )
 
-// beat is how often a busy gateway reads its clients. It then writes to the stores
+// turnInterval is how often a busy gateway reads its clients. It then writes to the stores
 // at once, so this wait takes the place of the one that fills a link's packets.
-const beat = 2 * time.Millisecond
+const turnInterval = 2 * time.Millisecond
 
 // portion is how many requests one thread reads, or answers, before another helps.
-// That is over half a millisecond of work, and more than a beat brings at 30,000 a second.
+// That is over half a millisecond of work, and more than one turn brings at 30,000 a second.
 const portion = 64
 
 // fullHostDelay is the round trip to the host's router that shows a full host. A gateway
@@ -25,15 +25,15 @@ const fullHostDelay = 30 * time.Millisecond
 // listen takes over the listener. secure is nil for plain HTTP.
 func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 	g.clients, err = eventloop.New(tcp, eventloop.Config{
-		TLS:      secure,
-		MaxConns: g.options.MaxConns,
-		Beat:     beat,
-		Portion:  portion,
-		Patience: transferTimeout,
-		Idle:     idleTimeout,
-		Open:     func(c *eventloop.Conn) eventloop.Handler { return &conn{Conn: c, gateway: g} },
-		EndTurn:  g.endTurn,
-		HostFull: func() bool { return g.driver.hostDelay() > fullHostDelay },
+		TLS:          secure,
+		MaxConns:     g.options.MaxConns,
+		TurnInterval: turnInterval,
+		Portion:      portion,
+		Patience:     transferTimeout,
+		Idle:         idleTimeout,
+		Open:         func(c *eventloop.Conn) eventloop.Handler { return &conn{Conn: c, gateway: g} },
+		EndTurn:      g.endTurn,
+		HostFull:     func() bool { return g.driver.hostDelay() > fullHostDelay },
 	})
 	if err != nil {
 		return fmt.Errorf("listen for clients: %w", err)
