@@ -12,7 +12,7 @@ import (
 // write brings a new idempotency key.
 var AccessHints = kv.AccessHints{Resident: byte(tableAccount), Sparse: byte(tableKey)}
 
-// Machine is one cell's wallet, for one tenure of its home. It implements
+// Machine is one cell's wallet, for one term of its home. It implements
 // cellgate.Machine, and is not safe for concurrent use.
 type Machine struct {
 	id     cellgate.Cell

@@ -60,11 +60,11 @@ func (f *follower) canCheck(p cell.Position) bool {
 // mustCheck passes over an entry of an earlier pair, which may be committed and
 // so cannot be refused.
 func (f *follower) mustCheck(e cell.Entry) bool {
-	tenure := f.record.Marker.Epoch
+	term := f.record.Marker.Epoch
 	if f.part == asNextStandby {
-		tenure = f.record.Epoch
+		term = f.record.Epoch
 	}
-	return len(e.Reads) > 0 && e.Epoch >= tenure
+	return len(e.Reads) > 0 && e.Epoch >= term
 }
 
 // lookAhead makes f.ahead the state at a position in the log.

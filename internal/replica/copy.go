@@ -98,7 +98,7 @@ func (c *Copy) learn(r cell.Record) {
 	}
 	c.maybeSetAside(r)
 	keepsPair := c.record.State.Active() && r.State.Active() && c.record.Marker == r.Marker
-	opens := c.home != nil && r.State.Active() && r.Marker.Epoch == c.home.tenure
+	opens := c.home != nil && r.State.Active() && r.Marker.Epoch == c.home.term
 	c.record = r
 	if !keepsPair && !opens {
 		c.seal()
@@ -261,7 +261,7 @@ func (c *Copy) trimLimit() cell.Position {
 	return min(c.applied.Position, c.record.Base)
 }
 
-// lead makes this copy the home, or carries its tenure into a new epoch.
+// lead makes this copy the home, or carries its term into a new epoch.
 func (c *Copy) lead() {
 	pairMarker := c.record.Marker.Position
 	invariant.Check(c.complete() && c.log.durable >= pairMarker, "a home is complete and holds its marker")

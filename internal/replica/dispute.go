@@ -19,7 +19,7 @@ func outvoted(r *msg.Reading) error {
 // dispute is a difference between the states of a home and its standby. It does
 // not show which is wrong, so the home serves nobody and neither gives up anything
 // until the spare sides with one. The other then discards its copy as damaged,
-// and the controller pairs the cell again. A dispute ends only with the tenure.
+// and the controller pairs the cell again. A dispute ends only with the term.
 type dispute struct {
 	// home and standby are what each has at one key, beneath the refused entry.
 	home, standby msg.Reading

@@ -16,7 +16,7 @@ func (c *Copy) discard(cause error) {
 	c.self.Boot = c.host.Damaged(c.id, cause)
 	switch {
 	case errors.Is(cause, ErrMachine):
-		// Only the tenure is spoilt, so the data stays, as it would through a restart.
+		// Only the term is spoilt, so the data stays, as it would through a restart.
 	case errors.Is(cause, ErrDiverged), errors.Is(cause, ErrOutvoted):
 		c.erase(true)
 	case errors.Is(cause, ErrLogLost):

@@ -7,7 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
-// home is one tenure of a copy as its cell's home. It begins with the marker, and
+// home is one term of a copy as its cell's home. It begins with the marker, and
 // lasts while the record keeps the pair, through any number of epochs.
 //
 // Until the cell opens, the home only runs early writes: those that gateways have
@@ -17,8 +17,8 @@ import (
 // that fails leaves them as any seal leaves writes: in one log, and in doubt.
 type home struct {
 	*Copy
-	// tenure is the epoch of the plan and its marker.
-	tenure cell.Epoch
+	// term is the epoch of the plan and its marker.
+	term cell.Epoch
 	// machine is nil until every entry that is not applied is in tx.
 	machine Machine
 	// meta is as of the end of the log, once there is a machine.
@@ -61,8 +61,8 @@ type waiter struct {
 	answer   msg.Message
 }
 
-func newHome(c *Copy, tenure cell.Epoch) *home {
-	return &home{Copy: c, tenure: tenure, usedAt: c.now, tx: overlay{state: c.disk, pending: map[string]change{}}}
+func newHome(c *Copy, term cell.Epoch) *home {
+	return &home{Copy: c, term: term, usedAt: c.now, tx: overlay{state: c.disk, pending: map[string]change{}}}
 }
 
 // enterEpoch starts the senders afresh, since what was in flight in the last
@@ -120,10 +120,10 @@ func (h *home) openMachine() error {
 // runsEarly reports whether a message is an early write that can be run now.
 func (h *home) runsEarly(m msg.Message) bool {
 	r, ok := m.(*msg.Request)
-	return ok && r.Write && r.Epoch == h.tenure+planToOpen && h.machine != nil && h.admit() == msg.Done
+	return ok && r.Write && r.Epoch == h.term+planToOpen && h.machine != nil && h.admit() == msg.Done
 }
 
-// resign ends the tenure. An appended write may yet be committed by the next
+// resign ends the term. An appended write may yet be committed by the next
 // pair, so it is never refused.
 func (h *home) resign() {
 	for _, w := range h.waiters {
@@ -221,10 +221,10 @@ func (h *home) acked(from cell.NodeID, m *msg.Ack) {
 	}
 }
 
-// ackedEarlier takes an Ack that a new record has overtaken. What this tenure's
+// ackedEarlier takes an Ack that a new record has overtaken. What this term's
 // standby had on disk it still has: it follows no other log without a new plan.
 func (h *home) ackedEarlier(from cell.NodeID, m *msg.Ack) {
-	if from == h.standby.to && m.Epoch >= h.tenure {
+	if from == h.standby.to && m.Epoch >= h.term {
 		h.standby.theirDurable = max(h.standby.theirDurable, m.Durable)
 	}
 }

@@ -72,7 +72,7 @@ type Disk interface {
 	Erase(aside bool) Ticket
 }
 
-// Machine is the application in a cell, for one tenure of a home.
+// Machine is the application in a cell, for one term of a home.
 type Machine = cellgate.Machine
 
 // Stamp is the place and time of the entry being made.

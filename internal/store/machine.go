@@ -18,7 +18,7 @@ type machine struct {
 	cellgate.Machine
 	id  cell.ID
 	log *slog.Logger
-	// told keeps it to one line for each tenure, since the caller will retry.
+	// told keeps it to one line for each term, since the caller will retry.
 	told bool
 	tx   checkedTx
 }
