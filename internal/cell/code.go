@@ -43,7 +43,7 @@ func CodeRecord(c *codec.Coder, r *Record) {
 	codeProc(c, &r.Home)
 	codeProc(c, &r.Standby)
 	codec.Uint(c, &r.Spare)
-	codeProc(c, &r.Plan.Witness)
+	codeProc(c, &r.Plan.Source)
 	codeProc(c, &r.Plan.Home)
 	codeProc(c, &r.Plan.Standby)
 	CodeMark(c, &r.Marker)

@@ -56,14 +56,14 @@ type Proc struct {
 
 // Plan names who does what while a cell is catching up.
 type Plan struct {
-	// Witness is the sealed copy whose log is taken as the truth.
-	Witness Proc `json:"witness"`
+	// Source is the sealed copy whose log is taken as the truth.
+	Source Proc `json:"witness"`
 	// Home and Standby are the next pair.
 	Home    Proc `json:"home"`
 	Standby Proc `json:"standby"`
 }
 
-// Force is a promotion whose witness an operator chose.
+// Force is a promotion whose log source an operator chose.
 type Force struct {
 	Epoch Epoch `json:"epoch"`
 	// Kept is the last entry that it kept. Later ones of earlier epochs are lost.
@@ -89,7 +89,7 @@ type Record struct {
 	// until it serves again. A next standby's tail starts here, so that each
 	// member of the last serving pair can reach that tail.
 	Base Position `json:"base"`
-	// Forced is the epoch of the latest plan whose witness an operator chose.
+	// Forced is the epoch of the latest plan whose log source an operator chose.
 	// A copy may have applied older entries that the cell's log has lost.
 	Forced Epoch `json:"forced"`
 	// Kept is the last entry that the force kept, and Earlier the force before it,
@@ -103,7 +103,7 @@ type Record struct {
 // Names reports whether the record gives the store any part.
 func (r Record) Names(store NodeID) bool {
 	return slices.Contains([]NodeID{
-		r.Home.Store, r.Standby.Store, r.Spare, r.Plan.Witness.Store, r.Plan.Home.Store, r.Plan.Standby.Store,
+		r.Home.Store, r.Standby.Store, r.Spare, r.Plan.Source.Store, r.Plan.Home.Store, r.Plan.Standby.Store,
 	}, store)
 }
 

@@ -157,7 +157,7 @@ func lag(f msg.Follower) admin.Lag {
 
 // role names a store's part. A plan's parts come first, as the more telling.
 func role(r cell.Record, store cell.NodeID) string {
-	parts := []cell.NodeID{r.Plan.Home.Store, r.Plan.Standby.Store, r.Plan.Witness.Store, r.Home.Store, r.Standby.Store, r.Spare, store}
+	parts := []cell.NodeID{r.Plan.Home.Store, r.Plan.Standby.Store, r.Plan.Source.Store, r.Home.Store, r.Standby.Store, r.Spare, store}
 	return []string{"next_home", "next_standby", "witness", "home", "standby", "spare", "none"}[slices.Index(parts, store)]
 }
 

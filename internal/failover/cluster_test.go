@@ -278,13 +278,13 @@ func (c *cluster) act(s *puppet, p *puppetCopy) {
 		c.followHome(s, p, c.peer(s, r, r.Home))
 	case r.State != cell.CatchingUp || p.last.Epoch == r.Epoch:
 	case self == r.Plan.Home:
-		witness := c.peer(s, r, r.Plan.Witness)
+		source := c.peer(s, r, r.Plan.Source)
 		if r.Forced == r.Epoch && !p.complete() {
 			p.last, p.beneath = cell.Mark{}, cell.Mark{}
 		}
-		if witness != nil {
-			if p.unreached = !p.complete() || p.last.Less(witness.beneath); !p.unreached {
-				p.last = cell.Mark{Epoch: r.Epoch, Position: witness.last.Position + 1}
+		if source != nil {
+			if p.unreached = !p.complete() || p.last.Less(source.beneath); !p.unreached {
+				p.last = cell.Mark{Epoch: r.Epoch, Position: source.last.Position + 1}
 			}
 		}
 	case self == r.Plan.Standby:

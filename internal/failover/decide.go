@@ -56,7 +56,7 @@ type watch struct {
 	// promptAt is when the pair was last seen not to lag.
 	promptAt time.Duration
 	// These are kept until the cell is active again. blamed is the store on which
-	// the last plan stalled: if every choice looks unsound, the other witness gets a turn.
+	// the last plan stalled: if every choice looks unsound, the other log source gets a turn.
 	blamed    cell.NodeID
 	replans   int
 	unreached []deadEnd

@@ -113,7 +113,7 @@ type progress [3]struct {
 // planFault says why a plan with a healthy next pair cannot finish, and
 // remembers it so that the next plan differs.
 func (d *round) planFault(r cell.Record) reason {
-	if why := d.firstFault(r.Cell, r.Plan.Witness); why.cause != "" {
+	if why := d.firstFault(r.Cell, r.Plan.Source); why.cause != "" {
 		return why
 	}
 	w := d.watch(r.Cell)
@@ -124,7 +124,7 @@ func (d *round) planFault(r cell.Record) reason {
 
 	var latest progress
 	patience := planPatience << min(w.replans, maxDoublings)
-	members := [...]cell.NodeID{r.Plan.Witness.Store, r.Plan.Home.Store, r.Plan.Standby.Store}
+	members := [...]cell.NodeID{r.Plan.Source.Store, r.Plan.Home.Store, r.Plan.Standby.Store}
 	for i, id := range members {
 		s := d.store(id)
 		p, report := &latest[i], &s.reports[r.Cell]
@@ -166,19 +166,19 @@ func (d *round) blame(r cell.Record, members [3]cell.NodeID) cell.NodeID {
 			return id
 		}
 	}
-	witness, home, standby := members[0], members[1], members[2]
+	source, home, standby := members[0], members[1], members[2]
 	if report, _ := d.fresh(r, home); !report.Marked {
-		d.noteSetback(witness, home)
+		d.noteSetback(source, home)
 		return home
 	}
 	d.noteSetback(home, standby)
 	return standby
 }
 
-// deadEnd is a next home that could not reach a witness's log.
+// deadEnd is a next home that could not reach a source's log.
 type deadEnd struct {
-	witness, home cell.Proc
-	until         time.Duration
+	source, home cell.Proc
+	until        time.Duration
 }
 
 // deadEndFor is how long a dead end is not tried again.
@@ -189,12 +189,12 @@ func (d *round) noteDeadEnd(r cell.Record) {
 	for len(w.unreached) > 0 && w.unreached[0].until <= d.clock {
 		w.unreached = w.unreached[1:]
 	}
-	w.unreached = append(w.unreached, deadEnd{r.Plan.Witness, r.Plan.Home, d.clock + deadEndFor})
+	w.unreached = append(w.unreached, deadEnd{r.Plan.Source, r.Plan.Home, d.clock + deadEndFor})
 }
 
-func (d *round) isDeadEnd(id cell.ID, witness, home cell.Proc) bool {
+func (d *round) isDeadEnd(id cell.ID, source, home cell.Proc) bool {
 	for _, e := range d.watch(id).unreached {
-		if e.witness == witness && e.home == home && d.clock < e.until {
+		if e.source == source && e.home == home && d.clock < e.until {
 			return true
 		}
 	}

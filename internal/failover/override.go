@@ -17,7 +17,7 @@ const (
 	recoverAfter = 3 * time.Second
 )
 
-// force reopens a stuck cell on a copy that the witness rule does not accept.
+// force reopens a stuck cell on a copy that the log source rule does not accept.
 // It may lose writes. It never allows a second home.
 func (d *draft) force() error {
 	r := d.record()
@@ -25,7 +25,7 @@ func (d *draft) force() error {
 		return refuse(CodeNotNow, "%s", d.explain(r).Detail)
 	}
 	if _, cost := d.bestPlan(r); !r.Stuck || cost < costImpossible || d.behind(r) {
-		return refuse(CodeNotNow, "cell %d does not need forcing: it is not stuck for want of a witness", r.Cell)
+		return refuse(CodeNotNow, "cell %d does not need forcing: it is not stuck for want of a log source", r.Cell)
 	}
 	if err := d.needFence(r); err != nil {
 		return err
@@ -38,7 +38,7 @@ func (d *draft) force() error {
 	if cost == costImpossible {
 		return refuse(CodeUnsafe, "no store is up at a second site to be the standby of %s", chosen.Name)
 	}
-	next := catchingUp(r, cell.Plan{Witness: chosen.proc(r.Cell), Home: chosen.proc(r.Cell), Standby: standby.proc(r.Cell)})
+	next := catchingUp(r, cell.Plan{Source: chosen.proc(r.Cell), Home: chosen.proc(r.Cell), Standby: standby.proc(r.Cell)})
 	next.Forced, next.Base = next.Epoch, report.Applied.Position
 	kept := keptByForce(report)
 	next.Kept, next.Earlier = kept, cell.Force{Epoch: r.Forced, Kept: r.Kept}

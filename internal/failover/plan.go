@@ -28,42 +28,42 @@ const (
 // bestPlan returns the cheapest plan for an isolated cell.
 func (d *round) bestPlan(r cell.Record) (cell.Plan, cost) {
 	best, least := cell.Plan{}, costImpossible
-	for _, witness := range d.witnesses(r) {
-		from := d.store(witness.Store)
+	for _, source := range d.logSources(r) {
+		from := d.store(source.Store)
 		if !from.up() {
 			continue
 		}
-		for _, home := range d.nextHomes(r, witness) {
+		for _, home := range d.nextHomes(r, source) {
 			standby, c := d.bestStandby(r, home)
 			c += when(from.ID == d.watch(r.Cell).blamed, costUnsound) + when(!d.usable(home), costRetired)
 			if c += d.fitness(r, home) + d.linkCost(from, home); c < least {
-				best, least = cell.Plan{Witness: witness, Home: home.proc(r.Cell), Standby: standby.proc(r.Cell)}, c
+				best, least = cell.Plan{Source: source, Home: home.proc(r.Cell), Standby: standby.proc(r.Cell)}, c
 			}
 		}
 	}
 	return best, least
 }
 
-// mayImprove reports whether the best plan is unsound, while a witness with only a
-// tail has yet to say where that begins. No plan can use that witness until it does.
+// mayImprove reports whether the best plan is unsound, while a log source with only a
+// tail has yet to say where that begins. No plan can use that log source until it does.
 func (d *round) mayImprove(r cell.Record, best cost) bool {
-	return best >= costUnsound && slices.ContainsFunc(d.witnesses(r), func(witness cell.Proc) bool {
-		s := d.store(witness.Store)
-		_, reported := d.freshFrom(r, witness)
+	return best >= costUnsound && slices.ContainsFunc(d.logSources(r), func(source cell.Proc) bool {
+		s := d.store(source.Store)
+		_, reported := d.freshFrom(r, source)
 		return s.up() && !reported && !d.seemsComplete(r, s)
 	})
 }
 
-// nextHomes lists the complete copies that seem to reach the witness's log.
+// nextHomes lists the complete copies that seem to reach the source's log.
 // Each checks for itself, and says so if it does not. A retired store that is up
 // counts too: it may have the only such copy, and is moved out once the cell serves.
-func (d *round) nextHomes(r cell.Record, witness cell.Proc) []*store {
-	from := d.store(witness.Store)
-	usable := func(s *store) bool { return s.up() && !d.isDeadEnd(r.Cell, witness, s.proc(r.Cell)) }
+func (d *round) nextHomes(r cell.Record, source cell.Proc) []*store {
+	from := d.store(source.Store)
+	usable := func(s *store) bool { return s.up() && !d.isDeadEnd(r.Cell, source, s.proc(r.Cell)) }
 	if usable(from) && d.seemsComplete(r, from) {
 		return []*store{from}
 	}
-	log, ok := d.freshFrom(r, witness)
+	log, ok := d.freshFrom(r, source)
 	if !ok {
 		return nil
 	}

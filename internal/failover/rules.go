@@ -60,7 +60,7 @@ func (b *Coordinator) fresh(r cell.Record, store cell.NodeID) (*msg.Report, bool
 }
 
 // freshFrom is like fresh, for a report that must come from one life of a store
-// [boot-plan, boot-witness].
+// [boot-plan, boot-source].
 func (b *Coordinator) freshFrom(r cell.Record, p cell.Proc) (*msg.Report, bool) {
 	report, ok := b.fresh(r, p.Store)
 	return report, ok && report.Boot == p.Boot
@@ -72,12 +72,12 @@ func (b *Coordinator) verified(id cell.ID, member cell.Proc) bool {
 	return member.Boot != 0 && b.store(member.Store).proc(id) == member
 }
 
-// witnesses returns the members of an isolated cell's pair, the home first,
+// logSources returns the members of an isolated cell's pair, the home first,
 // whose log may be taken as the truth.
 //
 // A verified member need not have reported yet [plan-at-once]. If it has in
 // fact restarted, it cannot act on a plan that has its old boot id.
-func (b *Coordinator) witnesses(r cell.Record) []cell.Proc {
+func (b *Coordinator) logSources(r cell.Record) []cell.Proc {
 	var found []cell.Proc
 	pair := [2]cell.Proc{r.Home, r.Standby}
 	for _, member := range pair {
@@ -107,10 +107,10 @@ func (b *Coordinator) witnesses(r cell.Record) []cell.Proc {
 func (b *Coordinator) caughtUp(r cell.Record) (marker cell.Mark, ok bool) {
 	home, homeOK := b.freshFrom(r, r.Plan.Home)
 	standby, standbyOK := b.freshFrom(r, r.Plan.Standby)
-	witness, witnessOK := b.freshFrom(r, r.Plan.Witness)
+	source, sourceOK := b.freshFrom(r, r.Plan.Source)
 	homeMarked := homeOK && home.Marked          // [home-marker]
 	standbyMarked := standbyOK && standby.Marked // [standby-marker]
-	leaseOver := witnessOK && witness.LeaseOver  // [lease-wait]
+	leaseOver := sourceOK && source.LeaseOver    // [lease-wait]
 	return home.Last, homeMarked && standbyMarked && leaseOver
 }
 

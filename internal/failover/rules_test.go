@@ -40,7 +40,7 @@ func coordinatorHaving(reports ...heard) *Coordinator {
 	return b
 }
 
-func TestWitnessRule(t *testing.T) {
+func TestLogSourceRule(t *testing.T) {
 	r := cell.Record{Epoch: 9, State: cell.Isolated, Home: procA, Standby: procB, Spare: procC.Store, Marker: mark(4, 10)}
 	a, b := restarted(procA), restarted(procB)
 	at := func(p cell.Proc, epoch cell.Epoch, last cell.Mark) heard {
@@ -61,14 +61,14 @@ func TestWitnessRule(t *testing.T) {
 		{"by epoch before position", []heard{at(a, 9, mark(7, 15)), at(b, 9, mark(6, 20))}, []cell.Proc{a}},
 		{"it must reach the pair's marker", []heard{at(a, 9, mark(3, 50)), at(b, 9, mark(0, 0))}, nil},
 	} {
-		if got := coordinatorHaving(c.heard...).witnesses(r); !slices.Equal(got, c.want) {
-			t.Errorf("%s: witnesses are %v, want %v", c.name, got, c.want)
+		if got := coordinatorHaving(c.heard...).logSources(r); !slices.Equal(got, c.want) {
+			t.Errorf("%s: log sources are %v, want %v", c.name, got, c.want)
 		}
 	}
 }
 
 func TestPromotionNeedsEveryReport(t *testing.T) {
-	r := cell.Record{Epoch: 9, State: cell.CatchingUp, Plan: cell.Plan{Witness: procA, Home: procB, Standby: procC}}
+	r := cell.Record{Epoch: 9, State: cell.CatchingUp, Plan: cell.Plan{Source: procA, Home: procB, Standby: procC}}
 	all := []heard{
 		{procA, msg.Report{Epoch: 9, LeaseOver: true}},
 		{procB, msg.Report{Epoch: 9, Marked: true, Last: mark(9, 21)}},

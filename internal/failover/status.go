@@ -183,7 +183,7 @@ func (d *round) explain(r cell.Record) Wait {
 		return d.explainIsolated(r)
 	case !r.State.Active():
 		return Wait{Reason: WaitSwitching, Detail: fmt.Sprintf("%s are copying the log of %s",
-			d.names(r.Plan.Home.Store, r.Plan.Standby.Store), d.names(r.Plan.Witness.Store))}
+			d.names(r.Plan.Home.Store, r.Plan.Standby.Store), d.names(r.Plan.Source.Store))}
 	case r.State == cell.Open:
 		return Wait{Reason: WaitStandbyCopying, Detail: "taking writes; serving once " + d.names(r.Standby.Store) + " has a complete copy"}
 	}
@@ -198,10 +198,10 @@ func (d *round) explainIsolated(r cell.Record) Wait {
 			down = append(down, id)
 		}
 	}
-	var witnessUp, homeFound bool
-	for _, w := range d.witnesses(r) {
+	var sourceUp, homeFound bool
+	for _, w := range d.logSources(r) {
 		if d.store(w.Store).up() {
-			witnessUp, homeFound = true, homeFound || len(d.nextHomes(r, w)) > 0
+			sourceUp, homeFound = true, homeFound || len(d.nextHomes(r, w)) > 0
 		}
 	}
 	_, homeSealed := d.fresh(r, r.Home.Store)
@@ -211,19 +211,19 @@ func (d *round) explainIsolated(r cell.Record) Wait {
 	case len(down) == 2:
 		return Wait{WaitPairDown, "only " + d.names(down...) + " hold every acknowledged write, and neither is up",
 			"bring back both " + d.names(down...) + ": one is enough only if it has not restarted" + force}
-	case !witnessUp && len(down) == 1:
+	case !sourceUp && len(down) == 1:
 		return Wait{WaitUnverified, d.names(down...) + " is not up, and its partner has restarted since they paired, so its disk may lack writes",
 			"bring back " + d.names(down...) + force}
-	case !witnessUp && homeSealed && standbySealed:
+	case !sourceUp && homeSealed && standbySealed:
 		return Wait{WaitBelowFloor, fmt.Sprintf("%s have both lost data: neither log reaches entry %v", d.names(r.Home.Store, r.Standby.Store), r.Marker),
 			"restart either on its latest data folder" + force}
-	case witnessUp && !homeFound && (d.store(r.Home.Store).beat.DiskFault || d.store(r.Standby.Store).beat.DiskFault):
+	case sourceUp && !homeFound && (d.store(r.Home.Store).beat.DiskFault || d.store(r.Standby.Store).beat.DiskFault):
 		return Wait{WaitNoCompleteCopy, "no copy that is up is both whole and readable, and the pair's disks have had faults; the data is kept",
 			"check the disks of " + d.names(r.Home.Store, r.Standby.Store) + ", or bring back a store that held the cell; it reopens once one copy can be read"}
-	case witnessUp && !homeFound:
+	case sourceUp && !homeFound:
 		return Wait{WaitNoCompleteCopy, "the surviving copy has only the end of the log, and no complete copy that is up reaches it",
 			"bring back a store that held the cell, such as " + d.names(r.Home.Store) + force}
-	case witnessUp && cost >= costImpossible:
+	case sourceUp && cost >= costImpossible:
 		return d.explainNoSecondSite()
 	}
 	return Wait{Reason: WaitSwitching, Detail: "waiting for " + d.names(r.Home.Store, r.Standby.Store) + " to seal"}

@@ -149,12 +149,12 @@ func (d *round) maybeBuild(c chore, builds map[cell.NodeID]int) {
 	d.watch(r.Cell).proposedSpare = next.Spare
 }
 
-// startMove begins a planned move. The old home is the witness: its log is the
+// startMove begins a planned move. The old home is the log source: its log is the
 // longest, and sealing ends its lease, so there is no promise to wait out.
 func (d *round) startMove(c chore) {
 	r := c.record
 	sealed := d.isolate(r)
-	d.propose(r, c.why, sealed, catchingUp(sealed, cell.Plan{Witness: r.Home, Home: c.home.proc(r.Cell), Standby: c.standby.proc(r.Cell)}))
+	d.propose(r, c.why, sealed, catchingUp(sealed, cell.Plan{Source: r.Home, Home: c.home.proc(r.Cell), Standby: c.standby.proc(r.Cell)}))
 	d.watch(r.Cell).proposedPair = Placement{Home: c.home.ID, Standby: c.standby.ID}
 	switch start := max(d.nextMove, d.clock); c.why.cause {
 	case CauseLeaving:

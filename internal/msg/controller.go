@@ -74,7 +74,7 @@ type Report struct {
 	Marked bool
 	// LeaseOver says that the copy is sealed and its promises have run out.
 	LeaseOver bool
-	// Unreached says that the next home cannot reach the witness's log.
+	// Unreached says that the next home cannot reach the source's log.
 	Unreached bool
 	// Fetched counts the snapshot bytes received, as a sign of progress.
 	Fetched uint64

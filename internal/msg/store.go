@@ -45,7 +45,7 @@ type Append struct {
 	Commit  cell.Position
 	Start   Start
 	ToSpare bool
-	// Final says, from a witness, that Entries end its log.
+	// Final says, from a log source, that Entries end its log.
 	Final bool
 	// Sent is the sender's clock, and Lease the promise that it asks for.
 	Sent, Lease time.Duration

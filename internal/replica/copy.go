@@ -41,9 +41,9 @@ type Copy struct {
 	// The roles. With none the copy is sealed.
 	home     *home
 	follower *follower
-	// handover sends the witness's log to the next home.
+	// handover sends the source's log to the next home.
 	handover *sender
-	// unreached says that this copy, as next home, cannot reach the witness.
+	// unreached says that this copy, as next home, cannot reach the log source.
 	unreached bool
 	// disputed is the last entry of this process that a standby refused.
 	disputed cell.Mark

@@ -43,7 +43,7 @@ func (f *follower) take(m *msg.Append) {
 		ack.Lease = min(max(m.Lease, 0), MaxLease)
 		f.promise = max(f.promise, f.now+ack.Lease)
 	}
-	// The next home has sent its log, so it needs no more from this witness.
+	// The next home has sent its log, so it needs no more from this log source.
 	f.handover = nil
 
 	if f.hearDispute(m); f.follower != f {

@@ -2,16 +2,16 @@ package replica
 
 import "github.com/ferrowise/cellgate/internal/cell"
 
-// joinPlan takes up this copy's parts in a plan. It may be the witness as well
+// joinPlan takes up this copy's parts in a plan. It may be the log source as well
 // as one of the next pair.
 func (c *Copy) joinPlan() {
 	plan := c.record.Plan
-	if plan.Witness == c.self && c.record.Forced == c.record.Epoch && !c.joined() {
+	if plan.Source == c.self && c.record.Forced == c.record.Epoch && !c.joined() {
 		// The operator chose this copy's state, and with it the loss of a tail
 		// that nothing connects to that state.
 		c.resetLog(c.applied)
 	}
-	if plan.Witness == c.self && plan.Home != c.self {
+	if plan.Source == c.self && plan.Home != c.self {
 		c.handover = c.handOver(plan.Home.Store, asNextHome)
 	}
 	switch {
@@ -20,20 +20,20 @@ func (c *Copy) joinPlan() {
 	case plan.Home != c.self:
 	case !c.complete():
 		c.unreached = true
-	case plan.Witness == c.self && c.disputed.Epoch >= c.record.Marker.Epoch && c.disputed.Position > c.commit && c.log.span.Contains(c.disputed):
+	case plan.Source == c.self && c.disputed.Epoch >= c.record.Marker.Epoch && c.disputed.Position > c.commit && c.log.span.Contains(c.disputed):
 		// The standby refused this entry, so neither it nor any above was answered.
 		// Beneath a marker they would commit unchecked.
 		c.mark(c.disputed.Position - 1)
-	case plan.Witness == c.self:
+	case plan.Source == c.self:
 		c.mark(c.log.last())
 	default:
-		c.follower = &follower{Copy: c, source: plan.Witness.Store, part: asNextHome}
+		c.follower = &follower{Copy: c, source: plan.Source.Store, part: asNextHome}
 	}
 }
 
-// mark appends the next home's marker above the witness's last entry. Only now
+// mark appends the next home's marker above the log source's last entry. Only now
 // may the next home serve its log: without the marker, a copy of it could pass
-// for a later log than the witness's while lacking some of its entries.
+// for a later log than the log source's while lacking some of its entries.
 func (c *Copy) mark(above cell.Position) {
 	if c.overwrite(above, []cell.Entry{{Epoch: c.record.Epoch}}) {
 		c.follower, c.home = nil, newHome(c, c.record.Epoch)

@@ -17,7 +17,7 @@ import (
 // `do`, with one step on each line:
 //
 //	isolate | open | serve [spare=S]     the next record (open passes promoted)
-//	plan WITNESS HOME STANDBY [base=N] [forced]
+//	plan SOURCE HOME STANDBY [base=N] [forced]
 //	tell STORE...                        hand the newest record to stores
 //	write STORE TEXT [epoch=N] | read STORE [TEXT] [epoch=N]
 //	run DURATION | report STORE...
@@ -90,7 +90,7 @@ func (s *script) move(st step) {
 		r.State, r.Plan = cell.Isolated, cell.Plan{}
 	case "plan":
 		r.State = cell.CatchingUp
-		r.Plan = cell.Plan{Witness: s.named(st.words[1]).self, Home: s.named(st.words[2]).self, Standby: s.named(st.words[3]).self}
+		r.Plan = cell.Plan{Source: s.named(st.words[1]).self, Home: s.named(st.words[2]).self, Standby: s.named(st.words[3]).self}
 		if len(st.words) > 4 {
 			r.Earlier = cell.Force{Epoch: r.Forced, Kept: r.Kept}
 			r.Forced, r.Kept = r.Epoch, s.named(st.words[1]).report.Last

@@ -91,7 +91,7 @@ func wipePair(w *world, _ *node) (string, func()) {
 }
 
 // strandCell takes one of a pair away until the faults end, crashed or just cut
-// off, and crashes the other. That leaves no witness.
+// off, and crashes the other. That leaves no log source.
 func strandCell(w *world, _ *node) (string, func()) {
 	pair := w.anyPair()
 	i := w.rand.IntN(2)

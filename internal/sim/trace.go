@@ -30,7 +30,7 @@ func (w *world) describe(r cell.Record) string {
 	s := fmt.Sprintf("cell %d epoch %d %v home=%s standby=%s spare=%s marker=%v base=%d",
 		r.Cell, r.Epoch, r.State, w.procName(r.Home), w.procName(r.Standby), w.name(r.Spare), r.Marker, r.Base)
 	if p := r.Plan; r.State == cell.CatchingUp {
-		s += fmt.Sprintf(" witness=%s next=%s,%s", w.procName(p.Witness), w.procName(p.Home), w.procName(p.Standby))
+		s += fmt.Sprintf(" source=%s next=%s,%s", w.procName(p.Source), w.procName(p.Home), w.procName(p.Standby))
 	}
 	if r.Forced != 0 {
 		s += fmt.Sprint(" forced=", r.Forced)
