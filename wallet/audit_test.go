@@ -17,9 +17,9 @@ func TestAuditCatchesPlantedFaults(t *testing.T) {
 		"has no ledger": func(a, _ *home, _ string) {
 			a.tables.put(accountKey(nil, a.name(5)), (&account{balance: 1}).code)
 		},
-		"belongs to cell 2":  func(a, b *home, _ string) { a.tables.put(accountKey(nil, b.name(5)), new(account).code) },
-		"keys do not match":  func(a, _ *home, ann string) { a.end.Delete(outcomeKey(nil, ann, "first")) },
-		"the outbox's floor": func(a, _ *home, _ string) { a.tables.putMark(tableFloor.key(nil), cellgate.Mark{Epoch: 99}) },
+		"belongs to cell 2":           func(a, b *home, _ string) { a.tables.put(accountKey(nil, b.name(5)), new(account).code) },
+		"keys do not match":           func(a, _ *home, ann string) { a.end.Delete(outcomeKey(nil, ann, "first")) },
+		"the outbox's low-water mark": func(a, _ *home, _ string) { a.tables.putMark(tableLowWater.key(nil), cellgate.Mark{Epoch: 99}) },
 		"message 4/9 has no ": func(a, b *home, ann string) {
 			a.send(message{cellgate.Mark{Epoch: 4, Position: 9}, ann, b.name(0), "x", 1}, a.at)
 		},

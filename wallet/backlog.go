@@ -77,12 +77,12 @@ func (t *tables) delete(key []byte) {
 	t.tx.Delete(key)
 }
 
-// floor returns an id beneath which every message is settled or in a backlog.
-func (t *tables) floor() cellgate.Mark {
-	if floor := t.mark(tableFloor.key(t.key)); floor != (cellgate.Mark{}) {
-		return floor
+// lowWater returns an id beneath which every message is settled or in a backlog.
+func (t *tables) lowWater() cellgate.Mark {
+	if lowWater := t.mark(tableLowWater.key(t.key)); lowWater != (cellgate.Mark{}) {
+		return lowWater
 	}
-	return t.mark(tableOldFloor.key(t.key))
+	return t.mark(tableOldLowWater.key(t.key))
 }
 
 // scannedBacklog decodes a pair from tableBacklog.
@@ -110,7 +110,7 @@ func (t *tables) addBacklogDebt(id string, amount int64) {
 }
 
 // backlogs checks that a home would find every message in the outbox: each
-// backlog lists the oldest for its cell, and the rest are above the floor.
+// backlog lists the oldest for its cell, and the rest are above the low-water mark.
 func (a *auditor) backlogs(state kv.Reader) {
 	t := &a.tables
 	var all [cellgate.Cells]backlog
@@ -119,7 +119,7 @@ func (a *auditor) backlogs(state kv.Reader) {
 		all[to] = b
 		return true
 	})
-	floor, debts := t.floor(), map[string]int64{}
+	lowWater, debts := t.lowWater(), map[string]int64{}
 	for i, b := range all {
 		unsettled := orZero(a.Sent[cellgate.Cell(i)]).Unsettled
 		listed := unsettled[:min(b.count, len(unsettled))]
@@ -133,8 +133,8 @@ func (a *auditor) backlogs(state kv.Reader) {
 		if b != want || !linked {
 			a.Problems.add("the backlog for cell %d does not list its oldest messages", i)
 		}
-		if rest := unsettled[len(listed):]; len(rest) > 0 && rest[0].ID.Less(floor) {
-			a.Problems.add("message %v is beneath the outbox's floor, %v, and in no backlog", rest[0].ID, floor)
+		if rest := unsettled[len(listed):]; len(rest) > 0 && rest[0].ID.Less(lowWater) {
+			a.Problems.add("message %v is beneath the outbox's low-water mark, %v, and in no backlog", rest[0].ID, lowWater)
 		}
 	}
 	t.scan(state, tableDebt.key(nil), tableDebt.end(), func(key, value []byte) bool {

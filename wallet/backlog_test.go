@@ -46,7 +46,7 @@ func (h *home) checkBounded() {
 	next, err := Open(h.id, state)
 	must(h, err)
 	equal(h, next.Pending(), h.Pending())
-	if held > recentMessages || state.reads > recentMessages+floorEvery+cellgate.Cells {
+	if held > recentMessages || state.reads > recentMessages+lowWaterEvery+cellgate.Cells {
 		h.Fatalf("%d pending transfers: %d in memory, and %d reads to open", h.Pending(), held, state.reads)
 	}
 }
@@ -79,7 +79,7 @@ func TestPendingTransfersCostNeitherMemoryNorReadsAtAFailover(t *testing.T) {
 	}
 }
 
-func TestOneStuckTransferDoesNotHoldTheFloor(t *testing.T) {
+func TestOneStuckTransferDoesNotHoldTheLowWater(t *testing.T) {
 	a, b, stuck := newHome(t, 1), newHome(t, 2), newHome(t, 3)
 	ann, bob := a.fund(0, 10_000), b.fund(0, 0)
 	a.do(transfer(ann, "stuck", stuck.name(0), 1), OK)
@@ -89,7 +89,7 @@ func TestOneStuckTransferDoesNotHoldTheFloor(t *testing.T) {
 		a.deliver(b)
 	}
 	a.failOver()
-	equal(t, oldest.Less(a.tables.floor()), true)
+	equal(t, oldest.Less(a.tables.lowWater()), true)
 	equal(t, a.destinations(), []cellgate.Cell{3})
 	equal(t, a.status(ann, "stuck"), Pending)
 }

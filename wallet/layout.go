@@ -14,19 +14,19 @@ type table byte
 
 // The tables. An account id holds no control character, so a zero byte ends it.
 const (
-	tableAccount  table = 'a' // id                      -> account
-	tableLink     table = 'b' // message id              -> the next id in its backlog
-	tableCursor   table = 'c' // source cell             -> the last message id handled
-	tableEarlier  table = 'e' // source cell, epoch      -> the last id handled before the first of that epoch
-	tableOldFloor table = 'f' //                         -> an id with only settled messages beneath; no longer written
-	tableFloor    table = 'g' //                         -> an id with only settled or backlogged messages beneath
-	tableKey      table = 'k' // id, 0, idempotency key  -> outcome
-	tableLedger   table = 'l' // id, 0, inverted version -> line
-	tableNonce    table = 'n' // id                      -> the nonce of the OpOpen that made it
-	tableOutbox   table = 'o' // message id              -> message
-	tableBacklog  table = 'p' // destination cell        -> backlog; must follow tableOutbox, see outbox.load
-	tableRejected table = 'r' // source cell, message id -> the amount sent back
-	tableDebt     table = 'w' // id                      -> the sum of its messages in backlogs
+	tableAccount     table = 'a' // id                      -> account
+	tableLink        table = 'b' // message id              -> the next id in its backlog
+	tableCursor      table = 'c' // source cell             -> the last message id handled
+	tableEarlier     table = 'e' // source cell, epoch      -> the last id handled before the first of that epoch
+	tableOldLowWater table = 'f' //                         -> an id with only settled messages beneath; no longer written
+	tableLowWater    table = 'g' //                         -> an id with only settled or backlogged messages beneath
+	tableKey         table = 'k' // id, 0, idempotency key  -> outcome
+	tableLedger      table = 'l' // id, 0, inverted version -> line
+	tableNonce       table = 'n' // id                      -> the nonce of the OpOpen that made it
+	tableOutbox      table = 'o' // message id              -> message
+	tableBacklog     table = 'p' // destination cell        -> backlog; must follow tableOutbox, see outbox.load
+	tableRejected    table = 'r' // source cell, message id -> the amount sent back
+	tableDebt        table = 'w' // id                      -> the sum of its messages in backlogs
 )
 
 func (t table) key(buf []byte) []byte { return append(buf[:0], byte(t)) }

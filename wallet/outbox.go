@@ -15,19 +15,19 @@ const (
 	// bounds a home's memory, and what a failover reads.
 	recentMessages = 1024
 	// maxSpills keeps an entry short. More than one is due only in a state from
-	// before there were backlogs, whose whole outbox is above the floor.
+	// before there were backlogs, whose whole outbox is above the low-water mark.
 	maxSpills = 32
-	// floorEvery is the number of messages that leave memory between writes of
-	// tableFloor. Open steps over those that are still above the floor.
-	floorEvery = 256
+	// lowWaterEvery is the number of messages that leave memory between writes of
+	// tableLowWater. Open steps over those that are still above the low-water mark.
+	lowWaterEvery = 256
 )
 
 // outbox indexes tableOutbox by destination.
 //
 // Most messages are settled within a second. They are indexed in memory alone,
-// and Open finds them again above the floor. One that is overtaken by
+// and Open finds them again above the low-water mark. One that is overtaken by
 // recentMessages others is spilled to its destination's backlog, an index on
-// disk, and the floor passes over it. So a stuck cell costs only disk.
+// disk, and the low-water mark passes over it. So a stuck cell costs only disk.
 type outbox struct {
 	queues [cellgate.Cells]queue
 	// busy has a bit for each queue that is not empty.
@@ -39,8 +39,8 @@ type outbox struct {
 	owed map[string]int64
 	// backlogged adds up the messages in all backlogs.
 	backlogged Money
-	// sinceFloor counts the messages that left memory since tableFloor was written.
-	sinceFloor int
+	// sinceLowWater counts the messages that left memory since tableLowWater was written.
+	sinceLowWater int
 }
 
 // queue is the unsettled messages for one cell, in order of id: those in the
@@ -65,12 +65,12 @@ func (q *queue) oldest() cellgate.Mark {
 	return q.recent[0].id
 }
 
-// load reads the messages above the floor, and the ends of each backlog. A scan
+// load reads the messages above the low-water mark, and the ends of each backlog. A scan
 // costs as much as the state's unflushed changes, so one covers both tables.
 func (o *outbox) load(t *tables, state kv.Reader) {
 	o.owed = map[string]int64{}
 	var above []message
-	t.scan(state, outboxKey(nil, t.floor()), tableBacklog.end(), func(key, value []byte) bool {
+	t.scan(state, outboxKey(nil, t.lowWater()), tableBacklog.end(), func(key, value []byte) bool {
 		if table(key[0]) == tableOutbox {
 			above = append(above, t.scannedMessage(key, value))
 			return true
@@ -109,7 +109,7 @@ func (o *outbox) push(t *tables, m message) {
 			o.spill(t, old.to)
 		}
 	}
-	o.maybeRaiseFloor(t, m.id)
+	o.maybeRaiseLowWater(t, m.id)
 }
 
 func (o *outbox) remember(m message) {
@@ -130,7 +130,7 @@ func (o *outbox) forget(q *queue) message {
 	if o.owed[m.from] -= m.amount; o.owed[m.from] == 0 {
 		delete(o.owed, m.from)
 	}
-	o.sinceFloor++
+	o.sinceLowWater++
 	return m
 }
 
@@ -170,20 +170,20 @@ func (o *outbox) settle(t *tables, to cellgate.Cell, r receipt, giveBack func(me
 	}
 }
 
-// maybeRaiseFloor records the oldest id in memory, or else now, which is beneath
+// maybeRaiseLowWater records the oldest id in memory, or else now, which is beneath
 // all future ids.
-func (o *outbox) maybeRaiseFloor(t *tables, now cellgate.Mark) {
-	if o.sinceFloor < floorEvery {
+func (o *outbox) maybeRaiseLowWater(t *tables, now cellgate.Mark) {
+	if o.sinceLowWater < lowWaterEvery {
 		return
 	}
-	floor := now
+	lowWater := now
 	for _, q := range o.busyQueues {
-		if len(q.recent) > 0 && q.recent[0].id.Less(floor) {
-			floor = q.recent[0].id
+		if len(q.recent) > 0 && q.recent[0].id.Less(lowWater) {
+			lowWater = q.recent[0].id
 		}
 	}
-	t.putMark(tableFloor.key(t.key), floor)
-	o.sinceFloor = 0
+	t.putMark(tableLowWater.key(t.key), lowWater)
+	o.sinceLowWater = 0
 }
 
 // owesAtMost reports whether an account's unsettled debits add up to no more than

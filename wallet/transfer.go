@@ -194,6 +194,6 @@ func (m *Machine) Settle(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, body [
 		return nil
 	}
 	m.outbox.settle(t, from, r, func(msg message) { m.giveBack(msg, at) })
-	m.outbox.maybeRaiseFloor(t, at.Mark)
+	m.outbox.maybeRaiseLowWater(t, at.Mark)
 	return t.err
 }

@@ -239,7 +239,7 @@ func TestOpenSkipsSettledMessagesButNoOthers(t *testing.T) {
 	a, b, stuck := newHome(t, 1), newHome(t, 2), newHome(t, 3)
 	ann, bob := a.fund(0, 1000), b.fund(0, 0)
 	var oldest cellgate.Mark
-	for i := range 2 * floorEvery {
+	for i := range 2 * lowWaterEvery {
 		if i == 100 {
 			a.start(transfer(ann, "stuck", stuck.name(0), 1))
 			oldest = a.at.Mark
