@@ -57,11 +57,11 @@ func (n *Node) Vouch() { n.vouched = true }
 // maybeInheritVouch takes the word of a peer that has lived alongside this process,
 // if this log holds all of that peer's.
 func (n *Node) maybeInheritVouch(p *packet) {
-	if n.vouched || !p.beat.vouched || p.toToken != n.token {
+	if n.vouched || !p.status.vouched || p.toToken != n.token {
 		return
 	}
-	term, err := n.log.Term(p.beat.last.index)
-	n.vouched = err == nil && term == p.beat.last.term
+	term, err := n.log.Term(p.status.last.index)
+	n.vouched = err == nil && term == p.status.last.term
 }
 
 // noteToken is step 2.
@@ -95,9 +95,9 @@ func (n *Node) answerHello(now time.Duration, from cell.NodeID, nonce uint64) {
 		// The peer's new life may have another clock, and takes no part yet.
 		*p = peer{token: p.token, nonce: nonce, trip: p.trip}
 		n.token = n.cfg.Rand.Uint64()
-		n.watch.nextBeat = 0
+		n.watch.nextStatus = 0
 		if n.raft != nil {
-			// Entries that await a Flush would be in a beat, and not in the answer.
+			// Entries that await a Flush would be in a status, and not in the answer.
 			n.rebuild(now)
 		}
 	}

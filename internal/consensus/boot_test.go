@@ -162,12 +162,12 @@ var races = map[string]func(*group){
 		g.withhold(isVote)
 		g.campaign(a)
 		g.join(a, b, c)
-		var vote, beat envelope
+		var vote, status envelope
 		g.divert = func(env envelope) bool {
 			if env.is(pb.MsgVoteResp) {
 				vote = env
-			} else if env.kind == kindBeat && env.from == c && env.to == a {
-				beat = env
+			} else if env.kind == kindStatus && env.from == c && env.to == a {
+				status = env
 			}
 			return env == vote || isVote(env) && env.to == b
 		}
@@ -175,7 +175,7 @@ var races = map[string]func(*group){
 		g.divert = nil
 		g.rollBack(c, old, b, d, e)
 		g.rollBack(a, nil, b, d, e)
-		g.members[a].receive(beat)
+		g.members[a].receive(status)
 		g.withhold(func(env envelope) bool { return isVote(env) && env.to != b })
 		g.campaign(a)
 		g.divert = nil

@@ -13,7 +13,7 @@ import (
 
 // The election. Only a leader's library is ever ticked, so its random time-out
 // never fires, and a follower ignores every candidate until it is told to forget
-// its leader. Beats give each member the others' logs and round trips, from
+// its leader. Status messages give each member the others' logs and round trips, from
 // which all pick the same heir, who alone stands.
 //
 // The election has no bearing on safety: it decides only who calls Campaign, and when.
@@ -35,7 +35,7 @@ const (
 
 	// Round trips are rounded to tripStep, so that jitter does not change the heir.
 	tripStep = 10 * time.Millisecond
-	// tripCreep is added at each beat, so that a link that slowed is noticed.
+	// tripCreep is added at each status, so that a link that slowed is noticed.
 	tripCreep = 50 * time.Microsecond
 	// tripUnknown stands in until a round trip has been measured.
 	tripUnknown = time.Second
@@ -55,16 +55,16 @@ const (
 	leading
 )
 
-// beat is a member's sign of life, its case for being the heir, and its word on
+// status is a member's sign of life, its case for being the heir, and its word on
 // what its disk holds.
-type beat struct {
+type status struct {
 	term   uint64
 	stance stance
 	last   position
 	// trips has the round trip to each member that the sender hears, else zero.
 	trips [cell.Sites + 1]time.Duration
 	// sent is the sender's clock. echo is the receiver's clock, from its last
-	// beat, plus the time for which the sender has held that.
+	// status, plus the time for which the sender has held that.
 	sent, echo time.Duration
 	// sight and unfit are from the sender's fitness.
 	sight   uint8
@@ -74,7 +74,7 @@ type beat struct {
 
 // watch holds the election's timers.
 type watch struct {
-	lastTick, nextBeat, nextHeartbeat time.Duration
+	lastTick, nextStatus, nextHeartbeat time.Duration
 	// ledTerm is the last term known to have had a leader, heard at leaderHeard.
 	ledTerm     uint64
 	leaderHeard time.Duration
@@ -107,7 +107,7 @@ func (n *Node) watchPeers(now time.Duration) {
 		// The others' packets may be waiting for us: accuse nobody yet.
 		w.leaderHeard = now
 		for id := range n.others {
-			n.peers[id].heard, n.peers[id].beat.sent = now, 0
+			n.peers[id].heard, n.peers[id].status.sent = now, 0
 		}
 	}
 	n.maybeYield(now, min(now-w.lastTick, stall))
@@ -126,8 +126,8 @@ func (n *Node) watchPeers(now time.Duration) {
 		n.maybeForget(now, leader)
 	}
 	n.maybeStand(now)
-	if now >= w.nextBeat {
-		n.sendBeats(now)
+	if now >= w.nextStatus {
+		n.sendStatus(now)
 	}
 }
 
@@ -142,7 +142,7 @@ func (n *Node) lead(now time.Duration, heard int) {
 		return
 	}
 	if now >= w.nextHeartbeat {
-		w.nextHeartbeat = now + beatEvery
+		w.nextHeartbeat = now + statusEvery
 		n.raft.Tick()
 	}
 }
@@ -177,30 +177,30 @@ func (n *Node) maybeForget(now time.Duration, id cell.NodeID) {
 	}
 	_ = n.raft.ForgetLeader() // It cannot fail on a follower.
 	n.loseLeader(now)
-	n.sendBeats(now)
+	n.sendStatus(now)
 }
 
 func (n *Node) loseLeader(now time.Duration) {
-	n.watch.nextBeat = 0
+	n.watch.nextStatus = 0
 	n.renewPatience(now)
 }
 
-func (n *Node) sendBeats(now time.Duration) {
-	n.watch.nextBeat = now + beatEvery
-	b := n.ownBeat()
+func (n *Node) sendStatus(now time.Duration) {
+	n.watch.nextStatus = now + statusEvery
+	b := n.ownStatus()
 	b.sent = now
 	for id := range n.others {
 		b.echo = 0
-		if p := &n.peers[id]; p.alive && p.beat.sent != 0 {
-			b.echo = p.beat.sent + now - p.heard
+		if p := &n.peers[id]; p.alive && p.status.sent != 0 {
+			b.echo = p.status.sent + now - p.heard
 		}
-		n.send(id, &packet{kind: kindBeat, beat: b})
+		n.send(id, &packet{kind: kindStatus, status: b})
 	}
 }
 
-func (n *Node) ownBeat() beat {
+func (n *Node) ownStatus() status {
 	s := n.raft.BasicStatus()
-	b := beat{term: s.GetTerm(), last: n.log.last(), sight: n.fitness.sight, unfit: n.fitness.unfit > 0, vouched: n.vouched}
+	b := status{term: s.GetTerm(), last: n.log.last(), sight: n.fitness.sight, unfit: n.fitness.unfit > 0, vouched: n.vouched}
 	switch {
 	case s.RaftState == raft.StateLeader:
 		b.stance = leading
@@ -223,12 +223,12 @@ func (n *Node) ownBeat() beat {
 	return b
 }
 
-func (n *Node) hearBeat(now time.Duration, from cell.NodeID, pk *packet) {
-	p, b := &n.peers[from], pk.beat
-	if p.alive && b.sent < p.beat.sent && p.beat.sent-b.sent < silence {
+func (n *Node) hearStatus(now time.Duration, from cell.NodeID, pk *packet) {
+	p, b := &n.peers[from], pk.status
+	if p.alive && b.sent < p.status.sent && p.status.sent-b.sent < silence {
 		return // overtaken by a later one
 	}
-	p.alive, p.heard, p.beat = true, now, b
+	p.alive, p.heard, p.status = true, now, b
 	if trip := now - b.echo; b.echo != 0 && trip > 0 && pk.toToken == n.token {
 		if p.trip == 0 {
 			p.trip = trip
@@ -252,8 +252,8 @@ func (n *Node) maybeStand(now time.Duration) {
 	if n.Status().Leader != 0 {
 		return
 	}
-	own := n.ownBeat()
-	n.peers[n.cfg.ID] = peer{alive: true, beat: own}
+	own := n.ownStatus()
+	n.peers[n.cfg.ID] = peer{alive: true, status: own}
 	heir := n.heir() == n.cfg.ID
 	if now >= w.standAfter && (heir || now >= w.impatientAfter) {
 		if !heir {
@@ -267,18 +267,18 @@ func (n *Node) maybeStand(now time.Duration) {
 	}
 }
 
-// countOrphans takes each orphan's beat as its pre-vote. It says all that the
+// countOrphans takes each orphan's status as its pre-vote. It says all that the
 // pre-vote would, and it was sent unasked, which saves up to a round trip.
 //
 // A pre-vote binds nobody and changes nothing on a disk. A wrong one only lets this member
 // ask for real votes, as plain Raft does unasked. Those are never made up.
-func (n *Node) countOrphans(now time.Duration, own beat) {
+func (n *Node) countOrphans(now time.Duration, own status) {
 	for id := range n.others {
 		p := &n.peers[id]
 		if n.raft.BasicStatus().RaftState != raft.StatePreCandidate {
 			break
 		}
-		if p.alive && p.beat.stance == orphaned && p.beat.term == own.term && !own.last.less(p.beat.last) {
+		if p.alive && p.status.stance == orphaned && p.status.term == own.term && !own.last.less(p.status.last) {
 			_ = n.raft.Step(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: new(uint64(id)), Term: new(own.term + 1)})
 		}
 	}
@@ -296,8 +296,8 @@ func (n *Node) heir() cell.NodeID {
 		bestReach = unreachable
 	)
 	for id := cell.NodeID(1); id <= cell.Sites; id++ {
-		last, reach := n.peers[id].beat.last, n.reach(id)
-		if reach != unreachable && !n.peers[id].beat.unfit && (bestLast.less(last) || bestLast == last && reach < bestReach) {
+		last, reach := n.peers[id].status.last, n.reach(id)
+		if reach != unreachable && !n.peers[id].status.unfit && (bestLast.less(last) || bestLast == last && reach < bestReach) {
 			best, bestLast, bestReach = id, last, reach
 		}
 	}
@@ -309,7 +309,7 @@ func (n *Node) reach(id cell.NodeID) time.Duration {
 	var buf [cell.Sites]time.Duration
 	trips := buf[:0]
 	for other, p := range n.peers {
-		if trip := n.peers[id].beat.trips[other]; p.alive && trip != 0 && p.beat.trips[id] != 0 {
+		if trip := n.peers[id].status.trips[other]; p.alive && trip != 0 && p.status.trips[id] != 0 {
 			trips = append(trips, trip)
 		}
 	}

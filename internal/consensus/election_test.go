@@ -44,7 +44,7 @@ func (g *group) loseLeader(verdict time.Duration) time.Duration {
 func TestSuccessorCommitsInTwoRoundTrips(t *testing.T) {
 	eachSeed(t, 16, func(t *testing.T, g *group) {
 		// Without any one site the nearest quorum is at most 60 ms away. Half a
-		// round trip brings the orphans' beats, one the votes and one the acks.
+		// round trip brings the orphans' status messages, one the votes and one the acks.
 		const verdict, limit = 150 * ms, 150*ms + 10*ms + 60*ms*5/2 + 15*ms
 		if took := g.loseLeader(verdict); took > limit {
 			t.Errorf("took %v of simulated time, want at most %v", took, limit)
@@ -163,15 +163,15 @@ func TestTwoHeirsDoNotSplitTheVoteForEver(t *testing.T) {
 	})
 }
 
-// Beats that stand in for pre-votes may be stale or wrong. They must start a ballot at most.
-func TestOrphansBeatsElectNobody(t *testing.T) {
+// Status messages that stand in for pre-votes may be stale or wrong. They must start a ballot at most.
+func TestOrphansStatusesElectNobody(t *testing.T) {
 	g := newGroup(t, 1)
 	old := g.warm()
 	behind := g.members[except(old.id)[0]]
 	g.join(except(behind.id)...)
 	g.run(time.Second)
 	term, leaders := behind.node.Status().Term, len(g.leaders)
-	claim := behind.node.ownBeat()
+	claim := behind.node.ownStatus()
 	for _, id := range everyone {
 		claim.trips[id] = tripStep
 	}
@@ -183,7 +183,7 @@ func TestOrphansBeatsElectNobody(t *testing.T) {
 		g.run(10 * ms)
 	}
 	if behind.node.Status().Term == term {
-		t.Fatal("the beats started no ballot: the test shows nothing")
+		t.Fatal("the status messages started no ballot: the test shows nothing")
 	}
 	if len(g.leaders) != leaders {
 		t.Fatal("a member has led with no vote but its own")

@@ -9,7 +9,7 @@ import (
 
 // Learning commits. In plain Raft a follower hears of a commit three hops after
 // the proposal: the entry, the acks, and the leader's word. Here every member
-// beats as soon as it has saved entries, so each can count the copies itself.
+// sends its status as soon as it has saved entries, so each can count the copies itself.
 //
 // It counts as the leader would: only logs that ended in the present term while
 // their member was in that term. Such logs are prefixes of the leader's.
@@ -28,7 +28,7 @@ import (
 //   - An answer goes to the leader. It names no read, so it confirms none, and says
 //     only what is true: this member is alive and in the leader's term.
 
-// maybeLearn commits what the beats show to be on a quorum's disks.
+// maybeLearn commits what the status messages show to be on a quorum's disks.
 func (n *Node) maybeLearn() {
 	s, own := n.raft.BasicStatus(), n.log.last()
 	term := s.GetTerm()
@@ -37,7 +37,7 @@ func (n *Node) maybeLearn() {
 	}
 	held := []uint64{own.index}
 	for id := range n.others {
-		if b := &n.peers[id].beat; b.term == term && b.last.term == term {
+		if b := &n.peers[id].status; b.term == term && b.last.term == term {
 			held = append(held, min(b.last.index, own.index))
 		}
 	}

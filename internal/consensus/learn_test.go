@@ -11,15 +11,17 @@ import (
 )
 
 // keepLeaderUnaware has a, which leads, propose an entry and hear no ack of it.
-// The blank beats of a group without clocks are kept back too.
+// The blank status messages of a group without clocks are kept back too.
 func (g *group) keepLeaderUnaware() {
-	g.withhold(func(env envelope) bool { return env.is(pb.MsgAppResp) || env.kind == kindBeat && env.beat.term == 0 })
+	g.withhold(func(env envelope) bool {
+		return env.is(pb.MsgAppResp) || env.kind == kindStatus && env.status.term == 0
+	})
 	g.members[a].propose()
 }
 
-// tell hands a member a beat that from never sent.
-func (m *member) tell(from cell.NodeID, b beat) {
-	p := &packet{kind: kindBeat, token: m.node.peers[from].token, beat: b}
+// tell hands a member a status that from never sent.
+func (m *member) tell(from cell.NodeID, b status) {
+	p := &packet{kind: kindStatus, token: m.node.peers[from].token, status: b}
 	m.receive(envelope{from, m.id, p, &msg.Consensus{Packet: p.encode()}})
 }
 
@@ -50,14 +52,14 @@ func TestAReadCoversWhatFollowersHaveLearnt(t *testing.T) {
 
 func TestOnlyCopiesOfThisTermCount(t *testing.T) {
 	for name, test := range map[string]struct {
-		spoil   func(*beat)
+		spoil   func(*status)
 		applied int
 	}{
-		"the same log":                 {func(*beat) {}, 2},
-		"a longer log":                 {func(b *beat) { b.last.index++ }, 2},
-		"a shorter log":                {func(b *beat) { b.last.index-- }, 1},
-		"an earlier leader's entry":    {func(b *beat) { b.last.term-- }, 1},
-		"a copy taken in a later term": {func(b *beat) { b.term++ }, 1},
+		"the same log":                 {func(*status) {}, 2},
+		"a longer log":                 {func(b *status) { b.last.index++ }, 2},
+		"a shorter log":                {func(b *status) { b.last.index-- }, 1},
+		"an earlier leader's entry":    {func(b *status) { b.last.term-- }, 1},
+		"a copy taken in a later term": {func(b *status) { b.term++ }, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newGroup(t, 1)
@@ -66,7 +68,7 @@ func TestOnlyCopiesOfThisTermCount(t *testing.T) {
 			g.keepLeaderUnaware()
 			g.run(20 * ms)
 			learner := g.members[b]
-			third := learner.node.ownBeat()
+			third := learner.node.ownStatus()
 			test.spoil(&third)
 			if learner.tell(c, third); learner.applied != test.applied {
 				t.Errorf("b has applied %d entries, want %d", learner.applied, test.applied)

@@ -27,10 +27,10 @@ import (
 
 const (
 	quorum = cell.Sites/2 + 1
-	// beatEvery paces beats, and the leader's heartbeats.
-	beatEvery = 50 * time.Millisecond
-	// quorumBeats is the library's CheckQuorum window, which backs up our own.
-	quorumBeats = 20
+	// statusEvery paces status messages, and the leader's heartbeats.
+	statusEvery = 50 * time.Millisecond
+	// quorumHeartbeats is the library's CheckQuorum window, which backs up our own.
+	quorumHeartbeats = 20
 
 	maxAppendBytes      = 256 << 10
 	maxInflightAppends  = 64
@@ -79,7 +79,7 @@ type Node struct {
 	log *raftLog
 	// raft is nil while booting.
 	raft *raft.RawNode
-	// peers is indexed by member id. The node's own slot holds its own beat.
+	// peers is indexed by member id. The node's own slot holds its own status.
 	peers [cell.Sites + 1]peer
 	// token names this process's present set of promises; see boot.go.
 	token   uint64
@@ -99,10 +99,10 @@ type Node struct {
 type peer struct {
 	// token and nonce are the last ones seen.
 	token, nonce uint64
-	// alive says that a beat came lately, at heard, and no suspicion since.
-	alive bool
-	heard time.Duration
-	beat  beat
+	// alive says that a status came lately, at heard, and no suspicion since.
+	alive  bool
+	heard  time.Duration
+	status status
 	// trip is the least recent round trip, or zero before the first.
 	trip time.Duration
 }
@@ -147,8 +147,8 @@ func (n *Node) Step(now time.Duration, from cell.NodeID, m *msg.Consensus) {
 		n.answerHello(now, from, p.nonce)
 	case kindAnswer:
 		n.takeAnswer(now, from, p)
-	case kindBeat:
-		n.hearBeat(now, from, p)
+	case kindStatus:
+		n.hearStatus(now, from, p)
 	case kindRaft:
 		n.stepRaft(now, from, p)
 	}
@@ -238,7 +238,7 @@ func (n *Node) handle(now time.Duration, rd raft.Ready) error {
 	n.sendRaft(rd.Messages, true)
 	n.raft.Advance(rd)
 	if len(rd.Entries) > 0 {
-		n.sendBeats(now)
+		n.sendStatus(now)
 		n.maybeLearn()
 	}
 	for _, m := range rd.Messages {
@@ -316,7 +316,7 @@ func (n *Node) rebuild(now time.Duration) {
 		Storage:                   n.log,
 		Applied:                   n.applied.index,
 		HeartbeatTick:             1,
-		ElectionTick:              quorumBeats,
+		ElectionTick:              quorumHeartbeats,
 		PreVote:                   true,
 		CheckQuorum:               true,
 		DisableProposalForwarding: true,

@@ -17,7 +17,7 @@ const (
 	kindRaft kind = iota
 	kindHello
 	kindAnswer
-	kindBeat
+	kindStatus
 )
 
 // packet is what members send each other. It can gain fields as a message can, and one of an unknown kind is ignored.
@@ -30,7 +30,7 @@ type packet struct {
 	nonce   uint64      // kindHello, kindAnswer
 	image   image       // kindAnswer
 	vouched bool        // kindAnswer
-	beat    beat        // kindBeat
+	status  status      // kindStatus
 }
 
 func (p *packet) encode() []byte {
@@ -60,8 +60,8 @@ func (p *packet) code(c *codec.Coder) {
 			c.Fail()
 		}
 		codec.Bool(c, &p.vouched)
-	case kindBeat:
-		codeBeat(c, &p.beat)
+	case kindStatus:
+		codeStatus(c, &p.status)
 	default:
 		c.Fail()
 	}
@@ -81,7 +81,7 @@ func codeRaft(c *codec.Coder, m **pb.Message) {
 	}
 }
 
-func codeBeat(c *codec.Coder, b *beat) {
+func codeStatus(c *codec.Coder, b *status) {
 	codec.Uint(c, &b.term)
 	codec.Uint(c, &b.stance)
 	codePosition(c, &b.last)

@@ -226,7 +226,7 @@ func (m *member) tick() {
 		n.maybeSayHello(m.g.now)
 	case m.g.now/(10*ms)%5 == 0:
 		for id := range n.others {
-			n.send(id, &packet{kind: kindBeat})
+			n.send(id, &packet{kind: kindStatus})
 		}
 		if n.Leading() {
 			n.raft.Tick()

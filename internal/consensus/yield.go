@@ -60,7 +60,7 @@ func (n *Node) maybeYield(now, passed time.Duration) {
 func (n *Node) outseen() bool {
 	better := 0
 	for id := range n.others {
-		if p := &n.peers[id]; p.alive && p.beat.sight > n.fitness.sight {
+		if p := &n.peers[id]; p.alive && p.status.sight > n.fitness.sight {
 			better++
 		}
 	}
