@@ -163,7 +163,10 @@ func cells(fault string, faulty func(Cell) bool) func(*Status) string {
 		if n == 0 {
 			return ""
 		}
-		detail := fmt.Sprintf("%d cells %s, such as cell %d, which is %s", n, fault, shown.Cell, shown.State)
+		detail := fmt.Sprintf("%d cells %s, such as cell %d", n, fault, shown.Cell)
+		if !shown.Closed || !shown.State.Active() { // It would be called serving, and is not.
+			detail += ", which is " + shown.State.String()
+		}
 		if shown.Reason != "" {
 			detail += ": " + shown.Reason
 		}

@@ -3,6 +3,7 @@ package web_test
 import (
 	"flag"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -98,6 +99,15 @@ func TestAHotAccountIsFoundAndFollowedThroughAFailoverByKeyboard(t *testing.T) {
 	b.shoot("hot")
 	if status := run(t, l, "status"); !regexp.MustCompile(fmt.Sprintf(`Busiest cells +%d on store-c.*\nBusiest stores +store-c`, id)).MatchString(status) {
 		t.Errorf("status does not have cell %d and its home as the busiest:\n%s", id, status)
+	}
+
+	leader, info := must(client.Status(t.Context())).Leader, must(l.Info())
+	scrape := must(http.NewRequestWithContext(t.Context(), http.MethodGet, info.Nodes[slices.IndexFunc(info.Nodes, func(n lab.Node) bool { return n.Name == leader })].MetricsURL+"/metrics", nil))
+	resp, err := http.DefaultClient.Do(scrape)
+	b.check(err)
+	defer resp.Body.Close()
+	if working := regexp.MustCompile(`cell_work\{cell="(\d+)"\} [1-9]`).FindAllSubmatch(must(io.ReadAll(resp.Body)), -1); len(working) != 1 || string(working[0][1]) != fmt.Sprint(id) {
+		t.Errorf("the metrics have work for %s, want only cell %d", working, id)
 	}
 
 	// On a phone: past the two forms to the cells' one stop, and along them.
