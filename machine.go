@@ -53,22 +53,22 @@ type Machine interface {
 }
 
 // Outbox is how a Machine exchanges messages with other cells. A write stores a
-// message with its other changes. Cellgate then carries a batch of messages (a parcel)
-// to the other cell's home and its acknowledgement (a receipt) back, until none is left.
+// message with its other changes. Cellgate then carries a batch of messages
+// to the other cell's home and its acknowledgement back, until none is left.
 type Outbox interface {
 	// Destinations visits, in a fixed order, each cell for which the outbox has an
 	// unsettled message that was made at or below the position applied.
 	Destinations(applied Position, visit func(to Cell))
-	// Parcel returns the oldest such messages for a cell, or nil. Those that are
+	// OutboxBatch returns the oldest such messages for a cell, or nil. Those that are
 	// not in memory it reads from the state at the end of the log, at most
-	// maxRead of them. A parcel may arrive late, twice, or after a later one.
-	Parcel(state kv.Reader, to Cell, applied Position, maxRead int) (parcel []byte, read int, err error)
+	// maxRead of them. A batch may arrive late, twice, or after a later one.
+	OutboxBatch(state kv.Reader, to Cell, applied Position, maxRead int) (batch []byte, read int, err error)
 	// Pending counts the unsettled messages.
 	Pending() int
-	// Receive runs a parcel from a cell as a write. Each message in it takes
+	// Receive runs a batch from a cell as a write. Each message in it takes
 	// effect once, however often it arrives.
-	Receive(tx kv.Tx, at Stamp, from Cell, parcel []byte) (receipt []byte, err error)
-	// Settle runs a receipt from a cell as a write, which removes the messages
-	// that it covers. A receipt too may arrive late or twice.
-	Settle(tx kv.Tx, at Stamp, from Cell, receipt []byte) error
+	Receive(tx kv.Tx, at Stamp, from Cell, batch []byte) (ack []byte, err error)
+	// Settle runs an acknowledgement from a cell as a write, which removes the messages
+	// that it covers. An acknowledgement too may arrive late or twice.
+	Settle(tx kv.Tx, at Stamp, from Cell, ack []byte) error
 }

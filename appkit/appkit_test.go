@@ -116,17 +116,17 @@ func (w world) read(op, id string) string {
 	return text
 }
 
-// parcels returns a delivery for each parcel that is due. That returns the receipt's delivery.
-func (w world) parcels() (due []func() func()) {
+// batches returns a delivery for each batch that is due. That returns the acknowledgement's delivery.
+func (w world) batches() (due []func() func()) {
 	for _, id := range slices.Sorted(maps.Keys(w)) {
 		from := w[id]
 		from.Destinations(from.last.Position, func(cell cellgate.Cell) {
-			body, _, err := from.Parcel(from.state, cell, from.last.Position, 100)
+			body, _, err := from.OutboxBatch(from.state, cell, from.last.Position, 100)
 			check(err)
 			due = append(due, func() func() {
 				to := w.home(cell)
-				receipt := must(to.Receive(to.state, to.stamp(), id, body))
-				return func() { check(from.Settle(from.state, from.stamp(), cell, receipt)) }
+				ack := must(to.Receive(to.state, to.stamp(), id, body))
+				return func() { check(from.Settle(from.state, from.stamp(), cell, ack)) }
 			})
 		})
 	}
@@ -135,7 +135,7 @@ func (w world) parcels() (due []func() func()) {
 
 func (w world) deliver(rounds int) {
 	for range rounds {
-		for _, deliver := range w.parcels() {
+		for _, deliver := range w.batches() {
 			deliver()()
 		}
 	}
@@ -176,14 +176,14 @@ func TestAKeyHasOneOutcomeAndOnlySuccessChangesAnything(t *testing.T) {
 	}
 }
 
-// Parcels and receipts come late, twice and never, while homes fail over and the receiver breaks.
+// Batches and acknowledgements come late, twice and never, while homes fail over and the receiver breaks.
 func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 	defer func() { refuseNotes = false }()
 	for seed := range uint64(20) {
 		w, random := world{}, rand.New(rand.NewPCG(seed, 0))
 		var sent []string
-		var parcels []func() func()
-		var receipts []func()
+		var batches []func() func()
+		var acks []func()
 		for i := range 400 {
 			refuseNotes = random.IntN(10) == 0
 			switch dice := random.IntN(10); {
@@ -191,11 +191,11 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 				sent = append(sent, fmt.Sprint(i))
 				w.execute("ada", posting("ada", fmt.Sprint(i), note{To: []string{"bob"}, Text: fmt.Sprint(i), Next: "cy"}))
 			case dice < 5:
-				parcels = append(parcels, w.parcels()...)
-			case dice < 7 && len(parcels) > 0:
-				receipts = append(receipts, parcels[random.IntN(len(parcels))]())
-			case dice < 9 && len(receipts) > 0:
-				receipts[random.IntN(len(receipts))]()
+				batches = append(batches, w.batches()...)
+			case dice < 7 && len(batches) > 0:
+				acks = append(acks, batches[random.IntN(len(batches))]())
+			case dice < 9 && len(acks) > 0:
+				acks[random.IntN(len(acks))]()
 			default:
 				w.home(cellgate.CellOf([]string{"ada", "bob", "cy"}[random.IntN(3)])).failOver()
 			}
@@ -229,8 +229,8 @@ func TestOnlyAppliedMessagesLeaveAndAFullQueueRefuses(t *testing.T) {
 		t.Errorf("to the stuck cell: %s; to another: %s", full, other)
 	}
 	h := w.home(cellgate.CellOf("ada"))
-	for _, c := range []struct{ applied, maxRead, want int }{{0, 100, 0}, {3, 100, 3}, {1000, 100, 100}, {1000, 1000, maxParcelGroups}} {
-		if _, read, err := h.Parcel(h.state, bob, cellgate.Position(c.applied), c.maxRead); read != c.want || err != nil {
+	for _, c := range []struct{ applied, maxRead, want int }{{0, 100, 0}, {3, 100, 3}, {1000, 100, 100}, {1000, 1000, maxBatchGroups}} {
+		if _, read, err := h.OutboxBatch(h.state, bob, cellgate.Position(c.applied), c.maxRead); read != c.want || err != nil {
 			t.Errorf("%+v: read %d, %v", c, read, err)
 		}
 	}

@@ -12,15 +12,15 @@ import (
 // The messages that one log entry sends to one cell are a group, named by the entry's mark.
 // A cell's unsettled groups are a linked list on disk, so a failover reads only the ends.
 //
-// A parcel always starts at the oldest group, and a group is removed only on the word of the
-// receiver's applied state. So however late a parcel is, the receiver has handled every group
-// before it, and one mark for each sender, the cursor, tells new from old. The receipt is that cursor.
+// A batch always starts at the oldest group, and a group is removed only on the word of the
+// receiver's applied state. So however late a batch is, the receiver has handled every group
+// before it, and one mark for each sender, the cursor, tells new from old. The acknowledgement is that cursor.
 
 const (
 	// maxQueueGroups bounds the groups for one cell. Beyond it, writes that send there are refused.
 	maxQueueGroups = 25_000
-	// A parcel ends with the group that reaches either of these.
-	maxParcelGroups, maxParcelBytes = 256, 64 << 10
+	// A batch ends with the group that reaches either of these.
+	maxBatchGroups, maxBatchBytes = 256, 64 << 10
 	// recentGroups is how many of a queue's groups may be read with no regard for maxRead. That
 	// budget is for backlogs, and the groups of a short queue are new, and so still in memory.
 	recentGroups = 64
@@ -49,10 +49,10 @@ func (b *group) code(k *codec.Coder) {
 	codec.Slice(k, &b.messages, 2*MaxChangeBytes, func(k *codec.Coder, c *call) { c.code(k) })
 }
 
-type parcel []group
+type batch []group
 
-func (p *parcel) code(k *codec.Coder) {
-	codec.Slice(k, (*[]group)(p), maxParcelGroups, func(k *codec.Coder, b *group) { b.code(k) })
+func (p *batch) code(k *codec.Coder) {
+	codec.Slice(k, (*[]group)(p), maxBatchGroups, func(k *codec.Coder, b *group) { b.code(k) })
 }
 
 func markCode(m *cellgate.Mark) func(*codec.Coder) {
@@ -134,14 +134,14 @@ func (m *machine) Pending() (groups int) {
 	return groups
 }
 
-func (m *machine) Parcel(state kv.Reader, to cellgate.Cell, applied cellgate.Position, maxRead int) (body []byte, read int, err error) {
+func (m *machine) OutboxBatch(state kv.Reader, to cellgate.Cell, applied cellgate.Position, maxRead int) (body []byte, read int, err error) {
 	q := m.queues[to]
-	most, backlog := min(q.length, maxParcelGroups), q.length > recentGroups
+	most, backlog := min(q.length, maxBatchGroups), q.length > recentGroups
 	if backlog {
 		most = min(most, maxRead)
 	}
-	var p parcel
-	for mark, size := q.first, 0; len(p) < most && size < maxParcelBytes && mark.Position <= applied; {
+	var p batch
+	for mark, size := q.first, 0; len(p) < most && size < maxBatchBytes && mark.Position <= applied; {
 		b, err := readGroup(state, to, mark)
 		if err != nil {
 			return nil, 0, err
@@ -165,7 +165,7 @@ func (m *machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, body 
 	if _, err := read(tx, key, markCode(&cursor)); err != nil {
 		return nil, err
 	}
-	var p parcel
+	var p batch
 	if decode(body, p.code) != nil {
 		p = nil
 	}
@@ -203,14 +203,14 @@ func (d *draft) deliver(b group) bool {
 	return true
 }
 
-func (m *machine) Settle(tx kv.Tx, _ cellgate.Stamp, from cellgate.Cell, receipt []byte) error {
+func (m *machine) Settle(tx kv.Tx, _ cellgate.Stamp, from cellgate.Cell, ack []byte) error {
 	var cursor cellgate.Mark
-	if decode(receipt, markCode(&cursor)) != nil {
+	if decode(ack, markCode(&cursor)) != nil {
 		return nil
 	}
 	q := &m.queues[from]
 	before := q.length
-	for q.length > 0 && !cursor.Less(q.first) && before-q.length < maxParcelGroups {
+	for q.length > 0 && !cursor.Less(q.first) && before-q.length < maxBatchGroups {
 		b, err := readGroup(tx, from, q.first)
 		if err != nil {
 			return err

@@ -62,13 +62,13 @@ func TestPendingTransfersCostNeitherMemoryNorReadsAtAFailover(t *testing.T) {
 	equal(t, a.Pending(), 12_000)
 	equal(t, balanced(a, b, c).InFlight, MoneyOf(12_000))
 
-	// A settlement that is lost is made again, and a late receipt changes nothing.
-	receipt := c.receive(a, a.parcel(c))
-	a.settle(c, receipt)
+	// A settlement that is lost is made again, and a late acknowledgement changes nothing.
+	ack := c.receive(a, a.batch(c))
+	a.settle(c, ack)
 	a.failOver()
 	a.deliver(b)
 	a.deliver(c)
-	a.settle(c, receipt)
+	a.settle(c, ack)
 	a.commit()
 	equal(t, [...]int64{a.balance(ann), b.balance(bob), int64(a.Pending())}, [...]int64{14_000, 6000, 0})
 	equal(t, balanced(a, b, c).InFlight, Money{})
@@ -107,12 +107,12 @@ func TestBackloggedDebitKeepsRoomForItsReturn(t *testing.T) {
 	equal(t, a.balance(ann), MaxBalance)
 }
 
-func TestParcelThatRunsOutOfReadsLeavesNoGap(t *testing.T) {
+func TestBatchThatRunsOutOfReadsLeavesNoGap(t *testing.T) {
 	a, b := newHome(t, 1), newHome(t, 2)
 	ann, bob := a.fund(0, 10_000), b.fund(0, 0)
 	a.flood(ann, recentMessages+5, bob)
-	for maxRead, want := range []int64{0, 1, 2, 3, 4, maxParcelMessages} {
-		body, read, err := a.Parcel(a.end, b.id, a.committed, maxRead)
+	for maxRead, want := range []int64{0, 1, 2, 3, 4, maxBatchMessages} {
+		body, read, err := a.OutboxBatch(a.end, b.id, a.committed, maxRead)
 		must(t, err)
 		b.receive(a, body)
 		equal(t, [...]int64{int64(read), b.balance(bob)}, [...]int64{int64(maxRead), want})
@@ -141,7 +141,7 @@ func TestLargeOutboxIsAuditedInShort(t *testing.T) {
 	// The receiver's state is before, among and after the unlisted messages.
 	for _, stage := range []struct{ handled, skewed int }{{0, 0}, {each - 345, 1}, {each, 0}} {
 		for b.balance(bob) < int64(stage.handled) {
-			body, _, err := a.Parcel(a.end, b.id, a.committed, maxParcelMessages)
+			body, _, err := a.OutboxBatch(a.end, b.id, a.committed, maxBatchMessages)
 			must(t, err)
 			a.settle(b, b.receive(a, body))
 		}
@@ -153,7 +153,7 @@ func TestLargeOutboxIsAuditedInShort(t *testing.T) {
 }
 
 // The first release wrote these states. An account in cell 1 had 10,000, and has sent 1 to
-// cell 2 in 1,500 transfers: 300 are settled, and 1,000 more credited without a receipt.
+// cell 2 in 1,500 transfers: 300 are settled, and 1,000 more credited without an acknowledgement.
 func TestFirstReleasesPendingTransfersAreDeliveredOnce(t *testing.T) {
 	a, b := newHome(t, 1), newHome(t, 2)
 	for i, h := range []*home{a, b} {

@@ -45,7 +45,7 @@ func BenchmarkDeposit(b *testing.B) {
 	tx.report(b)
 }
 
-// BenchmarkTransfer covers both cells, with one message to a parcel.
+// BenchmarkTransfer covers both cells, with one message to a batch.
 func BenchmarkTransfer(b *testing.B) {
 	from, to := newHome(b, 1), newHome(b, 2)
 	from.at.UnixMicro, to.at.UnixMicro = seedStartMicro, seedStartMicro
@@ -54,9 +54,9 @@ func BenchmarkTransfer(b *testing.B) {
 	tx.Memory.Put(accountKey(nil, c.To), to.end[string(accountKey(nil, c.To))])
 	for b.Loop() {
 		_, sendErr := from.Execute(tx, from.stamp(), command)
-		body, _, parcelErr := from.Parcel(tx, to.id, from.at.Mark.Position, 0)
-		receipt, err := to.Receive(tx, to.stamp(), from.id, body)
-		if err = cmp.Or(sendErr, parcelErr, err, from.Settle(tx, from.stamp(), to.id, receipt)); err != nil {
+		body, _, batchErr := from.OutboxBatch(tx, to.id, from.at.Mark.Position, 0)
+		ack, err := to.Receive(tx, to.stamp(), from.id, body)
+		if err = cmp.Or(sendErr, batchErr, err, from.Settle(tx, from.stamp(), to.id, ack)); err != nil {
 			b.Fatal(err)
 		}
 	}

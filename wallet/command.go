@@ -8,7 +8,7 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 )
 
-// wireVersion begins each command, result, parcel and receipt.
+// wireVersion begins each command, result, batch and acknowledgement.
 const wireVersion = 1
 
 // inquiryPrefix stands before the command in an Inquiry, and is never a wireVersion.

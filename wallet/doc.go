@@ -10,12 +10,12 @@
 // is that entry's mark, so ids rise without a counter and are not reused even
 // if a forced promotion loses the end of a log.
 //
-// A parcel always starts at the oldest message for its destination that is not
+// A batch always starts at the oldest message for its destination that is not
 // yet settled, and a message is settled only on the word of the receiver's
-// applied state. So whatever home sent a parcel, and however late it arrives,
-// the receiver has handled every message that the parcel leaves out. It needs
+// applied state. So whatever home sent a batch, and however late it arrives,
+// the receiver has handled every message that the batch leaves out. It needs
 // only the last id from each cell to tell new messages from old, and the ids
-// that it rejected to give the same receipt again.
+// that it rejected to give the same acknowledgement again.
 //
 // A forced promotion can break that order: a home that was given up may still
 // send, and a second force may bring its copy back. So the receiver also keeps
@@ -23,8 +23,8 @@
 // passed over. If the debit still exists the money goes back to the sender, and
 // if it does not, no money is made.
 //
-// A receipt names each message that it covers. "All up to this id" would be
+// An acknowledgement names each message that it covers. "All up to this id" would be
 // wrong: a home may settle a rejected message, send the next one, and lose the
-// settling entry when it seals. Its successor must not take the second receipt
+// settling entry when it seals. Its successor must not take the second acknowledgement
 // as proof that the first message was credited.
 package wallet

@@ -62,11 +62,11 @@ func FuzzResult(f *testing.F) {
 	})
 }
 
-func FuzzParcelAndReceipt(f *testing.F) {
+func FuzzBatchAndAck(f *testing.F) {
 	a, b := busyPair(f)
 	receiver := *b
-	f.Add(a.parcel(b))
-	f.Add(b.receive(a, a.parcel(b)))
+	f.Add(a.batch(b))
+	f.Add(b.receive(a, a.batch(b)))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		a, b := a.fork(t), receiver.fork(t)
 		first := b.receive(a, body)

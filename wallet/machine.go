@@ -25,7 +25,7 @@ type Machine struct {
 	// These are reused from call to call.
 	scratch []byte
 	page    []Entry
-	parcel  parcel
+	batch   batch
 }
 
 var _ cellgate.Machine = (*Machine)(nil)

@@ -142,10 +142,10 @@ func (o *outbox) spill(t *tables, to cellgate.Cell) {
 	o.backlogged = o.backlogged.Add(MoneyOf(m.amount))
 }
 
-// settle removes the messages that a receipt covers, and hands the rejected ones
-// to giveBack. It goes strictly from the oldest: a message that the receipt
+// settle removes the messages that an acknowledgement covers, and hands the rejected ones
+// to giveBack. It goes strictly from the oldest: a message that the acknowledgement
 // covers out of turn is sent again, and meets the same fate.
-func (o *outbox) settle(t *tables, to cellgate.Cell, r receipt, giveBack func(message)) {
+func (o *outbox) settle(t *tables, to cellgate.Cell, r ack, giveBack func(message)) {
 	q := &o.queues[to]
 	before := q.backlog.count
 	for _, f := range r {

@@ -103,27 +103,27 @@ func (h *home) status(id, key string) Status {
 	return r.Transfer.Status
 }
 
-func (h *home) parcel(to *home) []byte {
-	body, _, err := h.Parcel(h.end, to.id, h.committed, maxParcelMessages)
+func (h *home) batch(to *home) []byte {
+	body, _, err := h.OutboxBatch(h.end, to.id, h.committed, maxBatchMessages)
 	must(h, err)
 	return body
 }
 
-// receive commits, because a receipt leaves only from applied state.
-func (h *home) receive(from *home, parcel []byte) []byte {
-	receipt, err := h.Receive(h.end, h.stamp(), from.id, parcel)
+// receive commits, because an acknowledgement leaves only from applied state.
+func (h *home) receive(from *home, batch []byte) []byte {
+	ack, err := h.Receive(h.end, h.stamp(), from.id, batch)
 	must(h, err)
 	h.commit()
-	return receipt
+	return ack
 }
 
-func (h *home) settle(from *home, receipt []byte) {
-	must(h, h.Settle(h.end, h.stamp(), from.id, receipt))
+func (h *home) settle(from *home, ack []byte) {
+	must(h, h.Settle(h.end, h.stamp(), from.id, ack))
 }
 
 func (h *home) deliver(to *home) {
-	for h.commit(); h.parcel(to) != nil; h.commit() {
-		h.settle(to, to.receive(h, h.parcel(to)))
+	for h.commit(); h.batch(to) != nil; h.commit() {
+		h.settle(to, to.receive(h, h.batch(to)))
 	}
 }
 

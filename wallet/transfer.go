@@ -8,22 +8,22 @@ import (
 	"github.com/ferrowise/cellgate/kv"
 )
 
-// maxParcelMessages keeps a parcel under 512 KiB, and its entry short.
-const maxParcelMessages = 1000
+// maxBatchMessages keeps a batch under 512 KiB, and its entry short.
+const maxBatchMessages = 1000
 
-// parcel is messages for one cell, in order of id.
-type parcel []message
+// batch is messages for one cell, in order of id.
+type batch []message
 
-func (p *parcel) code(k *codec.Coder) {
+func (p *batch) code(k *codec.Coder) {
 	codeVersion(k)
-	codec.Slice(k, (*[]message)(p), maxParcelMessages, func(k *codec.Coder, m *message) {
+	codec.Slice(k, (*[]message)(p), maxBatchMessages, func(k *codec.Coder, m *message) {
 		cellgate.CodeMark(k, &m.id)
 		m.code(k)
 	})
 }
 
 // valid reports whether a correct home of one cell could send p to the other.
-func (p *parcel) valid(from, to cellgate.Cell) bool {
+func (p *batch) valid(from, to cellgate.Cell) bool {
 	var last cellgate.Mark
 	for _, m := range *p {
 		if cmp.Or(CheckName(m.from), CheckName(m.to), CheckName(m.key), CheckAmount(m.amount)) != nil ||
@@ -41,12 +41,12 @@ type fate struct {
 	rejected bool
 }
 
-// receipt gives the fate of each message in a parcel.
-type receipt []fate
+// ack gives the fate of each message in a batch.
+type ack []fate
 
-func (r *receipt) code(k *codec.Coder) {
+func (r *ack) code(k *codec.Coder) {
 	codeVersion(k)
-	codec.Slice(k, (*[]fate)(r), maxParcelMessages, func(k *codec.Coder, f *fate) {
+	codec.Slice(k, (*[]fate)(r), maxBatchMessages, func(k *codec.Coder, f *fate) {
 		cellgate.CodeMark(k, &f.id)
 		codec.Bool(k, &f.rejected)
 	})
@@ -107,12 +107,12 @@ func (m *Machine) Destinations(applied cellgate.Position, visit func(to cellgate
 	}
 }
 
-// Parcel implements cellgate.Machine.
-func (m *Machine) Parcel(state kv.Reader, to cellgate.Cell, applied cellgate.Position, maxRead int) (body []byte, read int, err error) {
+// OutboxBatch implements cellgate.Machine.
+func (m *Machine) OutboxBatch(state kv.Reader, to cellgate.Cell, applied cellgate.Position, maxRead int) (body []byte, read int, err error) {
 	t, q := &m.tables, m.outbox.queues[to]
 	t.reading(state)
-	p := m.parcel[:0]
-	for q.len() > 0 && len(p) < maxParcelMessages && q.oldest().Position <= applied && t.err == nil {
+	p := m.batch[:0]
+	for q.len() > 0 && len(p) < maxBatchMessages && q.oldest().Position <= applied && t.err == nil {
 		if q.backlog.count == 0 {
 			p, q.recent = append(p, q.recent[0]), q.recent[1:]
 		} else if read < maxRead {
@@ -125,16 +125,16 @@ func (m *Machine) Parcel(state kv.Reader, to cellgate.Cell, applied cellgate.Pos
 		body = m.encode(codec.Writer, p.code)
 	}
 	clear(p)
-	m.parcel = p
+	m.batch = p
 	return body, read, t.err
 }
 
-// Receive implements cellgate.Machine. A parcel that no correct home could have
-// sent changes nothing, and gets a receipt that covers nothing.
+// Receive implements cellgate.Machine. A batch that no correct home could have
+// sent changes nothing, and gets an acknowledgement that covers nothing.
 func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, body []byte) ([]byte, error) {
 	t := &m.tables
 	t.writing(tx)
-	var p parcel
+	var p batch
 	if !m.decodes(body, p.code) || !p.valid(from, m.id) {
 		p = nil
 	}
@@ -142,7 +142,7 @@ func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, body 
 		m.cursors[from] = t.mark(cursorKey(t.key, from))
 	}
 	handled := m.cursors[from]
-	r := make(receipt, len(p))
+	r := make(ack, len(p))
 	for i, msg := range p {
 		r[i].id = msg.id
 		if !handled.Less(msg.id) {
@@ -185,11 +185,11 @@ func (m *Machine) passedOver(from cellgate.Cell, id cellgate.Mark) bool {
 	return last.Less(id)
 }
 
-// Settle implements cellgate.Machine. It ignores a receipt that it cannot read.
+// Settle implements cellgate.Machine. It ignores an acknowledgement that it cannot read.
 func (m *Machine) Settle(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, body []byte) error {
 	t := &m.tables
 	t.writing(tx)
-	var r receipt
+	var r ack
 	if !m.decodes(body, r.code) {
 		return nil
 	}

@@ -69,11 +69,11 @@ func TestUncommittedWorkIsNeitherSentNorSeen(t *testing.T) {
 	ann, bob := a.fund(0, 100), b.fund(0, 0)
 	a.start(transfer(ann, "k", bob, 1))
 	equal(t, a.destinations(), nil)
-	equal(t, a.parcel(b), nil)
+	equal(t, a.batch(b), nil)
 	a.commit()
 	a.start(transfer(ann, "next", bob, 2))
 	equal(t, a.destinations(), []cellgate.Cell{2})
-	a.settle(b, b.receive(a, a.parcel(b)))
+	a.settle(b, b.receive(a, a.batch(b)))
 	equal(t, b.balance(bob), 1)
 	equal(t, a.status(ann, "k"), Pending)
 }
@@ -98,21 +98,21 @@ func TestUnsettledDebitKeepsRoomForItsReturn(t *testing.T) {
 func TestRejectionStandsAfterTheRecipientOpens(t *testing.T) {
 	a, b := newHome(t, 1), newHome(t, 2)
 	a.do(transfer(a.fund(0, 9), "k", b.name(0), 9), OK)
-	first := b.receive(a, a.parcel(b))
+	first := b.receive(a, a.batch(b))
 	bob := b.fund(0, 0)
 	b.failOver()
-	equal(t, b.receive(a, a.parcel(b)), first)
+	equal(t, b.receive(a, a.batch(b)), first)
 	equal(t, b.balance(bob), 0)
 }
 
-func TestLateReceiptDoesNotCoverALostSettlement(t *testing.T) {
+func TestLateAckDoesNotCoverALostSettlement(t *testing.T) {
 	a, b := newHome(t, 1), newHome(t, 2)
 	ann, bob := a.fund(0, 100), b.fund(0, 0)
 	a.do(transfer(ann, "rejected", b.name(9), 1), OK)
-	first := b.receive(a, a.parcel(b))
+	first := b.receive(a, a.batch(b))
 	a.do(transfer(ann, "paid", bob, 2), OK)
 	a.settle(b, first)
-	second := b.receive(a, a.parcel(b))
+	second := b.receive(a, a.batch(b))
 	a.failOver()
 
 	a.settle(b, second)
@@ -129,7 +129,7 @@ func TestForcedPromotionReusesNoID(t *testing.T) {
 	ann, bob := a.fund(0, 100), b.fund(0, 0)
 	old, position := a.applied, a.committed
 	a.do(transfer(ann, "lost", bob, 1), OK)
-	stale := b.receive(a, a.parcel(b))
+	stale := b.receive(a, a.batch(b))
 	a.applied, a.committed = old, position
 	a.failOver()
 
@@ -147,11 +147,11 @@ func TestRevivedTransfersAreReturned(t *testing.T) {
 	ann, bob := a.fund(0, 100), b.fund(0, 0)
 	first, firstPosition := a.applied, a.committed
 	a.do(transfer(ann, "credited", bob, 1), OK)
-	b.receive(a, a.parcel(b))
+	b.receive(a, a.batch(b))
 	a.do(transfer(ann, "same epoch", bob, 2), OK)
 	a.failOver()
 	a.do(transfer(ann, "next epoch", bob, 4), OK)
-	second, secondPosition, late := a.applied, a.committed, a.parcel(b)
+	second, secondPosition, late := a.applied, a.committed, a.batch(b)
 
 	a.applied, a.committed = first, firstPosition
 	for _, key := range []string{"lost", "lost too"} {
@@ -183,7 +183,7 @@ func TestRepeatIsNotReturnedByAnOlderState(t *testing.T) {
 		a.do(transfer(ann, key, bob, 1), OK)
 		a.failOver()
 	}
-	b.receive(a, a.parcel(b))
+	b.receive(a, a.batch(b))
 	maps.DeleteFunc(b.applied, func(key string, _ []byte) bool { return table(key[0]) == tableEarlier })
 	b.failOver()
 	a.deliver(b)
@@ -219,8 +219,8 @@ func TestFullQueueRefusesOnlyItsOwnCellWithoutUsingTheKey(t *testing.T) {
 		fill(newHome(t, 3+i).name(0))
 	}
 	a.do(transfer(ann, "to a cell that serves", newHome(t, 99).name(0), 1), OK)
-	a.settle(b, b.receive(a, a.parcel(b)))
-	equal(t, b.balance(bob), maxParcelMessages)
+	a.settle(b, b.receive(a, a.batch(b)))
+	equal(t, b.balance(bob), maxBatchMessages)
 	equal(t, a.do(transfer(ann, "k", bob, 1), OK).Replayed, false)
 }
 
@@ -255,18 +255,18 @@ func TestOpenSkipsSettledMessagesButNoOthers(t *testing.T) {
 	equal(t, a.destinations(), []cellgate.Cell{3})
 }
 
-func TestMisaddressedParcelChangesNothing(t *testing.T) {
+func TestMisaddressedBatchChangesNothing(t *testing.T) {
 	a, b, c := newHome(t, 1), newHome(t, 2), newHome(t, 3)
 	a.do(transfer(a.fund(0, 9), "k", b.fund(0, 0), 9), OK)
 	before := maps.Clone(b.end)
-	a.settle(b, c.receive(a, a.parcel(b)))
-	a.settle(b, b.receive(c, a.parcel(b)))
+	a.settle(b, c.receive(a, a.batch(b)))
+	a.settle(b, b.receive(c, a.batch(b)))
 	equal(t, b.end, before)
 	equal(t, len(c.end), 0)
 	equal(t, a.destinations(), []cellgate.Cell{2})
 }
 
-// world is a few cells joined by a network that keeps every parcel and receipt,
+// world is a few cells joined by a network that keeps every batch and acknowledgement,
 // and delivers any of them at any time.
 type world struct {
 	*rand.Rand
@@ -279,7 +279,7 @@ type world struct {
 
 type packet struct {
 	from, to *home
-	receipt  bool
+	ack      bool
 	body     []byte
 }
 
@@ -312,14 +312,14 @@ func (w *world) step() {
 		h.commit()
 	case n < 72:
 		for _, to := range w.homes {
-			if body := h.parcel(to); body != nil {
+			if body := h.batch(to); body != nil {
 				w.packets = append(w.packets, packet{h, to, false, body})
 			}
 		}
 	case len(w.packets) > 0:
 		// Mostly a recent packet, and now and then a very late one.
 		p := w.packets[len(w.packets)-1-int(w.ExpFloat64()*8)%len(w.packets)]
-		if p.receipt {
+		if p.ack {
 			p.to.settle(p.from, p.body)
 		} else {
 			w.packets = append(w.packets, packet{p.to, p.from, true, p.to.receive(p.from, p.body)})

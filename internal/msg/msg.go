@@ -73,8 +73,8 @@ const (
 	kindNotice
 	kindAppend
 	kindAck
-	kindParcel
-	kindReceipt
+	kindOutboxBatch
+	kindOutboxAck
 	kindBeat
 	kindConsensus
 	kindGossip
@@ -119,8 +119,8 @@ var kinds = [...]struct {
 	kindNotice:        {func() Message { return new(Notice) }, byStore, LaneMain},
 	kindAppend:        {func() Message { return new(Append) }, byStore, LaneMain},
 	kindAck:           {func() Message { return new(Ack) }, byStore, LaneMain},
-	kindParcel:        {func() Message { return new(Parcel) }, byStore, LaneMain},
-	kindReceipt:       {func() Message { return new(Receipt) }, byStore, LaneMain},
+	kindOutboxBatch:   {func() Message { return new(OutboxBatch) }, byStore, LaneMain},
+	kindOutboxAck:     {func() Message { return new(OutboxAck) }, byStore, LaneMain},
 	kindBeat:          {func() Message { return new(Beat) }, byStore, LaneBeat},
 	kindConsensus:     {func() Message { return new(Consensus) }, byController, LaneMain},
 	kindGossip:        {func() Message { return new(Gossip) }, byController, LaneBeat},

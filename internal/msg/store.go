@@ -78,21 +78,21 @@ type Ack struct {
 	Reading *Reading
 }
 
-// Parcel carries messages from the outbox of cell From to the home of Cell.
-type Parcel struct {
+// OutboxBatch carries messages from the outbox of cell From to the home of Cell.
+type OutboxBatch struct {
 	Cell  cell.ID
 	Epoch cell.Epoch
 	From  cell.ID
-	// Seq is the sender's name for this parcel; the Receipt repeats it.
+	// Seq is the sender's name for this batch; the OutboxAck repeats it.
 	Seq  uint64
 	Body []byte
 	// Cut is the latest that cell From has marked.
 	Cut uint64
 }
 
-// Receipt tells the home of Cell what cell From did with a Parcel. It reports
+// OutboxAck tells the home of Cell what cell From did with an OutboxBatch. It reports
 // applied state, which is true in every epoch, so it carries none.
-type Receipt struct {
+type OutboxAck struct {
 	Cell, From cell.ID
 	Seq        uint64
 	Body       []byte
@@ -100,11 +100,11 @@ type Receipt struct {
 	Cut uint64
 }
 
-func (*Notice) kind() kind  { return kindNotice }
-func (*Append) kind() kind  { return kindAppend }
-func (*Ack) kind() kind     { return kindAck }
-func (*Parcel) kind() kind  { return kindParcel }
-func (*Receipt) kind() kind { return kindReceipt }
+func (*Notice) kind() kind      { return kindNotice }
+func (*Append) kind() kind      { return kindAppend }
+func (*Ack) kind() kind         { return kindAck }
+func (*OutboxBatch) kind() kind { return kindOutboxBatch }
+func (*OutboxAck) kind() kind   { return kindOutboxAck }
 
 func (m *Notice) code(c *codec.Coder) { codec.Struct(c, &m.Record, cell.CodeRecord) }
 
@@ -147,7 +147,7 @@ func (m *Ack) code(c *codec.Coder) {
 	codec.Optional(c, &m.Reading, codeReading)
 }
 
-func (m *Parcel) code(c *codec.Coder) {
+func (m *OutboxBatch) code(c *codec.Coder) {
 	codec.Uint(c, &m.Cell)
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.From)
@@ -156,7 +156,7 @@ func (m *Parcel) code(c *codec.Coder) {
 	codec.Uint(c, &m.Cut)
 }
 
-func (m *Receipt) code(c *codec.Coder) {
+func (m *OutboxAck) code(c *codec.Coder) {
 	codec.Uint(c, &m.Cell)
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.Seq)

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	backlogs   = 20
-	parcelSize = 1000
+	backlogs  = 20
+	batchSize = 1000
 )
 
 // debtor is a store and its cell's machine, with an endless backlog for each of
@@ -21,9 +21,9 @@ const (
 type debtor struct {
 	*store
 	appender
-	state    cell.State
-	read     [backlogs]int
-	receipts []*msg.Receipt
+	state cell.State
+	read  [backlogs]int
+	acks  []*msg.OutboxAck
 }
 
 func (d *debtor) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { return d, nil }
@@ -36,8 +36,8 @@ func (*debtor) Destinations(_ cell.Position, visit func(cell.ID)) {
 	}
 }
 
-func (d *debtor) Parcel(_ kv.Reader, to cell.ID, _ cell.Position, maxRead int) ([]byte, int, error) {
-	n := min(maxRead, parcelSize)
+func (d *debtor) OutboxBatch(_ kv.Reader, to cell.ID, _ cell.Position, maxRead int) ([]byte, int, error) {
+	n := min(maxRead, batchSize)
 	if d.read[to-otherCell] += n; n == 0 {
 		return nil, 0, nil
 	}
@@ -50,8 +50,8 @@ func (*debtor) Settle(tx kv.Tx, _ replica.Stamp, _ cell.ID, _ []byte) error {
 }
 
 func (d *debtor) Send(to msg.Addr, m msg.Message) {
-	if p, ok := m.(*msg.Parcel); ok {
-		d.receipts = append(d.receipts, &msg.Receipt{Cell: p.From, From: p.Cell, Seq: p.Seq})
+	if p, ok := m.(*msg.OutboxBatch); ok {
+		d.acks = append(d.acks, &msg.OutboxAck{Cell: p.From, From: p.Cell, Seq: p.Seq})
 	} else {
 		d.store.Send(to, m)
 	}
@@ -76,16 +76,16 @@ func TestBacklogsAreReportedWhileStuckAndThenDrainInTurnsAtAPace(t *testing.T) {
 		for _, n := range d.read {
 			total += n
 		}
-		if total-before > 4*parcelSize {
+		if total-before > 4*batchSize {
 			t.Fatalf("one pulse read %d messages", total-before)
 		}
-		for _, r := range d.receipts {
+		for _, r := range d.acks {
 			d.group.Step(s.now, msg.To(d.self.Store), r)
 		}
-		d.receipts = nil
+		d.acks = nil
 	}
 	for to, n := range d.read {
-		if n < 2*parcelSize {
+		if n < 2*batchSize {
 			t.Errorf("backlog %d got only %d of the %d reads", to, n, total)
 		}
 	}

@@ -33,7 +33,7 @@ type Copy struct {
 	// promise is when the last lease that this process granted runs out. It
 	// outlives every epoch and role.
 	promise time.Duration
-	// seq numbers the Appends and Parcels sent.
+	// seq numbers the Appends and Batches sent.
 	seq uint64
 	// announced is the controller's latest cut.
 	announced uint64

@@ -11,7 +11,7 @@ import (
 )
 
 // A cut is a set of states, one for each cell, in which no message has arrived that
-// has not been sent. The controller numbers cuts. Parcels and receipts carry their
+// has not been sent. The controller numbers cuts. Batches and acknowledgements carry their
 // sender's number, and a home that hears a higher one than its own logs a cut mark
 // before it does anything else. A cell's part in cut n is its state at the first
 // mark of n or above.

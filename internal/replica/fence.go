@@ -44,7 +44,7 @@ func (c *Copy) stamp(m msg.Message) (epoch cell.Epoch, forHome bool) {
 	switch m := m.(type) {
 	case *msg.Request:
 		return m.Epoch, true
-	case *msg.Parcel:
+	case *msg.OutboxBatch:
 		return m.Epoch, true
 	case *msg.Restore:
 		return m.Epoch, true
@@ -53,7 +53,7 @@ func (c *Copy) stamp(m msg.Message) (epoch cell.Epoch, forHome bool) {
 	case *msg.Ack:
 		return m.Epoch, false
 	}
-	return c.record.Epoch, true // a receipt holds in any epoch
+	return c.record.Epoch, true // an acknowledgement holds in any epoch
 }
 
 // fence is the one epoch check. Nothing reaches a role except through here, in
@@ -93,9 +93,9 @@ func (c *Copy) deliver(l envelope) {
 		} else {
 			c.home.read(l, m)
 		}
-	case *msg.Parcel:
+	case *msg.OutboxBatch:
 		c.home.receive(l.from, m)
-	case *msg.Receipt:
+	case *msg.OutboxAck:
 		c.home.settle(m)
 	case *msg.Restore:
 		c.home.restore(l.from, m)
@@ -141,7 +141,7 @@ func (c *Copy) park(l envelope) {
 	switch m := l.m.(type) {
 	case *msg.Request:
 		size += len(m.Body)
-	case *msg.Parcel:
+	case *msg.OutboxBatch:
 		size += len(m.Body)
 	case *msg.Restore:
 		size += len(m.Changes)

@@ -57,9 +57,9 @@ func CellOf(m msg.Message) (cell.ID, bool) {
 		return m.Cell, true
 	case *msg.Ack:
 		return m.Cell, true
-	case *msg.Parcel:
+	case *msg.OutboxBatch:
 		return m.Cell, true
-	case *msg.Receipt:
+	case *msg.OutboxAck:
 		return m.Cell, true
 	case *msg.Restore:
 		return m.Cell, true

@@ -80,12 +80,12 @@ const (
 
 // Messages between cells.
 const (
-	// MaxOutboxDelay is how long a driver may keep a parcel or a receipt, to share a packet.
+	// MaxOutboxDelay is how long a driver may keep a batch or an acknowledgement, to share a packet.
 	MaxOutboxDelay = 150 * time.Millisecond
-	parcelTimeout  = 500 * time.Millisecond
-	maxParcelTries = 4 // beyond which the time-out stops growing
+	batchTimeout   = 500 * time.Millisecond
+	maxBatchTries  = 4 // beyond which the time-out stops growing
 	// routePatience outlasts a failover, so that asking adds nothing to one.
 	routePatience = 3 * time.Second
-	// detourTime is how long parcels keep to a way round a cut link.
+	// detourTime is how long batches keep to a way round a cut link.
 	detourTime = 5 * time.Second
 )

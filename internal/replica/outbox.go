@@ -7,20 +7,20 @@ import (
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
-// outboxSender carries one cell's outbox to one other cell, a parcel at a time.
+// outboxSender carries one cell's outbox to one other cell, a batch at a time.
 type outboxSender struct {
-	// seq names the parcel under way, or is zero. It was sent in the
+	// seq names the batch under way, or is zero. It was sent in the
 	// destination's epoch, and is sent again at retryAt or in a later epoch.
 	seq     uint64
 	epoch   cell.Epoch
 	retryAt time.Duration
-	// tries counts the parcels in a row that got no receipt.
+	// tries counts the batches in a row that got no acknowledgement.
 	tries uint8
-	// via is the store that passed the last parcel on. It is used until
-	// viaUntil if that parcel got through.
+	// via is the store that passed the last batch on. It is used until
+	// viaUntil if that batch got through.
 	via      cell.NodeID
 	viaUntil time.Duration
-	// askAt is when to doubt the route, or zero while receipts are coming.
+	// askAt is when to doubt the route, or zero while acknowledgements are coming.
 	askAt time.Duration
 	// waiting says that messages have waited since waitingSince, and that none
 	// was settled meanwhile.
@@ -110,12 +110,12 @@ func (h *home) sendOutbox() (err error) {
 		}
 		var body []byte
 		var read int
-		body, read, err = h.machine.Parcel(&h.tx, to, h.machineMark(h.applied).Position, maxRead)
+		body, read, err = h.machine.OutboxBatch(&h.tx, to, h.machineMark(h.applied).Position, maxRead)
 		if left -= read; read > 0 && left == 0 {
 			h.backlog.next = int(to) + 1
 		}
 		if read > 0 {
-			h.backlog.until = h.now + parcelTimeout
+			h.backlog.until = h.now + batchTimeout
 		}
 		if body != nil && err == nil {
 			h.post(to, route, body, retry)
@@ -133,8 +133,8 @@ func (h *home) post(to cell.ID, route cell.Route, body []byte, retry bool) {
 	}
 	h.seq++
 	c.seq, c.epoch, c.via = h.seq, route.Epoch, h.detour(c, route.Home)
-	c.retryAt = h.now + 2*MaxOutboxDelay + parcelTimeout*time.Duration(min(c.tries+1, maxParcelTries))
-	h.host.Send(msg.Addr{Node: route.Home, Via: c.via}, &msg.Parcel{Cell: to, Epoch: route.Epoch, From: h.id, Seq: c.seq, Body: body, Cut: h.meta.Cut})
+	c.retryAt = h.now + 2*MaxOutboxDelay + batchTimeout*time.Duration(min(c.tries+1, maxBatchTries))
+	h.host.Send(msg.Addr{Node: route.Home, Via: c.via}, &msg.OutboxBatch{Cell: to, Epoch: route.Epoch, From: h.id, Seq: c.seq, Body: body, Cut: h.meta.Cut})
 }
 
 // maybeAskRoute asks the standby for the record of a cell for which messages are held up.
@@ -149,7 +149,7 @@ func (h *home) maybeAskRoute(c *outboxSender, to cell.ID) {
 	c.askAt = h.now + routePatience
 }
 
-// detour picks the store, if any, that is to pass a parcel on. The link to the
+// detour picks the store, if any, that is to pass a batch on. The link to the
 // destination may be cut while both cells serve, so retries take turns through
 // this cell's other stores, which are at other sites.
 func (h *home) detour(c *outboxSender, destination cell.NodeID) cell.NodeID {
@@ -163,26 +163,26 @@ func (h *home) detour(c *outboxSender, destination cell.NodeID) cell.NodeID {
 	return via
 }
 
-// receive runs another cell's parcel as a write. If there is no room for it, the
+// receive runs another cell's batch as a write. If there is no room for it, the
 // sender tries again.
-func (h *home) receive(from msg.Addr, p *msg.Parcel) {
+func (h *home) receive(from msg.Addr, p *msg.OutboxBatch) {
 	if h.admit() != msg.Done {
 		return
 	}
 	h.markCut(p.Cut)
-	receipt, err := h.machine.Receive(&h.tx, h.begin(), p.From, p.Body)
+	ack, err := h.machine.Receive(&h.tx, h.begin(), p.From, p.Body)
 	if err != nil {
 		h.discard(err)
 		return
 	}
 	h.appendEntry()
 	h.deferrable++
-	h.hold(from, &msg.Receipt{Cell: p.From, From: h.id, Seq: p.Seq, Body: receipt, Cut: h.meta.Cut})
+	h.hold(from, &msg.OutboxAck{Cell: p.From, From: h.id, Seq: p.Seq, Body: ack, Cut: h.meta.Cut})
 }
 
-// settle records what became of a parcel. It is always admitted: the outbox senders
+// settle records what became of a batch. It is always admitted: the outbox senders
 // bound it, and it only shortens the outbox.
-func (h *home) settle(r *msg.Receipt) {
+func (h *home) settle(r *msg.OutboxAck) {
 	h.markCut(r.Cut)
 	if err := h.machine.Settle(&h.tx, h.begin(), r.From, r.Body); err != nil {
 		h.discard(err)

@@ -249,12 +249,12 @@ func (m watchedMachine) Query(state kv.Reader, tagged []byte) ([]byte, error) {
 	return result, err
 }
 
-func (m watchedMachine) Receive(tx kv.Tx, at replica.Stamp, from cell.ID, parcel []byte) ([]byte, error) {
+func (m watchedMachine) Receive(tx kv.Tx, at replica.Stamp, from cell.ID, batch []byte) ([]byte, error) {
 	m.at.history.write(m.at, at.Mark, 0)
-	return m.Machine.Receive(tx, at, from, parcel)
+	return m.Machine.Receive(tx, at, from, batch)
 }
 
-func (m watchedMachine) Settle(tx kv.Tx, at replica.Stamp, from cell.ID, receipt []byte) error {
+func (m watchedMachine) Settle(tx kv.Tx, at replica.Stamp, from cell.ID, ack []byte) error {
 	m.at.history.write(m.at, at.Mark, 0)
-	return m.Machine.Settle(tx, at, from, receipt)
+	return m.Machine.Settle(tx, at, from, ack)
 }

@@ -75,10 +75,10 @@ func (w *world) logMessage(from msg.Addr, to *node, m msg.Message) {
 		text = fmt.Sprintf("cell %d append epoch=%d seq=%d prev=%v entries=%d commit=%d start=%d", m.Cell, m.Epoch, m.Seq, m.Prev, len(m.Entries), m.Commit, m.Start)
 	case *msg.Ack:
 		text = fmt.Sprintf("cell %d ack epoch=%d seq=%d durable=%d applied=%d rejected=%v", m.Cell, m.Epoch, m.Seq, m.Durable, m.Applied, m.Rejected)
-	case *msg.Parcel:
-		text = fmt.Sprintf("cell %d parcel from cell %d epoch=%d", m.Cell, m.From, m.Epoch)
-	case *msg.Receipt:
-		text = fmt.Sprintf("cell %d receipt from cell %d", m.Cell, m.From)
+	case *msg.OutboxBatch:
+		text = fmt.Sprintf("cell %d batch from cell %d epoch=%d", m.Cell, m.From, m.Epoch)
+	case *msg.OutboxAck:
+		text = fmt.Sprintf("cell %d ack from cell %d", m.Cell, m.From)
 	default:
 		return
 	}

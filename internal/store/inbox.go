@@ -83,7 +83,7 @@ func (in *inbox) put(a arrival) bool {
 	switch m := a.m.(type) {
 	case *msg.Request:
 		return in.putRequestLocked(a, m)
-	case *msg.Parcel, *msg.Receipt:
+	case *msg.OutboxBatch, *msg.OutboxAck:
 		queue = &in.transfers
 	}
 	return queue.put(a)
@@ -159,9 +159,9 @@ func payloadSize(m msg.Message) (size int) {
 		for i := range m.Entries {
 			size += len(m.Entries[i].Changes)
 		}
-	case *msg.Parcel:
+	case *msg.OutboxBatch:
 		size = len(m.Body)
-	case *msg.Receipt:
+	case *msg.OutboxAck:
 		size = len(m.Body)
 	}
 	return size

@@ -13,13 +13,13 @@ func TestInboxServesPeersFirstAndCellsInTurn(t *testing.T) {
 	for range 10 * batchRequests {
 		in.put(arrival{m: &msg.Request{Cell: 1}})
 	}
-	cold, parcel, ack := &msg.Request{Cell: 2}, &msg.Parcel{}, &msg.Ack{}
-	for _, m := range []msg.Message{cold, parcel, ack} {
+	cold, transfer, ack := &msg.Request{Cell: 2}, &msg.OutboxBatch{}, &msg.Ack{}
+	for _, m := range []msg.Message{cold, transfer, ack} {
 		in.put(arrival{m: m})
 	}
 	batch, more := in.take(0, nil, batchRequests, batchRequests)
-	if !more || batch[0].m != ack || batch[1].m != parcel || batch[2+turnRequests].m != cold {
-		t.Errorf("want the ack, the parcel, one turn of the hot cell, and then the cold one; more = %v", more)
+	if !more || batch[0].m != ack || batch[1].m != transfer || batch[2+turnRequests].m != cold {
+		t.Errorf("want the ack, the transfer, one turn of the hot cell, and then the cold one; more = %v", more)
 	}
 }
 
@@ -67,7 +67,7 @@ func TestPeersAreBoundedInBytes(t *testing.T) {
 	var in inbox
 	mebibyte := make([]byte, 1<<20)
 	for range 2 {
-		for _, m := range []msg.Message{&msg.Append{Entries: []cell.Entry{{Changes: mebibyte}}}, &msg.Parcel{Body: mebibyte}} {
+		for _, m := range []msg.Message{&msg.Append{Entries: []cell.Entry{{Changes: mebibyte}}}, &msg.OutboxBatch{Body: mebibyte}} {
 			n := 0
 			for in.put(arrival{m: m}) {
 				n++

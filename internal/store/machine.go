@@ -37,15 +37,15 @@ func (m *machine) Execute(tx kv.Tx, at cellgate.Stamp, command []byte) ([]byte, 
 	return result, cmp.Or(err, m.tx.err)
 }
 
-func (m *machine) Receive(tx kv.Tx, at cellgate.Stamp, from cell.ID, parcel []byte) ([]byte, error) {
+func (m *machine) Receive(tx kv.Tx, at cellgate.Stamp, from cell.ID, batch []byte) ([]byte, error) {
 	m.tx = checkedTx{Tx: tx}
-	receipt, err := m.Machine.Receive(&m.tx, at, from, parcel)
-	return receipt, cmp.Or(err, m.tx.err)
+	ack, err := m.Machine.Receive(&m.tx, at, from, batch)
+	return ack, cmp.Or(err, m.tx.err)
 }
 
-func (m *machine) Settle(tx kv.Tx, at cellgate.Stamp, from cell.ID, receipt []byte) error {
+func (m *machine) Settle(tx kv.Tx, at cellgate.Stamp, from cell.ID, ack []byte) error {
 	m.tx = checkedTx{Tx: tx}
-	err := m.Machine.Settle(&m.tx, at, from, receipt)
+	err := m.Machine.Settle(&m.tx, at, from, ack)
 	return cmp.Or(err, m.tx.err)
 }
 

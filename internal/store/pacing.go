@@ -128,7 +128,7 @@ func (p *pacer) isMoving(id cell.ID) bool {
 // a hurry from multiplying packets.
 func gap(m msg.Message, lane msg.Lane, window time.Duration, hurrying bool) time.Duration {
 	switch m.(type) {
-	case *msg.Parcel, *msg.Receipt:
+	case *msg.OutboxBatch, *msg.OutboxAck:
 		return max(replica.MaxOutboxDelay*window/pace.Store, minBackgroundGap)
 	case *msg.Append:
 		if lane == msg.LaneSpare {

@@ -20,7 +20,7 @@ func TestNothingThatIsAwaitedWaitsWhileTheWindowIsShut(t *testing.T) {
 }
 
 func TestOutboxMessagesAreNotKeptLongerThanItsSenderAllows(t *testing.T) {
-	for _, m := range []msg.Message{&msg.Parcel{}, &msg.Receipt{}} {
+	for _, m := range []msg.Message{&msg.OutboxBatch{}, &msg.OutboxAck{}} {
 		if got := gap(m, msg.LaneMain, pace.Store, false); got > replica.MaxOutboxDelay {
 			t.Errorf("%T waits %v", m, got)
 		}

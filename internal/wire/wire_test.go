@@ -32,9 +32,9 @@ func TestMessagesReachEachRoleOnTheirLane(t *testing.T) {
 	}{
 		{b, a, &msg.Append{Seq: 1}},
 		{a, b, &msg.Append{Seq: 2, ToSpare: true}},
-		{a, b, &msg.Parcel{Body: bytes.Repeat([]byte("x"), msg.MaxBytes-16)}},
+		{a, b, &msg.OutboxBatch{Body: bytes.Repeat([]byte("x"), msg.MaxBytes-16)}},
 		{b, a, &msg.SnapshotQuery{Cell: 3}},
-		{a, a, &msg.Receipt{Seq: 4}},
+		{a, a, &msg.OutboxAck{Seq: 4}},
 		{a, member, &msg.Beat{Seq: 5}},
 		{member, b, &msg.Records{}},
 	} {
@@ -190,8 +190,8 @@ func TestRelay(t *testing.T) {
 	home.Send(got.from, &msg.Reply{ID: 2})
 	gateway.expect(further, &msg.Reply{ID: 2})
 
-	other.Send(through, &msg.Parcel{Seq: 2})
-	home.expect(msg.Addr{Node: other.addr.Node, Via: relay.addr.Node}, &msg.Parcel{Seq: 2})
+	other.Send(through, &msg.OutboxBatch{Seq: 2})
+	home.expect(msg.Addr{Node: other.addr.Node, Via: relay.addr.Node}, &msg.OutboxBatch{Seq: 2})
 	if len(relay.inbox) > 0 {
 		t.Error("the relay's handler saw a message for another node")
 	}
@@ -322,13 +322,13 @@ func TestPumpNeverWaitsForAStuckPeer(t *testing.T) {
 	body := make([]byte, 20<<10)
 	fill := func() (sent uint64) { // Nobody empties the inbox meanwhile.
 		for full := count(store.stats.dropped[dropQueueFull]); count(store.stats.dropped[dropQueueFull]) == full; sent++ {
-			store.Send(stuck.addr, &msg.Parcel{Seq: sent, Body: body})
+			store.Send(stuck.addr, &msg.OutboxBatch{Seq: sent, Body: body})
 			store.pump.Flush()
 		}
 		return sent - 1
 	}
 	for seq := range fill() {
-		stuck.expect(store.addr, &msg.Parcel{Seq: seq, Body: body})
+		stuck.expect(store.addr, &msg.OutboxBatch{Seq: seq, Body: body})
 	}
 	fill()
 	store.halt() // It must end the write that is waiting.
