@@ -7,6 +7,7 @@ The page had one browser test, of one cut, which read the headline. Nobody had f
 | The advised dry run was refused | The remedy was a string, written apart from the command's checks | The remedy runs those checks, and names the flags that pass, or no command |
 | "Bring either back" freed no cell | True only of a store that has not restarted | It says both, and lists the stores of all stuck cells |
 | `store retire` was advised for a store with the only writes | The advice looked at one cell, for which the store was a spare | It looks at all cells |
+| Under a hold, a cell that had lost its standby was told to check its disks | The stalled writes were explained, and not why they lasted | It names the hold, with its scope |
 | The view flickered with no leader | Members tied on the applied index, and the first to answer won | The member that hears the most others wins, and the page keeps to it on a tie |
 | A failover looked a third as long as callers felt | Events start at the decision, after detection | The gateways' slowest answer is shown first: 568 ms, where the events gave 164 ms |
 

@@ -111,6 +111,9 @@ func (b *Coordinator) Cell(now time.Duration, wall time.Time, state *State, id c
 	}
 	if status.Stopped() && !state.unconfirmed[id] {
 		status.Settled, status.Wait = false, d.explainStopped(r, status.Home)
+		if h := d.hold(r); h != nil && h.Failover {
+			status.Wait = new(d.explainHold(h))
+		}
 	}
 	if status.Disputed() {
 		status.Settled, status.Wait = false, &Wait{

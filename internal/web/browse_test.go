@@ -210,6 +210,7 @@ func TestTheViewIsSteadyAndHonestWhileCellsCannotFailOver(t *testing.T) {
 	b.check(l.Cut("e"))
 	b.await(`text('#headline').includes('hears sites a, b.') && all('.doubtful').length`)
 	steady(withinAB)
+	b.await(`text('#attention').includes('Waiting: held') && !text('#attention').includes('not_committing')`)
 	b.shoot("three-cut")
 
 	for _, site := range []string{"a", "b", "d", "e"} {
