@@ -13,19 +13,22 @@ const (
 	// askEvery is the time between questions about one cell, and the head
 	// start that the push gets after each change.
 	askEvery = 200 * time.Millisecond
-	// An idle gateway may ask once in askGap, which bounds what a blocked push adds
-	// to an outage, and probe once in probeGap. Either may be saved up savedTurns times.
+	// An idle node may send one route query per askGap, which bounds what a lost push adds to an
+	// outage, and one probe per probeGap. Up to savedTurns of each may be sent in a burst.
 	askGap, probeGap = 500 * time.Millisecond, time.Second
 	savedTurns       = 5
-	// requestsPerTurn is how many fresh attempts earn one more of each.
+	// A busy node earns one more query and one more probe for each requestsPerTurn first attempts.
 	requestsPerTurn = 32
 )
 
-// allowance rations the messages that a slow answer sets off. Answers are slow
+// allowance is a token bucket for the messages that a slow answer sets off. Answers are slow
 // when stores are overloaded, and the questions of 2,000 gateways would keep them so.
+//
+// It is not a rate.Limiter, which has no way to earn tokens from traffic, and would bring
+// a lock and calendar time into this pure package.
 type allowance struct {
 	gap time.Duration
-	// full is when all savedTurns will be there again.
+	// full is when the bucket will again hold savedTurns tokens.
 	full time.Duration
 }
 
