@@ -8,13 +8,13 @@ import (
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
-// This file chooses how a store's word reaches the members, so that their packets do
-// not grow with the stores. A site's first few stores are its aggregators. They beat
-// fast, and carry the slow beats of the others. That is only for calm times: a store
-// goes direct with whatever a move waits for, and at any sign of trouble.
+// This file chooses how a store's beats reach the controller's members, so that a member's
+// packet rate does not grow with the number of stores. A site's first few stores are its
+// aggregators: they beat often, and forward the less frequent beats of the other stores.
+// A store bypasses them ("goes direct") when a move needs its report, and at any sign of trouble.
 
 const (
-	// beatInterval suits a site with few stores, whose silence must show in few streams.
+	// beatInterval is for a site with few stores. Each must beat often for the site's loss to be noticed quickly.
 	beatInterval = 20 * time.Millisecond
 	// In a larger site an aggregator beats each aggregatorInterval, and another store
 	// each directInterval while it goes direct. Both are multiples of CalmTickInterval.
@@ -65,8 +65,8 @@ func (p *beatPath) SetTopology(t *cell.Topology) {
 // TicksSlowly reports whether a Tick at each multiple of CalmTickInterval is enough for beats.
 func (p *beatPath) TicksSlowly() bool { return !p.small }
 
-// goDirect has the store do without aggregators for a while. They are then no
-// sign of its life, so that one which reaches only them is taken for dead.
+// goDirect has the store bypass the aggregators for a while. It sends them nothing
+// meanwhile, so a store that can reach only its own site is declared dead.
 func (p *beatPath) goDirect(now time.Duration) { p.directUntil = now + directFor }
 
 // HearBundle takes another store's messages for the members. Stores repeat what is dropped.

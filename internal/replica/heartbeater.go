@@ -8,10 +8,12 @@ import (
 )
 
 const (
+	// wholeInterval is how often a beat carries every report, and not only the urgent ones.
 	wholeInterval = 200 * time.Millisecond
-	// doubtAfter is the silence of a standby at which its home may be the one that is cut off.
+	// After doubtAfter without a word from a standby, a home suspects that it is itself cut off,
+	// and sends its beats straight to the members.
 	doubtAfter = 300 * time.Millisecond
-	// crowd is how many handshakes in a crowdInterval make a store crowded.
+	// A store reports that it is crowded after this many gateways' handshakes in one crowdInterval.
 	crowd, crowdInterval = 20, time.Second
 )
 
@@ -31,16 +33,17 @@ type Vitals struct {
 	Usage *msg.Usage
 }
 
-// Heartbeater speaks for a whole store to the controller: it beats with the copies'
-// reports. It is apart from the Groups so that a busy one cannot silence the store.
+// Heartbeater sends the controller a store's heartbeats ("beats"), which carry the reports
+// of its copies. It runs apart from the Groups, so that a busy Group cannot make the store look dead.
 type Heartbeater struct {
 	beatPath
 	self  cell.Proc
 	cells int
 
-	records [cell.Count]cell.Record
+	// record returns the newest record that the store has of a cell. It is never nil.
+	record  func(cell.ID) *cell.Record
 	reports [cell.Count]msg.Report
-	// news says that a move waits for a report that has not been sent.
+	// news says that an urgent report has not been sent yet.
 	news bool
 	// handshakes is Vitals.Handshakes when crowded was last judged.
 	handshakes uint64
@@ -53,50 +56,44 @@ type Heartbeater struct {
 }
 
 // NewHeartbeater returns the Heartbeater of a store whose process has just started.
-func NewHeartbeater(self cell.Proc, t *cell.Topology, send func(msg.Addr, msg.Message)) *Heartbeater {
-	l := &Heartbeater{beatPath: beatPath{id: self.Store, send: send}, self: self, cells: t.Cells()}
-	l.SetTopology(t)
-	return l
+func NewHeartbeater(self cell.Proc, t *cell.Topology, record func(cell.ID) *cell.Record, send func(msg.Addr, msg.Message)) *Heartbeater {
+	h := &Heartbeater{beatPath: beatPath{id: self.Store, send: send}, self: self, record: record, cells: t.Cells()}
+	h.SetTopology(t)
+	return h
 }
 
-// Learned implements part of Host.
-func (l *Heartbeater) Learned(r cell.Record) { l.records[r.Cell] = r }
-
-// Route implements part of Host.
-func (l *Heartbeater) Route(id cell.ID) cell.Route { return l.records[id].Route() }
-
 // Report implements part of Host.
-func (l *Heartbeater) Report(r msg.Report) {
-	old := l.reports[r.Cell]
-	l.reports[r.Cell] = r
+func (h *Heartbeater) Report(r msg.Report) {
+	old := h.reports[r.Cell]
+	h.reports[r.Cell] = r
 	// A cell that is open already loses nothing by waiting for the next beat.
-	if r.Home == nil && l.urgent(&r) && (r.Epoch != old.Epoch || r.Marked != old.Marked ||
+	if r.Home == nil && h.urgent(&r) && (r.Epoch != old.Epoch || r.Marked != old.Marked ||
 		r.LeaseOver != old.LeaseOver || r.Unreached != old.Unreached) {
-		l.news = true
+		h.news = true
 	}
 }
 
-// urgent reports whether a move may be waiting for a report.
-func (l *Heartbeater) urgent(r *msg.Report) bool {
-	record := &l.records[r.Cell]
-	if r.Epoch != record.Epoch || !l.matters(r) {
+// urgent reports whether the controller may need this report to take a move's next step.
+func (h *Heartbeater) urgent(r *msg.Report) bool {
+	record := h.record(r.Cell)
+	if r.Epoch != record.Epoch || !h.matters(r) {
 		return false
 	}
 	return !record.State.Active() && !record.Stuck || record.State == cell.Open && r.Home != nil && r.Home.Ready
 }
 
 // matters reports whether the controller has any use for a report.
-func (l *Heartbeater) matters(r *msg.Report) bool {
-	return r.Boot != 0 && (r.Boot != l.self.Boot || r.Last.Position > 0 || l.records[r.Cell].Names(l.self.Store))
+func (h *Heartbeater) matters(r *msg.Report) bool {
+	return r.Boot != 0 && (r.Boot != h.self.Boot || r.Last.Position > 0 || h.record(r.Cell).Names(h.self.Store))
 }
 
 // HasNews reports whether Tick should be called at once.
-func (l *Heartbeater) HasNews() bool { return l.news }
+func (h *Heartbeater) HasNews() bool { return h.news }
 
 // Duties returns how many cells have this process in their pair, or in a plan.
-func (l *Heartbeater) Duties() (n int) {
-	for i := range l.records {
-		r, self := &l.records[i], cell.Proc{Store: l.self.Store, Boot: l.reports[i].Boot}
+func (h *Heartbeater) Duties() (n int) {
+	for i := range h.reports {
+		r, self := h.record(cell.ID(i)), cell.Proc{Store: h.self.Store, Boot: h.reports[i].Boot}
 		if r.Home == self || r.Standby == self || r.Plan.Home == self || r.Plan.Standby == self {
 			n++
 		}
@@ -105,78 +102,78 @@ func (l *Heartbeater) Duties() (n int) {
 }
 
 // Tick beats, when that is due.
-func (l *Heartbeater) Tick(now time.Duration, v Vitals) {
-	if now >= l.beatAt || l.news {
-		l.beat(now, v)
+func (h *Heartbeater) Tick(now time.Duration, v Vitals) {
+	if now >= h.beatAt || h.news {
+		h.beat(now, v)
 	}
-	if now >= l.judgeAt {
-		l.judgeAt = now + crowdInterval
-		l.crowded, l.handshakes = v.Handshakes-l.handshakes >= crowd, v.Handshakes
+	if now >= h.judgeAt {
+		h.judgeAt = now + crowdInterval
+		h.crowded, h.handshakes = v.Handshakes-h.handshakes >= crowd, v.Handshakes
 	}
 }
 
-func (l *Heartbeater) beat(now time.Duration, v Vitals) {
-	l.beatAt, l.news = l.nextBeat(now), false
-	awaited, silent := l.survey()
+func (h *Heartbeater) beat(now time.Duration, v Vitals) {
+	h.beatAt, h.news = h.nextBeat(now), false
+	awaited, silent := h.survey()
 	if silent || v.Leaving {
-		l.goDirect(now)
+		h.goDirect(now)
 	}
-	aggregators := l.way(now, v.Connected)
+	aggregators := h.way(now, v.Connected)
 	direct := aggregators == nil || awaited
-	if !direct && now < l.wholeAt {
+	if !direct && now < h.wholeAt {
 		return
 	}
-	l.seq++
-	beat := &msg.Beat{Boot: l.self.Boot, Seq: l.seq, Stall: v.Stall, Full: v.Full, Leaving: v.Leaving, Crowded: l.crowded}
-	beat.Paired, beat.Load, beat.DiskFault = l.Duties() > 0, v.Load, v.DiskFault
-	if beat.Whole = now >= l.wholeAt; beat.Whole {
-		l.wholeAt = now.Truncate(wholeInterval) + wholeInterval
+	h.seq++
+	beat := &msg.Beat{Boot: h.self.Boot, Seq: h.seq, Stall: v.Stall, Full: v.Full, Leaving: v.Leaving, Crowded: h.crowded}
+	beat.Paired, beat.Load, beat.DiskFault = h.Duties() > 0, v.Load, v.DiskFault
+	if beat.Whole = now >= h.wholeAt; beat.Whole {
+		h.wholeAt = now.Truncate(wholeInterval) + wholeInterval
 	}
-	if beat.Whole && v.Usage != l.usage {
-		beat.Usage, l.usage = v.Usage, v.Usage
+	if beat.Whole && v.Usage != h.usage {
+		beat.Usage, h.usage = v.Usage, v.Usage
 	}
-	for i := range l.cells {
-		if r := &l.reports[i]; beat.Whole && l.matters(r) || l.urgent(r) {
+	for i := range h.cells {
+		if r := &h.reports[i]; beat.Whole && h.matters(r) || h.urgent(r) {
 			r.Fetched = v.Fetched(r.Cell)
 			beat.Reports = append(beat.Reports, *r)
 		}
 	}
 	if direct {
-		l.sendDirect(now, beat)
+		h.sendDirect(now, beat)
 	} else {
-		l.sendThrough(aggregators, beat)
+		h.sendThrough(aggregators, beat)
 	}
 }
 
 // survey reports whether a move may be waiting for any report, and whether any standby is silent.
-func (l *Heartbeater) survey() (awaited, silent bool) {
-	for i := range l.cells {
-		r := &l.reports[i]
-		awaited = awaited || l.urgent(r)
+func (h *Heartbeater) survey() (awaited, silent bool) {
+	for i := range h.cells {
+		r := &h.reports[i]
+		awaited = awaited || h.urgent(r)
 		silent = silent || r.Home != nil && r.Home.Standby.Quiet >= doubtAfter
 	}
 	return awaited, silent
 }
 
 // HearSummons takes a member's Summons.
-func (l *Heartbeater) HearSummons(now time.Duration) {
-	l.news = l.news || now >= l.directUntil
-	l.goDirect(now)
+func (h *Heartbeater) HearSummons(now time.Duration) {
+	h.news = h.news || now >= h.directUntil
+	h.goDirect(now)
 }
 
 // HearRecords takes a member's Records, which also go to every Group. A member
 // whose whole table is behind may have lost its disk, and is sent what it lacks.
-func (l *Heartbeater) HearRecords(from msg.Addr, m *msg.Records) {
+func (h *Heartbeater) HearRecords(from msg.Addr, m *msg.Records) {
 	if len(m.Records) < cell.Count {
 		return
 	}
 	newer := &msg.Records{}
 	for _, r := range m.Records {
-		if own := l.records[r.Cell]; own.Epoch > r.Epoch {
-			newer.Records = append(newer.Records, own)
+		if own := h.record(r.Cell); own.Epoch > r.Epoch {
+			newer.Records = append(newer.Records, *own)
 		}
 	}
 	if len(newer.Records) > 0 {
-		l.send(from, newer)
+		h.send(from, newer)
 	}
 }

@@ -12,9 +12,10 @@ import (
 // once discarded has a boot id of its own, and is as much a duty as the others.
 func TestDutiesCountEachCopyByItsOwnBootID(t *testing.T) {
 	self := cell.Proc{Store: cell.FirstStore, Boot: 1}
-	l := replica.NewHeartbeater(self, &cell.Topology{Nodes: make([]cell.Node, cell.Sites)}, nil)
+	var records [cell.Count]cell.Record
+	l := replica.NewHeartbeater(self, &cell.Topology{Nodes: make([]cell.Node, cell.Sites)}, func(id cell.ID) *cell.Record { return &records[id] }, nil)
 	for id, boots := range []struct{ recorded, own cell.BootID }{{1, 1}, {2, 2}, {3, 3}, {1, 4}} {
-		l.Learned(cell.Record{Cell: cell.ID(id), Home: cell.Proc{Store: self.Store, Boot: boots.recorded}})
+		records[id] = cell.Record{Cell: cell.ID(id), Home: cell.Proc{Store: self.Store, Boot: boots.recorded}}
 		l.Report(msg.Report{Cell: cell.ID(id), Boot: boots.own})
 	}
 	if n := l.Duties(); n != 3 {

@@ -82,9 +82,9 @@ type Stamp = cellgate.Stamp
 type Host interface {
 	// Send sends a message, or loses it. It may be addressed to this store.
 	Send(to msg.Addr, m msg.Message)
-	// Learned tells of a copy's new record, and Report of the copy's condition.
-	// Both are for the store's Heartbeater, which also answers Route.
+	// Learned gives the store a copy's new record, for the table that Route and the Heartbeater read.
 	Learned(r cell.Record)
+	// Report gives the store's Heartbeater the copy's condition.
 	Report(r msg.Report)
 	// Route returns the newest route that the store knows for any cell.
 	Route(id cell.ID) cell.Route

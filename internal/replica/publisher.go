@@ -18,7 +18,7 @@ type RoutePublisher struct {
 	// route is Host.Route.
 	route func(cell.ID) cell.Route
 	send  func(msg.Addr, msg.Message)
-	// pushed is each cell's epoch at the latest push.
+	// pushed is the epoch in which each cell's route was last pushed.
 	pushed      []cell.Epoch
 	gateways    fanout.Set
 	subscribeAt time.Duration
@@ -34,8 +34,8 @@ func (h *RoutePublisher) HearSubscribe(now time.Duration, from msg.Addr, m *msg.
 	h.gateways.Subscribe(now, from, m)
 }
 
-// Tick pushes what has changed, and answers Subscribes. When the store's own is due, it
-// returns that, for Heartbeater.Tell.
+// Tick pushes the routes that have changed, and answers gateways' Subscribes. Once a second it
+// returns the store's own Subscribe, which the caller passes to Heartbeater.Tell.
 // connected, if set, reports whether a gateway's connection is still open.
 func (h *RoutePublisher) Tick(now time.Duration, connected func(cell.NodeID) bool) *msg.Subscribe {
 	var changed []cell.Route
@@ -48,7 +48,7 @@ func (h *RoutePublisher) Tick(now time.Duration, connected func(cell.NodeID) boo
 	if len(changed) > 0 {
 		h.tell(h.gateways.Push(now, sum), changed)
 	}
-	if sum > 0 { // With no table, silence sends gateways elsewhere.
+	if sum > 0 { // A store that knows no routes does not answer, so that gateways turn to another.
 		level, differing := h.gateways.Due()
 		if h.tell(level, nil); len(differing) > 0 {
 			h.tell(differing, h.table())

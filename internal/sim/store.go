@@ -60,7 +60,7 @@ func (s *storeHost) boot() {
 		s.copies, stored = append(s.copies, c), append(stored, found)
 		c.scrub()
 	}
-	s.heartbeater = replica.NewHeartbeater(self, s.w.topology, s.send)
+	s.heartbeater = replica.NewHeartbeater(self, s.w.topology, s.record, s.send)
 	s.publisher = replica.NewRoutePublisher(s.w.topology, s.Route, s.send)
 	s.reached = map[cell.NodeID]time.Duration{}
 	s.granter = &admission.Granter{Store: s.ID}
@@ -121,7 +121,7 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 	case *msg.Summons:
 		s.heartbeater.HearSummons(s.clock())
 	case *msg.RouteQuery:
-		s.send(from, replica.AnswerQuery(v, s.heartbeater.Route))
+		s.send(from, replica.AnswerQuery(v, s.Route))
 	}
 	s.group.Step(s.clock(), from, m)
 }
@@ -157,7 +157,6 @@ func (s *storeHost) Send(to msg.Addr, m msg.Message) {
 func (s *storeHost) Learned(r cell.Record) {
 	s.w.logf("%s learns cell %d epoch %d", s.Name, r.Cell, r.Epoch)
 	s.copies[r.Cell].record = r
-	s.heartbeater.Learned(r)
 }
 
 func (s *storeHost) Report(r msg.Report) {
@@ -165,7 +164,16 @@ func (s *storeHost) Report(r msg.Report) {
 	s.heartbeater.Report(r)
 }
 
-func (s *storeHost) Route(id cell.ID) cell.Route { return s.heartbeater.Route(id) }
+func (s *storeHost) record(id cell.ID) *cell.Record {
+	if int(id) >= len(s.copies) {
+		return &unusedCell // Runs have fewer cells than a real cluster.
+	}
+	return &s.copies[id].record
+}
+
+func (s *storeHost) Route(id cell.ID) cell.Route { return s.record(id).Route() }
+
+var unusedCell cell.Record
 
 func (s *storeHost) UnixMicro() int64 { return s.wall().UnixMicro() }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,9 +20,9 @@ type controlPlane struct {
 	connected func(cell.NodeID) bool
 	// news mirrors Heartbeater.HasNews, so that workers need not lock to see it.
 	news atomic.Bool
-	// routes mirrors Heartbeater.Route. Gateways ask by the thousand when cells are
-	// moving, and beats and workers must not queue for the lock behind them.
-	routes [cell.Count]atomic.Pointer[cell.Route]
+	// records is the store's one table of records and routes. It is written under mu and read
+	// without a lock: gateways ask by the thousand when cells move, and must not delay beats.
+	records [cell.Count]atomic.Pointer[cell.Record]
 	// changed has a token once a record is learnt, until the ticker takes it.
 	changed chan struct{}
 
@@ -35,8 +36,7 @@ type controlPlane struct {
 func (s *controlPlane) learned(r cell.Record) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.heartbeater.Learned(r)
-	s.routes[r.Cell].Store(new(r.Route()))
+	s.records[r.Cell].Store(&r)
 	select {
 	case s.changed <- struct{}{}:
 	default:
@@ -50,12 +50,15 @@ func (s *controlPlane) report(r msg.Report) {
 	s.news.Store(s.heartbeater.HasNews())
 }
 
-func (s *controlPlane) route(id cell.ID) cell.Route {
-	if r := s.routes[id].Load(); r != nil {
-		return *r
-	}
-	return cell.Route{}
+// noRecord stands for the record of a cell whose copy has not been opened yet.
+var noRecord cell.Record
+
+// record returns a record that must not be changed.
+func (s *controlPlane) record(id cell.ID) *cell.Record {
+	return cmp.Or(s.records[id].Load(), &noRecord)
 }
+
+func (s *controlPlane) route(id cell.ID) cell.Route { return s.record(id).Route() }
 
 func (s *controlPlane) hearRecords(from msg.Addr, m *msg.Records) {
 	s.mu.Lock()

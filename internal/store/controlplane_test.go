@@ -27,7 +27,7 @@ func TestGatewaysAreServedWithoutTheLockThatBeatsNeed(t *testing.T) {
 	}
 	topology := &cell.Topology{Nodes: make([]cell.Node, cell.Sites)}
 	s.vitals = func() replica.Vitals { return replica.Vitals{} }
-	s.heartbeater, s.publisher = replica.NewHeartbeater(cell.Proc{}, topology, send), replica.NewRoutePublisher(topology, s.route, send)
+	s.heartbeater, s.publisher = replica.NewHeartbeater(cell.Proc{}, topology, s.record, send), replica.NewRoutePublisher(topology, s.route, send)
 	s.learned(cell.Record{Cell: 3, Epoch: 9})
 
 	s.mu.Lock()

@@ -132,7 +132,7 @@ func (s *store) workerOf(id cell.ID) *worker { return s.workers[int(id)%len(s.wo
 
 func (s *store) openCopies() {
 	s.controlPlane.vitals, s.controlPlane.connected, s.controlPlane.changed = s.vitals, s.net.Connected, make(chan struct{}, 1)
-	s.controlPlane.heartbeater = replica.NewHeartbeater(s.self, s.node.Config().Topology(), s.net.Send)
+	s.controlPlane.heartbeater = replica.NewHeartbeater(s.self, s.node.Config().Topology(), s.controlPlane.record, s.net.Send)
 	s.controlPlane.publisher = replica.NewRoutePublisher(s.node.Config().Topology(), s.controlPlane.route, s.net.Send)
 	shares := map[*worker][]replica.Stored{}
 	for i := range cell.Count {
