@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -74,11 +75,8 @@ const formulaStarts = "=+-@＝＋－＠"
 // apostrophe before a formula, and before another apostrophe so that one can always be taken off.
 func appendCSVText(buf []byte, text string) []byte {
 	buf = append(buf, '"')
-	for _, first := range text {
-		if strings.ContainsRune(formulaStarts+"'", first) || unicode.IsSpace(first) {
-			buf = append(buf, '\'')
-		}
-		break
+	if first, _ := utf8.DecodeRuneInString(text); strings.ContainsRune(formulaStarts+"'", first) || unicode.IsSpace(first) {
+		buf = append(buf, '\'')
 	}
 	return append(append(buf, strings.ReplaceAll(text, `"`, `""`)...), '"')
 }

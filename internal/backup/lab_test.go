@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"encoding/csv"
 	"errors"
 	"flag"
@@ -188,7 +189,7 @@ func restoreDamaged(t *testing.T, folder string, untouched time.Time) {
 	c.refuses(part+": damaged", early...)
 	c.servesNothing()
 	c.refuses("restore", "status", "--check")
-	must(0, c.Kill("a"))
+	must(0, c.Stop("a")) // The cells' new homes know how far it got.
 	must(0, os.WriteFile(part, sound, 0o600))
 	c.run("restore", "--from", url) // It goes on with the earlier cut.
 	must(0, c.Start("a"))
@@ -202,13 +203,12 @@ func restoreDamaged(t *testing.T, folder string, untouched time.Time) {
 
 // servesNothing demands that no account is shown, or said not to exist.
 func (c *cluster) servesNothing() {
-	info := must(c.Info())
-	hasty := must(client.New(client.Config{Gateways: []string{info.Gateways()[0].URL}, Token: info.Token, RetryFor: 500 * time.Millisecond}))
-	defer hasty.Close()
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+	defer cancel()
 	var all errgroup.Group
 	for i := range 50 {
 		all.Go(func() error {
-			if a, err := hasty.Account(c.t.Context(), account(i)); err == nil || errors.Is(err, client.ErrAccountNotFound) {
+			if a, err := c.wallet.Account(ctx, account(i)); err == nil || errors.Is(err, client.ErrAccountNotFound) {
 				return fmt.Errorf("a cluster that is half restored answers %+v, %w", a, err)
 			}
 			return nil

@@ -174,7 +174,7 @@ func (c *cluster) checkBooks() {
 				InFlight json.Number `json:"in_flight"`
 			}
 		}
-		out, err := c.try("verify", "--json")
+		out, err := c.try("verify", "--json", "--cpu", "100")
 		if json.Unmarshal([]byte(out), &result) != nil || result.Verdict == "faulty" {
 			c.t.Fatal(out, err)
 		}
