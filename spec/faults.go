@@ -9,6 +9,7 @@ func (g *Gen) restart(t *State, i int, disk *Log) {
 	me.log.applied = min(me.log.applied, me.dur)
 	t.truncate(i, me.dur)
 	me.boot, me.lease, me.promise = me.boot+1, 0, 0
+	me.disputed, me.disputedEntry = 0, 0
 	if !g.on(durableRecord) {
 		me.epoch = 0
 	}
@@ -31,6 +32,7 @@ func (g *Gen) faults() {
 			t.crashes++
 			g.restart(t, i, nil)
 			g.emit("s%d crashes, keeping %d entries", i, int(me.dur))
+			g.suspend(i)
 		}
 		if diskFault && !g.opt(wipeBoth) && me.log.n > 0 {
 			t := g.fork()

@@ -102,6 +102,7 @@ func (g *Gen) nextHome(i int, r *Slot) {
 		}
 		if g.on(marker) {
 			g.write(i, r)
+			g.dispute(i, r)
 		}
 		return
 	}
@@ -112,14 +113,14 @@ func (g *Gen) nextHome(i int, r *Slot) {
 	if p, ok := g.meet(l, &r.src); !ok || p < r.src.n || p >= maxLog {
 		return
 	}
-	t := g.fork()
+	t, above := g.fork(), g.markerAbove(i, r)
 	if g.on(marker) { // it takes the place of whatever lies past the witness's end
-		t.truncate(i, r.src.n)
+		t.truncate(i, above)
 		t.st[i].log.push(me.epoch << 3)
 	}
 	o := &t.slot[me.epoch]
 	o.marker, o.pubSent, o.pub = t.st[i].log.n, true, t.st[i].log
-	g.emit("s%d appends the marker at %d", i, int(r.src.n+1))
+	g.emit("s%d appends the marker at %d", i, int(above+1))
 }
 
 func (g *Gen) nextStandby(i int, r *Slot) {

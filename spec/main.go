@@ -15,12 +15,12 @@ import (
 
 // Config holds the bounds.
 type Config struct {
-	stores, writes, isolations, crashes, disks, bumps, trims, epochs int
-	old, first, refill                                               bool
-	off                                                              Rule
-	only                                                             uint8
-	walks                                                            int64
-	bits                                                             int
+	stores, writes, isolations, crashes, disks, bumps, trims, disputes, epochs int
+	old, first, refill                                                         bool
+	off                                                                        Rule
+	only                                                                       uint8
+	walks                                                                      int64
+	bits                                                                       int
 }
 
 // Result is the end of a search, or of a set of walks.
@@ -68,6 +68,7 @@ func parse(args []string) (Config, error) {
 	f.IntVar(&c.disks, "disks", 0, "restarts on an empty or old disk")
 	f.IntVar(&c.bumps, "bumps", 0, "changes of spare")
 	f.IntVar(&c.trims, "trims", 0, "times that a log is trimmed")
+	f.IntVar(&c.disputes, "disputes", 0, "entries that a standby refuses")
 	f.BoolVar(&c.old, "old", false, "a bad disk may be old, not only empty")
 	f.BoolVar(&c.first, "first", false, "start from an empty cluster")
 	f.BoolVar(&c.refill, "refill", false, "allow a new bad disk each time the cell is serving again")

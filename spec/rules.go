@@ -43,6 +43,8 @@ const (
 	leaseEndsAtSeal
 	floor
 	ackTenure
+	disputeTenure
+	disputeUncommitted
 
 	// wipeBoth is not a rule: it makes the bad disk both of the pair, empty at once.
 	wipeBoth
@@ -57,7 +59,7 @@ var ruleNames = []string{
 
 	"boot-witness", "marker-first", "tail-from-base", "keep-copies", "reach", "snapshot-keeps", "apply-matched",
 	"unknown-on-seal", "bump-keeps-writes", "seal-on-skip", "promise-survives", "lease-ends-at-seal", "floor",
-	"ack-tenure",
+	"ack-tenure", "dispute-tenure", "dispute-uncommitted",
 
 	"wipe-both",
 }

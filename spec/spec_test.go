@@ -39,12 +39,15 @@ func TestProtocolHolds(t *testing.T) {
 		{"-trims 1", false},
 		{"-x wipe-both -disks 1", false},
 		{"-walks 3000 -stores 4 -trims 4" + deep, false},
+		{"-walks 3000 -trims 4 -disputes 3" + deep, false},
+		{"-crashes 1 -disputes 1 -bits 27", true},
 		{"-crashes 1 -disks 1 -old -bits 28", true},
 		{"-writes 2 -crashes 1 -trims 1 -bits 28", true},
 		{"-crashes 1 -disks 1 -bumps 1 -bits 28", true},
 		{"-disks 1 -first -bits 28", true},
 		{"-failovers 2 -bits 29", true},
 		{"-walks 300000 -stores 3 -trims 4" + deep, true},
+		{"-walks 300000 -stores 3 -trims 4 -disputes 3" + deep, true},
 		{"-walks 300000 -stores 4 -trims 4" + deep, true},
 		{"-walks 300000 -stores 5 -first" + deep, true},
 	} {
@@ -96,6 +99,8 @@ var removals = []struct {
 	{"keep-copies", "lost-ack", walks, false},
 	{"reach", "applied-dropped", "-walks 300000 -stores 4 -failovers 4 -writes 6", false},
 	{"snapshot-keeps", "lost-ack", walks, false},
+	{"dispute-tenure", "lost-ack", "-walks 1000000 -failovers 8 -writes 6 -disputes 6", false},
+	{"dispute-uncommitted", "lost-ack", "-disputes 1", false},
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {

@@ -50,7 +50,8 @@ type Store struct {
 	lease, promise   uint32 // epochs whose grants it would use; epochs in which it granted
 	log              Log
 	dur, epoch, boot uint8
-	_                [2]uint8
+	// disputed is the position of the last entry that a standby refused, or zero.
+	disputed, disputedEntry uint8
 }
 
 // Report is what a sealed member of the pair has told the controller.
@@ -75,7 +76,8 @@ type State struct {
 	acked, seen, never    uint8 // ghost: sets of writes
 	writes, isolations    uint8
 	crashes, disks, trims uint8
-	bumps, cur, bad       uint8
+	bumps, disputes       uint8
+	cur, bad              uint8
 	slot                  [maxEpoch + 1]Slot // must stay last
 }
 
