@@ -43,7 +43,7 @@ With 3% of noise in each measurement, a dead band alone did not do it: a store l
 
 Capacity is load over CPU time, and fixed costs make an empty store look slow. That seemed sure to run away, and a timed probe of the processor was
 considered. But the planner evens out the quotient, which is CPU time itself, so the error only shortens its steps. In the trace `load`, whose stores' costs
-differ from those assumed, a store at 2.05 times the median reaches the band in 25 moves. A spare's cost, half a standby's, is a guess.
+differ from those assumed, a store at 2.05 times the median reaches the band in 24 moves. A spare's cost, half a standby's, is a guess.
 
 On ten running stores at 6,000 requests/s, nothing moved in 50 s of even load. An account with 1,550 writes a second, for the next 50 s, then caused
 41 switches and 2 copies, the last 9 s after it had cooled. No request failed. That is one run of `scripts/strain -hot 200`.
@@ -76,6 +76,21 @@ The process's own CPU time cannot show a full machine: one that was 85% busy spe
 cores' busy share, which they already measure to pace their rounds. A move for balance may not raise the role of a saturated store, or have a saturated home
 send a copy that does not relieve it. Pausing all balance above some median load was the other choice, but that leaves a full store beside idle ones.
 In the trace `overloaded`, moves among full stores went from 20 to none. 70% is just under that run's emptiest machine, and was not tuned further.
+
+## It did run away
+
+The argument above, that fixed costs only shorten the steps, was wrong where they are most of the CPU time. The planner evens out CPU time, and if
+cells hardly change that, it never gets there. On 290 machines stores ended with 1 to 12 homes, and about 20 cells had no current spare throughout,
+because each plan was made while the last one's copies still ran. The traces' stores had fixed costs of 5%. In `fixed_costs` they are 80%, and differ:
+
+| Capacity believed, times the median | Homes of the cheapest store, of 26 | Of the dearest | Switches | Copies | A half-speed store over the median, in `load` |
+|---|---|---|---|---|---|
+| 0.25 to 4, up to 128 moves at once | 67 | 0 | 100 | 111 | 1.0 |
+| 0.5 to 1.15, in small steps | 37 | 8 | 18 | 0 | 1.30, which misses the aim of 1.2 |
+| **0.375 to 1.15, in small steps** | 39 | 0 | 26 | 0 | 1.0 |
+
+The upper bound is the one that matters, since that is the store which saturates at a failover. A step is 16 moves and 2 copies, and no load is
+measured while a copy is being filled. Fitting a line to each store's CPU time would find the fixed costs, but needs its load to have varied.
 
 ## The planned move's extra second
 

@@ -72,6 +72,8 @@ type puppet struct {
 	speed     float64
 	// busyPercent is how busy it says that its machine is.
 	busyPercent uint32
+	// fixedCost, unless zero, is the CPU time that it takes in a second with no cells.
+	fixedCost time.Duration
 }
 
 type puppetCopy struct {
@@ -238,8 +240,8 @@ func (c *cluster) runStore(s *puppet) {
 
 // usage also sets the store's load, by costs that differ from those which the controller assumes.
 func (c *cluster) usage(s *puppet) *msg.Usage {
-	const fixedCost, requestCost, entryCost = 50 * time.Millisecond, 100 * time.Microsecond, 90 * time.Microsecond
-	u, cpu := &msg.Usage{Cores: 8, BusyPercent: s.busyPercent, FreeBytes: cmp.Or(s.diskBytes, 1<<40)}, float64(fixedCost)
+	const requestCost, entryCost = 100 * time.Microsecond, 90 * time.Microsecond
+	u, cpu := &msg.Usage{Cores: 8, BusyPercent: s.busyPercent, FreeBytes: cmp.Or(s.diskBytes, 1<<40)}, float64(cmp.Or(s.fixedCost, 50*time.Millisecond))
 	for id := range s.cells {
 		p, rate := &s.cells[id], c.rates[id]
 		if p.last.Position == 0 || !p.complete() {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Load is sampled each sampleEvery, and known after windowSamples in which no cell moved.
+	// Load is sampled each sampleEvery, and known after windowSamples in which no cell moved or was copied.
 	// Moves and copies cost CPU time that says nothing of a store's speed.
 	sampleEvery   = time.Second
 	windowSamples = 20
@@ -20,8 +20,9 @@ const (
 	// A store whose work waits counts as strainFactor times as busy as the median, at least.
 	// Its host may be keeping the processor from it.
 	strainFactor = 1.3
-	// A store's capacity is within capacityRange times the median store's, either way.
-	capacityRange = 4
+	// A store's capacity is between these times the median store's. See weighCapacities.
+	// One at half speed seems slower than that, as it keeps its spares and its fixed costs.
+	leastCapacity, mostCapacity = 0.375, 1.15
 	// idleShare of the mean cell's load is added to each, so that idle cells are spread too.
 	idleShare = 0.05
 )
@@ -62,7 +63,7 @@ func (l *loads) restart(epochSum uint64) {
 // sample takes one second's usage, and reports whether that ended a window with load in it.
 func (d *round) sample() bool {
 	l := &d.loads
-	if sum := d.state.EpochSum(); sum != l.epochSum {
+	if sum := d.state.EpochSum(); sum != l.epochSum || slices.ContainsFunc(d.records(d.state), d.copying) {
 		l.restart(sum)
 	}
 	for _, r := range d.records(d.state) {
@@ -95,6 +96,11 @@ func (d *round) sample() bool {
 	return loaded
 }
 
+// copying reports whether a cell's standby or spare is getting its first whole copy.
+func (d *round) copying(r cell.Record) bool {
+	return r.State == cell.Open || r.State == cell.Serving && d.building(r) && !d.store(r.Spare).hasCopy(r.Cell)
+}
+
 func (d *round) weighCells() bool {
 	l, cells := &d.loads, len(d.records(d.state))
 	var total float64
@@ -114,9 +120,9 @@ func (d *round) weighCells() bool {
 	return true
 }
 
-// weighCapacities divides the load that each store carries by how busy that makes it. Fixed
-// costs make a store with little load look slow, but never as full as one with more. So they
-// shorten the planner's steps, and cannot turn them the wrong way.
+// weighCapacities divides the load that each store carries by how busy that makes it. Where
+// CPU time is mostly fixed costs, a store looks faster the more it is given, and slower the
+// less. So the quotient is believed only within narrow bounds.
 func (d *round) weighCapacities() {
 	l := &d.loads
 	carried := make(map[cell.NodeID]float64)
@@ -142,7 +148,7 @@ func (d *round) weighCapacities() {
 		case s.slow && s.relapsed(d.clock):
 			e.Add(0.5) // It could not keep its share for long enough to be measured.
 		case ok && telling:
-			e.Add(min(max(c/median, 1.0/capacityRange), capacityRange))
+			e.Add(min(max(c/median, leastCapacity), mostCapacity))
 		case e.Mean == 0:
 			continue
 		}

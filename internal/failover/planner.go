@@ -17,8 +17,11 @@ import (
 const (
 	// byPlanner stands for an operator's name in a move that the planner asked for.
 	byPlanner = "planner"
-	// movesAtOnce bounds the time that a member spends on one plan.
-	movesAtOnce = 128
+	// Balance by load goes in small steps, each measured before the next: its estimates
+	// may be wrong, and a cell that is being copied has no spare.
+	movesPerStep, copiesPerStep = 16, 2
+	// interimMoves bounds the time that a member spends on one interim placement.
+	interimMoves = 128
 	// interimEvery is how often the interim placement is worked out.
 	interimEvery = 500 * time.Millisecond
 	// swapAfter outlasts a first probation, after which a cell simply goes back.
@@ -108,7 +111,8 @@ func (d *round) balance(p *place.Planner) {
 		return allowed(id, to) && (asked == "" || asked == byPlanner) && d.hold(d.state.Record(id)) == nil &&
 			!d.overloads(d.state.settings.wanted[id], to)
 	}
-	p.Balance(movesAtOnce)
+	p.MostCopies = copiesPerStep
+	p.Balance(movesPerStep)
 }
 
 // overloads reports whether a move for balance would give more work to a saturated store. Among
@@ -210,7 +214,7 @@ func (d *round) planInterim() {
 	}
 	p.Repair()
 	repairing = false
-	p.Balance(movesAtOnce)
+	p.Balance(interimMoves)
 	for id := range d.topology.Cells() {
 		d.detours[id] = detour{goals[id], p.Placement(cell.ID(id))}
 	}

@@ -31,6 +31,7 @@ import (
 //	lag DURATION STORE…          writes wait so long in these stores' pairs, while probes pass
 //	rate N [CELL]                requests a second, for each cell or for one; speed FACTOR STORE…
 //	machine PERCENT STORE…       these stores' machines are so busy
+//	fixed DURATION STORE…        their CPU time in a second with no load
 //	disk COPIES STORE…           these stores' disks hold so many cells
 //	stores                       each store's roles and CPU time, and what the disks could not absorb
 //	write CELL STORE…            adds an entry to these stores' logs
@@ -139,6 +140,10 @@ func (s *script) do(words []string) {
 	case "speed":
 		for _, name := range args[1:] {
 			s.named(name).speed = must(strconv.ParseFloat(args[0], 64))
+		}
+	case "fixed":
+		for _, name := range args[1:] {
+			s.named(name).fixedCost = must(time.ParseDuration(args[0]))
 		}
 	case "machine":
 		for _, name := range args[1:] {
