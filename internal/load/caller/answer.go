@@ -17,13 +17,13 @@ var errBody = errors.New("the answer's body is not the JSON that the API describ
 func (r *Response) Answer(op history.Op) history.Answer {
 	a := history.Answer{Status: uint16(r.Status), Epoch: cell.Epoch(r.Epoch), Cell: cell.ID(r.Cell), Replayed: r.Replayed}
 	var err error
-	s := scanner{rest: r.Body}
 	switch {
 	case r.Status != http.StatusOK:
 		if a.Code = r.Code(); op.OfKey() && a.Code.Decided() {
 			a.Code = history.Garbled // Only a 200 gives a key's result.
 		}
 	case op.OfKey():
+		s := r.scan()
 		s.keyResult(&a)
 		err = s.done()
 	case op == history.ReadPage:
@@ -34,6 +34,7 @@ func (r *Response) Answer(op history.Op) history.Answer {
 			a.Digest = history.Fold(a.Digest, e)
 		})
 	default:
+		s := r.scan()
 		e := s.entry("")
 		a.Version, a.Balance, err = e.Version, e.Balance, s.done()
 		if op.Writes() {
@@ -58,12 +59,12 @@ func (r *Response) Err() error { return fmt.Errorf("the gateway answered %d %.20
 // Code returns the code of an error answer.
 func (r *Response) Code() history.Code {
 	code := history.Garbled
-	s := scanner{rest: r.Body}
-	for more := s.open('{', '}'); more; more = s.next('}') {
-		if string(s.name()) == "code" {
+	s := r.scan()
+	for range s.items('{', '}') {
+		if string(s.text()) == "code" {
 			code = history.ParseCode(r.Status, s.text())
 		} else {
-			s.skip(0)
+			s.value()
 		}
 	}
 	return code
@@ -72,15 +73,15 @@ func (r *Response) Code() history.Code {
 // EachEntry visits a page's entries in the order given. It reads the keys of
 // the given run; with no run it leaves keys and counterparties unread.
 func (r *Response) EachEntry(run history.Run, visit func(history.Entry)) error {
-	s := scanner{rest: r.Body}
+	s := r.scan()
 	found := false
-	for more := s.open('{', '}'); more; more = s.next('}') {
-		if string(s.name()) != "entries" {
-			s.skip(0)
+	for range s.items('{', '}') {
+		if string(s.text()) != "entries" {
+			s.value()
 			continue
 		}
 		found = true
-		for more := s.open('[', ']'); more; more = s.next(']') {
+		for range s.items('[', ']') {
 			visit(s.entry(run))
 		}
 	}
@@ -95,8 +96,8 @@ func (s *scanner) keyResult(a *history.Answer) {
 	var status string
 	var decline history.Code
 	var e history.Entry
-	for more := s.open('{', '}'); more; more = s.next('}') {
-		switch string(s.name()) {
+	for range s.items('{', '}') {
+		switch string(s.text()) {
 		case "status":
 			status = string(s.text())
 		case "code":
@@ -104,7 +105,7 @@ func (s *scanner) keyResult(a *history.Answer) {
 		case "entry":
 			e = s.entry("")
 		default:
-			s.skip(0)
+			s.value()
 		}
 	}
 	switch {
@@ -119,11 +120,17 @@ func (s *scanner) keyResult(a *history.Answer) {
 	}
 }
 
+// noText is the hash of a field that is absent or null.
+var noText = xxhash.Sum64(nil)
+
 // entry reads an entry, or the version and balance of an account.
 func (s *scanner) entry(run history.Run) (e history.Entry) {
-	var key, counterparty, when []byte
-	for more := s.open('{', '}'); more; more = s.next('}') {
-		switch string(s.name()) {
+	key, counterparty, when := noText, noText, noText
+	if run != "" {
+		e.Key, e.Counterparty = run.ParseKey(nil), history.ParseAccount(nil)
+	}
+	for range s.items('{', '}') {
+		switch string(s.text()) {
 		case "version":
 			e.Version = uint64(s.integer())
 		case "amount":
@@ -133,18 +140,23 @@ func (s *scanner) entry(run history.Run) (e history.Entry) {
 		case "kind":
 			e.Kind = history.ParseKind(s.text())
 		case "key":
-			key = s.text()
+			text := s.text()
+			key = xxhash.Sum64(text)
+			if run != "" {
+				e.Key = run.ParseKey(text)
+			}
 		case "counterparty":
-			counterparty = s.text()
+			text := s.text()
+			counterparty = xxhash.Sum64(text)
+			if run != "" {
+				e.Counterparty = history.ParseAccount(text)
+			}
 		case "time":
-			when = s.text()
+			when = xxhash.Sum64(s.text())
 		default:
-			s.skip(0)
+			s.value()
 		}
 	}
-	e.Text = history.Mix(xxhash.Sum64(key), xxhash.Sum64(counterparty), xxhash.Sum64(when))
-	if run != "" {
-		e.Key, e.Counterparty = run.ParseKey(key), history.ParseAccount(counterparty)
-	}
+	e.Text = history.Mix(key, counterparty, when)
 	return e
 }

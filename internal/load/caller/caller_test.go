@@ -52,10 +52,8 @@ func FuzzResponse(f *testing.F) {
 		}
 		r.Answer(history.ReadPage)
 		r.Answer(history.Deposit)
-		s := scanner{rest: r.Body}
-		s.skip(0)
-		if shallow := bytes.Count(r.Body, []byte("["))+bytes.Count(r.Body, []byte("{")) < maxDepth; shallow && json.Valid(r.Body) && s.done() != nil {
-			t.Errorf("valid JSON %q was rejected", r.Body)
+		if r.EachEntry("", func(history.Entry) {}) == nil && !json.Valid(r.Body) {
+			t.Errorf("invalid JSON %q was accepted", r.Body)
 		}
 	})
 }

@@ -39,6 +39,8 @@ type Response struct {
 
 	// wire is what has been read of the answer. Site and Body point into it.
 	wire []byte
+	// scanner is reused for each answer.
+	scanner *scanner
 }
 
 // read adds to r.wire until that is a whole answer. It never reads again to see
@@ -67,7 +69,7 @@ type framing struct {
 }
 
 func (r *Response) parse() error {
-	*r = Response{Cell: -1, wire: r.wire}
+	*r = Response{Cell: -1, wire: r.wire, scanner: r.scanner}
 	line, rest, whole := bytes.Cut(r.wire, []byte("\n"))
 	if !whole {
 		return errIncomplete
