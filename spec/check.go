@@ -33,10 +33,10 @@ func (g *Gen) settle(s *State) {
 // acknowledge has each standby and next standby say how much of its sender's log it
 // has. That counts in the same pair's later epochs too.
 func (g *Gen) acknowledge(s *State) {
-	var tenure, ack uint8
+	var term, ack uint8
 	for e := uint8(1); e <= s.cur; e++ {
 		r := &s.slot[e]
-		if r.state == 0 || r.state == isolated && g.on(ackTenure) {
+		if r.state == 0 || r.state == isolated && g.on(ackTerm) {
 			continue
 		}
 		p, rule, sending := r.standby, bootStandby, r.active() && r.pubSent
@@ -47,10 +47,10 @@ func (g *Gen) acknowledge(s *State) {
 			matched, _ := sb.log.match(&r.pub)
 			r.ack = max(r.ack, matched)
 		}
-		if r.tenure(e) == tenure && g.on(marker) || !g.on(ackTenure) {
+		if r.term(e) == term && g.on(marker) || !g.on(ackTerm) {
 			r.ack = max(r.ack, ack)
 		}
-		tenure, ack = r.tenure(e), r.ack
+		term, ack = r.term(e), r.ack
 	}
 }
 

@@ -12,7 +12,7 @@ func (g *Gen) dispute(i int, r *Slot) {
 		return
 	}
 	for p := l.applied + 1; p <= l.n; p++ {
-		if l.e[p]&7 != 0 && l.e[p]>>3 >= r.tenure(me.epoch) {
+		if l.e[p]&7 != 0 && l.e[p]>>3 >= r.term(me.epoch) {
 			t := g.fork()
 			t.disputes++
 			t.st[i].disputed, t.st[i].disputedEntry = p, l.e[p]
@@ -28,7 +28,7 @@ func (g *Gen) markerAbove(i int, r *Slot) uint8 {
 	p := me.disputed
 	if p != 0 && me.log.contains(p, me.disputedEntry) &&
 		r.witness == r.next &&
-		(me.disputedEntry>>3 >= uint8(r.floor>>8) || !g.on(disputeTenure)) &&
+		(me.disputedEntry>>3 >= uint8(r.floor>>8) || !g.on(disputeTerm)) &&
 		(p > me.log.applied || !g.on(disputeUncommitted)) {
 		return p - 1
 	}

@@ -42,8 +42,8 @@ const (
 	promiseSurvives
 	leaseEndsAtSeal
 	floor
-	ackTenure
-	disputeTenure
+	ackTerm
+	disputeTerm
 	disputeUncommitted
 
 	// wipeBoth is not a rule: it makes the bad disk both of the pair, empty at once.
@@ -59,7 +59,7 @@ var ruleNames = []string{
 
 	"boot-witness", "marker-first", "tail-from-base", "keep-copies", "reach", "snapshot-keeps", "apply-matched",
 	"unknown-on-seal", "bump-keeps-writes", "seal-on-skip", "promise-survives", "lease-ends-at-seal", "floor",
-	"ack-tenure", "dispute-tenure", "dispute-uncommitted",
+	"ack-term", "dispute-term", "dispute-uncommitted",
 
 	"wipe-both",
 }

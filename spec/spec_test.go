@@ -65,7 +65,7 @@ var removals = []struct {
 	{"boot-verified", "lost-ack", "-disks 1", false},
 	{"boot-witness", "lost-ack", "-disks 1", false},
 	{"boot-plan", "two-writers", "-crashes 1 -writes 2", false},
-	{"ack-tenure", "lost-ack", walks, false},
+	{"ack-term", "lost-ack", walks, false},
 	{"durable-record", "lost-ack", "-crashes 1 -disks 1", true},
 	{"fence", "lost-ack", "", false},
 	{"seal-on-skip", "lost-ack", walks, false},
@@ -99,7 +99,7 @@ var removals = []struct {
 	{"keep-copies", "lost-ack", walks, false},
 	{"reach", "applied-dropped", "-walks 300000 -stores 4 -failovers 4 -writes 6", false},
 	{"snapshot-keeps", "lost-ack", walks, false},
-	{"dispute-tenure", "lost-ack", "-walks 1000000 -failovers 8 -writes 6 -disputes 6", false},
+	{"dispute-term", "lost-ack", "-walks 1000000 -failovers 8 -writes 6 -disputes 6", false},
 	{"dispute-uncommitted", "lost-ack", "-disputes 1", false},
 }
 

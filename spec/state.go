@@ -130,8 +130,8 @@ func (s *State) fail(v uint8) {
 
 func (r *Slot) active() bool { return r.state == open || r.state == serving }
 
-// tenure names the pair that writes under the record of epoch e, by the epoch of its plan.
-func (r *Slot) tenure(e uint8) uint8 {
+// term names the pair that writes under the record of epoch e, by the epoch of its plan.
+func (r *Slot) term(e uint8) uint8 {
 	if r.state == catchingUp {
 		return e
 	}

@@ -6,7 +6,7 @@ func (g *Gen) learn(i int, e uint8) {
 	me := &t.st[i]
 	was, r := &t.slot[me.epoch], &t.slot[e]
 	keepsPair := was.active() && r.active() && was.floor == r.floor
-	opens := was.state == catchingUp && r.active() && r.tenure(e) == me.epoch
+	opens := was.state == catchingUp && r.active() && r.term(e) == me.epoch
 	seals := !keepsPair && !opens && (r.state == isolated || g.on(sealOnSkip))
 	for w := range t.waiter {
 		if x := &t.waiter[w]; x.pos != 0 && int(x.store) == i && (seals || keepsPair && !g.on(bumpKeepsWrites)) {
@@ -140,7 +140,7 @@ func (g *Gen) write(i int, r *Slot) {
 		}
 		t.st[i].log.push(me.epoch<<3 | w)
 		t.waiter[w].store, t.waiter[w].pos = uint8(i), l.n+1
-		if latest := s.slot[s.cur].floor; r.floor != latest && r.tenure(me.epoch) != uint8(latest>>8) {
+		if latest := s.slot[s.cur].floor; r.floor != latest && r.term(me.epoch) != uint8(latest>>8) {
 			t.never |= 1 << w // taken for a pair that a later one has replaced
 		}
 		g.emit("s%d appends write %d", i, int(w))
