@@ -119,7 +119,7 @@ func (g *Gen) check(s *State) {
 	// If every store came back and reported now, could the controller make a plan that finishes?
 	var rep [maxStores]Report
 	rep[r.home.id], rep[r.standby.id] = g.report(s, int(r.home.id)), g.report(s, int(r.standby.id))
-	ws, n := g.witnesses(r, &rep)
+	ws, n := g.logSources(r, &rep)
 	for _, w := range ws[:n] {
 		for i := range g.stores {
 			if reaches(&s.st[i].log, &s.st[w.id].log) {

@@ -21,8 +21,8 @@ func (g *Gen) isolate(t *State, heard bool) {
 	}
 }
 
-// witnesses lists the members that the witness rule allows.
-func (g *Gen) witnesses(r *Slot, rep *[maxStores]Report) (ws [2]Proc, n int) {
+// logSources lists the members that the log source rule allows.
+func (g *Gen) logSources(r *Slot, rep *[maxStores]Report) (ws [2]Proc, n int) {
 	pair := [2]Proc{r.home, r.standby}
 	for k, p := range pair {
 		a, b := rep[p.id], rep[pair[1-k].id]
@@ -103,7 +103,7 @@ func (g *Gen) controller() {
 // plans lists every plan for an isolated cell, or once the faults have stopped, those that can finish.
 func (g *Gen) plans(r *Slot) {
 	s := g.s
-	ws, n := g.witnesses(r, &s.rep)
+	ws, n := g.logSources(r, &s.rep)
 	for _, w := range ws[:n] {
 		for a := range g.stores {
 			for b := range g.stores {
@@ -111,11 +111,11 @@ func (g *Gen) plans(r *Slot) {
 					continue
 				}
 				o := g.move(g.fork(), catchingUp)
-				o.witness, o.next, o.nsb = w, Proc{uint8(a), s.st[a].boot}, Proc{uint8(b), s.st[b].boot}
+				o.source, o.next, o.nsb = w, Proc{uint8(a), s.st[a].boot}, Proc{uint8(b), s.st[b].boot}
 				if !g.on(pairAtPromoted) {
 					o.home, o.standby = o.next, o.nsb
 				}
-				g.emit("ctl: catching up, witness s%d, next home and standby %02d", int(w.id), a*10+b)
+				g.emit("ctl: catching up, source s%d, next home and standby %02d", int(w.id), a*10+b)
 			}
 		}
 	}

@@ -22,12 +22,12 @@ func (g *Gen) dispute(i int, r *Slot) {
 }
 
 // markerAbove is the last entry that store i, the next home, keeps beneath its marker.
-// As its own witness it leaves out a refused entry, and all above it.
+// As its own log source it leaves out a refused entry, and all above it.
 func (g *Gen) markerAbove(i int, r *Slot) uint8 {
 	me := &g.s.st[i]
 	p := me.disputed
 	if p != 0 && me.log.contains(p, me.disputedEntry) &&
-		r.witness == r.next &&
+		r.source == r.next &&
 		(me.disputedEntry>>3 >= uint8(r.floor>>8) || !g.on(disputeTerm)) &&
 		(p > me.log.applied || !g.on(disputeUncommitted)) {
 		return p - 1

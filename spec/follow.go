@@ -114,7 +114,7 @@ func (g *Gen) nextHome(i int, r *Slot) {
 		return
 	}
 	t, above := g.fork(), g.markerAbove(i, r)
-	if g.on(marker) { // it takes the place of whatever lies past the witness's end
+	if g.on(marker) { // it takes the place of whatever lies past the log source's end
 		t.truncate(i, above)
 		t.st[i].log.push(me.epoch << 3)
 	}

@@ -29,7 +29,7 @@ const (
 	servingComplete
 	divergence
 	freshReports
-	bootWitness
+	bootSource
 	markerFirst
 	tailFromBase
 	keepCopies
@@ -57,7 +57,7 @@ var ruleNames = []string{
 	"both-report", "greater-last", "epoch-first", "marker", "home-marker", "standby-marker", "pair-at-promoted",
 	"commit-at-promoted", "apply-first", "complete-home", "serving-complete", "divergence", "fresh-reports",
 
-	"boot-witness", "marker-first", "tail-from-base", "keep-copies", "reach", "snapshot-keeps", "apply-matched",
+	"boot-source", "marker-first", "tail-from-base", "keep-copies", "reach", "snapshot-keeps", "apply-matched",
 	"unknown-on-seal", "bump-keeps-writes", "seal-on-skip", "promise-survives", "lease-ends-at-seal", "floor",
 	"ack-term", "dispute-term", "dispute-uncommitted",
 

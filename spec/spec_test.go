@@ -63,7 +63,7 @@ var removals = []struct {
 	{"boot-home", "two-writers", "-failovers 0 -crashes 1 -writes 2", false},
 	{"boot-standby", "lost-ack", "-crashes 1 -disks 1", true},
 	{"boot-verified", "lost-ack", "-disks 1", false},
-	{"boot-witness", "lost-ack", "-disks 1", false},
+	{"boot-source", "lost-ack", "-disks 1", false},
 	{"boot-plan", "two-writers", "-crashes 1 -writes 2", false},
 	{"ack-term", "lost-ack", walks, false},
 	{"durable-record", "lost-ack", "-crashes 1 -disks 1", true},

@@ -36,13 +36,13 @@ type Proc struct{ id, boot uint8 }
 // Slot is one epoch: its record, and all that was ever sent in it. A store in that epoch
 // may take any part of that at any time or never, which gives loss, delay and reordering.
 type Slot struct {
-	src, pub           Log    // sent by the witness; sent by the home or next home
-	floor              uint16 // (epoch, position) of the pair's marker
-	state, base, ack   uint8
-	marker             uint8 // its position, once the next home has appended it
-	srcSent, pubSent   bool
-	home, standby      Proc
-	witness, next, nsb Proc
+	src, pub          Log    // sent by the log source; sent by the home or next home
+	floor             uint16 // (epoch, position) of the pair's marker
+	state, base, ack  uint8
+	marker            uint8 // its position, once the next home has appended it
+	srcSent, pubSent  bool
+	home, standby     Proc
+	source, next, nsb Proc
 }
 
 // Store is a process and its disk. dur is how far the log is synced.

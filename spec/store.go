@@ -30,7 +30,7 @@ func (g *Gen) learn(i int, e uint8) {
 // enter is what store i does on taking up a record, after learning it or after a restart.
 func (g *Gen) enter(t *State, i int) {
 	l, r := &t.st[i].log, &t.slot[t.st[i].epoch]
-	if r.state == catchingUp && g.is(t, i, r.witness, bootWitness) {
+	if r.state == catchingUp && g.is(t, i, r.source, bootSource) {
 		r.src, r.srcSent = *l, true
 	}
 	if r.marker != 0 && g.is(t, i, r.next, bootPlan) && !l.same(&r.pub, r.marker) {
@@ -80,7 +80,7 @@ func (g *Gen) store(i int) {
 		g.fork().apply(i, uint8(r.floor))
 		g.emit("s%d applies the marker at %d", i, int(uint8(r.floor)))
 	}
-	if r.state == catchingUp && me.epoch == s.cur && !s.heard.leaseOver && g.is(s, i, r.witness, bootWitness) {
+	if r.state == catchingUp && me.epoch == s.cur && !s.heard.leaseOver && g.is(s, i, r.source, bootSource) {
 		t := g.fork()
 		if g.on(leaseWait) {
 			g.waitOut(t, i)
