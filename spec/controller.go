@@ -4,7 +4,7 @@ package main
 func (g *Gen) move(t *State, state uint8) *Slot {
 	r := t.slot[t.cur]
 	t.cur++
-	t.slot[t.cur] = Slot{state: state, home: r.home, standby: r.standby, floor: r.floor, base: r.base}
+	t.slot[t.cur] = Slot{state: state, home: r.home, standby: r.standby, pairMarker: r.pairMarker, base: r.base}
 	t.heard = Heard{}
 	if g.on(freshReports) {
 		t.rep = [maxStores]Report{}
@@ -15,7 +15,7 @@ func (g *Gen) move(t *State, state uint8) *Slot {
 // isolate seals the cell. The controller has heard either the latest commit position, or none.
 func (g *Gen) isolate(t *State, heard bool) {
 	if r := g.move(t, isolated); t.slot[t.cur-1].state == serving {
-		if r.base = uint8(r.floor); heard {
+		if r.base = uint8(r.pairMarker); heard {
 			r.base = max(r.base, t.truth.n)
 		}
 	}
@@ -32,7 +32,7 @@ func (g *Gen) logSources(r *Slot, rep *[maxStores]Report) (ws [2]Proc, n int) {
 			greater = uint8(a.last) >= uint8(b.last)
 		}
 		best := b.sent && b.boot != pair[1-k].boot && greater || !b.sent && !g.on(bothReport)
-		if a.sent && (verified || best && (a.last >= r.floor || !g.on(floor))) {
+		if a.sent && (verified || best && (a.last >= r.pairMarker || !g.on(reachMarker))) {
 			ws[n] = Proc{p.id, a.boot}
 			n++
 		} else if !a.sent && !g.calm && p.boot != noBoot { // a plan need not wait for the report
@@ -58,7 +58,7 @@ func (g *Gen) controller() {
 	}
 	if !g.calm && int(s.isolations) < g.isolations && r.state != isolated {
 		for _, heard := range [...]bool{true, false} {
-			if heard || r.state == serving && s.truth.n > uint8(r.floor) {
+			if heard || r.state == serving && s.truth.n > uint8(r.pairMarker) {
 				t := g.fork()
 				t.isolations++
 				g.isolate(t, heard)
@@ -79,9 +79,9 @@ func (g *Gen) controller() {
 		if (h.homeMarker || !g.on(homeMarker)) && (h.standbyMarker || !g.on(standbyMarker)) && h.leaseOver {
 			t := g.fork()
 			o := g.move(t, promoted)
-			o.home, o.standby, o.floor = r.next, r.nsb, uint16(s.cur)<<8|uint16(r.marker)
+			o.home, o.standby, o.pairMarker = r.next, r.nsb, uint16(s.cur)<<8|uint16(r.marker)
 			if !g.on(marker) {
-				o.floor = r.pub.last()
+				o.pairMarker = r.pub.last()
 			}
 			g.emit("ctl: promoted, epoch %d, home s%d", int(t.cur), int(o.home.id))
 		}

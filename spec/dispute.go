@@ -28,7 +28,7 @@ func (g *Gen) markerAbove(i int, r *Slot) uint8 {
 	p := me.disputed
 	if p != 0 && me.log.contains(p, me.disputedEntry) &&
 		r.source == r.next &&
-		(me.disputedEntry>>3 >= uint8(r.floor>>8) || !g.on(disputeTerm)) &&
+		(me.disputedEntry>>3 >= uint8(r.pairMarker>>8) || !g.on(disputeTerm)) &&
 		(p > me.log.applied || !g.on(disputeUncommitted)) {
 		return p - 1
 	}

@@ -87,7 +87,7 @@ func (g *Gen) spare(i int, r *Slot) {
 		g.startTail(i, &r.pub, r.base)
 		return
 	}
-	for commit := uint8(r.floor); commit <= r.pub.applied; commit++ {
+	for commit := uint8(r.pairMarker); commit <= r.pub.applied; commit++ {
 		g.startTail(i, &r.pub, commit)
 	}
 }

@@ -41,7 +41,7 @@ const (
 	sealOnSkip
 	promiseSurvives
 	leaseEndsAtSeal
-	floor
+	reachMarker
 	ackTerm
 	disputeTerm
 	disputeUncommitted
@@ -58,7 +58,7 @@ var ruleNames = []string{
 	"commit-at-promoted", "apply-first", "complete-home", "serving-complete", "divergence", "fresh-reports",
 
 	"boot-source", "marker-first", "tail-from-base", "keep-copies", "reach", "snapshot-keeps", "apply-matched",
-	"unknown-on-seal", "bump-keeps-writes", "seal-on-skip", "promise-survives", "lease-ends-at-seal", "floor",
+	"unknown-on-seal", "bump-keeps-writes", "seal-on-skip", "promise-survives", "lease-ends-at-seal", "reach-marker",
 	"ack-term", "dispute-term", "dispute-uncommitted",
 
 	"wipe-both",

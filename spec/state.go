@@ -37,7 +37,7 @@ type Proc struct{ id, boot uint8 }
 // may take any part of that at any time or never, which gives loss, delay and reordering.
 type Slot struct {
 	src, pub          Log    // sent by the log source; sent by the home or next home
-	floor             uint16 // (epoch, position) of the pair's marker
+	pairMarker        uint16 // (epoch, position) of the pair's marker
 	state, base, ack  uint8
 	marker            uint8 // its position, once the next home has appended it
 	srcSent, pubSent  bool
@@ -100,7 +100,7 @@ func (c *Config) initial() *State {
 	l := Log{applied: 1}
 	l.push(1 << 3)
 	s.truth = l
-	s.slot[1] = Slot{state: serving, standby: Proc{1, 0}, floor: l.last()}
+	s.slot[1] = Slot{state: serving, standby: Proc{1, 0}, pairMarker: l.last()}
 	for i := range 2 {
 		s.st[i] = Store{log: l, dur: 1, epoch: 1}
 	}
@@ -135,7 +135,7 @@ func (r *Slot) term(e uint8) uint8 {
 	if r.state == catchingUp {
 		return e
 	}
-	return uint8(r.floor >> 8)
+	return uint8(r.pairMarker >> 8)
 }
 
 // is says whether store i may act as p. The rule is the one that demands the boot id.
@@ -147,7 +147,7 @@ func (g *Gen) is(s *State, i int, p Proc, rule Rule) bool {
 func (g *Gen) serves(s *State, i int) bool {
 	me := &s.st[i]
 	r := &s.slot[me.epoch]
-	return r.active() && g.is(s, i, r.home, bootHome) && (me.log.applied >= uint8(r.floor) || !g.on(applyFirst))
+	return r.active() && g.is(s, i, r.home, bootHome) && (me.log.applied >= uint8(r.pairMarker) || !g.on(applyFirst))
 }
 
 func (g *Gen) successors(s *State) {

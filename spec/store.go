@@ -5,7 +5,7 @@ func (g *Gen) learn(i int, e uint8) {
 	t := g.fork()
 	me := &t.st[i]
 	was, r := &t.slot[me.epoch], &t.slot[e]
-	keepsPair := was.active() && r.active() && was.floor == r.floor
+	keepsPair := was.active() && r.active() && was.pairMarker == r.pairMarker
 	opens := was.state == catchingUp && r.active() && r.term(e) == me.epoch
 	seals := !keepsPair && !opens && (r.state == isolated || g.on(sealOnSkip))
 	for w := range t.waiter {
@@ -76,9 +76,9 @@ func (g *Gen) store(i int) {
 			}
 		}
 	}
-	if (r.state == promoted || r.active()) && g.is(s, i, r.home, bootHome) && l.applied < uint8(r.floor) && l.has(l.applied+1) {
-		g.fork().apply(i, uint8(r.floor))
-		g.emit("s%d applies the marker at %d", i, int(uint8(r.floor)))
+	if (r.state == promoted || r.active()) && g.is(s, i, r.home, bootHome) && l.applied < uint8(r.pairMarker) && l.has(l.applied+1) {
+		g.fork().apply(i, uint8(r.pairMarker))
+		g.emit("s%d applies the marker at %d", i, int(uint8(r.pairMarker)))
 	}
 	if r.state == catchingUp && me.epoch == s.cur && !s.heard.leaseOver && g.is(s, i, r.source, bootSource) {
 		t := g.fork()
@@ -140,7 +140,7 @@ func (g *Gen) write(i int, r *Slot) {
 		}
 		t.st[i].log.push(me.epoch<<3 | w)
 		t.waiter[w].store, t.waiter[w].pos = uint8(i), l.n+1
-		if latest := s.slot[s.cur].floor; r.floor != latest && r.term(me.epoch) != uint8(latest>>8) {
+		if latest := s.slot[s.cur].pairMarker; r.pairMarker != latest && r.term(me.epoch) != uint8(latest>>8) {
 			t.never |= 1 << w // taken for a pair that a later one has replaced
 		}
 		g.emit("s%d appends write %d", i, int(w))

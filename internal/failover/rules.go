@@ -93,7 +93,7 @@ func (b *Coordinator) logSources(r cell.Record) []cell.Proc {
 		own, reported := b.fresh(r, member.Store)
 		other, otherReported := b.fresh(r, pair[1-i].Store)
 		greatest := !own.Last.Less(other.Last)    // [greater-last, epoch-first]
-		reachesMarker := !own.Last.Less(r.Marker) // [floor]
+		reachesMarker := !own.Last.Less(r.Marker) // [reach-marker]
 		if reported && otherReported && greatest && reachesMarker {
 			found = append(found, cell.Proc{Store: member.Store, Boot: own.Boot})
 		}
