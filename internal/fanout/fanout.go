@@ -32,7 +32,7 @@ type subscriber struct {
 	pushed bool
 	// below is a store's or a router's word on the gateways that subscribe to it in turn, or a
 	// gateway's on itself.
-	below msg.Currency
+	below msg.RouteCoverage
 }
 
 // Set is the stores, or the gateways, that a node keeps informed.
@@ -69,7 +69,7 @@ func (s *Set) Subscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
 	sub.heard, sub.sum, sub.below = now, m.Sum, m.Gateways
 	if from.Node >= cell.FirstGuest && from.Node < cell.FirstRouterGuest {
 		one := min(max(m.Gateways.Count, 0), 1) // A gateway speaks only for itself.
-		sub.below = msg.Currency{Count: one, Current: one}
+		sub.below = msg.RouteCoverage{Count: one, Current: one}
 	}
 	if m.Sum < s.sum {
 		sub.below.Current = 0
@@ -120,9 +120,9 @@ func (s *Set) Expire(now time.Duration, connected func(cell.NodeID) bool) {
 	s.list, s.owed = slices.DeleteFunc(s.list, gone), slices.DeleteFunc(s.owed, gone)
 }
 
-// Currency says how current the gateways are that have asked to be counted here.
-func (s *Set) Currency() msg.Currency {
-	var c msg.Currency
+// RouteCoverage says how many of the gateways that are counted here have the latest routes.
+func (s *Set) RouteCoverage() msg.RouteCoverage {
+	var c msg.RouteCoverage
 	for _, sub := range s.list {
 		below := sub.below
 		if sub.sum < s.sum {
@@ -135,7 +135,7 @@ func (s *Set) Currency() msg.Currency {
 }
 
 // Below says how current the subscribers' own subscribers were, when each last renewed.
-func (s *Set) Below() (all msg.Currency) {
+func (s *Set) Below() (all msg.RouteCoverage) {
 	for _, sub := range s.list {
 		all = all.Plus(sub.below)
 	}

@@ -29,10 +29,10 @@ func TestConfirmationsAreNotAnswered(t *testing.T) {
 func TestOnlyConnectedGatewaysThatAskAreCounted(t *testing.T) {
 	var s Set
 	for i, count := range []int{1, 1, 0, 1 << 20} {
-		s.Subscribe(0, msg.To(cell.FirstGuest+cell.NodeID(i)), &msg.Subscribe{Gateways: msg.Currency{Count: count}})
+		s.Subscribe(0, msg.To(cell.FirstGuest+cell.NodeID(i)), &msg.Subscribe{Gateways: msg.RouteCoverage{Count: count}})
 	}
 	s.Expire(0, func(id cell.NodeID) bool { return id != cell.FirstGuest })
-	if got := s.Currency(); got.Count != 2 || got.Current != 2 {
+	if got := s.RouteCoverage(); got.Count != 2 || got.Current != 2 {
 		t.Errorf("counted %+v, want 2 of 2", got)
 	}
 	if told := s.Push(0, 1); len(told) != 3 {

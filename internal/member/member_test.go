@@ -287,7 +287,7 @@ func TestGatewaysAreAnsweredPushedCountedAndForgotten(t *testing.T) {
 	m := c.members[(leader.cfg.Site+1)%cell.Sites]
 	subscribe := func(sum uint64) {
 		for i := range cell.NodeID(gateways) {
-			m.Step(c.now, msg.To(cell.FirstGuest+i), &msg.Subscribe{Sum: sum, Gateways: msg.Currency{Count: 1}})
+			m.Step(c.now, msg.To(cell.FirstGuest+i), &msg.Subscribe{Sum: sum, Gateways: msg.RouteCoverage{Count: 1}})
 		}
 	}
 	var writtenAt time.Duration

@@ -114,7 +114,7 @@ const (
 // census has each member's count of its own gateways. The counts ride on gossip,
 // so that any member can speak for all the gateways.
 type census [cell.Sites]struct {
-	msg.Currency
+	msg.RouteCoverage
 	at time.Duration
 }
 
@@ -122,36 +122,36 @@ func (m *Member) countSubscribers(now time.Duration) {
 	if own := &m.census[m.cfg.Site]; now-own.at >= censusEvery {
 		m.stores.Expire(now, nil)
 		m.gateways.Expire(now, m.cfg.Connected)
-		own.Currency, own.at = m.gateways.Currency(), now
+		own.RouteCoverage, own.at = m.gateways.RouteCoverage(), now
 	}
 }
 
 // Gateways says how current the gateways of all members and stores in reach are.
-func (m *Member) Gateways(now time.Duration) msg.Currency {
+func (m *Member) Gateways(now time.Duration) msg.RouteCoverage {
 	all := m.stores.Below()
 	for _, c := range m.census {
 		if now-c.at <= censusLife {
-			all = all.Plus(c.Currency)
+			all = all.Plus(c.RouteCoverage)
 		}
 	}
 	return all
 }
 
 // codeGossip gives the layout of a Gossip's View: the count, then the coordinator's view.
-func codeGossip(c *codec.Coder, count *msg.Currency, view *[]byte) {
-	codec.Struct(c, count, msg.CodeCurrency)
+func codeGossip(c *codec.Coder, count *msg.RouteCoverage, view *[]byte) {
+	codec.Struct(c, count, msg.CodeRouteCoverage)
 	codec.Bytes(c, view)
 }
 
 func (m *Member) sendGossip(g *msg.Gossip) {
 	c := codec.WireWriter(nil)
-	codeGossip(&c, &m.census[m.cfg.Site].Currency, &g.View)
+	codeGossip(&c, &m.census[m.cfg.Site].RouteCoverage, &g.View)
 	m.cfg.Send(m.peers, &msg.Gossip{View: c.Buffer()})
 }
 
 func (m *Member) hearGossip(now time.Duration, from cell.NodeID, g *msg.Gossip) (urgent bool) {
 	var (
-		count msg.Currency
+		count msg.RouteCoverage
 		inner msg.Gossip
 	)
 	c := codec.WireReader(g.View)
@@ -160,6 +160,6 @@ func (m *Member) hearGossip(now time.Duration, from cell.NodeID, g *msg.Gossip) 
 	if c.Done() != nil || !known || from.Role() != cell.RoleController || peer.Site == m.cfg.Site {
 		return false
 	}
-	m.census[peer.Site].Currency, m.census[peer.Site].at = count, now
+	m.census[peer.Site].RouteCoverage, m.census[peer.Site].at = count, now
 	return m.coordinator.HearGossip(now, from, &inner)
 }

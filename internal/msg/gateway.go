@@ -75,11 +75,11 @@ type Subscribe struct {
 	Sum uint64
 	// Gateways is a store's or a router's word on those beneath it, or a gateway's on
 	// itself. Of the sources that a gateway or router tries, only one is given it.
-	Gateways Currency
+	Gateways RouteCoverage
 }
 
-// Currency says how current a set of gateways is.
-type Currency struct {
+// RouteCoverage says how many of a set of gateways have the latest routes.
+type RouteCoverage struct {
 	// Current of the Count gateways have confirmed the present table.
 	Count, Current int
 	// Spread is the time from the latest change to its latest confirmation.
@@ -87,12 +87,12 @@ type Currency struct {
 }
 
 // Plus joins two sets.
-func (c Currency) Plus(d Currency) Currency {
-	return Currency{c.Count + d.Count, c.Current + d.Current, max(c.Spread, d.Spread)}
+func (c RouteCoverage) Plus(d RouteCoverage) RouteCoverage {
+	return RouteCoverage{c.Count + d.Count, c.Current + d.Current, max(c.Spread, d.Spread)}
 }
 
-// CodeCurrency gives the layout of a Currency.
-func CodeCurrency(c *codec.Coder, v *Currency) {
+// CodeRouteCoverage gives the layout of a RouteCoverage.
+func CodeRouteCoverage(c *codec.Coder, v *RouteCoverage) {
 	codec.Int(c, &v.Count)
 	codec.Int(c, &v.Current)
 	codec.Int(c, &v.Spread)
@@ -150,7 +150,7 @@ func (m *Reply) code(c *codec.Coder) {
 
 func (m *Subscribe) code(c *codec.Coder) {
 	codec.Uint(c, &m.Sum)
-	codec.Struct(c, &m.Gateways, CodeCurrency)
+	codec.Struct(c, &m.Gateways, CodeRouteCoverage)
 }
 
 func (m *Routes) code(c *codec.Coder) {

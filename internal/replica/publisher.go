@@ -59,7 +59,7 @@ func (h *RoutePublisher) Tick(now time.Duration, connected func(cell.NodeID) boo
 	}
 	h.subscribeAt = now + subscribeInterval
 	h.gateways.Expire(now, connected)
-	return &msg.Subscribe{Sum: sum, Gateways: h.gateways.Currency()}
+	return &msg.Subscribe{Sum: sum, Gateways: h.gateways.RouteCoverage()}
 }
 
 func (h *RoutePublisher) tell(to []msg.Addr, routes []cell.Route) {

@@ -16,7 +16,7 @@ func TestStorePassesRoutesOnAndCountsItsGateways(t *testing.T) {
 		lengths []int
 		epochs  [cell.Count]cell.Epoch
 	)
-	gateway, itself := msg.To(cell.FirstGuest), msg.Currency{Count: 1}
+	gateway, itself := msg.To(cell.FirstGuest), msg.RouteCoverage{Count: 1}
 	route := func(id cell.ID) cell.Route { return cell.Route{Cell: id, Epoch: epochs[id]} }
 	h := replica.NewRoutePublisher(&cell.Topology{}, route, func(_ msg.Addr, m msg.Message) {
 		lengths = append(lengths, len(m.(*msg.Routes).Routes))

@@ -84,7 +84,7 @@ func TestAGatewayIsCountedByOneSourceHoweverManyItTries(t *testing.T) {
 				count = 0
 				for _, s := range sources {
 					s.Expire(w.now, nil)
-					count += s.Currency().Count
+					count += s.RouteCoverage().Count
 				}
 				if count > 1 {
 					t.Fatalf("%s, with %d more stores: counted %d times at %v", when, moreStores, count, w.now)

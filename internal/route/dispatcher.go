@@ -187,4 +187,4 @@ func (d *Dispatcher) abandon(hop cell.NodeID) {
 	})
 }
 
-func (d *Dispatcher) gateways() msg.Currency { return msg.Currency{Count: 1, Current: 1} }
+func (d *Dispatcher) gateways() msg.RouteCoverage { return msg.RouteCoverage{Count: 1, Current: 1} }

@@ -127,7 +127,7 @@ func (r *Router) abandon(hop cell.NodeID) {
 
 func (r *Router) rerouted(id cell.ID) { r.changed = append(r.changed, r.routes[id]) }
 
-func (r *Router) gateways() msg.Currency { return r.senders.Currency() }
+func (r *Router) gateways() msg.RouteCoverage { return r.senders.RouteCoverage() }
 
 // Tick does the work that waits for a time. Calling it early is harmless.
 func (r *Router) Tick(now time.Duration) {

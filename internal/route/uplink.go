@@ -75,7 +75,7 @@ type owner interface {
 	// abandon says that attempts sent to a store or a router will probably get no reply.
 	abandon(hop cell.NodeID)
 	// gateways says how current the gateways are that this node stands for.
-	gateways() msg.Currency
+	gateways() msg.RouteCoverage
 }
 
 // way leads to the stores: straight there, or through routers. It keeps each link's addr.
