@@ -43,8 +43,8 @@ type gossiper struct {
 	relays   []relay
 	// hurry says that a move may be waiting for one of the relays.
 	hurry bool
-	// summonedAt is when Summon last looked.
-	summonedAt time.Duration
+	// beatsRequestedAt is when RequestBeats last looked.
+	beatsRequestedAt time.Duration
 }
 
 // HearGossip takes another member's gossip, and reports whether it may change a

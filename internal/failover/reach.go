@@ -34,8 +34,8 @@ type contact struct {
 	// on the attentive clock. A remote store is put in a pair only as a last resort.
 	remote  bool
 	closeAt time.Duration
-	// summonAt is when it may next be sent a Summons.
-	summonAt time.Duration
+	// requestBeatAt is when it may next be sent a BeatRequest.
+	requestBeatAt time.Duration
 }
 
 // judgeContact says whether a store is up, dead or unknown, and whether it is remote.

@@ -122,7 +122,7 @@ func (m *Member) Tick(now time.Duration) {
 	m.raft.SetSight(uint8(m.coordinator.Sight(now)))
 	m.raft.Tick(now)
 	m.countSubscribers(now)
-	m.summon(now)
+	m.requestBeats(now)
 	// A booting member has no table. Its silence sends gateways to another.
 	if !m.raft.Status().Booting {
 		m.answer(&m.stores, recordsMessage)
@@ -130,9 +130,9 @@ func (m *Member) Tick(now time.Duration) {
 	}
 }
 
-func (m *Member) summon(now time.Duration) {
-	for _, store := range m.coordinator.Summon(now, m.state) {
-		m.cfg.Send([]msg.Addr{msg.To(store)}, &msg.Summons{})
+func (m *Member) requestBeats(now time.Duration) {
+	for _, store := range m.coordinator.RequestBeats(now, m.state) {
+		m.cfg.Send([]msg.Addr{msg.To(store)}, &msg.BeatRequest{})
 	}
 }
 

@@ -30,8 +30,8 @@ type HeldBundle struct {
 	Bundle
 }
 
-// Summons is a member's request that a store do without aggregators for a while.
-type Summons struct{}
+// BeatRequest is a member's request that a store do without aggregators for a while.
+type BeatRequest struct{}
 
 // Unpack yields each message with the store that made it, as if it had come straight
 // from there. An aggregator speaks only for its own site, and only of these kinds.
@@ -60,12 +60,12 @@ func (m *Digest) Unpack(t *cell.Topology, aggregator cell.NodeID) iter.Seq2[Addr
 	}
 }
 
-func (*Bundle) kind() kind  { return kindBundle }
-func (*Digest) kind() kind  { return kindDigest }
-func (*Summons) kind() kind { return kindSummons }
+func (*Bundle) kind() kind      { return kindBundle }
+func (*Digest) kind() kind      { return kindDigest }
+func (*BeatRequest) kind() kind { return kindBeatRequest }
 
-func (m *Bundle) code(c *codec.Coder) { codec.Slice(c, &m.Messages, MaxBundleMessages, codec.Bytes) }
-func (*Summons) code(*codec.Coder)    {}
+func (m *Bundle) code(c *codec.Coder)  { codec.Slice(c, &m.Messages, MaxBundleMessages, codec.Bytes) }
+func (*BeatRequest) code(*codec.Coder) {}
 
 func (m *Digest) code(c *codec.Coder) {
 	codec.Slice(c, &m.Bundles, MaxDigestBundles, func(c *codec.Coder, b *HeldBundle) {

@@ -87,7 +87,7 @@ const (
 	kindCredit
 	kindBundle
 	kindDigest
-	kindSummons
+	kindBeatRequest
 	kindBackupOrder
 	kindBackupReport
 	kindRestore
@@ -132,7 +132,7 @@ var kinds = [...]struct {
 	kindCredit:        {func() Message { return new(Credit) }, byStore | byRouter, LaneMain},
 	kindBundle:        {func() Message { return new(Bundle) }, byStore, LaneMain},
 	kindDigest:        {func() Message { return new(Digest) }, byStore, LaneBeat},
-	kindSummons:       {func() Message { return new(Summons) }, byController, LaneMain},
+	kindBeatRequest:   {func() Message { return new(BeatRequest) }, byController, LaneMain},
 	kindHealth:        {func() Message { return new(Health) }, byStore | byController, LaneMain},
 	kindBackupOrder:   {func() Message { return new(BackupOrder) }, byController, LaneMain},
 	kindBackupReport:  {func() Message { return new(BackupReport) }, byStore, LaneMain},

@@ -155,8 +155,8 @@ func (h *Heartbeater) survey() (awaited, silent bool) {
 	return awaited, silent
 }
 
-// HearSummons takes a member's Summons.
-func (h *Heartbeater) HearSummons(now time.Duration) {
+// HearBeatRequest takes a member's BeatRequest.
+func (h *Heartbeater) HearBeatRequest(now time.Duration) {
 	h.news = h.news || now >= h.directUntil
 	h.goDirect(now)
 }

@@ -118,8 +118,8 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 		s.publisher.HearSubscribe(s.clock(), from, v)
 	case *msg.Bundle:
 		s.heartbeater.HearBundle(s.clock(), from.Node, v)
-	case *msg.Summons:
-		s.heartbeater.HearSummons(s.clock())
+	case *msg.BeatRequest:
+		s.heartbeater.HearBeatRequest(s.clock())
 	case *msg.RouteQuery:
 		s.send(from, replica.AnswerQuery(v, s.Route))
 	}

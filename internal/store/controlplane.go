@@ -78,9 +78,9 @@ func (s *controlPlane) hearBundle(now time.Duration, from cell.NodeID, m *msg.Bu
 	s.heartbeater.HearBundle(now, from, m)
 }
 
-func (s *controlPlane) hearSummons(now time.Duration) {
+func (s *controlPlane) hearBeatRequest(now time.Duration) {
 	s.mu.Lock()
-	s.heartbeater.HearSummons(now)
+	s.heartbeater.HearBeatRequest(now)
 	s.mu.Unlock()
 	s.beat()
 }

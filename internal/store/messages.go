@@ -36,8 +36,8 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			s.controlPlane.hearSubscribe(now, from, m)
 		case *msg.Bundle:
 			s.controlPlane.hearBundle(now, from.Node, m)
-		case *msg.Summons:
-			s.controlPlane.hearSummons(now)
+		case *msg.BeatRequest:
+			s.controlPlane.hearBeatRequest(now)
 		case *msg.RouteQuery:
 			s.net.Send(from, replica.AnswerQuery(m, s.controlPlane.route))
 		case *msg.SnapshotQuery, *msg.SnapshotPart:

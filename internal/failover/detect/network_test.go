@@ -144,7 +144,7 @@ func (n *network) every(p *process, period time.Duration, do func()) {
 	n.as(p, n.upTo(period), loop)
 }
 
-// startStore leaves out the Summons, so an aggregated store has no way round its aggregators.
+// startStore leaves out the BeatRequest, so an aggregated store has no way round its aggregators.
 func (n *network) startStore(p *process, t *cell.Topology) {
 	if t.Aggregated(p.ID) {
 		aggregators := t.Aggregators(p.Site)

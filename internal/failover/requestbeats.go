@@ -11,29 +11,29 @@ import (
 // member that has any doubt asks the store to beat directly.
 
 const (
-	// summonEvery paces the search, and summonAgain the asking of one store.
-	summonEvery, summonAgain = 20 * time.Millisecond, time.Second
+	// requestBeatsEvery paces the search, and requestBeatAgain the asking of one store.
+	requestBeatsEvery, requestBeatAgain = 20 * time.Millisecond, time.Second
 )
 
-// Summon returns the stores that are to be sent a Summons.
-func (b *Coordinator) Summon(now time.Duration, state *State) (stores []cell.NodeID) {
-	if now-b.summonedAt < summonEvery {
+// RequestBeats returns the stores that are to be sent a BeatRequest.
+func (b *Coordinator) RequestBeats(now time.Duration, state *State) (stores []cell.NodeID) {
+	if now-b.beatsRequestedAt < requestBeatsEvery {
 		return nil
 	}
-	b.summonedAt = now
-	summon := func(s *store) {
-		if now >= s.summonAt {
-			s.summonAt, stores = now+summonAgain, append(stores, s.ID)
+	b.beatsRequestedAt = now
+	request := func(s *store) {
+		if now >= s.requestBeatAt {
+			s.requestBeatAt, stores = now+requestBeatAgain, append(stores, s.ID)
 		}
 	}
 	for _, id := range b.detector.Doubted() {
-		summon(b.store(id))
+		request(b.store(id))
 	}
 	// A home notices by itself that it is cut off. For a standby, its homes do.
 	for _, r := range b.records(state) {
 		if h := b.homeReport(r); h != nil && h.Standby.Quiet >= quietWithCut {
 			if s := b.store(r.Standby.Store); b.detector.Aggregated(s.ID) && !b.Suspects(s.Site) {
-				summon(s)
+				request(s)
 			}
 		}
 	}
