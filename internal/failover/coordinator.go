@@ -35,7 +35,7 @@ type Coordinator struct {
 	nobody *store
 	// links is filled in for a < b. Its times are on the attentive clock.
 	links [cell.Sites][cell.Sites]detect.Trust
-	cells [cell.Count]hearsay
+	cells [cell.Count]cellNews
 	// weighedAt is when slowness was last judged, on the attentive clock.
 	weighedAt time.Duration
 
@@ -44,8 +44,8 @@ type Coordinator struct {
 	lead *leadership
 }
 
-// hearsay is the most that any store has said of a cell. It outlives the store.
-type hearsay struct {
+// cellNews has the highest epoch, record and base that any store has reported for a cell. It outlives the store.
+type cellNews struct {
 	// epoch was first heard of at epochAt.
 	epoch   cell.Epoch
 	epochAt time.Duration
