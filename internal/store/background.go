@@ -20,7 +20,7 @@ func (s *store) holdBackground() {
 	if load.Held > 0 {
 		s.net.NoteBusy()
 	}
-	if load.Held > 0 || s.meter.spellWait() > admission.Target {
+	if load.Held > 0 || s.meter.periodWait() > admission.Target {
 		s.backfill.NoteBusy()
 	}
 }

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// A Load's rates cover rateSpells spells, and its distress the last distressSpells.
-	spellTime                  = 100 * time.Millisecond
-	rateSpells, distressSpells = 10, 4
+	// A Load's rates cover ratePeriods periods, and its distress the last distressPeriods.
+	periodTime                   = 100 * time.Millisecond
+	ratePeriods, distressPeriods = 10, 4
 	// workUnit is how many refusals count as one answer. They cost more than that,
 	// but a slow store attracts them, and must not pass for a busy one.
 	workUnit = 4
@@ -25,20 +25,20 @@ const (
 // loadMeter measures how hard the store finds its work, and how much it gets done,
 // so that the controller can tell a slow store from a busy one.
 type loadMeter struct {
-	// These gather the present spell. work is counted in refusals.
+	// These gather the present period. work is counted in refusals.
 	work, wait atomic.Int64
 	refused    atomic.Bool
 	// cells has the work done as each cell's home since usage was last measured.
 	cells [cell.Count]struct{ answers, entries atomic.Int64 }
 
 	mu sync.Mutex
-	// spells has the latest, oldest first.
-	spells [rateSpells + 1]spell
-	latest msg.Load
+	// periods has the latest, oldest first.
+	periods [ratePeriods + 1]period
+	latest  msg.Load
 }
 
-// spell has the totals at its end, and the worst that happened within it.
-type spell struct {
+// period has the totals at its end, and the worst that happened within it.
+type period struct {
 	end, cpu, wait time.Duration
 	work           int64
 	shedding       bool
@@ -72,29 +72,29 @@ func (e *loadMeter) sent(m msg.Message) {
 	}
 }
 
-// waited may lose one of two waits that are noted at once, which a spell can spare.
+// waited may lose one of two waits that are noted at once, which a period can spare.
 func (e *loadMeter) waited(wait time.Duration) {
 	if int64(wait) > e.wait.Load() {
 		e.wait.Store(int64(wait))
 	}
 }
 
-// spellWait is the longest wait in the present spell.
-func (e *loadMeter) spellWait() time.Duration { return time.Duration(e.wait.Load()) }
+// periodWait is the longest wait in the present period.
+func (e *loadMeter) periodWait() time.Duration { return time.Duration(e.wait.Load()) }
 
-// measure must be called at every tick, since a spell that ends late counts as a wait.
-// Spells end at multiples of spellTime, where even a calm store ticks. cpu is called only when one ends.
+// measure must be called at every tick, since a period that ends late counts as a wait.
+// Periods end at multiples of periodTime, where even a calm store ticks. cpu is called only when one ends.
 func (e *loadMeter) measure(now time.Duration, throttling bool, cpu func() time.Duration) msg.Load {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if last := e.spells[rateSpells].end; last == 0 {
-		for i := range e.spells {
-			e.spells[i] = spell{end: now, cpu: cpu()}
+	if last := e.periods[ratePeriods].end; last == 0 {
+		for i := range e.periods {
+			e.periods[i] = period{end: now, cpu: cpu()}
 		}
-	} else if late := now - last.Truncate(spellTime) - spellTime; late >= 0 {
+	} else if late := now - last.Truncate(periodTime) - periodTime; late >= 0 {
 		e.waited(late - replica.TickInterval)
-		copy(e.spells[:], e.spells[1:])
-		e.spells[rateSpells] = spell{now, cpu(), time.Duration(e.wait.Swap(0)), e.work.Load(), e.refused.Swap(false) || throttling}
+		copy(e.periods[:], e.periods[1:])
+		e.periods[ratePeriods] = period{now, cpu(), time.Duration(e.wait.Swap(0)), e.work.Load(), e.refused.Swap(false) || throttling}
 		e.latest = e.sum()
 	}
 	e.latest.At = now
@@ -102,13 +102,13 @@ func (e *loadMeter) measure(now time.Duration, throttling bool, cpu func() time.
 }
 
 func (e *loadMeter) sum() msg.Load {
-	first, last := &e.spells[0], &e.spells[rateSpells]
+	first, last := &e.periods[0], &e.periods[ratePeriods]
 	span := last.end - first.end
 	sum := msg.Load{
 		Work: uint64(float64(last.work-first.work) / workUnit / span.Seconds()),
 		CPU:  time.Duration(float64(last.cpu-first.cpu) / span.Seconds()),
 	}
-	for _, s := range e.spells[len(e.spells)-distressSpells:] {
+	for _, s := range e.periods[len(e.periods)-distressPeriods:] {
 		sum.Wait, sum.Shedding = max(sum.Wait, s.wait), sum.Shedding || s.shedding
 	}
 	return sum

@@ -38,7 +38,7 @@ func TestLoadMeter(t *testing.T) {
 	expect("idle", run(2*time.Second, func() {}), msg.Load{})
 
 	now += 700 * time.Millisecond
-	if got := run(300*time.Millisecond, func() {}); got.Wait < 700*time.Millisecond-spellTime {
+	if got := run(300*time.Millisecond, func() {}); got.Wait < 700*time.Millisecond-periodTime {
 		t.Errorf("a pause of 700ms shows as a wait of %v", got.Wait)
 	}
 	expect("after a pause", run(200*time.Millisecond, func() {}), msg.Load{})
