@@ -50,7 +50,7 @@ func onWorkers(ctx context.Context, workers []*worker, f func(*worker)) error {
 	done := make(chan struct{}, len(workers))
 	for _, w := range workers {
 		select {
-		case w.chores <- func(time.Duration) { f(w); done <- struct{}{} }:
+		case w.tasks <- func(time.Duration) { f(w); done <- struct{}{} }:
 			w.poke()
 		case <-ctx.Done():
 			return ctx.Err()

@@ -25,8 +25,8 @@ const stepsPerStamp = 32
 type worker struct {
 	*store
 	inbox inbox
-	// chores come from the disk and from backfill, and run on the worker.
-	chores chan func(now time.Duration)
+	// tasks come from the disk and from backfill, and run on the worker.
+	tasks chan func(now time.Duration)
 	// due says that the worker needs a turn. apart says that its own goroutine,
 	// which start sets going, takes the turns, and not the store's loop.
 	due, apart atomic.Bool
@@ -51,7 +51,7 @@ type worker struct {
 func workerCount() int { return min((threads.Most+1)/2, maxWorkers) }
 
 func newWorker(s *store) *worker {
-	w := &worker{store: s, chores: make(chan func(time.Duration), 2*cell.Count), start: make(chan struct{}, 1), requests: batchRequests, most: batchRequests}
+	w := &worker{store: s, tasks: make(chan func(time.Duration), 2*cell.Count), start: make(chan struct{}, 1), requests: batchRequests, most: batchRequests}
 	w.inbox.granter.Store, w.inbox.granter.Queues = s.self.Store, workerCount()
 	w.inbox.requests.Turn, w.inbox.requests.Granted = turnRequests, true
 	return w
@@ -62,10 +62,10 @@ func (w *worker) poke() {
 	w.pump.Wake()
 }
 
-// do queues a chore. Those who send them repeat them, so one may be dropped.
-func (w *worker) do(chore func(now time.Duration)) {
+// do queues a task. Those who send them repeat them, so one may be dropped.
+func (w *worker) do(task func(now time.Duration)) {
 	select {
-	case w.chores <- chore:
+	case w.tasks <- task:
 		w.poke()
 	default:
 	}
@@ -87,8 +87,8 @@ func (w *worker) turn() (more bool) {
 		w.heard = ticket
 		w.group.Synced(now, replica.Ticket(ticket))
 	}
-	if len(w.chores) > 0 { // Only one, since it may wait for the disk.
-		(<-w.chores)(now)
+	if len(w.tasks) > 0 { // Only one, since it may wait for the disk.
+		(<-w.tasks)(now)
 	}
 	for i, a := range w.batch {
 		if w.step(now, a); i%stepsPerStamp == stepsPerStamp-1 {
@@ -98,7 +98,7 @@ func (w *worker) turn() (more bool) {
 	clear(w.batch)
 	w.group.Tick(now)
 	w.outboxes.maybeSample(now, w.group)
-	more = w.group.Flush(now) || more || len(w.chores) > 0
+	more = w.group.Flush(now) || more || len(w.tasks) > 0
 	w.controlPlane.sendNews()
 
 	w.took = clock.Now() - now
