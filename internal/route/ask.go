@@ -36,8 +36,8 @@ func (a *allowance) readyAt() time.Duration { return a.full - (savedTurns-1)*a.g
 func (a *allowance) take(now time.Duration) { a.full = max(a.full, now) + a.gap }
 func (a *allowance) earn()                  { a.full = max(a.full-a.gap/requestsPerTurn, 0) }
 
-// inquirer has what is waiting to be asked.
-type inquirer struct {
+// pendingQueries has what is waiting to be asked.
+type pendingQueries struct {
 	asks, probes allowance
 	// cells are to be asked about, and silent are to be probed, oldest first.
 	cells  []cell.ID
@@ -49,7 +49,7 @@ type inquirer struct {
 // ask has a store asked for the cell's route, in one message however many cells
 // and requests want to know. Any store will do, as each hears of every record.
 func (s *stores) ask(id cell.ID) {
-	if q := &s.inquirer; s.now >= s.askAt[id] && !slices.Contains(q.cells, id) {
+	if q := &s.pendingQueries; s.now >= s.askAt[id] && !slices.Contains(q.cells, id) {
 		q.cells = append(q.cells, id)
 		s.wakeAt(q.asks.readyAt())
 	}
@@ -66,14 +66,14 @@ func (s *stores) probe(l *link, silentSince time.Duration) {
 	if busy && s.now < max(l.missed, l.probed)+busyPatience {
 		return
 	}
-	if q := &s.inquirer; s.now >= l.probeAt {
+	if q := &s.pendingQueries; s.now >= l.probeAt {
 		l.probeAt, q.silent = never, append(q.silent, l)
 		s.wakeAt(q.probes.readyAt())
 	}
 }
 
 func (s *stores) tickAsks() {
-	q := &s.inquirer
+	q := &s.pendingQueries
 	// A push may have answered meanwhile.
 	q.cells = slices.DeleteFunc(q.cells, func(id cell.ID) bool { return s.now < s.askAt[id] })
 	if len(q.cells) == 0 {
@@ -96,7 +96,7 @@ func (s *stores) tickAsks() {
 }
 
 func (s *stores) tickProbes() {
-	q := &s.inquirer
+	q := &s.pendingQueries
 	for ; len(q.silent) > 0; q.silent = q.silent[1:] {
 		l := q.silent[0]
 		if l.probeAt != never {

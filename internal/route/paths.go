@@ -22,9 +22,9 @@ var probeCells = []cell.ID{0}
 // to each store, or round a cut through one or two others.
 type stores struct {
 	*uplink
-	sources  sources
-	inquirer inquirer
-	sites    [cell.Sites]siteState
+	sources        sources
+	pendingQueries pendingQueries
+	sites          [cell.Sites]siteState
 	// detourOver has, for each site, the one through which it was last tried. The last is for unlisted stores.
 	detourOver [cell.Sites + 1]cell.Site
 	watch      watch
@@ -47,7 +47,7 @@ type silence struct {
 func followStores(u *uplink) *stores {
 	s, ok := u.way.(*stores)
 	if !ok {
-		s = &stores{uplink: u, warmBy: never, inquirer: inquirer{asks: allowance{gap: askGap}, probes: allowance{gap: probeGap}}}
+		s = &stores{uplink: u, warmBy: never, pendingQueries: pendingQueries{asks: allowance{gap: askGap}, probes: allowance{gap: probeGap}}}
 		for _, l := range u.links {
 			l.addr, l.silence = msg.To(l.store), silence{}
 		}
@@ -80,8 +80,8 @@ func (s *stores) tick() {
 
 func (s *stores) sent(_ *link, fresh bool) {
 	if fresh {
-		s.inquirer.asks.earn()
-		s.inquirer.probes.earn()
+		s.pendingQueries.asks.earn()
+		s.pendingQueries.probes.earn()
 	}
 }
 
