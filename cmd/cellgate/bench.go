@@ -1,12 +1,15 @@
 package main
 
 import (
+	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate/internal/bench"
 	"github.com/ferrowise/cellgate/internal/command"
+	"github.com/ferrowise/cellgate/internal/scenario"
 )
 
 func benchCommand() *cobra.Command {
@@ -17,6 +20,7 @@ func benchCommand() *cobra.Command {
 			"The figures come last, in lines whose forms never change. It exits with 1 unless every promise held.",
 		Example: "  cellgate bench --users 1000000 --rate 20000 --cut each\n" +
 			"  cellgate bench --workload peers --rate 150000 --cut none\n" +
+			"  cellgate bench --plan scripts/plans/smoke.json\n" +
 			"  cellgate bench --users 10000 --rate 500 --probe-every 1s   # on two cores",
 		Args: cobra.NoArgs,
 	}
@@ -32,14 +36,17 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&options.Cuts, "cuts", 0, "the number of cuts; 0 means one, or five with --cut each")
 	flags.DurationVar(&options.CutFor, "cut-for", 6*time.Second, "the least time that a cut lasts")
 	flags.DurationVar(&options.Failback, "failback", 2*time.Minute, "the most time to wait, after each cut, for the cells to return")
+	plan := flags.String("plan", "", "follow the load and timed faults in this JSON `file`, and report on each step")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if options.Lab, err = shape(); err != nil {
 			return err
 		}
+		if *plan != "" {
+			return followPlan(cmd, *plan, options, output)
+		}
 		if err := options.Validate(); err != nil {
 			return command.Usage(err)
 		}
-		options.Lab.Progress = func(step string) { cmd.PrintErrln(step) }
 		result, err := bench.Run(cmd.Context(), options)
 		if err != nil {
 			return command.LabError(err)
@@ -47,4 +54,28 @@ func benchCommand() *cobra.Command {
 		return output.write(result.Report, result, result.Print)
 	}
 	return cmd
+}
+
+func followPlan(cmd *cobra.Command, path string, o bench.Options, output *reportOutput) error {
+	planned := []string{"users", "entries", "rate", "workload", "callers", "storm", "hang-up", "probe-every", "warmup", "duration", "cut", "cuts", "cut-for", "failback"}
+	for _, name := range planned {
+		if cmd.Flags().Changed(name) {
+			return command.Usage(fmt.Errorf("--%s does not go with --plan, which gives the load and the faults", name))
+		}
+	}
+	plan, err := scenario.ReadPlan(path)
+	if err != nil {
+		return command.Usage(err)
+	}
+	if o.Processes < 0 || o.Processes > 0 && o.Processes <= plan.ProbeHosts {
+		return command.Usage(fmt.Errorf("--processes must be above the plan's %d probe hosts", plan.ProbeHosts))
+	}
+	steps, report, err := scenario.Follow(cmd.Context(), scenario.Setup{Dir: o.Dir, Shape: o.Lab}, plan, o.Processes, o.Load.Seed)
+	if err != nil {
+		return command.LabError(err)
+	}
+	return output.write(report, report, func(w io.Writer) {
+		fmt.Fprint(w, steps)
+		report.Print(w)
+	})
 }

@@ -8,15 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/check"
 	"github.com/ferrowise/cellgate/internal/lab"
 	"github.com/ferrowise/cellgate/internal/load"
-	"github.com/ferrowise/cellgate/wallet"
-	"github.com/ferrowise/cellgate/wallet/importer"
+	"github.com/ferrowise/cellgate/internal/scenario"
 )
 
 // The values of Options.Cut other than a site's name.
@@ -73,12 +71,6 @@ func (o Options) cuts() int {
 	return cmp.Or(o.Cuts, 1)
 }
 
-func (o Options) report(format string, args ...any) {
-	if o.Lab.Progress != nil {
-		o.Lab.Progress(fmt.Sprintf(format, args...))
-	}
-}
-
 // Result is a benchmark's findings.
 type Result struct {
 	*check.Report
@@ -94,87 +86,20 @@ func Run(ctx context.Context, opts Options) (result *Result, err error) {
 	if err := opts.Validate(); err != nil {
 		return nil, err
 	}
-	opts.Load.Seed = cmp.Or(opts.Load.Seed, rand.Uint64())
-	if opts.Lab.Binary == "" {
-		if opts.Lab.Binary, err = os.Executable(); err != nil {
-			return nil, err
-		}
+	traffic := opts.Load
+	traffic.Seed, traffic.ProbeAfter = cmp.Or(traffic.Seed, rand.Uint64()), opts.Warmup+opts.Duration
+	traffic.Duration = traffic.ProbeAfter + time.Minute + time.Duration(opts.cuts())*(opts.CutFor+check.Bound+opts.Failback)
+	if opts.cuts() == 0 {
+		traffic.ProbeEvery = 0
 	}
-	if opts.Dir == "" {
-		if opts.Dir, err = os.MkdirTemp("", "cellgate-bench-"); err != nil {
-			return nil, err
-		}
-		defer func() {
-			if ctx.Err() != nil || err == nil && result.Passed() {
-				err = errors.Join(err, os.RemoveAll(opts.Dir))
-			} else {
-				opts.report("the logs and the record are kept in %s", opts.Dir)
-			}
-		}()
-	}
-	return runIn(ctx, opts)
-}
-
-// runIn brings up the lab in opts.Dir, and leaves it running only if it was.
-func runIn(ctx context.Context, opts Options) (_ *Result, err error) {
-	before, _ := lab.Open(opts.Dir) // Up reports anything wrong with the folder.
-	leaveUp := before != nil && before.Running()
-	opts.Lab.Tethered = !leaveUp
-	if before == nil && opts.Entries > 0 {
-		opts.report("seeding %d users with %d entries", opts.Load.Users, opts.Entries)
-		if err := lab.Seed(ctx, opts.Dir, opts.Lab, wallet.SeedSpec{Users: opts.Load.Users, Entries: opts.Entries}, nil); err != nil {
-			return nil, err
-		}
-	}
-	l, err := lab.Up(ctx, opts.Dir, opts.Lab)
+	result = &Result{Seed: traffic.Seed}
+	setup := scenario.Setup{Dir: opts.Dir, Shape: opts.Lab, Users: traffic.Users, Entries: opts.Entries}
+	result.Report, err = scenario.Measure(ctx, setup, func(r *scenario.Run) error {
+		return r.UnderLoad(ctx, traffic, opts.Processes, run{r, opts, result}.phases)
+	})
 	if err != nil {
 		return nil, err
 	}
-	if !leaveUp {
-		defer func() { err = errors.Join(err, l.Down()) }()
-	}
-	return (&run{Options: opts, lab: l}).measure(ctx)
-}
-
-// run is a benchmark whose lab is up.
-type run struct {
-	Options
-	lab      *lab.Lab
-	info     lab.Info
-	start    time.Time
-	loaders  []int // their process ids
-	scenario check.Scenario
-	result   Result
-}
-
-func (r *run) measure(ctx context.Context) (_ *Result, err error) {
-	if r.info, err = r.lab.Info(); err != nil {
-		return nil, err
-	}
-	if r.Entries == 0 {
-		r.report("importing %d users", r.Load.Users)
-		if err := importer.OpenUsers(ctx, r.lab, r.Load.Users, nil); err != nil {
-			return nil, fmt.Errorf("import the users: %w", err)
-		}
-	}
-	record, err := os.MkdirTemp(r.lab.Dir(), "record-")
-	if err != nil {
-		return nil, err
-	}
-	if err := r.underLoad(ctx, record, r.phases); err != nil {
-		return nil, err
-	}
-	if err := r.scenario.Save(record); err != nil {
-		return nil, err
-	}
-	r.report("checking the record against the ledgers")
-	began := time.Now()
-	r.result.Report, err = check.Run(ctx, check.Options{Dir: record, Ledgers: check.API(r.info.Target()), Scenario: r.scenario})
-	if err != nil {
-		return nil, err
-	}
-	r.report("checked in %.1f s", time.Since(began).Seconds())
-	r.result.Seed = r.Load.Seed
-	r.result.Cost.divide(r.result.Requests)
-	return &r.result, nil
+	result.Cost.divide(result.Requests)
+	return result, nil
 }

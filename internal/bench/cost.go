@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/lab"
+	"github.com/ferrowise/cellgate/internal/scenario"
 )
 
 // Cost is what the servers used, and apart from that the tools that measured them.
@@ -35,11 +36,7 @@ func cpuSeconds[K comparable](groups map[K][]int) map[K]float64 {
 	seconds := map[K]float64{}
 	for group, pids := range groups {
 		for _, pid := range pids {
-			process, err := procfs.NewProc(pid)
-			if err != nil {
-				return nil
-			}
-			stat, err := process.Stat()
+			stat, err := scenario.ProcessStat(pid)
 			if err != nil {
 				return nil
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/lab"
 	"github.com/ferrowise/cellgate/internal/load"
 	"github.com/ferrowise/cellgate/internal/load/follow"
+	"github.com/ferrowise/cellgate/internal/scenario"
 )
 
 const (
@@ -36,102 +37,93 @@ type Cut struct {
 	Client time.Duration `json:"client_ns"`
 }
 
-func (r *run) elapsed() time.Duration { return time.Since(r.start) }
-
-func (r *run) sleepUntil(ctx context.Context, at time.Duration) error {
-	load.Sleep(ctx, at-r.elapsed())
-	return context.Cause(ctx)
+// run is a benchmark whose lab is up.
+type run struct {
+	*scenario.Run
+	opts   Options
+	result *Result
 }
 
 // phases is what happens while the load runs.
-func (r *run) phases(ctx context.Context) error {
+func (r run) phases(ctx context.Context) error {
 	if err := r.steady(ctx); err != nil {
 		return err
 	}
-	for i := range r.cuts() {
-		if err := r.sleepUntil(ctx, r.scenario.SteadyUntil+probeLead); err != nil {
+	for i := range r.opts.cuts() {
+		if err := r.SleepUntil(ctx, r.Known.SteadyUntil+probeLead); err != nil {
 			return err
 		}
 		if err := r.cut(ctx, i); err != nil {
 			return fmt.Errorf("cut %d: %w", i+1, err)
 		}
 	}
-	r.result.Cost.notePeaks(r.info.Nodes)
+	r.result.Cost.notePeaks(r.Info.Nodes)
 	return nil
 }
 
-func (r *run) steady(ctx context.Context) error {
-	status, err := r.lab.Status(ctx)
-	if err != nil {
+func (r run) steady(ctx context.Context) error {
+	if _, err := r.Steady(ctx, r.opts.Warmup, r.opts.Warmup+r.opts.Duration); err != nil {
 		return err
 	}
-	r.scenario = check.Scenario{SteadyFrom: r.Warmup, SteadyUntil: r.Warmup + r.Duration, RoundTrips: r.lab.RoundTrips()}
-	for _, c := range status.Cells {
-		r.scenario.Standbys = append(r.scenario.Standbys, c.Standby)
-	}
-	if err := r.sleepUntil(ctx, r.scenario.SteadyFrom); err != nil {
+	if err := r.SleepUntil(ctx, r.Known.SteadyFrom); err != nil {
 		return err
 	}
-	r.report("steady phase, %s", r.Duration)
+	r.Say("steady phase, %s", r.opts.Duration)
 	nodes := map[cell.Role][]int{}
-	for _, n := range r.info.Nodes {
+	for _, n := range r.Info.Nodes {
 		nodes[n.Role] = append(nodes[n.Role], n.PID)
 	}
-	servers, tools := meter(nodes), meter(map[string][]int{toolLoad: r.loaders, toolProxies: r.lab.ProxyPIDs()})
-	if err := r.sleepUntil(ctx, r.scenario.SteadyUntil); err != nil {
-		return err
-	}
+	servers, tools := meter(nodes), meter(map[string][]int{toolLoad: r.Loaders, toolProxies: r.Lab.ProxyPIDs()})
+	err := r.SleepUntil(ctx, r.Known.SteadyUntil)
 	r.result.Cost.CPUSeconds, r.result.Cost.ToolSeconds = servers(), tools()
-	return nil
+	return err
 }
 
-func (r *run) cut(ctx context.Context, i int) error {
-	before, err := r.lab.Status(ctx)
+func (r run) cut(ctx context.Context, i int) error {
+	before, err := r.Admin.Status(ctx)
 	if err != nil {
 		return err
 	}
 	cut := r.chooseCut(i, before.Leader)
-	leader := map[bool]string{true: "there", false: "elsewhere"}[cut.LeaderThere]
-	fault := check.Fault{Name: fmt.Sprintf("cut %d (site %s, leader %s)", i+1, cut.Site, leader), Sites: []string{cut.Site}}
-	callers, err := follow.Start(ctx, r.info.Target())
+	name := fmt.Sprintf("cut %d (site %s, leader %s)", i+1, cut.Site, map[bool]string{true: "there", false: "elsewhere"}[cut.LeaderThere])
+	callers, err := follow.Start(ctx, r.Info.Target())
 	if err != nil {
 		return err
 	}
 	load.Sleep(ctx, clientLead)
-	r.report("%s at %.1f s", fault.Name, r.elapsed().Seconds())
+	r.Say("%s at %.1f s", name, r.Elapsed().Seconds())
 	callers.Fault()
-	fault.At = r.elapsed()
-	err = r.lab.Cut(cut.Site)
-	fault.InForce = r.elapsed()
+	inForce, err := r.Cut(name, cut.Site)
 	if err == nil {
-		err = r.holdCut(ctx, fault)
+		err = r.holdCut(ctx, cut.Site, inForce)
 	}
-	if longest, failure := callers.Stop(); failure == nil {
+	longest, failure := callers.Stop()
+	if failure == nil {
 		cut.Client = longest
 	} else {
-		r.report("a write of the Go client failed: %v", failure)
+		r.Say("a write of the Go client failed: %v", failure)
 	}
-	fault.Until = r.elapsed()
-	if err := errors.Join(err, r.lab.Heal()); err != nil {
+	healed, healErr := r.Heal()
+	if err := errors.Join(err, healErr); err != nil {
 		return err
 	}
-	if r.await(ctx, fault.Until+r.Failback, func(now *admin.Status) bool { return restored(before, now) }) {
-		cut.Failback = r.elapsed() - fault.Until
-		r.report("healed; the cells were back after %.1f s", cut.Failback.Seconds())
+	if r.Await(ctx, healed+r.opts.Failback, statusEvery, func(now *admin.Status) bool { return restored(before, now) }) {
+		cut.Failback = r.Elapsed() - healed
+		r.Say("healed; the cells were back after %.1f s", cut.Failback.Seconds())
 	} else {
-		r.report("healed; the cells were not all back after %s", r.Failback)
+		r.Say("healed; the cells were not all back after %s", r.opts.Failback)
 	}
-	r.scenario.Faults, r.result.Cuts = append(r.scenario.Faults, fault), append(r.result.Cuts, cut)
-	return r.sleepUntil(ctx, fault.Until+check.Rejoin)
+	r.result.Cuts = append(r.result.Cuts, cut)
+	return r.SleepUntil(ctx, healed+check.Rejoin)
 }
 
-func (r *run) chooseCut(i int, leader string) Cut {
+func (r run) chooseCut(i int, leader string) Cut {
 	var leaderSite string
-	if n := slices.IndexFunc(r.info.Nodes, func(n lab.Node) bool { return n.Name == leader }); n >= 0 {
-		leaderSite = r.info.Nodes[n].Site
+	if n := slices.IndexFunc(r.Info.Nodes, func(n lab.Node) bool { return n.Name == leader }); n >= 0 {
+		leaderSite = r.Info.Nodes[n].Site
 	}
-	site := r.Cut
-	switch r.Cut {
+	site := r.opts.Cut
+	switch site {
 	case CutEach:
 		site = lab.SiteNames[i%len(lab.SiteNames)]
 	case CutLeader:
@@ -143,27 +135,13 @@ func (r *run) chooseCut(i int, leader string) Cut {
 // holdCut keeps the cut for its time, and beyond that while any cell has yet to
 // reopen without the site. Otherwise the heal would end a slow failover, and
 // hide a breach of the bound.
-func (r *run) holdCut(ctx context.Context, fault check.Fault) error {
-	if err := r.sleepUntil(ctx, fault.InForce+r.CutFor); err != nil {
+func (r run) holdCut(ctx context.Context, site string, inForce time.Duration) error {
+	if err := r.SleepUntil(ctx, inForce+r.opts.CutFor); err != nil {
 		return err
 	}
-	waiting := func(c admin.Cell) bool {
-		return !c.State.Active() || c.Home == fault.Sites[0] || c.Standby == fault.Sites[0]
-	}
-	r.await(ctx, fault.InForce+check.Bound+time.Second, func(s *admin.Status) bool { return !slices.ContainsFunc(s.Cells, waiting) })
+	waiting := func(c admin.Cell) bool { return !c.State.Active() || c.Home == site || c.Standby == site }
+	r.Await(ctx, inForce+check.Bound+time.Second, statusEvery, func(s *admin.Status) bool { return !slices.ContainsFunc(s.Cells, waiting) })
 	return context.Cause(ctx)
-}
-
-// await reports whether the status met a condition before the deadline.
-func (r *run) await(ctx context.Context, deadline time.Duration, met func(*admin.Status) bool) bool {
-	for {
-		if status, err := r.lab.Status(ctx); err == nil && len(status.Cells) > 0 && met(status) {
-			return true
-		}
-		if r.elapsed() >= deadline || !load.Sleep(ctx, statusEvery) {
-			return false
-		}
-	}
 }
 
 // restored reports whether every site carries what it did before a cut, give or

@@ -51,7 +51,7 @@ func away(before, now *admin.Status) (n int) {
 // movesSince returns the controller's own log of the moves made since a status.
 // No polling could show them all: some states last less than a millisecond.
 func (s *show) movesSince(ctx context.Context, before *admin.Status) ([]admin.Event, error) {
-	events, err := s.admin.Events(ctx, 0)
+	events, err := s.Admin.Events(ctx, 0)
 	if err != nil {
 		return nil, fmt.Errorf("read the log of moves: %w", err)
 	}

@@ -3,7 +3,6 @@ package drill
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -18,9 +17,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/check"
 	"github.com/ferrowise/cellgate/internal/lab"
 	"github.com/ferrowise/cellgate/internal/load"
+	"github.com/ferrowise/cellgate/internal/scenario"
 	"github.com/ferrowise/cellgate/internal/verify"
-	"github.com/ferrowise/cellgate/wallet"
-	"github.com/ferrowise/cellgate/wallet/importer"
 	"github.com/ferrowise/cellgate/wallet/service"
 )
 
@@ -45,14 +43,13 @@ type run struct {
 	result  Result
 	random  *rand.Rand
 
-	lab *lab.Lab
+	// cluster is nil until the lab is up. The next three are taken from it.
+	cluster *scenario.Run
+	lab     *lab.Lab
+	admin   *admin.Client
 	// info has the newest tokens, and firstInfo those that the lab began with.
 	info, firstInfo lab.Info
-	admin           *admin.Client
 	http            *http.Client
-	load            *load.Run
-	// stopped says that the load has ended.
-	stopped bool
 
 	world
 	// calms are the times in which no request may fail at a surviving site.
@@ -75,7 +72,7 @@ func (d Drill) Run(ctx context.Context, options Options) Result {
 		r.try(func() { r.script(r) })
 	}
 	// A schedule that failed may have lost data too, which is worth knowing.
-	if r.load != nil && r.result.Outcome != Skipped && ctx.Err() == nil {
+	if r.now() > 0 && r.result.Outcome != Skipped && ctx.Err() == nil {
 		r.try(r.finish)
 	}
 	for _, cleanup := range slices.Backward(r.cleanups) {
@@ -120,10 +117,10 @@ func (r *run) must(err error) { r.demand(err == nil, "%v", err) }
 func (r *run) atEnd(cleanup func()) { r.cleanups = append(r.cleanups, cleanup) }
 
 func (r *run) now() time.Duration {
-	if r.load == nil {
+	if r.cluster == nil {
 		return 0
 	}
-	return r.load.Elapsed()
+	return r.cluster.Elapsed()
 }
 
 func (r *run) say(format string, args ...any) {
@@ -160,17 +157,15 @@ func (r *run) setUp() {
 		r.shape = throughRouters(r.shape, r.options.Routers)
 	}
 	r.shape.Stores, r.shape.Gateways = max(r.shape.Stores, 1), max(r.shape.Gateways, 1)
-	r.shape.Binary, r.shape.Tethered = r.options.Binary, true
+	r.shape.Binary = r.options.Binary
+	setup := scenario.Setup{Dir: r.path("lab"), Shape: r.shape, Users: users}
 	if r.seeded {
-		r.must(lab.Seed(r.ctx, r.path("lab"), r.shape, wallet.SeedSpec{Users: users, Entries: seededEntries}, nil))
+		setup.Entries = seededEntries
 	}
-	r.up()
+	r.cluster, err = scenario.Up(r.ctx, setup)
+	r.follow(err)
 	r.firstInfo = r.info
-	r.atEnd(func() { r.admin.Close() })
-	r.atEnd(func() { r.must(r.lab.Down()) })
-	if !r.seeded {
-		r.must(importer.OpenUsers(r.ctx, r.lab, users, nil))
-	}
+	r.atEnd(func() { r.must(r.cluster.Close()) })
 	r.openCanaries()
 	if r.prepare != nil {
 		r.prepare(r)
@@ -180,29 +175,21 @@ func (r *run) setUp() {
 }
 
 // up brings the lab to r.shape.
-func (r *run) up() {
-	l, err := lab.Up(r.ctx, r.path("lab"), r.shape)
-	r.must(err)
-	r.lab = l
-	r.connect()
-}
+func (r *run) up() { r.follow(r.cluster.Reshape(r.ctx, r.shape)) }
 
 // connect reads the lab's nodes and tokens.
-func (r *run) connect() {
-	info, err := r.lab.Info()
+func (r *run) connect() { r.follow(r.cluster.Connect()) }
+
+// follow takes up the lab as it is after a change, unless that failed.
+func (r *run) follow(err error) {
 	r.must(err)
-	client, err := r.lab.Admin()
-	r.must(err)
-	if r.admin != nil {
-		r.admin.Close()
-	}
-	r.info, r.admin = info, client
-	r.learn(info.Nodes)
+	r.lab, r.info, r.admin = r.cluster.Lab, r.cluster.Info, r.cluster.Admin
+	r.learn(r.info.Nodes)
 }
 
 func (r *run) startLoad() {
 	options := load.Options{
-		Target: r.info.Target(), Dir: r.path("record"), Users: users, Workload: load.Reference,
+		Target: r.info.Target(), Dir: r.path("record"), Workload: load.Reference,
 		Rate: r.options.Rate, Seed: r.result.Seed, ProbeEvery: probeEvery,
 	}
 	if options.Rate < DefaultRate {
@@ -211,10 +198,8 @@ func (r *run) startLoad() {
 	if r.traffic != nil {
 		r.traffic(&options)
 	}
-	traffic, err := load.Start(r.ctx, options)
-	r.must(err)
-	r.load = traffic
-	r.atEnd(func() { _ = r.stopLoad() }) // Unless finish has stopped it, nobody reads the record.
+	r.must(r.cluster.StartLoad(r.ctx, options))
+	r.atEnd(func() { _ = r.cluster.StopLoad() }) // Unless finish has stopped it, nobody reads the record.
 	r.say("five sites serve %d users; the seed is %d", users, r.result.Seed)
 }
 
@@ -225,25 +210,15 @@ func (r *run) removeFolder() {
 	}
 }
 
-func (r *run) stopLoad() error {
-	if r.stopped {
-		return nil
-	}
-	r.stopped = true
-	r.load.Stop()
-	_, err := r.load.Wait()
-	return err
-}
-
 // finish repairs everything, and then judges the record.
 func (r *run) finish() {
 	r.repair()
 	r.whole()
 	r.movesInOrder()
-	r.must(r.stopLoad())
-	scenario := check.Scenario{Faults: r.losses}
-	report, err := check.Run(r.ctx, check.Options{Dir: r.path("record"), Ledgers: check.API(r.info.Target()), Scenario: scenario})
-	r.must(errors.Join(err, scenario.Save(r.path("record"))))
+	r.must(r.cluster.StopLoad())
+	r.cluster.Known.Faults = r.losses
+	report, err := r.cluster.Check(r.ctx)
+	r.must(err)
 	r.result.Check = report
 	r.say("check: %s", report.Verdict())
 	r.judge(report)

@@ -125,6 +125,9 @@ func (r *Run) rate() float64 {
 // Elapsed is the time since the run's start, on the record's clock.
 func (r *Run) Elapsed() time.Duration { return time.Since(r.start) }
 
+// Began is the run's start, with a monotonic reading.
+func (r *Run) Began() time.Time { return r.start }
+
 // Stats returns the counts so far.
 func (r *Run) Stats() Stats {
 	return Stats{r.answered.Load(), r.failed.Load(), r.dropped.Load(), r.late.Load(), time.Duration(r.deaf.Load()), r.opts.Seed}
