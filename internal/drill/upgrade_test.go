@@ -24,7 +24,7 @@ const nextVersion = "v99.0.0"
 // nextRelease patches the sources into a later release. Each message, consensus packet, result and
 // nested value gains a field, and each message follows one of a new kind and a frame of a new kind.
 var nextRelease = []struct{ file, old, new string }{
-	{"codec/wire.go", "\tc.leave(start, rest)\n}\n", `	Added(c)
+	{"../codec/wire.go", "\tc.leave(start, rest)\n}\n", `	Added(c)
 	c.leave(start, rest)
 }
 
@@ -37,7 +37,7 @@ func Added(c *Coder) {
 `},
 	{"msg/msg.go", "m.code(&c)\n", "m.code(&c)\n\tcodec.Added(&c)\n"},
 	{"consensus/packet.go", "p.code(&c)\n", "p.code(&c)\n\tcodec.Added(&c)\n"},
-	{"wallet/result.go", "func (r *Result) code(k *codec.Coder) {\n", "func (r *Result) code(k *codec.Coder) {\n\tdefer codec.Added(k)\n"},
+	{"../wallet/result.go", "func (r *Result) code(k *codec.Coder) {\n", "func (r *Result) code(k *codec.Coder) {\n\tdefer codec.Added(k)\n"},
 	{"wire/frame.go", "\tstart := len(buf)\n", `	if f.message != nil {
 		buf = append(buf, 200, 0, 0, 1, 7, byte(frameMessage), 0, 0, 2, 200, 7)
 	}
