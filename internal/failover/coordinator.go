@@ -23,8 +23,8 @@ const (
 	beatFresh = 2 * time.Second
 )
 
-// Coordinator is one member's knowledge and judgement. Every member keeps one, so that
-// a new leader starts informed.
+// Coordinator has what one member has heard from stores and other members, and decides from it which cells
+// should move. Every member keeps one, so that a new leader starts informed.
 type Coordinator struct {
 	self     cell.Site
 	topology *cell.Topology

@@ -13,10 +13,11 @@ const (
 	// stuckAfter is how long a cell is isolated without a plan before gateways
 	// are told to refuse its requests instead of holding them.
 	stuckAfter = 2 * time.Second
-	// reportPatience is how long an unsound plan waits for a report that may allow a better one.
+	// reportPatience is how long the leader puts off a plan that looks likely to fail, while a missing report
+	// may allow a better one.
 	reportPatience = time.Second
-	// openFor keeps the move to serving out of the outage. Its new epoch would
-	// turn back the very requests that gateways have just released.
+	// openFor is how long a cell stays open before it moves on to serving. That step starts a new epoch, in
+	// which the requests that gateways have just released would be refused as stale.
 	openFor = 500 * time.Millisecond
 	// tendEvery is how often the moves that can wait are looked at.
 	tendEvery = 50 * time.Millisecond
@@ -25,9 +26,9 @@ const (
 	firstBootLeast, firstBootMost = 300 * time.Millisecond, 10 * time.Second
 )
 
-// leadership is what a leader remembers between decisions. Losing it costs only
-// time. Its times are on the attentive clock, so a leader that was stalled or
-// cut off does not take the stores to have been slow.
+// leadership is what a leader remembers between decisions. Losing it costs only time. Its times are on the
+// attentive clock, which stops while this member is stalled or cut off, so that it does not blame the
+// stores for that time.
 type leadership struct {
 	watches [cell.Count]watch
 	// setbacks has the pairs of stores that failed to work together. A store

@@ -91,8 +91,8 @@ func (d *round) pairFault(r cell.Record) (why reason, sure bool) {
 	return reason{}, false
 }
 
-// pairQuiet is how long a pair has not been heard to work. A home that speaks but
-// hears nothing never takes the record, and so never says that its standby is silent.
+// pairQuiet is how long a pair has shown no sign of working. A home that can send but not receive never
+// learns the record, and so never reports its standby as silent. Then the time counts from the record.
 func (d *round) pairQuiet(r cell.Record) time.Duration {
 	if h := d.homeReport(r); h != nil {
 		return h.Standby.Quiet

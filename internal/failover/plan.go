@@ -7,7 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/failover/place"
 )
 
-// cost ranks safe choices. A plan that looks unsound is still tried when there
+// cost ranks the plans that are safe. One that looks likely to fail ("unsound") is still tried when there
 // is no other, because the signs may be wrong and the cell is down anyway.
 type cost int
 
@@ -44,8 +44,8 @@ func (d *round) bestPlan(r cell.Record) (cell.Plan, cost) {
 	return best, least
 }
 
-// mayImprove reports whether the best plan is unsound, while a log source with only a
-// tail has yet to say where that begins. No plan can use that log source until it does.
+// mayImprove reports whether the best plan is unsound, while a possible log source that holds only a tail
+// has not yet reported where the tail begins. No plan can use that source until it does.
 func (d *round) mayImprove(r cell.Record, best cost) bool {
 	return best >= costUnsound && slices.ContainsFunc(d.logSources(r), func(source cell.Proc) bool {
 		s := d.store(source.Store)

@@ -30,10 +30,10 @@ type Copy struct {
 	// unsound says that the disk has failed the copy. It then counts as a tail,
 	// and keeps its state unused until the disk recovers or a snapshot replaces it.
 	unsound bool
-	// promise is when the last lease that this process granted runs out. It
-	// outlives every epoch and role.
+	// promise is when the last read lease that this process granted to a home runs out. It is kept through
+	// every change of epoch and role.
 	promise time.Duration
-	// seq numbers the Appends and Batches sent.
+	// seq numbers the Appends and OutboxBatches sent.
 	seq uint64
 	// announced is the controller's latest cut.
 	announced uint64
@@ -74,8 +74,8 @@ func (c *Copy) joined() bool { return c.log.span.Contains(c.applied) }
 // complete reports whether the copy can bring its state to the end of its log.
 func (c *Copy) complete() bool { return c.joined() && !c.unsound }
 
-// meetState restarts the log at the state if the state has overtaken it or
-// contradicts it, as after a snapshot. A tail above the state stays.
+// meetState restarts the log at the applied state, if the state is ahead of the log or contradicts it, as
+// after a snapshot. A log that begins above the state is kept.
 func (c *Copy) meetState() {
 	if !c.joined() && c.log.span.Beneath.Position <= c.applied.Position {
 		c.resetLog(c.applied)
@@ -103,8 +103,8 @@ func (c *Copy) learn(r cell.Record) {
 	if !keepsPair && !opens {
 		c.seal()
 	}
-	// The disk keeps order, so once the record is durable the log is too: the
-	// fence and the log that it closes are one step.
+	// The disk makes writes durable in order. So once the record that seals the log is durable, every entry of
+	// that log is too.
 	c.log.write()
 	c.saving = c.disk.SaveRecord(r)
 	c.host.Learned(r)

@@ -7,7 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
-// part is why a copy follows another's log.
+// part is the role in which a copy follows another's log.
 type part uint8
 
 const (
@@ -30,9 +30,10 @@ type follower struct {
 	owed   bool
 	// told is the durable position last acknowledged.
 	told cell.Position
-	// applyDue batches applying by the pulse, which costs far less.
+	// applyDue is set at each pulse. Applying entries in such batches costs far less than one by one.
 	applyDue bool
-	// stranded says that the logs have not met, and that no tail can be started.
+	// stranded says that this log shares no entry with the sender's and cannot start a tail, so only a
+	// snapshot will do.
 	stranded bool
 	checker
 }

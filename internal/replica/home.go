@@ -37,8 +37,8 @@ type home struct {
 	// freshBytes is what has been appended since the spare was last fed, when the log ended at fed.
 	freshBytes int
 	fed        cell.Position
-	// deferrable counts the entries at the end of the log that messages between cells have made since
-	// the last pulse.
+	// deferrable counts the entries at the end of the log that no caller waits for, and that were appended
+	// since the last pulse.
 	deferrable cell.Position
 
 	// lease is until when the standby's promise lets this home answer reads.
@@ -221,8 +221,8 @@ func (h *home) acked(from cell.NodeID, m *msg.Ack) {
 	}
 }
 
-// ackedEarlier takes an Ack that a new record has overtaken. What this term's
-// standby had on disk it still has: it follows no other log without a new plan.
+// ackedEarlier takes an Ack from an earlier epoch of this term. Its durable position still holds, since
+// the standby follows no other log until there is a new plan.
 func (h *home) ackedEarlier(from cell.NodeID, m *msg.Ack) {
 	if from == h.standby.to && m.Epoch >= h.term {
 		h.standby.theirDurable = max(h.standby.theirDurable, m.Durable)
@@ -247,9 +247,9 @@ func (h *home) flush() {
 	}
 }
 
-// gathering reports whether all that is unsent can wait for the next write or
-// pulse. Messages between cells make most entries and no caller waits for them, so they are not
-// worth a packet each way and two syncs of their own.
+// gathering reports whether every unsent entry can wait for the next write or pulse. Most entries record
+// messages between cells. No caller waits for those, so they are not worth a packet each way and two syncs
+// of their own.
 func (h *home) gathering() bool {
 	return h.deferrable > 0 && !h.standby.probeDue && h.standby.next+h.deferrable > h.log.last()
 }
@@ -279,8 +279,9 @@ func (h *home) pulse() {
 	h.freshBytes, h.fed = 0, h.log.last()
 }
 
-// spareBudget is twice the cell's own writing, so that a spare always gains. One that has
-// fallen behind gets what the store can spare too: a returning site has many such at once.
+// spareBudget is how many bytes the spare is sent at this pulse: twice what the cell has just written, so
+// that it catches up. One that is far behind also gets what the store's load allows, since a returning
+// site has many such spares at once.
 func (h *home) spareBudget() int {
 	budget := 2 * h.freshBytes
 	if h.spare.flowing() && h.spare.next <= h.fed {

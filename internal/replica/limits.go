@@ -31,7 +31,7 @@ const (
 	// MaxLease bounds a standby's promise. A home asks for no more than keeps
 	// its lease unbroken, since a failover must wait the promise out.
 	MaxLease = 400 * time.Millisecond
-	// leaseSlack is the lateness of a probe's answer that a lease rides out.
+	// leaseSlack is how late a probe's answer may be without the lease running out.
 	leaseSlack = 70 * time.Millisecond
 	// leaseMargin: a home uses all but 1/leaseMargin of a promise, which allows
 	// for its clock running that much slower than the standby's.
@@ -51,8 +51,8 @@ const (
 	// Writes also stop while one has waited maxCommitAge to commit. That keeps a link
 	// that is only overloaded well short of the age at which its pair is given up.
 	maxCommitAge = 2 * time.Second
-	// maxQuiet is when a silent follower is given up on. A home then refuses
-	// writes, which is kinder than appending them to an unknown outcome.
+	// maxQuiet is how long a follower may be silent before it is sent only probes. If it is the standby, the
+	// home then refuses writes, rather than append them with an unknown outcome.
 	maxQuiet        = 1500 * time.Millisecond
 	maxWaitingReads = 1 << 15
 	maxWait         = 1500 * time.Millisecond

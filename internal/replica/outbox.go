@@ -20,7 +20,7 @@ type outboxSender struct {
 	// viaUntil if that batch got through.
 	via      cell.NodeID
 	viaUntil time.Duration
-	// askAt is when to doubt the route, or zero while acknowledgements are coming.
+	// askAt is when to ask for a newer route to the destination, or zero while acknowledgements are coming.
 	askAt time.Duration
 	// waiting says that messages have waited since waitingSince, and that none
 	// was settled meanwhile.

@@ -12,14 +12,14 @@ type progress struct {
 	// heard is when it last answered, and seen the highest Seq that it has.
 	heard time.Duration
 	seen  uint64
-	// roundTrip follows slow answers at once and fast ones gradually, up to
-	// MaxLease. lastTrip is the latest as it was.
+	// roundTrip rises at once with a slow answer, up to MaxLease, and falls gradually. lastTrip is the latest
+	// sample.
 	roundTrip, lastTrip time.Duration
 
 	theirDurable, theirApplied cell.Position
 	theirsComplete             bool
-	// caughtUp says that it has been level with a commit position of this
-	// sender. Until then its lag, as a time, is unknown.
+	// caughtUp says that the follower has at some time applied all that this sender had committed. Until then
+	// its lag in time is unknown.
 	caughtUp bool
 	// unapplied has commit positions that the follower has yet to apply.
 	unapplied backlog

@@ -7,8 +7,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/msg"
 )
 
-// waitingRead is a read that found no lease. The standby's answer to any Append
-// above Seq after shows that this copy was still home once the read had arrived.
+// waitingRead is a read that arrived while the home had no lease. after is the Seq of the last Append sent
+// before it. An answer to any later Append proves that this copy was still the home after the read
+// arrived.
 type waitingRead struct {
 	envelope
 	request *msg.Request

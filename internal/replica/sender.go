@@ -23,8 +23,8 @@ type sender struct {
 	rewound  uint64
 	probeDue bool
 	sentAt   time.Duration
-	// idle says that a standby is to be probed less often, and restUntil until when the
-	// last lease that was asked for allows that.
+	// idle says that the cell has no requests, so its standby is probed less often. The next probe can wait
+	// until restUntil without the lease running out.
 	idle      bool
 	restUntil time.Duration
 	// window has the Appends not yet acknowledged, oldest first.
@@ -130,8 +130,8 @@ func (s *sender) pulse() {
 	s.sample(s.now, s.commit)
 }
 
-// resting reports whether a spare can go without this pulse: it was fed lately, and
-// little has come since.
+// resting reports whether a spare can be skipped at this pulse: it was sent something lately, and few
+// entries have been added since.
 func (s *sender) resting() bool {
 	interval := spareInterval
 	if s.level() {

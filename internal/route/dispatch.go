@@ -20,10 +20,9 @@ const (
 	maxResendAfter = 8 * time.Second
 )
 
-// target says which store will next serve a cell, and in which epoch. During a
-// switch that is a guess, and a safe one: the store's fence checks it. A right
-// guess has the request waiting at the new home when it opens, which takes the
-// push and the trip there out of the outage.
+// target says which store will next serve a cell, and in which epoch. During a move that is a prediction,
+// and a wrong one is safe: the store checks the epoch. A right one has the request waiting at the new home
+// when it opens, which takes the route push and one trip out of the outage.
 func target(route cell.Route) (store cell.NodeID, epoch cell.Epoch) {
 	switch route.State {
 	case cell.Serving, cell.Open:
@@ -74,9 +73,9 @@ func (d *Dispatcher) outlived(req Request) bool {
 	return req.Stamped && req.Stamp < d.routes[req.Cell].Epoch
 }
 
-// checkStamp handles a stamp above the known epoch, where this gateway may be
-// the one behind. No later epoch serves unless a member of the pair has learnt
-// of it, so the stamp is refused only on the word of both.
+// checkStamp handles a caller's epoch that is above the one known here, which may be out of date. No later
+// epoch can serve unless the home or the standby knows of it. So the request is refused only after both
+// have answered, since it arrived, with nothing newer.
 func (d *Dispatcher) checkStamp(j *job) {
 	c := &d.cells[j.Cell]
 	if min(c.homeSaid, c.standbySaid) > j.arrived+stampCheck {
@@ -87,8 +86,9 @@ func (d *Dispatcher) checkStamp(j *job) {
 	d.sleep(j, stampCheck)
 }
 
-// askPair asks the two stores whose word on a cell counts, with a request of no
-// epoch. The fence refuses that, with the store's route. Its id names the store.
+// askPair asks a cell's home and standby for their routes. It sends each a request of epoch zero, which
+// routers forward like any other and the store refuses, adding its route. The request's id names the
+// store.
 func (d *Dispatcher) askPair(id cell.ID) {
 	c := &d.cells[id]
 	if d.now < c.pairAskAt {
@@ -151,7 +151,7 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 
 func (d *Dispatcher) early(j *job) bool { return j.current.epoch > d.routes[j.Cell].Epoch }
 
-// chase looks after an attempt that is overdue.
+// chase handles an attempt that is overdue: it asks for a newer route, and in time sends another attempt.
 func (d *Dispatcher) chase(j *job) {
 	l := d.link(j.current.store)
 	resendAt := max(j.since+backoff(d.resendAfter(l), j.setbacks, maxResendAfter), j.resendFrom)

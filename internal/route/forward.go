@@ -124,7 +124,7 @@ func (in *incoming) leaves(l *link, wait time.Duration, overdue bool) bool {
 		in.reply(in.r.shed(l), nil)
 		return true
 	case wait >= admission.StaleWait && !in.told:
-		// Or the gateway would take it for lost, and each burst would double.
+		// Otherwise the gateway would take the attempt for lost and send another, doubling each burst.
 		in.told = true
 		in.reply(msg.Queued, nil)
 	}

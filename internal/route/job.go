@@ -68,15 +68,15 @@ type attempt struct {
 	epoch cell.Epoch
 	// hop is where it was sent: to the store, or to a router.
 	store, hop cell.NodeID
-	// sealed says that the home appended it and then sealed, or that a router lost
-	// track of it: no reply will tell its fate, only the result of a later attempt.
+	// sealed says that the attempt was answered with Unknown: the home appended it and then sealed, or a
+	// router lost its next hop. It may yet be applied, and only the result of a later attempt can tell.
 	sealed bool
 }
 
 func (j *job) inFlight() bool { return j.current.id != 0 }
 
-// inquires reports whether an attempt only asks what became of the earlier ones.
-// A stamped write has no other business in a later epoch.
+// inquires reports whether an attempt only asks for the result of the earlier ones. A write that its
+// caller tied to an epoch must not run in a later one.
 func (j *job) inquires(a attempt) bool { return j.Stamped && a.epoch > j.Stamp }
 
 // doubted returns an attempt that may have taken effect, or may yet.
@@ -190,8 +190,9 @@ func (d *Dispatcher) refuse(j *job, o Outcome) Answer {
 	return Answer{Outcome: o, Epoch: d.routes[j.Cell].Epoch}
 }
 
-// conclude ends a job with an answer that says "not applied". Every such answer
-// but a deadline's passes through here, and none leaves while it could be false.
+// conclude ends a job with an answer that means "not applied". While an earlier attempt may still be
+// applied, it waits for that attempt's reply, or answers Unknown instead. Timeouts make the same check in
+// dropWaiters.
 func (d *Dispatcher) conclude(j *job, a Answer) {
 	j.place = nil
 	switch {

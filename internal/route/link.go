@@ -11,8 +11,8 @@ import (
 const (
 	// firstLatency stands in until a store has answered.
 	firstLatency = 100 * time.Millisecond
-	// Silence for a few latencies, within these bounds, is looked into. That
-	// costs only questions, so it may start before the slowest write is due.
+	// A store that is silent for three times its usual latency, within these bounds, is probed. Probes are
+	// cheap, so that may start before the slowest write would be answered.
 	minPatience = 200 * time.Millisecond
 	maxPatience = 600 * time.Millisecond
 	// An attempt at a store that is not silent is repeated after a few
@@ -32,7 +32,8 @@ type link struct {
 	addr msg.Addr
 	// latency is the smoothed time from a request to its result.
 	latency time.Duration
-	// queue has the requests for which window has no room. That is of the path windowFor.
+	// queue has the requests for which window has no room. window applies to the path windowFor, and is reset
+	// when addr changes.
 	queue     admission.Queue[queued]
 	window    admission.Window
 	windowFor msg.Addr
@@ -56,8 +57,8 @@ func (u *uplink) noteLatency(l *link, latency time.Duration) {
 	u.latency += (latency - u.latency) / 8
 }
 
-// patience is how long a store may be silent before that is looked into. While
-// all the answers are slow, it takes longer for one store's silence to mean anything.
+// patience is how long a store may be silent before it is probed. It grows while all stores answer slowly,
+// since one store's silence then means less.
 func (u *uplink) patience(l *link) time.Duration {
 	return max(min(3*l.latency, maxPatience), minPatience, 2*u.latency)
 }

@@ -11,7 +11,7 @@ const (
 	// The gap between probes of a silent store doubles between these.
 	firstProbeGap = 100 * time.Millisecond
 	maxProbeGap   = 800 * time.Millisecond
-	// busyPatience is the wait before each probe of one that seems only to be slow.
+	// busyPatience is the wait before each probe of a store that seems overloaded, not unreachable.
 	busyPatience = 2 * time.Second
 )
 
@@ -34,8 +34,8 @@ type stores struct {
 
 // silence is what the direct way knows of a store's answering.
 type silence struct {
-	// heard is when something last came by the path in use. missed is when the first request
-	// since then began to wait in vain, or zero. Its caller may be long gone.
+	// heard is when the last message came by the path in use. missed is when the first unanswered request
+	// since then was sent, or zero. It outlives that request.
 	heard, missed time.Duration
 	// probes counts the probes since heard, and probeAt is when the next may go,
 	// or never while it waits for its turn. probed is when the last one went.

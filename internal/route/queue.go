@@ -18,8 +18,8 @@ type queued interface {
 	leaves(l *link, wait time.Duration, overdue bool) bool
 }
 
-// windowed reports whether a link's next hop grants a window. A host's router does not. Excess
-// work is to wait on that host, and one queue there finds a fresh request sooner than many do.
+// windowed reports whether a link's next hop grants a window. A host's router does not: excess work is to
+// wait on that host, and one shared queue there picks the newest request better than one in each gateway.
 func (u *uplink) windowed(l *link) bool { return l.addr.Node != u.layout.HostRouter }
 
 // open reports whether a link's window has room. That belongs to the path, and begins afresh with another.

@@ -85,9 +85,9 @@ func (d *Dispatcher) onResult(j *job, a attempt, body []byte) {
 		d.finish(j, answer)
 		return
 	}
-	// An attempt of an earlier epoch is either beneath this one in the log,
-	// where it would have left its result under the key, or fenced out. One of
-	// the same epoch may still be on its way.
+	// This result, such as "no such account", was not recorded under the key, so other attempts may still
+	// matter. One of an earlier epoch does not: either it is earlier in the log, and this result would have
+	// been its replay, or the fence will refuse it. One of the same epoch may still be on its way.
 	j.open = slices.DeleteFunc(j.open, func(o attempt) bool {
 		if o.epoch < a.epoch && o.id != j.current.id {
 			delete(d.attempts, o.id)
@@ -115,8 +115,8 @@ func (d *Dispatcher) onSetback(j *job, a attempt, status msg.Status) {
 	store, epoch := target(d.routes[j.Cell])
 	switch {
 	case status == msg.Overloaded && !j.held && !j.inDoubt():
-		// Retrying would turn overload into a storm. The burst that a switch
-		// releases is different: it is of this gateway's making, and passes.
+		// Retrying would turn overload into a storm. A request that was held through a move is retried, since the
+		// burst that a move releases is short.
 		d.conclude(j, d.refuse(j, Overloaded))
 	case store != a.store || epoch != a.epoch:
 		d.retry(j)

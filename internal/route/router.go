@@ -17,7 +17,8 @@ const (
 	maxQueued = 1 << 15
 	// replyGrace is how long after its caller's time an attempt's reply is still passed back.
 	replyGrace = time.Second
-	// maxQuietStart is how long a starting router may keep from its senders that it is there.
+	// maxQuietStart is how long a starting router may leave subscriptions unanswered while it connects to its
+	// next hops.
 	maxQuietStart = 2 * time.Second
 )
 
@@ -46,12 +47,13 @@ type Router struct {
 	inOrder  []*forwarded
 	reviewAt time.Duration
 
-	// granters size the senders' windows for each store. owing have credit to send.
+	// granters size the senders' windows, one granter for each store. owing has those with credit to send at
+	// the next Flush.
 	granters map[cell.NodeID]*admission.Granter
 	owing    []*admission.Granter
 
 	senders fanout.Set
-	// changed are the routes that the senders have yet to be told, and said is the reach that they were.
+	// changed has the routes not yet pushed to the senders. said is the reachability that they were last told.
 	changed []cell.Route
 	said    msg.Reach
 	// quietUntil is when it starts to answer subscriptions, unless it is ready sooner.
@@ -114,7 +116,8 @@ func (r *Router) end(f *forwarded) {
 	r.stats.Waiting--
 }
 
-// abandon tells the senders at once that nobody will say what became of their attempts.
+// abandon answers every attempt forwarded to a failed hop with Unknown. It must not refuse them: the store
+// may have applied any.
 func (r *Router) abandon(hop cell.NodeID) {
 	for _, f := range r.inOrder {
 		if f.id != 0 && f.hop == hop {
@@ -136,7 +139,8 @@ func (r *Router) Tick(now time.Duration) {
 	r.publish()
 }
 
-// review looks into the attempts that are overdue, and the switches whose end it has not heard of.
+// review asks for newer routes: of cells with overdue attempts, and of cells that were last known to be
+// moving.
 func (r *Router) review() {
 	if r.now >= r.reviewAt {
 		r.reviewAt = r.now + firstProbeGap

@@ -23,16 +23,18 @@ const (
 // hop is a router that a node may send to.
 type hop struct {
 	id cell.NodeID
-	// up says that it has answered, and not been given up since. reach is its last word.
+	// up says that it has answered, and has not been given up since. reach is what it last said of its own way
+	// to the stores.
 	up    bool
 	reach msg.Reach
-	// pingAt is when to ask it for a sign of life, or never if it owes nothing.
+	// pingAt is when to ping it, or never if no answer is outstanding.
 	pingAt time.Duration
 	pings  int
 	timing timing
 }
 
-// rank orders routers by their use. One that is cut off still serves to say so.
+// rank orders routers from least to most useful. One that is cut off ranks above a dead one, since it can
+// tell senders of the cut.
 func (h *hop) rank() int {
 	if !h.up {
 		return -1
@@ -159,7 +161,8 @@ func (r *routers) await(h *hop) {
 	}
 }
 
-// overdue and ask leave it to the site's router, which sees the same attempt go unanswered.
+// overdue and ask do nothing. The site's router sees the same attempt go unanswered, and refreshes its
+// routes at each pulse.
 func (r *routers) overdue(*link, time.Duration) bool { return false }
 func (r *routers) ask(cell.ID)                       {}
 
@@ -220,7 +223,8 @@ func (r *routers) tick() {
 	}
 }
 
-// check counts pings and not time, so a process that was itself paused blames no router.
+// check gives a router up after a number of pings, not after a time. So a process that was itself paused
+// does not take a live router for dead.
 func (r *routers) check(h *hop) {
 	switch {
 	case r.now < h.pingAt:

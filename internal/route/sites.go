@@ -37,8 +37,8 @@ type siteState struct {
 	called time.Duration
 }
 
-// watch looks for a cut of the node's own site. It counts calls and not time, so
-// a process that was itself paused does not blame the network.
+// watch detects that the node's own site is cut off. It counts unanswered probes ("calls"), not time, so a
+// process that was itself paused does not blame the network.
 type watch struct {
 	// at is when the site in turn is next called, unless it has just been heard.
 	at time.Duration
@@ -73,8 +73,9 @@ func (s *stores) drawContact(site *siteState) {
 
 func (s *stores) cutOff() bool { return s.watch.cutOff() }
 
-// reach is not Ready, after a start or a cut, until the connections are made. Stores let a crowd in
-// slowly, and meanwhile each request would wait, and then go round by another store at twice the cost.
+// reach is not Ready, after a start or a cut, until the connections to the stores are made. Stores limit
+// their rate of handshakes. Meanwhile each request would wait, and then be relayed by another store at
+// twice the cost.
 func (s *stores) reach() msg.Reach {
 	switch {
 	case !s.inReach():
@@ -196,7 +197,7 @@ func (s *stores) tickWatch() {
 	s.wakeAt(w.at)
 }
 
-// restWatch has one of many callers call no more until its next pulse.
+// restWatch stops the probes until the next pulse, if the site has too many nodes for all to keep probing.
 func (s *stores) restWatch() {
 	if s.layout.Callers > fewCallers {
 		s.watch.at = never

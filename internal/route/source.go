@@ -11,8 +11,8 @@ import (
 type sources struct {
 	// own is the source in this site. other is used while that is silent, or is zero.
 	own, other cell.NodeID
-	// feeder is the source that routes last came from, and counter the one that was last
-	// asked to count this node's gateways. However many it tries, only one has been.
+	// feeder is the source that routes last came from. counter is the one source that was last asked to count
+	// this node's gateways for status.
 	feeder, counter cell.NodeID
 	// ownSilent and otherSilent say that nothing has come since the last pulse.
 	ownSilent, otherSilent bool

@@ -12,9 +12,9 @@ const (
 	// sweepGap is the least time between two ticks, so that a busy node looks
 	// over its requests some tens of times a second and needs no timer for each.
 	sweepGap = 20 * time.Millisecond
-	// The pulse is all that an idle node does: it renews its subscription and sees
-	// whom it can reach. It starts fast, as the first messages may find no
-	// connection, and slows to about pulsePeriod.
+	// The pulse is the periodic work of an idle node: it renews its subscription to routes, and checks whom it
+	// can reach. The period starts at firstPulse, as the first messages may find no connection, and doubles up
+	// to pulsePeriod.
 	firstPulse  = 200 * time.Millisecond
 	pulsePeriod = 900 * time.Millisecond
 	// never is later than any time.
@@ -29,8 +29,8 @@ type Layout struct {
 	SiteRouters []cell.NodeID
 	// HostRouter, if not zero, is used in their place for as long as it answers.
 	HostRouter cell.NodeID
-	// Callers is how many nodes of the site send as this one does. The fewer they are, the
-	// larger each one's first window, and the more often it can afford to look for a cut.
+	// Callers is how many nodes of the site share the same next hops. The fewer they are, the larger each
+	// one's first window, and the more often each may probe other sites.
 	Callers int
 }
 
@@ -78,13 +78,16 @@ type owner interface {
 	gateways() msg.RouteCoverage
 }
 
-// way leads to the stores: straight there, or through routers. It keeps each link's addr.
+// way is how a node reaches the stores: directly (stores) or through routers (routers). It chooses the
+// address in each link.
 type way interface {
 	// heard notes any message, and heardRoutes one with routes, once they are learnt.
 	heard(from msg.Addr)
 	heardRoutes(from cell.NodeID, m *msg.Routes)
-	// sent notes an attempt, which is not fresh if it repeats one. overdue notes that one sent at a time has had no reply, and reports
-	// whether the store is silent, so that another attempt would only add doubt.
+	// sent notes an attempt. fresh is false for a retry.
+	//
+	// overdue notes that an attempt sent at since has had no reply. It reports whether the store has sent
+	// nothing at all lately, in which case a retry would only be one more attempt of unknown outcome.
 	sent(l *link, fresh bool)
 	overdue(l *link, since time.Duration) (silent bool)
 	// disconnected notes that a connection has closed.
@@ -112,7 +115,7 @@ type uplink struct {
 	stats  Stats
 	// now is the time of the call in progress.
 	now time.Duration
-	// due is no later than any work that waits for a time, but for sweepGap.
+	// due is when the earliest timed work is due. Due delays it to keep ticks sweepGap apart.
 	due, lastTick time.Duration
 
 	routes [cell.Count]cell.Route
@@ -219,7 +222,8 @@ func (u *uplink) learn(route cell.Route) {
 	u.owner.rerouted(route.Cell)
 }
 
-// subscription is the message that asks a source for routes. Only one source is to count the gateways.
+// subscription is the message that asks a source for routes. If counts is set it carries this node's count
+// of gateways, which must go to one source only, or status would count them twice.
 func (u *uplink) subscription(counts bool) *msg.Subscribe {
 	m := &msg.Subscribe{Sum: u.epochSum}
 	if counts {

@@ -29,10 +29,10 @@ const (
 	batchCost      = 4 * batchRequests
 	// turnRequests is the cost that one cell may take before the next has its turn, and that of the smallest batch.
 	turnRequests = 16
-	// A batch takes a request for every peersPerRequest of peers' messages, however slow the last was.
-	// Those may be what made it slow, and then fewer requests would only leave a queue.
-	// A long send gathers more of them, so that rule yields once sending takes peersSendFactor times its allowance.
-	// That is longer than a CPU quota's stop.
+	// A batch takes at least one client request for every peersPerRequest messages from peers, however slow
+	// the last batch was. Those messages may be what made it slow, and taking fewer requests would then only
+	// build a queue. But slow sending lets more of them pile up, so the rule is relaxed once sending takes
+	// peersSendFactor times its allowance. That is longer than a CPU quota stops a process.
 	peersPerRequest, peersSendFactor = 2, 3
 	// batchTime is how long a batch should take. Fewer requests are taken when
 	// they are slow, as they are on a cold cache.

@@ -15,8 +15,8 @@ const (
 	// A Load's rates cover ratePeriods periods, and its distress the last distressPeriods.
 	periodTime                   = 100 * time.Millisecond
 	ratePeriods, distressPeriods = 10, 4
-	// workUnit is how many refusals count as one answer. They cost more than that,
-	// but a slow store attracts them, and must not pass for a busy one.
+	// workUnit is how many refusals count as one answer. A refusal really costs more than that. But a slow
+	// store refuses much, and must not look as if it were doing a lot of work.
 	workUnit = 4
 	// replyBytesPerUnit makes a page of history count for more than a balance.
 	replyBytesPerUnit = 256
@@ -72,7 +72,7 @@ func (e *loadMeter) sent(m msg.Message) {
 	}
 }
 
-// waited may lose one of two waits that are noted at once, which a period can spare.
+// waited notes a wait. Two calls at once may lose the longer wait, which is accurate enough.
 func (e *loadMeter) waited(wait time.Duration) {
 	if int64(wait) > e.wait.Load() {
 		e.wait.Store(int64(wait))

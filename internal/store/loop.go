@@ -11,7 +11,8 @@ import (
 const (
 	// inlineTime is how much of the workers' work the loop does itself in a round.
 	inlineTime = minRound * 7 / 10
-	// minThreadsToKeepOne leaves one for the log's sync and one for everything else.
+	// With minThreadsToKeepOne threads the loop can keep one to itself. That leaves one for the log's sync and
+	// one for everything else.
 	minThreadsToKeepOne = 3
 )
 
@@ -49,7 +50,7 @@ func (s *store) loop(ctx context.Context) {
 	}
 }
 
-// leave ends a goroutine's part in a round. The last to leave passes on for all.
+// leave ends a goroutine's part in a round. The last to finish starts the sync and the sending for all.
 func (s *store) leave() {
 	if s.working.Add(-1) == 0 {
 		s.passOn()

@@ -18,9 +18,11 @@ const (
 	// minRound is how often a store goes round at most. A packet, a sync and a
 	// wake-up each cost as much as several requests, so all in a round share them.
 	minRound = time.Millisecond
-	// hurryTime outlasts a step of a move, from one record to the next, at twice the delay.
+	// While one of its cells is moving a store "hurries": it does not wait to batch. It does so for hurryTime
+	// after each record, which outlasts one step of a move at twice the reference delay.
 	hurryTime = 500 * time.Millisecond
-	// An opening needs a round trip for the writes that were held, and the last record only its sync.
+	// After the open record it hurries for openingTime, one round trip for the writes that gateways held.
+	// After the serving record it needs only servingTime, for that record's sync.
 	openingTime, servingTime = 200 * time.Millisecond, 20 * time.Millisecond
 	// What no client waits for is written to a connection once in minBackgroundGap at most.
 	minBackgroundGap = 25 * time.Millisecond
@@ -33,7 +35,7 @@ const (
 // small and busy. A cell's move waits for neither.
 type pacer struct {
 	window *pace.Window
-	// The store hurries until the clock.Now in hurried, for the cells that have one in moving.
+	// moving has, for each cell, the clock.Now until which it counts as moving. hurried is the latest of them.
 	hurried atomic.Int64
 	moving  [cell.Count]atomic.Int64
 	// hurrying says that the last round was cut short.
@@ -89,8 +91,9 @@ func (p *pacer) round(now time.Duration) time.Duration {
 	return max(p.window.Get(), minRound)
 }
 
-// everyOtherRound is the least gap that lets one round in two pass, however they jitter.
-// A write may take twice as long as a read, so its steps are taken at that pace.
+// everyOtherRound is a gap between one and two rounds long, so that something is done in every second
+// round despite jitter. Syncs and replication go at that pace, since a write has twice the latency budget
+// of a read.
 func everyOtherRound(window time.Duration) time.Duration { return window * 3 / 2 }
 
 // takeSync reports whether the log is to be synced now. If not, the loop owes another round.

@@ -13,11 +13,12 @@ const (
 	// handshakeGap is the least time between the handshakes that one core starts.
 	// Each takes about a third of that.
 	handshakeGap = 2 * time.Millisecond
-	// maxHandshakeGap is what it grows to when those who wait are few beside those being served.
+	// maxHandshakeGap is the longest gap, for when few peers are waiting and many are connected.
 	maxHandshakeGap = 40 * time.Millisecond
-	// busyGap is the gap for busyTime after the node has had a queue, unless most are in line.
+	// For busyTime after requests have queued, the gap is busyGap, unless more peers are waiting than are
+	// connected.
 	busyGap, busyTime = 200 * time.Millisecond, time.Second
-	// maxBusyWait is the wait after which that no longer applies, as an overload may last.
+	// A peer that has waited maxBusyWait no longer gets busyGap, since an overload may last.
 	maxBusyWait = 10 * time.Second
 	// timerSlack is how late a timer may be in a process that has nothing to do.
 	timerSlack = time.Millisecond
@@ -32,19 +33,19 @@ const (
 
 var errCrowded = errors.New("too many peers are connecting")
 
-// handshakeLimiter starts handshakes in the order of their arrival, with the time that
-// the node can spare. It limits their rate and not their number, since a handshake
-// mostly waits for the network, and a slow peer would keep its turn.
+// handshakeLimiter starts handshakes in order of arrival, at a rate that the node can spare. It limits
+// their rate and not their number, since a handshake mostly waits for the network, and a slow peer would
+// keep its slot.
 //
-// A turn is ended by a timer, which waits for a core as requests do. So its being
-// late shows that requests are waiting, and the next turn is put off. But a timer
-// does not wait for packets. So those in line also get only their share of the time,
-// beside the peers that are being served.
+// Each handshake takes a slot ("turn"), which a timer frees. A late timer shows that the cores are busy,
+// and delays the next turn further. A timer does not show time spent on packets, so the gap also grows
+// with the ratio of connected peers to waiting ones. It is not a rate.Limiter, because each gap depends on
+// how late the last one ended.
 type handshakeLimiter struct {
 	// turns has an element for each turn that has not ended, one to a core.
 	turns   chan struct{}
 	maxRest time.Duration
-	// waiting is the length of the line. served is its owner's to keep.
+	// waiting counts the peers that wait for a turn. served counts those connected, and is set by the Net.
 	waiting, served atomic.Int64
 	// busyUntil is in Unix nanoseconds. If the clock steps, it is merely ignored.
 	busyUntil atomic.Int64
