@@ -34,3 +34,9 @@ when it had counted a stale spare of a closed cell (500,000 against a true 471,0
 During a drain, 2 of 3 runs ended `partial`. It waited 10 s for a spare that was still being filled, and meanwhile the move erased other copies that it had yet to roll
 forward, once the one that was to count a cell. It now leaves out spares that a planned move is filling, returns to slow copies instead of waiting for them, and
 lists a third copy that a move took away as `moving`. If a move leaves a cell with fewer than two, it runs again.
+
+## A copy that cannot be read
+
+Keeping damaged copies, and keeping a forced copy's log, were built apart. Together they made a force choose a damaged copy, since that holds the most.
+The force was accepted and recorded as a loss, the cell stayed closed, and a second try chose the same copy. Reports now say that a copy is unsound, and a force
+passes over it (the trace `force_unsound`).

@@ -81,14 +81,14 @@ type puppetCopy struct {
 	learned time.Duration
 	boot    cell.BootID
 	// beneath is set while the copy has only a tail.
-	last, beneath cell.Mark
-	unreached     bool
+	last, beneath      cell.Mark
+	unreached, unsound bool
 	// copying is how long it has been copying the cell, and heard is when it
 	// last reached its home.
 	copying, heard time.Duration
 }
 
-func (p *puppetCopy) complete() bool { return p.beneath == cell.Mark{} }
+func (p *puppetCopy) complete() bool { return p.beneath == cell.Mark{} && !p.unsound }
 
 func newCluster(tb testing.TB, storesPerSite int) *cluster {
 	c := &cluster{tb: tb, topology: &cell.Topology{SiteNames: siteNames}, apart: map[[2]cell.NodeID]bool{}, leader: 2}
@@ -281,7 +281,7 @@ func (c *cluster) act(s *puppet, p *puppetCopy) {
 	case r.State != cell.CatchingUp || p.last.Epoch == r.Epoch:
 	case self == r.Plan.Home:
 		source := c.peer(s, r, r.Plan.Source)
-		if r.Forced == r.Epoch && !p.complete() {
+		if r.Forced == r.Epoch && p.beneath != (cell.Mark{}) {
 			p.last, p.beneath = cell.Mark{}, cell.Mark{}
 		}
 		if source != nil {
@@ -310,18 +310,18 @@ func (c *cluster) followHome(s *puppet, p, home *puppetCopy) {
 		}
 		c.copies++
 	}
-	p.last, p.beneath, p.copying = home.last, cell.Mark{}, 0
+	p.last, p.beneath, p.copying, p.unsound = home.last, cell.Mark{}, 0, false
 }
 
 func (c *cluster) report(s *puppet, id cell.ID) msg.Report {
 	p := &s.cells[id]
 	r := &p.record
 	report := msg.Report{
-		Cell: id, Epoch: r.Epoch, Boot: p.boot, Beneath: p.beneath, Last: p.last, Complete: p.complete(), Unreached: p.unreached,
+		Cell: id, Epoch: r.Epoch, Boot: p.boot, Beneath: p.beneath, Last: p.last, Complete: p.complete(), Unreached: p.unreached, Unsound: p.unsound,
 		Marked:    r.State == cell.CatchingUp && p.last.Epoch == r.Epoch,
 		LeaseOver: !r.State.Active() && (s.ID != r.Standby.Store || c.now-p.learned >= leaseTime),
 	}
-	if p.complete() {
+	if p.beneath == (cell.Mark{}) {
 		report.Applied = p.last
 	}
 	if !r.State.Active() || r.Home != (cell.Proc{Store: s.ID, Boot: p.boot}) {

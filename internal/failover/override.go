@@ -110,7 +110,7 @@ func keptByForce(c *msg.Report) cell.Mark {
 }
 
 // forcedCopy returns the named sealed copy, or else the one that keeps the most.
-// An empty copy must be asked for by name.
+// An empty copy must be asked for by name, and an unsound one could never open the cell.
 func (d *draft) forcedCopy(r cell.Record) (*store, *msg.Report, error) {
 	if d.Store != "" {
 		s, err := d.namedStore(d.Store)
@@ -121,21 +121,27 @@ func (d *draft) forcedCopy(r cell.Record) (*store, *msg.Report, error) {
 		if !sealed || !s.up() {
 			return nil, nil, refuse(CodeNotNow, "%s is not up with a sealed copy of cell %d", s.Name, r.Cell)
 		}
+		if report.Unsound {
+			return nil, nil, refuse(CodeNotNow, "the copy of cell %d on %s is damaged or cannot be read", r.Cell, s.Name)
+		}
 		return s, report, nil
 	}
 	best, most := d.nobody, new(msg.Report)
+	better := func(s *store, report *msg.Report) bool {
+		return s.up() && !report.Unsound && keptByForce(most).Less(keptByForce(report))
+	}
 	for _, s := range d.stores {
-		if report, sealed := d.fresh(r, s.ID); sealed && s.up() && keptByForce(most).Less(keptByForce(report)) {
+		if report, sealed := d.fresh(r, s.ID); sealed && better(s, report) {
 			best, most = s, report
 		}
 	}
 	for _, s := range d.stores {
-		if report, sealed := d.fresh(r, s.ID); !sealed && s.up() && keptByForce(most).Less(keptByForce(report)) {
+		if report, sealed := d.fresh(r, s.ID); !sealed && better(s, report) {
 			return nil, nil, refuse(CodeNotNow, "%s holds the most of cell %d, and has not sealed yet; try again, or name a store", s.Name, r.Cell)
 		}
 	}
 	if best == d.nobody {
-		return nil, nil, refuse(CodeUnsafe, "no store that is up has any data of cell %d; naming a store would reopen the cell empty", r.Cell)
+		return nil, nil, refuse(CodeUnsafe, "no store that is up has any sound data of cell %d; naming a store would reopen the cell empty", r.Cell)
 	}
 	return best, most, nil
 }

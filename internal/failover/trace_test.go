@@ -34,6 +34,7 @@ import (
 //	fixed DURATION STORE…        their CPU time in a second with no load
 //	disk COPIES STORE…           these stores' disks hold so many cells
 //	stores                       each store's roles and CPU time, and what the disks could not absorb
+//	spoil CELL STORE…            these copies keep their logs, but their states cannot be read
 //	write CELL STORE…            adds an entry to these stores' logs
 //	elect SITE, lose-controller, add-store SITE
 //	restart-controller, back-up, restore-controller   all five members, on their disks or on the backup
@@ -123,6 +124,12 @@ func (s *script) do(words []string) {
 		s.boots++
 		p := &s.named(args[0]).cells[cellID(args[1])]
 		*p = puppetCopy{record: p.record, boot: s.boots}
+	case "spoil":
+		for _, name := range args[1:] {
+			s.boots++
+			p := &s.named(name).cells[cellID(args[0])]
+			p.boot, p.unsound = s.boots, true
+		}
 	case "write":
 		for _, name := range args[1:] {
 			s.named(name).cells[cellID(args[0])].last.Position++

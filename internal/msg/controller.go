@@ -80,6 +80,8 @@ type Report struct {
 	Fetched uint64
 	// Home is set by the acting home of an open or serving cell.
 	Home *HomeReport
+	// Unsound says that the copy is damaged or cannot be read, and so is not Complete.
+	Unsound bool
 }
 
 // HomeReport is what only a home knows.
@@ -172,6 +174,7 @@ func CodeReport(c *codec.Coder, r *Report) {
 	codec.Bool(c, &r.Unreached)
 	codec.Uint(c, &r.Fetched)
 	codec.Optional(c, &r.Home, codeHomeReport)
+	codec.Bool(c, &r.Unsound)
 }
 
 func codeHomeReport(c *codec.Coder, h *HomeReport) {
