@@ -112,3 +112,8 @@ average of 60 to 130:
 
 The controller still has five memories of failure: a store's probation, a link's, a pair's setbacks, slowness, and a cell's dead ends. Planned moves now read
 them in two places, `unfit` and `untrusted`, but they were not merged.
+Four are one type, `detect.Trust`, so putting them in one table would remove no rule. A real merge changes behaviour: a restart ends the probation for
+slowness but starts that for flapping, and a dead end is a fact about one cell's logs, which as a pair's setback would turn their other cells away.
+
+A spare that fits nowhere was once moved between two full stores each minute. With room measured first, one 400 MB cell and 240 MiB free on both
+candidates, its record did not change in 215 s. A quota that `statfs` does not show is still found only by trying.
