@@ -13,7 +13,7 @@ const (
 	// handshakeGap is the least time between the handshakes that one core starts.
 	// Each takes about a third of that.
 	handshakeGap = 2 * time.Millisecond
-	// maxHandshakeGap is the longest gap, for when few peers are waiting and many are connected.
+	// maxHandshakeGap is the longest gap, for when few peers are waiting and many are active.
 	maxHandshakeGap = 40 * time.Millisecond
 	// For busyTime after requests have queued, the gap is busyGap, unless more peers are waiting than are
 	// connected.
@@ -39,13 +39,13 @@ var errCrowded = errors.New("too many peers are connecting")
 //
 // Each handshake takes a slot ("turn"), which a timer frees. A late timer shows that the cores are busy,
 // and delays the next turn further. A timer does not show time spent on packets, so the gap also grows
-// with the ratio of connected peers to waiting ones. It is not a rate.Limiter, because each gap depends on
+// with the ratio of active peers to waiting ones. It is not a rate.Limiter, because each gap depends on
 // how late the last one ended.
 type handshakeLimiter struct {
 	// turns has an element for each turn that has not ended, one to a core.
 	turns   chan struct{}
 	maxRest time.Duration
-	// waiting counts the peers that wait for a turn. served counts those connected, and is set by the Net.
+	// waiting counts the peers that wait for a turn. served counts those that have lately sent something.
 	waiting, served atomic.Int64
 	// busyUntil is in Unix nanoseconds. If the clock steps, it is merely ignored.
 	busyUntil atomic.Int64
