@@ -16,7 +16,7 @@ const (
 	// maxHandshakeGap is the longest gap, for when few peers are waiting and many are active.
 	maxHandshakeGap = 40 * time.Millisecond
 	// For busyTime after requests have queued, the gap is busyGap, unless more peers are waiting than are
-	// connected.
+	// active.
 	busyGap, busyTime = 200 * time.Millisecond, time.Second
 	// A peer that has waited maxBusyWait no longer gets busyGap, since an overload may last.
 	maxBusyWait = 10 * time.Second
