@@ -18,7 +18,7 @@ Its first figures, with its own load generator, on a 32-core machine that ran no
 Only one site was cut in each of these. All five were cut in turn only on a shared machine, where the checker passed but the times
 (0.96 to 5.0 s) measured the other work on it.
 
-[Performance](../docs/performance.md) has it beside the final code, both under [the later generator](load-generator.md). It does far
+[Performance](results-one-machine.md) has it beside the final code, both under [the later generator](load-generator.md). It does far
 worse there at 150,000/s: the first cut of a run took 0.94 to 1.97 s, and later ones up to 8.7 s. It is at its limit at that rate
 before any cut, the host was busier, and five cuts in a row leave it no time to recover. So that comparison shows spare CPU more than
 a faster protocol. [At a low rate](outage.md#on-real-processes) the protocol's changes are worth about 0.1 s.

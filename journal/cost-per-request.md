@@ -3,7 +3,7 @@
 **Problem.** The aim was 60 µs of server CPU a request, and 300,000 requests/s on 32 cores. The first run of `baseline` at 100,000/s
 took 263 µs and fell seconds behind. A first round of tuning reached 93 µs. A second replaced goroutines with loops in
 [the gateway](gateway-front-end.md) and [the store](wire-writes.md#a-stores-loop), and took [reads out of Pebble](storage-state.md#reads-from-memory).
-[Performance](../docs/performance.md) has the figures.
+[Performance](results-one-machine.md) has the figures.
 
 ## What the first profile showed
 

@@ -224,7 +224,7 @@ To prove the checker, six of the simulator's mutants were built into real nodes:
 | `key-once` | 7,941 entries doubled |
 | `credit-once` | 2 transfers settled wrongly, and money not conserved |
 
-[The results](../docs/drills.md#results) are for `a4a2fd0`. Before that, `ffc5a33` passed `ci` and 1,111 random faults, with a slowest resume of 5.4 s,
+[The results](results-faults.md#drills) are for `a4a2fd0`. Before that, `ffc5a33` passed `ci` and 1,111 random faults, with a slowest resume of 5.4 s,
 and the script's 258 checks. This client found no wrong answer in it either, in 293 faults and 2.1 million requests. Its slowest resume was 10.7 s, for a cut under 10%
 loss at twice the delay. No drill had had three stores in a site, where routes take another path, so `random-three-stores` was added.
 
@@ -232,7 +232,7 @@ On the crowded machine up to 0.9% of answers came over a second after their time
 the cores and with no gateway frozen, the latest was 0.09 s over.
 
 After the throttle was replaced, another pair was written in the same way, and caught all 15 faults that were planted in a record.
-[The results](../docs/drills.md#results) are theirs. They found no wrong answer, and these other things:
+[The results](results-faults.md#drills) are theirs. They found no wrong answer, and these other things:
 
 - Slowing handshakes at a busy store had no end. With 200 gateways a site and a lasting storm, a healed site's last gateway wrote after
   27.3 s on `c9301c6`, against 13.9 s without the rule. Ending the rule after a wait of 10 s made it 16.8 s. Each is one run.

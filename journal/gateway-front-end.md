@@ -72,7 +72,7 @@ Further loops would have spread only the reading, and would have had to move con
 more than 64 requests or answers shares them with another thread for each further 64, and waits for those (`030fd80`). There is still
 one beat, and one write to each store.
 
-| [One hot account](../docs/performance.md#one-hot-account), 3 s a run | Writes/s | Gateway, µs |
+| [One hot account](results-one-machine.md#one-hot-account), 3 s a run | Writes/s | Gateway, µs |
 |---|---|---|
 | No sharing | 69,800 | 26 |
 | **Portions of 64 (kept)** | 97,400 and 95,000; 96,800 and 97,800 with two gateways a site | 29 and 32; 29 and 30 |

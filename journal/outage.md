@@ -11,7 +11,7 @@ cuts. So every figure here is simulated time, from the real cores on the lab's r
     go test ./internal/sim -run '^$' -bench Outage -benchtime 100x
 
 That is 100 cuts, 20 of each site, over 60 cells that cover every placement. It shows what the protocol costs.
-[Performance](../docs/performance.md) has what real processes do at peak.
+[Performance](results-one-machine.md) has what real processes do at peak.
 
 ## The first design's timeline
 
@@ -128,7 +128,7 @@ All of it ran on four cores of a busy machine, 47 to 88% used during the cut. No
 | of which until the leader's first proposal | 191, 254, 203, 201, 225 | 208, 264, 181, 258, 312 |
 
 From that proposal to the median answer now takes 187 to 214 ms, and took 267 to 353. **The 0.37 s aim is missed in these
-runs**, by 8 ms at best; [Performance](../docs/performance.md) has a whole machine's figures. The spread is in the verdict. With probes every 100 ms and five cuts in a row the cores
+runs**, by 8 ms at best; [Performance](results-one-machine.md) has a whole machine's figures. The spread is in the verdict. With probes every 100 ms and five cuts in a row the cores
 were saturated, members stalled for up to 240 ms, and the detector lengthened its wait as it is meant to: the nearest-site
 median was 384 to 720 ms, against 457 to 802 switched off. What is left is 150 ms of silence and hops that each carry a decision.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 The design is for 1,000 one-core machines, and the lab shares one kernel, one page cache and one clock among all its nodes. So it
-cannot drop unsynced data, jump one node's clock, or charge a store for 2,000 real peers. [Scale](../docs/scale.md) has the present
+cannot drop unsynced data, jump one node's clock, or charge a store for 2,000 real peers. [Scale](results-many-machines.md) has the first release's
 results. This file has what the machines showed that the lab had not.
 
 Machines were scarce. On 2027-01-05 the provider refused six requests, for 16 to 49, before it gave 6. Adding to those gave about 85%

@@ -35,4 +35,4 @@ batch, and only some acknowledgements are saved.
 
 Batching needs hundreds of requests a second on each link, and so relays that each serve only a few stores. But then a gateway needs a link to every
 relay, and the relay pays the four packets for a lone request that the store paid. The machines would do more as stores. At
-[ten times the size](../docs/overload.md#at-ten-times-the-size) the number of connections, and not packets, makes the case for relays.
+[ten times the size](results-overload.md#at-ten-times-the-size) the number of connections, and not packets, makes the case for relays.

@@ -1,7 +1,7 @@
 # A late push, many moves, and a lock that 2,000 gateways queued for
 
 All runs had 2,000 gateway processes and 2,000 requests/s on sixteen cores of a shared machine, unless they say otherwise.
-[Overload](../docs/overload.md#routing-with-2000-gateways) has the present figures.
+[Later runs](results-overload.md#routing-with-2000-gateways) have the first release's figures.
 
 ## A late push
 
@@ -41,7 +41,7 @@ median push was 128, 187 and 135 ms before, and 122, 178 and 199 ms after. No ru
 
 ## Every gateway at once
 
-On [560 machines](../docs/scale.md#the-large-run) a restart of all gateways failed 224,333 attempts, and the last had its routes after 11 s. We took that for
+On [560 machines](results-many-machines.md#the-large-run) a restart of all gateways failed 224,333 attempts, and the last had its routes after 11 s. We took that for
 the line of handshakes. We no longer had the failures' codes, so two labs stood in, on 11 cores of a shared machine. In both the generator was patched to ask
 `/readyz` about as often as a trial's does (`readyGap` of 500 µs).
 

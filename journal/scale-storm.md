@@ -6,7 +6,7 @@ first two.
 ## The problem, and how it was made to happen
 
 A site is cut while the other four are about 75% busy, and callers give up after 250 ms and retry at once, up to five times the rate.
-[Overload](../docs/overload.md#measurements) has today's setting. The runs up to "Real stores" shared their machine with other work.
+[Overload](results-overload.md) has the later setting. The runs up to "Real stores" shared their machine with other work.
 
 With the protections removed (`be64c8f`: one unbounded queue, no pace, no bound on apply lag, no merging), the cells reopened and the
 cluster then never recovered. From the third second it served **nothing** of 22,000 attempts a second, apply lag grew by a second each

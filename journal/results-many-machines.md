@@ -1,0 +1,121 @@
+# The first release on many machines
+
+These runs are of the commits that they name, and their commands are as they were then. [Results](../docs/results.md) has the current ones.
+
+These figures come from one-core, 4 GiB virtual machines (AMD EPYC, Linux) in five sites, with the [lab's round trips](../docs/lab.md#the-network)
+and HTTPS. Each row is one run. [Performance](results-one-machine.md) has the figures for one large machine.
+
+**The machines are slow at networking.** Their traffic goes through a tunnel on their own core, which costs about 100 µs a packet. A
+store's process uses about a fifth of a host that is full. Processors differ by up to a factor of two, from host to host and hour to hour. So
+these runs say more about behaviour than about speed. The journal has [what they revealed](real-machines.md), and
+[every run of the large plan](large-runs.md).
+
+## The large run
+
+**No write was lost or doubled, no read was stale, and no cell had two writers.** Every cell took writes again within seconds of each fault, and none went over
+7.7 s without one. **But the checker's `writes_resume` failed,** because its outage lasts until no later probe fails, and a full store refused
+probes as a site returned.
+
+It ran `peak.json` at commit `c9301c6` on 560 machines, not the 1,000 that the design is for: 5 members, 80 stores, 420 hosts for 2,000 gateways, and 55 load
+hosts, of which 10 sent the probes. It had 40 million users and 400 million entries. The rate was 25,000 requests/s, not 150,000, which these machines
+[cannot carry](large-runs.md#why-not-150000-requestss). Probes 200 ms apart added 6,400 writes a second. That kept the median store's host 69% busy and the
+fullest 94%, before any fault.
+
+| In the steady part | |
+|---|---|
+| Latency, p50 / p99, network included | reads 54 / 127 ms, writes 125 / 266 ms |
+| Failed attempts | 0 |
+| The worst standby's apply lag | 103 ms at the median, 189 ms at most |
+| A process's CPU, median | store 20%, member 12%, gateway 0.9% of a core |
+| Most memory, over the whole run | store 844 MiB, member 90 MiB, gateway 35 MiB |
+
+A fault stops about 102 cells. The gaps are the longest between a surviving site's writes to a cell, and include a probe interval. The cut took
+seconds to reach every machine. It and the power loss were ended 7 to 9 s before their steps were, so those columns include the start of the return.
+
+| | The leader's site frozen, with a storm | A site cut off, and the leader killed | A site loses power |
+|---|---|---|---|
+| Gap in the 100th, 51st and 10th slowest cell | 0.48, 0.58, 0.73 s | 1.10, 1.59, 2.19 s | 0.84, 1.00, 3.00 s |
+| Gap in the slowest cell | 0.82 s (aim 1.5) | **3.41 s** (aim 3) | **5.83 s** (aim 3), in the return |
+| [Write outage](../docs/testing.md#the-outage) | 0.89 s | 16.7 s from the step's start; the first cell was isolated at 13.1 | **55.6 s** |
+| Failed attempts at surviving sites | 94,473 | 175 | 1,185 |
+| The same in the return | 1,631 | 1,852 | 8,796 |
+| Push to the last gateway's confirmation, median / most | 84 / 92 ms | 160 / 208 ms | 185 / 334 ms |
+| The worst standby's apply lag, most | 0.27 s | 1.2 s | 11 s, and 41 s in the return |
+| From the end of the step to full redundancy | 36 s | 38 s | over 60 s |
+
+- **The storm** reached 43,000 attempts a second, and 24,800 were served on average. No cell moved for it.
+- **In the power loss,** a store was found [slow](../docs/failover.md#slow-stores), and its cells were moved. Some needed a snapshot. That and the site's return filled
+  a neighbour, which served almost nothing for 8 s and was declared dead.
+- **All 2,000 gateways were killed and started at once** in the last step. No cell moved, but 224,333 attempts failed, retries included, and the last had
+  its routes after 11 s. In [a lab](scale-routing.md#every-gateway-at-once), over nine tenths of such failures reached no gateway. Restart them a few at a time.
+
+## The same plan on 250 machines
+
+The gateways shared 110 hosts, and all else was as above. The runs were on different machines.
+
+| Commit | Stores' hosts, busy: median, most | Slowest cell's gap: frozen, cut, power loss | Failed at surviving sites in those steps | Checker |
+|---|---|---|---|---|
+| `c9301c6` | 65, 91% | 1.37, 3.07, 1.26 s | 100,653, 0, 0 | passed, on 13 million attempts. The cut's step killed no leader |
+| `4394b01` | 68, 91% | 1.96, 2.09, 1.77 s | 416,693, 1,155, 1 | **`writes_resume` broken**: a probe failed 45.6 s into the cut's step |
+
+In the second, a store was again found slow during the cut, and full stores shed while a snapshot was copied. So **leave the fullest store room**: with a site
+gone, these hosts were over 90% busy.
+
+**The release itself did not run on many machines.** Unlike those commits, it [paces copying](../docs/overload.md#copying) by a store's queue, and does not take a healed link's
+backlog for a queue. On one machine that [removes such failures](copying.md).
+
+## Capacity
+
+Reference traffic without probes, for 30 to 45 s. Each store had the same amount of data in the last two rows.
+
+| Stores | Gateways | Users | Commit | Offered a second | Served | For each store | Failed attempts | Write p99 |
+|---|---|---|---|---|---|---|---|---|
+| 5 | 64 to 79 | 2 million | `6ac6535` | 20,000 | 19,700 | 3,900 | 12 in 15 s | 831 ms |
+| 5 | 64 to 79 | 2 million | `6ac6535` | 30,000 | 21,800 | 4,400 | 206,759 in 15 s | 20 s, with retries |
+| 20 | 64 to 79 | 2 million | `6ac6535` | 64,000 | 63,900 | 3,200 | 0 | 551 ms |
+| 15 | 2,000 | 7.5 million | `6863cd0` | 20,000 | 19,870 | 1,320 | 42 in 25 s | 1.4 s |
+| 80 | 2,000 | 40 million | `8833564`, before its rebase | 70,000 | 66,800 | 835 | 717,301 in 25 s | 17 s, with retries |
+
+No cell moved for a fault in the seconds measured. **Capacity is not linear.** Twenty stores carry at least 80% of four times what five do, but 80 carry at most 63% of what 15 would
+suggest. A store with four cells and a hot account fills long before one with three, and the fewer requests a link carries, the more packets each costs. The gateways'
+hosts were nearly full in the last two rows as well.
+
+## Power loss, a cut, and clocks that jump
+
+Five members, stores and gateways, each on its own machine, with a million users and 2,000 requests/s (`power.json`, commit `aa531a3`).
+A power loss drops whatever was not synced: a control file, written just before the site's, was gone. The table has the longest gap in a
+surviving site's writes to a cell, with probes 500 ms apart. Each run had 2 million attempts, and `cellgate verify` found the data sound after it.
+
+| Fault | 3 load hosts | 6 load hosts |
+|---|---|---|
+| Wall clocks jump by 3 to 12 hours, either way, in four sites, and back; no failure and no move | 0.69 s | 0.67 s |
+| A site cut off | 0.96 s | 1.00 s |
+| A site loses power | 1.03 s | 1.00 s |
+| Two stores, home and standby to each other, are down for about 9 s | 14.2 s | 12.1 s |
+| Everything is down for about 13 s | 22.1 s | 18.7 s |
+| Checker | **`writes_resume` broken** | passed |
+
+In the first run, probes still failed 39.6 s after everything lost power, when the step ended. All of those came from one load host that had no
+CPU to spare, so the generator is the probable cause. No write was lost in either.
+
+## Thirty minutes of loss
+
+Fifteen such machines each lost 2% of what they sent, to clients too, with 20 ms of jitter in a round trip (`soak.json` at 12,000
+requests/s, commit `6ac6535`). The stores' hosts were 65 to 74% busy, and the gateways' up to 86%.
+
+| | |
+|---|---|
+| Sites or stores declared dead | 0 |
+| Changes of leader | 0 |
+| **Stores declared stalled** | **1**, after 22 minutes. Its 103 cells failed over, and were back 32 s later. It reported a wait of over 2 s, whose cause was not found |
+| Failed attempts | 16,418 of 23.2 million |
+| Longest gap in one cell's writes | 9.8 s |
+| Checker | passed |
+
+## The deployment guide
+
+The [guide](../docs/deployment.md) brought up five sites on 15 machines, from an archive that `scripts/release` built in a fresh clone. The machines
+do not boot with systemd, so each ran a minimal Debian 12 under `systemd-nspawn`, on its own network. The units started, and the status, the
+import and the read worked.
+
+The guide's upgrade was followed in 15 such containers on one machine, under load. Restarting a member or a store failed no request.

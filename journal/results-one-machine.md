@@ -1,0 +1,179 @@
+# The first release on one machine
+
+These runs are of the commits that they name, and their commands are as they were then. [Results](../docs/results.md) has the current ones.
+
+The figures are for commit de77c0e, unless they name another, with every node on its default settings. They come from a [lab](../docs/lab.md) on a virtual machine with
+32 AMD EPYC vCPUs, 125 GiB, Linux, ext4 and Go 1.26. The nodes, the proxies between sites and the load generator share it. Links
+between nodes use TLS, and clients use plain HTTP. Every run under load passed [the checker](../docs/testing.md).
+
+`baseline` stands for d1c83e2, the first commit that ran end to end. Its runs alternated with these, three of each, and
+[both used the newer generator and checker](../docs/testing.md#bench). The machine ran nothing else, but its host had other tenants, who at
+times took its cores. Those runs are kept, and marked †: the vCPUs waited for the host for over 5% of the run.
+
+## Summary
+
+| Figure | Target | Measured | `baseline` | |
+|---|---|---|---|---|
+| Write outage at 150,000/s, controller's leader elsewhere, worst of 12 cuts | 0.9 s, aim 0.7 | 0.645 s | 11.2 s, overloaded | met |
+| The same with the leader in the cut site, worst of 3 | 1.2 s, aim 0.7 | 0.657 s | 5.5 s | met |
+| The same from the nearest site, median over cells | aim 0.37 s | 0.371 to 0.613 s | 0.60 to 1.21 s | **missed** |
+| Failed requests at surviving sites, in those 15 cuts | 0 | 0 | 520,332 | met |
+| Longest pause in a planned move, at 100,000/s | 0.4 s, none failed | 0.185 s, none failed | 0.300 s, 3 failed | met |
+| p99 above the network's floor at 150,000/s | 10 ms | reads 7.9 to 31 ms, writes 15 to 53 | 111 to 1,383 ms | **missed** |
+| Server CPU per request at 150,000/s | half of PostgreSQL and HAProxy: 76 µs | 54 to 63 µs | 107 to 111 µs | met |
+| Highest rate with 40 million users, p99 within 50 ms of the floor (457c7b4) | 300,000/s | 200,000/s, in one run of three | 60,000/s, in two | **missed** |
+| Writes to one account | 100,000/s | 93,700 to 97,500/s | 92,100 to 96,200/s | **missed** |
+
+The journal has the profiles and the designs tried, for [the outage](outage.md), [latency and rate](latency-and-rate.md),
+[the hot account](gateway-front-end.md) and [CPU](cost-per-request.md). The commands below use these flags:
+
+```sh
+LAB="--stores 1 --gateways 1"                     # for each site
+SMALL="--users 1000000 --entries 2000000"
+```
+
+## A site is cut off
+
+![Requests a second and latency while site e is cut off](images/cut.svg)
+
+At 150,000 requests/s, site e is cut off for 6 s. The dip is the fifth of the traffic that goes to its gateway until `/readyz` fails.
+The peaks of several seconds are that site's own callers, whom it held until they timed out or the cut healed. The outage in this
+run (457c7b4 †), which the table leaves out, was 0.414 s, and 0.350 s from the nearest site.
+
+```sh
+cellgate bench $LAB $SMALL --rate 150000 --warmup 3s --duration 3s --cut e --failback 10s --series cut.csv
+scripts/plot-series cut.csv 8 14 > cut.svg
+cellgate bench $LAB $SMALL --rate 150000 --warmup 4s --duration 6s --cut each --cut-for 3s --failback 6s
+```
+
+Seconds until the slowest cell takes writes from every surviving site, [probe interval included](../docs/testing.md#the-outage). The
+nearest-site median is in brackets, and * marks the leader's site. The short `--failback` starts each later cut while cells are still
+returning from the last.
+
+| | a | b | c | d | e | Failed at survivors | Not sent to survivors |
+|---|---|---|---|---|---|---|---|
+| Cellgate | 0.416 (0.37) | 0.454 (0.40) | 0.543* (0.47) | 0.515 (0.44) | 0.517 (0.44) | 0 | 0 |
+| Cellgate † | 0.484 (0.41) | 0.520 (0.46) | 0.565 (0.48) | 0.645 (0.52) | 0.657* (0.61) | 0 | 0 |
+| Cellgate | 0.485 (0.39) | 0.497 (0.44) | 0.565 (0.49) | 0.575 (0.44) | 0.526* (0.48) | 0 | 0 |
+| `baseline` † | 1.37 (0.66) | 1.06* (0.76) | 7.21 (0.65) | 5.53* (1.16) | 11.21 (1.21) | 283,196 | 1,308,450 |
+| `baseline` † | 1.88 (0.93) | 1.96* (0.98) | 1.48 (1.04) | 4.92* (1.15) | 9.77 (1.13) | 138,531 | 2,236,228 |
+| `baseline` | 0.94 (0.60) | 0.90* (0.64) | 1.46 (0.78) | 3.22* (0.87) | 5.96 (0.84) | 98,605 | 299,737 |
+
+`baseline` cannot carry this rate through a cut on this machine, so its times are mostly overload. A cut-off site's own gateway holds its callers,
+and the generator had no connection for 197,000 to 217,000 requests to it in each of Cellgate's runs.
+
+On the same round trips, one nearly idle group of etcd 3.4, tuned as tightly as its docs advise, took a median of 1.29 s to accept
+a write at the nearest site after its leader was cut off. Ten trials ranged from 1.10 to 1.87 s.
+
+The planned move is `cellgate site evacuate e`, which moves 103 cells in 12 s, under seven `cellgate load` processes that share
+100,000 requests/s. The pause is the longest gap in any cell's writes that `cellgate check` found: 0.181, 0.155 and 0.185 s, against
+0.282, 0.300† and 0.239 s for `baseline`, which failed one request in each run.
+
+## Latency and rate
+
+Reference traffic. Each cell has the p99 above the floor in ms, for reads and then writes. The first row is the steady phase of the
+runs above. The rows with 40 million users have 60 million entries, 18 GB that fit in the page cache, on the default lab of two stores
+and two gateways a site. They are for 457c7b4, with the rates in order on a fresh copy of the seeded lab. Their `baseline` runs were made earlier, beside 9b79cac.
+
+```sh
+BIG="--dir big --users 40000000 --entries 60000000"
+cellgate lab seed $BIG && cellgate lab up --dir big
+cellgate bench $BIG --rate 260000 --cut none --warmup 3s --duration 6s    # the first with --warmup 10s
+```
+
+| Requests/s | Users | Run 1 | Run 2 | Run 3 | Server CPU per request |
+|---|---|---|---|---|---|
+| 150,000 | 1 million | 7.9, 15 | 31, 53 † | 8.4, 16 | 61 to 69 µs |
+| 200,000 | 40 million | 309, 404 † | 34, 59 | 27, 48 | 80 to 83 µs |
+| 260,000 | 40 million | 331, 377 | 65, 83 | 41, 55 | 64 to 66 µs |
+| 300,000 | 40 million | 806, 839 | 489, 504 | 166, 189 | 57 to 63 µs |
+| `baseline`, 150,000 | 1 million | 1,370, 1,383 † | 1,329, 1,370 † | 111, 123 | 120 to 127 µs |
+| `baseline`, 60,000 | 40 million | 31, 59 | 18, 37 | 21, 41 † | 302 to 312 µs |
+| `baseline`, 100,000 | 40 million | 87, 163 | 68, 132 | 52, 115 † | 183 to 189 µs |
+
+No request failed. At 300,000/s the machine is full, and [runs differ tenfold](latency-and-rate.md#is-the-top-rate-worse-with-levels). Run 1 served only
+267,000/s, and 230,125 requests were not sent.
+
+### Longer runs
+
+These last long enough for the stores to flush and compact. Each is one run of 9b79cac at 150,000/s with 40 million users and `$LAB`, started
+cold with a warm-up of 10 s. The disk had no room for 400 million entries.
+
+| Entries | `--duration` | Read above floor, p50 / p99 | Write | Failed; not sent | CPU per request | Largest store |
+|---|---|---|---|---|---|---|
+| 60 million, 18 GB | 110 s | 6.4 / 40 ms | 15 / 118 ms | 0; 0 | 82 µs | 2,584 MiB |
+| 220 million, 58 GB † | 140 s | 211 / 1,440 ms | 288 / 1,673 ms | 123,500; 2,721,080 | 75 µs | 2,784 MiB |
+
+The second served only 134,000/s. The host took 30% of the machine during it, and it was not repeated, so the latency at that
+much history is unknown.
+
+## CPU per request
+
+70% balance reads and 30% deposits, Zipf 0.99. Cellgate's figure covers gateways, three copies and the controller. The databases have two
+copies, no delay between them, 16 clients and two cores in all, which is their cheapest setting that we found. PostgreSQL and HAProxy
+ran in turn with 9b79cac, which took 58 to 63 µs, and etcd after them, under a harness that is not in this repository.
+
+```sh
+cellgate bench $LAB $SMALL --workload peers --rate 150000 --cut none --warmup 4s --duration 6s
+```
+
+| System | Requests/s | µs per request, each run | Gateways + stores + controller, last run |
+|---|---|---|---|
+| Cellgate | 150,000 | 54, 63, 60 | 34 + 23 + 3 |
+| Cellgate (9b79cac) | 50,000 | 98 | 38 + 52 + 8 |
+| `baseline` | 150,000 | 110, 107†, 111 | 63 + 44 + 5 |
+| PostgreSQL 18.6 with a synchronous standby | 12,200 to 13,000 | 141†, 130, 132 | |
+| HAProxy 2.6 alone, 64 connections | 41,000 to 47,000 | 23†, 21, 24 | |
+| etcd 3.4 | 1,400 | 1,293 | |
+
+PostgreSQL behind HAProxy therefore costs 151 µs at best. Cellgate is this cheap only when it is busy, since a packet or a sync costs
+the same however many requests it carries. For that reason it misses the target at 50,000/s, and also when the load is
+[spread over twice the nodes](latency-and-rate.md#the-highest-rate).
+
+## One hot account
+
+4,096 callers at the account's home site, with the standby 30 ms away. The rate is the callers divided by the latency, whose median is
+the round trip plus 11 to 13 ms. Three runs gave 97,501, 94,012 and 93,740 writes a second. `baseline` is as fast, with 94,040, 92,056 and 96,191.
+
+```sh
+cellgate lab up $LAB --dir hot && cellgate cell move 124 --home a --standby b --dir hot    # the cell of user-0
+cellgate bench --dir hot --workload hot --users 100 --cut none --warmup 3s --duration 8s
+```
+
+## Other calls
+
+This section is for 9b79cac. One caller at that account's home site, after each of three such runs had left it a million entries. Reads were timed 50 times a run,
+transfers 20 and `status` 5. The 2 ms of a read is the gateway's beat.
+
+| Call | Median, ms | Slowest, ms |
+|---|---|---|
+| Balance | 2.1 | 3.1 |
+| A page of 20 entries: the newest, or among the oldest tenth | 2.0 | 3.5 |
+| A page of 1,000, likewise | 2.1 to 2.4 | 5.2 |
+| A transfer's answer | 34 to 35 | 36 |
+| From its debit to its credit, by the entries' times | 81 to 93 | 137 |
+| Until its status reads `completed` | 266 to 271 | 356 |
+| `cellgate status` | 34 to 37 | 48 |
+
+The next commands ran twice, on 14 cores of a like machine that was busy with other work, on a new lab with `$LAB`.
+
+| Seconds, by accounts | 1,000 | 1 million | 40 million |
+|---|---|---|---|
+| `cellgate import --dry-run` | 0.02, 0.02 | 0.6, 0.5 | 27, 31 |
+| `cellgate import` | 0.5, 0.5 | 2.5, 2.7 | 110, 107 |
+| `cellgate verify` | 8.7, 8.4 | 12, 12 | 177, 174 |
+| `cellgate status` | 0.04, 0.03 | 0.03, 0.03 | 0.04, 0.07 |
+| `cellgate lab up`, after every node was killed | 1.8, 1.8 | 1.9, 2.0 | 4.5, 4.2 |
+
+A new lab is up in 2.1 s, and one seeded with 220 million entries in 2.9 s. Killed after the runs at up to 300,000/s, the lab with
+40 million users was serving again in 6.8 and 11† s.
+
+## Idle nodes
+
+From `/proc` over 5 s, after `cellgate lab up $LAB`. Two runs each of 9b79cac and `baseline`.
+
+| Node | CPU per second | `baseline` | RSS |
+|---|---|---|---|
+| Gateway | 2.1 ms | 1.8 and 1.9 ms | 25 MiB |
+| Store with 154 copies | 77 and 80 ms | 199 and 231 ms | 32 MiB |
+| Controller member | 67 and 71 ms | 118 and 129 ms | 29 MiB |
