@@ -141,14 +141,14 @@ func TestBadCallsAreRefused(t *testing.T) {
 
 func TestEveryMetricIsDocumented(t *testing.T) {
 	g := startGroup(t)
-	docs, found := string(must(os.ReadFile("../../docs/operations.md"))), 0
+	docs, found := string(must(os.ReadFile("../../docs/monitoring.md"))), 0
 	for _, family := range must(g.nodes[g.leaderStatus().Leader].Metrics.Gather()) {
 		name, ours := strings.CutPrefix(family.GetName(), metricPrefix)
 		if !ours {
 			continue
 		}
 		if found++; !strings.Contains(docs, "`"+name+"`") && !strings.Contains(docs, "`"+name+"{") {
-			t.Errorf("docs/operations.md does not have %s", name)
+			t.Errorf("docs/monitoring.md does not have %s", name)
 		}
 	}
 	if found == 0 {
