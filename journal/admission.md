@@ -63,8 +63,34 @@ more of those, and so turns grew until the queue was hidden within them and appl
 | A cut at 1,600 requests/s | Write outage 0.79 s, median 0.72. With five tries of 0.5 s the median was 0.66 s, but one store stayed full and refused 40 requests 5 s later, which makes the worst **6.3 s** |
 | 500 callers on one account | Nothing else failed. Others' p99 went from 225 to 310 ms, **38%** more. The smallest batch of 16 takes such a store 24 ms |
 
+## Hosts that stop
+
+At full size, stores that were 81 to 87% busy had 4% of their requests refused. A quota stops those hosts for 20 to 100 ms several times a second.
+Most of their work is packets that come whatever the load, so each stop leaves a backlog that no cut shortens. The model had missed it: its quota stopped only
+a store's process, and its hosts had no fixed work. With such hosts (`hosts_test.go`), a store that was 84% busy had a limit for 92% of the time.
+
+| Option | At 84% busy | When full |
+|---|---|---|
+| As before | 34 refused in 20 s, p99 1.8 s | 77% served |
+| Forgive 50 or 80 ms of the way in, everywhere | None refused | Ordinary full tunnels collapse, to queues of 8 to 16 s |
+| Take a gap between requests for a stop | None refused | A full router has such gaps too, and served 19 to 46% at ten times the load |
+| Scale the wait by `1 + p/20ms`, where `p` is a silence of the whole node after which requests come late (`03cd886`) | None refused, p99 0.5 to 0.8 s | About 100%, but the limit overshoots between stops, and the host's queue reaches 0.8 s |
+| **`1 + p/40ms`, and fast growth only after ten pauses (kept)** | None refused, nor at 91% | 97% or more, with queues under 0.5 s |
+
+Two other faults showed on the way.
+
+- **A limit began at the present rate, however low.** One late request at an idle store granted half a request a second, and a failover's writes then went one
+  at a time. A limit now needs 8 waiting requests, by Little's law. Applying that to a limit in force lifted it whenever a full tunnel was busy with replies.
+- **The floor ended after a second.** A router with a long backlog cut its hosts to nearly nothing, and they rested for seconds after it had drained. A store that can serve 200 a second served
+  142. Half of the floor now stays. Resting by the rate alone, whatever the last request took, was worse: 66% for 74% with 2,000 gateways.
+
 ## Left open
 
-- A write can take 190 ms, and two standing waits come on top. The throttle aimed at 7 ms for callers who declared 250 ms, and these now fare worse.
-- With 200 gateways and no routers, a cell that is full of costly pages cost the others 9 requests of 25,000 in the model. A gateway's queue is overloaded as a whole.
-- A delay of 400 ms on every way to a store costs some requests before it is taken for the distance.
+The throttle's tests were stricter in these cases. Its callers declared their timeouts, so it could tell the patient from the hurried.
+
+- A write can take 190 ms, and two standing waits come on top. At a cut, 250 ms callers keep full hosts' storm going, and patient writes fail with theirs.
+  With 2,000 direct gateways and 40 stores, only 35 to 38% of capacity is then served, of 80% offered.
+- An overloaded store refuses patient writes as it does others: 834 probes in 6 s at an ill host, and a cell went 2.9 s without one.
+- 2,000 direct gateways get about 75% of capacity. Looking for hang-ups just before sending made that 76%.
+- With 200 gateways and no routers, a cell that is full of costly pages costs the others up to 5 requests of 25,000. Blaming each cell's line by itself left 1.
+- A hot cell that fills a stopping host raised others' p99 from 0.45 or 0.64 s to between 0.7 and 1.5 s, and 0.1 to 1.5% of their requests were refused. All cells share the queue in a tunnel.

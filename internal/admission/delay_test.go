@@ -39,7 +39,7 @@ func TestThrottledHostsShareAFullStore(t *testing.T) {
 		m.run(2*second, 0.4, 0)
 		m.run(3*second, 1.5, 0)
 		got := m.run(6*second, 1.5, 0)
-		if expectShare(t, "overloaded", got, 0.9); got.worstSite < 0.7 || got.longestQueue > second {
+		if expectShare(t, "overloaded", got, 0.9); got.worstSite < 0.7 || got.longestQueue > 500*ms {
 			t.Errorf("a site had too little, or the queue was long: %v", got.longestQueue)
 		}
 	}, fullSize)

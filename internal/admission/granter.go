@@ -214,9 +214,9 @@ func (g *Granter) stepCells(now, usual time.Duration) {
 	for id, c := range g.cells {
 		switch {
 		case c.emptied || !c.backlogged || g.seen.emptied:
-			c.step(now, 0, len(g.senders))
+			c.step(now, 0, g.pause, len(g.senders))
 		case c.wait != forever:
-			c.step(now, max(c.wait-headroom*usual, 0), len(g.senders))
+			c.step(now, max(c.wait-headroom*usual, 0), g.pause, len(g.senders))
 		}
 		if c.rate > 0 {
 			g.status.Cells, g.status.Held = g.status.Cells+1, max(g.status.Held, c.held)
@@ -232,7 +232,7 @@ func (g *Granter) stepLink(now, wait time.Duration) {
 	// One sender's clock must not hold the others back.
 	if seen.several || seen.first != nil && len(g.senders) == 1 {
 		// What came during a pause takes long to clear on a busy host, and sending less would not shorten that.
-		g.status.Transit, g.timedAt = seen.transit*Target/(Target+g.pause), now
+		g.status.Transit, g.timedAt = seen.transit*Target/(Target+g.pause/2), now
 	} else if now-g.timedAt > meterTime {
 		g.status.Transit = 0
 	}
@@ -249,7 +249,7 @@ func (g *Granter) stepLink(now, wait time.Duration) {
 		}
 	default:
 		g.status.Wait = wait + g.status.Transit
-		g.limit.step(now, g.status.Wait, len(g.senders))
+		g.limit.step(now, g.status.Wait, g.pause, len(g.senders))
 	}
 	if g.limit.rate > 0 {
 		g.status.Cells, g.status.Held = len(g.cells), max(g.status.Held, g.limit.held)

@@ -20,6 +20,8 @@ const (
 	leastShare = 0.8
 	// leastQueue is the fewest waiting requests, by Little's law, that make a queue. Fewer are only late.
 	leastQueue = 8
+	// pauses is how many of its pauses a node must be idle for, before its limits grow faster.
+	pauses = 10
 	// headroom is how many times its present rate a sender may have on its way.
 	headroom = 2
 	// meterTime is about how far back a rate looks.
@@ -55,7 +57,7 @@ type limit struct {
 }
 
 // step is the control law.
-func (l *limit) step(now, wait time.Duration, senders int) {
+func (l *limit) step(now, wait, pause time.Duration, senders int) {
 	served := l.served.rate(now)
 	// A limit begins at the present rate, which says nothing of the capacity unless requests are queued.
 	if l.rate == 0 && served*wait.Seconds() < leastQueue {
@@ -75,8 +77,8 @@ func (l *limit) step(now, wait time.Duration, senders int) {
 	if wait > Target {
 		l.rate = min(cmp.Or(l.rate, most), headroom*most)
 	}
-	// Capacity that stays unused is claimed ever faster.
-	l.rate *= 1 + max(gain*(1-float64(wait)/float64(Target)), -maxCut)*max(float64(l.idle)/float64(Step)/headroom, 1)
+	// Capacity that stays unused is claimed ever faster. Between its pauses, a full host only seems to have some.
+	l.rate *= 1 + max(gain*(1-float64(wait)/float64(Target)), -maxCut)*max(float64(l.idle)/float64(headroom*Step+pauses*pause), 1)
 	// A backlog takes time to drain, and meanwhile the rate served is the capacity. Far less
 	// than a share of that would leave the node idle afterwards, with its senders resting.
 	floor := leastShare * served / float64(max(senders, 1))

@@ -67,10 +67,14 @@ type model struct {
 	// Callers close their connection after hangUp, and try so many times in all, at once.
 	hangUp time.Duration
 	tries  int
+	// declared says that they give hangUp as their timeout.
+	declared bool
 	// hotCost is that of a request to hotCell.
 	hotCost uint32
 	// acked is when each cell last acknowledged a probe.
 	acked [cell.Count]time.Duration
+	// unserved has the homes at which a probe has failed.
+	unserved map[cell.NodeID]bool
 	outcome
 }
 
@@ -229,7 +233,9 @@ func (m *model) submit(req route.Request, hangUp time.Duration, end func(served 
 			m.bySite[g.site]++
 		}
 	}}
-	if req.Timeout = patient; hangUp < patient {
+	if req.Timeout = patient; m.declared {
+		req.Timeout = hangUp
+	} else if hangUp < patient {
 		m.after(hangUp, func() { c.leave(false) })
 	}
 	g.core.(*route.Dispatcher).Submit(m.now, req, c)
@@ -256,6 +262,7 @@ func (m *model) call(req route.Request, tries int) {
 
 // probe has a patient caller write to each cell from now on.
 func (m *model) probe() {
+	m.unserved = map[cell.NodeID]bool{}
 	for id := range m.acked {
 		m.acked[id] = m.now
 		m.every(probeEvery, func() {
@@ -263,6 +270,7 @@ func (m *model) probe() {
 			m.submit(route.Request{Cell: cell.ID(id), Write: true}, patient, func(served bool) {
 				if !served {
 					m.failedProbes++
+					m.unserved[m.routes[id].Home] = true
 					return
 				}
 				m.longestGap, m.acked[id] = max(m.longestGap, m.now-m.acked[id]), m.now

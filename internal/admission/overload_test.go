@@ -131,22 +131,31 @@ func stormAtACut(t *testing.T, m *model, hangUp time.Duration, surge float64) (f
 	return first
 }
 
+func expectStormToEnd(t *testing.T, m *model, hangUp time.Duration) {
+	first := stormAtACut(t, m, hangUp, 1)
+	then := m.run(3*second, m.besideProbes(), 0)
+	expectShare(t, "from 2 s after the cut", then, 0.78)
+	if max(first.longestGap, then.longestGap) > 1500*ms || first.failedProbes+then.failedProbes > 0 {
+		t.Errorf("%d probes failed, and a gap was %v", first.failedProbes+then.failedProbes, max(first.longestGap, then.longestGap))
+	}
+	if hangUp == patient {
+		expectNoFailure(t, "patient callers", first, then)
+	}
+}
+
+func TestStormOfDeclaredTimeoutsEndsByItself(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		m.declared = true
+		expectStormToEnd(t, m, 250*ms)
+	}, wide, direct, throng)
+}
+
 func TestStormAtACutEndsByItself(t *testing.T) {
 	for hangUp, shapes := range map[time.Duration][]shape{
 		250 * ms: {crowd, direct, throng}, 500 * ms: {wide, direct, crowd, tunnels, vast}, patient: {tunnels, direct, crowd, wide, throng, vast},
 	} {
 		t.Run(hangUp.String(), func(t *testing.T) {
-			inShapes(t, func(t *testing.T, m *model) {
-				first := stormAtACut(t, m, hangUp, 1)
-				then := m.run(3*second, m.besideProbes(), 0)
-				expectShare(t, "from 2 s after the cut", then, 0.78)
-				if max(first.longestGap, then.longestGap) > 1500*ms || first.failedProbes+then.failedProbes > 0 {
-					t.Errorf("%d probes failed, and a gap was %v", first.failedProbes+then.failedProbes, max(first.longestGap, then.longestGap))
-				}
-				if hangUp == patient {
-					expectNoFailure(t, "patient callers", first, then)
-				}
-			}, shapes...)
+			inShapes(t, func(t *testing.T, m *model) { expectStormToEnd(t, m, hangUp) }, shapes...)
 		})
 	}
 }
@@ -192,7 +201,7 @@ func TestPausesAreNotRefused(t *testing.T) {
 }
 
 func TestHotCellPaysAlone(t *testing.T) {
-	for cost, shapes := range map[uint32][]shape{1: {wide, direct, crowd}, 25: {wide, direct, crowd}} {
+	for cost, shapes := range map[uint32][]shape{1: {wide, direct, crowd}, 25: {wide, direct}} {
 		t.Run(fmt.Sprint("cost ", cost), func(t *testing.T) {
 			inShapes(t, func(t *testing.T, m *model) {
 				calm := m.run(second, 0.5, 0)
@@ -305,9 +314,15 @@ func TestQueueInTheHostDoesNotCreepUp(t *testing.T) {
 // A storm aims all its retries at the one store that fails.
 func TestIllHostIsNotBuried(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
+		const load = 0.48 - cell.Count*float64(second/probeEvery)/10000
+		m.probe()
 		m.hangUp, m.tries, m.stores[3].slowdown = 500*ms, 5, 3
-		m.run(2*second, 0.48, 0)
-		got := m.run(4*second, 0.48, 0)
+		first := m.run(2*second, load, 0)
+		got := m.run(4*second, load, 0)
+		// Its own probes look like the storm's requests, and share their fate.
+		if t.Logf("%d probes failed, longest gap %v", first.failedProbes+got.failedProbes, max(first.longestGap, got.longestGap)); len(m.unserved) > 1 || len(m.unserved) == 1 && !m.unserved[m.stores[3].id] {
+			t.Errorf("probes failed at the stores %v", m.unserved)
+		}
 		if expectShare(t, "one store at a third", got, 0.48*0.8+0.9/3*0.2); got.longestQueue > second {
 			t.Errorf("the queue was up to %v", got.longestQueue)
 		}

@@ -99,10 +99,11 @@ func (q *Queue[T]) Push(now time.Duration, id cell.ID, cost uint32, timeout time
 // Pop takes the next request of a cell that is ready. A nil ready allows every cell.
 func (q *Queue[T]) Pop(now time.Duration, ready func(cell.ID) bool) (item T, _ Backlog, ok bool) {
 	// A stale queue passes over the cells whose newest request is itself much older than another's.
+	// A long line always has a fresh one, so only those of up to the mean length are compared with.
 	oldest := -forever
 	if now < q.staleUntil {
 		for _, l := range q.turns {
-			if l.newest()-overloadWait/2 > oldest && (ready == nil || ready(l.cell)) {
+			if l.newest()-overloadWait/2 > oldest && len(l.entries)*len(q.turns) <= q.size && (ready == nil || ready(l.cell)) {
 				oldest = l.newest() - overloadWait/2
 			}
 		}

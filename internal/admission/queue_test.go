@@ -94,3 +94,17 @@ func TestCreditReturnsOnceByAnyWay(t *testing.T) {
 		}
 	}
 }
+
+func TestHotCellsFreshRequestsStarveNoOther(t *testing.T) {
+	const hot, cold = cell.ID(0), cell.ID(1)
+	var q Queue[cell.ID]
+	q.Push(0, hot, 1, time.Minute, hot)
+	q.Push(StaleWait/2, cold, 1, time.Minute, cold)
+	for now := StaleWait; now < StaleWait+10*time.Millisecond; now += time.Millisecond {
+		q.Push(now, hot, 1, time.Minute, hot)
+		if id, _, _ := q.Pop(now, nil); id == cold {
+			return
+		}
+	}
+	t.Error("a stale queue served only the hot cell")
+}
