@@ -75,14 +75,16 @@ a store's process, and its hosts had no fixed work. With such hosts (`hosts_test
 | Forgive 50 or 80 ms of the way in, everywhere | None refused | Ordinary full tunnels collapse, to queues of 8 to 16 s |
 | Take a gap between requests for a stop | None refused | A full router has such gaps too, and served 19 to 46% at ten times the load |
 | Scale the wait by `1 + p/20ms`, where `p` is a silence of the whole node after which requests come late (`03cd886`) | None refused, p99 0.5 to 0.8 s | About 100%, but the limit overshoots between stops, and the host's queue reaches 0.8 s |
-| **`1 + p/40ms`, and fast growth only after ten pauses (kept)** | None refused, nor at 91% | 97% or more, with queues under 0.5 s |
+| **`1 + p/40ms`, and fast growth only after ten pauses (kept)** | None refused, nor at 91% | About 100%, with queues of up to 0.6 s over three seeds |
 
-Two other faults showed on the way.
+Three other faults showed on the way.
 
 - **A limit began at the present rate, however low.** One late request at an idle store granted half a request a second, and a failover's writes then went one
   at a time. A limit now needs 8 waiting requests, by Little's law. Applying that to a limit in force lifted it whenever a full tunnel was busy with replies.
 - **The floor ended after a second.** A router with a long backlog cut its hosts to nearly nothing, and they rested for seconds after it had drained. A store that can serve 200 a second served
   142. Half of the floor now stays. Resting by the rate alone, whatever the last request took, was worse: 66% for 74% with 2,000 gateways.
+- **A longer way could starve a store for good.** Senders fell into step, so that the delay went unmeasured for 250 ms and was taken for gone. It never lasted the second that
+  makes it the distance, and the limit fell to 3 a second (seed 2: 7,500 refused). A measure now holds for a second. That rule also mistook a full, stopping host's queue for distance, until it asked for 0.4 of the peak where it had 0.8.
 
 ## Left open
 
@@ -91,6 +93,7 @@ The throttle's tests were stricter in these cases. Its callers declared their ti
 - A write can take 190 ms, and two standing waits come on top. At a cut, 250 ms callers keep full hosts' storm going, and patient writes fail with theirs.
   With 2,000 direct gateways and 40 stores, only 35 to 38% of capacity is then served, of 80% offered.
 - An overloaded store refuses patient writes as it does others: 834 probes in 6 s at an ill host, and a cell went 2.9 s without one.
+- A delay of 400 ms on every way to a store costs nothing with the first seed, and up to 420 requests with the next two.
 - 2,000 direct gateways get about 75% of capacity. Looking for hang-ups just before sending made that 76%.
 - With 200 gateways and no routers, a cell that is full of costly pages costs the others up to 5 requests of 25,000. Blaming each cell's line by itself left 1.
 - A hot cell that fills a stopping host raised others' p99 from 0.45 or 0.64 s to between 0.7 and 1.5 s, and 0.1 to 1.5% of their requests were refused. All cells share the queue in a tunnel.

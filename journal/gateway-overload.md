@@ -62,7 +62,8 @@ With 3,360/s before and after, as shares of 4,700:
 
 The rows for 0.5 and 0.25 s miss their aim. At 0.5 s few answers took over 0.3 s, and the main port still took most new connections. So the
 likely cause is that callers who leave within 400 ms never show the lobby a long wait, and each is accepted only to be closed. That is not
-proven. Narrowing the listener's queue as soon as 64 wait in a loop that is behind was tried once, but the machine was too busy for a result.
+proven. Narrowing the listener's queue as soon as 64 wait in a loop that is behind served 3,630 and 2,850 a second at twice the capacity,
+against 3,500 and 1,770 in alternate runs on a shared machine. That is within the noise, and a tenth to a fifth of attempts still failed afterwards, so it was not kept.
 
 **Health checks.** The kernel cannot tell a check's SYN from a caller's, and on the main port a third to all of new connections' checks failed
 under these loads. So the metrics port answers `/readyz` too, and there every check passed.

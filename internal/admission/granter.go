@@ -233,7 +233,7 @@ func (g *Granter) stepLink(now, wait time.Duration) {
 	if seen.several || seen.first != nil && len(g.senders) == 1 {
 		// What came during a pause takes long to clear on a busy host, and sending less would not shorten that.
 		g.status.Transit, g.timedAt = seen.transit*Target/(Target+g.pause/2), now
-	} else if now-g.timedAt > meterTime {
+	} else if now-g.timedAt > memory {
 		g.status.Transit = 0
 	}
 	if g.peak = max(g.peak, served); g.limit.rate == 0 {
@@ -241,9 +241,11 @@ func (g *Granter) stepLink(now, wait time.Duration) {
 	}
 	switch {
 	case wait == forever:
-	case wait < Target && g.status.Transit > Target && g.limit.over >= memory && served < g.peak*leastShare:
+	case wait < Target && g.status.Transit > Target && g.limit.over >= memory && served < g.peak*leastShare/2:
 		// A queue would have kept the node busy. This is a longer way, or a core that something else has.
-		g.peak = served
+		// The cuts were for nothing, and are undone.
+		g.limit.rate = max(g.limit.rate, g.peak/float64(max(len(g.senders), 1)))
+		g.peak, g.pause = served, 0
 		for _, s := range g.senders {
 			s.timed = false
 		}
