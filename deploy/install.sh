@@ -12,7 +12,8 @@ install -d -o cellgate -g cellgate -m 700 /var/lib/cellgate
 install -D -m 755 cellgate /usr/local/bin/cellgate
 install -D -m 755 check-mount.sh /usr/local/lib/cellgate/check-mount.sh
 install -D -m 644 -t /etc/systemd/system systemd/*.service
+rm -rf /usr/local/share/doc/cellgate
 mkdir -p /usr/local/share/doc/cellgate
-cp -R docs/. /usr/local/share/doc/cellgate
+cp -R README.md CHANGELOG.md docs examples journal spec scripts /usr/local/share/doc/cellgate
 if [ -d /run/systemd/system ]; then systemctl daemon-reload; fi
 /usr/local/bin/cellgate version

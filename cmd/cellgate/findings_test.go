@@ -113,7 +113,7 @@ func TestStatusNamesAMistakeInStartingAStore(t *testing.T) {
 	o.retypes("status --safe-to-restart", 1, "runs_twice.*store-b1")
 }
 
-// The manual is read by people who paste from it.
+// A sentence that gives one of these in full is pasted too.
 func TestTheManualsChecksNameACluster(t *testing.T) {
 	pages, err := filepath.Glob("../../docs/*.md")
 	noError(t, err)

@@ -89,20 +89,13 @@ func TestAnOperatorsDay(t *testing.T) {
 
 // Each line of each example must name a command, and give it flags and arguments that it takes.
 func TestExamplesInHelpParse(t *testing.T) {
-	word := regexp.MustCompile(`"[^"]*"|'[^']*'|\S+`)
 	var visit func(*cobra.Command)
 	visit = func(cmd *cobra.Command) {
 		if cmd.Example == "" && !cmd.HasSubCommands() && !cmd.Hidden {
 			t.Errorf("%s has no example", cmd.CommandPath())
 		}
 		for _, line := range regexp.MustCompile(`(?m)^ +cellgate ([^#|&>\\\n]*)`).FindAllStringSubmatch(cmd.Example, -1) {
-			found, args, err := rootCommand().Find(word.FindAllString(line[1], -1))
-			if err == nil {
-				err = found.ParseFlags(args)
-			}
-			if err == nil {
-				err = found.ValidateArgs(found.Flags().Args())
-			}
+			_, err := parseLine(line[1])
 			if err != nil {
 				t.Errorf("cellgate %s: %v", line[1], err)
 			}

@@ -1,4 +1,4 @@
-// Package links_test checks that the documents' relative links lead somewhere.
+// Package links_test checks that the documents' relative links lead somewhere, also in a release archive.
 package links_test
 
 import (
@@ -53,6 +53,15 @@ func TestRelativeLinksResolve(t *testing.T) {
 	}
 }
 
+// shipped reports whether a file of the repository is in the release archive.
+func shipped(t *testing.T, name string) bool {
+	_, list, _ := strings.Cut(prose(t, "scripts/release"), "\nmanual=\"")
+	list, _, _ = strings.Cut(list, `"`)
+	return !strings.HasSuffix(name, "_test.go") && slices.ContainsFunc(strings.Fields(list), func(root string) bool {
+		return name == root || strings.HasPrefix(name, root+"/")
+	})
+}
+
 func checkLink(t *testing.T, page, target string) {
 	file, anchor, anchored := strings.Cut(target, "#")
 	name := page
@@ -63,5 +72,7 @@ func checkLink(t *testing.T, page, target string) {
 		t.Errorf("%s links to %s: %v", page, target, err)
 	} else if anchored && path.Ext(name) == ".md" && !slices.Contains(anchors(prose(t, name)), anchor) {
 		t.Errorf("%s links to %s, which is no heading", page, target)
+	} else if !shipped(t, name) {
+		t.Errorf("%s links to %s, which scripts/release leaves out", page, target)
 	}
 }
