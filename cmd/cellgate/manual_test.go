@@ -47,6 +47,9 @@ func parseLine(line string) (*cobra.Command, error) {
 	if err := cmd.ParseFlags(args); err != nil {
 		return nil, err
 	}
+	if cmd.HasSubCommands() && cmd.Flags().NArg() > 0 {
+		return nil, fmt.Errorf("unknown command %q", cmd.Flags().Arg(0))
+	}
 	if err := cmd.ValidateRequiredFlags(); err != nil {
 		return nil, err
 	}
