@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -156,7 +157,8 @@ func (h *Host) Report(ctx context.Context) error {
 			return h.ask(ctx, func(ctx context.Context, c *admin.Client) (err error) { r.events, err = c.Events(ctx, 0); return err })
 		})
 	h.say("gathered the figures in %.0f s; they are kept in %s", time.Since(began).Seconds(), h.result(h.ofRun("report")))
-	text := r.text() + totals
+	version, _ := exec.CommandContext(ctx, h.Binary, "version").Output() // A report can do without it.
+	text := string(version) + r.text() + totals
 	if missing != nil {
 		text += "MISSING: " + strings.ReplaceAll(missing.Error(), "\n", "\nMISSING: ") + "\n"
 	}
