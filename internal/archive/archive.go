@@ -165,15 +165,19 @@ func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
 
 func (a *Archive) list(ctx context.Context, folder, after string, visit func(name string) bool) error {
 	// A listing may be long, so the limit is on its silences.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(callTimeout, cancel)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(callTimeout, func() { cancel(fmt.Errorf("no answer in %v", callTimeout)) })
 	defer silence.Stop()
-	return a.fault(folder, a.bucket.list(ctx, folder, after, func(name string) bool {
+	err := a.bucket.list(ctx, folder, after, func(name string) bool {
 		silence.Stop()
 		defer silence.Reset(callTimeout)
 		return visit(name)
-	}))
+	})
+	if errors.Is(err, context.Canceled) {
+		err = context.Cause(ctx)
+	}
+	return a.fault(folder, err)
 }
 
 // Objects are laid out as messages are, so that a later release can add fields.
