@@ -181,7 +181,8 @@ func (m *machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, body 
 			return nil, d.unreadable
 		}
 		// The onward messages become one group for each cell, which must be no larger than any other.
-		if written += d.bytes; !ok || written > MaxChangeBytes {
+		written += d.bytes
+		if !ok || written > MaxChangeBytes {
 			break
 		}
 		d.store(tx)

@@ -136,7 +136,8 @@ func (d *draft) send(c call) {
 }
 
 func (d *draft) grow(bytes int) {
-	if d.bytes += bytes; d.bytes > MaxChangeBytes {
+	d.bytes += bytes
+	if d.bytes > MaxChangeBytes {
 		panic(fmt.Sprintf("more than %d bytes are written, sent or returned", MaxChangeBytes))
 	}
 }

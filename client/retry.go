@@ -83,7 +83,8 @@ func do[T any](ctx context.Context, c *Client, w call) (answer T, err error) {
 		}
 		f.Unknown, f.Key, f.Attempts = a.unknown, w.key, len(a.tried)
 		var wait time.Duration
-		if g, wait = a.plan(f); !f.retry || ctx.Err() != nil || time.Until(a.giveUp) < wait {
+		g, wait = a.plan(f)
+		if !f.retry || ctx.Err() != nil || time.Until(a.giveUp) < wait {
 			return answer, &f.Error
 		}
 		select {
@@ -103,7 +104,8 @@ func (a *attempts[T]) begin(ctx context.Context, g *gateway) {
 	a.inFlight = append(a.inFlight, g)
 	go func() {
 		r := result[T]{gateway: g}
-		switch r.failure = a.client.attempt(ctx, g, a.call, &r.answer); {
+		r.failure = a.client.attempt(ctx, g, a.call, &r.answer)
+		switch {
 		case r.failure == nil || !r.failure.ofGateway:
 			g.answers.Add(1)
 			g.failed.Store(nil)
@@ -135,7 +137,8 @@ func (a *attempts[T]) await(ctx context.Context) (none T, last *failure) {
 			// A refusal speaks only for its own attempt, so doubt stays until the
 			// key's recorded result ends it.
 			harmless := a.method == http.MethodGet || f.Code.recorded()
-			if a.unknown = (a.unknown || f.Unknown) && !harmless; harmless && !f.retry {
+			a.unknown = (a.unknown || f.Unknown) && !harmless
+			if harmless && !f.retry {
 				return none, f
 			}
 			if last == nil || last.retry {

@@ -173,7 +173,8 @@ func (c *Client) move(ctx context.Context, id, suffix string, body movement, opt
 	if body.To != nil {
 		names = append(names, "to", *body.To)
 	}
-	if w.invalid = checkNames(names...); strings.Trim(w.key, " ") != w.key {
+	w.invalid = checkNames(names...)
+	if strings.Trim(w.key, " ") != w.key {
 		w.invalid = "key must not begin or end with a space, which HTTP would drop"
 	}
 	return do[Entry](ctx, c, w)

@@ -84,7 +84,8 @@ func cutField(buf []byte) (field, rest []byte, ok bool) {
 func (c Changes) Each(visit func(key, value []byte)) error {
 	for len(c) > 0 {
 		var key, value []byte
-		if key, value, c = c.Cut(); len(key) == 0 {
+		key, value, c = c.Cut()
+		if len(key) == 0 {
 			return codec.ErrMalformed
 		}
 		visit(key, value)

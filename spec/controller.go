@@ -15,7 +15,8 @@ func (g *Gen) move(t *State, state uint8) *Slot {
 // isolate seals the cell. The controller has heard either the latest commit position, or none.
 func (g *Gen) isolate(t *State, heard bool) {
 	if r := g.move(t, isolated); t.slot[t.cur-1].state == serving {
-		if r.base = uint8(r.pairMarker); heard {
+		r.base = uint8(r.pairMarker)
+		if heard {
 			r.base = max(r.base, t.truth.n)
 		}
 	}

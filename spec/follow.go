@@ -20,7 +20,8 @@ func (g *Gen) follow(i int, src *Log) {
 		g.emit("s%d drops from %d", i, int(matched+1))
 	default:
 		t := &g.fork().st[i]
-		if t.log.push(src.e[l.n+1]); g.on(followerSync) {
+		t.log.push(src.e[l.n+1])
+		if g.on(followerSync) {
 			t.dur = t.log.n
 		}
 		g.emit("s%d copies entry %d", i, int(l.n+1))

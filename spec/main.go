@@ -46,7 +46,8 @@ func main() {
 		log.Fatal(err)
 	}
 	r := c.run()
-	if fmt.Println(r); r.Verdict != "ok" {
+	fmt.Println(r)
+	if r.Verdict != "ok" {
 		os.Exit(1)
 	}
 }

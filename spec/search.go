@@ -169,7 +169,8 @@ func (x *searcher) expand(in *batch) {
 		} else if x.fresh(t) {
 			out.states, out.links = pack(out.states, t), append(out.links, l)
 		}
-		if l.step++; len(out.links) == batchStates {
+		l.step++
+		if len(out.links) == batchStates {
 			x.add(out)
 			out = &batch{from: in}
 		}

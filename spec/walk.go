@@ -58,7 +58,8 @@ func (w *walker) advance(s *State) bool {
 		if t.bad != 0 {
 			x = 1e9
 		}
-		if sum += x; w.rng.Float64()*sum <= x {
+		sum += x
+		if w.rng.Float64()*sum <= x {
 			copy(pick.bytes(t.cur), t.bytes(t.cur))
 			chosen = move{what, a, b}
 		}
@@ -104,7 +105,8 @@ func walk(c Config) Result {
 		for i := taken.Add(1); i <= c.walks; i = taken.Add(1) {
 			w := &walker{Gen: Gen{Config: c, cut: -1}, rng: rand.New(rand.NewPCG(uint64(i), 1)), weight: map[string]float64{}}
 			bad := w.run()
-			if steps.Add(int64(len(w.path))); bad == 0 {
+			steps.Add(int64(len(w.path)))
+			if bad == 0 {
 				continue
 			}
 			once.Do(func() {

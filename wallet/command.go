@@ -179,7 +179,8 @@ func codeOpening(k *codec.Coder, o *Opening) {
 
 func codeVersion(k *codec.Coder) {
 	version := uint8(wireVersion)
-	if codec.Uint(k, &version); version != wireVersion {
+	codec.Uint(k, &version)
+	if version != wireVersion {
 		k.Fail()
 	}
 }

@@ -160,7 +160,8 @@ type outcome struct {
 }
 
 func (o *outcome) code(k *codec.Coder) {
-	if codec.Uint(k, &o.version); o.version != 0 {
+	codec.Uint(k, &o.version)
+	if o.version != 0 {
 		codec.Bool(k, &o.returned)
 		return
 	}

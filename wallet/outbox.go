@@ -124,10 +124,12 @@ func (o *outbox) remember(m message) {
 func (o *outbox) forget(q *queue) message {
 	m := q.recent[0]
 	q.recent[0] = message{}
-	if q.recent = q.recent[1:]; len(q.recent) == 0 {
+	q.recent = q.recent[1:]
+	if len(q.recent) == 0 {
 		q.recent = nil
 	}
-	if o.owed[m.from] -= m.amount; o.owed[m.from] == 0 {
+	o.owed[m.from] -= m.amount
+	if o.owed[m.from] == 0 {
 		delete(o.owed, m.from)
 	}
 	o.sinceLowWater++
@@ -189,7 +191,8 @@ func (o *outbox) maybeRaiseLowWater(t *tables, now cellgate.Mark) {
 // owesAtMost reports whether an account's unsettled debits add up to no more than
 // limit. It reads the disk only if all backlogs together could pass the limit.
 func (o *outbox) owesAtMost(t *tables, id string, limit int64) bool {
-	if limit -= o.owed[id]; limit < 0 {
+	limit -= o.owed[id]
+	if limit < 0 {
 		return false
 	}
 	return !MoneyOf(limit).Sub(o.backlogged).negative() || t.backlogDebt(id) <= limit

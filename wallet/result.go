@@ -175,7 +175,8 @@ func (r *Result) code(k *codec.Coder) {
 	case OpDeposit, OpWithdraw, OpTransfer:
 		codeEntry(k, &r.Entry)
 	case OpKeyStatus, OpCancel:
-		if codec.Uint(k, &r.Recorded); r.Recorded == OK {
+		codec.Uint(k, &r.Recorded)
+		if r.Recorded == OK {
 			codeEntry(k, &r.Entry)
 		}
 	case OpEntries:

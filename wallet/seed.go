@@ -92,7 +92,8 @@ func (s *Seeder) list(name []byte, first int) {
 	for i := first; i < min(first+10, s.spec.Users); i++ {
 		name[len(name)-1] = byte('0' + i%10)
 		id := cellgate.CellOf(string(name))
-		if s.users[id] = append(s.users[id], uint32(i)); i > 0 && i*10 < s.spec.Users {
+		s.users[id] = append(s.users[id], uint32(i))
+		if i > 0 && i*10 < s.spec.Users {
 			s.list(name, i*10)
 		}
 	}
@@ -104,7 +105,8 @@ func (s *Seeder) Seed(id cellgate.Cell, put func(key, value []byte) error) error
 	w := seedWriter{sink: put}
 	for _, write := range []func(seedUser){w.account, w.outcomes, w.ledger} {
 		for _, i := range s.users[id] {
-			if write(s.spec.user(int(i))); w.err != nil {
+			write(s.spec.user(int(i)))
+			if w.err != nil {
 				return w.err
 			}
 		}
@@ -185,7 +187,8 @@ func (s *seedWriter) outcomes(u seedUser) {
 func (s *seedWriter) ledger(u seedUser) {
 	for v := u.version; v > 0 && s.err == nil; v-- {
 		l := line{Entry: Entry{Kind: KindDeposit, Balance: u.balance(v), Key: u.key(v), UnixMicro: u.unixMicro(v)}}
-		if l.Amount = l.Balance - u.balance(v-1); l.Amount < 0 {
+		l.Amount = l.Balance - u.balance(v-1)
+		if l.Amount < 0 {
 			l.Kind = KindWithdrawal
 		}
 		s.put(ledgerKey(s.key, u.id, v), l.code)

@@ -38,7 +38,8 @@ func benchCommand() *cobra.Command {
 	flags.DurationVar(&options.Failback, "failback", 2*time.Minute, "the most time to wait, after each cut, for the cells to return")
 	plan := flags.String("plan", "", "follow the load and timed faults in this JSON `file`, and report on each step")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if options.Lab, err = shape(); err != nil {
+		options.Lab, err = shape()
+		if err != nil {
 			return err
 		}
 		if *plan != "" {

@@ -49,7 +49,8 @@ func checkCommand() *cobra.Command {
 		if *merge {
 			return mergeSummaries(files, output)
 		}
-		if options.Scenario, err = loadScenario(*scenario, options.Dir); err != nil {
+		options.Scenario, err = loadScenario(*scenario, options.Dir)
+		if err != nil {
 			return err
 		}
 		if *measure {
@@ -117,7 +118,8 @@ func loadScenario(path, record string) (check.Scenario, error) {
 func mergeSummaries(files []string, output *reportOutput) (err error) {
 	parts := make([]*check.Summary, len(files))
 	for i, path := range files {
-		if parts[i], err = check.ReadSummary(path); err != nil {
+		parts[i], err = check.ReadSummary(path)
+		if err != nil {
 			return err
 		}
 	}

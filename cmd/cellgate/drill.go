@@ -40,7 +40,8 @@ func drillCommand() *cobra.Command {
 			names = []string{string(drill.All)}
 		}
 		drills, err := drill.Select(names...)
-		if err = errors.Join(err, options.Validate()); err != nil {
+		err = errors.Join(err, options.Validate())
+		if err != nil {
 			return command.Usage(err)
 		}
 		out := cmd.OutOrStdout()

@@ -60,7 +60,8 @@ func seedCommand() *cobra.Command {
 		default:
 			return command.Usage(errors.New("give either --dir DIR, or --config FILE and --name STORE"))
 		}
-		if _ = bar.Clear(); err != nil {
+		_ = bar.Clear()
+		if err != nil {
 			return command.LabError(err)
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %d copies of cells in %.1f s. The cluster starts with %d users and %d entries.\n",

@@ -63,7 +63,8 @@ func loadCommand() *cobra.Command {
 		if err := options.Validate(); err != nil {
 			return command.Usage(err)
 		}
-		if options.Target, err = gateways(); err != nil {
+		options.Target, err = gateways()
+		if err != nil {
 			return err
 		}
 		go threads.Fit(1)
@@ -123,8 +124,10 @@ func addGateways(cmd *cobra.Command) func() (load.Target, error) {
 	sites := flags.StringSlice("site", nil, "use only the gateways of this `site`; may be repeated")
 	caFile := flags.String("ca", "", "trust the authorities in this `file`")
 	return func() (t load.Target, err error) {
-		if t.Token = os.Getenv("CELLGATE_WALLET_TOKEN"); len(*urls) == 0 || cluster.Given() {
-			if t, err = configuredGateways(cluster); err != nil {
+		t.Token = os.Getenv("CELLGATE_WALLET_TOKEN")
+		if len(*urls) == 0 || cluster.Given() {
+			t, err = configuredGateways(cluster)
+			if err != nil {
 				return t, err
 			}
 		} else if t.Token == "" {
@@ -158,7 +161,8 @@ func configuredGateways(cluster *command.Target) (t load.Target, err error) {
 	for _, g := range cfg.Gateways() {
 		t.Gateways = append(t.Gateways, load.Gateway{URL: cfg.URL(g), Site: g.SiteName})
 	}
-	if t.Token, err = cfg.Token(config.WalletToken); err != nil {
+	t.Token, err = cfg.Token(config.WalletToken)
+	if err != nil {
 		return t, err
 	}
 	t.TLS, err = cfg.ClientTLS(cell.RoleGateway)

@@ -39,11 +39,13 @@ func (c *Client) Await(ctx context.Context, op failover.Op, outcome *Outcome, re
 			if first == nil {
 				first = s
 			}
-			if p, err = progress(op, outcome.Cells, first, s); err != nil {
+			p, err = progress(op, outcome.Cells, first, s)
+			if err != nil {
 				return err
 			}
 		}
-		if report(p); p.Done == len(outcome.Cells) {
+		report(p)
+		if p.Done == len(outcome.Cells) {
 			return nil
 		}
 		select {

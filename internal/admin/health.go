@@ -156,7 +156,8 @@ func cells(fault string, faulty func(Cell) bool) func(*Status) string {
 			if !faulty(c) {
 				continue
 			}
-			if n++; n == 1 || shown.Remedy == "" && c.Remedy != "" {
+			n++
+			if n == 1 || shown.Remedy == "" && c.Remedy != "" {
 				shown = c
 			}
 		}

@@ -221,7 +221,8 @@ func (g *Granter) stepCells(now, usual time.Duration) {
 		if c.rate > 0 {
 			g.status.Cells, g.status.Held = g.status.Cells+1, max(g.status.Held, c.held)
 		}
-		if c.wait, c.emptied = forever, false; !c.backlogged && c.served.rate(now) < leastRate/maxCost {
+		c.wait, c.emptied = forever, false
+		if !c.backlogged && c.served.rate(now) < leastRate/maxCost {
 			delete(g.cells, id)
 		}
 	}
@@ -236,7 +237,8 @@ func (g *Granter) stepLink(now, wait time.Duration) {
 	} else if now-g.timedAt > memory {
 		g.status.Transit = 0
 	}
-	if g.peak = max(g.peak, served); g.limit.rate == 0 {
+	g.peak = max(g.peak, served)
+	if g.limit.rate == 0 {
 		g.peak = served
 	}
 	switch {

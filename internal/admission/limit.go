@@ -64,10 +64,12 @@ func (l *limit) step(now, wait, pause time.Duration, senders int) {
 		wait = 0
 	}
 	most := min(cmp.Or(l.busiest, served), served)
-	if l.busiest, l.idle = 0, l.idle+Step; wait > Target/2 {
+	l.busiest, l.idle = 0, l.idle+Step
+	if wait > Target/2 {
 		l.idle = 0
 	}
-	if l.over += Step; wait <= Target {
+	l.over += Step
+	if wait <= Target {
 		l.over = 0
 	}
 	// A wait must be seen twice, so that a stall alone limits nobody.
@@ -87,7 +89,8 @@ func (l *limit) step(now, wait, pause time.Duration, senders int) {
 	}
 	l.rate = max(l.rate, floor, leastRate)
 	lifted := headroom * headroom * max(most, leastRate)
-	if l.held = 1 - min(l.rate/lifted, 1-gain); wait <= Target && l.rate > lifted {
+	l.held = 1 - min(l.rate/lifted, 1-gain)
+	if wait <= Target && l.rate > lifted {
 		l.rate, l.held = 0, 0
 	}
 }

@@ -115,7 +115,8 @@ func (q *Queue[T]) Pop(now time.Duration, ready func(cell.ID) bool) (item T, _ B
 			q.rotate()
 			continue
 		}
-		if unready = 0; l.deficit <= 0 {
+		unready = 0
+		if l.deficit <= 0 {
 			l.deficit += max(q.Turn, 1)
 		}
 		if l.deficit > 0 {
@@ -130,7 +131,8 @@ func (q *Queue[T]) Pop(now time.Duration, ready func(cell.ID) bool) (item T, _ B
 func (q *Queue[T]) rotate() { q.turns = append(q.turns[1:], q.turns[0]) }
 
 func (q *Queue[T]) take(now time.Duration, l *line[T]) (_ T, wait time.Duration) {
-	if wait = now - l.entries[0].at; wait >= StaleWait {
+	wait = now - l.entries[0].at
+	if wait >= StaleWait {
 		q.markStale(now)
 	}
 	var e entry[T]
@@ -140,7 +142,8 @@ func (q *Queue[T]) take(now time.Duration, l *line[T]) (_ T, wait time.Duration)
 		e, l.entries[0], l.entries = l.entries[0], e, l.entries[1:]
 	}
 	q.size--
-	switch l.deficit -= e.cost; {
+	l.deficit -= e.cost
+	switch {
 	case len(l.entries) == 0:
 		q.turns = q.turns[1:]
 	case l.deficit <= 0:

@@ -102,7 +102,8 @@ func (w *Window) Open(now time.Duration, peers int) bool {
 		w.release(&w.flights[0])
 		w.flights = w.flights[1:]
 	}
-	if w.size = w.most(now, peers); w.all.limited(now) {
+	w.size = w.most(now, peers)
+	if w.all.limited(now) {
 		w.size = max(w.size, w.all.rate*w.span())
 	}
 	return w.all.out < w.size && w.all.open(now, w)
@@ -131,7 +132,8 @@ func (w *Window) cell(id cell.ID) *share {
 func (w *Window) Send(now time.Duration, r *msg.Request) {
 	f := flight{id: r.ID, cell: w.cell(r.Cell), cost: charge(r.Cost), sent: now}
 	f.free = w.free < w.size*reserve && !w.all.limited(now) && !f.cell.limited(now)
-	if r.WantsCredit = !f.free; r.WantsCredit && w.awaited == 0 {
+	r.WantsCredit = !f.free
+	if r.WantsCredit && w.awaited == 0 {
 		w.awaited = now
 	}
 	w.count(&f, 1)
@@ -174,7 +176,8 @@ func (w *Window) Cancel(id uint64) {
 // Return takes back a request's credit, if it is still out.
 func (w *Window) Return(now time.Duration, id uint64) {
 	f := w.find(id)
-	if w.awaited = 0; f != nil {
+	w.awaited = 0
+	if f != nil {
 		w.measure(now, f)
 		w.release(f)
 	}

@@ -69,7 +69,8 @@ func (a *Archive) removeRange(ctx context.Context, folder, after, end string) er
 		}
 		removing, cancel := context.WithTimeout(ctx, callTimeout)
 		err = a.bucket.remove(removing, names)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return a.fault(folder, err)
 		}
 		after = names[len(names)-1]

@@ -108,7 +108,8 @@ func (r *Reader) bundle(ctx context.Context, name string) (spooledBundle, error)
 
 func (r *Reader) unspool(s spooledPiece) (p Piece, err error) {
 	data := make([]byte, s.size)
-	if _, err = r.spool.ReadAt(data, s.offset); err == nil {
+	_, err = r.spool.ReadAt(data, s.offset)
+	if err == nil {
 		data, err = s2.Decode(nil, data)
 	}
 	if err != nil {
@@ -136,7 +137,8 @@ func (r *Reader) chain(ctx context.Context, id cell.ID, after cell.Mark) (pieces
 		if !ok || len(pieces) > 0 && p.beneath.Position >= pieces[len(pieces)-1].beneath.Position {
 			return nil, r.archive.fault(name, fmt.Errorf("%w: it lacks the next piece of cell %d", ErrDamaged, id))
 		}
-		if pieces = append(pieces, p); p.beneath.Position <= after.Position {
+		pieces = append(pieces, p)
+		if p.beneath.Position <= after.Position {
 			slices.Reverse(pieces)
 			return pieces, nil
 		}
@@ -167,7 +169,8 @@ func (r *Reader) Log(ctx context.Context, id cell.ID, after cell.Mark, visit fun
 			if at.Position == after.Position && at != after {
 				return Point{}, fmt.Errorf("cell %d above entry %v: %w", id, after, ErrGap)
 			}
-			if at = (cell.Mark{Epoch: e.Epoch, Position: at.Position + 1}); at.Position <= after.Position {
+			at = (cell.Mark{Epoch: e.Epoch, Position: at.Position + 1})
+			if at.Position <= after.Position {
 				continue
 			}
 			if meta := replica.MetaIn(e.Changes); meta.Cut >= r.Cut {
@@ -202,7 +205,8 @@ func (r *Reader) Keys(ctx context.Context, id cell.ID, backwards bool, visit fun
 func eachAppKey(changes kv.Changes, visit func(key, value []byte) error) (err error) {
 	for len(changes) > 0 && err == nil {
 		var key, value []byte
-		if key, value, changes = changes.Cut(); len(key) == 0 {
+		key, value, changes = changes.Cut()
+		if len(key) == 0 {
 			return codec.ErrMalformed
 		}
 		if replica.IsAppKey(key) {

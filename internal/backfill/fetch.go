@@ -200,11 +200,13 @@ func (f *fetch) tick() error {
 	if !wanted {
 		return errUnwanted
 	}
-	if f.age++; f.age%remindTicks == 0 && f.queued && f.name != 0 {
+	f.age++
+	if f.age%remindTicks == 0 && f.queued && f.name != 0 {
 		f.service.send(msg.To(f.from), &msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Snapshot: f.name, Chunk: f.next})
 	}
 	if f.asked > f.next {
-		if f.silent++; f.silent%askAgainTicks == 0 {
+		f.silent++
+		if f.silent%askAgainTicks == 0 {
 			f.asked = f.next
 		}
 	}

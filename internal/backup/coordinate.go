@@ -138,7 +138,8 @@ func (c *Coordinator) passOnLocked(cut uint64) {
 func (c *Coordinator) HearOrder(o *msg.BackupOrder) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.cut = max(c.cut, o.Cut); c.progress != nil && c.progress.loaded && c.progress.id == o.Archive {
+	c.cut = max(c.cut, o.Cut)
+	if c.progress != nil && c.progress.loaded && c.progress.id == o.Archive {
 		c.passOnLocked(o.Cut)
 	}
 }
@@ -166,7 +167,8 @@ func (c *Coordinator) takeLocked(p *progress, heads []msg.Head) {
 		for _, s := range h.Snapshots {
 			c.cut = max(c.cut, s.Cut) // The cell may have marked cuts for an earlier archive.
 		}
-		if c.cut = max(c.cut, h.Cut); !newer(&p.heads[h.Cell], &h) {
+		c.cut = max(c.cut, h.Cut)
+		if !newer(&p.heads[h.Cell], &h) {
 			p.heads[h.Cell] = h
 		}
 	}
@@ -218,7 +220,8 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress) error {
 	c.mu.Unlock()
 	switch {
 	case !loaded:
-		if m, err = a.Newest(ctx, time.Time{}); errors.Is(err, archive.ErrNoCut) || errors.Is(err, archive.ErrDamaged) {
+		m, err = a.Newest(ctx, time.Time{})
+		if errors.Is(err, archive.ErrNoCut) || errors.Is(err, archive.ErrDamaged) {
 			err = nil
 		}
 	case m == nil || last != nil && m.Cut <= last.Cut:
@@ -231,7 +234,8 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p.loaded, p.newest = true, m; m != nil && !loaded {
+	p.loaded, p.newest = true, m
+	if m != nil && !loaded {
 		c.takeLocked(p, m.Heads)
 	}
 	return nil
@@ -249,7 +253,8 @@ func (c *Coordinator) expire(ctx context.Context) {
 			err = a.Expire(ctx, last.Add(-cluster.Retain))
 		}
 		c.mu.Lock()
-		if p.expiring = ""; err != nil {
+		p.expiring = ""
+		if err != nil {
 			p.expiring = err.Error()
 		}
 		c.mu.Unlock()

@@ -74,7 +74,8 @@ func (e *Export) Follow(ctx context.Context, path string) error {
 	}
 	for err == nil {
 		var m *archive.Manifest
-		if m, err = e.Archive.NewestAbove(ctx, c.Cut); err == nil && m != nil {
+		m, err = e.Archive.NewestAbove(ctx, c.Cut)
+		if err == nil && m != nil {
 			err = e.advance(ctx, m, c)
 		}
 		if err == nil && m != nil {
@@ -170,7 +171,8 @@ func (w *rowWriter) add(key, value []byte) error {
 	if err != nil || row == nil {
 		return err
 	}
-	if w.chunk, err = w.Format.appendRow(w.chunk, w.Table.Columns, row); err != nil || len(w.chunk) < chunkBytes {
+	w.chunk, err = w.Format.appendRow(w.chunk, w.Table.Columns, row)
+	if err != nil || len(w.chunk) < chunkBytes {
 		return err
 	}
 	err = w.write(w.chunk)

@@ -42,7 +42,8 @@ func (f Format) appendRow(buf []byte, columns []string, row []any) (_ []byte, er
 			buf, _ = jsontext.AppendQuote(buf, columns[i]) // It replaces what is not UTF-8.
 			buf = append(buf, ':')
 		}
-		if buf, err = f.appendValue(buf, value); err != nil {
+		buf, err = f.appendValue(buf, value)
+		if err != nil {
 			return nil, err
 		}
 	}

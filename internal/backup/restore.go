@@ -206,10 +206,14 @@ func (r *Restore) load(ctx context.Context, reader *archive.Reader, id cell.ID) 
 		return err
 	}
 	add := func(key, value []byte) error {
-		if seen++; seen <= c.Loaded {
+		seen++
+		if seen <= c.Loaded {
 			r.advance(len(key) + len(value))
-		} else if batch = batch.Add(key, value); len(batch) >= batchBytes {
-			return send()
+		} else {
+			batch = batch.Add(key, value)
+			if len(batch) >= batchBytes {
+				return send()
+			}
 		}
 		return nil
 	}
@@ -243,7 +247,8 @@ func (r *Restore) locate(ctx context.Context) (s *admin.Status, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if time.Since(r.statusAt) > time.Second {
-		if s, err = r.Cluster.Status(ctx); err != nil {
+		s, err = r.Cluster.Status(ctx)
+		if err != nil {
 			return nil, err
 		}
 		r.status, r.statusAt = s, time.Now()

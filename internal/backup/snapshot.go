@@ -32,7 +32,8 @@ func (u *Uploader) uploadSnapshots(ctx context.Context, j *job) {
 		if errors.Is(err, errOvertaken) {
 			continue
 		}
-		if u.noteSnapshot(j, err); err != nil {
+		u.noteSnapshot(j, err)
+		if err != nil {
 			pause(ctx, assignedFor)
 			return
 		}
@@ -124,7 +125,8 @@ func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) error
 	began, step := time.Now(), 0
 	scanErr := replica.ScanApp(view, func(key, value []byte) bool {
 		part, s.Keys = part.Add(key, value), s.Keys+1
-		if step += len(key) + len(value); step < stepBytes {
+		step += len(key) + len(value)
+		if step < stepBytes {
 			return true
 		}
 		if !pause(ctx, min(rest*time.Since(began), maxRest)) || !u.wanted(j, &c) {
@@ -135,7 +137,8 @@ func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) error
 		began, step = time.Now(), 0
 		return err == nil
 	})
-	if err = errors.Join(err, scanErr); err == nil && len(part) > 0 {
+	err = errors.Join(err, scanErr)
+	if err == nil && len(part) > 0 {
 		err = putPart()
 	}
 	if err != nil {

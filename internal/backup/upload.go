@@ -141,7 +141,8 @@ func (u *Uploader) Hear(o *msg.BackupOrder) {
 	j := u.job
 	for _, h := range o.Heads {
 		c := &j.cells[h.Cell]
-		if c.assignedAt = time.Now(); newer(&h, &c.head) {
+		c.assignedAt = time.Now()
+		if newer(&h, &c.head) {
 			c.head = h
 			c.breaks++
 		}
@@ -210,7 +211,8 @@ func (u *Uploader) uploadBundles(ctx context.Context, j *job) {
 		var err error
 		more, err = u.uploadBundle(ctx, j)
 		slow.Stop()
-		if u.report(j, &j.logFailure, err); err == nil {
+		u.report(j, &j.logFailure, err)
+		if err == nil {
 			wake(u.snapshotDue)
 		}
 	}
@@ -264,13 +266,15 @@ func (u *Uploader) uploadBundle(ctx context.Context, j *job) (more bool, err err
 		if err := u.extend(ctx, e, applied[e.head.Cell], max(room/2, 1)); err != nil {
 			return false, err
 		}
-		if room -= int(e.head.LogBytes); len(e.piece.Entries) > 0 {
+		room -= int(e.head.LogBytes)
+		if len(e.piece.Entries) > 0 {
 			pieces, more = append(pieces, e.piece), more || e.head.Last != applied[e.head.Cell]
 		}
 	}
 	var name string
 	if pieces != nil {
-		if name, err = a.PutBundle(ctx, seq, pieces); err != nil {
+		name, err = a.PutBundle(ctx, seq, pieces)
+		if err != nil {
 			return false, err
 		}
 	}

@@ -56,7 +56,8 @@ func CodeRecord(c *codec.Coder, r *Record) {
 	if r.Kept != (Mark{}) || r.Earlier != (Force{}) {
 		flags |= flagKept
 	}
-	if codec.Uint(c, &flags); c.Reading() {
+	codec.Uint(c, &flags)
+	if c.Reading() {
 		r.Stuck, r.Kept, r.Earlier = flags&flagStuck != 0, Mark{}, Force{}
 	}
 	if flags&flagKept != 0 {

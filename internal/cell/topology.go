@@ -118,7 +118,8 @@ func (t *Topology) Aggregators(site Site) (ids []NodeID) {
 	}
 	for _, n := range nodes {
 		if n.Site == site && n.ID.Role() == RoleStore {
-			if ids = append(ids, n.ID); len(ids) == maxAggregators {
+			ids = append(ids, n.ID)
+			if len(ids) == maxAggregators {
 				break
 			}
 		}

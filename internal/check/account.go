@@ -88,7 +88,8 @@ func (a *account) readLedger(ctx context.Context, ledgers Ledgers) error {
 		}
 		a.ledger = append(a.ledger, page...)
 		last := page[len(page)-1]
-		if before = last.Version; before <= 1 || before <= oldest && last.Key == 0 {
+		before = last.Version
+		if before <= 1 || before <= oldest && last.Key == 0 {
 			break
 		}
 	}

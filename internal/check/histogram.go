@@ -46,7 +46,8 @@ func (h Histogram) Total() (total int64) {
 func (h Histogram) Quantile(q float64) time.Duration {
 	left := int64(math.Ceil(q * float64(h.Total())))
 	for _, bucket := range slices.Sorted(maps.Keys(h)) {
-		if left -= h[bucket]; left <= 0 {
+		left -= h[bucket]
+		if left <= 0 {
 			return time.Duration(math.Exp(float64(bucket)/bucketsPerE) * float64(time.Microsecond))
 		}
 	}

@@ -175,7 +175,8 @@ func (c *cellCheck) networkFloor(a *history.Attempt) (floor time.Duration, known
 		return 0, false
 	}
 	fromHome := s.RoundTrips[c.Sites[a.Site]]
-	if floor = fromHome[c.Sites[a.From]]; a.Op.Writes() {
+	floor = fromHome[c.Sites[a.From]]
+	if a.Op.Writes() {
 		floor += fromHome[s.Standbys[c.ID]]
 	}
 	return floor, true

@@ -66,7 +66,8 @@ func (c *cellCheck) outages(bySent []*history.Attempt) CellSummary {
 				o.Home = c.Sites[a.Site]
 			}
 			if a.Purpose == history.Probe && f.covers(a.Due) && !c.summary.Scenario.lostDuring(c.Sites[a.From], f) {
-				if o.Late = max(o.Late, a.Sent-a.Due); a.Code != history.OK {
+				o.Late = max(o.Late, a.Sent-a.Due)
+				if a.Code != history.OK {
 					o.Codes.count(a.Code.String(), 1)
 				}
 			}
@@ -163,7 +164,8 @@ func (s *Summary) outage(i int) Outage {
 			}
 		}
 	}
-	if slices.Sort(fromNearest); len(fromNearest) > 0 {
+	slices.Sort(fromNearest)
+	if len(fromNearest) > 0 {
 		o.NearestMedian = fromNearest[len(fromNearest)/2]
 	}
 	return o

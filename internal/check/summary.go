@@ -58,7 +58,8 @@ func ReadSummary(path string) (*Summary, error) {
 }
 
 func (s *Summary) violate(promise Promise, detail string) {
-	if s.Broken[promise]++; s.Broken[promise] <= maxExamples {
+	s.Broken[promise]++
+	if s.Broken[promise] <= maxExamples {
 		s.Violations = append(s.Violations, Violation{promise, detail})
 	}
 }

@@ -45,7 +45,8 @@ func (b *Books) owe(id cell.ID, t Tally) {
 		b.Owed = map[cell.ID]Tally{}
 	}
 	was := b.Owed[id]
-	if b.Owed[id] = (Tally{was.Count + t.Count, was.Keys + t.Keys, was.Hash + t.Hash}); b.Owed[id] == (Tally{}) {
+	b.Owed[id] = (Tally{was.Count + t.Count, was.Keys + t.Keys, was.Hash + t.Hash})
+	if b.Owed[id] == (Tally{}) {
 		delete(b.Owed, id)
 	}
 }

@@ -85,7 +85,8 @@ func (a *account) checkKeyAnswers(writes map[history.Key]*write) {
 		if w.known == nil || at.Received < w.known.Received {
 			w.known = at
 		}
-		if w.result = cmp.Or(w.result, at); at.Code != w.result.Code || at.Digest != w.result.Digest {
+		w.result = cmp.Or(w.result, at)
+		if at.Code != w.result.Code || at.Digest != w.result.Digest {
 			a.violate(SameResult, "%s contradicts %s", a.describe(at), a.describe(w.result))
 		}
 	}

@@ -47,7 +47,8 @@ empty, or hold this cluster's last archive, which is then continued.`,
 	flags.DurationVar(&setting.Retain, "retain", defaultRetain, "how far back a restore can go")
 	flags.BoolVar(&noWait, "no-wait", false, "return once the setting is recorded")
 	return operatorCommand(cmd, func(ctx context.Context, c *console, _ []string) (err error) {
-		if setting.URL, err = archiveURL("--to", setting.URL); err != nil {
+		setting.URL, err = archiveURL("--to", setting.URL)
+		if err != nil {
 			return err
 		}
 		if setting.Retain < failover.MinRetain {
@@ -63,7 +64,8 @@ empty, or hold this cluster's last archive, which is then continued.`,
 		if b := s.Backup; b != nil && b.Archive != "" && !flags.Changed("retain") {
 			setting.Retain = time.Duration(b.RetainSeconds * float64(time.Second))
 		}
-		if setting.Archive, err = chooseArchive(ctx, app, setting.URL, s.Backup); err != nil {
+		setting.Archive, err = chooseArchive(ctx, app, setting.URL, s.Backup)
+		if err != nil {
 			return err
 		}
 		began := time.Now()
@@ -100,7 +102,8 @@ func chooseArchive(ctx context.Context, app cellgate.App, url string, last *admi
 		a, err = archive.Create(ctx, url, app.Name)
 	case err == nil && (last == nil || last.Archive != a.ID):
 		var unused bool
-		if unused, err = a.Unused(ctx); err == nil && !unused {
+		unused, err = a.Unused(ctx)
+		if err == nil && !unused {
 			err = exitError{exitRefused, fmt.Errorf("%s holds an archive that is not this cluster's last; a new archive needs a place of its own", url)}
 		} else if err == nil {
 			err = a.Relabel(ctx, app.Name)

@@ -34,7 +34,8 @@ func operatorCommand(cmd *cobra.Command, run func(context.Context, *console, []s
 		if err != nil {
 			return err
 		}
-		if c.Client, err = admin.NewClient(cfg); err != nil {
+		c.Client, err = admin.NewClient(cfg)
+		if err != nil {
 			return err
 		}
 		defer c.Close()

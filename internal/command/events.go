@@ -52,7 +52,8 @@ func eventsCommand() *cobra.Command {
 			return exitError{exitUsage, errors.New("--since is how far back to look, such as 10m")}
 		}
 		if id != "" {
-			if filter.cell, err = parseCell(id); err != nil {
+			filter.cell, err = parseCell(id)
+			if err != nil {
 				return err
 			}
 		}
@@ -79,7 +80,8 @@ func (c *console) followEvents(ctx context.Context, after uint64, filter eventFi
 		case <-time.After(followEventsEvery):
 		}
 		var err error
-		if after, err = c.printEvents(ctx, after, filter); err != nil && !failing && !errors.Is(err, context.Canceled) {
+		after, err = c.printEvents(ctx, after, filter)
+		if err != nil && !failing && !errors.Is(err, context.Canceled) {
 			fmt.Fprintln(c.progress, "Trying again:", err)
 		}
 		failing = err != nil

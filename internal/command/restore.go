@@ -39,11 +39,13 @@ func (s *source) open(cmd *cobra.Command, app cellgate.App) (a *archive.Archive,
 		return nil, at, err
 	}
 	if cmd.Flags().Changed("at") {
-		if at, err = time.Parse(time.RFC3339, strings.Replace(s.at, " ", "T", 1)); err != nil || at.IsZero() {
+		at, err = time.Parse(time.RFC3339, strings.Replace(s.at, " ", "T", 1))
+		if err != nil || at.IsZero() {
 			return nil, at, Usage(fmt.Errorf("--at %q is not a time with its zone, such as 2027-01-31T09:30:00Z", s.at))
 		}
 	}
-	if a, err = archive.Open(cmd.Context(), url); err == nil && a.Application != app.Name {
+	a, err = archive.Open(cmd.Context(), url)
+	if err == nil && a.Application != app.Name {
 		err = fmt.Errorf("the archive is of the application %q, and this program is %q", a.Application, app.Name)
 	}
 	return a, at, err
@@ -93,7 +95,8 @@ archive is only read; afterwards, start a backup to a new place.`,
 			_ = bar.Set64(done)
 		}}
 		m, err := restore.Run(ctx)
-		if _ = bar.Clear(); err != nil {
+		_ = bar.Clear()
+		if err != nil {
 			return err
 		}
 		cut := describeCut(m)

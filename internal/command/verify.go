@@ -44,7 +44,8 @@ not been signed off; and with 4 if it could not check everything, as when a stor
 		options := verify.Options{Share: float64(percent) / 100}
 		if len(args) > 0 {
 			var err error
-			if options.Only, err = parseCell(args[0]); err != nil {
+			options.Only, err = parseCell(args[0])
+			if err != nil {
 				return err
 			}
 		}

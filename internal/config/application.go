@@ -34,7 +34,8 @@ func (c *Cluster) Application() string { return ApplicationOf(c.ID) }
 
 // CheckApplication returns an error unless the cluster runs the named application.
 func (c *Cluster) CheckApplication(name string) error {
-	if name = cmp.Or(name, defaultApplication); name != c.Application() {
+	name = cmp.Or(name, defaultApplication)
+	if name != c.Application() {
 		return fmt.Errorf("the cluster runs the application %q, and this program is built for %q", c.Application(), name)
 	}
 	return nil

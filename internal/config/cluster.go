@@ -112,7 +112,8 @@ func (c *Cluster) Named(name string) (Node, bool) {
 	}
 	for _, n := range c.Nodes {
 		if n.Name == group && number >= 1 && number <= n.processes() {
-			if n = n.process(number - 1); n.Name == name {
+			n = n.process(number - 1)
+			if n.Name == name {
 				return n, true
 			}
 		}
@@ -216,7 +217,8 @@ func splitAddress(address string) (host string, port int, err error) {
 	if err != nil {
 		return "", 0, errors.New("it should be HOST:PORT")
 	}
-	if port, err = strconv.Atoi(digits); err != nil || port < 1 || port > maxPort {
+	port, err = strconv.Atoi(digits)
+	if err != nil || port < 1 || port > maxPort {
 		return "", 0, fmt.Errorf("its port should be from 1 to %d", maxPort)
 	}
 	return host, port, nil

@@ -53,7 +53,8 @@ func NewPlan(spec *Spec, dir string, changes Changes) (*Plan, error) {
 		return nil, err
 	}
 	p := &Plan{path: filepath.Join(dir, FileName)}
-	if p.old, err = loadOrBegin(p.path, spec.Application); err != nil {
+	p.old, err = loadOrBegin(p.path, spec.Application)
+	if err != nil {
 		return nil, err
 	}
 	if err := p.old.CheckApplication(spec.Application); err != nil {
@@ -63,7 +64,8 @@ func NewPlan(spec *Spec, dir string, changes Changes) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.Cluster, err = layOut(spec, base); err != nil {
+	p.Cluster, err = layOut(spec, base)
+	if err != nil {
 		return nil, spec.source.locate(err)
 	}
 	c := p.Cluster

@@ -120,7 +120,8 @@ func (n *Node) maybeEndBoot(now time.Duration) {
 		return
 	}
 	n.vouched = b.vouched
-	if n.failed = n.adopt(); n.failed == nil {
+	n.failed = n.adopt()
+	if n.failed == nil {
 		n.rebuild(now)
 	}
 }

@@ -115,7 +115,8 @@ func (n *Node) watchPeers(now time.Duration) {
 	heard := 1
 	for id := range n.others {
 		p := &n.peers[id]
-		if p.alive = p.alive && now-p.heard <= silence; p.alive {
+		p.alive = p.alive && now-p.heard <= silence
+		if p.alive {
 			heard++
 		}
 	}

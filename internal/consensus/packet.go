@@ -56,7 +56,8 @@ func (p *packet) code(c *codec.Coder) {
 		codec.Uint(c, &p.nonce)
 	case kindAnswer:
 		codec.Uint(c, &p.nonce)
-		if codec.Struct(c, &p.image, codeImage); p.image.snapshot == nil {
+		codec.Struct(c, &p.image, codeImage)
+		if p.image.snapshot == nil {
 			c.Fail()
 		}
 		codec.Bool(c, &p.vouched)
@@ -76,7 +77,8 @@ func codeRaft(c *codec.Coder, m **pb.Message) {
 	}
 	var buf []byte
 	codec.Bytes(c, &buf)
-	if *m = new(pb.Message); proto.Unmarshal(buf, *m) != nil {
+	*m = new(pb.Message)
+	if proto.Unmarshal(buf, *m) != nil {
 		c.Fail()
 	}
 }

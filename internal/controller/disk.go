@@ -91,7 +91,8 @@ func (d *fileDisk) checkPlace() error {
 // Replace swaps in a file that holds only this record.
 func (d *fileDisk) Replace(record []byte) error {
 	err := atomicfile.Write(d.path, appendFrame(appendFrame(nil, []byte(diskHeader)), record), privateFileMode)
-	if err = errors.Join(err, d.Close()); err != nil {
+	err = errors.Join(err, d.Close())
+	if err != nil {
 		return err
 	}
 	d.file, err = os.OpenFile(d.path, os.O_WRONLY|os.O_APPEND, 0)

@@ -77,7 +77,8 @@ func passageOf(state cell.State, events []admin.Event) (p passage) {
 			continue
 		}
 		counted[*e.Cell] = true
-		if p.cells++; p.cells == 1 {
+		p.cells++
+		if p.cells == 1 {
 			p.first = e.Time
 		}
 		p.last = e.Time

@@ -76,7 +76,8 @@ func (d *Dialer) lookUp(ctx context.Context, host string) ([]netip.Addr, error) 
 	hasty := make(chan []netip.Addr, 1)
 	go func() {
 		addrs, err := (&net.Resolver{PreferGo: true, Dial: d.reachHastily}).LookupNetIP(ctx, "ip", host)
-		if hasty <- addrs; err == nil {
+		hasty <- addrs
+		if err == nil {
 			cancel()
 		}
 	}()

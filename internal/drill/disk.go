@@ -72,7 +72,8 @@ func (r *run) damage(name, pattern string) {
 // flipByte damages a file at a share of its length, less any padding at its end.
 func flipByte(path string, share float64) error {
 	data, err := os.ReadFile(path)
-	if data = bytes.TrimRight(data, "\x00"); err != nil || len(data) == 0 {
+	data = bytes.TrimRight(data, "\x00")
+	if err != nil || len(data) == 0 {
 		return err
 	}
 	f, err := os.OpenFile(path, os.O_WRONLY, 0)

@@ -18,7 +18,8 @@ import (
 func (r *run) revokeKeys() {
 	thief := &canary{via: r.copyGateway(gateway("b"))}
 	r.await(check.Bound, "the stolen key to work", func() error {
-		if thief.last = r.deposit(thief); !thief.last.ok() {
+		thief.last = r.deposit(thief)
+		if !thief.last.ok() {
 			return errors.New(thief.String())
 		}
 		return nil

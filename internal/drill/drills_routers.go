@@ -75,7 +75,8 @@ func (r *run) allReport() {
 	r.awaitStatus(check.Bound, "every node to report", func(s *admin.Status) error {
 		processes := 0
 		for _, n := range s.Nodes {
-			if processes += n.Reporting; n.Reporting != n.Configured {
+			processes += n.Reporting
+			if n.Reporting != n.Configured {
 				return fmt.Errorf("it has %+v", n)
 			}
 		}

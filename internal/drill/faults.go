@@ -48,7 +48,8 @@ func (r *run) hit(verb string, targets []string, act func(string) error, note fu
 	r.nobodyCrashed() // A kill must not cover up a crash.
 	for _, n := range r.find(targets...) {
 		after := *n
-		if note(&after); after.down != n.down || after.paused != n.paused {
+		note(&after)
+		if after.down != n.down || after.paused != n.paused {
 			r.fault(r.onNodes(targets, act, note), "%s %s", verb, list(targets))
 			return
 		}

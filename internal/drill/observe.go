@@ -54,7 +54,8 @@ func (r *run) leaderStatus() (*admin.Status, error) {
 // awaitStatus returns the leader's first view that meets a condition.
 func (r *run) awaitStatus(limit time.Duration, what string, condition func(*admin.Status) error) (status *admin.Status) {
 	r.await(limit, what, func() (err error) {
-		if status, err = r.leaderStatus(); err != nil {
+		status, err = r.leaderStatus()
+		if err != nil {
 			return err
 		}
 		return condition(status)
@@ -138,7 +139,8 @@ func (r *run) until(state cell.State, action func()) {
 		var page admin.Events
 		r.must(r.ask(leader, fmt.Sprint("/v1/events?after=", after), &page))
 		for _, e := range page.Events {
-			if after = e.Seq; e.Cell == nil {
+			after = e.Seq
+			if e.Cell == nil {
 				continue
 			}
 			hit[*e.Cell] = hit[*e.Cell] || e.State == cell.Isolated && !e.Cause.Routine()

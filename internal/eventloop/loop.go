@@ -123,7 +123,8 @@ func New(listener *net.TCPListener, cfg Config) (*Loop, error) {
 func newLoop(poller poll.Poller, listener *net.TCPListener, cfg Config) (*Loop, error) {
 	fd, err := poll.Detach(listener)
 	if err == nil {
-		if err = poller.Watch(fd, 0, poll.Readable); err != nil {
+		err = poller.Watch(fd, 0, poll.Readable)
+		if err != nil {
 			_ = unix.Close(fd)
 		}
 	}
@@ -205,7 +206,8 @@ func (l *Loop) turnUntil(done func() bool) {
 		began := l.now()
 		l.lag.beginTurn(began, len(events), waited, l.hostFull(began))
 		backlog := l.turn(events)
-		if rest = poll.Forever; backlog && l.rationed() {
+		rest = poll.Forever
+		if backlog && l.rationed() {
 			backlog, rest = false, lateAfter
 		}
 		// The larger the batch, the less there is to gain by waiting for more.
@@ -279,7 +281,8 @@ func (l *Loop) remove(c *Conn) {
 	if c.place != nil {
 		l.lobby.Remove(c.place)
 	}
-	if l.open--; l.open == 0 && l.stopped() {
+	l.open--
+	if l.open == 0 && l.stopped() {
 		l.poller.Wake()
 	}
 }

@@ -67,7 +67,8 @@ func (c *Conn) flush() {
 		defer c.loop.beginStall(c.fd, cap(c.unsent))()
 	}
 	for len(c.unsent) > 0 && c.broken == nil {
-		if c.broken = c.await(poll.Writable); c.broken == nil {
+		c.broken = c.await(poll.Writable)
+		if c.broken == nil {
 			c.unsent = c.write(c.unsent)
 		}
 	}

@@ -85,7 +85,8 @@ func (d *round) sample() bool {
 		}
 		l.busy[s.ID] = append(l.busy[s.ID], busy)
 	}
-	if l.samples++; l.samples < windowSamples {
+	l.samples++
+	if l.samples < windowSamples {
 		return false
 	}
 	defer l.restart(l.epochSum)

@@ -85,7 +85,8 @@ func (d *round) maybeReplan() *replan {
 		return nil
 	}
 	next := *now
-	if d.replan(&next, improve); next.wanted == now.wanted {
+	d.replan(&next, improve)
+	if next.wanted == now.wanted {
 		return nil
 	}
 	change := &replan{revision: now.revision}
@@ -197,7 +198,8 @@ func (d *round) planInterim() {
 		goals[r.Cell] = d.goal(r)
 		astray[r.Cell] = goals[r.Cell] != d.target(r.Cell) || goals[r.Cell].Spare == 0 || !d.withinLimits(goals[r.Cell])
 	}
-	if d.detours = [cell.Count]detour{}; astray == [cell.Count]bool{} {
+	d.detours = [cell.Count]detour{}
+	if astray == [cell.Count]bool{} {
 		return
 	}
 	repairing := true

@@ -76,7 +76,8 @@ type slowness struct {
 func (s *store) timeBeat(now time.Duration, b *msg.Beat) {
 	took, passed := now-b.Load.At, now-s.beatAt
 	faded := time.Duration(float64(s.late) * passed.Seconds() / lateMemory.Seconds())
-	if s.transit += passed/clockDrift + faded; s.seq == 0 || took < s.transit {
+	s.transit += passed/clockDrift + faded
+	if s.seq == 0 || took < s.transit {
 		s.transit = took
 	}
 	s.late = took - s.transit
@@ -118,7 +119,8 @@ func (b *Coordinator) weighStores(now time.Duration) {
 			s.ailing = true
 			f.slow++
 		}
-		if s.ailingFor += passed; !s.ailing {
+		s.ailingFor += passed
+		if !s.ailing {
 			s.ailingFor = 0
 		}
 		s.recovery.Set(clock/slowProbation, s.ailing)
@@ -147,10 +149,12 @@ func (b *Coordinator) survey(clock time.Duration) (f field) {
 	slices.Sort(waits)
 	long := max(longWait, stallFactor*waits[len(waits)/2])
 	for _, s := range b.stores {
-		if s.strained = s.up() && (s.wait() >= long || s.beat.Load.Shedding && s.wait() >= sheddingWait); !s.up() {
+		s.strained = s.up() && (s.wait() >= long || s.beat.Load.Shedding && s.wait() >= sheddingWait)
+		if !s.up() {
 			continue
 		}
-		if f.up++; s.strained || s.beat.Crowded {
+		f.up++
+		if s.strained || s.beat.Crowded {
 			s.troubledUntil = clock + troubleMemory
 		}
 		if s.strained || s.busyPercent >= saturatedPercent {

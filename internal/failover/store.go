@@ -101,7 +101,8 @@ func (s *store) hear(now time.Duration, b *msg.Beat) (urgent bool) {
 		}
 		s.timeBeat(now, b)
 		s.seq, s.beat, s.beatAt = b.Seq, *b, now
-		if s.stalls.Note(now, b.Stall); b.Stall >= calmStall {
+		s.stalls.Note(now, b.Stall)
+		if b.Stall >= calmStall {
 			s.calmSince = now
 		}
 	}

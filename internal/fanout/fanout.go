@@ -98,7 +98,8 @@ func (s *Set) Push(now time.Duration, sum uint64) []msg.Addr {
 func (s *Set) Due() (level, differing []msg.Addr) {
 	n := min(len(s.owed), AnswersPerTick)
 	for _, sub := range s.owed[:n] {
-		if sub.owed = false; sub.sum == s.sum {
+		sub.owed = false
+		if sub.sum == s.sum {
 			level = append(level, sub.addr)
 		} else {
 			differing = append(differing, sub.addr)

@@ -53,7 +53,8 @@ func (a *answer) encode(now time.Time, withBody bool) []byte {
 	a.numberHeader("Content-Length", uint64(len(a.body)))
 	b := strconv.AppendInt(append(a.wire[:0], "HTTP/1.1 "...), int64(a.status), 10)
 	b = append(append(append(b, ' '), http.StatusText(a.status)...), "\r\n"...)
-	if a.wire = append(append(b, a.headers...), "\r\n"...); withBody {
+	a.wire = append(append(b, a.headers...), "\r\n"...)
+	if withBody {
 		a.wire = append(a.wire, a.body...)
 	}
 	return a.wire

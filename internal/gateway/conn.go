@@ -114,7 +114,8 @@ func (c *conn) read() error {
 
 // beginLarge counts the request among the large ones, if there is room.
 func (c *conn) beginLarge() bool {
-	if c.large = c.gateway.large.Add(1) <= maxLargeRequests; !c.large {
+	c.large = c.gateway.large.Add(1) <= maxLargeRequests
+	if !c.large {
 		c.gateway.large.Add(-1)
 	}
 	return c.large

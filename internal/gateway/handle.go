@@ -114,7 +114,8 @@ func (c *conn) accept() (p *problem) {
 		c.answer().header("Allow", methods)
 		return errMethod
 	}
-	if c.caller, p = c.gateway.authorize(h, c.endpoint.need); p != nil {
+	c.caller, p = c.gateway.authorize(h, c.endpoint.need)
+	if p != nil {
 		return p
 	}
 	c.request, c.items, p = r.parse(c.endpoint)
@@ -159,7 +160,8 @@ func (c *conn) respond(p *problem) {
 	if a.status >= http.StatusServiceUnavailable && !c.gateway.ready() {
 		a.header(headerReady, "false")
 	}
-	if c.last = c.last || c.farewell || c.gateway.draining.Load(); c.last {
+	c.last = c.last || c.farewell || c.gateway.draining.Load()
+	if c.last {
 		a.header("Connection", "close")
 	} else if c.oldHTTP {
 		a.header("Connection", "keep-alive")

@@ -78,7 +78,8 @@ func (w *pageWindow) release(c *conn, a *route.Answer) {
 	}
 	w.out -= c.page.bytes
 	w.outOf[c.request.Cell] -= c.page.bytes
-	if c.page.bytes = 0; len(a.Body) > 0 {
+	c.page.bytes = 0
+	if len(a.Body) > 0 {
 		w.entryBytes += (float64(len(a.Body))/float64(c.items) - w.entryBytes) / entryMemory
 	}
 }

@@ -135,7 +135,8 @@ func (w *Writer) Close(client Client) (first error) {
 		end, err := json.Marshal(footer{client, cell.ID(id), *w.sites.Load(), f.attempts})
 		f.buf = append(binary.BigEndian.AppendUint32(append(f.buf, end...), uint32(len(end))), magic...)
 		f.flush()
-		if err = errors.Join(err, f.err, f.file.Close()); err != nil && first == nil {
+		err = errors.Join(err, f.err, f.file.Close())
+		if err != nil && first == nil {
 			first = fmt.Errorf("write the record: %w", err)
 		}
 	}

@@ -91,7 +91,8 @@ func (l *Lab) Binary() string { return l.path("bin", "cellgate") }
 // be rebuilt or, by `go run`, deleted.
 func (l *Lab) install(program string) (err error) {
 	if program == "" {
-		if program, err = os.Executable(); err != nil {
+		program, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}

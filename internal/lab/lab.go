@@ -129,7 +129,8 @@ func (l *Lab) Info() (Info, error) {
 	}
 	info := Info{Token: token, AdminToken: adminToken, Nodes: l.nodes()}
 	for i, n := range info.Nodes {
-		if info.Nodes[i].PID, err = l.process(n.Name).pid(); err != nil {
+		info.Nodes[i].PID, err = l.process(n.Name).pid()
+		if err != nil {
 			return Info{}, err
 		}
 	}

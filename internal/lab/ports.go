@@ -111,7 +111,8 @@ func (c claims) claimWhole(b block) []uint16 {
 	}
 	ports := make([]uint16, blockPorts-1)
 	for i := range ports {
-		if ports[i] = uint16(b) + uint16(i) + 1; !portIsFree(ports[i]) {
+		ports[i] = uint16(b) + uint16(i) + 1
+		if !portIsFree(ports[i]) {
 			c.drop(b)
 			return nil
 		}

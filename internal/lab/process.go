@@ -96,7 +96,8 @@ func (p process) start(cmd *exec.Cmd) error {
 		return fmt.Errorf("start %s: %w", p.name, err)
 	}
 	go func() { _ = cmd.Wait() }() // A long-lived caller must not gather zombies.
-	if _, err = fmt.Fprintln(life, cmd.Process.Pid); err == nil {
+	_, err = fmt.Fprintln(life, cmd.Process.Pid)
+	if err == nil {
 		err = os.Rename(life.Name(), p.pidFile)
 	}
 	if err != nil {
@@ -141,7 +142,8 @@ func (g group) signal(sig syscall.Signal) error {
 	var errs error
 	for _, p := range g {
 		pid, err := p.pid()
-		if errs = errors.Join(errs, err); pid != 0 {
+		errs = errors.Join(errs, err)
+		if pid != 0 {
 			pids = append(pids, pid)
 		}
 	}

@@ -95,7 +95,8 @@ func (l *loop) tendDials() {
 	spare := l.advance(&l.trafficLane)
 	for spare > 0 && len(l.cold) > 0 && l.dials < maxWarmDials {
 		p := l.cold[0]
-		if l.cold = l.cold[1:]; p.open < p.warm && l.stopping.Err() == nil {
+		l.cold = l.cold[1:]
+		if p.open < p.warm && l.stopping.Err() == nil {
 			l.cold, spare = append(l.cold, p), spare-1
 			l.dial(p)
 		}
@@ -121,7 +122,8 @@ func (l *loop) advance(lane *lane) (spare int) {
 			break
 		}
 		p := lane.needy[0]
-		if lane.needy, p.inLine = lane.needy[1:], false; p.lacksDial() {
+		lane.needy, p.inLine = lane.needy[1:], false
+		if p.lacksDial() {
 			spare--
 			l.dial(p)
 			p.askForDial()
@@ -147,12 +149,14 @@ func (l *loop) adopt(d dial) {
 	defer p.askForDial()
 	l.dials, p.dials = l.dials-1, p.dials-1
 	if d.err == nil {
-		if d.err = l.poller.Watch(d.FD(), 0, poll.Readable); d.err != nil {
+		d.err = l.poller.Watch(d.FD(), 0, poll.Readable)
+		if d.err != nil {
 			d.Close()
 		}
 	}
 	if d.err != nil {
-		if p.open, p.warm = p.open-1, 0; p.dials < len(p.waiting) && !d.abandoned {
+		p.open, p.warm = p.open-1, 0
+		if p.dials < len(p.waiting) && !d.abandoned {
 			l.giveUp(p)
 		}
 		return
@@ -160,7 +164,8 @@ func (l *loop) adopt(d dial) {
 	for len(l.conns) <= d.FD() {
 		l.conns, l.deadlines = append(l.conns, nil), append(l.deadlines, 0)
 	}
-	if l.conns[d.FD()] = d.conn; p.isProbes() {
+	l.conns[d.FD()] = d.conn
+	if p.isProbes() {
 		l.watchProbe(d.conn)
 	}
 	l.free(d.conn, time.Now())

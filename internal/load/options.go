@@ -40,7 +40,8 @@ func (t Target) Endpoints() ([]*caller.Endpoint, error) {
 	endpoints := make([]*caller.Endpoint, len(t.Gateways))
 	for i, g := range t.Gateways {
 		var err error
-		if endpoints[i], err = caller.NewEndpoint(g.URL, t.Token, t.TLS); err != nil {
+		endpoints[i], err = caller.NewEndpoint(g.URL, t.Token, t.TLS)
+		if err != nil {
 			return nil, err
 		}
 	}

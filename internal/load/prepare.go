@@ -35,7 +35,8 @@ func (r *Run) prepare(ctx context.Context) (home []*gateway, err error) {
 	if err := r.openProbeAccounts(ctx); err != nil {
 		return nil, fmt.Errorf("open the probe accounts: %w", err)
 	}
-	if home = r.bySite[homeSite]; home == nil {
+	home = r.bySite[homeSite]
+	if home == nil {
 		home = r.gateways
 	}
 	r.out, err = history.Create(r.opts.Dir, r.opts.Client)
@@ -63,7 +64,8 @@ func (r *Run) insist(ctx context.Context, call func(*caller.Conn) (*caller.Respo
 			if response.Status < http.StatusMultipleChoices {
 				return string(response.Site), nil
 			}
-			if err = response.Err(); !response.Transient() {
+			err = response.Err()
+			if !response.Transient() {
 				return "", err
 			}
 		}

@@ -21,7 +21,8 @@ func newRecorder() *recorder {
 }
 
 func (r *recorder) add(a *history.Attempt) {
-	if r.batch = append(r.batch, *a); len(r.batch) < batchAttempts {
+	r.batch = append(r.batch, *a)
+	if len(r.batch) < batchAttempts {
 		return
 	}
 	r.full <- r.batch

@@ -26,7 +26,8 @@ type schedule struct {
 // plan sets the schedules going. The Hot workload's callers use the home gateways.
 func (l *loop) plan(home []*gateway) {
 	l.trafficDue, l.probeDue = never, never
-	if l.probed, l.sites = l.probeAccounts(), slices.Collect(maps.Values(l.bySite)); len(l.probed) > 0 {
+	l.probed, l.sites = l.probeAccounts(), slices.Collect(maps.Values(l.bySite))
+	if len(l.probed) > 0 {
 		l.planProbe()
 	}
 	if l.opts.Workload != Hot {

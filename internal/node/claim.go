@@ -50,7 +50,8 @@ func Claim(dir, cluster string, self config.Node) (io.Closer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("data folder: %w", err)
 	}
-	switch err = unix.Flock(int(folder.Fd()), unix.LOCK_EX|unix.LOCK_NB); {
+	err = unix.Flock(int(folder.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	switch {
 	case errors.Is(err, unix.EWOULDBLOCK):
 		err = ErrInUse
 	case err == nil:

@@ -86,7 +86,8 @@ func Start(ctx context.Context, configPath, name string, role cell.Role, o Optio
 	configured := self
 	self.Listen, self.HTTPListen = cmp.Or(o.Listen, self.Listen), cmp.Or(o.HTTPListen, self.HTTPListen)
 	if o.DataDir != "" {
-		if self.DataDir, err = filepath.Abs(o.DataDir); err != nil {
+		self.DataDir, err = filepath.Abs(o.DataDir)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -98,7 +99,8 @@ func Start(ctx context.Context, configPath, name string, role cell.Role, o Optio
 	n.reloads.removed = o.Removed
 	n.registerMetrics()
 	if role.KeepsData() {
-		if n.claim, err = Claim(self.DataDir, s.config.ID, self); err != nil {
+		n.claim, err = Claim(self.DataDir, s.config.ID, self)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -30,7 +30,8 @@ func newEpoller() (*epoller, error) {
 		return nil, err
 	}
 	p := &epoller{bell: b}
-	if p.fd, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err == nil {
+	p.fd, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err == nil {
 		err = p.Watch(b.in, 0, Readable)
 	}
 	if err != nil {

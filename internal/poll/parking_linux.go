@@ -46,7 +46,8 @@ func NewParking() (Poller, error) {
 	p.gateFD, noGate = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	err = errors.Join(noTimer, noGate, unix.SetNonblock(p.gateFD, true),
 		control(p.gateFD, unix.EPOLL_CTL_ADD, p.timer, Readable), control(p.gateFD, unix.EPOLL_CTL_ADD, p.fd, 0))
-	if p.gate = os.NewFile(uintptr(p.gateFD), "gate"); err != nil {
+	p.gate = os.NewFile(uintptr(p.gateFD), "gate")
+	if err != nil {
 		p.Close()
 		return nil, fmt.Errorf("create epoll: %w", err)
 	}
@@ -83,7 +84,8 @@ func (p *parking) setTimer(d time.Duration) {
 func (p *parking) park(open bool, timeout time.Duration) {
 	if open != p.open {
 		var want Interest
-		if p.open = open; open {
+		p.open = open
+		if open {
 			want = Readable
 		}
 		_ = control(p.gateFD, unix.EPOLL_CTL_MOD, p.fd, want) // It fails only after Close.
@@ -101,7 +103,8 @@ func (p *parking) attempt(uintptr) (done bool) {
 	if done || p.parked {
 		return true
 	}
-	if p.parked = true; p.timeout != Forever {
+	p.parked = true
+	if p.timeout != Forever {
 		p.setTimer(p.timeout)
 	}
 	return !p.open && p.roused.Load() // A Rouse after this finds the timer set, and sets it again.

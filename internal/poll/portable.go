@@ -31,7 +31,8 @@ func NewPortable() (Poller, error) {
 func (p *portable) Watch(fd int, _, after Interest) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.wanted[fd] = after; after == 0 {
+	p.wanted[fd] = after
+	if after == 0 {
 		delete(p.wanted, fd)
 	}
 	if p.waiting {

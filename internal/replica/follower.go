@@ -47,7 +47,8 @@ func (f *follower) take(m *msg.Append) {
 	// The next home has sent its log, so it needs no more from this log source.
 	f.handover = nil
 
-	if f.hearDispute(m); f.follower != f {
+	f.hearDispute(m)
+	if f.follower != f {
 		return // the copy was discarded
 	}
 	n, ok := f.meet(m)

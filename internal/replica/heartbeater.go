@@ -126,7 +126,8 @@ func (h *Heartbeater) beat(now time.Duration, v Vitals) {
 	h.seq++
 	beat := &msg.Beat{Boot: h.self.Boot, Seq: h.seq, Stall: v.Stall, Full: v.Full, Leaving: v.Leaving, Crowded: h.crowded}
 	beat.Paired, beat.Load, beat.DiskFault = h.Duties() > 0, v.Load, v.DiskFault
-	if beat.Whole = now >= h.wholeAt; beat.Whole {
+	beat.Whole = now >= h.wholeAt
+	if beat.Whole {
 		h.wholeAt = now.Truncate(wholeInterval) + wholeInterval
 	}
 	if beat.Whole && v.Usage != h.usage {

@@ -49,7 +49,8 @@ func (c *Copy) entriesAfter(kept cell.Mark) iter.Seq2[cell.Mark, cell.Entry] {
 			}
 			for _, e := range entries {
 				mark := cell.Mark{Epoch: e.Epoch, Position: next}
-				if next++; kept.Less(mark) && !yield(mark, e) {
+				next++
+				if kept.Less(mark) && !yield(mark, e) {
 					return
 				}
 			}

@@ -111,7 +111,8 @@ func (h *home) sendOutbox() (err error) {
 		var body []byte
 		var read int
 		body, read, err = h.machine.OutboxBatch(&h.tx, to, h.machineMark(h.applied).Position, maxRead)
-		if left -= read; read > 0 && left == 0 {
+		left -= read
+		if read > 0 && left == 0 {
 			h.backlog.next = int(to) + 1
 		}
 		if read > 0 {

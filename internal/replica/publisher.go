@@ -50,7 +50,8 @@ func (h *RoutePublisher) Tick(now time.Duration, connected func(cell.NodeID) boo
 	}
 	if sum > 0 { // A store that knows no routes does not answer, so that gateways turn to another.
 		level, differing := h.gateways.Due()
-		if h.tell(level, nil); len(differing) > 0 {
+		h.tell(level, nil)
+		if len(differing) > 0 {
 			h.tell(differing, h.table())
 		}
 	}

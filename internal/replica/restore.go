@@ -120,7 +120,8 @@ func (h *home) wipe(m *Meta, source string) (deletes kv.Changes, err error) {
 	}
 	m.Source, m.Loaded, m.Wiped = source, 0, nil
 	err = h.tx.Scan(from, endOfKeys, func(key, _ []byte) bool {
-		if n++; n > maxWipedKeys {
+		n++
+		if n > maxWipedKeys {
 			m.Source, m.Wiped = "", bytes.Clone(key)
 			return false
 		}
@@ -134,7 +135,8 @@ func (h *home) wipe(m *Meta, source string) (deletes kv.Changes, err error) {
 func countAppChanges(changes kv.Changes) (n uint64) {
 	for ; len(changes) > 0; n++ {
 		var key []byte
-		if key, _, changes = changes.Cut(); !IsAppKey(key) {
+		key, _, changes = changes.Cut()
+		if !IsAppKey(key) {
 			return 0
 		}
 	}

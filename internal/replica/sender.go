@@ -116,7 +116,8 @@ func (s *sender) emit(entries []cell.Entry) (bytes int) {
 	}
 	s.next += cell.Position(len(entries))
 	m.Final = s.part == asNextHome && s.next > s.log.last()
-	if bytes = sizeOf(entries); bytes > 0 {
+	bytes = sizeOf(entries)
+	if bytes > 0 {
 		s.window = append(s.window, batch{s.next - 1, bytes})
 		s.windowBytes += bytes
 	}

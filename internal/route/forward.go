@@ -110,7 +110,8 @@ func (in *incoming) launch(l *link, left admission.Backlog) {
 	r.wakeAt(max(r.reviewAt, r.now+minPatience))
 	// Behind a silent store, credit would tell the senders that it is only busy.
 	if g := r.granter(l); g != nil && !r.stalled(l) {
-		if g.Took(r.now, in.from, m, left); !slices.Contains(r.owing, g) {
+		g.Took(r.now, in.from, m, left)
+		if !slices.Contains(r.owing, g) {
 			r.owing = append(r.owing, g)
 		}
 	}

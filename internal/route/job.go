@@ -98,7 +98,8 @@ func (j *job) inDoubt() bool {
 type jobList struct{ first, last *job }
 
 func (l *jobList) push(j *job) {
-	if j.prev = l.last; j.prev == nil {
+	j.prev = l.last
+	if j.prev == nil {
 		l.first = j
 	} else {
 		j.prev.next = j
@@ -146,7 +147,8 @@ func (d *Dispatcher) sleep(j *job, pause time.Duration) {
 
 // review is a job's share of a tick.
 func (d *Dispatcher) review(j *job) {
-	if d.dropWaiters(j); len(j.waiters) == 0 {
+	d.dropWaiters(j)
+	if len(j.waiters) == 0 {
 		d.forget(j)
 		return
 	}

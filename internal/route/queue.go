@@ -42,7 +42,8 @@ func (u *uplink) mayPass(l *link, id cell.ID) bool {
 
 func (u *uplink) enqueue(l *link, id cell.ID, cost uint32, timeout time.Duration, q queued) {
 	u.stats.Queued++
-	if l.queue.Push(u.now, id, cost, timeout, q); !slices.Contains(u.backlog, l) {
+	l.queue.Push(u.now, id, cost, timeout, q)
+	if !slices.Contains(u.backlog, l) {
 		u.backlog = append(u.backlog, l)
 	}
 	u.wakeAt(u.now)

@@ -66,7 +66,8 @@ func (s *stores) heardSite(l *link, from msg.Addr) {
 }
 
 func (s *stores) drawContact(site *siteState) {
-	if site.contact = 0; len(site.stores) > 0 {
+	site.contact = 0
+	if len(site.stores) > 0 {
 		site.contact = site.stores[s.rand.IntN(len(site.stores))]
 	}
 }

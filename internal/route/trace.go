@@ -28,7 +28,8 @@ type sends struct {
 }
 
 func (s *sends) note(now time.Duration, a attempt) {
-	if s.count++; s.count == 1 {
+	s.count++
+	if s.count == 1 {
 		s.first = now
 	}
 	s.last, s.store, s.hop = now, a.store, a.hop

@@ -44,11 +44,13 @@ func (t trial) validate() error {
 // file with HOST SITE ROLE on each line. Called again, it keeps the keys.
 func Configure(hostsFile, planFile, dir string, out io.Writer) (err error) {
 	var t trial
-	if t.Plan, err = ReadPlan(planFile); err != nil {
+	t.Plan, err = ReadPlan(planFile)
+	if err != nil {
 		return err
 	}
 	spec := &config.Spec{PlainHTTP: t.Plan.PlainHTTP}
-	if t.Loaders, err = readHosts(hostsFile, spec); err != nil {
+	t.Loaders, err = readHosts(hostsFile, spec)
+	if err != nil {
 		return err
 	}
 	shareGateways(spec, t.Plan.Gateways)

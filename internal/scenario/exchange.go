@@ -115,7 +115,8 @@ func recordFile(id, client int) string { return fmt.Sprintf("cell-%03d/client-%d
 func (h *Host) cells(start, checker int) (_ []byte, err error) {
 	files := map[int][]byte{}
 	for id := checker; id < cell.Count && h.client >= 0; id += len(h.Loaders) {
-		if files[id], err = os.ReadFile(h.result(fmt.Sprint("record-", start, "/", recordFile(id, h.client)))); err != nil {
+		files[id], err = os.ReadFile(h.result(fmt.Sprint("record-", start, "/", recordFile(id, h.client))))
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -133,7 +134,8 @@ func fetch(ctx context.Context, host, path string) ([]byte, error) {
 		defer cancel()
 		silence := time.AfterFunc(holdFor+5*time.Second, cancel)
 		response, err := get(ctx, resultsURL(host, path))
-		if silence.Stop(); err != nil {
+		silence.Stop()
+		if err != nil {
 			return nil, err
 		}
 		defer response.Body.Close()
@@ -185,13 +187,17 @@ func gather[T any](ctx context.Context, hosts []string, limit time.Duration, f f
 			defer mu.Unlock()
 			if err == nil {
 				got[host] = value
-			} else if missing = append(missing, host); first == nil {
-				first = err
+			} else {
+				missing = append(missing, host)
+				if first == nil {
+					first = err
+				}
 			}
 			return nil
 		})
 	}
-	if _ = calls.Wait(); first != nil {
+	_ = calls.Wait()
+	if first != nil {
 		return got, fmt.Errorf("%d (such as %s; the first: %w)", len(missing), strings.Join(missing[:min(5, len(missing))], ", "), first)
 	}
 	return got, nil

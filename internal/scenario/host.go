@@ -67,7 +67,8 @@ func (h *Host) Open() (err error) {
 		return fmt.Errorf("read the trial that `configure` wrote: %w", err)
 	}
 	if h.PlanFile != "" {
-		if h.Plan, err = ReadPlan(h.PlanFile); err != nil {
+		h.Plan, err = ReadPlan(h.PlanFile)
+		if err != nil {
 			return err
 		}
 	}
@@ -81,7 +82,8 @@ func (h *Host) Open() (err error) {
 	if len(h.own) == 0 && h.client < 0 {
 		return fmt.Errorf("%s is not in the list of hosts", h.Name)
 	}
-	if h.self, err = os.Executable(); h.Binary == "" {
+	h.self, err = os.Executable()
+	if h.Binary == "" {
 		h.Binary = h.self
 	}
 	h.machine = lab.MachineIn(h.Work)
@@ -135,7 +137,8 @@ func (h *Host) keepSample(value any) {
 // say logs progress, and on the first load host prints it too.
 func (h *Host) say(format string, args ...any) {
 	line := time.Now().Format(time.TimeOnly) + " " + fmt.Sprintf(format, args...)
-	if h.appendLine("trial.log", []byte(line)); h.client == 0 {
+	h.appendLine("trial.log", []byte(line))
+	if h.client == 0 {
 		fmt.Fprintln(h.Out, line)
 	}
 }

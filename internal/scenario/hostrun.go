@@ -79,7 +79,8 @@ func (h *Host) target() (t load.Target, err error) {
 	if err != nil {
 		return t, err
 	}
-	if t.Token, err = cluster.Token(config.WalletToken); err != nil {
+	t.Token, err = cluster.Token(config.WalletToken)
+	if err != nil {
 		return t, err
 	}
 	t.TLS, err = cluster.ClientTLS(cell.RoleGateway)
@@ -129,7 +130,8 @@ func (h *Host) sendLoad(ctx context.Context) (result loaded, err error) {
 	if err != nil {
 		return result, err
 	}
-	if result.Stats, err = run.Wait(); err != nil {
+	result.Stats, err = run.Wait()
+	if err != nil {
 		return result, err
 	}
 	h.say("load ended: %s; seed %d", result.Stats, result.Stats.Seed)
@@ -144,7 +146,8 @@ func (h *Host) Report(ctx context.Context) error {
 	}
 	began, r := time.Now(), newReport(h.Plan, time.Unix(h.Start, 0), h.Nodes)
 	for i, name := range h.Loaders {
-		if r.roles[name] = roleLoad; i >= len(h.Loaders)-h.Plan.ProbeHosts {
+		r.roles[name] = roleLoad
+		if i >= len(h.Loaders)-h.Plan.ProbeHosts {
 			r.roles[name] = roleProbe
 		}
 	}
@@ -194,7 +197,8 @@ func (h *Host) gatherSamples(ctx context.Context, r *report) error {
 			if json.Unmarshal(line, &row) != nil {
 				continue // A power loss may tear a line.
 			}
-			if row.At -= float64(h.Start); row.Note != "" {
+			row.At -= float64(h.Start)
+			if row.Note != "" {
 				r.notes = append(r.notes, note{row.At, row.Note})
 			} else {
 				r.usage[host] = append(r.usage[host], row.sample)
@@ -273,7 +277,8 @@ func (h *Host) Judge(ctx context.Context) error {
 				if errors.Is(err, errFailed) && time.Since(began) < commandSpread && load.Sleep(ctx, time.Second) {
 					continue
 				}
-				if ended.Add(1); err != nil {
+				ended.Add(1)
+				if err != nil {
 					stop() // Without one part there is no verdict.
 				}
 				return part, err
@@ -299,7 +304,8 @@ func (h *Host) verdict(parts []*check.Summary) error {
 	fmt.Fprintln(h.Out, "check:", result.Verdict())
 	var whole strings.Builder
 	result.Print(&whole)
-	if err = h.save("check.txt", whole.String()); !result.Passed() {
+	err = h.save("check.txt", whole.String())
+	if !result.Passed() {
 		return errors.Join(ErrBroken, err)
 	}
 	return err

@@ -36,12 +36,14 @@ func (r *Run) StartLoad(ctx context.Context, o load.Options) (err error) {
 		o.Target = r.Info.Target()
 	}
 	if o.Dir == "" {
-		if o.Dir, err = os.MkdirTemp(r.Lab.Dir(), "record-"); err != nil {
+		o.Dir, err = os.MkdirTemp(r.Lab.Dir(), "record-")
+		if err != nil {
 			return err
 		}
 	}
 	o.Users, r.record = r.Users, o.Dir
-	if r.Load, err = load.Start(ctx, o); err != nil {
+	r.Load, err = load.Start(ctx, o)
+	if err != nil {
 		return err
 	}
 	r.start = r.Load.Began()
@@ -74,12 +76,14 @@ func (r *Run) processesFor(o load.Options) int {
 // UnderLoad calls f while other processes send a load, and returns when they have completed
 // the record. They are stopped when f returns: o.Duration only ends them if this process is killed.
 func (r *Run) UnderLoad(ctx context.Context, o load.Options, processes int, f func(context.Context) error) (err error) {
-	if r.record, err = os.MkdirTemp(r.Lab.Dir(), "record-"); err != nil {
+	r.record, err = os.MkdirTemp(r.Lab.Dir(), "record-")
+	if err != nil {
 		return err
 	}
 	program := r.Shape.Binary
 	if program == "" {
-		if program, err = os.Executable(); err != nil {
+		program, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}

@@ -88,10 +88,12 @@ func ReadPlan(path string) (p Plan, err error) {
 	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
-	if err = decoder.Decode(&p); err == nil && decoder.More() {
+	err = decoder.Decode(&p)
+	if err == nil && decoder.More() {
 		err = errors.New("there is more after the plan")
 	}
-	if err = cmp.Or(err, p.validate()); err != nil {
+	err = cmp.Or(err, p.validate())
+	if err != nil {
 		return p, fmt.Errorf("%s: %w", path, err)
 	}
 	return p, nil

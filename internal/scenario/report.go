@@ -264,7 +264,8 @@ func (r *report) outage(step Step, fault int) {
 	for _, c := range r.traffic.Cells {
 		o := cellOutage{CellOutage: c.Faults[fault], id: c.Cell}
 		for site, w := range o.Sites {
-			if o.wait = max(o.wait, w.Length.Seconds()); w.Gap.Seconds() >= o.gap {
+			o.wait = max(o.wait, w.Length.Seconds())
+			if w.Gap.Seconds() >= o.gap {
 				o.gap, o.from, o.site = w.Gap.Seconds(), w.GapFrom.Seconds(), site
 			}
 		}
@@ -286,7 +287,8 @@ func (r *report) outage(step Step, fault int) {
 }
 
 func (r *report) ranks(what string, values []float64) {
-	if slices.Sort(values); len(values) == 0 {
+	slices.Sort(values)
+	if len(values) == 0 {
 		return
 	}
 	ranks := fmt.Sprintf("slowest %.2f", values[len(values)-1])
@@ -366,7 +368,8 @@ func top[T any](items []T, n int, size func(T) float64) []T {
 // spread gives the median and the most.
 func spread[T any](items []T, decimals int, value func(T) float64) string {
 	v := each(items, value)
-	if slices.Sort(v); len(v) == 0 {
+	slices.Sort(v)
+	if len(v) == 0 {
 		return "n/a"
 	}
 	return fmt.Sprintf("%.*f/%.*f", decimals, (v[(len(v)-1)/2]+v[len(v)/2])/2, decimals, v[len(v)-1])

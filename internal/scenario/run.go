@@ -56,7 +56,8 @@ type Run struct {
 // OnLab calls f with a lab that is up and has its accounts, and then cleans up.
 func OnLab(ctx context.Context, s Setup, f func(*Run) error) (err error) {
 	if s.Dir == "" {
-		if s.Dir, err = os.MkdirTemp("", "cellgate-lab-"); err != nil {
+		s.Dir, err = os.MkdirTemp("", "cellgate-lab-")
+		if err != nil {
 			return err
 		}
 		defer func() {
@@ -196,7 +197,8 @@ func Measure(ctx context.Context, s Setup, f func(*Run) error) (report *check.Re
 		if err := f(r); err != nil {
 			return err
 		}
-		if report, err = r.Check(ctx); err == nil && !report.Passed() {
+		report, err = r.Check(ctx)
+		if err == nil && !report.Passed() {
 			return ErrBroken
 		}
 		return err

@@ -174,7 +174,8 @@ func (s *stage) killLeader(ctx context.Context, step Step, n Node) error {
 	var line []byte
 	for lines := bufio.NewReader(log); s.Elapsed() < seconds(step.Until) && ctx.Err() == nil; {
 		more, err := lines.ReadBytes('\n')
-		if line = append(line, more...); err != nil {
+		line = append(line, more...)
+		if err != nil {
 			time.Sleep(2 * time.Millisecond)
 			continue
 		}

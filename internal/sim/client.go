@@ -210,7 +210,8 @@ func (c *call) checkResult(r *wallet.Result) {
 	case r.Code == wallet.AccountNotFound:
 		return
 	case c.Op.Keyed():
-		if w.checkKeyResult(c.order, r.Code, r.Entry); r.Code != wallet.OK {
+		w.checkKeyResult(c.order, r.Code, r.Entry)
+		if r.Code != wallet.OK {
 			return
 		}
 		r.Version = r.Entry.Version

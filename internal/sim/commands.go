@@ -49,7 +49,8 @@ func (w *world) awaitSettled() {
 		if why == "" && events == len(w.moves.agreed) {
 			continue
 		}
-		if calm = -1; w.now >= limit {
+		calm = -1
+		if w.now >= limit {
 			w.fail("unsettled", "%v after the last fault: %s%s", settleLimit, why, w.describeCells())
 		}
 	}

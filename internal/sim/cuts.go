@@ -76,7 +76,8 @@ func (w *world) checkCuts() {
 		if sum := wallet.Reconcile(totals); len(sum.Problems) > 0 || sum.Skewed > 0 {
 			w.fail("torn-cut", "cut %d does not add up: %+v", cut, sum)
 		}
-		if w.count("cuts checked"); inFlight {
+		w.count("cuts checked")
+		if inFlight {
 			w.count("cuts with transfers in flight")
 		}
 	}

@@ -118,7 +118,8 @@ func (e *engineHost) open() {
 	opts.Failed = l.fail
 	e.life = l
 	var err error
-	if l.Engine, err = storage.Open(dataDir, opts); err != nil {
+	l.Engine, err = storage.Open(dataDir, opts)
+	if err != nil {
 		l.fail(fmt.Errorf("cannot start: %w", err))
 	}
 	e.maybeExit()

@@ -203,7 +203,8 @@ func starveStore(w *world, n *node) (string, func()) {
 	s, lasts, resume := w.storeNear(n), true, func() {}
 	s.starved++
 	w.repeat(starvedFor, func() bool {
-		if resume(); lasts {
+		resume()
+		if lasts {
 			resume = s.pause()
 		}
 		return lasts

@@ -74,7 +74,8 @@ func (h *history) noteRecord(r cell.Record) {
 	if known, ok := h.records[r.Epoch]; ok && known != r {
 		h.fail("two-records", "epoch %d is both %s and %s", r.Epoch, h.w.describe(known), h.w.describe(r))
 	}
-	if h.records[r.Epoch] = r; r.Epoch <= h.latest.Epoch {
+	h.records[r.Epoch] = r
+	if r.Epoch <= h.latest.Epoch {
 		return
 	}
 	h.w.logf("RECORD %s", h.w.describe(r))

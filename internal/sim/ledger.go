@@ -152,7 +152,8 @@ func (b *books) checkPayee(name string, line wallet.Entry) {
 // payOut matches a credit or a return to its debit.
 func (b *books) payOut(line wallet.Entry) {
 	o := b.w.clients.orders[line.Key]
-	if o.payouts++; !b.lossy && (o.line == nil || o.payouts > 1) {
+	o.payouts++
+	if !b.lossy && (o.line == nil || o.payouts > 1) {
 		b.w.fail("money", "%v is paid out without a debit, or twice", o)
 	}
 }
@@ -199,7 +200,8 @@ func (w *world) closeBooks() {
 	for id, state := range w.books.states {
 		t, err := wallet.Audit(cell.ID(id), state)
 		w.books.must(err)
-		if totals = append(totals, t); len(t.Problems) > 0 {
+		totals = append(totals, t)
+		if len(t.Problems) > 0 {
 			w.fail("money", "cell %d: %v", id, t.Problems)
 		}
 	}

@@ -90,7 +90,8 @@ func (n *node) stop() {
 // effect precedes each thing that the process does to the disk or the network.
 func (n *node) effect() {
 	if n.fuse > 0 {
-		if n.fuse--; n.fuse == 0 {
+		n.fuse--
+		if n.fuse == 0 {
 			panic(crash{})
 		}
 	}
@@ -118,7 +119,8 @@ func (n *node) every(period time.Duration, tick func()) {
 func (n *node) pause() (resume func()) {
 	n.pauses++
 	return func() {
-		if n.pauses--; n.pauses == 0 && n.up {
+		n.pauses--
+		if n.pauses == 0 && n.up {
 			batch := n.backlog
 			n.backlog = nil
 			n.run(batch...)

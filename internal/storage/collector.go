@@ -28,7 +28,8 @@ func (e *Engine) collectLog(ctx context.Context) {
 		case <-tick.C:
 		}
 		if err := e.collectOnce(); err != nil {
-			if e.log.Stop(); !errors.Is(err, wal.ErrStopped) {
+			e.log.Stop()
+			if !errors.Is(err, wal.ErrStopped) {
 				e.fail(err)
 			}
 			return

@@ -152,7 +152,8 @@ func (c *Copy) entriesLocked(from, to cell.Position, maxBytes int) ([]cell.Entry
 		for _, e := range held[from-c.index.chunks[i].first:] {
 			entries = append(entries, e)
 			from++
-			if maxBytes -= len(e.Changes) + entryBytes; maxBytes <= 0 || from > to {
+			maxBytes -= len(e.Changes) + entryBytes
+			if maxBytes <= 0 || from > to {
 				return entries, nil
 			}
 		}

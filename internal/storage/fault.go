@@ -72,7 +72,8 @@ func (c *Copy) badChunkLocked() (i int, held bool) {
 	if c.bad == nil {
 		return 0, false
 	}
-	if i = c.index.find(c.bad.first); i < 0 || c.index.chunks[i] != *c.bad {
+	i = c.index.find(c.bad.first)
+	if i < 0 || c.index.chunks[i] != *c.bad {
 		c.bad = nil
 	}
 	return i, c.bad != nil

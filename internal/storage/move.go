@@ -56,7 +56,8 @@ type mover struct {
 func (m *mover) run() (err error) {
 	m.start()
 	for near := false; !near && err == nil; {
-		if err = m.engine.log.Sync(); err == nil {
+		err = m.engine.log.Sync()
+		if err == nil {
 			near, err = m.step()
 		}
 	}
@@ -105,7 +106,8 @@ func (m *mover) finish() error {
 		for err == nil && m.moved() < last.Position {
 			err = m.chunkLocked(last.Position)
 		}
-		if err = errors.Join(err, m.engine.log.Sync()); err != nil {
+		err = errors.Join(err, m.engine.log.Sync())
+		if err != nil {
 			return err
 		}
 	}

@@ -65,7 +65,8 @@ func (s *store) passOn() {
 	} else {
 		s.pump.Wake()
 	}
-	if s.pump.Flush(); s.small() {
+	s.pump.Flush()
+	if s.small() {
 		s.sendTime.Add(int64(clock.Now() - began))
 	}
 }
@@ -114,7 +115,8 @@ func (w *worker) runApart() {
 func (w *worker) run(ctx context.Context) {
 	for range w.start {
 		for more := true; more && ctx.Err() == nil; {
-			if more = w.pacedTurn(); more && w.small() {
+			more = w.pacedTurn()
+			if more && w.small() {
 				w.passOn()
 			}
 		}

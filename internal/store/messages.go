@@ -13,7 +13,8 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 	now := clock.Now()
 	touched := make([]*worker, 0, maxWorkers)
 	enqueue := func(w *worker, m msg.Message) {
-		if s.enqueue(w, arrival{from, m, now}); !slices.Contains(touched, w) {
+		s.enqueue(w, arrival{from, m, now})
+		if !slices.Contains(touched, w) {
 			touched = append(touched, w)
 		}
 	}

@@ -85,7 +85,8 @@ func (p *pacer) hurry(now time.Duration, r cell.Record) {
 // round is how long the round that has just been made is to last.
 func (p *pacer) round(now time.Duration) time.Duration {
 	hurrying := int64(now) < p.hurried.Load()
-	if p.hurrying.Store(hurrying); hurrying {
+	p.hurrying.Store(hurrying)
+	if hurrying {
 		return minRound
 	}
 	return max(p.window.Get(), minRound)
@@ -99,7 +100,8 @@ func everyOtherRound(window time.Duration) time.Duration { return window * 3 / 2
 // takeSync reports whether the log is to be synced now. If not, the loop owes another round.
 func (p *pacer) takeSync(now time.Duration) bool {
 	due := p.syncUrgent.Swap(false) || now-time.Duration(p.syncedAt.Load()) >= everyOtherRound(p.window.Get())
-	if p.syncOwed.Store(!due); due {
+	p.syncOwed.Store(!due)
+	if due {
 		p.syncedAt.Store(int64(now))
 	}
 	return due

@@ -91,7 +91,8 @@ func (w *worker) turn() (more bool) {
 		(<-w.tasks)(now)
 	}
 	for i, a := range w.batch {
-		if w.step(now, a); i%stepsPerStamp == stepsPerStamp-1 {
+		w.step(now, a)
+		if i%stepsPerStamp == stepsPerStamp-1 {
 			w.noteProgress()
 		}
 	}
@@ -167,7 +168,8 @@ func (w *worker) noteDispute(id cell.ID, disputed bool) {
 	if disputed == w.disputed[id] {
 		return
 	}
-	if w.disputed[id] = disputed; !disputed {
+	w.disputed[id] = disputed
+	if !disputed {
 		w.metrics.disputed.Dec()
 		return
 	}

@@ -89,7 +89,8 @@ func Run(ctx context.Context, cluster Cluster, app cellgate.App, options Options
 }
 
 func (r *run) do(ctx context.Context) (_ *Result, err error) {
-	if r.first, err = r.cluster.Status(ctx); err != nil {
+	r.first, err = r.cluster.Status(ctx)
+	if err != nil {
 		return nil, err
 	}
 	r.enlist(r.first)
@@ -108,7 +109,8 @@ func (r *run) do(ctx context.Context) (_ *Result, err error) {
 	r.poll(ctx, "choosing an instant", func(p *party) int { return len(p.marks) })
 	targets := r.aim()
 	r.each(func(p *party) { r.ask(ctx, p) })
-	if r.marked, err = r.cluster.Status(ctx); err != nil {
+	r.marked, err = r.cluster.Status(ctx)
+	if err != nil {
 		return nil, err
 	}
 	r.poll(ctx, "reading copies", func(p *party) int { return len(p.findings) })
@@ -118,7 +120,8 @@ func (r *run) do(ctx context.Context) (_ *Result, err error) {
 	if !slices.ContainsFunc(r.parties, func(p *party) bool { return len(p.findings) > 0 }) {
 		return nil, fmt.Errorf("no store read a copy: %w", r.firstError())
 	}
-	if r.last, err = r.cluster.Status(ctx); err != nil {
+	r.last, err = r.cluster.Status(ctx)
+	if err != nil {
 		return nil, err
 	}
 	return r.judge(r.start.Add(markAt), targets), nil

@@ -92,7 +92,8 @@ func (a *acceptor) admit(tcp net.Conn) {
 	w := a.net
 	var p *peer
 	c, err := w.establish(w.ctx, tcp, w.tuning.acceptTimeout, func(c *conn) (err error) {
-		if p, err = a.authenticate(c); err == nil {
+		p, err = a.authenticate(c)
+		if err == nil {
 			err = a.greet(c)
 		}
 		return err

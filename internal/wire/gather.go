@@ -82,7 +82,8 @@ func (p *Pump) takeDue() (due []*conn) {
 	defer p.mu.Unlock()
 	p.later = slices.DeleteFunc(p.later, func(c *conn) bool {
 		at := c.due.Load()
-		if c.listed = at > now; !c.listed && at != 0 {
+		c.listed = at > now
+		if !c.listed && at != 0 {
 			due = append(due, c)
 		}
 		return !c.listed

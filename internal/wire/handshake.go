@@ -53,7 +53,8 @@ func readHello(from io.Reader, cluster string) (hello, error) {
 		return h, err
 	}
 	c := codec.WireReader(body)
-	switch h.code(&c); {
+	h.code(&c)
+	switch {
 	case h.version != msg.Version:
 		return h, fmt.Errorf("%w: the peer speaks version %d, and this node version %d", errProtocol, h.version, msg.Version)
 	case c.Done() != nil || h.lane >= msg.Lanes:
@@ -93,7 +94,8 @@ func (w *Net) establish(ctx context.Context, tcp net.Conn, timeout time.Duration
 	defer stop()
 	var err error
 	c.socket, err = newSocket(tcp)
-	if err = errors.Join(err, tcp.SetDeadline(time.Now().Add(timeout))); err == nil {
+	err = errors.Join(err, tcp.SetDeadline(time.Now().Add(timeout)))
+	if err == nil {
 		err = handshake(c)
 	}
 	if err == nil {
@@ -121,7 +123,8 @@ func (w *Net) dial(p *peer, lane msg.Lane) (*conn, error) {
 	})
 	settings.ServerName = string(w.node.Self.Role)
 	if !w.isGateway() {
-		if settings.NextProtos, err = writePass(w.node.Credentials(), p.identity); err != nil {
+		settings.NextProtos, err = writePass(w.node.Credentials(), p.identity)
+		if err != nil {
 			return nil, errors.Join(err, tcp.Close())
 		}
 	}

@@ -136,7 +136,8 @@ func (w *Net) maintain(changed <-chan struct{}) {
 				if err := holders.Check(c.certificate); err != nil {
 					_ = c.close(err)
 				}
-				if c.checkHealth(); c.isServed() {
+				c.checkHealth()
+				if c.isServed() {
 					served++
 				}
 			}

@@ -95,7 +95,8 @@ func (p *polled) Read(buf []byte) (n int, err error) {
 		p.peeked = n
 		return true
 	})
-	if p.allowed -= n; n < len(buf) {
+	p.allowed -= n
+	if n < len(buf) {
 		p.allowed = 0
 	}
 	switch {

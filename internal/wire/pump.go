@@ -55,7 +55,8 @@ func (w *Net) Pump(poller poll.Poller) *Pump {
 // for Flush, and idle returns true, it first waits for a message or for Wake.
 // It returns the clock.Now at which the waiting ended.
 func (p *Pump) Read(idle func() bool) (began time.Duration) {
-	if p.look(); len(p.events) == 0 {
+	p.look()
+	if len(p.events) == 0 {
 		p.waiting.Store(true)
 		if limit := p.leisure(); limit != 0 && idle() {
 			p.events = p.poller.Wait(limit, p.events)

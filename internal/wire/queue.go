@@ -75,7 +75,8 @@ func (q *queue) add(f frame) bool {
 	default:
 		q.net.stats.drop(dropQueueFull, 1)
 	}
-	if q.buf.bytes = q.buf.bytes[:before]; before == 0 {
+	q.buf.bytes = q.buf.bytes[:before]
+	if before == 0 {
 		q.discard()
 	}
 	return false

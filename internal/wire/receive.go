@@ -45,7 +45,8 @@ func (r *receiver) receive(frames []byte) error {
 	defer r.deliver()
 	for len(frames) > 0 {
 		var f frame
-		if f, frames = cutFrame(frames); f.kind == framePing || f.kind == framePong {
+		f, frames = cutFrame(frames)
+		if f.kind == framePing || f.kind == framePong {
 			continue
 		}
 		if f.kind >= frameKinds {

@@ -105,7 +105,8 @@ func (w *Net) Serve(handle Handler) error {
 	var listener net.Listener
 	if !w.isGateway() {
 		var err error
-		if listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(w.ctx, "tcp", w.node.Self.ListenAddress()); err != nil {
+		listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(w.ctx, "tcp", w.node.Self.ListenAddress())
+		if err != nil {
 			return fmt.Errorf("listen for other nodes: %w", err)
 		}
 	}

@@ -45,7 +45,8 @@ func (b *batcher) add(r row) (_ batch, full bool) {
 	k := codec.Writer(b[id].data)
 	r.code(&k)
 	filled := batch{id, b[id].rows + 1, k.Buffer()}
-	if b[id] = filled; filled.rows < wallet.MaxImportBatch {
+	b[id] = filled
+	if filled.rows < wallet.MaxImportBatch {
 		return batch{}, false
 	}
 	b[id] = batch{data: filled.data[:0]}

@@ -50,7 +50,8 @@ func TargetOf(cfg *config.Cluster) (t Target, err error) {
 	// A connection to each of 2,000 gateways would cost more than it spreads.
 	rand.Shuffle(len(t.Gateways), func(i, j int) { t.Gateways[i], t.Gateways[j] = t.Gateways[j], t.Gateways[i] })
 	t.Gateways = t.Gateways[:min(len(t.Gateways), batchesInFlight)]
-	if t.Token, err = cfg.Token(config.AdminToken); err != nil {
+	t.Token, err = cfg.Token(config.AdminToken)
+	if err != nil {
 		return t, err
 	}
 	t.TLS, err = cfg.ClientTLS(cell.RoleGateway)
@@ -73,7 +74,8 @@ type Problems struct {
 }
 
 func (p *Problems) add(line int64, format string, args ...any) {
-	if p.Count++; len(p.List) < maxProblems {
+	p.Count++
+	if len(p.List) < maxProblems {
 		p.List = append(p.List, Problem{line, fmt.Sprintf(format, args...)})
 	}
 }
@@ -124,7 +126,8 @@ func send(ctx context.Context, target Target, progress func(int64), batches iter
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(batchesInFlight)
 	for rows, err := range batches {
-		if err = cmp.Or(err, running.Err()); err != nil {
+		err = cmp.Or(err, running.Err())
+		if err != nil {
 			group.Go(func() error { return err })
 			break
 		}
@@ -174,7 +177,8 @@ func (s *sender) record(rows []row, answer client.Imported) {
 			s.summary.Conflicts.add(r.line, "account %q was opened earlier with balance %d, not %d", r.ID, was, r.Balance)
 		}
 	}
-	if s.done += int64(len(rows)); s.progress != nil {
+	s.done += int64(len(rows))
+	if s.progress != nil {
 		s.progress(s.done)
 	}
 }

@@ -42,7 +42,8 @@ func (lineEnds) Transform(dst, src []byte, atEOF bool) (written, read int, err e
 		case read+1 == len(src) && !atEOF:
 			return written, read, transform.ErrShortSrc
 		default:
-			if b = '\n'; read+1 < len(src) && src[read+1] == '\n' {
+			b = '\n'
+			if read+1 < len(src) && src[read+1] == '\n' {
 				read++
 			}
 		}

@@ -107,7 +107,8 @@ func NewPlanner(stores []Store, cells []Cell, from *Table) *Planner {
 	}
 	for _, s := range stores {
 		p.index[s.ID] = len(p.stores)
-		if p.stores = append(p.stores, planned{Store: s}); s.works() {
+		p.stores = append(p.stores, planned{Store: s})
+		if s.works() {
 			capacity, working = capacity+s.Capacity, working+1
 		}
 	}

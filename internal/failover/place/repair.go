@@ -46,7 +46,8 @@ func (p *Planner) repaired(id cell.ID, was trio) trio {
 	}
 	best := noChoice
 	for more := true; more; more = kept.has(0) && best.found() {
-		if best = p.extend(id, was, kept); best.found() {
+		best = p.extend(id, was, kept)
+		if best.found() {
 			kept = best.to
 		}
 	}
@@ -78,7 +79,8 @@ func (p *Planner) extend(id cell.ID, was, kept trio) choice {
 	}
 	for i := 1; i < len(p.stores); i++ {
 		if t := kept; p.joins(id, kept, i) {
-			if t[gap] = i; p.cells[id].Held.Has(p.stores[i].ID) {
+			t[gap] = i
+			if p.cells[id].Held.Has(p.stores[i].ID) {
 				try(t, -copyPrice)
 			} else {
 				try(t, 0)

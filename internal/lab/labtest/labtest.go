@@ -32,7 +32,8 @@ var (
 //	func TestMain(m *testing.M) { labtest.Main(m) }
 func Main(m *testing.M) {
 	var err error
-	if folder, err = os.MkdirTemp("", "cellgate-test-"); err != nil {
+	folder, err = os.MkdirTemp("", "cellgate-test-")
+	if err != nil {
 		panic(err)
 	}
 	defer func() { _ = os.RemoveAll(folder) }()

@@ -169,7 +169,8 @@ func (p *pipe) take(n int) {
 
 // pop removes the first packet, whose payload must be gone.
 func (p *pipe) pop() {
-	if p.head++; p.head*2 >= len(p.packets) {
+	p.head++
+	if p.head*2 >= len(p.packets) {
 		p.packets, p.head = p.packets[:copy(p.packets, p.packets[p.head:])], 0
 	}
 	if p.empty() && p.data.Cap() > idleBufferBytes {

@@ -19,7 +19,8 @@ func (r *Response) Answer(op history.Op) history.Answer {
 	var err error
 	switch {
 	case r.Status != http.StatusOK:
-		if a.Code = r.Code(); op.OfKey() && a.Code.Decided() {
+		a.Code = r.Code()
+		if op.OfKey() && a.Code.Decided() {
 			a.Code = history.Garbled // Only a 200 gives a key's result.
 		}
 	case op.OfKey():

@@ -33,12 +33,14 @@ func (c *Conn) Close() {
 func (c *Conn) exchange(ctx context.Context) (_ *Response, err error) {
 	if c.conn == nil || time.Since(c.lastUsed) >= maxIdle {
 		c.Close()
-		if _, c.conn, err = c.to.dial(ctx, nil); err != nil {
+		_, c.conn, err = c.to.dial(ctx, nil)
+		if err != nil {
 			return nil, fmt.Errorf("cannot connect: %w", err)
 		}
 	}
 	c.lastUsed, c.response.wire = time.Now(), c.response.wire[:0]
-	if err = c.conn.SetDeadline(c.lastUsed.Add(c.timeout)); err == nil {
+	err = c.conn.SetDeadline(c.lastUsed.Add(c.timeout))
+	if err == nil {
 		_, err = c.conn.Write(c.out)
 	}
 	if err == nil {

@@ -33,7 +33,8 @@ func (e *Endpoint) AppendRequest(b []byte, run history.Run, r *history.Request, 
 	if r.Op.Writes() || r.Op == history.Cancel {
 		method = "POST"
 	}
-	if b = begin(b, method, r.Account); r.Op.OfKey() {
+	b = begin(b, method, r.Account)
+	if r.Op.OfKey() {
 		b = run.AppendKey(append(b, "/keys/"...), r.Key)
 	}
 	b = append(append(b, opPaths[r.Op]...), e.preamble...)

@@ -49,7 +49,8 @@ func (r *Response) read(from io.Reader) error {
 	for len(r.wire) < maxAnswerBytes {
 		r.wire = slices.Grow(r.wire, readBytes)
 		n, readErr := from.Read(r.wire[len(r.wire):cap(r.wire)])
-		if r.wire = r.wire[:len(r.wire)+n]; n > 0 {
+		r.wire = r.wire[:len(r.wire)+n]
+		if n > 0 {
 			if err := r.parse(); !errors.Is(err, errIncomplete) {
 				r.Last = r.Last || readErr != nil
 				return err
@@ -102,7 +103,8 @@ func (r *Response) parseHeaders(text []byte, f *framing) (rest []byte, err error
 			return nil, errIncomplete
 		}
 		line, colon := text[:end], bytes.IndexByte(text[:end], ':')
-		if text = text[end+1:]; colon < 0 {
+		text = text[end+1:]
+		if colon < 0 {
 			return text, nil
 		}
 		for i := range colon {
@@ -116,7 +118,8 @@ func (r *Response) parseHeaders(text []byte, f *framing) (rest []byte, err error
 func (r *Response) parseChunks(text []byte, f *framing) (rest []byte, err error) {
 	source := bytes.NewReader(text)
 	in := bufio.NewReader(source)
-	if r.Body, err = io.ReadAll(httputil.NewChunkedReader(in)); errors.Is(err, io.ErrUnexpectedEOF) {
+	r.Body, err = io.ReadAll(httputil.NewChunkedReader(in))
+	if errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, errIncomplete
 	} else if err != nil {
 		return nil, errMalformed

@@ -196,7 +196,8 @@ func (c *Copy) Apply(entries []cell.Entry, last cell.Mark) error {
 
 // Trim implements replica.Disk.
 func (c *Copy) Trim(limit cell.Position) cell.Position {
-	if c.trimLimit = limit; c.restarts > 0 {
+	c.trimLimit = limit
+	if c.restarts > 0 {
 		return 0
 	}
 	return c.Span.Beneath.Position

@@ -35,7 +35,8 @@ type watchedFS struct {
 }
 
 func (w *watchedFS) note(path string, err error) error {
-	if err = Unreadable(err); errors.Is(err, ErrUnreadable) {
+	err = Unreadable(err)
+	if errors.Is(err, ErrUnreadable) {
 		w.failed(path, err)
 	}
 	return err

@@ -116,7 +116,8 @@ func (b *buffer) apply(entries []cell.Entry) error {
 	for i := range entries {
 		err := kv.Changes(entries[i].Changes).Each(func(key, value []byte) {
 			group[n] = pair{key, value}
-			if n++; n == len(group) {
+			n++
+			if n == len(group) {
 				b.putAll(group[:])
 				n = 0
 			}

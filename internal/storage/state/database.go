@@ -46,7 +46,8 @@ func (s *State) path() string { return s.folder.path(s.name, "") }
 // for writing takes several syncs, which a start would wait for once for each
 // copy, so that is left to the first flush. The database must have reached least.
 func (s *State) load(least cell.Mark) (err error) {
-	if s.place, err = files.Identify(s.fs.Stat(s.path())); err != nil {
+	s.place, err = files.Identify(s.fs.Stat(s.path()))
+	if err != nil {
 		return err
 	}
 	db, mark, err := s.openToRead(s.path(), least)
@@ -88,7 +89,8 @@ func (f *Folder) SyncLoaded() error {
 			s.flushing.Lock()
 			err := s.syncManifestsLocked()
 			s.flushing.Unlock()
-			if s.users.Done(); isFault(err) {
+			s.users.Done()
+			if isFault(err) {
 				s.report(err)
 			} else if err != nil {
 				return fmt.Errorf("sync the state of cell %d: %w", id, err)
@@ -141,10 +143,12 @@ func (s *State) openToRead(path string, least cell.Mark) (*pebble.DB, cell.Mark,
 func (s *State) openExisting(path string, o *pebble.Options, least cell.Mark) (db *pebble.DB, mark cell.Mark, err error) {
 	o.ErrorIfNotExists = true
 	err = s.reading(func() (err error) {
-		if db, err = openDatabase(path, o); err != nil {
+		db, err = openDatabase(path, o)
+		if err != nil {
 			return err
 		}
-		if mark, err = readMark(db); err == nil && mark.Less(least) {
+		mark, err = readMark(db)
+		if err == nil && mark.Less(least) {
 			return fmt.Errorf("%w: the manifest in %s ends at %v, beneath %v", ErrDamaged, path, mark, least)
 		}
 		return err
@@ -162,7 +166,8 @@ func readMark(r pebble.Reader) (cell.Mark, error) {
 		return mark, err
 	}
 	c := codec.Reader(value)
-	if cell.CodeMark(&c, &mark); c.Done() != nil {
+	cell.CodeMark(&c, &mark)
+	if c.Done() != nil {
 		return mark, fmt.Errorf("%w: it has no applied mark", ErrDamaged)
 	}
 	return mark, nil
@@ -201,7 +206,8 @@ func (s *State) create() (db *pebble.DB, err error) {
 	if err := errors.Join(s.fs.RemoveAll(s.path()), s.fs.MkdirAll(s.path(), 0o700), SyncDir(s.fs, s.folder.Dir)); err != nil {
 		return nil, err
 	}
-	if s.place, err = files.Identify(s.fs.Stat(s.path())); err != nil {
+	s.place, err = files.Identify(s.fs.Stat(s.path()))
+	if err != nil {
 		return nil, err
 	}
 	return openDatabase(s.path(), s.options())
@@ -236,10 +242,12 @@ func (s *State) ingest(mark cell.Mark, from *buffer, level int, fill func(put fu
 	if err == nil {
 		err = fill(w.put)
 	}
-	if err = errors.Join(err, w.finish()); err != nil {
+	err = errors.Join(err, w.finish())
+	if err != nil {
 		return err
 	}
-	if err = s.adopt(db, &from.trail, w.paths); err != nil {
+	err = s.adopt(db, &from.trail, w.paths)
+	if err != nil {
 		return err
 	}
 	return s.publish(mark)

@@ -143,7 +143,8 @@ func (x *Export) describe(name string) (listedFile, error) {
 	file := listedFile{name: name, size: info.Size()}
 	if file.isTable() {
 		tail := make([]byte, min(file.size, identityBytes))
-		if err = x.readFile(name, tail, file.size-int64(len(tail))); err != nil {
+		err = x.readFile(name, tail, file.size-int64(len(tail)))
+		if err != nil {
 			return file, errors.Join(err, x.check(name))
 		}
 		file.identity = hashWords(xxhash.Sum64(append(tail, name...)), uint64(file.size), uint64(info.ModTime().UnixNano()))

@@ -66,7 +66,8 @@ func (f *Folder) runFlusher() {
 				_ = s.flush() // It reports its own errors.
 				s.users.Done()
 			}
-			if s.claimed.Store(false); !urgent {
+			s.claimed.Store(false)
+			if !urgent {
 				f.rest(min(restFactor*time.Since(began), maxFlushRest), nil)
 			}
 		}

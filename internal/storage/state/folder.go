@@ -142,7 +142,8 @@ func Open(cfg Config) (*Folder, error) {
 			opening.Go(func() error { f.reopenKept(n); return nil })
 		}
 	}
-	if err = errors.Join(err, opening.Wait()); err != nil {
+	err = errors.Join(err, opening.Wait())
+	if err != nil {
 		f.Close()
 		return nil, err
 	}

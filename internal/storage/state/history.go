@@ -203,7 +203,8 @@ func (s *State) readDelta(path string, visit func(pair)) (t *trail, err error) {
 			case bytes.Equal(key, trailKey):
 				c := codec.Reader(bytes.Clone(value))
 				t = new(trail)
-				if t.code(&c); c.Done() != nil {
+				t.code(&c)
+				if c.Done() != nil {
 					return c.Done()
 				}
 			case visit != nil && bytes.Compare(key, firstKey) >= 0:

@@ -64,7 +64,8 @@ func (m *image) get(key []byte, hash uint32) []byte {
 func find(pairs kv.Changes, key []byte) (value []byte, found bool) {
 	for len(pairs) > 0 {
 		var k []byte
-		if k, value, pairs = pairs.Cut(); bytes.Equal(k, key) {
+		k, value, pairs = pairs.Cut()
+		if bytes.Equal(k, key) {
 			return value, true
 		}
 	}
@@ -103,7 +104,8 @@ func (m *image) merge(old, changes kv.Changes) {
 		}
 	}
 	for len(changes) > 0 {
-		if key, value, changes = changes.Cut(); len(value) > 0 {
+		key, value, changes = changes.Cut()
+		if len(value) > 0 {
 			m.pairs = m.pairs.Add(key, value)
 			m.keys++
 		}

@@ -63,7 +63,8 @@ func (s *State) askTableLocked(f *filter, key []byte) bool {
 	table := s.mu.filterFiles[f.path]
 	if table == nil {
 		var err error
-		if table, err = s.folder.FS.Open(f.path); err != nil {
+		table, err = s.folder.FS.Open(f.path)
+		if err != nil {
 			s.mu.keyFilter.stale.Store(true)
 			return true
 		}
@@ -135,11 +136,13 @@ func (s *State) tryBuildKeyFilter(known map[string]*filter) (*keyFilter, error) 
 		f := known[t.path]
 		if f == nil || f.data == nil && room >= 0 {
 			var err error
-			if f, err = s.readFilter(t.path); f == nil || err != nil {
+			f, err = s.readFilter(t.path)
+			if f == nil || err != nil {
 				return nil, err
 			}
 		}
-		if t.filter = *f; room < 0 {
+		t.filter = *f
+		if room < 0 {
 			t.data = nil
 		}
 		known[t.path] = &t.filter
@@ -158,7 +161,8 @@ func (f *Folder) shareFilters() {
 	room, total := f.MemoryBytes/imageShare, int64(0)
 	for id := range f.current {
 		if m, v := f.current[id].Load().resident(); m != nil {
-			if room -= m.bytes(); v != nil {
+			room -= m.bytes()
+			if v != nil {
 				total += v.total
 			}
 		}

@@ -44,7 +44,8 @@ func (s *State) readLowMark() (cell.Mark, error) {
 		return cell.Mark{}, err
 	}
 	data := make([]byte, lowMarkBytes)
-	if _, err = file.ReadAt(data, 0); errors.Is(err, io.EOF) {
+	_, err = file.ReadAt(data, 0)
+	if errors.Is(err, io.EOF) {
 		err = nil
 	}
 	m := cell.Mark{Epoch: cell.Epoch(binary.LittleEndian.Uint64(data[8:])), Position: cell.Position(binary.LittleEndian.Uint64(data[16:]))}

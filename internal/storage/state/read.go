@@ -64,7 +64,8 @@ func (s *State) GetNewer(key []byte) []byte {
 
 // newerLocked looks in the buffers. A key that was deleted is found, and nil.
 func (s *State) newerLocked(key []byte, hash uint32) (value []byte, found bool) {
-	if value, found = s.mu.active.get(key, hash); !found {
+	value, found = s.mu.active.get(key, hash)
+	if !found {
 		value, found = s.mu.frozen.get(key, hash)
 	}
 	if len(value) == 0 {
@@ -117,7 +118,8 @@ func (s *State) dropSeekerLocked() {
 		s.closeFilterFile(table)
 	}
 	s.mu.filterFiles = nil
-	if s.mu.seekers++; s.mu.seeker != nil {
+	s.mu.seekers++
+	if s.mu.seeker != nil {
 		_ = s.mu.seeker.Close() // A seeker that has failed is not kept.
 		s.mu.seeker = nil
 	}
@@ -184,7 +186,8 @@ func scan(newer []pair, stored *pebble.Iterator, visit func(key, value []byte) b
 			p, newer = newer[0], newer[1:]
 		} else {
 			p.key = stored.Key()
-			if p.value, err = stored.ValueAndErr(); err != nil {
+			p.value, err = stored.ValueAndErr()
+			if err != nil {
 				return err
 			}
 		}

@@ -45,7 +45,8 @@ func (f *Folder) runLoader() {
 		f.shareFilters()
 		if s, demand, room := f.plan(); s != nil {
 			began := time.Now()
-			if scratch = s.loadImage(scratch[:0], room); demand == ReadNow {
+			scratch = s.loadImage(scratch[:0], room)
+			if demand == ReadNow {
 				continue
 			}
 			rest = restFactor * time.Since(began)

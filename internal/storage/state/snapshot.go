@@ -68,7 +68,8 @@ func (s *Snapshot) Skip(unitBytes int64) int64 {
 }
 
 func (s *Snapshot) passOver(bytes int64) {
-	if s.files[0].size -= bytes; s.files[0].size == 0 {
+	s.files[0].size -= bytes
+	if s.files[0].size == 0 {
 		s.files = s.files[1:]
 	}
 }
@@ -99,7 +100,8 @@ func (s *Snapshot) Write(p []byte) (int, error) {
 	data := p
 	if !s.listed {
 		var err error
-		if data, err = s.takeListing(p); err != nil {
+		data, err = s.takeListing(p)
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -120,7 +122,8 @@ func (s *Snapshot) Write(p []byte) (int, error) {
 
 // takeListing returns the bytes of p that follow the listing.
 func (s *Snapshot) takeListing(p []byte) (rest []byte, err error) {
-	if s.head = append(s.head, p...); len(s.head) < lengthBytes {
+	s.head = append(s.head, p...)
+	if len(s.head) < lengthBytes {
 		return nil, nil
 	}
 	end := lengthBytes + int(binary.LittleEndian.Uint32(s.head))
@@ -132,7 +135,8 @@ func (s *Snapshot) takeListing(p []byte) (rest []byte, err error) {
 	}
 	var l listing
 	c := codec.Reader(s.head[lengthBytes:end])
-	if l.code(&c); c.Done() != nil || l.cell != s.state.name.cell {
+	l.code(&c)
+	if c.Done() != nil || l.cell != s.state.name.cell {
 		return nil, fmt.Errorf("%w: the snapshot's listing is malformed, of another version or of another cell", ErrDamaged)
 	}
 	rest = s.head[end:]
@@ -169,7 +173,8 @@ func (s *Snapshot) writeFile(data []byte) (err error) {
 		if err := f.checkRoom(); err != nil {
 			return err
 		}
-		if s.file, err = f.FS.Create(path, vfs.WriteCategoryUnspecified); err != nil {
+		s.file, err = f.FS.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
 			return err
 		}
 	}
@@ -177,7 +182,8 @@ func (s *Snapshot) writeFile(data []byte) (err error) {
 		return err
 	}
 	s.expect(-int64(len(data)))
-	if s.files[0].size -= int64(len(data)); s.files[0].size > 0 {
+	s.files[0].size -= int64(len(data))
+	if s.files[0].size > 0 {
 		return nil
 	}
 	err = errors.Join(s.file.Sync(), s.file.Close())

@@ -108,7 +108,8 @@ func (l *Log) replay(number uint32, last bool, buf *[]byte, visit func(Addr, []b
 		}
 	}
 	info, err := file.Stat()
-	if s.id, err = files.Identify(info, err); err == nil {
+	s.id, err = files.Identify(info, err)
+	if err == nil {
 		// A start must not make a segment young again, or a store that often restarts would never trim.
 		s.closed = s.closed.Add(-max(0, time.Since(info.ModTime())))
 		*buf, err = readAll(file, *buf)
@@ -116,7 +117,8 @@ func (l *Log) replay(number uint32, last bool, buf *[]byte, visit func(Addr, []b
 	if err != nil {
 		return false, files.Unreadable(err)
 	}
-	if s.salt, err = parseHeader(*buf); err != nil {
+	s.salt, err = parseHeader(*buf)
+	if err != nil {
 		return false, err
 	}
 	found, err := s.salt.scanFrames(*buf, func(offset int, record []byte) error {

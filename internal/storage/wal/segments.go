@@ -121,11 +121,13 @@ func (l *Log) Prepare() (err error) {
 		return fmt.Errorf("prepare a log segment: %w", err)
 	}
 	for from := 0; from < l.SegmentBytes && err == nil; from += fillBytes {
-		if err = writeZeros(file, from, min(from+fillBytes, l.SegmentBytes)); err == nil {
+		err = writeZeros(file, from, min(from+fillBytes, l.SegmentBytes))
+		if err == nil {
 			err = file.SyncData()
 		}
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return fmt.Errorf("prepare a log segment: %w", err)
 	}
 	l.spares <- spare

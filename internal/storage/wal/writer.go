@@ -67,7 +67,8 @@ func (l *Log) store(b *batch) error {
 	if err != nil {
 		return err
 	}
-	if b.segment.id, err = files.Identify(file.Stat()); err == nil {
+	b.segment.id, err = files.Identify(file.Stat())
+	if err == nil {
 		err = l.writeBatch(b, file)
 	}
 	if err == nil {

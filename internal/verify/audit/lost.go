@@ -129,7 +129,8 @@ func (l *Losses) rows(mark cell.Mark, changes kv.Changes) (writes []LostWrite, f
 			return
 		}
 		row, err := table.Row(key, value)
-		if failure = errors.Join(failure, err); row == nil || err != nil {
+		failure = errors.Join(failure, err)
+		if row == nil || err != nil {
 			return
 		}
 		w := LostWrite{}
