@@ -86,6 +86,26 @@ Three other faults showed on the way.
 - **A longer way could starve a store for good.** Senders fell into step, so that the delay went unmeasured for 250 ms and was taken for gone. It never lasted the second that
   makes it the distance, and the limit fell to 3 a second (seed 2: 7,500 refused). A measure now holds for a second. That rule also mistook a full, stopping host's queue for distance, until it asked for 0.4 of the peak where it had 0.8.
 
+## Slow clocks starved an idle store
+
+On 8df7081, 2 of 3,000 simulator seeds with routers had a cell that was `serving` and yet took no write from some gateway for 30 s (7000007000781 and 7000007001914). A third took 28 s.
+The delay on the way in is read off two clocks, and the simulator's differ by up to 8%. A slow sender's requests seem ever later, as behind a growing queue. So an idle store cut each
+router to 1 or 2 requests a second, and the router refused the rest as overloaded. Healthy clocks drift far less, but a time daemon that slews one can come close.
+
+The rule for a longer way should have ended that, and failed at low rates in two ways. It wanted a second of unbroken delay, counted in steps, and sparse requests left gaps which
+began the count again. And it restored the rate to a peak that had itself been measured under the limit, so each round ended lower. 6fff9fe moved the seeds, and left both faults.
+
+| Design | Worst reopening in 650 seeds with routers | `overloaded` answers | A full host that stops |
+|---|---|---|---|
+| As found | 20.2 s | 3,183 | Passes |
+| The rule lifts the limit | 10.2 s | 1,406 | Passes |
+| That, and lateness is timed for each sender, by the clock | 8.3 s | 594 | The rule fires on a real queue, which then reaches 0.54 s |
+| **Both, only under 80 requests a second (kept)** | 8.3 s | 616 | Passes: busy nodes are not affected |
+
+Timing lateness without lifting the limit gained little: one sender at 5 a second had 34% served, against 39% as found and 100% now (`TestSlowClocksDoNotStarveAnIdleStore`).
+The models of overload have true clocks, and the simulator's default 150 seeds with routers are too few for one case in 1,500.
+A slow clock can still cause a second or two of refusals. Measuring the delay on one clock would end those, and needs a time echoed in each request.
+
 ## Left open
 
 The throttle's tests were stricter in these cases. Its callers declared their timeouts, so it could tell the patient from the hurried.

@@ -44,7 +44,7 @@ too, so most of its few turns went to attempts that the store refused as stale.
 | With drift, and routers refreshing their routes | 149 | 20 | 13.4 s |
 | That, and [no limit without a real queue](admission.md) | 300 | 9 | 11.0 s |
 
-What remains is the same fault: after 20 s of drift the false delay is long enough to pass for a queue. Real clocks drift some 400 times less.
+What remained was the same fault: after 20 s of drift the false delay is long enough to pass for a queue. [Admission](admission.md#slow-clocks-starved-an-idle-store) has the sequel.
 Two random router seeds were stuck for 30 s at 8df7081 (7000007000781, 7000007001914), and one took 20 s at fefb368 (7000007001583). With `Transit` left
 out of the granter's wait, all three end within 5 s of their faults and nothing is refused as overloaded.
 

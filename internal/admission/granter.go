@@ -17,6 +17,8 @@ const (
 	clockDrift = 1.0 / 4096
 	// A stop counts for maxStop at most, and is forgotten over memory.
 	maxStop = 100 * time.Millisecond
+	// idleRate is too few requests a second to make a queue, even in the longest stop.
+	idleRate = leastQueue * float64(time.Second/maxStop)
 	// pauseMemory spans several of a quota's stops.
 	pauseMemory = 3 * time.Second
 	forever     = time.Duration(1<<63 - 1)
@@ -63,6 +65,8 @@ type observations struct {
 	longest, silence time.Duration
 	// emptied says that the queue has been empty.
 	emptied bool
+	// onTime is the latest of that of the senders who were heard.
+	onTime time.Duration
 }
 
 type sender struct {
@@ -70,8 +74,10 @@ type sender struct {
 	heard  time.Duration
 	served meter
 	// usual is its shortest transit, on two clocks that share no origin. It is known if timed.
-	usual  time.Duration
-	timed  bool
+	usual time.Duration
+	timed bool
+	// onTime is when its transit was last within Target of that.
+	onTime time.Duration
 	credit *msg.Credit
 }
 
@@ -130,6 +136,10 @@ func (g *Granter) Arrived(now time.Duration, from msg.Addr, r *msg.Request) {
 		seen.transit, seen.several = min(seen.transit, delay), seen.several || s != seen.first
 		seen.longest = max(seen.longest, delay)
 	}
+	if took-s.usual <= Target {
+		s.onTime = now
+	}
+	seen.onTime = max(seen.onTime, s.onTime)
 }
 
 // Woke notes for how long the whole node has done nothing. If requests come late as well, its host was stopped.
@@ -241,21 +251,31 @@ func (g *Granter) stepLink(now, wait time.Duration) {
 	if g.limit.rate == 0 {
 		g.peak = served
 	}
+	// A queue would have kept the node busy. This is a longer way, a slow clock, or a core that something else has.
+	noQueue := wait < Target && g.status.Transit > Target && served < g.peak*leastShare/2
 	switch {
 	case wait == forever:
-	case wait < Target && g.status.Transit > Target && g.limit.over >= memory && served < g.peak*leastShare/2:
-		// A queue would have kept the node busy. This is a longer way, or a core that something else has.
+	case noQueue && served < idleRate && seen.first != nil && now-seen.onTime >= memory:
+		// With so few requests, steps are too rare to time the delay, and the peak says nothing of the capacity.
+		g.limit.rate, g.limit.over, g.status.Transit = 0, 0, 0
+		g.startOver(served)
+	case noQueue && g.limit.over >= memory:
 		// The cuts were for nothing, and are undone.
 		g.limit.rate = max(g.limit.rate, g.peak/float64(max(len(g.senders), 1)))
-		g.peak, g.pause = served, 0
-		for _, s := range g.senders {
-			s.timed = false
-		}
+		g.startOver(served)
 	default:
 		g.status.Wait = wait + g.status.Transit
 		g.limit.step(now, g.status.Wait, g.pause, len(g.senders))
 	}
 	if g.limit.rate > 0 {
 		g.status.Cells, g.status.Held = len(g.cells), max(g.status.Held, g.limit.held)
+	}
+}
+
+// startOver takes each sender's next transit for its usual one.
+func (g *Granter) startOver(served float64) {
+	g.peak, g.pause = served, 0
+	for _, s := range g.senders {
+		s.timed = false
 	}
 }
