@@ -28,6 +28,8 @@ type Conn struct {
 	surplus bool
 	// established says that it has no more need of the lobby.
 	established bool
+	// stale says that its first request, not yet read, may be an old one. See Loop.mayBeStale.
+	stale bool
 	// tls is set once the handshake is over.
 	tls *tls.Conn
 	// active is when it was opened or last sent something. Mere input keeps no connection open.
@@ -53,7 +55,7 @@ type Conn struct {
 }
 
 func newConn(l *Loop, fd int, surplus bool) *Conn {
-	c := &Conn{loop: l, fd: fd, surplus: surplus, stirred: make(chan struct{}, 1), active: l.now()}
+	c := &Conn{loop: l, fd: fd, surplus: surplus, stale: l.mayBeStale(), stirred: make(chan struct{}, 1), active: l.now()}
 	c.established = l.cfg.TLS == nil && !l.Behind() && !l.narrow()
 	c.timer = time.AfterFunc(never, c.review)
 	return c
