@@ -109,5 +109,10 @@ func (s *Stream) Receive(r *Response) (whole bool, err error) {
 	return err == nil, err
 }
 
-// Close drops the connection, without the farewell of TLS, which could wait.
-func (s *Stream) Close() { _ = s.socket.Close() }
+// Close drops the connection, without the farewell of TLS, which could wait. A request that has
+// not arrived is dropped too. The kernel would otherwise retransmit it for minutes, and it
+// could change a ledger after the run had ended, while that was being checked.
+func (s *Stream) Close() {
+	dropUndelivered(s.socket.fd)
+	_ = s.socket.Close()
+}

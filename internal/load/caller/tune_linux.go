@@ -15,3 +15,11 @@ func tune(_, _ string, socket syscall.RawConn) error {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_LOCAL_PORT_RANGE, everyPort)
 	})
 }
+
+// dropUndelivered has the socket's close reset the connection, if the peer has yet to acknowledge
+// some bytes. Other closes stay as most clients' are.
+func dropUndelivered(fd int) {
+	if bytes, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ); err == nil && bytes > 0 {
+		_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	}
+}

@@ -5,3 +5,5 @@ package caller
 import "syscall"
 
 func tune(string, string, syscall.RawConn) error { return nil }
+
+func dropUndelivered(int) {}
