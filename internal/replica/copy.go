@@ -216,8 +216,8 @@ func (c *Copy) apply() (more bool) {
 		if c.home != nil {
 			c.home.answer(entries)
 		}
-		if c.follower != nil && len(c.follower.ahead.pending) > 0 {
-			c.follower.ahead.forget(entries, last.Position)
+		if c.follower != nil {
+			c.follower.ahead.pending.dropThrough(last.Position)
 		}
 	}
 	if c.follower != nil {

@@ -62,7 +62,7 @@ type waiter struct {
 }
 
 func newHome(c *Copy, term cell.Epoch) *home {
-	return &home{Copy: c, term: term, usedAt: c.now, tx: overlay{state: c.disk, pending: map[string]change{}}}
+	return &home{Copy: c, term: term, usedAt: c.now, tx: overlay{state: c.disk}}
 }
 
 // enterEpoch starts the senders afresh, since what was in flight in the last
@@ -197,7 +197,7 @@ func (h *home) answer(entries []cell.Entry) {
 	if h.machine == nil {
 		return
 	}
-	h.tx.forget(entries, h.applied.Position)
+	h.tx.pending.dropThrough(h.applied.Position)
 	h.unappliedBytes -= sizeOf(entries)
 	for len(h.waiters) > 0 && h.waiters[0].position <= h.applied.Position {
 		h.host.Send(h.waiters[0].to, h.waiters[0].answer)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/invariant"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -17,26 +16,17 @@ const typicalChangesBytes, typicalReadsBytes = 224, 96
 // state, see none of them early.
 type overlay struct {
 	state   kv.Reader
-	pending map[string]change
+	pending pending
 	// The entry being made, if position is not zero, and what it has read from the state.
 	position       cell.Position
 	changes, reads kv.Changes
-}
-
-// change is a key's newest value, nil if deleted, and the entry that set it.
-type change struct {
-	value    []byte
-	position cell.Position
 }
 
 // load takes the changes of entries that another home made, above position applied.
 func (o *overlay) load(entries []cell.Entry, applied cell.Position) error {
 	for i, e := range entries {
 		err := kv.Changes(e.Changes).Each(func(key, value []byte) {
-			if len(value) == 0 {
-				value = nil
-			}
-			o.pending[string(key)] = change{value, applied + cell.Position(i) + 1}
+			o.pending.put(key, value, applied+cell.Position(i)+1)
 		})
 		if err != nil {
 			return err
@@ -48,8 +38,8 @@ func (o *overlay) load(entries []cell.Entry, applied cell.Position) error {
 func (o *overlay) begin(p cell.Position) { o.position, o.changes, o.reads = p, nil, nil }
 
 func (o *overlay) Get(key []byte) ([]byte, error) {
-	if c, ok := o.pending[string(key)]; ok {
-		return c.value, nil
+	if value, ok := o.pending.get(key); ok {
+		return value, nil
 	}
 	value, err := o.state.Get(key)
 	if o.position != 0 {
@@ -65,15 +55,16 @@ func (o *overlay) Get(key []byte) ([]byte, error) {
 // it is for opening a Machine, not for a request.
 func (o *overlay) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	var keys []string
-	for key := range o.pending {
-		if key >= string(from) && key < string(to) {
+	for c := range o.pending.all {
+		if key := string(c.key); key >= string(from) && key < string(to) {
 			keys = append(keys, key)
 		}
 	}
 	slices.Sort(keys)
+	keys = slices.Compact(keys)
 	more := true
 	visitChange := func() {
-		if value := o.pending[keys[0]].value; value != nil {
+		if value, _ := o.pending.get([]byte(keys[0])); value != nil {
 			more = visit([]byte(keys[0]), value)
 		}
 		keys = keys[1:]
@@ -82,7 +73,7 @@ func (o *overlay) Scan(from, to []byte, visit func(key, value []byte) bool) erro
 		for more && len(keys) > 0 && keys[0] < string(key) {
 			visitChange()
 		}
-		if _, changed := o.pending[string(key)]; more && !changed {
+		if _, changed := o.pending.get(key); more && !changed {
 			more = visit(key, value)
 		}
 		return more
@@ -97,24 +88,10 @@ func (o *overlay) Put(key, value []byte) {
 	if o.changes == nil {
 		o.changes = make(kv.Changes, 0, typicalChangesBytes)
 	}
+	start := len(o.changes)
 	o.changes = o.changes.Add(key, value)
-	c := change{position: o.position}
-	if end := len(o.changes); len(value) > 0 {
-		c.value = o.changes[end-len(value) : end : end]
-	}
-	o.pending[string(key)] = c
+	key, value, _ = o.changes[start:].Cut() // The caller may reuse its own.
+	o.pending.put(key, value, o.position)
 }
 
 func (o *overlay) Delete(key []byte) { o.Put(key, nil) }
-
-// forget drops the changes of entries that the state now holds, through applied.
-func (o *overlay) forget(entries []cell.Entry, applied cell.Position) {
-	for _, e := range entries {
-		err := kv.Changes(e.Changes).Each(func(key, _ []byte) {
-			if c, ok := o.pending[string(key)]; ok && c.position <= applied {
-				delete(o.pending, string(key))
-			}
-		})
-		invariant.Check(err == nil, "changes that were applied can be read")
-	}
-}

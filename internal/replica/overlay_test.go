@@ -13,7 +13,7 @@ func TestOverlayScansTheEndOfTheLog(t *testing.T) {
 	for _, c := range []string{"a2", "c2", "d2", "e", "f", "i2", "z2"} {
 		changes = changes.Add([]byte(c[:1]), []byte(c[1:]))
 	}
-	o := overlay{state: state, pending: map[string]change{}}
+	o := overlay{state: state}
 	if err := o.load([]cell.Entry{{Changes: changes}}, 0); err != nil {
 		t.Fatal(err)
 	}
