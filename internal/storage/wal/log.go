@@ -48,6 +48,7 @@ type Addr struct{ Segment, Offset uint32 }
 
 type segment struct {
 	number uint32
+	path   string
 	salt   salt
 	// size counts the bytes appended, written or not.
 	size int
@@ -133,7 +134,7 @@ func (l *Log) Append(record []byte) (Addr, uint64) {
 func (l *Log) tailLocked() *segment { return l.mu.segments[len(l.mu.segments)-1] }
 
 func (l *Log) startSegmentLocked(number uint32) {
-	s := &segment{number: number}
+	s := &segment{number: number, path: l.path(number)}
 	_, _ = rand.Read(s.salt[:]) // It never fails.
 	l.mu.segments = append(l.mu.segments, s)
 }

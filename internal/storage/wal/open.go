@@ -99,7 +99,7 @@ func (l *Log) replay(number uint32, last bool, buf *[]byte, visit func(Addr, []b
 	if err != nil {
 		return false, files.Unreadable(err)
 	}
-	s := &segment{number: number, file: file, closed: time.Now()}
+	s := &segment{number: number, path: l.path(number), file: file, closed: time.Now()}
 	l.mu.segments = append(l.mu.segments, s)
 	// Only the last write can have failed, so only its segment may differ from the disk.
 	if last {

@@ -10,7 +10,7 @@ import (
 // checkPlace makes sure that a restart would find a segment. A lookup that fails
 // proves nothing, and the next sync asks again.
 func (l *Log) checkPlace(s *segment) error {
-	if err := files.CheckPlace(l.FS, l.path(s.number), s.id); errors.Is(err, files.ErrDisplaced) {
+	if err := files.CheckPlace(l.FS, s.path, s.id); errors.Is(err, files.ErrDisplaced) {
 		return err
 	}
 	return nil

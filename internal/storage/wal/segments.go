@@ -83,7 +83,7 @@ func (l *Log) Drop(number uint32) error {
 		l.mu.segments = l.mu.segments[1:]
 		l.mu.Unlock()
 		if err := l.recycle(s); err != nil {
-			return fmt.Errorf("drop %s: %w", l.path(s.number), err)
+			return fmt.Errorf("drop %s: %w", s.path, err)
 		}
 	}
 	return nil
@@ -91,8 +91,8 @@ func (l *Log) Drop(number uint32) error {
 
 // recycle takes one segment out of the log durably, so a crash leaves no gap.
 func (l *Log) recycle(s *segment) error {
-	spare := l.path(s.number) + spareSuffix
-	if err := errors.Join(s.file.Close(), l.rename(l.path(s.number), spare)); err != nil {
+	spare := s.path + spareSuffix
+	if err := errors.Join(s.file.Close(), l.rename(s.path, spare)); err != nil {
 		return err
 	}
 	select {
@@ -115,7 +115,7 @@ func (l *Log) Prepare() (err error) {
 	}
 	// No name is used twice: the writer may have taken the last spare, and be filling it.
 	l.prepared++
-	spare := fmt.Sprintf("%s.next%d%s", l.path(tail.number), l.prepared, spareSuffix)
+	spare := fmt.Sprintf("%s.next%d%s", tail.path, l.prepared, spareSuffix)
 	file, err := l.FS.Create(spare, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("prepare a log segment: %w", err)

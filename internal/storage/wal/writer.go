@@ -25,7 +25,7 @@ func (l *Log) write() {
 		}
 		if err != nil {
 			l.Stop()
-			l.Failed(fmt.Errorf("write %s: %w", l.path(b.segment.number), err))
+			l.Failed(fmt.Errorf("write %s: %w", b.segment.path, err))
 			return
 		}
 		l.finish(b)
@@ -57,7 +57,7 @@ func (l *Log) store(b *batch) error {
 	if file := b.segment.file; file != nil {
 		return l.writeBatch(b, file)
 	}
-	spare := l.path(b.segment.number) + spareSuffix
+	spare := b.segment.path + spareSuffix
 	select {
 	case spare = <-l.spares:
 		b.segment.filled = math.MaxInt
@@ -72,7 +72,7 @@ func (l *Log) store(b *batch) error {
 		err = l.writeBatch(b, file)
 	}
 	if err == nil {
-		err = l.rename(spare, l.path(b.segment.number))
+		err = l.rename(spare, b.segment.path)
 	}
 	if err != nil {
 		_ = file.Close() // The first error is the one that matters.
