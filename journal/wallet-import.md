@@ -40,6 +40,11 @@ fault was in what was *not* read: lines above the header, text inside quotes, an
 | refuse every balance that is followed by three digits | a column of branch codes would never import |
 | **one test, "has an id and an amount in their columns", for all that is left out; and a verdict on split balances from the whole file** | chosen |
 
+The verdict from the whole file was later removed. It let `ann,12,50` under `id,balance,note` open with 12, and no better verdict exists: a
+file in which every balance has a decimal comma and every note is left out is, but for a name in the header, a file with a column of tiers.
+So any number after an unquoted balance is refused, at its line, until `--number-column` names its column. That costs a true column of
+numbers one flag, and removes the state that the verdict needed. The tests had missed it because each of their decimal commas came with a short row.
+
 Line ends used to be guessed from the first 64 KiB and mapped by character, which also replaced bytes that were not UTF-8. Now CR,
 LF and CRLF are all line ends everywhere, mapped by byte, so there is nothing to guess.
 

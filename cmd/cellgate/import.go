@@ -53,6 +53,7 @@ account that exists is never changed, so the command is safe to run again.`,
 	flags.BoolVar(&r.dryRun, "dry-run", false, "only check the file and add it up; needs no cluster")
 	flags.BoolVar(&r.asJSON, "json", false, "print the result as JSON")
 	flags.StringVar(&r.options.Thousands, "thousands", "", "the `mark`, \",\" or \".\", that separates thousands in balances")
+	flags.StringVar(&r.options.NumberColumn, "number-column", "", "the `name` of the column after the balance, if it holds numbers of its own")
 	flags.BoolVar(&r.options.VerbatimIDs, "verbatim-ids", false, "take ids that look damaged, such as \" ann\" or \"1.2E+15\"")
 	return cmd
 }

@@ -16,9 +16,8 @@ var (
 	// amount is any way to write money, also those that parseBalance refuses:
 	// a row with a bad balance must not vanish either.
 	amount = regexp.MustCompile(`^[-+(]?(\p{Sc}|[A-Z]{3} )? ?-?\d+([,.'’_\p{Zs}]\d{3})*([.,]\d+)?([Ee][+-]?\d+)?\p{Zs}?(\p{Sc}|[A-Z]{3})?[-)]?$`)
-	// thousands and digits are what follows the comma of a number.
-	thousands = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}(\.\d+)?$`)
-	digits    = regexp.MustCompile(`^\d+(\.\d+)?$`)
+	// amountTail is what can follow a comma within an amount: thousands, or a decimal part.
+	amountTail = regexp.MustCompile(`^\d+(\.\d+)?([Ee][+-]?\d+)?\p{Zs}?(\p{Sc}|[A-Z]{3})?-?$`)
 )
 
 // readsAsRow reports whether fields have an id and an amount where the header has them.
@@ -91,51 +90,23 @@ func (t *table) checkQuoted(fields []string, own int) error {
 	return nil
 }
 
-// splits finds balances that a comma may have cut in two, as in ann,1,234, where
-// the second part has taken the place of a column that was left out. No row shows
-// that by itself, so the verdict waits for the end of the file.
-type splits struct {
-	// numbers has the rows whose balance is followed by a number, and thousands
-	// those of them where the two read as one number with a thousands separator.
-	numbers, thousands Problems
-	// ragged says that a row leaves columns out, and words that the column after
-	// the balance is not one of numbers.
-	ragged, words bool
-}
-
-func (t *table) noteSplit(fields []string) {
-	s := &t.splits
-	s.ragged = s.ragged || len(fields) < len(t.names)
-	if t.delimiter != ',' || len(fields) <= t.last()+1 {
-		return
+// checkSplit refuses a balance that a comma may have cut in two, as in ann,12,50, where
+// the second part has taken the place of a column that was left out. A true column of
+// numbers can look just the same in every row, so only the operator can vouch for one.
+func (t *table) checkSplit(fields []string) error {
+	if t.delimiter != ',' || len(fields) <= t.last()+1 || blank(fields[t.last()+1:]) {
+		return nil
 	}
-	balance, next := strings.TrimSpace(fields[t.balance]), strings.TrimSpace(fields[t.balance+1])
-	if !digits.MatchString(next) {
-		s.words = s.words || next != "" && !amount.MatchString(next)
-		return
-	}
+	column, next := t.name(t.balance+1), strings.TrimFunc(fields[t.balance+1], invisible)
 	_, from := t.csv.FieldPos(t.balance)
 	_, to := t.csv.FieldPos(t.balance + 1)
-	if quoted := to-from > len(fields[t.balance])+1; quoted || blank(fields[t.last()+1:]) {
-		return
+	quoted := to-from > len(fields[t.balance])+1
+	if quoted || !amountTail.MatchString(next) || strings.EqualFold(column, t.options.NumberColumn) {
+		return nil
 	}
-	const cause = "balance %q of id %q is followed by %q, and the two may be one number; put the whole balance in quotes"
-	s.numbers.add(t.line, cause, balance, fields[t.id], next)
-	if len(next) >= 3 && len(balance) <= 3 && thousands.MatchString(balance+","+next) {
-		s.thousands.add(t.line, cause, balance, fields[t.id], next)
-	}
-}
-
-// splitRows returns the verdict, once every row has been read.
-func (t *table) splitRows() Problems {
-	switch s := &t.splits; {
-	case s.numbers.Count == 0:
-	case s.ragged || t.names[t.balance+1] == "":
-		return s.numbers
-	case s.words || s.thousands.Count == s.numbers.Count: // Nothing shows a column of numbers.
-		return s.thousands
-	}
-	return Problems{}
+	return Problem{t.line, fmt.Sprintf(
+		"balance %s of id %q is followed by %s, and the two may be one number; write the balance in whole minor units, or pass --number-column %q if that column really holds numbers",
+		quote(fields[t.balance]), fields[t.id], quote(next), column)}
 }
 
 // currency is a column that names each row's currency, with its first value.

@@ -55,6 +55,14 @@ func TestFileThatWouldBeMisreadIsRefusedAtItsLine(t *testing.T) {
 		lines(`id,balance,note / ann,12,50 / bob,200`):                                           {2, split},
 		lines(`id,balance,note / bob,200,new / ann,1,234`):                                       {3, split},
 		lines(`id,balance,note / ann,1,234 / bob,200,`):                                          {2, split},
+		lines(`id,balance,note / ann,12,50`):                                                     {2, split},
+		lines(`id,balance,note / ann,12,50 / bob,7,5`):                                           {2, split},
+		lines(`id,balance,note / bob,200,new / ann,12,50`):                                       {3, split},
+		lines(`id,balance,note / bob,200, / ann,1234,500000`):                                    {3, split},
+		lines(`id,balance,note / ann,12,50 €`):                                                   {2, split},
+		lines(`id,balance,note / ann,12,50-`):                                                    {2, split},
+		lines(`id,balance,currency,note / ann,12,50,EUR`):                                        {2, split},
+		lines(`id,balance,branch / ann,1,234 / bob,200,17`):                                      {2, `pass --number-column "branch"`},
 		lines(`id,balance, / ann,1,234`):                                                         {2, split},
 		lines(`balance,id,note / 1,234,ann / 200,bob`):                                           {2, split},
 		lines(`id,balance,currency,status / ann,500,EUR,active / bob,500,JPY,frozen`):            {3, `"JPY" here, but "EUR" on line 2`},
@@ -78,7 +86,8 @@ func TestTitlesNotesAndColumnsOfNumbersStillImport(t *testing.T) {
 		lines(`id,balance,note / ann,100,"called twice, / no answer, try 3 more / times" / bob,200,x`),
 		lines(`id,note,balance / ann,"Flat 3 / High Street, Leeds",100 / bob,,200`),
 		lines(`name,id,balance,"a long / note" / "Lee, Ann",ann,100,"a / b" / ,bob,200,`),
-		lines(`id,balance,branch / ann,100,234 / bob,200,17`),
+		lines(`id;balance;branch / ann;100;234 / bob;200;17`),
+		lines(`id,balance,opened,branch / ann,100,2027-01-06,234 / bob,200,12 May,17`),
 		lines(`id,balance,note / ann,"100",234 / bob,200`),
 		lines(`id,balance,currency / ann,100,EUR / bob,200, eur`),
 		"id,balance,note\rann,100,x\rbob,200,y\n",
@@ -87,6 +96,18 @@ func TestTitlesNotesAndColumnsOfNumbersStillImport(t *testing.T) {
 	} {
 		if got, p := outcome(t, text, Options{}); !maps.Equal(got, map[string]int64{"ann": 100, "bob": 200}) {
 			t.Errorf("%q gave %v and %q", text, got, p)
+		}
+	}
+}
+
+func TestColumnOfNumbersImportsOnceItIsNamed(t *testing.T) {
+	for header, name := range map[string]string{"id,balance,Branch": "branch", "id,balance,": "column 3"} {
+		text := lines(header + " / ann,100,234 / bob,200,17")
+		if got, p := outcome(t, text, Options{NumberColumn: name}); !maps.Equal(got, map[string]int64{"ann": 100, "bob": 200}) {
+			t.Errorf("%q gave %v and %q", text, got, p)
+		}
+		if got, p := outcome(t, text, Options{NumberColumn: "note"}); p.Line != 2 {
+			t.Errorf("%q, with another column named, gave %v and %q", text, got, p)
 		}
 	}
 }

@@ -103,7 +103,6 @@ func (f *File) fill(ctx context.Context, t *table) error {
 			return err
 		}
 	}
-	f.BadRows.merge(t.splitRows())
 	for partial := range b.rest {
 		if err := f.save(partial); err != nil {
 			return err
@@ -162,9 +161,4 @@ func (f *File) load(e extent) ([]row, error) {
 		return nil, fmt.Errorf("read a temporary file: %w", err)
 	}
 	return b.decode()
-}
-
-func (p *Problems) merge(o Problems) {
-	p.Count += o.Count
-	p.List = append(p.List, o.List[:min(len(o.List), maxProblems-len(p.List))]...)
 }

@@ -35,7 +35,6 @@ type table struct {
 	lossy bool
 	// refused has the rows that were found in or above the header.
 	refused    Problems
-	splits     splits
 	currencies []currency
 }
 
@@ -52,11 +51,16 @@ type header struct {
 // last returns the later of the two columns that are imported.
 func (h *header) last() int { return max(h.id, h.balance) }
 
+// name is what a column is called in messages.
+func (h *header) name(column int) string {
+	return cmp.Or(h.names[column], fmt.Sprint("column ", column+1))
+}
+
 // ignored names the other columns.
 func (h *header) ignored() (names []string) {
-	for i, name := range h.names {
+	for i := range h.names {
 		if i != h.id && i != h.balance {
-			names = append(names, cmp.Or(name, fmt.Sprint("column ", i+1)))
+			names = append(names, h.name(i))
 		}
 	}
 	return names
@@ -168,8 +172,7 @@ func (t *table) next() (r row, err error) {
 	if err := t.checkCurrency(fields); err != nil {
 		return r, err
 	}
-	t.noteSplit(fields)
-	return r, nil
+	return r, t.checkSplit(fields)
 }
 
 func (t *table) record() ([]string, error) {

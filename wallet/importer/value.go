@@ -19,6 +19,8 @@ type Options struct {
 	Thousands string
 	// VerbatimIDs takes any id that the API allows, even one that looks damaged.
 	VerbatimIDs bool
+	// NumberColumn names the column after the balance, if its numbers are no part of the balances.
+	NumberColumn string
 }
 
 // Validate checks the options.
