@@ -125,3 +125,31 @@ func TestCopiesAgreeUnderTrafficAndALostStoreIsNamed(t *testing.T) {
 		t.Errorf("with a store down: %+v", r)
 	}
 }
+
+// The first run leaves every block in the store's cache, where the second would find it whole.
+func TestDamageBeneathTheCacheIsFound(t *testing.T) {
+	const id = 17
+	dir, options := labtest.Dir(t), lab.Options{Stores: 1, Gateways: 1, Binary: labtest.Binary(t), Tethered: true}
+	if err := lab.Seed(t.Context(), dir, options, history, nil); err != nil {
+		t.Fatal(err)
+	}
+	l := must(lab.Up(t.Context(), dir, options))
+	client, cfg := must(l.Admin()), must(l.Config())
+	defer client.Close()
+	only := verify.Options{Share: 1, Only: new(cell.ID(id))}
+	if r := must(verify.Run(t.Context(), client, service.App, only)); r.Verdict != verify.Sound {
+		t.Fatalf("before the damage: %+v", r)
+	}
+	store, _ := cfg.Node(failover.Place(cfg.Topology())[id].Standby)
+	for _, path := range must(filepath.Glob(filepath.Join(store.DataDir, "state", fmt.Sprintf("%03d-*", id), "*.sst"))) {
+		file, bit := must(os.OpenFile(path, os.O_RDWR, 0)), []byte{0}
+		must(file.ReadAt(bit, 10))
+		must(file.WriteAt([]byte{bit[0] ^ 1}, 10))
+		file.Close()
+	}
+	r := must(verify.Run(t.Context(), client, service.App, only))
+	unreadable := func(c verify.Copy) bool { return c.Store == store.Name && c.Unreadable != "" }
+	if r.Verdict != verify.Faulty || len(r.Differing) != 1 || !slices.ContainsFunc(r.Differing[0].Copies, unreadable) {
+		t.Errorf("after damage on %s: %+v", store.Name, r)
+	}
+}

@@ -115,11 +115,19 @@ func (w *scrubber) step() {
 		w.left = slices.DeleteFunc(w.state.listTables(), func(t pebble.SSTableInfo) bool { return uint64(t.BackingSSTNum) <= w.done })
 		slices.SortFunc(w.left, func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.BackingSSTNum, b.BackingSSTNum) })
 	}
-	err := w.state.checkTable(w.state.tablePath(w.left[0]))
+	_ = w.state.scrubTable(w.left[0]) // A fault has been reported, and the next round tries again.
 	w.done, w.left = uint64(w.left[0].BackingSSTNum), w.left[1:]
 	w.savePlace()
-	// A table may have been compacted away since it was listed.
-	if isFault(err) && !errors.Is(err, fs.ErrNotExist) {
-		w.state.report(err)
+}
+
+// scrubTable checks a table, and reports any fault. It may have been compacted away since it was listed.
+func (s *State) scrubTable(t pebble.SSTableInfo) error {
+	err := s.checkTable(s.tablePath(t))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
+	if isFault(err) {
+		s.report(err)
+	}
+	return err
 }

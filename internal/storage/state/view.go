@@ -2,12 +2,17 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ferrowise/cellgate/internal/cell"
 )
+
+// restPoll is how often CheckFiles looks whether a flush or a compaction has ended.
+const restPoll = 20 * time.Millisecond
 
 // View is a state as it was at one entry, whatever happens to the copy later. It
 // is a kv.Reader for one goroutine at a time.
@@ -43,6 +48,29 @@ func (v *View) Get(key []byte) ([]byte, error) {
 // Scan implements kv.Reader.
 func (v *View) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	return v.noteDamage(scanOnce(v.snapshot, from, to, visit))
+}
+
+// CheckFiles reads the manifest and every table of the view's copy from their files. Get
+// and Scan may be answered by the cache, whatever has become of those. It calls
+// rest between steps, and gives up with that function's error.
+func (v *View) CheckFiles(rest func() error) error {
+	s := v.state
+	for checked := false; !checked && s.folder.Current(s.name.cell) == s; {
+		var err error
+		s.atRest(func() { checked, err = true, errors.Join(s.checkNames(), s.checkOwnManifest()) })
+		if !checked {
+			time.Sleep(restPoll)
+		}
+		if err := cmp.Or(v.noteDamage(err), rest()); err != nil {
+			return err
+		}
+	}
+	for _, t := range s.listTables() {
+		if err := cmp.Or(s.scrubTable(t), rest()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // noteDamage reports a fault that a read has met. A view reads far sooner

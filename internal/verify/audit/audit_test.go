@@ -24,8 +24,9 @@ type memoryView struct {
 	open *atomic.Int64
 }
 
-func (memoryView) Applied() cell.Mark { return cell.Mark{} }
-func (v memoryView) Close() error     { v.open.Add(-1); return nil }
+func (memoryView) Applied() cell.Mark            { return cell.Mark{} }
+func (memoryView) CheckFiles(func() error) error { return nil }
+func (v memoryView) Close() error                { v.open.Add(-1); return nil }
 
 func TestARolledViewReadsLikeTheChangedState(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))

@@ -33,6 +33,8 @@ const (
 type View interface {
 	kv.Reader
 	Applied() cell.Mark
+	// CheckFiles reads the copy's files past any cache. It calls rest between steps, and stops at its error.
+	CheckFiles(rest func() error) error
 	Close() error
 }
 
@@ -331,6 +333,9 @@ func (s *subject) read(pace *pacer, rules *cellgate.Audit, summarize bool) Findi
 		if err == nil && !json.Valid(f.Summary) {
 			err = errors.New("the application's summary is not JSON")
 		}
+	}
+	if err == nil {
+		err = s.view.CheckFiles(func() error { pace.rest(); return pace.ctx.Err() })
 	}
 	if err != nil {
 		return Finding{Unreadable: err.Error()}
