@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/storage/files"
 )
 
 const (
@@ -120,9 +121,12 @@ func (w *scrubber) step() {
 	w.savePlace()
 }
 
-// scrubTable checks a table, and reports any fault. It may have been compacted away since it was listed.
+// scrubTable checks a table on the disk, and reports any fault. It may have been compacted away since it was listed.
 func (s *State) scrubTable(t pebble.SSTableInfo) error {
-	err := s.checkTable(s.tablePath(t))
+	err := s.dropCache(s.tablePath(t))
+	if err == nil {
+		err = s.checkTable(s.tablePath(t))
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -130,4 +134,13 @@ func (s *State) scrubTable(t pebble.SSTableInfo) error {
 		s.report(err)
 	}
 	return err
+}
+
+// dropCache takes a file out of the kernel's cache, which can hide a disk's damage as well as Pebble's can.
+func (s *State) dropCache(path string) error {
+	file, err := s.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(files.DropCache(file), file.Close())
 }
