@@ -89,7 +89,8 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 		got, err = c.tls.Read(p[n:])
 		n += got
 	}
-	if c.drained = errors.Is(err, ErrWouldBlock); n > 0 {
+	c.drained = errors.Is(err, ErrWouldBlock)
+	if n > 0 {
 		err = nil // The next read meets it again.
 	}
 	return n, err
@@ -130,7 +131,8 @@ func (c *Conn) Release(unread bool) {
 
 // Close ends the connection once the peer has taken all that was sent.
 func (c *Conn) Close() {
-	if c.sayGoodbye(); len(c.unsent) == 0 {
+	c.sayGoodbye()
+	if len(c.unsent) == 0 {
 		c.free()
 		return
 	}
@@ -145,7 +147,8 @@ func (c *Conn) Close() {
 func (c *Conn) Linger() {
 	c.sayGoodbye()
 	c.Go(func() {
-		if c.Patiently(c.flush); unix.Shutdown(c.fd, unix.SHUT_WR) == nil {
+		c.Patiently(c.flush)
+		if unix.Shutdown(c.fd, unix.SHUT_WR) == nil {
 			c.within(lingerTimeout, func() { _, _ = io.Copy(io.Discard, socket{c}) })
 		}
 		c.free()
@@ -225,7 +228,8 @@ func (c *Conn) leftLocked() time.Duration {
 func (c *Conn) rest(until poll.Interest) {
 	c.mu.Lock()
 	err := c.watchLocked(until)
-	if c.resting = err == nil; c.resting && (!c.timed || until == poll.Writable) {
+	c.resting = err == nil
+	if c.resting && (!c.timed || until == poll.Writable) {
 		c.timed = true
 		c.timer.Reset(c.leftLocked())
 	}
@@ -240,7 +244,8 @@ func (c *Conn) review() {
 	c.mu.Lock()
 	over := c.resting && c.leftLocked() <= 0
 	c.resting = c.resting && !over
-	if c.timed = c.resting; c.timed {
+	c.timed = c.resting
+	if c.timed {
 		c.timer.Reset(c.leftLocked())
 	}
 	c.mu.Unlock()

@@ -97,7 +97,8 @@ func (l *Loop) fitDoor() {
 	} else if !shut && l.shut {
 		_ = l.poller.Watch(l.listener, 0, poll.Readable)
 	}
-	if l.shut, queue = queue == 0, max(queue, 1); queue != l.queue {
+	l.shut, queue = queue == 0, max(queue, 1)
+	if queue != l.queue {
 		l.queue = queue
 		_ = unix.Listen(l.listener, queue)
 	}
@@ -170,7 +171,8 @@ func (c *Conn) handshake() {
 	c.abandon = c.loop.stopping
 	c.Patiently(func() { err = secure.Handshake() })
 	c.abandon = nil
-	if c.endGreeting(); err != nil {
+	c.endGreeting()
+	if err != nil {
 		c.free()
 		return
 	}

@@ -130,7 +130,8 @@ func (l *loop) turn(now time.Duration) (next time.Duration) {
 
 // worked follows each piece of work that is not the probes'.
 func (l *loop) worked() {
-	if l.sinceProbes++; l.sinceProbes == probesEvery {
+	l.sinceProbes++
+	if l.sinceProbes == probesEvery {
 		l.tendProbes(true)
 	}
 }
@@ -192,7 +193,8 @@ func (l *loop) receive(c *conn) {
 		j, sent, received := c.job, c.sent, l.Elapsed()
 		answer := response.Answer(j.Op)
 		answer.Site = l.out.Site(response.Site)
-		if l.deadlines[c.FD()] = 0; response.Last {
+		l.deadlines[c.FD()] = 0
+		if response.Last {
 			l.close(c)
 		} else {
 			l.free(c, l.start.Add(received))

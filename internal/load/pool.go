@@ -69,7 +69,8 @@ func (p *pool) isProbes() bool { return p == &p.gateway.probes }
 // pop takes the connection that was used last, like most HTTP clients: its memory
 // is still in the processor's caches at both ends.
 func (p *pool) pop() (c *conn) {
-	if p.taken++; p.taken%oldestEvery == 0 {
+	p.taken++
+	if p.taken%oldestEvery == 0 {
 		c, p.idle = p.idle[0], p.idle[1:]
 	} else {
 		c, p.idle = p.idle[len(p.idle)-1], p.idle[:len(p.idle)-1]
@@ -112,7 +113,8 @@ func (l *loop) sizePools() {
 			g.probes.room = max(1, min(int(perRound*float64(heldFor/l.opts.ProbeEvery+2))+byChance, limit/2))
 			g.probes.warm = min(warm(perRound/l.opts.ProbeEvery.Seconds()), g.probes.room)
 		}
-		if g.traffic.room = max(1, limit-g.probes.room); l.opts.Workload != Hot {
+		g.traffic.room = max(1, limit-g.probes.room)
+		if l.opts.Workload != Hot {
 			g.traffic.warm = min(warm(l.rate()/float64(len(l.gateways))), g.traffic.room)
 		}
 		l.cold = append(l.cold, &g.probes, &g.traffic)
@@ -130,12 +132,14 @@ func (l *loop) dispatch(g *gateway, j *job, now time.Duration) {
 	p.room--
 	l.attempts++
 	g.attempts++
-	if j.hangUp = 0; l.opts.storming(now) && !p.isProbes() {
+	j.hangUp = 0
+	if l.opts.storming(now) && !p.isProbes() {
 		j.hangUp = now + l.opts.HangUp
 	}
 	c := l.takeIdle(p, now)
 	if c == nil && p.isProbes() {
-		if c = l.takeIdle(&g.traffic, now); c != nil {
+		c = l.takeIdle(&g.traffic, now)
+		if c != nil {
 			l.giveToProbes(c)
 		}
 	}

@@ -73,10 +73,12 @@ func (e *Endpoint) Stream(ctx context.Context, steps <-chan struct{}) (s Stream,
 	if err != nil {
 		return s, err
 	}
-	if socket.fd, err = poll.Detach(socket.Conn.(*net.TCPConn)); err != nil {
+	socket.fd, err = poll.Detach(socket.Conn.(*net.TCPConn))
+	if err != nil {
 		return s, err
 	}
-	if s.socket.fd = socket.fd; e.tls != nil {
+	s.socket.fd = socket.fd
+	if e.tls != nil {
 		s.secure = stream
 	}
 	return s, nil
@@ -102,7 +104,8 @@ func (s *Stream) Send(request []byte) error {
 // Many streams may share r.
 func (s *Stream) Receive(r *Response) (whole bool, err error) {
 	r.wire, s.begun = append(r.wire[:0], s.begun...), nil
-	if err = r.read(s.conn()); poll.WouldBlock(err) {
+	err = r.read(s.conn())
+	if poll.WouldBlock(err) {
 		s.begun = append(s.begun, r.wire...)
 		return false, nil
 	}
