@@ -50,3 +50,4 @@ leader's metric.
 
 `.ci/race` runs it on each package that starts a goroutine, and on every process of two drills. It found no race. `kill-everything` was tried as well: with about thirty
 instrumented processes on four shared cores, writes still got 429 after 30 s, with the cores full and no race reported. So it is left to the ordinary build.
+The two drills run in turn: at once on those four cores, both timed out while opening their accounts.
