@@ -175,6 +175,19 @@ func TestALostRouterCostsOneSlowAnswerAndLeavesDoubt(t *testing.T) {
 	}
 }
 
+// No later attempt gets through, so only the host router's word keeps the caller in doubt.
+func TestAWriteBeyondALostRouterIsNeverRefused(t *testing.T) {
+	s := newSite()
+	answers := s.write(Request{})
+	for _, id := range []cell.NodeID{siteRouter1, siteRouter2} {
+		s.dead[id] = true
+		s.cores[hostRouter].Disconnected(s.now, id)
+	}
+	if s.pass(6 * time.Second); len(s.arrived) != 1 || !slices.Equal(outcomes(answers), []Outcome{Unknown}) {
+		t.Errorf("%d attempts reached a store, and the caller got %v", len(s.arrived), outcomes(answers))
+	}
+}
+
 func TestARouterRedirectsAndNeverRestamps(t *testing.T) {
 	s := newSite()
 	s.truth[testCell].Epoch++
