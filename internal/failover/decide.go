@@ -76,7 +76,7 @@ type round struct {
 	steps      []step
 	// These are worked out when first needed.
 	usual    *usual
-	culprits map[cell.NodeID]culprit
+	verdicts *verdicts
 	silentTo map[cell.NodeID]siteSet
 	promised map[cell.NodeID]uint64
 }

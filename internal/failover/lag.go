@@ -78,7 +78,7 @@ func (d *round) lags(r cell.Record) (lags, busy bool) {
 func (d *round) noteSilence(r cell.Record) {
 	d.noteSetback(r.Home.Store, r.Standby.Store)
 	if lags, busy := d.lags(r); lags && !busy {
-		d.noteLag(r.Home.Store, r.Standby.Store)
+		d.noteDelay(r.Home.Store, r.Standby.Store, symptomLag)
 	}
 }
 
@@ -95,10 +95,10 @@ func (d *round) watchLag(r cell.Record) bool {
 		lagged -= maxStall - lagLimit
 	}
 	if lagged >= lagNoted {
-		d.noteSetback(r.Home.Store, r.Standby.Store)
+		d.noteDelay(r.Home.Store, r.Standby.Store, symptomDelay)
 	}
 	if lagged >= lagLimit {
-		d.noteLag(r.Home.Store, r.Standby.Store)
+		d.noteDelay(r.Home.Store, r.Standby.Store, symptomLag)
 	}
 	return lagged >= lagLimit
 }
@@ -108,7 +108,7 @@ func (d *round) watchLag(r cell.Record) bool {
 func (d *round) watchSpare(r cell.Record) {
 	h, spare := d.homeReport(r), d.store(r.Spare)
 	if h != nil && max(h.Spare.Quiet, h.Spare.RoundTrip) >= minLag && spare.calm() && d.lagsWidely(spare) {
-		d.noteLag(r.Home.Store, spare.ID)
+		d.noteDelay(r.Home.Store, spare.ID, symptomLag)
 	}
 }
 

@@ -76,7 +76,7 @@ func (d *round) untrusted(a, b *store) obstacle {
 	switch {
 	case a == d.nobody || b == d.nobody:
 		return obstacle{down, d.nobody, nil}
-	case d.setBack(a.ID, b.ID):
+	case d.apart(a, b):
 		return obstacle{setBack, b, nil}
 	case d.link(a.Site, b.Site).Wait(d.clock) > 0:
 		return obstacle{linkDown, a, b}

@@ -63,6 +63,11 @@ func (d *round) nextHomes(r cell.Record, source cell.Proc) []*store {
 	if usable(from) && d.seemsComplete(r, from) {
 		return []*store{from}
 	}
+	// The seal will not move the start of an open cell's tail. Were its standby's report not taken
+	// until then, a home that is the pair's only complete copy would look impossible to replace.
+	if was := d.state.records[r.Cell]; was.State == cell.Open {
+		r = was
+	}
 	log, ok := d.freshFrom(r, source)
 	if !ok {
 		return nil
@@ -150,7 +155,7 @@ func (d *round) linkCost(a, b *store) cost {
 	if a == b {
 		return 0
 	}
-	return when(d.LinkCut(a.Site, b.Site) || d.LinkCut(b.Site, a.Site), costCut) + when(d.setBack(a.ID, b.ID), costUnsound)
+	return when(d.LinkCut(a.Site, b.Site) || d.LinkCut(b.Site, a.Site), costCut) + when(d.apart(a, b), costUnsound)
 }
 
 func when(condition bool, c cost) cost {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -61,6 +62,8 @@ type Lasting struct {
 	// Seed decides the timing, and all that the other fields leave open.
 	Seed          uint64
 	StoresPerSite int
+	// Cells is 60 at most unless set, and those few are placed on the first stores of each site.
+	Cells int
 	// Leader is the site that leads when the fault begins.
 	Leader cell.Site
 	Cuts   Cuts
@@ -69,6 +72,8 @@ type Lasting struct {
 	// Paths is how many faults are drawn, each at one site, that depend on a message's size
 	// or connection, or are thin links. Callers then avoid those sites, and write in bursts.
 	Paths int
+	// Thin makes each of those a nearly dead link that all of the site's nodes share.
+	Thin bool
 	// Kill has a store die once the cells have come to rest: Victim, or else any in a pair.
 	Kill   bool
 	Victim string
@@ -82,14 +87,18 @@ func RunLasting(l Lasting, trace Trace) Result {
 	return run(l.Seed, trace, func(w *world) {
 		// Twenty cells have every pair of sites as home and standby.
 		w.withRouters = l.Routers
-		w.startCalm(20*min(l.StoresPerSite, 3), l.StoresPerSite, pick[time.Duration](w, 1, 1, 2))
+		w.startCalm(cmp.Or(l.Cells, 20*min(l.StoresPerSite, 3)), l.StoresPerSite, pick[time.Duration](w, 1, 1, 2))
 		w.elect(l.Leader)
 		w.awaitAggregation()
 		w.runFor(w.upTo(time.Second))
 		avoided := l.Cuts
 		w.cutSites(l.Cuts, l.Closing)
+		spoil := w.spoilPaths
+		if l.Thin {
+			spoil = w.thinSite
+		}
 		for range l.Paths {
-			site := w.spoilPaths()
+			site := spoil()
 			for other := range avoided {
 				avoided[site][other], avoided[other][site] = true, true
 			}
@@ -180,6 +189,21 @@ func (w *world) spoilPaths() cell.Site {
 	d := pick(w, bothWays, outward, inward)
 	w.logf("FAULT path: %s between %s and %s, %s", what, names(near), names(far), d)
 	setPath(w.links(near, far, d), p)
+	return site
+}
+
+// thinSite leaves a site a link that is too thin for its work. As with TCP, connections fare
+// unequally: each has its own delay, callers' starve, and to some sites even the signs of life are lost.
+func (w *world) thinSite() cell.Site {
+	site, d := cell.Site(w.rand.IntN(cell.Sites)), pick(w, bothWays, outward, inward, inward)
+	w.logf("FAULT path: a trickle passes between site %s and the rest, %s", w.topology.SiteNames[site], d)
+	isMember := func(n *node) bool { return n.ID.Role() == cell.RoleController }
+	for _, l := range w.links(slices.DeleteFunc(w.atSite(site), isMember), slices.DeleteFunc(w.awayFrom(site), isMember), d) {
+		l.path = &path{trickle: time.Millisecond + w.upTo(maxQueueTime)}
+	}
+	for range w.rand.IntN(4) {
+		w.cut(w.atSite(site), w.atSite(pick(w, w.awayFrom(site)...).Site), d)
+	}
 	return site
 }
 

@@ -57,6 +57,11 @@ func twelveStores(n uint64) sim.Lasting {
 	return l
 }
 
+// thinSites has so many stores that each has partners at only one or two sites.
+func thinSites(n uint64) sim.Lasting {
+	return sim.Lasting{Seed: n, StoresPerSite: 8, Cells: cell.Count, Leader: cell.Site(n % cell.Sites), Paths: 1, Thin: true}
+}
+
 func cuts(list string) (c sim.Cuts) {
 	for link := range strings.FieldsSeq(list) {
 		from, to := link[0]-'a', link[2]-'a'
@@ -79,6 +84,7 @@ func TestLasting(t *testing.T) {
 		{"one-way", 20_000, oneWay},
 		{"paths", 5_000, paths},
 		{"twelve-stores", 1_200, twelveStores},
+		{"thin-sites", 800, thinSites},
 	} {
 		t.Run(family.name, func(t *testing.T) {
 			run := func(n uint64, trace sim.Trace) sim.Result {

@@ -28,6 +28,8 @@ type path struct {
 	streams  [msg.Lanes]stream
 	// bottleneck, if set, may be shared with other links.
 	bottleneck *bottleneck
+	// trickle, unless zero, is a standing queue that delays all but beats by so much, and that no request, reply or snapshot gets through.
+	trickle time.Duration
 }
 
 // stream is one direction of a connection.
@@ -52,6 +54,11 @@ func (p *path) carry(now time.Duration, m msg.Message) (wait time.Duration, arri
 	if p.deadLanes[lane] || p.maxBytes > 0 && !p.streams[lane].fits(now, size, p.maxBytes) {
 		return 0, false
 	}
+	if p.trickle > 0 && lane != msg.LaneBeat {
+		_, request := m.(*msg.Request)
+		_, reply := m.(*msg.Reply)
+		return p.trickle, !request && !reply
+	}
 	b := p.bottleneck
 	if b == nil {
 		return 0, true
@@ -62,6 +69,8 @@ func (p *path) carry(now time.Duration, m msg.Message) (wait time.Duration, arri
 	b.busyUntil = max(b.busyUntil, now) + time.Duration(size)*time.Second/time.Duration(b.bytesPerSecond)
 	return b.busyUntil - now, true
 }
+
+func (p *path) stopsSnapshots() bool { return p != nil && p.trickle > 0 }
 
 func (s *stream) fits(now time.Duration, size, maxBytes int) bool {
 	if now < s.stuckUntil {

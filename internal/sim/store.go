@@ -207,7 +207,8 @@ func (s *storeHost) Fetch(id cell.ID, from cell.NodeID, least cell.Position, _ b
 	c.fetching = from
 	s.later(w.oneWay[s.Site][source.Site]+w.upTo(w.copyTime/4), func() {
 		theirs := source.disk.Copy(id)
-		if !w.reach(s.node, source.node) || theirs.Damaged || theirs.State().Mark.Position < least {
+		stopped := w.link(s.node, source.node).path.stopsSnapshots() || w.link(source.node, s.node).path.stopsSnapshots()
+		if stopped || !w.reach(s.node, source.node) || theirs.Damaged || theirs.State().Mark.Position < least {
 			c.fetching = 0
 			return
 		}
