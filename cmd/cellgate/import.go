@@ -66,11 +66,13 @@ func (r *importRun) run(cmd *cobra.Command, path string) (err error) {
 		if err != nil {
 			return err
 		}
-		if gateways, err = importer.TargetOf(cfg); err != nil {
+		gateways, err = importer.TargetOf(cfg)
+		if err != nil {
 			return err
 		}
 	}
-	if r.File, err = r.read(cmd, path); err != nil {
+	r.File, err = r.read(cmd, path)
+	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	defer r.File.Close()

@@ -103,7 +103,8 @@ func (b *Coordinator) Decide(now time.Duration, wall time.Time, state *State) []
 	} else {
 		cmd.settings = d.maybeStart()
 	}
-	if cmd.steps = d.steps; cmd.steps == nil && cmd.replan == nil {
+	cmd.steps = d.steps
+	if cmd.steps == nil && cmd.replan == nil {
 		return nil
 	}
 	return encode(&cmd, codeCommand)

@@ -36,7 +36,8 @@ func (d *round) bestPlan(r cell.Record) (cell.Plan, cost) {
 		for _, home := range d.nextHomes(r, source) {
 			standby, c := d.bestStandby(r, home)
 			c += when(from.ID == d.watch(r.Cell).blamed, costUnsound) + when(!d.usable(home), costRetired)
-			if c += d.fitness(r, home) + d.linkCost(from, home); c < least {
+			c += d.fitness(r, home) + d.linkCost(from, home)
+			if c < least {
 				best, least = cell.Plan{Source: source, Home: home.proc(r.Cell), Standby: standby.proc(r.Cell)}, c
 			}
 		}

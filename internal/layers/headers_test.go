@@ -4,7 +4,6 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
-	"slices"
 	"testing"
 )
 
@@ -28,25 +27,8 @@ func hiddenEffects(root ast.Node) (n int) {
 	return n
 }
 
-// unconverted has the files that still break the rule. Add none to it.
-var unconverted = []string{
-	"cmd/cellgate/import.go",
-	"internal/failover/decide.go",
-	"internal/failover/plan.go",
-	"internal/sim/path.go",
-	"internal/storage/state/check.go",
-	"internal/storage/state/damage.go",
-	"internal/storage/state/view.go",
-	"internal/verify/audit/auditor.go",
-	"wallet/importer/file.go",
-	"wallet/importer/table.go",
-}
-
 func TestHeadersHideNoSideEffects(t *testing.T) {
 	sources(t, ".", func(name string, file *ast.File) {
-		if slices.Contains(unconverted, name) {
-			return
-		}
 		for _, decl := range file.Decls {
 			if f, ok := decl.(*ast.FuncDecl); ok && hiddenEffects(f) > 0 {
 				t.Errorf("%s: %s assigns or calls in the header of an if or a switch; give that a line of its own", name, f.Name)

@@ -79,7 +79,8 @@ func (s *stream) fits(now time.Duration, size, maxBytes int) bool {
 	if now-s.packetAt > packetTime {
 		s.packetAt, s.packetBytes = now, 0
 	}
-	if s.packetBytes += size; s.packetBytes > maxBytes {
+	s.packetBytes += size
+	if s.packetBytes > maxBytes {
 		s.stuckUntil = now + redialAfter
 	}
 	return now >= s.stuckUntil

@@ -48,11 +48,13 @@ func Read(ctx context.Context, source io.Reader, options Options) (*File, error)
 		return nil, err
 	}
 	f := &File{BadRows: table.refused, IgnoredColumns: table.ignored(), IgnoredLines: table.above}
-	if f.spool, err = os.CreateTemp("", "cellgate-import-"); err != nil {
+	f.spool, err = os.CreateTemp("", "cellgate-import-")
+	if err != nil {
 		return nil, fmt.Errorf("make a temporary file (TMPDIR sets where): %w", err)
 	}
 	// The name goes at once, so that no balances stay behind after a kill.
-	if err = os.Remove(f.spool.Name()); err == nil {
+	err = os.Remove(f.spool.Name())
+	if err == nil {
 		err = f.fill(ctx, table)
 	}
 	if err == nil {
@@ -121,7 +123,8 @@ func (f *File) findRepeats(ctx context.Context) error {
 		clear(seen)
 		for _, e := range extents {
 			rows, err := f.load(e)
-			if err = errors.Join(err, ctx.Err()); err != nil {
+			err = errors.Join(err, ctx.Err())
+			if err != nil {
 				return err
 			}
 			for _, r := range rows {

@@ -147,7 +147,8 @@ func (h *header) parse(text []byte) (found bool, err error) {
 func (t *table) next() (r row, err error) {
 	var fields []string
 	for blank(fields) {
-		if fields, err = t.record(); err != nil {
+		fields, err = t.record()
+		if err != nil {
 			return r, err
 		}
 	}
@@ -166,7 +167,8 @@ func (t *table) next() (r row, err error) {
 	if t.lossy && strings.ContainsRune(r.ID, utf8.RuneError) {
 		return r, Problem{t.line, fmt.Sprintf(`id %s may not be valid UTF-16; save the file as "CSV UTF-8"`, quote(r.ID))}
 	}
-	if r.Balance, err = t.options.parseBalance(fields[t.balance]); err != nil {
+	r.Balance, err = t.options.parseBalance(fields[t.balance])
+	if err != nil {
 		return r, Problem{t.line, fmt.Sprintf("balance %s of id %q %v", quote(fields[t.balance]), r.ID, err)}
 	}
 	if err := t.checkCurrency(fields); err != nil {

@@ -52,7 +52,8 @@ func (s *State) checkNames() error {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	names, errList := s.fs.List(s.path())
-	if err = errors.Join(err, errList, s.checkMarker()); err != nil {
+	err = errors.Join(err, errList, s.checkMarker())
+	if err != nil {
 		return err
 	}
 	wanted := []string{manifestPrefix, manifestMarkerPrefix}

@@ -68,7 +68,8 @@ func (s *State) report(err error) {
 // readFailed handles an error from a read by the copy's own goroutine, which gets it back.
 func (s *State) readFailed(err error) error {
 	err = fmt.Errorf("read the state of cell %d: %w", s.name.cell, asDamage(err))
-	if s.spoil(err); !isFault(err) {
+	s.spoil(err)
+	if !isFault(err) {
 		s.folder.fail(err)
 	}
 	return err

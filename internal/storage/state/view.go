@@ -30,7 +30,8 @@ func (f *Folder) View(id cell.ID) (*View, error) {
 		return nil, err
 	}
 	v := &View{state: s, snapshot: s.database().NewSnapshot()}
-	if v.applied, err = readMark(v.snapshot); err != nil {
+	v.applied, err = readMark(v.snapshot)
+	if err != nil {
 		return nil, errors.Join(err, v.Close())
 	}
 	return v, nil

@@ -84,7 +84,8 @@ func NewAuditor(rules *cellgate.Audit, copies Copies, losses *Losses) *Auditor {
 // Close ends any run, and returns when its views are closed.
 func (a *Auditor) Close() {
 	a.mu.Lock()
-	if a.closed = true; a.current != nil {
+	a.closed = true
+	if a.current != nil {
 		a.current.stop()
 	}
 	a.mu.Unlock()
@@ -168,8 +169,11 @@ func (a *audit) followLocked(o Order) (Report, error) {
 	r.Findings = r.Findings[:min(len(r.Findings), maxFindings)]
 	if o.Targets != nil {
 		offer(a.targets, o.Targets)
-	} else if r.Marks = a.marks; o.MarkAt != 0 {
-		offer(a.markAt, o.MarkAt)
+	} else {
+		r.Marks = a.marks
+		if o.MarkAt != 0 {
+			offer(a.markAt, o.MarkAt)
+		}
 	}
 	return r, nil
 }
@@ -235,7 +239,8 @@ func (a *audit) work(ctx context.Context) {
 	r.rollAll(subjects, targets)
 	for i := range subjects {
 		finding := subjects[i].read(pace, a.rules, targets[i].Summarize)
-		if subjects[i].release(nil); ctx.Err() != nil {
+		subjects[i].release(nil)
+		if ctx.Err() != nil {
 			return
 		}
 		a.update(func() { a.findings = append(a.findings, finding) })
