@@ -69,6 +69,36 @@ gave up after 64 s, since nothing stopped a home from queueing more behind write
 - **An older fault.** In 2 of the 5,120 two-way cases nobody was elected: two members each took themselves for the heir, and their
   fixed waits kept them splitting the vote. The wait after a vote is now random.
 
+## A thin link at a site of many stores
+
+With eight stores a site, `lab limit e --kbit 8 --inward` left 29 cells without a write for over 30 s, their homes still at e. There were two causes.
+
+- **Blame was kept by store.** Each store had too few lagging partners to be found at fault, so it stayed a home and got another standby
+  across the same link. Now a link counts as slow once two stores at each end have had delays on it (with one at either end, that store
+  may be the cause), and the rule that shares blame among stores shares it among sites too. Plans that merely took too long are not
+  pooled, as overload causes those.
+- **An open cell seemed to have no sound plan.** That new standby had only a tail, and no snapshot got through. A pair that may yet work is
+  given up only for a sound plan, and a plan from a tail needed the standby's report from after a seal that nobody had made. So the only
+  plan in sight kept the bad home, and the cell stayed for as long as the fault. The tail's start is now taken from the open epoch's
+  report. It is only a hint: the next home checks for itself.
+
+| Controller | Failures in 15 cases of `thin-sites` (one in 53) | Worst of the rest | Trace `thin_site` |
+|---|---|---|---|
+| Before | 9 | 8.2 s | half of a site's homes stay; the open cell stays |
+| Pooling alone | 0 | 7.9 s | |
+| Both | 0 | 7.9 s | all leave |
+
+In the same lab, 12 limits of 8 to 15 kbit/s now left no cell late. The six that were inward took 8 to 18 s. The longest needed two moves:
+members saw two of the site's links as cut, and such links are no evidence of lag, so the first move kept the home.
+
+The simulator had missed it for three reasons. Its 60 cells all sat on the first two stores of a site, so each store had partners everywhere.
+Its thin link was one queue, in which all pairs lag at once or fall silent, and a silent pair is sealed at once. And a request that got through
+in 4 s, if need be by a detour, counted as a success, where real connections starve. Five models with rates and shares showed nothing;
+`thin-sites` states the effects instead: a delay for each connection, no requests, no snapshots.
+
+The verdicts on links and sites are derived from the setbacks, so they add no memory. They remove none either: the other four
+(store and link probation, slowness, dead ends) rest on other evidence and run on other clocks.
+
 ## Only reasoned about
 
 - Padding beats to the size of work would turn lost large packets into plain silence. It adds traffic for every store, and does
