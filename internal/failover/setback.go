@@ -40,7 +40,7 @@ func (d *round) noteSetback(a, b cell.NodeID) {
 	}
 	t := d.setbacks[pairOf(a, b)].Trust
 	t.Blip(d.clock + setbackFor)
-	d.setbacks[pairOf(a, b)], d.verdicts = setback{Trust: t}, nil
+	d.setbacks[pairOf(a, b)], d.verdicts = setback{t, symptomStall}, nil
 }
 
 // noteDelay is like noteSetback for a path that is seen to be slow. Lag counts from now.
