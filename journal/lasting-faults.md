@@ -88,8 +88,10 @@ With eight stores a site, `lab limit e --kbit 8 --inward` left 29 cells without 
 | Pooling alone | 0 | 7.9 s | |
 | Both | 0 | 7.9 s | all leave |
 
-In the same lab, 12 limits of 8 to 15 kbit/s now left no cell late. The six that were inward took 8 to 18 s. The longest needed two moves:
-members saw two of the site's links as cut, and such links are no evidence of lag, so the first move kept the home.
+In the same lab, on a crowded machine, 18 limits of 8 to 15 kbit/s now left no cell late. The slowest cell took 23.4 s, and in four more
+limits 12 to 23 s. Where members see two of the site's links as cut, the first move may keep the home, since a cut is no evidence of lag.
+In both runs of 23 s most cells had left at once, and the last moved 20 s or more later. Probably too few pairs remained to pool,
+but that is not proven, and the margin is small.
 
 The simulator had missed it for three reasons. Its 60 cells all sat on the first two stores of a site, so each store had partners everywhere.
 Its thin link was one queue, in which all pairs lag at once or fall silent, and a silent pair is sealed at once. And a request that got through
