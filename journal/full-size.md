@@ -1,0 +1,47 @@
+# What only the full size showed
+
+Full size is 150,000 requests/s over HTTPS, 2,000 gateways, 40 million users and 400 million entries, on one-core machines.
+A fifth of it passed on 65 machines long before the whole did. This entry is about the difference. Each row is one run.
+
+## On 200 machines (11253c7)
+
+The aim was 200 machines, so we tried that first. It was over capacity: about 4% of requests were refused with nothing wrong, and cells had gaps
+of 4 to 6 s in a freeze. Four steady runs on those machines then varied two things. `--balance` sends a caller to a less busy gateway, as a balancer would.
+
+| Windows | `--balance` | Failed | Reads above the floor: p50, p99 ms | Median host busy: store, router, gateways |
+|---|---|---|---|---|
+| as designed | no | 623,665 | 152, 6,649 | 85, 88, 95% |
+| doubled | no | 272,283 | 92, 4,733 | 73, 75, 91% |
+| as designed | yes | 9,478 | 81, 1,005 | 82, 87, 89% |
+| doubled | yes | 154 | 73, 603 | 74, 79, 88% |
+
+One site alone had shown [no gain from longer windows](routers.md#choices-measured), because its machines were not full. On a full one a window costs less than
+the wait for the core. So windows now double between 65 and 85% busy (4ca78d4), which goes past the design's budget of 25 ms on purpose.
+
+## On 290 machines (4ca78d4)
+
+With 40 stores, 35 routers and 210 gateways' hosts, the check passed on 39.4 million attempts, and nearly every other aim was missed.
+Cells opened 0.3 to 0.6 s after a fault, but the slowest write then waited 16.7 s. There were three causes, and no lab had shown any.
+
+1. **Equal machines are not equal.** In every cluster a few hosts lose 20 to 50% of their core to others, even when lightly loaded. A slice has one such host or none.
+   The full size always has several, and the slowest cell and the p99 are theirs.
+2. **The planner ran away.** It took a full store's cost per request for its speed. A store that was given more batched better, looked faster, and was given more.
+   Stores ended with 1 to 12 homes each. It now [bounds a capacity, and moves nothing onto a full store](planner.md) (d079416).
+3. **Admission took a quota's pauses for a queue,** and refused callers at a store with room to spare. Its target now [grows with the node's own pauses](admission.md) (0797357).
+
+We also guessed the shape wrong. At a fifth, a store served 6,000 a second and so 40 seemed ample. But a store's packets grow with its partners, and there
+it had at most eight. The next run moved machines from gateways to stores.
+
+## The rehearsal (fefb368)
+
+A fifth on 70 machines: 15 stores, 10 routers and 40 gateways' hosts. It passed untouched, on 7.1 million attempts.
+
+| Step | Outage | Failed at surviving sites |
+|---|---|---|
+| The leader's site frozen, with a storm | 0.83 s | 0 |
+| A cut, and the leader killed | 1.01 s | 0 |
+| A power loss | 0.82 s | 0 |
+| Their returns, and a tenth of the routers killed | | 0 |
+
+Probes left every 500 ms, so those outages are coarse. While one store's host lost 37% of its core, 34 cells were moved as `store_slow`,
+and as many moved back within a minute. No request failed, but the moves were wasted.
