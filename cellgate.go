@@ -1,7 +1,7 @@
 package cellgate
 
 import (
-	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/kv"
 )
 

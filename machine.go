@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"github.com/ferrowise/cellgate/codec"
-	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/kv"
 )
 

@@ -23,7 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/dial"
+	"github.com/ferrowise/cellgate/internal/transport/dial"
 )
 
 const (

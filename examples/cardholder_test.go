@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/lab"
+	"github.com/ferrowise/cellgate/internal/tools/lab"
 )
 
 // promisedOutage is the longest that a cell may take no writes.

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/lab"
-	"github.com/ferrowise/cellgate/internal/lab/labtest"
+	"github.com/ferrowise/cellgate/internal/tools/lab"
+	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
 )
 
 // runIn runs a program in a folder, and returns all that it printed.

@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/lab"
-	"github.com/ferrowise/cellgate/internal/lab/labtest"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/lab"
+	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
 )
 
 func TestMain(m *testing.M) { labtest.Main(m) }
@@ -79,7 +79,7 @@ func call(t *testing.T, method, url, token string) answer {
 func TestEveryAlertAndEveryWaitIsInTheRunbook(t *testing.T) {
 	runbook := string(must(os.ReadFile("../docs/runbook.md")))
 	alerts := find(t, `alert: (\w+)`, "prometheus/alerts.yml")
-	waits := find(t, `(?m)^\tWait\w+ += "(\w+)"`, "../internal/failover/*.go")
+	waits := find(t, `(?m)^\tWait\w+ += "(\w+)"`, "../internal/controller/failover/*.go")
 	for _, name := range append(alerts, waits...) {
 		if !strings.Contains(runbook, "\n### "+name+"\n") {
 			t.Errorf("docs/runbook.md has no entry for %s", name)

@@ -54,7 +54,7 @@ The outage is no longer. These are medians of 40 simulated cuts with eight store
 ## False verdicts
 
 The real detector ran for four times 30 minutes on simulated streams, with 2% loss and 20 ms of jitter, and with no `Summons` to help
-(`go test ./internal/failover/detect -run NoFalse -soak 30m -seed 1`, to 4).
+(`go test ./internal/controller/failover/detect -run NoFalse -soak 30m -seed 1`, to 4).
 
 | Conditions | Every store direct | Aggregators |
 |---|---|---|

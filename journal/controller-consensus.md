@@ -8,7 +8,7 @@ Raft assumes that a member remembers its votes and acknowledgements. An operator
 machine, or restores a disk image, breaks that, and `go.etcd.io/raft` then panics or loses committed
 entries. A lost entry here is a cell record, and two records with one epoch can mean two writers.
 
-We use a boot rule worked out before the project began (`internal/consensus/boot.go`): on every
+We use a boot rule worked out before the project began (`internal/controller/consensus/boot.go`): on every
 start a member copies the best log from three peers, and random tokens void whatever was counted
 from its earlier life. To check our own version of it we removed each step in turn, with
 `go test -overlay`, and ran the seven directed races:
@@ -23,7 +23,7 @@ from its earlier life. To check our own version of it we removed each step in tu
 | the third answer | meeting only those who lack the entry |
 
 The whole rule passes all seven, and 3,000 seeds of random faults
-(`go test ./internal/consensus -run RandomFaults -seeds 3000`).
+(`go test ./internal/controller/consensus -run RandomFaults -seeds 3000`).
 
 The rule made the disk simple. A torn or damaged file needs no repair logic: the frames before the
 damage are an old disk, which is already safe. Treating any bad frame as an empty disk was the first
@@ -40,7 +40,7 @@ library is ticked, and the members pick an heir from what their beats say: the b
 nearest quorum.
 
 Time from cutting the leader off until its successor's first proposal is applied
-(`go test ./internal/consensus -run '^$' -bench Succession -benchtime 300x`; the last three rows
+(`go test ./internal/controller/consensus -run '^$' -bench Succession -benchtime 300x`; the last three rows
 are from 200 seeds, the last two with one line removed):
 
 | Design | Median ms | p99 ms |
@@ -71,7 +71,7 @@ with leadership transfer.
 
 A follower heard of a commit three hops after the proposal, and its site's stores and gateways with it.
 Now each member beats as soon as it has saved entries, and counts the beats whose log ends in the present
-term (`internal/consensus/learn.go`). [The outage](outage.md#the-second-pass) has the gain.
+term (`internal/controller/consensus/learn.go`). [The outage](outage.md#the-second-pass) has the gain.
 
 - **It broke ReadIndex**, and 3 of the 24 default seeds of `TestRandomFaults` said so at once. A follower
   can apply an entry before the leader knows that it is committed, so the leader's commit index no longer

@@ -32,7 +32,7 @@ In the first round. Single runs of 5 s at 80,000/s with ten gateways and five st
 | Design | Result | Kept |
 |---|---|---|
 | Raw socket calls, which leave Go's monitor thread asleep | Members' sleeps fell from 10,800 to 3,600 a second | yes |
-| Fewer threads | Gateways 97 µs with three, 78 with one. Stores 81 with six, 66 with two | yes, until stores had a loop: `internal/threads` follows the load |
+| Fewer threads | Gateways 97 µs with three, 78 with one. Stores 81 with six, 66 with two | yes, until stores had a loop: `internal/sys/threads` follows the load |
 | One thread for a store | 49 µs against 59 with two, but write p50 rose by 1.7 ms, probably as a sync holds the only thread | two at least |
 | Links every 2 ms, syncs every 3 ms, a lazier proxy, together | 149 to 137 µs, and proxies from 2.5 to 1.6 cores | until the loops |
 | Links between stores back at 1 ms | Write p50 at 150,000/s 9.5 and 10.8 ms, against 11 to 19. Meant to lift the hot account past 100,000/s, which it did not | yes |

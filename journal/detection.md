@@ -11,7 +11,7 @@ minute, and a busy process stops for longer.
 All of them use many streams at once. A member suspects a site only when the site's member and all its stores are
 silent, and three members must suspect it at the same time. With one store a site, that is six streams.
 
-The figures come from the real detector on simulated streams (`internal/failover/detect/network_test.go`), with each
+The figures come from the real detector on simulated streams (`internal/controller/failover/detect/network_test.go`), with each
 variant compiled in by `go test -overlay`. A lost packet holds up its stream for 1.25 round trips plus 50 ms, and a
 second loss for at least 200 ms more. That model is reasoned from how TCP recovers, not fitted to a capture, and its
 losses are independent between streams. Loss that hits all of a site's streams together would do worse.

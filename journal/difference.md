@@ -76,7 +76,7 @@ positive is looked up without filters: through Pebble's it would read a few hund
 
 Smaller tables would have smaller filters, but only for new data, and with many times the files. No filters at all would cost a block and an index on each level.
 
-`go test ./internal/storage -run xxx -bench AgedWrite -benchtime 2000000x -cpu 2` is one cell with its share of the memory. It has the engine alone, with
+`go test ./internal/store/storage -run xxx -bench AgedWrite -benchtime 2000000x -cpu 2` is one cell with its share of the memory. It has the engine alone, with
 compactions, so the same microseconds are a smaller share of a whole write. The load average was 90 to 400.
 
 | Keys | CPU for a write, in three runs | The writer's own, in the last two | Tables read |

@@ -19,7 +19,7 @@ quiet 32-core machine. Each row is three runs, taken in turn with the others. Th
 | A goroutine for each connection | 50,000 | 71, 68, 66 | 5.5, 5.5, 5.8 | 10.2, 10.2, 10.5 | 85 |
 | **The loop** | 50,000 | 39, 35, 36 | 5.3, 5.1, 5.1 | 10.0, 9.2, 9.3 | 33 |
 
-One thread nearly reaches the aim, but is then about 80% busy and queues. So `internal/threads` still adds a second at 60%.
+One thread nearly reaches the aim, but is then about 80% busy and queues. So `internal/sys/threads` still adds a second at 60%.
 
 One HTTPS gateway on one thread, on a busy machine. The ranges are of four or five runs.
 

@@ -1,7 +1,7 @@
 # Failures of other systems
 
 Each row is a kind of failure that has been reported in public, with the tests that look for it here. Traces are in the `testdata`
-folders of `internal/replica` and `internal/failover`.
+folders of `internal/store/replica` and `internal/controller/failover`.
 
 | Reported in | The failure | Drills | Other tests |
 |---|---|---|---|

@@ -25,5 +25,5 @@ The last was kept at first; [the load generator](load-generator.md) has what fol
 
 The busiest thread of every idle process, proxy or node, appeared to be Go's monitor: each ordinary system call wakes it, and it
 then naps 20 µs at a time (1,300 `nanosleep` calls a second in a store, under `strace`). Raw calls in the clock alone changed
-nothing, as sockets still woke it. With raw socket reads and writes as well (`internal/rawio`), the five stores of an idle lab went
+nothing, as sockets still woke it. With raw socket reads and writes as well (`internal/sys/rawio`), the five stores of an idle lab went
 from 1.63 to 1.05 cores and the five members from 0.93 to 0.58, in one pair of runs.

@@ -20,4 +20,4 @@ service worker keeps the page's files. It asks the network first, so that an upg
 A fixed grid of cells would never lose the focus, but rows by home show a lost site at a glance. The rows stay, and a moved button takes
 its focus along. Everything else is now updated in place.
 
-The first mark for a closed cell was a dash, which made cell 5 read as -5. Only a screenshot showed it: `go test ./internal/web -screenshots DIR` takes them.
+The first mark for a closed cell was a dash, which made cell 5 read as -5. Only a screenshot showed it: `go test ./internal/controller/web -screenshots DIR` takes them.

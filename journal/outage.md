@@ -8,7 +8,7 @@ site. The aims were 0.7 s for the slowest cell, and 0.37 s for the median cell s
 The first attempts to compare ideas on the lab were useless: on a shared machine, one commit gave 0.96 to 5.0 s over five
 cuts. So every figure here is simulated time, from the real cores on the lab's round trips, with 1 ms syncs and no CPU cost:
 
-    go test ./internal/sim -run '^$' -bench Outage -benchtime 100x
+    go test ./internal/tools/sim -run '^$' -bench Outage -benchtime 100x
 
 That is 100 cuts, 20 of each site, over 60 cells that cover every placement. It shows what the protocol costs.
 [Performance](results-one-machine.md) has what real processes do at peak.

@@ -9,7 +9,7 @@ A lost site's cells must fall evenly on the other four, or one survivor takes tw
 Afterwards, and whenever an operator adds or drains a store, cells must reach their places with little copying, at three
 sites throughout, and without showing in the 99th percentile.
 
-The numbers here are from the traces in `internal/failover/testdata`, which run the real controller logic against
+The numbers here are from the traces in `internal/controller/failover/testdata`, which run the real controller logic against
 puppet stores in simulated time. A puppet copies a cell in 1 s. The rejected options were reasoned about, not built.
 
 ## Sites by formula, stores by quota

@@ -17,7 +17,7 @@ The simulator had missed all this because it asked only that cells serve, never 
 | **The sum of fourth powers over the six cases, one move at a time** | Built. The longest unasked plan, with 100 stores, takes 24 ms |
 
 One machine in ten at half speed and one cell at five times the mean, from the first placement. Each figure is the worst of ten seeds
-(`go test ./internal/failover/place -v -run Slow`). A store that one cell fills by itself is left out.
+(`go test ./internal/controller/failover/place -v -run Slow`). A store that one cell fills by itself is left out.
 
 | Stores | Fullest over median, before | After | After, with a site lost | Cells changed | Copies | Partners of a store |
 |---|---|---|---|---|---|---|

@@ -52,7 +52,7 @@ took writes after 16.8 s.
 ## The simulator
 
 Measured on a shared AMD EPYC, on `457c7b4`. A seed takes about 70 ms of CPU and simulates about 10 s.
-The first two rows are one run of `go test ./internal/sim -run 'Seeds|LargeSites' -v -timeout 0 -first 601641628 -seeds 20000`.
+The first two rows are one run of `go test ./internal/tools/sim -run 'Seeds|LargeSites' -v -timeout 0 -first 601641628 -seeds 20000`.
 
 | run | result | cells reopen after the last fault: median, p99, worst |
 |---|---|---|
@@ -88,11 +88,11 @@ the lab's round trips. Each row had no false verdict in four runs of 30 simulate
 | One machine that freezes for up to 1 s about every 10 s, as does its network | 379 ms | 870 ms |
 
 ```sh
-go test ./internal/failover/detect -v -soak 30m -seed 1     # and seeds 2 to 4
+go test ./internal/controller/failover/detect -v -soak 30m -seed 1     # and seeds 2 to 4
 ```
 
 Deciding takes 73 µs with 100 stores and nothing to do, and 0.7 ms for all the cells of a dead site, on one AMD EPYC
-core (`go test ./internal/failover -run - -bench Decide -cpu 1`).
+core (`go test ./internal/controller/failover -run - -bench Decide -cpu 1`).
 
 ## A starved store
 
@@ -115,7 +115,7 @@ go run ./scripts/strain -dir /tmp/lab -binary cellgate -users 200000 -quota 0.9 
 
 ## The wire
 
-These are medians of three runs of `go test -run '^$' -bench . ./internal/wire`, with both ends in one process on loopback. The
+These are medians of three runs of `go test -run '^$' -bench . ./internal/transport/wire`, with both ends in one process on loopback. The
 machine, a virtual AMD EPYC with 32 cores, had a load average of 50 to 80, which inflates every time.
 
 | Benchmark | `GOMAXPROCS` | Both ends together |
@@ -128,7 +128,7 @@ machine, a virtual AMD EPYC with 32 cores, had a load average of 50 to 80, which
 ## The lab's proxy
 
 The proxy adds this to the one-way delay, the receiver's wake-up included (four deliveries a millisecond, on a busy 32-core AMD EPYC virtual machine, Linux,
-`go test -run - -bench . ./internal/lab/wan`). It never delivers early. With fewer than 8 cores it delivers once a millisecond
+`go test -run - -bench . ./internal/tools/lab/wan`). It never delivers early. With fewer than 8 cores it delivers once a millisecond
 instead, to save CPU. On one core it delivers every 10 ms, and [heartbeats still take much of that core](#drills). On macOS it uses `poll`, and has been built but not run.
 
 | Traffic on one proxy thread | p50 | p99 |

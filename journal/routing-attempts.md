@@ -39,7 +39,7 @@ change of record that keeps the home, the old attempt may be appended and not ye
 
 ## Evidence
 
-`internal/route/testdata/doubt`, `merge` and `stamp` trace each case. `TestRefusedWritesAreNeverApplied` runs 300 seeds of
+`internal/gateway/route/testdata/doubt`, `merge` and `stamp` trace each case. `TestRefusedWritesAreNeverApplied` runs 300 seeds of
 loss, reordering and switches against a model store.
 
 Four bugs were planted with `go test -overlay`. The traces caught all four. The seeds caught ignoring doubt, and taking a

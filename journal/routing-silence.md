@@ -25,12 +25,12 @@ whose deadline passes there gets 504, where one held at the gateway would have g
 
 ## Numbers
 
-- `go test ./internal/route -bench Request -benchmem`: 475 ns and 2 allocations for a request and its reply (one run, on a
+- `go test ./internal/gateway/route -bench Request -benchmem`: 475 ns and 2 allocations for a request and its reply (one run, on a
   busy 32-core AMD EPYC virtual machine).
 - On the simulated clock, `TestIdleGatewayIsQuiet` holds an idle gateway to 2.5 ticks and 2.5 messages a second, and
   `TestReadinessFollowsACutWhileIdle` holds `/readyz` to 2 s after a cut, over 50 seeds.
 - With no push, a gateway asks the cell's stores every 200 ms once the home is silent, which bounds what that adds to an
-  outage to about 200 ms and a round trip (`internal/route/testdata/switch`).
+  outage to about 200 ms and a round trip (`internal/gateway/route/testdata/switch`).
 
 One run on a lab of 10 stores and 10 gateways, on the same machine at a load average of 100 to 200, so times and CPU are
 inflated:

@@ -79,7 +79,7 @@ needless, is in neither the model nor the code.
 
 ## Mutants
 
-`go run ./internal/sim/mutate -seeds 1000`, on a4a2fd0. Seeds run in parallel, so the one shown is an early one and
+`go run ./internal/tools/sim/mutate -seeds 1000`, on a4a2fd0. Seeds run in parallel, so the one shown is an early one and
 not always the lowest. An empty cell means that nothing was caught there. The rows from `restart-promise` on are not rules of the
 model.
 

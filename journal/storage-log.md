@@ -14,7 +14,7 @@ needs. So the log is ours: a record's address is fixed when it is queued, and an
 for each append finds it.
 
 Opening a store of 154 copies with 924 MiB of log took 1.5 and 1.8 s in two runs, with the files in the
-page cache, on a busy machine (`go test ./internal/storage -run xxx -bench Open -cpu 2`).
+page cache, on a busy machine (`go test ./internal/store/storage -run xxx -bench Open -cpu 2`).
 
 The next segment is written ahead, or recycled, only once the present one is half used, so a lab of small stores
 allocates little. A random salt in each checksum makes a recycled file's old frames invalid.

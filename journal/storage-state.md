@@ -26,7 +26,7 @@ above 80, so small differences mean nothing.
 | 154 copies, batches of 10 | 19.3 µs | 7.4 µs |
 | one copy, batches of 100 | 19.7 µs | 9.6 µs |
 
-Option 3 is `go test ./internal/storage -run xxx -bench Write -benchtime 6000000x -cpu 2`. Option 2
+Option 3 is `go test ./internal/store/storage -run xxx -bench Write -benchtime 6000000x -cpu 2`. Option 2
 was a throwaway benchmark on the same workload, with 2 MiB memtables (32 MiB for the single copy).
 With 154 copies the databases are young, about 39,000 writes each: compaction at full history will
 cost more, and has not been measured here.

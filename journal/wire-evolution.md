@@ -21,7 +21,7 @@ It is a mode of the `Coder` and not of a type. `cell.CodeRecord` therefore write
 
 ## The cost
 
-`go test -bench Write -cpu 1 ./internal/msg`, the best of five alternating runs at a load average near 70. The times of one build varied
+`go test -bench Write -cpu 1 ./internal/protocol/msg`, the best of five alternating runs at a load average near 70. The times of one build varied
 threefold, so they only bound the cost: about 0.1 µs for a write, and nothing that could be seen for a read.
 
 | Encoded and decoded | Before | After |

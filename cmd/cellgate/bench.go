@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ferrowise/cellgate/internal/bench"
 	"github.com/ferrowise/cellgate/internal/command"
-	"github.com/ferrowise/cellgate/internal/scenario"
+	"github.com/ferrowise/cellgate/internal/tools/bench"
+	"github.com/ferrowise/cellgate/internal/tools/scenario"
 )
 
 func benchCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/ferrowise/cellgate/internal/command"
-	"github.com/ferrowise/cellgate/internal/demo"
+	"github.com/ferrowise/cellgate/internal/tools/demo"
 )
 
 func demoCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate/internal/command"
-	"github.com/ferrowise/cellgate/internal/drill"
+	"github.com/ferrowise/cellgate/internal/tools/drill"
 )
 
 func drillCommand() *cobra.Command {

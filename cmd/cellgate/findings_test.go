@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/command"
-	"github.com/ferrowise/cellgate/internal/config/configtest"
-	"github.com/ferrowise/cellgate/internal/lab"
-	"github.com/ferrowise/cellgate/internal/lab/labtest"
-	"github.com/ferrowise/cellgate/internal/pki"
+	"github.com/ferrowise/cellgate/internal/node/config/configtest"
+	"github.com/ferrowise/cellgate/internal/tools/lab"
+	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
+	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
 // retypes runs a command line until it exits with code and prints something like want.

@@ -13,12 +13,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/command"
-	"github.com/ferrowise/cellgate/internal/config"
-	"github.com/ferrowise/cellgate/internal/load"
-	"github.com/ferrowise/cellgate/internal/pki"
-	"github.com/ferrowise/cellgate/internal/threads"
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/threads"
+	"github.com/ferrowise/cellgate/internal/tools/load"
+	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
 func loadCommand() *cobra.Command {

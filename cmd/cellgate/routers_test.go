@@ -4,9 +4,9 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/ferrowise/cellgate/internal/config"
-	"github.com/ferrowise/cellgate/internal/lab"
-	"github.com/ferrowise/cellgate/internal/lab/labtest"
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/tools/lab"
+	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
 )
 
 func TestStatusSeesRoutersAndTheGatewaysBehindThem(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/config"
-	"github.com/ferrowise/cellgate/internal/config/configtest"
-	"github.com/ferrowise/cellgate/internal/lab/labtest"
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/node/config/configtest"
+	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
 )
 
 func noError(t *testing.T, err error) {

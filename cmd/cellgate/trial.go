@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate/internal/command"
-	"github.com/ferrowise/cellgate/internal/scenario"
+	"github.com/ferrowise/cellgate/internal/tools/scenario"
 )
 
 func trialCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/route"
+	"github.com/ferrowise/cellgate/internal/gateway/route"
 )
 
 // fullSize is one store of a full-size cluster, with all that sends to it.

@@ -3,7 +3,7 @@ package admission_test
 import (
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // host is a tunnel and a kernel, which take a node's packets in order, both ways.

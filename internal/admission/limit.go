@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 const (

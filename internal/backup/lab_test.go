@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/client"
-	"github.com/ferrowise/cellgate/internal/archive/s3test"
-	"github.com/ferrowise/cellgate/internal/lab"
+	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
+	"github.com/ferrowise/cellgate/internal/tools/lab"
 )
 
 var (

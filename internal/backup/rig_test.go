@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/client"
-	"github.com/ferrowise/cellgate/internal/lab"
-	"github.com/ferrowise/cellgate/internal/lab/labtest"
+	"github.com/ferrowise/cellgate/internal/tools/lab"
+	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
 )
 
 const accounts, opening = 2000, 1_000_000

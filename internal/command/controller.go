@@ -3,8 +3,8 @@ package command
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/controller"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 func controllerCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ferrowise/cellgate/internal/lab"
+	"github.com/ferrowise/cellgate/internal/tools/lab"
 )
 
 // labCommands builds the commands under `lab`, which share its --dir.

@@ -15,8 +15,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/internal/archive"
 	"github.com/ferrowise/cellgate/internal/backup"
+	"github.com/ferrowise/cellgate/internal/backup/archive"
 )
 
 // timeLayout is RFC 3339, as --at takes it.

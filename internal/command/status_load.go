@@ -5,7 +5,7 @@ import (
 	"io"
 	"strings"
 
-	"github.com/ferrowise/cellgate/internal/admin"
+	"github.com/ferrowise/cellgate/internal/controller/admin"
 )
 
 const shownBusiest = 3

@@ -11,12 +11,12 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/admin"
-	"github.com/ferrowise/cellgate/internal/config"
-	"github.com/ferrowise/cellgate/internal/failover"
-	"github.com/ferrowise/cellgate/internal/member"
+	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/controller/member"
+	"github.com/ferrowise/cellgate/internal/controller/web"
 	"github.com/ferrowise/cellgate/internal/node"
-	"github.com/ferrowise/cellgate/internal/web"
+	"github.com/ferrowise/cellgate/internal/node/config"
 )
 
 // Limits on the admin API.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/ferrowise/cellgate/internal/atomicfile"
-	"github.com/ferrowise/cellgate/internal/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 )
 
 // The Raft log is one file of frames: a CRC-32C of the rest of the frame and a

@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/cell"
 	"github.com/ferrowise/cellgate/internal/node"
-	"github.com/ferrowise/cellgate/internal/storage/files"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
 func writtenDisk(t *testing.T) (*fileDisk, [][]byte) {

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/admin"
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // twiceLife is how long two processes of one name are reported after the older was heard.

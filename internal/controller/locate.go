@@ -3,8 +3,8 @@ package controller
 import (
 	"net/http"
 
-	"github.com/ferrowise/cellgate/internal/admin"
-	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 // getLocate gives the cell of an id, whether or not anything is stored under it.

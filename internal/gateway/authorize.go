@@ -7,7 +7,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/node/config"
 )
 
 // anyToken is the kind for an endpoint that takes every valid token. No token can have this name.

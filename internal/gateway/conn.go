@@ -9,7 +9,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/ferrowise/cellgate/internal/eventloop"
+	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
 
 // A request is large if its body may pass largeRequestBytes, and at most

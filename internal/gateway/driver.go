@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/msg"
-	"github.com/ferrowise/cellgate/internal/route"
-	"github.com/ferrowise/cellgate/internal/threads"
+	"github.com/ferrowise/cellgate/internal/gateway/route"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
 
 // sender starts messages on their way, by the time that Flush returns.

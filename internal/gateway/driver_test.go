@@ -3,8 +3,8 @@ package gateway
 import (
 	"testing"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 func TestPanicInRoutingEndsOnlyTheRequestsInHand(t *testing.T) {

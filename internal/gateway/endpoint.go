@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/node/config"
 )
 
 // An endpoint is one of the application's, or one with no Kind, which the gateway answers by itself.

@@ -8,7 +8,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/internal/route"
+	"github.com/ferrowise/cellgate/internal/gateway/route"
 )
 
 // problem is an error answer, the gateway's own or the application's.

@@ -7,7 +7,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/eventloop"
+	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
 
 // turnInterval is how often a busy gateway reads its clients. It then writes to the stores

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // sample is a valid request to an endpoint.

@@ -15,9 +15,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"go.uber.org/goleak"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/config"
-	"github.com/ferrowise/cellgate/internal/config/configtest"
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/node/config/configtest"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

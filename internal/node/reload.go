@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/config"
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 // pollInterval is how soon a changed file is noticed without a SIGHUP.

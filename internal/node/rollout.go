@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/msg"
-	"github.com/ferrowise/cellgate/internal/pki"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
 // refusalLife is well above the longest pause between a node's dials.

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/ferrowise/cellgate/internal/route"
+	"github.com/ferrowise/cellgate/internal/gateway/route"
 )
 
 const metricPrefix = "cellgate_router_"

@@ -2,7 +2,7 @@ package store
 
 import (
 	"github.com/ferrowise/cellgate/internal/admission"
-	"github.com/ferrowise/cellgate/internal/clock"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 // holdBackground slows handshakes and copying while clients are held back. Copying also

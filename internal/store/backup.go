@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup"
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // archived is the store as a backup.Store.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
 )
 

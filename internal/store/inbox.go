@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/admission"
-	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // What an inbox holds. Past these, peers' messages are dropped, to be sent

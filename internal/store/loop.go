@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync"
 
-	"github.com/ferrowise/cellgate/internal/clock"
-	"github.com/ferrowise/cellgate/internal/poll"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
+	"github.com/ferrowise/cellgate/internal/sys/poll"
 )
 
 const (

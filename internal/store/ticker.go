@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/clock"
-	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 // tick beats, and wakes the workers for their periodic work and for their end.

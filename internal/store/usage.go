@@ -5,10 +5,10 @@ import (
 	"math"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/msg"
-	"github.com/ferrowise/cellgate/internal/pace"
-	"github.com/ferrowise/cellgate/internal/threads"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/pace"
+	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
 
 const usageInterval = time.Second

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 func TestALongTurnIsAStallOnlyIfItIsStuck(t *testing.T) {

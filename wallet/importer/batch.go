@@ -3,7 +3,7 @@ package importer
 import (
 	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/codec"
-	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/wallet"
 )
 

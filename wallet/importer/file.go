@@ -7,7 +7,7 @@ import (
 	"io"
 	"os"
 
-	"github.com/ferrowise/cellgate/internal/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/wallet"
 )
 

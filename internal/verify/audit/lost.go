@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/internal/atomicfile"
-	"github.com/ferrowise/cellgate/internal/cell"
-	"github.com/ferrowise/cellgate/internal/replica"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 	"github.com/ferrowise/cellgate/kv"
 )
 

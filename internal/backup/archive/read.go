@@ -1,0 +1,229 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/s2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// prefetchers is how many bundles are fetched at once.
+const prefetchers = 16
+
+// ErrGap means that a cell's archived log does not lead on from an entry.
+var ErrGap = errors.New("the archived log does not go on from there")
+
+// Reader reads cells at one cut. It is safe for concurrent use.
+//
+// Cells share bundles, and each is read from its oldest piece although the pieces
+// are linked from the newest. So a bundle is fetched once, into a temporary file.
+type Reader struct {
+	*Manifest
+	archive *Archive
+	spool   *os.File
+	end     atomic.Int64
+	// bundles has a func() (spooledBundle, error) for each name.
+	bundles sync.Map
+}
+
+type spooledBundle map[cell.ID]spooledPiece
+
+type spooledPiece struct {
+	beneath      cell.Mark
+	prev         string
+	offset, size int64
+}
+
+// Read returns a Reader, which the caller closes.
+func (a *Archive) Read(m *Manifest) (*Reader, error) {
+	spool, err := os.CreateTemp("", "cellgate-archive-")
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{Manifest: m, archive: a, spool: spool}, os.Remove(spool.Name())
+}
+
+// Close frees the temporary file.
+func (r *Reader) Close() error { return r.spool.Close() }
+
+// Prefetch fetches the bundles numbered from seq on, many at once. It only saves time,
+// so it leaves errors to the reads that need those bundles.
+func (r *Reader) Prefetch(ctx context.Context, seq uint64, progress func()) {
+	var last string
+	for _, h := range r.Heads {
+		last = max(last, h.Bundle)
+	}
+	var all errgroup.Group
+	all.SetLimit(prefetchers)
+	_ = r.archive.list(ctx, r.archive.bundles(), r.archive.bundlesFrom(seq), func(name string) bool {
+		if name <= last {
+			all.Go(func() error { _, _ = r.bundle(ctx, name); progress(); return nil })
+		}
+		return name < last && ctx.Err() == nil
+	})
+	_ = all.Wait()
+}
+
+// OldestSeq is beneath the number of every bundle that the cut needs.
+func (m *Manifest) OldestSeq() uint64 {
+	seq := m.Snapshot(0).Seq
+	for id := range m.Heads {
+		seq = min(seq, m.Snapshot(cell.ID(id)).Seq)
+	}
+	return seq
+}
+
+func (r *Reader) bundle(ctx context.Context, name string) (spooledBundle, error) {
+	fetch, _ := r.bundles.LoadOrStore(name, sync.OnceValues(func() (spooledBundle, error) {
+		var pieces []Piece
+		if err := r.archive.getCoded(ctx, name, codeBundle(&pieces)); err != nil {
+			return nil, err
+		}
+		b := make(spooledBundle, len(pieces))
+		for _, p := range pieces {
+			c := codec.Writer(nil)
+			codePiece(&c, &p)
+			data := s2.Encode(nil, c.Buffer())
+			size := int64(len(data))
+			b[p.Cell] = spooledPiece{p.Beneath, p.Prev, r.end.Add(size) - size, size}
+			if _, err := r.spool.WriteAt(data, b[p.Cell].offset); err != nil {
+				return nil, fmt.Errorf("keep the log in TMPDIR: %w", err)
+			}
+		}
+		return b, nil
+	}))
+	return fetch.(func() (spooledBundle, error))()
+}
+
+func (r *Reader) unspool(s spooledPiece) (p Piece, err error) {
+	data := make([]byte, s.size)
+	_, err = r.spool.ReadAt(data, s.offset)
+	if err == nil {
+		data, err = s2.Decode(nil, data)
+	}
+	if err != nil {
+		return p, err
+	}
+	c := codec.Reader(data)
+	codePiece(&c, &p)
+	return p, c.Done()
+}
+
+// chain returns the pieces with a cell's entries above one, oldest first.
+func (r *Reader) chain(ctx context.Context, id cell.ID, after cell.Mark) (pieces []spooledPiece, err error) {
+	if after.Less(r.Heads[id].Start) {
+		return nil, ErrGap
+	}
+	for name := r.Heads[id].Bundle; ; name = pieces[len(pieces)-1].prev {
+		if name == "" {
+			return nil, ErrGap
+		}
+		b, err := r.bundle(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		p, ok := b[id]
+		if !ok || len(pieces) > 0 && p.beneath.Position >= pieces[len(pieces)-1].beneath.Position {
+			return nil, r.archive.fault(name, fmt.Errorf("%w: it lacks the next piece of cell %d", ErrDamaged, id))
+		}
+		pieces = append(pieces, p)
+		if p.beneath.Position <= after.Position {
+			slices.Reverse(pieces)
+			return pieces, nil
+		}
+	}
+}
+
+// Point is a cell's place in a cut.
+type Point struct {
+	// Mark is the entry that marks it, and Meta is what that holds.
+	Mark cell.Mark
+	Meta replica.Meta
+}
+
+// Log visits the changes of a cell's entries above after, up to its mark of the cut. If it returns
+// ErrGap or ErrMissing it has visited none. after is a snapshot's entry, or the mark of an earlier cut.
+func (r *Reader) Log(ctx context.Context, id cell.ID, after cell.Mark, visit func(key, value []byte) error) (Point, error) {
+	pieces, err := r.chain(ctx, id, after)
+	if err != nil {
+		return Point{}, fmt.Errorf("cell %d above entry %v: %w", id, after, err)
+	}
+	for _, s := range pieces {
+		p, err := r.unspool(s)
+		if err != nil {
+			return Point{}, err
+		}
+		at := p.Beneath
+		for _, e := range p.Entries {
+			if at.Position == after.Position && at != after {
+				return Point{}, fmt.Errorf("cell %d above entry %v: %w", id, after, ErrGap)
+			}
+			at = (cell.Mark{Epoch: e.Epoch, Position: at.Position + 1})
+			if at.Position <= after.Position {
+				continue
+			}
+			if meta := replica.MetaIn(e.Changes); meta.Cut >= r.Cut {
+				return Point{at, meta}, nil
+			}
+			if err := eachAppKey(e.Changes, visit); err != nil {
+				return Point{}, err
+			}
+		}
+	}
+	return Point{}, fmt.Errorf("cell %d above entry %v: %w", id, after, ErrGap)
+}
+
+// Keys visits the keys of a cell's snapshot, in order or backwards.
+func (r *Reader) Keys(ctx context.Context, id cell.ID, backwards bool, visit func(key, value []byte) error) error {
+	s, each := r.Snapshot(id), eachAppKey
+	for part := range s.Parts {
+		if backwards {
+			part, each = s.Parts-1-part, eachAppKeyBackwards
+		}
+		keys, err := r.archive.get(ctx, partName(s.Name, part))
+		if err == nil {
+			err = each(keys, visit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func eachAppKey(changes kv.Changes, visit func(key, value []byte) error) (err error) {
+	for len(changes) > 0 && err == nil {
+		var key, value []byte
+		key, value, changes = changes.Cut()
+		if len(key) == 0 {
+			return codec.ErrMalformed
+		}
+		if replica.IsAppKey(key) {
+			err = visit(key, value)
+		}
+	}
+	return err
+}
+
+func eachAppKeyBackwards(changes kv.Changes, visit func(key, value []byte) error) error {
+	var pairs [][2][]byte
+	err := eachAppKey(changes, func(key, value []byte) error {
+		pairs = append(pairs, [2][]byte{key, value})
+		return nil
+	})
+	for i := len(pairs) - 1; i >= 0 && err == nil; i-- {
+		err = visit(pairs[i][0], pairs[i][1])
+	}
+	return err
+}

@@ -1,0 +1,117 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+const (
+	// CommitTimeout is how long a member waits for a change to commit.
+	CommitTimeout = 5 * time.Second
+	// A change is sent again, up to changeAttempts times in all, while it is
+	// certain that it has had no effect.
+	changeAttempts = 10
+	changePause    = 300 * time.Millisecond
+)
+
+// Change is the body of POST /v1/changes.
+type Change struct {
+	failover.Request
+	// DryRun checks the change and describes it, but does not make it.
+	DryRun bool `json:"dry_run,omitempty"`
+}
+
+// Outcome describes a change that was accepted.
+type Outcome struct {
+	failover.Change
+	DryRun bool `json:"dry_run"`
+	// Applied is a Status.Applied from which the change shows.
+	Applied uint64 `json:"applied"`
+}
+
+// Event is one move of a cell or, if Cell is nil, an operator's change.
+type Event struct {
+	Seq   uint64     `json:"seq"`
+	Time  time.Time  `json:"time"`
+	Cell  *cell.ID   `json:"cell,omitempty"`
+	Epoch cell.Epoch `json:"epoch,omitempty"`
+	State cell.State `json:"state,omitempty"`
+	// Placement is the new record's; while catching up, it is the next pair.
+	Placement
+	Cause failover.Cause `json:"cause"`
+	// Store is the store that gave cause, and By the operator who asked.
+	Store string `json:"store,omitempty"`
+	By    string `json:"by,omitempty"`
+	Note  string `json:"note,omitempty"`
+}
+
+// Events is the answer to GET /v1/events, oldest first.
+type Events struct {
+	Events []Event `json:"events"`
+}
+
+// Table is the answer to GET /v1/table, for an edge load balancer.
+type Table struct {
+	// Homes has each cell's home site, by cell.
+	Homes []string `json:"homes"`
+}
+
+// Events returns the kept events whose Seq is above after, from the leader or
+// else the freshest member.
+func (c *Client) Events(ctx context.Context, after uint64) ([]Event, error) {
+	s, err := c.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if s.FromLeader() && s.LastEvent < after {
+		after = 0 // The numbers start again when the controller's disks are lost.
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	var answer Events
+	err = c.call(ctx, s.Member, http.MethodGet, fmt.Sprint("/v1/events?after=", after), nil, &answer)
+	return answer.Events, err
+}
+
+// Change asks the leader for a change, and returns once that is committed. After
+// a *Problem with any code but CodeUnknown, the change was not made.
+func (c *Client) Change(ctx context.Context, change Change) (*Outcome, error) {
+	for attempt := 1; ; attempt++ {
+		outcome, err := c.tryChange(ctx, change)
+		if attempt == changeAttempts || !HasCode(err, CodeNotLeader) && !HasCode(err, CodeOvertaken) {
+			return outcome, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, err
+		case <-time.After(changePause):
+		}
+	}
+}
+
+func (c *Client) tryChange(ctx context.Context, change Change) (*Outcome, error) {
+	s, err := c.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !s.FromLeader() {
+		return nil, &Problem{http.StatusServiceUnavailable, CodeNotLeader, "the controller has no leader within reach, so nothing was changed"}
+	}
+	ctx, cancel := context.WithTimeout(ctx, CommitTimeout+askTimeout)
+	defer cancel()
+	outcome := new(Outcome)
+	err = c.call(ctx, s.Leader, http.MethodPost, "/v1/changes", change, outcome)
+	if _, answered := errors.AsType[*Problem](err); err != nil && !answered && !change.DryRun {
+		err = &Problem{http.StatusGatewayTimeout, CodeUnknown, "the change may or may not have been made: " + err.Error()}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return outcome, nil
+}

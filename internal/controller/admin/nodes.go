@@ -1,0 +1,149 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+const (
+	// A node whose certificate has less than restartMargin left may not get through a restart.
+	restartMargin = time.Hour
+	renewalMargin = 21 * 24 * time.Hour
+	// maxFailedShare is under the share of the requests that one store of sixty gets.
+	maxFailedShare = 0.01
+)
+
+// Node is what a member, a store, a router or all of a site's gateways say of themselves.
+type Node struct {
+	Name string    `json:"name"`
+	Role cell.Role `json:"role"`
+	Site string    `json:"site"`
+	// HostRouter marks the router of a gateways' host.
+	HostRouter bool `json:"host_router,omitempty"`
+	// Of the Configured processes, Reporting have been heard in the last seconds. The
+	// fields below speak only of those. Ready counts gateways whose /readyz passes,
+	// and is 1 for a router that can reach the cells.
+	Configured int `json:"configured"`
+	Reporting  int `json:"reporting"`
+	Ready      int `json:"ready"`
+	// Versions counts the processes that run each version of the program.
+	Versions map[string]int `json:"versions"`
+	// ReloadFailed counts the processes that have refused the files on their disks.
+	ReloadFailed int `json:"reload_failed"`
+	// CertificateSeconds is the time until the first certificate in use runs out.
+	CertificateSeconds int64 `json:"certificate_seconds"`
+	// Unreached lists the stores that are up, and to which none of the processes has a connection.
+	Unreached []string `json:"unreached,omitempty"`
+	// Overrides has the flags with which the process departs from its configuration.
+	Overrides string `json:"overrides,omitempty"`
+	// Twice says that two processes run under this name.
+	Twice bool `json:"twice"`
+}
+
+// nodes names the nodes whose reports show a fault.
+func nodes(fault string, faulty func(Node) bool) func(*Status) string {
+	return func(s *Status) string {
+		var names []string
+		for _, n := range s.Nodes {
+			if n.Reporting > 0 && faulty(n) {
+				names = append(names, n.Name)
+			}
+		}
+		if names == nil {
+			return ""
+		}
+		return fault + ": " + some(names)
+	}
+}
+
+// expiresIn is true of a node whose certificate runs out after one time, and by another.
+func expiresIn(after, by time.Duration) func(Node) bool {
+	return func(n Node) bool {
+		return n.CertificateSeconds > int64(after.Seconds()) && n.CertificateSeconds <= int64(by.Seconds())
+	}
+}
+
+// gatewayTotals counts the gateways of all sites.
+func (s *Status) gatewayTotals() (configured, reporting, ready int) {
+	for _, n := range s.Nodes {
+		if n.Role == cell.RoleGateway {
+			configured, reporting, ready = configured+n.Configured, reporting+n.Reporting, ready+n.Ready
+		}
+	}
+	return configured, reporting, ready
+}
+
+// noGateway gives the benefit of the doubt to a gateway that subscribes to routes
+// but does not report, as its site's member may be down.
+func noGateway(s *Status) string {
+	switch _, reporting, ready := s.gatewayTotals(); {
+	case s.Gateways.Count == 0:
+		return "no gateway is running, or none reaches the cluster"
+	case ready == 0 && reporting >= s.Gateways.Count:
+		return "no gateway is ready"
+	}
+	return ""
+}
+
+func gatewaysMissing(s *Status) string {
+	var short []string
+	for _, n := range s.Nodes {
+		if n.Role == cell.RoleGateway && n.Ready < n.Configured {
+			short = append(short, fmt.Sprintf("%d of the %d %s", n.Configured-n.Ready, n.Configured, n.Name))
+		}
+	}
+	if short == nil {
+		return ""
+	}
+	return "not known to be ready: " + some(short)
+}
+
+func requestsFailing(s *Status) string {
+	if s.FailedShare <= maxFailedShare {
+		return ""
+	}
+	return fmt.Sprintf("gateways have answered at least %.0f%% of requests with 429 or 5xx for several seconds", 100*s.FailedShare)
+}
+
+// unreported keeps silence from passing for health. Other rules speak of what is down.
+func unreported(s *Status) string {
+	var names []string
+	for _, n := range s.Nodes {
+		up := slices.ContainsFunc(s.Stores, func(store Store) bool { return store.Name == n.Name && store.Alive })
+		if n.Reporting == 0 && (up || n.Role == cell.RoleController) {
+			names = append(names, n.Name)
+		}
+	}
+	if names == nil {
+		return ""
+	}
+	return "no word on the certificates and files of " + some(names)
+}
+
+// storesUnreached names the store that most nodes cannot reach, as the likeliest to be at fault.
+func storesUnreached(s *Status) string {
+	var worst Node
+	var from []string
+	for _, store := range s.Nodes {
+		var names []string
+		for _, n := range s.Nodes {
+			if slices.Contains(n.Unreached, store.Name) {
+				names = append(names, n.Name)
+			}
+		}
+		if len(names) > len(from) {
+			worst, from = store, names
+		}
+	}
+	if from == nil {
+		return ""
+	}
+	detail := fmt.Sprintf("%s is up, but has no connection from %s", worst.Name, some(from))
+	if worst.Overrides != "" {
+		return detail + "; it was started with " + worst.Overrides
+	}
+	return detail + "; check its address, the firewalls, and that all have the same cluster.yaml"
+}

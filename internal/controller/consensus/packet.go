@@ -1,0 +1,141 @@
+package consensus
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/sys/invariant"
+)
+
+// maxImageEntries bounds the entries of a decoded image.
+const maxImageEntries = 1 << 20
+
+type kind uint8
+
+const (
+	kindRaft kind = iota
+	kindHello
+	kindAnswer
+	kindStatus
+)
+
+// packet is what members send each other. It can gain fields as a message can, and one of an unknown kind is ignored.
+type packet struct {
+	kind kind
+	// token is the sender's, and toToken the receiver's as the sender knows it.
+	token, toToken uint64
+
+	raft    *pb.Message // kindRaft
+	nonce   uint64      // kindHello, kindAnswer
+	image   image       // kindAnswer
+	vouched bool        // kindAnswer
+	status  status      // kindStatus
+}
+
+func (p *packet) encode() []byte {
+	c := codec.WireWriter(nil)
+	p.code(&c)
+	return c.Buffer()
+}
+
+func decodePacket(buf []byte) (*packet, error) {
+	p, c := new(packet), codec.WireReader(buf)
+	p.code(&c)
+	return p, c.Done()
+}
+
+func (p *packet) code(c *codec.Coder) {
+	codec.Uint(c, &p.kind)
+	codec.Uint(c, &p.token)
+	codec.Uint(c, &p.toToken)
+	switch p.kind {
+	case kindRaft:
+		codeRaft(c, &p.raft)
+	case kindHello:
+		codec.Uint(c, &p.nonce)
+	case kindAnswer:
+		codec.Uint(c, &p.nonce)
+		codec.Struct(c, &p.image, codeImage)
+		if p.image.snapshot == nil {
+			c.Fail()
+		}
+		codec.Bool(c, &p.vouched)
+	case kindStatus:
+		codeStatus(c, &p.status)
+	default:
+		c.Fail()
+	}
+}
+
+func codeRaft(c *codec.Coder, m **pb.Message) {
+	if !c.Reading() {
+		buf, err := proto.Marshal(*m)
+		invariant.Check(err == nil, "a Raft message can be encoded")
+		codec.Bytes(c, &buf)
+		return
+	}
+	var buf []byte
+	codec.Bytes(c, &buf)
+	*m = new(pb.Message)
+	if proto.Unmarshal(buf, *m) != nil {
+		c.Fail()
+	}
+}
+
+func codeStatus(c *codec.Coder, b *status) {
+	codec.Uint(c, &b.term)
+	codec.Uint(c, &b.stance)
+	codePosition(c, &b.last)
+	for i := range b.trips[1:] {
+		codec.Int(c, &b.trips[1+i])
+	}
+	codec.Int(c, &b.sent)
+	codec.Int(c, &b.echo)
+	codec.Bool(c, &b.vouched)
+	codec.Uint(c, &b.sight)
+	codec.Bool(c, &b.unfit)
+}
+
+func codePosition(c *codec.Coder, p *position) {
+	codec.Uint(c, &p.term)
+	codec.Uint(c, &p.index)
+}
+
+func codeImage(c *codec.Coder, im *image) {
+	codec.Uint(c, &im.term)
+	codec.Uint(c, &im.vote)
+	codec.Uint(c, &im.commit)
+	codec.Optional(c, &im.snapshot, func(c *codec.Coder, s *snapshot) {
+		codePosition(c, &s.at)
+		codec.Bytes(c, &s.state)
+	})
+	codec.Slice(c, &im.entries, maxImageEntries, codeEntry)
+	if c.Reading() && !im.orderly() {
+		c.Fail()
+	}
+}
+
+func codeEntry(c *codec.Coder, e **pb.Entry) {
+	at, data := position{(*e).GetTerm(), (*e).GetIndex()}, (*e).GetData()
+	codePosition(c, &at)
+	codec.Bytes(c, &data)
+	if c.Reading() {
+		*e = &pb.Entry{Term: &at.term, Index: &at.index, Data: data}
+	}
+}
+
+// orderly reports whether the library can be given the image.
+func (im *image) orderly() bool {
+	for i, e := range im.entries {
+		if e.GetIndex() != im.entries[0].GetIndex()+uint64(i) {
+			return false
+		}
+	}
+	if im.snapshot == nil {
+		return true
+	}
+	base := im.snapshot.at.index
+	return base >= origin.index && base <= im.commit && im.commit <= im.last().index &&
+		im.last().index == base+uint64(len(im.entries))
+}

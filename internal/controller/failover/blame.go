@@ -1,0 +1,142 @@
+package failover
+
+import (
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// This file works out from the setbacks whose fault they are: a store's, a link's or a
+// site's. Among many stores each has few partners, and so too few setbacks to show that
+// its site's link is bad. They are therefore pooled by site, and one rule judges both levels.
+
+// failure is two stores that failed to work together, or two sites, each named by its member.
+type failure struct {
+	ends   [2]cell.Node
+	lagged bool
+}
+
+// culprit has the sites with which a store or a site has failed: all of them, those for
+// which it takes the blame, and those that lagged and for which it takes it alone.
+type culprit struct{ failed, blamed, lagged siteSet }
+
+// verdicts is what the setbacks in force add up to.
+type verdicts struct {
+	culprits map[cell.NodeID]culprit
+	// slowLinks has the links whose delays no single store explains.
+	slowLinks [cell.Sites + 1]siteSet
+}
+
+// judged returns the verdicts, which are worked out once for each change of the setbacks.
+// The map's order does not matter, as each visit only adds to sets.
+func (d *round) judged() *verdicts {
+	if d.verdicts != nil {
+		return d.verdicts
+	}
+	v := new(verdicts)
+	d.verdicts = v
+	var ofStores, delayed []failure
+	for pair, t := range d.setbacks {
+		if pair[0] == pair[1] || t.Wait(d.clock) == 0 {
+			continue
+		}
+		f := failure{[2]cell.Node{d.node(pair[0]), d.node(pair[1])}, t.symptom == symptomLag}
+		ofStores = append(ofStores, f)
+		if t.symptom >= symptomDelay {
+			delayed = append(delayed, f)
+		}
+	}
+	if ofStores == nil {
+		return v
+	}
+	v.culprits = make(map[cell.NodeID]culprit)
+	ofLinks := pool(delayed)
+	for _, f := range ofLinks {
+		a, b := f.ends[0].Site, f.ends[1].Site
+		v.slowLinks[a][b], v.slowLinks[b][a] = true, true
+	}
+	v.share(ofLinks)
+	// A failure that one end's site accounts for says nothing against the other end.
+	v.share(slices.DeleteFunc(ofStores, func(f failure) bool {
+		return v.lagsWidely(cell.Member(f.ends[0].Site)) || v.lagsWidely(cell.Member(f.ends[1].Site))
+	}))
+	return v
+}
+
+// node keeps the id of a store that has left the topology.
+func (d *round) node(id cell.NodeID) cell.Node { return cell.Node{ID: id, Site: d.store(id).Site} }
+
+// pool returns the links on which two stores at each end have failed. With
+// only one at either end, that store may be the cause.
+func pool(ofStores []failure) (ofLinks []failure) {
+	var toward [cell.Sites + 1][cell.Sites + 1]struct {
+		store           cell.NodeID
+		several, lagged bool
+	}
+	for _, f := range ofStores {
+		for i, own := range f.ends {
+			t := &toward[own.Site][f.ends[1-i].Site]
+			t.several = t.several || t.store != 0 && t.store != own.ID
+			t.store, t.lagged = own.ID, t.lagged || f.lagged
+		}
+	}
+	for a := range cell.Site(cell.Sites) {
+		for b := range a {
+			if toward[a][b].several && toward[b][a].several {
+				ofLinks = append(ofLinks, failure{[2]cell.Node{{ID: cell.Member(a), Site: a}, {ID: cell.Member(b), Site: b}}, toward[a][b].lagged})
+			}
+		}
+	}
+	return ofLinks
+}
+
+// share gives the blame for each failure to the end that has failed with more sites, or else to both.
+func (v *verdicts) share(failures []failure) {
+	eachEnd := func(visit func(own *culprit, other cell.Node, lagged bool)) {
+		for _, f := range failures {
+			for i, end := range f.ends {
+				own := v.culprits[end.ID]
+				visit(&own, f.ends[1-i], f.lagged)
+				v.culprits[end.ID] = own
+			}
+		}
+	}
+	eachEnd(func(own *culprit, other cell.Node, _ bool) { own.failed.add(other.Site) })
+	eachEnd(func(own *culprit, other cell.Node, lagged bool) {
+		if theirs := v.culprits[other.ID].failed; own.failed.count() >= theirs.count() {
+			own.blamed.add(other.Site)
+			own.lagged[other.Site] = own.lagged[other.Site] || lagged && own.failed.count() > theirs.count()
+		}
+	})
+}
+
+func (v *verdicts) failsWidely(id cell.NodeID) bool {
+	c := v.culprits[id]
+	return c.blamed.count() >= 2
+}
+
+func (v *verdicts) lagsWidely(id cell.NodeID) bool {
+	c := v.culprits[id]
+	return c.lagged.count() >= 2
+}
+
+// atFault reports whether a store has failed alone, or it or its site is to blame with two sites.
+// Otherwise one that reaches no other store would be tried with each of them in turn.
+func (d *round) atFault(s *store) bool {
+	v := d.judged()
+	return v.failsWidely(s.ID) || v.failsWidely(cell.Member(s.Site)) || d.setBack(s.ID, s.ID) || d.badlyLinked(s)
+}
+
+// badlyLinked reports whether a store or its site is to blame for lag with two sites, or the store is out
+// of reach of three. Gateways then fare no better, so even those of its cells whose pairs look well must leave.
+func (d *round) badlyLinked(s *store) bool { return d.lagsWidely(s) || d.unreached(s) }
+
+func (d *round) lagsWidely(s *store) bool {
+	v := d.judged()
+	return v.lagsWidely(s.ID) || v.lagsWidely(cell.Member(s.Site))
+}
+
+// apart reports whether two stores have failed together, or others have on the link between them.
+func (d *round) apart(a, b *store) bool {
+	return d.setBack(a.ID, b.ID) || d.judged().slowLinks[a.Site][b.Site]
+}

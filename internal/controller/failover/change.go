@@ -1,0 +1,408 @@
+package failover
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/place"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+const (
+	// MaxHold is the longest hold, so that a forgotten one ends by itself.
+	MaxHold = 7 * 24 * time.Hour
+	// maxTextBytes bounds an operator's name and reason.
+	maxTextBytes = 256
+)
+
+// draft is a Change in the making. Most operations only edit a constraint, and have the planner
+// derive the wanted placement. The leader then moves the cells by the same steps as in a failback.
+type draft struct {
+	*round
+	Request
+	next     *settings
+	signed   *signOff
+	backup   *Backup
+	summary  string
+	warnings []string
+}
+
+var operations = map[Op]func(*draft) error{
+	OpMove: (*draft).move, OpEvacuate: (*draft).evacuate, OpRestore: (*draft).restore,
+	OpAdd: (*draft).add, OpDrain: (*draft).drain, OpRetire: (*draft).retire, OpRebalance: (*draft).rebalance,
+	OpHold: (*draft).placeHold, OpRelease: (*draft).release, OpStop: (*draft).stop,
+	OpForce: (*draft).force, OpSignOff: (*draft).signOff, OpRecover: (*draft).recoverRecords, OpBackup: (*draft).setBackup,
+}
+
+// Change checks an operator's request against the state and the health of the
+// stores, and changes neither. An error is a *Refusal.
+func (b *Coordinator) Change(now time.Duration, wall time.Time, state *State, req Request) (Change, error) {
+	d := &draft{round: b.newRound(now, wall, state), Request: req, next: state.settings.next()}
+	d.next.holds = state.Holds(wall)
+	if err := d.check(); err != nil {
+		return Change{}, err
+	}
+	if err := operations[req.Op](d); err != nil {
+		return Change{}, err
+	}
+	cmd := command{time: wall, steps: d.steps, settings: d.next, by: cmp.Or(req.By, "operator"), note: d.summary, asks: d.redirected(), signOff: d.signed, backup: d.backup}
+	if req.IfEpoch != 0 {
+		cmd.ifCell, cmd.ifEpoch = *req.Cell, req.IfEpoch
+	}
+	change := Change{Summary: d.summary, Cells: []int{}}
+	held := 0
+	for _, id := range cmd.asks {
+		change.Cells = append(change.Cells, int(id))
+		if d.hold(state.Record(id)) != nil {
+			held++
+		}
+	}
+	for _, s := range d.steps {
+		change.Cells = append(change.Cells, int(s.cell))
+	}
+	if held > 0 {
+		d.warn("a hold covers %d of these cells, which stay where they are until it ends", held)
+	}
+	change.Command, change.Warnings = encode(&cmd, codeCommand), d.warnings
+	return change, nil
+}
+
+func (d *draft) check() error {
+	switch {
+	case operations[d.Op] == nil:
+		return refuse(CodeInvalid, "unknown operation %q", d.Op)
+	case !plainText(d.By) || !plainText(d.Reason):
+		return refuse(CodeInvalid, "a name or a reason is at most %d bytes of text on one line", maxTextBytes)
+	case d.Cell == nil && (d.IfEpoch != 0 || d.Op == OpMove || d.Op == OpForce || d.Op == OpSignOff):
+		return refuse(CodeInvalid, "name a cell")
+	case !d.state.Started() && d.Op != OpRecover && d.Op != OpRetire:
+		return refuse(CodeNotNow, "the controller has no records yet")
+	case d.IfEpoch != 0 && d.record().Epoch != d.IfEpoch:
+		return refuse(CodeWrongEpoch, "cell %d is in epoch %d, not %d", *d.Cell, d.record().Epoch, d.IfEpoch)
+	}
+	return nil
+}
+
+func plainText(s string) bool {
+	return len(s) <= maxTextBytes && utf8.ValidString(s) && !strings.ContainsFunc(s, unicode.IsControl)
+}
+
+// redirected lists the cells that the new settings send somewhere they are not.
+func (d *draft) redirected() []cell.ID {
+	if d.steps != nil || !d.state.Started() || d.Op == OpHold || d.Op == OpRelease || d.Op == OpSignOff || d.Op == OpBackup {
+		return nil
+	}
+	var ids []cell.ID
+	for _, r := range d.records(d.state) {
+		target := d.next.target(d.topology, r.Cell)
+		// Asking again for what is under way lists what is left of it.
+		asked := target != d.target(r.Cell) || d.state.asked[r.Cell] != "" && d.Cell == nil ||
+			d.Op == OpRebalance || sameValue(d.Cell, &r.Cell)
+		if asked && target != place.Of(r) || d.stranded(r) {
+			ids = append(ids, r.Cell)
+		}
+	}
+	return ids
+}
+
+// stranded reports whether the change tells a cell to leave a store, and no other can take it.
+func (d *draft) stranded(r cell.Record) bool {
+	n, _ := d.topology.Named(d.Store)
+	wanted := d.next.wanted[r.Cell]
+	return d.Op == OpDrain && r.Names(n.ID) && (wanted.Has(n.ID) || wanted.Spare == 0)
+}
+
+// derive has the planner follow a change of the constraints, and warns of what it could not do.
+func (d *draft) derive(improve func(*place.Planner)) {
+	if !d.state.Started() {
+		return
+	}
+	d.next.paused = false
+	was := d.next.wanted
+	d.replan(d.next, improve)
+	var unpinned, stranded int
+	for _, r := range d.records(d.state) {
+		if d.next.pinned[r.Cell] && !d.next.wanted[r.Cell].SamePair(was[r.Cell]) {
+			d.next.pinned[r.Cell] = false
+			unpinned++
+		}
+		if d.stranded(r) {
+			stranded++
+		}
+	}
+	if unpinned > 0 {
+		d.warn("this undoes the move of %d cells", unpinned)
+	}
+	if stranded > 0 {
+		d.warn("%d cells stay until a store at another site is up and has room for them", stranded)
+	}
+}
+
+func (d *draft) record() cell.Record { return d.state.Record(*d.Cell) }
+
+func (d *draft) say(format string, args ...any) { d.summary = fmt.Sprintf(format, args...) }
+
+func (d *draft) warn(format string, args ...any) {
+	d.warnings = append(d.warnings, fmt.Sprintf(format, args...))
+}
+
+func (d *draft) namedSite(name string) (cell.Site, error) {
+	i := slices.Index(d.topology.SiteNames[:], name)
+	if i < 0 {
+		return 0, refuse(CodeInvalid, "no site is called %q; the sites are %s", name, strings.Join(d.topology.SiteNames[:], ", "))
+	}
+	return cell.Site(i), nil
+}
+
+func (d *draft) namedStore(name string) (*store, error) {
+	n, _ := d.topology.Named(name)
+	if s := d.store(n.ID); s != d.nobody {
+		return s, nil
+	}
+	return nil, refuse(CodeInvalid, "the controller's configuration has no store called %q", name)
+}
+
+// takesCells reports whether a store is up and, under the new settings, welcome.
+func (d *draft) takesCells(s *store) bool {
+	return s.up() && !s.beat.Leaving && d.next.limit(s.Node) == place.AnyRole
+}
+
+// needTwoSites refuses settings under which a cell could not have a pair.
+func (d *draft) needTwoSites() error {
+	var sites siteSet
+	for _, s := range d.stores {
+		if d.takesCells(s) {
+			sites.add(s.Site)
+		}
+	}
+	switch sites.count() {
+	case 0, 1:
+		return refuse(CodeUnsafe, "every cell needs two sites, and this would leave %d with a store that is up and takes cells", sites.count())
+	case 2:
+		d.warn("only two sites will be left to take cells")
+	}
+	return nil
+}
+
+func (d *draft) move() error {
+	r := d.record()
+	if d.Home == "" && d.Standby == "" {
+		return refuse(CodeInvalid, "name the new home, the new standby or both")
+	}
+	if h := d.hold(r); h != nil {
+		return refuse(CodeNotNow, "cell %d is held by %s (%s); release it first", r.Cell, h.By, h.Reason)
+	}
+	var chosen [3]cell.NodeID
+	var taken siteSet
+	for role, name := range [...]string{d.Home, d.Standby} {
+		if name == "" {
+			continue
+		}
+		s, err := d.destination(r, name)
+		if err != nil {
+			return err
+		}
+		if taken[s.Site] {
+			return refuse(CodeUnsafe, "the home and the standby must be at two sites")
+		}
+		chosen[role] = s.ID
+		taken.add(s.Site)
+	}
+	// The other roles go to the stores that have copies, in their present order. The spare
+	// stays where it belongs, if that store is only away.
+	for role := range chosen {
+		stores := place.Of(r).Stores()
+		if wanted := d.target(r.Cell); role == 2 && !d.allUp(wanted) {
+			stores = wanted.Stores()
+		}
+		for _, id := range stores {
+			if s := d.store(id); chosen[role] == 0 && s != d.nobody && !taken[s.Site] && (d.takesCells(s) || role == 2 && d.next.limit(s.Node) != place.NoCopies) {
+				chosen[role] = id
+				taken.add(s.Site)
+			}
+		}
+	}
+	to := place.From(chosen)
+	if to.Home == 0 || to.Standby == 0 {
+		return refuse(CodeUnsafe, "no other copy of cell %d is on a store that takes cells; name both a home and a standby", r.Cell)
+	}
+	if d.linkCost(d.store(to.Home), d.store(to.Standby)) >= costCut {
+		return refuse(CodeUnsafe, "%s do not reach each other", d.names(to.Home, to.Standby))
+	}
+	d.next.wanted[r.Cell], d.next.pinned[r.Cell] = to, true
+	d.replan(d.next, nil)
+	d.say("move cell %d to home %s and standby %s", r.Cell, d.names(to.Home), d.names(to.Standby))
+	return nil
+}
+
+// destination finds the store that a name means: itself, or the best at a site.
+func (d *draft) destination(r cell.Record, name string) (*store, error) {
+	if _, known := d.topology.Named(name); !known && !slices.Contains(d.topology.SiteNames[:], name) {
+		return nil, refuse(CodeInvalid, "no site or store is called %q", name)
+	}
+	s, least := d.cheapest(r.Cell, func(s *store) cost {
+		if s.Name != name && d.topology.SiteNames[s.Site] != name || !d.takesCells(s) || !d.fits(r, s) {
+			return costImpossible
+		}
+		return when(!r.Names(s.ID), costNoCopy)
+	})
+	if least == costImpossible {
+		return nil, refuse(CodeUnsafe, "%s cannot take the cell: it needs a store that is up and added, has room, and is not drained or evacuated", name)
+	}
+	return s, nil
+}
+
+func (d *draft) evacuate() error {
+	site, err := d.namedSite(d.Site)
+	if err != nil {
+		return err
+	}
+	d.next.evacuated[site] = true
+	d.say("evacuate site %s: its homes and standbys become spares", d.Site)
+	return d.needTwoSites()
+}
+
+func (d *draft) restore() error {
+	site, err := d.namedSite(d.Site)
+	if err != nil {
+		return err
+	}
+	if d.SiteDead(site) {
+		d.warn("site %s is dead, and gets its cells once it is back", d.Site)
+	}
+	d.next.evacuated[site] = false
+	d.say("restore site %s", d.Site)
+	return nil
+}
+
+// setMode gives the named store a mode.
+func (d *draft) setMode(mode Mode) (*store, error) {
+	s, err := d.namedStore(d.Store)
+	if err != nil {
+		return nil, err
+	}
+	d.next.setMode(s.ID, mode)
+	d.say("%s store %s", d.Op, s.Name)
+	return s, nil
+}
+
+func (d *draft) add() error {
+	s, err := d.setMode(ModeActive)
+	if err != nil {
+		return err
+	}
+	if !s.up() {
+		return refuse(CodeNotNow, "%s is %s; start it first", s.Name, s.health)
+	}
+	d.next.add(s.ID)
+	d.derive(func(p *place.Planner) { p.Fill(s.ID) })
+	return nil
+}
+
+func (d *draft) drain() error {
+	s, err := d.setMode(ModeDraining)
+	if err != nil {
+		return err
+	}
+	if d.state.Mode(s.ID) == ModeRetired {
+		return refuse(CodeNotNow, "%s is retired", s.Name)
+	}
+	d.derive(nil)
+	return d.needTwoSites()
+}
+
+func (d *draft) retire() error {
+	s, err := d.setMode(ModeRetired)
+	if err != nil {
+		return err
+	}
+	var copies, paired int
+	for _, r := range d.records(d.state) {
+		if r.Names(s.ID) || s.hasCopy(r.Cell) && d.behind(r) {
+			copies++
+		}
+		if r.Home.Store == s.ID || r.Standby.Store == s.ID {
+			paired++
+		}
+	}
+	if copies > 0 && s.health != HealthDead {
+		return refuse(CodeUnsafe, "%s holds %d copies and is not dead; drain it first", s.Name, copies)
+	}
+	if paired > 0 {
+		d.warn("%d cells still have %s in their pair, and may need its data folder: keep it until they serve", paired, s.Name)
+	}
+	d.derive(nil)
+	return d.needTwoSites()
+}
+
+func (d *draft) rebalance() error {
+	d.next.pinned = [cell.Count]bool{}
+	d.derive((*place.Planner).Even)
+	d.say("spread the cells evenly over the active stores")
+	for _, s := range d.stores {
+		switch {
+		case d.next.mode(s.ID) != ModeActive:
+		case !d.next.isAdded(s.ID):
+			d.warn("%s gets no cells until `cellgate store add` is run", s.Name)
+		case !s.up():
+			d.warn("%s is %s, and its cells are left as they are", s.Name, s.health)
+		}
+	}
+	return d.needTwoSites()
+}
+
+// scope returns what the request names, and that in words.
+func (d *draft) scope() (Scope, string, error) {
+	switch id := d.Cell; {
+	case id != nil && d.Site != "":
+		return Scope{}, "", refuse(CodeInvalid, "name a cell or a site, not both")
+	case id != nil:
+		return Scope{Cell: id}, fmt.Sprintf("cell %d", *id), nil
+	case d.Site != "":
+		site, err := d.namedSite(d.Site)
+		return Scope{Site: &site}, "the cells of site " + d.Site, err
+	}
+	return Scope{}, "all cells", nil
+}
+
+func (d *draft) placeHold() error {
+	scope, what, err := d.scope()
+	switch {
+	case err != nil:
+		return err
+	case strings.TrimSpace(d.Reason) == "":
+		return refuse(CodeInvalid, "a hold needs a reason")
+	case d.For <= 0 || d.For > MaxHold:
+		return refuse(CodeInvalid, "a hold needs an expiry, at most %v away", MaxHold)
+	}
+	d.next.holds = slices.DeleteFunc(d.next.holds, func(h Hold) bool { return h.equal(scope) })
+	d.next.holds = append(d.next.holds, Hold{scope, d.Failover, d.Reason, cmp.Or(d.By, "operator"), d.wall.Add(d.For)})
+	if d.Failover {
+		d.warn("a held cell that loses its home or standby takes no writes until the hold ends")
+		d.say("hold every move of %s, failovers too, for %v: %s", what, d.For, d.Reason)
+	} else {
+		d.say("hold every move of %s, except failovers, for %v: %s", what, d.For, d.Reason)
+	}
+	return nil
+}
+
+func (d *draft) release() error {
+	scope, what, err := d.scope()
+	if err != nil {
+		return err
+	}
+	before := len(d.next.holds)
+	d.next.holds = slices.DeleteFunc(d.next.holds, func(h Hold) bool { return scope == Scope{} || h.equal(scope) })
+	if len(d.next.holds) == before {
+		d.warn("there was no hold on %s", what)
+	} else if len(d.next.holds) > 0 {
+		d.warn("%d other holds remain", len(d.next.holds))
+	}
+	d.say("release %s", what)
+	return nil
+}

@@ -1,0 +1,342 @@
+package failover_test
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+const (
+	tick = failover.TickEvery
+	// commitTime stands in for a round of consensus, leaseTime for a standby's
+	// promise, and copyTime for the copying of a whole cell.
+	commitTime = 50 * time.Millisecond
+	leaseTime  = 100 * time.Millisecond
+	copyTime   = time.Second
+)
+
+var usualLoad = msg.Load{Wait: 2 * time.Millisecond, Work: 1000, CPU: 200 * time.Millisecond}
+
+var siteNames = [cell.Sites]string{"a", "b", "c", "d", "e"}
+
+// cluster runs five real Coordinators and one real State against puppet stores, which
+// go through the motions of a move without keeping a log.
+type cluster struct {
+	tb           testing.TB
+	now          time.Duration
+	topology     *cell.Topology
+	state        *failover.State
+	coordinators [cell.Sites]*failover.Coordinator
+	leader       cell.Site
+	stores       []*puppet
+	boots        cell.BootID
+	// cut[a][b] drops what site a sends to b, and apart what two stores exchange.
+	cut       [cell.Sites][cell.Sites]bool
+	apart     map[[2]cell.NodeID]bool
+	proposals []proposal
+	// copies counts the whole cells that have been copied.
+	copies int
+	// cellBytes is the size of a copy, and rates has each cell's requests a second, of which a third are writes.
+	cellBytes uint64
+	rates     [cell.Count]float64
+	// overfull counts the copies that were begun on a disk with no room for them.
+	overfull int
+}
+
+type proposal struct {
+	due     time.Duration
+	command []byte
+}
+
+type puppet struct {
+	cell.Node
+	boot                         cell.BootID
+	seq                          uint64
+	down, full, leaving, crowded bool
+	// starved says that its snapshots never arrive, and deaf that its records never do.
+	starved, deaf bool
+	stalledAt     *time.Duration
+	// load is what it says of its work, in beats that arrive late by so much.
+	load msg.Load
+	late time.Duration
+	// lag is the age of the oldest write in each of its pairs, whose probes are answered.
+	lag   time.Duration
+	cells [cell.Count]puppetCopy
+	// diskBytes, unless zero, is the size of its disk, and speed of its processor if cells have rates.
+	diskBytes uint64
+	speed     float64
+	// busyPercent is how busy it says that its machine is.
+	busyPercent uint32
+	// fixedCost, unless zero, is the CPU time that it takes in a second with no cells.
+	fixedCost time.Duration
+}
+
+type puppetCopy struct {
+	record  cell.Record
+	learned time.Duration
+	boot    cell.BootID
+	// beneath is set while the copy has only a tail.
+	last, beneath      cell.Mark
+	unreached, unsound bool
+	// copying is how long it has been copying the cell, and heard is when it
+	// last reached its home.
+	copying, heard time.Duration
+}
+
+func (p *puppetCopy) complete() bool { return p.beneath == cell.Mark{} && !p.unsound }
+
+func newCluster(tb testing.TB, storesPerSite int) *cluster {
+	c := &cluster{tb: tb, topology: &cell.Topology{SiteNames: siteNames}, apart: map[[2]cell.NodeID]bool{}, leader: 2}
+	for site := range cell.Site(cell.Sites) {
+		c.topology.Nodes = append(c.topology.Nodes, cell.Node{ID: cell.Member(site), Name: siteNames[site] + "0", Site: site})
+	}
+	c.newController()
+	for range storesPerSite {
+		for site := range cell.Site(cell.Sites) {
+			c.addStore(site)
+		}
+	}
+	return c
+}
+
+func (c *cluster) newController() {
+	c.state, c.proposals = failover.NewState(), nil
+	for site := range cell.Site(cell.Sites) {
+		c.coordinators[site] = failover.NewCoordinator(site, c.topology, c.now)
+	}
+}
+
+func (c *cluster) addStore(site cell.Site) {
+	n := 1
+	for _, s := range c.stores {
+		if s.Site == site {
+			n++
+		}
+	}
+	s := &puppet{Node: cell.Node{ID: cell.FirstStore + cell.NodeID(len(c.stores)), Name: fmt.Sprint(siteNames[site], n), Site: site}, load: usualLoad, speed: 1}
+	c.restart(s)
+	c.stores = append(c.stores, s)
+	c.topology = &cell.Topology{SiteNames: siteNames, Nodes: append(c.topology.Nodes, s.Node)}
+	for _, b := range c.coordinators {
+		b.SetTopology(c.now, c.topology)
+	}
+}
+
+func (c *cluster) restart(s *puppet) {
+	c.boots++
+	s.boot, s.seq, s.down, s.leaving = c.boots, 0, false, false
+	for id := range s.cells {
+		s.cells[id].boot, s.cells[id].learned = s.boot, c.now
+	}
+}
+
+func (c *cluster) store(id cell.NodeID) *puppet { return c.stores[id-cell.FirstStore] }
+
+func (c *cluster) wall() time.Time { return time.Unix(0, 0).Add(c.now).UTC() }
+
+func (c *cluster) elect(site cell.Site) {
+	c.coordinators[c.leader].SetLeading(false)
+	c.leader, c.proposals = site, nil
+	c.coordinators[site].SetLeading(true)
+}
+
+func (c *cluster) run(d time.Duration) {
+	for end := c.now + d; c.now < end; {
+		c.now += tick
+		for _, s := range c.stores {
+			if !s.down {
+				c.runStore(s)
+			}
+		}
+		c.runMembers()
+	}
+}
+
+func (c *cluster) runMembers() {
+	for from, b := range c.coordinators {
+		g := b.Tick(c.now)
+		for to, other := range c.coordinators {
+			if g != nil && to != from && !c.cut[from][to] {
+				other.HearGossip(c.now, cell.Member(cell.Site(from)), g)
+			}
+		}
+	}
+	for len(c.proposals) > 0 && c.proposals[0].due <= c.now {
+		if err := c.apply(c.proposals[0].command); err != nil {
+			c.tb.Fatal(err)
+		}
+		c.proposals = c.proposals[1:]
+	}
+	if command := c.coordinators[c.leader].Decide(c.now, c.wall(), c.state); command != nil {
+		c.proposals = append(c.proposals, proposal{c.now + commitTime, command})
+	}
+}
+
+func (c *cluster) apply(command []byte) error {
+	changed, err := c.state.Apply(command)
+	for _, r := range changed {
+		home, standby := c.store(r.Home.Store), c.store(r.Standby.Store)
+		if home.Site == standby.Site || r.Spare != 0 && (c.store(r.Spare).Site == home.Site || c.store(r.Spare).Site == standby.Site) {
+			c.tb.Fatalf("two copies at one site: %+v", r)
+		}
+		if (r.Base == 0) != (r.State == cell.Serving) && r.Marker.Epoch > 3 && r.Forced == 0 {
+			c.tb.Fatalf("wrong base: %+v", r)
+		}
+	}
+	return err
+}
+
+// reach reports whether two stores are working and reach each other both ways.
+func (c *cluster) reach(a, b *puppet) bool {
+	return !a.down && !b.down && a.stalledAt == nil && b.stalledAt == nil &&
+		!c.cut[a.Site][b.Site] && !c.cut[b.Site][a.Site] && !c.apart[[2]cell.NodeID{a.ID, b.ID}] && !c.apart[[2]cell.NodeID{b.ID, a.ID}]
+}
+
+func (c *cluster) runStore(s *puppet) {
+	informed := false
+	for site := range c.cut {
+		informed = informed || !c.cut[site][s.Site] && !c.cut[c.leader][site]
+	}
+	s.seq++
+	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full, Leaving: s.leaving, Crowded: s.crowded, Whole: s.seq%20 == 1}
+	beat.Load = s.load
+	beat.Load.At = c.now + time.Duration(s.ID)*time.Hour - s.late
+	if s.seq%100 == 1 {
+		beat.Usage = c.usage(s)
+	}
+	if s.stalledAt != nil {
+		beat.Stall, informed = c.now-*s.stalledAt, false
+	}
+	var ahead msg.Records
+	for id := range s.cells {
+		p := &s.cells[id]
+		if r := c.state.Record(cell.ID(id)); informed && !s.deaf && r.Epoch > p.record.Epoch {
+			p.record, p.learned, p.unreached = r, c.now, false
+		} else if r.Epoch < p.record.Epoch {
+			ahead.Records = append(ahead.Records, p.record)
+		}
+		beat.Paired = beat.Paired || s.ID == p.record.Home.Store || s.ID == p.record.Standby.Store
+		if p.record.Names(s.ID) {
+			c.act(s, p)
+		} else if p.record.State == cell.Serving {
+			p.last, p.beneath, p.copying = cell.Mark{}, cell.Mark{}, 0
+		}
+		if (p.record.Names(s.ID) || p.last.Position > 0) && (beat.Whole || !p.record.State.Active()) {
+			beat.Reports = append(beat.Reports, c.report(s, cell.ID(id)))
+		}
+	}
+	for site, b := range c.coordinators {
+		if !c.cut[s.Site][site] {
+			b.HearBeat(c.now, s.ID, beat)
+			b.HearRecords(c.now, s.ID, &ahead)
+		}
+	}
+}
+
+// usage also sets the store's load, by costs that differ from those which the controller assumes.
+func (c *cluster) usage(s *puppet) *msg.Usage {
+	const requestCost, entryCost = 100 * time.Microsecond, 90 * time.Microsecond
+	u, cpu := &msg.Usage{Cores: 8, BusyPercent: s.busyPercent, FreeBytes: cmp.Or(s.diskBytes, 1<<40)}, float64(cmp.Or(s.fixedCost, 50*time.Millisecond))
+	for id := range s.cells {
+		p, rate := &s.cells[id], c.rates[id]
+		if p.last.Position == 0 || !p.complete() {
+			continue
+		}
+		if u.FreeBytes < c.cellBytes {
+			c.overfull++
+		}
+		u.FreeBytes -= min(c.cellBytes, u.FreeBytes)
+		used := msg.CopyUsage{Cell: cell.ID(id), Bytes: max(c.cellBytes, 1)}
+		if cpu += rate / 3 * float64(entryCost); p.record.Home.Store == s.ID {
+			used.Answers, used.Entries = uint64(rate), uint64(rate/3)
+			cpu += rate * float64(requestCost)
+		}
+		u.Copies = append(u.Copies, used)
+	}
+	if c.rates != [cell.Count]float64{} {
+		s.load.CPU = time.Duration(cpu / s.speed)
+	}
+	return u
+}
+
+// peer returns a copy that s reaches, in the given life and in the epoch of r.
+func (c *cluster) peer(s *puppet, r *cell.Record, proc cell.Proc) *puppetCopy {
+	other := c.store(proc.Store)
+	if p := &other.cells[r.Cell]; c.reach(s, other) && p.boot == proc.Boot && p.record.Epoch == r.Epoch {
+		return p
+	}
+	return nil
+}
+
+func (c *cluster) act(s *puppet, p *puppetCopy) {
+	r, self := &p.record, cell.Proc{Store: s.ID, Boot: p.boot}
+	switch {
+	case r.State.Active() && s.ID != r.Home.Store:
+		c.followHome(s, p, c.peer(s, r, r.Home))
+	case r.State != cell.CatchingUp || p.last.Epoch == r.Epoch:
+	case self == r.Plan.Home:
+		source := c.peer(s, r, r.Plan.Source)
+		if r.Forced == r.Epoch && p.beneath != (cell.Mark{}) {
+			p.last, p.beneath = cell.Mark{}, cell.Mark{}
+		}
+		if source != nil {
+			if p.unreached = !p.complete() || p.last.Less(source.beneath); !p.unreached {
+				p.last = cell.Mark{Epoch: r.Epoch, Position: source.last.Position + 1}
+			}
+		}
+	case self == r.Plan.Standby:
+		if home := c.peer(s, r, r.Plan.Home); home != nil && home.last.Epoch == r.Epoch {
+			if p.last.Position == 0 && r.Base > 0 {
+				p.beneath = cell.Mark{Epoch: r.Marker.Epoch, Position: r.Base}
+			}
+			p.last = home.last
+		}
+	}
+}
+
+func (c *cluster) followHome(s *puppet, p, home *puppetCopy) {
+	if home == nil {
+		return
+	}
+	p.heard = c.now
+	if p.last.Position == 0 || !p.complete() {
+		if p.copying += tick; p.copying < copyTime || s.starved {
+			return
+		}
+		c.copies++
+	}
+	p.last, p.beneath, p.copying, p.unsound = home.last, cell.Mark{}, 0, false
+}
+
+func (c *cluster) report(s *puppet, id cell.ID) msg.Report {
+	p := &s.cells[id]
+	r := &p.record
+	report := msg.Report{
+		Cell: id, Epoch: r.Epoch, Boot: p.boot, Beneath: p.beneath, Last: p.last, Complete: p.complete(), Unreached: p.unreached, Unsound: p.unsound,
+		Marked:    r.State == cell.CatchingUp && p.last.Epoch == r.Epoch,
+		LeaseOver: !r.State.Active() && (s.ID != r.Standby.Store || c.now-p.learned >= leaseTime),
+	}
+	if p.beneath == (cell.Mark{}) {
+		report.Applied = p.last
+	}
+	if !r.State.Active() || r.Home != (cell.Proc{Store: s.ID, Boot: p.boot}) {
+		return report
+	}
+	follower := func(store cell.NodeID) msg.Follower {
+		if store == 0 {
+			return msg.Follower{}
+		}
+		f := &c.store(store).cells[id]
+		quiet := c.now - max(f.heard, p.learned)
+		return msg.Follower{Quiet: quiet, Current: f.complete() && f.last == p.last && f.heard >= p.learned && quiet <= tick}
+	}
+	report.Home = &msg.HomeReport{Base: p.last.Position, Standby: follower(r.Standby.Store), Spare: follower(r.Spare)}
+	report.Home.Uncommitted.Age = max(s.lag, c.store(r.Standby.Store).lag)
+	report.Home.Ready = report.Home.Standby.Current
+	return report
+}

@@ -1,0 +1,319 @@
+// Package detect decides that a site, a store or a link is dead. It is pure.
+//
+// One stream's silence means little: a lost packet stops a TCP stream for some
+// hundreds of milliseconds. But a site has several streams to each member, and
+// there are five members. So a member suspects a site only when all of its
+// streams are silent together, and the site is dead only when three members
+// suspect it together. That takes six or more streams, which lets the wait be
+// shorter than the gaps in any one of them.
+//
+// Silence is timed on a clock that stands still while the member is itself
+// stalled or hears no majority. Such a member gains no suspicions, and one that
+// stalls often still reaches a verdict.
+package detect
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+const (
+	majority = cell.Sites/2 + 1
+
+	// The least and the most silence before a suspicion. Recent gaps and
+	// stalls choose a value between them.
+	minSitePatience  = 150 * time.Millisecond
+	maxSitePatience  = 1500 * time.Millisecond
+	minStorePatience = 600 * time.Millisecond
+	maxStorePatience = 4 * time.Second
+	// startPatience is for what has never been heard, and may be connecting.
+	startPatience = 3 * time.Second
+	// linkMargin is how much longer than a site a link must be silent, so that
+	// a dead site is not first taken for four cut links.
+	linkMargin = 250 * time.Millisecond
+
+	// maxStep is the most time that counts between two calls. More is a stall.
+	maxStep = 40 * time.Millisecond
+	// A member that has heard no majority for deafAfter stops its clock, and
+	// after abstainAfter it also takes back its suspicions.
+	deafAfter    = 80 * time.Millisecond
+	abstainAfter = 500 * time.Millisecond
+
+	// A view counts towards a verdict for viewFresh, and keeps one up for
+	// viewStale, so that verdicts do not flicker with gaps in the gossip.
+	viewFresh = 200 * time.Millisecond
+	viewStale = 2 * time.Second
+)
+
+// Detector is one member's share of failure detection.
+type Detector struct {
+	self cell.Site
+	// now is the caller's clock. awake leaves out this member's stalls, and
+	// attentive also leaves out the time in which it heard no majority.
+	now, awake, attentive time.Duration
+	stalls                Peak
+
+	sites  [cell.Sites]site
+	stores []*store
+	byID   map[cell.NodeID]*store
+	// cut[a][b] says that b does not hear a.
+	cut    [cell.Sites][cell.Sites]bool
+	joined [cell.Sites]bool
+}
+
+// stream is a source of signs of life. Its times are on the attentive clock.
+type stream struct {
+	heard bool
+	last  time.Duration
+	gaps  Peak
+}
+
+type site struct {
+	// all merges the streams of the site's member and stores.
+	all, member stream
+	// lastAwake is all.last on the awake clock.
+	lastAwake time.Duration
+	// streams is how many of its streams were running when it was last heard.
+	streams int
+	// view is its member's latest, which arrived at viewAt. One last came
+	// straight from that member at directAt.
+	view             *View
+	viewAt, directAt time.Duration
+	dead             bool
+	// direct is the view that arrived at directAt. Only it is passed on: one from before a restart
+	// can seem the newer, and would go round for ever.
+	direct *View
+}
+
+// takeView reports whether the member's opinion has changed.
+func (s *site) takeView(now time.Duration, v *View) bool {
+	changed := s.view == nil || !s.view.SameOpinion(v)
+	s.view, s.viewAt = v, now
+	return changed
+}
+
+type store struct {
+	cell.Node
+	stream
+	aggregated, dead bool
+}
+
+// New returns the detector of the member at a site.
+func New(self cell.Site, t *cell.Topology, now time.Duration) *Detector {
+	d := &Detector{self: self, now: now}
+	d.SetTopology(t)
+	return d
+}
+
+// SetTopology changes the stores that are watched.
+func (d *Detector) SetTopology(t *cell.Topology) {
+	known := d.byID
+	d.stores, d.byID = nil, make(map[cell.NodeID]*store)
+	for _, n := range t.Stores() {
+		s := known[n.ID]
+		if s == nil {
+			s = &store{stream: stream{last: d.attentive}}
+		}
+		s.Node, s.aggregated = n, t.Aggregated(n.ID)
+		d.stores, d.byID[n.ID] = append(d.stores, s), s
+	}
+}
+
+// HearStore notes a beat that came straight from a store, or from an aggregator in its site.
+func (d *Detector) HearStore(now time.Duration, id cell.NodeID) {
+	if s := d.byID[id]; s != nil {
+		d.advance(now)
+		d.hear(&s.stream, maxStorePatience)
+		d.hearSite(s.Site)
+	}
+}
+
+// HearMember takes another member's view, and reports whether any opinion changed.
+func (d *Detector) HearMember(now time.Duration, from cell.Site, v *View) bool {
+	d.advance(now)
+	s := &d.sites[from]
+	d.hear(&s.member, 0)
+	d.hearSite(from)
+	s.direct, s.directAt = v, d.now
+	changed := d.hearPassed(&v.Passed)
+	// A view from the past is late, unless the sender's machine has restarted.
+	if s.view != nil && v.Sent < s.view.Sent && d.now-s.viewAt < viewFresh {
+		return changed
+	}
+	return s.takeView(d.now, v) || changed
+}
+
+func (d *Detector) hearSite(id cell.Site) {
+	d.hear(&d.sites[id].all, maxSitePatience)
+	d.sites[id].lastAwake = d.awake
+}
+
+// hear learns from the gap that just ended, unless it was so long that it must
+// have been an outage: a site that returns is not to be given longer next time.
+func (d *Detector) hear(s *stream, longest time.Duration) {
+	if gap := d.silence(s); s.heard && gap < longest/2 {
+		s.gaps.Note(d.now, gap)
+	}
+	s.heard, s.last = true, d.attentive
+}
+
+func (d *Detector) silence(s *stream) time.Duration { return d.attentive - s.last }
+
+func (d *Detector) advance(now time.Duration) {
+	step := now - d.now
+	if step <= 0 {
+		return
+	}
+	d.now = now
+	if step > maxStep {
+		d.stalls.Note(now, min(step, minStorePatience))
+		step = maxStep
+	}
+	if d.hearsMajority(deafAfter) {
+		d.attentive += step
+	}
+	d.awake += step
+}
+
+func (d *Detector) hearsMajority(within time.Duration) bool {
+	heard := 0
+	for id := range d.sites {
+		if s := &d.sites[id]; cell.Site(id) == d.self || s.all.heard && d.awake-s.lastAwake < within {
+			heard++
+		}
+	}
+	return heard >= majority
+}
+
+// patience is the silence allowed to a stream. This member's own stalls count
+// because what stalls it, such as a shared machine, may stall the sender next.
+// They at most double the wait: the length of a shared stall is off the clock.
+func (d *Detector) patience(s *stream, least, most time.Duration) time.Duration {
+	if !s.heard {
+		return startPatience
+	}
+	return min(max(least, 2*s.gaps.At(d.now), 2*min(d.stalls.At(d.now), least)), most)
+}
+
+// Patience returns the silence after which this member would suspect a site.
+func (d *Detector) Patience(id cell.Site) time.Duration {
+	s := &d.sites[id]
+	if s.streams < 2 {
+		// A site that is down to one process is no more than a lone store.
+		return d.patience(&s.all, minStorePatience, maxStorePatience)
+	}
+	return d.patience(&s.all, minSitePatience, maxSitePatience)
+}
+
+// Tick brings the verdicts up to date, and returns this member's view.
+func (d *Detector) Tick(now time.Duration) *View {
+	d.advance(now)
+	d.countStreams()
+	own := &d.sites[d.self]
+	own.view, own.viewAt = d.look(), d.now
+	own.view.Passed = d.passOn()
+	d.judge()
+	d.judgeLinks()
+	return own.view
+}
+
+func (d *Detector) countStreams() {
+	count := func(id cell.Site, s *stream) {
+		if at := &d.sites[id]; s.heard && at.all.last-s.last < minStorePatience {
+			at.streams++
+		}
+	}
+	for id := range d.sites {
+		d.sites[id].streams = 0
+		count(cell.Site(id), &d.sites[id].member)
+	}
+	for _, s := range d.stores {
+		count(s.Site, &s.stream)
+	}
+}
+
+func (d *Detector) look() *View {
+	v := &View{Sent: d.now, Abstains: !d.hearsMajority(abstainAfter)}
+	for id := range cell.Site(cell.Sites) {
+		if s := &d.sites[id]; id != d.self {
+			patience := d.Patience(id)
+			v.Sites[id] = !v.Abstains && d.silence(&s.all) > patience
+			v.Unheard[id] = d.awake-s.lastAwake > patience+linkMargin
+		}
+	}
+	for _, s := range d.stores {
+		if !v.Abstains && d.silence(&s.stream) > d.patience(&s.stream, minStorePatience+s.allowance(), maxStorePatience) {
+			v.Stores = append(v.Stores, s.ID)
+		}
+	}
+	return v
+}
+
+func (d *Detector) judge() {
+	for id := range cell.Site(cell.Sites) {
+		s := &d.sites[id]
+		s.dead = d.verdict(s.dead, func(v *View) bool { return v.Sites[id] })
+	}
+	for _, s := range d.stores {
+		s.dead = d.verdict(s.dead, func(v *View) bool {
+			_, suspected := slices.BinarySearch(v.Stores, s.ID)
+			return suspected
+		})
+	}
+}
+
+// verdict is the one rule of death: a majority of members suspect at once. It
+// is lifted when they no longer do, and some member hears the suspect.
+func (d *Detector) verdict(dead bool, suspects func(*View) bool) bool {
+	var accuse, accused, vouch int
+	for i := range d.sites {
+		s := &d.sites[i]
+		switch age := d.now - s.viewAt; {
+		case s.view == nil || s.view.Abstains || age >= viewStale:
+		case age >= viewFresh:
+			if suspects(s.view) {
+				accused++
+			}
+		case suspects(s.view):
+			accuse++
+		default:
+			vouch++
+		}
+	}
+	if dead {
+		return accuse+accused >= majority || vouch == 0
+	}
+	return accuse >= majority
+}
+
+// SiteDead reports whether a majority of members hear nothing from a site.
+func (d *Detector) SiteDead(id cell.Site) bool { return d.sites[id].dead }
+
+// Suspects reports whether this member hears nothing from a site.
+func (d *Detector) Suspects(id cell.Site) bool {
+	v := d.sites[d.self].view
+	return v != nil && v.Sites[id]
+}
+
+// StoreDead reports whether a store is dead, alone or with its site.
+func (d *Detector) StoreDead(id cell.NodeID) bool {
+	s := d.byID[id]
+	return s == nil || s.dead || d.sites[s.Site].dead
+}
+
+// Attentive returns a clock that runs only while this member is neither stalled
+// nor cut off, for timing how long others take.
+func (d *Detector) Attentive() time.Duration { return d.attentive }
+
+// Missing lists the stores, not dead, whose beats are not reaching this member.
+func (d *Detector) Missing() []cell.NodeID {
+	var ids []cell.NodeID
+	for _, s := range d.stores {
+		if d.overdue(s) > minSitePatience && !d.StoreDead(s.ID) {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}

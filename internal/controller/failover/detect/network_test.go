@@ -1,0 +1,247 @@
+package detect_test
+
+import (
+	"container/heap"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/detect"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+const ms = time.Millisecond
+
+var roundTrips = [cell.Sites][cell.Sites]time.Duration{
+	{0, 30, 50, 70, 90}, {30, 0, 40, 60, 80}, {50, 40, 0, 30, 60}, {70, 60, 30, 0, 40}, {90, 80, 60, 40, 0},
+}
+
+// conditions describes a cluster's network and machines.
+type conditions struct {
+	storesPerSite int
+	delayScale    time.Duration
+	loss          float64
+	jitter        time.Duration
+	// Each process stalls for up to stall, about once in each stallEvery.
+	stall, stallEvery time.Duration
+	// The whole cluster, as on one laptop, freezes for up to freeze about every
+	// ten seconds, and its processes wake up to 60 ms apart. So does the network alone.
+	freeze time.Duration
+}
+
+// network runs five detectors on streams that behave like TCP: a lost packet
+// holds up all behind it until it has been sent again.
+type network struct {
+	conditions
+	rand      *rand.Rand
+	now       time.Duration
+	queue     events
+	processes []*process
+	detectors [cell.Sites]*detect.Detector
+	// cut[a][b] drops what a sends to b.
+	cut [cell.Sites][cell.Sites]bool
+	// blockedUntil is the end of a stall of the network itself.
+	blockedUntil time.Duration
+	// suspicions counts each time that one member began to suspect a site.
+	suspicions int
+	// onTick is called after each member's Tick.
+	onTick func(member cell.Site)
+}
+
+type process struct {
+	cell.Node
+	stopped      bool
+	stalledUntil time.Duration
+	// arrives is when its latest packet to each member does.
+	arrives [cell.Sites]time.Duration
+	// gathered has the stores whose beats an aggregator is about to pass on.
+	gathered []cell.NodeID
+}
+
+type event struct {
+	at time.Duration
+	do func()
+}
+
+type events []event
+
+func (q events) Len() int           { return len(q) }
+func (q events) Less(i, j int) bool { return q[i].at < q[j].at }
+func (q events) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *events) Push(e any)        { *q = append(*q, e.(event)) }
+func (q *events) Pop() any {
+	e := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return e
+}
+
+func newNetwork(c conditions, seed uint64) *network {
+	n := &network{conditions: c, rand: rand.New(rand.NewPCG(seed, 0)), onTick: func(cell.Site) {}}
+	t := new(cell.Topology)
+	for site := range cell.Site(cell.Sites) {
+		t.Nodes = append(t.Nodes, cell.Node{ID: cell.Member(site), Site: site})
+	}
+	for i := range c.storesPerSite * cell.Sites {
+		t.Nodes = append(t.Nodes, cell.Node{ID: cell.FirstStore + cell.NodeID(i), Name: fmt.Sprint(i), Site: cell.Site(i % cell.Sites)})
+	}
+	for _, node := range t.Nodes {
+		p := &process{Node: node}
+		n.processes = append(n.processes, p)
+		if node.ID < cell.FirstStore {
+			n.detectors[node.Site] = detect.New(node.Site, t, 0)
+			n.startMember(p)
+		} else {
+			n.startStore(p, t)
+		}
+		if c.stall > 0 {
+			n.atRandom(c.stallEvery, func() { p.stalledUntil = max(p.stalledUntil, n.now+n.upTo(c.stall)) })
+		}
+	}
+	if c.freeze > 0 {
+		n.atRandom(10*time.Second, n.freezeAll)
+		n.atRandom(10*time.Second, func() { n.blockedUntil = n.now + n.upTo(c.freeze) })
+	}
+	return n
+}
+
+func (n *network) upTo(d time.Duration) time.Duration {
+	return time.Duration(n.rand.Int64N(int64(d) + 1))
+}
+
+func (n *network) at(t time.Duration, do func()) { heap.Push(&n.queue, event{t, do}) }
+
+func (n *network) atRandom(mean time.Duration, do func()) {
+	n.at(n.now+n.upTo(2*mean), func() {
+		do()
+		n.atRandom(mean, do)
+	})
+}
+
+func (n *network) freezeAll() {
+	end := n.now + n.upTo(n.freeze)
+	for _, p := range n.processes {
+		p.stalledUntil = max(p.stalledUntil, end+n.upTo(60*ms))
+	}
+}
+
+// as runs do in a process, at t or once the process is no longer stalled.
+func (n *network) as(p *process, t time.Duration, do func()) {
+	n.at(t, func() {
+		if n.now < p.stalledUntil {
+			n.as(p, p.stalledUntil+n.upTo(5*ms), do)
+		} else if !p.stopped {
+			do()
+		}
+	})
+}
+
+func (n *network) every(p *process, period time.Duration, do func()) {
+	var loop func()
+	loop = func() {
+		do()
+		n.as(p, n.now+period, loop)
+	}
+	n.as(p, n.upTo(period), loop)
+}
+
+// startStore leaves out the BeatRequest, so an aggregated store has no way round its aggregators.
+func (n *network) startStore(p *process, t *cell.Topology) {
+	if t.Aggregated(p.ID) {
+		aggregators := t.Aggregators(p.Site)
+		n.every(p, 200*ms, func() {
+			for i := range 2 {
+				to := n.processes[cell.Sites+int(aggregators[(int(p.ID)+i)%len(aggregators)]-cell.FirstStore)]
+				n.as(to, n.now+ms, func() { to.gathered = append(to.gathered, p.ID) })
+			}
+		})
+		return
+	}
+	period := 25 * ms
+	if n.storesPerSite > 2 {
+		period = 50 * ms
+	}
+	n.every(p, period, func() {
+		stores := append(p.gathered, p.ID)
+		p.gathered = nil
+		n.broadcast(p, func(to cell.Site) {
+			for _, id := range stores {
+				n.detectors[to].HearStore(n.now, id)
+			}
+		})
+	})
+}
+
+func (n *network) startMember(p *process) {
+	sent := new(detect.View)
+	n.every(p, 10*ms, func() {
+		v := n.detectors[p.Site].Tick(n.now)
+		n.onTick(p.Site)
+		if n.now-sent.Sent < 18*ms && v.SameOpinion(sent) {
+			return
+		}
+		for site, suspected := range v.Sites {
+			if suspected && !sent.Sites[site] {
+				n.suspicions++
+			}
+		}
+		sent = v
+		n.broadcast(p, func(to cell.Site) { n.detectors[to].HearMember(n.now, p.Site, v) })
+	})
+}
+
+func (n *network) broadcast(from *process, deliver func(to cell.Site)) {
+	for to := range cell.Site(cell.Sites) {
+		if from.ID == cell.Member(to) || n.cut[from.Site][to] {
+			continue
+		}
+		roundTrip := roundTrips[from.Site][to] * ms * n.delayScale
+		at := n.now + roundTrip/2 + n.upTo(n.jitter)
+		if n.now < n.blockedUntil && to != from.Site {
+			at += n.blockedUntil - n.now + n.upTo(30*ms)
+		}
+		// The first loss is repaired once later packets show it, and any
+		// further one by the retransmission timer.
+		for wait := roundTrip*5/4 + 50*ms; n.rand.Float64() < n.loss; wait = max(2*wait, roundTrip+200*ms) {
+			at += wait
+		}
+		from.arrives[to] = max(from.arrives[to], at)
+		n.as(n.processes[to], from.arrives[to], func() { deliver(to) })
+	}
+}
+
+func (n *network) run(d time.Duration) {
+	end := n.now + d
+	for n.queue[0].at <= end {
+		e := heap.Pop(&n.queue).(event)
+		n.now = e.at
+		e.do()
+	}
+	n.now = end
+}
+
+// until runs until a condition holds, and returns how long that took, or limit.
+func (n *network) until(limit time.Duration, done func() bool) time.Duration {
+	start := n.now
+	for n.now-start < limit && !done() {
+		n.run(ms)
+	}
+	return n.now - start
+}
+
+func (n *network) cutSite(site cell.Site, cut bool) {
+	for other := range cell.Site(cell.Sites) {
+		if other != site {
+			n.cut[site][other], n.cut[other][site] = cut, cut
+		}
+	}
+}
+
+// deadAt lists the stores that a member takes for dead.
+func (n *network) deadAt(member cell.Site) (dead []cell.NodeID) {
+	for _, p := range n.processes[cell.Sites:] {
+		if n.detectors[member].StoreDead(p.ID) {
+			dead = append(dead, p.ID)
+		}
+	}
+	return dead
+}

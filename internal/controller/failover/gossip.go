@@ -1,0 +1,96 @@
+package failover
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/controller/failover/detect"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+const (
+	// gossipEvery is a little under a whole number of ticks, so that a tick
+	// that comes early does not put the gossip off to the next.
+	gossipEvery = 18 * time.Millisecond
+	// wantFor is how long a leader's request for a store's beats stands.
+	wantFor = 500 * time.Millisecond
+	// maxRelays bounds the beats in one gossip. Stores repeat what is dropped.
+	maxRelays = 256
+)
+
+// gossip is what a member tells the other four.
+type gossip struct {
+	view detect.View
+	// wants lists, from the leader, the stores whose beats it is missing.
+	wants []cell.NodeID
+	// relays has beats of those stores that the sender did hear.
+	relays []relay
+}
+
+type relay struct {
+	store cell.NodeID
+	beat  []byte
+}
+
+// gossiper is the part of a Coordinator that makes gossip.
+type gossiper struct {
+	sent detect.View
+	// wanted is the leader's latest list of wants, which arrived at wantedAt.
+	wanted   []cell.NodeID
+	wantedAt time.Duration
+	relays   []relay
+	// hurry says that a move may be waiting for one of the relays.
+	hurry bool
+	// beatsRequestedAt is when RequestBeats last looked.
+	beatsRequestedAt time.Duration
+}
+
+// HearGossip takes another member's gossip, and reports whether it may change a
+// verdict or let a move go on. Gossip that cannot be read counts as silence.
+func (b *Coordinator) HearGossip(now time.Duration, from cell.NodeID, m *msg.Gossip) (urgent bool) {
+	var g gossip
+	c := codec.WireReader(m.View)
+	codeGossip(&c, &g)
+	if from < cell.Member(0) || from > cell.Member(cell.Sites-1) || from == cell.Member(b.self) || c.Done() != nil {
+		return false
+	}
+	urgent = b.detector.HearMember(now, cell.Site(from-cell.Member(0)), &g.view)
+	if len(g.wants) > 0 {
+		b.wanted, b.wantedAt = g.wants, now
+	}
+	for _, r := range g.relays {
+		// A beat that fails to decode is nil, and so is not a beat.
+		decoded, _ := msg.Decode(r.beat)
+		if beat, ok := decoded.(*msg.Beat); ok && b.learn(now, r.store, beat) {
+			urgent = true
+		}
+	}
+	return urgent
+}
+
+// maybeRelay queues a beat for a leader that cannot hear the store itself.
+func (g *gossiper) maybeRelay(now time.Duration, from cell.NodeID, beat *msg.Beat, urgent bool) {
+	if now-g.wantedAt > wantFor || len(g.relays) == maxRelays || !beat.Whole && len(beat.Reports) == 0 && !urgent {
+		return
+	}
+	if slices.Contains(g.wanted, from) {
+		g.relays = append(g.relays, relay{from, msg.Encode(nil, beat)})
+		g.hurry = g.hurry || urgent
+	}
+}
+
+func (b *Coordinator) maybeGossip(now time.Duration, view *detect.View) *msg.Gossip {
+	if now-b.sent.Sent < gossipEvery && view.SameOpinion(&b.sent) && !b.hurry {
+		return nil
+	}
+	g := gossip{view: *view, relays: b.relays}
+	if b.lead != nil {
+		g.wants = b.missing(now)
+	}
+	b.sent, b.relays, b.hurry = *view, nil, false
+	c := codec.WireWriter(nil)
+	codeGossip(&c, &g)
+	return &msg.Gossip{View: c.Buffer()}
+}

@@ -1,0 +1,158 @@
+package failover
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/place"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+const (
+	// Load is sampled each sampleEvery, and known after windowSamples in which no cell moved or was copied.
+	// Moves and copies cost CPU time that says nothing of a store's speed.
+	sampleEvery   = time.Second
+	windowSamples = 20
+	// leastLoad is the mean store's load, in units of work, under which balance gains nothing.
+	leastLoad = 200
+	// leastCores is the median store's use of the processor under which that is mostly fixed costs.
+	leastCores = 0.05
+	// A store whose work waits counts as strainFactor times as busy as the median, at least.
+	// Its host may be keeping the processor from it.
+	strainFactor = 1.3
+	// A store's capacity is between these times the median store's. See weighCapacities.
+	// One at half speed seems slower than that, as it keeps its spares and its fixed costs.
+	leastCapacity, mostCapacity = 0.375, 1.15
+	// idleShare of the mean cell's load is added to each, so that idle cells are spread too.
+	idleShare = 0.05
+)
+
+// loads is what a leader has measured. Until it has, all cells and all stores count alike.
+type loads struct {
+	cells [cell.Count][3]place.Estimate
+	// capacities has each store's, over the median store's.
+	capacities map[cell.NodeID]place.Estimate
+
+	// The window began when the epochs added up to epochSum. sums adds up its samples of
+	// the cells, and busy has each store's samples of the share of its cores that it used.
+	epochSum uint64
+	samples  int
+	sums     [cell.Count][3]float64
+	busy     map[cell.NodeID][]float64
+}
+
+func (l *loads) of(id cell.ID) [3]float64 {
+	if l.capacities == nil {
+		return place.UsualLoad
+	}
+	c := &l.cells[id]
+	return [3]float64{c[0].Mean, c[1].Mean, c[2].Mean}
+}
+
+func (l *loads) capacity(store cell.NodeID) float64 {
+	if c, ok := l.capacities[store]; ok {
+		return c.Mean
+	}
+	return 1
+}
+
+func (l *loads) restart(epochSum uint64) {
+	l.epochSum, l.samples, l.sums, l.busy = epochSum, 0, [cell.Count][3]float64{}, make(map[cell.NodeID][]float64)
+}
+
+// sample takes one second's usage, and reports whether that ended a window with load in it.
+func (d *round) sample() bool {
+	l := &d.loads
+	if sum := d.state.EpochSum(); sum != l.epochSum || slices.ContainsFunc(d.records(d.state), d.copying) {
+		l.restart(sum)
+	}
+	for _, r := range d.records(d.state) {
+		// A home also sends each entry twice. A spare takes them in batches, and checks none.
+		used, sum := &d.store(r.Home.Store).copies[r.Cell], &l.sums[r.Cell]
+		entries := float64(used.Entries)
+		sum[0], sum[1], sum[2] = sum[0]+float64(used.Answers)+1.5*entries, sum[1]+entries, sum[2]+entries/2
+	}
+	stores := slices.DeleteFunc(slices.Clone(d.stores), func(s *store) bool { return !s.up() || !s.measured || s.slow })
+	var all []float64
+	for _, s := range stores {
+		all = append(all, s.busy())
+	}
+	usual := place.Median(all)
+	for _, s := range stores {
+		busy := s.busy()
+		if s.strained {
+			busy = max(busy, strainFactor*usual)
+		}
+		l.busy[s.ID] = append(l.busy[s.ID], busy)
+	}
+	l.samples++
+	if l.samples < windowSamples {
+		return false
+	}
+	defer l.restart(l.epochSum)
+	loaded := d.weighCells()
+	if loaded {
+		d.weighCapacities()
+	}
+	return loaded
+}
+
+// copying reports whether a cell's standby or spare is getting its first whole copy.
+func (d *round) copying(r cell.Record) bool {
+	return r.State == cell.Open || r.State == cell.Serving && d.building(r) && !d.store(r.Spare).hasCopy(r.Cell)
+}
+
+func (d *round) weighCells() bool {
+	l, cells := &d.loads, len(d.records(d.state))
+	var total float64
+	for _, sum := range l.sums[:cells] {
+		total += (sum[0] + sum[1] + sum[2]) / windowSamples
+	}
+	if total < leastLoad*float64(len(d.stores)) {
+		return false
+	}
+	usual := &place.UsualLoad
+	idle := idleShare * total / float64(cells) / (usual[0] + usual[1] + usual[2])
+	for id := range cells {
+		for role, sum := range l.sums[id] {
+			l.cells[id][role].Add(sum/windowSamples + idle*usual[role])
+		}
+	}
+	return true
+}
+
+// weighCapacities divides the load that each store carries by how busy that makes it. Where
+// CPU time is mostly fixed costs, a store looks faster the more it is given, and slower the
+// less. So the quotient is believed only within narrow bounds.
+func (d *round) weighCapacities() {
+	l := &d.loads
+	carried := make(map[cell.NodeID]float64)
+	for _, r := range d.records(d.state) {
+		for role, id := range place.Of(r).Stores() {
+			carried[id] += l.cells[r.Cell][role].Mean
+		}
+	}
+	found := make(map[cell.NodeID]float64)
+	var all, cores []float64
+	for _, s := range d.stores {
+		if busy := place.Median(l.busy[s.ID]); busy > 0 && s.beat.Paired {
+			found[s.ID] = carried[s.ID] / busy
+			all, cores = append(all, found[s.ID]), append(cores, busy*float64(s.cores))
+		}
+	}
+	median, telling := place.Median(all), place.Median(cores) >= leastCores
+	earlier := l.capacities
+	l.capacities = make(map[cell.NodeID]place.Estimate)
+	for _, s := range d.stores {
+		e := earlier[s.ID]
+		switch c, ok := found[s.ID]; {
+		case s.slow && s.relapsed(d.clock):
+			e.Add(0.5) // It could not keep its share for long enough to be measured.
+		case ok && telling:
+			e.Add(min(max(c/median, leastCapacity), mostCapacity))
+		case e.Mean == 0:
+			continue
+		}
+		l.capacities[s.ID] = e
+	}
+}

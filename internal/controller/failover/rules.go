@@ -1,0 +1,129 @@
+package failover
+
+import (
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// This file holds the rules that safety rests on, and nothing that depends on
+// timing or on a guess about health. Names in brackets are the model's.
+
+// successor starts the record that follows r.
+func successor(r cell.Record, state cell.State) cell.Record {
+	r.Epoch++
+	r.State, r.Plan, r.Stuck = state, cell.Plan{}, false
+	return r
+}
+
+// isolated seals the cell. heard is a position that a home said was committed,
+// and the epoch in which it said so.
+//
+// Base is set only on leaving serving [tail-from-base]: both members of that
+// pair are complete, so each can reach a tail that starts there.
+func isolated(r cell.Record, heard cell.Mark) cell.Record {
+	next := successor(r, cell.Isolated)
+	if r.State == cell.Serving {
+		next.Base = r.Marker.Position
+		// An earlier pair's positions may have been lost to a force.
+		if heard.Epoch >= r.Marker.Epoch {
+			next.Base = max(next.Base, heard.Position)
+		}
+	}
+	return next
+}
+
+// catchingUp starts a plan. The pair stays as it is [pair-at-promoted].
+func catchingUp(r cell.Record, plan cell.Plan) cell.Record {
+	next := successor(r, cell.CatchingUp)
+	next.Plan = plan
+	return next
+}
+
+// promoted makes the plan's pair the cell's pair.
+func promoted(r cell.Record, marker cell.Mark, spare cell.NodeID) cell.Record {
+	next := successor(r, cell.Promoted)
+	next.Home, next.Standby, next.Spare, next.Marker = r.Plan.Home, r.Plan.Standby, spare, marker
+	return next
+}
+
+// serving ends a move, and lets the stores that r does not name drop their copies.
+func serving(r cell.Record) cell.Record {
+	next := successor(r, cell.Serving)
+	next.Base = 0
+	return next
+}
+
+// fresh returns a store's report if it was made in r's epoch [fresh-reports].
+func (b *Coordinator) fresh(r cell.Record, store cell.NodeID) (*msg.Report, bool) {
+	report := &b.store(store).reports[r.Cell].Report
+	return report, report.Boot != 0 && report.Epoch == r.Epoch
+}
+
+// freshFrom is like fresh, for a report that must come from one life of a store
+// [boot-plan, boot-source].
+func (b *Coordinator) freshFrom(r cell.Record, p cell.Proc) (*msg.Report, bool) {
+	report, ok := b.fresh(r, p.Store)
+	return report, ok && report.Boot == p.Boot
+}
+
+// verified reports whether a member of the pair was last heard in the life that
+// the record names, and so holds every acknowledged write [boot-verified].
+func (b *Coordinator) verified(id cell.ID, member cell.Proc) bool {
+	return member.Boot != 0 && b.store(member.Store).proc(id) == member
+}
+
+// logSources returns the members of an isolated cell's pair, the home first,
+// whose log may be taken as the truth.
+//
+// A verified member need not have reported yet [plan-at-once]. If it has in
+// fact restarted, it cannot act on a plan that has its old boot id.
+func (b *Coordinator) logSources(r cell.Record) []cell.Proc {
+	var found []cell.Proc
+	pair := [2]cell.Proc{r.Home, r.Standby}
+	for _, member := range pair {
+		if b.verified(r.Cell, member) {
+			found = append(found, member)
+		}
+	}
+	if found != nil {
+		return found
+	}
+	// Either disk may be old or empty, so both must speak [both-report].
+	for i, member := range pair {
+		own, reported := b.fresh(r, member.Store)
+		other, otherReported := b.fresh(r, pair[1-i].Store)
+		greatest := !own.Last.Less(other.Last)    // [greater-last, epoch-first]
+		reachesMarker := !own.Last.Less(r.Marker) // [reach-marker]
+		if reported && otherReported && greatest && reachesMarker {
+			found = append(found, cell.Proc{Store: member.Store, Boot: own.Boot})
+		}
+	}
+	return found
+}
+
+// caughtUp returns the marker of a cell that may be promoted. The lease is
+// waited out here and not before open [wait-at-promoted]: a second failover
+// could otherwise forget that the first old home may still be serving reads.
+func (b *Coordinator) caughtUp(r cell.Record) (marker cell.Mark, ok bool) {
+	home, homeOK := b.freshFrom(r, r.Plan.Home)
+	standby, standbyOK := b.freshFrom(r, r.Plan.Standby)
+	source, sourceOK := b.freshFrom(r, r.Plan.Source)
+	homeMarked := homeOK && home.Marked          // [home-marker]
+	standbyMarked := standbyOK && standby.Marked // [standby-marker]
+	leaseOver := sourceOK && source.LeaseOver    // [lease-wait]
+	return home.Last, homeMarked && standbyMarked && leaseOver
+}
+
+// homeReport returns what the record's home says in this epoch, or nil.
+func (b *Coordinator) homeReport(r cell.Record) *msg.HomeReport {
+	if report, ok := b.freshFrom(r, r.Home); ok {
+		return report.Home
+	}
+	return nil
+}
+
+// ready reports whether an open cell's standby is complete [serving-complete].
+func (b *Coordinator) ready(r cell.Record) bool {
+	h := b.homeReport(r)
+	return h != nil && h.Ready
+}

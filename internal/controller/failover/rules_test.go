@@ -1,0 +1,129 @@
+package failover
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// Three stores, each in the life that records name.
+var (
+	procA = cell.Proc{Store: 10, Boot: 1}
+	procB = cell.Proc{Store: 11, Boot: 2}
+	procC = cell.Proc{Store: 12, Boot: 3}
+)
+
+func restarted(p cell.Proc) cell.Proc { return cell.Proc{Store: p.Store, Boot: p.Boot + 100} }
+
+func mark(e cell.Epoch, p cell.Position) cell.Mark { return cell.Mark{Epoch: e, Position: p} }
+
+type heard struct {
+	from cell.Proc
+	msg.Report
+}
+
+func coordinatorHaving(reports ...heard) *Coordinator {
+	t := new(cell.Topology)
+	for i := range 2 * cell.Sites {
+		t.Nodes = append(t.Nodes, cell.Node{ID: cell.Member(cell.Site(i)), Site: cell.Site(i % cell.Sites)})
+		if i >= cell.Sites {
+			t.Nodes[i].ID = cell.FirstStore + cell.NodeID(i-cell.Sites)
+		}
+	}
+	b := NewCoordinator(0, t, 0)
+	for _, h := range reports {
+		b.HearBeat(0, h.from.Store, &msg.Beat{Boot: h.from.Boot, Seq: 1, Whole: true, Reports: []msg.Report{h.Report}})
+	}
+	return b
+}
+
+func TestLogSourceRule(t *testing.T) {
+	r := cell.Record{Epoch: 9, State: cell.Isolated, Home: procA, Standby: procB, Spare: procC.Store, Marker: mark(4, 10)}
+	a, b := restarted(procA), restarted(procB)
+	at := func(p cell.Proc, epoch cell.Epoch, last cell.Mark) heard {
+		return heard{p, msg.Report{Epoch: epoch, Last: last}}
+	}
+	for _, c := range []struct {
+		name  string
+		heard []heard
+		want  []cell.Proc
+	}{
+		{"nobody heard", nil, nil},
+		{"verified members need not have sealed", []heard{at(procA, 8, mark(6, 20)), at(procB, 8, mark(6, 19))}, []cell.Proc{procA, procB}},
+		{"verified beats longer", []heard{at(a, 9, mark(6, 30)), at(procB, 9, mark(6, 20))}, []cell.Proc{procB}},
+		{"a copy's own boot id counts", []heard{{procA, msg.Report{Epoch: 9, Boot: 77, Last: mark(6, 20)}}}, nil},
+		{"one unverified member is not enough", []heard{at(b, 9, mark(6, 20)), at(procC, 9, mark(6, 20))}, nil},
+		{"nor is a report of an earlier epoch", []heard{at(a, 8, mark(6, 10)), at(b, 9, mark(6, 20))}, nil},
+		{"the greater last entry wins", []heard{at(a, 9, mark(6, 19)), at(b, 9, mark(6, 20))}, []cell.Proc{b}},
+		{"by epoch before position", []heard{at(a, 9, mark(7, 15)), at(b, 9, mark(6, 20))}, []cell.Proc{a}},
+		{"it must reach the pair's marker", []heard{at(a, 9, mark(3, 50)), at(b, 9, mark(0, 0))}, nil},
+	} {
+		if got := coordinatorHaving(c.heard...).logSources(r); !slices.Equal(got, c.want) {
+			t.Errorf("%s: log sources are %v, want %v", c.name, got, c.want)
+		}
+	}
+}
+
+func TestPromotionNeedsEveryReport(t *testing.T) {
+	r := cell.Record{Epoch: 9, State: cell.CatchingUp, Plan: cell.Plan{Source: procA, Home: procB, Standby: procC}}
+	all := []heard{
+		{procA, msg.Report{Epoch: 9, LeaseOver: true}},
+		{procB, msg.Report{Epoch: 9, Marked: true, Last: mark(9, 21)}},
+		{procC, msg.Report{Epoch: 9, Marked: true, Last: mark(9, 21)}},
+	}
+	if marker, ok := coordinatorHaving(all...).caughtUp(r); !ok || marker != mark(9, 21) {
+		t.Fatalf("caughtUp = %v, %t", marker, ok)
+	}
+	for i := range all {
+		for j, spoil := range []func(*heard){
+			func(h *heard) { h.Marked, h.LeaseOver = false, false },
+			func(h *heard) { h.Epoch-- },
+			func(h *heard) { h.from = restarted(h.from) },
+		} {
+			spoiled := slices.Clone(all)
+			spoil(&spoiled[i])
+			if _, ok := coordinatorHaving(spoiled...).caughtUp(r); ok {
+				t.Errorf("promoted with flaw %d in the report of store %d", j, all[i].from.Store)
+			}
+		}
+	}
+}
+
+func TestBase(t *testing.T) {
+	r := cell.Record{Epoch: 9, State: cell.Serving, Marker: mark(6, 10)}
+	for heard, want := range map[cell.Mark]cell.Position{{}: 10, mark(8, 7): 10, mark(9, 25): 25, mark(5, 99): 10} {
+		if got := isolated(r, heard).Base; got != want {
+			t.Errorf("having heard %v, base is %d, want %d", heard, got, want)
+		}
+	}
+	r.State, r.Base = cell.Open, 4
+	if got := isolated(r, mark(9, 25)).Base; got != 4 {
+		t.Errorf("base moved to %d before the cell served", got)
+	}
+}
+
+func TestLateBeats(t *testing.T) {
+	b := coordinatorHaving()
+	beat := func(now time.Duration, boot cell.BootID, seq uint64, want cell.BootID) {
+		t.Helper()
+		b.HearBeat(now, 10, &msg.Beat{Boot: boot, Seq: seq, Whole: true, Reports: []msg.Report{{Last: mark(1, cell.Position(seq))}}})
+		if got := b.store(10).proc(0).Boot; got != want {
+			t.Errorf("after beat %d of boot %d, the boot is %d, want %d", seq, boot, got, want)
+		}
+	}
+	beat(0, 1, 5, 1)
+	beat(0, 1, 4, 1)
+	if last := b.store(10).reports[0].Last; last.Position != 5 {
+		t.Errorf("a late report replaced a newer one: %v", last)
+	}
+	beat(0, 2, 1, 2)
+	beat(0, 1, 6, 2)
+	// The only beat to arrive from some earlier life misleads, but not for long.
+	beat(0, 7, 90, 7)
+	beat(time.Millisecond, 2, 2, 7)
+	beat(bootSilence, 2, 3, 2)
+	beat(time.Hour, 7, 90, 2)
+}

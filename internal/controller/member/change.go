@@ -1,0 +1,60 @@
+package member
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+)
+
+// maxPendingChanges bounds the operators' changes on their way through the log.
+const maxPendingChanges = 16
+
+// The errors of Change, besides *failover.Refusal and failover.ErrOvertaken.
+// Only after ErrUnknown may the change have been made.
+var (
+	ErrNotLeader = errors.New("this member is not the leader")
+	ErrBusy      = errors.New("too many changes are waiting")
+	ErrUnknown   = errors.New("the change was proposed but not seen to commit; it may yet take effect")
+)
+
+type pendingChange struct {
+	failover.Change
+	done func(failover.Change, error)
+}
+
+// Change checks an operator's request and, unless this is a dry run, proposes it.
+// It calls done once: at once, or from the Flush that learns the outcome.
+func (m *Member) Change(now time.Duration, req failover.Request, dryRun bool, done func(failover.Change, error)) {
+	// Before a leader is settled it could refuse on the strength of an old state.
+	if s := m.raft.Status(); !m.raft.Leading() || s.Term != m.ledTerm || !s.Settled || !s.Vouched {
+		done(failover.Change{}, ErrNotLeader)
+		return
+	}
+	switch change, err := m.coordinator.Change(now, m.cfg.Wall(), m.state, req); {
+	case err != nil || dryRun:
+		done(change, err)
+	case len(m.pending) >= maxPendingChanges || !m.raft.Propose(change.Command):
+		done(change, ErrBusy)
+	default:
+		m.pending = append(m.pending, pendingChange{change, done})
+	}
+}
+
+// finishChange answers the operator, if any, who waits for an applied command.
+func (m *Member) finishChange(command []byte, err error) {
+	if i := slices.IndexFunc(m.pending, func(p pendingChange) bool { return bytes.Equal(p.Command, command) }); i >= 0 {
+		p := m.pending[i]
+		m.pending = slices.Delete(m.pending, i, i+1)
+		p.done(p.Change, err)
+	}
+}
+
+func (m *Member) abandonChanges() {
+	for _, p := range m.pending {
+		p.done(p.Change, ErrUnknown)
+	}
+	m.pending = nil
+}

@@ -1,0 +1,239 @@
+// Package member is one member of the controller, as a pure core. It joins the
+// agreed log (package consensus) to the logic that fills it (package failover),
+// and tells stores and gateways of each record once it is committed.
+//
+// A driver calls Step for each message, Tick every TickEvery, and Flush after
+// any run of those or of Change.
+package member
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/consensus"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/controller/fanout"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// TickEvery is the longest that a driver should leave between calls of Tick.
+const TickEvery = failover.TickEvery
+
+// Config joins a Member to its surroundings.
+type Config struct {
+	Site     cell.Site
+	Topology *cell.Topology
+	// Rand must be seeded anew for each process.
+	Rand *rand.Rand
+	Disk consensus.Disk
+	// Wall gives the time of day, for events and the expiry of holds.
+	Wall func() time.Time
+	// Send sends one message to nodes of one role. It must not block, and it may
+	// keep to, which can list thousands of gateways.
+	Send func(to []msg.Addr, m msg.Message)
+	// Connected, if set, reports whether a gateway's connection is still open.
+	Connected func(gateway cell.NodeID) bool
+}
+
+// Member is one member of the controller. It is not safe for concurrent use.
+type Member struct {
+	cfg         Config
+	raft        *consensus.Node
+	state       *failover.State
+	coordinator *failover.Coordinator
+	peers       []msg.Addr
+
+	// now is the time of the Flush under way.
+	now time.Duration
+	// due says that something has happened which may call for a move.
+	due bool
+	// ledTerm is the term that this member leads, or zero.
+	ledTerm uint64
+	// restartAt is when a leader that is not vouched for may say again that all five have restarted.
+	restartAt time.Duration
+	doubt     doubt
+	pending   []pendingChange
+
+	stores, gateways fanout.Set
+	census           census
+}
+
+// doubt follows a leader that hears of epochs above its own. That is normal for
+// one that is new or has been replaced. Once a ReadIndex has ruled both out, it
+// means that committed records are lost.
+type doubt struct {
+	ticket   uint64
+	askAgain time.Duration
+	lost     int
+}
+
+// confirmAgain is how long a ReadIndex is awaited.
+const confirmAgain = time.Second
+
+// New loads the member's disk. It takes part once three others have answered it.
+func New(now time.Duration, cfg Config) (*Member, error) {
+	m := &Member{cfg: cfg, state: failover.NewState(), coordinator: failover.NewCoordinator(cfg.Site, cfg.Topology, now)}
+	for site := range cell.Site(cell.Sites) {
+		if site != cfg.Site {
+			m.peers = append(m.peers, msg.To(cell.Member(site)))
+		}
+	}
+	var err error
+	m.raft, err = consensus.New(consensus.Config{
+		ID: cell.Member(cfg.Site), Rand: cfg.Rand, Disk: cfg.Disk, Machine: machine{m},
+		Send: func(to cell.NodeID, packet *msg.Consensus) { cfg.Send([]msg.Addr{msg.To(to)}, packet) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// SetTopology takes a new list of nodes.
+func (m *Member) SetTopology(now time.Duration, t *cell.Topology) {
+	m.cfg.Topology = t
+	m.coordinator.SetTopology(now, t)
+}
+
+// Step takes a message, and ignores one that is not for a member. The driver unpacks a Digest.
+func (m *Member) Step(now time.Duration, from msg.Addr, message msg.Message) {
+	switch v := message.(type) {
+	case *msg.Consensus:
+		m.raft.Step(now, from.Node, v)
+	case *msg.Beat:
+		m.due = m.coordinator.HearBeat(now, from.Node, v) || m.due
+	case *msg.Gossip:
+		m.due = m.hearGossip(now, from.Node, v) || m.due
+	case *msg.Records:
+		m.coordinator.HearRecords(now, from.Node, v)
+	case *msg.Subscribe:
+		if from.Node.Role() == cell.RoleStore {
+			m.stores.Subscribe(now, from, v)
+		} else {
+			m.gateways.Subscribe(now, from, v)
+		}
+	}
+}
+
+// Tick lets time pass.
+func (m *Member) Tick(now time.Duration) {
+	m.due = true
+	m.raft.SetSight(uint8(m.coordinator.Sight(now)))
+	m.raft.Tick(now)
+	m.countSubscribers(now)
+	m.requestBeats(now)
+	// A booting member has no table. Its silence sends gateways to another.
+	if !m.raft.Status().Booting {
+		m.answer(&m.stores, recordsMessage)
+		m.answer(&m.gateways, routesMessage)
+	}
+}
+
+func (m *Member) requestBeats(now time.Duration) {
+	for _, store := range m.coordinator.RequestBeats(now, m.state) {
+		m.cfg.Send([]msg.Addr{msg.To(store)}, &msg.BeatRequest{})
+	}
+}
+
+// Flush makes every decision that is due, and does what is owed to the disk and
+// to other nodes. After an error the process must end.
+func (m *Member) Flush(now time.Duration) error {
+	m.now = now
+	for {
+		// Deciding comes first, so that a new leader's moves go with its first message.
+		if m.followRole() || m.due {
+			m.due = false
+			m.judge(now)
+			m.decide(now)
+		}
+		if err := m.raft.Flush(now); err != nil || !m.due {
+			return err
+		}
+	}
+}
+
+// followRole reports whether the member has gained or lost the lead.
+func (m *Member) followRole() bool {
+	var term uint64
+	if m.raft.Leading() {
+		term = m.raft.Status().Term
+	}
+	if term == m.ledTerm {
+		return false
+	}
+	m.ledTerm, m.doubt, m.restartAt = term, doubt{}, 0
+	m.coordinator.SetLeading(term != 0)
+	m.abandonChanges()
+	return true
+}
+
+// judge updates the verdicts. A site's comes from many streams, and so sooner
+// than Raft would dare to give up a leader there. For the leader's site this
+// member's own suspicion is enough: deposing takes three members, as a verdict
+// does, so waiting for the verdict first would count the same three twice.
+// A member that this one hears is never given up, since it may be of the quorum.
+func (m *Member) judge(now time.Duration) {
+	if gossip := m.coordinator.Tick(now); gossip != nil {
+		m.sendGossip(gossip)
+	}
+	for site := range cell.Site(cell.Sites) {
+		if id := cell.Member(site); m.coordinator.Suspects(site) && (m.coordinator.SiteDead(site) || id == m.raft.Status().Leader) {
+			m.raft.Suspect(now, id)
+		}
+	}
+}
+
+func (m *Member) decide(now time.Duration) {
+	if m.ledTerm == 0 {
+		return
+	}
+	m.maybeVouch(now)
+	if !m.raft.Status().Vouched {
+		return
+	}
+	if command := m.coordinator.Decide(now, m.cfg.Wall(), m.state); command != nil {
+		m.raft.Propose(command) // If it is dropped, the coordinator makes it again.
+	}
+	// The coordinator already leaves these cells alone. What remains is to know whether to alert.
+	switch behind, d := m.coordinator.Behind(m.state), &m.doubt; {
+	case behind == 0:
+		*d = doubt{}
+	case d.ticket != 0 && m.raft.Confirmed() >= d.ticket:
+		d.lost = behind
+	case now >= d.askAgain:
+		d.ticket, d.askAgain = m.raft.Confirm(), now+confirmAgain
+	}
+}
+
+// maybeVouch makes a log that may be a backup safe to act on, by having every record
+// in it marked unconfirmed.
+func (m *Member) maybeVouch(now time.Duration) {
+	switch s := m.raft.Status(); {
+	case s.Vouched || !s.Settled:
+	case m.state.NothingToConfirm():
+		m.raft.Vouch()
+	case now >= m.restartAt:
+		m.raft.Propose(failover.Restarted(m.cfg.Wall()))
+		m.restartAt = now + confirmAgain
+	}
+}
+
+// Raft reports the member's place in the group.
+func (m *Member) Raft() consensus.Status { return m.raft.Status() }
+
+// Hears reports whether a site's member takes part, as far as this one can tell.
+func (m *Member) Hears(site cell.Site) bool { return m.raft.Hears(cell.Member(site)) }
+
+// Lost counts the cells whose latest records the controller is proven to have
+// lost. Only a leader can know of any.
+func (m *Member) Lost() int { return m.doubt.lost }
+
+// State returns the committed state, for reading.
+func (m *Member) State() *failover.State { return m.state }
+
+// Coordinator returns what the member has heard, for reading.
+func (m *Member) Coordinator() *failover.Coordinator { return m.coordinator }
+
+// Topology returns the list of nodes that the member works with.
+func (m *Member) Topology() *cell.Topology { return m.cfg.Topology }

@@ -1,0 +1,210 @@
+package route
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+const (
+	// switchEpochs is the fewest epochs between the last of one pair and the
+	// first in which the next one serves.
+	switchEpochs = 4
+	// earlyKeep is how long a store keeps a request of an epoch that it has not reached.
+	earlyKeep = time.Second
+	// stampCheck is how often the pair is asked about a stamp from the future,
+	// and how long after its arrival their word counts as news.
+	stampCheck = 100 * time.Millisecond
+	// maxResendAfter caps the backoff between attempts that get no reply.
+	maxResendAfter = 8 * time.Second
+)
+
+// target says which store will next serve a cell, and in which epoch. During a move that is a prediction,
+// and a wrong one is safe: the store checks the epoch. A right one has the request waiting at the new home
+// when it opens, which takes the route push and one trip out of the outage.
+func target(route cell.Route) (store cell.NodeID, epoch cell.Epoch) {
+	switch route.State {
+	case cell.Serving, cell.Open:
+		return route.Home, route.Epoch
+	case cell.CatchingUp:
+		return route.NextHome, route.Epoch + 2
+	case cell.Promoted:
+		return route.Home, route.Epoch + 1
+	default:
+		return 0, 0
+	}
+}
+
+// dispatch starts a job afresh on the present route: it is sent, held or refused.
+// An attempt that was in flight stays open, and its reply still counts.
+func (d *Dispatcher) dispatch(j *job) {
+	route := &d.routes[j.Cell]
+	j.current, j.verdict, j.place = attempt{}, nil, nil
+	store, epoch := target(*route)
+	// A write whose epoch has ended cannot be sent again. But rather than leave
+	// its caller in doubt, the next home is asked whether it took effect.
+	inquire := d.outlived(j.Request) && j.Keyed && j.inDoubt()
+	switch {
+	case d.outlived(j.Request) && !inquire:
+		d.conclude(j, d.refuse(j, StaleEpoch))
+	case j.Stamped && j.Stamp > route.Epoch:
+		d.checkStamp(j)
+	case route.Stuck:
+		// The news that it is free again may be what this gateway lacks.
+		d.way.ask(j.Cell)
+		d.conclude(j, d.refuse(j, Unavailable))
+	case store == 0 || j.Stamped && j.Stamp != epoch && !inquire:
+		d.markHeld(j)
+		d.way.ask(j.Cell)
+		d.sleep(j, askEvery)
+	case d.link(store).addr.Node == 0:
+		d.sleep(j, sweepGap) // No router answers.
+	case d.mayPass(d.link(store), j.Cell):
+		d.send(j, store, epoch)
+	default:
+		j.sends.queued = true
+		d.wait(j, store, epoch)
+	}
+}
+
+// outlived reports whether a request is stamped with an epoch that has ended.
+func (d *Dispatcher) outlived(req Request) bool {
+	return req.Stamped && req.Stamp < d.routes[req.Cell].Epoch
+}
+
+// checkStamp handles a caller's epoch that is above the one known here, which may be out of date. No later
+// epoch can serve unless the home or the standby knows of it. So the request is refused only after both
+// have answered, since it arrived, with nothing newer.
+func (d *Dispatcher) checkStamp(j *job) {
+	c := &d.cells[j.Cell]
+	if min(c.homeSaid, c.standbySaid) > j.arrived+stampCheck {
+		d.conclude(j, d.refuse(j, UnknownEpoch))
+		return
+	}
+	d.askPair(j.Cell)
+	d.sleep(j, stampCheck)
+}
+
+// askPair asks a cell's home and standby for their routes. It sends each a request of epoch zero, which
+// routers forward like any other and the store refuses, adding its route. The request's id names the
+// store.
+func (d *Dispatcher) askPair(id cell.ID) {
+	c := &d.cells[id]
+	if d.now < c.pairAskAt {
+		return
+	}
+	c.pairAskAt = d.now + stampCheck
+	for _, store := range [...]cell.NodeID{d.routes[id].Home, d.routes[id].Standby} {
+		if store != 0 && d.link(store).addr.Node != 0 {
+			d.stats.Queries++
+			d.net.Send(d.link(store).addr, &msg.Request{ID: questionID(store), Cell: id, Store: store, Timeout: time.Second})
+		}
+	}
+}
+
+// questionID lies above the ids of attempts.
+func questionID(store cell.NodeID) uint64 { return 1<<63 | uint64(store) }
+
+// hearPair takes a reply that belongs to no attempt.
+func (d *Dispatcher) hearPair(m *msg.Reply) {
+	if m.Route == nil {
+		return // Only a store adds the route to this refusal.
+	}
+	switch c, route := &d.cells[m.Cell], &d.routes[m.Cell]; m.ID {
+	case questionID(route.Home):
+		c.homeSaid = d.now
+	case questionID(route.Standby):
+		c.standbySaid = d.now
+	}
+}
+
+func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
+	var left time.Duration
+	for _, w := range j.waiters {
+		left = max(left, w.deadline-d.now)
+	}
+	if left == 0 {
+		return // Its callers are about to be told so, and must not be left in doubt.
+	}
+	l, body := d.link(store), j.Body
+	j.current = attempt{epoch: epoch, store: store, hop: l.addr.Node}
+	if j.inquires(j.current) {
+		body = d.cfg.Inquiry(body)
+	}
+	j.current.id = d.forward(l, &msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Timeout: left, Body: body, Cost: j.Cost}, !j.sent)
+	j.open = append(j.open, j.current)
+	j.sends.note(d.now, j.current)
+	j.since, j.resendFrom = d.now, 0
+	d.attempts[j.current.id] = j
+
+	if j.sent {
+		d.stats.Resent++
+	}
+	j.sent = true
+	if d.early(j) {
+		d.stats.Early++
+		d.markHeld(j)
+	}
+	d.sleep(j, d.patience(l))
+}
+
+func (d *Dispatcher) early(j *job) bool { return j.current.epoch > d.routes[j.Cell].Epoch }
+
+// chase handles an attempt that is overdue: it asks for a newer route, and in time sends another attempt.
+func (d *Dispatcher) chase(j *job) {
+	l := d.link(j.current.store)
+	resendAt := max(j.since+backoff(d.resendAfter(l), j.setbacks, maxResendAfter), j.resendFrom)
+	if d.early(j) {
+		d.way.ask(j.Cell)
+		resendAt += earlyKeep
+	}
+	switch {
+	case d.way.overdue(l, j.since):
+		// Another attempt down a dead path would only add doubt.
+		d.way.ask(j.Cell)
+		d.sleep(j, firstProbeGap)
+	case d.now >= resendAt:
+		j.setbacks++
+		d.way.ask(j.Cell)
+		d.retry(j)
+	default:
+		d.sleep(j, min(resendAt-d.now, d.patience(l)))
+	}
+}
+
+// retry dispatches a job again, unless its callers' time has run out since the
+// last tick: they must not be left in doubt by an attempt that nobody awaits.
+func (d *Dispatcher) retry(j *job) {
+	for _, w := range j.waiters {
+		if d.now < w.deadline {
+			d.dispatch(j)
+			return
+		}
+	}
+}
+
+// rerouted brings a cell's jobs in line with its new route.
+func (d *Dispatcher) rerouted(id cell.ID) {
+	c, route := &d.cells[id], &d.routes[id]
+	c.homeSaid, c.standbySaid = 0, 0
+	store, epoch := target(*route)
+	for j := range c.jobs.all {
+		switch a := j.current; {
+		case j.place != nil && j.place.store == store && j.place.epoch == epoch:
+			continue
+		case !j.inFlight():
+		case a.store == store && a.epoch == epoch:
+			// Forwarded early, and it is there already.
+			j.since = d.now
+			continue
+		case a.store == store && route.State.Active() && epoch-a.epoch < switchEpochs:
+			// The home has not sealed, so it will answer.
+			continue
+		default:
+			d.markHeld(j)
+		}
+		j.setbacks = 0
+		d.retry(j)
+	}
+}

@@ -1,0 +1,190 @@
+package route
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// Request is what a caller asks of a cell.
+type Request struct {
+	Cell  cell.ID
+	Write bool
+	// Keyed says that the write has an idempotency key, so that callers with
+	// equal bodies may share one result.
+	Keyed bool
+	// Stamp, if Stamped, is the only epoch in which the caller wants it served.
+	Stamped bool
+	Stamp   cell.Epoch
+	// Timeout is how long the caller will wait.
+	Timeout time.Duration
+	// Cost is the work that it asks of a store, in the application's cheapest requests.
+	Cost uint32
+	// Body must not change afterwards.
+	Body []byte
+}
+
+// Outcome is how a request ended.
+type Outcome uint8
+
+// Every outcome but Served and Unknown is a refusal: no attempt made for the
+// request has taken effect, and none will.
+const (
+	// Served means that a home answered.
+	Served Outcome = iota
+	// Unknown means that a write may have been applied, or may yet be.
+	Unknown
+	// StaleEpoch means that the caller's stamp is older than the cell's epoch.
+	StaleEpoch
+	// UnknownEpoch means that neither member of the pair has reached the stamp.
+	UnknownEpoch
+	// Overloaded means that a store or this gateway is past a limit.
+	Overloaded
+	// Unavailable means that the cell is stuck, or did not answer in time.
+	Unavailable
+	// CutOff means that this gateway's site reaches no other.
+	CutOff
+)
+
+func (o Outcome) String() string {
+	return [...]string{"served", "outcome_unknown", "stale_epoch", "unknown_epoch", "overloaded", "cell_unavailable", "cut_off"}[o]
+}
+
+// Answer ends a request.
+type Answer struct {
+	Outcome Outcome
+	// Epoch is that of the attempt served, or else the newest one known.
+	Epoch cell.Epoch
+	// Store and Body are the home that served the request, and what it said.
+	Store cell.NodeID
+	Body  []byte
+	// Merged says that an earlier caller is given the same result, so to this
+	// one it is a replay.
+	Merged bool
+	Trace  Trace
+}
+
+// Caller waits for a request. Its methods must not block or call the Dispatcher.
+type Caller interface {
+	// Answer is called exactly once, possibly before Submit returns.
+	Answer(Answer)
+	// Gone reports whether nobody is waiting any more. It is asked a few times
+	// a second, and only about slow requests.
+	Gone() bool
+}
+
+// Limits bounds the callers that wait at once, whether held or in flight.
+type Limits struct{ PerCell, Total int }
+
+// DefaultLimits lets a gateway at 15,000 requests/s hold everything for a
+// whole default timeout, and keeps one cell from taking all the room.
+var DefaultLimits = Limits{PerCell: 1 << 14, Total: 1 << 17}
+
+// Config is what a Dispatcher needs from its driver.
+type Config struct {
+	Layout
+	Network
+	Limits Limits
+	// Lasting reports whether a write's result makes all its other attempts
+	// harmless, as one recorded under its key does. "No such account" does
+	// not: another attempt may arrive after the account has been opened.
+	Lasting func(result []byte) bool
+	// Inquiry turns a keyed write into one that changes nothing, and whose result
+	// is lasting only if it is the one recorded under the key.
+	Inquiry func(write []byte) []byte
+}
+
+type cellState struct {
+	jobs jobList
+	// waiting counts the callers of jobs.
+	waiting int
+	// pairAskAt is when its pair may next be asked about a stamp. homeSaid and
+	// standbySaid are when each last answered.
+	pairAskAt, homeSaid, standbySaid time.Duration
+}
+
+// Dispatcher routes one gateway's requests. It is not safe for concurrent use.
+// After any call the driver arranges for Tick to be called at Due.
+type Dispatcher struct {
+	uplink
+	cfg Config
+
+	cells [cell.Count]cellState
+	// attempts finds the job of each attempt that has had no reply.
+	attempts map[uint64]*job
+	// mergeable finds held writes by what they ask.
+	mergeable map[mergeKey]*job
+}
+
+// NewDispatcher returns a Dispatcher that knows no routes. Its first Tick is due at once.
+func NewDispatcher(now time.Duration, cfg Config) *Dispatcher {
+	d := &Dispatcher{cfg: cfg, attempts: map[uint64]*job{}, mergeable: map[mergeKey]*job{}}
+	d.start(now, cfg.Layout, cfg.Network, d)
+	return d
+}
+
+// Submit takes a request.
+func (d *Dispatcher) Submit(now time.Duration, req Request, caller Caller) {
+	d.now = now
+	c := &d.cells[req.Cell]
+	switch epoch := d.routes[req.Cell].Epoch; {
+	case d.way.cutOff():
+		caller.Answer(Answer{Outcome: CutOff, Epoch: epoch})
+		return
+	case !d.admit(c):
+		caller.Answer(Answer{Outcome: Overloaded, Epoch: epoch})
+		return
+	}
+	c.waiting++
+	d.stats.Waiting++
+	w := waiter{caller, now, now + req.Timeout}
+	if !d.maybeMerge(req, w) {
+		d.dispatch(d.newJob(req, w))
+	}
+}
+
+// Receive takes a message from a router, a store or a controller member.
+func (d *Dispatcher) Receive(now time.Duration, from msg.Addr, m msg.Message) {
+	d.hear(now, from, m, d.onReply)
+	d.letGoIfCutOff()
+}
+
+// Tick does the work that waits for a time. Calling it early is harmless.
+func (d *Dispatcher) Tick(now time.Duration) {
+	d.tick(now, func() { d.eachJob(d.review) })
+	d.letGoIfCutOff()
+}
+
+// letGoIfCutOff answers every caller once the site is cut off. They can do better at another.
+func (d *Dispatcher) letGoIfCutOff() {
+	if d.stats.Waiting == 0 || !d.way.cutOff() {
+		return
+	}
+	d.eachJob(func(j *job) {
+		outcome := CutOff
+		if j.inDoubt() {
+			outcome = Unknown
+		}
+		d.finish(j, d.refuse(j, outcome))
+	})
+}
+
+func (d *Dispatcher) eachJob(visit func(*job)) {
+	for i := range d.cells {
+		for j := range d.cells[i].jobs.all {
+			visit(j)
+		}
+	}
+}
+
+// abandon tries again what was sent by a path that has been given up.
+func (d *Dispatcher) abandon(hop cell.NodeID) {
+	d.eachJob(func(j *job) {
+		if j.current.hop == hop {
+			d.retry(j)
+		}
+	})
+}
+
+func (d *Dispatcher) gateways() msg.RouteCoverage { return msg.RouteCoverage{Count: 1, Current: 1} }

@@ -1,0 +1,239 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+const (
+	// goneEvery is how often a slow request's callers are looked for.
+	goneEvery = 250 * time.Millisecond
+	// verdictWait is how long a refusal waits for the replies that would make
+	// it true. After that the caller is told that the outcome is unknown.
+	verdictWait = 500 * time.Millisecond
+)
+
+// A job is one request, from its arrival to its answer. It is in one of four
+// states, each of which ends by due:
+//
+//   - in flight: current names the attempt whose reply it expects;
+//   - concluded: verdict is its answer, once no attempt is in doubt;
+//   - queued: place is its entry in a link's queue;
+//   - waiting: for a route, or for a pause after a refusal.
+type job struct {
+	Request
+	prev, next *job
+	waiters    []waiter
+	arrived    time.Duration
+
+	// open lists the attempts that no store has refused or answered. For a
+	// write these are the ones in doubt: each may have taken effect, or may yet.
+	open    []attempt
+	current attempt
+	verdict *Answer
+	place   *place
+
+	due time.Duration
+	// since is when the current attempt could first have been served.
+	since time.Duration
+	// resendFrom is the earliest that the current attempt is repeated, if a router has said that it is queued.
+	resendFrom time.Duration
+	// lookAt is when to ask next whether the callers have gone.
+	lookAt time.Duration
+	// setbacks counts time-outs and refusals on the present route.
+	setbacks int
+	// refusal is the outcome to give if time runs out with nothing in doubt.
+	refusal Outcome
+	// held says that the job has met a switch, and sent that it has had an attempt.
+	held, sent bool
+	// mergedAfter is the last attempt sent before the newest waiter joined.
+	mergedAfter uint64
+	sends       sends
+
+	// Most jobs have one waiter and one attempt, and so cost one allocation.
+	firstWaiter  [1]waiter
+	firstAttempt [1]attempt
+}
+
+type waiter struct {
+	caller            Caller
+	arrived, deadline time.Duration
+}
+
+// attempt is one msg.Request. The zero attempt is none.
+type attempt struct {
+	id    uint64
+	epoch cell.Epoch
+	// hop is where it was sent: to the store, or to a router.
+	store, hop cell.NodeID
+	// sealed says that the attempt was answered with Unknown: the home appended it and then sealed, or a
+	// router lost its next hop. It may yet be applied, and only the result of a later attempt can tell.
+	sealed bool
+}
+
+func (j *job) inFlight() bool { return j.current.id != 0 }
+
+// inquires reports whether an attempt only asks for the result of the earlier ones. A write that its
+// caller tied to an epoch must not run in a later one.
+func (j *job) inquires(a attempt) bool { return j.Stamped && a.epoch > j.Stamp }
+
+// doubted returns an attempt that may have taken effect, or may yet.
+func (j *job) doubted() (attempt, bool) {
+	for _, a := range j.open {
+		if j.Write && !j.inquires(a) {
+			return a, true
+		}
+	}
+	return attempt{}, false
+}
+
+func (j *job) inDoubt() bool {
+	_, ok := j.doubted()
+	return ok
+}
+
+// jobList keeps a cell's jobs in order of arrival, which is the order of release.
+type jobList struct{ first, last *job }
+
+func (l *jobList) push(j *job) {
+	j.prev = l.last
+	if j.prev == nil {
+		l.first = j
+	} else {
+		j.prev.next = j
+	}
+	l.last = j
+}
+
+func (l *jobList) remove(j *job) {
+	if j.prev == nil {
+		l.first = j.next
+	} else {
+		j.prev.next = j.next
+	}
+	if j.next == nil {
+		l.last = j.prev
+	} else {
+		j.next.prev = j.prev
+	}
+}
+
+// all visits each job. The visitor may remove the one that it is given.
+func (l *jobList) all(yield func(*job) bool) {
+	for j := l.first; j != nil; {
+		next := j.next
+		if !yield(j) {
+			return
+		}
+		j = next
+	}
+}
+
+func (d *Dispatcher) newJob(req Request, w waiter) *job {
+	j := &job{Request: req, arrived: d.now, lookAt: d.now + goneEvery, refusal: Unavailable}
+	j.waiters = append(j.firstWaiter[:0], w)
+	j.open = j.firstAttempt[:0]
+	d.cells[req.Cell].jobs.push(j)
+	d.wakeAt(w.deadline)
+	return j
+}
+
+func (d *Dispatcher) sleep(j *job, pause time.Duration) {
+	j.due = d.now + pause
+	d.wakeAt(j.due)
+}
+
+// review is a job's share of a tick.
+func (d *Dispatcher) review(j *job) {
+	d.dropWaiters(j)
+	if len(j.waiters) == 0 {
+		d.forget(j)
+		return
+	}
+	switch {
+	case d.now < j.due:
+		d.wakeAt(j.due)
+	case j.verdict != nil:
+		d.finish(j, d.refuse(j, Unknown))
+	case j.inFlight():
+		d.chase(j)
+	case j.place != nil:
+		d.chaseQueued(j)
+	default:
+		d.dispatch(j)
+	}
+}
+
+// dropWaiters answers the callers that are past their deadline or have gone.
+func (d *Dispatcher) dropWaiters(j *job) {
+	look := d.now >= j.lookAt
+	if look {
+		j.lookAt = d.now + goneEvery
+	}
+	j.waiters = slices.DeleteFunc(j.waiters, func(w waiter) bool {
+		if d.now < w.deadline && (!look || !w.caller.Gone()) {
+			d.wakeAt(w.deadline)
+			return false
+		}
+		outcome := j.refusal
+		if j.inDoubt() {
+			outcome = Unknown
+		} else if j.place != nil {
+			outcome = j.place.refusal()
+		}
+		d.answer(j, w, d.refuse(j, outcome))
+		return true
+	})
+}
+
+func (d *Dispatcher) refuse(j *job, o Outcome) Answer {
+	return Answer{Outcome: o, Epoch: d.routes[j.Cell].Epoch}
+}
+
+// conclude ends a job with an answer that means "not applied". While an earlier attempt may still be
+// applied, it waits for that attempt's reply, or answers Unknown instead. Timeouts make the same check in
+// dropWaiters.
+func (d *Dispatcher) conclude(j *job, a Answer) {
+	j.place = nil
+	switch {
+	case !j.inDoubt():
+		d.finish(j, a)
+	case !slices.ContainsFunc(j.open, func(a attempt) bool { return !a.sealed }):
+		d.finish(j, d.refuse(j, Unknown))
+	case j.verdict == nil:
+		d.sleep(j, verdictWait)
+		fallthrough
+	default:
+		j.verdict = new(a)
+	}
+}
+
+func (d *Dispatcher) finish(j *job, a Answer) {
+	for _, w := range j.waiters {
+		d.answer(j, w, a)
+		a.Merged = a.Outcome == Served
+	}
+	d.forget(j)
+}
+
+func (d *Dispatcher) answer(j *job, w waiter, a Answer) {
+	d.cells[j.Cell].waiting--
+	d.stats.Waiting--
+	a.Trace = d.trace(j, w)
+	w.caller.Answer(a)
+}
+
+func (d *Dispatcher) forget(j *job) {
+	j.place = nil
+	d.cells[j.Cell].jobs.remove(j)
+	for _, a := range j.open {
+		delete(d.attempts, a.id)
+	}
+	if j.held && j.Keyed {
+		if key := keyOf(j.Request); d.mergeable[key] == j {
+			delete(d.mergeable, key)
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package route
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+const (
+	// The gap between probes of a silent store doubles between these.
+	firstProbeGap = 100 * time.Millisecond
+	maxProbeGap   = 800 * time.Millisecond
+	// busyPatience is the wait before each probe of a store that seems overloaded, not unreachable.
+	busyPatience = 2 * time.Second
+)
+
+// probeCells is what a probe asks about: any one cell makes a short answer.
+var probeCells = []cell.ID{0}
+
+// stores is the way of a site's routers, and of gateways that have none: straight
+// to each store, or round a cut through one or two others.
+type stores struct {
+	*uplink
+	sources        sources
+	pendingQueries pendingQueries
+	sites          [cell.Sites]siteState
+	// detourOver has, for each site, the one through which it was last tried. The last is for unlisted stores.
+	detourOver [cell.Sites + 1]cell.Site
+	watch      watch
+	// warmBy is when the node is ready even without its connections, or never while it is out of reach.
+	warmBy time.Duration
+}
+
+// silence is what the direct way knows of a store's answering.
+type silence struct {
+	// heard is when the last message came by the path in use. missed is when the first unanswered request
+	// since then was sent, or zero. It outlives that request.
+	heard, missed time.Duration
+	// probes counts the probes since heard, and probeAt is when the next may go,
+	// or never while it waits for its turn. probed is when the last one went.
+	probes          int
+	probeAt, probed time.Duration
+}
+
+// followStores keeps what is known of the paths, if the node had no routers before either.
+func followStores(u *uplink) *stores {
+	s, ok := u.way.(*stores)
+	if !ok {
+		s = &stores{uplink: u, warmBy: never, pendingQueries: pendingQueries{asks: allowance{gap: askGap}, probes: allowance{gap: probeGap}}}
+		for _, l := range u.links {
+			l.addr, l.silence = msg.To(l.store), silence{}
+		}
+	}
+	for i := range s.sites {
+		s.sites[i].stores = nil
+	}
+	for _, n := range u.layout.Topology.Stores() {
+		s.sites[n.Site].stores = append(s.sites[n.Site].stores, n.ID)
+	}
+	for i := range s.sites {
+		s.drawContact(&s.sites[i])
+	}
+	s.sources.own = s.drawSource(u.layout.Site)
+	return s
+}
+
+func (s *stores) pulse() {
+	s.chooseSources()
+	s.confirm()
+	s.checkSites()
+	s.refreshForSenders()
+}
+
+func (s *stores) tick() {
+	s.tickWatch()
+	s.tickAsks()
+	s.tickProbes()
+}
+
+func (s *stores) sent(_ *link, fresh bool) {
+	if fresh {
+		s.pendingQueries.asks.earn()
+		s.pendingQueries.probes.earn()
+	}
+}
+
+func (s *stores) overdue(l *link, since time.Duration) (silent bool) {
+	since = max(l.heard, since)
+	silent = s.now-since >= s.patience(l)
+	if silent {
+		s.probe(l, since)
+	}
+	return silent
+}
+
+func (s *stores) disconnected(store cell.NodeID) {
+	if l := s.links[store]; l != nil && l.addr.Via == 0 {
+		s.owner.abandon(store)
+	}
+}
+
+// heard notes a sign of life. A shorter path is taken whenever it answers,
+// and any other only while the one in use is silent.
+func (s *stores) heard(from msg.Addr) {
+	if from.Node.Role() != cell.RoleStore {
+		return
+	}
+	l := s.link(from.Node)
+	s.heardSite(l, from)
+	old, silent, moved := l.addr, l.probes > 0, from != l.addr
+	if moved && !silent && relays(from) >= relays(old) {
+		return
+	}
+	l.addr, l.heard, l.missed, l.probes, l.probeAt = from, s.now, 0, 0, 0
+	if !moved || !silent {
+		return
+	}
+	s.owner.abandon(from.Node)
+	if from.Via == 0 || l.site == cell.Sites {
+		return
+	}
+	s.stats.Detours++
+	// A cut is usually of a whole link between sites, so the store's quiet neighbours follow it.
+	for _, store := range s.sites[l.site].stores {
+		if n := s.link(store); n.addr.Via == old.Via && n.addr.Far == old.Far && s.now-n.heard > siteDoubt {
+			n.addr.Via, n.addr.Far = from.Via, from.Far
+			s.owner.abandon(store)
+		}
+	}
+}
+
+func relays(path msg.Addr) int { return int(min(path.Via, 1) + min(path.Far, 1)) }
+
+// tryPaths asks a silent store directly, and by the next of the detours that may
+// lead to it: the way to another site that answers, and one step on from there.
+func (s *stores) tryPaths(l *link) {
+	store := l.store
+	s.query(msg.To(store), probeCells)
+	l.probes++
+	for range cell.Sites {
+		site := &s.detourOver[l.site]
+		*site = (*site + 1) % cell.Sites
+		if *site == l.site || !s.reachesAbroad(*site) {
+			continue
+		}
+		switch relay := s.link(s.sites[*site].contact).addr; {
+		case relay.Via == 0:
+			s.query(msg.Addr{Node: store, Via: relay.Node}, probeCells)
+			return
+		case relay.Far == 0 && s.link(relay.Via).site != l.site:
+			s.query(msg.Addr{Node: store, Via: relay.Via, Far: relay.Node}, probeCells)
+			return
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/admission"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// A refused job that stays on the same route pauses before its next attempt.
+const (
+	firstPause = 40 * time.Millisecond
+	maxPause   = 800 * time.Millisecond
+)
+
+func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
+	j := d.attempts[m.ID]
+	if j == nil {
+		d.hearPair(m)
+		d.answeredLate(m)
+		return
+	}
+	i := slices.IndexFunc(j.open, func(a attempt) bool { return a.id == m.ID })
+	a := j.open[i]
+	if a.hop != from {
+		return
+	}
+
+	wasCurrent := a.id == j.current.id
+	if m.Status == msg.Queued {
+		j.resendFrom = d.now + admission.LongestBurst + minResendAfter
+		return
+	}
+	defer d.answered(d.link(a.store), m)
+	if wasCurrent {
+		j.current = attempt{}
+	}
+	delete(d.attempts, a.id)
+	if refusal(m.Status) || m.Status == msg.Done {
+		j.open = slices.Delete(j.open, i, i+1)
+	} else {
+		j.open[i].sealed = true
+	}
+
+	switch {
+	case m.Status == msg.Done:
+		if wasCurrent && !j.held {
+			d.noteLatency(d.link(a.store), d.now-j.since)
+		}
+		d.onResult(j, a, m.Body)
+	case d.outlived(j.Request) && !j.inDoubt():
+		d.finish(j, d.refuse(j, StaleEpoch))
+	case j.verdict != nil:
+		d.conclude(j, *j.verdict)
+	case wasCurrent:
+		d.onSetback(j, a, m.Status)
+	}
+}
+
+// answeredLate returns the credit of an attempt whose job has ended.
+func (d *Dispatcher) answeredLate(m *msg.Reply) {
+	if home := d.routes[m.Cell].Home; home != 0 && m.Status != msg.Queued {
+		d.answered(d.link(home), m)
+	}
+}
+
+// refusal lists the statuses that mean "not appended". Any other leaves doubt.
+func refusal(s msg.Status) bool {
+	return s == msg.Stale || s == msg.Behind || s == msg.Unavailable || s == msg.Overloaded
+}
+
+func (d *Dispatcher) onResult(j *job, a attempt, body []byte) {
+	answer := Answer{Outcome: Served, Epoch: a.epoch, Store: a.store, Body: body}
+	lasting := !j.Write || d.cfg.Lasting(body)
+	if j.inquires(a) {
+		if original, ok := j.doubted(); ok && lasting {
+			answer.Epoch, answer.Store = original.epoch, original.store
+		} else {
+			answer = d.refuse(j, StaleEpoch)
+		}
+	}
+	if lasting {
+		d.finish(j, answer)
+		return
+	}
+	// This result, such as "no such account", was not recorded under the key, so other attempts may still
+	// matter. One of an earlier epoch does not: either it is earlier in the log, and this result would have
+	// been its replay, or the fence will refuse it. One of the same epoch may still be on its way.
+	j.open = slices.DeleteFunc(j.open, func(o attempt) bool {
+		if o.epoch < a.epoch && o.id != j.current.id {
+			delete(d.attempts, o.id)
+			return true
+		}
+		return false
+	})
+	switch {
+	case j.inFlight():
+		// The newer attempt decides.
+	case a.id <= j.mergedAfter:
+		// The result may have stopped being true before the newest caller came.
+		d.retry(j)
+	default:
+		d.conclude(j, answer)
+	}
+}
+
+// onSetback handles the failure of the attempt that a job was waiting for.
+func (d *Dispatcher) onSetback(j *job, a attempt, status msg.Status) {
+	j.refusal = Unavailable
+	if status == msg.Overloaded {
+		j.refusal = Overloaded
+	}
+	store, epoch := target(d.routes[j.Cell])
+	switch {
+	case status == msg.Overloaded && !j.held && !j.inDoubt():
+		// Retrying would turn overload into a storm. A request that was held through a move is retried, since the
+		// burst that a move releases is short.
+		d.conclude(j, d.refuse(j, Overloaded))
+	case store != a.store || epoch != a.epoch:
+		d.retry(j)
+	default:
+		if status != msg.Overloaded {
+			d.markHeld(j)
+			d.way.ask(j.Cell)
+		}
+		d.sleep(j, d.jitter(backoff(firstPause, j.setbacks, maxPause)))
+		j.setbacks++
+	}
+}

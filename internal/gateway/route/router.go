@@ -1,0 +1,210 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/admission"
+	"github.com/ferrowise/cellgate/internal/controller/fanout"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+const (
+	// maxForwarded bounds a router's unanswered attempts: 5 s of them, at 50,000 a second.
+	maxForwarded = 1 << 18
+	// maxQueued bounds those that wait for one store's window.
+	maxQueued = 1 << 15
+	// replyGrace is how long after its caller's time an attempt's reply is still passed back.
+	replyGrace = time.Second
+	// maxQuietStart is how long a starting router may leave subscriptions unanswered while it connects to its
+	// next hops.
+	maxQuietStart = 2 * time.Second
+)
+
+// forwarded is an attempt that a router has passed on.
+type forwarded struct {
+	// id is its name on the next link, or zero once it has ended.
+	id uint64
+	// from and theirID say whose it is.
+	from    msg.Addr
+	theirID uint64
+
+	cell          cell.ID
+	epoch         cell.Epoch
+	link          *link
+	hop           cell.NodeID
+	sent, expires time.Duration
+}
+
+// Router passes gateways' attempts on towards the stores, and the replies and routes back.
+// It forwards an attempt at most once, unchanged but for its id. It is not safe for
+// concurrent use. After any call the driver soon calls Flush, and arranges for Tick to be called at Due.
+type Router struct {
+	uplink
+	byID map[uint64]*forwarded
+	// inOrder has the same attempts, oldest first, and some that have ended.
+	inOrder  []*forwarded
+	reviewAt time.Duration
+
+	// granters size the senders' windows, one granter for each store. owing has those with credit to send at
+	// the next Flush.
+	granters map[cell.NodeID]*admission.Granter
+	owing    []*admission.Granter
+
+	senders fanout.Set
+	// changed has the routes not yet pushed to the senders. said is the reachability that they were last told.
+	changed []cell.Route
+	said    msg.Reach
+	// quietUntil is when it starts to answer subscriptions, unless it is ready sooner.
+	// Senders would otherwise leave a working stand-in for it.
+	quietUntil time.Duration
+}
+
+// NewRouter returns a Router that knows no routes. Its first Tick is due at once.
+func NewRouter(now time.Duration, layout Layout, net Network) *Router {
+	r := &Router{byID: map[uint64]*forwarded{}, granters: map[cell.NodeID]*admission.Granter{}, said: msg.Unready, quietUntil: now + maxQuietStart}
+	r.start(now, layout, net, r)
+	return r
+}
+
+// Receive takes a message from a sender, or from further up.
+func (r *Router) Receive(now time.Duration, from msg.Addr, m msg.Message) {
+	r.wake(now)
+	switch m := m.(type) {
+	case *msg.Request:
+		r.onRequest(from, m)
+	case *msg.Subscribe:
+		r.senders.Subscribe(now, from, m)
+		r.publish()
+	case *msg.Credit:
+		r.hear(now, from, m, nil)
+	case *msg.Routes:
+		r.hear(now, from, m, nil)
+		r.publish()
+	case *msg.Reply:
+		r.hear(now, from, m, r.onReply)
+		if len(r.changed) > 0 {
+			r.publish()
+		}
+	}
+}
+
+func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
+	f := r.byID[m.ID]
+	if f == nil || f.hop != from {
+		return
+	}
+	switch m.Status {
+	case msg.Done:
+		r.noteLatency(f.link, min(r.now-f.sent, maxPatience))
+	case msg.Unavailable, msg.Behind, msg.Unknown:
+		r.way.ask(f.cell) // That store may be as far behind as this router's source of routes.
+	}
+	back := *m
+	back.ID = f.theirID
+	r.net.Send(f.from, &back)
+	if m.Status != msg.Queued {
+		r.end(f)
+		r.answered(f.link, m)
+	}
+}
+
+func (r *Router) end(f *forwarded) {
+	delete(r.byID, f.id)
+	f.id = 0
+	r.stats.Waiting--
+}
+
+// abandon answers every attempt forwarded to a failed hop with Unknown. It must not refuse them: the store
+// may have applied any.
+func (r *Router) abandon(hop cell.NodeID) {
+	for _, f := range r.inOrder {
+		if f.id != 0 && f.hop == hop {
+			r.stats.Lost++
+			r.end(f)
+			r.net.Send(f.from, &msg.Reply{ID: f.theirID, Cell: f.cell, Status: msg.Unknown})
+		}
+	}
+}
+
+func (r *Router) rerouted(id cell.ID) { r.changed = append(r.changed, r.routes[id]) }
+
+func (r *Router) gateways() msg.RouteCoverage { return r.senders.RouteCoverage() }
+
+// Tick does the work that waits for a time. Calling it early is harmless.
+func (r *Router) Tick(now time.Duration) {
+	r.wake(now)
+	r.tick(now, r.review)
+	r.publish()
+}
+
+// review asks for newer routes: of cells with overdue attempts, and of cells that were last known to be
+// moving.
+func (r *Router) review() {
+	if r.now >= r.reviewAt {
+		r.reviewAt = r.now + firstProbeGap
+		r.senders.Expire(r.now, r.net.Connected)
+		r.inOrder = slices.DeleteFunc(r.inOrder, func(f *forwarded) bool {
+			r.chase(f)
+			return f.id == 0
+		})
+		for i := range r.routes {
+			if route := &r.routes[i]; route.Epoch != 0 && !route.State.Active() {
+				r.way.ask(route.Cell)
+			}
+		}
+	}
+	if len(r.inOrder) > 0 {
+		r.wakeAt(r.reviewAt)
+	}
+}
+
+func (r *Router) chase(f *forwarded) {
+	switch {
+	case f.id == 0:
+	case r.now >= f.expires:
+		r.end(f)
+	case r.now-f.sent >= minPatience && f.epoch >= r.routes[f.cell].Epoch && r.way.overdue(f.link, f.sent):
+		r.way.ask(f.cell)
+	}
+}
+
+// publish pushes what has changed to the senders, and answers their subscriptions.
+func (r *Router) publish() {
+	reach := r.way.reach()
+	if reach == msg.Ready {
+		r.quietUntil = min(r.quietUntil, r.now)
+	}
+	if r.now < r.quietUntil {
+		r.wakeAt(r.quietUntil)
+		return
+	}
+	if len(r.changed) > cell.Count {
+		r.changed = r.table()
+	}
+	tell := func(to []msg.Addr, routes []cell.Route) {
+		m := &msg.Routes{Routes: routes, Reach: reach}
+		for _, addr := range to {
+			r.net.Send(addr, m)
+		}
+	}
+	if len(r.changed) > 0 || reach != r.said {
+		tell(r.senders.Push(r.now, r.epochSum), r.changed)
+		r.changed, r.said = nil, reach
+	}
+	for {
+		level, differing := r.senders.Due()
+		if len(level)+len(differing) == 0 {
+			return
+		}
+		tell(level, nil)
+		if len(differing) > 0 {
+			tell(differing, r.table())
+		}
+	}
+}
+
+func (r *Router) table() []cell.Route {
+	return slices.DeleteFunc(slices.Clone(r.routes[:]), func(route cell.Route) bool { return route.Epoch == 0 })
+}

@@ -1,0 +1,257 @@
+package route
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+const (
+	// A router that has been sent something and stays silent is asked for a sign of
+	// life after each pingGap, and given up when maxPings have gone unanswered. Routers
+	// stand in the node's own site, and answer at once however slow the stores are.
+	pingGap  = 120 * time.Millisecond
+	maxPings = 2
+	// hostRouterGrace is how long a starting gateway waits for its host's router
+	// before it turns to the site's.
+	hostRouterGrace = time.Second
+)
+
+// hop is a router that a node may send to.
+type hop struct {
+	id cell.NodeID
+	// up says that it has answered, and has not been given up since. reach is what it last said of its own way
+	// to the stores.
+	up    bool
+	reach msg.Reach
+	// pingAt is when to ping it, or never if no answer is outstanding.
+	pingAt time.Duration
+	pings  int
+	timing timing
+}
+
+// rank orders routers from least to most useful. One that is cut off ranks above a dead one, since it can
+// tell senders of the cut.
+func (h *hop) rank() int {
+	if !h.up {
+		return -1
+	}
+	return int(h.reach)
+}
+
+// routers is the way through routers. The site's are divided by store, so each
+// store has one busy link from each site. Any of them can carry any store, and so
+// stand in for another.
+type routers struct {
+	*uplink
+	// host is nil if the node has no router on its host.
+	host *hop
+	site []*hop
+	// inUse are those that carry requests now: the host's alone, or the best of the site's.
+	inUse []*hop
+	// counter is the one that is asked to count this node's gateways, and takes its reports.
+	counter *hop
+	// fallbackAt is the earliest time at which the site's routers are called.
+	fallbackAt time.Duration
+}
+
+// followRouters keeps what is known of the routers that remain in the layout.
+func followRouters(u *uplink) *routers {
+	r := &routers{uplink: u, fallbackAt: u.now}
+	old, _ := u.way.(*routers)
+	keep := func(id cell.NodeID) *hop {
+		if old != nil && old.find(id) != nil {
+			return old.find(id)
+		}
+		return &hop{id: id, pingAt: never}
+	}
+	for _, id := range u.layout.SiteRouters {
+		r.site = append(r.site, keep(id))
+	}
+	if id := u.layout.HostRouter; id != 0 {
+		r.host = keep(id)
+		if !r.host.up && old == nil {
+			r.fallbackAt += hostRouterGrace
+		}
+	}
+	r.divide()
+	return r
+}
+
+func (r *routers) find(id cell.NodeID) *hop {
+	if r.host != nil && r.host.id == id {
+		return r.host
+	}
+	for _, h := range r.site {
+		if h.id == id {
+			return h
+		}
+	}
+	return nil
+}
+
+// divide chooses the routers to use, and gives each its stores. Those of one site are
+// dealt out in turn, so that the loss of a site leaves the shares even.
+func (r *routers) divide() {
+	best := slices.MaxFunc(r.site, func(a, b *hop) int { return cmp.Compare(a.rank(), b.rank()) })
+	r.inUse = slices.DeleteFunc(slices.Clone(r.site), func(h *hop) bool { return !h.up || h.rank() < best.rank() })
+	if r.host != nil && r.host.up {
+		r.inUse = []*hop{r.host}
+	}
+	if len(r.inUse) == 0 {
+		r.counter = nil
+	} else if !slices.Contains(r.inUse, r.counter) {
+		r.counter = r.inUse[r.rand.IntN(len(r.inUse))]
+	}
+	for _, l := range r.links {
+		l.addr = r.shareOf(int(l.store)) // For those that the topology does not list.
+	}
+	stores := slices.SortedStableFunc(slices.Values(r.layout.Topology.Stores()), func(a, b cell.Node) int { return cmp.Compare(a.Site, b.Site) })
+	for i, n := range stores {
+		r.links[n.ID].addr = r.shareOf(i)
+	}
+}
+
+// shareOf returns the router of the i-th store. A missing one's stores are spread over the rest.
+func (r *routers) shareOf(i int) msg.Addr {
+	switch own := r.site[i%len(r.site)]; {
+	case slices.Contains(r.inUse, own):
+		return msg.To(own.id)
+	case len(r.inUse) > 0:
+		return msg.To(r.inUse[i/len(r.site)%len(r.inUse)].id)
+	}
+	return msg.Addr{}
+}
+
+func (r *routers) heard(from msg.Addr) {
+	if h := r.find(from.Node); h != nil {
+		h.pingAt, h.pings = never, 0
+	}
+}
+
+func (r *routers) heardRoutes(from cell.NodeID, m *msg.Routes) {
+	h := r.find(from)
+	if h == nil {
+		return
+	}
+	h.timing.answered(r.now)
+	if !h.up || h.reach != m.Reach {
+		h.up, h.reach = true, m.Reach
+		r.divide()
+	}
+	if h == r.host {
+		for _, other := range r.site {
+			other.up, other.pingAt = false, never // They are not called any more.
+		}
+	}
+	if r.confirmAt != never {
+		r.confirm() // At once, since waking again later would cost as much as the push did.
+	}
+}
+
+func (r *routers) sent(l *link, _ bool) { r.await(r.find(l.addr.Node)) }
+
+func (r *routers) await(h *hop) {
+	if h.pingAt == never {
+		h.pingAt = r.now + pingGap
+		r.wakeAt(h.pingAt)
+	}
+}
+
+// overdue and ask do nothing. The site's router sees the same attempt go unanswered, and refreshes its
+// routes at each pulse.
+func (r *routers) overdue(*link, time.Duration) bool { return false }
+func (r *routers) ask(cell.ID)                       {}
+
+func (r *routers) disconnected(id cell.NodeID) {
+	if h := r.find(id); h != nil {
+		r.giveUp(h)
+	}
+}
+
+func (r *routers) giveUp(h *hop) {
+	h.pingAt, h.pings = never, 0
+	if !h.up {
+		return
+	}
+	r.stats.Detours++
+	h.up = false
+	r.divide()
+	r.owner.abandon(h.id)
+	r.pulseAt, r.pulsePeriod = r.now, firstPulse
+	r.wakeAt(r.now)
+}
+
+func (r *routers) subscribe(h *hop) { r.net.Send(msg.To(h.id), r.subscription(h == r.counter)) }
+
+func (r *routers) confirm() {
+	r.confirmAt = never
+	if r.counter != nil {
+		r.subscribe(r.counter)
+	}
+}
+
+// pulse subscribes to every router that is or might come into use, so the first
+// of them to learn a route brings it, and a dead one is found before it is needed.
+func (r *routers) pulse() {
+	r.confirmAt = never
+	if r.host != nil {
+		r.subscribe(r.host)
+		r.await(r.host)
+	}
+	if r.now >= r.fallbackAt && (r.host == nil || !r.host.up) {
+		r.callSite()
+	}
+}
+
+func (r *routers) callSite() {
+	for _, h := range r.site {
+		r.subscribe(h)
+		r.await(h)
+	}
+}
+
+func (r *routers) tick() {
+	if r.host != nil {
+		r.check(r.host)
+	}
+	for _, h := range r.site {
+		r.check(h)
+	}
+}
+
+// check gives a router up after a number of pings, not after a time. So a process that was itself paused
+// does not take a live router for dead.
+func (r *routers) check(h *hop) {
+	switch {
+	case r.now < h.pingAt:
+	case h.pings == maxPings:
+		r.giveUp(h)
+	default:
+		h.pings, h.pingAt = h.pings+1, r.now+pingGap
+		r.subscribe(h)
+		if h == r.host && h.up && h.pings == maxPings {
+			r.callSite() // So that the connections are made by the time it is given up.
+		}
+	}
+	r.wakeAt(h.pingAt)
+}
+
+func (r *routers) cutOff() bool { return r.reach() == msg.CutOff }
+
+func (r *routers) reach() msg.Reach {
+	if len(r.inUse) == 0 {
+		return msg.Unready
+	}
+	return r.inUse[0].reach
+}
+
+func (r *routers) collector() cell.NodeID {
+	if r.counter == nil {
+		return 0
+	}
+	return r.counter.id
+}

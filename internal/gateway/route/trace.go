@@ -1,0 +1,46 @@
+package route
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// Trace says where a request's time went. No decision rests on it.
+type Trace struct {
+	// Store is that of the last attempt, or else the cell's home. Hop is the store
+	// or the router to which that attempt was sent.
+	Store, Hop cell.NodeID
+	Attempts   int32
+	// Held says that the request met a switch, and Queued that it waited for a window.
+	Held, Queued bool
+	// Unsent is the time before the first attempt, Earlier that from the first to
+	// the last, and Last that from the last to the answer.
+	Unsent, Earlier, Last time.Duration
+}
+
+// sends is what a job keeps for its Trace.
+type sends struct {
+	first, last time.Duration
+	store, hop  cell.NodeID
+	count       int32
+	queued      bool
+}
+
+func (s *sends) note(now time.Duration, a attempt) {
+	s.count++
+	if s.count == 1 {
+		s.first = now
+	}
+	s.last, s.store, s.hop = now, a.store, a.hop
+}
+
+// trace counts from the caller's own arrival, which is later than the job's if it has joined one.
+func (d *Dispatcher) trace(j *job, w waiter) Trace {
+	s := j.sends
+	if s.count == 0 {
+		s.first, s.last, s.store = d.now, d.now, d.routes[j.Cell].Home
+	}
+	first, last := max(s.first, w.arrived), max(s.last, w.arrived)
+	return Trace{s.store, s.hop, s.count, j.held, s.queued, first - w.arrived, last - first, d.now - last}
+}

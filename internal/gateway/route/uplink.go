@@ -1,0 +1,275 @@
+package route
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+const (
+	// sweepGap is the least time between two ticks, so that a busy node looks
+	// over its requests some tens of times a second and needs no timer for each.
+	sweepGap = 20 * time.Millisecond
+	// The pulse is the periodic work of an idle node: it renews its subscription to routes, and checks whom it
+	// can reach. The period starts at firstPulse, as the first messages may find no connection, and doubles up
+	// to pulsePeriod.
+	firstPulse  = 200 * time.Millisecond
+	pulsePeriod = 900 * time.Millisecond
+	// never is later than any time.
+	never = time.Duration(1<<63 - 1)
+)
+
+// Layout is a node's place in its cluster.
+type Layout struct {
+	Topology *cell.Topology
+	Site     cell.Site
+	// SiteRouters are the routers through which the node sends. With none, it sends to the stores.
+	SiteRouters []cell.NodeID
+	// HostRouter, if not zero, is used in their place for as long as it answers.
+	HostRouter cell.NodeID
+	// Callers is how many nodes of the site share the same next hops. The fewer they are, the larger each
+	// one's first window, and the more often each may probe other sites.
+	Callers int
+}
+
+// Network is what an uplink needs from its driver.
+type Network struct {
+	// Seed must differ between the lives of a node: attempts are numbered
+	// from it, and a late reply must not meet a new attempt of the same number.
+	Seed uint64
+	// Send sends a message, or loses it. It must not call the core.
+	Send func(to msg.Addr, m msg.Message)
+	// Connected, if set, reports whether there is a connection to a node.
+	Connected func(cell.NodeID) bool
+	// Learned, if set, is given the sum of the cells' epochs after each message
+	// that raises it. It must not call the core.
+	Learned func(epochSum uint64)
+}
+
+// Stats counts what a gateway or a router has done.
+type Stats struct {
+	// Waiting is the number of callers at present, or of a router's unanswered attempts.
+	Waiting int
+	// Attempts were sent: Resent of them after a first, and Early of them to a
+	// home whose epoch had not yet opened.
+	Attempts, Resent, Early uint64
+	// Held requests waited for a switch, and Merged ones joined such a request.
+	Held, Merged uint64
+	// Queued requests waited for a window, and Shed ones were refused there. Full counts the refusals by Limits.
+	Queued, Shed, Full uint64
+	// Queries is the RouteQuery messages sent.
+	Queries uint64
+	// Detours is how often a store had to be reached through another, or a router replaced.
+	Detours uint64
+	// Redirected attempts were refused by a router for their old epoch. Lost ones
+	// it had forwarded to a next hop that then failed.
+	Redirected, Lost uint64
+}
+
+// owner is the Dispatcher or the Router whose uplink it is.
+type owner interface {
+	// rerouted says that a cell has a new route.
+	rerouted(cell.ID)
+	// abandon says that attempts sent to a store or a router will probably get no reply.
+	abandon(hop cell.NodeID)
+	// gateways says how current the gateways are that this node stands for.
+	gateways() msg.RouteCoverage
+}
+
+// way is how a node reaches the stores: directly (stores) or through routers (routers). It chooses the
+// address in each link.
+type way interface {
+	// heard notes any message, and heardRoutes one with routes, once they are learnt.
+	heard(from msg.Addr)
+	heardRoutes(from cell.NodeID, m *msg.Routes)
+	// sent notes an attempt. fresh is false for a retry.
+	//
+	// overdue notes that an attempt sent at since has had no reply. It reports whether the store has sent
+	// nothing at all lately, in which case a retry would only be one more attempt of unknown outcome.
+	sent(l *link, fresh bool)
+	overdue(l *link, since time.Duration) (silent bool)
+	// disconnected notes that a connection has closed.
+	disconnected(cell.NodeID)
+	// ask says that a cell may have a route which no push has brought.
+	ask(cell.ID)
+	// confirm tells the source of routes what has been learnt.
+	confirm()
+	pulse()
+	tick()
+	// cutOff is reach() == msg.CutOff, and cheap enough for each request.
+	cutOff() bool
+	reach() msg.Reach
+	// collector is the node that takes reports of traffic, or zero.
+	collector() cell.NodeID
+}
+
+// uplink is what gateways and routers share: the routes, and the way to the stores.
+type uplink struct {
+	layout Layout
+	net    Network
+	owner  owner
+	way    way
+	rand   *rand.Rand
+	stats  Stats
+	// now is the time of the call in progress.
+	now time.Duration
+	// due is when the earliest timed work is due. Due delays it to keep ticks sweepGap apart.
+	due, lastTick time.Duration
+
+	routes [cell.Count]cell.Route
+	// askAt is when a store may next be asked about each cell.
+	askAt [cell.Count]time.Duration
+	// epochSum adds up the cells' epochs. It tells a source how current the table is.
+	epochSum uint64
+	// confirmAt is when to tell the source of a change, and pulseAt when the next pulse is.
+	confirmAt, pulseAt, pulsePeriod time.Duration
+
+	lastAttempt uint64
+	links       map[cell.NodeID]*link
+	// latency is smoothed over all the links.
+	latency time.Duration
+	// backlog has the links whose queues may not be empty.
+	backlog []*link
+	// origin starts the clock that requests carry. It is random, so that a store can tell a restart from a delay.
+	origin uint32
+}
+
+func (u *uplink) start(now time.Duration, layout Layout, net Network, o owner) {
+	*u = uplink{
+		net: net, owner: o, rand: rand.New(rand.NewPCG(net.Seed, 0)), links: map[cell.NodeID]*link{},
+		now: now, due: now, lastTick: now - sweepGap, confirmAt: never, pulseAt: now, pulsePeriod: firstPulse,
+	}
+	u.lastAttempt = u.rand.Uint64() >> 16
+	u.origin = uint32(u.lastAttempt)
+	u.SetLayout(layout)
+}
+
+// SetLayout follows a new configuration. Attempts that are on their way are still answered.
+func (u *uplink) SetLayout(layout Layout) {
+	u.layout = layout
+	for _, n := range layout.Topology.Stores() {
+		u.link(n.ID).site = n.Site
+	}
+	if len(layout.SiteRouters) > 0 {
+		u.way = followRouters(u)
+	} else {
+		u.way = followStores(u)
+	}
+	u.pulseAt = min(u.pulseAt, u.now)
+	u.wakeAt(u.pulseAt)
+}
+
+// Due is when Tick should next be called. It may have passed.
+func (u *uplink) Due() time.Duration { return max(u.due, u.lastTick+sweepGap) }
+
+// Route returns the newest route known for a cell. Its Epoch is zero if none is.
+func (u *uplink) Route(id cell.ID) cell.Route { return u.routes[id] }
+
+// Stats returns the counts so far.
+func (u *uplink) Stats() Stats { return u.stats }
+
+// Ready reports whether requests should come here.
+func (u *uplink) Ready() bool { return u.way.reach() == msg.Ready }
+
+// Collector returns the node to which reports of traffic go, or zero if none answers.
+func (u *uplink) Collector() cell.NodeID { return u.way.collector() }
+
+// Disconnected says that the connection to a store or a router has closed.
+func (u *uplink) Disconnected(now time.Duration, node cell.NodeID) {
+	u.now = now
+	u.resetWindows(node)
+	u.way.disconnected(node)
+}
+
+// hear takes a message from further up. It calls onReply for a Reply, once its route is learnt.
+func (u *uplink) hear(now time.Duration, from msg.Addr, m msg.Message, onReply func(cell.NodeID, *msg.Reply)) {
+	u.now = now
+	known := u.epochSum
+	switch m := m.(type) {
+	case *msg.Routes:
+		for _, route := range m.Routes {
+			u.learn(route)
+		}
+		u.way.heardRoutes(from.Node, m)
+	case *msg.Credit:
+		u.hearCredit(from, m)
+	case *msg.Reply:
+		if m.Route != nil {
+			u.learn(*m.Route)
+		}
+		onReply(from.Node, m)
+	}
+	u.wakeAt(u.confirmAt)
+	if u.epochSum != known && u.net.Learned != nil {
+		u.net.Learned(u.epochSum)
+	}
+	// Last, so that a change of path does not resend what was just answered.
+	u.way.heard(from)
+}
+
+// learn keeps a route if it is the newest, whoever brought it.
+func (u *uplink) learn(route cell.Route) {
+	known := &u.routes[route.Cell]
+	if route.Epoch <= known.Epoch {
+		return
+	}
+	u.epochSum += uint64(route.Epoch - known.Epoch)
+	*known = route
+	u.askAt[route.Cell] = u.now + askEvery
+	u.confirmAt = min(u.confirmAt, u.now+sweepGap)
+	u.owner.rerouted(route.Cell)
+}
+
+// subscription is the message that asks a source for routes. If counts is set it carries this node's count
+// of gateways, which must go to one source only, or status would count them twice.
+func (u *uplink) subscription(counts bool) *msg.Subscribe {
+	m := &msg.Subscribe{Sum: u.epochSum}
+	if counts {
+		m.Gateways = u.owner.gateways()
+	}
+	return m
+}
+
+// forward sends an attempt on a link that is open, and returns its new id.
+func (u *uplink) forward(l *link, m *msg.Request, fresh bool) uint64 {
+	u.lastAttempt++
+	u.stats.Attempts++
+	m.ID, m.Sent, m.WantsCredit = u.lastAttempt, u.origin+uint32(u.now.Milliseconds()), false
+	if u.windowed(l) {
+		l.window.Send(u.now, m)
+	}
+	u.way.sent(l, fresh)
+	u.net.Send(l.addr, m)
+	return m.ID
+}
+
+// tick has the owner review what it holds, and then does the uplink's own timed work.
+func (u *uplink) tick(now time.Duration, review func()) {
+	u.now, u.lastTick, u.due = now, now, never
+	review()
+	u.tickQueues()
+	switch {
+	case now >= u.pulseAt:
+		u.way.pulse()
+		u.pulseAt = now + u.pulsePeriod - u.pulsePeriod/8 + u.jitter(u.pulsePeriod/8)
+		u.pulsePeriod = min(2*u.pulsePeriod, pulsePeriod)
+	case now >= u.confirmAt:
+		u.way.confirm()
+	}
+	u.way.tick()
+	u.wakeAt(min(u.pulseAt, u.confirmAt))
+}
+
+func (u *uplink) wakeAt(t time.Duration) { u.due = min(u.due, t) }
+
+// jitter spreads d by a quarter each way, so that nodes fall out of step.
+func (u *uplink) jitter(d time.Duration) time.Duration {
+	return d - d/4 + time.Duration(u.rand.Int64N(int64(d/2)))
+}
+
+// backoff doubles first n times, up to limit.
+func backoff(first time.Duration, n int, limit time.Duration) time.Duration {
+	return min(first<<min(n, 16), limit)
+}

@@ -1,0 +1,103 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
+)
+
+// Load reads and checks a cluster.yaml. An error names the line and the cause.
+// It reads no other file, so it works on a machine that holds no secret.
+func Load(path string) (*Cluster, error) {
+	src, err := readSource(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseCluster(src)
+}
+
+func parseCluster(src *source) (*Cluster, error) {
+	c := new(Cluster)
+	// A later version's keys are unknown here, and its number says why.
+	if err := src.decode(c); err != nil && c.Version <= Version {
+		return nil, err
+	}
+	if c.Version == Version && !c.Complete {
+		return nil, fmt.Errorf("%s: the file is cut short: its last line should be %q; copy it again", src.path, lastLine)
+	}
+	if err := c.check(); err != nil {
+		return nil, src.locate(err)
+	}
+	dir, err := filepath.Abs(filepath.Dir(src.path))
+	if err != nil {
+		return nil, err
+	}
+	c.mapPaths(func(path string) string { return absolute(dir, path) })
+	c.index()
+	return c, nil
+}
+
+func absolute(dir, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(dir, path)
+}
+
+func (c *Cluster) mapPaths(change func(string) string) {
+	for i, n := range c.Nodes {
+		if n.DataDir != "" {
+			c.Nodes[i].DataDir = change(n.DataDir)
+		}
+	}
+	c.KeyDir = change(c.KeyDir)
+}
+
+const (
+	fileHeader = "# Written by `cellgate init`. Change the file of sites and run it again.\n"
+	// lastLine has no line end, so that the file needs every one of its bytes.
+	lastLine = "complete: true"
+)
+
+// Save checks the configuration and replaces the file at path with it. The file
+// may be in any folder: it still finds the same keys and data.
+func (c *Cluster) Save(path string) error {
+	if err := c.check(); err != nil {
+		return fmt.Errorf("save %s: %w", path, err)
+	}
+	text, err := c.encode(path)
+	if err := errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o755)); err != nil {
+		return fmt.Errorf("save %s: %w", path, err)
+	}
+	return atomicfile.Write(path, text, publicMode)
+}
+
+// encode returns the text of the configuration, for a file at path.
+func (c *Cluster) encode(path string) ([]byte, error) {
+	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	// Paths inside the cluster's folder are relative, so the folder can be copied.
+	portable := c.Clone()
+	portable.Complete = c.Version == Version
+	portable.mapPaths(func(path string) string {
+		inside, err1 := filepath.Rel(c.KeyDir, path)
+		relative, err2 := filepath.Rel(dir, path)
+		if errors.Join(err1, err2) == nil && filepath.IsLocal(inside) {
+			return relative
+		}
+		return path
+	})
+	text := bytes.NewBufferString(fileHeader)
+	encoder := yaml.NewEncoder(text)
+	encoder.SetIndent(2)
+	err = errors.Join(encoder.Encode(portable), encoder.Close())
+	return bytes.TrimSuffix(text.Bytes(), []byte("\n")), err
+}

@@ -1,0 +1,128 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/transport/pki"
+)
+
+// ServerName is a DNS name in each certificate of a role that serves HTTPS, and in
+// no other. A client that demands it, such as a load balancer, cannot be led to send
+// its token to a node of another role.
+func ServerName(role cell.Role) string { return string(role) + ".cellgate.internal" }
+
+// wanted is what one certificate must say.
+type wanted struct {
+	path       string
+	identity   pki.Identity
+	generation pki.Generation
+	hosts      []string
+}
+
+// wantedCertificates returns a certificate for each entry of Nodes.
+func (c *Cluster) wantedCertificates(publicNames []string) (all []wanted) {
+	holders := c.holders()
+	for _, n := range c.Nodes {
+		w := wanted{path: c.CertFile(n), identity: c.Identity(n), generation: holders[c.Identity(n)]}
+		if n.HTTP != "" { // One who serves no HTTPS must not pass for one who does.
+			w.hosts = []string{n.Host(), "localhost", "127.0.0.1", ServerName(n.Role)}
+		}
+		if n.Role == cell.RoleGateway {
+			w.hosts = append(w.hosts, publicNames...)
+		}
+		slices.Sort(w.hosts)
+		w.hosts = slices.Compact(w.hosts)
+		all = append(all, w)
+	}
+	return all
+}
+
+// isIssued reports whether the file has a fitting certificate from these authorities.
+func (w wanted) isIssued(trusted pki.Bundle) bool {
+	pair, err := pki.ReadPair(w.path)
+	if err != nil || pki.IdentityOf(pair.Cert) != w.identity || pki.GenerationOf(pair.Cert) != w.generation || trusted.Issuer(pair.Cert) == nil {
+		return false
+	}
+	return !slices.ContainsFunc(w.hosts, func(host string) bool { return pair.Cert.VerifyHostname(host) != nil })
+}
+
+func (p *Plan) planCertificates(publicNames []string, ch Changes) error {
+	var (
+		authority pki.Pair
+		trusted   pki.Bundle
+		err       error
+	)
+	if p.isFirst() {
+		authority, trusted, err = p.addAuthority(nil)
+	} else {
+		authority, trusted, err = p.Cluster.readAuthority()
+	}
+	if err != nil {
+		return err
+	}
+	all := p.Cluster.wantedCertificates(publicNames)
+	if ch.RetireCA {
+		if err := p.retireAuthorities(authority, trusted, all); err != nil {
+			return err
+		}
+		trusted = pki.Bundle{authority.Cert}
+	}
+	for _, w := range all {
+		if !ch.RenewCerts && w.isIssued(trusted) {
+			continue
+		}
+		pair, err := authority.Issue(w.identity, w.generation, w.hosts)
+		if err != nil {
+			return err
+		}
+		text, err := pair.PEM()
+		if err != nil {
+			return err
+		}
+		p.certificates = append(p.certificates, file{w.path, text, secretMode})
+	}
+	if ch.NewCA && !p.isFirst() {
+		_, _, err = p.addAuthority(trusted)
+	}
+	return err
+}
+
+func (c *Cluster) readAuthority() (pki.Pair, pki.Bundle, error) {
+	authority, err := pki.ReadPair(c.authorityFile())
+	if err != nil {
+		return pki.Pair{}, nil, fmt.Errorf("changing a cluster needs the folder that init first wrote, with its CA key: %w", err)
+	}
+	trusted, err := pki.ReadBundle(c.CAFile())
+	if err == nil && !slices.ContainsFunc(trusted, authority.Cert.Equal) {
+		err = fmt.Errorf("%s does not list the authority in %s", c.CAFile(), c.authorityFile())
+	}
+	return authority, trusted, err
+}
+
+// addAuthority has a new authority trusted before it can sign anything, so a
+// crash between the two writes leaves a cluster that works.
+func (p *Plan) addAuthority(trusted pki.Bundle) (pki.Pair, pki.Bundle, error) {
+	c := p.Cluster
+	authority, err := pki.NewAuthority(c.ID)
+	if err != nil {
+		return pki.Pair{}, nil, err
+	}
+	trusted = append(trusted, authority.Cert)
+	text, err := authority.PEM()
+	p.authorities = []file{{c.CAFile(), trusted.PEM(), publicMode}, {c.authorityFile(), text, secretMode}}
+	return authority, trusted, err
+}
+
+func (p *Plan) retireAuthorities(newest pki.Pair, trusted pki.Bundle, all []wanted) error {
+	remaining := pki.Bundle{newest.Cert}
+	for _, w := range all {
+		pair, err := pki.ReadPair(w.path)
+		if err == nil && trusted.Issuer(pair.Cert) != nil && remaining.Issuer(pair.Cert) == nil {
+			return fmt.Errorf("%s still rests on an old CA: renew the certificates and copy them to every machine first", w.path)
+		}
+	}
+	p.authorities = []file{{p.Cluster.CAFile(), remaining.PEM(), publicMode}}
+	return nil
+}

@@ -1,0 +1,126 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
+)
+
+const (
+	publicMode fs.FileMode = 0o644
+	secretMode fs.FileMode = 0o600
+	// parallelWrites lets the syncs of many small files share the disk's commits.
+	parallelWrites = 16
+)
+
+// Plan is one run of Init, worked out but not yet written.
+type Plan struct {
+	// Cluster is the configuration as it will be.
+	Cluster *Cluster
+
+	path string
+	old  *Cluster
+	// The files to write. Those of authorities depend on their order.
+	authorities, certificates, firstTokens, configuration, tokens []file
+	// endedTokens are files to delete, so that no later token of the name revives theirs.
+	endedTokens []string
+}
+
+type file struct {
+	path string
+	text []byte
+	mode fs.FileMode
+}
+
+func (p *Plan) isFirst() bool { return len(p.old.Nodes) == 0 }
+
+// batches orders the files so that a crash between any two leaves a cluster that works.
+// cluster.yaml never names a certificate, or a kind's first token, that is not there. A later
+// token's file follows it, or the next run would take the token for an overwritten one.
+func (p *Plan) batches() [][]file {
+	return append(slices.Collect(slices.Chunk(p.authorities, 1)), p.certificates, p.firstTokens, p.configuration, p.tokens)
+}
+
+// Apply writes the files, and returns the configuration.
+func (p *Plan) Apply() (*Cluster, error) {
+	dir := p.Cluster.KeyDir
+	if err := errors.Join(os.MkdirAll(filepath.Join(dir, certsDir), 0o755), os.MkdirAll(filepath.Join(dir, secretsDir), 0o700)); err != nil {
+		return nil, err
+	}
+	for _, path := range p.endedTokens {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	for _, batch := range p.batches() {
+		var group errgroup.Group
+		group.SetLimit(parallelWrites)
+		for _, f := range batch {
+			group.Go(func() error { return atomicfile.Write(f.path, f.text, f.mode) })
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+	}
+	return Load(p.path)
+}
+
+// Files lists the paths that Apply writes.
+func (p *Plan) Files() (paths []string) {
+	for _, f := range slices.Concat(p.batches()...) {
+		paths = append(paths, f.path)
+	}
+	return paths
+}
+
+// Describe says what changes in a cluster that exists, a line for each change.
+func (p *Plan) Describe() (lines []string) {
+	if p.isFirst() {
+		return nil
+	}
+	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
+	address := func(n Node) string { return cmp.Or(n.Address, n.HTTP) }
+	before, after := p.old.entries(), p.Cluster.entries()
+	for _, was := range p.old.Nodes {
+		if _, stays := after[was.Name]; !stays {
+			say("remove %s %s from %s", was.Role, was.Name, address(was))
+		}
+	}
+	for _, n := range p.Cluster.Nodes {
+		switch was, known := before[n.Name]; {
+		case !known:
+			say("add %s %s on %s", n.Role, n.Name, address(n))
+		case address(was) != address(n):
+			say("move %s %s from %s to %s", n.Role, n.Name, address(was), address(n))
+		case was != n:
+			say("change the count, ports or data folder of %s %s", n.Role, n.Name)
+		}
+	}
+	for _, r := range p.Cluster.Revoked {
+		switch n, listed := after[r.Name]; {
+		case slices.Contains(p.old.Revoked, r):
+		case listed && n.Role == r.Role:
+			say("revoke the certificates that %s has had, and issue a new one", r.Name)
+		case slices.Contains(p.Cluster.Sites, r.Name) && exists(p.Cluster.sharedCertFile(r.Name)):
+			say("revoke %s%s.pem: each gateways' host of site %[1]s needs its own certificate first", r.Name, gatewaysSuffix)
+		}
+	}
+	return append(lines, p.describeTokens()...)
+}
+
+// entries returns the entries of Nodes, by name.
+func (c *Cluster) entries() map[string]Node {
+	byName := make(map[string]Node, len(c.Nodes))
+	for _, n := range c.Nodes {
+		byName[n.Name] = n
+	}
+	return byName
+}

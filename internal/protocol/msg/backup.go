@@ -1,0 +1,139 @@
+package msg
+
+import (
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// BackupOrder announces a cut. The leader sends it to the members, and each member to
+// every store. None is sent in a cluster that has no backup.
+type BackupOrder struct {
+	// Archive is the id of the archive at URL. An empty URL stops the backup.
+	Archive, URL string
+	Cut          uint64
+	// Heads has one for each cell that the store is home to. Its Seq is zero if the archive has none.
+	Heads []Head
+}
+
+// BackupReport tells every member what a store has put in the archive.
+type BackupReport struct {
+	Archive string
+	// Cut is the highest that the store knows of.
+	Cut   uint64
+	Heads []Head
+	// Failure is the error of the store's last upload.
+	Failure string
+}
+
+// Head is the end of a cell's unbroken log in the archive.
+type Head struct {
+	Cell cell.ID
+	// Seq rises with each change of the head, whichever store makes it.
+	Seq uint64
+	// The log holds the entries above Start through Last. Bundle is the object that
+	// has the last of them, and names the one before it.
+	Start, Last cell.Mark
+	Bundle      string
+	// Cut is the latest that is marked in those entries, and UnixMicro is when.
+	Cut       uint64
+	UnixMicro int64
+	// Snapshots has the latest one or two, oldest first.
+	Snapshots []Snapshot
+	// LogBytes has been archived since the latest snapshot.
+	LogBytes uint64
+}
+
+// Snapshot describes a cell's whole state in the archive.
+type Snapshot struct {
+	// Name is the folder of its Parts, which hold Keys keys in Bytes bytes before compression.
+	Name               string
+	Parts, Keys, Bytes uint64
+	// Applied is its last entry, and Cut the latest marked by then.
+	Applied cell.Mark
+	Cut     uint64
+	// Seq is beneath that of every bundle with later entries.
+	Seq       uint64
+	UnixMicro int64
+}
+
+// RestoreStep is what a Restore asks of a cell.
+type RestoreStep uint8
+
+// The steps. Each may be repeated, and does nothing out of its turn.
+const (
+	// RestoreLook changes nothing.
+	RestoreLook RestoreStep = iota
+	// RestoreClose closes an empty cell to callers, or wipes some of another restore's work.
+	RestoreClose
+	// RestoreLoad applies Changes, if Loaded changes have been applied so far.
+	RestoreLoad
+	// RestoreOpen opens a cell that has had Loaded changes, to go on above Origin.
+	RestoreOpen
+)
+
+// Restore is one step of filling a cell from an archive, from a member to the home.
+// A Reply answers it, with the cell's replica.Meta.
+type Restore struct {
+	ID    uint64
+	Cell  cell.ID
+	Epoch cell.Epoch
+	Step  RestoreStep
+	// Source names the archive and the cut.
+	Source  string
+	Loaded  uint64
+	Changes []byte
+	Origin  cell.Mark
+}
+
+func (*BackupOrder) kind() kind  { return kindBackupOrder }
+func (*BackupReport) kind() kind { return kindBackupReport }
+func (*Restore) kind() kind      { return kindRestore }
+
+func (m *BackupOrder) code(c *codec.Coder) {
+	codec.String(c, &m.Archive)
+	codec.String(c, &m.URL)
+	codec.Uint(c, &m.Cut)
+	codec.Slice(c, &m.Heads, cell.Count, CodeHead)
+}
+
+func (m *BackupReport) code(c *codec.Coder) {
+	codec.String(c, &m.Archive)
+	codec.Uint(c, &m.Cut)
+	codec.Slice(c, &m.Heads, cell.Count, CodeHead)
+	codec.String(c, &m.Failure)
+}
+
+// CodeHead gives the layout of a Head, which archives hold too.
+func CodeHead(c *codec.Coder, h *Head) {
+	codec.Uint(c, &h.Cell)
+	codec.Uint(c, &h.Seq)
+	cell.CodeMark(c, &h.Start)
+	cell.CodeMark(c, &h.Last)
+	codec.String(c, &h.Bundle)
+	codec.Uint(c, &h.Cut)
+	codec.Int(c, &h.UnixMicro)
+	codec.Slice(c, &h.Snapshots, 2, codeSnapshot)
+	codec.Uint(c, &h.LogBytes)
+}
+
+func codeSnapshot(c *codec.Coder, s *Snapshot) {
+	codec.String(c, &s.Name)
+	codec.Uint(c, &s.Parts)
+	codec.Uint(c, &s.Keys)
+	codec.Uint(c, &s.Bytes)
+	cell.CodeMark(c, &s.Applied)
+	codec.Uint(c, &s.Cut)
+	codec.Uint(c, &s.Seq)
+	codec.Int(c, &s.UnixMicro)
+}
+
+func (m *Restore) code(c *codec.Coder) {
+	codec.Uint(c, &m.ID)
+	codec.Uint(c, &m.Cell)
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.Step)
+	codec.String(c, &m.Source)
+	codec.Uint(c, &m.Loaded)
+	codec.Bytes(c, &m.Changes)
+	cell.CodeMark(c, &m.Origin)
+}

@@ -1,0 +1,161 @@
+package msg
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// Request is one attempt at a client's request, from a gateway to a home.
+type Request struct {
+	// ID is the sender's name for this attempt; the Reply repeats it.
+	ID   uint64
+	Cell cell.ID
+	// Epoch is the only epoch in which the request may be taken. A store that
+	// has not reached it keeps the request for a moment, so a gateway may send
+	// held requests to a next home, stamped with the epoch that will be open.
+	// A request of epoch zero only draws a refusal, with the store's own route.
+	Epoch cell.Epoch
+	Write bool
+	// Timeout is how long the request is worth keeping in a queue.
+	Timeout time.Duration
+	// Sent is the sender's clock in milliseconds, from an origin of its own. It
+	// shows the next hop how much longer than usual the request took to come.
+	Sent uint32
+	// Cost is the work that it asks of the store, in the application's cheapest requests.
+	Cost uint32
+	// WantsCredit asks for a Credit as soon as the next hop takes it.
+	WantsCredit bool
+	// Body is a command or query for the cell's machine.
+	Body []byte
+	// Store is the store that the gateway chose, to which routers deliver it.
+	Store cell.NodeID
+}
+
+// Status is the fate of a Request.
+type Status uint8
+
+// Every status but Done, Unknown and Queued is a refusal: that attempt was not
+// appended and never will be.
+const (
+	// Done means that the Reply's Body is the machine's answer.
+	Done Status = iota
+	// Stale means that the store's record is newer than the request's epoch.
+	Stale
+	// Behind means that the store did not learn the request's epoch in time.
+	Behind
+	// Unavailable means that the store cannot serve the cell in this epoch.
+	Unavailable
+	// Overloaded means that a queue or a limit is full.
+	Overloaded
+	// Unknown means that the write was appended and the home has since sealed, or
+	// that a router forwarded the request and has since lost its next hop.
+	Unknown
+	// Queued means that it is still waiting in a router, and that another Reply will follow.
+	Queued
+)
+
+// Reply answers a Request.
+type Reply struct {
+	ID     uint64
+	Cell   cell.ID
+	Status Status
+	// Route is the store's view of the cell, unless the status is Done.
+	Route *cell.Route
+	Body  []byte
+}
+
+// Subscribe asks a member or a store for changes from now on, and is repeated
+// to keep them coming. A gateway gets Routes and a store gets Records. The
+// source answers with its whole table if Sum differs from its own, and with an
+// empty list otherwise. Only a gateway's confirming a push gets no answer.
+type Subscribe struct {
+	// Sum adds up the epochs that the sender knows. It only ever rises.
+	Sum uint64
+	// Gateways is a store's or a router's word on those beneath it, or a gateway's on
+	// itself. Of the sources that a gateway or router tries, only one is given it.
+	Gateways RouteCoverage
+}
+
+// RouteCoverage says how many of a set of gateways have the latest routes.
+type RouteCoverage struct {
+	// Current of the Count gateways have confirmed the present table.
+	Count, Current int
+	// Spread is the time from the latest change to its latest confirmation.
+	Spread time.Duration
+}
+
+// Plus joins two sets.
+func (c RouteCoverage) Plus(d RouteCoverage) RouteCoverage {
+	return RouteCoverage{c.Count + d.Count, c.Current + d.Current, max(c.Spread, d.Spread)}
+}
+
+// CodeRouteCoverage gives the layout of a RouteCoverage.
+func CodeRouteCoverage(c *codec.Coder, v *RouteCoverage) {
+	codec.Int(c, &v.Count)
+	codec.Int(c, &v.Current)
+	codec.Int(c, &v.Spread)
+}
+
+// Routes tells a gateway of routes. For each cell it keeps the highest epoch.
+type Routes struct {
+	Routes []cell.Route
+	// Reach is set only by routers.
+	Reach Reach
+}
+
+// Reach says how much use a router is. A higher one is better.
+type Reach uint8
+
+// The kinds of Reach.
+const (
+	// CutOff means that no other site answers, so no request can be served.
+	CutOff Reach = iota
+	// Unready means that requests are forwarded, but would do better elsewhere.
+	Unready
+	// Ready means that every cell which is promised writes can be reached.
+	Ready
+)
+
+// RouteQuery asks a store for Routes: those of Cells, or all if there are none.
+type RouteQuery struct{ Cells []cell.ID }
+
+func (*Request) kind() kind    { return kindRequest }
+func (*Reply) kind() kind      { return kindReply }
+func (*Subscribe) kind() kind  { return kindSubscribe }
+func (*Routes) kind() kind     { return kindRoutes }
+func (*RouteQuery) kind() kind { return kindRouteQuery }
+
+func (m *Request) code(c *codec.Coder) {
+	codec.Uint(c, &m.ID)
+	codec.Uint(c, &m.Cell)
+	codec.Uint(c, &m.Epoch)
+	codec.Bool(c, &m.Write)
+	codec.Int(c, &m.Timeout)
+	codec.Uint(c, &m.Sent)
+	codec.Uint(c, &m.Cost)
+	codec.Bool(c, &m.WantsCredit)
+	codec.Bytes(c, &m.Body)
+	codec.Uint(c, &m.Store)
+}
+
+func (m *Reply) code(c *codec.Coder) {
+	codec.Uint(c, &m.ID)
+	codec.Uint(c, &m.Cell)
+	codec.Uint(c, &m.Status)
+	codec.Optional(c, &m.Route, cell.CodeRoute)
+	codec.Bytes(c, &m.Body)
+}
+
+func (m *Subscribe) code(c *codec.Coder) {
+	codec.Uint(c, &m.Sum)
+	codec.Struct(c, &m.Gateways, CodeRouteCoverage)
+}
+
+func (m *Routes) code(c *codec.Coder) {
+	codec.Slice(c, &m.Routes, cell.Count, cell.CodeRoute)
+	codec.Uint(c, &m.Reach)
+}
+
+func (m *RouteQuery) code(c *codec.Coder) { codec.Slice(c, &m.Cells, cell.Count, codec.Uint[cell.ID]) }

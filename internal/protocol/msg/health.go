@@ -1,0 +1,88 @@
+package msg
+
+import (
+	"slices"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// MaxUnreached bounds a Health's list of peers.
+const MaxUnreached = 1024
+
+// maxBuilds bounds the versions that a Health tells apart.
+const maxBuilds = 16
+
+// Health is what only a process knows of itself. No decision rests on it. A store or
+// a member sends it to every member. A router's goes in its Traffic. So does a gateway's, and is summed.
+type Health struct {
+	// Processes is 1, or the number summed. Ready counts the gateways whose /readyz passes, or is 1 for a router that is of use.
+	Processes, Ready int
+	// ReloadFailed counts the processes that have refused the files on their disks.
+	ReloadFailed int
+	// Expires is when the first certificate in use runs out, in Unix seconds.
+	Expires int64
+	// Started is in Unix nanoseconds, and tells two processes of one name apart.
+	Started int64
+	// Unreached lists the stores to which none of the processes has a connection.
+	// It is empty for those that send through routers.
+	Unreached []cell.NodeID
+	// Overrides has the flags with which the process departs from its configuration.
+	Overrides string
+	Rollout   Rollout
+	Builds    []Build
+}
+
+// Build counts the processes that run one version of the program.
+type Build struct {
+	Version   string
+	Processes int
+}
+
+func addBuilds(a, b []Build) []Build {
+	sum := slices.Clone(a)
+	for _, build := range b {
+		if i := slices.IndexFunc(sum, func(known Build) bool { return known.Version == build.Version }); i >= 0 {
+			sum[i].Processes += build.Processes
+		} else if len(sum) < maxBuilds {
+			sum = append(sum, build)
+		}
+	}
+	return sum
+}
+
+// Plus sums the health of two sets of gateways.
+func (h Health) Plus(o Health) Health {
+	switch {
+	case h.Processes == 0:
+		return o
+	case o.Processes == 0:
+		return h
+	}
+	return Health{
+		Processes: h.Processes + o.Processes, Ready: h.Ready + o.Ready, ReloadFailed: h.ReloadFailed + o.ReloadFailed,
+		Rollout:   h.Rollout.Plus(o.Rollout),
+		Builds:    addBuilds(h.Builds, o.Builds),
+		Expires:   min(h.Expires, o.Expires),
+		Unreached: slices.DeleteFunc(slices.Clone(h.Unreached), func(id cell.NodeID) bool { return !slices.Contains(o.Unreached, id) }),
+	}
+}
+
+func (*Health) kind() kind { return kindHealth }
+
+func (h *Health) code(c *codec.Coder) { codeHealth(c, h) }
+
+func codeHealth(c *codec.Coder, h *Health) {
+	codec.Int(c, &h.Processes)
+	codec.Int(c, &h.Ready)
+	codec.Int(c, &h.ReloadFailed)
+	codec.Int(c, &h.Expires)
+	codec.Int(c, &h.Started)
+	codec.Slice(c, &h.Unreached, MaxUnreached, codec.Uint[cell.NodeID])
+	codec.String(c, &h.Overrides)
+	codec.Struct(c, &h.Rollout, codeRollout)
+	codec.Slice(c, &h.Builds, maxBuilds, func(c *codec.Coder, b *Build) {
+		codec.String(c, &b.Version)
+		codec.Int(c, &b.Processes)
+	})
+}

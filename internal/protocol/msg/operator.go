@@ -1,0 +1,84 @@
+package msg
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// Verify carries an operator's order from a member to a store, and Verified the
+// store's report back, both in the encoding of package verify.
+type Verify struct {
+	// ID is the member's name for the call; the answer repeats it.
+	ID    uint64
+	Order []byte
+}
+
+// Verified answers the Verify with the same ID.
+type Verified struct {
+	ID     uint64
+	Report []byte
+}
+
+// Traffic tells of wallet requests, for the operator's eyes only. A gateway sends its own
+// to its router or its site's member. Routers pass sums up, and a member sends its site's to the others.
+type Traffic struct {
+	// Answered counts the requests answered in the last Span, and Failed those
+	// of them that got 429 or a status from 500 up.
+	Span             time.Duration
+	Answered, Failed uint64
+	Slowest          time.Duration
+	// Health is that of the gateways.
+	Health Health
+	// Routers has the word of each router on the way.
+	Routers []RouterHealth
+}
+
+// RouterHealth is what a router says of itself.
+type RouterHealth struct {
+	ID     cell.NodeID
+	Health Health
+}
+
+const (
+	// SumSpan is the Span of a sum. Counts are whole numbers, so a rate travels as a count over a long time.
+	SumSpan = 1000 * time.Second
+	// maxRouters bounds the routers of one Traffic.
+	maxRouters = 4096
+)
+
+// Add adds a report, whose Span is above zero, to a sum.
+func (m *Traffic) Add(o Traffic) {
+	scale := float64(SumSpan) / float64(o.Span)
+	m.Span, m.Slowest, m.Health = SumSpan, max(m.Slowest, o.Slowest), m.Health.Plus(o.Health)
+	m.Answered += uint64(float64(o.Answered) * scale)
+	m.Failed += uint64(float64(o.Failed) * scale)
+	m.Routers = append(m.Routers, o.Routers[:min(len(o.Routers), maxRouters-len(m.Routers))]...)
+}
+
+func (*Verify) kind() kind   { return kindVerify }
+func (*Verified) kind() kind { return kindVerified }
+func (*Traffic) kind() kind  { return kindTraffic }
+
+func (m *Verify) code(c *codec.Coder) {
+	codec.Uint(c, &m.ID)
+	codec.Bytes(c, &m.Order)
+}
+
+func (m *Verified) code(c *codec.Coder) {
+	codec.Uint(c, &m.ID)
+	codec.Bytes(c, &m.Report)
+}
+
+func (m *Traffic) code(c *codec.Coder) {
+	codec.Int(c, &m.Span)
+	codec.Uint(c, &m.Answered)
+	codec.Uint(c, &m.Failed)
+	codec.Int(c, &m.Slowest)
+	codec.Struct(c, &m.Health, codeHealth)
+	codec.Slice(c, &m.Routers, maxRouters, func(c *codec.Coder, r *RouterHealth) {
+		codec.Uint(c, &r.ID)
+		codec.Struct(c, &r.Health, codeHealth)
+	})
+}

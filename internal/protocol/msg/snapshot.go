@@ -1,0 +1,77 @@
+package msg
+
+import (
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// SnapshotQuery asks a store for one chunk of a snapshot of a cell.
+type SnapshotQuery struct {
+	Cell cell.ID
+	// Fetch is the asker's name for one attempt at a whole snapshot.
+	Fetch uint64
+	// Snapshot is the source's name for it. Zero asks for one to be taken, at
+	// or above Least, and if Small is set only if it would be small.
+	Snapshot uint64
+	Least    cell.Position
+	Small    bool
+	Chunk    uint64
+	// Done says that the asker needs no more of it, and has no answer.
+	Done bool
+	// Base and BaseStamp name an older state that the asker holds, if Base is not
+	// zero. The snapshot may then be only the difference from there.
+	Base      cell.Position
+	BaseStamp uint64
+}
+
+// SnapshotStatus says what a SnapshotPart holds.
+type SnapshotStatus uint8
+
+// A source that cannot take a snapshot yet does not answer.
+const (
+	// SnapshotChunk holds the chunk asked for.
+	SnapshotChunk SnapshotStatus = iota
+	// SnapshotLarge refuses a query that set Small.
+	SnapshotLarge
+	// SnapshotGone means that the source no longer has the snapshot.
+	SnapshotGone
+)
+
+// SnapshotPart answers the SnapshotQuery with the same Fetch.
+type SnapshotPart struct {
+	Cell     cell.ID
+	Fetch    uint64
+	Status   SnapshotStatus
+	Snapshot uint64
+	// Chunks is the number in the whole snapshot.
+	Chunk, Chunks uint64
+	// Sum is the xxHash of Data.
+	Sum  uint64
+	Data []byte
+}
+
+func (*SnapshotQuery) kind() kind { return kindSnapshotQuery }
+func (*SnapshotPart) kind() kind  { return kindSnapshotPart }
+
+func (m *SnapshotQuery) code(c *codec.Coder) {
+	codec.Uint(c, &m.Cell)
+	codec.Uint(c, &m.Fetch)
+	codec.Uint(c, &m.Snapshot)
+	codec.Uint(c, &m.Least)
+	codec.Bool(c, &m.Small)
+	codec.Uint(c, &m.Chunk)
+	codec.Bool(c, &m.Done)
+	codec.Uint(c, &m.Base)
+	codec.Uint(c, &m.BaseStamp)
+}
+
+func (m *SnapshotPart) code(c *codec.Coder) {
+	codec.Uint(c, &m.Cell)
+	codec.Uint(c, &m.Fetch)
+	codec.Uint(c, &m.Status)
+	codec.Uint(c, &m.Snapshot)
+	codec.Uint(c, &m.Chunk)
+	codec.Uint(c, &m.Chunks)
+	codec.Uint(c, &m.Sum)
+	codec.Bytes(c, &m.Data)
+}

@@ -1,0 +1,165 @@
+package msg
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// MaxAppendEntries bounds the entries in one Append.
+const MaxAppendEntries = 8192
+
+// Notice answers a message of another epoch with the sender's record. A store
+// that has a newer one answers with that.
+type Notice struct{ Record cell.Record }
+
+// Start says what a follower should do if its log does not meet an Append.
+type Start uint8
+
+// The ways to start following.
+const (
+	// StartNone has the follower reject the Append.
+	StartNone Start = iota
+	// StartTailIfFar is like StartTail, unless the follower is nearly there.
+	StartTailIfFar
+	// StartTail has the follower begin a tail above Prev.
+	StartTail
+	// StartSnapshot has the follower fetch the sender's state first.
+	StartSnapshot
+)
+
+// Append carries log entries to a follower. With or without entries it is also
+// a probe: the standby's answer confirms that the home is still the home.
+type Append struct {
+	Cell  cell.ID
+	Epoch cell.Epoch
+	// Record is that of Epoch, sent until the follower has answered in it.
+	Record *cell.Record
+	// Seq rises with each Append of a copy.
+	Seq uint64
+	// Prev is the entry just beneath Entries.
+	Prev    cell.Mark
+	Entries []cell.Entry
+	// Commit is a position in the sender's log that is committed.
+	Commit  cell.Position
+	Start   Start
+	ToSpare bool
+	// Final says, from a log source, that Entries end its log.
+	Final bool
+	// Sent is the sender's clock, and Lease the promise that it asks for.
+	Sent, Lease time.Duration
+	// Dispute is what the home has at a key where its standby has something else,
+	// and Upheld says that the spare has the same as the home.
+	Dispute *Reading
+	Upheld  bool
+}
+
+// Reading is a copy's value for a key, just beneath the entry at Position.
+type Reading struct {
+	Position   cell.Position
+	Key, Value []byte
+}
+
+// Ack answers the Append with the same Seq, and all before it.
+type Ack struct {
+	Cell  cell.ID
+	Epoch cell.Epoch
+	Seq   uint64
+	// Sent is repeated from the Append, and Lease is the promise given.
+	Sent, Lease time.Duration
+	// Durable is how far the follower has the sender's log on disk.
+	Durable  cell.Position
+	Applied  cell.Position
+	Complete bool
+	// Rejected is the follower's log, if that did not meet the Append.
+	Rejected *cell.Span
+	// Reading is a standby's reason for refusing an entry, or a spare's answer to a Dispute.
+	Reading *Reading
+}
+
+// OutboxBatch carries messages from the outbox of cell From to the home of Cell.
+type OutboxBatch struct {
+	Cell  cell.ID
+	Epoch cell.Epoch
+	From  cell.ID
+	// Seq is the sender's name for this batch; the OutboxAck repeats it.
+	Seq  uint64
+	Body []byte
+	// Cut is the latest that cell From has marked.
+	Cut uint64
+}
+
+// OutboxAck tells the home of Cell what cell From did with an OutboxBatch. It reports
+// applied state, which is true in every epoch, so it carries none.
+type OutboxAck struct {
+	Cell, From cell.ID
+	Seq        uint64
+	Body       []byte
+	// Cut is the latest that cell From has marked.
+	Cut uint64
+}
+
+func (*Notice) kind() kind      { return kindNotice }
+func (*Append) kind() kind      { return kindAppend }
+func (*Ack) kind() kind         { return kindAck }
+func (*OutboxBatch) kind() kind { return kindOutboxBatch }
+func (*OutboxAck) kind() kind   { return kindOutboxAck }
+
+func (m *Notice) code(c *codec.Coder) { codec.Struct(c, &m.Record, cell.CodeRecord) }
+
+func (m *Append) code(c *codec.Coder) {
+	codec.Uint(c, &m.Cell)
+	codec.Uint(c, &m.Epoch)
+	codec.Optional(c, &m.Record, cell.CodeRecord)
+	codec.Uint(c, &m.Seq)
+	cell.CodeMark(c, &m.Prev)
+	codec.Slice(c, &m.Entries, MaxAppendEntries, cell.CodeEntry)
+	codec.Uint(c, &m.Commit)
+	codec.Uint(c, &m.Start)
+	codec.Bool(c, &m.ToSpare)
+	codec.Bool(c, &m.Final)
+	codec.Int(c, &m.Sent)
+	codec.Int(c, &m.Lease)
+	for i := range m.Entries {
+		codec.Bytes(c, &m.Entries[i].Reads)
+	}
+	codec.Optional(c, &m.Dispute, codeReading)
+	codec.Bool(c, &m.Upheld)
+}
+
+func codeReading(c *codec.Coder, r *Reading) {
+	codec.Uint(c, &r.Position)
+	codec.Bytes(c, &r.Key)
+	codec.Bytes(c, &r.Value)
+}
+
+func (m *Ack) code(c *codec.Coder) {
+	codec.Uint(c, &m.Cell)
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.Seq)
+	codec.Int(c, &m.Sent)
+	codec.Int(c, &m.Lease)
+	codec.Uint(c, &m.Durable)
+	codec.Uint(c, &m.Applied)
+	codec.Bool(c, &m.Complete)
+	codec.Optional(c, &m.Rejected, cell.CodeSpan)
+	codec.Optional(c, &m.Reading, codeReading)
+}
+
+func (m *OutboxBatch) code(c *codec.Coder) {
+	codec.Uint(c, &m.Cell)
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.From)
+	codec.Uint(c, &m.Seq)
+	codec.Bytes(c, &m.Body)
+	codec.Uint(c, &m.Cut)
+}
+
+func (m *OutboxAck) code(c *codec.Coder) {
+	codec.Uint(c, &m.Cell)
+	codec.Uint(c, &m.From)
+	codec.Uint(c, &m.Seq)
+	codec.Bytes(c, &m.Body)
+	codec.Uint(c, &m.Cut)
+}

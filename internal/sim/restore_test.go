@@ -1,9 +1,0 @@
-package sim_test
-
-import (
-	"testing"
-
-	"github.com/ferrowise/cellgate/internal/sim"
-)
-
-func TestRestoredControllers(t *testing.T) { runSeeds(t, sim.RestoredControllers+*first, *seeds/10) }

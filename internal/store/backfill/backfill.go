@@ -1,0 +1,143 @@
+// Package backfill copies snapshots of cells between stores, in the background.
+//
+// The store that needs one pulls it, a window of chunks at a time, so the source
+// keeps nothing but the snapshot itself. Either end slows it when busy. Any message may be
+// lost: the fetch asks again, and so carries on where it was when a broken link
+// comes back. Each fetch and each offered snapshot has a goroutine of its own.
+//
+// A store that holds an older state of the cell says so, and is sent only the
+// difference if the source can prove that state to be in its own history.
+package backfill
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/store/storage"
+)
+
+const (
+	// chunkBytes is part of the wire format.
+	chunkBytes = 128 << 10
+	// window bounds the chunks that one fetch has asked for and not yet written.
+	window = 8
+	// A snapshot that fits in one window is small, and does not queue behind
+	// large ones: it takes two round trips at most.
+	smallBytes = window * chunkBytes
+	// maxSmall and maxLarge bound the fetches that run at once.
+	maxSmall = 32
+	maxLarge = 4
+	// maxUnpacking bounds the small snapshots being written, checked or opened.
+	// Many fetches hide the round trips, but if they all compute at once the
+	// store's beats and replication queue behind them, and it is taken for dead.
+	maxUnpacking = 1
+)
+
+// tick is the unit of every wait. Waits are counted in ticks and not read from a
+// clock, so a process that was paused does not find them all expired.
+const tick = 50 * time.Millisecond
+
+// Service is one store's end of all its transfers. It is safe for concurrent use.
+type Service struct {
+	engine *storage.Engine
+	send   func(msg.Addr, msg.Message)
+	done   func(cell.ID, replica.Snapshot)
+	log    *slog.Logger
+
+	fetched [cell.Count]atomic.Uint64
+	pace    *pace
+	// refusedAt has when each cell's copy was last found not to fit, unless it has fitted since.
+	refusedAt [cell.Count]atomic.Pointer[time.Time]
+	// exporting holds a token for each snapshot that is being taken, and
+	// unpacking one for each small one that is being put on disk.
+	exporting, unpacking chan struct{}
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	mu struct {
+		sync.Mutex
+		fetches map[cell.ID]*fetch
+		offers  map[offerKey]*offer
+		// started counts the fetches, to serve them in order.
+		started uint64
+	}
+}
+
+// New starts a service. send must not wait. done is given each whole, checked
+// snapshot; one that is not installed within a minute is removed.
+func New(engine *storage.Engine, send func(msg.Addr, msg.Message), done func(cell.ID, replica.Snapshot), log *slog.Logger) *Service {
+	s := &Service{
+		engine: engine, send: send, done: done, log: log, pace: newPace(engine.Stall),
+		exporting: make(chan struct{}, maxExporting),
+		unpacking: make(chan struct{}, maxUnpacking),
+	}
+	s.mu.fetches = make(map[cell.ID]*fetch)
+	s.mu.offers = make(map[offerKey]*offer)
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	return s
+}
+
+// Want asks for a snapshot of a cell from a store, at or above position least. It
+// does not wait. A fetch ends a few seconds after it was last asked for.
+func (s *Service) Want(id cell.ID, from cell.NodeID, least cell.Position, urgent bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.mu.fetches[id]
+	if f == nil || f.from != from {
+		if s.ctx.Err() != nil {
+			return
+		}
+		s.mu.started++
+		f = newFetch(s, id, from, s.mu.started)
+		s.mu.fetches[id] = f
+		s.workers.Go(f.run)
+	}
+	f.least, f.urgent, f.unwanted = least, urgent, 0
+}
+
+// Handle takes a SnapshotQuery or a SnapshotPart. It does not wait.
+func (s *Service) Handle(from msg.Addr, m msg.Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch m := m.(type) {
+	case *msg.SnapshotQuery:
+		s.queryLocked(from, m)
+	case *msg.SnapshotPart:
+		if f := s.mu.fetches[m.Cell]; f != nil && f.from == from.Node && f.id == m.Fetch {
+			sendOrDrop(f.parts, m)
+		}
+	}
+}
+
+// Fetched rises for as long as a cell's fetch makes progress. It counts the bytes
+// received for the cell, and those received for others while it waited its turn.
+func (s *Service) Fetched(id cell.ID) uint64 { return s.fetched[id].Load() }
+
+// NoteBusy slows copying, in both directions. Call it at each tick while the store's requests wait.
+func (s *Service) NoteBusy() { s.pace.busy.Store(true) }
+
+// CatchUpBytes is one cell's share of the pace, for one pulse of sending its log to a spare.
+func (s *Service) CatchUpBytes() int { return int(s.pace.adjust() / catchUpShare) }
+
+// Close ends every transfer and removes the snapshots that were not installed.
+func (s *Service) Close() {
+	s.mu.Lock()
+	s.stop()
+	s.mu.Unlock()
+	s.workers.Wait()
+}
+
+func sendOrDrop[T any](c chan<- T, v T) {
+	select {
+	case c <- v:
+	default:
+	}
+}

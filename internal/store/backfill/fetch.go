@@ -1,0 +1,284 @@
+package backfill
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
+)
+
+// How long a fetch waits, in ticks.
+const (
+	// askAgainTicks without an answer repeat the open queries.
+	askAgainTicks = int(500 * time.Millisecond / tick)
+	// silentTicks without one give the fetch's turn to another.
+	silentTicks   = int(2 * time.Second / tick)
+	unwantedTicks = int(3 * time.Second / tick)
+	// A fetch that was overtaken asks for a chunk each remindTicks, so that its source keeps the snapshot.
+	remindTicks = int(offerIdle / 4 / tick)
+	// restTicks follow the end of a fetch, before another of that cell.
+	restTicks = int(time.Second / tick)
+	// installTicks is how long a snapshot may wait to be installed.
+	installTicks = int(time.Minute / tick)
+)
+
+var (
+	errUnwanted = errors.New("the snapshot is no longer wanted")
+	errGone     = errors.New("the source no longer has the snapshot")
+)
+
+// fetch is one attempt at one snapshot. If it fails, the next Want starts another.
+type fetch struct {
+	service *Service
+	cell    cell.ID
+	from    cell.NodeID
+	id      uint64
+	order   uint64
+	parts   chan *msg.SnapshotPart
+
+	// These are guarded by the service's mu.
+	least    cell.Position
+	urgent   bool
+	large    bool
+	unwanted int
+	// queued says that it waits for its turn, and resting that it needs none
+	// for now, because its source is silent or it has ended.
+	queued, resting bool
+
+	// The rest belong to run. name and chunks are zero until the first chunk.
+	name, chunks uint64
+	base         state.Point
+	// received counts bytes.
+	received int
+	// Chunks beneath next are written, and those beneath asked are asked for.
+	next, asked uint64
+	early       map[uint64][]byte
+	silent, age int
+}
+
+func newFetch(s *Service, id cell.ID, from cell.NodeID, order uint64) *fetch {
+	return &fetch{
+		service: s, cell: id, from: from, id: rand.Uint64(), order: order,
+		parts: make(chan *msg.SnapshotPart, 2*window), early: make(map[uint64][]byte),
+	}
+}
+
+func (f *fetch) run() {
+	s := f.service
+	ticks := time.NewTicker(tick)
+	defer ticks.Stop()
+	snapshot := s.engine.States().Receive(f.cell)
+	defer snapshot.Discard()
+	f.base = snapshot.Base()
+
+	err := f.pull(snapshot, ticks.C)
+	f.update(func() { f.queued, f.resting = false, true })
+	s.send(msg.To(f.from), &msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Done: true})
+	if err == nil {
+		err = f.unpack(snapshot.Finish)
+	}
+	rest := restTicks
+	switch {
+	case err == nil:
+		s.log.Info("fetched a snapshot", "cell", f.cell, "from", f.from, "applied", snapshot.Applied(),
+			"difference", snapshot.IsDifference(), "bytes", f.received)
+		s.done(f.cell, snapshot)
+	case errors.Is(err, errUnwanted) || s.ctx.Err() != nil:
+		snapshot.Discard()
+	case isNoRoom(err):
+		s.log.Error("stopped copying a cell for lack of room on the disk", "cell", f.cell, "error", err)
+		s.refusedAt[f.cell].Store(new(time.Now()))
+		snapshot.Discard()
+		rest = retryRoomTicks
+	default:
+		s.log.Warn("could not fetch a snapshot", "cell", f.cell, "from", f.from, "error", err)
+		snapshot.Discard()
+	}
+	f.wait(ticks.C, rest, func() bool { return errors.Is(err, errUnwanted) })
+	f.update(func() {
+		if s.mu.fetches[f.cell] == f {
+			delete(s.mu.fetches, f.cell)
+		}
+	})
+	f.wait(ticks.C, installTicks, snapshot.Spent)
+}
+
+func (f *fetch) update(change func()) {
+	f.service.mu.Lock()
+	defer f.service.mu.Unlock()
+	change()
+}
+
+// wait lets up to n ticks pass.
+func (f *fetch) wait(ticks <-chan time.Time, n int, enough func() bool) {
+	for ; n > 0 && !enough(); n-- {
+		select {
+		case <-ticks:
+		case <-f.service.ctx.Done():
+			return
+		}
+	}
+}
+
+// pull writes the whole stream to the snapshot.
+func (f *fetch) pull(to *state.Snapshot, ticks <-chan time.Time) error {
+	for f.chunks == 0 || f.next < f.chunks {
+		f.ask()
+		var err error
+		select {
+		case part := <-f.parts:
+			err = f.take(part, to)
+		case <-ticks:
+			err = f.tick()
+		case <-f.service.ctx.Done():
+			err = f.service.ctx.Err()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ask fills the window, if it is this fetch's turn.
+func (f *fetch) ask() {
+	s := f.service
+	query := msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Snapshot: f.name, Base: f.base.Position, BaseStamp: f.base.Stamp}
+	var queued bool
+	f.update(func() {
+		f.resting = f.silent >= silentTicks
+		f.queued = !f.hasTurnLocked()
+		queued, query.Least, query.Small = f.queued, f.least, !f.large
+	})
+	end := min(f.next+window, max(f.chunks, 1))
+	if f.silent >= silentTicks {
+		end = f.next + 1
+	}
+	for ; !queued && f.asked < end; f.asked++ {
+		if f.early[f.asked] != nil {
+			continue
+		}
+		q := query
+		q.Chunk = f.asked
+		s.send(msg.To(f.from), &q)
+	}
+}
+
+// hasTurnLocked reports whether few enough fetches are ahead of this one. A small
+// one ignores the large. A large one counts them all, since any that seems small
+// may be about to learn otherwise. No turn is held, so an urgent fetch overtakes
+// at once.
+func (f *fetch) hasTurnLocked() bool {
+	room := maxSmall
+	if f.large {
+		room = maxLarge
+	}
+	for _, other := range f.service.mu.fetches {
+		if f.large && !f.urgent && other.urgent && !other.resting {
+			return false
+		}
+		ahead := other.urgent && !f.urgent || other.urgent == f.urgent && other.order < f.order
+		if ahead && (f.large || !other.large) && !other.resting {
+			room--
+		}
+	}
+	return room > 0
+}
+
+func (f *fetch) tick() error {
+	var wanted bool
+	f.update(func() {
+		f.unwanted++
+		wanted = f.unwanted < unwantedTicks && f.service.mu.fetches[f.cell] == f
+	})
+	if !wanted {
+		return errUnwanted
+	}
+	f.age++
+	if f.age%remindTicks == 0 && f.queued && f.name != 0 {
+		f.service.send(msg.To(f.from), &msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Snapshot: f.name, Chunk: f.next})
+	}
+	if f.asked > f.next {
+		f.silent++
+		if f.silent%askAgainTicks == 0 {
+			f.asked = f.next
+		}
+	}
+	return nil
+}
+
+func (f *fetch) take(p *msg.SnapshotPart, to *state.Snapshot) error {
+	switch {
+	case p.Status == msg.SnapshotGone:
+		return errGone
+	case p.Status == msg.SnapshotLarge:
+		f.update(func() {
+			if !f.large && f.chunks == 0 {
+				f.large, f.asked, f.silent = true, 0, 0
+			}
+		})
+		return nil
+	case p.Status != msg.SnapshotChunk || !f.expects(p):
+		return nil
+	}
+	f.name, f.chunks, f.silent = p.Snapshot, p.Chunks, 0
+	f.early[p.Chunk] = p.Data
+	f.received += len(p.Data)
+	f.credit(len(p.Data))
+	// A chunk is paid for when it comes, so that asking a slow source again costs nothing.
+	if s := f.service; s.pace.wait(s.ctx, s.pace.pull, len(p.Data)) != nil {
+		return s.ctx.Err()
+	}
+	return f.unpack(func() error {
+		for ; f.early[f.next] != nil; f.next++ {
+			if _, err := to.Write(f.early[f.next]); err != nil {
+				return err
+			}
+			f.next += uint64(to.Skip(chunkBytes))
+		}
+		maps.DeleteFunc(f.early, func(chunk uint64, _ []byte) bool { return chunk < f.next })
+		f.service.refusedAt[f.cell].Store(nil)
+		f.asked = max(f.asked, f.next)
+		return nil
+	})
+}
+
+// unpack does local work on the snapshot, in its turn. Large snapshots are few,
+// and take no turns: a small one would wait too long for them.
+func (f *fetch) unpack(work func() error) error {
+	if s := f.service; f.chunks <= window {
+		select {
+		case s.unpacking <- struct{}{}:
+			defer func() { <-s.unpacking }()
+		case <-s.ctx.Done():
+			return s.ctx.Err()
+		}
+	}
+	return work()
+}
+
+// expects reports whether a chunk is sound, new and of this snapshot. Any other
+// counts as lost.
+func (f *fetch) expects(p *msg.SnapshotPart) bool {
+	return (f.chunks == 0 || p.Snapshot == f.name && p.Chunks == f.chunks) &&
+		p.Chunk >= f.next && p.Chunk < min(f.next+window, p.Chunks) && f.early[p.Chunk] == nil &&
+		len(p.Data) > 0 && len(p.Data) <= chunkBytes && xxhash.Sum64(p.Data) == p.Sum
+}
+
+// credit counts received bytes as progress, for those in the queue as well.
+func (f *fetch) credit(bytes int) {
+	s := f.service
+	f.update(func() {
+		for id, other := range s.mu.fetches {
+			if other == f || other.queued {
+				s.fetched[id].Add(uint64(bytes))
+			}
+		}
+	})
+}

@@ -1,0 +1,173 @@
+package backfill
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
+)
+
+const (
+	// maxOffers bounds the snapshots held for others, and maxExporting those
+	// being taken. Queries beyond them are lost or wait.
+	maxOffers    = 2 * cell.Count
+	maxExporting = 1
+	// offerIdle is how long a snapshot is kept with no query: the longest break
+	// in a link after which its fetch can carry on.
+	offerIdle = 2 * time.Minute
+	// crossingTime outlasts a round trip. A query that comes within it of the chunk's
+	// leaving was sent before the chunk could arrive.
+	crossingTime = 250 * time.Millisecond
+)
+
+type offerKey struct {
+	to    cell.NodeID
+	cell  cell.ID
+	fetch uint64
+}
+
+// offer is the source's end of a fetch.
+type offer struct {
+	service *Service
+	key     offerKey
+	queries chan query
+	// name is new for each snapshot taken, so a fetch can never mix two.
+	name   uint64
+	export *state.Export
+	// freeAtFirst is the disk's free space when the snapshot was taken.
+	freeAtFirst uint64
+	// sent has the latest chunks, by their place in the window.
+	sent [window]struct {
+		chunk uint64
+		at    time.Time
+	}
+}
+
+type query struct {
+	from msg.Addr
+	at   time.Time
+	*msg.SnapshotQuery
+}
+
+func (s *Service) queryLocked(from msg.Addr, q *msg.SnapshotQuery) {
+	key := offerKey{from.Node, q.Cell, q.Fetch}
+	o := s.mu.offers[key]
+	if o == nil {
+		if q.Done || len(s.mu.offers) >= maxOffers || s.ctx.Err() != nil {
+			return
+		}
+		o = &offer{service: s, key: key, queries: make(chan query, 2*window), name: rand.Uint64() | 1}
+		s.mu.offers[key] = o
+		s.workers.Go(o.run)
+	}
+	sendOrDrop(o.queries, query{from, time.Now(), q})
+}
+
+func (o *offer) run() {
+	s := o.service
+	err := o.serve()
+	if o.export != nil {
+		err = errors.Join(err, o.export.Close())
+	}
+	if err != nil && s.ctx.Err() == nil {
+		s.log.Warn("could not send a snapshot", "cell", o.key.cell, "to", o.key.to, "error", err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.mu.offers, o.key)
+}
+
+func (o *offer) serve() error {
+	for heard := time.Now(); time.Since(heard) < offerIdle; {
+		if o.mustLetGo() {
+			return errors.New("the disk is filling")
+		}
+		select {
+		case q := <-o.queries:
+			if q.Done {
+				return nil
+			}
+			if err := o.answer(q); err != nil {
+				return err
+			}
+			heard = time.Now()
+		case <-time.After(time.Second):
+		case <-o.service.ctx.Done():
+			return nil
+		}
+	}
+	return nil
+}
+
+func (o *offer) answer(q query) error {
+	s := o.service
+	part := &msg.SnapshotPart{Cell: q.Cell, Fetch: q.Fetch}
+	if q.Snapshot == 0 && o.export == nil {
+		applied, bytes := s.engine.States().Describe(q.Cell)
+		if applied.Position < q.Least {
+			return nil
+		}
+		// A large one is taken only when its turn has come, so that it is fresh.
+		if q.Small && bytes > smallBytes {
+			part.Status = msg.SnapshotLarge
+		} else if err := o.take(state.Point{Position: q.Base, Stamp: q.BaseStamp}); err != nil {
+			return err
+		}
+	}
+	if q.Snapshot != 0 && q.Snapshot != o.name {
+		part.Status = msg.SnapshotGone
+	}
+	if part.Status == msg.SnapshotChunk {
+		// A fetch cannot tell a slow source from a loss, so it asks again. Answering
+		// each time would spend all of a busy store's pace on repeats.
+		last := &o.sent[q.Chunk%window]
+		if q.Chunk <= last.chunk && q.at.Before(last.at.Add(crossingTime)) {
+			return nil
+		}
+		if err := o.read(q.Chunk, part); err != nil {
+			return err
+		}
+		last.chunk, last.at = q.Chunk, time.Now()
+	}
+	s.send(q.from, part)
+	return nil
+}
+
+func (o *offer) take(base state.Point) (err error) {
+	s := o.service
+	select {
+	case s.exporting <- struct{}{}:
+	case <-s.ctx.Done():
+		return s.ctx.Err()
+	}
+	began := time.Now()
+	o.freeAtFirst = s.engine.Room().Free
+	o.export, err = s.engine.States().ExportSince(o.key.cell, base)
+	s.pace.rest(s.ctx, time.Since(began))
+	<-s.exporting
+	return err
+}
+
+func (o *offer) read(chunk uint64, part *msg.SnapshotPart) error {
+	size := uint64(o.export.Size())
+	part.Snapshot, part.Chunk, part.Chunks = o.name, chunk, (size+chunkBytes-1)/chunkBytes
+	if chunk >= part.Chunks {
+		return errors.New("a chunk past the end was asked for")
+	}
+	offset := chunk * chunkBytes
+	part.Data = make([]byte, min(chunkBytes, size-offset))
+	s := o.service
+	if err := s.pace.wait(s.ctx, s.pace.push, len(part.Data)); err != nil {
+		return err
+	}
+	if _, err := o.export.ReadAt(part.Data, int64(offset)); err != nil {
+		return err
+	}
+	part.Sum = xxhash.Sum64(part.Data)
+	return nil
+}

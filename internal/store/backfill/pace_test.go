@@ -1,0 +1,116 @@
+package backfill
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// keepBusy has a store's work wait until stop is called.
+func (p *pair) keepBusy(node cell.NodeID) (stop func()) {
+	stopped := make(chan struct{})
+	p.flying.Go(func() {
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(tick):
+				p.stores[node].service.NoteBusy()
+			}
+		}
+	})
+	return func() { close(stopped) }
+}
+
+// rateOf asks for cells for a time, and returns the bytes a second that the source sent.
+func (p *pair) rateOf(span time.Duration, cells ...cell.ID) float64 {
+	var sent int
+	p.setLink(func(m msg.Message) bool {
+		if part, ok := m.(*msg.SnapshotPart); ok {
+			sent += len(part.Data)
+		}
+		return true
+	})
+	p.want(span, cells...)
+	p.setLink(nil)
+	return float64(sent) / span.Seconds()
+}
+
+func TestEitherEndSlowsCopyingWhileItIsBusy(t *testing.T) {
+	for name, node := range map[string]cell.NodeID{"source": source, "target": target} {
+		t.Run(name, func(t *testing.T) {
+			withPair(t, func(p *pair) {
+				p.fill(1, 12*largeKeys, 5)
+				stop := p.keepBusy(node)
+				p.want(2*time.Second, 1)
+				busy := p.rateOf(4*time.Second, 1)
+				stop()
+				p.want(time.Second, 1)
+				calm := p.rateOf(time.Second, 1)
+				if busy < 0.8*minBytesPerSecond || busy > 1.2*minBytesPerSecond || calm < 5*minBytesPerSecond {
+					p.Errorf("sent %.0f bytes a second while busy, and %.0f soon after", busy, calm)
+				}
+			})
+		})
+	}
+}
+
+// Fetches that share a slow source each hear too seldom, and ask again.
+func TestBusySourceSpendsItsPaceOnNewChunks(t *testing.T) {
+	withPair(t, func(p *pair) {
+		cells := []cell.ID{1, 2, 3, 4, 5, 6, 7, 8}
+		for _, id := range cells {
+			p.fill(id, largeKeys, 5)
+		}
+		defer p.keepBusy(source)()
+		least := time.Duration(len(cells)*largeKeys*1024) * time.Second / minBytesPerSecond
+		p.mustGet(least*5/4, cells...)
+	})
+}
+
+func TestUrgentCopyHasABusyStoresWholePace(t *testing.T) {
+	withPair(t, func(p *pair) {
+		cells := []cell.ID{1, 2, 3, 0}
+		for _, id := range cells {
+			p.fill(id, 4*largeKeys, 5)
+		}
+		defer p.keepBusy(source)()
+		p.want(time.Second, 1, 2, 3)
+		// The others each have a window under way.
+		alone := time.Duration(4*largeKeys*1024+3*smallBytes) * time.Second / minBytesPerSecond
+		if arrived := p.want(alone*5/4, cells...); !slices.Contains(arrived, 0) {
+			p.Errorf("only %v arrived", arrived)
+		}
+	})
+}
+
+func TestOvertakenFetchKeepsItsSnapshot(t *testing.T) {
+	withPair(t, func(p *pair) {
+		// At the minimum, the urgent cell takes longer than a source waits for a query.
+		p.fill(0, int(offerIdle/time.Second+10)*minBytesPerSecond/1024, 5)
+		p.fill(1, 4*largeKeys, 5)
+		defer p.keepBusy(target)()
+		p.want(time.Second, 1)
+		p.setLink(func(m msg.Message) bool {
+			if part, ok := m.(*msg.SnapshotPart); ok && part.Status == msg.SnapshotGone {
+				p.Error("the source dropped a snapshot that was still wanted")
+			}
+			return true
+		})
+		p.mustGet(2*offerIdle, 1, 0)
+	})
+}
+
+// A source whose disk stalls, or that is frozen, while it takes a snapshot has not worked for that long.
+func TestAStallInOneSnapshotDoesNotHoldUpTheNext(t *testing.T) {
+	withPair(t, func(p *pair) {
+		s, began := p.stores[source].service, time.Now()
+		s.pace.rest(s.ctx, time.Minute)
+		if rested := time.Since(began); rested > 2*time.Second {
+			p.Errorf("no snapshot could be taken for %v", rested)
+		}
+	})
+}

@@ -1,0 +1,95 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+const (
+	backlogs  = 20
+	batchSize = 1000
+)
+
+// debtor is a store and its cell's machine, with an endless backlog for each of
+// some other cells.
+type debtor struct {
+	*store
+	appender
+	state cell.State
+	read  [backlogs]int
+	acks  []*msg.OutboxAck
+}
+
+func (d *debtor) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { return d, nil }
+func (d *debtor) Route(id cell.ID) cell.Route                             { return cell.Route{Cell: id, Epoch: 1, State: d.state} }
+func (*debtor) Pending() int                                              { return 7 }
+
+func (*debtor) Destinations(_ cell.Position, visit func(cell.ID)) {
+	for i := range cell.ID(backlogs) {
+		visit(otherCell + i)
+	}
+}
+
+func (d *debtor) OutboxBatch(_ kv.Reader, to cell.ID, _ cell.Position, maxRead int) ([]byte, int, error) {
+	n := min(maxRead, batchSize)
+	if d.read[to-otherCell] += n; n == 0 {
+		return nil, 0, nil
+	}
+	return []byte{1}, n, nil
+}
+
+func (*debtor) Settle(tx kv.Tx, _ replica.Stamp, _ cell.ID, _ []byte) error {
+	tx.Delete([]byte("message"))
+	return nil
+}
+
+func (d *debtor) Send(to msg.Addr, m msg.Message) {
+	if p, ok := m.(*msg.OutboxBatch); ok {
+		d.acks = append(d.acks, &msg.OutboxAck{Cell: p.From, From: p.Cell, Seq: p.Seq})
+	} else {
+		d.store.Send(to, m)
+	}
+}
+
+func TestBacklogsAreReportedWhileStuckAndThenDrainInTurnsAtAPace(t *testing.T) {
+	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
+	d, disk := &debtor{store: s.stores[0], state: cell.Isolated}, &memdisk.Disk{}
+	d.disk, d.group = disk, replica.NewGroup(s.now, d.self, d, []replica.Stored{disk.Stored(theCell)})
+	s.play(t, "isolate\nplan a a b\ntell a b\nrun 50ms\nopen\ntell a b")
+	s.run(3 * time.Second)
+	if o := d.group.Outboxes(s.now); o.Pending != 7 || o.Stalled < 2*time.Second || d.read != [backlogs]int{} {
+		t.Fatalf("with the cells stuck, the outboxes are %+v after reads of %v", o, d.read)
+	}
+
+	d.state = cell.Serving
+	total := 0
+	for range 20 {
+		s.run(50 * time.Millisecond)
+		before := total
+		total = 0
+		for _, n := range d.read {
+			total += n
+		}
+		if total-before > 4*batchSize {
+			t.Fatalf("one pulse read %d messages", total-before)
+		}
+		for _, r := range d.acks {
+			d.group.Step(s.now, msg.To(d.self.Store), r)
+		}
+		d.acks = nil
+	}
+	for to, n := range d.read {
+		if n < 2*batchSize {
+			t.Errorf("backlog %d got only %d of the %d reads", to, n, total)
+		}
+	}
+	if o := d.group.Outboxes(s.now); o.Stalled > time.Second {
+		t.Errorf("while they drain, the outboxes are %+v", o)
+	}
+}

@@ -1,0 +1,275 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/invariant"
+)
+
+// Copy is one store's copy of one cell. A store has one for every cell, if only
+// to keep its record.
+type Copy struct {
+	id   cell.ID
+	self cell.Proc
+	host Host
+	disk Disk
+	// now is the time of the event being handled.
+	now time.Duration
+
+	record cell.Record
+	// saving is the ticket of the record until that is durable. Meanwhile the
+	// copy takes no message and sends nothing in the record's epoch.
+	saving Ticket
+	log    log
+	// applied is the state's last entry, and commit how far this log is known
+	// to be committed.
+	applied cell.Mark
+	commit  cell.Position
+	// unsound says that the disk has failed the copy. It then counts as a tail,
+	// and keeps its state unused until the disk recovers or a snapshot replaces it.
+	unsound bool
+	// promise is when the last read lease that this process granted to a home runs out. It is kept through
+	// every change of epoch and role.
+	promise time.Duration
+	// seq numbers the Appends and OutboxBatches sent.
+	seq uint64
+	// announced is the controller's latest cut.
+	announced uint64
+
+	// The roles. With none the copy is sealed.
+	home     *home
+	follower *follower
+	// handover sends the source's log to the next home.
+	handover *sender
+	// unreached says that this copy, as next home, cannot reach the log source.
+	unreached bool
+	// disputed is the last entry of this process that a standby refused.
+	disputed cell.Mark
+
+	parked   parking
+	reported signal
+}
+
+func open(now time.Duration, self cell.Proc, host Host, s Stored) *Copy {
+	c := &Copy{
+		id: s.Cell, self: self, host: host, disk: s.Disk, now: now,
+		record: s.Saved.Record, applied: s.Saved.Applied,
+		log: log{disk: s.Disk, span: s.Saved.Log.Clone(), durable: s.Saved.Log.Last().Position},
+		// The last process may have made a promise just before it died.
+		promise: now + MaxLease,
+	}
+	c.record.Cell = c.id
+	c.meetState()
+	host.Learned(c.record)
+	c.takeRoles()
+	c.report()
+	return c
+}
+
+// joined reports whether the log carries on from the state without a gap.
+func (c *Copy) joined() bool { return c.log.span.Contains(c.applied) }
+
+// complete reports whether the copy can bring its state to the end of its log.
+func (c *Copy) complete() bool { return c.joined() && !c.unsound }
+
+// meetState restarts the log at the applied state, if the state is ahead of the log or contradicts it, as
+// after a snapshot. A log that begins above the state is kept.
+func (c *Copy) meetState() {
+	if !c.joined() && c.log.span.Beneath.Position <= c.applied.Position {
+		c.resetLog(c.applied)
+	}
+}
+
+// resetLog drops every entry, and all that was known about them.
+func (c *Copy) resetLog(beneath cell.Mark) {
+	c.log.restart(beneath, c.disk.Reset(beneath))
+	c.commit = 0
+	if c.follower != nil {
+		c.follower.matched = 0
+	}
+}
+
+// learn takes a record, from whichever node brought it.
+func (c *Copy) learn(r cell.Record) {
+	if r.Epoch <= c.record.Epoch {
+		return
+	}
+	c.maybeSetAside(r)
+	keepsPair := c.record.State.Active() && r.State.Active() && c.record.Marker == r.Marker
+	opens := c.home != nil && r.State.Active() && r.Marker.Epoch == c.home.term
+	c.record = r
+	if !keepsPair && !opens {
+		c.seal()
+	}
+	// The disk makes writes durable in order. So once the record that seals the log is durable, every entry of
+	// that log is too.
+	c.log.write()
+	c.saving = c.disk.SaveRecord(r)
+	c.host.Learned(r)
+}
+
+// seal ends every role. Stopping is always safe, so it need not wait for the disk.
+func (c *Copy) seal() {
+	if c.home != nil {
+		c.home.resign()
+	}
+	c.home, c.follower, c.handover, c.unreached = nil, nil, nil, false
+}
+
+// takeRoles does what the record, now durable, asks of this copy.
+func (c *Copy) takeRoles() {
+	r := &c.record
+	switch {
+	case r.State == cell.CatchingUp:
+		c.joinPlan()
+	case r.State == cell.Promoted && r.Home == c.self:
+		c.commit = max(c.commit, r.Marker.Position)
+	case !r.State.Active():
+	case r.Home == c.self:
+		c.lead()
+	case r.Standby == c.self:
+		c.follower = &follower{Copy: c, source: r.Home.Store, part: asStandby}
+	case r.Spare == c.self.Store:
+		c.follower = &follower{Copy: c, source: r.Home.Store, part: asSpare}
+	default:
+		c.follower = nil
+		if r.State == cell.Serving && !r.Names(c.self.Store) && c.hasData() {
+			c.erase(c.holdsLostState())
+		}
+	}
+}
+
+func (c *Copy) hasData() bool { return c.applied != cell.Mark{} || c.log.last() > 0 }
+
+func (c *Copy) erase(aside bool) {
+	c.log.restart(cell.Mark{}, c.disk.Erase(aside))
+	c.applied, c.commit, c.unsound = cell.Mark{}, 0, false
+}
+
+func (c *Copy) synced(ticket Ticket) {
+	c.log.synced(ticket)
+	if c.saving != 0 && c.saving <= ticket {
+		c.saving = 0
+		c.takeRoles()
+		c.unpark()
+	}
+}
+
+// waiting reports whether the copy has a disk write under way.
+func (c *Copy) waiting() bool { return c.saving != 0 || len(c.log.writes) > 0 }
+
+// flush does the work that the last events made due, and reports whether more is left.
+func (c *Copy) flush() (more bool) {
+	if c.saving != 0 {
+		return false
+	}
+	if c.home != nil {
+		c.home.flush()
+	}
+	if c.handover != nil {
+		c.handover.send(maxWindowBytes)
+	}
+	if c.home == nil || !c.home.gathering() {
+		c.log.write()
+	}
+	if c.follower != nil {
+		c.follower.flush()
+	}
+	if c.follower == nil || c.follower.applyDue {
+		more = c.apply()
+	}
+	c.log.release(c.done())
+	if c.signal() != c.reported {
+		c.report()
+	}
+	return more
+}
+
+// done is the position through which no role needs the entries in memory.
+func (c *Copy) done() cell.Position {
+	switch {
+	case !c.complete():
+		return c.log.last()
+	case c.home != nil && c.home.spare != nil && c.home.spare.flowing() && c.home.spare.next > c.log.cached():
+		return min(c.applied.Position, c.home.spare.next-1)
+	}
+	return c.applied.Position
+}
+
+// apply adds one batch of committed entries to the state, and reports whether more wait.
+func (c *Copy) apply() (more bool) {
+	to := min(c.commit, c.log.durable)
+	if to > c.applied.Position && c.complete() {
+		entries, err := c.log.read(c.applied.Position+1, to, maxApplyBytes)
+		last := c.applied
+		if err == nil {
+			last = c.log.mark(c.applied.Position + cell.Position(len(entries)))
+			err = c.disk.Apply(entries, last)
+		}
+		if err != nil {
+			c.discard(err)
+			return false
+		}
+		c.applied, more = last, last.Position < to
+		if c.home != nil {
+			c.home.answer(entries)
+		}
+		if c.follower != nil {
+			c.follower.ahead.pending.dropThrough(last.Position)
+		}
+	}
+	if c.follower != nil {
+		c.follower.applyDue = more
+	}
+	return c.home != nil && c.home.maybeStart() || more
+}
+
+// pulse is the copy's periodic work.
+func (c *Copy) pulse() {
+	c.expireParked()
+	c.recheck()
+	if c.saving != 0 {
+		return
+	}
+	if c.home != nil {
+		c.home.pulse()
+	}
+	if c.handover != nil {
+		c.handover.pulse()
+	}
+	if c.follower != nil {
+		c.follower.pulse()
+	}
+	c.log.trim(c.trimLimit())
+	c.report()
+}
+
+// trimLimit keeps what is not applied, and what a tail may be asked for.
+func (c *Copy) trimLimit() cell.Position {
+	switch {
+	case !c.complete():
+		return 0
+	case c.home != nil && c.home.dispute != nil:
+		return 0 // A spare that is away can vote only if it catches up from the log.
+	case c.record.State == cell.Serving && c.home == nil && c.follower == nil:
+		return 0 // It has restarted, and may yet learn that a force has lost its entries.
+	case c.record.State == cell.Serving:
+		return c.applied.Position
+	}
+	return min(c.applied.Position, c.record.Base)
+}
+
+// lead makes this copy the home, or carries its term into a new epoch.
+func (c *Copy) lead() {
+	pairMarker := c.record.Marker.Position
+	invariant.Check(c.complete() && c.log.durable >= pairMarker, "a home is complete and holds its marker")
+	c.commit = max(c.commit, pairMarker)
+	if c.home == nil {
+		c.home = newHome(c, c.record.Marker.Epoch)
+	}
+	c.home.enterEpoch()
+}
+
+func (c *Copy) notify(to msg.Addr) { c.host.Send(to, &msg.Notice{Record: c.record}) }

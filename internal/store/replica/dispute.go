@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// ErrOutvoted means that a copy's state differs from both other copies, which agree.
+var ErrOutvoted = errors.New("the copy's state differs from that of both other copies")
+
+func outvoted(r *msg.Reading) error {
+	return fmt.Errorf("%w, at key %q beneath entry %d", ErrOutvoted, r.Key, r.Position)
+}
+
+// dispute is a difference between the states of a home and its standby. It does
+// not show which is wrong, so the home serves nobody and neither gives up anything
+// until the spare sides with one. The other then discards its copy as damaged,
+// and the controller pairs the cell again. A dispute ends only with the term.
+type dispute struct {
+	// home and standby are what each has at one key, beneath the refused entry.
+	home, standby msg.Reading
+	// upheld says that the spare has the same as the home.
+	upheld bool
+}
+
+// beginDispute takes a standby's refusal of an entry.
+func (h *home) beginDispute(theirs msg.Reading) {
+	p := theirs.Position
+	if h.dispute != nil || p <= max(h.commit, h.standby.theirDurable, h.log.cached()) || p > h.log.last() {
+		return
+	}
+	d := &dispute{home: msg.Reading{Position: p, Key: bytes.Clone(theirs.Key)}}
+	d.standby = msg.Reading{Position: p, Key: d.home.Key, Value: bytes.Clone(theirs.Value)}
+	// The home made this list, so it can read it.
+	_ = kv.Changes(h.log.cache[p-h.log.cached()-1].Reads).Each(func(key, value []byte) {
+		if bytes.Equal(key, theirs.Key) {
+			d.home.Value = value
+		}
+	})
+	h.dispute, h.disputed = d, h.log.mark(p)
+	h.turnAwayReads()
+}
+
+// countVote takes the spare's reading. One that matches neither side decides nothing.
+func (h *home) countVote(vote msg.Reading) {
+	switch d := h.dispute; {
+	case d == nil || vote.Position != d.home.Position || !bytes.Equal(vote.Key, d.home.Key):
+	case bytes.Equal(vote.Value, d.home.Value):
+		d.upheld = true
+	case bytes.Equal(vote.Value, d.standby.Value) && !d.upheld:
+		h.discard(outvoted(&vote))
+	}
+}
+
+// hearDispute takes what an Append says of a dispute.
+func (f *follower) hearDispute(m *msg.Append) {
+	switch {
+	case m.Dispute == nil:
+	case f.part == asStandby && m.Upheld:
+		f.discard(outvoted(m.Dispute))
+	case f.part == asSpare && f.asked == nil:
+		f.asked = &msg.Reading{Position: m.Dispute.Position, Key: bytes.Clone(m.Dispute.Key)}
+	}
+}

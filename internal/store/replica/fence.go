@@ -1,0 +1,180 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// step takes a message about this cell.
+func (c *Copy) step(from msg.Addr, m msg.Message) {
+	switch m := m.(type) {
+	case *msg.Notice:
+		if m.Record.Epoch < c.record.Epoch {
+			c.notify(from)
+		}
+		c.learn(m.Record)
+		return
+	case *msg.Append:
+		if m.Record != nil && m.Record.Cell == c.id {
+			c.learn(*m.Record)
+		}
+	}
+	c.fence(envelope{from, m, c.now + patience(m)})
+}
+
+// envelope is a message with its sender, and the time until which it may wait.
+type envelope struct {
+	from  msg.Addr
+	m     msg.Message
+	until time.Duration
+}
+
+func patience(m msg.Message) time.Duration {
+	if r, ok := m.(*msg.Request); ok {
+		return min(r.Timeout, maxWait)
+	}
+	return maxWait
+}
+
+// stamp returns the epoch that a message was sent in, and whether it is work for
+// the home, which may arrive ahead of the record that lets the home do it.
+func (c *Copy) stamp(m msg.Message) (epoch cell.Epoch, forHome bool) {
+	switch m := m.(type) {
+	case *msg.Request:
+		return m.Epoch, true
+	case *msg.OutboxBatch:
+		return m.Epoch, true
+	case *msg.Restore:
+		return m.Epoch, true
+	case *msg.Append:
+		return m.Epoch, false
+	case *msg.Ack:
+		return m.Epoch, false
+	}
+	return c.record.Epoch, true // an acknowledgement holds in any epoch
+}
+
+// fence is the one epoch check. Nothing reaches a role except through here, in
+// the epoch of a durable record or, for an early write, in the one that it leads to.
+func (c *Copy) fence(l envelope) {
+	epoch, forHome := c.stamp(l.m)
+	switch {
+	case epoch < c.record.Epoch:
+		if ack, ok := l.m.(*msg.Ack); ok && c.home != nil {
+			c.home.ackedEarlier(l.from.Node, ack)
+		}
+		c.turnAway(l, msg.Stale)
+	case epoch > c.record.Epoch && !forHome:
+		c.notify(l.from) // the sender answers with its record
+	case forHome && c.home != nil && c.home.dispute != nil:
+		c.turnAway(l, msg.Unavailable)
+	case forHome && c.home != nil && c.home.closedTo(l.m):
+		c.turnAway(l, msg.Unavailable)
+	case c.record.State == cell.CatchingUp && c.home != nil && c.home.runsEarly(l.m):
+		c.deliver(l)
+	case epoch > c.record.Epoch, c.saving != 0:
+		c.park(l)
+	case forHome && (c.home == nil || !c.record.State.Active()):
+		c.turnAway(l, msg.Unavailable)
+	case forHome && !c.home.open:
+		c.park(l)
+	default:
+		c.deliver(l)
+	}
+}
+
+func (c *Copy) deliver(l envelope) {
+	switch m := l.m.(type) {
+	case *msg.Request:
+		if m.Write {
+			c.home.write(l.from, m)
+		} else {
+			c.home.read(l, m)
+		}
+	case *msg.OutboxBatch:
+		c.home.receive(l.from, m)
+	case *msg.OutboxAck:
+		c.home.settle(m)
+	case *msg.Restore:
+		c.home.restore(l.from, m)
+	case *msg.Append:
+		if c.follower != nil && l.from.Node == c.follower.source {
+			c.follower.take(m)
+		}
+	case *msg.Ack:
+		if c.home != nil {
+			c.home.acked(l.from.Node, m)
+		} else if c.handover != nil && l.from.Node == c.handover.to {
+			c.handover.acked(m)
+		}
+	}
+}
+
+// turnAway refuses a message, and tells a sender that is behind what is current.
+func (c *Copy) turnAway(l envelope, why msg.Status) {
+	if r, ok := l.m.(*msg.Request); ok {
+		c.fail(l.from, r.ID, why)
+	} else if r, ok := l.m.(*msg.Restore); ok {
+		c.fail(l.from, r.ID, why)
+	} else if why == msg.Stale {
+		c.notify(l.from)
+	}
+}
+
+// fail answers a request with anything but a result.
+func (c *Copy) fail(to msg.Addr, id uint64, status msg.Status) {
+	route := c.record.Route()
+	c.host.Send(to, &msg.Reply{ID: id, Cell: c.id, Status: status, Route: &route})
+}
+
+// parking holds the messages that came a moment too early: before their record,
+// before it was durable, or before the home had applied its marker.
+type parking struct {
+	envelopes []envelope
+	bytes     int
+}
+
+func (c *Copy) park(l envelope) {
+	size := itemOverheadBytes
+	switch m := l.m.(type) {
+	case *msg.Request:
+		size += len(m.Body)
+	case *msg.OutboxBatch:
+		size += len(m.Body)
+	case *msg.Restore:
+		size += len(m.Changes)
+	case *msg.Append:
+		size += sizeOf(m.Entries)
+	}
+	if c.parked.bytes > maxParkedBytes {
+		c.turnAway(l, msg.Overloaded)
+		return
+	}
+	c.parked = parking{append(c.parked.envelopes, l), c.parked.bytes + size}
+}
+
+// unpark passes the parked messages through the fence again.
+func (c *Copy) unpark() {
+	envelopes := c.parked.envelopes
+	c.parked = parking{}
+	for _, l := range envelopes {
+		c.fence(l)
+	}
+}
+
+func (c *Copy) expireParked() {
+	envelopes := c.parked.envelopes
+	c.parked = parking{}
+	for _, l := range envelopes {
+		switch epoch, _ := c.stamp(l.m); {
+		case c.now < l.until:
+			c.park(l)
+		case epoch > c.record.Epoch:
+			c.turnAway(l, msg.Behind)
+		default:
+			c.turnAway(l, msg.Unavailable)
+		}
+	}
+}

@@ -1,0 +1,196 @@
+package replica
+
+import (
+	"cmp"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// part is the role in which a copy follows another's log.
+type part uint8
+
+const (
+	asStandby part = iota
+	asSpare
+	asNextHome
+	asNextStandby
+)
+
+// follower copies one sender's log for one epoch.
+type follower struct {
+	*Copy
+	source cell.NodeID
+	part   part
+	// matched is how far this log is known to equal the sender's. Nothing
+	// above it is acknowledged or applied, whatever the sender has committed.
+	matched cell.Position
+	// latest is the answer to the newest Append, which is owed until sent.
+	latest msg.Ack
+	owed   bool
+	// told is the durable position last acknowledged.
+	told cell.Position
+	// applyDue is set at each pulse. Applying entries in such batches costs far less than one by one.
+	applyDue bool
+	// stranded says that this log shares no entry with the sender's and cannot start a tail, so only a
+	// snapshot will do.
+	stranded bool
+	checker
+}
+
+func (f *follower) take(m *msg.Append) {
+	ack := msg.Ack{Cell: f.id, Epoch: m.Epoch, Seq: m.Seq, Sent: m.Sent}
+	if f.part == asStandby {
+		ack.Lease = min(max(m.Lease, 0), MaxLease)
+		f.promise = max(f.promise, f.now+ack.Lease)
+	}
+	// The next home has sent its log, so it needs no more from this log source.
+	f.handover = nil
+
+	f.hearDispute(m)
+	if f.follower != f {
+		return // the copy was discarded
+	}
+	n, ok := f.meet(m)
+	if !ok && f.maybeStart(m) {
+		n, ok = 0, true
+	}
+	if f.follower != f {
+		return // the copy was discarded
+	}
+	if !ok {
+		span := f.log.span.Clone()
+		ack.Rejected = &span
+		f.send(ack)
+		return
+	}
+	end := m.Prev.Position + cell.Position(n)
+	if n < len(m.Entries) {
+		entries, err := f.accept(end, m.Entries[n:])
+		if err != nil {
+			f.discard(err)
+			return
+		}
+		if len(entries) > 0 && !f.overwrite(end, entries) {
+			return
+		}
+		end += cell.Position(len(entries))
+	}
+	f.matched, f.stranded = max(f.matched, end), false
+	f.commit = max(f.commit, min(m.Commit, f.matched))
+	f.applyDue = f.applyDue || f.commit > f.applied.Position+nearEntries/4
+	if ack.Seq > f.latest.Seq {
+		f.latest, f.owed = ack, true
+	}
+	if f.part == asNextHome && m.Final {
+		f.mark(end)
+	}
+}
+
+// meet finds the highest point at which an Append agrees with the log, and
+// returns how many of its entries the log therefore has already.
+func (f *follower) meet(m *msg.Append) (int, bool) {
+	last := f.log.last()
+	if m.Prev.Position > last {
+		return 0, false
+	}
+	for n := min(len(m.Entries), int(last-m.Prev.Position)); n > 0; n-- {
+		if f.log.span.Contains(cell.Mark{Epoch: m.Entries[n-1].Epoch, Position: m.Prev.Position + cell.Position(n)}) {
+			return n, true
+		}
+	}
+	return 0, f.log.span.Contains(m.Prev)
+}
+
+// maybeStart handles an Append that does not meet the log, and reports whether
+// it began a tail that the Append does meet.
+func (f *follower) maybeStart(m *msg.Append) bool {
+	switch {
+	case m.Start == msg.StartNone || f.part == asStandby:
+	case f.asked != nil: // a spare that copied the home's state could only side with it
+	case f.part == asNextHome:
+		f.unreached = m.Start == msg.StartSnapshot
+	case m.Start == msg.StartSnapshot:
+		f.stranded = f.matched == 0
+		f.host.Fetch(f.id, f.source, 0, f.part != asSpare)
+	case m.Prev.Position < f.log.span.Beneath.Position:
+		// The log is further on than the tail would be, and may hold writes
+		// that this copy acknowledged; unless they predate a forced promotion.
+		if m.Start == msg.StartTail && f.log.span.Last().Epoch < f.record.Forced {
+			f.discard(ErrDiverged)
+		}
+	case m.Prev.Position <= f.applied.Position:
+		f.discard(ErrDiverged)
+	case m.Start == msg.StartTailIfFar && f.hasData() && f.joined() && f.log.last()+nearEntries > m.Prev.Position:
+	default:
+		// Prev is committed and this log lacks it, so all that is dropped here
+		// is either divergent or held by both of the last serving pair.
+		if f.holdsLostState() {
+			f.erase(true) // The snapshot that fills the gap would replace it.
+		}
+		f.resetLog(m.Prev)
+		return true
+	}
+	return false
+}
+
+// flush acknowledges what has become durable. An Append that brought entries is
+// answered after their sync, which saves a message.
+func (f *follower) flush() {
+	if f.durable() > f.told || f.owed && f.log.settled() {
+		f.answer()
+	}
+}
+
+func (f *follower) pulse() {
+	f.applyDue = true
+	if err := f.maybeVote(); err != nil {
+		f.discard(err)
+		return
+	}
+	if f.owed {
+		f.answer()
+	}
+	// A tail's gap is filled only once the cell has reopened.
+	if !f.complete() && f.record.State.Active() && f.asked == nil {
+		f.host.Fetch(f.id, f.source, f.log.span.Beneath.Position, f.part != asSpare)
+	}
+}
+
+func (f *follower) durable() cell.Position { return min(f.matched, f.log.durable) }
+
+func (f *follower) answer() {
+	f.owed, f.told = false, f.durable()
+	f.send(f.latest)
+}
+
+func (f *follower) send(ack msg.Ack) {
+	ack.Durable, ack.Applied, ack.Complete = f.durable(), f.applied.Position, f.complete()
+	ack.Reading = cmp.Or(f.refused, f.vote)
+	f.host.Send(msg.To(f.source), &ack)
+}
+
+// install fills the gap beneath a tail, or stands in for a trimmed log or an unsound state.
+func (c *Copy) install(s Snapshot) {
+	at := s.Applied()
+	useful := (c.applied.Less(at) || c.unsound && at == c.applied) && at.Position >= c.log.span.Beneath.Position
+	if c.follower == nil || c.saving != 0 || !useful {
+		return
+	}
+	if c.follower.asked != nil {
+		return // see maybeStart
+	}
+	// A snapshot from a later epoch may hold what this epoch's home has never
+	// seen, and one from before a force what the log has lost. A stranded copy
+	// has nothing to lose by the second, and a next home has no newer state to give.
+	if at.Epoch > c.record.Epoch || at.Epoch < c.record.Forced && !c.follower.stranded {
+		return
+	}
+	if c.disk.Install(s) != nil {
+		return // It had expired, and the next pulse asks for another.
+	}
+	c.applied = at
+	c.recheck()
+	c.meetState()
+	c.follower.applyDue = true
+}

@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// Stored is a copy as a driver found it on disk.
+type Stored struct {
+	Cell  cell.ID
+	Disk  Disk
+	Saved Saved
+}
+
+// Group is the copies that one loop drives. It ignores messages for other cells.
+type Group struct {
+	copies [cell.Count]*Copy
+	all    []*Copy
+	// dirty has the copies that need a flush, and waiting those with disk
+	// writes under way.
+	dirty, waiting copySet
+	synced         Ticket
+	// dormant has the copies that need no pulse until their next event. In a large
+	// cluster that is nearly all.
+	dormant [cell.Count]bool
+	// ticks counts the TickIntervals that have been dealt with.
+	ticks int64
+	// together says that the copies do not take turns to pulse.
+	together bool
+	awake    []*Copy
+}
+
+// NewGroup opens copies for a store whose process has just started.
+func NewGroup(now time.Duration, self cell.Proc, host Host, stored []Stored) *Group {
+	g := &Group{ticks: int64(now / TickInterval)}
+	for _, s := range stored {
+		c := open(now, self, host, s)
+		g.copies[s.Cell], g.all = c, append(g.all, c)
+		g.dirty.add(c)
+	}
+	return g
+}
+
+// PulseTogether has all copies do their periodic work at the same tick, so that they
+// share a wake-up and packets. On a store that carries much, that makes a long turn.
+func (g *Group) PulseTogether() { g.together = true }
+
+// CellOf returns the cell that a message for a Group is about. Records, which
+// are about many, and messages that are not for a Group give false.
+func CellOf(m msg.Message) (cell.ID, bool) {
+	switch m := m.(type) {
+	case *msg.Request:
+		return m.Cell, true
+	case *msg.Append:
+		return m.Cell, true
+	case *msg.Ack:
+		return m.Cell, true
+	case *msg.OutboxBatch:
+		return m.Cell, true
+	case *msg.OutboxAck:
+		return m.Cell, true
+	case *msg.Restore:
+		return m.Cell, true
+	case *msg.Notice:
+		return m.Record.Cell, true
+	}
+	return 0, false
+}
+
+// touch returns a copy, or nil, ready for an event at time now.
+func (g *Group) touch(now time.Duration, id cell.ID) *Copy {
+	c := g.copies[id]
+	if c != nil {
+		c.now, g.dormant[id] = now, false
+		g.dirty.add(c)
+	}
+	return c
+}
+
+// Step takes a message.
+func (g *Group) Step(now time.Duration, from msg.Addr, m msg.Message) {
+	if records, ok := m.(*msg.Records); ok {
+		for _, r := range records.Records {
+			if c := g.copies[r.Cell]; c != nil && r.Epoch > c.record.Epoch {
+				g.touch(now, r.Cell).learn(r)
+			}
+		}
+	} else if id, ok := CellOf(m); ok && g.copies[id] != nil {
+		g.touch(now, id).step(from, m)
+	}
+}
+
+// Synced says that the disk's writes are durable through a ticket.
+func (g *Group) Synced(now time.Duration, ticket Ticket) {
+	g.synced = ticket
+	for _, c := range g.waiting.take() {
+		g.touch(now, c.id)
+	}
+}
+
+// Install offers a copy the snapshot that it asked for.
+func (g *Group) Install(now time.Duration, id cell.ID, s Snapshot) {
+	if c := g.touch(now, id); c != nil {
+		c.install(s)
+	}
+}
+
+// Discard gives up a copy whose disk was found damaged in the background.
+func (g *Group) Discard(now time.Duration, id cell.ID, cause error) {
+	if c := g.touch(now, id); c != nil {
+		c.discard(cause)
+	}
+}
+
+// Tick does periodic work. It may be called late, or more often than needed.
+func (g *Group) Tick(now time.Duration) {
+	const turns = int64(pulseInterval / TickInterval)
+	ticks := int64(now / TickInterval)
+	if ticks == g.ticks {
+		return
+	}
+	g.awake = g.awake[:0]
+	for id, c := range &g.copies {
+		if c != nil && !g.dormant[id] {
+			g.awake = append(g.awake, c)
+		}
+	}
+	g.shareBacklogReads(now)
+	for _, c := range g.awake {
+		turn := int64(c.id) % turns
+		if g.together {
+			turn = 0
+		}
+		if (ticks+turn)/turns != (g.ticks+turn)/turns {
+			g.touch(now, c.id).pulse()
+			g.dormant[c.id] = c.onlyKeepsRecord()
+		} else if !c.record.State.Active() || c.home != nil && len(c.home.reads) > 0 {
+			g.touch(now, c.id) // a promise may have run out, or a probe be due
+		}
+	}
+	g.ticks = ticks
+}
+
+// onlyKeepsRecord reports whether the copy is empty, of a cell that serves elsewhere.
+func (c *Copy) onlyKeepsRecord() bool {
+	return c.record.State == cell.Serving && !c.record.Names(c.self.Store) && !c.hasData() &&
+		!c.waiting() && !c.unsound && len(c.parked.envelopes) == 0
+}
+
+// Flush writes, applies and sends what the calls since the last Flush made due.
+// It reports whether it should be called again without waiting for an event.
+func (g *Group) Flush(now time.Duration) (more bool) {
+	for _, c := range g.dirty.take() {
+		c.now = now
+		c.synced(g.synced)
+		if c.flush() {
+			g.dirty.add(c)
+		}
+		if c.waiting() {
+			g.waiting.add(c)
+		}
+	}
+	return len(g.dirty.copies) > 0
+}
+
+// copySet is a set of copies that keeps their order.
+type copySet struct {
+	copies, spare []*Copy
+	has           [cell.Count]bool
+}
+
+func (s *copySet) add(c *Copy) {
+	if !s.has[c.id] {
+		s.has[c.id], s.copies = true, append(s.copies, c)
+	}
+}
+
+// take empties the set. Its result is valid until the next take.
+func (s *copySet) take() []*Copy {
+	taken := s.copies
+	s.copies, s.spare, s.has = s.spare[:0], taken, [cell.Count]bool{}
+	return taken
+}

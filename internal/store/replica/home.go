@@ -1,0 +1,308 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// home is one term of a copy as its cell's home. It begins with the marker, and
+// lasts while the record keeps the pair, through any number of epochs.
+//
+// Until the cell opens, the home only runs early writes: those that gateways have
+// stamped with the epoch in which this plan would open. They go to the next
+// standby while the controller agrees on the promotion, which takes the pair's
+// round trip out of the outage. Nothing commits before the cell is open, so a plan
+// that fails leaves them as any seal leaves writes: in one log, and in doubt.
+type home struct {
+	*Copy
+	// term is the epoch of the plan and its marker.
+	term cell.Epoch
+	// machine is nil until every entry that is not applied is in tx.
+	machine Machine
+	// meta is as of the end of the log, once there is a machine.
+	meta Meta
+	// open says that the cell is, and that the marker is applied. Until then
+	// all but early writes are parked.
+	open    bool
+	tx      overlay
+	standby *sender
+	spare   *sender
+
+	// waiters has the answers held back for their entries, in log order.
+	waiters        []waiter
+	unappliedBytes int
+	uncommitted    backlog
+	// freshBytes is what has been appended since the spare was last fed, when the log ended at fed.
+	freshBytes int
+	fed        cell.Position
+	// deferrable counts the entries at the end of the log that no caller waits for, and that were appended
+	// since the last pulse.
+	deferrable cell.Position
+
+	// lease is until when the standby's promise lets this home answer reads.
+	lease time.Duration
+	reads []waitingRead
+	// usedAt is about when the cell was last read or written.
+	usedAt time.Duration
+
+	// dispute, once set, stops all work for callers.
+	dispute *dispute
+
+	outbox  [cell.Count]outboxSender
+	backlog backlogPace
+}
+
+// waiter is an answer that may be sent once the entry at position is applied.
+type waiter struct {
+	position cell.Position
+	to       msg.Addr
+	answer   msg.Message
+}
+
+func newHome(c *Copy, term cell.Epoch) *home {
+	return &home{Copy: c, term: term, usedAt: c.now, tx: overlay{state: c.disk}}
+}
+
+// enterEpoch starts the senders afresh, since what was in flight in the last
+// epoch may be refused. The entries themselves are sent again unchanged.
+func (h *home) enterEpoch() {
+	h.standby = h.resume(h.standby, h.commit, h.record.Standby.Store, asStandby)
+	if h.record.Spare == 0 {
+		h.spare = nil
+		return
+	}
+	h.spare = h.resume(h.spare, h.commit, h.record.Spare, asSpare)
+}
+
+func (h *home) resume(old *sender, from cell.Position, to cell.NodeID, part part) *sender {
+	s := h.sendFrom(from, to, part)
+	switch {
+	case old == nil || old.to != to:
+	case old.part == part:
+		s.progress = old.progress
+	default:
+		// A next standby's other answers may predate its tail, and so its gap.
+		s.theirDurable, s.next = old.theirDurable, max(from, old.theirDurable)+1
+	}
+	return s
+}
+
+// maybeStart opens the machine, and then the home, each as soon as it can. It
+// reports whether it did either.
+func (h *home) maybeStart() bool {
+	switch {
+	case h.machine == nil && h.applied.Position >= max(h.commit, h.log.cached()):
+		if err := h.openMachine(); err != nil {
+			h.discard(err)
+			return true
+		}
+	case h.machine != nil && !h.open && h.record.State.Active() && h.applied.Position >= h.record.Marker.Position:
+		h.open = true
+	default:
+		return false
+	}
+	h.unpark()
+	return true
+}
+
+// openMachine opens the machine on the state as it will be at the end of the log.
+func (h *home) openMachine() error {
+	entries := h.log.cache[h.applied.Position-h.log.cached():]
+	if err := h.tx.load(entries, h.applied.Position); err != nil {
+		return err
+	}
+	h.unappliedBytes = sizeOf(entries)
+	return h.startMachine()
+}
+
+// runsEarly reports whether a message is an early write that can be run now.
+func (h *home) runsEarly(m msg.Message) bool {
+	r, ok := m.(*msg.Request)
+	return ok && r.Write && r.Epoch == h.term+planToOpen && h.machine != nil && h.admit() == msg.Done
+}
+
+// resign ends the term. An appended write may yet be committed by the next
+// pair, so it is never refused.
+func (h *home) resign() {
+	for _, w := range h.waiters {
+		if reply, ok := w.answer.(*msg.Reply); ok {
+			h.fail(w.to, reply.ID, msg.Unknown)
+		}
+	}
+	h.waiters = nil
+	h.turnAwayReads()
+}
+
+func (h *home) turnAwayReads() {
+	for _, r := range h.reads {
+		h.turnAway(r.envelope, msg.Unavailable)
+	}
+	h.reads = nil
+}
+
+// admit says whether a write may be appended, or why not.
+func (h *home) admit() msg.Status {
+	v := h.standby.view(h.now, h.commit)
+	switch {
+	case v.Quiet > maxQuiet:
+		return msg.Unavailable
+	case h.unappliedBytes > maxUnappliedBytes || len(h.waiters) >= maxUnappliedEntries || h.uncommitted.age(h.now) > maxCommitAge,
+		h.record.State == cell.Serving && v.LagTime > maxApplyLag+v.Quiet && v.Lag > maxApplyLagEntries:
+		return msg.Overloaded
+	}
+	return msg.Done
+}
+
+func (h *home) write(from msg.Addr, r *msg.Request) {
+	if status := h.admit(); status != msg.Done {
+		h.fail(from, r.ID, status)
+		return
+	}
+	result, err := h.machine.Execute(&h.tx, h.begin(), r.Body)
+	if err != nil {
+		h.fail(from, r.ID, msg.Unavailable)
+		h.discard(err)
+		return
+	}
+	// Even a write that changed nothing takes an entry: its result may rest on
+	// entries that are not committed, or on a home that has been replaced.
+	h.appendEntry()
+	h.deferrable = 0
+	h.hold(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result})
+}
+
+// begin starts the next entry.
+func (h *home) begin() Stamp {
+	at := cell.Mark{Epoch: h.record.Epoch, Position: h.log.last() + 1}
+	h.tx.begin(at.Position)
+	return Stamp{Mark: h.machineMark(at), UnixMicro: h.host.UnixMicro()}
+}
+
+func (h *home) appendEntry() {
+	entry := []cell.Entry{{Epoch: h.record.Epoch, Changes: h.tx.changes, Reads: h.tx.reads}}
+	h.log.append(entry...)
+	h.unappliedBytes += sizeOf(entry)
+	h.freshBytes += sizeOf(entry)
+}
+
+// hold keeps an answer until the last entry is applied.
+func (h *home) hold(to msg.Addr, answer msg.Message) {
+	h.waiters = append(h.waiters, waiter{h.log.last(), to, answer})
+}
+
+// answer sends the answers that the entries just applied were holding back.
+func (h *home) answer(entries []cell.Entry) {
+	if h.machine == nil {
+		return
+	}
+	h.tx.pending.dropThrough(h.applied.Position)
+	h.unappliedBytes -= sizeOf(entries)
+	for len(h.waiters) > 0 && h.waiters[0].position <= h.applied.Position {
+		h.host.Send(h.waiters[0].to, h.waiters[0].answer)
+		h.waiters[0], h.waiters = waiter{}, h.waiters[1:]
+	}
+}
+
+func (h *home) acked(from cell.NodeID, m *msg.Ack) {
+	switch {
+	case from == h.standby.to:
+		if m.Reading != nil {
+			h.beginDispute(*m.Reading)
+		}
+		h.standby.acked(m)
+		h.confirmed(m)
+	case h.spare != nil && from == h.spare.to:
+		h.spare.acked(m)
+		if m.Reading != nil {
+			h.countVote(*m.Reading)
+		}
+	}
+}
+
+// ackedEarlier takes an Ack from an earlier epoch of this term. Its durable position still holds, since
+// the standby follows no other log until there is a new plan.
+func (h *home) ackedEarlier(from cell.NodeID, m *msg.Ack) {
+	if from == h.standby.to && m.Epoch >= h.term {
+		h.standby.theirDurable = max(h.standby.theirDurable, m.Durable)
+	}
+}
+
+func (h *home) flush() {
+	if h.record.State.Active() {
+		// The one place where a write commits: on this disk and on the standby's.
+		h.commit = max(h.commit, min(h.log.durable, h.standby.theirDurable))
+	}
+	if n := len(h.reads); n > 0 && h.reads[n-1].after == h.seq && h.now-h.standby.sentAt >= minProbeGap {
+		h.standby.probeDue = true
+	}
+	if h.dispute != nil {
+		// The standby has all beneath the refused entry, and is only probed.
+		h.standby.next = h.disputed.Position
+		h.standby.send(0)
+	} else if !h.gathering() {
+		h.deferrable = 0
+		h.standby.send(maxWindowBytes)
+	}
+}
+
+// gathering reports whether every unsent entry can wait for the next write or pulse. Most entries record
+// messages between cells. No caller waits for those, so they are not worth a packet each way and two syncs
+// of their own.
+func (h *home) gathering() bool {
+	return h.deferrable > 0 && !h.standby.probeDue && h.standby.next+h.deferrable > h.log.last()
+}
+
+func (h *home) pulse() {
+	h.markAnnounced()
+	h.deferrable = 0
+	h.timeCommits()
+	if !h.standby.level() {
+		h.usedAt = h.now
+	}
+	h.standby.idle = h.record.State == cell.Serving && h.now-h.usedAt > idleAfter
+	h.standby.pulse()
+	h.expireReads()
+	if err := h.sendOutbox(); err != nil {
+		h.discard(err)
+		return
+	}
+	if h.spare != nil && h.spare.resting() {
+		h.spare.sample(h.now, h.commit)
+		return
+	}
+	if h.spare != nil {
+		h.spare.pulse()
+		h.spare.send(h.spareBudget())
+	}
+	h.freshBytes, h.fed = 0, h.log.last()
+}
+
+// spareBudget is how many bytes the spare is sent at this pulse: twice what the cell has just written, so
+// that it catches up. One that is far behind also gets what the store's load allows, since a returning
+// site has many such spares at once.
+func (h *home) spareBudget() int {
+	budget := 2 * h.freshBytes
+	if h.spare.flowing() && h.spare.next <= h.fed {
+		budget += h.host.CatchUpBytes()
+	}
+	return budget
+}
+
+func (h *home) describe() *msg.HomeReport {
+	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standby.view(h.now, h.commit), Disputed: h.dispute != nil}
+	r.Uncommitted, r.Restoring = h.describeUncommitted(), h.meta.Closed
+	if h.spare != nil {
+		r.Spare = h.spare.view(h.now, h.commit)
+		if r.Spare.Current {
+			// A base that the spare holds lets it take a handover at first try.
+			r.Base = min(r.Base, h.spare.theirDurable)
+		}
+	}
+	return r
+}
+
+func (h *home) ready() bool {
+	return h.open && h.standby.view(h.now, h.commit).Current
+}

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/invariant"
+)
+
+// log is a copy's entries: on disk, with the newest also in memory.
+type log struct {
+	disk Disk
+	span cell.Span
+	// cache ends at the last entry, and holds at least all that is not durable.
+	cache      []cell.Entry
+	cacheBytes int
+	// unwritten counts the entries at the end that the disk has not been given.
+	unwritten int
+	// durable is how far this log, as it now stands, is on disk.
+	durable cell.Position
+	writes  []write
+}
+
+// write is a disk write under way, and how far it makes the log durable.
+type write struct {
+	ticket  Ticket
+	through cell.Position
+}
+
+func sizeOf(entries []cell.Entry) (bytes int) {
+	for _, e := range entries {
+		bytes += len(e.Changes) + len(e.Reads) + itemOverheadBytes
+	}
+	return bytes
+}
+
+func (l *log) last() cell.Position { return l.span.Last().Position }
+
+// cached is the position beneath the cache.
+func (l *log) cached() cell.Position { return l.last() - cell.Position(len(l.cache)) }
+
+// mark returns the mark at a position that the log is known to hold.
+func (l *log) mark(p cell.Position) cell.Mark {
+	m, ok := l.span.At(p)
+	invariant.Check(ok, "the log holds the position")
+	return m
+}
+
+func (l *log) append(entries ...cell.Entry) {
+	for _, e := range entries {
+		l.span.Append(e.Epoch)
+	}
+	l.cache = append(l.cache, entries...)
+	l.cacheBytes += sizeOf(entries)
+	l.unwritten += len(entries)
+}
+
+// replace puts at least one entry in place of all that lie above position p.
+func (l *log) replace(p cell.Position, entries []cell.Entry) {
+	if drop := int(l.last() - p); drop > 0 {
+		keep := max(0, len(l.cache)-drop)
+		l.cacheBytes -= sizeOf(l.cache[keep:])
+		// The capacity is cut too: messages may still point at what is dropped.
+		l.cache = l.cache[:keep:keep]
+		l.unwritten = max(0, l.unwritten-drop)
+		l.span.Truncate(p)
+		l.durable = min(l.durable, p)
+		for i := range l.writes {
+			l.writes[i].through = min(l.writes[i].through, p)
+		}
+	}
+	l.append(entries...)
+}
+
+// restart empties the log once the disk write with this ticket is durable.
+func (l *log) restart(beneath cell.Mark, ticket Ticket) {
+	*l = log{disk: l.disk, span: cell.Span{Beneath: beneath}, writes: []write{{ticket, beneath.Position}}}
+}
+
+// write hands the new entries to the disk.
+func (l *log) write() {
+	if l.unwritten == 0 {
+		return
+	}
+	entries := l.cache[len(l.cache)-l.unwritten:]
+	ticket := l.disk.Append(l.last()-cell.Position(l.unwritten)+1, entries)
+	l.writes, l.unwritten = append(l.writes, write{ticket, l.last()}), 0
+}
+
+func (l *log) synced(ticket Ticket) {
+	for len(l.writes) > 0 && l.writes[0].ticket <= ticket {
+		l.durable = l.writes[0].through
+		l.writes = l.writes[1:]
+	}
+}
+
+// settled reports whether the disk has all of the log.
+func (l *log) settled() bool { return l.unwritten == 0 && len(l.writes) == 0 }
+
+// read returns at least one entry from position from, and none above to.
+func (l *log) read(from, to cell.Position, maxBytes int) ([]cell.Entry, error) {
+	to = min(to, from+msg.MaxAppendEntries-1)
+	cached := l.cached()
+	if from <= cached {
+		return l.disk.Entries(from, min(to, cached), maxBytes)
+	}
+	entries := l.cache[from-cached-1 : to-cached]
+	n := 0
+	for bytes := 0; n < len(entries) && bytes < maxBytes; n++ {
+		bytes += sizeOf(entries[n : n+1])
+	}
+	return entries[:n:n], nil
+}
+
+// release drops durable entries from memory: those through done, and any more
+// that the cache has no room for.
+func (l *log) release(done cell.Position) {
+	for p := l.cached() + 1; len(l.cache) > 0 && p <= l.durable && (p <= done || l.cacheBytes > maxCacheBytes); p++ {
+		l.cacheBytes -= sizeOf(l.cache[:1])
+		l.cache = l.cache[1:]
+	}
+	if len(l.cache) == 0 {
+		l.cache = nil
+	}
+}
+
+// trim lets the disk drop old entries through limit, and forgets those it has.
+func (l *log) trim(limit cell.Position) {
+	l.span.Trim(min(l.disk.Trim(min(limit, l.cached())), l.cached()))
+}

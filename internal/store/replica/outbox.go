@@ -1,0 +1,203 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// outboxSender carries one cell's outbox to one other cell, a batch at a time.
+type outboxSender struct {
+	// seq names the batch under way, or is zero. It was sent in the
+	// destination's epoch, and is sent again at retryAt or in a later epoch.
+	seq     uint64
+	epoch   cell.Epoch
+	retryAt time.Duration
+	// tries counts the batches in a row that got no acknowledgement.
+	tries uint8
+	// via is the store that passed the last batch on. It is used until
+	// viaUntil if that batch got through.
+	via      cell.NodeID
+	viaUntil time.Duration
+	// askAt is when to ask for a newer route to the destination, or zero while acknowledgements are coming.
+	askAt time.Duration
+	// waiting says that messages have waited since waitingSince, and that none
+	// was settled meanwhile.
+	waiting      bool
+	waitingSince time.Duration
+}
+
+// maxBacklogReads is how many messages a group's homes read from disk in a pulse.
+// When stuck cells reopen, every backlog is due at once, and reading them all in
+// one turn would stall the store.
+const maxBacklogReads = 4000
+
+// backlogPace is a home's part in maxBacklogReads.
+type backlogPace struct {
+	// share is for each pulse. The home counts as reading until the time until.
+	share int
+	until time.Duration
+	// next is the destination at which the last pulse ran out, so that they take turns.
+	next int
+}
+
+// shareBacklogReads divides maxBacklogReads among the homes that are reading.
+// One that starts gets a single message first, since many may start together.
+func (g *Group) shareBacklogReads(now time.Duration) {
+	reading := 0
+	for _, c := range g.awake {
+		if c.home != nil && now < c.home.backlog.until {
+			reading++
+		}
+	}
+	for _, c := range g.awake {
+		if c.home != nil && now < c.home.backlog.until {
+			c.home.backlog.share = maxBacklogReads / reading
+		} else if c.home != nil {
+			c.home.backlog.share = 1
+		}
+	}
+}
+
+// Outboxes sums up the outboxes of some homes.
+type Outboxes struct {
+	// Pending counts the unsettled messages.
+	Pending int
+	// Stalled is the longest that a home has waited for a cell to settle any.
+	Stalled time.Duration
+}
+
+// Outboxes describes the group's open homes.
+func (g *Group) Outboxes(now time.Duration) (o Outboxes) {
+	for _, c := range g.all {
+		h := c.home
+		if h == nil || !h.open {
+			continue
+		}
+		o.Pending += h.machine.Pending()
+		h.machine.Destinations(h.machineMark(h.applied).Position, func(to cell.ID) {
+			if c := &h.outbox[to]; c.waiting {
+				o.Stalled = max(o.Stalled, now-c.waitingSince)
+			}
+		})
+	}
+	return o
+}
+
+// sendOutbox sends each cell the applied messages that it has not confirmed.
+func (h *home) sendOutbox() (err error) {
+	if !h.open || h.dispute != nil {
+		return nil
+	}
+	left, first := h.backlog.share, h.backlog.next
+	h.backlog.next = 0
+	h.machine.Destinations(h.machineMark(h.applied).Position, func(to cell.ID) {
+		c, route := &h.outbox[to], h.host.Route(to)
+		if !c.waiting {
+			c.waiting, c.waitingSince = true, h.now
+		}
+		h.maybeAskRoute(c, to)
+		retry := c.seq != 0 && route.Epoch == c.epoch
+		if err != nil || !route.State.Active() || retry && h.now < c.retryAt {
+			return
+		}
+		maxRead := left
+		if int(to) < first {
+			maxRead = 0
+		} else if retry {
+			maxRead = min(left, 1) // A silent cell must not use up the others' share.
+		}
+		var body []byte
+		var read int
+		body, read, err = h.machine.OutboxBatch(&h.tx, to, h.machineMark(h.applied).Position, maxRead)
+		left -= read
+		if read > 0 && left == 0 {
+			h.backlog.next = int(to) + 1
+		}
+		if read > 0 {
+			h.backlog.until = h.now + batchTimeout
+		}
+		if body != nil && err == nil {
+			h.post(to, route, body, retry)
+		}
+	})
+	return err
+}
+
+func (h *home) post(to cell.ID, route cell.Route, body []byte, retry bool) {
+	c := &h.outbox[to]
+	if retry {
+		c.tries++
+	} else {
+		c.tries = 0
+	}
+	h.seq++
+	c.seq, c.epoch, c.via = h.seq, route.Epoch, h.detour(c, route.Home)
+	c.retryAt = h.now + 2*MaxOutboxDelay + batchTimeout*time.Duration(min(c.tries+1, maxBatchTries))
+	h.host.Send(msg.Addr{Node: route.Home, Via: c.via}, &msg.OutboxBatch{Cell: to, Epoch: route.Epoch, From: h.id, Seq: c.seq, Body: body, Cut: h.meta.Cut})
+}
+
+// maybeAskRoute asks the standby for the record of a cell for which messages are held up.
+// This store may hear no member, and nothing else would tell it of that cell.
+func (h *home) maybeAskRoute(c *outboxSender, to cell.ID) {
+	if h.now < c.askAt {
+		return
+	}
+	if c.askAt != 0 {
+		h.host.Send(msg.To(h.record.Standby.Store), &msg.Notice{Record: cell.Record{Cell: to}})
+	}
+	c.askAt = h.now + routePatience
+}
+
+// detour picks the store, if any, that is to pass a batch on. The link to the
+// destination may be cut while both cells serve, so retries take turns through
+// this cell's other stores, which are at other sites.
+func (h *home) detour(c *outboxSender, destination cell.NodeID) cell.NodeID {
+	via := [...]cell.NodeID{0, h.record.Standby.Store, h.record.Spare}[c.tries%3]
+	if c.tries == 0 && h.now < c.viaUntil {
+		via = c.via
+	}
+	if via == destination || destination == h.self.Store {
+		return 0
+	}
+	return via
+}
+
+// receive runs another cell's batch as a write. If there is no room for it, the
+// sender tries again.
+func (h *home) receive(from msg.Addr, p *msg.OutboxBatch) {
+	if h.admit() != msg.Done {
+		return
+	}
+	h.markCut(p.Cut)
+	ack, err := h.machine.Receive(&h.tx, h.begin(), p.From, p.Body)
+	if err != nil {
+		h.discard(err)
+		return
+	}
+	h.appendEntry()
+	h.deferrable++
+	h.hold(from, &msg.OutboxAck{Cell: p.From, From: h.id, Seq: p.Seq, Body: ack, Cut: h.meta.Cut})
+}
+
+// settle records what became of a batch. It is always admitted: the outbox senders
+// bound it, and it only shortens the outbox.
+func (h *home) settle(r *msg.OutboxAck) {
+	h.markCut(r.Cut)
+	if err := h.machine.Settle(&h.tx, h.begin(), r.From, r.Body); err != nil {
+		h.discard(err)
+		return
+	}
+	if len(h.tx.changes) > 0 {
+		h.appendEntry()
+		h.deferrable++
+		h.outbox[r.From].waiting = false
+	}
+	if c := &h.outbox[r.From]; c.seq == r.Seq {
+		if c.tries > 0 {
+			c.viaUntil = h.now + detourTime
+		}
+		c.seq, c.askAt = 0, 0
+	}
+}

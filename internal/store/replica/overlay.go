@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// typicalChangesBytes fits the changes of most writes, and typicalReadsBytes their reads.
+const typicalChangesBytes, typicalReadsBytes = 224, 96
+
+// overlay is the kv.Tx of a home: the applied state under the changes of the
+// entries that are not yet applied. Writes to one account therefore follow each
+// other without waiting for the standby, and reads, which go to the applied
+// state, see none of them early.
+type overlay struct {
+	state   kv.Reader
+	pending pending
+	// The entry being made, if position is not zero, and what it has read from the state.
+	position       cell.Position
+	changes, reads kv.Changes
+}
+
+// load takes the changes of entries that another home made, above position applied.
+func (o *overlay) load(entries []cell.Entry, applied cell.Position) error {
+	for i, e := range entries {
+		err := kv.Changes(e.Changes).Each(func(key, value []byte) {
+			o.pending.put(key, value, applied+cell.Position(i)+1)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *overlay) begin(p cell.Position) { o.position, o.changes, o.reads = p, nil, nil }
+
+func (o *overlay) Get(key []byte) ([]byte, error) {
+	if value, ok := o.pending.get(key); ok {
+		return value, nil
+	}
+	value, err := o.state.Get(key)
+	if o.position != 0 {
+		if o.reads == nil {
+			o.reads = make(kv.Changes, 0, typicalReadsBytes)
+		}
+		o.reads = o.reads.Add(key, value)
+	}
+	return value, err
+}
+
+// Scan merges the changes into a scan of the state. It looks at every change, so
+// it is for opening a Machine, not for a request.
+func (o *overlay) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	var keys []string
+	for c := range o.pending.all {
+		if key := string(c.key); key >= string(from) && key < string(to) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	more := true
+	visitChange := func() {
+		if value, _ := o.pending.get([]byte(keys[0])); value != nil {
+			more = visit([]byte(keys[0]), value)
+		}
+		keys = keys[1:]
+	}
+	err := o.state.Scan(from, to, func(key, value []byte) bool {
+		for more && len(keys) > 0 && keys[0] < string(key) {
+			visitChange()
+		}
+		if _, changed := o.pending.get(key); more && !changed {
+			more = visit(key, value)
+		}
+		return more
+	})
+	for err == nil && more && len(keys) > 0 {
+		visitChange()
+	}
+	return err
+}
+
+func (o *overlay) Put(key, value []byte) {
+	if o.changes == nil {
+		o.changes = make(kv.Changes, 0, typicalChangesBytes)
+	}
+	start := len(o.changes)
+	o.changes = o.changes.Add(key, value)
+	key, value, _ = o.changes[start:].Cut() // The caller may reuse its own.
+	o.pending.put(key, value, o.position)
+}
+
+func (o *overlay) Delete(key []byte) { o.Put(key, nil) }

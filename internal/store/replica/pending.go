@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"bytes"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// A pending starts with room for leastPending changes. Room for more than keptPending is given up once it is empty.
+const leastPending, keptPending = 16, 256
+
+// pending holds the changes of the entries that are not yet applied. The zero value is empty.
+//
+// It is a ring with a chained hash index, and not a map. Changes leave in the order that they came, and few
+// are ever read, so it copies no key and removes a change without looking it up (journal/cost-of-checks.md).
+// The hash has no secret. Keys that are made to collide cost one pass over the unapplied changes, which the home bounds.
+type pending struct {
+	// Changes are numbered from 1. Those above dropped, through last, are in the ring.
+	dropped, last uint64
+	// ring and heads have the same length, a power of two.
+	ring []change
+	// heads has the number of each bucket's newest change, which may have been dropped.
+	heads []uint64
+}
+
+// change is a key's value, nil if deleted, and the entry that set it.
+type change struct {
+	key, value []byte
+	position   cell.Position
+	// older is the number of the bucket's previous change.
+	older uint64
+}
+
+func (p *pending) at(number uint64) *change { return &p.ring[number&uint64(len(p.ring)-1)] }
+
+func (p *pending) head(key []byte) *uint64 {
+	return &p.heads[xxhash.Sum64(key)&uint64(len(p.heads)-1)]
+}
+
+// put keeps both slices. Positions must not fall from one call to the next.
+func (p *pending) put(key, value []byte, position cell.Position) {
+	if p.last-p.dropped == uint64(len(p.ring)) {
+		p.grow()
+	}
+	if len(value) == 0 {
+		value = nil
+	}
+	head := p.head(key)
+	p.last++
+	*p.at(p.last), *head = change{key, value, position, *head}, p.last
+}
+
+func (p *pending) grow() {
+	old, size := *p, max(2*len(p.ring), leastPending)
+	*p = pending{ring: make([]change, size), heads: make([]uint64, size)}
+	for c := range old.all {
+		p.put(c.key, c.value, c.position)
+	}
+}
+
+// get returns a key's newest value.
+func (p *pending) get(key []byte) (value []byte, found bool) {
+	if p.last == p.dropped {
+		return nil, false
+	}
+	for number := *p.head(key); number > p.dropped; {
+		c := p.at(number)
+		if bytes.Equal(c.key, key) {
+			return c.value, true
+		}
+		number = c.older
+	}
+	return nil, false
+}
+
+// all yields the changes from the oldest, with those that have been replaced.
+func (p *pending) all(yield func(*change) bool) {
+	for number := p.dropped + 1; number <= p.last; number++ {
+		if !yield(p.at(number)) {
+			return
+		}
+	}
+}
+
+// dropThrough removes the changes that were made at or beneath a position.
+func (p *pending) dropThrough(position cell.Position) {
+	for p.dropped < p.last && p.at(p.dropped+1).position <= position {
+		p.dropped++
+		*p.at(p.dropped) = change{}
+	}
+	if p.dropped == p.last && len(p.ring) > keptPending {
+		*p = pending{}
+	}
+}

@@ -1,0 +1,68 @@
+package replica
+
+import "github.com/ferrowise/cellgate/internal/protocol/cell"
+
+// joinPlan takes up this copy's parts in a plan. It may be the log source as well
+// as one of the next pair.
+func (c *Copy) joinPlan() {
+	plan := c.record.Plan
+	if plan.Source == c.self && c.record.Forced == c.record.Epoch && !c.joined() {
+		// The operator chose this copy's state, and with it the loss of a tail
+		// that nothing connects to that state.
+		c.resetLog(c.applied)
+	}
+	if plan.Source == c.self && plan.Home != c.self {
+		c.handover = c.handOver(plan.Home.Store, asNextHome)
+	}
+	switch {
+	case plan.Standby == c.self:
+		c.follower = &follower{Copy: c, source: plan.Home.Store, part: asNextStandby}
+	case plan.Home != c.self:
+	case !c.complete():
+		c.unreached = true
+	case plan.Source == c.self && c.disputed.Epoch >= c.record.Marker.Epoch && c.disputed.Position > c.commit && c.log.span.Contains(c.disputed):
+		// The standby refused this entry, so neither it nor any above was answered.
+		// Beneath a marker they would commit unchecked.
+		c.mark(c.disputed.Position - 1)
+	case plan.Source == c.self:
+		c.mark(c.log.last())
+	default:
+		c.follower = &follower{Copy: c, source: plan.Source.Store, part: asNextHome}
+	}
+}
+
+// mark appends the next home's marker above the log source's last entry. Only now
+// may the next home serve its log: without the marker, a copy of it could pass
+// for a later log than the log source's while lacking some of its entries.
+func (c *Copy) mark(above cell.Position) {
+	if c.overwrite(above, []cell.Entry{{Epoch: c.record.Epoch}}) {
+		c.follower, c.home = nil, newHome(c, c.record.Epoch)
+		c.home.standby = c.handOver(c.record.Plan.Standby.Store, asNextStandby)
+	}
+}
+
+// marker returns this epoch's marker, if the copy is one of the next pair and has
+// it on disk. It is the epoch's first entry: early writes may lie above it.
+func (c *Copy) marker() (m cell.Mark, ok bool) {
+	r, span := &c.record, &c.log.span
+	if r.State != cell.CatchingUp || r.Plan.Home != c.self && r.Plan.Standby != c.self || span.Last().Epoch != r.Epoch {
+		return m, false
+	}
+	beneath := span.Beneath
+	if n := len(span.Ends); n > 1 {
+		beneath = span.Ends[n-2]
+	}
+	m = cell.Mark{Epoch: r.Epoch, Position: beneath.Position + 1}
+	return m, m.Position <= c.log.durable
+}
+
+// overwrite replaces the log above a position. If that would undo committed
+// entries it discards the copy instead, and returns false.
+func (c *Copy) overwrite(above cell.Position, entries []cell.Entry) bool {
+	if above < max(c.applied.Position, c.commit) {
+		c.discard(ErrDiverged)
+		return false
+	}
+	c.log.replace(above, entries)
+	return true
+}

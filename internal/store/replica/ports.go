@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// Ticket numbers a write to a store's disk. Writes become durable in ticket
+// order, and a crash keeps a prefix of them. Tickets are above zero.
+type Ticket uint64
+
+// ErrTrimmed means that the entries asked for have been trimmed.
+var ErrTrimmed = errors.New("log entries have been trimmed")
+
+// ErrDiverged means that a copy has applied entries that the cell's log lacks.
+// Only a forced promotion, or two bad disks in one pair, can bring that about.
+var ErrDiverged = errors.New("the copy has applied entries that the cell's log has lost")
+
+// ErrMachine means that the state is intact, and the Machine cannot use it.
+var ErrMachine = cellgate.ErrMachine
+
+// Saved is a copy as a store finds it on starting. All of it is durable.
+type Saved struct {
+	Record cell.Record
+	// Log is the entries held.
+	Log cell.Span
+	// Applied is the last entry whose changes are in the state.
+	Applied cell.Mark
+}
+
+// Snapshot is another copy's applied state, fetched whole and ready to install.
+type Snapshot interface {
+	Applied() cell.Mark
+}
+
+// Disk is one copy's share of its store's disk. The methods that return a
+// Ticket do not wait; the driver calls Group.Synced once the write is durable.
+// An error from a read or from Apply, but for ErrTrimmed, means that the copy is
+// damaged or cannot be read, and is not to be used until it is Sound.
+type Disk interface {
+	// Reader reads the applied state.
+	kv.Reader
+	// Sound reports whether the cause of every error has gone.
+	Sound() bool
+	// SaveRecord replaces the record.
+	SaveRecord(r cell.Record) Ticket
+	// Append replaces the log from position first on, as one step. first is
+	// above the log's Beneath, and at most one above its last entry.
+	Append(first cell.Position, entries []cell.Entry) Ticket
+	// Reset drops every entry. The log goes on above beneath.
+	Reset(beneath cell.Mark) Ticket
+	// Entries reads durable entries from position from: at least one, none
+	// above to, and little more than maxBytes. The caller keeps them.
+	Entries(from, to cell.Position, maxBytes int) ([]cell.Entry, error)
+	// Apply adds to the state the entries that end at last, as one step. They
+	// are durable in the log. A crash may undo the latest steps.
+	Apply(entries []cell.Entry, last cell.Mark) error
+	// Trim lets the disk drop entries through limit, each once it is old and
+	// no crash can undo its Apply. It returns the position trimmed through so
+	// far. The latest limit holds, and before the first it is zero.
+	Trim(limit cell.Position) cell.Position
+	// Install replaces the state, durably and as one step. It leaves the log.
+	// An error says that the snapshot could not be used, and nothing about the copy.
+	Install(s Snapshot) error
+	// Erase drops the state and the log, and keeps the record. If aside is
+	// true the state is kept where an operator can find it. A crash may leave
+	// either of the two as it was.
+	Erase(aside bool) Ticket
+}
+
+// Machine is the application in a cell, for one term of a home.
+type Machine = cellgate.Machine
+
+// Stamp is the place and time of the entry being made.
+type Stamp = cellgate.Stamp
+
+// Host is the store around a copy. No method waits, or calls back into the copy.
+type Host interface {
+	// Send sends a message, or loses it. It may be addressed to this store.
+	Send(to msg.Addr, m msg.Message)
+	// Learned gives the store a copy's new record, for the table that Route and the Heartbeater read.
+	Learned(r cell.Record)
+	// Report gives the store's Heartbeater the copy's condition.
+	Report(r msg.Report)
+	// Route returns the newest route that the store knows for any cell.
+	Route(id cell.ID) cell.Route
+	// OpenMachine starts a cell's machine on the state as it will be at the end
+	// of the log. The machine must not keep that reader.
+	OpenMachine(id cell.ID, state kv.Reader) (Machine, error)
+	// Fetch asks for a snapshot of the cell from a store, at or above position
+	// least. It is repeated while the copy needs one. The driver hands the
+	// snapshot to Group.Install. urgent says that the cell is short of a copy,
+	// and not just of a spare.
+	Fetch(id cell.ID, from cell.NodeID, least cell.Position, urgent bool)
+	// CatchUpBytes returns how much old log a spare that is behind may be sent at
+	// this pulse. It is more than zero.
+	CatchUpBytes() int
+	// Damaged tells of a copy that stands down after an error,
+	// and returns its new boot id.
+	Damaged(id cell.ID, cause error) cell.BootID
+	// SetAside keeps what a force has lost, for an operator. Unlike the other methods
+	// it waits: the copy may drop those entries once it returns.
+	SetAside(Lost)
+	// UnixMicro reads the wall clock.
+	UnixMicro() int64
+}

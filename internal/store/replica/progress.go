@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// progress is what a sender has heard from its follower.
+type progress struct {
+	// heard is when it last answered, and seen the highest Seq that it has.
+	heard time.Duration
+	seen  uint64
+	// roundTrip rises at once with a slow answer, up to MaxLease, and falls gradually. lastTrip is the latest
+	// sample.
+	roundTrip, lastTrip time.Duration
+
+	theirDurable, theirApplied cell.Position
+	theirsComplete             bool
+	// caughtUp says that the follower has at some time applied all that this sender had committed. Until then
+	// its lag in time is unknown.
+	caughtUp bool
+	// unapplied has commit positions that the follower has yet to apply.
+	unapplied backlog
+}
+
+func (p *progress) note(now time.Duration, m *msg.Ack) {
+	p.heard = now
+	p.theirDurable = max(p.theirDurable, m.Durable)
+	if m.Seq < p.seen {
+		return
+	}
+	p.seen, p.theirApplied, p.theirsComplete = m.Seq, m.Applied, m.Complete && m.Rejected == nil
+	p.lastTrip = now - m.Sent
+	p.roundTrip = max(min(p.lastTrip, MaxLease), p.roundTrip-p.roundTrip/16)
+	p.caughtUp = p.unapplied.reach(m.Applied) || p.caughtUp
+}
+
+func (p *progress) sample(now time.Duration, commit cell.Position) {
+	if commit <= p.theirApplied {
+		p.caughtUp = true
+	} else {
+		p.unapplied.add(now, commit)
+	}
+}
+
+// view sums the follower up, given the sender's commit position.
+func (p *progress) view(now time.Duration, commit cell.Position) msg.Follower {
+	v := msg.Follower{Quiet: now - p.heard, Lag: uint64(commit - min(commit, p.theirApplied)), RoundTrip: p.lastTrip}
+	// News of a commit, and of its being applied, takes a round trip.
+	v.LagTime = max(0, p.unapplied.age(now)-p.roundTrip)
+	v.Current = p.theirsComplete && p.caughtUp && max(v.Quiet, v.LagTime) < maxCurrentLag
+	return v
+}

@@ -1,0 +1,41 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+)
+
+func TestStorePassesRoutesOnAndCountsItsGateways(t *testing.T) {
+	var (
+		now     time.Duration
+		lengths []int
+		epochs  [cell.Count]cell.Epoch
+	)
+	gateway, itself := msg.To(cell.FirstGuest), msg.RouteCoverage{Count: 1}
+	route := func(id cell.ID) cell.Route { return cell.Route{Cell: id, Epoch: epochs[id]} }
+	h := replica.NewRoutePublisher(&cell.Topology{}, route, func(_ msg.Addr, m msg.Message) {
+		lengths = append(lengths, len(m.(*msg.Routes).Routes))
+	})
+	expect := func(what string, current int, want ...int) {
+		t.Helper()
+		now, lengths = now+time.Second, nil
+		if reported := h.Tick(now, nil).Gateways; !slices.Equal(lengths, want) || reported.Count != 1 || reported.Current != current {
+			t.Errorf("%s: sent lists of %v routes and reported %+v, want %v and %d of 1 current", what, lengths, reported, want, current)
+		}
+	}
+	h.HearSubscribe(now, gateway, &msg.Subscribe{Gateways: itself})
+	expect("a store that knows nothing", 1)
+	epochs[1], epochs[2] = 4, 4
+	expect("the first table", 0, 2, 2)
+	h.HearSubscribe(now, gateway, &msg.Subscribe{Sum: 8, Gateways: itself})
+	expect("a confirmation", 1)
+	h.HearSubscribe(now, gateway, &msg.Subscribe{Sum: 8, Gateways: itself})
+	expect("a renewal", 1, 0)
+	epochs[2] = 6
+	expect("two moves of one cell", 0, 1)
+}

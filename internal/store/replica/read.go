@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// waitingRead is a read that arrived while the home had no lease. after is the Seq of the last Append sent
+// before it. An answer to any later Append proves that this copy was still the home after the read
+// arrived.
+type waitingRead struct {
+	envelope
+	request *msg.Request
+	after   uint64
+}
+
+// read answers from the applied state. The state cannot change during the call,
+// and now was read after the request arrived, so a lease that covers now covers
+// the read however long the process is paused in between.
+func (h *home) read(l envelope, r *msg.Request) {
+	h.usedAt = h.now
+	switch {
+	case h.now < h.lease:
+		h.query(l.from, r)
+	case len(h.reads) >= maxWaitingReads:
+		h.fail(l.from, r.ID, msg.Overloaded)
+	default:
+		h.reads = append(h.reads, waitingRead{l, r, h.seq})
+	}
+}
+
+func (h *home) query(from msg.Addr, r *msg.Request) {
+	result, err := h.machine.Query(h.disk, r.Body)
+	if err != nil {
+		h.fail(from, r.ID, msg.Unavailable)
+		if !errors.Is(err, ErrMachine) { // a query spoils nothing
+			h.discard(err)
+		}
+		return
+	}
+	h.host.Send(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result})
+}
+
+// confirmed takes the standby's answer to a probe.
+func (h *home) confirmed(m *msg.Ack) {
+	h.lease = max(h.lease, m.Sent+m.Lease-m.Lease/leaseMargin)
+	for len(h.reads) > 0 && (h.reads[0].after < m.Seq || h.now < h.lease) {
+		r := h.reads[0]
+		h.reads[0], h.reads = waitingRead{}, h.reads[1:]
+		h.query(r.from, r.request)
+	}
+}
+
+func (h *home) expireReads() {
+	h.reads = slices.DeleteFunc(h.reads, func(r waitingRead) bool {
+		if h.now >= r.until {
+			h.turnAway(r.envelope, msg.Unavailable)
+		}
+		return h.now >= r.until
+	})
+}

@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// signal is the part of a report that a move may be waiting for.
+type signal struct {
+	epoch                               cell.Epoch
+	boot                                cell.BootID
+	marked, leaseOver, unreached, ready bool
+}
+
+func (c *Copy) signal() signal {
+	_, marked := c.marker()
+	return signal{
+		epoch: c.record.Epoch, boot: c.self.Boot, marked: marked, unreached: c.unreached,
+		leaseOver: !c.record.State.Active() && c.now >= c.promise,
+		ready:     c.record.State == cell.Open && c.home != nil && c.home.ready(),
+	}
+}
+
+// report describes the copy to the controller. It is called only while the
+// record is durable: a report from a sealed copy is a promise to stay sealed.
+func (c *Copy) report() {
+	c.reported = c.signal()
+	beneath := c.log.span.Beneath
+	r := msg.Report{
+		Cell: c.id, Epoch: c.record.Epoch, Boot: c.self.Boot,
+		Beneath: beneath, Last: c.log.mark(max(c.log.durable, beneath.Position)), Applied: c.applied, Complete: c.complete(),
+		Marked: c.reported.marked, LeaseOver: c.reported.leaseOver, Unreached: c.unreached, Unsound: c.unsound,
+	}
+	if marker, ok := c.marker(); ok {
+		r.Last = marker
+	}
+	if c.home != nil && c.record.State.Active() {
+		r.Home = c.home.describe()
+	}
+	c.host.Report(r)
+}

@@ -1,0 +1,150 @@
+package replica_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// answered is a store that keeps its answers to members and other cells.
+type answered struct {
+	*store
+	last *msg.Message
+}
+
+func (a answered) Send(to msg.Addr, m msg.Message) {
+	if to.Node.Role() == cell.RoleController {
+		*a.last = m
+	} else {
+		a.store.Send(to, m)
+	}
+}
+
+func (answered) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { return stamper{}, nil }
+
+// stamper stores the mark of the last message from another cell.
+type stamper struct{ appender }
+
+func (m stamper) Receive(tx kv.Tx, at replica.Stamp, from cell.ID, _ []byte) ([]byte, error) {
+	return nil, m.Settle(tx, at, from, nil)
+}
+
+func (stamper) Settle(tx kv.Tx, at replica.Stamp, _ cell.ID, _ []byte) error {
+	tx.Put([]byte("at"), []byte(at.Mark.String()))
+	return nil
+}
+
+// backedUp is a cell that serves on a and b.
+type backedUp struct {
+	*script
+	t    *testing.T
+	last msg.Message
+}
+
+func newBackedUp(t *testing.T) *backedUp {
+	b := &backedUp{script: &script{rig: newRig(), record: cell.Record{Cell: theCell}}, t: t}
+	for _, st := range b.stores {
+		st.disk = &memdisk.Disk{}
+		st.group = replica.NewGroup(b.now, st.self, answered{st, &b.last}, []replica.Stored{st.disk.Stored(theCell)})
+	}
+	b.play(t, "run 400ms\nisolate\nplan a a b\ntell a b\nrun 50ms\nopen\nserve\ntell a b\nrun 200ms")
+	return b
+}
+
+func (b *backedUp) home() *store { return b.stores[b.record.Home.Store-cell.FirstStore] }
+
+func (b *backedUp) send(m msg.Message) msg.Message {
+	b.last = nil
+	b.home().group.Step(b.now, msg.To(cell.Member(0)), m)
+	b.run(200 * time.Millisecond)
+	return b.last
+}
+
+func (b *backedUp) step(r msg.Restore) (now replica.Restored) {
+	r.Cell, r.Epoch = theCell, b.record.Epoch
+	if err := now.Decode(b.send(&r).(*msg.Reply).Body); err != nil {
+		b.t.Fatal(err)
+	}
+	return now
+}
+
+func (b *backedUp) keys() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.home().disk.Copy(theCell).State().Memory)), func(key string) bool { return !replica.IsAppKey([]byte(key)) })
+}
+
+func TestCutIsMarkedBeforeTheMessageThatBringsIt(t *testing.T) {
+	b := newBackedUp(t)
+	if ack := b.send(&msg.OutboxBatch{Cell: theCell, Epoch: b.record.Epoch, From: 1, Cut: 7}).(*msg.OutboxAck); ack.Cut != 7 {
+		t.Errorf("the answer carries cut %d", ack.Cut)
+	}
+	b.send(&msg.OutboxAck{Cell: theCell, From: 1, Cut: 9})
+	b.send(&msg.OutboxAck{Cell: theCell, From: 1, Cut: 8})
+	b.home().group.Cut(10)
+	b.run(time.Second)
+	var cuts []uint64
+	for _, e := range b.home().disk.Copy(theCell).Log[1:] {
+		cuts = append(cuts, replica.MetaIn(e.Changes).Cut)
+	}
+	if want := []uint64{7, 0, 9, 0, 0, 10}; !slices.Equal(cuts, want) {
+		t.Errorf("the entries mark %v, not %v", cuts, want)
+	}
+}
+
+func TestRestoreKeepsTheCellClosedThroughAFailoverAndGoesOnAboveTheArchive(t *testing.T) {
+	b := newBackedUp(t)
+	b.step(msg.Restore{Step: msg.RestoreClose, Source: "s"})
+	first := msg.Restore{Step: msg.RestoreLoad, Source: "s", Changes: kv.Changes{}.Add([]byte("k"), []byte("old"))}
+	b.step(first)
+	b.play(t, "isolate\nplan b b c\ntell a b c\nrun 500ms\nopen\ntell a b c\nrun 200ms")
+	if got := b.play(t, "read b\nwrite b x\nrun 50ms"); got != "read b: unavailable\nwrite b x: unavailable\n" {
+		t.Errorf("a closed cell answers:\n%s", got)
+	}
+	b.step(msg.Restore{Step: msg.RestoreLoad, Source: "s", Loaded: 1, Changes: kv.Changes{}.Add([]byte("k"), []byte("new"))})
+	for _, late := range []msg.Restore{
+		first,
+		{Step: msg.RestoreLoad, Source: "other", Loaded: 2, Changes: first.Changes},
+		{Step: msg.RestoreLoad, Source: "s", Loaded: 2, Changes: kv.Changes{}.Add([]byte{0}, []byte("the disk's"))},
+		{Step: msg.RestoreOpen, Source: "s", Loaded: 1},
+	} {
+		if now := b.step(late); !now.Closed || now.Loaded != 2 {
+			t.Errorf("after %+v the cell is %+v", late, now)
+		}
+	}
+	b.step(msg.Restore{Step: msg.RestoreOpen, Source: "s", Loaded: 2, Origin: cell.Mark{Epoch: 100, Position: 5000}})
+	b.step(msg.Restore{Step: msg.RestoreClose, Source: "other"})
+	if got := b.play(t, "write b x\nrun 50ms"); got != "write b x: done newx\n" {
+		t.Errorf("the restored cell answers:\n%s", got)
+	}
+	b.send(&msg.OutboxAck{Cell: theCell, From: 1})
+	state := b.home().disk.Copy(theCell).State()
+	if got, want := string(state.Memory["at"]), fmt.Sprint(100+state.Mark.Epoch, "/", 5000+state.Mark.Position); got != want {
+		t.Errorf("the machine sees mark %s, not %s", got, want)
+	}
+}
+
+func TestAnotherRestoreFirstWipesAnAbandonedOne(t *testing.T) {
+	b := newBackedUp(t)
+	var changes kv.Changes
+	for i := range 10_000 {
+		changes = changes.Add(fmt.Append(nil, "key", i), []byte("v"))
+	}
+	b.step(msg.Restore{Step: msg.RestoreClose, Source: "first"})
+	b.step(msg.Restore{Step: msg.RestoreLoad, Source: "first", Changes: changes})
+	// Even the first one must start again, once some of its work has gone.
+	for _, source := range []string{"second", "first"} {
+		if now := b.step(msg.Restore{Step: msg.RestoreClose, Source: source}); now.Source != "" || len(b.keys()) == 0 {
+			t.Fatalf("with %d keys left, the cell is %+v", len(b.keys()), now)
+		}
+	}
+	if now := b.step(msg.Restore{Step: msg.RestoreClose, Source: "second"}); now.Source != "second" || now.Loaded != 0 || len(b.keys()) > 0 {
+		t.Errorf("with %d keys left, the cell is %+v", len(b.keys()), now)
+	}
+}

@@ -1,0 +1,172 @@
+package replica_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+const (
+	theCell    cell.ID = 7
+	storeNames         = "abcd"
+	oneWay             = 10 * time.Millisecond
+)
+
+// rig is four stores with one cell, on a network with a fixed delay.
+type rig struct {
+	now    time.Duration
+	stores []*store
+	flying []flight
+	// requests describes each request sent, by id.
+	requests []string
+	out      strings.Builder
+}
+
+type flight struct {
+	at       time.Duration
+	from, to *store
+	m        msg.Message
+}
+
+type store struct {
+	*rig
+	name  string
+	self  cell.Proc
+	disk  *memdisk.Disk
+	group *replica.Group
+	// report is the latest, and source the store that a snapshot is wanted from.
+	report       msg.Report
+	source       cell.NodeID
+	cut, stalled bool
+	// detained has messages from this store that were taken out of the network.
+	detained []flight
+}
+
+func newRig() *rig {
+	r := &rig{}
+	for i, name := range storeNames {
+		s := &store{rig: r, name: string(name), self: cell.Proc{Store: cell.FirstStore + cell.NodeID(i)}}
+		s.boot(&memdisk.Disk{})
+		r.stores = append(r.stores, s)
+	}
+	r.run(replica.MaxLease)
+	return r
+}
+
+func (r *rig) named(name string) *store { return r.stores[strings.Index(storeNames, name)] }
+
+func (s *store) boot(disk *memdisk.Disk) {
+	s.self.Boot++
+	s.disk = disk
+	s.group = replica.NewGroup(s.now, s.self, s, []replica.Stored{disk.Stored(theCell)})
+}
+
+// run advances by milliseconds. A write is durable a millisecond after it is made.
+func (r *rig) run(d time.Duration) {
+	for end := r.now + d; r.now < end; {
+		r.now += time.Millisecond
+		for _, s := range r.stores {
+			if !s.stalled {
+				s.group.Synced(r.now, s.disk.Sync(s.disk.Pending()))
+			}
+		}
+		for len(r.flying) > 0 && r.flying[0].at <= r.now {
+			f := r.flying[0]
+			if r.flying = r.flying[1:]; !f.from.cut && !f.to.cut {
+				f.to.group.Step(r.now, msg.To(f.from.self.Store), f.m)
+			}
+		}
+		for _, s := range r.stores {
+			s.group.Tick(r.now)
+			for s.group.Flush(r.now) {
+				continue
+			}
+		}
+	}
+}
+
+func (s *store) detain() {
+	s.flying = slices.DeleteFunc(s.flying, func(f flight) bool {
+		if f.from == s {
+			s.detained = append(s.detained, f)
+		}
+		return f.from == s
+	})
+}
+
+func (s *store) release() {
+	for _, f := range s.detained {
+		f.to.group.Step(s.now, msg.To(s.self.Store), f.m)
+	}
+}
+
+func (s *store) Send(to msg.Addr, m msg.Message) {
+	reply, ok := m.(*msg.Reply)
+	if !ok {
+		s.flying = append(s.flying, flight{s.now + oneWay, s, s.stores[to.Node-cell.FirstStore], m})
+		return
+	}
+	status := [...]string{"done", "stale", "behind", "unavailable", "overloaded", "unknown"}[reply.Status]
+	fmt.Fprintf(&s.out, "%s: %s\n", s.requests[reply.ID], strings.TrimSpace(status+" "+string(reply.Body)))
+}
+
+func (s *store) Learned(cell.Record)      {}
+func (s *store) Report(r msg.Report)      { s.report = r }
+func (s *store) Route(cell.ID) cell.Route { return cell.Route{} }
+func (s *store) CatchUpBytes() int        { return 32 << 10 }
+func (s *store) UnixMicro() int64         { return 0 }
+
+func (s *store) SetAside(lost replica.Lost) {
+	fmt.Fprintf(&s.out, "%s sets aside what the force of epoch %d lost:", s.name, lost.Epoch)
+	for mark := range lost.Entries {
+		fmt.Fprint(&s.out, " ", mark)
+	}
+	fmt.Fprintln(&s.out)
+}
+
+func (s *store) Fetch(_ cell.ID, from cell.NodeID, _ cell.Position, _ bool) { s.source = from }
+
+func (s *store) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { return appender{}, nil }
+
+func (s *store) Damaged(_ cell.ID, cause error) cell.BootID {
+	verb := "discards"
+	if errors.Is(cause, replica.ErrMachine) || errors.Is(cause, memdisk.ErrDamaged) {
+		verb = "stands down, and keeps"
+	}
+	fmt.Fprintf(&s.out, "%s %s its copy: %v\n", s.name, verb, cause)
+	s.self.Boot++
+	return s.self.Boot
+}
+
+// appender is a machine with one value, to which each write adds its text. So
+// every answer shows the whole history that it rests on. It fails on "poison".
+type appender struct{ replica.Machine }
+
+func (appender) Execute(tx kv.Tx, _ replica.Stamp, command []byte) ([]byte, error) {
+	value, err := tx.Get([]byte("k"))
+	value = []byte(string(value) + string(command))
+	tx.Put([]byte("k"), value)
+	if string(command) == "poison" {
+		return nil, replica.ErrMachine
+	}
+	return value, err
+}
+
+func (appender) Query(state kv.Reader, query []byte) ([]byte, error) {
+	if string(query) == "poison" {
+		return nil, replica.ErrMachine
+	}
+	return state.Get([]byte("k"))
+}
+
+func (appender) Destinations(cell.Position, func(cell.ID)) {}
+
+func (appender) Pending() int { return 0 }

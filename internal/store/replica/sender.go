@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// sender streams this copy's log to one follower for one epoch. It assumes that
+// each Append arrives. If one does not, the follower rejects the next, a probe
+// at the latest, and the sender goes back to where the two logs meet.
+type sender struct {
+	*Copy
+	to   cell.NodeID
+	part part
+	// next is the first position not yet sent, and start goes with it.
+	next  cell.Position
+	start msg.Start
+	// rewound is the last Seq sent before next was moved back. Rejections up
+	// to it have been dealt with.
+	rewound  uint64
+	probeDue bool
+	sentAt   time.Duration
+	// idle says that the cell has no requests, so its standby is probed less often. The next probe can wait
+	// until restUntil without the lease running out.
+	idle      bool
+	restUntil time.Duration
+	// window has the Appends not yet acknowledged, oldest first.
+	window      []batch
+	windowBytes int
+
+	// answered says that the follower has this epoch's record.
+	answered bool
+	progress
+}
+
+type batch struct {
+	through cell.Position
+	bytes   int
+}
+
+// sendFrom starts a sender that guesses the follower to hold the log through p.
+func (c *Copy) sendFrom(p cell.Position, to cell.NodeID, part part) *sender {
+	return &sender{Copy: c, to: to, part: part, next: p + 1, probeDue: true, progress: progress{heard: c.now}}
+}
+
+// handOver starts a plan's sender. It begins at the record's base rather than
+// first asking what the follower has, which takes a round trip off the outage:
+// a spare holds the base already, and any other store can start a tail there.
+func (c *Copy) handOver(to cell.NodeID, part part) *sender {
+	base, last := c.record.Base, c.log.last()
+	if _, held := c.log.span.At(base); !held || last-base > 2*nearEntries {
+		// Too much to send on a guess: the follower most likely has it.
+		return c.sendFrom(last-min(last-c.log.span.Beneath.Position, nearEntries/8), to, part)
+	}
+	s := c.sendFrom(base, to, part)
+	if part == asNextStandby {
+		s.start = msg.StartTailIfFar
+	}
+	return s
+}
+
+// send sends new entries, up to about budget bytes, or a probe if one is due.
+func (s *sender) send(budget int) {
+	for {
+		if beneath := s.log.span.Beneath.Position; s.next <= beneath {
+			// Whatever has been trimmed, the follower will say that it lacks.
+			s.next, s.start = beneath+1, msg.StartNone
+		}
+		var entries []cell.Entry
+		if s.next <= s.log.last() && budget > 0 && s.flowing() {
+			var err error
+			entries, err = s.log.read(s.next, s.log.last(), min(budget, maxAppendBytes))
+			if errors.Is(err, ErrTrimmed) {
+				return // the next pulse learns how far
+			} else if err != nil {
+				s.discard(err)
+				return
+			}
+		}
+		if len(entries) == 0 && !s.probeDue {
+			return
+		}
+		budget -= s.emit(entries)
+	}
+}
+
+// flowing reports whether the follower is taking entries. If not, it is only probed.
+func (s *sender) flowing() bool {
+	return s.windowBytes < maxWindowBytes && s.now-s.heard <= maxQuiet
+}
+
+func (s *sender) emit(entries []cell.Entry) (bytes int) {
+	if s.part == asSpare {
+		entries = withoutReads(entries)
+	}
+	s.seq++
+	m := &msg.Append{
+		Cell: s.id, Epoch: s.record.Epoch, Seq: s.seq, Prev: s.log.mark(s.next - 1), Entries: entries,
+		Commit: max(s.commit, s.applied.Position), Start: s.start, ToSpare: s.part == asSpare, Sent: s.now,
+	}
+	if !s.answered {
+		record := s.record
+		m.Record = &record
+	}
+	if s.home != nil && s.home.dispute != nil {
+		m.Dispute, m.Upheld = &s.home.dispute.home, s.home.dispute.upheld
+	}
+	if s.part == asStandby {
+		m.Lease, s.restUntil = min(MaxLease, s.roundTrip+pulseInterval+leaseSlack), 0
+	}
+	if long := s.roundTrip + idleProbeInterval + leaseSlack; s.idle && long <= MaxLease {
+		m.Lease, s.restUntil = long, s.now.Truncate(idleProbeInterval)+idleProbeInterval
+	}
+	s.next += cell.Position(len(entries))
+	m.Final = s.part == asNextHome && s.next > s.log.last()
+	bytes = sizeOf(entries)
+	if bytes > 0 {
+		s.window = append(s.window, batch{s.next - 1, bytes})
+		s.windowBytes += bytes
+	}
+	s.start, s.probeDue, s.sentAt = msg.StartNone, false, s.now
+	s.host.Send(msg.To(s.to), m)
+	return bytes
+}
+
+func (s *sender) pulse() {
+	s.probeDue = s.probeDue || s.now-s.sentAt > pulseInterval/2 && s.now >= s.restUntil
+	s.sample(s.now, s.commit)
+}
+
+// resting reports whether a spare can be skipped at this pulse: it was sent something lately, and few
+// entries have been added since.
+func (s *sender) resting() bool {
+	interval := spareInterval
+	if s.level() {
+		interval = idleSpareInterval
+	}
+	return !s.probeDue && s.now/interval == s.sentAt/interval && s.log.last() < s.next+spareBatchEntries
+}
+
+// level reports whether the follower has applied the whole log.
+func (s *sender) level() bool { return s.theirsComplete && s.theirApplied == s.log.last() }
+
+func (s *sender) acked(m *msg.Ack) {
+	s.answered = true
+	s.note(s.now, m)
+	for len(s.window) > 0 && s.window[0].through <= m.Durable {
+		s.windowBytes -= s.window[0].bytes
+		s.window = s.window[1:]
+	}
+	if m.Rejected != nil && m.Seq > s.rewound {
+		s.rewind(*m.Rejected)
+	}
+}
+
+// rewind chooses where to go on from, given the follower's log.
+func (s *sender) rewind(theirs cell.Span) {
+	match, met := s.log.span.Match(theirs)
+	tail, mayTail := s.tailStart()
+	far := s.part == asNextStandby && match.Position+nearEntries < tail
+	switch {
+	case mayTail && (!met || far):
+		s.next, s.start = tail+1, msg.StartTail
+	case met:
+		s.next, s.start = match.Position+1, msg.StartNone
+	default:
+		s.next, s.start = s.log.last()+1, msg.StartSnapshot
+	}
+	// A follower that waits for a snapshot is asked again only at the next pulse.
+	s.probeDue = s.start != msg.StartSnapshot
+	s.rewound, s.window, s.windowBytes = s.seq, nil, 0
+}
+
+// tailStart is the position above which the follower may begin a tail. Both
+// members of the last serving pair must hold it, or a tail could be all that is
+// left of the newest writes, with no complete copy that reaches it.
+func (s *sender) tailStart() (cell.Position, bool) {
+	p := s.record.Base
+	if s.record.State == cell.Serving {
+		p = s.commit
+	}
+	_, held := s.log.span.At(p)
+	return p, held && (s.part == asSpare || s.part == asNextStandby)
+}

@@ -1,0 +1,145 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/store/storage/wal"
+)
+
+const (
+	collectInterval = 250 * time.Millisecond
+	// A copy may hold back a due segment for this share of LogAge before its
+	// entries are moved. Most let go long before, with their next flush.
+	moveAfterShare = 10
+	// A state is flushed at least once in this share of LogAge.
+	flushAfterShare = 2
+)
+
+// collectLog is the goroutine that keeps the log short, and watches over it.
+func (e *Engine) collectLog(ctx context.Context) {
+	tick := time.NewTicker(collectInterval)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		if err := e.collectOnce(); err != nil {
+			e.log.Stop()
+			if !errors.Is(err, wal.ErrStopped) {
+				e.fail(err)
+			}
+			return
+		}
+	}
+}
+
+// collectOnce is one round of the log collector's work. After an error the store must stop.
+func (e *Engine) collectOnce() error {
+	if err := e.checkPlace(); err != nil {
+		return err
+	}
+	e.checkRoom()
+	for id := range e.copies {
+		e.copies[id].recheckLog()
+		e.copies[id].flushIfOld()
+	}
+	defer e.log.Submit() // What it has moved or carried over.
+	return errors.Join(e.shorten(), e.log.Prepare())
+}
+
+// flushIfOld bounds what a copy has applied and not flushed, however little the store
+// writes. A crash leaves that to be applied again, and a difference repeats as much.
+//
+// The entries that a start found are flushed as soon as they have been applied. So a
+// failover just after the next start has only this process's to wait for.
+func (c *Copy) flushIfOld() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.state()
+	switch applied, flushed := s.Applied().Position, s.Flushed().Position; {
+	case flushed != c.flushed || applied == flushed || c.flushedAt.IsZero():
+		c.flushed, c.flushedAt = flushed, time.Now()
+	case flushed < c.found && c.found <= applied, time.Since(c.flushedAt) >= c.engine.opts.LogAge/flushAfterShare:
+		s.FlushSoon()
+	}
+}
+
+// shorten drops the segments that are due and that no copy needs, and works on
+// freeing the others.
+func (e *Engine) shorten() error {
+	due := e.log.Due(e.opts.LogAge, e.opts.LogBytes)
+	if due == 0 {
+		return nil
+	}
+	if !e.statesSynced {
+		if err := e.states.SyncLoaded(); err != nil {
+			return err
+		}
+		e.statesSynced = true
+	}
+	free := due
+	var stuck []*Copy
+	for id := range e.copies {
+		c := &e.copies[id]
+		pinned, overdue := c.trim(due)
+		if overdue {
+			stuck = append(stuck, c)
+		}
+		if pinned != 0 {
+			free = min(free, pinned-1)
+		}
+	}
+	if err := e.moveAll(stuck); err != nil {
+		return err
+	}
+	if free < e.log.Oldest() {
+		return nil
+	}
+	for id := range e.copies {
+		e.copies[id].carryOver(free)
+	}
+	return e.log.Drop(free)
+}
+
+// trim drops what it may of the entries in segments through due. If some remain
+// it returns the oldest one's segment, and whether they should now be moved.
+func (c *Copy) trim(due uint32) (pinned uint32, overdue bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.state(); s.Sound() { // Otherwise its flushes may not be on the disk.
+		c.index.trim(min(c.limit, s.Flushed().Position), due)
+	} else {
+		c.limit = 0
+	}
+	if !c.index.pins(due) {
+		c.pinnedSince = time.Time{}
+		return 0, false
+	}
+	switch {
+	case c.index.last(0) <= c.limit:
+		c.state().FlushSoon()
+		c.pinnedSince = time.Time{}
+	case c.pinnedSince.IsZero():
+		c.pinnedSince = time.Now()
+	case time.Since(c.pinnedSince) >= c.engine.opts.LogAge/moveAfterShare:
+		overdue = true
+	}
+	return c.index.chunks[0].at.Segment, overdue
+}
+
+// carryOver writes again what only the segments through free say about a copy:
+// its record, and where its log stands if that is empty.
+func (c *Copy) carryOver(free uint32) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.recordIn != 0 && c.recordIn <= free {
+		c.writeLocked(op{kind: opRecord, record: c.record})
+	}
+	if c.logIn != 0 && c.logIn <= free {
+		c.writeLocked(op{kind: opReset, prev: c.index.span.Beneath})
+	}
+}

@@ -1,0 +1,231 @@
+package storage
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/store/storage/wal"
+	"github.com/ferrowise/cellgate/internal/sys/invariant"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+const (
+	// maxScratchBytes bounds the encoding buffer that each copy keeps.
+	maxScratchBytes = 64 << 10
+	// entryBytes is what an entry counts for beyond its changes, so that a size
+	// limit also bounds a run of empty entries.
+	entryBytes = 8
+)
+
+// Copy is one cell's share of the disk. One goroutine uses it at a time.
+type Copy struct {
+	engine *Engine
+	id     cell.ID
+
+	// mu guards the rest against the engine's log collector. It is held from queueing
+	// an op until it is indexed, so memory and log agree on the order.
+	mu     sync.Mutex
+	record cell.Record
+	index  index
+	// moving is the second log of opMove.
+	moving index
+	limit  cell.Position
+	// recordIn and logIn are the segments of the latest op that set the record,
+	// and that changed the log. Zero is none.
+	recordIn, logIn uint32
+	// rewrites counts the ops that did more to the log than extend it.
+	rewrites uint64
+	scratch  []byte
+	// bad is the chunk that a read has failed on, until it is read or dropped.
+	bad *chunk
+	// hadData says that a log that was set aside had entries of this copy.
+	hadData bool
+	// found is where the log ended at the start. flushed is how far the log collector has seen
+	// the state flushed, and flushedAt when that was last new, or all there was.
+	found, flushed cell.Position
+	flushedAt      time.Time
+	// pinnedSince is when the copy began to hold back a segment that is due.
+	pinnedSince time.Time
+}
+
+var (
+	_ replica.Disk = (*Copy)(nil)
+	_ kv.Layered   = (*Copy)(nil)
+)
+
+func (c *Copy) state() *state.State { return c.engine.states.Current(c.id) }
+
+// writeLocked queues an op and gives it effect in memory.
+func (c *Copy) writeLocked(o op) replica.Ticket {
+	at, ticket := c.queueLocked(&o)
+	c.replay(&o, at)
+	return ticket
+}
+
+func (c *Copy) queueLocked(o *op) (wal.Addr, replica.Ticket) {
+	o.cell = c.id
+	w := codec.Writer(c.scratch[:0])
+	o.code(&w)
+	if cap(w.Buffer()) <= maxScratchBytes {
+		c.scratch = w.Buffer()
+	}
+	at, ticket := c.engine.log.Append(w.Buffer())
+	return at, replica.Ticket(ticket)
+}
+
+// replay gives an op effect in memory, both when it is written and in recovery.
+func (c *Copy) replay(o *op, at wal.Addr) {
+	switch o.kind {
+	case opRecord:
+		c.record, c.recordIn = o.record, at.Segment
+		return
+	case opMove:
+		if len(o.entries) == 0 {
+			c.moving = index{}
+		}
+		c.moving.put(o.prev, o.entries, at)
+		return
+	case opMoved:
+		c.moving.put(o.prev, nil, at)
+		c.index, c.moving = c.moving, index{}
+	case opAppend:
+		if o.prev != c.index.span.Last() {
+			c.rewrites++
+		}
+		c.index.put(o.prev, o.entries, at)
+	case opReset:
+		c.index = index{span: cell.Span{Beneath: o.prev}}
+		c.rewrites++
+	}
+	c.logIn = at.Segment
+}
+
+// SaveRecord implements replica.Disk.
+func (c *Copy) SaveRecord(r cell.Record) replica.Ticket {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.writeLocked(op{kind: opRecord, record: r})
+}
+
+// Append implements replica.Disk.
+func (c *Copy) Append(first cell.Position, entries []cell.Entry) replica.Ticket {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	prev, ok := c.index.span.At(first - 1)
+	invariant.Check(ok, "an append meets the log")
+	return c.writeLocked(op{kind: opAppend, prev: prev, entries: entries})
+}
+
+// Reset implements replica.Disk.
+func (c *Copy) Reset(beneath cell.Mark) replica.Ticket {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// What was applied from the dropped entries now has no other home here.
+	c.state().FlushSoon()
+	return c.writeLocked(op{kind: opReset, prev: beneath})
+}
+
+// Entries implements replica.Disk.
+func (c *Copy) Entries(from, to cell.Position, maxBytes int) ([]cell.Entry, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.entriesLocked(from, to, maxBytes)
+}
+
+func (c *Copy) entriesLocked(from, to cell.Position, maxBytes int) ([]cell.Entry, error) {
+	if from <= c.index.span.Beneath.Position {
+		return nil, replica.ErrTrimmed
+	}
+	to = min(to, c.index.span.Last().Position)
+	invariant.Check(from <= to, "the entries asked for are in the log")
+	var entries []cell.Entry
+	for i := c.index.find(from); ; i++ {
+		held, err := c.readChunkLocked(i)
+		if err != nil {
+			return nil, fmt.Errorf("read entry %d of cell %d: %w", from, c.id, c.noteBadLocked(i, err))
+		}
+		for _, e := range held[from-c.index.chunks[i].first:] {
+			entries = append(entries, e)
+			from++
+			maxBytes -= len(e.Changes) + entryBytes
+			if maxBytes <= 0 || from > to {
+				return entries, nil
+			}
+		}
+	}
+}
+
+func (c *Copy) readChunkLocked(i int) ([]cell.Entry, error) {
+	k := c.index.chunks[i]
+	data, err := c.engine.log.Read(k.at)
+	if err != nil {
+		return nil, err
+	}
+	o, err := decodeOp(data)
+	n := int(c.index.last(i) - k.first + 1)
+	if err != nil || o.cell != c.id || o.prev.Position+1 != k.first || len(o.entries) < n {
+		return nil, fmt.Errorf("%w: another record lies in its place", wal.ErrDamaged)
+	}
+	return o.entries[:n], nil
+}
+
+// Trim implements replica.Disk. The engine's log collector does the trimming.
+func (c *Copy) Trim(limit cell.Position) cell.Position {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.limit = limit
+	return c.index.span.Beneath.Position
+}
+
+// Get implements kv.Reader.
+func (c *Copy) Get(key []byte) ([]byte, error) { return c.state().Get(key) }
+
+// Scan implements kv.Reader.
+func (c *Copy) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return c.state().Scan(from, to, visit)
+}
+
+// GetNewer implements kv.Layered.
+func (c *Copy) GetNewer(key []byte) []byte { return c.state().GetNewer(key) }
+
+// ScanOlder implements kv.Layered.
+func (c *Copy) ScanOlder(from, to []byte, visit func(key, value []byte) bool) error {
+	return c.state().ScanOlder(from, to, visit)
+}
+
+// Apply implements replica.Disk.
+func (c *Copy) Apply(entries []cell.Entry, last cell.Mark) error {
+	return c.state().Apply(entries, last)
+}
+
+// Install implements replica.Disk, for a snapshot from this engine's States. It
+// waits for one sync of a folder.
+func (c *Copy) Install(s replica.Snapshot) error {
+	snapshot, ok := s.(*state.Snapshot)
+	invariant.Check(ok, "a snapshot comes from this engine")
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := c.engine.states.Install(c.id, snapshot); err != nil {
+		return err
+	}
+	c.dropBadLocked()
+	return nil
+}
+
+// Erase implements replica.Disk. If the state has files, it waits for one sync
+// of a folder, so that no later write can be durable while they still count.
+func (c *Copy) Erase(aside bool) replica.Ticket {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := c.engine.states.Erase(c.id, aside); err != nil {
+		c.engine.log.Stop()
+		c.engine.fail(err)
+	}
+	c.limit, c.bad = 0, nil
+	return c.writeLocked(op{kind: opReset})
+}

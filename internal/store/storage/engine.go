@@ -1,0 +1,193 @@
+// Package storage keeps a store's copies on disk. It implements replica.Disk.
+//
+// All copies share one write-ahead log (package wal), so one sync serves every
+// cell. It holds their records and entries, and is the only thing that a write
+// waits for. Each copy has a state of its own (package state), which reaches the
+// disk later and in bulk; an entry stays in the log until it has.
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/store/storage/wal"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+const (
+	defaultMemoryBytes = 1536 << 20
+	defaultLogBytes    = 1 << 30
+	defaultLogAge      = 5 * time.Minute
+	// The log's size limit is split into this many segments.
+	segmentsInLog = 64
+)
+
+// Options configures an Engine. Every field may be left zero. The callbacks run
+// on the engine's goroutines, and must not wait for anything that uses a Copy.
+type Options struct {
+	Log *slog.Logger
+	// FS is the file system, or nil for the real one.
+	FS vfs.FS
+	// Synced says that every write through a ticket is durable. Tickets are
+	// numbered across all copies.
+	Synced func(replica.Ticket)
+	// Failed says, once, that a write or a sync failed, or that the files are no
+	// longer in their place. The process must exit.
+	Failed func(error)
+	// Damaged tells of damage to a copy, or of ErrUnreadable, met in the background.
+	Damaged func(cell.ID, error)
+	// MemoryBytes is shared by the block cache, the write buffers and the
+	// resident keys. The default is 1.5 GiB, taken only as it is needed.
+	MemoryBytes int64
+	// AccessHints says what to keep in memory for the states that are expected to be read.
+	AccessHints kv.AccessHints
+	// Entries may be trimmed once they are LogAge old (default 5 minutes), or
+	// the log is above LogBytes (default 1 GiB).
+	LogAge   time.Duration
+	LogBytes int64
+}
+
+func (o Options) withDefaults() Options {
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
+	o.LogAge = cmp.Or(o.LogAge, defaultLogAge)
+	o.LogBytes = cmp.Or(o.LogBytes, defaultLogBytes)
+	if o.Synced == nil {
+		o.Synced = func(replica.Ticket) {}
+	}
+	if o.Failed == nil {
+		o.Failed = func(err error) { panic(err) }
+	}
+	if o.Damaged == nil {
+		o.Damaged = func(cell.ID, error) {}
+	}
+	return o
+}
+
+// Engine is one store's disk. It is safe for concurrent use.
+type Engine struct {
+	opts   Options
+	dir    string
+	log    *wal.Log
+	states *state.Folder
+	copies [cell.Count]Copy
+
+	room      atomic.Pointer[state.Room]
+	failed    sync.Once
+	stop      context.CancelFunc
+	collector sync.WaitGroup
+	// moveAt is how much the log must have written before the log collector moves
+	// entries again.
+	moveAt uint64
+	// statesSynced says that the log collector has made durable the states that Open found.
+	statesSynced bool
+	// logReplaced says that Open set the log aside.
+	logReplaced bool
+}
+
+// Open opens or creates the data in dir, which the caller has locked. Damage is
+// no error: what is damaged is set aside and logged, and the store starts as if
+// from an older disk. After ErrUnreadable nothing has been set aside for it.
+func Open(dir string, opts Options) (*Engine, error) {
+	e := &Engine{opts: opts.withDefaults(), dir: dir}
+	for id := range e.copies {
+		e.copies[id].engine, e.copies[id].id = e, cell.ID(id)
+	}
+	if err := e.openLog(); err != nil {
+		return nil, fmt.Errorf("open the log in %s: %w", dir, err)
+	}
+	if err := e.openStates(); err != nil {
+		return nil, fmt.Errorf("open the states in %s: %w", dir, errors.Join(err, e.log.Close()))
+	}
+	e.checkRoom()
+	var ctx context.Context
+	ctx, e.stop = context.WithCancel(context.Background())
+	e.collector.Go(func() { e.collectLog(ctx) })
+	return e, nil
+}
+
+// Copy returns a cell's disk, and what it holds. No crash can lose that if the copy
+// has not been used since Open. A cell with no data costs nothing.
+func (e *Engine) Copy(id cell.ID) (*Copy, replica.Saved) {
+	c := &e.copies[id]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c, replica.Saved{Record: c.record, Log: c.index.span.Clone(), Applied: c.state().Flushed()}
+}
+
+// States gives access to the copies' states from any goroutine, for views and
+// snapshots.
+func (e *Engine) States() *state.Folder { return e.states }
+
+// Submit starts to make the copies' writes durable. Until then they gather, to
+// share one sync.
+func (e *Engine) Submit() { e.log.Submit() }
+
+// Stall is the age of the oldest write that is not yet durable.
+func (e *Engine) Stall() time.Duration { return e.log.Stall() }
+
+// Full reports whether the disk has too little room for more copies.
+func (e *Engine) Full() bool {
+	r := e.Room()
+	return r.Free < r.Reserve() || r.Refusing
+}
+
+// Room returns the disk's space, as of a moment ago.
+func (e *Engine) Room() state.Room { return *e.room.Load() }
+
+func (e *Engine) checkRoom() { e.room.Store(new(e.states.Room())) }
+
+// Stats is an engine's metrics.
+type Stats struct {
+	// LogBytes is the log's size now. The other two count from Open.
+	LogBytes, LogWrittenBytes, Syncs uint64
+	state.Stats
+}
+
+// Stats returns the engine's metrics.
+func (e *Engine) Stats() Stats {
+	s := Stats{Stats: e.states.Stats()}
+	s.LogBytes, s.LogWrittenBytes, s.Syncs = e.log.Stats()
+	return s
+}
+
+// Flush makes all that has been applied durable, so that the next process has
+// nothing to apply again. Failures go to Options.Failed and Options.Damaged.
+func (e *Engine) Flush() { e.states.Flush() }
+
+// Close syncs the log and releases everything. The copies must be idle, and every
+// view and snapshot closed. It does not flush states: the log has their entries.
+func (e *Engine) Close() error {
+	e.stop()
+	e.collector.Wait()
+	e.states.Close()
+	return e.log.Close()
+}
+
+func (e *Engine) fail(err error) { e.failed.Do(func() { e.opts.Failed(err) }) }
+
+// Seed writes a copy's state at cell.Seeded into the data folder of a store that
+// has never run. fill must put keys in rising order. Different cells may be
+// seeded at once.
+func Seed(dir string, id cell.ID, fill func(put func(key, value []byte) error) error) error {
+	path, err := makeDir(vfs.Default, dir, stateDir)
+	if err == nil {
+		err = state.Seed(vfs.Default, path, id, fill)
+	}
+	if err != nil {
+		return fmt.Errorf("seed cell %d in %s: %w", id, dir, err)
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/wal"
+)
+
+// ErrUnreadable marks the error of a read that the system failed. It proves no
+// damage: Open may be tried again, and a Copy is Sound again once the read works.
+var ErrUnreadable = files.ErrUnreadable
+
+// Sound implements replica.Disk.
+func (c *Copy) Sound() bool { return !c.logIsBad() && c.state().Sound() }
+
+func (c *Copy) logIsBad() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bad != nil
+}
+
+// DamagedAtStart returns how many copies Open found damaged, in their states or in the log.
+func (e *Engine) DamagedAtStart() (copies int) {
+	for id := range e.copies {
+		c := &e.copies[id]
+		if e.logReplaced && (c.hadData || c.state().Flushed() != cell.Mark{}) || e.states.SetAsideAtStart(c.id) {
+			copies++
+		}
+	}
+	if e.logReplaced {
+		return max(copies, 1) // The log may have been all that told of them.
+	}
+	return copies
+}
+
+// noteBadLocked remembers a chunk that could not be read, and returns the error for it.
+func (c *Copy) noteBadLocked(i int, err error) error {
+	again := c.bad != nil && *c.bad == c.index.chunks[i]
+	c.bad = new(c.index.chunks[i])
+	needed := !c.state().Sound() || c.index.last(i) > c.state().Applied().Position
+	if again && needed && errors.Is(err, wal.ErrDamaged) {
+		return fmt.Errorf("%w: %w", replica.ErrLogLost, err)
+	}
+	return err
+}
+
+// recheckLog reads again the entries that a copy failed to read. If they are
+// damaged, it drops them as soon as the state has no need of them.
+func (c *Copy) recheckLog() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i, held := c.badChunkLocked()
+	if !held {
+		return
+	}
+	switch _, err := c.readChunkLocked(i); {
+	case err == nil:
+		c.bad = nil
+	case errors.Is(err, wal.ErrDamaged):
+		c.state().FlushSoon()
+		c.dropBadLocked()
+	}
+}
+
+// badChunkLocked finds the chunk that could not be read, and forgets it if it has left the log.
+func (c *Copy) badChunkLocked() (i int, held bool) {
+	if c.bad == nil {
+		return 0, false
+	}
+	i = c.index.find(c.bad.first)
+	if i < 0 || c.index.chunks[i] != *c.bad {
+		c.bad = nil
+	}
+	return i, c.bad != nil
+}
+
+// dropBadLocked trims the log through the chunk that could not be read, if the
+// flushed state covers it.
+func (c *Copy) dropBadLocked() {
+	i, held := c.badChunkLocked()
+	if s := c.state(); held && s.Sound() && c.index.last(i) <= s.Flushed().Position {
+		c.index.trim(c.index.last(i), math.MaxUint32)
+		c.bad = nil
+		c.rewrites++
+	}
+}
+
+// checkPlace returns an error if a restart would not find the log, or the folder of states.
+func (e *Engine) checkPlace() error {
+	if err := e.states.CheckPlace(); errors.Is(err, files.ErrDisplaced) {
+		return err
+	}
+	return e.log.Check()
+}

@@ -1,0 +1,123 @@
+package storage
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.uber.org/goleak"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+const dataDir = "/data"
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// open starts an engine with tiny segments that are due at once. Its log collector is
+// stopped, so the test decides when the log is shortened.
+func open(t testing.TB, opts Options) *Engine {
+	t.Helper()
+	opts.MemoryBytes, opts.LogBytes, opts.LogAge = 4<<20, 64*1024, time.Nanosecond
+	e, err := Open(dataDir, opts)
+	must(t, err)
+	e.stop()
+	e.collector.Wait()
+	return e
+}
+
+// write appends, syncs and applies one entry that puts n keys.
+func write(t testing.TB, e *Engine, id cell.ID, n int) cell.Mark {
+	t.Helper()
+	c, saved := e.Copy(id)
+	last := cell.Mark{Epoch: 2, Position: saved.Log.Last().Position + 1}
+	var changes kv.Changes
+	for i := range n {
+		changes = changes.Add(fmt.Appendf(nil, "key %d %d", last.Position, i), fmt.Appendf(nil, "value %d", i))
+	}
+	entries := []cell.Entry{{Epoch: last.Epoch, Changes: changes}}
+	c.Append(last.Position, entries)
+	must(t, e.log.Sync())
+	must(t, c.Apply(entries, last))
+	return last
+}
+
+func flush(t testing.TB, e *Engine, id cell.ID) {
+	t.Helper()
+	v, err := e.States().View(id)
+	must(t, err)
+	must(t, v.Close())
+}
+
+func snapshotOf(t testing.TB, e *Engine, id cell.ID) *state.Snapshot {
+	t.Helper()
+	x, err := e.States().Export(id)
+	must(t, err)
+	s := e.States().Receive(id)
+	_, err = io.CopyBuffer(s, io.NewSectionReader(x, 0, x.Size()), make([]byte, 97))
+	must(t, err)
+	must(t, x.Close())
+	must(t, s.Finish())
+	return s
+}
+
+func dump(r kv.Reader, from, to string) (string, error) {
+	var text strings.Builder
+	err := r.Scan([]byte(from), []byte(to), func(key, value []byte) bool {
+		fmt.Fprintf(&text, "%s=%s ", key, value)
+		return true
+	})
+	return text.String(), err
+}
+
+func mustDump(t testing.TB, r kv.Reader) string {
+	t.Helper()
+	text, err := dump(r, "", "\xff")
+	must(t, err)
+	return text
+}
+
+// find returns the paths under dir whose names contain part.
+func find(t testing.TB, fs vfs.FS, dir, part string) (paths []string) {
+	t.Helper()
+	names, err := fs.List(dir)
+	must(t, err)
+	for _, name := range names {
+		path := fs.PathJoin(dir, name)
+		if info, err := fs.Stat(path); err == nil && info.IsDir() {
+			paths = append(paths, find(t, fs, path, part)...)
+		} else if strings.Contains(name, part) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+func flip(t testing.TB, fs *vfs.MemFS, path string, offset int) {
+	t.Helper()
+	data, err := fs.UnsafeGetFileDataBuffer(path)
+	must(t, err)
+	data[offset] ^= 0x10
+}
+
+// await waits for work in the background.
+func await(t testing.TB, done func() bool) {
+	t.Helper()
+	for began := time.Now(); !done(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("it did not happen within a minute")
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package storage
+
+import (
+	"errors"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/wal"
+)
+
+const (
+	moveChunkBytes = 256 << 10
+	// After a round of moves the log takes movePause times as many new bytes
+	// before the next, so that moving is never most of what it writes.
+	movePause = 2
+)
+
+var errRewritten = errors.New("the log has lost entries since the move began")
+
+// moveAll writes some copies' entries again at the end of the log, so that a cell
+// that cannot trim does not keep every other cell's old entries on the disk.
+func (e *Engine) moveAll(copies []*Copy) error {
+	if _, written, _ := e.log.Stats(); len(copies) == 0 || written < e.moveAt {
+		return nil
+	}
+	var bytes uint64
+	for _, c := range copies {
+		if c.logIsBad() {
+			continue // Its entries stay where they are until they can be read, or are dropped.
+		}
+		m := mover{Copy: c}
+		switch err := m.run(); {
+		case errors.Is(err, wal.ErrStopped):
+			return err
+		case err != nil && !errors.Is(err, errRewritten):
+			e.opts.Damaged(c.id, err)
+		}
+		bytes += m.bytes
+	}
+	_, written, _ := e.log.Stats()
+	e.moveAt = written + movePause*bytes
+	return nil
+}
+
+// mover moves one copy's entries. The copy may go on appending meanwhile.
+type mover struct {
+	*Copy
+	// began is the copy's rewrites at the start.
+	began uint64
+	// seen is where the log ended at the last step. A sync lies between two
+	// steps, so the next may read that far.
+	seen  cell.Position
+	bytes uint64
+}
+
+func (m *mover) run() (err error) {
+	m.start()
+	for near := false; !near && err == nil; {
+		err = m.engine.log.Sync()
+		if err == nil {
+			near, err = m.step()
+		}
+	}
+	if err == nil {
+		err = m.engine.log.Sync()
+	}
+	if err != nil {
+		return err
+	}
+	return m.finish()
+}
+
+func (m *mover) start() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.began, m.seen, m.pinnedSince = m.rewrites, m.index.span.Last().Position, time.Time{}
+	m.writeLocked(op{kind: opMove, prev: m.index.span.Beneath})
+}
+
+// step moves one chunk, and reports whether only the newest appends are left.
+func (m *mover) step() (near bool, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.rewrites != m.began {
+		return false, errRewritten
+	}
+	through := m.seen
+	m.seen = m.index.span.Last().Position
+	if m.moved() < through {
+		err = m.chunkLocked(through)
+	}
+	return m.moved() == through, err
+}
+
+// finish points the index at the moved entries, which must all be durable. If the
+// copy has appended more, it is held up for two syncs while those are moved too.
+func (m *mover) finish() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.rewrites != m.began {
+		return errRewritten
+	}
+	last := m.index.span.Last()
+	if m.moved() < last.Position {
+		err := m.engine.log.Sync()
+		for err == nil && m.moved() < last.Position {
+			err = m.chunkLocked(last.Position)
+		}
+		err = errors.Join(err, m.engine.log.Sync())
+		if err != nil {
+			return err
+		}
+	}
+	m.writeLocked(op{kind: opMoved, prev: last})
+	return nil
+}
+
+func (m *mover) moved() cell.Position { return m.moving.span.Last().Position }
+
+func (m *mover) chunkLocked(through cell.Position) error {
+	prev := m.moving.span.Last()
+	entries, err := m.entriesLocked(prev.Position+1, through, moveChunkBytes)
+	if err != nil {
+		return err
+	}
+	m.writeLocked(op{kind: opMove, prev: prev, entries: entries})
+	for _, e := range entries {
+		m.bytes += uint64(len(e.Changes) + entryBytes)
+	}
+	return nil
+}

@@ -1,0 +1,266 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"hash/maphash"
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+const (
+	pageBits  = 14
+	pageBytes = 1 << pageBits
+	slotBytes = 8
+	// groupChanges is how many changes have their slots fetched from memory together.
+	groupChanges = 32
+	// leadShift places a key's first byte in its hash.
+	leadShift = 24
+)
+
+var hashSeed = maphash.MakeSeed()
+
+// hashOf keeps the key's first byte above its hash, so that a scan can pass over
+// other tables' keys without fetching them.
+func hashOf(key []byte) uint32 {
+	return lead(key)<<leadShift | uint32(maphash.Bytes(hashSeed, key))&(1<<leadShift-1)
+}
+
+func lead(key []byte) uint32 {
+	if len(key) == 0 {
+		return 0
+	}
+	return uint32(key[0])
+}
+
+// pair is a key and its value. An empty value is a delete.
+type pair struct{ key, value []byte }
+
+// buffer holds changes that are not yet in a table. It is a hash table and not a
+// skip list, because nearly every key is written and flushed without being read
+// in order. A miss costs one fetch from memory and a hit two, and there are few
+// pointers for the collector to trace. A nil buffer is empty.
+type buffer struct {
+	// pages hold changes as they came. One that has been replaced stays there.
+	pages []kv.Changes
+	// table is open-addressed. A slot holds a hash above a change's address plus one.
+	table []uint64
+	keys  int
+	bytes int64
+	// fetched keeps the compiler from dropping the reads that putAll makes ahead.
+	fetched uint64
+	// trail tells of the entries in the buffer, and digest is as of the last one.
+	trail  trail
+	digest uint64
+}
+
+// follow adds the entries that end at last to the trail.
+func (b *buffer) follow(entries []cell.Entry, last cell.Mark) {
+	position := last.Position - cell.Position(len(entries))
+	for i := range entries {
+		position++
+		b.digest = roll(b.digest, entries[i].Changes)
+		b.trail.stamps = byteOrder.AppendUint64(b.trail.stamps, pointAt(cell.Mark{Epoch: entries[i].Epoch, Position: position}, b.digest).Stamp)
+	}
+	b.bytes += int64(len(entries)) * stampBytes
+}
+
+func (b *buffer) read(slot uint64) pair {
+	at := uint32(slot) - 1
+	key, value, _ := b.pages[at>>pageBits][at%pageBytes:].Cut()
+	return pair{key, value}
+}
+
+func (b *buffer) write(p pair) (at uint32) {
+	last, size := len(b.pages)-1, len(p.key)+len(p.value)+2*binary.MaxVarintLen32
+	if last < 0 || len(b.pages[last])+size > pageBytes {
+		size = max(pageBytes, size)
+		b.pages = append(b.pages, make([]byte, 0, size))
+		b.bytes += int64(size)
+		last++
+	}
+	at = uint32(last<<pageBits | len(b.pages[last]))
+	b.pages[last] = b.pages[last].Add(p.key, p.value)
+	return at
+}
+
+// slot returns the key's slot, or the empty one where it belongs.
+func (b *buffer) slot(key []byte, hash uint32) *uint64 {
+	mask := uint32(len(b.table) - 1)
+	for i := hash & mask; ; i = (i + 1) & mask {
+		s := b.table[i]
+		if s == 0 || uint32(s>>32) == hash && bytes.Equal(b.read(s).key, key) {
+			return &b.table[i]
+		}
+	}
+}
+
+// get returns a key's value, which is empty if it was deleted.
+func (b *buffer) get(key []byte, hash uint32) (value []byte, found bool) {
+	if b == nil || b.keys == 0 {
+		return nil, false
+	}
+	s := *b.slot(key, hash)
+	if s == 0 {
+		return nil, false
+	}
+	return b.read(s).value, true
+}
+
+func (b *buffer) apply(entries []cell.Entry) error {
+	var group [groupChanges]pair
+	n := 0
+	for i := range entries {
+		err := kv.Changes(entries[i].Changes).Each(func(key, value []byte) {
+			group[n] = pair{key, value}
+			n++
+			if n == len(group) {
+				b.putAll(group[:])
+				n = 0
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	b.putAll(group[:n])
+	return nil
+}
+
+// putAll takes up to groupChanges. A slot is seldom in the processor's cache, so
+// it reads them all first, which makes the waits for memory overlap.
+func (b *buffer) putAll(group []pair) {
+	for 3*(b.keys+len(group)) > 2*len(b.table) {
+		b.grow()
+	}
+	var hashes [groupChanges]uint32
+	for i, p := range group {
+		hashes[i] = hashOf(p.key)
+	}
+	for _, hash := range hashes[:len(group)] {
+		b.fetched += b.table[int(hash)&(len(b.table)-1)]
+	}
+	for i, p := range group {
+		b.put(p, hashes[i])
+	}
+}
+
+func (b *buffer) put(p pair, hash uint32) {
+	s := b.slot(p.key, hash)
+	b.trail.sum += p.sum()
+	if *s == 0 {
+		b.keys++
+	} else {
+		old := b.read(*s)
+		b.trail.sum -= old.sum()
+		if len(old.value) == len(p.value) {
+			copy(old.value, p.value) // So a hot account's balance does not fill the buffer.
+			return
+		}
+	}
+	*s = uint64(hash)<<32 | uint64(b.write(p)+1)
+}
+
+func (b *buffer) grow() {
+	old := b.table
+	b.table = make([]uint64, max(64, 2*len(old)))
+	b.bytes += int64(len(b.table)-len(old)) * slotBytes
+	mask := uint32(len(b.table) - 1)
+	for _, s := range old {
+		if s == 0 {
+			continue
+		}
+		i := uint32(s>>32) & mask
+		for b.table[i] != 0 {
+			i = (i + 1) & mask
+		}
+		b.table[i] = s
+	}
+}
+
+// between returns the changes to keys from from up to to, in order. It searches
+// the whole table.
+func (b *buffer) between(from, to []byte) []pair {
+	if b == nil {
+		return nil
+	}
+	var slots []uint64
+	for _, s := range b.table {
+		if first := uint32(s >> (32 + leadShift)); s == 0 || first < lead(from) || first > lead(to) {
+			continue
+		}
+		if key := b.read(s).key; bytes.Compare(key, from) >= 0 && bytes.Compare(key, to) < 0 {
+			slots = append(slots, s)
+		}
+	}
+	pairs := make([]pair, 0, len(slots))
+	for _, k := range b.sort(slots) {
+		pairs = append(pairs, b.read(k.slot))
+	}
+	return pairs
+}
+
+// sorted yields all the changes in order of key. It does not change the buffer,
+// so a flush can call it while the buffer is being read.
+func (b *buffer) sorted(yield func(key, value []byte) bool) {
+	for _, k := range b.sort(b.table) {
+		if p := b.read(k.slot); !yield(p.key, p.value) {
+			return
+		}
+	}
+}
+
+// sortKey has some of a key's bytes, so that comparing it takes no trip to its page.
+type sortKey struct{ high, low, slot uint64 }
+
+const sortKeyBytes = 16
+
+func (x sortKey) compare(y sortKey) int {
+	if x.high != y.high {
+		return cmp.Compare(x.high, y.high)
+	}
+	return cmp.Compare(x.low, y.low)
+}
+
+func (b *buffer) sort(slots []uint64) []sortKey {
+	keys := make([]sortKey, 0, min(len(slots), b.keys))
+	for _, s := range slots {
+		if s != 0 {
+			keys = append(keys, sortKey{slot: s})
+		}
+	}
+	b.sortFrom(keys, 0)
+	return keys
+}
+
+// sortFrom orders keys that agree in their first depth bytes, with zeros for those
+// that they lack. It goes deeper only where they still agree, as one account's do.
+func (b *buffer) sortFrom(keys []sortKey, depth int) {
+	ended := true
+	for i := range keys {
+		var part [sortKeyBytes]byte
+		if key := b.read(keys[i].slot).key; len(key) > depth {
+			copy(part[:], key[depth:])
+			ended = false
+		}
+		keys[i].high, keys[i].low = binary.BigEndian.Uint64(part[:]), binary.BigEndian.Uint64(part[8:])
+	}
+	if ended {
+		slices.SortFunc(keys, func(x, y sortKey) int { return len(b.read(x.slot).key) - len(b.read(y.slot).key) })
+		return
+	}
+	slices.SortFunc(keys, sortKey.compare)
+	for len(keys) > 0 {
+		n := 1
+		for n < len(keys) && keys[n].compare(keys[0]) == 0 {
+			n++
+		}
+		if n > 1 {
+			b.sortFrom(keys[:n], depth+sortKeyBytes)
+		}
+		keys = keys[n:]
+	}
+}

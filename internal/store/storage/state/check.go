@@ -1,0 +1,128 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
+)
+
+const (
+	manifestPrefix       = "MANIFEST-"
+	manifestMarkerPrefix = "marker.manifest."
+)
+
+// atRest runs work while nothing changes the state's files. It does nothing if
+// they are being changed.
+func (s *State) atRest(work func()) {
+	if !s.use() {
+		return
+	}
+	defer s.users.Done()
+	if !s.flushing.TryLock() {
+		return
+	}
+	defer s.flushing.Unlock()
+	if s.compacting.TryLock() {
+		defer s.compacting.Unlock()
+		work()
+	}
+}
+
+// inspect reports what a check of a sound state's files finds.
+func (s *State) inspect(check func() error) {
+	s.atRest(func() {
+		if !s.Sound() || s.database() == nil {
+			return
+		}
+		if err := check(); err != nil {
+			s.report(err)
+		}
+	})
+}
+
+// checkNames makes sure that a restart would find every file. It reads none.
+func (s *State) checkNames() error {
+	err := files.CheckPlace(s.fs, s.path(), s.place)
+	if errors.Is(err, files.ErrDisplaced) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	names, errList := s.fs.List(s.path())
+	err = errors.Join(err, errList, s.checkMarker())
+	if err != nil {
+		return err
+	}
+	wanted := []string{manifestPrefix, manifestMarkerPrefix}
+	for _, t := range s.listTables() {
+		wanted = append(wanted, s.fs.PathBase(s.tablePath(t)))
+	}
+	slices.Sort(names)
+	for _, prefix := range wanted {
+		if i, _ := slices.BinarySearch(names, prefix); i == len(names) || !strings.HasPrefix(names[i], prefix) {
+			return fmt.Errorf("%w: %s has lost its file %s", ErrDamaged, s.path(), prefix)
+		}
+	}
+	return nil
+}
+
+// checkOwnManifest makes sure that a restart would find the state as it was last flushed.
+func (s *State) checkOwnManifest() error { return s.checkManifest(s.path(), s.Flushed()) }
+
+// checkManifest opens the database in a folder afresh. A running one never reads
+// its manifest back.
+func (s *State) checkManifest(path string, flushed cell.Mark) error {
+	db, _, err := s.openToRead(path, flushed)
+	if err != nil {
+		return err
+	}
+	return db.Close()
+}
+
+// recheck ends the state's fault if its files now read as they should.
+func (s *State) recheck() {
+	fault := s.fault.Load()
+	if fault == nil || errors.Is(*fault, errSpoilt) {
+		return
+	}
+	s.atRest(func() {
+		if s.checkFiles(isDamage(*fault)) == nil && s.fault.CompareAndSwap(fault, nil) {
+			s.folder.Log.Info("a copy's state reads correctly again", "cell", s.name.cell, "after", *fault)
+			s.FlushSoon()
+		}
+	})
+}
+
+// checkFiles reads the manifest and the tables that have failed before, or all of them.
+func (s *State) checkFiles(all bool) error {
+	if s.database() == nil {
+		return nil
+	}
+	if err := errors.Join(s.checkNames(), s.checkOwnManifest()); err != nil {
+		return err
+	}
+	var suspects, others []string
+	for _, t := range s.listTables() {
+		path := s.tablePath(t)
+		if _, failed := s.suspects.Load(path); failed {
+			suspects = append(suspects, path)
+		} else if all {
+			others = append(others, path)
+		}
+	}
+	for _, path := range slices.Concat(suspects, others) {
+		if err := errors.Join(s.folder.ctx.Err(), s.checkTable(path)); err != nil {
+			return err
+		}
+	}
+	s.suspects.Clear()
+	// SyncLoaded may have passed over it.
+	err := s.syncManifestsLocked()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.report(err)
+	}
+	return err
+}

@@ -1,0 +1,16 @@
+package state
+
+import "github.com/ferrowise/cellgate/internal/protocol/cell"
+
+// Cold says which states are in demand and still wait to be loaded. Once the loader
+// has done what memory allows, none is.
+func (f *Folder) Cold() (cold [cell.Count]bool) {
+	if next, _, _ := f.plan(); next == nil {
+		return cold
+	}
+	for id := range f.current {
+		image, _ := f.current[id].Load().resident()
+		cold[id] = image == nil && Demand(f.demands[id].Load()) != Unread
+	}
+	return cold
+}

@@ -1,0 +1,93 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
+)
+
+// A state that meets damage, or cannot be read, has a fault. It then takes no
+// changes and gives no snapshots, and its files and buffers stay as they are. The
+// fault ends when the files are found sound after all (see recheck), or when a
+// snapshot has taken the state's place.
+
+// ErrDamaged means that files are not as they were written.
+var ErrDamaged = errors.New("the state is damaged")
+
+// errSpoilt is damage that sound files do not disprove.
+var errSpoilt = fmt.Errorf("%w", ErrDamaged)
+
+// isDamage reports whether reads worked, and gave bad or missing data.
+func isDamage(err error) bool {
+	return !errors.Is(err, files.ErrUnreadable) &&
+		(errors.Is(err, ErrDamaged) || pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist))
+}
+
+// isFault tells what costs one copy from what stops the store: a failed write, or
+// a process that has run out of files or memory.
+func isFault(err error) bool {
+	shortage := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+	return !shortage && (errors.Is(err, files.ErrUnreadable) || isDamage(err))
+}
+
+// asDamage classes an error from reading files. Pebble does not mark every
+// failure to parse as corruption, so all are, but for the system's own refusals.
+func asDamage(err error) error {
+	if _, refused := errors.AsType[syscall.Errno](err); err == nil || refused || errors.Is(err, files.ErrUnreadable) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+// Sound reports whether the state is free of faults.
+func (s *State) Sound() bool { return s.fault.Load() == nil }
+
+// spoil stops all writing to the state, and reports whether that is news.
+func (s *State) spoil(err error) bool {
+	if errors.Is(err, errSpoilt) {
+		return s.fault.Swap(&err) == nil
+	}
+	return s.fault.CompareAndSwap(nil, &err)
+}
+
+// report handles an error from work in the background.
+func (s *State) report(err error) {
+	switch news := s.spoil(err); {
+	case !isFault(err):
+		s.folder.fail(fmt.Errorf("write the state of cell %d: %w", s.name.cell, err))
+	case news && s.folder.Current(s.name.cell) == s:
+		s.folder.Damaged(s.name.cell, err)
+	}
+}
+
+// readFailed handles an error from a read by the copy's own goroutine, which gets it back.
+func (s *State) readFailed(err error) error {
+	err = fmt.Errorf("read the state of cell %d: %w", s.name.cell, asDamage(err))
+	s.spoil(err)
+	if !isFault(err) {
+		s.folder.fail(err)
+	}
+	return err
+}
+
+// noteUnreadable is told of every read of the state's files that fails.
+func (s *State) noteUnreadable(path string, err error) {
+	s.suspects.Store(path, nil)
+	s.lastUnreadable.Store(&err)
+}
+
+// reading runs work that reads the state's files, and classes its error. A failed
+// read counts even if Pebble has passed over it, or called it something else.
+func (s *State) reading(work func() error) error {
+	before := s.lastUnreadable.Load()
+	err := work()
+	if after := s.lastUnreadable.Load(); after != before {
+		return *after
+	}
+	return asDamage(err)
+}

@@ -1,0 +1,304 @@
+package state
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
+)
+
+// markKey holds the last entry whose changes are in a database.
+var markKey = []byte("\x00applied")
+
+func (s *State) options() *pebble.Options {
+	f := s.folder
+	o := tableOptions()
+	o.FS, o.Cache, o.FileCache = orderedFS{s.fs}, f.cache, f.files
+	o.Logger = logger{f.Log.With("cell", s.name.cell), f.fail}
+	o.DisableWAL, o.MemTableSize = true, 16<<10
+	o.DisableTableStats = true
+	o.MaxManifestFileSize = min(256<<10, f.MemoryBytes/256) // So that small limits have it replaced too.
+	o.L0CompactionThreshold, o.LBaseMaxBytes = 8, 32<<20
+	o.Experimental.ReadSamplingMultiplier = -1
+	o.Experimental.CompactionScheduler = newGate(s)
+	o.EventListener = &pebble.EventListener{
+		BackgroundError: s.report,
+		// The default ends the process. The read or the compaction that met the
+		// damage also fails, and that is where it is handled.
+		DataCorruption: func(info pebble.DataCorruptionInfo) { s.suspects.Store(info.Path, nil) },
+	}
+	return o
+}
+
+func (s *State) path() string { return s.folder.path(s.name, "") }
+
+// load opens the database that is in the state's folder, for reading. Opening it
+// for writing takes several syncs, which a start would wait for once for each
+// copy, so that is left to the first flush. The database must have reached least.
+func (s *State) load(least cell.Mark) (err error) {
+	s.place, err = files.Identify(s.fs.Stat(s.path()))
+	if err != nil {
+		return err
+	}
+	db, mark, err := s.openToRead(s.path(), least)
+	if err != nil {
+		return err
+	}
+	if err := s.standAt(db, mark); err != nil {
+		return errors.Join(err, db.Close())
+	}
+	s.mu.Lock()
+	s.mu.db, s.mu.readers = db, new(sync.WaitGroup)
+	s.mu.Unlock()
+	s.measure()
+	return nil
+}
+
+// standAt takes the state's place in the log from a database with that mark.
+func (s *State) standAt(db *pebble.DB, mark cell.Mark) error {
+	var digest uint64
+	err := s.reading(func() (err error) {
+		digest, err = readDigest(db)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mu.applied, s.mu.flushed, s.mu.digest, s.mu.flushedDigest = mark, mark, digest, digest
+	return nil
+}
+
+// SyncLoaded makes durable the databases that are still as a start found them. A
+// killed process may have left its last flush in the page cache, so call it before
+// dropping the entries that such a flush covers.
+func (f *Folder) SyncLoaded() error {
+	for id := range f.current {
+		if s := f.current[id].Load(); s.use() {
+			s.flushing.Lock()
+			err := s.syncManifestsLocked()
+			s.flushing.Unlock()
+			s.users.Done()
+			if isFault(err) {
+				s.report(err)
+			} else if err != nil {
+				return fmt.Errorf("sync the state of cell %d: %w", id, err)
+			}
+		}
+	}
+	return nil
+}
+
+// syncManifestsLocked is enough, since Pebble syncs a table before it lists it. Opening
+// for writing does as much. The caller holds s.flushing.
+func (s *State) syncManifestsLocked() error {
+	if s.database() == nil || s.writable.Load() {
+		return nil
+	}
+	if err := s.eachManifest(vfs.File.Sync); err != nil {
+		return err
+	}
+	return SyncDir(s.fs, s.path())
+}
+
+func (s *State) eachManifest(do func(vfs.File) error) error {
+	names, err := s.fs.List(s.path())
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !strings.HasPrefix(name, manifestPrefix) {
+			continue
+		}
+		file, err := s.fs.Open(s.fs.PathJoin(s.path(), name))
+		if err == nil {
+			err = errors.Join(do(file), file.Close())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *State) openToRead(path string, least cell.Mark) (*pebble.DB, cell.Mark, error) {
+	o := s.options()
+	o.FS, o.ReadOnly = unlockedFS{o.FS}, true
+	return s.openExisting(path, o, least)
+}
+
+// openExisting opens a database that is known to have reached least. Pebble takes a
+// damaged record in a manifest for its end, and would open an older one.
+func (s *State) openExisting(path string, o *pebble.Options, least cell.Mark) (db *pebble.DB, mark cell.Mark, err error) {
+	o.ErrorIfNotExists = true
+	err = s.reading(func() (err error) {
+		db, err = openDatabase(path, o)
+		if err != nil {
+			return err
+		}
+		mark, err = readMark(db)
+		if err == nil && mark.Less(least) {
+			return fmt.Errorf("%w: the manifest in %s ends at %v, beneath %v", ErrDamaged, path, mark, least)
+		}
+		return err
+	})
+	if err != nil && db != nil {
+		return nil, cell.Mark{}, errors.Join(err, db.Close())
+	}
+	return db, mark, err
+}
+
+func readMark(r pebble.Reader) (cell.Mark, error) {
+	var mark cell.Mark
+	value, err := get(r, markKey)
+	if err != nil {
+		return mark, err
+	}
+	c := codec.Reader(value)
+	cell.CodeMark(&c, &mark)
+	if c.Done() != nil {
+		return mark, fmt.Errorf("%w: it has no applied mark", ErrDamaged)
+	}
+	return mark, nil
+}
+
+// openToWrite returns the database ready for writing, and creates it if there is
+// none. Reads go on meanwhile, from the one that load opened.
+func (s *State) openToWrite() (*pebble.DB, error) {
+	old := s.database()
+	if s.writable.Load() {
+		return old, nil
+	}
+	open := s.reopenToWrite
+	if old == nil {
+		open = s.create
+	}
+	db, err := open()
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	s.dropSeekerLocked()
+	readers := s.mu.readers
+	s.mu.db, s.mu.readers = db, nil
+	s.mu.Unlock()
+	if old != nil {
+		readers.Wait()
+		err = old.Close()
+	}
+	s.writable.Store(true)
+	return db, err
+}
+
+func (s *State) create() (db *pebble.DB, err error) {
+	// An attempt that met a failed read may have left a part of one.
+	if err := errors.Join(s.fs.RemoveAll(s.path()), s.fs.MkdirAll(s.path(), 0o700), SyncDir(s.fs, s.folder.Dir)); err != nil {
+		return nil, err
+	}
+	s.place, err = files.Identify(s.fs.Stat(s.path()))
+	if err != nil {
+		return nil, err
+	}
+	return openDatabase(s.path(), s.options())
+}
+
+// reopenToWrite checks the manifest first, because opening for writing deletes the
+// tables that it does not list.
+func (s *State) reopenToWrite() (*pebble.DB, error) {
+	if err := s.checkOwnManifest(); err != nil {
+		return nil, err
+	}
+	db, _, err := s.openExisting(s.path(), s.options(), s.Flushed())
+	return db, err
+}
+
+// ingest adds changes, in key order, and their mark to the database, durably and
+// as one step. They come from a buffer, which has their digest and trail.
+func (s *State) ingest(mark cell.Mark, from *buffer, level int, fill func(put func(key, value []byte) error) error) error {
+	db, err := s.openToWrite()
+	if err != nil {
+		return err
+	}
+	w := tableWriter{fs: s.folder.FS, dir: s.path(), options: s.folder.tables.MakeWriterOptions(level, tableFormat)}
+	marked, trailed := codec.Writer(nil), codec.Writer(nil)
+	cell.CodeMark(&marked, &mark)
+	from.trail.code(&trailed)
+	for _, p := range []pair{{markKey, marked.Buffer()}, {digestKey, byteOrder.AppendUint64(nil, from.digest)}, {trailKey, trailed.Buffer()}} {
+		if err == nil {
+			err = w.put(p.key, p.value)
+		}
+	}
+	if err == nil {
+		err = fill(w.put)
+	}
+	err = errors.Join(err, w.finish())
+	if err != nil {
+		return err
+	}
+	err = s.adopt(db, &from.trail, w.paths)
+	if err != nil {
+		return err
+	}
+	return s.publish(mark)
+}
+
+// adopt moves a delta's tables into the database, and into the history.
+func (s *State) adopt(db *pebble.DB, t *trail, paths []string) error {
+	if len(t.stamps) > 0 {
+		if err := s.remember(t.to(), paths); err != nil {
+			s.folder.Log.Warn("could not add to a copy's history", "cell", s.name.cell, "error", err)
+		}
+	}
+	return db.Ingest(context.Background(), paths)
+}
+
+// orderedFS syncs a folder before Pebble puts a marker in it. Pebble creates a new
+// manifest and the marker that names it with no sync of the folder between them,
+// so a crash could keep the marker alone, and the database would not open.
+type orderedFS struct{ vfs.FS }
+
+func (o orderedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(o.PathBase(path), manifestMarkerPrefix) {
+		if err := SyncDir(o.FS, o.PathDir(path)); err != nil {
+			return nil, err
+		}
+	}
+	return o.FS.Create(path, category)
+}
+
+// unlockedFS lets a database be opened for writing while it is still open for
+// reading. The store's lock on its whole folder keeps other processes out.
+type unlockedFS struct{ vfs.FS }
+
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// logger adapts Pebble's logging.
+type logger struct {
+	log  *slog.Logger
+	fail func(error)
+}
+
+func (l logger) Infof(format string, args ...any) {
+	l.log.Debug("pebble", "text", fmt.Sprintf(format, args...))
+}
+
+func (l logger) Errorf(format string, args ...any) {
+	l.log.Error("pebble", "text", fmt.Sprintf(format, args...))
+}
+
+// Fatalf is how Pebble tells of a failed write to its manifest. It must not return.
+func (l logger) Fatalf(format string, args ...any) {
+	l.fail(fmt.Errorf(format, args...))
+	select {} // The process is exiting.
+}

@@ -1,0 +1,96 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// errMismatch means that a difference did not lead from its base to the source's state.
+var errMismatch = fmt.Errorf("%w: the difference does not fit the old copy", ErrDamaged)
+
+// baseFor chooses the state that a cell's next snapshot may be built on, if there is one.
+func (f *Folder) baseFor(id cell.ID) (base *State) {
+	current := f.Current(id)
+	if !current.Sound() {
+		return nil // An older state may share its damaged table.
+	}
+	var furthest Point
+	for _, s := range []*State{current, f.kept[id].Load()} {
+		if s == nil || !s.Sound() || s.distrusted.Load() {
+			continue
+		}
+		if p := s.point(); p.Position > furthest.Position {
+			base, furthest = s, p
+		}
+	}
+	return base
+}
+
+// cloneBase starts the snapshot's folder as a checkpoint of its base. That takes a
+// hard link for each table, and leaves the base as it is should the rest fail.
+func (s *Snapshot) cloneBase() error {
+	if s.base == nil || !s.base.use() {
+		return ErrReplaced
+	}
+	defer s.base.users.Done()
+	if err := s.base.flush(); err != nil {
+		return err
+	}
+	return s.base.checkpoint(s.state.path())
+}
+
+// applyDeltas brings the clone to the end of the difference.
+func (s *Snapshot) applyDeltas() error {
+	for tables := s.listing.files; len(tables) > 0; {
+		first, _ := parseDeltaTable(tables[0].name)
+		var paths []string
+		for ; len(tables) > 0; tables = tables[1:] {
+			if d, _ := parseDeltaTable(tables[0].name); d.to != first.to {
+				break
+			}
+			paths = append(paths, s.pathOf(tables[0]))
+		}
+		if err := errors.Join(s.state.folder.ctx.Err(), s.state.applyDelta(paths)); err != nil {
+			return err
+		}
+	}
+	if s.state.point() != s.listing.end {
+		return errMismatch
+	}
+	return nil
+}
+
+// applyDelta ingests one delta, if the state lies on its way and its tables hold
+// exactly the changes that the source added up as it applied their entries.
+func (s *State) applyDelta(paths []string) error {
+	var t *trail
+	var sum uint64
+	for _, path := range paths {
+		found, err := s.readDelta(path, func(p pair) { sum += p.sum() })
+		if err != nil {
+			return err
+		}
+		if found != nil {
+			t = found
+		}
+	}
+	if t == nil || t.sum != sum || !t.passes(s.point()) {
+		return errMismatch
+	}
+	s.flushing.Lock()
+	defer s.flushing.Unlock()
+	db, err := s.openToWrite()
+	if err != nil {
+		return err
+	}
+	if err := s.adopt(db, t, paths); err != nil {
+		return err
+	}
+	mark, err := readMark(db)
+	if err != nil {
+		return asDamage(err)
+	}
+	return s.standAt(db, mark)
+}

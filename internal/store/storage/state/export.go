@@ -1,0 +1,213 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// identityBytes of a table's end go into its identity.
+const identityBytes = 512
+
+// Export is a snapshot of a state, to be read as a stream. Its tables are hard
+// links, so it takes no room at first and outlives the state that it came from.
+// It is for one goroutine.
+type Export struct {
+	folder *Folder
+	source *State
+	path   string
+	head   []byte
+	listing
+	// ends has the offset at which each file ends, counted from the end of head.
+	ends []int64
+	size int64
+	// unchecked names the tables of which nothing has been read.
+	unchecked map[string]bool
+}
+
+// Describe returns the last entry applied to a cell's state, and roughly its size.
+func (f *Folder) Describe(id cell.ID) (applied cell.Mark, bytes uint64) {
+	s := f.Current(id)
+	return s.Applied(), s.tableBytes() + uint64(s.buffered.Load())
+}
+
+// Export takes a snapshot of a cell's state, at no earlier an entry than was
+// applied before the call. The caller closes the Export.
+func (f *Folder) Export(id cell.ID) (*Export, error) { return f.ExportSince(id, Point{}) }
+
+// ExportSince is like Export. If the state's history reaches back to base, the
+// snapshot is only the difference from there.
+func (f *Folder) ExportSince(id cell.ID, base Point) (*Export, error) {
+	s, err := f.useFlushed(id)
+	if err != nil {
+		return nil, err
+	}
+	defer s.users.Done()
+	x := &Export{folder: f, source: s, path: f.path(f.newName(id), ""), listing: listing{cell: id}, unchecked: map[string]bool{}}
+	if base == (Point{}) || !x.linkDeltas(base) {
+		err = s.checkpoint(x.path)
+	}
+	if err == nil {
+		err = x.list()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("take a snapshot of cell %d: %w", id, errors.Join(err, x.Close()))
+	}
+	return x, nil
+}
+
+// checkpoint makes a database of the flushed state in a new folder.
+func (s *State) checkpoint(path string) error {
+	flushed := s.Flushed()
+	err := asDamage(s.database().Checkpoint(path))
+	if err == nil {
+		err = s.checkManifest(path, flushed)
+	}
+	if isFault(err) {
+		s.report(err)
+	}
+	return err
+}
+
+// linkDeltas makes the export a difference, if it can.
+func (x *Export) linkDeltas(base Point) bool {
+	s, fs := x.source, x.folder.FS
+	s.mu.Lock()
+	end := pointAt(s.mu.flushed, s.mu.flushedDigest)
+	s.mu.Unlock()
+	chain, ok := s.deltasSince(base, end)
+	ok = ok && fs.MkdirAll(x.path, 0o700) == nil
+	for _, d := range chain {
+		ok = ok && fs.Link(s.historyPath(d.name()), fs.PathJoin(x.path, d.name())) == nil
+	}
+	if ok {
+		x.end = end
+	} else {
+		_ = x.Close() // If this fails, so will the checkpoint.
+	}
+	return ok
+}
+
+func (x *Export) list() error {
+	names, err := x.folder.FS.List(x.path)
+	if err != nil {
+		return err
+	}
+	// The oldest come first. Of a database's tables they are the likeliest to be in
+	// the next snapshot too, should this one be cut short.
+	slices.SortFunc(names, func(a, b string) int {
+		if !x.isDifference() && len(a) != len(b) {
+			return len(a) - len(b)
+		}
+		return strings.Compare(a, b)
+	})
+	for _, name := range names {
+		// Pebble makes a log even though it never writes one.
+		if strings.HasSuffix(name, ".log") {
+			continue
+		}
+		file, err := x.describe(name)
+		if err != nil {
+			return err
+		}
+		x.unchecked[name] = file.isTable()
+		x.size += file.size
+		x.files, x.ends = append(x.files, file), append(x.ends, x.size)
+	}
+	c := codec.Writer(make([]byte, lengthBytes))
+	x.code(&c)
+	if err := c.Done(); err != nil {
+		return fmt.Errorf("list the files in %s: %w", x.path, err)
+	}
+	x.head = c.Buffer()
+	binary.LittleEndian.PutUint32(x.head, uint32(len(x.head)-lengthBytes))
+	x.size += int64(len(x.head))
+	return nil
+}
+
+// describe knows a table, which never changes, by its name, size, time and last bytes.
+func (x *Export) describe(name string) (listedFile, error) {
+	info, err := x.folder.FS.Stat(x.folder.FS.PathJoin(x.path, name))
+	if err != nil {
+		return listedFile{}, err
+	}
+	file := listedFile{name: name, size: info.Size()}
+	if file.isTable() {
+		tail := make([]byte, min(file.size, identityBytes))
+		err = x.readFile(name, tail, file.size-int64(len(tail)))
+		if err != nil {
+			return file, errors.Join(err, x.check(name))
+		}
+		file.identity = hashWords(xxhash.Sum64(append(tail, name...)), uint64(file.size), uint64(info.ModTime().UnixNano()))
+	}
+	return file, nil
+}
+
+// Size is the length of the stream.
+func (x *Export) Size() int64 { return x.size }
+
+// ReadAt implements io.ReaderAt. It checks each table before it gives any of it,
+// so that the checking goes at the reader's pace.
+func (x *Export) ReadAt(p []byte, offset int64) (n int, err error) {
+	if offset < int64(len(x.head)) {
+		n = copy(p, x.head[offset:])
+	}
+	offset += int64(n - len(x.head))
+	for i := sort.Search(len(x.ends), func(i int) bool { return x.ends[i] > offset }); i < len(x.files) && n < len(p); i++ {
+		file, left := x.files[i], x.ends[i]-offset
+		part := p[n:][:min(int64(len(p)-n), left)]
+		if err := x.readFile(file.name, part, file.size-left); err != nil {
+			return n, err
+		}
+		n += len(part)
+		offset += int64(len(part))
+	}
+	if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+func (x *Export) readFile(name string, p []byte, offset int64) error {
+	if x.unchecked[name] {
+		if err := x.check(name); err != nil {
+			return err
+		}
+		delete(x.unchecked, name)
+	}
+	file, err := x.folder.FS.Open(x.folder.FS.PathJoin(x.path, name))
+	if err != nil {
+		return err
+	}
+	_, err = io.ReadFull(io.NewSectionReader(file, offset, int64(len(p))), p)
+	return errors.Join(err, file.Close())
+}
+
+// check has damage reported here, where it is, and not passed on. A table that has
+// since been compacted away spoils only the snapshot: the state may be the last whole one.
+func (x *Export) check(table string) error {
+	fs := x.folder.FS
+	err := x.source.checkTable(fs.PathJoin(x.path, table))
+	if isFault(err) && x.isDifference() {
+		x.source.shortenHistory(0, 0) // Or each attempt would end here.
+	} else if isFault(err) {
+		own := fs.PathJoin(x.source.path(), table)
+		if _, statErr := fs.Stat(own); statErr == nil {
+			x.source.suspects.Store(own, nil)
+			x.source.report(err)
+		}
+	}
+	return err
+}
+
+// Close removes the snapshot.
+func (x *Export) Close() error { return x.folder.FS.RemoveAll(x.path) }

@@ -1,0 +1,200 @@
+package state
+
+import (
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+const (
+	// flushers is two, so that one hot copy does not keep the others waiting.
+	flushers = 2
+	// maxBufferBytes is the size at which a buffer is flushed even within budget.
+	maxBufferBytes = 32 << 20
+	// When a segment of the log falls due, every copy may ask for a flush at once.
+	// A flusher rests after each of those, but for no longer than maxFlushRest.
+	maxFlushRest = 250 * time.Millisecond
+	// Apply waits, a backlogWait at a time, while the buffers hold backlogFactor
+	// times their budget. Only a disk that cannot keep up causes that.
+	backlogFactor = 2
+	backlogWait   = time.Millisecond
+)
+
+// charge accounts for a buffer that has grown to size.
+func (f *Folder) charge(size, grown int64) {
+	if f.buffered.Add(grown) > f.budget || size >= maxBufferBytes {
+		f.wakeFlusher()
+	}
+	for f.buffered.Load() > backlogFactor*f.budget && f.ctx.Err() == nil && f.flushable() {
+		f.wakeFlusher()
+		time.Sleep(backlogWait)
+	}
+}
+
+// flushable reports whether waiting can free anything. A state with a fault keeps
+// its buffers until it is replaced, perhaps by the very goroutine that would wait.
+func (f *Folder) flushable() bool {
+	for id := range f.current {
+		if s := f.current[id].Load(); s.claimed.Load() || s.buffered.Load() > 0 && s.Sound() {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *Folder) wakeFlusher() {
+	select {
+	case f.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (f *Folder) runFlusher() {
+	for f.ctx.Err() == nil {
+		s, urgent := f.nextToFlush()
+		began := time.Now()
+		if s == nil {
+			select {
+			case <-f.wake:
+			case <-f.ctx.Done():
+			}
+		} else if s.claimed.CompareAndSwap(false, true) {
+			if s.use() {
+				_ = s.flush() // It reports its own errors.
+				s.users.Done()
+			}
+			s.claimed.Store(false)
+			if !urgent {
+				f.rest(min(restFactor*time.Since(began), maxFlushRest), nil)
+			}
+		}
+	}
+}
+
+// nextToFlush prefers the largest buffer, which frees the most memory for the
+// least rewriting of the tables beneath it.
+func (f *Folder) nextToFlush() (_ *State, urgent bool) {
+	var largest, wanted *State
+	var most int64
+	for id := range f.current {
+		s := f.current[id].Load()
+		if s.claimed.Load() || !s.Sound() {
+			continue
+		}
+		if size := s.buffered.Load(); size > most {
+			largest, most = s, size
+		}
+		if s.wanted.Load() {
+			wanted = s
+		}
+	}
+	if most >= maxBufferBytes || most > 0 && f.buffered.Load() > f.budget {
+		return largest, true
+	}
+	return wanted, false
+}
+
+// Flush flushes every buffer, and waits for that.
+func (f *Folder) Flush() {
+	var all errgroup.Group
+	all.SetLimit(openers)
+	for id := range f.current {
+		for _, s := range []*State{f.current[id].Load(), f.kept[id].Load()} {
+			if s != nil && s.buffered.Load() > 0 && s.use() {
+				all.Go(func() error {
+					defer s.users.Done()
+					return s.flush()
+				})
+			}
+		}
+	}
+	_ = all.Wait() // A flush reports its own errors.
+}
+
+// useFlushed returns a cell's state, in use and with all that is applied in its database.
+func (f *Folder) useFlushed(id cell.ID) (*State, error) {
+	s := f.Current(id)
+	if !s.use() {
+		return nil, ErrReplaced
+	}
+	if err := s.flush(); err != nil {
+		s.users.Done()
+		return nil, err
+	}
+	return s, nil
+}
+
+// flush makes all that has been applied durable. Afterwards there is a database.
+func (s *State) flush() error {
+	s.flushing.Lock()
+	defer s.flushing.Unlock()
+	s.mu.Lock()
+	leftOver := s.mu.frozen != nil
+	s.mu.Unlock()
+	if leftOver {
+		if err := s.flushOneLocked(); err != nil {
+			return err
+		}
+	}
+	return s.flushOneLocked()
+}
+
+// flushOneLocked flushes the older buffer. The caller holds s.flushing.
+func (s *State) flushOneLocked() error {
+	b, applied, err := s.freeze()
+	if b == nil {
+		return err
+	}
+	image, keyFilter := s.resident()
+	var resident kv.Changes
+	err = s.ingest(applied, b, flushLevel, func(put func(key, value []byte) error) error {
+		for key, value := range b.sorted {
+			if image != nil && key[0] == s.folder.Resident {
+				resident = resident.Add(key, value)
+			}
+			if err := put(key, value); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		s.report(err)
+		return err
+	}
+	if image != nil {
+		image, keyFilter = image.with(resident), s.buildKeyFilter(keyFilter)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dropSeekerLocked()
+	if s.mu.image != nil { // It may have been dropped meanwhile, but none loaded.
+		s.mu.image, s.mu.keyFilter, s.mu.imageBytes = image, keyFilter, image.bytes()
+	}
+	s.mu.frozen, s.mu.flushed, s.mu.flushedDigest, s.mu.ingested = nil, applied, b.digest, true
+	s.folder.buffered.Add(-b.bytes)
+	s.folder.flushes.Add(1)
+	return nil
+}
+
+// freeze returns the buffer to flush and its mark, or nil if there is nothing to do.
+func (s *State) freeze() (*buffer, cell.Mark, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.fault.Load(); err != nil {
+		return nil, cell.Mark{}, *err
+	}
+	if s.mu.frozen != nil {
+		return s.mu.frozen, s.mu.frozenAt, nil
+	}
+	if s.mu.active == nil && !s.mu.ingested {
+		s.mu.active = s.newBufferLocked()
+	}
+	s.mu.frozen, s.mu.frozenAt, s.mu.active = s.mu.active, s.mu.applied, nil
+	s.buffered.Store(0)
+	s.wanted.Store(false)
+	return s.mu.frozen, s.mu.applied, nil
+}

@@ -1,0 +1,359 @@
+package state
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/sys/threads"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+const (
+	// These shares of the memory are for write buffers and for images, and the
+	// rest is for the cache.
+	bufferShare, imageShare = 4, 2
+
+	maxOpenTables = 4096
+	// This share of the files that the process may open is for reading filters.
+	filterFileShare = 8
+	// openers is how many databases are opened or flushed at once. They mostly wait for the disk.
+	openers = 16
+	// Work that is not urgent is followed by a rest of restFactor times its length.
+	restFactor = 7
+)
+
+// Config says where the states are and whom they tell of trouble.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	Log *slog.Logger
+	// MemoryBytes covers the block cache, the write buffers and the images.
+	MemoryBytes int64
+	kv.AccessHints
+	// Failed tells of a failed write, and Damaged of a fault found in the
+	// background. Neither may wait.
+	Failed  func(error)
+	Damaged func(cell.ID, error)
+}
+
+// Folder is the states of all of a store's copies, and what they share. It is
+// safe for concurrent use, but one cell's Erase and Install are for the goroutine
+// that uses that copy.
+type Folder struct {
+	Config
+	current [cell.Count]atomic.Pointer[State]
+	// kept has each cell's erased state, if any. keeping is held to flush one.
+	kept    [cell.Count]atomic.Pointer[State]
+	keeping sync.Mutex
+	// partials has when each cell's partial folder was last added to, if it has one.
+	partials [cell.Count]atomic.Pointer[time.Time]
+	// expected is what the snapshots on their way have still to write. reclaim says
+	// that one would fit if all that is reclaimable were gone.
+	expected atomic.Int64
+	reclaim  atomic.Bool
+	// refusedAt is when one last would not.
+	refusedAt atomic.Pointer[time.Time]
+	// generation is the highest in any name.
+	generation atomic.Uint64
+	place      files.ID
+	// setAside says which states Open found damaged.
+	setAside [cell.Count]bool
+
+	cache       *pebble.Cache
+	files       *pebble.FileCache
+	tables      *pebble.Options
+	compactions chan struct{}
+
+	budget   int64
+	buffered atomic.Int64
+	flushes  atomic.Uint64
+	wake     chan struct{}
+
+	// filterShare is the part of its filters that a key filter may hold, out of wholeShare.
+	// filterFilesLeft counts the tables that may yet be kept open for the others.
+	filterShare, filterFilesLeft atomic.Int64
+	watches                      atomic.Uint64
+
+	demands [cell.Count]atomic.Uint32
+	replan  chan struct{}
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	asides struct {
+		sync.Mutex
+		of map[cell.ID]name
+	}
+}
+
+func newFolder(cfg Config) *Folder {
+	procs := threads.Most
+	f := &Folder{
+		Config:      cfg,
+		cache:       pebble.NewCache(cfg.MemoryBytes - cfg.MemoryBytes/bufferShare - cfg.MemoryBytes/imageShare),
+		files:       pebble.NewFileCache(min(procs, 4), maxOpenTables),
+		tables:      tableOptions(),
+		compactions: make(chan struct{}, min((procs+1)/2, maxCompactions)),
+		budget:      cfg.MemoryBytes / bufferShare,
+		wake:        make(chan struct{}, flushers),
+		replan:      make(chan struct{}, 1),
+	}
+	f.tables.EnsureDefaults()
+	var openFiles syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles) // At zero, each is opened for each read.
+	f.filterFilesLeft.Store(int64(openFiles.Cur / filterFileShare))
+	f.asides.of = make(map[cell.ID]name)
+	f.ctx, f.stop = context.WithCancel(context.Background())
+	return f
+}
+
+// Open opens the states in an existing folder. One that is damaged is set aside,
+// and its copy starts with none. A read that fails is files.ErrUnreadable.
+func Open(cfg Config) (*Folder, error) {
+	f := newFolder(cfg)
+	live, kept, err := f.tidy()
+	if err == nil {
+		f.place, err = files.Identify(f.FS.Stat(f.Dir))
+		err = files.Unreadable(err)
+	}
+	for id := range f.current {
+		f.current[id].Store(f.newState(cell.ID(id)))
+	}
+	var opening errgroup.Group
+	opening.SetLimit(openers)
+	for _, n := range live {
+		opening.Go(func() error { return f.reopen(n) })
+	}
+	for id, n := range kept {
+		if n != live[id] {
+			opening.Go(func() error { f.reopenKept(n); return nil })
+		}
+	}
+	err = errors.Join(err, opening.Wait())
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	for range flushers {
+		f.workers.Go(f.runFlusher)
+	}
+	f.workers.Go(f.runScrubber)
+	f.workers.Go(f.runLoader)
+	return f, nil
+}
+
+func (f *Folder) reopen(n name) error {
+	s := f.stateNamed(n)
+	s.marker.live = true
+	least, err := s.readLowMark()
+	if err == nil {
+		// A manifest is the one file that is relied on before its sync has returned.
+		err = s.eachManifest(files.DropCache)
+	}
+	if err == nil {
+		err = s.load(least)
+	}
+	if err == nil {
+		f.current[n.cell].Store(s)
+		return nil
+	}
+	if !isDamage(err) {
+		return fmt.Errorf("cell %d: %w", n.cell, err)
+	}
+	f.Log.Error("a copy's state is damaged and is being set aside", "cell", n.cell, "error", err)
+	f.setAside[n.cell] = true
+	if err := s.withdraw(true); err != nil {
+		return err
+	}
+	return f.keepAside(n)
+}
+
+func (f *Folder) newName(id cell.ID) name { return name{id, f.generation.Add(1)} }
+
+func (f *Folder) newState(id cell.ID) *State { return f.stateNamed(f.newName(id)) }
+
+func (f *Folder) stateNamed(n name) *State {
+	s := &State{folder: f, name: n}
+	s.fs = files.WatchReads(f.FS, s.noteUnreadable)
+	return s
+}
+
+// SetAsideAtStart reports whether Open found a cell's state damaged.
+func (f *Folder) SetAsideAtStart(id cell.ID) bool { return f.setAside[id] }
+
+// CheckPlace returns files.ErrDisplaced if a restart would not find the folder.
+func (f *Folder) CheckPlace() error { return files.CheckPlace(f.FS, f.Dir, f.place) }
+
+func (f *Folder) fail(err error) {
+	f.stop()
+	f.Failed(err)
+}
+
+// rest waits for a time, a signal or Close.
+func (f *Folder) rest(d time.Duration, signal <-chan struct{}) {
+	select {
+	case <-time.After(d):
+	case <-signal:
+	case <-f.ctx.Done():
+	}
+}
+
+// Current returns a cell's state.
+func (f *Folder) Current(id cell.ID) *State { return f.current[id].Load() }
+
+// Erase durably empties a cell's state. If aside is true its files are kept, in
+// place of any that were set aside for that cell before. Otherwise it stays
+// for a time, as a base for a difference.
+func (f *Folder) Erase(id cell.ID, aside bool) error {
+	old := f.current[id].Swap(f.newState(id))
+	var err error
+	keep := !aside && old.Sound() && old.point() != Point{} && !f.Room().short()
+	if keep {
+		err = f.keep(old)
+	} else {
+		err = old.withdraw(aside)
+	}
+	switch {
+	case err != nil:
+		old.retire(keepFiles)
+		return fmt.Errorf("erase the state of cell %d: %w", id, err)
+	case aside:
+		old.retire(setAside)
+		f.dropKept(f.kept[id].Load()) // It may be wrong in the same way.
+	case !keep:
+		old.retire(deleteFiles)
+	}
+	return nil
+}
+
+// fate is what becomes of a retired state's files.
+type fate int
+
+const (
+	keepFiles fate = iota
+	deleteFiles
+	setAside
+)
+
+// retire closes the state in the background, once nothing uses it.
+func (s *State) retire(its fate) {
+	s.mu.Lock()
+	s.mu.retired = true
+	s.mu.Unlock()
+	s.folder.workers.Go(func() {
+		s.users.Wait()
+		if err := s.release(its); err != nil {
+			s.folder.Log.Warn("could not release a state", "path", s.path(), "error", err)
+		}
+	})
+}
+
+func (s *State) release(its fate) error {
+	f := s.folder
+	if its == setAside && s.buffered.Load() > 0 {
+		_ = s.flush() // If it is damaged, what was flushed before is all there is.
+	}
+	s.mu.Lock()
+	s.dropSeekerLocked()
+	for _, b := range []*buffer{s.mu.active, s.mu.frozen} {
+		if b != nil {
+			f.buffered.Add(-b.bytes)
+		}
+	}
+	db := s.mu.db
+	s.mu.Unlock()
+
+	var err error
+	if db != nil {
+		err = db.Close()
+	}
+	switch {
+	case its == setAside && db != nil:
+		return errors.Join(err, f.mark(s.name, asideSuffix), f.keepAside(s.name))
+	case its != keepFiles:
+		return errors.Join(err, s.remove())
+	}
+	return err
+}
+
+// Stats is a folder's metrics.
+type Stats struct {
+	// BufferedBytes is in memory only, TableBytes on disk and the others in both.
+	BufferedBytes, TableBytes, CacheBytes, ImageBytes uint64
+	// These count from Open.
+	Flushes, CacheHits, CacheMisses uint64
+}
+
+// Stats returns the folder's metrics.
+func (f *Folder) Stats() Stats {
+	cache := f.cache.Metrics()
+	stats := Stats{
+		BufferedBytes: uint64(max(0, f.buffered.Load())),
+		CacheBytes:    uint64(cache.Size),
+		Flushes:       f.flushes.Load(),
+		CacheHits:     uint64(cache.Hits),
+		CacheMisses:   uint64(cache.Misses),
+	}
+	for id := range f.current {
+		s := f.current[id].Load()
+		stats.TableBytes += s.tableBytes()
+		if m, v := s.resident(); m != nil {
+			stats.ImageBytes += uint64(m.bytes() + v.bytes())
+		}
+	}
+	return stats
+}
+
+func (s *State) tableBytes() (total uint64) {
+	for _, t := range s.listTables() {
+		total += t.Size
+	}
+	return total
+}
+
+func (s *State) measure() { s.size.Store(s.tableBytes()) }
+
+func (s *State) listTables() (tables []pebble.SSTableInfo) {
+	if !s.use() {
+		return nil
+	}
+	defer s.users.Done()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if db := s.mu.db; db != nil {
+		levels, _ := db.SSTables() // Without options it reads no file.
+		for _, level := range levels {
+			tables = append(tables, level...)
+		}
+	}
+	return tables
+}
+
+// Close waits for the work in the background. What is only in buffers is dropped.
+func (f *Folder) Close() {
+	f.stop()
+	for id := range f.current {
+		if s := f.current[id].Load(); s != nil {
+			s.retire(keepFiles)
+		}
+		if s := f.kept[id].Swap(nil); s != nil {
+			s.retire(keepFiles)
+		}
+	}
+	f.workers.Wait()
+	f.files.Unref()
+	f.cache.Unref()
+}

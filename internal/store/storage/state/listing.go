@@ -1,0 +1,73 @@
+package state
+
+import (
+	"math"
+	"regexp"
+	"strings"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// A snapshot travels as one stream: the length of a listing in four bytes, the
+// listing, and then the contents of each file that it names.
+const (
+	streamVersion = 2
+	lengthBytes   = 4
+	// maxListingBytes is enough for about ten million tables, or 80 TB.
+	maxListingBytes = 256 << 20
+	tableSuffix     = ".sst"
+)
+
+// fileName matches the files of a Pebble checkpoint, and no path.
+var fileName = regexp.MustCompile(`^([0-9]{1,20}\.sst|(MANIFEST|OPTIONS)-[0-9]{1,20}|marker\.[A-Za-z0-9.-]{1,80})$`)
+
+type listing struct {
+	cell cell.ID
+	// end is set if the stream is a difference. Its files are then the deltas that
+	// lead there, oldest first, and not a database.
+	end   Point
+	files []listedFile
+}
+
+type listedFile struct {
+	name string
+	size int64
+	// identity is the same for a table in every snapshot that has it.
+	identity uint64
+	// held says that the receiver has the file already. It does not travel.
+	held bool
+}
+
+func (l *listing) isDifference() bool { return l.end != Point{} }
+
+func (f listedFile) isTable() bool {
+	return strings.HasSuffix(f.name, tableSuffix) || strings.HasPrefix(f.name, "delta-")
+}
+
+func (l *listing) code(c *codec.Coder) {
+	version := uint8(streamVersion)
+	codec.Uint(c, &version)
+	codec.Uint(c, &l.cell)
+	codec.Uint(c, &l.end.Position)
+	codec.Uint(c, &l.end.Stamp)
+	codec.Slice(c, &l.files, math.MaxInt32, func(c *codec.Coder, f *listedFile) {
+		codec.String(c, &f.name)
+		codec.Int(c, &f.size)
+		codec.Uint(c, &f.identity)
+		if f.size < 0 || !l.allows(f.name) {
+			c.Fail()
+		}
+	})
+	if version != streamVersion {
+		c.Fail()
+	}
+}
+
+func (l *listing) allows(file string) bool {
+	if l.isDifference() {
+		_, ok := parseDeltaTable(file)
+		return ok
+	}
+	return fileName.MatchString(file)
+}

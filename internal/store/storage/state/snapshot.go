@@ -1,0 +1,261 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/invariant"
+)
+
+// Snapshot is another store's Export as it arrives here. It is written, finished,
+// and then installed or discarded. It implements replica.Snapshot.
+type Snapshot struct {
+	state *State
+	// base is what a difference would be applied to, or nil.
+	base *State
+	// head gathers the listing. Then files are those still to come, and the
+	// first one's size is what it still lacks.
+	head    []byte
+	listed  bool
+	listing listing
+	// bytes is the size of all the files.
+	bytes int64
+	// expected is this snapshot's part of the folder's.
+	expected atomic.Int64
+	files    []listedFile
+	file     vfs.File
+	applied  cell.Mark
+	// spent says that it has been installed or discarded.
+	spent atomic.Bool
+}
+
+// Receive starts a snapshot of a cell. Until it is installed, a restart removes it.
+func (f *Folder) Receive(id cell.ID) *Snapshot {
+	return &Snapshot{state: f.newState(id), base: f.baseFor(id)}
+}
+
+// Base is the point to give to the source's ExportSince.
+func (s *Snapshot) Base() Point {
+	if s.base == nil {
+		return Point{}
+	}
+	return s.base.point()
+}
+
+// IsDifference reports whether the source has sent only what Base lacks.
+func (s *Snapshot) IsDifference() bool { return s.listing.isDifference() }
+
+// Skip passes over as many whole units of the stream as an earlier attempt has
+// already brought, and returns their number.
+func (s *Snapshot) Skip(unitBytes int64) int64 {
+	var held int64
+	for i := 0; i < len(s.files) && s.files[i].held; i++ {
+		held += s.files[i].size
+	}
+	for left := held - held%unitBytes; left > 0; {
+		n := min(left, s.files[0].size)
+		s.passOver(n)
+		left -= n
+	}
+	return held / unitBytes
+}
+
+func (s *Snapshot) passOver(bytes int64) {
+	s.files[0].size -= bytes
+	if s.files[0].size == 0 {
+		s.files = s.files[1:]
+	}
+}
+
+// expect changes what the snapshot has still to write.
+func (s *Snapshot) expect(bytes int64) {
+	s.expected.Add(bytes)
+	s.state.folder.expected.Add(bytes)
+}
+
+func (s *Snapshot) pathOf(file listedFile) string {
+	return s.state.folder.FS.PathJoin(s.state.path(), file.name)
+}
+
+// failed sees to it that the next attempt does not meet the same damage.
+func (s *Snapshot) failed(err error) error {
+	if isDamage(err) {
+		s.state.folder.dropPartial(s.state.name.cell)
+		if s.IsDifference() && s.base != nil {
+			s.base.distrusted.Store(true)
+		}
+	}
+	return err
+}
+
+// Write takes the next bytes of the stream. It returns ErrNoRoom rather than fill the disk.
+func (s *Snapshot) Write(p []byte) (int, error) {
+	data := p
+	if !s.listed {
+		var err error
+		data, err = s.takeListing(p)
+		if err != nil {
+			return 0, err
+		}
+	}
+	for len(s.files) > 0 && (len(data) > 0 || s.files[0].size == 0) {
+		n := min(int64(len(data)), s.files[0].size)
+		if s.files[0].held {
+			s.passOver(n)
+		} else if err := s.writeFile(data[:n]); err != nil {
+			return 0, err
+		}
+		data = data[n:]
+	}
+	if len(data) > 0 {
+		return 0, fmt.Errorf("%w: the snapshot is longer than its files", ErrDamaged)
+	}
+	return len(p), nil
+}
+
+// takeListing returns the bytes of p that follow the listing.
+func (s *Snapshot) takeListing(p []byte) (rest []byte, err error) {
+	s.head = append(s.head, p...)
+	if len(s.head) < lengthBytes {
+		return nil, nil
+	}
+	end := lengthBytes + int(binary.LittleEndian.Uint32(s.head))
+	if end > maxListingBytes {
+		return nil, fmt.Errorf("%w: the snapshot's listing is too long", ErrDamaged)
+	}
+	if len(s.head) < end {
+		return nil, nil
+	}
+	var l listing
+	c := codec.Reader(s.head[lengthBytes:end])
+	l.code(&c)
+	if c.Done() != nil || l.cell != s.state.name.cell {
+		return nil, fmt.Errorf("%w: the snapshot's listing is malformed, of another version or of another cell", ErrDamaged)
+	}
+	rest = s.head[end:]
+	s.head, s.listed, s.listing, s.files = nil, true, l, slices.Clone(l.files)
+	return rest, s.failed(s.begin())
+}
+
+// begin makes the snapshot's folder, with what need not be fetched, if the rest will fit.
+func (s *Snapshot) begin() (err error) {
+	if s.IsDifference() {
+		err = s.cloneBase()
+	} else {
+		err = s.state.folder.FS.MkdirAll(s.state.path(), 0o700)
+	}
+	if err != nil {
+		return err
+	}
+	s.reusePartial()
+	for _, file := range s.files {
+		s.bytes += file.size
+		if !file.held {
+			s.expect(file.size)
+		}
+	}
+	return s.state.folder.checkRoom()
+}
+
+// writeFile adds to the first of files, and syncs and checks it once it is whole.
+func (s *Snapshot) writeFile(data []byte) (err error) {
+	f, file := s.state.folder, s.files[0]
+	path := s.pathOf(file)
+	if s.file == nil {
+		// The store's own writes may have taken the room since the last one.
+		if err := f.checkRoom(); err != nil {
+			return err
+		}
+		s.file, err = f.FS.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+	}
+	if _, err := s.file.Write(data); err != nil {
+		return err
+	}
+	s.expect(-int64(len(data)))
+	s.files[0].size -= int64(len(data))
+	if s.files[0].size > 0 {
+		return nil
+	}
+	err = errors.Join(s.file.Sync(), s.file.Close())
+	s.file, s.files = nil, s.files[1:]
+	if err != nil || !file.isTable() {
+		return err
+	}
+	if err := s.state.checkTable(path); err != nil {
+		return err
+	}
+	s.savePartial(file)
+	return nil
+}
+
+// Finish makes the snapshot durable and opens it, so that Install has little to do.
+func (s *Snapshot) Finish() error {
+	if !s.listed || len(s.files) > 0 {
+		return fmt.Errorf("%w: the snapshot is cut short", ErrDamaged)
+	}
+	f := s.state.folder
+	if err := errors.Join(SyncDir(f.FS, s.state.path()), SyncDir(f.FS, f.Dir)); err != nil {
+		return err
+	}
+	err := s.state.load(cell.Mark{})
+	if err == nil && s.IsDifference() {
+		err = s.applyDeltas()
+	}
+	s.applied = s.state.Flushed()
+	return s.failed(err)
+}
+
+// Applied is the last entry whose changes are in a finished snapshot.
+func (s *Snapshot) Applied() cell.Mark { return s.applied }
+
+// Spent reports whether the snapshot has been installed or discarded.
+func (s *Snapshot) Spent() bool { return s.spent.Load() }
+
+// Discard removes the snapshot, unless it has been installed. It may race with Install.
+func (s *Snapshot) Discard() {
+	if s.spent.Swap(true) {
+		return
+	}
+	if s.file != nil {
+		_ = s.file.Close() // It is about to be removed.
+	}
+	s.expect(-s.expected.Load())
+	s.state.retire(deleteFiles)
+}
+
+// Install makes a finished snapshot a cell's state, durably and as one step.
+func (f *Folder) Install(id cell.ID, s *Snapshot) error {
+	invariant.Check(s.state.folder == f && s.state.name.cell == id, "a snapshot is installed where it was received")
+	if s.spent.Swap(true) {
+		return fmt.Errorf("install a snapshot of cell %d: it has expired", id)
+	}
+	if !s.state.Sound() { // A compaction has met damage in what was cloned.
+		s.state.retire(deleteFiles)
+		return s.failed(*s.state.fault.Load())
+	}
+	old := f.current[id].Swap(s.state)
+	if err := s.state.replace(old); err != nil {
+		old.retire(keepFiles)
+		err = fmt.Errorf("install a snapshot of cell %d: %w", id, err)
+		f.fail(err)
+		return err
+	}
+	if old.Sound() {
+		old.retire(deleteFiles)
+	} else {
+		old.retire(setAside)
+	}
+	f.dropKept(f.kept[id].Load())
+	f.workers.Go(func() { f.dropPartial(id) })
+	return nil
+}

@@ -1,0 +1,183 @@
+// Package state holds the applied state of each of a store's copies.
+//
+// A state is a write buffer in memory over a small Pebble database. Changes go
+// only to the buffer. In the background the largest buffers are sorted, written
+// as tables together with their applied mark, and ingested as one step, so the
+// database is always the state at some entry. Pebble's own log and memtables are
+// not used: the store's log already has the entries, and one budget can then
+// cover all the copies. A database is created by its state's first flush, so an
+// empty copy has no files and nothing that serves a request waits to make them.
+//
+// Most reads are of one table, the resident one. A state that is being read keeps
+// an image of that table in memory, and a key filter for the table in which most lookups
+// find nothing, so neither kind of read reaches Pebble.
+//
+// The tables of the latest flushes are kept, so that a copy that was away can be sent
+// only the difference (history.go).
+package state
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
+)
+
+// ErrReplaced means that a state was erased or replaced before it could be read.
+var ErrReplaced = errors.New("the state has been replaced")
+
+// State is one generation of a copy's state: erasing or replacing it starts
+// another. Apply, Get and Scan are for the one goroutine that uses the copy.
+type State struct {
+	folder *Folder
+	name   name
+	// fs is the folder's, with its failed reads told to noteUnreadable.
+	fs vfs.FS
+	// place is the database's folder. It is set before db.
+	place files.ID
+	// users counts the work in the background that needs db to stay open.
+	users sync.WaitGroup
+	// buffered is the size of active, for choosing what to flush.
+	buffered atomic.Int64
+	// wanted asks for a flush whatever the size; claimed says that a flusher has it.
+	wanted, claimed atomic.Bool
+	// writable says that db is open for writing, and that nothing else has its files open.
+	writable              atomic.Bool
+	fault, lastUnreadable atomic.Pointer[error]
+	// suspects has, as its keys, the paths of files whose reads or checks have failed.
+	suspects sync.Map
+
+	// size is that of the tables, when they were last measured.
+	size atomic.Uint64
+	// distrusted says that a difference has failed on this state, so no other is tried.
+	distrusted atomic.Bool
+	// keptAt is when the state was erased, if it is a kept one.
+	keptAt  time.Time
+	history struct {
+		sync.Mutex
+		listed bool
+		// tables is in the order of their deltas.
+		tables []deltaTable
+		bytes  atomic.Int64
+	}
+
+	// value holds what Get last returned from db.
+	value []byte
+
+	// Locks are taken in this order. flushing is held for a whole flush, and
+	// compacting for a whole compaction.
+	flushing, compacting sync.Mutex
+	marker               struct {
+		sync.Mutex
+		// live says that the marker file exists, and never that it must not.
+		live, never bool
+	}
+	mu struct {
+		sync.Mutex
+		// active lies over frozen, which is being flushed, and that over db.
+		// frozen ends at frozenAt, and outlasts a flush that fails.
+		active, frozen *buffer
+		frozenAt       cell.Mark
+		db             *pebble.DB
+		// readers counts the reads of db while it is read-only, and so to be replaced.
+		readers *sync.WaitGroup
+		// image, if it is loaded, stands in for db's resident keys, and key filter comes
+		// with it. imageBytes is the room that the image took when last seen, or tried.
+		image      *image
+		keyFilter  *keyFilter
+		imageBytes int64
+		// filterFiles has, by path, the tables that are open for the key filter. They go with the seeker.
+		filterFiles map[string]vfs.File
+		filterPage  filterPage
+		// seeker is an iterator that no read is using. Opening one costs more
+		// than a lookup, and db's contents change only with a flush. seekers
+		// counts the times that they have been dropped.
+		seeker           *pebble.Iterator
+		seekers          uint64
+		applied, flushed cell.Mark
+		// digest is as of applied, and flushedDigest as of flushed.
+		digest, flushedDigest uint64
+		// ingested says that db has been written since it was opened. Before
+		// that, Pebble's checkpoint of it has an empty manifest.
+		ingested bool
+		retired  bool
+	}
+}
+
+// Apply adds the entries that end at last.
+func (s *State) Apply(entries []cell.Entry, last cell.Mark) error {
+	if err := s.fault.Load(); err != nil {
+		return *err
+	}
+	s.mu.Lock()
+	if s.mu.active == nil {
+		s.mu.active = s.newBufferLocked()
+	}
+	err := s.mu.active.apply(entries)
+	if err == nil {
+		s.mu.active.follow(entries, last)
+		s.mu.applied, s.mu.digest = last, s.mu.active.digest
+	} else {
+		// The buffer holds part of an entry, and must never be flushed.
+		err = fmt.Errorf("apply entries through %v to cell %d: %w: %w", last, s.name.cell, errSpoilt, err)
+		s.spoil(err)
+	}
+	size := s.mu.active.bytes
+	grown := size - s.buffered.Swap(size)
+	s.mu.Unlock()
+	if grown > 0 {
+		s.folder.charge(size, grown)
+	}
+	return err
+}
+
+func (s *State) newBufferLocked() *buffer {
+	return &buffer{trail: trail{from: pointAt(s.mu.applied, s.mu.digest)}, digest: s.mu.digest}
+}
+
+// Applied is the last entry whose changes are in the state.
+func (s *State) Applied() cell.Mark {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mu.applied
+}
+
+// Flushed is the last entry that no crash can undo, once Folder.SyncLoaded has run.
+func (s *State) Flushed() cell.Mark {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mu.flushed
+}
+
+// FlushSoon asks for whatever has been applied to be flushed.
+func (s *State) FlushSoon() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.mu.active != nil || s.mu.frozen != nil {
+		s.wanted.Store(true)
+		s.folder.wakeFlusher()
+	}
+}
+
+// use keeps the database open until users.Done, unless the state is retired.
+func (s *State) use() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.mu.retired {
+		s.users.Add(1)
+	}
+	return !s.mu.retired
+}
+
+func (s *State) database() *pebble.DB {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mu.db
+}

@@ -1,0 +1,101 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// restPoll is how often CheckFiles looks whether a flush or a compaction has ended.
+const restPoll = 20 * time.Millisecond
+
+// View is a state as it was at one entry, whatever happens to the copy later. It
+// is a kv.Reader for one goroutine at a time.
+type View struct {
+	state    *State
+	snapshot *pebble.Snapshot
+	applied  cell.Mark
+}
+
+// View returns a cell's state at no earlier an entry than was applied before the
+// call. It waits for a flush. The caller closes it.
+func (f *Folder) View(id cell.ID) (*View, error) {
+	s, err := f.useFlushed(id)
+	if err != nil {
+		return nil, err
+	}
+	v := &View{state: s, snapshot: s.database().NewSnapshot()}
+	v.applied, err = readMark(v.snapshot)
+	if err != nil {
+		return nil, errors.Join(err, v.Close())
+	}
+	return v, nil
+}
+
+// Applied is the last entry whose changes are in the view.
+func (v *View) Applied() cell.Mark { return v.applied }
+
+// Get implements kv.Reader.
+func (v *View) Get(key []byte) ([]byte, error) {
+	value, err := get(v.snapshot, key)
+	return value, v.noteDamage(err)
+}
+
+// Scan implements kv.Reader.
+func (v *View) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return v.noteDamage(scanOnce(v.snapshot, from, to, visit))
+}
+
+// CheckFiles reads the manifest and every table of the view's copy from their files. Get
+// and Scan may be answered by the cache, whatever has become of those. It calls
+// rest between steps, and gives up with that function's error.
+func (v *View) CheckFiles(rest func() error) error {
+	s := v.state
+	for checked := false; !checked && s.folder.Current(s.name.cell) == s; {
+		var err error
+		s.atRest(func() { checked, err = true, errors.Join(s.checkNames(), s.checkOwnManifest()) })
+		if !checked {
+			time.Sleep(restPoll)
+		}
+		if err := cmp.Or(v.noteDamage(err), rest()); err != nil {
+			return err
+		}
+	}
+	for _, t := range s.listTables() {
+		if err := cmp.Or(s.scrubTable(t), rest()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// noteDamage reports a fault that a read has met. A view reads far sooner
+// than the scrubber, and until then the copy would pass for a good one.
+func (v *View) noteDamage(err error) error {
+	if err != nil && isFault(asDamage(err)) {
+		v.state.report(asDamage(err))
+	}
+	return err
+}
+
+// Close releases the view.
+func (v *View) Close() error {
+	defer v.state.users.Done()
+	return v.snapshot.Close()
+}
+
+func get(r pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := r.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return bytes.Clone(value), closer.Close()
+}

@@ -1,0 +1,282 @@
+// Package wal is a store's write-ahead log: opaque records in numbered segment
+// files, made durable in order by one goroutine that syncs them in groups.
+//
+// A record's address is fixed when it is appended, before it is written, so the
+// caller can index it at once. Only one batch is ever unsynced, which is what
+// lets recovery tell a torn tail from damage.
+package wal
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/sys/invariant"
+)
+
+const (
+	// maxQueuedBytes bounds the records that wait for the disk. Append waits beyond it.
+	maxQueuedBytes = 64 << 20
+	// readAheadBytes is enough to read most records with one system call.
+	readAheadBytes = 512
+)
+
+// ErrStopped means that the log has failed or been closed.
+var ErrStopped = errors.New("log has stopped")
+
+// Config says where a log is and whom it tells of progress.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	// SegmentBytes is the size past which a new segment is started.
+	SegmentBytes int
+	// Synced is told that every record through a ticket is durable, and Failed
+	// that none ever will be again. Both run on the writer and must not wait.
+	Synced func(ticket uint64)
+	Failed func(error)
+}
+
+// Addr is where a record lies. Segments are numbered from 1.
+type Addr struct{ Segment, Offset uint32 }
+
+type segment struct {
+	number uint32
+	path   string
+	salt   salt
+	// size counts the bytes appended, written or not.
+	size int
+	// closed is when the last of them was synced; zero until then.
+	closed time.Time
+	// file is nil until the segment's first batch is durable.
+	file vfs.File
+	// id is the file's, and is set before file.
+	id files.ID
+	// filled is how much of the file has been written, if only with zeros. It is the writer's.
+	filled int
+}
+
+// batch is one write and one sync.
+type batch struct {
+	segment *segment
+	offset  int
+	buf     []byte
+	last    uint64
+	newest  Addr
+	since   time.Time
+	// taken says that the writer has it, so it may not grow.
+	taken bool
+	// closes says that it ends with its segment's kindEnd.
+	closes bool
+}
+
+// Log is safe for concurrent use.
+type Log struct {
+	Config
+	dir vfs.File
+	// spares names files whose blocks are allocated and written, so that a
+	// sync there has no metadata to commit.
+	spares chan string
+	// prepared counts the spares that Prepare has made.
+	prepared int
+	// wake holds at most one signal for the writer.
+	wake   chan struct{}
+	writer sync.WaitGroup
+
+	mu struct {
+		sync.Mutex
+		// progress is signalled when synced or stopped changes.
+		progress sync.Cond
+		// segments have consecutive numbers, and the last takes appends.
+		segments []*segment
+		// oldest is the first of them that Drop has not begun on.
+		oldest      uint32
+		queue       []*batch
+		queuedBytes int
+		free        [][]byte
+		// The writer takes batches until synced reaches submitted.
+		issued, submitted, synced uint64
+		// newest is the last durable record.
+		newest         Addr
+		stopped        bool
+		syncs, written uint64
+	}
+}
+
+// Append queues a record and returns its address and its ticket. It waits only
+// if the disk is maxQueuedBytes behind. Submit or Sync starts the writing.
+func (l *Log) Append(record []byte) (Addr, uint64) {
+	invariant.Check(len(record) <= maxPayloadBytes, "a log record fits in a frame")
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.mu.queuedBytes > maxQueuedBytes && !l.mu.stopped {
+		l.submitLocked()
+		l.mu.progress.Wait()
+	}
+	if l.mu.stopped {
+		l.mu.issued++
+		return Addr{Segment: l.tailLocked().number}, l.mu.issued
+	}
+	if tail := l.tailLocked(); tail.size > 0 && tail.size+len(record) > l.SegmentBytes {
+		l.addFrameLocked(kindEnd, nil)
+		l.startSegmentLocked(tail.number + 1)
+	}
+	l.mu.issued++
+	return l.addFrameLocked(kindRecord, record), l.mu.issued
+}
+
+func (l *Log) tailLocked() *segment { return l.mu.segments[len(l.mu.segments)-1] }
+
+func (l *Log) startSegmentLocked(number uint32) {
+	s := &segment{number: number, path: l.path(number)}
+	_, _ = rand.Read(s.salt[:]) // It never fails.
+	l.mu.segments = append(l.mu.segments, s)
+}
+
+func (l *Log) addFrameLocked(k kind, payload []byte) Addr {
+	s := l.tailLocked()
+	b := l.openBatchLocked(s)
+	at := Addr{Segment: s.number, Offset: uint32(b.offset + len(b.buf))}
+	b.buf = s.salt.appendFrame(b.buf, k, payload)
+	b.last, b.closes = l.mu.issued, k == kindEnd
+	if k == kindRecord {
+		b.newest = at
+	}
+	l.mu.queuedBytes += b.offset + len(b.buf) - s.size
+	s.size = b.offset + len(b.buf)
+	return at
+}
+
+func (l *Log) openBatchLocked(s *segment) *batch {
+	if n := len(l.mu.queue); n > 0 && !l.mu.queue[n-1].taken && l.mu.queue[n-1].segment == s {
+		return l.mu.queue[n-1]
+	}
+	b := &batch{segment: s, offset: s.size, since: time.Now()}
+	if n := len(l.mu.free); n > 0 {
+		b.buf, l.mu.free = l.mu.free[n-1][:0], l.mu.free[:n-1]
+	}
+	if s.size == 0 {
+		b.buf = s.salt.appendHeader(b.buf)
+	}
+	b.buf = s.salt.appendFrame(b.buf, kindBatch, s.salt[:])
+	if s.size == 0 {
+		b.buf = s.salt.appendFrame(b.buf, kindOldest, l.oldestLocked())
+	}
+	l.mu.queue = append(l.mu.queue, b)
+	return b
+}
+
+func (l *Log) oldestLocked() []byte { return binary.LittleEndian.AppendUint32(nil, l.mu.oldest) }
+
+// Submit has every record appended so far made durable, and does not wait. A sync
+// costs from 0.1 to 1 ms of CPU, so the caller chooses how many records share one.
+func (l *Log) Submit() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.submitLocked()
+}
+
+func (l *Log) submitLocked() {
+	if l.mu.submitted < l.mu.issued {
+		l.mu.submitted = l.mu.issued
+		signal(l.wake)
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// Sync waits until every record appended so far is durable.
+func (l *Log) Sync() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.submitLocked()
+	for ticket := l.mu.issued; l.mu.synced < ticket; l.mu.progress.Wait() {
+		if l.mu.stopped {
+			return ErrStopped
+		}
+	}
+	return nil
+}
+
+// Read returns a durable record, for the caller to keep. The caller sees to it
+// that the segment is not dropped meanwhile.
+func (l *Log) Read(at Addr) ([]byte, error) {
+	l.mu.Lock()
+	s := l.mu.segments[at.Segment-l.mu.segments[0].number]
+	file := s.file
+	l.mu.Unlock()
+	invariant.Check(file != nil, "only durable records are read")
+
+	buf := make([]byte, readAheadBytes)
+	n, err := file.ReadAt(buf, int64(at.Offset))
+	if size, ok := frameBytes(buf[:n]); ok && size > n {
+		buf = make([]byte, size)
+		n, err = file.ReadAt(buf, int64(at.Offset))
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("read log: %w", files.Unreadable(err))
+	}
+	k, record, ok := s.salt.parseFrame(buf[:n])
+	if !ok || k != kindRecord {
+		return nil, fmt.Errorf("%w: bad frame in %s at offset %d", ErrDamaged, l.path(at.Segment), at.Offset)
+	}
+	return record, nil
+}
+
+// Stall is the age of the oldest record that is not yet durable.
+func (l *Log) Stall() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.mu.queue) == 0 {
+		return 0
+	}
+	return time.Since(l.mu.queue[0].since)
+}
+
+// Stats returns the bytes held, and the bytes and syncs made since Open.
+func (l *Log) Stats() (held, written, syncs uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.mu.segments {
+		held += uint64(s.size)
+	}
+	return held, l.mu.written, l.mu.syncs
+}
+
+// Close syncs what is queued and releases the files.
+func (l *Log) Close() error {
+	err := l.Sync()
+	l.Stop()
+	signal(l.wake)
+	l.writer.Wait()
+	return errors.Join(err, l.closeFiles())
+}
+
+// Stop ends writing: no record appended from now on becomes durable.
+func (l *Log) Stop() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.mu.stopped = true
+	l.mu.progress.Broadcast()
+}
+
+func (l *Log) closeFiles() error {
+	err := l.dir.Close()
+	for _, s := range l.mu.segments {
+		if s.file != nil {
+			err = errors.Join(err, s.file.Close())
+		}
+	}
+	return err
+}

@@ -1,0 +1,89 @@
+package drill
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
+)
+
+func TestMain(m *testing.M) { labtest.Main(m) }
+
+// laptopRate leaves two cores room for the lab's twenty processes.
+const laptopRate = 200
+
+func try(t *testing.T, d Drill) Result {
+	t.Helper()
+	return d.Run(t.Context(), Options{Dir: t.TempDir(), Binary: labtest.Binary(t), Rate: laptopRate, Progress: t.Output()})
+}
+
+func pass(t *testing.T, d Drill) {
+	t.Helper()
+	if result := try(t, d); result.Outcome != Passed {
+		t.Errorf("%s: %s", result.Outcome, result.Reason)
+	}
+}
+
+func TestQuickDrills(t *testing.T) {
+	drills, err := Select(string(Quick))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, d := range drills {
+		t.Run(d.Name, func(t *testing.T) { pass(t, d) })
+	}
+}
+
+// A drill that cannot fail shows nothing. This one goes beyond what is promised:
+// it takes every store back in time, and then every member.
+func TestADrillFailsIfWritesAreLost(t *testing.T) {
+	result := try(t, Drill{Name: "amnesia", script: func(r *run) {
+		keepers := slices.Concat(r.named("store"), r.named("controller"))
+		for _, turn := range []func(string){r.backUp, r.rollBack} {
+			r.kill(keepers...)
+			for _, name := range keepers {
+				turn(name)
+			}
+			r.start(keepers...)
+			r.kill(r.named("gateway")...) // They would remember later epochs.
+			r.repair()
+			r.whole()
+		}
+	}})
+	if result.Outcome != Failed || !strings.Contains(result.Reason, "write_kept") {
+		t.Errorf("got %s: %s", result.Outcome, result.Reason)
+	}
+}
+
+func TestSelect(t *testing.T) {
+	sizes := map[Set]int{}
+	for _, set := range sets {
+		drills, _ := Select(string(set))
+		sizes[set] = len(drills)
+	}
+	if sizes[Quick] == 0 || sizes[Quick] >= sizes[CI] || sizes[All] != len(Catalog()) {
+		t.Errorf("the sets have %v of %d drills", sizes, len(Catalog()))
+	}
+	for _, d := range Catalog() {
+		if drills, err := Select(d.Name); err != nil || len(drills) != 1 {
+			t.Errorf("%s names %d drills: %v", d.Name, len(drills), err)
+		}
+	}
+	if _, err := Select("site-cut", "site-cutt"); err == nil {
+		t.Error("a misspelt name was accepted")
+	}
+}
+
+func TestEveryDrillIsDocumented(t *testing.T) {
+	page, err := os.ReadFile("../../../docs/drills.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, d := range Catalog() {
+		if !strings.Contains(string(page), "`"+d.Name+"`") {
+			t.Errorf("docs/drills.md lacks %s", d.Name)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package drill
+
+import (
+	"errors"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage"
+	"github.com/ferrowise/cellgate/internal/tools/lab"
+	"github.com/ferrowise/cellgate/internal/verify"
+	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/wallet"
+)
+
+// smallLimits has stores flush and trim within seconds. With the usual ones, no
+// drill lasts long enough for either.
+var smallLimits = lab.Options{StoreFlags: []string{"--log-mib", "1", "--memory-mib", "8"}}
+
+var engineDrills = []Drill{
+	{
+		Name: "small-limits", Set: CI, Summary: "stores flush and trim all the time, while a pair is killed and a site stays away beyond the logs",
+		shape: smallLimits,
+		script: func(r *run) {
+			r.trims(r.named("store")...)
+			r.kill(store("a"), store("b"))
+			r.start(store("a"), store("b"))
+			r.whole()
+			r.protected()
+			r.cut("c")
+			r.resumes()
+			r.trims(store("a"), store("b"), store("d"), store("e"))
+			r.heal()
+			r.logs(store("c"), "fetched a snapshot")
+			r.kill(store("c"))
+			r.start(store("c"))
+			r.whole()
+			r.relyOn("c")
+			r.verifiesSound()
+		},
+	},
+	{
+		Name: "wrong-state", Set: CI, Summary: "a store's state is wrong under good checksums: its cells close, and a spare that returns outvotes it",
+		script: func(r *run) {
+			all := everyCell(r.node(gateway("a")))
+			r.insist(all, r.deposit)
+			paired := slices.DeleteFunc(r.status().Cells, func(c admin.Cell) bool { return c.Home != "a" && c.Standby != "a" })
+			r.stop(store("a"))
+			r.forgetCanaries(store("a"), paired)
+			r.start(store("a"))
+			r.settles()
+
+			r.kill(store("b"))
+			r.awaitStatus(patience, "pairs without b", eachCell(func(c admin.Cell) bool { return c.State == cell.Serving && !c.Closed }))
+			undecided := slices.DeleteFunc(paired, func(c admin.Cell) bool { return c.Spare != "b" })
+			r.demand(len(undecided) > 0, "b is the spare of none of those cells")
+			r.callEach(all, r.deposit)
+			for _, c := range all {
+				r.demand(c.last.status != http.StatusNotFound, "a wrong state has answered: %v", c)
+			}
+			r.awaitStatus(patience, "the cells whose spare is away to say why they are closed", eachCell(func(c admin.Cell) bool {
+				waits := slices.ContainsFunc(undecided, func(u admin.Cell) bool { return u.Cell == c.Cell })
+				return !waits || c.Closed && c.Wait == failover.WaitDisputed
+			}))
+			r.start(store("b"))
+			r.resumes()
+			r.logs(store("a"), "differs from that of both other copies")
+			r.verifiesSound()
+		},
+	},
+}
+
+// trims waits until stores have dropped all the log that they hold now.
+func (r *run) trims(names ...string) {
+	written := map[string]float64{}
+	for _, name := range names {
+		written[name] = r.metric(name, "cellgate_store_log_written_bytes_total")
+	}
+	for _, name := range names {
+		r.await(2*time.Minute, name+" to trim its log", func() error {
+			// The size is read last, which can only understate what has gone.
+			total := r.metric(name, "cellgate_store_log_written_bytes_total")
+			if total-r.metric(name, "cellgate_store_log_bytes") <= written[name]+trimMarginBytes {
+				return errors.New("it has not")
+			}
+			return nil
+		})
+	}
+	r.say("%s have flushed and trimmed", list(names))
+}
+
+// trimMarginBytes is log enough to hold an entry of every cell.
+const trimMarginBytes = 256 << 10
+
+func (r *run) metric(name, metric string) float64 {
+	page := r.call(http.MethodGet, r.node(name).MetricsURL+"/metrics", "", "")
+	match := regexp.MustCompile(`(?m)^` + metric + ` (\S+)$`).FindSubmatch(page.body)
+	r.demand(match != nil, "%s does not give %s: %s", name, metric, page)
+	value, err := strconv.ParseFloat(string(match[1]), 64)
+	r.must(err)
+	return value
+}
+
+// forgetCanaries removes some cells' canaries from the states of a store that is
+// down. Every checksum and mark stays right, as after a bug or a fault of memory.
+func (r *run) forgetCanaries(name string, cells []admin.Cell) {
+	r.fault(func() error {
+		engine, err := storage.Open(r.node(name).DataDir, storage.Options{})
+		if err != nil {
+			return err
+		}
+		for _, c := range cells {
+			disk, saved := engine.Copy(c.Cell)
+			key := append([]byte{wallet.AccessHints.Resident}, canaries()[c.Cell]...)
+			err = errors.Join(err, disk.Apply([]cell.Entry{{Changes: kv.Changes{}.Add(key, nil)}}, saved.Applied))
+		}
+		engine.Flush()
+		return errors.Join(err, engine.Close())
+	}, "remove an account from %d states of %s", len(cells), name)
+}
+
+func (r *run) verifiesSound() {
+	r.protected()
+	r.await(patience, "verify to read every copy", func() error {
+		result := r.verify()
+		r.demand(result.Verdict != verify.Faulty, "verify finds a fault: %+v, %v", result.Differing[:min(1, len(result.Differing))], result.Books.Problems)
+		if result.Verdict != verify.Sound {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,28 @@
+package lab
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/tools/load"
+)
+
+// Target is the lab as a load generator or a checker sees it.
+func (i Info) Target() load.Target {
+	target := load.Target{Token: i.Token}
+	for _, n := range i.Gateways() {
+		target.Gateways = append(target.Gateways, load.Gateway{URL: n.URL, Site: n.Site})
+	}
+	return target
+}
+
+// RoundTrips has RoundTrip for every two sites, in the checker's form.
+func (l *Lab) RoundTrips() map[string]map[string]time.Duration {
+	trips := map[string]map[string]time.Duration{}
+	for _, a := range SiteNames {
+		trips[a] = map[string]time.Duration{}
+		for _, b := range SiteNames {
+			trips[a][b] = l.RoundTrip(a, b)
+		}
+	}
+	return trips
+}

@@ -1,0 +1,138 @@
+package lab
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+const (
+	// statusInterval is how often a wait for the cells asks the controller.
+	statusInterval = 200 * time.Millisecond
+	// restFor is longer than the pauses in a failback, and than the probation of a
+	// store that has failed once or twice, which comes before it.
+	restFor = 7 * time.Second
+)
+
+// Admin returns a client for the controller's admin API. Close it after use.
+func (l *Lab) Admin() (*admin.Client, error) {
+	cluster, err := l.Config()
+	if err != nil {
+		return nil, err
+	}
+	return admin.NewClient(cluster)
+}
+
+// Status asks the controller for the state of the cluster.
+func (l *Lab) Status(ctx context.Context) (*admin.Status, error) {
+	client, err := l.Admin()
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	return client.Status(ctx)
+}
+
+// awaitStatus returns when the controller's status passes a test. It gives up at
+// once if a member or a store exits.
+func (l *Lab) awaitStatus(ctx context.Context, test func(*admin.Status) error) error {
+	client, err := l.Admin()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	needed := l.group(slices.DeleteFunc(l.nodes(), func(n Node) bool { return !n.Role.KeepsData() }))
+	return retry(ctx, statusInterval, func() error {
+		if i := slices.IndexFunc(needed, func(p process) bool { return !p.running() }); i >= 0 {
+			return fatalError{needed[i].failure()}
+		}
+		status, err := client.Status(ctx)
+		if err != nil {
+			return err
+		}
+		return test(status)
+	})
+}
+
+// rest tells when every cell serves and none is about to move. Cells that are held,
+// or that wait out a long probation, may be away from where they belong.
+type rest struct {
+	// lastEvent has been the latest event at each look from since on.
+	lastEvent uint64
+	since     time.Time
+}
+
+// check says why the cells are not at rest, or returns nil if they are.
+func (r *rest) check(now time.Time, status *admin.Status) error {
+	if err := status.CheckCells(); err != nil {
+		r.since = time.Time{}
+		return err
+	}
+	if r.since.IsZero() || status.LastEvent != r.lastEvent {
+		r.lastEvent, r.since = status.LastEvent, now
+	}
+	for _, c := range status.Cells {
+		if c.State != cell.Serving || !c.Settled && now.Sub(r.since) < restFor {
+			return fmt.Errorf("cell %d is %s, and not yet where it belongs: %s", c.Cell, c.State, c.Reason)
+		}
+	}
+	return nil
+}
+
+// waitAtRest returns when the cells are at rest.
+func (l *Lab) waitAtRest(ctx context.Context, options Options) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, restPatience, errTimedOut)
+	defer cancel()
+	var cells rest
+	explain := sync.OnceFunc(func() { options.report("waiting for cells that are moving back; requests are served meanwhile") })
+	return l.awaitStatus(ctx, func(status *admin.Status) error {
+		if slices.ContainsFunc(status.Cells, func(c admin.Cell) bool { return c.Moving }) {
+			explain()
+		}
+		return cells.check(time.Now(), status)
+	})
+}
+
+// waitReady returns when the whole lab takes requests. The controller's word is
+// not enough: after a restart its records say `serving` until it has heard the
+// stores' new boot ids. So every cell must answer a read as well.
+func (l *Lab) waitReady(ctx context.Context) error {
+	info, err := l.Info()
+	if err != nil {
+		return err
+	}
+	gateways := info.Gateways()
+	if err := l.awaitStatus(ctx, (*admin.Status).Check); err != nil {
+		return err
+	}
+	err = each(ctx, gateways, func(ctx context.Context, n Node) error {
+		return l.process(n.Name).poll(ctx, func() error { return call(ctx, http.MethodGet, n.URL+"/readyz", "") })
+	})
+	if err != nil {
+		return err
+	}
+	return each(ctx, accountInEachCell(), func(ctx context.Context, account string) error {
+		return l.process(gateways[0].Name).poll(ctx, func() error {
+			return call(ctx, http.MethodGet, gateways[0].URL+"/v1/accounts/"+account, info.Token, http.StatusNotFound)
+		})
+	})
+}
+
+// accountInEachCell returns an account id for each cell. The accounts need not
+// exist, since it takes the cell's home to say that one does not.
+func accountInEachCell() []string {
+	accounts := make([]string, cell.Count)
+	for i, missing := 0, cell.Count; missing > 0; i++ {
+		if id := fmt.Sprint("lab-ready-", i); accounts[cell.Of(id)] == "" {
+			accounts[cell.Of(id)] = id
+			missing--
+		}
+	}
+	return accounts
+}

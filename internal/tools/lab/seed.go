@@ -1,0 +1,196 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage"
+	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
+)
+
+// History is a made-up past for an application.
+type History interface {
+	// Records returns a function that gives put one cell's records, in key order. That
+	// is called concurrently.
+	Records() (func(id cell.ID, put func(key, value []byte) error) error, error)
+}
+
+type records = func(id cell.ID, put func(key, value []byte) error) error
+
+func recordsOf(history History) (records, error) {
+	r, err := history.Records()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return r, nil
+}
+
+// Seed gives the stores of a lab that has never run a history, by writing their
+// disks directly. It creates the lab if need be. Progress, which may be nil, is
+// told of each copy that is done, by one goroutine at a time.
+func Seed(ctx context.Context, dir string, options Options, history History, progress func(done, total int64)) error {
+	seeder, err := recordsOf(history)
+	if err != nil {
+		return err
+	}
+	l, err := reserve(dir, options)
+	if err != nil {
+		return err
+	}
+	return l.locked(func() error {
+		if _, err := os.Stat(l.specPath()); err == nil {
+			return fmt.Errorf("%w: the lab in %s has run, and only a new one can be seeded", ErrInvalid, l.dir)
+		}
+		ports := claims{}
+		defer ports.release()
+		if err := l.prepare(options, ports); err != nil {
+			return err
+		}
+		cluster, err := l.Config()
+		if err != nil {
+			return err
+		}
+		return seedStores(ctx, cluster, cluster.Stores(), seeder, progress)
+	})
+}
+
+// SeedStores writes the copies that the controller will first place on some of a
+// cluster's stores, whose data folders must be empty. Before the cluster first
+// runs, every one of its stores must be given the same history: copies are
+// matched by their place in the log, not by their content.
+func SeedStores(ctx context.Context, cluster *config.Cluster, stores []config.Node, history History, progress func(done, total int64)) error {
+	seeder, err := recordsOf(history)
+	if err != nil {
+		return err
+	}
+	return seedStores(ctx, cluster, stores, seeder, progress)
+}
+
+func seedStores(ctx context.Context, cluster *config.Cluster, stores []config.Node, seeder records, progress func(done, total int64)) (err error) {
+	var claimed []seedbed
+	defer func() {
+		for _, bed := range claimed {
+			err = errors.Join(err, bed.finish(err == nil))
+		}
+	}()
+	folders := map[cell.NodeID]string{}
+	for _, store := range stores {
+		bed, err := claimSeedbed(cluster.ID, store)
+		if err != nil {
+			return err
+		}
+		claimed, folders[store.ID] = append(claimed, bed), bed.staging()
+	}
+	return seedCopies(ctx, placedCopies(cluster.Topology(), folders), seeder, progress)
+}
+
+// seedbed is a store's data folder, claimed for seeding. The copies are written
+// in a folder of their own and moved out at the end, so that a failed or killed
+// run leaves no store with part of a history.
+type seedbed struct {
+	dir   string
+	claim io.Closer
+}
+
+func (b seedbed) staging() string { return filepath.Join(b.dir, ".seeding") }
+
+func claimSeedbed(cluster string, store config.Node) (seedbed, error) {
+	claim, err := node.Claim(store.DataDir, cluster, store)
+	if err != nil {
+		return seedbed{}, err
+	}
+	bed := seedbed{store.DataDir, claim}
+	files, err := os.ReadDir(bed.dir)
+	if slices.ContainsFunc(files, func(f os.DirEntry) bool {
+		return f.Name() != node.StampFile && f.Name() != "lost+found" && !strings.HasPrefix(f.Name(), ".")
+	}) {
+		err = fmt.Errorf("%w: %s has data in %s, and only an empty store can be seeded", ErrInvalid, store.Name, bed.dir)
+	}
+	if err == nil {
+		err = errors.Join(os.RemoveAll(bed.staging()), os.Mkdir(bed.staging(), folderMode))
+	}
+	if err != nil {
+		return seedbed{}, errors.Join(err, claim.Close())
+	}
+	return bed, nil
+}
+
+// finish keeps or discards what was written, and releases the folder.
+func (b seedbed) finish(keep bool) (err error) {
+	if keep {
+		var files []os.DirEntry
+		files, err = os.ReadDir(b.staging())
+		for _, f := range files {
+			err = errors.Join(err, os.Rename(filepath.Join(b.staging(), f.Name()), filepath.Join(b.dir, f.Name())))
+		}
+	}
+	return errors.Join(err, os.RemoveAll(b.staging()), atomicfile.SyncDir(b.dir), b.claim.Close())
+}
+
+// seedCopy is one copy to write.
+type seedCopy struct {
+	cell cell.ID
+	dir  string
+}
+
+func placedCopies(topology *cell.Topology, folders map[cell.NodeID]string) []seedCopy {
+	var copies []seedCopy
+	for id, p := range failover.Place(topology) {
+		for _, store := range []cell.NodeID{p.Home, p.Standby, p.Spare} {
+			if dir, ok := folders[store]; ok {
+				copies = append(copies, seedCopy{cell.ID(id), dir})
+			}
+		}
+	}
+	return copies
+}
+
+func seedCopies(ctx context.Context, copies []seedCopy, seeder records, progress func(done, total int64)) error {
+	var (
+		mu   sync.Mutex
+		done int64
+	)
+	writers, ctx := errgroup.WithContext(ctx)
+	writers.SetLimit(runtime.GOMAXPROCS(0))
+	for _, c := range copies {
+		writers.Go(func() error {
+			if err := c.write(ctx, seeder); err != nil || progress == nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			done++
+			progress(done, int64(len(copies)))
+			return nil
+		})
+	}
+	return writers.Wait()
+}
+
+func (c seedCopy) write(ctx context.Context, seeder records) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return storage.Seed(c.dir, c.cell, func(put func(key, value []byte) error) error {
+		return seeder(c.cell, func(key, value []byte) error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return put(key, value)
+		})
+	})
+}

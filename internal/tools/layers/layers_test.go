@@ -1,0 +1,167 @@
+// Package layers_test holds the code to the table of layers in docs/architecture.md.
+package layers_test
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const (
+	module   = "github.com/ferrowise/cellgate"
+	internal = module + "/internal/"
+)
+
+var repository = os.DirFS("../../..")
+
+// purePublic has the pure packages outside internal.
+var purePublic = []string{".", "kv", "codec", "wallet"}
+
+// pureImports is all that a pure package may import from outside the module.
+var pureImports = []string{
+	"bytes", "cmp", "encoding/binary", "encoding/hex", "errors", "fmt", "iter", "maps", "math", "math/big",
+	"math/bits", "math/rand/v2", "regexp", "slices", "sort", "strconv", "strings", "time", "unicode", "unicode/utf8",
+	"github.com/cespare/xxhash/v2", "go.etcd.io/raft/v3", "go.etcd.io/raft/v3/raftpb", "google.golang.org/protobuf/proto",
+}
+
+// impure matches what, in those packages, reads a clock, prints, or draws from
+// the global generator.
+var impure = regexp.MustCompile(`^(time\.(Now|Since|Until|Sleep|Tick|After.*|NewTi.*|Local|LoadLocation)|` +
+	`fmt\.(Print|Scan).*|rand\.(N|Int.*|Uint.*|.*Float.*|Perm|Shuffle))$`)
+
+// layer is a row of the table. The top one has depth zero.
+type layer struct {
+	name  string
+	depth int
+}
+
+func (l layer) pure() bool { return l.name == "pure cores" || l.name == "vocabulary" }
+
+// readLayers returns the layer of each folder directly under internal.
+func readLayers(t *testing.T) map[string]layer {
+	page, err := fs.ReadFile(repository, "docs/architecture.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, table, _ := strings.Cut(string(page), "\n| layer |")
+	table, _, _ = strings.Cut(table, "\n\n")
+	layers := map[string]layer{}
+	for depth, row := range regexp.MustCompile(`(?m)^\| ([a-z ]+) \|(.*)\|$`).FindAllStringSubmatch(table, -1) {
+		for _, name := range regexp.MustCompile("`([a-z]+)`").FindAllStringSubmatch(row[2], -1) {
+			layers[name[1]] = layer{row[1], depth}
+		}
+	}
+	return layers
+}
+
+// sources parses the Go files under a folder, for every system, less the tests.
+func sources(t *testing.T, dir string, visit func(name string, file *ast.File)) {
+	err := fs.WalkDir(repository, dir, func(name string, _ fs.DirEntry, err error) error {
+		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
+			return err
+		}
+		text, err := fs.ReadFile(repository, name)
+		if err != nil {
+			return err
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), name, text, parser.SkipObjectResolution)
+		if err == nil {
+			visit(name, file)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func imports(file *ast.File) (paths []string) {
+	for _, spec := range file.Imports {
+		paths = append(paths, strings.Trim(spec.Path.Value, `"`))
+	}
+	return paths
+}
+
+// under returns the folder that follows prefix in a path.
+func under(prefix, name string) (folder string, ok bool) {
+	rest, ok := strings.CutPrefix(name, prefix)
+	folder, _, _ = strings.Cut(rest, "/")
+	return folder, ok
+}
+
+func TestImportsPointDown(t *testing.T) {
+	layers := readLayers(t)
+	sources(t, "internal", func(name string, file *ast.File) {
+		own, _ := under("internal/", name)
+		from, listed := layers[own]
+		if !listed {
+			t.Errorf("%s: add %s to the table of layers in docs/architecture.md", name, own)
+		}
+		for _, imported := range imports(file) {
+			other, ours := under(internal, imported)
+			to, known := layers[other]
+			if ours && known && other != own && (to.depth < from.depth || to == from && to.name == "processes") {
+				t.Errorf("%s (%s) imports %s (%s)", name, from.name, other, to.name)
+			}
+		}
+	})
+}
+
+func TestPurePackagesTouchNothingOutside(t *testing.T) {
+	layers, checked := readLayers(t), 0
+	sources(t, ".", func(name string, file *ast.File) {
+		own, isInternal := under("internal/", name)
+		if !slices.Contains(purePublic, path.Dir(name)) && (!isInternal || !layers[own].pure()) {
+			return
+		}
+		checked++
+		for _, imported := range imports(file) {
+			if !strings.HasPrefix(imported, module) && !slices.Contains(pureImports, imported) {
+				t.Errorf("%s is pure, and imports %s", name, imported)
+			}
+		}
+		for node := range ast.Preorder(file) {
+			if what := impurity(node); what != "" {
+				t.Errorf("%s is pure, and uses %s", name, what)
+			}
+		}
+	})
+	if checked == 0 {
+		t.Error("the table names no pure package")
+	}
+}
+
+func impurity(node ast.Node) string {
+	switch node := node.(type) {
+	case *ast.GoStmt:
+		return "a goroutine"
+	case *ast.ChanType:
+		return "a channel"
+	case *ast.SelectorExpr:
+		if x, ok := node.X.(*ast.Ident); ok {
+			return impure.FindString(x.Name + "." + node.Sel.Name)
+		}
+	}
+	return ""
+}
+
+// Callers of the client should not have to build the servers' dependencies.
+func TestClientStandsAlone(t *testing.T) {
+	for _, dir := range []string{"client", "internal/transport/dial"} {
+		sources(t, dir, func(name string, file *ast.File) {
+			for _, imported := range imports(file) {
+				host, _, _ := strings.Cut(imported, "/")
+				if strings.Contains(host, ".") && !strings.HasSuffix(imported, "/cellgate/internal/transport/dial") {
+					t.Errorf("%s imports %s", name, imported)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,76 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowise/cellgate/internal/tools/history"
+	"github.com/ferrowise/cellgate/internal/tools/load/caller"
+)
+
+const prepareTries = 10
+
+// prepare makes true what the checker takes for granted: users and probe
+// accounts exist. It returns the gateways nearest to the hot account.
+func (r *Run) prepare(ctx context.Context) (home []*gateway, err error) {
+	endpoints, err := r.opts.Endpoints()
+	if err != nil {
+		return nil, err
+	}
+	for i, e := range endpoints {
+		g := &gateway{Endpoint: e, siteName: r.opts.Gateways[i].Site}
+		r.gateways, r.bySite[g.siteName] = append(r.gateways, g), append(r.bySite[g.siteName], g)
+	}
+	var homeSite string
+	for _, user := range []history.Account{history.Users.Account(uint64(r.opts.Users - 1)), hotAccount} {
+		homeSite, err = r.insist(ctx, func(c *caller.Conn) (*caller.Response, error) { return c.Entries(ctx, user, 1, 0) })
+		if err != nil {
+			return nil, fmt.Errorf("read %s, which must be imported before a load of %d users: %w", user, r.opts.Users, err)
+		}
+	}
+	if err := r.openProbeAccounts(ctx); err != nil {
+		return nil, fmt.Errorf("open the probe accounts: %w", err)
+	}
+	home = r.bySite[homeSite]
+	if home == nil {
+		home = r.gateways
+	}
+	r.out, err = history.Create(r.opts.Dir, r.opts.Client)
+	return home, err
+}
+
+func (r *Run) openProbeAccounts(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, account := range r.probeAccounts() {
+		group.Go(func() error {
+			_, err := r.insist(ctx, func(c *caller.Conn) (*caller.Response, error) { return c.Open(ctx, account) })
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// insist repeats a call until a store accepts it, and returns that store's site.
+func (r *Run) insist(ctx context.Context, call func(*caller.Conn) (*caller.Response, error)) (string, error) {
+	for try := 1; ; try++ {
+		conn := r.pick(r.gateways).Conn(answerTimeout)
+		response, err := call(conn)
+		conn.Close()
+		if err == nil {
+			if response.Status < http.StatusMultipleChoices {
+				return string(response.Site), nil
+			}
+			err = response.Err()
+			if !response.Transient() {
+				return "", err
+			}
+		}
+		if try == prepareTries || !Sleep(ctx, time.Duration(try)*firstBackoff) {
+			return "", err
+		}
+	}
+}

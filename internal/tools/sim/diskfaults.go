@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
+)
+
+// exposure is a cell's last bad disk: a store whose lives up to boot may have
+// lost what they acknowledged. The design survives no second one until the cell
+// serves again without those lives.
+type exposure struct {
+	store *storeHost
+	boot  cell.BootID
+}
+
+func (w *world) expose(s *storeHost, histories ...*history) {
+	for _, h := range histories {
+		h.exposure = exposure{s, w.lastBoot}
+	}
+}
+
+// mayLose reports whether cells are bound to survive the loss of a store's data.
+func (w *world) mayLose(s *storeHost, histories ...*history) bool {
+	return w.mode == modeSafe && (w.rotten == nil || w.rotten == s) && !slices.ContainsFunc(histories, func(h *history) bool {
+		x, r := h.exposure, h.latest
+		if x.store == nil || x.store == s {
+			return false
+		}
+		lost := func(p cell.Proc) bool { return p.Store == x.store.ID && p.Boot <= x.boot }
+		return r.State != cell.Serving || lost(r.Home) || lost(r.Standby) || x.store.disk.Copy(h.id).Damaged
+	})
+}
+
+// storeNear returns the node as a store, or else a store at its site.
+func (w *world) storeNear(n *node) *storeHost {
+	if n.ID.Role() == cell.RoleStore {
+		return w.store(n.ID)
+	}
+	return w.stores[n.Site]
+}
+
+func (w *world) takeBackups() {
+	w.repeat(time.Second, func() bool {
+		s, m := w.storeNear(w.anyVictim()), pick(w, w.members...)
+		image := s.disk.Image()
+		if !slices.ContainsFunc(w.histories, func(h *history) bool { return image.Copy(h.id).Damaged }) {
+			s.backups = append(s.backups, image)
+		}
+		m.backups = append(m.backups, slices.Clone(m.disk))
+		return w.faults.on
+	})
+}
+
+// swapDisk restarts a store or a member on an empty disk, or on one of its backups.
+func swapDisk(w *world, n *node) (string, func()) {
+	if n.ID.Role() == cell.RoleController {
+		return w.members[n.Site].swapDisk()
+	}
+	s := w.storeNear(n)
+	if !w.mayLose(s, w.histories...) {
+		return "", nil
+	}
+	s.stop()
+	w.expose(s, w.histories...)
+	s.disk = pick(w, append(s.backups, &memdisk.Disk{})...).Image()
+	return s.Name, s.start
+}
+
+func (m *memberHost) swapDisk() (string, func()) {
+	if m.w.mode == modeRecover || m.w.mode == modeRestore || slices.ContainsFunc(m.w.members, func(o *memberHost) bool { return o != m && o.badDisk }) {
+		return "", nil
+	}
+	m.stop()
+	m.badDisk, m.disk = true, slices.Clone(pick(m.w, append(m.backups, nil)...))
+	return m.Name, m.start
+}
+
+func damageCopy(w *world, n *node) (string, func()) {
+	s, h := w.storeNear(n), pick(w, w.histories...)
+	if s.copies == nil || !w.mayLose(s, h) {
+		return "", nil
+	}
+	w.expose(s, h)
+	s.copies[h.id].Damaged = true
+	s.copies[h.id].scrub()
+	return fmt.Sprintf("cell %d on %s", h.id, s.Name), nil
+}
+
+func stallDisk(w *world, n *node) (string, func()) {
+	s := w.storeNear(n)
+	s.stalls++
+	return s.Name, func() { s.stalls-- }
+}
+
+// fillDisk has a store say that it has no room for more copies.
+func fillDisk(w *world, n *node) (string, func()) {
+	s := w.storeNear(n)
+	s.full = true
+	return s.Name, func() { s.full = false }
+}

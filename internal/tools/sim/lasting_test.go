@@ -1,0 +1,137 @@
+package sim_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/sim"
+)
+
+var stride = flag.Uint64("stride", 397, "TestLasting runs one case in so many; 1 runs all")
+
+const linkCount = cell.Sites * (cell.Sites - 1) / 2
+
+// twoWay numbers every set of two-way cuts with every site as the leader's. Each
+// run checks the cuts alone, and then with a store's death.
+func twoWay(n uint64) sim.Lasting {
+	l, set := sim.Lasting{Seed: n, StoresPerSite: 1, Leader: cell.Site(n % cell.Sites), Kill: true}, n/cell.Sites
+	for a := range cell.Sites {
+		for b := range a {
+			l.Cuts[a][b], l.Cuts[b][a] = set&1 == 1, set&1 == 1
+			set >>= 1
+		}
+	}
+	return l
+}
+
+// oneWay draws one-way cuts that leave three sites joined.
+func oneWay(n uint64) sim.Lasting {
+	random := rand.New(rand.NewPCG(n, 1))
+	l, share := sim.Lasting{Seed: n, StoresPerSite: 1, Leader: cell.Site(n % cell.Sites), Closing: n%3 != 0, Kill: n%4 == 0}, 0.15+0.5*random.Float64()
+	for l.Cuts == (sim.Cuts{}) || len(l.Cuts.Triangles()) == 0 {
+		for a := range cell.Sites {
+			for b := range cell.Sites {
+				l.Cuts[a][b] = a != b && random.Float64() < share
+			}
+		}
+	}
+	return l
+}
+
+func paths(n uint64) sim.Lasting {
+	return sim.Lasting{Seed: n, StoresPerSite: 1, Leader: cell.Site(n % cell.Sites), Paths: 1 + int(n%3/2), Kill: n%2 == 0}
+}
+
+func twelveStores(n uint64) sim.Lasting {
+	l := [...]func(uint64) sim.Lasting{oneWay, paths, twoWay}[n%3](rand.New(rand.NewPCG(n, 2)).Uint64())
+	l.StoresPerSite = 12
+	return l
+}
+
+// thinSites has so many stores that each has partners at only one or two sites.
+func thinSites(n uint64) sim.Lasting {
+	return sim.Lasting{Seed: n, StoresPerSite: 8, Cells: cell.Count, Leader: cell.Site(n % cell.Sites), Paths: 1, Thin: true}
+}
+
+func cuts(list string) (c sim.Cuts) {
+	for link := range strings.FieldsSeq(list) {
+		from, to := link[0]-'a', link[2]-'a'
+		c[from][to] = true
+		c[to][from] = c[to][from] || link[1] == '-'
+	}
+	return c
+}
+
+// TestLasting checks the fourth promise while a fault lasts. To replay a case with
+// its trace, name its family with -run and give its number as -seed.
+func TestLasting(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	for _, family := range []struct {
+		name  string
+		cases uint64
+		draw  func(uint64) sim.Lasting
+	}{
+		{"two-way", cell.Sites << linkCount, twoWay},
+		{"one-way", 20_000, oneWay},
+		{"paths", 5_000, paths},
+		{"twelve-stores", 1_200, twelveStores},
+		{"thin-sites", 800, thinSites},
+	} {
+		t.Run(family.name, func(t *testing.T) {
+			run := func(n uint64, trace sim.Trace) sim.Result {
+				l := family.draw(n)
+				l.Routers = n%7 < 2
+				r := sim.RunLasting(l, trace)
+				if r.Violation != nil {
+					t.Errorf("replay with -run Lasting/%s -seed=%d: %+v: %v", family.name, n, l, r.Violation)
+				}
+				return r
+			}
+			if *seed != 0 {
+				run(*seed, sim.Trace{To: os.Stdout, Messages: *messages})
+				return
+			}
+			s := summary{counts: map[string]int{}}
+			var taken atomic.Uint64
+			var wg sync.WaitGroup
+			for range runtime.GOMAXPROCS(0) {
+				wg.Go(func() {
+					for n := taken.Add(*stride); n <= family.cases; n = taken.Add(*stride) {
+						if s.add(n, run(n, sim.Trace{})) >= *failures {
+							return
+						}
+					}
+				})
+			}
+			wg.Wait()
+			t.Log(&s)
+		})
+	}
+}
+
+// TestKnownCuts has cuts under which a leader cannot count three accusers, and cuts
+// that tempt it to move cells onto two sites that few members hear.
+func TestKnownCuts(t *testing.T) {
+	for _, l := range []sim.Lasting{
+		{Cuts: cuts("c-e c-b d-a d-e d-b"), Kill: true, Victim: "e1"},
+		{Cuts: cuts("a>b a>e b>a b>d c>b c>e d>b e>c e>d"), Closing: true},
+	} {
+		for l.Leader = range cell.Site(cell.Sites) {
+			t.Run(fmt.Sprint(l.Cuts, " led by ", l.Leader), func(t *testing.T) {
+				l.Seed, l.StoresPerSite = uint64(l.Leader), 1
+				if v := sim.RunLasting(l, sim.Trace{}).Violation; v != nil {
+					t.Error(v)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"math/rand/v2"
+
+	"github.com/ferrowise/cellgate/internal/controller/consensus"
+	"github.com/ferrowise/cellgate/internal/controller/member"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// memberHost drives a controller member, and is its consensus.Disk.
+type memberHost struct {
+	*node
+	core *member.Member
+	disk consensus.MemoryDisk
+	// backups are earlier images of the disk. badDisk says that one of them, or
+	// an empty disk, has been put in and the member has not yet rejoined.
+	backups []consensus.MemoryDisk
+	badDisk bool
+	// seen is the last of the state's events that was checked.
+	seen uint64
+	// messages counts those sent and received.
+	messages int
+}
+
+func (w *world) addMember(id cell.Node) {
+	m := &memberHost{}
+	m.node, w.members = w.addNode(id, m), append(w.members, m)
+}
+
+// leader returns a member that believes it leads, in the highest term, or nil.
+func (w *world) leader() (leader *memberHost) {
+	for _, m := range w.members {
+		if m.leading() && (leader == nil || m.core.Raft().Term > leader.core.Raft().Term) {
+			leader = m
+		}
+	}
+	return leader
+}
+
+func (m *memberHost) leading() bool { return m.core != nil && m.core.Raft().Leader == m.ID }
+
+func (m *memberHost) boot() {
+	core, err := member.New(m.clock(), member.Config{
+		Site: m.Site, Topology: m.w.topology, Rand: rand.New(rand.NewPCG(m.w.rand.Uint64(), 0)),
+		Disk: m, Wall: m.wall, Send: m.sendAll,
+	})
+	m.check(err)
+	m.core, m.seen = core, 0
+	m.every(member.TickEvery, func() { m.core.Tick(m.clock()) })
+}
+
+func (m *memberHost) die() { m.core = nil }
+
+func (m *memberHost) receive(from msg.Addr, message msg.Message) {
+	m.messages++
+	if digest, ok := message.(*msg.Digest); ok {
+		for store, inner := range digest.Unpack(m.w.topology, from.Node) {
+			m.core.Step(m.clock(), store, inner)
+		}
+	}
+	m.core.Step(m.clock(), from, message)
+}
+
+func (m *memberHost) flush() {
+	m.check(m.core.Flush(m.clock()))
+	m.observe()
+	m.badDisk = m.badDisk && m.core.Raft().Booting
+}
+
+func (m *memberHost) check(err error) {
+	if err != nil {
+		m.w.fail("panic", "%s stops: %v", m.Name, err)
+	}
+}
+
+func (m *memberHost) sendAll(to []msg.Addr, message msg.Message) {
+	m.observe()
+	m.messages += len(to)
+	for _, addr := range to {
+		m.send(addr, message)
+	}
+}
+
+// observe shows the watchers what the member has applied, before any node can hear of it.
+func (m *memberHost) observe() {
+	state := m.core.State()
+	if state.LastEvent() == m.seen {
+		return
+	}
+	for _, e := range state.Events(m.seen) {
+		m.w.noteEvent(e, m)
+	}
+	m.seen = state.LastEvent()
+	for _, h := range m.w.histories {
+		h.noteRecord(state.Record(h.id))
+	}
+}
+
+func (m *memberHost) Load() ([][]byte, error) { return m.disk.Load() }
+
+func (m *memberHost) Append(record []byte) error {
+	if m.leading() {
+		m.w.maybeAmbush("a proposal", m.node)
+	}
+	m.effect()
+	return m.disk.Append(record)
+}
+
+func (m *memberHost) Replace(record []byte) error {
+	m.effect()
+	return m.disk.Replace(record)
+}

@@ -1,0 +1,217 @@
+// Package memdisk is a store's disk in memory, for the simulator and for traces.
+// It keeps the weakest promises that replica.Disk allows: nothing is durable
+// until the test says so, and a crash undoes all that was applied since the last
+// flush.
+package memdisk
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/sys/invariant"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// ErrDamaged is what a damaged copy's state answers.
+var ErrDamaged = errors.New("damaged block")
+
+// Disk holds one store's copies. The zero Disk is empty.
+type Disk struct {
+	copies map[cell.ID]*Copy
+	// pending has the writes above the ticket synced, in order.
+	pending []func()
+	synced  replica.Ticket
+}
+
+// Copy returns a cell's share of the disk.
+func (d *Disk) Copy(id cell.ID) *Copy {
+	if d.copies[id] == nil {
+		if d.copies == nil {
+			d.copies = map[cell.ID]*Copy{}
+		}
+		d.copies[id] = &Copy{disk: d, state: State{Memory: kv.Memory{}}}
+	}
+	return d.copies[id]
+}
+
+// Stored returns a copy as a starting store finds it.
+func (d *Disk) Stored(id cell.ID) replica.Stored {
+	c := d.Copy(id)
+	return replica.Stored{Cell: id, Disk: c, Saved: replica.Saved{Record: c.Record, Log: c.Span.Clone(), Applied: c.state.Mark}}
+}
+
+// Pending returns the number of writes that are not durable.
+func (d *Disk) Pending() int { return len(d.pending) }
+
+// Sync makes the oldest n pending writes durable, and returns the last ticket.
+func (d *Disk) Sync(n int) replica.Ticket {
+	for _, write := range d.pending[:n] {
+		write()
+	}
+	d.pending, d.synced = d.pending[n:], d.synced+replica.Ticket(n)
+	return d.synced
+}
+
+// Image returns what a crash at this moment would leave. It shares nothing that
+// changes, so it also serves as an old disk later on.
+func (d *Disk) Image() *Disk {
+	image := &Disk{}
+	for id, c := range d.copies {
+		to := image.Copy(id)
+		to.Record, to.Span, to.Log = c.Record, c.Span.Clone(), slices.Clone(c.Log)
+		to.flushed, to.state, to.Damaged = c.flushed, c.flushed.clone(), c.Damaged
+	}
+	return image
+}
+
+func (d *Disk) write(do func()) replica.Ticket {
+	d.pending = append(d.pending, do)
+	return d.synced + replica.Ticket(len(d.pending))
+}
+
+// State is a copy's applied state. It implements replica.Snapshot.
+type State struct {
+	kv.Memory
+	Mark cell.Mark
+}
+
+// Applied implements replica.Snapshot.
+func (s State) Applied() cell.Mark { return s.Mark }
+
+func (s State) clone() State {
+	memory := kv.Memory{}
+	maps.Copy(memory, s.Memory)
+	return State{memory, s.Mark}
+}
+
+// Copy implements replica.Disk. Its exported fields show what is durable.
+type Copy struct {
+	Record cell.Record
+	Span   cell.Span
+	Log    []cell.Entry
+	// Damaged makes each use of the state fail, until it is erased or replaced.
+	Damaged bool
+	// Trickle makes Entries return one at a time, as if each were large.
+	Trickle bool
+
+	disk           *Disk
+	state, flushed State
+	trimLimit      cell.Position
+	// restarts counts the pending writes that drop the whole log.
+	restarts int
+}
+
+// State returns the applied state itself, for looking at.
+func (c *Copy) State() State { return c.state }
+
+// Snapshot returns the applied state as it is now.
+func (c *Copy) Snapshot() State { return c.state.clone() }
+
+// Flush makes the applied state durable.
+func (c *Copy) Flush() { c.flushed = c.state.clone() }
+
+// Compact trims as much of the log as the copy has allowed.
+func (c *Copy) Compact() {
+	through := min(c.trimLimit, c.flushed.Mark.Position, c.Span.Last().Position)
+	if c.restarts == 0 && through > c.Span.Beneath.Position {
+		c.Log = c.Log[through-c.Span.Beneath.Position:]
+		c.Span.Trim(through)
+	}
+}
+
+func (c *Copy) health() error {
+	if c.Damaged {
+		return ErrDamaged
+	}
+	return nil
+}
+
+// Sound implements replica.Disk.
+func (c *Copy) Sound() bool { return !c.Damaged }
+
+// Get implements kv.Reader.
+func (c *Copy) Get(key []byte) ([]byte, error) { return c.state.Memory[string(key)], c.health() }
+
+// Scan implements kv.Reader.
+func (c *Copy) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return errors.Join(c.state.Scan(from, to, visit), c.health())
+}
+
+// SaveRecord implements replica.Disk.
+func (c *Copy) SaveRecord(r cell.Record) replica.Ticket {
+	return c.disk.write(func() { c.Record = r })
+}
+
+// Append implements replica.Disk.
+func (c *Copy) Append(first cell.Position, entries []cell.Entry) replica.Ticket {
+	entries = slices.Clone(entries)
+	return c.disk.write(func() {
+		_, held := c.Span.At(first - 1)
+		invariant.Check(held, "an append meets the log")
+		c.Span.Truncate(first - 1)
+		c.Log = append(c.Log[:first-1-c.Span.Beneath.Position], entries...)
+		for _, e := range entries {
+			c.Span.Append(e.Epoch)
+		}
+	})
+}
+
+// Reset implements replica.Disk.
+func (c *Copy) Reset(beneath cell.Mark) replica.Ticket {
+	c.restarts++
+	return c.disk.write(func() { c.Span, c.Log, c.restarts = cell.Span{Beneath: beneath}, nil, c.restarts-1 })
+}
+
+// Entries implements replica.Disk.
+func (c *Copy) Entries(from, to cell.Position, maxBytes int) ([]cell.Entry, error) {
+	beneath := c.Span.Beneath.Position
+	if from <= beneath {
+		return nil, replica.ErrTrimmed
+	}
+	invariant.Check(from <= to && to <= c.Span.Last().Position, "only durable entries are read")
+	var entries []cell.Entry
+	for p := from; p <= to && (maxBytes > 0 && !c.Trickle || p == from); p++ {
+		entries = append(entries, c.Log[p-beneath-1])
+		maxBytes -= len(c.Log[p-beneath-1].Changes)
+	}
+	return entries, nil
+}
+
+// Apply implements replica.Disk.
+func (c *Copy) Apply(entries []cell.Entry, last cell.Mark) error {
+	invariant.Check(c.state.Mark.Position+cell.Position(len(entries)) == last.Position, "entries are applied in order")
+	err := c.health()
+	if err != nil {
+		return err
+	}
+	for _, e := range entries {
+		err = errors.Join(err, c.state.Apply(e.Changes))
+	}
+	c.state.Mark = last
+	return err
+}
+
+// Trim implements replica.Disk.
+func (c *Copy) Trim(limit cell.Position) cell.Position {
+	c.trimLimit = limit
+	if c.restarts > 0 {
+		return 0
+	}
+	return c.Span.Beneath.Position
+}
+
+// Install implements replica.Disk, for a State.
+func (c *Copy) Install(s replica.Snapshot) error {
+	c.flushed = s.(State)
+	c.state, c.Damaged = c.flushed.clone(), false
+	return nil
+}
+
+// Erase implements replica.Disk.
+func (c *Copy) Erase(bool) replica.Ticket {
+	c.state, c.flushed, c.Damaged, c.trimLimit = State{Memory: kv.Memory{}}, State{}, false, 0
+	return c.Reset(cell.Mark{})
+}

@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/wallet"
+)
+
+// spy is a gateway that is next to every store, and always has the stalest route.
+const spy = cell.FirstGuest + cell.Sites
+
+// requests is the part of a history that checks what stores tell gateways.
+type requests struct {
+	attempts []*attempt
+	byName   map[attemptName]*attempt
+	// shown is the highest position that any answer has rested on.
+	shown cell.Position
+}
+
+type attemptName struct {
+	gateway cell.NodeID
+	id      uint64
+}
+
+// attempt is a msg.Request that has reached a store.
+type attempt struct {
+	*msg.Request
+	// shown and pairMarker are the history's at its arrival.
+	shown      cell.Position
+	pairMarker cell.Mark
+	// entry is the one made for it, if any.
+	entry cell.Mark
+}
+
+// arrive notes a request, and tags its body so that it is known again in the machine.
+func (h *history) arrive(from cell.NodeID, r *msg.Request) *msg.Request {
+	a := &attempt{Request: r, shown: h.shown, pairMarker: h.pairMarker.Mark}
+	tagged := *r
+	tagged.Body = binary.AppendUvarint(nil, uint64(len(h.attempts)))
+	h.attempts, h.byName[attemptName{from, r.ID}] = append(h.attempts, a), a
+	return &tagged
+}
+
+func (h *history) untag(tagged []byte) (*attempt, []byte) {
+	i, _ := binary.Uvarint(tagged)
+	return h.attempts[i], h.attempts[i].Body
+}
+
+// read checks a copy that answers a read.
+func (h *history) read(c *copyDisk, a *attempt) {
+	state := c.State().Mark
+	switch r := h.records[a.Epoch]; {
+	case !r.State.Active() || r.Home != c.self:
+		h.fail("two-writers", "%s serves a read, but the record is %s", h.w.procName(c.self), h.w.describe(r))
+	case r.Marker.Less(a.pairMarker):
+		h.fail("stale-read", "%s serves a read of epoch %d that came after the promotion with %v", c.store.Name, a.Epoch, a.pairMarker)
+	case state.Position < a.shown && a.pairMarker.Epoch >= h.forced:
+		h.fail("stale-read", "%s serves a read at %v, and position %d had been shown", c.store.Name, state, a.shown)
+	}
+	h.show(state)
+}
+
+func (h *history) show(m cell.Mark) {
+	if h.isChosen(h.entries[m]) {
+		h.shown = max(h.shown, m.Position)
+	}
+}
+
+// reply checks a store's answer.
+func (h *history) reply(to cell.NodeID, r *msg.Reply) {
+	a := h.byName[attemptName{to, r.ID}]
+	if a == nil {
+		h.fail("false-answer", "a reply names no request")
+	}
+	if a.Epoch != 0 { // Requests of no epoch only ask for the route, and share their ids.
+		delete(h.byName, attemptName{to, r.ID})
+	}
+	switch e := h.entries[a.entry]; {
+	case !a.Write || r.Status == msg.Unknown:
+	case r.Status != msg.Done && a.entry != cell.Mark{}:
+		h.fail("refused-applied", "a write is refused after it was appended as %v", a.entry)
+	case r.Status != msg.Done:
+	case e == nil || !e.applied:
+		h.fail("not-durable", "a write is acknowledged before its entry %v is applied", a.entry)
+	case !h.records[a.Epoch].State.Active() || h.records[a.Epoch].Marker.Epoch > a.entry.Epoch || a.entry.Epoch > a.Epoch:
+		h.fail("false-answer", "a write stamped with epoch %d is acknowledged as %v", a.Epoch, a.entry)
+	default:
+		if a.entry.Epoch != a.Epoch {
+			h.w.count("early writes acknowledged")
+		}
+		h.show(a.entry)
+	}
+}
+
+// spyOnOldHomes reads from each store that still takes itself for the home, at
+// the first moment when it must not answer. Clients would seldom hit that moment.
+func (h *history) spyOnOldHomes() {
+	query := wallet.Command{Op: wallet.OpAccount, Account: accountNames()[h.id][0]}
+	for _, s := range h.w.stores {
+		if s.copies == nil {
+			continue
+		}
+		if r := s.copies[h.id].record; r.State.Active() && r.Home.Store == s.ID {
+			h.w.count("reads from a replaced home")
+			h.w.add(h.w.now, event{node: s.node, from: msg.To(spy), m: &msg.Request{
+				ID: h.w.rand.Uint64(), Cell: h.id, Epoch: r.Epoch, Timeout: time.Second, Body: query.Encode(nil),
+			}})
+		}
+	}
+}

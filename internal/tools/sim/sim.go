@@ -1,0 +1,236 @@
+// Package sim runs a whole cluster in one goroutine, on a clock, a network and
+// disks that a seed decides.
+//
+// The controller members, the copies, the wallet and the gateways' routing are
+// the product's own pure cores. This package stands in for their drivers
+// (member.go, store.go, gateway.go), injects faults (faults.go, operator.go),
+// and watches from outside. The watchers see only what crosses a core's ports:
+// history.go checks records and logs, ledger.go the money, and client.go what
+// callers are told.
+//
+// Nothing here reads a real clock, ranges over a map or shares state between
+// runs, so a seed always gives the same run. The exception is the range of seeds
+// that run the real storage engine (engine.go).
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// reopenLimit is how long cells may take to serve once faults have stopped.
+const reopenLimit = 30 * time.Second
+
+// Violation is a broken promise.
+type Violation struct {
+	// Promise is the short name under which docs/simulator.md lists it.
+	Promise string
+	At      time.Duration
+	Detail  string
+}
+
+func (v *Violation) Error() string { return fmt.Sprintf("%s at %v: %s", v.Promise, v.At, v.Detail) }
+
+// Result describes a run.
+type Result struct {
+	// Violation is the first one, which ends the run, or nil.
+	Violation *Violation
+	Elapsed   time.Duration
+	// Reopen is how long it took, after the last fault, for every gateway to
+	// have a write acknowledged by every cell.
+	Reopen time.Duration
+	// Counts says how often each fault, move and answer occurred.
+	Counts map[string]int
+	// Digest sums up the time and place of every event.
+	Digest uint64
+}
+
+// Trace says where a run tells its story. The zero Trace is silent.
+type Trace struct {
+	To io.Writer
+	// Messages adds each message about a cell.
+	Messages bool
+}
+
+// world is one run.
+type world struct {
+	scenario
+	schedule
+	rand   *rand.Rand
+	trace  Trace
+	result Result
+
+	topology *cell.Topology
+	net      network
+	// nodes has the members, then the stores, then the gateways and their routers.
+	nodes    []*node
+	members  []*memberHost
+	stores   []*storeHost
+	gateways []*gatewayHost
+	routers  []*routerHost
+	// lastBoot makes boot ids rise, so that a fault can tell which came later.
+	lastBoot cell.BootID
+	// rotten is the store whose engine has had a file damaged, if any.
+	rotten *storeHost
+
+	histories []*history
+	moves     moves
+	books     books
+	clients   clients
+	faults    faults
+}
+
+// Run runs the cluster that a seed describes.
+func Run(seed uint64, trace Trace) Result {
+	return run(seed, trace, func(w *world) {
+		w.scenario = w.drawScenario(seed)
+		w.logf("seed %d: %v", seed, &w.scenario)
+		w.build()
+		if seed >= RealEngine && seed < LargeSites {
+			defer w.closeEngines()
+			w.addEngines()
+		}
+		if seed/LargeSites == WithCuts/LargeSites {
+			w.startCuts()
+		}
+		w.play()
+		w.checkEngines()
+		w.checkCuts()
+	})
+}
+
+func run(seed uint64, trace Trace, script func(*world)) (result Result) {
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace}
+	w.result.Counts = map[string]int{}
+	defer func() {
+		if cause := recover(); cause != nil {
+			v, ok := cause.(*Violation)
+			if !ok {
+				v = &Violation{"panic", w.now, fmt.Sprintf("%v\n%s", cause, debug.Stack())}
+			}
+			w.result.Violation = v
+		}
+		w.result.Elapsed = w.now
+		result = w.result
+	}()
+	script(w)
+	return w.result
+}
+
+func (w *world) build() {
+	w.net = newNetwork(w.storesPerSite)
+	w.topology = &cell.Topology{SiteNames: [...]string{"a", "b", "c", "d", "e"}, Idle: cell.Count - w.cells, LastAggregate: true}
+	for site, name := range w.topology.SiteNames {
+		w.addMember(cell.Node{ID: cell.Member(cell.Site(site)), Name: name + "-ctl", Site: cell.Site(site)})
+	}
+	for i := range w.storesPerSite * cell.Sites {
+		site := cell.Site(i % cell.Sites)
+		w.addStore(cell.Node{ID: cell.FirstStore + cell.NodeID(i), Name: fmt.Sprint(w.topology.SiteNames[site], 1+i/cell.Sites), Site: site})
+	}
+	for _, n := range w.nodes {
+		w.topology.Nodes = append(w.topology.Nodes, n.Node)
+	}
+	for i, site := range w.rand.Perm(cell.Sites)[:gatewayCount] {
+		w.addGateway(cell.Node{ID: cell.FirstGuest + cell.NodeID(i), Name: w.topology.SiteNames[site] + "-gw", Site: cell.Site(site)})
+	}
+	for id := range w.cells {
+		w.histories = append(w.histories, newHistory(w, cell.ID(id)))
+	}
+	w.openBooks()
+	for _, n := range w.nodes {
+		w.after(w.upTo(200*time.Millisecond), n.start)
+	}
+}
+
+// play is the run's script: faults under load, and then proof of recovery.
+func (w *world) play() {
+	w.startClients()
+	if !w.faultsAtBoot {
+		w.await("the first boot", w.allServing)
+		w.awaitAggregation()
+	}
+	w.startFaults()
+	w.runFor(w.faultTime)
+	w.stopFaults()
+	w.reopen(w.gateways)
+	w.await("a complete pair for every cell", w.allServing)
+	if w.chance(0.4) {
+		w.outlast(pick(w, lastingKinds...))
+	}
+	w.clients.stopped = true
+	w.await("the settling of transfers", w.settled)
+	w.closeBooks()
+}
+
+// awaitAggregation outlasts the time for which stores that have just started go direct.
+func (w *world) awaitAggregation() {
+	if w.topology.Aggregated(cell.FirstStore) {
+		w.runFor(6 * time.Second)
+	}
+}
+
+// reopen demands an acknowledged write in every cell from each of the gateways.
+func (w *world) reopen(gateways []*gatewayHost) {
+	start := w.now
+	w.await("a write to every cell", w.probe(gateways))
+	w.result.Reopen = max(w.result.Reopen, w.now-start)
+}
+
+// outlast injects one fault while every pair is verified, and keeps it in force.
+// The other sites must reopen every cell, and deliver transfers, in spite of it.
+func (w *world) outlast(kind faultKind) {
+	n := w.anyVictim()
+	if w.chance(0.6) {
+		n = w.catchMidMove()
+	}
+	what, end := kind.inject(w, n)
+	w.logf("FAULT %s, until the cells reopen: %s", kind.name, what)
+	w.count("lasting fault: " + kind.name)
+	gateways := slices.Clone(w.gateways)
+	if kind.name != "link cut" {
+		gateways = slices.DeleteFunc(gateways, func(g *gatewayHost) bool { return g.Site == n.Site })
+	}
+	w.reopen(gateways)
+	debited := slices.DeleteFunc(slices.Clone(w.clients.writes), func(o *order) bool { return !o.unpaid() })
+	w.await("transfers during the fault", func() bool { return !slices.ContainsFunc(debited, (*order).unpaid) })
+	end()
+}
+
+// allServing reports whether every cell is serving on a verified pair, and a leader knows it.
+func (w *world) allServing() bool {
+	leader := w.leader()
+	return leader != nil && !slices.ContainsFunc(w.histories, func(h *history) bool {
+		r := h.latest
+		return r != leader.core.State().Record(h.id) || r.State != cell.Serving || !w.verified(h.id, r.Home) || !w.verified(h.id, r.Standby)
+	})
+}
+
+func (w *world) await(what string, done func() bool) {
+	for limit := w.now + reopenLimit; !done(); w.runFor(50 * time.Millisecond) {
+		if w.now >= limit {
+			w.fail("stuck", "%v was not enough for %s:%s", reopenLimit, what, w.describeCells())
+		}
+	}
+	w.logf("done waiting for %s", what)
+}
+
+// fail ends the run.
+func (w *world) fail(promise, format string, args ...any) {
+	panic(&Violation{promise, w.now, fmt.Sprintf(format, args...)})
+}
+
+func (w *world) count(what string) { w.result.Counts[what]++ }
+
+func (w *world) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }
+
+func (w *world) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.rand.Int64N(int64(d) + 1))
+}
+
+func pick[T any](w *world, from ...T) T { return from[w.rand.IntN(len(from))] }

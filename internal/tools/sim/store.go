@@ -1,0 +1,269 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/admission"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
+	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/wallet"
+)
+
+// storeHost drives a store as package store does, and is its replica.Host.
+type storeHost struct {
+	*node
+	drive
+	group       *replica.Group
+	heartbeater *replica.Heartbeater
+	publisher   *replica.RoutePublisher
+	granter     *admission.Granter
+	// copies is by cell, and nil while the process is down.
+	copies        []*copyDisk
+	leaving, full bool
+	// starved counts the faults that take its processor away.
+	starved int
+	// reached is when the process last had a link to each node that it has asked about.
+	reached map[cell.NodeID]time.Duration
+}
+
+func (w *world) addStore(id cell.Node) {
+	s := &storeHost{drive: drive{disk: &memdisk.Disk{}}}
+	s.node, w.stores = w.addNode(id, s), append(w.stores, s)
+	w.repeat(w.trimGap, s.tidy)
+}
+
+func (w *world) store(id cell.NodeID) *storeHost { return w.stores[id-cell.FirstStore] }
+
+// verified reports whether a copy is running under this boot id.
+func (w *world) verified(id cell.ID, p cell.Proc) bool {
+	copies := w.store(p.Store).copies
+	return copies != nil && copies[id].self == p
+}
+
+func (w *world) newBoot() cell.BootID {
+	w.lastBoot++
+	return w.lastBoot
+}
+
+func (s *storeHost) boot() {
+	self := cell.Proc{Store: s.ID, Boot: s.w.newBoot()}
+	s.engine.start()
+	var stored []replica.Stored
+	for _, h := range s.w.histories {
+		found := s.disk.Stored(h.id)
+		c := &copyDisk{Copy: s.disk.Copy(h.id), store: s, history: h, self: self, span: found.Saved.Log.Clone()}
+		found.Disk = s.engine.beneath(c)
+		s.copies, stored = append(s.copies, c), append(stored, found)
+		c.scrub()
+	}
+	s.heartbeater = replica.NewHeartbeater(self, s.w.topology, s.record, s.send)
+	s.publisher = replica.NewRoutePublisher(s.w.topology, s.Route, s.send)
+	s.reached = map[cell.NodeID]time.Duration{}
+	s.granter = &admission.Granter{Store: s.ID}
+	s.group = replica.NewGroup(s.clock(), self, s, stored)
+	s.every(replica.TickInterval, s.beat)
+}
+
+func (s *storeHost) die() {
+	s.loseUnsynced()
+	s.group, s.heartbeater, s.publisher, s.copies, s.leaving = nil, nil, nil, nil, false
+}
+
+func (s *storeHost) beat() {
+	s.heartbeater.Tick(s.clock(), replica.Vitals{
+		Stall: s.stall(), Full: s.full, Leaving: s.leaving, Load: s.load(),
+		Fetched:   func(id cell.ID) uint64 { return s.copies[id].fetched() },
+		Connected: func(id cell.NodeID) bool { return s.connected(s.w.node(id)) },
+	})
+	if m := s.publisher.Tick(s.clock(), nil); m != nil {
+		s.heartbeater.Tell(s.clock(), m)
+	}
+}
+
+// connected stands in for the transport, which takes a while to notice a fault.
+func (s *storeHost) connected(to *node) bool {
+	if s.w.reach(s.node, to) {
+		s.reached[to.ID] = s.w.now
+	}
+	at, ever := s.reached[to.ID]
+	return ever && s.w.now-at < redialAfter
+}
+
+// load is made up, as work takes no time here. Its clock is true: no real one
+// drifts as these do.
+func (s *storeHost) load() msg.Load {
+	if s.starved > 0 {
+		return msg.Load{At: s.w.now, Wait: starvedFor, Shedding: true, Work: 300, CPU: 50 * time.Millisecond}
+	}
+	return msg.Load{At: s.w.now, Work: 1000, CPU: 200 * time.Millisecond}
+}
+
+func (s *storeHost) receive(from msg.Addr, m msg.Message) {
+	switch v := m.(type) {
+	case *msg.Request:
+		if from.Node != spy {
+			s.granter.Arrived(s.clock(), from, v)
+			s.granter.Took(s.clock(), from, v, admission.Backlog{})
+		}
+		if int(v.Cell) < s.w.cells {
+			m = s.w.histories[v.Cell].arrive(from.Node, v)
+		}
+	case *msg.Records:
+		s.heartbeater.HearRecords(from, v)
+	case *msg.Subscribe:
+		s.publisher.HearSubscribe(s.clock(), from, v)
+	case *msg.Bundle:
+		s.heartbeater.HearBundle(s.clock(), from.Node, v)
+	case *msg.BeatRequest:
+		s.heartbeater.HearBeatRequest(s.clock())
+	case *msg.RouteQuery:
+		s.send(from, replica.AnswerQuery(v, s.Route))
+	}
+	s.group.Step(s.clock(), from, m)
+}
+
+func (s *storeHost) flush() {
+	now := s.clock()
+	s.granter.Flush(s.send)
+	s.group.Tick(now)
+	for s.group.Flush(now) {
+		continue
+	}
+	if s.heartbeater.HasNews() {
+		s.beat()
+	}
+	s.maybeSync()
+}
+
+func (s *storeHost) Send(to msg.Addr, m msg.Message) {
+	switch v := m.(type) {
+	case *msg.Reply:
+		s.w.histories[v.Cell].reply(to.Node, v)
+		if to.Node == spy {
+			return
+		}
+	case *msg.Append:
+		s.copies[v.Cell].acts(v.Epoch)
+	case *msg.Ack:
+		s.copies[v.Cell].acts(v.Epoch)
+	}
+	s.send(to, m)
+}
+
+func (s *storeHost) Learned(r cell.Record) {
+	s.w.logf("%s learns cell %d epoch %d", s.Name, r.Cell, r.Epoch)
+	s.copies[r.Cell].record = r
+}
+
+func (s *storeHost) Report(r msg.Report) {
+	s.copies[r.Cell].acts(r.Epoch)
+	s.heartbeater.Report(r)
+}
+
+func (s *storeHost) record(id cell.ID) *cell.Record {
+	if int(id) >= len(s.copies) {
+		return &unusedCell // Runs have fewer cells than a real cluster.
+	}
+	return &s.copies[id].record
+}
+
+func (s *storeHost) Route(id cell.ID) cell.Route { return s.record(id).Route() }
+
+var unusedCell cell.Record
+
+func (s *storeHost) UnixMicro() int64 { return s.wall().UnixMicro() }
+
+func (s *storeHost) OpenMachine(id cell.ID, state kv.Reader) (replica.Machine, error) {
+	m, err := wallet.Open(id, state)
+	return watchedMachine{m, s.copies[id]}, err
+}
+
+func (s *storeHost) Damaged(id cell.ID, cause error) cell.BootID {
+	c := s.copies[id]
+	s.w.logf("%s discards cell %d: %v", s.Name, id, cause)
+	switch {
+	case errors.Is(cause, memdisk.ErrDamaged):
+		s.w.expose(s, c.history)
+	case s.engine.explains(cause), s.falsified && errors.Is(cause, replica.ErrOutvoted):
+	case !errors.Is(cause, replica.ErrDiverged) || c.history.forced == 0:
+		s.w.fail("diverged", "%s discards cell %d, which is neither damaged nor forced: %v", s.Name, id, cause)
+	}
+	s.w.count("copies discarded")
+	c.self.Boot = s.w.newBoot()
+	return c.self.Boot
+}
+
+// Fetch stands in for package backfill. A snapshot takes a random time, in
+// which anything may happen to the copy that asked for it.
+func (s *storeHost) Fetch(id cell.ID, from cell.NodeID, least cell.Position, _ bool) {
+	w, c, source := s.w, s.copies[id], s.w.store(from)
+	if c.fetching == from {
+		return
+	}
+	c.fetching = from
+	s.later(w.oneWay[s.Site][source.Site]+w.upTo(w.copyTime/4), func() {
+		theirs := source.disk.Copy(id)
+		stopped := w.link(s.node, source.node).path.stopsSnapshots() || w.link(source.node, s.node).path.stopsSnapshots()
+		if stopped || !w.reach(s.node, source.node) || theirs.Damaged || theirs.State().Mark.Position < least {
+			c.fetching = 0
+			return
+		}
+		snapshot, ok := s.engine.fetch(source.engine, id, theirs.Snapshot())
+		if !ok {
+			c.fetching = 0
+			return
+		}
+		takes := w.upTo(w.copyTime)
+		c.flowsUntil = max(c.flowsUntil, w.now+takes)
+		s.later(takes, func() {
+			c.fetching = 0
+			s.group.Install(s.clock(), id, snapshot)
+		})
+	})
+}
+
+// CatchUpBytes is the least that a real store gives.
+func (s *storeHost) CatchUpBytes() int { return 512 }
+
+func (c *copyDisk) fetched() uint64 {
+	return uint64(min(c.store.w.now, c.flowsUntil) / time.Millisecond)
+}
+
+// watchedMachine shows a cell's history each use of the wallet.
+type watchedMachine struct {
+	*wallet.Machine
+	at *copyDisk
+}
+
+func (m watchedMachine) Execute(tx kv.Tx, at replica.Stamp, tagged []byte) ([]byte, error) {
+	a, body := m.at.history.untag(tagged)
+	m.at.history.write(m.at, at.Mark, a.Epoch)
+	result, err := m.Machine.Execute(tx, at, body)
+	if err == nil {
+		a.entry = at.Mark
+	}
+	return result, err
+}
+
+func (m watchedMachine) Query(state kv.Reader, tagged []byte) ([]byte, error) {
+	a, body := m.at.history.untag(tagged)
+	result, err := m.Machine.Query(state, body)
+	if err == nil {
+		m.at.history.read(m.at, a)
+	}
+	return result, err
+}
+
+func (m watchedMachine) Receive(tx kv.Tx, at replica.Stamp, from cell.ID, batch []byte) ([]byte, error) {
+	m.at.history.write(m.at, at.Mark, 0)
+	return m.Machine.Receive(tx, at, from, batch)
+}
+
+func (m watchedMachine) Settle(tx kv.Tx, at replica.Stamp, from cell.ID, ack []byte) error {
+	m.at.history.write(m.at, at.Mark, 0)
+	return m.Machine.Settle(tx, at, from, ack)
+}

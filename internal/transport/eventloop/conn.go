@@ -1,0 +1,255 @@
+package eventloop
+
+import (
+	"container/list"
+	"crypto/tls"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ferrowise/cellgate/internal/sys/poll"
+)
+
+// lingerTimeout is how long a peer may go on sending to a connection that is closing.
+const lingerTimeout = time.Second
+
+// ErrWouldBlock says that nothing has arrived. Package tls takes it for a passing
+// error, and resumes where it was.
+var ErrWouldBlock error = unix.EAGAIN
+
+// Conn is one connection. Only Gone may be called without holding it.
+type Conn struct {
+	loop    *Loop
+	handler Handler
+	fd      int
+	surplus bool
+	// established says that it has no more need of the lobby.
+	established bool
+	// stale says that its first request, not yet read, may be an old one. See Loop.mayBeStale.
+	stale bool
+	// tls is set once the handshake is over.
+	tls *tls.Conn
+	// active is when it was opened or last sent something. Mere input keeps no connection open.
+	active time.Duration
+	transfers
+
+	mu sync.Mutex
+	// resting says that nobody holds the connection.
+	resting, closed bool
+	// watched is nothing once the socket has become ready while held, or the loop
+	// would be told so at every turn.
+	watched poll.Interest
+	// timed says that timer is set, for no later than the connection expires. It
+	// is not moved when that is put off, so a request touches no timer.
+	timed bool
+	timer *time.Timer
+	// stirred tells a holder that waits that the socket is ready.
+	stirred chan struct{}
+
+	// place is its place in the lobby, since entered. Guarded by Loop.mu.
+	place   *list.Element
+	entered time.Duration
+}
+
+func newConn(l *Loop, fd int, surplus bool) *Conn {
+	c := &Conn{loop: l, fd: fd, surplus: surplus, stale: l.mayBeStale(), stirred: make(chan struct{}, 1), active: l.now()}
+	c.established = l.cfg.TLS == nil && !l.Behind() && !l.narrow()
+	c.timer = time.AfterFunc(never, c.review)
+	return c
+}
+
+// Surplus reports whether the connection came past Config.MaxConns, and so is
+// only to be told that and closed.
+func (c *Conn) Surplus() bool { return c.surplus }
+
+// Gone reports whether the peer has hung up.
+func (c *Conn) Gone() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.closed || c.watched == 0 && poll.HungUp(c.fd)
+}
+
+// Go runs f in a goroutine, for which Loop.Run waits.
+func (c *Conn) Go(f func()) { c.loop.borrowed.Go(f) }
+
+// Read reads what has arrived, through any TLS. If nothing has, it returns
+// ErrWouldBlock, unless it is called within Patiently.
+func (c *Conn) Read(p []byte) (n int, err error) {
+	if c.tls == nil {
+		n, err = socket{c}.Read(p)
+		c.drained = c.dry
+		return n, err
+	}
+	// TLS gives one record at a time, and keeps the rest where no poller sees it.
+	for more := true; more; more = err == nil && n < len(p) && !c.Patient() {
+		var got int
+		got, err = c.tls.Read(p[n:])
+		n += got
+	}
+	c.drained = errors.Is(err, ErrWouldBlock)
+	if n > 0 {
+		err = nil // The next read meets it again.
+	}
+	return n, err
+}
+
+// Send writes through any TLS, and keeps what the socket has no room for. If it
+// fails, so do later reads, and Release closes the connection.
+func (c *Conn) Send(p []byte) {
+	c.active = c.loop.now()
+	var stream io.Writer = socket{c}
+	if c.tls != nil {
+		stream = c.tls
+	}
+	if _, err := stream.Write(p); err != nil {
+		c.broken = err
+	}
+}
+
+// Release gives the connection back, until it has input and the peer has taken all
+// that was sent. unread says that the handler has kept some input of its own.
+func (c *Conn) Release(unread bool) {
+	switch {
+	case c.broken != nil:
+		c.free()
+	case len(c.unsent) > 0:
+		c.Go(func() {
+			c.Patiently(c.flush)
+			c.Release(unread)
+		})
+	case unread || !c.drained:
+		// No poller sees that input, but a socket with room is reported at the next
+		// turn. So a peer that never stops sending gets one share of each, like any other.
+		c.rest(poll.Writable)
+	default:
+		c.rest(poll.Readable)
+	}
+}
+
+// Close ends the connection once the peer has taken all that was sent.
+func (c *Conn) Close() {
+	c.sayGoodbye()
+	if len(c.unsent) == 0 {
+		c.free()
+		return
+	}
+	c.Go(func() {
+		c.Patiently(c.flush)
+		c.free()
+	})
+}
+
+// Linger is Close for a peer that may still be sending. Closing on unread bytes
+// resets the connection, and the peer might never see what it was last sent.
+func (c *Conn) Linger() {
+	c.sayGoodbye()
+	c.Go(func() {
+		c.Patiently(c.flush)
+		if unix.Shutdown(c.fd, unix.SHUT_WR) == nil {
+			c.within(lingerTimeout, func() { _, _ = io.Copy(io.Discard, socket{c}) })
+		}
+		c.free()
+	})
+}
+
+func (c *Conn) sayGoodbye() {
+	if c.tls != nil {
+		_ = c.tls.CloseWrite() // The close follows, whether or not the peer hears this.
+	}
+}
+
+func (c *Conn) free() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	_ = c.watchLocked(0) // Closing has the same effect.
+	c.timer.Stop()
+	c.loop.remove(c)
+	if c.broken != nil {
+		// Or the kernel would keep what is unsent for minutes, for a peer that does not read.
+		_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	}
+	_ = unix.Close(c.fd)
+}
+
+func (c *Conn) watchLocked(want poll.Interest) error {
+	if want == c.watched {
+		return nil
+	}
+	err := c.loop.poller.Watch(c.fd, c.watched, want)
+	if err == nil {
+		c.watched = want
+	}
+	return err
+}
+
+// stir is the loop's news that the socket is ready. It reports whether the loop
+// now holds the connection, for its handler.
+func (c *Conn) stir() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.resting && c.established {
+		c.resting, c.dry = false, false
+		return true
+	}
+	_ = c.watchLocked(0) // It would only be reported again.
+	if c.resting {
+		c.loop.enterLobby(c)
+		return false
+	}
+	select {
+	case c.stirred <- struct{}{}:
+	default:
+	}
+	return false
+}
+
+// seize takes hold of the connection, unless somebody has.
+func (c *Conn) seize() (seized bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	seized, c.resting = c.resting, false
+	return seized
+}
+
+// leftLocked is how much longer the connection may rest.
+func (c *Conn) leftLocked() time.Duration {
+	l, limit := c.loop, c.loop.cfg.Idle
+	if c.watched == poll.Writable || l.cfg.TLS != nil && !c.established {
+		limit = min(limit, l.cfg.Patience)
+	}
+	return min(c.active+limit, time.Duration(l.expires.Load())) - l.now()
+}
+
+// rest leaves the connection to the loop, until its socket is ready.
+func (c *Conn) rest(until poll.Interest) {
+	c.mu.Lock()
+	err := c.watchLocked(until)
+	c.resting = err == nil
+	if c.resting && (!c.timed || until == poll.Writable) {
+		c.timed = true
+		c.timer.Reset(c.leftLocked())
+	}
+	c.mu.Unlock()
+	if err != nil {
+		c.free()
+	}
+}
+
+// review closes a connection that has rested too long, or sets its timer again.
+func (c *Conn) review() {
+	c.mu.Lock()
+	over := c.resting && c.leftLocked() <= 0
+	c.resting = c.resting && !over
+	c.timed = c.resting
+	if c.timed {
+		c.timer.Reset(c.leftLocked())
+	}
+	c.mu.Unlock()
+	if over {
+		c.Close()
+	}
+}

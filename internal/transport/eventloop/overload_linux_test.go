@@ -1,0 +1,157 @@
+package eventloop
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ferrowise/cellgate/internal/sys/poll"
+)
+
+func TestOnlyLastingLatenessIsBeingBehind(t *testing.T) {
+	var g lag
+	var now time.Duration
+	turns := func(n int, gap time.Duration, events int, waited, want bool) {
+		t.Helper()
+		for range n {
+			now += gap
+			g.beginTurn(now, events, waited, false)
+		}
+		if g.behind.Load() != want {
+			t.Errorf("after %d turns of %d events, %v apart: behind is %t", n, events, gap, !want)
+		}
+	}
+	turns(100, time.Second, 1, true, false)
+	turns(1, time.Minute, poll.MaxEvents, false, false)         // A pause,
+	turns(10, 8*time.Millisecond, poll.MaxEvents, false, false) // and its backlog.
+	turns(100, 2*time.Millisecond, 50, false, false)
+	turns(30, 8*time.Millisecond, poll.MaxEvents, false, true)
+	turns(10, 2*time.Millisecond, 50, false, true)
+	turns(100, 2*time.Millisecond, 50, false, false)
+	turns(10, 30*time.Millisecond, 5, false, true)
+}
+
+// A full gateway without TLS once took every connection, until each answer came too late.
+func TestALoopThatIsBehindLetsFewInAndLeavesTheRestToTheKernel(t *testing.T) {
+	var (
+		slow          atomic.Bool
+		turns, served atomic.Int64
+	)
+	cfg := usual(nil)
+	cfg.EndTurn = func() {
+		if turns.Add(1); slow.Load() {
+			time.Sleep(30 * time.Millisecond)
+		}
+	}
+	cfg.Open = func(c *Conn) Handler {
+		var once sync.Once
+		return handlerFunc(func(inTurn bool) {
+			once.Do(func() { served.Add(1) })
+			echo{c}.Ready(inTurn)
+		})
+	}
+	r := newRig(t, poll.NewParking, cfg)
+	regular := r.dial()
+	work := func(turns int) {
+		for range turns {
+			r.exchange(regular, "hello", "hello")
+		}
+	}
+	slow.Store(true)
+	work(10)
+	before := turns.Load()
+	crowd := make([]net.Conn, 300)
+	for i := range crowd {
+		crowd[i] = r.dial()
+		must(io.WriteString(crowd[i], "hi"))
+	}
+	work(20)
+	if in, took := served.Load()-1, turns.Load()-before; in == 0 || in > took {
+		t.Errorf("%d clients were let in during %d turns", in, took)
+	}
+	if queue := must(unix.GetsockoptTCPInfo(r.listener, unix.IPPROTO_TCP, unix.TCP_INFO)).Sacked; queue != 1 {
+		t.Errorf("the kernel still takes %d connections at a time", queue)
+	}
+	slow.Store(false)
+	for _, c := range crowd {
+		r.exchange(c, "", "hi")
+	}
+}
+
+// bulky answers anything with so many bytes.
+func bulky(bytes int) Config {
+	cfg, answer := usual(nil), make([]byte, bytes)
+	cfg.Open = func(c *Conn) Handler {
+		return handlerFunc(func(bool) {
+			if _, err := c.Read(make([]byte, 1)); err != nil && !errors.Is(err, ErrWouldBlock) {
+				c.Close()
+				return
+			} else if err == nil {
+				c.Send(answer)
+			}
+			c.Release(false)
+		})
+	}
+	return cfg
+}
+
+func TestTheKernelKeepsLittleForAClientThatNeverReads(t *testing.T) {
+	r := newRig(t, poll.NewParking, bulky(150<<10))
+	must(r.dial().Write(make([]byte, 1000)))
+	eventually(t, "the socket is full", r.jammed)
+	if kept := must(unix.IoctlGetInt(r.all()[0].fd, unix.SIOCOUTQ)); kept > 256<<10 {
+		t.Errorf("it keeps %d KiB", kept>>10)
+	}
+}
+
+func TestTheLongestStalledMakeRoomForOtherAnswers(t *testing.T) {
+	const size = 16 << 20
+	r := newRig(t, poll.NewParking, bulky(size))
+	var clients []net.Conn
+	for range 8 {
+		c := r.dial()
+		must(io.WriteString(c, "?"))
+		must(c.Read(make([]byte, 1)))
+		clients = append(clients, c)
+	}
+	_ = clients[0].SetDeadline(time.Now().Add(30 * time.Second))
+	if _, err := io.CopyN(io.Discard, clients[0], size-1); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("128 MiB were kept for clients that did not read: %v", err)
+	}
+	must(io.CopyN(io.Discard, clients[7], size-1))
+}
+
+// Gateways that had time to spare once spent it on handshakes, while their host's router starved.
+func TestAFullHostRationsNewClientsThoughTheLoopIsIdle(t *testing.T) {
+	var (
+		full   atomic.Bool
+		hellos atomic.Int64
+	)
+	cfg := usual(secure(func(string) { hellos.Add(1) }))
+	cfg.HostFull = full.Load
+	r := newRig(t, poll.NewParking, cfg)
+	full.Store(true)
+	eventually(t, "it is behind", func() bool {
+		r.dialTCP().Close()
+		return r.Behind()
+	})
+	var crowd sync.WaitGroup
+	began := time.Now()
+	for range 100 {
+		c := r.dial()
+		crowd.Go(func() { r.exchange(c, "hello", "hello") })
+	}
+	eventually(t, "some are let in", func() bool { return hellos.Load() >= 4 })
+	if in, took := hellos.Load(), time.Since(began); in > 4+int64(took/rationGap) {
+		t.Errorf("%d were let in within %v", in, took)
+	}
+	full.Store(false)
+	crowd.Wait()
+}

@@ -1,0 +1,152 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/transport/pki"
+)
+
+// hello is the body of each side's first frame. The version comes first, so that
+// any later layout can still be told from this one.
+type hello struct {
+	version uint32
+	cluster string
+	lane    msg.Lane
+}
+
+const maxHelloBytes = 256
+
+func (h *hello) code(c *codec.Coder) {
+	codec.Uint(c, &h.version)
+	codec.String(c, &h.cluster)
+	codec.Uint(c, &h.lane)
+}
+
+func (h hello) write(to io.Writer) error {
+	c := codec.WireWriter(nil)
+	h.code(&c)
+	buf, _ := frame{kind: frameHello, encoded: c.Buffer()}.appendTo(nil, lengthMask)
+	_, err := to.Write(buf)
+	return err
+}
+
+// readHello reads a hello and nothing after it, and checks that we can talk.
+func readHello(from io.Reader, cluster string) (hello, error) {
+	var h hello
+	buf := make([]byte, headerBytes+maxHelloBytes)
+	if _, err := io.ReadFull(from, buf[:headerBytes]); err != nil {
+		return h, err
+	}
+	if frameKind(buf[0]) != frameHello || frameSize(buf) > len(buf) {
+		return h, fmt.Errorf("%w: no hello", errProtocol)
+	}
+	body := buf[headerBytes:frameSize(buf)]
+	if _, err := io.ReadFull(from, body); err != nil {
+		return h, err
+	}
+	c := codec.WireReader(body)
+	h.code(&c)
+	switch {
+	case h.version != msg.Version:
+		return h, fmt.Errorf("%w: the peer speaks version %d, and this node version %d", errProtocol, h.version, msg.Version)
+	case c.Done() != nil || h.lane >= msg.Lanes:
+		return h, fmt.Errorf("%w: a malformed hello", errProtocol)
+	case h.cluster != cluster:
+		return h, fmt.Errorf("%w: the peer is of cluster %q, and this node of %q", errProtocol, h.cluster, cluster)
+	}
+	return h, nil
+}
+
+// tlsConfig returns the settings for either end of one connection. Peers are
+// known by the name in their certificate, never by their address.
+func (w *Net) tlsConfig(admit func(pki.Identity) error) *tls.Config {
+	credentials := w.node.Credentials()
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		Certificates:       []tls.Certificate{*credentials.Certificate},
+		ClientAuth:         tls.RequireAnyClientCert,
+		InsecureSkipVerify: true, // VerifyConnection checks the chain and the name.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			identity, err := credentials.Verify(state.PeerCertificates)
+			if err != nil {
+				return err
+			}
+			return admit(identity)
+		},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// establish runs a handshake on a new TCP connection, which it closes if that
+// fails, takes longer than timeout or outlasts ctx.
+func (w *Net) establish(ctx context.Context, tcp net.Conn, timeout time.Duration, handshake func(*conn) error) (*conn, error) {
+	c := &conn{net: w, queue: queue{net: w, budget: &w.peerBudget}}
+	stop := context.AfterFunc(ctx, func() { _ = tcp.Close() })
+	defer stop()
+	var err error
+	c.socket, err = newSocket(tcp)
+	err = errors.Join(err, tcp.SetDeadline(time.Now().Add(timeout)))
+	if err == nil {
+		err = handshake(c)
+	}
+	if err == nil {
+		err = tcp.SetDeadline(time.Time{})
+	}
+	if err != nil {
+		_ = tcp.Close() // The handshake's error says more.
+		return nil, err
+	}
+	c.socket.established, c.opened = true, time.Now()
+	c.certificate = c.tls.ConnectionState().PeerCertificates[0]
+	return c, nil
+}
+
+func (w *Net) dial(p *peer, lane msg.Lane) (*conn, error) {
+	tcp, err := w.dialer.DialContext(p.ctx, "tcp", p.address)
+	if err != nil {
+		return nil, err
+	}
+	settings := w.tlsConfig(func(got pki.Identity) error {
+		if got != p.identity {
+			return fmt.Errorf("%s is %v, not %v", p.address, got, p.identity)
+		}
+		return nil
+	})
+	settings.ServerName = string(w.node.Self.Role)
+	if !w.isGateway() {
+		settings.NextProtos, err = writePass(w.node.Credentials(), p.identity)
+		if err != nil {
+			return nil, errors.Join(err, tcp.Close())
+		}
+	}
+	return w.establish(p.ctx, tcp, w.tuning.handshakeTimeout, func(c *conn) error {
+		c.peer, c.lane, c.senior = p.id, lane, w.node.Self.ID > p.id
+		c.tls = tls.Client(c.socket, settings)
+		if err := (hello{msg.Version, p.identity.Cluster, lane}).write(c.tls); err != nil {
+			return err
+		}
+		_, err := readHello(c.tls, p.identity.Cluster)
+		return err
+	})
+}
+
+// identify finds the holder of a certificate that has been verified: a member or
+// a store, or else a gateway or a router, which comes as a guest and has no peer.
+func (w *Net) identify(id pki.Identity) (*peer, error) {
+	if !id.Role.KeepsData() {
+		return nil, nil
+	}
+	if p := w.peers.Load().byIdentity[id]; p != nil {
+		return p, nil
+	}
+	return nil, fmt.Errorf("%v: %w", id, pki.ErrNotListed) // The directory follows a reload a moment later.
+}

@@ -1,0 +1,107 @@
+package wire
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/gateway/route"
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/transport/pki"
+)
+
+// directory lists the nodes that this one may dial. It is replaced, never changed.
+type directory struct {
+	byID       map[cell.NodeID]*peer
+	byIdentity map[pki.Identity]*peer
+}
+
+// peer is a member, a store or a router at one address.
+type peer struct {
+	id       cell.NodeID
+	identity pki.Identity
+	address  string
+	site     cell.Site
+	links    [msg.Lanes]link
+
+	// ctx ends when the peer leaves the configuration, or the Net closes.
+	ctx  context.Context // It is the peer's lifetime.
+	stop context.CancelFunc
+}
+
+func (w *Net) newPeer(cfg *config.Cluster, n config.Node, layout route.Layout) *peer {
+	p := &peer{id: n.ID, identity: cfg.Identity(n), address: n.Address, site: n.Site}
+	p.ctx, p.stop = context.WithCancel(w.ctx)
+	for lane := range msg.Lanes {
+		l := &p.links[lane]
+		l.net, l.peer, l.lane, l.standing = w, p, lane, w.keepsUp(n.ID, lane, layout)
+		l.waiting = queue{net: w, budget: &w.peerBudget}
+	}
+	return p
+}
+
+// keepsUp reports whether this node dials a link before it has anything to send:
+// a failover has no time for handshakes.
+func (w *Net) keepsUp(peer cell.NodeID, lane msg.Lane, layout route.Layout) bool {
+	switch {
+	case w.node.Self.Role.KeepsData():
+		return w.node.Self.ID > peer && (lane == msg.LaneMain || lane == msg.LaneBeat && peer.Role() == cell.RoleController)
+	case lane != msg.LaneMain:
+		return false
+	case layout.HostRouter != 0:
+		return peer == layout.HostRouter
+	case len(layout.SiteRouters) > 0:
+		return peer.Role() == cell.RoleRouter
+	}
+	return peer.Role() == cell.RoleStore
+}
+
+// mayDial keeps a node that has routers from going past them, which would bring the
+// fan-in back at the worst time.
+func mayDial(layout route.Layout, n config.Node) bool {
+	if len(layout.SiteRouters) == 0 {
+		return n.Role.KeepsData()
+	}
+	return n.Role == cell.RoleRouter && (n.ID == layout.HostRouter || slices.Contains(layout.SiteRouters, n.ID))
+}
+
+// close ends the peer's connections and dials. None can start afterwards.
+func (p *peer) close() {
+	p.stop()
+	for i := range p.links {
+		p.links[i].dropWaiting()
+	}
+}
+
+// updatePeers follows the configuration. A peer whose address is unchanged keeps
+// its connections, whatever has become of the certificates.
+func (w *Net) updatePeers() {
+	cfg, old := w.node.Config(), w.peers.Load()
+	next := &directory{make(map[cell.NodeID]*peer), make(map[pki.Identity]*peer)}
+	var layout route.Layout
+	if !w.node.Self.Role.KeepsData() {
+		layout = cfg.Layout(w.node.Self)
+	}
+	for _, n := range cfg.Nodes {
+		if !mayDial(layout, n) {
+			continue
+		}
+		p := old.byID[n.ID]
+		if p == nil || p.address != n.Address || p.links[msg.LaneMain].standing != w.keepsUp(n.ID, msg.LaneMain, layout) {
+			p = w.newPeer(cfg, n, layout)
+		}
+		next.byID[p.id], next.byIdentity[p.identity] = p, p
+	}
+	w.peers.Store(next)
+	for id, p := range old.byID {
+		if next.byID[id] != p {
+			p.close()
+		}
+	}
+	for _, p := range next.byID {
+		for i := range p.links {
+			p.links[i].keepUp()
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package wire
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
+	"github.com/ferrowise/cellgate/internal/sys/poll"
+)
+
+// maxPolls bounds the looks at the sockets in one Read.
+const maxPolls = 8
+
+// Pump lets a node's own loop decide when its busy connections are read and
+// written: those with gateways, and the main and spare lanes between stores. The
+// node then wakes once for all of them, where a goroutine and a timer for each
+// would cost more than the messages. Other connections work as ever, so beats and
+// records do not depend on the loop.
+//
+// One goroutine calls Read and Sleep. Any may call Flush and Wake.
+type Pump struct {
+	net    *Net
+	poller poll.Poller
+	// waiting says that Read is about to block, or has.
+	waiting atomic.Bool
+
+	// Used only by Read.
+	events []poll.Event
+	// ready has those that are being read, or were last.
+	ready []*receiver
+
+	mu        sync.Mutex
+	receivers map[int]*receiver
+	// fresh ones have not been read, and TLS may hold bytes from their handshake.
+	fresh []*receiver
+	// unsent has the connections whose next flush is the Pump's to make.
+	unsent []*conn
+	// later has those whose frames are waiting for company.
+	later []*conn
+}
+
+// Pump hands the busy connections to the caller's loop. Call it before Serve. The
+// loop must have ended by Close, and the poller be closed after it.
+func (w *Net) Pump(poller poll.Poller) *Pump {
+	w.pump = &Pump{net: w, poller: poller, receivers: make(map[int]*receiver)}
+	return w.pump
+}
+
+// Read passes what has arrived to the handler. If nothing has, and nothing waits
+// for Flush, and idle returns true, it first waits for a message or for Wake.
+// It returns the clock.Now at which the waiting ended.
+func (p *Pump) Read(idle func() bool) (began time.Duration) {
+	p.look()
+	if len(p.events) == 0 {
+		p.waiting.Store(true)
+		if limit := p.leisure(); limit != 0 && idle() {
+			p.events = p.poller.Wait(limit, p.events)
+		}
+		p.waiting.Store(false)
+	}
+	began = clock.Now()
+	p.readReady()
+	for i := 1; i < maxPolls && len(p.events) >= poll.MaxEvents-1; i++ {
+		p.look()
+		p.readReady()
+	}
+	return began
+}
+
+// leisure is how long the Pump itself has nothing to do.
+func (p *Pump) leisure() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.fresh) > 0 || len(p.unsent) > 0 {
+		return 0
+	}
+	return p.untilDueLocked()
+}
+
+func (p *Pump) readReady() {
+	p.mu.Lock()
+	p.ready, p.fresh = append(p.ready, p.fresh...), nil
+	for _, e := range p.events {
+		if r := p.receivers[e.FD]; r != nil {
+			p.ready = append(p.ready, r)
+		}
+	}
+	p.mu.Unlock()
+	for _, r := range p.ready {
+		r.conn.polled.allowReads()
+		if err := r.run(); !errors.Is(err, syscall.EAGAIN) {
+			_ = r.conn.close(err)
+			p.forget(r)
+		}
+		r.conn.answerEarly()
+	}
+}
+
+// look finds the sockets that have more than was last read.
+func (p *Pump) look() {
+	for _, r := range p.ready {
+		r.conn.polled.release()
+	}
+	clear(p.ready)
+	p.ready, p.events = p.ready[:0], p.poller.Wait(0, p.events[:0])
+}
+
+// Sleep passes at most the given time, deaf to the connections and to Wake.
+func (p *Pump) Sleep(d time.Duration) { p.poller.Sleep(d) }
+
+// Rouse ends the present Sleep, or else the next, if the poller can do that.
+func (p *Pump) Rouse() { p.poller.Rouse() }
+
+// Wake ends a Read that is waiting. Call it after making idle return false.
+func (p *Pump) Wake() {
+	if p.waiting.Load() && p.waiting.Swap(false) {
+		p.poller.Wake()
+	}
+}
+
+// Flush writes what has been sent since the last one, without waiting for the network.
+func (p *Pump) Flush() {
+	for _, c := range p.takeDue() {
+		c.mu.Lock()
+		c.due.Store(0)
+		c.scheduleLocked(false)
+		c.mu.Unlock()
+	}
+	p.mu.Lock()
+	unsent := p.unsent
+	p.unsent = nil
+	p.mu.Unlock()
+	for _, c := range unsent {
+		c.flush()
+	}
+}
+
+func (p *Pump) schedule(c *conn) {
+	p.mu.Lock()
+	p.unsent = append(p.unsent, c)
+	p.mu.Unlock()
+	p.Wake()
+}
+
+// Pumped reports whether a node's Pump, if it has one, reads and writes its main connection with a peer.
+func Pumped(peer cell.NodeID) bool {
+	return peer.Role() == cell.RoleStore || peer.Role() == cell.RoleGateway
+}
+
+// adopt takes over a connection that is not yet shared, if it is of the busy
+// kind. One that cannot be taken over is closed, and fails at its first read.
+func (p *Pump) adopt(c *conn) {
+	if p == nil || !Pumped(c.peer) || c.lane != msg.LaneMain && c.lane != msg.LaneSpare {
+		return
+	}
+	c.polled = c.socket.detach(p.poller)
+}
+
+// serve has Read attend to an adopted connection, and returns once that is closed.
+func (p *Pump) serve(c *conn) {
+	r := newReceiver(c)
+	p.mu.Lock()
+	// While the socket is open, no other can have its number.
+	c.polled.use(func(fd uintptr) bool {
+		p.receivers[int(fd)], p.fresh = r, append(p.fresh, r)
+		return true
+	})
+	p.mu.Unlock()
+	if err := c.polled.watch(); err != nil {
+		_ = c.close(err)
+	}
+	p.Wake()
+	<-c.polled.closed
+	p.forget(r)
+}
+
+func (p *Pump) forget(r *receiver) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if fd := r.conn.polled.fd; p.receivers[fd] == r {
+		delete(p.receivers, fd)
+	}
+}

@@ -1,0 +1,119 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// receiver is the reading side of a connection, and the one place where what a
+// peer sends is checked against its role.
+type receiver struct {
+	conn   *conn
+	frames frameReader
+	// batch holds messages of one sender, not yet handled.
+	batch []msg.Message
+	from  msg.Addr
+}
+
+func newReceiver(c *conn) *receiver {
+	return &receiver{conn: c, frames: frameReader{source: c.tls, maxBody: maxMessageBytes(c.peer.Role())}}
+}
+
+// run hands messages to the handler until a read fails.
+func (r *receiver) run() error {
+	c := r.conn
+	for {
+		frames, err := r.frames.read()
+		if err != nil {
+			return err
+		}
+		onlyPong := len(frames) == headerBytes && frameKind(frames[0]) == framePong
+		c.health.heard(!onlyPong)
+		c.health.handling.Store(true)
+		err = r.receive(frames)
+		c.health.handling.Store(false)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (r *receiver) receive(frames []byte) error {
+	defer r.deliver()
+	for len(frames) > 0 {
+		var f frame
+		f, frames = cutFrame(frames)
+		if f.kind == framePing || f.kind == framePong {
+			continue
+		}
+		if f.kind >= frameKinds {
+			r.conn.net.stats.skipped.Inc()
+			continue
+		}
+		from, err := r.sender(f)
+		if err != nil {
+			return err
+		}
+		m, err := msg.Decode(f.encoded)
+		if errors.Is(err, msg.ErrUnknownKind) {
+			// Nor is it relayed: this node cannot tell who may send it, or on which lane.
+			r.conn.net.stats.skipped.Inc()
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", errProtocol, err)
+		}
+		if !msg.Allowed(from.Node.Role(), m) {
+			return fmt.Errorf("%w: a %s may not send %T", errProtocol, from.Node.Role(), m)
+		}
+		if f.kind == frameRelay || f.kind == frameOnward {
+			r.passOn(from, f, msg.LaneOf(m))
+			continue
+		}
+		if from != r.from {
+			r.deliver()
+		}
+		r.from, r.batch = from, append(r.batch, m)
+	}
+	return nil
+}
+
+// passOn relays a frame. It has been checked, so it cannot cost us the connection onward.
+func (r *receiver) passOn(from msg.Addr, f frame, lane msg.Lane) {
+	w := r.conn.net
+	w.stats.relayed.Inc()
+	if f.kind == frameRelay && f.other != 0 {
+		w.sendFrame(f.other, lane, frame{kind: frameOnward, node: f.node, other: from.Node, encoded: f.encoded})
+		return
+	}
+	w.sendFrame(f.node, lane, frame{kind: frameRelayed, node: from.Node, other: from.Via, encoded: f.encoded})
+}
+
+// sender says whose message a frame holds. A peer never names itself, and only
+// a store can name another.
+func (r *receiver) sender(f frame) (msg.Addr, error) {
+	peer, self := r.conn.peer, r.conn.net.rights()
+	storeOrNone := f.other == 0 || f.other.Role() == cell.RoleStore
+	switch {
+	case f.kind == frameMessage:
+		return msg.To(peer), nil
+	case f.kind == frameRelay && self == cell.RoleStore && relayable(peer.Role(), f.node.Role()) && storeOrNone:
+		return msg.To(peer), nil
+	case f.kind == frameOnward && self == cell.RoleStore && peer.Role() == cell.RoleStore && relayable(f.other.Role(), f.node.Role()):
+		return msg.Addr{Node: f.other, Via: peer}, nil
+	case f.kind == frameRelayed && peer.Role() == cell.RoleStore && relayable(f.node.Role(), self) && storeOrNone:
+		return msg.Addr{Node: f.node, Via: peer, Far: f.other}, nil
+	}
+	return msg.Addr{}, fmt.Errorf("%w: a %s may not send a %s a frame of kind %d for node %d", errProtocol, peer.Role(), self, f.kind, f.node)
+}
+
+func (r *receiver) deliver() {
+	if len(r.batch) > 0 {
+		r.conn.net.handle(r.from, r.batch)
+		clear(r.batch)
+		r.batch = r.batch[:0]
+	}
+}
