@@ -44,7 +44,7 @@ type layer struct {
 
 func (l layer) pure() bool { return l.name == "pure cores" || l.name == "vocabulary" }
 
-// readLayers returns the layer of each folder directly under internal.
+// readLayers returns the layer of each folder that the table names.
 func readLayers(t *testing.T) map[string]layer {
 	page, err := fs.ReadFile(repository, "docs/architecture.md")
 	if err != nil {
@@ -54,7 +54,7 @@ func readLayers(t *testing.T) map[string]layer {
 	table, _, _ = strings.Cut(table, "\n\n")
 	layers := map[string]layer{}
 	for depth, row := range regexp.MustCompile(`(?m)^\| ([a-z ]+) \|(.*)\|$`).FindAllStringSubmatch(table, -1) {
-		for _, name := range regexp.MustCompile("`([a-z]+)`").FindAllStringSubmatch(row[2], -1) {
+		for _, name := range regexp.MustCompile("`([a-z/]+)`").FindAllStringSubmatch(row[2], -1) {
 			layers[name[1]] = layer{row[1], depth}
 		}
 	}
@@ -89,25 +89,29 @@ func imports(file *ast.File) (paths []string) {
 	return paths
 }
 
-// under returns the folder that follows prefix in a path.
-func under(prefix, name string) (folder string, ok bool) {
-	rest, ok := strings.CutPrefix(name, prefix)
-	folder, _, _ = strings.Cut(rest, "/")
-	return folder, ok
+// listed returns the nearest folder that the table names, at or above a path under internal.
+func listed(layers map[string]layer, name string) (folder string) {
+	folder, ok := strings.CutPrefix(strings.TrimPrefix(name, module+"/"), "internal/")
+	for ; ok && folder != "."; folder = path.Dir(folder) {
+		if _, found := layers[folder]; found {
+			return folder
+		}
+	}
+	return ""
 }
 
 func TestImportsPointDown(t *testing.T) {
 	layers := readLayers(t)
 	sources(t, "internal", func(name string, file *ast.File) {
-		own, _ := under("internal/", name)
-		from, listed := layers[own]
-		if !listed {
-			t.Errorf("%s: add %s to the table of layers in docs/architecture.md", name, own)
+		own := listed(layers, name)
+		from, found := layers[own]
+		if !found {
+			t.Errorf("%s: add its folder to the table of layers in docs/architecture.md", name)
 		}
 		for _, imported := range imports(file) {
-			other, ours := under(internal, imported)
+			other := listed(layers, imported)
 			to, known := layers[other]
-			if ours && known && other != own && (to.depth < from.depth || to == from && to.name == "processes") {
+			if known && other != own && (to.depth < from.depth || to == from && to.name == "processes") {
 				t.Errorf("%s (%s) imports %s (%s)", name, from.name, other, to.name)
 			}
 		}
@@ -117,8 +121,7 @@ func TestImportsPointDown(t *testing.T) {
 func TestPurePackagesTouchNothingOutside(t *testing.T) {
 	layers, checked := readLayers(t), 0
 	sources(t, ".", func(name string, file *ast.File) {
-		own, isInternal := under("internal/", name)
-		if !slices.Contains(purePublic, path.Dir(name)) && (!isInternal || !layers[own].pure()) {
+		if !slices.Contains(purePublic, path.Dir(name)) && !layers[listed(layers, name)].pure() {
 			return
 		}
 		checked++
