@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowise/cellgate"
@@ -213,7 +214,10 @@ func TestForceStartsANewSnapshot(t *testing.T) {
 	b.check(2, 1)
 }
 
-func TestLongLogGetsASnapshotAndLaterExpires(t *testing.T) {
+// The clock stands still, or on a slow machine the order would lapse during one round.
+func TestLongLogGetsASnapshotAndLaterExpires(t *testing.T) { synctest.Test(t, longLog) }
+
+func longLog(t *testing.T) {
 	b := newBench(t)
 	b.check(1, 0)
 	for i := range minLogBytes>>20 + 1 {
