@@ -64,7 +64,7 @@ The segments include the tunnel's own, which are two for each of ours. All rows 
 
 - **Unix socket or loopback TCP** (179aeaa, removed in 24fee36). A gateway took 1.9% of the core either way, and the host's router 6%. We had
   expected a tenth of the host. But the kernel's TCP path is warm from the callers' traffic, and what costs is waking a cold process.
-- **Longer windows** save a tenth to a quarter of the packets, and lose as much in waiting as they win in queueing. The shortest stay.
+- **Longer windows** save a tenth to a quarter of the packets, and lose as much in waiting as they win in queueing. The shortest stay, until a machine is [full](full-size.md#on-200-machines-11253c7).
 - **Fewer routers** carry more each, 10,000 a second at no more than 87% busy, because a full machine's rounds lengthen by themselves. They cost 10 to 20 ms.
 - **A router's share is by store, not by cell.** The fear was that a lost site would idle some routers. Dealing each site's stores out in
   turn removes it: every router loses the same part. By cell a store would have about 25 busy links instead of 5, some 4,000 packets a second more, which
