@@ -45,3 +45,19 @@ A fifth on 70 machines: 15 stores, 10 routers and 40 gateways' hosts. It passed 
 
 Probes left every 500 ms, so those outages are coarse. While one store's host lost 37% of its core, 34 cells were moved as `store_slow`,
 and as many moved back within a minute. No request failed, but the moves were wasted.
+
+## On 300 machines (d0acff4 and 4ce4a79)
+
+[The results](../docs/results.md#the-full-size-run) have both runs. The planner's bounds, the new admission target and 25 more stores came together, so we cannot say what each gave by itself.
+Against the 290 machines, steady refusals fell from 4,377 in 35 s to none in 300 s, and the freeze's outage from 16.7 s to under 1 s.
+
+The two runs differ by the pooling of blame by site, by 24 million more writes, and by where the first had left the cells. We did not separate these.
+The second had 29 stores over 90% busy at some time in its steady peak, and the first had 11. What they leave open:
+
+- **Moving cells off a slow store makes more work for its neighbours.** Its cells have no third copy while a site is away, so each takes a new standby and a snapshot, on stores that carry a quarter more.
+  That was the first run's 68 s of lag: four cells left `c-store-4` 17 s into the cut. In the second, the lag began within 2 s of the cut and outlasted the run.
+  The pace gives way to callers down to 1 MiB/s, so a full store may never get ahead. Reserving a share for a cell with one whole copy is the next thing to try.
+- **The sites' routers set the median.** Reads were 24 ms above the floor at a fifth and 45 ms here, with the same load on each gateways' host. A router there heard from 8 hosts, and here from 38.
+  It was 80% busy, of which its own process was 13. The [third level](routers.md#what-we-did-not-build) is meant for this.
+- **The planner never quite rests.** It made 26 and 56 moves in five steady minutes, since a host's speed changes with its neighbours' work. None failed a request.
+- **The checker's outage needs the fault's instant.** A power loss is made from outside, some seconds after its step begins, so its 0.4 s means nothing. Read the gap.
