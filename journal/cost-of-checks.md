@@ -58,6 +58,28 @@ is itself late. A cut is held until the cells have reopened, so a slow run also 
 | c6eda86 | 1,110, 149, 392 | 6.0, 0.8, 5.7 | 1.6, 1.2, 1.4 | 14,130, 2,345, 9,314 |
 | d0acff4 | 125, 271, 873 | 8.7, 17.6, 12.6 | 4.0, 1.2, 2.9 | 164,463, 451,689, 552,635 |
 
-All passed the check. Nearly all the failures are `overloaded`. The cause was not traced; the suspect is that admission takes a late process for a queue, and holds senders back for longer than the old limits did.
+All passed the check. Nearly all the failures are `overloaded`.
+
+**The cause is the stores' admission limit, and it is not fixed.** The case was run again with every node's metrics read each second. On four cores that had time to spare, neither commit failed a request
+(outage 0.54 s for 19b4a8d, 0.96 s for c6eda86). On three, the cores were never idle under the probes. Each row is one run, on a machine whose other load varied. Rates are over 2 s, for sites a to d,
+which are offered 24,000 requests/s, and 34,000 with the probes.
+
+| Three cores | Served by the stores under the probes, a second | Outage, s | Failed at surviving sites |
+|---|---|---|---|
+| c6eda86 | 17,000 to 28,000 | 6.3 | 36,747 |
+| 19b4a8d | 9,000 to 17,000 | 20.6 | 563,451 |
+| 19b4a8d again | 5,000 to 15,000, after 24,000 at the start | The run ended before its cut: the Go client's accounts could not be opened | |
+| 19b4a8d, changed so that no limit ever begins | 16,000 to 36,000 | 7.7 | 30,016 |
+
+- **The refusal is the gateway queue's.** `cellgate_gateway_shed_total` accounts for the 429s, at up to 17,000 a second. The gateways' size limits refused none, and the stores two a second at most.
+  The gateways mostly held under a second's worth of requests, which points to the 100 ms rule and not to timeouts.
+- **The queue stands because the stores grant too little.** Nearly every cell was throttled throughout, in both runs from before the cut. So the cut is not needed; it only adds load.
+- **Goodput falls well below what the cores can serve,** to between a quarter and two thirds. The stores and the gateways each went on using about 0.75 of a core.
+
+The likely loop, which was not measured: the limit assumes that sending less gives a store time back. Here the time goes to the gateways and the generator, for refusals, retries and new connections on the same cores.
+So the store is still late, takes that for a queue, and cuts again.
+
+Removing the limit is no fix, since [a full store needs it](admission.md). A fix must change the law, for instance by undoing cuts that lower what is served without shortening the wait, as it already does for a delay
+on the way in. That needs a case in the model in which senders and stores share a core. Until then, keep stores off the cores of gateways and callers.
 
 Two earlier runs of this case, which cut the leader's site, failed `money_conserved` and `transfer_once` with the signs of [a request that outlasts its caller](stale-requests.md). They came before that fix, and the three above after it.
