@@ -185,7 +185,15 @@ func TestReadErrorsCostNothing(t *testing.T) {
 			e = open(t, opts)
 		}
 		await(t, func() bool { e.States().Watch(); return e.tendLogs(1) })
-		flush(t, e, 1)
+		if v, err := e.States().View(1); err == nil {
+			must(t, v.Close())
+		} else if errors.Is(err, ErrUnreadable) {
+			// Work in the background may report a read that failed earlier only now.
+			await(t, func() bool { e.States().Watch(); return e.tendLogs(1) })
+			flush(t, e, 1)
+		} else {
+			t.Fatalf("from read %d: %v", n, err)
+		}
 		must(t, e.Close())
 
 		e = open(t, opts)
