@@ -61,3 +61,11 @@ The second had 29 stores over 90% busy at some time in its steady peak, and the 
   It was 80% busy, of which its own process was 13. The [third level](routers.md#what-we-did-not-build) is meant for this.
 - **The planner never quite rests.** It made 26 and 56 moves in five steady minutes, since a host's speed changes with its neighbours' work. None failed a request.
 - **The checker's outage needs the fault's instant.** A power loss is made from outside, some seconds after its step begins, so its 0.4 s means nothing. Read the gap.
+
+## What would limit 500,000 on 1,000 machines
+
+We offered the same 300 machines 300,000 requests/s, and they served 282,000. Nearly doubling the requests moved the median store from 63 to 64% busy, and a site's router from 80 to 84%.
+Only gateways' hosts followed the rate, from 62 to 84%. So stores and routers pay for links, and not for requests.
+
+At 790 a host, 500,000 needs 630 gateways' hosts, and each site's router would hear from 126 instead of 38. It is near its limit at 38, so that needs the third level first. After that come
+the slowest hosts among the stores: a cell's mean would be 1,950 a second, and a throttled store cannot shed less than a cell. That is inference, and was not run.
