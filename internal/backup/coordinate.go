@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 const (
@@ -81,7 +82,7 @@ func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error)) {
 	defer wg.Wait()
 	wg.Go(func() { c.writeManifests(ctx) })
 	wg.Go(func() { c.expire(ctx) })
-	for pause(ctx, lookEvery) {
+	for clock.Sleep(ctx, lookEvery) {
 		if cluster, err := look(); err == nil {
 			c.tick(cluster)
 		}
@@ -202,7 +203,7 @@ func (c *Coordinator) writeManifests(ctx context.Context) {
 		p.failures[0] = failure{text, time.Now()}
 		c.mu.Unlock()
 		if text != "" {
-			pause(ctx, cutEvery)
+			clock.Sleep(ctx, cutEvery)
 		}
 	}
 }
@@ -242,7 +243,7 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress) error {
 }
 
 func (c *Coordinator) expire(ctx context.Context) {
-	for last := time.Now(); pause(ctx, minExpireEvery); {
+	for last := time.Now(); clock.Sleep(ctx, minExpireEvery); {
 		p, cluster := c.current()
 		if p == nil || !cluster.Leading || time.Since(last) < min(cluster.Retain/10, maxExpireEvery) {
 			continue

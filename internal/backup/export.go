@@ -19,6 +19,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 const (
@@ -81,7 +82,7 @@ func (e *Export) Follow(ctx context.Context, path string) error {
 		if err == nil && m != nil {
 			err = e.saveCursor(path, c)
 		}
-		if !pause(ctx, followEvery) {
+		if !clock.Sleep(ctx, followEvery) {
 			return nil
 		}
 	}

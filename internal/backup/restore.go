@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -90,7 +91,7 @@ func (r *Restore) awaitStatus(ctx context.Context) error {
 		if err != nil || !s.Restoring() {
 			return err
 		}
-		if !pause(ctx, stepPause) {
+		if !clock.Sleep(ctx, stepPause) {
 			return ctx.Err()
 		}
 	}
@@ -264,7 +265,7 @@ func (r *Restore) step(ctx context.Context, step *msg.Restore) error {
 		if err == nil || admin.HasCode(err, admin.CodeUnauthorized) {
 			return err
 		}
-		if time.Since(began) > stepPatience || !pause(ctx, stepPause) {
+		if time.Since(began) > stepPatience || !clock.Sleep(ctx, stepPause) {
 			return fmt.Errorf("cell %d: %w", step.Cell, err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -34,7 +35,7 @@ func (u *Uploader) uploadSnapshots(ctx context.Context, j *job) {
 		}
 		u.noteSnapshot(j, err)
 		if err != nil {
-			pause(ctx, assignedFor)
+			clock.Sleep(ctx, assignedFor)
 			return
 		}
 	}
@@ -129,7 +130,7 @@ func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) error
 		if step < stepBytes {
 			return true
 		}
-		if !pause(ctx, min(rest*time.Since(began), maxRest)) || !u.wanted(j, &c) {
+		if !clock.Sleep(ctx, min(rest*time.Since(began), maxRest)) || !u.wanted(j, &c) {
 			err = errOvertaken
 		} else if len(part) >= partBytes {
 			err = putPart()

@@ -20,6 +20,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -163,15 +164,6 @@ func wake(c chan struct{}) {
 	}
 }
 
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}
-
 // Run uploads until ctx ends.
 func (u *Uploader) Run(ctx context.Context) {
 	var wg sync.WaitGroup
@@ -200,7 +192,7 @@ func (u *Uploader) current() *job {
 }
 
 func (u *Uploader) uploadLog(ctx context.Context, j *job) {
-	if pause(ctx, markTime) {
+	if clock.Sleep(ctx, markTime) {
 		u.uploadBundles(ctx, j)
 	}
 }

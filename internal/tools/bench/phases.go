@@ -9,9 +9,9 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/check"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
-	"github.com/ferrowise/cellgate/internal/tools/load"
 	"github.com/ferrowise/cellgate/internal/tools/load/follow"
 	"github.com/ferrowise/cellgate/internal/tools/scenario"
 )
@@ -90,7 +90,7 @@ func (r run) cut(ctx context.Context, i int) error {
 	if err != nil {
 		return err
 	}
-	load.Sleep(ctx, clientLead)
+	clock.Sleep(ctx, clientLead)
 	r.Say("%s at %.1f s", name, r.Elapsed().Seconds())
 	callers.Fault()
 	inForce, err := r.Cut(name, cut.Site)

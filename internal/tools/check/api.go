@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/history"
 	"github.com/ferrowise/cellgate/internal/tools/load"
 	"github.com/ferrowise/cellgate/internal/tools/load/caller"
@@ -99,7 +100,7 @@ func (a *api) Settle(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	load.Sleep(ctx, transferTime)
+	clock.Sleep(ctx, transferTime)
 	return ctx.Err()
 }
 
@@ -127,7 +128,7 @@ func (a *api) Page(ctx context.Context, run history.Run, account history.Account
 			return nil, err
 		}
 		nearest.Store(nil)
-		load.Sleep(ctx, rand.N(backoff))
+		clock.Sleep(ctx, rand.N(backoff))
 	}
 	return nil, ctx.Err()
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/check"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/load"
@@ -132,7 +133,7 @@ func (r *run) say(format string, args ...any) {
 }
 
 func (r *run) sleep(d time.Duration) {
-	load.Sleep(r.ctx, d)
+	clock.Sleep(r.ctx, d)
 	r.must(r.ctx.Err())
 }
 

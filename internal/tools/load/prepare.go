@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/history"
 	"github.com/ferrowise/cellgate/internal/tools/load/caller"
 )
@@ -69,7 +70,7 @@ func (r *Run) insist(ctx context.Context, call func(*caller.Conn) (*caller.Respo
 				return "", err
 			}
 		}
-		if try == prepareTries || !Sleep(ctx, time.Duration(try)*firstBackoff) {
+		if try == prepareTries || !clock.Sleep(ctx, time.Duration(try)*firstBackoff) {
 			return "", err
 		}
 	}

@@ -1,13 +1,13 @@
 package load
 
 import (
-	"context"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/history"
 	"github.com/ferrowise/cellgate/internal/tools/load/caller"
 )
@@ -74,21 +74,11 @@ func (r *Run) watch(g *gateway, every time.Duration) {
 	ctx := r.stopping
 	conn := g.Conn(time.Second)
 	defer conn.Close()
-	for Sleep(ctx, every/2+rand.N(every)) {
+	for clock.Sleep(ctx, every/2+rand.N(every)) {
 		response, err := conn.Ready(ctx)
 		g.unready.Store(err != nil || response.Status != http.StatusOK)
 		if g.unready.Load() && r.opts.Balanced {
 			g.breaks.Add(1)
 		}
-	}
-}
-
-// Sleep reports whether d passed before ctx ended.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

@@ -23,7 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/tools/load"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 const (
@@ -80,7 +80,7 @@ func (h *Host) serve(ctx context.Context) error {
 		view("/"+phase+"/{start}", func(r *http.Request, n func(string) int) ([]byte, error) {
 			for began := time.Now(); ; {
 				body, err := os.ReadFile(h.result(fmt.Sprint(phase, "-", n("start"), ".json")))
-				if err == nil || time.Since(began) > holdFor || !load.Sleep(r.Context(), time.Second/4) {
+				if err == nil || time.Since(began) > holdFor || !clock.Sleep(r.Context(), time.Second/4) {
 					return body, err
 				}
 			}
@@ -149,7 +149,7 @@ func fetch(ctx context.Context, host, path string) ([]byte, error) {
 		return io.ReadAll(body)
 	}
 	for {
-		if body, err := try(); err == nil || !load.Sleep(ctx, time.Second) {
+		if body, err := try(); err == nil || !clock.Sleep(ctx, time.Second) {
 			return body, err
 		}
 	}
@@ -218,7 +218,7 @@ func (h *Host) readClock(ctx context.Context) (reading, error) {
 		if len(readings) > 0 && (err == nil && r.doubt <= sure || time.Since(began) > enough) {
 			return slices.MinFunc(readings, func(a, b reading) int { return int(a.doubt - b.doubt) }), nil
 		}
-		if time.Since(began) > patience || !load.Sleep(ctx, rand.N(min(millis(200*(len(readings)+1)), 2*time.Second))) {
+		if time.Since(began) > patience || !clock.Sleep(ctx, rand.N(min(millis(200*(len(readings)+1)), 2*time.Second))) {
 			return r, fmt.Errorf("read the clock of %s: %w", h.Loaders[0], errors.Join(err, ctx.Err()))
 		}
 	}

@@ -17,8 +17,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
-	"github.com/ferrowise/cellgate/internal/tools/load"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
@@ -208,7 +208,7 @@ func (h *Host) Ready(ctx context.Context) error {
 			}
 			err = errors.New(state)
 		}
-		if time.Since(began) > readyPatience || !load.Sleep(ctx, time.Second) {
+		if time.Since(began) > readyPatience || !clock.Sleep(ctx, time.Second) {
 			return fmt.Errorf("not ready: %w", err)
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/sys/threads"
 	"github.com/ferrowise/cellgate/internal/tools/check"
 	"github.com/ferrowise/cellgate/internal/tools/load"
@@ -260,7 +261,7 @@ func (h *Host) Judge(ctx context.Context) error {
 	began, reading := time.Now(), new(check.Reading)
 	var ended atomic.Int64
 	go func() {
-		for load.Sleep(ctx, progressEvery) {
+		for clock.Sleep(ctx, progressEvery) {
 			h.say("%d of %d parts are in; here, read %d of %d ledgers in the cells begun", ended.Load(), len(h.Loaders), reading.Done.Load(), reading.Known.Load())
 		}
 	}()
@@ -274,7 +275,7 @@ func (h *Host) Judge(ctx context.Context) error {
 		parts, err = gather(ctx, h.Loaders, limit, func(ctx context.Context, host string) (*check.Summary, error) {
 			for {
 				part, err := fetchPublished[*check.Summary](ctx, h, host, phaseCheck)
-				if errors.Is(err, errFailed) && time.Since(began) < commandSpread && load.Sleep(ctx, time.Second) {
+				if errors.Is(err, errFailed) && time.Since(began) < commandSpread && clock.Sleep(ctx, time.Second) {
 					continue
 				}
 				ended.Add(1)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/check"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/load"
@@ -169,7 +170,7 @@ func (r *Run) Await(ctx context.Context, until, every time.Duration, condition f
 		if err == nil && len(status.Cells) == cell.Count && condition(status) {
 			return true
 		}
-		if r.Elapsed() >= until || !load.Sleep(ctx, every) {
+		if r.Elapsed() >= until || !clock.Sleep(ctx, every) {
 			return false
 		}
 	}

@@ -14,8 +14,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
-	"github.com/ferrowise/cellgate/internal/tools/load"
 )
 
 // figures are numbers by name.
@@ -117,11 +117,11 @@ func ProcessStat(pid int) (procfs.ProcStat, error) {
 }
 
 // watch samples a machine and its nodes until ctx ends.
-func watch(ctx context.Context, clock stopwatch, every time.Duration, machine lab.Machine, nodes []Node, keep func(sample)) {
+func watch(ctx context.Context, timer stopwatch, every time.Duration, machine lab.Machine, nodes []Node, keep func(sample)) {
 	// A disk with no device is made from another, which counts the same bytes.
 	disks, _ := filepath.Glob("/sys/block/*/device")
-	for more := true; more; more = load.Sleep(ctx, every) {
-		row := sample{At: clock.Elapsed().Round(time.Millisecond).Seconds(), Host: counters(disks), Nodes: map[string]nodeSample{}}
+	for more := true; more; more = clock.Sleep(ctx, every) {
+		row := sample{At: timer.Elapsed().Round(time.Millisecond).Seconds(), Host: counters(disks), Nodes: map[string]nodeSample{}}
 		own := make([]nodeSample, len(nodes))
 		var scrapes []func() error
 		for i, n := range nodes {

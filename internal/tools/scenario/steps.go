@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
-	"github.com/ferrowise/cellgate/internal/tools/load"
 )
 
 // stopwatch counts from a run's start.
@@ -36,7 +36,7 @@ func (w stopwatch) Elapsed() time.Duration {
 
 // SleepUntil returns at a time of the run, or with why ctx ended.
 func (w stopwatch) SleepUntil(ctx context.Context, at time.Duration) error {
-	load.Sleep(ctx, at-w.Elapsed())
+	clock.Sleep(ctx, at-w.Elapsed())
 	return context.Cause(ctx)
 }
 
@@ -139,9 +139,9 @@ func (s *stage) keepDown(ctx context.Context, step Step, n Node, why string) err
 func (s *stage) starve(ctx context.Context, step Step, n Node) (err error) {
 	const slice = 2 * time.Millisecond
 	s.note("starved %s", n.Name)
-	for err == nil && s.Elapsed() < seconds(step.Until) && load.Sleep(ctx, slice) {
+	for err == nil && s.Elapsed() < seconds(step.Until) && clock.Sleep(ctx, slice) {
 		err = s.machine.Signal(n.Name, syscall.SIGSTOP)
-		load.Sleep(ctx, min(time.Duration(float64(slice)/step.Share)-slice, seconds(step.Until)-s.Elapsed()))
+		clock.Sleep(ctx, min(time.Duration(float64(slice)/step.Share)-slice, seconds(step.Until)-s.Elapsed()))
 		err = errors.Join(err, s.machine.Signal(n.Name, syscall.SIGCONT))
 	}
 	return err

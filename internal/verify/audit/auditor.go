@@ -249,7 +249,7 @@ func (a *audit) work(ctx context.Context) {
 
 func (a *audit) mark(ctx context.Context) bool {
 	at, ok := await(ctx, a.markAt)
-	if !ok || !pause(ctx, at-clock.Now()) {
+	if !ok || !clock.Sleep(ctx, at-clock.Now()) {
 		return false
 	}
 	all, err := a.copies.Marks(ctx)
@@ -275,7 +275,7 @@ type roller struct {
 // rollAll comes back to the copies that are behind. Were it to wait for one, a move
 // could take the others away meanwhile.
 func (r *roller) rollAll(subjects []subject, targets []Target) {
-	for again := true; again; again = again && pause(r.ctx, applyPoll) {
+	for again := true; again; again = again && clock.Sleep(r.ctx, applyPoll) {
 		again = false
 		for i := range subjects {
 			s := &subjects[i]

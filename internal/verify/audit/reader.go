@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -74,19 +75,10 @@ type pacer struct {
 // rest sleeps if a rest is due, and reports whether the run goes on.
 func (p *pacer) rest() bool {
 	if worked := time.Since(p.since); worked >= burst {
-		pause(p.ctx, time.Duration(float64(min(worked, maxBurst))*(1/p.share-1)))
+		clock.Sleep(p.ctx, time.Duration(float64(min(worked, maxBurst))*(1/p.share-1)))
 		p.since = time.Now()
 	}
 	return p.ctx.Err() == nil
-}
-
-// pause sleeps, and reports whether ctx outlasted that.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }
 
 // paced is a reader whose scans rest.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/load"
 )
 
@@ -57,7 +58,7 @@ func Start(ctx context.Context, target load.Target) (*Callers, error) {
 	var calling context.Context
 	calling, c.stop = context.WithCancel(ctx)
 	c.calls.Go(func() {
-		for i := 0; load.Sleep(calling, callGap); i++ {
+		for i := 0; clock.Sleep(calling, callGap); i++ {
 			c.calls.Go(func() { c.deposit(ctx, accounts[i%cell.Count]) })
 		}
 	})
