@@ -102,6 +102,9 @@ type Second struct {
 	Codes Codes `json:"codes,omitempty"`
 	// ProbesLate is the most by which a surviving site's probe left late.
 	ProbesLate time.Duration `json:"probes_late_ns,omitempty"`
+	// LongestWrite is the longest that a surviving site's attempt at a write was with the cluster,
+	// of those sent in this second, and whatever its answer.
+	LongestWrite time.Duration `json:"longest_write_ns,omitempty"`
 }
 
 func (s *Second) add(o Second) {
@@ -110,11 +113,13 @@ func (s *Second) add(o Second) {
 	for name, n := range o.Codes {
 		s.Codes.count(name, n)
 	}
-	s.ProbesLate = max(s.ProbesLate, o.ProbesLate)
+	s.ProbesLate, s.LongestWrite = max(s.ProbesLate, o.ProbesLate), max(s.LongestWrite, o.LongestWrite)
 }
 
+func secondOf(at time.Duration) int { return int(min(max(at, 0), maxSeries) / time.Second) }
+
 func (s *Summary) second(at time.Duration) *Second {
-	i := int(min(max(at, 0), maxSeries) / time.Second)
+	i := secondOf(at)
 	for len(s.Series) <= i {
 		s.Series = append(s.Series, Second{})
 	}
@@ -125,6 +130,10 @@ func (c *cellCheck) measure(attempts []*history.Attempt) {
 	s := c.summary
 	steadyEnd := s.Scenario.steadyEnd(math.MaxInt64)
 	for _, a := range attempts {
+		if c.survivorsWrite(a) {
+			sent := s.second(a.Sent)
+			sent.LongestWrite = max(sent.LongestWrite, a.Received-a.Sent)
+		}
 		second, counts := s.second(a.Received), c.count(a)
 		second.Counts.add(counts)
 		if counts.FailedAtSurvivors > 0 {
@@ -149,6 +158,11 @@ func (c *cellCheck) measure(attempts []*history.Attempt) {
 			}
 		}
 	}
+}
+
+// survivorsWrite reports whether an attempt is a write that left a site which was not lost.
+func (c *cellCheck) survivorsWrite(a *history.Attempt) bool {
+	return a.Op.Writes() && a.Code != history.Dropped && !c.summary.Scenario.lost(c.Sites[a.From], a.Sent, a.Received)
 }
 
 func (c *cellCheck) count(a *history.Attempt) Counts {

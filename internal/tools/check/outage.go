@@ -17,6 +17,8 @@ type CellSummary struct {
 	// Gap is the longest time in which no probe from any site was acknowledged.
 	// It measures a fault whose instant is not known.
 	Gap Gap `json:"gap"`
+	// ProbeMillis has the longest wait of a surviving site's probe, by the second in which it was sent.
+	ProbeMillis []int64 `json:"probe_ms,omitempty"`
 }
 
 // CellOutage is one fault's effect on one cell.
@@ -58,7 +60,7 @@ func (c *cellCheck) outages(bySent []*history.Attempt) CellSummary {
 			probes, bySite[c.Sites[a.From]] = append(probes, a), append(bySite[c.Sites[a.From]], a)
 		}
 	}
-	s := CellSummary{Cell: c.ID, Gap: c.longestGap(probes)}
+	s := CellSummary{Cell: c.ID, Gap: c.longestGap(probes), ProbeMillis: c.longestWaits(probes)}
 	for _, f := range c.summary.Scenario.Faults {
 		o := CellOutage{Sites: map[string]Wait{}}
 		for _, a := range bySent {
@@ -82,6 +84,16 @@ func (c *cellCheck) outages(bySent []*history.Attempt) CellSummary {
 		s.Faults = append(s.Faults, o)
 	}
 	return s
+}
+
+func (c *cellCheck) longestWaits(probes []*history.Attempt) (millis []int64) {
+	for _, p := range probes {
+		if i := secondOf(p.Sent); c.survivorsWrite(p) {
+			millis = append(millis, make([]int64, max(0, i+1-len(millis)))...)
+			millis[i] = max(millis[i], (p.Received - p.Sent).Milliseconds())
+		}
+	}
+	return millis
 }
 
 // lostDuring reports whether a site was lost to f, or to a fault that overlaps it.

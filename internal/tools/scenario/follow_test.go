@@ -30,7 +30,8 @@ func TestPlanOnALab(t *testing.T) {
 	if !report.Passed() || report.Outages[0].Longest == 0 || report.Outages[0].Fault.InForce == 0 {
 		t.Errorf("%s, with the outages %+v", report.Verdict(), report.Outages)
 	}
-	for _, want := range []string{`starved gateway-a1 at 0\.`, `cut c at 0\.`, `killed gateway-c1 at 1\.`, `moves: .*site_dead \d+`, `cells' longest wait`} {
+	for _, want := range []string{`starved gateway-a1 at 0\.`, `cut c at 0\.`, `killed gateway-c1 at 1\.`, `moves: .*site_dead \d+`, `cells' longest wait`,
+		`longest write [0-9.]+ s`, `short of three copies to`} {
 		if !regexp.MustCompile(want).MatchString(steps) {
 			t.Errorf("the report lacks %s", want)
 		}

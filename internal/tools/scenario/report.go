@@ -22,7 +22,8 @@ const (
 	legend = `Times are s from the step's start. x/y is median/most, over hosts or over seconds. A role's columns:
   hosts' % busy, steal, kernel, iowait | MB/s read, written | TCP segments/s in, out, resent | a process's CPU %, most MiB
 busiest: a store (b3 is b-store-3), its host's % busy, steal, its CPU %, replies/s, of them shed, and segments/s both ways
-cell: its gap; home+standby (host % busy) at its start > end; its probes that failed in the step; the most that one left late`
+cell: its gap; home+standby (host % busy) at its start > end; its probes that failed in the step; the most that one left late
+longest write: any attempt from a surviving site. A planned move's is its cell's longest probe, sent in the second around it`
 )
 
 // report has what was seen of a plan's run, and writes each step's figures. It checks nothing.
@@ -92,6 +93,7 @@ func (r *report) window(name string, begin, end int) {
 	}
 	r.stores(p)
 	r.control(p)
+	r.waits(p)
 	r.faults(p)
 }
 
@@ -197,6 +199,11 @@ func inMillis(metric string) func(sighting) float64 {
 	return func(s sighting) float64 { return 1000 * s.Metrics[metric] }
 }
 
+// shortOfCopies reports whether some cell lacks a whole standby or a ready spare, other than in a planned move.
+func shortOfCopies(leader figures) bool {
+	return leader[`finding{code="cells_unprotected",level="risk"}`] > 0
+}
+
 func (r *report) control(p period) {
 	stores := where(r.sightings(cell.RoleStore, p), func(s sighting) bool { return len(s.Metrics) > 0 })
 	leaders := where(r.sightings(cell.RoleController, p), func(s sighting) bool { return s.Metrics["leading"] != 0 })
@@ -216,7 +223,7 @@ func (r *report) control(p period) {
 		spread(stores, 0, func(s sighting) float64 { return 100 * (1 - cmp.Or(s.Metrics["admitted_ratio"], 1)) }),
 		spread(stores, 0, inMillis("arrival_delay_seconds")),
 		lasted("unsettled", func(m figures) bool { return m["cells_unsettled"] > 0 }),
-		lasted("unprotected", func(m figures) bool { return m["cells_unprotected"] > 0 }),
+		cmp.Or(lasted("short of three copies", shortOfCopies), "; three copies throughout"),
 		lasted("gateways behind", func(m figures) bool { return m["gateways_current"] < 0.99*m["gateways"] }))
 
 	moves := where(r.events, func(e admin.Event) bool { return e.Cell != nil && e.State != 0 && p.has(r.at(e)) })
