@@ -22,6 +22,8 @@ type SnapshotQuery struct {
 	// zero. The snapshot may then be only the difference from there.
 	Base      cell.Position
 	BaseStamp uint64
+	// Urgent says that the cell has only one whole copy in its pair until this ends.
+	Urgent bool
 }
 
 // SnapshotStatus says what a SnapshotPart holds.
@@ -63,6 +65,7 @@ func (m *SnapshotQuery) code(c *codec.Coder) {
 	codec.Bool(c, &m.Done)
 	codec.Uint(c, &m.Base)
 	codec.Uint(c, &m.BaseStamp)
+	codec.Bool(c, &m.Urgent)
 }
 
 func (m *SnapshotPart) code(c *codec.Coder) {

@@ -154,7 +154,7 @@ func (f *fetch) ask() {
 	f.update(func() {
 		f.resting = f.silent >= silentTicks
 		f.queued = !f.hasTurnLocked()
-		queued, query.Least, query.Small = f.queued, f.least, !f.large
+		queued, query.Least, query.Small, query.Urgent = f.queued, f.least, !f.large, f.urgent
 	})
 	end := min(f.next+window, max(f.chunks, 1))
 	if f.silent >= silentTicks {
@@ -231,8 +231,10 @@ func (f *fetch) take(p *msg.SnapshotPart, to *state.Snapshot) error {
 	f.early[p.Chunk] = p.Data
 	f.received += len(p.Data)
 	f.credit(len(p.Data))
+	var urgent bool
+	f.update(func() { urgent = f.urgent })
 	// A chunk is paid for when it comes, so that asking a slow source again costs nothing.
-	if s := f.service; s.pace.wait(s.ctx, s.pace.pull, len(p.Data)) != nil {
+	if s := f.service; s.pace.wait(s.ctx, s.pace.pull, len(p.Data), urgent) != nil {
 		return s.ctx.Err()
 	}
 	return f.unpack(func() error {

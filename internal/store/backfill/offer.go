@@ -129,7 +129,7 @@ func (o *offer) answer(q query) error {
 		if q.Chunk <= last.chunk && q.at.Before(last.at.Add(crossingTime)) {
 			return nil
 		}
-		if err := o.read(q.Chunk, part); err != nil {
+		if err := o.read(q.Chunk, q.Urgent, part); err != nil {
 			return err
 		}
 		last.chunk, last.at = q.Chunk, time.Now()
@@ -153,7 +153,7 @@ func (o *offer) take(base state.Point) (err error) {
 	return err
 }
 
-func (o *offer) read(chunk uint64, part *msg.SnapshotPart) error {
+func (o *offer) read(chunk uint64, urgent bool, part *msg.SnapshotPart) error {
 	size := uint64(o.export.Size())
 	part.Snapshot, part.Chunk, part.Chunks = o.name, chunk, (size+chunkBytes-1)/chunkBytes
 	if chunk >= part.Chunks {
@@ -162,7 +162,7 @@ func (o *offer) read(chunk uint64, part *msg.SnapshotPart) error {
 	offset := chunk * chunkBytes
 	part.Data = make([]byte, min(chunkBytes, size-offset))
 	s := o.service
-	if err := s.pace.wait(s.ctx, s.pace.push, len(part.Data)); err != nil {
+	if err := s.pace.wait(s.ctx, s.pace.push, len(part.Data), urgent); err != nil {
 		return err
 	}
 	if _, err := o.export.ReadAt(part.Data, int64(offset)); err != nil {

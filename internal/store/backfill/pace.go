@@ -14,6 +14,9 @@ const (
 	// copy end under any load, and takes a few hundredths of a slow core.
 	minBytesPerSecond     = 1 << 20
 	ceilingBytesPerSecond = 48 << 20
+	// reservedBytesPerSecond is kept for urgent copies, however busy the store: until one
+	// ends, the loss of a single disk would close its cell.
+	reservedBytesPerSecond = 4 << 20
 	// A sync that has waited for busyStall slows copying too, but only to easyBytesPerSecond.
 	busyStall          = 20 * time.Millisecond
 	easyBytesPerSecond = 4 << 20
@@ -33,7 +36,7 @@ const (
 // pace keeps copying to what a store has to spare. That cannot be read from its
 // use of the CPU, which is high at any load, so the pace feels for a queue.
 type pace struct {
-	pull, push *rate.Limiter
+	pull, push lane
 	// busy says that work has waited since the last adjustment.
 	busy atomic.Bool
 	// stall is how long the log's oldest sync has waited.
@@ -43,14 +46,23 @@ type pace struct {
 	adjustedAt time.Time
 }
 
-func newPace(stall func() time.Duration) *pace {
-	return &pace{stall: stall, pull: rate.NewLimiter(minBytesPerSecond, smallBytes), push: rate.NewLimiter(minBytesPerSecond, smallBytes)}
+// lane limits one direction. Urgent copies use reserved while that is the faster.
+type lane struct{ shared, reserved *rate.Limiter }
+
+func newLane() lane {
+	return lane{rate.NewLimiter(minBytesPerSecond, smallBytes), rate.NewLimiter(reservedBytesPerSecond, smallBytes)}
 }
 
-// wait returns when so many bytes may pass one of the limiters.
-func (p *pace) wait(ctx context.Context, way *rate.Limiter, bytes int) error {
-	p.adjust()
-	return way.WaitN(ctx, bytes)
+func newPace(stall func() time.Duration) *pace {
+	return &pace{stall: stall, pull: newLane(), push: newLane()}
+}
+
+// wait returns when so many bytes may pass in one direction.
+func (p *pace) wait(ctx context.Context, way lane, bytes int, urgent bool) error {
+	if limit := p.adjust(); urgent && limit < reservedBytesPerSecond {
+		return way.reserved.WaitN(ctx, bytes)
+	}
+	return way.shared.WaitN(ctx, bytes)
 }
 
 // rest follows work that is not counted in bytes. That then has a quarter of the time at
@@ -66,7 +78,7 @@ func (p *pace) rest(ctx context.Context, worked time.Duration) {
 func (p *pace) adjust() rate.Limit {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	passed, limit := time.Since(p.adjustedAt), p.pull.Limit()
+	passed, limit := time.Since(p.adjustedAt), p.pull.shared.Limit()
 	if passed < paceInterval {
 		return limit
 	}
@@ -82,7 +94,7 @@ func (p *pace) adjust() rate.Limit {
 	default:
 		limit = min(limit+max(limit/paceGrowth, paceStep), ceilingBytesPerSecond)
 	}
-	p.pull.SetLimit(limit)
-	p.push.SetLimit(limit)
+	p.pull.shared.SetLimit(limit)
+	p.push.shared.SetLimit(limit)
 	return limit
 }

@@ -71,7 +71,7 @@ func TestBusySourceSpendsItsPaceOnNewChunks(t *testing.T) {
 	})
 }
 
-func TestUrgentCopyHasABusyStoresWholePace(t *testing.T) {
+func TestSparesDoNotSlowAnUrgentCopy(t *testing.T) {
 	withPair(t, func(p *pair) {
 		cells := []cell.ID{1, 2, 3, 0}
 		for _, id := range cells {
@@ -80,16 +80,32 @@ func TestUrgentCopyHasABusyStoresWholePace(t *testing.T) {
 		defer p.keepBusy(source)()
 		p.want(time.Second, 1, 2, 3)
 		// The others each have a window under way.
-		alone := time.Duration(4*largeKeys*1024+3*smallBytes) * time.Second / minBytesPerSecond
+		alone := time.Duration(4*largeKeys*1024+3*smallBytes) * time.Second / reservedBytesPerSecond
 		if arrived := p.want(alone*5/4, cells...); !slices.Contains(arrived, 0) {
 			p.Errorf("only %v arrived", arrived)
 		}
 	})
 }
 
+func TestUrgentCopyKeepsItsShareOfABusyStore(t *testing.T) {
+	for name, node := range map[string]cell.NodeID{"source": source, "target": target} {
+		t.Run(name, func(t *testing.T) {
+			withPair(t, func(p *pair) {
+				p.fill(0, 10*largeKeys, 5)
+				defer p.keepBusy(node)()
+				p.want(time.Second, 0)
+				if got := p.rateOf(4*time.Second, 0); got < 0.8*reservedBytesPerSecond || got > 1.2*reservedBytesPerSecond {
+					p.Errorf("sent %.0f bytes a second", got)
+				}
+			})
+		})
+	}
+}
+
 func TestOvertakenFetchKeepsItsSnapshot(t *testing.T) {
 	withPair(t, func(p *pair) {
-		// At the minimum, the urgent cell takes longer than a source waits for a query.
+		// On a busy store with no reserve, the urgent cell takes longer than a source waits for a query.
+		p.stores[target].service.pace.pull.reserved.SetLimit(minBytesPerSecond)
 		p.fill(0, int(offerIdle/time.Second+10)*minBytesPerSecond/1024, 5)
 		p.fill(1, 4*largeKeys, 5)
 		defer p.keepBusy(target)()
