@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/detect"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -30,9 +29,6 @@ const (
 	// slowAfter is how long a store must be strained and lag. It outlasts what a
 	// pause leaves behind. Other time counts against it, at half the rate.
 	slowAfter = 1500 * time.Millisecond
-	// copyAfter is how much longer a store must ail before a cell is copied to relieve it. That
-	// loads two other stores for many seconds, and losing its other cells is often enough.
-	copyAfter = 10 * time.Second
 	// warmUp is the time after a home opens in which it may be loading accounts.
 	warmUp = 2 * time.Second
 	// No store is found slow while over one in troubledShare is in trouble, or
@@ -191,17 +187,4 @@ func (f *field) lags(s *store) bool {
 		share = fullLagShare
 	}
 	return float64(own.Work) < share*work || float64(own.CPU) < share*cpu && float64(own.Work) < busyFactor*work
-}
-
-// relieves reports whether a plan is worth starting for the sake of a slow store.
-func (d *round) relieves(r cell.Record, slow *store, plan cell.Plan) bool {
-	home, standby := d.store(plan.Home.Store), d.store(plan.Standby.Store)
-	return !burdens(r, home, standby) && (standby.hasCopy(r.Cell) || slow.ailingFor >= copyAfter)
-}
-
-// burdens reports whether a next pair would give more to do to a store that is
-// slow or strained. A home that becomes the standby has less.
-func burdens(r cell.Record, home, standby *store) bool {
-	weak := func(s *store) bool { return s.ID != r.Home.Store && (s.slow || s.strained) }
-	return weak(home) || standby.ID != r.Standby.Store && weak(standby)
 }

@@ -52,6 +52,17 @@ func (d *round) chore(r cell.Record) (chore, obstacle) {
 	return c, d.step(&c, to)
 }
 
+// backToSpare makes an open cell's spare its standby, if the spare is whole and current again while
+// the standby still waits for its snapshot. The pair is then whole at once, and the copy can take its time.
+func (d *round) backToSpare(r cell.Record) chore {
+	c, home := chore{record: r, why: reason{cause: CauseFailback}}, d.store(r.Home.Store)
+	report, reported := d.freshFrom(r, r.Standby)
+	if h := d.homeReport(r); reported && !report.Complete && h != nil && !h.Disputed && d.welcome(home) && d.hold(r) == nil {
+		d.switchTo(&c, home, d.store(r.Spare))
+	}
+	return c
+}
+
 // handOver takes a store that is about to stop out of the pair. Any spare that will stay is better.
 func (d *round) handOver(r cell.Record, home, standby *store) (chore, obstacle) {
 	out, stay := home, standby

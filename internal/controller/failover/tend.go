@@ -31,7 +31,7 @@ func (c *chore) urgency() int {
 	switch {
 	case c.why.cause == CauseLeaving:
 		return 3
-	case c.why.cause == CauseSpareLost && c.record.Spare == 0:
+	case c.record.State == cell.Open, c.why.cause == CauseSpareLost && c.record.Spare == 0:
 		return 2
 	case c.why.cause == CauseSpareLost:
 		return 1
@@ -85,9 +85,14 @@ func (d *round) tend() {
 			if !r.Stuck {
 				u.addSwitch(r.Plan.Home.Store, r.Plan.Standby.Store)
 			}
+		case r.State == cell.Open && d.free(r):
+			d.tendOpen(*r)
+			if c := d.backToSpare(*r); !c.empty() && d.free(r) {
+				chores = append(chores, c)
+			}
 		case r.State == cell.Open:
-			if d.free(r) {
-				d.tendOpen(*r)
+			if w.proposedPair != (Placement{}) {
+				u.addSwitch(w.proposedPair.Home, w.proposedPair.Standby)
 			}
 		case !d.free(r) && w.proposedSpare == 0:
 			u.addSwitch(w.proposedPair.Home, w.proposedPair.Standby)
