@@ -32,6 +32,9 @@ func Identify(info vfs.FileInfo, err error) (ID, error) {
 // CheckPlace returns ErrDisplaced if path leads to nothing, or not to want. Writes
 // and syncs go on succeeding in a file that has lost its name, and no restart finds them.
 func CheckPlace(in vfs.FS, path string, want ID) error {
+	if want != (ID{}) && vfs.Root(in) == vfs.Default && identifyOnDisk(path) == want {
+		return nil
+	}
 	got, err := Identify(in.Stat(path))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || err == nil && got != want {
 		return fmt.Errorf("%s: %w", path, ErrDisplaced)

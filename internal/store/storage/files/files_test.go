@@ -1,19 +1,63 @@
 package files
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// BenchmarkCheckPlace is what each sync of the log pays to know that it counts.
-func BenchmarkCheckPlace(b *testing.B) {
-	path := b.TempDir()
-	id, err := Identify(vfs.Default.Stat(path))
-	for err == nil && b.Loop() {
-		err = CheckPlace(vfs.Default, path, id)
+func logFile(t testing.TB) (path string, file *os.File, id ID) {
+	path = filepath.Join(t.TempDir(), "log")
+	file, err := os.Create(path)
+	if err == nil {
+		t.Cleanup(func() { _ = file.Close() })
+		id, err = Identify(vfs.Default.Stat(path))
 	}
 	if err != nil {
-		b.Fatal(err)
+		t.Fatal(err)
+	}
+	return path, file, id
+}
+
+func TestCheckPlaceOnADisk(t *testing.T) {
+	for name, displace := range map[string]func(path string) error{
+		"deleted":      os.Remove,
+		"replaced":     func(path string) error { return errors.Join(os.Remove(path), os.WriteFile(path, nil, 0o600)) },
+		"folder moved": func(path string) error { return os.Rename(filepath.Dir(path), filepath.Dir(path)+".old") },
+	} {
+		path, _, id := logFile(t)
+		before := CheckPlace(vfs.Default, path, id)
+		if err := displace(path); err != nil {
+			t.Fatal(err)
+		}
+		if after := CheckPlace(vfs.Default, path, id); before != nil || !errors.Is(after, ErrDisplaced) {
+			t.Errorf("%s: got %v before and %v after", name, before, after)
+		}
+	}
+}
+
+// BenchmarkCheckPlace is what each sync of the log pays to know that it counts.
+// Reading a file's times makes its next sync dearer, so the syncs are included.
+func BenchmarkCheckPlace(b *testing.B) {
+	for name, check := range map[string]func(string, ID) error{
+		"none":       func(string, ID) error { return nil },
+		"stat":       func(path string, _ ID) error { _, err := os.Stat(path); return err },
+		"CheckPlace": func(path string, id ID) error { return CheckPlace(vfs.Default, path, id) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			path, _, id := logFile(b)
+			file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			for err == nil && b.Loop() {
+				_, err = file.WriteAt([]byte(path), 0)
+				err = errors.Join(err, file.SyncData(), check(path, id))
+			}
+			if err != nil {
+				b.Fatal(err)
+			}
+			_ = file.Close()
+		})
 	}
 }

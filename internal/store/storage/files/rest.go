@@ -36,6 +36,8 @@ func (r *restingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	return restingFile{file, r}, nil
 }
 
+func (r *restingFS) Unwrap() vfs.FS { return r.FS }
+
 func (r *restingFS) maybeRest() {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package files
+
+func identifyOnDisk(string) ID { return ID{} }
