@@ -62,7 +62,7 @@ func (s *store) passOn() {
 	began := clock.Now()
 	if s.pacer.takeSync(began) {
 		s.engine.Submit()
-	} else {
+	} else if s.pacer.syncOwed.Load() {
 		s.pump.Wake()
 	}
 	s.pump.Flush()

@@ -46,14 +46,16 @@ type pacer struct {
 	// syncedAt is when a sync was last asked for, and syncOwed says that one has been put off since.
 	syncedAt atomic.Int64
 	syncOwed atomic.Bool
-	// syncUrgent says that a moving cell is waiting for the next.
+	// syncUrgent says that the next must not be put off.
 	syncUrgent atomic.Bool
+	// manyCores says that the window stays shut, and that a round follows each tick.
+	manyCores bool
 }
 
 // fewCores reports whether the kernel's work for packets and syncs is taken from requests.
 func fewCores() bool { return threads.Most < minThreadsToKeepOne }
 
-func newPacer() *pacer { return &pacer{window: pace.New(pace.Store)} }
+func newPacer() *pacer { return &pacer{window: pace.New(pace.Store), manyCores: !fewCores()} }
 
 // follow keeps the window up to date. With cores to spare for packets it stays shut.
 func (p *pacer) follow(ctx context.Context) {
@@ -97,10 +99,17 @@ func (p *pacer) round(now time.Duration) time.Duration {
 // of a read.
 func everyOtherRound(window time.Duration) time.Duration { return window * 3 / 2 }
 
-// takeSync reports whether the log is to be synced now. If not, the loop owes another round.
+// takeSync reports whether the log is to be synced now. With many cores it is synced whenever a caller
+// waits for that, and otherwise once a tick. With few the window sets the pace, and a sync that is put
+// off makes the loop owe another round.
 func (p *pacer) takeSync(now time.Duration) bool {
-	due := p.syncUrgent.Swap(false) || now-time.Duration(p.syncedAt.Load()) >= everyOtherRound(p.window.Get())
-	p.syncOwed.Store(!due)
+	due, last := p.syncUrgent.Swap(false), time.Duration(p.syncedAt.Load())
+	if p.manyCores {
+		due = due || last < now.Truncate(replica.TickInterval)
+	} else {
+		due = due || now-last >= everyOtherRound(p.window.Get())
+		p.syncOwed.Store(!due)
+	}
 	if due {
 		p.syncedAt.Store(int64(now))
 	}
@@ -155,10 +164,10 @@ func gap(m msg.Message, lane msg.Lane, window time.Duration, hurrying bool) time
 	return 0
 }
 
-// pacedTurn is turn, after which a moving cell has its writes synced at once.
+// pacedTurn is turn, after which the writes that cannot wait are synced at once.
 func (w *worker) pacedTurn() (more bool) {
 	more = w.turn()
-	if w.pacer.window.Get() > 0 && w.group.AwaitsDisk(w.pacer.isMoving) {
+	if w.pacer.manyCores && w.group.NeedsSync() || w.pacer.window.Get() > 0 && w.group.AwaitsDisk(w.pacer.isMoving) {
 		w.pacer.syncUrgent.Store(true)
 	}
 	return more

@@ -47,3 +47,17 @@ func TestAHurryEndsWithTheLastMove(t *testing.T) {
 		}
 	}
 }
+
+func TestWithManyCoresOnlyAnUrgentSyncComesBeforeTheTick(t *testing.T) {
+	p, tick := newPacer(), time.Hour
+	p.manyCores = true
+	for _, round := range []struct {
+		after        time.Duration
+		urgent, want bool
+	}{{0, false, true}, {minRound, false, false}, {2 * minRound, true, true}, {3 * minRound, false, false}, {replica.TickInterval, false, true}} {
+		p.syncUrgent.Store(round.urgent)
+		if got := p.takeSync(tick + round.after); got != round.want || p.syncOwed.Load() {
+			t.Errorf("%+v: synced %v, and owes a round %v", round, got, p.syncOwed.Load())
+		}
+	}
+}

@@ -69,3 +69,26 @@ func TestAGroupSaysWhichCellsAwaitTheDisk(t *testing.T) {
 		t.Error("the cell is still waiting after the sync")
 	}
 }
+
+func TestASyncIsNeededOnlyOnceACallerWaitsForIt(t *testing.T) {
+	s := idleCell(t)
+	needs := func() (stores string) {
+		for _, store := range s.stores {
+			if store.group.NeedsSync() {
+				stores += store.name
+			}
+		}
+		return stores
+	}
+	for _, step := range []struct{ play, want string }{
+		{"stall a\nstall b\nstall c\nwrite a y\nrun 1ms", ""},
+		{"run 15ms", "b"},
+		{"unstall b\nrun 200ms", "a"},
+		{"unstall a\nrun 1ms", ""},
+		{"isolate\ntell c\nrun 1ms", "c"},
+	} {
+		if s.play(t, step.play); needs() != step.want {
+			t.Errorf("after %q, the stores %q need a sync, want %q", step.play, needs(), step.want)
+		}
+	}
+}
