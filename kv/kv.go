@@ -30,12 +30,12 @@ type Layered interface {
 	ScanOlder(from, to []byte, visit func(key, value []byte) bool) error
 }
 
-// AccessHints tells a storage engine how a machine reads. Each field is the first byte
-// of some keys, or zero. They affect only speed.
+// AccessHints tells a storage engine how a machine reads. Each byte is the first
+// of some keys. They affect only speed.
 type AccessHints struct {
-	// Resident keys are read by most requests, and are worth keeping in memory.
-	Resident byte
-	// Sparse keys are often looked for and seldom there.
+	// Resident keys are read by many requests, and are worth keeping in memory.
+	Resident string
+	// Sparse keys are often looked for and seldom there. Zero is none.
 	Sparse byte
 }
 

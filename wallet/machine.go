@@ -8,9 +8,9 @@ import (
 	"github.com/ferrowise/cellgate/kv"
 )
 
-// AccessHints says that nearly every request reads an account, and that nearly every
-// write brings a new idempotency key.
-var AccessHints = kv.AccessHints{Resident: byte(tableAccount), Sparse: byte(tableKey)}
+// AccessHints says that nearly every request reads an account, that a standby reads a cursor
+// for each batch of transfers, and that nearly every write brings a new idempotency key.
+var AccessHints = kv.AccessHints{Resident: string([]table{tableAccount, tableCursor}), Sparse: byte(tableKey)}
 
 // Machine is one cell's wallet, for one term of its home. It implements
 // cellgate.Machine, and is not safe for concurrent use.

@@ -64,7 +64,7 @@ func TestNewKeyCostsLittleWhenTheFiltersDoNotFit(t *testing.T) {
 			}
 			return err
 		})
-		e, err := Open(dataDir, Options{FS: fs, MemoryBytes: memory, AccessHints: kv.AccessHints{Resident: 'a', Sparse: 'k'}})
+		e, err := Open(dataDir, Options{FS: fs, MemoryBytes: memory, AccessHints: kv.AccessHints{Resident: "a", Sparse: 'k'}})
 		must(t, err)
 		defer e.Close()
 		e.States().Expect(1, state.ReadNow)

@@ -124,7 +124,7 @@ func (h *history) live(fs *vfs.MemFS) *vfs.MemFS {
 		})),
 		Synced:      func(t replica.Ticket) { h.promise(func(im *image) { im.synced = t }) },
 		Damaged:     func(id cell.ID, err error) { h.Errorf("cell %d: %v", id, err) },
-		AccessHints: kv.AccessHints{Resident: 'a', Sparse: 'b'},
+		AccessHints: kv.AccessHints{Resident: "a", Sparse: 'b'},
 	})
 	demands := rand.New(rand.NewPCG(uint64(len(h.states[0])), 1))
 	for range 200 {

@@ -335,7 +335,7 @@ func TestViewOutlivesChangesAndErase(t *testing.T) {
 
 // Images, key filters and iterators must follow the tables whenever they change.
 func TestGetNeverAnswersWithAnOldValue(t *testing.T) {
-	for _, hints := range []kv.AccessHints{{}, {Resident: 'k'}, {Sparse: 'k'}} {
+	for _, hints := range []kv.AccessHints{{}, {Resident: "k"}, {Resident: "ak"}, {Sparse: 'k'}} {
 		t.Run(fmt.Sprint(hints), func(t *testing.T) { testGetAfterChanges(t, hints) })
 	}
 }
@@ -378,7 +378,7 @@ func testGetAfterChanges(t *testing.T, hints kv.AccessHints) {
 }
 
 func TestImagesKeepToTheirShareAndPreferStatesBeingRead(t *testing.T) {
-	e := open(t, Options{FS: vfs.NewMem(), AccessHints: kv.AccessHints{Resident: 'k'}})
+	e := open(t, Options{FS: vfs.NewMem(), AccessHints: kv.AccessHints{Resident: "k"}})
 	defer e.Close()
 	write(t, e, 1, 45_000) // Over half of the room.
 	write(t, e, 2, 60_000)

@@ -116,7 +116,7 @@ func (r *run) forgetCanaries(name string, cells []admin.Cell) {
 		}
 		for _, c := range cells {
 			disk, saved := engine.Copy(c.Cell)
-			key := append([]byte{wallet.AccessHints.Resident}, canaries()[c.Cell]...)
+			key := append([]byte{wallet.AccessHints.Resident[0]}, canaries()[c.Cell]...)
 			err = errors.Join(err, disk.Apply([]cell.Entry{{Changes: kv.Changes{}.Add(key, nil)}}, saved.Applied))
 		}
 		engine.Flush()

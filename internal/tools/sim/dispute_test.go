@@ -48,7 +48,7 @@ func (w *world) outvote(homeIsWrong, spareIsAway, standbyRestarts bool) {
 	earlier := wrong.copies[h.id].Snapshot()
 	w.await("the first deposit", deposit())
 	w.runFor(time.Second)
-	key := append([]byte{wallet.AccessHints.Resident}, name...)
+	key := append([]byte{wallet.AccessHints.Resident[0]}, name...)
 	wrong.copies[h.id].State().Put(key, earlier.Memory[string(key)])
 	wrong.copies[h.id].Flush()
 	wrong.falsified = true

@@ -152,7 +152,7 @@ func (s *State) flushOneLocked() error {
 	var resident kv.Changes
 	err = s.ingest(applied, b, flushLevel, func(put func(key, value []byte) error) error {
 		for key, value := range b.sorted {
-			if image != nil && key[0] == s.folder.Resident {
+			if image != nil && s.folder.isResident(key[0]) {
 				resident = resident.Add(key, value)
 			}
 			if err := put(key, value); err != nil {

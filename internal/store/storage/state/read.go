@@ -48,7 +48,7 @@ func (s *State) recall(key []byte) (value []byte, known bool) {
 	switch value, found := s.newerLocked(key, hash); {
 	case found:
 		return value, true
-	case table == s.folder.Resident && s.mu.image != nil:
+	case s.folder.isResident(table) && s.mu.image != nil:
 		return s.mu.image.get(key, hash), true
 	}
 	return nil, table == s.folder.Sparse && s.mu.keyFilter != nil && !s.mayHaveLocked(key)

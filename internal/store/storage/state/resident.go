@@ -1,6 +1,8 @@
 package state
 
 import (
+	"math"
+	"strings"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -25,6 +27,11 @@ const (
 
 // planInterval is how soon a state that is new, or has grown, is noticed.
 const planInterval = time.Second
+
+// isResident takes a key's first byte. No scan can reach the end of the last table, so that has no image.
+func (f *Folder) isResident(table byte) bool {
+	return table < math.MaxUint8 && strings.IndexByte(f.Resident, table) >= 0
+}
 
 // Expect sets the demand for a cell's state, which starts as Unread.
 func (f *Folder) Expect(id cell.ID, d Demand) {
@@ -93,14 +100,19 @@ func (s *State) loadImage(pairs kv.Changes, room int64) kv.Changes {
 	s.flushing.Lock() // The database must not change before the image is in place.
 	defer s.flushing.Unlock()
 
-	keys, table := 0, s.folder.Resident
-	err := scanOnce(s.database(), []byte{table}, []byte{table + 1}, func(key, value []byte) bool {
-		pairs, keys = pairs.Add(key, value), keys+1
-		return int64(len(pairs)) <= room
-	})
-	if err != nil {
-		s.report(asDamage(err))
-		return pairs
+	keys := 0
+	for table := range math.MaxUint8 {
+		if !s.folder.isResident(byte(table)) {
+			continue
+		}
+		err := scanOnce(s.database(), []byte{byte(table)}, []byte{byte(table + 1)}, func(key, value []byte) bool {
+			pairs, keys = pairs.Add(key, value), keys+1
+			return int64(len(pairs)) <= room
+		})
+		if err != nil {
+			s.report(asDamage(err))
+			return pairs
+		}
 	}
 	var m *image
 	var v *keyFilter

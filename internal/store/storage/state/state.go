@@ -8,8 +8,8 @@
 // cover all the copies. A database is created by its state's first flush, so an
 // empty copy has no files and nothing that serves a request waits to make them.
 //
-// Most reads are of one table, the resident one. A state that is being read keeps
-// an image of that table in memory, and a key filter for the table in which most lookups
+// Most reads are of a few tables, the resident ones. A state that is being read keeps
+// an image of those in memory, and a key filter for the table in which most lookups
 // find nothing, so neither kind of read reaches Pebble.
 //
 // The tables of the latest flushes are kept, so that a copy that was away can be sent
