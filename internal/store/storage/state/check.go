@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
@@ -14,6 +15,8 @@ import (
 const (
 	manifestPrefix       = "MANIFEST-"
 	manifestMarkerPrefix = "marker.manifest."
+	// A folder's time shows every later change only once it is coarsestFileTime old.
+	coarsestFileTime = 3 * time.Second
 )
 
 // atRest runs work while nothing changes the state's files. It does nothing if
@@ -43,6 +46,35 @@ func (s *State) inspect(check func() error) {
 			s.report(err)
 		}
 	})
+}
+
+// watch measures the state and checks its names, unless its folder is as when they were last found right.
+func (s *State) watch() {
+	if s.database() == nil {
+		return
+	}
+	changed := s.changedAt()
+	if changed != 0 && changed == s.checkedAsOf.Load() && s.checkMarker() == nil {
+		return
+	}
+	s.measure()
+	s.inspect(func() error {
+		err := s.checkNames()
+		if err == nil && time.Since(time.Unix(0, changed)) > coarsestFileTime {
+			s.checkedAsOf.Store(changed)
+		}
+		return err
+	})
+}
+
+// changedAt returns the Unix nanosecond at which a name last changed in the state's folder. It is
+// zero if that is unknown, as in memory, or if another folder has taken its place.
+func (s *State) changedAt() int64 {
+	info, err := s.fs.Stat(s.path())
+	if id, _ := files.Identify(info, err); id == (files.ID{}) || id != s.place {
+		return 0
+	}
+	return info.ModTime().UnixNano()
 }
 
 // checkNames makes sure that a restart would find every file. It reads none.

@@ -64,8 +64,7 @@ func (f *Folder) Watch() {
 		s := f.current[id].Load()
 		s.recheck()
 		if (round+uint64(id))%(1+s.size.Load()/watchBytes) == 0 {
-			s.measure()
-			s.inspect(s.checkNames)
+			s.watch()
 		}
 	}
 }

@@ -56,6 +56,8 @@ type State struct {
 
 	// size is that of the tables, when they were last measured.
 	size atomic.Uint64
+	// checkedAsOf is the time that its folder had when its names were last found right.
+	checkedAsOf atomic.Int64
 	// distrusted says that a difference has failed on this state, so no other is tried.
 	distrusted atomic.Bool
 	// keptAt is when the state was erased, if it is a kept one.
