@@ -102,8 +102,7 @@ type Second struct {
 	Codes Codes `json:"codes,omitempty"`
 	// ProbesLate is the most by which a surviving site's probe left late.
 	ProbesLate time.Duration `json:"probes_late_ns,omitempty"`
-	// LongestWrite is the longest that a surviving site's attempt at a write was with the cluster,
-	// of those sent in this second, and whatever its answer.
+	// LongestWrite is the longest that a surviving site's attempt at a write was with the cluster, whatever its answer.
 	LongestWrite time.Duration `json:"longest_write_ns,omitempty"`
 }
 
@@ -130,12 +129,11 @@ func (c *cellCheck) measure(attempts []*history.Attempt) {
 	s := c.summary
 	steadyEnd := s.Scenario.steadyEnd(math.MaxInt64)
 	for _, a := range attempts {
-		if c.survivorsWrite(a) {
-			sent := s.second(a.Sent)
-			sent.LongestWrite = max(sent.LongestWrite, a.Received-a.Sent)
-		}
 		second, counts := s.second(a.Received), c.count(a)
 		second.Counts.add(counts)
+		if c.survivorsWrite(a) {
+			second.LongestWrite = max(second.LongestWrite, a.Received-a.Sent)
+		}
 		if counts.FailedAtSurvivors > 0 {
 			s.Failures[a.Code.String()+" at "+c.Sites[a.From]]++
 			second.Codes.count(a.Code.String(), 1)

@@ -75,7 +75,7 @@ func TestLongestWriteIsThatOfASurvivingSite(t *testing.T) {
 	w.probe(siteB, 6900*ms, 8100*ms, h.OK)
 	r := w.check(t)
 	// The lost site's probe of the first second waited 2.95 s.
-	if r.Series[1].LongestWrite != 400*ms || r.Series[6].LongestWrite != 1200*ms || r.Series[8].LongestWrite != 0 {
+	if r.Series[1].LongestWrite != 400*ms || r.Series[4].LongestWrite != 0 || r.Series[8].LongestWrite != 1200*ms {
 		t.Errorf("the seconds are %+v", r.Series)
 	}
 	if got := r.Cells[7].ProbeMillis; len(got) != 7 || got[1] != 400 || got[6] != 1200 {

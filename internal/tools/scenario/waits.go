@@ -22,7 +22,7 @@ func (r *report) waits(p period) {
 	}
 	longest := each(series, func(s check.Second) float64 { return s.LongestWrite.Seconds() })
 	most := slices.Max(longest)
-	r.line(" longest write %.2f s, sent at %d; a second's longest %s", most, slices.Index(longest, most), spread(longest, 2, func(s float64) float64 { return s }))
+	r.line(" longest write %.2f s, answered at %d; a second's longest %s", most, slices.Index(longest, most), spread(longest, 2, func(s float64) float64 { return s }))
 
 	moves := where(r.events, func(e admin.Event) bool {
 		return e.Cell != nil && e.State == cell.Isolated && e.Cause.Routine() && p.has(r.at(e)) && r.moveWait(e) > 0
