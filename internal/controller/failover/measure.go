@@ -31,14 +31,16 @@ const (
 type loads struct {
 	cells [cell.Count][3]place.Estimate
 	// capacities has each store's, over the median store's.
-	capacities map[cell.NodeID]place.Estimate
+	capacities map[cell.NodeID]place.Level
 
 	// The window began when the epochs added up to epochSum. sums adds up its samples of
 	// the cells, and busy has each store's samples of the share of its cores that it used.
+	// strained counts the samples in which a store's work waited.
 	epochSum uint64
 	samples  int
 	sums     [cell.Count][3]float64
 	busy     map[cell.NodeID][]float64
+	strained map[cell.NodeID]int
 }
 
 func (l *loads) of(id cell.ID) [3]float64 {
@@ -49,15 +51,11 @@ func (l *loads) of(id cell.ID) [3]float64 {
 	return [3]float64{c[0].Mean, c[1].Mean, c[2].Mean}
 }
 
-func (l *loads) capacity(store cell.NodeID) float64 {
-	if c, ok := l.capacities[store]; ok {
-		return c.Mean
-	}
-	return 1
-}
+func (l *loads) capacity(store cell.NodeID) float64 { return l.capacities[store].Value() }
 
 func (l *loads) restart(epochSum uint64) {
-	l.epochSum, l.samples, l.sums, l.busy = epochSum, 0, [cell.Count][3]float64{}, make(map[cell.NodeID][]float64)
+	l.epochSum, l.samples, l.sums = epochSum, 0, [cell.Count][3]float64{}
+	l.busy, l.strained = make(map[cell.NodeID][]float64), make(map[cell.NodeID]int)
 }
 
 // sample takes one second's usage, and reports whether that ended a window with load in it.
@@ -72,19 +70,7 @@ func (d *round) sample() bool {
 		entries := float64(used.Entries)
 		sum[0], sum[1], sum[2] = sum[0]+float64(used.Answers)+1.5*entries, sum[1]+entries, sum[2]+entries/2
 	}
-	stores := slices.DeleteFunc(slices.Clone(d.stores), func(s *store) bool { return !s.up() || !s.measured || s.slow })
-	var all []float64
-	for _, s := range stores {
-		all = append(all, s.busy())
-	}
-	usual := place.Median(all)
-	for _, s := range stores {
-		busy := s.busy()
-		if s.strained {
-			busy = max(busy, strainFactor*usual)
-		}
-		l.busy[s.ID] = append(l.busy[s.ID], busy)
-	}
+	d.sampleStores()
 	l.samples++
 	if l.samples < windowSamples {
 		return false
@@ -95,6 +81,29 @@ func (d *round) sample() bool {
 		d.weighCapacities()
 	}
 	return loaded
+}
+
+// sampleStores notes how busy each store is. Its own CPU time leaves out what the kernel spends on its
+// packets and what other tenants take, so a saturated one is judged by its whole machine as well.
+func (d *round) sampleStores() {
+	l := &d.loads
+	stores := slices.DeleteFunc(slices.Clone(d.stores), func(s *store) bool { return !s.up() || !s.measured || s.slow })
+	var processes, machines []float64
+	for _, s := range stores {
+		processes, machines = append(processes, s.busy()), append(machines, float64(s.busyPercent))
+	}
+	usual, usualMachine := place.Median(processes), max(place.Median(machines), saturatedPercent/strainFactor)
+	for _, s := range stores {
+		busy := s.busy()
+		if s.busyPercent >= saturatedPercent {
+			busy = max(busy, usual*float64(s.busyPercent)/usualMachine)
+		}
+		if s.strained {
+			busy = max(busy, strainFactor*usual)
+			l.strained[s.ID]++
+		}
+		l.busy[s.ID] = append(l.busy[s.ID], busy)
+	}
 }
 
 // copying reports whether a cell's standby or spare is getting its first whole copy.
@@ -123,7 +132,8 @@ func (d *round) weighCells() bool {
 
 // weighCapacities divides the load that each store carries by how busy that makes it. Where
 // CPU time is mostly fixed costs, a store looks faster the more it is given, and slower the
-// less. So the quotient is believed only within narrow bounds.
+// less. So the quotient is believed only within narrow bounds, and only once it has lasted,
+// unless the store's callers are already waiting.
 func (d *round) weighCapacities() {
 	l := &d.loads
 	carried := make(map[cell.NodeID]float64)
@@ -142,17 +152,18 @@ func (d *round) weighCapacities() {
 	}
 	median, telling := place.Median(all), place.Median(cores) >= leastCores
 	earlier := l.capacities
-	l.capacities = make(map[cell.NodeID]place.Estimate)
+	l.capacities = make(map[cell.NodeID]place.Level)
 	for _, s := range d.stores {
-		e := earlier[s.ID]
-		switch c, ok := found[s.ID]; {
+		level, c := earlier[s.ID], min(max(found[s.ID]/median, leastCapacity), mostCapacity)
+		switch {
 		case s.slow && s.relapsed(d.clock):
-			e.Add(0.5) // It could not keep its share for long enough to be measured.
-		case ok && telling:
-			e.Add(min(max(c/median, leastCapacity), mostCapacity))
-		case e.Mean == 0:
-			continue
+			level.Set(0.5) // It could not keep its share for long enough to be measured.
+		case found[s.ID] == 0 || !telling:
+		case l.strained[s.ID] > windowSamples/2:
+			level.Set(min(c, level.Value()))
+		default:
+			level.Add(c)
 		}
-		l.capacities[s.ID] = e
+		l.capacities[s.ID] = level
 	}
 }

@@ -10,7 +10,7 @@ const (
 )
 
 // Estimate is the mean of the samples since the last jump. Its noise shrinks for as long as
-// nothing changes, so a store near the edge of the dead band is not pushed over it by chance.
+// nothing changes. It suits what is counted exactly and may change at once, such as a cell's load.
 type Estimate struct {
 	Mean    float64
 	samples float64

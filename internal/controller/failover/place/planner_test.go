@@ -115,12 +115,12 @@ func TestSlowMachinesAndAHotCellAreEvenedOut(t *testing.T) {
 			}
 			before = max(before, f.worst(-1))
 			// Every measurement is up to 3% out, each time anew.
-			exact, estimates := slices.Clone(f.stores), make([]Estimate, len(f.stores))
+			exact, levels := slices.Clone(f.stores), make([]Level, len(f.stores))
 			var changed, copies, late int
 			for round := range 30 {
 				for i := range f.stores {
-					estimates[i].Add(exact[i].Capacity * (0.97 + 0.06*random.Float64()))
-					f.stores[i].Capacity = estimates[i].Mean
+					levels[i].Add(exact[i].Capacity * (0.97 + 0.06*random.Float64()))
+					f.stores[i].Capacity = levels[i].Value()
 				}
 				n, c := f.plan(t, balance)
 				if changed, copies = changed+n, copies+c; round >= 20 {
@@ -137,6 +137,54 @@ func TestSlowMachinesAndAHotCellAreEvenedOut(t *testing.T) {
 		t.Logf("%3d stores: %.2f to %.2f, %.2f with a site lost; %d cells changed, %d copies; partners %.1f to %.1f",
 			5*perSite, before, after, loss, mostChanged, mostCopies, newFleet(perSite).partners(), partners)
 	}
+}
+
+// Hosts of a public cloud lose up to 6% of their core, and in one minute of ten up to 30%. Half of a
+// store's CPU time is fixed. A mean that began anew at each jump moved 45 cells in five minutes of this.
+func TestWanderingSpeedsMoveFewCells(t *testing.T) {
+	const seeds, windowsPerMinute, minutes = 10, 3, 30
+	var moved int
+	for seed := range uint64(seeds) {
+		f, random := newFleet(13), rand.New(rand.NewPCG(seed, 1))
+		levels, stolen, partners := make([]Level, len(f.stores)), make([]float64, len(f.stores)), f.partners()
+		for window := range minutes * windowsPerMinute {
+			carried, speeds := f.carried(), make([]float64, len(f.stores))
+			for i, s := range f.stores {
+				if (window+i)%windowsPerMinute == 0 {
+					stolen[i] = 0.06 * random.Float64()
+					if random.IntN(10) == 0 {
+						stolen[i] = 0.1 + 0.2*random.Float64()
+					}
+				}
+				share := carried[s.ID] * float64(len(f.stores)) / (5.5 * cell.Count)
+				speeds[i] = share / (0.5 + share/2) * (1 - stolen[i]) * (0.97 + 0.06*random.Float64())
+			}
+			median := Median(slices.Clone(speeds))
+			for i := range f.stores {
+				levels[i].Add(min(speeds[i]/median, 1.15))
+				f.stores[i].Capacity = levels[i].Value()
+			}
+			changed, _ := f.plan(t, balance)
+			moved += changed
+		}
+		if f.partners() > 1.05*partners {
+			t.Errorf("seed %d: a store's partners grew from %.2f to %.2f", seed, partners, f.partners())
+		}
+	}
+	rate := float64(moved) / seeds / minutes * 5
+	if t.Logf("%.1f cells moved in five minutes", rate); rate > 3 {
+		t.Fail()
+	}
+}
+
+func (f *fleet) carried() map[cell.NodeID]float64 {
+	sum := map[cell.NodeID]float64{}
+	for id, p := range f.table {
+		for role, s := range p.Stores() {
+			sum[s] += f.cells[id].Load[role]
+		}
+	}
+	return sum
 }
 
 func TestAnEvenClusterIsLeftAlone(t *testing.T) {
