@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 const (
@@ -119,10 +120,8 @@ func chooseArchive(ctx context.Context, app cellgate.App, url string, last *admi
 func (c *console) awaitCut(ctx context.Context, id string, began time.Time) error {
 	var said string
 	for wellAt, saidAt := began, began; ; {
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, 200*time.Millisecond) {
 			return errors.New("no longer waiting; the backup goes on, see `backup status`")
-		case <-time.After(200 * time.Millisecond):
 		}
 		s, err := c.Status(ctx)
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 const followEventsEvery = 500 * time.Millisecond
@@ -73,12 +74,7 @@ func eventsCommand() *cobra.Command {
 
 // followEvents outlasts the loss of the controller, which is when it is watched.
 func (c *console) followEvents(ctx context.Context, after uint64, filter eventFilter) error {
-	for failing := false; ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(followEventsEvery):
-		}
+	for failing := false; clock.Sleep(ctx, followEventsEvery); {
 		var err error
 		after, err = c.printEvents(ctx, after, filter)
 		if err != nil && !failing && !errors.Is(err, context.Canceled) {
@@ -86,6 +82,7 @@ func (c *console) followEvents(ctx context.Context, after uint64, filter eventFi
 		}
 		failing = err != nil
 	}
+	return nil
 }
 
 // printEvents prints the events above a Seq, and returns the latest Seq.

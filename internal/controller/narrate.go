@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 const narrateEvery = 100 * time.Millisecond
@@ -25,10 +26,8 @@ type glimpse struct {
 // narrate logs and counts what changes. It looks on from outside the loop, so
 // that a slow log cannot delay a failover.
 func (c *controller) narrate(ctx context.Context) {
-	ticker := time.NewTicker(narrateEvery)
-	defer ticker.Stop()
 	var before glimpse
-	for range ticker.C {
+	for range clock.Every(ctx, narrateEvery) {
 		after, err := inLoop(ctx, c, func(now time.Duration) glimpse { return c.glimpse(now, before.lastEvent) })
 		if err != nil {
 			return

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 const (
@@ -81,14 +82,7 @@ func (t *traffic) failedShare() float64 {
 
 // shareTraffic samples the traffic, and tells the other members of this site's.
 func (c *controller) shareTraffic(ctx context.Context) {
-	ticker := time.NewTicker(sampleEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range clock.Every(ctx, sampleEvery) {
 		self := c.node.Self.Site
 		c.traffic.sample(time.Now(), self, c.node.Config().Topology(), c.net.Connected)
 		own := c.traffic.bySite()[self]

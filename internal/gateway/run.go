@@ -52,23 +52,23 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	stopped := make(chan struct{})
-	defer close(stopped)
-	wg.Go(func() { g.followTopology(n, stopped) })
-	wg.Go(func() { g.reportTraffic(n, stopped) })
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx)) // It lasts through the drain.
+	defer stop()
+	wg.Go(func() { g.followTopology(serving, n) })
+	wg.Go(func() { g.reportTraffic(serving, n) })
 
 	n.Log.Info("serving clients", "address", tcp.Addr().String(), "max_connections", g.options.MaxConns)
 	g.serve(ctx)
 	return nil
 }
 
-func (g *gateway) followTopology(n *node.Node, stopped <-chan struct{}) {
+func (g *gateway) followTopology(ctx context.Context, n *node.Node) {
 	for {
 		changed := n.Changed()
 		g.driver.setLayout(n.Config().Layout(n.Self))
 		select {
 		case <-changed:
-		case <-stopped:
+		case <-ctx.Done():
 			return
 		}
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 const reportEvery = time.Second
@@ -29,15 +31,9 @@ func (t *tally) count(p *problem, took time.Duration) {
 }
 
 // reportTraffic tells the site's member what the gateway answers and how it is, for operators.
-func (g *gateway) reportTraffic(n *node.Node, stopped <-chan struct{}) {
-	ticker := time.NewTicker(reportEvery)
-	defer ticker.Stop()
-	for t, since := &g.meters.tally, time.Now(); ; since = time.Now() {
-		select {
-		case <-stopped:
-			return
-		case <-ticker.C:
-		}
+func (g *gateway) reportTraffic(ctx context.Context, n *node.Node) {
+	t, since := &g.meters.tally, time.Now()
+	for range clock.Every(ctx, reportEvery) {
 		health := n.Health(g.connected)
 		if !g.draining.Load() && g.driver.ready() {
 			health.Ready = 1
@@ -46,5 +42,6 @@ func (g *gateway) reportTraffic(n *node.Node, stopped <-chan struct{}) {
 			Span: time.Since(since), Answered: t.answered.Swap(0), Failed: t.failed.Swap(0), Slowest: time.Duration(t.slowest.Swap(0)),
 			Health: health,
 		})
+		since = time.Now()
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 const healthEvery = time.Second
@@ -38,14 +39,7 @@ func (n *Node) Health(connected func(cell.NodeID) bool) msg.Health {
 
 // ReportHealth tells every member of a store's or a member's Health, until ctx ends.
 func (n *Node) ReportHealth(ctx context.Context, connected func(cell.NodeID) bool, tellMembers func(msg.Message)) {
-	ticker := time.NewTicker(healthEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range clock.Every(ctx, healthEvery) {
 		tellMembers(new(n.Health(connected)))
 	}
 }

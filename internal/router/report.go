@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 const reportEvery = time.Second
@@ -13,14 +14,7 @@ const reportEvery = time.Second
 // report sends the sum of the senders' reports one level up, with the router's word on
 // itself. So a member gets one message a second from each of its site's routers.
 func (r *router) report(ctx context.Context) {
-	ticker := time.NewTicker(reportEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range clock.Every(ctx, reportEvery) {
 		self := msg.RouterHealth{ID: r.node.Self.ID, Health: r.node.Health(r.net.Connected)}
 		var collector cell.NodeID
 		r.step(func(time.Duration) {

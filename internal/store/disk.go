@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 const (
@@ -43,10 +44,8 @@ func (s *store) openEngine(ctx context.Context, opts storage.Options) (*storage.
 		}
 		s.faults.unreadable.Store(time.Now().Unix())
 		s.node.Log.Error("cannot read the data folder, trying again; if this lasts, start the store on an empty one", "error", err)
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, reopenInterval) {
 			return nil, err
-		case <-time.After(reopenInterval):
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/sys/pace"
 	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
@@ -16,18 +17,11 @@ const usageInterval = time.Second
 // reportUsage leaves a msg.Usage for the next whole beat, once a second. It takes
 // the engine's locks, for which a beat must not wait.
 func (s *store) reportUsage(ctx context.Context) {
-	ticker := time.NewTicker(usageInterval)
-	defer ticker.Stop()
-	meter := pace.NewMeter()
-	for last := time.Now(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			now := time.Now()
-			s.usage.Store(s.measureUsage(now.Sub(last), meter.Load()))
-			last = now
-		}
+	meter, last := pace.NewMeter(), time.Now()
+	for range clock.Every(ctx, usageInterval) {
+		now := time.Now()
+		s.usage.Store(s.measureUsage(now.Sub(last), meter.Load()))
+		last = now
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
 )
 
@@ -181,13 +182,8 @@ func (r *run) poll(ctx context.Context, stage string, done func(*party) int) {
 		if r.Progress != nil {
 			r.Progress(stage, passed, total)
 		}
-		if passed >= total {
+		if passed >= total || !clock.Sleep(ctx, pollEvery) {
 			return
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pollEvery):
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 const awaitEvery = 250 * time.Millisecond
@@ -48,10 +49,7 @@ func (c *Client) Await(ctx context.Context, op failover.Op, outcome *Outcome, re
 		if p.Done == len(outcome.Cells) {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(awaitEvery):
-		}
+		clock.Sleep(ctx, awaitEvery)
 	}
 }
 

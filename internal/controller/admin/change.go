@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 const (
@@ -87,10 +88,8 @@ func (c *Client) Change(ctx context.Context, change Change) (*Outcome, error) {
 		if attempt == changeAttempts || !HasCode(err, CodeNotLeader) && !HasCode(err, CodeOvertaken) {
 			return outcome, err
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, changePause) {
 			return nil, err
-		case <-time.After(changePause):
 		}
 	}
 }

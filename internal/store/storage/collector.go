@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/store/storage/wal"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 const (
@@ -19,14 +20,7 @@ const (
 
 // collectLog is the goroutine that keeps the log short, and watches over it.
 func (e *Engine) collectLog(ctx context.Context) {
-	tick := time.NewTicker(collectInterval)
-	defer tick.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick.C:
-		}
+	for range clock.Every(ctx, collectInterval) {
 		if err := e.collectOnce(); err != nil {
 			e.log.Stop()
 			if !errors.Is(err, wal.ErrStopped) {

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
 
@@ -51,14 +52,8 @@ func (w *Window) Follow(ctx context.Context) {
 	if threads.Most > manyCores {
 		return
 	}
-	ticker := time.NewTicker(sampleEvery)
-	defer ticker.Stop()
-	for meter := NewMeter(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	meter := NewMeter()
+	for range clock.Every(ctx, sampleEvery) {
 		w.adjust(meter.Load(), threads.Most)
 	}
 }

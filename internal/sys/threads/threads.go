@@ -32,9 +32,8 @@ func Fit(least int) {
 		return
 	}
 	g := governor{least: least, most: Most, threads: Most}
-	ticker := time.NewTicker(interval)
-	for then, used := time.Now(), CPUTime(); ; {
-		<-ticker.C
+	then, used := time.Now(), CPUTime()
+	for range time.Tick(interval) {
 		now, total := time.Now(), CPUTime()
 		if before := g.threads; g.step(float64(total-used)/float64(now.Sub(then))) != before {
 			runtime.GOMAXPROCS(g.threads)

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 // probeInterval is how often a wait for a port or an answer tries again.
@@ -44,10 +46,8 @@ func retry(ctx context.Context, interval time.Duration, try func() error) error 
 		if last == nil || ctx.Err() == nil {
 			last = err
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, interval) {
 			return fmt.Errorf("%w while waiting: %w", context.Cause(ctx), last)
-		case <-time.After(interval):
 		}
 	}
 }
