@@ -29,8 +29,14 @@ func Spec(storesPerSite, gatewaysPerSite int) *config.Spec {
 // a-gateway-1. It serves HTTPS, and no metrics.
 func New(t testing.TB, storesPerSite, gatewaysPerSite int) (*config.Cluster, string) {
 	t.Helper()
+	return From(t, Spec(storesPerSite, gatewaysPerSite))
+}
+
+// From is New for any spec.
+func From(t testing.TB, spec *config.Spec) (*config.Cluster, string) {
+	t.Helper()
 	dir := t.TempDir()
-	cfg, err := config.Init(Spec(storesPerSite, gatewaysPerSite), dir, config.Changes{})
+	cfg, err := config.Init(spec, dir, config.Changes{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -67,6 +73,8 @@ func FreeAddress(t testing.TB) string {
 	t.Cleanup(func() { _ = dialled.Close() })
 	accepted, err := listener.Accept()
 	check(err)
+	// A reset frees both ports at once. A plain close would keep one for a minute, in TIME_WAIT.
+	check(accepted.(*net.TCPConn).SetLinger(0))
 	t.Cleanup(func() { _ = accepted.Close() })
 	return listener.Addr().String()
 }
