@@ -7,7 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/internal/gateway/route"
+
+	"github.com/ferrowise/cellgate/internal/node"
 )
 
 const metricPrefix = "cellgate_gateway_"
@@ -16,13 +17,14 @@ const metricPrefix = "cellgate_gateway_"
 // histogram; the rest are read from the dispatcher when they are scraped.
 type meters struct {
 	factory       promauto.Factory
+	readings      node.Readings
 	requests      *prometheus.CounterVec
 	reads, writes prometheus.Observer
 	tally         tally
 }
 
 func newMeters(registry prometheus.Registerer, d *driver) *meters {
-	m := &meters{factory: promauto.With(registry)}
+	m := &meters{factory: promauto.With(registry), readings: node.Readings{Registry: registry, Prefix: metricPrefix}}
 	m.requests = m.factory.NewCounterVec(prometheus.CounterOpts{
 		Name: metricPrefix + "requests_total",
 		Help: `Requests answered, by endpoint and by the answer's code, or "ok".`,
@@ -57,34 +59,22 @@ func (m *meters) count(e *endpoint, p *problem, took time.Duration) {
 	m.tally.count(p, took)
 }
 
-func (m *meters) gauge(name, help string, read func() float64) {
-	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, read)
-}
-
 func (m *meters) watchDispatcher(d *driver) {
-	counter := func(name, help string, read func(route.Stats) uint64) {
-		opts := prometheus.CounterOpts{Name: metricPrefix + name + "_total", Help: help}
-		m.factory.NewCounterFunc(opts, func() float64 { return float64(read(d.stats())) })
-	}
-	counter("attempts", "Attempts sent to stores.", func(s route.Stats) uint64 { return s.Attempts })
-	counter("resent", "Attempts after a request's first.", func(s route.Stats) uint64 { return s.Resent })
-	counter("early", "Attempts sent to a next home before it opened.", func(s route.Stats) uint64 { return s.Early })
-	counter("held", "Requests that waited for a switch.", func(s route.Stats) uint64 { return s.Held })
-	counter("merged", "Requests that joined an equal held write.", func(s route.Stats) uint64 { return s.Merged })
-	counter("queued", "Times that a request waited for the next hop's window.", func(s route.Stats) uint64 { return s.Queued })
-	counter("shed", "Times that one had waited too long for it.", func(s route.Stats) uint64 { return s.Shed })
-	counter("full", "Requests refused because too many were waiting.", func(s route.Stats) uint64 { return s.Full })
-	counter("route_queries", "Questions and probes sent to stores.", func(s route.Stats) uint64 { return s.Queries })
-	counter("detours", "Times that a store had to be reached through another.", func(s route.Stats) uint64 { return s.Detours })
+	read := m.readings
+	read.Counter("attempts", "Attempts sent to stores.", func() uint64 { return d.stats().Attempts })
+	read.Counter("resent", "Attempts after a request's first.", func() uint64 { return d.stats().Resent })
+	read.Counter("early", "Attempts sent to a next home before it opened.", func() uint64 { return d.stats().Early })
+	read.Counter("held", "Requests that waited for a switch.", func() uint64 { return d.stats().Held })
+	read.Counter("merged", "Requests that joined an equal held write.", func() uint64 { return d.stats().Merged })
+	read.Counter("queued", "Times that a request waited for the next hop's window.", func() uint64 { return d.stats().Queued })
+	read.Counter("shed", "Times that one had waited too long for it.", func() uint64 { return d.stats().Shed })
+	read.Counter("full", "Requests refused because too many were waiting.", func() uint64 { return d.stats().Full })
+	read.Counter("route_queries", "Questions and probes sent to stores.", func() uint64 { return d.stats().Queries })
+	read.Counter("detours", "Times that a store had to be reached through another.", func() uint64 { return d.stats().Detours })
 
-	m.gauge("waiting", "Requests held or in flight.", func() float64 { return float64(d.stats().Waiting) })
-	m.gauge("ready", "1 if most homes can be reached.", func() float64 {
-		if d.ready() {
-			return 1
-		}
-		return 0
-	})
-	m.gauge("epoch_sum", "The sum of the cells' epochs. A gateway whose sum trails the others' has old routes.", func() (sum float64) {
+	read.Gauge("waiting", "Requests held or in flight.", func() float64 { return float64(d.stats().Waiting) })
+	read.Flag("ready", "1 if most homes can be reached.", d.ready)
+	read.Gauge("epoch_sum", "The sum of the cells' epochs. A gateway whose sum trails the others' has old routes.", func() (sum float64) {
 		for _, r := range d.routes() {
 			sum += float64(r.Epoch)
 		}

@@ -38,7 +38,7 @@ func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 	if err != nil {
 		return fmt.Errorf("listen for clients: %w", err)
 	}
-	g.meters.gauge("connections", "Client connections that are open.", func() float64 { return float64(g.clients.Conns()) })
+	g.meters.readings.Gauge("connections", "Client connections that are open.", func() float64 { return float64(g.clients.Conns()) })
 	return nil
 }
 

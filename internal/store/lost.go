@@ -3,9 +3,6 @@ package store
 import (
 	"fmt"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
 )
@@ -14,9 +11,8 @@ func (s *store) openLosses() *audit.Losses {
 	s.losses = audit.OpenLosses(s.node.Self.DataDir, s.app.Tables, func(path string, err error) {
 		s.node.Log.Error("cannot read a list of lost writes", "path", path, "error", err)
 	})
-	promauto.With(s.node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "cellgate_store_writes_set_aside_timestamp_seconds", Help: "When writes that a force lost were last set aside, or 0.",
-	}, func() float64 { return float64(max(s.losses.Latest().Unix(), 0)) })
+	s.readings().Gauge("writes_set_aside_timestamp_seconds", "When writes that a force lost were last set aside, or 0.",
+		func() float64 { return float64(max(s.losses.Latest().Unix(), 0)) })
 	return s.losses
 }
 

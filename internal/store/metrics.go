@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -18,15 +19,17 @@ type metrics struct {
 	disputed           prometheus.Gauge
 }
 
+func (s *store) readings() node.Readings {
+	return node.Readings{Registry: s.node.Metrics, Prefix: "cellgate_store_"}
+}
+
 func (s *store) registerMetrics() {
 	with := promauto.With(s.node.Metrics)
 	opts := func(name, help string) prometheus.Opts {
 		return prometheus.Opts{Namespace: "cellgate", Subsystem: "store", Name: name, Help: help}
 	}
 	counter := func(name, help string) prometheus.CounterOpts { return prometheus.CounterOpts(opts(name, help)) }
-	gauge := func(name, help string, value func() float64) {
-		with.NewGaugeFunc(prometheus.GaugeOpts(opts(name, help)), value)
-	}
+	read := s.readings()
 
 	replies := with.NewCounterVec(counter("replies_total", "Answers to gateways' requests."), []string{"status"})
 	for status, name := range statusNames {
@@ -35,24 +38,19 @@ func (s *store) registerMetrics() {
 	s.metrics.dropped = with.NewCounter(counter("queue_full_total", "Messages turned away by a full queue."))
 	s.metrics.discarded = with.NewCounter(counter("copies_discarded_total", "Copies set aside as damaged or diverged."))
 	s.metrics.disputed = with.NewGauge(prometheus.GaugeOpts(opts("disputed_cells", "Cells of this home that are closed because the standby's state differs.")))
-	with.NewCounterFunc(counter("syncs_total", "Syncs of the log."), func() float64 { return float64(s.engine.Stats().Syncs) })
-	gauge("damage_timestamp_seconds", "When damage was last found on the disk, at the start or since; 0 if never.", func() float64 { return float64(s.faults.damaged.Load()) })
-	gauge("read_error_timestamp_seconds", "When a read of the disk last failed; 0 if never.", func() float64 { return float64(s.faults.unreadable.Load()) })
-	with.NewCounterFunc(counter("log_written_bytes_total", "Bytes written to the log."), func() float64 { return float64(s.engine.Stats().LogWrittenBytes) })
-	gauge("window_seconds", "How long the loop gathers work at present.", func() float64 { return s.pacer.window.Get().Seconds() })
-	gauge("log_bytes", "Size of the log on disk.", func() float64 { return float64(s.engine.Stats().LogBytes) })
-	gauge("resident_bytes", "Memory that holds the accounts of homes and standbys.", func() float64 { return float64(s.engine.Stats().ImageBytes) })
-	gauge("stall_seconds", "How long the oldest sync or step of work has waited.", func() float64 { return s.vitals().Stall.Seconds() })
-	gauge("admitted_ratio", "The senders' windows, as a part of those that would hold nobody back; 1 unless overloaded.", func() float64 { return 1 - s.load.Load().Held })
-	gauge("throttled_cells", "Cells whose senders' windows are limited.", func() float64 { return float64(s.load.Load().Cells) })
-	gauge("standing_wait_seconds", "How long most cells' requests wait at the least, which sizes the windows.", func() float64 { return s.load.Load().Wait.Seconds() })
-	gauge("arrival_delay_seconds", "The part of that wait which is on the way in.", func() float64 { return s.load.Load().Transit.Seconds() })
-	gauge("pending_transfers", "Transfers from this store's homes that are not yet credited or returned.", func() float64 { return float64(s.outboxTotals().Pending) })
-	gauge("transfers_stalled_seconds", "The longest that a home has waited for a cell to take any of its transfers.", func() float64 { return s.outboxTotals().Stalled.Seconds() })
-	gauge("disk_full", "1 while the disk has too little room for more copies.", func() float64 {
-		if s.engine.Full() {
-			return 1
-		}
-		return 0
-	})
+	read.Counter("syncs", "Syncs of the log.", func() uint64 { return uint64(s.engine.Stats().Syncs) })
+	read.Gauge("damage_timestamp_seconds", "When damage was last found on the disk, at the start or since; 0 if never.", func() float64 { return float64(s.faults.damaged.Load()) })
+	read.Gauge("read_error_timestamp_seconds", "When a read of the disk last failed; 0 if never.", func() float64 { return float64(s.faults.unreadable.Load()) })
+	read.Counter("log_written_bytes", "Bytes written to the log.", func() uint64 { return uint64(s.engine.Stats().LogWrittenBytes) })
+	read.Gauge("window_seconds", "How long the loop gathers work at present.", func() float64 { return s.pacer.window.Get().Seconds() })
+	read.Gauge("log_bytes", "Size of the log on disk.", func() float64 { return float64(s.engine.Stats().LogBytes) })
+	read.Gauge("resident_bytes", "Memory that holds the accounts of homes and standbys.", func() float64 { return float64(s.engine.Stats().ImageBytes) })
+	read.Gauge("stall_seconds", "How long the oldest sync or step of work has waited.", func() float64 { return s.vitals().Stall.Seconds() })
+	read.Gauge("admitted_ratio", "The senders' windows, as a part of those that would hold nobody back; 1 unless overloaded.", func() float64 { return 1 - s.load.Load().Held })
+	read.Gauge("throttled_cells", "Cells whose senders' windows are limited.", func() float64 { return float64(s.load.Load().Cells) })
+	read.Gauge("standing_wait_seconds", "How long most cells' requests wait at the least, which sizes the windows.", func() float64 { return s.load.Load().Wait.Seconds() })
+	read.Gauge("arrival_delay_seconds", "The part of that wait which is on the way in.", func() float64 { return s.load.Load().Transit.Seconds() })
+	read.Gauge("pending_transfers", "Transfers from this store's homes that are not yet credited or returned.", func() float64 { return float64(s.outboxTotals().Pending) })
+	read.Gauge("transfers_stalled_seconds", "The longest that a home has waited for a cell to take any of its transfers.", func() float64 { return s.outboxTotals().Stalled.Seconds() })
+	read.Flag("disk_full", "1 while the disk has too little room for more copies.", func() bool { return s.engine.Full() })
 }
