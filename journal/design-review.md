@@ -51,7 +51,7 @@ out of the granter's wait, all three end within 5 s of their faults and nothing 
 ## Seen and left
 
 - A router that is removed from the configuration while it runs is not abandoned. Its attempts are repeated only after 750 ms.
-- A gateway survives a panic in routing. A router does not, and all routers share their bugs.
+- A gateway survived a panic in routing, and a router did not. Both now replace their core (`node.Survive`). A router refuses nothing that it held, so its senders try again as after any silence.
 - A paused aggregator's old beats count as a sign of life when they arrive, which can put off one store's failover by one timeout.
 
 ## Written by hand, or from a library

@@ -3,11 +3,11 @@ package gateway
 import (
 	"log/slog"
 	"math/rand/v2"
-	"runtime/debug"
 	"sync"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/gateway/route"
+	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/threads"
@@ -89,21 +89,15 @@ func (d *driver) renew(now time.Duration) {
 	d.core = route.NewDispatcher(now, d.cfg)
 }
 
-// guard runs f, and replaces the dispatcher if that panics. Every gateway has the same
-// bugs, so a message that ended one could end them all. What the old dispatcher knew of
+// guard runs f, and replaces the dispatcher if that panics. What the old dispatcher knew of
 // its attempts cannot be trusted, so no write that it held is called refused.
 func (d *driver) guard(now time.Duration, f func(r *route.Dispatcher, now time.Duration)) {
-	defer func() {
-		cause := recover()
-		if cause == nil {
-			return
-		}
-		d.log.Error("routing caused a panic, and starts afresh", "panic", cause, "stack", string(debug.Stack()), "requests", len(d.owed))
+	defer node.Survive(d.log, "routing caused a panic, and starts afresh", func() {
 		for len(d.owed) > 0 {
 			d.end(ending{conn: d.owed[0], failure: d.owed[0].failure})
 		}
 		d.renew(now)
-	}()
+	})
 	f(d.core, now)
 }
 
@@ -118,9 +112,9 @@ func (d *driver) disconnected(peer cell.NodeID) {
 	d.with(func(r *route.Dispatcher, now time.Duration) { r.Disconnected(now, peer) })
 }
 
-func (d *driver) collector() (node cell.NodeID) {
-	d.with(func(r *route.Dispatcher, _ time.Duration) { node = r.Collector() })
-	return node
+func (d *driver) collector() (id cell.NodeID) {
+	d.with(func(r *route.Dispatcher, _ time.Duration) { id = r.Collector() })
+	return id
 }
 
 // start runs the dispatcher's ticks until stop is called.

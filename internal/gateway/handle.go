@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"runtime/debug"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/gateway/route"
+	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
@@ -71,16 +71,12 @@ func (c *conn) begin(inTurn bool) {
 	})
 }
 
-// safely turns a panic into the refusal of one request. Every gateway has the
-// same bugs, so a request that ended one could end them all.
+// safely turns a panic into the refusal of one request.
 func (c *conn) safely(step func() *problem) (p *problem) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			c.gateway.log.Error("a request caused a panic", "panic", cause, "stack", string(debug.Stack()))
-			// The dispatcher may yet answer, and no later request must take that for its own.
-			c.made, c.last, p = nil, true, c.failure
-		}
-	}()
+	defer node.Survive(c.gateway.log, "a request caused a panic", func() {
+		// The dispatcher may yet answer, and no later request must take that for its own.
+		c.made, c.last, p = nil, true, c.failure
+	})
 	return step()
 }
 

@@ -47,16 +47,29 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	defer poller.Close()
+	return newRouter(n, poller).run(ctx)
+}
+
+func newRouter(n *node.Node, poller poll.Poller) *router {
 	r := &router{node: n, net: wire.New(n), window: pace.New(pace.SiteRouter), timer: time.NewTimer(0)}
 	if n.Self.HostRouter {
 		r.window = pace.New(pace.HostRouter)
 	}
 	r.pump, r.batch = r.net.Pump(poller), r.net.NewBatch()
-	changed := n.Changed()
-	r.core = route.NewRouter(clock.Now(), n.Config().Layout(n.Self), route.Network{
+	return r
+}
+
+// renew starts a core that knows nothing. Senders hear no more of what the last one held, and try again.
+func (r *router) renew(now time.Duration) {
+	r.core = route.NewRouter(now, r.node.Config().Layout(r.node.Self), route.Network{
 		Seed: rand.Uint64(), Send: r.send, Connected: r.net.Connected,
-		Learned: func(sum uint64) { n.Log.Debug("routes changed", "epoch_sum", sum) },
+		Learned: func(sum uint64) { r.node.Log.Debug("routes changed", "epoch_sum", sum) },
 	})
+}
+
+func (r *router) run(ctx context.Context) error {
+	n, changed := r.node, r.node.Changed()
+	r.renew(clock.Now())
 	r.registerMetrics()
 	n.KeepStores(func(id cell.ID) (known cell.Route) {
 		r.step(func(time.Duration) { known = r.core.Route(id) })
@@ -131,11 +144,17 @@ func (r *router) step(f func(now time.Duration)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := clock.Now()
-	f(now)
+	r.guard(now, f)
 	if due := r.core.Due(); due < r.armed {
 		r.armed = due
 		r.timer.Reset(due - now)
 	}
+}
+
+// guard runs f, and replaces the core if that panics.
+func (r *router) guard(now time.Duration, f func(now time.Duration)) {
+	defer node.Survive(r.node.Log, "routing caused a panic, and starts afresh", func() { r.renew(now) })
+	f(now)
 }
 
 // creditGap is how long a credit may wait for a reply to carry it.
