@@ -121,10 +121,8 @@ func (g *Gen) check(s *State) {
 	rep[r.home.id], rep[r.standby.id] = g.report(s, int(r.home.id)), g.report(s, int(r.standby.id))
 	ws, n := g.logSources(r, &rep)
 	for _, w := range ws[:n] {
-		for i := range g.stores {
-			if reaches(&s.st[i].log, &s.st[w.id].log) {
-				return
-			}
+		if g.reached(s, w.id) || g.relays(s, w, r.home.id) || g.relays(s, w, r.standby.id) {
+			return
 		}
 	}
 	s.fail(stuck)

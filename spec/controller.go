@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 // move is the compare-and-set: the next epoch, in the given state.
 func (g *Gen) move(t *State, state uint8) *Slot {
 	r := t.slot[t.cur]
@@ -50,6 +52,26 @@ func reaches(c, w *Log) bool {
 	return met && c.complete()
 }
 
+// reached says whether any complete copy reaches store w's log.
+func (g *Gen) reached(s *State, w uint8) bool {
+	return slices.ContainsFunc(s.st[:g.stores], func(c Store) bool { return reaches(&c.log, &s.st[w].log) })
+}
+
+// relays says whether store a, by copying the log source's log, would become a log source that
+// a complete copy reaches. It must be the source's partner, and the two must both have restarted.
+func (g *Gen) relays(s *State, source Proc, a uint8) bool {
+	r, from, via := &s.slot[s.cur], &s.st[source.id].log, s.st[a].log
+	partner := a != source.id && (a == r.home.id || a == r.standby.id)
+	p, met := via.match(from)
+	if !g.on(relay) || !partner || source == r.home || source == r.standby || !met {
+		return false
+	}
+	clear(via.e[p+1:])
+	copy(via.e[p+1:], from.e[p+1:from.n+1])
+	via.n = from.n
+	return slices.ContainsFunc(s.st[:g.stores], func(c Store) bool { return reaches(&c.log, &via) })
+}
+
 // controller lists the moves. It may isolate the cell at any moment.
 func (g *Gen) controller() {
 	s := g.s
@@ -77,6 +99,10 @@ func (g *Gen) controller() {
 	case isolated:
 		g.plans(r)
 	case catchingUp:
+		if next := &s.st[r.next.id].log; g.calm && !next.complete() && r.srcSent && next.last() == r.src.last() {
+			g.isolate(g.fork(), true)
+			g.emit("ctl: isolated, epoch %d, as s%d has relayed the log", int(s.cur+1), int(r.next.id))
+		}
 		if (h.homeMarker || !g.on(homeMarker)) && (h.standbyMarker || !g.on(standbyMarker)) && h.leaseOver {
 			t := g.fork()
 			o := g.move(t, promoted)
@@ -94,7 +120,7 @@ func (g *Gen) controller() {
 			t := g.fork()
 			g.move(t, serving).base = 0
 			if g.refill && t.st[r.home.id].boot == r.home.boot && t.st[r.standby.id].boot == r.standby.boot {
-				t.disks = 0
+				t.disks, t.spoilt = 0, 0
 			}
 			g.emit("ctl: serving, epoch %d, home s%d", int(t.cur), int(r.home.id))
 		}
@@ -107,8 +133,9 @@ func (g *Gen) plans(r *Slot) {
 	ws, n := g.logSources(r, &s.rep)
 	for _, w := range ws[:n] {
 		for a := range g.stores {
+			useful := !g.calm || reaches(&s.st[a].log, &s.st[w.id].log) || n == 1 && !g.reached(s, w.id) && g.relays(s, w, uint8(a))
 			for b := range g.stores {
-				if a == b || g.calm && (a == g.cut || b == g.cut || s.st[a].epoch != s.cur || !reaches(&s.st[a].log, &s.st[w.id].log)) {
+				if a == b || !useful || g.calm && (a == g.cut || b == g.cut || s.st[a].epoch != s.cur) {
 					continue
 				}
 				o := g.move(g.fork(), catchingUp)

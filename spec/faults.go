@@ -34,6 +34,7 @@ func (g *Gen) faults() {
 			g.emit("s%d crashes, keeping %d entries", i, int(me.dur))
 			g.suspend(i)
 		}
+		g.damage(i)
 		if diskFault && !g.opt(wipeBoth) && me.log.n > 0 {
 			t := g.fork()
 			t.disks++
@@ -60,5 +61,40 @@ func (g *Gen) faults() {
 		g.restart(t, int(r.home.id), &Log{})
 		g.restart(t, int(r.standby.id), &Log{})
 		g.emit("s%d and s%d restart on empty disks", int(r.home.id), int(r.standby.id))
+	}
+}
+
+// damage lists the losses of a part of store i's copy. However many one store has, they
+// are one bad disk. Damage that lies unnoticed is the same as damage that comes later.
+func (g *Gen) damage(i int) {
+	s := g.s
+	again := int(s.spoilt) == i+1
+	if int(s.damages) >= g.damages || !again && int(s.disks) >= g.disks {
+		return
+	}
+	spoil := func() *Log {
+		t := g.fork()
+		t.damages++
+		if !again {
+			t.disks++
+		}
+		t.spoilt = uint8(i + 1)
+		return &t.st[i].log
+	}
+	l := &s.st[i].log
+	if l.n > l.applied || l.beneath != l.applied {
+		spoil()
+		g.t.restartLog(i, l.applied, l.e[l.applied])
+		g.restart(&g.t, i, nil)
+		g.emit("s%d restarts without its log, on its state at %d", i, int(l.applied))
+	}
+	if l.applied > 0 {
+		c := spoil()
+		// The first entry, a marker, goes too, or the log alone would make a complete copy.
+		c.applied, c.beneath = 0, max(l.beneath, 1)
+		clear(c.e[:c.beneath])
+		c.e[c.beneath] &^= 7
+		g.restart(&g.t, i, nil)
+		g.emit("s%d restarts without its state, on its log above %d", i, int(c.beneath))
 	}
 }

@@ -107,11 +107,12 @@ func (g *Gen) nextHome(i int, r *Slot) {
 		}
 		return
 	}
-	if !r.srcSent || !l.complete() && g.on(completeHome) {
+	mayLead := l.complete() || !g.on(completeHome)
+	if !r.srcSent || !mayLead && !g.on(relay) {
 		return
 	}
 	g.follow(i, &r.src)
-	if p, ok := g.meet(l, &r.src); !ok || p < r.src.n || p >= maxLog {
+	if p, ok := g.meet(l, &r.src); !mayLead || !ok || p < r.src.n || p >= maxLog {
 		return
 	}
 	t, above := g.fork(), g.markerAbove(i, r)

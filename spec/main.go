@@ -15,12 +15,12 @@ import (
 
 // Config holds the bounds.
 type Config struct {
-	stores, writes, isolations, crashes, disks, bumps, trims, disputes, epochs int
-	old, first, refill                                                         bool
-	off                                                                        Rule
-	only                                                                       uint8
-	walks                                                                      int64
-	bits                                                                       int
+	stores, writes, isolations, crashes, disks, bumps, trims, disputes, damages, epochs int
+	old, first, filling, refill                                                         bool
+	off                                                                                 Rule
+	only                                                                                uint8
+	walks                                                                               int64
+	bits                                                                                int
 }
 
 // Result is the end of a search, or of a set of walks.
@@ -70,8 +70,10 @@ func parse(args []string) (Config, error) {
 	f.IntVar(&c.bumps, "bumps", 0, "changes of spare")
 	f.IntVar(&c.trims, "trims", 0, "times that a log is trimmed")
 	f.IntVar(&c.disputes, "disputes", 0, "entries that a standby refuses")
+	f.IntVar(&c.damages, "damages", 0, "times that a bad disk loses its log or its state, and keeps the other")
 	f.BoolVar(&c.old, "old", false, "a bad disk may be old, not only empty")
 	f.BoolVar(&c.first, "first", false, "start from an empty cluster")
+	f.BoolVar(&c.filling, "filling", false, "start from an open cell whose standby has only a tail")
 	f.BoolVar(&c.refill, "refill", false, "allow a new bad disk each time the cell is serving again")
 	f.Int64Var(&c.walks, "walks", 0, "take this many random walks instead of searching")
 	f.IntVar(&c.bits, "bits", 24, "log2 of the slots in the table of states, 8 bytes each, from 22 to 33")

@@ -45,6 +45,7 @@ const (
 	ackTerm
 	disputeTerm
 	disputeUncommitted
+	relay
 
 	// wipeBoth is not a rule: it makes the bad disk both of the pair, empty at once.
 	wipeBoth
@@ -59,7 +60,7 @@ var ruleNames = []string{
 
 	"boot-source", "marker-first", "tail-from-base", "keep-copies", "reach", "snapshot-keeps", "apply-matched",
 	"unknown-on-seal", "bump-keeps-writes", "seal-on-skip", "promise-survives", "lease-ends-at-seal", "reach-marker",
-	"ack-term", "dispute-term", "dispute-uncommitted",
+	"ack-term", "dispute-term", "dispute-uncommitted", "relay",
 
 	"wipe-both",
 }

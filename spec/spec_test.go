@@ -40,6 +40,8 @@ func TestProtocolHolds(t *testing.T) {
 		{"-x wipe-both -disks 1", false},
 		{"-walks 3000 -stores 4 -trims 4" + deep, false},
 		{"-walks 3000 -trims 4 -disputes 3" + deep, false},
+		{"-walks 3000 -trims 4 -filling -damages 4" + deep, false},
+		{"-filling -writes 0 -crashes 1 -disks 1 -damages 2 -bits 27", true},
 		{"-crashes 1 -disputes 1 -bits 27", true},
 		{"-crashes 1 -disks 1 -old -bits 28", true},
 		{"-writes 2 -crashes 1 -trims 1 -bits 28", true},
@@ -50,6 +52,8 @@ func TestProtocolHolds(t *testing.T) {
 		{"-walks 300000 -stores 3 -trims 4 -disputes 3" + deep, true},
 		{"-walks 300000 -stores 4 -trims 4" + deep, true},
 		{"-walks 300000 -stores 5 -first" + deep, true},
+		{"-walks 300000 -stores 3 -trims 4 -filling -damages 4" + deep, true},
+		{"-walks 300000 -stores 4 -trims 4 -filling -damages 4" + deep, true},
 	} {
 		t.Run(run.args, func(t *testing.T) { expect(t, run.args, "ok", run.slow) })
 	}
@@ -101,6 +105,7 @@ var removals = []struct {
 	{"snapshot-keeps", "lost-ack", walks, false},
 	{"dispute-term", "lost-ack", "-walks 1000000 -failovers 8 -writes 6 -disputes 6", false},
 	{"dispute-uncommitted", "lost-ack", "-disputes 1", false},
+	{"relay", "stuck", "-filling -damages 4" + walks, false},
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {

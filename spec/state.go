@@ -77,6 +77,7 @@ type State struct {
 	writes, isolations    uint8
 	crashes, disks, trims uint8
 	bumps, disputes       uint8
+	damages, spoilt       uint8 // spoilt is the damaged store + 1
 	cur, bad              uint8
 	slot                  [maxEpoch + 1]Slot // must stay last
 }
@@ -104,8 +105,23 @@ func (c *Config) initial() *State {
 	for i := range 2 {
 		s.st[i] = Store{log: l, dur: 1, epoch: 1}
 	}
+	if c.filling {
+		s.openOnTail()
+	}
 	(&Gen{Config: *c}).settle(s)
 	return s
+}
+
+// openOnTail moves the first state on by one failover, in which s2 takes s1's place with only a tail.
+func (s *State) openOnTail() {
+	const plan, opened = 3, 5
+	home, tail := s.truth, Log{n: 1, beneath: 1}
+	tail.e[1] = home.e[1]
+	home.push(plan << 3)
+	tail.push(plan << 3)
+	s.slot[1], s.cur = Slot{}, opened
+	s.slot[opened] = Slot{state: open, standby: Proc{2, 0}, pairMarker: home.last(), base: 1}
+	s.st[0], s.st[2] = Store{log: home, dur: 2, epoch: opened}, Store{log: tail, dur: 2, epoch: opened}
 }
 
 func (g *Gen) on(r Rule) bool  { return g.off&r == 0 }

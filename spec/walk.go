@@ -101,6 +101,9 @@ func walk(c Config) Result {
 	var once sync.Once
 	var broken *Result
 	c.epochs, c.writes = maxEpoch-5, min(c.writes, maxWrites-1) // room for the last failover and write
+	if c.damages > 0 {
+		c.epochs -= 2 // and for a relay
+	}
 	parallel(func() {
 		for i := taken.Add(1); i <= c.walks; i = taken.Add(1) {
 			w := &walker{Gen: Gen{Config: c, cut: -1}, rng: rand.New(rand.NewPCG(uint64(i), 1)), weight: map[string]float64{}}
