@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/place"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // cost ranks the plans that are safe. One that looks likely to fail ("unsound") is still tried when there
@@ -55,13 +56,12 @@ func (d *round) mayImprove(r cell.Record, best cost) bool {
 	})
 }
 
-// nextHomes lists the complete copies that seem to reach the source's log.
+// nextHomes lists the complete copies that seem to reach the source's log, or failing those a relay.
 // Each checks for itself, and says so if it does not. A retired store that is up
 // counts too: it may have the only such copy, and is moved out once the cell serves.
 func (d *round) nextHomes(r cell.Record, source cell.Proc) []*store {
 	from := d.store(source.Store)
-	usable := func(s *store) bool { return s.up() && !d.isDeadEnd(r.Cell, source, s.proc(r.Cell)) }
-	if usable(from) && d.seemsComplete(r, from) {
+	if d.mayFollow(r, source, from) && d.seemsComplete(r, from) {
 		return []*store{from}
 	}
 	// The seal will not move the start of an open cell's tail. Were its standby's report not taken
@@ -73,16 +73,49 @@ func (d *round) nextHomes(r cell.Record, source cell.Proc) []*store {
 	if !ok {
 		return nil
 	}
+	if homes := d.reaching(r, source, log); homes != nil {
+		return homes
+	}
+	return d.relay(r, source, log)
+}
+
+// mayFollow reports whether a store is up, and has not lately failed as next home with this source.
+func (d *round) mayFollow(r cell.Record, source cell.Proc, s *store) bool {
+	return s.up() && !d.isDeadEnd(r.Cell, source, s.proc(r.Cell))
+}
+
+// reaching lists the complete copies that seem to reach a source's log.
+func (d *round) reaching(r cell.Record, source cell.Proc, log *msg.Report) []*store {
 	var homes []*store
 	for _, s := range d.stores {
 		// A store that the record does not name may not have sealed, but it
 		// follows nobody, so its last report still holds.
 		c := &s.reports[r.Cell]
-		if c.Complete && !c.Last.Less(log.Beneath) && usable(s) {
+		if c.Complete && !c.Last.Less(log.Beneath) && d.mayFollow(r, source, s) {
 			homes = append(homes, s)
 		}
 	}
 	return homes
+}
+
+// relay returns the source's partner, if its log bridges the gap between a complete copy and the source's
+// [relay]. Damage can leave the later log of a restarted pair with only its last few entries. As next home,
+// the partner copies those and gives the plan up. Its log is then as late, so it is a log source itself.
+func (d *round) relay(r cell.Record, source cell.Proc, log *msg.Report) []*store {
+	partner := d.store(r.Home.Store)
+	if partner.ID == source.Store {
+		partner = d.store(r.Standby.Store)
+	}
+	own, sealed := d.fresh(r, partner.ID)
+	verified := source == r.Home || source == r.Standby // then it stays the only log source
+	if !sealed || verified || !d.mayFollow(r, source, partner) {
+		return nil
+	}
+	bridges := !own.Last.Less(log.Beneath) && d.reaching(r, partner.proc(r.Cell), own) != nil
+	if !bridges || !own.Last.Less(log.Last) {
+		return nil
+	}
+	return []*store{partner}
 }
 
 // seemsComplete reports whether a member of the pair is thought to be complete.

@@ -43,7 +43,7 @@ type Copy struct {
 	follower *follower
 	// handover sends the source's log to the next home.
 	handover *sender
-	// unreached says that this copy, as next home, cannot reach the log source.
+	// unreached says that this copy, as next home, cannot bring its state to the end of the source's log.
 	unreached bool
 	// disputed is the last entry of this process that a standby refused.
 	disputed cell.Mark

@@ -83,7 +83,7 @@ func (f *follower) take(m *msg.Append) {
 		f.latest, f.owed = ack, true
 	}
 	if f.part == asNextHome && m.Final {
-		f.mark(end)
+		f.maybeMark(end)
 	}
 }
 

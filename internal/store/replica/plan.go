@@ -18,16 +18,25 @@ func (c *Copy) joinPlan() {
 	case plan.Standby == c.self:
 		c.follower = &follower{Copy: c, source: plan.Home.Store, part: asNextStandby}
 	case plan.Home != c.self:
+	case plan.Source != c.self:
+		c.follower = &follower{Copy: c, source: plan.Source.Store, part: asNextHome}
 	case !c.complete():
 		c.unreached = true
-	case plan.Source == c.self && c.disputed.Epoch >= c.record.Marker.Epoch && c.disputed.Position > c.commit && c.log.span.Contains(c.disputed):
+	case c.disputed.Epoch >= c.record.Marker.Epoch && c.disputed.Position > c.commit && c.log.span.Contains(c.disputed):
 		// The standby refused this entry, so neither it nor any above was answered.
 		// Beneath a marker they would commit unchecked.
 		c.mark(c.disputed.Position - 1)
-	case plan.Source == c.self:
-		c.mark(c.log.last())
 	default:
-		c.follower = &follower{Copy: c, source: plan.Source.Store, part: asNextHome}
+		c.mark(c.log.last())
+	}
+}
+
+// maybeMark ends a next home's copying of the source's log. One that is not complete cannot lead, so it
+// gives the plan up. It has still relayed the log: a complete copy that reaches its own can go on from there.
+func (f *follower) maybeMark(end cell.Position) {
+	f.unreached = !f.complete()
+	if !f.unreached {
+		f.mark(end)
 	}
 }
 

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -158,8 +157,8 @@ func (c *copyDisk) Reset(beneath cell.Mark) replica.Ticket {
 
 // Entries often returns fewer than it could, so that short logs too are sent and applied in parts.
 func (c *copyDisk) Entries(from, to cell.Position, maxBytes int) ([]cell.Entry, error) {
-	if c.Damaged {
-		return nil, errors.Join(memdisk.ErrDamaged, replica.ErrLogLost)
+	if c.Damaged && !c.store.w.logsSurvive {
+		return nil, errLogDamaged
 	}
 	return c.Copy.Entries(from, to, pick(c.store.w, 1, 500, maxBytes))
 }

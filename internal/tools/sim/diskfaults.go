@@ -80,14 +80,17 @@ func (m *memberHost) swapDisk() (string, func()) {
 }
 
 func damageCopy(w *world, n *node) (string, func()) {
-	s, h := w.storeNear(n), pick(w, w.histories...)
+	return w.damage(w.storeNear(n), pick(w, w.histories...)), nil
+}
+
+func (w *world) damage(s *storeHost, h *history) string {
 	if s.copies == nil || !w.mayLose(s, h) {
-		return "", nil
+		return ""
 	}
 	w.expose(s, h)
 	s.copies[h.id].Damaged = true
 	s.copies[h.id].scrub()
-	return fmt.Sprintf("cell %d on %s", h.id, s.Name), nil
+	return fmt.Sprintf("cell %d on %s", h.id, s.Name)
 }
 
 func stallDisk(w *world, n *node) (string, func()) {

@@ -49,6 +49,9 @@ type faults struct {
 func (w *world) startFaults() {
 	w.faults.on = true
 	w.takeBackups()
+	if w.firstFault.inject != nil {
+		w.inject(w.firstFault, nil)
+	}
 	w.repeat(w.faultGap, func() bool {
 		w.inject(pick(w, w.kinds...), w.anyVictim())
 		return w.faults.on

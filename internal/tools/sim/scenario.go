@@ -54,6 +54,10 @@ type scenario struct {
 	faultTime                     time.Duration
 	faultsAtBoot                  bool
 	kinds                         []faultKind
+	// firstFault, if set, comes before those that are drawn from kinds.
+	firstFault faultKind
+	// logsSurvive says that damage spoils only a copy's state, and not its log too.
+	logsSurvive bool
 	// ambush is the chance that a move draws a fault on those who take part in it.
 	ambush float64
 }
@@ -99,7 +103,8 @@ func (w *world) drawScenario(seed uint64) scenario {
 		s.faultTime, s.faultGap = 2*time.Minute, 20*time.Second // long enough for a lost spare to be replaced
 	}
 	s.maybeRestore(seed)
-	s.faultsAtBoot = s.faultsAtBoot && s.mode == modeSafe
+	w.maybeDamageFills(&s, seed)
+	s.faultsAtBoot = s.faultsAtBoot && s.mode == modeSafe && s.firstFault.inject == nil
 	for a := range cell.Sites {
 		s.oneWay[a][a] = ms / 4
 		for b := range a {

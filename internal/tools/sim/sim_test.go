@@ -43,6 +43,8 @@ func TestRouters(t *testing.T) { runSeeds(t, sim.WithRouters+*first, *seeds/2) }
 
 func TestCuts(t *testing.T) { runSeeds(t, sim.WithCuts+*first, *seeds/5) }
 
+func TestDamagedFills(t *testing.T) { runSeeds(t, sim.DamagedFills+*first, *seeds/3) }
+
 func runSeeds(t *testing.T, first, seeds uint64) {
 	t.Helper()
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // the live heap is tiny

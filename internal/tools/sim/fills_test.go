@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/wallet"
+)
+
+// A home loses its log and then its state while its standby has only a tail, and the standby
+// restarts. The home's log is the later one, by an entry that was never committed. No complete
+// copy reaches it, but the old standby reaches the tail, and the tail reaches the home's log.
+func TestALogOutOfReachIsRelayed(t *testing.T) {
+	for seed := range uint64(4) {
+		byWrite := seed&1 != 0
+		t.Run(fmt.Sprintf("seed=%d,write=%t", seed, byWrite), func(t *testing.T) {
+			result := run(seed, Trace{}, func(w *world) {
+				w.startCalm(1, 1, 1+time.Duration(seed/2))
+				w.strandLog(byWrite)
+			})
+			if result.Violation != nil {
+				t.Fatal(result.Violation)
+			}
+			t.Logf("reopened after %v", result.Reopen)
+		})
+	}
+}
+
+// strandLog leaves the home ahead by the marker of a plan that fails, or else by a write.
+func (w *world) strandLog(byWrite bool) {
+	h := w.histories[0]
+	deposit := func() *order {
+		o := w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: accountNames()[0][0], Amount: 5})
+		w.insist(o, w.gateways[0])
+		return o
+	}
+	w.reopen(w.gateways)
+	was := h.latest
+	w.copyTime, w.logsSurvive = time.Hour, true
+	heal := w.cut([]*node{w.node(was.Standby.Store), w.node(was.Spare)}, w.nodes, bothWays)
+	first := deposit()
+	w.await("a write on the new standby's tail", func() bool { return first.acked && h.latest.Marker != was.Marker })
+	w.runFor(time.Second)
+	home, tail := w.store(h.latest.Home.Store), w.store(h.latest.Standby.Store)
+	ahead := func() bool { return tail.disk.Copy(h.id).Span.Last().Less(home.disk.Copy(h.id).Span.Last()) }
+
+	was = h.latest
+	w.loseLog(home, h)
+	if byWrite {
+		w.await("the same pair again", func() bool { return h.latest.State == cell.Open && h.latest.Marker != was.Marker })
+		w.runFor(time.Second)
+		deposit()
+	}
+	for limit := w.now + time.Second; !ahead() && w.now < limit; {
+		w.runFor(time.Millisecond)
+	}
+	tail.stop()
+	w.damage(home, h)
+	w.runFor(3 * time.Second)
+	tail.start()
+	w.runFor(5 * time.Second)
+	if r := h.latest; r.Home.Store != home.ID || r.Standby.Store != tail.ID || r.State.Active() || !ahead() {
+		w.fail("stuck", "the cell is not in the state to be tested:%s", w.describeCells())
+	}
+
+	w.copyTime = time.Second
+	heal()
+	w.reopen(w.gateways)
+}
