@@ -6,51 +6,80 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// This file works out from the setbacks whose fault they are: a store's, a link's or a
-// site's. Among many stores each has few partners, and so too few setbacks to show that
+// This file works out from the setbacks and the late paths whose fault they are: a store's, a link's
+// or a site's. Among many stores each has few partners, and so too few failures to show that
 // its site's link is bad. They are therefore pooled by site, and one rule judges both levels.
 
 // failure is two stores that failed to work together, or two sites, each named by its member.
 type failure struct {
-	ends   [2]cell.Node
-	lagged bool
+	ends [2]cell.Node
+	signs
 }
 
-// culprit has the sites with which a store or a site has failed: all of them, those for
-// which it takes the blame, and those that lagged and for which it takes it alone.
-type culprit struct{ failed, blamed, lagged siteSet }
+// signs is a set of the ways in which two ends have failed.
+type signs uint8
 
-// verdicts is what the setbacks in force add up to.
+const (
+	// signSetback is a pair or a plan that was given up.
+	signSetback signs = 1 << iota
+	// signLate is a delay that stands out, and signProven one that has lasted to lagLimit.
+	signLate
+	signProven
+)
+
+// culprit has the sites with which a store or a site has failed: all of them, those for whose setbacks it
+// takes the blame, and those for whose delay it takes it alone. proven says that one such delay is.
+type culprit struct {
+	failed, blamed, late siteSet
+	proven               bool
+}
+
+// verdicts is what the failures add up to.
 type verdicts struct {
 	culprits map[cell.NodeID]culprit
 	// slowLinks has the links whose delays no single store explains.
 	slowLinks [cell.Sites + 1]siteSet
 }
 
-// judged returns the verdicts, which are worked out once for each change of the setbacks.
-// The map's order does not matter, as each visit only adds to sets.
+// failures lists those in force, in no order. Verdicts only add them to sets.
+func (d *round) failures() (all []failure) {
+	add := func(pair storePair, s signs) {
+		all = append(all, failure{[2]cell.Node{d.node(pair[0]), d.node(pair[1])}, s})
+	}
+	for pair, t := range d.setbacks {
+		switch {
+		case pair[0] == pair[1] || t.Wait(d.clock) == 0:
+		case t.lagged:
+			add(pair, signSetback|signLate|signProven)
+		default:
+			add(pair, signSetback)
+		}
+	}
+	for pair, e := range d.lags {
+		switch {
+		case e.level < lagNoted:
+		case e.proven:
+			add(pair, signLate|signProven)
+		default:
+			add(pair, signLate)
+		}
+	}
+	return all
+}
+
+// judged returns the verdicts, which are worked out once for each change of the failures.
 func (d *round) judged() *verdicts {
 	if d.verdicts != nil {
 		return d.verdicts
 	}
 	v := new(verdicts)
 	d.verdicts = v
-	var ofStores, delayed []failure
-	for pair, t := range d.setbacks {
-		if pair[0] == pair[1] || t.Wait(d.clock) == 0 {
-			continue
-		}
-		f := failure{[2]cell.Node{d.node(pair[0]), d.node(pair[1])}, t.symptom == symptomLag}
-		ofStores = append(ofStores, f)
-		if t.symptom >= symptomDelay {
-			delayed = append(delayed, f)
-		}
-	}
+	ofStores := d.failures()
 	if ofStores == nil {
 		return v
 	}
 	v.culprits = make(map[cell.NodeID]culprit)
-	ofLinks := pool(delayed)
+	ofLinks := pool(ofStores)
 	for _, f := range ofLinks {
 		a, b := f.ends[0].Site, f.ends[1].Site
 		v.slowLinks[a][b], v.slowLinks[b][a] = true, true
@@ -66,24 +95,28 @@ func (d *round) judged() *verdicts {
 // node keeps the id of a store that has left the topology.
 func (d *round) node(id cell.NodeID) cell.Node { return cell.Node{ID: id, Site: d.store(id).Site} }
 
-// pool returns the links on which two stores at each end have failed. With
+// pool returns the links on which two stores at each end are late. With
 // only one at either end, that store may be the cause.
 func pool(ofStores []failure) (ofLinks []failure) {
 	var toward [cell.Sites + 1][cell.Sites + 1]struct {
-		store           cell.NodeID
-		several, lagged bool
+		store   cell.NodeID
+		several bool
+		signs
 	}
 	for _, f := range ofStores {
+		if f.signs&signLate == 0 {
+			continue
+		}
 		for i, own := range f.ends {
 			t := &toward[own.Site][f.ends[1-i].Site]
 			t.several = t.several || t.store != 0 && t.store != own.ID
-			t.store, t.lagged = own.ID, t.lagged || f.lagged
+			t.store, t.signs = own.ID, t.signs|f.signs
 		}
 	}
 	for a := range cell.Site(cell.Sites) {
 		for b := range a {
 			if toward[a][b].several && toward[b][a].several {
-				ofLinks = append(ofLinks, failure{[2]cell.Node{{ID: cell.Member(a), Site: a}, {ID: cell.Member(b), Site: b}}, toward[a][b].lagged})
+				ofLinks = append(ofLinks, failure{[2]cell.Node{{ID: cell.Member(a), Site: a}, {ID: cell.Member(b), Site: b}}, toward[a][b].signs})
 			}
 		}
 	}
@@ -92,20 +125,24 @@ func pool(ofStores []failure) (ofLinks []failure) {
 
 // share gives the blame for each failure to the end that has failed with more sites, or else to both.
 func (v *verdicts) share(failures []failure) {
-	eachEnd := func(visit func(own *culprit, other cell.Node, lagged bool)) {
+	eachEnd := func(visit func(own *culprit, other cell.Node, s signs)) {
 		for _, f := range failures {
 			for i, end := range f.ends {
 				own := v.culprits[end.ID]
-				visit(&own, f.ends[1-i], f.lagged)
+				visit(&own, f.ends[1-i], f.signs)
 				v.culprits[end.ID] = own
 			}
 		}
 	}
-	eachEnd(func(own *culprit, other cell.Node, _ bool) { own.failed.add(other.Site) })
-	eachEnd(func(own *culprit, other cell.Node, lagged bool) {
-		if theirs := v.culprits[other.ID].failed; own.failed.count() >= theirs.count() {
+	eachEnd(func(own *culprit, other cell.Node, _ signs) { own.failed.add(other.Site) })
+	eachEnd(func(own *culprit, other cell.Node, s signs) {
+		theirs := v.culprits[other.ID].failed
+		if s&signSetback != 0 && own.failed.count() >= theirs.count() {
 			own.blamed.add(other.Site)
-			own.lagged[other.Site] = own.lagged[other.Site] || lagged && own.failed.count() > theirs.count()
+		}
+		if s&signLate != 0 && own.failed.count() > theirs.count() {
+			own.late.add(other.Site)
+			own.proven = own.proven || s&signProven != 0
 		}
 	})
 }
@@ -117,7 +154,7 @@ func (v *verdicts) failsWidely(id cell.NodeID) bool {
 
 func (v *verdicts) lagsWidely(id cell.NodeID) bool {
 	c := v.culprits[id]
-	return c.lagged.count() >= 2
+	return c.proven && c.late.count() >= 2
 }
 
 // atFault reports whether a store has failed alone, or it or its site is to blame with two sites.
@@ -127,16 +164,14 @@ func (d *round) atFault(s *store) bool {
 	return v.failsWidely(s.ID) || v.failsWidely(cell.Member(s.Site)) || d.setBack(s.ID, s.ID) || d.badlyLinked(s)
 }
 
-// badlyLinked reports whether a store or its site is to blame for lag with two sites, or the store is out
-// of reach of three. Gateways then fare no better, so even those of its cells whose pairs look well must leave.
-func (d *round) badlyLinked(s *store) bool { return d.lagsWidely(s) || d.unreached(s) }
-
-func (d *round) lagsWidely(s *store) bool {
+// badlyLinked reports whether a store or its site is to blame for lag with two sites. Gateways
+// then fare no better, so even those of its cells whose pairs look well must leave.
+func (d *round) badlyLinked(s *store) bool {
 	v := d.judged()
 	return v.lagsWidely(s.ID) || v.lagsWidely(cell.Member(s.Site))
 }
 
 // apart reports whether two stores have failed together, or others have on the link between them.
 func (d *round) apart(a, b *store) bool {
-	return d.setBack(a.ID, b.ID) || d.judged().slowLinks[a.Site][b.Site]
+	return d.setBack(a.ID, b.ID) || d.lags[pairOf(a.ID, b.ID)].level >= lagNoted || d.judged().slowLinks[a.Site][b.Site]
 }

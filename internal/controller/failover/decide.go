@@ -34,6 +34,9 @@ type leadership struct {
 	// setbacks has the pairs of stores that failed to work together. A store
 	// paired with itself failed alone.
 	setbacks map[storePair]setback
+	// lags has the paths that have lately been late, as of pathsWeighedAt.
+	lags           map[storePair]evidence
+	pathsWeighedAt time.Duration
 	// majorityAt is when most stores of a new cluster had been heard.
 	majorityAt                                  *time.Duration
 	nextTend, nextMove, nextSample, nextInterim time.Duration
@@ -54,8 +57,6 @@ type watch struct {
 	// progress last changed at progressAt.
 	progress   progress
 	progressAt time.Duration
-	// promptAt is when the pair was last seen not to lag.
-	promptAt time.Duration
 	// These are kept until the cell is active again. blamed is the store on which
 	// the last plan stalled: if every choice looks unsound, the other log source gets a turn.
 	blamed    cell.NodeID
@@ -63,7 +64,9 @@ type watch struct {
 	unreached []deadEnd
 }
 
-func newLeadership() *leadership { return &leadership{setbacks: make(map[storePair]setback)} }
+func newLeadership() *leadership {
+	return &leadership{setbacks: make(map[storePair]setback), lags: make(map[storePair]evidence)}
+}
 
 // round is one call of Decide, Change or Cell.
 type round struct {
@@ -77,7 +80,6 @@ type round struct {
 	// These are worked out when first needed.
 	usual    *usual
 	verdicts *verdicts
-	silentTo map[cell.NodeID]siteSet
 	promised map[cell.NodeID]uint64
 }
 
@@ -111,6 +113,7 @@ func (b *Coordinator) Decide(now time.Duration, wall time.Time, state *State) []
 }
 
 func (d *round) decide() {
+	d.weighPaths()
 	for id := range d.records(d.state) {
 		r := &d.state.records[id]
 		d.follow(r)
@@ -168,7 +171,6 @@ func (d *round) isolate(r cell.Record) cell.Record { return isolated(r, d.cells[
 
 // guard fails an active cell over if its pair has a fault.
 func (d *round) guard(r cell.Record) {
-	d.watchSpare(r)
 	why, sure := d.pairFault(r)
 	if why.cause == "" {
 		return

@@ -70,7 +70,8 @@ func (d *round) pairFault(r cell.Record) (why reason, sure bool) {
 			return reason{CauseLinkCut, standby.ID}, false
 		}
 	}
-	if d.watchLag(r) {
+	if d.limps(r) {
+		d.noteLag(home.ID, standby.ID)
 		return reason{CauseLinkCut, standby.ID}, false
 	}
 	for _, s := range [...]*store{home, standby} {

@@ -9,19 +9,22 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// This file judges a pair by its writes. A path that loses large packets, or is too
-// thin, still lets probes through, so the standby is never silent for long.
+// This file judges the path between two stores by how much of the time it is late. One that
+// loses large packets, is too thin or ends at a slow disk still lets probes through.
 //
-// Overload delays writes too. But a home refuses new ones while the oldest has waited
-// as long as minLag, so a queue of its own making drains. And overload shows on most
-// pairs at once, or else on stores that do far more than the others.
+// Overload makes paths late too. But it shows on most of them at once, or else at stores that are full.
 
 const (
-	// A pair lags while its delay is above minLag, and stallFactor times the usual.
-	minLag = 2 * time.Second
-	// After lagNoted without a break it has a setback, and after lagLimit it is given up.
-	// The time between lets all of a store's pairs tell on it before any plan is made.
+	// A path is late while its delay is above minLag, and stallFactor times the usual. A caller's
+	// request and answer may cross the same queues, so a write can take twice minLag.
+	minLag = 750 * time.Millisecond
+	// A path with lagNoted of evidence is avoided, and at lagLimit it is given up. The
+	// time between lets all of a store's paths tell on it before any plan is made.
 	lagNoted, lagLimit = 2 * time.Second, 5 * time.Second
+	// A full store gets fullPatience times as long, for shedding to drain its queue.
+	fullPatience = 3
+	// busyFactor times the usual work is more than one store's share.
+	busyFactor = 2
 	// stoppedAfter is the delay from which a cell is said to take no writes.
 	stoppedAfter = 5 * time.Second
 )
@@ -65,50 +68,83 @@ func (d *round) norm() *usual {
 	return d.usual
 }
 
-// lags reports whether a pair's delay stands out, and whether either store's work does.
-func (d *round) lags(r cell.Record) (lags, busy bool) {
-	home, standby, delay := d.store(r.Home.Store), d.store(r.Standby.Store), pairDelay(d.homeReport(r))
-	if delay < minLag || !home.calm() || !standby.calm() {
-		return false, false
+func (d *round) late(delay time.Duration) bool {
+	return delay >= minLag && delay >= stallFactor*d.norm().delay
+}
+
+// full reports whether a store's own load may be what makes its paths late.
+func (d *round) full(s *store) bool {
+	return s.beat.Load.Work > busyFactor*d.norm().work || d.clock < s.troubledUntil && s.busyPercent >= saturatedPercent
+}
+
+// weighPaths brings the evidence of lag up to date. It is kept for two stores and not
+// for a cell, since their cells share connections, and a cell's moves must not erase it.
+func (d *round) weighPaths() {
+	passed := d.clock - d.pathsWeighedAt
+	if passed < weighEvery {
+		return
 	}
-	return delay >= stallFactor*d.norm().delay, max(home.beat.Load.Work, standby.beat.Load.Work) > busyFactor*d.norm().work
+	// A new leader has watched nothing yet.
+	d.pathsWeighedAt, passed = d.clock, min(passed, 2*weighEvery)
+	late := d.latePaths()
+	for pair, patience := range late {
+		e := d.lags[pair]
+		e.fill(passed/patience, lagLimit)
+		d.lags[pair] = e
+		if e.proven && d.gaveUp(pair) {
+			d.noteLag(pair[0], pair[1])
+		}
+	}
+	for pair, e := range d.lags {
+		if late[pair] != 0 {
+			continue
+		}
+		e.drain(passed)
+		d.lags[pair] = e
+		if e.level == 0 {
+			delete(d.lags, pair)
+		}
+	}
+}
+
+// latePaths returns the paths that are late now, each with the patience that it gets.
+// A spare is sent the same entries as a standby, so it shows the state of a path that no pair uses.
+func (d *round) latePaths() map[storePair]time.Duration {
+	late := make(map[storePair]time.Duration)
+	for _, r := range d.records(d.state) {
+		h := d.homeReport(r)
+		if h == nil || h.Disputed {
+			continue
+		}
+		pairLate, spareLate := d.late(pairDelay(h)), d.late(max(h.Spare.Quiet, h.Spare.RoundTrip))
+		if !pairLate && !spareLate || !d.store(r.Home.Store).up() {
+			continue
+		}
+		home, standby, spare := d.store(r.Home.Store), d.store(r.Standby.Store), d.store(r.Spare)
+		if pairLate && standby.up() {
+			late[pairOf(home.ID, standby.ID)] = 1
+			if d.full(home) || d.full(standby) {
+				late[pairOf(home.ID, standby.ID)] = fullPatience
+			}
+		}
+		// One that has just come back has not had time to answer, and a full one may be catching up.
+		if spareLate && spare.up() && spare.trust.Wait(d.now) == 0 && !d.full(home) && !d.full(spare) {
+			late[pairOf(home.ID, spare.ID)] = 1
+		}
+	}
+	return late
+}
+
+// limps reports whether an active cell's pair should be given up for its delay.
+func (d *round) limps(r cell.Record) bool {
+	return d.late(pairDelay(d.homeReport(r))) && d.lags[pairOf(r.Home.Store, r.Standby.Store)].proven
 }
 
 // noteSilence notes the setback of a pair that is given up because its standby is silent.
 func (d *round) noteSilence(r cell.Record) {
 	d.noteSetback(r.Home.Store, r.Standby.Store)
-	if lags, busy := d.lags(r); lags && !busy {
-		d.noteDelay(r.Home.Store, r.Standby.Store, symptomLag)
-	}
-}
-
-// watchLag follows an active cell's delay, and reports whether its pair should be given up.
-func (d *round) watchLag(r cell.Record) bool {
-	w := d.watch(r.Cell)
-	lags, busy := d.lags(r)
-	if !lags {
-		w.promptAt = d.clock
-		return false
-	}
-	lagged := d.clock - max(w.promptAt, w.since)
-	if busy {
-		lagged -= maxStall - lagLimit
-	}
-	if lagged >= lagNoted {
-		d.noteDelay(r.Home.Store, r.Standby.Store, symptomDelay)
-	}
-	if lagged >= lagLimit {
-		d.noteDelay(r.Home.Store, r.Standby.Store, symptomLag)
-	}
-	return lagged >= lagLimit
-}
-
-// watchSpare keeps cells from going back to a badly linked store while it is still so.
-// It is in no pair by then, but as a spare it is sent the same entries.
-func (d *round) watchSpare(r cell.Record) {
-	h, spare := d.homeReport(r), d.store(r.Spare)
-	if h != nil && max(h.Spare.Quiet, h.Spare.RoundTrip) >= minLag && spare.calm() && d.lagsWidely(spare) {
-		d.noteDelay(r.Home.Store, spare.ID, symptomLag)
+	if d.lags[pairOf(r.Home.Store, r.Standby.Store)].level >= lagNoted {
+		d.noteLag(r.Home.Store, r.Standby.Store)
 	}
 }
 

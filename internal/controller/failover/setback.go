@@ -14,19 +14,9 @@ const setbackFor = 20 * time.Second
 // setback is a leader's memory that two stores failed to work together.
 type setback struct {
 	detect.Trust
-	symptom symptom
+	// lagged says that they were given up for their delay. Otherwise a plan or a copy took too long, which overload can cause.
+	lagged bool
 }
-
-// symptom is how two stores failed. Each points at their link more surely than the one before.
-type symptom int
-
-const (
-	// symptomStall is a plan or a copy that took too long, which overload can cause.
-	symptomStall symptom = iota
-	// symptomDelay is a delay that stands out, and symptomLag one for which the pair was given up.
-	symptomDelay
-	symptomLag
-)
 
 // storePair is two stores, the lower id first.
 type storePair [2]cell.NodeID
@@ -40,48 +30,25 @@ func (d *round) noteSetback(a, b cell.NodeID) {
 	}
 	t := d.setbacks[pairOf(a, b)].Trust
 	t.Blip(d.clock + setbackFor)
-	d.setbacks[pairOf(a, b)], d.verdicts = setback{t, symptomStall}, nil
+	d.setbacks[pairOf(a, b)], d.verdicts = setback{Trust: t}, nil
 }
 
-// noteDelay is like noteSetback for a path that is seen to be slow. Lag counts from now.
-func (d *round) noteDelay(a, b cell.NodeID, seen symptom) {
+// noteLag is like noteSetback for a path that is given up for its delay. It counts from now.
+func (d *round) noteLag(a, b cell.NodeID) {
 	d.noteSetback(a, b)
 	t := d.setbacks[pairOf(a, b)]
-	if t.symptom < seen {
-		t.symptom, d.verdicts = seen, nil
+	if !t.lagged {
+		t.lagged, d.verdicts = true, nil
 	}
-	if seen == symptomLag {
-		t.Prolong(d.clock + setbackFor)
-	}
+	t.Prolong(d.clock + setbackFor)
 	d.setbacks[pairOf(a, b)] = t
+}
+
+func (d *round) gaveUp(pair storePair) bool {
+	return d.setbacks[pair].lagged && d.setBack(pair[0], pair[1])
 }
 
 func (d *round) setBack(a, b cell.NodeID) bool {
 	t := d.setbacks[pairOf(a, b)]
 	return t.Wait(d.clock) > 0
-}
-
-// unreached reports whether homes at three sites get no answer from a sound store as
-// their spare. That evidence lasts when its pairs with them have been given up.
-func (d *round) unreached(s *store) bool {
-	if d.silentTo == nil {
-		d.silentTo = make(map[cell.NodeID]siteSet)
-		for id := range d.records(d.state) {
-			r := &d.state.records[id]
-			h := d.homeReport(*r)
-			if h == nil || h.Spare.Quiet < quietAlone {
-				continue
-			}
-			// Silence from a time when either was behind with its work may be a queue.
-			calmFor := d.now - max(d.store(r.Home.Store).calmSince, d.store(r.Spare).calmSince)
-			if min(h.Spare.Quiet, calmFor) >= max(quietAlone, stallFactor*d.norm().delay) {
-				sites := d.silentTo[r.Spare]
-				sites.add(d.store(r.Home.Store).Site)
-				d.silentTo[r.Spare] = sites
-			}
-		}
-	}
-	// A store that has just come back has not had time to answer.
-	sites := d.silentTo[s.ID]
-	return sites.count() >= 3 && s.calm() && !s.strained && s.trust.Wait(d.now) == 0
 }

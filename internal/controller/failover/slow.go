@@ -22,7 +22,7 @@ const (
 	// calm stores do, or of the CPU time that half of them get. The margin is for
 	// stores that are all near their limit, of which one must be the first to reach it.
 	// One that does busyFactor times that work never lags: its processor may be fast.
-	lagShare, busyFactor = 0.8, 2
+	lagShare = 0.8
 	// Once the median store uses fullShare of its cores, the others have no room for all of a
 	// store's cells. They get them only if it is under fullLagShare. The planner moves a few otherwise.
 	fullShare, fullLagShare = 0.3, 0.4

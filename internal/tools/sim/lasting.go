@@ -24,6 +24,8 @@ const (
 	stillFor, watchFor = 6 * time.Second, 90 * time.Second
 	// burstWrites to one cell at once make requests and log entries of some kilobytes.
 	burstWrites = 40
+	// A caller waits so long for an answer, if it is patient and if it is not.
+	patientWait, impatientWait = 5 * time.Second, 2 * time.Second
 )
 
 // Cuts says from which site to which nothing passes.
@@ -74,6 +76,9 @@ type Lasting struct {
 	Paths int
 	// Thin makes each of those a nearly dead link that all of the site's nodes share.
 	Thin bool
+	// Kbit, unless zero, makes each instead a site whose links carry so many kbit/s. Callers
+	// are then impatient, and those at every sound site must be served.
+	Kbit int
 	// Kill has a store die once the cells have come to rest: Victim, or else any in a pair.
 	Kill   bool
 	Victim string
@@ -96,6 +101,8 @@ func RunLasting(l Lasting, trace Trace) Result {
 		spoil := w.spoilPaths
 		if l.Thin {
 			spoil = w.thinSite
+		} else if l.Kbit > 0 {
+			spoil = func() cell.Site { return w.limitSite(l.Kbit) }
 		}
 		for range l.Paths {
 			site := spoil()
@@ -207,6 +214,21 @@ func (w *world) thinSite() cell.Site {
 	return site
 }
 
+// limitSite holds each of a site's links to a rate, behind a queue of a random depth.
+func (w *world) limitSite(kbit int) cell.Site {
+	site, d := cell.Site(w.rand.IntN(cell.Sites)), pick(w, bothWays, outward, inward)
+	standing := 200*time.Millisecond + w.upTo(2300*time.Millisecond)
+	w.logf("FAULT path: %d kbit/s pass between site %s and each other, %s, with a queue of %v", kbit, w.topology.SiteNames[site], d, standing)
+	for other := range cell.Site(cell.Sites) {
+		for _, way := range []direction{outward, inward} {
+			if other != site && (d == way || d == bothWays) {
+				setPath(w.links(w.atSite(site), w.atSite(other), way), path{bottleneck: &bottleneck{bytesPerSecond: kbit * 125, standing: standing}})
+			}
+		}
+	}
+	return site
+}
+
 // covered reports whether a cell meets the promise's three conditions.
 func (w *world) covered(h *history, cuts Cuts) bool {
 	r := h.latest
@@ -250,6 +272,10 @@ func (w *world) burst(h *history, cuts Cuts) {
 func (w *world) writeRound(l Lasting, cells []*history, cuts Cuts) {
 	start, waiting := w.now, slices.Clone(cells)
 	var writes [cell.Count][cell.Sites]*order
+	wait := patientWait
+	if l.Kbit > 0 {
+		wait = impatientWait
+	}
 	for len(waiting) > 0 {
 		if w.now-start >= reopenLimit-probeGap {
 			w.fail("stuck", "cell %d and %d more take no write for %v while the fault lasts:%s", waiting[0].id, len(waiting)-1, reopenLimit, w.describeCells())
@@ -261,7 +287,7 @@ func (w *world) writeRound(l Lasting, cells []*history, cuts Cuts) {
 					*o = w.newOrder(wallet.Command{Op: wallet.OpOpen, Account: accountNames()[h.id][0]})
 				}
 				if !(*o).acked && (*o).waiting == 0 {
-					g.submitPlainly(*o)
+					g.submitPlainly(*o, wait)
 				}
 			}
 		}
@@ -277,7 +303,8 @@ func (w *world) written(l Lasting, h *history, bySite *[cell.Sites]*order, cuts 
 	joined, some := slices.Concat(cuts.Triangles()...), false
 	for _, g := range w.gateways {
 		site := g.Site
-		if l.Paths == 0 && g.core.Ready() && !bySite[site].acked {
+		needed := l.Paths == 0 && g.core.Ready() || l.Kbit > 0 && slices.Contains(joined, site)
+		if needed && !bySite[site].acked {
 			return false
 		}
 		counts := slices.Contains(joined, site) || l.Paths == 0 && site == w.node(h.latest.Home.Store).Site
@@ -286,9 +313,9 @@ func (w *world) written(l Lasting, h *history, bySite *[cell.Sites]*order, cuts 
 	return some
 }
 
-// submitPlainly sends an order once, with no stamp and a patient caller.
-func (g *gatewayHost) submitPlainly(o *order) {
+// submitPlainly sends an order once, with no stamp.
+func (g *gatewayHost) submitPlainly(o *order, wait time.Duration) {
 	o.waiting++
-	request := route.Request{Cell: o.Cell(), Write: o.Op.Writes(), Timeout: 5 * time.Second, Body: o.Encode(nil)}
+	request := route.Request{Cell: o.Cell(), Write: o.Op.Writes(), Timeout: wait, Body: o.Encode(nil)}
 	g.later(0, func() { g.core.Submit(g.clock(), request, &call{order: o, gateway: g, request: request}) })
 }

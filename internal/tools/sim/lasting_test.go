@@ -62,6 +62,15 @@ func thinSites(n uint64) sim.Lasting {
 	return sim.Lasting{Seed: n, StoresPerSite: 8, Cells: cell.Count, Leader: cell.Site(n % cell.Sites), Paths: 1, Thin: true}
 }
 
+// linkRates sweeps a site's links from 5 kbit/s to 5 Mbit/s, with 1, 2 and 8 stores a site.
+func linkRates(n uint64) sim.Lasting {
+	l := sim.Lasting{Seed: n, StoresPerSite: [...]int{1, 2, 8}[n%3], Leader: cell.Site(n % cell.Sites), Paths: 1, Kbit: 5 << (n % 11)}
+	if l.StoresPerSite == 8 {
+		l.Cells = cell.Count
+	}
+	return l
+}
+
 func cuts(list string) (c sim.Cuts) {
 	for link := range strings.FieldsSeq(list) {
 		from, to := link[0]-'a', link[2]-'a'
@@ -85,6 +94,7 @@ func TestLasting(t *testing.T) {
 		{"paths", 5_000, paths},
 		{"twelve-stores", 1_200, twelveStores},
 		{"thin-sites", 800, thinSites},
+		{"link-rates", 1_650, linkRates},
 	} {
 		t.Run(family.name, func(t *testing.T) {
 			run := func(n uint64, trace sim.Trace) sim.Result {

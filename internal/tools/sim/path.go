@@ -43,6 +43,9 @@ type stream struct {
 type bottleneck struct {
 	bytesPerSecond int
 	busyUntil      time.Duration
+	// standing, unless zero, is the delay at which a full queue stands. Nothing is lost then:
+	// as under TCP, each connection gets its turn.
+	standing time.Duration
 }
 
 // carry returns how long a message is held up, or false if it is lost.
@@ -67,6 +70,9 @@ func (p *path) carry(now time.Duration, m msg.Message) (wait time.Duration, arri
 		return 0, false
 	}
 	b.busyUntil = max(b.busyUntil, now) + time.Duration(size)*time.Second/time.Duration(b.bytesPerSecond)
+	if b.standing > 0 {
+		b.busyUntil = min(b.busyUntil, now+b.standing)
+	}
 	return b.busyUntil - now, true
 }
 
