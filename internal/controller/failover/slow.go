@@ -8,9 +8,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// This file tells a slow store from a busy one. Both are strained: their work
-// waits, or they shed it. But a busy store gets more done than the calm ones do,
-// so its cells would strain any other store too. A slow one gets less done.
+// This file tells a slow store from a full one. Both are strained: their work waits, or they
+// shed it. A full one is working about as hard as the others, so a failover of all its cells would
+// only fill them too, and the planner relieves it of a few. A slow one is hardly working at all.
 
 const (
 	weighEvery = 50 * time.Millisecond
@@ -18,16 +18,10 @@ const (
 	// alone may have outlived its cause. Without shedding it takes longWait, and
 	// stallFactor times the median store's wait.
 	sheddingWait, longWait = 25 * time.Millisecond, 200 * time.Millisecond
-	// A store lags if it gets under lagShare of the work done that a quarter of the
-	// calm stores do, or of the CPU time that half of them get. The margin is for
-	// stores that are all near their limit, of which one must be the first to reach it.
-	// One that does busyFactor times that work never lags: its processor may be fast.
-	lagShare = 0.8
-	// Once the median store uses fullShare of its cores, the others have no room for all of a
-	// store's cells. They get them only if it is under fullLagShare. The planner moves a few otherwise.
-	fullShare, fullLagShare = 0.3, 0.4
-	// slowAfter is how long a store must be strained and lag. It outlasts what a
-	// pause leaves behind. Other time counts against it, at half the rate.
+	// A strained store is feeble at cpuShare of the median calm store's CPU time, or at workShare of
+	// its work. Work has the wider margin, as it also depends on which cells a store has.
+	cpuShare, workShare = 0.5, 0.25
+	// slowAfter is how long a store must be strained and feeble. It outlasts what a pause leaves behind.
 	slowAfter = 1500 * time.Millisecond
 	// warmUp is the time after a home opens in which it may be loading accounts.
 	warmUp = 2 * time.Second
@@ -60,9 +54,8 @@ type slowness struct {
 
 	strained                      bool
 	troubledUntil, saturatedUntil time.Duration
-	// evidence runs from zero to slowAfter. ailing is set at the top and cleared at
-	// the bottom, and slow lasts on through the probation that follows.
-	evidence     time.Duration
+	// ailing says that the evidence is proven, and slow lasts on through the probation that follows.
+	evidence     evidence
 	ailing, slow bool
 	ailingFor    time.Duration
 	recovery     detect.Trust
@@ -99,20 +92,14 @@ func (b *Coordinator) weighStores(now time.Duration) {
 	b.weighedAt = clock
 	f := b.survey(clock)
 	for _, s := range b.stores {
-		suspect := s.slow || s.beat.Paired && now >= s.warmAt && f.troubled <= max(f.paired/troubledShare, 1) && f.lags(s)
+		suspect := s.slow || s.beat.Paired && now >= s.warmAt && f.troubled <= max(f.paired/troubledShare, 1) && f.feeble(s)
 		if s.strained && suspect {
-			s.evidence = min(s.evidence+passed, slowAfter)
+			s.evidence.fill(passed, slowAfter)
 		} else {
-			s.evidence = max(s.evidence-passed/2, 0)
+			s.evidence.drain(passed)
 		}
-		switch {
-		case s.evidence == 0:
-			s.ailing = false
-		case s.evidence < slowAfter:
-		case s.slow:
-			s.ailing = true
-		case f.slow < max(f.up/slowShare, 1):
-			s.ailing = true
+		s.ailing = s.evidence.proven && (s.slow || f.slow < max(f.up/slowShare, 1))
+		if s.ailing && !s.slow {
 			f.slow++
 		}
 		s.ailingFor += passed
@@ -129,7 +116,6 @@ type field struct {
 	// Only stores that are in a pair, and not slow, count as paired or troubled.
 	up, slow, paired, troubled int
 	// These are sorted, and come from the paired stores that are not troubled.
-	busy []float64
 	work []uint64
 	cpu  []time.Duration
 }
@@ -164,27 +150,21 @@ func (b *Coordinator) survey(clock time.Duration) (f field) {
 			f.paired, f.troubled = f.paired+1, f.troubled+1
 		default:
 			f.paired++
-			f.busy = append(f.busy, s.busy())
 			f.work, f.cpu = append(f.work, s.beat.Load.Work), append(f.cpu, s.beat.Load.CPU)
 		}
 	}
 	slices.Sort(f.work)
 	slices.Sort(f.cpu)
-	slices.Sort(f.busy)
 	return f
 }
 
-// lags looks at the work done for a processor that is slow, and at the CPU time for
-// one that is taken away: a starved store can refuse more than a calm one answers.
-func (f *field) lags(s *store) bool {
+// feeble looks at the CPU time for a processor that is taken away, and at the work done for one
+// that gets nowhere. A store that does busyFactor times the usual work has a fast processor, or a hot cell.
+func (f *field) feeble(s *store) bool {
 	if len(f.work) < 2 {
 		return false
 	}
-	last, own := len(f.work)-1, &s.beat.Load
-	work, cpu := float64(f.work[last*3/4]), float64(f.cpu[last/2])
-	share := lagShare
-	if f.busy[last/2] >= fullShare {
-		share = fullLagShare
-	}
-	return float64(own.Work) < share*work || float64(own.CPU) < share*cpu && float64(own.Work) < busyFactor*work
+	median := (len(f.work) - 1) / 2
+	work, cpu := float64(s.beat.Load.Work)/float64(max(f.work[median], 1)), float64(s.beat.Load.CPU)/float64(max(f.cpu[median], 1))
+	return work <= workShare || cpu <= cpuShare && work < busyFactor
 }
