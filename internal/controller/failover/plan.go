@@ -15,8 +15,11 @@ type cost int
 const (
 	costNotInPair cost = 1
 	costFlapping  cost = 2
+	costStranger  cost = 3
 	costUnnamed   cost = 4
+	costSaturated cost = 6
 	costUnwelcome cost = 20
+	costSlow      cost = 25
 	costNoCopy    cost = 50
 	// costRetired is for a next home, which may be a retired store if no other will do.
 	costRetired cost = 500
@@ -37,7 +40,7 @@ func (d *round) bestPlan(r cell.Record) (cell.Plan, cost) {
 		for _, home := range d.nextHomes(r, source) {
 			standby, c := d.bestStandby(r, home)
 			c += when(from.ID == d.watch(r.Cell).blamed, costUnsound) + when(!d.usable(home), costRetired)
-			c += d.fitness(r, home) + d.linkCost(from, home)
+			c += d.fitness(r, home) + when(home.slow, costUnsound) + d.linkCost(from, home)
 			if c < least {
 				best, least = cell.Plan{Source: source, Home: home.proc(r.Cell), Standby: standby.proc(r.Cell)}, c
 			}
@@ -129,19 +132,40 @@ func (d *round) seemsComplete(r cell.Record, s *store) bool {
 
 // bestStandby returns the cheapest next standby for a next home.
 func (d *round) bestStandby(r cell.Record, home *store) (*store, cost) {
+	var partners map[cell.NodeID]bool
 	among := func(anyStore bool) (*store, cost) {
 		return d.cheapest(r.Cell, func(s *store) cost {
 			if s.Site == home.Site || !anyStore && !s.hasCopy(r.Cell) || !d.usable(s) {
 				return costImpossible
 			}
-			return d.fitness(r, s) + d.linkCost(home, s)
+			c := d.fitness(r, s) + d.slowCost(r, s) + d.linkCost(home, s)
+			if !s.hasCopy(r.Cell) && !r.Names(s.ID) {
+				// A snapshot takes time that a saturated store lacks, and a new partner costs both ends packets.
+				c += when(d.clock < s.saturatedUntil, costSaturated) + when(!partners[s.ID], costStranger)
+			}
+			return c
 		})
 	}
 	// Usually a store with a copy will do, and the many others need not be priced.
 	if s, c := among(false); c < costNoCopy {
 		return s, c
 	}
+	partners = d.partners(home)
 	return among(true)
+}
+
+// partners returns the stores that follow one of a store's cells, or that it follows.
+func (d *round) partners(s *store) map[cell.NodeID]bool {
+	found := make(map[cell.NodeID]bool)
+	for id := range d.records(d.state) {
+		switch r := &d.state.records[id]; s.ID {
+		case r.Home.Store:
+			found[r.Standby.Store], found[r.Spare] = true, true
+		case r.Standby.Store, r.Spare:
+			found[r.Home.Store] = true
+		}
+	}
+	return found
 }
 
 // cheapest returns the store that costs least, or nobody. Ties go by a hash, so
@@ -181,7 +205,7 @@ func (d *round) fitness(r cell.Record, s *store) cost {
 		when(!hasCopy, costNoCopy) +
 		when(!d.fits(r, s), costUnsound) +
 		when(s.remote, costCut) +
-		when(s.beat.Leaving || s.slow || !s.calm() || d.atFault(s), costUnsound)
+		when(s.beat.Leaving || !s.calm() || d.atFault(s), costUnsound)
 }
 
 // linkCost is the cost of relying on two stores to reach each other both ways.
