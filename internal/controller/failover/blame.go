@@ -43,16 +43,16 @@ type verdicts struct {
 
 // failures lists those in force, in no order. Verdicts only add them to sets.
 func (d *round) failures() (all []failure) {
-	add := func(pair storePair, s signs) {
+	add := func(pair nodePair, s signs) {
 		all = append(all, failure{[2]cell.Node{d.node(pair[0]), d.node(pair[1])}, s})
 	}
-	for pair, t := range d.setbacks {
+	for c := range d.penalties.records {
 		switch {
-		case pair[0] == pair[1] || t.Wait(d.clock) == 0:
-		case t.lagged:
-			add(pair, signSetback|signLate|signProven)
-		default:
-			add(pair, signSetback)
+		case c.of[0] == c.of[1] || !d.penalties.inForce(c):
+		case c.offence == offenceSetback:
+			add(c.of, signSetback)
+		case c.offence == offenceLag:
+			add(c.of, signLate|signProven)
 		}
 	}
 	for pair, e := range d.lags {

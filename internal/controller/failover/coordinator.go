@@ -30,12 +30,11 @@ type Coordinator struct {
 	topology *cell.Topology
 	detector *detect.Detector
 	// stores is sorted by id. nobody stands in for any id that is not in byID.
-	stores []*store
-	byID   map[cell.NodeID]*store
-	nobody *store
-	// links is filled in for a < b. Its times are on the attentive clock.
-	links [cell.Sites][cell.Sites]detect.Trust
-	cells [cell.Count]cellNews
+	stores    []*store
+	byID      map[cell.NodeID]*store
+	nobody    *store
+	penalties penalties
+	cells     [cell.Count]cellNews
 	// weighedAt is when slowness was last judged, on the attentive clock.
 	weighedAt time.Duration
 
@@ -57,6 +56,7 @@ type cellNews struct {
 // NewCoordinator returns the coordinator of the member at a site.
 func NewCoordinator(self cell.Site, t *cell.Topology, now time.Duration) *Coordinator {
 	b := &Coordinator{self: self, detector: detect.New(self, t, now), nobody: &store{health: HealthDead}}
+	b.penalties = penalties{b.detector.Attentive, make(map[charge]detect.Trust)}
 	b.nobody.Site = cell.Sites
 	b.SetTopology(now, t)
 	return b
@@ -81,6 +81,7 @@ func (b *Coordinator) SetTopology(now time.Duration, t *cell.Topology) {
 // term: what an earlier term proposed may have been lost.
 func (b *Coordinator) SetLeading(leading bool) {
 	b.lead = nil
+	b.penalties.forget(func(c charge) bool { return c.offence >= offenceSetback })
 	if leading {
 		b.lead = newLeadership()
 	}
@@ -121,7 +122,14 @@ func (b *Coordinator) learn(now time.Duration, from cell.NodeID, beat *msg.Beat)
 			h.base = cell.Mark{Epoch: r.Epoch, Position: r.Home.Base}
 		}
 	}
-	return s.hear(now, beat)
+	before := s.boot
+	urgent = s.hear(now, beat)
+	if before != 0 && s.boot != before {
+		// A restart is how an operator says that a slow machine has been mended.
+		b.penalties.forget(func(c charge) bool { return c == offenceSlow.by(s) })
+		b.penalties.add(offenceDown.by(s))
+	}
+	return urgent
 }
 
 // HearRecords takes the records that a store sends to a member that is behind.
@@ -151,13 +159,11 @@ func (b *Coordinator) Tick(now time.Duration) *msg.Gossip {
 	b.weighStores(now)
 	for x := range cell.Site(cell.Sites) {
 		for y := range x {
-			b.link(x, y).Set(b.detector.Attentive(), b.LinkCut(x, y) || b.LinkCut(y, x))
+			b.penalties.set(cutBetween(x, y), b.LinkCut(x, y) || b.LinkCut(y, x))
 		}
 	}
 	return b.maybeGossip(now, view)
 }
-
-func (b *Coordinator) link(x, y cell.Site) *detect.Trust { return &b.links[min(x, y)][max(x, y)] }
 
 func (b *Coordinator) judgeStores(now time.Duration) {
 	for _, s := range b.stores {
@@ -168,7 +174,7 @@ func (b *Coordinator) judgeStores(now time.Duration) {
 			s.health = HealthStalled
 		}
 		if s.health != HealthUnknown {
-			s.trust.Set(now, !s.up())
+			b.penalties.set(offenceDown.by(s), !s.up())
 		}
 	}
 }

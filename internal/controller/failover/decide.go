@@ -31,11 +31,8 @@ const (
 // stores for that time.
 type leadership struct {
 	watches [cell.Count]watch
-	// setbacks has the pairs of stores that failed to work together. A store
-	// paired with itself failed alone.
-	setbacks map[storePair]setback
 	// lags has the paths that have lately been late, as of pathsWeighedAt.
-	lags           map[storePair]evidence
+	lags           map[nodePair]evidence
 	pathsWeighedAt time.Duration
 	// majorityAt is when most stores of a new cluster had been heard.
 	majorityAt                                  *time.Duration
@@ -64,9 +61,7 @@ type watch struct {
 	unreached []deadEnd
 }
 
-func newLeadership() *leadership {
-	return &leadership{setbacks: make(map[storePair]setback), lags: make(map[storePair]evidence)}
-}
+func newLeadership() *leadership { return &leadership{lags: make(map[nodePair]evidence)} }
 
 // round is one call of Decide, Change or Cell.
 type round struct {

@@ -66,7 +66,7 @@ func (d *round) pairFault(r cell.Record) (why reason, sure bool) {
 		if quiet >= quietAlone && home.calm() && standby.calm() && (calmFor >= quietAlone || quiet >= maxStall) {
 			return reason{CauseLinkCut, standby.ID}, true
 		}
-		if d.link(home.Site, standby.Site).FailingFor(d.clock) >= cutFor {
+		if d.penalties.failingFor(cutBetween(home.Site, standby.Site)) >= cutFor {
 			return reason{CauseLinkCut, standby.ID}, false
 		}
 	}

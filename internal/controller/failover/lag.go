@@ -91,7 +91,7 @@ func (d *round) weighPaths() {
 		e := d.lags[pair]
 		e.fill(passed/patience, lagLimit)
 		d.lags[pair] = e
-		if e.proven && d.gaveUp(pair) {
+		if e.proven && d.penalties.inForce(charge{offenceLag, pair}) {
 			d.noteLag(pair[0], pair[1])
 		}
 	}
@@ -109,8 +109,8 @@ func (d *round) weighPaths() {
 
 // latePaths returns the paths that are late now, each with the patience that it gets.
 // A spare is sent the same entries as a standby, so it shows the state of a path that no pair uses.
-func (d *round) latePaths() map[storePair]time.Duration {
-	late := make(map[storePair]time.Duration)
+func (d *round) latePaths() map[nodePair]time.Duration {
+	late := make(map[nodePair]time.Duration)
 	for _, r := range d.records(d.state) {
 		h := d.homeReport(r)
 		if h == nil || h.Disputed {
@@ -128,7 +128,7 @@ func (d *round) latePaths() map[storePair]time.Duration {
 			}
 		}
 		// One that has just come back has not had time to answer, and a full one may be catching up.
-		if spareLate && spare.up() && spare.trust.Wait(d.now) == 0 && !d.full(home) && !d.full(spare) {
+		if spareLate && spare.up() && !d.penalties.inForce(offenceDown.by(spare)) && !d.full(home) && !d.full(spare) {
 			late[pairOf(home.ID, spare.ID)] = 1
 		}
 	}

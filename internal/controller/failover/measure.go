@@ -156,7 +156,7 @@ func (d *round) weighCapacities() {
 	for _, s := range d.stores {
 		level, c := earlier[s.ID], min(max(found[s.ID]/median, leastCapacity), mostCapacity)
 		switch {
-		case s.slow && s.relapsed(d.clock):
+		case d.penalties.repeated(offenceSlow.by(s)):
 			level.Set(0.5) // It could not keep its share for long enough to be measured.
 		case found[s.ID] == 0 || !telling:
 		case l.strained[s.ID] > windowSamples/2:

@@ -44,7 +44,7 @@ func (d *round) unfit(s *store) obstacle {
 		o.kind = down
 	case s.remote || d.badlyLinked(s):
 		o.kind = badLinks
-	case s.trust.Wait(d.now) > 0:
+	case d.penalties.inForce(offenceDown.by(s)):
 		o.kind = onProbation
 	case s.slow:
 		o.kind = wasSlow
@@ -78,7 +78,7 @@ func (d *round) untrusted(a, b *store) obstacle {
 		return obstacle{down, d.nobody, nil}
 	case d.apart(a, b):
 		return obstacle{setBack, b, nil}
-	case d.link(a.Site, b.Site).Wait(d.clock) > 0:
+	case d.penalties.inForce(cutBetween(a.Site, b.Site)):
 		return obstacle{linkDown, a, b}
 	}
 	return obstacle{}
@@ -165,9 +165,9 @@ func (d *round) explainObstacle(lead string, o obstacle) Wait {
 	case badLinks:
 		return store("whose links to other sites are failing", "mend its links, or run `cellgate store drain "+s.Name+"`")
 	case onProbation:
-		return store(fmt.Sprint("which must stay up for another ", s.trust.Wait(d.now).Round(time.Second)), "")
+		return store(fmt.Sprint("which must stay up for another ", d.penalties.left(offenceDown.by(s)).Round(time.Second)), "")
 	case wasSlow:
-		return store(fmt.Sprint("which was slow and must be well for another ", s.slowFor(d.clock).Round(time.Second)),
+		return store(fmt.Sprint("which was slow and must be well for another ", d.penalties.left(offenceSlow.by(s)).Round(time.Second)),
 			"if its machine is well again, restart the store to end the wait")
 	case crowded:
 		return store("to which many gateways are connecting", "")

@@ -200,7 +200,7 @@ func (d *round) fitness(r cell.Record, s *store) cost {
 	hasCopy := s.hasCopy(r.Cell)
 	return when(!inPair, costNotInPair) +
 		when(!inPair && s.ID != r.Spare, costUnnamed) +
-		when(s.trust.Flaps(d.now) > 1 && s.trust.Wait(d.now) > 0, costFlapping) +
+		when(d.penalties.repeated(offenceDown.by(s)), costFlapping) +
 		when(!d.welcome(s), costUnwelcome) +
 		when(!hasCopy, costNoCopy) +
 		when(!d.fits(r, s), costUnsound) +

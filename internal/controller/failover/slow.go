@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/controller/failover/detect"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -33,9 +32,6 @@ const (
 	// A store is saturated while it is strained or its machine is saturatedPercent busy,
 	// and for as long afterwards as it takes to measure load.
 	saturatedPercent, saturatedMemory = 70, windowSamples * sampleEvery
-	// slowProbation stretches a Trust's times. A store without cells shows little of
-	// its health, and each try that fails makes callers wait again.
-	slowProbation = 8
 	// clockDrift: a store's clock and a member's part by less than one in so many.
 	clockDrift = 1000
 	// Lateness that lasts fades by a factor of e in each lateMemory. It is more
@@ -58,7 +54,6 @@ type slowness struct {
 	evidence     evidence
 	ailing, slow bool
 	ailingFor    time.Duration
-	recovery     detect.Trust
 }
 
 // timeBeat sees the queues outside the store's process, which the store cannot.
@@ -73,14 +68,6 @@ func (s *store) timeBeat(now time.Duration, b *msg.Beat) {
 }
 
 func (s *store) wait() time.Duration { return max(s.beat.Load.Wait, s.late) }
-
-// slowFor returns how much longer a slow store must be well.
-func (s *store) slowFor(clock time.Duration) time.Duration {
-	return slowProbation * s.recovery.Wait(clock/slowProbation)
-}
-
-// relapsed reports whether the store has been found slow again since it got its cells back.
-func (s *store) relapsed(clock time.Duration) bool { return s.recovery.Flaps(clock/slowProbation) > 1 }
 
 // weighStores brings the verdicts of slowness up to date.
 func (b *Coordinator) weighStores(now time.Duration) {
@@ -106,8 +93,8 @@ func (b *Coordinator) weighStores(now time.Duration) {
 		if !s.ailing {
 			s.ailingFor = 0
 		}
-		s.recovery.Set(clock/slowProbation, s.ailing)
-		s.slow = s.slowFor(clock) > 0
+		b.penalties.set(offenceSlow.by(s), s.ailing)
+		s.slow = b.penalties.inForce(offenceSlow.by(s))
 	}
 }
 

@@ -147,6 +147,6 @@ func (d *round) switchTo(c *chore, home, standby *store) obstacle {
 func (d *round) spareLost(r cell.Record) bool {
 	s, h := d.store(r.Spare), d.homeReport(r)
 	// A store that has just come back has not had time to answer the home.
-	outOfReach := h != nil && h.Spare.Quiet >= spareGrace && s.trust.Wait(d.now) == 0
-	return s == d.nobody || d.state.Mode(s.ID) == ModeRetired || s.trust.FailingFor(d.now) >= spareGrace || outOfReach
+	outOfReach := h != nil && h.Spare.Quiet >= spareGrace && !d.penalties.inForce(offenceDown.by(s))
+	return s == d.nobody || d.state.Mode(s.ID) == ModeRetired || d.penalties.failingFor(offenceDown.by(s)) >= spareGrace || outOfReach
 }

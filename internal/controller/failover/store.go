@@ -50,7 +50,6 @@ type store struct {
 
 	health Health
 	stalls detect.Peak
-	trust  detect.Trust
 	// calmSince is when a beat last said that the store was not keeping pace.
 	calmSince time.Duration
 	slowness
@@ -155,9 +154,8 @@ func (s *store) reboot(now time.Duration, b *msg.Beat) bool {
 	}
 	if s.boot != 0 {
 		s.former = append(s.former[max(0, len(s.former)-maxFormerBoots+1):], s.life)
-		s.trust.Blip(now)
 	}
-	*s = store{Node: s.Node, life: life{boot: b.Boot}, former: s.former, health: HealthUnknown, trust: s.trust, contact: s.contact}
+	*s = store{Node: s.Node, life: life{boot: b.Boot}, former: s.former, health: HealthUnknown, contact: s.contact}
 	return true
 }
 
