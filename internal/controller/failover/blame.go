@@ -37,6 +37,8 @@ type culprit struct {
 // verdicts is what the failures add up to.
 type verdicts struct {
 	culprits map[cell.NodeID]culprit
+	// cuts has the live sites from which each is cut off. They count as failures of all its stores.
+	cuts [cell.Sites + 1]siteSet
 	// slowLinks has the links whose delays no single store explains.
 	slowLinks [cell.Sites + 1]siteSet
 }
@@ -79,6 +81,11 @@ func (d *round) judged() *verdicts {
 		return v
 	}
 	v.culprits = make(map[cell.NodeID]culprit)
+	for a := range cell.Site(cell.Sites) {
+		for b := range cell.Site(cell.Sites) {
+			v.cuts[a][b] = a != b && d.cut(a, b) && !d.SiteDead(b)
+		}
+	}
 	ofLinks := pool(ofStores)
 	for _, f := range ofLinks {
 		a, b := f.ends[0].Site, f.ends[1].Site
@@ -128,7 +135,10 @@ func (v *verdicts) share(failures []failure) {
 	eachEnd := func(visit func(own *culprit, other cell.Node, s signs)) {
 		for _, f := range failures {
 			for i, end := range f.ends {
-				own := v.culprits[end.ID]
+				own, known := v.culprits[end.ID]
+				if !known {
+					own.failed = v.cuts[end.Site]
+				}
 				visit(&own, f.ends[1-i], f.signs)
 				v.culprits[end.ID] = own
 			}
@@ -154,7 +164,7 @@ func (v *verdicts) failsWidely(id cell.NodeID) bool {
 
 func (v *verdicts) lagsWidely(id cell.NodeID) bool {
 	c := v.culprits[id]
-	return c.proven && c.late.count() >= 2
+	return c.proven && (c.late.count() >= 2 || c.failed.count() >= 3)
 }
 
 // atFault reports whether a store has failed alone, or it or its site is to blame with two sites.
@@ -164,8 +174,8 @@ func (d *round) atFault(s *store) bool {
 	return v.failsWidely(s.ID) || v.failsWidely(cell.Member(s.Site)) || d.setBack(s.ID, s.ID) || d.badlyLinked(s)
 }
 
-// badlyLinked reports whether a store or its site is to blame for lag with two sites. Gateways
-// then fare no better, so even those of its cells whose pairs look well must leave.
+// badlyLinked reports whether a store or its site is to blame for lag with two sites, or with one and
+// has failed with three. Gateways then fare no better, so even its cells whose pairs look well must leave.
 func (d *round) badlyLinked(s *store) bool {
 	v := d.judged()
 	return v.lagsWidely(s.ID) || v.lagsWidely(cell.Member(s.Site))

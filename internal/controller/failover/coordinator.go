@@ -159,7 +159,7 @@ func (b *Coordinator) Tick(now time.Duration) *msg.Gossip {
 	b.weighStores(now)
 	for x := range cell.Site(cell.Sites) {
 		for y := range x {
-			b.penalties.set(cutBetween(x, y), b.LinkCut(x, y) || b.LinkCut(y, x))
+			b.penalties.set(cutBetween(x, y), b.cut(x, y))
 		}
 	}
 	return b.maybeGossip(now, view)
@@ -207,6 +207,8 @@ func (b *Coordinator) Suspects(site cell.Site) bool { return b.detector.Suspects
 
 // LinkCut reports whether the member at to says that it hears nothing from from.
 func (b *Coordinator) LinkCut(from, to cell.Site) bool { return b.detector.LinkCut(from, to) }
+
+func (b *Coordinator) cut(x, y cell.Site) bool { return b.LinkCut(x, y) || b.LinkCut(y, x) }
 
 // Patience returns the silence after which this member would now suspect a site.
 func (b *Coordinator) Patience(site cell.Site) time.Duration { return b.detector.Patience(site) }

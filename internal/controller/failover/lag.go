@@ -117,23 +117,27 @@ func (d *round) latePaths() map[nodePair]time.Duration {
 			continue
 		}
 		pairLate, spareLate := d.late(pairDelay(h)), d.late(max(h.Spare.Quiet, h.Spare.RoundTrip))
-		if !pairLate && !spareLate || !d.store(r.Home.Store).up() {
+		if !pairLate && !spareLate {
 			continue
 		}
 		home, standby, spare := d.store(r.Home.Store), d.store(r.Standby.Store), d.store(r.Spare)
-		if pairLate && standby.up() {
+		if pairLate && d.linked(home, standby) {
 			late[pairOf(home.ID, standby.ID)] = 1
 			if d.full(home) || d.full(standby) {
 				late[pairOf(home.ID, standby.ID)] = fullPatience
 			}
 		}
 		// One that has just come back has not had time to answer, and a full one may be catching up.
-		if spareLate && spare.up() && !d.penalties.inForce(offenceDown.by(spare)) && !d.full(home) && !d.full(spare) {
+		if spareLate && d.linked(home, spare) && !d.penalties.inForce(offenceDown.by(spare)) && !d.full(home) && !d.full(spare) {
 			late[pairOf(home.ID, spare.ID)] = 1
 		}
 	}
 	return late
 }
+
+// linked reports whether no death or cut explains a delay between two stores. Gateways go
+// round a cut, which is therefore less reason to leave a site than a path that is late.
+func (d *round) linked(a, b *store) bool { return a.up() && b.up() && !d.cut(a.Site, b.Site) }
 
 // limps reports whether an active cell's pair should be given up for its delay.
 func (d *round) limps(r cell.Record) bool {
