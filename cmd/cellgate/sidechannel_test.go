@@ -2,14 +2,20 @@ package main
 
 import (
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
@@ -124,6 +130,80 @@ func TestALogThatNobodyReadsStopsNoNode(t *testing.T) {
 			t.Errorf("it ended with %v", n.cmd.ProcessState)
 		}
 	})
+}
+
+// fullSocket returns a socket like the journal's that takes nothing more.
+func fullSocket(t *testing.T) *os.File {
+	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	noError(t, err)
+	r, w := os.NewFile(uintptr(ends[0]), "reader"), os.NewFile(uintptr(ends[1]), "writer")
+	t.Cleanup(func() { _, _ = r.Close(), w.Close() })
+	noError(t, syscall.SetNonblock(ends[1], true))
+	for err == nil {
+		_, err = syscall.Write(ends[1], make([]byte, 4096))
+	}
+	noError(t, syscall.SetNonblock(ends[1], false))
+	return w
+}
+
+// Go's runtime takes SIGABRT as it does a panic: it stops everything, writes the stacks and exits with 2.
+func TestANodeThatCrashesEndsWhoeverReadsItsLog(t *testing.T) {
+	crash := func(t *testing.T, log io.Writer) {
+		t.Parallel()
+		n := newLoneNode(t, "a-controller")
+		n.cmd.Stderr = log
+		n.start()
+		n.serves()
+		noError(t, n.cmd.Process.Signal(syscall.SIGABRT))
+		if _ = n.exit(); n.cmd.ProcessState.ExitCode() != 2 {
+			t.Errorf("it ended with %v", n.cmd.ProcessState)
+		}
+	}
+	t.Run("a full socket", func(t *testing.T) { crash(t, fullSocket(t)) })
+	t.Run("a full pipe", func(t *testing.T) {
+		_, w := fullPipe(t)
+		crash(t, w)
+		flags, err := unix.FcntlInt(w.Fd(), unix.F_GETFL, 0)
+		if noError(t, err); flags&unix.O_NONBLOCK != 0 && runtime.GOOS == "linux" {
+			t.Error("the pipe's other writers would no longer wait for room")
+		}
+	})
+	t.Run("a reader", func(t *testing.T) {
+		var log strings.Builder
+		crash(t, &log)
+		if !regexp.MustCompile(`(?s)"msg":"started".*SIGABRT.*controller\.Run`).MatchString(log.String()) {
+			t.Errorf("the log or the trace is missing:\n%s", &log)
+		}
+	})
+}
+
+// The test plays systemd, which sends no reload before a unit of this type has said that it is ready.
+func TestAUnitsFirstReloadIsHarmless(t *testing.T) {
+	units, err := filepath.Glob("../../deploy/systemd/*.service")
+	if noError(t, err); len(units) == 0 {
+		t.Fatal("there are no units")
+	}
+	for _, unit := range units {
+		if text, _ := os.ReadFile(unit); !strings.Contains(string(text), "\nType=notify\n") {
+			t.Errorf("%s can be reloaded before its node handles SIGHUP", unit)
+		}
+	}
+	n := newLoneNode(t, "a-gateway-1")
+	t.Chdir(t.TempDir()) // A socket's path must be short.
+	manager, err := net.ListenUnixgram("unixgram", &net.UnixAddr{Name: "notify"})
+	noError(t, err)
+	defer manager.Close()
+	n.cmd.Env = append(os.Environ(), "NOTIFY_SOCKET=notify")
+	n.start()
+	noError(t, manager.SetReadDeadline(time.Now().Add(30*time.Second)))
+	word := make([]byte, 100)
+	size, err := manager.Read(word)
+	if noError(t, err); string(word[:size]) != "READY=1" {
+		t.Fatalf("the node said %q", word[:size])
+	}
+	noError(t, n.cmd.Process.Signal(syscall.SIGHUP))
+	n.serves()
+	n.stops()
 }
 
 func TestAHangupDuringTheStartIsHarmless(t *testing.T) {

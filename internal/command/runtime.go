@@ -1,6 +1,7 @@
 package command
 
 import (
+	"fmt"
 	"os"
 	"os/signal"
 	"runtime"
@@ -39,10 +40,14 @@ func tuneRuntime(role cell.Role) {
 
 // outlastSideChannels keeps a node from being ended by a SIGHUP that comes while it
 // starts or stops, or by the loss of its log's reader. A reader that has stalled
-// does not keep it from ending on an error.
-func outlastSideChannels(cmd *cobra.Command) {
+// does not keep it from ending on an error or a panic.
+func outlastSideChannels(cmd *cobra.Command) error {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
+	if err := unblockStderr(); err != nil {
+		return fmt.Errorf("standard error: %w", err)
+	}
 	cmd.Root().SetErr(lastWords{node.NewLogQueue(cmd.ErrOrStderr())})
+	return nil
 }
 
 // lastWords waits for each write, but not for long.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate/internal/node"
@@ -77,7 +78,9 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 	}
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		outlastSideChannels(cmd)
+		if err := outlastSideChannels(cmd); err != nil {
+			return err
+		}
 		path, err := cluster.path()
 		if err != nil {
 			return err
@@ -94,6 +97,10 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 		}
 		slog.SetDefault(n.Log) // An application's own lines then share the format, and never wait.
 		tuneRuntime(role)
+		// systemd holds back a reload until it has heard this. An earlier SIGHUP could have ended the process.
+		if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {
+			n.Log.Warn("could not tell systemd of the start", "error", err)
+		}
 		err = errors.Join(run(ctx, n), n.Close())
 		if cause := context.Cause(ctx); errors.Is(cause, node.ErrRemoved) {
 			return errors.Join(cause, err)
