@@ -31,6 +31,7 @@ func (v *viewer) WriteString(text string) (int, error) {
 
 func TestInterruptedDuringTheCutLeavesNothing(t *testing.T) {
 	program, temp := labtest.Binary(t), t.TempDir()
+	labtest.Reserve(t)
 	t.Setenv("TMPDIR", temp)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

@@ -16,6 +16,7 @@ const laptopRate = 200
 
 func try(t *testing.T, d Drill) Result {
 	t.Helper()
+	labtest.Reserve(t)
 	return d.Run(t.Context(), Options{Dir: t.TempDir(), Binary: labtest.Binary(t), Rate: laptopRate, Progress: t.Output()})
 }
 

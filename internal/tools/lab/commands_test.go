@@ -142,6 +142,7 @@ func (s *shell) deposit(want int64) {
 
 func TestCommands(t *testing.T) {
 	s := &shell{T: t, program: labtest.Binary(t), lab: "lab"}
+	labtest.Reserve(t)
 	s.folder = t.TempDir()
 	t.Cleanup(func() {
 		if l, err := lab.Open(filepath.Join(s.folder, s.lab)); err == nil {

@@ -60,6 +60,7 @@ func TestTrialOnManyHosts(t *testing.T) {
 		t.Skip("needs Linux's loopback addresses")
 	}
 	binary, dir := labtest.Binary(t), t.TempDir()
+	labtest.Reserve(t)
 	hosts, list := listHosts()
 	cluster, rules := filepath.Join(dir, "cluster"), filepath.Join(dir, "rules")
 	write(t, filepath.Join(dir, "nft"), fmt.Sprintf("#!/bin/sh\n{ cat; echo \"$@\"; } >> %q\n", rules))

@@ -57,9 +57,10 @@ func Binary(t testing.TB) string {
 	return path
 }
 
-// Dir returns an empty folder. Any lab in it is taken down when the test ends.
+// Dir returns an empty folder for a lab. Any lab in it is taken down when the test ends.
 func Dir(t testing.TB) string {
 	t.Helper()
+	Reserve(t)
 	dir := t.TempDir()
 	t.Cleanup(func() {
 		if l, err := lab.Open(dir); err == nil {
