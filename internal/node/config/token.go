@@ -122,7 +122,7 @@ func (c *Cluster) TokenFile(kind TokenKind) string {
 func (c *Cluster) Token(kind TokenKind) (string, error) {
 	token, err := c.readToken(kind)
 	if err == nil {
-		return token, nil
+		return token, c.checkTokenFile(kind, token)
 	}
 	variable := "CELLGATE_" + strings.ToUpper(string(kind)) + "_TOKEN"
 	if token := strings.TrimSpace(os.Getenv(variable)); token != "" {
@@ -134,6 +134,14 @@ func (c *Cluster) Token(kind TokenKind) (string, error) {
 func (c *Cluster) readToken(kind TokenKind) (string, error) {
 	text, err := os.ReadFile(c.TokenFile(kind))
 	return strings.TrimSpace(string(text)), err
+}
+
+// checkTokenFile passes a token that the cluster accepts, and any other that is well formed.
+func (c *Cluster) checkTokenFile(kind TokenKind, token string) error {
+	if err := kind.check(token); err != nil && !slices.Contains(*c.hashes(kind), hashOf(token)) {
+		return fmt.Errorf("%s: %w", c.TokenFile(kind), err)
+	}
+	return nil
 }
 
 const (
@@ -168,8 +176,8 @@ func (p *Plan) planToken(kind TokenKind, rotate, retire bool) error {
 	case err != nil:
 		return fmt.Errorf("%s token: %w", kind, err)
 	default:
-		if err := kind.check(token); err != nil && !slices.Contains(hashes, hashOf(token)) {
-			return fmt.Errorf("%s: %w", c.TokenFile(kind), err)
+		if err := c.checkTokenFile(kind, token); err != nil {
+			return err
 		}
 		hashes = hashes[:max(len(hashes)-1, 0)]
 	}

@@ -1,13 +1,14 @@
 package check
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/sys/textfile"
 )
 
 const (
@@ -64,7 +65,7 @@ func (s *Scenario) Save(record string) error {
 
 // ReadScenario reads a scenario from a JSON file.
 func ReadScenario(path string) (s Scenario, err error) {
-	if err := readJSON(path, &s); err != nil {
+	if err := textfile.ReadJSON(path, &s); err != nil {
 		return s, err
 	}
 	for _, f := range s.Faults {
@@ -73,22 +74,6 @@ func ReadScenario(path string) (s Scenario, err error) {
 		}
 	}
 	return s, nil
-}
-
-func readJSON(path string, v any) error {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(v); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	if decoder.More() {
-		return fmt.Errorf("%s: there is more after the first JSON value", path)
-	}
-	return nil
 }
 
 // lost reports whether a site was lost at any time from sent to received.

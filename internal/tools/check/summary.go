@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/textfile"
 	"github.com/ferrowise/cellgate/internal/tools/history"
 )
 
@@ -47,7 +48,7 @@ func newSummary(run history.Run, scenario Scenario) *Summary {
 // ReadSummary reads a summary that was saved as JSON.
 func ReadSummary(path string) (*Summary, error) {
 	s := new(Summary)
-	if err := readJSON(path, s); err != nil {
+	if err := textfile.ReadJSON(path, s); err != nil {
 		return nil, err
 	}
 	mismatched := func(c CellSummary) bool { return len(c.Faults) != len(s.Scenario.Faults) }

@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
+	"github.com/ferrowise/cellgate/internal/sys/textfile"
 	"github.com/ferrowise/cellgate/internal/tools/history"
 )
 
@@ -81,7 +82,7 @@ func Configure(hostsFile, planFile, dir string, out io.Writer) (err error) {
 
 // readHosts fills in a spec's sites, and returns the load hosts.
 func readHosts(path string, spec *config.Spec) (loaders []string, err error) {
-	text, err := readText(path)
+	text, err := textfile.Read(path)
 	seen := map[[3]string]bool{}
 	for i, line := range strings.Split(string(text), "\n") {
 		line, _, _ = strings.Cut(line, "#")
@@ -89,9 +90,14 @@ func readHosts(path string, spec *config.Spec) (loaders []string, err error) {
 		if len(fields) == 0 {
 			continue
 		}
-		wrong := fmt.Errorf("%s:%d: each line must be a different HOST SITE ROLE, with a role of controller (one a site), store, router, gateway or load", path, i+1)
-		if len(fields) != 3 || seen[[3]string(fields)] || slices.Contains(loaders, fields[0]) {
-			return nil, wrong
+		wrong := func(cause string) error {
+			return fmt.Errorf("%s:%d: %.100q: %s", path, i+1, strings.TrimSpace(line), cause)
+		}
+		switch {
+		case len(fields) != 3:
+			return nil, wrong("each line must be HOST SITE ROLE, with spaces between them")
+		case seen[[3]string(fields)] || slices.Contains(loaders, fields[0]):
+			return nil, wrong("each line must be a different HOST SITE ROLE, and a load host has one line")
 		}
 		seen[[3]string(fields)] = true
 		host, role := config.Host{Host: fields[0]}, cell.Role(fields[2])
@@ -113,7 +119,7 @@ func readHosts(path string, spec *config.Spec) (loaders []string, err error) {
 		case role == cell.RoleGateway:
 			site.Gateways = append(site.Gateways, host)
 		default:
-			return nil, wrong
+			return nil, wrong("in HOST SITE ROLE, the role must be controller (one a site), store, router, gateway or load")
 		}
 	}
 	return loaders, err

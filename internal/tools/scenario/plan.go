@@ -5,19 +5,17 @@
 package scenario
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/textfile"
 	"github.com/ferrowise/cellgate/internal/tools/check"
 	"github.com/ferrowise/cellgate/internal/tools/load"
 )
@@ -75,25 +73,12 @@ type Node struct {
 func seconds(n int) time.Duration { return time.Duration(n) * time.Second }
 func millis(n int) time.Duration  { return time.Duration(n) * time.Millisecond }
 
-func readText(path string) ([]byte, error) {
-	text, err := os.ReadFile(path)
-	return bytes.TrimPrefix(text, []byte("\ufeff")), err
-}
-
 // ReadPlan reads a plan. It is strict, so that a misspelt key cannot become a run without its fault.
 func ReadPlan(path string) (p Plan, err error) {
-	text, err := readText(path)
-	if err != nil {
+	if err := textfile.ReadJSON(path, &p); err != nil {
 		return p, err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	err = decoder.Decode(&p)
-	if err == nil && decoder.More() {
-		err = errors.New("there is more after the plan")
-	}
-	err = cmp.Or(err, p.validate())
-	if err != nil {
+	if err := p.validate(); err != nil {
 		return p, fmt.Errorf("%s: %w", path, err)
 	}
 	return p, nil

@@ -14,11 +14,11 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/textfile"
 )
 
 const (
@@ -118,7 +118,7 @@ func (p Pair) PEM() ([]byte, error) {
 
 // ReadPair reads a file of one certificate and its key.
 func ReadPair(path string) (Pair, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return Pair{}, err
 	}
@@ -138,7 +138,7 @@ const bundleHeader = "# %d certificates\n"
 
 // ReadBundle reads a file of one or more certificates.
 func ReadBundle(path string) (Bundle, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
