@@ -158,9 +158,10 @@ func (c *cellCheck) measure(attempts []*history.Attempt) {
 	}
 }
 
-// survivorsWrite reports whether an attempt is a write that left a site which was not lost.
+// survivorsWrite reports whether an attempt is a write that left a site which was not lost. It leaves out
+// one stamped with an epoch that never existed, whose refusal waits for both of the pair on purpose.
 func (c *cellCheck) survivorsWrite(a *history.Attempt) bool {
-	return a.Op.Writes() && a.Code != history.Dropped && !c.summary.Scenario.lost(c.Sites[a.From], a.Sent, a.Received)
+	return a.Op.Writes() && a.Code != history.Dropped && a.Code != history.UnknownEpoch && !c.summary.Scenario.lost(c.Sites[a.From], a.Sent, a.Received)
 }
 
 func (c *cellCheck) count(a *history.Attempt) Counts {
