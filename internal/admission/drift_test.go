@@ -31,30 +31,31 @@ func serveDrifting(seed uint64, demand float64, drifts ...float64) (share, worst
 		waiting = make([][]time.Duration, len(drifts))
 		served  = make([]float64, length/period)
 	)
+	clock := func(i int) time.Duration { return time.Duration(float64(now) * (1 - drifts[i])) }
 	travel := func(do func()) { onWay = append(onWay, event{now + oneWay, do}) }
 	for ; now < length; now += ms {
 		for ; len(onWay) > 0 && onWay[0].at <= now; onWay = onWay[1:] {
 			onWay[0].do()
 		}
-		granter.Flush(func(to msg.Addr, m msg.Message) {
-			travel(func() { windows[to.Node].Hear(now, m.(*msg.Credit)) })
+		granter.Flush(now, func(to msg.Addr, m msg.Message) {
+			travel(func() { windows[to.Node].Hear(clock(int(to.Node)), m.(*msg.Credit)) })
 		})
-		for i, drift := range drifts {
+		for i := range drifts {
 			if random.Float64() < demand*ms.Seconds() {
 				waiting[i] = append(waiting[i], now)
 			}
 			for len(waiting[i]) > 0 && now-waiting[i][0] > second {
 				waiting[i] = waiting[i][1:]
 			}
-			for w := &windows[i]; len(waiting[i]) > 0 && w.Open(now, 1); waiting[i] = waiting[i][1:] {
+			for w := &windows[i]; len(waiting[i]) > 0 && w.Open(clock(i), 1); waiting[i] = waiting[i][1:] {
 				id++
-				r, from := &msg.Request{ID: id, Sent: uint32(now.Seconds() * 1000 * (1 - drift))}, msg.To(cell.NodeID(i))
-				w.Send(now, r)
+				r, from := &msg.Request{ID: id}, msg.To(cell.NodeID(i))
+				w.Send(clock(i), r)
 				travel(func() {
 					granter.Arrived(now, from, r)
 					granter.Took(now, from, r, admission.Backlog{})
 					served[now/period] += 1 / (demand * float64(len(drifts)) * period.Seconds())
-					travel(func() { w.Return(now, r.ID) })
+					travel(func() { w.Return(clock(i), r.ID) })
 				})
 			}
 		}

@@ -10,18 +10,9 @@ import (
 )
 
 const (
-	// senderLife is how long a silent sender is remembered. A transit that is off by
-	// as much is from a new process, with a new clock.
+	// senderLife is how long a silent sender is remembered.
 	senderLife = 30 * time.Second
-	// clockDrift is how fast a sender's usual transit may rise unnoticed.
-	clockDrift = 1.0 / 4096
-	// A stop counts for maxStop at most, and is forgotten over memory.
-	maxStop = 100 * time.Millisecond
-	// idleRate is too few requests a second to make a queue, even in the longest stop.
-	idleRate = leastQueue * float64(time.Second/maxStop)
-	// pauseMemory spans several of a quota's stops.
-	pauseMemory = 3 * time.Second
-	forever     = time.Duration(1<<63 - 1)
+	forever    = time.Duration(1<<63 - 1)
 )
 
 // Granter sizes the windows of those who send to one Queue, and returns their credit.
@@ -34,8 +25,10 @@ type Granter struct {
 	// Queues is how many like it share the senders' windows for that store, if more than one.
 	Queues int
 
-	limit limit
-	// peak is the most that has been served since the limit was set.
+	limit    limit
+	approach approach
+	patience patience
+	// peak is the most that has been delivered since the limit was set.
 	peak    float64
 	senders map[msg.Addr]*sender
 	cells   map[cell.ID]*cellLoad
@@ -43,41 +36,18 @@ type Granter struct {
 	owed []*sender
 
 	stepAt, forgetAt time.Duration
-	// timedAt is when the transit was last measured.
-	timedAt time.Duration
-	// took is when a request was last taken, and stop the longest that a backlog has lately stood still.
-	took, stop time.Duration
-	backlogged bool
-	// pause is the longest that the whole node has lately stood still while requests were coming.
-	pause  time.Duration
-	seen   observations
-	waits  []time.Duration
-	status Status
-}
-
-// observations are those of the present step.
-type observations struct {
-	// transit is the least delay before the queue. first and several say who showed it.
-	transit time.Duration
-	first   *sender
-	several bool
-	// longest is the greatest such delay, and silence the longest that the node did nothing.
-	longest, silence time.Duration
-	// emptied says that the queue has been empty.
-	emptied bool
-	// onTime is the latest of that of the senders who were heard.
-	onTime time.Duration
+	// backlogged says that the last request taken left others behind, and emptied that one in this step did not.
+	backlogged, emptied bool
+	waits               []time.Duration
+	status              Status
 }
 
 type sender struct {
-	addr   msg.Addr
-	heard  time.Duration
+	addr  msg.Addr
+	heard time.Duration
+	// delay is how late its last request came.
+	delay  time.Duration
 	served meter
-	// usual is its shortest transit, on two clocks that share no origin. It is known if timed.
-	usual time.Duration
-	timed bool
-	// onTime is when its transit was last within Target of that.
-	onTime time.Duration
 	credit *msg.Credit
 }
 
@@ -121,45 +91,30 @@ func (g *Granter) cell(id cell.ID) *cellLoad {
 	return c
 }
 
-// Arrived notes how much longer than usual a request took to come. A small host fills
-// in its tunnel, its kernel or its sockets, while the process sees an empty queue.
+// Arrived notes how late a request has come, and how long its caller will wait.
 func (g *Granter) Arrived(now time.Duration, from msg.Addr, r *msg.Request) {
-	s, seen := g.sender(now, from), &g.seen
-	took := time.Duration(int32(uint32(now.Milliseconds())-r.Sent)) * time.Millisecond
-	s.usual, s.heard = min(s.usual+time.Duration(float64(now-s.heard)*clockDrift), took), now
-	switch delay := took - s.usual; {
-	case !s.timed || delay > senderLife:
-		s.usual, s.timed = took, true
-	case seen.first == nil:
-		seen.transit, seen.longest, seen.first = delay, delay, s
-	default:
-		seen.transit, seen.several = min(seen.transit, delay), seen.several || s != seen.first
-		seen.longest = max(seen.longest, delay)
+	s := g.sender(now, from)
+	s.heard = now
+	g.patience.add(now, r.Patience)
+	if r.Due != 0 {
+		s.delay = max(time.Duration(int32(stamp(now)-r.Due))*time.Millisecond, 0)
+		g.approach.add(s, s.delay)
 	}
-	if took-s.usual <= Target {
-		s.onTime = now
-	}
-	seen.onTime = max(seen.onTime, s.onTime)
 }
 
-// Woke notes for how long the whole node has done nothing. If requests come late as well, its host was stopped.
-func (g *Granter) Woke(after time.Duration) { g.seen.silence = max(g.seen.silence, after) }
+// stamp is a time as messages carry it.
+func stamp(t time.Duration) uint32 { return max(uint32(t.Milliseconds()), 1) }
 
-// Took notes that a request has left the queue to be served. A node that works in
-// jerks, as under a CPU quota, needs a stop's worth of work at hand, so that wait does not count.
+// Took notes that a request has left the queue to be served.
 func (g *Granter) Took(now time.Duration, from msg.Addr, r *msg.Request, left Backlog) {
 	g.Tick(now)
 	s, c := g.sender(now, from), g.cell(r.Cell)
-	if g.backlogged {
-		g.stop = max(g.stop, min(now-g.took, maxStop))
-	}
-	g.took = now
 	rate, cost := s.served.add(now, 1), charge(r.Cost)
 	g.limit.served.add(now, 1)
 	c.served.add(now, cost)
 	g.limit.busiest, c.busiest = max(g.limit.busiest, rate), max(c.busiest, rate*cost)
-	c.wait, c.emptied, c.backlogged = min(c.wait, max(left.Wait-g.stop, 0)), c.emptied || !left.InCell, left.InCell
-	g.seen.emptied, g.backlogged = g.seen.emptied || !left.InQueue, left.InQueue
+	c.wait, c.emptied, c.backlogged = min(c.wait, left.Wait), c.emptied || !left.InCell, left.InCell
+	g.emptied, g.backlogged = g.emptied || !left.InQueue, left.InQueue
 	if !r.WantsCredit && g.limit.rate == 0 && c.rate == 0 {
 		return // The reply will do.
 	}
@@ -170,10 +125,14 @@ func (g *Granter) Took(now time.Duration, from msg.Addr, r *msg.Request, left Ba
 }
 
 // Flush sends the credit that is owed.
-func (g *Granter) Flush(send func(msg.Addr, msg.Message)) {
+func (g *Granter) Flush(now time.Duration, send func(msg.Addr, msg.Message)) {
 	for _, s := range g.owed {
 		s.credit.Rate = g.limit.grant() * msg.Rate(max(g.Queues, 1))
-		s.credit.Stop = max(g.stop, g.pause)
+		// A window holds the part of its sender's delay that is no queue to be rid of.
+		s.credit.Wait, s.credit.Clock = max(s.delay-g.excess(), 0), stamp(now)
+		if s.credit.Rate == 0 {
+			s.credit.Wait += g.patience.allowance()
+		}
 		send(s.addr, s.credit)
 		s.credit = nil
 	}
@@ -189,21 +148,17 @@ func (g *Granter) Tick(now time.Duration) {
 		g.forgetAt = now + memory
 		maps.DeleteFunc(g.senders, func(_ msg.Addr, s *sender) bool { return now-s.heard > senderLife })
 	}
-	g.status = Status{Transit: g.status.Transit}
-	g.pause -= g.pause * Step / pauseMemory
-	if pause := min(g.seen.silence, g.seen.longest, maxStop); pause > Target {
-		g.pause = max(g.pause, pause)
-	}
+	g.status = Status{}
 	usual := g.usualWait()
 	g.stepCells(now, usual)
 	g.stepLink(now, usual)
-	g.stepAt, g.seen, g.stop = now+Step, observations{}, g.stop-g.stop*Step/memory
+	g.stepAt, g.emptied = now+Step, false
 }
 
 // usualWait returns the wait that three quarters of the cells which had a turn were within, or forever if none did.
 // A step in which a backlog did not move was a pause, and says nothing of the load.
 func (g *Granter) usualWait() time.Duration {
-	if g.seen.emptied || !g.backlogged {
+	if g.emptied || !g.backlogged {
 		return 0
 	}
 	g.waits = g.waits[:0]
@@ -221,12 +176,13 @@ func (g *Granter) usualWait() time.Duration {
 
 // stepCells holds back the cells that wait far longer than the rest.
 func (g *Granter) stepCells(now, usual time.Duration) {
+	standing := g.patience.standing()
 	for id, c := range g.cells {
 		switch {
-		case c.emptied || !c.backlogged || g.seen.emptied:
-			c.step(now, 0, g.pause, len(g.senders))
+		case c.emptied || !c.backlogged || g.emptied:
+			c.step(now, 0, standing, len(g.senders))
 		case c.wait != forever:
-			c.step(now, max(c.wait-headroom*usual, 0), g.pause, len(g.senders))
+			c.step(now, max(c.wait-headroom*usual, 0), standing, len(g.senders))
 		}
 		if c.rate > 0 {
 			g.status.Cells, g.status.Held = g.status.Cells+1, max(g.status.Held, c.held)
@@ -238,44 +194,29 @@ func (g *Granter) stepCells(now, usual time.Duration) {
 	}
 }
 
+// excess is the delay on the way in beyond what is put up with.
+func (g *Granter) excess() time.Duration { return max(g.approach.delay-g.patience.allowance(), 0) }
+
 func (g *Granter) stepLink(now, wait time.Duration) {
-	seen, served := &g.seen, g.limit.served.rate(now)
-	// One sender's clock must not hold the others back.
-	if seen.several || seen.first != nil && len(g.senders) == 1 {
-		// What came during a pause takes long to clear on a busy host, and sending less would not shorten that.
-		g.status.Transit, g.timedAt = seen.transit*Target/(Target+g.pause/2), now
-	} else if now-g.timedAt > memory {
-		g.status.Transit = 0
-	}
-	g.peak = max(g.peak, served)
+	g.approach.step(now, len(g.senders), g.limit.rate > 0)
+	g.peak = max(g.peak, g.limit.delivered)
 	if g.limit.rate == 0 {
-		g.peak = served
+		g.peak = g.limit.delivered
 	}
-	// A queue would have kept the node busy. This is a longer way, a slow clock, or a core that something else has.
-	noQueue := wait < Target && g.status.Transit > Target && served < g.peak*leastShare/2
+	served := g.limit.served.rate(now)
+	settled := g.approach.settle(now, wait <= Target && g.excess() > 0 && served <= keptBusy*g.peak)
+	g.status.Transit = g.approach.delay
 	switch {
-	case wait == forever:
-	case noQueue && served < idleRate && seen.first != nil && now-seen.onTime >= memory:
-		// With so few requests, steps are too rare to time the delay, and the peak says nothing of the capacity.
-		g.limit.rate, g.limit.over, g.status.Transit = 0, 0, 0
-		g.startOver(served)
-	case noQueue && g.limit.over >= memory:
+	case settled && g.limit.rate > 0:
 		// The cuts were for nothing, and are undone.
-		g.limit.rate = max(g.limit.rate, g.peak/float64(max(len(g.senders), 1)))
-		g.startOver(served)
-	default:
-		g.status.Wait = wait + g.status.Transit
-		g.limit.step(now, g.status.Wait, g.pause, len(g.senders))
+		g.limit.rate, g.peak = max(g.limit.rate, g.peak/float64(max(len(g.senders), 1))), served
+	case wait != forever:
+		g.status.Wait = wait + g.approach.delay
+		// The delay on the way in is scaled to be Target where it is Target beyond the allowance.
+		wait += g.approach.delay * Target / (Target + g.patience.allowance())
+		g.limit.step(now, wait, g.patience.standing(), len(g.senders))
 	}
 	if g.limit.rate > 0 {
 		g.status.Cells, g.status.Held = len(g.cells), max(g.status.Held, g.limit.held)
-	}
-}
-
-// startOver takes each sender's next transit for its usual one.
-func (g *Granter) startOver(served float64) {
-	g.peak, g.pause = served, 0
-	for _, s := range g.senders {
-		s.timed = false
 	}
 }

@@ -16,12 +16,12 @@ const (
 	Target = 20 * time.Millisecond
 	// A limit gains this part in a step with no wait, and loses maxCut at most.
 	gain, maxCut = 0.05, 0.15
-	// leastShare is the part of the senders' mean rate below which it is not cut for the first second. After that it is half as much.
-	leastShare = 0.8
+	// A limit of under steadyRate moves more slowly, as its senders take that much longer to hear of it.
+	steadyRate = 7
+	// overshoot is how far a limit may stay above the busiest sender's rate while there is a queue.
+	overshoot = 1.2
 	// leastQueue is the fewest waiting requests, by Little's law, that make a queue. Fewer are only late.
 	leastQueue = 8
-	// pauses is how many of its pauses a node must be idle for, before its limits grow faster.
-	pauses = 10
 	// headroom is how many times its present rate a sender may have on its way.
 	headroom = 2
 	// meterTime is about how far back a rate looks.
@@ -48,6 +48,9 @@ func (m *meter) rate(now time.Duration) float64 { return m.add(now, 0) }
 type limit struct {
 	rate   float64
 	served meter
+	// delivered is the rate served over about the second before at.
+	delivered float64
+	at        time.Duration
 	// busiest is at least the rate of any sender that was served in this step.
 	busiest float64
 	// idle is how long the wait has been under half of the target, and over how long above the target.
@@ -56,39 +59,38 @@ type limit struct {
 	held float64
 }
 
-// step is the control law.
-func (l *limit) step(now, wait, pause time.Duration, senders int) {
-	served := l.served.rate(now)
+// step is the control law. A wait over Target counts once it has lasted for standing.
+func (l *limit) step(now, wait, standing time.Duration, senders int) {
+	served, gap := l.served.rate(now), now-l.at
+	l.delivered, l.at = served+(l.delivered-served)*math.Exp(-float64(gap)/float64(memory)), now
+	busiest := min(cmp.Or(l.busiest, served), served)
 	// A limit begins at the present rate, which says nothing of the capacity unless requests are queued.
 	if l.rate == 0 && served*wait.Seconds() < leastQueue {
 		wait = 0
 	}
-	most := min(cmp.Or(l.busiest, served), served)
-	l.busiest, l.idle = 0, l.idle+Step
+	// A wait must be seen twice, so that a stall alone limits nobody.
+	l.busiest, l.idle, l.over = 0, l.idle+Step, l.over+max(min(gap, standing-Step), Step)
 	if wait > Target/2 {
 		l.idle = 0
 	}
-	l.over += Step
 	if wait <= Target {
 		l.over = 0
 	}
-	// A wait must be seen twice, so that a stall alone limits nobody.
-	if l.rate == 0 && l.over <= Step {
+	if l.over < standing && (l.rate == 0 || wait > Target) {
 		return
 	}
+	change := min(l.rate/steadyRate, 1) * max(gain*(1-float64(wait)/float64(Target)), -maxCut)
 	if wait > Target {
-		l.rate = min(cmp.Or(l.rate, most), headroom*most)
+		// A window of what the node delivers holds little more than the round trip, so no smaller one is needed.
+		share := max(served, l.delivered) / float64(max(senders, 1))
+		// The busiest sender's meter is a request or two high.
+		was := cmp.Or(l.rate, max(busiest-headroom/meterTime.Seconds(), share))
+		l.rate = max(min(was, overshoot*busiest)*(1+change), min(was, share), leastRate)
+	} else {
+		// Capacity that stays unused is claimed ever faster.
+		l.rate *= 1 + change*max(float64(l.idle)/float64(standing), 1)
 	}
-	// Capacity that stays unused is claimed ever faster. Between its pauses, a full host only seems to have some.
-	l.rate *= 1 + max(gain*(1-float64(wait)/float64(Target)), -maxCut)*max(float64(l.idle)/float64(headroom*Step+pauses*pause), 1)
-	// A backlog takes time to drain, and meanwhile the rate served is the capacity. Far less
-	// than a share of that would leave the node idle afterwards, with its senders resting.
-	floor := leastShare * served / float64(max(senders, 1))
-	if l.over >= memory {
-		floor /= 2
-	}
-	l.rate = max(l.rate, floor, leastRate)
-	lifted := headroom * headroom * max(most, leastRate)
+	lifted := headroom * headroom * max(busiest, leastRate)
 	l.held = 1 - min(l.rate/lifted, 1-gain)
 	if wait <= Target && l.rate > lifted {
 		l.rate, l.held = 0, 0

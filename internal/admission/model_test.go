@@ -234,7 +234,7 @@ func (m *model) submit(req route.Request, hangUp time.Duration, end func(served 
 		}
 	}}
 	if req.Timeout = patient; m.declared {
-		req.Timeout = hangUp
+		req.Timeout, req.Declared = hangUp, true
 	} else if hangUp < patient {
 		m.after(hangUp, func() { c.leave(false) })
 	}

@@ -216,7 +216,6 @@ type store struct {
 	m       *model
 	inbox   admission.Queue[packet]
 	granter admission.Granter
-	worked  time.Duration
 }
 
 func (m *model) addStore(id cell.NodeID, site cell.Site) {
@@ -232,12 +231,10 @@ func (m *model) addStore(id cell.NodeID, site cell.Site) {
 
 func (s *store) work(read []packet) (cost float64, more bool) {
 	m := s.m
-	s.granter.Woke(m.now - s.worked)
-	s.worked = m.now
 	for _, p := range read {
 		if r, ok := p.m.(*msg.Request); ok {
 			s.granter.Arrived(m.now, p.peer, r)
-			s.inbox.Push(m.now, r.Cell, r.Cost, r.Timeout, p)
+			s.inbox.Push(m.now, r.Cell, r.Cost, r.Timeout, r.Patience, p)
 		} else {
 			m.send(s.node, p.peer, &msg.Routes{})
 		}
@@ -257,7 +254,7 @@ func (s *store) work(read []packet) (cost float64, more bool) {
 		taken, cost, m.longestWait = taken+float64(max(r.Cost, 1)), cost+float64(max(r.Cost, 1)), max(m.longestWait, left.Wait)
 		s.serve(p, m.now)
 	}
-	s.granter.Flush(func(to msg.Addr, out msg.Message) { m.send(s.node, to, out) })
+	s.granter.Flush(m.now, func(to msg.Addr, out msg.Message) { m.send(s.node, to, out) })
 	if m.full != storeProcess {
 		cost = 0
 	}

@@ -108,7 +108,7 @@ func TestThousandsOfGatewaysWithoutRoutersRecover(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
 		m.hangUp, m.tries = second, 2
 		m.run(4*second, 1.5, 0)
-		expectShare(t, "overloaded", m.run(3*second, 1.5, 0), 0.7)
+		expectShare(t, "overloaded", m.run(3*second, 1.5, 0), 0.9)
 		m.run(7*second, 0.8, 0)
 		expectNoFailure(t, "7 s afterwards", m.run(second, 0.8, 0))
 	}, throng)
@@ -206,7 +206,7 @@ func TestHotCellPaysAlone(t *testing.T) {
 			inShapes(t, func(t *testing.T, m *model) {
 				calm := m.run(second, 0.5, 0)
 				m.hotCost = cost
-				got := m.run(5*second, 0.5, 3)
+				got := m.run(7*second, 0.5, 3)
 				t.Logf("other cells' p99 went from %v to %v", calm.p99(), got.p99())
 				if got.failed == 0 || got.failedCold > 0 || got.p99() > calm.p99()*6/5 {
 					t.Errorf("%d were refused, %d of them in other cells", got.failed, got.failedCold)
@@ -334,7 +334,7 @@ func TestOneGatewaysWordHoldsNoOtherBack(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
 		liar := m.gateways[0]
 		m.every(5*ms, func() {
-			m.deliver(m.stores[0].node, msg.To(liar.id), &msg.Request{Epoch: 1, Timeout: patient, WantsCredit: true})
+			m.deliver(m.stores[0].node, msg.To(liar.id), &msg.Request{Epoch: 1, Timeout: patient, Due: 1, WantsCredit: true})
 		})
 		m.gateways = m.gateways[1:]
 		for _, load := range []float64{0.002, 0.5} {

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// StaleWait is the wait after which a queue serves the newest first. The oldest's callers are then
-	// the likeliest to have gone. Any sooner, and an ordinary burst would be reordered.
+	// StaleWait is the least wait after which a queue serves the newest first. The oldest's callers are then
+	// the likeliest to have gone. Any sooner, and an ordinary burst would be reordered. Patient callers keep their order for longer.
 	StaleWait = 400 * time.Millisecond
 	// LongestBurst is how long a queue may stay stale before that is taken for overload.
 	LongestBurst = 3 * time.Second
@@ -29,23 +29,31 @@ type Queue[T any] struct {
 	Turn float64
 	// Granted says that a Granter keeps the queue short. It then never counts as stale, since work
 	// that has travelled is better served than refused. A cell is served newest first only
-	// for as long as its own oldest has waited StaleWait.
+	// for as long as its own oldest is stale.
 	Granted bool
 
-	lines map[cell.ID]*line[T]
+	lines map[lineKey]*line[T]
 	// turns has the lines that are not empty, the next to be served first.
 	turns []*line[T]
 	size  int
-	// The queue has been stale from staleSince, and counts as such until staleUntil.
-	staleSince, staleUntil, swept time.Duration
+	// The queue has been stale from staleSince, with waits of up to longest, and counts as such until staleUntil.
+	staleSince, staleUntil, longest, swept time.Duration
 	// peak is its largest size in that time, and overloaded says that this is no burst.
 	peak       int
 	overloaded bool
+	patience   patience
+}
+
+// lineKey names a line. Callers who have declared a long timeout, when among hurried ones,
+// have lines of their own, so that a storm does not bury them.
+type lineKey struct {
+	cell    cell.ID
+	patient bool
 }
 
 // line is one cell's requests, oldest first.
 type line[T any] struct {
-	cell    cell.ID
+	lineKey
 	entries []entry[T]
 	// deficit is what is left of its turn. A costly request leaves it in debt.
 	deficit float64
@@ -72,25 +80,28 @@ func (q *Queue[T]) Len() int { return q.size }
 
 // LenOf is the number of one cell's requests.
 func (q *Queue[T]) LenOf(id cell.ID) int {
-	if l := q.lines[id]; l != nil {
+	if l := q.lines[lineKey{cell: id}]; l != nil {
 		return len(l.entries)
 	}
 	return 0
 }
 
 // Push adds a request. It is overdue a little before its timeout, so that a refusal still finds its caller.
-func (q *Queue[T]) Push(now time.Duration, id cell.ID, cost uint32, timeout time.Duration, item T) {
-	l := q.lines[id]
+// patience is how long that caller is likely to wait, or zero if that is unknown.
+func (q *Queue[T]) Push(now time.Duration, id cell.ID, cost uint32, timeout, patience time.Duration, item T) {
+	key := lineKey{id, !q.Granted && patience >= mostPatience && q.patience.mean() < mostPatience/2}
+	l := q.lines[key]
 	if l == nil {
 		if q.lines == nil {
-			q.lines = map[cell.ID]*line[T]{}
+			q.lines = map[lineKey]*line[T]{}
 		}
-		l = &line[T]{cell: id}
-		q.lines[id] = l
+		l = &line[T]{lineKey: key}
+		q.lines[key] = l
 	}
 	if len(l.entries) == 0 {
 		q.turns = append(q.turns, l)
 	}
+	q.patience.add(now, patience)
 	timeout = min(max(timeout, 0), time.Hour)
 	l.entries = append(l.entries, entry[T]{item, charge(cost), now, now + max(timeout-overloadWait, timeout/2)})
 	q.size++
@@ -101,16 +112,16 @@ func (q *Queue[T]) Pop(now time.Duration, ready func(cell.ID) bool) (item T, _ B
 	// A stale queue passes over the cells whose newest request is itself much older than another's.
 	// A long line always has a fresh one, so only those of up to the mean length are compared with.
 	oldest := -forever
-	if now < q.staleUntil {
+	if q.stale(now) {
 		for _, l := range q.turns {
-			if l.newest()-overloadWait/2 > oldest && len(l.entries)*len(q.turns) <= q.size && (ready == nil || ready(l.cell)) {
+			if !l.patient && l.newest()-overloadWait/2 > oldest && len(l.entries)*len(q.turns) <= q.size && (ready == nil || ready(l.cell)) {
 				oldest = l.newest() - overloadWait/2
 			}
 		}
 	}
 	for unready := 0; unready < len(q.turns); {
 		l := q.turns[0]
-		if l.newest() < oldest || ready != nil && !ready(l.cell) {
+		if l.newest() < oldest && !l.patient || ready != nil && !ready(l.cell) {
 			unready++
 			q.rotate()
 			continue
@@ -132,11 +143,12 @@ func (q *Queue[T]) rotate() { q.turns = append(q.turns[1:], q.turns[0]) }
 
 func (q *Queue[T]) take(now time.Duration, l *line[T]) (_ T, wait time.Duration) {
 	wait = now - l.entries[0].at
-	if wait >= StaleWait {
-		q.markStale(now)
+	stale := wait >= q.staleWait(l)
+	if stale {
+		q.markStale(now, wait)
 	}
 	var e entry[T]
-	if last := len(l.entries) - 1; now < q.staleUntil || wait >= StaleWait || last == 0 {
+	if last := len(l.entries) - 1; q.stale(now) && !l.patient || stale || last == 0 {
 		e, l.entries[last], l.entries = l.entries[last], e, l.entries[:last]
 	} else {
 		e, l.entries[0], l.entries = l.entries[0], e, l.entries[1:]
@@ -152,13 +164,26 @@ func (q *Queue[T]) take(now time.Duration, l *line[T]) (_ T, wait time.Duration)
 	return e.item, wait
 }
 
-func (q *Queue[T]) markStale(now time.Duration) {
+func (q *Queue[T]) staleWait(l *line[T]) time.Duration {
+	if l.patient {
+		return patience{}.stale()
+	}
+	return q.patience.stale()
+}
+
+// stale reports whether the newest goes first. That ends early if the callers prove more patient than they seemed.
+func (q *Queue[T]) stale(now time.Duration) bool {
+	return now < q.staleUntil && (q.overloaded || headroom*q.longest >= q.patience.stale())
+}
+
+func (q *Queue[T]) markStale(now, wait time.Duration) {
 	if q.Granted {
 		return
 	}
-	if now >= q.staleUntil {
-		q.staleSince, q.peak, q.overloaded = now, 0, false
+	if !q.stale(now) {
+		q.staleSince, q.peak, q.overloaded, q.longest = now, 0, false, 0
 	}
+	q.longest = max(q.longest, wait)
 	q.staleUntil = now + memory
 }
 
@@ -166,17 +191,17 @@ func (q *Queue[T]) markStale(now time.Duration) {
 // waited StaleWait. It should take the overdue, may take others, and must not use the Queue. Call
 // Sweep some tens of times a second while any wait.
 //
-// A caller that leaves after a long wait shows the queue to be stale, as the oldest would have.
+// A hurried caller that leaves after a long wait shows the queue to be stale, as the oldest would have.
 func (q *Queue[T]) Sweep(now time.Duration, remove func(item T, wait time.Duration, overdue bool) bool) {
 	last := q.swept
 	q.swept, q.peak = now, max(q.peak, q.size)
 	// What a burst leaves behind has been shrinking.
-	q.overloaded = now < q.staleUntil && (q.overloaded || now-q.staleSince >= LongestBurst && q.size > q.peak/2)
+	q.overloaded = q.stale(now) && (q.overloaded || now-q.staleSince >= LongestBurst && q.size > q.peak/2)
 	q.turns = slices.DeleteFunc(q.turns, func(l *line[T]) bool {
-		oldest := true
+		oldest, stale := true, q.staleWait(l)
 		l.entries = slices.DeleteFunc(l.entries, func(e entry[T]) bool {
 			wait := now - e.at
-			overdue := now >= e.until || q.overloaded && wait >= overloadWait
+			overdue := now >= e.until || q.overloaded && !l.patient && wait >= overloadWait
 			if !oldest && !overdue && (wait < StaleWait || last-e.at >= StaleWait) {
 				return false
 			}
@@ -185,8 +210,8 @@ func (q *Queue[T]) Sweep(now time.Duration, remove func(item T, wait time.Durati
 			if removed {
 				q.size--
 			}
-			if wait >= StaleWait || removed && wait >= overloadWait {
-				q.markStale(now)
+			if wait >= stale || removed && wait >= overloadWait && (overdue || stale == StaleWait) {
+				q.markStale(now, max(wait, stale))
 			}
 			return removed
 		})

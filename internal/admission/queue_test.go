@@ -18,10 +18,16 @@ func popAll(q *Queue[int], now time.Duration) (order []int) {
 }
 
 func TestOldestGoesFirstUntilItIsStale(t *testing.T) {
-	for now, want := range map[time.Duration][]int{StaleWait - 1: {0, 1, 2}, StaleWait: {2, 1, 0}} {
-		var q Queue[int]
+	for _, c := range []struct {
+		patience, now time.Duration
+		want          []int
+	}{
+		{time.Second, StaleWait - 1, []int{0, 1, 2}}, {time.Second, StaleWait, []int{2, 1, 0}},
+		{mostPatience, 3 * time.Second, []int{0, 1, 2}}, {mostPatience, 4 * time.Second, []int{2, 1, 0}},
+	} {
+		q, now, want := Queue[int]{patience: patience{haste: float64(mostPatience/c.patience - 1)}}, c.now, c.want
 		for i := range 3 {
-			q.Push(time.Duration(i), 7, 1, time.Minute, i)
+			q.Push(time.Duration(i), 7, 1, time.Minute, c.patience, i)
 		}
 		if got := popAll(&q, now); !slices.Equal(got, want) {
 			t.Errorf("after %v the order was %v, want %v", now, got, want)
@@ -32,8 +38,8 @@ func TestOldestGoesFirstUntilItIsStale(t *testing.T) {
 func TestCellsShareByCost(t *testing.T) {
 	var q Queue[int]
 	for range 200 {
-		q.Push(0, 1, 50, time.Minute, 50)
-		q.Push(0, 2, 1, time.Minute, 1)
+		q.Push(0, 1, 50, time.Minute, time.Second, 50)
+		q.Push(0, 2, 1, time.Minute, time.Second, 1)
 	}
 	spent := map[int]int{}
 	for _, cost := range popAll(&q, 0)[:153] {
@@ -46,8 +52,8 @@ func TestCellsShareByCost(t *testing.T) {
 
 func TestCellWithoutRoomHoldsNoOtherUp(t *testing.T) {
 	var q Queue[int]
-	q.Push(0, 1, 1, time.Minute, 1)
-	q.Push(0, 2, 1, time.Minute, 2)
+	q.Push(0, 1, 1, time.Minute, time.Second, 1)
+	q.Push(0, 2, 1, time.Minute, time.Second, 2)
 	ready := func(id cell.ID) bool { return id == 2 }
 	first, _, _ := q.Pop(0, ready)
 	if _, _, more := q.Pop(0, ready); first != 2 || more {
@@ -57,8 +63,8 @@ func TestCellWithoutRoomHoldsNoOtherUp(t *testing.T) {
 
 func TestRefusalComesBeforeTheTimeout(t *testing.T) {
 	var q Queue[int]
-	q.Push(0, 1, 1, time.Minute, 0)
-	q.Push(0, 1, 1, time.Second, 1)
+	q.Push(0, 1, 1, time.Minute, time.Second, 0)
+	q.Push(0, 1, 1, time.Second, time.Second, 1)
 	for now, left := range []int{2, 1} {
 		q.Sweep(time.Duration(now)+time.Second-overloadWait-1, func(_ int, _ time.Duration, overdue bool) bool { return overdue })
 		if q.Len() != left {
@@ -97,11 +103,11 @@ func TestCreditReturnsOnceByAnyWay(t *testing.T) {
 
 func TestHotCellsFreshRequestsStarveNoOther(t *testing.T) {
 	const hot, cold = cell.ID(0), cell.ID(1)
-	var q Queue[cell.ID]
-	q.Push(0, hot, 1, time.Minute, hot)
-	q.Push(StaleWait/2, cold, 1, time.Minute, cold)
+	q := Queue[cell.ID]{patience: patience{haste: 4}}
+	q.Push(0, hot, 1, time.Minute, time.Second, hot)
+	q.Push(StaleWait/2, cold, 1, time.Minute, time.Second, cold)
 	for now := StaleWait; now < StaleWait+10*time.Millisecond; now += time.Millisecond {
-		q.Push(now, hot, 1, time.Minute, hot)
+		q.Push(now, hot, 1, time.Minute, time.Second, hot)
 		if id, _, _ := q.Pop(now, nil); id == cold {
 			return
 		}

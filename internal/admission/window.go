@@ -13,9 +13,8 @@ import (
 const (
 	// slack is added to the round trip, for the gathering at both ends and a short queue.
 	slack = 30 * time.Millisecond
-	// firstRoundTrip stands in until one is measured. The least of them may rise by a part of the time
-	// that passes: slowly while the next hop says that it has a queue, and otherwise fast.
-	firstRoundTrip, slowRise, fastRise = 100 * time.Millisecond, 0.01, 0.25
+	// firstRoundTrip stands in until one is measured.
+	firstRoundTrip = 100 * time.Millisecond
 	// A site's senders together may start at startRate requests a second, and each with leastWindow.
 	startRate, leastWindow = 500, 3
 	// reserve is the part of a window that one cell may not take, and how much more may go free.
@@ -33,10 +32,14 @@ type Window struct {
 	// all counts requests, and cells cost.
 	all   share
 	cells map[cell.ID]*share
-	// served is the rate at which credit returns, and heard is when it last did.
-	served           meter
-	roundTrip, heard time.Duration
-	stop             time.Duration
+	// served is the rate at which credit returns, and roundTrip the least time that it has taken.
+	served    meter
+	roundTrip time.Duration
+	// wait is the delay beyond that which the next hop puts up with.
+	wait time.Duration
+	// The next hop's clock read clock in a Credit that came at clockAt.
+	clockAt time.Duration
+	clock   uint32
 	// awaited is when credit was first owed since then, or zero.
 	awaited time.Duration
 	// size is the most that may be out, as of the last Open.
@@ -62,9 +65,9 @@ type share struct {
 	// rate is zero if there is no limit. It holds until expires.
 	rate    float64
 	expires time.Duration
-	// The last request to end cost so much, and was out from began to ended.
-	cost         float64
-	began, ended time.Duration
+	// The last request to end cost so much, and did so at ended.
+	cost  float64
+	ended time.Duration
 }
 
 func (s *share) limited(now time.Duration) bool { return s.rate > 0 && now < s.expires }
@@ -73,27 +76,27 @@ func (s *share) grant(now time.Duration, rate msg.Rate) {
 	s.rate, s.expires = float64(rate)/msg.PerSecond, now+2*longestRest
 }
 
-// open reports whether the grant allows another request. A window of half a request is in use for half of the time.
+// open reports whether the grant allows another request. A window of less than one request rests between them.
 func (s *share) open(now time.Duration, w *Window) bool {
 	if !s.limited(now) {
 		return true
 	}
-	size := s.rate * w.span()
 	if s.out > 0 {
-		return s.out+w.dither*s.cost < size
+		return s.out+w.dither*s.cost < s.rate*w.span()
 	}
-	rest := (s.ended - s.began).Seconds() * (s.cost/size - 1)
+	rest := s.cost/s.rate - w.span()
 	return (now - s.ended).Seconds() >= min(rest, longestRest.Seconds())*(0.5+w.dither)
 }
 
 // span is the seconds of a rate that a window holds.
-func (w *Window) span() float64 {
-	return (cmp.Or(w.roundTrip, firstRoundTrip) + slack + w.stop).Seconds()
-}
+func (w *Window) span() float64 { return (w.trip() + w.wait).Seconds() }
+
+func (w *Window) trip() time.Duration { return cmp.Or(w.roundTrip, firstRoundTrip) + slack }
 
 // most is the window without a grant. It bounds the queues that no receiver has yet seen.
 func (w *Window) most(now time.Duration, peers int) float64 {
-	return max(max(startRate/float64(max(peers, 1)), headroom*w.served.rate(now))*w.span(), leastWindow)
+	first := startRate / float64(max(peers, 1)) * w.trip().Seconds()
+	return max(first, w.served.rate(now)*(headroom*w.trip()+w.wait).Seconds(), leastWindow)
 }
 
 // Open reports whether a request may be sent, if its cell is open too. peers is how many of the site send this way.
@@ -132,8 +135,15 @@ func (w *Window) cell(id cell.ID) *share {
 func (w *Window) Send(now time.Duration, r *msg.Request) {
 	f := flight{id: r.ID, cell: w.cell(r.Cell), cost: charge(r.Cost), sent: now}
 	f.free = w.free < w.size*reserve && !w.all.limited(now) && !f.cell.limited(now)
-	r.WantsCredit = !f.free
-	if r.WantsCredit && w.awaited == 0 {
+	r.WantsCredit, r.Due = !f.free, 0
+	// The next hop times the round trip on its own clock. This one only adds the time between, which is kept short.
+	age := now - w.clockAt
+	if w.clock != 0 && w.roundTrip != 0 && age < 2*longestRest {
+		r.Due = w.clock + uint32((age + w.roundTrip).Milliseconds())
+	}
+	// A read's credit rides with its reply, so asking for the time costs no packet.
+	r.WantsCredit = r.WantsCredit || !r.Write && (r.Due == 0 || age > memory)
+	if !f.free && w.awaited == 0 {
 		w.awaited = now
 	}
 	w.count(&f, 1)
@@ -189,21 +199,16 @@ func (w *Window) Return(now time.Duration, id uint64) {
 // measure notes how long a flight took.
 func (w *Window) measure(now time.Duration, f *flight) {
 	took := max(now-f.sent, 1)
-	rise := fastRise
-	if w.all.limited(now) || f.cell.limited(now) {
-		rise = slowRise
-	}
-	w.roundTrip = min(took, cmp.Or(w.roundTrip, took)+time.Duration(float64(now-w.heard)*rise))
-	w.heard = now
+	w.roundTrip = min(cmp.Or(w.roundTrip, took), took)
 	w.served.add(now, 1)
-	w.all.cost, w.all.began, w.all.ended = 1, f.sent, now
-	f.cell.cost, f.cell.began, f.cell.ended = f.cost, f.sent, now
+	w.all.cost, w.all.ended = 1, now
+	f.cell.cost, f.cell.ended = f.cost, now
 }
 
 // Hear takes credit and grants.
 func (w *Window) Hear(now time.Duration, m *msg.Credit) {
 	w.all.grant(now, m.Rate)
-	w.stop = min(max(m.Stop, 0), maxStop)
+	w.wait, w.clock, w.clockAt = min(max(m.Wait, 0), memory), m.Clock, now
 	for _, t := range m.Taken {
 		w.cell(t.Cell).grant(now, t.Rate)
 		w.Return(now, t.ID)

@@ -86,20 +86,21 @@ func (r *request) parse(e *endpoint) (_ route.Request, items int, _ *problem) {
 		cmd = e.Parse(r)
 		stamp, stamped = r.numberHeader(slotEpoch)
 	}
-	timeout := r.timeout()
+	timeout, declared := r.timeout()
 	r.refuseRest()
 	if r.problem != nil || !e.needsCell() {
 		return route.Request{}, 0, r.problem
 	}
 	return route.Request{
-		Cell:    cmd.Cell,
-		Write:   e.Kind != cellgate.Read,
-		Keyed:   e.Kind == cellgate.KeyedWrite,
-		Stamped: stamped,
-		Stamp:   cell.Epoch(stamp),
-		Timeout: timeout,
-		Cost:    max(cmd.Cost, 1),
-		Body:    cmd.Body,
+		Cell:     cmd.Cell,
+		Write:    e.Kind != cellgate.Read,
+		Keyed:    e.Kind == cellgate.KeyedWrite,
+		Stamped:  stamped,
+		Stamp:    cell.Epoch(stamp),
+		Timeout:  timeout,
+		Declared: declared,
+		Cost:     max(cmd.Cost, 1),
+		Body:     cmd.Body,
 	}, cmd.Items, nil
 }
 
@@ -165,15 +166,15 @@ func (r *request) QueryNumber(name string) (uint64, bool) {
 
 func shorten(name []byte) string { return string(name[:min(len(name), maxQuotedBytes)]) }
 
-func (r *request) timeout() time.Duration {
+func (r *request) timeout() (_ time.Duration, declared bool) {
 	ms, ok := r.numberHeader(slotTimeout)
 	if !ok {
-		return defaultTimeout
+		return defaultTimeout, false
 	}
 	if ms == 0 {
 		r.Fail("%s must be at least 1", headerTimeout)
 	}
-	return time.Duration(min(ms, uint64(maxTimeout/time.Millisecond))) * time.Millisecond
+	return time.Duration(min(ms, uint64(maxTimeout/time.Millisecond))) * time.Millisecond, true
 }
 
 func (r *request) numberHeader(s slot) (n uint64, present bool) {

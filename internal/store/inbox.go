@@ -69,8 +69,8 @@ type inbox struct {
 	requests     admission.Queue[arrival]
 	requestBytes int
 	granter      admission.Granter
-	// sweepAt is when to look next for requests that have waited too long. takenAt is when the last batch was taken.
-	sweepAt, takenAt time.Duration
+	// sweepAt is when to look next for requests that have waited too long.
+	sweepAt time.Duration
 }
 
 func requestSize(r *msg.Request) int { return len(r.Body) + requestOverheadBytes }
@@ -94,7 +94,7 @@ func (in *inbox) putRequestLocked(a arrival, r *msg.Request) bool {
 	if in.requests.LenOf(r.Cell) >= maxCellRequests || in.requestBytes > maxRequestBytes {
 		return false
 	}
-	in.requests.Push(a.at, r.Cell, r.Cost, r.Timeout, a)
+	in.requests.Push(a.at, r.Cell, r.Cost, r.Timeout, r.Patience, a)
 	in.requestBytes += requestSize(r)
 	return true
 }
@@ -104,8 +104,6 @@ func (in *inbox) putRequestLocked(a arrival, r *msg.Request) bool {
 func (in *inbox) take(now time.Duration, batch []arrival, requests, most int) (_ []arrival, more bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.granter.Woke(now - in.takenAt)
-	in.takenAt = now
 	batch = in.replication.take(batch, maxPeerMessages)
 	batch = in.transfers.take(batch, batchTransfers)
 	requests = max(requests, min(len(batch)/peersPerRequest, most))
@@ -126,7 +124,7 @@ func (in *inbox) take(now time.Duration, batch []arrival, requests, most int) (_
 func (in *inbox) settle(now time.Duration, send func(msg.Addr, msg.Message)) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.granter.Flush(send)
+	in.granter.Flush(now, send)
 	if now < in.sweepAt {
 		return
 	}

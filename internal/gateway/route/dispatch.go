@@ -132,7 +132,7 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	if j.inquires(j.current) {
 		body = d.cfg.Inquiry(body)
 	}
-	j.current.id = d.forward(l, &msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Timeout: left, Body: body, Cost: j.Cost}, !j.sent)
+	j.current.id = d.forward(l, &msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Timeout: left, Body: body, Cost: j.Cost, Patience: d.callersPatience(j)}, !j.sent)
 	j.open = append(j.open, j.current)
 	j.sends.note(d.now, j.current)
 	j.since, j.resendFrom = d.now, 0

@@ -3,6 +3,7 @@ package route
 import (
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -17,8 +18,9 @@ type Request struct {
 	// Stamp, if Stamped, is the only epoch in which the caller wants it served.
 	Stamped bool
 	Stamp   cell.Epoch
-	// Timeout is how long the caller will wait.
-	Timeout time.Duration
+	// Timeout is how long the caller will wait. Unless it is Declared, the caller may hang up sooner.
+	Timeout  time.Duration
+	Declared bool
 	// Cost is the work that it asks of a store, in the application's cheapest requests.
 	Cost uint32
 	// Body must not change afterwards.
@@ -115,6 +117,7 @@ type Dispatcher struct {
 	attempts map[uint64]*job
 	// mergeable finds held writes by what they ask.
 	mergeable map[mergeKey]*job
+	hangUps   admission.HangUps
 }
 
 // NewDispatcher returns a Dispatcher that knows no routes. Its first Tick is due at once.

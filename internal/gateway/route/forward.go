@@ -37,7 +37,7 @@ func (r *Router) onRequest(from msg.Addr, m *msg.Request) {
 		r.stats.Full++
 		in.reply(msg.Overloaded, nil)
 	default:
-		r.enqueue(l, m.Cell, m.Cost, m.Timeout, new(in))
+		r.enqueue(l, m.Cell, m.Cost, m.Timeout, m.Patience, new(in))
 	}
 }
 
@@ -54,20 +54,10 @@ func (r *Router) granter(l *link) *admission.Granter {
 	return g
 }
 
-// wake sets the time, and tells the granters if the router has stood still.
-func (r *Router) wake(now time.Duration) {
-	if still := now - r.now; still > admission.Target {
-		for _, g := range r.granters {
-			g.Woke(still)
-		}
-	}
-	r.now = now
-}
-
 // Flush sends the senders their credit for all that has been forwarded since the last call.
 func (r *Router) Flush() {
 	for _, g := range r.owing {
-		g.Flush(r.net.Send)
+		g.Flush(r.now, r.net.Send)
 	}
 	r.owing = r.owing[:0]
 }

@@ -173,7 +173,7 @@ func (d *Dispatcher) dropWaiters(j *job) {
 		j.lookAt = d.now + goneEvery
 	}
 	j.waiters = slices.DeleteFunc(j.waiters, func(w waiter) bool {
-		if d.now < w.deadline && (!look || !w.caller.Gone()) {
+		if d.now < w.deadline && (!look || !d.gone(j, w)) {
 			d.wakeAt(w.deadline)
 			return false
 		}
@@ -186,6 +186,22 @@ func (d *Dispatcher) dropWaiters(j *job) {
 		d.answer(j, w, d.refuse(j, outcome))
 		return true
 	})
+}
+
+// gone reports whether a caller has hung up, and learns from that how long others will wait.
+func (d *Dispatcher) gone(j *job, w waiter) bool {
+	gone := w.caller.Gone()
+	if !j.Declared {
+		d.hangUps.Saw(d.now-w.arrived, gone)
+	}
+	return gone
+}
+
+func (d *Dispatcher) callersPatience(j *job) time.Duration {
+	if j.Declared {
+		return j.Timeout
+	}
+	return min(d.hangUps.Patience(), j.Timeout)
 }
 
 func (d *Dispatcher) refuse(j *job, o Outcome) Answer {

@@ -18,7 +18,7 @@ type place struct {
 // wait queues a job for the window. Its callers' deadlines are kept by review.
 func (d *Dispatcher) wait(j *job, store cell.NodeID, epoch cell.Epoch) {
 	j.place, j.since = &place{d, j, store, epoch}, d.now
-	d.enqueue(d.link(store), j.Cell, j.Cost, never, j.place)
+	d.enqueue(d.link(store), j.Cell, j.Cost, never, d.callersPatience(j), j.place)
 	d.sleep(j, minPatience)
 }
 

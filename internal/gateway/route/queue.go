@@ -40,9 +40,9 @@ func (u *uplink) mayPass(l *link, id cell.ID) bool {
 	return u.open(l) && l.window.OpenFor(u.now, id)
 }
 
-func (u *uplink) enqueue(l *link, id cell.ID, cost uint32, timeout time.Duration, q queued) {
+func (u *uplink) enqueue(l *link, id cell.ID, cost uint32, timeout, patience time.Duration, q queued) {
 	u.stats.Queued++
-	l.queue.Push(u.now, id, cost, timeout, q)
+	l.queue.Push(u.now, id, cost, timeout, patience, q)
 	if !slices.Contains(u.backlog, l) {
 		u.backlog = append(u.backlog, l)
 	}

@@ -70,7 +70,7 @@ func NewRouter(now time.Duration, layout Layout, net Network) *Router {
 
 // Receive takes a message from a sender, or from further up.
 func (r *Router) Receive(now time.Duration, from msg.Addr, m msg.Message) {
-	r.wake(now)
+	r.now = now
 	switch m := m.(type) {
 	case *msg.Request:
 		r.onRequest(from, m)
@@ -134,7 +134,6 @@ func (r *Router) gateways() msg.RouteCoverage { return r.senders.RouteCoverage()
 
 // Tick does the work that waits for a time. Calling it early is harmless.
 func (r *Router) Tick(now time.Duration) {
-	r.wake(now)
 	r.tick(now, r.review)
 	r.publish()
 }

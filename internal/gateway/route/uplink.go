@@ -132,8 +132,6 @@ type uplink struct {
 	latency time.Duration
 	// backlog has the links whose queues may not be empty.
 	backlog []*link
-	// origin starts the clock that requests carry. It is random, so that a store can tell a restart from a delay.
-	origin uint32
 }
 
 func (u *uplink) start(now time.Duration, layout Layout, net Network, o owner) {
@@ -142,7 +140,6 @@ func (u *uplink) start(now time.Duration, layout Layout, net Network, o owner) {
 		now: now, due: now, lastTick: now - sweepGap, confirmAt: never, pulseAt: now, pulsePeriod: firstPulse,
 	}
 	u.lastAttempt = u.rand.Uint64() >> 16
-	u.origin = uint32(u.lastAttempt)
 	u.SetLayout(layout)
 }
 
@@ -236,7 +233,7 @@ func (u *uplink) subscription(counts bool) *msg.Subscribe {
 func (u *uplink) forward(l *link, m *msg.Request, fresh bool) uint64 {
 	u.lastAttempt++
 	u.stats.Attempts++
-	m.ID, m.Sent, m.WantsCredit = u.lastAttempt, u.origin+uint32(u.now.Milliseconds()), false
+	m.ID, m.WantsCredit = u.lastAttempt, false
 	if u.windowed(l) {
 		l.window.Send(u.now, m)
 	}

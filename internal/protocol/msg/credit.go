@@ -20,8 +20,10 @@ type Credit struct {
 	// Rate limits the requests to all the store's cells.
 	Rate  Rate
 	Taken []Taken
-	// Stop is the longest that the receiver has lately stood still. Windows must hold that much more.
-	Stop time.Duration
+	// Wait is the delay on this sender's way that the receiver puts up with. Windows hold that much beyond the round trip.
+	Wait time.Duration
+	// Clock is the receiver's in milliseconds, and never zero. See Request.Due.
+	Clock uint32
 }
 
 // Taken names a Request, and limits the cost that is sent to its cell.
@@ -41,5 +43,6 @@ func (m *Credit) code(c *codec.Coder) {
 		codec.Uint(c, &t.Cell)
 		codec.Uint(c, &t.Rate)
 	})
-	codec.Int(c, &m.Stop)
+	codec.Int(c, &m.Wait)
+	codec.Uint(c, &m.Clock)
 }

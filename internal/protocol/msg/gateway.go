@@ -20,9 +20,9 @@ type Request struct {
 	Write bool
 	// Timeout is how long the request is worth keeping in a queue.
 	Timeout time.Duration
-	// Sent is the sender's clock in milliseconds, from an origin of its own. It
-	// shows the next hop how much longer than usual the request took to come.
-	Sent uint32
+	// Due is when the request should reach the next hop if nothing delays it, on that hop's
+	// clock as a Credit gave it. It is zero if the sender does not know.
+	Due uint32
 	// Cost is the work that it asks of the store, in the application's cheapest requests.
 	Cost uint32
 	// WantsCredit asks for a Credit as soon as the next hop takes it.
@@ -31,6 +31,8 @@ type Request struct {
 	Body []byte
 	// Store is the store that the gateway chose, to which routers deliver it.
 	Store cell.NodeID
+	// Patience is how long its caller is likely to wait in all, or zero if that is unknown.
+	Patience time.Duration
 }
 
 // Status is the fate of a Request.
@@ -133,11 +135,12 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Uint(c, &m.Epoch)
 	codec.Bool(c, &m.Write)
 	codec.Int(c, &m.Timeout)
-	codec.Uint(c, &m.Sent)
+	codec.Uint(c, &m.Due)
 	codec.Uint(c, &m.Cost)
 	codec.Bool(c, &m.WantsCredit)
 	codec.Bytes(c, &m.Body)
 	codec.Uint(c, &m.Store)
+	codec.Int(c, &m.Patience)
 }
 
 func (m *Reply) code(c *codec.Coder) {

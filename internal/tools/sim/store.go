@@ -128,7 +128,7 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 
 func (s *storeHost) flush() {
 	now := s.clock()
-	s.granter.Flush(s.send)
+	s.granter.Flush(now, s.send)
 	s.group.Tick(now)
 	for s.group.Flush(now) {
 		continue
