@@ -17,9 +17,9 @@ const (
 	leastLoad = 200
 	// leastCores is the median store's use of the processor under which that is mostly fixed costs.
 	leastCores = 0.05
-	// A store whose work waits counts as strainFactor times as busy as the median, at least.
-	// Its host may be keeping the processor from it.
-	strainFactor = 1.3
+	// A store whose work waits, or whose machine is nearFullPercent busy, counts as strainFactor
+	// times as busy as the median, at least. Its host may be keeping the processor from it.
+	strainFactor, nearFullPercent = 1.3, 85
 	// A store's capacity is between these times the median store's. See weighCapacities.
 	// One at half speed seems slower than that, as it keeps its spares and its fixed costs.
 	leastCapacity, mostCapacity = 0.375, 1.15
@@ -84,22 +84,21 @@ func (d *round) sample() bool {
 }
 
 // sampleStores notes how busy each store is. Its own CPU time leaves out what the kernel spends on its
-// packets and what other tenants take, so a saturated one is judged by its whole machine as well.
+// packets and what other tenants take, so a full machine counts like strain, once it lasts.
 func (d *round) sampleStores() {
 	l := &d.loads
 	stores := slices.DeleteFunc(slices.Clone(d.stores), func(s *store) bool { return !s.up() || !s.measured || s.slow })
-	var processes, machines []float64
+	var all []float64
 	for _, s := range stores {
-		processes, machines = append(processes, s.busy()), append(machines, float64(s.busyPercent))
+		all = append(all, s.busy())
 	}
-	usual, usualMachine := place.Median(processes), max(place.Median(machines), saturatedPercent/strainFactor)
+	usual := place.Median(all)
 	for _, s := range stores {
 		busy := s.busy()
-		if s.busyPercent >= saturatedPercent {
-			busy = max(busy, usual*float64(s.busyPercent)/usualMachine)
+		if s.strained || s.busyPercent >= nearFullPercent {
+			busy = max(busy, strainFactor*usual)
 		}
 		if s.strained {
-			busy = max(busy, strainFactor*usual)
 			l.strained[s.ID]++
 		}
 		l.busy[s.ID] = append(l.busy[s.ID], busy)
