@@ -34,7 +34,7 @@ The simulator has no kernel. The tests of the listener's queue had only clients 
 |---|---|
 | the checker waits longer, or reads again | not built: it would stop finding late credits |
 | refuse every request whose caller has closed its side | not built: clients that close their sending half would never be served |
-| drop only SYNs, with a socket filter and a long queue | not built: it removes the cause, but replaces the way a crowd is rationed, which would need measuring again |
+| drop only SYNs, with a socket filter and a long queue | removes the cause, but [cannot ration a crowd](#why-not-drop-only-syns) |
 | **for 2 minutes after a short queue, look for a hang-up at each connection's first request** | kept; one system call for each such connection |
 | **the load resets a connection that it closes with bytes unacknowledged** | kept; its other closes are as before |
 
@@ -42,3 +42,25 @@ At 40,000 to 45,000 requests/s offered, two runs of three failed before. With th
 
 The gateway's change is not enough across a real network. There the FIN can follow the retransmitted request by a round trip, and the request
 then runs. So the load needs its change too, and a caller that must know still has to repeat or cancel its key.
+
+## Why not drop only SYNs
+
+The two minutes are a rule, and a socket filter would need none: a client whose SYN is dropped sends nothing. But the short queue does two jobs. It
+drops, and it *counts*, so a turn accepts two connections however many dial. A filter that an unprivileged process may attach keeps no count. It is
+on or off until the next turn.
+
+A bare listener on loopback stood in for a full gateway: turns of 20 ms, room for one new client in every other turn, and 6,000 dials in 4 s from
+callers who leave after 0.5 s. One run each.
+
+| The listener | Accepted | Let in | Their wait, median and longest |
+|---|---|---|---|
+| Takes all | 6,000 | 100 | 20, 20 ms |
+| **Short queue (kept)** | 200 | 100 | 40, 40 ms |
+| Filter, off for one turn for each place | 3,030 | 100 | 20, 20 ms |
+| Filter, off only while nobody waits inside | 240 | 93 | 240, 480 ms |
+
+The first filter accepts 15 times as many, and each [costs as much as a request](gateway-overload.md#what-things-cost). The second lets in callers who have
+used up half of their patience, which is how the gateway [first collapsed](gateway-front-end.md#the-collapse). Attaching and detaching also costs 22 µs, against 0.9 for
+two calls of `listen`. A filter that drops a random share would need a controller for that share, which is more code than the rule. So none was built into the gateway.
+
+Nor would the filter let a caller assume anything new. A request that the network loses is retransmitted just as late.
