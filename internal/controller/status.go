@@ -49,13 +49,6 @@ func (t names) node(id cell.NodeID) string {
 	return fmt.Sprint("removed-store-", id)
 }
 
-func (t names) siteOf(id cell.NodeID) string {
-	if n, ok := t.Node(id); ok {
-		return t.SiteNames[n.Site]
-	}
-	return ""
-}
-
 func (t names) placement(p failover.Placement) admin.Placement {
 	return admin.Placement{Home: t.node(p.Home), Standby: t.node(p.Standby), Spare: t.node(p.Spare)}
 }
@@ -106,7 +99,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 	r := known.Record
 	c := admin.Cell{
 		Cell: id, Epoch: r.Epoch, State: r.State, Stuck: r.Stuck, Settled: known.Settled, Wanted: v.placement(known.Wanted),
-		Home: v.siteOf(r.Home.Store), Standby: v.siteOf(r.Standby.Store), Spare: v.siteOf(r.Spare),
+		Home: v.SiteNameOf(r.Home.Store), Standby: v.SiteNameOf(r.Standby.Store), Spare: v.SiteNameOf(r.Spare),
 		HomeStore: v.node(r.Home.Store), StandbyStore: v.node(r.Standby.Store), SpareStore: v.node(r.Spare),
 		Copies: make([]admin.Copy, len(known.Copies)),
 	}
@@ -139,7 +132,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 		report := held.Report
 		proc := cell.Proc{Store: held.Store, Boot: report.Boot}
 		c.Copies[i] = admin.Copy{
-			Store: v.node(held.Store), Site: v.siteOf(held.Store), Role: role(r, held.Store),
+			Store: v.node(held.Store), Site: v.SiteNameOf(held.Store), Role: role(r, held.Store),
 			Epoch: report.Epoch, Last: report.Last, Applied: report.Applied, Complete: report.Complete,
 			Verified: proc == r.Home || proc == r.Standby, AgeMillis: held.Age.Milliseconds(),
 		}

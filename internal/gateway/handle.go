@@ -14,7 +14,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/node/config"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
 
@@ -207,7 +206,7 @@ func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 	if a.Outcome != route.Served {
 		return refusals[a.Outcome]
 	}
-	h.header(headerSite, siteOf(g.config().Topology(), a.Store))
+	h.header(headerSite, g.config().Topology().SiteNameOf(a.Store))
 
 	r, err := x.endpoint.Render(h.body, cellgate.Reply{Command: x.request.Body, Result: a.Body, Shared: a.Merged})
 	if err != nil {
@@ -226,12 +225,6 @@ func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 }
 
 // siteOf names a store's site, or returns "" for a store that is not listed.
-func siteOf(t *cell.Topology, store cell.NodeID) string {
-	if n, ok := t.Node(store); ok {
-		return t.SiteNames[n.Site]
-	}
-	return ""
-}
 
 func (g *gateway) writeCells(a *answer) {
 	routes := g.driver.routes()
@@ -239,7 +232,7 @@ func (g *gateway) writeCells(a *answer) {
 	b := append(appendText(a.body, `{"site":`, t.SiteNames[g.self.Site]), `,"cells":[`...)
 	for _, r := range routes {
 		b = appendText(fmt.Appendf(b, `{"cell":%d,"epoch":%d`, r.Cell, r.Epoch), `,"state":`, r.State.String())
-		b = append(appendText(appendText(b, `,"home":`, siteOf(t, r.Home)), `,"standby":`, siteOf(t, r.Standby)), "},"...)
+		b = append(appendText(appendText(b, `,"home":`, t.SiteNameOf(r.Home)), `,"standby":`, t.SiteNameOf(r.Standby)), "},"...)
 	}
 	a.setJSON(append(bytes.TrimSuffix(b, []byte(",")), "]}"...))
 }

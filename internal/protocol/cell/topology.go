@@ -98,6 +98,14 @@ func (t *Topology) Node(id NodeID) (Node, bool) {
 	return t.Nodes[i], true
 }
 
+// SiteNameOf returns the name of a node's site, or "" if there is no such node.
+func (t *Topology) SiteNameOf(id NodeID) string {
+	if n, ok := t.Node(id); ok {
+		return t.SiteNames[n.Site]
+	}
+	return ""
+}
+
 // Named looks a node up by name.
 func (t *Topology) Named(name string) (Node, bool) {
 	i := slices.IndexFunc(t.Nodes, func(n Node) bool { return n.Name == name })

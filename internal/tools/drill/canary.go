@@ -26,15 +26,7 @@ const (
 
 // canaries has an account in each cell. The load leaves them alone, so a drill
 // can write to them to ask whether a cell takes writes now.
-var canaries = sync.OnceValue(func() (accounts [cell.Count]string) {
-	for i, missing := 0, cell.Count; missing > 0; i++ {
-		if id := fmt.Sprint("canary-", i); accounts[cell.Of(id)] == "" {
-			accounts[cell.Of(id)] = id
-			missing--
-		}
-	}
-	return accounts
-})
+var canaries = sync.OnceValue(func() [cell.Count]string { return cell.Accounts("canary-") })
 
 // answer is the outcome of an HTTP call. Its status is zero if there was none.
 type answer struct {

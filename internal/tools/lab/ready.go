@@ -117,22 +117,11 @@ func (l *Lab) waitReady(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return each(ctx, accountInEachCell(), func(ctx context.Context, account string) error {
+	// The accounts need not exist, since it takes the cell's home to say that one does not.
+	accounts := cell.Accounts("lab-ready-")
+	return each(ctx, accounts[:], func(ctx context.Context, account string) error {
 		return l.process(gateways[0].Name).poll(ctx, func() error {
 			return call(ctx, http.MethodGet, gateways[0].URL+"/v1/accounts/"+account, info.Token, http.StatusNotFound)
 		})
 	})
-}
-
-// accountInEachCell returns an account id for each cell. The accounts need not
-// exist, since it takes the cell's home to say that one does not.
-func accountInEachCell() []string {
-	accounts := make([]string, cell.Count)
-	for i, missing := 0, cell.Count; missing > 0; i++ {
-		if id := fmt.Sprint("lab-ready-", i); accounts[cell.Of(id)] == "" {
-			accounts[cell.Of(id)] = id
-			missing--
-		}
-	}
-	return accounts
 }

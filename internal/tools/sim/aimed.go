@@ -56,6 +56,14 @@ func hideHome(w *world, _ *node) (string, func()) {
 // cascade is the worst case for a tail. A cell loses its standby and its spare,
 // reopens on a store with no copy, and then has a fault at its home.
 func cascade(w *world, _ *node) (string, func()) {
+	return w.reopenOnEmpty(time.Second, func(h *history) {
+		w.inject(pick(w, faultKind{"bad disk", swapDisk}, faultKind{"crash", kill}, faultKind{"site cut", cutSite}), w.node(h.latest.Home.Store))
+	})
+}
+
+// reopenOnEmpty cuts off a cell's standby and spare. Once the cell has a new pair it calls then,
+// and heals the cut within healWithin.
+func (w *world) reopenOnEmpty(healWithin time.Duration, then func(*history)) (string, func()) {
 	h := pick(w, w.histories...)
 	r := h.latest
 	if r.State != cell.Serving || r.Spare == 0 {
@@ -68,8 +76,8 @@ func cascade(w *world, _ *node) (string, func()) {
 		if h.latest.Marker == r.Marker {
 			return w.faults.on
 		}
-		w.after(w.upTo(time.Second), heal)
-		w.inject(pick(w, faultKind{"bad disk", swapDisk}, faultKind{"crash", kill}, faultKind{"site cut", cutSite}), w.node(h.latest.Home.Store))
+		w.after(w.upTo(healWithin), heal)
+		then(h)
 		return false
 	})
 	return names(lost), nil

@@ -3,10 +3,8 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 )
@@ -27,23 +25,7 @@ func (w *world) maybeDamageFills(s *scenario, seed uint64) {
 // damageFill has a cell reopen on a store with no copy. One of the new pair then loses
 // its log and its state, in any order and many times, while both crash.
 func damageFill(w *world, _ *node) (string, func()) {
-	h := pick(w, w.histories...)
-	was := h.latest
-	if was.State != cell.Serving || was.Spare == 0 {
-		return "", nil
-	}
-	lost := []*node{w.node(was.Standby.Store), w.node(was.Spare)}
-	heal := sync.OnceFunc(w.cut(lost, w.nodes, bothWays))
-	w.faults.ends = append(w.faults.ends, heal)
-	w.repeat(200*time.Millisecond, func() bool {
-		if h.latest.Marker == was.Marker {
-			return w.faults.on
-		}
-		w.after(w.upTo(w.faultTime), heal)
-		w.batter(h)
-		return false
-	})
-	return names(lost), nil
+	return w.reopenOnEmpty(w.faultTime, w.batter)
 }
 
 // batter aims faults at a cell's present pair until the faults end.

@@ -44,7 +44,7 @@ func Start(ctx context.Context, target load.Target) (*Callers, error) {
 		return nil, err
 	}
 	var opening errgroup.Group
-	accounts := accounts()
+	accounts := cell.Accounts("go-client-")
 	for _, id := range accounts {
 		opening.Go(func() error {
 			_, err := wallet.Open(ctx, id)
@@ -63,16 +63,6 @@ func Start(ctx context.Context, target load.Target) (*Callers, error) {
 		}
 	})
 	return c, nil
-}
-
-func accounts() (ids [cell.Count]string) {
-	for i, missing := 0, cell.Count; missing > 0; i++ {
-		if id := fmt.Sprint("go-client-", i); ids[cell.Of(id)] == "" {
-			ids[cell.Of(id)] = id
-			missing--
-		}
-	}
-	return ids
 }
 
 func (c *Callers) deposit(ctx context.Context, account string) {
