@@ -23,6 +23,8 @@ type Machine struct {
 	// cursors caches tableCursor. Zero means not read yet, or nothing there.
 	cursors [cellgate.Cells]cellgate.Mark
 	// These are reused from call to call.
+	command Command
+	result  Result
 	scratch []byte
 	page    []Entry
 	batch   batch
@@ -47,53 +49,53 @@ func Open(id cellgate.Cell, state kv.Reader) (*Machine, error) {
 // Execute runs an encoded Command that writes, or an Inquiry, and returns an encoded Result.
 func (m *Machine) Execute(tx kv.Tx, at cellgate.Stamp, command []byte) ([]byte, error) {
 	m.tables.writing(tx)
-	var c Command
+	c := &m.command
 	command, inquiry := bytes.CutPrefix(command, []byte(inquiryPrefix))
-	r := m.admit(&c, command, true)
+	r := m.admit(c, command, true)
 	switch {
 	case r.Code != OK:
 	case inquiry:
-		r = m.recorded(&c)
+		r = m.recorded(c)
 	case c.Op == OpOpen:
-		r = m.open(&c)
+		r = m.open(c)
 	case c.Op == OpCancel:
-		r = m.cancel(&c)
+		r = m.cancel(c)
 	case c.Op == OpImport:
 		r = m.importAccounts(c.Accounts, at)
 	default:
-		r = m.move(&c, at)
+		r = m.move(c, at)
 	}
-	return m.answer(c.Op, &r)
+	return m.answer(c.Op, r)
 }
 
 // Query runs an encoded Command that reads, and returns an encoded Result.
 func (m *Machine) Query(state kv.Reader, query []byte) ([]byte, error) {
 	m.tables.reading(state)
-	var c Command
-	r := m.admit(&c, query, false)
+	c := &m.command
+	r := m.admit(c, query, false)
 	if r.Code == OK {
 		switch c.Op {
 		case OpEntries:
-			r = m.entries(state, &c)
+			r = m.entries(state, c)
 		case OpTransferStatus:
-			r = m.transferStatus(&c)
+			r = m.transferStatus(c)
 		case OpKeyStatus:
-			r = m.keyStatus(&c)
+			r = m.keyStatus(c)
 		default:
 			r = m.balance(c.Account)
 		}
 	}
-	return m.answer(c.Op, &r)
+	return m.answer(c.Op, r)
 }
 
-// admit decodes buf into c, and repeats the gateway's checks: a wrong gateway
+// admit decodes buf into c, which is empty, and repeats the gateway's checks: a wrong gateway
 // must not be able to damage the state.
 func (m *Machine) admit(c *Command, buf []byte, write bool) Result {
-	err := c.Decode(buf)
-	if err != nil {
-		c.Op = 0
-	} else {
+	err := codec.ErrMalformed
+	if m.decodes(buf, c.code) {
 		err = c.Validate()
+	} else {
+		c.Op = 0
 	}
 	switch {
 	case err != nil:
@@ -106,9 +108,12 @@ func (m *Machine) admit(c *Command, buf []byte, write bool) Result {
 	return Result{}
 }
 
-func (m *Machine) answer(op Op, r *Result) ([]byte, error) {
-	r.Op = op
-	return m.encode(codec.WireWriter, r.code), m.tables.err
+func (m *Machine) answer(op Op, r Result) ([]byte, error) {
+	m.result = r
+	m.result.Op = op
+	body := m.encode(codec.WireWriter, m.result.code)
+	m.command, m.result = Command{}, Result{}
+	return body, m.tables.err
 }
 
 // encode returns bytes for the caller to keep, in one allocation.
