@@ -5,6 +5,9 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node/config"
@@ -16,6 +19,8 @@ type endpoint struct {
 	// segments is Path split at its slashes.
 	segments []string
 	need
+	// successes is its counter, once it has had one.
+	successes *atomic.Pointer[prometheus.Counter]
 }
 
 func (e *endpoint) needsCell() bool { return e.Kind != 0 }
@@ -33,7 +38,7 @@ type api struct {
 func newAPI(app cellgate.App) *api {
 	a := &api{headers: slices.Concat(ownHeaders[:], app.Headers)}
 	add := func(e cellgate.Endpoint, token config.TokenKind) {
-		a.endpoints = append(a.endpoints, endpoint{e, strings.Split(e.Path, "/"), newNeed(token, e.Scopes)})
+		a.endpoints = append(a.endpoints, endpoint{e, strings.Split(e.Path, "/"), newNeed(token, e.Scopes), new(atomic.Pointer[prometheus.Counter])})
 	}
 	for _, e := range app.Endpoints {
 		if e.Admin {

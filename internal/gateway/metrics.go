@@ -40,14 +40,7 @@ func newMeters(registry prometheus.Registerer, d *driver) *meters {
 }
 
 func (m *meters) count(e *endpoint, p *problem, took time.Duration) {
-	name, code := "none", "ok"
-	if e != nil {
-		name = e.Name
-	}
-	if p != nil {
-		code = p.Code
-	}
-	m.requests.WithLabelValues(name, code).Inc()
+	m.counter(e, p).Inc()
 	switch {
 	case e == nil || !e.needsCell():
 		return
@@ -57,6 +50,24 @@ func (m *meters) count(e *endpoint, p *problem, took time.Duration) {
 		m.reads.Observe(took.Seconds())
 	}
 	m.tally.count(p, took)
+}
+
+// counter looks up an endpoint's successes only once, since that costs more than the rest of counting.
+func (m *meters) counter(e *endpoint, p *problem) prometheus.Counter {
+	name, code := "none", "ok"
+	if e != nil {
+		name = e.Name
+	}
+	if p != nil {
+		code = p.Code
+	}
+	if e == nil || p != nil {
+		return m.requests.WithLabelValues(name, code)
+	}
+	if e.successes.Load() == nil {
+		e.successes.Store(new(m.requests.WithLabelValues(name, code)))
+	}
+	return *e.successes.Load()
 }
 
 func (m *meters) watchDispatcher(d *driver) {
