@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// inlineTime is how much of the workers' work the loop does itself in a round.
-	inlineTime = minRound * 7 / 10
+	// inlineTime is how much of the workers' work the loop does itself in a round. It may outlast
+	// the round: on another thread a turn finds its copies in another core's cache.
+	inlineTime = minRound * 3 / 2
 	// With minThreadsToKeepOne threads the loop can keep one to itself. That leaves one for the log's sync and
 	// one for everything else.
 	minThreadsToKeepOne = 3

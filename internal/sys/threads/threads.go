@@ -15,8 +15,9 @@ import (
 const (
 	// interval is how soon a burst gets more threads.
 	interval = 100 * time.Millisecond
-	// busiest is the share of its time that a thread should work, at most.
-	busiest = 0.6
+	// A lone thread should work for firstShare of its time at most. Threads that share
+	// one queue can be busier for the same wait, so each further one adds furtherShare.
+	firstShare, furtherShare = 0.6, 0.9
 	// calmIntervals must pass without need of a thread before it is given up,
 	// since each change stops every goroutine for a moment.
 	calmIntervals = 20
@@ -58,7 +59,7 @@ type governor struct {
 
 // step takes the cores used in an interval, and returns the threads for the next.
 func (g *governor) step(cores float64) int {
-	need := min(max(int(math.Ceil(cores/busiest)), g.least), g.most)
+	need := min(max(1+int(math.Ceil((cores-firstShare)/furtherShare)), g.least), g.most)
 	g.calm, g.peak = g.calm+1, max(g.peak, need)
 	if need >= g.threads || g.calm == calmIntervals {
 		g.threads, g.calm, g.peak = g.peak, 0, 0
