@@ -39,6 +39,8 @@ const (
 	mostConns  = 1 << 16
 	// fullTurn is the most connections that a turn accepts, and about the most that it reads.
 	fullTurn = 256
+	// After a turn that has read ampleTurn connections, the next does not wait.
+	ampleTurn = 128
 	// lastCall is how long a stopping loop waits for input on a connection at
 	// rest, since some may be on its way.
 	lastCall = 250 * time.Millisecond
@@ -211,7 +213,7 @@ func (l *Loop) turnUntil(done func() bool) {
 			backlog, rest = false, lateAfter
 		}
 		// The larger the batch, the less there is to gain by waiting for more.
-		due = began + l.cfg.TurnInterval*time.Duration(fullTurn-len(events))/fullTurn
+		due = began + l.cfg.TurnInterval*time.Duration(ampleTurn-len(events))/ampleTurn
 		busy = backlog || len(events) > 0 && (busy || l.now() >= due)
 	}
 }
