@@ -19,10 +19,17 @@ import (
 // whose stacks each collection must walk.
 const roomyGCPercent = 200
 
+// Huge pages save a busy store 12% of its CPU (journal/cost-of-checks.md). They are for hugePageShare of the
+// node's memory, and only with threads to spare: a fault may wait while the kernel gathers one.
+const hugePageShare, minThreadsForHugePages = 4, 3
+
 // tuneRuntime suits Go's runtime to a node's role, for the life of the process.
 func tuneRuntime(role cell.Role) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(node.MemoryBytes() / 4 * 3) // The rest is for the kernel and the page cache.
+	}
+	if threads.Most >= minThreadsForHugePages {
+		adviseHugePages(node.MemoryBytes() / hugePageShare)
 	}
 	if role == cell.RoleStore {
 		if runtime.NumCPU() == 1 {
