@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
 
@@ -164,6 +165,13 @@ func (e *effects) perform(out sender) {
 		out.Send(p.to, p.m)
 	}
 	out.Flush()
+	for i := range e.answers {
+		prefetch.Value(e.answers[i].conn)
+	}
+	for i := range e.answers {
+		prefetch.Value(e.answers[i].conn.Conn)
+		prefetch.Bytes(e.answers[i].conn.request.Body)
+	}
 	threads.Share(len(e.answers), portion, func(i int) { e.answers[i].deliver() })
 	clear(e.packets)
 	clear(e.answers)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
 
@@ -32,6 +33,7 @@ func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 		Patience:     transferTimeout,
 		Idle:         idleTimeout,
 		Open:         func(c *eventloop.Conn) eventloop.Handler { return &conn{Conn: c, gateway: g} },
+		Prefetch:     func(h eventloop.Handler) { prefetch.Value(h.(*conn)) },
 		EndTurn:      g.endTurn,
 		HostFull:     func() bool { return g.driver.hostDelay() > fullHostDelay },
 	})

@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrowise/cellgate/internal/sys/poll"
+	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
 
@@ -71,6 +72,8 @@ type Config struct {
 	Patience, Idle time.Duration
 	// Open returns the Handler of a new connection.
 	Open func(*Conn) Handler
+	// Prefetch, if set, is told of each Handler of a turn before any is called. It must not read one.
+	Prefetch func(Handler)
 	// EndTurn finishes what a turn's calls of Ready have gathered.
 	EndTurn func()
 	// HostFull, if set, reports whether other processes that serve the same clients are short
@@ -96,6 +99,8 @@ type Loop struct {
 	origin   time.Time
 	door
 	lag lag
+	// ready has the present turn's connections.
+	ready []*Conn
 	// greeting counts the handshakes that are using the processor.
 	greeting atomic.Int32
 	// stopping is closed under mu.
@@ -221,11 +226,13 @@ func (l *Loop) turnUntil(done func() bool) {
 // turn serves the connections that it has before it spends anything on new ones.
 // It reports whether new clients are left waiting.
 func (l *Loop) turn(events []poll.Event) (backlog bool) {
-	threads.Share(len(events), l.cfg.Portion, func(i int) {
-		if c := l.find(events[i].FD); c != nil && c.stir() {
+	l.findReady(events)
+	threads.Share(len(l.ready), l.cfg.Portion, func(i int) {
+		if c := l.ready[i]; c.stir() {
 			c.handler.Ready(true)
 		}
 	})
+	clear(l.ready)
 	l.cfg.EndTurn()
 	l.served += len(events)
 	if l.shut && l.allowance() > 0 || slices.ContainsFunc(events, func(e poll.Event) bool { return e.FD == l.listener }) {
@@ -237,14 +244,23 @@ func (l *Loop) turn(events []poll.Event) (backlog bool) {
 	return backlog
 }
 
-// find returns nil for the listener, and for a connection that has closed.
-func (l *Loop) find(fd int) *Conn {
+// findReady lists the events' connections, and starts fetching their memory. The listener has
+// none, nor has a connection that has closed.
+func (l *Loop) findReady(events []poll.Event) {
+	l.ready = l.ready[:0]
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	if fd >= len(l.conns) {
-		return nil
+	for _, e := range events {
+		if e.FD < len(l.conns) && l.conns[e.FD] != nil {
+			l.ready = append(l.ready, l.conns[e.FD])
+			prefetch.Value(l.conns[e.FD])
+		}
 	}
-	return l.conns[fd]
+	l.mu.Unlock()
+	if l.cfg.Prefetch != nil {
+		for _, c := range l.ready {
+			l.cfg.Prefetch(c.handler)
+		}
+	}
 }
 
 // acceptSome outlasts a shortage of files or memory: the next turn tries again.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -50,8 +51,6 @@ type buffer struct {
 	table []uint64
 	keys  int
 	bytes int64
-	// fetched keeps the compiler from dropping the reads that putAll makes ahead.
-	fetched uint64
 	// trail tells of the entries in the buffer, and digest is as of the last one.
 	trail  trail
 	digest uint64
@@ -113,6 +112,7 @@ func (b *buffer) get(key []byte, hash uint32) (value []byte, found bool) {
 func (b *buffer) apply(entries []cell.Entry) error {
 	var group [groupChanges]pair
 	n := 0
+	b.prefetchFor(entries)
 	for i := range entries {
 		err := kv.Changes(entries[i].Changes).Each(func(key, value []byte) {
 			group[n] = pair{key, value}
@@ -130,8 +130,24 @@ func (b *buffer) apply(entries []cell.Entry) error {
 	return nil
 }
 
-// putAll takes up to groupChanges. A slot is seldom in the processor's cache, so
-// it reads them all first, which makes the waits for memory overlap.
+// prefetchFor fetches the first entries' changes, and the memory that they will be copied to.
+func (b *buffer) prefetchFor(entries []cell.Entry) {
+	size := 0
+	for _, e := range entries[:min(len(entries), groupChanges)] {
+		prefetch.Bytes(e.Changes)
+		size += len(e.Changes)
+	}
+	if len(b.pages) > 0 {
+		page := b.pages[len(b.pages)-1]
+		prefetch.Bytes(page[len(page):min(cap(page), len(page)+size)])
+	}
+}
+
+// firstSlot is where the search for a hash begins. The table must not be empty.
+func (b *buffer) firstSlot(hash uint32) *uint64 { return &b.table[int(hash)&(len(b.table)-1)] }
+
+// putAll takes up to groupChanges. A slot is seldom in the processor's cache, nor is the change that
+// it leads to. So it fetches them all first, which makes the waits for memory overlap.
 func (b *buffer) putAll(group []pair) {
 	for 3*(b.keys+len(group)) > 2*len(b.table) {
 		b.grow()
@@ -141,7 +157,13 @@ func (b *buffer) putAll(group []pair) {
 		hashes[i] = hashOf(p.key)
 	}
 	for _, hash := range hashes[:len(group)] {
-		b.fetched += b.table[int(hash)&(len(b.table)-1)]
+		prefetch.Value(b.firstSlot(hash))
+	}
+	for _, hash := range hashes[:len(group)] {
+		if slot := *b.firstSlot(hash); slot != 0 && uint32(slot>>32) == hash {
+			at := uint32(slot) - 1
+			prefetch.Value(&b.pages[at>>pageBits][at%pageBytes])
+		}
 	}
 	for i, p := range group {
 		b.put(p, hashes[i])

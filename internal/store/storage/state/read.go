@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 )
 
 // Pebble reads a table's filter whole. The filters of states above this share of the
@@ -45,10 +47,16 @@ func (s *State) recall(key []byte) (value []byte, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	hash, table := hashOf(key), byte(lead(key))
+	resident := s.mu.image != nil && s.folder.isResident(table)
+	if b := s.mu.active; resident && b != nil && b.keys > 0 {
+		// Most keys are looked for in both, so let the waits overlap.
+		prefetch.Value(b.firstSlot(hash))
+		prefetch.Bytes(s.mu.image.bucket(s.mu.image.bucketOf(hash)))
+	}
 	switch value, found := s.newerLocked(key, hash); {
 	case found:
 		return value, true
-	case s.folder.isResident(table) && s.mu.image != nil:
+	case resident:
 		return s.mu.image.get(key, hash), true
 	}
 	return nil, table == s.folder.Sparse && s.mu.keyFilter != nil && !s.mayHaveLocked(key)
