@@ -96,7 +96,14 @@ func (l *Lab) launch(ctx context.Context, nodes []Node) ([]Node, error) {
 		if n.Role == cell.RoleStore {
 			args = append(args, l.storeFlags...)
 		}
-		return l.process(n.Name).start(l.command(l.threads(n.Role), args...))
+		cmd := l.command(l.threads(n.Role), args...)
+		if err := l.process(n.Name).start(cmd); err != nil {
+			return err
+		}
+		if l.crowded() {
+			giveWay(cmd.Process.Pid)
+		}
+		return nil
 	})
 }
 
