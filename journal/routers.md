@@ -1,4 +1,4 @@
-# Two levels of routers
+# Routers
 
 ## The problem
 
@@ -70,10 +70,37 @@ The segments include the tunnel's own, which are two for each of ours. All rows 
   turn removes it: every router loses the same part. By cell a store would have about 25 busy links instead of 5, some 4,000 packets a second more, which
   is more than it has to spare. That is arithmetic, and was not built.
 
+## The third level
+
+At full size the sites' routers were 80% busy, and [their pauses](pauses.md) set the p99. Each had 46 busy links, and under one request in every two packets: nothing was batched.
+So three of a site's eight routers now **concentrate**. A host sends everything to one of them, and they deal it out to the other five, which have the stores. No router has over 18 busy links.
+
+A concentrator is a host's router for a dozen hosts. It is the same code, and its senders fall back to the other routers as a gateway does. Three things were decided:
+
+- **It grants no window.** Granting would have put three control loops in a row. Excess work now travels one hop, in full packets, and a dozen hosts cannot offer more than it can refuse.
+- **It is left when it alone is unready.** A host's router reaches whatever its gateways could, but a concentrator is another machine.
+- **Nobody sets it.** Each node derives the split from the file: the one that leaves the busiest router fewest links, if that halves them. Concentrators have the lowest ids, so differing files make no circle.
+
+The same 300 machines at 150,000 requests/s, 15 s each. "Stopped" is the time for which a real-time thread woke over 5 ms late.
+
+| | Median router: busy, stopped | Median gateways' host, busy | Reads above the floor: p50, p99 ms |
+|---|---|---|---|
+| Two levels | 66 and 66%, **14 and 13%** | 58 and 59% | 45, 161 and 189 in the earlier full runs. These machines' figure was lost |
+| Three; windows of 10, 4 and 4 ms | 64 and 66% with steal | 49 and 51% | 39, 132 and 178 |
+| Three; 6, 6 and 6 ms | 57%, 1% | 50% | 39, 150 |
+| Three; 8, 8 and 8 ms, and [fewer transfers' packets](store-packets.md#transfers) | 53%, **0%** | 48% | 41, 132 |
+| Three; 8, 6 and 8 ms, and the log in every third round | 53% with steal | 48 and 47% | 39 and 41, **78 and 92** |
+| The same at 4, 6 and 6 ms, with stores at 5 | 59%, 2% | 51% | 39, 116 |
+
+The extra hop costs nothing: it saves more in queueing than it adds. Shorter windows gain nothing either, so they are now 8 ms on a host and 6 in the site. The p99 still moves by a factor
+of two between like runs, with whichever router's host has lost a third of its core: one router carries 4 to 7% of all requests.
+
 ## What we did not build
 
 | Design | By the roofline |
 |---|---|
 | Each host sends to one router, which sends to every store | A fifth fewer packets on hosts, but 30 busy links on each store |
 | Two groups of hosts, each with half of the routers | A tenth fewer at routers, and five more links on each store |
-| A third level: three routers gather by host, and three deal out by store | 30% fewer packets at routers and 7% less work on hosts, for one more hop. It is the next thing to try |
+| Every router both concentrates and deals out | Five hosts, seven peers and eight stores each: as many links as with concentrators, but each request waits as often, and no router can be spared |
+| The dealing routers in the stores' site | One busy link for a store instead of five. But a request would depend on a router in another site, and detours and the watch for a cut would have to be redone |
+| Rounds in step across a site, so that a request waits once | About 3 ms less, once each offset covers a hop's jitter |

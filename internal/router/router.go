@@ -1,10 +1,9 @@
 // Package router is the router process: a route.Router on the wire. It keeps no
 // state that matters, and makes no decision but how long to gather messages.
 //
-// One loop reads the senders and the stores, and writes each connection once a
-// round. Members and other routers are read by goroutines of their own, and what
-// they send is passed on at once: routes must not wait, and another router has
-// gathered its replies already.
+// One loop reads the senders and the next hops, and writes each connection once a
+// round. Members are read by goroutines of their own, since routes must not wait.
+// So are the next hops of a host's router, which have gathered their replies already.
 package router
 
 import (
@@ -34,7 +33,7 @@ type router struct {
 
 	mu   sync.Mutex
 	core *route.Router
-	// batch has what is bound for members and other routers, which the pump does not write.
+	// batch has what is bound for the peers that the pump does not serve.
 	batch *wire.Batch
 	// armed is when timer fires.
 	armed time.Duration
@@ -134,7 +133,7 @@ func (r *router) receive(from msg.Addr, batch []msg.Message) {
 			}
 		}
 	})
-	if !wire.Pumped(from.Node) {
+	if !r.pump.Serves(from.Node) {
 		r.flush()
 	}
 }
@@ -163,7 +162,7 @@ const creditGap = 25 * time.Millisecond
 func (r *router) send(to msg.Addr, m msg.Message) {
 	if _, ok := m.(*msg.Credit); ok {
 		r.net.SendSpaced(to, msg.LaneMain, m, creditGap)
-	} else if wire.Pumped(to.Node) {
+	} else if r.pump.Serves(to.Node) {
 		r.net.Send(to, m)
 	} else {
 		r.batch.Send(to, m)

@@ -1,10 +1,10 @@
 // Package route is the pure core of gateways and routers.
 //
-//	Dispatcher (gateway) -> Router (host's) -> Router (site's) -> store
+//	Dispatcher (gateway) -> Router (host's) -> Router (concentrator) -> Router (site's) -> store
 //
 // A Dispatcher takes callers' requests, sends them to their cells' homes, holds
 // them through a switch, and knows what may be said about each one when it ends.
-// A Router passes attempts on, so that those of many gateways share packets. Either
+// A Router passes attempts on, so that those of many gateways share packets. Any
 // level of routers may be left out. Both keep the newest route of each cell and
 // choose their next hop in the same way, which is their uplink. Bodies are opaque.
 //

@@ -26,10 +26,10 @@ func (t *timing) answered(now time.Duration) {
 // only while somebody asks.
 func (d *Dispatcher) HostDelay(now time.Duration) time.Duration {
 	r, ok := d.way.(*routers)
-	if !ok || r.host == nil || !r.host.up {
+	if !ok || d.layout.HostRouter == 0 || !r.first.up {
 		return 0
 	}
-	t := &r.host.timing
+	t := &r.first.timing
 	if t.open {
 		return max(t.took, now-t.asked)
 	}
@@ -38,7 +38,7 @@ func (d *Dispatcher) HostDelay(now time.Duration) time.Duration {
 	}
 	if now-t.asked >= timingGap {
 		d.now, t.open, t.asked = now, true, now
-		r.subscribe(r.host)
+		r.subscribe(r.first)
 	}
 	return t.took
 }

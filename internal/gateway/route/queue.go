@@ -18,9 +18,9 @@ type queued interface {
 	leaves(l *link, wait time.Duration, overdue bool) bool
 }
 
-// windowed reports whether a link's next hop grants a window. A host's router does not: excess work is to
-// wait on that host, and one shared queue there picks the newest request better than one in each gateway.
-func (u *uplink) windowed(l *link) bool { return l.addr.Node != u.layout.HostRouter }
+// windowed reports whether a link's next hop grants a window. A first hop does not: excess work is to
+// wait there, and one shared queue picks the newest request better than one in each sender.
+func (u *uplink) windowed(l *link) bool { return l.addr.Node != u.layout.FirstHop() }
 
 // open reports whether a link's window has room. That belongs to the path, and begins afresh with another.
 func (u *uplink) open(l *link) bool {

@@ -13,6 +13,7 @@ const (
 	hostRouter = cell.FirstRouter + iota
 	siteRouter1
 	siteRouter2
+	concentrator
 	theGateway = cell.FirstGuest
 )
 
@@ -34,6 +35,8 @@ type site struct {
 	arrived []envelope
 	// membersTable, if set, is what members answer with: they have lost touch with the leader.
 	membersTable []cell.Route
+	// deaf is a router that can send nothing to the site's routers.
+	deaf cell.NodeID
 }
 
 type envelope struct {
@@ -41,7 +44,10 @@ type envelope struct {
 	m        msg.Message
 }
 
-func newSite() *site {
+func newSite() *site { return newSiteWith(0) }
+
+// newSiteWith puts a concentrator after the host's router, unless its id is zero.
+func newSiteWith(between cell.NodeID) *site {
 	s := &site{world: newWorld(1, DefaultLimits), cores: map[cell.NodeID]core{}}
 	network := func(id cell.NodeID) Network {
 		return Network{Seed: uint64(id), Send: func(to msg.Addr, m msg.Message) { s.inTransit = append(s.inTransit, envelope{id, to.Node, m}) }}
@@ -49,9 +55,13 @@ func newSite() *site {
 	layout := Layout{Topology: s.topology, Site: ownSite, Callers: 2}
 	s.cores[siteRouter1], s.cores[siteRouter2] = NewRouter(0, layout, network(siteRouter1)), NewRouter(0, layout, network(siteRouter2))
 	layout.SiteRouters = []cell.NodeID{siteRouter1, siteRouter2}
-	s.cores[hostRouter] = NewRouter(0, layout, network(hostRouter))
 	cfg := s.cfg
 	cfg.Layout, cfg.Network = layout, network(theGateway)
+	if between != 0 {
+		s.cores[between] = NewRouter(0, layout, network(between))
+	}
+	layout.Concentrator = between
+	s.cores[hostRouter] = NewRouter(0, layout, network(hostRouter))
 	cfg.HostRouter = hostRouter
 	s.gateway = NewDispatcher(0, cfg)
 	s.cores[theGateway] = s.gateway
@@ -61,8 +71,8 @@ func newSite() *site {
 
 func (s *site) pass(d time.Duration) {
 	for end := s.now + d; ; s.now += time.Millisecond {
-		for _, id := range []cell.NodeID{siteRouter1, siteRouter2, hostRouter, theGateway} {
-			if c := s.cores[id]; !s.dead[id] && c.Due() <= s.now {
+		for _, id := range []cell.NodeID{siteRouter1, siteRouter2, concentrator, hostRouter, theGateway} {
+			if c := s.cores[id]; c != nil && !s.dead[id] && c.Due() <= s.now {
 				c.Tick(s.now)
 			}
 		}
@@ -78,7 +88,7 @@ func (s *site) pass(d time.Duration) {
 func (s *site) deliver(l envelope) {
 	r, isRequest := l.m.(*msg.Request)
 	switch c := s.cores[l.to]; {
-	case s.dead[l.to]:
+	case s.dead[l.to], l.from == s.deaf && (l.to == siteRouter1 || l.to == siteRouter2):
 	case c != nil:
 		c.Receive(s.now, msg.To(l.from), l.m)
 		if router, ok := c.(*Router); ok {
@@ -149,11 +159,13 @@ func TestEachStoreHearsFromOneRouterOfASite(t *testing.T) {
 }
 
 func TestALostRouterCostsOneSlowAnswerAndLeavesDoubt(t *testing.T) {
-	for _, level := range []string{"host", "site"} {
+	for _, level := range []string{"host", "site", "concentrator"} {
 		for _, closes := range []bool{false, true} {
-			s := newSite()
+			s, lost, sender := newSite(), hostRouter, theGateway
+			if level == "concentrator" {
+				s, lost, sender = newSiteWith(concentrator), concentrator, hostRouter
+			}
 			answers := s.write(Request{})
-			lost, sender := hostRouter, theGateway
 			if level == "site" {
 				lost, sender = s.arrived[0].from, hostRouter
 			}
@@ -171,6 +183,26 @@ func TestALostRouterCostsOneSlowAnswerAndLeavesDoubt(t *testing.T) {
 			if s.pass(6 * time.Second); !slices.Equal(outcomes(answers), []Outcome{Unknown}) {
 				t.Errorf("%s router, closing %v: the caller got %v", level, closes, outcomes(answers))
 			}
+		}
+	}
+}
+
+func TestAHostUsesItsConcentratorUnlessThatHasLostItsWay(t *testing.T) {
+	s := newSiteWith(concentrator)
+	for i, want := range []struct {
+		deaf    cell.NodeID
+		carried uint64
+	}{{0, 1}, {concentrator, 1}, {0, 2}} {
+		s.deaf = want.deaf
+		s.pass(3 * pulsePeriod)
+		answers := s.write(Request{Body: []byte{byte(i)}})
+		if len(s.arrived) != i+1 {
+			t.Fatalf("with %d deaf, %d of %d writes reached a store", want.deaf, len(s.arrived), i+1)
+		}
+		s.answer(i, msg.Done)
+		carried := s.cores[concentrator].(*Router).Stats().Attempts
+		if carried != want.carried || !slices.Equal(outcomes(answers), []Outcome{Served}) {
+			t.Errorf("with %d deaf, the concentrator has carried %d, and the caller got %v", want.deaf, carried, outcomes(answers))
 		}
 	}
 }

@@ -15,9 +15,8 @@ const (
 	// stand in the node's own site, and answer at once however slow the stores are.
 	pingGap  = 120 * time.Millisecond
 	maxPings = 2
-	// hostRouterGrace is how long a starting gateway waits for its host's router
-	// before it turns to the site's.
-	hostRouterGrace = time.Second
+	// firstHopGrace is how long a starting node waits for its first hop before it turns to the site's routers.
+	firstHopGrace = time.Second
 )
 
 // hop is a router that a node may send to.
@@ -47,10 +46,10 @@ func (h *hop) rank() int {
 // stand in for another.
 type routers struct {
 	*uplink
-	// host is nil if the node has no router on its host.
-	host *hop
-	site []*hop
-	// inUse are those that carry requests now: the host's alone, or the best of the site's.
+	// first carries all the node's requests while it can: its host's router, or a concentrator. It may be nil.
+	first *hop
+	site  []*hop
+	// inUse are those that carry requests now: the first alone, or the best of the site's.
 	inUse []*hop
 	// counter is the one that is asked to count this node's gateways, and takes its reports.
 	counter *hop
@@ -71,10 +70,10 @@ func followRouters(u *uplink) *routers {
 	for _, id := range u.layout.SiteRouters {
 		r.site = append(r.site, keep(id))
 	}
-	if id := u.layout.HostRouter; id != 0 {
-		r.host = keep(id)
-		if !r.host.up && old == nil {
-			r.fallbackAt += hostRouterGrace
+	if id := u.layout.FirstHop(); id != 0 {
+		r.first = keep(id)
+		if !r.first.up && old == nil {
+			r.fallbackAt += firstHopGrace
 		}
 	}
 	r.divide()
@@ -82,8 +81,8 @@ func followRouters(u *uplink) *routers {
 }
 
 func (r *routers) find(id cell.NodeID) *hop {
-	if r.host != nil && r.host.id == id {
-		return r.host
+	if r.first != nil && r.first.id == id {
+		return r.first
 	}
 	for _, h := range r.site {
 		if h.id == id {
@@ -93,13 +92,19 @@ func (r *routers) find(id cell.NodeID) *hop {
 	return nil
 }
 
+// firstSuffices reports whether the site's routers could do no better than the first hop. A host's router
+// reaches whatever its gateways would. A concentrator is another machine, and may alone have lost its way.
+func (r *routers) firstSuffices() bool {
+	return r.first != nil && r.first.up && (r.layout.HostRouter != 0 || r.first.reach != msg.Unready)
+}
+
 // divide chooses the routers to use, and gives each its stores. Those of one site are
 // dealt out in turn, so that the loss of a site leaves the shares even.
 func (r *routers) divide() {
 	best := slices.MaxFunc(r.site, func(a, b *hop) int { return cmp.Compare(a.rank(), b.rank()) })
 	r.inUse = slices.DeleteFunc(slices.Clone(r.site), func(h *hop) bool { return !h.up || h.rank() < best.rank() })
-	if r.host != nil && r.host.up {
-		r.inUse = []*hop{r.host}
+	if r.firstSuffices() || r.first != nil && r.first.up && r.first.rank() >= best.rank() {
+		r.inUse = []*hop{r.first}
 	}
 	if len(r.inUse) == 0 {
 		r.counter = nil
@@ -142,7 +147,7 @@ func (r *routers) heardRoutes(from cell.NodeID, m *msg.Routes) {
 		h.up, h.reach = true, m.Reach
 		r.divide()
 	}
-	if h == r.host {
+	if h == r.first && r.firstSuffices() {
 		for _, other := range r.site {
 			other.up, other.pingAt = false, never // They are not called any more.
 		}
@@ -198,11 +203,11 @@ func (r *routers) confirm() {
 // of them to learn a route brings it, and a dead one is found before it is needed.
 func (r *routers) pulse() {
 	r.confirmAt = never
-	if r.host != nil {
-		r.subscribe(r.host)
-		r.await(r.host)
+	if r.first != nil {
+		r.subscribe(r.first)
+		r.await(r.first)
 	}
-	if r.now >= r.fallbackAt && (r.host == nil || !r.host.up) {
+	if r.now >= r.fallbackAt && !r.firstSuffices() {
 		r.callSite()
 	}
 }
@@ -215,8 +220,8 @@ func (r *routers) callSite() {
 }
 
 func (r *routers) tick() {
-	if r.host != nil {
-		r.check(r.host)
+	if r.first != nil {
+		r.check(r.first)
 	}
 	for _, h := range r.site {
 		r.check(h)
@@ -233,7 +238,7 @@ func (r *routers) check(h *hop) {
 	default:
 		h.pings, h.pingAt = h.pings+1, r.now+pingGap
 		r.subscribe(h)
-		if h == r.host && h.up && h.pings == maxPings {
+		if h == r.first && h.up && h.pings == maxPings {
 			r.callSite() // So that the connections are made by the time it is given up.
 		}
 	}

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -27,12 +28,16 @@ type Layout struct {
 	Site     cell.Site
 	// SiteRouters are the routers through which the node sends. With none, it sends to the stores.
 	SiteRouters []cell.NodeID
-	// HostRouter, if not zero, is used in their place for as long as it answers.
-	HostRouter cell.NodeID
+	// HostRouter or Concentrator, if one is not zero, is used in their place for as long as it answers. A
+	// concentrator is to a dozen hosts what a host's router is to its gateways.
+	HostRouter, Concentrator cell.NodeID
 	// Callers is how many nodes of the site share the same next hops. The fewer they are, the larger each
 	// one's first window, and the more often each may probe other sites.
 	Callers int
 }
+
+// FirstHop returns the router that takes all of the node's requests, or zero if there is none.
+func (l Layout) FirstHop() cell.NodeID { return cmp.Or(l.HostRouter, l.Concentrator) }
 
 // Network is what an uplink needs from its driver.
 type Network struct {

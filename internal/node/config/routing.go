@@ -1,6 +1,8 @@
 package config
 
 import (
+	"slices"
+
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
@@ -9,31 +11,59 @@ import (
 // are used only in a site that has routers of its own.
 func (c *Cluster) Layout(self Node) route.Layout {
 	layout := route.Layout{Topology: c.topology, Site: self.Site}
+	// senders are the entries that send off their own host: hosts' routers, and gateways without one.
+	var senders []string
+	var routers []cell.NodeID
 	gateways, hosts := 0, 0
 	for _, n := range c.Nodes {
 		switch {
 		case n.Site != self.Site:
 		case n.Role == cell.RoleGateway:
 			gateways += n.processes()
-			if n.Name == self.entryName() {
+			if n.Router == "" {
+				senders = append(senders, n.Name)
+			} else if n.Name == self.entryName() {
 				router, _ := c.Named(n.Router)
 				layout.HostRouter = router.ID
 			}
 		case n.Role == cell.RoleRouter && !n.HostRouter:
-			layout.SiteRouters = append(layout.SiteRouters, n.ID)
+			routers = append(routers, n.ID)
 		case n.Role == cell.RoleRouter:
-			hosts++
+			senders, hosts = append(senders, n.Name), hosts+1
 		}
 	}
+	// Concentrators have the lowest ids, so no request can go round in a circle while nodes' files differ.
+	slices.Sort(routers)
+	split := concentrators(len(senders), len(routers), len(c.topology.Stores()))
+	if i := slices.Index(senders, self.entryName()); i >= 0 && split > 0 {
+		layout.Concentrator = routers[i%split]
+	}
+	layout.SiteRouters = routers[split:]
 	switch {
-	case len(layout.SiteRouters) == 0:
+	case len(routers) == 0:
 		layout.Callers, layout.HostRouter = gateways, 0
-	case self.Role == cell.RoleRouter && !self.HostRouter:
+	case slices.Contains(layout.SiteRouters, self.ID):
 		layout.Callers, layout.SiteRouters = len(layout.SiteRouters), nil
 	case self.HostRouter:
 		layout.Callers = hosts
+	case self.Role == cell.RoleRouter:
+		layout.Callers = split
 	default:
 		layout.Callers = gateways
 	}
 	return layout
+}
+
+// concentrators returns how many of a site's routers should gather the senders' requests for the rest.
+// A router pays for each busy link, whatever it carries. The extra hop is taken only if it halves the
+// links of the busiest router, and leaves two that can stand in for each other. See journal/routers.md.
+func concentrators(senders, routers, stores int) (best int) {
+	least := (float64(senders) + float64(stores)/float64(routers)) / 2
+	for n := 1; n <= routers-2; n++ {
+		front, back := float64(n), float64(routers-n)
+		if links := max(float64(senders)/front+back, front+float64(stores)/back); links <= least {
+			best, least = n, links
+		}
+	}
+	return best
 }

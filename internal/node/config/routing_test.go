@@ -2,8 +2,11 @@ package config
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 func TestInitAddsKeepsAndRemovesRouters(t *testing.T) {
@@ -55,5 +58,40 @@ func TestInitAddsKeepsAndRemovesRouters(t *testing.T) {
 	must(credentialsOf(t, none)["b-store-1"].Verify(chain(gateway)))
 	if layout := none.Layout(named(t, none, "a-gateway-1")); layout.HostRouter != 0 || layout.SiteRouters != nil {
 		t.Errorf("a gateway still sends to %+v", layout)
+	}
+}
+
+func TestALargeSiteTakesConcentratorsFromItsRouters(t *testing.T) {
+	for _, c := range []struct{ senders, routers, stores, want int }{
+		{38, 8, 65, 3}, {126, 20, 200, 9}, {8, 2, 15, 0}, {400, 2, 65, 0}, {12, 4, 20, 0}, {0, 4, 5, 0}, {38, 0, 65, 0},
+	} {
+		if got := concentrators(c.senders, c.routers, c.stores); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+
+	var hosts string
+	for i := range 30 {
+		hosts += fmt.Sprintf("      - {host: 10.0.9.%d, count: %d}\n", i+1, 1+i%3)
+	}
+	text := edited(t, sample, "    gateways:\n", "    routers: [10.0.8.1, 10.0.8.2, 10.0.8.3, 10.0.8.4, 10.0.8.5]\n    gateways:\n"+hosts)
+	c := must(Init(must(specOf(text)), t.TempDir(), Changes{}))
+	shares := map[cell.NodeID]int{}
+	for _, n := range c.Nodes {
+		layout := c.Layout(n)
+		if n.SiteName != "a" || n.Role.KeepsData() || layout.HostRouter != 0 {
+			continue
+		}
+		if id := layout.Concentrator; id != 0 {
+			shares[id]++
+		} else if n.Role != cell.RoleRouter || n.HostRouter {
+			t.Errorf("%s has no concentrator", n.Name)
+		}
+		if slices.Contains(layout.SiteRouters, layout.Concentrator) || slices.Contains(layout.SiteRouters, n.ID) {
+			t.Errorf("%s sends to %+v", n.Name, layout)
+		}
+	}
+	if got := slices.Sorted(maps.Values(shares)); !slices.Equal(got, []int{10, 11, 11}) {
+		t.Errorf("the concentrators have %v senders", got)
 	}
 }

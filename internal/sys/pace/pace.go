@@ -16,12 +16,12 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
 
-// The window of each role on a busy machine. A read passes a host's router once with a wait,
-// a site's router twice and a store once, so together they add about 25 ms at most. On a
+// The window of each role on a busy machine. A read waits once at a host's router, twice at each of the
+// site's and once at a store: 28 ms at most, or 40 with a concentrator, and half of that on average. On a
 // machine that is full they double, since waiting there for the core would take longer.
 const (
-	HostRouter = 10 * time.Millisecond
-	SiteRouter = 4 * time.Millisecond
+	HostRouter = 8 * time.Millisecond
+	SiteRouter = 6 * time.Millisecond
 	Store      = 8 * time.Millisecond
 )
 

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/check"
@@ -89,13 +91,20 @@ func everyCell(gateways ...*node) (all []*canary) {
 	return all
 }
 
-// callEach makes a call for each canary, all at once.
+// callsAtOnce is ten gateways' worth. Each call takes a connection, and a process has only so many files.
+const callsAtOnce = 10 * cell.Count
+
+// callEach makes a call for each canary, all at once up to callsAtOnce.
 func (r *run) callEach(all []*canary, call func(*canary) answer) {
-	var wg sync.WaitGroup
+	var group errgroup.Group
+	group.SetLimit(callsAtOnce)
 	for _, c := range all {
-		wg.Go(func() { c.last, c.at = call(c), r.now() })
+		group.Go(func() error {
+			c.last, c.at = call(c), r.now()
+			return nil
+		})
 	}
-	wg.Wait()
+	_ = group.Wait() // Each outcome is in its canary.
 }
 
 func (r *run) deposit(c *canary) answer {

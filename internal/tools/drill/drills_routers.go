@@ -30,6 +30,11 @@ var routerDrills = []Drill{
 		script: func(r *run) { r.loseRouters("host_router_down", "router-a-host1", "router-e-host1") },
 	},
 	{
+		Name: "concentrator", Set: CI, Summary: "in a site of three levels, each level's router is killed, frozen and restarted: no request fails or takes over a second",
+		shape: lab.Options{Gateways: 10, Routers: 5}, flawless: true, slowest: time.Second,
+		script: func(r *run) { r.loseRouters("router_down", "router-a1", "router-e5") },
+	},
+	{
 		Name: "add-routers", Set: CI, Summary: "routers are added to a running cluster, and removed again, with no failed request",
 		shape: throughRouters(lab.Options{}, lab.NoRouters), flawless: true,
 		script: func(r *run) {

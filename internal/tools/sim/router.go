@@ -8,8 +8,12 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// Seeds from WithRouters on put routers between the gateways and the stores.
-const WithRouters = 7 * LargeSites
+// Seeds from WithRouters on put routers between the gateways and the stores. Those from WithConcentrators
+// on add the third level.
+const (
+	WithRouters       = 7 * LargeSites
+	WithConcentrators = WithRouters + LargeSites/2
+)
 
 // siteRouters is how many routers a site has, beside the one on its gateway's host.
 const siteRouters = 2
@@ -34,8 +38,11 @@ func (w *world) addRouters(site cell.Site) route.Layout {
 	for i := range siteRouters {
 		layout.SiteRouters = append(layout.SiteRouters, add(fmt.Sprint("-router", i+1), route.Layout{Topology: w.topology, Site: site, Callers: siteRouters}))
 	}
+	if w.concentrated {
+		layout.Concentrator = add("-concentrator", layout)
+	}
 	if w.chance(0.7) {
-		layout.HostRouter = add("-host-router", layout)
+		layout.HostRouter, layout.Concentrator = add("-host-router", layout), 0
 	}
 	return layout
 }

@@ -65,6 +65,8 @@ type world struct {
 	rand   *rand.Rand
 	trace  Trace
 	result Result
+	// concentrated gives each site a third level of routers.
+	concentrated bool
 
 	topology *cell.Topology
 	net      network
@@ -91,6 +93,7 @@ func Run(seed uint64, trace Trace) Result {
 	return run(seed, trace, func(w *world) {
 		w.scenario = w.drawScenario(seed)
 		w.logf("seed %d: %v", seed, &w.scenario)
+		w.concentrated = w.withRouters && seed >= WithConcentrators
 		w.build()
 		if seed >= RealEngine && seed < LargeSites {
 			defer w.closeEngines()

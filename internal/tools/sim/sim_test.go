@@ -41,6 +41,8 @@ func TestAggregatedSites(t *testing.T) { runSeeds(t, sim.AggregatedSites+*first,
 
 func TestRouters(t *testing.T) { runSeeds(t, sim.WithRouters+*first, *seeds/2) }
 
+func TestConcentrators(t *testing.T) { runSeeds(t, sim.WithConcentrators+*first, *seeds/5) }
+
 func TestCuts(t *testing.T) { runSeeds(t, sim.WithCuts+*first, *seeds/5) }
 
 func TestDamagedFills(t *testing.T) { runSeeds(t, sim.DamagedFills+*first, *seeds/3) }

@@ -49,8 +49,8 @@ func (w *Net) keepsUp(peer cell.NodeID, lane msg.Lane, layout route.Layout) bool
 		return w.node.Self.ID > peer && (lane == msg.LaneMain || lane == msg.LaneBeat && peer.Role() == cell.RoleController)
 	case lane != msg.LaneMain:
 		return false
-	case layout.HostRouter != 0:
-		return peer == layout.HostRouter
+	case layout.FirstHop() != 0:
+		return peer == layout.FirstHop()
 	case len(layout.SiteRouters) > 0:
 		return peer.Role() == cell.RoleRouter
 	}
@@ -63,7 +63,7 @@ func mayDial(layout route.Layout, n config.Node) bool {
 	if len(layout.SiteRouters) == 0 {
 		return n.Role.KeepsData()
 	}
-	return n.Role == cell.RoleRouter && (n.ID == layout.HostRouter || slices.Contains(layout.SiteRouters, n.ID))
+	return n.Role == cell.RoleRouter && (n.ID == layout.FirstHop() || slices.Contains(layout.SiteRouters, n.ID))
 }
 
 // close ends the peer's connections and dials. None can start afterwards.

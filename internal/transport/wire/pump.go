@@ -147,15 +147,17 @@ func (p *Pump) schedule(c *conn) {
 	p.Wake()
 }
 
-// Pumped reports whether a node's Pump, if it has one, reads and writes its main connection with a peer.
-func Pumped(peer cell.NodeID) bool {
-	return peer.Role() == cell.RoleStore || peer.Role() == cell.RoleGateway
+// Serves reports whether the Pump reads and writes the main connection with a peer. A host's router
+// leaves out the routers that it sends to: their replies are gathered already, and need not wait again.
+func (p *Pump) Serves(peer cell.NodeID) bool {
+	role := peer.Role()
+	return role == cell.RoleStore || role == cell.RoleGateway || role == cell.RoleRouter && !p.net.node.Self.HostRouter
 }
 
 // adopt takes over a connection that is not yet shared, if it is of the busy
 // kind. One that cannot be taken over is closed, and fails at its first read.
 func (p *Pump) adopt(c *conn) {
-	if p == nil || !Pumped(c.peer) || c.lane != msg.LaneMain && c.lane != msg.LaneSpare {
+	if p == nil || !p.Serves(c.peer) || c.lane != msg.LaneMain && c.lane != msg.LaneSpare {
 		return
 	}
 	c.polled = c.socket.detach(p.poller)
