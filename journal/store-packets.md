@@ -67,6 +67,19 @@ can be given to that thread only with a privilege or by starting the program twi
 
 They then write about a quarter as fast. Short runs never flush, so only reasoning found this. Sorting a buffer and loading accounts do not rest.
 
+## Transfers
+
+Every store has transfers for every other, so a fixed gap of 150 ms made packets grow with the cluster. No slice showed it. At 65 stores they were a third of a store's packets.
+The gap is now a round for each store, up to 500 ms. At full size, each for 15 s:
+
+| | Packets/s | Median host: busy, longest pause |
+|---|---|---|
+| 150 ms | 3,250 | 58%, 14 ms; 57%, 11 ms |
+| 450 ms | 2,350 | 48%, 3 ms |
+| That, the log every 20 ms and the spares' every 200 | about 2,250 | 45 to 49% |
+
+The last was not kept: it adds 4 ms to a write. The price of the first is that a transfer stays pending for longer, by about 0.15 s each way, and that a lost batch is sent again 0.7 s later.
+
 ## A failover does not wait
 
 A record that names the store ends the loop's sleep. The rounds are then 1 ms apart, and that cell's messages and syncs do not gather. At first every sync was prompt and

@@ -140,10 +140,11 @@ func (p *pacer) isMoving(id cell.ID) bool {
 //
 // Answers go in the round that makes them, and their gap only keeps the short rounds of
 // a hurry from multiplying packets.
-func gap(m msg.Message, lane msg.Lane, window time.Duration, hurrying bool) time.Duration {
+func gap(m msg.Message, lane msg.Lane, window time.Duration, hurrying bool, stores int) time.Duration {
 	switch m.(type) {
 	case *msg.OutboxBatch, *msg.OutboxAck:
-		return max(replica.MaxOutboxDelay*window/pace.Store, minBackgroundGap)
+		// Every store has transfers for every other. A round for each keeps that to one packet a round.
+		return min(max(time.Duration(stores)*window, minBackgroundGap), replica.MaxOutboxDelay)
 	case *msg.Append:
 		if lane == msg.LaneSpare {
 			return max(maxSpareGap*window/pace.Store, minBackgroundGap)
@@ -189,7 +190,7 @@ func (s *store) transmit(to msg.Addr, m msg.Message) {
 	if window > 0 && s.pacer.isMoving(id) {
 		window = 0
 	}
-	s.net.SendSpaced(to, lane, m, gap(m, lane, window, s.pacer.hurrying.Load()))
+	s.net.SendSpaced(to, lane, m, gap(m, lane, window, s.pacer.hurrying.Load(), len(s.node.Config().Topology().Stores())))
 }
 
 // hurryFor ends the loop's sleep if any of some records is news that concerns this store.

@@ -13,7 +13,7 @@ import (
 
 func TestNothingThatIsAwaitedWaitsWhileTheWindowIsShut(t *testing.T) {
 	for _, m := range []msg.Message{&msg.Reply{}, &msg.Append{}, &msg.Ack{}, &msg.Notice{}} {
-		if got := gap(m, msg.LaneMain, 0, true); got != 0 {
+		if got := gap(m, msg.LaneMain, 0, true, 65); got != 0 {
 			t.Errorf("%T waits %v", m, got)
 		}
 	}
@@ -21,7 +21,7 @@ func TestNothingThatIsAwaitedWaitsWhileTheWindowIsShut(t *testing.T) {
 
 func TestOutboxMessagesAreNotKeptLongerThanItsSenderAllows(t *testing.T) {
 	for _, m := range []msg.Message{&msg.OutboxBatch{}, &msg.OutboxAck{}} {
-		if got := gap(m, msg.LaneMain, pace.Store, false); got > replica.MaxOutboxDelay {
+		if got := gap(m, msg.LaneMain, 2*pace.Store, false, 200); got > replica.MaxOutboxDelay {
 			t.Errorf("%T waits %v", m, got)
 		}
 	}

@@ -81,7 +81,7 @@ const (
 // Messages between cells.
 const (
 	// MaxOutboxDelay is how long a driver may keep a batch or an acknowledgement, to share a packet.
-	MaxOutboxDelay = 150 * time.Millisecond
+	MaxOutboxDelay = 500 * time.Millisecond
 	batchTimeout   = 500 * time.Millisecond
 	maxBatchTries  = 4 // beyond which the time-out stops growing
 	// routePatience outlasts a failover, so that asking adds nothing to one.
