@@ -36,10 +36,13 @@ type reloads struct {
 	mu sync.Mutex
 	// waiting is a configuration whose only fault is that it drops stores in use.
 	waiting *config.Cluster
+	// startChecked says that the configuration of the start has been held against every cell's route.
+	startChecked bool
 }
 
 // KeepStores has the node refuse a configuration that drops a store which any cell's
-// route names, for as long as one does. Route is called from a goroutine of the Node.
+// route names, for as long as one does. If it has started on such a one, it takes the
+// store back once it learns the route. Route is called from a goroutine of the Node.
 func (n *Node) KeepStores(route func(cell.ID) cell.Route) { n.reloads.route.Store(&route) }
 
 // ReloadFailure says why the node runs on older files than its disk has, or is empty.
@@ -102,15 +105,10 @@ func (n *Node) checkDroppedStores(next *config.Cluster) error {
 		_, stays := next.Node(store.ID)
 		return stays
 	})
-	route := n.reloads.route.Load()
-	if len(dropped) == 0 || route == nil {
+	if len(dropped) == 0 {
 		return nil
 	}
-	named := make(map[cell.NodeID]bool)
-	for id := range cell.Count {
-		r := (*route)(cell.ID(id))
-		named[r.Home], named[r.Standby], named[r.Spare], named[r.NextHome] = true, true, true, true
-	}
+	named, _ := n.namedStores()
 	var inUse []string
 	for _, store := range dropped {
 		if named[store.ID] {
@@ -121,6 +119,58 @@ func (n *Node) checkDroppedStores(next *config.Cluster) error {
 		return fmt.Errorf("it drops stores that hold cells (%s): drain or retire them, or run init with --restore-store", strings.Join(inUse, ", "))
 	}
 	return nil
+}
+
+// namedStores returns the stores that the cells' routes name, and whether every route is known.
+func (n *Node) namedStores() (named map[cell.NodeID]bool, all bool) {
+	route := n.reloads.route.Load()
+	if route == nil {
+		return nil, false
+	}
+	named, all = make(map[cell.NodeID]bool), true
+	for id := range cell.Count {
+		r := (*route)(cell.ID(id))
+		named[r.Home], named[r.Standby], named[r.Spare], named[r.NextHome] = true, true, true, true
+		all = all && r.Epoch != 0
+	}
+	return named, all
+}
+
+// takeBackStores puts a node that has started on a configuration without a store that holds cells where
+// it would be had it been running, and reports whether it did. It does not refuse to start: its routes may be
+// old ones, and after a power cut no node would.
+func (n *Node) takeBackStores() bool {
+	n.reloads.mu.Lock()
+	defer n.reloads.mu.Unlock()
+	cfg := n.Config()
+	if n.reloads.startChecked || len(cfg.Retired) == 0 {
+		n.reloads.startChecked = true
+		return false
+	}
+	named, all := n.namedStores()
+	n.reloads.startChecked = all
+	var inUse []string
+	for _, store := range cfg.Retired {
+		if named[store.ID] && store.Address != "" {
+			inUse = append(inUse, store.Name)
+		}
+	}
+	if len(inUse) == 0 {
+		return false
+	}
+	var next *settings
+	kept, err := cfg.WithStores(inUse)
+	if err == nil {
+		next, _, err = readSettings(kept, n.path, n.Self.Name, n.Self.Role)
+	}
+	if err != nil {
+		n.reloads.startChecked = false
+		n.Log.Error("cannot take back stores that hold cells", "stores", inUse, "error", err)
+		return false
+	}
+	close(n.current.Swap(next).replaced)
+	n.refusals.forget()
+	return true
 }
 
 // waitIsOver reports whether the stores that a refused configuration drops are now empty.
@@ -169,8 +219,10 @@ func (n *Node) watch(ctx context.Context, seen fileStamps) {
 				asked = true
 			case <-poll.C:
 			}
+			// The reload then refuses the file, and says why.
+			tookBack := n.takeBackStores()
 			// Stamps are taken first, so a write during the reload causes another.
-			if now := n.stampFiles(); asked || now != seen || n.waitIsOver() {
+			if now := n.stampFiles(); asked || tookBack || now != seen || n.waitIsOver() {
 				seen = now
 				_ = n.Reload() // Logged, and shown in the metrics.
 			}

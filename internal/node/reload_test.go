@@ -47,6 +47,43 @@ func TestAStoreIsKeptWhileItHoldsCells(t *testing.T) {
 	}
 }
 
+func TestANodeThatStartsWithoutAStoreInUseTakesItBack(t *testing.T) {
+	cfg, path := configtest.New(t, 2, 1)
+	inUse, _ := cfg.Named("b-store-2")
+	empty, _ := cfg.Named("c-store-2")
+	spec := configtest.Spec(2, 1)
+	spec.Sites[1].Stores[0].Count, spec.Sites[2].Stores[0].Count = nil, nil
+	_, err := config.Init(spec, cfg.KeyDir, config.Changes{RemoveStores: []string{inUse.Name, empty.Name}})
+	must(t, err)
+
+	n := start(t, path, "a-gateway-1", cell.RoleGateway, Options{})
+	var route atomic.Pointer[cell.Route]
+	route.Store(&cell.Route{Epoch: 5, Home: inUse.ID})
+	change := func(what string, cause func()) {
+		changed := n.Changed()
+		cause()
+		select {
+		case <-changed:
+		case <-time.After(time.Minute):
+			t.Fatal(what)
+		}
+	}
+	change("the store was not taken back", func() { n.KeepStores(func(cell.ID) cell.Route { return *route.Load() }) })
+	if back, _ := n.Config().Node(inUse.ID); back.Address != inUse.Address || back.Site != inUse.Site {
+		t.Errorf("the store in use is %+v", back)
+	}
+	if _, back := n.Config().Topology().Node(empty.ID); back {
+		t.Error("the empty store is back too")
+	}
+	if n.Reload() == nil || !strings.Contains(n.ReloadFailure(), "hold cells (b-store-2)") {
+		t.Errorf("the failure is %q", n.ReloadFailure())
+	}
+	change("the file was not taken once the store was empty", func() { route.Store(&cell.Route{Epoch: 6}) })
+	if _, kept := n.Config().Node(inUse.ID); kept {
+		t.Error("the store is kept though it is empty")
+	}
+}
+
 func TestAnOlderFileBringsNothingBack(t *testing.T) {
 	cfg, path := configtest.New(t, 1, 1)
 	old, err := os.ReadFile(path)

@@ -60,7 +60,7 @@ func NewPlan(spec *Spec, dir string, changes Changes) (*Plan, error) {
 	if err := p.old.CheckApplication(spec.Application); err != nil {
 		return nil, err
 	}
-	base, err := p.old.withStores(changes.RestoreStores)
+	base, err := p.old.WithStores(changes.RestoreStores)
 	if err != nil {
 		return nil, err
 	}

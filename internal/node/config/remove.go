@@ -58,8 +58,8 @@ func (c *Cluster) checkRemovals(old *Cluster, ch Changes) error {
 	return nil
 }
 
-// withStores returns the configuration as if these stores had never been removed.
-func (c *Cluster) withStores(names []string) (*Cluster, error) {
+// WithStores returns the configuration as if these stores had never been removed.
+func (c *Cluster) WithStores(names []string) (*Cluster, error) {
 	c = c.Clone()
 	for _, name := range names {
 		i := slices.IndexFunc(c.Retired, func(r Retired) bool { return r.Name == name && r.Address != "" })
@@ -70,5 +70,6 @@ func (c *Cluster) withStores(names []string) (*Cluster, error) {
 		c.Nodes = append(c.Nodes, Node{Name: r.Name, Role: cell.RoleStore, SiteName: r.SiteName, ID: r.ID, Address: r.Address})
 		c.Retired = slices.Delete(c.Retired, i, i+1)
 	}
+	c.index()
 	return c, nil
 }
