@@ -81,8 +81,8 @@ type puppetCopy struct {
 	learned time.Duration
 	boot    cell.BootID
 	// beneath is set while the copy has only a tail.
-	last, beneath      cell.Mark
-	unreached, unsound bool
+	last, beneath                cell.Mark
+	unreached, unsound, disputed bool
 	// copying is how long it has been copying the cell, and heard is when it
 	// last reached its home.
 	copying, heard time.Duration
@@ -337,6 +337,7 @@ func (c *cluster) report(s *puppet, id cell.ID) msg.Report {
 	}
 	report.Home = &msg.HomeReport{Base: p.last.Position, Standby: follower(r.Standby.Store), Spare: follower(r.Spare)}
 	report.Home.Uncommitted.Age = max(s.lag, c.store(r.Standby.Store).lag)
+	report.Home.Disputed = p.disputed
 	report.Home.Ready = report.Home.Standby.Current
 	return report
 }

@@ -116,11 +116,7 @@ func (b *Coordinator) Cell(now time.Duration, wall time.Time, state *State, id c
 		}
 	}
 	if status.Disputed() {
-		status.Settled, status.Wait = false, &Wait{
-			WaitDisputed,
-			fmt.Sprintf("the states of %s differ, and the spare has not sided with either", d.names(r.Home.Store, r.Standby.Store)),
-			"bring back the spare; failing that, find the wrong copy with `cellgate verify` and restart its store on an empty folder",
-		}
+		status.Settled, status.Wait = false, new(d.explainDispute(r))
 	}
 	return status
 }

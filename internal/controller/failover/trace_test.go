@@ -35,6 +35,7 @@ import (
 //	disk COPIES STORE…           these stores' disks hold so many cells
 //	stores                       each store's roles and CPU time, and what the disks could not absorb
 //	spoil CELL STORE…            these copies keep their logs, but their states cannot be read
+//	dispute CELL STORE           as home, it says that its standby's state differs
 //	write CELL STORE…            adds an entry to these stores' logs
 //	elect SITE, lose-controller, add-store SITE
 //	restart-controller, back-up, restore-controller   all five members, on their disks or on the backup
@@ -130,6 +131,8 @@ func (s *script) do(words []string) {
 			p := &s.named(name).cells[cellID(args[0])]
 			p.boot, p.unsound = s.boots, true
 		}
+	case "dispute":
+		s.named(args[1]).cells[cellID(args[0])].disputed = true
 	case "write":
 		for _, name := range args[1:] {
 			s.named(name).cells[cellID(args[0])].last.Position++
