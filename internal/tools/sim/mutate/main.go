@@ -24,7 +24,13 @@ import (
 )
 
 // directed lists the packages whose traces and directed tests are tried.
-var directed = []string{"./internal/store/replica", "./internal/controller/failover", "./internal/gateway/route", "./wallet", "./internal/controller/consensus"}
+var directed = []string{
+	"./internal/store/replica", "./internal/controller/failover", "./internal/gateway/route", "./wallet",
+	"./internal/controller/consensus", "./internal/controller/member",
+}
+
+// families matches TestSeeds, and the simulator's tests that reach code which it does not, or only rarely.
+const families = "^Test(Seeds|Routers|DamagedFills|RestoredControllers|FourRestoredMembers)$"
 
 var (
 	seedFailed = regexp.MustCompile(`replay with .*-seed=(\d+): (\S+) at`)
@@ -103,11 +109,11 @@ func try(m *mutant, seeds int) (bySeed, byTest string, err error) {
 		return "", "", err
 	}
 
-	test, count, packages := "TestSeeds", "-seeds", directed
+	test, count, packages := families, "-seeds", directed
 	if strings.HasPrefix(m.edits[0].file, "store/storage/") {
 		test, count, packages = "TestRealEngine", "-engine-seeds", []string{"./internal/store/storage/..."}
 	}
-	out, failed := goTest("-overlay", overlay, "./internal/tools/sim", "-run", test, "-failures=1", count, strconv.Itoa(seeds))
+	out, failed := goTest("-overlay", overlay, "./internal/tools/sim", "-run", test, "-failfast", "-failures=1", count, strconv.Itoa(seeds))
 	if match := seedFailed.FindStringSubmatch(out); match != nil {
 		bySeed = fmt.Sprintf("%s, seed %s", match[2], match[1])
 	} else if failed != nil {
