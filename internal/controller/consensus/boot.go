@@ -46,8 +46,8 @@ type boot struct {
 	nextHello time.Duration
 	answers   [cell.Sites + 1]*image
 	answered  int
-	// vouched says that some answer was. Without one, the boot may end at patientUntil.
-	vouched      bool
+	// vouchers has the answers that were vouched for. Without their word, the boot may end at patientUntil.
+	vouchers     []*image
 	patientUntil time.Duration
 }
 
@@ -57,7 +57,7 @@ func (n *Node) Vouch() { n.vouched = true }
 // maybeInheritVouch takes the word of a peer that has lived alongside this process,
 // if this log holds all of that peer's.
 func (n *Node) maybeInheritVouch(p *packet) {
-	if n.vouched || !p.status.vouched || p.toToken != n.token {
+	if n.vouched || !p.status.vouched || p.toToken != n.token || era(p.status.term) != era(n.Status().Term) {
 		return
 	}
 	term, err := n.log.Term(p.status.last.index)
@@ -110,16 +110,18 @@ func (n *Node) takeAnswer(now time.Duration, from cell.NodeID, p *packet) {
 		return
 	}
 	b.answers[from] = &p.image
-	b.answered, b.vouched, b.patientUntil = b.answered+1, b.vouched || p.vouched, now+survivorPatience
+	b.answered, b.patientUntil = b.answered+1, now+survivorPatience
+	if p.vouched {
+		b.vouchers = append(b.vouchers, &p.image)
+	}
 	n.maybeEndBoot(now)
 }
 
 func (n *Node) maybeEndBoot(now time.Duration) {
 	b := &n.boot
-	if b.answered < bootAnswers || b.answered == bootAnswers && !b.vouched && now < b.patientUntil {
+	if b.answered < bootAnswers || b.answered == bootAnswers && n.vouchedIn() == 0 && now < b.patientUntil {
 		return
 	}
-	n.vouched = b.vouched
 	n.failed = n.adopt()
 	if n.failed == nil {
 		n.rebuild(now)
@@ -140,6 +142,12 @@ func (n *Node) adopt() error {
 		}
 	}
 	best.term, best.vote = term+1, 0
+	vouchedIn := n.vouchedIn()
+	allRestarted := n.boot.answered > bootAnswers && n.boot.vouchers == nil
+	if vouchedIn == 0 && !allRestarted {
+		best.term = max(best.term, leap(best.last()))
+	}
+	n.vouched = vouchedIn != 0 && era(vouchedIn) == era(best.term)
 	n.boot = boot{}
 	if err := n.log.replace(best); err != nil {
 		return fmt.Errorf("save the adopted Raft log: %w", err)

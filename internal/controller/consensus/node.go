@@ -2,7 +2,7 @@
 // core around go.etcd.io/raft.
 //
 // It adds three things to the library. A boot rule (boot.go) keeps the group safe
-// when a member returns with an old or empty disk. An election (election.go)
+// when a member returns with an old or empty disk, or four do (fork.go). An election (election.go)
 // replaces the library's random time-out: the members agree beforehand on who
 // stands next, so a dead leader is replaced in little more than a round trip.
 // And followers count each other's copies (learn.go), so each site knows of a
@@ -91,7 +91,7 @@ type Node struct {
 
 	applied position
 	reads   reads
-	// failed is the first error of the disk or the Machine. It is final.
+	// failed is the first error of the disk or the Machine, or ErrForked. It is final.
 	failed error
 }
 
@@ -159,8 +159,13 @@ func (n *Node) stepRaft(now time.Duration, from cell.NodeID, p *packet) {
 	if n.raft == nil || p.toToken != n.token || p.raft.GetFrom() != uint64(from) {
 		return
 	}
+	if n.contradicts(p.raft) {
+		n.failed = ErrForked
+		return
+	}
 	vote := n.raft.BasicStatus().HardState
 	_ = n.raft.Step(p.raft) // It refuses only what no member sends.
+	n.vouched = n.vouched && era(n.Status().Term) == era(vote.GetTerm())
 	n.noteRaft(now, from, p.raft.GetType(), vote)
 }
 

@@ -28,12 +28,21 @@ func (s *State) NothingToConfirm() bool {
 	return !s.Started() || !slices.Contains(s.unconfirmed[:], false)
 }
 
+// DoubtReports has every store count as unreported until it is heard again. It is for a member that
+// may have lived through the others' restart out of their reach, and so have reports as old as their disks.
+func (b *Coordinator) DoubtReports(now time.Duration) {
+	b.doubtedAt = now
+	for id := range b.cells {
+		b.cells[id].epochAt = now
+	}
+}
+
 // Unreported lists the stores that are not retired, and have not told this member
 // of their records.
 func (b *Coordinator) Unreported(state *State) []cell.NodeID {
 	var ids []cell.NodeID
 	for _, s := range b.stores {
-		if !s.whole && state.Mode(s.ID) != ModeRetired {
+		if (!s.whole || s.wholeAt < b.doubtedAt) && state.Mode(s.ID) != ModeRetired {
 			ids = append(ids, s.ID)
 		}
 	}

@@ -100,7 +100,11 @@ func (m *Member) SetTopology(now time.Duration, t *cell.Topology) {
 func (m *Member) Step(now time.Duration, from msg.Addr, message msg.Message) {
 	switch v := message.(type) {
 	case *msg.Consensus:
+		wasVouched := m.raft.Status().Vouched
 		m.raft.Step(now, from.Node, v)
+		if wasVouched && !m.raft.Status().Vouched {
+			m.coordinator.DoubtReports(now)
+		}
 	case *msg.Beat:
 		m.due = m.coordinator.HearBeat(now, from.Node, v) || m.due
 	case *msg.Gossip:

@@ -25,6 +25,7 @@ type cluster struct {
 	disks     [cell.Sites]consensus.MemoryDisk
 	stores    [cell.Sites][cell.Count]cell.Record
 	cut       [cell.Sites]bool
+	storeDown [cell.Sites]bool
 	inTransit []envelope
 	// toGateways has what gateways were sent, and published every record sent to a store.
 	toGateways []envelope
@@ -84,10 +85,13 @@ func (c *cluster) tick() {
 	}
 	for site := range cell.Site(cell.Sites) {
 		c.members[site].Tick(c.now)
-		if err := c.members[site].Flush(c.now); err != nil {
+		switch err := c.members[site].Flush(c.now); {
+		case errors.Is(err, consensus.ErrForked) && site == fifth:
+			c.restart(site)
+		case err != nil:
 			c.t.Fatal(err)
 		}
-		if c.now/TickEvery%3 == 0 {
+		if c.now/TickEvery%3 == 0 && !c.storeDown[site] {
 			c.beat(site)
 		}
 	}

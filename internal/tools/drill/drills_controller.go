@@ -186,19 +186,75 @@ var overrideDrills = []Drill{
 	},
 	{
 		Name: "old-controller", Set: CI, Summary: "all five members return on backups before the stores that saw the last failover, and move nothing",
-		shape: lab.Options{Stores: 3}, script: oldController,
+		shape: lab.Options{Stores: 3}, script: func(r *run) {
+			members := r.named(cell.RoleController)
+			r.backUpRunning(members)
+			r.cut("e")
+			r.whole()
+			r.restoreAfterFailover(members)
+		},
+	},
+	{
+		Name: "four-old-members", Set: CI, Summary: "four members return on backups: the fifth does not vouch for them if it is behind, and gives way if it is ahead",
+		script: func(r *run) {
+			members := r.named(cell.RoleController)
+			four, fifth := members[:4], members[4]
+			r.cut("e")
+			r.whole()
+			// What is sent on a connection that outlasts the cut arrives when it heals.
+			r.sleep(connectionsEnd)
+			r.operate(failover.Request{Op: failover.OpHold, Reason: "unknown to the fifth", For: time.Second})
+			r.operate(failover.Request{Op: failover.OpRelease})
+			r.backUpRunning(four)
+			r.restoreAfterFailover(four)
+
+			before := r.status()
+			r.backUpRunning(four)
+			r.operate(failover.Request{Op: failover.OpHold, Reason: "to be lost", For: time.Minute})
+			r.await(check.Bound, fifth+" to apply the hold", func() error {
+				var s admin.Status
+				err := r.ask(r.node(fifth), "/v1/status", &s)
+				if err == nil && len(s.Holds) == 0 {
+					err = errors.New("it has not")
+				}
+				return err
+			})
+			r.kill(four...)
+			r.cut("e")
+			for _, name := range four {
+				r.rollBack(name)
+			}
+			r.start(four...)
+			r.awaitStatus(check.Bound, "the four to doubt the records, and so fork the log", func(s *admin.Status) error {
+				if !s.Cells[0].Unconfirmed && s.Cells[0].Epoch < before.Cells[0].Epoch+1<<20 {
+					return errors.New("they have not")
+				}
+				return nil
+			})
+			r.resumes()
+			r.node(fifth).mend = func() { r.exits(fifth) }
+			r.heal()
+			r.repair()
+			r.logs(fifth, "gone on from older disks")
+			r.whole()
+		},
 	},
 }
 
-func oldController(r *run) {
-	members := r.named(cell.RoleController)
+// connectionsEnd is how long after a cut its connections have been given up.
+const connectionsEnd = 6 * time.Second
+
+func (r *run) backUpRunning(members []string) {
 	r.freeze(members...)
 	for _, name := range members {
 		r.backUp(name)
 	}
 	r.wake(members...)
-	r.cut("e")
-	r.whole()
+}
+
+// restoreAfterFailover fails over from site d, while e is cut off. It then starts members on
+// their backups, before the stores that saw it, and demands that no cell moves.
+func (r *run) restoreAfterFailover(members []string) {
 	r.cut("d")
 	r.resumesWhereItCan()
 

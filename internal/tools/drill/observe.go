@@ -170,7 +170,7 @@ func (r *run) nobodyCrashed() {
 		if !n.down && pids[n.Name] == 0 {
 			markDown(n)
 			r.demand(n.mend != nil, "%s has exited by itself: see %s", n.Name, n.Log)
-			r.say("%s has stopped, as its disk failed", n.Name)
+			r.say("%s has stopped, as it should", n.Name)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"math/rand/v2"
 
 	"github.com/ferrowise/cellgate/internal/controller/consensus"
@@ -18,6 +19,8 @@ type memberHost struct {
 	// an empty disk, has been put in and the member has not yet rejoined.
 	backups []consensus.MemoryDisk
 	badDisk bool
+	// sparedTerm is the term that it was in when the others went back to their backups without it.
+	sparedTerm uint64
 	// seen is the last of the state's events that was checked.
 	seen uint64
 	// messages counts those sent and received.
@@ -47,7 +50,7 @@ func (m *memberHost) boot() {
 		Disk: m, Wall: m.wall, Send: m.sendAll,
 	})
 	m.check(err)
-	m.core, m.seen = core, 0
+	m.core, m.seen, m.sparedTerm = core, 0, 0
 	m.every(member.TickEvery, func() { m.core.Tick(m.clock()) })
 }
 
@@ -64,7 +67,15 @@ func (m *memberHost) receive(from msg.Addr, message msg.Message) {
 }
 
 func (m *memberHost) flush() {
-	m.check(m.core.Flush(m.clock()))
+	err := m.core.Flush(m.clock())
+	if errors.Is(err, consensus.ErrForked) && m.w.sparesMember {
+		m.w.logf("%s stops: %v", m.Name, err)
+		m.w.count("members stopped by a fork")
+		m.stop()
+		m.w.after(m.w.upTo(maxRestart), m.start)
+		return
+	}
+	m.check(err)
 	m.observe()
 	m.badDisk = m.badDisk && m.core.Raft().Booting
 }

@@ -28,6 +28,9 @@ type moves struct {
 // noteEvent takes an event that a member has applied.
 func (w *world) noteEvent(e failover.Event, by *memberHost) {
 	m := &w.moves
+	if by.sparedTerm != 0 && by.core.Raft().Term == by.sparedTerm {
+		return // It may still be applying what the others have lost.
+	}
 	m.maybeRewind(e)
 	if int(e.Seq) <= len(m.agreed) {
 		if first := m.agreed[e.Seq-1]; e != first {

@@ -14,8 +14,12 @@ import (
 // modeRestore, with three stores a site.
 const RestoredControllers = 5 * LargeSites
 
+// Those from FourRestored on are the same, but one member keeps its disk, and is out of the others' reach for a time.
+const FourRestored = 6 * LargeSites
+
 func (s *scenario) maybeRestore(seed uint64) {
-	if seed/LargeSites == RestoredControllers/LargeSites {
+	s.sparesMember = seed/LargeSites == FourRestored/LargeSites
+	if s.sparesMember || seed/LargeSites == RestoredControllers/LargeSites {
 		s.mode, s.storesPerSite, s.faultTime = modeRestore, 3, s.faultTime+10*time.Second
 	}
 }
@@ -34,10 +38,14 @@ func restoreController(w *world, _ *node) (string, func()) {
 	w.after(w.upTo(pick(w, time.Second, 3*time.Second)), func() {
 		late := pick(w, informed, informed, w.atSite(pick(w, informed...).Site), nil)
 		late = slices.DeleteFunc(slices.Clone(late), func(n *node) bool { return n.ID.Role() != cell.RoleStore })
-		_, startMembers := w.stopAll(w.inRole(cell.RoleController))
+		restored := w.inRole(cell.RoleController)
+		if w.sparesMember {
+			restored = w.setAside(w.members[pick(w, informed...).Site], restored)
+		}
+		_, startMembers := w.stopAll(restored)
 		what, startStores := w.stopAll(late)
-		for i, m := range w.members {
-			m.disk = backups[i]
+		for _, n := range restored {
+			w.members[n.Site].disk = backups[n.Site]
 		}
 		w.moves.rewound = true
 		w.logf("FAULT the members go back to their backups, and these stores stop: %s", what)
@@ -46,6 +54,21 @@ func restoreController(w *world, _ *node) (string, func()) {
 		w.after(w.upTo(8*time.Second), startStores)
 	})
 	return fmt.Sprintf("backups are taken, and %s are cut off", names(near)), nil
+}
+
+// setAside cuts a member off from the others for some seconds, and returns those. It may restart meanwhile.
+func (w *world) setAside(spared *memberHost, members []*node) []*node {
+	others := slices.DeleteFunc(members, func(n *node) bool { return n == spared.node })
+	if spared.up {
+		spared.sparedTerm = spared.core.Raft().Term
+	}
+	w.logf("FAULT %s keeps its disk, and is cut off", spared.Name)
+	w.after(w.upTo(6*time.Second), w.cut([]*node{spared.node}, pick(w, others, w.nodes), bothWays))
+	if w.chance(0.3) {
+		spared.stop()
+		spared.start()
+	}
+	return others
 }
 
 // maybeRewind forgets the events that a restored controller has lost, once its log

@@ -7,3 +7,5 @@ import (
 )
 
 func TestRestoredControllers(t *testing.T) { runSeeds(t, sim.RestoredControllers+*first, *seeds/10) }
+
+func TestFourRestoredMembers(t *testing.T) { runSeeds(t, sim.FourRestored+*first, *seeds/10) }

@@ -56,6 +56,8 @@ type scenario struct {
 	kinds                         []faultKind
 	// firstFault, if set, comes before those that are drawn from kinds.
 	firstFault faultKind
+	// sparesMember says that modeRestore leaves one member's disk alone.
+	sparesMember bool
 	// logsSurvive says that damage spoils only a copy's state, and not its log too.
 	logsSurvive bool
 	// ambush is the chance that a move draws a fault on those who take part in it.
