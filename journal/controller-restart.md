@@ -46,8 +46,32 @@ With all stores up the cost is one more entry. With a site missing it is 3 s, wh
 The first version had the new leader wait 300 ms for a survivor's word, on every restart of all five. The drill `kill-everything` then had its writes back in 1.3 s,
 against 1.0 s for the first release (three runs each, alternating, on a busy machine). Moving the wait into the boot rule, where four answers end it, gave 1.1 to 1.2 s against 1.1 s.
 
+## Four backups and a fifth member
+
+This was first left out as beyond the assumptions. It can give wrong answers, in two ways. Neither the simulator nor a drill had restored fewer than five.
+
+| The fifth member | What happened |
+|---|---|
+| is ahead, and out of reach while the four boot | They go on, and the Raft log forks, with the same terms on both branches. It returns, and acknowledges places in their log that it has never seen, or brings its own branch back. Members applied different events in 7 of 1,000 `FourRestored` seeds |
+| is behind, having been cut off before the backups | It vouches for them, so no record is doubted. That is the state in which the first release lost a deposit, and the drill `four-old-members` reaches it |
+
+The cure (`internal/controller/consensus/fork.go`) reuses the leap. A boot that gets no vouch, and has not seen that all five restarted, raises the Raft term to the next multiple of 2^20: a new *era*.
+The four's branch then wins every election and every boot, by Raft's own comparison. A vouch holds only in its era, so whoever leads marks the records. A lone voucher does not count if the other
+disks show commits that it lacks. A member whose applied entries its leader contradicts exits, and its next boot takes the others' log.
+
+| Option | Why not |
+|---|---|
+| Wait for the fifth member | After a power cut that also destroys a site, the controller would never start |
+| Demand three vouched answers, which is a proof | A restart of three or four would then wait for the stores, though a member lived through it |
+| Distrust a member that has lost sight of most stores | The same, when everything but one member has crashed |
+| Boot again inside the process | Events, subscribers and the leader's watches all assume that the state never goes back. An exit needs none of that |
+
+These were rejected by argument. The first version missed that a fifth member which comes to lead still has the stores' reports from before the cut, and would confirm records by them. It now hears them afresh.
+The cost is that terms can be large, also after a first boot at which one member is late. With the cure, none of the same 1,000 seeds fails; in them the fifth member exits 288 times.
+
 ## Not covered
 
-- Four backups and a fifth member that lived out of their reach. If it was cut off before they were taken, it vouches for them.
+- A fifth member that was cut off *after* the four backups were taken, and answers their boots. That looks just like a restart of four on their own disks, which must wait for nothing. So restart the fifth too.
+- Four backups from before an earlier era, with the fifth out of reach: both branches can then be in one era.
 - A store that the backup calls retired, and that was added again later.
 - Two restores of one backup, if only a missing site saw the first leap: both leap to the same epoch.

@@ -38,8 +38,11 @@ new token, would shut out every gateway. A site's is revoked when the first of i
 
 `init` cannot tell a removed store from a changed address, so it asks for the name. It also takes the running controller's word that
 a store is retired: that was given by name too, and the first release's steps for removing a store then still work. Nodes check again
-with their own routes, and take the file by themselves once the store is empty. A node that starts has no older file to keep, so
-`--restore-store` exists to undo the mistake.
+with their own routes, and take the file by themselves once the store is empty. `--restore-store` undoes the mistake.
+
+A node that starts has no older file to keep, and at first it just took the new one. It could then not reach a store that all the others still used. In a lab a gateway restarted so left 4 of 200 reads unanswered; it now leaves none.
+Refusing to start was rejected: a store that has been away has old routes, and after a power cut no node would start. The file lists removed stores with their addresses, so the node takes back those that
+its routes name, and is then where a running node would be. It looks only until it has known every route once, so a removed machine is not let in later.
 
 ## Files cut short
 

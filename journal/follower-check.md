@@ -34,7 +34,8 @@ Three things would have let the wrong side win, and each has a trace:
   through just then. It now reads back up to 4,096 entries, and only beyond that goes unchecked rather than lengthen a failover.
 
 The simulator's `TestAWrongStateIsOutvoted` then found a dispute that could never end: the home had trimmed the entries that the absent spare
-needed. A home now trims nothing during one. A spare that was behind the log already cannot vote, and an operator must decide.
+needed. A home now trims nothing during one. A spare that was behind the log already cannot vote, and an operator must decide. So must one if the cell has no spare,
+since a new one would be copied from the home. `status` at first asked for the spare to be brought back in every case; the trace `dispute` has the four that it now tells apart.
 
 Left open: reads are not checked. An entry that was in doubt when a pair sealed is committed by the marker unchecked. A spare that was copied
 from a wrong home earlier votes with it.

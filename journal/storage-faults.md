@@ -70,16 +70,7 @@ rest of the log is still read from memory. On ext4 over a loop file whose write-
 
 ## Open: a damaged copy as the only log source
 
-On bf9a676, simulator seed 7000009008141 left a cell stuck after one bad disk. It refused every request, and gave no wrong answer.
-
-1. The cell opened on home `a1` and a new standby `d2`, which had only the log from position 63 to 126. `c1` had a complete copy that reached 77.
-2. `d2` crashed and `a1`'s copy was damaged, so neither was verified. Their logs ended at the same entry.
-3. `a1` was made the log source, met the damage, and dropped its log.
-4. It restarted, and was planned as home. It wrote its marker at 127, and then met the damage in its state.
-
-That marker gives `a1` the greater last entry, so it is now the only log source, and no complete copy reaches its log. Yet `c1` and `d2` together hold every write.
-A cure is to let a member be the source when its partner's log exceeds its own only by the markers of abandoned plans. That changes a safety rule, so the specification
-must show it first, and it is not built. Later commits give that seed a different run; they do not remove the cause.
+This is closed. A copy that lost its log and then its state could have the later log of a restarted pair, with no complete copy in reach of it. Its partner now [relays it](log-relay.md).
 
 ## What is not noticed
 
