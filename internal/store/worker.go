@@ -18,7 +18,7 @@ import (
 const usualTurns = 8
 
 // stepsPerStamp is how many messages share one reading of the clock.
-const stepsPerStamp = 32
+const stepsPerStamp = 4
 
 // worker drives a share of the store's copies, a turn at a time, and is their
 // replica.Host.
@@ -43,8 +43,10 @@ type worker struct {
 	requests, most int
 	// took is how long the last turn was, and usual how long they have lately been.
 	took, usual time.Duration
-	heard       uint64
-	disputed    [cell.Count]bool
+	// longest is the longest part of the last turn.
+	longest  time.Duration
+	heard    uint64
+	disputed [cell.Count]bool
 }
 
 // workerCount leaves half of the cores to the loop, the log and compaction.
@@ -90,10 +92,14 @@ func (w *worker) turn() (more bool) {
 	if len(w.tasks) > 0 { // Only one, since it may wait for the disk.
 		(<-w.tasks)(now)
 	}
+	stamp := now
+	w.longest = 0
 	for i, a := range w.batch {
 		w.step(now, a)
 		if i%stepsPerStamp == stepsPerStamp-1 {
 			w.noteProgress()
+			at := time.Duration(w.movedAt.Load())
+			w.longest, stamp = max(w.longest, at-stamp), at
 		}
 	}
 	clear(w.batch)
@@ -103,6 +109,7 @@ func (w *worker) turn() (more bool) {
 	w.controlPlane.sendNews()
 
 	w.took = clock.Now() - now
+	w.longest = max(w.longest, now+w.took-stamp)
 	w.usual += (w.took - w.usual) / usualTurns
 	return more
 }
@@ -112,10 +119,12 @@ func (w *worker) turn() (more bool) {
 // take all that waits and then send for half a second, with no sync and no sign of a queue.
 func (w *worker) fitBatch() {
 	sending := time.Duration(w.sendTime.Swap(0)) / sendFactor
-	if len(w.batch) >= w.requests || max(w.took, sending) > batchTime {
-		w.requests = resize(w.requests, max(w.took, sending))
+	// A turn's longest part is left out. It is a stall of the machine or a fixed cost, and a smaller batch would cure neither.
+	took := w.took - w.longest
+	if len(w.batch) >= w.requests || max(took, sending) > batchTime {
+		w.requests = resize(w.requests, max(took, sending))
 		// A long turn also gathers more from peers, and would grow until leases ran out within it.
-		w.most = resize(w.most, max(sending/peersSendFactor, w.took/sendFactor))
+		w.most = resize(w.most, max(sending/peersSendFactor, took/sendFactor))
 	}
 }
 
