@@ -153,6 +153,13 @@ func (d *Dispatcher) Receive(now time.Duration, from msg.Addr, m msg.Message) {
 	d.letGoIfCutOff()
 }
 
+// Due is when Tick should next be called. A tick looks over every request, so with thousands waiting
+// ticks are further apart. They would otherwise take the time that is needed to serve them.
+func (d *Dispatcher) Due() time.Duration {
+	const each, longest = 8 * time.Microsecond, 5 * sweepGap
+	return max(d.uplink.Due(), d.lastTick+min(time.Duration(d.stats.Waiting)*each, longest))
+}
+
 // Tick does the work that waits for a time. Calling it early is harmless.
 func (d *Dispatcher) Tick(now time.Duration) {
 	d.tick(now, func() { d.eachJob(d.review) })
