@@ -196,49 +196,58 @@ var overrideDrills = []Drill{
 	},
 	{
 		Name: "four-old-members", Set: CI, Summary: "four members return on backups: the fifth does not vouch for them if it is behind, and gives way if it is ahead",
-		script: func(r *run) {
-			members := r.named(cell.RoleController)
-			four, fifth := members[:4], members[4]
-			r.cut("e")
-			r.whole()
-			// What is sent on a connection that outlasts the cut arrives when it heals.
-			r.sleep(connectionsEnd)
-			r.operate(failover.Request{Op: failover.OpHold, Reason: "unknown to the fifth", For: time.Second})
-			r.operate(failover.Request{Op: failover.OpRelease})
-			r.backUpRunning(four)
-			r.restoreAfterFailover(four)
-
-			before := r.status()
-			r.backUpRunning(four)
-			r.operate(failover.Request{Op: failover.OpHold, Reason: "to be lost", For: time.Minute})
-			r.await(check.Bound, fifth+" to apply the hold", func() error {
-				var s admin.Status
-				err := r.ask(r.node(fifth), "/v1/status", &s)
-				if err == nil && len(s.Holds) == 0 {
-					err = errors.New("it has not")
-				}
-				return err
-			})
-			r.kill(four...)
-			r.cut("e")
-			for _, name := range four {
-				r.rollBack(name)
-			}
-			r.start(four...)
-			r.awaitStatus(check.Bound, "the four to doubt the records, and so fork the log", func(s *admin.Status) error {
-				if !s.Cells[0].Unconfirmed && s.Cells[0].Epoch < before.Cells[0].Epoch+1<<20 {
-					return errors.New("they have not")
-				}
-				return nil
-			})
-			r.resumes()
-			r.node(fifth).mend = func() { r.exits(fifth) }
-			r.heal()
-			r.repair()
-			r.logs(fifth, "gone on from older disks")
-			r.whole()
-		},
+		script: fourOldMembers,
 	},
+}
+
+func fourOldMembers(r *run) {
+	members := r.named(cell.RoleController)
+	four, fifth := members[:4], members[4]
+	r.cut("e")
+	r.whole()
+	// What is sent on a connection that outlasts the cut arrives when it heals.
+	r.sleep(connectionsEnd)
+	r.operate(failover.Request{Op: failover.OpHold, Reason: "unknown to the fifth", For: time.Second})
+	r.operate(failover.Request{Op: failover.OpRelease})
+	r.backUpRunning(four)
+	r.restoreAfterFailover(four)
+	r.forkLog(four, fifth)
+}
+
+// forkLog has four members go on from backups that lack an entry of the fifth's, which must then exit.
+func (r *run) forkLog(four []string, fifth string) {
+	// No move may be lost this time, or its cell would wait for a recovery.
+	r.operate(failover.Request{Op: failover.OpHold, Reason: "keep still", For: time.Hour})
+	before := r.awaitStatus(check.Bound, "every move to end", eachCell(func(c admin.Cell) bool { return c.State == cell.Serving }))
+	r.backUpRunning(four)
+	r.operate(failover.Request{Op: failover.OpHold, Cell: new(cell.ID), Reason: "to be lost", For: time.Hour})
+	r.await(check.Bound, fifth+" to apply the hold", func() error {
+		var s admin.Status
+		err := r.ask(r.node(fifth), "/v1/status", &s)
+		if err == nil && len(s.Holds) < 2 {
+			err = errors.New("it has not")
+		}
+		return err
+	})
+	r.kill(four...)
+	r.cut("e")
+	for _, name := range four {
+		r.rollBack(name)
+	}
+	r.start(four...)
+	r.awaitStatus(check.Bound, "the four to doubt the records, and so fork the log", func(s *admin.Status) error {
+		if !s.Cells[0].Unconfirmed && s.Cells[0].Epoch < before.Cells[0].Epoch+1<<20 {
+			return errors.New("they have not")
+		}
+		return nil
+	})
+	r.resumes()
+	r.node(fifth).mend = func() { r.exits(fifth) }
+	r.heal()
+	r.repair()
+	r.logs(fifth, "gone on from older disks")
+	r.operate(failover.Request{Op: failover.OpRelease})
+	r.whole()
 }
 
 // connectionsEnd is how long after a cut its connections have been given up.
