@@ -2,4 +2,4 @@
 
 package pace
 
-func coreSeconds() (all, idle float64) { return 0, 0 }
+func coreTicks() (all, idle float64) { return 0, 0 }

@@ -88,7 +88,7 @@ type reading struct {
 
 func read() reading {
 	r := reading{at: time.Now(), own: threads.CPUTime()}
-	r.all, r.idle = coreSeconds()
+	r.all, r.idle = coreTicks()
 	return r
 }
 
