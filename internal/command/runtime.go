@@ -37,12 +37,10 @@ func tuneRuntime(role cell.Role) {
 		}
 		return // Its loop wakes other threads only when it needs them.
 	}
-	least := 2 // One may be waiting for the disk.
 	if !role.KeepsData() {
-		least = 1
 		collectLess()
 	}
-	go threads.Fit(least)
+	go threads.Fit(1)
 }
 
 // outlastSideChannels keeps a node from being ended by a SIGHUP that comes while it
