@@ -17,6 +17,9 @@ import (
 // usualTurns is about how many turns a worker's usual time is taken from.
 const usualTurns = 8
 
+// A worker whose usual turn takes busyTurn has one in nearly every round.
+const busyTurn = minRound / 10
+
 // stepsPerStamp is how many messages share one reading of the clock.
 const stepsPerStamp = 4
 
@@ -44,9 +47,11 @@ type worker struct {
 	// took is how long the last turn was, and usual how long they have lately been.
 	took, usual time.Duration
 	// longest is the longest part of the last turn.
-	longest  time.Duration
-	heard    uint64
-	disputed [cell.Count]bool
+	longest time.Duration
+	// phase is how far into each TickInterval a busy worker ticks, and ticked is when it last did.
+	phase, ticked time.Duration
+	heard         uint64
+	disputed      [cell.Count]bool
 }
 
 // workerCount leaves half of the cores to the loop, the log and compaction.
@@ -54,6 +59,7 @@ func workerCount() int { return min((threads.Most+1)/2, maxWorkers) }
 
 func newWorker(s *store) *worker {
 	w := &worker{store: s, tasks: make(chan func(time.Duration), 2*cell.Count), start: make(chan struct{}, 1), requests: batchRequests, most: batchRequests}
+	w.phase = replica.TickInterval * time.Duration(len(s.workers)) / time.Duration(workerCount())
 	w.inbox.granter.Store, w.inbox.granter.Queues = s.self.Store, workerCount()
 	w.inbox.requests.Turn, w.inbox.requests.Granted = turnRequests, true
 	return w
@@ -103,7 +109,9 @@ func (w *worker) turn() (more bool) {
 		}
 	}
 	clear(w.batch)
-	w.group.Tick(now)
+	if w.takeTick(now) {
+		w.group.Tick(now)
+	}
 	w.outboxes.maybeSample(now, w.group)
 	more = w.group.Flush(now) || more || len(w.tasks) > 0
 	w.controlPlane.sendNews()
@@ -112,6 +120,17 @@ func (w *worker) turn() (more bool) {
 	w.longest = max(w.longest, now+w.took-stamp)
 	w.usual += (w.took - w.usual) / usualTurns
 	return more
+}
+
+// takeTick reports whether the turn is to include periodic work. Busy workers take theirs at different
+// times, so that no round has them all. Should no turn follow the phase, the next tick's makes up for it.
+func (w *worker) takeTick(now time.Duration) bool {
+	tick := now.Truncate(replica.TickInterval)
+	if w.usual >= busyTurn && now < tick+w.phase && w.ticked >= tick-replica.TickInterval && !w.pacer.hurrying.Load() {
+		return false
+	}
+	w.ticked = now
+	return true
 }
 
 // fitBatch sizes the next batch by the last, and by the sending of what that produced.

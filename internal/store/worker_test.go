@@ -24,3 +24,21 @@ func TestALongTurnIsAStallOnlyIfItIsStuck(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyWorkerTicksAtItsPhaseOrElseAtTheNextTick(t *testing.T) {
+	const ms = time.Millisecond
+	w := worker{store: &store{pacer: newPacer()}, phase: 5 * ms, ticked: time.Hour - ms}
+	for _, turn := range []struct {
+		at, usual      time.Duration
+		hurrying, want bool
+	}{
+		{0, ms, false, false}, {5 * ms, ms, false, true}, {10 * ms, ms, false, false}, {20 * ms, ms, false, true},
+		{30 * ms, 0, false, true}, {40 * ms, ms, true, true},
+	} {
+		w.usual = turn.usual
+		w.pacer.hurrying.Store(turn.hurrying)
+		if got := w.takeTick(time.Hour + turn.at); got != turn.want {
+			t.Errorf("%+v: ticked %v", turn, got)
+		}
+	}
+}
