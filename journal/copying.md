@@ -60,6 +60,32 @@ A store's use of the CPU says nothing: it batches, and so uses all that it is gi
 A fetch's source does not know which fetch is urgent, so other stores' spares still share its pace. We also meant to prefer a slow spare to a store with no copy. That was not
 built: nothing showed that the choice had come up, and a copy now costs less.
 
+## Snapshots that were not needed
+
+At full size a new standby was filled for 68 s in one run, and for 180 s in the other. We blamed the pace. But no fault there should have needed a snapshot, as each took one site for 20 or 30 s.
+The controller's events show that each long fill began in one of two ways. A store was judged slow while a site was away, or a site was lost while a cell's spare was still thought slow.
+Either way the plan priced the slow store's current copy at 1,000 and an empty store at 50. A trace even recorded that as right, because a puppet's snapshot takes one second and costs nothing.
+
+Two of the stores that took those snapshots were the busiest in the return that failed 18,066 requests. Three changes follow, each enough for some cases:
+
+| Change | Shown by |
+|---|---|
+| A slow store that keeps up with the log is a better standby than an empty one. A slow home swaps with its standby (97faafa) | The trace `slow`: 38 and 39 copies become none, until writes wait |
+| An open cell takes its spare as standby once that is whole again (5a44d50) | The trace `starved`. At full size cells waited two minutes beside a current spare |
+| A new standby's snapshot keeps 4 MiB/s at both ends (02467e2) | `TestUrgentCopyKeepsItsShareOfABusyStore` |
+
+The first is a trade. In a lab of ten stores at 3,000 requests/s, one store ran for 4% of the time, and ten seconds later a site was cut. One run each:
+
+| | Snapshots | Outage | A second's longest write during the cut, median | Failed at surviving sites |
+|---|---|---|---|---|
+| Before (4e8ad24) | 48 | 0.75 s | 0.21 s | 0 |
+| After | 0 | 0.98 s | 0.39 s | 0 |
+
+Those cells had 0.7 MB, so their snapshots were free. At full size each has over 100 MB. We took slower writes on a few cells over minutes with one whole copy. Never copying for slowness would be simpler,
+but a standby that cannot apply its log closes its cell to writes, so after ten seconds such a one is still replaced.
+
+The reserve is a rate and not a deadline, since a deadline would let a large cell take the whole store. It need not outrun the writes: a snapshot has a fixed size, and the tail arrives beside it.
+
 ## The heal
 
 Two things happen in its first second.

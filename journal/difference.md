@@ -85,4 +85,5 @@ compactions, so the same microseconds are a smaller share of a whole write. The 
 | Ten times that | 32.9, 30.5, 24.0 µs | 15.5, 12.4 µs | 3.8 to 4.1 KB |
 | Ten times, before the change (one run of 200,000) | 106 µs | 98 µs | 247 KB |
 
-The first pair ran one after the other, and the others side by side.
+The first pair ran one after the other, and the others side by side. Those differ too much to judge a limit of 20%, so we ran three more pairs side by side, each process pinned to a core of its own
+with `-cpu 1`, and swapped the cores each time. Ten times the keys cost **11, 13 and 12% more** (24.3 to 27.0, 24.6 to 27.8 and 30.5 to 34.2 µs), and read 3.9 KB. The writer's own part rose by 36 to 51%. A fourth pair, whose cores also carried a lab, gave 19%.

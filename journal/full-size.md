@@ -56,10 +56,10 @@ The second had 29 stores over 90% busy at some time in its steady peak, and the 
 
 - **Moving cells off a slow store makes more work for its neighbours.** Its cells have no third copy while a site is away, so each takes a new standby and a snapshot, on stores that carry a quarter more.
   That was the first run's 68 s of lag: four cells left `c-store-4` 17 s into the cut. In the second, the lag began within 2 s of the cut and outlasted the run.
-  The pace gives way to callers down to 1 MiB/s, so a full store may never get ahead. Reserving a share for a cell with one whole copy is the next thing to try.
+  The pace gives way to callers down to 1 MiB/s, so a full store may never get ahead. [Those snapshots were not needed](copying.md#snapshots-that-were-not-needed).
 - **The sites' routers set the median.** Reads were 24 ms above the floor at a fifth and 45 ms here, with the same load on each gateways' host. A router there heard from 8 hosts, and here from 38.
   It was 80% busy, of which its own process was 13. The [third level](routers.md#what-we-did-not-build) is meant for this.
-- **The planner never quite rests.** It made 26 and 56 moves in five steady minutes, since a host's speed changes with its neighbours' work. None failed a request.
+- **The planner never quite rests.** It made 26 and 56 moves in five steady minutes, since a host's speed changes with its neighbours' work. None failed a request. It now [waits for a change to last](planner.md#speeds-that-wander).
 - **The checker's outage needs the fault's instant.** A power loss is made from outside, some seconds after its step begins, so its 0.4 s means nothing. Read the gap.
 
 ## What would limit 500,000 on 1,000 machines

@@ -92,6 +92,35 @@ because each plan was made while the last one's copies still ran. The traces' st
 The upper bound is the one that matters, since that is the store which saturates at a failover. A step is 16 moves and 2 copies, and no load is
 measured while a copy is being filled. Fitting a line to each store's CPU time would find the fixed costs, but needs its load to have varied.
 
+## Speeds that wander
+
+At full size the planner moved 26 and 56 cells in five steady minutes, and some cells four times. Its mean of a store's speed began anew at any change of 12%,
+and real hosts change by more than that from minute to minute. The model had 3% of noise, so it never saw this. The moves also did lasting harm: by the
+controller's events a store's partners grew from 4.3 to 5.3 on average, and from 6 to 10 at most.
+
+The new model has 65 stores, half of whose CPU time is fixed. Each minute a host loses up to 6% of its core, or one time in ten 10 to 30%. We chose those figures to
+resemble the real hosts, and the old rule then moves about as many cells as it did there. Means of ten seeds of 30 minutes; `TestWanderingSpeedsMoveFewCells` keeps a variant of it.
+
+| What is believed | Cells moved in the first five minutes; in each later five | Partners at the end, from 4.28 | The same, with three hosts that always lose 25 to 48% |
+|---|---|---|---|
+| The mean since the last jump (92ab50c) | 54; 43 | 5.04 | 94; 46; 5.10 |
+| The mean of five minutes | 8.5; 0 | 4.30 | 35; 2.7; 4.53 |
+| What the last six samples all agree on | 1.3; 1.2 | 4.28 | 16; 5.7; 4.46 |
+| A CUSUM level that starts at 1 | 1.9; 1.4 | 4.27 | 25; 3.3; 4.48 |
+| **The same, believing a further jump straight after a change** | 3.1; 3.0 | 4.33 | 28; 3.5; 4.47 |
+
+The long mean acts on its first, noisy sample, and then needs minutes to see a real change. Agreement needs two minutes however large the change is. CUSUM needs 40 s for half speed, and two minutes for 0.8.
+Alone it left the half-speed store of the trace `load` at 1.3 times the median after three minutes, since such a store looks slower with each cell that it gives up. Hence the last row.
+
+The price is that a passing slowness is sat out: in the model the busiest store has 1.34 times the median's CPU time, against 1.28. A strained store is still believed at once. And a
+`rebalance` needs two measurements, not one, to know that a machine was mended.
+
+A process's CPU time had also missed the one store that mattered. `d-store-10` was 87% busy, with 26% stolen, and its own 25% was the median. A machine that stays 85% busy now counts as strained.
+We first compared every machine over 70% with the median (37b73bb). But most of that time goes on packets which no move removes, so it would strip merely busy stores.
+
+**Making a relief pay for its new partners** changed little (4.48 to 4.40 partners), and left one of 20 stores at 1.3 times the median, as no small cell can pay for a link by itself. It was dropped. Partners
+still rank the moves, and now also choose among empty stores when a failover needs a new standby.
+
 ## The planned move's extra second
 
 Read from the code: a failback makes a spare the home, and spares kept no accounts in memory. So the new home loaded them all at full speed, on the one core,
@@ -107,6 +136,22 @@ average of 60 to 130:
 |---|---|---|---|---|
 | 0.3, 10,000 | 0.51 s | 0.40 s | 0.26 to 0.33 s | 30 and 30 s |
 | 0.12, 1,500 | 0.62 s | 0.87 s | 0.52 to 0.64 s | 30 and 29 s |
+
+### What a return costs a write now
+
+A plan's report gives each step's longest write, and that of each moved cell's probes. These are ten stores with routers on five shared cores, at 6,000 requests/s, with about 103 moves in each return.
+No request failed at a surviving site. The second row stops every store and router for 15 to 45 ms at a time, a quarter of the time.
+
+| Hosts | Longest write, steady | In a return | Three copies again, after 10 to 12 s away |
+|---|---|---|---|
+| Not paused; three returns | 0.24 s | 0.33, 0.33, 0.36 s | 0.3 to 1.8 s |
+| Paused; two returns | 0.36 s | 0.52, 0.46 s | 1.5, 2.1 s |
+
+So a move adds 0.1 to 0.16 s, and we found nothing to remove. The full-size runs agree: from `isolated` to `open` took a median of 0.15 to 0.18 s, and 0.25 s or less for nine in ten. Their slowest, 0.8 s, came
+while stores were full with [snapshots](copying.md#snapshots-that-were-not-needed). There, some steady seconds had a p99 over 1 s with no move, so the longest write will be a slow host's.
+With the lab's cores full, writes took up to 8 s and many failed, in returns most of all. That is overload, which this did not change.
+
+One write of 0.53 s was a false lead. The load stamps a few with an epoch that never existed, and their refusal waits for both of the pair. The report now leaves them out.
 
 ## Not done
 
