@@ -2,6 +2,7 @@ package failover
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -91,9 +92,6 @@ func (d *round) weighPaths() {
 		e := d.lags[pair]
 		e.fill(passed/patience, lagLimit)
 		d.lags[pair] = e
-		if e.proven && d.penalties.inForce(charge{offenceLag, pair}) {
-			d.noteLag(pair[0], pair[1])
-		}
 	}
 	for pair, e := range d.lags {
 		if late[pair] != 0 {
@@ -105,6 +103,18 @@ func (d *round) weighPaths() {
 			delete(d.lags, pair)
 		}
 	}
+	// A thin link may be well once its cells have left, so the paths that told against it go on probation.
+	// All are chosen before any is noted, since that changes the verdicts.
+	maps.DeleteFunc(late, func(pair nodePair, _ time.Duration) bool { return !d.condemned(pair) })
+	for pair := range late {
+		d.noteLag(pair[0], pair[1])
+	}
+}
+
+// condemned reports whether a path is often late, and it or a store at its end has been given up.
+func (d *round) condemned(pair nodePair) bool {
+	return d.lags[pair].level >= lagNoted &&
+		(d.penalties.inForce(charge{offenceLag, pair}) || d.badlyLinked(d.store(pair[0])) || d.badlyLinked(d.store(pair[1])))
 }
 
 // latePaths returns the paths that are late now, each with the patience that it gets.
