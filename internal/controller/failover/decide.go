@@ -32,7 +32,7 @@ const (
 type leadership struct {
 	watches [cell.Count]watch
 	// lags has the paths that have lately been late, as of pathsWeighedAt.
-	lags           map[nodePair]evidence
+	lags           map[nodePair]pathLag
 	pathsWeighedAt time.Duration
 	// majorityAt is when most stores of a new cluster had been heard.
 	majorityAt                                  *time.Duration
@@ -61,7 +61,7 @@ type watch struct {
 	unreached []deadEnd
 }
 
-func newLeadership() *leadership { return &leadership{lags: make(map[nodePair]evidence)} }
+func newLeadership() *leadership { return &leadership{lags: make(map[nodePair]pathLag)} }
 
 // round is one call of Decide, Change or Cell.
 type round struct {

@@ -78,6 +78,13 @@ func (d *round) full(s *store) bool {
 	return s.beat.Load.Work > busyFactor*d.norm().work || d.clock < s.troubledUntil && s.busyPercent >= saturatedPercent
 }
 
+// pathLag is the evidence against a path. Its time runs patience times as slowly, both
+// ways, so that a full store's path may be late for longer but not more often.
+type pathLag struct {
+	evidence
+	patience time.Duration
+}
+
 // weighPaths brings the evidence of lag up to date. It is kept for two stores and not
 // for a cell, since their cells share connections, and a cell's moves must not erase it.
 func (d *round) weighPaths() {
@@ -90,6 +97,7 @@ func (d *round) weighPaths() {
 	late := d.latePaths()
 	for pair, patience := range late {
 		e := d.lags[pair]
+		e.patience = patience
 		e.fill(passed/patience, lagLimit)
 		d.lags[pair] = e
 	}
@@ -97,7 +105,7 @@ func (d *round) weighPaths() {
 		if late[pair] != 0 {
 			continue
 		}
-		e.drain(passed)
+		e.drain(passed / e.patience)
 		d.lags[pair] = e
 		if e.level == 0 {
 			delete(d.lags, pair)
