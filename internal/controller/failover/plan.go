@@ -21,6 +21,8 @@ const (
 	costUnwelcome cost = 20
 	costSlow      cost = 25
 	costNoCopy    cost = 50
+	// costRereads is for a source whose disk has failed, and a next home outside the pair, which needs more of its log.
+	costRereads cost = 100
 	// costRetired is for a next home, which may be a retired store if no other will do.
 	costRetired cost = 500
 	// costUnsound is for each sign that the plan will fail or be undone at once.
@@ -41,6 +43,7 @@ func (d *round) bestPlan(r cell.Record) (cell.Plan, cost) {
 			standby, c := d.bestStandby(r, home)
 			c += when(from.ID == d.watch(r.Cell).blamed, costUnsound) + when(!d.usable(home), costRetired)
 			c += d.fitness(r, home) + when(home.slow, costUnsound) + d.linkCost(from, home)
+			c += when(from.reports[r.Cell].Unsound && home.ID != r.Home.Store && home.ID != r.Standby.Store, costRereads)
 			if c < least {
 				best, least = cell.Plan{Source: source, Home: home.proc(r.Cell), Standby: standby.proc(r.Cell)}, c
 			}
@@ -59,9 +62,9 @@ func (d *round) mayImprove(r cell.Record, best cost) bool {
 	})
 }
 
-// nextHomes lists the complete copies that seem to reach the source's log, or failing those a relay.
-// Each checks for itself, and says so if it does not. A retired store that is up
-// counts too: it may have the only such copy, and is moved out once the cell serves.
+// nextHomes lists the complete copies that seem to reach the source's log, and a relay if there are none
+// or the source may fail to read it. Each checks for itself, and says so if it does not reach. A retired
+// store that is up counts too: it may have the only such copy, and is moved out once the cell serves.
 func (d *round) nextHomes(r cell.Record, source cell.Proc) []*store {
 	from := d.store(source.Store)
 	if d.mayFollow(r, source, from) && d.seemsComplete(r, from) {
@@ -76,10 +79,11 @@ func (d *round) nextHomes(r cell.Record, source cell.Proc) []*store {
 	if !ok {
 		return nil
 	}
-	if homes := d.reaching(r, source, log); homes != nil {
-		return homes
+	homes := d.reaching(r, source, log)
+	if homes == nil || log.Unsound {
+		homes = append(homes, d.relay(r, source, log)...)
 	}
-	return d.relay(r, source, log)
+	return homes
 }
 
 // mayFollow reports whether a store is up, and has not lately failed as next home with this source.
@@ -102,7 +106,7 @@ func (d *round) reaching(r cell.Record, source cell.Proc, log *msg.Report) []*st
 }
 
 // relay returns the source's partner, if its log bridges the gap between a complete copy and the source's
-// [relay]. Damage can leave the later log of a restarted pair with only its last few entries. As next home,
+// [relay]. Damage can leave the later log of a restarted pair with only its last entries readable. As next home,
 // the partner copies those and gives the plan up. Its log is then as late, so it is a log source itself.
 func (d *round) relay(r cell.Record, source cell.Proc, log *msg.Report) []*store {
 	partner := d.store(r.Home.Store)

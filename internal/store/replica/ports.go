@@ -44,7 +44,8 @@ type Snapshot interface {
 type Disk interface {
 	// Reader reads the applied state.
 	kv.Reader
-	// Sound reports whether the cause of every error has gone.
+	// Sound reports whether the cause of every error has gone, and no crash can undo
+	// what was applied from entries that a Reset has dropped.
 	Sound() bool
 	// SaveRecord replaces the record.
 	SaveRecord(r cell.Record) Ticket

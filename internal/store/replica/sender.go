@@ -51,6 +51,10 @@ func (c *Copy) sendFrom(p cell.Position, to cell.NodeID, part part) *sender {
 // a spare holds the base already, and any other store can start a tail there.
 func (c *Copy) handOver(to cell.NodeID, part part) *sender {
 	base, last := c.record.Base, c.log.last()
+	if c.unsound {
+		// A read that fails would end the plan, so it asks first, and reads only what is missing.
+		return c.sendFrom(last, to, part)
+	}
 	if _, held := c.log.span.At(base); !held || last-base > 2*nearEntries {
 		// Too much to send on a guess: the follower most likely has it.
 		return c.sendFrom(last-min(last-c.log.span.Beneath.Position, nearEntries/8), to, part)

@@ -16,7 +16,20 @@ import (
 var ErrUnreadable = files.ErrUnreadable
 
 // Sound implements replica.Disk.
-func (c *Copy) Sound() bool { return !c.logIsBad() && c.state().Sound() }
+func (c *Copy) Sound() bool { return !c.logIsBad() && c.state().Sound() && c.flushBeneathLog() }
+
+// flushBeneathLog reports whether all that is applied and no longer in the log has been flushed, and
+// asks for that if not. Until then a crash would leave a gap, so the copy must not pass for complete.
+func (c *Copy) flushBeneathLog() (done bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.state()
+	done = s.Flushed().Position >= min(c.index.span.Beneath.Position, s.Applied().Position)
+	if !done {
+		s.FlushSoon()
+	}
+	return done
+}
 
 func (c *Copy) logIsBad() bool {
 	c.mu.Lock()

@@ -290,6 +290,19 @@ func TestDamagedEntryCostsTheLogOnlyIfTheStateNeedsIt(t *testing.T) {
 	}
 }
 
+func TestACopyThatDroppedItsLogIsSoundOnlyOnceItsStateIsFlushed(t *testing.T) {
+	e := open(t, Options{FS: vfs.NewMem()})
+	defer e.Close()
+	write(t, e, 1, 5)
+	c, _ := e.Copy(1)
+	applied := c.state().Applied()
+	c.Reset(applied)
+	await(t, c.Sound)
+	if flushed := c.state().Flushed(); flushed != applied {
+		t.Errorf("it is sound with %v flushed, and its log above %v", flushed, applied)
+	}
+}
+
 func TestDamageAtAStartIsCounted(t *testing.T) {
 	for part, want := range map[string]int{"0000000001.log": 2, "MANIFEST-0": 1, "nothing": 0} {
 		mem := vfs.NewMem()

@@ -128,6 +128,20 @@ func (c *copyDisk) scrub() {
 	})
 }
 
+// flushTime is how long a flush takes that a copy is waiting for.
+const flushTime = 300 * time.Millisecond
+
+func (c *copyDisk) Sound() bool {
+	if !c.Copy.Sound() {
+		return false
+	}
+	flushed := c.Flushed().Position >= min(c.span.Beneath.Position, c.State().Mark.Position)
+	if !flushed {
+		c.store.later(flushTime, c.Flush)
+	}
+	return flushed
+}
+
 func (c *copyDisk) SaveRecord(r cell.Record) replica.Ticket {
 	c.store.effect()
 	return c.Copy.SaveRecord(r)
@@ -159,6 +173,9 @@ func (c *copyDisk) Reset(beneath cell.Mark) replica.Ticket {
 func (c *copyDisk) Entries(from, to cell.Position, maxBytes int) ([]cell.Entry, error) {
 	if c.Damaged && !c.store.w.logsSurvive {
 		return nil, errLogDamaged
+	}
+	if c.Damaged && from <= c.history.unreadable {
+		return nil, memdisk.ErrDamaged
 	}
 	return c.Copy.Entries(from, to, pick(c.store.w, 1, 500, maxBytes))
 }

@@ -32,6 +32,9 @@ func damageFill(w *world, _ *node) (string, func()) {
 func (w *world) batter(h *history) {
 	home, standby := w.store(h.latest.Home.Store), w.store(h.latest.Standby.Store)
 	bad := pick(w, home, home, home, standby)
+	if w.chance(0.5) {
+		h.unreadable = h.tip().Position
+	}
 	kinds := []faultKind{
 		{"lost log", func(*world, *node) (string, func()) { return w.loseLog(bad, h), nil }},
 		{"damage", func(*world, *node) (string, func()) { return w.damage(bad, h), nil }},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
@@ -28,30 +29,66 @@ func TestALogOutOfReachIsRelayed(t *testing.T) {
 	}
 }
 
-// strandLog leaves the home ahead by the marker of a plan that fails, or else by a write.
-func (w *world) strandLog(byWrite bool) {
-	h := w.histories[0]
-	deposit := func() *order {
-		o := w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: accountNames()[0][0], Amount: 5})
-		w.insist(o, w.gateways[0])
-		return o
+// The home's disk fails for good to read its state and the older entries of its log, and the standby restarts.
+// The standby's tail has all of those, so the home need hand over nothing, or only the write that it is ahead by.
+func TestALogThatCannotBeReadIsLeftAlone(t *testing.T) {
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint("ahead=", seed == 1), func(t *testing.T) {
+			result := run(seed, Trace{}, func(w *world) {
+				w.startCalm(1, 1, 1)
+				h := w.histories[0]
+				home, tail, heal := w.openOnTail(h)
+				h.unreadable = home.disk.Copy(h.id).Span.Last().Position
+				tail.stop()
+				if seed == 1 {
+					w.deposit()
+					w.runFor(200 * time.Millisecond)
+				}
+				w.damage(home, h)
+				home.run(event{call: func() { home.group.Discard(home.clock(), h.id, memdisk.ErrDamaged) }})
+				w.runFor(3 * time.Second)
+				tail.start()
+				w.copyTime = time.Second
+				heal()
+				w.reopen(w.gateways)
+			})
+			if result.Violation != nil {
+				t.Fatal(result.Violation)
+			}
+		})
 	}
+}
+
+func (w *world) deposit() *order {
+	o := w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: accountNames()[0][0], Amount: 5})
+	w.insist(o, w.gateways[0])
+	return o
+}
+
+// openOnTail cuts off a cell's standby and spare, and returns a pair that has committed a write on a tail.
+func (w *world) openOnTail(h *history) (home, tail *storeHost, heal func()) {
 	w.reopen(w.gateways)
 	was := h.latest
 	w.copyTime, w.logsSurvive = time.Hour, true
-	heal := w.cut([]*node{w.node(was.Standby.Store), w.node(was.Spare)}, w.nodes, bothWays)
-	first := deposit()
+	heal = w.cut([]*node{w.node(was.Standby.Store), w.node(was.Spare)}, w.nodes, bothWays)
+	first := w.deposit()
 	w.await("a write on the new standby's tail", func() bool { return first.acked && h.latest.Marker != was.Marker })
 	w.runFor(time.Second)
-	home, tail := w.store(h.latest.Home.Store), w.store(h.latest.Standby.Store)
+	return w.store(h.latest.Home.Store), w.store(h.latest.Standby.Store), heal
+}
+
+// strandLog leaves the home ahead by the marker of a plan that fails, or else by a write.
+func (w *world) strandLog(byWrite bool) {
+	h := w.histories[0]
+	home, tail, heal := w.openOnTail(h)
 	ahead := func() bool { return tail.disk.Copy(h.id).Span.Last().Less(home.disk.Copy(h.id).Span.Last()) }
 
-	was = h.latest
+	was := h.latest
 	w.loseLog(home, h)
 	if byWrite {
 		w.await("the same pair again", func() bool { return h.latest.State == cell.Open && h.latest.Marker != was.Marker })
 		w.runFor(time.Second)
-		deposit()
+		w.deposit()
 	}
 	for limit := w.now + time.Second; !ahead() && w.now < limit; {
 		w.runFor(time.Millisecond)

@@ -27,6 +27,8 @@ type history struct {
 
 	requests
 	exposure exposure
+	// unreadable is the position through which reads of a damaged copy's log fail, without proving it lost.
+	unreadable cell.Position
 }
 
 type entry struct {

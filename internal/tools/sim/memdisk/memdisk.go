@@ -113,6 +113,9 @@ func (c *Copy) Snapshot() State { return c.state.clone() }
 // Flush makes the applied state durable.
 func (c *Copy) Flush() { c.flushed = c.state.clone() }
 
+// Flushed is the last applied entry that is durable.
+func (c *Copy) Flushed() cell.Mark { return c.flushed.Mark }
+
 // Compact trims as much of the log as the copy has allowed.
 func (c *Copy) Compact() {
 	through := min(c.trimLimit, c.flushed.Mark.Position, c.Span.Last().Position)

@@ -29,8 +29,8 @@ var directed = []string{
 	"./internal/controller/consensus", "./internal/controller/member",
 }
 
-// families matches TestSeeds, and the simulator's tests that reach code which it does not, or only rarely.
-const families = "^Test(Seeds|Routers|DamagedFills|RestoredControllers|FourRestoredMembers)$"
+// families matches TestSeeds, and the simulator's other tests that reach code which it does not, or only rarely.
+const families = "^Test(Seeds|Routers|DamagedFills|RestoredControllers|FourRestoredMembers|ALog.*)$"
 
 var (
 	seedFailed = regexp.MustCompile(`replay with .*-seed=(\d+): (\S+) at`)
@@ -116,6 +116,8 @@ func try(m *mutant, seeds int) (bySeed, byTest string, err error) {
 	out, failed := goTest("-overlay", overlay, "./internal/tools/sim", "-run", test, "-failfast", "-failures=1", count, strconv.Itoa(seeds))
 	if match := seedFailed.FindStringSubmatch(out); match != nil {
 		bySeed = fmt.Sprintf("%s, seed %s", match[2], match[1])
+	} else if match := testFailed.FindStringSubmatch(out); match != nil {
+		return "", match[1], nil
 	} else if failed != nil {
 		return "", "", fmt.Errorf("mutant %s: %w\n%s", m.name, failed, out)
 	}
