@@ -40,8 +40,19 @@ which starts on a tail, the search takes 10 steps, and walk 1,935 finds it.
 The simulator's damage spoilt the log and the state together, at a random moment, and most fills ended within a second. `DamagedFills` holds a fill open for up to 6 s, while one of the pair loses either part
 by turns and both crash. Of its first 600 seeds 12 stuck without the relay. None of 2,000 did with it.
 
+## Two neighbours
+
+**A log that cannot be read.** A bad sector proves no damage, so its log is kept, and may be the later one or tie. A source sends from the base without asking, to save a round trip. It met the sector, stood down,
+and was chosen again: 400 epochs in 30 s, though its partner had those entries. A source whose disk has failed now asks first, and the controller prefers its partner, as source or as relay.
+Each change is needed: `TestALogThatCannotBeReadIsLeftAlone` fails without either.
+
+**A dropped log and an unflushed state.** One seed of 2,000 lost committed entries, and left its cell closed. A copy dropped its log, counted as complete again at once, and the cell went on to `serving`. The other disk then went bad, as the
+assumptions allow. A crash took the first copy back to its last flush, beneath entries that nobody had any more. The engine did ask for that flush, but nothing waited for it, and it can queue behind other cells'.
+A copy is now sound only once its state is flushed as far as its log was dropped. The old simulator never left a copy a sound state after the loss of its log, so a snapshot always came in between.
+
 ## Limits
 
 The search with one write as well (`-filling -crashes 1 -disks 1 -damages 2`) was stopped unfinished at 28 GB, so only walks cover damage with both writes and failovers.
 
-A source whose last entries cannot be read cannot be relayed. If they are damaged it drops its log, and its partner becomes the source. If the reads only fail, the cell waits for them to work.
+A source must be able to read the entries that its partner lacks. If they are damaged it drops its log, and its partner becomes the source. If the reads only fail, the cell waits for them to work:
+those entries may be all that shows the partner's disk to be an old one.
