@@ -54,7 +54,7 @@ func newRouter(n *node.Node, poller poll.Poller) *router {
 	if n.Self.HostRouter {
 		r.window = pace.New(pace.HostRouter)
 	}
-	r.pump, r.batch = r.net.Pump(poller), r.net.NewBatch()
+	r.pump, r.batch = r.net.Pump(poller, r.window.Get), r.net.NewBatch()
 	return r
 }
 

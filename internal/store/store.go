@@ -84,7 +84,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) (er
 	}
 	defer poller.Close()
 	s.load.Store(new(admission.Status))
-	s.pump = s.net.Pump(poller)
+	s.pump = s.net.Pump(poller, s.pacer.window.Get)
 	for range workerCount() {
 		s.workers = append(s.workers, newWorker(s))
 	}

@@ -44,6 +44,9 @@ type conn struct {
 	// senior says that the node with the higher id dialled it.
 	senior bool
 	health health
+	// peerRound is the round that the peer has announced, and toldRound the last that it was told.
+	peerRound atomic.Int64
+	toldRound time.Duration
 
 	mu    sync.Mutex
 	queue queue
@@ -67,11 +70,12 @@ func (c *conn) send(f frame) {
 		c.net.stats.drop(dropLinkDown, 1)
 		return
 	}
-	if f.batch != nil {
+	spacing := c.spacing()
+	if f.batch != nil && (spacing == 0 || c.net.age()-c.lastWrite >= spacing) {
 		f.batch.claimLocked(c)
 	}
 	before := c.queue.size()
-	flushNow := c.queue.add(f) && !c.deferLocked(f.gap) && c.scheduleLocked(!f.background)
+	flushNow := c.queue.add(f) && !c.deferLocked(max(f.gap, spacing)) && c.scheduleLocked(!f.background)
 	if before < fullBytes && c.queue.size() >= fullBytes && c.timer != nil && c.timer.Stop() {
 		c.timer.Reset(0)
 	}
@@ -94,7 +98,7 @@ func (c *conn) scheduleLocked(inline bool) bool {
 		c.net.pump.schedule(c)
 		return false
 	}
-	interval := c.writeInterval()
+	interval := max(c.writeInterval(), c.spacing())
 	wait := interval - (c.net.age() - c.lastWrite)
 	if c.lastWrite == 0 || c.lane == msg.LaneBeat || c.queue.size() >= fullBytes {
 		wait = 0
@@ -146,6 +150,7 @@ func (c *conn) flush() {
 		c.flushed(0, nil)
 		return
 	}
+	frames.bytes = c.appendRound(frames.bytes)
 	_, err := c.tls.Write(frames.bytes)
 	frames.release()
 	if err != nil {

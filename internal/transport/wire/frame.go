@@ -37,6 +37,8 @@ const (
 	frameHello
 	// frameOnward asks a second store to pass a message of other's on to node.
 	frameOnward
+	// frameRound says how seldom its sender reads the connection, in milliseconds (varint).
+	frameRound
 	frameKinds
 )
 

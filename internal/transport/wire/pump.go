@@ -26,6 +26,8 @@ const maxPolls = 8
 type Pump struct {
 	net    *Net
 	poller poll.Poller
+	// round gives the present length of the loop's rounds.
+	round func() time.Duration
 	// waiting says that Read is about to block, or has.
 	waiting atomic.Bool
 
@@ -46,8 +48,8 @@ type Pump struct {
 
 // Pump hands the busy connections to the caller's loop. Call it before Serve. The
 // loop must have ended by Close, and the poller be closed after it.
-func (w *Net) Pump(poller poll.Poller) *Pump {
-	w.pump = &Pump{net: w, poller: poller, receivers: make(map[int]*receiver)}
+func (w *Net) Pump(poller poll.Poller, round func() time.Duration) *Pump {
+	w.pump = &Pump{net: w, poller: poller, round: round, receivers: make(map[int]*receiver)}
 	return w.pump
 }
 

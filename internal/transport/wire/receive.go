@@ -49,6 +49,10 @@ func (r *receiver) receive(frames []byte) error {
 		if f.kind == framePing || f.kind == framePong {
 			continue
 		}
+		if f.kind == frameRound {
+			r.conn.hearRound(f.encoded)
+			continue
+		}
 		if f.kind >= frameKinds {
 			r.conn.net.stats.skipped.Inc()
 			continue

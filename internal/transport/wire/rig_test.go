@@ -67,6 +67,8 @@ type endpoint struct {
 	addr  msg.Addr
 	inbox chan delivery
 	halt  func()
+	// round is what its Pump, if it has one, announces.
+	round atomic.Int64
 }
 
 // start runs a node that puts what it receives in its inbox.
@@ -110,7 +112,7 @@ func (c *cluster) startWith(name string, handle func(*endpoint, msg.Addr, []msg.
 func (e *endpoint) runPump() (stop func()) {
 	poller, err := poll.NewParking()
 	must(e.t, err)
-	pump := e.Pump(poller)
+	pump := e.Pump(poller, func() time.Duration { return time.Duration(e.round.Load()) })
 	running := func() bool { return e.ctx.Err() == nil }
 	var loop sync.WaitGroup
 	loop.Go(func() {
