@@ -23,6 +23,22 @@ One host in 48 did lose a quarter of its core to others, and that made it slow w
 
 Two changes followed: [a third level of routers](routers.md#the-third-level), and [fewer packets for transfers](store-packets.md#transfers). The median host of every role then stood still for 0% of the time.
 
+## The receiver sets the pace
+
+Each node's window followed its own load. That is enough while all machines are alike and equally busy, as in every run so far. Then we put one-core stores behind large, idle gateways and routers, to fill the stores alone.
+Those senders wrote each request at once, and a store was 85% busy at 4,000 requests/s. A slow host among equal ones has the same trouble: it can send less, but not receive less.
+
+So a store or a site's router now tells its peers how long its rounds are, in a five-byte frame that rides with other data, and they write as seldom. Nothing else changed between these runs of 11 s:
+
+| One-core machines | Before | After |
+|---|---|---|
+| Five stores at 4,000 requests/s each: busy; p99 above the floor, reads and writes | 85%; 163, 306 ms | 53%; **46, 92 ms** |
+| The same at 8,000 | 92%; 312, 408 ms | 68%; 85, 189 ms |
+| A router with 55 links, offered 60,000 requests/s: served | 20,200 | 45,800 |
+
+A field in `Credit` would have done for stores, but a concentrator sends none, and a router must also slow its stores' replies. A host's router announces nothing, since loopback packets are cheap and its gateways would need timers.
+Stores announce nothing to each other, so a failover's messages never wait. Windows still stop at twice their usual length, which is too short for a router with 55 links: it stayed full at 20,000 a second.
+
 ## What is left of a read's time
 
 At 150,000 requests/s a read is 39 ms above the floor at the median. We timed bare TCP handshakes along its way, under that load:
