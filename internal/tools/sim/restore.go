@@ -59,7 +59,7 @@ func restoreController(w *world, _ *node) (string, func()) {
 // setAside cuts a member off from the others for some seconds, and returns those. It may restart meanwhile.
 func (w *world) setAside(spared *memberHost, members []*node) []*node {
 	others := slices.DeleteFunc(members, func(n *node) bool { return n == spared.node })
-	if spared.up {
+	if spared.core != nil {
 		spared.sparedTerm = spared.core.Raft().Term
 	}
 	w.logf("FAULT %s keeps its disk, and is cut off", spared.Name)
