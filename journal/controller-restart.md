@@ -72,6 +72,9 @@ The cost is that terms can be large, also after a first boot at which one member
 ## Not covered
 
 - A fifth member that was cut off *after* the four backups were taken, and answers their boots. That looks just like a restart of four on their own disks, which must wait for nothing. So restart the fifth too.
+- A backup that holds a proposal which was never committed, and which a later leader replaced. The restored members commit it ahead of the mark, so one epoch gets two records. That needs a backup taken
+  during a change of leader, and applies to five backups as to four. Seed 6000000700187 shows it on 47cca12, and was 1 of 3,000. The entry cannot be dropped, since on sound disks it may have been committed.
+  Keeping such records from the stores until the leap should cure it, and is not built.
 - Four backups from before an earlier era, with the fifth out of reach: both branches can then be in one era.
 - A store that the backup calls retired, and that was added again later.
 - Two restores of one backup, if only a missing site saw the first leap: both leap to the same epoch.
