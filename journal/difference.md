@@ -68,6 +68,11 @@ The simulator missed all four: its runs last seconds, and it checks answers, not
 In a lab at 1,500 requests/s, a site was killed and restarted and then another cut, 129 times in 13 minutes. From the verdict to the last opening, the median was
 0.18 s in the first ten cuts and 0.15 s in the last ten. Cuts 10 to 19 took 0.5 to 1.3 s, while the machine's load average was about 400.
 
+A later run made 300 failovers in 20 minutes: every 8 s one site was killed for 2 s, and another then cut for 2 s. The lab and its load had three cores of a machine whose load average passed 240.
+The median of each fault's longest write was 0.79 s in the first ten, and 0.57 to 0.80 s in each ten from the 191st to the 280th. So nothing grows with restarts.
+But **that run failed its check,** on 90 waits over the bound and with no wrong answer. From the 44th to the 190th, and in the last twenty, stores refused writes as overloaded, and waits reached 139 s.
+The cores were full when we looked, and the cluster recovered by itself while the faults went on. It was not repeated on idle cores.
+
 ### Filters that do not fit
 
 All of a key's bits in Pebble's filter lie in one line of 64 bytes. So the upper levels' filters stay in memory, and of the rest a write reads the 1 KiB page
