@@ -78,3 +78,16 @@ Instead a member writes to its own site first, which at that size takes 2 ms. Th
 - **Leaving aggregated stores out of a site's count of streams.** With its aggregators down, a site full of stores that beat directly would have had a lone store's wait.
 - **A tail in the simulated outage,** of up to 2 s with eight stores a site, looked like ours. Every cell was open by 0.46 s. The simulator's clocks drift by 4%, which
   admission took for a queue on the way, and it granted almost nothing. With true clocks none of 80 cuts took over 650 ms; with drift, 12 of 160 did.
+
+## The false deaths in a full lab were its network's
+
+`bench --stores 16 --gateways 2 --users 100000 --rate 20000 --cut leader`, on seven cores that were 99% busy, moved 129 cells as `store_dead`. All were at one site, whose connections to the others had timed out.
+A site's proxy carries all of its packets, and got the same share as each of 95 nodes. Its threads waited ten times as long as they ran. The site really was cut off, so no patience in the detector is the cure.
+
+| One run each | Load average | Moves as `store_dead` | Check |
+|---|---|---|---|
+| Equal shares | 168 | 129 | fail: a cell took 49 s |
+| Proxies' priority raised by hand, after the import | 319 | 91 before that, and none after | pass |
+| Nodes give way to proxies (`cfb701b`) | 344 | 0, nor any other false move | pass |
+
+The lab now lowers its nodes' priority when it has over eight for each core. Where Linux weighs sessions, only root can do that for so many at once. That lab is still overloaded: it served 12,000 a second, and its outage was 26 s.

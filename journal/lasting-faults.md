@@ -112,8 +112,8 @@ The verdicts on links and sites are derived from the setbacks, so they add no me
 The controller learns nothing from gateways. If large requests to a home are lost while all its entries and its partners' stay small,
 no cell moves. A new leader also starts with no setbacks, and may try a bad store again.
 
-## Open: a pair that limps
+## A pair that limps
 
 An outside check of 96ac8bf, on a busy machine with two stores a site, ran `lab limit b --kbit 20 --inward`. Four cells kept their home at b and answered no probe within its 2 s for 30 s.
 Each acknowledged 2 to 8 writes, in 2.0 to 4.6 s, and gave about 55 a 504. Three moves changed only the standby, and then nothing moved until the heal.
-Our guess, not tested, is that the lag hovers about `minLag`, so the pair is never given up. Judging a pair by the share of its writes that commit in time would not have that edge.
+We guessed that the lag hovered about `minLag`. [It was half of that](late-paths.md), and the rule has been replaced.

@@ -85,3 +85,22 @@ A cell with no spare at first moved with the rest, tail first. [That overloaded 
 - A slow disk is no strain unless work queues behind it. It is left to the rule for stalls.
 - A store that is starved enough to be taken for dead gets the short probation of a dead one.
 - With under 16 stores, two that are strained together both keep their cells.
+
+## Full is not slow
+
+At full size, stores that were only full were [failed over as slow](full-size.md), eight times in two runs. The rule asked for under 80% of the upper quartile's work, which most stores meet
+on any day, so it came down to strain alone. Its stricter share began when the median process used 30% of its core. There it used 25, since the kernel's work on its packets is not counted.
+
+A strained store runs whenever it can, so its CPU time is what it can get. That separates the two cases on real machines, and work does not:
+
+| Store | CPU time, over the median's | Replies, over the median's |
+|---|---|---|
+| Full | about 1 to 1.3 | about 0.6 to 1.6 |
+| Its host lost 46% of the core | 0.63 | 0.41 |
+| Starved, in the large run | as little as 9% of a core | 0.14 to 0.75 |
+
+A store is now slow at half the median's CPU time, or at a quarter of its work. The planner may give a store 0.375 of the median's load, so the second share cannot be much higher.
+The share of callers refused would be the direct measure, but gateways hold them back, and a store does not see them. A processor half as fast is now the planner's.
+
+With 12,000 writes a second on five stores, one that was stopped for 95 ms in each 100 lost its cells in 2.3 s (2.0 before). At 80 ms it kept them under both rules, and nothing failed.
+So the lab did not show the false verdict. The trace `busy` does, with figures like the real ones.
