@@ -103,6 +103,22 @@ func TestTenTimesTheCapacity(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) { surge(t, m, 500*ms, 10) }, routed, wide, routers)
 }
 
+func TestLastingOverloadIsShedAndEnds(t *testing.T) {
+	for _, load := range []float64{1.2, 2, 4} {
+		t.Run(fmt.Sprint(load), func(t *testing.T) {
+			inShapes(t, func(t *testing.T, m *model) {
+				m.run(10*second, load, 0)
+				got := m.run(4*second, load, 0)
+				if expectShare(t, "overloaded", got, 0.9); m.shape.gateways == 1 && got.longestWait > 100*ms {
+					t.Errorf("waits were up to %v in a store", got.longestWait)
+				}
+				m.run(10*second, 0.8, 0)
+				expectNoFailure(t, "10 s afterwards", m.run(2*second, 0.8, 0))
+			}, direct, routed)
+		})
+	}
+}
+
 // Such a cluster need not be fast, but must recover.
 func TestThousandsOfGatewaysWithoutRoutersRecover(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
@@ -147,7 +163,7 @@ func TestStormOfDeclaredTimeoutsEndsByItself(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
 		m.declared = true
 		expectStormToEnd(t, m, 250*ms)
-	}, wide, direct, throng)
+	}, tunnels, wide, direct, throng)
 }
 
 func TestStormAtACutEndsByItself(t *testing.T) {
@@ -201,7 +217,7 @@ func TestPausesAreNotRefused(t *testing.T) {
 }
 
 func TestHotCellPaysAlone(t *testing.T) {
-	for cost, shapes := range map[uint32][]shape{1: {wide, direct, crowd}, 25: {wide, direct}} {
+	for cost, shapes := range map[uint32][]shape{1: {wide, direct, crowd, throng}, 25: {wide, direct, crowd}} {
 		t.Run(fmt.Sprint("cost ", cost), func(t *testing.T) {
 			inShapes(t, func(t *testing.T, m *model) {
 				calm := m.run(second, 0.5, 0)

@@ -44,8 +44,7 @@ type Queue[T any] struct {
 	patience   patience
 }
 
-// lineKey names a line. Callers who have declared a long timeout, when among hurried ones,
-// have lines of their own, so that a storm does not bury them.
+// lineKey names a line. Callers who have declared a long timeout have their own, so that a storm of hurried ones does not bury them.
 type lineKey struct {
 	cell    cell.ID
 	patient bool
@@ -89,7 +88,7 @@ func (q *Queue[T]) LenOf(id cell.ID) int {
 // Push adds a request. It is overdue a little before its timeout, so that a refusal still finds its caller.
 // patience is how long that caller is likely to wait, or zero if that is unknown.
 func (q *Queue[T]) Push(now time.Duration, id cell.ID, cost uint32, timeout, patience time.Duration, item T) {
-	key := lineKey{id, !q.Granted && patience >= mostPatience && q.patience.mean() < mostPatience/2}
+	key := lineKey{id, !q.Granted && patience >= mostPatience}
 	l := q.lines[key]
 	if l == nil {
 		if q.lines == nil {
@@ -114,14 +113,14 @@ func (q *Queue[T]) Pop(now time.Duration, ready func(cell.ID) bool) (item T, _ B
 	oldest := -forever
 	if q.stale(now) {
 		for _, l := range q.turns {
-			if !l.patient && l.newest()-overloadWait/2 > oldest && len(l.entries)*len(q.turns) <= q.size && (ready == nil || ready(l.cell)) {
+			if !q.sheltered(l) && l.newest()-overloadWait/2 > oldest && len(l.entries)*len(q.turns) <= q.size && (ready == nil || ready(l.cell)) {
 				oldest = l.newest() - overloadWait/2
 			}
 		}
 	}
 	for unready := 0; unready < len(q.turns); {
 		l := q.turns[0]
-		if l.newest() < oldest && !l.patient || ready != nil && !ready(l.cell) {
+		if l.newest() < oldest && !q.sheltered(l) || ready != nil && !ready(l.cell) {
 			unready++
 			q.rotate()
 			continue
@@ -148,7 +147,7 @@ func (q *Queue[T]) take(now time.Duration, l *line[T]) (_ T, wait time.Duration)
 		q.markStale(now, wait)
 	}
 	var e entry[T]
-	if last := len(l.entries) - 1; q.stale(now) && !l.patient || stale || last == 0 {
+	if last := len(l.entries) - 1; q.stale(now) && !q.sheltered(l) || stale || last == 0 {
 		e, l.entries[last], l.entries = l.entries[last], e, l.entries[:last]
 	} else {
 		e, l.entries[0], l.entries = l.entries[0], e, l.entries[1:]
@@ -164,8 +163,11 @@ func (q *Queue[T]) take(now time.Duration, l *line[T]) (_ T, wait time.Duration)
 	return e.item, wait
 }
 
+// sheltered reports whether a line keeps its order, and its requests their time, whatever happens to the others.
+func (q *Queue[T]) sheltered(l *line[T]) bool { return l.patient && q.patience.mean() < mostPatience/2 }
+
 func (q *Queue[T]) staleWait(l *line[T]) time.Duration {
-	if l.patient {
+	if q.sheltered(l) {
 		return patience{}.stale()
 	}
 	return q.patience.stale()
@@ -201,7 +203,7 @@ func (q *Queue[T]) Sweep(now time.Duration, remove func(item T, wait time.Durati
 		oldest, stale := true, q.staleWait(l)
 		l.entries = slices.DeleteFunc(l.entries, func(e entry[T]) bool {
 			wait := now - e.at
-			overdue := now >= e.until || q.overloaded && !l.patient && wait >= overloadWait
+			overdue := now >= e.until || q.overloaded && !q.sheltered(l) && wait >= overloadWait
 			if !oldest && !overdue && (wait < StaleWait || last-e.at >= StaleWait) {
 				return false
 			}
