@@ -27,8 +27,10 @@ const (
 	batchTransfers = 256
 	batchRequests  = 256
 	batchCost      = 4 * batchRequests
-	// turnRequests is the cost that one cell may take before the next has its turn, and that of the smallest batch.
+	// turnRequests is the cost that one cell may take before the next has its turn.
 	turnRequests = 16
+	// leastRequests is the smallest batch. It is small so that one cell's slow requests do not make every other's wait.
+	leastRequests = 2
 	// A batch takes at least one client request for every peersPerRequest messages from peers, however slow
 	// the last batch was. Those messages may be what made it slow, and taking fewer requests would then only
 	// build a queue. But slow sending lets more of them pile up, so the rule is relaxed once sending takes
@@ -41,12 +43,15 @@ const (
 	sendFactor = 4
 )
 
-// resize returns how many requests to take after a full batch took so long.
-func resize(requests int, took time.Duration) int {
+// resize returns how many requests to take after a full batch took so long to do, and so long to send.
+// Much of the sending is the same for any batch, so that shrinks it less far.
+func resize(requests int, took, sending time.Duration) int {
 	switch {
 	case took > batchTime:
-		return max(requests/2, turnRequests)
-	case took < batchTime/2:
+		return max(requests/2, leastRequests)
+	case sending > batchTime:
+		return max(requests/2, min(requests, turnRequests))
+	case max(took, sending) < batchTime/2:
 		return min(requests*2, batchRequests)
 	}
 	return requests

@@ -88,9 +88,9 @@ func TestBatchesFollowTheCostOfARequest(t *testing.T) {
 	for _, c := range []struct {
 		cost time.Duration
 		want int
-	}{{100 * time.Microsecond, 64}, {time.Second, turnRequests}, {time.Microsecond, batchRequests}} {
+	}{{100 * time.Microsecond, 64}, {time.Second, leastRequests}, {time.Microsecond, batchRequests}} {
 		for range 10 {
-			requests = resize(requests, time.Duration(requests)*c.cost)
+			requests = resize(requests, time.Duration(requests)*c.cost, 0)
 		}
 		if requests != c.want {
 			t.Errorf("at %v a request, batches settled at %d, want %d", c.cost, requests, c.want)

@@ -21,7 +21,7 @@ const usualTurns = 8
 const busyTurn = minRound / 10
 
 // stepsPerStamp is how many messages share one reading of the clock.
-const stepsPerStamp = 4
+const stepsPerStamp = 32
 
 // worker drives a share of the store's copies, a turn at a time, and is their
 // replica.Host.
@@ -46,8 +46,8 @@ type worker struct {
 	requests, most int
 	// took is how long the last turn was, and usual how long they have lately been.
 	took, usual time.Duration
-	// longest is the longest part of the last turn.
-	longest time.Duration
+	// fixed is the part of the last turn that fewer requests would not have shortened.
+	fixed time.Duration
 	// phase is how far into each TickInterval a busy worker ticks, and ticked is when it last did.
 	phase, ticked time.Duration
 	heard         uint64
@@ -98,16 +98,7 @@ func (w *worker) turn() (more bool) {
 	if len(w.tasks) > 0 { // Only one, since it may wait for the disk.
 		(<-w.tasks)(now)
 	}
-	stamp := now
-	w.longest = 0
-	for i, a := range w.batch {
-		w.step(now, a)
-		if i%stepsPerStamp == stepsPerStamp-1 {
-			w.noteProgress()
-			at := time.Duration(w.movedAt.Load())
-			w.longest, stamp = max(w.longest, at-stamp), at
-		}
-	}
+	serving := w.stepBatch(now)
 	clear(w.batch)
 	if w.takeTick(now) {
 		w.group.Tick(now)
@@ -117,7 +108,7 @@ func (w *worker) turn() (more bool) {
 	w.controlPlane.sendNews()
 
 	w.took = clock.Now() - now
-	w.longest = max(w.longest, now+w.took-stamp)
+	w.fixed = w.took - serving
 	w.usual += (w.took - w.usual) / usualTurns
 	return more
 }
@@ -133,17 +124,34 @@ func (w *worker) takeTick(now time.Duration) bool {
 	return true
 }
 
+// stepBatch returns the time spent on clients' requests. The longest is left out, as the machine may have stalled in it.
+func (w *worker) stepBatch(now time.Duration) (serving time.Duration) {
+	var longest time.Duration
+	began, last := time.Now(), time.Duration(0) // This clock needs no system call.
+	for i, a := range w.batch {
+		w.step(now, a)
+		at := time.Since(began)
+		if _, ok := a.m.(*msg.Request); ok {
+			serving, longest = serving+at-last, max(longest, at-last)
+		}
+		last = at
+		if i%stepsPerStamp == stepsPerStamp-1 {
+			w.noteProgress()
+		}
+	}
+	return serving - longest
+}
+
 // fitBatch sizes the next batch by the last, and by the sending of what that produced.
 // On a small host sending is most of the work. If it were left out, a full store would
 // take all that waits and then send for half a second, with no sync and no sign of a queue.
 func (w *worker) fitBatch() {
 	sending := time.Duration(w.sendTime.Swap(0)) / sendFactor
-	// A turn's longest part is left out. It is a stall of the machine or a fixed cost, and a smaller batch would cure neither.
-	took := w.took - w.longest
+	took := w.took - w.fixed
 	if len(w.batch) >= w.requests || max(took, sending) > batchTime {
-		w.requests = resize(w.requests, max(took, sending))
+		w.requests = resize(w.requests, took, sending)
 		// A long turn also gathers more from peers, and would grow until leases ran out within it.
-		w.most = resize(w.most, max(sending/peersSendFactor, took/sendFactor))
+		w.most = resize(w.most, took, sending/peersSendFactor)
 	}
 }
 
