@@ -205,11 +205,11 @@ func (m *model) run(d time.Duration, load, hot float64) outcome {
 
 // caller is an ordinary HTTP client. It says nothing of its patience, and just goes.
 type caller struct {
-	gone bool
-	end  func(served bool)
+	gone, closing bool
+	end           func(served bool)
 }
 
-func (c *caller) Gone() bool            { return c.gone }
+func (c *caller) Gone() bool            { return c.gone && !c.closing }
 func (c *caller) Answer(a route.Answer) { c.leave(a.Outcome == route.Served) }
 
 func (c *caller) leave(served bool) {
@@ -236,7 +236,12 @@ func (m *model) submit(req route.Request, hangUp time.Duration, end func(served 
 	if req.Timeout = patient; m.declared {
 		req.Timeout, req.Declared = hangUp, true
 	} else if hangUp < patient {
-		m.after(hangUp, func() { c.leave(false) })
+		// The gateway sees a close up to 30 ms after the caller has given up.
+		m.after(hangUp, func() {
+			c.leave(false)
+			c.closing = true
+			m.after(time.Duration(m.rand.Int64N(int64(30*ms))), func() { c.closing = false })
+		})
 	}
 	g.core.(*route.Dispatcher).Submit(m.now, req, c)
 	m.arm(g)

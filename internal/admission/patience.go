@@ -42,16 +42,18 @@ func (p patience) standing() time.Duration {
 }
 
 // stale is the wait after which a queue serves the newest first.
-func (p patience) stale() time.Duration { return max(p.mean()-memory, StaleWait) }
+func (p patience) stale() time.Duration {
+	return max(p.mean()-memory, min(p.mean()*2/patienceShare, StaleWait))
+}
 
 // HangUps learns how long a gateway's callers wait when they do not say, from the latest that showed it.
 type HangUps struct{ after time.Duration }
 
-// Saw notes that a caller had gone, or was still there, after so long.
-func (h *HangUps) Saw(wait time.Duration, gone bool) {
+// Saw notes that a caller had gone, or was still there, after so long. It was last looked for gap earlier.
+func (h *HangUps) Saw(wait, gap time.Duration, gone bool) {
 	if gone {
-		h.after = wait
-	} else if wait > h.Patience() {
+		h.after = wait - gap/2
+	} else if wait > h.Patience() && wait > h.after+2*gap { // Callers who are alike leave a look or two apart.
 		// The next caller may differ, so this is a little less than a declared timeout earns. See lineKey.
 		h.after = mostPatience - overloadWait
 	}

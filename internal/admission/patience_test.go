@@ -13,8 +13,12 @@ func TestHangUpsFollowTheLatestEvidence(t *testing.T) {
 		wait time.Duration
 		gone bool
 		want time.Duration
-	}{{750 * ms, false, assumedPatience}, {500 * ms, true, 500 * ms}, {250 * ms, false, 500 * ms}, {750 * ms, false, 4900 * ms}, {250 * ms, true, 250 * ms}} {
-		if h.Saw(c.wait, c.gone); h.Patience() != c.want {
+	}{
+		{750 * ms, false, assumedPatience}, {500 * ms, true, 375 * ms},
+		{760 * ms, false, 375 * ms}, // Its close is late.
+		{1000 * ms, false, 4900 * ms}, {250 * ms, true, 125 * ms},
+	} {
+		if h.Saw(c.wait, 250*ms, c.gone); h.Patience() != c.want {
 			t.Errorf("after %+v, the patience is %v", c, h.Patience())
 		}
 	}

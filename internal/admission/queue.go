@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// StaleWait is the least wait after which a queue serves the newest first. The oldest's callers are then
-	// the likeliest to have gone. Any sooner, and an ordinary burst would be reordered. Patient callers keep their order for longer.
+	// StaleWait is the wait after which a queue serves the newest first. The oldest's callers are then
+	// the likeliest to have gone. Any sooner, and an ordinary burst would be reordered. It is for callers who wait about a second.
 	StaleWait = 400 * time.Millisecond
 	// LongestBurst is how long a queue may stay stale before that is taken for overload.
 	LongestBurst = 3 * time.Second
@@ -212,7 +212,7 @@ func (q *Queue[T]) Sweep(now time.Duration, remove func(item T, wait time.Durati
 			if removed {
 				q.size--
 			}
-			if wait >= stale || removed && wait >= overloadWait && (overdue || stale == StaleWait) {
+			if wait >= stale || removed && wait >= overloadWait && (overdue || stale <= StaleWait) {
 				q.markStale(now, max(wait, stale))
 			}
 			return removed

@@ -192,7 +192,7 @@ func (d *Dispatcher) dropWaiters(j *job) {
 func (d *Dispatcher) gone(j *job, w waiter) bool {
 	gone := w.caller.Gone()
 	if !j.Declared {
-		d.hangUps.Saw(d.now-w.arrived, gone)
+		d.hangUps.Saw(d.now-w.arrived, goneEvery, gone)
 	}
 	return gone
 }
