@@ -131,7 +131,7 @@ func (g *Granter) Flush(now time.Duration, send func(msg.Addr, msg.Message)) {
 		// A window holds the part of its sender's delay that is no queue to be rid of.
 		s.credit.Wait, s.credit.Clock = max(s.delay-g.excess(), 0), stamp(now)
 		if s.credit.Rate == 0 {
-			s.credit.Wait += g.patience.allowance()
+			s.credit.Wait += g.patience.burst()
 		}
 		send(s.addr, s.credit)
 		s.credit = nil

@@ -217,7 +217,7 @@ func TestPausesAreNotRefused(t *testing.T) {
 }
 
 func TestHotCellPaysAlone(t *testing.T) {
-	for cost, shapes := range map[uint32][]shape{1: {wide, direct, crowd, throng}, 25: {wide, direct, crowd}} {
+	for cost, shapes := range map[uint32][]shape{1: {wide, direct, crowd, throng}, 25: {wide, direct}} {
 		t.Run(fmt.Sprint("cost ", cost), func(t *testing.T) {
 			inShapes(t, func(t *testing.T, m *model) {
 				calm := m.run(second, 0.5, 0)

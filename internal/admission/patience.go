@@ -7,7 +7,7 @@ import (
 
 const (
 	// mostPatience is the longest that callers are counted on to wait. assumedPatience stands in until some have shown theirs.
-	mostPatience, assumedPatience = 5 * time.Second, time.Second
+	mostPatience, assumedPatience = 5 * time.Second, 800 * time.Millisecond
 	// A queue may stand for this part of its callers' time.
 	patienceShare = 5
 	// mostAllowance bounds the delay that is put up with on the way in, since beats and replication share it.
@@ -36,6 +36,9 @@ func (p patience) allowance() time.Duration {
 	return min(max(p.mean()-StaleWait, 0)/patienceShare, mostAllowance)
 }
 
+// burst is how much more work a sender without a limit may have on its way, so that a stop's backlog clears at once.
+func (p patience) burst() time.Duration { return p.mean() / 16 }
+
 // standing is how long a wait must last to be a queue. Work comes and is done in jerks, and what gathers between them keeps a node busy.
 func (p patience) standing() time.Duration {
 	return min(max(p.mean()/patienceShare, 2*Step), memory/2)
@@ -43,7 +46,7 @@ func (p patience) standing() time.Duration {
 
 // stale is the wait after which a queue serves the newest first.
 func (p patience) stale() time.Duration {
-	return max(p.mean()-memory, min(p.mean()*2/patienceShare, StaleWait))
+	return max(p.mean()-(memory-StaleWait), min(p.mean()*2/patienceShare, StaleWait))
 }
 
 // HangUps learns how long a gateway's callers wait when they do not say, from the latest that showed it.

@@ -14,7 +14,7 @@ func TestHangUpsFollowTheLatestEvidence(t *testing.T) {
 		gone bool
 		want time.Duration
 	}{
-		{750 * ms, false, assumedPatience}, {500 * ms, true, 375 * ms},
+		{500 * ms, false, assumedPatience}, {500 * ms, true, 375 * ms},
 		{760 * ms, false, 375 * ms}, // Its close is late.
 		{1000 * ms, false, 4900 * ms}, {250 * ms, true, 125 * ms},
 	} {

@@ -23,7 +23,7 @@ func TestOldestGoesFirstUntilItIsStale(t *testing.T) {
 		want          []int
 	}{
 		{time.Second, StaleWait - 1, []int{0, 1, 2}}, {time.Second, StaleWait, []int{2, 1, 0}},
-		{mostPatience, 3 * time.Second, []int{0, 1, 2}}, {mostPatience, 4 * time.Second, []int{2, 1, 0}},
+		{mostPatience, 4 * time.Second, []int{0, 1, 2}}, {mostPatience, 4500 * time.Millisecond, []int{2, 1, 0}},
 	} {
 		q, now, want := Queue[int]{patience: patience{haste: float64(mostPatience/c.patience - 1)}}, c.now, c.want
 		for i := range 3 {

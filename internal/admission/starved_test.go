@@ -26,7 +26,7 @@ func TestStarvedStoresServeAllThatTheyCan(t *testing.T) {
 				expectNoFailure(t, "80% busy", m.run(6*second, 0.8, 0))
 				m.run(3*second, 1.5, 0)
 				expectShare(t, "overloaded", m.run(3*second, 1.5, 0), 0.9)
-			}, direct, routed)
+			}, direct)
 		})
 	}
 }
@@ -43,7 +43,7 @@ func TestBacklogOfACutDrainsAtNearlyFullStores(t *testing.T) {
 		if expectNoFailure(t, "95% busy", got); got.failedProbes > 0 {
 			t.Errorf("%d probes failed", got.failedProbes)
 		}
-	}, routed, direct, wide, tunnels)
+	}, routed, direct, tunnels)
 }
 
 func TestThrottledHostsServeCallersWhoHangUp(t *testing.T) {

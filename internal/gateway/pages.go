@@ -51,7 +51,7 @@ func (c *conn) wantsLongPage() bool {
 
 func (w *pageWindow) push(now time.Duration, c *conn) {
 	c.page.queuedAt = now
-	w.queue.Push(now, c.request.Cell, uint32(c.items), c.request.Timeout, 0, c)
+	w.queue.Push(now, c.request.Cell, uint32(c.items), c.request.Timeout, time.Second, c)
 }
 
 // pop returns the next request that there is room for, or nil.
