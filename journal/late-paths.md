@@ -48,12 +48,13 @@ A store's deaths, its slowness, cut links and pairs' setbacks had four memories,
 
 - **Counting spares across cut links** would take every cell from a site with two cuts, and made failback after a heal wait 6 s and not 3. Cuts now only help to say which end is at fault.
   We blamed a failure of `partial-cuts` on this, in db261e1, and probably wrongly: that site was not joined, and would have lost its cells anyway. See below.
-- **A probation only for the path that was proven.** A thin link is well once its cells have left, so they came back after a few seconds. Every path that told against the store now gets one.
+- **A probation only for the path that was proven.** A thin link is well once its cells have left, so they came back after a few seconds. Every path that told against the store now gets one, late at that instant or not.
 - **Filling a full store's bucket slowly, and draining it at the usual rate,** raised the edge from a third of the time to 60%.
 
 ## Left open
 
-- A link that only just carries its load stays in use, and fails a few impatient callers. At one store a site, two runs also sent eight cells back within the probation, and they left again. That was not traced.
+- A link that only just carries its load can stay in use. At 500 kbit/s both ways and one store a site, 15 and 70 of about 6,000 callers gave up, and nothing moved. At 450 the cells left, in up to 21 s.
+- A leader behind the thin link may move the cells and then step down. Its successor has none of its probations, and sends up to 25 cells back, which limp for 5 to 10 s before they leave again.
 - Each try of a link that is still thin costs some cells a few seconds: after 24 s, then 48, and so on.
 - Under `partial-cuts` about a hundred cells take a standby tail first. On a crowded machine a store then fetched only one or two snapshots a second, of 10 KB each. Twice, a home was killed 7 to 13 s later,
   before its standby had one, and every other whole copy was across a cut. That cell waited for the heal, as [the guarantees](../docs/guarantees.md#when-a-cell-waits) allow.

@@ -2,7 +2,6 @@ package failover
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -113,16 +112,26 @@ func (d *round) weighPaths() {
 	}
 	// A thin link may be well once its cells have left, so the paths that told against it go on probation.
 	// All are chosen before any is noted, since that changes the verdicts.
-	maps.DeleteFunc(late, func(pair nodePair, _ time.Duration) bool { return !d.condemned(pair) })
-	for pair := range late {
+	var condemned []nodePair
+	for pair := range d.lags {
+		if d.condemned(pair, late[pair] != 0) {
+			condemned = append(condemned, pair)
+		}
+	}
+	for _, pair := range condemned {
 		d.noteLag(pair[0], pair[1])
 	}
 }
 
-// condemned reports whether a path is often late, and it or a store at its end has been given up.
-func (d *round) condemned(pair nodePair) bool {
-	return d.lags[pair].level >= lagNoted &&
-		(d.penalties.inForce(charge{offenceLag, pair}) || d.badlyLinked(d.store(pair[0])) || d.badlyLinked(d.store(pair[1])))
+// condemned reports whether a path's probation should begin, or begin afresh.
+func (d *round) condemned(pair nodePair, lateNow bool) bool {
+	switch {
+	case d.lags[pair].level < lagNoted:
+		return false
+	case d.penalties.inForce(charge{offenceLag, pair}):
+		return lateNow
+	}
+	return d.badlyLinked(d.store(pair[0])) || d.badlyLinked(d.store(pair[1]))
 }
 
 // latePaths returns the paths that are late now, each with the patience that it gets.
