@@ -106,14 +106,4 @@ Timing lateness without lifting the limit gained little: one sender at 5 a secon
 The models of overload have true clocks, and the simulator's default 150 seeds with routers are too few for one case in 1,500.
 A slow clock can still cause a second or two of refusals. Measuring the delay on one clock would end those, and needs a time echoed in each request.
 
-## Left open
-
-The throttle's tests were stricter in these cases. Its callers declared their timeouts, so it could tell the patient from the hurried.
-
-- A write can take 190 ms, and two standing waits come on top. At a cut, 250 ms callers keep full hosts' storm going, and patient writes fail with theirs.
-  With 2,000 direct gateways and 40 stores, only 35 to 38% of capacity is then served, of 80% offered.
-- An overloaded store refuses patient writes as it does others: 834 probes in 6 s at an ill host, and a cell went 2.9 s without one.
-- A delay of 400 ms on every way to a store costs nothing with the first seed, and up to 420 requests with the next two.
-- 2,000 direct gateways get about 75% of capacity. Looking for hang-ups just before sending made that 76%.
-- With 200 gateways and no routers, a cell that is full of costly pages costs the others up to 5 requests of 25,000. Blaming each cell's line by itself left 1.
-- A hot cell that fills a stopping host raised others' p99 from 0.45 or 0.64 s to between 0.7 and 1.5 s, and 0.1 to 1.5% of their requests were refused. All cells share the queue in a tunnel.
+[Patience](patience.md) has since replaced the rules for stops and slow clocks, and lists what is left open.

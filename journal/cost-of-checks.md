@@ -60,7 +60,7 @@ is itself late. A cut is held until the cells have reopened, so a slow run also 
 
 All passed the check. Nearly all the failures are `overloaded`.
 
-**The cause is the stores' admission limit, and it is not fixed.** The case was run again with every node's metrics read each second. On four cores that had time to spare, neither commit failed a request
+**One cause was the stores' admission limit, [since redesigned](patience.md).** The case was run again with every node's metrics read each second. On four cores that had time to spare, neither commit failed a request
 (outage 0.54 s for 19b4a8d, 0.96 s for c6eda86). On three, the cores were never idle under the probes. Each row is one run, on a machine whose other load varied. Rates are over 2 s, for sites a to d,
 which are offered 24,000 requests/s, and 34,000 with the probes.
 
@@ -80,6 +80,6 @@ The likely loop, which was not measured: the limit assumes that sending less giv
 So the store is still late, takes that for a queue, and cuts again.
 
 Removing the limit is no fix, since [a full store needs it](admission.md). A fix must change the law, for instance by undoing cuts that lower what is served without shortening the wait, as it already does for a delay
-on the way in. That needs a case in the model in which senders and stores share a core. Until then, keep stores off the cores of gateways and callers.
+on the way in. That needs a case in the model in which senders and stores share a core.
 
 Two earlier runs of this case, which cut the leader's site, failed `money_conserved` and `transfer_once` with the signs of [a request that outlasts its caller](stale-requests.md). They came before that fix, and the three above after it.
