@@ -41,7 +41,7 @@ const (
 	// fullTurn is the most connections that a turn accepts, and about the most that it reads.
 	fullTurn = 256
 	// After a turn that has read ampleTurn connections, the next does not wait.
-	ampleTurn = 128
+	ampleTurn = 64
 	// lastCall is how long a stopping loop waits for input on a connection at
 	// rest, since some may be on its way.
 	lastCall = 250 * time.Millisecond
