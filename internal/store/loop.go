@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// inlineTime is how much of the workers' work the loop does itself in a round. It may outlast
-	// the round: on another thread a turn finds its copies in another core's cache.
-	inlineTime = minRound * 3 / 2
+	// inlineTime is how much of the workers' work the loop does itself in a round. On another thread
+	// a turn costs more, as it finds its copies in another core's cache.
+	inlineTime = minRound
+	// After lullRounds with nothing to do, a round is unlikely to have a successor worth sleeping for.
+	lullRounds = 2
 	// With minThreadsToKeepOne threads the loop can keep one to itself. That leaves one for the log's sync and
 	// one for everything else.
 	minThreadsToKeepOne = 3
@@ -26,7 +28,7 @@ func newPoller() (poll.Poller, error) {
 
 // loop reads the connections, gives each worker that has work a turn, and sends
 // and syncs what they produced. After a round it sleeps out the round's time, so a
-// message that finds the store idle does not wait.
+// message that finds the store idle does not wait. After a lull it spares itself that wake-up.
 func (s *store) loop(ctx context.Context) {
 	defer func() {
 		for _, w := range s.workers {
@@ -40,6 +42,7 @@ func (s *store) loop(ctx context.Context) {
 		return ctx.Err() == nil && s.working.Load() == 0 && !s.anyDue() && !s.pacer.syncOwed.Load()
 	}
 	for ctx.Err() == nil {
+		asked := clock.Now()
 		began := s.pump.Read(idle)
 		if s.working.Add(1) > 1 {
 			s.passOn() // A worker is still at it, and the others must not wait for that.
@@ -47,7 +50,9 @@ func (s *store) loop(ctx context.Context) {
 		s.giveTurns()
 		s.leave()
 		now := clock.Now()
-		s.pump.Sleep(began + s.pacer.round(now) - now)
+		if round := s.pacer.round(now); began-asked < lullRounds*round {
+			s.pump.Sleep(began + round - now)
+		}
 	}
 }
 
