@@ -46,7 +46,7 @@ One gateway at 30,000 requests/s for 13 s used 11.1 s and 12.3 s. Its largest ne
 
 The profile puts the two at up to 4% of a store's CPU. Neither was timed alone, and the gain is smaller than the spread between runs. They do not close the gap.
 
-Not built: arrays for admission's maps and a quicker search of the window, at about 1% each. The rest is the checks themselves, which stay.
+Not built: arrays for admission's maps and a quicker search of the window, at about 1% each. The rest is the checks themselves, which stay. The gap was [closed elsewhere](cost-of-waiting.md).
 
 ## With no CPU to spare
 

@@ -19,7 +19,7 @@ import (
 // whose stacks each collection must walk.
 const roomyGCPercent = 200
 
-// Huge pages save a busy store 12% of its CPU (journal/cost-of-checks.md). They are for hugePageShare of the
+// Huge pages save a busy store 12% of its CPU (journal/cost-of-waiting.md). They are for hugePageShare of the
 // node's memory, and only with threads to spare: a fault may wait while the kernel gathers one.
 const hugePageShare, minThreadsForHugePages = 4, 3
 
