@@ -224,8 +224,6 @@ func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 	return (*problem)(r.Problem)
 }
 
-// siteOf names a store's site, or returns "" for a store that is not listed.
-
 func (g *gateway) writeCells(a *answer) {
 	routes := g.driver.routes()
 	t := g.config().Topology()

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/ferrowise/cellgate"
-
 	"github.com/ferrowise/cellgate/internal/node"
 )
 
