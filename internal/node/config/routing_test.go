@@ -64,6 +64,7 @@ func TestInitAddsKeepsAndRemovesRouters(t *testing.T) {
 func TestALargeSiteTakesConcentratorsFromItsRouters(t *testing.T) {
 	for _, c := range []struct{ senders, routers, stores, want int }{
 		{38, 8, 65, 3}, {126, 20, 200, 9}, {8, 2, 15, 0}, {400, 2, 65, 0}, {12, 4, 20, 0}, {0, 4, 5, 0}, {38, 0, 65, 0},
+		{10, 5, 5, 3}, // The drill "concentrator" relies on this one.
 	} {
 		if got := concentrators(c.senders, c.routers, c.stores); got != c.want {
 			t.Errorf("%+v: got %d", c, got)

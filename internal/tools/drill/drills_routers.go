@@ -30,7 +30,7 @@ var routerDrills = []Drill{
 		script: func(r *run) { r.loseRouters("host_router_down", "router-a-host1", "router-e-host1") },
 	},
 	{
-		Name: "concentrator", Set: CI, Summary: "in a site of three levels, each level's router is killed, frozen and restarted: no request fails or takes over a second",
+		Name: "concentrator", Set: CI, Summary: "a concentrator, and a router behind others, are killed, frozen and restarted: no request fails or takes over a second",
 		shape: lab.Options{Gateways: 10, Routers: 5}, flawless: true, slowest: time.Second,
 		script: func(r *run) { r.loseRouters("router_down", "router-a1", "router-e5") },
 	},
