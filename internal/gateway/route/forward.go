@@ -41,15 +41,17 @@ func (r *Router) onRequest(from msg.Addr, m *msg.Request) {
 	}
 }
 
-// granter is nil in a host's router. See windowed.
+// granter is nil in a host's router or a concentrator; see windowed. A new layout can turn
+// a site's router into a concentrator, so this also tells the link's queue.
 func (r *Router) granter(l *link) *admission.Granter {
-	if len(r.layout.SiteRouters) > 0 {
+	l.queue.Granted = len(r.layout.SiteRouters) == 0
+	if !l.queue.Granted {
 		return nil
 	}
 	g := r.granters[l.store]
 	if g == nil {
 		g = &admission.Granter{Store: l.store}
-		r.granters[l.store], l.queue.Granted = g, true
+		r.granters[l.store] = g
 	}
 	return g
 }

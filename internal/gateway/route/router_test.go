@@ -207,6 +207,30 @@ func TestAHostUsesItsConcentratorUnlessThatHasLostItsWay(t *testing.T) {
 	}
 }
 
+// A reload can do this, and the senders may get the new file later.
+func TestASitesRouterCanBecomeAConcentrator(t *testing.T) {
+	s := newSite()
+	s.write(Request{Body: []byte{0}})
+	s.answer(0, msg.Done)
+	first := s.arrived[0]
+	r, other := s.cores[first.from].(*Router), siteRouter1+siteRouter2-first.from
+	layout := r.layout
+	layout.SiteRouters = []cell.NodeID{other}
+	r.SetLayout(layout)
+	s.pass(3 * pulsePeriod)
+
+	answers := s.write(Request{Body: []byte{1}})
+	if len(s.arrived) != 2 || s.arrived[1].from != other {
+		t.Fatalf("the stores got %v", s.arrived)
+	}
+	if s.answer(1, msg.Done); !slices.Equal(outcomes(answers), []Outcome{Served}) {
+		t.Errorf("the caller got %v", outcomes(answers))
+	}
+	if r.link(first.to).queue.Granted {
+		t.Error("its queue relies on windows that it no longer grants, and so would never shed")
+	}
+}
+
 // No later attempt gets through, so only the host router's word keeps the caller in doubt.
 func TestAWriteBeyondALostRouterIsNeverRefused(t *testing.T) {
 	s := newSite()
