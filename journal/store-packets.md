@@ -70,7 +70,7 @@ They then write about a quarter as fast. Short runs never flush, so only reasoni
 ## Transfers
 
 Every store has transfers for every other, so a fixed gap of 150 ms made packets grow with the cluster. No slice showed it. At 65 stores they were a third of a store's packets.
-The gap is now a round for each store, up to 500 ms. At full size, each for 15 s:
+The gap is now a round for each store, up to a limit. At full size, each for 15 s:
 
 | | Packets/s | Median host: busy, longest pause |
 |---|---|---|
@@ -78,7 +78,8 @@ The gap is now a round for each store, up to 500 ms. At full size, each for 15 s
 | 450 ms | 2,350 | 48%, 3 ms |
 | That, the log every 20 ms and the spares' every 200 | about 2,250 | 45 to 49% |
 
-The last was not kept: it adds 4 ms to a write. The price of the first is that a transfer stays pending for longer, by about 0.15 s each way, and that a lost batch is sent again 0.7 s later.
+The last was not kept: it adds 4 ms to a write. Nor was 450 ms. We had taken settling for work that nobody waits for, until a tester pointed out that the API promises it within a second,
+and a returned transfer waits twice. The limit is 250 ms, which by the two rows above keeps three fifths of the gain. A transfer that queues behind an unanswered batch between the same two cells can still take longer.
 
 ## A failover does not wait
 

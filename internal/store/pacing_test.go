@@ -27,6 +27,15 @@ func TestOutboxMessagesAreNotKeptLongerThanItsSenderAllows(t *testing.T) {
 	}
 }
 
+func TestATransferSettlesWithinASecondOnTheFullestStores(t *testing.T) {
+	const roundTrip, window = 90 * time.Millisecond, 2 * pace.Store
+	wait := func(m msg.Message) time.Duration { return gap(m, msg.LaneMain, window, false, 1000) + window }
+	commit := roundTrip + 2*everyOtherRound(window) + window
+	if took := wait(&msg.OutboxBatch{}) + wait(&msg.OutboxAck{}) + roundTrip + 2*commit; took >= time.Second {
+		t.Errorf("between the farthest sites it may take %v", took)
+	}
+}
+
 func TestAHurryIsForOneCellAndEnds(t *testing.T) {
 	p := newPacer()
 	p.hurry(clock.Now()+time.Hour, cell.Record{Cell: 1})

@@ -81,7 +81,8 @@ const (
 // Messages between cells.
 const (
 	// MaxOutboxDelay is how long a driver may keep a batch or an acknowledgement, to share a packet.
-	MaxOutboxDelay = 500 * time.Millisecond
+	// A transfer is to settle within a second, and waits for one of each, a round trip and two commits.
+	MaxOutboxDelay = 250 * time.Millisecond
 	batchTimeout   = 500 * time.Millisecond
 	maxBatchTries  = 4 // beyond which the time-out stops growing
 	// routePatience outlasts a failover, so that asking adds nothing to one.
