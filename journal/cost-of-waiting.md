@@ -13,7 +13,7 @@ takes 200 ns in 32 MiB and 350 ns in 256 MiB, or 175 ns with huge pages. So the 
 | A round's packets, sync and wake-ups, shared by about 30 requests | 4 | 10 |
 | About 20 misses in a gateway, and 50 in three copies | 4 | 9 |
 | Floor | 24 | 19 |
-| Now | 35 | 28 |
+| Now | 37 | 29 |
 
 Only longer rounds would lower the second row, and p99 forbids them.
 
@@ -48,6 +48,22 @@ At 150,000 requests/s on 32 vCPUs, unless a row says otherwise.
 - **Huge pages are off on small machines.** A fault can wait while the kernel gathers a page, and there it would hold the only thread. They were not tried on one.
 
 The rejected variants were switches on a branch of a few lines each, and are not in the history.
+
+## Against c6eda86
+
+Two sittings of three alternating runs, by [the usual command](../docs/results.md#one-large-machine-against-earlier-commits-and-peers). All passed the check, with no failure at a surviving site. † marks a run in which the
+vCPUs waited for the host for 2 to 5% of the time.
+
+| Requests/s | Commit | Outage, s | p99 above the floor, ms: reads | Writes | CPU per request, µs |
+|---|---|---|---|---|---|
+| 15,000 | c6eda86 | 0.42, 0.44†, 0.39 | 4.9, 4.8†, 4.8 | 9.0, 8.6†, 8.5 | 223, 212†, 207 |
+| | 0f0b867 | 0.39, 0.41, 0.39† | 4.6, 4.8, 4.7† | 8.4, 8.6, 8.4† | 188, 217, 200† |
+| 150,000 | c6eda86 | 0.45, 0.42†, 0.41 | 10.1, 9.1†, 7.9 | 21.8, 18.0†, 15.2 | 75, 77†, 63 |
+| | 0f0b867 | 0.42, 0.40, 0.46† | 9.2, 8.7, 24.3† | 18.0, 17.0, 41.4† | 69, 69, 67† |
+| 150,000, earlier | c6eda86 | 0.46, 0.42, 0.45† | 10.1, 8.2, 8.2† | 20.3, 15.7, 15.7† | 75, 66, 67† |
+| | 6bf1638, before the last tuning | 0.40, 0.42, 0.41 | 9.2, 9.1, 8.9 | 18.0, 17.7, 17.0 | 67, 66, 66 |
+
+By the medians, CPU and the outage are no worse, and p99 is within 0.2 ms. But c6eda86's own runs differ by more than that, and at 150,000 requests/s its best run still beats every one of ours in CPU and p99.
 
 ## Idle
 
