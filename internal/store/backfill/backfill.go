@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
@@ -36,6 +38,7 @@ const (
 	// maxUnpacking bounds the small snapshots being written, checked or opened.
 	// Many fetches hide the round trips, but if they all compute at once the
 	// store's beats and replication queue behind them, and it is taken for dead.
+	// Their syncs only wait, and so overlap.
 	maxUnpacking = 1
 )
 
@@ -54,9 +57,10 @@ type Service struct {
 	pace    *pace
 	// refusedAt has when each cell's copy was last found not to fit, unless it has fitted since.
 	refusedAt [cell.Count]atomic.Pointer[time.Time]
-	// exporting holds a token for each snapshot that is being taken, and
-	// unpacking one for each small one that is being put on disk.
-	exporting, unpacking chan struct{}
+	// exporting counts the bytes of the states whose snapshots are being taken.
+	exporting *semaphore.Weighted
+	// unpacking holds a token for each small snapshot that is being put on disk.
+	unpacking chan struct{}
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -76,7 +80,7 @@ type Service struct {
 func New(engine *storage.Engine, send func(msg.Addr, msg.Message), done func(cell.ID, replica.Snapshot), log *slog.Logger) *Service {
 	s := &Service{
 		engine: engine, send: send, done: done, log: log, pace: newPace(engine.Stall),
-		exporting: make(chan struct{}, maxExporting),
+		exporting: semaphore.NewWeighted(smallBytes),
 		unpacking: make(chan struct{}, maxUnpacking),
 	}
 	s.mu.fetches = make(map[cell.ID]*fetch)

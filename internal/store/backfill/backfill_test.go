@@ -49,6 +49,8 @@ type pair struct {
 	link func(msg.Message) bool
 	// mkdir, if set before any fetch, is called as the target makes a folder.
 	mkdir func()
+	// sync, if set before any fetch, is called as either store syncs a file or a folder.
+	sync func(node cell.NodeID, path string)
 }
 
 type arrival struct {
@@ -65,6 +67,9 @@ func withPair(t *testing.T, test func(*pair)) {
 			fs := errorfs.Wrap(s.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if id == target && op.Kind == errorfs.OpMkdirAll && p.mkdir != nil {
 					p.mkdir()
+				}
+				if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && p.sync != nil {
+					p.sync(id, op.Path)
 				}
 				return nil
 			}))

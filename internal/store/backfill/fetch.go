@@ -78,6 +78,9 @@ func (f *fetch) run() {
 	f.base = snapshot.Base()
 
 	err := f.pull(snapshot, ticks.C)
+	if err == nil {
+		err = snapshot.Sync() // It still counts among the fetches that run, which bounds the syncs.
+	}
 	f.update(func() { f.queued, f.resting = false, true })
 	s.send(msg.To(f.from), &msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Done: true})
 	if err == nil {

@@ -13,10 +13,12 @@ import (
 )
 
 const (
-	// maxOffers bounds the snapshots held for others, and maxExporting those
-	// being taken. Queries beyond them are lost or wait.
-	maxOffers    = 2 * cell.Count
-	maxExporting = 1
+	// maxOffers bounds the snapshots held for others. Queries beyond it are lost.
+	maxOffers = 2 * cell.Count
+	// Snapshots are taken together while their states add up to smallBytes, up to maxExporting
+	// of them. A large state's flush computes, and so goes alone. A tiny one's is mostly a wait
+	// for some thirty syncs, one after another.
+	maxExporting = 16
 	// offerIdle is how long a snapshot is kept with no query: the longest break
 	// in a link after which its fetch can carry on.
 	offerIdle = 2 * time.Minute
@@ -115,7 +117,7 @@ func (o *offer) answer(q query) error {
 		// A large one is taken only when its turn has come, so that it is fresh.
 		if q.Small && bytes > smallBytes {
 			part.Status = msg.SnapshotLarge
-		} else if err := o.take(state.Point{Position: q.Base, Stamp: q.BaseStamp}); err != nil {
+		} else if err := o.take(state.Point{Position: q.Base, Stamp: q.BaseStamp}, bytes); err != nil {
 			return err
 		}
 	}
@@ -138,18 +140,22 @@ func (o *offer) answer(q query) error {
 	return nil
 }
 
-func (o *offer) take(base state.Point) (err error) {
+// take makes the snapshot of a state of so many bytes, in its turn.
+func (o *offer) take(base state.Point, bytes uint64) (err error) {
 	s := o.service
-	select {
-	case s.exporting <- struct{}{}:
-	case <-s.ctx.Done():
-		return s.ctx.Err()
+	weight := int64(min(max(bytes, smallBytes/maxExporting), smallBytes))
+	if err := s.exporting.Acquire(s.ctx, weight); err != nil {
+		return err
 	}
 	began := time.Now()
 	o.freeAtFirst = s.engine.Room().Free
 	o.export, err = s.engine.States().ExportSince(o.key.cell, base)
-	s.pace.rest(s.ctx, time.Since(began))
-	<-s.exporting
+	worked := time.Since(began)
+	// The rest holds up the next snapshot, and not the sending of this one.
+	s.workers.Go(func() {
+		s.pace.rest(s.ctx, worked)
+		s.exporting.Release(weight)
+	})
 	return err
 }
 

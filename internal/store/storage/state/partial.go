@@ -38,10 +38,12 @@ func (f *Folder) dropPartial(id cell.ID) {
 	}
 }
 
+func (s *Snapshot) resumable() bool { return s.bytes > s.state.folder.MemoryBytes/smallShare }
+
 // savePartial keeps a table for the next attempt.
 func (s *Snapshot) savePartial(file listedFile) {
 	f, id := s.state.folder, s.state.name.cell
-	if s.bytes <= f.MemoryBytes/smallShare {
+	if !s.resumable() {
 		return
 	}
 	if f.partials[id].Swap(new(time.Now())) == nil {

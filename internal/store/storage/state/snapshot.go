@@ -31,6 +31,10 @@ type Snapshot struct {
 	expected atomic.Int64
 	files    []listedFile
 	file     vfs.File
+	// unsynced has the whole files that are left for Sync. synced says that it has run, with syncErr.
+	unsynced []vfs.File
+	synced   bool
+	syncErr  error
 	applied  cell.Mark
 	// spent says that it has been installed or discarded.
 	spent atomic.Bool
@@ -164,7 +168,8 @@ func (s *Snapshot) begin() (err error) {
 	return s.state.folder.checkRoom()
 }
 
-// writeFile adds to the first of files, and syncs and checks it once it is whole.
+// writeFile adds to the first of files, and checks it once it is whole.
+// It syncs the file then only if another attempt might use it.
 func (s *Snapshot) writeFile(data []byte) (err error) {
 	f, file := s.state.folder, s.files[0]
 	path := s.pathOf(file)
@@ -186,7 +191,11 @@ func (s *Snapshot) writeFile(data []byte) (err error) {
 	if s.files[0].size > 0 {
 		return nil
 	}
-	err = errors.Join(s.file.Sync(), s.file.Close())
+	if s.resumable() {
+		err = errors.Join(s.file.Sync(), s.file.Close())
+	} else {
+		s.unsynced = append(s.unsynced, s.file)
+	}
 	s.file, s.files = nil, s.files[1:]
 	if err != nil || !file.isTable() {
 		return err
@@ -198,13 +207,27 @@ func (s *Snapshot) writeFile(data []byte) (err error) {
 	return nil
 }
 
-// Finish makes the snapshot durable and opens it, so that Install has little to do.
-func (s *Snapshot) Finish() error {
+// Sync makes a whole snapshot durable. It is the part of Finish that only waits for the disk,
+// for a caller who would have that overlap with others.
+func (s *Snapshot) Sync() (err error) {
+	if s.synced {
+		return s.syncErr
+	}
 	if !s.listed || len(s.files) > 0 {
 		return fmt.Errorf("%w: the snapshot is cut short", ErrDamaged)
 	}
+	for _, file := range s.unsynced {
+		err = errors.Join(err, file.Sync(), file.Close())
+	}
 	f := s.state.folder
-	if err := errors.Join(SyncDir(f.FS, s.state.path()), SyncDir(f.FS, f.Dir)); err != nil {
+	err = errors.Join(err, SyncDir(f.FS, s.state.path()), SyncDir(f.FS, f.Dir))
+	s.unsynced, s.synced, s.syncErr = nil, true, err
+	return err
+}
+
+// Finish makes the snapshot durable and opens it, so that Install has little to do.
+func (s *Snapshot) Finish() error {
+	if err := s.Sync(); err != nil {
 		return err
 	}
 	err := s.state.load(cell.Mark{})
@@ -228,6 +251,9 @@ func (s *Snapshot) Discard() {
 	}
 	if s.file != nil {
 		_ = s.file.Close() // It is about to be removed.
+	}
+	for _, file := range s.unsynced {
+		_ = file.Close()
 	}
 	s.expect(-s.expected.Load())
 	s.state.retire(deleteFiles)
