@@ -88,6 +88,40 @@ The reserve is a rate and not a deadline, since a deadline would let a large cel
 To measure it, ten stores at 5,000 requests/s each ran for 30% of the time, a site was killed, and five seconds later another store. Then 39 cells of 3.9 MB needed a snapshot. In two alternating pairs of runs
 the longest fill took 20 and 25 s with the reserve set to the minimum, and 11 and 14 s with it. No request failed at a surviving site, and p99 did not rise.
 
+## Many tiny copies
+
+On a crowded machine stores fetched one or two snapshots of 10 KB a second, and [cells that lost their home meanwhile waited](late-paths.md#left-open). We suspected the new pace and the new admission law.
+It was neither: `92ab50c`, from before both, is as slow. The round trips already overlapped. **The syncs did not.** A tiny cell has never been flushed, so its first snapshot makes 33 at the source: to create a database,
+to flush, and 10 of them for the checkpoint. The source took one snapshot at a time, and when busy rested three times as long again. At 5 ms a sync that is two thirds of a second a cell. The target made 7 more, also a cell at a time.
+The tests had missed it because their syncs take no time, and the simulator replaces the whole package.
+
+A source now takes snapshots together while their states add up to 1 MiB, 16 at most, and sends each before its rest. A large state still goes alone, and the rests are as long. A target syncs outside its turn to unpack,
+so it still computes on one at a time. `TestTinyCopiesWaitForTheDiskTogether` counts both.
+
+Fifty cells of 10 KB, between two engines in one process, on two cores and a shared disk, 90 ms apart. One run each, in seconds:
+
+| | `92ab50c` | Just before | After |
+|---|---|---|---|
+| Calm | 2.4 | 2.4 | 0.8 |
+| The source is busy | 8.7 | 9.4 | 2.1 |
+| 5 ms added to each sync | 12.3 | 12.2 | 2.7 |
+| Both | 45.8 | 45.7 | 3.6 |
+
+In a lab of five stores on two cores, at 300 requests/s, a site was killed, and 3 s later another store. That needs 76 snapshots, and more if starved stores lose cells. Seconds from the second kill to the fiftieth:
+
+| | `92ab50c` | Just before | After |
+|---|---|---|---|
+| Calm, in turn | 2.1, 2.1, 4.7 | 2.1, 2.4, 7.7 | 1.8, 3.4 |
+| Eight busy loops on the same cores, old and new at the same time | 31 | 25, 27 | 6.5, 7.6, 6.6 |
+
+| Option | |
+|---|---|
+| 8 or 32 at once | With a busy source and slow syncs, 6.4 and 3.2 s, against 4.4 for 16 in that series. More threads on a starved core once [made a store look dead](drills.md#livelock-or-no-cpu) |
+| No rest after a tiny snapshot | No gain in the starved lab: 4.4 and 4.7 s, against 4.3 and 3.1. The rest stays, for the callers |
+| No syncs for a checkpoint that is only sent | Not built. It would save 10 of 42 |
+
+Fifty still take longer than a few: each costs 20 to 40 ms of CPU over both ends, and the worker installs one at a time, with two syncs.
+
 ## The heal
 
 Two things happen in its first second.
