@@ -29,7 +29,7 @@ At 150,000 requests/s on 32 vCPUs, unless a row says otherwise.
 
 | Change | Gain | Kept |
 |---|---|---|
-| Huge pages for the heap | Stores 12%, gateways 3% | With three threads or more |
+| Huge pages for the heap | Stores 12%, gateways 3% | In stores with three threads or more. The advice maps 1 GiB, which killed a gateway under `ulimit -d` |
 | Fewer hand-offs: 3 ms of turns on the store's loop and not 0.7; gateway threads 85% busy and not 60% | Stores 12%, gateways 7%, but write p99 rose by 2 ms in a quiet pair of runs | Less of it: 1 ms, and 75% for two threads |
 | Prefetching a batch's connections, entries and slots | Stores 2%, gateways 1% | yes |
 | One thread for a calm member | Members 30 to 40% | yes |

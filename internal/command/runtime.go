@@ -28,10 +28,10 @@ func tuneRuntime(role cell.Role) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(node.MemoryBytes() / 4 * 3) // The rest is for the kernel and the page cache.
 	}
-	if threads.Most >= minThreadsForHugePages {
-		adviseHugePages(node.MemoryBytes() / hugePageShare)
-	}
 	if role == cell.RoleStore {
+		if threads.Most >= minThreadsForHugePages {
+			adviseHugePages(node.MemoryBytes() / hugePageShare)
+		}
 		if runtime.NumCPU() == 1 {
 			threads.Batch()
 		}
