@@ -52,7 +52,11 @@ type boot struct {
 }
 
 // Vouch says that the log is safe to act on, even if every disk was an old one.
-func (n *Node) Vouch() { n.vouched = true }
+func (n *Node) Vouch() { n.vouched, n.vouchedAt = true, n.applied }
+
+// AppliedVouched reports whether the vouch covers the Machine too. Until it does, the
+// Machine may have applied a backup's entries, and not yet those that made them safe.
+func (n *Node) AppliedVouched() bool { return n.vouched && !n.applied.less(n.vouchedAt) }
 
 // maybeInheritVouch takes the word of a peer that has lived alongside this process,
 // if this log holds all of that peer's.
@@ -61,7 +65,7 @@ func (n *Node) maybeInheritVouch(p *packet) {
 		return
 	}
 	term, err := n.log.Term(p.status.last.index)
-	n.vouched = err == nil && term == p.status.last.term
+	n.vouched, n.vouchedAt = err == nil && term == p.status.last.term, p.status.last
 }
 
 // noteToken is step 2.
@@ -148,7 +152,7 @@ func (n *Node) adopt() error {
 		best.term = max(best.term, leap(best.last()))
 	}
 	n.vouched = vouchedIn != 0 && era(vouchedIn) == era(best.term)
-	n.boot = boot{}
+	n.boot, n.vouchedAt = boot{}, best.last()
 	if err := n.log.replace(best); err != nil {
 		return fmt.Errorf("save the adopted Raft log: %w", err)
 	}

@@ -85,7 +85,9 @@ type Node struct {
 	token   uint64
 	boot    boot
 	vouched bool
-	watch   watch
+	// vouchedAt is the end of the log that was vouched for.
+	vouchedAt position
+	watch     watch
 
 	fitness fitness
 

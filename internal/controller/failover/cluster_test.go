@@ -217,7 +217,7 @@ func (c *cluster) runStore(s *puppet) {
 		p := &s.cells[id]
 		if r := c.state.Record(cell.ID(id)); informed && !s.deaf && r.Epoch > p.record.Epoch {
 			p.record, p.learned, p.unreached = r, c.now, false
-		} else if r.Epoch < p.record.Epoch {
+		} else if r.Epoch < p.record.Epoch || c.state.Unconfirmed(r.Cell) {
 			ahead.Records = append(ahead.Records, p.record)
 		}
 		beat.Paired = beat.Paired || s.ID == p.record.Home.Store || s.ID == p.record.Standby.Store

@@ -44,6 +44,9 @@ func codeState(c *codec.Coder, s *State) {
 		if c.Reading() && s.records[id].Cell != cell.ID(id) {
 			c.Fail()
 		}
+		if c.Reading() {
+			s.from[id] = s.records[id].Epoch // unless the snapshot says, below
+		}
 	}
 	codeSettings(c, &s.settings)
 	codec.Slice(c, &s.events, MaxEvents, codeEvent)
@@ -63,6 +66,11 @@ func codeState(c *codec.Coder, s *State) {
 	}
 	if !ended(c) {
 		codeBackup(c, &s.backup)
+	}
+	if !ended(c) {
+		for id := range s.from {
+			codec.Uint(c, &s.from[id])
+		}
 	}
 }
 

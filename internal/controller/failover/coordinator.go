@@ -135,7 +135,7 @@ func (b *Coordinator) learn(now time.Duration, from cell.NodeID, beat *msg.Beat)
 }
 
 // HearRecords takes the records that a store sends to a member that is behind.
-// They change nothing by themselves, and are kept for a recovery.
+// They change nothing by themselves, and are kept for a recovery, and to find rivals.
 func (b *Coordinator) HearRecords(now time.Duration, from cell.NodeID, m *msg.Records) {
 	if b.byID[from] == nil {
 		return
@@ -216,12 +216,12 @@ func (b *Coordinator) cut(x, y cell.Site) bool { return b.LinkCut(x, y) || b.Lin
 func (b *Coordinator) Patience(site cell.Site) time.Duration { return b.detector.Patience(site) }
 
 // Behind counts the cells of which a store knows a higher epoch than the state
-// does. A leader leaves such a cell alone. If that lasts, the members have lost
+// does, or a rival record. A leader leaves such a cell alone. If that lasts, the members have lost
 // committed records, and need a recovery.
 func (b *Coordinator) Behind(state *State) int {
 	n := 0
 	for _, r := range b.records(state) {
-		if b.behind(r) {
+		if b.behind(r) || b.rivalled(state, r) {
 			n++
 		}
 	}

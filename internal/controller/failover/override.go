@@ -161,10 +161,10 @@ func (d *draft) recoverRecords() error {
 		if (d.behind(r) || d.state.unconfirmed[r.Cell]) && d.now-heard.epochAt < recoverAfter {
 			return refuse(CodeNotNow, "the stores' records are still changing; try again in a few seconds")
 		}
-		if heard.record.Epoch >= r.Epoch {
+		if heard.record.Epoch >= r.Epoch || d.rivalled(d.state, r) {
 			latest = heard.record
 		}
-		if latest.Epoch == 0 || latest.Epoch < heard.epoch {
+		if latest.Epoch == 0 || latest.Epoch < heard.epoch || d.state.unconfirmed[r.Cell] && d.Unseen(d.state, r.Cell) != nil {
 			return refuse(CodeNotNow, "no store has sent the latest record of cell %d yet; try again in a few seconds", r.Cell)
 		}
 		d.steps = append(d.steps, step{r.Cell, r.Epoch, []cell.Record{d.leap(latest)}, CauseRecovered, 0})

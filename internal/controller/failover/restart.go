@@ -52,22 +52,29 @@ func (b *Coordinator) Unreported(state *State) []cell.NodeID {
 // confirm leaps over the epochs that lost records may have used, once no store
 // can be acting on one. A cell of which a store knows more is left to an operator.
 func (d *round) confirm(r cell.Record) {
-	if d.clock < d.watch(r.Cell).busyUntil || d.behind(r) {
+	if d.clock < d.watch(r.Cell).busyUntil || d.behind(r) || d.rivalled(d.state, r) {
 		return
 	}
-	missing := d.Unreported(d.state)
+	missing := d.missingFor(r.Cell)
 	if h := d.hold(r); h != nil && h.Failover || d.mayHideRecord(r, missing) {
 		return
 	}
 	// A site that is only slow to report should not lose its cells, and a plan's
 	// promotion may still be on its way to the stores.
-	if (missing != nil || d.mayBePromoted(r, missing)) && d.now-d.cells[r.Cell].epochAt < recoverAfter {
+	if (missing != nil || d.promotable(r, missing) != nil) && d.now-d.cells[r.Cell].epochAt < recoverAfter {
 		return
 	}
 	d.propose(r, reason{cause: CauseRecovered}, d.leap(r))
 }
 
-// mayHideRecord reports whether the missing stores could hold a successor of r that
+// missingFor lists the stores that may hold a record of the cell which this member has not seen.
+func (d *round) missingFor(id cell.ID) []cell.NodeID {
+	missing := append(d.Unreported(d.state), d.Unseen(d.state, id)...)
+	slices.Sort(missing)
+	return slices.Compact(missing)
+}
+
+// mayHideRecord reports whether the missing stores could hold a successor or a rival of r that
 // has had an effect, or can yet have one.
 func (d *round) mayHideRecord(r cell.Record, missing []cell.NodeID) bool {
 	var sites siteSet
@@ -78,8 +85,21 @@ func (d *round) mayHideRecord(r cell.Record, missing []cell.NodeID) bool {
 		return true
 	}
 	// One store that knows of a promotion is enough to open the cell with the other.
-	planMissing := slices.Contains(missing, r.Plan.Home.Store) || slices.Contains(missing, r.Plan.Standby.Store)
-	return planMissing && d.mayBePromoted(r, missing)
+	return slices.ContainsFunc(d.promotable(r, missing), func(p cell.Plan) bool {
+		return slices.Contains(missing, p.Home.Store) || slices.Contains(missing, p.Standby.Store)
+	})
+}
+
+// promotable lists the plans that may have been promoted without the state's knowing:
+// r's own, and one that r gave up, unless a store has shown that r was committed.
+func (d *round) promotable(r cell.Record, missing []cell.NodeID) (plans []cell.Plan) {
+	if d.mayBePromoted(r, missing) {
+		plans = append(plans, r.Plan)
+	}
+	if held := d.Held(r.Cell); held.Epoch == d.state.from[r.Cell] && held.Epoch != r.Marker.Epoch && d.mayBePromoted(held, missing) {
+		plans = append(plans, held.Plan)
+	}
+	return plans
 }
 
 // mayBePromoted reports whether r is a plan whose marker may be on both disks.
@@ -107,7 +127,7 @@ func (d *round) highestEpoch() (highest cell.Epoch) {
 
 func (d *round) explainUnconfirmed(r cell.Record) Wait {
 	const cause = "all five members have restarted, so the cell cannot move until "
-	if missing := d.Unreported(d.state); d.mayHideRecord(r, missing) {
+	if missing := d.missingFor(r.Cell); d.mayHideRecord(r, missing) {
 		return Wait{WaitUnconfirmed, cause + "more stores have reported their records; missing: " + d.names(missing...),
 			"start them, or run `cellgate store retire NAME` for each that is gone for good"}
 	}

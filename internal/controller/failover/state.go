@@ -32,6 +32,8 @@ type State struct {
 	events    []Event
 	// unconfirmed marks the records that may not be the newest; see restart.go.
 	unconfirmed [cell.Count]bool
+	// from has the epoch that each cell's latest step began in; see rival.go.
+	from [cell.Count]cell.Epoch
 	// signedOff has the epoch of each cell's latest force that was signed off.
 	signedOff [cell.Count]cell.Epoch
 	backup    Backup
@@ -165,6 +167,7 @@ func (s *State) applyStep(cmd *command, st step) {
 	if st.cause == CauseRecovered {
 		s.unconfirmed[st.cell] = false
 	}
+	s.from[st.cell] = st.from
 	for _, r := range st.records {
 		s.records[st.cell] = r
 		if r.State == cell.Isolated && st.cause != CauseOperator && !st.cause.Routine() {

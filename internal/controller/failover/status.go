@@ -174,6 +174,9 @@ func (d *round) explain(r cell.Record) Wait {
 	case d.behind(r):
 		return Wait{WaitRecordsLost, fmt.Sprintf("a store knows epoch %d, and this member only %d", d.cells[r.Cell].epoch, r.Epoch),
 			"if this lasts, the controller has lost its disks: run `cellgate recover`"}
+	case d.rivalled(d.state, r):
+		return Wait{WaitRecordsLost, fmt.Sprintf("a store holds a record of epoch %d that this member lacks", d.Held(r.Cell).Epoch),
+			"the members are on backups: run `cellgate recover`"}
 	case d.state.unconfirmed[r.Cell]:
 		return d.explainUnconfirmed(r)
 	case r.Epoch == 0:

@@ -12,7 +12,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/consensus"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
-	"github.com/ferrowise/cellgate/internal/controller/fanout"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -44,7 +43,7 @@ type Member struct {
 	coordinator *failover.Coordinator
 	peers       []msg.Addr
 
-	// now is the time of the Flush under way.
+	// now is the time of the Step, Tick or Flush under way.
 	now time.Duration
 	// due says that something has happened which may call for a move.
 	due bool
@@ -55,8 +54,13 @@ type Member struct {
 	doubt     doubt
 	pending   []pendingChange
 
-	stores, gateways fanout.Set
+	stores, gateways audience
 	census           census
+	// heardRecords says that a store has sent records since the last publish, and
+	// publishedVouched whether the state was vouched for then. Either can end a doubt.
+	heardRecords, publishedVouched bool
+	// askAt is when askForRecords next looks.
+	askAt time.Duration
 }
 
 // doubt follows a leader that hears of epochs above its own. That is normal for
@@ -98,6 +102,7 @@ func (m *Member) SetTopology(now time.Duration, t *cell.Topology) {
 
 // Step takes a message, and ignores one that is not for a member. The driver unpacks a Digest.
 func (m *Member) Step(now time.Duration, from msg.Addr, message msg.Message) {
+	m.now = now
 	switch v := message.(type) {
 	case *msg.Consensus:
 		wasVouched := m.raft.Status().Vouched
@@ -111,6 +116,7 @@ func (m *Member) Step(now time.Duration, from msg.Addr, message msg.Message) {
 		m.due = m.hearGossip(now, from.Node, v) || m.due
 	case *msg.Records:
 		m.coordinator.HearRecords(now, from.Node, v)
+		m.heardRecords = true
 	case *msg.Subscribe:
 		if from.Node.Role() == cell.RoleStore {
 			m.stores.Subscribe(now, from, v)
@@ -122,15 +128,19 @@ func (m *Member) Step(now time.Duration, from msg.Addr, message msg.Message) {
 
 // Tick lets time pass.
 func (m *Member) Tick(now time.Duration) {
-	m.due = true
+	m.now, m.due = now, true
 	m.raft.SetSight(uint8(m.coordinator.Sight(now)))
 	m.raft.Tick(now)
 	m.countSubscribers(now)
 	m.requestBeats(now)
 	// A booting member has no table. Its silence sends gateways to another.
 	if !m.raft.Status().Booting {
-		m.answer(&m.stores, recordsMessage)
-		m.answer(&m.gateways, routesMessage)
+		if m.heardRecords || m.publishedVouched != m.raft.AppliedVouched() {
+			m.publish()
+		}
+		m.askForRecords(now)
+		m.answer(&m.stores, m.Published, recordsMessage)
+		m.answer(&m.gateways, m.routed, routesMessage)
 	}
 }
 

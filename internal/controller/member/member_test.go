@@ -107,7 +107,7 @@ func (c *cluster) deliver(l envelope) {
 		c.members[to.Site].Step(c.now, msg.To(l.from), l.message)
 	default:
 		records := l.message.(*msg.Records).Records
-		if own := c.stores[to.Site]; len(records) == cell.Count && records[0].Epoch < own[0].Epoch {
+		if own := c.stores[to.Site]; len(records) == cell.Count && slices.ContainsFunc(records, func(r cell.Record) bool { return r.Epoch < own[r.Cell].Epoch }) {
 			c.inTransit = append(c.inTransit, envelope{l.to, l.from, &msg.Records{Records: own[:]}})
 		}
 		for _, r := range records {

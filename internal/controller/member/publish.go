@@ -15,21 +15,12 @@ import (
 type machine struct{ *Member }
 
 func (m machine) Apply(commands [][]byte) {
-	var changed [cell.Count]bool
 	for _, command := range commands {
-		records, err := m.state.Apply(command)
-		for _, r := range records {
-			changed[r.Cell] = true
-		}
+		_, err := m.state.Apply(command)
 		m.finishChange(command, err)
 	}
-	var newest []cell.Record
-	for id, is := range changed {
-		if is {
-			newest = append(newest, m.state.Record(cell.ID(id)))
-		}
-	}
-	m.publish(newest)
+	m.due = true
+	m.publish()
 }
 
 func (m machine) Snapshot() []byte { return m.state.Snapshot() }
@@ -38,23 +29,94 @@ func (m machine) Restore(snapshot []byte) error {
 	if err := m.state.Restore(snapshot); err != nil {
 		return err
 	}
-	m.publish(m.table())
+	m.due = true
+	m.publish()
 	return nil
+}
+
+// doubts reports whether a cell's record may be a backup's proposal, whose epoch belongs to another record.
+func (m *Member) doubts(id cell.ID) bool { return !m.raft.AppliedVouched() || m.state.Unconfirmed(id) }
+
+// Published returns the record that stores are told of. One in doubt is kept from them until
+// a store shows that it has it already. The epoch is zero meanwhile, as it is for a cell with
+// no record: that shows a store what a member lacks, and the store then sends its own.
+func (m *Member) Published(id cell.ID) cell.Record {
+	r := m.state.Record(id)
+	if m.doubts(id) && r != m.coordinator.Held(id) {
+		return cell.Record{Cell: id}
+	}
+	return r
+}
+
+// routed returns the record that gateways are told of. In doubt they get the stores' own,
+// which is not passed on to other stores: a lost promotion could then race with the leap.
+func (m *Member) routed(id cell.ID) cell.Record {
+	if m.doubts(id) {
+		return m.coordinator.Held(id)
+	}
+	return m.state.Record(id)
+}
+
+// audience is the stores or the gateways, and the epochs that they were last told of.
+type audience struct {
+	fanout.Set
+	epochs [cell.Count]cell.Epoch
+}
+
+// update returns the records that have changed since the last call, and who is to be told.
+func (a *audience) update(now time.Duration, record func(cell.ID) cell.Record) (news []cell.Record, to []msg.Addr) {
+	var sum uint64
+	for id := range a.epochs {
+		r := record(cell.ID(id))
+		if r.Epoch != a.epochs[id] && r.Epoch != 0 {
+			news = append(news, r)
+		}
+		a.epochs[id], sum = r.Epoch, sum+uint64(r.Epoch)
+	}
+	if news == nil {
+		if sum != a.Sum() {
+			a.Push(now, sum)
+		}
+		return nil, nil
+	}
+	return news, a.Push(now, sum)
 }
 
 // publish tells the stores first: a gateway's request is of no use to a store
 // that has yet to hear.
-func (m *Member) publish(records []cell.Record) {
-	m.due = true
-	if len(records) == 0 {
+func (m *Member) publish() {
+	m.heardRecords, m.publishedVouched = false, m.raft.AppliedVouched()
+	if news, to := m.stores.update(m.now, m.Published); len(to) > 0 {
+		m.cfg.Send(m.nearFirst(to), recordsMessage(news))
+	}
+	if news, to := m.gateways.update(m.now, m.routed); len(to) > 0 {
+		m.cfg.Send(to, routesMessage(news))
+	}
+}
+
+// askEvery paces askForRecords.
+const askEvery = 100 * time.Millisecond
+
+// askForRecords sends the table to the stores that hold an unseen record of a cell in doubt.
+// Their next Subscribe would lead to the same, but the leap is waiting.
+func (m *Member) askForRecords(now time.Duration) {
+	if now < m.askAt {
 		return
 	}
-	sum := m.state.EpochSum()
-	if to := m.stores.Push(m.now, sum); len(to) > 0 {
-		m.cfg.Send(m.nearFirst(to), recordsMessage(records))
+	m.askAt = now + askEvery
+	var to []msg.Addr
+	for id := range cell.Count {
+		if !m.doubts(cell.ID(id)) {
+			continue
+		}
+		for _, store := range m.coordinator.Unseen(m.state, cell.ID(id)) {
+			if addr := msg.To(store); !slices.Contains(to, addr) {
+				to = append(to, addr)
+			}
+		}
 	}
-	if to := m.gateways.Push(m.now, sum); len(to) > 0 {
-		m.cfg.Send(to, routesMessage(records))
+	if to != nil {
+		m.cfg.Send(to, recordsMessage(table(m.Published)))
 	}
 }
 
@@ -73,10 +135,10 @@ func (m *Member) nearFirst(stores []msg.Addr) []msg.Addr {
 }
 
 // answer replies to the next batch of Subscribes.
-func (m *Member) answer(s *fanout.Set, message func([]cell.Record) msg.Message) {
+func (m *Member) answer(s *audience, record func(cell.ID) cell.Record, message func([]cell.Record) msg.Message) {
 	level, differing := s.Due()
 	if len(differing) > 0 {
-		m.cfg.Send(differing, message(m.table()))
+		m.cfg.Send(differing, message(table(record)))
 	}
 	// A store waits for no answer, and those behind aggregators are too many to be sent one.
 	level = slices.DeleteFunc(level, func(to msg.Addr) bool { return m.cfg.Topology.Aggregated(to.Node) })
@@ -85,12 +147,10 @@ func (m *Member) answer(s *fanout.Set, message func([]cell.Record) msg.Message) 
 	}
 }
 
-// table returns a record for every cell, of epoch zero if it has none. That shows
-// a store what a member has lost, and the store then sends its own.
-func (m *Member) table() []cell.Record {
+func table(record func(cell.ID) cell.Record) []cell.Record {
 	records := make([]cell.Record, cell.Count)
 	for id := range records {
-		records[id] = m.state.Record(cell.ID(id))
+		records[id] = record(cell.ID(id))
 	}
 	return records
 }

@@ -88,6 +88,7 @@ func (m *memberHost) check(err error) {
 
 func (m *memberHost) sendAll(to []msg.Addr, message msg.Message) {
 	m.observe()
+	m.checkSent(message)
 	m.messages += len(to)
 	for _, addr := range to {
 		m.send(addr, message)
@@ -105,7 +106,28 @@ func (m *memberHost) observe() {
 	}
 	m.seen = state.LastEvent()
 	for _, h := range m.w.histories {
-		h.noteRecord(state.Record(h.id))
+		// A backup's proposal may be applied beside its rival, so long as no node hears of it.
+		if r := state.Record(h.id); m.w.mode != modeRestore || r == m.core.Published(h.id) {
+			h.noteRecord(r)
+		}
+	}
+}
+
+// checkSent demands that no node is told of two records with one epoch.
+func (m *memberHost) checkSent(message msg.Message) {
+	switch v := message.(type) {
+	case *msg.Records:
+		for _, r := range v.Records {
+			if r.Epoch != 0 && int(r.Cell) < len(m.w.histories) {
+				m.w.histories[r.Cell].noteRecord(r)
+			}
+		}
+	case *msg.Routes:
+		for _, r := range v.Routes {
+			if r.Epoch != 0 && int(r.Cell) < len(m.w.histories) && r != m.w.histories[r.Cell].records[r.Epoch].Route() {
+				m.w.fail("two-records", "%s sends the route %+v, which is of no known record", m.Name, r)
+			}
+		}
 	}
 }
 

@@ -1,0 +1,51 @@
+package failover
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// The state's last step gives up a plan whose marker may be on both disks. If that step is a
+// backup's proposal, its rival may be the promotion, and known only to the plan's missing store.
+func TestALeapWaitsForAPlanThatMayNotHaveBeenGivenUp(t *testing.T) {
+	proc := func(site int) cell.Proc { return cell.Proc{Store: cell.FirstStore + cell.NodeID(site), Boot: 1} }
+	topology := new(cell.Topology)
+	for site := range cell.Site(cell.Sites) {
+		topology.Nodes = append(topology.Nodes, cell.Node{ID: cell.Member(site), Site: site})
+	}
+	for site := range cell.Site(cell.Sites) {
+		topology.Nodes = append(topology.Nodes, cell.Node{ID: proc(int(site)).Store, Site: site})
+	}
+	planned := cell.Record{
+		Epoch: 7, State: cell.CatchingUp, Home: proc(0), Standby: proc(1), Marker: cell.Mark{Epoch: 2, Position: 1},
+		Plan: cell.Plan{Source: proc(0), Home: proc(2), Standby: proc(4)},
+	}
+	givenUp := successor(planned, cell.Isolated)
+	promotion := promoted(planned, cell.Mark{Epoch: 7, Position: 2}, 0)
+	for _, c := range []struct {
+		name       string
+		last, held cell.Record
+		waits      bool
+	}{
+		{"no store has the step", givenUp, planned, true},
+		{"a store has the step", givenUp, givenUp, false},
+		{"the step is the promotion", promotion, planned, false},
+	} {
+		state := NewState()
+		state.records[0], state.from[0], state.unconfirmed[0] = c.last, planned.Epoch, true
+		b := NewCoordinator(0, topology, 0)
+		for site := range cell.Sites - 1 {
+			report := msg.Report{Epoch: planned.Epoch, Last: promotion.Marker}
+			b.HearBeat(0, proc(site).Store, &msg.Beat{Boot: 1, Seq: 1, Whole: true, Reports: []msg.Report{report}})
+		}
+		b.HearRecords(0, proc(0).Store, &msg.Records{Records: []cell.Record{c.held}})
+		b.SetLeading(true)
+		d := b.newRound(time.Minute, time.Time{}, state)
+		if d.confirm(c.last); (d.steps == nil) != c.waits {
+			t.Errorf("%s: the steps are %+v", c.name, d.steps)
+		}
+	}
+}
