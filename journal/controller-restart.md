@@ -16,7 +16,7 @@ Nothing on five disks can show that they are the newest, so the evidence is kept
 1. A member is *vouched for* once its log holds all of a vouched peer's that has lived alongside it. A restart of all five loses that bit.
    A booting member whose three answers lack it waits 300 ms for the fourth, so four backups cannot outvote a survivor that is in reach.
 2. A leader without it commits one entry that marks every record unconfirmed. That is safe on any log, so it is then vouched for.
-3. An unconfirmed cell is sealed 2^20 epochs higher once every store outside one site has reported, and none knows a later epoch. If one does,
+3. An unconfirmed cell is sealed 2^20 epochs higher once every store outside one site has reported, and none knows a later epoch or a [rival](#a-proposal-in-a-backup). If one does,
    the cell waits for `recover`, since operators' settings were lost too and someone should know.
 
 A promotion needs the plan's record on disk at two sites, so one missing site cannot hide one. The exception is a record that is itself
@@ -69,12 +69,42 @@ disks show commits that it lacks. A member whose applied entries its leader cont
 These were rejected by argument. The first version missed that a fifth member which comes to lead still has the stores' reports from before the cut, and would confirm records by them. It now hears them afresh.
 The cost is that terms can be large, also after a first boot at which one member is late. With the cure, none of the same 1,000 seeds fails; in them the fifth member exits 288 times.
 
+## A proposal in a backup
+
+A backup taken during a change of leader can hold a proposal that was never committed, and whose epochs the next leader gave to a *rival* record. Restored members commit it ahead of the mark.
+It cannot be dropped, since on sound disks it may have been committed. Seed 6000000700187 showed it on 47cca12, 1 of 3,000: the simulator takes its backups at a random moment, and the window is an election long.
+It was first written down as an assumption, which was no cure. `TestAProposalInABackupIsNeitherPublishedNorLeaptFrom` now aims at the window, with five backups and with four, and both failed before the change.
+
+There were two faults, and the first guess, to keep such records from the stores until the leap, cures only one.
+
+| Fault | Cure |
+|---|---|
+| The proposal was published. A store that had seen neither record took it, so one epoch had two. | A record is *in doubt* while it is unconfirmed, or the member has not applied the log that was vouched for. Stores are told of it only once one of them has shown that it holds the very same record. Gateways get the stores' own. |
+| The leap started from the proposal. A rival with the same epoch does not look later, so the cell could be sealed on the wrong pair, and lose the other pair's writes. | Members fetch the stores' records, and compare them whole (`failover/rival.go`). A rival counts as a lost record: the cell waits for `recover`, which starts from the rival. |
+
+A step is made from a committed record, so only a cell's latest step can be such a proposal. The state keeps the epoch that this step began in, at the end of the snapshot; a store's record above it that is not the state's is a rival.
+With no rival, the leap starts from the state's record, which is then just a late commit. If that record gives up a plan and no store has it, the rival could be a promotion that only a missing member of the plan knows. The cell then waits for that store.
+
+| Option | Why not |
+|---|---|
+| Always leap from the stores' newest record | On sound members' disks it would forget a promotion that only a spoilt disk and a missing site had |
+| Withhold every record in doubt, from gateways too | A gateway that starts meanwhile would get no routes from a member, and cells must serve while they wait |
+| Pass the stores' records on to other stores | A lost promotion could reach its pair while the leap seals the old one |
+| End the doubt at the vouch | A follower is vouched for once it *holds* the mark, and may yet apply the proposal alone |
+
+These were rejected by argument. An ordinary failover does no more than before, and a restart that a member lived through waits for no store. After all five restart, the leap needs one more exchange with the stores.
+
+The simulator's `two-records` rule looked at every record that a member applied. In the two families that restore backups it now passes over one that the member withholds.
+In every family it also checks each record and route that a member sends, which it did not before.
+
+From seed 930001 of each family, 3,000 of `FourRestored` and 1,000 of `Seeds` pass, and 2,999 of 3,000 of `RestoredControllers`. The one failure is the last case below. The first seed no longer reaches its fault, even
+without the cure, so the evidence for the cure is the directed tests, which catch five mutants. `old-controller`, `four-old-members` and `kill-everything` pass; the last had its writes back in 1.3 s, in one run on a busy machine.
+
 ## Not covered
 
 - A fifth member that was cut off *after* the four backups were taken, and answers their boots. That looks just like a restart of four on their own disks, which must wait for nothing. So restart the fifth too.
-- A backup that holds a proposal which was never committed, and which a later leader replaced. The restored members commit it ahead of the mark, so one epoch gets two records. That needs a backup taken
-  during a change of leader, and applies to five backups as to four. Seed 6000000700187 shows it on 47cca12, and was 1 of 3,000. The entry cannot be dropped, since on sound disks it may have been committed.
-  Keeping such records from the stores until the leap should cure it, and is not built.
 - Four backups from before an earlier era, with the fifth out of reach: both branches can then be in one era.
 - A store that the backup calls retired, and that was added again later.
-- Two restores of one backup, if only a missing site saw the first leap: both leap to the same epoch.
+- A backup from before a leap that no reporting store has seen, such as one that is restored twice. The second leap is worked out from the same epochs, so it takes the same one, and a missing site may hold the first.
+  Seed 5000000932572 fails `out-of-order` so: all five restart, are backed up, leap while every store is down, and are restored 0.1 s later. No store had the first leap there.
+  A cure needs a leap that does not follow from the disks, from a clock or a random number, and is not built.
