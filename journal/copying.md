@@ -120,6 +120,9 @@ In a lab of five stores on two cores, at 300 requests/s, a site was killed, and 
 | No rest after a tiny snapshot | No gain in the starved lab: 4.4 and 4.7 s, against 4.3 and 3.1. The rest stays, for the callers |
 | No syncs for a checkpoint that is only sent | Not built. It would save 10 of 42 |
 
+One store's log also showed no snapshot for 4.9 s after one of its sources died. The likely cause is that fetches from the dead store held all 32 turns, each batch for 2 s. One source now has at most 32 of 64
+(`TestDeadSourceDoesNotTakeEveryTurn`). The figures above are from before that.
+
 Fifty still take longer than a few: each costs 20 to 40 ms of CPU over both ends, and the worker installs one at a time, with two syncs.
 
 ## The heal

@@ -32,7 +32,8 @@ const (
 	// A snapshot that fits in one window is small, and does not queue behind
 	// large ones: it takes two round trips at most.
 	smallBytes = window * chunkBytes
-	// maxSmall and maxLarge bound the fetches that run at once.
+	// maxLarge bounds the large fetches that run at once, and maxSmall the small ones from
+	// one source. Twice as many run in all, so a source that has died cannot hold every turn.
 	maxSmall = 32
 	maxLarge = 4
 	// maxUnpacking bounds the small snapshots being written, checked or opened.

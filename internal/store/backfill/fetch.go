@@ -178,20 +178,22 @@ func (f *fetch) ask() {
 // may be about to learn otherwise. No turn is held, so an urgent fetch overtakes
 // at once.
 func (f *fetch) hasTurnLocked() bool {
-	room := maxSmall
+	room := 2 * maxSmall
 	if f.large {
 		room = maxLarge
 	}
+	aheadAt := make(map[cell.NodeID]int)
 	for _, other := range f.service.mu.fetches {
 		if f.large && !f.urgent && other.urgent && !other.resting {
 			return false
 		}
 		ahead := other.urgent && !f.urgent || other.urgent == f.urgent && other.order < f.order
-		if ahead && (f.large || !other.large) && !other.resting {
+		if ahead && (f.large || !other.large) && !other.resting && aheadAt[other.from] < maxSmall {
+			aheadAt[other.from]++
 			room--
 		}
 	}
-	return room > 0
+	return room > 0 && aheadAt[f.from] < maxSmall
 }
 
 func (f *fetch) tick() error {

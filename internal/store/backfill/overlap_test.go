@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // Each row holds up one end at the sync of a file that every snapshot has, and counts those that reach it.
@@ -46,4 +47,19 @@ func TestTinyCopiesWaitForTheDiskTogether(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDeadSourceDoesNotTakeEveryTurn(t *testing.T) {
+	withPair(t, func(p *pair) {
+		const dead, lost = 3, 100
+		p.setLink(func(m msg.Message) bool {
+			q, ok := m.(*msg.SnapshotQuery)
+			return !ok || q.Cell >= lost
+		})
+		for id := range cell.ID(lost) {
+			p.stores[target].service.Want(id, dead, 5, false)
+		}
+		p.fill(lost, 10, 5)
+		p.mustGet(2*roundTrip, lost)
+	})
 }
