@@ -26,7 +26,7 @@ type App struct {
 	// does not: a delayed attempt may yet succeed, so the caller is told "unknown".
 	Final func(result []byte) bool
 	// Inquiry turns the body of a KeyedWrite into that of a write that changes nothing.
-	// Its result is the one recorded under the key, or else is not Final.
+	// Its result is the one recorded for that write. It is not Final if the key is unused, or another write has it.
 	Inquiry func(body []byte) []byte
 
 	// CheckID lets `locate` refuse an id. Its error reads on from "the id".

@@ -155,6 +155,7 @@ func TestAKeyHasOneOutcomeAndOnlySuccessChangesAnything(t *testing.T) {
 		{post("a", ""), `"a" replayed=true final=true`},
 		{notes.Inquiry(post("a", "")), `"a" replayed=true final=true`},
 		{post("a", "other"), "key_reused replayed=false final=true"},
+		{notes.Inquiry(post("a", "other")), "key_not_found replayed=false final=false"},
 		{post("b", "decline"), "invalid_request replayed=false final=true"},
 		{post("b", "decline"), "invalid_request replayed=true final=true"},
 		{post("c", "fail"), "internal_error replayed=false final=false"},

@@ -96,10 +96,10 @@ func (m *machine) Execute(tx kv.Tx, at cellgate.Stamp, body []byte) ([]byte, err
 		return nil, err
 	case used && bytes.Equal(o.request, request[:]):
 		return result(replayed, o.answer), nil
-	case used:
-		return refusal(reused, errKeyReused), nil
 	case body[0] == inquire:
 		return refusal(unrecorded, errKeyUnused), nil
+	case used:
+		return refusal(reused, errKeyReused), nil
 	}
 
 	d := m.newDraft(tx, at)

@@ -37,6 +37,10 @@ allows 504 there, and we could have stopped counting them. Instead the gateway s
 that changes nothing and returns what is recorded under the key. It goes through the log, not the read path, because after a
 change of record that keeps the home, the old attempt may be appended and not yet applied.
 
+An outside checker later caught the inquiry mislabelling. A key was cancelled in epoch 36, and a write stamped 35 went to a cut-off home. The inquiry found the cancel, and the caller got
+`key_cancelled` "from epoch 35", in which no store had seen the request. Our own checks never asked where a refusal came from. An inquiry now reports only the write's own result, so this gives 409.
+One doubt stays: an identical call with the same key may have made that result in a later epoch. Stored results have no epoch, and 504 for all would bring back the failures above.
+
 ## Evidence
 
 `internal/gateway/route/testdata/doubt`, `merge` and `stamp` trace each case. `TestRefusedWritesAreNeverApplied` runs 300 seeds of

@@ -15,7 +15,7 @@ const wireVersion = 1
 const inquiryPrefix = "\x00"
 
 // Inquiry turns an encoded write that has an idempotency key into one that
-// changes nothing. Its result is the one recorded under the key, or KeyUnused.
+// changes nothing. Its result is the one recorded for that write, or KeyUnused.
 func Inquiry(command []byte) []byte { return append([]byte(inquiryPrefix), command...) }
 
 // Op is what a Command asks for. The numbers are stored, so add new ones at the end.

@@ -52,7 +52,7 @@ func TestCancelledKeyIsNeverApplied(t *testing.T) {
 	h.failOver()
 	for _, c := range []Command{deposit(ann, "k", 1), withdraw(ann, "k", 2), ifVersion(transfer(ann, "k", "bob", 3), 1)} {
 		h.do(c, KeyCancelled)
-		equal(t, h.result(h.Execute(h.end, h.stamp(), Inquiry(c.Encode(nil)))).Code, KeyCancelled)
+		equal(t, h.result(h.Execute(h.end, h.stamp(), Inquiry(c.Encode(nil)))).Code, KeyUnused)
 	}
 	equal(t, h.do(lookUp(ann, "k"), OK).Recorded, KeyCancelled)
 	equal(t, h.do(cancel(ann, "k"), OK).Recorded, KeyCancelled)

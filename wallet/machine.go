@@ -56,6 +56,9 @@ func (m *Machine) Execute(tx kv.Tx, at cellgate.Stamp, command []byte) ([]byte, 
 	case r.Code != OK:
 	case inquiry:
 		r = m.recorded(c)
+		if !r.Replayed {
+			r = Result{Code: KeyUnused} // Whatever else has the key, this write has not.
+		}
 	case c.Op == OpOpen:
 		r = m.open(c)
 	case c.Op == OpCancel:

@@ -75,6 +75,8 @@ func TestInquiryChangesNothing(t *testing.T) {
 	first := h.do(c, OK)
 	equal(t, first.Replayed, false)
 	equal(t, inquire().Entry, first.Entry)
+	c.Amount++
+	equal(t, inquire().Code, KeyUnused) // A gateway would pass KeyReused off as an answer of the old epoch.
 	equal(t, h.balance(ann), 3)
 }
 
