@@ -42,7 +42,22 @@ The rest of a store's packets are lease probes and replication, which other chan
 | Aggregators and slower ticks; the same | 1,394 | 1,085, 3.5% | 851, 3.1% |
 | `168fa61`; 80 stores, 10 gateways | 1,423 | 718, 2.6% | 323, 2.0% |
 
-A lab of 160 stores did not come to rest on that machine in two tries, at a load average above 300, so that size is only simulated.
+These are idle labs of `89acef4`, with two routers a site and ten gateways a host. Each figure is the median of three windows of 30 s, from `ss -tinp` and `/proc`.
+No cell moved after the first boot. The larger lab started with 100 gateways and was then grown. Other work shared its cores.
+
+| Stores, gateways | Cores, and how busy | Packets/s of the median member | Of the leader | The median store's CPU | The busiest's, an aggregator |
+|---|---|---|---|---|---|
+| 40, 100 | 5, 36% | 1,489 | 1,662 | 2.8% | 3.3% |
+| 120, 2,000 | 19, 74% | 1,493 | 1,677 | 2.4% | 3.4% |
+
+So a member's packets grew by under 1%. Its CPU did grow, from 5.9 to 8.6%, and the leader's from 8.1 to 11.7%.
+
+**A lab of 160 stores has never come to rest,** so that size is only simulated. Two tries failed at a load average above 300, and two more on those 19 cores. In both of the latter a site's
+proxy reached its limit of 20,000 files within 10 s, where the fullest needs 5,700 with 120 stores. Living stores were taken for dead. Which of the two caused the other was not traced.
+
+- With 2,000 gateways from the start, ten cells still took no writes after three minutes.
+- With 100, every cell served after 50 s, but site e's proxy stayed at the limit, and its gateways were not all ready 100 s after the lab was told to grow. Before that growth, e's member had
+  2,379 packets a second, the leader 1,696 and the others 1,575 to 1,609. The median store used 3.9%.
 
 The outage is no longer. These are medians of 40 simulated cuts with eight stores a site (`-bench Outage -outage-stores 8`), in ms to the last cell's opening:
 

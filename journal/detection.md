@@ -41,6 +41,15 @@ than real machines may be, so the margin was worth about 60 ms in those two case
 What mattered most was not the wait but the clock. Silence is timed on a clock that stops while the member is stalled
 or hears no majority. With a plain clock the laptop had 88 false verdicts.
 
+## Thirty lossy minutes on running processes
+
+A lab of `ad475bb` had two stores, two gateways, two routers and a host's router in each site, on five cores that were 48 to 90% busy. After
+`lab degrade --loss 2 --jitter 20ms` it took 2,000 reference requests/s to 100,000 users, with probes every second, for 1,805 s. It ran once.
+
+There was **no failover, no election and no move** of any kind, and the check passed on 5.9 million attempts. Six were refused as `overloaded`, four of
+them by one cell at one moment. That was not traced. The p99 was 585 ms for reads and 744 ms for writes, and a cell's longest gap in writes 2.7 s.
+Followers logged `no leader` 101 times, and each time found the same one in the same term. Gateways logged 144,000 requests as slow.
+
 ## What was guessed wrong
 
 - The first version let a member's own stall of 750 ms raise its wait to 1.5 s. That counted the stall twice, since it

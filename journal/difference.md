@@ -71,7 +71,18 @@ In a lab at 1,500 requests/s, a site was killed and restarted and then another c
 A later run made 300 failovers in 20 minutes: every 8 s one site was killed for 2 s, and another then cut for 2 s. The lab and its load had three cores of a machine whose load average passed 240.
 The median of each fault's longest write was 0.79 s in the first ten, and 0.57 to 0.80 s in each ten from the 191st to the 280th. So nothing grows with restarts.
 But **that run failed its check,** on 90 waits over the bound and with no wrong answer. From the 44th to the 190th, and in the last twenty, stores refused writes as overloaded, and waits reached 139 s.
-The cores were full when we looked, and the cluster recovered by itself while the faults went on. It was not repeated on idle cores.
+The cores were full when we looked, and the cluster recovered by itself while the faults went on.
+
+The same faults were then run once on `89acef4`, with six cores that were 31 to 59% busy. The earlier run's load was not recorded, so it may have differed. This one was a `bench --plan` of 1,500 requests/s
+to 20,000 users, with probes every 400 ms, and one store and one gateway a site. Each of the 300 faults failed over 102 cells or more, and 153 at the median.
+
+| Write outage | Median | Longest |
+|---|---|---|
+| The first ten | 0.595 s | 0.739 s |
+| The last ten | 0.625 s, or **5% more** | 0.826 s |
+| All 300 | 0.595 to 0.663 s in each ten | 0.893 s, the 72nd |
+
+No request failed at a surviving site, and the check passed on 5.8 million attempts. Why the run on three cores stayed overloaded for so long is still not known.
 
 ### Filters that do not fit
 
