@@ -16,7 +16,7 @@ Nothing on five disks can show that they are the newest, so the evidence is kept
 1. A member is *vouched for* once its log holds all of a vouched peer's that has lived alongside it. A restart of all five loses that bit.
    A booting member whose three answers lack it waits 300 ms for the fourth, so four backups cannot outvote a survivor that is in reach.
 2. A leader without it commits one entry that marks every record unconfirmed. That is safe on any log, so it is then vouched for.
-3. An unconfirmed cell is sealed 2^20 epochs higher once every store outside one site has reported, and none knows a later epoch or a [rival](#a-proposal-in-a-backup). If one does,
+3. An unconfirmed cell is sealed [at least 2^20 epochs higher](#two-leaps-from-one-backup) once every store outside one site has reported, and none knows a later epoch or a [rival](#a-proposal-in-a-backup). If one does,
    the cell waits for `recover`, since operators' settings were lost too and someone should know.
 
 A promotion needs the plan's record on disk at two sites, so one missing site cannot hide one. The exception is a record that is itself
@@ -97,14 +97,44 @@ These were rejected by argument. An ordinary failover does no more than before, 
 The simulator's `two-records` rule looked at every record that a member applied. In the two families that restore backups it now passes over one that the member withholds.
 In every family it also checks each record and route that a member sends, which it did not before.
 
-From seed 930001 of each family, 3,000 of `FourRestored` and 1,000 of `Seeds` pass, and 2,999 of 3,000 of `RestoredControllers`. The one failure is the last case below. The first seed no longer reaches its fault, even
+From seed 930001 of each family, 3,000 of `FourRestored` and 1,000 of `Seeds` pass, and 2,999 of 3,000 of `RestoredControllers`. The one failure is the next section's. The first seed no longer reaches its fault, even
 without the cure, so the evidence for the cure is the directed tests, which catch five mutants. `old-controller`, `four-old-members` and `kill-everything` pass; the last had its writes back in 1.3 s, in one run on a busy machine.
+
+## Two leaps from one backup
+
+A leap was 2^20 above the highest known epoch. Members on a backup from before an earlier leap know the same epochs, so they took the same one, which a missing site may hold with another record.
+`recover` had the same fault. Seed 5000000932572 failed `out-of-order` so on 8565a6e: all five restart, are backed up, leap while every store is down, and are restored 0.1 s later.
+It takes two restarts and a narrow window, so only 1 seed in 3,000 found it. `TestASecondLeapFromOneBackupPassesTheFirst` aims at it, and gave 1048581 twice, after a restart and after `recover`.
+
+Both now leap to the leader's wall clock, in microseconds since 2026 (`failover/leap.go`). A cell takes far less than an epoch a microsecond, so a right clock is above every epoch ever used.
+A step already carried its records whole, so neither the formats nor `Apply` change.
+
+| Case | Rule |
+|---|---|
+| The clock is behind a known epoch, or past the year 2168 | It is ignored, and the leap is the old one. No clock takes an epoch past 2^52, which leaves 2^32 leaps below 2^53 |
+| The clock is less than 2^20 past a doubted cell's epoch | The leap waits for it, 1.05 s at most. This needs two restarts within that time |
+| Other cells have just leapt | They cause no such wait, since they are no longer doubted |
+
+| Option | Why not |
+|---|---|
+| A random leap | Half of the later leaps would be the lower, and the missing site's record would then displace the live one |
+| The greater of the clock and the old leap | Cells leap in several rounds, each 2^20 above the last. That runs ahead of the clock, onto epochs that a backup can repeat |
+| Milliseconds, for smaller epochs | 2^20 of them are 17 minutes, too long to wait |
+| Add the clock to the known epoch | A few hundred leaps would pass 2^53 |
+| The same for Raft's eras | They have the same fault, listed below. But each member picks its era alone as it boots, and those that boot together must pick one. Clocks would give each its own, and void the vouches |
+
+These were rejected by argument. After a leap an epoch takes 7 bytes in messages and logs, where it took 3. The sum of 256 would outgrow a float's integers in 2027, so the gateway's gauge is taken modulo 2^53.
+
+That seed now takes the same course, and its second leap is 2,083,721 above the first. From seed 1710001 of each family, 3,000 of `RestoredControllers` pass, and 2,999 of 3,000 of `FourRestored`.
+The one failure is the second case below. The directed tests catch the mutants `leap-clock` and `leap-early`. `old-controller`, `four-old-members`, `recover-from-backup` and `kill-everything` pass;
+the last had its writes back in 1.4 s, in one run on a busy machine.
 
 ## Not covered
 
 - A fifth member that was cut off *after* the four backups were taken, and answers their boots. That looks just like a restart of four on their own disks, which must wait for nothing. So restart the fifth too.
-- Four backups from before an earlier era, with the fifth out of reach: both branches can then be in one era.
+- Four backups from before an earlier era, with the fifth out of reach: both branches can then be in one era, or the fifth's in the later.
+  Seed 6000001710717 fails `two-records` so, with the clock's leap and without. The backups are of era 0, and two restarts take the members to era 2. The restored four go on in era 1,
+  until the fifth's branch wins and undoes an operator's `stop`. A cure needs eras that do not follow from the disks, and is not built.
 - A store that the backup calls retired, and that was added again later.
-- A backup from before a leap that no reporting store has seen, such as one that is restored twice. The second leap is worked out from the same epochs, so it takes the same one, and a missing site may hold the first.
-  Seed 5000000932572 fails `out-of-order` so: all five restart, are backed up, leap while every store is down, and are restored 0.1 s later. No store had the first leap there.
-  A cure needs a leap that does not follow from the disks, from a clock or a random number, and is not built.
+- A backup from before a leap that no reporting store has seen, when the leader's clock is behind that leap, or behind a known epoch. The second leap can then equal the first or fall below it.
+  One leap on a clock that is years fast leaves the cluster so for those years.

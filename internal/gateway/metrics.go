@@ -84,10 +84,11 @@ func (m *meters) watchDispatcher(d *driver) {
 
 	read.Gauge("waiting", "Requests held or in flight.", func() float64 { return float64(d.stats().Waiting) })
 	read.Flag("ready", "1 if most homes can be reached.", d.ready)
-	read.Gauge("epoch_sum", "The sum of the cells' epochs. A gateway whose sum trails the others' has old routes.", func() (sum float64) {
+	read.Gauge("epoch_sum", "The sum of the cells' epochs, modulo 2^53. A gateway whose sum differs from the others' has old routes.", func() float64 {
+		var sum uint64
 		for _, r := range d.routes() {
-			sum += float64(r.Epoch)
+			sum += uint64(r.Epoch)
 		}
-		return sum
+		return float64(sum % (1 << 53)) // A larger float would hide a difference of one.
 	})
 }

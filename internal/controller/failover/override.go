@@ -8,14 +8,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-const (
-	// epochLeap is added to the highest known epoch by a recovery. The lost
-	// controller may have used epochs that no surviving store saw.
-	epochLeap = 1 << 20
-	// recoverAfter is how long the stores' epochs must have stood still. Until
-	// then a record of the lost controller may be passing between them.
-	recoverAfter = 3 * time.Second
-)
+// recoverAfter is how long the stores' epochs must have stood still. Until
+// then a record of the lost controller may be passing between them.
+const recoverAfter = 3 * time.Second
 
 // force reopens a stuck cell on a copy that the log source rule does not accept.
 // It may lose writes. It never allows a second home.
@@ -156,9 +151,11 @@ func (d *draft) recoverRecords() error {
 	if absent := d.absentStores(); absent != nil {
 		return refuse(CodeUnsafe, "a store that is not up may hold later records; start or retire %s", d.names(absent...))
 	}
+	highest, _ := d.highestEpochs()
+	epoch, due := leapFrom(highest, highest, d.wall)
 	for _, r := range d.records(d.state) {
 		heard, latest := &d.cells[r.Cell], r
-		if (d.behind(r) || d.state.unconfirmed[r.Cell]) && d.now-heard.epochAt < recoverAfter {
+		if !due || d.mayBeOutdated(r) && d.now-heard.epochAt < recoverAfter {
 			return refuse(CodeNotNow, "the stores' records are still changing; try again in a few seconds")
 		}
 		if heard.record.Epoch >= r.Epoch || d.rivalled(d.state, r) {
@@ -167,10 +164,10 @@ func (d *draft) recoverRecords() error {
 		if latest.Epoch == 0 || latest.Epoch < heard.epoch || d.state.unconfirmed[r.Cell] && d.Unseen(d.state, r.Cell) != nil {
 			return refuse(CodeNotNow, "no store has sent the latest record of cell %d yet; try again in a few seconds", r.Cell)
 		}
-		d.steps = append(d.steps, step{r.Cell, r.Epoch, []cell.Record{d.leap(latest)}, CauseRecovered, 0})
+		d.steps = append(d.steps, step{r.Cell, r.Epoch, []cell.Record{d.leap(latest, epoch)}, CauseRecovered, 0})
 	}
 	d.next.respread(d.topology)
-	d.say("rebuild all records from the stores, sealing every cell in epoch %d", d.highestEpoch()+epochLeap)
+	d.say("rebuild all records from the stores, sealing every cell in epoch %d", epoch)
 	d.warn("every cell pauses while it pairs again; holds, drains and evacuations were lost with the records")
 	return nil
 }

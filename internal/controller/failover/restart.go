@@ -18,7 +18,7 @@ func Restarted(wall time.Time) []byte {
 	return encode(&command{time: wall, restarted: true}, codeCommand)
 }
 
-// Unconfirmed reports whether a cell's record is from before a restart of all five
+// Unconfirmed reports whether a cell's record is from before a restart of four or five
 // members, and has yet to be shown to be the newest.
 func (s *State) Unconfirmed(id cell.ID) bool { return s.unconfirmed[id] }
 
@@ -64,7 +64,10 @@ func (d *round) confirm(r cell.Record) {
 	if (missing != nil || d.promotable(r, missing) != nil) && d.now-d.cells[r.Cell].epochAt < recoverAfter {
 		return
 	}
-	d.propose(r, reason{cause: CauseRecovered}, d.leap(r))
+	highest, doubted := d.highestEpochs()
+	if epoch, due := leapFrom(highest, doubted, d.wall); due {
+		d.propose(r, reason{cause: CauseRecovered}, d.leap(r, epoch))
+	}
 }
 
 // missingFor lists the stores that may hold a record of the cell which this member has not seen.
@@ -110,23 +113,8 @@ func (d *round) mayBePromoted(r cell.Record, missing []cell.NodeID) bool {
 	return r.State == cell.CatchingUp && mayHaveMarker(r.Plan.Home) && mayHaveMarker(r.Plan.Standby)
 }
 
-// leap seals a cell in an epoch that no lost record can have.
-func (d *round) leap(latest cell.Record) cell.Record {
-	sealed := d.isolate(latest)
-	sealed.Epoch = d.highestEpoch() + epochLeap
-	return sealed
-}
-
-// highestEpoch is the highest that the state or any store knows, in any cell.
-func (d *round) highestEpoch() (highest cell.Epoch) {
-	for id := range d.records(d.state) {
-		highest = max(highest, d.state.records[id].Epoch, d.cells[id].epoch)
-	}
-	return highest
-}
-
 func (d *round) explainUnconfirmed(r cell.Record) Wait {
-	const cause = "all five members have restarted, so the cell cannot move until "
+	const cause = "four or five members have restarted, so the cell cannot move until "
 	if missing := d.missingFor(r.Cell); d.mayHideRecord(r, missing) {
 		return Wait{WaitUnconfirmed, cause + "more stores have reported their records; missing: " + d.names(missing...),
 			"start them, or run `cellgate store retire NAME` for each that is gone for good"}

@@ -30,6 +30,8 @@ type cluster struct {
 	// toGateways has what gateways were sent, and published every record sent to a store.
 	toGateways []envelope
 	published  map[[2]uint64]cell.Record
+	// wallAtZero is the time of day when now is zero.
+	wallAtZero time.Time
 }
 
 type envelope struct {
@@ -38,7 +40,7 @@ type envelope struct {
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{t: t, now: time.Hour, topology: new(cell.Topology), published: map[[2]uint64]cell.Record{}}
+	c := &cluster{t: t, now: time.Hour, wallAtZero: time.Unix(0, 0), topology: new(cell.Topology), published: map[[2]uint64]cell.Record{}}
 	for site := range cell.Site(cell.Sites) {
 		name := string(rune('a' + site))
 		c.topology.SiteNames[site] = name
@@ -62,7 +64,7 @@ func (c *cluster) restart(sites ...cell.Site) {
 	for _, site := range sites {
 		m, err := New(c.now, Config{
 			Site: site, Topology: c.topology, Rand: rand.New(rand.NewPCG(uint64(site), uint64(c.now))), Disk: &c.disks[site],
-			Wall: func() time.Time { return time.Unix(0, int64(c.now)) },
+			Wall: func() time.Time { return c.wallAtZero.Add(c.now) },
 			Send: func(to []msg.Addr, m msg.Message) {
 				for _, addr := range to {
 					c.inTransit = append(c.inTransit, envelope{cell.Member(site), addr.Node, m})

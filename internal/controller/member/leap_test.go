@@ -1,0 +1,47 @@
+package member
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/consensus"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// Only the fifth site hears of the first leap. It is away when the members go back to disks from before it.
+func TestASecondLeapFromOneBackupPassesTheFirst(t *testing.T) {
+	for _, first := range []string{"restart", "recover"} {
+		t.Run(first, func(t *testing.T) {
+			c := newCluster(t)
+			c.wallAtZero = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+			c.run(time.Second)
+			var backups [cell.Sites]consensus.MemoryDisk
+			for site, disk := range c.disks {
+				backups[site] = slices.Clone(disk)
+			}
+			if first == "restart" {
+				c.restart(0, 1, 2, 3, 4)
+			} else {
+				c.inTransit = nil
+				c.startMembers()
+				c.run(5 * time.Second)
+				c.leader().Change(c.now, failover.Request{Op: failover.OpRecover}, false, func(failover.Change, error) {})
+			}
+			c.await("the leap is committed", func() bool { return c.leader() != nil && c.leader().state.Record(0).Epoch >= 1<<20 })
+			copy(c.stores[fifth][:], c.leader().state.Records())
+
+			c.inTransit, c.disks, c.cut[fifth] = nil, backups, true
+			c.restart(0, 1, 2, 3, 4)
+			c.await("every cell serves", c.leapt)
+			for _, e := range c.leader().state.Events(0) {
+				if lost := c.stores[fifth][e.Cell].Epoch; e.Epoch >= 1<<20 && e.Epoch <= lost {
+					t.Fatalf("cell %d went through epoch %d, and the missing site has %d", e.Cell, e.Epoch, lost)
+				}
+			}
+			c.cut[fifth] = false
+			c.await("the missing site follows", func() bool { return c.serving() && slices.Equal(c.stores[fifth][:], c.leader().state.Records()) })
+		})
+	}
+}
