@@ -129,6 +129,19 @@ That seed now takes the same course, and its second leap is 2,083,721 above the 
 The one failure is the second case below. The directed tests catch the mutants `leap-clock` and `leap-early`. `old-controller`, `four-old-members`, `recover-from-backup` and `kill-everything` pass;
 the last had its writes back in 1.4 s, in one run on a busy machine.
 
+## Three seeds in 100,000
+
+These failed on ccaed39. Each was replayed with every member's terms and events logged, and the rule on events only noted. Each then ran to its end and broke no other rule: no wrong answer, lost write, or second record in an epoch.
+
+| Seed | Cause | On ac69e84 |
+|---|---|---|
+| 1000034210714, `out-of-order` | The fault of the last section, with empty disks. The members leap while every store is down, and are wiped. `recover` takes 1048581 again. No store had the first leap, and the records were equal | Passes by the same course, with the second leap 4,395,222 higher |
+| 6000034180113, `out-of-order` | A false alarm. The fifth member commits a leap just as the four are restored, and they boot from its log. The simulator skipped the fifth's event but noted its record, so it takes the same entry on the others for a second leap | Still fails |
+| 6000034220068, `two-records` | One of the four restarts, and its boot hears the fifth, and two others before they commit. It applies the fifth's branch, unvouched and so publishing none of it, and exits on the fork 0.3 s later. The four's branch wins, and `recover` follows. The simulator allows a lost branch only on the fifth | Still fails |
+
+The third is not the case of an earlier era: the backups and the fifth are both of era 0. Such a member's own events show the lost branch until it exits.
+The rule was left as it is. To pass the last two it must tell the branches apart by their entries, and not by which member applies them.
+
 ## Not covered
 
 - A fifth member that was cut off *after* the four backups were taken, and answers their boots. That looks just like a restart of four on their own disks, which must wait for nothing. So restart the fifth too.
