@@ -87,6 +87,17 @@ from a surge's third to fifth second, in percent of the best rate: 430 a second 
 
 No request failed from the second second after a surge. The misses were not traced.
 
+## A restarted store's old clock
+
+On ccaed39, 2 of 100,000 simulator runs had a serving cell take no write from some gateway for 30 s (7000034201314 and 7000034210186), and others took 24 to 27 s.
+A store had restarted with another clock, and routers that had not seen it go still timed their requests by the old one. They seemed minutes late, so the idle store cut
+each router to one request in two seconds. A limit that low rises slowly, and the routers refused the rest as overloaded.
+
+A sender can only have been given the clock after its first request. So a delay longer than the time since that request is now ignored (`TestOldClockDoesNotLimitARestartedStore`).
+A fixed bound was not tried: it would miss a small jump, and hide a long real queue. The two seeds now reopen in 0.6 and 0.9 s, and the three slowest in 0.25 to 5.4 s.
+No model of overload restarts a store, and the default seeds are too few. It was not reproduced on processes, where the clock changes only with a reboot or another machine,
+and a closed connection resets the window. The slow rise from the least rate is unchanged.
+
 ## Left open
 
 - With 2,000 direct gateways, patient callers get 95% or more at up to twice the load, but 69% at four times, and a few dozen fail 10 s afterwards. Leaving room to drain the queue made all of that worse.

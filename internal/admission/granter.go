@@ -43,8 +43,9 @@ type Granter struct {
 }
 
 type sender struct {
-	addr  msg.Addr
-	heard time.Duration
+	addr msg.Addr
+	// Its first request came at met, and its last at heard.
+	met, heard time.Duration
 	// delay is how late its last request came.
 	delay  time.Duration
 	served meter
@@ -76,7 +77,7 @@ func (g *Granter) sender(now time.Duration, from msg.Addr) *sender {
 		if g.senders == nil {
 			g.senders, g.cells = map[msg.Addr]*sender{}, map[cell.ID]*cellLoad{}
 		}
-		s = &sender{addr: from, heard: now}
+		s = &sender{addr: from, met: now, heard: now}
 		g.senders[from] = s
 	}
 	return s
@@ -96,8 +97,11 @@ func (g *Granter) Arrived(now time.Duration, from msg.Addr, r *msg.Request) {
 	s := g.sender(now, from)
 	s.heard = now
 	g.patience.add(now, r.Patience)
-	if r.Due != 0 {
-		s.delay = max(time.Duration(int32(stamp(now)-r.Due))*time.Millisecond, 0)
+	// Due counts from a reading of the clock that the sender was given. One from before they
+	// met is of the clock that this node had before it restarted, and says nothing of a queue.
+	delay := max(time.Duration(int32(stamp(now)-r.Due))*time.Millisecond, 0)
+	if r.Due != 0 && delay <= now-s.met {
+		s.delay = delay
 		g.approach.add(s, s.delay)
 	}
 }
