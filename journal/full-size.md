@@ -48,7 +48,7 @@ and as many moved back within a minute. No request failed, but the moves were wa
 
 ## On 300 machines (d0acff4 and 4ce4a79)
 
-[The results](../docs/results.md#the-full-size-run) have both runs. The planner's bounds, the new admission target and 25 more stores came together, so we cannot say what each gave by itself.
+[The results](results-many-machines.md#with-two-levels-of-routers) have both runs. The planner's bounds, the new admission target and 25 more stores came together, so we cannot say what each gave by itself.
 Against the 290 machines, steady refusals fell from 4,377 in 35 s to none in 300 s, and the freeze's outage from 16.7 s to under 1 s.
 
 The two runs differ by the pooling of blame by site, by 24 million more writes, and by where the first had left the cells. We did not separate these.
@@ -62,10 +62,22 @@ The second had 29 stores over 90% busy at some time in its steady peak, and the 
 - **The planner never quite rests.** It made 26 and 56 moves in five steady minutes, since a host's speed changes with its neighbours' work. None failed a request. It now [waits for a change to last](planner.md#speeds-that-wander).
 - **The checker's outage needs the fault's instant.** A power loss is made from outside, some seconds after its step begins, so its 0.4 s means nothing. Read the gap.
 
+## On 300 machines, with three levels (ccaed39)
+
+[The results](../docs/results.md#the-full-size-run) have this run. All three of the causes above had been misread. The "slow" stores were [stopped by their own packets](pauses.md), the long fills came from
+[choosing an empty standby](copying.md) over a slow one, and the refusals from [a limit that shrinking could not help](patience.md). No cell was moved for slowness this time, and the planner made 8 moves in five minutes.
+A rehearsal at a fifth (2bd082b) passed untouched: outages of 0.72, 1.03 and 0.72 s, no failure at surviving sites, and no write over 0.49 s in a return.
+
+What only this size still shows:
+
+- **A return fills the survivors.** Up to 14 stores passed 90% busy in one, more than in the loss itself. We did not profile it; catching up the returning copies is the likely cost.
+- **Five minutes have a worse p99 than fifteen seconds:** 117 ms against 78 to 92. Stores flush and compact, and more hosts have a bad minute. We did not separate the two.
+- **The last gateway's route came 240 ms later after the first return,** and stayed so. That is the time until every gateway's word is in, so one slow host is enough. It was not traced.
+
 ## What would limit 500,000 on 1,000 machines
 
-We offered the same 300 machines 300,000 requests/s, and they served 282,000. Nearly doubling the requests moved the median store from 63 to 64% busy, and a site's router from 80 to 84%.
-Only gateways' hosts followed the rate, from 62 to 84%. So stores and routers pay for links, and not for requests.
+With two levels, the same 300 machines served 282,000 of 300,000 requests/s, with an outage of 13.8 s. With three, 525 machines served all of it, and were as busy as the 300 at half the rate:
+stores 58%, routers 60% and gateways' hosts 46%.
 
-At 790 a host, 500,000 needs 630 gateways' hosts, and each site's router would hear from 126 instead of 38. It is near its limit at 38, so that needs the third level first. After that come
-the slowest hosts among the stores: a cell's mean would be 1,950 a second, and a throttled store cannot shed less than a cell. That is inference, and was not run.
+500,000 would take about 600 gateways' hosts, 165 stores and 140 routers. Two costs grow with that. Transfers' packets are no longer bounded once the gap has reached 250 ms: a store's segments rose from 10,700 at 65 stores to 12,900 at 100,
+and would pass the [budget](pauses.md) at about 150. And a router's links grow with the root of the size, from 18 to about 24, where it is full at 20. Relaying transfers through a grid of stores is the next thing to build. That is inference, and was not run.

@@ -135,3 +135,22 @@ instead, to save CPU. On one core it delivers every 10 ms, and [heartbeats still
 |---|---|---|
 | Idle | 0.51 ms | 0.77 ms |
 | 25,000 packets/s over 100 connections | 0.37 ms | 0.61 ms |
+
+## Before the log relay
+
+### The simulator and drills
+
+110,910 [simulator](../docs/simulator.md) runs covered 339 simulated hours: 16,360 on 8e21446, 82,550 on bf9a676 and 12,000 on 2cb2fb7. None gave a wrong answer.
+
+| Test | Runs | Failures | Slowest reopening |
+|---|---|---|---|
+| `Seeds` | 72,000 | none | 13.8 s |
+| `Routers` | 21,750 | **one** [stuck cell](log-relay.md), fixed later | otherwise 13.9 s |
+| `Sites`, `Cuts`, `Restored` | 12,800 | none | 19.1 s |
+| `RealEngine` | 3,000 | none | 8.5 s |
+| `Lasting -stride 23` | 1,360 | none | 14.1 s |
+
+On 733f46e, `mutate -seeds 300` caught 78 of 79 mutants, 48 by a seed. A new test catches the survivor, `router-doubt`.
+
+All 65 drills of `cellgate drill ci --parallel 8` passed on 4ce4a79, in one run of nine minutes.
+`cellgate drill random --faults 200 --routers 2 --seed 431037294` passed on 8df7081, in 4 minutes 40 s on a busy 32-core machine. It checked 196,045 writes, and writes resumed within 1.6 s at worst.

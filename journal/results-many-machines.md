@@ -119,3 +119,69 @@ do not boot with systemd, so each ran a minimal Debian 12 under `systemd-nspawn`
 import and the read worked.
 
 The guide's upgrade was followed in 15 such containers on one machine, under load. Restarting a member or a store failed no request.
+
+## With two levels of routers
+
+These are the runs before [the pauses](pauses.md) were understood.
+
+### The full-size run
+
+[`peak.json`](../docs/plans.md#many-machines) sends 150,000 requests/s over HTTPS for 565 s, to 2,000 gateways, 40 million users and 400 million entries. It ran twice on the same **300 one-core virtual machines**,
+with 30 to 90 ms between sites, and 12 eight-core load hosts. The second run began on the first's data. **Both passed the check,** on 92 million attempts each.
+
+| Role | Machines | Busy in the second run's steady peak: median, most |
+|---|---|---|
+| Gateways' hosts | 190 | 62, 92% |
+| Stores | 65 | 63, 87% |
+| Sites' routers | 40 | 80, 91% |
+| Controller | 5 | 35, 46% |
+
+Each pair of figures is the first run (d0acff4) and the second (4ce4a79). A gap is the longest time in which some cell took no probe's write. Failures are those of callers at surviving sites.
+
+| Step | [Outage](../docs/testing.md#the-outage), s | Gap, s | Failed | Failed in its return |
+|---|---|---|---|---|
+| Steady peak, five minutes | | | 0; 0 | |
+| The leader's site frozen, with a storm | 0.99; 0.87 | 1.26; 0.89 | 4,126; 826 | 484; 0 |
+| A site cut off, and the leader killed | 1.01; **7.84** | 0.96; 1.21 | 0; 58 | 0; **18,066** |
+| A site's power lost | not timed | 0.93; **3.28** | 0; 0 | 228; 0 |
+| A tenth of the routers killed | | | 0; 0 | |
+| Every gateway restarted | | | 104,531; 102,079 | |
+
+The misses:
+
+- **Steady p99** was 161 and 189 ms above the floor for reads, and 243 and 300 ms for writes, against aims of 50 and 100. The sites' routers are full of packets, and some hosts lose a quarter of their core to other tenants.
+- **Full stores refused requests after the second run's cut.** Cells opened in 1.2 s, but the outage runs until a cell's last refused probe.
+- **A new standby can lag for minutes** while it is filled at a busy store's [pace](../docs/overload.md#copying): 68 s in the first run, and over 170 s in the second. Its cell then has one whole copy, and the log at two sites.
+- A route took a median of 130 to 470 ms to reach the last gateway, against an aim of 150.
+
+In the steady peak the generator dropped 3,526 and 265 of 45 million requests. No backup was running. [The journal](full-size.md) has the smaller clusters that failed.
+
+**Twice the rate is too much for these machines.** Offered 300,000 requests/s for 100 s on 4ce4a79, they served 282,000, with p99 1.5 s above the floor. A frozen site's longest gap was 2.0 s, but full stores
+refused probes for 13.8 s. The check passed. Gateways' hosts and routers were 84% busy. The median store was at 64%, so the refusals came from the few that were full.
+
+### Each role's capacity
+
+These and the storms ran on commit fefb368, on a fifth of full size: 15 stores, 10 routers and 400 gateways on 40 hosts. Each row is 15 s of steady load, and no request failed. Only the last row's answers were checked.
+
+| Requests/s | For a store, a router, a gateways' host | Median host busy, % | p99 above the floor: reads, writes |
+|---|---|---|---|
+| 7,500 | 500, 750, 190 | 45, 39, 28 | 81, 195 ms |
+| 15,000 | 1,000, 1,500, 375 | 48, 50, 40 | 131, 250 ms |
+| 22,500 | 1,500, 2,250, 560 | 53, 54, 47 | 91, 201 ms |
+| 30,000 | 2,000, 3,000, 750 | 57, 54, 57 | 110, 226 ms |
+
+**No rate kept p99 within 50 ms of the floor for reads and 100 ms for writes.** It hardly depends on the rate: in each run some store's host lost 31 to 48% of its core to other tenants.
+When latency does not matter, the same stores served 8,700 a second each, the routers 13,000 and the gateways' hosts 3,200, as in the first row below.
+
+### Storms
+
+The same machines got five times 30,000 new requests a second for 12 s, which fills the gateways' hosts. Callers send no header of Cellgate's, hang up, and retry at once.
+The generator dropped 11 to 49% of the surge's requests for want of a connection.
+
+| Callers hang up after | Attempts/s, at most | Served/s in the surge | Failed, from 6 to 15 s after it |
+|---|---|---|---|
+| 1 s | 153,000 | 130,000 | 0 |
+| 0.5 s | 181,000 | 121,000 | 0 |
+| 250 ms | 273,000 | 69,000 | 8,957; a calm write's p99 is longer than 250 ms |
+
+No cell failed over, and apply lag stayed under 460 ms. No run on these machines filled only the stores or only the routers; those cases are [modelled](results-overload.md).

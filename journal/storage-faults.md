@@ -68,10 +68,6 @@ A start could write the last batch again, or drop the file's pages and read what
 system remembers of the failed blocks. Only the last segment and the manifests are relied on before a sync has returned, so only they are dropped, and the
 rest of the log is still read from memory. On ext4 over a loop file whose write-back had failed, 0 bytes then differed from the disk, against 47 KB.
 
-## Open: a damaged copy as the only log source
-
-This is closed. A copy that lost its log and then its state could have the later log of a restarted pair, with no complete copy in reach of it. Its partner now [relays it](log-relay.md).
-
 ## What is not noticed
 
 A stopped store that loses the end of its log, or a state's marker, starts as if on an older disk, with no alert. Nothing in the folder
