@@ -1,8 +1,8 @@
 # What the new checks cost on a large machine
 
 **Problem.** Since c6eda86 the request path has gained the standby's check, a check of the log's name at each sync, admission's queues and credit, and the application interface.
-Those that were measured were measured alone, on a busy machine, and each looked like noise. Together, on an idle one, they do not. [Results](../docs/results.md#one-large-machine-against-earlier-commits-and-peers)
-has the final figures and the command.
+Those that were measured were measured alone, on a busy machine, and each looked like noise. Together, on an idle one, they do not. [The earlier results](results-one-machine.md#after-the-first-release-before-the-tuning)
+have the final figures.
 
 A first comparison, of 03cd886 at 150,000 requests/s, gave 79, 112 and 92 µs a request against 76, 63 and 92. The vCPUs waited for the host for 200 to 1,300 s in those runs, so they show little.
 

@@ -177,3 +177,37 @@ From `/proc` over 5 s, after `cellgate lab up $LAB`. Two runs each of 9b79cac an
 | Gateway | 2.1 ms | 1.8 and 1.9 ms | 25 MiB |
 | Store with 154 copies | 77 and 80 ms | 199 and 231 ms | 32 MiB |
 | Controller member | 67 and 71 ms | 118 and 129 ms | 29 MiB |
+
+## After the first release, before the tuning
+
+These ran by [the current method](../docs/results.md#one-large-machine-against-earlier-commits-and-peers), after [the new checks](cost-of-checks.md) and before [their cost was won back](cost-of-waiting.md).
+Every run passed the check. Here † marks a run in which the vCPUs waited for the host for 2 to 9% of the time; in the others it was under 1%.
+
+| Requests/s | Commit | Outage, s | p99 above the floor, ms: reads | Writes | Server CPU per request, µs | Failed at surviving sites |
+|---|---|---|---|---|---|---|
+| 15,000 | 618828f | 0.39, 0.42, 0.39 | 4.9, 5.0, 4.9 | 8.9, 9.2, 9.0 | 228, 243, 230 | 0 |
+| | c6eda86, the first release | 0.41, 0.42, 0.38 | 5.0, 4.7, 4.8 | 9.1, 8.3, 8.5 | 232, 196, 208 | 0 |
+| 150,000 | 618828f | 0.43, 0.40, 0.42 | 10.7, 9.1, 9.8 | 21, 18, 20 | 83, 79, 85 | 0 |
+| | c6eda86 | 0.46, 0.41, 0.41 | 9.2, 8.2, 8.1 | 18, 16, 16 | 68, 66, 64 | 0 |
+| 150,000, another sitting | 78ea7e9 | 0.40, 0.40, 0.43† | 8.8, 8.7, 14† | 17, 17, 27† | 73, 78, 77† | 0 |
+| | d1c83e2, the first to run end to end | 0.59, 0.69, 0.91† | 240, 303, 673† | 245, 306, 708† | 123, 120, 128† | 4, 9, 6† |
+
+The outage equalled c6eda86's. By the medians, CPU was 10% higher at 15,000 requests/s and 26% at 150,000, where p99 was 2 to 4 ms longer. At 15,000, d1c83e2 took 646† to 681 µs a request.
+[With no CPU to spare](cost-of-checks.md#with-no-cpu-to-spare), the outage was 8.7 to 17.6 s, against 0.8 to 6.0 s. The peers ran in the sitting of 78ea7e9:
+
+| System | Requests/s | CPU per request, µs |
+|---|---|---|
+| Cellgate | 150,000 | 64, 69, 67† |
+| Cellgate | 15,000 | 208, 237, 207† |
+| PostgreSQL 18.6, with a synchronous standby | 14,700 to 15,500 | 111, 110, 117 |
+| etcd 3.4 | 1,230 to 1,330 | 1,408, 1,485, 1,521 |
+
+## Notes on the runs of ccaed39
+
+[Results](../docs/results.md#one-large-machine-against-earlier-commits-and-peers) has the figures. No run was discarded or repeated, and the older commit ran first in each pair.
+
+- Against c6eda86 at 150,000 requests/s, the vCPUs waited for the host for 1.5, 2.3 and 0.2% of ccaed39's runs, and 2.6, 4.5 and 1.4% of c6eda86's. That may account for the 3% of CPU. At 15,000 they waited for about 0.1% or less.
+- The outage of 0.46 s is the only one with the controller's leader in the cut site.
+- In the last sitting the wait was measured over a whole turn: d1c83e2 with the two databases, or ccaed39 with its two runs of `--workload peers`. In the turn with 12%, that workload's p99 at 150,000 requests/s was 75 ms
+  above the floor for reads and 97 for writes, against 7 to 8 and 13 to 14 in the other two.
+- d1c83e2's generator dropped 56,000 to 136,000 requests at surviving sites. The other commits' dropped none there.
