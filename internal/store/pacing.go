@@ -59,7 +59,7 @@ func newPacer() *pacer { return &pacer{window: pace.New(pace.Store), manyCores: 
 
 // follow keeps the window up to date. With cores to spare for packets it stays shut.
 func (p *pacer) follow(ctx context.Context) {
-	if fewCores() {
+	if !p.manyCores {
 		p.window.Follow(ctx)
 	}
 }
@@ -123,7 +123,7 @@ func (p *pacer) backgroundRest() time.Duration { return max(p.window.Get()/2, mi
 func (p *pacer) tickDue(now time.Duration) bool {
 	last := p.ticked
 	p.ticked = now.Truncate(replica.CalmTickInterval)
-	return !fewCores() || p.ticked != last || int64(now) < p.hurried.Load()
+	return p.manyCores || p.ticked != last || int64(now) < p.hurried.Load()
 }
 
 // isMoving reads the clock only for a cell that has lately moved.
