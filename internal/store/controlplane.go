@@ -85,6 +85,18 @@ func (s *controlPlane) hearBeatRequest(now time.Duration) {
 	s.beat()
 }
 
+func (s *controlPlane) accepts(r msg.Reservation) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.heartbeater.Accepts(r)
+}
+
+func (s *controlPlane) reserved(r msg.Reservation) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.heartbeater.Reserved(r)
+}
+
 func (s *controlPlane) tell(m msg.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

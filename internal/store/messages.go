@@ -33,6 +33,14 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			}
 			s.hurryFor(m.Records...)
 			s.controlPlane.hearRecords(from, m)
+		case *msg.Reserve:
+			for _, w := range s.workers {
+				enqueue(w, m)
+			}
+			select {
+			case s.reserves <- m.Reservation:
+			default:
+			}
 		case *msg.Subscribe:
 			s.controlPlane.hearSubscribe(now, from, m)
 		case *msg.Bundle:

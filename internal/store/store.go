@@ -51,6 +51,8 @@ type store struct {
 	controlPlane controlPlane
 	metrics      metrics
 	faults       diskFaults
+	// reserves has the reservation that waits to be saved, if any.
+	reserves chan msg.Reservation
 
 	// synced is the disk's latest durable replica.Ticket.
 	synced atomic.Uint64
@@ -84,6 +86,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) (er
 	}
 	defer poller.Close()
 	s.load.Store(new(admission.Status))
+	s.reserves = make(chan msg.Reservation, 1)
 	s.pump = s.net.Pump(poller, s.pacer.window.Get)
 	for range workerCount() {
 		s.workers = append(s.workers, newWorker(s))
@@ -104,6 +107,9 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) (er
 	s.registerMetrics()
 	s.noteDamage(s.engine.DamagedAtStart())
 	s.openCopies()
+	if err := s.loadReservation(); err != nil {
+		return fmt.Errorf("open the data folder: %w", err)
+	}
 	n.KeepStores(s.controlPlane.route)
 	if err := s.net.Serve(s.receive); err != nil {
 		return err
@@ -118,6 +124,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) (er
 	wg.Go(func() { s.tick(running) })
 	wg.Go(func() { s.loop(running) })
 	wg.Go(func() { s.reportUsage(running) })
+	wg.Go(func() { s.keepReservations(running) })
 	wg.Go(func() { s.uploader.Run(running) })
 	wg.Go(func() { n.ReportHealth(running, s.net.Connected, s.controlPlane.tell) })
 	<-ctx.Done()

@@ -228,7 +228,10 @@ func joinAddress(host string, port int) string { return net.JoinHostPort(host, s
 
 // index fills in what is derived from a valid configuration.
 func (c *Cluster) index() {
-	c.topology = new(cell.Topology)
+	c.topology = &cell.Topology{Revision: c.Revision}
+	for _, r := range c.Retired {
+		c.topology.LastRemoved = max(c.topology.LastRemoved, r.ID)
+	}
 	copy(c.topology.SiteNames[:], c.Sites)
 	for i := range c.Nodes {
 		c.Nodes[i].Site = cell.Site(slices.Index(c.Sites, c.Nodes[i].SiteName))

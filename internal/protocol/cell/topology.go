@@ -78,6 +78,9 @@ type Topology struct {
 	SiteNames [Sites]string
 	// Nodes is sorted by id, so the members come first.
 	Nodes []Node
+	// Revision is that of the configuration, and LastRemoved the highest id of a store that it no longer lists.
+	Revision    uint64
+	LastRemoved NodeID
 	// Idle is how many of the highest cells never get a record. It is zero in a
 	// real cluster. The simulator runs a few cells, for many more seeds an hour.
 	Idle int
@@ -96,6 +99,11 @@ func (t *Topology) Node(id NodeID) (Node, bool) {
 		return Node{}, false
 	}
 	return t.Nodes[i], true
+}
+
+// Predates reports whether a store joined the cluster after this list was made. Stores' ids only rise.
+func (t *Topology) Predates(store NodeID) bool {
+	return store > max(t.LastRemoved, t.Nodes[len(t.Nodes)-1].ID)
 }
 
 // SiteNameOf returns the name of a node's site, or "" if there is no such node.

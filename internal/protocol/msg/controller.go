@@ -42,6 +42,10 @@ type Beat struct {
 	DiskFault bool
 	// Usage comes with about one whole beat in each second.
 	Usage *Usage
+	// Reserved is the highest reservation on the store's disk, and Revision that of
+	// its configuration. Both come with each whole beat.
+	Reserved Reservation
+	Revision uint64
 }
 
 // Load says how hard a store finds its work, and how much it gets done.
@@ -82,6 +86,8 @@ type Report struct {
 	Home *HomeReport
 	// Unsound says that the copy is damaged or cannot be read, and so is not Complete.
 	Unsound bool
+	// Halted says that the copy has obeyed a Halt of this epoch.
+	Halted bool
 }
 
 // HomeReport is what only a home knows.
@@ -150,6 +156,8 @@ func (m *Beat) code(c *codec.Coder) {
 	codec.Slice(c, &m.Reports, cell.Count, CodeReport)
 	codec.Bool(c, &m.DiskFault)
 	codec.Optional(c, &m.Usage, codeUsage)
+	CodeReservation(c, &m.Reserved)
+	codec.Uint(c, &m.Revision)
 }
 
 func codeLoad(c *codec.Coder, e *Load) {
@@ -175,6 +183,7 @@ func CodeReport(c *codec.Coder, r *Report) {
 	codec.Uint(c, &r.Fetched)
 	codec.Optional(c, &r.Home, codeHomeReport)
 	codec.Bool(c, &r.Unsound)
+	codec.Bool(c, &r.Halted)
 }
 
 func codeHomeReport(c *codec.Coder, h *HomeReport) {

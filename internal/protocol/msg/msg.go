@@ -91,6 +91,7 @@ const (
 	kindBackupOrder
 	kindBackupReport
 	kindRestore
+	kindReserve
 )
 
 // senders is a set of roles. A router has a gateway's rights on a connection that it has dialled.
@@ -137,6 +138,7 @@ var kinds = [...]struct {
 	kindBackupOrder:   {func() Message { return new(BackupOrder) }, byController, LaneMain},
 	kindBackupReport:  {func() Message { return new(BackupReport) }, byStore, LaneMain},
 	kindRestore:       {func() Message { return new(Restore) }, byController, LaneBulk},
+	kindReserve:       {func() Message { return new(Reserve) }, byController, LaneMain},
 }
 
 // Allowed reports whether a peer in this role may send m.

@@ -47,6 +47,9 @@ type Copy struct {
 	unreached bool
 	// disputed is the last entry of this process that a standby refused.
 	disputed cell.Mark
+	// halted says that the copy takes no record short of a leap. A lost promotion could
+	// otherwise reach it after the controller has decided to go on without that.
+	halted bool
 
 	parked   parking
 	reported signal
@@ -93,9 +96,10 @@ func (c *Copy) resetLog(beneath cell.Mark) {
 
 // learn takes a record, from whichever node brought it.
 func (c *Copy) learn(r cell.Record) {
-	if r.Epoch <= c.record.Epoch {
+	if r.Epoch <= c.record.Epoch || c.halted && r.Epoch < c.record.Epoch+msg.LeapSpan {
 		return
 	}
+	c.halted = false
 	c.maybeSetAside(r)
 	keepsPair := c.record.State.Active() && r.State.Active() && c.record.Marker == r.Marker
 	opens := c.home != nil && r.State.Active() && r.Marker.Epoch == c.home.term

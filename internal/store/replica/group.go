@@ -87,6 +87,12 @@ func (g *Group) Step(now time.Duration, from msg.Addr, m msg.Message) {
 				g.touch(now, r.Cell).learn(r)
 			}
 		}
+	} else if reserve, ok := m.(*msg.Reserve); ok {
+		for _, h := range reserve.Halts {
+			if c := g.copies[h.Cell]; c != nil && c.record.Epoch == h.Epoch && c.record.State == cell.CatchingUp {
+				g.touch(now, h.Cell).halted = true
+			}
+		}
 	} else if id, ok := CellOf(m); ok && g.copies[id] != nil {
 		g.touch(now, id).step(from, m)
 	}

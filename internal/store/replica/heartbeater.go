@@ -50,6 +50,8 @@ type Heartbeater struct {
 	crowded    bool
 	// usage is the last that was sent.
 	usage *msg.Usage
+	// reserved is the highest reservation on the store's disk.
+	reserved msg.Reservation
 
 	seq                      uint64
 	beatAt, wholeAt, judgeAt time.Duration
@@ -129,6 +131,7 @@ func (h *Heartbeater) beat(now time.Duration, v Vitals) {
 	beat.Whole = now >= h.wholeAt
 	if beat.Whole {
 		h.wholeAt = now.Truncate(wholeInterval) + wholeInterval
+		beat.Reserved, beat.Revision = h.reserved, h.topology.Revision
 	}
 	if beat.Whole && v.Usage != h.usage {
 		beat.Usage, h.usage = v.Usage, v.Usage
@@ -161,6 +164,12 @@ func (h *Heartbeater) HearBeatRequest(now time.Duration) {
 	h.news = h.news || now >= h.directUntil
 	h.goDirect(now)
 }
+
+// Accepts reports whether the driver should save a reservation. No epoch is given to two histories.
+func (h *Heartbeater) Accepts(r msg.Reservation) bool { return r.Epoch > h.reserved.Epoch }
+
+// Reserved says that a reservation is durable. The next beat tells the controller, which is waiting.
+func (h *Heartbeater) Reserved(r msg.Reservation) { h.reserved, h.wholeAt = r, 0 }
 
 // HearRecords takes a member's Records, which also go to every Group. A member
 // whose whole table is behind may have lost its disk, and is sent what it lacks.

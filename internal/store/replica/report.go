@@ -29,7 +29,7 @@ func (c *Copy) report() {
 	r := msg.Report{
 		Cell: c.id, Epoch: c.record.Epoch, Boot: c.self.Boot,
 		Beneath: beneath, Last: c.log.mark(max(c.log.durable, beneath.Position)), Applied: c.applied, Complete: c.complete(),
-		Marked: c.reported.marked, LeaseOver: c.reported.leaseOver, Unreached: c.unreached, Unsound: c.unsound,
+		Marked: c.reported.marked, LeaseOver: c.reported.leaseOver, Unreached: c.unreached, Unsound: c.unsound, Halted: c.halted,
 	}
 	if marker, ok := c.marker(); ok {
 		r.Last = marker

@@ -61,6 +61,7 @@ func (s *storeHost) boot() {
 		c.scrub()
 	}
 	s.heartbeater = replica.NewHeartbeater(self, s.w.topology, s.record, s.send)
+	s.heartbeater.Reserved(s.disk.Reserved)
 	s.publisher = replica.NewRoutePublisher(s.w.topology, s.Route, s.send)
 	s.reached = map[cell.NodeID]time.Duration{}
 	s.granter = &admission.Granter{Store: s.ID}
@@ -118,12 +119,25 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 		s.publisher.HearSubscribe(s.clock(), from, v)
 	case *msg.Bundle:
 		s.heartbeater.HearBundle(s.clock(), from.Node, v)
+	case *msg.Reserve:
+		s.reserve(v.Reservation)
 	case *msg.BeatRequest:
 		s.heartbeater.HearBeatRequest(s.clock())
 	case *msg.RouteQuery:
 		s.send(from, replica.AnswerQuery(v, s.Route))
 	}
 	s.group.Step(s.clock(), from, m)
+}
+
+// reserve saves a reservation, which takes a while, and is dropped by a stalled disk.
+func (s *storeHost) reserve(r msg.Reservation) {
+	s.later(s.w.upTo(2*s.w.syncTime), func() {
+		if s.stalls == 0 && s.heartbeater.Accepts(r) {
+			s.disk.Reserved = r
+			s.effect()
+			s.heartbeater.Reserved(r)
+		}
+	})
 }
 
 func (s *storeHost) flush() {

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/sys/invariant"
 	"github.com/ferrowise/cellgate/kv"
@@ -20,6 +21,9 @@ var ErrDamaged = errors.New("damaged block")
 
 // Disk holds one store's copies. The zero Disk is empty.
 type Disk struct {
+	// Reserved is durable as soon as it is set.
+	Reserved msg.Reservation
+
 	copies map[cell.ID]*Copy
 	// pending has the writes above the ticket synced, in order.
 	pending []func()
@@ -58,7 +62,7 @@ func (d *Disk) Sync(n int) replica.Ticket {
 // Image returns what a crash at this moment would leave. It shares nothing that
 // changes, so it also serves as an old disk later on.
 func (d *Disk) Image() *Disk {
-	image := &Disk{}
+	image := &Disk{Reserved: d.Reserved}
 	for id, c := range d.copies {
 		to := image.Copy(id)
 		to.Record, to.Span, to.Log = c.Record, c.Span.Clone(), slices.Clone(c.Log)

@@ -1,0 +1,71 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
+)
+
+// reservationFile holds the highest msg.Reservation that the store has accepted, after its CRC-32.
+const reservationFile = "reservation"
+
+// keepReservations makes each that the store accepts durable before a beat tells of it.
+// The controller asks again until one does.
+func (s *store) keepReservations(ctx context.Context) {
+	path := filepath.Join(s.node.Self.DataDir, reservationFile)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case r := <-s.reserves:
+			if !s.controlPlane.accepts(r) {
+				continue
+			}
+			if err := writeReservation(path, r); err != nil {
+				s.node.Log.Error("cannot save the controller's reservation of epochs", "error", err)
+				continue
+			}
+			s.controlPlane.reserved(r)
+		}
+	}
+}
+
+// loadReservation takes a damaged file for none, as on an empty disk. The other stores have theirs.
+func (s *store) loadReservation() error {
+	r, err := readReservation(filepath.Join(s.node.Self.DataDir, reservationFile))
+	if errors.Is(err, codec.ErrMalformed) {
+		s.node.Log.Warn("the reservation of epochs is damaged, and is ignored", "file", reservationFile)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else {
+		s.controlPlane.reserved(r)
+	}
+	return nil
+}
+
+func writeReservation(path string, r msg.Reservation) error {
+	c := codec.Writer(nil)
+	msg.CodeReservation(&c, &r)
+	return atomicfile.Write(path, append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(c.Buffer())), c.Buffer()...), 0o600)
+}
+
+func readReservation(path string) (r msg.Reservation, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return r, err
+	}
+	if len(data) < crc32.Size || binary.LittleEndian.Uint32(data) != crc32.ChecksumIEEE(data[crc32.Size:]) {
+		return r, codec.ErrMalformed
+	}
+	c := codec.Reader(data[crc32.Size:])
+	msg.CodeReservation(&c, &r)
+	return r, c.Done()
+}
