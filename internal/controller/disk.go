@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -22,7 +21,8 @@ import (
 // diskHeader, under a checksum so that damage is not taken for another version.
 const (
 	diskName        = "raft.log"
-	diskHeader      = "cellgate raft log, version 1"
+	diskHeader      = "cellgate raft log, version 2"
+	diskHeaderV1    = "cellgate raft log, version 1"
 	frameHeadBytes  = 8
 	privateFileMode = 0o600
 )
@@ -33,7 +33,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type fileDisk struct {
 	path string
 	log  *slog.Logger
-	// file is open for appending, from the first Replace on. The boot rule
+	// file is open for appending, from the first Replace on. A member
 	// begins every life with one, which also removes a damaged end.
 	file  *os.File
 	place files.ID
@@ -63,7 +63,7 @@ func (d *fileDisk) Load() ([][]byte, error) {
 	if len(records) == 0 {
 		return nil, nil
 	}
-	if !bytes.Equal(records[0], []byte(diskHeader)) {
+	if header := string(records[0]); header != diskHeader && header != diskHeaderV1 {
 		return nil, fmt.Errorf("%s is %.64q, and this program reads %q", d.path, records[0], diskHeader)
 	}
 	return records[1:], nil

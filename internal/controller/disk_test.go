@@ -99,10 +99,10 @@ func TestAnIdleMemberStopsWhenItsFolderGoes(t *testing.T) {
 
 func TestAnotherVersionIsRefused(t *testing.T) {
 	d, _ := writtenDisk(t)
-	if err := os.WriteFile(d.path, appendFrame(nil, []byte("cellgate raft log, version 2")), privateFileMode); err != nil {
+	if err := os.WriteFile(d.path, appendFrame(nil, []byte("cellgate raft log, version 3")), privateFileMode); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := d.Load(); err == nil || !strings.Contains(err.Error(), "version 2") {
+	if _, err := d.Load(); err == nil || !strings.Contains(err.Error(), "version 3") {
 		t.Errorf("got %v, want an error that names the version", err)
 	}
 }

@@ -69,7 +69,7 @@ func recordsUnconfirmed(s *Status) string {
 	if !slices.ContainsFunc(s.Cells, func(c Cell) bool { return c.Unconfirmed }) {
 		return ""
 	}
-	detail := "four or five members have restarted, and cells cannot fail over until their records are confirmed"
+	detail := "most members have restarted, and cells cannot fail over until their records are confirmed"
 	if s.Unreported != nil {
 		detail += "; no report from " + strings.Join(s.Unreported, ", ")
 	}

@@ -98,7 +98,7 @@ type Cell struct {
 	FillingSpare bool `json:"filling_spare,omitempty"`
 	// Stuck says that no safe way to reopen the cell exists at present.
 	Stuck bool `json:"stuck"`
-	// Unconfirmed says that four or five members have restarted, and the cell cannot move
+	// Unconfirmed says that most members have restarted, and the cell cannot move
 	// until the stores have shown that its record is the newest.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Restoring says that a restore has closed the cell to callers.

@@ -39,7 +39,9 @@ const (
 	tripCreep = 50 * time.Microsecond
 	// tripUnknown stands in until a round trip has been measured.
 	tripUnknown = time.Second
-	unreachable = time.Duration(math.MaxInt64)
+	// outdatedHandicap is longer than any round trip.
+	outdatedHandicap = time.Hour
+	unreachable      = time.Duration(math.MaxInt64)
 )
 
 // stance is a member's attitude to the leadership of its term.
@@ -66,10 +68,9 @@ type status struct {
 	// sent is the sender's clock. echo is the receiver's clock, from its last
 	// status, plus the time for which the sender has held that.
 	sent, echo time.Duration
-	// sight and unfit are from the sender's fitness.
-	sight   uint8
-	unfit   bool
-	vouched bool
+	// These are from the sender's fitness.
+	sight           uint8
+	unfit, outdated bool
 }
 
 // watch holds the election's timers.
@@ -81,6 +82,8 @@ type watch struct {
 	// The member does not stand before standAfter, nor out of turn before
 	// impatientAfter.
 	standAfter, impatientAfter time.Duration
+	// strandedSince is when the member last had a reason to stay in its history.
+	strandedSince time.Duration
 }
 
 // Suspect says that a member is probably dead, on better evidence than one
@@ -201,7 +204,7 @@ func (n *Node) sendStatus(now time.Duration) {
 
 func (n *Node) ownStatus() status {
 	s := n.raft.BasicStatus()
-	b := status{term: s.GetTerm(), last: n.log.last(), sight: n.fitness.sight, unfit: n.fitness.unfit > 0, vouched: n.vouched}
+	b := status{term: s.GetTerm(), last: n.log.last(), sight: n.fitness.sight, unfit: n.fitness.unfit > 0, outdated: n.fitness.outdated}
 	switch {
 	case s.RaftState == raft.StateLeader:
 		b.stance = leading
@@ -229,7 +232,7 @@ func (n *Node) hearStatus(now time.Duration, from cell.NodeID, pk *packet) {
 	if p.alive && b.sent < p.status.sent && p.status.sent-b.sent < silence {
 		return // overtaken by a later one
 	}
-	p.alive, p.heard, p.status = true, now, b
+	p.alive, p.heard, p.status, p.history = true, now, b, pk.history
 	if trip := now - b.echo; b.echo != 0 && trip > 0 && pk.toToken == n.token {
 		if p.trip == 0 {
 			p.trip = trip
@@ -239,7 +242,6 @@ func (n *Node) hearStatus(now time.Duration, from cell.NodeID, pk *packet) {
 	if n.raft == nil {
 		return
 	}
-	n.maybeInheritVouch(pk)
 	if b.stance != leading && b.stance != standing && b.term >= n.Status().Term {
 		n.maybeForget(now, from)
 	}
@@ -289,7 +291,7 @@ func (n *Node) countOrphans(now time.Duration, own status) {
 }
 
 // heir returns who should stand: of the fit members that reach a quorum, the one
-// with the most advanced log, and then with the nearest quorum.
+// with the most advanced log, then one that is not outdated, and then the one with the nearest quorum.
 func (n *Node) heir() cell.NodeID {
 	var (
 		best      cell.NodeID
@@ -298,6 +300,9 @@ func (n *Node) heir() cell.NodeID {
 	)
 	for id := cell.NodeID(1); id <= cell.Sites; id++ {
 		last, reach := n.peers[id].status.last, n.reach(id)
+		if reach != unreachable && n.peers[id].status.outdated {
+			reach += outdatedHandicap
+		}
 		if reach != unreachable && !n.peers[id].status.unfit && (bestLast.less(last) || bestLast == last && reach < bestReach) {
 			best, bestLast, bestReach = id, last, reach
 		}

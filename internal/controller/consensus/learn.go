@@ -15,7 +15,7 @@ import (
 // their member was in that term. Such logs are prefixes of the leader's.
 //
 // The boot rule covers this count as it does the leader's. Suppose that one of a
-// quorum has since lost its disk. One of the other two answered its hello, and
+// quorum has since booted again. One of the other two answered its hello, and
 // drew a new token. A leader knows one token of each peer for its whole term, so
 // the answerer took none of that term's entries afterwards. It had the entry when
 // it answered, and the booting member has copied it back.

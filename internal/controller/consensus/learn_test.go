@@ -21,7 +21,7 @@ func (g *group) keepLeaderUnaware() {
 
 // tell hands a member a status that from never sent.
 func (m *member) tell(from cell.NodeID, b status) {
-	p := &packet{kind: kindStatus, token: m.node.peers[from].token, status: b}
+	p := &packet{kind: kindStatus, token: m.node.peers[from].token, history: m.node.Status().History, status: b}
 	m.receive(envelope{from, m.id, p, &msg.Consensus{Packet: p.encode()}})
 }
 

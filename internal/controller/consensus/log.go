@@ -82,6 +82,8 @@ type image struct {
 	term, vote, commit uint64
 	snapshot           *snapshot
 	entries            []*pb.Entry
+	// lineage goes with a snapshot.
+	lineage lineage
 }
 
 // last is the end of a whole image's log.
@@ -96,7 +98,8 @@ func (im *image) last() position {
 // raftLog is the library's storage: all of it in memory, and mirrored on a Disk.
 type raftLog struct {
 	*raft.MemoryStorage
-	disk Disk
+	disk    Disk
+	lineage lineage
 	// snapshotIndex is the index of the snapshot, and grownBytes the size of the
 	// records appended since.
 	snapshotIndex uint64
@@ -126,7 +129,7 @@ func openLog(disk Disk) (*raftLog, error) {
 // remember applies a record to the memory.
 func (l *raftLog) remember(im image) {
 	if im.snapshot != nil {
-		l.MemoryStorage, l.snapshotIndex = raft.NewMemoryStorage(), im.snapshot.at.index
+		l.MemoryStorage, l.snapshotIndex, l.lineage = raft.NewMemoryStorage(), im.snapshot.at.index, im.lineage
 		check(l.ApplySnapshot(im.snapshot.proto()))
 	}
 	check(l.Append(im.entries))
@@ -142,7 +145,7 @@ func (l *raftLog) save(rd raft.Ready) error {
 	}
 	im := image{term: hard.GetTerm(), vote: hard.GetVote(), commit: hard.GetCommit(), entries: rd.Entries}
 	if !raft.IsEmptySnap(rd.Snapshot) {
-		im.snapshot = snapshotOf(rd.Snapshot)
+		im.snapshot, im.lineage = snapshotOf(rd.Snapshot), l.lineage
 		return l.replace(im)
 	}
 	if rd.MustSync {
@@ -186,7 +189,7 @@ func (l *raftLog) image() image {
 	hard := l.hardState()
 	snap, err := l.Snapshot()
 	check(err)
-	im := image{term: hard.GetTerm(), vote: hard.GetVote(), commit: hard.GetCommit(), snapshot: snapshotOf(snap)}
+	im := image{term: hard.GetTerm(), vote: hard.GetVote(), commit: hard.GetCommit(), snapshot: snapshotOf(snap), lineage: l.lineage}
 	if last := l.last().index; last > l.snapshotIndex {
 		im.entries, err = l.Entries(l.snapshotIndex+1, last+1, math.MaxUint64)
 		check(err)
@@ -219,8 +222,10 @@ func check(err error) {
 	}
 }
 
-// diskVersion numbers the layout of a record.
-const diskVersion = 1
+// diskVersion numbers the layout of a record. Version 1 had no lineage.
+const diskVersion = 2
+
+var diskLayouts = map[byte]func(*codec.Coder, *image){1: codeLog, diskVersion: codeImage}
 
 func (im *image) encode() []byte {
 	c := codec.Writer([]byte{diskVersion})
@@ -230,10 +235,10 @@ func (im *image) encode() []byte {
 
 func decodeImage(record []byte) (image, error) {
 	var im image
-	if len(record) == 0 || record[0] != diskVersion {
+	if len(record) == 0 || diskLayouts[record[0]] == nil {
 		return im, errors.New("written by another version of Cellgate")
 	}
 	c := codec.Reader(record[1:])
-	codeImage(&c, &im)
+	diskLayouts[record[0]](&c, &im)
 	return im, c.Done()
 }

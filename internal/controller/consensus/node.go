@@ -2,7 +2,8 @@
 // core around go.etcd.io/raft.
 //
 // It adds three things to the library. A boot rule (boot.go) keeps the group safe
-// when a member returns with an old or empty disk, or four do (fork.go). An election (election.go)
+// whichever members return on old or empty disks, and founds it anew (found.go) when
+// most have. An election (election.go)
 // replaces the library's random time-out: the members agree beforehand on who
 // stands next, so a dead leader is replaced in little more than a round trip.
 // And followers count each other's copies (learn.go), so each site knows of a
@@ -40,7 +41,10 @@ const (
 // Machine is the state that the members agree on.
 type Machine interface {
 	// Apply takes committed entries, in order.
-	Apply(entries [][]byte)
+	Apply(entries [][]byte) error
+	// Doubt comes between the entries of one history and the next. It says that
+	// those so far may be a backup's, and that later ones may have been lost.
+	Doubt()
 	// Snapshot encodes the state, and Restore replaces it with such an encoding.
 	Snapshot() []byte
 	Restore(snapshot []byte) error
@@ -69,8 +73,8 @@ type Status struct {
 	Applied uint64
 	// Settled says that the Machine has all that earlier terms committed.
 	Settled bool
-	// Vouched is false from a restart of all five members until Vouch; see boot.go.
-	Vouched bool
+	// History names the one that the member runs in.
+	History uint64
 }
 
 // Node is a Raft member. It is not safe for concurrent use.
@@ -82,18 +86,15 @@ type Node struct {
 	// peers is indexed by member id. The node's own slot holds its own status.
 	peers [cell.Sites + 1]peer
 	// token names this process's present set of promises; see boot.go.
-	token   uint64
-	boot    boot
-	vouched bool
-	// vouchedAt is the end of the log that was vouched for.
-	vouchedAt position
-	watch     watch
+	token uint64
+	boot  boot
+	watch watch
 
 	fitness fitness
 
 	applied position
 	reads   reads
-	// failed is the first error of the disk or the Machine, or ErrForked. It is final.
+	// failed is the first error of the disk or the Machine, or ErrStranded. It is final.
 	failed error
 }
 
@@ -105,6 +106,9 @@ type peer struct {
 	alive  bool
 	heard  time.Duration
 	status status
+	// history is that of the status. Until outsideUntil the peer counts as booting, or as in another history.
+	history      uint64
+	outsideUntil time.Duration
 	// trip is the least recent round trip, or zero before the first.
 	trip time.Duration
 }
@@ -122,6 +126,10 @@ func New(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the Raft log: %w", err)
 	}
+	// A hello deposes the leader, so a member that cannot write its disk must fail before it says one.
+	if err := log.rewrite(); err != nil {
+		return nil, fmt.Errorf("save the Raft log: %w", err)
+	}
 	return &Node{cfg: cfg, log: log, token: cfg.Rand.Uint64(), boot: boot{nonce: cfg.Rand.Uint64()}}, nil
 }
 
@@ -131,8 +139,12 @@ func (n *Node) Status() Status {
 		return Status{Booting: true}
 	}
 	s := n.raft.BasicStatus()
-	return Status{Leader: cell.NodeID(s.Lead), Term: s.GetTerm(), Applied: n.applied.index, Settled: n.applied.term == s.GetTerm(), Vouched: n.vouched}
+	return Status{Leader: cell.NodeID(s.Lead), Term: s.GetTerm(), Applied: n.applied.index, Settled: n.applied.term == s.GetTerm(), History: n.log.lineage.history()}
 }
+
+// PastSeed reports whether the Machine has applied an entry of the present history. By then
+// it has been told to Doubt, and no earlier history has a quorum.
+func (n *Node) PastSeed() bool { return n.raft != nil && n.applied.index > n.log.lineage.latest().seed }
 
 // Leading reports whether the member believes that it leads.
 func (n *Node) Leading() bool { return n.Status().Leader == n.cfg.ID }
@@ -143,12 +155,18 @@ func (n *Node) Step(now time.Duration, from cell.NodeID, m *msg.Consensus) {
 	if err != nil || from < 1 || from > cell.Sites || from == n.cfg.ID || n.failed != nil {
 		return
 	}
+	if n.raft != nil && p.kind != kindHello && p.history != n.log.lineage.history() {
+		n.peers[from].outsideUntil = now + silence
+		return
+	}
 	n.noteToken(now, from, p.token)
 	switch p.kind {
 	case kindHello:
-		n.answerHello(now, from, p.nonce)
+		n.answerHello(now, from, p)
 	case kindAnswer:
 		n.takeAnswer(now, from, p)
+	case kindOffer:
+		n.takeOffer(now, p)
 	case kindStatus:
 		n.hearStatus(now, from, p)
 	case kindRaft:
@@ -161,13 +179,8 @@ func (n *Node) stepRaft(now time.Duration, from cell.NodeID, p *packet) {
 	if n.raft == nil || p.toToken != n.token || p.raft.GetFrom() != uint64(from) {
 		return
 	}
-	if n.contradicts(p.raft) {
-		n.failed = ErrForked
-		return
-	}
 	vote := n.raft.BasicStatus().HardState
 	_ = n.raft.Step(p.raft) // It refuses only what no member sends.
-	n.vouched = n.vouched && era(n.Status().Term) == era(vote.GetTerm())
 	n.noteRaft(now, from, p.raft.GetType(), vote)
 }
 
@@ -177,9 +190,10 @@ func (n *Node) Tick(now time.Duration) {
 	case n.failed != nil:
 	case n.raft == nil:
 		n.maybeSayHello(now)
-		n.maybeEndBoot(now)
+		n.maybeOffer(now)
 	default:
 		n.watchPeers(now)
+		n.maybeLeave(now)
 	}
 }
 
@@ -211,7 +225,7 @@ func (n *Node) Confirm() uint64 {
 func (n *Node) Confirmed() uint64 { return n.reads.confirmed }
 
 // Flush stores, sends and applies all that is due. After an error the Node does
-// nothing more, and the process must end.
+// nothing more. Unless that is ErrStranded, the process must end.
 func (n *Node) Flush(now time.Duration) error {
 	for n.failed == nil && n.raft != nil && n.raft.HasReady() {
 		n.failed = n.handle(now, n.raft.Ready())
@@ -235,7 +249,10 @@ func (n *Node) handle(now time.Duration, rd raft.Ready) error {
 			return err
 		}
 	}
-	n.apply(rd.CommittedEntries, rd.ReadStates)
+	if err := n.apply(rd.CommittedEntries); err != nil {
+		return fmt.Errorf("apply the Raft log: %w", err)
+	}
+	n.confirmReads(rd.ReadStates)
 	if err := n.log.save(rd); err != nil {
 		return fmt.Errorf("save the Raft log: %w", err)
 	}
@@ -282,17 +299,28 @@ func extendFirstAppends(rd raft.Ready) {
 	}
 }
 
-func (n *Node) apply(entries []*pb.Entry, answers []raft.ReadState) {
+func (n *Node) apply(entries []*pb.Entry) error {
 	var batch [][]byte
 	for _, e := range entries {
+		if n.log.lineage.begins(e.GetIndex()) {
+			if err := n.cfg.Machine.Apply(batch); err != nil {
+				return err
+			}
+			batch = nil
+			n.cfg.Machine.Doubt()
+		}
 		n.applied = position{e.GetTerm(), e.GetIndex()}
 		if len(e.GetData()) > 0 {
 			batch = append(batch, e.GetData())
 		}
 	}
-	if len(batch) > 0 {
-		n.cfg.Machine.Apply(batch)
+	if len(batch) == 0 {
+		return nil
 	}
+	return n.cfg.Machine.Apply(batch)
+}
+
+func (n *Node) confirmReads(answers []raft.ReadState) {
 	r := &n.reads
 	for _, answer := range answers {
 		answer.Index = max(answer.Index, binary.BigEndian.Uint64(answer.RequestCtx[8:]))
@@ -337,7 +365,7 @@ func (n *Node) rebuild(now time.Duration) {
 }
 
 func (n *Node) send(to cell.NodeID, p *packet) {
-	p.token, p.toToken = n.token, n.peers[to].token
+	p.token, p.toToken, p.history = n.token, n.peers[to].token, n.log.lineage.history()
 	n.cfg.Send(to, &msg.Consensus{Packet: p.encode()})
 }
 

@@ -18,6 +18,7 @@ const (
 	kindHello
 	kindAnswer
 	kindStatus
+	kindOffer
 )
 
 // packet is what members send each other. It can gain fields as a message can, and one of an unknown kind is ignored.
@@ -25,12 +26,15 @@ type packet struct {
 	kind kind
 	// token is the sender's, and toToken the receiver's as the sender knows it.
 	token, toToken uint64
+	// history is that of the sender's log.
+	history uint64
 
-	raft    *pb.Message // kindRaft
-	nonce   uint64      // kindHello, kindAnswer
-	image   image       // kindAnswer
-	vouched bool        // kindAnswer
-	status  status      // kindStatus
+	raft   *pb.Message // kindRaft
+	nonce  uint64      // kindHello, kindAnswer, kindOffer: the booting member's
+	held   uint64      // kindHello: the phase of the answer that the sender has
+	answer answer      // kindAnswer
+	seed   image       // kindOffer
+	status status      // kindStatus
 }
 
 func (p *packet) encode() []byte {
@@ -54,16 +58,26 @@ func (p *packet) code(c *codec.Coder) {
 		codeRaft(c, &p.raft)
 	case kindHello:
 		codec.Uint(c, &p.nonce)
+		codec.Uint(c, &p.held)
 	case kindAnswer:
 		codec.Uint(c, &p.nonce)
-		codec.Struct(c, &p.image, codeImage)
-		if p.image.snapshot == nil {
-			c.Fail()
-		}
-		codec.Bool(c, &p.vouched)
+		codeWholeImage(c, &p.answer.image)
+		codec.Bool(c, &p.answer.running)
+		codec.Uint(c, &p.answer.phase)
+	case kindOffer:
+		codec.Uint(c, &p.nonce)
+		codeWholeImage(c, &p.seed)
 	case kindStatus:
 		codeStatus(c, &p.status)
 	default:
+		c.Fail()
+	}
+	codec.Uint(c, &p.history)
+}
+
+func codeWholeImage(c *codec.Coder, im *image) {
+	codec.Struct(c, im, codeImage)
+	if im.snapshot == nil {
 		c.Fail()
 	}
 }
@@ -92,9 +106,10 @@ func codeStatus(c *codec.Coder, b *status) {
 	}
 	codec.Int(c, &b.sent)
 	codec.Int(c, &b.echo)
-	codec.Bool(c, &b.vouched)
+	codec.Bool(c, new(true)) // The sender runs in a history.
 	codec.Uint(c, &b.sight)
 	codec.Bool(c, &b.unfit)
+	codec.Bool(c, &b.outdated)
 }
 
 func codePosition(c *codec.Coder, p *position) {
@@ -103,6 +118,14 @@ func codePosition(c *codec.Coder, p *position) {
 }
 
 func codeImage(c *codec.Coder, im *image) {
+	codeLog(c, im)
+	codec.Slice(c, (*[]founding)(&im.lineage), maxImageEntries, func(c *codec.Coder, f *founding) {
+		codec.Uint(c, &f.history)
+		codec.Uint(c, &f.seed)
+	})
+}
+
+func codeLog(c *codec.Coder, im *image) {
 	codec.Uint(c, &im.term)
 	codec.Uint(c, &im.vote)
 	codec.Uint(c, &im.commit)

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -87,6 +88,8 @@ type member struct {
 	frozen  bool
 	inbox   []envelope
 	applied int
+	// doubts counts the calls of Doubt in this life.
+	doubts int
 	// asked holds, by ticket, the length of the history when it was taken.
 	asked map[uint64]int
 }
@@ -189,7 +192,7 @@ func (g *group) mustProgress(ids ...cell.NodeID) {
 
 func (m *member) start() {
 	g := m.g
-	m.applied, m.frozen, m.inbox, m.asked = 0, false, nil, map[uint64]int{}
+	m.applied, m.doubts, m.frozen, m.inbox, m.asked = 0, 0, false, nil, map[uint64]int{}
 	node, err := New(Config{
 		ID: m.id, Rand: rand.New(rand.NewPCG(g.rand.Uint64(), 0)), Disk: &m.disk, Machine: m,
 		Send: func(to cell.NodeID, c *msg.Consensus) {
@@ -224,6 +227,7 @@ func (m *member) tick() {
 		n.Tick(m.g.now)
 	case n.raft == nil:
 		n.maybeSayHello(m.g.now)
+		n.maybeOffer(m.g.now)
 	case m.g.now/(10*ms)%5 == 0:
 		for id := range n.others {
 			n.send(id, &packet{kind: kindStatus})
@@ -265,7 +269,10 @@ func (m *member) propose() {
 
 func (m *member) flush() {
 	g, n := m.g, m.node
-	if err := n.Flush(m.clock()); err != nil {
+	if err := n.Flush(m.clock()); errors.Is(err, ErrStranded) {
+		m.start()
+		return
+	} else if err != nil {
 		g.t.Fatal(err)
 	}
 	s := n.Status()
@@ -288,7 +295,7 @@ func (m *member) flush() {
 	}
 }
 
-func (m *member) Apply(entries [][]byte) {
+func (m *member) Apply(entries [][]byte) error {
 	for _, entry := range entries {
 		value := binary.BigEndian.Uint64(entry)
 		if m.applied == len(m.g.history) {
@@ -299,7 +306,10 @@ func (m *member) Apply(entries [][]byte) {
 		}
 		m.applied++
 	}
+	return nil
 }
+
+func (m *member) Doubt() { m.doubts++ }
 
 func (m *member) Snapshot() []byte { return fmt.Append(nil, m.applied) }
 

@@ -4,7 +4,8 @@ import "time"
 
 // Heartbeats are small and have a connection of their own, so a leader can keep its
 // quorum while it gets nothing done. It therefore judges itself by its work, and
-// yields if its entries do not commit, or if most members see more than it does.
+// yields if its entries do not commit, or if most members see more than it does. It also
+// yields if its configuration is outdated, and another member could lead.
 
 const (
 	// yieldAfter is how long either must last. Time with enough sight counts
@@ -17,7 +18,8 @@ const (
 
 // fitness is a member's account of its own work as leader.
 type fitness struct {
-	sight uint8
+	sight    uint8
+	outdated bool
 	// blind is the evidence that a quorum has more sight.
 	blind time.Duration
 	// The entry at index awaited has gone uncommitted for waited.
@@ -31,12 +33,16 @@ type fitness struct {
 // that all members share.
 func (n *Node) SetSight(sight uint8) { n.fitness.sight = sight }
 
+// SetOutdated says whether this member's configuration is too old for a leader's work.
+func (n *Node) SetOutdated(outdated bool) { n.fitness.outdated = outdated }
+
 // maybeYield lets time pass, and steps down if this member leads and cannot do the work.
 func (n *Node) maybeYield(now, passed time.Duration) {
 	f := &n.fitness
 	f.unfit = max(f.unfit-passed, 0)
 	if !n.Leading() {
-		f.blind, f.awaited = 0, 0
+		// Each boot of a peer costs an election. That must not wipe the evidence against a leader who wins them all.
+		f.blind, f.awaited = max(f.blind-passed/2, 0), 0
 		return
 	}
 	f.waited += passed
@@ -44,15 +50,21 @@ func (n *Node) maybeYield(now, passed time.Duration) {
 		f.awaited, f.waited = n.log.last().index, 0
 	}
 	if n.outseen() {
-		f.blind += passed
+		f.blind = min(f.blind+passed, yieldAfter)
 	} else {
 		f.blind = max(f.blind-passed/2, 0)
 	}
-	if f.unfit == 0 && max(f.blind, f.waited) >= yieldAfter {
-		f.unfit = unfitFor
+	if f.unfit == 0 && (max(f.blind, f.waited) >= yieldAfter || f.outdated && n.hasSuccessor()) {
+		f.unfit, f.blind = unfitFor, 0
 		n.rebuild(now)
 		n.watch.standAfter = now + standAside
 	}
+}
+
+// hasSuccessor reports whether a member that is not outdated could win an election now.
+func (n *Node) hasSuccessor() bool {
+	n.peers[n.cfg.ID] = peer{alive: true, status: n.ownStatus()}
+	return !n.peers[n.heir()].status.outdated && n.heir() != 0
 }
 
 // outseen reports whether a quorum has more sight. Fewer would not do: a member whose

@@ -82,6 +82,8 @@ func (d *draft) check() error {
 		return refuse(CodeInvalid, "name a cell")
 	case !d.state.Started() && d.Op != OpRecover && d.Op != OpRetire:
 		return refuse(CodeNotNow, "the controller has no records yet")
+	case d.lacksStores(d.state) && d.Op != OpHold && d.Op != OpRelease:
+		return refuse(CodeNotNow, "the leader's cluster.yaml lacks stores that hold cells; "+copyConfiguration)
 	case d.IfEpoch != 0 && d.record().Epoch != d.IfEpoch:
 		return refuse(CodeWrongEpoch, "cell %d is in epoch %d, not %d", *d.Cell, d.record().Epoch, d.IfEpoch)
 	}

@@ -35,6 +35,7 @@ type cluster struct {
 	leader       cell.Site
 	stores       []*puppet
 	boots        cell.BootID
+	history      uint64
 	// cut[a][b] drops what site a sends to b, and apart what two stores exchange.
 	cut       [cell.Sites][cell.Sites]bool
 	apart     map[[2]cell.NodeID]bool
@@ -74,6 +75,9 @@ type puppet struct {
 	busyPercent uint32
 	// fixedCost, unless zero, is the CPU time that it takes in a second with no cells.
 	fixedCost time.Duration
+	reserved  msg.Reservation
+	// wholeDue says that the next beat is whole, out of turn.
+	wholeDue bool
 }
 
 type puppetCopy struct {
@@ -83,6 +87,7 @@ type puppetCopy struct {
 	// beneath is set while the copy has only a tail.
 	last, beneath                cell.Mark
 	unreached, unsound, disputed bool
+	halted                       bool
 	// copying is how long it has been copying the cell, and heard is when it
 	// last reached its home.
 	copying, heard time.Duration
@@ -106,8 +111,10 @@ func newCluster(tb testing.TB, storesPerSite int) *cluster {
 
 func (c *cluster) newController() {
 	c.state, c.proposals = failover.NewState(), nil
+	c.history++
 	for site := range cell.Site(cell.Sites) {
 		c.coordinators[site] = failover.NewCoordinator(site, c.topology, c.now)
+		c.coordinators[site].SetHistory(c.history)
 	}
 }
 
@@ -159,6 +166,13 @@ func (c *cluster) run(d time.Duration) {
 
 func (c *cluster) runMembers() {
 	for from, b := range c.coordinators {
+		if m, stores := b.Reserve(c.now); m != nil {
+			for _, id := range stores {
+				if s := c.store(id); !s.down && s.stalledAt == nil && !c.cut[from][s.Site] {
+					s.reserve(m)
+				}
+			}
+		}
 		g := b.Tick(c.now)
 		for to, other := range c.coordinators {
 			if g != nil && to != from && !c.cut[from][to] {
@@ -174,6 +188,15 @@ func (c *cluster) runMembers() {
 	}
 	if command := c.coordinators[c.leader].Decide(c.now, c.wall(), c.state); command != nil {
 		c.proposals = append(c.proposals, proposal{c.now + commitTime, command})
+	}
+}
+
+func (s *puppet) reserve(m *msg.Reserve) {
+	if m.Epoch > s.reserved.Epoch {
+		s.reserved, s.wholeDue = m.Reservation, true
+	}
+	for _, h := range m.Halts {
+		s.cells[h.Cell].halted = s.cells[h.Cell].record.Epoch == h.Epoch
 	}
 }
 
@@ -203,8 +226,9 @@ func (c *cluster) runStore(s *puppet) {
 		informed = informed || !c.cut[site][s.Site] && !c.cut[c.leader][site]
 	}
 	s.seq++
-	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full, Leaving: s.leaving, Crowded: s.crowded, Whole: s.seq%20 == 1}
-	beat.Load = s.load
+	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full, Leaving: s.leaving, Crowded: s.crowded, Whole: s.seq%20 == 1 || s.wholeDue}
+	s.wholeDue = false
+	beat.Load, beat.Reserved = s.load, s.reserved
 	beat.Load.At = c.now + time.Duration(s.ID)*time.Hour - s.late
 	if s.seq%100 == 1 {
 		beat.Usage = c.usage(s)
@@ -216,7 +240,7 @@ func (c *cluster) runStore(s *puppet) {
 	for id := range s.cells {
 		p := &s.cells[id]
 		if r := c.state.Record(cell.ID(id)); informed && !s.deaf && r.Epoch > p.record.Epoch {
-			p.record, p.learned, p.unreached = r, c.now, false
+			p.record, p.learned, p.unreached, p.halted = r, c.now, false, false
 		} else if r.Epoch < p.record.Epoch || c.state.Unconfirmed(r.Cell) {
 			ahead.Records = append(ahead.Records, p.record)
 		}
@@ -317,7 +341,7 @@ func (c *cluster) report(s *puppet, id cell.ID) msg.Report {
 	p := &s.cells[id]
 	r := &p.record
 	report := msg.Report{
-		Cell: id, Epoch: r.Epoch, Boot: p.boot, Beneath: p.beneath, Last: p.last, Complete: p.complete(), Unreached: p.unreached, Unsound: p.unsound,
+		Cell: id, Epoch: r.Epoch, Boot: p.boot, Beneath: p.beneath, Last: p.last, Complete: p.complete(), Unreached: p.unreached, Unsound: p.unsound, Halted: p.halted,
 		Marked:    r.State == cell.CatchingUp && p.last.Epoch == r.Epoch,
 		LeaseOver: !r.State.Active() && (s.ID != r.Standby.Store || c.now-p.learned >= leaseTime),
 	}

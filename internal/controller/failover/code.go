@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/controller/failover/detect"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // formatVersion is the first byte of every command and snapshot.
@@ -209,4 +210,6 @@ func codeGossip(c *codec.Coder, g *gossip) {
 		codec.Uint(c, &r.store)
 		codec.Bytes(c, &r.beat)
 	})
+	codec.Uint(c, &g.revision)
+	codec.Optional(c, &g.reserve, msg.CodeReserve)
 }

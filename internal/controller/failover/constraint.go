@@ -139,6 +139,11 @@ func (d *draft) add() error {
 	if !s.up() {
 		return refuse(CodeNotNow, "%s is %s; start it first", s.Name, s.health)
 	}
+	if !d.state.Added(s.ID) {
+		if err := d.needRollout(); err != nil {
+			return err
+		}
+	}
 	d.next.add(s.ID)
 	d.derive(func(p *place.Planner) { p.Fill(s.ID) })
 	return nil

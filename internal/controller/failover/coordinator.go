@@ -40,9 +40,8 @@ type Coordinator struct {
 
 	gossiper
 	// lead is nil unless this member leads.
-	lead *leadership
-	// doubtedAt is the time of the last DoubtReports.
-	doubtedAt time.Duration
+	lead    *leadership
+	history uint64
 }
 
 // cellNews has the highest epoch, record and base that any store has reported for a cell. It outlives the store.

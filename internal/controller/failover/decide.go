@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/place"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 const (
@@ -73,9 +74,10 @@ type round struct {
 	wall       time.Time
 	steps      []step
 	// These are worked out when first needed.
-	usual    *usual
-	verdicts *verdicts
-	promised map[cell.NodeID]uint64
+	usual     *usual
+	verdicts  *verdicts
+	promised  map[cell.NodeID]uint64
+	reserving *msg.Reservation
 }
 
 func (b *Coordinator) newRound(now time.Duration, wall time.Time, state *State) *round {
@@ -93,6 +95,7 @@ func (b *Coordinator) Decide(now time.Duration, wall time.Time, state *State) []
 		b.SetLeading(true)
 	}
 	d := b.newRound(now, wall, state)
+	b.reserve, b.reserveAt = d.wantedOfStores(), now
 	cmd := command{time: wall}
 	if state.Started() {
 		d.decide()
@@ -154,7 +157,7 @@ func (d *round) follow(r *cell.Record) {
 
 // free reports whether a move from r may be proposed.
 func (d *round) free(r *cell.Record) bool {
-	return d.clock >= d.watch(r.Cell).busyUntil && !d.behind(*r) && !d.state.unconfirmed[r.Cell]
+	return d.clock >= d.watch(r.Cell).busyUntil && !d.behind(*r) && !d.state.unconfirmed[r.Cell] && !d.unlisted(r)
 }
 
 func (d *round) propose(from cell.Record, why reason, records ...cell.Record) {
@@ -237,9 +240,17 @@ func (d *round) drive(r cell.Record) {
 
 // maybeStart gives a new cluster its first records, and returns its settings.
 // Members without records may instead have lost their disks, so it first needs
-// the word of the stores that no cell has ever got past epoch 1.
+// the word of the stores that no cell has ever got past epoch 1. If an earlier controller
+// has reserved that epoch, it begins with a leap.
 func (d *round) maybeStart() *settings {
 	if d.clock < d.watch(0).busyUntil || d.Behind(d.state) > 0 || !d.storesGathered() {
+		return nil
+	}
+	epoch, cause := d.reservation().Epoch, CauseFirstBoot
+	if epoch > 1 {
+		cause = CauseRecovered
+	}
+	if d.laterRevision() != nil || epoch > 1 && d.mayHideLeap(d.unreported()) {
 		return nil
 	}
 	next := d.state.settings.next()
@@ -251,24 +262,23 @@ func (d *round) maybeStart() *settings {
 		// A first record needs reports from both of its pair.
 		at := d.upFirst(next.wanted[r.Cell])
 		first := successor(r, cell.Isolated)
-		first.Home.Store, first.Standby.Store, first.Spare = at.Home, at.Standby, at.Spare
-		d.propose(r, reason{cause: CauseFirstBoot}, first)
+		first.Epoch, first.Home.Store, first.Standby.Store, first.Spare = epoch, at.Home, at.Standby, at.Spare
+		d.propose(r, reason{cause: cause}, first)
 	}
 	return next
 }
 
-// storesGathered reports whether all stores are up, or most have been for a while.
+// storesGathered reports whether all stores are up and have accepted the reservation, or after a while most.
 func (d *round) storesGathered() bool {
-	absent := len(d.absentStores())
-	if 2*absent >= len(d.stores) {
+	if 2*len(d.absentStores()) >= len(d.stores) {
 		d.majorityAt = nil
 		return false
 	}
 	if d.majorityAt == nil {
 		d.majorityAt = new(d.clock)
 	}
-	waited := d.clock - *d.majorityAt
-	return absent == 0 && waited >= firstBootLeast || waited >= firstBootMost
+	waited, awaited := d.clock-*d.majorityAt, len(d.awaitedStores())
+	return awaited == 0 && waited >= firstBootLeast || 2*awaited < len(d.stores) && waited >= firstBootMost
 }
 
 // absentStores lists the stores that are neither up nor retired.

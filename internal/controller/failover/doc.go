@@ -12,9 +12,11 @@
 //   - tell the Coordinator when it gains or loses the lead;
 //   - while leading, call Coordinator.Decide after each Tick and each Apply, and
 //     propose the command that it returns;
+//   - send stores what Coordinator.Reserve returns;
 //   - hand each committed command to State.Apply, and publish what it returns.
 //
 // Every rule that safety rests on is in rules.go, except the compare-and-set in
-// State.Apply and the two overrides in override.go. The other files choose
+// State.Apply, the force in override.go, and those for members that may have lost records, in
+// restart.go, leap.go, rival.go, revision.go and recover.go. The other files choose
 // among moves that those rules allow.
 package failover

@@ -27,6 +27,10 @@ type gossip struct {
 	wants []cell.NodeID
 	// relays has beats of those stores that the sender did hear.
 	relays []relay
+	// revision is that of the sender's configuration.
+	revision uint64
+	// reserve is what the leader asks of the stores.
+	reserve *msg.Reserve
 }
 
 type relay struct {
@@ -45,6 +49,11 @@ type gossiper struct {
 	hurry bool
 	// beatsRequestedAt is when RequestBeats last looked.
 	beatsRequestedAt time.Duration
+	// reserve is the leader's request as of reserveAt, which is next sent at nextReserve.
+	reserve                *msg.Reserve
+	reserveAt, nextReserve time.Duration
+	// revisions has that of each member's configuration.
+	revisions [cell.Sites]uint64
 }
 
 // HearGossip takes another member's gossip, and reports whether it may change a
@@ -57,6 +66,10 @@ func (b *Coordinator) HearGossip(now time.Duration, from cell.NodeID, m *msg.Gos
 		return false
 	}
 	urgent = b.detector.HearMember(now, cell.Site(from-cell.Member(0)), &g.view)
+	b.revisions[from-cell.Member(0)] = g.revision
+	if g.reserve != nil && b.lead == nil {
+		b.reserve, b.reserveAt = g.reserve, now
+	}
 	if len(g.wants) > 0 {
 		b.wanted, b.wantedAt = g.wants, now
 	}
@@ -85,9 +98,9 @@ func (b *Coordinator) maybeGossip(now time.Duration, view *detect.View) *msg.Gos
 	if now-b.sent.Sent < gossipEvery && view.SameOpinion(&b.sent) && !b.hurry {
 		return nil
 	}
-	g := gossip{view: *view, relays: b.relays}
+	g := gossip{view: *view, relays: b.relays, revision: b.topology.Revision}
 	if b.lead != nil {
-		g.wants = b.missing(now)
+		g.wants, g.reserve = b.missing(now), b.reserve
 	}
 	b.sent, b.relays, b.hurry = *view, nil, false
 	c := codec.WireWriter(nil)

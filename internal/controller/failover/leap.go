@@ -1,59 +1,100 @@
 package failover
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // A leap passes the epochs that lost records may have used. The known epochs alone cannot
-// ensure that: members on a backup would repeat a leap which only a missing site saw. So a
-// leap also goes as far as the leader's wall clock, in microseconds. A cell's epochs rise far
-// more slowly, so none is ahead of a right clock. The epoch travels in the command, and
-// applying it reads no clock. See journal/controller-restart.md.
+// ensure that: members on a backup would repeat a leap which only a missing site saw. So the
+// leader first reserves the epoch at the stores, as Paxos does a ballot. A store accepts
+// only a reservation above its last, and keeps it on disk. The leap waits until every store
+// outside one site has accepted, so any two leaps have a store in common, and the later is the higher.
+//
+// A reservation names its history, so a beat that shows it was also made after every earlier
+// history had ended. See journal/controller-restart.md.
 
 const (
-	// leastLeap is the least that a leap adds to a doubted record's epoch, whatever the clock says.
-	leastLeap = 1 << 20
-	// clockLimit, in the year 2168, is where a clock is ignored. That leaves 2^32 leaps below
-	// 2^53, up to which JSON clients read integers exactly.
-	clockLimit = 1 << 52
+	// reserveEvery paces the asking of stores that have not accepted.
+	reserveEvery = 50 * time.Millisecond
+	// behindFor is longer than a sound leader can trail its followers.
+	behindFor = time.Second
 )
 
-// clockOrigin is when the clock's epoch is zero. Moving it forward would lower later leaps.
-var clockOrigin = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+// SetHistory names the history of the members' log, once no earlier one has a quorum.
+func (b *Coordinator) SetHistory(history uint64) { b.history = history }
 
-// leapFrom returns the epoch to leap to. highest is the highest known, and doubted the highest among
-// cells that may have lost records. A leap is not due until the clock is leastLeap past that, which takes about
-// a second at most. Going ahead of the clock instead would use epochs on which a later leap could land.
-func leapFrom(highest, doubted cell.Epoch, wall time.Time) (epoch cell.Epoch, due bool) {
-	micros := wall.Sub(clockOrigin).Microseconds()
-	if micros < int64(highest) || micros >= clockLimit {
-		return highest + leastLeap, true // This clock is wrong, or an earlier leap's was.
-	}
-	return cell.Epoch(micros), cell.Epoch(micros) >= doubted+leastLeap
-}
-
-// highestEpochs returns the highest that the state or any store knows: in any cell, and in
-// those that may have lost records. A cell that has just leapt need not hold up the others.
-func (d *round) highestEpochs() (highest, doubted cell.Epoch) {
-	for id := range d.records(d.state) {
-		r := &d.state.records[id]
-		known := max(r.Epoch, d.cells[id].epoch)
-		highest = max(highest, known)
-		if d.mayBeOutdated(*r) {
-			doubted = max(doubted, known)
+// reservation returns what the next leap needs. It follows from the beats, so a new leader carries on.
+func (b *Coordinator) reservation(state *State) msg.Reservation {
+	var own, others, known cell.Epoch
+	for _, s := range b.stores {
+		if s.reserved.History == b.history {
+			own = max(own, s.reserved.Epoch)
+		} else {
+			others = max(others, s.reserved.Epoch)
 		}
 	}
-	return highest, doubted
+	for id := range b.records(state) {
+		known = max(known, state.records[id].Epoch, b.cells[id].epoch)
+	}
+	// Reservations are multiples of the span, so that each leaves that much room for the one before.
+	next := (max(known, others) + 2*msg.LeapSpan - 1) / msg.LeapSpan * msg.LeapSpan
+	if !state.Started() && others == 0 && known <= 1 {
+		next = 1 // No controller has been here.
+	}
+	return msg.Reservation{History: b.history, Epoch: max(own, next)}
+}
+
+func (d *round) reservation() msg.Reservation {
+	if d.reserving == nil {
+		d.reserving = new(d.Coordinator.reservation(d.state))
+	}
+	return *d.reserving
 }
 
 // mayBeOutdated reports whether a record may have successors that the members have lost.
-func (d *round) mayBeOutdated(r cell.Record) bool { return d.state.unconfirmed[r.Cell] || d.behind(r) }
+func (d *round) mayBeOutdated(r cell.Record) bool {
+	return r.Epoch == 0 || d.state.unconfirmed[r.Cell] || d.behind(r) && d.now-d.cells[r.Cell].epochAt >= behindFor
+}
 
-// leap seals a cell in an epoch from leapFrom.
-func (d *round) leap(latest cell.Record, epoch cell.Epoch) cell.Record {
+// wantedOfStores returns what a leader must ask of the stores before it can leap, or nil.
+func (d *round) wantedOfStores() *msg.Reserve {
+	if !slices.ContainsFunc(d.records(d.state), d.mayBeOutdated) {
+		return nil
+	}
+	m := &msg.Reserve{Reservation: d.reservation()}
+	for _, r := range d.records(d.state) {
+		if d.mayBeOutdated(r) && d.unhalted(r.Cell) && d.leapsOnceHalted(r) {
+			m.Halts = append(m.Halts, msg.Halt{Cell: r.Cell, Epoch: d.Held(r.Cell).Epoch})
+		}
+	}
+	return m
+}
+
+// Reserve returns the leader's request, and the stores that are to be sent it now. Followers
+// learn it from gossip and send it too, since the leader may not reach every store.
+func (b *Coordinator) Reserve(now time.Duration) (m *msg.Reserve, stores []cell.NodeID) {
+	if now-b.reserveAt > wantFor {
+		b.reserve = nil
+	}
+	if b.reserve == nil || now < b.nextReserve {
+		return nil, nil
+	}
+	b.nextReserve = now + reserveEvery
+	for _, s := range b.stores {
+		if s.reserved != b.reserve.Reservation || b.reserve.Halts != nil {
+			stores = append(stores, s.ID)
+		}
+	}
+	return b.reserve, stores
+}
+
+// leap seals a cell in the reserved epoch.
+func (d *round) leap(latest cell.Record) cell.Record {
 	sealed := d.isolate(latest)
-	sealed.Epoch = epoch
+	sealed.Epoch = d.reservation().Epoch
 	return sealed
 }

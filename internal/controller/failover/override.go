@@ -2,15 +2,10 @@ package failover
 
 import (
 	"strings"
-	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
-
-// recoverAfter is how long the stores' epochs must have stood still. Until
-// then a record of the lost controller may be passing between them.
-const recoverAfter = 3 * time.Second
 
 // force reopens a stuck cell on a copy that the log source rule does not accept.
 // It may lose writes. It never allows a second home.
@@ -139,35 +134,4 @@ func (d *draft) forcedCopy(r cell.Record) (*store, *msg.Report, error) {
 		return nil, nil, refuse(CodeUnsafe, "no store that is up has any sound data of cell %d; naming a store would reopen the cell empty", r.Cell)
 	}
 	return best, most, nil
-}
-
-// recoverRecords rebuilds lost records from the highest that the stores hold. A
-// store makes a record durable before it acts on it, so a record that none of
-// them knows has had no effect. Every cell is sealed, and reopens by the usual rules.
-func (d *draft) recoverRecords() error {
-	if d.Behind(d.state) == 0 {
-		return refuse(CodeNotNow, "nothing to recover: no store knows a later record than the controller")
-	}
-	if absent := d.absentStores(); absent != nil {
-		return refuse(CodeUnsafe, "a store that is not up may hold later records; start or retire %s", d.names(absent...))
-	}
-	highest, _ := d.highestEpochs()
-	epoch, due := leapFrom(highest, highest, d.wall)
-	for _, r := range d.records(d.state) {
-		heard, latest := &d.cells[r.Cell], r
-		if !due || d.mayBeOutdated(r) && d.now-heard.epochAt < recoverAfter {
-			return refuse(CodeNotNow, "the stores' records are still changing; try again in a few seconds")
-		}
-		if heard.record.Epoch >= r.Epoch || d.rivalled(d.state, r) {
-			latest = heard.record
-		}
-		if latest.Epoch == 0 || latest.Epoch < heard.epoch || d.state.unconfirmed[r.Cell] && d.Unseen(d.state, r.Cell) != nil {
-			return refuse(CodeNotNow, "no store has sent the latest record of cell %d yet; try again in a few seconds", r.Cell)
-		}
-		d.steps = append(d.steps, step{r.Cell, r.Epoch, []cell.Record{d.leap(latest, epoch)}, CauseRecovered, 0})
-	}
-	d.next.respread(d.topology)
-	d.say("rebuild all records from the stores, sealing every cell in epoch %d", epoch)
-	d.warn("every cell pauses while it pairs again; holds, drains and evacuations were lost with the records")
-	return nil
 }

@@ -191,7 +191,9 @@ func lot(id cell.ID, store cell.NodeID) uint64 {
 }
 
 // usable reports whether a store may be given a copy, or be put in a pair by choice.
-func (d *round) usable(s *store) bool { return s.up() && d.state.Mode(s.ID) != ModeRetired }
+func (d *round) usable(s *store) bool {
+	return s.up() && d.state.Mode(s.ID) != ModeRetired && (d.state.Added(s.ID) || d.rolledOut())
+}
 
 // welcome reports whether a store's operators are content for it to be in a pair.
 func (d *round) welcome(s *store) bool {

@@ -73,7 +73,7 @@ func (d *round) allUp(p Placement) bool {
 // maybeReplan returns a new wanted placement, if the present one breaks a constraint that can
 // now be met, or leaves some store outside the dead band.
 func (d *round) maybeReplan() *replan {
-	if d.clock < d.nextSample || d.steps != nil {
+	if d.clock < d.nextSample || d.steps != nil || d.lacksStores(d.state) {
 		return nil
 	}
 	d.nextSample = d.clock + sampleEvery

@@ -7,42 +7,60 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// Five members that have all restarted cannot tell their disks from backups, so
+// Members that have founded a new history cannot tell their disks from backups, so
 // each record may have successors that they have lost. They mark every record
 // unconfirmed, and move no such cell until the stores have shown that it is the
 // newest. A pair acts only on a record that two sites have on disk, so the stores
 // outside any one site are enough to show it.
+//
+// The list of those stores is as doubtful as the records. A retired store may have been added
+// again, so it is waited for until it is retired again. For stores that the members'
+// configuration lacks, see revision.go.
 
-// Restarted returns the command that marks every record unconfirmed.
-func Restarted(wall time.Time) []byte {
-	return encode(&command{time: wall, restarted: true}, codeCommand)
-}
-
-// Unconfirmed reports whether a cell's record is from before a restart of four or five
-// members, and has yet to be shown to be the newest.
-func (s *State) Unconfirmed(id cell.ID) bool { return s.unconfirmed[id] }
-
-// NothingToConfirm reports whether the state is safe to act on however old it is:
-// it has no records, or none that is taken for the newest.
-func (s *State) NothingToConfirm() bool {
-	return !s.Started() || !slices.Contains(s.unconfirmed[:], false)
-}
-
-// DoubtReports has every store count as unreported until it is heard again. It is for a member that
-// may have lived through the others' restart out of their reach, and so have reports as old as their disks.
-func (b *Coordinator) DoubtReports(now time.Duration) {
-	b.doubtedAt = now
-	for id := range b.cells {
-		b.cells[id].epochAt = now
+// Doubt says that the state may be a backup's.
+func (s *State) Doubt() {
+	s.doubtRecords()
+	s.settings.modes = slices.Clone(s.settings.modes)
+	for i, m := range s.settings.modes {
+		if m.mode == ModeRetired {
+			s.settings.modes[i].mode = modeOnceRetired
+		}
 	}
 }
 
-// Unreported lists the stores that are not retired, and have not told this member
-// of their records.
+func (s *State) doubtRecords() {
+	for id := range s.records {
+		s.unconfirmed[id] = s.records[id].Epoch != 0
+	}
+}
+
+// Unconfirmed reports whether a cell's record is from an earlier history, and has yet to be shown to be the newest.
+func (s *State) Unconfirmed(id cell.ID) bool { return s.unconfirmed[id] }
+
+// excused reports whether an operator has said, in this history, that a store is gone for good.
+func (s *State) excused(store cell.NodeID) bool { return s.settings.savedMode(store) == ModeRetired }
+
+// Unreported lists the stores that are not excused, and have not told this member of their
+// records since they accepted the reservation.
 func (b *Coordinator) Unreported(state *State) []cell.NodeID {
+	return b.newRound(0, time.Time{}, state).unreported()
+}
+
+func (d *round) unreported() []cell.NodeID {
 	var ids []cell.NodeID
-	for _, s := range b.stores {
-		if (!s.whole || s.wholeAt < b.doubtedAt) && state.Mode(s.ID) != ModeRetired {
+	for _, s := range d.stores {
+		if s.reserved != d.reservation() && !d.state.excused(s.ID) {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}
+
+// awaitedStores lists the stores that are not excused, and are down or unreported.
+func (d *round) awaitedStores() []cell.NodeID {
+	var ids []cell.NodeID
+	for _, s := range d.stores {
+		if (!s.up() || s.reserved != d.reservation()) && !d.state.excused(s.ID) {
 			ids = append(ids, s.ID)
 		}
 	}
@@ -52,43 +70,69 @@ func (b *Coordinator) Unreported(state *State) []cell.NodeID {
 // confirm leaps over the epochs that lost records may have used, once no store
 // can be acting on one. A cell of which a store knows more is left to an operator.
 func (d *round) confirm(r cell.Record) {
-	if d.clock < d.watch(r.Cell).busyUntil || d.behind(r) || d.rivalled(d.state, r) {
-		return
+	if d.clock >= d.watch(r.Cell).busyUntil && !d.needsRecover(r) && d.leapsOnceHalted(r) && !d.unhalted(r.Cell) {
+		d.propose(r, reason{cause: CauseRecovered}, d.leap(r))
 	}
-	missing := d.missingFor(r.Cell)
-	if h := d.hold(r); h != nil && h.Failover || d.mayHideRecord(r, missing) {
-		return
+}
+
+// needsRecover reports whether only an operator's recovery may leap a cell: a store
+// holds a successor or a rival of its record, or its failovers are held.
+func (d *round) needsRecover(r cell.Record) bool {
+	h := d.hold(r)
+	return d.behind(r) || d.rivalled(d.state, r) || h != nil && h.Failover
+}
+
+// leapsOnceHalted reports whether nothing but a plan under way keeps a cell from its leap.
+// A halt closes the cell until then, so it must not come sooner.
+func (d *round) leapsOnceHalted(r cell.Record) bool {
+	missing, still := d.missingFor(r.Cell), d.now-d.cells[r.Cell].epochAt >= recoverAfter
+	switch {
+	case d.mayHideRecord(r, missing):
+		return false
+	case d.needsRecover(r):
+		return missing == nil && still && d.Behind(d.state) > 0
 	}
-	// A site that is only slow to report should not lose its cells, and a plan's
-	// promotion may still be on its way to the stores.
-	if (missing != nil || d.promotable(r, missing) != nil) && d.now-d.cells[r.Cell].epochAt < recoverAfter {
-		return
+	// A site that is only slow to report should not lose its cells.
+	return r.Epoch != 0 && (missing == nil || still)
+}
+
+// unhalted reports whether the stores hold a plan that may have been promoted, and one of its
+// pair would still take the outcome. A member that was left behind may yet send them that.
+func (d *round) unhalted(id cell.ID) bool {
+	held := d.Held(id)
+	takesRecords := func(p cell.Proc) bool {
+		report, ok := d.freshFrom(held, p)
+		return ok && !report.Halted && d.store(p.Store).reserved == d.reservation()
 	}
-	highest, doubted := d.highestEpochs()
-	if epoch, due := leapFrom(highest, doubted, d.wall); due {
-		d.propose(r, reason{cause: CauseRecovered}, d.leap(r, epoch))
-	}
+	return d.mayBePromoted(held, d.unreported()) && (takesRecords(held.Plan.Home) || takesRecords(held.Plan.Standby))
 }
 
 // missingFor lists the stores that may hold a record of the cell which this member has not seen.
 func (d *round) missingFor(id cell.ID) []cell.NodeID {
-	missing := append(d.Unreported(d.state), d.Unseen(d.state, id)...)
+	missing := append(d.unreported(), d.Unseen(d.state, id)...)
 	slices.Sort(missing)
 	return slices.Compact(missing)
+}
+
+// mayHideLeap reports whether an earlier history could have reserved or used epochs without
+// any but the missing stores' knowing.
+func (d *round) mayHideLeap(missing []cell.NodeID) bool {
+	var away, heard siteSet
+	for _, s := range d.stores {
+		if slices.Contains(missing, s.ID) {
+			away.add(s.Site)
+		} else if s.reserved == d.reservation() {
+			heard.add(s.Site)
+		}
+	}
+	return away.count() > 1 || heard.count() < 2 || d.laterRevision() != nil
 }
 
 // mayHideRecord reports whether the missing stores could hold a successor or a rival of r that
 // has had an effect, or can yet have one.
 func (d *round) mayHideRecord(r cell.Record, missing []cell.NodeID) bool {
-	var sites siteSet
-	for _, id := range missing {
-		sites.add(d.store(id).Site)
-	}
-	if sites.count() > 1 {
-		return true
-	}
 	// One store that knows of a promotion is enough to open the cell with the other.
-	return slices.ContainsFunc(d.promotable(r, missing), func(p cell.Plan) bool {
+	return d.mayHideLeap(missing) || slices.ContainsFunc(d.promotable(r, missing), func(p cell.Plan) bool {
 		return slices.Contains(missing, p.Home.Store) || slices.Contains(missing, p.Standby.Store)
 	})
 }
@@ -114,10 +158,13 @@ func (d *round) mayBePromoted(r cell.Record, missing []cell.NodeID) bool {
 }
 
 func (d *round) explainUnconfirmed(r cell.Record) Wait {
-	const cause = "four or five members have restarted, so the cell cannot move until "
+	const cause = "most members have restarted, so the cell cannot move until "
+	if later := d.laterRevision(); later != nil {
+		return Wait{WaitUnconfirmed, cause + "the leader has a cluster.yaml as new as that of " + d.names(later...), copyConfiguration}
+	}
 	if missing := d.missingFor(r.Cell); d.mayHideRecord(r, missing) {
 		return Wait{WaitUnconfirmed, cause + "more stores have reported their records; missing: " + d.names(missing...),
-			"start them, or run `cellgate store retire NAME` for each that is gone for good"}
+			"start them, or run `cellgate store retire NAME` for each that is gone for good, even if it was retired before"}
 	}
 	if h := d.hold(r); h != nil && h.Failover {
 		return d.explainHold(h)

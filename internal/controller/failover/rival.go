@@ -15,11 +15,11 @@ func (b *Coordinator) Held(id cell.ID) cell.Record {
 	return r
 }
 
-// Unseen lists the stores that are not retired, and report a later epoch of a cell than Held has.
+// Unseen lists the stores that are not excused, and report a later epoch of a cell than Held has.
 func (b *Coordinator) Unseen(state *State, id cell.ID) []cell.NodeID {
 	var ids []cell.NodeID
 	for _, s := range b.stores {
-		if s.reports[id].Epoch > b.cells[id].record.Epoch && state.Mode(s.ID) != ModeRetired {
+		if s.reports[id].Epoch > b.cells[id].record.Epoch && !state.excused(s.ID) {
 			ids = append(ids, s.ID)
 		}
 	}

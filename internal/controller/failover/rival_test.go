@@ -38,8 +38,8 @@ func TestALeapWaitsForAPlanThatMayNotHaveBeenGivenUp(t *testing.T) {
 		state.records[0], state.from[0], state.unconfirmed[0] = c.last, planned.Epoch, true
 		b := NewCoordinator(0, topology, 0)
 		for site := range cell.Sites - 1 {
-			report := msg.Report{Epoch: planned.Epoch, Last: promotion.Marker}
-			b.HearBeat(0, proc(site).Store, &msg.Beat{Boot: 1, Seq: 1, Whole: true, Reports: []msg.Report{report}})
+			report := msg.Report{Epoch: planned.Epoch, Last: promotion.Marker, Halted: true}
+			b.HearBeat(0, proc(site).Store, &msg.Beat{Boot: 1, Seq: 1, Whole: true, Reserved: msg.Reservation{Epoch: 2 * msg.LeapSpan}, Reports: []msg.Report{report}})
 		}
 		b.HearRecords(0, proc(0).Store, &msg.Records{Records: []cell.Record{c.held}})
 		b.SetLeading(true)

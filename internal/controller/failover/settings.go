@@ -28,6 +28,8 @@ const (
 	// ModeRetired stores are gone for good. They take nothing, and a recovery
 	// does not wait for them.
 	ModeRetired Mode = "retired"
+	// modeOnceRetired is how an earlier history's ModeRetired is saved. It reads as that, but the store is waited for.
+	modeOnceRetired Mode = "once_retired"
 )
 
 // Scope is a cell, or the cells with a copy at a site, or with neither set, all.
@@ -88,6 +90,13 @@ func (s *settings) findMode(store cell.NodeID) (int, bool) {
 }
 
 func (s *settings) mode(store cell.NodeID) Mode {
+	if mode := s.savedMode(store); mode != modeOnceRetired {
+		return mode
+	}
+	return ModeRetired
+}
+
+func (s *settings) savedMode(store cell.NodeID) Mode {
 	if i, ok := s.findMode(store); ok {
 		return s.modes[i].mode
 	}

@@ -52,7 +52,7 @@ type command struct {
 	// ifEpoch, unless zero, must be the epoch of ifCell for the settings to change.
 	ifCell  cell.ID
 	ifEpoch cell.Epoch
-	// restarted makes every record unconfirmed.
+	// restarted makes every record unconfirmed. Only logs of version 1 hold such a command.
 	restarted bool
 	// signOff, if set, signs a force off.
 	signOff *signOff
@@ -124,9 +124,7 @@ func (s *State) Apply(encoded []byte) ([]cell.Record, error) {
 		}
 	}
 	if cmd.restarted {
-		for id := range s.unconfirmed {
-			s.unconfirmed[id] = true
-		}
+		s.doubtRecords()
 	}
 	var changed []cell.Record
 	for _, st := range cmd.steps {

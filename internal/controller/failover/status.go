@@ -52,6 +52,7 @@ const (
 	WaitFirstBoot      = "first_boot"
 	WaitRecordsLost    = "records_lost"
 	WaitUnconfirmed    = "unconfirmed"
+	WaitOldConfig      = "old_config"
 	WaitPairDown       = "pair_down"
 	WaitUnverified     = "unverified"
 	WaitBelowFloor     = "below_floor"
@@ -179,8 +180,12 @@ func (d *round) explain(r cell.Record) Wait {
 			"the members are on backups: run `cellgate recover`"}
 	case d.state.unconfirmed[r.Cell]:
 		return d.explainUnconfirmed(r)
+	case d.unlisted(&r):
+		return d.explainUnlisted()
+	case r.Epoch == 0 && d.laterRevision() != nil:
+		return Wait{WaitFirstBoot, "the cluster starts once the leader has a cluster.yaml as new as that of " + d.names(d.laterRevision()...), copyConfiguration}
 	case r.Epoch == 0:
-		return Wait{WaitFirstBoot, "the cluster starts once its stores are up; not up: " + d.names(d.absentStores()...), "start the stores"}
+		return Wait{WaitFirstBoot, "the cluster starts once its stores are up; not up: " + d.names(d.awaitedStores()...), "start the stores"}
 	case r.State == cell.Isolated:
 		return d.explainIsolated(r)
 	case !r.State.Active():

@@ -46,6 +46,9 @@ type store struct {
 	whole    bool
 	wholeSeq uint64
 	reports  [cell.Count]report
+	// reserved and revision are from that beat.
+	reserved msg.Reservation
+	revision uint64
 	usage
 
 	health Health
@@ -127,7 +130,7 @@ func (s *store) hear(now time.Duration, b *msg.Beat) (urgent bool) {
 		if b.Seq > s.wholeSeq {
 			s.wholeAt = now
 		}
-		s.whole, s.wholeSeq = true, b.Seq
+		s.whole, s.wholeSeq, s.reserved, s.revision = true, b.Seq, b.Reserved, b.Revision
 		for id := range s.reports {
 			if r := &s.reports[id]; r.Boot != 0 && r.seq < b.Seq {
 				*r = report{}

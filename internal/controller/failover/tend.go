@@ -77,10 +77,13 @@ func (d *round) tend() {
 		d.planInterim()
 	}
 	var chores []chore
+	lacksStores := d.lacksStores(d.state)
 	u := underWay{builds: make(map[cell.NodeID]int), joining: make(map[cell.NodeID]bool)}
 	for id := range d.records(d.state) {
 		r, w := &d.state.records[id], &d.watches[id]
 		switch {
+		case d.unlisted(r) || d.mayBeOutdated(*r):
+			// It is not moving, however long it waits.
 		case !r.State.Active():
 			if !r.Stuck {
 				u.addSwitch(r.Plan.Home.Store, r.Plan.Standby.Store)
@@ -103,7 +106,7 @@ func (d *round) tend() {
 		if r.State != cell.Serving || !d.free(r) {
 			continue
 		}
-		if c, _ := d.chore(*r); !c.empty() && (c.why.cause == CauseLeaving || d.hold(*r) == nil) {
+		if c, _ := d.chore(*r); !c.empty() && (c.why.cause == CauseLeaving || d.hold(*r) == nil && !lacksStores) {
 			chores = append(chores, c)
 		}
 	}

@@ -192,9 +192,10 @@ func (s *script) do(words []string) {
 
 func (s *script) restartController(disk []byte) {
 	s.newController()
-	if err := errors.Join(s.state.Restore(disk), s.apply(failover.Restarted(s.wall()))); err != nil {
+	if err := s.state.Restore(disk); err != nil {
 		s.t.Fatal(err)
 	}
+	s.state.Doubt()
 	s.shown = s.state.LastEvent()
 }
 

@@ -7,6 +7,7 @@
 package member
 
 import (
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -49,16 +50,14 @@ type Member struct {
 	due bool
 	// ledTerm is the term that this member leads, or zero.
 	ledTerm uint64
-	// restartAt is when a leader that is not vouched for may say again that all five have restarted.
-	restartAt time.Duration
-	doubt     doubt
-	pending   []pendingChange
+	doubt   doubt
+	pending []pendingChange
 
 	stores, gateways audience
 	census           census
 	// heardRecords says that a store has sent records since the last publish, and
-	// publishedVouched whether the state was vouched for then. Either can end a doubt.
-	heardRecords, publishedVouched bool
+	// publishedPastSeed is the Raft status then. Either can end a doubt.
+	heardRecords, publishedPastSeed bool
 	// askAt is when askForRecords next looks.
 	askAt time.Duration
 }
@@ -75,23 +74,32 @@ type doubt struct {
 // confirmAgain is how long a ReadIndex is awaited.
 const confirmAgain = time.Second
 
-// New loads the member's disk. It takes part once three others have answered it.
+// New loads the member's disk. It takes part once it has joined three others, or founded a history with them.
 func New(now time.Duration, cfg Config) (*Member, error) {
-	m := &Member{cfg: cfg, state: failover.NewState(), coordinator: failover.NewCoordinator(cfg.Site, cfg.Topology, now)}
+	m := &Member{cfg: cfg}
 	for site := range cell.Site(cell.Sites) {
 		if site != cfg.Site {
 			m.peers = append(m.peers, msg.To(cell.Member(site)))
 		}
 	}
-	var err error
-	m.raft, err = consensus.New(consensus.Config{
+	if err := m.boot(now); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// boot begins afresh from the disk, as a new process would. Only the subscribers are kept.
+func (m *Member) boot(now time.Duration) error {
+	cfg := &m.cfg
+	raft, err := consensus.New(consensus.Config{
 		ID: cell.Member(cfg.Site), Rand: cfg.Rand, Disk: cfg.Disk, Machine: machine{m},
 		Send: func(to cell.NodeID, packet *msg.Consensus) { cfg.Send([]msg.Addr{msg.To(to)}, packet) },
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return m, nil
+	m.raft, m.state, m.coordinator = raft, failover.NewState(), failover.NewCoordinator(cfg.Site, cfg.Topology, now)
+	return nil
 }
 
 // SetTopology takes a new list of nodes.
@@ -105,11 +113,7 @@ func (m *Member) Step(now time.Duration, from msg.Addr, message msg.Message) {
 	m.now = now
 	switch v := message.(type) {
 	case *msg.Consensus:
-		wasVouched := m.raft.Status().Vouched
 		m.raft.Step(now, from.Node, v)
-		if wasVouched && !m.raft.Status().Vouched {
-			m.coordinator.DoubtReports(now)
-		}
 	case *msg.Beat:
 		m.due = m.coordinator.HearBeat(now, from.Node, v) || m.due
 	case *msg.Gossip:
@@ -130,12 +134,14 @@ func (m *Member) Step(now time.Duration, from msg.Addr, message msg.Message) {
 func (m *Member) Tick(now time.Duration) {
 	m.now, m.due = now, true
 	m.raft.SetSight(uint8(m.coordinator.Sight(now)))
+	m.raft.SetOutdated(m.coordinator.Outdated(m.state))
 	m.raft.Tick(now)
 	m.countSubscribers(now)
 	m.requestBeats(now)
+	m.reserve(now)
 	// A booting member has no table. Its silence sends gateways to another.
 	if !m.raft.Status().Booting {
-		if m.heardRecords || m.publishedVouched != m.raft.AppliedVouched() {
+		if m.heardRecords || m.publishedPastSeed != m.raft.PastSeed() {
 			m.publish()
 		}
 		m.askForRecords(now)
@@ -150,6 +156,13 @@ func (m *Member) requestBeats(now time.Duration) {
 	}
 }
 
+func (m *Member) reserve(now time.Duration) {
+	request, stores := m.coordinator.Reserve(now)
+	for _, store := range stores {
+		m.cfg.Send([]msg.Addr{msg.To(store)}, request)
+	}
+}
+
 // Flush makes every decision that is due, and does what is owed to the disk and
 // to other nodes. After an error the process must end.
 func (m *Member) Flush(now time.Duration) error {
@@ -161,7 +174,11 @@ func (m *Member) Flush(now time.Duration) error {
 			m.judge(now)
 			m.decide(now)
 		}
-		if err := m.raft.Flush(now); err != nil || !m.due {
+		err := m.raft.Flush(now)
+		if errors.Is(err, consensus.ErrStranded) {
+			err, m.due = m.boot(now), true
+		}
+		if err != nil || !m.due {
 			return err
 		}
 	}
@@ -176,7 +193,7 @@ func (m *Member) followRole() bool {
 	if term == m.ledTerm {
 		return false
 	}
-	m.ledTerm, m.doubt, m.restartAt = term, doubt{}, 0
+	m.ledTerm, m.doubt = term, doubt{}
 	m.coordinator.SetLeading(term != 0)
 	m.abandonChanges()
 	return true
@@ -199,11 +216,11 @@ func (m *Member) judge(now time.Duration) {
 }
 
 func (m *Member) decide(now time.Duration) {
-	if m.ledTerm == 0 {
-		return
+	if !m.raft.PastSeed() {
+		return // The state may be a backup's, and is not yet marked so.
 	}
-	m.maybeVouch(now)
-	if !m.raft.Status().Vouched {
+	m.coordinator.SetHistory(m.raft.Status().History)
+	if m.ledTerm == 0 {
 		return
 	}
 	if command := m.coordinator.Decide(now, m.cfg.Wall(), m.state); command != nil {
@@ -217,19 +234,6 @@ func (m *Member) decide(now time.Duration) {
 		d.lost = behind
 	case now >= d.askAgain:
 		d.ticket, d.askAgain = m.raft.Confirm(), now+confirmAgain
-	}
-}
-
-// maybeVouch makes a log that may be a backup safe to act on, by having every record
-// in it marked unconfirmed.
-func (m *Member) maybeVouch(now time.Duration) {
-	switch s := m.raft.Status(); {
-	case s.Vouched || !s.Settled:
-	case m.state.NothingToConfirm():
-		m.raft.Vouch()
-	case now >= m.restartAt:
-		m.raft.Propose(failover.Restarted(m.cfg.Wall()))
-		m.restartAt = now + confirmAgain
 	}
 }
 

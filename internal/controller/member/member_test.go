@@ -24,6 +24,8 @@ type cluster struct {
 	members   [cell.Sites]*Member
 	disks     [cell.Sites]consensus.MemoryDisk
 	stores    [cell.Sites][cell.Count]cell.Record
+	reserved  [cell.Sites]msg.Reservation
+	halted    [cell.Sites][cell.Count]bool
 	cut       [cell.Sites]bool
 	storeDown [cell.Sites]bool
 	inTransit []envelope
@@ -87,10 +89,7 @@ func (c *cluster) tick() {
 	}
 	for site := range cell.Site(cell.Sites) {
 		c.members[site].Tick(c.now)
-		switch err := c.members[site].Flush(c.now); {
-		case errors.Is(err, consensus.ErrForked) && site == fifth:
-			c.restart(site)
-		case err != nil:
+		if err := c.members[site].Flush(c.now); err != nil {
 			c.t.Fatal(err)
 		}
 		if c.now/TickEvery%3 == 0 && !c.storeDown[site] {
@@ -107,7 +106,12 @@ func (c *cluster) deliver(l envelope) {
 	case from.Site != to.Site && (c.cut[from.Site] || c.cut[to.Site]):
 	case l.to.Role() == cell.RoleController:
 		c.members[to.Site].Step(c.now, msg.To(l.from), l.message)
+	case c.storeDown[to.Site]:
 	default:
+		if m, ok := l.message.(*msg.Reserve); ok {
+			c.reserve(to.Site, m)
+			return
+		}
 		records := l.message.(*msg.Records).Records
 		if own := c.stores[to.Site]; len(records) == cell.Count && slices.ContainsFunc(records, func(r cell.Record) bool { return r.Epoch < own[r.Cell].Epoch }) {
 			c.inTransit = append(c.inTransit, envelope{l.to, l.from, &msg.Records{Records: own[:]}})
@@ -117,20 +121,35 @@ func (c *cluster) deliver(l envelope) {
 			if earlier, ok := c.published[key]; ok && earlier != r {
 				c.t.Fatalf("two records were published with one epoch: %+v and %+v", earlier, r)
 			}
-			if c.published[key] = r; r.Epoch > c.stores[to.Site][r.Cell].Epoch {
-				c.stores[to.Site][r.Cell] = r
-			}
+			c.published[key] = r
+			c.learn(to.Site, r)
 		}
 	}
 }
 
+func (c *cluster) learn(site cell.Site, r cell.Record) {
+	own, halted := &c.stores[site][r.Cell], &c.halted[site][r.Cell]
+	if r.Epoch > own.Epoch && (!*halted || r.Epoch >= own.Epoch+msg.LeapSpan) {
+		*own, *halted = r, false
+	}
+}
+
+func (c *cluster) reserve(site cell.Site, m *msg.Reserve) {
+	if m.Epoch > c.reserved[site].Epoch {
+		c.reserved[site] = m.Reservation
+	}
+	for _, h := range m.Halts {
+		c.halted[site][h.Cell] = c.halted[site][h.Cell] || c.stores[site][h.Cell].Epoch == h.Epoch
+	}
+}
+
 func (c *cluster) beat(site cell.Site) {
-	id, beat, sum := storeAt(site), &msg.Beat{Boot: 1, Seq: uint64(c.now), Whole: true}, uint64(0)
+	id, beat, sum := storeAt(site), &msg.Beat{Boot: 1, Seq: uint64(c.now), Whole: true, Reserved: c.reserved[site]}, uint64(0)
 	for _, r := range c.stores[site] {
 		if sum += uint64(r.Epoch); !r.Names(id) {
 			continue
 		}
-		report := msg.Report{Cell: r.Cell, Epoch: r.Epoch, Boot: 1, Last: r.Marker, Applied: r.Marker, Complete: true, LeaseOver: !r.State.Active()}
+		report := msg.Report{Cell: r.Cell, Epoch: r.Epoch, Boot: 1, Last: r.Marker, Applied: r.Marker, Complete: true, LeaseOver: !r.State.Active(), Halted: c.halted[site][r.Cell]}
 		if id == r.Plan.Home.Store || id == r.Plan.Standby.Store {
 			report.Marked, report.Last = true, cell.Mark{Epoch: r.Epoch, Position: r.Marker.Position + 1}
 		}
@@ -244,23 +263,29 @@ func TestLostRecordsStopTheLeaderUntilARecovery(t *testing.T) {
 	c.await("every cell serves again", func() bool { return c.serving() && c.leader().Lost() == 0 })
 }
 
-func TestEpochsLeapOnlyAfterAllFiveHaveRestarted(t *testing.T) {
+func TestEpochsLeapOnlyAfterMostMembersHaveRestarted(t *testing.T) {
 	c := newCluster(t)
 	c.run(time.Second)
-	before := c.leader().state.Records()
-	for _, sites := range [][]cell.Site{{0, 1, 2, 3}, {1, 2, 3, 4}, {0}, {1}, {2}, {3}, {4}} {
+	before, history := c.leader().state.Records(), c.leader().Raft().History
+	for _, sites := range [][]cell.Site{{0, 1}, {3, 4}, {0}, {1}, {2}, {3}, {4}} {
 		c.restart(sites...)
 		c.run(time.Second)
-		if m := c.leader(); !m.Raft().Vouched || !slices.Equal(m.state.Records(), before) || m.state.Unconfirmed(0) {
+		if m := c.leader(); m.Raft().History != history || !slices.Equal(m.state.Records(), before) || m.state.Unconfirmed(0) {
 			t.Fatalf("a restart of only %v cast doubt on the records", sites)
 		}
 	}
-	// What the last processes sent arrives after the restart, and vouches for nothing.
-	c.run(40 * time.Millisecond)
-	c.restart(0, 1, 2, 3, 4)
-	c.run(2 * time.Second)
-	if r := c.leader().state.Record(0); !c.serving() || r.Epoch < 1<<20 {
-		t.Fatalf("2 s after a restart of all five, cell 0 has %+v", r)
+	// Those that lived on must first find that they are too few.
+	for _, test := range []struct {
+		sites  []cell.Site
+		within time.Duration
+	}{{[]cell.Site{0, 1, 2, 3, 4}, 2 * time.Second}, {[]cell.Site{1, 2, 3, 4}, 2 * time.Second}, {[]cell.Site{0, 2, 4}, 3 * time.Second}} {
+		was := c.leader().state.Record(0).Epoch
+		c.run(40 * time.Millisecond) // What the last processes sent arrives after the restart.
+		c.restart(test.sites...)
+		c.run(test.within)
+		if r := c.leader().state.Record(0); !c.serving() || r.Epoch < was+1<<20 {
+			t.Fatalf("%v after a restart of %v, cell 0 has %+v", test.within, test.sites, r)
+		}
 	}
 }
 
@@ -280,7 +305,7 @@ func TestFourBackupsTakeTheLogOfASlowSurvivor(t *testing.T) {
 	c.run(150 * time.Millisecond)
 	c.cut[4] = false
 	c.run(2 * time.Second)
-	if m := c.leader(); len(m.state.Holds(m.cfg.Wall())) != 1 || m.state.Record(0).Epoch >= 1<<20 {
+	if m := c.leader(); len(m.state.Holds(m.cfg.Wall())) != 1 || m.Lost() != 0 || !c.leapt() {
 		t.Errorf("the leader has the holds %v, and %+v", m.state.Holds(m.cfg.Wall()), m.state.Record(0))
 	}
 }

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -14,13 +15,22 @@ import (
 // through it, so nothing is published that is not committed.
 type machine struct{ *Member }
 
-func (m machine) Apply(commands [][]byte) {
+func (m machine) Apply(commands [][]byte) error {
 	for _, command := range commands {
 		_, err := m.state.Apply(command)
+		if errors.Is(err, codec.ErrMalformed) {
+			return err // Were it skipped, this member's state would part from the others'.
+		}
 		m.finishChange(command, err)
 	}
 	m.due = true
 	m.publish()
+	return nil
+}
+
+func (m machine) Doubt() {
+	m.state.Doubt()
+	m.due = true
 }
 
 func (m machine) Snapshot() []byte { return m.state.Snapshot() }
@@ -34,15 +44,15 @@ func (m machine) Restore(snapshot []byte) error {
 	return nil
 }
 
-// doubts reports whether a cell's record may be a backup's proposal, whose epoch belongs to another record.
-func (m *Member) doubts(id cell.ID) bool { return !m.raft.AppliedVouched() || m.state.Unconfirmed(id) }
+// Doubts reports whether a cell's record may be a backup's proposal, whose epoch belongs to another record.
+func (m *Member) Doubts(id cell.ID) bool { return !m.raft.PastSeed() || m.state.Unconfirmed(id) }
 
 // Published returns the record that stores are told of. One in doubt is kept from them until
 // a store shows that it has it already. The epoch is zero meanwhile, as it is for a cell with
 // no record: that shows a store what a member lacks, and the store then sends its own.
 func (m *Member) Published(id cell.ID) cell.Record {
 	r := m.state.Record(id)
-	if m.doubts(id) && r != m.coordinator.Held(id) {
+	if m.Doubts(id) && r != m.coordinator.Held(id) {
 		return cell.Record{Cell: id}
 	}
 	return r
@@ -51,7 +61,7 @@ func (m *Member) Published(id cell.ID) cell.Record {
 // routed returns the record that gateways are told of. In doubt they get the stores' own,
 // which is not passed on to other stores: a lost promotion could then race with the leap.
 func (m *Member) routed(id cell.ID) cell.Record {
-	if m.doubts(id) {
+	if m.Doubts(id) {
 		return m.coordinator.Held(id)
 	}
 	return m.state.Record(id)
@@ -85,7 +95,7 @@ func (a *audience) update(now time.Duration, record func(cell.ID) cell.Record) (
 // publish tells the stores first: a gateway's request is of no use to a store
 // that has yet to hear.
 func (m *Member) publish() {
-	m.heardRecords, m.publishedVouched = false, m.raft.AppliedVouched()
+	m.heardRecords, m.publishedPastSeed = false, m.raft.PastSeed()
 	if news, to := m.stores.update(m.now, m.Published); len(to) > 0 {
 		m.cfg.Send(m.nearFirst(to), recordsMessage(news))
 	}
@@ -106,7 +116,7 @@ func (m *Member) askForRecords(now time.Duration) {
 	m.askAt = now + askEvery
 	var to []msg.Addr
 	for id := range cell.Count {
-		if !m.doubts(cell.ID(id)) {
+		if !m.Doubts(cell.ID(id)) {
 			continue
 		}
 		for _, store := range m.coordinator.Unseen(m.state, cell.ID(id)) {

@@ -43,10 +43,10 @@ func RunCommands(seed uint64, trace Trace) Result {
 func (w *world) awaitSettled() {
 	limit := w.now + settleLimit
 	for calm := 0; calm < 3; calm++ {
-		events := len(w.moves.agreed)
+		events := w.moves.count
 		w.runFor(time.Second)
 		why := w.unsettled()
-		if why == "" && events == len(w.moves.agreed) {
+		if why == "" && events == w.moves.count {
 			continue
 		}
 		calm = -1

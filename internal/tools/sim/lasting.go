@@ -247,10 +247,10 @@ func (w *world) keepWriting(l Lasting, cuts Cuts) {
 		return
 	}
 	w.count("lasting faults that leave some cell covered")
-	start, movedAt, moves := w.now, w.now, len(w.moves.agreed)
+	start, movedAt, moves := w.now, w.now, w.moves.count
 	for lastRound := false; !lastRound; w.runFor(probeGap) {
-		if len(w.moves.agreed) != moves {
-			movedAt, moves = w.now, len(w.moves.agreed)
+		if w.moves.count != moves {
+			movedAt, moves = w.now, w.moves.count
 		}
 		lastRound = w.now-movedAt >= stillFor || w.now-start >= watchFor
 		if l.Paths > 0 {

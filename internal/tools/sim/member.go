@@ -1,10 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"math/rand/v2"
 
 	"github.com/ferrowise/cellgate/internal/controller/consensus"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/controller/member"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -19,10 +19,9 @@ type memberHost struct {
 	// an empty disk, has been put in and the member has not yet rejoined.
 	backups []consensus.MemoryDisk
 	badDisk bool
-	// sparedTerm is the term that it was in when the others went back to their backups without it.
-	sparedTerm uint64
-	// seen is the last of the state's events that was checked.
-	seen uint64
+	// seen is the last event of state that was checked.
+	state *failover.State
+	seen  uint64
 	// messages counts those sent and received.
 	messages int
 }
@@ -46,12 +45,17 @@ func (m *memberHost) leading() bool { return m.core != nil && m.core.Raft().Lead
 
 func (m *memberHost) boot() {
 	core, err := member.New(m.clock(), member.Config{
-		Site: m.Site, Topology: m.w.topology, Rand: rand.New(rand.NewPCG(m.w.rand.Uint64(), 0)),
+		Site: m.Site, Topology: m.file, Rand: rand.New(rand.NewPCG(m.w.rand.Uint64(), 0)),
 		Disk: m, Wall: m.wall, Send: m.sendAll,
 	})
 	m.check(err)
-	m.core, m.seen, m.sparedTerm = core, 0, 0
-	m.every(member.TickEvery, func() { m.core.Tick(m.clock()) })
+	m.core = core
+	m.every(member.TickEvery, func() {
+		if m.core.Topology() != m.file {
+			m.core.SetTopology(m.clock(), m.file)
+		}
+		m.core.Tick(m.clock())
+	})
 }
 
 func (m *memberHost) die() { m.core = nil }
@@ -59,7 +63,7 @@ func (m *memberHost) die() { m.core = nil }
 func (m *memberHost) receive(from msg.Addr, message msg.Message) {
 	m.messages++
 	if digest, ok := message.(*msg.Digest); ok {
-		for store, inner := range digest.Unpack(m.w.topology, from.Node) {
+		for store, inner := range digest.Unpack(m.file, from.Node) {
 			m.core.Step(m.clock(), store, inner)
 		}
 	}
@@ -67,15 +71,7 @@ func (m *memberHost) receive(from msg.Addr, message msg.Message) {
 }
 
 func (m *memberHost) flush() {
-	err := m.core.Flush(m.clock())
-	if errors.Is(err, consensus.ErrForked) && m.w.sparesMember {
-		m.w.logf("%s stops: %v", m.Name, err)
-		m.w.count("members stopped by a fork")
-		m.stop()
-		m.w.after(m.w.upTo(maxRestart), m.start)
-		return
-	}
-	m.check(err)
+	m.check(m.core.Flush(m.clock()))
 	m.observe()
 	m.badDisk = m.badDisk && m.core.Raft().Booting
 }
@@ -98,7 +94,10 @@ func (m *memberHost) sendAll(to []msg.Addr, message msg.Message) {
 // observe shows the watchers what the member has applied, before any node can hear of it.
 func (m *memberHost) observe() {
 	state := m.core.State()
-	if state.LastEvent() == m.seen {
+	if state != m.state {
+		m.state, m.seen = state, 0
+	}
+	if state.LastEvent() == m.seen || m.core.Raft().Booting {
 		return
 	}
 	for _, e := range state.Events(m.seen) {
@@ -109,6 +108,9 @@ func (m *memberHost) observe() {
 		// A backup's proposal may be applied beside its rival, so long as no node hears of it.
 		if r := state.Record(h.id); m.w.mode != modeRestore || r == m.core.Published(h.id) {
 			h.noteRecord(r)
+		}
+		if r := state.Record(h.id); !m.core.Doubts(h.id) && r.Epoch != 0 {
+			m.w.noteEpoch(m, r)
 		}
 	}
 }
@@ -124,6 +126,9 @@ func (m *memberHost) checkSent(message msg.Message) {
 		}
 	case *msg.Routes:
 		for _, r := range v.Routes {
+			if r.Epoch != 0 && m.core.Doubts(r.Cell) {
+				m.w.count("routes sent in doubt")
+			}
 			if r.Epoch != 0 && int(r.Cell) < len(m.w.histories) && r != m.w.histories[r.Cell].records[r.Epoch].Route() {
 				m.w.fail("two-records", "%s sends the route %+v, which is of no known record", m.Name, r)
 			}

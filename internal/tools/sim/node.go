@@ -27,6 +27,8 @@ type node struct {
 	w       *world
 	index   int
 	program program
+	// file is the configuration on the machine.
+	file *cell.Topology
 
 	// life counts the starts of the process.
 	life int

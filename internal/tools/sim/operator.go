@@ -59,12 +59,15 @@ func (w *world) startDisaster() {
 		modeWipe:    {"both disks of a pair", wipePair},
 		modeForce:   {"pair lost", strandCell},
 		modeRecover: {"all controller disks", wipeController},
-		modeRestore: {"old controller disks", restoreController},
 	}[w.mode]
-	if !ok {
+	switch {
+	case w.mode == modeRestore:
+		w.startRestores()
+	case ok:
+		w.after(w.upTo(w.faultTime/2), func() { w.inject(kind, nil) })
+	default:
 		return
 	}
-	w.after(w.upTo(w.faultTime/2), func() { w.inject(kind, nil) })
 	w.repeat(time.Second, func() bool {
 		switch {
 		case w.mode == modeRecover || w.mode == modeRestore:
@@ -125,6 +128,5 @@ func wipeController(w *world, _ *node) (string, func()) {
 	for _, m := range w.members {
 		m.disk = nil
 	}
-	w.moves = moves{}
 	return what, restart
 }

@@ -6,81 +6,122 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/consensus"
-	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// The seeds from RestoredControllers on, for the length of a range, are in
-// modeRestore, with three stores a site.
-const RestoredControllers = 5 * LargeSites
+// The seeds from RestoredMembers on, for the length of two ranges, are in modeRestore: any
+// members start on any earlier folder and configuration of their own, or on none, at any time and
+// more than once. Meanwhile stores come and go (roster.go), and wall clocks are wrong by years.
+const RestoredMembers = 5 * LargeSites
 
-// Those from FourRestored on are the same, but one member keeps its disk, and is out of the others' reach for a time.
-const FourRestored = 6 * LargeSites
+const year = 365 * 24 * time.Hour
 
-func (s *scenario) maybeRestore(seed uint64) {
-	s.sparesMember = seed/LargeSites == FourRestored/LargeSites
-	if s.sparesMember || seed/LargeSites == RestoredControllers/LargeSites {
-		s.mode, s.storesPerSite, s.faultTime = modeRestore, 3, s.faultTime+10*time.Second
-	}
+// machineImage is a backup of a member's machine.
+type machineImage struct {
+	disk consensus.MemoryDisk
+	file *cell.Topology
 }
 
-// restoreController backs up all five members, lets cells fail over from one or two
-// sites, and then puts the backups in. Stores that saw the failover come back late.
-func restoreController(w *world, _ *node) (string, func()) {
-	var backups []consensus.MemoryDisk
-	for _, m := range w.members {
-		backups = append(backups, slices.Clone(m.disk))
+func (w *world) maybeRestore(s *scenario, seed uint64) {
+	if seed < RestoredMembers || seed >= RestoredMembers+2*LargeSites {
+		return
 	}
+	s.mode, s.storesPerSite, s.faultTime = modeRestore, pick(w, 1, 2, 3), s.faultTime+20*time.Second
+	s.lateStores = pick(w, 0, 1, 2) * min(s.storesPerSite-1, 1)
+}
+
+// startRestores takes backups and puts them back, for as long as faults last.
+func (w *world) startRestores() {
+	w.backUpMembers()
+	w.repeat(3*time.Second, func() bool {
+		w.backUpMembers()
+		return w.faults.on
+	})
+	w.repeat(pick(w, 4*time.Second, 12*time.Second), func() bool {
+		w.inject(pick(w, faultKind{"members restored", restoreAfterFailover}, faultKind{"members restored", restoreAtOnce}), nil)
+		return w.faults.on
+	})
+	w.changeRoster()
+}
+
+func (w *world) backUpMembers() {
+	var images [cell.Sites]machineImage
+	for site, m := range w.members {
+		images[site] = machineImage{slices.Clone(m.disk), m.file}
+	}
+	w.images = append(w.images, images)
+}
+
+// restore restarts some members, most of them on a backup.
+func (w *world) restore() (what string) {
+	together, count := pick(w, w.images[len(w.images)-1], pick(w, w.images...)), pick(w, 1, 2, 3, 4, 4, 5, 5, 5)
+	alike, withFile := w.chance(0.6), w.chance(0.5)
+	var restored []*node
+	for _, site := range w.rand.Perm(cell.Sites)[:count] {
+		m, image := w.members[site], together[site]
+		m.stop()
+		if !alike {
+			image = pick(w, image, pick(w, w.images...)[site], machineImage{m.disk, m.file}, machineImage{nil, m.file})
+		}
+		m.disk, m.wallSkew = slices.Clone(image.disk), pick(w, 0, w.upTo(20*year)-10*year)
+		if withFile {
+			m.file = image.file
+		}
+		restored = append(restored, m.node)
+	}
+	what, start := w.stopAll(restored)
+	start()
+	return what
+}
+
+func restoreAtOnce(w *world, _ *node) (string, func()) { return w.restore(), nil }
+
+// restoreAfterFailover lets cells fail over from one or two sites, which miss the news. Then it
+// restores members, while stores that saw the failover come back late.
+func restoreAfterFailover(w *world, _ *node) (string, func()) {
+	w.backUpMembers()
 	sites := []cell.Site{pick(w, w.anyPair()...).Site, pick(w, w.nodes...).Site}
 	near := w.nodesWhere(func(n *node) bool { return slices.Contains(sites, n.Site) })
 	informed := w.nodesWhere(func(n *node) bool { return !slices.Contains(sites, n.Site) })
 	heal := w.cut(near, informed, bothWays)
-	w.after(w.upTo(pick(w, time.Second, 3*time.Second)), func() {
-		late := pick(w, informed, informed, w.atSite(pick(w, informed...).Site), nil)
-		late = slices.DeleteFunc(slices.Clone(late), func(n *node) bool { return n.ID.Role() != cell.RoleStore })
-		restored := w.inRole(cell.RoleController)
-		if w.sparesMember {
-			restored = w.setAside(w.members[pick(w, informed...).Site], restored)
-		}
-		_, startMembers := w.stopAll(restored)
-		what, startStores := w.stopAll(late)
-		for _, n := range restored {
-			w.members[n.Site].disk = backups[n.Site]
-		}
-		w.moves.rewound = true
-		w.logf("FAULT the members go back to their backups, and these stores stop: %s", what)
+	// Stores that are down miss it too, which leaves as few as two witnesses.
+	blind := pick(w, nil, w.drawStores(informed, 0.5))
+	_, startBlind := w.stopAll(blind)
+	w.after(w.upTo(pick(w, time.Second, 4*time.Second)), func() {
+		witnesses := slices.DeleteFunc(w.drawStores(informed, 1), func(n *node) bool { return slices.Contains(blind, n) })
+		w.restoreWithout(pick(w, witnesses, witnesses, w.drawStores(w.atSite(pick(w, informed...).Site), 1), nil))
 		heal()
-		startMembers()
-		w.after(w.upTo(8*time.Second), startStores)
+		startBlind()
 	})
-	return fmt.Sprintf("backups are taken, and %s are cut off", names(near)), nil
+	return fmt.Sprintf("%s are cut off, and %s stop", names(near), names(blind)), nil
 }
 
-// setAside cuts a member off from the others for some seconds, and returns those. It may restart meanwhile.
-func (w *world) setAside(spared *memberHost, members []*node) []*node {
-	others := slices.DeleteFunc(members, func(n *node) bool { return n == spared.node })
-	if spared.core != nil {
-		spared.sparedTerm = spared.core.Raft().Term
-	}
-	w.logf("FAULT %s keeps its disk, and is cut off", spared.Name)
-	w.after(w.upTo(6*time.Second), w.cut([]*node{spared.node}, pick(w, others, w.nodes), bothWays))
-	if w.chance(0.3) {
-		spared.stop()
-		spared.start()
-	}
-	return others
-}
-
-// maybeRewind forgets the events that a restored controller has lost, once its log
-// is seen to go another way.
-func (m *moves) maybeRewind(e failover.Event) {
-	if !m.rewound || int(e.Seq) <= len(m.agreed) && e == m.agreed[e.Seq-1] {
+// hideLeap lets only one site's stores see a leap that has just been committed, and
+// restores members while those are away.
+func (w *world) hideLeap() {
+	if w.mode != modeRestore || !w.faults.on || !w.chance(0.1) {
 		return
 	}
-	*m = moves{agreed: m.agreed[:e.Seq-1]}
-	for _, kept := range m.agreed {
-		if kept.Epoch != 0 {
-			m.last[kept.Cell] = kept
-		}
+	site := pick(w, w.stores...).Site
+	heal := w.cut(w.drawStores(w.awayFrom(site), 1), w.nodes, inward)
+	w.count("leaps that only one site saw")
+	w.after(w.upTo(time.Second), func() {
+		w.restoreWithout(w.drawStores(w.atSite(site), 1))
+		heal()
+	})
+}
+
+func (w *world) restoreWithout(late []*node) {
+	if !w.faults.on {
+		return
 	}
+	restored := w.restore()
+	what, start := w.stopAll(late)
+	w.logf("FAULT %s are restored, and these stores stop: %s", restored, what)
+	w.after(w.upTo(8*time.Second), start)
+}
+
+// drawStores draws each store among the nodes with a chance.
+func (w *world) drawStores(nodes []*node, chance float64) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.ID.Role() != cell.RoleStore || !w.chance(chance) })
 }

@@ -6,6 +6,4 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/sim"
 )
 
-func TestRestoredControllers(t *testing.T) { runSeeds(t, sim.RestoredControllers+*first, *seeds/10) }
-
-func TestFourRestoredMembers(t *testing.T) { runSeeds(t, sim.FourRestored+*first, *seeds/10) }
+func TestRestoredMembers(t *testing.T) { runSeeds(t, sim.RestoredMembers+*first, *seeds/2) }

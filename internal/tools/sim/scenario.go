@@ -33,7 +33,7 @@ const (
 	modeForce mode = "force"
 	// modeRecover loses all five controller disks.
 	modeRecover mode = "recover"
-	// modeRestore puts all five members back on backups; see restore.go.
+	// modeRestore puts any members back on backups; see restore.go.
 	modeRestore mode = "restore"
 )
 
@@ -56,8 +56,8 @@ type scenario struct {
 	kinds                         []faultKind
 	// firstFault, if set, comes before those that are drawn from kinds.
 	firstFault faultKind
-	// sparesMember says that modeRestore leaves one member's disk alone.
-	sparesMember bool
+	// lateStores is how many stores the first configuration lacks.
+	lateStores int
 	// logsSurvive says that damage spoils only a copy's state, and not its log too.
 	logsSurvive bool
 	// ambush is the chance that a move draws a fault on those who take part in it.
@@ -104,7 +104,7 @@ func (w *world) drawScenario(seed uint64) scenario {
 	if w.chance(0.002) {
 		s.faultTime, s.faultGap = 2*time.Minute, 20*time.Second // long enough for a lost spare to be replaced
 	}
-	s.maybeRestore(seed)
+	w.maybeRestore(&s, seed)
 	w.maybeDamageFills(&s, seed)
 	s.faultsAtBoot = s.faultsAtBoot && s.mode == modeSafe && s.firstFault.inject == nil
 	for a := range cell.Sites {

@@ -83,9 +83,11 @@ type world struct {
 
 	histories []*history
 	moves     moves
-	books     books
-	clients   clients
-	faults    faults
+	// images has backups of the members' machines.
+	images  [][cell.Sites]machineImage
+	books   books
+	clients clients
+	faults  faults
 }
 
 // Run runs the cluster that a seed describes.
@@ -138,6 +140,10 @@ func (w *world) build() {
 	}
 	for _, n := range w.nodes {
 		w.topology.Nodes = append(w.topology.Nodes, n.Node)
+	}
+	file := w.firstFile()
+	for _, n := range w.nodes {
+		n.file = file
 	}
 	for i, site := range w.rand.Perm(cell.Sites)[:gatewayCount] {
 		w.addGateway(cell.Node{ID: cell.FirstGuest + cell.NodeID(i), Name: w.topology.SiteNames[site] + "-gw", Site: cell.Site(site)})

@@ -60,7 +60,7 @@ func (s *storeHost) boot() {
 		s.copies, stored = append(s.copies, c), append(stored, found)
 		c.scrub()
 	}
-	s.heartbeater = replica.NewHeartbeater(self, s.w.topology, s.record, s.send)
+	s.heartbeater = replica.NewHeartbeater(self, s.file, s.record, s.send)
 	s.heartbeater.Reserved(s.disk.Reserved)
 	s.publisher = replica.NewRoutePublisher(s.w.topology, s.Route, s.send)
 	s.reached = map[cell.NodeID]time.Duration{}
@@ -75,6 +75,7 @@ func (s *storeHost) die() {
 }
 
 func (s *storeHost) beat() {
+	s.heartbeater.SetTopology(s.file)
 	s.heartbeater.Tick(s.clock(), replica.Vitals{
 		Stall: s.stall(), Full: s.full, Leaving: s.leaving, Load: s.load(),
 		Fetched:   func(id cell.ID) uint64 { return s.copies[id].fetched() },

@@ -28,7 +28,7 @@ func (c *cluster) backUp() (restore func()) {
 
 func (c *cluster) mustHold() {
 	c.t.Helper()
-	c.await("there is a leader", func() bool { return c.leader() != nil && c.leader().Raft().Settled && c.leader().Raft().Vouched })
+	c.await("there is a leader", func() bool { return c.leader() != nil && c.leader().Raft().Settled && c.leader().raft.PastSeed() })
 	if err := c.change(c.leader(), hold, false); err != nil {
 		c.t.Fatal(err)
 	}
@@ -100,7 +100,7 @@ func TestTheFifthMemberWaitsForStoresToReportAgain(t *testing.T) {
 	restore()
 	c.run(time.Second)
 	c.cut[fifth] = false
-	c.run(time.Second)
+	c.run(2 * time.Second)
 	m := c.members[fifth]
 	if missing := m.coordinator.Unreported(m.state); !m.state.Unconfirmed(0) || !slices.Equal(missing, []cell.NodeID{storeAt(0), storeAt(1)}) {
 		t.Errorf("it waits for the stores %v, and cell 0 is unconfirmed: %t", missing, m.state.Unconfirmed(0))
