@@ -128,3 +128,17 @@ func TestAStoreLeavesOnlyOnceItIsRetired(t *testing.T) {
 		t.Fatalf("init gave %v", err)
 	}
 }
+
+func TestInitRefusesAnOldCopyOfTheFolder(t *testing.T) {
+	t.Parallel()
+	l := labtest.Up(t, lab.Options{DelayScale: lab.NoDelay})
+	cfg, err := l.Config()
+	noError(t, err)
+	restore := keepFiles(t, l, config.FileName)
+	noError(t, l.UpdateKeys(config.Changes{Revoke: []string{"gateway-b1"}}))
+	restore()
+	operator{t, l.Dir()}.retypes("status --json", 0, `"controller-a":2`)
+	if _, err := command.PlanInit(t.Context(), sitesOf(cfg), l.Dir(), config.Changes{}); err == nil || !strings.Contains(err.Error(), "old copy") {
+		t.Errorf("init gave %v", err)
+	}
+}

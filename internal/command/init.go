@@ -41,8 +41,8 @@ if --remove-store names it, or the running controller has it as retired.
 A machine needs cluster.yaml, ca.crt and its own nodes' files from certs/.
 Running nodes pick up new copies by themselves. No node needs secrets/.`
 
-const copyAdvice = `Copy each new certificate to its machine first, and then %s to every machine.
-A node follows the changes only once it has that file: status names those that lack revision %d.
+const copyAdvice = `Copy ca.crt and each new certificate to their machines first, and then %s to every machine.
+A node follows all the changes only once it has that file: status names those that lack revision %d.
 `
 
 func initCommand(app cellgate.App) *cobra.Command {
@@ -108,14 +108,23 @@ func initCommand(app cellgate.App) *cobra.Command {
 }
 
 // PlanInit is config.NewPlan, but takes `cellgate store retire` for the word that a
-// store may go. It asks the controller only if stores are missing.
+// store may go, and refuses a folder that is older than what a member runs on. If no member
+// answers, it is left to the nodes to refuse a file from such a folder.
 func PlanInit(ctx context.Context, spec *config.Spec, dir string, changes config.Changes) (*config.Plan, error) {
 	plan, refusal := config.NewPlan(spec, dir, changes)
 	missing, ok := errors.AsType[*config.MissingStores](refusal)
-	if !ok {
-		return plan, refusal
+	if !ok && refusal != nil {
+		return nil, refusal
 	}
-	status, err := statusOf(ctx, filepath.Join(dir, config.FileName))
+	folder, status, err := statusOf(ctx, filepath.Join(dir, config.FileName))
+	if err == nil {
+		if err := checkFolderIsNewest(folder, status); err != nil {
+			return nil, fmt.Errorf("%s: %w", dir, err)
+		}
+	}
+	if !ok {
+		return plan, nil
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w\n(no member of the controller answered to say which stores are retired)", refusal)
 	}
@@ -127,17 +136,28 @@ func PlanInit(ctx context.Context, spec *config.Spec, dir string, changes config
 	return config.NewPlan(spec, dir, changes)
 }
 
-func statusOf(ctx context.Context, path string) (*admin.Status, error) {
+func checkFolderIsNewest(folder *config.Cluster, status *admin.Status) error {
+	for _, member := range folder.Members() {
+		if revision := status.Rollout.Revisions[member.Name]; revision > folder.Revision {
+			return fmt.Errorf("this is an old copy of the cluster's folder, and nothing was written: it has revision %d, and %s runs on revision %d. "+
+				"Use the newest copy, or put that member's %s in this one", folder.Revision, member.Name, revision, config.FileName)
+		}
+	}
+	return nil
+}
+
+func statusOf(ctx context.Context, path string) (*config.Cluster, *admin.Status, error) {
 	cfg, err := config.Load(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	client, err := admin.NewClient(cfg)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer client.Close()
-	return client.Status(ctx)
+	status, err := client.Status(ctx)
+	return cfg, status, err
 }
 
 func tokenKinds(names []string) (kinds []config.TokenKind) {

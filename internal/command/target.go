@@ -101,11 +101,8 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 		if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {
 			n.Log.Warn("could not tell systemd of the start", "error", err)
 		}
-		err = errors.Join(run(ctx, n), n.Close())
-		if cause := context.Cause(ctx); errors.Is(cause, node.ErrRemoved) {
-			return errors.Join(cause, err)
-		}
-		return err
+		// A node that was removed has logged that. It does not fail, or its unit would restart it for ever.
+		return errors.Join(run(ctx, n), n.Close())
 	}
 	return cmd
 }

@@ -104,11 +104,11 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 
 // describeRollout joins what all nodes have reported of their configurations.
 func (c *controller) describeRollout(v view) admin.Rollout {
-	all := admin.Rollout{Revisions: map[string]uint64{}, Failures: []string{}, Refused: []string{}}
+	all := admin.Rollout{Revisions: map[string]uint64{}, IDs: map[string]string{}, Failures: []string{}, Refused: []string{}}
 	add := func(r msg.Rollout) {
 		all.Revision, all.Refused = max(all.Revision, r.Newest), append(all.Refused, r.Refused...)
 		for _, p := range r.Oldest {
-			all.Revisions[p.Name] = p.Revision
+			all.Revisions[p.Name], all.IDs[p.Name] = p.Revision, p.ID
 		}
 		if r.Failure != "" {
 			all.Failures = append(all.Failures, r.Failure)

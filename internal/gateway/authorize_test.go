@@ -16,7 +16,7 @@ func TestANamedTokenDoesOnlyWhatItsScopesAllow(t *testing.T) {
 	cfg := r.config().Clone()
 	for _, scope := range service.App.Scopes() {
 		cfg.NamedTokens = append(cfg.NamedTokens, config.NamedToken{
-			Name: config.TokenKind(scope), Scopes: []string{scope}, Hashes: []config.TokenHash{sha256.Sum256([]byte("token-" + scope))},
+			Name: config.TokenKind(scope), Scopes: []string{scope}, Hashes: []config.Hash{sha256.Sum256([]byte("token-" + scope))},
 		})
 	}
 	r.live.Store(cfg)

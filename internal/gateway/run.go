@@ -36,7 +36,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 		batch:     peers.NewBatch(),
 	}, app, o)
 	peers.OnDisconnect(g.driver.disconnected)
-	if err := peers.Serve(g.driver.receive); err != nil {
+	if err := peers.Serve(g.receiver()); err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}
 	defer peers.Close()

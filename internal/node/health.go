@@ -19,7 +19,7 @@ var ownVersion = Build().Version
 func (n *Node) Health(connected func(cell.NodeID) bool) msg.Health {
 	credentials := n.Credentials()
 	h := msg.Health{
-		Processes: 1, Started: n.started.UnixNano(), Overrides: n.overrides, Rollout: n.rollout(),
+		Processes: 1, Started: n.started.UnixNano(), Overrides: describeOverrides(n.configured, n.Self), Rollout: n.rollout(),
 		Builds:  []msg.Build{{Version: ownVersion, Processes: 1}},
 		Expires: min(credentials.Certificate.Leaf.NotAfter.Unix(), credentials.AuthorityExpiry.Unix()),
 	}

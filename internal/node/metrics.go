@@ -36,10 +36,10 @@ func (n *Node) registerMetrics() {
 			"version": build.Version, "commit": build.Commit, "node": n.Self.Name, "role": string(n.Self.Role), "site": n.Self.SiteName,
 		},
 	}).Set(1)
-	n.reloadFailed = metrics.NewGauge(prometheus.GaugeOpts{
+	n.reloadFailed = metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "cellgate_config_reload_failed",
 		Help: "1 while the files on disk are wrong and the node runs on older ones.",
-	})
+	}, func() float64 { return float64(min(len(n.ReloadFailure()), 1)) })
 	metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "cellgate_log_dropped_lines_total",
 		Help: "Lines that were lost because standard error did not take them.",

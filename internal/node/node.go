@@ -45,27 +45,24 @@ type Node struct {
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
 
-	path         string
+	path string
+	// configured is Self without the overrides.
+	configured config.Node
+	// plainHTTP is as it was at the start, since callers cannot follow a change at one instant.
+	plainHTTP    bool
 	logQueue     *LogQueue
 	current      atomic.Pointer[settings]
+	sources      sources
 	reloads      reloads
+	routes       routes
 	refusals     refusals
-	reloadFailed prometheus.Gauge
+	reloadFailed prometheus.GaugeFunc
 	ready        atomic.Pointer[func() bool]
 	started      time.Time
-	overrides    string
 	claim        io.Closer // Nil for a gateway.
 
 	stop context.CancelFunc
 	wg   sync.WaitGroup
-}
-
-// settings is one reading of the node's files.
-type settings struct {
-	config      *config.Cluster
-	credentials *pki.Credentials
-	// replaced is closed when a later reading has taken over.
-	replaced chan struct{}
 }
 
 // Start reads a node's files, claims its data folder and serves its metrics.
@@ -79,12 +76,10 @@ func Start(ctx context.Context, configPath, name string, role cell.Role, o Optio
 	if err := cfg.CheckApplication(o.Application); err != nil {
 		return nil, fmt.Errorf("%s: %w", configPath, err)
 	}
-	s, self, err := readSettings(cfg, configPath, name, role)
+	self, err := findSelf(cfg, configPath, name, role)
 	if err != nil {
 		return nil, err
 	}
-	configured := self
-	self.Listen, self.HTTPListen = cmp.Or(o.Listen, self.Listen), cmp.Or(o.HTTPListen, self.HTTPListen)
 	if o.DataDir != "" {
 		self.DataDir, err = filepath.Abs(o.DataDir)
 		if err != nil {
@@ -94,38 +89,56 @@ func Start(ctx context.Context, configPath, name string, role cell.Role, o Optio
 	logQueue := NewLogQueue(cmp.Or[io.Writer](o.Log, os.Stderr))
 	handler := slog.NewJSONHandler(logQueue, &slog.HandlerOptions{Level: o.LogLevel})
 	n := &Node{Self: self, path: configPath, logQueue: logQueue, Log: slog.New(handler).With("node", name, "site", self.SiteName)}
-	n.started, n.overrides = time.Now(), describeOverrides(configured, self)
-	n.current.Store(s)
-	n.reloads.removed = o.Removed
-	n.registerMetrics()
-	if role.KeepsData() {
-		n.claim, err = Claim(self.DataDir, s.config.ID, self)
-		if err != nil {
-			return nil, err
-		}
-	}
+	n.started, n.reloads.removed, n.reloads.learned = time.Now(), o.Removed, make(chan struct{}, 1)
 	// A node reloads and serves metrics through a graceful shutdown, until Close.
 	ctx, n.stop = context.WithCancel(context.WithoutCancel(ctx))
-	if err := n.serveMetrics(ctx, cmp.Or(o.Metrics, self.MetricsListenAddress())); err != nil {
+	seen := stampKeys(configStamp, cfg, self)
+	if err := n.open(ctx, cfg, o); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
-	seen := n.stampFiles()
-	seen[0] = configStamp
 	n.watch(ctx, seen)
-	n.Log.Info("started", "role", role, "cluster", s.config.ID, "version", Build().Version, "pid", os.Getpid())
+	n.Log.Info("started", "role", role, "cluster", cfg.ID, "version", Build().Version, "pid", os.Getpid())
 	return n, nil
 }
 
-func readSettings(cfg *config.Cluster, path, name string, role cell.Role) (*settings, config.Node, error) {
+// open claims the data folder, settles what the node runs on, and serves its metrics.
+func (n *Node) open(ctx context.Context, file *config.Cluster, o Options) (err error) {
+	var dir string
+	if n.Self.Role.KeepsData() {
+		dir = n.Self.DataDir
+		n.claim, err = Claim(dir, file.ID, n.Self)
+		if err != nil {
+			return err
+		}
+	}
+	n.begin(file, dir)
+	cfg := n.sources.file
+	n.configured, err = findSelf(cfg, n.path, n.Self.Name, n.Self.Role)
+	if err != nil {
+		return err
+	}
+	n.sources.credentials, err = cfg.Credentials(n.configured)
+	if err != nil {
+		return err
+	}
+	n.Self, n.plainHTTP = n.configured, cfg.PlainHTTP
+	n.Self.DataDir = cmp.Or(dir, n.Self.DataDir)
+	n.Self.Listen, n.Self.HTTPListen = cmp.Or(o.Listen, n.Self.Listen), cmp.Or(o.HTTPListen, n.Self.HTTPListen)
+	n.publishLocked() // No other goroutine has the node yet.
+	n.saveLocked()
+	n.registerMetrics()
+	return n.serveMetrics(ctx, cmp.Or(o.Metrics, n.Self.MetricsListenAddress()))
+}
+
+func findSelf(cfg *config.Cluster, path, name string, role cell.Role) (config.Node, error) {
 	self, ok := cfg.Named(name)
 	if !ok {
-		return nil, self, fmt.Errorf("%s has no node named %q", path, name)
+		return self, fmt.Errorf("%s has no node named %q", path, name)
 	}
 	if self.Role != role {
-		return nil, self, fmt.Errorf("%s: %q is a %s, not a %s", path, name, self.Role, role)
+		return self, fmt.Errorf("%s: %q is a %s, not a %s", path, name, self.Role, role)
 	}
-	credentials, err := cfg.Credentials(self)
-	return &settings{cfg, credentials, make(chan struct{})}, self, err
+	return self, nil
 }
 
 // Close ends the node's goroutines and releases its data folder.
@@ -145,14 +158,20 @@ func (n *Node) Config() *config.Cluster { return n.current.Load().config }
 // Credentials returns the present certificates.
 func (n *Node) Credentials() *pki.Credentials { return n.current.Load().credentials }
 
-// Changed returns a channel that is closed at the next reload. Take it before
+// Trust returns Config and Credentials as they were at one moment.
+func (n *Node) Trust() (*config.Cluster, *pki.Credentials) {
+	s := n.current.Load()
+	return s.config, s.credentials
+}
+
+// Changed returns a channel that is closed at the next change of Config or Credentials. Take it before
 // reading Config, so that no change is missed.
 func (n *Node) Changed() <-chan struct{} { return n.current.Load().replaced }
 
 // ServerTLS returns the settings for this node's HTTPS server, which follow
 // renewed certificates. It returns nil if the cluster serves plain HTTP.
 func (n *Node) ServerTLS() *tls.Config {
-	if n.Config().PlainHTTP {
+	if n.plainHTTP {
 		return nil
 	}
 	return &tls.Config{
@@ -164,7 +183,7 @@ func (n *Node) ServerTLS() *tls.Config {
 // ListenHTTP listens on a gateway's or a member's HTTP address, with TLS unless
 // the cluster serves plain HTTP.
 func (n *Node) ListenHTTP() (net.Listener, error) {
-	listener, err := net.Listen("tcp", n.Self.HTTPListenAddress())
+	listener, err := n.Listen(net.ListenConfig{}, config.Node.HTTPListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("serve HTTP: %w", err)
 	}

@@ -26,7 +26,7 @@ func TestAStoreIsKeptWhileItHoldsCells(t *testing.T) {
 		return *route.Load()
 	})
 
-	changed, spec := n.Changed(), configtest.Spec(2, 1)
+	spec := configtest.Spec(2, 1)
 	spec.Sites[1].Stores[0].Count = nil
 	_, err := config.Init(spec, cfg.KeyDir, config.Changes{RemoveStores: []string{store.Name}})
 	must(t, err)
@@ -35,16 +35,15 @@ func TestAStoreIsKeptWhileItHoldsCells(t *testing.T) {
 		if n.Reload() == nil || !strings.Contains(n.ReloadFailure(), "hold cells (b-store-2)") {
 			t.Fatalf("with %+v the failure is %q", r, n.ReloadFailure())
 		}
+		if _, kept := n.Config().Named(store.Name); !kept {
+			t.Fatalf("with %+v the store has gone", r)
+		}
 	}
 	route.Store(&cell.Route{})
-	select {
-	case <-changed:
-	case <-time.After(time.Minute):
-		t.Fatal("the configuration was not taken once the store was empty")
-	}
-	if _, kept := n.Config().Named(store.Name); kept || n.ReloadFailure() != "" {
-		t.Errorf("kept is %v, and the failure %q", kept, n.ReloadFailure())
-	}
+	eventually(t, "the store to go once it is empty", func() bool {
+		_, kept := n.Config().Named(store.Name)
+		return !kept && n.ReloadFailure() == ""
+	})
 }
 
 func TestANodeThatStartsWithoutAStoreInUseTakesItBack(t *testing.T) {

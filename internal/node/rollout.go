@@ -48,8 +48,8 @@ func (n *Node) NoteRefusal(from net.Addr, err error) {
 
 // rollout describes the node's configuration for `cellgate status`.
 func (n *Node) rollout() msg.Rollout {
-	revision := n.Config().Revision
-	r := msg.Rollout{Newest: revision, Oldest: []msg.ProcessRevision{{Name: n.Self.Name, Revision: revision}}, Refused: n.refusals.list()}
+	cfg := n.Config()
+	r := msg.Rollout{Newest: cfg.Revision, Oldest: []msg.ProcessRevision{{Name: n.Self.Name, Revision: cfg.Revision, ID: cfg.RevisionID()}}, Refused: n.refusals.list()}
 	if why := n.ReloadFailure(); why != "" {
 		r.Failure = fmt.Sprintf("%s: %.*s", n.Self.Name, msg.MaxRolloutText, why)
 	}

@@ -8,6 +8,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -40,13 +41,30 @@ type router struct {
 }
 
 // Run runs a router until ctx ends. It need not drain: its senders try again elsewhere.
+// One that was removed waits for them to leave, as they may be draining, or still lack the new file.
 func Run(ctx context.Context, n *node.Node) error {
 	poller, err := poll.NewParking()
 	if err != nil {
 		return err
 	}
 	defer poller.Close()
-	return newRouter(n, poller).run(ctx)
+	r := newRouter(n, poller)
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	defer context.AfterFunc(ctx, func() {
+		if errors.Is(context.Cause(ctx), node.ErrRemoved) {
+			r.awaitLastSender(serving)
+		}
+		stop()
+	})()
+	return r.run(serving)
+}
+
+func (r *router) awaitLastSender(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, wire.DrainTime)
+	defer cancel()
+	for r.net.Guests() > 0 && clock.Sleep(ctx, time.Second/10) {
+	}
 }
 
 func newRouter(n *node.Node, poller poll.Poller) *router {

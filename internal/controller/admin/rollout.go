@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 // Rollout says how far the newest configuration has come.
@@ -12,19 +16,56 @@ type Rollout struct {
 	Revision uint64 `json:"revision"`
 	// Revisions has that of each member, store and router, and of the 16 gateways in each site that have the oldest.
 	Revisions map[string]uint64 `json:"revisions"`
+	// IDs has the id of each of those revisions, which tells two of one number apart.
+	IDs map[string]string `json:"ids"`
 	// Failures says why nodes ignore the files on their disks, for one gateway of a site at most.
 	Failures []string `json:"failures"`
 	// Refused names the machines that have left the configuration, and lately knocked.
 	Refused []string `json:"refused"`
 }
 
+// configOld names every node that is not known to have the newest configuration.
 func configOld(s *Status) string {
 	r := s.Rollout
-	old := slices.DeleteFunc(slices.Sorted(maps.Keys(r.Revisions)), func(name string) bool { return r.Revisions[name] >= r.Revision })
-	if len(old) == 0 {
-		return ""
+	var old, details []string
+	byID := map[string][]string{}
+	for _, name := range slices.Sorted(maps.Keys(r.Revisions)) {
+		if r.Revisions[name] < r.Revision {
+			old = append(old, name)
+		} else if id := r.IDs[name]; id != "" {
+			byID[id] = append(byID[id], name)
+		}
 	}
-	return fmt.Sprintf("on a configuration older than revision %d, and so on its tokens and certificates: %s", r.Revision, some(old))
+	if names := s.unheard(); r.Revision > 1 && names != nil {
+		details = append(details, fmt.Sprintf("not heard from, and so not known to have revision %d: %s", r.Revision, some(names)))
+	}
+	if len(byID) > 1 {
+		fewest := slices.MinFunc(slices.Sorted(maps.Keys(byID)), func(a, b string) int { return len(byID[a]) - len(byID[b]) })
+		details = append(details, fmt.Sprintf("on another revision %d than the rest, from another copy of init's folder: %s", r.Revision, some(byID[fewest])))
+	}
+	if old != nil {
+		details = append(details, fmt.Sprintf("on a configuration older than revision %d: %s", r.Revision, some(old)))
+	}
+	return strings.Join(details, "; ")
+}
+
+// unheard names the nodes that have not reported, other than retired stores. Routers and gateways
+// come first: their silence has no other finding while their site's member is down.
+func (s *Status) unheard() []string {
+	var stateless, others []string
+	for _, n := range s.Nodes {
+		retired := slices.ContainsFunc(s.Stores, func(store Store) bool { return store.Name == n.Name && store.Mode == failover.ModeRetired })
+		switch {
+		case n.Reporting >= n.Configured || retired:
+		case n.Role == cell.RoleGateway:
+			stateless = append(stateless, fmt.Sprintf("%d of the %d %s", n.Configured-n.Reporting, n.Configured, n.Name))
+		case n.Role == cell.RoleRouter:
+			stateless = append(stateless, n.Name)
+		default:
+			others = append(others, n.Name)
+		}
+	}
+	return append(stateless, others...)
 }
 
 func reloadFailed(s *Status) string {

@@ -154,6 +154,7 @@ func TestAPlanWritesNothingAndListsWhatItWould(t *testing.T) {
 	want := []string{
 		"move controller b-controller from 10.0.2.1:7000 to 10.0.2.9:7000",
 		"revoke the certificates that b-controller has had, and issue a new one",
+		"trust a new CA beside the old: every machine and HTTPS client needs the new ca.crt",
 		"admin tokens: 0 no longer valid, 2 valid",
 	}
 	if got := plan.Describe(); !slices.Equal(got, want) {

@@ -90,6 +90,7 @@ func (c *Cluster) check() error {
 	var v checker
 	v.require(c.Version >= 1 && c.Version <= Version, at("version"), "version is %d, and this program reads versions 1 to %d", c.Version, Version)
 	v.require(idSyntax.MatchString(c.ID), at("id"), "the cluster's id is missing or damaged")
+	v.require(uint64(len(c.History)) <= c.Revision, at("history"), "the history is longer than %d revisions", c.Revision)
 	v.require(len(c.WalletTokens) > 0, at("wallet_token_sha256"), "there is no wallet token")
 	v.require(len(c.AdminTokens) > 0, at("admin_token_sha256"), "there is no admin token")
 	for i, hash := range c.AdminTokens {

@@ -20,7 +20,8 @@ const (
 	FileName = "cluster.yaml"
 	// Version numbers the layout of cluster.yaml and the files beside it.
 	// Version 1 had no revision, no last line, and one certificate for a site's gateways.
-	Version = 2
+	// Version 2 had no history, did not name its CAs, and kept no list of withdrawn tokens.
+	Version = 3
 )
 
 // Cluster is a cluster's configuration. It holds no secret. A running node
@@ -35,8 +36,8 @@ type Cluster struct {
 	// PlainHTTP turns TLS off for the wallet and admin APIs, never between nodes.
 	PlainHTTP bool `yaml:"plain_http"`
 	// WalletTokens and AdminTokens list the tokens that are valid, oldest first.
-	WalletTokens []TokenHash `yaml:"wallet_token_sha256"`
-	AdminTokens  []TokenHash `yaml:"admin_token_sha256"`
+	WalletTokens []Hash `yaml:"wallet_token_sha256"`
+	AdminTokens  []Hash `yaml:"admin_token_sha256"`
 	// NamedTokens are callers' tokens that are good only within their scopes.
 	NamedTokens []NamedToken `yaml:"tokens,omitempty"`
 	// Sites names the sites. A site's place here is its cell.Site, for ever.
@@ -48,6 +49,15 @@ type Cluster struct {
 	Retired []Retired `yaml:"retired,omitempty"`
 	// Revoked lists the certificates that nodes and commands refuse.
 	Revoked []Revoked `yaml:"revoked,omitempty"`
+	// History has a random id for each of the latest revisions, and ends with this one's.
+	// Two copies of a folder can each make a revision 7, but not with one id.
+	History []string `yaml:"history,flow,omitempty"`
+	// Authorities has the hash of each CA's certificate, oldest first. No other in CAFile is trusted.
+	Authorities []Hash `yaml:"ca_sha256,omitempty"`
+	// Withdrawn has the hash of each token and CA that was once valid, and can never be again.
+	Withdrawn []Hash `yaml:"withdrawn_sha256,omitempty"`
+	// Signature is the CA's, over the configuration's RevocationList, in base64.
+	Signature string `yaml:"signature,omitempty"`
 	// Ports is what Init counted from. While it is unchanged, nodes keep theirs.
 	Ports Ports `yaml:"ports,flow,omitempty"`
 	// Complete is the file's last key, so a file that was cut short lacks it.
@@ -96,6 +106,7 @@ func (c *Cluster) Clone() *Cluster {
 	d.WalletTokens, d.AdminTokens = slices.Clone(c.WalletTokens), slices.Clone(c.AdminTokens)
 	d.Sites, d.Nodes, d.Retired = slices.Clone(c.Sites), slices.Clone(c.Nodes), slices.Clone(c.Retired)
 	d.Revoked, d.NamedTokens = slices.Clone(c.Revoked), slices.Clone(c.NamedTokens)
+	d.History, d.Authorities, d.Withdrawn = slices.Clone(c.History), slices.Clone(c.Authorities), slices.Clone(c.Withdrawn)
 	for i := range d.NamedTokens {
 		t := &d.NamedTokens[i]
 		t.Scopes, t.Hashes = slices.Clone(t.Scopes), slices.Clone(t.Hashes)

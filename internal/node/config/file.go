@@ -22,13 +22,22 @@ func Load(path string) (*Cluster, error) {
 	return parseCluster(src)
 }
 
+// Parse is Load for the text of a file at path.
+func Parse(path string, text []byte) (*Cluster, error) {
+	src, err := parseSource(path, text)
+	if err != nil {
+		return nil, err
+	}
+	return parseCluster(src)
+}
+
 func parseCluster(src *source) (*Cluster, error) {
 	c := new(Cluster)
 	// A later version's keys are unknown here, and its number says why.
 	if err := src.decode(c); err != nil && c.Version <= Version {
 		return nil, err
 	}
-	if c.Version == Version && !c.Complete {
+	if c.Version > 1 && c.Version <= Version && !c.Complete {
 		return nil, fmt.Errorf("%s: the file is cut short: its last line should be %q; copy it again", src.path, lastLine)
 	}
 	if err := c.check(); err != nil {
@@ -71,22 +80,22 @@ func (c *Cluster) Save(path string) error {
 	if err := c.check(); err != nil {
 		return fmt.Errorf("save %s: %w", path, err)
 	}
-	text, err := c.encode(path)
+	text, err := c.Encode(path)
 	if err := errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o755)); err != nil {
 		return fmt.Errorf("save %s: %w", path, err)
 	}
 	return atomicfile.Write(path, text, publicMode)
 }
 
-// encode returns the text of the configuration, for a file at path.
-func (c *Cluster) encode(path string) ([]byte, error) {
+// Encode returns the text of the configuration, for a file at path.
+func (c *Cluster) Encode(path string) ([]byte, error) {
 	dir, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
 		return nil, err
 	}
 	// Paths inside the cluster's folder are relative, so the folder can be copied.
 	portable := c.Clone()
-	portable.Complete = c.Version == Version
+	portable.Complete = c.Version > 1
 	portable.mapPaths(func(path string) string {
 		inside, err1 := filepath.Rel(c.KeyDir, path)
 		relative, err2 := filepath.Rel(dir, path)

@@ -74,9 +74,12 @@ func NewPlan(spec *Spec, dir string, changes Changes) (*Plan, error) {
 	}
 	c.revokeDeparted(base)
 	for _, name := range changes.Revoke {
-		if err := c.revoke(name); err != nil {
+		if err := c.revoke(name, base); err != nil {
 			return nil, err
 		}
+	}
+	if err := c.checkRollout(base); err != nil {
+		return nil, err
 	}
 	if err := p.planCertificates(spec.PublicNames, changes); err != nil {
 		return nil, err
@@ -90,7 +93,7 @@ func NewPlan(spec *Spec, dir string, changes Changes) (*Plan, error) {
 // planConfiguration gives the configuration a new revision if anything that
 // nodes read has changed.
 func (p *Plan) planConfiguration() error {
-	before, err := p.old.encode(p.path)
+	before, err := p.old.Encode(p.path)
 	if err != nil {
 		return err
 	}
@@ -100,12 +103,16 @@ func (p *Plan) planConfiguration() error {
 		return err
 	}
 	c.index()
-	after, err := c.encode(p.path)
+	after, err := c.Encode(p.path)
 	if err != nil || bytes.Equal(before, after) && len(p.authorities)+len(p.certificates) == 0 {
 		return err
 	}
-	c.Revision++
-	after, err = c.encode(p.path)
+	c.withdraw(p.old.tokenHashes(), c.tokenHashes())
+	c.Revision, c.History = c.Revision+1, append(c.History, newRevisionID())
+	if err := c.sign(p.signer); err != nil {
+		return err
+	}
+	after, err = c.Encode(p.path)
 	p.configuration = []file{{p.path, after, publicMode}}
 	return err
 }

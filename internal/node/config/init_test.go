@@ -206,7 +206,7 @@ func TestRevokingNobodyIsRefused(t *testing.T) {
 		_, err := Init(spec, dir, Changes{Revoke: []string{name}})
 		expectError(t, err, "cannot revoke")
 	}
-	c.Revoked = []Revoked{{cell.RoleController, "a-store-1", 1}}
+	c.Revoked = []Revoked{{Role: cell.RoleController, Name: "a-store-1", Before: 1}}
 	expectError(t, c.Save(filepath.Join(dir, FileName)), "no certificate belongs to")
 }
 

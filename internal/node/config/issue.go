@@ -62,12 +62,17 @@ func (p *Plan) planCertificates(publicNames []string, ch Changes) error {
 	if err != nil {
 		return err
 	}
-	all := p.Cluster.wantedCertificates(publicNames)
+	all, before := p.Cluster.wantedCertificates(publicNames), slices.Concat(p.old.Authorities, hashesOf(trusted))
+	p.signer = authority
 	if ch.RetireCA {
 		if err := p.retireAuthorities(authority, trusted, all); err != nil {
 			return err
 		}
+		p.keyChanges = append(p.keyChanges, fmt.Sprintf("trust only the newest CA, and retire %d", len(trusted)-1))
 		trusted = pki.Bundle{authority.Cert}
+	}
+	if ch.RenewCerts {
+		p.keyChanges = append(p.keyChanges, "give every node a new certificate")
 	}
 	for _, w := range all {
 		if !ch.RenewCerts && w.isIssued(trusted) {
@@ -84,8 +89,11 @@ func (p *Plan) planCertificates(publicNames []string, ch Changes) error {
 		p.certificates = append(p.certificates, file{w.path, text, secretMode})
 	}
 	if ch.NewCA && !p.isFirst() {
-		_, _, err = p.addAuthority(trusted)
+		_, trusted, err = p.addAuthority(trusted)
+		p.keyChanges = append(p.keyChanges, "trust a new CA beside the old: every machine and HTTPS client needs the new ca.crt")
 	}
+	p.Cluster.Authorities = hashesOf(trusted)
+	p.Cluster.withdraw(before, p.Cluster.Authorities)
 	return err
 }
 
@@ -95,8 +103,15 @@ func (c *Cluster) readAuthority() (pki.Pair, pki.Bundle, error) {
 		return pki.Pair{}, nil, fmt.Errorf("changing a cluster needs the folder that init first wrote, with its CA key: %w", err)
 	}
 	trusted, err := pki.ReadBundle(c.CAFile())
-	if err == nil && !slices.ContainsFunc(trusted, authority.Cert.Equal) {
+	trusted = c.withoutWithdrawn(trusted)
+	switch {
+	case err != nil:
+	case slices.Contains(c.Withdrawn, hashOfCA(authority.Cert)):
+		err = fmt.Errorf("%s holds a CA that was retired: changing the cluster needs the newest", c.authorityFile())
+	case !slices.ContainsFunc(trusted, authority.Cert.Equal):
 		err = fmt.Errorf("%s does not list the authority in %s", c.CAFile(), c.authorityFile())
+	case c.LacksCA(trusted):
+		err = fmt.Errorf("%s is older than %s, and lacks its newest CA", c.CAFile(), FileName)
 	}
 	return authority, trusted, err
 }

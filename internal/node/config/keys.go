@@ -1,12 +1,15 @@
 package config
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -70,13 +73,55 @@ func exists(path string) bool {
 	return err == nil
 }
 
+func hashOfCA(ca *x509.Certificate) Hash { return sha256.Sum256(ca.Raw) }
+
+func hashesOf(bundle pki.Bundle) (hashes []Hash) {
+	for _, ca := range bundle {
+		hashes = append(hashes, hashOfCA(ca))
+	}
+	return hashes
+}
+
+// readTrusted returns the CAs in CAFile that the configuration names, if it names any.
+func (c *Cluster) readTrusted() (pki.Bundle, error) {
+	bundle, err := pki.ReadBundle(c.CAFile())
+	if err != nil {
+		return nil, err
+	}
+	bundle = slices.DeleteFunc(bundle, func(ca *x509.Certificate) bool {
+		return len(c.Authorities) > 0 && !slices.Contains(c.Authorities, hashOfCA(ca))
+	})
+	if len(bundle) == 0 {
+		return nil, fmt.Errorf("%s has none of the CAs that %s names: copy both from the folder that init wrote", c.CAFile(), FileName)
+	}
+	return bundle, nil
+}
+
+func (c *Cluster) withoutWithdrawn(bundle pki.Bundle) pki.Bundle {
+	return slices.DeleteFunc(slices.Clone(bundle), func(ca *x509.Certificate) bool { return slices.Contains(c.Withdrawn, hashOfCA(ca)) })
+}
+
+// LacksCA reports whether a bundle is without the newest CA that the configuration names.
+func (c *Cluster) LacksCA(bundle pki.Bundle) bool {
+	return len(c.Authorities) > 0 && !slices.Contains(hashesOf(bundle), c.Authorities[len(c.Authorities)-1])
+}
+
+// Narrow has credentials that were read earlier let in only whom this configuration does.
+func (c *Cluster) Narrow(credentials *pki.Credentials) *pki.Credentials {
+	return credentials.Trusting(c.withoutWithdrawn(credentials.Trusted), c.holders())
+}
+
 // Credentials reads and checks a node's certificate and the authorities.
 func (c *Cluster) Credentials(n Node) (*pki.Credentials, error) {
+	bundle, err := c.readTrusted()
+	if err != nil {
+		return nil, err
+	}
 	path := c.CertFileInUse(n)
 	if path == c.CertFile(n) {
-		return pki.Load(c.CAFile(), path, c.Identity(n), c.holders())
+		return pki.Load(bundle, path, c.Identity(n), c.holders())
 	}
-	credentials, err := pki.Load(c.CAFile(), path, c.sharedIdentity(n.SiteName), c.holders())
+	credentials, err := pki.Load(bundle, path, c.sharedIdentity(n.SiteName), c.holders())
 	if err != nil {
 		return nil, fmt.Errorf("%s is missing, and %w", c.CertFile(n), err)
 	}
@@ -90,7 +135,7 @@ func (c *Cluster) ClientTLS(role cell.Role) (*tls.Config, error) {
 	if c.PlainHTTP {
 		return nil, nil // Nil is how HTTP clients are told to use no settings.
 	}
-	bundle, err := pki.ReadBundle(c.CAFile())
+	bundle, err := c.readTrusted()
 	if err != nil {
 		return nil, err
 	}

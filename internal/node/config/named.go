@@ -17,9 +17,9 @@ type TokenSpec struct {
 
 // NamedToken is a TokenSpec, with the tokens that are valid for it, oldest first.
 type NamedToken struct {
-	Name   TokenKind   `yaml:"name"`
-	Scopes []string    `yaml:"scopes,flow"`
-	Hashes []TokenHash `yaml:"sha256"`
+	Name   TokenKind `yaml:"name"`
+	Scopes []string  `yaml:"scopes,flow"`
+	Hashes []Hash    `yaml:"sha256"`
 }
 
 func (c *Cluster) namedToken(name TokenKind) *NamedToken {
@@ -108,7 +108,7 @@ func (p *Plan) describeTokens() (lines []string) {
 	for _, kind := range p.Cluster.TokenKinds() {
 		was, now := *p.old.hashes(kind), *p.Cluster.hashes(kind)
 		if len(was) > 0 && !slices.Equal(was, now) {
-			ended := slices.DeleteFunc(slices.Clone(was), func(h TokenHash) bool { return slices.Contains(now, h) })
+			ended := slices.DeleteFunc(slices.Clone(was), func(h Hash) bool { return slices.Contains(now, h) })
 			say("%s tokens: %d no longer valid, %d valid", kind, len(ended), len(now))
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
+	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
 const (
@@ -28,8 +29,12 @@ type Plan struct {
 
 	path string
 	old  *Cluster
+	// signer is the CA that was the newest before this run, which every node trusts already.
+	signer pki.Pair
 	// The files to write. Those of authorities depend on their order.
 	authorities, certificates, firstTokens, configuration, tokens []file
+	// keyChanges describes what becomes of the CAs, and a renewal.
+	keyChanges []string
 	// endedTokens are files to delete, so that no later token of the name revives theirs.
 	endedTokens []string
 }
@@ -109,11 +114,16 @@ func (p *Plan) Describe() (lines []string) {
 		case slices.Contains(p.old.Revoked, r):
 		case listed && n.Role == r.Role:
 			say("revoke the certificates that %s has had, and issue a new one", r.Name)
+		case !r.Drains && !slices.Contains(p.Cluster.Sites, r.Name):
+			say("revoke the certificates that %s has had", r.Name)
 		case slices.Contains(p.Cluster.Sites, r.Name) && exists(p.Cluster.sharedCertFile(r.Name)):
 			say("revoke %s%s.pem: each gateways' host of site %[1]s needs its own certificate first", r.Name, gatewaysSuffix)
 		}
 	}
-	return append(lines, p.describeTokens()...)
+	if p.old.PlainHTTP != p.Cluster.PlainHTTP {
+		say("set plain_http to %t, for each member and gateway from its next start", p.Cluster.PlainHTTP)
+	}
+	return slices.Concat(lines, p.keyChanges, p.describeTokens())
 }
 
 // entries returns the entries of Nodes, by name.

@@ -28,7 +28,8 @@ func (m *MissingStores) Error() string {
 	}
 	return fmt.Sprintf("the file of sites no longer has %s, and nothing was written.\n"+
 		"If a store only has a new address, name it there: {host: NEW, name: %s}.\n"+
-		"To remove a store, drain it and then run `cellgate store retire`, or pass --remove-store %s",
+		"To remove a store, drain it and then run `cellgate store retire`, or pass --remove-store %s.\n"+
+		"If you distrust its machine, pass --revoke %[3]s as well",
 		strings.Join(names, ", "), names[0], strings.Join(names, ","))
 }
 
@@ -60,16 +61,32 @@ func (c *Cluster) checkRemovals(old *Cluster, ch Changes) error {
 
 // WithStores returns the configuration as if these stores had never been removed.
 func (c *Cluster) WithStores(names []string) (*Cluster, error) {
-	c = c.Clone()
+	var stores []Node
 	for _, name := range names {
 		i := slices.IndexFunc(c.Retired, func(r Retired) bool { return r.Name == name && r.Address != "" })
 		if i < 0 {
 			return nil, fmt.Errorf("cannot restore %q: %s lists no retired store of that name with an address", name, FileName)
 		}
-		r := c.Retired[i]
-		c.Nodes = append(c.Nodes, Node{Name: r.Name, Role: cell.RoleStore, SiteName: r.SiteName, ID: r.ID, Address: r.Address})
-		c.Retired = slices.Delete(c.Retired, i, i+1)
+		stores = append(stores, c.Retired[i].Node())
+	}
+	return c.Keeping(stores), nil
+}
+
+// Node describes the store as far as its peers need.
+func (r Retired) Node() Node {
+	return Node{Name: r.Name, Role: cell.RoleStore, SiteName: r.SiteName, ID: r.ID, Address: r.Address}
+}
+
+// Keeping returns a copy of the configuration that has some stores which it had dropped.
+// Their revocations stand.
+func (c *Cluster) Keeping(stores []Node) *Cluster {
+	c = c.Clone()
+	for _, n := range stores {
+		c.Retired = slices.DeleteFunc(c.Retired, func(r Retired) bool { return r.ID == n.ID })
+		if _, listed := c.Node(n.ID); !listed {
+			c.Nodes = append(c.Nodes, n)
+		}
 	}
 	c.index()
-	return c, nil
+	return c
 }

@@ -1,7 +1,9 @@
 package config
 
 import (
+	"crypto/x509"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -15,6 +17,9 @@ type Revoked struct {
 	// Name is that of an entry of Nodes, or a site's for its shared certificate.
 	Name   string         `yaml:"name"`
 	Before pki.Generation `yaml:"before_generation"`
+	// Drains marks a gateway or a router whose last generation has only left its host, and was
+	// not revoked by name. It may finish its work on the connections that it has.
+	Drains bool `yaml:"drains,omitempty"`
 }
 
 // holders lists whose certificates are good: those of the entries of Nodes.
@@ -43,43 +48,74 @@ func (c *Cluster) revokeDeparted(old *Cluster) {
 	for _, was := range old.Nodes {
 		now, listed := entries[was.Name]
 		if listed && now.Host() != was.Host() || !listed && was.Role != cell.RoleStore {
-			c.revokeNode(was)
+			c.revokeNode(was, !was.Role.KeepsData())
 		}
 	}
 }
 
 // revoke withdraws every certificate so far of a node, or of SITE.gateways.
-func (c *Cluster) revoke(name string) error {
+func (c *Cluster) revoke(name string, old *Cluster) error {
 	if n, known := c.Named(name); known {
-		c.revokeNode(n)
+		c.revokeNode(n, false)
+		return nil
+	}
+	if c.isRetired(name) {
+		c.raiseGeneration(c.Identity(Node{Name: name, Role: cell.RoleStore}), false)
+		return nil
+	}
+	if i := slices.IndexFunc(c.Revoked, func(r Revoked) bool { return r.Name == name && !slices.Contains(c.Sites, name) }); i >= 0 {
+		c.Revoked[i].Drains = false // It has left, and so is refused already.
 		return nil
 	}
 	site, isSite := strings.CutSuffix(name, gatewaysSuffix)
 	if !isSite || !slices.Contains(c.Sites, site) {
-		return fmt.Errorf("cannot revoke %q: give the name of a node, or SITE%s; a node that was removed is refused already", name, gatewaysSuffix)
+		return fmt.Errorf("cannot revoke %q: give the name of a node, or SITE%s", name, gatewaysSuffix)
 	}
-	c.raiseGeneration(c.sharedIdentity(site))
-	for _, n := range c.Nodes {
-		if n.Role == cell.RoleGateway && n.SiteName == site {
-			c.raiseGeneration(c.Identity(n))
+	c.raiseGeneration(c.sharedIdentity(site), false)
+	entries := old.entries() // Those that are leaving must not drain.
+	maps.Copy(entries, c.entries())
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		if n := entries[name]; n.Role == cell.RoleGateway && n.SiteName == site {
+			c.raiseGeneration(c.Identity(n), false)
 		}
 	}
 	return nil
 }
 
-func (c *Cluster) revokeNode(n Node) {
-	c.raiseGeneration(c.Identity(n))
+func (c *Cluster) revokeNode(n Node, drains bool) {
+	c.raiseGeneration(c.Identity(n), drains)
 	if n.Role == cell.RoleGateway { // Its machine may have held the site's certificate too.
-		c.raiseGeneration(c.sharedIdentity(n.SiteName))
+		c.raiseGeneration(c.sharedIdentity(n.SiteName), false)
 	}
 }
 
-func (c *Cluster) raiseGeneration(id pki.Identity) {
-	if i := slices.IndexFunc(c.Revoked, func(r Revoked) bool { return r.Role == id.Role && r.Name == id.Name }); i >= 0 {
-		c.Revoked[i].Before++
-		return
+func (c *Cluster) raiseGeneration(id pki.Identity, drains bool) {
+	c.addRevoked(Revoked{id.Role, id.Name, c.revocationOf(id.Role, id.Name).Before + 1, drains})
+}
+
+// revocationOf returns the zero Revoked for a holder that has none.
+func (c *Cluster) revocationOf(role cell.Role, name string) Revoked {
+	if i := slices.IndexFunc(c.Revoked, func(r Revoked) bool { return r.Role == role && r.Name == name }); i >= 0 {
+		return c.Revoked[i]
 	}
-	c.Revoked = append(c.Revoked, Revoked{id.Role, id.Name, 1})
+	return Revoked{}
+}
+
+// addRevoked keeps the stricter of r and the holder's present entry.
+func (c *Cluster) addRevoked(r Revoked) {
+	switch was := c.revocationOf(r.Role, r.Name); {
+	case was == Revoked{}:
+		c.Revoked = append(c.Revoked, r)
+	case r.Before > was.Before || r.Before == was.Before && !r.Drains:
+		c.Revoked[slices.Index(c.Revoked, was)] = r
+	}
+}
+
+// Drains reports whether a certificate is that of a gateway or a router which has left, and may finish its work.
+func (c *Cluster) Drains(cert *x509.Certificate) bool {
+	id := pki.IdentityOf(cert)
+	r := c.revocationOf(id.Role, id.Name)
+	return r.Drains && pki.GenerationOf(cert)+1 == r.Before
 }
 
 // checkRevoked refuses an entry that would shut out nobody. Gateways and routers leave no

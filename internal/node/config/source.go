@@ -129,7 +129,7 @@ func (s *source) fit(n *yaml.Node, t reflect.Type, what string) error {
 		want = "keys with values, out of " + strings.Join(keysOf(t), ", ")
 	case t.Kind() == reflect.Slice:
 		want = "a list, such as [one, two]"
-	case t == reflect.TypeFor[TokenHash]():
+	case t == reflect.TypeFor[Hash]():
 		want, ok = "64 hexadecimal digits", true
 	case t.Kind() == reflect.String:
 		want, ok = "one piece of text", true

@@ -107,7 +107,7 @@ func sampleCluster(t testing.TB) string {
 func TestWrongClusterNamesLineAndCause(t *testing.T) {
 	text := sampleCluster(t)
 	for _, tc := range [][3]string{
-		{"version: 2", "version: 3\nnovelty: true", `:2: version is 3, and this program reads versions 1 to 2`},
+		{"version: 3", "version: 4\nnovelty: true", `:2: version is 4, and this program reads versions 1 to 3`},
 		{"admin_token_sha256:\n  - ", "admin_token_sha256:\n  - x", `:10: an item of admin_token_sha256 must be 64 hexadecimal digits`},
 		{"role: controller", "role: leader", `:14: role "leader" is not`},
 		{"site: a", "site: z", `:15: site "z" is not one of a, b, c, d, e`},
@@ -131,7 +131,7 @@ func FuzzSpec(f *testing.F) {
 		if err != nil {
 			return
 		}
-		empty := &Cluster{Version: Version, ID: "x", WalletTokens: []TokenHash{{1}}, AdminTokens: []TokenHash{{2}}}
+		empty := &Cluster{Version: Version, ID: "x", WalletTokens: []Hash{{1}}, AdminTokens: []Hash{{2}}}
 		if c, err := layOut(spec, empty); err == nil && c.check() != nil {
 			t.Fatalf("a good file of sites gave a bad cluster: %v", c.check())
 		}

@@ -26,22 +26,25 @@ const (
 	AdminToken  TokenKind = "admin"
 )
 
-// TokenHash is the SHA-256 of a token. Nodes hold only hashes, so a machine's
-// files give nobody a way in. Tokens are random, so a fast hash is enough.
-type TokenHash [sha256.Size]byte
+// Hash is the SHA-256 of a token, or of a CA's certificate. Nodes hold only tokens' hashes, so
+// a machine's files give nobody a way in. Tokens are random, so a fast hash is enough.
+type Hash [sha256.Size]byte
 
 // errBadHash is a type error so that decoding goes on, and its line is found.
 var errBadHash = &yaml.TypeError{Errors: []string{"not a SHA-256 hash"}}
 
 // MarshalText gives the hash in hexadecimal.
-func (h TokenHash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
 
 // UnmarshalYAML reads a hash in hexadecimal.
-func (h *TokenHash) UnmarshalYAML(n *yaml.Node) error {
-	if len(n.Value) != hex.EncodedLen(len(h)) {
+func (h *Hash) UnmarshalYAML(n *yaml.Node) error { return h.UnmarshalText([]byte(n.Value)) }
+
+// UnmarshalText reads a hash in hexadecimal.
+func (h *Hash) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(h)) {
 		return errBadHash
 	}
-	if _, err := hex.Decode(h[:], []byte(n.Value)); err != nil {
+	if _, err := hex.Decode(h[:], text); err != nil {
 		return errBadHash
 	}
 	return nil
@@ -57,7 +60,7 @@ func (c *Cluster) TokenKinds() []TokenKind {
 }
 
 // hashes returns an empty list for a kind that the cluster lacks.
-func (c *Cluster) hashes(kind TokenKind) *[]TokenHash {
+func (c *Cluster) hashes(kind TokenKind) *[]Hash {
 	switch kind {
 	case WalletToken:
 		return &c.WalletTokens
@@ -67,7 +70,15 @@ func (c *Cluster) hashes(kind TokenKind) *[]TokenHash {
 	if t := c.namedToken(kind); t != nil {
 		return &t.Hashes
 	}
-	return new([]TokenHash)
+	return new([]Hash)
+}
+
+// tokenHashes lists the valid tokens of every kind.
+func (c *Cluster) tokenHashes() (all []Hash) {
+	for _, kind := range c.TokenKinds() {
+		all = append(all, *c.hashes(kind)...)
+	}
+	return all
 }
 
 // OlderTokens counts the valid tokens of a kind, besides the newest.
@@ -76,7 +87,7 @@ func (c *Cluster) OlderTokens(kind TokenKind) int { return len(*c.hashes(kind)) 
 // Identify returns the kind of a valid token, or "", and its scopes if it is a named
 // one. Its time does not depend on how nearly a token matches, and it allocates nothing.
 func (c *Cluster) Identify(token []byte) (kind TokenKind, scopes []string) {
-	sum := TokenHash(sha256.Sum256(token))
+	sum := Hash(sha256.Sum256(token))
 	switch {
 	case sum.isAmong(c.WalletTokens):
 		return WalletToken, nil
@@ -91,7 +102,7 @@ func (c *Cluster) Identify(token []byte) (kind TokenKind, scopes []string) {
 	return "", nil
 }
 
-func (h *TokenHash) isAmong(hashes []TokenHash) bool {
+func (h *Hash) isAmong(hashes []Hash) bool {
 	matches := 0
 	for i := range hashes {
 		matches |= subtle.ConstantTimeCompare(h[:], hashes[i][:])
@@ -153,7 +164,7 @@ const (
 
 func (kind TokenKind) prefix() string { return "cg_" + string(kind) + "_" }
 
-func hashOf(token string) TokenHash { return sha256.Sum256([]byte(token)) }
+func hashOf(token string) Hash { return sha256.Sum256([]byte(token)) }
 
 // planToken keeps the token's file and the last of its kind's hashes alike. A token
 // that someone has written to the file takes the place of the one that it overwrote.
@@ -179,9 +190,13 @@ func (p *Plan) planToken(kind TokenKind, rotate, retire bool) error {
 		if err := c.checkTokenFile(kind, token); err != nil {
 			return err
 		}
+		if slices.Contains(c.Withdrawn, hashOf(token)) {
+			return fmt.Errorf("%s holds a token that was withdrawn, and can never be valid again: "+
+				"write the present one there, or pass --rotate-token %s", c.TokenFile(kind), kind)
+		}
 		hashes = hashes[:max(len(hashes)-1, 0)]
 	}
-	older := slices.DeleteFunc(hashes, func(h TokenHash) bool { return retire || h == hashOf(token) })
+	older := slices.DeleteFunc(hashes, func(h Hash) bool { return retire || h == hashOf(token) })
 	*c.hashes(kind) = append(older, hashOf(token))
 	return nil
 }

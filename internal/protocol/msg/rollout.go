@@ -28,6 +28,8 @@ type Rollout struct {
 type ProcessRevision struct {
 	Name     string
 	Revision uint64
+	// ID tells two revisions of one number apart.
+	ID string
 }
 
 // Plus joins the rollouts of two sets of gateways, which refuse nobody as nobody dials them.
@@ -44,6 +46,7 @@ func codeRollout(c *codec.Coder, r *Rollout) {
 	codec.Slice(c, &r.Oldest, MaxRolloutNames, func(c *codec.Coder, p *ProcessRevision) {
 		codec.String(c, &p.Name)
 		codec.Uint(c, &p.Revision)
+		codec.String(c, &p.ID)
 	})
 	codec.String(c, &r.Failure)
 	codec.Slice(c, &r.Refused, MaxRolloutNames, codec.String)

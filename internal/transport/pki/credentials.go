@@ -1,9 +1,11 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -23,11 +25,7 @@ type Credentials struct {
 }
 
 // Load reads a node's credentials, and checks that its peers will take them.
-func Load(bundlePath, pairPath string, want Identity, holders Holders) (*Credentials, error) {
-	bundle, err := ReadBundle(bundlePath)
-	if err != nil {
-		return nil, err
-	}
+func Load(bundle Bundle, pairPath string, want Identity, holders Holders) (*Credentials, error) {
 	pair, err := ReadPair(pairPath)
 	if err != nil {
 		return nil, err
@@ -45,7 +43,7 @@ func Load(bundlePath, pairPath string, want Identity, holders Holders) (*Credent
 		return nil, fmt.Errorf("%s: %w: copy the new file from the folder that init wrote", pairPath, err)
 	}
 	if _, err := c.Verify([]*x509.Certificate{pair.Cert}); err != nil {
-		return nil, fmt.Errorf("%s is not valid under %s: %w", pairPath, bundlePath, err)
+		return nil, fmt.Errorf("%s is not valid under the CAs that the cluster trusts: %w", pairPath, err)
 	}
 	c.AuthorityExpiry = bundle.Issuer(pair.Cert).NotAfter
 	return c, nil
@@ -62,3 +60,22 @@ func (c *Credentials) Verify(presented []*x509.Certificate) (Identity, error) {
 	}
 	return IdentityOf(presented[0]), c.Holders.Check(presented[0])
 }
+
+// Trusting returns the same certificate with other authorities and holders.
+func (c *Credentials) Trusting(bundle Bundle, holders Holders) *Credentials {
+	d := *c
+	d.Trusted, d.Holders, d.pool = bundle, holders, bundle.Pool()
+	return &d
+}
+
+// Recheck returns a *Refusal if a certificate that was once verified has been withdrawn since.
+// It checks no signature, so it is cheap enough to repeat for each connection.
+func (c *Credentials) Recheck(cert *x509.Certificate) error {
+	if !slices.ContainsFunc(c.Trusted, func(ca *x509.Certificate) bool { return bytes.Equal(ca.RawSubject, cert.RawIssuer) }) {
+		return &Refusal{IdentityOf(cert), ErrRetiredCA}
+	}
+	return c.Holders.Check(cert)
+}
+
+// Own returns the node's certificate and key.
+func (c *Credentials) Own() Pair { return Pair{c.Certificate.Leaf, c.Certificate.PrivateKey} }

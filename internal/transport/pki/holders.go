@@ -11,6 +11,7 @@ import (
 var (
 	ErrRevoked   = errors.New("the certificate is revoked")
 	ErrNotListed = errors.New("it is not in the configuration")
+	ErrRetiredCA = errors.New("the CA that issued its certificate is retired")
 )
 
 // Generation counts how often a holder's certificates had been revoked when one
@@ -35,7 +36,7 @@ type Holders map[Identity]Generation
 // Refusal is the error for a certificate that Holders does not take.
 type Refusal struct {
 	Holder Identity
-	// Cause is ErrNotListed or ErrRevoked.
+	// Cause is ErrNotListed, ErrRevoked or ErrRetiredCA.
 	Cause error
 }
 

@@ -7,6 +7,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -108,6 +109,21 @@ func sign(parent *Pair, lifetime time.Duration, template *x509.Certificate) (Pai
 	}
 	cert, err := x509.ParseCertificate(der)
 	return Pair{cert, key}, err
+}
+
+// Sign signs data with the pair's key.
+func (p Pair) Sign(data []byte) ([]byte, error) {
+	signer, ok := p.Key.(*ecdsa.PrivateKey)
+	if !ok {
+		return nil, fmt.Errorf("the key of %s is not an ECDSA key", p.Cert.Subject.CommonName)
+	}
+	sum := sha256.Sum256(data)
+	return ecdsa.SignASN1(rand.Reader, signer, sum[:])
+}
+
+// Signed reports whether Sign made a signature with the key of cert.
+func Signed(cert *x509.Certificate, data, signature []byte) bool {
+	return cert.CheckSignature(x509.ECDSAWithSHA256, data, signature) == nil
 }
 
 // PEM encodes the pair for its file.

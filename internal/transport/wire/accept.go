@@ -149,5 +149,9 @@ func (a *acceptor) greet(c *conn) error {
 	cluster := a.net.node.Config().ID
 	theirs, err := readHello(c.tls, cluster)
 	c.lane = theirs.lane
-	return errors.Join(err, hello{msg.Version, cluster, c.lane}.write(c.tls))
+	if err != nil {
+		return errors.Join(err, hello{msg.Version, cluster, c.lane}.write(c.tls))
+	}
+	// The revocations go before any route, so a gateway that starts on an old file serves nobody whom they refuse.
+	return hello{msg.Version, cluster, c.lane}.write(c.tls, c.revocationFrames(true)...)
 }

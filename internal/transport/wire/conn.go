@@ -44,6 +44,7 @@ type conn struct {
 	// senior says that the node with the higher id dialled it.
 	senior bool
 	health health
+	trust  trust
 	// peerRound is the round that the peer has announced, and toldRound the last that it was told.
 	peerRound atomic.Int64
 	toldRound time.Duration
@@ -63,27 +64,30 @@ type conn struct {
 	failure error
 }
 
-func (c *conn) send(f frame) {
+// send reports whether f was queued.
+func (c *conn) send(f frame) bool {
 	c.mu.Lock()
 	if c.failure != nil {
 		c.mu.Unlock()
 		c.net.stats.drop(dropLinkDown, 1)
-		return
+		return false
 	}
 	spacing := c.spacing()
 	if f.batch != nil && (spacing == 0 || c.net.age()-c.lastWrite >= spacing) {
 		f.batch.claimLocked(c)
 	}
 	before := c.queue.size()
-	flushNow := c.queue.add(f) && !c.deferLocked(max(f.gap, spacing)) && c.scheduleLocked(!f.background)
+	queued := c.queue.add(f)
+	flushNow := queued && !c.deferLocked(max(f.gap, spacing)) && c.scheduleLocked(!f.background)
 	if before < fullBytes && c.queue.size() >= fullBytes && c.timer != nil && c.timer.Stop() {
 		c.timer.Reset(0)
 	}
 	c.mu.Unlock()
-	c.health.spoke(f.kind != framePong)
+	c.health.spoke(f.kind.callsForAnswer())
 	if flushNow {
 		c.flush()
 	}
+	return queued
 }
 
 // scheduleLocked sees to it that the queue gets written. If it returns true, the

@@ -39,10 +39,27 @@ const (
 	frameOnward
 	// frameRound says how seldom its sender reads the connection, in milliseconds (varint).
 	frameRound
+	// frameRevocations holds a config.RevocationList.
+	frameRevocations
+	// frameRenewal holds the sender's new certificate, and proof that it has the key.
+	frameRenewal
 	frameKinds
 )
 
 func (k frameKind) hasNode() bool { return k == frameRelay || k == frameRelayed || k == frameOnward }
+
+// callsForAnswer reports whether the receiver owes a sign of life.
+func (k frameKind) callsForAnswer() bool { return k != framePong && k != frameRevocations }
+
+// callForAnswer reports whether any of some whole frames does. Part of a long frame does too.
+func callForAnswer(frames []byte) bool {
+	for rest := frames; len(rest) > 0; rest = rest[frameSize(rest):] {
+		if frameKind(rest[0]).callsForAnswer() {
+			return true
+		}
+	}
+	return len(frames) == 0
+}
 
 // errProtocol means that a peer sent what no correct peer would.
 var errProtocol = errors.New("protocol violation")

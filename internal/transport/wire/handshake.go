@@ -30,10 +30,13 @@ func (h *hello) code(c *codec.Coder) {
 	codec.Uint(c, &h.lane)
 }
 
-func (h hello) write(to io.Writer) error {
+func (h hello) write(to io.Writer, then ...frame) error {
 	c := codec.WireWriter(nil)
 	h.code(&c)
 	buf, _ := frame{kind: frameHello, encoded: c.Buffer()}.appendTo(nil, lengthMask)
+	for _, f := range then {
+		buf, _ = f.appendTo(buf, msg.MaxBytes) // A list is no larger than its file.
+	}
 	_, err := to.Write(buf)
 	return err
 }
@@ -90,6 +93,7 @@ func (w *Net) tlsConfig(admit func(pki.Identity) error) *tls.Config {
 // fails, takes longer than timeout or outlasts ctx.
 func (w *Net) establish(ctx context.Context, tcp net.Conn, timeout time.Duration, handshake func(*conn) error) (*conn, error) {
 	c := &conn{net: w, queue: queue{net: w, budget: &w.peerBudget}}
+	c.trust.shown = w.node.Credentials().Certificate.Leaf // The handshake shows this one, or a later.
 	stop := context.AfterFunc(ctx, func() { _ = tcp.Close() })
 	defer stop()
 	var err error
@@ -110,14 +114,27 @@ func (w *Net) establish(ctx context.Context, tcp net.Conn, timeout time.Duration
 	return c, nil
 }
 
+// dial tries a peer's ports, from the newest.
 func (w *Net) dial(p *peer, lane msg.Lane) (*conn, error) {
-	tcp, err := w.dialer.DialContext(p.ctx, "tcp", p.address)
+	var errs []error
+	for _, address := range *p.addresses.Load() {
+		c, err := w.dialAt(p, lane, address)
+		if err == nil {
+			return c, nil
+		}
+		errs = append(errs, err)
+	}
+	return nil, errors.Join(errs...)
+}
+
+func (w *Net) dialAt(p *peer, lane msg.Lane, address string) (*conn, error) {
+	tcp, err := w.dialer.DialContext(p.ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	settings := w.tlsConfig(func(got pki.Identity) error {
 		if got != p.identity {
-			return fmt.Errorf("%s is %v, not %v", p.address, got, p.identity)
+			return fmt.Errorf("%s is %v, not %v", address, got, p.identity)
 		}
 		return nil
 	})

@@ -127,15 +127,13 @@ func (w *Net) maintain(changed <-chan struct{}) {
 		case <-changed:
 			changed = w.node.Changed()
 			w.updatePeers()
+			w.sweep(w.connections(nil), 0)
 		case <-ticker.C:
 			conns = w.connections(conns[:0])
 			// A handshake that began before a revocation may end after it, so one sweep would not do.
-			holders := w.node.Credentials().Holders
+			w.sweep(conns, 1)
 			var served int64
 			for _, c := range conns {
-				if err := holders.Check(c.certificate); err != nil {
-					_ = c.close(err)
-				}
 				c.checkHealth()
 				if c.isServed() {
 					served++

@@ -35,9 +35,10 @@ type tuning struct {
 	// coalesce is the time between writes to a gateway's busy connection.
 	coalesce time.Duration
 
-	// tick is the unit of the three counts below. See conn.checkHealth.
+	// tick is the unit of the counts below. See conn.checkHealth.
 	tick                              time.Duration
 	silentTicks, pingTicks, idleTicks int
+	drainTicks                        int
 
 	connectTimeout, handshakeTimeout time.Duration
 	// acceptTimeout is how long a stranger has to prove who it is.
@@ -64,6 +65,7 @@ func tuningFor(role cell.Role) tuning {
 		minBackoff:       50 * time.Millisecond,
 		maxBackoff:       500 * time.Millisecond,
 	}
+	t.drainTicks = int(DrainTime / t.tick)
 	if role == cell.RoleGateway {
 		// Gateways come by the thousand. If they gave up on a store that is only
 		// busy, their handshakes would make it busier.

@@ -1,9 +1,6 @@
 package wire
 
 import (
-	"crypto"
-	"crypto/rand"
-	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
 	"slices"
@@ -30,8 +27,7 @@ func passText(acceptor pki.Identity) []byte {
 
 // writePass returns a pass for one acceptor.
 func writePass(own *pki.Credentials, acceptor pki.Identity) (protocols []string, err error) {
-	digest := sha256.Sum256(passText(acceptor))
-	signature, err := own.Certificate.PrivateKey.(crypto.Signer).Sign(rand.Reader, digest[:], crypto.SHA256) // Package pki loads no other kind of key.
+	signature, err := own.Own().Sign(passText(acceptor))
 	text := base64.RawStdEncoding.EncodeToString(signature) + "." + base64.RawStdEncoding.EncodeToString(own.Certificate.Leaf.Raw)
 	for part := range slices.Chunk([]byte(text), maxProtocolBytes) {
 		protocols = append(protocols, string(part))
@@ -49,7 +45,7 @@ func (w *Net) hasPass(protocols []string) bool {
 	if err != nil || certificate.PublicKeyAlgorithm != x509.ECDSA || pki.IdentityOf(certificate).Role == cell.RoleGateway {
 		return false
 	}
-	if certificate.CheckSignature(x509.ECDSAWithSHA256, passText(w.node.Config().Identity(w.node.Self)), signature) != nil {
+	if !pki.Signed(certificate, passText(w.node.Config().Identity(w.node.Self)), signature) {
 		return false
 	}
 	_, err = w.node.Credentials().Verify([]*x509.Certificate{certificate})

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/node/config"
@@ -17,13 +18,15 @@ type directory struct {
 	byIdentity map[pki.Identity]*peer
 }
 
-// peer is a member, a store or a router at one address.
+// peer is a member, a store or a router on one host.
 type peer struct {
 	id       cell.NodeID
 	identity pki.Identity
-	address  string
-	site     cell.Site
-	links    [msg.Lanes]link
+	host     string
+	// addresses has the configured one, and then the earlier ones: the peer may not have the new file yet.
+	addresses atomic.Pointer[[]string]
+	site      cell.Site
+	links     [msg.Lanes]link
 
 	// ctx ends when the peer leaves the configuration, or the Net closes.
 	ctx  context.Context // It is the peer's lifetime.
@@ -31,7 +34,8 @@ type peer struct {
 }
 
 func (w *Net) newPeer(cfg *config.Cluster, n config.Node, layout route.Layout) *peer {
-	p := &peer{id: n.ID, identity: cfg.Identity(n), address: n.Address, site: n.Site}
+	p := &peer{id: n.ID, identity: cfg.Identity(n), host: n.Host(), site: n.Site}
+	p.addresses.Store(&[]string{n.Address})
 	p.ctx, p.stop = context.WithCancel(w.ctx)
 	for lane := range msg.Lanes {
 		l := &p.links[lane]
@@ -74,8 +78,8 @@ func (p *peer) close() {
 	}
 }
 
-// updatePeers follows the configuration. A peer whose address is unchanged keeps
-// its connections, whatever has become of the certificates.
+// updatePeers follows the configuration. A peer whose name and host are unchanged keeps
+// its connections, whatever has become of its port or the certificates.
 func (w *Net) updatePeers() {
 	cfg, old := w.node.Config(), w.peers.Load()
 	next := &directory{make(map[cell.NodeID]*peer), make(map[pki.Identity]*peer)}
@@ -88,9 +92,11 @@ func (w *Net) updatePeers() {
 			continue
 		}
 		p := old.byID[n.ID]
-		if p == nil || p.address != n.Address || p.links[msg.LaneMain].standing != w.keepsUp(n.ID, msg.LaneMain, layout) {
+		if p == nil || p.identity != cfg.Identity(n) || p.host != n.Host() || p.links[msg.LaneMain].standing != w.keepsUp(n.ID, msg.LaneMain, layout) {
 			p = w.newPeer(cfg, n, layout)
 		}
+		earlier := slices.DeleteFunc(slices.Clone(*p.addresses.Load()), func(address string) bool { return address == n.Address })
+		p.addresses.Store(new(slices.Insert(earlier, 0, n.Address)))
 		next.byID[p.id], next.byIdentity[p.identity] = p, p
 	}
 	w.peers.Store(next)

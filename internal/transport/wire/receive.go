@@ -30,8 +30,7 @@ func (r *receiver) run() error {
 		if err != nil {
 			return err
 		}
-		onlyPong := len(frames) == headerBytes && frameKind(frames[0]) == framePong
-		c.health.heard(!onlyPong)
+		c.health.heard(callForAnswer(frames))
 		c.health.handling.Store(true)
 		err = r.receive(frames)
 		c.health.handling.Store(false)
@@ -51,6 +50,16 @@ func (r *receiver) receive(frames []byte) error {
 		}
 		if f.kind == frameRound {
 			r.conn.hearRound(f.encoded)
+			continue
+		}
+		if f.kind == frameRevocations {
+			r.conn.hearRevocations(f.encoded)
+			continue
+		}
+		if f.kind == frameRenewal {
+			if err := r.conn.hearRenewal(f.encoded); err != nil {
+				return err
+			}
 			continue
 		}
 		if f.kind >= frameKinds {

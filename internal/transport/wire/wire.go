@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/transport/dial"
@@ -105,7 +106,7 @@ func (w *Net) Serve(handle Handler) error {
 	var listener net.Listener
 	if !w.isGateway() {
 		var err error
-		listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(w.ctx, "tcp", w.node.Self.ListenAddress())
+		listener, err = w.node.Listen(net.ListenConfig{KeepAlive: -1}, config.Node.ListenAddress)
 		if err != nil {
 			return fmt.Errorf("listen for other nodes: %w", err)
 		}
@@ -184,6 +185,13 @@ func (w *Net) rights() cell.Role {
 		return cell.RoleGateway
 	}
 	return w.node.Self.Role
+}
+
+// Guests counts the connections that gateways and routers have made to this node.
+func (w *Net) Guests() int {
+	w.guestsMu.RLock()
+	defer w.guestsMu.RUnlock()
+	return len(w.guests)
 }
 
 func (w *Net) guest(id cell.NodeID) *conn {

@@ -2,8 +2,6 @@ package wire
 
 import (
 	"bytes"
-	"os"
-	"path/filepath"
 	"reflect"
 	"sync"
 	"testing"
@@ -400,6 +398,9 @@ func TestNewCertificatesAndStoresDropNothing(t *testing.T) {
 	guest := a.next().from
 	for _, step := range []config.Changes{{NewCA: true}, {RenewCerts: true}, {RetireCA: true}} {
 		c.update(1, step, a, gateway)
+		if step.RenewCerts {
+			awaitRenewal(t, a.guest(guest.Node), gateway.conn(a.addr.Node, msg.LaneMain))
+		}
 		gateway.Send(a.addr, &msg.Request{})
 		a.expect(guest, &msg.Request{}) // The same guest, so the same connection.
 	}
@@ -424,10 +425,7 @@ func TestARevokedCertificateLosesItsConnections(t *testing.T) {
 			bystander.connect(honest, msg.LaneMain)
 			kept := honest.conn(bystander.addr.Node, msg.LaneMain)
 
-			copied := *c
-			copied.path = filepath.Join(t.TempDir(), config.FileName)
-			must(t, os.CopyFS(filepath.Dir(copied.path), os.DirFS(filepath.Dir(c.path))))
-			thief := copied.start(name)
+			thief := c.machine().start(name)
 			thief.connect(honest, msg.LaneMain)
 
 			c.update(1, config.Changes{Revoke: []string{name}}, honest, bystander)

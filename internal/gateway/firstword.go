@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/gateway/route"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/transport/wire"
+)
+
+// receiver returns the handler of the gateway's messages.
+//
+// A gateway keeps nothing on disk, so it may start on an old file, and hold requests with tokens that have
+// been withdrawn. The cluster's revocations come before its first message. If they are news, what is held
+// is refused. None of it has been sent, since no route is known.
+func (g *gateway) receiver() wire.Handler {
+	var first sync.Once
+	started := g.config()
+	return func(from msg.Addr, batch []msg.Message) {
+		first.Do(func() {
+			if g.config() != started {
+				g.driver.refuseHeld()
+			}
+		})
+		g.driver.receive(from, batch)
+	}
+}
+
+func (d *driver) refuseHeld() {
+	d.with(func(_ *route.Dispatcher, now time.Duration) {
+		for len(d.owed) > 0 {
+			d.end(ending{conn: d.owed[0], failure: errNotReady})
+		}
+		d.pages.queue.Sweep(now, func(c *conn, _ time.Duration, _ bool) bool {
+			d.effects.answers = append(d.effects.answers, ending{conn: c, failure: errNotReady})
+			return true
+		})
+		d.renew(now)
+	})
+}

@@ -1,0 +1,61 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestAFileOfVersion2IsReadAndContinued(t *testing.T) {
+	released := must(Load("testdata/cluster-v2.yaml"))
+	if released.Revision != 2 || len(released.WalletTokens) != 2 || !released.isRetired("c-store-1") || len(released.Routers()) != 3 ||
+		released.holders()[released.Identity(named(t, released, "b-controller"))] != 1 {
+		t.Fatalf("it was misread: %+v", released)
+	}
+	_, err := clusterOf(strings.TrimSuffix(string(must(os.ReadFile("testdata/cluster-v2.yaml"))), lastLine))
+	expectError(t, err, "cut short")
+
+	// The same cluster's folder at an earlier revision, and at this one.
+	for revision, follows := range map[uint64]bool{1: false, 2: true} {
+		dir := t.TempDir()
+		c := must(Init(must(specOf(sample)), dir, Changes{}))
+		c.Version, c.Revision, c.History, c.Authorities, c.Signature = 2, revision, nil, nil, ""
+		must(c, c.Save(filepath.Join(dir, FileName)))
+		running := c.Clone()
+		running.Revision = 2
+		for range 2 {
+			next := must(Init(must(specOf(sample)), dir, Changes{RenewCerts: true}))
+			if err := running.CheckSuccessor(next); (err == nil) != follows || !slices.Equal(next.WalletTokens, c.WalletTokens) {
+				t.Errorf("revision %d, made from %d: %v", next.Revision, revision, err)
+			}
+		}
+	}
+}
+
+func TestAnEditByHandBringsNothingBack(t *testing.T) {
+	dir := t.TempDir()
+	first := must(Init(must(specOf(sample)), dir, Changes{}))
+	wallet := []TokenKind{WalletToken}
+	c := must(Init(must(specOf(sample)), dir, Changes{RotateTokens: wallet, RetireTokens: wallet, Revoke: []string{"a-store-1"}}))
+	for _, edit := range []func(*Cluster){func(c *Cluster) { c.Revoked = nil }, func(c *Cluster) { c.WalletTokens = first.WalletTokens }} {
+		next := c.Clone()
+		edit(next)
+		expectError(t, c.CheckSuccessor(next), "that revision 2 refuses")
+	}
+}
+
+func TestInitRefusesWhatCannotBeRolledOut(t *testing.T) {
+	dir := t.TempDir()
+	text := edited(t, sample, "  - name: b\n", "  - name: b\n    routers: [10.0.2.6, 10.0.2.7]\n")
+	must(Init(must(specOf(text)), dir, Changes{}))
+	for want, next := range map[string]string{
+		"where e-store-2 listens":   "ports: {store: 7101}\n" + text,
+		"all the routers of site b": edited(t, text, "10.0.2.6", "{host: 10.0.2.6, name: east}", "10.0.2.7", "10.0.2.8"),
+	} {
+		_, err := Init(must(specOf(next)), dir, Changes{})
+		expectError(t, err, want)
+	}
+	must(Init(must(specOf("ports: {store: 7200}\n"+edited(t, text, "10.0.2.7", "10.0.2.8"))), dir, Changes{}))
+}

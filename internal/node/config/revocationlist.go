@@ -1,0 +1,108 @@
+package config
+
+import (
+	"bytes"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/transport/pki"
+)
+
+// RevocationList is all that one revision of a configuration refuses. Nodes pass it on to each
+// other, so a machine that a copy has missed refuses the same. The CA signs it, so the holder of
+// a node's key cannot forge one. It never changes.
+type RevocationList struct {
+	revocations
+	// encoded is the signature in base64, a line end, and the revocations in JSON.
+	encoded []byte
+}
+
+// revocations is what the CA signs. Its encoding changes only with Version.
+type revocations struct {
+	Cluster string
+	lineage
+	Withdrawn []Hash    `json:",omitempty"`
+	Revoked   []Revoked `json:",omitempty"`
+	// Tokens has the scopes that each named token still has.
+	Tokens []TokenSpec `json:",omitempty"`
+}
+
+// RevocationList returns nil for a file of version 1 or 2, which has none.
+func (c *Cluster) RevocationList() *RevocationList {
+	if len(c.History) == 0 {
+		return nil
+	}
+	r := revocations{Cluster: c.ID, lineage: c.lineage(), Withdrawn: c.Withdrawn, Revoked: c.Revoked}
+	for _, t := range c.NamedTokens {
+		r.Tokens = append(r.Tokens, TokenSpec{t.Name, t.Scopes})
+	}
+	text, _ := json.Marshal(r) // It holds only numbers and text.
+	return &RevocationList{r, append([]byte(c.Signature+"\n"), text...)}
+}
+
+func (c *Cluster) sign(authority pki.Pair) error {
+	_, text, _ := bytes.Cut(c.RevocationList().encoded, []byte("\n"))
+	signature, err := authority.Sign(text)
+	c.Signature = base64.StdEncoding.EncodeToString(signature)
+	return err
+}
+
+// Bytes returns the list as it is sent and stored. The caller must not change them.
+func (l *RevocationList) Bytes() []byte { return l.encoded }
+
+// ParseRevocationList reads what Bytes gave, and keeps pointers into it. It checks no signature.
+func ParseRevocationList(encoded []byte) (*RevocationList, error) {
+	l := &RevocationList{encoded: encoded}
+	_, text, _ := bytes.Cut(encoded, []byte("\n"))
+	if err := json.Unmarshal(text, &l.revocations); err != nil {
+		return nil, fmt.Errorf("revocation list: %w", err)
+	}
+	return l, nil
+}
+
+// Verify checks that one of the CAs has signed the list.
+func (l *RevocationList) Verify(trusted pki.Bundle) error {
+	head, text, _ := bytes.Cut(l.encoded, []byte("\n"))
+	signature, err := base64.StdEncoding.AppendDecode(nil, head)
+	if err != nil || !slices.ContainsFunc(trusted, func(ca *x509.Certificate) bool { return pki.Signed(ca, text, signature) }) {
+		return errors.New("no CA that this node trusts has signed the revocation list")
+	}
+	return nil
+}
+
+// Follows reports whether the list is of the same revision as another, or of one made from it.
+func (l *RevocationList) Follows(earlier *RevocationList) bool { return l.follows(earlier.lineage) }
+
+// Forks reports whether the list and a configuration are of revisions of which neither came from the other.
+func (l *RevocationList) Forks(c *Cluster) bool {
+	return !l.follows(c.lineage()) && !c.lineage().follows(l.lineage)
+}
+
+// Restrict returns the configuration without what a list refuses. A list never lets anyone in.
+func (c *Cluster) Restrict(l *RevocationList) *Cluster {
+	if c.lineage().follows(l.lineage) {
+		return c
+	}
+	c = c.Clone()
+	c.withdraw(l.Withdrawn, nil)
+	for _, kind := range c.TokenKinds() {
+		*c.hashes(kind) = slices.DeleteFunc(*c.hashes(kind), func(h Hash) bool { return slices.Contains(l.Withdrawn, h) })
+	}
+	for _, t := range l.Tokens {
+		if own := c.namedToken(t.Name); own != nil {
+			own.Scopes = slices.DeleteFunc(own.Scopes, func(scope string) bool { return !slices.Contains(t.Scopes, scope) })
+		}
+	}
+	for _, r := range l.Revoked {
+		// Gateways use a router that has left until they have the file, so only the file ends it.
+		if !r.Drains || r.Role != cell.RoleRouter {
+			c.addRevoked(r)
+		}
+	}
+	return c
+}

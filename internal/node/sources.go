@@ -1,0 +1,180 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/transport/pki"
+)
+
+// maxLists bounds the forks of a configuration whose revocations a gateway or a router heeds.
+const maxLists = 8
+
+// sources is what a node's settings are made from. Its lock is never held across I/O, or a
+// question to the node's role, so the goroutine that reads a connection can take it.
+type sources struct {
+	mu sync.Mutex
+	// file is the newest configuration that the node has followed, and credentials were read with it.
+	file        *config.Cluster
+	credentials *pki.Credentials
+	// stores are those that file drops, and that still hold cells.
+	stores []config.Node
+	// lists are the newest revocation lists from files and peers. None follows another. A member
+	// or a store has one at most, so a fork cannot spread. It is replaced, never changed.
+	lists []*config.RevocationList
+	// ignored is why the files on disk were last refused, and failure why they are not wholly in use.
+	ignored, failure error
+}
+
+// settings is what a node runs on for a time.
+type settings struct {
+	config      *config.Cluster
+	credentials *pki.Credentials
+	lists       []*config.RevocationList
+	// replaced is closed when later settings have taken over.
+	replaced chan struct{}
+}
+
+// RevocationLists returns those that the node heeds, to be passed on to its peers.
+func (n *Node) RevocationLists() []*config.RevocationList { return n.current.Load().lists }
+
+// LearnRevocations takes a revocation list from a peer. If it is news, what it withdraws is
+// refused from the moment that this returns. It does not wait for a disk.
+func (n *Node) LearnRevocations(encoded []byte) error {
+	if slices.ContainsFunc(n.RevocationLists(), func(l *config.RevocationList) bool { return bytes.Equal(l.Bytes(), encoded) }) {
+		return nil
+	}
+	list, err := config.ParseRevocationList(bytes.Clone(encoded))
+	if err != nil {
+		return err
+	}
+	s := &n.sources
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.covers(list) {
+		return nil
+	}
+	if err := list.Verify(n.Credentials().Trusted); err != nil {
+		return err
+	}
+	if n.Self.Role.KeepsData() && s.isFork(list) || len(s.lists) >= maxLists {
+		return fmt.Errorf("the peer's revision %d and this node's configuration have forked", list.Revision)
+	}
+	s.add(list)
+	n.publishLocked()
+	n.Log.Info("a peer has passed on the revocations of another configuration", "revision", list.Revision, "own_revision", s.file.Revision)
+	select {
+	case n.reloads.learned <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// covers reports whether a list has no news.
+func (s *sources) covers(list *config.RevocationList) bool {
+	return list == nil || slices.ContainsFunc(s.lists, func(held *config.RevocationList) bool { return held.Follows(list) })
+}
+
+// isFork reports whether a list is neither older nor newer than what the node has.
+func (s *sources) isFork(list *config.RevocationList) bool {
+	return !s.covers(list) && (list.Forks(s.file) || len(s.lists) > 0 && !slices.ContainsFunc(s.lists, list.Follows))
+}
+
+func (s *sources) add(list *config.RevocationList) {
+	if !s.covers(list) {
+		s.lists = append(slices.DeleteFunc(slices.Clone(s.lists), list.Follows), list)
+	}
+}
+
+// checkNext refuses a configuration that must not take the place of the node's.
+func (s *sources) checkNext(next *config.Cluster) error {
+	if err := s.file.CheckSuccessor(next); err != nil {
+		return err
+	}
+	if s.isFork(next.RevocationList()) {
+		return fmt.Errorf("the cluster has a revision that it does not come from: %w", config.ErrForked)
+	}
+	return nil
+}
+
+// admit checks a new file, and heeds its revocations at once, whatever else in it is wrong or must wait.
+func (n *Node) admit(next *config.Cluster) error {
+	s := &n.sources
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.checkNext(next); err != nil {
+		return err
+	}
+	if list := next.RevocationList(); !s.covers(list) {
+		s.add(list)
+		n.publishLocked()
+	}
+	return nil
+}
+
+// follow has the node run on a configuration that was admitted.
+func (n *Node) follow(cfg *config.Cluster, credentials *pki.Credentials, stores []config.Node) {
+	s := &n.sources
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.file, s.credentials, s.stores, s.ignored = cfg, credentials, stores, nil
+	n.publishLocked()
+}
+
+// ignore notes why the files on disk are refused.
+func (n *Node) ignore(why error) {
+	n.sources.mu.Lock()
+	defer n.sources.mu.Unlock()
+	n.sources.ignored = why
+	n.noteFailureLocked()
+}
+
+// publishLocked makes new settings from the sources.
+func (n *Node) publishLocked() {
+	s := &n.sources
+	cfg := s.file.Keeping(s.stores)
+	for _, list := range s.lists {
+		cfg = cfg.Restrict(list)
+	}
+	n.noteFailureLocked()
+	if old := n.current.Swap(&settings{cfg, cfg.Narrow(s.credentials), s.lists, make(chan struct{})}); old != nil {
+		close(old.replaced)
+	}
+	n.refusals.forget()
+}
+
+func (n *Node) noteFailureLocked() {
+	s := &n.sources
+	was := s.failure
+	switch {
+	case s.ignored != nil:
+		s.failure = s.ignored
+	case len(s.stores) > 0:
+		s.failure = errStoresInUse(s.stores)
+	case s.file.LacksCA(s.credentials.Trusted):
+		s.failure = errors.New("ca.crt lacks the newest CA: copy it from the folder that init wrote")
+	default:
+		s.failure = nil
+	}
+	if s.failure != nil && (was == nil || was.Error() != s.failure.Error()) {
+		n.Log.Error("new configuration ignored", "error", s.failure, "only_in_part", s.ignored == nil)
+	}
+}
+
+func (n *Node) failure() error {
+	n.sources.mu.Lock()
+	defer n.sources.mu.Unlock()
+	return n.sources.failure
+}
+
+// ReloadFailure says why the node does not run on just the files that its disk has, or is empty.
+func (n *Node) ReloadFailure() string {
+	if why := n.failure(); why != nil {
+		return why.Error()
+	}
+	return ""
+}

@@ -1,0 +1,232 @@
+// Package rollout tests changes of configuration on real processes, each host with files of its own.
+package rollout
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
+	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
+)
+
+func TestMain(m *testing.M) { labtest.Main(m) }
+
+const patience = 90 * time.Second
+
+// cluster has a loopback address and a folder for each host.
+type cluster struct {
+	*testing.T
+	binary, dir, network string
+	random               *rand.Rand
+	hosts                int
+	spec                 *config.Spec
+	cfg                  *config.Cluster
+
+	mu sync.Mutex
+	// running has each process, by its name and host.
+	running map[string]*process
+	// caller is what callers have been given: the CAs, and a token.
+	caller *http.Client
+	token  string
+}
+
+type process struct {
+	config.Node
+	cmd    *exec.Cmd
+	exited chan struct{}
+	// up says that it has started, so a SIGHUP cannot end it.
+	up bool
+}
+
+func keyOf(n config.Node) string { return n.Name + "@" + n.Host() }
+
+func (c *cluster) must(err error) {
+	c.Helper()
+	if err != nil {
+		c.Fatal(err)
+	}
+}
+
+func (c *cluster) await(what string, check func() error) {
+	c.Helper()
+	deadline := time.Now().Add(patience)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			c.Fatalf("gave up waiting for %s: %v", what, err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func (c *cluster) newHost() config.Host {
+	c.hosts++
+	return config.Host{Host: fmt.Sprint(c.network, c.hosts)}
+}
+
+func (c *cluster) nodes() []config.Node {
+	return slices.Concat(c.cfg.Members(), c.cfg.Stores(), c.cfg.Routers(), c.cfg.Gateways())
+}
+
+func (c *cluster) processes() []*process {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var all []*process
+	for _, p := range c.running {
+		all = append(all, p)
+	}
+	slices.SortFunc(all, func(a, b *process) int { return strings.Compare(keyOf(a.Node), keyOf(b.Node)) })
+	return all
+}
+
+// put copies one of the folder's files to a host, and reports whether it was news.
+func (c *cluster) put(host, path string) bool {
+	text, err := os.ReadFile(path)
+	to := filepath.Join(c.dir, host, strings.TrimPrefix(path, c.cfg.KeyDir))
+	c.must(errors.Join(err, os.MkdirAll(filepath.Dir(to), 0o700)))
+	if was, _ := os.ReadFile(to); bytes.Equal(was, text) {
+		return false
+	}
+	c.must(atomicfile.Write(to, text, 0o600))
+	return true
+}
+
+// reload spares the test the nodes' poll.
+func (c *cluster) reload(host string) {
+	for _, p := range c.processes() {
+		if p.Host() == host && p.up {
+			_ = p.cmd.Process.Signal(syscall.SIGHUP) // It may have exited.
+		}
+	}
+}
+
+// rollOut follows the manual: certificates first, and then the configuration, to the hosts in a drawn order.
+func (c *cluster) rollOut(changes config.Changes) {
+	var err error
+	c.cfg, err = config.Init(c.spec, filepath.Join(c.dir, "prod"), changes)
+	c.must(err)
+	var hosts []string
+	for _, n := range c.nodes() {
+		hosts = append(hosts, n.Host())
+		if news := []bool{c.put(n.Host(), c.cfg.CAFile()), c.put(n.Host(), c.cfg.CertFile(n))}; slices.Contains(news, true) {
+			c.reload(n.Host())
+		}
+	}
+	for _, p := range c.processes() {
+		hosts = append(hosts, p.Host())
+	}
+	hosts = slices.Compact(slices.Sorted(slices.Values(hosts)))
+	c.random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	for _, host := range hosts {
+		time.Sleep(time.Duration(c.random.IntN(100)) * time.Millisecond)
+		c.put(host, filepath.Join(c.cfg.KeyDir, config.FileName))
+		c.reload(host)
+	}
+	c.settle()
+}
+
+// settle waits for the processes that were removed to exit, starts the new ones, and waits until all have the files.
+func (c *cluster) settle() {
+	for _, p := range c.processes() {
+		if !slices.ContainsFunc(c.nodes(), func(n config.Node) bool { return keyOf(n) == keyOf(p.Node) }) {
+			c.awaitExit(p)
+		}
+	}
+	for _, n := range c.nodes() {
+		if c.running[keyOf(n)] == nil {
+			c.start(n)
+		}
+	}
+	client, err := admin.NewClient(c.cfg)
+	c.must(err)
+	defer client.Close()
+	c.await("a clean status", func() error {
+		s, err := client.Status(c.Context())
+		if err != nil {
+			return err
+		}
+		for _, f := range s.Findings {
+			if f.Severity == admin.Outage || slices.Contains([]string{"config_old", "reload_failed", "gateways_missing", "router_down", "unreported"}, f.Code) {
+				return errors.New(f.Detail)
+			}
+		}
+		return nil
+	})
+	for _, p := range c.processes() {
+		p.up = true
+	}
+	caller, err1 := c.cfg.HTTPClient(cell.RoleGateway)
+	token, err2 := c.cfg.Token(config.WalletToken)
+	c.must(errors.Join(err1, err2))
+	c.Cleanup(caller.CloseIdleConnections)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.caller, c.token = caller, token
+}
+
+func (c *cluster) start(n config.Node) {
+	log, err := os.Create(filepath.Join(c.dir, keyOf(n)+".log"))
+	c.must(err)
+	defer log.Close()
+	p := &process{Node: n, exited: make(chan struct{})}
+	p.cmd = exec.CommandContext(c.Context(), c.binary, string(n.Role), "--config", filepath.Join(c.dir, n.Host(), config.FileName), "--name", n.Name)
+	p.cmd.Stderr, p.cmd.Env = log, append(os.Environ(), "GOMAXPROCS=2")
+	c.must(p.cmd.Start())
+	go func() {
+		_ = p.cmd.Wait() // awaitExit reads the code.
+		close(p.exited)
+	}()
+	c.Cleanup(func() { <-p.exited })
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.running[keyOf(n)] = p
+}
+
+func (c *cluster) awaitExit(p *process) {
+	select {
+	case <-p.exited:
+	case <-time.After(patience):
+		c.Fatalf("%s was removed, and does not exit", keyOf(p.Node))
+	}
+	if code := p.cmd.ProcessState.ExitCode(); code != 0 {
+		c.Errorf("%s exited with %d, so its unit would restart it", keyOf(p.Node), code)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.running, keyOf(p.Node))
+}
+
+// call makes one request of a gateway, and returns its status, or 0 and the error.
+func (c *cluster) call(ctx context.Context, p *process, method, path string) (int, string) {
+	c.mu.Lock()
+	caller, token := c.caller, c.token
+	c.mu.Unlock()
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+p.HTTP+path, nil)
+	if err != nil {
+		return 0, err.Error()
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := caller.Do(request)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body) // It is only for the report.
+	return response.StatusCode, string(body)
+}

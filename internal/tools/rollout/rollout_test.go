@@ -1,0 +1,109 @@
+package rollout
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
+)
+
+var seed = flag.Uint64("seed", 1, "draws the order of the changes, their sites, and the order in which hosts get their files")
+
+// changes are made in a drawn order. Each is given site a, which has routers, or site b.
+var changes = []struct {
+	name string
+	make func(c *cluster, site *config.SiteSpec)
+}{
+	{"remove a gateways' host", func(c *cluster, site *config.SiteSpec) {
+		site.Gateways = site.Gateways[1:]
+		c.rollOut(config.Changes{})
+	}},
+	{"swap a gateways' host for one with two", func(c *cluster, site *config.SiteSpec) {
+		site.Gateways[0] = c.newHost()
+		site.Gateways[0].Count = new(2)
+		c.rollOut(config.Changes{})
+	}},
+	{"rename a router", func(c *cluster, _ *config.SiteSpec) {
+		c.spec.Sites[0].Routers[c.random.IntN(2)].Name = "renamed"
+		c.rollOut(config.Changes{})
+	}},
+	{"change the ports", func(c *cluster, _ *config.SiteSpec) {
+		c.spec.Ports = config.Ports{Controller: 7001, Admin: 7051, Store: 7200, Router: 7600}
+		c.rollOut(config.Changes{})
+	}},
+	{"revoke a site's gateways, a store and a member", func(c *cluster, site *config.SiteSpec) {
+		c.rollOut(config.Changes{Revoke: []string{site.Name + ".gateways", site.Name + "-store-1", "c-controller"}})
+	}},
+	{"replace the token and the CA", func(c *cluster, _ *config.SiteSpec) {
+		wallet := []config.TokenKind{config.WalletToken}
+		c.rollOut(config.Changes{NewCA: true, RotateTokens: wallet})
+		c.rollOut(config.Changes{RenewCerts: true})
+		c.rollOut(config.Changes{RetireCA: true, RetireTokens: wallet})
+	}},
+}
+
+func TestDrawnChangesFailNoRequest(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs Linux's loopback addresses")
+	}
+	c := &cluster{
+		T: t, binary: labtest.Binary(t), dir: t.TempDir(), network: fmt.Sprintf("127.%d.%d.", 210+rand.N(40), rand.N(250)),
+		random: rand.New(rand.NewPCG(*seed, 0)), running: map[string]*process{}, spec: &config.Spec{DataDir: "data", NoMetrics: true},
+	}
+	labtest.Reserve(t)
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		c.spec.Sites = append(c.spec.Sites, config.SiteSpec{Name: name, Controller: c.newHost(), Stores: []config.Host{c.newHost()}})
+	}
+	a, b := &c.spec.Sites[0], &c.spec.Sites[1]
+	a.Routers, a.Gateways, b.Gateways = []config.Host{c.newHost(), c.newHost()}, []config.Host{c.newHost(), c.newHost()}, []config.Host{c.newHost(), c.newHost()}
+	a.Gateways[0].Count = new(2) // So it has a router of its own.
+	c.rollOut(config.Changes{})
+
+	var callers sync.WaitGroup
+	var served atomic.Int64
+	ctx, stop := context.WithCancel(t.Context())
+	defer callers.Wait()
+	defer stop()
+	for range 8 {
+		callers.Go(func() { c.load(ctx, &served) })
+	}
+	for _, i := range c.random.Perm(len(changes)) {
+		site, before := &c.spec.Sites[c.random.IntN(2)], served.Load()
+		t.Logf("%s (site %s)", changes[i].name, site.Name)
+		changes[i].make(c, site)
+		if served.Load() == before {
+			t.Error("no request was served meanwhile")
+		}
+	}
+	t.Logf("%d requests were served", served.Load())
+}
+
+// load opens accounts, each through a gateway that has just said that it is ready. It retries nothing.
+func (c *cluster) load(ctx context.Context, served *atomic.Int64) {
+	// A gateway drains for 2 s, so an older word would promise nothing.
+	const freshFor = time.Second
+	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		gateways := slices.DeleteFunc(c.processes(), func(p *process) bool { return p.Role != cell.RoleGateway })
+		p, asked := gateways[rand.N(len(gateways))], time.Now()
+		if status, _ := c.call(ctx, p, http.MethodGet, "/readyz"); status != http.StatusOK || time.Since(asked) > freshFor {
+			continue
+		}
+		switch status, body := c.call(ctx, p, http.MethodPut, fmt.Sprint("/v1/accounts/u", rand.Uint64())); {
+		case status == http.StatusCreated || status == http.StatusOK:
+			served.Add(1)
+		case ctx.Err() == nil:
+			c.Errorf("%s answered %d: %s", keyOf(p.Node), status, body)
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package wire
+
+import (
+	"bytes"
+	"crypto/x509"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/transport/pki"
+)
+
+// DrainTime is how long a gateway or a router that has left the configuration keeps its connections.
+// It covers a drain and the last requests. One that was revoked by name gets none.
+const DrainTime = 30 * time.Second
+
+// trust keeps a connection in step with what is revoked and renewed after its handshake.
+type trust struct {
+	// renewed is a later certificate whose key the peer has proved that it holds.
+	renewed atomic.Pointer[x509.Certificate]
+
+	// Once the connection is shared, only Net.maintain touches these.
+	// shown is the last certificate of this node's that the peer has seen.
+	shown *x509.Certificate
+	told  []*config.RevocationList
+	// drainedTicks counts those since the peer left the configuration.
+	drainedTicks int
+}
+
+// revocationFrames returns the revocation lists that the peer has not had, and notes them as told.
+// They pass between members and stores, and down to guests, but never up from a guest.
+func (c *conn) revocationFrames(toGuest bool) (frames []frame) {
+	lists := c.net.node.RevocationLists()
+	if c.lane != msg.LaneMain || !toGuest && !c.net.node.Self.Role.KeepsData() {
+		return nil
+	}
+	for _, list := range lists {
+		if !slices.Contains(c.trust.told, list) {
+			frames = append(frames, frame{kind: frameRevocations, encoded: list.Bytes(), background: true})
+		}
+	}
+	c.trust.told = lists
+	return frames
+}
+
+func (c *conn) hearRevocations(list []byte) {
+	if c.link == nil {
+		return
+	}
+	if err := c.net.node.LearnRevocations(list); err != nil {
+		c.net.stats.listIgnored(c.link.peer, err)
+	}
+}
+
+// renewal is the body of a frameRenewal. It lets a connection outlive the certificate of its
+// handshake, so retiring a CA or revoking a key cuts off only those who lack the new one.
+type renewal struct{ certificate, signature []byte }
+
+func (r *renewal) code(c *codec.Coder) {
+	codec.Bytes(c, &r.certificate)
+	codec.Bytes(c, &r.signature)
+}
+
+// renewalText is what a renewal signs. It is drawn from the connection's keys, so it is of no use on another.
+func (c *conn) renewalText() ([]byte, error) {
+	const label, size = "EXPORTER-cellgate-renewal", 32
+	state := c.tls.ConnectionState()
+	text, err := state.ExportKeyingMaterial(label, nil, size)
+	return append([]byte(label), text...), err
+}
+
+func (c *conn) showRenewal(own pki.Pair) error {
+	text, err := c.renewalText()
+	if err != nil {
+		return err
+	}
+	signature, err := own.Sign(text)
+	body := codec.WireWriter(nil)
+	(&renewal{own.Cert.Raw, signature}).code(&body)
+	if err == nil && c.send(frame{kind: frameRenewal, encoded: body.Buffer(), background: true}) {
+		c.trust.shown = own.Cert
+	}
+	return err
+}
+
+// hearRenewal leaves the check of the chain until the certificate is needed, as its CA may reach this node later.
+func (c *conn) hearRenewal(encoded []byte) error {
+	var r renewal
+	body := codec.WireReader(bytes.Clone(encoded))
+	r.code(&body)
+	certificate, err1 := x509.ParseCertificate(r.certificate)
+	text, err2 := c.renewalText()
+	if body.Done() != nil || err1 != nil || err2 != nil || !pki.Signed(certificate, text, r.signature) {
+		return fmt.Errorf("%w: a renewal that proves nothing", errProtocol)
+	}
+	c.trust.renewed.Store(certificate)
+	return nil
+}
+
+// checkTrust tells the peer what has changed, and returns an error if it is no longer let in.
+// Ticks is the time since the last call.
+func (c *conn) checkTrust(cfg *config.Cluster, credentials *pki.Credentials, ticks int) error {
+	if own := credentials.Own(); !own.Cert.Equal(c.trust.shown) {
+		if err := c.showRenewal(own); err != nil {
+			return err
+		}
+	}
+	for _, f := range c.revocationFrames(c.link == nil) {
+		if !c.send(f) {
+			c.trust.told = nil
+		}
+	}
+	refusal := credentials.Recheck(c.certificate)
+	if refusal == nil {
+		return nil
+	}
+	if renewed := c.trust.renewed.Swap(nil); renewed != nil {
+		if id, err := credentials.Verify([]*x509.Certificate{renewed}); err == nil && id == pki.IdentityOf(c.certificate) {
+			c.certificate = renewed
+			return nil
+		}
+	}
+	c.trust.drainedTicks += ticks
+	if cfg.Drains(c.certificate) && c.trust.drainedTicks <= c.net.tuning.drainTicks {
+		return nil
+	}
+	return refusal
+}
+
+// sweep closes the connections of those who are no longer let in.
+func (w *Net) sweep(conns []*conn, ticks int) {
+	cfg, credentials := w.node.Trust()
+	for _, c := range conns {
+		if err := c.checkTrust(cfg, credentials, ticks); err != nil {
+			_ = c.close(err)
+		}
+	}
+}
