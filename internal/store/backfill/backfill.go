@@ -71,6 +71,7 @@ type Service struct {
 		sync.Mutex
 		fetches map[cell.ID]*fetch
 		offers  map[offerKey]*offer
+		failed  [cell.Count]failure
 		// started counts the fetches, to serve them in order.
 		started uint64
 	}
@@ -91,13 +92,14 @@ func New(engine *storage.Engine, send func(msg.Addr, msg.Message), done func(cel
 }
 
 // Want asks for a snapshot of a cell from a store, at or above position least. It
-// does not wait. A fetch ends a few seconds after it was last asked for.
+// does not wait. A fetch ends a few seconds after it was last asked for. None
+// starts while the disk could not read it back.
 func (s *Service) Want(id cell.ID, from cell.NodeID, least cell.Position, urgent bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f := s.mu.fetches[id]
 	if f == nil || f.from != from {
-		if s.ctx.Err() != nil {
+		if s.ctx.Err() != nil || s.engine.States().Unreadable() {
 			return
 		}
 		s.mu.started++

@@ -6,8 +6,10 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,6 +53,8 @@ type pair struct {
 	mkdir func()
 	// sync, if set before any fetch, is called as either store syncs a file or a folder.
 	sync func(node cell.NodeID, path string)
+	// unreadable, if set, fails the target's reads of the paths that contain it.
+	unreadable atomic.Pointer[string]
 }
 
 type arrival struct {
@@ -70,6 +74,9 @@ func withPair(t *testing.T, test func(*pair)) {
 				}
 				if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && p.sync != nil {
 					p.sync(id, op.Path)
+				}
+				if id == target && op.Kind == errorfs.OpFileReadAt && p.unreadable.Load() != nil && strings.Contains(op.Path, *p.unreadable.Load()) {
+					return syscall.EIO
 				}
 				return nil
 			}))

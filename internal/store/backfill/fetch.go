@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -41,6 +42,8 @@ type fetch struct {
 	id      uint64
 	order   uint64
 	parts   chan *msg.SnapshotPart
+	// failures counts the attempts that have failed in a row, just before this one.
+	failures int
 
 	// These are guarded by the service's mu.
 	least    cell.Position
@@ -62,11 +65,30 @@ type fetch struct {
 	silent, age int
 }
 
+// failure is how a cell's last attempt ended. Its count is zero if that did not fail.
+type failure struct {
+	from  cell.NodeID
+	count int
+	at    time.Time
+}
+
+const (
+	// One failure can come of a damaged table that was reused, and a second by chance.
+	maxFailures = 3
+	// An attempt that starts over inARow after the last is for another need.
+	inARow = 10 * time.Second
+)
+
+// newFetch is called with the service's mu held.
 func newFetch(s *Service, id cell.ID, from cell.NodeID, order uint64) *fetch {
-	return &fetch{
+	f := &fetch{
 		service: s, cell: id, from: from, id: rand.Uint64(), order: order,
 		parts: make(chan *msg.SnapshotPart, 2*window), early: make(map[uint64][]byte),
 	}
+	if last := s.mu.failed[id]; last.from == from && time.Since(last.at) < inARow {
+		f.failures = last.count
+	}
+	return f
 }
 
 func (f *fetch) run() {
@@ -78,15 +100,20 @@ func (f *fetch) run() {
 	f.base = snapshot.Base()
 
 	err := f.pull(snapshot, ticks.C)
-	if err == nil {
-		err = snapshot.Sync() // It still counts among the fetches that run, which bounds the syncs.
-	}
-	f.update(func() { f.queued, f.resting = false, true })
 	s.send(msg.To(f.from), &msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Done: true})
+	// It still counts among the fetches that run, which bounds the syncs and the checks.
+	f.update(func() { f.queued = false })
+	if err == nil {
+		err = snapshot.Sync()
+	}
+	if err == nil {
+		err = f.checkReused(snapshot, ticks.C)
+	}
+	f.update(func() { f.resting = true })
 	if err == nil {
 		err = f.unpack(snapshot.Finish)
 	}
-	rest := restTicks
+	rest, failures := restTicks, 0
 	switch {
 	case err == nil:
 		s.log.Info("fetched a snapshot", "cell", f.cell, "from", f.from, "applied", snapshot.Applied(),
@@ -94,7 +121,7 @@ func (f *fetch) run() {
 		s.done(f.cell, snapshot)
 	case errors.Is(err, errUnwanted) || s.ctx.Err() != nil:
 		snapshot.Discard()
-	case isNoRoom(err):
+	case state.IsNoRoom(err):
 		s.log.Error("stopped copying a cell for lack of room on the disk", "cell", f.cell, "error", err)
 		s.refusedAt[f.cell].Store(new(time.Now()))
 		snapshot.Discard()
@@ -102,7 +129,11 @@ func (f *fetch) run() {
 	default:
 		s.log.Warn("could not fetch a snapshot", "cell", f.cell, "from", f.from, "error", err)
 		snapshot.Discard()
+		if !errors.Is(err, errGone) {
+			failures = f.failures + 1
+		}
 	}
+	f.update(func() { s.mu.failed[f.cell] = failure{f.from, failures, time.Now()} })
 	f.wait(ticks.C, rest, func() bool { return errors.Is(err, errUnwanted) })
 	f.update(func() {
 		if s.mu.fetches[f.cell] == f {
@@ -147,6 +178,27 @@ func (f *fetch) pull(to *state.Snapshot, ticks <-chan time.Time) error {
 		}
 	}
 	return nil
+}
+
+// checkReused reads the tables that the snapshot has taken from this disk, each in its turn.
+// The base of a small difference may be a very large state.
+func (f *fetch) checkReused(snapshot *state.Snapshot, ticks <-chan time.Time) (err error) {
+	for more := true; more && err == nil; {
+		err = f.unpack(func() (err error) {
+			more, err = snapshot.CheckReused()
+			return err
+		})
+		if more {
+			f.credit(1)
+		}
+		select {
+		case <-ticks:
+			err = cmp.Or(err, f.tick())
+		default:
+			err = cmp.Or(err, f.service.ctx.Err())
+		}
+	}
+	return err
 }
 
 // ask fills the window, if it is this fetch's turn.
@@ -278,12 +330,13 @@ func (f *fetch) expects(p *msg.SnapshotPart) bool {
 		len(p.Data) > 0 && len(p.Data) <= chunkBytes && xxhash.Sum64(p.Data) == p.Sum
 }
 
-// credit counts received bytes as progress, for those in the queue as well.
+// credit counts received bytes as progress, for those in the queue as well. A fetch that keeps
+// failing makes none, however much it receives, and so the controller looks for another store.
 func (f *fetch) credit(bytes int) {
 	s := f.service
 	f.update(func() {
 		for id, other := range s.mu.fetches {
-			if other == f || other.queued {
+			if (other == f || other.queued) && other.failures < maxFailures {
 				s.fetched[id].Add(uint64(bytes))
 			}
 		}

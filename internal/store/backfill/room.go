@@ -1,8 +1,6 @@
 package backfill
 
 import (
-	"errors"
-	"syscall"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -12,10 +10,6 @@ import (
 // retryRoomTicks follow a copy that did not fit, before it is tried again. That is well
 // within state.RefusalLasts, so a refusal stands for as long as the copy is wanted.
 const retryRoomTicks = int(10 * time.Second / tick)
-
-func isNoRoom(err error) bool {
-	return errors.Is(err, state.ErrNoRoom) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
 
 // Refused reports whether the store has no room to be a cell's spare. It must then
 // take none of the cell's log: without a state to apply it to, that could only grow.

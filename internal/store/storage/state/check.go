@@ -36,6 +36,21 @@ func (s *State) atRest(work func()) {
 	}
 }
 
+// awaitRest is like atRest, but waits for the flush and the compaction that are under way. It holds
+// up no flush meanwhile, so one may begin, and it then reports false. The state is in use.
+func (s *State) awaitRest(work func()) bool {
+	s.flushing.Lock()
+	s.flushing.Unlock() //nolint:staticcheck,gocritic // It only waits.
+	s.compacting.Lock()
+	defer s.compacting.Unlock()
+	if !s.flushing.TryLock() {
+		return false
+	}
+	defer s.flushing.Unlock()
+	work()
+	return true
+}
+
 // inspect reports what a check of a sound state's files finds.
 func (s *State) inspect(check func() error) {
 	s.atRest(func() {
@@ -58,6 +73,7 @@ func (s *State) watch() {
 		return
 	}
 	s.measure()
+	s.compactIfOverdue()
 	s.inspect(func() error {
 		err := s.checkNames()
 		if err == nil && time.Since(time.Unix(0, changed)) > coarsestFileTime {
@@ -116,16 +132,21 @@ func (s *State) checkManifest(path string, flushed cell.Mark) error {
 
 // recheck ends the state's fault if its files now read as they should.
 func (s *State) recheck() {
+	if !s.Sound() {
+		s.atRest(s.recheckLocked)
+	}
+}
+
+// recheckLocked is recheck, for a caller who holds s.flushing and s.compacting.
+func (s *State) recheckLocked() {
 	fault := s.fault.Load()
 	if fault == nil || errors.Is(*fault, errSpoilt) {
 		return
 	}
-	s.atRest(func() {
-		if s.checkFiles(isDamage(*fault)) == nil && s.fault.CompareAndSwap(fault, nil) {
-			s.folder.Log.Info("a copy's state reads correctly again", "cell", s.name.cell, "after", *fault)
-			s.FlushSoon()
-		}
-	})
+	if s.checkFiles(isDamage(*fault)) == nil && s.fault.CompareAndSwap(fault, nil) {
+		s.folder.Log.Info("a copy's state reads correctly again", "cell", s.name.cell, "after", *fault)
+		s.FlushSoon()
+	}
 }
 
 // checkFiles reads the manifest and the tables that have failed before, or all of them.

@@ -2,6 +2,8 @@ package state
 
 import (
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -10,6 +12,22 @@ import (
 // of 150 databases would start its own, and on a small machine they would take
 // the processor from requests.
 const maxCompactions = 4
+
+const (
+	// compactAt is the number of flushed tables by which a compaction is overdue.
+	compactAt = 8
+	// gatePoll is how often a compaction that is due looks whether its state can be written.
+	gatePoll = 100 * time.Millisecond
+)
+
+// compactIfOverdue has a state that is only open for reading flushed, which opens it for writing.
+// One that takes no changes would otherwise keep the tables that it was started or installed with.
+func (s *State) compactIfOverdue() {
+	if levels := s.listLevels(); !s.writable.Load() && len(levels) > 0 && len(levels[flushLevel]) >= compactAt {
+		s.wanted.Store(true)
+		s.folder.wakeFlusher()
+	}
+}
 
 // openDatabase is pebble.Open, which leaves its scheduler running when it fails.
 func openDatabase(path string, o *pebble.Options) (*pebble.DB, error) {
@@ -29,17 +47,22 @@ type gate struct {
 	closed       chan struct{}
 	closing      sync.Once
 	running      sync.WaitGroup
+	// failure is the error of the compaction that is ending, if any.
+	failure atomic.Pointer[error]
 }
 
 func newGate(s *State) *gate {
 	return &gate{state: s, asked: make(chan struct{}, 1), ended: make(chan struct{}, 1), closed: make(chan struct{})}
 }
 
+// run never drops a request: Pebble asks once, and then waits for Schedule for ever.
 func (g *gate) run(db pebble.DBForCompaction) {
 	slots := g.state.folder.compactions
+	var retry <-chan time.Time
 	for {
 		select {
 		case <-g.asked:
+		case <-retry:
 		case <-g.closed:
 			return
 		}
@@ -50,12 +73,28 @@ func (g *gate) run(db pebble.DBForCompaction) {
 		}
 		// A damaged database would fail the same compaction for ever.
 		g.state.compacting.Lock()
-		if g.state.writable.Load() && g.state.Sound() && db.Schedule(g) {
+		retry = nil
+		if !g.state.writable.Load() || !g.state.Sound() {
+			retry = time.After(gatePoll)
+		} else if db.Schedule(g) {
 			<-g.ended
 			g.ask()
 		}
 		g.state.compacting.Unlock()
 		<-slots
+		if err := g.failure.Swap(nil); err != nil {
+			g.state.reportBetweenFlushes(*err)
+		}
+	}
+}
+
+// failed takes the error of a compaction, the only work that Pebble does here in the background.
+// It is called with the database locked.
+func (g *gate) failed(err error) {
+	if err = asDamage(err); isPassing(err) {
+		g.failure.Store(&err)
+	} else {
+		g.state.report(err)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
@@ -33,6 +34,22 @@ func isDamage(err error) bool {
 func isFault(err error) bool {
 	shortage := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 	return !shortage && (errors.Is(err, files.ErrUnreadable) || isDamage(err))
+}
+
+// isPassing reports whether an error is a fault that ends as soon as the read works.
+func isPassing(err error) bool { return isFault(err) && !isDamage(err) }
+
+// IsNoRoom reports whether a snapshot has failed for lack of room.
+func IsNoRoom(err error) bool {
+	return errors.Is(err, ErrNoRoom) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// snapshotFailed stops the store if the system has refused a write or a sync of a snapshot, as for any other.
+// Only lack of room is excused: a snapshot may be too large for a disk that has room for all else.
+func (f *Folder) snapshotFailed(id cell.ID, err error) {
+	if _, refused := errors.AsType[syscall.Errno](err); refused && !isFault(err) && !IsNoRoom(err) {
+		f.fail(fmt.Errorf("write a snapshot of cell %d: %w", id, err))
+	}
 }
 
 // asDamage classes an error from reading files. Pebble does not mark every
@@ -65,6 +82,23 @@ func (s *State) report(err error) {
 	}
 }
 
+// reportBetweenFlushes is report, for work that runs beside flushes. A flush that has found
+// the files readable again is then not failed by the late news of an earlier read.
+func (s *State) reportBetweenFlushes(err error) {
+	s.flushing.Lock()
+	defer s.flushing.Unlock()
+	s.report(err)
+}
+
+// reportLinked reports a fault that was met in another link to a table, if the state still has that table.
+func (s *State) reportLinked(table string, err error) {
+	own := s.fs.PathJoin(s.path(), table)
+	if _, statErr := s.folder.FS.Stat(own); statErr == nil {
+		s.suspects.Store(own, nil)
+		s.report(err)
+	}
+}
+
 // readFailed handles an error from a read by the copy's own goroutine, which gets it back.
 func (s *State) readFailed(err error) error {
 	err = fmt.Errorf("read the state of cell %d: %w", s.name.cell, asDamage(err))
@@ -79,6 +113,7 @@ func (s *State) readFailed(err error) error {
 func (s *State) noteUnreadable(path string, err error) {
 	s.suspects.Store(path, nil)
 	s.lastUnreadable.Store(&err)
+	s.folder.readFailed.Store(true)
 }
 
 // reading runs work that reads the state's files, and classes its error. A failed

@@ -28,11 +28,12 @@ func (s *State) options() *pebble.Options {
 	o.DisableWAL, o.MemTableSize = true, 16<<10
 	o.DisableTableStats = true
 	o.MaxManifestFileSize = min(256<<10, f.MemoryBytes/256) // So that small limits have it replaced too.
-	o.L0CompactionThreshold, o.LBaseMaxBytes = 8, 32<<20
+	o.L0CompactionThreshold, o.LBaseMaxBytes = compactAt, 32<<20
 	o.Experimental.ReadSamplingMultiplier = -1
-	o.Experimental.CompactionScheduler = newGate(s)
+	compactions := newGate(s)
+	o.Experimental.CompactionScheduler = compactions
 	o.EventListener = &pebble.EventListener{
-		BackgroundError: s.report,
+		BackgroundError: compactions.failed,
 		// The default ends the process. The read or the compaction that met the
 		// damage also fails, and that is where it is handled.
 		DataCorruption: func(info pebble.DataCorruptionInfo) { s.suspects.Store(info.Path, nil) },
@@ -260,7 +261,7 @@ func (s *State) adopt(db *pebble.DB, t *trail, paths []string) error {
 			s.folder.Log.Warn("could not add to a copy's history", "cell", s.name.cell, "error", err)
 		}
 	}
-	return db.Ingest(context.Background(), paths)
+	return asDamage(db.Ingest(context.Background(), paths)) // It reads the tables that are there.
 }
 
 // orderedFS syncs a folder before Pebble puts a marker in it. Pebble creates a new

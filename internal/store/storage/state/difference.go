@@ -38,7 +38,16 @@ func (s *Snapshot) cloneBase() error {
 	if err := s.base.flush(); err != nil {
 		return err
 	}
-	return s.base.checkpoint(s.state.path())
+	if err := s.base.checkpoint(s.state.path()); err != nil {
+		return err
+	}
+	names, err := s.state.fs.List(s.state.path())
+	for _, name := range names {
+		if (listedFile{name: name}).isTable() {
+			s.unchecked = append(s.unchecked, name)
+		}
+	}
+	return err
 }
 
 // applyDeltas brings the clone to the end of the difference.

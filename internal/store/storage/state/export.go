@@ -75,6 +75,7 @@ func (s *State) checkpoint(path string) error {
 	if isFault(err) {
 		s.report(err)
 	}
+	s.folder.snapshotFailed(s.name.cell, err)
 	return err
 }
 
@@ -200,11 +201,7 @@ func (x *Export) check(table string) error {
 	if isFault(err) && x.isDifference() {
 		x.source.shortenHistory(0, 0) // Or each attempt would end here.
 	} else if isFault(err) {
-		own := fs.PathJoin(x.source.path(), table)
-		if _, statErr := fs.Stat(own); statErr == nil {
-			x.source.suspects.Store(own, nil)
-			x.source.report(err)
-		}
+		x.source.reportLinked(table, err)
 	}
 	return err
 }

@@ -128,9 +128,15 @@ func (f *Folder) useFlushed(id cell.ID) (*State, error) {
 }
 
 // flush makes all that has been applied durable. Afterwards there is a database.
+// A read that has failed, and works now, does not stand in its way.
 func (s *State) flush() error {
 	s.flushing.Lock()
 	defer s.flushing.Unlock()
+	if fault := s.fault.Load(); fault != nil && isPassing(*fault) {
+		s.compacting.Lock()
+		s.recheckLocked()
+		s.compacting.Unlock()
+	}
 	s.mu.Lock()
 	leftOver := s.mu.frozen != nil
 	s.mu.Unlock()

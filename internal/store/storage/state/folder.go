@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -65,6 +66,8 @@ type Folder struct {
 	reclaim  atomic.Bool
 	// refusedAt is when one last would not.
 	refusedAt atomic.Pointer[time.Time]
+	// readFailed says that some read has failed since the disk was last probed, and unreadable that the probe failed too.
+	readFailed, unreadable atomic.Bool
 	// generation is the highest in any name.
 	generation atomic.Uint64
 	place      files.ID
@@ -326,7 +329,9 @@ func (s *State) tableBytes() (total uint64) {
 
 func (s *State) measure() { s.size.Store(s.tableBytes()) }
 
-func (s *State) listTables() (tables []pebble.SSTableInfo) {
+func (s *State) listTables() []pebble.SSTableInfo { return slices.Concat(s.listLevels()...) }
+
+func (s *State) listLevels() (levels [][]pebble.SSTableInfo) {
 	if !s.use() {
 		return nil
 	}
@@ -334,12 +339,9 @@ func (s *State) listTables() (tables []pebble.SSTableInfo) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if db := s.mu.db; db != nil {
-		levels, _ := db.SSTables() // Without options it reads no file.
-		for _, level := range levels {
-			tables = append(tables, level...)
-		}
+		levels, _ = db.SSTables() // Without options it reads no file.
 	}
-	return tables
+	return levels
 }
 
 // Close waits for the work in the background. What is only in buffers is dropped.

@@ -60,6 +60,7 @@ func (f *Folder) runScrubber() {
 // by itself every second.
 func (f *Folder) Watch() {
 	round := f.watches.Add(1)
+	f.maybeProbe()
 	for id := range f.current {
 		s := f.current[id].Load()
 		s.recheck()
@@ -122,24 +123,24 @@ func (w *scrubber) step() {
 
 // scrubTable checks a table on the disk, and reports any fault. It may have been compacted away since it was listed.
 func (s *State) scrubTable(t pebble.SSTableInfo) error {
-	err := s.dropCache(s.tablePath(t))
-	if err == nil {
-		err = s.checkTable(s.tablePath(t))
-	}
+	err := s.checkTableOnDisk(s.tablePath(t))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if isFault(err) {
-		s.report(err)
+		s.reportBetweenFlushes(err)
 	}
 	return err
 }
 
-// dropCache takes a file out of the kernel's cache, which can hide a disk's damage as well as Pebble's can.
-func (s *State) dropCache(path string) error {
+// checkTableOnDisk first takes the table out of the kernel's cache, which can hide a disk's damage as well as Pebble's can.
+func (s *State) checkTableOnDisk(path string) error {
 	file, err := s.fs.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(files.DropCache(file), file.Close())
+	if err := errors.Join(files.DropCache(file), file.Close()); err != nil {
+		return err
+	}
+	return s.checkTable(path)
 }

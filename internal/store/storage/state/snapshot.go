@@ -31,6 +31,8 @@ type Snapshot struct {
 	expected atomic.Int64
 	files    []listedFile
 	file     vfs.File
+	// unchecked names the tables that were taken from this disk, and have not been read yet.
+	unchecked []string
 	// unsynced has the whole files that are left for Sync. synced says that it has run, with syncErr.
 	unsynced []vfs.File
 	synced   bool
@@ -91,12 +93,37 @@ func (s *Snapshot) pathOf(file listedFile) string {
 // failed sees to it that the next attempt does not meet the same damage.
 func (s *Snapshot) failed(err error) error {
 	if isDamage(err) {
-		s.state.folder.dropPartial(s.state.name.cell)
-		if s.IsDifference() && s.base != nil {
-			s.base.distrusted.Store(true)
-		}
+		s.reuseNothing()
 	}
+	s.state.folder.snapshotFailed(s.state.name.cell, err)
 	return err
+}
+
+func (s *Snapshot) reuseNothing() {
+	s.state.folder.dropPartial(s.state.name.cell)
+	if s.IsDifference() && s.base != nil {
+		s.base.distrusted.Store(true)
+	}
+}
+
+// CheckReused reads one more of the tables that did not travel: those of a difference's base, and of
+// an earlier attempt. It reports whether others are left. It is a part of Finish, for a caller who would pace it.
+func (s *Snapshot) CheckReused() (more bool, err error) {
+	if len(s.unchecked) == 0 {
+		return false, nil
+	}
+	table := s.unchecked[0]
+	if err := s.state.checkTableOnDisk(s.pathOf(listedFile{name: table})); err != nil {
+		if isFault(err) {
+			s.reuseNothing() // A sector that cannot be read may stay so.
+			if s.IsDifference() {
+				s.base.reportLinked(table, err)
+			}
+		}
+		return false, err
+	}
+	s.unchecked = s.unchecked[1:]
+	return len(s.unchecked) > 0, nil
 }
 
 // Write takes the next bytes of the stream. It returns ErrNoRoom rather than fill the disk.
@@ -114,6 +141,7 @@ func (s *Snapshot) Write(p []byte) (int, error) {
 		if s.files[0].held {
 			s.passOver(n)
 		} else if err := s.writeFile(data[:n]); err != nil {
+			s.state.folder.snapshotFailed(s.state.name.cell, err)
 			return 0, err
 		}
 		data = data[n:]
@@ -161,7 +189,9 @@ func (s *Snapshot) begin() (err error) {
 	s.reusePartial()
 	for _, file := range s.files {
 		s.bytes += file.size
-		if !file.held {
+		if file.held {
+			s.unchecked = append(s.unchecked, file.name)
+		} else {
 			s.expect(file.size)
 		}
 	}
@@ -220,15 +250,21 @@ func (s *Snapshot) Sync() (err error) {
 		err = errors.Join(err, file.Sync(), file.Close())
 	}
 	f := s.state.folder
-	err = errors.Join(err, SyncDir(f.FS, s.state.path()), SyncDir(f.FS, f.Dir))
+	err = errors.Join(err, SyncDir(s.state.fs, s.state.path()), SyncDir(s.state.fs, f.Dir))
 	s.unsynced, s.synced, s.syncErr = nil, true, err
+	f.snapshotFailed(s.state.name.cell, err)
 	return err
 }
 
-// Finish makes the snapshot durable and opens it, so that Install has little to do.
+// Finish makes the snapshot durable, checks and opens it, so that Install has little to do.
 func (s *Snapshot) Finish() error {
 	if err := s.Sync(); err != nil {
 		return err
+	}
+	for len(s.unchecked) > 0 {
+		if _, err := s.CheckReused(); err != nil {
+			return err
+		}
 	}
 	err := s.state.load(cell.Mark{})
 	if err == nil && s.IsDifference() {

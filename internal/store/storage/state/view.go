@@ -4,15 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
-
-// restPoll is how often CheckFiles looks whether a flush or a compaction has ended.
-const restPoll = 20 * time.Millisecond
 
 // View is a state as it was at one entry, whatever happens to the copy later. It
 // is a kv.Reader for one goroutine at a time.
@@ -25,6 +22,15 @@ type View struct {
 // View returns a cell's state at no earlier an entry than was applied before the
 // call. It waits for a flush. The caller closes it.
 func (f *Folder) View(id cell.ID) (*View, error) {
+	v, err := f.tryView(id)
+	if isPassing(err) {
+		// Pebble gives all who wait for a table the result of one read, which may have failed a while ago.
+		return f.tryView(id)
+	}
+	return v, err
+}
+
+func (f *Folder) tryView(id cell.ID) (*View, error) {
 	s, err := f.useFlushed(id)
 	if err != nil {
 		return nil, err
@@ -32,7 +38,7 @@ func (f *Folder) View(id cell.ID) (*View, error) {
 	v := &View{state: s, snapshot: s.database().NewSnapshot()}
 	v.applied, err = readMark(v.snapshot)
 	if err != nil {
-		return nil, errors.Join(err, v.Close())
+		return nil, errors.Join(v.noteDamage(err), v.Close())
 	}
 	return v, nil
 }
@@ -58,10 +64,7 @@ func (v *View) CheckFiles(rest func() error) error {
 	s := v.state
 	for checked := false; !checked && s.folder.Current(s.name.cell) == s; {
 		var err error
-		s.atRest(func() { checked, err = true, errors.Join(s.checkNames(), s.checkOwnManifest()) })
-		if !checked {
-			time.Sleep(restPoll)
-		}
+		checked = s.awaitRest(func() { err = errors.Join(s.checkNames(), s.eachManifest(files.DropCache), s.checkOwnManifest()) })
 		if err := cmp.Or(v.noteDamage(err), rest()); err != nil {
 			return err
 		}
