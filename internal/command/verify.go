@@ -112,7 +112,7 @@ func printVerified(w io.Writer, r *verify.Result) {
 		fmt.Fprintf(w, "Unvouched\t%s had no verified home, so what was read may lack acknowledged writes\n", listCells(r.Unvouched))
 	}
 	if len(r.Moving) > 0 {
-		fmt.Fprintf(w, "Moving\t%d copies were being filled or dropped by a move, and were not compared\n", len(r.Moving))
+		fmt.Fprintf(w, "Moving\t%d copies were not compared: a move was filling or dropping them, and did not end in time\n", len(r.Moving))
 	}
 	for _, problem := range b.Problems {
 		fmt.Fprintf(w, "PROBLEM\t%s\n", problem)

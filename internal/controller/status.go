@@ -134,7 +134,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 		c.Copies[i] = admin.Copy{
 			Store: v.node(held.Store), Site: v.SiteNameOf(held.Store), Role: role(r, held.Store),
 			Epoch: report.Epoch, Last: report.Last, Applied: report.Applied, Complete: report.Complete,
-			Verified: proc == r.Home || proc == r.Standby, AgeMillis: held.Age.Milliseconds(),
+			Verified: proc == r.Home || proc == r.Standby, AgeMillis: held.Age.Milliseconds(), Fetched: report.Fetched,
 		}
 	}
 	return c

@@ -18,7 +18,7 @@ type Verdict string
 
 // The verdicts.
 const (
-	// Sound means that every copy that is in place was compared, and the application's audit is exact.
+	// Sound means that every copy was read and compared, and the application's audit is exact.
 	Sound Verdict = "sound"
 	// Partial means that nothing wrong was found, but that not all was checked.
 	Partial Verdict = "partial"
@@ -46,8 +46,8 @@ type Result struct {
 	Differing []Cell `json:"differing"`
 	// Skipped has the copies that could not be compared.
 	Skipped []Copy `json:"skipped"`
-	// Moving has the third copies that a move was filling or dropping. They were not
-	// compared either, but the cell's other two were.
+	// Moving has the copies that a move was filling or dropping, and that were not
+	// compared either, because that move did not end in time.
 	Moving []Copy `json:"moving"`
 	// Forces has those that may have lost writes, until they are signed off.
 	Forces []Unsigned `json:"unsigned_forces"`
@@ -59,6 +59,9 @@ type Result struct {
 	Counted int   `json:"counted"`
 	Exact   bool  `json:"exact"`
 	Books   Books `json:"books"`
+
+	// agreed has the cells that are in Agreed.
+	agreed [cell.Count]bool
 }
 
 // Books is what the application's audit found.
@@ -122,17 +125,20 @@ func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
 		}
 	}
 	result.count(r.rules, summaries)
-	switch {
-	case len(result.Differing) > 0 || len(result.Books.Problems) > 0:
-		result.Verdict = Faulty
-	case len(result.Forces) > 0:
-		result.Verdict = Forced
-	case len(result.Skipped) > 0 || !result.complete():
-		result.Verdict = Partial
-	default:
-		result.Verdict = Sound
-	}
+	result.Verdict = result.verdict()
 	return result
+}
+
+func (r *Result) verdict() Verdict {
+	switch {
+	case len(r.Differing) > 0 || len(r.Books.Problems) > 0:
+		return Faulty
+	case len(r.Forces) > 0:
+		return Forced
+	case len(r.Skipped) > 0 || len(r.Moving) > 0 || !r.complete():
+		return Partial
+	}
+	return Sound
 }
 
 // complete reports whether all that was asked for could be checked.
@@ -158,10 +164,9 @@ func (r *run) vouched(id int) bool {
 		slices.ContainsFunc(r.parties, func(p *party) bool { return p.store == first.HomeStore && p.marks != nil })
 }
 
-// spoiltByMove reports whether nothing but a move can have left a result partial. That
-// takes a cell that left two of its stores within the run, so another is worth trying.
-func (r *run) spoiltByMove(result *Result) bool {
-	return result.Verdict == Partial && len(result.Skipped) == 0 && len(result.Unvouched) == 0 && len(result.Moving) > 0
+// spoiltByMove reports whether nothing but a move can have left a result partial.
+func (r *Result) spoiltByMove() bool {
+	return r.Verdict == Partial && len(r.Skipped) == 0 && len(r.Unvouched) == 0 && len(r.Moving) > 0
 }
 
 func (r *Result) compare(c Cell) {
@@ -171,7 +176,7 @@ func (r *Result) compare(c Cell) {
 	if slices.ContainsFunc(c.Copies, func(held Copy) bool { return held.Unreadable != "" || held.Digest != c.Copies[0].Digest }) {
 		r.Differing = append(r.Differing, c)
 	} else if len(c.Copies) > 1 {
-		r.Agreed++
+		r.Agreed, r.agreed[c.Cell] = r.Agreed+1, true
 	}
 }
 

@@ -30,7 +30,7 @@ func soundRun() *run {
 	return r
 }
 
-func TestOnlyAPlannedMoveExcusesACopy(t *testing.T) {
+func TestOnlyARunThatReadEveryCopyIsSound(t *testing.T) {
 	skip := func(r *run, store int) { r.parties[store].findings[7] = audit.Finding{Skipped: "not that far"} }
 	for name, c := range map[string]struct {
 		change       func(*run)
@@ -39,7 +39,8 @@ func TestOnlyAPlannedMoveExcusesACopy(t *testing.T) {
 	}{
 		"nothing":                 {func(*run) {}, Sound, true, false},
 		"a spare is behind":       {func(r *run) { skip(r, 2) }, Partial, true, false},
-		"a move drops the spare":  {func(r *run) { skip(r, 2); r.last.Cells[7].Epoch++ }, Sound, true, false},
+		"a move drops the spare":  {func(r *run) { skip(r, 2); r.last.Cells[7].Epoch++ }, Partial, true, true},
+		"a move fills the spare":  {func(r *run) { r.first.Cells[7].FillingSpare = true }, Partial, true, true},
 		"a move drops two copies": {func(r *run) { skip(r, 1); skip(r, 2); r.last.Cells[7].Epoch++ }, Partial, true, true},
 		"a move drops the count":  {func(r *run) { skip(r, 0); r.last.Cells[7].Epoch++ }, Partial, false, true},
 		"a store is lost":         {func(r *run) { skip(r, 2); r.last.Cells[7].Epoch++; r.parties[2].err = errors.New("dead") }, Partial, true, false},
@@ -49,8 +50,8 @@ func TestOnlyAPlannedMoveExcusesACopy(t *testing.T) {
 	} {
 		r := soundRun()
 		c.change(r)
-		if got := r.judge(time.Time{}, [cell.Count]cell.Mark{}); got.Verdict != c.want || got.Exact != c.exact || r.spoiltByMove(got) != c.again {
-			t.Errorf("%s: %s, exact %t, run again %t", name, got.Verdict, got.Exact, r.spoiltByMove(got))
+		if got := r.judge(time.Time{}, [cell.Count]cell.Mark{}); got.Verdict != c.want || got.Exact != c.exact || got.spoiltByMove() != c.again {
+			t.Errorf("%s: %s, exact %t, run again %t", name, got.Verdict, got.Exact, got.spoiltByMove())
 		}
 	}
 }

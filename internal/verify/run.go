@@ -46,8 +46,6 @@ type Options struct {
 	Progress func(stage string, done, total int)
 }
 
-func (o Options) skips(id cell.ID) bool { return o.Only != nil && *o.Only != id }
-
 // party is a store that takes part in a run.
 type party struct {
 	store, member string
@@ -72,9 +70,15 @@ type run struct {
 	rules   *cellgate.Audit
 	cluster Cluster
 	start   time.Time
+	// again, unless it is nil, has the only cells to read: those that moves kept from an earlier run.
+	again   []cell.ID
 	parties []*party
 	// These are the cluster at the start, just after the instant of marking, and at the end.
 	first, marked, last *admin.Status
+}
+
+func (r *run) skips(id cell.ID) bool {
+	return r.Only != nil && *r.Only != id || r.again != nil && !slices.Contains(r.again, id)
 }
 
 // Run verifies a cluster. An error means that it has no result: whatever it finds
@@ -83,8 +87,12 @@ func Run(ctx context.Context, cluster Cluster, app cellgate.App, options Options
 	for runs := 1; ; runs++ {
 		r := &run{Options: options, rules: app.Audit, cluster: cluster, start: time.Now()}
 		result, err := r.do(ctx)
-		if err != nil || runs == maxRuns || !r.spoiltByMove(result) {
-			return result, err
+		if err != nil {
+			return nil, err
+		}
+		// The books are of one instant. If a move has spoilt them, only another whole run will do.
+		if runs == maxRuns || !result.spoiltByMove() || result.complete() {
+			return result, r.followMoves(ctx, result)
 		}
 	}
 }
@@ -146,7 +154,7 @@ func memberFor(cluster Cluster, s *admin.Status, store admin.Store) string {
 }
 
 // enlist asks each store for the copies that the records give it, but for those
-// that a planned move has yet to fill.
+// that a planned move has yet to fill: followMoves comes back to them.
 func (r *run) enlist(s *admin.Status) {
 	id := rand.Uint64()
 	for _, store := range s.Stores {

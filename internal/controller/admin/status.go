@@ -157,6 +157,8 @@ type Copy struct {
 	// holds every acknowledged write.
 	Verified  bool  `json:"verified"`
 	AgeMillis int64 `json:"age_ms"`
+	// Fetched rises for as long as a snapshot for the copy makes progress.
+	Fetched uint64 `json:"fetched,omitempty"`
 }
 
 // Site is the health and load of one site.

@@ -143,9 +143,10 @@ func (d *round) moving(id cell.ID) bool {
 	return false
 }
 
-// fillingSpare reports whether a cell's last change was the choice of a spare that is up.
+// fillingSpare reports whether a cell's last change was the choice of a spare that shows no fault.
 func (d *round) fillingSpare(r cell.Record) bool {
-	if r.State != cell.Serving || !d.store(r.Spare).up() {
+	spare, h := d.store(r.Spare), d.homeReport(r)
+	if r.State != cell.Serving || !spare.up() || spare.reports[r.Cell].Unsound || h != nil && h.Spare.Quiet >= quietBroken {
 		return false
 	}
 	for i := len(d.state.events) - 1; i >= 0; i-- {

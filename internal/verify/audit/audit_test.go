@@ -92,10 +92,47 @@ func TestARunKeepsOthersOutUntilItIsAbandoned(t *testing.T) {
 	})
 }
 
+// stalledStore gives no view until its disk is let go.
+type stalledStore struct {
+	emptyStore
+	disk chan struct{}
+}
+
+func (s *stalledStore) View(id cell.ID) (View, error) {
+	<-s.disk
+	return s.emptyStore.View(id)
+}
+
+func TestARunOnAStalledDiskEndsAndMakesWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &stalledStore{disk: make(chan struct{})}
+		a := NewAuditor(service.App.Audit, store, new(Losses))
+		// follow repeats an order as verify does, for twice the time that a step may take.
+		follow := func(run uint64) (report string) {
+			encoded, _ := json.Marshal(Order{Version: Version, Run: run, Cells: []int{3, 4}, Share: 1})
+			for range 2 * stallAfter / time.Second {
+				report = string(a.Take(encoded))
+				time.Sleep(time.Second)
+			}
+			return report
+		}
+		for run := range uint64(2) {
+			if report := follow(run); !strings.Contains(report, "stalled") {
+				t.Errorf("run %d has got %s", run, report)
+			}
+		}
+		close(store.disk)
+		if report := follow(2); strings.Contains(report, "refusal") || store.open.Load() != 2 {
+			t.Errorf("a run that only waits for its next order has got %s, with %d views open", report, store.open.Load())
+		}
+		a.Close()
+	})
+}
+
 func TestThePacerWorksItsShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
-		p := &pacer{context.Background(), 0.25, start}
+		p := &pacer{ctx: context.Background(), share: 0.25, since: start}
 		for range 1000 {
 			time.Sleep(time.Millisecond) // work
 			p.rest()

@@ -19,6 +19,9 @@ import (
 const (
 	// abandonAfter is how long a run outlasts its last order.
 	abandonAfter = 30 * time.Second
+	// stallAfter is how long one step may take, such as a flush or the read of a table. A call
+	// to a disk that hangs cannot be ended, so the run is then given up around it.
+	stallAfter = 30 * time.Second
 	// A store's copies have applyPatience in all to reach their targets.
 	applyPatience = 10 * time.Second
 	applyPoll     = 20 * time.Millisecond
@@ -27,6 +30,11 @@ const (
 	maxRolledBytes = 256 << 20
 	changeBytes    = 64
 	maxFindings    = 16
+)
+
+var (
+	errGivenUp = errors.New("the store has given the run up")
+	errStalled = fmt.Errorf("the store's disk or work has stalled for %v", stallAfter)
 )
 
 // View is a copy's state as it was at one entry.
@@ -64,9 +72,10 @@ type Auditor struct {
 type audit struct {
 	*Auditor
 	first Order
-	stop  context.CancelFunc
+	stop  context.CancelCauseFunc
 	idle  *time.Timer
-	over  bool
+	// over says why the run has ended, if it has. Its work may still be waiting for the disk.
+	over error
 	// Each of these takes the first value that is ordered.
 	markAt  chan time.Duration
 	targets chan []Target
@@ -86,7 +95,7 @@ func (a *Auditor) Close() {
 	a.mu.Lock()
 	a.closed = true
 	if a.current != nil {
-		a.current.stop()
+		a.current.stop(errGivenUp)
 	}
 	a.mu.Unlock()
 	a.wg.Wait()
@@ -130,7 +139,7 @@ func (a *Auditor) take(encoded []byte) (Report, error) {
 	defer a.mu.Unlock()
 	switch run := a.current; {
 	case run != nil && run.first.Run == o.Run && slices.Equal(run.first.Cells, o.Cells):
-	case run != nil && !run.over:
+	case run != nil && run.over == nil:
 		return Report{}, errors.New("another verify is running")
 	case a.closed || o.End || o.MarkAt != 0:
 		return Report{}, errors.New("the store has restarted since the run began, or is stopping")
@@ -141,27 +150,27 @@ func (a *Auditor) take(encoded []byte) (Report, error) {
 }
 
 func (a *Auditor) startLocked(o Order) {
-	ctx, stop := context.WithCancel(context.Background())
+	ctx, stop := context.WithCancelCause(context.Background())
 	run := &audit{
-		Auditor: a, first: o, stop: stop, idle: time.AfterFunc(abandonAfter, stop),
+		Auditor: a, first: o, stop: stop, idle: time.AfterFunc(abandonAfter, func() { stop(errGivenUp) }),
 		markAt: make(chan time.Duration, 1), targets: make(chan []Target, 1),
 	}
 	a.current = run
+	a.wg.Go(func() { run.work(ctx) })
 	a.wg.Go(func() {
-		run.work(ctx)
 		<-ctx.Done()
 		run.idle.Stop()
-		run.update(func() { run.over, run.findings = true, nil })
+		run.update(func() { run.over, run.findings = context.Cause(ctx), nil })
 	})
 }
 
 func (a *audit) followLocked(o Order) (Report, error) {
 	switch {
-	case a.over:
-		return Report{}, errors.New("the store has given the run up")
+	case a.over != nil:
+		return Report{}, a.over
 	case o.End:
-		a.stop()
-		a.over = true
+		a.stop(errGivenUp)
+		a.over = errGivenUp
 		return Report{}, nil
 	}
 	a.idle.Reset(abandonAfter)
@@ -185,13 +194,14 @@ func offer[T any](c chan T, v T) {
 	}
 }
 
-func await[T any](ctx context.Context, c chan T) (v T, ok bool) {
-	select {
-	case v = <-c:
-		return v, true
-	case <-ctx.Done():
-		return v, false
-	}
+func await[T any](p *pacer, c chan T) (v T, ok bool) {
+	p.waiting(func() {
+		select {
+		case v, ok = <-c:
+		case <-p.ctx.Done():
+		}
+	})
+	return v, ok
 }
 
 func (a *audit) update(change func()) {
@@ -218,7 +228,8 @@ func (s *subject) release(err error) {
 
 // work goes through the four stages, unless ctx ends first.
 func (a *audit) work(ctx context.Context) {
-	pace := &pacer{ctx, a.first.Share, time.Now()}
+	pace := &pacer{ctx, a.first.Share, time.Now(), time.AfterFunc(stallAfter, func() { a.stop(errStalled) })}
+	defer pace.watchdog.Stop()
 	subjects := make([]subject, len(a.first.Cells))
 	for i := 0; i < len(subjects) && pace.rest(); i++ {
 		s := &subjects[i]
@@ -227,10 +238,10 @@ func (a *audit) work(ctx context.Context) {
 		defer s.release(nil)
 		a.update(func() { a.pinned++ })
 	}
-	if !a.mark(ctx) {
+	if !a.mark(pace) {
 		return
 	}
-	targets, ok := await(ctx, a.targets)
+	targets, ok := await(pace, a.targets)
 	if !ok {
 		return
 	}
@@ -247,12 +258,12 @@ func (a *audit) work(ctx context.Context) {
 	}
 }
 
-func (a *audit) mark(ctx context.Context) bool {
-	at, ok := await(ctx, a.markAt)
-	if !ok || !clock.Sleep(ctx, at-clock.Now()) {
+func (a *audit) mark(pace *pacer) bool {
+	at, ok := await(pace, a.markAt)
+	if !ok || !clock.Sleep(pace.ctx, at-clock.Now()) {
 		return false
 	}
-	all, err := a.copies.Marks(ctx)
+	all, err := a.copies.Marks(pace.ctx)
 	if err != nil {
 		return false
 	}

@@ -70,12 +70,23 @@ type pacer struct {
 	ctx   context.Context
 	share float64
 	since time.Time
+	// watchdog, if set, fires when the work has not come to a rest for stallAfter.
+	watchdog *time.Timer
+}
+
+// waiting runs a wait that is not for the disk or a worker, and so is no stall however long it takes.
+func (p *pacer) waiting(wait func()) {
+	if p.watchdog != nil {
+		p.watchdog.Stop()
+		defer p.watchdog.Reset(stallAfter)
+	}
+	wait()
 }
 
 // rest sleeps if a rest is due, and reports whether the run goes on.
 func (p *pacer) rest() bool {
 	if worked := time.Since(p.since); worked >= burst {
-		clock.Sleep(p.ctx, time.Duration(float64(min(worked, maxBurst))*(1/p.share-1)))
+		p.waiting(func() { clock.Sleep(p.ctx, time.Duration(float64(min(worked, maxBurst))*(1/p.share-1))) })
 		p.since = time.Now()
 	}
 	return p.ctx.Err() == nil
