@@ -1,8 +1,8 @@
 package backup
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -21,8 +21,6 @@ const (
 	// A cut is announced after cutEvery, and sooner if a cell has a new home, which learns
 	// from the order where its log is to go on. The leader looks for that each lookEvery.
 	cutEvery, lookEvery = time.Second, 250 * time.Millisecond
-	// Old objects are removed ten times in the time for which they are kept, within these bounds.
-	minExpireEvery, maxExpireEvery = time.Second, 10 * time.Minute
 	// failureLife outlasts an upload that runs into its time limit.
 	failureLife = 75 * time.Second
 )
@@ -30,6 +28,8 @@ const (
 // Cluster is what a member knows at one moment.
 type Cluster struct {
 	failover.Backup
+	// Leader is zero if none is known, and Leading says that it is this member.
+	Leader  cell.NodeID
 	Leading bool
 	// Homes has each cell's home, and Members the other members.
 	Homes           [cell.Count]cell.NodeID
@@ -41,7 +41,7 @@ type Cluster struct {
 type Coordinator struct {
 	log  *slog.Logger
 	send func(msg.Addr, msg.Message)
-	// manifestDue wakes the goroutine that uses the archive.
+	// manifestDue wakes the goroutine that writes manifests.
 	manifestDue chan struct{}
 
 	mu      sync.Mutex
@@ -53,17 +53,17 @@ type Coordinator struct {
 	progress     *progress
 }
 
-// progress is a member's knowledge of one archive. Coordinator.mu guards the fields from loaded on.
+// progress is a member's knowledge of one archive in one place. Coordinator.mu guards the fields from loaded on.
 type progress struct {
-	place
-	// loaded says that the archive's newest manifest has been read.
+	*place
+	// loaded says that the archive's end has been read.
 	loaded bool
-	heads  [cell.Count]msg.Head
-	// newest is the last manifest that this member has read or written or, unless it leads, could write.
-	newest *archive.Manifest
+	cells  [cell.Count]reported
+	news   msg.BackupNews
+	// tenure is nil unless this member leads.
+	tenure *tenure
 	// failures has each store's, and at zero this member's own.
 	failures map[cell.NodeID]failure
-	expiring string
 }
 
 type failure struct {
@@ -76,12 +76,16 @@ func NewCoordinator(send func(msg.Addr, msg.Message), log *slog.Logger) *Coordin
 	return &Coordinator{log: log, send: send, manifestDue: make(chan struct{}, 1)}
 }
 
-// Run works until ctx ends. look must fail only then.
-func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error)) {
+// Run works until ctx ends. look must fail only then. confirm returns the
+// setting once a majority has confirmed that this member still leads.
+func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), confirm func(context.Context) (failover.Backup, error)) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { c.writeManifests(ctx) })
-	wg.Go(func() { c.expire(ctx) })
+	wg.Go(func() { c.whileLeading(ctx, c.audit) })
+	wg.Go(func() {
+		c.whileLeading(ctx, func(ctx context.Context, p *progress, t *tenure) { c.expire(ctx, p, t, confirm) })
+	})
 	for clock.Sleep(ctx, lookEvery) {
 		if cluster, err := look(); err == nil {
 			c.tick(cluster)
@@ -93,7 +97,8 @@ func (c *Coordinator) tick(cluster Cluster) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cluster = cluster
-	if p := c.progress; p != nil && (!cluster.On || p.id != cluster.Archive || p.url != cluster.URL) {
+	if p := c.progress; p != nil && (!cluster.On || !p.is(cluster.Archive, cluster.URL)) {
+		p.leave()
 		c.progress = nil
 		for _, store := range cluster.Stores {
 			c.send(msg.To(store), &msg.BackupOrder{})
@@ -103,9 +108,15 @@ func (c *Coordinator) tick(cluster Cluster) {
 		return
 	}
 	if c.progress == nil {
-		c.progress = &progress{place: place{id: cluster.Archive, url: cluster.URL}, failures: map[cell.NodeID]failure{}}
+		c.progress = &progress{place: newPlace(cluster.Archive, cluster.URL), failures: map[cell.NodeID]failure{}}
 	}
-	if !c.progress.loaded {
+	p := c.progress
+	if !cluster.Leading {
+		p.tenure = nil
+	} else if p.tenure == nil {
+		p.tenure = new(tenure)
+	}
+	if !p.loaded {
 		wake(c.manifestDue)
 		return
 	}
@@ -114,8 +125,12 @@ func (c *Coordinator) tick(cluster Cluster) {
 	}
 	c.cut++
 	c.announcedAt, c.announcedFor = time.Now(), cluster.Homes
+	o := &msg.BackupOrder{Archive: p.id, URL: p.url, Cut: c.cut, News: p.news}
+	for id := range p.cells {
+		o.Spoilt = p.cells[id].appendSpoilt(o.Spoilt)
+	}
 	for _, member := range cluster.Members {
-		c.send(msg.To(member), &msg.BackupOrder{Archive: cluster.Archive, URL: cluster.URL, Cut: c.cut})
+		c.send(msg.To(member), o)
 	}
 	c.passOnLocked(c.cut)
 }
@@ -125,10 +140,10 @@ func (c *Coordinator) passOnLocked(cut uint64) {
 	for _, store := range c.cluster.Stores {
 		o := &msg.BackupOrder{Archive: c.progress.id, URL: c.progress.url, Cut: cut}
 		for id, home := range c.cluster.Homes {
-			if home == store {
-				h := c.progress.heads[id]
+			if r := &c.progress.cells[id]; home == store {
+				h := r.head
 				h.Cell = cell.ID(id)
-				o.Heads = append(o.Heads, h)
+				o.Heads, o.Spoilt = append(o.Heads, h), r.appendSpoilt(o.Spoilt)
 			}
 		}
 		c.send(msg.To(store), o)
@@ -140,26 +155,45 @@ func (c *Coordinator) HearOrder(o *msg.BackupOrder) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cut = max(c.cut, o.Cut)
-	if c.progress != nil && c.progress.loaded && c.progress.id == o.Archive {
-		c.passOnLocked(o.Cut)
+	p := c.progress
+	if p == nil || !p.loaded || !p.is(o.Archive, o.URL) {
+		return
+	}
+	if p.tenure == nil {
+		p.news = o.News
+	}
+	for id := 0; id < cell.Count && o.Spoilt != nil; id++ {
+		for _, s := range p.cells[id].head.Snapshots {
+			if slices.Contains(o.Spoilt, s.Name) {
+				p.cells[id].spoil(s.Name)
+			}
+		}
+	}
+	c.passOnLocked(o.Cut)
+}
+
+// HearReport takes a store's report, and passes it on, since the leader may not hear that store.
+func (c *Coordinator) HearReport(from cell.NodeID, r *msg.BackupReport) {
+	relay := &msg.BackupRelay{Store: from, Report: *r}
+	c.HearRelay(relay)
+	if _, cluster := c.current(); cluster.On && cluster.Leader != 0 && !cluster.Leading {
+		c.send(msg.To(cluster.Leader), relay)
 	}
 }
 
-// HearReport takes a store's report.
-func (c *Coordinator) HearReport(from cell.NodeID, r *msg.BackupReport) {
+// HearRelay takes a report that another member has passed on.
+func (c *Coordinator) HearRelay(relay *msg.BackupRelay) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	p, r := c.progress, &relay.Report
 	c.cut = max(c.cut, r.Cut)
-	p := c.progress
-	if p == nil || p.id != r.Archive {
+	if p == nil || !p.is(r.Archive, cmp.Or(r.URL, p.url)) {
 		return
 	}
-	p.failures[from] = failure{r.Failure, time.Now()}
+	p.failures[relay.Store] = failure{r.Failure, time.Now()}
 	c.takeLocked(p, r.Heads)
-	if c.cluster.Leading {
+	if p.tenure != nil {
 		wake(c.manifestDue)
-	} else if m, _ := archive.ManifestOf(p.heads[:]); m != nil && r.Failure == "" {
-		p.newest = m // The leader will be writing it.
 	}
 }
 
@@ -169,8 +203,8 @@ func (c *Coordinator) takeLocked(p *progress, heads []msg.Head) {
 			c.cut = max(c.cut, s.Cut) // The cell may have marked cuts for an earlier archive.
 		}
 		c.cut = max(c.cut, h.Cut)
-		if !newer(&p.heads[h.Cell], &h) {
-			p.heads[h.Cell] = h
+		if r := &p.cells[h.Cell]; !newer(&r.head, &h) {
+			r.head = h
 		}
 	}
 }
@@ -179,87 +213,6 @@ func (c *Coordinator) current() (*progress, Cluster) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.progress, c.cluster
-}
-
-func (c *Coordinator) writeManifests(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-c.manifestDue:
-		}
-		p, _ := c.current()
-		if p == nil {
-			continue
-		}
-		var text string
-		if err := c.writeManifest(ctx, p); err != nil {
-			text = err.Error()
-		}
-		c.mu.Lock()
-		if text != "" && p.failures[0].text == "" && ctx.Err() == nil {
-			c.log.Warn("cannot use the backup's archive, and will keep trying", "error", text)
-		}
-		p.failures[0] = failure{text, time.Now()}
-		c.mu.Unlock()
-		if text != "" {
-			clock.Sleep(ctx, cutEvery)
-		}
-	}
-}
-
-// writeManifest writes one if there is a new cut. Its first call reads the newest, so
-// that a cluster which has restarted goes on from there with no new snapshots.
-func (c *Coordinator) writeManifest(ctx context.Context, p *progress) error {
-	a, err := p.open(ctx)
-	if err != nil {
-		return err
-	}
-	c.mu.Lock()
-	loaded, last := p.loaded, p.newest
-	m, _ := archive.ManifestOf(p.heads[:])
-	c.mu.Unlock()
-	switch {
-	case !loaded:
-		m, err = a.Newest(ctx, time.Time{})
-		if errors.Is(err, archive.ErrNoCut) || errors.Is(err, archive.ErrDamaged) {
-			err = nil
-		}
-	case m == nil || last != nil && m.Cut <= last.Cut:
-		return nil
-	default:
-		err = a.PutManifest(ctx, m)
-	}
-	if err != nil {
-		return err
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	p.loaded, p.newest = true, m
-	if m != nil && !loaded {
-		c.takeLocked(p, m.Heads)
-	}
-	return nil
-}
-
-func (c *Coordinator) expire(ctx context.Context) {
-	for last := time.Now(); clock.Sleep(ctx, minExpireEvery); {
-		p, cluster := c.current()
-		if p == nil || !cluster.Leading || time.Since(last) < min(cluster.Retain/10, maxExpireEvery) {
-			continue
-		}
-		last = time.Now()
-		a, err := p.open(ctx)
-		if err == nil {
-			err = a.Expire(ctx, last.Add(-cluster.Retain))
-		}
-		c.mu.Lock()
-		p.expiring = ""
-		if err != nil {
-			p.expiring = err.Error()
-		}
-		c.mu.Unlock()
-	}
 }
 
 // Status describes the backup, or is nil if none was ever started. Only the leader's is current.
@@ -272,24 +225,32 @@ func (c *Coordinator) Status(setting failover.Backup, name func(cell.NodeID) str
 	s := &admin.Backup{On: setting.On, URL: setting.URL, Archive: setting.Archive, RetainSeconds: setting.Retain.Seconds(), Behind: []int{}, Failures: []string{}}
 	s.AgeSeconds = max(0, time.Since(setting.Since).Seconds())
 	p := c.progress
-	if p == nil || p.id != setting.Archive {
+	if p == nil || !p.is(setting.Archive, setting.URL) {
 		return s
 	}
-	_, lacking := archive.ManifestOf(p.heads[:])
-	if m := p.newest; m != nil {
-		s.Cut = m.Cut
-		s.Time, _ = m.Times()
+	if p.news.Cut != 0 {
+		s.Cut, s.Time = p.news.Cut, time.UnixMicro(p.news.UnixMicro).UTC()
 		s.AgeSeconds = max(0, time.Since(s.Time).Seconds())
 	}
-	s.WithoutSnapshot, s.ExpiryFailure = len(lacking), p.expiring
-	for id, h := range &p.heads {
-		if time.Since(time.UnixMicro(h.UnixMicro)) > assignedFor {
+	if at := time.UnixMicro(p.news.DamagedUnixMicro).UTC(); p.news.Damage != "" && (s.Cut == 0 || at.After(setting.Since) && time.Since(at) < setting.Retain) {
+		s.Damage, s.DamagedAt = p.news.Damage, at
+	}
+	_, lacking := archive.ManifestOf(p.usableHeads())
+	s.WithoutSnapshot = len(lacking)
+	for id := range p.cells {
+		if time.Since(time.UnixMicro(p.cells[id].head.UnixMicro)) > assignedFor {
 			s.Behind = append(s.Behind, id)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.failures)) {
 		if f := p.failures[id]; f.text != "" && time.Since(f.at) < failureLife {
 			s.Failures = append(s.Failures, name(id)+": "+f.text)
+		}
+	}
+	if t := p.tenure; t != nil {
+		s.Audited, s.ExpiryFailure = t.auditedFor.Equal(setting.Since), t.expiryFailure
+		if t.auditFailure != "" && p.failures[0].text == "" {
+			s.Failures = append(s.Failures, name(0)+": "+t.auditFailure)
 		}
 	}
 	return s

@@ -54,7 +54,7 @@ func TestOldHomeDoesNotDisplaceItsSuccessor(t *testing.T) {
 	c, p := new(Coordinator), new(progress)
 	next := msg.Head{Seq: 10, Last: cell.Mark{Epoch: 7, Position: 50}, UnixMicro: time.Now().UnixMicro()}
 	c.takeLocked(p, []msg.Head{next, {Seq: 99, Last: cell.Mark{Epoch: 4, Position: 40}}})
-	if p.heads[0].Seq != next.Seq {
-		t.Errorf("the head is %+v", p.heads[0])
+	if p.cells[0].head.Seq != next.Seq {
+		t.Errorf("the head is %+v", p.cells[0].head)
 	}
 }

@@ -1,8 +1,8 @@
 // Package backup keeps a cluster's archive current, and fills a cluster or a file from
 // one. It works for any application.
 //
-// The controller's leader announces cuts, and writes a manifest once every cell's mark
-// of one is in the archive (Coordinator). Each home uploads its cells' committed log
+// The controller's leader announces cuts, and writes a manifest once it has found every
+// cell's mark of one in the archive (Coordinator). Each home uploads its cells' committed log
 // and snapshots (Uploader). Nothing is queued for the archive: an upload reads the
 // store's own log, and if that has been trimmed meanwhile a snapshot takes its place.
 // So an archive that is slow or down holds no memory, no disk and no write.
@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,8 +34,6 @@ const (
 	assignedFor = 3 * time.Second
 	// uploadPatience is how long a bundle may take before the members are told.
 	uploadPatience = 10 * time.Second
-	// labelEvery is how often a writer makes sure that the place still holds its archive.
-	labelEvery = 30 * time.Second
 )
 
 // View is a copy's state as it was at one entry.
@@ -70,7 +69,7 @@ type Uploader struct {
 
 // job is the work for one archive. Uploader.mu guards the fields from cut on.
 type job struct {
-	place
+	*place
 	cut   uint64
 	cells [cell.Count]uploaded
 	// seq is the number of the last bundle.
@@ -96,31 +95,12 @@ func newer(h, than *msg.Head) bool {
 	return h.Last.Epoch > than.Last.Epoch || h.Last.Epoch == than.Last.Epoch && h.Seq > than.Seq
 }
 
-// place is where an archive is, and the archive once it has been found there.
-type place struct {
-	id, url string
-
-	opening  sync.Mutex
-	archive  *archive.Archive
-	openedAt time.Time
-}
-
-func (p *place) open(ctx context.Context) (*archive.Archive, error) {
-	p.opening.Lock()
-	defer p.opening.Unlock()
-	if p.archive == nil {
-		a, err := archive.OpenOwn(ctx, p.url, p.id)
-		if err != nil {
-			return nil, err
-		}
-		p.archive, p.openedAt = a, time.Now()
-	} else if time.Since(p.openedAt) > labelEvery {
-		if err := p.archive.Check(ctx); err != nil {
-			return nil, err
-		}
-		p.openedAt = time.Now()
+// without returns a head that lacks some snapshots.
+func without(h msg.Head, spoilt []string) msg.Head {
+	if len(spoilt) > 0 {
+		h.Snapshots = slices.DeleteFunc(slices.Clone(h.Snapshots), func(s msg.Snapshot) bool { return slices.Contains(spoilt, s.Name) })
 	}
-	return p.archive, nil
+	return h
 }
 
 // NewUploader returns an Uploader, which Run sets going.
@@ -132,12 +112,15 @@ func NewUploader(store Store, log *slog.Logger) *Uploader {
 func (u *Uploader) Hear(o *msg.BackupOrder) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if o.URL == "" {
+	if u.job != nil && !u.job.is(o.Archive, o.URL) {
+		u.job.leave()
 		u.job = nil
+	}
+	if o.URL == "" {
 		return
 	}
-	if u.job == nil || u.job.id != o.Archive || u.job.url != o.URL {
-		u.job = &job{place: place{id: o.Archive, url: o.URL}}
+	if u.job == nil {
+		u.job = &job{place: newPlace(o.Archive, o.URL)}
 	}
 	j := u.job
 	for _, h := range o.Heads {
@@ -147,6 +130,7 @@ func (u *Uploader) Hear(o *msg.BackupOrder) {
 			c.head = h
 			c.breaks++
 		}
+		c.head = without(c.head, o.Spoilt)
 	}
 	if o.Cut > j.cut {
 		j.cut = o.Cut
@@ -180,7 +164,7 @@ func (u *Uploader) each(ctx context.Context, due chan struct{}, work func(contex
 		case <-due:
 		}
 		if j := u.current(); j != nil {
-			work(ctx, j)
+			j.use(ctx, func(ctx context.Context) { work(ctx, j) })
 		}
 	}
 }
@@ -225,7 +209,7 @@ func (u *Uploader) report(j *job, failure *string, err error) {
 	default:
 		*failure = err.Error()
 	}
-	r := &msg.BackupReport{Archive: j.id, Cut: j.cut, Failure: max(j.logFailure, j.snapshotFailure)}
+	r := &msg.BackupReport{Archive: j.id, URL: j.url, Cut: j.cut, Failure: max(j.logFailure, j.snapshotFailure)}
 	for i := range j.cells {
 		if c := &j.cells[i]; c.assigned() && c.head.Seq != 0 {
 			r.Heads = append(r.Heads, c.head)
@@ -307,7 +291,8 @@ func (u *Uploader) plan(j *job, applied *[cell.Count]cell.Mark) (all []extension
 }
 
 // extend reads about maxBytes of a cell's next entries. If the log does not go on from
-// the head, as after a long outage or a forced promotion, it starts a new one.
+// the head, as after a long outage or a forced promotion, it starts a new one. So it does
+// at a restore, whose entries hold a state in the order of its keys, and are no history.
 func (u *Uploader) extend(ctx context.Context, e *extension, applied cell.Mark, maxBytes int) error {
 	h := &e.head
 	e.piece = archive.Piece{Cell: h.Cell, Beneath: h.Last, Prev: h.Bundle}
@@ -316,7 +301,8 @@ func (u *Uploader) extend(ctx context.Context, e *extension, applied cell.Mark, 
 		var err error
 		if !broken {
 			entries, err = u.store.Entries(ctx, h.Cell, h.Last, applied)
-			broken = errors.Is(err, replica.ErrTrimmed) || errors.Is(err, replica.ErrNotInLog)
+			broken = errors.Is(err, replica.ErrTrimmed) || errors.Is(err, replica.ErrNotInLog) ||
+				slices.ContainsFunc(entries, func(e cell.Entry) bool { return replica.MetaIn(e.Changes).Closed })
 		}
 		if broken {
 			*h, e.piece = msg.Head{Cell: h.Cell, Start: applied, Last: applied}, archive.Piece{}

@@ -234,6 +234,17 @@ func longLog(t *testing.T) {
 	}
 	m, _ := archive.ManifestOf(heads)
 	must(0, b.archive.PutManifest(t.Context(), m))
-	must(0, b.archive.Expire(t.Context(), time.Now()))
+	must(0, b.archive.PutRetention(t.Context(), archive.Retention{}))
+	must(0, b.archive.PutManifest(t.Context(), &archive.Manifest{Cut: 1, Heads: heads}))
+	must(0, b.archive.NewExpirer().Expire(t.Context(), archive.Retention{}, m, time.Now(), func() error { return nil }))
 	b.check(1, 1)
+}
+
+func TestRestoreStartsANewSnapshot(t *testing.T) {
+	b := newBench(t)
+	b.check(1, 0)
+	b.add(replica.Meta{Cut: b.cut, Closed: true}.Changes().Add([]byte("later"), []byte("2")).Add([]byte("sooner"), []byte("1")))
+	b.add(replica.Meta{Cut: b.cut}.Changes())
+	b.round()
+	b.check(2, 1)
 }

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,12 +21,14 @@ const (
 	defaultRetain = 72 * time.Hour
 	// backupPatience is how long `backup start` bears with a node that cannot use the archive.
 	backupPatience = 5 * time.Second
+	// settleTime lets the nodes hear that they are to leave a place.
+	settleTime = 2 * time.Second
+	// lastCutPatience is how long `backup stop` waits for the latest writes to be archived.
+	lastCutPatience = 10 * time.Second
 )
 
 func backupCommand(app cellgate.App) *cobra.Command {
-	cmd := &cobra.Command{Use: "backup", Short: "Back the whole cluster up, continuously"}
-	cmd.AddCommand(backupStartCommand(app), backupStatusCommand(), backupStopCommand())
-	return cmd
+	return commandGroup("backup", "Back the whole cluster up, continuously", backupStartCommand(app), backupStatusCommand(), backupStopCommand())
 }
 
 func backupStartCommand(app cellgate.App) *cobra.Command {
@@ -38,7 +41,8 @@ func backupStartCommand(app cellgate.App) *cobra.Command {
 
 The place is file:///FOLDER, which every store and controller member must share, or
 s3://BUCKET/PREFIX, for which each of them needs keys in its environment. It must be
-empty, or hold this cluster's last archive, which is then continued.`,
+empty, or hold this cluster's last archive, which is then continued. If the nodes
+cannot use a new place, the last setting is put back.`,
 		Example: `  cellgate backup start --to file:///srv/backup --dir lab
   cellgate backup start --to 's3://ledger/eu?endpoint=https://s3.example.com' --retain 168h --config cluster.yaml`,
 		Args: cobra.NoArgs,
@@ -63,20 +67,15 @@ empty, or hold this cluster's last archive, which is then continued.`,
 			return exitError{exitRefused, errors.New("refused: a restore is unfinished")}
 		}
 		if b := s.Backup; b != nil && b.Archive != "" && !flags.Changed("retain") {
-			setting.Retain = time.Duration(b.RetainSeconds * float64(time.Second))
+			setting.Retain = retention(b)
 		}
-		setting.Archive, err = chooseArchive(ctx, app, setting.URL, s.Backup)
+		a, err := chooseArchive(ctx, app, setting.URL, s.Backup)
 		if err != nil {
 			return err
 		}
-		began := time.Now()
-		if _, err := c.Change(ctx, admin.Change{Request: failover.Request{Op: failover.OpBackup, By: whoAsks(), Backup: &setting}}); err != nil {
-			return changeError(err)
-		}
-		if !noWait {
-			if err := c.awaitCut(ctx, setting.Archive, began); err != nil {
-				return err
-			}
+		setting.Archive = a.ID
+		if err := c.startBackup(ctx, a, setting, s.Backup, noWait); err != nil {
+			return err
 		}
 		_, err = c.showBackup(ctx)
 		return err
@@ -94,30 +93,67 @@ func archiveURL(flag, given string) (string, error) {
 	return url, nil
 }
 
-// chooseArchive returns the id of the archive at url: the cluster's last, one that was
-// never written to, or a new one. A cluster so never writes to another's.
-func chooseArchive(ctx context.Context, app cellgate.App, url string, last *admin.Backup) (string, error) {
+// chooseArchive returns the archive at url: the cluster's last, or a new one. A cluster so never writes to another's.
+func chooseArchive(ctx context.Context, app cellgate.App, url string, last *admin.Backup) (*archive.Archive, error) {
 	a, err := archive.Open(ctx, url)
-	switch {
-	case errors.Is(err, archive.ErrMissing):
-		a, err = archive.Create(ctx, url, app.Name)
+	switch missing := errors.Is(err, archive.ErrMissing); {
+	case missing && last != nil && last.On && last.URL == url:
+		return nil, exitError{exitRefused, fmt.Errorf("%w\nthe backup's archive should be there: mount it, or run `backup stop` first to begin a new one", err)}
+	case missing:
+		return archive.Create(ctx, url, app.Name)
 	case err == nil && (last == nil || last.Archive != a.ID):
-		var unused bool
-		unused, err = a.Unused(ctx)
-		if err == nil && !unused {
-			err = exitError{exitRefused, fmt.Errorf("%s holds an archive that is not this cluster's last; a new archive needs a place of its own", url)}
-		} else if err == nil {
-			err = a.Relabel(ctx, app.Name)
-		}
+		return nil, exitError{exitRefused, fmt.Errorf("%s holds an archive that is not this cluster's last; a new archive needs a place of its own", url)}
 	}
-	if err != nil {
-		return "", err
-	}
-	return a.ID, nil
+	return a, err
 }
 
-// awaitCut waits for a cut that was taken after began.
-func (c *console) awaitCut(ctx context.Context, id string, began time.Time) error {
+func (c *console) setBackup(ctx context.Context, setting failover.Backup) error {
+	_, err := c.Change(ctx, admin.Change{Request: failover.Request{Op: failover.OpBackup, By: whoAsks(), Backup: &setting}})
+	return err
+}
+
+func retention(b *admin.Backup) time.Duration {
+	return time.Duration(b.RetainSeconds * float64(time.Second))
+}
+
+// startBackup records a setting, and waits for its first cut. A place that does not work
+// must not cost the cluster its last archive, which only the last setting lets it continue.
+func (c *console) startBackup(ctx context.Context, a *archive.Archive, setting failover.Backup, last *admin.Backup, noWait bool) error {
+	abandon := func() error {
+		if last != nil && last.Archive == a.ID {
+			return nil
+		}
+		return a.Abandon(ctx)
+	}
+	began := time.Now()
+	if err := c.setBackup(ctx, setting); err != nil {
+		err = changeError(err)
+		if _, unchanged := errors.AsType[exitError](err); unchanged {
+			return errors.Join(err, abandon())
+		}
+		return err
+	}
+	if noWait {
+		return nil
+	}
+	err := c.awaitCut(ctx, setting, began)
+	if !errors.Is(err, errUnusable) {
+		return err
+	}
+	if last == nil || last.Archive == a.ID && last.URL == a.URL {
+		return fmt.Errorf("%w\nthe backup is on, and will work once that is mended", err)
+	}
+	if undoing := c.setBackup(ctx, failover.Backup{On: last.On, Archive: last.Archive, URL: last.URL, Retain: retention(last)}); undoing != nil {
+		return fmt.Errorf("%w\nthe last setting, with %s, could not be put back: %w", err, last.URL, undoing)
+	}
+	clock.Sleep(ctx, settleTime)
+	return errors.Join(fmt.Errorf("%w\nthe last setting, with %s, is back", err, last.URL), abandon())
+}
+
+var errUnusable = errors.New("the place does not work")
+
+// awaitCut waits for a cut that was taken after began, in an archive that the leader has read and found sound.
+func (c *console) awaitCut(ctx context.Context, setting failover.Backup, began time.Time) error {
 	var said string
 	for wellAt, saidAt := began, began; ; {
 		if !clock.Sleep(ctx, 200*time.Millisecond) {
@@ -130,20 +166,24 @@ func (c *console) awaitCut(ctx context.Context, id string, began time.Time) erro
 		b := s.Backup
 		switch {
 		case !s.FromLeader():
-		case b == nil || b.Archive != id || !b.On:
+		case b == nil || b.Archive != setting.Archive || b.URL != setting.URL || !b.On:
 			return errors.New("another operator has changed the backup")
-		case b.Cut != 0 && b.AgeSeconds < time.Since(began).Seconds():
+		case b.Audited && hasCutSince(b, began):
 			return nil
 		case len(b.Failures) == 0:
 			wellAt = time.Now()
 		case time.Since(wellAt) > backupPatience:
-			return fmt.Errorf("%s\nthe backup is on, and will work once that is mended", s.BackupDelay())
+			return fmt.Errorf("%w: %s", errUnusable, s.BackupDelay())
 		}
 		if why := s.BackupDelay(); why != said && why != "" && time.Since(saidAt) > backupPatience {
 			said, saidAt = why, time.Now()
 			fmt.Fprintln(c.progress, "waiting:", why)
 		}
 	}
+}
+
+func hasCutSince(b *admin.Backup, t time.Time) bool {
+	return b.Cut != 0 && b.AgeSeconds < time.Since(t).Seconds()
 }
 
 func backupStatusCommand() *cobra.Command {
@@ -159,7 +199,7 @@ func backupStatusCommand() *cobra.Command {
 			return err
 		case !b.On:
 			return errors.New("the cluster is not being backed up")
-		case b.AgeSeconds >= admin.StaleBackup.Seconds():
+		case b.Stale():
 			return errors.New("the backup is stale")
 		}
 		return nil
@@ -189,6 +229,9 @@ func (c *console) showBackup(ctx context.Context) (*admin.Backup, error) {
 		if why := s.BackupDelay(); why != "" {
 			fmt.Fprintf(w, "waiting\t%s\n", why)
 		}
+		if b.Damage != "" {
+			fmt.Fprintf(w, "damage\tfound at %s, and earlier cuts may need it: %s\n", b.DamagedAt.Format(timeLayout), b.Damage)
+		}
 		if b.ExpiryFailure != "" {
 			fmt.Fprintf(w, "not expiring\t%s\n", b.ExpiryFailure)
 		}
@@ -198,10 +241,38 @@ func (c *console) showBackup(ctx context.Context) (*admin.Backup, error) {
 func backupStopCommand() *cobra.Command {
 	req := newChange(failover.OpBackup)
 	req.Backup = new(failover.Backup)
-	return changeCommand(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:     "stop",
-		Short:   "Stop the backup, and leave its archive as it is",
+		Short:   "Stop the backup after one more cut, and leave its archive as it is",
 		Example: "  cellgate backup stop --dir lab",
 		Args:    cobra.NoArgs,
-	}, req, noArguments)
+	}
+	addChangeFlags(cmd, req)
+	return operatorCommand(cmd, func(ctx context.Context, c *console, _ []string) error {
+		req.By = cmp.Or(req.By, whoAsks())
+		whole := req.DryRun || c.awaitLastCut(ctx)
+		outcome, err := c.Change(ctx, *req)
+		if err != nil {
+			return changeError(err)
+		}
+		if !whole {
+			outcome.Warnings = append(outcome.Warnings, "no last cut was taken, so some earlier writes are in no backup either")
+		}
+		return c.show(outcome, func(w io.Writer) { printOutcome(w, outcome, false) })
+	})
+}
+
+// awaitLastCut reports whether the backup, if it is on, has come to hold the writes so far.
+func (c *console) awaitLastCut(ctx context.Context) bool {
+	for began := time.Now(); time.Since(began) < lastCutPatience; {
+		s, err := c.Status(ctx)
+		if err != nil {
+			return false
+		}
+		if s.FromLeader() && (s.Backup == nil || !s.Backup.On || hasCutSince(s.Backup, began)) {
+			return true
+		}
+		clock.Sleep(ctx, 200*time.Millisecond)
+	}
+	return false
 }

@@ -23,6 +23,11 @@ func newChange(op failover.Op) *admin.Change { return &admin.Change{Request: fai
 
 func noArguments([]string) error { return nil }
 
+func addChangeFlags(cmd *cobra.Command, req *admin.Change) {
+	cmd.Flags().BoolVar(&req.DryRun, "dry-run", false, "check the change and show it, but do not make it")
+	cmd.Flags().StringVar(&req.By, "by", "", "the `name` to record in the events (default user@host)")
+}
+
 // changeCommand makes cmd ask the leader for one kind of change, and wait for the
 // cells that it moves. Flags are bound to req, and prepare adds the arguments.
 func changeCommand(cmd *cobra.Command, req *admin.Change, prepare func(args []string) error) *cobra.Command {
@@ -31,9 +36,8 @@ func changeCommand(cmd *cobra.Command, req *admin.Change, prepare func(args []st
 		timeout time.Duration
 	)
 	flags := cmd.Flags()
-	flags.BoolVar(&req.DryRun, "dry-run", false, "check the change and show it, but do not make it")
-	flags.StringVar(&req.By, "by", "", "the `name` to record in the events (default user@host)")
-	moves := req.Op != failover.OpHold && req.Op != failover.OpRelease && req.Op != failover.OpStop && req.Op != failover.OpSignOff && req.Op != failover.OpBackup
+	addChangeFlags(cmd, req)
+	moves := req.Op != failover.OpHold && req.Op != failover.OpRelease && req.Op != failover.OpStop && req.Op != failover.OpSignOff
 	if moves {
 		flags.BoolVar(&noWait, "no-wait", false, "return once the change is recorded")
 		flags.DurationVar(&timeout, "timeout", 0, "stop waiting after this long; the work goes on")

@@ -9,20 +9,44 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/backup"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/controller/member"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 // maxRestoreBytes bounds one step of a restore.
 const maxRestoreBytes = 4 << 20
 
 func (c *controller) runBackup(ctx context.Context) {
-	c.backup.Run(ctx, func() (backup.Cluster, error) { return inLoop(ctx, c, c.describeForBackup) })
+	c.backup.Run(ctx, func() (backup.Cluster, error) { return inLoop(ctx, c, c.describeForBackup) }, c.confirmBackup)
+}
+
+// confirmBackup returns the backup's setting, once a majority has confirmed that this member led after the call began.
+func (c *controller) confirmBackup(ctx context.Context) (failover.Backup, error) {
+	ctx, cancel := context.WithTimeout(ctx, admin.CommitTimeout)
+	defer cancel()
+	ticket, err := inLoop(ctx, c, func(time.Duration) uint64 { return c.member.Confirm() })
+	for err == nil && clock.Sleep(ctx, member.TickEvery) {
+		var setting *failover.Backup
+		setting, err = inLoop(ctx, c, func(time.Duration) *failover.Backup {
+			if !c.member.Confirmed(ticket) {
+				return nil
+			}
+			return new(c.member.State().Backup())
+		})
+		if setting != nil {
+			return *setting, nil
+		}
+	}
+	return failover.Backup{}, member.ErrNotLeader
 }
 
 func (c *controller) describeForBackup(time.Duration) backup.Cluster {
 	state, self := c.member.State(), c.node.Self.ID
-	cluster := backup.Cluster{Backup: state.Backup(), Leading: c.member.Raft().Leader == self}
+	cluster := backup.Cluster{Backup: state.Backup(), Leader: c.member.Raft().Leader}
+	cluster.Leading = cluster.Leader == self
 	if cluster.Archive == "" {
 		return cluster
 	}

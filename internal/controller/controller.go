@@ -181,6 +181,8 @@ func (c *controller) receive(from msg.Addr, batch []msg.Message) {
 			c.backup.HearOrder(m)
 		case *msg.BackupReport:
 			c.backup.HearReport(from.Node, m)
+		case *msg.BackupRelay:
+			c.backup.HearRelay(m)
 		default:
 			select {
 			case queue <- envelope{from, m}:

@@ -4,16 +4,19 @@
 // Objects are written once. A cell's home writes snapshots of its state, and bundles
 // with the next piece of each of its cells' logs; a piece names the bundle with the one
 // before it. The controller's leader then writes a manifest, which names the last bundle
-// and the snapshots of every cell. A cut can be restored once it has a manifest.
+// and the snapshots of every cell, once it has found them there (Checker). A cut can be
+// restored once it has a manifest, until it expires (Expirer).
 package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -26,6 +29,8 @@ const (
 	// magic starts every object, and holds the version of the format.
 	magic     = "cellgate-archive 1\n"
 	labelName = "label"
+	// claimPrefix starts the name of an object that reserves a place while its label is written.
+	claimPrefix = "claim-"
 	// maxObjectBytes is several times the largest object that is written.
 	maxObjectBytes = 256 << 20
 	// callTimeout bounds one call to the storage.
@@ -56,20 +61,67 @@ func (l *label) code(c *codec.Coder) {
 	codec.String(c, &l.Application)
 }
 
-// Create makes an archive in a place that holds nothing.
+// Create makes an archive in a place that holds nothing. Of several calls at once, at most one succeeds:
+// each leaves a claim, and then gives way to any other claim or label. Not every S3 server has conditional writes.
 func Create(ctx context.Context, url, application string) (*Archive, error) {
 	b, err := openBucket(url)
 	if err != nil {
 		return nil, err
 	}
-	a, found := &Archive{label: label{randomName(), application}, URL: url, bucket: b}, ""
-	if err := a.list(ctx, "", "", func(name string) bool { found = name; return false }); err != nil {
+	a := &Archive{label: label{randomName(), application}, URL: url, bucket: b}
+	claim := claimPrefix + a.ID
+	if err := a.holdsOnly(ctx, claim); err != nil {
 		return nil, err
 	}
-	if found != "" {
-		return nil, fmt.Errorf("%s is not empty: it holds %s; a new archive needs a place of its own", url, found)
+	err = a.put(ctx, claim, nil)
+	if err == nil {
+		err = a.holdsOnly(ctx, claim)
 	}
-	return a, a.putCoded(ctx, labelName, a.code)
+	if err == nil {
+		err = a.putCoded(ctx, labelName, a.code)
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
+	defer cancel()
+	return a, cmp.Or(err, a.fault(claim, b.remove(ctx, []string{claim})))
+}
+
+func (a *Archive) holdsOnly(ctx context.Context, claim string) error {
+	var found string
+	err := a.list(ctx, "", "", func(name string) bool {
+		if name != claim {
+			found = name
+		}
+		return found == ""
+	})
+	if err != nil {
+		return err
+	}
+	// A rival may have swapped its claim for a label during the listing.
+	if err := a.find(ctx, labelName); err == nil {
+		found = labelName
+	} else if !errors.Is(err, ErrMissing) {
+		return err
+	}
+	if found != "" {
+		return fmt.Errorf("%s is not empty: it holds %s; a new archive needs a place of its own", a.URL, found)
+	}
+	return nil
+}
+
+// Abandon removes an archive that has no cut, so that its place is empty again.
+func (a *Archive) Abandon(ctx context.Context) error {
+	names, hasCut := []string{labelName}, false
+	err := a.list(ctx, a.ID+"/", "", func(name string) bool {
+		names, hasCut = append(names, name), strings.HasPrefix(name, a.manifests())
+		return !hasCut
+	})
+	err = cmp.Or(err, a.Check(ctx))
+	if err != nil || hasCut {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return a.fault(labelName, a.bucket.remove(ctx, names))
 }
 
 // Open opens the archive at a URL.
@@ -104,19 +156,19 @@ func (a *Archive) Check(ctx context.Context) error {
 	return a.fault(labelName, errors.New("the place now holds another archive"))
 }
 
-// Unused reports whether the archive holds nothing but its label.
-func (a *Archive) Unused(ctx context.Context) (bool, error) {
-	unused := true
-	err := a.list(ctx, a.ID+"/", "", func(string) bool { unused = false; return false })
-	return unused, err
-}
-
 func randomName() string { return strings.ToLower(rand.Text()[:10]) }
 
 // numbered gives names that sort as their numbers do, in folders of 16^digits.
 func numbered(n uint64, digits int) string {
 	s := fmt.Sprintf("%016x", n)
 	return s[:16-digits] + "/" + s[16-digits:]
+}
+
+// parseNumbered reads the number that starts a name beneath its folder.
+func parseNumbered(name string) (uint64, bool) {
+	digits, _, _ := strings.Cut(strings.Replace(name, "/", "", 1), "-")
+	n, err := strconv.ParseUint(digits, 16, 64)
+	return n, err == nil && len(digits) == 16
 }
 
 func (a *Archive) fault(name string, err error) error {
@@ -144,7 +196,24 @@ func (a *Archive) put(ctx context.Context, name string, body []byte) error {
 	return a.fault(name, a.bucket.put(ctx, name, append(data, checksum(name, data)...)))
 }
 
+// find returns ErrMissing unless an object is there.
+func (a *Archive) find(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return a.fault(name, a.bucket.find(ctx, name))
+}
+
 func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
+	packed, err := a.getPacked(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	body, err := s2.Decode(nil, packed)
+	return body, a.fault(name, err)
+}
+
+// getPacked returns an object's body, checked and still compressed.
+func (a *Archive) getPacked(ctx context.Context, name string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	data, err := a.bucket.get(ctx, name)
@@ -159,8 +228,7 @@ func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
 	if size, err := s2.DecodedLen(packed); !ok || err != nil || size > maxObjectBytes {
 		return nil, a.fault(name, errors.New("it is in a format that this release does not read"))
 	}
-	body, err := s2.Decode(nil, packed)
-	return body, a.fault(name, err)
+	return packed, nil
 }
 
 func (a *Archive) list(ctx context.Context, folder, after string, visit func(name string) bool) error {
@@ -196,10 +264,4 @@ func (a *Archive) getCoded(ctx context.Context, name string, code func(*codec.Co
 	c := codec.WireReader(body)
 	code(&c)
 	return a.fault(name, c.Done())
-}
-
-// Relabel makes a new archive of one that is Unused.
-func (a *Archive) Relabel(ctx context.Context, application string) error {
-	a.label = label{randomName(), application}
-	return a.putCoded(ctx, labelName, a.code)
 }

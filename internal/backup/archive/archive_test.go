@@ -1,14 +1,19 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
@@ -33,6 +38,7 @@ func TestS3(t *testing.T) { testStorage(t, s3test.Start(t)) }
 
 func testStorage(t *testing.T, url func(prefix string) string) {
 	t.Run("a place has one archive", func(t *testing.T) { testOwnership(t, url("one"), url("one-more")) })
+	t.Run("rivals", func(t *testing.T) { testRivals(t, url) })
 	t.Run("faults are named", func(t *testing.T) { testFaults(t, must(Create(t.Context(), url("faults"), "app"))) })
 	t.Run("times and expiry", func(t *testing.T) { testExpiry(t, must(Create(t.Context(), url("with space/é"), "app"))) })
 }
@@ -47,17 +53,70 @@ func testOwnership(t *testing.T, url, neighbour string) {
 	if _, err := Create(ctx, url, "app"); err == nil {
 		t.Error("a second archive was made in one place")
 	}
-	next := must(Open(ctx, url))
-	if err := next.Relabel(ctx, "app"); err != nil {
-		t.Fatal(err)
-	}
+	must(old.PutBundle(ctx, 1, nil))
+	must(0, old.Abandon(ctx))
+	next := must(Create(ctx, url, "app"))
 	if _, err := OpenOwn(ctx, url, old.ID); err == nil || old.Check(ctx) == nil || next.Check(ctx) != nil {
 		t.Error("the old writer is not told from the new")
 	}
 	// A writer that has yet to look at the label again.
 	must(old.PutBundle(ctx, 1, nil))
-	if !must(next.Unused(ctx)) || must(old.Unused(ctx)) {
-		t.Error("the old writer reached the new archive")
+	must(0, next.list(ctx, next.ID+"/", "", func(name string) bool { t.Error("the old writer reached the new archive:", name); return false }))
+	if old.Abandon(ctx) == nil || next.Check(ctx) != nil {
+		t.Error("the old writer removed the new archive")
+	}
+}
+
+func testRivals(t *testing.T, url func(prefix string) string) {
+	for round := range 10 {
+		var made atomic.Int32
+		var wg sync.WaitGroup
+		for range 4 {
+			wg.Go(func() {
+				if _, err := Create(t.Context(), url(fmt.Sprint("rivals", round)), "app"); err == nil {
+					made.Add(1)
+				}
+			})
+		}
+		if wg.Wait(); made.Load() > 1 {
+			t.Fatalf("%d archives were made in one place", made.Load())
+		}
+	}
+}
+
+func TestFolderWithoutItsLabelIsNotWrittenTo(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "mount")
+	a := must(Create(t.Context(), "file://"+dir, "app"))
+	must(0, os.Rename(dir, dir+".unmounted"))
+	must(0, os.Mkdir(dir, 0o700))
+	if _, err := a.PutBundle(t.Context(), 1, nil); err == nil || len(must(os.ReadDir(dir))) > 0 {
+		t.Errorf("the bare mount point was written to: %v", err)
+	}
+}
+
+func TestHungFolderHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hung, answers := folder(t.TempDir()), make(chan struct{})
+		defer close(answers)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		for range maxBlocked {
+			go detached(ctx, hung, func() (any, error) { <-answers; return nil, nil }) //nolint:errcheck // It times out.
+		}
+		<-ctx.Done()
+		must(Create(t.Context(), "file://"+t.TempDir(), "app"))
+	})
+}
+
+func TestPageThatIsNoListingFails(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "key")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	for _, page := range []string{"<html><body>Closed for now</body></html>", "<Error><Code>SlowDown</Code></Error>"} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, page) }))
+		defer server.Close()
+		if must(openBucket("s3://bucket?endpoint="+server.URL)).list(t.Context(), "", "", func(string) bool { return true }) == nil {
+			t.Errorf("%s passes for a listing", page)
+		}
 	}
 }
 
@@ -108,7 +167,10 @@ func testExpiry(t *testing.T, a *Archive) {
 		t.Error("cuts are not found by number")
 	}
 	for _, before := range []uint64{first - 10, 265, last + 100} {
-		must(0, a.Expire(ctx, second(int64(before))))
+		// The leader's clock is far ahead. With its grace, a cut is kept for twice the period.
+		r := Retention{Period: max(0, second(last).Sub(second(int64(before)))) / 2, Since: second(int64(before))}
+		must(0, a.PutRetention(ctx, r))
+		must(0, a.NewExpirer().Expire(ctx, r, must(a.Numbered(ctx, last)), second(last+1000), func() error { return nil }))
 		oldest := min(max(before, first), last)
 		if _, err := a.Newest(ctx, second(int64(oldest-1))); !errors.Is(err, ErrNoCut) || must(a.Newest(ctx, second(int64(oldest)))).Cut != oldest {
 			t.Errorf("after expiring %d, the oldest cut is not %d: %v", before, oldest, err)

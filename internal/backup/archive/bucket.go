@@ -19,6 +19,8 @@ type bucket interface {
 	// put stores an object durably and as one step.
 	put(ctx context.Context, name string, data []byte) error
 	get(ctx context.Context, name string) ([]byte, error)
+	// find returns ErrMissing unless an object is there.
+	find(ctx context.Context, name string) error
 	// list visits the names in a folder and beneath it that sort above after, in order,
 	// until visit returns false. The folder is empty or ends in a slash.
 	list(ctx context.Context, folder, after string, visit func(name string) bool) error

@@ -3,10 +3,12 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 )
@@ -17,20 +19,21 @@ type folder string
 func (f folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
 
 // detached runs work that a dead network file system may block for ever, so that the
-// caller can give up. maxBlocked bounds what is left behind.
-func detached[T any](ctx context.Context, work func() (T, error)) (result T, err error) {
+// caller can give up. maxBlocked bounds what is left behind in each folder.
+func detached[T any](ctx context.Context, f folder, work func() (T, error)) (result T, err error) {
 	type outcome struct {
 		result T
 		err    error
 	}
-	done := make(chan outcome, 1)
+	slots, _ := fileCalls.LoadOrStore(f, make(chan struct{}, maxBlocked))
+	done, calls := make(chan outcome, 1), slots.(chan struct{})
 	select {
-	case fileCalls <- struct{}{}:
+	case calls <- struct{}{}:
 	case <-ctx.Done():
 		return result, ctx.Err()
 	}
 	go func() {
-		defer func() { <-fileCalls }()
+		defer func() { <-calls }()
 		result, err := work()
 		done <- outcome{result, err}
 	}()
@@ -44,24 +47,48 @@ func detached[T any](ctx context.Context, work func() (T, error)) (result T, err
 
 const maxBlocked = 16
 
-var fileCalls = make(chan struct{}, maxBlocked)
+// fileCalls has a semaphore for each folder, so that a dead one holds up no other.
+var fileCalls sync.Map
 
 func (f folder) put(ctx context.Context, name string, data []byte) error {
-	_, err := detached(ctx, func() (_ struct{}, err error) {
-		if name == labelName {
-			err = os.MkdirAll(string(f), 0o700)
-		} else {
-			err = f.makeDir(filepath.Dir(f.path(name)))
+	_, err := detached(ctx, f, func() (_ struct{}, err error) {
+		if name == labelName || strings.HasPrefix(name, claimPrefix) {
+			return struct{}{}, f.begin(name, data)
 		}
-		if err == nil {
-			err = atomicfile.Write(f.path(name), data, 0o600)
-		}
-		return struct{}{}, err
+		return struct{}{}, f.add(name, data)
 	})
 	return err
 }
 
-// makeDir makes a folder durably. It never makes the archive's own, which may be unmounted.
+func (f folder) begin(name string, data []byte) error {
+	if err := os.MkdirAll(string(f), 0o700); err != nil {
+		return err
+	}
+	return atomicfile.Write(f.path(name), data, 0o600)
+}
+
+// add writes only beside a label. An unmounted folder is still there, but is not the archive.
+func (f folder) add(name string, data []byte) error {
+	if err := f.labelled(); err != nil {
+		return err
+	}
+	if err := f.makeDir(filepath.Dir(f.path(name))); err != nil {
+		return err
+	}
+	if err := atomicfile.Write(f.path(name), data, 0o600); err != nil {
+		return err
+	}
+	return f.labelled()
+}
+
+func (f folder) labelled() error {
+	if _, err := os.Stat(f.path(labelName)); err != nil {
+		return fmt.Errorf("the folder may be unmounted: %w", err)
+	}
+	return nil
+}
+
+// makeDir makes a folder durably. It never makes the archive's own.
 func (f folder) makeDir(dir string) error {
 	_, err := os.Stat(dir)
 	if !errors.Is(err, fs.ErrNotExist) || dir == string(f) {
@@ -77,11 +104,19 @@ func (f folder) makeDir(dir string) error {
 }
 
 func (f folder) get(ctx context.Context, name string) ([]byte, error) {
-	data, err := detached(ctx, func() ([]byte, error) { return os.ReadFile(f.path(name)) })
+	data, err := detached(ctx, f, func() ([]byte, error) { return os.ReadFile(f.path(name)) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrMissing
 	}
 	return data, err
+}
+
+func (f folder) find(ctx context.Context, name string) error {
+	_, err := detached(ctx, f, func() (fs.FileInfo, error) { return os.Stat(f.path(name)) })
+	if errors.Is(err, fs.ErrNotExist) {
+		return ErrMissing
+	}
+	return err
 }
 
 func (f folder) list(ctx context.Context, dir, after string, visit func(string) bool) error {
@@ -90,7 +125,7 @@ func (f folder) list(ctx context.Context, dir, after string, visit func(string) 
 }
 
 func (f folder) walk(ctx context.Context, dir, after string, visit func(string) bool) (more bool, err error) {
-	files, err := detached(ctx, func() ([]os.DirEntry, error) { return os.ReadDir(f.path(dir)) })
+	files, err := detached(ctx, f, func() ([]os.DirEntry, error) { return os.ReadDir(f.path(dir)) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return true, nil
 	}
@@ -108,12 +143,14 @@ func (f folder) walk(ctx context.Context, dir, after string, visit func(string) 
 }
 
 func (f folder) remove(ctx context.Context, names []string) error {
-	_, err := detached(ctx, func() (struct{}, error) {
+	_, err := detached(ctx, f, func() (struct{}, error) {
 		for _, name := range names {
 			if err := os.Remove(f.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return struct{}{}, err
 			}
-			_ = os.Remove(filepath.Dir(f.path(name))) // It goes with its last file.
+			if strings.Contains(name, "/") {
+				_ = os.Remove(filepath.Dir(f.path(name))) // It goes with its last file.
+			}
 		}
 		return struct{}{}, nil
 	})

@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -23,6 +25,38 @@ type Manifest struct {
 	Cut uint64
 	// Heads is by cell. Each has marked Cut or a later one.
 	Heads []msg.Head
+	// Place is the URL at which all that the cut needs was found, if it was looked for.
+	Place string
+	// Earliest and Latest, unless zero, bound the marks of Cut, in microseconds. The heads may have later marks.
+	Earliest, Latest int64
+
+	// marks is not stored. It has each head's marks from that of Cut on, as a check has found them.
+	marks map[cell.ID][]markTaken
+}
+
+type markTaken struct {
+	cut       uint64
+	unixMicro int64
+}
+
+// marksOf returns a head's marks from that of the cut on, or else its last.
+func (m *Manifest) marksOf(id cell.ID) []markTaken {
+	if marks := m.marks[id]; marks != nil {
+		return marks
+	}
+	return []markTaken{{m.Heads[id].Cut, m.Heads[id].UnixMicro}}
+}
+
+func (m *Manifest) noteMarks(marks map[cell.ID][]markTaken) {
+	if m.marks == nil {
+		m.marks = marks
+	}
+	maps.Copy(m.marks, marks)
+	m.Earliest, m.Latest = math.MaxInt64, 0
+	for id := range m.Heads {
+		at := m.marksOf(cell.ID(id))[0].unixMicro
+		m.Earliest, m.Latest = min(m.Earliest, at), max(m.Latest, at)
+	}
 }
 
 // ManifestOf returns the newest cut that some heads hold whole. If they hold
@@ -60,12 +94,15 @@ func (m *Manifest) Times() (earliest, latest time.Time) {
 	for _, h := range m.Heads {
 		first, last = min(first, h.UnixMicro), max(last, h.UnixMicro)
 	}
-	return time.UnixMicro(first).UTC(), time.UnixMicro(last).UTC()
+	return time.UnixMicro(cmp.Or(m.Earliest, first)).UTC(), time.UnixMicro(cmp.Or(m.Latest, last)).UTC()
 }
 
 func (m *Manifest) code(c *codec.Coder) {
 	codec.Uint(c, &m.Cut)
 	codec.Slice(c, &m.Heads, cell.Count, msg.CodeHead)
+	codec.String(c, &m.Place)
+	codec.Int(c, &m.Earliest)
+	codec.Int(c, &m.Latest)
 }
 
 func (a *Archive) manifests() string { return a.ID + "/cuts/" }
@@ -73,16 +110,42 @@ func (a *Archive) manifests() string { return a.ID + "/cuts/" }
 // manifestsOf sorts newer cuts first, so that the newest is found without a long listing.
 func (a *Archive) manifestsOf(cut uint64) string { return a.manifests() + numbered(^cut, 2) }
 
-// timeInName returns the latest of a manifest's Times. It fails for a stray file.
-func timeInName(name string) (time.Time, bool) {
+func (a *Archive) manifestName(m *Manifest) string {
+	_, latest := m.Times()
+	return fmt.Sprint(a.manifestsOf(m.Cut), "-", latest.UnixMicro())
+}
+
+// parseManifestName returns a manifest's cut, and the latest of its Times. It fails for a stray file.
+func (a *Archive) parseManifestName(name string) (cut uint64, latest time.Time, ok bool) {
+	inverted, ok := parseNumbered(strings.TrimPrefix(name, a.manifests()))
 	micros, err := strconv.ParseInt(name[strings.LastIndexByte(name, '-')+1:], 10, 64)
-	return time.UnixMicro(micros).UTC(), err == nil
+	return ^inverted, time.UnixMicro(micros).UTC(), ok && err == nil
 }
 
 // PutManifest makes a cut restorable.
 func (a *Archive) PutManifest(ctx context.Context, m *Manifest) error {
-	_, latest := m.Times()
-	return a.putCoded(ctx, fmt.Sprint(a.manifestsOf(m.Cut), "-", latest.UnixMicro()), m.code)
+	return a.putCoded(ctx, a.manifestName(m), m.code)
+}
+
+// maxSkipped is how many unusable manifests End passes over. New snapshots are then quicker.
+const maxSkipped = 16
+
+// End returns the number of the newest cut, and the newest manifest that can be read, if any.
+func (a *Archive) End(ctx context.Context) (cut uint64, m *Manifest, err error) {
+	var names []string
+	err = a.list(ctx, a.manifests(), "", func(name string) bool {
+		if n, _, ok := a.parseManifestName(name); ok {
+			cut, names = max(cut, n), append(names, name)
+		}
+		return len(names) < maxSkipped
+	})
+	for i := 0; i < len(names) && m == nil && err == nil; i++ {
+		m, err = a.getManifest(ctx, names[i])
+		if Unusable(err) {
+			err = nil
+		}
+	}
+	return cut, m, err
 }
 
 func (a *Archive) getManifest(ctx context.Context, name string) (*Manifest, error) {
@@ -101,7 +164,7 @@ func (a *Archive) Newest(ctx context.Context, notAfter time.Time) (*Manifest, er
 	var found string
 	var oldest time.Time
 	err := a.list(ctx, a.manifests(), "", func(name string) bool {
-		if at, ok := timeInName(name); ok && (notAfter.IsZero() || !at.After(notAfter)) {
+		if _, at, ok := a.parseManifestName(name); ok && (notAfter.IsZero() || !at.After(notAfter)) {
 			found = name
 		} else if ok {
 			oldest = at
@@ -136,7 +199,7 @@ func (a *Archive) Numbered(ctx context.Context, cut uint64) (*Manifest, error) {
 func (a *Archive) NewestAbove(ctx context.Context, cut uint64) (*Manifest, error) {
 	var found string
 	err := a.list(ctx, a.manifests(), "", func(name string) bool {
-		_, ok := timeInName(name)
+		_, _, ok := a.parseManifestName(name)
 		if ok && name < a.manifestsOf(cut) {
 			found = name
 		}

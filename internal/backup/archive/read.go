@@ -103,7 +103,11 @@ func (r *Reader) bundle(ctx context.Context, name string) (spooledBundle, error)
 		}
 		return b, nil
 	}))
-	return fetch.(func() (spooledBundle, error))()
+	b, err := fetch.(func() (spooledBundle, error))()
+	if err != nil {
+		r.bundles.Delete(name) // The fault may pass.
+	}
+	return b, err
 }
 
 func (r *Reader) unspool(s spooledPiece) (p Piece, err error) {

@@ -3,8 +3,10 @@ package archive
 import (
 	"bytes"
 	"context"
+	"encoding/xml"
 	"errors"
 	"io"
+	"net/http"
 	"net/url"
 	"strings"
 
@@ -26,8 +28,43 @@ func openS3(u *url.URL) (bucket, error) {
 		return nil, errors.New("this process has no S3 keys: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE")
 	}
 	scheme, host, _ := strings.Cut(u.Query().Get("endpoint"), "://")
-	client, err := minio.New(host, &minio.Options{Creds: keys, Secure: scheme == "https", Region: u.Query().Get("region"), MaxRetries: 3})
+	transport, err := minio.DefaultTransport(scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.New(host, &minio.Options{Creds: keys, Secure: scheme == "https", Region: u.Query().Get("region"), MaxRetries: 3, Transport: strictListings{transport}})
 	return &s3{client, u.Host, strings.TrimLeft(u.Path+"/", "/")}, err
+}
+
+// strictListings fails a page of a listing that is something else, such as a proxy's
+// notice. The client would take any XML or HTML for an empty last page.
+type strictListings struct{ http.RoundTripper }
+
+func (t strictListings) RoundTrip(req *http.Request) (*http.Response, error) {
+	resp, err := t.RoundTripper.RoundTrip(req)
+	if err != nil || resp.StatusCode != http.StatusOK || !req.URL.Query().Has("list-type") {
+		return resp, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(resp.Body, maxObjectBytes))
+	if err != nil {
+		return nil, err
+	}
+	// Servers differ in what they call the page, but all say whether it is the last.
+	var page struct{ IsTruncated *bool }
+	if xml.Unmarshal(body, &page) != nil || page.IsTruncated == nil {
+		return nil, errors.New("the answer is not a listing")
+	}
+	resp.Body = io.NopCloser(bytes.NewReader(body))
+	return resp, nil
+}
+
+func (s *s3) find(ctx context.Context, name string) error {
+	_, err := s.client.StatObject(ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return ErrMissing
+	}
+	return err
 }
 
 func (s *s3) put(ctx context.Context, name string, data []byte) error {

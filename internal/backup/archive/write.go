@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -38,13 +39,20 @@ func (a *Archive) bundles() string { return a.ID + "/log/" }
 // bundlesFrom sorts just beneath the bundles numbered seq.
 func (a *Archive) bundlesFrom(seq uint64) string { return a.bundles() + numbered(seq, 3) }
 
+func (a *Archive) seqInName(bundle string) uint64 {
+	seq, _ := parseNumbered(strings.TrimPrefix(bundle, a.bundles()))
+	return seq
+}
+
 // PutBundle stores at most one piece for each cell, and returns the object's name.
 func (a *Archive) PutBundle(ctx context.Context, seq uint64, pieces []Piece) (string, error) {
 	name := a.bundlesFrom(seq) + "-" + randomName()
 	return name, a.putCoded(ctx, name, codeBundle(&pieces))
 }
 
-func (a *Archive) snapshots(id cell.ID) string { return fmt.Sprintf("%s/snapshots/%03d/", a.ID, id) }
+func (a *Archive) allSnapshots() string { return a.ID + "/snapshots/" }
+
+func (a *Archive) snapshots(id cell.ID) string { return fmt.Sprintf("%s%03d/", a.allSnapshots(), id) }
 
 func (a *Archive) snapshotsFrom(id cell.ID, seq uint64) string {
 	return fmt.Sprintf("%s%016x", a.snapshots(id), seq)

@@ -28,9 +28,20 @@ type Backup struct {
 	// Behind lists the cells that hold back the next cut, and WithoutSnapshot counts those that await a snapshot.
 	Behind          []int `json:"cells_behind"`
 	WithoutSnapshot int   `json:"cells_without_snapshot"`
+	// Audited says that the leader has read all that a cut needs, as it does again and again.
+	Audited bool `json:"audited"`
+	// Damage is the last missing or damaged object that was found within the retention, and since the backup was started.
+	// Cuts from before DamagedAt may need it. Cut is zero until new snapshots have replaced it.
+	Damage    string    `json:"damage,omitempty"`
+	DamagedAt time.Time `json:"damaged_at,omitzero"`
 	// Failures has the errors that nodes meet in the archive, and ExpiryFailure that of removing old objects.
 	Failures      []string `json:"failures"`
 	ExpiryFailure string   `json:"expiry_failure,omitempty"`
+}
+
+// Stale reports whether a backup that is on has no recent cut that can be restored.
+func (b *Backup) Stale() bool {
+	return b.On && (b.AgeSeconds >= StaleBackup.Seconds() || b.Cut == 0 && b.Damage != "")
 }
 
 // BackupDelay says what keeps the next cut from the archive, or is empty.
@@ -52,6 +63,8 @@ func (s *Status) BackupDelay() string {
 		return fmt.Sprintf("%d cells await a snapshot", b.WithoutSnapshot)
 	case len(b.Behind) > 0:
 		return fmt.Sprintf("%d cells are behind, such as cell %d on %s, and any one holds back every cut", len(b.Behind), b.Behind[0], s.Cells[b.Behind[0]].HomeStore)
+	case b.On && !b.Audited && s.FromLeader():
+		return "the leader is reading the archive to check it"
 	}
 	return ""
 }
@@ -63,7 +76,7 @@ func (s *Status) Restoring() bool {
 
 func backupStale(s *Status) string {
 	b := s.Backup
-	if b == nil || !b.On || b.AgeSeconds < StaleBackup.Seconds() {
+	if b == nil || !b.Stale() {
 		return ""
 	}
 	detail := fmt.Sprintf("the backup lacks the last %v of writes", time.Duration(b.AgeSeconds)*time.Second)
@@ -74,6 +87,13 @@ func backupStale(s *Status) string {
 		detail += ": " + why
 	}
 	return detail
+}
+
+func backupDamaged(s *Status) string {
+	if s.Backup == nil || s.Backup.Damage == "" {
+		return ""
+	}
+	return fmt.Sprintf("some of the backup's cuts from before %s cannot be restored: %s", s.Backup.DamagedAt.Format(time.RFC3339), s.Backup.Damage)
 }
 
 func backupUnexpired(s *Status) string {

@@ -38,6 +38,7 @@ var Rules = []Rule{
 	{"unreported", Risk, unreported},
 
 	{"backup_stale", Notice, backupStale},
+	{"backup_damaged", Notice, backupDamaged},
 	{"backup_unexpired", Notice, backupUnexpired},
 	{"force_unsigned", Notice, forcesUnsigned},
 	{"config_old", Notice, configOld},

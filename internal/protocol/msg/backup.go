@@ -13,6 +13,20 @@ type BackupOrder struct {
 	Cut          uint64
 	// Heads has one for each cell that the store is home to. Its Seq is zero if the archive has none.
 	Heads []Head
+	// Spoilt names those of their snapshots from which no restore can go on. The cells need new ones.
+	Spoilt []string
+	// News is for the members, any of which may be the next leader.
+	News BackupNews
+}
+
+// BackupNews is what the leader has found in the archive.
+type BackupNews struct {
+	// Cut is the newest that can be restored, or zero. It holds the writes from before UnixMicro.
+	Cut       uint64
+	UnixMicro int64
+	// Damage is the last fault that spoilt a cut, and DamagedUnixMicro is when it was found.
+	Damage           string
+	DamagedUnixMicro int64
 }
 
 // BackupReport tells every member what a store has put in the archive.
@@ -23,6 +37,14 @@ type BackupReport struct {
 	Heads []Head
 	// Failure is the error of the store's last upload.
 	Failure string
+	// URL is the place, since a copy of an archive has its id. Empty means that it is not told.
+	URL string
+}
+
+// BackupRelay is a store's report from a member to the leader, which may not hear that store.
+type BackupRelay struct {
+	Store  cell.NodeID
+	Report BackupReport
 }
 
 // Head is the end of a cell's unbroken log in the archive.
@@ -87,6 +109,7 @@ type Restore struct {
 
 func (*BackupOrder) kind() kind  { return kindBackupOrder }
 func (*BackupReport) kind() kind { return kindBackupReport }
+func (*BackupRelay) kind() kind  { return kindBackupRelay }
 func (*Restore) kind() kind      { return kindRestore }
 
 func (m *BackupOrder) code(c *codec.Coder) {
@@ -94,6 +117,11 @@ func (m *BackupOrder) code(c *codec.Coder) {
 	codec.String(c, &m.URL)
 	codec.Uint(c, &m.Cut)
 	codec.Slice(c, &m.Heads, cell.Count, CodeHead)
+	codec.Slice(c, &m.Spoilt, 2*cell.Count, codec.String)
+	codec.Uint(c, &m.News.Cut)
+	codec.Int(c, &m.News.UnixMicro)
+	codec.String(c, &m.News.Damage)
+	codec.Int(c, &m.News.DamagedUnixMicro)
 }
 
 func (m *BackupReport) code(c *codec.Coder) {
@@ -101,6 +129,12 @@ func (m *BackupReport) code(c *codec.Coder) {
 	codec.Uint(c, &m.Cut)
 	codec.Slice(c, &m.Heads, cell.Count, CodeHead)
 	codec.String(c, &m.Failure)
+	codec.String(c, &m.URL)
+}
+
+func (m *BackupRelay) code(c *codec.Coder) {
+	codec.Uint(c, &m.Store)
+	m.Report.code(c)
 }
 
 // CodeHead gives the layout of a Head, which archives hold too.

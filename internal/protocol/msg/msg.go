@@ -92,6 +92,7 @@ const (
 	kindBackupReport
 	kindRestore
 	kindReserve
+	kindBackupRelay
 )
 
 // senders is a set of roles. A router has a gateway's rights on a connection that it has dialled.
@@ -137,6 +138,7 @@ var kinds = [...]struct {
 	kindHealth:        {func() Message { return new(Health) }, byStore | byController, LaneMain},
 	kindBackupOrder:   {func() Message { return new(BackupOrder) }, byController, LaneMain},
 	kindBackupReport:  {func() Message { return new(BackupReport) }, byStore, LaneMain},
+	kindBackupRelay:   {func() Message { return new(BackupRelay) }, byController, LaneMain},
 	kindRestore:       {func() Message { return new(Restore) }, byController, LaneBulk},
 	kindReserve:       {func() Message { return new(Reserve) }, byController, LaneMain},
 }

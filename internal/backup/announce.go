@@ -1,0 +1,219 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
+)
+
+// A report is only a store's word, about its own view of the place. The leader writes a
+// manifest once it has found all that the cut needs there itself. A cell that fails the
+// check has its snapshots spoilt, so that its home takes one which needs none of the old objects.
+
+// An object is looked for so many times, so far apart, since shared storage may show it late.
+const looks, lookAgain = 3, time.Second
+
+// tenure is what a member has done in one archive since it last became leader.
+// Coordinator.mu guards it. The pointers are set once, or replaced, and what they point to does not change.
+type tenure struct {
+	// checker is set once the archive's end has been read, and end is the highest cut there.
+	checker *archive.Checker
+	end     uint64
+	// sound is the last cut that passed a check in this place, and written the last that this tenure wrote.
+	sound, written *archive.Manifest
+	// recorded is the retention that this tenure has put in the archive.
+	recorded archive.Retention
+
+	// auditedFor is the start of the backup after which an audit has found a cut sound.
+	auditedFor                  time.Time
+	auditFailure, expiryFailure string
+}
+
+func (c *Coordinator) writeManifests(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.manifestDue:
+		}
+		if p, _ := c.current(); p != nil {
+			p.use(ctx, func(ctx context.Context) { c.noteFailure(ctx, p, c.writeManifest(ctx, p)) })
+		}
+	}
+}
+
+func (c *Coordinator) noteFailure(ctx context.Context, p *progress, err error) {
+	c.mu.Lock()
+	if err != nil && p.failures[0].text == "" && ctx.Err() == nil {
+		c.log.Warn("cannot use the backup's archive, and will keep trying", "error", err)
+	}
+	p.failures[0] = failure{textOf(err), time.Now()}
+	c.mu.Unlock()
+	if err != nil {
+		clock.Sleep(ctx, cutEvery)
+	}
+}
+
+func textOf(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}
+
+// writeManifest writes one if this member leads, and there is a new cut that passes its check.
+func (c *Coordinator) writeManifest(ctx context.Context, p *progress) error {
+	a, err := p.open(ctx)
+	if err == nil {
+		err = c.load(ctx, p, a)
+	}
+	if err == nil {
+		err = c.recordRetention(ctx, p, a)
+	}
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	t, m := p.tenure, p.candidate()
+	if t == nil || t.checker == nil || m == nil || m.Cut <= t.end {
+		c.mu.Unlock()
+		return nil
+	}
+	sound := p.unspoilt(t.sound)
+	c.mu.Unlock()
+
+	faults, err := patiently(ctx, func(cells []cell.ID) (archive.Faults, error) { return t.checker.Check(ctx, m, sound, cells) })
+	if err != nil {
+		return err
+	}
+	if len(faults) > 0 {
+		c.condemn(p, t, m, faults)
+		return nil
+	}
+	if err := a.PutManifest(ctx, m); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t.end, t.sound, t.written = m.Cut, m, m
+	p.tellOf(m)
+	return nil
+}
+
+func (c *Coordinator) recordRetention(ctx context.Context, p *progress, a *archive.Archive) error {
+	c.mu.Lock()
+	t, r := p.tenure, archive.Retention{Period: c.cluster.Retain, Since: c.cluster.Since}
+	done := p != c.progress || t == nil || t.recorded == r
+	c.mu.Unlock()
+	if done {
+		return nil
+	}
+	if err := a.PutRetention(ctx, r); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t.recorded = r
+	return nil
+}
+
+// load reads the archive's end, at first and in each tenure, so that the backup goes on from there with no new snapshots.
+func (c *Coordinator) load(ctx context.Context, p *progress, a *archive.Archive) error {
+	c.mu.Lock()
+	t := p.tenure
+	done := p.loaded && (t == nil || t.checker != nil)
+	c.mu.Unlock()
+	if done {
+		return nil
+	}
+	end, m, err := a.End(ctx)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p.loaded, c.cut = true, max(c.cut, end)
+	if m != nil {
+		c.takeLocked(p, m.Heads)
+	}
+	if t == nil {
+		return nil
+	}
+	t.checker, t.end = a.NewChecker(), end
+	// A manifest that was copied here vouches for nothing.
+	if m != nil && m.Place == p.url {
+		t.sound = m
+		p.tellOf(m)
+	}
+	return nil
+}
+
+// tellOf shows a cut that was checked as the newest that can be restored, unless it has been spoilt since.
+func (p *progress) tellOf(m *archive.Manifest) {
+	earliest, _ := m.Times()
+	p.news.Cut, p.news.UnixMicro = m.Cut, earliest.UnixMicro()
+	for id := range m.Heads {
+		if p.spoiltIn(m, cell.ID(id)) {
+			p.news.Cut = 0
+		}
+	}
+}
+
+// unspoilt returns a cut less the heads of its spoilt cells.
+func (p *progress) unspoilt(m *archive.Manifest) *archive.Manifest {
+	if m == nil {
+		return nil
+	}
+	rest := new(*m)
+	rest.Heads = slices.Clone(m.Heads)
+	for id := range m.Heads {
+		if p.spoiltIn(m, cell.ID(id)) {
+			rest.Heads[id] = msg.Head{}
+		}
+	}
+	return rest
+}
+
+// patiently checks every cell, and returns the faults that last.
+func patiently(ctx context.Context, check func([]cell.ID) (archive.Faults, error)) (archive.Faults, error) {
+	cells := make([]cell.ID, cell.Count)
+	for id := range cells {
+		cells[id] = cell.ID(id)
+	}
+	for look := 1; ; look++ {
+		faults, err := check(cells)
+		if err != nil || len(faults) == 0 || look == looks {
+			return faults, err
+		}
+		if !clock.Sleep(ctx, lookAgain) {
+			return nil, ctx.Err()
+		}
+		cells = slices.Collect(maps.Keys(faults))
+	}
+}
+
+// condemn spoils the snapshots of the cells that are faulty at a cut, the later ones too, which may need the same log.
+func (c *Coordinator) condemn(p *progress, t *tenure, m *archive.Manifest, faults archive.Faults) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id := range faults {
+		r := &p.cells[id]
+		for _, s := range r.head.Snapshots {
+			r.spoil(s.Name)
+		}
+		r.spoil(m.Snapshot(id).Name)
+	}
+	first := slices.Min(slices.Collect(maps.Keys(faults)))
+	p.news.Damage, p.news.DamagedUnixMicro = fmt.Sprintf("cell %d: %v", first, faults[first]), time.Now().UnixMicro()
+	if t.sound != nil {
+		p.tellOf(t.sound)
+	}
+	c.log.Error("the backup's archive lacks what some cells need, so they get new snapshots", "cells", len(faults), "error", p.news.Damage)
+}

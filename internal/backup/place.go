@@ -1,0 +1,58 @@
+package backup
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/backup/archive"
+)
+
+// labelEvery is how often a writer makes sure that the place still holds its archive.
+const labelEvery = 30 * time.Second
+
+// place is where an archive is, and the archive once it has been found there.
+type place struct {
+	id, url string
+	// leave ends all work in the place, so that one which hangs does not hold up the next.
+	leave context.CancelFunc
+	left  context.Context
+
+	opening  sync.Mutex
+	archive  *archive.Archive
+	openedAt time.Time
+}
+
+func newPlace(id, url string) *place {
+	p := &place{id: id, url: url}
+	p.left, p.leave = context.WithCancel(context.Background())
+	return p
+}
+
+func (p *place) is(id, url string) bool { return p.id == id && p.url == url }
+
+// use runs work with a context that also ends when the place is left.
+func (p *place) use(ctx context.Context, work func(context.Context)) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(p.left, cancel)()
+	work(ctx)
+}
+
+func (p *place) open(ctx context.Context) (*archive.Archive, error) {
+	p.opening.Lock()
+	defer p.opening.Unlock()
+	if p.archive == nil {
+		a, err := archive.OpenOwn(ctx, p.url, p.id)
+		if err != nil {
+			return nil, err
+		}
+		p.archive, p.openedAt = a, time.Now()
+	} else if time.Since(p.openedAt) > labelEvery {
+		if err := p.archive.Check(ctx); err != nil {
+			return nil, err
+		}
+		p.openedAt = time.Now()
+	}
+	return p.archive, nil
+}

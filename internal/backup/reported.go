@@ -1,0 +1,57 @@
+package backup
+
+import (
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// maxSpoilt is twice a head's snapshots. One that comes back after it is forgotten is checked again.
+const maxSpoilt = 4
+
+// reported is what a member has heard of one cell.
+type reported struct {
+	head msg.Head
+	// spoilt names the latest snapshots from which no restore can go on.
+	spoilt []string
+}
+
+func (r *reported) spoil(snapshot string) {
+	if !slices.Contains(r.spoilt, snapshot) {
+		r.spoilt = append(r.spoilt[max(0, len(r.spoilt)+1-maxSpoilt):], snapshot)
+	}
+}
+
+// appendSpoilt adds the spoilt snapshots that the head still has.
+func (r *reported) appendSpoilt(names []string) []string {
+	for _, s := range r.head.Snapshots {
+		if slices.Contains(r.spoilt, s.Name) {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
+
+func (p *progress) usableHeads() []msg.Head {
+	heads := make([]msg.Head, cell.Count)
+	for id := range heads {
+		heads[id] = without(p.cells[id].head, p.cells[id].spoilt)
+	}
+	return heads
+}
+
+// candidate returns the newest cut that the reports hold whole, or nil.
+func (p *progress) candidate() *archive.Manifest {
+	m, _ := archive.ManifestOf(p.usableHeads())
+	if m != nil {
+		m.Place = p.url
+	}
+	return m
+}
+
+// spoiltIn reports whether a cell is known not to be restorable at a cut.
+func (p *progress) spoiltIn(m *archive.Manifest, id cell.ID) bool {
+	return slices.Contains(p.cells[id].spoilt, m.Snapshot(id).Name)
+}

@@ -1,0 +1,140 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
+)
+
+const (
+	// The leader lists what the newest cut needs each listEvery. It reads all of that as often too,
+	// but rests for auditRest times as long as the reading took.
+	listEvery, auditRest = 20 * time.Second, 100
+	// Old objects are removed ten times in the time for which they are kept, within these bounds.
+	minExpireEvery, maxExpireEvery = time.Second, 10 * time.Minute
+)
+
+// whileLeading runs work for each tenure that has a sound cut. The work must return once its tenure is over.
+func (c *Coordinator) whileLeading(ctx context.Context, work func(context.Context, *progress, *tenure)) {
+	for clock.Sleep(ctx, lookEvery) {
+		c.mu.Lock()
+		var t *tenure
+		p := c.progress
+		if p != nil && p.tenure != nil && p.tenure.sound != nil {
+			t = p.tenure
+		}
+		c.mu.Unlock()
+		if t != nil {
+			p.use(ctx, func(ctx context.Context) { work(ctx, p, t) })
+		}
+	}
+}
+
+// during returns a copy of a tenure and the setting, unless the tenure is over.
+func (c *Coordinator) during(p *progress, t *tenure) (tenure, failover.Backup, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return *t, c.cluster.Backup, c.progress == p && p.tenure == t
+}
+
+// audit finds what the archive has lost of the newest cut since it was checked. It reads all at each start of the backup.
+func (c *Coordinator) audit(ctx context.Context, p *progress, t *tenure) {
+	var listAt, readAt, since time.Time
+	for ; ctx.Err() == nil; clock.Sleep(ctx, lookEvery) {
+		now, setting, ok := c.during(p, t)
+		if !ok {
+			return
+		}
+		if !setting.Since.Equal(since) {
+			listAt, readAt, since = time.Time{}, time.Time{}, setting.Since
+		}
+		if time.Now().Before(listAt) {
+			continue
+		}
+		var listed bool
+		var err error
+		if time.Now().Before(readAt) {
+			listed, err = t.checker.Listed(ctx, now.sound)
+		}
+		if err == nil && !listed {
+			readAt, err = c.readAll(ctx, p, t, now.sound)
+		}
+		listAt = time.Now().Add(listEvery)
+		if err != nil || readAt.IsZero() {
+			listAt = time.Now().Add(lookAgain)
+		}
+		c.mu.Lock()
+		t.auditFailure = textOf(err)
+		if err == nil && !readAt.IsZero() {
+			t.auditedFor = since
+		}
+		c.mu.Unlock()
+	}
+}
+
+// readAll audits a cut. It returns when to do so next, or zero unless the cut was sound.
+func (c *Coordinator) readAll(ctx context.Context, p *progress, t *tenure, m *archive.Manifest) (next time.Time, err error) {
+	c.mu.Lock()
+	mending := p.news.Cut == 0
+	c.mu.Unlock()
+	if mending {
+		return next, nil
+	}
+	began := time.Now()
+	faults, err := patiently(ctx, func(cells []cell.ID) (archive.Faults, error) { return t.checker.Audit(ctx, m, cells) })
+	if err != nil {
+		return next, err
+	}
+	if len(faults) == 0 {
+		return time.Now().Add(auditRest * time.Since(began)), nil
+	}
+	// A cell that has had a new snapshot meanwhile may need none of that, which may even have expired.
+	now, _, _ := c.during(p, t)
+	maps.DeleteFunc(faults, func(id cell.ID, _ error) bool { return now.sound.Snapshot(id).Name != m.Snapshot(id).Name })
+	if len(faults) > 0 {
+		c.condemn(p, t, m, faults)
+	}
+	return next, nil
+}
+
+var errUnconfirmed = errors.New("the leader or the setting has changed")
+
+// expire removes old objects. A member that was frozen may think that it leads, under a setting that
+// has been replaced. So it takes the time first, and then has both confirmed before each removal.
+func (c *Coordinator) expire(ctx context.Context, p *progress, t *tenure, confirm func(context.Context) (failover.Backup, error)) {
+	var expirer *archive.Expirer
+	for last := time.Now(); clock.Sleep(ctx, minExpireEvery); {
+		now, setting, ok := c.during(p, t)
+		if !ok {
+			return
+		}
+		if now.written == nil || time.Since(last) < min(setting.Retain/10, maxExpireEvery) {
+			continue
+		}
+		last = time.Now()
+		a, err := p.open(ctx)
+		if err == nil && expirer == nil {
+			expirer = a.NewExpirer()
+		}
+		if err == nil {
+			err = expirer.Expire(ctx, now.recorded, now.written, last, func() error {
+				s, err := confirm(ctx)
+				if err != nil || !s.On || !p.is(s.Archive, s.URL) || s.Retain != now.recorded.Period {
+					return errUnconfirmed
+				}
+				return nil
+			})
+		}
+		if !errors.Is(err, errUnconfirmed) {
+			c.mu.Lock()
+			t.expiryFailure = textOf(err)
+			c.mu.Unlock()
+		}
+	}
+}
