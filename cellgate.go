@@ -27,6 +27,7 @@ type App struct {
 	Final func(result []byte) bool
 	// Inquiry turns the body of a KeyedWrite into that of a write that changes nothing.
 	// Its result is the one recorded for that write. It is not Final if the key is unused, or another write has it.
+	// The Machine reads that record from its Tx, which shows in which epoch the write was made.
 	Inquiry func(body []byte) []byte
 
 	// CheckID lets `locate` refuse an id. Its error reads on from "the id".

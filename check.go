@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 var (
@@ -35,6 +36,7 @@ func (a App) Check() error {
 		require(!slices.ContainsFunc(a.Endpoints[:i], twin), "endpoint %q has the name, or the method and path, of another", e.Name)
 		require(e.Name != "" && e.Method != "" && e.Kind >= Read && e.Kind <= KeyedWrite && e.Parse != nil && e.Render != nil,
 			"endpoint %q needs a Name, a Method, a Kind, Parse and Render", e.Name)
+		require(utf8.ValidString(e.Name), "the name of endpoint %q must be UTF-8", e.Name)
 		require(pathSyntax.MatchString(e.Path) && strings.Count(e.Path, "/") <= MaxPathSegments,
 			"the path %q must be like /v1/things/{id}, with at most %d slashes", e.Path, MaxPathSegments)
 		require(!e.Admin || e.Scopes == nil, "endpoint %q takes only the admin token, so it can have no Scopes", e.Name)

@@ -18,6 +18,9 @@ const (
 // MaxPathSegments bounds the slashes in an Endpoint.Path, and MaxHeaders the length of App.Headers.
 const MaxPathSegments, MaxHeaders = 7, 5
 
+// MaxCommandBytes bounds a Command's Body and Annex together. Past it, the request gets 413.
+const MaxCommandBytes = 1536 << 10
+
 // Endpoint is one method on one path. A request passes through Parse, one cell, and
 // Render. The gateway does the rest: tokens, limits, timeouts, retries and overload.
 //
@@ -64,7 +67,8 @@ type Request interface {
 	Query(name string) (value []byte, present bool)
 	// QueryNumber takes a parameter that must be an integer, and not negative.
 	QueryNumber(name string) (value uint64, present bool)
-	// Header takes Idempotency-Key, or one of App.Headers.
+	// Header takes Idempotency-Key, or one of App.Headers. HTTP drops spaces and tabs from the ends
+	// of a value, so drop them too from a name that can also come in a path or a body.
 	Header(name string) (value []byte, present bool)
 	// JSON takes the body, one JSON object, into the struct that v points to. Unknown or
 	// repeated fields and wrong types fail the request, with a message that names them.
@@ -78,6 +82,9 @@ type Command struct {
 	Cell Cell
 	// Body is for the cell's Machine. Equal requests should have equal bodies.
 	Body []byte
+	// Annex is appended to Body for the Machine. Nodes of earlier releases drop it,
+	// so it is how a command gains a part that is safe to lose.
+	Annex []byte
 	// Cost is about how much of a store's time it may take, in reads of one record.
 	Cost uint32
 	// Items is the most that the result may list. Gateways ask for few long lists at once.
@@ -94,7 +101,7 @@ type Reply struct {
 
 // Response is the answer to a request.
 type Response struct {
-	// Status is 200 if it is zero, and Body is JSON. Neither is used with a Problem.
+	// Status is from 200 to 599, or zero for 200, and Body is JSON. Neither is used with a Problem.
 	Status  int
 	Body    []byte
 	Problem *Problem
@@ -104,6 +111,7 @@ type Response struct {
 
 // Problem is an error answer, which is sent as RFC 9457 lays out.
 type Problem struct {
+	// Status is from 400 to 599.
 	Status int
 	// Code is for programs, and labels metrics, so there should be few. Detail is for people.
 	Code, Detail string

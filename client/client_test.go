@@ -219,7 +219,7 @@ func TestRequestsOnTheWire(t *testing.T) {
 
 func TestNamesThatWouldChangeOnTheWayAreNotSent(t *testing.T) {
 	c, s := scripted(t, "200")
-	for _, names := range [][3]string{{"", "b", "k"}, {"a", "\xff", "k"}, {"a", "b", ""}, {"a", "b", "k "}, {"a", "b", "k\n"}} {
+	for _, names := range [][3]string{{"", "b", "k"}, {"a", "\xff", "k"}, {"a", "b", ""}, {"a", "b", "k\n"}} {
 		_, err := c.Transfer(t.Context(), names[0], names[1], 1, WithKey(names[2]))
 		checkMatches(t, err, ErrNotApplied, ErrInvalidRequest)
 	}

@@ -174,9 +174,6 @@ func (c *Client) move(ctx context.Context, id, suffix string, body movement, opt
 		names = append(names, "to", *body.To)
 	}
 	w.invalid = checkNames(names...)
-	if strings.Trim(w.key, " ") != w.key {
-		w.invalid = "key must not begin or end with a space, which HTTP would drop"
-	}
 	return do[Entry](ctx, c, w)
 }
 

@@ -27,7 +27,7 @@ const (
 	OpDeposit                      // Account, Key, Amount, IfVersion (optional)
 	OpWithdraw                     // as OpDeposit
 	OpTransfer                     // as OpDeposit, and To
-	OpImport                       // Accounts
+	OpImport                       // Accounts, Key (optional)
 	OpAccount                      // Account
 	OpEntries                      // Account, Limit, Before
 	OpTransferStatus               // Account, Key
@@ -46,8 +46,8 @@ func (op Op) Keyed() bool { return op >= OpDeposit && op <= OpTransfer }
 type Command struct {
 	Op      Op
 	Account string
-	// Key is the idempotency key. For OpOpen it is a nonce that the gateway
-	// makes for each HTTP request, so that its own resend is still Created.
+	// Key is the idempotency key. For OpOpen and OpImport it is a nonce that the gateway
+	// makes for each HTTP request, so that its own resend gets the first result.
 	Key    string
 	To     string
 	Amount int64
@@ -80,7 +80,7 @@ func (c *Command) Cell() cellgate.Cell {
 // Validate returns a *FieldError if the command breaks a rule of the API.
 func (c *Command) Validate() error {
 	if c.Op == OpImport {
-		return c.validateImport()
+		return cmp.Or(c.validateImport(), c.validateNonce())
 	}
 	return cmp.Or(field("id", CheckName(c.Account)), c.validateArguments())
 }
@@ -90,7 +90,7 @@ func (c *Command) validateArguments() error {
 	case OpAccount:
 		return nil
 	case OpOpen:
-		return field("nonce", unless(len(c.Key) <= MaxNameBytes, errNameLength))
+		return c.validateNonce()
 	case OpEntries:
 		return field("limit", unless(c.Limit >= 1 && c.Limit <= MaxPage, errLimit))
 	case OpTransferStatus, OpKeyStatus, OpCancel:
@@ -103,6 +103,10 @@ func (c *Command) validateArguments() error {
 		return field("to", cmp.Or(CheckName(c.To), unless(c.To != c.Account, errSelf)))
 	}
 	return field("operation", errOp)
+}
+
+func (c *Command) validateNonce() error {
+	return field("nonce", unless(len(c.Key) <= MaxNameBytes, errNameLength))
 }
 
 func (c *Command) validateImport() error {
@@ -123,9 +127,18 @@ func (c *Command) validateImport() error {
 
 // Encode appends the command to buf. Equal requests have equal encodings.
 func (c *Command) Encode(buf []byte) []byte {
+	body, annex := c.EncodeParts(buf)
+	return append(body, annex...)
+}
+
+// EncodeParts is Encode, split into the Body and the Annex of a cellgate.Command.
+func (c *Command) EncodeParts(buf []byte) (body, annex []byte) {
 	w := codec.Writer(buf)
-	c.code(&w)
-	return w.Buffer()
+	c.codeBody(&w)
+	body = w.Buffer()
+	w = codec.Writer(nil)
+	c.codeAnnex(&w)
+	return body, w.Buffer()
 }
 
 // Decode replaces c with the command in buf, or returns codec.ErrMalformed. It
@@ -149,6 +162,17 @@ func Subject(command []byte) (account, key []byte) {
 }
 
 func (c *Command) code(k *codec.Coder) {
+	c.codeBody(k)
+	c.codeAnnex(k)
+}
+
+func (c *Command) codeAnnex(k *codec.Coder) {
+	if c.Op == OpImport && (c.Key != "" || k.Reading() && len(k.Buffer()) > 0) {
+		codec.String(k, &c.Key)
+	}
+}
+
+func (c *Command) codeBody(k *codec.Coder) {
 	codeVersion(k)
 	codec.Uint(k, &c.Op)
 	if c.Op == OpImport {

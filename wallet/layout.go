@@ -20,6 +20,7 @@ const (
 	tableEarlier     table = 'e' // source cell, epoch      -> the last id handled before the first of that epoch
 	tableOldLowWater table = 'f' //                         -> an id with only settled messages beneath; no longer written
 	tableLowWater    table = 'g' //                         -> an id with only settled or backlogged messages beneath
+	tableImport      table = 'i' // the nonce of an OpImport -> how many accounts it opened
 	tableKey         table = 'k' // id, 0, idempotency key  -> outcome
 	tableLedger      table = 'l' // id, 0, inverted version -> line
 	tableNonce       table = 'n' // id                      -> the nonce of the OpOpen that made it
@@ -36,6 +37,8 @@ func (t table) end() []byte { return []byte{byte(t) + 1} }
 
 func accountKey(buf []byte, id string) []byte { return append(tableAccount.key(buf), id...) }
 func nonceKey(buf []byte, id string) []byte   { return append(tableNonce.key(buf), id...) }
+
+func importKey(buf []byte, nonce string) []byte { return append(tableImport.key(buf), nonce...) }
 
 func outcomeKey(buf []byte, id, key string) []byte {
 	return append(append(append(tableKey.key(buf), id...), 0), key...)

@@ -64,7 +64,7 @@ func (m *Machine) Execute(tx kv.Tx, at cellgate.Stamp, command []byte) ([]byte, 
 	case c.Op == OpCancel:
 		r = m.cancel(c)
 	case c.Op == OpImport:
-		r = m.importAccounts(c.Accounts, at)
+		r = m.importOnce(c, at)
 	default:
 		r = m.move(c, at)
 	}

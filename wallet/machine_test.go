@@ -18,7 +18,7 @@ func TestOpenIsCreatedOnlyForItsOwnResend(t *testing.T) {
 	open := func(nonce string) Result { return h.do(Command{Op: OpOpen, Account: h.name(0), Key: nonce}, OK) }
 	equal(t, open("\x00first"), Result{Op: OpOpen, Created: true})
 	h.do(deposit(h.name(0), "k", 5), OK)
-	equal(t, open("\x00first"), Result{Op: OpOpen, Created: true, Balance: 5, Version: 1})
+	equal(t, open("\x00first"), Result{Op: OpOpen, Created: true})
 	equal(t, open("second"), Result{Op: OpOpen, Balance: 5, Version: 1})
 	equal(t, open("").Created, false)
 }

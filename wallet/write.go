@@ -13,14 +13,31 @@ func (m *Machine) open(c *Command) Result {
 	codeNonce := func(k *codec.Coder) { codec.String(k, &nonce) }
 	a, exists := t.account(c.Account)
 	if exists {
-		mine := c.Key != "" && t.get(nonceKey(t.key, c.Account), codeNonce) && nonce == c.Key
-		return Result{Created: mine, Balance: a.balance, Version: a.version}
+		if c.Key != "" && t.get(nonceKey(t.key, c.Account), codeNonce) && nonce == c.Key {
+			return Result{Created: true}
+		}
+		return Result{Balance: a.balance, Version: a.version}
 	}
 	t.put(accountKey(t.key, c.Account), a.code)
 	if c.Key != "" {
 		t.put(nonceKey(t.key, c.Account), codeNonce)
 	}
 	return Result{Created: true}
+}
+
+// importOnce gives every attempt at an import the result of the first. Opening balances never
+// change, so a later one differs only in finding the accounts that the first one opened.
+func (m *Machine) importOnce(c *Command, at cellgate.Stamp) Result {
+	t, r := &m.tables, m.importAccounts(c.Accounts, at)
+	codeOpened := func(k *codec.Coder) { codec.Int(k, &r.Imported.Opened) }
+	switch {
+	case c.Key == "":
+	case r.Imported.Opened > 0:
+		t.put(importKey(t.key, c.Key), codeOpened)
+	case t.get(importKey(t.key, c.Key), codeOpened):
+		r.Imported.Existing -= r.Imported.Opened
+	}
+	return r
 }
 
 func (m *Machine) importAccounts(accounts []Opening, at cellgate.Stamp) (r Result) {

@@ -23,6 +23,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/gateway/route"
+	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -97,8 +98,12 @@ func newGateway(env environment, app cellgate.App, o Options) *gateway {
 			Send: env.send, Connected: env.connected,
 			Learned: func(sum uint64) { env.log.Debug("routes changed", "epoch_sum", sum) },
 		},
-		Limits:  route.DefaultLimits,
-		Lasting: app.Final,
+		Limits: route.DefaultLimits,
+		Lasting: func(result []byte) bool {
+			// False is always safe, and spares the dispatcher's other requests.
+			defer node.Survive(env.log, "the application's Final caused a panic", func() {})
+			return app.Final(result)
+		},
 		Inquiry: app.Inquiry,
 	}, env.log)
 	g := &gateway{environment: env, api: newAPI(app), options: o, driver: d, meters: newMeters(env.metrics, d)}

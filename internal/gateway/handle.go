@@ -209,6 +209,9 @@ func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 	h.header(headerSite, g.config().Topology().SiteNameOf(a.Store))
 
 	r, err := x.endpoint.Render(h.body, cellgate.Reply{Command: x.request.Body, Result: a.Body, Shared: a.Merged})
+	if err == nil {
+		err = checkStatus(r)
+	}
 	if err != nil {
 		g.log.Error("a store's result cannot be read", "store", a.Store, "error", err)
 		return x.failure
@@ -220,8 +223,22 @@ func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 		h.status = cmp.Or(r.Status, http.StatusOK)
 		// The answer's memory is used again, so it must not become a slice that the application keeps.
 		h.setJSON(append(h.body, r.Body...))
+		// HTTP gives these no body, and a client would take one for the next answer.
+		x.head = x.head || h.status == http.StatusNoContent || h.status == http.StatusNotModified
 	}
 	return (*problem)(r.Problem)
+}
+
+// checkStatus keeps from the caller a status that HTTP lacks, or that would pass a problem for a success.
+func checkStatus(r cellgate.Response) error {
+	status, least := cmp.Or(r.Status, http.StatusOK), http.StatusOK
+	if r.Problem != nil {
+		status, least = r.Problem.Status, http.StatusBadRequest
+	}
+	if status < least || status > 599 {
+		return fmt.Errorf("the application's status, %d, must be from %d to 599", status, least)
+	}
+	return nil
 }
 
 func (g *gateway) writeCells(a *answer) {

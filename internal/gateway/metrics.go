@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,6 +14,10 @@ import (
 
 const metricPrefix = "cellgate_gateway_"
 
+// An application may build its codes from what callers send, and each label takes memory for ever.
+// So a code is cut to maxCodeBytes, and those after the first maxCodes share the label "other".
+const maxCodes, maxCodeBytes = 256, 64
+
 // meters are the gateway's metrics. A request touches one counter and one
 // histogram; the rest are read from the dispatcher when they are scraped.
 type meters struct {
@@ -20,10 +26,13 @@ type meters struct {
 	requests      *prometheus.CounterVec
 	reads, writes prometheus.Observer
 	tally         tally
+	// codes has the labels in use. Guarded by mu.
+	codes map[string]bool
+	mu    sync.RWMutex
 }
 
 func newMeters(registry prometheus.Registerer, d *driver) *meters {
-	m := &meters{factory: promauto.With(registry), readings: node.Readings{Registry: registry, Prefix: metricPrefix}}
+	m := &meters{codes: map[string]bool{}, factory: promauto.With(registry), readings: node.Readings{Registry: registry, Prefix: metricPrefix}}
 	m.requests = m.factory.NewCounterVec(prometheus.CounterOpts{
 		Name: metricPrefix + "requests_total",
 		Help: `Requests answered, by endpoint and by the answer's code, or "ok".`,
@@ -58,7 +67,7 @@ func (m *meters) counter(e *endpoint, p *problem) prometheus.Counter {
 		name = e.Name
 	}
 	if p != nil {
-		code = p.Code
+		code = m.label(p.Code)
 	}
 	if e == nil || p != nil {
 		return m.requests.WithLabelValues(name, code)
@@ -67,6 +76,25 @@ func (m *meters) counter(e *endpoint, p *problem) prometheus.Counter {
 		e.successes.Store(new(m.requests.WithLabelValues(name, code)))
 	}
 	return *e.successes.Load()
+}
+
+// label returns the label for a code. The library panics on one that is not UTF-8.
+func (m *meters) label(code string) string {
+	code = strings.ToValidUTF8(code[:min(len(code), maxCodeBytes)], "\uFFFD")
+	m.mu.RLock()
+	known := m.codes[code]
+	m.mu.RUnlock()
+	if known {
+		return code
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.codes) >= maxCodes {
+		return "other"
+	}
+	code = strings.Clone(code)
+	m.codes[code] = true
+	return code
 }
 
 func (m *meters) watchDispatcher(d *driver) {

@@ -1,22 +1,16 @@
 package gateway
 
 import (
-	"bytes"
-	"cmp"
-	"errors"
 	"net/url"
-	"reflect"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/valyala/fasthttp"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec/jsonbody"
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
@@ -91,6 +85,9 @@ func (r *request) parse(e *endpoint) (_ route.Request, items int, _ *problem) {
 	if r.problem != nil || !e.needsCell() {
 		return route.Request{}, 0, r.problem
 	}
+	if len(cmd.Body)+len(cmd.Annex) > cellgate.MaxCommandBytes {
+		return route.Request{}, 0, errTooLarge.because("the request is too large for a cell")
+	}
 	return route.Request{
 		Cell:     cmd.Cell,
 		Write:    e.Kind != cellgate.Read,
@@ -101,7 +98,8 @@ func (r *request) parse(e *endpoint) (_ route.Request, items int, _ *problem) {
 		Declared: declared,
 		Cost:     max(cmd.Cost, 1),
 		Body:     cmd.Body,
-	}, cmd.Items, nil
+		Annex:    cmd.Annex,
+	}, min(cmd.Items, pageWindowBytes), nil
 }
 
 // refuseRest refuses the parts that nothing has taken.
@@ -201,56 +199,10 @@ func (r *request) unescape(name string, segment []byte) string {
 	return text
 }
 
-var strictJSON = json.RejectUnknownMembers(true)
-
-// JSON implements cellgate.Request. The library refuses repeated names, invalid
-// UTF-8, trailing data, and a fraction or an exponent where an integer belongs.
+// JSON implements cellgate.Request.
 func (r *request) JSON(into any) {
-	text := r.text
+	if err := jsonbody.Decode(r.text, into); err != nil {
+		r.Fail("%v", err)
+	}
 	r.text = nil
-	if !bytes.HasPrefix(bytes.TrimLeft(text, " \t\r\n"), []byte("{")) {
-		r.Fail("body must be a JSON object%s", fieldsOf(into))
-		return
-	}
-	err := json.Unmarshal(text, into, strictJSON)
-	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		r.Fail("%s is not valid JSON at byte %d: %v", fieldName(syntax.JSONPointer), syntax.ByteOffset, syntax.Err)
-	} else if meaning, ok := errors.AsType[*json.SemanticError](err); ok {
-		r.Fail("%s %s", fieldName(meaning.JSONPointer), complaint(meaning))
-	} else if err != nil {
-		r.Fail("body is not valid JSON")
-	}
-}
-
-// fieldsOf names the fields of the struct that body points to.
-func fieldsOf(body any) (names string) {
-	joint := " with "
-	for field := range reflect.TypeOf(body).Elem().Fields() {
-		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-		names += joint + cmp.Or(name, field.Name)
-		joint = " and "
-	}
-	return names
-}
-
-func fieldName(at jsontext.Pointer) string {
-	if len(at) <= len("/") {
-		return "body"
-	}
-	return string(at[1:min(len(at), maxQuotedBytes)])
-}
-
-func complaint(err *json.SemanticError) string {
-	switch {
-	case errors.Is(err, json.ErrUnknownName):
-		return "is not a field of this request"
-	case errors.Is(err, strconv.ErrRange):
-		return "is out of range"
-	case err.GoType == reflect.TypeFor[int64]():
-		return "must be a JSON integer, with no quotes, fraction or exponent"
-	case err.GoType == reflect.TypeFor[string]():
-		return "must be a JSON string"
-	default:
-		return "is of the wrong JSON type"
-	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -103,7 +104,7 @@ func (f *fakeCluster) run(req *msg.Request) []byte {
 	}
 	f.position++
 	at := replica.Stamp{Mark: cell.Mark{Epoch: req.Epoch, Position: f.position}, UnixMicro: 1_800_000_000_500_000}
-	return must(f.machines[req.Cell].Execute(f.states[req.Cell], at, req.Body))
+	return must(f.machines[req.Cell].Execute(f.states[req.Cell], at, req.Command()))
 }
 
 // rig is a gateway on a loopback port in front of a fakeCluster.
@@ -125,6 +126,10 @@ func newRig(t testing.TB, o Options) *rig { return newRigWith(t, o, nil) }
 
 // newRigWith can serve TLS, to the clients that dial makes.
 func newRigWith(t testing.TB, o Options, secure *tls.Config) *rig {
+	return newRigFor(t, service.App, o, secure)
+}
+
+func newRigFor(t testing.TB, app cellgate.App, o Options, secure *tls.Config) *rig {
 	cfg, _ := configtest.New(t, 1, 1)
 	tcp := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
 	r := &rig{
@@ -147,7 +152,7 @@ func newRigWith(t testing.TB, o Options, secure *tls.Config) *rig {
 	}
 	r.gateway = newGateway(environment{
 		config: r.live.Load, log: slog.New(slog.NewJSONHandler(&r.logged, nil)), metrics: prometheus.NewRegistry(), send: send, batch: sendFunc(send),
-	}, service.App, o)
+	}, app, o)
 	if err := r.listen(tcp.(*net.TCPListener), secure); err != nil {
 		t.Fatal(err)
 	}

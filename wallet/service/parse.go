@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/url"
 	"strconv"
+	"strings"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/wallet"
@@ -27,22 +28,25 @@ func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 	case wallet.OpDeposit, wallet.OpWithdraw, wallet.OpTransfer:
 		payment(r, &cmd)
 	case wallet.OpTransferStatus, wallet.OpKeyStatus, wallet.OpCancel:
-		cmd.Key = pathName(r, "key", headerPathKey)
+		cmd.Key = keyOf(pathName(r, "key", headerPathKey))
 	case wallet.OpEntries:
 		page(r, &cmd)
 	case wallet.OpImport:
-		cmd.Accounts = openings(r)
+		cmd.Accounts, cmd.Key = openings(r), nonce()
 	case wallet.OpOpen:
-		cmd.Key = strconv.FormatUint(rand.Uint64(), 36)
+		cmd.Key = nonce()
 	}
 	if err := cmd.Validate(); err != nil {
 		r.Fail("%v", err)
 		return cellgate.Command{}
 	}
 	const framingBytes = 24
-	body := cmd.Encode(make([]byte, 0, len(cmd.Account)+len(cmd.Key)+len(cmd.To)+framingBytes))
-	return cellgate.Command{Cell: cmd.Cell(), Body: body, Cost: cmd.Cost(), Items: cmd.Limit}
+	body, annex := cmd.EncodeParts(make([]byte, 0, len(cmd.Account)+len(cmd.Key)+len(cmd.To)+framingBytes))
+	return cellgate.Command{Cell: cmd.Cell(), Body: body, Annex: annex, Cost: cmd.Cost(), Items: cmd.Limit}
 }
+
+// nonce names one HTTP request, through all of the gateway's attempts at it.
+func nonce() string { return strconv.FormatUint(rand.Uint64(), 36) }
 
 // pathName reads an id or a key from the path. A proxy that decodes and cleans paths
 // turns the id "x/../bob" into "bob", so a caller may repeat it in a header.
@@ -56,12 +60,16 @@ func pathName(r cellgate.Request, what, header string) string {
 	return name
 }
 
+// keyOf returns the idempotency key that some text stands for. HTTP drops spaces and tabs from
+// the ends of a header before any server sees it, so they are no part of a key in a path either.
+func keyOf(text string) string { return strings.Trim(text, " \t") }
+
 func payment(r cellgate.Request, cmd *wallet.Command) {
 	key, ok := r.Header(headerKey)
 	if !ok {
 		r.Fail("the %s header is required", headerKey)
 	}
-	cmd.Key, cmd.IfVersion = string(key), ifMatch(r)
+	cmd.Key, cmd.IfVersion = keyOf(string(key)), ifMatch(r)
 	// An absent or null field stays zero, which Command.Validate refuses by name.
 	if cmd.Op == wallet.OpTransfer {
 		var body struct {

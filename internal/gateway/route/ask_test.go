@@ -101,3 +101,31 @@ func TestAGatewayIsCountedByOneSourceHoweverManyItTries(t *testing.T) {
 		expect("after losing its source", 1, func(n cell.Node) bool { return n.ID != first })
 	}
 }
+
+// The pair may have reached the stamp since it gave an answer that was long on its way.
+func TestALateAnswerFromThePairDoesNotRefuseALaterStamp(t *testing.T) {
+	w := newWorld(1, DefaultLimits)
+	w.wait(3 * time.Second)
+	var questions []packet
+	w.sent = func(p packet) {
+		if m, ok := p.m.(*msg.Request); ok && m.Epoch == 0 {
+			questions = append(questions, p)
+		}
+	}
+	stamped := Request{Cell: testCell, Stamped: true, Stamp: 99, Timeout: time.Second}
+	w.Submit(w.now, stamped, &testCaller{answer: func(Answer) {}})
+	w.wait(time.Second)
+	late, route := questions, w.truth[testCell]
+
+	w.dead[route.Home], w.dead[route.Standby] = true, true
+	var got Answer
+	w.Submit(w.now, stamped, &testCaller{answer: func(a Answer) { got = a }})
+	w.wait(2 * stampCheck)
+	for _, q := range late {
+		w.Receive(w.now, q.addr, &msg.Reply{ID: q.m.(*msg.Request).ID, Cell: testCell, Status: msg.Stale, Route: &route})
+	}
+	w.wait(time.Second)
+	if len(late) == 0 || got.Outcome != Unavailable {
+		t.Errorf("after %d late answers the request got %v", len(late), got.Outcome)
+	}
+}

@@ -75,7 +75,7 @@ func (d *Dispatcher) outlived(req Request) bool {
 
 // checkStamp handles a caller's epoch that is above the one known here, which may be out of date. No later
 // epoch can serve unless the home or the standby knows of it. So the request is refused only after both
-// have answered, since it arrived, with nothing newer.
+// have answered a question asked since it arrived, with nothing newer.
 func (d *Dispatcher) checkStamp(j *job) {
 	c := &d.cells[j.Cell]
 	if min(c.homeSaid, c.standbySaid) > j.arrived+stampCheck {
@@ -88,7 +88,7 @@ func (d *Dispatcher) checkStamp(j *job) {
 
 // askPair asks a cell's home and standby for their routes. It sends each a request of epoch zero, which
 // routers forward like any other and the store refuses, adding its route. The request's id names the
-// store.
+// store and the time, since an answer may be long delayed.
 func (d *Dispatcher) askPair(id cell.ID) {
 	c := &d.cells[id]
 	if d.now < c.pairAskAt {
@@ -98,24 +98,28 @@ func (d *Dispatcher) askPair(id cell.ID) {
 	for _, store := range [...]cell.NodeID{d.routes[id].Home, d.routes[id].Standby} {
 		if store != 0 && d.link(store).addr.Node != 0 {
 			d.stats.Queries++
-			d.net.Send(d.link(store).addr, &msg.Request{ID: questionID(store), Cell: id, Store: store, Timeout: time.Second})
+			d.net.Send(d.link(store).addr, &msg.Request{ID: questionID(store, d.now), Cell: id, Store: store, Timeout: time.Second})
 		}
 	}
 }
 
-// questionID lies above the ids of attempts.
-func questionID(store cell.NodeID) uint64 { return 1<<63 | uint64(store) }
+// questionID lies above the ids of attempts. It has the time in milliseconds, modulo 2^31.
+func questionID(store cell.NodeID, at time.Duration) uint64 {
+	return 1<<63 | uint64(at.Milliseconds())<<32 | uint64(store)
+}
 
 // hearPair takes a reply that belongs to no attempt.
 func (d *Dispatcher) hearPair(m *msg.Reply) {
-	if m.Route == nil {
-		return // Only a store adds the route to this refusal.
+	if m.Route == nil || m.ID>>63 == 0 {
+		return // Only a store adds the route to its refusal of a question.
 	}
-	switch c, route := &d.cells[m.Cell], &d.routes[m.Cell]; m.ID {
-	case questionID(route.Home):
-		c.homeSaid = d.now
-	case questionID(route.Standby):
-		c.standbySaid = d.now
+	age := (questionID(0, d.now)>>32 - m.ID>>32) % (1 << 31)
+	asked := d.now.Truncate(time.Millisecond) - time.Duration(age)*time.Millisecond
+	switch c, route := &d.cells[m.Cell], &d.routes[m.Cell]; cell.NodeID(m.ID) {
+	case route.Home:
+		c.homeSaid = max(c.homeSaid, asked)
+	case route.Standby:
+		c.standbySaid = max(c.standbySaid, asked)
 	}
 }
 
@@ -127,12 +131,13 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	if left == 0 {
 		return // Its callers are about to be told so, and must not be left in doubt.
 	}
-	l, body := d.link(store), j.Body
+	l := d.link(store)
+	m := &msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Timeout: left, Body: j.Body, Annex: j.Annex, Cost: j.Cost, Patience: d.callersPatience(j)}
 	j.current = attempt{epoch: epoch, store: store, hop: l.addr.Node}
 	if j.inquires(j.current) {
-		body = d.cfg.Inquiry(body)
+		m.Body, m.AsOf = d.cfg.Inquiry(j.Body), j.Stamp
 	}
-	j.current.id = d.forward(l, &msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Timeout: left, Body: body, Cost: j.Cost, Patience: d.callersPatience(j)}, !j.sent)
+	j.current.id = d.forward(l, m, !j.sent)
 	j.open = append(j.open, j.current)
 	j.sends.note(d.now, j.current)
 	j.since, j.resendFrom = d.now, 0

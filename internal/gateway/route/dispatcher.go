@@ -23,8 +23,8 @@ type Request struct {
 	Declared bool
 	// Cost is the work that it asks of a store, in the application's cheapest requests.
 	Cost uint32
-	// Body must not change afterwards.
-	Body []byte
+	// Body and Annex must not change afterwards.
+	Body, Annex []byte
 }
 
 // Outcome is how a request ended.
@@ -47,10 +47,12 @@ const (
 	Unavailable
 	// CutOff means that this gateway's site reaches no other.
 	CutOff
+	// TooLarge means that the request's entry or its result would not fit in a message.
+	TooLarge
 )
 
 func (o Outcome) String() string {
-	return [...]string{"served", "outcome_unknown", "stale_epoch", "unknown_epoch", "overloaded", "cell_unavailable", "cut_off"}[o]
+	return [...]string{"served", "outcome_unknown", "stale_epoch", "unknown_epoch", "overloaded", "cell_unavailable", "cut_off", "too_large"}[o]
 }
 
 // Answer ends a request.
@@ -102,7 +104,7 @@ type cellState struct {
 	// waiting counts the callers of jobs.
 	waiting int
 	// pairAskAt is when its pair may next be asked about a stamp. homeSaid and
-	// standbySaid are when each last answered.
+	// standbySaid are when the latest question that each has answered was asked.
 	pairAskAt, homeSaid, standbySaid time.Duration
 }
 

@@ -49,11 +49,13 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 		if wasCurrent && !j.held {
 			d.noteLatency(d.link(a.store), d.now-j.since)
 		}
-		d.onResult(j, a, m.Body)
+		d.onResult(j, a, m)
 	case d.outlived(j.Request) && !j.inDoubt():
 		d.finish(j, d.refuse(j, StaleEpoch))
 	case j.verdict != nil:
 		d.conclude(j, *j.verdict)
+	case wasCurrent && m.TooLarge:
+		d.conclude(j, d.refuse(j, TooLarge))
 	case wasCurrent:
 		d.onSetback(j, a, m.Status)
 	}
@@ -71,14 +73,21 @@ func refusal(s msg.Status) bool {
 	return s == msg.Stale || s == msg.Behind || s == msg.Unavailable || s == msg.Overloaded
 }
 
-func (d *Dispatcher) onResult(j *job, a attempt, body []byte) {
-	answer := Answer{Outcome: Served, Epoch: a.epoch, Store: a.store, Body: body}
-	lasting := !j.Write || d.cfg.Lasting(body)
+func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
+	answer := Answer{Outcome: Served, Epoch: a.epoch, Store: a.store, Body: m.Body}
+	lasting := !j.Write || d.cfg.Lasting(m.Body)
 	if j.inquires(a) {
-		if original, ok := j.doubted(); ok && lasting {
-			answer.Epoch, answer.Store = original.epoch, original.store
-		} else {
+		switch original, ok := j.doubted(); {
+		case !ok || !lasting:
 			answer = d.refuse(j, StaleEpoch)
+		case m.Predates:
+			answer.Epoch, answer.Store = original.epoch, original.store
+		default:
+			// Another call with the same key may have made this result, in a later epoch.
+			// Only the stamped attempt's own reply can now tell.
+			j.current = attempt{}
+			d.conclude(j, d.refuse(j, Unknown))
+			return
 		}
 	}
 	if lasting {

@@ -18,7 +18,7 @@ import (
 // their output with -rewrite. The input of "run" has one step on each line:
 //
 //	write|read CALLER [stamp=N] [timeout=D]       all writes are equal
-//	reply ATTEMPT STATUS [result=TEXT] [route]    "route" adds the true route
+//	reply ATTEMPT STATUS [result=TEXT] [route] [predates]    "route" adds the true route
 //	move EPOCH STATE [home=S standby=S next=S] [stuck] [unpushed]
 //	kill|cut|heal NODE...
 //	gone CALLER
@@ -144,6 +144,7 @@ func (s *script) reply(to packet, status string, options map[string]string) {
 	if _, ok := options["route"]; ok {
 		m.Route = new(s.truth[testCell])
 	}
+	_, m.Predates = options["predates"]
 	s.Receive(s.now, to.addr, m)
 }
 

@@ -1,6 +1,7 @@
 package msg
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/codec"
@@ -33,7 +34,14 @@ type Request struct {
 	Store cell.NodeID
 	// Patience is how long its caller is likely to wait in all, or zero if that is unknown.
 	Patience time.Duration
+	// Annex continues Body, and is safe to lose.
+	Annex []byte
+	// AsOf, if not zero, asks for Reply.Predates.
+	AsOf cell.Epoch
 }
+
+// Command returns what the cell's machine is to run.
+func (m *Request) Command() []byte { return append(slices.Clip(m.Body), m.Annex...) }
 
 // Status is the fate of a Request.
 type Status uint8
@@ -66,6 +74,10 @@ type Reply struct {
 	// Route is the store's view of the cell, unless the status is Done.
 	Route *cell.Route
 	Body  []byte
+	// Predates says that nothing which the write read has changed since the epoch Request.AsOf.
+	Predates bool
+	// TooLarge goes with Overloaded, and says that another attempt would fare no better.
+	TooLarge bool
 }
 
 // Subscribe asks a member or a store for changes from now on, and is repeated
@@ -141,6 +153,8 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Bytes(c, &m.Body)
 	codec.Uint(c, &m.Store)
 	codec.Int(c, &m.Patience)
+	codec.Bytes(c, &m.Annex)
+	codec.Uint(c, &m.AsOf)
 }
 
 func (m *Reply) code(c *codec.Coder) {
@@ -149,6 +163,8 @@ func (m *Reply) code(c *codec.Coder) {
 	codec.Uint(c, &m.Status)
 	codec.Optional(c, &m.Route, cell.CodeRoute)
 	codec.Bytes(c, &m.Body)
+	codec.Bool(c, &m.Predates)
+	codec.Bool(c, &m.TooLarge)
 }
 
 func (m *Subscribe) code(c *codec.Coder) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // home is one term of a copy as its cell's home. It begins with the marker, and
@@ -160,7 +161,13 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 		h.fail(from, r.ID, status)
 		return
 	}
-	result, err := h.machine.Execute(&h.tx, h.begin(), r.Body)
+	var tx kv.Tx = &h.tx
+	var inquiry *inquiryTx
+	if r.AsOf != 0 {
+		inquiry = &inquiryTx{Tx: tx, keys: map[string]bool{}}
+		tx = inquiry
+	}
+	result, err := h.machine.Execute(tx, h.begin(), r.Command())
 	if err != nil {
 		h.fail(from, r.ID, msg.Unavailable)
 		h.discard(err)
@@ -170,7 +177,7 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 	// entries that are not committed, or on a home that has been replaced.
 	h.appendEntry()
 	h.deferrable = 0
-	h.hold(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result})
+	h.hold(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result, Predates: inquiry != nil && h.log.unchangedSince(r.AsOf, inquiry.keys)})
 }
 
 // begin starts the next entry.

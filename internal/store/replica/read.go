@@ -32,7 +32,7 @@ func (h *home) read(l envelope, r *msg.Request) {
 }
 
 func (h *home) query(from msg.Addr, r *msg.Request) {
-	result, err := h.machine.Query(h.disk, r.Body)
+	result, err := h.machine.Query(h.disk, r.Command())
 	if err != nil {
 		h.fail(from, r.ID, msg.Unavailable)
 		if !errors.Is(err, ErrMachine) { // a query spoils nothing

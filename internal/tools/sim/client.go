@@ -23,9 +23,10 @@ type order struct {
 	// waiting counts the tries under way, and inDoubt says that one ended unknown.
 	waiting        int
 	inDoubt, acked bool
-	// line is the order's line in the ledger. payouts counts its credits and returns.
-	line    *wallet.Entry
-	payouts int
+	// line is the order's line in the ledger, made in lineEpoch. payouts counts its credits and returns.
+	line      *wallet.Entry
+	lineEpoch cell.Epoch
+	payouts   int
 	// refusal is the decline or KeyCancelled that a client was told. told says that
 	// it was told the key's result, whichever that is.
 	refusal wallet.Code
@@ -192,6 +193,9 @@ func (c *call) Answer(a route.Answer) {
 	}
 	if a.Outcome == route.Served {
 		c.checkResult(&r)
+		if c.Op.Keyed() && c.line != nil && r.Code == wallet.OK && a.Epoch < c.lineEpoch {
+			w.fail("false-answer", "%v is served in epoch %d, and was applied in %d", c.order, a.Epoch, c.lineEpoch)
+		}
 	}
 	if c.line != nil && (c.refusal != wallet.OK || !c.mayApply()) {
 		w.fail("refused-applied", "%v is refused, and is in the ledger", c.order)
@@ -217,6 +221,9 @@ func (c *call) checkResult(r *wallet.Result) {
 		r.Version = r.Entry.Version
 	case r.Code != wallet.OK:
 		w.fail("false-answer", "%v is answered %v", c.order, r.Code)
+	case r.Created && (r.Version != 0 || r.Balance != 0):
+		w.fail("false-answer", "%v opens an account with balance %d at version %d", c.order, r.Balance, r.Version)
+	case r.Created: // An order's calls share its nonce, so each gets the first one's result.
 	case r.Version < c.before.seen:
 		w.fail("stale-read", "%v gives version %d, after %d was seen", c.order, r.Version, c.before.seen)
 	case int(r.Version) > len(a.lines) || r.Balance != a.balanceAt(r.Version):

@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/wallet/service"
+)
+
+// oddApp answers /odd/NAME with the response of that name, and with a problem of the code NAME if there is none.
+func oddApp(responses map[string]cellgate.Response) cellgate.App {
+	app := service.App
+	app.Final = func(result []byte) bool { panic("a bug") }
+	app.Endpoints = append(app.Endpoints[:len(app.Endpoints):len(app.Endpoints)], cellgate.Endpoint{
+		Name: "odd", Method: "GET", Path: "/odd/{name}", Kind: cellgate.Read,
+		Parse: func(r cellgate.Request) cellgate.Command {
+			switch name := r.Path("name"); name {
+			case "vast":
+				return cellgate.Command{Body: make([]byte, 3<<20)}
+			case "endless":
+				return cellgate.Command{Body: []byte(name), Items: math.MaxInt, Cost: math.MaxUint32}
+			default:
+				return cellgate.Command{Body: []byte(name)}
+			}
+		},
+		Render: func(_ []byte, reply cellgate.Reply) (cellgate.Response, error) {
+			if r, ok := responses[string(reply.Command)]; ok {
+				return r, nil
+			} else if string(reply.Command) == "error" {
+				return r, (*cellgate.Problem)(nil)
+			}
+			return cellgate.Response{Problem: &cellgate.Problem{Status: 422, Code: string(reply.Command)}}, nil
+		},
+	})
+	return app
+}
+
+func TestNothingThatAnApplicationReturnsStopsTheGateway(t *testing.T) {
+	r := newRigFor(t, oddApp(map[string]cellgate.Response{
+		"no-status": {Problem: &cellgate.Problem{Code: "x"}},
+		"fine":      {Problem: &cellgate.Problem{Status: 200, Code: "x"}},
+		"continue":  {Status: 100, Body: []byte("1")},
+		"negative":  {Status: -1},
+		"long":      {Status: 20000},
+		"empty":     {Status: 204, Body: []byte("1")},
+	}), Options{}, nil)
+	r.do(t, "GET /odd/a%FFb", "").is(422, "a\uFFFDb")
+	r.do(t, "GET /odd/"+strings.Repeat("x", 3000), "").is(422)
+	for _, name := range []string{"no-status", "fine", "continue", "negative", "long", "error"} {
+		r.do(t, "GET /odd/"+name, "").is(500, "internal_error")
+	}
+	r.do(t, "GET /odd/empty", "").is(204)
+	r.do(t, "GET /odd/vast", "").is(413, "too_large")
+	r.do(t, "GET /odd/endless", "").is(422)
+	for i := range 3 * maxCodes {
+		r.do(t, fmt.Sprint("GET /odd/code", i), "").is(422, fmt.Sprint("code", i))
+	}
+	if series := testutil.CollectAndCount(r.meters.requests); series > maxCodes+10 {
+		t.Errorf("the metric has %d series", series)
+	}
+
+	// A panic in Final is no reason to give up the other requests, or the routes.
+	r.do(t, "PUT /v1/accounts/ada", "").is(201)
+	r.spoil(func(m *msg.Reply) bool { m.Status, m.TooLarge = msg.Overloaded, true; return true })
+	r.do(t, deposit, five, key).is(413, "too_large")
+}
