@@ -33,6 +33,11 @@ type Stamp struct {
 // request would go on to discard the others.
 var ErrMachine = errors.New("the state is intact, and this program cannot use it")
 
+// MaxEntryBytes bounds the keys and values that one call of a Machine reads from its Tx and changes,
+// together with what it returns. Past it the call is undone, and the Machine opened again. A request
+// then gets 413, and a batch or an acknowledgement is tried again, so keep those far smaller.
+const MaxEntryBytes = 7 << 20
+
 // Machine is the application in one cell, for as long as one store is its home.
 // Only the home runs it, one call at a time: a log entry holds the changes that
 // it made, which the other copies apply. It must not wait, or do any I/O.

@@ -141,7 +141,7 @@ paths:
       parameters: &ofKey
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IdAgain"
-        - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
+        - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/KeyText"}}
         - $ref: "#/components/parameters/KeyAgain"
         - $ref: "#/components/parameters/Epoch"
         - $ref: "#/components/parameters/Timeout"
@@ -319,7 +319,7 @@ components:
       description: |
         Use ASCII, such as a UUID. Some HTTP libraries turn other characters into "?", so that two payments share a key.
         The quotes of "k" are part of the key.
-      schema: {$ref: "#/components/schemas/Key"}
+      schema: {$ref: "#/components/schemas/KeyText"}
     IfMatch:
       name: If-Match
       in: header
@@ -421,7 +421,7 @@ components:
       content: *problem
   schemas:
     Name: {type: string, minLength: 1, maxLength: 128, description: 1 to 128 bytes of UTF-8 with no control character.}
-    Key: {type: string, minLength: 1, maxLength: 128, description: A Name. Spaces and tabs at its ends are no part of it.}
+    KeyText: {type: string, minLength: 1, maxLength: 128, description: A Name. Spaces and tabs at its ends are no part of it.}
     Amount: {type: integer, format: int64, minimum: 1, maximum: 1000000000000000, description: In minor units.}
     Balance: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
     Opening:

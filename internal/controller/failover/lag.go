@@ -179,10 +179,19 @@ func (d *round) noteSilence(r cell.Record) {
 	}
 }
 
-// Stopped reports whether the cell's writes wait too long for its standby to be of use.
-func (s CellStatus) Stopped() bool { return !s.Disputed() && pairDelay(s.Home) >= stoppedAfter }
+// Stopped reports whether the cell's writes wait too long for its standby to be of use, or have long been refused.
+func (s CellStatus) Stopped() bool {
+	return s.Home != nil && !s.Disputed() && max(pairDelay(s.Home), s.Home.Refusing) >= stoppedAfter
+}
 
 func (d *round) explainStopped(r cell.Record, h *msg.HomeReport) *Wait {
+	if pairDelay(h) < stoppedAfter {
+		return &Wait{
+			WaitNotCommitting,
+			fmt.Sprintf("%s has refused every write for %v, with too much that it or %s has yet to apply", d.names(r.Home.Store), h.Refusing.Round(time.Second), d.names(r.Standby.Store)),
+			"check both stores' disks and processors; if this lasts, restart the home, so that the cell moves",
+		}
+	}
 	return &Wait{
 		WaitNotCommitting,
 		fmt.Sprintf("%s has waited %v for %s", d.names(r.Home.Store), pairDelay(h).Round(time.Second), d.names(r.Standby.Store)),

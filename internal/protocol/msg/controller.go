@@ -104,6 +104,8 @@ type HomeReport struct {
 	Uncommitted Uncommitted
 	// Restoring says that a restore has closed the cell to callers.
 	Restoring bool
+	// Refusing is how long the home has had no room for a write, whatever the cause.
+	Refusing time.Duration
 }
 
 // Uncommitted describes the entries that a home has appended and not yet committed.
@@ -195,6 +197,7 @@ func codeHomeReport(c *codec.Coder, h *HomeReport) {
 	codec.Uint(c, &h.Uncommitted.Entries)
 	codec.Int(c, &h.Uncommitted.Age)
 	codec.Bool(c, &h.Restoring)
+	codec.Int(c, &h.Refusing)
 }
 
 func codeFollower(c *codec.Coder, f *Follower) {

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -91,5 +92,48 @@ func TestBacklogsAreReportedWhileStuckAndThenDrainInTurnsAtAPace(t *testing.T) {
 	}
 	if o := d.group.Outboxes(s.now); o.Stalled > time.Second {
 		t.Errorf("while they drain, the outboxes are %+v", o)
+	}
+}
+
+// hoarder is a debtor whose batches are large.
+type hoarder struct{ *debtor }
+
+func (h hoarder) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { return h, nil }
+
+func (h hoarder) OutboxBatch(state kv.Reader, to cell.ID, applied cell.Position, maxRead int) ([]byte, int, error) {
+	_, n, err := h.debtor.OutboxBatch(state, to, applied, maxRead)
+	if n == 0 {
+		return nil, 0, err
+	}
+	return make([]byte, 400*n), n, err
+}
+
+func TestBacklogsDrainNoFasterThanThePairCommits(t *testing.T) {
+	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
+	d, disk := &debtor{store: s.stores[0], state: cell.Serving}, &memdisk.Disk{}
+	d.disk, d.group = disk, replica.NewGroup(s.now, d.self, hoarder{d}, []replica.Stored{disk.Stored(theCell)})
+	s.play(t, "isolate\nplan a a b\ntell a b\nrun 50ms\nopen\ntell a b")
+	drain := func() (least, total int) {
+		d.read = [backlogs]int{}
+		for range 40 {
+			s.run(50 * time.Millisecond)
+			for _, r := range d.acks {
+				d.group.Step(s.now, msg.To(d.self.Store), r)
+			}
+			d.acks = nil
+		}
+		for _, n := range d.read {
+			total += n
+		}
+		return slices.Min(d.read[:]), total
+	}
+	drain()
+	s.stores[1].stalled = true
+	if _, total := drain(); total > 4*batchSize {
+		t.Errorf("while nothing committed, %d messages were sent", total)
+	}
+	s.stores[1].stalled = false
+	if least, total := drain(); least == 0 || total < 30*batchSize {
+		t.Errorf("afterwards %d were sent, and %d to the last cell", total, least)
 	}
 }

@@ -47,6 +47,8 @@ type home struct {
 	reads []waitingRead
 	// usedAt is about when the cell was last read or written.
 	usedAt time.Duration
+	// roomAt is when there was last room for a write.
+	roomAt time.Duration
 
 	// dispute, once set, stops all work for callers.
 	dispute *dispute
@@ -63,7 +65,7 @@ type waiter struct {
 }
 
 func newHome(c *Copy, term cell.Epoch) *home {
-	return &home{Copy: c, term: term, usedAt: c.now, tx: overlay{state: c.disk}}
+	return &home{Copy: c, term: term, usedAt: c.now, roomAt: c.now, tx: overlay{state: c.disk}}
 }
 
 // enterEpoch starts the senders afresh, since what was in flight in the last
@@ -114,7 +116,7 @@ func (h *home) openMachine() error {
 	if err := h.tx.load(entries, h.applied.Position); err != nil {
 		return err
 	}
-	h.unappliedBytes = sizeOf(entries)
+	h.unappliedBytes, h.log.pinned = sizeOf(entries), h.applied.Position+1
 	return h.startMachine()
 }
 
@@ -132,7 +134,7 @@ func (h *home) resign() {
 			h.fail(w.to, reply.ID, msg.Unknown)
 		}
 	}
-	h.waiters = nil
+	h.waiters, h.log.pinned = nil, 0
 	h.turnAwayReads()
 }
 
@@ -153,6 +155,7 @@ func (h *home) admit() msg.Status {
 		h.record.State == cell.Serving && v.LagTime > maxApplyLag+v.Quiet && v.Lag > maxApplyLagEntries:
 		return msg.Overloaded
 	}
+	h.roomAt = h.now
 	return msg.Done
 }
 
@@ -171,6 +174,10 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 	if err != nil {
 		h.fail(from, r.ID, msg.Unavailable)
 		h.discard(err)
+		return
+	}
+	if h.dropIfTooLarge(result) {
+		h.refuseTooLarge(from, r.ID)
 		return
 	}
 	// Even a write that changed nothing takes an entry: its result may rest on
@@ -192,6 +199,7 @@ func (h *home) appendEntry() {
 	h.log.append(entry...)
 	h.unappliedBytes += sizeOf(entry)
 	h.freshBytes += sizeOf(entry)
+	h.tx.begin(0)
 }
 
 // hold keeps an answer until the last entry is applied.
@@ -206,6 +214,7 @@ func (h *home) answer(entries []cell.Entry) {
 	}
 	h.tx.pending.dropThrough(h.applied.Position)
 	h.unappliedBytes -= sizeOf(entries)
+	h.log.pinned = h.applied.Position + 1
 	for len(h.waiters) > 0 && h.waiters[0].position <= h.applied.Position {
 		h.host.Send(h.waiters[0].to, h.waiters[0].answer)
 		h.waiters[0], h.waiters = waiter{}, h.waiters[1:]
@@ -300,6 +309,9 @@ func (h *home) spareBudget() int {
 func (h *home) describe() *msg.HomeReport {
 	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standby.view(h.now, h.commit), Disputed: h.dispute != nil}
 	r.Uncommitted, r.Restoring = h.describeUncommitted(), h.meta.Closed
+	if h.admit() != msg.Done {
+		r.Refusing = h.now - h.roomAt
+	}
 	if h.spare != nil {
 		r.Spare = h.spare.view(h.now, h.commit)
 		if r.Spare.Current {

@@ -13,6 +13,9 @@ type log struct {
 	// cache ends at the last entry, and holds at least all that is not durable.
 	cache      []cell.Entry
 	cacheBytes int
+	// pinned, unless it is zero, is the first of a home's entries that are not applied. Those stay in the cache, as the
+	// disk does not hold their reads, which are needed for the standby's check, a dispute and unappliedBytes.
+	pinned cell.Position
 	// unwritten counts the entries at the end that the disk has not been given.
 	unwritten int
 	// durable is how far this log, as it now stands, is on disk.
@@ -114,7 +117,7 @@ func (l *log) read(from, to cell.Position, maxBytes int) ([]cell.Entry, error) {
 // release drops durable entries from memory: those through done, and any more
 // that the cache has no room for.
 func (l *log) release(done cell.Position) {
-	for p := l.cached() + 1; len(l.cache) > 0 && p <= l.durable && (p <= done || l.cacheBytes > maxCacheBytes); p++ {
+	for p := l.cached() + 1; len(l.cache) > 0 && p <= l.durable && p != l.pinned && (p <= done || l.cacheBytes > maxCacheBytes); p++ {
 		l.cacheBytes -= sizeOf(l.cache[:1])
 		l.cache = l.cache[1:]
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -33,13 +34,40 @@ type outboxSender struct {
 // one turn would stall the store.
 const maxBacklogReads = 4000
 
-// backlogPace is a home's part in maxBacklogReads.
+// maxDrainBytes is how much of its backlogs a home has on the way, from reading a batch until its settlement
+// is applied. So they drain no faster than the pair commits, and leave room for writes.
+const maxDrainBytes = 1 << 20
+
+// drain is a batch from a backlog. It counts until it is overdue, or else until the entry at settled is applied.
+type drain struct {
+	seq     uint64
+	bytes   int
+	overdue time.Duration
+	settled cell.Position
+}
+
+// backlogPace is a home's part in maxBacklogReads, and what it has of maxDrainBytes.
 type backlogPace struct {
 	// share is for each pulse. The home counts as reading until the time until.
 	share int
 	until time.Duration
 	// next is the destination at which the last pulse ran out, so that they take turns.
 	next int
+	// outBytes is the sum of out.
+	out      []drain
+	outBytes int
+}
+
+// endDrains forgets the batches that count no longer.
+func (h *home) endDrains() {
+	b := &h.backlog
+	b.out = slices.DeleteFunc(b.out, func(d drain) bool {
+		over := d.settled == 0 && h.now >= d.overdue || d.settled != 0 && d.settled <= h.applied.Position
+		if over {
+			b.outBytes -= d.bytes
+		}
+		return over
+	})
 }
 
 // shareBacklogReads divides maxBacklogReads among the homes that are reading.
@@ -90,8 +118,13 @@ func (h *home) sendOutbox() (err error) {
 	if !h.open || h.dispute != nil {
 		return nil
 	}
+	h.endDrains()
 	left, first := h.backlog.share, h.backlog.next
-	h.backlog.next = 0
+	if h.backlog.outBytes < maxDrainBytes {
+		h.backlog.next = 0
+	} else {
+		left, h.backlog.until = 0, h.now+batchTimeout
+	}
 	h.machine.Destinations(h.machineMark(h.applied).Position, func(to cell.ID) {
 		c, route := &h.outbox[to], h.host.Route(to)
 		if !c.waiting {
@@ -111,15 +144,17 @@ func (h *home) sendOutbox() (err error) {
 		var body []byte
 		var read int
 		body, read, err = h.machine.OutboxBatch(&h.tx, to, h.machineMark(h.applied).Position, maxRead)
-		left -= read
-		if read > 0 && left == 0 {
-			h.backlog.next = int(to) + 1
-		}
-		if read > 0 {
-			h.backlog.until = h.now + batchTimeout
-		}
 		if body != nil && err == nil {
 			h.post(to, route, body, retry)
+		}
+		if read == 0 {
+			return
+		}
+		b := &h.backlog
+		b.out = append(b.out, drain{seq: c.seq, bytes: len(body), overdue: h.now + batchTimeout})
+		left, b.outBytes, b.until = left-read, b.outBytes+len(body), h.now+batchTimeout
+		if left <= 0 || b.outBytes >= maxDrainBytes {
+			left, b.next = 0, int(to)+1
 		}
 	})
 	return err
@@ -176,23 +211,35 @@ func (h *home) receive(from msg.Addr, p *msg.OutboxBatch) {
 		h.discard(err)
 		return
 	}
+	if h.dropIfTooLarge(ack) {
+		return
+	}
 	h.appendEntry()
 	h.deferrable++
 	h.hold(from, &msg.OutboxAck{Cell: p.From, From: h.id, Seq: p.Seq, Body: ack, Cut: h.meta.Cut})
 }
 
-// settle records what became of a batch. It is always admitted: the outbox senders
-// bound it, and it only shortens the outbox.
+// settle records what became of a batch. If there is no room for that, the batch is sent again.
 func (h *home) settle(r *msg.OutboxAck) {
+	if h.unappliedBytes > maxSettlingBytes {
+		return
+	}
 	h.markCut(r.Cut)
 	if err := h.machine.Settle(&h.tx, h.begin(), r.From, r.Body); err != nil {
 		h.discard(err)
+		return
+	}
+	if h.dropIfTooLarge(nil) {
 		return
 	}
 	if len(h.tx.changes) > 0 {
 		h.appendEntry()
 		h.deferrable++
 		h.outbox[r.From].waiting = false
+	}
+	h.tx.begin(0)
+	if i := slices.IndexFunc(h.backlog.out, func(d drain) bool { return d.seq == r.Seq }); i >= 0 {
+		h.backlog.out[i].settled = h.log.last()
 	}
 	if c := &h.outbox[r.From]; c.seq == r.Seq {
 		if c.tries > 0 {

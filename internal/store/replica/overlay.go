@@ -10,6 +10,9 @@ import (
 // typicalChangesBytes fits the changes of most writes, and typicalReadsBytes their reads.
 const typicalChangesBytes, typicalReadsBytes = 224, 96
 
+// Once an entry's reads pass fewReadsBytes, it is worth an index to list no key twice.
+const fewReadsBytes = 16 << 10
+
 // overlay is the kv.Tx of a home: the applied state under the changes of the
 // entries that are not yet applied. Writes to one account therefore follow each
 // other without waiting for the standby, and reads, which go to the applied
@@ -20,6 +23,8 @@ type overlay struct {
 	// The entry being made, if position is not zero, and what it has read from the state.
 	position       cell.Position
 	changes, reads kv.Changes
+	// listed has the keys of reads, once they are many.
+	listed map[string]bool
 }
 
 // load takes the changes of entries that another home made, above position applied.
@@ -35,7 +40,7 @@ func (o *overlay) load(entries []cell.Entry, applied cell.Position) error {
 	return nil
 }
 
-func (o *overlay) begin(p cell.Position) { o.position, o.changes, o.reads = p, nil, nil }
+func (o *overlay) begin(p cell.Position) { o.position, o.changes, o.reads, o.listed = p, nil, nil, nil }
 
 func (o *overlay) Get(key []byte) ([]byte, error) {
 	if value, ok := o.pending.get(key); ok {
@@ -43,12 +48,26 @@ func (o *overlay) Get(key []byte) ([]byte, error) {
 	}
 	value, err := o.state.Get(key)
 	if o.position != 0 {
-		if o.reads == nil {
-			o.reads = make(kv.Changes, 0, typicalReadsBytes)
-		}
-		o.reads = o.reads.Add(key, value)
+		o.noteRead(key, value)
 	}
 	return value, err
+}
+
+func (o *overlay) noteRead(key, value []byte) {
+	if o.reads == nil {
+		o.reads = make(kv.Changes, 0, typicalReadsBytes)
+	}
+	if len(o.reads) > fewReadsBytes && o.listed == nil {
+		o.listed = map[string]bool{}
+		_ = o.reads.Each(func(key, _ []byte) { o.listed[string(key)] = true }) // A key that it misses is only listed again.
+	}
+	if o.listed[string(key)] {
+		return
+	}
+	if o.listed != nil {
+		o.listed[string(key)] = true
+	}
+	o.reads = o.reads.Add(key, value)
 }
 
 // Scan merges the changes into a scan of the state. It looks at every change, so

@@ -94,3 +94,11 @@ func (p *pending) dropThrough(position cell.Position) {
 		*p = pending{}
 	}
 }
+
+// dropNewest takes back the changes of the newest entry, which is at a position.
+func (p *pending) dropNewest(position cell.Position) {
+	for ; p.last > p.dropped && p.at(p.last).position == position; p.last-- {
+		c := p.at(p.last)
+		*p.head(c.key), *c = c.older, change{}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -38,6 +39,10 @@ func (h *home) query(from msg.Addr, r *msg.Request) {
 		if !errors.Is(err, ErrMachine) { // a query spoils nothing
 			h.discard(err)
 		}
+		return
+	}
+	if len(result) > cellgate.MaxEntryBytes {
+		h.refuseTooLarge(from, r.ID)
 		return
 	}
 	h.host.Send(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result})

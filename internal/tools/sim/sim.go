@@ -175,6 +175,7 @@ func (w *world) play() {
 	w.clients.stopped = true
 	w.await("the settling of transfers", w.settled)
 	w.closeBooks()
+	w.checkRest()
 }
 
 // awaitAggregation outlasts the time for which stores that have just started go direct.

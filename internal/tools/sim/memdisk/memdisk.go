@@ -155,6 +155,9 @@ func (c *Copy) SaveRecord(r cell.Record) replica.Ticket {
 // Append implements replica.Disk.
 func (c *Copy) Append(first cell.Position, entries []cell.Entry) replica.Ticket {
 	entries = slices.Clone(entries)
+	for i := range entries {
+		entries[i].Reads = nil // A real log has none.
+	}
 	return c.disk.write(func() {
 		_, held := c.Span.At(first - 1)
 		invariant.Check(held, "an append meets the log")
