@@ -15,7 +15,7 @@ func trialCommand() *cobra.Command {
 		Use:   "trial",
 		Short: "Follow a plan of load and faults on many machines",
 		Long: "`configure` writes a folder to copy to every host. You run each other command on every host, and it does that host's part.\n" +
-			"Nothing is started on another machine. Hosts serve their results on port 11999 with no authentication, so use a private network.",
+			"Nothing is started on another machine. Hosts serve their results on port 11999 to those who have the folder's secret, without TLS, so use a private network.",
 		Example: "  cellgate trial configure hosts.txt plan.json --out cluster\n" +
 			"  cellgate trial seed --dir cluster --host 10.0.1.2 --data /data --work /tmp/trial",
 		Args: cobra.NoArgs,

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/sys/hangup"
 )
 
 // Exit codes.
@@ -75,7 +76,8 @@ func Add(root *cobra.Command, group string, commands ...*cobra.Command) {
 	}
 }
 
-const applicationKey = "application"
+// The annotations: the root's names the application, and a command that runs a node has its role.
+const applicationKey, roleKey = "application", "role"
 
 // application names the one whose program cmd is a part of.
 func application(cmd *cobra.Command) string { return cmd.Root().Annotations[applicationKey] }
@@ -93,7 +95,12 @@ func Execute(ctx context.Context, root *cobra.Command) int {
 	nameExamples(root)
 	// Cobra has no type for its errors, but raises them all before this hook.
 	parsed := false
-	root.PersistentPreRun = func(*cobra.Command, []string) { parsed = true }
+	root.PersistentPreRun = func(cmd *cobra.Command, _ []string) {
+		parsed = true
+		if cmd.Annotations[roleKey] == "" {
+			hangup.Release()
+		}
+	}
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0

@@ -76,7 +76,7 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 	if role == cell.RoleGateway || role == cell.RoleController {
 		flags.StringVar(&options.HTTPListen, "http", "", "serve HTTP on this `address`, not the configured one")
 	}
-	cmd.Args = cobra.NoArgs
+	cmd.Args, cmd.Annotations = cobra.NoArgs, map[string]string{roleKey: string(role)}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := outlastSideChannels(cmd); err != nil {
 			return err

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
@@ -58,6 +61,28 @@ func publish[T any](h *Host, phase string, run func() (T, error)) error {
 	return writeJSON(path, published[T]{Value: value})
 }
 
+// readSecret derives the trial's secret from the admin token, which every host has. It travels in the
+// clear, so it must not give that away.
+func (h *Host) readSecret() (string, error) {
+	cluster, err := h.cluster()
+	if err != nil {
+		return "", err
+	}
+	token, err := cluster.Token(config.AdminToken)
+	return fmt.Sprintf("%x", sha256.Sum256([]byte("the results of a trial: "+token))), err
+}
+
+// guard refuses whoever lacks the trial's secret.
+func (h *Host) guard(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+h.secret)) != 1 {
+			http.Error(w, "this takes the trial's secret", http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
 // serve answers questions about this host's results until ctx ends. It changes nothing.
 func (h *Host) serve(ctx context.Context) error {
 	mux := http.NewServeMux()
@@ -86,7 +111,7 @@ func (h *Host) serve(ctx context.Context) error {
 			}
 		})
 	}
-	server := &http.Server{Addr: ":" + resultsPort, Handler: mux, ReadHeaderTimeout: askPatience}
+	server := &http.Server{Addr: ":" + resultsPort, Handler: h.guard(mux), ReadHeaderTimeout: askPatience}
 	if net.ParseIP(h.Name).IsLoopback() { // Several hosts share this machine.
 		server.Addr = net.JoinHostPort(h.Name, resultsPort)
 	}
@@ -123,17 +148,22 @@ func (h *Host) cells(start, checker int) (_ []byte, err error) {
 	return json.Marshal(files)
 }
 
-func resultsURL(host, path string) string {
-	return "http://" + net.JoinHostPort(host, resultsPort) + path
+// askHost asks another host about its results.
+func (h *Host) askHost(ctx context.Context, host, path string) (*http.Response, error) {
+	response, err := get(ctx, "http://"+net.JoinHostPort(host, resultsPort)+path, http.Header{"Authorization": {"Bearer " + h.secret}})
+	if err == nil && response.StatusCode == http.StatusUnauthorized {
+		return nil, errors.Join(errors.New("it has another trial's folder"), response.Body.Close())
+	}
+	return response, err
 }
 
 // fetch returns a view of a host's results, trying until ctx ends.
-func fetch(ctx context.Context, host, path string) ([]byte, error) {
+func (h *Host) fetch(ctx context.Context, host, path string) ([]byte, error) {
 	try := func() ([]byte, error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		silence := time.AfterFunc(holdFor+5*time.Second, cancel)
-		response, err := get(ctx, resultsURL(host, path))
+		response, err := h.askHost(ctx, host, path)
 		silence.Stop()
 		if err != nil {
 			return nil, err
@@ -158,7 +188,7 @@ func fetch(ctx context.Context, host, path string) ([]byte, error) {
 // fetchPublished returns what a host published for a phase of the run.
 func fetchPublished[T any](ctx context.Context, h *Host, host, phase string) (_ T, err error) {
 	var result published[T]
-	body, err := fetch(ctx, host, fmt.Sprint("/", phase, "/", h.Start))
+	body, err := h.fetch(ctx, host, fmt.Sprint("/", phase, "/", h.Start))
 	if err == nil {
 		err = json.Unmarshal(body, &result)
 	}
@@ -229,7 +259,7 @@ func (h *Host) readClockOnce(ctx context.Context) (reading, error) {
 	defer cancel()
 	var sent time.Time // To time the connecting too would shift the result by half a round trip.
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sent = time.Now() }}
-	response, err := get(httptrace.WithClientTrace(ctx, trace), resultsURL(h.Loaders[0], "/clock"))
+	response, err := h.askHost(httptrace.WithClientTrace(ctx, trace), h.Loaders[0], "/clock")
 	if err != nil {
 		return reading{}, err
 	}

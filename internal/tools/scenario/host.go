@@ -57,6 +57,8 @@ type Host struct {
 	own     []Node
 	machine lab.Machine
 	self    string
+	// secret is what hosts ask each other for results with.
+	secret string
 	// client is the host's place among the load hosts, or -1. The first speaks for all.
 	client int
 }
@@ -81,6 +83,10 @@ func (h *Host) Open() (err error) {
 	h.own, h.client = where(h.Nodes, func(n Node) bool { return n.Host == h.Name }), slices.Index(h.Loaders, h.Name)
 	if len(h.own) == 0 && h.client < 0 {
 		return fmt.Errorf("%s is not in the list of hosts", h.Name)
+	}
+	h.secret, err = h.readSecret()
+	if err != nil {
+		return err
 	}
 	h.self, err = os.Executable()
 	if h.Binary == "" {

@@ -187,7 +187,7 @@ func (h *Host) gatherSamples(ctx context.Context, r *report) error {
 	texts, err := gather(ctx, hosts, samplesPatience, func(ctx context.Context, host string) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, samplesPatience/2)
 		defer cancel()
-		return fetch(ctx, host, fmt.Sprint("/samples/", h.Start, "/", h.Plan.Seconds))
+		return h.fetch(ctx, host, fmt.Sprint("/samples/", h.Start, "/", h.Plan.Seconds))
 	})
 	for host, text := range texts {
 		for line := range bytes.Lines(text) {
@@ -341,7 +341,7 @@ func (h *Host) copyCells(ctx context.Context, host, dir string) error {
 		return err
 	}
 	var files map[int][]byte
-	body, err := fetch(ctx, host, fmt.Sprint("/cells/", h.Start, "/", h.client))
+	body, err := h.fetch(ctx, host, fmt.Sprint("/cells/", h.Start, "/", h.client))
 	err = cmp.Or(err, json.Unmarshal(body, &files))
 	for id, data := range files {
 		path := filepath.Join(dir, recordFile(id, slices.Index(h.Loaders, host)))

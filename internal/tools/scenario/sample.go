@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -39,11 +40,12 @@ type nodeSample struct {
 // direct reaches the cluster's own addresses, never through a proxy. Compression would cost the nodes CPU.
 var direct = &http.Client{Transport: &http.Transport{DisableCompression: true, IdleConnTimeout: time.Minute}}
 
-func get(ctx context.Context, url string) (*http.Response, error) {
+func get(ctx context.Context, url string, header http.Header) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
+	maps.Copy(request.Header, header)
 	return direct.Do(request)
 }
 
@@ -52,7 +54,7 @@ func get(ctx context.Context, url string) (*http.Response, error) {
 func scrape(ctx context.Context, n Node) figures {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	response, err := get(ctx, "http://"+n.Metrics+"/metrics")
+	response, err := get(ctx, "http://"+n.Metrics+"/metrics", nil)
 	if err != nil {
 		return nil
 	}
