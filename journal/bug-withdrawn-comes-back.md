@@ -39,7 +39,9 @@ The options were reasoned about, and only the chosen ones built.
 
 A member or a store takes only a list that comes from its own, so a fork does not spread. A gateway has no disk to tell which is the fork, so it heeds both. A router's plain removal is not passed on: gateways on the old file still need it.
 
-One guess was wrong. The list first counted as a frame that calls for a sign of life, and `TestSignsOfLife` caught that. And a list that comes before any route is not enough: a gateway holds requests until it has routes,
+A node that missed `--new-ca` could at first check no later list, so each CA now signs the next. Nor did a list end a token that was retired under version 2, so it also names those that remain.
+
+Two guesses were wrong. The list first counted as a frame that calls for a sign of life, and `TestSignsOfLife` caught that. And a list that comes before any route is not enough: a gateway holds requests until it has routes,
 so those that it let in on the old file are refused when the first list is news.
 
 ## What it costs
@@ -49,5 +51,5 @@ ee73f9b cannot read version 3, so `init` must wait until all nodes are upgraded.
 
 ## What is left
 
-A node that missed `--new-ca` cannot check lists that the new CA signs; `status` names it. A member or a store on an empty disk and a forked file keeps to that fork, and is named too.
+A member or a store on an empty disk and a forked file keeps to that fork, and `status` names it.
 A file of version 2 has no ids, so a fork that ee73f9b's `init` makes is caught only at the same number, or by its list of revoked certificates.

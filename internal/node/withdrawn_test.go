@@ -162,6 +162,35 @@ func TestOnlyTheCAsOwnRevocationsAreHeeded(t *testing.T) {
 	}
 }
 
+func TestANodeThatMissedTwoNewCAsHeedsTheirRevocations(t *testing.T) {
+	x := newTheft(t)
+	n := start(t, fileIn(x.old), "a-gateway-1", cell.RoleGateway, Options{})
+	x.init(x.folder, config.Changes{NewCA: true})
+	x.init(x.folder, config.Changes{NewCA: true})
+	must(t, n.LearnRevocations(x.withdraw(config.Changes{}).RevocationList().Bytes()))
+	x.expectRefused("once it was told", n)
+
+	stranger := newTheft(t)
+	stranger.init(stranger.folder, config.Changes{NewCA: true})
+	if n.LearnRevocations(stranger.withdraw(config.Changes{}).RevocationList().Bytes()) == nil {
+		t.Error("it took a list that another cluster's CA has endorsed")
+	}
+}
+
+func TestWhatVersion2WithdrewIsRefusedToo(t *testing.T) {
+	x := newTheft(t)
+	x.withdraw(config.Changes{})
+	for _, dir := range []string{x.old, x.folder} {
+		cfg, err := config.Load(fileIn(dir))
+		must(t, err)
+		cfg.Version, cfg.History, cfg.Authorities, cfg.Withdrawn, cfg.Signature = 2, nil, nil, nil, ""
+		must(t, cfg.Save(fileIn(dir)))
+	}
+	n := start(t, fileIn(x.old), "a-gateway-1", cell.RoleGateway, Options{})
+	must(t, n.LearnRevocations(x.init(x.folder, config.Changes{}).RevocationList().Bytes()))
+	x.expectRefused("once it was told", n)
+}
+
 func TestARevocationDoesNotWaitForTheRestOfItsFile(t *testing.T) {
 	t.Run("a dropped store holds cells", func(t *testing.T) {
 		x := newTheft(t)

@@ -54,6 +54,9 @@ type Cluster struct {
 	History []string `yaml:"history,flow,omitempty"`
 	// Authorities has the hash of each CA's certificate, oldest first. No other in CAFile is trusted.
 	Authorities []Hash `yaml:"ca_sha256,omitempty"`
+	// Endorsements has the certificate of each CA but the oldest, signed by the one before it. With
+	// them a node that has not been given a new CA can still check what that one revokes.
+	Endorsements []Endorsement `yaml:"endorsements,omitempty"`
 	// Withdrawn has the hash of each token and CA that was once valid, and can never be again.
 	Withdrawn []Hash `yaml:"withdrawn_sha256,omitempty"`
 	// Signature is the CA's, over the configuration's RevocationList, in base64.
@@ -107,6 +110,7 @@ func (c *Cluster) Clone() *Cluster {
 	d.Sites, d.Nodes, d.Retired = slices.Clone(c.Sites), slices.Clone(c.Nodes), slices.Clone(c.Retired)
 	d.Revoked, d.NamedTokens = slices.Clone(c.Revoked), slices.Clone(c.NamedTokens)
 	d.History, d.Authorities, d.Withdrawn = slices.Clone(c.History), slices.Clone(c.Authorities), slices.Clone(c.Withdrawn)
+	d.Endorsements = slices.Clone(c.Endorsements)
 	for i := range d.NamedTokens {
 		t := &d.NamedTokens[i]
 		t.Scopes, t.Hashes = slices.Clone(t.Scopes), slices.Clone(t.Hashes)

@@ -69,7 +69,7 @@ func (p *Plan) planCertificates(publicNames []string, ch Changes) error {
 			return err
 		}
 		p.keyChanges = append(p.keyChanges, fmt.Sprintf("trust only the newest CA, and retire %d", len(trusted)-1))
-		trusted = pki.Bundle{authority.Cert}
+		trusted, p.Cluster.Endorsements = pki.Bundle{authority.Cert}, nil
 	}
 	if ch.RenewCerts {
 		p.keyChanges = append(p.keyChanges, "give every node a new certificate")
@@ -89,7 +89,12 @@ func (p *Plan) planCertificates(publicNames []string, ch Changes) error {
 		p.certificates = append(p.certificates, file{w.path, text, secretMode})
 	}
 	if ch.NewCA && !p.isFirst() {
-		_, trusted, err = p.addAuthority(trusted)
+		var next pki.Pair
+		next, trusted, err = p.addAuthority(trusted)
+		if err != nil {
+			return err
+		}
+		err = p.Cluster.endorse(authority, next.Cert)
 		p.keyChanges = append(p.keyChanges, "trust a new CA beside the old: every machine and HTTPS client needs the new ca.crt")
 	}
 	p.Cluster.Authorities = hashesOf(trusted)

@@ -88,13 +88,17 @@ func (c *Cluster) readTrusted() (pki.Bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	bundle = slices.DeleteFunc(bundle, func(ca *x509.Certificate) bool {
-		return len(c.Authorities) > 0 && !slices.Contains(c.Authorities, hashOfCA(ca))
-	})
+	bundle = c.onlyNamed(bundle)
 	if len(bundle) == 0 {
 		return nil, fmt.Errorf("%s has none of the CAs that %s names: copy both from the folder that init wrote", c.CAFile(), FileName)
 	}
 	return bundle, nil
+}
+
+func (c *Cluster) onlyNamed(bundle pki.Bundle) pki.Bundle {
+	return slices.DeleteFunc(slices.Clone(bundle), func(ca *x509.Certificate) bool {
+		return len(c.Authorities) > 0 && !slices.Contains(c.Authorities, hashOfCA(ca))
+	})
 }
 
 func (c *Cluster) withoutWithdrawn(bundle pki.Bundle) pki.Bundle {
@@ -108,7 +112,7 @@ func (c *Cluster) LacksCA(bundle pki.Bundle) bool {
 
 // Narrow has credentials that were read earlier let in only whom this configuration does.
 func (c *Cluster) Narrow(credentials *pki.Credentials) *pki.Credentials {
-	return credentials.Trusting(c.withoutWithdrawn(credentials.Trusted), c.holders())
+	return credentials.Trusting(c.onlyNamed(c.withoutWithdrawn(credentials.Trusted)), c.holders())
 }
 
 // Credentials reads and checks a node's certificate and the authorities.

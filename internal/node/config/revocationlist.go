@@ -28,6 +28,9 @@ type revocations struct {
 	lineage
 	Withdrawn []Hash    `json:",omitempty"`
 	Revoked   []Revoked `json:",omitempty"`
+	// Valid and Authorities have the tokens and CAs that remain. They also end what was given up before version 3.
+	Valid, Authorities []Hash
+	Endorsements       []Endorsement `json:",omitempty"`
 	// Tokens has the scopes that each named token still has.
 	Tokens []TokenSpec `json:",omitempty"`
 }
@@ -38,6 +41,7 @@ func (c *Cluster) RevocationList() *RevocationList {
 		return nil
 	}
 	r := revocations{Cluster: c.ID, lineage: c.lineage(), Withdrawn: c.Withdrawn, Revoked: c.Revoked}
+	r.Valid, r.Authorities, r.Endorsements = c.tokenHashes(), c.Authorities, c.Endorsements
 	for _, t := range c.NamedTokens {
 		r.Tokens = append(r.Tokens, TokenSpec{t.Name, t.Scopes})
 	}
@@ -50,6 +54,27 @@ func (c *Cluster) sign(authority pki.Pair) error {
 	signature, err := authority.Sign(text)
 	c.Signature = base64.StdEncoding.EncodeToString(signature)
 	return err
+}
+
+// Endorsement is a CA's certificate, and the signature of the CA before it. Both are in base64.
+type Endorsement struct {
+	Certificate string `yaml:"certificate"`
+	Signature   string `yaml:"signature"`
+}
+
+// endorsed is what an Endorsement signs. The words keep it from passing for anything else.
+func endorsed(certificate string) []byte { return []byte("cellgate: the next CA is " + certificate) }
+
+func (c *Cluster) endorse(old pki.Pair, next *x509.Certificate) error {
+	certificate := base64.StdEncoding.EncodeToString(next.Raw)
+	signature, err := old.Sign(endorsed(certificate))
+	c.Endorsements = append(c.Endorsements, Endorsement{certificate, base64.StdEncoding.EncodeToString(signature)})
+	return err
+}
+
+func signedByAny(signers pki.Bundle, text []byte, signature string) bool {
+	raw, err := base64.StdEncoding.DecodeString(signature)
+	return err == nil && slices.ContainsFunc(signers, func(ca *x509.Certificate) bool { return pki.Signed(ca, text, raw) })
 }
 
 // Bytes returns the list as it is sent and stored. The caller must not change them.
@@ -65,11 +90,17 @@ func ParseRevocationList(encoded []byte) (*RevocationList, error) {
 	return l, nil
 }
 
-// Verify checks that one of the CAs has signed the list.
+// Verify checks that one of the CAs has signed the list, or a later one that they have endorsed.
 func (l *RevocationList) Verify(trusted pki.Bundle) error {
 	head, text, _ := bytes.Cut(l.encoded, []byte("\n"))
-	signature, err := base64.StdEncoding.AppendDecode(nil, head)
-	if err != nil || !slices.ContainsFunc(trusted, func(ca *x509.Certificate) bool { return pki.Signed(ca, text, signature) }) {
+	signers := slices.Clone(trusted)
+	for _, e := range l.Endorsements {
+		raw, _ := base64.StdEncoding.DecodeString(e.Certificate) // What cannot be decoded is no certificate.
+		if ca, err := x509.ParseCertificate(raw); err == nil && signedByAny(signers, endorsed(e.Certificate), e.Signature) {
+			signers = append(signers, ca)
+		}
+	}
+	if !signedByAny(signers, text, string(head)) {
 		return errors.New("no CA that this node trusts has signed the revocation list")
 	}
 	return nil
@@ -90,8 +121,12 @@ func (c *Cluster) Restrict(l *RevocationList) *Cluster {
 	}
 	c = c.Clone()
 	c.withdraw(l.Withdrawn, nil)
+	if !l.Forks(c) { // A fork lacks what was added since, and has not withdrawn it.
+		c.withdraw(c.tokenHashes(), l.Valid)
+		c.Authorities = l.Authorities
+	}
 	for _, kind := range c.TokenKinds() {
-		*c.hashes(kind) = slices.DeleteFunc(*c.hashes(kind), func(h Hash) bool { return slices.Contains(l.Withdrawn, h) })
+		*c.hashes(kind) = slices.DeleteFunc(*c.hashes(kind), func(h Hash) bool { return slices.Contains(c.Withdrawn, h) })
 	}
 	for _, t := range l.Tokens {
 		if own := c.namedToken(t.Name); own != nil {
