@@ -10,7 +10,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
 )
 
@@ -36,6 +38,27 @@ func TestAHangupBeforeMainEndsNoNode(t *testing.T) {
 	hangUpEarly(t, n.cmd, n.start)
 	n.serves()
 	n.stops()
+}
+
+func TestAHangupAtTheFirstInstantEndsNoNode(t *testing.T) {
+	if signal.Ignored(syscall.SIGHUP) {
+		t.Skip("the node would inherit nohup")
+	}
+	if knownbug.Shows(t, `signal: hangup`) {
+		return
+	}
+	for range 20 {
+		n := newLoneNode(t, "a-controller")
+		cmd := exec.CommandContext(t.Context(), labtest.Binary(t), "controller", "--config", n.path, "--name", n.self.Name)
+		noError(t, cmd.Start())
+		noError(t, cmd.Process.Signal(syscall.SIGHUP))
+		stop := time.AfterFunc(time.Second, func() { _ = cmd.Process.Signal(syscall.SIGTERM) })
+		err := cmd.Wait()
+		stop.Stop()
+		if cmd.ProcessState.Sys().(syscall.WaitStatus).Signal() == syscall.SIGHUP {
+			t.Fatal(err)
+		}
+	}
 }
 
 func TestAHangupStillEndsACommand(t *testing.T) {
