@@ -91,7 +91,8 @@ func (g *gate) run(db pebble.DBForCompaction) {
 // failed takes the error of a compaction, the only work that Pebble does here in the background.
 // It is called with the database locked.
 func (g *gate) failed(err error) {
-	if err = asDamage(err); isPassing(err) {
+	err = asDamage(err)
+	if isPassing(err) {
 		g.failure.Store(&err)
 	} else {
 		g.state.report(err)
