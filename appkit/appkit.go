@@ -9,12 +9,16 @@ package appkit
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"regexp"
 	"slices"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/codec/jsonbody"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -35,41 +39,59 @@ type Op struct {
 	name string
 	// endpoint is nil for a receiver.
 	endpoint *cellgate.Endpoint
-	run      func(tx *Tx, input []byte) (any, error)
+	// params names the parts of its path, but for the id.
+	params []string
+	run    func(tx *Tx) (any, error)
+	// fit returns a message as the receiver takes it.
+	fit func(input []byte) ([]byte, error)
 }
 
 // Read is a GET, which is answered with what run returns. It sees every write that was
 // acknowledged before it began. It has no clock, and must not change or send anything.
 func Read[Out any](name, path string, run func(tx *Tx) (Out, error)) Op {
-	return Op{name, endpoint(name, "GET", path, cellgate.Read, nil), func(tx *Tx, _ []byte) (any, error) { return run(tx) }}
+	return endpoint(name, "GET", path, cellgate.Read, nil, func(tx *Tx) (any, error) { return run(tx) })
 }
 
 // Write is a POST with an Idempotency-Key, whose body is the struct In. Its first answer,
 // a decline included, is kept for ever and given to every later request with that id and key.
+// That holds under any later version of the application, whatever becomes of In.
 func Write[In, Out any](name, path string, run func(tx *Tx, in In) (Out, error)) Op {
-	body := func(r cellgate.Request) []byte {
-		var in In
-		r.JSON(&in)
-		text, err := json.Marshal(in) // So equal requests are equal bytes, however they were spelt.
-		if err != nil || len(text) > MaxInputBytes {
-			r.Fail("the body must be at most %d bytes of JSON", MaxInputBytes)
-		}
-		return text
+	return endpoint(name, "POST", path, cellgate.KeyedWrite, takeBody[In], decoding(run))
+}
+
+// takeBody reads a write's body. One that does not fit In may repeat a request that an earlier version took.
+// So it becomes an inquiry, whose input is the complaint to give if the key has no answer for it.
+func takeBody[In any](r cellgate.Request, c *command) {
+	var body jsontext.Value
+	var in In
+	r.JSON(&body)
+	if body.Format() != nil {
+		return // The request has failed.
 	}
-	return Op{name, endpoint(name, "POST", path, cellgate.KeyedWrite, body), decoding(run)}
+	c.sent = body
+	err := jsonbody.Decode(body, &in)
+	if err == nil {
+		c.input, err = json.Marshal(in)
+	}
+	if len(body) > MaxInputBytes && (err != nil || len(c.input) > MaxInputBytes) {
+		r.Fail("the body must be at most %d bytes of JSON", MaxInputBytes)
+	} else if err != nil {
+		c.verb, c.input = inquire, []byte(err.Error())
+	}
 }
 
 // Receive handles the messages that Tx.Send addresses to name. It cannot decline: if it
 // fails, the message is tried again, and holds up later ones between the same two cells.
+// So does a message from another version of the application, with a field that In lacks.
 func Receive[In any](name string, run func(tx *Tx, in In) error) Op {
-	return Op{name, nil, decoding(func(tx *Tx, in In) (any, error) { return nil, run(tx, in) })}
+	return Op{name: name, run: decoding(func(tx *Tx, in In) (any, error) { return nil, run(tx, in) }), fit: fit[In]}
 }
 
-func decoding[In, Out any](run func(*Tx, In) (Out, error)) func(*Tx, []byte) (any, error) {
-	return func(tx *Tx, input []byte) (any, error) {
+func decoding[In, Out any](run func(*Tx, In) (Out, error)) func(*Tx) (any, error) {
+	return func(tx *Tx) (any, error) {
 		var in In
-		if err := json.Unmarshal(input, &in); err != nil {
-			return nil, err
+		if err := tx.decodeInput(&in); err != nil {
+			return nil, fmt.Errorf("%w: %w", errOtherInput, err)
 		}
 		return run(tx, in)
 	}
@@ -100,7 +122,7 @@ func New(name string, ops ...Op) cellgate.App {
 
 var wildcard = regexp.MustCompile(`\{(\w+)\}`)
 
-func endpoint(name, method, path string, kind cellgate.Kind, body func(cellgate.Request) []byte) *cellgate.Endpoint {
+func endpoint(name, method, path string, kind cellgate.Kind, body func(cellgate.Request, *command), run func(*Tx) (any, error)) Op {
 	var wildcards []string
 	for _, match := range wildcard.FindAllStringSubmatch(path, -1) {
 		wildcards = append(wildcards, match[1])
@@ -109,7 +131,7 @@ func endpoint(name, method, path string, kind cellgate.Kind, body func(cellgate.
 		panic("appkit: " + path + " has no {id}")
 	}
 	parse := func(r cellgate.Request) cellgate.Command {
-		c, cost := command{call: call{op: name}}, uint32(2)
+		c, cost := command{call: call{op: name}, verb: execute}, uint32(2)
 		for _, w := range wildcards {
 			if value := checkName(r, w, r.Path(w)); w == "id" {
 				c.id = value
@@ -119,11 +141,15 @@ func endpoint(name, method, path string, kind cellgate.Kind, body func(cellgate.
 		}
 		if body != nil {
 			key, _ := r.Header("Idempotency-Key")
-			c.key, c.input, cost = checkName(r, "the Idempotency-Key header", string(key)), body(r), 6
+			c.key, cost = checkName(r, "the Idempotency-Key header", string(key)), 6
+			body(r, &c)
 		}
-		return cellgate.Command{Cell: cellgate.CellOf(c.id), Body: encode([]byte{execute}, c.code), Cost: cost}
+		return cellgate.Command{Cell: cellgate.CellOf(c.id), Body: encode(nil, c.codeBody), Annex: encode(nil, c.codeAnnex), Cost: cost}
 	}
-	return &cellgate.Endpoint{Name: name, Method: method, Path: path, Kind: kind, Parse: parse, Render: render}
+	return Op{
+		name: name, run: run, params: slices.DeleteFunc(slices.Clone(wildcards), func(w string) bool { return w == "id" }),
+		endpoint: &cellgate.Endpoint{Name: name, Method: method, Path: path, Kind: kind, Parse: parse, Render: render},
+	}
 }
 
 // ValidName reports whether text can be an id: 1 to MaxNameBytes of UTF-8, with no control character.
@@ -143,6 +169,10 @@ func render(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
 	var a answer
 	if len(reply.Result) == 0 || decode(reply.Result[1:], a.code) != nil {
 		return cellgate.Response{}, codec.ErrMalformed
+	}
+	var c command
+	if bytes.HasPrefix(reply.Command, []byte{inquire}) && reply.Result[0] != replayed && decode(reply.Command, c.code) == nil {
+		return cellgate.Response{Problem: cellgate.Invalid(string(c.input))}, nil // See takeBody.
 	}
 	r := cellgate.Response{Replayed: reply.Result[0] == replayed || reply.Result[0] == recorded && reply.Shared}
 	if a.problem.Status != 0 {

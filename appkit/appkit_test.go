@@ -93,8 +93,8 @@ func (h *home) stamp() cellgate.Stamp {
 }
 
 func posting(id, key string, n note) []byte {
-	c := command{call{op: "post", id: id, input: marshal(n)}, key}
-	return encode([]byte{execute}, c.code)
+	c := command{call{op: "post", id: id, input: marshal(n)}, key, execute}
+	return encode(nil, c.code)
 }
 
 func describe(result []byte) string {
@@ -111,8 +111,8 @@ func (w world) execute(id string, body []byte) string {
 }
 
 func (w world) read(op, id string) string {
-	h, c := w.home(cellgate.CellOf(id)), command{call: call{op: op, id: id}}
-	text, _, _ := strings.Cut(describe(must(h.Query(h.state, encode([]byte{execute}, c.code)))), " ")
+	h, c := w.home(cellgate.CellOf(id)), command{call: call{op: op, id: id}, verb: execute}
+	text, _, _ := strings.Cut(describe(must(h.Query(h.state, encode(nil, c.code)))), " ")
 	return text
 }
 

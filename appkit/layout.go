@@ -10,11 +10,12 @@ import (
 
 // The first byte of a key in the state. A name holds no control character, so a zero byte ends it.
 const (
-	tableCursor = 'c' // source cell            -> the mark of the last group that was handled
-	tableKey    = 'k' // id, 0, idempotency key -> outcome
-	tableGroup  = 'o' // destination cell, mark -> group
-	tableQueue  = 'q' // destination cell       -> queue
-	tableRecord = 'r' // id, 0, name            -> the application's JSON
+	tableCursor      = 'c' // source cell            -> cursor
+	tableFingerprint = 'f' // id, 0, idempotency key -> the fingerprint of its request
+	tableKey         = 'k' // id, 0, idempotency key -> outcome
+	tableGroup       = 'o' // destination cell, mark -> group
+	tableQueue       = 'q' // destination cell       -> queue
+	tableRecord      = 'r' // id, 0, name            -> the application's JSON
 )
 
 func keyOf(table byte, id, name string) []byte {
@@ -54,7 +55,10 @@ const (
 type call struct {
 	op, id string
 	params []param
-	input  []byte
+	// input is encoded from a struct, by the gateway or the sender.
+	input []byte
+	// sent is a write's body as its caller gave it, unless a node of an earlier release was on the way.
+	sent []byte
 }
 
 // param is a part of a path.
@@ -72,12 +76,25 @@ func (c *call) code(k *codec.Coder) {
 
 type command struct {
 	call
-	key string
+	key  string
+	verb byte
 }
 
 func (c *command) code(k *codec.Coder) {
+	c.codeBody(k)
+	c.codeAnnex(k)
+}
+
+func (c *command) codeBody(k *codec.Coder) {
+	codec.Uint(k, &c.verb)
 	c.call.code(k)
 	codec.String(k, &c.key)
+}
+
+func (c *command) codeAnnex(k *codec.Coder) {
+	if len(c.sent) > 0 || k.Reading() && len(k.Buffer()) > 0 {
+		codec.Bytes(k, &c.sent)
+	}
 }
 
 // answer is JSON, or else a problem.

@@ -2,7 +2,6 @@ package appkit
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,6 +15,7 @@ var (
 	errKeyReused = &cellgate.Problem{Status: 422, Code: "key_reused", Detail: "the Idempotency-Key was used for another request"}
 	errKeyUnused = &cellgate.Problem{Status: 404, Code: "key_not_found", Detail: "the key has no result so far"}
 	errFailed    = &cellgate.Problem{Status: 500, Code: "internal_error", Detail: "the application failed, and the request was not applied"}
+	errVersion   = &cellgate.Problem{Status: 503, Code: "cell_unavailable", Detail: "the cell runs a version of the application that does not take this request, which was not applied"}
 	errCommand   = cellgate.Invalid("the gateway's command is not one of this cell's")
 )
 
@@ -25,6 +25,8 @@ type machine struct {
 	ops map[string]Op
 	// queues is tableQueue, as it is at the end of the log.
 	queues [cellgate.Cells]queue
+	// bulky says which queues have lately held more than a small batch.
+	bulky [cellgate.Cells]bool
 	// logged keeps the log to one line for each operation, as callers and cells try again.
 	logged map[string]bool
 }
@@ -35,16 +37,19 @@ func open(id cellgate.Cell, ops map[string]Op, state kv.Reader) (cellgate.Machin
 }
 
 func (m *machine) newDraft(state getter, at cellgate.Stamp) *draft {
-	return &draft{machine: m, state: state, at: at, values: map[string][]byte{}}
+	return &draft{machine: m, state: state, at: at, values: map[string][]byte{}, read: map[string]bool{}}
 }
 
-// admit decodes a command, and reports whether it is one of this kind, for this cell.
-func (m *machine) admit(body []byte, kind cellgate.Kind) (c command, ok bool) {
-	if len(body) == 0 || decode(body[1:], c.code) != nil {
-		return c, false
-	}
-	e := m.ops[c.op].endpoint
-	return c, e != nil && e.Kind == kind && ValidName(c.id) && cellgate.CellOf(c.id) == m.id
+// admit decodes a command, and reports whether it is for this cell.
+func (m *machine) admit(body []byte) (c command, ok bool) {
+	ok = decode(body, c.code) == nil
+	return c, ok && ValidName(c.id) && cellgate.CellOf(c.id) == m.id
+}
+
+// serves reports whether this version has a call's endpoint.
+func (m *machine) serves(c call, kind cellgate.Kind) bool {
+	op := m.ops[c.op]
+	return op.endpoint != nil && op.endpoint.Kind == kind && op.takesPath(c.params)
 }
 
 func result(kind byte, a answer) []byte { return encode([]byte{kind}, a.code) }
@@ -53,8 +58,12 @@ func refusal(kind byte, p *cellgate.Problem) []byte { return result(kind, answer
 
 // answerOf turns what draft.run returned into an answer, and says whether it was a fault of the application.
 func (m *machine) answerOf(op string, body []byte, err error) (a answer, failed bool) {
-	if p, declined := errors.AsType[*cellgate.Problem](err); declined && p != nil && p.Status >= 400 && p.Status <= 599 {
+	if p, declined := errors.AsType[*cellgate.Problem](err); declined && p != nil && p.Status >= 400 && p.Status <= 599 && len(p.Code)+len(p.Detail) <= MaxChangeBytes {
 		return answer{problem: *p}, false
+	}
+	if errors.Is(err, errOtherInput) {
+		m.logFailure(op, err)
+		return answer{problem: *errVersion}, true
 	}
 	if err != nil {
 		m.logFailure(op, err)
@@ -74,9 +83,11 @@ func (m *machine) logFailure(op string, err error) {
 }
 
 func (m *machine) Query(state kv.Reader, query []byte) ([]byte, error) {
-	c, ok := m.admit(query, cellgate.Read)
+	c, ok := m.admit(query)
 	if !ok {
 		return refusal(unrecorded, errCommand), nil
+	} else if !m.serves(c.call, cellgate.Read) {
+		return refusal(unrecorded, errVersion), nil
 	}
 	d := m.newDraft(state, cellgate.Stamp{})
 	body, err := d.run(c.call)
@@ -85,26 +96,36 @@ func (m *machine) Query(state kv.Reader, query []byte) ([]byte, error) {
 }
 
 func (m *machine) Execute(tx kv.Tx, at cellgate.Stamp, body []byte) ([]byte, error) {
-	c, ok := m.admit(body, cellgate.KeyedWrite)
+	c, ok := m.admit(body)
 	if !ok {
 		return refusal(unrecorded, errCommand), nil
 	}
-	key, request := keyOf(tableKey, c.id, c.key), sha256.Sum256(encode(nil, c.call.code))
 	var o outcome
-	switch used, err := read(tx, key, o.code); {
+	var repeat bool
+	used, err := read(tx, keyOf(tableKey, c.id, c.key), o.code)
+	if used {
+		repeat, err = c.repeats(tx, o)
+	}
+	switch {
 	case err != nil:
 		return nil, err
-	case used && bytes.Equal(o.request, request[:]):
+	case repeat:
 		return result(replayed, o.answer), nil
-	case body[0] == inquire:
+	case c.verb == inquire:
 		return refusal(unrecorded, errKeyUnused), nil
 	case used:
 		return refusal(reused, errKeyReused), nil
+	case !m.serves(c.call, cellgate.KeyedWrite):
+		return refusal(unrecorded, errVersion), nil
 	}
+	return m.newEntry(tx, at).write(c)
+}
 
-	d := m.newDraft(tx, at)
+// write runs a command whose key is unused.
+func (e *entry) write(c command) ([]byte, error) {
+	d := e.newDraft(e, e.at)
 	out, declined := d.run(c.call)
-	a, failed := m.answerOf(c.op, out, declined)
+	a, failed := e.answerOf(c.op, out, declined)
 	switch {
 	case d.unreadable != nil:
 		return nil, d.unreadable
@@ -112,17 +133,15 @@ func (m *machine) Execute(tx kv.Tx, at cellgate.Stamp, body []byte) ([]byte, err
 		// The key stays unused, so that the request can succeed once the program is mended.
 		return result(unrecorded, a), nil
 	case declined != nil:
-	case m.wouldOverfill(d.remote):
-		return refusal(unrecorded, cellgate.Overloaded), nil
-	default:
-		d.store(tx)
-		if err := m.enqueue(tx, at.Mark, d.remote); err != nil {
-			return nil, err
-		}
+	case e.wouldOverfill(d.messages) || !e.keep(d):
+		return refusal(unrecorded, cellgate.Overloaded), d.unreadable
 	}
-	o = outcome{request[:], a}
-	tx.Put(key, encode(nil, o.code))
-	return result(recorded, a), nil
+	o := outcome{c.digest(), a}
+	e.Put(keyOf(tableKey, c.id, c.key), encode(nil, o.code))
+	if c.sent != nil {
+		e.Put(keyOf(tableFingerprint, c.id, c.key), c.fingerprint())
+	}
+	return result(recorded, a), e.enqueue()
 }
 
 // store makes the draft's changes to records.

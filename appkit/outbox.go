@@ -14,7 +14,7 @@ import (
 //
 // A batch always starts at the oldest group, and a group is removed only on the word of the
 // receiver's applied state. So however late a batch is, the receiver has handled every group
-// before it, and one mark for each sender, the cursor, tells new from old. The acknowledgement is that cursor.
+// before it, and one mark for each sender, the cursor, tells new from old. The acknowledgement is that mark.
 
 const (
 	// maxQueueGroups bounds the groups for one cell. Beyond it, writes that send there are refused.
@@ -23,7 +23,10 @@ const (
 	maxBatchGroups, maxBatchBytes = 256, 64 << 10
 	// recentGroups is how many of a queue's groups may be read with no regard for maxRead. That
 	// budget is for backlogs, and the groups of a short queue are new, and so still in memory.
-	recentGroups = 64
+	// They must also be no larger than smallBatchBytes.
+	recentGroups, smallBatchBytes = 64, 16 << 10
+	// Adding a group rewrites the last one, for its link. So one above smallGroupBytes gets an empty group after it.
+	smallGroupBytes = 1 << 10
 )
 
 type queue struct {
@@ -47,6 +50,28 @@ func (b *group) code(k *codec.Coder) {
 	cellgate.CodeMark(k, &b.mark)
 	cellgate.CodeMark(k, &b.next)
 	codec.Slice(k, &b.messages, 2*MaxChangeBytes, func(k *codec.Coder, c *call) { c.code(k) })
+}
+
+// spacerOf names the empty group after another. No entry is of epoch zero, so a receiver
+// takes it for one that it has handled, and it is settled with the group before it.
+func spacerOf(mark cellgate.Mark) cellgate.Mark { return cellgate.Mark{Position: mark.Position} }
+
+// cursor is how far a cell has got with another's messages.
+type cursor struct {
+	// done is the last group that was handled whole.
+	done cellgate.Mark
+	// Of the group begun, if any, count messages have been handled.
+	begun cellgate.Mark
+	count int
+}
+
+// code makes a cursor within a group longer. A release that knows only whole groups then refuses it, and repeats nothing.
+func (c *cursor) code(k *codec.Coder) {
+	cellgate.CodeMark(k, &c.done)
+	if c.count > 0 || k.Reading() && len(k.Buffer()) > 0 {
+		cellgate.CodeMark(k, &c.begun)
+		codec.Int(k, &c.count)
+	}
 }
 
 type batch []group
@@ -92,30 +117,47 @@ func (m *machine) wouldOverfill(messages []call) bool {
 	return slices.ContainsFunc(messages, func(c call) bool { return m.queues[destination(c)].length >= maxQueueGroups })
 }
 
-// enqueue stores all of an entry's messages for other cells.
-func (m *machine) enqueue(tx kv.Tx, mark cellgate.Mark, messages []call) error {
+// enqueue stores all of an entry's messages.
+func (e *entry) enqueue() error {
+	messages := e.messages
 	slices.SortStableFunc(messages, func(a, b call) int { return cmp.Compare(destination(a), destination(b)) })
 	for len(messages) > 0 {
 		to, n := destination(messages[0]), 1
 		for n < len(messages) && destination(messages[n]) == to {
 			n++
 		}
-		q := &m.queues[to]
-		if q.length == 0 {
-			q.first = mark
-		} else {
-			last, err := readGroup(tx, to, q.last)
-			if err != nil {
-				return err
-			}
-			last.next = mark
-			tx.Put(groupKey(to, q.last), encode(nil, last.code))
+		if err := e.push(to, group{mark: e.at.Mark, messages: messages[:n]}); err != nil {
+			return err
 		}
-		b := group{mark: mark, messages: messages[:n]}
-		tx.Put(groupKey(to, mark), encode(nil, b.code))
-		q.last, q.length, messages = mark, q.length+1, messages[n:]
-		m.saveQueue(tx, to)
+		messages = messages[n:]
 	}
+	return nil
+}
+
+// push adds a group to a cell's queue.
+func (e *entry) push(to cellgate.Cell, b group) error {
+	q := &e.queues[to]
+	if q.length == 0 {
+		q.first = b.mark
+	} else {
+		last, err := readGroup(e, to, q.last)
+		if err != nil {
+			return err
+		}
+		last.next = b.mark
+		e.Put(groupKey(to, q.last), encode(nil, last.code))
+	}
+	q.last, q.length = b.mark, q.length+1
+	value := encode(nil, b.code)
+	if len(value) > smallGroupBytes {
+		spacer := group{mark: spacerOf(b.mark)}
+		e.Put(groupKey(to, spacer.mark), encode(nil, spacer.code))
+		q.last, q.length, b.next = spacer.mark, q.length+1, spacer.mark
+		value = encode(nil, b.code)
+	}
+	e.Put(groupKey(to, b.mark), value)
+	e.bulky[to] = e.bulky[to] || len(value) > smallBatchBytes
+	e.saveQueue(e, to)
 	return nil
 }
 
@@ -136,7 +178,7 @@ func (m *machine) Pending() (groups int) {
 
 func (m *machine) OutboxBatch(state kv.Reader, to cellgate.Cell, applied cellgate.Position, maxRead int) (body []byte, read int, err error) {
 	q := m.queues[to]
-	most, backlog := min(q.length, maxBatchGroups), q.length > recentGroups
+	most, backlog := min(q.length, maxBatchGroups), q.length > recentGroups || m.bulky[to]
 	if backlog {
 		most = min(most, maxRead)
 	}
@@ -151,68 +193,79 @@ func (m *machine) OutboxBatch(state kv.Reader, to cellgate.Cell, applied cellgat
 	if len(p) == 0 {
 		return nil, 0, nil
 	}
-	if backlog {
+	body = encode(nil, p.code)
+	// A batch that maxRead has cut short says nothing of the rest.
+	m.bulky[to] = len(body) > smallBatchBytes || m.bulky[to] && len(p) < q.length && len(p) == maxRead
+	if backlog || m.bulky[to] {
 		read = len(p)
 	}
-	return encode(nil, p.code), read, nil
+	return body, read, nil
 }
 
-// Receive handles groups in order, each whole or not at all, and stops at the first that
-// fails. The sender offers the rest again.
+// Receive handles messages in order, each whole or not at all. It stops at the first that
+// fails, or when the entry is full. The sender offers the rest again.
 func (m *machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, body []byte) ([]byte, error) {
-	var cursor cellgate.Mark
+	var c cursor
 	key := []byte{tableCursor, byte(from)}
-	if _, err := read(tx, key, markCode(&cursor)); err != nil {
+	if _, err := read(tx, key, c.code); err != nil {
 		return nil, err
 	}
 	var p batch
 	if decode(body, p.code) != nil {
 		p = nil
 	}
-	before, written := cursor, 0
-	var onward []call
+	before, e := c, m.newEntry(tx, at)
 	for _, b := range p {
-		if !cursor.Less(b.mark) {
+		if !c.done.Less(b.mark) || b.mark.Less(c.begun) {
 			continue
 		}
-		d := m.newDraft(tx, at)
-		ok := d.deliver(b)
-		if d.unreadable != nil {
-			return nil, d.unreadable
-		}
-		// The onward messages become one group for each cell, which must be no larger than any other.
-		written += d.bytes
-		if !ok || written > MaxChangeBytes {
+		if e.bytes > fullBytes {
 			break
 		}
-		d.store(tx)
-		cursor, onward = b.mark, append(onward, d.remote...)
+		if b.mark != c.begun {
+			c.begun, c.count = b.mark, 0
+		}
+		n, err := e.deliver(b.messages[min(c.count, len(b.messages)):])
+		if err != nil {
+			return nil, err
+		}
+		c.count += n
+		if c.count < len(b.messages) {
+			break
+		}
+		c = cursor{done: b.mark}
 	}
-	if cursor != before {
-		tx.Put(key, encode(nil, markCode(&cursor)))
+	if c.done != before.done || c.count > 0 && c != before {
+		tx.Put(key, encode(nil, c.code))
 	}
-	return encode(nil, markCode(&cursor)), m.enqueue(tx, at.Mark, onward)
+	return encode(nil, markCode(&c.done)), e.enqueue()
 }
 
-func (d *draft) deliver(b group) bool {
-	for _, c := range b.messages {
-		if _, err := d.run(c); err != nil {
-			d.logFailure(c.op, err)
-			return false
+// deliver returns how many of the messages it has handled.
+func (e *entry) deliver(messages []call) (n int, _ error) {
+	for ; n < len(messages) && e.bytes <= overfullBytes; n++ {
+		d := e.newDraft(e, e.at)
+		_, err := d.run(messages[n])
+		if err != nil && d.unreadable == nil {
+			e.logFailure(messages[n].op, err)
+		}
+		if err != nil || d.unreadable != nil || !e.keep(d) {
+			return n, d.unreadable
 		}
 	}
-	return true
+	return n, nil
 }
 
-func (m *machine) Settle(tx kv.Tx, _ cellgate.Stamp, from cellgate.Cell, ack []byte) error {
-	var cursor cellgate.Mark
-	if decode(ack, markCode(&cursor)) != nil {
+func (m *machine) Settle(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, ack []byte) error {
+	var done cellgate.Mark
+	if decode(ack, markCode(&done)) != nil {
 		return nil
 	}
 	q := &m.queues[from]
-	before := q.length
-	for q.length > 0 && !cursor.Less(q.first) && before-q.length < maxBatchGroups {
-		b, err := readGroup(tx, from, q.first)
+	before, e := q.length, m.newEntry(tx, at)
+	// A spacer goes with its group, whatever the limits.
+	for q.length > 0 && !done.Less(q.first) && (q.first.Epoch == 0 || before-q.length < maxBatchGroups && e.bytes <= overfullBytes) {
+		b, err := readGroup(e, from, q.first)
 		if err != nil {
 			return err
 		}

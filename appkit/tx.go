@@ -8,8 +8,13 @@ import (
 	"github.com/ferrowise/cellgate"
 )
 
-// MaxChangeBytes bounds the records, messages and answer of one write, or of one entry's messages.
-const MaxChangeBytes = 256 << 10
+// Each write, and each run of a receiver, has these limits to itself. Past one, the function fails.
+const (
+	// MaxChangeBytes bounds the records that it changes, its messages and its answer. A record counts once, as it is left.
+	MaxChangeBytes = 256 << 10
+	// MaxReadBytes bounds the records that it reads, each counted once.
+	MaxReadBytes = 4 << 20
+)
 
 // Tx is what a function has of its id's records. All that it does takes effect together, or
 // not at all. A method that fails, as for a value that cannot be JSON, ends the function.
@@ -58,13 +63,17 @@ func (tx *Tx) set(name string, value []byte) {
 }
 
 // Send has the receiver of this name run for another id, with v as its input. That happens
-// once, usually within a second, and however long either cell is away. The id must be a ValidName.
+// once, usually within a second, and however long either cell is away. The id must be a ValidName,
+// and v must fit the receiver's input.
 func (tx *Tx) Send(receiver, id string, v any) {
 	tx.mustWrite()
-	if op, ok := tx.draft.ops[receiver]; !ok || op.endpoint != nil || !ValidName(id) {
+	op := tx.draft.ops[receiver]
+	if op.fit == nil || !ValidName(id) {
 		panic(fmt.Sprintf("cannot send to the receiver %q for the id %q", receiver, id))
 	}
-	tx.draft.send(call{op: receiver, id: id, input: marshal(v)})
+	input, err := op.fit(marshal(v))
+	check(err)
+	tx.draft.send(call{op: receiver, id: id, params: []param{fitted}, input: input})
 }
 
 func (tx *Tx) mustWrite() {
@@ -90,7 +99,7 @@ type getter interface {
 	Get(key []byte) ([]byte, error)
 }
 
-// draft gathers what some calls do, so that it can be dropped if one fails.
+// draft gathers what a call does, so that it can be dropped if that fails.
 type draft struct {
 	*machine
 	state getter
@@ -99,9 +108,12 @@ type draft struct {
 	// changed lists the keys of values in order, so that equal runs make equal entries.
 	values  map[string][]byte
 	changed []string
-	// local has the messages for this cell, which run in the same entry, and remote the others.
-	local, remote []call
-	bytes         int
+	// messages has those for this cell too, so that where an id happens to live makes no difference.
+	messages []call
+	bytes    int
+	// read has the keys that readBytes counts.
+	read      map[string]bool
+	readBytes int
 	// unreadable is an error from state. It is no fault of a function.
 	unreadable error
 }
@@ -115,12 +127,20 @@ func (d *draft) get(key []byte) []byte {
 		d.unreadable = err
 		panic(err)
 	}
+	if d.at != (cellgate.Stamp{}) && !d.read[string(key)] {
+		d.read[string(key)], d.readBytes = true, d.readBytes+sizeOf(key, value)
+	}
+	if d.readBytes > MaxReadBytes {
+		panic(fmt.Sprintf("more than %d bytes are read", MaxReadBytes))
+	}
 	return value
 }
 
 func (d *draft) set(key, value []byte) {
-	d.grow(len(key) + len(value))
-	if _, again := d.values[string(key)]; !again {
+	if earlier, again := d.values[string(key)]; again {
+		d.grow(len(value) - len(earlier))
+	} else {
+		d.grow(len(key) + len(value))
 		d.changed = append(d.changed, string(key))
 	}
 	d.values[string(key)] = value
@@ -128,11 +148,7 @@ func (d *draft) set(key, value []byte) {
 
 func (d *draft) send(c call) {
 	d.grow(len(c.op) + len(c.id) + len(c.input))
-	if cellgate.CellOf(c.id) == d.id {
-		d.local = append(d.local, c)
-	} else {
-		d.remote = append(d.remote, c)
-	}
+	d.messages = append(d.messages, c)
 }
 
 func (d *draft) grow(bytes int) {
@@ -142,7 +158,7 @@ func (d *draft) grow(bytes int) {
 	}
 }
 
-// run runs a call, and then the messages that stay in the cell. It returns the call's JSON.
+// run runs a call, and returns its JSON.
 func (d *draft) run(c call) (body []byte, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -152,11 +168,6 @@ func (d *draft) run(c call) (body []byte, err error) {
 	out, err := d.invoke(c)
 	if err != nil {
 		return nil, err
-	}
-	for ; len(d.local) > 0; d.local = d.local[1:] {
-		if _, err := d.invoke(d.local[0]); err != nil {
-			return nil, fmt.Errorf("receiver %s: %s", d.local[0].op, err.Error())
-		}
 	}
 	if out != nil {
 		body = marshal(out)
@@ -170,5 +181,8 @@ func (d *draft) invoke(c call) (any, error) {
 	if !ok {
 		return nil, fmt.Errorf("this program has no operation %q", c.op)
 	}
-	return op.run(&Tx{c, d}, c.input)
+	if err := op.fitStored(&c); err != nil {
+		return nil, err
+	}
+	return op.run(&Tx{c, d})
 }

@@ -1,0 +1,146 @@
+package appkit
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ferrowise/cellgate"
+)
+
+// job reads and writes some records of Bytes each, counts itself, and then has Copies of Next run for each id in To.
+type job struct {
+	Reads, Writes, Rewrites, Bytes int
+	Padding                        string
+	To                             []string
+	Copies, PadNext                int
+	Next                           *job
+}
+
+func work(tx *Tx, j job) (runs int, _ error) {
+	tx.Get("runs", &runs)
+	tx.Put("runs", runs+1)
+	for i := range j.Reads {
+		tx.Get(fmt.Sprint(runs%4*j.Reads+i), new(string))
+	}
+	for i := range j.Writes {
+		tx.Put(fmt.Sprint(runs*j.Writes+i), strings.Repeat("x", j.Bytes))
+	}
+	for range j.Rewrites {
+		tx.Put("same", strings.Repeat("x", j.Bytes))
+	}
+	for _, to := range j.To {
+		next := *j.Next
+		next.Padding = strings.Repeat("x", j.PadNext)
+		for range max(j.Copies, 1) {
+			tx.Send("worked", to, next)
+		}
+	}
+	return runs + 1, nil
+}
+
+var jobs = New("jobs",
+	Write("work", "/{id}", work),
+	Receive("worked", func(tx *Tx, j job) error { _, err := work(tx, j); return err }),
+	Read("runs", "/{id}/runs", func(tx *Tx) (runs int, _ error) { tx.Get("runs", &runs); return runs, nil }),
+)
+
+func (c *cluster) work(id string, j job) string {
+	return c.call("work", id, fmt.Sprint(c.Last.Position), string(marshal(j)))
+}
+
+func (c *cluster) expectRuns(rounds int, want map[string]int) {
+	c.Helper()
+	if left := c.carry(rounds); left != 0 {
+		c.Errorf("%d groups are left", left)
+	}
+	for id, runs := range want {
+		c.expect(fmt.Sprint(runs), "runs", id, "", "")
+	}
+}
+
+// idsOf returns n ids, in the cells that fit.
+func idsOf(n int, fits func(cellgate.Cell) bool) (ids []string) {
+	for i := 0; len(ids) < n; i++ {
+		if id := fmt.Sprint("u", i); fits(cellgate.CellOf(id)) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func inOtherCells(n int) []string {
+	taken := map[cellgate.Cell]bool{cellgate.CellOf("ada"): true, cellgate.CellOf("bob"): true}
+	return idsOf(n, func(id cellgate.Cell) bool { defer func() { taken[id] = true }(); return !taken[id] })
+}
+
+func TestOnlyARecordsLastValueCountsAndReadsAreBounded(t *testing.T) {
+	c := newCluster(t, jobs)
+	if got := c.work("ada", job{Rewrites: 100, Bytes: 100_000}); got != "1" {
+		t.Errorf("rewriting one record got %s", got)
+	}
+	for range 63 {
+		c.work("ada", job{Writes: 1, Bytes: 200_000})
+	}
+	if many, few := c.work("ada", job{Reads: 45}), c.work("ada", job{Reads: 20}); !strings.HasPrefix(many, "500") || few != "65" {
+		t.Errorf("reading 9 MB got %s, and 4 MB %s", many, few)
+	}
+}
+
+func TestReceiversThatReadMuchAreAllRun(t *testing.T) {
+	c := newCluster(t, jobs)
+	for range 64 {
+		c.work("bob", job{Writes: 1, Bytes: 200_000})
+	}
+	for range 6 {
+		c.work("ada", job{To: []string{"bob"}, Copies: 2, Next: &job{Reads: 15}})
+	}
+	c.expectRuns(8, map[string]int{"bob": 64 + 12})
+}
+
+func (c *cluster) askForReplies() {
+	for range 200 {
+		c.work("ada", job{To: []string{"bob"}, Next: &job{To: []string{"ada"}, Next: &job{Writes: 1, Bytes: 50_000}}})
+	}
+}
+
+func TestHowMessagesAreGroupedDoesNotDecideWhetherTheyArrive(t *testing.T) {
+	c := newCluster(t, jobs)
+	c.askForReplies()
+	c.expectRuns(10, map[string]int{"ada": 400, "bob": 200})
+
+	neighbour := idsOf(1, func(id cellgate.Cell) bool { return id == cellgate.CellOf("bob") })[0]
+	fanOut := job{To: []string{neighbour, "cy"}, Copies: 50, Next: &job{Writes: 1, Bytes: 200_000}}
+	c.work("ada", job{To: []string{"bob"}, Next: &fanOut})
+	c.expectRuns(10, map[string]int{neighbour: 50, "cy": 50})
+}
+
+func (c *cluster) sendDocuments() (to []string) {
+	to = inOtherCells(40)
+	for _, id := range to {
+		c.work("ada", job{To: []string{id}, PadNext: 250_000, Next: &job{}})
+	}
+	return to
+}
+
+func TestASmallWriteDoesNotCopyTheMessagesThatWait(t *testing.T) {
+	c := newCluster(t, jobs)
+	to := c.sendDocuments()
+	if got := c.work("ada", job{To: to, Next: &job{}}); got != "41" {
+		t.Errorf("the small write got %s", got)
+	}
+	if body, _, _ := c.home(cellgate.CellOf("ada")).OutboxBatch(c.states[cellgate.CellOf("ada")], cellgate.CellOf(to[0]), c.Last.Position, 0); body != nil {
+		t.Error("a large batch left with no regard for the pace")
+	}
+	c.expectRuns(2, map[string]int{to[0]: 2, to[39]: 2})
+}
+
+// The kept cluster ran askForReplies, carried messages until only the replies were left, and ran sendDocuments.
+func TestGroupsThatTheReleasedVersionLeftAreDelivered(t *testing.T) {
+	c, to := keptCluster(t, "groups", jobs), inOtherCells(40)
+	if got := c.work("ada", job{To: to, Next: &job{}}); !strings.HasPrefix(got, "429") {
+		t.Errorf("a write that would rewrite 10 MB of groups got %s", got)
+	}
+	c.work("ada", job{To: to[:3], Next: &job{}})
+	c.expectRuns(10, map[string]int{"ada": 441, "bob": 200, to[0]: 2, to[39]: 1})
+}

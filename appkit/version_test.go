@@ -1,0 +1,156 @@
+package appkit
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate"
+)
+
+// shop returns a version of an application, whose write takes In, passes it on to bob, and counts its runs.
+func shop[In any](path string) cellgate.App {
+	return New("shop",
+		Write("buy", path, func(tx *Tx, in In) (runs int, _ error) {
+			tx.Get("runs", &runs)
+			tx.Put("runs", runs+1)
+			tx.Send("bought", "bob", in)
+			return runs + 1, nil
+		}),
+		Receive("bought", func(tx *Tx, in In) error { tx.Put("last", in); return nil }),
+		Read("last", "/{id}", func(tx *Tx) (last any, _ error) { tx.Get("last", &last); return last, nil }),
+	)
+}
+
+type order struct {
+	Amount int64  `json:"amount"`
+	Memo   string `json:"memo"`
+	Limit  *int   `json:"limit"`
+	Lines  []struct {
+		SKU string `json:"sku"`
+	} `json:"lines"`
+}
+
+type grownOrder struct {
+	Due    time.Time `json:"due"`
+	Amount int64     `json:"amount"`
+	Note   string    `json:"note"`
+	Memo   string    `json:"memo"`
+	Limit  *int      `json:"limit"`
+	Lines  []struct {
+		SKU   string `json:"sku"`
+		Count int    `json:"count"`
+	} `json:"lines"`
+}
+
+type reorderedOrder struct {
+	Lines  []map[string]string `json:"lines"`
+	Limit  *int                `json:"limit"`
+	Memo   string              `json:"memo"`
+	Amount int64               `json:"amount"`
+}
+
+type otherOrder struct {
+	Amount string `json:"amount"`
+}
+
+const shopPath = "/{id}/tills/{till}"
+
+// orders were made under the keys 1, 2 and 3. The last gives every field.
+var orders = map[string]string{
+	"1": `{"amount":9007199254740993}`,
+	"2": `{"lines":[{"sku":"a"},{}], "amount":5}`,
+	"3": `{"amount":5,"memo":"<é>","limit":0,"lines":[{"sku":"a"}]}`,
+}
+
+func (c *cluster) placeOrders() {
+	for _, key := range []string{"1", "2", "3"} {
+		c.expect(key, "buy", "ada", key, orders[key])
+	}
+}
+
+func TestARequestGetsItsFirstAnswerUnderAnyLaterVersion(t *testing.T) {
+	c := newCluster(t, shop[order](shopPath))
+	c.placeOrders()
+	c.expect("again 1", "buy", "ada", "1", `{"memo":"","amount":9007199254740993}`)
+	for _, app := range []cellgate.App{shop[grownOrder](shopPath), shop[reorderedOrder]("/v2/{id}/{desk}"), shop[otherOrder](shopPath), shop[struct{}](shopPath)} {
+		c.upgrade(app)
+		for key, body := range orders {
+			c.expect("again "+key, "buy", "ada", key, body)
+		}
+		c.expect("again 2", "buy", "ada", "2", ` { "amount" : 5, "lines":[{"sku":"\u0061"},{}]}`)
+	}
+	c.expect("400 invalid_request amount is not a field", "buy", "ada", "4", orders["1"])
+	c.upgrade(shop[grownOrder](shopPath))
+	c.expectOthersRefused()
+}
+
+func (c *cluster) expectOthersRefused() {
+	c.Helper()
+	c.expect("422 key_reused", "buy", "ada", "1", `{"amount":9007199254740992}`)
+	c.expect("422 key_reused", "buy", "ada", "1", `{"amount":9007199254740993,"note":"new"}`)
+	c.expect("422 key_reused", "buy", "ada", "1", `{"amount":9007199254740993,"limit":0}`)
+	c.expect("422 key_reused", "buy", "ada", "2", `{"lines":[{},{"sku":"a"}],"amount":5}`)
+	c.expect("422 key_reused", "buy", "ada", "2", `{"lines":[{"sku":"a"},{"count":1}],"amount":5}`)
+	c.expect("422 key_reused", "buy", "ada", "3", `{"amount":5,"limit":0,"lines":[{"sku":"a"}]}`)
+}
+
+// The kept cluster ran placeOrders on shop[order].
+func TestKeysOfTheReleasedVersionGoOnReplaying(t *testing.T) {
+	c := keptCluster(t, "keys", shop[order](shopPath))
+	for _, app := range []cellgate.App{shop[order](shopPath), shop[grownOrder](shopPath)} {
+		c.upgrade(app)
+		for key, body := range orders {
+			c.expect("again "+key, "buy", "ada", key, body)
+		}
+	}
+	c.expectOthersRefused()
+	for _, app := range []cellgate.App{shop[reorderedOrder](shopPath), shop[otherOrder](shopPath)} {
+		c.upgrade(app)
+		c.expect("again 3", "buy", "ada", "3", orders["3"])
+	}
+	if left := c.carry(1); left == 0 {
+		t.Error("a receiver took a number for a string")
+	}
+}
+
+func TestNoStoreAppliesAnInputOfWhichItWouldDropAField(t *testing.T) {
+	c := newCluster(t, shop[order](shopPath))
+	c.gateway = shop[grownOrder](shopPath)
+	c.expect("503", "buy", "ada", "1", `{"amount":5,"note":"urgent"}`)
+	c.expect("503", "buy", "ada", "1", `{"amount":5,"lines":[{"count":2}]}`)
+	c.expect("1", "buy", "ada", "2", `{"amount":5}`)
+	c.gateway = shop[order](shopPath + "/{drawer}")
+	c.expect("503", "buy", "ada", "1", `{"amount":5}`)
+	c.carry(1)
+
+	c.upgrade(shop[grownOrder](shopPath))
+	c.expect("2", "buy", "ada", "1", `{"amount":6,"note":"urgent"}`)
+	c.upgrade(shop[order](shopPath))
+	if left := c.carry(2); left != 1 {
+		t.Errorf("with an earlier receiver, %d messages are left", left)
+	}
+	c.upgrade(shop[grownOrder](shopPath))
+	if left, last := c.carry(1), c.call("last", "bob", "", ""); left != 0 || !strings.Contains(last, "urgent") {
+		t.Errorf("with the later receiver, %d messages are left and it has %s", left, last)
+	}
+}
+
+func TestAReceiverMayTakeLessThanItsOwnProgramSends(t *testing.T) {
+	c := newCluster(t, New("shop",
+		Write("buy", shopPath, func(tx *Tx, in order) (int, error) { tx.Send(in.Memo, "bob", in); return 0, nil }),
+		Receive("less", func(*Tx, struct{}) error { return nil }),
+		Receive("other", func(*Tx, otherOrder) error { return nil }),
+	))
+	c.expect("0", "buy", "ada", "1", `{"memo":"less"}`)
+	c.expect("500", "buy", "ada", "2", `{"memo":"other"}`)
+	if left := c.carry(1); left != 0 {
+		t.Errorf("%d messages are left", left)
+	}
+}
+
+func TestAnInputIsMeasuredAsItWasSent(t *testing.T) {
+	c := newCluster(t, shop[order](shopPath))
+	c.expect("1", "buy", "ada", "1", `{"memo":"`+strings.Repeat("<", MaxInputBytes/4)+`"}`)
+	c.expect("400", "buy", "ada", "2", `{"memo":"`+strings.Repeat("x", MaxInputBytes)+`"}`)
+}

@@ -1,0 +1,26 @@
+# appkit forgot a request when its struct changed
+
+An independent tester of the clients found this on ee73f9b. After an application added an optional field, the repeat of an applied payment got `key_reused`, which means "never applied".
+The key held a digest of the body as the gateway's struct encoded it. The tester also saw in the code that an older store would drop a new field in silence.
+
+| Option | Outcome |
+|---|---|
+| Digest the encoding without its zero members | Takes a pointer to 0 for none, so two requests could share an answer. A zero `time.Time` is not zero JSON. No help for a removed field |
+| Send the caller's body in place of the encoding | A store of ee73f9b would say `key_reused` to a new gateway, and nodes are upgraded in any order |
+| **Send both, and keep a digest of each** | Chosen |
+
+The caller's body travels in `Request.Annex`, which earlier nodes skip. Its digest, the fingerprint, has a record of its own, so ee73f9b still reads the outcome. The old digest stays useful:
+by it a zero field still equals a missing one.
+
+A version that has removed or retyped a field would refuse the repeat at the gateway. So a body that does not fit goes to the cell as an inquiry, and gets 400 only if the key has no answer for it.
+
+A key of ee73f9b has only the old digest. The store tries the body as sent, and then the present encoding without each set of the fields that the body lacks: at most 1,024 guesses or 1 MiB.
+That finds it after fields are added, at any depth. It does not if the first request left a field out and fields were then reordered or removed, since the digest is of text that nobody has any more.
+
+The store decodes the caller's own body strictly, and answers 503 if its version would drop something. Messages are decoded strictly too. The first plan made that a rule for all, which would have stopped
+every program that sends more than its receiver takes. So `Send` first cuts a message down to what the sender's own receiver takes, and marks it.
+
+Each write costs a second decoding, a second digest and a record of 32 bytes beside its key. A bad body costs a log entry. None of this was timed.
+
+Tests: `TestARequestGetsItsFirstAnswerUnderAnyLaterVersion`, `TestKeysOfTheReleasedVersionGoOnReplaying` on states that ee73f9b's kit wrote, and `TestNoStoreAppliesAnInputOfWhichItWouldDropAField`.
+A lab was also taken from ee73f9b to this one store at a time, with repeats through gateways of both.
