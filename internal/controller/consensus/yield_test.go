@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -37,4 +39,35 @@ func TestALeaderYieldsOnlyIfAQuorumSeesMore(t *testing.T) {
 		}
 		g.mustProgress(everyone...)
 	})
+}
+
+// Each boot deposes the leader before it has led for yieldAfter.
+func TestADeafLeaderYieldsThoughAPeerKeepsBooting(t *testing.T) {
+	eachSeed(t, 8, func(t *testing.T, g *group) {
+		deaf := g.warm()
+		looping := g.members[except(deaf.id)[3]]
+		for _, id := range except(deaf.id) {
+			g.members[id].node.SetSight(5)
+		}
+		g.every(1200*ms, looping.start)
+		var sighted time.Duration
+		g.every(10*ms, func() {
+			if leader := g.leader(); leader != nil && leader != deaf {
+				sighted += 10 * ms
+			}
+		})
+		if g.run(10 * time.Second); sighted < 2*time.Second {
+			t.Errorf("others led for %v of 10 s", sighted)
+		}
+	})
+}
+
+type fullDisk struct{ MemoryDisk }
+
+func (*fullDisk) Replace([]byte) error { return errors.New("no space left") }
+
+func TestAMemberThatCannotWriteSaysNoHello(t *testing.T) {
+	if _, err := New(Config{ID: a, Rand: rand.New(rand.NewPCG(1, 1)), Disk: new(fullDisk)}); err == nil {
+		t.Error("it began to boot")
+	}
 }

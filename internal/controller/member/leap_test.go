@@ -5,22 +5,18 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/controller/consensus"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// Only the fifth site hears of the first leap. It is away when the members go back to disks from before it.
+// Only the fifth site hears of the first leap. It is away when the members go back to disks from
+// before it, and their clocks go back by years.
 func TestASecondLeapFromOneBackupPassesTheFirst(t *testing.T) {
 	for _, first := range []string{"restart", "recover"} {
 		t.Run(first, func(t *testing.T) {
 			c := newCluster(t)
 			c.wallAtZero = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 			c.run(time.Second)
-			var backups [cell.Sites]consensus.MemoryDisk
-			for site, disk := range c.disks {
-				backups[site] = slices.Clone(disk)
-			}
+			backups := c.images()
 			if first == "restart" {
 				c.restart(0, 1, 2, 3, 4)
 			} else {
@@ -33,6 +29,7 @@ func TestASecondLeapFromOneBackupPassesTheFirst(t *testing.T) {
 			copy(c.stores[fifth][:], c.leader().state.Records())
 
 			c.inTransit, c.disks, c.cut[fifth] = nil, backups, true
+			c.wallAtZero = c.wallAtZero.AddDate(-3, 0, 0)
 			c.restart(0, 1, 2, 3, 4)
 			c.await("every cell serves", c.leapt)
 			for _, e := range c.leader().state.Events(0) {

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -18,9 +19,11 @@ import (
 // cluster is five members, and in each site a store that does at once whatever
 // its records ask. Every message takes one tick.
 type cluster struct {
-	t         *testing.T
-	now       time.Duration
-	topology  *cell.Topology
+	t        *testing.T
+	now      time.Duration
+	topology *cell.Topology
+	// files has the configuration of each member whose own is not topology.
+	files     [cell.Sites]*cell.Topology
 	members   [cell.Sites]*Member
 	disks     [cell.Sites]consensus.MemoryDisk
 	stores    [cell.Sites][cell.Count]cell.Record
@@ -42,7 +45,7 @@ type envelope struct {
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{t: t, now: time.Hour, wallAtZero: time.Unix(0, 0), topology: new(cell.Topology), published: map[[2]uint64]cell.Record{}}
+	c := &cluster{t: t, now: time.Hour, wallAtZero: time.Unix(0, 0), topology: &cell.Topology{Revision: 2}, published: map[[2]uint64]cell.Record{}}
 	for site := range cell.Site(cell.Sites) {
 		name := string(rune('a' + site))
 		c.topology.SiteNames[site] = name
@@ -65,7 +68,7 @@ func (c *cluster) startMembers() {
 func (c *cluster) restart(sites ...cell.Site) {
 	for _, site := range sites {
 		m, err := New(c.now, Config{
-			Site: site, Topology: c.topology, Rand: rand.New(rand.NewPCG(uint64(site), uint64(c.now))), Disk: &c.disks[site],
+			Site: site, Topology: cmp.Or(c.files[site], c.topology), Rand: rand.New(rand.NewPCG(uint64(site), uint64(c.now))), Disk: &c.disks[site],
 			Wall: func() time.Time { return c.wallAtZero.Add(c.now) },
 			Send: func(to []msg.Addr, m msg.Message) {
 				for _, addr := range to {
@@ -144,7 +147,7 @@ func (c *cluster) reserve(site cell.Site, m *msg.Reserve) {
 }
 
 func (c *cluster) beat(site cell.Site) {
-	id, beat, sum := storeAt(site), &msg.Beat{Boot: 1, Seq: uint64(c.now), Whole: true, Reserved: c.reserved[site]}, uint64(0)
+	id, beat, sum := storeAt(site), &msg.Beat{Boot: 1, Seq: uint64(c.now), Whole: true, Reserved: c.reserved[site], Revision: c.topology.Revision}, uint64(0)
 	for _, r := range c.stores[site] {
 		if sum += uint64(r.Epoch); !r.Names(id) {
 			continue
@@ -291,10 +294,7 @@ func TestEpochsLeapOnlyAfterMostMembersHaveRestarted(t *testing.T) {
 
 func TestFourBackupsTakeTheLogOfASlowSurvivor(t *testing.T) {
 	c := newCluster(t)
-	var backups [cell.Sites]consensus.MemoryDisk
-	for site, disk := range c.disks {
-		backups[site] = slices.Clone(disk)
-	}
+	backups := c.images()
 	if err := c.change(c.leader(), hold, false); err != nil {
 		t.Fatal(err)
 	}

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/consensus"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // fifth is the member that keeps its disk.
@@ -78,6 +81,17 @@ func TestAMemberThatWasCutOffDoesNotVouchForBackups(t *testing.T) {
 		c.cut[fifth] = false
 		c.await("the records are doubted", c.leapt)
 	})
+	t.Run("it answers their boots, and was cut off after the backups", func(t *testing.T) {
+		c := newCluster(t)
+		c.run(time.Second)
+		restore := c.backUp()
+		c.cut[fifth] = true
+		c.await("its site's cells fail over", c.serving)
+		c.storeDown = [cell.Sites]bool{true, true, true}
+		restore()
+		c.inTransit, c.cut[fifth] = nil, false
+		c.staysPut()
+	})
 	t.Run("it returns once they have booted", func(t *testing.T) {
 		c := newCluster(t)
 		c.run(time.Second)
@@ -104,5 +118,212 @@ func TestTheFifthMemberWaitsForStoresToReportAgain(t *testing.T) {
 	m := c.members[fifth]
 	if missing := m.coordinator.Unreported(m.state); !m.state.Unconfirmed(0) || !slices.Equal(missing, []cell.NodeID{storeAt(0), storeAt(1)}) {
 		t.Errorf("it waits for the stores %v, and cell 0 is unconfirmed: %t", missing, m.state.Unconfirmed(0))
+	}
+}
+
+var everySite = []cell.Site{0, 1, 2, 3, 4}
+
+func (c *cluster) images() (backups [cell.Sites]consensus.MemoryDisk) {
+	for site, disk := range c.disks {
+		backups[site] = slices.Clone(disk)
+	}
+	return backups
+}
+
+func (c *cluster) must(req failover.Request) {
+	c.t.Helper()
+	c.await(fmt.Sprint(req.Op, " is taken"), func() bool { return c.leader() != nil && c.change(c.leader(), req, false) == nil })
+}
+
+// staysPut demands that the members elect a leader, doubt every record, and move no cell.
+func (c *cluster) staysPut() {
+	c.t.Helper()
+	c.await("a leader doubts the records", func() bool { return c.leader() != nil && c.leader().state.Unconfirmed(0) })
+	before := c.leader().state.Records()
+	c.run(10 * time.Second)
+	if !slices.Equal(c.leader().state.Records(), before) {
+		c.t.Fatal("cells have moved")
+	}
+}
+
+// The folder is of an abandoned history, and has far higher terms than the present one.
+func TestOneOldFolderOverwritesNothing(t *testing.T) {
+	for _, restarted := range [][]cell.Site{{0}, {0, 1, 2}, everySite} {
+		t.Run(fmt.Sprint(len(restarted), " restart"), func(t *testing.T) {
+			c := newCluster(t)
+			for range 8 {
+				c.restart(fifth)
+				c.run(time.Second)
+			}
+			old := c.images()[0]
+			c.startMembers()
+			c.must(failover.Request{Op: failover.OpRecover})
+			c.await("every cell serves", c.leapt)
+			c.mustHold()
+			c.run(time.Second)
+
+			c.disks[0] = old
+			c.restart(restarted...)
+			c.run(5 * time.Second)
+			for site, m := range c.members {
+				if len(m.state.Holds(m.cfg.Wall())) != 1 || m.Lost() != 0 || !c.leapt() {
+					t.Errorf("member %d has the holds %v, and has lost %d cells", site, m.state.Holds(m.cfg.Wall()), m.Lost())
+				}
+			}
+		})
+	}
+}
+
+// The fifth member sleeps with a log that has been through more foundings than the backups will.
+func TestALongerLineageDoesNotBringBackAnAbandonedLog(t *testing.T) {
+	c := newCluster(t)
+	c.run(time.Second)
+	restore := c.backUp()
+	for range 2 {
+		c.restart(everySite...)
+		c.run(3 * time.Second)
+	}
+	c.cut[fifth] = true
+	restore()
+	c.must(failover.Request{Op: failover.OpRetire, Store: "e-store"})
+	c.must(failover.Request{Op: failover.OpRecover})
+	c.await("every cell serves", c.serving)
+	c.run(time.Second)
+	kept := c.leader().state.Record(0).Epoch
+
+	c.storeDown = [cell.Sites]bool{true, true, true}
+	c.restart(0, 1, 2)
+	c.cut[fifth] = false
+	c.staysPut()
+	if got := c.leader().state.Record(0).Epoch; got != kept {
+		t.Errorf("cell 0 is in epoch %d, and was in %d", got, kept)
+	}
+}
+
+func TestARetirementInABackupExcusesNoStore(t *testing.T) {
+	c := newCluster(t)
+	c.storeDown[2] = true
+	retire := failover.Request{Op: failover.OpRetire, Store: "c-store"}
+	c.must(retire)
+	c.run(5 * time.Second)
+	c.storeDown[1] = true
+	c.restart(everySite...)
+	c.staysPut()
+	m := c.leader()
+	if missing := m.coordinator.Unreported(m.state); !slices.Equal(missing, []cell.NodeID{storeAt(1), storeAt(2)}) || m.state.Mode(storeAt(2)) != failover.ModeRetired {
+		t.Fatalf("it waits for %v, and the store is %s", missing, m.state.Mode(storeAt(2)))
+	}
+	c.must(retire)
+	c.await("cells leap", func() bool { return c.leader().state.Record(0).Epoch >= 1<<20 })
+}
+
+// A store's later configuration may list stores that the members' lacks.
+func TestMembersOnAnOldConfigurationNeitherLeapNorRecover(t *testing.T) {
+	for _, disks := range []string{"kept", "lost"} {
+		t.Run(disks, func(t *testing.T) {
+			c := newCluster(t)
+			old := *c.topology
+			old.Revision--
+			c.files = [...]*cell.Topology{&old, &old, &old, &old, &old}
+			if disks == "kept" {
+				c.restart(everySite...)
+				c.staysPut()
+			} else {
+				c.startMembers()
+				c.run(10 * time.Second)
+				if err := c.change(c.leader(), failover.Request{Op: failover.OpRecover}, false); !strings.Contains(fmt.Sprint(err), "cluster.yaml is older") {
+					t.Fatalf("a recovery gave %v", err)
+				}
+			}
+			for _, m := range c.members {
+				m.SetTopology(c.now, c.topology)
+			}
+			if disks == "lost" {
+				c.must(failover.Request{Op: failover.OpRecover})
+			}
+			c.await("every cell serves", c.leapt)
+		})
+	}
+}
+
+func TestALeaderThatLacksAStoreMovesNothingAndYields(t *testing.T) {
+	c := newCluster(t)
+	c.run(time.Second)
+	old := *c.topology
+	old.Nodes, old.Revision = old.Nodes[:len(old.Nodes)-1], 1
+	wanted := func() (all []failover.Placement) {
+		for id := range cell.Count {
+			all = append(all, c.leader().coordinator.Cell(c.now, time.Time{}, c.leader().state, cell.ID(id)).Wanted)
+		}
+		return all
+	}
+	before, belonged := c.leader().state.Records(), wanted()
+	for _, m := range c.members {
+		m.SetTopology(c.now, &old)
+	}
+	c.run(70 * time.Second) // longer than a lost spare is waited for
+	leader := c.leader()
+	onIt := cell.ID(slices.IndexFunc(before, func(r cell.Record) bool { return r.Home.Store == storeAt(fifth) }))
+	if wait := leader.coordinator.Cell(c.now, time.Time{}, leader.state, onIt).Wait; wait == nil || wait.Reason != failover.WaitOldConfig {
+		t.Errorf("a cell on the unknown store waits for %+v", wait)
+	}
+	if err := c.change(leader, failover.Request{Op: failover.OpRebalance}, false); !strings.Contains(fmt.Sprint(err), "lacks stores") {
+		t.Errorf("a rebalance gave %v", err)
+	}
+	current := c.members[(leader.cfg.Site+2)%cell.Sites]
+	current.SetTopology(c.now, c.topology)
+	c.run(time.Second)
+	if c.leader() != current {
+		t.Fatal("the one member that lists the store does not lead")
+	}
+	c.run(5 * time.Second)
+	if !slices.Equal(current.state.Records(), before) || !slices.Equal(wanted(), belonged) {
+		t.Error("cells have moved, or belong elsewhere")
+	}
+}
+
+func TestAStoreIsAddedOnlyOnceItsConfigurationHasSpread(t *testing.T) {
+	c := newCluster(t)
+	grown := *c.topology
+	late := cell.Node{ID: storeAt(fifth) + 1, Name: "late-store"}
+	grown.Nodes, grown.Revision = append(slices.Clone(grown.Nodes), late), grown.Revision+1
+	leader := c.leader()
+	add := func() error {
+		c.run(time.Second)
+		for range 3 {
+			leader.Step(c.now, msg.To(late.ID), &msg.Beat{Boot: 1, Seq: uint64(c.now), Whole: true, Revision: grown.Revision})
+			c.tick()
+		}
+		return c.change(leader, failover.Request{Op: failover.OpAdd, Store: late.Name}, true)
+	}
+	for n := range cell.Site(3) {
+		c.members[(leader.cfg.Site+n)%cell.Sites].SetTopology(c.now, &grown)
+		if err := add(); !strings.Contains(fmt.Sprint(err), "must first reach") {
+			t.Fatalf("with the file on %d members and no other store, it gave %v", n+1, err)
+		}
+	}
+	c.topology = &cell.Topology{SiteNames: grown.SiteNames, Nodes: c.topology.Nodes, Revision: grown.Revision}
+	if c.run(time.Second); strings.Contains(fmt.Sprint(add()), "must first reach") {
+		t.Error("it is refused with the file on three members and every store")
+	}
+}
+
+func TestUnconfirmedCellsHoldUpNoPlannedMove(t *testing.T) {
+	c := newCluster(t)
+	for id := range cell.ID(failover.MaxSwitches) {
+		c.must(failover.Request{Op: failover.OpHold, Cell: &id, Failover: true, Reason: "test", For: time.Hour})
+	}
+	c.restart(everySite...)
+	c.run(5 * time.Second)
+	id := cell.ID(failover.MaxSwitches)
+	standby, _ := c.topology.Node(c.leader().state.Record(id).Standby.Store)
+	c.must(failover.Request{Op: failover.OpMove, Cell: &id, Home: standby.Name})
+	c.await("the cell moves", func() bool { return c.leader().state.Record(id).Home.Store == standby.ID })
+}
+
+func TestAMemberStopsAtACommandThatItCannotRead(t *testing.T) {
+	c := newCluster(t)
+	if err := (machine{c.members[0]}).Apply([][]byte{{0xff}}); err == nil {
+		t.Error("it skipped the command")
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/controller/consensus"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -36,10 +35,7 @@ func TestAProposalInABackupIsNeitherPublishedNorLeaptFrom(t *testing.T) {
 		t.Run(fmt.Sprint(restored, " members"), func(t *testing.T) {
 			c := newCluster(t)
 			site, id := c.strand()
-			var backups [cell.Sites]consensus.MemoryDisk
-			for s, disk := range c.disks {
-				backups[s] = slices.Clone(disk)
-			}
+			backups := c.images()
 			planned := c.members[site].state.Record(id)
 			c.await("another plan is published", func() bool { return c.published[[2]uint64{uint64(id), uint64(planned.Epoch + 2)}].Epoch != 0 })
 			rival := c.published[[2]uint64{uint64(id), uint64(planned.Epoch + 2)}]
@@ -97,5 +93,25 @@ func TestACellInMidMoveComesBackAfterAllFiveRestart(t *testing.T) {
 	c.await("every cell serves", func() bool { return c.leapt() && c.leader().state.Record(id).Epoch >= 1<<20 })
 	if r := c.leader().state.Record(id); r.Home.Store != storeAt(site) || c.leader().Lost() != 0 {
 		t.Errorf("the cell has %+v, and %d are lost", r, c.leader().Lost())
+	}
+}
+
+// A member that was left behind may hold the lost promotion, and send it at any time.
+func TestALostPromotionCannotOvertakeTheLeap(t *testing.T) {
+	c := newCluster(t)
+	site, id := c.strand()
+	planned := c.members[site].state.Record(id)
+	backups := c.images()
+	backups[site] = nil
+	c.inTransit, c.cut, c.disks = nil, [cell.Sites]bool{}, backups
+	c.restart(everySite...)
+	c.await("the leap is committed", func() bool { return c.leader() != nil && c.leader().state.Record(id).Epoch >= 1<<20 })
+	if r := c.leader().state.Record(id); r.Marker != planned.Marker {
+		t.Fatalf("the leap should be from the plan, and is %+v", r)
+	}
+	for _, p := range []cell.Proc{planned.Plan.Home, planned.Plan.Standby} {
+		if at := p.Store - cell.FirstStore; c.stores[at][id] == planned && !c.halted[at][id] {
+			t.Errorf("store %d would still open the cell", p.Store)
+		}
 	}
 }

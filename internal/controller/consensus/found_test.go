@@ -1,0 +1,95 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+func (g *group) historyOf(id cell.NodeID) uint64 { return g.members[id].node.Status().History }
+
+// The group checks that no committed entry is lost, so these also show that sound disks make a whole seed.
+func TestAHistoryIsFoundedOnlyWhenNoThreeRun(t *testing.T) {
+	for name, test := range map[string]struct {
+		restarted, lost []cell.NodeID
+		founds          bool
+	}{
+		"one":                    {[]cell.NodeID{a}, nil, false},
+		"two":                    {[]cell.NodeID{a, b}, nil, false},
+		"one, while one is lost": {[]cell.NodeID{a}, []cell.NodeID{e}, false},
+		"two, while one is lost": {[]cell.NodeID{a, b}, []cell.NodeID{e}, true},
+		"three":                  {[]cell.NodeID{b, c, d}, nil, true},
+		"four":                   {[]cell.NodeID{b, c, d, e}, nil, true},
+		"five":                   {everyone, nil, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 4, func(t *testing.T, g *group) {
+				g.warm()
+				was := g.historyOf(a)
+				for _, id := range test.lost {
+					g.members[id].node = nil
+				}
+				for _, id := range test.restarted {
+					g.members[id].start()
+				}
+				live := slices.DeleteFunc(slices.Clone(everyone), func(id cell.NodeID) bool { return slices.Contains(test.lost, id) })
+				g.run(time.Second)
+				g.mustProgress(live...)
+				for _, id := range live {
+					if founded := g.historyOf(id) != was; founded != test.founds || g.historyOf(id) != g.historyOf(a) {
+						t.Errorf("member %d is in history %d, and all were in %d", id, g.historyOf(id), was)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAnOfferIsVoidInALaterBoot(t *testing.T) {
+	g := newGroup(t, 1)
+	deliver := g.withhold(func(env envelope) bool { return env.kind == kindOffer })
+	g.until(time.Second, func() bool { return !g.members[a].node.Status().Booting })
+	g.join()
+	g.members[b].start()
+	deliver()
+	if !g.members[b].node.Status().Booting || g.members[c].node.Status().Booting {
+		t.Errorf("b has booted again, and has %+v; c has not, and has %+v", g.members[b].node.Status(), g.members[c].node.Status())
+	}
+}
+
+// A member that joins has yet to apply the entry before which its Machine is told to Doubt.
+func TestAMemberIsPastTheSeedOnlyOnceItHasDoubted(t *testing.T) {
+	g := newGroup(t, 1)
+	g.warm()
+	for _, m := range g.members[1:] {
+		m.start()
+	}
+	g.until(5*time.Second, func() bool {
+		for _, m := range g.members[1:] {
+			if m.node.PastSeed() != (m.doubts == 2) {
+				t.Fatalf("member %d has doubted %d times in two histories, and is past the seed: %t", m.id, m.doubts, m.node.PastSeed())
+			}
+		}
+		return false
+	})
+	if !g.members[c].node.PastSeed() {
+		t.Error("it never got past the seed")
+	}
+}
+
+func TestALineageStaysShort(t *testing.T) {
+	g := newGroup(t, 1)
+	g.load(10 * ms)
+	for range 3 * maxLineage {
+		for _, m := range g.members[1:] {
+			m.start()
+		}
+		g.run(time.Second)
+	}
+	g.mustProgress(everyone...)
+	if n := len(g.members[a].node.log.lineage); n != maxLineage {
+		t.Errorf("it has %d histories", n)
+	}
+}
