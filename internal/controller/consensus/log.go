@@ -137,7 +137,8 @@ func (l *raftLog) remember(im image) {
 }
 
 // save keeps what a Ready holds. A new commit index alone is not worth a sync:
-// it goes with the next record, and a leader would tell it again.
+// it goes with the next record, and a leader would tell it again. But a history's
+// first commit is saved at once, since chooseSeed tells an abandoned history by it.
 func (l *raftLog) save(rd raft.Ready) error {
 	hard := rd.HardState
 	if raft.IsEmptyHardState(hard) {
@@ -148,7 +149,7 @@ func (l *raftLog) save(rd raft.Ready) error {
 		im.snapshot, im.lineage = snapshotOf(rd.Snapshot), l.lineage
 		return l.replace(im)
 	}
-	if rd.MustSync {
+	if seed := l.lineage.latest().seed; rd.MustSync || l.hardState().GetCommit() <= seed && seed < im.commit {
 		record := im.encode()
 		if err := l.disk.Append(record); err != nil {
 			return err

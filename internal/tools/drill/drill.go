@@ -57,7 +57,7 @@ var sets = []Set{Quick, CI, All}
 
 // Catalog returns every drill.
 func Catalog() []Drill {
-	return slices.Concat(siteDrills, linkDrills, lastingDrills, controllerDrills, diskDrills, engineDrills, overrideDrills, loadDrills, callerDrills, routerDrills, operationDrills, randomDrills)
+	return slices.Concat(siteDrills, linkDrills, lastingDrills, controllerDrills, diskDrills, engineDrills, overrideDrills, restoreDrills, loadDrills, callerDrills, routerDrills, operationDrills, randomDrills)
 }
 
 // Select returns the drills that are named, singly or by set.

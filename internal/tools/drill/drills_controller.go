@@ -2,7 +2,6 @@ package drill
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/check"
-	"github.com/ferrowise/cellgate/internal/tools/lab"
 )
 
 var controllerDrills = []Drill{
@@ -176,161 +174,4 @@ var overrideDrills = []Drill{
 			r.transfersArrive(stuck)
 		},
 	},
-	{
-		Name: "recover", Set: CI, Summary: "every controller disk is lost, and `recover` rebuilds the records from the stores",
-		script: controllerLoses((*run).wipe),
-	},
-	{
-		Name: "recover-from-backup", Set: CI, Summary: "the whole controller is restored from an old backup, and reuses no epoch",
-		script: controllerLoses((*run).rollBack),
-	},
-	{
-		Name: "old-controller", Set: CI, Summary: "all five members return on backups before the stores that saw the last failover, and move nothing",
-		shape: lab.Options{Stores: 3}, script: func(r *run) {
-			members := r.named(cell.RoleController)
-			r.backUpRunning(members)
-			r.cut("e")
-			r.whole()
-			r.restoreAfterFailover(members)
-		},
-	},
-	{
-		Name: "four-old-members", Set: CI, Summary: "four members return on backups: the fifth does not vouch for them if it is behind, and gives way if it is ahead",
-		script: fourOldMembers,
-	},
-}
-
-func fourOldMembers(r *run) {
-	members := r.named(cell.RoleController)
-	four, fifth := members[:4], members[4]
-	r.cut("e")
-	r.whole()
-	// What is sent on a connection that outlasts the cut arrives when it heals.
-	r.sleep(connectionsEnd)
-	r.operate(failover.Request{Op: failover.OpHold, Reason: "unknown to the fifth", For: time.Second})
-	r.operate(failover.Request{Op: failover.OpRelease})
-	r.backUpRunning(four)
-	r.restoreAfterFailover(four)
-	r.forkLog(four, fifth)
-}
-
-// forkLog has four members go on from backups that lack an entry of the fifth's, which must then exit.
-func (r *run) forkLog(four []string, fifth string) {
-	// No move may be lost this time, or its cell would wait for a recovery.
-	r.operate(failover.Request{Op: failover.OpHold, Reason: "keep still", For: time.Hour})
-	before := r.awaitStatus(check.Bound, "every move to end", eachCell(func(c admin.Cell) bool { return c.State == cell.Serving }))
-	r.backUpRunning(four)
-	r.operate(failover.Request{Op: failover.OpHold, Cell: new(cell.ID), Reason: "to be lost", For: time.Hour})
-	r.await(check.Bound, fifth+" to apply the hold", func() error {
-		var s admin.Status
-		err := r.ask(r.node(fifth), "/v1/status", &s)
-		if err == nil && len(s.Holds) < 2 {
-			err = errors.New("it has not")
-		}
-		return err
-	})
-	r.kill(four...)
-	r.cut("e")
-	for _, name := range four {
-		r.rollBack(name)
-	}
-	r.start(four...)
-	r.awaitStatus(check.Bound, "the four to doubt the records, and so fork the log", func(s *admin.Status) error {
-		if !s.Cells[0].Unconfirmed && s.Cells[0].Epoch < before.Cells[0].Epoch+1<<20 {
-			return errors.New("they have not")
-		}
-		return nil
-	})
-	r.resumes()
-	r.node(fifth).mend = func() { r.exits(fifth) }
-	r.heal()
-	r.repair()
-	r.logs(fifth, "gone on from older disks")
-	r.operate(failover.Request{Op: failover.OpRelease})
-	r.whole()
-}
-
-// connectionsEnd is how long after a cut its connections have been given up.
-const connectionsEnd = 6 * time.Second
-
-func (r *run) backUpRunning(members []string) {
-	r.freeze(members...)
-	for _, name := range members {
-		r.backUp(name)
-	}
-	r.wake(members...)
-}
-
-// restoreAfterFailover fails over from site d, while e is cut off. It then starts members on
-// their backups, before the stores that saw it, and demands that no cell moves.
-func (r *run) restoreAfterFailover(members []string) {
-	r.cut("d")
-	r.resumesWhereItCan()
-
-	var informed []string
-	for _, n := range r.working(cell.RoleStore) {
-		informed = append(informed, n.Name)
-	}
-	r.kill(slices.Concat(members, informed)...)
-	for _, name := range members {
-		r.rollBack(name)
-	}
-	r.cellsWaited = true
-	r.heal()
-	r.start(members...)
-	r.awaitStatus(check.Bound, "status to name the missing stores, and take them for dead", func(s *admin.Status) error {
-		dead := slices.DeleteFunc(slices.Clone(s.Stores), func(store admin.Store) bool { return store.Health != failover.HealthDead })
-		if len(dead) != len(informed) || len(s.Unreported) != len(informed) {
-			return fmt.Errorf("%d are dead, and it names %v", len(dead), s.Unreported)
-		}
-		return nil
-	})
-	r.sleep(2 * time.Second)
-	r.awaitStatus(check.Bound, "every cell to be where the backup has it", func(s *admin.Status) error {
-		if !s.Serving() || slices.ContainsFunc(s.Cells, func(c admin.Cell) bool { return !c.Unconfirmed }) {
-			return errors.New("some have moved")
-		}
-		return nil
-	})
-	r.start(informed...)
-	r.awaitStatus(check.Bound, "every store to be up", func(s *admin.Status) error {
-		if slices.ContainsFunc(s.Stores, func(store admin.Store) bool { return !store.Alive }) {
-			return errors.New("some are not")
-		}
-		return nil
-	})
-	r.operate(failover.Request{Op: failover.OpRecover})
-	r.whole()
-}
-
-func controllerLoses(spoil func(*run, string)) func(*run) {
-	return func(r *run) {
-		members := r.named(cell.RoleController)
-		r.kill(members...)
-		for _, name := range members {
-			r.backUp(name)
-		}
-		r.start(members...)
-		r.cut("a")
-		r.resumes()
-		r.heal()
-		r.whole()
-		r.settles()
-		r.kill(members...)
-		for _, name := range members {
-			spoil(r, name)
-		}
-		r.start(members...)
-		r.awaitStatus(check.Bound, "status to report the loss", func(s *admin.Status) error {
-			if s.Lost == 0 {
-				return errors.New("it reports none")
-			}
-			return nil
-		})
-		r.resumes()
-		r.operate(failover.Request{Op: failover.OpRecover})
-		r.whole()
-		r.kill("b")
-		r.resumes()
-	}
 }
