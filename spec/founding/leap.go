@@ -4,7 +4,7 @@ const (
 	sites      = 4
 	maxLeapers = 2
 	// maxEpoch bounds a reservation, in spans.
-	maxEpoch = 3
+	maxEpoch = 2
 )
 
 type reservation struct{ history, epoch uint8 }
