@@ -60,6 +60,8 @@ type Table struct {
 	// NewestFirst says that of related rows the later have the lower keys. `export` then
 	// reads the keys backwards, and so gives the rows in the order in which they were written.
 	NewestFirst bool
+	// AppendOnly says that a row is never changed or deleted. A feed can then tell which rows a force has lost.
+	AppendOnly bool
 }
 
 // Audit checks rules that span a cell or the cluster, such as that no money is made.

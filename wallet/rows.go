@@ -9,7 +9,7 @@ import (
 // Tables shows the ledgers and the balances as rows.
 var Tables = []cellgate.Table{
 	{Name: "entries", Columns: []string{"account", "version", "kind", "amount", "balance", "key", "counterparty", "time"}, Row: entryRow,
-		Prefix: string(tableLedger), NewestFirst: true},
+		Prefix: string(tableLedger), NewestFirst: true, AppendOnly: true},
 	{Name: "accounts", Columns: []string{"account", "balance", "version"}, Row: accountRow, Prefix: string(tableAccount)},
 }
 

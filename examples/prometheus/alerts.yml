@@ -37,6 +37,10 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The backup is {{ $value | humanizeDuration }} old. One stuck cell, or a controller with no leader, holds back every cut"}
+      - alert: CellgateBackupDamaged
+        expr: max(cellgate_controller_finding{code="backup_damaged"} and on (instance) cellgate_controller_leading == 1) > 0
+        labels: {severity: page}
+        annotations: {summary: "The backup's archive has lost an object, so some cuts cannot be restored"}
       - alert: CellgateBackupOff
         expr: max(cellgate_controller_backup_on) < max(max_over_time(cellgate_controller_backup_on[1d]))
         for: 5m

@@ -42,6 +42,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "The backup is 4m 0s old. One stuck cell, or a controller with no leader, holds back every cut"}
+  - name: damage to the backup is told at once, as it is soon mended
+    interval: 1m
+    input_series:
+      - {series: 'cellgate_controller_leading{instance="a"}', values: 1 1 1}
+      - {series: 'cellgate_controller_finding{instance="a",code="backup_damaged",level="notice"}', values: 0 0 1}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: CellgateBackupDamaged}
+      - eval_time: 2m
+        alertname: CellgateBackupDamaged
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The backup's archive has lost an object, so some cuts cannot be restored"}
   - name: every gateway is dead, so no request is counted
     interval: 1m
     input_series:

@@ -3,28 +3,20 @@ package backup
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"runtime"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
-	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 const (
-	// followEvery is how often a feed looks for a new cut.
-	followEvery = 250 * time.Millisecond
 	// maxExporters bounds the cells whose recent keys are in memory.
 	maxExporters = 16
 	chunkBytes   = 256 << 10
@@ -43,76 +35,12 @@ type Export struct {
 	mu sync.Mutex
 }
 
-// cursor is how far a feed has got.
-type cursor struct {
-	Archive string               `json:"archive"`
-	Table   string               `json:"table"`
-	Cut     uint64               `json:"cut"`
-	Seq     uint64               `json:"seq"`
-	Cells   [cell.Count]position `json:"cells"`
-}
-
-// position is a cell's mark of a cut, and the last cut that it stands for.
-type position struct {
-	Mark cell.Mark `json:"mark"`
-	Cut  uint64    `json:"cut"`
-}
-
 // At writes every row at a cut.
 func (e *Export) At(ctx context.Context, m *archive.Manifest) error {
 	if err := e.write(e.Format.header(e.Table.Columns)); err != nil {
 		return err
 	}
 	return e.advance(ctx, m, new(cursor))
-}
-
-// Follow writes every row, and then each that is written, until ctx ends. The file at
-// path keeps its place. It is saved after the rows, so they come at least once.
-func (e *Export) Follow(ctx context.Context, path string) error {
-	c, err := e.readCursor(path)
-	if err == nil && c.Cut == 0 {
-		err = e.write(e.Format.header(e.Table.Columns))
-	}
-	for err == nil {
-		var m *archive.Manifest
-		m, err = e.Archive.NewestAbove(ctx, c.Cut)
-		if err == nil && m != nil {
-			err = e.advance(ctx, m, c)
-		}
-		if err == nil && m != nil {
-			err = e.saveCursor(path, c)
-		}
-		if !clock.Sleep(ctx, followEvery) {
-			return nil
-		}
-	}
-	return err
-}
-
-func (e *Export) readCursor(path string) (*cursor, error) {
-	c := &cursor{Archive: e.Archive.ID, Table: e.Table.Name}
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return c, e.saveCursor(path, c)
-	} else if err != nil {
-		return nil, err
-	}
-	*c = cursor{}
-	if err := json.Unmarshal(data, c); err != nil {
-		return nil, fmt.Errorf("%s is not a feed's cursor: %w", path, err)
-	}
-	if c.Archive != e.Archive.ID || c.Table != e.Table.Name {
-		return nil, fmt.Errorf("%s is the cursor of another archive or table; name a new file to start from the beginning", path)
-	}
-	return c, nil
-}
-
-func (e *Export) saveCursor(path string, c *cursor) error {
-	if f, ok := e.Out.(*os.File); ok {
-		_ = f.Sync() // A pipe cannot be synced.
-	}
-	data, _ := json.Marshal(c) // No field can fail.
-	return atomicfile.Write(path, data, 0o600)
 }
 
 // advance writes the rows from a cursor to a cut, and moves the cursor there.
@@ -160,12 +88,14 @@ func (e *Export) write(chunk []byte) error {
 type rowWriter struct {
 	*Export
 	chunk []byte
+	// takes, if set, is asked about each row before it is gathered.
+	takes func(key, value []byte) bool
 }
 
 func (w *rowWriter) inTable(key []byte) bool { return bytes.HasPrefix(key, []byte(w.Table.Prefix)) }
 
 func (w *rowWriter) add(key, value []byte) error {
-	if len(value) == 0 || !w.inTable(key) {
+	if len(value) == 0 || !w.inTable(key) || w.takes != nil && !w.takes(key, value) {
 		return nil
 	}
 	row, err := w.Table.Row(key, value)
@@ -190,8 +120,8 @@ func (w *rowWriter) writeCell(ctx context.Context, r *archive.Reader, id cell.ID
 		return w.writeWhole(ctx, r, id)
 	}
 	end, err := r.Log(ctx, id, after, w.add)
-	expired := errors.Is(err, archive.ErrMissing) && after.Less(r.Snapshot(id).Applied)
-	if !expired && !errors.Is(err, archive.ErrGap) {
+	replaced := archive.Unusable(err) && after.Less(r.Snapshot(id).Applied)
+	if !replaced && !errors.Is(err, archive.ErrGap) {
 		return end, err
 	}
 	w.mu.Lock()

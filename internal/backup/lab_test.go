@@ -126,6 +126,7 @@ func TestFaultsOfTheArchive(t *testing.T) {
 	url, c := "file://"+folder, newCluster(t, lab.Options{})
 	c.openAccounts()
 	c.refuses("not being backed up", "backup", "status")
+	c.refuses("no command", "backup", "strat")
 	c.run("backup", "start", "--to", url)
 	untouched := time.Now()
 

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,6 +38,9 @@ type Restore struct {
 	At time.Time
 	// Progress is told of the bytes done and expected, one call at a time.
 	Progress func(done, total int64)
+
+	// restUntil holds back every new step while a store is overloaded, since it takes other homes' entries too.
+	restUntil atomic.Pointer[time.Time]
 
 	mu          sync.Mutex
 	status      *admin.Status
@@ -260,6 +264,9 @@ func (r *Restore) locate(ctx context.Context) (s *admin.Status, err error) {
 // step has a cell take a step, wherever its home is, and notes how it then stands.
 func (r *Restore) step(ctx context.Context, step *msg.Restore) error {
 	step.Source = r.source
+	for until := r.restUntil.Load(); until != nil && time.Now().Before(*until) && clock.Sleep(ctx, time.Until(*until)); {
+		until = r.restUntil.Load()
+	}
 	for try, began := 0, time.Now(); ; try++ {
 		err := r.tryStep(ctx, step, try)
 		if err == nil || admin.HasCode(err, admin.CodeUnauthorized) {
@@ -288,8 +295,11 @@ func (r *Restore) tryStep(ctx context.Context, step *msg.Restore, try int) error
 		return err
 	}
 	m, _ := msg.Decode(answer)
-	if reply, ok := m.(*msg.Reply); ok && reply.Status == msg.Done {
+	switch reply, ok := m.(*msg.Reply); {
+	case ok && reply.Status == msg.Done:
 		return r.cells[step.Cell].Decode(reply.Body)
+	case ok && reply.Status == msg.Overloaded:
+		r.restUntil.Store(new(time.Now().Add(2 * stepPause)))
 	}
 	return fmt.Errorf("its home %s is busy, or is no longer its home", c.HomeStore)
 }

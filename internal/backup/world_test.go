@@ -213,8 +213,8 @@ func (w *world) restore(cut uint64) error {
 	reader := must(w.archive.Read(m))
 	defer reader.Close()
 	for id := range cell.Count {
-		state := map[string]string{}
-		add := func(key, value []byte) error { state[string(key)] = string(value); return nil }
+		restored := kv.Memory{}
+		add := func(key, value []byte) error { return restored.Apply(kv.Changes{}.Add(key, value)) }
 		if err := reader.Keys(ctx, cell.ID(id), false, add); err != nil {
 			return err
 		}
@@ -223,7 +223,7 @@ func (w *world) restore(cut uint64) error {
 			return err
 		}
 		w.mu.Lock()
-		want := w.marked[id][end.Mark]
+		state, want := appState(restored), w.marked[id][end.Mark]
 		w.mu.Unlock()
 		if _, latest := m.Times(); cut <= want.after || cut > want.cut || !maps.Equal(state, want.state) || end.Meta.At.UnixMicro > latest.UnixMicro() {
 			return fmt.Errorf("cell %d is restored to %+v with %v, but had %+v", id, end, state, want)

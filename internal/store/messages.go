@@ -22,6 +22,10 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 		if a, ok := m.(*msg.Append); ok && a.ToSpare && s.backfill.Refused(a.Cell) {
 			continue // To its home it is a lost spare, which the controller replaces.
 		}
+		if r, ok := m.(*msg.Restore); ok && r.Step == msg.RestoreLoad && s.engine.LogOverrun() {
+			s.net.Send(from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
+			continue
+		}
 		if id, ok := replica.CellOf(m); ok {
 			enqueue(s.workerOf(id), m)
 			continue

@@ -45,10 +45,20 @@ type Set struct {
 	// then to the latest confirmation.
 	sum              uint64
 	pushedAt, spread time.Duration
+	// firstPush is when there was first a table.
+	firstPush time.Duration
 }
 
 // Sum returns the table's sum at the latest Push.
 func (s *Set) Sum() uint64 { return s.sum }
+
+// Age returns how long there has been a table.
+func (s *Set) Age(now time.Duration) time.Duration {
+	if s.sum == 0 {
+		return 0
+	}
+	return now - s.firstPush
+}
 
 // Subscribe takes a subscription, a renewal or a confirmation.
 func (s *Set) Subscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
@@ -86,6 +96,9 @@ func (s *Set) Subscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
 
 // Push notes a change of the table, and returns everyone who is to be told.
 func (s *Set) Push(now time.Duration, sum uint64) []msg.Addr {
+	if s.sum == 0 {
+		s.firstPush = now
+	}
 	s.sum, s.pushedAt = sum, now
 	to := make([]msg.Addr, len(s.list))
 	for i, sub := range s.list {

@@ -146,7 +146,7 @@ func (m *Member) Tick(now time.Duration) {
 		}
 		m.askForRecords(now)
 		m.answer(&m.stores, m.Published, recordsMessage)
-		m.answer(&m.gateways, m.routed, routesMessage)
+		m.answer(&m.gateways, m.routed, m.routesMessage)
 	}
 }
 

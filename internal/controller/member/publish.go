@@ -100,7 +100,7 @@ func (m *Member) publish() {
 		m.cfg.Send(m.nearFirst(to), recordsMessage(news))
 	}
 	if news, to := m.gateways.update(m.now, m.routed); len(to) > 0 {
-		m.cfg.Send(to, routesMessage(news))
+		m.cfg.Send(to, m.routesMessage(news))
 	}
 }
 
@@ -167,12 +167,16 @@ func table(record func(cell.ID) cell.Record) []cell.Record {
 
 func recordsMessage(records []cell.Record) msg.Message { return &msg.Records{Records: records} }
 
-func routesMessage(records []cell.Record) msg.Message {
+func (m *Member) routesMessage(records []cell.Record) msg.Message {
 	routes := make([]cell.Route, len(records))
 	for i, r := range records {
 		routes[i] = r.Route()
 	}
-	return &msg.Routes{Routes: routes}
+	message := &msg.Routes{Routes: routes}
+	if m.raft.Status().Leader != 0 { // Otherwise the table may be that of an old disk.
+		message.Age = m.gateways.Age(m.now)
+	}
+	return message
 }
 
 const (

@@ -49,7 +49,7 @@ type Network struct {
 	// Connected, if set, reports whether there is a connection to a node.
 	Connected func(cell.NodeID) bool
 	// Learned, if set, is given the sum of the cells' epochs after each message
-	// that raises it. It must not call the core.
+	// that changes it. It must not call the core.
 	Learned func(epochSum uint64)
 }
 
@@ -124,6 +124,9 @@ type uplink struct {
 	due, lastTick time.Duration
 
 	routes [cell.Count]cell.Route
+	// learntAt is when each was taken, and tableSince when the table began or last went back.
+	learntAt   [cell.Count]time.Duration
+	tableSince time.Duration
 	// askAt is when a store may next be asked about each cell.
 	askAt [cell.Count]time.Duration
 	// epochSum adds up the cells' epochs. It tells a source how current the table is.
@@ -142,7 +145,7 @@ type uplink struct {
 func (u *uplink) start(now time.Duration, layout Layout, net Network, o owner) {
 	*u = uplink{
 		net: net, owner: o, rand: rand.New(rand.NewPCG(net.Seed, 0)), links: map[cell.NodeID]*link{},
-		now: now, due: now, lastTick: now - sweepGap, confirmAt: never, pulseAt: now, pulsePeriod: firstPulse,
+		now: now, tableSince: now, due: now, lastTick: now - sweepGap, confirmAt: never, pulseAt: now, pulsePeriod: firstPulse,
 	}
 	u.lastAttempt = u.rand.Uint64() >> 16
 	u.SetLayout(layout)
@@ -192,6 +195,9 @@ func (u *uplink) hear(now time.Duration, from msg.Addr, m msg.Message, onReply f
 	switch m := m.(type) {
 	case *msg.Routes:
 		for _, route := range m.Routes {
+			if u.outlived(route, m.Age) {
+				u.forget(route.Cell)
+			}
 			u.learn(route)
 		}
 		u.way.heardRoutes(from.Node, m)
@@ -218,7 +224,7 @@ func (u *uplink) learn(route cell.Route) {
 		return
 	}
 	u.epochSum += uint64(route.Epoch - known.Epoch)
-	*known = route
+	*known, u.learntAt[route.Cell] = route, u.now
 	u.askAt[route.Cell] = u.now + askEvery
 	u.confirmAt = min(u.confirmAt, u.now+sweepGap)
 	u.owner.rerouted(route.Cell)

@@ -85,7 +85,7 @@ type Reply struct {
 // source answers with its whole table if Sum differs from its own, and with an
 // empty list otherwise. Only a gateway's confirming a push gets no answer.
 type Subscribe struct {
-	// Sum adds up the epochs that the sender knows. It only ever rises.
+	// Sum adds up the epochs that the sender knows. It falls only when the cluster has been replaced.
 	Sum uint64
 	// Gateways is a store's or a router's word on those beneath it, or a gateway's on
 	// itself. Of the sources that a gateway or router tries, only one is given it.
@@ -117,6 +117,8 @@ type Routes struct {
 	Routes []cell.Route
 	// Reach is set only by routers.
 	Reach Reach
+	// Age is how long the sender has kept its table, or zero if it does not vouch for it.
+	Age time.Duration
 }
 
 // Reach says how much use a router is. A higher one is better.
@@ -175,6 +177,7 @@ func (m *Subscribe) code(c *codec.Coder) {
 func (m *Routes) code(c *codec.Coder) {
 	codec.Slice(c, &m.Routes, cell.Count, cell.CodeRoute)
 	codec.Uint(c, &m.Reach)
+	codec.Int(c, &m.Age)
 }
 
 func (m *RouteQuery) code(c *codec.Coder) { codec.Slice(c, &m.Cells, cell.Count, codec.Uint[cell.ID]) }

@@ -46,13 +46,13 @@ func (h *RoutePublisher) Tick(now time.Duration, connected func(cell.NodeID) boo
 		}
 	}
 	if len(changed) > 0 {
-		h.tell(h.gateways.Push(now, sum), changed)
+		h.tell(now, h.gateways.Push(now, sum), changed)
 	}
 	if sum > 0 { // A store that knows no routes does not answer, so that gateways turn to another.
 		level, differing := h.gateways.Due()
-		h.tell(level, nil)
+		h.tell(now, level, nil)
 		if len(differing) > 0 {
-			h.tell(differing, h.table())
+			h.tell(now, differing, h.table())
 		}
 	}
 	if now < h.subscribeAt {
@@ -63,9 +63,9 @@ func (h *RoutePublisher) Tick(now time.Duration, connected func(cell.NodeID) boo
 	return &msg.Subscribe{Sum: sum, Gateways: h.gateways.RouteCoverage()}
 }
 
-func (h *RoutePublisher) tell(to []msg.Addr, routes []cell.Route) {
+func (h *RoutePublisher) tell(now time.Duration, to []msg.Addr, routes []cell.Route) {
 	for _, addr := range to {
-		h.send(addr, &msg.Routes{Routes: routes})
+		h.send(addr, &msg.Routes{Routes: routes, Age: h.gateways.Age(now)})
 	}
 }
 

@@ -1,0 +1,113 @@
+package backup
+
+import (
+	"context"
+	"encoding/csv"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// follow runs a feed of a table that only grows for a second, appending to a file.
+func (w *world) follow(path string) error {
+	out := must(os.OpenFile(path, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
+	defer out.Close()
+	table := textTable
+	table.Prefix, table.AppendOnly = "row", true
+	ctx, cancel := context.WithTimeout(w.Context(), time.Second+time.Millisecond)
+	defer cancel()
+	return (&Export{Archive: w.archive, Table: table, Format: CSV, Out: out, Note: func(string) {}}).Follow(ctx, path+".cursor")
+}
+
+func (w *world) putRow(key, value string) {
+	w.change(func() { w.cells[busyCells].put(key, value) })
+	w.run(3 * time.Second)
+}
+
+// wantRows demands a file with one header and just these rows, each at least once.
+func (w *world) wantRows(path string, want ...string) {
+	w.Helper()
+	text := string(must(os.ReadFile(path)))
+	records, err := csv.NewReader(strings.NewReader(text)).ReadAll()
+	if err != nil {
+		w.Fatalf("%v in %q", err, text)
+	}
+	var got []string
+	for _, r := range records[1:] {
+		got = append(got, strings.Join(r, "="))
+	}
+	if slices.Sort(got); records[0][0] != "key" || !slices.Equal(slices.Compact(got), want) {
+		w.Errorf("the file has %q", text)
+	}
+}
+
+func TestFeedGoesOnFromAWriteThatEndedAnywhere(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		path := filepath.Join(w.TempDir(), "rows.csv")
+		read := func() (rows, cursor []byte) { return must(os.ReadFile(path)), must(os.ReadFile(path + ".cursor")) }
+		// tear ends the last run's output at every byte, as if the run had not saved its cursor.
+		tear := func(from int, cursor []byte, want ...string) {
+			whole, _ := read()
+			for end := from; end <= len(whole); end++ {
+				must(0, os.WriteFile(path, slices.Concat(whole[:end], make([]byte, end%2)), 0o600)) // A power loss leaves zeros.
+				must(0, os.WriteFile(path+".cursor", cursor, 0o600))
+				must(0, w.follow(path))
+				w.wantRows(path, want...)
+			}
+		}
+		w.putRow("row1", "a")
+		must(0, w.follow(path))
+		file := must(os.Open(path))
+		defer file.Close()
+		inode := must((&rowFile{File: file}).sync()).Inode
+		first, cursor := read()
+		w.stop()
+		tear(0, fmt.Appendf(nil, `{"archive":%q,"output":{"inode":%d}}`, w.archive.ID, inode), "row1=a")
+
+		must(0, os.WriteFile(path, first, 0o600))
+		w.start()
+		w.putRow("row2", "two\n\"lines\"")
+		w.stop()
+		must(0, w.follow(path))
+		tear(len(first), cursor, "row1=a", "row2=two\n\"lines\"")
+
+		// A cursor that does not know the file.
+		must(0, os.WriteFile(path, append(first, `"row2","tw`...), 0o600))
+		must(0, os.WriteFile(path+".cursor", []byte(strings.Replace(string(cursor), `"output"`, `"other"`, 1)), 0o600))
+		must(0, w.follow(path))
+		w.wantRows(path, "row1=a", "row2=two\n\"lines\"")
+	})
+}
+
+func TestFeedWithdrawsWhatAForceLost(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		path := filepath.Join(w.TempDir(), "rows.csv")
+		length := func() (n int) { w.change(func() { n = len(w.cells[busyCells].entries) }); return n }
+		w.putRow("row1", "kept")
+		must(0, w.follow(path))
+		w.failOver(busyCells, 3) // It loses only marks.
+		w.run(3 * time.Second)
+		kept := length()
+		w.putRow("row2", "lost")
+		w.putRow("row3", "lost")
+		must(0, w.follow(path))
+
+		w.failOver(busyCells, length()-kept)
+		w.putRow("row2", "true")
+		w.run(3 * time.Second)
+		for range 2 {
+			if err := w.follow(path); err == nil || !strings.Contains(err.Error(), withdrawnSuffix) {
+				w.Fatal("the feed ends with", err)
+			}
+		}
+		w.wantRows(path+".cursor"+withdrawnSuffix, "row2=lost", "row3=lost")
+		w.wantRows(path, "row1=kept", "row2=lost", "row3=lost")
+		must(0, os.Remove(path+".cursor"+withdrawnSuffix))
+		must(0, w.follow(path))
+		w.wantRows(path, "row1=kept", "row2=lost", "row2=true", "row3=lost")
+	})
+}

@@ -1,0 +1,136 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+)
+
+// maxStumpBytes is how far back the start of a torn row is looked for, in a file whose last good end is not known.
+const maxStumpBytes = 1 << 20
+
+// fileEnd is the end of a whole row in a file.
+type fileEnd struct {
+	Inode uint64 `json:"inode"`
+	Size  int64  `json:"size"`
+}
+
+// rowFile is a regular file to which a feed appends. A full disk, a kill or a power loss can
+// leave part of a row there. The next row would be joined to it, and so be lost in a false one.
+type rowFile struct {
+	*os.File
+	format Format
+}
+
+// asRowFile returns nil unless out is a regular file.
+func asRowFile(out io.Writer, format Format) (*rowFile, error) {
+	file, ok := out.(*os.File)
+	if !ok {
+		return nil, nil
+	}
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return nil, err
+	}
+	return &rowFile{file, format}, nil
+}
+
+// sync makes the file durable, and returns its end.
+func (f *rowFile) sync() (fileEnd, error) {
+	if err := f.Sync(); err != nil {
+		return fileEnd{}, err
+	}
+	info, err := f.Stat()
+	if err != nil {
+		return fileEnd{}, err
+	}
+	return fileEnd{info.Sys().(*syscall.Stat_t).Ino, info.Size()}, nil
+}
+
+// resume makes the file end with a whole row, and reports whether it has any beyond saved. It removes no whole
+// row, which a reader may have had. If saved is of another file it is moved to the end of this one,
+// from which only a feed that has run before takes anything off.
+func (f *rowFile) resume(saved *fileEnd, ranBefore bool) (grown bool, err error) {
+	end, err := f.sync()
+	if err != nil {
+		return false, err
+	}
+	known, keep := end.Inode == saved.Inode && end.Size >= saved.Size, end.Size
+	switch {
+	case known && end.Size > saved.Size:
+		keep, err = f.endOfRows(saved.Size)
+	case !known && end.Size > 0:
+		keep, err = f.endOfLines(end.Size, ranBefore)
+	}
+	if err == nil && keep < end.Size {
+		err = f.Truncate(keep)
+	}
+	if err == nil {
+		_, err = f.Seek(keep, io.SeekStart)
+	}
+	if err != nil {
+		return false, fmt.Errorf("make the output end with a whole row: %w", err)
+	}
+	if !known {
+		*saved, err = f.sync()
+	}
+	return known && keep > saved.Size, err
+}
+
+// reopen is needed since a shell opens the file for writing only.
+func (f *rowFile) reopen() (*os.File, error) { return os.Open(fmt.Sprint("/dev/fd/", f.Fd())) }
+
+// endOfRows returns the end of the last whole row, reading on from the end of an earlier one. All that it
+// reads will be written again, so it stops at a zero byte, which may be a block that a power loss took.
+func (f *rowFile) endOfRows(from int64) (end int64, err error) {
+	file, err := f.reopen()
+	if errors.Is(err, os.ErrPermission) {
+		return from, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	text, quoted := bufio.NewReader(io.NewSectionReader(file, from, 1<<62)), false
+	end = from
+	for at := from + 1; ; at++ {
+		b, err := text.ReadByte()
+		switch {
+		case err != nil && err != io.EOF:
+			return 0, err
+		case b == 0:
+			return end, nil
+		case b == '"' && f.format == CSV:
+			quoted = !quoted
+		case b == '\n' && !quoted:
+			end = at
+		}
+	}
+}
+
+// endOfLines returns where the last line ends. Unless it may cut, it ends an unfinished one.
+func (f *rowFile) endOfLines(size int64, mayCut bool) (int64, error) {
+	file, err := f.reopen()
+	if errors.Is(err, os.ErrPermission) {
+		return size, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	tail := make([]byte, min(size, maxStumpBytes))
+	if _, err := file.ReadAt(tail, size-int64(len(tail))); err != nil {
+		return 0, err
+	}
+	stump := len(tail) - 1 - bytes.LastIndexByte(tail, '\n')
+	if stump == 0 || mayCut && stump < maxStumpBytes {
+		return size - int64(stump), nil
+	}
+	if _, err := f.Seek(0, io.SeekEnd); err != nil {
+		return 0, err
+	}
+	_, err = f.WriteString("\n")
+	return size + 1, err
+}

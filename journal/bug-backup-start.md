@@ -1,0 +1,17 @@
+# `backup start` and `stop` that lost a place or the last writes
+
+Found by an independent tester of the backups, the first by a run and most others by reading.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| Two clusters started on one place a second apart both succeeded | An archive with only its label was taken for abandoned, and relabelled | No relabelling. `Create` leaves a claim, lists, and gives way to any other claim or label. A conditional write would do, but not every S3 server has one. The leader reads the label before each manifest. |
+| A start to a place that the nodes could not use replaced the working setting, and the old place was then refused | Only the last archive can be continued | The command puts the last setting back, and removes the archive that it made. |
+| A start while the folder was unmounted made a new archive beneath the mount | The place looked empty | Refused while the backup is on there. |
+| `stop` left the last second or two out | It did not wait | It waits up to 10 s for a cut, or warns. |
+| After 17 minutes of a hung folder, a sound one failed too | Sixteen slots for blocked calls were shared by all folders | Each folder has its own, and leaving a place cancels the work there. |
+| `cellgate backup TYPO` exited with 0 | Cobra answers with help | It uses `commandGroup`, as the other groups do. |
+
+**Cost:** a start that is killed between its label and its setting leaves a label, which must be removed by hand. Two rival starts may both be refused. A mistyped place that *works* still becomes
+the last archive, and so does any with `--no-wait`; the earlier one stays restorable, but cannot be continued.
+
+**Tests:** `TestOperatorsMistakes`, `TestFolder/rivals` and `TestS3/rivals`, `TestHungFolderHoldsUpNoOther`, `TestFaultsOfTheArchive`.
