@@ -110,7 +110,7 @@ func (g *Gen) check(s *State) {
 			s.fail(appliedDropped)
 		}
 	}
-	if g.opt(wipeBoth) {
+	if g.opt(wipeBoth | oldBoth) {
 		return // data is gone; the cell need only refuse to open
 	}
 	if s.acked&^held != 0 {
@@ -119,7 +119,7 @@ func (g *Gen) check(s *State) {
 	// If every store came back and reported now, could the controller make a plan that finishes?
 	var rep [maxStores]Report
 	rep[r.home.id], rep[r.standby.id] = g.report(s, int(r.home.id)), g.report(s, int(r.standby.id))
-	ws, n := g.logSources(r, &rep)
+	ws, n := g.logSources(r, &rep, s.truth.n)
 	for _, w := range ws[:n] {
 		if g.reached(s, w.id) || g.relays(s, w, r.home.id) || g.relays(s, w, r.standby.id) {
 			return

@@ -24,8 +24,8 @@ func (g *Gen) isolate(t *State, heard bool) {
 	}
 }
 
-// logSources lists the members that the log source rule allows.
-func (g *Gen) logSources(r *Slot, rep *[maxStores]Report) (ws [2]Proc, n int) {
+// logSources lists the members that the log source rule allows, given a position known to be committed.
+func (g *Gen) logSources(r *Slot, rep *[maxStores]Report, committed uint8) (ws [maxStores]Proc, n int) {
 	pair := [2]Proc{r.home, r.standby}
 	for k, p := range pair {
 		a, b := rep[p.id], rep[pair[1-k].id]
@@ -35,7 +35,8 @@ func (g *Gen) logSources(r *Slot, rep *[maxStores]Report) (ws [2]Proc, n int) {
 			greater = uint8(a.last) >= uint8(b.last)
 		}
 		best := b.sent && b.boot != pair[1-k].boot && greater || !b.sent && !g.on(bothReport)
-		if a.sent && (verified || best && (a.last >= r.pairMarker || !g.on(reachMarker))) {
+		floor := uint8(a.last) >= committed || !g.on(reachFloor)
+		if a.sent && (verified || best && floor && (a.last >= r.pairMarker || !g.on(reachMarker))) {
 			ws[n] = Proc{p.id, a.boot}
 			n++
 		} else if !a.sent && !g.calm && p.boot != noBoot { // a plan need not wait for the report
@@ -44,6 +45,30 @@ func (g *Gen) logSources(r *Slot, rep *[maxStores]Report) (ws [2]Proc, n int) {
 		}
 	}
 	return
+}
+
+// withLaterCopies adds, to the log sources of two restarted members, the other sealed copies whose logs are later.
+// The controller may not hear of those, except under old-both, where the latest must be taken.
+func (g *Gen) withLaterCopies(s *State, ws [maxStores]Proc, n int) ([maxStores]Proc, int) {
+	r := &s.slot[s.cur]
+	home, standby := s.rep[r.home.id], s.rep[r.standby.id]
+	if n == 0 || !g.on(laterCopy) || !home.sent || !standby.sent || home.boot == r.home.boot || standby.boot == r.standby.boot {
+		return ws, n
+	}
+	last := max(home.last, standby.last)
+	for i, c := range s.st[:g.stores] {
+		switch p := (Proc{uint8(i), c.boot}); {
+		case p.id == r.home.id || p.id == r.standby.id || c.log.last() <= last:
+		case g.opt(oldBoth) && c.epoch != s.cur:
+			return ws, 0
+		case g.opt(oldBoth):
+			ws[0], n, last = p, 1, c.log.last()
+		case c.epoch == s.cur && c.dur == c.log.n && g.reached(s, p.id):
+			ws[n] = p
+			n++
+		}
+	}
+	return ws, n
 }
 
 // reaches says whether c is complete, and its log meets w's.
@@ -130,7 +155,12 @@ func (g *Gen) controller() {
 // plans lists every plan for an isolated cell, or once the faults have stopped, those that can finish.
 func (g *Gen) plans(r *Slot) {
 	s := g.s
-	ws, n := g.logSources(r, &s.rep)
+	committed := r.base // the least that it knows
+	if g.opt(oldBoth) {
+		committed = s.truth.n
+	}
+	ws, n := g.logSources(r, &s.rep, committed)
+	ws, n = g.withLaterCopies(s, ws, n)
 	for _, w := range ws[:n] {
 		for a := range g.stores {
 			useful := !g.calm || reaches(&s.st[a].log, &s.st[w.id].log) || n == 1 && !g.reached(s, w.id) && g.relays(s, w, uint8(a))

@@ -24,7 +24,7 @@ func (g *Gen) restart(t *State, i int, disk *Log) {
 // faults lists the crashes and bad disks that the bounds still allow.
 func (g *Gen) faults() {
 	s := g.s
-	diskFault := int(s.disks) < g.disks
+	diskFault := int(s.disks) < g.disks && !g.opt(oldBoth)
 	for i := range g.stores {
 		me := &s.st[i]
 		if int(s.crashes) < g.crashes {
@@ -61,6 +61,41 @@ func (g *Gen) faults() {
 		g.restart(t, int(r.home.id), &Log{})
 		g.restart(t, int(r.standby.id), &Log{})
 		g.emit("s%d and s%d restart on empty disks", int(r.home.id), int(r.standby.id))
+	}
+	if int(s.disks) < g.disks && g.opt(oldBoth) {
+		g.agePair()
+	}
+}
+
+// agePair restarts both of an isolated pair on disks from after their marker. Of what those lack, only what the
+// others know of must outlast it: the record's base, and what the other copies, all sealed, have applied or synced.
+func (g *Gen) agePair() {
+	s := g.s
+	r := &s.slot[s.cur]
+	if r.state != isolated {
+		return
+	}
+	for n := uint8(r.pairMarker); n < s.truth.n; n++ {
+		old, known, held := s.truth, max(n, r.base), uint8(0)
+		clear(old.e[n+1:])
+		old.n, old.applied = n, n
+		for i, c := range s.st[:g.stores] {
+			if i == int(r.home.id) || i == int(r.standby.id) {
+				continue
+			} else if c.epoch != s.cur || c.dur < c.log.n {
+				return
+			}
+			known, held = max(known, c.log.applied, c.log.beneath), held|c.log.writes(c.dur)
+		}
+		t := g.fork()
+		t.disks++
+		clear(t.truth.e[known+1:])
+		t.truth.n, t.rep = min(known, t.truth.n), [maxStores]Report{}
+		held |= t.truth.writes(t.truth.n)
+		t.acked, t.seen = t.acked&held, t.seen&held
+		g.restart(t, int(r.home.id), &old)
+		g.restart(t, int(r.standby.id), &old)
+		g.emit("s%d and its partner restart on old disks of %d entries", int(r.home.id), int(n))
 	}
 }
 

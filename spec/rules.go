@@ -46,9 +46,13 @@ const (
 	disputeTerm
 	disputeUncommitted
 	relay
+	reachFloor
+	laterCopy
 
 	// wipeBoth is not a rule: it makes the bad disk both of the pair, empty at once.
 	wipeBoth
+	// Nor is oldBoth, which makes it both of the pair on old disks.
+	oldBoth
 )
 
 // ruleNames is in the order of the constants.
@@ -60,7 +64,7 @@ var ruleNames = []string{
 
 	"boot-source", "marker-first", "tail-from-base", "keep-copies", "reach", "snapshot-keeps", "apply-matched",
 	"unknown-on-seal", "bump-keeps-writes", "seal-on-skip", "promise-survives", "lease-ends-at-seal", "reach-marker",
-	"ack-term", "dispute-term", "dispute-uncommitted", "relay",
+	"ack-term", "dispute-term", "dispute-uncommitted", "relay", "reach-floor", "later-copy",
 
-	"wipe-both",
+	"wipe-both", "old-both",
 }

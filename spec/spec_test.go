@@ -38,6 +38,8 @@ func TestProtocolHolds(t *testing.T) {
 	}{
 		{"-trims 1", false},
 		{"-x wipe-both -disks 1", false},
+		{"-x old-both -disks 1", false},
+		{"-x old-both -walks 3000 -trims 4" + deep, false},
 		{"-walks 3000 -stores 4 -trims 4" + deep, false},
 		{"-walks 3000 -trims 4 -disputes 3" + deep, false},
 		{"-walks 3000 -trims 4 -filling -damages 4" + deep, false},
@@ -88,9 +90,9 @@ var removals = []struct {
 	{"both-report", "lost-ack", walks, false},
 	{"greater-last", "lost-ack", walks, false},
 	{"epoch-first", "stuck", walks, true},
-	{"reach-marker", "lost-ack", "-x wipe-both" + walks, false},
+	{"reach-marker", "lost-ack", "-x wipe-both,reach-floor" + walks, false},
 	{"fresh-reports", "stuck", walks, false},
-	{"marker", "stale-applied", "-x reach-marker" + walks, true},
+	{"marker", "stale-applied", "-x reach-marker,reach-floor" + walks, true},
 	{"marker-first", "applied-dropped", walks, false},
 	{"home-marker", "stuck", walks, false},
 	{"standby-marker", "lost-ack", walks, false},
@@ -106,10 +108,12 @@ var removals = []struct {
 	{"dispute-term", "lost-ack", "-walks 1000000 -failovers 8 -writes 6 -disputes 6", false},
 	{"dispute-uncommitted", "lost-ack", "-disputes 1", false},
 	{"relay", "stuck", "-filling -damages 4" + walks, false},
+	{"reach-floor", "lost-ack", "-x old-both -disks 1", false},
+	{"later-copy", "lost-ack", "-x old-both -disks 1", false},
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	tested := []string{"wipe-both"}
+	tested := []string{"wipe-both", "old-both"}
 	for _, r := range removals {
 		tested = append(tested, r.rule)
 		t.Run(r.rule, func(t *testing.T) { expect(t, "-x "+r.rule+" -only "+r.breaks+" "+r.bounds, r.breaks, r.slow) })

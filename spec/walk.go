@@ -139,7 +139,7 @@ func (w *walker) run() uint8 {
 		}
 		ok = w.advance(s)
 	}
-	if s.bad == 0 && !w.opt(wipeBoth) && (w.only == 0 || w.only == stuck) && !w.reopens(s) {
+	if s.bad == 0 && !w.opt(wipeBoth|oldBoth) && (w.only == 0 || w.only == stuck) && !w.reopens(s) {
 		s.fail(stuck)
 	}
 	return s.bad

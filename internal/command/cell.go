@@ -120,6 +120,9 @@ func cellForceCommand() *cobra.Command {
 		Long: `Reopen a stuck cell on a copy that may lack acknowledged writes.
 
 This can lose writes: run it with --dry-run first, which shows what would be lost.
+It keeps all that the stores which are up hold between them, and stands until the
+cell opens or "cellgate stop" ends it.
+
 It is refused unless the old pair can no longer serve. Either one of the two is up
 and sealed, or you have stopped both and say so with --confirm-stopped. If they are
 only out of reach, that flag lets the cell have two homes.`,
@@ -134,7 +137,7 @@ only out of reach, that flag lets the cell have two homes.`,
 		return err
 	})
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "accept the loss that --dry-run shows")
-	cmd.Flags().StringVar(&req.Store, "store", "", "use this `store`'s copy, not the one that keeps the most")
+	cmd.Flags().StringVar(&req.Store, "store", "", "use this `store`'s log, not the one that keeps the most")
 	cmd.Flags().BoolVar(&req.ConfirmStopped, "confirm-stopped", false, "give your word that the home's and the standby's processes are stopped")
 	ifEpochFlag(cmd, req)
 	return cmd

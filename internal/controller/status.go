@@ -107,8 +107,9 @@ func (v view) cell(id cell.ID) admin.Cell {
 	c.Work, c.EntriesPerSecond = known.Usage.Answers, known.Usage.Entries
 	c.Pinned = v.member.State().Pinned(id)
 	if v.member.State().UnsignedForce(id) {
-		c.Force = &cell.Force{Epoch: r.Forced, Kept: r.Kept}
+		c.Force = new(r.LastForce())
 	}
+	c.Forces, c.Forcing = r.Forces(), r.Forcing()
 	pairDown := v.down(r.Home.Store) || v.down(r.Standby.Store) || known.PairBroken
 	c.Moving = known.Moving && !pairDown
 	c.Closed = pairDown || known.Disputed() || known.Stopped() || !r.State.Active() && !c.Moving

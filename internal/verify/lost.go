@@ -20,10 +20,14 @@ type Force struct {
 	SignedOff bool `json:"signed_off"`
 	// Stores names those that held entries after Kept.
 	Stores []string `json:"stores"`
-	// Unlisted counts the log entries that even the best of them could not list.
+	// Unlisted counts the log entries that none of them could list.
 	Unlisted uint64 `json:"unlisted"`
 	// Writes are in the order of a log, and may include some that were never acknowledged.
 	Writes []audit.LostWrite `json:"writes"`
+
+	// end is as far as the stores' logs went, and listed what they could read of that.
+	end    cell.Position
+	listed []audit.Run
 }
 
 // Losses is what forces have lost, as far as the stores that answered know.
@@ -45,7 +49,11 @@ func ListLost(ctx context.Context, cluster Cluster) (*Losses, error) {
 		wg.Go(func() { held[i], errs[i] = askLosses(ctx, cluster, status, store) })
 	}
 	wg.Wait()
+	return gather(status, held, errs), ctx.Err()
+}
 
+// gather merges what each store of a status holds, or its failure to answer.
+func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
 	l := &Losses{Forces: []Force{}, Unasked: map[string]string{}}
 	for _, f := range unsigned(status) {
 		l.force(status, f.Cell, f.Force)
@@ -55,14 +63,41 @@ func ListLost(ctx context.Context, cluster Cluster) (*Losses, error) {
 			l.Unasked[store.Name] = errs[i].Error()
 		}
 		for _, loss := range held[i] {
-			l.force(status, loss.Cell, loss.Force).add(store.Name, loss)
+			forces := status.Cells[loss.Cell].Forces
+			if force, ok := lostTo(forces, loss); ok {
+				l.force(status, loss.Cell, force).add(store.Name, loss, keptOf(forces, force))
+			}
 		}
 	}
 	for i := range l.Forces {
 		l.Forces[i].dropRepeats()
+		l.Forces[i].countUnlisted()
 	}
 	slices.SortFunc(l.Forces, func(a, b Force) int { return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Epoch, b.Epoch)) })
-	return l, ctx.Err()
+	return l
+}
+
+// lostTo returns the force that cost the cell what a store has set aside, given the cell's latest. The next pair of a
+// forced plan sets entries aside before it is promoted. If it never is, only a later force can lose them.
+func lostTo(forces []cell.Force, loss audit.Loss) (cell.Force, bool) {
+	if forces == nil || len(forces) == 2 && loss.Epoch < forces[0].Epoch {
+		return loss.Force, true // The status does not go back so far.
+	}
+	i := slices.IndexFunc(forces, func(f cell.Force) bool { return f.Epoch >= loss.Epoch })
+	if i < 0 {
+		return cell.Force{}, false
+	}
+	return forces[i], keptOf(forces, forces[i]).Less(loss.Last)
+}
+
+// keptOf returns the last entry from before a force that the cell has: a later one may have gone back for more.
+func keptOf(forces []cell.Force, force cell.Force) cell.Mark {
+	for _, later := range forces {
+		if later.Epoch > force.Epoch && force.GivesUp(later.Kept) {
+			return later.Kept
+		}
+	}
+	return force.Kept
 }
 
 // askLosses returns a store's losses, a long one in several parts.
@@ -95,17 +130,33 @@ func (l *Losses) force(s *admin.Status, id cell.ID, force cell.Force) *Force {
 	return &l.Forces[i]
 }
 
-func (f *Force) add(store string, loss audit.Loss) {
-	if len(f.Stores) == 0 || loss.Unlisted < f.Unlisted {
-		f.Unlisted = loss.Unlisted
-	}
+// add takes a store's writes after kept.
+func (f *Force) add(store string, loss audit.Loss, kept cell.Mark) {
 	if !slices.Contains(f.Stores, store) {
 		f.Stores = append(f.Stores, store)
 	}
-	f.Writes = append(f.Writes, loss.Writes...)
+	f.end = max(f.end, loss.Last.Position)
+	f.listed = append(append(f.listed, audit.Run{Last: kept.Position}), loss.Runs()...)
+	for _, w := range loss.Writes {
+		if mark, err := w.Mark(); err != nil || kept.Less(mark) {
+			f.Writes = append(f.Writes, w)
+		}
+	}
 }
 
-// dropRepeats leaves one of each write, as most are held by two stores.
+// countUnlisted counts the positions that some store's log reached, and that none has listed.
+func (f *Force) countUnlisted() {
+	slices.SortFunc(f.listed, func(a, b audit.Run) int { return cmp.Compare(a.After, b.After) })
+	var through cell.Position
+	for _, run := range append(f.listed, audit.Run{After: f.end}) {
+		if gap := min(run.After, f.end); gap > through {
+			f.Unlisted += uint64(gap - through)
+		}
+		through = max(through, run.After, run.Last)
+	}
+}
+
+// dropRepeats leaves one of each write, as most are held by two stores, in the order of their entries.
 func (f *Force) dropRepeats() {
 	seen := map[string]bool{}
 	f.Writes = slices.DeleteFunc(f.Writes, func(w audit.LostWrite) bool {
@@ -113,6 +164,11 @@ func (f *Force) dropRepeats() {
 		again := seen[text]
 		seen[text] = true
 		return again
+	})
+	slices.SortStableFunc(f.Writes, func(a, b audit.LostWrite) int {
+		x, _ := a.Mark() // One that cannot be read comes first.
+		y, _ := b.Mark()
+		return cmp.Or(cmp.Compare(x.Epoch, y.Epoch), cmp.Compare(x.Position, y.Position))
 	})
 }
 

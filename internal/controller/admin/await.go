@@ -61,6 +61,8 @@ func progress(op failover.Op, cells []int, first, now *Status) (Progress, error)
 		switch c := now.Cells[cell.ID(id)]; {
 		case !override && c.Wanted != first.Cells[c.Cell].Wanted:
 			return p, fmt.Errorf("a later change has stopped or redirected cell %d: see `cellgate events`", id)
+		case op == failover.OpForce && c.Stuck && !c.Forcing:
+			return p, fmt.Errorf("the force of cell %d has ended, and the cell is stuck: see `cellgate events`", id)
 		case c.Settled || override && c.State.Active():
 			p.Done++
 		case p.Waiting == "" || c.Remedy != "":

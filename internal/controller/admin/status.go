@@ -105,6 +105,9 @@ type Cell struct {
 	Restoring bool `json:"restoring,omitempty"`
 	// Force is the cell's latest force, until an operator signs it off.
 	Force *cell.Force `json:"unsigned_force,omitempty"`
+	// Forces has the latest two that took effect, and Forcing says that another stands, and has yet to.
+	Forces  []cell.Force `json:"forces"`
+	Forcing bool         `json:"forcing,omitempty"`
 	// Settled says that the cell is serving where it belongs. If not, Wait is a
 	// code for what it waits for, Reason says so in words, and Remedy says what
 	// an operator can do, if anything.

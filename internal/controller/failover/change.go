@@ -63,7 +63,9 @@ func (b *Coordinator) Change(now time.Duration, wall time.Time, state *State, re
 		}
 	}
 	for _, s := range d.steps {
-		change.Cells = append(change.Cells, int(s.cell))
+		if req.Op != OpStop { // A cell whose force is ended goes nowhere.
+			change.Cells = append(change.Cells, int(s.cell))
+		}
 	}
 	if held > 0 {
 		d.warn("a hold covers %d of these cells, which stay where they are until it ends", held)

@@ -240,6 +240,9 @@ func (c *cluster) runStore(s *puppet) {
 	for id := range s.cells {
 		p := &s.cells[id]
 		if r := c.state.Record(cell.ID(id)); informed && !s.deaf && r.Epoch > p.record.Epoch {
+			if was := p.record; was.ForcedPlan() && p.last.Epoch == was.Epoch && r.Abandoned(was.Epoch) {
+				p.last = was.Kept
+			}
 			p.record, p.learned, p.unreached, p.halted = r, c.now, false, false
 		} else if r.Epoch < p.record.Epoch || c.state.Unconfirmed(r.Cell) {
 			ahead.Records = append(ahead.Records, p.record)
@@ -305,7 +308,7 @@ func (c *cluster) act(s *puppet, p *puppetCopy) {
 	case r.State != cell.CatchingUp || p.last.Epoch == r.Epoch:
 	case self == r.Plan.Home:
 		source := c.peer(s, r, r.Plan.Source)
-		if r.Forced == r.Epoch && p.beneath != (cell.Mark{}) {
+		if r.ForcedPlan() && self == r.Plan.Source && p.beneath != (cell.Mark{}) {
 			p.last, p.beneath = cell.Mark{}, cell.Mark{}
 		}
 		if source != nil {

@@ -52,6 +52,8 @@ type cellNews struct {
 	record  cell.Record
 	// base is a committed position, and the epoch in which a home said so.
 	base cell.Mark
+	// applied is the last entry that any copy has applied.
+	applied cell.Mark
 }
 
 // NewCoordinator returns the coordinator of the member at a site.
@@ -119,6 +121,7 @@ func (b *Coordinator) learn(now time.Duration, from cell.NodeID, beat *msg.Beat)
 	for i := range beat.Reports {
 		r := &beat.Reports[i]
 		b.noteEpoch(now, r.Cell, r.Epoch)
+		b.cells[r.Cell].noteCommitted(r)
 		if h := &b.cells[r.Cell]; r.Home != nil && h.base.Less(cell.Mark{Epoch: r.Epoch, Position: r.Home.Base}) {
 			h.base = cell.Mark{Epoch: r.Epoch, Position: r.Home.Base}
 		}

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/place"
@@ -55,6 +56,9 @@ type watch struct {
 	// progress last changed at progressAt.
 	progress   progress
 	progressAt time.Duration
+	// A plan was first possible in sourceEpoch at sourceAt; see awaitsSpare.
+	sourceEpoch cell.Epoch
+	sourceAt    time.Duration
 	// These are kept until the cell is active again. blamed is the store on which
 	// the last plan stalled: if every choice looks unsound, the other log source gets a turn.
 	blamed    cell.NodeID
@@ -213,8 +217,10 @@ func (d *round) seekPlan(r cell.Record) {
 		return
 	}
 	if cost < costImpossible {
-		d.propose(r, reason{cause: CausePlanFound}, catchingUp(r, plan))
-	} else if !r.Stuck && d.clock-d.watch(r.Cell).since >= stuckAfter {
+		if !d.awaitsSpare(r) {
+			d.propose(r, reason{cause: CausePlanFound}, catchingUp(r, plan))
+		}
+	} else if !d.resumeForce(r) && !r.Stuck && d.clock-d.watch(r.Cell).since >= stuckAfter {
 		stuck := d.isolate(r)
 		stuck.Stuck = true
 		d.propose(r, reason{cause: CauseStuck}, stuck)
@@ -225,6 +231,7 @@ func (d *round) seekPlan(r cell.Record) {
 // Open follows at once [open-at-once]: the home itself waits for its marker.
 func (d *round) drive(r cell.Record) {
 	why := d.firstFault(r.Cell, r.Plan.Home, r.Plan.Standby)
+	why = cmp.Or(why, d.outdone(r))
 	if marker, ok := d.caughtUp(r); ok && why.cause == "" {
 		next := promoted(r, marker, d.nextSpare(r))
 		d.propose(r, reason{cause: CauseCaughtUp}, next, successor(next, cell.Open))

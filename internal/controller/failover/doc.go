@@ -16,7 +16,7 @@
 //   - hand each committed command to State.Apply, and publish what it returns.
 //
 // Every rule that safety rests on is in rules.go, except the compare-and-set in
-// State.Apply, the force in override.go, and those for members that may have lost records, in
+// State.Apply, the force in force.go and salvage.go, and those for members that may have lost records, in
 // restart.go, leap.go, rival.go, revision.go and recover.go. The other files choose
 // among moves that those rules allow.
 package failover

@@ -1,6 +1,8 @@
 package failover
 
 import (
+	"slices"
+
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -42,8 +44,33 @@ func catchingUp(r cell.Record, plan cell.Plan) cell.Record {
 // promoted makes the plan's pair the cell's pair.
 func promoted(r cell.Record, marker cell.Mark, spare cell.NodeID) cell.Record {
 	next := successor(r, cell.Promoted)
+	if !r.ForcedPlan() {
+		next = unforced(next)
+	}
 	next.Home, next.Standby, next.Spare, next.Marker = r.Plan.Home, r.Plan.Standby, spare, marker
 	return next
+}
+
+// forced starts a plan on a log that may lack acknowledged writes, and that ends at kept. base is
+// what the next home has applied.
+//
+// The plan may change the logs of its next pair and then fail, so a member that joins it is no longer verified.
+func forced(r cell.Record, plan cell.Plan, kept cell.Mark, base cell.Position) cell.Record {
+	next := catchingUp(r, plan)
+	next.Forced, next.Kept, next.Earlier, next.Base = next.Epoch, kept, r.LastForce(), base
+	for _, member := range [...]*cell.Proc{&next.Home, &next.Standby} {
+		if member.Store == plan.Home.Store || member.Store == plan.Standby.Store {
+			member.Boot = 0
+		}
+	}
+	return next
+}
+
+// unforced ends a force that has not been promoted, and so has lost nothing.
+func unforced(r cell.Record) cell.Record {
+	last := r.LastForce()
+	r.Forced, r.Kept = last.Epoch, last.Kept
+	return r
 }
 
 // serving ends a move, and lets the stores that r does not name drop their copies.
@@ -72,7 +99,7 @@ func (b *Coordinator) verified(id cell.ID, member cell.Proc) bool {
 	return member.Boot != 0 && b.store(member.Store).proc(id) == member
 }
 
-// logSources returns the members of an isolated cell's pair, the home first,
+// logSources returns the copies of an isolated cell, the home first,
 // whose log may be taken as the truth.
 //
 // A verified member need not have reported yet [plan-at-once]. If it has in
@@ -85,21 +112,65 @@ func (b *Coordinator) logSources(r cell.Record) []cell.Proc {
 			found = append(found, member)
 		}
 	}
-	if found != nil {
+	// A force has lowered the base and may have changed either log, so two restarted members prove nothing.
+	if found != nil || r.Forcing() {
 		return found
 	}
 	// Either disk may be old or empty, so both must speak [both-report].
 	for i, member := range pair {
 		own, reported := b.fresh(r, member.Store)
 		other, otherReported := b.fresh(r, pair[1-i].Store)
-		greatest := !own.Last.Less(other.Last)    // [greater-last, epoch-first]
-		reachesMarker := !own.Last.Less(r.Marker) // [reach-marker]
-		if reported && otherReported && greatest && reachesMarker {
+		greatest := !own.Last.Less(other.Last)          // [greater-last, epoch-first]
+		reachesMarker := !own.Last.Less(r.Marker)       // [reach-marker]
+		reachesFloor := own.Last.Position >= b.floor(r) // [reach-floor]
+		if reported && otherReported && greatest && reachesMarker && reachesFloor {
 			found = append(found, cell.Proc{Store: member.Store, Boot: own.Boot})
 		}
 	}
+	if found == nil {
+		return nil
+	}
+	// Both disks may be old without anyone's knowing. What a third copy has beyond
+	// them may then have been acknowledged, and otherwise it is merely in doubt [later-copy].
+	if s := b.laterCopy(r, b.store(found[0].Store).reports[r.Cell].Last); s != b.nobody {
+		if _, sealed := b.fresh(r, s.ID); !sealed {
+			return nil
+		}
+		return []cell.Proc{s.proc(r.Cell)}
+	}
 	return found
 }
+
+// floor is the highest position that is known to be committed in the log of the record's pair.
+func (b *Coordinator) floor(r cell.Record) cell.Position {
+	floor := max(r.Marker.Position, r.Base)
+	// An earlier pair's positions may have been lost to a force.
+	for _, heard := range [...]cell.Mark{b.cells[r.Cell].base, b.cells[r.Cell].applied} {
+		if heard.Epoch >= r.Marker.Epoch {
+			floor = max(floor, heard.Position)
+		}
+	}
+	return floor
+}
+
+// laterCopy returns the store with the latest log beyond an entry, or nobody. It counts the sound
+// copies that are up, and that some complete copy reaches.
+func (b *Coordinator) laterCopy(r cell.Record, last cell.Mark) *store {
+	later := b.nobody
+	for _, s := range b.stores {
+		log := &s.reports[r.Cell]
+		reaches := func(o *store) bool {
+			return o.up() && meets(&o.reports[r.Cell].Report, &log.Report) && o.reports[r.Cell].Complete
+		}
+		if s.up() && !log.Unsound && last.Less(log.Last) && slices.ContainsFunc(b.stores, reaches) {
+			later, last = s, log.Last
+		}
+	}
+	return later
+}
+
+// meets reports whether a copy's log seems to go as far as the start of another.
+func meets(c, log *msg.Report) bool { return !c.Last.Less(log.Beneath) }
 
 // caughtUp returns the marker of a cell that may be promoted. The lease is
 // waited out here and not before open [wait-at-promoted]: a second failover

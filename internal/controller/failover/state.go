@@ -219,7 +219,9 @@ func (s *State) Started() bool { return s.records[0].Epoch > 0 }
 func (s *State) Record(id cell.ID) cell.Record { return s.records[id] }
 
 // UnsignedForce reports whether a cell has been forced since an operator last signed it off.
-func (s *State) UnsignedForce(id cell.ID) bool { return s.records[id].Forced > s.signedOff[id] }
+func (s *State) UnsignedForce(id cell.ID) bool {
+	return s.records[id].LastForce().Epoch > s.signedOff[id]
+}
 
 // EpochSum adds up the cells' epochs. It rises with every change of a record.
 func (s *State) EpochSum() (sum uint64) {

@@ -56,6 +56,7 @@ const (
 	WaitPairDown       = "pair_down"
 	WaitUnverified     = "unverified"
 	WaitBelowFloor     = "below_floor"
+	WaitForced         = "forced"
 	WaitNoCompleteCopy = "no_complete_copy"
 	WaitNoSecondSite   = "no_second_site"
 	WaitNotCommitting  = "not_committing"
@@ -216,6 +217,8 @@ func (d *round) explainIsolated(r cell.Record) Wait {
 	_, standbySealed := d.fresh(r, r.Standby.Store)
 	_, cost := d.bestPlan(r)
 	switch {
+	case r.Forcing() && cost >= costImpossible:
+		return d.explainForce(r)
 	case len(down) == 2:
 		return Wait{WaitPairDown, "only " + d.names(down...) + " hold every acknowledged write, and neither is up",
 			"bring back both " + d.names(down...) + ": one is enough only if it has not restarted" + force}
@@ -223,8 +226,7 @@ func (d *round) explainIsolated(r cell.Record) Wait {
 		return Wait{WaitUnverified, d.names(down...) + " is not up, and its partner has restarted since they paired, so its disk may lack writes",
 			"bring back " + d.names(down...) + force}
 	case !sourceUp && homeSealed && standbySealed:
-		return Wait{WaitBelowFloor, fmt.Sprintf("%s have both lost data: neither log reaches entry %v", d.names(r.Home.Store, r.Standby.Store), r.Marker),
-			"restart either on its latest data folder" + force}
+		return d.explainSealedPair(r)
 	case sourceUp && !homeFound && (d.store(r.Home.Store).beat.DiskFault || d.store(r.Standby.Store).beat.DiskFault):
 		return Wait{WaitNoCompleteCopy, "no copy that is up is both whole and readable, and the pair's disks have had faults; the data is kept",
 			"check the disks of " + d.names(r.Home.Store, r.Standby.Store) + ", or bring back a store that held the cell; it reopens once one copy can be read"}

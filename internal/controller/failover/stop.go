@@ -5,7 +5,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// stop ends the moves that were asked for. Their cells then belong where they are, or where a
+// stop ends the moves and forces that were asked for. Their cells then belong where they are, or where a
 // switch is taking them. It never cancels a failback: a cell that a fault has moved belongs
 // where it did before.
 func (d *draft) stop() error {
@@ -13,6 +13,14 @@ func (d *draft) stop() error {
 		return refuse(CodeInvalid, "stop takes a cell, or nothing for all; restore ends one site's evacuation")
 	}
 	scope, what, _ := d.scope()
+	if d.Cell != nil && d.record().Forcing() {
+		if d.state.unconfirmed[*d.Cell] {
+			return refuse(CodeNotNow, "%s", d.explain(d.record()).Detail)
+		}
+		d.say("end the force of cell %d, which stays closed", *d.Cell)
+		d.endForce(d.record())
+		return nil
+	}
 	d.say("stop moving %s; rebalance evens them out again", what)
 	if d.Cell == nil {
 		d.endEvacuations()
@@ -21,6 +29,12 @@ func (d *draft) stop() error {
 	for _, r := range d.records(d.state) {
 		if !d.covers(scope, r) {
 			continue
+		}
+		if r.Forcing() && d.state.unconfirmed[r.Cell] {
+			d.warn("the force of cell %d stands, as its record is unconfirmed", r.Cell)
+		} else if r.Forcing() {
+			d.warn("this ends the force of cell %d, which stays closed", r.Cell)
+			d.endForce(r)
 		}
 		at, before := d.nextPlacement(r), d.state.before[r.Cell]
 		switch {

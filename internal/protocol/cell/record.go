@@ -63,13 +63,6 @@ type Plan struct {
 	Standby Proc `json:"standby"`
 }
 
-// Force is a promotion whose log source an operator chose.
-type Force struct {
-	Epoch Epoch `json:"epoch"`
-	// Kept is the last entry that it kept. Later ones of earlier epochs are lost.
-	Kept Mark `json:"kept"`
-}
-
 // Record is all that the cluster agrees on about one cell. Only the controller
 // makes records, and no two records of a cell share an epoch.
 type Record struct {
@@ -89,11 +82,11 @@ type Record struct {
 	// until it serves again. A next standby's tail starts here, so that each
 	// member of the last serving pair can reach that tail.
 	Base Position `json:"base"`
-	// Forced is the epoch of the latest plan whose log source an operator chose.
+	// Forced is the epoch of the latest plan that an operator's force made; see force.go.
 	// A copy may have applied older entries that the cell's log has lost.
 	Forced Epoch `json:"forced"`
-	// Kept is the last entry that the force kept, and Earlier the force before it,
-	// for a copy that was away through both.
+	// Kept is the last entry that the force kept, and Earlier the force that was promoted
+	// before it, for a copy that was away through both.
 	Kept    Mark  `json:"kept,omitzero"`
 	Earlier Force `json:"earlier,omitzero"`
 	// Stuck marks an isolated cell for which no safe plan exists at present.

@@ -100,6 +100,7 @@ func (c *Copy) learn(r cell.Record) {
 		return
 	}
 	c.halted = false
+	c.maybeUnmark(r)
 	c.maybeSetAside(r)
 	keepsPair := c.record.State.Active() && r.State.Active() && c.record.Marker == r.Marker
 	opens := c.home != nil && r.State.Active() && r.Marker.Epoch == c.home.term

@@ -116,7 +116,7 @@ func (f *follower) maybeStart(m *msg.Append) bool {
 	case m.Prev.Position < f.log.span.Beneath.Position:
 		// The log is further on than the tail would be, and may hold writes
 		// that this copy acknowledged; unless they predate a forced promotion.
-		if m.Start == msg.StartTail && f.log.span.Last().Epoch < f.record.Forced {
+		if m.Start == msg.StartTail && f.log.span.Last().Epoch < f.force().Epoch {
 			f.discard(ErrDiverged)
 		}
 	case m.Prev.Position <= f.applied.Position:
@@ -183,7 +183,7 @@ func (c *Copy) install(s Snapshot) {
 	// A snapshot from a later epoch may hold what this epoch's home has never
 	// seen, and one from before a force what the log has lost. A stranded copy
 	// has nothing to lose by the second, and a next home has no newer state to give.
-	if at.Epoch > c.record.Epoch || at.Epoch < c.record.Forced && !c.follower.stranded {
+	if at.Epoch > c.record.Epoch || at.Epoch < c.force().Epoch && !c.follower.stranded {
 		return
 	}
 	if c.disk.Install(s) != nil {

@@ -57,7 +57,7 @@ func (l *log) append(entries ...cell.Entry) {
 	l.unwritten += len(entries)
 }
 
-// replace puts at least one entry in place of all that lie above position p.
+// replace puts entries in place of all that lie above position p.
 func (l *log) replace(p cell.Position, entries []cell.Entry) {
 	if drop := int(l.last() - p); drop > 0 {
 		keep := max(0, len(l.cache)-drop)
@@ -72,6 +72,13 @@ func (l *log) replace(p cell.Position, entries []cell.Entry) {
 		}
 	}
 	l.append(entries...)
+}
+
+// cut drops the entries above position p.
+func (l *log) cut(p cell.Position) {
+	l.write()
+	l.replace(p, nil)
+	l.writes = append(l.writes, write{l.disk.Append(p+1, nil), p})
 }
 
 // restart empties the log once the disk write with this ticket is durable.

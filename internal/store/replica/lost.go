@@ -17,24 +17,43 @@ type Lost struct {
 	Entries iter.Seq2[cell.Mark, cell.Entry]
 }
 
-// maybeSetAside hands the host what a record's force has lost. It comes before the
+// maybeSetAside hands the host what a record's force loses. It comes before the
 // record is saved, so no crash can let the copy drop those entries unseen.
+//
+// Only the next pair can drop any before the force is promoted. The other copies wait for
+// that, since the force may yet end with nothing lost.
 func (c *Copy) maybeSetAside(r cell.Record) {
-	force := cell.Force{Epoch: r.Forced, Kept: r.Kept}
-	if c.record.Forced < r.Earlier.Epoch && r.Kept.Epoch >= r.Earlier.Epoch {
-		force = r.Earlier // The copy missed two, and the second went on from the first.
+	last := c.log.span.Last()
+	force, lost := r.LostTo(last)
+	lost = lost && force.Epoch > c.record.LastForce().Epoch
+	if !lost && r.ForcedPlan() && (r.Plan.Home == c.self || r.Plan.Standby == c.self) {
+		force = cell.Force{Epoch: r.Forced, Kept: r.Kept}
+		lost = force.GivesUp(last)
 	}
-	if last := c.log.span.Last(); force.Epoch > c.record.Forced && lostTo(force, last) {
+	if lost {
 		c.host.SetAside(Lost{c.id, force, last, c.entriesAfter(force.Kept)})
 	}
 }
 
-func lostTo(force cell.Force, m cell.Mark) bool { return force.Kept.Less(m) && m.Epoch < force.Epoch }
+// maybeUnmark drops the marker of a forced plan that a record shows to have failed, and the early writes
+// above it. Logs are compared by their last entries, so it would let this one pass for later than a log with
+// more acknowledged writes. An ordinary plan's marker stays: it lies above them all.
+func (c *Copy) maybeUnmark(r cell.Record) {
+	if marker, ok := c.markerInLog(); ok && c.record.ForcedPlan() && r.Abandoned(marker.Epoch) {
+		c.log.cut(marker.Position - 1)
+	}
+}
+
+// force is the latest that the log of the record's pair, or of its plan, goes on from.
+func (c *Copy) force() cell.Force {
+	if c.record.ForcedPlan() {
+		return cell.Force{Epoch: c.record.Forced, Kept: c.record.Kept}
+	}
+	return c.record.LastForce()
+}
 
 // holdsLostState reports whether the state has entries that the latest force gave up.
-func (c *Copy) holdsLostState() bool {
-	return lostTo(cell.Force{Epoch: c.record.Forced, Kept: c.record.Kept}, c.applied)
-}
+func (c *Copy) holdsLostState() bool { return c.force().GivesUp(c.applied) }
 
 func (c *Copy) entriesAfter(kept cell.Mark) iter.Seq2[cell.Mark, cell.Entry] {
 	return func(yield func(cell.Mark, cell.Entry) bool) {

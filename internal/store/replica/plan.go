@@ -6,9 +6,8 @@ import "github.com/ferrowise/cellgate/internal/protocol/cell"
 // as one of the next pair.
 func (c *Copy) joinPlan() {
 	plan := c.record.Plan
-	if plan.Source == c.self && c.record.Forced == c.record.Epoch && !c.joined() {
-		// The operator chose this copy's state, and with it the loss of a tail
-		// that nothing connects to that state.
+	if plan.Source == c.self && plan.Home == c.self && c.record.ForcedPlan() && !c.joined() {
+		// The force goes on from this copy's state, and gives up a tail that no complete copy reaches.
 		c.resetLog(c.applied)
 	}
 	if plan.Source == c.self && plan.Home != c.self {
@@ -50,19 +49,24 @@ func (c *Copy) mark(above cell.Position) {
 	}
 }
 
-// marker returns this epoch's marker, if the copy is one of the next pair and has
-// it on disk. It is the epoch's first entry: early writes may lie above it.
-func (c *Copy) marker() (m cell.Mark, ok bool) {
+// marker returns this epoch's marker, if the copy is one of the next pair and has it on disk.
+func (c *Copy) marker() (cell.Mark, bool) {
+	m, ok := c.markerInLog()
+	plan := &c.record.Plan
+	return m, ok && (plan.Home == c.self || plan.Standby == c.self) && m.Position <= c.log.durable
+}
+
+// markerInLog returns the plan's first entry: early writes may lie above it.
+func (c *Copy) markerInLog() (m cell.Mark, ok bool) {
 	r, span := &c.record, &c.log.span
-	if r.State != cell.CatchingUp || r.Plan.Home != c.self && r.Plan.Standby != c.self || span.Last().Epoch != r.Epoch {
+	if r.State != cell.CatchingUp || span.Last().Epoch != r.Epoch {
 		return m, false
 	}
 	beneath := span.Beneath
 	if n := len(span.Ends); n > 1 {
 		beneath = span.Ends[n-2]
 	}
-	m = cell.Mark{Epoch: r.Epoch, Position: beneath.Position + 1}
-	return m, m.Position <= c.log.durable
+	return cell.Mark{Epoch: r.Epoch, Position: beneath.Position + 1}, len(span.Ends) > 0
 }
 
 // overwrite replaces the log above a position. If that would undo committed

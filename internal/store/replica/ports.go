@@ -50,7 +50,7 @@ type Disk interface {
 	// SaveRecord replaces the record.
 	SaveRecord(r cell.Record) Ticket
 	// Append replaces the log from position first on, as one step. first is
-	// above the log's Beneath, and at most one above its last entry.
+	// above the log's Beneath, and at most one above its last entry. With no entries it cuts the log back.
 	Append(first cell.Position, entries []cell.Entry) Ticket
 	// Reset drops every entry. The log goes on above beneath.
 	Reset(beneath cell.Mark) Ticket

@@ -92,7 +92,7 @@ func (s *script) move(st step) {
 		r.State = cell.CatchingUp
 		r.Plan = cell.Plan{Source: s.named(st.words[1]).self, Home: s.named(st.words[2]).self, Standby: s.named(st.words[3]).self}
 		if len(st.words) > 4 {
-			r.Earlier = cell.Force{Epoch: r.Forced, Kept: r.Kept}
+			r.Earlier = r.LastForce()
 			r.Forced, r.Kept = r.Epoch, s.named(st.words[1]).report.Last
 		}
 	case "open":

@@ -15,8 +15,7 @@ type history struct {
 
 	records map[cell.Epoch]cell.Record
 	latest  cell.Record
-	// forced is the epoch of the latest force. Entries from before it may be lost.
-	forced cell.Epoch
+	forces
 
 	entries map[cell.Mark]*entry
 	// pairMarker is the latest promoted pair's marker.
@@ -57,6 +56,7 @@ func newHistory(w *world, id cell.ID) *history {
 	root := &entry{}
 	return &history{
 		w: w, id: id, records: map[cell.Epoch]cell.Record{}, entries: map[cell.Mark]*entry{{}: root},
+		forces:     forces{promoted: map[cell.Epoch]bool{}},
 		pairMarker: root, chosen: []*entry{root}, requests: requests{byName: map[attemptName]*attempt{}},
 	}
 }
@@ -82,12 +82,12 @@ func (h *history) noteRecord(r cell.Record) {
 	}
 	h.w.logf("RECORD %s", h.w.describe(r))
 	was := h.latest
-	h.latest, h.forced = r, max(h.forced, r.Forced)
-	h.w.books.lossy = h.w.books.lossy || r.Forced != 0
+	h.latest = r
+	h.noteForce(was, r)
 	switch {
 	case r.Marker != h.pairMarker.Mark:
 		h.promote(r)
-	case r.Marker != cell.Mark{} && (r.Home != was.Home || r.Standby != was.Standby):
+	case r.Marker != cell.Mark{} && !(sameMember(was.Home, r.Home) && sameMember(was.Standby, r.Standby)):
 		h.fail("out-of-order", "the pair changed without a promotion in epoch %d", r.Epoch)
 	}
 	if r.State == cell.Serving && was.State == cell.Open {
@@ -95,22 +95,27 @@ func (h *history) noteRecord(r cell.Record) {
 	}
 }
 
+// sameMember lets a record forget a member's boot id, which only makes it unverified.
+func sameMember(was, is cell.Proc) bool { return is == was || is == cell.Proc{Store: was.Store} }
+
 func (h *history) promote(r cell.Record) {
 	marker := h.entries[r.Marker]
 	if marker == nil || !h.onTwoSites(marker, r) {
 		h.fail("not-durable", "the pair of epoch %d does not have its marker %v on disk at two sites", r.Epoch, r.Marker)
 	}
 	h.pairMarker = marker
+	h.checkKept(marker)
 	// A recovery may bring back an earlier pair, whose marker is beneath the tip.
 	if !h.tip().under(marker) && !marker.under(h.tip()) {
 		h.rewind()
 	}
+	h.onOldDisks = false
 	h.spyOnOldHomes()
 }
 
-// rewind gives up the applied entries that the new pair lacks, which only a force may do.
+// rewind gives up the applied entries that the new pair lacks, which only a force or two old disks may do.
 func (h *history) rewind() {
-	if h.tip().Epoch >= h.forced {
+	if h.forced != h.pairMarker.Epoch && !h.onOldDisks {
 		h.fail("lost-write", "%v was applied, and is not beneath the new marker %v", h.tip().Mark, h.pairMarker.Mark)
 	}
 	for !h.tip().under(h.pairMarker) {
@@ -118,7 +123,7 @@ func (h *history) rewind() {
 	}
 	h.w.logf("cell %d loses what was applied above %v", h.id, h.tip().Mark)
 	h.w.count("forces that lost writes")
-	h.shown = min(h.shown, h.tip().Position)
+	h.shown, h.rewound = min(h.shown, h.tip().Position), h.pairMarker.Epoch
 	h.w.books.rewind(h.id, h.chosen)
 }
 

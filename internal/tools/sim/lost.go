@@ -6,8 +6,11 @@ import "github.com/ferrowise/cellgate/internal/store/replica"
 func (s *storeHost) SetAside(lost replica.Lost) {
 	c := s.copies[lost.Cell]
 	h := c.history
-	if h.forced < lost.Epoch {
+	if !h.records[lost.Epoch].ForcedPlan() {
 		h.fail("diverged", "%s sets entries aside for a force in epoch %d, and there was none", s.Name, lost.Epoch)
+	}
+	if plan := h.records[lost.Epoch].Plan; !h.promoted[lost.Epoch] && plan.Home != c.self && plan.Standby != c.self {
+		h.fail("diverged", "%s sets entries aside for the plan of epoch %d, which has lost nothing", s.Name, lost.Epoch)
 	}
 	s.w.logf("%s sets aside cell %d from %v to %v", s.Name, lost.Cell, lost.Kept, lost.Last)
 	s.w.count("logs set aside")

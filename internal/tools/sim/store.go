@@ -26,6 +26,8 @@ type storeHost struct {
 	leaving, full bool
 	// starved counts the faults that take its processor away.
 	starved int
+	// awayAt is when the store was last seen out of the leader's reach, in runs that watch for that.
+	awayAt time.Duration
 	// reached is when the process last had a link to each node that it has asked about.
 	reached map[cell.NodeID]time.Duration
 }
@@ -204,7 +206,7 @@ func (s *storeHost) Damaged(id cell.ID, cause error) cell.BootID {
 	case errors.Is(cause, memdisk.ErrDamaged):
 		s.w.expose(s, c.history)
 	case s.engine.explains(cause), s.falsified && errors.Is(cause, replica.ErrOutvoted):
-	case !errors.Is(cause, replica.ErrDiverged) || c.history.forced == 0:
+	case !errors.Is(cause, replica.ErrDiverged) || c.history.tried == 0:
 		s.w.fail("diverged", "%s discards cell %d, which is neither damaged nor forced: %v", s.Name, id, cause)
 	}
 	s.w.count("copies discarded")

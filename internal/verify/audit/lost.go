@@ -32,13 +32,35 @@ type Loss struct {
 	Last cell.Mark `json:"last"`
 	At   time.Time `json:"at"`
 	// Unlisted counts the log entries in between that it could not read.
-	Unlisted uint64      `json:"unlisted"`
-	Writes   []LostWrite `json:"writes"`
+	Unlisted uint64 `json:"unlisted"`
+	// Listed has the runs of entries that it could. With none, they are taken to be the last ones.
+	Listed []Run       `json:"listed,omitempty"`
+	Writes []LostWrite `json:"writes"`
+}
+
+// Run is the positions above After, through Last.
+type Run struct {
+	After cell.Position `json:"after"`
+	Last  cell.Position `json:"last"`
+}
+
+// Runs returns the positions whose writes are listed.
+func (l Loss) Runs() []Run {
+	if l.Listed == nil {
+		return []Run{{l.Kept.Position + cell.Position(l.Unlisted), l.Last.Position}}
+	}
+	return l.Listed
 }
 
 // LostWrite is a row of the application's first table that a force took away, by column.
 // Under "mark" it has the log entry that made it.
 type LostWrite map[string]json.RawMessage
+
+// Mark returns the log entry that made the write.
+func (w LostWrite) Mark() (m cell.Mark, err error) {
+	err = json.Unmarshal(w["mark"], &m)
+	return m, err
+}
 
 // Losses keeps a store's lost writes, in a file for each cell and force. It is safe
 // for concurrent use.
@@ -110,9 +132,15 @@ func (l *Losses) list(lost replica.Lost) Loss {
 	for mark, e := range lost.Entries {
 		writes, err := l.rows(mark, e.Changes)
 		loss.Writes = append(loss.Writes, writes...)
-		if err == nil {
-			listed++
+		if err != nil {
+			continue
 		}
+		if n := len(loss.Listed); n > 0 && loss.Listed[n-1].Last+1 == mark.Position {
+			loss.Listed[n-1].Last++
+		} else {
+			loss.Listed = append(loss.Listed, Run{mark.Position - 1, mark.Position})
+		}
+		listed++
 	}
 	loss.Unlisted = uint64(lost.Last.Position - min(lost.Last.Position, lost.Kept.Position+listed))
 	return loss
