@@ -62,6 +62,8 @@ type Table struct {
 	NewestFirst bool
 	// AppendOnly says that a row is never changed or deleted. A feed can then tell which rows a force has lost.
 	AppendOnly bool
+	// Deleted, if set, is like Row, and returns the row by which a feed tells that a key has been deleted.
+	Deleted func(key []byte) ([]any, error)
 }
 
 // Audit checks rules that span a cell or the cluster, such as that no money is made.

@@ -19,9 +19,18 @@ The cursor now has the file's inode and the end of the last cut's rows. A run re
 A force loses entries that the feed has given, and their versions are used again. The advice to drop repeats then kept 88 lost rows in place of the true ones. Keeping the last is better, but leaves a lost row
 whose version is not reached again.
 
-A row cannot say "forget that one" without a new column, which would break every reader. So for a table that only grows (`Table.AppendOnly`), the feed compares a cell whose log has been begun again in a new epoch
-with that cell at the last cut that it began. If rows have gone it writes them to a file and stops until that is removed. A force that lost no row, or a trimmed log, does not stop it.
+A row cannot say "forget that one" without a new column, which would break every reader. So the feed compares a cell whose log has been begun again in a new epoch
+with that cell at the last cut that it began. If keys have gone, or values have changed in a table that only grows (`Table.AppendOnly`), it writes them to a file and stops until that is removed. A force that lost no row, or a trimmed log, does not stop it.
 
-**Cost:** one more write of the cursor for each cut. If the feed's last cut has expired it cannot tell, and says so.
+## Found by a second tester, of the clients
 
-**Tests:** `TestFeedGoesOnFromAWriteThatEndedAnywhere`, `TestFeedWithdrawsWhatAForceLost`.
+| What happened | Fix |
+|---|---|
+| A failed sync was ignored, as for a pipe, and 4,981 of 5,020 rows never came | It is an error, and the unsynced rows are cut off, since they may be only in memory. |
+| A deleted record was never told | `Table.Deleted` gives a row for it; appkit's has an empty value, which no JSON is. Across a gap the same comparison finds the keys that have gone. |
+| A feed whose archive was replaced fell silent | After 5 s without a cut it reads the label. |
+
+**Cost:** one more sync and write of the cursor for each cut. If the feed's last cut has expired it cannot tell, and says so.
+
+**Tests:** `TestFeedGoesOnFromAWriteThatEndedAnywhere`, `TestFeedWithdrawsWhatAForceLost`, `TestFeedKeepsItsPlaceWhenASyncFails`, `TestFeedTellsOfDeletesAlsoAcrossAGap`,
+`TestFeedEndsWhenItsArchiveIsReplaced`.

@@ -88,17 +88,26 @@ func (e *Export) write(chunk []byte) error {
 type rowWriter struct {
 	*Export
 	chunk []byte
-	// takes, if set, is asked about each row before it is gathered.
-	takes func(key, value []byte) bool
 }
 
 func (w *rowWriter) inTable(key []byte) bool { return bytes.HasPrefix(key, []byte(w.Table.Prefix)) }
 
 func (w *rowWriter) add(key, value []byte) error {
-	if len(value) == 0 || !w.inTable(key) || w.takes != nil && !w.takes(key, value) {
+	if len(value) == 0 || !w.inTable(key) {
 		return nil
 	}
-	row, err := w.Table.Row(key, value)
+	return w.addRow(w.Table.Row(key, value))
+}
+
+// addChange also tells of a delete, if the table can.
+func (w *rowWriter) addChange(key, value []byte) error {
+	if len(value) == 0 && w.Table.Deleted != nil && w.inTable(key) {
+		return w.addRow(w.Table.Deleted(key))
+	}
+	return w.add(key, value)
+}
+
+func (w *rowWriter) addRow(row []any, err error) error {
 	if err != nil || row == nil {
 		return err
 	}
@@ -119,7 +128,7 @@ func (w *rowWriter) writeCell(ctx context.Context, r *archive.Reader, id cell.ID
 	if after == (cell.Mark{}) {
 		return w.writeWhole(ctx, r, id)
 	}
-	end, err := r.Log(ctx, id, after, w.add)
+	end, err := r.Log(ctx, id, after, w.addChange)
 	replaced := archive.Unusable(err) && after.Less(r.Snapshot(id).Applied)
 	if !replaced && !errors.Is(err, archive.ErrGap) {
 		return end, err
@@ -132,8 +141,18 @@ func (w *rowWriter) writeCell(ctx context.Context, r *archive.Reader, id cell.ID
 
 var errPastTable = errors.New("past the table's keys")
 
-// writeWhole writes the last value of each key: first those of the snapshot, then those of the log.
 func (w *rowWriter) writeWhole(ctx context.Context, r *archive.Reader, id cell.ID) (archive.Point, error) {
+	return w.visitWhole(ctx, r, id, w.add)
+}
+
+// visitWhole visits the last value of each of the table's keys: first those of the snapshot, then those of the log.
+func (w *rowWriter) visitWhole(ctx context.Context, r *archive.Reader, id cell.ID, visit func(key, value []byte) error) (archive.Point, error) {
+	each := func(key, value []byte) error {
+		if len(value) == 0 || !w.inTable(key) {
+			return nil
+		}
+		return visit(key, value)
+	}
 	after, writes := r.Snapshot(id).Applied, map[string]int{}
 	end, err := r.Log(ctx, id, after, func(key, _ []byte) error {
 		if w.inTable(key) {
@@ -151,7 +170,7 @@ func (w *rowWriter) writeWhole(ctx context.Context, r *archive.Reader, id cell.I
 		case writes[string(key)] > 0:
 			return nil
 		}
-		return w.add(key, value)
+		return each(key, value)
 	})
 	if err != nil && !errors.Is(err, errPastTable) {
 		return end, err
@@ -161,7 +180,7 @@ func (w *rowWriter) writeWhole(ctx context.Context, r *archive.Reader, id cell.I
 			writes[string(key)] = left - 1
 			return nil
 		}
-		return w.add(key, value)
+		return each(key, value)
 	})
 	return end, err
 }

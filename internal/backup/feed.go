@@ -1,9 +1,7 @@
 package backup
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,14 +13,13 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
-	"github.com/ferrowise/cellgate/kv"
 )
 
 const (
 	// followEvery is how often a feed looks for a new cut.
 	followEvery = 250 * time.Millisecond
-	// withdrawnSuffix makes the name of the file of withdrawn rows from that of the cursor.
-	withdrawnSuffix = ".withdrawn"
+	// quietEvery is how often one that finds none makes sure that the place still holds its archive.
+	quietEvery = 5 * time.Second
 )
 
 // cursor is how far a feed has got.
@@ -34,7 +31,7 @@ type cursor struct {
 	Begun uint64               `json:"begun"`
 	Seq   uint64               `json:"seq"`
 	Cells [cell.Count]position `json:"cells"`
-	// Output is where the rows through Cut end, if they went to a file.
+	// Output is where the rows that are known to be durable end, if they went to a file.
 	Output fileEnd `json:"output"`
 }
 
@@ -60,11 +57,17 @@ type feed struct {
 func (e *Export) Follow(ctx context.Context, path string) error {
 	f := &feed{Export: e, path: path}
 	err := f.resume(ctx)
-	for err == nil {
+	// Rows of a cut that was begun may have been deleted since, and only the log from that cut tells of it.
+	if err == nil && f.given != nil && f.Begun > f.Cut && e.Table.Deleted != nil {
+		err = f.give(ctx, f.given)
+	}
+	for checked := time.Now(); err == nil; {
 		var m *archive.Manifest
 		m, err = e.Archive.NewestAbove(ctx, max(f.Cut+1, f.Begun)-1)
 		if err == nil && m != nil {
-			err = f.give(ctx, m)
+			err, checked = f.give(ctx, m), time.Now()
+		} else if err == nil && time.Since(checked) > quietEvery {
+			err, checked = e.Archive.Check(ctx), time.Now()
 		}
 		if !clock.Sleep(ctx, followEvery) {
 			return nil
@@ -86,21 +89,22 @@ func (f *feed) resume(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	headed := f.Cut != 0
+	headed := f.Cut != 0 || f.Begun != 0
 	if f.file != nil {
+		saved := f.Output
 		grown, err := f.file.resume(&f.Output, resumed)
 		if err != nil {
 			return err
 		}
-		headed = headed || grown
+		headed = f.Cut != 0 || grown || headed && f.Output == saved // A first pass into another file starts afresh.
 	}
 	if err := f.saveCursor(); err != nil {
 		return err
 	}
-	if last := max(f.Begun, f.Cut); last != 0 && f.Table.AppendOnly {
+	if last := max(f.Begun, f.Cut); last != 0 {
 		f.given, err = f.Archive.Numbered(ctx, last)
 		if archive.Unusable(err) {
-			f.Note(fmt.Sprintf("if a cell has been forced since the last run, the rows that it lost cannot be told: %v", err))
+			f.Note(fmt.Sprintf("rows that have vanished since the last run, as by a force, cannot be told: %v", err))
 		} else if err != nil {
 			return err
 		}
@@ -136,24 +140,30 @@ func (f *feed) saveCursor() error {
 
 // give writes the rows up to a cut.
 func (f *feed) give(ctx context.Context, m *archive.Manifest) error {
-	if err := f.withdraw(ctx, m); err != nil {
-		return err
+	if err := f.tellVanished(ctx, m); err != nil {
+		return f.takeBack(err)
 	}
 	if err := f.begin(m); err != nil {
 		return err
 	}
-	err := f.advance(ctx, m, &f.cursor)
-	if err == nil && f.file != nil {
-		f.Output, err = f.file.sync()
-	}
-	if err != nil {
+	if err := f.advance(ctx, m, &f.cursor); err != nil {
 		return f.takeBack(err)
 	}
-	return f.saveCursor()
+	return f.commit()
 }
 
 func (f *feed) begin(m *archive.Manifest) error {
 	f.Begun, f.given = m.Cut, m
+	return f.commit()
+}
+
+// commit saves the cursor, once the rows so far are durable.
+func (f *feed) commit() error {
+	if f.file != nil {
+		if err := f.file.commit(&f.Output); err != nil {
+			return err
+		}
+	}
 	return f.saveCursor()
 }
 
@@ -164,71 +174,4 @@ func (f *feed) takeBack(err error) error {
 	}
 	_, mending := f.file.resume(&f.Output, true)
 	return errors.Join(err, mending)
-}
-
-// withdraw ends the feed if a force has lost rows that it may have given. No later row can say
-// so, and their keys may be used again. It leaves them in a file, for the reader to take out.
-func (f *feed) withdraw(ctx context.Context, m *archive.Manifest) error {
-	if f.given == nil || !f.Table.AppendOnly {
-		return nil
-	}
-	var suspects []cell.ID
-	for id, was := range f.given.Heads {
-		// A force starts an epoch, and the archived log is begun again if it had what was lost.
-		if now := m.Heads[id]; now.Start != was.Start && now.Last.Epoch != was.Last.Epoch {
-			suspects = append(suspects, cell.ID(id))
-		}
-	}
-	rows, err := f.lostRows(ctx, m, suspects)
-	if err != nil || len(rows) == 0 {
-		return err
-	}
-	if err := atomicfile.Write(f.path+withdrawnSuffix, append(f.Format.header(f.Table.Columns), rows...), 0o600); err != nil {
-		return err
-	}
-	return errors.Join(f.begin(m), f.withdrawnError())
-}
-
-func (f *feed) withdrawnError() error {
-	return fmt.Errorf("the cluster has lost rows that this feed may have given, as by a force, and others may come in their place; they are in %s\n"+
-		"take them out of what the feed has filled, remove that file, and run the feed again", f.path+withdrawnSuffix)
-}
-
-// lostRows returns the rows that some cells had at the given cut, and do not have at a later one.
-func (f *feed) lostRows(ctx context.Context, m *archive.Manifest, cells []cell.ID) ([]byte, error) {
-	if cells == nil {
-		return nil, nil
-	}
-	before, err := f.Archive.Read(f.given)
-	if err != nil {
-		return nil, err
-	}
-	defer before.Close()
-	after, err := f.Archive.Read(m)
-	if err != nil {
-		return nil, err
-	}
-	defer after.Close()
-	var rows bytes.Buffer
-	lost := &Export{Table: f.Table, Format: f.Format, Out: &rows}
-	for _, id := range cells {
-		kept := map[[16]byte]bool{}
-		w := &rowWriter{Export: lost, takes: func(key, value []byte) bool { kept[rowHash(key, value)] = true; return false }}
-		if _, err := w.writeWhole(ctx, after, id); err != nil {
-			return nil, err
-		}
-		w.takes = func(key, value []byte) bool { return !kept[rowHash(key, value)] }
-		if _, err := w.writeWhole(ctx, before, id); archive.Unusable(err) {
-			f.Note(fmt.Sprintf("if cell %d was forced, the rows that it lost cannot be told: %v", id, err))
-		} else if err != nil {
-			return nil, err
-		}
-		rows.Write(w.chunk)
-	}
-	return rows.Bytes(), nil
-}
-
-func rowHash(key, value []byte) [16]byte {
-	sum := sha256.Sum256(kv.Changes{}.Add(key, value))
-	return [16]byte(sum[:])
 }

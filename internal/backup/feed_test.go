@@ -10,15 +10,22 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/backup/archive"
 )
 
 // follow runs a feed of a table that only grows for a second, appending to a file.
 func (w *world) follow(path string) error {
-	out := must(os.OpenFile(path, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
-	defer out.Close()
 	table := textTable
 	table.Prefix, table.AppendOnly = "row", true
-	ctx, cancel := context.WithTimeout(w.Context(), time.Second+time.Millisecond)
+	return w.followTable(path, table, time.Second)
+}
+
+func (w *world) followTable(path string, table cellgate.Table, d time.Duration) error {
+	out := must(os.OpenFile(path, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
+	defer out.Close()
+	ctx, cancel := context.WithTimeout(w.Context(), d+time.Millisecond)
 	defer cancel()
 	return (&Export{Archive: w.archive, Table: table, Format: CSV, Out: out, Note: func(string) {}}).Follow(ctx, path+".cursor")
 }
@@ -110,4 +117,45 @@ func TestFeedWithdrawsWhatAForceLost(t *testing.T) {
 		must(0, w.follow(path))
 		w.wantRows(path, "row1=kept", "row2=lost", "row2=true", "row3=lost")
 	})
+}
+
+func TestFeedTellsOfDeletesAlsoAcrossAGap(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		path, table := filepath.Join(w.TempDir(), "rows.csv"), textTable
+		table.Prefix, table.Deleted = "row", func(key []byte) ([]any, error) { return table.Row(key, nil) }
+		w.putRow("row1", "a")
+		w.putRow("row2", "b")
+		must(0, w.followTable(path, table, time.Second))
+		w.putRow("row1", "")
+		must(0, w.followTable(path, table, time.Second))
+		w.wantRows(path, "row1=", "row1=a", "row2=b")
+		w.change(func() {
+			h := &w.cells[busyCells]
+			h.put("row2", "")
+			h.trimmed = h.Applied().Position
+		})
+		w.run(5 * time.Second)
+		must(0, w.followTable(path, table, time.Second))
+		w.wantRows(path, "row1=", "row1=a", "row2=", "row2=b")
+	})
+}
+
+func TestFeedEndsWhenItsArchiveIsReplaced(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		w.stop()
+		must(0, os.RemoveAll(w.folder))
+		must(archive.Create(w.Context(), w.archive.URL, "app"))
+		if err := w.followTable(filepath.Join(w.TempDir(), "rows.csv"), textTable, 2*quietEvery); err == nil || !strings.Contains(err.Error(), "another archive") {
+			w.Error("the feed ends with", err)
+		}
+	})
+}
+
+func TestFeedKeepsItsPlaceWhenASyncFails(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "rows")
+	f := &feed{path: path + ".cursor", file: &rowFile{File: must(os.Create(path))}}
+	must(0, f.file.Close())
+	if f.commit() == nil || len(must(filepath.Glob(f.path))) > 0 {
+		t.Error("the cursor was saved")
+	}
 }

@@ -51,6 +51,17 @@ func (f *rowFile) sync() (fileEnd, error) {
 	return fileEnd{info.Sys().(*syscall.Stat_t).Ino, info.Size()}, nil
 }
 
+// commit makes the rows since saved durable, and moves saved. If it cannot, it removes them: they
+// could still be read from memory, and the next run would take them for whole.
+func (f *rowFile) commit(saved *fileEnd) error {
+	end, err := f.sync()
+	if err != nil {
+		return errors.Join(err, f.Truncate(saved.Size))
+	}
+	*saved = end
+	return nil
+}
+
 // resume makes the file end with a whole row, and reports whether it has any beyond saved. It removes no whole
 // row, which a reader may have had. If saved is of another file it is moved to the end of this one,
 // from which only a feed that has run before takes anything off.

@@ -83,7 +83,10 @@ func (h *home) restore(from msg.Addr, r *msg.Restore) {
 	h.hold(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: answer.Buffer()})
 	if next.Closed == h.meta.Closed {
 		h.meta = next.Meta
-	} else if err := h.startMachine(); err != nil {
+		return
+	}
+	h.turnAwayReads() // They passed the fence while the cell was open.
+	if err := h.startMachine(); err != nil {
 		h.discard(err)
 	}
 }

@@ -148,3 +148,13 @@ func TestAnotherRestoreFirstWipesAnAbandonedOne(t *testing.T) {
 		t.Errorf("with %d keys left, the cell is %+v", len(b.keys()), now)
 	}
 }
+
+func TestReadThatWaitsForALeaseIsRefusedWhenARestoreClosesTheCell(t *testing.T) {
+	b := newBackedUp(t)
+	b.play(t, "cut b\nrun 450ms\nheal b\nread a")
+	b.home().group.Step(b.now, msg.To(cell.Member(0)), &msg.Restore{Cell: theCell, Epoch: b.record.Epoch, Step: msg.RestoreClose, Source: "s"})
+	b.run(500 * time.Millisecond)
+	if got := b.out.String(); got != "read a: unavailable\n" {
+		t.Errorf("the read is answered:\n%s", got)
+	}
+}
