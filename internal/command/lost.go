@@ -47,7 +47,7 @@ It exits with 4 if the list may be short, as when a store is down.`,
 		if err := c.show(l, func(w io.Writer) { printLost(w, l, app.Tables) }); err != nil {
 			return err
 		}
-		if len(l.Unasked) > 0 || slices.ContainsFunc(l.Forces, func(f verify.Force) bool { return f.Unlisted > 0 }) {
+		if len(l.Unasked) > 0 || slices.ContainsFunc(l.Forces, func(f verify.Force) bool { return f.Unlisted > 0 || !f.KeptKnown() }) {
 			return exitError{exitPartial, errors.New("more may have been lost than is listed")}
 		}
 		return nil
@@ -59,6 +59,11 @@ func printLost(w io.Writer, l *verify.Losses, tables []cellgate.Table) {
 		fmt.Fprintln(w, "No force awaits a sign-off, and no store that answered holds lost writes.")
 	}
 	for _, f := range l.Forces {
+		if !f.KeptKnown() {
+			fmt.Fprintf(w, "Cell %d, forced in epoch %d%s: its record does not say what it kept, so no write can be called lost; "+
+				"--json has %d from before it to look up, under \"unsure\"\n", f.Cell, f.Epoch, note(f.SignedOff, "signed off"), len(f.Unsure))
+			continue
+		}
 		fmt.Fprintf(w, "Cell %d, forced in epoch %d%s: %d writes after entry %v, set aside by %s\n", f.Cell, f.Epoch,
 			note(f.SignedOff, "signed off"), len(f.Writes), f.Kept, cmp.Or(strings.Join(f.Stores, ", "), "no store"))
 		if f.Unlisted > 0 {

@@ -24,6 +24,8 @@ type Force struct {
 	Unlisted uint64 `json:"unlisted"`
 	// Writes are in the order of a log, and may include some that were never acknowledged.
 	Writes []audit.LostWrite `json:"writes"`
+	// Unsure has the stores' writes instead, if the record does not say where the force cut the log. They may have been kept.
+	Unsure []audit.LostWrite `json:"unsure,omitempty"`
 
 	// end is as far as the stores' logs went, and listed what they could read of that.
 	end    cell.Position
@@ -70,8 +72,13 @@ func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
 		}
 	}
 	for i := range l.Forces {
-		l.Forces[i].dropRepeats()
-		l.Forces[i].countUnlisted()
+		f := &l.Forces[i]
+		f.dropRepeats()
+		if f.KeptKnown() {
+			f.countUnlisted()
+		} else {
+			f.Writes, f.Unsure = []audit.LostWrite{}, f.Writes
+		}
 	}
 	slices.SortFunc(l.Forces, func(a, b Force) int { return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Epoch, b.Epoch)) })
 	return l
@@ -129,6 +136,9 @@ func (l *Losses) force(s *admin.Status, id cell.ID, force cell.Force) *Force {
 	}
 	return &l.Forces[i]
 }
+
+// KeptKnown reports whether the force's record says what it kept. Those that the first release stored do not.
+func (f Force) KeptKnown() bool { return f.Kept != cell.Mark{} }
 
 // add takes a store's writes after kept.
 func (f *Force) add(store string, loss audit.Loss, kept cell.Mark) {

@@ -39,6 +39,7 @@ func TestLossesNameWhatWasLostAndNothingElse(t *testing.T) {
 		"a later plan kept it all":               {[]cell.Force{force(12, 5)}, loss(first, 5, 4, 5), nil, ""},
 		"a later plan kept some":                 {[]cell.Force{force(12, 4)}, loss(first, 5, 4, 5), nil, "force 12: 5, 0 unlisted;"},
 		"a second force went back":               {[]cell.Force{first, force(20, 5)}, loss(first, 6, 4, 5, 6), nil, "force 9: 6, 0 unlisted;"},
+		"the record does not say what was kept":  {[]cell.Force{{Epoch: 9}}, loss(cell.Force{Epoch: 9}, 3, 2, 3), nil, "force 9:, 0 unlisted;"},
 		"two more forces have followed":          {[]cell.Force{onward(20), onward(30)}, loss(first, 4, 4), nil, "force 9: 4, 0 unlisted;"},
 	} {
 		status := &admin.Status{Cells: []admin.Cell{{Forces: c.forces}}, Stores: []admin.Store{{Name: "a"}, {Name: "b"}}}

@@ -60,7 +60,7 @@ func (d *draft) warnOfLoss(r cell.Record, way salvage) {
 	if last := r.LastForce(); kept.Epoch < last.Epoch {
 		d.warn("this copy is older than the force in epoch %d: every write since is lost, and any that it gave up and this copy holds come back", last.Epoch)
 	}
-	if kept.Less(r.Marker) && kept != way.source.reports[r.Cell].Applied {
+	if kept.Less(r.Marker) && kept != keptNothing && kept != way.source.reports[r.Cell].Applied {
 		d.warn("this copy is older than the cell's last pair: writes at the end of its log that were never acknowledged take effect too")
 	}
 	if known := d.floor(r); known > kept.Position {

@@ -1,11 +1,15 @@
 package failover
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
+
+// keptNothing is where an empty log ends, in a record. The zero Mark there means that the end is not known.
+var keptNothing = cell.Mark{Epoch: 1}
 
 // salvage is a way for a force to go on from one copy's log.
 type salvage struct {
@@ -54,6 +58,9 @@ func (d *round) salvages(r cell.Record) []salvage {
 		if c := report(s); !c.Unsound {
 			ways = append(ways, salvage{s, s, c.Applied})
 		}
+	}
+	for i := range ways {
+		ways[i].kept = cmp.Or(ways[i].kept, keptNothing)
 	}
 	return ways
 }

@@ -54,9 +54,16 @@ func (h *history) noteForce(was, r cell.Record) {
 		h.fail("force", "the plan of epoch %d keeps %v, and the operator accepted no less than %v", r.Epoch, r.Kept, h.accepted)
 	}
 	held := h.heldBy(h.w.steadyStores())
-	if kept := h.entries[r.Kept]; !h.named && !held.under(kept) {
+	if kept := h.kept(r); !h.named && !held.under(kept) {
 		h.fail("force", "the plan of epoch %d keeps %v, and the stores that are up hold %v between them", r.Epoch, r.Kept, held.Mark)
 	}
+}
+
+func (h *history) kept(r cell.Record) *entry {
+	if r.Kept.Position == 0 {
+		return h.chosen[0]
+	}
+	return h.entries[r.Kept]
 }
 
 func (h *history) forceEvent(r cell.Record) (failover.Event, bool) {
@@ -75,7 +82,7 @@ func (h *history) forceEvent(r cell.Record) (failover.Event, bool) {
 
 // checkKept checks the log beneath a marker that is being promoted.
 func (h *history) checkKept(marker *entry) {
-	if r := h.records[marker.Epoch]; r.ForcedPlan() && marker.beneath.Mark != r.Kept {
+	if r := h.records[marker.Epoch]; r.ForcedPlan() && marker.beneath != h.kept(r) {
 		h.fail("force", "the force of epoch %d was to keep %v, and kept %v", r.Epoch, r.Kept, marker.beneath.Mark)
 	} else if !r.ForcedPlan() && h.mustKeep != nil && !h.mustKeep.under(marker) {
 		h.fail("lost-write", "the spare holds %v, which is not beneath the new marker %v", h.mustKeep.Mark, marker.Mark)
