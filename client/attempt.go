@@ -45,7 +45,7 @@ func (c *Client) attempt(ctx context.Context, g *gateway, w call, answer any) *f
 	}
 	resp, err := c.config.Transport.RoundTrip(req)
 	if err != nil {
-		return connectionFailure(err, conns.Load() > 0)
+		return connectionFailure(withoutCause(ctx, err), conns.Load() > 0)
 	}
 	defer resp.Body.Close()
 	g.learnSite(resp.Header.Get("Cellgate-Gateway-Site"))
@@ -57,7 +57,7 @@ func (c *Client) attempt(ctx context.Context, g *gateway, w call, answer any) *f
 		err = json.Unmarshal(body, answer)
 	}
 	if err != nil {
-		return &failure{Error: Error{Unknown: true, Status: resp.StatusCode, Err: err}, retry: true, ofGateway: true}
+		return &failure{Error: Error{Unknown: true, Status: resp.StatusCode, Err: withoutCause(ctx, err)}, retry: true, ofGateway: true}
 	}
 	return nil
 }
@@ -93,6 +93,15 @@ func (c *Client) request(ctx context.Context, g *gateway, w call) (*http.Request
 		req.Header.Set("Cellgate-Timeout-Ms", strconv.FormatInt(max(1, hold.Milliseconds()), 10))
 	}
 	return req, nil
+}
+
+// withoutCause puts a context's error in the place of its cause, which net/http returns. The cause
+// may be another call's Error, as in an errgroup, and this call would then match that one's outcome.
+func withoutCause(ctx context.Context, err error) error {
+	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
+		return ctx.Err()
+	}
+	return err
 }
 
 func connectionFailure(err error, connected bool) *failure {
