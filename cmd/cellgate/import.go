@@ -54,7 +54,7 @@ account that exists is never changed, so the command is safe to run again.`,
 	flags.BoolVar(&r.asJSON, "json", false, "print the result as JSON")
 	flags.StringVar(&r.options.Thousands, "thousands", "", "the `mark`, \",\" or \".\", that separates thousands in balances")
 	flags.StringVar(&r.options.NumberColumn, "number-column", "", "the `name` of the column after the balance, if it holds numbers of its own")
-	flags.BoolVar(&r.options.VerbatimIDs, "verbatim-ids", false, "take ids that look damaged, such as \" ann\" or \"1.2E+15\"")
+	flags.BoolVar(&r.options.VerbatimIDs, "verbatim-ids", false, "take ids that look damaged, such as \" ann\" or \"1.2E+15\", and rows that look like sums")
 	return cmd
 }
 

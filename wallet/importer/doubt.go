@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
+	"unicode/utf8"
 )
 
 // A file can be valid CSV and still not mean what it parses to. The checks here
@@ -18,7 +20,22 @@ var (
 	amount = regexp.MustCompile(`^[-+(]?(\p{Sc}|[A-Z]{3} )? ?-?\d+([,.'’_\p{Zs}]\d{3})*([.,]\d+)?([Ee][+-]?\d+)?\p{Zs}?(\p{Sc}|[A-Z]{3})?[-)]?$`)
 	// amountTail is what can follow a comma within an amount: thousands, or a decimal part.
 	amountTail = regexp.MustCompile(`^\d+(\.\d+)?([Ee][+-]?\d+)?\p{Zs}?(\p{Sc}|[A-Z]{3})?-?$`)
+	// unit is a short word after a number, such as kr, zł or CR.
+	unit = regexp.MustCompile(`^(.*\d)\p{Zs}?\(?[\p{L}\p{Sc}]{1,5}\.?\)?$`)
 )
+
+// withoutUnit drops the unit of an amount, and leaves the month of a date.
+func withoutUnit(text string) string {
+	if text == "" || text[0] > '9' && text[0] < utf8.RuneSelf {
+		return text // Most notes begin with a letter.
+	}
+	for _, date := range [...]string{"2 Jan", "2 January"} {
+		if _, err := time.Parse(date, text); err == nil {
+			return text
+		}
+	}
+	return unit.ReplaceAllString(text, "$1")
+}
 
 // readsAsRow reports whether fields have an id and an amount where the header has them.
 func (t *table) readsAsRow(fields []string) bool {
@@ -27,7 +44,7 @@ func (t *table) readsAsRow(fields []string) bool {
 	}
 	bare := func(field string) string { return strings.Trim(strings.TrimFunc(field, invisible), `"`) }
 	id := bare(fields[t.id])
-	return id != "" && (t.options.VerbatimIDs || !isFooter(id)) && amount.MatchString(bare(fields[t.balance]))
+	return id != "" && (t.options.VerbatimIDs || !isFooter(id)) && amount.MatchString(withoutUnit(bare(fields[t.balance])))
 }
 
 // checkAbove refuses the rows among the lines above the header. It reads them as
@@ -101,7 +118,7 @@ func (t *table) checkSplit(fields []string) error {
 	_, from := t.csv.FieldPos(t.balance)
 	_, to := t.csv.FieldPos(t.balance + 1)
 	quoted := to-from > len(fields[t.balance])+1
-	if quoted || !amountTail.MatchString(next) || strings.EqualFold(column, t.options.NumberColumn) {
+	if quoted || !amountTail.MatchString(withoutUnit(next)) || strings.EqualFold(column, t.options.NumberColumn) {
 		return nil
 	}
 	return Problem{t.line, fmt.Sprintf(

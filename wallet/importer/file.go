@@ -30,6 +30,7 @@ type File struct {
 	spool   *os.File
 	size    int64
 	batches []extent
+	sums    sums
 }
 
 // extent is the place of one batch in the spool.
@@ -59,6 +60,9 @@ func Read(ctx context.Context, source io.Reader, options Options) (*File, error)
 	}
 	if err == nil {
 		err = f.findRepeats(ctx)
+	}
+	if f.BadRows.Count == 0 && !options.VerbatimIDs { // While any row is bad, the sums mean nothing.
+		f.sums.refuse(&f.BadRows)
 	}
 	if err == nil && f.Accounts == 0 && f.BadRows.Count == 0 {
 		err = Problem{table.above + 1, "there are no accounts beneath this header"}
@@ -93,6 +97,7 @@ func (f *File) fill(ctx context.Context, t *table) error {
 	for ctx.Err() == nil {
 		r, err := t.next()
 		if err == nil {
+			f.sums.add(r)
 			if filled, ok := b.add(r); ok {
 				err = f.save(filled)
 			}

@@ -17,7 +17,7 @@ import (
 type Options struct {
 	// Thousands is "," or "." if that separates thousands in the balances.
 	Thousands string
-	// VerbatimIDs takes any id that the API allows, even one that looks damaged.
+	// VerbatimIDs takes any id that the API allows, even one that looks damaged, or whose row looks like a sum.
 	VerbatimIDs bool
 	// NumberColumn names the column after the balance, if its numbers are no part of the balances.
 	NumberColumn string
@@ -35,6 +35,8 @@ var (
 	scientific = regexp.MustCompile(`^[+-]?\d([.,]\d+)?[Ee][+-]\d+$`)
 	grouped    = regexp.MustCompile(`^[1-9]\d{0,2}(_\d{3})+$`)
 	separated  = regexp.MustCompile(`^\d*([.,]\d+)+$`)
+	// cellError is the form of a spreadsheet's errors in any language, such as #NAME?, #WERT!, #N/A, #### or Err:502.
+	cellError = regexp.MustCompile(`^(#.*[!?]|#[\p{Lu}/._#]+|Err:\d+)$`)
 	// These can only separate thousands, unlike a comma or a point.
 	spacers = strings.NewReplacer(" ", "_", "\u00a0", "_", "\u202f", "_", "'", "_", "’", "_")
 	// footers label a spreadsheet's sums, which would double the money.
@@ -57,7 +59,7 @@ func (o Options) checkID(id string) error {
 		doubt = "has a character that was lost to a wrong encoding"
 	case strings.ContainsAny(id, "+") && scientific.MatchString(id):
 		doubt = "looks like a long number that a spreadsheet has rounded"
-	case strings.HasPrefix(id, `="`) || id[0] == '#' && (id == "#N/A" || strings.HasSuffix(id, "!")):
+	case strings.HasPrefix(id, `="`) || (id[0] == '#' || id[0] == 'E') && cellError.MatchString(id):
 		doubt = "looks like a spreadsheet's formula or error"
 	case isFooter(id):
 		doubt = "looks like the sum of the other rows"

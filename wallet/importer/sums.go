@@ -1,0 +1,111 @@
+package importer
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/ferrowise/cellgate/wallet"
+)
+
+// A spreadsheet's sum would open as an account, and double the money. Its label may be in any
+// language, so it is known by its balance. A few round balances often add up by chance, so that alone is
+// enough only at either end of the file, or after many rows.
+
+// A sum has at least leastTerms balances that are not zero. With manyTerms it is no chance, wherever it stands.
+const leastTerms, manyTerms = 2, 4
+
+// tally adds up balances, as far as one could equal their sum.
+type tally struct {
+	sum   int64
+	terms int
+}
+
+func (t *tally) add(r row) { t.sum, t.terms = min(t.sum+r.Balance, wallet.MaxBalance+1), t.terms+1 }
+
+// matches reports whether r could be the sum, given the id of a row beside it.
+func (t tally) matches(r row, beside string) bool {
+	return r.Balance == t.sum && (namesSum(r.ID) || t.terms >= leastTerms && !alike(r.ID, beside))
+}
+
+// sums finds the rows of a file that add up others.
+type sums struct {
+	first, last row
+	second      string
+	// all has every row, rest all but the first, plain all but the subtotals, and group those since the last subtotal.
+	all, rest, plain, group tally
+	// subtotals has the rows that each add up a group. The first sure of them are no chance.
+	subtotals []row
+	sure      int
+	// endsInSum says that the last row adds up a group, or all of them.
+	endsInSum bool
+}
+
+func (s *sums) add(r row) {
+	if r.Balance == 0 {
+		return
+	}
+	if s.all.terms == 0 {
+		s.first = r
+	} else {
+		s.rest.add(r)
+	}
+	if s.all.terms == 1 {
+		s.second = r.ID
+	}
+	terms := 0
+	for _, t := range [...]tally{s.group, s.plain, s.all} {
+		if t.matches(r, s.last.ID) {
+			terms = t.terms
+		}
+	}
+	if s.all.matches(r, s.last.ID) {
+		s.subtotals = s.subtotals[:s.sure] // It counts the others as accounts.
+	}
+	s.all.add(r)
+	s.last, s.endsInSum = r, terms > 0
+	if !s.endsInSum {
+		s.plain.add(r)
+		s.group.add(r)
+		return
+	}
+	if len(s.subtotals) < maxProblems {
+		s.subtotals = append(s.subtotals, r)
+	}
+	if terms >= manyTerms || namesSum(r.ID) {
+		s.sure = len(s.subtotals)
+	}
+	s.group = tally{}
+}
+
+func (s *sums) refuse(bad *Problems) {
+	for _, r := range s.found() {
+		bad.add(r.line, "id %s has balance %d, which is the sum of other rows; remove it, or if it really is an account, pass --verbatim-ids", quote(r.ID), r.Balance)
+	}
+}
+
+// found returns the sums, once every row has been added.
+func (s *sums) found() []row {
+	switch {
+	case s.endsInSum:
+		return s.subtotals
+	case s.rest.terms > 0 && s.rest.matches(s.first, s.second):
+		return []row{s.first}
+	}
+	return s.subtotals[:s.sure]
+}
+
+// namesSum reports whether an id has a word for a sum among others, as "Total EUR" does.
+func namesSum(id string) bool {
+	words := strings.FieldsFunc(id, func(r rune) bool { return !unicode.IsLetter(r) })
+	return slices.ContainsFunc(words, isFooter)
+}
+
+var digits = regexp.MustCompile(`\d+`)
+
+// alike reports whether two ids look numbered by one system, which a label would not.
+func alike(a, b string) bool {
+	x, y := digits.ReplaceAllString(a, "0"), digits.ReplaceAllString(b, "0")
+	return digits.MatchString(a) && digits.MatchString(b) && (x == y && x != "0" || len(a) == len(b) && !strings.Contains(a, " "))
+}

@@ -1,0 +1,60 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestARowIsRefusedForWhatItIsWhateverItsLabel(t *testing.T) {
+	const sum, failed, split = "sum of", "formula or error", "may be one number"
+	for rows, want := range map[string]Problem{
+		`ann,100 / bob,200 / Gesamtergebnis,300`:                      {4, sum},
+		`ann,100 / bob,200 / , / 合計,300 / cy,0`:                       {5, sum},
+		`u1,100 / u2,200 / Yhteensä 2026,300`:                         {4, sum},
+		`Razem,300 / ann,100 / bob,200`:                               {2, sum},
+		`ann,100 / Total EUR,100 / bob,7`:                             {3, sum},
+		`ann,1 / bob,1 / cy,2 / dee,9 / All,13`:                       {6, sum},
+		`ann,1 / bob,5 / cy,2 / dee,9 / All,17 / Rows,4`:              {6, sum},
+		`ann,1 / bob,5 / North,6 / cy,2 / dee,9 / South,11`:           {4, sum},
+		`ann,1 / bob,5 / North,6 / cy,2 / dee,9 / South,11 / Both,17`: {4, sum},
+		`ann,100 / #NAME?,7`:                                          {3, failed},
+		`ann,100 / #NV,7`:                                             {3, failed},
+		`ann,100 / #¿NOMBRE?,7`:                                       {3, failed},
+		`ann,100 / ####,7`:                                            {3, failed},
+		`ann,100 / Err:502,7`:                                         {3, failed},
+		`ann,12,50 kr`:                                                {2, split},
+		`ann,12,50zł`:                                                 {2, split},
+		`ann,12,5 руб.`:                                               {2, split},
+		`ann,1,234.50 eur`:                                            {2, split},
+		`ann,12,50 CR`:                                                {2, split},
+	} {
+		text := lines("id,balance,note / " + rows)
+		if got, p := outcome(t, text, Options{}); p.Line != want.Line || !strings.Contains(p.Cause, want.Cause) {
+			t.Errorf("%s gave %v and %q, want %q", rows, got, p, want)
+		}
+		if _, p := outcome(t, text, Options{VerbatimIDs: true, NumberColumn: "note"}); p.Line != 0 {
+			t.Errorf("%s, once vouched for, gave %q", rows, p)
+		}
+	}
+	if got, p := outcome(t, lines("ann;100 kr / id;balance / bob;1"), Options{}); p.Line != 1 {
+		t.Errorf("an account above the header gave %v and %q", got, p)
+	}
+}
+
+func TestRowsThatOnlyHappenToAddUpStillImport(t *testing.T) {
+	for _, rows := range []string{
+		`ann,100 / bob,100`,
+		`ann,0 / bob,0 / cy,0`,
+		`ann,100 / bob,0 / cy,100`,
+		`ann,100 / bob,200 / cy,300 / dee,400`,
+		`ann,100 / bob,100 / cy,200 / dee,50 / eve,100`,
+		`user8,1 / user9,2 / user10,3`,
+		`7f3a9c,300 / b81d02,100 / 55e0aa,200`,
+		`#1001,5 / #A17,6 / #blue,7 / Total Energies,8`,
+		`ann,5,12 months / bob,6,3 June / cy,7,10 High Street`,
+	} {
+		if got, p := outcome(t, lines("id,balance,note / "+rows), Options{}); len(got) != strings.Count(rows, " / ")+1 {
+			t.Errorf("%s gave %v and %q", rows, got, p)
+		}
+	}
+}
