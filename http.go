@@ -62,6 +62,7 @@ func (a App) Scopes() []string {
 // that is left over fails the request, since its sender expects it to have an effect.
 type Request interface {
 	// Path returns the decoded segment that stands where Endpoint.Path has {name}.
+	// For {id} and {key} it fails the request if Cellgate-Account or Cellgate-Key differs.
 	Path(name string) string
 	// Query takes a parameter.
 	Query(name string) (value []byte, present bool)

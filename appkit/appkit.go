@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"regexp"
 	"slices"
 	"unicode/utf8"
@@ -63,7 +64,7 @@ func Write[In, Out any](name, path string, run func(tx *Tx, in In) (Out, error))
 // So it becomes an inquiry, whose input is the complaint to give if the key has no answer for it.
 func takeBody[In any](r cellgate.Request, c *command) {
 	var body jsontext.Value
-	var in In
+	var in, again In
 	r.JSON(&body)
 	if body.Format() != nil {
 		return // The request has failed.
@@ -72,6 +73,7 @@ func takeBody[In any](r cellgate.Request, c *command) {
 	err := jsonbody.Decode(body, &in)
 	if err == nil {
 		c.input, err = json.Marshal(in)
+		c.lossy = jsonbody.Decode(c.input, &again) != nil || !reflect.DeepEqual(in, again)
 	}
 	if len(body) > MaxInputBytes && (err != nil || len(c.input) > MaxInputBytes) {
 		r.Fail("the body must be at most %d bytes of JSON", MaxInputBytes)
@@ -171,8 +173,13 @@ func render(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
 		return cellgate.Response{}, codec.ErrMalformed
 	}
 	var c command
-	if bytes.HasPrefix(reply.Command, []byte{inquire}) && reply.Result[0] != replayed && decode(reply.Command, c.code) == nil {
+	switch {
+	case reply.Result[0] != unrecorded || a.problem.Status == 0 || decode(reply.Command, c.code) != nil:
+	case c.verb == inquire:
 		return cellgate.Response{Problem: cellgate.Invalid(string(c.input))}, nil // See takeBody.
+	case a.problem == *errCommand:
+		// The store has not looked for the key, so an earlier attempt may have been applied.
+		return cellgate.Response{}, errCommand
 	}
 	r := cellgate.Response{Replayed: reply.Result[0] == replayed || reply.Result[0] == recorded && reply.Shared}
 	if a.problem.Status != 0 {

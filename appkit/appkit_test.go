@@ -93,7 +93,7 @@ func (h *home) stamp() cellgate.Stamp {
 }
 
 func posting(id, key string, n note) []byte {
-	c := command{call{op: "post", id: id, input: marshal(n)}, key, execute}
+	c := command{call: call{op: "post", id: id, input: marshal(n)}, key: key, verb: execute}
 	return encode(nil, c.code)
 }
 

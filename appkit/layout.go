@@ -11,7 +11,7 @@ import (
 // The first byte of a key in the state. A name holds no control character, so a zero byte ends it.
 const (
 	tableCursor      = 'c' // source cell            -> cursor
-	tableFingerprint = 'f' // id, 0, idempotency key -> the fingerprint of its request
+	tableFingerprint = 'f' // id, 0, idempotency key -> fingerprint
 	tableKey         = 'k' // id, 0, idempotency key -> outcome
 	tableGroup       = 'o' // destination cell, mark -> group
 	tableQueue       = 'q' // destination cell       -> queue
@@ -78,6 +78,8 @@ type command struct {
 	call
 	key  string
 	verb byte
+	// lossy says that input does not have all that sent says.
+	lossy bool
 }
 
 func (c *command) code(k *codec.Coder) {
@@ -94,6 +96,7 @@ func (c *command) codeBody(k *codec.Coder) {
 func (c *command) codeAnnex(k *codec.Coder) {
 	if len(c.sent) > 0 || k.Reading() && len(k.Buffer()) > 0 {
 		codec.Bytes(k, &c.sent)
+		codec.Bool(k, &c.lossy)
 	}
 }
 

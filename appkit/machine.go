@@ -139,7 +139,7 @@ func (e *entry) write(c command) ([]byte, error) {
 	o := outcome{c.digest(), a}
 	e.Put(keyOf(tableKey, c.id, c.key), encode(nil, o.code))
 	if c.sent != nil {
-		e.Put(keyOf(tableFingerprint, c.id, c.key), c.fingerprint())
+		e.Put(keyOf(tableFingerprint, c.id, c.key), encode(nil, new(c.fingerprint()).code))
 	}
 	return result(recorded, a), e.enqueue()
 }

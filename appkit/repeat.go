@@ -7,13 +7,25 @@ import (
 	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/ferrowise/cellgate/codec"
 )
 
 // A key has two digests of its request, and a later request that matches either is a repeat.
 //
 // The outcome has that of the input as the gateway's struct encodes it. So a zero field equals one
 // that is left out, but any change to the struct changes the digest. The fingerprint is of what the
-// caller sent, which no version changes.
+// caller sent, which no version changes. If the struct's encoding loses something, only that one counts.
+
+type fingerprint struct {
+	digest []byte
+	lossy  bool
+}
+
+func (f *fingerprint) code(k *codec.Coder) {
+	codec.Bytes(k, &f.digest)
+	codec.Bool(k, &f.lossy)
+}
 
 func (c call) digest() []byte {
 	sum := sha256.Sum256(encode(nil, c.code))
@@ -21,24 +33,28 @@ func (c call) digest() []byte {
 }
 
 // fingerprint leaves out the order of an object's members, and the names of the path's parts. Numbers stay as they were written.
-func (c call) fingerprint() []byte {
+func (c command) fingerprint() fingerprint {
 	body := jsontext.Value(c.sent).Clone()
 	_ = body.Format(jsontext.ReorderRawObjects(true)) // What is not JSON stays as it is, and runs nowhere.
 	c.input, c.params = body, slices.Clone(c.params)
 	for i := range c.params {
 		c.params[i].name = ""
 	}
-	return c.digest()
+	return fingerprint{c.digest(), c.lossy}
 }
 
 // repeats reports whether a command is the request that has its key.
 func (c command) repeats(state getter, o outcome) (bool, error) {
-	if same := bytes.Equal(o.request, c.digest()); same || c.sent == nil {
+	same := bytes.Equal(o.request, c.digest())
+	if c.sent == nil {
 		return same, nil
 	}
-	fingerprint, err := state.Get(keyOf(tableFingerprint, c.id, c.key))
-	if err != nil || len(fingerprint) > 0 {
-		return bytes.Equal(fingerprint, c.fingerprint()), err
+	var first fingerprint
+	if found, err := read(state, keyOf(tableFingerprint, c.id, c.key), first.code); found || err != nil {
+		return same && !first.lossy && !c.lossy || bytes.Equal(first.digest, c.fingerprint().digest), err
+	}
+	if same {
+		return true, nil
 	}
 	for input := range c.earlierInputs {
 		c.input = input

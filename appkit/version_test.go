@@ -1,6 +1,8 @@
 package appkit
 
 import (
+	"math"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -153,4 +155,43 @@ func TestAnInputIsMeasuredAsItWasSent(t *testing.T) {
 	c := newCluster(t, shop[order](shopPath))
 	c.expect("1", "buy", "ada", "1", `{"memo":"`+strings.Repeat("<", MaxInputBytes/4)+`"}`)
 	c.expect("400", "buy", "ada", "2", `{"memo":"`+strings.Repeat("x", MaxInputBytes)+`"}`)
+}
+
+// cents reads euros, and has no encoding of its own.
+type cents struct{ n int64 }
+
+func (c *cents) UnmarshalJSON(text []byte) error {
+	euros, err := strconv.ParseFloat(string(text), 64)
+	c.n = int64(math.Round(euros * 100))
+	return err
+}
+
+func TestAFunctionGetsWhatTheCallerSentThoughItsInputCannotBeEncoded(t *testing.T) {
+	type charge struct {
+		Amount  cents    `json:"amount"`
+		Allowed []string `json:"allowed,omitempty"`
+	}
+	c := newCluster(t, New("shop", Write("charge", shopPath, func(_ *Tx, in charge) ([]any, error) {
+		return []any{in.Amount.n, in.Allowed != nil}, nil
+	})))
+	c.expect("[1250,true]", "charge", "ada", "1", `{"amount":12.50,"allowed":[]}`)
+	c.expect("again [1250,true]", "charge", "ada", "1", `{"allowed":[],"amount":12.50}`)
+	c.expect("422 key_reused", "charge", "ada", "1", `{"amount":99,"allowed":[]}`)
+	c.expect("422 key_reused", "charge", "ada", "1", `{}`)
+}
+
+func TestAStoreThatLacksAnOperationNeverDeniesItsWrites(t *testing.T) {
+	c := newCluster(t, shop[order](shopPath))
+	c.placeOrders()
+	later := c.gateway
+	c.upgrade(jobs)
+	c.gateway = later
+	c.expect("again 1", "buy", "ada", "1", orders["1"])
+	c.expect("503", "buy", "ada", "4", orders["1"])
+
+	// This store has not looked the key up, so an earlier attempt may have been applied.
+	cmd := later.Endpoints[0].Parse(&request{id: "ada", key: "1", body: orders["1"]})
+	if answer, err := render(nil, cellgate.Reply{Command: cmd.Body, Result: refusal(unrecorded, errCommand)}); err == nil {
+		t.Errorf("a command that the store could not read got %+v", answer.Problem)
+	}
 }

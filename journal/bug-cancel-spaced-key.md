@@ -16,3 +16,5 @@ The other names that come by two ways were checked: an id in a path, a body and 
 A cancel that ee73f9b recorded under a key with spaces never held for the payment, and is not found now. The changelog says to repeat it.
 
 Tests: `TestAKeyMeansTheSameInAHeaderAndInAPath`, `TestAnIDMeansTheSameInAPathAndInABody`.
+
+A later tester found that only the wallet took `Cellgate-Account`, though the manual gives it to every application. The check is now the gateway's (`TestEveryApplicationIsGuardedAgainstARewrittenPath`).

@@ -20,7 +20,12 @@ That finds it after fields are added, at any depth. It does not if the first req
 The store decodes the caller's own body strictly, and answers 503 if its version would drop something. Messages are decoded strictly too. The first plan made that a rule for all, which would have stopped
 every program that sends more than its receiver takes. So `Send` first cuts a message down to what the sender's own receiver takes, and marks it.
 
-Each write costs a second decoding, a second digest and a record of 32 bytes beside its key. A bad body costs a log entry. None of this was timed.
+Another tester then showed two more faults of ee73f9b. A type that reads euros as cents was converted twice, since the store decoded the gateway's encoding; it now decodes the caller's body.
+Such an input's encoding can be the same for two requests, so the gateway checks that it decodes to the same value, and otherwise only the fingerprint counts.
+And a store that lacked an operation answered 400 before it looked for the key, to 17 applied writes of 40. It now looks first, and then answers 503. A command that a store cannot read at all,
+the wallet's too, leaves the outcome unknown (`TestAStoreThatLacksAnOperationNeverDeniesItsWrites`, `TestAWriteThatAStoreCannotReadIsLeftInDoubt`).
+
+Each write costs one more decoding, a second digest and a record of 34 bytes beside its key. A bad body costs a log entry. None of this was timed.
 
 Tests: `TestARequestGetsItsFirstAnswerUnderAnyLaterVersion`, `TestKeysOfTheReleasedVersionGoOnReplaying` on states that ee73f9b's kit wrote, and `TestNoStoreAppliesAnInputOfWhichItWouldDropAField`.
 A lab was also taken from ee73f9b to this one store at a time, with repeats through gateways of both.

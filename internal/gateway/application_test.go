@@ -9,7 +9,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/appkit"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/wallet"
 	"github.com/ferrowise/cellgate/wallet/service"
 )
 
@@ -69,4 +71,23 @@ func TestNothingThatAnApplicationReturnsStopsTheGateway(t *testing.T) {
 	r.do(t, "PUT /v1/accounts/ada", "").is(201)
 	r.spoil(func(m *msg.Reply) bool { m.Status, m.TooLarge = msg.Overloaded, true; return true })
 	r.do(t, deposit, five, key).is(413, "too_large")
+}
+
+func TestEveryApplicationIsGuardedAgainstARewrittenPath(t *testing.T) {
+	app := appkit.New("cards", appkit.Read("card", "/cards/{id}", func(*appkit.Tx) (int, error) { return 0, nil }))
+	a := newAPI(app)
+	for header, want := range map[string]bool{"bob": true, "x%2F..%2Fbob": false} {
+		r := newRequest(a, []byte("/cards/bob"), nil)
+		r.headers.keep([]byte("Cellgate-Account"), []byte(header))
+		if _, _, p := r.parse(&a.endpoints[0]); (p == nil) != want {
+			t.Errorf("with the header %s, got %v", header, p)
+		}
+	}
+}
+
+// A store of another release may refuse a command without looking for its key.
+func TestAWriteThatAStoreCannotReadIsLeftInDoubt(t *testing.T) {
+	r := newRig(t, Options{})
+	r.spoil(func(m *msg.Reply) bool { m.Body = (&wallet.Result{Code: wallet.Invalid}).Encode(nil); return true })
+	r.do(t, deposit, five, key).is(504, "outcome_unknown")
 }

@@ -16,6 +16,9 @@ const (
 	headerEpoch    = "Cellgate-Epoch"
 	headerCell     = "Cellgate-Cell"
 	headerSite     = "Cellgate-Site"
+	// These repeat the path's {id} and {key}.
+	headerAccount = "Cellgate-Account"
+	headerPathKey = "Cellgate-Key"
 	// These two let a client tell a gateway's trouble from a cell's, and find another site.
 	headerGatewaySite = "Cellgate-Gateway-Site"
 	headerReady       = "Cellgate-Ready"
@@ -28,12 +31,14 @@ const (
 	slotKey slot = iota
 	slotTimeout
 	slotEpoch
+	slotAccount
+	slotPathKey
 	ownSlots
 	// The application's follow.
 	slots = ownSlots + cellgate.MaxHeaders
 )
 
-var ownHeaders = [ownSlots]string{headerKey, headerTimeout, headerEpoch}
+var ownHeaders = [ownSlots]string{headerKey, headerTimeout, headerEpoch, headerAccount, headerPathKey}
 
 // headers has those of a request that change what it asks. It points into the
 // parsed request.

@@ -123,10 +123,28 @@ func (r *request) refuseRest() {
 func (r *request) Path(name string) string {
 	for i, segment := range r.endpoint.segments {
 		if isWildcard(segment) && segment[1:len(segment)-1] == name {
-			return r.unescape(name, r.path.segments[i])
+			text := r.unescape(name, r.path.segments[i])
+			r.checkRepeated(name, text)
+			return text
 		}
 	}
 	panic(r.endpoint.Path + " has no {" + name + "}")
+}
+
+// checkRepeated compares an id or a key with the header that repeats it, if there is one.
+// A proxy that decodes and cleans paths turns the id "x/../bob" into "bob".
+func (r *request) checkRepeated(name, text string) {
+	s := slotAccount
+	if name == "key" {
+		s = slotPathKey
+	} else if name != "id" {
+		return
+	}
+	if header, ok := r.headers.take(s); ok {
+		if again, err := url.PathUnescape(string(header)); err != nil || again != text {
+			r.Fail("%s is not the %s in the path: percent-encode both, and let no proxy rewrite the path", ownHeaders[s], name)
+		}
+	}
 }
 
 // Header implements cellgate.Request.

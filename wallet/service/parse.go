@@ -3,7 +3,6 @@ package service
 import (
 	"math"
 	"math/rand/v2"
-	"net/url"
 	"strconv"
 	"strings"
 
@@ -14,21 +13,19 @@ import (
 const (
 	headerKey     = "Idempotency-Key"
 	headerIfMatch = "If-Match"
-	headerAccount = "Cellgate-Account"
-	headerPathKey = "Cellgate-Key"
 )
 
 // parse makes a valid command, or fails the request.
 func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 	cmd := wallet.Command{Op: op}
 	if op != wallet.OpImport {
-		cmd.Account = pathName(r, "id", headerAccount)
+		cmd.Account = r.Path("id")
 	}
 	switch op {
 	case wallet.OpDeposit, wallet.OpWithdraw, wallet.OpTransfer:
 		payment(r, &cmd)
 	case wallet.OpTransferStatus, wallet.OpKeyStatus, wallet.OpCancel:
-		cmd.Key = keyOf(pathName(r, "key", headerPathKey))
+		cmd.Key = keyOf(r.Path("key"))
 	case wallet.OpEntries:
 		page(r, &cmd)
 	case wallet.OpImport:
@@ -47,18 +44,6 @@ func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 
 // nonce names one HTTP request, through all of the gateway's attempts at it.
 func nonce() string { return strconv.FormatUint(rand.Uint64(), 36) }
-
-// pathName reads an id or a key from the path. A proxy that decodes and cleans paths
-// turns the id "x/../bob" into "bob", so a caller may repeat it in a header.
-func pathName(r cellgate.Request, what, header string) string {
-	name := r.Path(what)
-	if text, ok := r.Header(header); ok {
-		if again, err := url.PathUnescape(string(text)); err != nil || again != name {
-			r.Fail("%s is not the %s in the path: percent-encode both, and let no proxy rewrite the path", header, what)
-		}
-	}
-	return name
-}
 
 // keyOf returns the idempotency key that some text stands for. HTTP drops spaces and tabs from
 // the ends of a header before any server sees it, so they are no part of a key in a path either.

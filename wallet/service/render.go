@@ -25,7 +25,9 @@ func render(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
 		}
 		answer.Body = renderResult(buf, reply.Command, &r)
 	case r.Code == wallet.Invalid:
-		answer.Problem = cellgate.Invalid(r.Detail)
+		// The gateway found it valid, so the store is of another release. That one has not
+		// looked for the key, and an earlier attempt may have been applied.
+		return answer, fmt.Errorf("the store does not take the command: %s", r.Detail)
 	case declines[r.Code] != nil:
 		answer.Problem = declines[r.Code]
 	default:

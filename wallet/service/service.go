@@ -32,7 +32,7 @@ var App = cellgate.App{
 		endpoint("open", "PUT", "/v1/accounts/{id}", wallet.OpOpen, scopePay, scopeCreateMoney),
 		endpoint("import", "POST", "/v1/admin/import", wallet.OpImport),
 	},
-	Headers: []string{headerIfMatch, headerAccount, headerPathKey},
+	Headers: []string{headerIfMatch},
 	Final:   wallet.Lasting,
 	Inquiry: wallet.Inquiry,
 	CheckID: wallet.CheckName,
