@@ -24,7 +24,7 @@ The store writes the list before it saves the record. A restarted copy trims not
 `Stuck` byte became flags, so records without a force are encoded as before.
 
 The list has only what the log holds: entries trimmed earlier are counted, and not listed. A copy that is away through three forces misses the first.
-A force that the old pair's return overtakes lists writes that were in fact kept.
+A force that the old pair's return overtook listed writes that were in fact kept, until `bug-force.md`.
 
 ## Verify
 
