@@ -247,8 +247,8 @@ func (d *round) drive(r cell.Record) {
 
 // maybeStart gives a new cluster its first records, and returns its settings.
 // Members without records may instead have lost their disks, so it first needs
-// the word of the stores that no cell has ever got past epoch 1. If an earlier controller
-// has reserved that epoch, it begins with a leap.
+// the word of the stores that no cell has ever got past epoch 1. A blank store's word proves
+// nothing, so it needs all outside one site. If an earlier controller has reserved that epoch, it begins with a leap.
 func (d *round) maybeStart() *settings {
 	if d.clock < d.watch(0).busyUntil || d.Behind(d.state) > 0 || !d.storesGathered() {
 		return nil
@@ -256,9 +256,6 @@ func (d *round) maybeStart() *settings {
 	epoch, cause := d.reservation().Epoch, CauseFirstBoot
 	if epoch > 1 {
 		cause = CauseRecovered
-	}
-	if d.laterRevision() != nil || epoch > 1 && d.mayHideLeap(d.unreported()) {
-		return nil
 	}
 	next := d.state.settings.next()
 	next.respread(d.topology)
@@ -275,7 +272,7 @@ func (d *round) maybeStart() *settings {
 	return next
 }
 
-// storesGathered reports whether all stores are up and have accepted the reservation, or after a while most.
+// storesGathered reports whether all stores are up and have accepted the reservation, or after a while all outside one site.
 func (d *round) storesGathered() bool {
 	if 2*len(d.absentStores()) >= len(d.stores) {
 		d.majorityAt = nil
@@ -284,8 +281,8 @@ func (d *round) storesGathered() bool {
 	if d.majorityAt == nil {
 		d.majorityAt = new(d.clock)
 	}
-	waited, awaited := d.clock-*d.majorityAt, len(d.awaitedStores())
-	return awaited == 0 && waited >= firstBootLeast || 2*awaited < len(d.stores) && waited >= firstBootMost
+	waited, awaited := d.clock-*d.majorityAt, d.awaitedStores()
+	return (awaited == nil && waited >= firstBootLeast || waited >= firstBootMost) && !d.mayHideLeap(awaited)
 }
 
 // absentStores lists the stores that are neither up nor retired.
