@@ -10,7 +10,10 @@ An independent tester of the clients found five cases on ee73f9b. Most needed no
 | Ten bytes to 23 ids stopped a cell | Linking a group rewrote the one before | A large group is followed by an empty one | `TestASmallWriteDoesNotCopyTheMessagesThatWait` |
 | A card with 100 expired holds refused every write | Each rewrite of one record counted | Its last value counts | `TestOnlyARecordsLastValueCountsAndReadsAreBounded` |
 
-In the tester's cases the longest time with no write went from "for good" to 1 s.
+A tester of the core later showed that about 69 large settlements in one turn ended the store, as one record of the log passed 64 MiB. The bound on settlements mends that. Entries are now also written 256 KiB at a time,
+since reading any entry back decodes its whole record (`TestABurstOfSettlementsIsBoundedAndWrittenInSmallRecords`). A crash may keep only the first records, as it could the first Appends.
+
+In the first tester's cases the longest time with no write went from "for good" to 1 s.
 
 The simulator could not have found the first: its disk kept an entry's reads, which the real one drops. It drops them now, and every run ends by demanding that the counts of bytes and callers are zero.
 A home also reports how long it has had no room, whatever the cause, and from 5 s `status` calls the cell closed.

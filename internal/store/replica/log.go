@@ -86,14 +86,15 @@ func (l *log) restart(beneath cell.Mark, ticket Ticket) {
 	*l = log{disk: l.disk, span: cell.Span{Beneath: beneath}, writes: []write{{ticket, beneath.Position}}}
 }
 
-// write hands the new entries to the disk.
+// write hands the new entries to the disk, an Append's worth at a time. The disk limits a
+// record's size, and reads the whole of one for any of its entries.
 func (l *log) write() {
-	if l.unwritten == 0 {
-		return
+	for l.unwritten > 0 {
+		first := l.last() - cell.Position(l.unwritten) + 1
+		entries := leading(l.cache[len(l.cache)-l.unwritten:], maxAppendBytes)
+		l.unwritten -= len(entries)
+		l.writes = append(l.writes, write{l.disk.Append(first, entries), l.last() - cell.Position(l.unwritten)})
 	}
-	entries := l.cache[len(l.cache)-l.unwritten:]
-	ticket := l.disk.Append(l.last()-cell.Position(l.unwritten)+1, entries)
-	l.writes, l.unwritten = append(l.writes, write{ticket, l.last()}), 0
 }
 
 func (l *log) synced(ticket Ticket) {
@@ -113,12 +114,16 @@ func (l *log) read(from, to cell.Position, maxBytes int) ([]cell.Entry, error) {
 	if from <= cached {
 		return l.disk.Entries(from, min(to, cached), maxBytes)
 	}
-	entries := l.cache[from-cached-1 : to-cached]
+	return leading(l.cache[from-cached-1:to-cached], maxBytes), nil
+}
+
+// leading returns the entries up to the one that reaches maxBytes.
+func leading(entries []cell.Entry, maxBytes int) []cell.Entry {
 	n := 0
 	for bytes := 0; n < len(entries) && bytes < maxBytes; n++ {
 		bytes += sizeOf(entries[n : n+1])
 	}
-	return entries[:n:n], nil
+	return entries[:n:n]
 }
 
 // release drops durable entries from memory: those through done, and any more

@@ -115,3 +115,35 @@ func TestAHomeReportsHowLongItHasRefusedWrites(t *testing.T) {
 		t.Errorf("with room it reports %v", got)
 	}
 }
+
+// recordSizes is a disk that notes its largest append.
+type recordSizes struct {
+	replica.Disk
+	largest *int
+}
+
+func (d recordSizes) Append(first cell.Position, entries []cell.Entry) replica.Ticket {
+	size := 0
+	for _, e := range entries {
+		size += len(e.Changes)
+	}
+	*d.largest = max(*d.largest, size)
+	return d.Disk.Append(first, entries)
+}
+
+// The disk limits a record, and reads the whole of one for any of its entries.
+func TestABurstOfSettlementsIsBoundedAndWrittenInSmallRecords(t *testing.T) {
+	s, largest := &script{rig: newRig(), record: cell.Record{Cell: theCell}}, 0
+	a := &scripted{store: s.stores[0], execute: bulky}
+	stored := a.disk.Stored(theCell)
+	stored.Disk = recordSizes{stored.Disk, &largest}
+	a.group = replica.NewGroup(s.now, a.self, a, []replica.Stored{stored})
+	s.play(t, "run 500ms\nisolate\nplan a a b\ntell a b\nrun 50ms\nopen\nserve\ntell a b\nrun 100ms")
+	for range 100 {
+		a.group.Step(s.now, msg.To(a.self.Store), &msg.OutboxAck{Cell: theCell, From: otherCell, Body: []byte("put 0 1")})
+	}
+	s.run(time.Second)
+	if taken := len(a.ask(t, s, write("count")).Body) - 1; taken < 1 || taken > 12 || largest > 2<<20 {
+		t.Errorf("%d settlements of 1 MiB were taken in one turn, and the largest record has %d bytes", taken, largest)
+	}
+}
