@@ -1,6 +1,7 @@
 package command
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -8,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 var laterData []byte
@@ -17,7 +20,7 @@ func TestLaterAllocationsKeepTheAdviceForHugePages(t *testing.T) {
 		t.Skip("the kernel has no huge pages")
 	}
 	runtime.GC() // Other tests' garbage would leave room that has no advice.
-	adviseHugePages(4 * adviseBytes)
+	adviseHugePages(hugePageShare * 4 * adviseBytes)
 	laterData = make([]byte, adviseBytes)
 	end := uintptr(unsafe.Pointer(&laterData[len(laterData)-1]))
 	maps, err := os.ReadFile("/proc/self/smaps")
@@ -35,4 +38,30 @@ func TestLaterAllocationsKeepTheAdviceForHugePages(t *testing.T) {
 		}
 	}
 	t.Error("the mapping has no advice")
+}
+
+// Go ends the process when a mapping for its heap is refused.
+func TestAdviceForHugePagesKeepsWithinADataLimit(t *testing.T) {
+	status, err := os.ReadFile("/proc/self/status")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var usedKiB uint64
+	_, rest, _ := strings.Cut(string(status), "VmData:")
+	var old unix.Rlimit
+	_, err = fmt.Sscan(rest, &usedKiB)
+	if err := errors.Join(err, unix.Getrlimit(unix.RLIMIT_DATA, &old)); err != nil {
+		t.Fatal(err)
+	}
+	limit := unix.Rlimit{Cur: min(old.Cur, usedKiB<<10+512<<20), Max: old.Max}
+	if err := unix.Setrlimit(unix.RLIMIT_DATA, &limit); err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Setrlimit(unix.RLIMIT_DATA, &old) //nolint:errcheck // It was allowed before.
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	adviseHugePages(4 << 30)
+	if runtime.ReadMemStats(&after); after.HeapSys > before.HeapSys+adviseBytes {
+		t.Errorf("the heap has taken %d MiB of what the limit leaves", (after.HeapSys-before.HeapSys)>>20)
+	}
 }

@@ -30,7 +30,7 @@ func tuneRuntime(role cell.Role) {
 	}
 	if role == cell.RoleStore {
 		if threads.Most >= minThreadsForHugePages {
-			adviseHugePages(node.MemoryBytes() / hugePageShare)
+			adviseHugePages(node.MemoryBytes())
 		}
 		if runtime.NumCPU() == 1 {
 			threads.Batch()
