@@ -34,7 +34,7 @@ func (g *Gen) logSources(r *Slot, rep *[maxStores]Report, committed uint8) (ws [
 		if !g.on(epochFirst) {
 			greater = uint8(a.last) >= uint8(b.last)
 		}
-		best := b.sent && b.boot != pair[1-k].boot && greater || !b.sent && !g.on(bothReport)
+		best := b.sent && !b.vouches(pair[1-k]) && greater || !b.sent && !g.on(bothReport)
 		floor := uint8(a.last) >= committed || !g.on(reachFloor)
 		if a.sent && (verified || best && floor && (a.last >= r.pairMarker || !g.on(reachMarker))) {
 			ws[n] = Proc{p.id, a.boot}
@@ -47,12 +47,15 @@ func (g *Gen) logSources(r *Slot, rep *[maxStores]Report, committed uint8) (ws [
 	return
 }
 
+// vouches says whether a member's report rules out every other log: it is verified, and has not stood down.
+func (x Report) vouches(member Proc) bool { return x.boot == member.boot && !x.stoodDown }
+
 // withLaterCopies adds, to the log sources of two restarted members, the other sealed copies whose logs are later.
 // The controller may not hear of those, except under old-both, where the latest must be taken.
 func (g *Gen) withLaterCopies(s *State, ws [maxStores]Proc, n int) ([maxStores]Proc, int) {
 	r := &s.slot[s.cur]
 	home, standby := s.rep[r.home.id], s.rep[r.standby.id]
-	if n == 0 || !g.on(laterCopy) || !home.sent || !standby.sent || home.boot == r.home.boot || standby.boot == r.standby.boot {
+	if n == 0 || !g.on(laterCopy) || !home.sent || !standby.sent || home.vouches(r.home) || standby.vouches(r.standby) {
 		return ws, n
 	}
 	last := max(home.last, standby.last)
@@ -83,12 +86,13 @@ func (g *Gen) reached(s *State, w uint8) bool {
 }
 
 // relays says whether store a, by copying the log source's log, would become a log source that
-// a complete copy reaches. It must be the source's partner, and the two must both have restarted.
+// a complete copy reaches. It must be the source's partner, and the source must have restarted or stood down.
 func (g *Gen) relays(s *State, source Proc, a uint8) bool {
 	r, from, via := &s.slot[s.cur], &s.st[source.id].log, s.st[a].log
 	partner := a != source.id && (a == r.home.id || a == r.standby.id)
 	p, met := via.match(from)
-	if !g.on(relay) || !partner || source == r.home || source == r.standby || !met {
+	verified := (source == r.home || source == r.standby) && s.st[source.id].stoodDown == 0
+	if !g.on(relay) || !partner || verified || !met {
 		return false
 	}
 	clear(via.e[p+1:])
@@ -144,7 +148,7 @@ func (g *Gen) controller() {
 		if h.complete || !g.on(servingComplete) {
 			t := g.fork()
 			g.move(t, serving).base = 0
-			if g.refill && t.st[r.home.id].boot == r.home.boot && t.st[r.standby.id].boot == r.standby.boot {
+			if g.refill && t.paired(r) {
 				t.disks, t.spoilt = 0, 0
 			}
 			g.emit("ctl: serving, epoch %d, home s%d", int(t.cur), int(r.home.id))

@@ -8,17 +8,23 @@ func (g *Gen) restart(t *State, i int, disk *Log) {
 	}
 	me.log.applied = min(me.log.applied, me.dur)
 	t.truncate(i, me.dur)
-	me.boot, me.lease, me.promise = me.boot+1, 0, 0
+	me.boot, me.promise, me.stoodDown = me.boot+1, 0, 0
 	me.disputed, me.disputedEntry = 0, 0
 	if !g.on(durableRecord) {
 		me.epoch = 0
 	}
+	t.resign(i)
+	g.enter(t, i)
+}
+
+// resign ends store i's lease, and leaves the callers who wait for it without an answer.
+func (t *State) resign(i int) {
+	t.st[i].lease = 0
 	for w := range t.waiter {
 		if int(t.waiter[w].store) == i {
 			t.waiter[w].store, t.waiter[w].pos = 0, 0
 		}
 	}
-	g.enter(t, i)
 }
 
 // faults lists the crashes and bad disks that the bounds still allow.
@@ -123,13 +129,24 @@ func (g *Gen) damage(i int) {
 		g.restart(&g.t, i, nil)
 		g.emit("s%d restarts without its log, on its state at %d", i, int(l.applied))
 	}
-	if l.applied > 0 {
+	if l.applied == 0 {
+		return
+	}
+	loseState := func() int {
 		c := spoil()
 		// The first entry, a marker, goes too, or the log alone would make a complete copy.
 		c.applied, c.beneath = 0, max(l.beneath, 1)
 		clear(c.e[:c.beneath])
 		c.e[c.beneath] &^= 7
-		g.restart(&g.t, i, nil)
-		g.emit("s%d restarts without its state, on its log above %d", i, int(c.beneath))
+		return int(c.beneath)
 	}
+	beneath := loseState()
+	g.restart(&g.t, i, nil)
+	g.emit("s%d restarts without its state, on its log above %d", i, beneath)
+
+	// The process goes on, so it keeps its boot id and stays verified.
+	loseState()
+	g.t.st[i].stoodDown = max(1, s.st[i].epoch)
+	g.t.resign(i)
+	g.emit("s%d stands down without its state, on its log above %d", i, beneath)
 }

@@ -52,13 +52,15 @@ type Store struct {
 	dur, epoch, boot uint8
 	// disputed is the position of the last entry that a standby refused, or zero.
 	disputed, disputedEntry uint8
+	// stoodDown is the last epoch in which this process lost its state, or zero.
+	stoodDown uint8
 }
 
 // Report is what a sealed member of the pair has told the controller.
 type Report struct {
-	last uint16
-	boot uint8
-	sent bool
+	last            uint16
+	boot            uint8
+	sent, stoodDown bool
 }
 
 // Heard is what has been sent to the controller in the current epoch, besides sealed reports.
@@ -155,8 +157,11 @@ func (r *Slot) term(e uint8) uint8 {
 }
 
 // is says whether store i may act as p. The rule is the one that demands the boot id.
+// One that has stood down has no part until a later plan, but for telling when its promise has run out.
 func (g *Gen) is(s *State, i int, p Proc, rule Rule) bool {
-	return int(p.id) == i && (s.st[i].boot == p.boot || !g.on(rule))
+	me := &s.st[i]
+	sitsOut := me.stoodDown >= max(1, s.slot[me.epoch].term(me.epoch)) && rule != bootSource
+	return int(p.id) == i && (me.boot == p.boot || !g.on(rule)) && !sitsOut
 }
 
 // serves says whether store i would take a request.
@@ -177,4 +182,12 @@ func (g *Gen) successors(s *State) {
 	if !g.calm {
 		g.faults()
 	}
+}
+
+// paired says whether both of a record's pair are still the processes that it names, and have not stood down.
+func (s *State) paired(r *Slot) bool {
+	acts := func(p Proc) bool {
+		return s.st[p.id].boot == p.boot && s.st[p.id].stoodDown < max(1, uint8(r.pairMarker>>8))
+	}
+	return acts(r.home) && acts(r.standby)
 }

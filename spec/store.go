@@ -46,10 +46,10 @@ func (g *Gen) waitOut(t *State, i int) {
 
 func (g *Gen) report(s *State, i int) Report {
 	r := &s.slot[s.cur]
-	if p := (Proc{uint8(i), s.st[i].boot}); p == r.home || p == r.standby {
+	if p := (Proc{uint8(i), s.st[i].boot}); (p == r.home || p == r.standby) && s.st[i].stoodDown == 0 {
 		return Report{boot: p.boot, sent: true}
 	}
-	return Report{s.st[i].log.last(), s.st[i].boot, true}
+	return Report{s.st[i].log.last(), s.st[i].boot, true, s.st[i].stoodDown != 0}
 }
 
 // store lists the steps of store i.

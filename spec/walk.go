@@ -32,7 +32,7 @@ func (w *walker) weightOf(what string) float64 {
 	if strings.Contains(what, "snapshot") && w.rng.IntN(2) == 0 {
 		x = 0.0005 // gaps that stay open
 	}
-	for _, rare := range []string{"crashes", "restart", "isolated", "spare", "deletes", "is copied", "trims"} {
+	for _, rare := range []string{"crashes", "restart", "stands down", "isolated", "spare", "deletes", "is copied", "trims"} {
 		if strings.Contains(what, rare) {
 			x /= float64(int(4) << w.rng.IntN(5))
 		}
@@ -77,7 +77,7 @@ func (w *walker) advance(s *State) bool {
 // on a verified pair, one member of it stays cut off.
 func (w *walker) reopens(s *State) bool {
 	r := s.slot[s.cur]
-	if r.state == serving && s.st[r.home.id].boot == r.home.boot && s.st[r.standby.id].boot == r.standby.boot {
+	if r.state == serving && s.paired(&r) {
 		w.cut = int([]Proc{r.home, r.standby}[w.rng.IntN(2)].id)
 	}
 	w.calm, w.epochs, w.writes = true, maxEpoch, 0

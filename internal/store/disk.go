@@ -59,7 +59,7 @@ func (s *store) noteDamage(copies int) {
 }
 
 // Damaged implements replica.Host.
-func (w *worker) Damaged(id cell.ID, cause error) cell.BootID {
+func (w *worker) Damaged(id cell.ID, cause error) {
 	log := w.node.Log.With("cell", id, "cause", cause)
 	switch {
 	case errors.Is(cause, replica.ErrMachine):
@@ -74,8 +74,10 @@ func (w *worker) Damaged(id cell.ID, cause error) cell.BootID {
 		log.Error("copy set aside as damaged, to be refilled from another")
 		w.noteDamage(1)
 	}
-	return newBootID()
 }
+
+// NewBoot implements replica.Host.
+func (*worker) NewBoot(cell.ID) cell.BootID { return newBootID() }
 
 func (s *store) onDamaged(id cell.ID, cause error) {
 	w := s.workerOf(id)

@@ -165,6 +165,7 @@ func (s *store) vitals() replica.Vitals {
 	v := replica.Vitals{Stall: s.engine.Stall(), Full: s.engine.Full(), Leaving: s.leaving.Load(), Handshakes: s.net.Handshakes(), Fetched: s.backfill.Fetched}
 	now := clock.Now()
 	v.Load, v.DiskFault, v.Usage = s.measureLoad(now), s.faults.recent(), s.usage.Load()
+	v.Unreadable = s.engine.States().Unreadable()
 	for _, w := range s.workers {
 		v.Stall = max(v.Stall, w.stall(now))
 	}

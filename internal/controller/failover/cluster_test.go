@@ -61,7 +61,9 @@ type puppet struct {
 	down, full, leaving, crowded bool
 	// starved says that its snapshots never arrive, and deaf that its records never do.
 	starved, deaf bool
-	stalledAt     *time.Duration
+	// blind says that its disk reads nothing back.
+	blind     bool
+	stalledAt *time.Duration
 	// load is what it says of its work, in beats that arrive late by so much.
 	load msg.Load
 	late time.Duration
@@ -87,6 +89,7 @@ type puppetCopy struct {
 	// beneath is set while the copy has only a tail.
 	last, beneath                cell.Mark
 	unreached, unsound, disputed bool
+	stoodDown                    cell.Epoch
 	halted                       bool
 	// copying is how long it has been copying the cell, and heard is when it
 	// last reached its home.
@@ -229,6 +232,7 @@ func (c *cluster) runStore(s *puppet) {
 	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full, Leaving: s.leaving, Crowded: s.crowded, Whole: s.seq%20 == 1 || s.wholeDue}
 	s.wholeDue = false
 	beat.Load, beat.Reserved = s.load, s.reserved
+	beat.Unreadable = s.blind
 	beat.Load.At = c.now + time.Duration(s.ID)*time.Hour - s.late
 	if s.seq%100 == 1 {
 		beat.Usage = c.usage(s)
@@ -332,7 +336,7 @@ func (c *cluster) followHome(s *puppet, p, home *puppetCopy) {
 	}
 	p.heard = c.now
 	if p.last.Position == 0 || !p.complete() {
-		if p.copying += tick; p.copying < copyTime || s.starved {
+		if p.copying += tick; p.copying < copyTime || s.starved || s.blind {
 			return
 		}
 		c.copies++
@@ -348,6 +352,7 @@ func (c *cluster) report(s *puppet, id cell.ID) msg.Report {
 		Marked:    r.State == cell.CatchingUp && p.last.Epoch == r.Epoch,
 		LeaseOver: !r.State.Active() && (s.ID != r.Standby.Store || c.now-p.learned >= leaseTime),
 	}
+	report.StoodDown = p.stoodDown
 	if p.beneath == (cell.Mark{}) {
 		report.Applied = p.last
 	}

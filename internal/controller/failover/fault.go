@@ -20,7 +20,7 @@ const (
 	// next maxDoublings tries, so that a slow cluster finishes one in the end.
 	planPatience = 2 * time.Second
 	maxDoublings = 2
-	// fillPatience is how long an open cell's standby may go without a byte of
+	// fillPatience is how long an open cell's standby, or a spare, may go without a byte of
 	// its snapshot. The home first flushes the cell, and may have others to send.
 	fillPatience = time.Minute
 )
@@ -42,7 +42,7 @@ func (d *round) firstFault(id cell.ID, procs ...cell.Proc) reason {
 			return reason{CauseStoreDead, p.Store}
 		case s.health == HealthStalled:
 			return reason{CauseStalled, p.Store}
-		case s.up() && s.proc(id) != p:
+		case s.up() && (s.proc(id) != p || s.stoodDownSince(id, d.state.records[id].Term())):
 			return reason{CauseRestarted, p.Store}
 		}
 	}
@@ -119,7 +119,7 @@ func (d *round) planFault(r cell.Record) reason {
 	}
 	w := d.watch(r.Cell)
 	if report, ok := d.freshFrom(r, r.Plan.Home); ok && report.Unreached {
-		d.noteDeadEnd(r)
+		d.noteDeadEnd(r, false)
 		return reason{CauseUnreached, r.Plan.Home.Store}
 	}
 
@@ -155,7 +155,27 @@ func (d *round) fillStalled(r cell.Record) bool {
 	if latest := (progress{{fetched: report.Fetched}}); latest != w.progress && !d.store(r.Standby.Store).beat.Full {
 		w.progress, w.progressAt = latest, d.clock
 	}
+	if d.store(r.Standby.Store).beat.Unreadable {
+		return d.clock-w.progressAt >= quietAlone
+	}
 	return d.clock-w.progressAt >= fillPatience
+}
+
+// watchSpare notes when a serving cell's spare last got on. Only one that answers its home can
+// fail to: any other is judged by its silence.
+func (d *round) watchSpare(r cell.Record) {
+	w, h := d.watch(r.Cell), d.homeReport(r)
+	report, reported := d.fresh(r, r.Spare)
+	filling := reported && h != nil && !h.Disputed && !h.Spare.Current && h.Spare.Quiet < quietAlone
+	if latest := (progress{{applied: report.Applied, fetched: report.Fetched}}); !filling || latest != w.progress {
+		w.progress, w.progressAt = latest, d.clock
+	}
+}
+
+// spareStalled reports whether a serving cell's spare has long been behind, and has neither fetched nor applied anything.
+func (d *round) spareStalled(r cell.Record) bool {
+	w := d.watch(r.Cell)
+	return r.State == cell.Serving && w.epoch == r.Epoch && d.clock-w.progressAt >= fillPatience
 }
 
 // blame notes the setback of a plan that made no progress: against a store that
@@ -180,22 +200,24 @@ func (d *round) blame(r cell.Record, members [3]cell.NodeID) cell.NodeID {
 type deadEnd struct {
 	source, home cell.Proc
 	until        time.Duration
+	// unread says that the source failed to read it. That ends as soon as the source is sound.
+	unread bool
 }
 
 // deadEndFor is how long a dead end is not tried again.
 const deadEndFor = 15 * time.Second
 
-func (d *round) noteDeadEnd(r cell.Record) {
+func (d *round) noteDeadEnd(r cell.Record, unread bool) {
 	w := d.watch(r.Cell)
 	for len(w.unreached) > 0 && w.unreached[0].until <= d.clock {
 		w.unreached = w.unreached[1:]
 	}
-	w.unreached = append(w.unreached, deadEnd{r.Plan.Source, r.Plan.Home, d.clock + deadEndFor})
+	w.unreached = append(w.unreached, deadEnd{r.Plan.Source, r.Plan.Home, d.clock + deadEndFor, unread})
 }
 
 func (d *round) isDeadEnd(id cell.ID, source, home cell.Proc) bool {
 	for _, e := range d.watch(id).unreached {
-		if e.source == source && e.home == home && d.clock < e.until {
+		if e.source == source && e.home == home && d.clock < e.until && (!e.unread || d.store(source.Store).reports[id].Unsound) {
 			return true
 		}
 	}

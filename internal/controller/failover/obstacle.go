@@ -34,6 +34,7 @@ const (
 	cold
 	strained
 	noThirdSite
+	unreadable
 )
 
 // unfit says why a store should be given nothing by choice, whatever operators allow.
@@ -42,6 +43,10 @@ func (d *round) unfit(s *store) obstacle {
 	switch {
 	case !s.up():
 		o.kind = down
+	case s.beat.Unreadable:
+		o.kind = unreadable
+	case s.overfull:
+		o.kind = noRoom
 	case s.remote || d.badlyLinked(s):
 		o.kind = badLinks
 	case d.penalties.inForce(offenceDown.by(s)):
@@ -177,6 +182,8 @@ func (d *round) explainObstacle(lead string, o obstacle) Wait {
 		return Wait{Reason: WaitStore, Detail: "the link between the sites of " + d.names(s.ID, o.other.ID) + " is cut, or only just back"}
 	case noRoom:
 		return store("whose disk has no room for it", "free some of its disk, or run `cellgate store drain "+s.Name+"`")
+	case unreadable:
+		return store("whose disk cannot be read", "mend its disk, or run `cellgate store drain "+s.Name+"`")
 	case behind:
 		return Wait{Reason: WaitSpareCopying, Detail: "waiting for " + d.names(s.ID) + " to catch up"}
 	case cold:
@@ -221,6 +228,8 @@ func (d *round) explainServing(r cell.Record) Wait {
 		return d.explainObstacle("needs", next)
 	case !c.empty():
 		return d.explainObstacle("", obstacle{})
+	case spare.up() && !spare.hasCopy(r.Cell) && spare.beat.Unreadable:
+		return d.explainObstacle("belongs on", obstacle{unreadable, spare, nil})
 	case spare.up() && !spare.hasCopy(r.Cell) && !d.fits(r, spare):
 		return d.explainObstacle("belongs on", obstacle{noRoom, spare, nil})
 	case spare.up() && !spare.hasCopy(r.Cell):

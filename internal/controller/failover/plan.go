@@ -43,6 +43,7 @@ func (d *round) bestPlan(r cell.Record) (cell.Plan, cost) {
 			standby, c := d.bestStandby(r, home)
 			c += when(from.ID == d.watch(r.Cell).blamed, costUnsound) + when(!d.usable(home), costRetired)
 			c += d.fitness(r, home) + when(home.slow, costUnsound) + d.linkCost(from, home)
+			c += when(d.lastToStandDown(r, home), costFlapping)
 			c += when(from.reports[r.Cell].Unsound && home.ID != r.Home.Store && home.ID != r.Standby.Store, costRereads)
 			if c < least {
 				best, least = cell.Plan{Source: source, Home: home.proc(r.Cell), Standby: standby.proc(r.Cell)}, c
@@ -52,9 +53,22 @@ func (d *round) bestPlan(r cell.Record) (cell.Plan, cost) {
 	return best, least
 }
 
+// lastToStandDown reports whether a store's copy has met an error since the pair was made, and neither of the
+// pair has since. What failed it may do so again, so the other gets a turn as home.
+func (d *round) lastToStandDown(r cell.Record, s *store) bool {
+	return s.stoodDownSince(r.Cell, max(r.Marker.Epoch, d.store(r.Home.Store).reports[r.Cell].StoodDown, d.store(r.Standby.Store).reports[r.Cell].StoodDown))
+}
+
 // mayImprove reports whether the best plan is unsound, while a possible log source that holds only a tail
 // has not yet reported where the tail begins. No plan can use that source until it does.
+// Likewise, a member whose disk has failed may be spared reading its log once its partner has reported.
 func (d *round) mayImprove(r cell.Record, best cost) bool {
+	pair := [...]*store{d.store(r.Home.Store), d.store(r.Standby.Store)}
+	for i, partner := range pair {
+		if _, reported := d.fresh(r, partner.ID); best >= costRereads && pair[1-i].reports[r.Cell].Unsound && partner.up() && !reported {
+			return true
+		}
+	}
 	return best >= costUnsound && slices.ContainsFunc(d.logSources(r), func(source cell.Proc) bool {
 		s := d.store(source.Store)
 		_, reported := d.freshFrom(r, source)
@@ -114,7 +128,7 @@ func (d *round) relay(r cell.Record, source cell.Proc, log *msg.Report) []*store
 		partner = d.store(r.Standby.Store)
 	}
 	own, sealed := d.fresh(r, partner.ID)
-	verified := source == r.Home || source == r.Standby // then it stays the only log source
+	verified := (source == r.Home || source == r.Standby) && !log.Unsound // then it stays the only log source
 	if !sealed || verified || !d.mayFollow(r, source, partner) {
 		return nil
 	}
@@ -127,9 +141,9 @@ func (d *round) relay(r cell.Record, source cell.Proc, log *msg.Report) []*store
 
 // seemsComplete reports whether a member of the pair is thought to be complete.
 func (d *round) seemsComplete(r cell.Record, s *store) bool {
-	// A serving pair is complete, whatever an older report says.
+	// A serving pair is complete until it meets an error, whatever an older report says.
 	if was := &d.state.records[r.Cell]; was.State == cell.Serving || was.State == cell.Open && s.ID == r.Home.Store {
-		return true
+		return !s.stoodDownSince(r.Cell, was.Term()) || s.reports[r.Cell].Complete
 	}
 	return s.reports[r.Cell].Complete
 }
@@ -195,9 +209,9 @@ func (d *round) usable(s *store) bool {
 	return s.up() && d.state.Mode(s.ID) != ModeRetired && (d.state.Added(s.ID) || d.rolledOut())
 }
 
-// welcome reports whether a store's operators are content for it to be in a pair.
+// welcome reports whether a store's operators, and the room on its disk, let it be in a pair.
 func (d *round) welcome(s *store) bool {
-	return !s.beat.Leaving && d.state.settings.limit(s.Node) == place.AnyRole
+	return !s.beat.Leaving && d.limit(s) == place.AnyRole
 }
 
 // fitness is the cost of putting a store in a cell's pair.
@@ -211,7 +225,7 @@ func (d *round) fitness(r cell.Record, s *store) cost {
 		when(!hasCopy, costNoCopy) +
 		when(!d.fits(r, s), costUnsound) +
 		when(s.remote, costCut) +
-		when(s.beat.Leaving || !s.calm() || d.atFault(s), costUnsound)
+		when(s.beat.Leaving || s.beat.Unreadable || !s.calm() || d.atFault(s), costUnsound)
 }
 
 // linkCost is the cost of relying on two stores to reach each other both ways.

@@ -196,7 +196,8 @@ func (d *round) planInterim() {
 			r = promoted(r, cell.Mark{}, d.nextSpare(r))
 		}
 		goals[r.Cell] = d.goal(r)
-		astray[r.Cell] = goals[r.Cell] != d.target(r.Cell) || goals[r.Cell].Spare == 0 || !d.withinLimits(goals[r.Cell])
+		astray[r.Cell] = goals[r.Cell] != d.target(r.Cell) || goals[r.Cell].Spare == 0 || !d.withinLimits(goals[r.Cell]) ||
+			d.store(goals[r.Cell].Home).overfull || d.store(goals[r.Cell].Standby).overfull
 	}
 	d.detours = [cell.Count]detour{}
 	if astray == [cell.Count]bool{} {
@@ -204,7 +205,7 @@ func (d *round) planInterim() {
 	}
 	repairing := true
 	p := d.newPlanner(&d.state.settings, &goals, func(cell.ID) bool { return false }, func(s *store, as *place.Store) {
-		as.Receives, as.Away = d.unfit(s) == obstacle{}, !s.up()
+		as.Limit, as.Receives, as.Away = d.limit(s), d.unfit(s) == obstacle{}, !s.up()
 	})
 	p.Allows = func(id cell.ID, to Placement) bool {
 		r, goal := &d.state.records[id], goals[id]

@@ -112,10 +112,24 @@ func (b *Coordinator) logSources(r cell.Record) []cell.Proc {
 			found = append(found, member)
 		}
 	}
+	sound := func(p cell.Proc) bool { return !b.store(p.Store).reports[r.Cell].Unsound }
 	// A force has lowered the base and may have changed either log, so two restarted members prove nothing.
-	if found != nil || r.Forcing() {
+	if slices.ContainsFunc(found, sound) || r.Forcing() {
 		return found
 	}
+	// A member whose disk has failed keeps its standing, but may be unable to hand
+	// its log over. So the logs that would do if it had restarted will do too.
+	for _, p := range b.latestLogs(r) {
+		if !slices.Contains(found, p) {
+			found = append(found, p)
+		}
+	}
+	return found
+}
+
+// latestLogs returns the log sources of a pair whose boot ids vouch for nothing.
+func (b *Coordinator) latestLogs(r cell.Record) (found []cell.Proc) {
+	pair := [2]cell.Proc{r.Home, r.Standby}
 	// Either disk may be old or empty, so both must speak [both-report].
 	for i, member := range pair {
 		own, reported := b.fresh(r, member.Store)

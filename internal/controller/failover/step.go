@@ -42,6 +42,8 @@ func (d *round) chore(r cell.Record) (chore, obstacle) {
 	to := d.destination(r)
 	c := chore{record: r, why: reason{cause: CauseFailback}}
 	switch asked := d.state.asked[r.Cell]; {
+	case !to.SamePair(at) && (home.overfull || standby.overfull):
+		c.why.cause = CauseUneven
 	case asked != "" && asked != byPlanner || !d.welcome(home) || !d.welcome(standby):
 		c.why.cause = CauseOperator
 	case to.SamePair(at) && !wanted.Has(to.Spare) && d.spareLost(r):
@@ -148,5 +150,6 @@ func (d *round) spareLost(r cell.Record) bool {
 	s, h := d.store(r.Spare), d.homeReport(r)
 	// A store that has just come back has not had time to answer the home.
 	outOfReach := h != nil && h.Spare.Quiet >= spareGrace && !d.penalties.inForce(offenceDown.by(s))
-	return s == d.nobody || d.state.Mode(s.ID) == ModeRetired || d.penalties.failingFor(offenceDown.by(s)) >= spareGrace || outOfReach
+	return s == d.nobody || d.state.Mode(s.ID) == ModeRetired || d.penalties.failingFor(offenceDown.by(s)) >= spareGrace || outOfReach ||
+		s.overfull || d.spareStalled(r)
 }

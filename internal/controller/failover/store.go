@@ -57,6 +57,7 @@ type store struct {
 	calmSince time.Duration
 	slowness
 	contact
+	fullness
 }
 
 // usage is a store's latest msg.Usage, if measured says that there has been one.
@@ -113,6 +114,7 @@ func (s *store) hear(now time.Duration, b *msg.Beat) (urgent bool) {
 	}
 	if b.Usage != nil {
 		s.note(b.Usage)
+		s.noteRoom(now)
 	}
 	for _, r := range b.Reports {
 		if r.Boot == 0 {
@@ -142,7 +144,7 @@ func (s *store) hear(now time.Duration, b *msg.Beat) (urgent bool) {
 
 func isNews(old, r msg.Report) bool {
 	return r.Epoch != old.Epoch || r.Boot != old.Boot ||
-		r.Marked != old.Marked || r.LeaseOver != old.LeaseOver || r.Unreached != old.Unreached
+		r.Marked != old.Marked || r.LeaseOver != old.LeaseOver || r.Unreached != old.Unreached || r.StoodDown != old.StoodDown
 }
 
 // reboot starts afresh on a beat of another boot, unless the beat is a late one
@@ -188,6 +190,11 @@ func (s *store) proc(id cell.ID) cell.Proc {
 		p.Boot = s.boot
 	}
 	return p
+}
+
+// stoodDownSince reports whether the store's copy of a cell has met an error in an epoch, or a later one.
+func (s *store) stoodDownSince(id cell.ID, epoch cell.Epoch) bool {
+	return s.reports[id].StoodDown >= max(epoch, 1)
 }
 
 // hasCopy reports whether the store was last heard to hold all of some earlier

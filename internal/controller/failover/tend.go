@@ -81,6 +81,9 @@ func (d *round) tend() {
 	u := underWay{builds: make(map[cell.NodeID]int), joining: make(map[cell.NodeID]bool)}
 	for id := range d.records(d.state) {
 		r, w := &d.state.records[id], &d.watches[id]
+		if r.State == cell.Serving {
+			d.watchSpare(*r)
+		}
 		switch {
 		case d.unlisted(r) || d.mayBeOutdated(*r):
 			// It is not moving, however long it waits.
@@ -134,10 +137,10 @@ func (d *round) tendOpen(r cell.Record) {
 	}
 }
 
-// building reports whether a cell's spare is at work catching up.
+// building reports whether a cell's spare is at work catching up. One that cannot holds up no other.
 func (d *round) building(r cell.Record) bool {
-	h := d.homeReport(r)
-	return d.store(r.Spare).up() && (h == nil || !h.Spare.Current && h.Spare.Quiet < quietAlone)
+	h, spare := d.homeReport(r), d.store(r.Spare)
+	return spare.up() && !spare.beat.Unreadable && !d.spareStalled(r) && (h == nil || !h.Spare.Current && h.Spare.Quiet < quietAlone)
 }
 
 func (d *round) maybeBuild(c chore, builds map[cell.NodeID]int) {
@@ -148,7 +151,7 @@ func (d *round) maybeBuild(c chore, builds map[cell.NodeID]int) {
 	d.promise(r, c.spare)
 	builds[r.Home.Store]++
 	builds[c.spare.ID]++
-	if h := d.homeReport(r); h.Spare.Quiet >= spareGrace && d.store(r.Spare).up() {
+	if h := d.homeReport(r); (h.Spare.Quiet >= spareGrace || d.spareStalled(r)) && d.store(r.Spare).up() {
 		d.noteSetback(r.Home.Store, r.Spare)
 	}
 	next := serving(r)

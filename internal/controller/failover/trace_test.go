@@ -35,6 +35,7 @@ import (
 //	disk COPIES STORE…           these stores' disks hold so many cells
 //	stores                       each store's roles and CPU time, and what the disks could not absorb
 //	spoil CELL STORE…            these copies keep their logs, but their states cannot be read
+//	blind|unblind STORE…         no state on these stores can be read, nor any that they fetch
 //	dispute CELL STORE           as home, it says that its standby's state differs
 //	write CELL STORE…            adds an entry to these stores' logs
 //	elect SITE, lose-controller, add-store SITE
@@ -218,6 +219,13 @@ func (s *script) fault(kind string, store *puppet) {
 		store.crowded = kind == "crowd"
 	case "deafen":
 		store.deaf = true
+	case "blind", "unblind":
+		store.blind = kind == "blind"
+		for id := range store.cells {
+			if p := &store.cells[id]; store.blind && p.last.Position > 0 {
+				p.stoodDown, p.unsound = p.record.Epoch, true
+			}
+		}
 	case "starve":
 		store.starved = true
 	case "stall":

@@ -46,6 +46,8 @@ type Beat struct {
 	// its configuration. Both come with each whole beat.
 	Reserved Reservation
 	Revision uint64
+	// Unreadable says that the disk does not read back what it writes, so the store can take no copy.
+	Unreadable bool
 }
 
 // Load says how hard a store finds its work, and how much it gets done.
@@ -88,6 +90,9 @@ type Report struct {
 	Unsound bool
 	// Halted says that the copy has obeyed a Halt of this epoch.
 	Halted bool
+	// StoodDown is the last epoch in which the copy met an error, or zero. It plays no further part in
+	// that term. Unless its Boot is new as well, its log is as it was.
+	StoodDown cell.Epoch
 }
 
 // HomeReport is what only a home knows.
@@ -160,6 +165,7 @@ func (m *Beat) code(c *codec.Coder) {
 	codec.Optional(c, &m.Usage, codeUsage)
 	CodeReservation(c, &m.Reserved)
 	codec.Uint(c, &m.Revision)
+	codec.Bool(c, &m.Unreadable)
 }
 
 func codeLoad(c *codec.Coder, e *Load) {
@@ -186,6 +192,7 @@ func CodeReport(c *codec.Coder, r *Report) {
 	codec.Optional(c, &r.Home, codeHomeReport)
 	codec.Bool(c, &r.Unsound)
 	codec.Bool(c, &r.Halted)
+	codec.Uint(c, &r.StoodDown)
 }
 
 func codeHomeReport(c *codec.Coder, h *HomeReport) {

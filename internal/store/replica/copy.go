@@ -30,6 +30,8 @@ type Copy struct {
 	// unsound says that the disk has failed the copy. It then counts as a tail,
 	// and keeps its state unused until the disk recovers or a snapshot replaces it.
 	unsound bool
+	// stoodDown is the last epoch in which the copy met an error, or zero.
+	stoodDown cell.Epoch
 	// promise is when the last read lease that this process granted to a home runs out. It is kept through
 	// every change of epoch and role.
 	promise time.Duration
@@ -127,6 +129,7 @@ func (c *Copy) seal() {
 func (c *Copy) takeRoles() {
 	r := &c.record
 	switch {
+	case c.sitsOut():
 	case r.State == cell.CatchingUp:
 		c.joinPlan()
 	case r.State == cell.Promoted && r.Home == c.self:
@@ -195,6 +198,8 @@ func (c *Copy) flush() (more bool) {
 // done is the position through which no role needs the entries in memory.
 func (c *Copy) done() cell.Position {
 	switch {
+	case c.unsound && c.joined() && c.follower == nil:
+		// As a log source it may have to hand over what its partner lacks, and be unable to read that.
 	case !c.complete():
 		return c.log.last()
 	case c.home != nil && c.home.spare != nil && c.home.spare.flowing() && c.home.spare.next > c.log.cached():

@@ -6,21 +6,25 @@ import "errors"
 // than once, and are damaged.
 var ErrLogLost = errors.New("entries in the log are damaged for good")
 
-// discard ends a copy's standing after an error. Its new boot id is not the
-// record's, so the controller pairs the cell again without relying on it.
+// discard has a copy stand down after an error. It takes no further part in this term, and
+// says so, and the controller pairs the cell again.
 //
 // The copy gives up only what is proven useless. Every copy of a cell may meet an
-// error at the same time, and then what they still hold is all there is.
+// error at the same time, and then what they still hold is all there is. So it keeps its
+// boot id for as long as it keeps its log, which may be the only one left to vouch for the cell's.
 func (c *Copy) discard(cause error) {
 	c.seal()
-	c.self.Boot = c.host.Damaged(c.id, cause)
+	c.stoodDown = c.record.Epoch
+	c.host.Damaged(c.id, cause)
 	switch {
 	case errors.Is(cause, ErrMachine):
-		// Only the term is spoilt, so the data stays, as it would through a restart.
+		// Only the term is spoilt.
 	case errors.Is(cause, ErrDiverged), errors.Is(cause, ErrOutvoted):
+		c.self.Boot = c.host.NewBoot(c.id)
 		c.erase(true)
 	case errors.Is(cause, ErrLogLost):
 		// It could hand its log to nobody, and must not pass for the later one.
+		c.self.Boot = c.host.NewBoot(c.id)
 		c.resetLog(c.applied)
 		c.unsound = true
 	default:
@@ -29,6 +33,13 @@ func (c *Copy) discard(cause error) {
 	if c.saving == 0 {
 		c.takeRoles()
 	}
+}
+
+// sitsOut reports whether the copy has stood down from the part that its record gives it. It
+// never takes that up again: a home would not know what it had appended, or answered.
+func (c *Copy) sitsOut() bool {
+	r := &c.record
+	return c.stoodDown >= r.Term() && (!r.State.Active() || r.Home == c.self || r.Standby == c.self)
 }
 
 // recheck ends the wait of an unsound copy whose disk has recovered or been refilled.

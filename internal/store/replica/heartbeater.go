@@ -19,10 +19,10 @@ const (
 
 // Vitals is what a store's driver knows of its own health.
 type Vitals struct {
-	Stall         time.Duration
-	Full, Leaving bool
-	DiskFault     bool
-	Load          msg.Load
+	Stall                 time.Duration
+	Full, Leaving         bool
+	DiskFault, Unreadable bool
+	Load                  msg.Load
 	// Handshakes counts the handshakes that gateways have begun.
 	Handshakes uint64
 	// Connected reports whether the store has a connection to a node.
@@ -70,7 +70,7 @@ func (h *Heartbeater) Report(r msg.Report) {
 	h.reports[r.Cell] = r
 	// A cell that is open already loses nothing by waiting for the next beat.
 	if r.Home == nil && h.urgent(&r) && (r.Epoch != old.Epoch || r.Marked != old.Marked ||
-		r.LeaseOver != old.LeaseOver || r.Unreached != old.Unreached) {
+		r.LeaseOver != old.LeaseOver || r.Unreached != old.Unreached || r.StoodDown != old.StoodDown) {
 		h.news = true
 	}
 }
@@ -128,6 +128,7 @@ func (h *Heartbeater) beat(now time.Duration, v Vitals) {
 	h.seq++
 	beat := &msg.Beat{Boot: h.self.Boot, Seq: h.seq, Stall: v.Stall, Full: v.Full, Leaving: v.Leaving, Crowded: h.crowded}
 	beat.Paired, beat.Load, beat.DiskFault = h.Duties() > 0, v.Load, v.DiskFault
+	beat.Unreadable = v.Unreadable
 	beat.Whole = now >= h.wholeAt
 	if beat.Whole {
 		h.wholeAt = now.Truncate(wholeInterval) + wholeInterval

@@ -100,9 +100,10 @@ type Host interface {
 	// CatchUpBytes returns how much old log a spare that is behind may be sent at
 	// this pulse. It is more than zero.
 	CatchUpBytes() int
-	// Damaged tells of a copy that stands down after an error,
-	// and returns its new boot id.
-	Damaged(id cell.ID, cause error) cell.BootID
+	// Damaged tells of a copy that stands down after an error.
+	Damaged(id cell.ID, cause error)
+	// NewBoot draws a boot id for a copy that is about to drop its log.
+	NewBoot(id cell.ID) cell.BootID
 	// SetAside keeps what a force has lost, for an operator. Unlike the other methods
 	// it waits: the copy may drop those entries once it returns.
 	SetAside(Lost)

@@ -7,7 +7,7 @@ import (
 
 // signal is the part of a report that a move may be waiting for.
 type signal struct {
-	epoch                               cell.Epoch
+	epoch, stoodDown                    cell.Epoch
 	boot                                cell.BootID
 	marked, leaseOver, unreached, ready bool
 }
@@ -15,7 +15,7 @@ type signal struct {
 func (c *Copy) signal() signal {
 	_, marked := c.marker()
 	return signal{
-		epoch: c.record.Epoch, boot: c.self.Boot, marked: marked, unreached: c.unreached,
+		epoch: c.record.Epoch, stoodDown: c.stoodDown, boot: c.self.Boot, marked: marked, unreached: c.unreached,
 		leaseOver: !c.record.State.Active() && c.now >= c.promise,
 		ready:     c.record.State == cell.Open && c.home != nil && c.home.ready(),
 	}
@@ -30,6 +30,7 @@ func (c *Copy) report() {
 		Cell: c.id, Epoch: c.record.Epoch, Boot: c.self.Boot,
 		Beneath: beneath, Last: c.log.mark(max(c.log.durable, beneath.Position)), Applied: c.applied, Complete: c.complete(),
 		Marked: c.reported.marked, LeaseOver: c.reported.leaseOver, Unreached: c.unreached, Unsound: c.unsound, Halted: c.halted,
+		StoodDown: c.stoodDown,
 	}
 	if marker, ok := c.marker(); ok {
 		r.Last = marker

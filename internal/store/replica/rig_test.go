@@ -136,12 +136,15 @@ func (s *store) Fetch(_ cell.ID, from cell.NodeID, _ cell.Position, _ bool) { s.
 
 func (s *store) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { return appender{}, nil }
 
-func (s *store) Damaged(_ cell.ID, cause error) cell.BootID {
+func (s *store) Damaged(_ cell.ID, cause error) {
 	verb := "discards"
 	if errors.Is(cause, replica.ErrMachine) || errors.Is(cause, memdisk.ErrDamaged) {
 		verb = "stands down, and keeps"
 	}
 	fmt.Fprintf(&s.out, "%s %s its copy: %v\n", s.name, verb, cause)
+}
+
+func (s *store) NewBoot(cell.ID) cell.BootID {
 	s.self.Boot++
 	return s.self.Boot
 }

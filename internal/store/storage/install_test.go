@@ -22,9 +22,9 @@ func (h *quietHost) Send(_ msg.Addr, m msg.Message) {
 		h.acked = max(h.acked, ack.Durable)
 	}
 }
-func (*quietHost) Learned(cell.Record)                          {}
-func (*quietHost) Report(msg.Report)                            {}
-func (h *quietHost) Damaged(_ cell.ID, cause error) cell.BootID { h.damaged = cause; return 99 }
+func (*quietHost) Learned(cell.Record)              {}
+func (*quietHost) Report(msg.Report)                {}
+func (h *quietHost) Damaged(_ cell.ID, cause error) { h.damaged = cause }
 
 // A fetch discards its snapshot if the worker has not got to it in 61 s, as behind a
 // stalled disk. The chore is still queued, and its error says nothing about the copy.

@@ -15,11 +15,13 @@ import (
 type exposure struct {
 	store *storeHost
 	boot  cell.BootID
+	// stoodDown is set if the copy knows of its fault. It may then keep its boot id, and a later pair is without the loss.
+	stoodDown cell.Epoch
 }
 
 func (w *world) expose(s *storeHost, histories ...*history) {
 	for _, h := range histories {
-		h.exposure = exposure{s, w.lastBoot}
+		h.exposure = exposure{store: s, boot: w.lastBoot}
 	}
 }
 
@@ -30,7 +32,9 @@ func (w *world) mayLose(s *storeHost, histories ...*history) bool {
 		if x.store == nil || x.store == s {
 			return false
 		}
-		lost := func(p cell.Proc) bool { return p.Store == x.store.ID && p.Boot <= x.boot }
+		lost := func(p cell.Proc) bool {
+			return p.Store == x.store.ID && p.Boot <= x.boot && (x.stoodDown == 0 || r.Marker.Epoch <= x.stoodDown)
+		}
 		return r.State != cell.Serving || lost(r.Home) || lost(r.Standby) || x.store.disk.Copy(h.id).Damaged
 	})
 }

@@ -199,17 +199,22 @@ func (s *storeHost) OpenMachine(id cell.ID, state kv.Reader) (replica.Machine, e
 	return watchedMachine{m, s.copies[id]}, err
 }
 
-func (s *storeHost) Damaged(id cell.ID, cause error) cell.BootID {
+func (s *storeHost) Damaged(id cell.ID, cause error) {
 	c := s.copies[id]
 	s.w.logf("%s discards cell %d: %v", s.Name, id, cause)
 	switch {
 	case errors.Is(cause, memdisk.ErrDamaged):
 		s.w.expose(s, c.history)
+		c.history.exposure.stoodDown = c.history.latest.Epoch
 	case s.engine.explains(cause), s.falsified && errors.Is(cause, replica.ErrOutvoted):
 	case !errors.Is(cause, replica.ErrDiverged) || c.history.tried == 0:
 		s.w.fail("diverged", "%s discards cell %d, which is neither damaged nor forced: %v", s.Name, id, cause)
 	}
 	s.w.count("copies discarded")
+}
+
+func (s *storeHost) NewBoot(id cell.ID) cell.BootID {
+	c := s.copies[id]
 	c.self.Boot = s.w.newBoot()
 	return c.self.Boot
 }

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
+	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
+)
+
+// One of a pair is cut off with its site, and stays so. The other's state fails, at about that time. Its log
+// has every acknowledged write and the spare reaches that log, so the cell must reopen. If the log
+// cannot be read either, it must once the reads work.
+func TestAFaultOfTheStateDoesNotCostTheLogItsStanding(t *testing.T) {
+	for seed := range uint64(12) {
+		atHome, passing, after := seed&1 != 0, seed&2 != 0, time.Duration(seed/4)*400*time.Millisecond
+		t.Run(fmt.Sprintf("home=%t,passing=%t,after=%v", atHome, passing, after), func(t *testing.T) {
+			result := run(seed, Trace{}, func(w *world) {
+				w.startCalm(1, 1, 1)
+				w.logsSurvive = true
+				w.reopen(w.gateways)
+				w.awaitSettled()
+				h := w.histories[0]
+				lost, faulty := w.store(h.latest.Home.Store), w.store(h.latest.Standby.Store)
+				if atHome {
+					lost, faulty = faulty, lost
+				}
+				site := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.Site != lost.Site })
+				w.cut(site, w.nodes, bothWays)
+				w.runFor(after)
+				disk := faulty.disk.Copy(h.id)
+				disk.Damaged = true
+				faulty.run(event{call: func() { faulty.group.Discard(faulty.clock(), h.id, memdisk.ErrDamaged) }})
+				if passing {
+					h.unreadable = disk.Span.Last().Position
+					w.after(2*time.Second, func() { disk.Damaged = false })
+				}
+				w.reopen(slices.DeleteFunc(slices.Clone(w.gateways), func(g *gatewayHost) bool { return g.Site == lost.Site }))
+			})
+			if result.Violation != nil {
+				t.Fatal(result.Violation)
+			}
+			t.Logf("reopened after %v", result.Reopen)
+		})
+	}
+}
+
+// failAheadOfRestart has the standby restart while the home is ahead by a write, and
+// the home's disk then fail for good to read any of its log.
+func failAheadOfRestart(t *testing.T, homeRestarts bool) {
+	result := run(1, Trace{}, func(w *world) {
+		w.startCalm(1, 1, 1)
+		h := w.histories[0]
+		home, standby, heal := w.openOnTail(h)
+		standby.stop()
+		w.deposit()
+		w.runFor(200 * time.Millisecond)
+		if homeRestarts {
+			home.stop()
+			home.start()
+		}
+		h.unreadable = home.disk.Copy(h.id).Span.Last().Position
+		w.damage(home, h)
+		home.run(event{call: func() { home.group.Discard(home.clock(), h.id, memdisk.ErrDamaged) }})
+		w.runFor(3 * time.Second)
+		standby.start()
+		w.copyTime = time.Second
+		heal()
+		w.reopen(w.gateways)
+	})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+}
+
+func TestALogSourceThatCannotReadHandsOverFromMemory(t *testing.T) { failAheadOfRestart(t, false) }
+
+// Nothing but the entry that cannot be read could show whether the standby's disk is an old one.
+func TestARestartedLogSourceThatCannotReadDoesNotHoldItsCell(t *testing.T) {
+	if knownbug.Shows(t, `stuck at .* not enough for a write to every cell`) {
+		return
+	}
+	failAheadOfRestart(t, true)
+}
