@@ -2,7 +2,8 @@ package main
 
 // The model has no states that could differ, so a home may hear at any time that an
 // entry was refused. Unlike in the code, the standby may hold that entry after all, and
-// the home may go on to commit it. So safety does not rest on what a standby refuses.
+// the home may go on to commit it. So safety does not rest on what a standby refuses,
+// and a home may treat every entry that it has not committed as refused, which the code does.
 
 // dispute has store i, the home or a next home with its marker, note one of its own writes as refused.
 func (g *Gen) dispute(i int, r *Slot) {
@@ -22,12 +23,12 @@ func (g *Gen) dispute(i int, r *Slot) {
 }
 
 // markerAbove is the last entry that store i, the next home, keeps beneath its marker.
-// As its own log source it leaves out a refused entry, and all above it.
+// A log source leaves out a refused entry, and all above it.
 func (g *Gen) markerAbove(i int, r *Slot) uint8 {
-	me := &g.s.st[i]
+	me := &g.s.st[r.source.id]
 	p := me.disputed
 	if p != 0 && me.log.contains(p, me.disputedEntry) &&
-		r.source == r.next &&
+		me.epoch == g.s.st[i].epoch && p <= r.src.n &&
 		(me.disputedEntry>>3 >= uint8(r.pairMarker>>8) || !g.on(disputeTerm)) &&
 		(p > me.log.applied || !g.on(disputeUncommitted)) {
 		return p - 1

@@ -43,23 +43,3 @@ func (d *round) absenceAdvice(s *store) string {
 	}
 	return fmt.Sprintf("bring back %s, or if it is gone for good run `cellgate store retire %[1]s`", s.Name)
 }
-
-// explainDispute says whether a disputed cell's spare can still decide. No other store
-// can: a new spare would be copied from the home, and so agree with it.
-func (d *round) explainDispute(r cell.Record) Wait {
-	const decide = "find the wrong copy with `cellgate verify`, and restart its store on an empty folder; " +
-		"stopping either of the pair makes the other's state the truth"
-	differ := "the states of " + d.names(r.Home.Store, r.Standby.Store) + " differ, and "
-	switch spare := d.store(r.Spare); {
-	case spare == d.nobody:
-		return Wait{WaitDisputed, differ + "the cell has no spare, so it stays closed until an operator decides", decide}
-	case !spare.up():
-		return Wait{WaitDisputed, differ + spare.Name + ", the spare that could decide, is not up",
-			"bring back " + spare.Name + " with its data folder; failing that, " + decide}
-	case !spare.hasCopy(r.Cell):
-		return Wait{WaitDisputed, differ + spare.Name + ", the spare, has no complete copy, so the cell stays closed until an operator decides", decide}
-	default:
-		return Wait{WaitDisputed, differ + spare.Name + ", the spare, has not sided with either",
-			"if this lasts, the spare cannot reach the home or cannot decide: " + decide}
-	}
-}

@@ -174,7 +174,7 @@ func (d *round) isolate(r cell.Record) cell.Record { return isolated(r, d.cells[
 // guard fails an active cell over if its pair has a fault.
 func (d *round) guard(r cell.Record) {
 	why, sure := d.pairFault(r)
-	if why.cause == "" {
+	if why.cause == "" || d.awaitsDisputant(r, why) {
 		return
 	}
 	if h := d.hold(r); h != nil && h.Failover {

@@ -58,7 +58,7 @@ func (d *draft) warnOfLoss(r cell.Record, way salvage) {
 	kept := way.kept
 	d.warn("every write after entry %v is lost, acknowledged or not; transfers among them may already have been credited elsewhere", kept)
 	if last := r.LastForce(); kept.Epoch < last.Epoch {
-		d.warn("this copy is older than the force in epoch %d: every write since is lost, and any that it gave up and this copy holds come back", last.Epoch)
+		d.warn("this copy is older than the force in epoch %d: every write since is lost, and any that it gave up and this copy holds come back, though a transfer among them may never be credited", last.Epoch)
 	}
 	if kept.Less(r.Marker) && kept != keptNothing && kept != way.source.reports[r.Cell].Applied {
 		d.warn("this copy is older than the cell's last pair: writes at the end of its log that were never acknowledged take effect too")

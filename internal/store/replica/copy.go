@@ -47,8 +47,7 @@ type Copy struct {
 	handover *sender
 	// unreached says that this copy, as next home, cannot bring its state to the end of the source's log.
 	unreached bool
-	// disputed is the last entry of this process that a standby refused.
-	disputed cell.Mark
+	doubts
 	// halted says that the copy takes no record short of a leap. A lost promotion could
 	// otherwise reach it after the controller has decided to go on without that.
 	halted bool
@@ -119,6 +118,7 @@ func (c *Copy) learn(r cell.Record) {
 
 // seal ends every role. Stopping is always safe, so it need not wait for the disk.
 func (c *Copy) seal() {
+	c.noteDispute()
 	if c.home != nil {
 		c.home.resign()
 	}

@@ -19,7 +19,7 @@ func outvoted(r *msg.Reading) error {
 // dispute is a difference between the states of a home and its standby. It does
 // not show which is wrong, so the home serves nobody and neither gives up anything
 // until the spare sides with one. The other then discards its copy as damaged,
-// and the controller pairs the cell again. A dispute ends only with the term.
+// and the controller pairs the cell again. A dispute ends only with the term; see doubt.go for the next.
 type dispute struct {
 	// home and standby are what each has at one key, beneath the refused entry.
 	home, standby msg.Reading
@@ -41,7 +41,7 @@ func (h *home) beginDispute(theirs msg.Reading) {
 			d.home.Value = value
 		}
 	})
-	h.dispute, h.disputed = d, h.log.mark(p)
+	h.dispute = d
 	h.turnAwayReads()
 }
 
@@ -63,6 +63,6 @@ func (f *follower) hearDispute(m *msg.Append) {
 	case f.part == asStandby && m.Upheld:
 		f.discard(outvoted(m.Dispute))
 	case f.part == asSpare && f.asked == nil:
-		f.asked = &msg.Reading{Position: m.Dispute.Position, Key: bytes.Clone(m.Dispute.Key)}
+		f.asked = &msg.Reading{Position: m.Dispute.Position, Key: bytes.Clone(m.Dispute.Key), Value: bytes.Clone(m.Dispute.Value)}
 	}
 }

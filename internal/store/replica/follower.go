@@ -166,7 +166,7 @@ func (f *follower) answer() {
 
 func (f *follower) send(ack msg.Ack) {
 	ack.Durable, ack.Applied, ack.Complete = f.durable(), f.applied.Position, f.complete()
-	ack.Reading = cmp.Or(f.refused, f.vote)
+	ack.Reading = cmp.Or(f.refused, f.secondOpinion())
 	f.host.Send(msg.To(f.source), &ack)
 }
 
@@ -189,7 +189,7 @@ func (c *Copy) install(s Snapshot) {
 	if c.disk.Install(s) != nil {
 		return // It had expired, and the next pulse asks for another.
 	}
-	c.applied = at
+	c.applied, c.copiedFrom = at, c.follower.source
 	c.recheck()
 	c.meetState()
 	c.follower.applyDue = true

@@ -52,6 +52,8 @@ type home struct {
 
 	// dispute, once set, stops all work for callers.
 	dispute *dispute
+	// question is the entry that has the standby check a suspect key, if there is one.
+	question cell.Position
 
 	outbox  [cell.Count]outboxSender
 	backlog backlogPace
@@ -101,8 +103,8 @@ func (h *home) maybeStart() bool {
 			h.discard(err)
 			return true
 		}
-	case h.machine != nil && !h.open && h.record.State.Active() && h.applied.Position >= h.record.Marker.Position:
-		h.open = true
+	case h.machine != nil && !h.open && h.record.State.Active() && h.applied.Position >= h.record.Marker.Position && h.applied.Position >= h.question:
+		h.open, h.suspect = true, nil
 	default:
 		return false
 	}
@@ -117,7 +119,10 @@ func (h *home) openMachine() error {
 		return err
 	}
 	h.unappliedBytes, h.log.pinned = sizeOf(entries), h.applied.Position+1
-	return h.startMachine()
+	if err := h.startMachine(); err != nil {
+		return err
+	}
+	return h.askStandby()
 }
 
 // runsEarly reports whether a message is an early write that can be run now.
@@ -255,7 +260,7 @@ func (h *home) flush() {
 	}
 	if h.dispute != nil {
 		// The standby has all beneath the refused entry, and is only probed.
-		h.standby.next = h.disputed.Position
+		h.standby.next = h.dispute.home.Position
 		h.standby.send(0)
 	} else if !h.gathering() {
 		h.deferrable = 0
@@ -307,7 +312,7 @@ func (h *home) spareBudget() int {
 }
 
 func (h *home) describe() *msg.HomeReport {
-	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standby.view(h.now, h.commit), Disputed: h.dispute != nil}
+	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standby.view(h.now, h.commit), Disputed: h.dispute != nil && !h.dispute.upheld}
 	r.Uncommitted, r.Restoring = h.describeUncommitted(), h.meta.Closed
 	if h.admit() != msg.Done {
 		r.Refusing = h.now - h.roomAt

@@ -10,6 +10,9 @@ func (c *Copy) joinPlan() {
 		// The force goes on from this copy's state, and gives up a tail that no complete copy reaches.
 		c.resetLog(c.applied)
 	}
+	if plan.Source == c.self && !c.record.ForcedPlan() { // A force keeps what it has said.
+		c.dropUnanswered()
+	}
 	if plan.Source == c.self && plan.Home != c.self {
 		c.handover = c.handOver(plan.Home.Store, asNextHome)
 	}
@@ -21,10 +24,6 @@ func (c *Copy) joinPlan() {
 		c.follower = &follower{Copy: c, source: plan.Source.Store, part: asNextHome}
 	case !c.complete():
 		c.unreached = true
-	case c.disputed.Epoch >= c.record.Marker.Epoch && c.disputed.Position > c.commit && c.log.span.Contains(c.disputed):
-		// The standby refused this entry, so neither it nor any above was answered.
-		// Beneath a marker they would commit unchecked.
-		c.mark(c.disputed.Position - 1)
 	default:
 		c.mark(c.log.last())
 	}
@@ -45,6 +44,7 @@ func (f *follower) maybeMark(end cell.Position) {
 func (c *Copy) mark(above cell.Position) {
 	if c.overwrite(above, []cell.Entry{{Epoch: c.record.Epoch}}) {
 		c.follower, c.home = nil, newHome(c, c.record.Epoch)
+		c.led = c.log.span.Last()
 		c.home.standby = c.handOver(c.record.Plan.Standby.Store, asNextStandby)
 	}
 }

@@ -27,6 +27,8 @@ type order struct {
 	line      *wallet.Entry
 	lineEpoch cell.Epoch
 	payouts   int
+	// broughtBack says that one force gave the line up and another took it back. Its recipient may be past it.
+	broughtBack bool
 	// refusal is the decline or KeyCancelled that a client was told. told says that
 	// it was told the key's result, whichever that is.
 	refusal wallet.Code
@@ -42,7 +44,9 @@ func (o *order) String() string {
 
 func (o *order) mayApply() bool { return o.waiting > 0 || o.inDoubt || o.acked }
 
-func (o *order) unpaid() bool { return o.Op == wallet.OpTransfer && o.line != nil && o.payouts == 0 }
+func (o *order) unpaid() bool {
+	return o.Op == wallet.OpTransfer && o.line != nil && o.payouts == 0 && !o.broughtBack
+}
 
 func (o *order) signedAmount() int64 {
 	if o.Op == wallet.OpDeposit {

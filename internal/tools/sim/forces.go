@@ -18,7 +18,7 @@ type forces struct {
 	tried, forced cell.Epoch
 	// rewound is the epoch of the latest marker that left applied entries behind.
 	rewound  cell.Epoch
-	promoted map[cell.Epoch]bool
+	promoted []cell.Force
 	// named says that the operator chose a store in the latest force, and accepted what was to be kept.
 	named    bool
 	accepted cell.Mark
@@ -31,7 +31,8 @@ type forces struct {
 // noteForce checks a cell's newest record against the one before.
 func (h *history) noteForce(was, r cell.Record) {
 	if r.Marker != was.Marker && h.records[r.Marker.Epoch].ForcedPlan() {
-		h.forced, h.promoted[r.Marker.Epoch], h.w.books.lossy = r.Marker.Epoch, true, true
+		h.forced, h.w.books.lossy = r.Marker.Epoch, true
+		h.promoted = append(h.promoted, cell.Force{Epoch: h.forced, Kept: h.records[h.forced].Kept})
 		h.w.count("forces promoted")
 	}
 	if r.LastForce().Epoch != h.forced {
@@ -57,6 +58,10 @@ func (h *history) noteForce(was, r cell.Record) {
 	if kept := h.kept(r); !h.named && !held.under(kept) {
 		h.fail("force", "the plan of epoch %d keeps %v, and the stores that are up hold %v between them", r.Epoch, r.Kept, held.Mark)
 	}
+}
+
+func (h *history) wasGivenUp(m cell.Mark) bool {
+	return slices.ContainsFunc(h.promoted, func(f cell.Force) bool { return f.GivesUp(m) })
 }
 
 func (h *history) kept(r cell.Record) *entry {

@@ -56,7 +56,6 @@ func newHistory(w *world, id cell.ID) *history {
 	root := &entry{}
 	return &history{
 		w: w, id: id, records: map[cell.Epoch]cell.Record{}, entries: map[cell.Mark]*entry{{}: root},
-		forces:     forces{promoted: map[cell.Epoch]bool{}},
 		pairMarker: root, chosen: []*entry{root}, requests: requests{byName: map[attemptName]*attempt{}},
 	}
 }
@@ -87,7 +86,7 @@ func (h *history) noteRecord(r cell.Record) {
 	switch {
 	case r.Marker != h.pairMarker.Mark:
 		h.promote(r)
-	case r.Marker != cell.Mark{} && !(sameMember(was.Home, r.Home) && sameMember(was.Standby, r.Standby)):
+	case r.Marker != cell.Mark{} && (!sameMember(was.Home, r.Home) || !sameMember(was.Standby, r.Standby)):
 		h.fail("out-of-order", "the pair changed without a promotion in epoch %d", r.Epoch)
 	}
 	if r.State == cell.Serving && was.State == cell.Open {

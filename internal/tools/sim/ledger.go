@@ -91,7 +91,7 @@ func (b *books) apply(id cell.ID, e *entry) {
 				payouts = append(payouts, line)
 				b.checkPayee(name, line)
 			} else {
-				b.post(name, line, e.Epoch)
+				b.post(name, line, e.Mark)
 			}
 		}
 	}
@@ -127,7 +127,7 @@ func (b *books) newLines(a *account, e *entry) []wallet.Entry {
 }
 
 // post matches a deposit, a withdrawal or a debit to its request.
-func (b *books) post(name string, line wallet.Entry, epoch cell.Epoch) {
+func (b *books) post(name string, line wallet.Entry, at cell.Mark) {
 	o := b.w.clients.orders[line.Key]
 	switch {
 	case o == nil || o.Account != name || line.Amount != o.signedAmount() || line.Counterparty != o.To:
@@ -139,7 +139,7 @@ func (b *books) post(name string, line wallet.Entry, epoch cell.Epoch) {
 	case !b.lossy && (o.refusal != wallet.OK || !o.mayApply()):
 		b.w.fail("refused-applied", "%v is applied after it was refused", o)
 	}
-	o.line, o.lineEpoch = &line, epoch
+	o.line, o.lineEpoch, o.broughtBack = &line, at.Epoch, b.w.histories[o.Cell()].wasGivenUp(at)
 }
 
 func (b *books) checkPayee(name string, line wallet.Entry) {

@@ -1,6 +1,10 @@
 package sim
 
-import "github.com/ferrowise/cellgate/internal/store/replica"
+import (
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/store/replica"
+)
 
 // SetAside checks that a copy hands over only what a force has not kept.
 func (s *storeHost) SetAside(lost replica.Lost) {
@@ -9,7 +13,7 @@ func (s *storeHost) SetAside(lost replica.Lost) {
 	if !h.records[lost.Epoch].ForcedPlan() {
 		h.fail("diverged", "%s sets entries aside for a force in epoch %d, and there was none", s.Name, lost.Epoch)
 	}
-	if plan := h.records[lost.Epoch].Plan; !h.promoted[lost.Epoch] && plan.Home != c.self && plan.Standby != c.self {
+	if plan := h.records[lost.Epoch].Plan; !slices.Contains(h.promoted, lost.Force) && plan.Home != c.self && plan.Standby != c.self {
 		h.fail("diverged", "%s sets entries aside for the plan of epoch %d, which has lost nothing", s.Name, lost.Epoch)
 	}
 	s.w.logf("%s sets aside cell %d from %v to %v", s.Name, lost.Cell, lost.Kept, lost.Last)

@@ -1,0 +1,64 @@
+package replica_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
+)
+
+// afterFalsifying has store a, the home, take one write and then go wrong. It plays the steps of
+// a trace, with semicolons between them, and fails if an answer or a sound copy shows the wrong value.
+func afterFalsifying(t *testing.T, steps string) {
+	t.Helper()
+	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
+	play := func(steps string) string { return s.play(t, strings.ReplaceAll(steps, "; ", "\n")) }
+	play("isolate; plan a a b; tell a b; run 50ms; open; serve spare=c; tell a b c d; run 200ms; write a x; run 300ms; falsify a")
+	out := play(steps)
+	if strings.Contains(out, "done A") || strings.Contains(out, `state "A`) || strings.Contains(out, "b discards") {
+		t.Fatalf("the wrong state has won:\n%s", out)
+	}
+	if !strings.Contains(out, ": ") {
+		t.Fatal("the steps show nothing")
+	}
+}
+
+func TestAWriteInDoubtAtASealIsNotCommittedUnchecked(t *testing.T) {
+	const inDoubt = "cut b; write a y; run 100ms; isolate base=2; "
+	afterFalsifying(t, inDoubt+"plan a a c; tell a c; run 500ms; open; tell a c; run 500ms; report c")
+	afterFalsifying(t, inDoubt+"plan a c d; tell a c d; run 500ms; open; tell c d; run 500ms; read c; run 200ms")
+}
+
+const clonedSpare = "trim a; run 100ms; wipe c; run 500ms; fetch c; run 500ms; "
+
+func TestASpareCopiedFromTheHomeDoesNotVoteForIt(t *testing.T) {
+	afterFalsifying(t, clonedSpare+"write a y; run 2s; report b")
+}
+
+const dispute = "cut c; write a y; run 500ms; "
+
+func TestARestartDoesNotEndADispute(t *testing.T) {
+	afterFalsifying(t, dispute+"crash b; isolate base=2; plan a a b; tell a b; run 600ms; open spare=c; tell a b; run 200ms; read a; run 2s")
+}
+
+func TestADisputeOutlastsARestartOfBoth(t *testing.T) {
+	if knownbug.Shows(t, "the wrong state has won") {
+		return
+	}
+	afterFalsifying(t, dispute+"crash a b; isolate base=2; plan a a b; tell a b; run 600ms; open spare=c; tell a b; run 200ms; read a; run 2s")
+}
+
+func TestARestartedCloneDoesNotVoteForTheHome(t *testing.T) {
+	if knownbug.Shows(t, "the wrong state has won") {
+		return
+	}
+	afterFalsifying(t, clonedSpare+"crash c; run 500ms; write a y; run 2s; report b")
+}
+
+func TestAWrongStateIsNotRead(t *testing.T) {
+	if knownbug.Shows(t, "the wrong state has won") {
+		return
+	}
+	afterFalsifying(t, "run 1m; read a; run 200ms")
+}

@@ -1,0 +1,26 @@
+# A state gone wrong under good checksums could still spread
+
+**Found** among the gaps that `follower-check.md` left open. Each shows in `internal/store/replica/wrongstate_test.go`, where a home's value is changed behind its back.
+
+| Gap | Cause | Fix |
+|---|---|---|
+| A write in doubt at a seal was committed unchecked | The next standby may not refuse an earlier pair's entry, which could be committed | The old home knows how far it committed. As log source it drops the rest, whose callers were told `outcome_unknown`. Their repeats are checked like any write |
+| A spare copied from the wrong home outvoted the sound standby | A vote did not say where its state came from | A spare remembers whose snapshot it installed, and casts no vote for that store. It may still vote against it |
+| Stopping one of a disputed pair made the other's state the truth | The controller saw only a dead store | It leaves the cell closed until that store returns, is emptied or is retired |
+| Restarting one of them reopened the cell for reads | A dispute ended with the term | The other remembers the key. As home it appends an entry that only reads it, and opens once that commits |
+
+Checking entries in doubt at the next standby was the other way to close the first gap. A refusal would then come in the middle of a plan, when no spare follows the log and nothing can vote. Dropping needs no new rule:
+the model already let a home treat any uncommitted entry as refused. It now also does so when another store is the next home.
+
+**Cost.** A write that is in flight at a switch is run again instead of replayed. A wrong standby whose spare was copied from the home waits for an operator, where it used to be outvoted.
+A disputed cell is not failed over. Nothing on a request's path, on disk or on the wire changed.
+
+## Still open
+
+Each of the first three has a test that is expected to fail.
+
+- **Reads are not checked.** Checking one before its answer costs the round trip that the lease exists to save. Checking in the background would only bound how long a wrong value is served. The entry
+  that only reads a key could carry such a scan, but it costs a sync at two sites in cells that are otherwise idle. That was not built. `verify` makes the comparison on demand.
+- A dispute is forgotten if both of the pair restart.
+- A spare forgets where its state came from when it restarts, and knows only one step of that history. Both this and the last need a place on disk.
+- Two restarted members commit what is in doubt unchecked, as the values that an entry was made from are not stored. A standby that was copied from a wrong home agrees with it.
