@@ -241,6 +241,7 @@ func (d *round) drive(r cell.Record) {
 		why = d.planFault(r)
 	}
 	if why.cause != "" {
+		d.noteFailedSource(r)
 		d.failOver(r, why)
 	}
 }

@@ -215,6 +215,17 @@ func (d *round) noteDeadEnd(r cell.Record, unread bool) {
 	w.unreached = append(w.unreached, deadEnd{r.Plan.Source, r.Plan.Home, d.clock + deadEndFor, unread})
 }
 
+// noteFailedSource looks at the source of a plan that is being given up. One that has stood
+// down may have met only the fault of its state. If it does so again, it cannot read its log.
+func (d *round) noteFailedSource(r cell.Record) {
+	if w := d.watch(r.Cell); d.store(r.Plan.Source.Store).stoodDownSince(r.Cell, r.Epoch) {
+		w.replans++
+		if w.replans > 1 {
+			d.noteDeadEnd(r, true)
+		}
+	}
+}
+
 func (d *round) isDeadEnd(id cell.ID, source, home cell.Proc) bool {
 	for _, e := range d.watch(id).unreached {
 		if e.source == source && e.home == home && d.clock < e.until && (!e.unread || d.store(source.Store).reports[id].Unsound) {

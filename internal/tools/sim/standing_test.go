@@ -47,6 +47,39 @@ func TestAFaultOfTheStateDoesNotCostTheLogItsStanding(t *testing.T) {
 	}
 }
 
+// The home is lost, the spare is behind, and the standby can read none of what the spare lacks. The cell must
+// come to rest as stuck, where an operator can force it, and reopen as soon as the reads work.
+func TestALogSourceThatCannotReadIsNotTriedOverAndOver(t *testing.T) {
+	result := run(1, Trace{}, func(w *world) {
+		w.startCalm(1, 1, 1)
+		w.logsSurvive = true
+		w.reopen(w.gateways)
+		w.awaitSettled()
+		h := w.histories[0]
+		was, standby := h.latest, w.store(h.latest.Standby.Store)
+		healSpare := w.cut([]*node{w.node(was.Spare)}, w.nodes, bothWays)
+		disk, behind := standby.disk.Copy(h.id), w.store(was.Spare).disk.Copy(h.id).Span.Last()
+		w.deposit()
+		w.await("the standby to apply the deposit", func() bool { return behind.Less(disk.State().Mark) })
+		w.store(was.Home.Store).stop()
+		disk.Damaged, h.unreadable = true, disk.Span.Last().Position
+		standby.run(event{call: func() { standby.group.Discard(standby.clock(), h.id, memdisk.ErrDamaged) }})
+		healSpare()
+		w.runFor(10 * time.Second)
+		if !disk.Span.Contains(behind) {
+			w.fail("stuck", "the log has been trimmed, which is not the case to be tested:%s", w.describeCells())
+		}
+		if !h.latest.Stuck || h.latest.Epoch > was.Epoch+20 {
+			w.fail("stuck", "the cell has not come to rest since epoch %d:%s", was.Epoch, w.describeCells())
+		}
+		disk.Damaged, w.result.Reopen = false, 0
+		w.reopen(w.gateways)
+	})
+	if result.Violation != nil || result.Reopen > 3*time.Second {
+		t.Fatalf("it reopened after %v: %v", result.Reopen, result.Violation)
+	}
+}
+
 // failAheadOfRestart has the standby restart while the home is ahead by a write, and
 // the home's disk then fail for good to read any of its log.
 func failAheadOfRestart(t *testing.T, homeRestarts bool) {
