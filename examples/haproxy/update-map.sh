@@ -11,8 +11,9 @@ shift
 : "${CELLGATE_ADMIN_TOKEN:?}"
 
 # The gateways' states are saved last, and at every run, so that they are fresh for any reload.
+# The later columns would override CHECK_PORT and CLUSTER_CA.
 save_states() {
-	echo 'show servers state' | curl --silent --max-time 2 --unix-socket "$map.sock" telnet://haproxy >"$map.new" &&
+	echo 'show servers state' | curl --silent --max-time 2 --unix-socket "$map.sock" telnet://haproxy | cut -d ' ' -f 1-20 >"$map.new" &&
 		[ -s "$map.new" ] && mv "$map.new" "$map.state"
 }
 trap 'save_states || rm -f "$map.new"' EXIT

@@ -1,0 +1,99 @@
+package examples_test
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+// edge runs the example before one stand-in for all the gateways, until stop is called.
+func edge(t *testing.T, cellMap string, gateway *httptest.Server) (base string, stop func()) {
+	haproxy, _ := tool(t, "haproxy"), tool(t, "curl")
+	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	socket := must(listener.(*net.TCPListener).File())
+	defer socket.Close()
+	proxy := exec.CommandContext(t.Context(), haproxy, "-f", "haproxy/haproxy.cfg", "-n", "100")
+	proxy.Env, proxy.ExtraFiles, proxy.Stderr = []string{"LISTEN=fd@3", "CELL_MAP=" + cellMap}, []*os.File{socket}, t.Output()
+	for _, site := range "ABCDE" {
+		proxy.Env = append(proxy.Env, "GATEWAY_"+string(site)+"="+gateway.Listener.Addr().String())
+	}
+	must(proxy, proxy.Start())
+	stop = func() { _, _ = proxy.Process.Kill(), proxy.Wait() }
+	t.Cleanup(stop)
+	return "http://" + listener.Addr().String(), stop
+}
+
+func emptyMap(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "cells.map")
+	return must(path, os.WriteFile(path, nil, 0o600))
+}
+
+// standIn answers checks with a status, and other requests with serve.
+func standIn(t *testing.T, readiness int, serve http.HandlerFunc) *httptest.Server {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/readyz" {
+			w.WriteHeader(readiness)
+		} else {
+			serve(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server
+}
+
+func says(text string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte(text)) }
+}
+
+func TestHAProxyFollowsANewAddress(t *testing.T) {
+	cellMap := emptyMap(t)
+	for _, name := range []string{"old", "new"} {
+		base, stop := edge(t, cellMap, standIn(t, http.StatusOK, says(name)))
+		if a := call(t, http.MethodGet, base+"/v1/accounts/ann", "secret"); a.body != name {
+			t.Errorf("with the %s gateways: %+v", name, a)
+		}
+		update := exec.CommandContext(t.Context(), "haproxy/update-map.sh", cellMap)
+		update.Env = append(os.Environ(), "CELLGATE_ADMIN_TOKEN=secret")
+		_ = update.Run() // It has no member to ask, and only saves the states.
+		must(os.Stat(cellMap + ".state"))
+		stop()
+	}
+}
+
+func TestHAProxyPassesOnAHangUp(t *testing.T) {
+	ctx, hangUp := context.WithCancel(t.Context())
+	defer hangUp()
+	seen := make(chan bool, 1)
+	base, _ := edge(t, emptyMap(t), standIn(t, http.StatusOK, func(_ http.ResponseWriter, r *http.Request) {
+		hangUp()
+		select {
+		case <-r.Context().Done():
+			seen <- true
+		case <-time.After(10 * time.Second): // Before HAProxy's own timeout.
+			seen <- false
+		}
+	}))
+	if resp, err := http.DefaultClient.Do(must(http.NewRequestWithContext(ctx, http.MethodGet, base+"/v1/accounts/ann", nil))); err == nil {
+		t.Fatalf("it got %s, %v", resp.Status, resp.Body.Close())
+	}
+	if !<-seen {
+		t.Error("the gateway did not see its caller leave")
+	}
+}
+
+func TestHAProxyUsesGatewaysThatAreNotReadyIfNoneIs(t *testing.T) {
+	base, _ := edge(t, emptyMap(t), standIn(t, http.StatusServiceUnavailable, says("served")))
+	// Its first checks are spread over a quarter of a second.
+	for until := time.Now().Add(2 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+		if a := call(t, http.MethodGet, base+"/v1/accounts/ann", "secret"); a.body != "served" {
+			t.Fatalf("%+v", a)
+		}
+	}
+}
