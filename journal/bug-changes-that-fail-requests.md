@@ -5,9 +5,11 @@ An independent tester of the operator's tools found these on ee73f9b, by followi
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | Removing a gateways' host failed 4 to 18 requests, and its unit restarted it for ever | Stores cut it off as they read the file, before it had drained. It exited with 1 | Stores tell it, and keep its open connections for 30 s. It exits with 0 | `TestAGatewayThatHasLeftMayDrainUnlessItIsRevoked` |
-| A host swapped for another never exited | Its name went to the new host in the same run, and removal was judged by name | A leaving name is not free yet. A gateway whose name has moved stops too | `TestAGatewayWhoseHostHasLeftIsToldToStop` |
+| A host swapped for another never exited | Its name went to the new host in the same run, and removal was judged by name | A gateway stops if its name has passed to another host | `TestAGatewayWhoseHostHasLeftIsToldToStop` |
 | A new `ports.store` closed all 256 cells | Peers dropped the old port at once, and a store listened on the new one only after a restart | A node listens on both. Peers keep their connections, and dial either | `TestAChangeOfPortCutsNothingInEitherOrder` |
 | A renamed router was never reached | A peer was replaced only if its address changed | It is replaced if its name or host does | `TestARenamedRouterIsReached` |
+
+Giving the new host another name also worked, but changed names that scripts and units rely on, and was undone.
 
 All four took a change for one instant, where files arrive over seconds or minutes. `TestDrawnChangesFailNoRequest` draws changes, and delivers their files in a drawn order under load.
 

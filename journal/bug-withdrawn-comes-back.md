@@ -42,7 +42,7 @@ A member or a store takes only a list that comes from its own, so a fork does no
 A node that missed `--new-ca` could at first check no later list, so each CA now signs the next. Nor did a list end a token that was retired under version 2, so it also names those that remain.
 
 Two guesses were wrong. The list first counted as a frame that calls for a sign of life, and `TestSignsOfLife` caught that. And a list that comes before any route is not enough: a gateway holds requests until it has routes,
-so those that it let in on the old file are refused when the first list is news.
+so those that it let in on the old file are refused when the first list is news. A router likewise takes no request until a next hop has spoken (`TestARouterHoldsNoRequestBeforeItHasHeardTheRevocations`).
 
 ## What it costs
 

@@ -67,7 +67,7 @@ func changeCommand(cmd *cobra.Command, req *admin.Change, prepare func(args []st
 			ctx, cancel = context.WithTimeout(ctx, timeout)
 			defer cancel()
 		}
-		return c.await(ctx, req.Op, outcome)
+		return c.await(ctx, req.Request, outcome)
 	})
 }
 
@@ -117,10 +117,10 @@ func printOutcome(w io.Writer, o *admin.Outcome, moves bool) {
 const explainAfter, explainAgain = 5 * time.Second, time.Minute
 
 // await shows progress until the change's cells have arrived.
-func (c *console) await(ctx context.Context, op failover.Op, outcome *admin.Outcome) error {
+func (c *console) await(ctx context.Context, req failover.Request, outcome *admin.Outcome) error {
 	start, bar := time.Now(), ProgressBar("moving cells", int64(len(outcome.Cells)), progressbar.OptionShowCount())
 	last, explainAt := admin.Progress{}, start.Add(explainAfter)
-	err := c.Await(ctx, op, outcome, func(p admin.Progress) {
+	err := c.Await(ctx, req, outcome, func(p admin.Progress) {
 		if p.Done != last.Done {
 			explainAt = time.Now().Add(explainAfter)
 		} else if time.Now().After(explainAt) && p.Waiting != "" {

@@ -25,7 +25,11 @@ func statusCommand() *cobra.Command {
   until cellgate status --dir lab --safe-to-restart > /dev/null; do sleep 1; done`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, c *console, _ []string) error {
-		s, err := c.Status(ctx)
+		status := c.Status
+		if restart {
+			status = func(ctx context.Context) (*admin.Status, error) { return admin.AwaitFreshWord(ctx, c.Status) }
+		}
+		s, err := status(ctx)
 		if err != nil {
 			return err
 		}

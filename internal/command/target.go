@@ -90,19 +90,22 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 		}
 		ctx, stop := context.WithCancelCause(cmd.Context())
 		defer stop(nil)
-		options.Removed, options.Application = stop, application(cmd)
+		options.Removed, options.Up, options.Application = stop, tellSystemd, application(cmd)
 		n, err := node.Start(ctx, path, name, role, options)
 		if err != nil {
 			return err
 		}
 		slog.SetDefault(n.Log) // An application's own lines then share the format, and never wait.
 		tuneRuntime(role)
-		// systemd holds back a reload until it has heard this. An earlier SIGHUP could have ended the process.
-		if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {
-			n.Log.Warn("could not tell systemd of the start", "error", err)
-		}
 		// A node that was removed has logged that. It does not fail, or its unit would restart it for ever.
 		return errors.Join(run(ctx, n), n.Close())
 	}
 	return cmd
+}
+
+// tellSystemd ends `systemctl start`, and lets a reload through.
+func tellSystemd() {
+	if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {
+		slog.Warn("could not tell systemd of the start", "error", err)
+	}
 }

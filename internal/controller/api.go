@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"strconv"
 	"time"
 
@@ -77,6 +79,10 @@ func (c *controller) guard(slots chan struct{}, h handler) http.HandlerFunc {
 			writeProblem(w, problem(http.StatusUnauthorized, admin.CodeUnauthorized, "this call needs the cluster's admin token"))
 			return
 		}
+		if err := checkQuery(r); err != nil {
+			writeProblem(w, problem(http.StatusBadRequest, admin.CodeInvalid, err.Error()))
+			return
+		}
 		select {
 		case slots <- struct{}{}:
 			defer func() { <-slots }()
@@ -87,6 +93,20 @@ func (c *controller) guard(slots chan struct{}, h handler) http.HandlerFunc {
 			writeProblem(w, problem(http.StatusTooManyRequests, admin.CodeOverloaded, "too many admin calls at once"))
 		}
 	}
+}
+
+// parameters has the one parameter of each call that takes any.
+var parameters = map[string]string{"/v1/events": "after", "/v1/locate": "id"}
+
+// checkQuery refuses what the call would ignore, such as ?dry_run=true.
+func checkQuery(r *http.Request) error {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	for name, values := range query {
+		if name == "" || name != parameters[r.URL.Path] || len(values) > 1 {
+			return fmt.Errorf("the parameter %.40q is unknown to this call, or given twice; a change is described in the body", name)
+		}
+	}
+	return err
 }
 
 func (c *controller) getStatus(w http.ResponseWriter, r *http.Request) error {
@@ -164,6 +184,9 @@ func (c *controller) postChange(w http.ResponseWriter, r *http.Request) error {
 	body.DisallowUnknownFields()
 	if err := body.Decode(&change); err != nil {
 		return problem(http.StatusBadRequest, admin.CodeInvalid, "the body is not a change: "+err.Error())
+	}
+	if _, err := body.Token(); !errors.Is(err, io.EOF) {
+		return problem(http.StatusBadRequest, admin.CodeInvalid, "the body goes on after the change")
 	}
 	outcome, err := c.change(r.Context(), change)
 	if !change.DryRun {

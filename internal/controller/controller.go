@@ -86,14 +86,15 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	}
 	c.backup = backup.NewCoordinator(c.net.Send, n.Log)
 	c.metrics = newMetrics(c)
-	if err := c.net.Serve(c.receive); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, c.net.Close()) }()
 	listener, err := n.ListenHTTP()
 	if err != nil {
 		return fmt.Errorf("serve the admin API: %w", err)
 	}
+	defer listener.Close()
+	if err := c.net.Serve(c.receive); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, c.net.Close()) }()
 	group, ctx := errgroup.WithContext(ctx)
 	n.KeepStores(func(id cell.ID) cell.Route {
 		route, _ := inLoop(ctx, c, func(time.Duration) cell.Route { return c.member.State().Record(id).Route() }) // It fails only as the member stops.

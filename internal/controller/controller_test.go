@@ -118,6 +118,10 @@ func TestBadCallsAreRefused(t *testing.T) {
 		{"GET", "/v1/events?after=-1", token, "", admin.CodeInvalid},
 		{"GET", "/v1/table", token, "", admin.CodeNotLeader},
 		{"POST", "/v1/changes", token, `{"op":"rebalance","dryrun":true}`, admin.CodeInvalid},
+		{"POST", "/v1/changes?dry_run=true", token, `{"op":"rebalance"}`, admin.CodeInvalid},
+		{"GET", "/v1/events?after=1&after=2", token, "", admin.CodeInvalid},
+		{"POST", "/v1/changes", token, `{"op":"rebalance"} {"dry_run":true}`, admin.CodeInvalid},
+		{"POST", "/v1/changes", token, `{"op":"hold","store":"a-store-1","reason":"x","for_ns":1000000000}`, admin.CodeInvalid},
 		{"POST", "/v1/changes", token, `{"op":"move","cell":256}`, admin.CodeInvalid},
 		{"POST", "/v1/changes", token, `{"by":"` + strings.Repeat("x", maxChangeBytes) + `"}`, admin.CodeInvalid},
 	} {

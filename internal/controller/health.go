@@ -68,6 +68,9 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 		if r.Processes > 0 {
 			n.CertificateSeconds = r.Expires - v.wall.Unix()
 		}
+		if !r.at.IsZero() {
+			n.AgeMillis = (v.wall.Sub(r.at) + statusLife).Milliseconds()
+		}
 		for _, store := range r.Unreached {
 			if !v.down(store) {
 				n.Unreached = append(n.Unreached, v.node(store))
@@ -81,10 +84,10 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 	for _, n := range v.Nodes {
 		describe(admin.Node{Name: n.Name, Role: n.ID.Role(), Site: v.SiteNames[n.Site], Configured: 1}, c.health.of(n.ID, v.wall))
 	}
-	sums, routers := c.traffic.bySite(), map[cell.NodeID]msg.Health{}
+	sums, routers := c.traffic.bySite(), map[cell.NodeID]healthReport{}
 	for _, sum := range sums {
 		for _, r := range sum.Routers {
-			routers[r.ID] = r.Health
+			routers[r.ID] = healthReport{Health: r.Health, at: v.wall.Add(-r.Age)}
 		}
 	}
 	var gateways [cell.Sites]int
@@ -93,7 +96,7 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 		case cell.RoleGateway:
 			gateways[n.Site] += max(n.Count, 1)
 		case cell.RoleRouter:
-			describe(admin.Node{Name: n.Name, Role: n.Role, Site: n.SiteName, HostRouter: n.HostRouter, Configured: 1}, healthReport{Health: routers[n.ID]})
+			describe(admin.Node{Name: n.Name, Role: n.Role, Site: n.SiteName, HostRouter: n.HostRouter, Configured: 1}, routers[n.ID])
 		}
 	}
 	for site, name := range v.SiteNames {

@@ -29,7 +29,8 @@ type traffic struct {
 	mu      sync.Mutex
 	samples []admin.Sample
 	// sums has each site's reports, at the latest sample.
-	sums [cell.Sites]msg.Traffic
+	sums    [cell.Sites]msg.Traffic
+	sampled time.Time
 }
 
 // sample adds a sample.
@@ -52,13 +53,17 @@ func (t *traffic) sample(now time.Time, self cell.Site, topology *cell.Topology,
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.sampled = now
 	t.sums, t.samples = sums, append(t.samples[max(len(t.samples)+1-maxSamples, 0):], admin.Sample{Time: now, Sites: sites})
 }
 
-func (t *traffic) bySite() [cell.Sites]msg.Traffic {
+func (t *traffic) bySite() (sums [cell.Sites]msg.Traffic) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.sums
+	for site, sum := range t.sums {
+		sums[site] = sum.Aged(time.Since(t.sampled))
+	}
+	return sums
 }
 
 // failedShare returns the least share of requests that failed in any of the last

@@ -36,6 +36,8 @@ type Options struct {
 	LogLevel slog.Level
 	// Removed, if set, is called when a gateway finds that it has left the configuration.
 	Removed func(cause error)
+	// Up, if set, is called once the node has opened its data and listens on its ports.
+	Up func()
 }
 
 // Node is one running process of a cluster.
@@ -50,6 +52,7 @@ type Node struct {
 	configured config.Node
 	// plainHTTP is as it was at the start, since callers cannot follow a change at one instant.
 	plainHTTP    bool
+	up           func()
 	logQueue     *LogQueue
 	current      atomic.Pointer[settings]
 	sources      sources
@@ -90,6 +93,7 @@ func Start(ctx context.Context, configPath, name string, role cell.Role, o Optio
 	handler := slog.NewJSONHandler(logQueue, &slog.HandlerOptions{Level: o.LogLevel})
 	n := &Node{Self: self, path: configPath, logQueue: logQueue, Log: slog.New(handler).With("node", name, "site", self.SiteName)}
 	n.started, n.reloads.removed, n.reloads.learned = time.Now(), o.Removed, make(chan struct{}, 1)
+	n.up = o.Up
 	// A node reloads and serves metrics through a graceful shutdown, until Close.
 	ctx, n.stop = context.WithCancel(context.WithoutCancel(ctx))
 	seen := stampKeys(configStamp, cfg, self)
@@ -139,6 +143,13 @@ func findSelf(cfg *config.Cluster, path, name string, role cell.Role) (config.No
 		return self, fmt.Errorf("%s: %q is a %s, not a %s", path, name, self.Role, role)
 	}
 	return self, nil
+}
+
+// NoteUp says that the last step of the start that could fail is done.
+func (n *Node) NoteUp() {
+	if n.up != nil {
+		n.up()
+	}
 }
 
 // Close ends the node's goroutines and releases its data folder.

@@ -57,7 +57,7 @@ func (r *Reports) Fresh(now time.Time, connected func(cell.NodeID) bool) map[cel
 	})
 	fresh := make(map[cell.NodeID]msg.Traffic, len(r.latest))
 	for from, heard := range r.latest {
-		fresh[from] = heard.Traffic
+		fresh[from] = heard.Aged(now.Sub(heard.at))
 	}
 	return fresh
 }

@@ -29,6 +29,9 @@ func TestReportsAddUpAndAGatewaySpeaksOnlyForItself(t *testing.T) {
 	if !reflect.DeepEqual(sum.Health, want) || len(sum.Routers) != 1 || float64(sum.Answered)/sum.Span.Seconds() != 100 {
 		t.Errorf("the sum is %+v", sum)
 	}
+	if age := sum.Routers[0].Age; age != time.Second || ten.Routers[0].Age != 0 {
+		t.Errorf("the router's word is %v old", age)
+	}
 	if left := reports.Fresh(now.Add(ReportLife+1), connected); len(left) > 0 {
 		t.Errorf("old reports stand: %+v", left)
 	}

@@ -34,6 +34,8 @@ type router struct {
 
 	mu   sync.Mutex
 	core *route.Router
+	// informed says that a next hop has spoken, and so has passed on the cluster's revocations.
+	informed bool
 	// batch has what is bound for the peers that the pump does not serve.
 	batch *wire.Batch
 	// armed is when timer fires.
@@ -143,9 +145,13 @@ func (r *router) tick(ctx context.Context, changed <-chan struct{}) {
 
 func (r *router) receive(from msg.Addr, batch []msg.Message) {
 	r.step(func(now time.Duration) {
+		r.informed = r.informed || from.Node < cell.FirstGuest
 		for _, m := range batch {
 			if report, ok := m.(*msg.Traffic); ok {
 				r.reports.Hear(time.Now(), from.Node, report)
+			} else if request, ok := m.(*msg.Request); ok && !r.informed {
+				// It may have started on an old file, and would hold a revoked sender's request for the first connection.
+				r.send(from, &msg.Reply{ID: request.ID, Cell: request.Cell, Status: msg.Unavailable})
 			} else {
 				r.core.Receive(now, from, m)
 			}

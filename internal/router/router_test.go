@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/sys/poll"
 	"github.com/ferrowise/cellgate/internal/transport/wire"
 )
@@ -119,4 +120,26 @@ func TestARouterOutlivesAPanicAndRefusesNothingThatItHadForwarded(t *testing.T) 
 	r.receive(msg.To(store), []msg.Message{(*msg.Reply)(nil)})
 	answerLate()
 	serves()
+}
+
+func TestARouterHoldsNoRequestBeforeItHasHeardTheRevocations(t *testing.T) {
+	spec := configtest.Spec(1, 1)
+	spec.Sites[0].Routers = []config.Host{{Host: "127.0.0.1"}}
+	cfg, path := configtest.From(t, spec)
+	n, err := node.Start(t.Context(), path, "a-router-1", cell.RoleRouter, node.Options{Log: io.Discard})
+	must(t, err)
+	defer n.Close()
+	poller, err := poll.NewParking()
+	must(t, err)
+	defer poller.Close()
+	r, store := newRouter(n, poller), cfg.Stores()[0].ID
+	defer r.net.Close()
+	r.renew(clock.Now())
+	for _, want := range []uint64{0, 1} {
+		r.receive(msg.To(cell.FirstGuest), []msg.Message{&msg.Request{ID: 1 + want, Store: store, Epoch: 1, Timeout: time.Minute}})
+		if got := r.core.Stats().Waiting; uint64(got) != want {
+			t.Errorf("it has forwarded %d, want %d", got, want)
+		}
+		r.receive(msg.To(store), []msg.Message{&msg.Routes{}})
+	}
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
@@ -22,7 +23,7 @@ type Progress struct {
 
 // Await returns when every cell of a change has arrived. It outlasts a change of
 // leader, and fails if a later change sends one of the cells somewhere else.
-func (c *Client) Await(ctx context.Context, op failover.Op, outcome *Outcome, report func(Progress)) error {
+func (c *Client) Await(ctx context.Context, req failover.Request, outcome *Outcome, report func(Progress)) error {
 	var (
 		first *Status
 		p     Progress
@@ -40,7 +41,7 @@ func (c *Client) Await(ctx context.Context, op failover.Op, outcome *Outcome, re
 			if first == nil {
 				first = s
 			}
-			p, err = progress(op, outcome.Cells, first, s)
+			p, err = progress(req, outcome.Cells, first, s)
 			if err != nil {
 				return err
 			}
@@ -53,21 +54,30 @@ func (c *Client) Await(ctx context.Context, op failover.Op, outcome *Outcome, re
 	}
 }
 
-func progress(op failover.Op, cells []int, first, now *Status) (Progress, error) {
+func progress(req failover.Request, cells []int, first, now *Status) (Progress, error) {
 	var p Progress
 	// An override only has to reopen its cells, wherever that is.
-	override := op == failover.OpForce || op == failover.OpRecover
+	override := req.Op == failover.OpForce || req.Op == failover.OpRecover
 	for _, id := range cells {
 		switch c := now.Cells[cell.ID(id)]; {
 		case !override && c.Wanted != first.Cells[c.Cell].Wanted:
 			return p, fmt.Errorf("a later change has stopped or redirected cell %d: see `cellgate events`", id)
-		case op == failover.OpForce && c.Stuck && !c.Forcing:
+		case req.Op == failover.OpForce && c.Stuck && !c.Forcing:
 			return p, fmt.Errorf("the force of cell %d has ended, and the cell is stuck: see `cellgate events`", id)
-		case c.Settled || override && c.State.Active():
+		case c.Settled || override && c.State.Active() || hasLeft(req, c):
 			p.Done++
 		case p.Waiting == "" || c.Remedy != "":
 			p.Waiting = fmt.Sprintf("cell %d: %s", id, c.Reason)
 		}
 	}
 	return p, nil
+}
+
+// hasLeft reports whether a cell has left the store or site that was named, and now waits only for some other store to return.
+func hasLeft(req failover.Request, c Cell) bool {
+	if req.Site+req.Store == "" || c.Wait != failover.WaitStore || c.State != cell.Serving || c.Closed {
+		return false
+	}
+	return req.Op == failover.OpEvacuate && c.Home != req.Site && c.Standby != req.Site ||
+		req.Op == failover.OpDrain && c.Protected && !slices.Contains([]string{c.HomeStore, c.StandbyStore, c.SpareStore}, req.Store)
 }

@@ -29,6 +29,8 @@ type Node struct {
 	Configured int `json:"configured"`
 	Reporting  int `json:"reporting"`
 	Ready      int `json:"ready"`
+	// AgeMillis is the most time for which the word of a member, a store or a router has been kept.
+	AgeMillis int64 `json:"age_ms"`
 	// Versions counts the processes that run each version of the program.
 	Versions map[string]int `json:"versions"`
 	// ReloadFailed counts the processes that have refused the files on their disks.

@@ -78,6 +78,8 @@ func (d *draft) check() error {
 	switch {
 	case operations[d.Op] == nil:
 		return refuse(CodeInvalid, "unknown operation %q", d.Op)
+	case d.unread() != "":
+		return refuse(CodeInvalid, "%s takes no %s", d.Op, d.unread())
 	case !plainText(d.By) || !plainText(d.Reason):
 		return refuse(CodeInvalid, "a name or a reason is at most %d bytes of text on one line", maxTextBytes)
 	case d.Cell == nil && (d.IfEpoch != 0 || d.Op == OpMove || d.Op == OpForce || d.Op == OpSignOff):
@@ -106,12 +108,21 @@ func (d *draft) redirected() []cell.ID {
 		target := d.next.target(d.topology, r.Cell)
 		// Asking again for what is under way lists what is left of it.
 		asked := target != d.target(r.Cell) || d.state.asked[r.Cell] != "" && d.Cell == nil ||
-			d.Op == OpRebalance || sameValue(d.Cell, &r.Cell)
+			d.Op == OpRebalance || sameValue(d.Cell, &r.Cell) || d.vacates(r)
 		if asked && target != place.Of(r) || d.stranded(r) {
 			ids = append(ids, r.Cell)
 		}
 	}
 	return ids
+}
+
+// vacates reports whether the change tells a cell to leave where it is. One that a fault has put
+// there never belonged there, so its target stays the same.
+func (d *draft) vacates(r cell.Record) bool {
+	if n, _ := d.topology.Named(d.Store); d.Op == OpDrain {
+		return r.Names(n.ID)
+	}
+	return d.Op == OpEvacuate && (d.topology.SiteNameOf(r.Home.Store) == d.Site || d.topology.SiteNameOf(r.Standby.Store) == d.Site)
 }
 
 // stranded reports whether the change tells a cell to leave a store, and no other can take it.
@@ -195,8 +206,17 @@ func (d *draft) placeHold() error {
 	case d.For <= 0 || d.For > MaxHold:
 		return refuse(CodeInvalid, "a hold needs an expiry, at most %v away", MaxHold)
 	}
-	d.next.holds = slices.DeleteFunc(d.next.holds, func(h Hold) bool { return h.equal(scope) })
-	d.next.holds = append(d.next.holds, Hold{scope, d.Failover, d.Reason, cmp.Or(d.By, "operator"), d.wall.Add(d.For)})
+	hold := Hold{scope, d.Failover, d.Reason, cmp.Or(d.By, "operator"), d.wall.Add(d.For)}
+	if i := slices.IndexFunc(d.next.holds, func(h Hold) bool { return h.equal(scope) }); i >= 0 {
+		was := d.next.holds[i]
+		left := was.Until.Sub(d.wall).Round(time.Second)
+		if was.By != hold.By && (was.Failover && !hold.Failover || was.Until.After(hold.Until)) {
+			return refuse(CodeNotNow, "%s holds %s for another %v (%s), and this hold is shorter or weaker; release that one first", was.By, what, left, was.Reason)
+		}
+		d.warn("this replaces the hold by %s, which had %v left (%s)", was.By, left, was.Reason)
+		d.next.holds = slices.Delete(d.next.holds, i, i+1)
+	}
+	d.next.holds = append(d.next.holds, hold)
 	if d.Failover {
 		d.warn("a held cell that loses its home or standby takes no writes until the hold ends")
 		d.say("hold every move of %s, failovers too, for %v: %s", what, d.For, d.Reason)

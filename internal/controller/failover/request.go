@@ -2,6 +2,7 @@ package failover
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -49,6 +50,30 @@ type Request struct {
 	// of the pair are stopped, and not just out of reach.
 	ConfirmStopped bool    `json:"confirm_stopped,omitempty"`
 	Backup         *Backup `json:"backup,omitempty"`
+}
+
+// unread names a field that is set, and that the operation would ignore. A hold that
+// was meant for one store would otherwise hold every cell.
+func (r Request) unread() string {
+	for _, field := range []struct {
+		name    string
+		set     bool
+		readers []Op
+	}{
+		{"cell", r.Cell != nil, []Op{OpMove, OpHold, OpRelease, OpStop, OpForce, OpSignOff}},
+		{"site", r.Site != "", []Op{OpEvacuate, OpRestore, OpHold, OpRelease, OpStop}},
+		{"store", r.Store != "", []Op{OpAdd, OpDrain, OpRetire, OpForce}},
+		{"home or standby", r.Home != "" || r.Standby != "", []Op{OpMove}},
+		{"reason", r.Reason != "", []Op{OpHold, OpSignOff}},
+		{"for_ns or failover", r.For != 0 || r.Failover, []Op{OpHold}},
+		{"confirm_stopped", r.ConfirmStopped, []Op{OpForce}},
+		{"backup", r.Backup != nil, []Op{OpBackup}},
+	} {
+		if field.set && !slices.Contains(field.readers, r.Op) {
+			return field.name
+		}
+	}
+	return ""
 }
 
 // Change is an accepted Request. Nothing happens until Command is committed, so

@@ -36,7 +36,7 @@ func layOut(spec *Spec, old *Cluster) (*Cluster, error) {
 	}
 	slots := slotsOf(spec)
 	c.retire(recognise(&v, slots, old))
-	c.name(slots, old)
+	c.name(slots)
 	c.number(slots, old)
 	assignPorts(&v, slots, c.Ports, old.Ports, !spec.NoMetrics)
 	for _, s := range slots {
@@ -117,13 +117,9 @@ func recognise(v *checker, slots []*slot, old *Cluster) []Node {
 	return left
 }
 
-// name gives each new node the first free name like a-store-1. That of a node which is only
-// now leaving is not free: both run while the files are copied, and must be told apart.
-func (c *Cluster) name(slots []*slot, old *Cluster) {
+// name gives each new node the first free name like a-store-1.
+func (c *Cluster) name(slots []*slot) {
 	taken := make(map[string]bool)
-	for _, n := range old.Nodes {
-		taken[n.Name] = true
-	}
 	for _, r := range c.Retired {
 		taken[r.Name] = true
 	}

@@ -1,6 +1,7 @@
 package msg
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/codec"
@@ -39,6 +40,8 @@ type Traffic struct {
 type RouterHealth struct {
 	ID     cell.NodeID
 	Health Health
+	// Age is how long the word has been kept on its way.
+	Age time.Duration
 }
 
 const (
@@ -80,5 +83,15 @@ func (m *Traffic) code(c *codec.Coder) {
 	codec.Slice(c, &m.Routers, maxRouters, func(c *codec.Coder, r *RouterHealth) {
 		codec.Uint(c, &r.ID)
 		codec.Struct(c, &r.Health, codeHealth)
+		codec.Int(c, &r.Age)
 	})
+}
+
+// Aged returns the report as it is after it has been kept for a time.
+func (t Traffic) Aged(kept time.Duration) Traffic {
+	t.Routers = slices.Clone(t.Routers)
+	for i := range t.Routers {
+		t.Routers[i].Age += kept
+	}
+	return t
 }

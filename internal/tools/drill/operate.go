@@ -39,7 +39,7 @@ func (r *run) complete(op failover.Op, outcome *admin.Outcome) {
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
 	var last admin.Progress
-	err := r.admin.Await(ctx, op, outcome, func(p admin.Progress) { last = p })
+	err := r.admin.Await(ctx, failover.Request{Op: op}, outcome, func(p admin.Progress) { last = p })
 	r.demand(err == nil, "%s moved %d of %d cells (%s): %v", op, last.Done, len(outcome.Cells), last.Waiting, err)
 	r.changedAt = 0 // The work has no promised time, and the record shows any outage in it.
 }

@@ -192,7 +192,12 @@ func (c *cluster) start(n config.Node) {
 		_ = p.cmd.Wait() // awaitExit reads the code.
 		close(p.exited)
 	}()
-	c.Cleanup(func() { <-p.exited })
+	c.Cleanup(func() {
+		<-p.exited
+		if text, _ := os.ReadFile(log.Name()); c.Failed() { // The folder is about to go.
+			c.Logf("%s ends:\n%s", keyOf(n), text[max(len(text)-1000, 0):])
+		}
+	})
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.running[keyOf(n)] = p

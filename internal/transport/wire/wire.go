@@ -100,7 +100,8 @@ func New(n *node.Node) *Net {
 func (w *Net) OnDisconnect(f func(cell.NodeID)) { w.disconnected = f }
 
 // Serve starts to accept and dial, and returns at once. It may call handle
-// before it returns. If it succeeds, the caller must Close the Net.
+// before it returns. If it succeeds, the caller must Close the Net, and the node
+// counts as up: so open its data and its other ports first.
 func (w *Net) Serve(handle Handler) error {
 	w.handle, w.dialer.Dialer = handle, net.Dialer{Timeout: w.tuning.connectTimeout, KeepAlive: -1}
 	var listener net.Listener
@@ -117,6 +118,7 @@ func (w *Net) Serve(handle Handler) error {
 	if listener != nil {
 		w.wg.Go(func() { w.accept(listener) })
 	}
+	w.node.NoteUp()
 	return nil
 }
 
