@@ -29,4 +29,4 @@ and the command then holds back all its cells, since that store is also standby 
 A million accounts into five stores with `--log-mib 16`, one run each on a shared machine with a load average over 100: the largest log was 78 MiB before and 37 MiB after, and the restore took 6 s
 and 26 s. At that limit the stores flush far more often than at the default, where it was not measured.
 
-**Test:** `TestLogIsOverrunUntilItIsTrimmed`.
+**Tests:** `TestLogIsOverrunUntilItIsTrimmed`, `TestClosedCellExpiresNoCutAndLosesNoWriteOnceItOpens`, and `TestCutsGoOnWhileACellIsClosed`, which is expected to fail.

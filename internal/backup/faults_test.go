@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 var faultSeeds = flag.Uint64("fault-seeds", 3, "how many histories TestEveryAnnouncedCutRestores draws")
@@ -228,5 +230,32 @@ func TestCutIsTimedByItsOwnMarks(t *testing.T) {
 			w.Errorf("cut %d, with a head at %d, is said to be from %v to %v", m.Cut, m.Heads[1].Cut, earliest, latest)
 		}
 		w.restoreAll()
+	})
+}
+
+func TestClosedCellExpiresNoCutAndLosesNoWriteOnceItOpens(t *testing.T) {
+	inWorld(t, 10*time.Second, func(w *world) {
+		w.change(func() { w.closed[busyCells] = true })
+		w.run(3 * time.Second)
+		last := w.status().Cut
+		w.run(40 * time.Second)
+		if err := errors.Join(w.restore(last), w.restore(last-2)); err != nil || !w.status().Stale() {
+			w.Errorf("with a cell closed, the backup is %+v: %v", w.status(), err)
+		}
+		w.change(func() { w.closed[busyCells] = false })
+		w.run(3 * time.Second)
+		w.healthy()
+	})
+}
+
+// The cell's whole log is in its home's reach here, so a sound cut exists.
+func TestCutsGoOnWhileACellIsClosed(t *testing.T) {
+	if knownbug.Shows(t, `the backup has not caught up`) {
+		return
+	}
+	inWorld(t, time.Hour, func(w *world) {
+		w.change(func() { w.closed[busyCells] = true })
+		w.run(10 * time.Second)
+		w.healthy()
 	})
 }

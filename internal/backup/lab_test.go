@@ -126,7 +126,7 @@ func TestFaultsOfTheArchive(t *testing.T) {
 	url, c := "file://"+folder, newCluster(t, lab.Options{})
 	c.openAccounts()
 	c.refuses("not being backed up", "backup", "status")
-	c.refuses("no command", "backup", "strat")
+	c.refuses("no command", "backup", "begin")
 	c.run("backup", "start", "--to", url)
 	untouched := time.Now()
 

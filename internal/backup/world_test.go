@@ -44,6 +44,8 @@ type world struct {
 	believes map[int]Cluster
 	// deaf has the stores that the leader does not hear.
 	deaf map[cell.NodeID]bool
+	// closed has the cells that take no entries.
+	closed [cell.Count]bool
 	// lagging is a store whose reports come five seconds late.
 	lagging cell.NodeID
 	// marked has the application's state at each mark of a cut, on any branch of a cell's log.
@@ -332,7 +334,7 @@ func (s worldStore) Entries(ctx context.Context, id cell.ID, after, last cell.Ma
 func (s worldStore) Cut(n uint64) {
 	s.w.change(func() {
 		for id := range s.w.cells {
-			if h := &s.w.cells[id]; s.w.homes[id] == s.id && n > h.cut {
+			if h := &s.w.cells[id]; s.w.homes[id] == s.id && n > h.cut && !s.w.closed[id] {
 				h.Cut(n)
 				s.w.marked[id][h.Applied()], h.cut = markedState{h.cut, n, appState(h.state())}, n
 			}
