@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -147,8 +148,10 @@ func (s *store) openCopies() {
 		disk, saved := s.engine.Copy(id)
 		shares[s.workerOf(id)] = append(shares[s.workerOf(id)], replica.Stored{Cell: id, Disk: disk, Saved: saved})
 	}
+	seed := maphash.MakeSeed()
 	for _, w := range s.workers {
 		w.group = replica.NewGroup(clock.Now(), s.self, w, shares[w])
+		w.group.HashKeysWith(func(key []byte) uint64 { return maphash.Bytes(seed, key) })
 		if fewCores() {
 			w.group.PulseTogether()
 		}

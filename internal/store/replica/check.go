@@ -70,7 +70,7 @@ func (f *follower) mustCheck(e cell.Entry) bool {
 // lookAhead makes f.ahead the state at a position in the log.
 func (f *follower) lookAhead(p cell.Position) error {
 	if f.ahead.state == nil || f.through < f.applied.Position || f.through > p {
-		f.ahead, f.through = overlay{state: f.disk}, f.applied.Position
+		f.ahead, f.through = f.newOverlay(), f.applied.Position
 	}
 	for f.through < p {
 		entries, err := f.log.read(f.through+1, p, maxApplyBytes)

@@ -15,6 +15,8 @@ type Copy struct {
 	self cell.Proc
 	host Host
 	disk Disk
+	// hashKey is for the copy's overlays.
+	hashKey func(key []byte) uint64
 	// now is the time of the event being handled.
 	now time.Duration
 

@@ -43,6 +43,13 @@ func NewGroup(now time.Duration, self cell.Proc, host Host, stored []Stored) *Gr
 	return g
 }
 
+// HashKeysWith gives the copies a hash with a secret seed, which this package cannot draw. Call it before the first event.
+func (g *Group) HashKeysWith(hash func(key []byte) uint64) {
+	for _, c := range g.all {
+		c.hashKey = hash
+	}
+}
+
 // PulseTogether has all copies do their periodic work at the same tick, so that they
 // share a wake-up and packets. On a store that carries much, that makes a long turn.
 func (g *Group) PulseTogether() { g.together = true }

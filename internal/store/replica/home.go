@@ -67,7 +67,7 @@ type waiter struct {
 }
 
 func newHome(c *Copy, term cell.Epoch) *home {
-	return &home{Copy: c, term: term, usedAt: c.now, roomAt: c.now, tx: overlay{state: c.disk}}
+	return &home{Copy: c, term: term, usedAt: c.now, roomAt: c.now, tx: c.newOverlay()}
 }
 
 // enterEpoch starts the senders afresh, since what was in flight in the last

@@ -15,8 +15,10 @@ const leastPending, keptPending = 16, 256
 //
 // It is a ring with a chained hash index, and not a map. Changes leave in the order that they came, and few
 // are ever read, so it copies no key and removes a change without looking it up (journal/cost-of-checks.md).
-// The hash has no secret. Keys that are made to collide cost one pass over the unapplied changes, which the home bounds.
 type pending struct {
+	// hash is the driver's, whose secret keeps callers from choosing keys that collide. No result depends
+	// on it. If it is nil, as in the simulator, one without a secret is used.
+	hash func(key []byte) uint64
 	// Changes are numbered from 1. Those above dropped, through last, are in the ring.
 	dropped, last uint64
 	// ring and heads have the same length, a power of two.
@@ -36,7 +38,11 @@ type change struct {
 func (p *pending) at(number uint64) *change { return &p.ring[number&uint64(len(p.ring)-1)] }
 
 func (p *pending) head(key []byte) *uint64 {
-	return &p.heads[xxhash.Sum64(key)&uint64(len(p.heads)-1)]
+	hash := p.hash
+	if hash == nil {
+		hash = xxhash.Sum64
+	}
+	return &p.heads[hash(key)&uint64(len(p.heads)-1)]
 }
 
 // put keeps both slices. Positions must not fall from one call to the next.
@@ -54,7 +60,7 @@ func (p *pending) put(key, value []byte, position cell.Position) {
 
 func (p *pending) grow() {
 	old, size := *p, max(2*len(p.ring), leastPending)
-	*p = pending{ring: make([]change, size), heads: make([]uint64, size)}
+	*p = pending{hash: p.hash, ring: make([]change, size), heads: make([]uint64, size)}
 	for c := range old.all {
 		p.put(c.key, c.value, c.position)
 	}
@@ -91,7 +97,7 @@ func (p *pending) dropThrough(position cell.Position) {
 		*p.at(p.dropped) = change{}
 	}
 	if p.dropped == p.last && len(p.ring) > keptPending {
-		*p = pending{}
+		*p = pending{hash: p.hash}
 	}
 }
 
@@ -102,3 +108,6 @@ func (p *pending) dropNewest(position cell.Position) {
 		*p.head(c.key), *c = c.older, change{}
 	}
 }
+
+// newOverlay returns an overlay with no changes on the copy's state.
+func (c *Copy) newOverlay() overlay { return overlay{state: c.disk, pending: pending{hash: c.hashKey}} }

@@ -3,9 +3,12 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"hash/maphash"
 	"maps"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
@@ -38,5 +41,31 @@ func TestPendingAgreesWithAMap(t *testing.T) {
 				t.Fatalf("at %d, key %s is %q, %t; want %q, %t", position, key, got, found, c.value, ok)
 			}
 		}
+	}
+}
+
+func TestKeysThatAreMadeToCollideAreSpread(t *testing.T) {
+	const count = 2 * keptPending
+	var keys [][]byte
+	for i := 0; len(keys) < count; i++ {
+		if key := fmt.Append(nil, i); xxhash.Sum64(key)%count == 0 {
+			keys = append(keys, key)
+		}
+	}
+	c, seed := new(Copy), maphash.MakeSeed()
+	(&Group{all: []*Copy{c}}).HashKeysWith(func(key []byte) uint64 { return maphash.Bytes(seed, key) })
+	p := c.newOverlay().pending
+	for position := range cell.Position(2) { // In between, the ring is given up.
+		buckets := map[*uint64]bool{}
+		for _, key := range keys {
+			p.put(key, key, position)
+		}
+		for _, key := range keys {
+			buckets[p.head(key)] = true
+		}
+		if len(buckets) < count/4 {
+			t.Errorf("%d keys share %d buckets", count, len(buckets))
+		}
+		p.dropThrough(position)
 	}
 }
