@@ -46,7 +46,7 @@ and `cell lost` calls no write lost under 0/0.
 
 The simulator excused every loss in a forced cell, and its operator forced again each second, which hid a forgotten force. `TestForces` strands cells whose copies differ, and fails the stores of
 each forced plan. It works out from the disks what the reachable stores hold between them, and its operator never repeats a force after the faults. 1,000 seeds made 1,800 forced plans, of which
-1,164 were promoted, 93 joined two copies and 20 were overtaken. The traces are `force_stands`, `force_tail`, `forced-abandoned` and `forced-tail`, and the lists have `TestLossesNameWhatWasLostAndNothingElse`.
+1,164 were promoted, 93 joined two copies and 20 were overtaken. 1,500 more found one stuck for good: a named store had given up its tail, and an empty store that the record does not name sends no report. Another copy now stands in for it. The traces are `force_stands`, `force_tail`, `forced-abandoned` and `forced-tail`, and the lists have `TestLossesNameWhatWasLostAndNothingElse`.
 
 Nothing on a request's path changed.
 

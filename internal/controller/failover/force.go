@@ -153,6 +153,9 @@ func (d *draft) signOff() error {
 // standingWay returns the best way that a standing force allows, whose source is nobody if there is none.
 func (d *round) standingWay(r cell.Record) salvage {
 	named := d.forcedOnto(r.Cell)
+	if s := d.store(named); s.up() && s.reports[r.Cell].Boot == 0 {
+		named = 0 // It holds nothing, and so does not report. Any copy keeps as much.
+	}
 	_, goesBack := r.LostTo(r.Kept)
 	return d.bestSalvage(r, func(w salvage) bool {
 		_, lost := r.LostTo(w.kept)
