@@ -109,11 +109,14 @@ func (d *round) pairObstacle(r cell.Record, to Placement) obstacle {
 	home, standby := d.store(to.Home), d.store(to.Standby)
 	o := cmp.Or(d.barred(home), d.barred(standby), d.untrusted(home, standby))
 	for _, s := range [...]*store{home, standby} {
-		if o == (obstacle{}) && !r.Names(s.ID) {
-			o = d.copyObstacle(r, s)
+		if o == (obstacle{}) && !r.Names(s.ID) && !d.fits(r, s) {
+			o = obstacle{noRoom, s, nil}
 		}
 	}
-	return o
+	if o != (obstacle{}) {
+		return o
+	}
+	return d.routeObstacle(r, to)
 }
 
 // switchObstacle says why two of a cell's stores should not become its pair now.
@@ -222,6 +225,9 @@ func (d *round) explainServing(r cell.Record) Wait {
 		w := d.explainObstacle("belongs on", o)
 		if planned && c.empty() && next == (obstacle{}) && (d.spareLost(r) || !d.withinLimits(at)) {
 			w.Detail += "; no other store is up and has room to stand in"
+			if !d.withinLimits(at) && o.kind == linkDown {
+				w.Reason, w.Remedy = WaitBlocked, "mend the link, "+remedyBlocked
+			}
 		}
 		return w
 	case next != obstacle{} && d.store(r.Home.Store).up() && d.store(r.Standby.Store).up():

@@ -150,7 +150,7 @@ func (d *round) withinLimits(p Placement) bool {
 // goal returns as much of the wanted placement as a cell can have now, and for the rest what
 // it has. The spare is zero if neither will do.
 func (d *round) goal(r cell.Record) Placement {
-	at, wanted := place.Of(r), d.target(r.Cell)
+	at, wanted := place.Of(r), d.facingSpare(r.Cell, d.target(r.Cell))
 	goal := at
 	if !at.SamePair(wanted) && d.pairObstacle(r, wanted) == (obstacle{}) {
 		goal = wanted
@@ -175,6 +175,10 @@ func (d *round) goal(r cell.Record) Placement {
 	coming := wanted
 	if !goal.SamePair(wanted) {
 		coming.Spare = 0
+	}
+	// A cell that must leave its pair stays with the spare that it is filling, or it would never finish one.
+	if !patient && first(at, kept) {
+		return goal
 	}
 	if !first(wanted, kept) && !first(coming, obtainable) && !first(at, kept) && !first(wanted, obtainable) {
 		goal.Spare = 0
@@ -210,7 +214,7 @@ func (d *round) planInterim() {
 	p.Allows = func(id cell.ID, to Placement) bool {
 		r, goal := &d.state.records[id], goals[id]
 		if repairing {
-			keepsPair := to.SamePair(goal) || !d.welcome(d.store(goal.Home)) || !d.welcome(d.store(goal.Standby))
+			keepsPair := to.SamePair(d.facingSpare(id, goal)) || !d.welcome(d.store(goal.Home)) || !d.welcome(d.store(goal.Standby))
 			return keepsPair && d.maySupply(r, goal, to)
 		}
 		return goal == place.Of(*r) && !goal.SamePair(d.target(id)) && d.maySwap(r, to)
@@ -223,18 +227,23 @@ func (d *round) planInterim() {
 	}
 }
 
-// maySupply reports whether a cell's home can fill the stores that are new in a placement.
+// maySupply reports whether a cell can get to a placement, and its home there fill the spare.
 func (d *round) maySupply(r *cell.Record, from, to Placement) bool {
-	stores := to.Stores()
-	return !slices.ContainsFunc(stores[:], func(id cell.NodeID) bool {
-		return id != 0 && !from.Has(id) && (id == r.Spare || !d.trusted(d.store(r.Home.Store), d.store(id)))
-	})
+	home := d.store(to.Home)
+	switch {
+	case to.Spare != 0 && !d.trusted(home, d.store(to.Spare)):
+		return false
+	case to.SamePair(place.Of(*r)):
+		return to.Spare == 0 || to.Spare != r.Spare || from.Has(r.Spare) // Otherwise it has been given up.
+	}
+	return d.trusted(home, d.store(to.Standby)) && d.routeObstacle(*r, to) == obstacle{}
 }
 
-// maySwap reports whether a cell's stores may change roles for the sake of balance.
+// maySwap reports whether a cell's stores may change roles for the sake of balance, which is not worth cutting its spare off.
 func (d *round) maySwap(r *cell.Record, to Placement) bool {
 	at := place.Of(*r)
 	return r.State == cell.Serving && d.clock-d.watch(r.Cell).since >= swapAfter && at.Has(to.Home) && at.Has(to.Standby) && at.Has(to.Spare) &&
+		d.linkCost(d.store(to.Home), d.store(to.Spare)) <= d.linkCost(d.store(at.Home), d.store(at.Spare)) &&
 		d.hold(*r) == nil && !d.overloads(at, to) && d.switchObstacle(*r, d.store(to.Home), d.store(to.Standby), CauseUneven) == obstacle{}
 }
 

@@ -88,6 +88,8 @@ func (d *round) step(c *chore, to Placement) obstacle {
 		return obstacle{}
 	case at.SamePair(to):
 		return d.build(c, d.store(to.Spare))
+	case d.crossesCut(at, to):
+		return d.stepAround(c, to)
 	case at.Has(to.Home) && at.Has(to.Standby):
 		return d.switchTo(c, d.store(to.Home), d.store(to.Standby))
 	}
