@@ -50,6 +50,9 @@ type answer struct {
 	phase uint64
 }
 
+// canFound reports whether the sender is in a boot that an offer can name.
+func (a *answer) canFound() bool { return !a.running && a.phase != 0 }
+
 func (n *Node) phase() uint64 {
 	if n.raft == nil {
 		return n.boot.nonce

@@ -48,7 +48,7 @@ func (n *Node) maybeOffer(now time.Duration) {
 			continue
 		}
 		logs = append(logs, &a.image)
-		if !a.running {
+		if a.canFound() {
 			booting++
 			if id < n.cfg.ID {
 				wait += offerTurn
@@ -65,7 +65,7 @@ func (n *Node) maybeOffer(now time.Duration) {
 	seed := *chooseSeed(logs)
 	seed.term, seed.vote, seed.lineage = nextTerm(logs), 0, seed.extended(n.cfg.Rand.Uint64())
 	for id, a := range b.answers {
-		if a != nil && !a.running {
+		if a != nil && a.canFound() {
 			n.send(cell.NodeID(id), &packet{kind: kindOffer, nonce: a.phase, seed: seed})
 		}
 	}

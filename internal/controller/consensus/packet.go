@@ -62,8 +62,10 @@ func (p *packet) code(c *codec.Coder) {
 	case kindAnswer:
 		codec.Uint(c, &p.nonce)
 		codeWholeImage(c, &p.answer.image)
-		codec.Bool(c, &p.answer.running)
+		vouched := codeVouched(c)
 		codec.Uint(c, &p.answer.phase)
+		codec.Bool(c, &p.answer.running)
+		p.answer.running = p.answer.running || vouched
 	case kindOffer:
 		codec.Uint(c, &p.nonce)
 		codeWholeImage(c, &p.seed)
@@ -73,6 +75,13 @@ func (p *packet) code(c *codec.Coder) {
 		c.Fail()
 	}
 	codec.Uint(c, &p.history)
+}
+
+// codeVouched has the field by which a member of the previous release says that it runs, in history zero.
+// It is never sent as true: such a member would take that as proof that its own log is no backup.
+func codeVouched(c *codec.Coder) (vouched bool) {
+	codec.Bool(c, &vouched)
+	return vouched
 }
 
 func codeWholeImage(c *codec.Coder, im *image) {
@@ -106,7 +115,7 @@ func codeStatus(c *codec.Coder, b *status) {
 	}
 	codec.Int(c, &b.sent)
 	codec.Int(c, &b.echo)
-	codec.Bool(c, new(true)) // The sender runs in a history.
+	codeVouched(c)
 	codec.Uint(c, &b.sight)
 	codec.Bool(c, &b.unfit)
 	codec.Bool(c, &b.outdated)
