@@ -156,14 +156,18 @@ func (d *round) goal(r cell.Record) Placement {
 		goal = wanted
 	}
 	home, standby := d.store(goal.Home), d.store(goal.Standby)
-	// If the cell needs its spare in its pair, it cannot wait for one that is away or evacuated.
+	// If the cell needs its spare in its pair, it cannot wait for one that is away, evacuated or cut off.
 	patient := d.welcome(home) && d.welcome(standby)
+	standsIn := func(s *store) bool {
+		pairsWith := func(stay *store) bool { return !d.welcome(stay) || d.trusted(stay, s) }
+		return s.up() && d.welcome(s) && pairsWith(home) && pairsWith(standby)
+	}
 	kept := func(s *store) bool {
 		return at.Has(s.ID) && d.state.settings.limit(s.Node) != place.NoCopies && (s.ID != r.Spare || !d.spareLost(r))
 	}
 	first := func(p Placement, suits func(*store) bool) bool {
 		for _, id := range p.Stores() {
-			if s := d.store(id); s != d.nobody && s.Site != home.Site && s.Site != standby.Site && (patient || s.up() && d.welcome(s)) && suits(s) {
+			if s := d.store(id); s != d.nobody && s.Site != home.Site && s.Site != standby.Site && (patient || standsIn(s)) && suits(s) {
 				goal.Spare = id
 				return true
 			}

@@ -21,10 +21,11 @@ const restCells = 40
 // Each seed draws a few lasting faults and operators' commands, and then changes nothing more.
 func TestThePlannerComesToRest(t *testing.T) {
 	cases := map[string][]string{
-		"a drain with a store down":     {"new stores=2", "kill a2", "ask drain store=d2"},
-		"an evacuation over a cut link": {"new stores=1", "cut a c", "ask evacuate site=c"},
-		"a drain over a cut link":       {"new stores=1", "cut a c", "ask drain store=c1"},
-		"two drains and a cut link":     {"new stores=2", "ask drain store=d1", "run 20s", "cut d a", "ask drain store=b1"},
+		"a drain with a store down":        {"new stores=2", "kill a2", "ask drain store=d2"},
+		"an evacuation over a cut link":    {"new stores=1", "cut a c", "ask evacuate site=c"},
+		"a drain over a cut link":          {"new stores=1", "cut a c", "ask drain store=c1"},
+		"a spare cut off from the standby": {"new stores=1", "cut d b", "ask evacuate site=a"},
+		"two drains and a cut link":        {"new stores=2", "ask drain store=d1", "run 20s", "cut d a", "ask drain store=b1"},
 	}
 	for seed := range uint64(*restSeeds) {
 		cases[fmt.Sprint("seed=", seed)] = drawLasting(rand.New(rand.NewPCG(seed, 0)))
