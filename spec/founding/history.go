@@ -75,7 +75,7 @@ func (r historyRules) steps(g group, visit func(group)) {
 				enter(taken, h)
 			}
 		}
-		if offer := g; g.histories < maxHistories && g.heard[m][booting].size() >= 3 {
+		if offer := g; g.histories < maxHistories && g.heard[m][booting].size() >= 2 {
 			offer.histories++
 			// Offers to boots that have ended are left out, as nobody can take them.
 			offer.offered[offer.histories], offer.took[offer.histories] = g.running(booting), 1<<m

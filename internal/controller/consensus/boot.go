@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -17,9 +18,10 @@ import (
 //  3. A Raft message also names the receiver's token, and is void for any other.
 //  4. A booting member takes no part, and says hello to its peers.
 //  5. Before its first answer to a boot, a peer draws a new token. It answers
-//     with its whole log.
-//  6. Once three have answered that they run in one history, the member adopts the most
-//     advanced of their logs, and a term above all of theirs.
+//     with how far its log goes.
+//  6. Once three have answered that they run in one history, the member fetches a log
+//     of that history which goes as far as theirs, and takes a term above all of theirs.
+//     Only one log travels, so a peer whose link loses large packets still counts.
 //
 // Take a quorum that includes something which the member said in an earlier life. One
 // of its other two members answered the hello. If that one had already given its
@@ -29,25 +31,36 @@ import (
 //
 // When no three run in one history, found.go begins another.
 
-const helloEvery = 100 * time.Millisecond
+const (
+	helloEvery = 100 * time.Millisecond
+	// A log that was asked for is awaited for fetchPatience, doubling fetchDoublings times, before another peer is asked.
+	fetchPatience, fetchDoublings = 500 * time.Millisecond, 3
+)
 
 // boot is the state of steps 4 to 6.
 type boot struct {
 	nonce     uint64
 	nextHello time.Duration
 	// answers has each peer's latest.
-	answers [cell.Sites + 1]*answer
-	// enoughSince is since when there have been enough founders, if enough says so.
+	answers   [cell.Sites + 1]*answer
+	fetches   int
+	nextFetch time.Duration
+	// enoughSince is since when the present answers have been enough to found a history, if enough says so.
 	enough      bool
 	enoughSince time.Duration
+	// offered is a history whose offer the member will take once it has a log of it. It waits for that until offeredUntil.
+	offered      uint64
+	offeredUntil time.Duration
 }
 
 // answer is a member's reply to a hello.
 type answer struct {
-	image   image
+	extent
 	running bool
 	// phase names the sender's present boot, or its running since.
 	phase uint64
+	// log is there only if it was asked for.
+	log *image
 }
 
 // canFound reports whether the sender is in a boot that an offer can name.
@@ -71,27 +84,35 @@ func (n *Node) noteToken(now time.Duration, from cell.NodeID, token uint64) {
 	}
 }
 
-// maybeSayHello is step 4. A hello names the answer that is held, so a log is sent again only when its member's phase changes.
+// maybeSayHello is step 4.
 func (n *Node) maybeSayHello(now time.Duration) {
 	if now < n.boot.nextHello {
 		return
 	}
 	n.boot.nextHello = now + helloEvery
 	for id := range n.others {
-		hello := &packet{kind: kindHello, nonce: n.boot.nonce}
-		if a := n.boot.answers[id]; a != nil {
-			hello.held = a.phase
-		}
-		n.send(id, hello)
+		n.sayHello(now, id, true)
 	}
+}
+
+// sayHello names the answer that is held, so that another is sent only when the peer's phase changes.
+func (n *Node) sayHello(now time.Duration, to cell.NodeID, brief bool) {
+	hello := hello{brief: brief}
+	if a := n.boot.answers[to]; a != nil {
+		hello.held = a.phase
+	}
+	if now < n.boot.offeredUntil {
+		hello.entering = n.boot.offered
+	}
+	n.send(to, &packet{kind: kindHello, nonce: n.boot.nonce, hello: hello})
 }
 
 // answerHello is step 5. A member that is booting draws a token too: it may yet
 // join on answers that it already has.
-func (n *Node) answerHello(now time.Duration, from cell.NodeID, hello *packet) {
-	if p := &n.peers[from]; p.nonce != hello.nonce {
+func (n *Node) answerHello(now time.Duration, from cell.NodeID, nonce uint64, h hello) {
+	if p := &n.peers[from]; p.nonce != nonce {
 		// The peer's new life may have another clock, and takes no part yet.
-		*p = peer{token: p.token, nonce: hello.nonce, trip: p.trip}
+		*p = peer{token: p.token, nonce: nonce, trip: p.trip}
 		n.token = n.cfg.Rand.Uint64()
 		n.watch.nextStatus = 0
 		if n.raft != nil {
@@ -99,44 +120,76 @@ func (n *Node) answerHello(now time.Duration, from cell.NodeID, hello *packet) {
 			n.rebuild(now)
 		}
 	}
-	n.peers[from].outsideUntil = now + silence
-	if hello.held != n.phase() {
-		n.send(from, &packet{kind: kindAnswer, nonce: hello.nonce, answer: answer{n.log.image(), n.raft != nil, n.phase()}})
+	n.peers[from].outsideUntil, n.peers[from].entering = now+silence, h.entering
+	if h.brief && h.held == n.phase() {
+		return
 	}
+	log := n.log.image()
+	reply := &packet{kind: kindExtent, nonce: nonce, answer: answer{extent: log.extent(), running: n.raft != nil, phase: n.phase()}}
+	if !h.brief {
+		reply.kind, reply.answer.log = kindAnswer, &log
+	}
+	n.send(from, reply)
 }
 
 func (n *Node) takeAnswer(now time.Duration, from cell.NodeID, p *packet) {
-	if n.raft == nil && p.nonce == n.boot.nonce {
-		n.boot.answers[from] = &p.answer
-		n.maybeJoin(now, p.answer.image.lineage.history())
+	b := &n.boot
+	if held := b.answers[from]; n.raft != nil || p.nonce != b.nonce || held != nil && held.phase == p.answer.phase && p.answer.log == nil {
+		return
+	}
+	b.answers[from], b.enough = &p.answer, false
+	n.maybeJoin(now)
+}
+
+func (n *Node) maybeEndBoot(now time.Duration) {
+	n.maybeJoin(now)
+	if n.raft == nil && n.failed == nil {
+		n.maybeOffer(now)
 	}
 }
 
-// maybeJoin is step 6.
-func (n *Node) maybeJoin(now time.Duration, history uint64) {
-	var logs []*image
-	for _, a := range n.boot.answers {
-		if a != nil && a.running && a.image.lineage.history() == history {
-			logs = append(logs, &a.image)
+// maybeJoin is step 6, and the end of an offer's taking.
+func (n *Node) maybeJoin(now time.Duration) {
+	b := &n.boot
+	var sources []cell.NodeID
+	for id := range n.others {
+		a := b.answers[id]
+		if a == nil || !a.running {
+			continue
+		}
+		fellows, offered := b.runningIn(a.lineage.history()), b.offered != 0 && a.lineage.history() == b.offered
+		covered := slices.DeleteFunc(slices.Clone(fellows), func(o extent) bool { return a.last.less(o.last) })
+		if a.log != nil && (offered || len(covered) >= quorum) {
+			log := *a.log
+			log.term, log.vote = nextTerm(covered), 0
+			n.start(now, log)
+			return
+		}
+		if offered || len(fellows) >= quorum {
+			sources = append(sources, id)
 		}
 	}
-	if len(logs) < quorum {
-		return
+	if sources != nil && now >= b.nextFetch {
+		n.sayHello(now, sources[b.fetches%len(sources)], false)
+		b.nextFetch = now + fetchPatience<<min(b.fetches, fetchDoublings)
+		b.fetches++
 	}
-	best := *logs[0]
-	for _, im := range logs {
-		if best.last().less(im.last()) {
-			best = *im
+}
+
+// runningIn returns the extents of those that have answered from a history.
+func (b *boot) runningIn(history uint64) (extents []extent) {
+	for _, a := range b.answers {
+		if a != nil && a.running && a.lineage.history() == history {
+			extents = append(extents, a.extent)
 		}
 	}
-	best.term, best.vote = nextTerm(logs), 0
-	n.start(now, best)
+	return extents
 }
 
 // nextTerm returns a term in which none of the logs' members has voted.
-func nextTerm(logs []*image) (term uint64) {
-	for _, im := range logs {
-		term = max(term, im.term)
+func nextTerm(logs []extent) (term uint64) {
+	for _, e := range logs {
+		term = max(term, e.term)
 	}
 	return term + 1
 }

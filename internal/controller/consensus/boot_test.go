@@ -318,7 +318,7 @@ func FuzzDecodePacket(f *testing.F) {
 	g.run(time.Second)
 	f.Fuzz(func(t *testing.T, buf []byte) {
 		if p, err := decodePacket(buf); err == nil && p.kind == kindAnswer {
-			if _, err := openLog(&MemoryDisk{p.answer.image.encode()}); err != nil {
+			if _, err := openLog(&MemoryDisk{p.answer.log.encode()}); err != nil {
 				t.Errorf("an image that was accepted cannot be loaded: %v", err)
 			}
 		}

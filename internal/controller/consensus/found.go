@@ -9,10 +9,11 @@ import (
 
 // Founding. Disks never continue a history; they only seed the next.
 //
-//  1. A booting member that holds answers from three other booting members offers them a new
-//     history: a random id, and a seed chosen from the logs that it has seen. It runs in that itself.
-//  2. An offer names the boot that answered, and is void for any other. A member that is
-//     still in that boot takes the offer, and runs in the new history.
+//  1. A booting member that holds answers from three others, of which two are booting and have
+//     no better log, offers such members a new history. That has a random id, and its own log as the seed.
+//     It runs in that itself. The best log's member has the first turn.
+//  2. An offer names the boot that answered, and is void for any other. A member that is still in that
+//     boot takes the offer, and runs in the new history: at once if its log is the seed, or else once it has fetched one.
 //  3. A running member that can find no quorum in its history leaves it, and boots again.
 //
 // A history can do nothing until three have taken its offer, since nobody can join it before.
@@ -21,15 +22,18 @@ import (
 // members are left to give them. So at most one history has a quorum, and it is the one offered last.
 // Step 3 is as safe as a restart, so no timer here bears on safety. spec/founding checks this.
 //
-// The seed may lack what an earlier history committed. The Machine is told to Doubt it.
+// The logs of three that boot hold all that was committed, if their disks are sound, and the fourth answer
+// covers one that is not. Otherwise the seed may lack entries, so the Machine is told to Doubt it.
 
 const (
-	// founders is one more than a quorum, so that the seed is whole even if one of their disks is not.
+	// founders is how many must have given their logs' extents.
 	founders = quorum + 1
 	// fifthPatience is left for the last member's answer. It covers a round trip at twice the delay.
 	fifthPatience = 300 * time.Millisecond
-	// offerTurn is left to each founder with a lower id, since two offers can split them.
+	// offerTurn is left to each with a better log, or as good a one and a lower id, since two offers can split them.
 	offerTurn = 500 * time.Millisecond
+	// offerPatience is how long a member makes no offer of its own while it fetches a log for another's.
+	offerPatience = 4 * time.Second
 	// strandedAfter outlasts an election, and the taking of an offer.
 	strandedAfter = time.Second
 )
@@ -37,46 +41,72 @@ const (
 // ErrStranded ends a Node in step 3. Its owner makes a new one, with an empty Machine.
 var ErrStranded = errors.New("too few members are left in this member's history")
 
+// offer describes a new history. Its seed ends at last, an entry that the history maker made.
+type offer struct {
+	history, term uint64
+	last          position
+	maker         uint64
+}
+
 // maybeOffer is step 1.
 func (n *Node) maybeOffer(now time.Duration) {
-	b, own := &n.boot, n.log.image()
-	logs, booting, wait := []*image{&own}, 1, time.Duration(0)
+	b, log := &n.boot, n.log.image()
+	own := log.extent()
+	all := []extent{own}
+	for _, a := range b.answers {
+		if a != nil {
+			all = append(all, a.extent)
+		}
+	}
+	var takers []cell.NodeID
+	var wait time.Duration
 	for id := range n.others {
 		a := b.answers[id]
 		if a == nil {
 			wait += fifthPatience
 			continue
 		}
-		logs = append(logs, &a.image)
-		if a.canFound() {
-			booting++
-			if id < n.cfg.ID {
-				wait += offerTurn
-			}
+		order := compareSeeds(a.extent, own, all)
+		if order <= 0 && a.canFound() {
+			takers = append(takers, id)
+		}
+		if order > 0 && a.running {
+			wait += strandedAfter // It must boot before it can offer.
+		}
+		if order > 0 || order == 0 && a.canFound() && id < n.cfg.ID {
+			wait += offerTurn
 		}
 	}
 	if !b.enough {
 		b.enoughSince = now
 	}
-	b.enough = booting >= founders
-	if !b.enough || now-b.enoughSince < wait {
+	b.enough = len(all) >= founders && 1+len(takers) >= quorum
+	if !b.enough || now-b.enoughSince < wait || now < b.offeredUntil {
 		return
 	}
-	seed := *chooseSeed(logs)
-	seed.term, seed.vote, seed.lineage = nextTerm(logs), 0, seed.extended(n.cfg.Rand.Uint64())
-	for id, a := range b.answers {
-		if a != nil && a.canFound() {
-			n.send(cell.NodeID(id), &packet{kind: kindOffer, nonce: a.phase, seed: seed})
-		}
+	o := offer{n.cfg.Rand.Uint64(), nextTerm(all), own.last, own.maker(own.last.index)}
+	for _, id := range takers {
+		n.send(id, &packet{kind: kindOffer, nonce: b.answers[id].phase, offer: o})
 	}
-	n.start(now, seed)
+	n.startSeeded(now, log, o)
 }
 
-// takeOffer is step 2.
-func (n *Node) takeOffer(now time.Duration, p *packet) {
-	if n.raft == nil && p.nonce == n.boot.nonce {
-		n.start(now, p.seed)
+// takeOffer is step 2. Two logs that end in one entry are equal, but history zero may have forked.
+func (n *Node) takeOffer(now time.Duration, nonce uint64, o offer) {
+	if n.raft != nil || nonce != n.boot.nonce {
+		return
 	}
+	log := n.log.image()
+	if own := log.extent(); own.last == o.last && own.maker(o.last.index) == o.maker && (o.maker != 0 || o.last == origin) {
+		n.startSeeded(now, log, o)
+		return
+	}
+	n.boot.offered, n.boot.offeredUntil, n.boot.nextHello = o.history, now+offerPatience, 0
+}
+
+func (n *Node) startSeeded(now time.Duration, seed image, o offer) {
+	seed.term, seed.vote, seed.lineage = o.term, 0, seed.extended(o.history)
+	n.start(now, seed)
 }
 
 // maybeLeave is step 3. A member stays unless it hears enough others to join or to found with.
@@ -84,7 +114,7 @@ func (n *Node) maybeLeave(now time.Duration) {
 	inside, outside := 1, 0
 	for id := range n.others {
 		switch p := &n.peers[id]; {
-		case p.alive && p.status.trips[n.cfg.ID] != 0:
+		case p.alive && p.status.trips[n.cfg.ID] != 0, now < p.outsideUntil && p.entering != 0 && p.entering == n.log.lineage.history():
 			inside++
 		case now < p.outsideUntil:
 			outside++

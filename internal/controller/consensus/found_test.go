@@ -1,9 +1,12 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -103,7 +106,7 @@ func codeReleased(c *codec.Coder, p *packet, vouched *bool) {
 	codec.Uint(c, &p.toToken)
 	if p.kind == kindAnswer {
 		codec.Uint(c, &p.nonce)
-		codec.Struct(c, &p.answer.image, codeLog)
+		codec.Struct(c, cmp.Or(p.answer.log, new(image)), codeLog)
 	} else {
 		for range 4 + cell.Sites + 2 {
 			codec.Uint(c, new(uint64))
@@ -140,12 +143,57 @@ func TestReleasedMembersAreJoinedOnlyIfVouchedForAndFoundNothing(t *testing.T) {
 		m := g.members[a]
 		for _, id := range except(a) {
 			c := codec.WireWriter(nil)
-			codeReleased(&c, &packet{kind: kindAnswer, nonce: m.node.boot.nonce, answer: answer{image: m.node.log.image()}}, &vouched)
+			codeReleased(&c, &packet{kind: kindAnswer, nonce: m.node.boot.nonce, answer: answer{log: new(m.node.log.image())}}, &vouched)
 			m.receive(envelope{from: id, to: a, bytes: &msg.Consensus{Packet: c.Buffer()}})
 		}
 		g.run(5 * time.Second)
 		if s := m.node.Status(); s.Booting == vouched || s.History != 0 {
 			t.Errorf("on answers that are vouched for (%t), it has %+v", vouched, s)
 		}
+	}
+}
+
+// Each case leaves four members with enough sound links among them.
+func TestMembersThatRestartUnderBadLinksGetGoing(t *testing.T) {
+	large := func(env envelope) bool { return env.kind == kindAnswer || env.is(pb.MsgApp) || env.is(pb.MsgSnap) }
+	for name, test := range map[string]struct {
+		spoil           func(*group)
+		restarted, live []cell.NodeID
+	}{
+		"one that runs hears too few to leave": {
+			func(g *group) { g.join(a, b, c, d); g.cut[a][c], g.cut[c][a] = true, true }, []cell.NodeID{c, d}, []cell.NodeID{b, d},
+		},
+		"one that runs can send no log": {
+			func(g *group) {
+				g.divert = func(env envelope) bool { return (env.from == e || env.to == e) && large(env) }
+			}, []cell.NodeID{c, d}, []cell.NodeID{a, b, c, d},
+		},
+		"the first to offer can send no log": {
+			func(g *group) {
+				g.divert = func(env envelope) bool { return (env.from == a || env.to == a) && large(env) }
+			}, everyone, []cell.NodeID{b, c, d, e},
+		},
+		"every log takes 3 s": {
+			func(g *group) {
+				g.divert = func(env envelope) bool {
+					if env.kind == kindAnswer {
+						g.after(3*time.Second, func() { g.members[env.to].receive(env) })
+					}
+					return env.kind == kindAnswer
+				}
+			}, everyone, everyone,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 8, func(_ *testing.T, g *group) {
+				g.warm()
+				test.spoil(g)
+				for _, id := range test.restarted {
+					g.members[id].start()
+				}
+				g.run(time.Second)
+				g.mustProgress(test.live...)
+			})
+		})
 	}
 }

@@ -1,6 +1,9 @@
 package consensus
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A history is one unbroken run of the group, from its founding until it loses its quorum
 // for good. It has a random id, which every packet bears, and members ignore other histories' Raft
@@ -47,28 +50,40 @@ func (im *image) extended(history uint64) lineage {
 	return append(slices.Clone(l), founding{history, last})
 }
 
-// continues reports whether a whole image holds all that another knows to be committed.
-func (im *image) continues(o *image) bool {
-	return o.commit <= im.last().index && im.lineage.through(o.commit).history() == o.lineage.through(o.commit).history()
+// extent says how far a log goes.
+type extent struct {
+	term         uint64
+	commit, last position
+	lineage      lineage
 }
 
-// chooseSeed returns the log that continues the most others, and of those the most advanced.
-//
-// If no disk is spoilt, Raft's own order picks a log that continues all, so nothing committed is lost.
-// The count is for a disk from an abandoned history, whose terms may be the highest. A wrong
-// choice loses operators' settings, and no write.
-func chooseSeed(logs []*image) (best *image) {
-	most := 0
-	for _, im := range logs {
-		support := 0
-		for _, o := range logs {
-			if im.continues(o) {
-				support++
-			}
-		}
-		if support > most || support == most && best.last().less(im.last()) {
-			best, most = im, support
+// extent describes a whole image.
+func (im *image) extent() extent {
+	commit := im.snapshot.at
+	if im.commit > commit.index {
+		commit = position{im.entries[im.commit-commit.index-1].GetTerm(), im.commit}
+	}
+	return extent{im.term, commit, im.last(), im.lineage}
+}
+
+// maker returns the history that made the entry at an index.
+func (e extent) maker(index uint64) uint64 { return e.lineage.through(index).history() }
+
+// support counts the logs of which this one holds all that they know to be committed.
+func (e extent) support(all []extent) (n int) {
+	for _, o := range all {
+		if at := o.commit; !e.last.less(at) && at.index <= e.last.index && e.maker(at.index) == o.maker(at.index) {
+			n++
 		}
 	}
-	return best
+	return n
+}
+
+// compareSeeds orders two logs by their support, and then as Raft does.
+//
+// If no disk is spoilt that is just Raft's order, so nothing committed is lost. The support
+// is for a disk from an abandoned history, whose terms may be the highest. A wrong
+// choice loses operators' settings, and no write.
+func compareSeeds(a, b extent, all []extent) int {
+	return cmp.Or(a.support(all)-b.support(all), cmp.Compare(a.last.term, b.last.term), cmp.Compare(a.last.index, b.last.index))
 }

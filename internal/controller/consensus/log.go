@@ -138,7 +138,7 @@ func (l *raftLog) remember(im image) {
 
 // save keeps what a Ready holds. A new commit index alone is not worth a sync:
 // it goes with the next record, and a leader would tell it again. But a history's
-// first commit is saved at once, since chooseSeed tells an abandoned history by it.
+// first commit is saved at once, since compareSeeds tells an abandoned history by it.
 func (l *raftLog) save(rd raft.Ready) error {
 	hard := rd.HardState
 	if raft.IsEmptyHardState(hard) {

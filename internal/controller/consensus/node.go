@@ -109,6 +109,8 @@ type peer struct {
 	// history is that of the status. Until outsideUntil the peer counts as booting, or as in another history.
 	history      uint64
 	outsideUntil time.Duration
+	// entering is from its last hello.
+	entering uint64
 	// trip is the least recent round trip, or zero before the first.
 	trip time.Duration
 }
@@ -162,11 +164,11 @@ func (n *Node) Step(now time.Duration, from cell.NodeID, m *msg.Consensus) {
 	n.noteToken(now, from, p.token)
 	switch p.kind {
 	case kindHello:
-		n.answerHello(now, from, p)
-	case kindAnswer:
+		n.answerHello(now, from, p.nonce, p.hello)
+	case kindAnswer, kindExtent:
 		n.takeAnswer(now, from, p)
 	case kindOffer:
-		n.takeOffer(now, p)
+		n.takeOffer(now, p.nonce, p.offer)
 	case kindStatus:
 		n.hearStatus(now, from, p)
 	case kindRaft:
@@ -190,7 +192,7 @@ func (n *Node) Tick(now time.Duration) {
 	case n.failed != nil:
 	case n.raft == nil:
 		n.maybeSayHello(now)
-		n.maybeOffer(now)
+		n.maybeEndBoot(now)
 	default:
 		n.watchPeers(now)
 		n.maybeLeave(now)

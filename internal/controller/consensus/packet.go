@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +21,8 @@ const (
 	kindAnswer
 	kindStatus
 	kindOffer
+	// kindExtent is an answer without its log.
+	kindExtent
 )
 
 // packet is what members send each other. It can gain fields as a message can, and one of an unknown kind is ignored.
@@ -30,11 +34,20 @@ type packet struct {
 	history uint64
 
 	raft   *pb.Message // kindRaft
-	nonce  uint64      // kindHello, kindAnswer, kindOffer: the booting member's
-	held   uint64      // kindHello: the phase of the answer that the sender has
-	answer answer      // kindAnswer
-	seed   image       // kindOffer
+	nonce  uint64      // the booting member's, for all but kindRaft and kindStatus
+	hello  hello       // kindHello
+	answer answer      // kindAnswer, kindExtent
+	offer  offer       // kindOffer
 	status status      // kindStatus
+}
+
+// hello asks for an answer.
+type hello struct {
+	// held is the phase of the answer that the sender has, and brief says that it wants no log.
+	held  uint64
+	brief bool
+	// entering is a history whose offer the sender is taking.
+	entering uint64
 }
 
 func (p *packet) encode() []byte {
@@ -58,17 +71,18 @@ func (p *packet) code(c *codec.Coder) {
 		codeRaft(c, &p.raft)
 	case kindHello:
 		codec.Uint(c, &p.nonce)
-		codec.Uint(c, &p.held)
-	case kindAnswer:
+		codec.Uint(c, &p.hello.held)
+		codec.Bool(c, &p.hello.brief)
+		codec.Uint(c, &p.hello.entering)
+	case kindAnswer, kindExtent:
 		codec.Uint(c, &p.nonce)
-		codeWholeImage(c, &p.answer.image)
-		vouched := codeVouched(c)
-		codec.Uint(c, &p.answer.phase)
-		codec.Bool(c, &p.answer.running)
-		p.answer.running = p.answer.running || vouched
+		codeAnswer(c, &p.answer, p.kind == kindAnswer)
 	case kindOffer:
 		codec.Uint(c, &p.nonce)
-		codeWholeImage(c, &p.seed)
+		codec.Uint(c, &p.offer.history)
+		codec.Uint(c, &p.offer.term)
+		codePosition(c, &p.offer.last)
+		codec.Uint(c, &p.offer.maker)
 	case kindStatus:
 		codeStatus(c, &p.status)
 	default:
@@ -77,18 +91,32 @@ func (p *packet) code(c *codec.Coder) {
 	codec.Uint(c, &p.history)
 }
 
+func codeAnswer(c *codec.Coder, a *answer, withLog bool) {
+	if withLog {
+		a.log = cmp.Or(a.log, new(image))
+		codec.Struct(c, a.log, codeImage)
+		if a.log.snapshot == nil || !a.log.orderly() {
+			c.Fail()
+			return
+		}
+		a.extent = a.log.extent()
+	} else {
+		codec.Uint(c, &a.term)
+		codePosition(c, &a.commit)
+		codePosition(c, &a.last)
+		codeLineage(c, &a.lineage)
+	}
+	vouched := codeVouched(c)
+	codec.Uint(c, &a.phase)
+	codec.Bool(c, &a.running)
+	a.running = a.running || vouched
+}
+
 // codeVouched has the field by which a member of the previous release says that it runs, in history zero.
 // It is never sent as true: such a member would take that as proof that its own log is no backup.
 func codeVouched(c *codec.Coder) (vouched bool) {
 	codec.Bool(c, &vouched)
 	return vouched
-}
-
-func codeWholeImage(c *codec.Coder, im *image) {
-	codec.Struct(c, im, codeImage)
-	if im.snapshot == nil {
-		c.Fail()
-	}
 }
 
 func codeRaft(c *codec.Coder, m **pb.Message) {
@@ -128,7 +156,11 @@ func codePosition(c *codec.Coder, p *position) {
 
 func codeImage(c *codec.Coder, im *image) {
 	codeLog(c, im)
-	codec.Slice(c, (*[]founding)(&im.lineage), maxImageEntries, func(c *codec.Coder, f *founding) {
+	codeLineage(c, &im.lineage)
+}
+
+func codeLineage(c *codec.Coder, l *lineage) {
+	codec.Slice(c, (*[]founding)(l), maxImageEntries, func(c *codec.Coder, f *founding) {
 		codec.Uint(c, &f.history)
 		codec.Uint(c, &f.seed)
 	})

@@ -227,7 +227,7 @@ func (m *member) tick() {
 		n.Tick(m.g.now)
 	case n.raft == nil:
 		n.maybeSayHello(m.g.now)
-		n.maybeOffer(m.g.now)
+		n.maybeEndBoot(m.g.now)
 	case m.g.now/(10*ms)%5 == 0:
 		for id := range n.others {
 			n.send(id, &packet{kind: kindStatus})
