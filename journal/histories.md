@@ -23,11 +23,12 @@ A joining member ignores its own disk altogether. The member's folder went to ve
 
 ## What was guessed wrong
 
-- The founding step was argued on paper, built, and only then modelled. The model (`spec/founding`) agreed: 143,924 states, with answers and offers delayed without bound. Each of three rules, taken out, breaks it.
+- The founding step was argued on paper, built, and only then modelled. The model (`spec/founding`) agreed: 143,924 states at the time, with answers and offers delayed without bound. Each of three rules, taken out, breaks it.
   Three histories without symmetry did not finish in 100 s; two are enough for a rule about pairs.
 - A booting member seemed to need no new token when it answers a hello, having promised nothing. It does: it may join on answers that it already holds, and then complete a quorum with the other's dead life.
 - The seed's support is counted by commit indexes, which were saved only with the next entry. On the real programs, two members that had been cut off just after a founding therefore supported both logs, and the old folder won by its term.
   The cells waited for `recover`, so nothing was lost. A history's first commit is now synced.
+- The first version sent whole logs in every answer and offer, and needed four booting members. That was safe, and [could stay stuck for ever](bug-members-never-found.md). It also [vouched for the previous release's members](bug-upgraded-member-vouches.md).
 - The first boot kept its old rule of a majority of stores. A tester [lost data through it](bug-blank-stores-found-a-cluster.md) within the hour.
 
 ## Evidence
@@ -41,9 +42,9 @@ Seeds 6000001710717, 6000034220068 and 6000034180113 now belong to that family, 
 
 ## Cost
 
-- A restart of three or four members, or of two while one is lost, now has every cell confirmed. With three, the other two first wait 1 s. In the members' test rig all cells serve again within 2 s of a restart of four or five, and 3 s of one of three.
+- A restart of three or four members, or of two while one is lost, now has every cell confirmed. The members that lived through it join after 1 s. In the members' test rig all cells serve again within 2 s of a restart of four or five, and 3 s of one of three.
 - A retired store that `cluster.yaml` still lists counts as missing then. With a site lost too, cells wait until an operator repeats the retirement.
-- A rolling restart, and one lost disk, take the same hello and three answers as before, and one more write of the log at the start.
+- A rolling restart, and one lost disk, cause the same one election as before. The member itself joins one round trip later, and writes its log once more at the start.
 
 Three tests that demanded no doubt after a restart of four, or the fifth member's exit, were wrong for this design. They now demand the doubt, and that the fifth gives up its log.
 

@@ -163,6 +163,10 @@ func (d *round) explainUnconfirmed(r cell.Record) Wait {
 		return Wait{WaitUnconfirmed, cause + "the leader has a cluster.yaml as new as that of " + d.names(later...), copyConfiguration}
 	}
 	if missing := d.missingFor(r.Cell); d.mayHideRecord(r, missing) {
+		if missing != nil && !slices.ContainsFunc(missing, func(id cell.NodeID) bool { return !d.store(id).up() }) {
+			return Wait{WaitUnconfirmed, cause + "more stores have saved its next epoch; these are up, and have not: " + d.names(missing...),
+				"if this lasts, check their logs and disks, and that they run the members' release"}
+		}
 		return Wait{WaitUnconfirmed, cause + "more stores have reported their records; missing: " + d.names(missing...),
 			"start them, or run `cellgate store retire NAME` for each that is gone for good, even if it was retired before"}
 	}
