@@ -80,7 +80,6 @@ func NewCoordinator(send func(msg.Addr, msg.Message), log *slog.Logger) *Coordin
 // setting once a majority has confirmed that this member still leads.
 func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), confirm func(context.Context) (failover.Backup, error)) {
 	var wg sync.WaitGroup
-	defer wg.Wait()
 	wg.Go(func() { c.writeManifests(ctx) })
 	wg.Go(func() { c.whileLeading(ctx, c.audit) })
 	wg.Go(func() {
@@ -91,6 +90,7 @@ func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), con
 			c.tick(cluster)
 		}
 	}
+	wg.Wait()
 }
 
 func (c *Coordinator) tick(cluster Cluster) {

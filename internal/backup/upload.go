@@ -151,9 +151,9 @@ func wake(c chan struct{}) {
 // Run uploads until ctx ends.
 func (u *Uploader) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	defer wg.Wait()
 	wg.Go(func() { u.each(ctx, u.snapshotDue, u.uploadSnapshots) })
 	u.each(ctx, u.bundleDue, u.uploadLog)
+	wg.Wait()
 }
 
 func (u *Uploader) each(ctx context.Context, due chan struct{}, work func(context.Context, *job)) {

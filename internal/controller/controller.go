@@ -94,7 +94,6 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	if err := c.net.Serve(c.receive); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, c.net.Close()) }()
 	group, ctx := errgroup.WithContext(ctx)
 	n.KeepStores(func(id cell.ID) cell.Route {
 		route, _ := inLoop(ctx, c, func(time.Duration) cell.Route { return c.member.State().Record(id).Route() }) // It fails only as the member stops.
@@ -107,7 +106,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	group.Go(func() error { c.runBackup(ctx); return nil })
 	group.Go(func() error { c.shareTraffic(ctx); return nil })
 	group.Go(func() error { n.ReportHealth(ctx, c.net.Connected, c.sendHealth); return nil })
-	return group.Wait()
+	return errors.Join(group.Wait(), c.net.Close())
 }
 
 func (c *controller) loop(ctx context.Context, disk *fileDisk) error {

@@ -63,7 +63,6 @@ func (g *gateway) endTurn() {
 // serve answers clients until ctx ends, and then until the last has its answer.
 func (g *gateway) serve(ctx context.Context) {
 	stopTicking := g.driver.start()
-	defer stopTicking()
 	open, stop := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() {
 		// From here each answer says "Connection: close". A busy client thus leaves
@@ -73,4 +72,5 @@ func (g *gateway) serve(ctx context.Context) {
 		time.AfterFunc(g.options.Drain, stop)
 	})
 	g.clients.Run(open)
+	stopTicking()
 }

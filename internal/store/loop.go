@@ -30,13 +30,7 @@ func newPoller() (poll.Poller, error) {
 // and syncs what they produced. After a round it sleeps out the round's time, so a
 // message that finds the store idle does not wait. After a lull it spares itself that wake-up.
 func (s *store) loop(ctx context.Context) {
-	defer func() {
-		for _, w := range s.workers {
-			close(w.start)
-		}
-	}()
 	var wg sync.WaitGroup
-	defer wg.Wait()
 	wg.Go(func() { s.pacer.follow(ctx) })
 	idle := func() bool {
 		return ctx.Err() == nil && s.working.Load() == 0 && !s.anyDue() && !s.pacer.syncOwed.Load()
@@ -53,6 +47,10 @@ func (s *store) loop(ctx context.Context) {
 		if round := s.pacer.round(now); began-asked < lullRounds*round {
 			s.pump.Sleep(began + round - now)
 		}
+	}
+	wg.Wait()
+	for _, w := range s.workers {
+		close(w.start)
 	}
 }
 

@@ -77,9 +77,7 @@ type Limits struct {
 }
 
 // Run runs a store until ctx ends, when it first hands its cells over.
-func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) (err error) {
-	running, stop := context.WithCancel(context.WithoutCancel(ctx))
-	defer stop()
+func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) error {
 	s := &store{node: n, app: app, self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, net: wire.New(n), pacer: newPacer()}
 	poller, err := newPoller()
 	if err != nil {
@@ -99,11 +97,20 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) (er
 	if err != nil {
 		return fmt.Errorf("open the data folder: %w", err)
 	}
-	defer func() { err = errors.Join(err, s.engine.Close()) }()
 	s.backfill = backfill.New(s.engine, s.net.Send, s.onSnapshot, n.Log)
-	defer s.backfill.Close()
 	s.auditor = audit.NewAuditor(app.Audit, copies{s}, s.openLosses())
-	defer s.auditor.Close()
+	err = s.serve(ctx)
+	// These wait for other goroutines, so they are not deferred: a panic must end the store at once.
+	s.auditor.Close()
+	s.backfill.Close()
+	return errors.Join(err, s.engine.Close())
+}
+
+// serve is the store's life between the opening of its data folder and the closing.
+func (s *store) serve(ctx context.Context) error {
+	n := s.node
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
 	s.uploader = backup.NewUploader(archived{copies{s}}, n.Log)
 	s.registerMetrics()
 	s.noteDamage(s.engine.DamagedAtStart())
@@ -115,7 +122,6 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) (er
 	if err := s.net.Serve(s.receive); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, s.net.Close()) }()
 	n.Log.Info("store started", "boot", s.self.Boot, "workers", len(s.workers))
 
 	var wg sync.WaitGroup
@@ -133,7 +139,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) (er
 	stop()
 	wg.Wait()
 	s.engine.Flush()
-	return nil
+	return s.net.Close()
 }
 
 func (s *store) workerOf(id cell.ID) *worker { return s.workers[int(id)%len(s.workers)] }

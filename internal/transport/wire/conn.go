@@ -221,6 +221,7 @@ func (c *conn) read() error {
 		return c.close(newReceiver(c).run())
 	}
 	c.net.pump.serve(c)
-	defer c.net.pump.Flush() // A flush that is owed holds a count in Net.wg, and the loop may have ended.
-	return c.close(net.ErrClosed)
+	cause := c.close(net.ErrClosed)
+	c.net.pump.Flush() // A flush that is owed holds a count in Net.wg, and the loop may have ended.
+	return cause
 }

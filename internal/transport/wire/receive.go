@@ -41,7 +41,13 @@ func (r *receiver) run() error {
 }
 
 func (r *receiver) receive(frames []byte) error {
-	defer r.deliver()
+	err := r.gather(frames)
+	r.deliver() // Not deferred: a handler that has panicked may hold its own lock.
+	return err
+}
+
+// gather decodes frames into batches, and delivers all but the last.
+func (r *receiver) gather(frames []byte) error {
 	for len(frames) > 0 {
 		var f frame
 		f, frames = cutFrame(frames)
