@@ -205,6 +205,7 @@ func (d *driver) submit(out sender, conns ...*conn) {
 func (d *driver) hand(r *route.Dispatcher, now time.Duration, c *conn) {
 	d.owed = append(d.owed, c)
 	c.place = len(d.owed)
+	c.request.Waited = max(now-c.arrived.Sub(d.origin), 0)
 	if p := c.safely(func() *problem { r.Submit(now, c.request, c); return nil }); p != nil {
 		d.end(ending{conn: c, failure: p})
 	}

@@ -19,7 +19,8 @@ import (
 
 // exchange is one request on its way to its answer.
 type exchange struct {
-	began time.Time
+	// began is when its reading did. Its time-out counts from arrived, which is earlier if it lay unread.
+	began, arrived time.Time
 	// parsed is borrowed while the request is read, and hasHeader says how far that is.
 	parsed    *fasthttp.Request
 	hasHeader bool
@@ -126,21 +127,11 @@ func (c *conn) proceed(p *problem, inTurn bool) {
 	fasthttp.ReleaseRequest(c.parsed)
 	c.parsed = nil
 	c.keepsInput()
-	if p == nil && c.endpoint.needsCell() && c.Abandoned() {
-		p = errOverloaded
-	}
 	if p != nil || !c.endpoint.needsCell() {
 		c.respond(p)
 		return
 	}
-	if c.request.Write {
-		c.failure = errUnknown
-	}
-	if g := c.gateway; inTurn {
-		g.gather(c)
-	} else {
-		g.driver.submit(g.driver.direct, c)
-	}
+	c.maybeSubmit(inTurn)
 }
 
 // respond sends the answer that has been made, or else the problem, and lets go

@@ -40,7 +40,6 @@ type pageWindow struct {
 
 // pageTicket is one request's part in the window.
 type pageTicket struct {
-	queuedAt time.Duration
 	// bytes is zero unless it counts in pageWindow.out.
 	bytes int
 }
@@ -50,7 +49,6 @@ func (c *conn) wantsLongPage() bool {
 }
 
 func (w *pageWindow) push(now time.Duration, c *conn) {
-	c.page.queuedAt = now
 	w.queue.Push(now, c.request.Cell, uint32(c.items), c.request.Timeout, time.Second, c)
 }
 
@@ -64,7 +62,6 @@ func (w *pageWindow) pop(now time.Duration) *conn {
 	if !ok {
 		return nil
 	}
-	c.request.Timeout -= now - c.page.queuedAt
 	c.page.bytes = int(float64(c.items) * max(w.entryBytes, leastEntryBytes))
 	w.out += c.page.bytes
 	w.outOf[c.request.Cell] += c.page.bytes

@@ -131,7 +131,9 @@ func newRigWith(t testing.TB, o Options, secure *tls.Config) *rig {
 
 func newRigFor(t testing.TB, app cellgate.App, o Options, secure *tls.Config) *rig {
 	cfg, _ := configtest.New(t, 1, 1)
-	tcp := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	var settings net.ListenConfig
+	settings.SetMultipathTCP(false) // As in Run.
+	tcp := must(settings.Listen(t.Context(), "tcp", "127.0.0.1:0"))
 	r := &rig{
 		cluster: newFakeCluster(cfg.Topology()),
 		address: tcp.Addr().String(),

@@ -128,7 +128,8 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	for _, w := range j.waiters {
 		left = max(left, w.deadline-d.now)
 	}
-	if left == 0 {
+	if left == 0 || d.deserted(j) {
+		d.wakeAt(d.now)
 		return // Its callers are about to be told so, and must not be left in doubt.
 	}
 	l := d.link(store)

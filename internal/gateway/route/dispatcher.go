@@ -21,6 +21,8 @@ type Request struct {
 	// Timeout is how long the caller will wait. Unless it is Declared, the caller may hang up sooner.
 	Timeout  time.Duration
 	Declared bool
+	// Waited is the part of Timeout that passed before Submit.
+	Waited time.Duration
 	// Cost is the work that it asks of a store, in the application's cheapest requests.
 	Cost uint32
 	// Body and Annex must not change afterwards.
@@ -137,13 +139,13 @@ func (d *Dispatcher) Submit(now time.Duration, req Request, caller Caller) {
 	case d.way.cutOff():
 		caller.Answer(Answer{Outcome: CutOff, Epoch: epoch})
 		return
-	case !d.admit(c):
+	case req.Waited > 0 && req.Waited >= req.Timeout, !d.admit(c):
 		caller.Answer(Answer{Outcome: Overloaded, Epoch: epoch})
 		return
 	}
 	c.waiting++
 	d.stats.Waiting++
-	w := waiter{caller, now, now + req.Timeout}
+	w := waiter{caller, now - req.Waited, now - req.Waited + req.Timeout}
 	if !d.maybeMerge(req, w) {
 		d.dispatch(d.newJob(req, w))
 	}

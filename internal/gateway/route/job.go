@@ -132,7 +132,7 @@ func (l *jobList) all(yield func(*job) bool) {
 }
 
 func (d *Dispatcher) newJob(req Request, w waiter) *job {
-	j := &job{Request: req, arrived: d.now, lookAt: d.now + goneEvery, refusal: Unavailable}
+	j := &job{Request: req, arrived: d.now, lookAt: w.arrived + goneEvery, refusal: Unavailable}
 	j.waiters = append(j.firstWaiter[:0], w)
 	j.open = j.firstAttempt[:0]
 	d.cells[req.Cell].jobs.push(j)
@@ -195,6 +195,12 @@ func (d *Dispatcher) gone(j *job, w waiter) bool {
 		d.hangUps.Saw(d.now-w.arrived, goneEvery, gone)
 	}
 	return gone
+}
+
+// deserted reports whether a look for a job's callers is due, and would find none. After a pause or
+// a long tick, a route or credit can come before the review that drops them.
+func (d *Dispatcher) deserted(j *job) bool {
+	return d.now >= j.lookAt && !slices.ContainsFunc(j.waiters, func(w waiter) bool { return !w.caller.Gone() })
 }
 
 func (d *Dispatcher) callersPatience(j *job) time.Duration {

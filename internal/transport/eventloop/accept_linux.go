@@ -1,6 +1,11 @@
 package eventloop
 
-import "golang.org/x/sys/unix"
+import (
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 const (
 	// keepAliveSeconds is Go's own default.
@@ -33,4 +38,16 @@ func accept(listener int) (int, error) {
 		return 0, errno
 	}
 	return int(fd), nil
+}
+
+// inputHistory returns the time since data last came. Until something is sent, the only round trip
+// and retransmissions are the handshake's. One that ended by a SYN cookie may not have been timed.
+func inputHistory(fd int) (age time.Duration, slowStart bool) {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0, false // It fails only for a closed descriptor.
+	}
+	untimed := info.Min_rtt == math.MaxUint32
+	slowStart = untimed || info.Total_retrans > 0 || time.Duration(info.Rtt)*time.Microsecond >= slowHandshake
+	return time.Duration(info.Last_data_recv) * time.Millisecond, slowStart
 }

@@ -2,7 +2,11 @@
 
 package eventloop
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 func prepare(_, _ int) {}
 
@@ -19,3 +23,5 @@ func accept(listener int) (int, error) {
 	}
 	return fd, nil
 }
+
+func inputHistory(int) (age time.Duration, slowStart bool) { return 0, false }

@@ -28,8 +28,8 @@ type Conn struct {
 	surplus bool
 	// established says that it has no more need of the lobby.
 	established bool
-	// stale says that its first request, not yet read, may be an old one. See Loop.mayBeStale.
-	stale bool
+	// answered says that the handler has sent something.
+	answered bool
 	// tls is set once the handshake is over.
 	tls *tls.Conn
 	// active is when it was opened or last sent something. Mere input keeps no connection open.
@@ -55,7 +55,7 @@ type Conn struct {
 }
 
 func newConn(l *Loop, fd int, surplus bool) *Conn {
-	c := &Conn{loop: l, fd: fd, surplus: surplus, stale: l.mayBeStale(), stirred: make(chan struct{}, 1), active: l.now()}
+	c := &Conn{loop: l, fd: fd, surplus: surplus, stirred: make(chan struct{}, 1), active: l.now()}
 	c.established = l.cfg.TLS == nil && !l.Behind() && !l.narrow()
 	c.timer = time.AfterFunc(never, c.review)
 	return c
@@ -65,11 +65,11 @@ func newConn(l *Loop, fd int, surplus bool) *Conn {
 // only to be told that and closed.
 func (c *Conn) Surplus() bool { return c.surplus }
 
-// Gone reports whether the peer has hung up.
+// Gone reports whether the peer has hung up. It asks the kernel, since the loop may be far behind.
 func (c *Conn) Gone() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.closed || c.watched == 0 && poll.HungUp(c.fd)
+	return c.closed || poll.HungUp(c.fd)
 }
 
 // Go runs f in a goroutine, for which Loop.Run waits.
@@ -99,7 +99,7 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 // Send writes through any TLS, and keeps what the socket has no room for. If it
 // fails, so do later reads, and Release closes the connection.
 func (c *Conn) Send(p []byte) {
-	c.active = c.loop.now()
+	c.active, c.answered = c.loop.now(), true
 	var stream io.Writer = socket{c}
 	if c.tls != nil {
 		stream = c.tls

@@ -45,12 +45,3 @@ func (l *Loop) hostFull(now time.Duration) bool {
 
 // Behind reports whether the open connections ask for more than the loop can do.
 func (l *Loop) Behind() bool { return l.lag.behind.Load() }
-
-// Abandoned is called once for each request. It reports whether the peer hung up while that waited, for a
-// loop that is behind or for room in the listener's queue. At other times that is too rare to be worth a
-// system call, and the peer may only have closed its sending half.
-func (c *Conn) Abandoned() bool {
-	waited := c.stale || c.loop.Behind()
-	c.stale = false
-	return waited && poll.HungUp(c.fd)
-}

@@ -31,8 +31,6 @@ const (
 	rationEvents, rationGap = 128, 250 * time.Millisecond
 	// longestQueue is cut by the kernel to its own limit.
 	longestQueue = math.MaxUint16
-	// retransmitTime is about how long a client's kernel goes on sending for a socket that it has closed.
-	retransmitTime = 2 * time.Minute
 )
 
 func greetingsPerTurn() int { return greetingsPerThread * runtime.GOMAXPROCS(0) }
@@ -45,8 +43,6 @@ type door struct {
 	// served counts the events since admittedAt, when a client was last let in.
 	served                 int
 	admittedAt, acceptedAt time.Duration
-	// staleUntil is retransmitTime after the queue was last short.
-	staleUntil time.Duration
 }
 
 // rationed reports whether more clients would only lengthen the wait of those who are in.
@@ -67,12 +63,6 @@ func (l *Loop) allowance() int {
 
 func (l *Loop) narrow() bool { return l.queue < longestQueue }
 
-// mayBeStale reports whether a new connection's request may have been sent long ago. A short
-// queue makes the kernel drop the last packet of some TCP handshakes. Such a client thinks that it is
-// connected and sends its request, which is retransmitted until the crowd has gone, even if the
-// client has given up by then. With TLS it would have waited for the server first.
-func (l *Loop) mayBeStale() bool { return l.cfg.TLS == nil && (l.narrow() || l.now() < l.staleUntil) }
-
 // fitDoor has the kernel ignore most of a crowd, until the lobby is empty. Merely
 // to accept and close them all can take the whole processor, and the listener's
 // queue, which is served in order, would then hold only clients that have left.
@@ -81,9 +71,6 @@ func (l *Loop) fitDoor() {
 	oldest := l.lobby.Front()
 	crowded := oldest != nil && (l.narrow() || l.now()-oldest.Value.(*Conn).entered > crowdedAfter)
 	l.mu.Unlock()
-	if l.narrow() {
-		l.staleUntil = l.now() + retransmitTime
-	}
 	queue := longestQueue
 	if crowded {
 		queue = l.allowance()

@@ -1,0 +1,29 @@
+package route
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// After a pause, the route that releases a held write can come before any tick.
+func TestAWriteHeldThroughAPauseIsNotSentForACallerWhoHasGone(t *testing.T) {
+	w := newWorld(1, DefaultLimits)
+	move := func(state cell.State) {
+		route := &w.truth[testCell]
+		route.Epoch, route.State = route.Epoch+1, state
+		w.Receive(w.now, msg.To(cell.Member(ownSite)), &msg.Routes{Routes: []cell.Route{*route}})
+	}
+	w.wait(3 * time.Second)
+	move(cell.Isolated)
+	outcome := Served
+	caller := &testCaller{answer: func(a Answer) { outcome = a.Outcome }}
+	w.Submit(w.now, Request{Cell: testCell, Write: true, Timeout: time.Minute}, caller)
+	w.now, caller.gone = w.now+30*time.Second, true
+	move(cell.Open)
+	if w.wait(time.Second); w.Stats().Attempts != 0 || outcome != Unavailable {
+		t.Errorf("%d attempts were made, and the outcome is %v", w.Stats().Attempts, outcome)
+	}
+}
