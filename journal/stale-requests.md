@@ -1,5 +1,7 @@
 # Transfers that arrived after the load had ended
 
+The rule of two minutes that this chose has [been replaced](bug-stale-writes.md), and the cause shown on a run.
+
 ## The problem
 
 An overloaded `bench` ended with `check: FAIL (money_conserved: 1, transfer_once: 4)`, and its record was not kept. The first suspects were

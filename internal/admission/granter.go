@@ -128,6 +128,20 @@ func (g *Granter) Took(now time.Duration, from msg.Addr, r *msg.Request, left Ba
 	s.credit.Taken = append(s.credit.Taken, msg.Taken{ID: r.ID, Cell: r.Cell, Rate: c.grant()})
 }
 
+// Lengths is what a Granter asks of its Queue.
+type Lengths interface {
+	Len() int
+	LenOf(cell.ID) int
+}
+
+// Swept follows a Sweep of the queue. A backlog that was refused is over, though none of it was taken.
+func (g *Granter) Swept(q Lengths) {
+	g.backlogged = g.backlogged && q.Len() > 0
+	for id, c := range g.cells {
+		c.backlogged = c.backlogged && q.LenOf(id) > 0
+	}
+}
+
 // Flush sends the credit that is owed.
 func (g *Granter) Flush(now time.Duration, send func(msg.Addr, msg.Message)) {
 	for _, s := range g.owed {
@@ -143,7 +157,7 @@ func (g *Granter) Flush(now time.Duration, send func(msg.Addr, msg.Message)) {
 	g.owed = g.owed[:0]
 }
 
-// Tick moves the limits if that is due. Only Status needs it to be called.
+// Tick moves the limits if that is due. Call it at each Step while Status shows any, or they outlast their cause.
 func (g *Granter) Tick(now time.Duration) {
 	if now < g.stepAt {
 		return
@@ -151,6 +165,12 @@ func (g *Granter) Tick(now time.Duration) {
 	if now >= g.forgetAt {
 		g.forgetAt = now + memory
 		maps.DeleteFunc(g.senders, func(_ msg.Addr, s *sender) bool { return now-s.heard > senderLife })
+	}
+	if now-g.stepAt > memory {
+		// The rates have decayed since these waits were seen, so a cut for them would be to nothing.
+		for _, c := range g.cells {
+			c.wait = forever
+		}
 	}
 	g.status = Status{}
 	usual := g.usualWait()

@@ -247,6 +247,7 @@ func (s *store) work(read []packet) (cost float64, more bool) {
 		}
 		return overdue
 	})
+	s.granter.Swept(&s.inbox)
 	for taken := 0.0; taken < batchCost && s.inbox.Len() > 0; {
 		p, left, _ := s.inbox.Pop(m.now, nil)
 		r := p.m.(*msg.Request)

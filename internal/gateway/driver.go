@@ -193,6 +193,7 @@ func (d *driver) submit(out sender, conns ...*conn) {
 	d.step(func(r *route.Dispatcher, now time.Duration) {
 		for _, c := range conns {
 			if c.wantsLongPage() {
+				d.pages.sort(r, now, c.request.Cell)
 				d.pages.push(now, c)
 			} else {
 				d.hand(r, now, c)

@@ -32,10 +32,12 @@ func (d *driver) refuseHeld() {
 		for len(d.owed) > 0 {
 			d.end(ending{conn: d.owed[0], failure: errNotReady})
 		}
-		d.pages.queue.Sweep(now, func(c *conn, _ time.Duration, _ bool) bool {
-			d.effects.answers = append(d.effects.answers, ending{conn: c, failure: errNotReady})
-			return true
-		})
+		for _, lane := range d.pages.lanes() {
+			lane.queue.Sweep(now, func(c *conn, _ time.Duration, _ bool) bool {
+				d.effects.answers = append(d.effects.answers, ending{conn: c, failure: errNotReady})
+				return true
+			})
+		}
 		d.renew(now)
 	})
 }

@@ -37,7 +37,8 @@ type exchange struct {
 	// request is what it asks of a cell, if anything, and items the most that the result may list.
 	request route.Request
 	items   int
-	page    pageTicket
+	// pageBytes is its part in the pageWindow.
+	pageBytes int
 	// These are for the log: how long the request took to arrive, who sent it, and what the dispatcher did.
 	reading time.Duration
 	caller  config.TokenKind
@@ -127,6 +128,10 @@ func (c *conn) proceed(p *problem, inTurn bool) {
 	fasthttp.ReleaseRequest(c.parsed)
 	c.parsed = nil
 	c.keepsInput()
+	if p == nil && c.endpoint.Name == "readyz" && c.gateway.driver.unsure() {
+		c.Go(c.respondWhenSure)
+		return
+	}
 	if p != nil || !c.endpoint.needsCell() {
 		c.respond(p)
 		return
@@ -183,8 +188,6 @@ func (g *gateway) answerAlone(e *endpoint, a *answer) *problem {
 	}
 	return nil
 }
-
-func (g *gateway) ready() bool { return !g.draining.Load() && g.driver.ready() }
 
 // report makes a successful answer from the dispatcher's, or returns the problem to write instead.
 func (g *gateway) report(x *exchange, a *route.Answer) *problem {

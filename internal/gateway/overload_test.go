@@ -3,10 +3,12 @@ package gateway
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -53,6 +55,22 @@ func TestOneAccountsPagesLeaveRoomForOthersAndAreAllServed(t *testing.T) {
 	}
 	r.spoil(nil)
 	wait()
+}
+
+func TestSilentCellsLeaveThePageWindowToThoseThatAnswer(t *testing.T) {
+	r := newRig(t, Options{})
+	r.do(t, "PUT /v1/accounts/bob", "")
+	r.spoil(func(reply *msg.Reply) bool { return reply.Cell == cell.Of("bob") })
+	for i := range 300 {
+		if account := fmt.Sprint("user-", i%50); cell.Of(account) != cell.Of("bob") {
+			r.dial(t, strings.Replace(r.head(0), deposit, "GET /v1/accounts/"+account+"/entries?limit=1000", 1))
+		}
+	}
+	eventually(t, "the window is full", func() bool { return r.driver.stats().Waiting >= 30 })
+	r.do(t, "GET /v1/accounts/bob/entries?limit=1000", "", "Cellgate-Timeout-Ms: 60000").is(http.StatusOK)
+	for end := time.Now().Add(admission.LongestBurst + time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		r.do(t, "GET /v1/accounts/bob/entries?limit=1000", "", "Cellgate-Timeout-Ms: 60000").is(http.StatusOK)
+	}
 }
 
 func TestOnlyAnUnreadyGatewaySaysSo(t *testing.T) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/admission"
@@ -17,6 +18,8 @@ const (
 	// An entry that is asked for is first taken to bring usualEntryBytes. The estimate then
 	// follows the last entryMemory replies or so, since many lists are shorter than a page.
 	usualEntryBytes, leastEntryBytes, entryMemory = 64, 4, 32
+	// A cell that leaves its pages unanswered for silentAfter is taken to be waiting.
+	silentAfter = 500 * time.Millisecond
 )
 
 // pageWindow bounds the long lists, such as pages of history, that a gateway has asked for.
@@ -25,57 +28,100 @@ const (
 // tens. So the loop could take on seconds of work before it felt any, and then answer
 // only callers who had left. The stores' windows do not help, as a store is not full.
 //
+// Cells that are moving or silent have a lane of their own. No reply is on its way from
+// them, so they must not take the room of those that answer.
+//
 // It is guarded by driver.mu.
 type pageWindow struct {
-	queue admission.Queue[*conn]
+	answering, waiting pageLane
+	cells              [cell.Count]cellPages
 	// behind reports whether the gateway is short of processor time.
 	behind     func() bool
 	entryBytes float64
-	// out is the bytes that are expected, and outOf each cell's part of them.
-	out   int
-	outOf [cell.Count]int
 	// sweepAt is when to look next for those who have left or waited too long.
 	sweepAt time.Duration
 }
 
-// pageTicket is one request's part in the window.
-type pageTicket struct {
-	// bytes is zero unless it counts in pageWindow.out.
-	bytes int
+type pageLane struct {
+	queue admission.Queue[*conn]
+	// out is the bytes that are expected.
+	out int
+}
+
+type cellPages struct {
+	// out is its part of its lane's.
+	out   int
+	waits bool
+	// unanswered is since when it has been asked for pages and has served nothing, or zero.
+	unanswered time.Duration
 }
 
 func (c *conn) wantsLongPage() bool {
 	return c.items > smallPage
 }
 
-func (w *pageWindow) push(now time.Duration, c *conn) {
-	w.queue.Push(now, c.request.Cell, uint32(c.items), c.request.Timeout, time.Second, c)
+func (w *pageWindow) lanes() [2]*pageLane { return [...]*pageLane{&w.answering, &w.waiting} }
+
+func (w *pageWindow) queued() bool { return w.answering.queue.Len()+w.waiting.queue.Len() > 0 }
+
+func (w *pageWindow) laneOf(id cell.ID) *pageLane {
+	if w.cells[id].waits {
+		return &w.waiting
+	}
+	return &w.answering
 }
 
-// pop returns the next request that there is room for, or nil.
-func (w *pageWindow) pop(now time.Duration) *conn {
-	const share = pageWindowBytes / pageShares
-	if w.queue.Len() == 0 || w.out >= pageWindowBytes || w.out >= pageWindowBytes/2 && w.behind() {
+// sort puts a cell in the lane where it belongs. Its queued requests follow at the next sweep.
+func (w *pageWindow) sort(r *route.Dispatcher, now time.Duration, id cell.ID) {
+	c := &w.cells[id]
+	w.laneOf(id).out -= c.out
+	// A gateway that is behind may itself be why an answer is late.
+	silent := c.unanswered != 0 && now-c.unanswered >= silentAfter && (c.waits || !w.behind())
+	c.waits = silent || !r.Route(id).State.Active()
+	w.laneOf(id).out += c.out
+}
+
+func (w *pageWindow) push(now time.Duration, c *conn) {
+	left := c.request.Timeout - time.Since(c.arrived)
+	w.laneOf(c.request.Cell).queue.Push(now, c.request.Cell, uint32(c.items), left, time.Second, c)
+}
+
+// pop returns a lane's next request that there is room for, or nil.
+func (w *pageWindow) pop(r *route.Dispatcher, now time.Duration, lane *pageLane) *conn {
+	full := lane.out >= pageWindowBytes || lane.out >= pageWindowBytes/2 && w.behind()
+	if lane.queue.Len() == 0 || full && lane == &w.answering {
 		return nil
 	}
-	c, _, ok := w.queue.Pop(now, func(id cell.ID) bool { return w.outOf[id] < share })
+	c, _, ok := lane.queue.Pop(now, func(id cell.ID) bool {
+		out := w.cells[id].out
+		if full {
+			// Only an answer shows that a silent cell is back. A stuck one refuses at once.
+			return out == 0 && (r.Route(id).State.Active() || r.Route(id).Stuck)
+		}
+		return out < pageWindowBytes/pageShares
+	})
 	if !ok {
 		return nil
 	}
-	c.page.bytes = int(float64(c.items) * max(w.entryBytes, leastEntryBytes))
-	w.out += c.page.bytes
-	w.outOf[c.request.Cell] += c.page.bytes
+	c.pageBytes = int(float64(c.items) * max(w.entryBytes, leastEntryBytes))
+	pages := &w.cells[c.request.Cell]
+	pages.out, pages.unanswered = pages.out+c.pageBytes, cmp.Or(pages.unanswered, now)
+	w.laneOf(c.request.Cell).out += c.pageBytes
 	return c
 }
 
 // release follows every answer, whether or not it is to a long page.
 func (w *pageWindow) release(c *conn, a *route.Answer) {
-	if c.page.bytes == 0 {
+	pages := &w.cells[c.request.Cell]
+	if a.Outcome == route.Served {
+		pages.unanswered = 0
+	}
+	if c.pageBytes == 0 {
 		return
 	}
-	w.out -= c.page.bytes
-	w.outOf[c.request.Cell] -= c.page.bytes
-	c.page.bytes = 0
+	pages.out -= c.pageBytes
+	w.laneOf(c.request.Cell).out -= c.pageBytes
+	c.pageBytes = 0
 	if len(a.Body) > 0 {
 		w.entryBytes += (float64(len(a.Body))/float64(c.items) - w.entryBytes) / entryMemory
 	}
@@ -84,24 +130,44 @@ func (w *pageWindow) release(c *conn, a *route.Answer) {
 // tendPages ends each step of the driver.
 func (d *driver) tendPages(r *route.Dispatcher, now time.Duration) {
 	w := &d.pages
-	if w.queue.Len() > 0 && now >= w.sweepAt {
+	if !w.queued() {
+		return
+	}
+	if now >= w.sweepAt {
 		w.sweepAt = now + admission.Step
-		w.queue.Sweep(now, func(c *conn, _ time.Duration, overdue bool) bool {
-			refused := overdue || c.Gone()
-			if refused {
-				d.effects.answers = append(d.effects.answers, ending{conn: c, answer: route.Answer{Outcome: route.Overloaded}})
+		for id := range cell.Count {
+			if c := &w.cells[id]; c.out > 0 {
+				c.unanswered = cmp.Or(c.unanswered, now)
 			}
-			return refused
-		})
+			w.sort(r, now, cell.ID(id))
+		}
+		d.sweepPages(now, &w.answering, route.Overloaded)
+		d.sweepPages(now, &w.waiting, route.Unavailable)
 	}
-	for c := w.pop(now); c != nil; c = w.pop(now) {
-		d.hand(r, now, c)
+	for _, lane := range w.lanes() {
+		for c := w.pop(r, now, lane); c != nil; c = w.pop(r, now, lane) {
+			d.hand(r, now, c)
+		}
 	}
+}
+
+func (d *driver) sweepPages(now time.Duration, lane *pageLane, refusal route.Outcome) {
+	lane.queue.Sweep(now, func(c *conn, _ time.Duration, overdue bool) bool {
+		switch {
+		case d.pages.laneOf(c.request.Cell) != lane:
+			d.pages.push(now, c)
+		case overdue || c.Gone():
+			d.effects.answers = append(d.effects.answers, ending{conn: c, answer: route.Answer{Outcome: refusal}})
+		default:
+			return false
+		}
+		return true
+	})
 }
 
 // due is when the driver must next take a step.
 func (d *driver) due() time.Duration {
-	if d.pages.queue.Len() > 0 {
+	if d.pages.queued() {
 		return min(d.core.Due(), d.pages.sweepAt)
 	}
 	return d.core.Due()

@@ -44,7 +44,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 		return err
 	}
 
-	n.ReportReadiness(g.ready)
+	n.ReportReadiness(g.surelyReady)
 	n.KeepStores(func(id cell.ID) (known cell.Route) {
 		g.driver.with(func(r *route.Dispatcher, _ time.Duration) { known = r.Route(id) })
 		return known

@@ -141,6 +141,7 @@ func (in *inbox) settle(now time.Duration, send func(msg.Addr, msg.Message)) {
 		}
 		return overdue
 	})
+	in.granter.Swept(&in.requests)
 }
 
 func (in *inbox) status(now time.Duration) admission.Status {

@@ -91,3 +91,25 @@ func TestOneOfFewCallersSeesItsCutAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestOneOfManyCallersIsNotSurelyReadyASecondAfterItsCut(t *testing.T) {
+	// A message that was on its way at the cut comes up to half of the longest round trip after it.
+	const limit = time.Second - 45*time.Millisecond
+	for seed := range uint64(150) {
+		w := newWorld(seed, DefaultLimits)
+		w.wait(3*time.Second + time.Duration(seed)*7*time.Millisecond)
+		if w.Unsure(w.now) {
+			w.wait(100 * time.Millisecond)
+		}
+		if !w.Ready() || w.Unsure(w.now) {
+			t.Fatalf("seed %d: not surely ready before the cut", seed)
+		}
+		w.cutLinks(1<<10 - 1)
+		if w.wait(limit); w.Ready() && !w.Unsure(w.now) {
+			t.Fatalf("seed %d: surely ready %v after its site was cut off", seed, limit)
+		}
+		if w.wait(650 * time.Millisecond); w.Ready() || w.Unsure(w.now) {
+			t.Fatalf("seed %d: the cut has not been seen", seed)
+		}
+	}
+}

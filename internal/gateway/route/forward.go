@@ -56,6 +56,16 @@ func (r *Router) granter(l *link) *admission.Granter {
 	return g
 }
 
+// tickGranters lets limits end with time, though no request comes.
+func (r *Router) tickGranters() {
+	for store, g := range r.granters {
+		g.Swept(&r.link(store).queue)
+		if g.Tick(r.now); g.Status().Held > 0 {
+			r.wakeAt(r.now + admission.Step)
+		}
+	}
+}
+
 // Flush sends the senders their credit for all that has been forwarded since the last call.
 func (r *Router) Flush() {
 	for _, g := range r.owing {

@@ -135,6 +135,7 @@ func (r *Router) gateways() msg.RouteCoverage { return r.senders.RouteCoverage()
 // Tick does the work that waits for a time. Calling it early is harmless.
 func (r *Router) Tick(now time.Duration) {
 	r.tick(now, r.review)
+	r.tickGranters()
 	r.publish()
 }
 

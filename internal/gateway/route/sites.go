@@ -18,6 +18,9 @@ const (
 	cutOffCalls = 8
 	// fewCallers can all keep calling at that pace. More begin only at each pulse.
 	fewCallers = 20
+	// wordLife is how long a word from another site shows that the node's own is not cut off. With the word's
+	// time on the way, it is under the second within which readiness must end.
+	wordLife = 900 * time.Millisecond
 	// A node is ready once it lacks a connection for only fewCells, or after maxWarmUp.
 	fewCells  = cell.Count / 32
 	maxWarmUp = 15 * time.Second
@@ -44,8 +47,9 @@ type watch struct {
 	at time.Duration
 	// turn counts from the own site.
 	turn cell.Site
-	// missed counts the turns since something last came from another site.
+	// missed counts the turns since something last came from another site, which it did at heard.
 	missed int
+	heard  time.Duration
 }
 
 func (w *watch) cutOff() bool { return w.missed >= cutOffCalls }
@@ -60,7 +64,7 @@ func (s *stores) heardSite(l *link, from msg.Addr) {
 		site.heardDirectly = s.now
 	}
 	if l.site != s.layout.Site {
-		s.watch.missed = 0
+		s.watch.missed, s.watch.heard = 0, s.now
 		s.restWatch()
 	}
 }
@@ -70,6 +74,13 @@ func (s *stores) drawContact(site *siteState) {
 	if len(site.stores) > 0 {
 		site.contact = site.stores[s.rand.IntN(len(site.stores))]
 	}
+}
+
+// Unsure reports whether Ready rests on old news. It does until the next word from another site, or until
+// the cut is seen. Those who must know should wait for that, which costs an idle node nothing.
+func (d *Dispatcher) Unsure(now time.Duration) bool {
+	s, direct := d.way.(*stores)
+	return direct && now-s.watch.heard >= wordLife && d.Ready()
 }
 
 func (s *stores) cutOff() bool { return s.watch.cutOff() }

@@ -1,0 +1,63 @@
+package admission_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/admission"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// A backlog at a site's router is turned away when its store is lost, and the next request comes much later.
+func TestLimitsOfALostStoreAreGoneWhenItReturns(t *testing.T) {
+	for _, squeeze := range []time.Duration{200 * ms, 350 * ms, 500 * ms} {
+		t.Run(fmt.Sprint(squeeze), func(t *testing.T) {
+			inShapes(t, func(t *testing.T, m *model) {
+				before := m.routes
+				m.run(3*second, 1.5, 0)
+				m.stores[2].slowdown = 3
+				m.run(squeeze, 1.5, 0)
+				m.cut(2)
+				m.run(second, 1, 0)
+				m.run(20*second, 1e-9, 0)
+				m.lost, m.stores[2].slowdown = cell.Sites, 1
+				for i := range before {
+					before[i].Epoch = m.routes[i].Epoch + 4
+				}
+				m.run(5*second, 1e-9, 0)
+				m.commit(before[:])
+				m.run(second, 1e-9, 0)
+				expectNoFailure(t, "after the failback", m.run(15*second, 0.025, 0))
+			}, shape{name: "a host in each site", stores: 5, gateways: 1, hosts: 1, capacity: 2000})
+		})
+	}
+}
+
+func TestARefusedBacklogHoldsNobodyBack(t *testing.T) {
+	var (
+		granter admission.Granter
+		queue   = admission.Queue[*msg.Request]{Granted: true}
+		now     time.Duration
+	)
+	for ; now < 2*second; now += ms {
+		for range 2 {
+			r := &msg.Request{Timeout: patient}
+			granter.Arrived(now, msg.To(1), r)
+			queue.Push(now, r.Cell, 1, r.Timeout, 0, r)
+		}
+		r, left, _ := queue.Pop(now, nil)
+		granter.Took(now, msg.To(1), r, left)
+	}
+	if granter.Status().Held == 0 {
+		t.Fatal("a backlog held nobody back")
+	}
+	queue.Sweep(now, func(*msg.Request, time.Duration, bool) bool { return true })
+	for granter.Swept(&queue); now < 5*second; now += admission.Step {
+		granter.Tick(now)
+	}
+	if got := granter.Status(); got.Held > 0 {
+		t.Errorf("3 s after the backlog was refused: %+v", got)
+	}
+}

@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/gateway/route"
+)
+
+// unsurePause is how often a check of readiness looks for news.
+const unsurePause = 10 * time.Millisecond
+
+func (g *gateway) ready() bool { return !g.draining.Load() && g.driver.ready() }
+
+// surelyReady waits, for under a second, while the site may have been cut off unseen.
+func (g *gateway) surelyReady() bool {
+	for !g.draining.Load() && g.driver.unsure() {
+		time.Sleep(unsurePause)
+	}
+	return g.ready()
+}
+
+// respondWhenSure holds back a passed check of readiness.
+func (c *conn) respondWhenSure() {
+	if c.gateway.surelyReady() {
+		c.respond(nil)
+		return
+	}
+	c.made.release()
+	c.made = nil
+	c.respond(errNotReady)
+}
+
+func (d *driver) unsure() (unsure bool) {
+	d.with(func(r *route.Dispatcher, now time.Duration) { unsure = r.Unsure(now) })
+	return unsure
+}
