@@ -14,7 +14,8 @@ const (
 // long after that. A late read does no harm, so the kernel is asked about one only when time is scarce.
 func (c *conn) maybeSubmit(inTurn bool) {
 	behind := c.gateway.clients.Behind()
-	if c.arrived = time.Now(); !c.request.Write && !behind {
+	c.arrived = time.Now()
+	if !c.request.Write && !behind {
 		c.submit(false, inTurn)
 		return
 	}

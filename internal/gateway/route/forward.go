@@ -60,7 +60,8 @@ func (r *Router) granter(l *link) *admission.Granter {
 func (r *Router) tickGranters() {
 	for store, g := range r.granters {
 		g.Swept(&r.link(store).queue)
-		if g.Tick(r.now); g.Status().Held > 0 {
+		g.Tick(r.now)
+		if g.Status().Held > 0 {
 			r.wakeAt(r.now + admission.Step)
 		}
 	}
