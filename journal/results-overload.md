@@ -19,7 +19,7 @@ pin=$pin,controller-a=5,controller-b=6,controller-c=7,controller-d=8,controller-
 
 ## Retry storms
 
-`go test -v ./internal/admission -every-shape` runs real gateways and routers on a **simulated** clock. Callers send no header, hang up after 0.5 or 1 s, and retry at once.
+`go test -v ./internal/admission` runs real gateways and routers on a **simulated** clock. Callers send no header, hang up after 0.5 or 1 s, and retry at once.
 
 | Model | Result |
 |---|---|

@@ -15,6 +15,8 @@ type approach struct {
 
 	// delay was last measured at timedAt. It leaves out distance, which is the part that no cut shortens.
 	delay, distance, timedAt time.Duration
+	// usual and high are the mean and the top of recent steps' least delays. A wait for a core varies widely.
+	usual, high time.Duration
 	// The node has been idle since steadyAt, with a delay of about steady.
 	steadyAt, steady time.Duration
 }
@@ -33,8 +35,10 @@ func (a *approach) step(now time.Duration, senders int, limited bool) {
 		a.distance -= a.distance * Step / mostPatience
 	}
 	if a.several || a.first != nil && senders == 1 {
-		a.distance = min(a.distance, a.least)
-		a.delay, a.timedAt = a.least-a.distance, now
+		a.usual += (a.least - a.usual) * min(now-a.timedAt, meterTime) / meterTime
+		a.high = max(a.least, a.high+(a.least-a.high)*min(now-a.timedAt, memory)/memory)
+		a.distance = min(a.distance, a.high)
+		a.delay, a.timedAt = max(a.least-a.distance, 0), now
 	} else if now-a.timedAt > memory {
 		a.delay = 0
 	}
@@ -44,12 +48,12 @@ func (a *approach) step(now time.Duration, senders int, limited bool) {
 // settle takes the delay for distance, and reports that, if it has hardly moved although the node has been idle
 // for long enough to drain a queue of that length. It is then a longer way, or a core that something else has.
 func (a *approach) settle(now time.Duration, idle bool) bool {
-	if !idle || (a.delay-a.steady).Abs() > Step {
-		a.steadyAt, a.steady = now, a.delay
+	if !idle || (a.usual-a.steady).Abs() > Step {
+		a.steadyAt, a.steady = now, a.usual
 	}
 	if a.timedAt != now || now-a.steadyAt <= headroom*(a.delay+Step) {
 		return false
 	}
-	a.distance, a.delay = a.distance+a.delay, 0
+	a.distance, a.delay = a.high, 0
 	return true
 }

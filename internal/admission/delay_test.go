@@ -41,9 +41,10 @@ func TestThrottledHostsShareAFullStore(t *testing.T) {
 		h := m.stores[0].host
 		before := h.stopped
 		got := m.run(6*second, 1.5, 0)
+		expectShare(t, "overloaded", got, 0.9)
 		// What a host can serve in a few seconds varies by a third with how long it happens to be stopped.
 		got.share *= h.forRequests / (1 - h.fixed - (h.stopped-before).Seconds()/6)
-		if expectShare(t, "overloaded", got, 0.9); got.worstSite < 0.7 || got.longestQueue > 500*ms {
+		if expectShare(t, "for the time that it ran", got, 0.9); got.worstSite < 0.7 || got.longestQueue > 500*ms {
 			t.Errorf("a site had too little, or the queue was long: %v", got.longestQueue)
 		}
 	}, fullSize)

@@ -30,7 +30,7 @@ func TestLimitsOfALostStoreAreGoneWhenItReturns(t *testing.T) {
 				m.commit(before[:])
 				m.run(second, 1e-9, 0)
 				expectNoFailure(t, "after the failback", m.run(15*second, 0.025, 0))
-			}, shape{name: "a host in each site", stores: 5, gateways: 1, hosts: 1, capacity: 2000})
+			}, small)
 		})
 	}
 }

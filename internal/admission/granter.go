@@ -228,7 +228,7 @@ func (g *Granter) stepLink(now, wait time.Duration) {
 		g.peak = g.limit.delivered
 	}
 	served := g.limit.served.rate(now)
-	settled := g.approach.settle(now, wait <= Target && g.excess() > 0 && served <= keptBusy*g.peak)
+	settled := g.approach.settle(now, wait <= Target && g.approach.usual-g.approach.distance > g.patience.allowance() && served <= keptBusy*g.peak)
 	g.status.Transit = g.approach.delay
 	switch {
 	case settled && g.limit.rate > 0:

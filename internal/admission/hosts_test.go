@@ -23,6 +23,18 @@ func (h *host) add(now, work time.Duration) time.Duration {
 	return h.backlog
 }
 
+// thinLink is one way of a connection that takes so long for each message.
+type thinLink struct{ each, freeAt time.Duration }
+
+// add returns how long a message takes. A nil link takes no time.
+func (l *thinLink) add(now time.Duration) time.Duration {
+	if l == nil {
+		return 0
+	}
+	l.freeAt = max(l.freeAt, now) + l.each
+	return l.freeAt - now
+}
+
 // cross takes a message through a node's host. A request and its reply are half of the cost each.
 func (m *model) cross(n, peer *node, out msg.Message, then func()) {
 	if loopback := n.core != nil && !n.direct && peer.round == nil; n.host == nil || loopback {

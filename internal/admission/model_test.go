@@ -63,6 +63,8 @@ type model struct {
 	// lost is the site that is cut off, or cell.Sites. stretch multiplies the delays between sites.
 	lost    cell.Site
 	stretch time.Duration
+	// thin has the connections that carry few messages.
+	thin map[[2]cell.NodeID]*thinLink
 
 	// Callers close their connection after hangUp, and try so many times in all, at once.
 	hangUp time.Duration
@@ -80,6 +82,8 @@ type model struct {
 
 type outcome struct {
 	served, failed, failedCold, failedProbes int
+	// taken counts the requests that stores have worked on.
+	taken int
 	// share is what was served of the live capacity, and worstSite the least that a site had of their mean.
 	share, worstSite float64
 	bySite           [cell.Sites]int

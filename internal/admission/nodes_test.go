@@ -186,13 +186,14 @@ func (m *model) transmit(n *node, to msg.Addr, out msg.Message) {
 		return
 	}
 	var delay time.Duration
-	at := n.site
+	at, last := n.site, n.id
 	for _, id := range []cell.NodeID{to.Via, to.Far, to.Node} {
 		if next := m.nodes[id]; next != nil {
 			if at != next.site && (at == m.lost || next.site == m.lost) {
 				return
 			}
-			delay, at = delay+m.oneWay(at, next.site), next.site
+			delay += m.thin[[2]cell.NodeID{last, id}].add(m.now)
+			delay, at, last = delay+m.oneWay(at, next.site), next.site, id
 		}
 	}
 	from := msg.Addr{Node: n.id, Via: to.Via}
@@ -216,6 +217,8 @@ type store struct {
 	m       *model
 	inbox   admission.Queue[packet]
 	granter admission.Granter
+	// arrived counts the requests that it has read.
+	arrived int
 }
 
 func (m *model) addStore(id cell.NodeID, site cell.Site) {
@@ -233,6 +236,7 @@ func (s *store) work(read []packet) (cost float64, more bool) {
 	m := s.m
 	for _, p := range read {
 		if r, ok := p.m.(*msg.Request); ok {
+			s.arrived++
 			s.granter.Arrived(m.now, p.peer, r)
 			s.inbox.Push(m.now, r.Cell, r.Cost, r.Timeout, r.Patience, p)
 		} else {
@@ -253,6 +257,7 @@ func (s *store) work(read []packet) (cost float64, more bool) {
 		r := p.m.(*msg.Request)
 		s.granter.Took(m.now, p.peer, r, left)
 		taken, cost, m.longestWait = taken+float64(max(r.Cost, 1)), cost+float64(max(r.Cost, 1)), max(m.longestWait, left.Wait)
+		m.taken++
 		s.serve(p, m.now)
 	}
 	s.granter.Flush(m.now, func(to msg.Addr, out msg.Message) { m.send(s.node, to, out) })

@@ -3,6 +3,7 @@ package admission_test
 import (
 	"flag"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -25,22 +26,30 @@ var (
 	vast = shape{name: "40 stores", stores: 40, gateways: 400, capacity: 900, full: storeHost}
 )
 
-var (
-	everyShape = flag.Bool("every-shape", false, "run each test in all of its shapes, and not only in the first")
-	seed       = flag.Uint64("seed", 1, "the model's seed")
-)
+var seed = flag.Uint64("seed", 1, "the model's seed")
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // A model keeps little, and makes much garbage.
+	m.Run()
+}
 
 func inShapes(t *testing.T, test func(t *testing.T, m *model), shapes ...shape) {
 	t.Parallel()
-	if !*everyShape {
-		shapes = shapes[:1]
-	}
 	for _, s := range shapes {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
 			m := newModel(s, *seed)
 			m.run(second, 0.45, 0)
 			test(t, m)
+		})
+	}
+}
+
+func atLoads(t *testing.T, loads []float64, test func(t *testing.T, m *model, load float64), shapes ...shape) {
+	t.Parallel()
+	for _, load := range loads {
+		t.Run(fmt.Sprint(load), func(t *testing.T) {
+			inShapes(t, func(t *testing.T, m *model) { test(t, m, load) }, shapes...)
 		})
 	}
 }
@@ -103,20 +112,21 @@ func TestTenTimesTheCapacity(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) { surge(t, m, 500*ms, 10) }, routed, wide, routers)
 }
 
-func TestLastingOverloadIsShedAndEnds(t *testing.T) {
-	for _, load := range []float64{1.2, 2, 4} {
-		t.Run(fmt.Sprint(load), func(t *testing.T) {
-			inShapes(t, func(t *testing.T, m *model) {
-				m.run(10*second, load, 0)
-				got := m.run(4*second, load, 0)
-				if expectShare(t, "overloaded", got, 0.9); m.shape.gateways == 1 && got.longestWait > 100*ms {
-					t.Errorf("waits were up to %v in a store", got.longestWait)
-				}
-				m.run(10*second, 0.8, 0)
-				expectNoFailure(t, "10 s afterwards", m.run(2*second, 0.8, 0))
-			}, direct, routed)
-		})
+func expectLastingOverloadToBeShed(t *testing.T, m *model, load float64) {
+	m.run(10*second, load, 0)
+	got := m.run(4*second, load, 0)
+	if expectShare(t, "overloaded", got, 0.9); m.shape.gateways == 1 && got.longestWait > 100*ms {
+		t.Errorf("waits were up to %v in a store", got.longestWait)
 	}
+	if got.failed == 0 || m.gateways[0].core.Stats().Full > 0 {
+		t.Errorf("%d were refused, and none should be for want of memory", got.failed)
+	}
+	m.run(10*second, 0.8, 0)
+	expectNoFailure(t, "10 s afterwards", m.run(2*second, 0.8, 0))
+}
+
+func TestLastingOverloadIsShedAndEnds(t *testing.T) {
+	atLoads(t, []float64{1.2, 2, 4}, expectLastingOverloadToBeShed, direct, routed)
 }
 
 // Such a cluster need not be fast, but must recover.
@@ -209,7 +219,7 @@ func TestBurstsAreNotRefused(t *testing.T) {
 
 func TestPausesAreNotRefused(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
-		for range 3 {
+		for range 10 {
 			m.stores[0].busyUntil = m.now + 500*ms
 			expectNoFailure(t, "a pause of half a second", m.run(4*second, 0.8, 0))
 		}
@@ -217,7 +227,7 @@ func TestPausesAreNotRefused(t *testing.T) {
 }
 
 func TestHotCellPaysAlone(t *testing.T) {
-	for cost, shapes := range map[uint32][]shape{1: {wide, direct, crowd, throng}, 25: {wide, direct}} {
+	for cost, shapes := range map[uint32][]shape{1: {wide, direct, crowd, throng}, 25: {wide, direct, crowd}} {
 		t.Run(fmt.Sprint("cost ", cost), func(t *testing.T) {
 			inShapes(t, func(t *testing.T, m *model) {
 				calm := m.run(second, 0.5, 0)
@@ -234,22 +244,35 @@ func TestHotCellPaysAlone(t *testing.T) {
 
 // Collecting garbage or flushing to disk slows a small store now and then.
 func TestSlowSpellsAreSoonForgotten(t *testing.T) {
-	inShapes(t, func(t *testing.T, m *model) {
-		m.hangUp = 500 * ms
-		m.run(2*second, 2, 0)
-		var useful outcome
-		for range 2 {
-			for slowdown, lasts := range []time.Duration{1: 2600 * ms, 3: 400 * ms} {
-				for _, s := range m.stores {
-					s.slowdown = float64(slowdown)
-				}
-				if lasts > 0 {
-					useful.share += m.run(lasts, 2, 0).share * lasts.Seconds() / (2 * (2.6 + 0.4/3))
-				}
+	t.Run("hang-ups", func(t *testing.T) {
+		inShapes(t, func(t *testing.T, m *model) {
+			m.hangUp = 500 * ms
+			m.run(2*second, 2, 0)
+			var useful outcome
+			for range 2 {
+				useful.share += (m.runSlowly(1, 2600*ms, 2)*2.6 + m.runSlowly(3, 400*ms, 2)*0.4) / (2 * (2.6 + 0.4/3))
 			}
-		}
-		expectShare(t, "slow for 0.4 s in every 3", useful, 0.85)
-	}, direct, wide)
+			expectShare(t, "slow for 0.4 s in every 3", useful, 0.85)
+		}, direct, wide)
+	})
+	t.Run("declared", func(t *testing.T) {
+		inShapes(t, func(t *testing.T, m *model) {
+			m.hurry()
+			m.run(3*second, 4, 0)
+			var useful outcome
+			for range 4 {
+				useful.share += (m.runSlowly(3, 400*ms, 4)*3*0.4 + m.runSlowly(1, 2600*ms, 4)*2.6) / 12
+			}
+			expectShare(t, "slow for 0.4 s in every 3", useful, 0.85)
+		}, direct, crowd)
+	})
+}
+
+func (m *model) runSlowly(slowdown float64, d time.Duration, load float64) (share float64) {
+	for _, s := range m.stores {
+		s.slowdown = slowdown
+	}
+	return m.run(d, load, 0).share
 }
 
 func TestFeebleStoreGoesOnServing(t *testing.T) {
@@ -285,7 +308,13 @@ func TestStoreUnderAQuotaIsKeptBusy(t *testing.T) {
 			m.jerk(s, 0.06)
 		}
 		m.run(3*second, 1.5, 0)
-		expectShare(t, "overloaded", m.run(3*second, 1.5, 0), 0.9)
+		early := m.run(3*second, 1.5, 0)
+		m.run(4*second, 1.5, 0)
+		for _, got := range []outcome{early, m.run(10*second, 1.5, 0)} {
+			if expectShare(t, "overloaded", got, 0.9); got.longestWait > second {
+				t.Errorf("waits were up to %v in a store", got.longestWait)
+			}
+		}
 	}, direct, crowd, routed)
 }
 
@@ -315,16 +344,21 @@ func TestTwiceTheDelayCostsNoCapacity(t *testing.T) {
 	}, direct, wide)
 }
 
+func (s shape) behindFullHosts() shape {
+	s.full = storeHost
+	return s
+}
+
+func expectNoCreep(t *testing.T, m *model, load float64) {
+	m.run(20*second, load, 0)
+	got := m.run(60*second, load, 0)
+	if expectShare(t, "overloaded", got, 0.9); got.longestQueue > 500*ms {
+		t.Errorf("the queue was up to %v", got.longestQueue)
+	}
+}
+
 func TestQueueInTheHostDoesNotCreepUp(t *testing.T) {
-	small := tunnels
-	small.capacity = 300
-	inShapes(t, func(t *testing.T, m *model) {
-		m.run(20*second, 2, 0)
-		got := m.run(60*second, 2, 0)
-		if expectShare(t, "overloaded", got, 0.9); got.longestQueue > 500*ms {
-			t.Errorf("the queue was up to %v", got.longestQueue)
-		}
-	}, small)
+	atLoads(t, []float64{1.15, 2}, expectNoCreep, tunnels.at(300), direct.at(500).behindFullHosts())
 }
 
 // A storm aims all its retries at the one store that fails.

@@ -64,3 +64,12 @@ func (h *HangUps) Saw(wait, gap time.Duration, gone bool) {
 
 // Patience is how long the next caller is likely to wait.
 func (h *HangUps) Patience() time.Duration { return cmp.Or(h.after, assumedPatience) }
+
+// Worth is how long a request should be kept in the queues beyond its gateway, where no hang-up can be seen.
+// It leaves the rest of a caller's time for the round trips. It is zero unless callers have lately been hanging up.
+func (h *HangUps) Worth() time.Duration {
+	if h.after == 0 || h.after >= mostPatience-overloadWait {
+		return 0
+	}
+	return max(h.after*3/5, overloadWait)
+}

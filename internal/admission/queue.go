@@ -17,6 +17,8 @@ const (
 	overloadWait = 100 * time.Millisecond
 	// memory is how long a queue counts as stale after it last was.
 	memory = time.Second
+	// An overload of up to fewHot cells is their own.
+	fewHot = 3
 	// maxCost bounds what one request is charged.
 	maxCost = 4096
 )
@@ -56,6 +58,8 @@ type line[T any] struct {
 	entries []entry[T]
 	// deficit is what is left of its turn. A costly request leaves it in debt.
 	deficit float64
+	// Its own requests have shown the queue to be stale from staleSince, and it counts as such until staleUntil.
+	staleSince, staleUntil time.Duration
 }
 
 func (l *line[T]) newest() time.Duration { return l.entries[len(l.entries)-1].at }
@@ -144,7 +148,7 @@ func (q *Queue[T]) take(now time.Duration, l *line[T]) (_ T, wait time.Duration)
 	wait = now - l.entries[0].at
 	stale := wait >= q.staleWait(l)
 	if stale {
-		q.markStale(now, wait)
+		q.markStale(now, l, wait)
 	}
 	var e entry[T]
 	if last := len(l.entries) - 1; q.stale(now) && !q.sheltered(l) || stale || last == 0 {
@@ -178,7 +182,7 @@ func (q *Queue[T]) stale(now time.Duration) bool {
 	return now < q.staleUntil && (q.overloaded || headroom*q.longest >= q.patience.stale())
 }
 
-func (q *Queue[T]) markStale(now, wait time.Duration) {
+func (q *Queue[T]) markStale(now time.Duration, l *line[T], wait time.Duration) {
 	if q.Granted {
 		return
 	}
@@ -186,7 +190,21 @@ func (q *Queue[T]) markStale(now, wait time.Duration) {
 		q.staleSince, q.peak, q.overloaded, q.longest = now, 0, false, 0
 	}
 	q.longest = max(q.longest, wait)
-	q.staleUntil = now + memory
+	if now >= l.staleUntil {
+		l.staleSince = now
+	}
+	q.staleUntil, l.staleUntil = now+memory, now+memory
+}
+
+// widespread reports whether more than a few cells have been stale lately.
+func (q *Queue[T]) widespread(now time.Duration) bool {
+	stale := 0
+	for _, l := range q.lines {
+		if now < l.staleUntil {
+			stale++
+		}
+	}
+	return stale > fewHot
 }
 
 // Sweep shows remove each cell's oldest request, those that are overdue, and those that have just
@@ -199,11 +217,13 @@ func (q *Queue[T]) Sweep(now time.Duration, remove func(item T, wait time.Durati
 	q.swept, q.peak = now, max(q.peak, q.size)
 	// What a burst leaves behind has been shrinking.
 	q.overloaded = q.stale(now) && (q.overloaded || now-q.staleSince >= LongestBurst && q.size > q.peak/2)
+	all := q.overloaded && q.widespread(now)
 	q.turns = slices.DeleteFunc(q.turns, func(l *line[T]) bool {
 		oldest, stale := true, q.staleWait(l)
+		shed := !q.sheltered(l) && (all || q.overloaded && now < l.staleUntil && now-l.staleSince >= LongestBurst)
 		l.entries = slices.DeleteFunc(l.entries, func(e entry[T]) bool {
 			wait := now - e.at
-			overdue := now >= e.until || q.overloaded && !q.sheltered(l) && wait >= overloadWait
+			overdue := now >= e.until || shed && wait >= overloadWait
 			if !oldest && !overdue && (wait < StaleWait || last-e.at >= StaleWait) {
 				return false
 			}
@@ -213,7 +233,7 @@ func (q *Queue[T]) Sweep(now time.Duration, remove func(item T, wait time.Durati
 				q.size--
 			}
 			if wait >= stale || removed && wait >= overloadWait && (overdue || stale <= StaleWait) {
-				q.markStale(now, max(wait, stale))
+				q.markStale(now, l, max(wait, stale))
 			}
 			return removed
 		})

@@ -1,7 +1,6 @@
 package admission_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -17,18 +16,21 @@ func (m *model) starve(wait time.Duration) {
 	}
 }
 
+func expectStarvedStoresToServe(t *testing.T, m *model, hangUp, wait time.Duration) {
+	m.hangUp = hangUp
+	m.starve(wait)
+	expectNoFailure(t, "80% busy", m.run(6*second, 0.8, 0))
+	m.run(3*second, 1.5, 0)
+	expectShare(t, "overloaded", m.run(3*second, 1.5, 0), 0.9)
+}
+
 func TestStarvedStoresServeAllThatTheyCan(t *testing.T) {
-	for hangUp, wait := range map[time.Duration]time.Duration{second: 60 * ms, patient: 100 * ms} {
-		t.Run(fmt.Sprint(hangUp), func(t *testing.T) {
-			inShapes(t, func(t *testing.T, m *model) {
-				m.hangUp = hangUp
-				m.starve(wait)
-				expectNoFailure(t, "80% busy", m.run(6*second, 0.8, 0))
-				m.run(3*second, 1.5, 0)
-				expectShare(t, "overloaded", m.run(3*second, 1.5, 0), 0.9)
-			}, direct)
-		})
-	}
+	t.Run("1s", func(t *testing.T) {
+		inShapes(t, func(t *testing.T, m *model) { expectStarvedStoresToServe(t, m, second, 60*ms) }, direct, routed)
+	})
+	t.Run("5s", func(t *testing.T) {
+		inShapes(t, func(t *testing.T, m *model) { expectStarvedStoresToServe(t, m, patient, 100*ms) }, direct)
+	})
 }
 
 // What was held during the outage takes many seconds to clear, but nobody need wait that long.
@@ -43,7 +45,7 @@ func TestBacklogOfACutDrainsAtNearlyFullStores(t *testing.T) {
 		if expectNoFailure(t, "95% busy", got); got.failedProbes > 0 {
 			t.Errorf("%d probes failed", got.failedProbes)
 		}
-	}, routed, direct, tunnels)
+	}, routed, direct, wide, tunnels)
 }
 
 func TestThrottledHostsServeCallersWhoHangUp(t *testing.T) {

@@ -138,7 +138,16 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	if j.inquires(j.current) {
 		m.Body, m.AsOf = d.cfg.Inquiry(j.Body), j.Stamp
 	}
+	worth := d.hangUps.Worth()
+	// Without routers the excess waits here, where a hang-up is seen.
+	hurried := len(d.layout.SiteRouters) > 0 && !j.Declared && !j.sent && !j.held && worth > 0 && worth < left
+	if hurried {
+		m.Timeout = worth
+	}
 	j.current.id = d.forward(l, m, !j.sent)
+	if hurried {
+		j.hurried, j.hurriedUntil = j.current.id, d.now+worth/2
+	}
 	j.open = append(j.open, j.current)
 	j.sends.note(d.now, j.current)
 	j.since, j.resendFrom = d.now, 0

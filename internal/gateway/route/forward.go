@@ -59,9 +59,12 @@ func (r *Router) granter(l *link) *admission.Granter {
 // tickGranters lets limits end with time, though no request comes.
 func (r *Router) tickGranters() {
 	for store, g := range r.granters {
-		g.Swept(&r.link(store).queue)
-		g.Tick(r.now)
+		queue := &r.link(store).queue
+		g.Swept(queue)
 		if g.Status().Held > 0 {
+			if queue.Len() == 0 {
+				g.Tick(r.now)
+			}
 			r.wakeAt(r.now + admission.Step)
 		}
 	}

@@ -46,6 +46,10 @@ type job struct {
 	setbacks int
 	// refusal is the outcome to give if time runs out with nothing in doubt.
 	refusal Outcome
+	// hurried is the attempt, if any, that was given only the time that callers had been waiting. A queue
+	// may take it for overdue from hurriedUntil.
+	hurried      uint64
+	hurriedUntil time.Duration
 	// held says that the job has met a switch, and sent that it has had an attempt.
 	held, sent bool
 	// mergedAfter is the last attempt sent before the newest waiter joined.

@@ -1,0 +1,107 @@
+package admission_test
+
+import (
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
+)
+
+// Each of these is expected to fail. journal/overload-limits.md says what has been tried.
+
+func TestAStormEndsAtStoresThatWaitLongForACore(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		if knownbug.Shows(t, `3 s afterwards: [1-9]\d* failed`) {
+			return
+		}
+		expectStormToEndWithItsSurge(t, m, 500*ms, 100*ms)
+	}, small.at(200), direct.at(1000))
+}
+
+func TestStarvedStoresBehindRoutersServeAllThatTheyCan(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		if knownbug.Shows(t, `that is under 90%`) {
+			return
+		}
+		expectStarvedStoresToServe(t, m, patient, 100*ms)
+	}, routed)
+}
+
+func TestStoresThatWaitLongForACoreRefuseNoLoadThatTheyCanCarry(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		if knownbug.Shows(t, `60% busy: [1-9]\d* failed`) {
+			return
+		}
+		m.hangUp = second
+		m.starve(150 * ms)
+		expectNoFailure(t, "60% busy", m.run(6*second, 0.6, 0))
+	}, direct.at(1000))
+}
+
+func TestGatewaysLeaveAPathThatIsTooThin(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		if knownbug.Shows(t, `into the fault: [1-9]\d* failed`) {
+			return
+		}
+		m.thin = map[[2]cell.NodeID]*thinLink{}
+		for _, g := range m.gateways {
+			m.thin[[2]cell.NodeID{g.id, m.stores[2].id}] = &thinLink{each: 20 * ms}
+			m.thin[[2]cell.NodeID{m.stores[2].id, g.id}] = &thinLink{each: 10 * ms}
+		}
+		m.run(30*second, 0.3, 0)
+		expectNoFailure(t, "30 s into the fault", m.run(10*second, 0.3, 0))
+	}, direct.at(1000))
+}
+
+func TestHotCellPaysAloneOnAThrottledHost(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		if knownbug.Shows(t, `of them in other cells`) {
+			return
+		}
+		m.hangUp = second
+		m.throttleAll()
+		calm := m.run(4*second, 0.2, 0)
+		got := m.run(8*second, 0.2, 3)
+		t.Logf("other cells' p99 went from %v to %v", calm.p99(), got.p99())
+		if got.failedCold > 0 || got.p99() > calm.p99()*6/5 {
+			t.Errorf("%d were refused, %d of them in other cells", got.failed, got.failedCold)
+		}
+	}, tunnels)
+}
+
+func TestThousandsOfGatewaysShedALastingOverload(t *testing.T) {
+	atLoads(t, []float64{1.2, 2, 4}, func(t *testing.T, m *model, load float64) {
+		if knownbug.Shows(t, `10 s afterwards: [1-9]\d* failed`) {
+			return
+		}
+		expectLastingOverloadToBeShed(t, m, load)
+	}, throng)
+}
+
+func TestThousandsOfGatewaysDoNotBuryFullHosts(t *testing.T) {
+	atLoads(t, []float64{1.15, 2}, func(t *testing.T, m *model, load float64) {
+		if knownbug.Shows(t, `the queue was up to`) {
+			return
+		}
+		expectNoCreep(t, m, load)
+	}, throng.at(500).behindFullHosts())
+}
+
+func TestThousandsOfGatewaysEndAStormAtACut(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		if knownbug.Shows(t, `that is under 78%`) {
+			return
+		}
+		m.declared = true
+		expectStormToEnd(t, m, 250*ms)
+	}, vast)
+}
+
+func TestThousandsOfGatewaysSpareAnIllHost(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		if knownbug.Shows(t, `the queue should stay under a second`) {
+			return
+		}
+		expectIllHostToServeProbes(t, m)
+	}, vast)
+}

@@ -1,0 +1,58 @@
+package admission_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// small is one machine's lab: each site has a gateway, its host's router and the site's.
+var small = shape{name: "a host in each site", stores: 5, gateways: 1, hosts: 1, capacity: 2000}
+
+func (s shape) at(capacity float64) shape {
+	s.name, s.capacity = fmt.Sprint(s.name, " at ", capacity), capacity
+	return s
+}
+
+// expectStormToEndWithItsSurge has stores wait for their cores, which leaves a hurried caller little time for any queue.
+func expectStormToEndWithItsSurge(t *testing.T, m *model, hangUp, wait time.Duration) {
+	const usual = 0.6
+	m.hangUp, m.tries = hangUp, 5
+	m.starve(wait)
+	m.run(3*second, usual, 0)
+	m.run(2*second, 4*usual, 0)
+	got := m.run(4*second, 4*usual, 0)
+	if t.Logf("callers got %d of the %d that stores served", got.served, got.taken); got.served < got.taken*9/10 {
+		t.Error("that is under 90%")
+	}
+	m.run(3*second, usual, 0)
+	expectNoFailure(t, "3 s afterwards", m.run(2*second, usual, 0))
+}
+
+func TestAStormEndsWithItsSurge(t *testing.T) {
+	for _, c := range []struct {
+		hangUp, wait time.Duration
+		shapes       []shape
+	}{
+		{500 * ms, 20 * ms, []shape{small.at(200), small.at(1000), direct.at(200)}},
+		{500 * ms, 60 * ms, []shape{small.at(1000), direct.at(200), direct.at(1000)}},
+		{500 * ms, 100 * ms, []shape{small.at(1000), direct.at(200)}},
+		{second, 60 * ms, []shape{small.at(200), small.at(1000)}},
+	} {
+		t.Run(fmt.Sprint(c.hangUp, c.wait), func(t *testing.T) {
+			inShapes(t, func(t *testing.T, m *model) { expectStormToEndWithItsSurge(t, m, c.hangUp, c.wait) }, c.shapes...)
+		})
+	}
+}
+
+// A gateway guesses how long callers wait from those who hang up, and a router drops what is older.
+func TestACallerWhoStaysIsNotRefusedForOthersWhoLeft(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		m.hangUp, m.stores[0].busyUntil = 500*ms, m.now+1500*ms
+		m.run(second, 0.3, 0)
+		m.hangUp = patient
+		m.run(600*ms, 0.3, 0)
+		m.stores[0].busyUntil = m.now + 700*ms
+		expectNoFailure(t, "patient callers", m.run(3*second, 0.3, 0))
+	}, small)
+}
