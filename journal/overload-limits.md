@@ -7,7 +7,7 @@ Every test runs in all its shapes again, and those that had been weakened or dro
 | Ten pauses; waits under 1 s under a quota; slow spells at four times the load; 90% of a throttled host's capacity; a host's queue at 1.15 times and with 5 gateways; 175 hosts at a cut | Pass |
 | A hot cell beside an overload; a store that runs in bursts; impatient callers | Pass. The throttle's levels are gone, so these read the granter's limits, and count what the store is sent |
 | A cell full of costly pages, with 200 gateways | Failed, with 3 of other cells' requests refused. Fixed |
-| Starved stores behind routers, for patient callers | **Just under 90%** |
+| Starved stores behind routers, for patient callers | Just under 90% at first, and 91% after [the fixes for storms](bug-storm-outlasts-surge.md) |
 | 2,000 gateways without routers, in four tests | **Fail** |
 
 **The hot cell.** Once one cell had kept a gateway's queue stale for 3 s, every cell's requests were refused after 100 ms. Now only that cell's are, unless over three cells are stale.

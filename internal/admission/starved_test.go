@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -16,21 +17,18 @@ func (m *model) starve(wait time.Duration) {
 	}
 }
 
-func expectStarvedStoresToServe(t *testing.T, m *model, hangUp, wait time.Duration) {
-	m.hangUp = hangUp
-	m.starve(wait)
-	expectNoFailure(t, "80% busy", m.run(6*second, 0.8, 0))
-	m.run(3*second, 1.5, 0)
-	expectShare(t, "overloaded", m.run(3*second, 1.5, 0), 0.9)
-}
-
 func TestStarvedStoresServeAllThatTheyCan(t *testing.T) {
-	t.Run("1s", func(t *testing.T) {
-		inShapes(t, func(t *testing.T, m *model) { expectStarvedStoresToServe(t, m, second, 60*ms) }, direct, routed)
-	})
-	t.Run("5s", func(t *testing.T) {
-		inShapes(t, func(t *testing.T, m *model) { expectStarvedStoresToServe(t, m, patient, 100*ms) }, direct)
-	})
+	for hangUp, wait := range map[time.Duration]time.Duration{second: 60 * ms, patient: 100 * ms} {
+		t.Run(fmt.Sprint(hangUp), func(t *testing.T) {
+			inShapes(t, func(t *testing.T, m *model) {
+				m.hangUp = hangUp
+				m.starve(wait)
+				expectNoFailure(t, "80% busy", m.run(6*second, 0.8, 0))
+				m.run(3*second, 1.5, 0)
+				expectShare(t, "overloaded", m.run(3*second, 1.5, 0), 0.9)
+			}, direct, routed)
+		})
+	}
 }
 
 // What was held during the outage takes many seconds to clear, but nobody need wait that long.

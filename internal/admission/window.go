@@ -35,6 +35,8 @@ type Window struct {
 	// served is the rate at which credit returns, and roundTrip the least time that it has taken.
 	served    meter
 	roundTrip time.Duration
+	// usualTrip is the mean time that it has lately taken.
+	usualTrip time.Duration
 	// wait is the delay beyond that which the next hop puts up with.
 	wait time.Duration
 	// The next hop's clock read clock in a Credit that came at clockAt.
@@ -200,6 +202,7 @@ func (w *Window) Return(now time.Duration, id uint64) {
 func (w *Window) measure(now time.Duration, f *flight) {
 	took := max(now-f.sent, 1)
 	w.roundTrip = min(cmp.Or(w.roundTrip, took), took)
+	w.usualTrip += (took - w.usualTrip) / 8
 	w.served.add(now, 1)
 	w.all.cost, w.all.ended = 1, now
 	f.cell.cost, f.cell.ended = f.cost, now
@@ -217,6 +220,9 @@ func (w *Window) Hear(now time.Duration, m *msg.Credit) {
 
 // Limited reports whether the next hop has said that it is full.
 func (w *Window) Limited(now time.Duration) bool { return w.all.limited(now) }
+
+// Delayed reports whether credit takes longer than a full next hop's own queue explains.
+func (w *Window) Delayed() bool { return w.usualTrip-w.roundTrip > slack+2*Target }
 
 // Stalled reports whether the next hop has stopped taking requests, as a dead one does and a full one does not.
 // One that has said that it is full may take longer.

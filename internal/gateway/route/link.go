@@ -38,6 +38,7 @@ type link struct {
 	window    admission.Window
 	windowFor msg.Addr
 	silence
+	narrows
 }
 
 func (u *uplink) link(store cell.NodeID) *link {

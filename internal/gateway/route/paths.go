@@ -76,6 +76,7 @@ func (s *stores) tick() {
 	s.tickWatch()
 	s.tickAsks()
 	s.tickProbes()
+	s.tickNarrows()
 }
 
 func (s *stores) sent(_ *link, fresh bool) {
@@ -100,7 +101,7 @@ func (s *stores) disconnected(store cell.NodeID) {
 	}
 }
 
-// heard notes a sign of life. A shorter path is taken whenever it answers,
+// heard notes a sign of life. A better path is taken whenever it answers,
 // and any other only while the one in use is silent.
 func (s *stores) heard(from msg.Addr) {
 	if from.Node.Role() != cell.RoleStore {
@@ -109,10 +110,13 @@ func (s *stores) heard(from msg.Addr) {
 	l := s.link(from.Node)
 	s.heardSite(l, from)
 	old, silent, moved := l.addr, l.probes > 0, from != l.addr
-	if moved && !silent && relays(from) >= relays(old) {
+	if moved && !silent && !l.prefers(s.now, from) {
 		return
 	}
 	l.addr, l.heard, l.missed, l.probes, l.probeAt = from, s.now, 0, 0, 0
+	if moved && !silent && old.Via == 0 {
+		s.stats.Detours++
+	}
 	if !moved || !silent {
 		return
 	}
@@ -132,12 +136,17 @@ func (s *stores) heard(from msg.Addr) {
 
 func relays(path msg.Addr) int { return int(min(path.Via, 1) + min(path.Far, 1)) }
 
-// tryPaths asks a silent store directly, and by the next of the detours that may
-// lead to it: the way to another site that answers, and one step on from there.
+// tryPaths asks a silent store directly, and by a detour.
 func (s *stores) tryPaths(l *link) {
-	store := l.store
-	s.query(msg.To(store), probeCells)
+	s.query(msg.To(l.store), probeCells)
 	l.probes++
+	s.tryDetour(l)
+}
+
+// tryDetour asks a store by the next of the detours that may lead to it: the way to another site
+// that answers, and one step on from there.
+func (s *stores) tryDetour(l *link) {
+	store := l.store
 	for range cell.Sites {
 		site := &s.detourOver[l.site]
 		*site = (*site + 1) % cell.Sites

@@ -1,0 +1,78 @@
+package route
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// A path that is too thin answers every probe, and from here looks just like a store whose host is full.
+// Only another path can tell. So one is tried, and kept if the requests then get through.
+
+const (
+	// chokedAfter is how long requests must have queued behind a late path before it is left.
+	chokedAfter = 1500 * time.Millisecond
+	// The direct path is shunned, or after a trial that failed is kept, for a time that doubles between these.
+	firstShun, longestShun = 30 * time.Second, 16 * time.Minute
+)
+
+// narrows is what the direct way knows of a path's being too thin.
+type narrows struct {
+	// The path in use has been choked from chokedSince, and last was at chokedAt.
+	chokedSince, chokedAt time.Duration
+	// A detour is preferred until shunUntil, and no trial begins before nextTrial.
+	shunUntil, nextTrial time.Duration
+	trials               int
+}
+
+// prefers reports whether a path is better than the one in use, though that answers.
+func (l *link) prefers(now time.Duration, path msg.Addr) bool {
+	if now < l.shunUntil && (path.Via == 0 || l.addr.Via == 0) {
+		return path.Via != 0
+	}
+	return relays(path) < relays(l.addr)
+}
+
+func (s *stores) tickNarrows() {
+	for _, l := range s.backlog {
+		if s.stalled(l) || s.open(l) {
+			continue
+		}
+		if s.now-l.chokedAt > chokedAfter/3 {
+			l.chokedSince = s.now
+		}
+		if l.window.Delayed() {
+			l.chokedAt = s.now
+		}
+		if s.now-l.chokedSince >= chokedAfter {
+			s.leaveNarrows(l)
+		}
+	}
+}
+
+func (s *stores) leaveNarrows(l *link) {
+	l.chokedSince = s.now
+	switch {
+	case l.addr.Via != 0:
+		l.shunUntil = 0 // The detour is no better. The next pulse tries the direct path.
+	case s.now < l.shunUntil:
+		s.tryDetour(l)
+	case s.now >= l.nextTrial && !s.othersFull(l):
+		if s.now-l.nextTrial > longestShun {
+			l.trials = 0
+		}
+		l.shunUntil = s.now + backoff(firstShun, l.trials, longestShun)
+		l.nextTrial, l.trials = l.shunUntil, l.trials+1
+		s.tryDetour(l)
+	}
+}
+
+// othersFull reports whether a store of another site has set a limit. Relaying would then add to an overload.
+func (s *stores) othersFull(than *link) bool {
+	for _, l := range s.links {
+		if l.site != than.site && l.window.Limited(s.now) {
+			return true
+		}
+	}
+	return false
+}
