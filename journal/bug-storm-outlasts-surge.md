@@ -19,16 +19,18 @@ and the failures from 3 to 5 s afterwards. All are through routers, with seed 1.
 |---|---|---|---|---|
 | As found | 68, 100, 3,248 | 37, 91, 20,483 | 54, 64, 628 | 29, 43, 2,610 |
 | Distance is judged by the delay's mean, and bounded by its recent top (kept) | 88, 100, 0 | 68, 99, 270 | 46, 50, 3 | 36, 42, 1,131 |
-| **And a first attempt gets 3/5 of the time that callers have been waiting (kept)** | 89, 97, 0 | 68, 99, 0 | 65, 76, 0 | 53, 67, 1,008 |
+| And a first attempt gets 3/5 of the time that callers have been waiting | 89, 97, 0 | 68, 99, 0 | 65, 76, 0 | 53, 67, 1,008 |
 | The same with 2/5 | 83, 95, 5,931 | 61, 95, 13,418 | 40, 47, 2,531 | 46, 58, 2,331 |
 | Routers also refuse what has less time left than their link's latency | 86, 94, 0 | 62, 89, 8 | 76, 86, 2 | 70, 83, 0 |
 | Routers instead take their wait off the request's patience | 87, 98, 0 | 68, 99, 80 | 62, 73, 597 | 56, 71, 1,378 |
+| **3/5, and the caller is looked for before a second attempt (kept)** | 91, 100, 0 | 90, 100, 0 | 78, 83, 0 | 53, 62, 0 |
 
-The routers' own refusal helps the smallest stores. But it tripled the failures before the surge at 1,000/s and 100 ms, so it was not kept. A message that takes an attempt back was not built:
+The routers' own refusal helps the smallest stores. But it tripled the failures before the surge at 1,000/s and 100 ms, so it was not kept. It was not tried again with the last row's look. A message that takes an attempt back was not built:
 it costs as much as the request, and older routers would not know it.
 
 The callers' time is a guess, and a guess must not get a patient caller refused. So the gateway keeps a request whose short attempt ran out, and sends it again with all its time if the caller stays.
-Doing that for every refusal was far worse, with up to 40,000 late failures: a caller who is refused at once uses up its tries sooner.
+Doing that for every refusal was far worse, with up to 40,000 late failures: a caller who is refused at once uses up its tries sooner. The first version trusted a look that was up to 250 ms old,
+and `TestTenTimesTheCapacity` fell from 100% to under 90%.
 
 **Cost:** while others hang up, a patient caller's queued request may be sent twice, and wait about 0.5 s more. Distance may hide a real queue of its own length for a few seconds.
 
