@@ -3,16 +3,17 @@ package route
 import (
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // A path that is too thin answers every probe, and from here looks just like a store whose host is full.
-// Only another path can tell. So one is tried, and kept if the requests then get through.
+// Only another path can tell. So probes race, and a detour is taken if it wins: a full host would delay both.
 
 const (
 	// chokedAfter is how long requests must have queued behind a late path before it is left.
 	chokedAfter = 1500 * time.Millisecond
-	// The direct path is shunned, or after a trial that failed is kept, for a time that doubles between these.
+	// The direct path is then shunned for a time that doubles between these.
 	firstShun, longestShun = 30 * time.Second, 16 * time.Minute
 )
 
@@ -20,9 +21,11 @@ const (
 type narrows struct {
 	// The path in use has been choked from chokedSince, and last was at chokedAt.
 	chokedSince, chokedAt time.Duration
-	// A detour is preferred until shunUntil, and no trial begins before nextTrial.
-	shunUntil, nextTrial time.Duration
-	trials               int
+	// racing says that the probe by the direct path has had no answer.
+	racing bool
+	// A detour is preferred until shunUntil. shuns counts those that have followed each other.
+	shunUntil time.Duration
+	shuns     int
 }
 
 // prefers reports whether a path is better than the one in use, though that answers.
@@ -31,6 +34,17 @@ func (l *link) prefers(now time.Duration, path msg.Addr) bool {
 		return path.Via != 0
 	}
 	return relays(path) < relays(l.addr)
+}
+
+// endRace takes the first answer to a probe.
+func (l *link) endRace(now time.Duration, winner msg.Addr) {
+	if l.racing && winner.Via != 0 {
+		if now-l.shunUntil > longestShun {
+			l.shuns = 0
+		}
+		l.shunUntil, l.shuns = now+backoff(firstShun, l.shuns, longestShun), l.shuns+1
+	}
+	l.racing = false
 }
 
 func (s *stores) tickNarrows() {
@@ -54,16 +68,13 @@ func (s *stores) leaveNarrows(l *link) {
 	l.chokedSince = s.now
 	switch {
 	case l.addr.Via != 0:
-		l.shunUntil = 0 // The detour is no better. The next pulse tries the direct path.
-	case s.now < l.shunUntil:
-		s.tryDetour(l)
-	case s.now >= l.nextTrial && !s.othersFull(l):
-		if s.now-l.nextTrial > longestShun {
-			l.trials = 0
+		l.shunUntil = min(l.shunUntil, s.now) // The detour is no better. The next pulse tries the direct path.
+	case !s.othersFull(l):
+		l.racing = true
+		s.query(l.addr, probeCells)
+		for range cell.Sites - 2 {
+			s.tryDetour(l)
 		}
-		l.shunUntil = s.now + backoff(firstShun, l.trials, longestShun)
-		l.nextTrial, l.trials = l.shunUntil, l.trials+1
-		s.tryDetour(l)
 	}
 }
 

@@ -200,6 +200,9 @@ func (u *uplink) hear(now time.Duration, from msg.Addr, m msg.Message, onReply f
 			}
 			u.learn(route)
 		}
+		if l := u.links[from.Node]; l != nil {
+			l.endRace(now, from)
+		}
 		u.way.heardRoutes(from.Node, m)
 	case *msg.Credit:
 		u.hearCredit(from, m)
