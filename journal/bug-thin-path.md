@@ -7,13 +7,13 @@
 | Option | Why not, or why |
 |---|---|
 | The controller fails the store over | It is sound, and serves whoever can reach it. One gateway's link would move everyone's cells |
-| Race a probe on each path | Not built. The window keeps the thin path's queue near 150 ms, and a detour can add as much |
-| **Try a detour with the requests themselves** | Kept |
+| Try a detour with the requests themselves | Built. It cured the thin path, but a store that alone was full lost capacity to the trials: four tests failed, one at 65% of capacity |
+| **Race a probe on each path, and take a detour that wins** | Kept. A full host delays them all |
 
-A sender whose requests have queued for 1.5 s, behind a path whose credit is 70 ms late, goes through another store. If they queue there too it goes back, since the store's host is then what is full.
-Either outcome holds for 30 s, doubling to 16 minutes. No trial is made while a store of another site has a limit: relaying would add to that overload.
+A sender races when its requests have queued for 1.5 s behind a path whose credit is 70 ms late. The direct path is then shunned for 30 s, doubling to 16 minutes, unless requests queue on the detour too.
+There is no race while a store of another site has a limit: relaying would add to that overload.
 
-**Cost:** each time that the thin path is tried again, requests queue for about 2 s, so callers of under that can fail. A store that alone is full may be reached through others for 2 s at those intervals.
-A thin link to a site's *router* is not left.
+**Cost:** each time that the thin path is tried again, requests queue for about 2 s, so callers of under that can fail. A path is not left if every detour adds more than its queue does, about 150 ms.
+Nor is a thin link to a site's *router*.
 
 **Tests:** `TestSendersLeaveAPathThatIsTooThin` (1,500 of 15,000 failed in a first form of it, and none after), `TestNoDetourIsTriedInAWideOverload`.

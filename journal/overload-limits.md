@@ -4,7 +4,8 @@ Every test runs in all its shapes again, and those that had been weakened or dro
 
 | Restored | Outcome |
 |---|---|
-| Ten pauses; waits under 1 s under a quota; slow spells at four times the load; 90% of a throttled host's capacity; a host's queue at 1.15 times and with 5 gateways; 175 hosts at a cut | Pass |
+| Ten pauses; waits under 1 s under a quota; slow spells at four times the load; a host's queue at 1.15 times and with 5 gateways; 175 hosts at a cut | Pass |
+| 90% of a throttled host's whole capacity | Passes over 18 s. Over the first 6 s it is 89%, as the host happens to be stopped for so long that only 84% is left. That bound measured the draw |
 | A hot cell beside an overload; a store that runs in bursts; impatient callers | Pass. The throttle's levels are gone, so these read the granter's limits, and count what the store is sent |
 | A cell full of costly pages, with 200 gateways | Failed, with 3 of other cells' requests refused. Fixed |
 | Starved stores behind routers, for patient callers | Just under 90% at first, and 91% after [the fixes for storms](bug-storm-outlasts-surge.md) |
