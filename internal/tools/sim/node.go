@@ -27,8 +27,9 @@ type node struct {
 	w       *world
 	index   int
 	program program
-	// file is the configuration on the machine.
-	file *cell.Topology
+	// file is the configuration on the machine. No newer one reaches it before fileDue.
+	file    *cell.Topology
+	fileDue time.Duration
 
 	// life counts the starts of the process.
 	life int

@@ -22,12 +22,20 @@ type machineImage struct {
 	file *cell.Topology
 }
 
+// backup has all five members' images of one moment.
+type backup = [cell.Sites]machineImage
+
 func (w *world) maybeRestore(s *scenario, seed uint64) {
 	if seed < RestoredMembers || seed >= RestoredMembers+2*LargeSites {
 		return
 	}
 	s.mode, s.storesPerSite, s.faultTime = modeRestore, pick(w, 1, 2, 3), s.faultTime+20*time.Second
 	s.lateStores = pick(w, 0, 1, 2) * min(s.storesPerSite-1, 1)
+	s.restoreGap = pick(w, 4*time.Second, 12*time.Second)
+	if w.chance(0.6) {
+		// With few other faults, failovers get as far as acknowledging writes before the next restore.
+		s.faultGap, s.ambush, s.restoreGap = 20*time.Second, 0, 25*time.Second
+	}
 }
 
 // startRestores takes backups and puts them back, for as long as faults last.
@@ -37,25 +45,24 @@ func (w *world) startRestores() {
 		w.backUpMembers()
 		return w.faults.on
 	})
-	w.repeat(pick(w, 4*time.Second, 12*time.Second), func() bool {
-		w.inject(pick(w, faultKind{"members restored", restoreAfterFailover}, faultKind{"members restored", restoreAtOnce}), nil)
+	w.repeat(w.restoreGap, func() bool {
+		w.inject(faultKind{"members restored", pick(w, restoreAtOnce, restoreAfterFailover, restoreAfterJoin)}, nil)
 		return w.faults.on
 	})
 	w.changeRoster()
 }
 
-func (w *world) backUpMembers() {
-	var images [cell.Sites]machineImage
+func (w *world) backUpMembers() (images backup) {
 	for site, m := range w.members {
 		images[site] = machineImage{slices.Clone(m.disk), m.file}
 	}
 	w.images = append(w.images, images)
+	return images
 }
 
-// restore restarts some members, most of them on a backup.
-func (w *world) restore() (what string) {
-	together, count := pick(w, w.images[len(w.images)-1], pick(w, w.images...)), pick(w, 1, 2, 3, 4, 4, 5, 5, 5)
-	alike, withFile := w.chance(0.6), w.chance(0.5)
+// restore restarts some members, most of them on one backup.
+func (w *world) restore(together backup) (what string) {
+	count, alike, withFile := pick(w, 1, 2, 3, 4, 4, 5, 5, 5, 5, 5), w.chance(0.7), w.chance(0.6)
 	var restored []*node
 	for _, site := range w.rand.Perm(cell.Sites)[:count] {
 		m, image := w.members[site], together[site]
@@ -65,7 +72,7 @@ func (w *world) restore() (what string) {
 		}
 		m.disk, m.wallSkew = slices.Clone(image.disk), pick(w, 0, w.upTo(20*year)-10*year)
 		if withFile {
-			m.file = image.file
+			m.file, m.fileDue = image.file, w.now+w.upTo(15*time.Second)
 		}
 		restored = append(restored, m.node)
 	}
@@ -74,12 +81,12 @@ func (w *world) restore() (what string) {
 	return what
 }
 
-func restoreAtOnce(w *world, _ *node) (string, func()) { return w.restore(), nil }
+func restoreAtOnce(w *world, _ *node) (string, func()) { return w.restore(pick(w, w.images...)), nil }
 
 // restoreAfterFailover lets cells fail over from one or two sites, which miss the news. Then it
 // restores members, while stores that saw the failover come back late.
 func restoreAfterFailover(w *world, _ *node) (string, func()) {
-	w.backUpMembers()
+	before := w.backUpMembers()
 	sites := []cell.Site{pick(w, w.anyPair()...).Site, pick(w, w.nodes...).Site}
 	near := w.nodesWhere(func(n *node) bool { return slices.Contains(sites, n.Site) })
 	informed := w.nodesWhere(func(n *node) bool { return !slices.Contains(sites, n.Site) })
@@ -89,11 +96,38 @@ func restoreAfterFailover(w *world, _ *node) (string, func()) {
 	_, startBlind := w.stopAll(blind)
 	w.after(w.upTo(pick(w, time.Second, 4*time.Second)), func() {
 		witnesses := slices.DeleteFunc(w.drawStores(informed, 1), func(n *node) bool { return slices.Contains(blind, n) })
-		w.restoreWithout(pick(w, witnesses, witnesses, w.drawStores(w.atSite(pick(w, informed...).Site), 1), nil))
+		w.restoreWithout(before, pick(w, witnesses, witnesses, w.drawStores(w.atSite(pick(w, informed...).Site), 1), nil))
 		heal()
 		startBlind()
 	})
 	return fmt.Sprintf("%s are cut off, and %s stop", names(near), names(blind)), nil
+}
+
+// restoreAfterJoin restores members to before a store was added, for the first time or again. Meanwhile
+// a cell has failed over onto it, which only it and one other store have seen.
+func restoreAfterJoin(w *world, _ *node) (string, func()) {
+	joiner, before, wait := w.stores[len(w.stores)-1], w.images[0], time.Duration(0)
+	if w.lateStores == 0 {
+		joiner, wait = pick(w, w.stores...), 2*time.Second
+		retireStore(w, joiner.node)
+		w.after(wait, func() {
+			before = w.backUpMembers()
+			joiner.start()
+		})
+	}
+	w.after(wait+3*time.Second, func() {
+		if !w.faults.on {
+			return
+		}
+		witnesses := []*node{joiner.node, pick(w, w.anyPair()...)}
+		others := w.nodesWhere(func(n *node) bool { return n.ID.Role() == cell.RoleStore && !slices.Contains(witnesses, n) })
+		heal := w.cut(others, w.nodes, bothWays)
+		w.after(w.upTo(6*time.Second), func() {
+			w.restoreWithout(before, witnesses)
+			heal()
+		})
+	})
+	return joiner.Name + " is to join", nil
 }
 
 // hideLeap lets only one site's stores see a leap that has just been committed, and
@@ -106,19 +140,19 @@ func (w *world) hideLeap() {
 	heal := w.cut(w.drawStores(w.awayFrom(site), 1), w.nodes, inward)
 	w.count("leaps that only one site saw")
 	w.after(w.upTo(time.Second), func() {
-		w.restoreWithout(w.drawStores(w.atSite(site), 1))
+		w.restoreWithout(pick(w, w.images...), w.drawStores(w.atSite(site), 1))
 		heal()
 	})
 }
 
-func (w *world) restoreWithout(late []*node) {
+func (w *world) restoreWithout(from backup, late []*node) {
 	if !w.faults.on {
 		return
 	}
-	restored := w.restore()
+	restored := w.restore(from)
 	what, start := w.stopAll(late)
 	w.logf("FAULT %s are restored, and these stores stop: %s", restored, what)
-	w.after(w.upTo(8*time.Second), start)
+	w.after(w.upTo(12*time.Second), start)
 }
 
 // drawStores draws each store among the nodes with a chance.

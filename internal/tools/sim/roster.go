@@ -26,7 +26,7 @@ func (w *world) changeRoster() {
 		reach := pick(w, 0.1, 0.5, 1)
 		w.repeat(time.Second, func() bool {
 			for _, n := range w.nodes {
-				if !w.faults.on || w.chance(reach) {
+				if !w.faults.on || w.now >= n.fileDue && w.chance(reach) {
 					n.file = w.topology
 				}
 			}

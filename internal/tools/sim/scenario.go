@@ -58,6 +58,8 @@ type scenario struct {
 	firstFault faultKind
 	// lateStores is how many stores the first configuration lacks.
 	lateStores int
+	// restoreGap is the longest time between two restores of members.
+	restoreGap time.Duration
 	// logsSurvive says that damage spoils only a copy's state, and not its log too.
 	logsSurvive bool
 	// ambush is the chance that a move draws a fault on those who take part in it.
