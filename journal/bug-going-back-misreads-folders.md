@@ -9,3 +9,5 @@
 **Fix.** A member rewrites its folder as version 2 as it starts, and both earlier releases refuse that. A member that cannot read a command stops.
 
 **Tests.** `TestAReleasedLogSeedsAHistory`, `TestAMemberStopsAtACommandThatItCannotRead`.
+
+Stopping has its own danger: one command past a limit of the decoder would stop all five, at every start. So the leader reads each command back before it proposes it.

@@ -25,3 +25,7 @@ Leaping from the promotion instead is no safer, since the lost record may be the
 
 **Tests.** `TestASecondLeapFromOneBackupPassesTheFirst`, now with the clock set back three years; `TestALostPromotionCannotOvertakeTheLeap`; `TestEachLeapPassesEveryEarlierOne` in `spec/founding`; `TestRestoredMembers`, which aims at it.
 No drill shows it, since a lab's processes share one wall clock.
+
+**What a tester of the change found.** A leap of ee73f9b that only one site saw was reserved nowhere, and outranked the new leap when that site returned. No write was lost, but a cell closed. So where no store has any reservation,
+the first goes to 2^52, above any clock that ee73f9b believed (`TestTheFirstLeapPassesAnyThatWasNotReserved`). Reading the clock once more would have kept smaller epochs, and the old fault with them.
+Each batch of cells that leapt also raised the reservation for the rest, which a second missing site could then strand. Only cells that have yet to leap now count (`TestACellThatLeapsLaterNeedsNoSecondReservation`).

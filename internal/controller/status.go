@@ -87,7 +87,7 @@ func (v view) status(self string) *admin.Status {
 	s.BalanceStopped = v.member.State().Paused()
 	s.Operations = operations(s)
 	if slices.ContainsFunc(s.Cells, func(c admin.Cell) bool { return c.Unconfirmed }) {
-		for _, id := range v.member.Coordinator().Unreported(v.member.State()) {
+		for _, id := range v.member.Coordinator().Unreported(v.now, v.member.State()) {
 			s.Unreported = append(s.Unreported, v.node(id))
 		}
 	}

@@ -32,7 +32,7 @@ func TestAHistoryIsFoundedOnlyWhenNoThreeRun(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 4, func(t *testing.T, g *group) {
 				g.warm()
-				was := g.historyOf(a)
+				was, left := g.historyOf(a), g.strandings
 				for _, id := range test.lost {
 					g.members[id].node = nil
 				}
@@ -42,6 +42,9 @@ func TestAHistoryIsFoundedOnlyWhenNoThreeRun(t *testing.T) {
 				live := slices.DeleteFunc(slices.Clone(everyone), func(id cell.NodeID) bool { return slices.Contains(test.lost, id) })
 				g.run(time.Second)
 				g.mustProgress(live...)
+				if !test.founds && g.strandings != left {
+					t.Error("a member left a history that had a quorum")
+				}
 				for _, id := range live {
 					if founded := g.historyOf(id) != was; founded != test.founds || g.historyOf(id) != g.historyOf(a) {
 						t.Errorf("member %d is in history %d, and all were in %d", id, g.historyOf(id), was)

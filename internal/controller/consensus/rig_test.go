@@ -59,9 +59,11 @@ type group struct {
 	// onWin, if set, is called between a member's election and its next Flush.
 	onWin func(*member)
 
-	history   []uint64
-	committed position
-	leaders   map[uint64]cell.NodeID
+	// strandings counts the members that have left a history.
+	strandings int
+	history    []uint64
+	committed  position
+	leaders    map[uint64]cell.NodeID
 }
 
 type event struct {
@@ -270,6 +272,7 @@ func (m *member) propose() {
 func (m *member) flush() {
 	g, n := m.g, m.node
 	if err := n.Flush(m.clock()); errors.Is(err, ErrStranded) {
+		g.strandings++
 		m.start()
 		return
 	} else if err != nil {

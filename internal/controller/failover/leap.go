@@ -22,37 +22,59 @@ const (
 	reserveEvery = 50 * time.Millisecond
 	// behindFor is longer than a sound leader can trail its followers.
 	behindFor = time.Second
+	// unreservedLimit is above every leap that stores may hold from before there were reservations. That
+	// leaves 2^32 leaps below 2^53, up to which JSON clients read integers exactly.
+	unreservedLimit = 1 << 52
 )
 
 // SetHistory names the history of the members' log, once no earlier one has a quorum.
 func (b *Coordinator) SetHistory(history uint64) { b.history = history }
 
 // reservation returns what the next leap needs. It follows from the beats, so a new leader carries on.
-func (b *Coordinator) reservation(state *State) msg.Reservation {
-	var own, others, known cell.Epoch
-	for _, s := range b.stores {
-		if s.reserved.History == b.history {
+func (d *round) reservation() msg.Reservation {
+	if d.reserving == nil {
+		d.reserving = &msg.Reservation{History: d.history, Epoch: d.epochToReserve()}
+	}
+	return *d.reserving
+}
+
+func (d *round) epochToReserve() cell.Epoch {
+	var own, others cell.Epoch
+	for _, s := range d.stores {
+		if s.reserved.History == d.history {
 			own = max(own, s.reserved.Epoch)
 		} else {
 			others = max(others, s.reserved.Epoch)
 		}
 	}
-	for id := range b.records(state) {
-		known = max(known, state.records[id].Epoch, b.cells[id].epoch)
+	known := d.highestToPass()
+	switch {
+	case !d.state.Started() && others == 0 && known <= 1:
+		return max(own, 1) // No controller has been here.
+	case own == 0 && others == 0:
+		others = unreservedLimit
 	}
 	// Reservations are multiples of the span, so that each leaves that much room for the one before.
-	next := (max(known, others) + 2*msg.LeapSpan - 1) / msg.LeapSpan * msg.LeapSpan
-	if !state.Started() && others == 0 && known <= 1 {
-		next = 1 // No controller has been here.
-	}
-	return msg.Reservation{History: b.history, Epoch: max(own, next)}
+	return max(own, (max(known, others)+2*msg.LeapSpan-1)/msg.LeapSpan*msg.LeapSpan)
 }
 
-func (d *round) reservation() msg.Reservation {
-	if d.reserving == nil {
-		d.reserving = new(d.Coordinator.reservation(d.state))
+// highestToPass returns the highest known epoch among the cells that are to leap. Those that
+// have leapt need no second reservation, unless a recovery is to leap them all.
+func (d *round) highestToPass() cell.Epoch {
+	var highest, doubted cell.Epoch
+	recovers := false
+	for id := range d.records(d.state) {
+		r := &d.state.records[id]
+		known := max(r.Epoch, d.cells[id].epoch)
+		highest = max(highest, known)
+		if d.mayBeOutdated(*r) {
+			doubted, recovers = max(doubted, known), recovers || d.behind(*r) || d.rivalled(d.state, *r)
+		}
 	}
-	return *d.reserving
+	if recovers {
+		return highest
+	}
+	return doubted
 }
 
 // mayBeOutdated reports whether a record may have successors that the members have lost.
@@ -62,7 +84,7 @@ func (d *round) mayBeOutdated(r cell.Record) bool {
 
 // wantedOfStores returns what a leader must ask of the stores before it can leap, or nil.
 func (d *round) wantedOfStores() *msg.Reserve {
-	if !slices.ContainsFunc(d.records(d.state), d.mayBeOutdated) {
+	if !slices.ContainsFunc(d.records(d.state), d.mayBeOutdated) || !d.knowsReservations() {
 		return nil
 	}
 	m := &msg.Reserve{Reservation: d.reservation()}
@@ -72,6 +94,20 @@ func (d *round) wantedOfStores() *msg.Reserve {
 		}
 	}
 	return m
+}
+
+// knowsReservations reports whether a store has shown one, or two sites have shown none.
+func (d *round) knowsReservations() bool {
+	var heard siteSet
+	for _, s := range d.stores {
+		if s.reserved.Epoch != 0 {
+			return true
+		}
+		if s.whole {
+			heard.add(s.Site)
+		}
+	}
+	return heard.count() >= 2
 }
 
 // Reserve returns the leader's request, and the stores that are to be sent it now. Followers

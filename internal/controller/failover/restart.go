@@ -42,8 +42,8 @@ func (s *State) excused(store cell.NodeID) bool { return s.settings.savedMode(st
 
 // Unreported lists the stores that are not excused, and have not told this member of their
 // records since they accepted the reservation.
-func (b *Coordinator) Unreported(state *State) []cell.NodeID {
-	return b.newRound(0, time.Time{}, state).unreported()
+func (b *Coordinator) Unreported(now time.Duration, state *State) []cell.NodeID {
+	return b.newRound(now, time.Time{}, state).unreported()
 }
 
 func (d *round) unreported() []cell.NodeID {

@@ -97,6 +97,9 @@ func NewState() *State {
 	return s
 }
 
+// Readable reports whether Apply could read a command.
+func Readable(encoded []byte) bool { return decode(encoded, new(command), codeCommand) == nil }
+
 // Apply carries out a committed command, and returns the latest record of each
 // cell that it changed. A move from an epoch that has passed is skipped, so a
 // command may be proposed twice. After an error the state is as it was.

@@ -36,7 +36,7 @@ func (m *Member) Change(now time.Duration, req failover.Request, dryRun bool, do
 	switch change, err := m.coordinator.Change(now, m.cfg.Wall(), m.state, req); {
 	case err != nil || dryRun:
 		done(change, err)
-	case len(m.pending) >= maxPendingChanges || !m.raft.Propose(change.Command):
+	case len(m.pending) >= maxPendingChanges || !m.propose(change.Command):
 		done(change, ErrBusy)
 	default:
 		m.pending = append(m.pending, pendingChange{change, done})

@@ -224,7 +224,7 @@ func (m *Member) decide(now time.Duration) {
 		return
 	}
 	if command := m.coordinator.Decide(now, m.cfg.Wall(), m.state); command != nil {
-		m.raft.Propose(command) // If it is dropped, the coordinator makes it again.
+		m.propose(command) // If it is dropped, the coordinator makes it again.
 	}
 	// The coordinator already leaves these cells alone. What remains is to know whether to alert.
 	switch behind, d := m.coordinator.Behind(m.state), &m.doubt; {
@@ -235,6 +235,11 @@ func (m *Member) decide(now time.Duration) {
 	case now >= d.askAgain:
 		d.ticket, d.askAgain = m.raft.Confirm(), now+confirmAgain
 	}
+}
+
+// propose keeps out of the log any command that would stop every member.
+func (m *Member) propose(command []byte) bool {
+	return failover.Readable(command) && m.raft.Propose(command)
 }
 
 // Raft reports the member's place in the group.

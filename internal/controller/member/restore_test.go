@@ -116,7 +116,7 @@ func TestTheFifthMemberWaitsForStoresToReportAgain(t *testing.T) {
 	c.cut[fifth] = false
 	c.run(2 * time.Second)
 	m := c.members[fifth]
-	if missing := m.coordinator.Unreported(m.state); !m.state.Unconfirmed(0) || !slices.Equal(missing, []cell.NodeID{storeAt(0), storeAt(1)}) {
+	if missing := m.coordinator.Unreported(c.now, m.state); !m.state.Unconfirmed(0) || !slices.Equal(missing, []cell.NodeID{storeAt(0), storeAt(1)}) {
 		t.Errorf("it waits for the stores %v, and cell 0 is unconfirmed: %t", missing, m.state.Unconfirmed(0))
 	}
 }
@@ -210,7 +210,7 @@ func TestARetirementInABackupExcusesNoStore(t *testing.T) {
 	c.restart(everySite...)
 	c.staysPut()
 	m := c.leader()
-	if missing := m.coordinator.Unreported(m.state); !slices.Equal(missing, []cell.NodeID{storeAt(1), storeAt(2)}) || m.state.Mode(storeAt(2)) != failover.ModeRetired {
+	if missing := m.coordinator.Unreported(c.now, m.state); !slices.Equal(missing, []cell.NodeID{storeAt(1), storeAt(2)}) || m.state.Mode(storeAt(2)) != failover.ModeRetired {
 		t.Fatalf("it waits for %v, and the store is %s", missing, m.state.Mode(storeAt(2)))
 	}
 	c.must(retire)
@@ -323,7 +323,32 @@ func TestUnconfirmedCellsHoldUpNoPlannedMove(t *testing.T) {
 
 func TestAMemberStopsAtACommandThatItCannotRead(t *testing.T) {
 	c := newCluster(t)
+	if c.leader().propose([]byte{0xff}) {
+		t.Error("the leader proposed one")
+	}
 	if err := (machine{c.members[0]}).Apply([][]byte{{0xff}}); err == nil {
 		t.Error("it skipped the command")
+	}
+}
+
+func TestACellThatLeapsLaterNeedsNoSecondReservation(t *testing.T) {
+	c := newCluster(t)
+	c.must(failover.Request{Op: failover.OpHold, Cell: new(cell.ID), Failover: true, Reason: "test", For: time.Hour})
+	c.restart(everySite...)
+	c.run(5 * time.Second)
+	c.storeDown[3], c.storeDown[4] = true, true
+	c.must(failover.Request{Op: failover.OpRelease})
+	c.await("the held cell leaps", func() bool { return !c.leader().state.Unconfirmed(0) })
+}
+
+// ee73f9b leapt by the clock, to below 2^52, and reserved nothing.
+func TestTheFirstLeapPassesAnyThatWasNotReserved(t *testing.T) {
+	c := newCluster(t)
+	c.reserved, c.stores[fifth][0].Epoch, c.storeDown[fifth] = [cell.Sites]msg.Reservation{}, 1<<52-1, true
+	c.inTransit = nil
+	c.restart(everySite...)
+	c.await("the cell leaps", func() bool { return c.leader() != nil && c.leader().state.Record(0).Epoch >= 1<<20 })
+	if epoch := c.leader().state.Record(0).Epoch; epoch < 1<<52+1<<20 || epoch > 1<<52+1<<30 {
+		t.Errorf("it leapt to %d", epoch)
 	}
 }
