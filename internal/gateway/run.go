@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -39,9 +40,8 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 	if err := peers.Serve(g.receiver()); err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}
-	defer peers.Close()
 	if err := g.listen(tcp.(*net.TCPListener), n.ServerTLS()); err != nil {
-		return err
+		return errors.Join(err, peers.Close())
 	}
 
 	n.ReportReadiness(g.surelyReady)
@@ -51,15 +51,15 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 	})
 
 	var wg sync.WaitGroup
-	defer wg.Wait()
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx)) // It lasts through the drain.
-	defer stop()
 	wg.Go(func() { g.followTopology(serving, n) })
 	wg.Go(func() { g.reportTraffic(serving, n) })
 
 	n.Log.Info("serving clients", "address", tcp.Addr().String(), "max_connections", g.options.MaxConns)
 	g.serve(ctx)
-	return nil
+	stop()
+	wg.Wait()
+	return peers.Close()
 }
 
 func (g *gateway) followTopology(ctx context.Context, n *node.Node) {
