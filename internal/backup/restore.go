@@ -1,11 +1,10 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,12 +74,17 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := eachCell(ctx, r.close); err != nil {
-		return nil, errors.Join(err, r.reopenUnloaded(ctx))
+	if err := firstThenEach(ctx, r.close); err != nil {
+		return nil, errors.Join(err, r.survey(ctx))
+	}
+	// A backup that starts from here on takes no cut until every cell is open. One that has begun could mix
+	// cells from before the restore with cells from after it.
+	if err := r.refuseBackup(ctx); err != nil {
+		return nil, err
 	}
 	err = eachCell(ctx, func(ctx context.Context, id cell.ID) error { return r.load(ctx, reader, id) })
 	if err == nil {
-		err = eachCell(ctx, func(ctx context.Context, id cell.ID) error { return r.open(ctx, id, origins[id]) })
+		err = firstThenEach(ctx, func(ctx context.Context, id cell.ID) error { return r.open(ctx, id, origins[id]) })
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w\nthe restore is unfinished, and the cluster serves nothing of it that is incomplete; run it again to go on, or with an earlier --at", err)
@@ -114,54 +118,13 @@ func eachCell(ctx context.Context, f func(context.Context, cell.ID) error) error
 	return stopped
 }
 
-// choose looks at every cell, and picks the cut: that of an earlier run, unless a time is given.
-func (r *Restore) choose(ctx context.Context) (m *archive.Manifest, err error) {
-	status, err := r.locate(ctx)
-	if err != nil {
-		return nil, err
+// firstThenEach lets cell 0 take a step before any other. So that cell names the latest run's
+// cut, and of two runs that overlap, the one that has lost it leaves the rest alone.
+func firstThenEach(ctx context.Context, f func(context.Context, cell.ID) error) error {
+	if err := f(ctx, 0); err != nil {
+		return err
 	}
-	if status.Backup != nil && status.Backup.On {
-		return nil, errors.New("this cluster is being backed up; a restore needs a new one, whose backup is started afterwards")
-	}
-	err = eachCell(ctx, func(ctx context.Context, id cell.ID) error { return r.step(ctx, &msg.Restore{Cell: id}) })
-	if err != nil {
-		return nil, err
-	}
-	var begun uint64
-	for _, c := range &r.cells {
-		if cut, ours := strings.CutPrefix(c.Source, r.Archive.ID+"/"); ours && c.Closed {
-			begun, _ = strconv.ParseUint(cut, 10, 64)
-		}
-	}
-	if begun != 0 && r.At.IsZero() {
-		m, err = r.Archive.Numbered(ctx, begun)
-	} else {
-		m, err = r.Archive.Newest(ctx, r.At)
-	}
-	if err != nil {
-		return nil, err
-	}
-	r.source = fmt.Sprint(r.Archive.ID, "/", m.Cut)
-	for id, c := range &r.cells {
-		if !c.Empty && !c.Closed && (c.Source != r.source || begun != m.Cut) {
-			return nil, refuseData(id, c.Source)
-		}
-	}
-	return m, nil
-}
-
-func refuseData(id int, source string) error {
-	where := fmt.Sprintf("in cell %d for one", id)
-	if _, cut, restored := strings.Cut(source, "/"); restored {
-		where = "from a restore of cut " + cut
-	}
-	return fmt.Errorf("the cluster already holds data, %s; a restore needs a new cluster, and nothing was changed", where)
-}
-
-// finished reports whether an earlier run has opened a cell, which it did only after loading all.
-func (r *Restore) finished(id cell.ID) bool {
-	c := &r.cells[id]
-	return !c.Closed && c.Source == r.source && c.Origin != cell.Mark{}
+	return eachCell(ctx, f)
 }
 
 func (r *Restore) close(ctx context.Context, id cell.ID) error {
@@ -169,28 +132,15 @@ func (r *Restore) close(ctx context.Context, id cell.ID) error {
 		if err := r.step(ctx, &msg.Restore{Cell: id, Step: msg.RestoreClose}); err != nil {
 			return err
 		}
-		if !c.Closed {
-			return fmt.Errorf("%w, in cell %d", errWritten, id)
+		switch {
+		case c.Closed || r.finished(id):
+		case opened(c):
+			return fmt.Errorf("another restore has opened cell %d; if that one is unfinished, run it again without --at", id)
+		default:
+			return fmt.Errorf("a caller has written to the cluster as the restore began, in cell %d", id)
 		}
 	}
 	return nil
-}
-
-var errWritten = errors.New("a caller has written to the cluster as the restore began")
-
-// reopenUnloaded undoes the closing of a cluster that turns out to be in use.
-func (r *Restore) reopenUnloaded(ctx context.Context) error {
-	inUse := false
-	err := eachCell(ctx, func(ctx context.Context, id cell.ID) error { return r.step(ctx, &msg.Restore{Cell: id}) })
-	for id, c := range &r.cells {
-		inUse = inUse || !c.Closed && !c.Empty && !r.finished(cell.ID(id))
-	}
-	if err != nil || !inUse {
-		return err
-	}
-	return eachCell(ctx, func(ctx context.Context, id cell.ID) error {
-		return r.step(ctx, &msg.Restore{Cell: id, Step: msg.RestoreOpen, Origin: r.cells[id].Origin})
-	})
 }
 
 // load sends a cell its snapshot and then its log, less what it already has.
@@ -226,10 +176,10 @@ func (r *Restore) load(ctx context.Context, reader *archive.Reader, id cell.ID) 
 	if err == nil {
 		_, err = reader.Log(ctx, id, reader.Snapshot(id).Applied, add)
 	}
-	if err != nil || len(batch) == 0 {
+	if err != nil {
 		return err
 	}
-	return send()
+	return send() // Even with nothing to send, to learn that no other restore has taken the cell.
 }
 
 func (r *Restore) open(ctx context.Context, id cell.ID, origin cell.Mark) error {
@@ -263,7 +213,7 @@ func (r *Restore) locate(ctx context.Context) (s *admin.Status, err error) {
 
 // step has a cell take a step, wherever its home is, and notes how it then stands.
 func (r *Restore) step(ctx context.Context, step *msg.Restore) error {
-	step.Source = r.source
+	step.Source = cmp.Or(step.Source, r.source)
 	for until := r.restUntil.Load(); until != nil && time.Now().Before(*until) && clock.Sleep(ctx, time.Until(*until)); {
 		until = r.restUntil.Load()
 	}

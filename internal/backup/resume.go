@@ -1,0 +1,117 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+)
+
+// What earlier runs of a restore have left is read from the cells. An open cell with data settles what may follow:
+//
+//   - If no restore has opened it, the data is a caller's. No run can have closed every cell, so none has loaded any,
+//     and the closed ones are opened again.
+//   - If one has, callers may have seen its cut. That cut alone can be finished, and no other cell opens without it.
+
+// choose looks at every cell, and picks the cut: that of an unfinished run, unless a time is given.
+func (r *Restore) choose(ctx context.Context) (m *archive.Manifest, err error) {
+	if err := r.refuseBackup(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.survey(ctx); err != nil {
+		return nil, err
+	}
+	begun, unfinished := r.begun()
+	switch number, ours := strings.CutPrefix(begun, r.Archive.ID+"/"); {
+	case !r.At.IsZero():
+		m, err = r.Archive.Newest(ctx, r.At)
+	case ours:
+		cut, _ := strconv.ParseUint(number, 10, 64) // An earlier run printed it.
+		m, err = r.Archive.Numbered(ctx, cut)
+	case unfinished && begun == "":
+		err = errors.New("a restore was interrupted as it began on another cut, and the cells do not say which; give --at")
+	default:
+		m, err = r.Archive.Newest(ctx, r.At)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.source = fmt.Sprint(r.Archive.ID, "/", m.Cut)
+	for _, c := range &r.cells {
+		_, cut, _ := strings.Cut(c.Source, "/")
+		switch {
+		case !servesData(c):
+		case !unfinished:
+			return nil, refuseData("from a restore of cut "+cut, "nothing was changed")
+		case c.Source != r.source:
+			return nil, fmt.Errorf("a restore of cut %s has opened some cells, so no other can be made; to finish it, run it again from its archive, without --at", cut)
+		}
+	}
+	return m, nil
+}
+
+// refuseBackup fails if the cluster is being backed up.
+func (r *Restore) refuseBackup(ctx context.Context) error {
+	status, err := r.Cluster.Status(ctx)
+	if err == nil && status.Backup != nil && status.Backup.On {
+		err = errors.New("this cluster is being backed up; a restore needs a new one, whose backup is started afterwards; if this is the new one, run `backup stop` and restore again")
+	}
+	return err
+}
+
+// survey learns how every cell stands. If a caller has written to the cluster, it opens the cells that any run has closed, and fails.
+func (r *Restore) survey(ctx context.Context) error {
+	err := eachCell(ctx, func(ctx context.Context, id cell.ID) error { return r.step(ctx, &msg.Restore{Cell: id}) })
+	used := slices.IndexFunc(r.cells[:], func(c replica.Restored) bool { return servesData(c) && !opened(&c) })
+	if err != nil || used < 0 {
+		return err
+	}
+	outcome := "nothing was changed"
+	if slices.ContainsFunc(r.cells[:], isClosed) {
+		outcome = "the cells that a restore had closed are open again"
+	}
+	err = eachCell(ctx, func(ctx context.Context, id cell.ID) error {
+		if c := r.cells[id]; c.Closed {
+			return r.step(ctx, &msg.Restore{Cell: id, Step: msg.RestoreOpen, Source: c.Source, Origin: c.Origin})
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("the cluster holds data, and some cells could not be opened again; repeat the command: %w", err)
+	}
+	return refuseData(fmt.Sprintf("in cell %d for one", used), outcome)
+}
+
+// begun returns the source of an unfinished restore. It is empty while the first cell is between two.
+func (r *Restore) begun() (source string, unfinished bool) {
+	first := slices.IndexFunc(r.cells[:], isClosed)
+	if first < 0 {
+		return "", false
+	}
+	if serving := slices.IndexFunc(r.cells[:], servesData); serving >= 0 {
+		first = serving
+	}
+	return r.cells[first].Source, true
+}
+
+func refuseData(where, outcome string) error {
+	return fmt.Errorf("the cluster already holds data, %s; a restore needs a new cluster, and %s", where, outcome)
+}
+
+func isClosed(c replica.Restored) bool   { return c.Closed }
+func servesData(c replica.Restored) bool { return !c.Closed && !c.Empty }
+
+// opened reports whether a restore has opened a cell, which it did only after loading all.
+func opened(c *replica.Restored) bool { return !c.Closed && c.Origin != cell.Mark{} }
+
+// finished reports whether a cell has been opened with this run's cut.
+func (r *Restore) finished(id cell.ID) bool {
+	return opened(&r.cells[id]) && r.cells[id].Source == r.source
+}

@@ -1,0 +1,159 @@
+package backup_test
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowise/cellgate/internal/backup"
+	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/tools/lab"
+)
+
+// twoCuts is an archive in whose later cut the first account has one more than in the earlier.
+type twoCuts struct {
+	url            string
+	archive        *archive.Archive
+	earlier, later *archive.Manifest
+	between        time.Time
+}
+
+func TestRestoresThatAreDisturbed(t *testing.T) {
+	from := twoCuts{url: "file://" + filepath.Join(t.TempDir(), "archive")}
+	c := newCluster(t, lab.Options{})
+	c.openAccounts()
+	c.run("backup", "start", "--to", from.url)
+	from.between = time.Now()
+	must(c.wallet.Deposit(t.Context(), account(0), 1))
+	c.run("backup", "stop")
+	c.destroy()
+	from.archive = must(archive.Open(t.Context(), from.url))
+	from.earlier, from.later = must(from.archive.Newest(t.Context(), from.between)), must(from.archive.Newest(t.Context(), time.Time{}))
+
+	for name, test := range map[string]func(*cluster, twoCuts){
+		"by another restore":   anotherRestoreOpensACell,
+		"by a backup":          backupStartsMeanwhile,
+		"by a caller":          callerWritesAfterAnInterruption,
+		"in changing its time": changeOfCutIsInterrupted,
+	} {
+		t.Run(name, func(t *testing.T) { test(newCluster(t, lab.Options{}), from) })
+	}
+}
+
+func anotherRestoreOpensACell(c *cluster, from twoCuts) {
+	// The first restore has been seen to load this cell, and opens it once the second has chosen its cut.
+	id := cell.Of(account(0))
+	ctx, interrupt := context.WithCancel(c.t.Context())
+	defer interrupt()
+	_ = c.restore(ctx, from, time.Time{}, func() {
+		if c.step(msg.Restore{Cell: id}).Loaded > 0 {
+			interrupt()
+		}
+	})
+	err := c.restore(c.t.Context(), from, from.between, sync.OnceFunc(func() {
+		now := c.step(msg.Restore{Cell: id})
+		c.step(msg.Restore{Cell: id, Step: msg.RestoreOpen, Source: now.Source, Loaded: now.Loaded, Origin: from.later.Heads[id].Last})
+	}))
+	if closed := c.closedCells(); err == nil || closed != cell.Count-1 {
+		c.t.Fatalf("the second restore ends with %v, and %d cells are open that were never loaded", err, cell.Count-1-closed)
+	}
+	c.refuses("without --at", "restore", "--from", from.url, "--at", from.between.Format(time.RFC3339Nano))
+	c.run("restore", "--from", from.url)
+	c.holds(opening + 1)
+}
+
+func backupStartsMeanwhile(c *cluster, from twoCuts) {
+	err := c.restore(c.t.Context(), from, time.Time{}, sync.OnceFunc(func() {
+		c.run("backup", "start", "--no-wait", "--to", "file://"+filepath.Join(c.t.TempDir(), "new"))
+	}))
+	if now := c.step(msg.Restore{Cell: cell.Of(account(0))}); err == nil || now.Loaded > 0 {
+		c.t.Fatalf("beside a backup, the restore ends with %v, and a cell is %+v", err, now)
+	}
+	c.run("backup", "stop")
+	c.run("restore", "--from", from.url)
+	c.holds(opening + 1)
+}
+
+func callerWritesAfterAnInterruption(c *cluster, from twoCuts) {
+	names := cell.Accounts("caller")
+	for id := range cell.ID(3) {
+		c.step(msg.Restore{Cell: id, Step: msg.RestoreClose, Source: fmt.Sprint(from.archive.ID, "/", from.later.Cut)})
+	}
+	must(c.wallet.Open(c.t.Context(), names[200]))
+	c.refuses("already holds data", "restore", "--from", from.url)
+	if closed := c.closedCells(); closed > 0 {
+		c.t.Fatalf("%d cells stay closed", closed)
+	}
+	must(c.wallet.Open(c.t.Context(), names[0]))
+	must(c.wallet.Account(c.t.Context(), names[200]))
+}
+
+func changeOfCutIsInterrupted(c *cluster, from twoCuts) {
+	ctx, interrupt := context.WithCancel(c.t.Context())
+	defer interrupt()
+	_ = c.restore(ctx, from, time.Time{}, func() {
+		if c.step(msg.Restore{}).Closed {
+			interrupt()
+		}
+	})
+	// A run with --at has got no further than its first step.
+	c.step(msg.Restore{Step: msg.RestoreClose, Source: fmt.Sprint(from.archive.ID, "/", from.earlier.Cut)})
+	c.run("restore", "--from", from.url)
+	c.holds(opening)
+}
+
+// restore runs a restore in this process. It calls meanwhile as it reads the logs, before it closes any cell, and as it loads.
+func (c *cluster) restore(ctx context.Context, from twoCuts, at time.Time, meanwhile func()) error {
+	client := must(c.Admin())
+	defer client.Close()
+	r := backup.Restore{Cluster: client, Archive: from.archive, At: at, Progress: func(int64, int64) { meanwhile() }}
+	_, err := r.Run(ctx)
+	return err
+}
+
+// step has a cell take one step of a restore, and returns how it then stands.
+func (c *cluster) step(step msg.Restore) replica.Restored {
+	client := must(c.Admin())
+	defer client.Close()
+	return must(backup.TakeStep(c.t.Context(), client, &step))
+}
+
+func (c *cluster) closedCells() (n int) {
+	client := must(c.Admin())
+	defer client.Close()
+	for _, now := range must(backup.Survey(c.t.Context(), client)) {
+		if now.Closed {
+			n++
+		}
+	}
+	return n
+}
+
+// holds demands the archive's accounts, with this balance in the first.
+func (c *cluster) holds(first int64) {
+	var all errgroup.Group
+	all.SetLimit(64)
+	for i := range accounts {
+		want := int64(opening)
+		if i == 0 {
+			want = first
+		}
+		all.Go(func() error {
+			if a, err := c.wallet.Account(c.t.Context(), account(i)); err != nil || a.Balance != want {
+				return fmt.Errorf("account %d should have %d: %+v, %w", i, want, a, err)
+			}
+			return nil
+		})
+	}
+	if err := all.Wait(); err != nil {
+		c.t.Error(err)
+	}
+}
