@@ -159,3 +159,25 @@ func TestFeedKeepsItsPlaceWhenASyncFails(t *testing.T) {
 		t.Error("the cursor was saved")
 	}
 }
+
+func TestFeedGoesOnInAFileThatWasTruncatedAndHasGrownAgain(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		path := filepath.Join(w.TempDir(), "rows.csv")
+		w.putRow("row1", "a")
+		must(0, w.follow(path))
+		rotated, cursor := must(os.ReadFile(path)), must(os.ReadFile(path+".cursor"))
+		w.putRow("row2", "two\n\"lines\", which reach past the old end of the file")
+		w.putRow("row3", "c")
+		w.stop()
+		must(0, os.Truncate(path, 0))
+		must(0, w.follow(path))
+		regrown := must(os.ReadFile(path))
+		for end := range len(regrown) + 1 { // The pass is stopped at any byte, before it has saved its place.
+			must(0, os.WriteFile(path, regrown[:end], 0o600))
+			must(0, os.WriteFile(path+".cursor", cursor, 0o600))
+			must(0, w.follow(path))
+			must(0, os.WriteFile(path+".all", slices.Concat(rotated, must(os.ReadFile(path))), 0o600))
+			w.wantRows(path+".all", "row1=a", "row2=two\n\"lines\", which reach past the old end of the file", "row3=c")
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"syscall"
@@ -13,10 +14,15 @@ import (
 // maxStumpBytes is how far back the start of a torn row is looked for, in a file whose last good end is not known.
 const maxStumpBytes = 1 << 20
 
+// tailBytes is how much of a file is compared, to tell that it still has a row's end where it had one.
+const tailBytes = 4 << 10
+
 // fileEnd is the end of a whole row in a file.
 type fileEnd struct {
 	Inode uint64 `json:"inode"`
 	Size  int64  `json:"size"`
+	// Tail is a checksum of the bytes before Size. A file that is rotated by truncation keeps its inode, and grows again.
+	Tail uint32 `json:"tail"`
 }
 
 // rowFile is a regular file to which a feed appends. A full disk, a kill or a power loss can
@@ -48,32 +54,70 @@ func (f *rowFile) sync() (fileEnd, error) {
 	if err != nil {
 		return fileEnd{}, err
 	}
-	return fileEnd{info.Sys().(*syscall.Stat_t).Ino, info.Size()}, nil
+	tail, err := f.sumBefore(info.Size())
+	return fileEnd{info.Sys().(*syscall.Stat_t).Ino, info.Size(), tail}, err
+}
+
+// sumBefore returns the checksum of what the file has just before an offset, or zero if it may not be read.
+func (f *rowFile) sumBefore(offset int64) (uint32, error) {
+	file, err := f.reopen()
+	if errors.Is(err, os.ErrPermission) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	n, sum := min(offset, tailBytes), crc32.NewIEEE()
+	_, err = io.Copy(sum, io.NewSectionReader(file, offset-n, n))
+	return sum.Sum32(), err
+}
+
+// has reports whether a row still ends at saved.
+func (f *rowFile) has(saved fileEnd) (bool, error) {
+	info, err := f.Stat()
+	if err != nil || info.Sys().(*syscall.Stat_t).Ino != saved.Inode || info.Size() < saved.Size {
+		return false, err
+	}
+	tail, err := f.sumBefore(saved.Size)
+	return err == nil && tail == saved.Tail, err
 }
 
 // commit makes the rows since saved durable, and moves saved. If it cannot, it removes them: they
 // could still be read from memory, and the next run would take them for whole.
 func (f *rowFile) commit(saved *fileEnd) error {
 	end, err := f.sync()
-	if err != nil {
-		return errors.Join(err, f.Truncate(saved.Size))
+	if err == nil {
+		*saved = end
+	} else if known, _ := f.has(*saved); known { // The first error is the one to report.
+		err = errors.Join(err, f.Truncate(saved.Size))
 	}
-	*saved = end
-	return nil
+	return err
 }
 
 // resume makes the file end with a whole row, and reports whether it has any beyond saved. It removes no whole
-// row, which a reader may have had. If saved is of another file it is moved to the end of this one,
-// from which only a feed that has run before takes anything off.
+// row, which a reader may have had. If saved is of another file, or this one has been truncated, it is moved
+// to the end of this one, from which only a feed that has run before takes anything off.
 func (f *rowFile) resume(saved *fileEnd, ranBefore bool) (grown bool, err error) {
 	end, err := f.sync()
 	if err != nil {
 		return false, err
 	}
-	known, keep := end.Inode == saved.Inode && end.Size >= saved.Size, end.Size
+	known, err := f.has(*saved)
+	if err != nil {
+		return false, err
+	}
+	truncated, keep := !known && end.Inode == saved.Inode, end.Size
 	switch {
 	case known && end.Size > saved.Size:
 		keep, err = f.endOfRows(saved.Size)
+		if errors.Is(err, os.ErrPermission) {
+			keep, err = saved.Size, nil
+		}
+	case truncated:
+		keep, err = f.endOfRows(0) // Rows are written whole, so it starts with one.
+		if errors.Is(err, os.ErrPermission) || err == nil && end.Size-keep >= maxStumpBytes {
+			keep, err = f.endOfLines(end.Size, ranBefore)
+		}
 	case !known && end.Size > 0:
 		keep, err = f.endOfLines(end.Size, ranBefore)
 	}
@@ -89,7 +133,7 @@ func (f *rowFile) resume(saved *fileEnd, ranBefore bool) (grown bool, err error)
 	if !known {
 		*saved, err = f.sync()
 	}
-	return known && keep > saved.Size, err
+	return known && keep > saved.Size || truncated && keep > 0, err
 }
 
 // reopen is needed since a shell opens the file for writing only.
@@ -99,9 +143,7 @@ func (f *rowFile) reopen() (*os.File, error) { return os.Open(fmt.Sprint("/dev/f
 // reads will be written again, so it stops at a zero byte, which may be a block that a power loss took.
 func (f *rowFile) endOfRows(from int64) (end int64, err error) {
 	file, err := f.reopen()
-	if errors.Is(err, os.ErrPermission) {
-		return from, nil
-	} else if err != nil {
+	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
