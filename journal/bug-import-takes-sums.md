@@ -14,3 +14,9 @@ A row whose id is numbered like its neighbour's is taken for an account. The cos
 A total under an unknown label still passes if it has one term, is not the sum of the rows in the file, or was sorted into their midst.
 
 Tests: `TestARowIsRefusedForWhatItIsWhateverItsLabel`, `TestRowsThatOnlyHappenToAddUpStillImport`.
+
+## What a tester of the fix found
+
+Any short word was too wide for a unit: Dutch postcodes, `30 days` and `5GB` were refused. A unit is now a currency's code or symbol from CLDR, a credit or debit mark, or a word that is not ASCII.
+Seven of 200 files of round balances were refused for a subtotal by chance; ids that are both addresses now count as alike, and other ids can still meet that refusal.
+A total still passed if a count of the rows stood beside it. That pair is now known at either end, and a row that names a sum is compared with all that do not, wherever it stands.

@@ -6,8 +6,10 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
+	"sync"
 	"unicode/utf8"
+
+	iso "golang.org/x/text/currency"
 )
 
 // A file can be valid CSV and still not mean what it parses to. The checks here
@@ -20,22 +22,31 @@ var (
 	amount = regexp.MustCompile(`^[-+(]?(\p{Sc}|[A-Z]{3} )? ?-?\d+([,.'’_\p{Zs}]\d{3})*([.,]\d+)?([Ee][+-]?\d+)?\p{Zs}?(\p{Sc}|[A-Z]{3})?[-)]?$`)
 	// amountTail is what can follow a comma within an amount: thousands, or a decimal part.
 	amountTail = regexp.MustCompile(`^\d+(\.\d+)?([Ee][+-]?\d+)?\p{Zs}?(\p{Sc}|[A-Z]{3})?-?$`)
-	// unit is a short word after a number, such as kr, zł or CR.
-	unit = regexp.MustCompile(`^(.*\d)\p{Zs}?\(?[\p{L}\p{Sc}]{1,5}\.?\)?$`)
+	// unit is a short word after a number.
+	unit = regexp.MustCompile(`^(.*\d)\p{Zs}?\(?([\p{L}\p{Sc}]{1,5})\.?\)?$`)
 )
 
-// withoutUnit drops the unit of an amount, and leaves the month of a date.
+// withoutUnit drops the unit of an amount, and leaves any other word, as in a postcode or a date.
 func withoutUnit(text string) string {
 	if text == "" || text[0] > '9' && text[0] < utf8.RuneSelf {
 		return text // Most notes begin with a letter.
 	}
-	for _, date := range [...]string{"2 Jan", "2 January"} {
-		if _, err := time.Parse(date, text); err == nil {
-			return text
+	if m := unit.FindStringSubmatch(text); m != nil && (moneyWords()[strings.ToLower(m[2])] || len(m[2]) > utf8.RuneCountInString(m[2])) {
+		return m[1]
+	}
+	return text
+}
+
+// moneyWords has the codes and symbols of currencies, and the marks of a credit and a debit. Words that are not ASCII all count.
+var moneyWords = sync.OnceValue(func() map[string]bool {
+	words := map[string]bool{"cr": true, "dr": true, "fr": true, "euro": true, "euros": true}
+	for all := iso.Query(); all.Next(); {
+		for _, word := range [...]string{all.Unit().String(), fmt.Sprint(iso.NarrowSymbol(all.Unit()))} {
+			words[strings.ToLower(word)] = len(word) > 1
 		}
 	}
-	return unit.ReplaceAllString(text, "$1")
-}
+	return words
+})
 
 // readsAsRow reports whether fields have an id and an amount where the header has them.
 func (t *table) readsAsRow(fields []string) bool {

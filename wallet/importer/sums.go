@@ -31,8 +31,13 @@ func (t tally) matches(r row, beside string) bool {
 
 // sums finds the rows of a file that add up others.
 type sums struct {
-	first, last row
-	second      string
+	first, last   row
+	second, third row
+	// rows counts all, with or without a balance.
+	rows int64
+	// labelled has rows whose id names a sum, and unlabelled adds up all that do not.
+	labelled   []row
+	unlabelled tally
 	// all has every row, rest all but the first, plain all but the subtotals, and group those since the last subtotal.
 	all, rest, plain, group tally
 	// subtotals has the rows that each add up a group. The first sure of them are no chance.
@@ -40,19 +45,30 @@ type sums struct {
 	sure      int
 	// endsInSum says that the last row adds up a group, or all of them.
 	endsInSum bool
+	// sumAbove says that the row above the last does.
+	sumAbove bool
 }
 
 func (s *sums) add(r row) {
+	s.rows++
 	if r.Balance == 0 {
 		return
+	}
+	if !namesSum(r.ID) {
+		s.unlabelled.add(r)
+	} else if len(s.labelled) < maxProblems {
+		s.labelled = append(s.labelled, r)
 	}
 	if s.all.terms == 0 {
 		s.first = r
 	} else {
 		s.rest.add(r)
 	}
-	if s.all.terms == 1 {
-		s.second = r.ID
+	switch s.all.terms {
+	case 1:
+		s.second = r
+	case 2:
+		s.third = r
 	}
 	terms := 0
 	for _, t := range [...]tally{s.group, s.plain, s.all} {
@@ -64,7 +80,7 @@ func (s *sums) add(r row) {
 		s.subtotals = s.subtotals[:s.sure] // It counts the others as accounts.
 	}
 	s.all.add(r)
-	s.last, s.endsInSum = r, terms > 0
+	s.last, s.sumAbove, s.endsInSum = r, s.endsInSum, terms > 0
 	if !s.endsInSum {
 		s.plain.add(r)
 		s.group.add(r)
@@ -81,17 +97,25 @@ func (s *sums) add(r row) {
 
 func (s *sums) refuse(bad *Problems) {
 	for _, r := range s.found() {
-		bad.add(r.line, "id %s has balance %d, which is the sum of other rows; remove it, or if it really is an account, pass --verbatim-ids", quote(r.ID), r.Balance)
+		bad.add(r.line, "id %s has balance %d, which is the sum of other rows; if it is a total, remove it, and if it is an account, pass --verbatim-ids", quote(r.ID), r.Balance)
 	}
 }
 
 // found returns the sums, once every row has been added.
 func (s *sums) found() []row {
+	// A count of the accounts may stand beside their sum.
+	counts := func(r row) bool { return r.Balance == s.rows-2 }
+	below := tally{s.rest.sum - s.second.Balance, s.rest.terms - 1}
+	labelled := slices.DeleteFunc(s.labelled, func(r row) bool { return r.Balance != s.unlabelled.sum })
 	switch {
-	case s.endsInSum:
+	case s.endsInSum || s.sumAbove && counts(s.last):
 		return s.subtotals
-	case s.rest.terms > 0 && s.rest.matches(s.first, s.second):
+	case s.rest.terms > 0 && s.rest.matches(s.first, s.second.ID), counts(s.second) && below.matches(s.first, s.third.ID):
 		return []row{s.first}
+	case counts(s.first) && below.matches(s.second, s.third.ID):
+		return []row{s.second}
+	case s.sure == 0:
+		return labelled
 	}
 	return s.subtotals[:s.sure]
 }
@@ -104,8 +128,11 @@ func namesSum(id string) bool {
 
 var digits = regexp.MustCompile(`\d+`)
 
-// alike reports whether two ids look numbered by one system, which a label would not.
+// alike reports whether two ids look numbered by one system, or are both addresses, which a label would not be.
 func alike(a, b string) bool {
+	if strings.Contains(a, "@") && strings.Contains(b, "@") {
+		return true
+	}
 	x, y := digits.ReplaceAllString(a, "0"), digits.ReplaceAllString(b, "0")
 	return digits.MatchString(a) && digits.MatchString(b) && (x == y && x != "0" || len(a) == len(b) && !strings.Contains(a, " "))
 }
