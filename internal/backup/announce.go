@@ -30,6 +30,8 @@ type tenure struct {
 	sound, written *archive.Manifest
 	// recorded is the retention that this tenure has put in the archive.
 	recorded archive.Retention
+	// damage is the note in the archive.
+	damage archive.Damage
 
 	// auditedFor is the start of the backup after which an audit has found a cut sound.
 	auditedFor                  time.Time
@@ -76,6 +78,9 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress) error {
 	}
 	if err == nil {
 		err = c.recordRetention(ctx, p, a)
+	}
+	if err == nil {
+		err = c.recordDamage(ctx, p, a)
 	}
 	if err != nil {
 		return err
@@ -124,6 +129,24 @@ func (c *Coordinator) recordRetention(ctx context.Context, p *progress, a *archi
 	return nil
 }
 
+// recordDamage has the archive keep what the members know of damage, since they may all restart.
+func (c *Coordinator) recordDamage(ctx context.Context, p *progress, a *archive.Archive) error {
+	c.mu.Lock()
+	t, d := p.tenure, archive.Damage{What: p.news.Damage, UnixMicro: p.news.DamagedUnixMicro}
+	done := t == nil || d.UnixMicro <= t.damage.UnixMicro
+	c.mu.Unlock()
+	if done {
+		return nil
+	}
+	if err := a.PutDamage(ctx, d); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t.damage = d
+	return nil
+}
+
 // load reads the archive's end, at first and in each tenure, so that the backup goes on from there with no new snapshots.
 func (c *Coordinator) load(ctx context.Context, p *progress, a *archive.Archive) error {
 	c.mu.Lock()
@@ -137,8 +160,15 @@ func (c *Coordinator) load(ctx context.Context, p *progress, a *archive.Archive)
 	if err != nil {
 		return err
 	}
+	damage, err := a.Damage(ctx)
+	if err != nil {
+		return err
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if damage.UnixMicro > p.news.DamagedUnixMicro {
+		p.news.Damage, p.news.DamagedUnixMicro = damage.What, damage.UnixMicro
+	}
 	p.loaded, c.cut = true, max(c.cut, end)
 	if m != nil {
 		c.takeLocked(p, m.Heads)
@@ -146,7 +176,7 @@ func (c *Coordinator) load(ctx context.Context, p *progress, a *archive.Archive)
 	if t == nil {
 		return nil
 	}
-	t.checker, t.end = a.NewChecker(), end
+	t.checker, t.end, t.damage = a.NewChecker(), end, damage
 	// A manifest that was copied here vouches for nothing.
 	if m != nil && m.Place == p.url {
 		t.sound = m

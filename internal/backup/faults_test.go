@@ -138,6 +138,21 @@ func TestLostObjectIsShownAndMended(t *testing.T) {
 	}
 }
 
+func TestDamageIsRememberedThroughARestart(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		all := w.objects("log/*/*")
+		lost := all[len(all)/2]
+		harm(lost, false)
+		w.run(30 * time.Second)
+		w.stop()
+		w.start()
+		w.run(10 * time.Second)
+		if s := w.status(); !strings.Contains(s.Damage, lost) {
+			w.Errorf("the status is %+v", s)
+		}
+	})
+}
+
 func TestUnmountedFolderSpoilsNoCut(t *testing.T) {
 	inWorld(t, time.Hour, func(w *world) {
 		w.away(w.folder, 4*time.Second)
