@@ -117,9 +117,31 @@ func (m *machine) wouldOverfill(messages []call) bool {
 	return slices.ContainsFunc(messages, func(c call) bool { return m.queues[destination(c)].length >= maxQueueGroups })
 }
 
-// enqueue stores all of an entry's messages.
+// deliverOwn runs the messages for the entry's own cell within it, for as long as none waits
+// before them and there is room. It returns all the others.
+func (e *entry) deliverOwn() (left []call, _ error) {
+	first := e.queues[e.id].length == 0
+	for i := 0; i < len(e.messages); i++ { // A receiver may add more.
+		if first && destination(e.messages[i]) == e.id && e.bytes <= fullBytes {
+			n, err := e.deliver(e.messages[i : i+1])
+			if err != nil {
+				return nil, err
+			}
+			if n == 1 {
+				continue
+			}
+		}
+		first, left = first && destination(e.messages[i]) != e.id, append(left, e.messages[i])
+	}
+	return left, nil
+}
+
+// enqueue stores those of an entry's messages that it cannot deliver itself.
 func (e *entry) enqueue() error {
-	messages := e.messages
+	messages, err := e.deliverOwn()
+	if err != nil {
+		return err
+	}
 	slices.SortStableFunc(messages, func(a, b call) int { return cmp.Compare(destination(a), destination(b)) })
 	for len(messages) > 0 {
 		to, n := destination(messages[0]), 1

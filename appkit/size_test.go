@@ -144,3 +144,15 @@ func TestGroupsThatTheReleasedVersionLeftAreDelivered(t *testing.T) {
 	c.work("ada", job{To: to[:3], Next: &job{}})
 	c.expectRuns(10, map[string]int{"ada": 441, "bob": 200, to[0]: 2, to[39]: 1})
 }
+
+// ee73f9b runs such messages within the write. After a failover to it, they would overtake any that had been left waiting.
+func TestAMessageWithinACellWaitsOnlyForWantOfRoom(t *testing.T) {
+	c := newCluster(t, jobs)
+	c.work("ada", job{To: []string{"ada"}, Copies: 3, Next: &job{To: []string{"ada"}, Next: &job{}}})
+	c.expectRuns(0, map[string]int{"ada": 7})
+
+	c.work("ada", job{To: []string{"ada"}, Copies: 10, Next: &job{Writes: 1, Bytes: 200_000}})
+	c.work("ada", job{To: []string{"ada"}, Next: &job{}})
+	c.expect("13", "runs", "ada", "", "") // The small one waits behind six that found no room.
+	c.expectRuns(5, map[string]int{"ada": 20})
+}

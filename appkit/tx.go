@@ -108,7 +108,7 @@ type draft struct {
 	// changed lists the keys of values in order, so that equal runs make equal entries.
 	values  map[string][]byte
 	changed []string
-	// messages has those for this cell too, so that where an id happens to live makes no difference.
+	// messages has those for this cell too, so that each has its own limits wherever its id lives.
 	messages []call
 	bytes    int
 	// read has the keys that readBytes counts.
