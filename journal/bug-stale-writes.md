@@ -33,6 +33,8 @@ So no money was lost or doubled. Each was paid once, between the checker's reads
 The age counts against the time-out too, so an old write is refused even behind a balancer that passes on no close. A write on a slow handshake waits 0.5 s for its close.
 The dispatcher looks for the callers of any request over 250 ms old before it sends it.
 
+On processes, a gateway was paused under 1,000 deposits whose callers then left. On waking ee73f9b paid all of them, and the fix none.
+
 **Cost:** one system call for each write, and one in 250 ms for each slow request. A client that pipelines writes and then half-closes is served for only 250 ms.
 
 **What no gateway can do.** A pause may fall between the last look and the write to the socket, which lets one turn's requests go late. The network, or a paused router, can delay a request

@@ -32,6 +32,20 @@ The callers' time is a guess, and a guess must not get a patient caller refused.
 Doing that for every refusal was far worse, with up to 40,000 late failures: a caller who is refused at once uses up its tries sooner. The first version trusted a look that was up to 250 ms old,
 and `TestTenTimesTheCapacity` fell from 100% to under 90%.
 
+Taking the wait in the gateway's own queue off the attempt's time was tried with only sites' routers. It gained 0 to 4 points of useful work, and was not kept.
+
+## On processes it is not cured
+
+The tester's case was run on four cores of a busy machine, whose capacity differed twofold between these runs. So they show no more than that the storm still outlasts its surge.
+
+| Build | Capacity | Stores' work that reached a caller | Failed from 3 s after the surge, in seconds of the usual load |
+|---|---|---|---|
+| ee73f9b | 10,847/s | 59% | 51, and it never ended |
+| With both fixes | 5,549/s | 55% | 20, and it had nearly ended after 11 s |
+
+On slower cores both the kept design (31%) and the routers' own refusal (22%) collapsed, and in the latter run cells were moved meanwhile. The model's stores spend no time on a request after taking it, and its gateways
+are never short of a core. Either may be what it misses.
+
 **Cost:** while others hang up, a patient caller's queued request may be sent twice, and wait about 0.5 s more. Distance may hide a real queue of its own length for a few seconds.
 
 **Tests:** `TestAStormEndsWithItsSurge`, `TestACallerWhoStaysIsNotRefusedForOthersWhoLeft`. It is [not wholly fixed](overload-limits.md).

@@ -16,4 +16,6 @@ There is no race while a store of another site has a limit: relaying would add t
 **Cost:** each time that the thin path is tried again, requests queue for about 2 s, so callers of under that can fail. A path is not left if every detour adds more than its queue does, about 150 ms.
 Nor is a thin link to a site's *router*.
 
+In the tester's case no request now fails.
+
 **Tests:** `TestSendersLeaveAPathThatIsTooThin` (1,500 of 15,000 failed in a first form of it, and none after), `TestNoDetourIsTriedInAWideOverload`.

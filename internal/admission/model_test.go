@@ -40,6 +40,8 @@ type shape struct {
 	stores int
 	// gateways and hosts are those of a site. With no hosts there are no routers, and otherwise one for the site.
 	gateways, hosts int
+	// siteOnly gives it the site's router even so.
+	siteOnly bool
 	// capacity is each bottleneck's, in requests a second.
 	capacity float64
 	full     bottleneck
@@ -150,7 +152,7 @@ func newModel(s shape, seed uint64) *model {
 func (m *model) addSite(site cell.Site) {
 	layout := route.Layout{Topology: &m.topology, Site: site, Callers: 1}
 	var hosts []cell.NodeID
-	if m.hosts > 0 {
+	if m.hosts > 0 || m.siteOnly {
 		layout.SiteRouters = []cell.NodeID{m.addRouter(layout, 4*ms)}
 	}
 	for layout.Callers = m.hosts; len(hosts) < m.hosts; {

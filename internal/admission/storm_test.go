@@ -9,6 +9,9 @@ import (
 // small is one machine's lab: each site has a gateway, its host's router and the site's.
 var small = shape{name: "a host in each site", stores: 5, gateways: 1, hosts: 1, capacity: 2000}
 
+// In siteOnly the excess waits in the gateways, and then again in their site's router.
+var siteOnly = shape{name: "sites' routers", stores: 5, gateways: 1, siteOnly: true, capacity: 2000}
+
 func (s shape) at(capacity float64) shape {
 	s.name, s.capacity = fmt.Sprint(s.name, " at ", capacity), capacity
 	return s
@@ -35,7 +38,7 @@ func TestAStormEndsWithItsSurge(t *testing.T) {
 		shapes       []shape
 	}{
 		{500 * ms, 20 * ms, []shape{small.at(200), small.at(1000), direct.at(200)}},
-		{500 * ms, 60 * ms, []shape{small.at(1000), direct.at(200), direct.at(1000)}},
+		{500 * ms, 60 * ms, []shape{small.at(1000), siteOnly.at(1000), direct.at(200), direct.at(1000)}},
 		{500 * ms, 100 * ms, []shape{small.at(1000), direct.at(200)}},
 		{second, 60 * ms, []shape{small.at(200), small.at(1000)}},
 	} {
