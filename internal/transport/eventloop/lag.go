@@ -38,9 +38,9 @@ func (g *lag) beginTurn(now time.Duration, events int, waited, hostFull bool) {
 	}
 }
 
-// hostFull asks the owner, if new clients have come lately.
+// hostFull asks the owner, if new clients have come lately or are waiting.
 func (l *Loop) hostFull(now time.Duration) bool {
-	return l.cfg.HostFull != nil && (now-l.acceptedAt < crowdedAfter || l.narrow()) && l.cfg.HostFull()
+	return l.cfg.HostFull != nil && (now-l.acceptedAt < crowdedAfter || l.narrow() || !l.lobbyEmpty()) && l.cfg.HostFull()
 }
 
 // Behind reports whether the open connections ask for more than the loop can do.

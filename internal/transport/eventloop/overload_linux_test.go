@@ -129,29 +129,50 @@ func TestTheLongestStalledMakeRoomForOtherAnswers(t *testing.T) {
 }
 
 // Gateways that had time to spare once spent it on handshakes, while their host's router starved.
-func TestAFullHostRationsNewClientsThoughTheLoopIsIdle(t *testing.T) {
+func TestAFullHostRationsNewClientsThoughTheLoopIsIdle(t *testing.T) { rationCrowd(t, false) }
+
+// Such a crowd was once let in whole, between its arrival ceasing to be recent and its wait showing a crowd.
+func TestAFullHostRationsACrowdThatOneTurnAccepts(t *testing.T) { rationCrowd(t, true) }
+
+func rationCrowd(t *testing.T, atOnce bool) {
 	var (
-		full   atomic.Bool
-		hellos atomic.Int64
+		full    atomic.Bool
+		hellos  atomic.Int64
+		turnEnd sync.Mutex
 	)
 	cfg := usual(secure(func(string) { hellos.Add(1) }))
 	cfg.HostFull = full.Load
+	cfg.EndTurn = func() {
+		turnEnd.Lock()
+		defer turnEnd.Unlock()
+	}
 	r := newRig(t, poll.NewParking, cfg)
 	full.Store(true)
 	eventually(t, "it is behind", func() bool {
 		r.dialTCP().Close()
 		return r.Behind()
 	})
+	if atOnce {
+		eventually(t, "the lobby is empty", func() bool { return r.Conns() == 0 })
+		turnEnd.Lock()
+	}
 	var crowd sync.WaitGroup
 	began := time.Now()
 	for range 100 {
 		c := r.dial()
 		crowd.Go(func() { r.exchange(c, "hello", "hello") })
 	}
-	eventually(t, "some are let in", func() bool { return hellos.Load() >= 4 })
-	if in, took := hellos.Load(), time.Since(began); in > 4+int64(took/rationGap) {
-		t.Errorf("%d were let in within %v", in, took)
+	if atOnce {
+		turnEnd.Unlock()
 	}
+	// The ration must hold throughout, also as the wait in the lobby comes to show a crowd.
+	eventually(t, "some are let in", func() bool {
+		in, took := hellos.Load(), time.Since(began)
+		if in > 4+int64(took/rationGap) {
+			t.Errorf("%d were let in within %v", in, took)
+		}
+		return t.Failed() || in >= 4 && took > 3*crowdedAfter
+	})
 	full.Store(false)
 	crowd.Wait()
 }
