@@ -190,7 +190,7 @@ func restoreDamaged(t *testing.T, folder string, untouched time.Time) {
 	c.refuses(part+": damaged", early...)
 	c.servesNothing()
 	c.refuses("restore", "status", "--check")
-	must(0, c.Stop("a")) // The cells' new homes know how far it got.
+	must(0, c.Kill("a"))
 	must(0, os.WriteFile(part, sound, 0o600))
 	c.run("restore", "--from", url) // It goes on with the earlier cut.
 	must(0, c.Start("a"))

@@ -104,6 +104,9 @@ type Second struct {
 	ProbesLate time.Duration `json:"probes_late_ns,omitempty"`
 	// LongestWrite is the longest that a surviving site's attempt at a write was with the cluster, whatever its answer.
 	LongestWrite time.Duration `json:"longest_write_ns,omitempty"`
+	// LongestUnknownEpoch is the same for writes stamped with an epoch that never existed. They are
+	// kept apart, since their refusal waits for both of the pair and would hide the other writes' times.
+	LongestUnknownEpoch time.Duration `json:"longest_unknown_epoch_ns,omitempty"`
 }
 
 func (s *Second) add(o Second) {
@@ -113,6 +116,7 @@ func (s *Second) add(o Second) {
 		s.Codes.count(name, n)
 	}
 	s.ProbesLate, s.LongestWrite = max(s.ProbesLate, o.ProbesLate), max(s.LongestWrite, o.LongestWrite)
+	s.LongestUnknownEpoch = max(s.LongestUnknownEpoch, o.LongestUnknownEpoch)
 }
 
 func secondOf(at time.Duration) int { return int(min(max(at, 0), maxSeries) / time.Second) }
@@ -132,7 +136,11 @@ func (c *cellCheck) measure(attempts []*history.Attempt) {
 		second, counts := s.second(a.Received), c.count(a)
 		second.Counts.add(counts)
 		if c.survivorsWrite(a) {
-			second.LongestWrite = max(second.LongestWrite, a.Received-a.Sent)
+			longest := &second.LongestWrite
+			if a.Code == history.UnknownEpoch {
+				longest = &second.LongestUnknownEpoch
+			}
+			*longest = max(*longest, a.Received-a.Sent)
 		}
 		if counts.FailedAtSurvivors > 0 {
 			s.Failures[a.Code.String()+" at "+c.Sites[a.From]]++
@@ -158,10 +166,9 @@ func (c *cellCheck) measure(attempts []*history.Attempt) {
 	}
 }
 
-// survivorsWrite reports whether an attempt is a write that left a site which was not lost. It leaves out
-// one stamped with an epoch that never existed, whose refusal waits for both of the pair on purpose.
+// survivorsWrite reports whether an attempt is a write that left a site which was not lost.
 func (c *cellCheck) survivorsWrite(a *history.Attempt) bool {
-	return a.Op.Writes() && a.Code != history.Dropped && a.Code != history.UnknownEpoch && !c.summary.Scenario.lost(c.Sites[a.From], a.Sent, a.Received)
+	return a.Op.Writes() && a.Code != history.Dropped && !c.summary.Scenario.lost(c.Sites[a.From], a.Sent, a.Received)
 }
 
 func (c *cellCheck) count(a *history.Attempt) Counts {

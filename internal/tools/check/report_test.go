@@ -70,6 +70,14 @@ func TestGapIsTimedForEachSiteWithinTheFault(t *testing.T) {
 	}
 }
 
+func TestAnUnknownEpochsWaitIsMeasuredApart(t *testing.T) {
+	w := cutWorld()
+	w.probe(siteB, 6900*ms, 8100*ms, h.UnknownEpoch)
+	if s := w.check(t).Series[8]; s.LongestUnknownEpoch != 1200*ms || s.LongestWrite != 0 {
+		t.Errorf("the second is %+v", s)
+	}
+}
+
 func TestLongestWriteIsThatOfASurvivingSite(t *testing.T) {
 	w := cutWorld()
 	w.probe(siteB, 6900*ms, 8100*ms, h.OK)

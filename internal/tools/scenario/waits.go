@@ -23,6 +23,9 @@ func (r *report) waits(p period) {
 	longest := each(series, func(s check.Second) float64 { return s.LongestWrite.Seconds() })
 	most := slices.Max(longest)
 	r.line(" longest write %.2f s, answered at %d; a second's longest %s", most, slices.Index(longest, most), spread(longest, 2, func(s float64) float64 { return s }))
+	if refused := slices.Max(each(series, func(s check.Second) float64 { return s.LongestUnknownEpoch.Seconds() })); refused > 0 {
+		r.line(" longest refusal of an unknown epoch %.2f s", refused)
+	}
 
 	moves := where(r.events, func(e admin.Event) bool {
 		return e.Cell != nil && e.State == cell.Isolated && e.Cause.Routine() && p.has(r.at(e)) && r.moveWait(e) > 0
