@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // shop returns a version of an application, whose write takes In, passes it on to bob, and counts its runs.
@@ -114,6 +115,16 @@ func TestKeysOfTheReleasedVersionGoOnReplaying(t *testing.T) {
 	if left := c.carry(1); left == 0 {
 		t.Error("a receiver took a number for a string")
 	}
+}
+
+// The released version kept only a digest of its own encoding, in which the omitted fields had their places.
+func TestAReleasedKeyOutlastsAReorderingOfFieldsThatItOmitted(t *testing.T) {
+	if knownbug.Shows(t, `key_reused`) {
+		return
+	}
+	c := keptCluster(t, "keys", shop[order](shopPath))
+	c.upgrade(shop[reorderedOrder](shopPath))
+	c.expect("again 1", "buy", "ada", "1", orders["1"])
 }
 
 func TestNoStoreAppliesAnInputOfWhichItWouldDropAField(t *testing.T) {

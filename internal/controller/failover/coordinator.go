@@ -41,6 +41,7 @@ type Coordinator struct {
 	gossiper
 	// lead is nil unless this member leads.
 	lead    *leadership
+	former  *formerTerm
 	history uint64
 }
 
@@ -78,16 +79,6 @@ func (b *Coordinator) SetTopology(now time.Duration, t *cell.Topology) {
 		b.stores, b.byID[n.ID] = append(b.stores, s), s
 	}
 	b.detector.SetTopology(t)
-}
-
-// SetLeading says whether this member leads. Call it at each change of role or
-// term: what an earlier term proposed may have been lost.
-func (b *Coordinator) SetLeading(leading bool) {
-	b.lead = nil
-	b.penalties.forget(func(c charge) bool { return c.offence >= offenceSetback })
-	if leading {
-		b.lead = newLeadership()
-	}
 }
 
 func (b *Coordinator) store(id cell.NodeID) *store {
@@ -159,6 +150,7 @@ func (b *Coordinator) noteEpoch(now time.Duration, id cell.ID, e cell.Epoch) {
 // Tick brings the verdicts up to date, and returns the gossip to send, if any.
 func (b *Coordinator) Tick(now time.Duration) *msg.Gossip {
 	view := b.detector.Tick(now)
+	b.forgetFormerTerm()
 	b.judgeStores(now)
 	b.weighStores(now)
 	for x := range cell.Site(cell.Sites) {

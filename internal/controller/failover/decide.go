@@ -66,6 +66,8 @@ type watch struct {
 	unreached []deadEnd
 }
 
+func (w *watch) dropProposal() { w.busyUntil, w.proposedSpare, w.proposedPair = 0, 0, Placement{} }
+
 func newLeadership() *leadership { return &leadership{lags: make(map[nodePair]pathLag)} }
 
 // round is one call of Decide, Change or Cell.
@@ -150,7 +152,7 @@ func (d *round) follow(r *cell.Record) {
 		return
 	}
 	w.epoch, w.since, w.progressAt = r.Epoch, d.clock, d.clock
-	w.busyUntil, w.proposedSpare, w.proposedPair = 0, 0, Placement{}
+	w.dropProposal()
 	if r.State == cell.Open {
 		d.lastOpened = d.clock
 	}
@@ -169,7 +171,20 @@ func (d *round) propose(from cell.Record, why reason, records ...cell.Record) {
 	d.watch(from.Cell).busyUntil = d.clock + proposeAgain
 }
 
-func (d *round) isolate(r cell.Record) cell.Record { return isolated(r, d.cells[r.Cell].base) }
+func (d *round) isolate(r cell.Record) cell.Record { return isolated(r, d.base(r)) }
+
+// base is the last one that a home reported, unless the pair has since trimmed its logs past that, as it may
+// while no member hears it. A copy trims only committed entries, and no tail could be fetched from beneath them.
+func (d *round) base(r cell.Record) cell.Mark {
+	base := d.cells[r.Cell].base
+	for _, id := range [...]cell.NodeID{r.Home.Store, r.Standby.Store} {
+		report, ok := d.fresh(r, id)
+		if ok && d.store(id).up() && report.Beneath.Epoch >= r.Marker.Epoch && (base.Epoch < r.Marker.Epoch || base.Position < report.Beneath.Position) {
+			base = report.Beneath
+		}
+	}
+	return base
+}
 
 // guard fails an active cell over if its pair has a fault.
 func (d *round) guard(r cell.Record) {
