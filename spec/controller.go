@@ -50,7 +50,7 @@ func (g *Gen) logSources(r *Slot, rep *[maxStores]Report, committed uint8) (ws [
 // vouches says whether a member's report rules out every other log: it is verified, and has not stood down.
 func (x Report) vouches(member Proc) bool { return x.boot == member.boot && !x.stoodDown }
 
-// withLaterCopies adds, to the log sources of two restarted members, the other sealed copies whose logs are later.
+// withLaterCopies adds, to the log sources of two restarted members, the other sealed copies whose logs go on from theirs.
 // The controller may not hear of those, except under old-both, where the latest must be taken.
 func (g *Gen) withLaterCopies(s *State, ws [maxStores]Proc, n int) ([maxStores]Proc, int) {
 	r := &s.slot[s.cur]
@@ -59,9 +59,10 @@ func (g *Gen) withLaterCopies(s *State, ws [maxStores]Proc, n int) ([maxStores]P
 		return ws, n
 	}
 	last := max(home.last, standby.last)
+	end := last
 	for i, c := range s.st[:g.stores] {
 		switch p := (Proc{uint8(i), c.boot}); {
-		case p.id == r.home.id || p.id == r.standby.id || c.log.last() <= last:
+		case p.id == r.home.id || p.id == r.standby.id || c.log.last() <= last || !c.log.covers(end):
 		case g.opt(oldBoth) && c.epoch != s.cur:
 			return ws, 0
 		case g.opt(oldBoth):

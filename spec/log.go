@@ -17,6 +17,12 @@ func (l *Log) push(x uint8)     { l.n++; l.e[l.n] = x }
 // contains says whether the log knows position p to be of x's epoch.
 func (l *Log) contains(p, x uint8) bool { return p >= l.beneath && p <= l.n && l.e[p]>>3 == x>>3 }
 
+// covers says whether the log holds the entry that another's last() names, or has committed a later one.
+func (l *Log) covers(last uint16) bool {
+	p := max(l.applied, l.beneath)
+	return uint16(l.e[p]>>3)<<8|uint16(p) >= last || l.contains(uint8(last), uint8(last>>8)<<3)
+}
+
 func (l *Log) same(o *Log, p uint8) bool { return o.contains(p, o.e[p]) && l.contains(p, o.e[p]) }
 
 // match is the highest position at which both logs know the same epoch.

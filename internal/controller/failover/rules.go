@@ -167,8 +167,9 @@ func (b *Coordinator) floor(r cell.Record) cell.Position {
 	return floor
 }
 
-// laterCopy returns the store with the latest log beyond an entry, or nobody. It counts the sound
-// copies that are up, and that some complete copy reaches.
+// laterCopy returns the store whose log goes furthest on from an entry, or nobody. It counts the sound
+// copies that are up, and that some complete copy reaches. A log that is later and lacks the entry ends in a
+// failed plan, such as a force onto a stale copy, and has less of what was acknowledged [later-copy].
 func (b *Coordinator) laterCopy(r cell.Record, last cell.Mark) *store {
 	later := b.nobody
 	for _, s := range b.stores {
@@ -176,11 +177,22 @@ func (b *Coordinator) laterCopy(r cell.Record, last cell.Mark) *store {
 		reaches := func(o *store) bool {
 			return o.up() && meets(&o.reports[r.Cell].Report, &log.Report) && o.reports[r.Cell].Complete
 		}
-		if s.up() && !log.Unsound && last.Less(log.Last) && slices.ContainsFunc(b.stores, reaches) {
-			later, last = s, log.Last
+		if !s.up() || log.Unsound || !last.Less(log.Last) || !log.Covers(last) || !slices.ContainsFunc(b.stores, reaches) {
+			continue
+		}
+		if later == b.nobody || goesFurther(&log.Report, &later.reports[r.Cell].Report) {
+			later = s
 		}
 	}
 	return later
+}
+
+// goesFurther compares two logs. The one that ends later wins only if it covers the other's end.
+func goesFurther(a, b *msg.Report) bool {
+	if b.Last.Less(a.Last) {
+		return a.Covers(b.Last)
+	}
+	return !b.Covers(a.Last)
 }
 
 // meets reports whether a copy's log seems to go as far as the start of another.

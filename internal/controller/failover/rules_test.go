@@ -36,6 +36,7 @@ func coordinatorHaving(reports ...heard) *Coordinator {
 	b := NewCoordinator(0, t, 0)
 	for _, h := range reports {
 		b.HearBeat(0, h.from.Store, &msg.Beat{Boot: h.from.Boot, Seq: 1, Whole: true, Reports: []msg.Report{h.Report}})
+		b.store(h.from.Store).health = HealthUp
 	}
 	return b
 }
@@ -45,6 +46,15 @@ func TestLogSourceRule(t *testing.T) {
 	a, b := restarted(procA), restarted(procB)
 	at := func(p cell.Proc, epoch cell.Epoch, last cell.Mark) heard {
 		return heard{p, msg.Report{Epoch: epoch, Last: last}}
+	}
+	// beside has a pair whose logs end at 6/20, and third copies that have applied 6/15.
+	beside := func(thirds ...[]cell.Mark) []heard {
+		all := []heard{at(a, 9, mark(6, 20)), at(b, 9, mark(6, 19))}
+		for i, ends := range thirds {
+			p, n := cell.Proc{Store: procC.Store + cell.NodeID(i), Boot: procC.Boot}, len(ends)-1
+			all = append(all, heard{p, msg.Report{Epoch: 9, Complete: true, Applied: mark(6, 15), Ends: ends[:n], Last: ends[n]}})
+		}
+		return all
 	}
 	for _, c := range []struct {
 		name  string
@@ -60,6 +70,12 @@ func TestLogSourceRule(t *testing.T) {
 		{"the greater last entry wins", []heard{at(a, 9, mark(6, 19)), at(b, 9, mark(6, 20))}, []cell.Proc{b}},
 		{"by epoch before position", []heard{at(a, 9, mark(7, 15)), at(b, 9, mark(6, 20))}, []cell.Proc{a}},
 		{"it must reach the pair's marker", []heard{at(a, 9, mark(3, 50)), at(b, 9, mark(0, 0))}, nil},
+		{"a third copy that goes further wins", beside([]cell.Mark{mark(6, 21)}), []cell.Proc{procC}},
+		{"also in a later epoch", beside([]cell.Mark{mark(6, 20), mark(7, 22)}), []cell.Proc{procC}},
+		{"but not by the marker of a failed force", beside([]cell.Mark{mark(8, 16)}), []cell.Proc{a}},
+		{"nor by early writes above it", beside([]cell.Mark{mark(6, 19), mark(8, 40)}), []cell.Proc{a}},
+		{"nor does a marker beat a longer third copy", beside([]cell.Mark{mark(6, 25)}, []cell.Mark{mark(6, 20), mark(8, 30)}), []cell.Proc{procC}},
+		{"in either order", beside([]cell.Mark{mark(6, 20), mark(8, 30)}, []cell.Mark{mark(6, 25)}), []cell.Proc{{Store: procC.Store + 1, Boot: procC.Boot}}},
 	} {
 		if got := coordinatorHaving(c.heard...).logSources(r); !slices.Equal(got, c.want) {
 			t.Errorf("%s: log sources are %v, want %v", c.name, got, c.want)

@@ -1,6 +1,7 @@
 package msg
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/codec"
@@ -93,6 +94,18 @@ type Report struct {
 	// StoodDown is the last epoch in which the copy met an error, or zero. It plays no further part in
 	// that term. Unless its Boot is new as well, its log is as it was.
 	StoodDown cell.Epoch
+	// Ends has the last entry of each epoch that ends between Applied and Last: the first MaxReportedEnds.
+	Ends []cell.Mark
+}
+
+// MaxReportedEnds is far more epochs than a copy leaves unapplied.
+const MaxReportedEnds = 64
+
+// Covers reports whether the copy is known to hold an entry, or to have committed a later one. That Last is
+// later does not show it: the log may have left that entry's epoch sooner, for a plan that then failed.
+func (r *Report) Covers(m cell.Mark) bool {
+	reaches := func(end cell.Mark) bool { return end.Epoch == m.Epoch && end.Position >= m.Position }
+	return !r.Applied.Less(m) || !r.Beneath.Less(m) || reaches(r.Last) || slices.ContainsFunc(r.Ends, reaches)
 }
 
 // HomeReport is what only a home knows.
@@ -193,6 +206,7 @@ func CodeReport(c *codec.Coder, r *Report) {
 	codec.Bool(c, &r.Unsound)
 	codec.Bool(c, &r.Halted)
 	codec.Uint(c, &r.StoodDown)
+	codec.Slice(c, &r.Ends, MaxReportedEnds, cell.CodeMark)
 }
 
 func codeHomeReport(c *codec.Coder, h *HomeReport) {

@@ -35,6 +35,11 @@ func (c *Copy) report() {
 	if marker, ok := c.marker(); ok {
 		r.Last = marker
 	}
+	for _, end := range c.log.span.Ends {
+		if c.applied.Less(end) && end.Epoch < r.Last.Epoch && len(r.Ends) < msg.MaxReportedEnds {
+			r.Ends = append(r.Ends, end)
+		}
+	}
 	if c.home != nil && c.record.State.Active() {
 		r.Home = c.home.describe()
 	}
