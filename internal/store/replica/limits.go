@@ -72,9 +72,9 @@ const (
 	// spareBatchEntries is enough for a spare to be fed at each pulse, and not
 	// at every other.
 	spareBatchEntries = 64
-	// nearEntries is how far behind a follower may be and still be better
-	// served by the log than by a tail and a snapshot.
-	nearEntries = 4096
+	// nearEntries and nearBytes are how far behind a follower may be and still
+	// be better served by the log than by a tail and a snapshot.
+	nearEntries, nearBytes = 4096, 2 << 20
 	// maxCurrentLag is how far behind a follower may be and still take over.
 	maxCurrentLag = 700 * time.Millisecond
 	maxLagSamples = 256

@@ -117,6 +117,19 @@ func (l *log) read(from, to cell.Position, maxBytes int) ([]cell.Entry, error) {
 	return leading(l.cache[from-cached-1:to-cached], maxBytes), nil
 }
 
+// fits reports whether the entries above one position, through another, can be read and have at most maxBytes.
+// It reads little more than that.
+func (l *log) fits(above, through cell.Position, maxBytes int) bool {
+	for above < through && maxBytes >= 0 {
+		entries, err := l.read(above+1, through, maxBytes+1)
+		if err != nil {
+			return false // Whoever has to send them meets the error again.
+		}
+		above, maxBytes = above+cell.Position(len(entries)), maxBytes-sizeOf(entries)
+	}
+	return maxBytes >= 0
+}
+
 // leading returns the entries up to the one that reaches maxBytes.
 func leading(entries []cell.Entry, maxBytes int) []cell.Entry {
 	n := 0

@@ -55,12 +55,16 @@ func (c *Copy) handOver(to cell.NodeID, part part) *sender {
 		// A read that fails would end the plan, so it asks first, and reads only what is missing.
 		return c.sendFrom(last, to, part)
 	}
+	// Much is not sent on a guess: the follower most likely has it.
+	guess := base
 	if _, held := c.log.span.At(base); !held || last-base > 2*nearEntries {
-		// Too much to send on a guess: the follower most likely has it.
-		return c.sendFrom(last-min(last-c.log.span.Beneath.Position, nearEntries/8), to, part)
+		guess = last - min(last-c.log.span.Beneath.Position, nearEntries/8)
 	}
-	s := c.sendFrom(base, to, part)
-	if part == asNextStandby {
+	if !c.log.fits(guess, last, 2*nearBytes) {
+		guess = last
+	}
+	s := c.sendFrom(guess, to, part)
+	if part == asNextStandby && guess == base {
 		s.start = msg.StartTailIfFar
 	}
 	return s
@@ -164,7 +168,7 @@ func (s *sender) acked(m *msg.Ack) {
 func (s *sender) rewind(theirs cell.Span) {
 	match, met := s.log.span.Match(theirs)
 	tail, mayTail := s.tailStart()
-	far := s.part == asNextStandby && match.Position+nearEntries < tail
+	far := s.part == asNextStandby && met && mayTail && (match.Position+nearEntries < tail || !s.log.fits(match.Position, tail, nearBytes))
 	switch {
 	case mayTail && (!met || far):
 		s.next, s.start = tail+1, msg.StartTail
