@@ -12,7 +12,7 @@ Found by an independent tester, from reports against Kafka's clients. Stores and
 | Fail `/readyz`, or give way, when the source stays behind | A source that is cut off stays behind too, and that is when the gateway's own knowledge matters. |
 | **Give way to a table that began after the route was learnt** | Built. A table of routes carries its age. A source that only fell behind is older than the route. |
 
-Forgetting a route is as safe as a restart, which a gateway may have at any time. A store that restarts and hears no member for 3 s can make a gateway forget a true route once; a refusal teaches it again.
+Forgetting a route is as safe as a restart, which a gateway may have at any time. A store vouches for its table only [once it has heard a member](bug-stale-store-routes.md).
 A router that gives way counts its own table as new, so those beneath it follow, 3 s later for each level. The field is zero from earlier releases, and zero changes nothing.
 
 **Tests:** `TestRouteGivesWayOnlyToATableThatBeganAfterIt`, and `TestOperatorsMistakes` with real routers.

@@ -20,6 +20,8 @@ type controlPlane struct {
 	connected func(cell.NodeID) bool
 	// news mirrors Heartbeater.HasNews, so that workers need not lock to see it.
 	news atomic.Bool
+	// led passes a member's Records.Led to the publisher, whose lock a connection's reader must not wait for.
+	led atomic.Bool
 	// records is the store's one table of records and routes. It is written under mu and read
 	// without a lock: gateways ask by the thousand when cells move, and must not delay beats.
 	records [cell.Count]atomic.Pointer[cell.Record]
@@ -61,6 +63,9 @@ func (s *controlPlane) record(id cell.ID) *cell.Record {
 func (s *controlPlane) route(id cell.ID) cell.Route { return s.record(id).Route() }
 
 func (s *controlPlane) hearRecords(from msg.Addr, m *msg.Records) {
+	if m.Led {
+		s.led.Store(true)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.heartbeater.HearRecords(from, m)
@@ -122,6 +127,9 @@ func (s *controlPlane) tick() {
 	// Whoever has the lock may be pushing to every gateway, and the next tick will do.
 	if !s.publisherMu.TryLock() {
 		return
+	}
+	if s.led.Load() {
+		s.publisher.HearLed(clock.Now())
 	}
 	subscribe := s.publisher.Tick(clock.Now(), s.connected)
 	s.publisherMu.Unlock()

@@ -145,7 +145,7 @@ func (m *Member) Tick(now time.Duration) {
 			m.publish()
 		}
 		m.askForRecords(now)
-		m.answer(&m.stores, m.Published, recordsMessage)
+		m.answer(&m.stores, m.Published, m.recordsMessage)
 		m.answer(&m.gateways, m.routed, m.routesMessage)
 	}
 }

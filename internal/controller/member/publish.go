@@ -97,7 +97,7 @@ func (a *audience) update(now time.Duration, record func(cell.ID) cell.Record) (
 func (m *Member) publish() {
 	m.heardRecords, m.publishedPastSeed = false, m.raft.PastSeed()
 	if news, to := m.stores.update(m.now, m.Published); len(to) > 0 {
-		m.cfg.Send(m.nearFirst(to), recordsMessage(news))
+		m.cfg.Send(m.nearFirst(to), m.recordsMessage(news))
 	}
 	if news, to := m.gateways.update(m.now, m.routed); len(to) > 0 {
 		m.cfg.Send(to, m.routesMessage(news))
@@ -126,7 +126,7 @@ func (m *Member) askForRecords(now time.Duration) {
 		}
 	}
 	if to != nil {
-		m.cfg.Send(to, recordsMessage(table(m.Published)))
+		m.cfg.Send(to, m.recordsMessage(table(m.Published)))
 	}
 }
 
@@ -165,7 +165,9 @@ func table(record func(cell.ID) cell.Record) []cell.Record {
 	return records
 }
 
-func recordsMessage(records []cell.Record) msg.Message { return &msg.Records{Records: records} }
+func (m *Member) recordsMessage(records []cell.Record) msg.Message {
+	return &msg.Records{Records: records, Led: m.raft.Status().Leader != 0}
+}
 
 func (m *Member) routesMessage(records []cell.Record) msg.Message {
 	routes := make([]cell.Route, len(records))

@@ -11,7 +11,11 @@ import (
 // Records gives committed records, at most one for each cell. A member sends
 // them to stores. A store sends them to a member whose records are older than
 // its own, which happens only to a lagging member or after lost disks.
-type Records struct{ Records []cell.Record }
+type Records struct {
+	Records []cell.Record
+	// Led says that the sender is a member with a leader, whose table is therefore not just that of an old disk.
+	Led bool
+}
 
 // BusyStall is the most that a Beat's Stall says of work that is slow but moving.
 // Such a store is given nothing by choice, and loses nothing that it has.
@@ -159,7 +163,11 @@ func (*Beat) kind() kind      { return kindBeat }
 func (*Consensus) kind() kind { return kindConsensus }
 func (*Gossip) kind() kind    { return kindGossip }
 
-func (m *Records) code(c *codec.Coder)   { codec.Slice(c, &m.Records, cell.Count, cell.CodeRecord) }
+func (m *Records) code(c *codec.Coder) {
+	codec.Slice(c, &m.Records, cell.Count, cell.CodeRecord)
+	codec.Bool(c, &m.Led)
+}
+
 func (m *Consensus) code(c *codec.Coder) { codec.Bytes(c, &m.Packet) }
 func (m *Gossip) code(c *codec.Coder)    { codec.Bytes(c, &m.View) }
 

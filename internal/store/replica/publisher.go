@@ -22,6 +22,9 @@ type RoutePublisher struct {
 	pushed      []cell.Epoch
 	gateways    fanout.Set
 	subscribeAt time.Duration
+	// led says that the store has had records from a member with a leader, first at ledAt.
+	led   bool
+	ledAt time.Duration
 }
 
 // NewRoutePublisher returns the RoutePublisher of a store whose process has just started.
@@ -32,6 +35,14 @@ func NewRoutePublisher(t *cell.Topology, route func(cell.ID) cell.Route, send fu
 // HearSubscribe takes a gateway's Subscribe.
 func (h *RoutePublisher) HearSubscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
 	h.gateways.Subscribe(now, from, m)
+}
+
+// HearLed notes Records from a member with a leader. Until the first, the table is only what the
+// disk had, and the store does not vouch for it: gateways would give up newer routes for its old ones.
+func (h *RoutePublisher) HearLed(now time.Duration) {
+	if !h.led {
+		h.led, h.ledAt = true, now
+	}
 }
 
 // Tick pushes the routes that have changed, and answers gateways' Subscribes. Once a second it
@@ -64,8 +75,12 @@ func (h *RoutePublisher) Tick(now time.Duration, connected func(cell.NodeID) boo
 }
 
 func (h *RoutePublisher) tell(now time.Duration, to []msg.Addr, routes []cell.Route) {
+	var age time.Duration
+	if h.led {
+		age = min(h.gateways.Age(now), now-h.ledAt)
+	}
 	for _, addr := range to {
-		h.send(addr, &msg.Routes{Routes: routes, Age: h.gateways.Age(now)})
+		h.send(addr, &msg.Routes{Routes: routes, Age: age})
 	}
 }
 

@@ -39,3 +39,23 @@ func TestStorePassesRoutesOnAndCountsItsGateways(t *testing.T) {
 	epochs[2] = 6
 	expect("two moves of one cell", 0, 1)
 }
+
+func TestStoreVouchesForItsRoutesOnlyOnceAMemberHas(t *testing.T) {
+	var told *msg.Routes
+	h := replica.NewRoutePublisher(&cell.Topology{}, func(id cell.ID) cell.Route { return cell.Route{Cell: id, Epoch: 5} },
+		func(_ msg.Addr, m msg.Message) { told = m.(*msg.Routes) })
+	ageAt := func(now time.Duration) time.Duration {
+		h.HearSubscribe(now, msg.To(cell.FirstGuest), &msg.Subscribe{})
+		h.Tick(now, nil)
+		return told.Age
+	}
+	ageAt(time.Second)
+	if age := ageAt(time.Minute); age != 0 {
+		t.Errorf("a table that is only the disk's has the age %v", age)
+	}
+	h.HearLed(time.Minute)
+	h.HearLed(time.Minute + time.Second)
+	if age := ageAt(time.Minute + 4*time.Second); age != 4*time.Second {
+		t.Errorf("4 s after it was confirmed, the table has the age %v", age)
+	}
+}

@@ -118,6 +118,9 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 		}
 	case *msg.Records:
 		s.heartbeater.HearRecords(from, v)
+		if v.Led {
+			s.publisher.HearLed(s.clock())
+		}
 	case *msg.Subscribe:
 		s.publisher.HearSubscribe(s.clock(), from, v)
 	case *msg.Bundle:
