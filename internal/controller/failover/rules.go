@@ -73,6 +73,15 @@ func unforced(r cell.Record) cell.Record {
 	return r
 }
 
+// withdrawn ends a force that an operator has stopped. If its log ends before the pair's marker it may be of
+// another branch, so its base says nothing of what the pair has committed.
+func withdrawn(r cell.Record) cell.Record {
+	if r.Kept.Less(r.Marker) {
+		r.Base = min(r.Base, r.Marker.Position)
+	}
+	return unforced(r)
+}
+
 // serving ends a move, and lets the stores that r does not name drop their copies.
 func serving(r cell.Record) cell.Record {
 	next := successor(r, cell.Serving)

@@ -143,3 +143,13 @@ func TestLateBeats(t *testing.T) {
 	beat(bootSilence, 2, 3, 2)
 	beat(time.Hour, 7, 90, 2)
 }
+
+func TestStoppedForceLeavesNoFloorFromAnotherBranch(t *testing.T) {
+	r := cell.Record{Epoch: 13, State: cell.Isolated, Home: procA, Standby: procB, Marker: mark(9, 4), Base: 5, Forced: 9, Kept: mark(5, 3)}
+	givenUp := mark(5, 23)
+	r = withdrawn(isolated(forced(r, cell.Plan{Source: procC, Home: procC, Standby: procB}, givenUp, givenUp.Position), cell.Mark{}))
+	a, whole := restarted(procA), msg.Report{Epoch: r.Epoch, Last: mark(12, 5)}
+	if got := coordinatorHaving(heard{a, whole}, heard{restarted(procB), whole}).logSources(r); !slices.Contains(got, a) {
+		t.Errorf("with the base at %d, the log sources of two whole disks are %v", r.Base, got)
+	}
+}
