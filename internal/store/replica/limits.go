@@ -74,7 +74,8 @@ const (
 	spareBatchEntries = 64
 	// nearEntries and nearBytes are how far behind a follower may be and still
 	// be better served by the log than by a tail and a snapshot.
-	nearEntries, nearBytes = 4096, 2 << 20
+	nearEntries = 4096
+	nearBytes   = 2 << 20
 	// maxCurrentLag is how far behind a follower may be and still take over.
 	maxCurrentLag = 700 * time.Millisecond
 	maxLagSamples = 256
