@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
@@ -20,14 +21,14 @@ const FollowedFile = "followed.json"
 
 // followed is the content of FollowedFile.
 type followed struct {
-	// Config is the text of a cluster.yaml, and Revocations the newest list, which may be newer.
-	Config      string `json:"config"`
-	Revocations string `json:"revocations"`
-	Sum         string `json:"sha256"`
+	// Config is the text of a cluster.yaml, and Revocations the lists that the node heeds, which may be newer.
+	Config      string   `json:"config"`
+	Revocations []string `json:"revocations"`
+	Sum         string   `json:"sha256"`
 }
 
 func (f followed) sum() string {
-	return fmt.Sprintf("%x", sha256.Sum256([]byte(f.Config+f.Revocations)))
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(f.Config+strings.Join(f.Revocations, ""))))
 }
 
 // saveLocked brings FollowedFile up to date. If it cannot, the next poll tries again.
@@ -39,7 +40,7 @@ func (n *Node) saveLocked() {
 	text, err := n.sources.file.Encode(n.path)
 	f := followed{Config: string(text)}
 	for _, list := range now.lists {
-		f.Revocations = string(list.Bytes())
+		f.Revocations = append(f.Revocations, string(list.Bytes()))
 	}
 	f.Sum = f.sum()
 	text, _ = json.Marshal(f) // It holds only text.
@@ -68,11 +69,11 @@ func (n *Node) recall(dir string) error {
 		return errors.New("it is damaged")
 	}
 	n.sources.file, err = config.Parse(n.path, []byte(f.Config))
-	if err != nil || f.Revocations == "" {
-		return err
+	for _, encoded := range f.Revocations {
+		list, listErr := config.ParseRevocationList([]byte(encoded))
+		n.sources.add(list)
+		err = errors.Join(err, listErr)
 	}
-	list, err := config.ParseRevocationList([]byte(f.Revocations))
-	n.sources.add(list)
 	return err
 }
 

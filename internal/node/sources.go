@@ -11,7 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
-// maxLists bounds the forks of a configuration whose revocations a gateway or a router heeds.
+// maxLists bounds the forks of a configuration whose revocations a node takes from its peers.
 const maxLists = 8
 
 // sources is what a node's settings are made from. Its lock is never held across I/O, or a
@@ -24,7 +24,7 @@ type sources struct {
 	// stores are those that file drops, and that still hold cells.
 	stores []config.Node
 	// lists are the newest revocation lists from files and peers. None follows another. A member
-	// or a store has one at most, so a fork cannot spread. It is replaced, never changed.
+	// or a store takes none that forks from its file. The slice is replaced, never changed.
 	lists []*config.RevocationList
 	// ignored is why the files on disk were last refused, and failure why they are not wholly in use.
 	ignored, failure error
@@ -61,7 +61,7 @@ func (n *Node) LearnRevocations(encoded []byte) error {
 	if err := list.Verify(n.Credentials().Trusted); err != nil {
 		return err
 	}
-	if n.Self.Role.KeepsData() && s.isFork(list) || len(s.lists) >= maxLists {
+	if n.Self.Role.KeepsData() && list.Forks(s.file) || len(s.lists) >= maxLists && !slices.ContainsFunc(s.lists, list.Follows) {
 		return fmt.Errorf("the peer's revision %d and this node's configuration have forked", list.Revision)
 	}
 	s.add(list)
@@ -79,11 +79,6 @@ func (s *sources) covers(list *config.RevocationList) bool {
 	return list == nil || slices.ContainsFunc(s.lists, func(held *config.RevocationList) bool { return held.Follows(list) })
 }
 
-// isFork reports whether a list is neither older nor newer than what the node has.
-func (s *sources) isFork(list *config.RevocationList) bool {
-	return !s.covers(list) && (list.Forks(s.file) || len(s.lists) > 0 && !slices.ContainsFunc(s.lists, list.Follows))
-}
-
 func (s *sources) add(list *config.RevocationList) {
 	if !s.covers(list) {
 		s.lists = append(slices.DeleteFunc(slices.Clone(s.lists), list.Follows), list)
@@ -95,8 +90,12 @@ func (s *sources) checkNext(next *config.Cluster) error {
 	if err := s.file.CheckSuccessor(next); err != nil {
 		return err
 	}
-	if s.isFork(next.RevocationList()) {
-		return fmt.Errorf("the cluster has a revision that it does not come from: %w", config.ErrForked)
+	// A list that the file does not come from may be of a revision that was given up. It
+	// stays in force beside the file's own, and so need not keep the file out.
+	for _, list := range s.lists {
+		if err := list.CheckFork(next); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -157,6 +156,9 @@ func (n *Node) noteFailureLocked() {
 		s.failure = errStoresInUse(s.stores)
 	case s.file.LacksCA(s.credentials.Trusted):
 		s.failure = errors.New("ca.crt lacks the newest CA: copy it from the folder that init wrote")
+	case slices.ContainsFunc(s.lists, func(l *config.RevocationList) bool { return l.Forks(s.file) && l.TakesFrom(s.file) }):
+		s.failure = errors.New("a revision from another copy of init's folder has withdrawn a token, a scope or a key that this file has: " +
+			"if this file is the right one, replace that token or key")
 	default:
 		s.failure = nil
 	}

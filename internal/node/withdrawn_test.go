@@ -157,8 +157,13 @@ func TestOnlyTheCAsOwnRevocationsAreHeeded(t *testing.T) {
 	}
 	must(t, n.LearnRevocations(list))
 	x.expectRefused("once it was told", n)
-	if n.LearnRevocations(fork.RevocationList().Bytes()) == nil || n.Config().Revision != 1 {
-		t.Error("a store took a fork's list, or claims a revision that it lacks")
+	if n.Config().Revision != 1 {
+		t.Error("the store claims a revision that it lacks")
+	}
+	x.put(x.folder, x.old, config.FileName)
+	must(t, n.Reload())
+	if n.LearnRevocations(fork.RevocationList().Bytes()) == nil {
+		t.Error("the store took a list that forks from its file")
 	}
 }
 

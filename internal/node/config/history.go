@@ -30,8 +30,16 @@ func (l lineage) idAt(revision uint64) string {
 
 // follows reports whether l is the earlier one, or was made from it by any number of steps.
 func (l lineage) follows(earlier lineage) bool {
-	return l.Revision >= earlier.Revision && l.idAt(earlier.Revision) == earlier.idAt(earlier.Revision)
+	return l.shares(earlier, earlier.Revision)
 }
+
+// shares reports whether l has come through the same revision of this number as another.
+func (l lineage) shares(other lineage, revision uint64) bool {
+	return l.Revision >= revision && l.idAt(revision) == other.idAt(revision)
+}
+
+// beforeIDs returns the last revision from before version 3, or 0.
+func (l lineage) beforeIDs() uint64 { return l.Revision - uint64(len(l.History)) }
 
 // ErrForked is the error for a configuration that is neither older nor newer than another.
 var ErrForked = errors.New("init made it from an old copy of the cluster's folder: " +
@@ -75,6 +83,11 @@ func (c *Cluster) withdraw(were, are []Hash) {
 			c.Withdrawn = append(c.Withdrawn, h)
 		}
 	}
+}
+
+// ComesFrom reports whether this is the revision with that number and id, or was made from it.
+func (c *Cluster) ComesFrom(revision uint64, id string) bool {
+	return c.Revision >= revision && (id == "" || c.lineage().idAt(revision) == id)
 }
 
 // RevisionID tells this revision from another of the same number. It is empty before version 3.

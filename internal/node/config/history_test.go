@@ -51,8 +51,9 @@ func TestInitRefusesWhatCannotBeRolledOut(t *testing.T) {
 	text := edited(t, sample, "  - name: b\n", "  - name: b\n    routers: [10.0.2.6, 10.0.2.7]\n")
 	must(Init(must(specOf(text)), dir, Changes{}))
 	for want, next := range map[string]string{
-		"where e-store-2 listens":   "ports: {store: 7101}\n" + text,
-		"all the routers of site b": edited(t, text, "10.0.2.6", "{host: 10.0.2.6, name: east}", "10.0.2.7", "10.0.2.8"),
+		"where e-store-2 listens":    "ports: {store: 7101}\n" + text,
+		"where e-controller listens": "ports: {metrics: 11999}\n" + text,
+		"all the routers of site b":  edited(t, text, "10.0.2.6", "{host: 10.0.2.6, name: east}", "10.0.2.7", "10.0.2.8"),
 	} {
 		_, err := Init(must(specOf(next)), dir, Changes{})
 		expectError(t, err, want)

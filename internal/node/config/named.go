@@ -20,6 +20,9 @@ type NamedToken struct {
 	Name   TokenKind `yaml:"name"`
 	Scopes []string  `yaml:"scopes,flow"`
 	Hashes []Hash    `yaml:"sha256"`
+	// Narrowed is the last revision that took a scope away. It tells a fork that has
+	// withdrawn a scope from one that only lacks it.
+	Narrowed uint64 `yaml:"narrowed_in,omitempty"`
 }
 
 func (c *Cluster) namedToken(name TokenKind) *NamedToken {
@@ -70,7 +73,14 @@ func (p *Plan) planTokens(wanted []TokenSpec, changes Changes) error {
 	c.NamedTokens = nil
 	for _, t := range wanted {
 		scopes := slices.Compact(slices.Sorted(slices.Values(t.Scopes)))
-		c.NamedTokens = append(c.NamedTokens, NamedToken{t.Name, scopes, slices.Clone(*p.old.hashes(t.Name))})
+		next := NamedToken{Name: t.Name, Scopes: scopes}
+		if was := p.old.namedToken(t.Name); was != nil {
+			next.Hashes, next.Narrowed = slices.Clone(was.Hashes), was.Narrowed
+			if slices.ContainsFunc(was.Scopes, func(scope string) bool { return !slices.Contains(scopes, scope) }) {
+				next.Narrowed = p.old.Revision + 1
+			}
+		}
+		c.NamedTokens = append(c.NamedTokens, next)
 	}
 	for _, t := range p.old.NamedTokens {
 		if c.namedToken(t.Name) == nil {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
@@ -31,8 +30,9 @@ type revocations struct {
 	// Valid and Authorities have the tokens and CAs that remain. They also end what was given up before version 3.
 	Valid, Authorities []Hash
 	Endorsements       []Endorsement `json:",omitempty"`
-	// Tokens has the scopes that each named token still has.
-	Tokens []TokenSpec `json:",omitempty"`
+	// Tokens and Admin say what the valid tokens are still good for. The rest are wallet tokens.
+	Tokens []NamedToken `json:",omitempty"`
+	Admin  []Hash
 }
 
 // RevocationList returns nil for a file of version 1 or 2, which has none.
@@ -42,9 +42,7 @@ func (c *Cluster) RevocationList() *RevocationList {
 	}
 	r := revocations{Cluster: c.ID, lineage: c.lineage(), Withdrawn: c.Withdrawn, Revoked: c.Revoked}
 	r.Valid, r.Authorities, r.Endorsements = c.tokenHashes(), c.Authorities, c.Endorsements
-	for _, t := range c.NamedTokens {
-		r.Tokens = append(r.Tokens, TokenSpec{t.Name, t.Scopes})
-	}
+	r.Tokens, r.Admin = c.Clone().NamedTokens, c.AdminTokens
 	text, _ := json.Marshal(r) // It holds only numbers and text.
 	return &RevocationList{r, append([]byte(c.Signature+"\n"), text...)}
 }
@@ -114,30 +112,11 @@ func (l *RevocationList) Forks(c *Cluster) bool {
 	return !l.follows(c.lineage()) && !c.lineage().follows(l.lineage)
 }
 
-// Restrict returns the configuration without what a list refuses. A list never lets anyone in.
-func (c *Cluster) Restrict(l *RevocationList) *Cluster {
-	if c.lineage().follows(l.lineage) {
-		return c
+// CheckFork refuses a configuration that left the list's line before version 3. What was
+// withdrawn until then is on no list, so the configuration could bring it back.
+func (l *RevocationList) CheckFork(c *Cluster) error {
+	if l.Forks(c) && c.lineage().beforeIDs() < l.beforeIDs() {
+		return fmt.Errorf("the cluster has a revision that it does not come from: %w", ErrForked)
 	}
-	c = c.Clone()
-	c.withdraw(l.Withdrawn, nil)
-	if !l.Forks(c) { // A fork lacks what was added since, and has not withdrawn it.
-		c.withdraw(c.tokenHashes(), l.Valid)
-		c.Authorities = l.Authorities
-	}
-	for _, kind := range c.TokenKinds() {
-		*c.hashes(kind) = slices.DeleteFunc(*c.hashes(kind), func(h Hash) bool { return slices.Contains(c.Withdrawn, h) })
-	}
-	for _, t := range l.Tokens {
-		if own := c.namedToken(t.Name); own != nil {
-			own.Scopes = slices.DeleteFunc(own.Scopes, func(scope string) bool { return !slices.Contains(t.Scopes, scope) })
-		}
-	}
-	for _, r := range l.Revoked {
-		// Gateways use a router that has left until they have the file, so only the file ends it.
-		if !r.Drains || r.Role != cell.RoleRouter {
-			c.addRevoked(r)
-		}
-	}
-	return c
+	return nil
 }

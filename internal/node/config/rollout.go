@@ -35,21 +35,21 @@ func (c *Cluster) checkPortsAreFree(old *Cluster) error {
 	if c.Ports == old.Ports {
 		return nil
 	}
-	before, after := old.entries(), c.entries()
-	holders := make(map[string]string)
+	before, after := make(map[string]Node), c.entries()
+	holders := make(map[string]Node)
 	for _, n := range slices.Concat(old.Members(), old.Stores(), old.Routers(), old.Gateways()) {
 		if _, stays := after[n.entryName()]; stays {
-			holders[n.Address], holders[n.HTTP], holders[n.Metrics] = n.Name, n.Name, n.Name
+			before[n.Name], holders[n.Address], holders[n.HTTP], holders[n.Metrics] = n, n, n, n
 		}
 	}
-	for _, n := range c.Nodes {
+	delete(holders, "")
+	for _, n := range slices.Concat(c.Members(), c.Stores(), c.Routers(), c.Gateways()) {
 		was, running := before[n.Name]
-		if !running || n.Role == cell.RoleGateway {
-			continue
-		}
-		for _, address := range [][2]string{{was.Address, n.Address}, {was.HTTP, n.HTTP}} {
-			if holder := holders[address[1]]; address[0] != address[1] && holder != "" {
-				return fmt.Errorf("this moves %s to %s, where %s listens until it is restarted: choose ports that are not in use", n.Name, address[1], holder)
+		for _, address := range [][2]string{{was.Address, n.Address}, {was.HTTP, n.HTTP}, {was.Metrics, n.Metrics}} {
+			holder, held := holders[address[1]]
+			// A host's gateways can be stopped together.
+			if running && held && address[0] != address[1] && (n.Role != cell.RoleGateway || holder.Role != cell.RoleGateway) {
+				return fmt.Errorf("this moves %s to %s, where %s listens until it is restarted: choose ports that are not in use", n.Name, address[1], holder.Name)
 			}
 		}
 	}
