@@ -142,3 +142,36 @@ func TestInitRefusesAnOldCopyOfTheFolder(t *testing.T) {
 		t.Errorf("init gave %v", err)
 	}
 }
+
+func TestInitKnowsAnOldFolderThatCannotAskForStatus(t *testing.T) {
+	t.Parallel()
+	l := labtest.Up(t, lab.Options{DelayScale: lab.NoDelay})
+	cfg, err := l.Config()
+	noError(t, err)
+	backup := t.TempDir()
+	for _, name := range []string{config.FileName, "ca.crt", "secrets/ca.pem", "secrets/admin.token", "secrets/wallet.token"} {
+		text, err := os.ReadFile(filepath.Join(l.Dir(), name))
+		noError(t, err)
+		noError(t, os.MkdirAll(filepath.Dir(filepath.Join(backup, name)), 0o700))
+		noError(t, os.WriteFile(filepath.Join(backup, name), text, 0o600))
+	}
+	plan := func() error {
+		_, err := command.PlanInit(t.Context(), sitesOf(cfg), backup, config.Changes{})
+		return err
+	}
+	expect := func(want string) {
+		t.Helper()
+		for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(100 * time.Millisecond) {
+			if err := plan(); err != nil && strings.Contains(err.Error(), want) {
+				return
+			} else if time.Now().After(deadline) {
+				t.Fatalf("init gave %v, and should say %q", err, want)
+			}
+		}
+	}
+	// The members refuse a token of the operator's own too, but the folder is not old for that.
+	noError(t, os.WriteFile(filepath.Join(backup, "secrets/admin.token"), []byte("a-token-that-no-member-has-yet"), 0o600))
+	noError(t, plan())
+	noError(t, l.UpdateKeys(config.Changes{NewCA: true}))
+	expect("does not come from the revision 2")
+}

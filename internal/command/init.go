@@ -117,10 +117,8 @@ func PlanInit(ctx context.Context, spec *config.Spec, dir string, changes config
 		return nil, refusal
 	}
 	folder, status, err := statusOf(ctx, filepath.Join(dir, config.FileName))
-	if err == nil {
-		if err := checkFolderIsNewest(folder, status); err != nil {
-			return nil, fmt.Errorf("%s: %w", dir, err)
-		}
+	if err := checkFolderIsNewest(folder, status, err); err != nil {
+		return nil, fmt.Errorf("%s is an old copy of the cluster's folder, and nothing was written: %w", dir, err)
 	}
 	if !ok {
 		return plan, nil
@@ -134,16 +132,6 @@ func PlanInit(ctx context.Context, spec *config.Spec, dir string, changes config
 		}
 	}
 	return config.NewPlan(spec, dir, changes)
-}
-
-func checkFolderIsNewest(folder *config.Cluster, status *admin.Status) error {
-	for _, member := range folder.Members() {
-		if revision := status.Rollout.Revisions[member.Name]; revision > folder.Revision {
-			return fmt.Errorf("this is an old copy of the cluster's folder, and nothing was written: it has revision %d, and %s runs on revision %d. "+
-				"Use the newest copy, or put that member's %s in this one", folder.Revision, member.Name, revision, config.FileName)
-		}
-	}
-	return nil
 }
 
 func statusOf(ctx context.Context, path string) (*config.Cluster, *admin.Status, error) {

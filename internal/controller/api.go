@@ -74,9 +74,12 @@ func (c *controller) guard(slots chan struct{}, h handler) http.HandlerFunc {
 		allowBrowsers(w, r)
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		if !c.node.Config().AcceptsHeader(config.AdminToken, r.Header.Get("Authorization")) {
+		if cfg := c.node.Config(); !cfg.AcceptsHeader(config.AdminToken, r.Header.Get("Authorization")) {
 			w.Header().Set("WWW-Authenticate", "Bearer")
-			writeProblem(w, problem(http.StatusUnauthorized, admin.CodeUnauthorized, "this call needs the cluster's admin token"))
+			writeProblem(w, &admin.Problem{
+				Status: http.StatusUnauthorized, Code: admin.CodeUnauthorized, Detail: "this call needs the cluster's admin token",
+				Config: &admin.ConfigRevision{Member: c.node.Self.Name, Cluster: cfg.ID, Revision: cfg.Revision, ID: cfg.RevisionID()},
+			})
 			return
 		}
 		if err := checkQuery(r); err != nil {

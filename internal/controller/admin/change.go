@@ -100,14 +100,14 @@ func (c *Client) tryChange(ctx context.Context, change Change) (*Outcome, error)
 		return nil, err
 	}
 	if !s.FromLeader() {
-		return nil, &Problem{http.StatusServiceUnavailable, CodeNotLeader, "the controller has no leader within reach, so nothing was changed"}
+		return nil, &Problem{Status: http.StatusServiceUnavailable, Code: CodeNotLeader, Detail: "the controller has no leader within reach, so nothing was changed"}
 	}
 	ctx, cancel := context.WithTimeout(ctx, CommitTimeout+askTimeout)
 	defer cancel()
 	outcome := new(Outcome)
 	err = c.call(ctx, s.Leader, http.MethodPost, "/v1/changes", change, outcome)
 	if _, answered := errors.AsType[*Problem](err); err != nil && !answered && !change.DryRun {
-		err = &Problem{http.StatusGatewayTimeout, CodeUnknown, "the change may or may not have been made: " + err.Error()}
+		err = &Problem{Status: http.StatusGatewayTimeout, Code: CodeUnknown, Detail: "the change may or may not have been made: " + err.Error()}
 	}
 	if err != nil {
 		return nil, err

@@ -31,6 +31,16 @@ type Problem struct {
 	Status int    `json:"status"`
 	Code   string `json:"code"`
 	Detail string `json:"detail"`
+	// Config comes with CodeUnauthorized, so that a caller can tell whose files are the older.
+	Config *ConfigRevision `json:"config,omitempty"`
+}
+
+// ConfigRevision names the configuration that a member runs on. None of it is secret.
+type ConfigRevision struct {
+	Member   string `json:"member"`
+	Cluster  string `json:"cluster"`
+	Revision uint64 `json:"revision"`
+	ID       string `json:"id"`
 }
 
 func (p *Problem) Error() string { return p.Detail }
