@@ -91,7 +91,7 @@ func (c *Copy) meetState() {
 // resetLog drops every entry, and all that was known about them.
 func (c *Copy) resetLog(beneath cell.Mark) {
 	c.log.restart(beneath, c.disk.Reset(beneath))
-	c.commit = 0
+	c.commit, c.led = 0, cell.Mark{} // It no longer knows how far it committed as home.
 	if c.follower != nil {
 		c.follower.matched = 0
 	}
@@ -155,7 +155,7 @@ func (c *Copy) hasData() bool { return c.applied != cell.Mark{} || c.log.last() 
 
 func (c *Copy) erase(aside bool) {
 	c.log.restart(cell.Mark{}, c.disk.Erase(aside))
-	c.applied, c.commit, c.unsound = cell.Mark{}, 0, false
+	c.applied, c.commit, c.led, c.unsound = cell.Mark{}, 0, cell.Mark{}, false
 }
 
 func (c *Copy) synced(ticket Ticket) {
