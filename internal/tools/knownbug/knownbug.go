@@ -32,7 +32,7 @@ func Shows(t testing.TB, symptom string) bool {
 	for i, name := range levels {
 		levels[i] = "^" + regexp.QuoteMeta(name) + "$"
 	}
-	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=10m", "-test.run="+strings.Join(levels, "/"))
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=1h", "-test.run="+strings.Join(levels, "/"))
 	cmd.Env = append(os.Environ(), inner+"=1")
 	out, err := cmd.CombinedOutput()
 	switch found := regexp.MustCompile(symptom).Find(out); {
