@@ -9,3 +9,9 @@ subscribe to stores, put 162 of 256 routes back to old epochs. Reads stamped wit
 The first try set it only on the answer to a store that is up to date, but stores behind an aggregator get no such answer. Members of ee73f9b never set it, and gateways then keep their routes, as in that release.
 
 **Cost.** One byte in a message. **Test:** `TestStoreVouchesForItsRoutesOnlyOnceAMemberHas`.
+
+## Routers made the same mistake
+
+A review of that fix found it by reading; it was shown in a test, and not on a running cluster. A router counted its table's age from its own start. One that restarted beneath a source that was behind, or on an old
+disk, so made its gateways give up true routes. It now takes over the age of the first table that has one, and gives none until then. Counting from that first table, as a store does, would still
+mislead when the source has long been cut off. No message changes. **Test:** `TestRestartedRouterVouchesForNoMoreThanItsSource`.

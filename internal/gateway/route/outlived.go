@@ -11,7 +11,8 @@ import (
 // cut off, had its table before the newer route was made. One whose table began after a route
 // was learnt, and still lacks it, is of another history.
 //
-// To forget a route is as safe as to restart. If it was right after all, the stores' refusals teach it again.
+// To forget a route is as safe as to restart. But a true one may not be learnt again until the controller is
+// back, so a table has an age only if it stems from a member with a leader.
 
 // minTableAge lets a source that has restarted catch up before its table counts.
 const minTableAge = 3 * time.Second
@@ -27,4 +28,20 @@ func (u *uplink) outlived(route cell.Route, age time.Duration) bool {
 func (u *uplink) forget(id cell.ID) {
 	u.epochSum -= uint64(u.routes[id].Epoch)
 	u.routes[id], u.tableSince = cell.Route{}, u.now
+}
+
+// hearAge takes over the age of the first table that has one. A router that counted from its own
+// start would pass off the routes of a source that is behind as another history.
+func (u *uplink) hearAge(age time.Duration) {
+	if age > 0 && !u.vouched {
+		u.vouched, u.tableSince = true, u.now-age
+	}
+}
+
+// tableAge is the age that a router gives its table, or zero if no source has vouched for it.
+func (u *uplink) tableAge() time.Duration {
+	if !u.vouched {
+		return 0
+	}
+	return u.now - u.tableSince
 }

@@ -34,3 +34,35 @@ func TestRouteGivesWayOnlyToATableThatBeganAfterIt(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartedRouterVouchesForNoMoreThanItsSource(t *testing.T) {
+	for name, c := range map[string]struct {
+		age   time.Duration
+		taken bool
+	}{
+		"a source on an old disk":   {0, false},
+		"a source that fell behind": {time.Hour, false},
+		"a new cluster":             {time.Second, true},
+	} {
+		w := newWorld(1, DefaultLimits)
+		w.truth[7].Epoch, w.truth[7].Home = 50, storeOf(1)
+		w.wait(time.Minute)
+		var told *msg.Routes
+		r := NewRouter(w.now, Layout{Topology: w.topology, Site: ownSite}, Network{Send: func(to msg.Addr, m msg.Message) {
+			if to.Node == theGateway {
+				told = m.(*msg.Routes)
+			}
+		}})
+		old := cell.Route{Cell: 7, Epoch: 5, State: cell.Serving, Home: storeOf(2), Standby: storeOf(3)}
+		r.Receive(w.now, msg.To(storeOf(0)), &msg.Routes{Routes: []cell.Route{old}, Age: c.age})
+		w.wait(10 * time.Second)
+		r.Receive(w.now, msg.To(theGateway), &msg.Subscribe{Sum: w.epochSum})
+		if told == nil || len(told.Routes) != 1 {
+			t.Fatalf("%s: the router answers with %+v", name, told)
+		}
+		w.Receive(w.now, msg.To(siteRouter1), told)
+		if (w.Route(7) == old) != c.taken {
+			t.Errorf("%s: the router gives the age %v, and the gateway's route is %+v", name, told.Age, w.Route(7))
+		}
+	}
+}

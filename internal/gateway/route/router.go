@@ -184,7 +184,7 @@ func (r *Router) publish() {
 		r.changed = r.table()
 	}
 	tell := func(to []msg.Addr, routes []cell.Route) {
-		m := &msg.Routes{Routes: routes, Reach: reach, Age: r.now - r.tableSince}
+		m := &msg.Routes{Routes: routes, Reach: reach, Age: r.tableAge()}
 		for _, addr := range to {
 			r.net.Send(addr, m)
 		}

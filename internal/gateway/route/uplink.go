@@ -124,8 +124,10 @@ type uplink struct {
 	due, lastTick time.Duration
 
 	routes [cell.Count]cell.Route
-	// learntAt is when each was taken, and tableSince when the table began or last went back.
+	// learntAt is when each was taken. Once a source has vouched for its table, tableSince
+	// is when that began, or when this one last went back.
 	learntAt   [cell.Count]time.Duration
+	vouched    bool
 	tableSince time.Duration
 	// askAt is when a store may next be asked about each cell.
 	askAt [cell.Count]time.Duration
@@ -145,7 +147,7 @@ type uplink struct {
 func (u *uplink) start(now time.Duration, layout Layout, net Network, o owner) {
 	*u = uplink{
 		net: net, owner: o, rand: rand.New(rand.NewPCG(net.Seed, 0)), links: map[cell.NodeID]*link{},
-		now: now, tableSince: now, due: now, lastTick: now - sweepGap, confirmAt: never, pulseAt: now, pulsePeriod: firstPulse,
+		now: now, due: now, lastTick: now - sweepGap, confirmAt: never, pulseAt: now, pulsePeriod: firstPulse,
 	}
 	u.lastAttempt = u.rand.Uint64() >> 16
 	u.SetLayout(layout)
@@ -194,6 +196,7 @@ func (u *uplink) hear(now time.Duration, from msg.Addr, m msg.Message, onReply f
 	known := u.epochSum
 	switch m := m.(type) {
 	case *msg.Routes:
+		u.hearAge(m.Age)
 		for _, route := range m.Routes {
 			if u.outlived(route, m.Age) {
 				u.forget(route.Cell)
