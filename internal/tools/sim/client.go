@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/gateway/route"
@@ -167,9 +168,17 @@ func (w *world) submit(o *order, g *gatewayHost) {
 		c.request.Stamped, c.request.Stamp = true, epoch+pick[cell.Epoch](w, 0, 1, 1, 3)-1
 	}
 	c.toldBefore = o.about != nil && o.about.told
-	o.waiting++
+	w.beginTry(o)
 	g.calls = append(g.calls, c)
 	g.later(0, func() { g.core.Submit(g.clock(), c.request, c) })
+}
+
+// beginTry notes that an order is being sent.
+func (w *world) beginTry(o *order) {
+	o.waiting++
+	if a := w.books.accounts[o.Account]; o.Op == wallet.OpOpen && !a.open {
+		a.openers = append(a.openers, o)
+	}
 }
 
 func (c *call) Gone() bool { return c.gone }
@@ -225,13 +234,34 @@ func (c *call) checkResult(r *wallet.Result) {
 		r.Version = r.Entry.Version
 	case r.Code != wallet.OK:
 		w.fail("false-answer", "%v is answered %v", c.order, r.Code)
-	case r.Created && (r.Version != 0 || r.Balance != 0):
-		w.fail("false-answer", "%v opens an account with balance %d at version %d", c.order, r.Balance, r.Version)
-	case r.Created: // An order's calls share its nonce, so each gets the first one's result.
+	case r.Created: // An order's calls share its nonce, so each gets the first one's result, however old.
+		c.checkCreated(a, r)
 	case r.Version < c.before.seen:
 		w.fail("stale-read", "%v gives version %d, after %d was seen", c.order, r.Version, c.before.seen)
 	case int(r.Version) > len(a.lines) || r.Balance != a.balanceAt(r.Version):
 		w.fail("false-answer", "%v gives balance %d at version %d, which the ledger never had", c.order, r.Balance, r.Version)
 	}
+	if c.Op == wallet.OpOpen && !r.Created {
+		c.checkExisted(a)
+	}
 	a.seen, a.seenOpen = max(a.seen, r.Version), true
+}
+
+// checkCreated demands that only one order is told that it opened an account, and one that could have.
+func (c *call) checkCreated(a *account, r *wallet.Result) {
+	switch w := c.gateway.w; {
+	case r.Version != 0 || r.Balance != 0:
+		w.fail("false-answer", "%v opens an account with balance %d at version %d", c.order, r.Balance, r.Version)
+	case !a.open || !slices.Contains(a.openers, c.order):
+		w.fail("false-answer", "%v is told that it opened the account, and did not", c.order)
+	}
+	a.openers = []*order{c.order}
+}
+
+// checkExisted demands that another order can have opened the account.
+func (c *call) checkExisted(a *account) {
+	a.openers = slices.DeleteFunc(a.openers, func(o *order) bool { return o == c.order })
+	if !a.open || !slices.ContainsFunc(a.openers, (*order).mayApply) {
+		c.gateway.w.fail("false-answer", "%v is told that the account existed, and no other order opened it", c.order)
+	}
 }

@@ -315,7 +315,7 @@ func (w *world) written(l Lasting, h *history, bySite *[cell.Sites]*order, cuts 
 
 // submitPlainly sends an order once, with no stamp.
 func (g *gatewayHost) submitPlainly(o *order, wait time.Duration) {
-	o.waiting++
+	g.w.beginTry(o)
 	request := route.Request{Cell: o.Cell(), Write: o.Op.Writes(), Timeout: wait, Body: o.Encode(nil)}
 	g.later(0, func() { g.core.Submit(g.clock(), request, &call{order: o, gateway: g, request: request}) })
 }

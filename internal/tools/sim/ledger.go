@@ -40,6 +40,10 @@ type books struct {
 type account struct {
 	name  string
 	lines []wallet.Entry
+	// open says that an applied entry has made the account. openers has the orders that may have done so:
+	// those sent before then, less any that the answers have ruled out.
+	open    bool
+	openers []*order
 	// seen and seenOpen are the most that a client has been told.
 	seen     uint64
 	seenOpen bool
@@ -104,6 +108,7 @@ func (b *books) apply(id cell.ID, e *entry) {
 func (b *books) newLines(a *account, e *entry) []wallet.Entry {
 	id, old := cell.Of(a.name), len(a.lines)
 	now := b.query(b.states[id], wallet.Command{Op: wallet.OpAccount, Account: a.name})
+	a.open = now.Code == wallet.OK
 	if int(now.Version) > old {
 		// The lines are among the entry's own changes, which are quicker to scan than the state.
 		written := kv.Memory{}
