@@ -147,6 +147,7 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	j.current.id = d.forward(l, m, !j.sent)
 	if hurried {
 		j.hurried, j.hurriedUntil = j.current.id, d.now+worth/2
+		j.stayedAt = j.arrived + d.hangUps.Patience() + goneEvery
 	}
 	j.open = append(j.open, j.current)
 	j.sends.note(d.now, j.current)

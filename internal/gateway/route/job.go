@@ -50,6 +50,8 @@ type job struct {
 	// may take it for overdue from hurriedUntil.
 	hurried      uint64
 	hurriedUntil time.Duration
+	// stayedAt is when a caller who is still there has outlasted the guess that hurried it.
+	stayedAt time.Duration
 	// held says that the job has met a switch, and sent that it has had an attempt.
 	held, sent bool
 	// mergedAfter is the last attempt sent before the newest waiter joined.

@@ -125,7 +125,7 @@ func (d *Dispatcher) onSetback(j *job, a attempt, status msg.Status) {
 	switch {
 	case status == msg.Overloaded && a.id != 0 && a.id == j.hurried && d.now >= j.hurriedUntil:
 		// Its caller was only guessed to have gone. One who proves to have stayed gets the whole of its time.
-		d.sleep(j, max(j.arrived+d.hangUps.Patience()+goneEvery-d.now, 0))
+		d.sleep(j, max(j.stayedAt-d.now, 0))
 		j.lookAt = j.due
 	case status == msg.Overloaded && !j.held && !j.inDoubt():
 		// Retrying would turn overload into a storm. A request that was held through a move is retried, since the
