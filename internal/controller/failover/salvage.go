@@ -74,7 +74,8 @@ func (d *round) nextHomeAmong(r cell.Record, source *store, ways []salvage) *sto
 		c := &w.source.reports[r.Cell].Report
 		// What a force gave up is on another branch, however far it goes.
 		_, lost := r.LostTo(c.Applied)
-		fits := meets(c, log) && w.kept.Less(dataEnd(r, log)) && (sourceLost || !lost)
+		// The entries of an unpromoted plan are later than any log, and bring a copy no nearer to one.
+		fits := !w.kept.Less(log.Beneath) && w.kept.Less(dataEnd(r, log)) && (sourceLost || !lost)
 		if fits && d.mayFollow(r, source.proc(r.Cell), w.source) && (best.source == d.nobody || best.kept.Less(w.kept)) {
 			best = w
 		}
