@@ -35,7 +35,7 @@ The dispatcher looks for the callers of any request over 250 ms old before it se
 
 On processes, a gateway was paused under 1,000 deposits whose callers then left. On waking ee73f9b paid all of them, and the fix none.
 
-**Cost:** one system call for each write, and one in 250 ms for each slow request. A client that pipelines writes and then half-closes is served for only 250 ms.
+**Cost:** one system call for each write, and one in 250 ms for each slow request. Pipelined requests needed [more](bug-pipelined-after-a-pause.md).
 
 **What no gateway can do.** A pause may fall between the last look and the write to the socket, which lets one turn's requests go late. The network, or a paused router, can delay a request
 in the same way, and a lost close looks like a caller who waits. Only a deadline that the store could read would end that, and it needs clocks that agree. Cancelling the key does end it.

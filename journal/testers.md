@@ -10,8 +10,7 @@ Each tester was a model that had not written the code. It had the brief, the pro
 | `recover`, restore, upgrade, `backup stop` | ee73f9b | Aimed cases, with no random faults | five, one of them a loss |
 
 Testers of the fixes that followed ee73f9b found five bugs in the controller's members, seven in certificates and configuration, six in backups, three in stores and four in gateways.
-Three of the last are open, and have no test yet: an idle gateway refuses payments that are pipelined behind a half-close, once they are 250 ms old; a paused gateway makes a closed caller's payment
-that was pipelined past the TCP window; and after a pause `Expect: 100-continue` restarts the time-out. The members' present boot and the planner's fixes have had no tester.
+The members' present boot and the planner's fixes have had no tester.
 
 Only read, and not run: most operators' commands.
 

@@ -51,7 +51,7 @@ func (a *answer) setJSON(body []byte) {
 func (a *answer) encode(now time.Time, withBody bool) []byte {
 	a.header("Date", dateOf(now))
 	a.numberHeader("Content-Length", uint64(len(a.body)))
-	b := strconv.AppendInt(append(a.wire[:0], "HTTP/1.1 "...), int64(a.status), 10)
+	b := strconv.AppendInt(append(a.wire[:0], answerStart...), int64(a.status), 10)
 	b = append(append(append(b, ' '), http.StatusText(a.status)...), "\r\n"...)
 	a.wire = append(append(b, a.headers...), "\r\n"...)
 	if withBody {
@@ -59,6 +59,9 @@ func (a *answer) encode(now time.Time, withBody bool) []byte {
 	}
 	return a.wire
 }
+
+// answerStart is how every answer begins.
+const answerStart = "HTTP/1.1 "
 
 type date struct {
 	second int64

@@ -102,7 +102,7 @@ func (c *conn) read() error {
 		}
 	}
 	if req.MayContinue() && req.Header.IsHTTP11() && size <= limit {
-		c.Send([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
+		c.SendInterim([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
 	}
 	const parseForms = false
 	err := req.ContinueReadBody(c.reader, limit, parseForms)

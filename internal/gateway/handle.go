@@ -34,6 +34,8 @@ type exchange struct {
 	// failure is what to answer if the gateway itself fails.
 	failure *problem
 	made    *answer
+	// sentAhead is how many bytes of the answer have gone as a probe.
+	sentAhead int
 	// request is what it asks of a cell, if anything, and items the most that the result may list.
 	request route.Request
 	items   int
@@ -159,7 +161,7 @@ func (c *conn) respond(p *problem) {
 	}
 	now := time.Now()
 	c.gateway.meters.count(c.endpoint, p, now.Sub(c.began))
-	c.Send(a.encode(now, !c.head))
+	c.Send(a.encode(now, !c.head)[c.sentAhead:])
 	if p != nil || now.Sub(c.began) >= c.gateway.options.Slow {
 		c.gateway.requests.maybeLog(now, c, a.status, p)
 	}

@@ -4,9 +4,9 @@ import "time"
 
 const (
 	// A caller who has closed its side of the connection may only have finished sending, and is
-	// served. But once its request is staleAfter old, it is taken to have gone.
+	// served. But once its request has lain unattended for staleAfter, it is taken to have gone.
 	staleAfter = 250 * time.Millisecond
-	// closeTime is how far a retransmitted close may follow its request: a long round trip, and a delayed acknowledgement.
+	// closeTime is how far a close may follow a retransmitted request, or a reset a probe: a long round trip, and a delayed acknowledgement.
 	closeTime = 500 * time.Millisecond
 )
 
@@ -19,17 +19,27 @@ func (c *conn) maybeSubmit(inTurn bool) {
 		c.submit(false, inTurn)
 		return
 	}
-	a := c.Arrival()
-	if a.Delayed && c.request.Write {
-		c.Go(func() {
-			time.Sleep(closeTime)
-			c.arrived = time.Now()
-			c.submit(c.Gone(), false)
-		})
+	a := c.Arrival(c.reader == nil && c.reading == 0)
+	c.arrived = c.arrived.Add(-a.Waited)
+	abandoned := (behind || a.Waited >= staleAfter) && c.Gone()
+	switch {
+	case abandoned || !c.request.Write:
+	case a.Delayed:
+		c.arrived = c.arrived.Add(closeTime) // A slow handshake alone must not use up a short time-out.
+		c.Go(c.awaitClose)
+		return
+	case a.Blind >= staleAfter:
+		c.sentAhead = len(answerStart)
+		c.Probe([]byte(answerStart))
+		c.Go(c.awaitClose)
 		return
 	}
-	c.arrived = c.arrived.Add(-a.Waited)
-	c.submit((behind || a.Age >= staleAfter) && c.Gone(), inTurn)
+	c.submit(abandoned, inTurn)
+}
+
+func (c *conn) awaitClose() {
+	time.Sleep(closeTime)
+	c.submit(c.Gone(), false)
 }
 
 func (c *conn) submit(abandoned, inTurn bool) {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 func (r *rig) writesRun() cell.Position {
@@ -29,41 +30,33 @@ func (r *rig) stall() (resume func()) {
 }
 
 func TestAPausedGatewayRunsNoWriteWhoseCallerHasGone(t *testing.T) {
-	lender := httptest.NewTLSServer(nil)
-	lender.Close()
-	for name, secure := range map[string]*tls.Config{"plain": nil, "TLS": {Certificates: lender.TLS.Certificates}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newRigWith(t, Options{}, secure)
-			payment := r.head(len(five)) + five
-			var read, unread, ahead, hurried, present *rawClient
-			for _, c := range []**rawClient{&read, &unread, &ahead, &hurried, &present} {
-				*c = r.dial(t, healthz)
-				(*c).answer().is(http.StatusOK)
-				(*c).send(healthz).answer().is(http.StatusOK) // By now the loop has it, and not its handshake's goroutine.
-			}
-			resume := r.stall()
-			read.send(payment)
-			time.Sleep(100 * time.Millisecond)
-			unread.send(payment).Close()
-			ahead.send(payment + payment).Close()
-			read.Close()
-			hurried.send(strings.Replace(payment, "60000", "300", 1))
-			present.send(payment)
-			if secure == nil {
-				r.dial(t, payment).Close()
-			}
-			time.Sleep(2 * staleAfter)
-			resume()
+	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
+		payment := r.head(len(five)) + five
+		var read, unread, ahead, hurried, present *rawClient
+		for _, c := range []**rawClient{&read, &unread, &ahead, &hurried, &present} {
+			*c = r.kept(t)
+		}
+		resume := r.stall()
+		read.send(payment)
+		time.Sleep(100 * time.Millisecond)
+		unread.send(payment).Close()
+		ahead.send(payment + payment).Close()
+		read.Close()
+		hurried.send(strings.Replace(payment, "60000", "300", 1))
+		present.send(payment)
+		if !r.secure {
+			r.dial(t, payment).Close()
+		}
+		time.Sleep(2 * staleAfter)
+		resume()
 
-			hurried.answer().is(http.StatusTooManyRequests)
-			present.answer().is(http.StatusNotFound)
-			eventually(t, "only those who stayed are connected", func() bool { return r.clients.Conns() == 2 })
-			if n := r.writesRun(); n != 1 {
-				t.Errorf("%d writes were run, and one caller was waiting", n)
-			}
-		})
-	}
+		hurried.answer().is(http.StatusTooManyRequests)
+		present.answer().is(http.StatusNotFound)
+		eventually(t, "only those who stayed are connected", func() bool { return r.clients.Conns() == 2 })
+		if n := r.writesRun(); n != 1 {
+			t.Errorf("%d writes were run, and one caller was waiting", n)
+		}
+	})
 }
 
 // listener finds the descriptor that the event loop has taken over.
@@ -116,4 +109,137 @@ func TestARetransmittedWriteWaitsForTheCloseBehindIt(t *testing.T) {
 	if n := r.writesRun(); n != 1 {
 		t.Errorf("%d writes were run, and one caller was waiting", n)
 	}
+}
+
+// kept dials a connection that the loop has, and not its handshake's goroutine.
+func (r *rig) kept(t *testing.T) *rawClient {
+	c := r.dial(t, healthz)
+	c.answer().is(http.StatusOK)
+	c.send(healthz).answer().is(http.StatusOK)
+	return c
+}
+
+// pause stalls the loop while f runs, at the cost of one write.
+func (r *rig) pause(t *testing.T, f func()) {
+	c := r.kept(t)
+	resume := r.stall()
+	c.send(r.head(len(five)) + five)
+	time.Sleep(100 * time.Millisecond)
+	f()
+	resume()
+	c.answer().is(http.StatusNotFound)
+	c.Close()
+}
+
+func withAndWithoutTLS(t *testing.T, test func(*testing.T, *rig)) {
+	lender := httptest.NewTLSServer(nil)
+	lender.Close()
+	for name, secure := range map[string]*tls.Config{"plain": nil, "TLS": {Certificates: lender.TLS.Certificates}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, newRigWith(t, Options{}, secure))
+		})
+	}
+}
+
+// A close waits in the caller's kernel, behind the requests that the gateway's has no room for.
+func TestAPausedGatewayFindsACloseBehindAFullWindow(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
+		const payments = 1000
+		stream := strings.Repeat(r.head(len(five))+five, payments)
+		gone, present := r.kept(t), r.kept(t)
+		r.pause(t, func() {
+			gone.send(stream).Close()
+			present.send(stream)
+			time.Sleep(2 * staleAfter)
+		})
+		for range payments {
+			present.answer().is(http.StatusNotFound)
+		}
+		eventually(t, "only the one who stayed is connected", func() bool { return r.clients.Conns() == 1 })
+		if n := r.writesRun() - 1; n != payments {
+			t.Errorf("%d writes were run, and %d had a caller", n, payments)
+		}
+	})
+}
+
+func TestNothingStartsATimeOutAgainAfterAPause(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
+		head := strings.Replace(r.head(len(five)), "60000", "400", 1)
+		asking := strings.Replace(head, "Host:", "Expect: 100-continue\r\nHost:", 1)
+		eager, polite, split, followed, second := r.kept(t), r.kept(t), r.kept(t), r.kept(t), r.kept(t)
+		fresh := r.kept(t)
+		r.pause(t, func() {
+			if !r.secure {
+				fresh = r.dial(t, "")
+			}
+			eager.send(asking + five)
+			polite.send(asking)
+			split.send(head)
+			followed.send(head + five)
+			fresh.send(head + five)
+			second.send(healthz + head + five)
+			time.Sleep(2 * staleAfter)
+			followed.send(healthz)
+			fresh.send(healthz)
+		})
+		for _, c := range []*rawClient{eager, polite} {
+			if got := c.answer().StatusCode; got != http.StatusContinue {
+				t.Fatalf("a caller who asked whether to go on got %d", got)
+			}
+		}
+		second.answer().is(http.StatusOK)
+		for _, c := range []*rawClient{eager, polite.send(five), split.send(five), followed, fresh, second} {
+			c.answer().is(http.StatusTooManyRequests)
+		}
+		if n := r.writesRun() - 1; n != 0 {
+			t.Errorf("%d writes were run after their time-outs", n)
+		}
+	})
+}
+
+func TestAPauseIsNotHeldAgainstLaterRequests(t *testing.T) {
+	r := newRig(t, Options{})
+	const pause = 2 * time.Second
+	payment := strings.Replace(r.head(len(five)), "60000", "1900", 1) + five
+	idle, late, stalled := r.kept(t), r.kept(t), r.kept(t)
+	resume := r.stall()
+	stalled.send(r.head(len(five)) + five)
+	time.Sleep(pause)
+	late.send(payment)
+	resume()
+	stalled.answer().is(http.StatusNotFound)
+	stalled.send(payment + payment)
+	late.answer().is(http.StatusNotFound)
+	for range 2 { // The loop has now looked at every socket.
+		late.send(healthz).answer().is(http.StatusOK)
+	}
+	for _, c := range []*rawClient{stalled, idle.send(payment + payment), late.send(payment + payment), r.dial(t, payment+payment)} {
+		c.answer().is(http.StatusNotFound)
+		c.answer().is(http.StatusNotFound)
+	}
+}
+
+func TestWritesBehindAHalfCloseAreServedHoweverLongTheyTakeInAll(t *testing.T) {
+	r := newRig(t, Options{})
+	const payments, each = 40, 10 * time.Millisecond
+	r.spoil(func(*msg.Reply) bool { time.Sleep(each); return true })
+	c := r.dial(t, strings.Repeat(r.head(len(five))+five, payments))
+	_ = c.Conn.(*net.TCPConn).CloseWrite()
+	for range payments {
+		c.answer().is(http.StatusNotFound)
+	}
+}
+
+// It is read straight after an answer, so only the pause shows its age.
+func TestAWriteBehindAnotherIsNotRunAfterAPauseForACallerWhoHasGone(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.kept(t)
+	r.pause(t, func() {
+		c.send(healthz + r.head(len(five)) + five)
+		_ = c.Conn.(*net.TCPConn).CloseWrite()
+		time.Sleep(2 * staleAfter)
+	})
+	c.answer().is(http.StatusOK)
+	c.answer().is(http.StatusTooManyRequests)
 }

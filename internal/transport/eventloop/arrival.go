@@ -1,13 +1,88 @@
 package eventloop
 
-import "time"
+import (
+	"errors"
+	"sync/atomic"
+	"time"
 
-// Arrival is the past of the input that has just been read. A process cannot tell how long that lay in its
-// socket while it was paused or behind, but the kernel can. Only Linux is asked.
+	"golang.org/x/sys/unix"
+)
+
+// How long has input lain unread? The kernel knows that of its newest byte only. Of the bytes before, the loop
+// knows a bound: the time for which it has been absent, as in a pause, since it last found the socket empty.
+// Neither counts the time behind a peer's own earlier requests, which the peer has chosen itself.
+
+const (
+	// An idle loop looks at its sockets every lookEvery, so a gap of absentAfter between two looks is an absence.
+	lookEvery, absentAfter = 100 * time.Millisecond, 250 * time.Millisecond
+	// slowHandshake is longer than a round trip to any client.
+	slowHandshake = 500 * time.Millisecond
+)
+
+// absence is a clock that runs only while the loop is absent. Only the loop's goroutine changes it.
+type absence struct {
+	// total is its reading at the last look, which was at lookedAt. Both are time.Durations.
+	total, lookedAt atomic.Int64
+	// looks counts the looks that have begun.
+	looks atomic.Uint64
+	// Look number sweep, the latest before this turn's to have reported every ready socket, began at the reading swept.
+	sweep uint64
+	swept time.Duration
+	// doorEmpty is the reading at which the listener's queue was last known to be empty.
+	doorEmpty time.Duration
+}
+
+func (a *absence) counted() time.Duration { return time.Duration(a.total.Load()) }
+
+// read includes an absence that the loop has yet to notice.
+func (a *absence) read(now time.Duration) time.Duration {
+	// In this order a look in between can only add to the result.
+	if gap := now - time.Duration(a.lookedAt.Load()); gap >= absentAfter {
+		return a.counted() + gap
+	}
+	return a.counted()
+}
+
+func (a *absence) looked(now time.Duration) {
+	a.total.Store(int64(a.read(now)))
+	a.lookedAt.Store(int64(now))
+}
+
+// history is a connection's readings of the absence clock. Its holder owns it.
+type history struct {
+	// empty is the latest at which the socket was known to have no input. since is what that was when
+	// the handler last had none in hand either, so all that it has came later.
+	empty, since time.Duration
+	// probed is the reading at the last Probe.
+	probed time.Duration
+	// restedIn is the last look that began before the connection came to rest.
+	restedIn uint64
+}
+
+// dateInput is told that input has come to a connection at rest.
+func (h *history) dateInput(a *absence) {
+	if a.sweep > h.restedIn {
+		h.empty = max(h.empty, a.swept)
+	}
+	h.since = h.empty
+}
+
+// noteIfEmpty keeps an absence from counting against the request with which a peer replies to an answer.
+func (c *Conn) noteIfEmpty(now time.Duration) {
+	if absent := c.loop.absence.read(now); absent > c.empty {
+		if _, _, err := unix.Recvfrom(c.fd, make([]byte, 1), unix.MSG_PEEK); errors.Is(err, unix.EAGAIN) {
+			c.empty = absent
+		}
+	}
+}
+
+// Arrival is the past of a request that has just been read.
 type Arrival struct {
-	// Age is the time since the last of it came. Waited leaves out the part before the previous answer,
-	// which a peer that sends ahead has chosen itself.
-	Age, Waited time.Duration
+	// Waited is how long it may have lain unattended. Only Linux knows of any wait outside an absence.
+	Waited time.Duration
+	// Blind is how much of that a close may have been hidden for. A close comes after all the input, so it stays
+	// in the peer's kernel while that does not fit. Probe brings it out.
+	Blind time.Duration
 	// Delayed says that it is a connection's first, and that the TCP handshake was slow to end. A full
 	// listener drops a handshake's last packet. The peer then thinks that it is connected, and its kernel
 	// retransmits the request for minutes, even after a close. The close follows a round trip later.
@@ -15,14 +90,28 @@ type Arrival struct {
 	Delayed bool
 }
 
-// slowHandshake is longer than a round trip to any client.
-const slowHandshake = 500 * time.Millisecond
-
-// Arrival costs a system call.
-func (c *Conn) Arrival() Arrival {
+// Arrival costs a system call. alone says that the request was read at once, and with nothing behind it.
+func (c *Conn) Arrival(alone bool) (a Arrival) {
+	now := c.loop.now()
+	absent := c.loop.absence.read(now)
 	age, slow := inputHistory(c.fd)
+	known, bound := age, absent-c.since
 	if c.answered {
-		return Arrival{Age: age, Waited: min(age, c.loop.now()-c.active)}
+		known = min(age, now-c.active)
 	}
-	return Arrival{Age: age, Waited: age, Delayed: slow && c.tls == nil}
+	if alone && c.drained {
+		bound = min(bound, age)
+	}
+	if !c.drained {
+		a.Blind = max(known, absent-max(c.since, c.probed))
+	}
+	a.Waited, a.Delayed = max(known, bound), slow && !c.answered && c.tls == nil
+	return a
+}
+
+// Probe sends the start of an answer ahead of the rest. The kernel of a peer that has closed replies with
+// a reset, which Gone sees a round trip later.
+func (c *Conn) Probe(start []byte) {
+	c.probed = c.loop.absence.read(c.loop.now())
+	c.SendInterim(start)
 }

@@ -35,6 +35,7 @@ type Conn struct {
 	// active is when it was opened or last sent something. Mere input keeps no connection open.
 	active time.Duration
 	transfers
+	history
 
 	mu sync.Mutex
 	// resting says that nobody holds the connection.
@@ -56,6 +57,7 @@ type Conn struct {
 
 func newConn(l *Loop, fd int, surplus bool) *Conn {
 	c := &Conn{loop: l, fd: fd, surplus: surplus, stirred: make(chan struct{}, 1), active: l.now()}
+	c.empty = l.absence.doorEmpty
 	c.established = l.cfg.TLS == nil && !l.Behind() && !l.narrow()
 	c.timer = time.AfterFunc(never, c.review)
 	return c
@@ -100,6 +102,12 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 // fails, so do later reads, and Release closes the connection.
 func (c *Conn) Send(p []byte) {
 	c.active, c.answered = c.loop.now(), true
+	c.noteIfEmpty(c.active)
+	c.SendInterim(p)
+}
+
+// SendInterim is Send for what comes before an answer, and so ends no wait.
+func (c *Conn) SendInterim(p []byte) {
 	var stream io.Writer = socket{c}
 	if c.tls != nil {
 		stream = c.tls
@@ -118,6 +126,7 @@ func (c *Conn) Release(unread bool) {
 	case len(c.unsent) > 0:
 		c.Go(func() {
 			c.Patiently(c.flush)
+			c.active = c.loop.now()
 			c.Release(unread)
 		})
 	case unread || !c.drained:
@@ -191,6 +200,9 @@ func (c *Conn) watchLocked(want poll.Interest) error {
 func (c *Conn) stir() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.resting && c.watched == poll.Readable {
+		c.dateInput(&c.loop.absence)
+	}
 	if c.resting && c.established {
 		c.resting, c.dry = false, false
 		return true
@@ -228,7 +240,7 @@ func (c *Conn) leftLocked() time.Duration {
 func (c *Conn) rest(until poll.Interest) {
 	c.mu.Lock()
 	err := c.watchLocked(until)
-	c.resting = err == nil
+	c.resting, c.restedIn = err == nil, c.loop.absence.looks.Load()
 	if c.resting && (!c.timed || until == poll.Writable) {
 		c.timed = true
 		c.timer.Reset(c.leftLocked())

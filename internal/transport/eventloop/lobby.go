@@ -40,6 +40,8 @@ type door struct {
 	// queue is the length of the listener's queue, and shut says that it is not watched.
 	queue int
 	shut  bool
+	// queued says that the last turn to accept may have left some in the queue.
+	queued bool
 	// served counts the events since admittedAt, when a client was last let in.
 	served                 int
 	admittedAt, acceptedAt time.Duration
@@ -135,6 +137,7 @@ func (l *Loop) greetSome() (backlog bool) {
 		case l.cfg.TLS == nil:
 			room, l.served, l.admittedAt = room-1, 0, l.now()
 			c.established = true
+			c.empty -= l.now() - c.entered // To this client the loop was absent.
 			c.rest(poll.Readable)
 		default:
 			room, l.served, l.admittedAt = room-1, 0, l.now()
@@ -153,6 +156,7 @@ func (l *Loop) lobbyEmpty() bool {
 }
 
 func (c *Conn) handshake() {
+	c.since = c.loop.absence.counted() // No request comes before the server has spoken.
 	secure := tls.Server(socket{c}, c.loop.cfg.TLS)
 	var err error
 	c.abandon = c.loop.stopping

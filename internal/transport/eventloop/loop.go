@@ -98,7 +98,8 @@ type Loop struct {
 	listener int
 	origin   time.Time
 	door
-	lag lag
+	lag     lag
+	absence absence
 	// ready has the present turn's connections.
 	ready []*Conn
 	// greeting counts the handshakes that are using the processor.
@@ -192,15 +193,16 @@ func (l *Loop) stopped() bool {
 func (l *Loop) now() time.Duration { return time.Since(l.origin) }
 
 // turnUntil gives the first input after a lull its turn at once, so a loop that
-// is seldom used adds no delay and sets no timer.
+// is seldom used adds no delay.
 func (l *Loop) turnUntil(done func() bool) {
 	var (
 		events []poll.Event
 		due    time.Duration
 		// rest is how long a lull may last before the next turn.
-		rest = poll.Forever
+		rest = lookEvery
 	)
 	for busy := false; !done(); {
+		look, absent := l.absence.looks.Add(1), l.absence.counted()
 		waited := !busy
 		if waited {
 			events = l.poller.Wait(rest, events[:0])
@@ -211,9 +213,23 @@ func (l *Loop) turnUntil(done func() bool) {
 			events = l.poller.Wait(0, events[:0])
 		}
 		began := l.now()
+		l.absence.looked(began)
 		l.lag.beginTurn(began, len(events), waited, l.hostFull(began))
 		backlog := l.turn(events)
-		rest = poll.Forever
+		if len(events) < poll.MaxEvents {
+			l.absence.sweep, l.absence.swept = look, absent
+			if !l.shut && !l.queued {
+				l.absence.doorEmpty = absent
+			}
+		}
+		rest = lookEvery
+		if l.absence.counted() > absent {
+			rest = 0 // Until the next look ends, new input cannot be told from old.
+		}
+		if waited && len(events) == 0 && !backlog {
+			busy = false
+			continue // The lull goes on.
+		}
 		if backlog && l.rationed() {
 			backlog, rest = false, lateAfter
 		}
@@ -267,6 +283,7 @@ func (l *Loop) findReady(events []poll.Event) {
 func (l *Loop) acceptSome() {
 	for range fullTurn {
 		fd, err := accept(l.listener)
+		l.queued = !poll.WouldBlock(err)
 		if err != nil {
 			return
 		}

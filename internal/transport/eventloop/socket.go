@@ -106,8 +106,12 @@ func (s socket) Read(p []byte) (int, error) {
 		if err := c.prepareRead(); err != nil {
 			return 0, err
 		}
+		absent := c.loop.absence.counted()
 		n, err := rawio.Read(c.fd, p)
 		c.dry = n < len(p)
+		if c.dry {
+			c.empty = absent
+		}
 		switch {
 		case poll.WouldBlock(err):
 		case n == 0 && err == nil:
