@@ -29,6 +29,7 @@ A joining member ignores its own disk altogether. The member's folder went to ve
 - The seed's support is counted by commit indexes, which were saved only with the next entry. On the real programs, two members that had been cut off just after a founding therefore supported both logs, and the old folder won by its term.
   The cells waited for `recover`, so nothing was lost. A history's first commit is now synced.
 - The first version sent whole logs in every answer and offer, and needed four booting members. That was safe, and [could stay stuck for ever](bug-members-never-found.md). It also [vouched for the previous release's members](bug-upgraded-member-vouches.md).
+- The model left disks out, so it could not show that [a seed may rest on old answers](bug-founding-on-old-answers.md). The simulator did.
 - The first boot kept its old rule of a majority of stores. A tester [lost data through it](bug-blank-stores-found-a-cluster.md) within the hour.
 
 ## Evidence

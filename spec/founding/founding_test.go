@@ -2,6 +2,15 @@ package founding
 
 import "testing"
 
+func checkSearch[S comparable](t *testing.T, first S, steps func(S, func(S)), sound func(S) bool, want bool) {
+	t.Helper()
+	states, got := search(first, steps, sound)
+	t.Log(states, "states")
+	if got != want {
+		t.Errorf("sound: %t", got)
+	}
+}
+
 func TestOnlyTheLastHistoryHasAQuorum(t *testing.T) {
 	for name, test := range map[string]struct {
 		rules historyRules
@@ -14,11 +23,23 @@ func TestOnlyTheLastHistoryHasAQuorum(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			states, sound := search(test.rules.first(), test.rules.steps, group.sound)
-			t.Log(states, "states")
-			if sound != test.sound {
-				t.Errorf("sound: %t", sound)
-			}
+			checkSearch(t, test.rules.first(), test.rules.steps, group.sound, test.sound)
+		})
+	}
+}
+
+func TestOneLostDiskHidesNoCommittedEntryFromAFounder(t *testing.T) {
+	for name, test := range map[string]struct {
+		rules seedRules
+		sound bool
+	}{
+		"every rule":              {seedRules{3, true}, true},
+		"no fourth is heard":      {seedRules{2, true}, false},
+		"answers may be old ones": {seedRules{3, false}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkSearch(t, test.rules.first(), test.rules.steps, test.rules.sound, test.sound)
 		})
 	}
 }
@@ -35,11 +56,7 @@ func TestEachLeapPassesEveryEarlierOne(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			states, sound := search(cluster{history: 1}, test.rules.steps, cluster.sound)
-			t.Log(states, "states")
-			if sound != test.sound {
-				t.Errorf("sound: %t", sound)
-			}
+			checkSearch(t, cluster{history: 1}, test.rules.steps, cluster.sound, test.sound)
 		})
 	}
 }

@@ -1,6 +1,6 @@
-// Package founding models the two rules that let the controller's members start on any folders:
-// how a history is founded (history.go), and how its leap is reserved (leap.go). It shares no code
-// with the product. Its tests search every state, with all the rules and without each one.
+// Package founding models the rules that let the controller's members start on any folders:
+// how a history is founded (history.go), what its seed holds (seed.go), and how its leap is reserved
+// (leap.go). It shares no code with the product. Its tests search every state, with all the rules and without each one.
 package founding
 
 // search visits every state that steps lead to. It returns how many there were, and whether all were sound.

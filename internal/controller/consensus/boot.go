@@ -39,7 +39,10 @@ const (
 
 // boot is the state of steps 4 to 6.
 type boot struct {
-	nonce     uint64
+	// id names this boot, and nonce its present asking: answers to another are void.
+	id, nonce uint64
+	// known has the phases that the peers had answered from when that asking began.
+	known     [cell.Sites + 1]uint64
 	nextHello time.Duration
 	// answers has each peer's latest.
 	answers   [cell.Sites + 1]*answer
@@ -68,9 +71,9 @@ func (a *answer) canFound() bool { return !a.running && a.phase != 0 }
 
 func (n *Node) phase() uint64 {
 	if n.raft == nil {
-		return n.boot.nonce
+		return n.boot.id
 	}
-	return ^n.boot.nonce
+	return ^n.boot.id
 }
 
 // noteToken is step 2.
@@ -134,10 +137,11 @@ func (n *Node) answerHello(now time.Duration, from cell.NodeID, nonce uint64, h 
 
 func (n *Node) takeAnswer(now time.Duration, from cell.NodeID, p *packet) {
 	b := &n.boot
-	if held := b.answers[from]; n.raft != nil || p.nonce != b.nonce || held != nil && held.phase == p.answer.phase && p.answer.log == nil {
+	samePhase := b.answers[from] != nil && b.answers[from].phase == p.answer.phase
+	if n.raft != nil || p.nonce != b.nonce || samePhase && p.answer.log == nil {
 		return
 	}
-	b.answers[from], b.enough = &p.answer, false
+	b.answers[from], b.enough = &p.answer, b.enough && samePhase
 	n.maybeJoin(now)
 }
 
@@ -169,7 +173,12 @@ func (n *Node) maybeJoin(now time.Duration) {
 			sources = append(sources, id)
 		}
 	}
-	if sources != nil && now >= b.nextFetch {
+	n.fetchLog(now, sources)
+}
+
+// fetchLog asks the sources for a log in turn.
+func (n *Node) fetchLog(now time.Duration, sources []cell.NodeID) {
+	if b := &n.boot; sources != nil && now >= b.nextFetch {
 		n.sayHello(now, sources[b.fetches%len(sources)], false)
 		b.nextFetch = now + fetchPatience<<min(b.fetches, fetchDoublings)
 		b.fetches++
@@ -196,7 +205,7 @@ func nextTerm(logs []extent) (term uint64) {
 
 // start ends the boot. The member runs in the log's history from now on.
 func (n *Node) start(now time.Duration, log image) {
-	n.boot, n.watch.strandedSince = boot{nonce: n.boot.nonce}, now
+	n.boot, n.watch.strandedSince = boot{id: n.boot.id}, now
 	for id := range n.others {
 		if p := &n.peers[id]; p.history != log.lineage.history() {
 			p.alive, p.status = false, status{}

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -9,9 +10,9 @@ import (
 
 // Founding. Disks never continue a history; they only seed the next.
 //
-//  1. A booting member that holds answers from three others, of which two are booting and have
-//     no better log, offers such members a new history. That has a random id, and its own log as the seed.
-//     It runs in that itself. The best log's member has the first turn.
+//  1. A booting member that holds answers from three others, of which two are booting, offers such members
+//     a new history, and runs in it itself. That has a random id, and the best log as its seed. The best log's
+//     member has the first turn, and another fetches that log. If it cannot, only members with no better log get the offer.
 //  2. An offer names the boot that answered, and is void for any other. A member that is still in that
 //     boot takes the offer, and runs in the new history: at once if its log is the seed, or else once it has fetched one.
 //  3. A running member that can find no quorum in its history leaves it, and boots again.
@@ -23,7 +24,8 @@ import (
 // Step 3 is as safe as a restart, so no timer here bears on safety. spec/founding checks this.
 //
 // The logs of three that boot hold all that was committed, if their disks are sound, and the fourth answer
-// covers one that is not. Otherwise the seed may lack entries, so the Machine is told to Doubt it.
+// covers one that is not. For that it must be later than the disk's loss, so a member that learns of a
+// taker's boot asks everyone again. Otherwise the seed may lack entries, so the Machine is told to Doubt it.
 
 const (
 	// founders is how many must have given their logs' extents.
@@ -32,7 +34,7 @@ const (
 	fifthPatience = 300 * time.Millisecond
 	// offerTurn is left to each with a better log, or as good a one and a lower id, since two offers can split them.
 	offerTurn = 500 * time.Millisecond
-	// offerPatience is how long a member makes no offer of its own while it fetches a log for another's.
+	// offerPatience is how long a member makes no offer of its own while it fetches a log: a better one, or one for another's offer.
 	offerPatience = 4 * time.Second
 	// strandedAfter outlasts an election, and the taking of an offer.
 	strandedAfter = time.Second
@@ -51,25 +53,54 @@ type offer struct {
 // maybeOffer is step 1.
 func (n *Node) maybeOffer(now time.Duration) {
 	b, log := &n.boot, n.log.image()
-	own := log.extent()
-	all := []extent{own}
-	for _, a := range b.answers {
-		if a != nil {
+	all := []extent{log.extent()}
+	var takers []cell.NodeID
+	for id := range n.others {
+		if a := b.answers[id]; a != nil {
 			all = append(all, a.extent)
+			if a.canFound() {
+				takers = append(takers, id)
+			}
 		}
 	}
-	var takers []cell.NodeID
-	var wait time.Duration
+	if !b.enough {
+		b.enoughSince = now
+	}
+	b.enough = len(all) >= founders && 1+len(takers) >= quorum
+	if !b.enough || now < b.offeredUntil {
+		return
+	}
+	if slices.ContainsFunc(takers, func(id cell.NodeID) bool { return b.known[id] != b.answers[id].phase }) {
+		n.askAgain(now)
+		return
+	}
+	turn := b.enoughSince + n.waitForOthers(log.extent(), all)
+	if now < turn {
+		return
+	}
+	seed, better := n.bestLog(log, all)
+	takers = slices.DeleteFunc(takers, func(id cell.NodeID) bool { return slices.Contains(better, id) })
+	if better != nil && (now < turn+offerPatience || 1+len(takers) < quorum) {
+		n.fetchLog(now, better)
+		return
+	}
+	last := seed.last()
+	o := offer{n.cfg.Rand.Uint64(), nextTerm(all), last, seed.extent().maker(last.index)}
+	for _, id := range takers {
+		n.send(id, &packet{kind: kindOffer, nonce: b.answers[id].phase, offer: o})
+	}
+	n.startSeeded(now, seed, o)
+}
+
+// waitForOthers returns the time to leave for the last answer, and for those that should offer first.
+func (n *Node) waitForOthers(own extent, all []extent) (wait time.Duration) {
 	for id := range n.others {
-		a := b.answers[id]
+		a := n.boot.answers[id]
 		if a == nil {
 			wait += fifthPatience
 			continue
 		}
 		order := compareSeeds(a.extent, own, all)
-		if order <= 0 && a.canFound() {
-			takers = append(takers, id)
-		}
 		if order > 0 && a.running {
 			wait += strandedAfter // It must boot before it can offer.
 		}
@@ -77,23 +108,40 @@ func (n *Node) maybeOffer(now time.Duration) {
 			wait += offerTurn
 		}
 	}
-	if !b.enough {
-		b.enoughSince = now
+	return wait
+}
+
+// askAgain forgets every answer. To its peers the new nonce is a new boot, so step 5 of the boot rule holds for the next.
+func (n *Node) askAgain(now time.Duration) {
+	next := boot{id: n.boot.id, nonce: n.cfg.Rand.Uint64(), known: n.boot.known}
+	for id, a := range n.boot.answers {
+		if a != nil {
+			next.known[id] = a.phase
+		}
 	}
-	b.enough = len(all) >= founders && 1+len(takers) >= quorum
-	if !b.enough || now-b.enoughSince < wait || now < b.offeredUntil {
-		return
+	n.boot = next
+	n.maybeSayHello(now)
+}
+
+// bestLog returns the best of the member's own log and those that it was sent, and the peers that have a better one yet.
+func (n *Node) bestLog(best image, all []extent) (_ image, better []cell.NodeID) {
+	beats := func(a *answer) bool { return a != nil && compareSeeds(a.extent, best.extent(), all) > 0 }
+	for _, a := range n.boot.answers {
+		if beats(a) && a.log != nil {
+			best = *a.log
+		}
 	}
-	o := offer{n.cfg.Rand.Uint64(), nextTerm(all), own.last, own.maker(own.last.index)}
-	for _, id := range takers {
-		n.send(id, &packet{kind: kindOffer, nonce: b.answers[id].phase, offer: o})
+	for id := range n.others {
+		if beats(n.boot.answers[id]) {
+			better = append(better, id)
+		}
 	}
-	n.startSeeded(now, log, o)
+	return best, better
 }
 
 // takeOffer is step 2. Two logs that end in one entry are equal, but history zero may have forked.
 func (n *Node) takeOffer(now time.Duration, nonce uint64, o offer) {
-	if n.raft != nil || nonce != n.boot.nonce {
+	if n.raft != nil || nonce != n.boot.id {
 		return
 	}
 	log := n.log.image()

@@ -55,6 +55,51 @@ func TestAHistoryIsFoundedOnlyWhenNoThreeRun(t *testing.T) {
 	}
 }
 
+// The group checks that no committed entry is lost. Those that e misses are on a, c and d alone, and c loses them.
+func TestAnswersFromBeforeADiskWasLostFoundNothing(t *testing.T) {
+	eachSeed(t, 8, func(_ *testing.T, g *group) {
+		g.run(2 * time.Second)
+		g.members[b].node = nil
+		g.cut[c][e], g.cut[e][c] = true, true
+		g.members[e].start()
+		g.run(time.Second)
+		g.load(10 * ms)
+		g.mustProgress(a, c, d)
+
+		g.members[c].disk = MemoryDisk{}
+		g.members[b].start()
+		g.members[c].start()
+		g.join(everyone...)
+		g.run(time.Second)
+		g.mustProgress(everyone...)
+	})
+}
+
+// Only e reaches a and d, which therefore hear too few to leave their history and offer their own logs.
+func TestAFounderTakesTheBetterLogOfAMemberThatCannotOffer(t *testing.T) {
+	eachSeed(t, 8, func(_ *testing.T, g *group) {
+		g.warm()
+		further := []cell.NodeID{b, e}[g.rand.IntN(2)]
+		g.join(a, c, d, further)
+		g.run(time.Second)
+		g.mustProgress(further)
+		g.join(a, c, d)
+		g.run(time.Second)
+		g.mustProgress(a, c, d)
+
+		g.members[c].disk = MemoryDisk{}
+		g.join(b, c, e)
+		for _, id := range []cell.NodeID{a, d} {
+			g.cut[id][e], g.cut[e][id] = false, false
+		}
+		for _, id := range []cell.NodeID{b, c, e} {
+			g.members[id].start()
+		}
+		g.run(time.Second)
+		g.mustProgress(b, c, e)
+	})
+}
+
 func TestAnOfferIsVoidInALaterBoot(t *testing.T) {
 	g := newGroup(t, 1)
 	deliver := g.withhold(func(env envelope) bool { return env.kind == kindOffer })

@@ -132,7 +132,8 @@ func New(cfg Config) (*Node, error) {
 	if err := log.rewrite(); err != nil {
 		return nil, fmt.Errorf("save the Raft log: %w", err)
 	}
-	return &Node{cfg: cfg, log: log, token: cfg.Rand.Uint64(), boot: boot{nonce: cfg.Rand.Uint64()}}, nil
+	token, id := cfg.Rand.Uint64(), cfg.Rand.Uint64()
+	return &Node{cfg: cfg, log: log, token: token, boot: boot{id: id, nonce: id}}, nil
 }
 
 // Status reports the member's place in the group.

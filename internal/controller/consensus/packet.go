@@ -34,7 +34,7 @@ type packet struct {
 	history uint64
 
 	raft   *pb.Message // kindRaft
-	nonce  uint64      // the booting member's, for all but kindRaft and kindStatus
+	nonce  uint64      // the booting member's; in a kindOffer, the id of its boot
 	hello  hello       // kindHello
 	answer answer      // kindAnswer, kindExtent
 	offer  offer       // kindOffer

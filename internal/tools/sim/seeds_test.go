@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
-)
+import "testing"
 
 // In each, a forced plan's own entries made its next home seem to reach a later log, so the plan gave way, over and over.
 func TestAForcedPlanIsNotOutdoneThroughItsOwnEntries(t *testing.T) {
@@ -17,9 +13,6 @@ func TestAForcedPlanIsNotOutdoneThroughItsOwnEntries(t *testing.T) {
 
 // One member is down, one boots for seconds behind a cut, and a third then loses its disk.
 func TestAFoundingOnOldAnswersLosesNoRecord(t *testing.T) {
-	if knownbug.Shows(t, `a store knows epoch \d+, and this member only`) {
-		return
-	}
 	if v := Run(DamagedFills+700591, Trace{}).Violation; v != nil {
 		t.Fatal(v)
 	}
