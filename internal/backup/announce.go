@@ -38,7 +38,7 @@ type tenure struct {
 	auditFailure, expiryFailure string
 }
 
-func (c *Coordinator) writeManifests(ctx context.Context) {
+func (c *Coordinator) writeManifests(ctx context.Context, confirm Confirm) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -46,7 +46,7 @@ func (c *Coordinator) writeManifests(ctx context.Context) {
 		case <-c.manifestDue:
 		}
 		if p, _ := c.current(); p != nil {
-			p.use(ctx, func(ctx context.Context) { c.noteFailure(ctx, p, c.writeManifest(ctx, p)) })
+			p.use(ctx, func(ctx context.Context) { c.noteFailure(ctx, p, c.writeManifest(ctx, p, confirm)) })
 		}
 	}
 }
@@ -71,7 +71,7 @@ func textOf(err error) string {
 }
 
 // writeManifest writes one if this member leads, and there is a new cut that passes its check.
-func (c *Coordinator) writeManifest(ctx context.Context, p *progress) error {
+func (c *Coordinator) writeManifest(ctx context.Context, p *progress, confirm Confirm) error {
 	a, err := p.open(ctx)
 	if err == nil {
 		err = c.load(ctx, p, a)
@@ -94,6 +94,9 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress) error {
 	sound := p.unspoilt(t.sound)
 	c.mu.Unlock()
 
+	if !standstillsHold(ctx, m, confirm) {
+		return nil
+	}
 	faults, err := patiently(ctx, func(cells []cell.ID) (archive.Faults, error) { return t.checker.Check(ctx, m, sound, cells) })
 	if err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -34,7 +33,12 @@ type Cluster struct {
 	// Homes has each cell's home, and Members the other members.
 	Homes           [cell.Count]cell.NodeID
 	Stores, Members []cell.NodeID
+	// Terms has the epoch of the marker of each cell's pair, or zero if its record is in doubt.
+	Terms [cell.Count]cell.Epoch
 }
+
+// Confirm returns what a member knows, once a majority has confirmed that it led after the call began.
+type Confirm func(context.Context) (Cluster, error)
 
 // Coordinator does a member's part. Each member hears all that the stores report, so any
 // can go on as leader. Only the setting is in Raft: the rest is in the archive and the cells.
@@ -76,11 +80,10 @@ func NewCoordinator(send func(msg.Addr, msg.Message), log *slog.Logger) *Coordin
 	return &Coordinator{log: log, send: send, manifestDue: make(chan struct{}, 1)}
 }
 
-// Run works until ctx ends. look must fail only then. confirm returns the
-// setting once a majority has confirmed that this member still leads.
-func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), confirm func(context.Context) (failover.Backup, error)) {
+// Run works until ctx ends. look must fail only then.
+func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), confirm Confirm) {
 	var wg sync.WaitGroup
-	wg.Go(func() { c.writeManifests(ctx) })
+	wg.Go(func() { c.writeManifests(ctx, confirm) })
 	wg.Go(func() { c.whileLeading(ctx, c.audit) })
 	wg.Go(func() {
 		c.whileLeading(ctx, func(ctx context.Context, p *progress, t *tenure) { c.expire(ctx, p, t, confirm) })
@@ -192,6 +195,11 @@ func (c *Coordinator) HearRelay(relay *msg.BackupRelay) {
 	}
 	p.failures[relay.Store] = failure{r.Failure, time.Now()}
 	c.takeLocked(p, r.Heads)
+	for _, s := range r.Standstills {
+		if last := &p.cells[s.Cell].standstill; last.Last.Less(s.Last) || last.Last == s.Last && last.Cut < s.Cut {
+			*last = s
+		}
+	}
 	if p.tenure != nil {
 		wake(c.manifestDue)
 	}
@@ -235,10 +243,10 @@ func (c *Coordinator) Status(setting failover.Backup, name func(cell.NodeID) str
 	if at := time.UnixMicro(p.news.DamagedUnixMicro).UTC(); p.news.Damage != "" && (s.Cut == 0 || at.After(setting.Since) && time.Since(at) < setting.Retain) {
 		s.Damage, s.DamagedAt = p.news.Damage, at
 	}
-	_, lacking := archive.ManifestOf(p.usableHeads())
+	_, lacking := p.gather()
 	s.WithoutSnapshot = len(lacking)
 	for id := range p.cells {
-		if time.Since(time.UnixMicro(p.cells[id].head.UnixMicro)) > assignedFor {
+		if r := &p.cells[id]; time.Since(time.UnixMicro(max(r.head.UnixMicro, r.standstill.UnixMicro))) > assignedFor {
 			s.Behind = append(s.Behind, id)
 		}
 	}

@@ -24,7 +24,7 @@ func TestCutsGoOnAboveThoseThatCellsHaveMarked(t *testing.T) {
 	c := NewCoordinator(func(_ msg.Addr, m msg.Message) { order = m.(*msg.BackupOrder) }, slog.New(slog.DiscardHandler))
 	cluster := Cluster{Backup: failover.Backup{On: true, Archive: a.ID, URL: a.URL}, Leading: true, Stores: []cell.NodeID{cell.FirstStore}}
 	c.tick(cluster)
-	must(0, c.writeManifest(t.Context(), c.progress))
+	must(0, c.writeManifest(t.Context(), c.progress, nil))
 	// The cell was backed up elsewhere before all members restarted, so it marks none of their first cuts.
 	c.HearReport(cell.FirstStore, &msg.BackupReport{Archive: a.ID, Heads: []msg.Head{{Seq: 1, Snapshots: []msg.Snapshot{{Cut: 5000}}}}})
 	if c.tick(cluster); order.Cut != 5001 {

@@ -15,7 +15,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 var faultSeeds = flag.Uint64("fault-seeds", 3, "how many histories TestEveryAnnouncedCutRestores draws")
@@ -250,7 +249,7 @@ func TestCutIsTimedByItsOwnMarks(t *testing.T) {
 
 func TestClosedCellExpiresNoCutAndLosesNoWriteOnceItOpens(t *testing.T) {
 	inWorld(t, 10*time.Second, func(w *world) {
-		w.change(func() { w.closed[busyCells] = true })
+		w.change(func() { w.closed[busyCells], w.homeless[busyCells] = true, true })
 		w.run(3 * time.Second)
 		last := w.status().Cut
 		w.run(40 * time.Second)
@@ -265,9 +264,6 @@ func TestClosedCellExpiresNoCutAndLosesNoWriteOnceItOpens(t *testing.T) {
 
 // The cell's whole log is in its home's reach here, so a sound cut exists.
 func TestCutsGoOnWhileACellIsClosed(t *testing.T) {
-	if knownbug.Shows(t, `the backup has not caught up`) {
-		return
-	}
 	inWorld(t, time.Hour, func(w *world) {
 		w.change(func() { w.closed[busyCells] = true })
 		w.run(10 * time.Second)

@@ -13,7 +13,8 @@ const maxSpoilt = 4
 
 // reported is what a member has heard of one cell.
 type reported struct {
-	head msg.Head
+	head       msg.Head
+	standstill msg.Standstill
 	// spoilt names the latest snapshots from which no restore can go on.
 	spoilt []string
 }
@@ -34,17 +35,23 @@ func (r *reported) appendSpoilt(names []string) []string {
 	return names
 }
 
-func (p *progress) usableHeads() []msg.Head {
+// gather is archive.ManifestOf for what has been reported and is not spoilt.
+func (p *progress) gather() (m *archive.Manifest, lacking []cell.ID) {
 	heads := make([]msg.Head, cell.Count)
+	var standstills []msg.Standstill
 	for id := range heads {
-		heads[id] = without(p.cells[id].head, p.cells[id].spoilt)
+		r := &p.cells[id]
+		heads[id] = without(r.head, r.spoilt)
+		if archive.StandsAt(&r.standstill, &r.head) {
+			standstills = append(standstills, r.standstill)
+		}
 	}
-	return heads
+	return archive.ManifestOf(heads, standstills...)
 }
 
 // candidate returns the newest cut that the reports hold whole, or nil.
 func (p *progress) candidate() *archive.Manifest {
-	m, _ := archive.ManifestOf(p.usableHeads())
+	m, _ := p.gather()
 	if m != nil {
 		m.Place = p.url
 	}

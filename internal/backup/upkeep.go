@@ -107,7 +107,7 @@ var errUnconfirmed = errors.New("the leader or the setting has changed")
 
 // expire removes old objects. A member that was frozen may think that it leads, under a setting that
 // has been replaced. So it takes the time first, and then has both confirmed before each removal.
-func (c *Coordinator) expire(ctx context.Context, p *progress, t *tenure, confirm func(context.Context) (failover.Backup, error)) {
+func (c *Coordinator) expire(ctx context.Context, p *progress, t *tenure, confirm Confirm) {
 	var expirer *archive.Expirer
 	for last := time.Now(); clock.Sleep(ctx, minExpireEvery); {
 		now, setting, ok := c.during(p, t)

@@ -52,6 +52,8 @@ type Store interface {
 	Entries(ctx context.Context, id cell.ID, after, last cell.Mark) ([]cell.Entry, error)
 	// Cut has the homes mark a cut. It does not wait.
 	Cut(n uint64)
+	// Standstill is like replica.Group.Standstill.
+	Standstill(ctx context.Context, id cell.ID) (applied cell.Mark, cut uint64, err error)
 	// Tell sends a message to every member.
 	Tell(m msg.Message)
 }
@@ -85,6 +87,7 @@ type uploaded struct {
 	// that began before one is dropped.
 	breaks     int
 	assignedAt time.Time
+	standstill msg.Standstill
 }
 
 func (c *uploaded) assigned() bool { return time.Since(c.assignedAt) < assignedFor }
@@ -187,6 +190,9 @@ func (u *Uploader) uploadBundles(ctx context.Context, j *job) {
 		var err error
 		more, err = u.uploadBundle(ctx, j)
 		slow.Stop()
+		if err == nil && !more {
+			u.noteStandstills(ctx, j)
+		}
 		u.report(j, &j.logFailure, err)
 		if err == nil {
 			wake(u.snapshotDue)
@@ -213,6 +219,9 @@ func (u *Uploader) report(j *job, failure *string, err error) {
 	for i := range j.cells {
 		if c := &j.cells[i]; c.assigned() && c.head.Seq != 0 {
 			r.Heads = append(r.Heads, c.head)
+			if archive.StandsAt(&c.standstill, &c.head) {
+				r.Standstills = append(r.Standstills, c.standstill)
+			}
 		}
 	}
 	u.store.Tell(r)

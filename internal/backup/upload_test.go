@@ -86,6 +86,10 @@ func (h *history) Cut(n uint64) {
 	h.add(replica.Meta{Cut: n, At: replica.Stamp{UnixMicro: time.Now().UnixMicro()}}.Changes())
 }
 
+func (h *history) Standstill(context.Context, cell.ID) (cell.Mark, uint64, error) {
+	return h.Applied(), 0, nil
+}
+
 func (h *history) Tell(m msg.Message) { h.told = m.(*msg.BackupReport) }
 
 // bench runs an Uploader a step at a time, and a feed on what it uploads.

@@ -44,11 +44,15 @@ type world struct {
 	believes map[int]Cluster
 	// deaf has the stores that the leader does not hear.
 	deaf map[cell.NodeID]bool
-	// closed has the cells that take no entries.
-	closed [cell.Count]bool
+	// closed has the cells that take no entries, and homeless those of them whose homes have restarted.
+	closed, homeless [cell.Count]bool
+	// heard has the latest cut that each store has heard of.
+	heard map[cell.NodeID]uint64
+	// asConfirmed, if set, changes what a leader learns when a majority confirms it.
+	asConfirmed func(*Cluster)
 	// lagging is a store whose reports come five seconds late.
 	lagging cell.NodeID
-	// marked has the application's state at each mark of a cut, on any branch of a cell's log.
+	// marked has the application's state at each mark of a cut or standstill, on any branch of a cell's log.
 	marked [cell.Count]map[cell.Mark]markedState
 	// announced has each cut that a leader's status has shown, and its time.
 	announced map[uint64]time.Time
@@ -63,6 +67,7 @@ type markedState struct {
 
 func newWorld(t *testing.T, retain time.Duration) *world {
 	w := &world{T: t, folder: filepath.Join(t.TempDir(), "archive"), believes: map[int]Cluster{}, deaf: map[cell.NodeID]bool{}, announced: map[uint64]time.Time{}}
+	w.heard = map[cell.NodeID]uint64{}
 	w.archive = must(archive.Create(t.Context(), "file://"+w.folder, "app"))
 	w.setting = failover.Backup{On: true, Archive: w.archive.ID, URL: w.archive.URL, Retain: retain, Since: time.Now()}
 	for id := range w.cells {
@@ -95,7 +100,7 @@ func (w *world) start() {
 		c := NewCoordinator(func(to msg.Addr, m msg.Message) { send(cell.Member(cell.Site(i)), to, m) }, log)
 		w.members[i] = c
 		wg.Go(func() {
-			c.Run(ctx, func() (Cluster, error) { return w.look(i), nil }, func(context.Context) (failover.Backup, error) { return w.confirm(i) })
+			c.Run(ctx, func() (Cluster, error) { return w.look(i), nil }, func(context.Context) (Cluster, error) { return w.confirm(i) })
 		})
 	}
 	for i := range w.uploaders {
@@ -129,13 +134,20 @@ func (w *world) look(i int) Cluster {
 	return c
 }
 
-func (w *world) confirm(i int) (failover.Backup, error) {
+func (w *world) confirm(i int) (Cluster, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if i != w.leader {
-		return failover.Backup{}, errors.New("not the leader")
+		return Cluster{}, errors.New("not the leader")
 	}
-	return w.setting, nil
+	c := Cluster{Backup: w.setting}
+	for id := range c.Terms {
+		c.Terms[id] = w.cells[id].epoch
+	}
+	if w.asConfirmed != nil {
+		w.asConfirmed(&c)
+	}
+	return c, nil
 }
 
 func (w *world) deliver(from, to cell.NodeID, m msg.Message) {
@@ -197,7 +209,9 @@ func (w *world) run(d time.Duration) {
 	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
 		w.change(func() {
 			w.writes++
-			w.cells[w.writes%busyCells].put(fmt.Sprint("key", w.writes%50), fmt.Sprint(w.writes))
+			if id := w.writes % busyCells; !w.closed[id] {
+				w.cells[id].put(fmt.Sprint("key", w.writes%50), fmt.Sprint(w.writes))
+			}
 		})
 		if s := w.status(); s.Cut != 0 {
 			w.announced[s.Cut] = s.Time
@@ -333,6 +347,7 @@ func (s worldStore) Entries(ctx context.Context, id cell.ID, after, last cell.Ma
 
 func (s worldStore) Cut(n uint64) {
 	s.w.change(func() {
+		s.w.heard[s.id] = max(s.w.heard[s.id], n)
 		for id := range s.w.cells {
 			if h := &s.w.cells[id]; s.w.homes[id] == s.id && n > h.cut && !s.w.closed[id] {
 				h.Cut(n)
@@ -340,6 +355,23 @@ func (s worldStore) Cut(n uint64) {
 			}
 		}
 	})
+}
+
+func (s worldStore) Standstill(_ context.Context, id cell.ID) (applied cell.Mark, cut uint64, _ error) {
+	s.w.change(func() {
+		h := &s.w.cells[id]
+		if applied = h.Applied(); s.w.homes[id] != s.id || s.w.homeless[id] {
+			return
+		}
+		cut = s.w.heard[s.id]
+		marked, ok := s.w.marked[id][applied]
+		if !ok {
+			marked = markedState{after: h.cut, state: appState(h.state())}
+		}
+		marked.cut = max(marked.cut, cut)
+		s.w.marked[id][applied] = marked
+	})
+	return applied, cut, nil
 }
 
 func appState(state kv.Memory) map[string]string {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/backup"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
-	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/controller/member"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -23,24 +22,24 @@ func (c *controller) runBackup(ctx context.Context) {
 	c.backup.Run(ctx, func() (backup.Cluster, error) { return inLoop(ctx, c, c.describeForBackup) }, c.confirmBackup)
 }
 
-// confirmBackup returns the backup's setting, once a majority has confirmed that this member led after the call began.
-func (c *controller) confirmBackup(ctx context.Context) (failover.Backup, error) {
+// confirmBackup is a backup.Confirm.
+func (c *controller) confirmBackup(ctx context.Context) (backup.Cluster, error) {
 	ctx, cancel := context.WithTimeout(ctx, admin.CommitTimeout)
 	defer cancel()
 	ticket, err := inLoop(ctx, c, func(time.Duration) uint64 { return c.member.Confirm() })
 	for err == nil && clock.Sleep(ctx, member.TickEvery) {
-		var setting *failover.Backup
-		setting, err = inLoop(ctx, c, func(time.Duration) *failover.Backup {
+		var cluster *backup.Cluster
+		cluster, err = inLoop(ctx, c, func(now time.Duration) *backup.Cluster {
 			if !c.member.Confirmed(ticket) {
 				return nil
 			}
-			return new(c.member.State().Backup())
+			return new(c.describeForBackup(now))
 		})
-		if setting != nil {
-			return *setting, nil
+		if cluster != nil {
+			return *cluster, nil
 		}
 	}
-	return failover.Backup{}, member.ErrNotLeader
+	return backup.Cluster{}, member.ErrNotLeader
 }
 
 func (c *controller) describeForBackup(time.Duration) backup.Cluster {
@@ -51,7 +50,11 @@ func (c *controller) describeForBackup(time.Duration) backup.Cluster {
 		return cluster
 	}
 	for id := range cluster.Homes {
-		cluster.Homes[id] = state.Record(cell.ID(id)).Home.Store
+		r := state.Record(cell.ID(id))
+		cluster.Homes[id] = r.Home.Store
+		if !c.member.Doubts(r.Cell) && c.member.Lost() == 0 {
+			cluster.Terms[id] = r.Marker.Epoch
+		}
 	}
 	for _, n := range c.member.Topology().Nodes {
 		if n.ID.Role() == cell.RoleStore {

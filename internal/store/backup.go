@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup"
@@ -17,6 +18,15 @@ func (a archived) Cut(n uint64) {
 	for _, w := range a.workers {
 		w.do(func(time.Duration) { w.group.Cut(n) })
 	}
+}
+
+func (a archived) Standstill(ctx context.Context, id cell.ID) (cell.Mark, uint64, error) {
+	var applied cell.Mark
+	var cut uint64
+	if err := onWorkers(ctx, []*worker{a.workerOf(id)}, func(w *worker) { applied, cut = w.group.Standstill(id) }); err != nil {
+		return cell.Mark{}, 0, err
+	}
+	return applied, cut, nil
 }
 
 func (a archived) Tell(m msg.Message) {

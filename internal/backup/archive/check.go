@@ -75,7 +75,9 @@ func (c *Checker) check(ctx context.Context, m, sound *Manifest, cells []cell.ID
 		if known != nil && (known.Name == s.Name || known.Applied.Less(s.Applied) && s.Applied.Epoch == sound.Heads[id].Last.Epoch) {
 			t.joins = sound.Heads[id].Bundle
 		}
-		r.follow(t, h.Bundle)
+		if s.Applied != h.Last { // A cell at a standstill may have no log above its snapshot.
+			r.follow(t, h.Bundle)
+		}
 		for part := uint64(0); part < s.Parts && (known == nil || known.Name != s.Name); part++ {
 			parts.Go(func() error { return r.note(id, checkPart(running, partName(s.Name, part))) })
 		}

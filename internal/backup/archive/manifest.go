@@ -23,8 +23,9 @@ var ErrNoCut = errors.New("no consistent cut")
 // Manifest says where a cut lies in the archive.
 type Manifest struct {
 	Cut uint64
-	// Heads is by cell. Each has marked Cut or a later one.
-	Heads []msg.Head
+	// Heads is by cell. Each has marked Cut or a later one, unless it is in Standstills. Its part is then all of its log.
+	Heads       []msg.Head
+	Standstills []msg.Standstill
 	// Place is the URL at which all that the cut needs was found, if it was looked for.
 	Place string
 	// Earliest and Latest, unless zero, bound the marks of Cut, in microseconds. The heads may have later marks.
@@ -55,17 +56,37 @@ func (m *Manifest) noteMarks(marks map[cell.ID][]markTaken) {
 	m.Earliest, m.Latest = math.MaxInt64, 0
 	for id := range m.Heads {
 		at := m.marksOf(cell.ID(id))[0].unixMicro
+		if s := m.standstill(cell.ID(id)); s != nil {
+			at = s.UnixMicro
+		}
 		m.Earliest, m.Latest = min(m.Earliest, at), max(m.Latest, at)
 	}
 }
 
-// ManifestOf returns the newest cut that some heads hold whole. If they hold
-// none, it lists the cells that have no usable snapshot.
-func ManifestOf(heads []msg.Head) (m *Manifest, lacking []cell.ID) {
-	m = &Manifest{Cut: math.MaxUint64, Heads: slices.Clone(heads)}
-	for _, h := range heads {
+// standstill returns nil if the cell has marked the cut.
+func (m *Manifest) standstill(id cell.ID) *msg.Standstill {
+	if i := slices.IndexFunc(m.Standstills, func(s msg.Standstill) bool { return s.Cell == id }); i >= 0 {
+		return &m.Standstills[i]
+	}
+	return nil
+}
+
+// StandsAt reports whether a standstill is at the end of all that a head has, and is of a cut that it has not marked.
+func StandsAt(s *msg.Standstill, h *msg.Head) bool {
+	return s.Last == h.Last && s.Cut > h.Cut && !slices.ContainsFunc(h.Snapshots, func(p msg.Snapshot) bool { return h.Last.Less(p.Applied) })
+}
+
+// ManifestOf returns the newest cut that some heads hold whole, with the standstills that are
+// at them. If they hold none, it lists the cells that have no usable snapshot.
+func ManifestOf(heads []msg.Head, standstills ...msg.Standstill) (m *Manifest, lacking []cell.ID) {
+	m = &Manifest{Cut: math.MaxUint64, Heads: slices.Clone(heads), Standstills: slices.Clone(standstills)}
+	for id, h := range heads {
+		if s := m.standstill(cell.ID(id)); s != nil {
+			h.Cut = s.Cut
+		}
 		m.Cut = min(m.Cut, h.Cut)
 	}
+	m.Standstills = slices.DeleteFunc(m.Standstills, func(s msg.Standstill) bool { return heads[s.Cell].Cut >= m.Cut })
 	for id := range heads {
 		if m.Snapshot(cell.ID(id)) == nil {
 			lacking = append(lacking, cell.ID(id))
@@ -103,6 +124,7 @@ func (m *Manifest) code(c *codec.Coder) {
 	codec.String(c, &m.Place)
 	codec.Int(c, &m.Earliest)
 	codec.Int(c, &m.Latest)
+	codec.Slice(c, &m.Standstills, cell.Count, msg.CodeStandstill)
 }
 
 func (a *Archive) manifests() string { return a.ID + "/cuts/" }

@@ -151,14 +151,29 @@ func (r *Reader) chain(ctx context.Context, id cell.ID, after cell.Mark) (pieces
 
 // Point is a cell's place in a cut.
 type Point struct {
-	// Mark is the entry that marks it, and Meta is what that holds.
+	// Mark is the entry that marks it, and Meta is what that holds. At a standstill, the last entry stands for one.
 	Mark cell.Mark
 	Meta replica.Meta
+}
+
+// standsAt returns a cell's place in the cut, if that is a standstill at an entry.
+func (m *Manifest) standsAt(id cell.ID, at cell.Mark) (Point, bool) {
+	if at != m.Heads[id].Last {
+		return Point{}, false
+	}
+	s := m.standstill(id)
+	if s == nil {
+		return Point{}, false
+	}
+	return Point{at, replica.Meta{Cut: m.Cut, At: replica.Stamp{Mark: at.Plus(s.Origin), UnixMicro: s.UnixMicro}, Origin: s.Origin}}, true
 }
 
 // Log visits the changes of a cell's entries above after, up to its mark of the cut. If it returns
 // ErrGap or ErrMissing it has visited none. after is a snapshot's entry, or the mark of an earlier cut.
 func (r *Reader) Log(ctx context.Context, id cell.ID, after cell.Mark, visit func(key, value []byte) error) (Point, error) {
+	if end, ok := r.standsAt(id, after); ok {
+		return end, nil
+	}
 	pieces, err := r.chain(ctx, id, after)
 	if err != nil {
 		return Point{}, fmt.Errorf("cell %d above entry %v: %w", id, after, err)
@@ -182,6 +197,9 @@ func (r *Reader) Log(ctx context.Context, id cell.ID, after cell.Mark, visit fun
 			}
 			if err := eachAppKey(e.Changes, visit); err != nil {
 				return Point{}, err
+			}
+			if end, ok := r.standsAt(id, at); ok {
+				return end, nil
 			}
 		}
 	}

@@ -39,6 +39,18 @@ type BackupReport struct {
 	Failure string
 	// URL is the place, since a copy of an archive has its id. Empty means that it is not told.
 	URL string
+	// Standstills has one for each of those heads whose cell marks no cuts.
+	Standstills []Standstill
+}
+
+// Standstill is a home's word that takes the place of a mark. The cell has applied nothing
+// above Last, and all that this home sends from now on carries Cut or a higher number.
+type Standstill struct {
+	Cell cell.ID
+	// Origin is that of the cell's replica.Meta.
+	Last, Origin cell.Mark
+	Cut          uint64
+	UnixMicro    int64
 }
 
 // BackupRelay is a store's report from a member to the leader, which may not hear that store.
@@ -130,6 +142,16 @@ func (m *BackupReport) code(c *codec.Coder) {
 	codec.Slice(c, &m.Heads, cell.Count, CodeHead)
 	codec.String(c, &m.Failure)
 	codec.String(c, &m.URL)
+	codec.Slice(c, &m.Standstills, cell.Count, CodeStandstill)
+}
+
+// CodeStandstill gives the layout of a Standstill, which archives hold too.
+func CodeStandstill(c *codec.Coder, s *Standstill) {
+	codec.Uint(c, &s.Cell)
+	cell.CodeMark(c, &s.Last)
+	cell.CodeMark(c, &s.Origin)
+	codec.Uint(c, &s.Cut)
+	codec.Int(c, &s.UnixMicro)
 }
 
 func (m *BackupRelay) code(c *codec.Coder) {

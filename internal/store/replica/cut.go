@@ -15,6 +15,9 @@ import (
 // sender's number, and a home that hears a higher one than its own logs a cut mark
 // before it does anything else. A cell's part in cut n is its state at the first
 // mark of n or above.
+//
+// A home also sends the highest number that it has only heard. So while it stays the
+// home, any state that it has after hearing n, short of that mark, would do as well.
 
 // metaKey holds a cell's Meta. An application's keys start at firstAppKey.
 var metaKey, firstAppKey = []byte{1}, []byte{2}
@@ -100,7 +103,29 @@ func ScanApp(state kv.Reader, visit func(key, value []byte) bool) error {
 func (g *Group) Cut(n uint64) {
 	for _, c := range g.all {
 		c.announced = max(c.announced, n)
+		if c.home == nil {
+			continue
+		}
+		for _, w := range c.home.waiters {
+			if ack, ok := w.answer.(*msg.OutboxAck); ok {
+				ack.Cut = c.home.cutToSend()
+			}
+		}
 	}
+}
+
+// cutToSend is the number that a message to another cell carries.
+func (h *home) cutToSend() uint64 { return max(h.meta.Cut, h.announced) }
+
+// Standstill returns the last entry that a copy has applied, and the latest cut in which that state can stand for the
+// cell, unless another pair is promoted first. The cut is zero unless this process is, or was last, the pair's home:
+// any other copy may lack an entry whose messages have been sent.
+func (g *Group) Standstill(id cell.ID) (applied cell.Mark, cut uint64) {
+	c := g.copies[id]
+	if c.record.Home != c.self || c.applied.Less(c.record.Marker) {
+		return c.applied, 0
+	}
+	return c.applied, c.announced
 }
 
 // markCut logs a mark if the cut is new to this cell. Like an entry for messages between cells, it goes to the

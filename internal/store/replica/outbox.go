@@ -170,7 +170,7 @@ func (h *home) post(to cell.ID, route cell.Route, body []byte, retry bool) {
 	h.seq++
 	c.seq, c.epoch, c.via = h.seq, route.Epoch, h.detour(c, route.Home)
 	c.retryAt = h.now + 2*MaxOutboxDelay + batchTimeout*time.Duration(min(c.tries+1, maxBatchTries))
-	h.host.Send(msg.Addr{Node: route.Home, Via: c.via}, &msg.OutboxBatch{Cell: to, Epoch: route.Epoch, From: h.id, Seq: c.seq, Body: body, Cut: h.meta.Cut})
+	h.host.Send(msg.Addr{Node: route.Home, Via: c.via}, &msg.OutboxBatch{Cell: to, Epoch: route.Epoch, From: h.id, Seq: c.seq, Body: body, Cut: h.cutToSend()})
 }
 
 // maybeAskRoute asks the standby for the record of a cell for which messages are held up.
@@ -216,7 +216,7 @@ func (h *home) receive(from msg.Addr, p *msg.OutboxBatch) {
 	}
 	h.appendEntry()
 	h.deferrable++
-	h.hold(from, &msg.OutboxAck{Cell: p.From, From: h.id, Seq: p.Seq, Body: ack, Cut: h.meta.Cut})
+	h.hold(from, &msg.OutboxAck{Cell: p.From, From: h.id, Seq: p.Seq, Body: ack, Cut: h.cutToSend()})
 }
 
 // settle records what became of a batch. If there is no room for that, the batch is sent again.

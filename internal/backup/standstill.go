@@ -1,0 +1,70 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+)
+
+// A closed cell commits no mark. Its state is a sound part of a cut all the same, if no other cell took
+// a message from a later state before marking that cut. Its home rules that out for itself, in a standstill.
+// The leader rules it out for any later home: once it has all the other parts, it confirms that there has been none.
+
+// standstillAfter is how long a cell may go without a mark before its home is asked. It outlasts a usual move.
+const standstillAfter = 2 * cutEvery
+
+// noteStandstills asks after the cells that have stopped marking cuts.
+func (u *Uploader) noteStandstills(ctx context.Context, j *job) {
+	for _, id := range u.unmarked(j) {
+		if s, ok := u.standstill(ctx, id); ok {
+			u.mu.Lock()
+			j.cells[id].standstill = s
+			u.mu.Unlock()
+		}
+	}
+}
+
+func (u *Uploader) unmarked(j *job) (ids []cell.ID) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for id := range j.cells {
+		if c := &j.cells[id]; c.assigned() && c.head.Seq != 0 && time.Since(time.UnixMicro(c.head.UnixMicro)) > standstillAfter {
+			ids = append(ids, cell.ID(id))
+		}
+	}
+	return ids
+}
+
+// standstill gives none for a copy that cannot be read, or is in the middle of a restore.
+func (u *Uploader) standstill(ctx context.Context, id cell.ID) (msg.Standstill, bool) {
+	at := time.Now()
+	applied, cut, err := u.store.Standstill(ctx, id)
+	if err != nil || cut == 0 {
+		return msg.Standstill{}, false
+	}
+	view, err := u.store.View(id)
+	if err != nil {
+		return msg.Standstill{}, false
+	}
+	defer view.Close()
+	meta, err := replica.ReadMeta(view)
+	s := msg.Standstill{Cell: id, Last: applied, Origin: meta.Origin, Cut: cut, UnixMicro: at.UnixMicro()}
+	return s, err == nil && view.Applied() == applied && meta.Cut < cut && !meta.Closed
+}
+
+// standstillsHold reports whether each of a cut's standstills is by a home that had still not been replaced when this call began.
+func standstillsHold(ctx context.Context, m *archive.Manifest, confirm Confirm) bool {
+	if len(m.Standstills) == 0 {
+		return true
+	}
+	cluster, err := confirm(ctx)
+	return err == nil && !slices.ContainsFunc(m.Standstills, func(s msg.Standstill) bool {
+		term := cluster.Terms[s.Cell]
+		return term == 0 || term > s.Last.Epoch
+	})
+}

@@ -1,0 +1,100 @@
+package backup
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+)
+
+func TestEveryCutRestoresWhileCellsCloseAndOpen(t *testing.T) {
+	for seed := range *faultSeeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			inWorld(t, 20*time.Second, func(w *world) {
+				rng := rand.New(rand.NewPCG(seed, 1))
+				var undo []func()
+				for range 12 {
+					id := rng.IntN(busyCells)
+					w.change(func() { w.closed[id] = !w.closed[id] })
+					if back := drawFault(w, rng); back != nil {
+						undo = append(undo, back)
+					}
+					w.run(time.Duration(rng.IntN(20)) * 200 * time.Millisecond)
+				}
+				mendAndRestore(w, undo)
+			})
+		})
+	}
+}
+
+func TestStandstillOfAHomeThatMayHaveBeenReplacedMakesNoCut(t *testing.T) {
+	for name, term := range map[string]cell.Epoch{"replaced": 2, "record in doubt": 0} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, time.Hour, func(w *world) {
+				last := w.status().Cut
+				w.change(func() {
+					w.closed[0], w.asConfirmed = true, func(c *Cluster) { c.Terms[0] = term }
+				})
+				w.run(10 * time.Second)
+				if now := w.status().Cut; now > last+2 {
+					w.Errorf("the cuts have gone on from %d to %d", last, now)
+				}
+			})
+		})
+	}
+}
+
+// The cell's new log in the archive is empty, and its snapshot is its whole part.
+func TestClosedCellGetsANewSnapshot(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		w.change(func() { w.closed[0] = true })
+		w.failOver(0, 8)
+		w.run(10 * time.Second)
+		w.healthy()
+		w.change(func() { w.closed[0] = false })
+		w.run(5 * time.Second)
+		w.healthy()
+		w.restoreAll()
+	})
+}
+
+func TestCellThatARestoreHasClosedHoldsBackEveryCut(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		last := w.status().Cut
+		w.change(func() {
+			w.closed[0] = true
+			w.cells[0].add(replica.Meta{Closed: true}.Changes())
+		})
+		w.run(10 * time.Second)
+		if now := w.status().Cut; now > last+2 {
+			w.Errorf("the cuts have gone on from %d to %d", last, now)
+		}
+	})
+}
+
+func TestFeedGivesEachRowOnceThroughAStandstill(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		path := filepath.Join(w.TempDir(), "rows.csv")
+		must(0, w.follow(path))
+		w.change(func() { w.closed[busyCells] = true })
+		w.putRow("row1", "a")
+		for range 3 {
+			w.run(2 * time.Second)
+			must(0, w.follow(path))
+			w.wantRows(path, "row1=a")
+		}
+		w.change(func() { w.closed[busyCells] = false })
+		w.putRow("row2", "b")
+		must(0, w.follow(path))
+		w.wantRows(path, "row1=a", "row2=b")
+		if text := string(must(os.ReadFile(path))); strings.Count(text, "row1") != 1 {
+			w.Errorf("the file has %q", text)
+		}
+	})
+}
