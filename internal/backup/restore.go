@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
@@ -23,7 +24,8 @@ import (
 const (
 	// cellsAtOnce covers the round trip of each one's commits, and is within a member's limit on calls.
 	cellsAtOnce = 48
-	batchBytes  = 512 << 10
+	// A step has at most batchBytes of changes, or one larger change alone.
+	batchBytes = 512 << 10
 	// A step is tried for stepPatience, which outlasts a failover that is followed by another.
 	stepPatience, stepPause = time.Minute, 200 * time.Millisecond
 )
@@ -40,6 +42,8 @@ type Restore struct {
 
 	// restUntil holds back every new step while a store is overloaded, since it takes other homes' entries too.
 	restUntil atomic.Pointer[time.Time]
+	// excess bounds what the steps under way have beyond batchBytes. A member drops what overfills its queue for a store.
+	excess *semaphore.Weighted
 
 	mu          sync.Mutex
 	status      *admin.Status
@@ -51,6 +55,7 @@ type Restore struct {
 
 // Run returns the cut, once every cell serves it.
 func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
+	r.excess = semaphore.NewWeighted(msg.MaxBytes)
 	m, err := r.choose(ctx)
 	if err != nil {
 		return nil, err
@@ -152,6 +157,12 @@ func (r *Restore) load(ctx context.Context, reader *archive.Reader, id cell.ID) 
 	var seen uint64
 	c := &r.cells[id]
 	send := func() error {
+		if excess := int64(min(len(batch), msg.MaxBytes) - batchBytes); excess > 0 {
+			if err := r.excess.Acquire(ctx, excess); err != nil {
+				return err
+			}
+			defer r.excess.Release(excess)
+		}
 		err := r.step(ctx, &msg.Restore{Cell: id, Step: msg.RestoreLoad, Loaded: c.Loaded, Changes: batch})
 		if err == nil && (c.Source != r.source || c.Loaded != seen) {
 			err = fmt.Errorf("another restore is writing to cell %d", id)
@@ -161,14 +172,16 @@ func (r *Restore) load(ctx context.Context, reader *archive.Reader, id cell.ID) 
 		return err
 	}
 	add := func(key, value []byte) error {
+		if len(batch) > 0 && len(batch)+len(key)+len(value) > batchBytes {
+			if err := send(); err != nil {
+				return err
+			}
+		}
 		seen++
 		if seen <= c.Loaded {
 			r.advance(len(key) + len(value))
 		} else {
 			batch = batch.Add(key, value)
-			if len(batch) >= batchBytes {
-				return send()
-			}
 		}
 		return nil
 	}

@@ -9,9 +9,15 @@ import (
 	"io"
 	"os"
 	"syscall"
+
+	"github.com/ferrowise/cellgate"
 )
 
-// maxStumpBytes is how far back the start of a torn row is looked for, in a file whose last good end is not known.
+// maxRowBytes is how far back the start of a torn row is looked for, in a file whose last good end is not known.
+// Escaping can make a value six times as long.
+const maxRowBytes = 7 * cellgate.MaxEntryBytes
+
+// maxStumpBytes is the most that is taken off a truncated file on the word of a scan from its start.
 const maxStumpBytes = 1 << 20
 
 // tailBytes is how much of a file is compared, to tell that it still has a row's end where it had one.
@@ -173,12 +179,12 @@ func (f *rowFile) endOfLines(size int64, mayCut bool) (int64, error) {
 		return 0, err
 	}
 	defer file.Close()
-	tail := make([]byte, min(size, maxStumpBytes))
+	tail := make([]byte, min(size, maxRowBytes))
 	if _, err := file.ReadAt(tail, size-int64(len(tail))); err != nil {
 		return 0, err
 	}
 	stump := len(tail) - 1 - bytes.LastIndexByte(tail, '\n')
-	if stump == 0 || mayCut && stump < maxStumpBytes {
+	if stump == 0 || mayCut && stump < maxRowBytes {
 		return size - int64(stump), nil
 	}
 	if _, err := f.Seek(0, io.SeekEnd); err != nil {

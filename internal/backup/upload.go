@@ -9,6 +9,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ import (
 const (
 	// markTime lets a cut's marks commit before they are read, at twice the usual delay too.
 	markTime = 400 * time.Millisecond
-	// A bundle holds maxBundleBytes, and one more read for each cell. An entry counts entryBytes beyond its changes.
+	// A bundle holds maxBundleBytes, and one more read. An entry counts entryBytes beyond its changes.
 	maxBundleBytes, entryBytes = 8 << 20, 48
 	// assignedFor is how long a store works on a cell after an order has named it.
 	assignedFor = 3 * time.Second
@@ -247,6 +248,10 @@ func (u *Uploader) uploadBundle(ctx context.Context, j *job) (more bool, err err
 	var pieces []archive.Piece
 	room := maxBundleBytes
 	for i := range all {
+		if room <= 0 {
+			all, more = all[:i], true
+			break
+		}
 		e := &all[i]
 		if err := u.extend(ctx, e, applied[e.head.Cell], max(room/2, 1)); err != nil {
 			return false, err
@@ -283,8 +288,8 @@ func (u *Uploader) uploadBundle(ctx context.Context, j *job) (more bool, err err
 	return more, nil
 }
 
-// plan returns the cells that have something to upload, and a number for their bundle
-// that is above those of the bundles before it.
+// plan returns the cells that have something to upload, those first that have waited longest,
+// and a number for their bundle that is above those of the bundles before it.
 func (u *Uploader) plan(j *job, applied *[cell.Count]cell.Mark) (all []extension, seq uint64) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -295,6 +300,7 @@ func (u *Uploader) plan(j *job, applied *[cell.Count]cell.Mark) (all []extension
 			all, seq = append(all, extension{uploaded: c}), max(seq, c.head.Seq)
 		}
 	}
+	slices.SortStableFunc(all, func(a, b extension) int { return cmp.Compare(a.head.Seq, b.head.Seq) })
 	j.seq = seq + 1
 	return all, j.seq
 }

@@ -15,9 +15,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
-// maxRestoreBytes bounds one step of a restore.
-const maxRestoreBytes = 4 << 20
-
 func (c *controller) runBackup(ctx context.Context) {
 	c.backup.Run(ctx, func() (backup.Cluster, error) { return inLoop(ctx, c, c.describeForBackup) }, c.confirmBackup)
 }
@@ -71,7 +68,7 @@ func (c *controller) describeBackup(v view) *admin.Backup {
 }
 
 func (c *controller) postRestore(w http.ResponseWriter, r *http.Request) error {
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRestoreBytes))
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, msg.MaxBytes))
 	m, _ := msg.Decode(body)
 	step, ok := m.(*msg.Restore)
 	if err != nil || !ok {

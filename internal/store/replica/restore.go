@@ -12,8 +12,8 @@ import (
 // A restore fills a cell through its log, so it is replicated, survives a failover and
 // resumes as any writes do. Meanwhile the cell is closed to callers and to other cells.
 
-// maxWipedKeys keeps an entry short.
-const maxWipedKeys = 4096
+// maxWipedKeys and maxWipedBytes keep an entry short.
+const maxWipedKeys, maxWipedBytes = 4096, 512 << 10
 
 // Restored is the Body of the Reply to a Restore.
 type Restored struct {
@@ -124,7 +124,7 @@ func (h *home) wipe(m *Meta, source string) (deletes kv.Changes, err error) {
 	m.Source, m.Loaded, m.Wiped = source, 0, nil
 	err = h.tx.Scan(from, endOfKeys, func(key, _ []byte) bool {
 		n++
-		if n > maxWipedKeys {
+		if n > maxWipedKeys || len(deletes) > maxWipedBytes {
 			m.Source, m.Wiped = "", bytes.Clone(key)
 			return false
 		}
