@@ -2,24 +2,46 @@
 
 Both were known from the first measurements of [the backup](backup.md).
 
-## The closed cell: no sound cut can hold the others' writes
+## The closed cell
 
-Let cell X close with its archived log ending at entry a. Uploads are asynchronous, so X may have committed entries beyond a, and sent their messages. Take two runs that leave the same archive of X.
-In one, X did nothing after a. In the other it debited 10 and sent that on, cell Y credited it, and Y's account spent it. Y's later states with X at a hold money that never left X. In the same way X
-may have acknowledged a transfer that its sender has since settled, and that money is then in no cell. Nothing in the archive of X can supply those entries, and Y cannot be rolled back in part, since
-its later writes depend on the credit. So a cut with Y's later writes is sound only if it has X's committed log to its end.
+**How it showed.** With one cell closed, the newest cut aged without bound, and a restore lacked every later write of the other 255.
 
-That log is on the disks of X's pair alone. The spare follows without being waited for, and cannot know that it has it all. A cell stays closed when neither of those disks can be reached or trusted, and the archive
-cannot then be given what the cluster itself lacks.
+**Cause.** A cell's part in a cut was a committed mark, and a closed cell commits nothing. The mark is more than is needed. Cell X at entry a is a sound part of cut n if and only if no other cell, before its own mark of n,
+took a message that X sent from a later state.
+
+**Fix.** A home that has marked nothing for 2 s reports a standstill: its last applied entry, and the highest cut that it has heard of. Two rules make that sound.
+
+| Who could send from a later state | Why no cell takes it too early |
+|---|---|
+| This home, when its standby returns | Each message carries the highest cut that the home has heard of, marked or not. That includes acknowledgements which were already waiting for their entries. |
+| A later home, which may not have heard of the cut | The leader first has every other part, and then has a majority confirm that no pair has been promoted. |
+
+Only the process that the record names as home gives one, and only once it has applied its pair's marker. It covers a standby that is lost under a hold or with no other site in reach, a dispute, and a home that refuses all writes.
 
 | Option | Verdict |
 |---|---|
-| Go on with X at its last mark | Unsound, as above. It is a force made silently, and `cell force` does that on an operator's word, after which cuts go on. |
+| Go on with X at its last mark | Unsound. It is a force made silently. |
 | Send a message only once its entry is archived | Sound, but a slow archive would stop transfers, which it is promised not to. |
-| Upload from a sealed, verified member of the pair | Sound, and would cover a cell that is closed although one such copy is in reach, as under a hold. Not built: it needs a mark in a log that takes no entries, and does nothing for a lost pair. |
+| Put a made-up mark in the archive, so that readers need no change | Rejected by argument: a feed would take its position for that of the next real entry, and skip that entry's rows. |
+| Take a surviving standby's whole log | Rejected by argument. It cannot tell which of its last entries were committed. Too few tear the cut, and too many give a feed rows that the cell may yet drop. Without a hold, such a cell fails over unless it is also cut off or has only a tail. |
+| Record in each cell how far it depends on every other, and upload from the spare | Not built. It would find a sound cut for a lost pair when the spare happens to have enough, at the price of a mark in every message's entry. |
+| **The home's word, confirmed by the leader** | Built. |
 
-What does hold: the other cells' logs and snapshots go on being uploaded, so the first cut after X opens has all their writes. No cut expires meanwhile, since ages count from the newest.
-`backup status` names the cell.
+The first guess was that no fix could help without a mark in a log that takes no entries. In the simulator 600 seeds check 11,949 cuts with a standstill, taken of busy homes too. Of 60 seeds, 39 fail if messages carry only
+the marked number, and 47 if any copy may give a standstill.
+
+**Cost.** One round of Raft's heartbeats for each such cut. Reports and manifests grow by a list; earlier releases find no mark in such a cut, and refuse it. No bundle from after the cell closed expires until it opens.
+
+### Without its home, no cut can be shown to be sound
+
+Let X's archived log end at entry a. Uploads are asynchronous, so X may have committed entries beyond a, and sent their messages. Take two runs that leave the same archive of X.
+In one, X did nothing after a. In the other it debited 10 and sent that on, cell Y credited it, and Y's account spent it. Y's later states with X at a hold money that never left X. Y cannot be rolled back in part, since
+its later writes depend on the credit. So in the second run a cut with Y's later writes needs entries that are on the disks of X's pair alone.
+
+If those disks are out of reach, no such cut exists. A restarted home may be on an old disk, and the spare is not waited for, so neither can tell which run it is in. The archive cannot be given what the cluster itself lacks.
+`cell force` gives those entries up on an operator's word, and cuts then go on.
+
+Meanwhile the other cells' logs and snapshots go on being uploaded, so the first cut after X opens has all their writes. No cut expires, since ages count from the newest. `backup status` names the cell.
 
 ## The log during a restore
 
@@ -29,4 +51,5 @@ and the command then holds back all its cells, since that store is also standby 
 A million accounts into five stores with `--log-mib 16`, one run each on a shared machine with a load average over 100: the largest log was 78 MiB before and 37 MiB after, and the restore took 6 s
 and 26 s. At that limit the stores flush far more often than at the default, where it was not measured.
 
-**Tests:** `TestLogIsOverrunUntilItIsTrimmed`, `TestClosedCellExpiresNoCutAndLosesNoWriteOnceItOpens`, and `TestCutsGoOnWhileACellIsClosed`, which is expected to fail.
+**Tests:** `TestCutsGoOnWhileACellIsClosed`, `TestWritesBesideAClosedCellAreRestored` on real processes, those of `standstill_test.go`, the simulator's `TestCuts`,
+`TestClosedCellExpiresNoCutAndLosesNoWriteOnceItOpens` for a cell without its home, and `TestLogIsOverrunUntilItIsTrimmed`.
