@@ -16,12 +16,18 @@ func (g *Gen) move(t *State, state uint8) *Slot {
 
 // isolate seals the cell. The controller has heard either the latest commit position, or none.
 func (g *Gen) isolate(t *State, heard bool) {
-	if r := g.move(t, isolated); t.slot[t.cur-1].state == serving {
+	r := g.move(t, isolated)
+	if t.slot[t.cur-1].state == serving {
 		r.base = uint8(r.pairMarker)
-		if heard {
-			r.base = max(r.base, t.truth.n)
-		}
 	}
+	if heard && r.served() {
+		r.base = max(r.base, t.truth.n)
+	}
+}
+
+// served says whether the record's pair is the last that served.
+func (r *Slot) served() bool {
+	return r.state == serving || r.pairMarker != 0 && r.base >= uint8(r.pairMarker)
 }
 
 // logSources lists the members that the log source rule allows, given a position known to be committed.
@@ -111,7 +117,7 @@ func (g *Gen) controller() {
 	}
 	if !g.calm && int(s.isolations) < g.isolations && r.state != isolated {
 		for _, heard := range [...]bool{true, false} {
-			if heard || r.state == serving && s.truth.n > uint8(r.pairMarker) {
+			if heard || r.served() && s.truth.n > max(r.base, uint8(r.pairMarker)) {
 				t := g.fork()
 				t.isolations++
 				g.isolate(t, heard)

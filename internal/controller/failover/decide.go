@@ -173,11 +173,11 @@ func (d *round) propose(from cell.Record, why reason, records ...cell.Record) {
 
 func (d *round) isolate(r cell.Record) cell.Record { return isolated(r, d.base(r)) }
 
-// base is the last one that a home reported, unless the pair has since trimmed its logs past that, as it may
+// base is the last one that a home reported, unless the pair or a next home has since trimmed its log past that, as it may
 // while no member hears it. A copy trims only committed entries, and no tail could be fetched from beneath them.
 func (d *round) base(r cell.Record) cell.Mark {
 	base := d.cells[r.Cell].base
-	for _, id := range [...]cell.NodeID{r.Home.Store, r.Standby.Store} {
+	for _, id := range [...]cell.NodeID{r.Home.Store, r.Standby.Store, r.Plan.Home.Store} {
 		report, ok := d.fresh(r, id)
 		if ok && d.store(id).up() && report.Beneath.Epoch >= r.Marker.Epoch && (base.Epoch < r.Marker.Epoch || base.Position < report.Beneath.Position) {
 			base = report.Beneath

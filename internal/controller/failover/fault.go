@@ -122,6 +122,9 @@ func (d *round) planFault(r cell.Record) reason {
 		d.noteDeadEnd(r, false)
 		return reason{CauseUnreached, r.Plan.Home.Store}
 	}
+	if d.baseTrimmed(r) {
+		return reason{CauseUnreached, r.Plan.Home.Store}
+	}
 
 	var latest progress
 	patience := planPatience << min(w.replans, maxDoublings)
@@ -142,6 +145,13 @@ func (d *round) planFault(r cell.Record) reason {
 	w.replans++
 	w.blamed = d.blame(r, members)
 	return reason{CauseNoProgress, w.blamed}
+}
+
+// baseTrimmed reports whether a next home has trimmed the base, and so can give its standby no tail,
+// while another plan would have a base that it holds. The cell was isolated before that store was heard.
+func (d *round) baseTrimmed(r cell.Record) bool {
+	report, ok := d.freshFrom(r, r.Plan.Home)
+	return ok && !r.ForcedPlan() && r.Base < report.Beneath.Position && report.Beneath.Position <= d.isolate(r).Base
 }
 
 // fillStalled reports whether an open cell's standby has stopped filling the gap

@@ -205,7 +205,7 @@ func (d *round) outdone(r cell.Record) reason {
 
 // endForce withdraws a standing force, and leaves the cell stuck.
 func (d *draft) endForce(r cell.Record) {
-	next := withdrawn(d.isolate(r))
+	next := unforced(d.isolate(r))
 	next.Stuck = true
 	d.steps = append(d.steps, step{r.Cell, r.Epoch, []cell.Record{next}, CauseStuck, 0})
 }

@@ -17,21 +17,26 @@ func successor(r cell.Record, state cell.State) cell.Record {
 	return r
 }
 
-// isolated seals the cell. heard is a position that a home said was committed,
-// and the epoch in which it said so.
-//
-// Base is set only on leaving serving [tail-from-base]: both members of that
-// pair are complete, so each can reach a tail that starts there.
+// isolated seals the cell. heard is as for rebased.
 func isolated(r cell.Record, heard cell.Mark) cell.Record {
 	next := successor(r, cell.Isolated)
 	if r.State == cell.Serving {
 		next.Base = r.Marker.Position
-		// An earlier pair's positions may have been lost to a force.
-		if heard.Epoch >= r.Marker.Epoch {
-			next.Base = max(next.Base, heard.Position)
-		}
 	}
-	return next
+	return rebased(next, heard)
+}
+
+// rebased raises a closed cell's base. heard is a committed position, and the epoch in which it was known to be.
+//
+// The base rises only while the record's pair is the last that served [tail-from-base]: both are complete,
+// so each can reach a tail that starts there. A pair that has not served has its marker above the base.
+func rebased(r cell.Record, heard cell.Mark) cell.Record {
+	served := r.Marker.Epoch != 0 && r.Base >= r.Marker.Position
+	// An earlier pair's positions may have been lost to a force.
+	if served && heard.Epoch >= r.Marker.Epoch {
+		r.Base = max(r.Base, heard.Position)
+	}
+	return r
 }
 
 // catchingUp starts a plan. The pair stays as it is [pair-at-promoted].
@@ -44,20 +49,22 @@ func catchingUp(r cell.Record, plan cell.Plan) cell.Record {
 // promoted makes the plan's pair the cell's pair.
 func promoted(r cell.Record, marker cell.Mark, spare cell.NodeID) cell.Record {
 	next := successor(r, cell.Promoted)
-	if !r.ForcedPlan() {
+	if r.ForcedPlan() {
+		next.Base = marker.Position - 1 // The old one may be lost, or of another branch.
+	} else {
 		next = unforced(next)
 	}
 	next.Home, next.Standby, next.Spare, next.Marker = r.Plan.Home, r.Plan.Standby, spare, marker
 	return next
 }
 
-// forced starts a plan on a log that may lack acknowledged writes, and that ends at kept. base is
-// what the next home has applied.
+// forced starts a plan on a log that may lack acknowledged writes, and that ends at kept.
+// It leaves the base, to which the old pair is still held if the force comes to nothing.
 //
 // The plan may change the logs of its next pair and then fail, so a member that joins it is no longer verified.
-func forced(r cell.Record, plan cell.Plan, kept cell.Mark, base cell.Position) cell.Record {
+func forced(r cell.Record, plan cell.Plan, kept cell.Mark) cell.Record {
 	next := catchingUp(r, plan)
-	next.Forced, next.Kept, next.Earlier, next.Base = next.Epoch, kept, r.LastForce(), base
+	next.Forced, next.Kept, next.Earlier = next.Epoch, kept, r.LastForce()
 	for _, member := range [...]*cell.Proc{&next.Home, &next.Standby} {
 		if member.Store == plan.Home.Store || member.Store == plan.Standby.Store {
 			member.Boot = 0
@@ -71,15 +78,6 @@ func unforced(r cell.Record) cell.Record {
 	last := r.LastForce()
 	r.Forced, r.Kept = last.Epoch, last.Kept
 	return r
-}
-
-// withdrawn ends a force that an operator has stopped. If its log ends before the pair's marker it may be of
-// another branch, so its base says nothing of what the pair has committed.
-func withdrawn(r cell.Record) cell.Record {
-	if r.Kept.Less(r.Marker) {
-		r.Base = min(r.Base, r.Marker.Position)
-	}
-	return unforced(r)
 }
 
 // serving ends a move, and lets the stores that r does not name drop their copies.
@@ -122,7 +120,7 @@ func (b *Coordinator) logSources(r cell.Record) []cell.Proc {
 		}
 	}
 	sound := func(p cell.Proc) bool { return !b.store(p.Store).reports[r.Cell].Unsound }
-	// A force has lowered the base and may have changed either log, so two restarted members prove nothing.
+	// A force may have changed either log, so two restarted members prove nothing.
 	if slices.ContainsFunc(found, sound) || r.Forcing() {
 		return found
 	}

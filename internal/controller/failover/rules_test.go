@@ -119,6 +119,10 @@ func TestBase(t *testing.T) {
 	if got := isolated(r, mark(9, 25)).Base; got != 4 {
 		t.Errorf("base moved to %d before the cell served", got)
 	}
+	r.State, r.Base = cell.CatchingUp, 12
+	if got := isolated(r, mark(9, 25)).Base; got != 25 {
+		t.Errorf("base is %d, though the pair that served last is still the pair", got)
+	}
 }
 
 func TestLateBeats(t *testing.T) {
@@ -147,7 +151,7 @@ func TestLateBeats(t *testing.T) {
 func TestStoppedForceLeavesNoFloorFromAnotherBranch(t *testing.T) {
 	r := cell.Record{Epoch: 13, State: cell.Isolated, Home: procA, Standby: procB, Marker: mark(9, 4), Base: 5, Forced: 9, Kept: mark(5, 3)}
 	givenUp := mark(5, 23)
-	r = withdrawn(isolated(forced(r, cell.Plan{Source: procC, Home: procC, Standby: procB}, givenUp, givenUp.Position), cell.Mark{}))
+	r = unforced(isolated(forced(r, cell.Plan{Source: procC, Home: procC, Standby: procB}, givenUp), cell.Mark{}))
 	a, whole := restarted(procA), msg.Report{Epoch: r.Epoch, Last: mark(12, 5)}
 	if got := coordinatorHaving(heard{a, whole}, heard{restarted(procB), whole}).logSources(r); !slices.Contains(got, a) {
 		t.Errorf("with the base at %d, the log sources of two whole disks are %v", r.Base, got)

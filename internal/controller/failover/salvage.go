@@ -125,5 +125,7 @@ func (d *round) forcedPlan(r cell.Record, w salvage) (cell.Record, bool) {
 		return d.fitness(r, s) + d.slowCost(r, s) + d.linkCost(w.home, s) + when(w.kept.Less(dataEnd(r, &s.reports[r.Cell].Report)), costUnsound/2)
 	})
 	plan := cell.Plan{Source: w.source.proc(r.Cell), Home: w.home.proc(r.Cell), Standby: standby.proc(r.Cell)}
-	return forced(r, plan, w.kept, w.home.reports[r.Cell].Applied.Position), least < costImpossible
+	// The plan may overwrite the only logs that show the floor, so that goes into the record.
+	r = rebased(r, cell.Mark{Epoch: r.Epoch, Position: d.floor(r)})
+	return forced(r, plan, w.kept), least < costImpossible
 }

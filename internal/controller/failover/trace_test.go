@@ -37,7 +37,7 @@ import (
 //	spoil CELL STORE…            these copies keep their logs, but their states cannot be read
 //	blind|unblind STORE…         no state on these stores can be read, nor any that they fetch
 //	dispute CELL STORE           as home, it says that its standby's state differs
-//	write CELL STORE…            adds an entry to these stores' logs
+//	write|unwrite CELL STORE…    adds an entry to these stores' logs, or takes one away as an old disk would
 //	elect SITE, lose-controller, add-store SITE
 //	restart-controller, back-up, restore-controller   all five members, on their disks or on the backup
 //	ask OP [FIELD=VALUE…]        an operator's request
@@ -137,6 +137,10 @@ func (s *script) do(words []string) {
 	case "write":
 		for _, name := range args[1:] {
 			s.named(name).cells[cellID(args[0])].last.Position++
+		}
+	case "unwrite":
+		for _, name := range args[1:] {
+			s.named(name).cells[cellID(args[0])].last.Position--
 		}
 	case "lag":
 		for _, name := range args[1:] {

@@ -78,9 +78,9 @@ type Record struct {
 	Plan Plan `json:"plan"`
 	// Marker is the present pair's marker.
 	Marker Mark `json:"floor"`
-	// Base is a position that was committed when the cell left Serving, kept
-	// until it serves again. A next standby's tail starts here, so that each
-	// member of the last serving pair can reach that tail.
+	// Base is a position that the last serving pair committed, kept until the cell
+	// serves again. A next standby's tail starts here, so that each member of that
+	// pair can reach the tail. The promotion of a forced plan moves it to Kept.
 	Base Position `json:"base"`
 	// Forced is the epoch of the latest plan that an operator's force made; see force.go.
 	// A copy may have applied older entries that the cell's log has lost.

@@ -263,6 +263,8 @@ func (c *Copy) trimLimit() cell.Position {
 	switch {
 	case !c.complete():
 		return 0
+	case c.record.Forcing():
+		return 0 // The force may need these entries, or lose them.
 	case c.home != nil && c.home.dispute != nil:
 		return 0 // A spare that is away can vote only if it catches up from the log.
 	case c.record.State == cell.Serving && c.home == nil && c.follower == nil:

@@ -50,7 +50,7 @@ func (c *Copy) sendFrom(p cell.Position, to cell.NodeID, part part) *sender {
 // first asking what the follower has, which takes a round trip off the outage:
 // a spare holds the base already, and any other store can start a tail there.
 func (c *Copy) handOver(to cell.NodeID, part part) *sender {
-	base, last := c.record.Base, c.log.last()
+	base, last := c.base(), c.log.last()
 	if c.unsound {
 		// A read that fails would end the plan, so it asks first, and reads only what is missing.
 		return c.sendFrom(last, to, part)
@@ -68,6 +68,14 @@ func (c *Copy) handOver(to cell.NodeID, part part) *sender {
 		s.start = msg.StartTailIfFar
 	}
 	return s
+}
+
+// base is the record's, but under a forced plan, whose log may not hold that.
+func (c *Copy) base() cell.Position {
+	if c.record.ForcedPlan() {
+		return c.applied.Position
+	}
+	return c.record.Base
 }
 
 // send sends new entries, up to about budget bytes, or a probe if one is due.
@@ -186,7 +194,7 @@ func (s *sender) rewind(theirs cell.Span) {
 // members of the last serving pair must hold it, or a tail could be all that is
 // left of the newest writes, with no complete copy that reaches it.
 func (s *sender) tailStart() (cell.Position, bool) {
-	p := s.record.Base
+	p := s.base()
 	if s.record.State == cell.Serving {
 		p = s.commit
 	}

@@ -93,10 +93,7 @@ func TestAFailoverAfterMinutesWithNoControllerAwaitsNoSnapshot(t *testing.T) {
 	loseHomeAfterTrim(t, true, 0)
 }
 
-// The base is fixed as the cell is isolated, and here neither of the pair has been heard by then.
+// Neither of the pair has been heard when the cell is isolated.
 func TestACellIsolatedUnheardAfterMinutesAwaitsNoSnapshot(t *testing.T) {
-	if knownbug.Shows(t, `no write in 30 s`) {
-		return
-	}
 	loseHomeAfterTrim(t, true, 10*time.Second)
 }
