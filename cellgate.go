@@ -72,7 +72,7 @@ type Audit struct {
 	// meanwhile, and returns JSON of at most a few megabytes.
 	Summarize func(id Cell, state kv.Reader) ([]byte, error)
 	// Reconcile runs in `verify`, on the summaries of the cells that could be read.
-	// They are of nearly, but not always exactly, one instant.
+	// They are of nearly, but not always exactly, one instant. It may be called more than once.
 	Reconcile func([]Summary) Books
 }
 
@@ -81,6 +81,9 @@ type Summary struct {
 	Cell Cell
 	At   Mark
 	JSON []byte
+	// Later is set only for a cell that Books.Reread has asked for. It is a second summary,
+	// which has every write that the cell had committed when any first one was made.
+	Later []byte
 }
 
 // Books is what Audit.Reconcile found.
@@ -89,6 +92,9 @@ type Books struct {
 	Problems []string
 	// Exact says that every rule could be checked in full.
 	Exact bool
+	// Reread lists the cells that lack a write which others show that they have made. Each was read too early, or has
+	// lost it. `verify` reads them again, once, and repeats the call with Summary.Later for those that are serving.
+	Reread []Cell
 	// Figures is printed by `verify --json`, as "books".
 	Figures any
 	// Text gives lines for `verify`, each a title, a tab and a value. exact is

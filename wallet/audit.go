@@ -17,6 +17,8 @@ type Totals struct {
 	Cell cellgate.Cell `json:"cell"`
 	// At is the last entry in the state. Audit cannot know it, and leaves it zero.
 	At cellgate.Mark `json:"at,omitzero"`
+	// Later, if set, is of a state of the cell that is later than every cell's first.
+	Later *Totals `json:"-"`
 
 	Accounts int64 `json:"accounts"`
 	Entries  int64 `json:"entries"`

@@ -1,6 +1,10 @@
 package wallet
 
-import "github.com/ferrowise/cellgate"
+import (
+	"slices"
+
+	"github.com/ferrowise/cellgate"
+)
 
 // Books is the money of many cells, added up.
 //
@@ -18,8 +22,11 @@ type Books struct {
 	// against a bound, because one state is missing or has seen more of them than
 	// the other. Between states of one moment, or of a quiet cluster, that is
 	// itself a fault: the newest transfer was lost or made up.
-	Skewed   int      `json:"skewed"`
-	Problems Problems `json:"problems"`
+	Skewed int `json:"skewed"`
+	// Behind has the cells that lack a transfer which its sender has settled. Only
+	// Totals.Later can tell whether they were read too early, or have lost it.
+	Behind   []cellgate.Cell `json:"-"`
+	Problems Problems        `json:"problems"`
 }
 
 // Reconcile checks that the cells agree on the transfers between them. Their
@@ -42,6 +49,7 @@ func Reconcile(cells []Totals) Books {
 			switch {
 			case other != nil:
 				b.compare(t.Cell, t.At, other.Cell, orZero(out), orZero(other.Received[t.Cell]))
+				b.checkSettled(t.Cell, orZero(out).LastSettled, other)
 			case out != nil || t.Received[cellgate.Cell(i)] != nil:
 				b.Skewed++
 			}
@@ -55,6 +63,19 @@ func orZero[T any](p *T) (v T) {
 		v = *p
 	}
 	return v
+}
+
+// checkSettled checks that a receiver has the newest message that a sender has settled. It had committed
+// that before the sender heard of it, so a later state lacks it only if it was lost.
+func (b *Books) checkSettled(from cellgate.Cell, settled cellgate.Mark, to *Totals) {
+	lacks := func(t *Totals) bool { return orZero(t.Received[from]).Last.Less(settled) }
+	switch {
+	case !lacks(to):
+	case to.Later == nil && !slices.Contains(b.Behind, to.Cell):
+		b.Behind = append(b.Behind, to.Cell)
+	case to.Later != nil && lacks(to.Later):
+		b.Problems.add("cell %d has lost transfers that cell %d has settled, the last of them message %v", to.Cell, from, settled)
+	}
 }
 
 // compare checks one direction between two cells. The receiver handles messages

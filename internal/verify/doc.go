@@ -13,4 +13,5 @@
 // A transfer is applied in its receiver's cell at least a commit after its sender's,
 // so targets noted closer together than that agree on every transfer. Nothing relies
 // on this: the application's audit sees where it failed, and the result then says so.
+// A cell that seems to lack a write is read again, which shows whether it has lost it.
 package verify

@@ -29,8 +29,7 @@ func (r *run) followMoves(ctx context.Context, result *Result) error {
 		if ended, err := r.awaitMoves(ctx, cells); !ended {
 			return err
 		}
-		reread := &run{Options: r.Options, cluster: r.cluster, start: time.Now(), again: cells}
-		later, err := reread.do(ctx)
+		later, err := r.of(cells).do(ctx)
 		if err != nil {
 			return err
 		}

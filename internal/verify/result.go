@@ -62,6 +62,8 @@ type Result struct {
 
 	// agreed has the cells that are in Agreed.
 	agreed [cell.Count]bool
+	// summaries is what Books was made from.
+	summaries []cellgate.Summary
 }
 
 // Books is what the application's audit found.
@@ -186,6 +188,6 @@ func (r *Result) count(rules *cellgate.Audit, summaries []cellgate.Summary) {
 		b = rules.Reconcile(summaries)
 		b.Exact = b.Exact && len(summaries) == cell.Count
 	}
-	r.Counted, r.Books = len(summaries), Books{b}
+	r.Counted, r.Books, r.summaries = len(summaries), Books{b}, summaries
 	r.Exact = b.Exact && len(b.Problems)+len(r.Differing)+len(r.Forces)+len(r.Unvouched) == 0
 }

@@ -70,7 +70,7 @@ type run struct {
 	rules   *cellgate.Audit
 	cluster Cluster
 	start   time.Time
-	// again, unless it is nil, has the only cells to read: those that moves kept from an earlier run.
+	// again, unless it is nil, has the only cells to read: those that an earlier run left in doubt.
 	again   []cell.ID
 	parties []*party
 	// These are the cluster at the start, just after the instant of marking, and at the end.
@@ -92,9 +92,40 @@ func Run(ctx context.Context, cluster Cluster, app cellgate.App, options Options
 		}
 		// The books are of one instant. If a move has spoilt them, only another whole run will do.
 		if runs == maxRuns || !result.spoiltByMove() || result.complete() {
+			if err := r.rereadLaggards(ctx, result); err != nil {
+				return nil, err
+			}
 			return result, r.followMoves(ctx, result)
 		}
 	}
+}
+
+// rereadLaggards gives the application a later summary of each cell that seems to lack a write.
+func (r *run) rereadLaggards(ctx context.Context, result *Result) error {
+	if len(result.Books.Reread) == 0 {
+		return nil
+	}
+	reread := r.of(result.Books.Reread)
+	later, err := reread.do(ctx)
+	if err != nil {
+		return err
+	}
+	for _, s := range later.summaries {
+		// The home of a cell that is only open may have yet to apply what the last one committed.
+		if reread.vouched(int(s.Cell)) && reread.first.Cells[s.Cell].State == cell.Serving {
+			if i := slices.IndexFunc(result.summaries, func(first cellgate.Summary) bool { return first.Cell == s.Cell }); i >= 0 {
+				result.summaries[i].Later = s.JSON
+			}
+		}
+	}
+	result.count(r.rules, result.summaries)
+	result.Verdict = result.verdict()
+	return nil
+}
+
+// of returns a new run, which reads only some cells.
+func (r *run) of(cells []cell.ID) *run {
+	return &run{Options: r.Options, cluster: r.cluster, start: time.Now(), again: cells}
 }
 
 func (r *run) do(ctx context.Context) (_ *Result, err error) {

@@ -23,7 +23,11 @@ func reconcile(summaries []cellgate.Summary) cellgate.Books {
 	problems := wallet.Problems{}
 	for _, s := range summaries {
 		var totals wallet.Totals
-		if err := json.Unmarshal(s.JSON, &totals); err != nil {
+		err := json.Unmarshal(s.JSON, &totals)
+		if err == nil && s.Later != nil {
+			err = json.Unmarshal(s.Later, &totals.Later)
+		}
+		if err != nil {
 			problems = append(problems, fmt.Sprintf("cell %d: its totals cannot be read: %v", s.Cell, err))
 			continue
 		}
@@ -36,7 +40,7 @@ func reconcile(summaries []cellgate.Summary) cellgate.Books {
 	if held, owed := b.Balances.Add(b.InFlight), b.In.Sub(b.Out); exact && held != owed {
 		b.Problems = append(b.Problems, fmt.Sprintf("accounts and transfers hold %v, but what was paid in and not out is %v", held, owed))
 	}
-	return cellgate.Books{Problems: b.Problems, Exact: exact, Figures: b, Text: func(exact bool) []string { return describe(b, cells, exact) }}
+	return cellgate.Books{Problems: b.Problems, Exact: exact, Reread: b.Behind, Figures: b, Text: func(exact bool) []string { return describe(b, cells, exact) }}
 }
 
 func describe(b wallet.Books, cells []wallet.Totals, exact bool) []string {
