@@ -295,20 +295,9 @@ func (h *home) pulse() {
 	}
 	if h.spare != nil {
 		h.spare.pulse()
-		h.spare.send(h.spareBudget())
+		h.feedSpare()
 	}
 	h.freshBytes, h.fed = 0, h.log.last()
-}
-
-// spareBudget is how many bytes the spare is sent at this pulse: twice what the cell has just written, so
-// that it catches up. One that is far behind also gets what the store's load allows, since a returning
-// site has many such spares at once.
-func (h *home) spareBudget() int {
-	budget := 2 * h.freshBytes
-	if h.spare.flowing() && h.spare.next <= h.fed {
-		budget += h.host.CatchUpBytes()
-	}
-	return budget
 }
 
 func (h *home) describe() *msg.HomeReport {

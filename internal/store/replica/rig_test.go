@@ -46,6 +46,7 @@ type store struct {
 	report       msg.Report
 	source       cell.NodeID
 	cut, stalled bool
+	catchUpBytes int
 	// detained has messages from this store that were taken out of the network.
 	detained []flight
 }
@@ -53,7 +54,7 @@ type store struct {
 func newRig() *rig {
 	r := &rig{}
 	for i, name := range storeNames {
-		s := &store{rig: r, name: string(name), self: cell.Proc{Store: cell.FirstStore + cell.NodeID(i)}}
+		s := &store{rig: r, name: string(name), self: cell.Proc{Store: cell.FirstStore + cell.NodeID(i)}, catchUpBytes: 32 << 10}
 		s.boot(&memdisk.Disk{})
 		r.stores = append(r.stores, s)
 	}
@@ -121,7 +122,7 @@ func (s *store) Send(to msg.Addr, m msg.Message) {
 func (s *store) Learned(cell.Record)      {}
 func (s *store) Report(r msg.Report)      { s.report = r }
 func (s *store) Route(cell.ID) cell.Route { return cell.Route{} }
-func (s *store) CatchUpBytes() int        { return 32 << 10 }
+func (s *store) CatchUpBytes() int        { return s.catchUpBytes }
 func (s *store) UnixMicro() int64         { return 0 }
 
 func (s *store) SetAside(lost replica.Lost) {

@@ -30,6 +30,7 @@ type sender struct {
 	// window has the Appends not yet acknowledged, oldest first.
 	window      []batch
 	windowBytes int
+	debt        debt
 
 	// answered says that the follower has this epoch's record.
 	answered bool
@@ -78,8 +79,8 @@ func (c *Copy) base() cell.Position {
 	return c.record.Base
 }
 
-// send sends new entries, up to about budget bytes, or a probe if one is due.
-func (s *sender) send(budget int) {
+// send sends new entries, up to about budget bytes, or a probe if one is due. It returns what is left of the budget.
+func (s *sender) send(budget int) (left int) {
 	for {
 		if beneath := s.log.span.Beneath.Position; s.next <= beneath {
 			// Whatever has been trimmed, the follower will say that it lacks.
@@ -90,14 +91,14 @@ func (s *sender) send(budget int) {
 			var err error
 			entries, err = s.log.read(s.next, s.log.last(), min(budget, maxAppendBytes))
 			if errors.Is(err, ErrTrimmed) {
-				return // the next pulse learns how far
+				return budget // the next pulse learns how far
 			} else if err != nil {
 				s.discard(err)
-				return
+				return budget
 			}
 		}
 		if len(entries) == 0 && !s.probeDue {
-			return
+			return budget
 		}
 		budget -= s.emit(entries)
 	}

@@ -95,9 +95,6 @@ func TestSecondNewStandbyNeedNotTakeAllSinceTheFirstFailover(t *testing.T) {
 }
 
 func TestReturningSpareIsFedAtThePaceHoweverLargeItsEntries(t *testing.T) {
-	if knownbug.Shows(t, `the pace allows`) {
-		return
-	}
 	b := newHeavyCell(t)
 	b.play(t, "cut c")
 	b.write("a", largeEntries)
@@ -108,6 +105,25 @@ func TestReturningSpareIsFedAtThePaceHoweverLargeItsEntries(t *testing.T) {
 		t.Error("the spare was sent nothing")
 	} else if sent > most {
 		t.Errorf("the spare was sent %d bytes, and the pace allows %d", sent, most)
+	}
+}
+
+func TestPacedSpareKeepsGettingFurther(t *testing.T) {
+	b := newHeavyCell(t)
+	b.play(t, "cut c")
+	b.write("a", 4)
+	b.named("a").catchUpBytes = 1
+	b.play(t, "heal c")
+	for home, spare := b.named("a"), b.named("c"); spare.report.Applied != home.report.Applied; {
+		was := spare.report.Applied
+		if b.play(t, "run 30s"); spare.report.Applied == was {
+			t.Fatalf("the spare has stayed at %v for half the time after which it is replaced", was)
+		}
+	}
+	// What it was sent beyond the pace does not hold new writes back.
+	b.write("a", 1)
+	if home, spare := b.named("a").report, b.named("c").report; spare.Last != home.Last {
+		t.Errorf("the spare is at %v, and its home at %v", spare.Last, home.Last)
 	}
 }
 
