@@ -7,4 +7,4 @@ so the next home seemed to reach any log. Once the plan had given way, the same 
 
 **Fix.** The test uses the end of the copy's data, which leaves out the plan's entries, as the rest of the choice did already. No other option was tried.
 
-**Cost:** none on the request path. **Test:** `TestAForcedPlanIsNotOutdoneThroughItsOwnEntries` replays the three seeds. A change to the simulator would alter their courses, so a directed test is still owed.
+**Cost:** none on the request path. **Test:** the trace `force_unreached`, in which the plan gives way eight times a second without the fix. Seeds are no test of it, as their courses change with the code.

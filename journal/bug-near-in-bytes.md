@@ -12,9 +12,15 @@ Keeping a running total for each position would save that read, but would change
 
 **Tests.** `TestSpareThatLacksFewButLargeEntriesStartsTailFirst` and `TestPlanDoesNotSendLargeEntriesOnAGuess`.
 
+## A returning spare outran the pace
+
+A spare that was behind got at least one entry at each pulse, so with an import's entries about 6 MB/s for each cell, whatever the pace. What an entry takes beyond a pulse's budget is now owed, and paid from the next budgets.
+
+At the lowest pace the largest entry would be owed for twelve minutes, and the controller replaces a spare that gets nowhere for one. So a debt is forgiven after 20 s. It is also forgiven once the spare has been sent the whole log, or new writes
+would wait for it, and in a dispute, which keeps the cell closed until the spare votes. Such a spare now takes as long as the pace says: at most 480 KB/s for each cell, until the log is trimmed and a snapshot takes over.
+The tests are `TestReturningSpareIsFedAtThePaceHoweverLargeItsEntries` and `TestPacedSpareKeepsGettingFurther`.
+
 ## Still open
 
-- A cell's base stays put until its new standby is complete. If that one is lost meanwhile, the next must take all the log since the first failover before the cell opens. Moving the base breaks the model's
-  `tail-from-base`: should the home then be lost too, no complete copy would reach the tail that has the newest writes.
-- A spare that is behind gets at least one entry at each pulse, so with an import's entries about 6 MB/s for each cell, whatever the pace. Carrying the excess over as a debt would keep the pace, but could leave
-  many seconds between entries, and the controller replaces a spare that gets nowhere. That was not tried.
+A cell's base stays put until its new standby is complete. If that one is lost meanwhile, the next must take all the log since the first failover before the cell opens. Moving the base breaks the model's
+`tail-from-base`: should the home then be lost too, no complete copy would reach the tail that has the newest writes.

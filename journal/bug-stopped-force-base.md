@@ -1,11 +1,21 @@
-# A stopped force left two whole disks below the floor
+# A stopped force left its own base in the record
 
-An independent tester of the stores forced a cell back towards a copy that an earlier force had given up, and stopped that force. Both of the pair then restarted on their own disks, and stayed closed:
-"position 23 was committed", though their logs had only ever reached 5.
+A forced plan set the record's base to what its next home had applied, so that its standby could start a tail there. But the base is also the floor of the old pair, and `stop` had nothing to put back.
 
-**Cause.** A force sets the record's base to what its next home has applied, here on another branch. `stop` left it there, and the base is part of the floor.
+| Found by | How it showed |
+|---|---|
+| An independent tester of the stores | Too high. The force went towards a copy of another branch. Both of the pair then restarted on their own disks, and stayed closed: "position 23 was committed", though their logs had only ever reached 5 |
+| A reader of the first fix, and then shown in a trace | Too low. The force went towards a stale spare. The members restarted, and so forgot what they had heard. Both of the pair returned on old disks, and served without a write that the record had once known of |
 
-**Fix.** Stopping a force whose log ends before the pair's marker lowers the base to that marker at most. The first try did so wherever a force ends, which every promotion shares, and the traces caught it.
-Putting the old base back would be exact, but the record has no room for it, and its layout must stay while ee73f9b runs beside this release.
+A change of leader alone does not show the second, as was guessed: every member hears the stores.
 
-**Cost.** After such a stop the floor rests on the marker and on what running members and copies know. **Test:** `TestStoppedForceLeavesNoFloorFromAnotherBranch`.
+**Fix.** A force leaves the base alone until it is promoted, and then moves it to the last entry that it kept. Under a forced plan the next home starts its standby's tail at what it has applied, which needs no field of the record,
+and no copy trims while a force stands. A forced plan may overwrite the only log that shows the floor, so the base first rises to the floor, if the pair has served.
+
+| Option | Verdict |
+|---|---|
+| Lower the base to the pair's marker at a `stop` | The first fix. It cured only the first row |
+| Keep the old base in a new field | Members of ee73f9b could not read the record |
+| Start the forced tail at `Kept` | A failed plan would leave a standby whose log seems to end there, with no entry in it |
+
+**Cost.** None on the request path, and no format changed. If a force of an earlier release is stopped, its base stays. **Tests:** the last two cases of the trace `floor`, which reopen without the fix, and `TestStoppedForceLeavesNoFloorFromAnotherBranch`.

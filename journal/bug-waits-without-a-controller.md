@@ -13,8 +13,10 @@ The last applied entry was rejected by argument: it is higher than need be, and 
 
 **Test.** `TestAFailoverAfterMinutesWithNoControllerAwaitsNoSnapshot`.
 
-**Left.** If neither of the pair is heard when the cell is isolated, the old base is fixed until it serves again (`TestACellIsolatedUnheardAfterMinutesAwaitsNoSnapshot`, expected to fail).
-Raising it later changes the rule `tail-from-base`, and must go through the model first.
+**If neither of the pair is heard** when the cell is isolated, the plan is made on the old base. So the base may now rise for as long as the record's pair is the last that served, since both of them hold all that it committed.
+The record shows that without a new field: a pair that has not served has its marker above the base. A plan whose next home reports that it has trimmed the base is given up for one with a higher base, which costs one more entry in the controller's log.
+Letting the store start the tail where its log begins would save that entry, but the record would keep a base that no later standby could use. The model has the wider rule, and its searches and walks pass.
+The test is `TestACellIsolatedUnheardAfterMinutesAwaitsNoSnapshot`.
 
 ## A planned move that loses the quorum
 
