@@ -17,10 +17,8 @@ A disputed cell is not failed over. Nothing on a request's path, on disk or on t
 
 ## Still open
 
-Each of the first three has a test that is expected to fail.
+Restarts are taken up in `bug-dispute-forgotten.md`. The first below has a test that is expected to fail.
 
 - **Reads are not checked.** Checking one before its answer costs the round trip that the lease exists to save. Checking in the background would only bound how long a wrong value is served. The entry
   that only reads a key could carry such a scan, but it costs a sync at two sites in cells that are otherwise idle. That was not built. `verify` makes the comparison on demand.
-- A dispute is forgotten if both of the pair restart.
-- A spare forgets where its state came from when it restarts, and knows only one step of that history. Both this and the last need a place on disk.
 - Two restarted members commit what is in doubt unchecked, as the values that an entry was made from are not stored. A standby that was copied from a wrong home agrees with it.

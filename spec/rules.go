@@ -48,6 +48,7 @@ const (
 	relay
 	reachFloor
 	laterCopy
+	disputeCloses
 
 	// wipeBoth is not a rule: it makes the bad disk both of the pair, empty at once.
 	wipeBoth
@@ -64,7 +65,7 @@ var ruleNames = []string{
 
 	"boot-source", "marker-first", "tail-from-base", "keep-copies", "reach", "snapshot-keeps", "apply-matched",
 	"unknown-on-seal", "bump-keeps-writes", "seal-on-skip", "promise-survives", "lease-ends-at-seal", "reach-marker",
-	"ack-term", "dispute-term", "dispute-uncommitted", "relay", "reach-floor", "later-copy",
+	"ack-term", "dispute-term", "dispute-uncommitted", "relay", "reach-floor", "later-copy", "dispute-closes",
 
 	"wipe-both", "old-both",
 }

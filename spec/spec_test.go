@@ -107,6 +107,7 @@ var removals = []struct {
 	{"snapshot-keeps", "lost-ack", walks, false},
 	{"dispute-term", "lost-ack", "-walks 1000000 -failovers 8 -writes 6 -disputes 6", false},
 	{"dispute-uncommitted", "lost-ack", "-disputes 1", false},
+	{"dispute-closes", "lost-ack", "-disputes 1", false},
 	{"relay", "stuck", "-filling -damages 4" + walks, false},
 	{"reach-floor", "lost-ack", "-x old-both -disks 1", false},
 	{"later-copy", "lost-ack", "-x old-both -disks 1", false},

@@ -50,6 +50,8 @@ type SnapshotPart struct {
 	// Sum is the xxHash of Data.
 	Sum  uint64
 	Data []byte
+	// Lineage is that of the source's state. It comes with the first chunk.
+	Lineage cell.Lineage
 }
 
 func (*SnapshotQuery) kind() kind { return kindSnapshotQuery }
@@ -77,4 +79,5 @@ func (m *SnapshotPart) code(c *codec.Coder) {
 	codec.Uint(c, &m.Chunks)
 	codec.Uint(c, &m.Sum)
 	codec.Bytes(c, &m.Data)
+	cell.CodeLineage(c, &m.Lineage)
 }

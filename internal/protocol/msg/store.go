@@ -59,6 +59,8 @@ type Append struct {
 type Reading struct {
 	Position   cell.Position
 	Key, Value []byte
+	// Lineage is that of the copy's state, and ends with its own store.
+	Lineage cell.Lineage
 }
 
 // Ack answers the Append with the same Seq, and all before it.
@@ -132,6 +134,7 @@ func codeReading(c *codec.Coder, r *Reading) {
 	codec.Uint(c, &r.Position)
 	codec.Bytes(c, &r.Key)
 	codec.Bytes(c, &r.Value)
+	cell.CodeLineage(c, &r.Lineage)
 }
 
 func (m *Ack) code(c *codec.Coder) {

@@ -285,6 +285,9 @@ func (f *fetch) take(p *msg.SnapshotPart, to *state.Snapshot) error {
 		return nil
 	}
 	f.name, f.chunks, f.silent = p.Snapshot, p.Chunks, 0
+	if p.Chunk == 0 {
+		to.SetSource(f.from, p.Lineage)
+	}
 	f.early[p.Chunk] = p.Data
 	f.received += len(p.Data)
 	f.credit(len(p.Data))

@@ -135,6 +135,9 @@ func (o *offer) answer(q query) error {
 			return err
 		}
 		last.chunk, last.at = q.Chunk, time.Now()
+		if q.Chunk == 0 {
+			part.Lineage = s.engine.Lineage(q.Cell)
+		}
 	}
 	s.send(q.from, part)
 	return nil

@@ -22,7 +22,7 @@ type checker struct {
 	// refused is what a standby has in place of what an entry was made from. It
 	// takes neither that entry nor any later one.
 	refused *msg.Reading
-	// asked is the home's side of a dispute, and vote a spare's answer to it.
+	// asked has the place and key of a dispute, and vote is a spare's answer to it.
 	asked, vote *msg.Reading
 }
 
@@ -60,11 +60,7 @@ func (f *follower) canCheck(p cell.Position) bool {
 // mustCheck passes over an entry of an earlier pair, which may be committed and
 // so cannot be refused.
 func (f *follower) mustCheck(e cell.Entry) bool {
-	term := f.record.Marker.Epoch
-	if f.part == asNextStandby {
-		term = f.record.Epoch
-	}
-	return len(e.Reads) > 0 && e.Epoch >= term
+	return len(e.Reads) > 0 && e.Epoch >= f.record.Term()
 }
 
 // lookAhead makes f.ahead the state at a position in the log.
@@ -103,7 +99,8 @@ func (f *follower) check(e cell.Entry) error {
 			return err
 		}
 		if !bytes.Equal(ours, theirs) {
-			f.refused = &msg.Reading{Position: f.through + 1, Key: bytes.Clone(key), Value: bytes.Clone(ours)}
+			f.refused = f.reading(f.through+1, key, ours)
+			f.noteDispute(key, f.doubts.Refused)
 			return nil
 		}
 	}
@@ -118,7 +115,7 @@ func (f *follower) maybeVote() error {
 	}
 	value, err := f.disk.Get(f.asked.Key)
 	if err == nil {
-		f.vote = &msg.Reading{Position: f.asked.Position, Key: f.asked.Key, Value: bytes.Clone(value)}
+		f.vote = f.reading(f.asked.Position, f.asked.Key, value)
 	}
 	return err
 }

@@ -49,7 +49,9 @@ type Copy struct {
 	handover *sender
 	// unreached says that this copy, as next home, cannot bring its state to the end of the source's log.
 	unreached bool
-	doubts
+	// led is the marker of this process's latest term as home.
+	led    cell.Mark
+	doubts Doubts
 	// halted says that the copy takes no record short of a leap. A lost promotion could
 	// otherwise reach it after the controller has decided to go on without that.
 	halted bool
@@ -61,7 +63,7 @@ type Copy struct {
 func open(now time.Duration, self cell.Proc, host Host, s Stored) *Copy {
 	c := &Copy{
 		id: s.Cell, self: self, host: host, disk: s.Disk, now: now,
-		record: s.Saved.Record, applied: s.Saved.Applied,
+		record: s.Saved.Record, applied: s.Saved.Applied, doubts: s.Saved.Doubts,
 		log: log{disk: s.Disk, span: s.Saved.Log.Clone(), durable: s.Saved.Log.Last().Position},
 		// The last process may have made a promise just before it died.
 		promise: now + MaxLease,
@@ -120,7 +122,6 @@ func (c *Copy) learn(r cell.Record) {
 
 // seal ends every role. Stopping is always safe, so it need not wait for the disk.
 func (c *Copy) seal() {
-	c.noteDispute()
 	if c.home != nil {
 		c.home.resign()
 	}

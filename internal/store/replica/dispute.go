@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -33,8 +34,8 @@ func (h *home) beginDispute(theirs msg.Reading) {
 	if h.dispute != nil || p <= max(h.commit, h.standby.theirDurable, h.log.cached()) || p > h.log.last() {
 		return
 	}
-	d := &dispute{home: msg.Reading{Position: p, Key: bytes.Clone(theirs.Key)}}
-	d.standby = msg.Reading{Position: p, Key: d.home.Key, Value: bytes.Clone(theirs.Value)}
+	d := &dispute{home: *h.reading(p, theirs.Key, nil)}
+	d.standby = msg.Reading{Position: p, Key: d.home.Key, Value: bytes.Clone(theirs.Value), Lineage: theirs.Lineage}
 	// The home made this list, so it can read it.
 	_ = kv.Changes(h.log.cache[p-h.log.cached()-1].Reads).Each(func(key, value []byte) {
 		if bytes.Equal(key, theirs.Key) {
@@ -42,27 +43,39 @@ func (h *home) beginDispute(theirs msg.Reading) {
 		}
 	})
 	h.dispute = d
+	h.noteDispute(d.home.Key, cell.Mark{Epoch: h.term, Position: p})
 	h.turnAwayReads()
+}
+
+// undisputed is how far the term may commit. Log sources rely on that, whatever the standby says later.
+func (h *home) undisputed() cell.Position {
+	if h.dispute == nil {
+		return h.log.last()
+	}
+	return h.dispute.home.Position - 1
 }
 
 // countVote takes the spare's reading. One that matches neither side decides nothing.
 func (h *home) countVote(vote msg.Reading) {
 	switch d := h.dispute; {
 	case d == nil || vote.Position != d.home.Position || !bytes.Equal(vote.Key, d.home.Key):
-	case bytes.Equal(vote.Value, d.home.Value):
+	case bytes.Equal(vote.Value, d.home.Value) && outvotes(&vote, &d.home, &d.standby):
 		d.upheld = true
-	case bytes.Equal(vote.Value, d.standby.Value) && !d.upheld:
+	case bytes.Equal(vote.Value, d.standby.Value) && outvotes(&vote, &d.standby, &d.home) && !d.upheld:
 		h.discard(outvoted(&vote))
 	}
 }
 
 // hearDispute takes what an Append says of a dispute.
 func (f *follower) hearDispute(m *msg.Append) {
+	if m.Dispute == nil {
+		return
+	}
+	f.noteDispute(m.Dispute.Key, cell.Mark{Epoch: f.record.Term(), Position: m.Dispute.Position})
 	switch {
-	case m.Dispute == nil:
 	case f.part == asStandby && m.Upheld:
 		f.discard(outvoted(m.Dispute))
 	case f.part == asSpare && f.asked == nil:
-		f.asked = &msg.Reading{Position: m.Dispute.Position, Key: bytes.Clone(m.Dispute.Key), Value: bytes.Clone(m.Dispute.Value)}
+		f.asked = &msg.Reading{Position: m.Dispute.Position, Key: bytes.Clone(m.Dispute.Key)}
 	}
 }

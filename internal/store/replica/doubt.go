@@ -2,39 +2,58 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// doubts is what a process remembers from one term to the next, so that a change of pair
-// does not let a wrong state past the standby's check. None of it is on disk.
-type doubts struct {
-	// led is the marker of the copy's latest term as home.
-	led cell.Mark
-	// suspect is the key of a dispute in which the copy took part. As home it has the key checked before it opens.
-	suspect []byte
-	// copiedFrom is the store whose snapshot the state goes back to, if any.
-	copiedFrom cell.NodeID
+// Doubts is what a copy keeps on disk so that neither a change of pair nor a restart lets a
+// wrong state past the standby's check.
+type Doubts struct {
+	// Suspect is the key of a dispute in which the copy took part. As home it has the key checked before it opens.
+	Suspect []byte
+	// Refused has the term of that dispute and the position of its entry. The term committed nothing from there on.
+	Refused cell.Mark
+	// Lineage is that of the state.
+	Lineage cell.Lineage
 }
 
-// noteDispute remembers the dispute, if any, of the roles that are about to end.
-func (c *Copy) noteDispute() {
-	if c.home != nil && c.home.dispute != nil {
-		c.suspect = c.home.dispute.home.Key
-	} else if c.follower != nil && c.follower.refused != nil {
-		c.suspect = c.follower.refused.Key
+// noteDispute saves a disputed key. refused must be a home's word: a standby
+// may yet take an entry if the home never hears of its refusal.
+func (c *Copy) noteDispute(key []byte, refused cell.Mark) {
+	if !bytes.Equal(key, c.doubts.Suspect) || refused != c.doubts.Refused {
+		c.doubts.Suspect, c.doubts.Refused = bytes.Clone(key), refused
+		c.disk.SaveDoubts(c.doubts)
 	}
 }
 
-// dropUnanswered has a log source that was the latest home leave out the entries that it never committed. No standby
+func (c *Copy) saveLineage(l cell.Lineage) {
+	if !slices.Equal(l, c.doubts.Lineage) {
+		c.doubts.Lineage = l
+		c.disk.SaveDoubts(c.doubts)
+	}
+}
+
+// dropUnanswered has a log source leave out the entries that it knows were never committed. No standby
 // need have checked them, and beneath a marker they would commit as they are. Their callers were told that
 // the outcome is unknown, so they are sent again, and then checked like any write.
 func (c *Copy) dropUnanswered() {
-	marker := c.record.Marker
-	latest := c.led.Epoch >= marker.Epoch && c.log.span.Contains(c.led) || c.led == marker && c.commit >= marker.Position
-	keep := max(c.commit, c.applied.Position, c.led.Position)
-	if _, held := c.log.span.At(keep); held && c.led.Epoch != 0 && latest && keep < c.log.last() {
+	marker, refused := c.record.Marker, c.doubts.Refused
+	latestHome := c.led.Epoch >= marker.Epoch && c.log.span.Contains(c.led) || c.led == marker && c.commit >= marker.Position
+	if c.led.Epoch != 0 && latestHome {
+		c.dropAbove(c.led.Position)
+	}
+	// Any copy that heard of a dispute knows as much, unless a later pair has been promoted.
+	if at, held := c.log.span.At(refused.Position); held && refused.Epoch >= max(marker.Epoch, 1) && at.Epoch >= refused.Epoch {
+		c.dropAbove(refused.Position - 1)
+	}
+}
+
+// dropAbove cuts the log back to a position, or to what is committed.
+func (c *Copy) dropAbove(p cell.Position) {
+	keep := max(p, c.commit, c.applied.Position)
+	if _, held := c.log.span.At(keep); held && keep < c.log.last() {
 		c.log.cut(keep)
 	}
 }
@@ -42,11 +61,11 @@ func (c *Copy) dropUnanswered() {
 // askStandby appends an entry that only reads the suspect key. The cell opens once that has committed, and
 // so stays closed if the new standby too has another value.
 func (h *home) askStandby() error {
-	if h.suspect == nil {
+	if len(h.doubts.Suspect) == 0 {
 		return nil
 	}
 	h.begin()
-	if _, err := h.tx.Get(h.suspect); err != nil {
+	if _, err := h.tx.Get(h.doubts.Suspect); err != nil {
 		return err
 	}
 	h.appendEntry()
@@ -54,17 +73,14 @@ func (h *home) askStandby() error {
 	return nil
 }
 
-// secondOpinion returns a spare's vote, unless that may only repeat the store that its state was copied from.
-func (f *follower) secondOpinion() *msg.Reading {
-	if f.vote == nil {
-		return nil
-	}
-	sidesWith := f.record.Standby.Store
-	if bytes.Equal(f.vote.Value, f.asked.Value) {
-		sidesWith = f.source
-	}
-	if sidesWith == f.copiedFrom {
-		return nil
-	}
-	return f.vote
+// reading returns a value of this copy's state as one side of a dispute, or as a vote.
+func (c *Copy) reading(p cell.Position, key, value []byte) *msg.Reading {
+	return &msg.Reading{Position: p, Key: bytes.Clone(key), Value: bytes.Clone(value), Lineage: c.doubts.Lineage.HeldBy(c.self.Store)}
+}
+
+// outvotes reports whether two copies that agree show the third to be wrong. They do not if they were the last of
+// the three to part: one error, made before they did, would explain their agreement just as well.
+func outvotes(a, b, third *msg.Reading) bool {
+	shared := a.Lineage.Shared(b.Lineage)
+	return shared == 0 || shared < max(third.Lineage.Shared(a.Lineage), third.Lineage.Shared(b.Lineage))
 }

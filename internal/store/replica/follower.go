@@ -166,7 +166,7 @@ func (f *follower) answer() {
 
 func (f *follower) send(ack msg.Ack) {
 	ack.Durable, ack.Applied, ack.Complete = f.durable(), f.applied.Position, f.complete()
-	ack.Reading = cmp.Or(f.refused, f.secondOpinion())
+	ack.Reading = cmp.Or(f.refused, f.vote)
 	f.host.Send(msg.To(f.source), &ack)
 }
 
@@ -186,10 +186,16 @@ func (c *Copy) install(s Snapshot) {
 	if at.Epoch > c.record.Epoch || at.Epoch < c.force().Epoch && !c.follower.stranded {
 		return
 	}
+	// The lineage goes first, or a crash could leave a clone that passes for an original.
+	before := c.doubts.Lineage
+	if whole := s.Lineage(); whole != nil {
+		c.saveLineage(whole)
+	}
 	if c.disk.Install(s) != nil {
+		c.saveLineage(before)
 		return // It had expired, and the next pulse asks for another.
 	}
-	c.applied, c.copiedFrom = at, c.follower.source
+	c.applied = at
 	c.recheck()
 	c.meetState()
 	c.follower.applyDue = true

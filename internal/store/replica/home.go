@@ -104,7 +104,8 @@ func (h *home) maybeStart() bool {
 			return true
 		}
 	case h.machine != nil && !h.open && h.record.State.Active() && h.applied.Position >= h.record.Marker.Position && h.applied.Position >= h.question:
-		h.open, h.suspect = true, nil
+		h.open = true
+		h.noteDispute(nil, h.doubts.Refused)
 	default:
 		return false
 	}
@@ -253,7 +254,7 @@ func (h *home) ackedEarlier(from cell.NodeID, m *msg.Ack) {
 func (h *home) flush() {
 	if h.record.State.Active() {
 		// The one place where a write commits: on this disk and on the standby's.
-		h.commit = max(h.commit, min(h.log.durable, h.standby.theirDurable))
+		h.commit = min(max(h.commit, min(h.log.durable, h.standby.theirDurable)), h.undisputed())
 	}
 	if n := len(h.reads); n > 0 && h.reads[n-1].after == h.seq && h.now-h.standby.sentAt >= minProbeGap {
 		h.standby.probeDue = true

@@ -30,11 +30,15 @@ type Saved struct {
 	Log cell.Span
 	// Applied is the last entry whose changes are in the state.
 	Applied cell.Mark
+	Doubts  Doubts
 }
 
 // Snapshot is another copy's applied state, fetched whole and ready to install.
 type Snapshot interface {
 	Applied() cell.Mark
+	// Lineage ends with the store that it came from. It is nil for a difference, which
+	// is checked against the changes in the log, and so brings none of that store's errors.
+	Lineage() cell.Lineage
 }
 
 // Disk is one copy's share of its store's disk. The methods that return a
@@ -49,6 +53,8 @@ type Disk interface {
 	Sound() bool
 	// SaveRecord replaces the record.
 	SaveRecord(r cell.Record) Ticket
+	// SaveDoubts replaces the doubts, and waits until that is durable.
+	SaveDoubts(d Doubts)
 	// Append replaces the log from position first on, as one step. first is
 	// above the log's Beneath, and at most one above its last entry. With no entries it cuts the log back.
 	Append(first cell.Position, entries []cell.Entry) Ticket
@@ -67,7 +73,7 @@ type Disk interface {
 	// Install replaces the state, durably and as one step. It leaves the log.
 	// An error says that the snapshot could not be used, and nothing about the copy.
 	Install(s Snapshot) error
-	// Erase drops the state and the log, and keeps the record. If aside is
+	// Erase drops the state and the log, and keeps the rest. If aside is
 	// true the state is kept where an operator can find it. A crash may leave
 	// either of the two as it was.
 	Erase(aside bool) Ticket

@@ -141,7 +141,7 @@ func (s *script) act(t *testing.T, verb string, st *store) {
 		disk.Flush()
 		disk.Compact()
 	case "fetch":
-		st.group.Install(s.now, theCell, s.stores[st.source-cell.FirstStore].disk.Copy(theCell).Snapshot())
+		st.group.Install(s.now, theCell, s.stores[st.source-cell.FirstStore].disk.Copy(theCell).SnapshotFrom(st.source))
 	case "report":
 		s.describe(st)
 	default:

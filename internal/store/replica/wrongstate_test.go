@@ -43,17 +43,38 @@ func TestARestartDoesNotEndADispute(t *testing.T) {
 }
 
 func TestADisputeOutlastsARestartOfBoth(t *testing.T) {
-	if knownbug.Shows(t, "the wrong state has won") {
-		return
-	}
 	afterFalsifying(t, dispute+"crash a b; isolate base=2; plan a a b; tell a b; run 600ms; open spare=c; tell a b; run 200ms; read a; run 2s")
 }
 
 func TestARestartedCloneDoesNotVoteForTheHome(t *testing.T) {
-	if knownbug.Shows(t, "the wrong state has won") {
-		return
-	}
 	afterFalsifying(t, clonedSpare+"crash c; run 500ms; write a y; run 2s; report b")
+}
+
+// The refused entry is in the spare's log too, which is the latest once the home has been outvoted.
+func TestARefusedEntryIsNotCommittedFromTheSparesLog(t *testing.T) {
+	afterFalsifying(t, "write a y; run 500ms; crash b c; isolate base=2; plan c c b; tell b c; run 600ms; open; tell b c; run 500ms; report b c")
+}
+
+// A planned move copies the home's state, and may leave the original as the spare.
+func TestASpareDoesNotVoteForAHomeThatWasCopiedFromIt(t *testing.T) {
+	afterFalsifying(t, clonedSpare+cloneLeads+"open spare=a; tell a b c; run 500ms; write c y; run 2s; report b")
+}
+
+const cloneLeads = "isolate base=2; plan a c b; tell a b c; run 600ms; "
+
+func TestACopyOfACopyDoesNotVoteForTheOriginal(t *testing.T) {
+	const second = "open spare=d; tell a b c d; run 500ms; fetch d; run 500ms; "
+	const back = "isolate base=2; plan c a b; tell a b c d; run 600ms; open spare=d; tell a b c d; run 500ms; "
+	afterFalsifying(t, clonedSpare+cloneLeads+second+back+"write a y; run 2s; report b")
+}
+
+// The home's state was sound when the spare copied it, and the standby's is a later copy of the same.
+func TestACloneMayVoteAgainstItsOriginal(t *testing.T) {
+	const laterStandby = "write a y; run 300ms; isolate base=3; plan a a d; tell a b c d; run 600ms; open spare=c; tell a b c d; run 300ms; fetch d; run 500ms; "
+	out := idleCell(t).play(t, strings.ReplaceAll(clonedSpare+laterStandby+"falsify a; write a z; run 1s", "; ", "\n"))
+	if !strings.Contains(out, "a discards its copy") {
+		t.Fatalf("the home was not outvoted:\n%s", out)
+	}
 }
 
 func TestAWrongStateIsNotRead(t *testing.T) {

@@ -31,6 +31,7 @@ type Copy struct {
 	// an op until it is indexed, so memory and log agree on the order.
 	mu     sync.Mutex
 	record cell.Record
+	doubts replica.Doubts
 	index  index
 	// moving is the second log of opMove.
 	moving index

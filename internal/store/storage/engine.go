@@ -104,6 +104,9 @@ func Open(dir string, opts Options) (*Engine, error) {
 	e := &Engine{opts: opts.withDefaults(), dir: dir}
 	for id := range e.copies {
 		e.copies[id].engine, e.copies[id].id = e, cell.ID(id)
+		if err := e.copies[id].loadDoubts(); err != nil {
+			return nil, fmt.Errorf("read %s: %w", e.copies[id].doubtsPath(), err)
+		}
 	}
 	if err := e.openLog(); err != nil {
 		return nil, fmt.Errorf("open the log in %s: %w", dir, err)
@@ -124,7 +127,7 @@ func (e *Engine) Copy(id cell.ID) (*Copy, replica.Saved) {
 	c := &e.copies[id]
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c, replica.Saved{Record: c.record, Log: c.index.span.Clone(), Applied: c.state().Flushed()}
+	return c, replica.Saved{Record: c.record, Log: c.index.span.Clone(), Applied: c.state().Flushed(), Doubts: c.doubts}
 }
 
 // States gives access to the copies' states from any goroutine, for views and

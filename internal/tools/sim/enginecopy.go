@@ -80,6 +80,12 @@ func (c *engineCopy) SaveRecord(r cell.Record) replica.Ticket {
 	return ticket
 }
 
+func (c *engineCopy) SaveDoubts(d replica.Doubts) {
+	c.real.SaveDoubts(d)
+	c.host.maybeExit()
+	c.copyDisk.SaveDoubts(d)
+}
+
 func (c *engineCopy) Append(first cell.Position, entries []cell.Entry) replica.Ticket {
 	ticket := c.copyDisk.Append(first, entries)
 	c.wrote()

@@ -75,7 +75,7 @@ func (h *history) fill(c *memdisk.Copy, found replica.Saved, s *storeHost) {
 		h.w.books.must(values.Apply(e.changes))
 	}
 	h.w.books.must(c.Install(memdisk.State{Memory: values, Mark: found.Applied}))
-	c.Record, c.Span = found.Record, found.Log.Clone()
+	c.Record, c.Doubts, c.Span = found.Record, found.Doubts, found.Log.Clone()
 	for _, e := range h.branch(found.Log.Last())[found.Log.Beneath.Position:] {
 		if !found.Log.Contains(e.Mark) {
 			h.fail("engine", "%s starts with the log %v, which is not one branch", s.Name, found.Log)

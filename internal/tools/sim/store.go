@@ -237,7 +237,7 @@ func (s *storeHost) Fetch(id cell.ID, from cell.NodeID, least cell.Position, _ b
 			c.fetching = 0
 			return
 		}
-		snapshot, ok := s.engine.fetch(source.engine, id, theirs.Snapshot())
+		snapshot, ok := s.engine.fetch(source.engine, id, theirs.SnapshotFrom(from))
 		if !ok {
 			c.fetching = 0
 			return

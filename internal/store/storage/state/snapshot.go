@@ -38,6 +38,9 @@ type Snapshot struct {
 	synced   bool
 	syncErr  error
 	applied  cell.Mark
+	// source is the store that sends it, and lineage that of the source's state.
+	source  cell.NodeID
+	lineage cell.Lineage
 	// spent says that it has been installed or discarded.
 	spent atomic.Bool
 }
@@ -276,6 +279,17 @@ func (s *Snapshot) Finish() error {
 
 // Applied is the last entry whose changes are in a finished snapshot.
 func (s *Snapshot) Applied() cell.Mark { return s.applied }
+
+// SetSource says which store sends the snapshot, and the lineage of its state.
+func (s *Snapshot) SetSource(store cell.NodeID, l cell.Lineage) { s.source, s.lineage = store, l }
+
+// Lineage implements replica.Snapshot.
+func (s *Snapshot) Lineage() cell.Lineage {
+	if s.IsDifference() {
+		return nil
+	}
+	return s.lineage.CopiedFrom(s.source, s.applied.Position)
+}
 
 // Spent reports whether the snapshot has been installed or discarded.
 func (s *Snapshot) Spent() bool { return s.spent.Load() }

@@ -44,7 +44,7 @@ func (d *Disk) Copy(id cell.ID) *Copy {
 // Stored returns a copy as a starting store finds it.
 func (d *Disk) Stored(id cell.ID) replica.Stored {
 	c := d.Copy(id)
-	return replica.Stored{Cell: id, Disk: c, Saved: replica.Saved{Record: c.Record, Log: c.Span.Clone(), Applied: c.state.Mark}}
+	return replica.Stored{Cell: id, Disk: c, Saved: replica.Saved{Record: c.Record, Log: c.Span.Clone(), Applied: c.state.Mark, Doubts: c.Doubts}}
 }
 
 // Pending returns the number of writes that are not durable.
@@ -65,7 +65,7 @@ func (d *Disk) Image() *Disk {
 	image := &Disk{Reserved: d.Reserved}
 	for id, c := range d.copies {
 		to := image.Copy(id)
-		to.Record, to.Span, to.Log = c.Record, c.Span.Clone(), slices.Clone(c.Log)
+		to.Record, to.Doubts, to.Span, to.Log = c.Record, c.Doubts, c.Span.Clone(), slices.Clone(c.Log)
 		to.flushed, to.state, to.Damaged = c.flushed, c.flushed.clone(), c.Damaged
 	}
 	return image
@@ -80,7 +80,12 @@ func (d *Disk) write(do func()) replica.Ticket {
 type State struct {
 	kv.Memory
 	Mark cell.Mark
+	// lineage is set in a snapshot.
+	lineage cell.Lineage
 }
+
+// Lineage implements replica.Snapshot.
+func (s State) Lineage() cell.Lineage { return s.lineage }
 
 // Applied implements replica.Snapshot.
 func (s State) Applied() cell.Mark { return s.Mark }
@@ -88,12 +93,13 @@ func (s State) Applied() cell.Mark { return s.Mark }
 func (s State) clone() State {
 	memory := kv.Memory{}
 	maps.Copy(memory, s.Memory)
-	return State{memory, s.Mark}
+	return State{Memory: memory, Mark: s.Mark}
 }
 
 // Copy implements replica.Disk. Its exported fields show what is durable.
 type Copy struct {
 	Record cell.Record
+	Doubts replica.Doubts
 	Span   cell.Span
 	Log    []cell.Entry
 	// Damaged makes each use of the state fail, until it is erased or replaced.
@@ -113,6 +119,13 @@ func (c *Copy) State() State { return c.state }
 
 // Snapshot returns the applied state as it is now.
 func (c *Copy) Snapshot() State { return c.state.clone() }
+
+// SnapshotFrom is like Snapshot, for another store to install. self is this disk's store.
+func (c *Copy) SnapshotFrom(self cell.NodeID) State {
+	s := c.Snapshot()
+	s.lineage = c.Doubts.Lineage.CopiedFrom(self, s.Mark.Position)
+	return s
+}
 
 // Flush makes the applied state durable.
 func (c *Copy) Flush() { c.flushed = c.state.clone() }
@@ -151,6 +164,9 @@ func (c *Copy) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 func (c *Copy) SaveRecord(r cell.Record) replica.Ticket {
 	return c.disk.write(func() { c.Record = r })
 }
+
+// SaveDoubts implements replica.Disk.
+func (c *Copy) SaveDoubts(d replica.Doubts) { c.Doubts = d }
 
 // Append implements replica.Disk.
 func (c *Copy) Append(first cell.Position, entries []cell.Entry) replica.Ticket {
