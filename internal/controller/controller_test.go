@@ -108,8 +108,7 @@ func TestStatusOutlastsAFrozenLeaderAndAnEmptyDisk(t *testing.T) {
 
 func TestBadCallsAreRefused(t *testing.T) {
 	g := startGroup(t)
-	leaderURL := func() string { return g.cfg.URL(g.nodes[g.leaderStatus().Leader].Self) }
-	base := leaderURL()
+	base := g.cfg.URL(g.nodes[g.leaderStatus().Leader].Self)
 	token, client := must(g.cfg.Token(config.AdminToken)), must(g.cfg.HTTPClient(cell.RoleController))
 	defer client.CloseIdleConnections()
 	for _, test := range []struct{ method, path, token, body, code string }{
@@ -126,26 +125,17 @@ func TestBadCallsAreRefused(t *testing.T) {
 		{"POST", "/v1/changes", token, `{"op":"move","cell":256}`, admin.CodeInvalid},
 		{"POST", "/v1/changes", token, `{"by":"` + strings.Repeat("x", maxChangeBytes) + `"}`, admin.CodeInvalid},
 	} {
-		for tries := 1; ; tries++ {
-			req := must(http.NewRequestWithContext(t.Context(), test.method, base+test.path, strings.NewReader(test.body)))
-			req.Header.Set("Authorization", "Bearer "+test.token)
-			resp, err := client.Do(req)
-			if err != nil {
-				t.Fatal(err)
-			}
-			var p admin.Problem
-			err = json.NewDecoder(resp.Body).Decode(&p)
-			resp.Body.Close()
-			// The lead may move meanwhile, and a caller then asks the new leader.
-			if p.Code == admin.CodeNotLeader && test.code != p.Code && tries < 5 {
-				base = leaderURL()
-				continue
-			}
-			if err != nil || p.Code != test.code || p.Status != resp.StatusCode {
-				t.Errorf("%s %s %.40s: got %d, %+v, %v; want %s", test.method, test.path, test.body, resp.StatusCode, p, err, test.code)
-			}
-			break
+		req := must(http.NewRequestWithContext(t.Context(), test.method, base+test.path, strings.NewReader(test.body)))
+		req.Header.Set("Authorization", "Bearer "+test.token)
+		resp, err := client.Do(req)
+		if err != nil {
+			t.Fatal(err)
 		}
+		var p admin.Problem
+		if err := json.NewDecoder(resp.Body).Decode(&p); err != nil || p.Code != test.code || p.Status != resp.StatusCode {
+			t.Errorf("%s %s %.40s: got %d, %+v, %v; want %s", test.method, test.path, test.body, resp.StatusCode, p, err, test.code)
+		}
+		resp.Body.Close()
 	}
 	_, err := g.client.Change(t.Context(), admin.Change{Request: failover.Request{Op: failover.OpRebalance}})
 	if !admin.HasCode(err, string(failover.CodeNotNow)) {

@@ -39,10 +39,10 @@ type Coordinator struct {
 	weighedAt time.Duration
 
 	gossiper
-	// lead is nil unless this member leads.
-	lead    *leadership
-	former  *formerTerm
-	history uint64
+	// lead is nil unless this member leads. A follower describes cells by blank, which never changes.
+	lead, blank *leadership
+	former      *formerTerm
+	history     uint64
 }
 
 // cellNews has the highest epoch, record and base that any store has reported for a cell. It outlives the store.
@@ -59,7 +59,7 @@ type cellNews struct {
 
 // NewCoordinator returns the coordinator of the member at a site.
 func NewCoordinator(self cell.Site, t *cell.Topology, now time.Duration) *Coordinator {
-	b := &Coordinator{self: self, detector: detect.New(self, t, now), nobody: &store{health: HealthDead}}
+	b := &Coordinator{self: self, detector: detect.New(self, t, now), nobody: &store{health: HealthDead}, blank: newLeadership()}
 	b.penalties = penalties{b.detector.Attentive, make(map[charge]detect.Trust)}
 	b.nobody.Site = cell.Sites
 	b.SetTopology(now, t)

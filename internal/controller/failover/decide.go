@@ -87,11 +87,7 @@ type round struct {
 }
 
 func (b *Coordinator) newRound(now time.Duration, wall time.Time, state *State) *round {
-	d := &round{Coordinator: b, leadership: b.lead, state: state, now: now, clock: b.detector.Attentive(), wall: wall}
-	if d.leadership == nil {
-		d.leadership = newLeadership()
-	}
-	return d
+	return &round{Coordinator: b, leadership: cmp.Or(b.lead, b.blank), state: state, now: now, clock: b.detector.Attentive(), wall: wall}
 }
 
 // Decide returns one command with every move that is due, or nil. It does not
