@@ -15,6 +15,7 @@ type Epoch = cell.Epoch
 type Position = cell.Position
 
 // Mark names a log entry by its Epoch and Position. A cell's marks rise, and none is used twice.
+// That holds across a restore too, since the marks in a Stamp go on from the archive's.
 type Mark = cell.Mark
 
 // CodeMark gives the layout of a Mark.

@@ -2,7 +2,8 @@
 //
 // It gives each write an idempotency key, and repeats a call under that key, at
 // other gateways too, until it has an answer or runs out of time. So a write
-// takes effect at most once, and a site's failure shows only as a slow call.
+// takes effect at most once, and a failover that ends within [Config.RetryFor]
+// shows only as a slow call.
 //
 // A write that fails matches exactly one of [ErrNotApplied] and
 // [ErrOutcomeUnknown]. After the second, make the same call again later, with
@@ -44,7 +45,7 @@ type Config struct {
 	// Transport, if set, replaces the client's own, and TLS is not used.
 	Transport http.RoundTripper
 	// RetryFor is how long after its start a call may begin another attempt.
-	// The default is 30 s, the longest that a failover may take. A negative
+	// The default is 30 s, the time promised for a failover. A negative
 	// value means one attempt only.
 	RetryFor time.Duration
 	// AttemptTimeout bounds one HTTP request. The default is 7 s, a little over

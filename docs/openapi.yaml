@@ -26,9 +26,12 @@ paths:
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Refused"}
         "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
         "409": {$ref: "#/components/responses/WrongEpoch"}
         "413": {$ref: "#/components/responses/Refused"}
         "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
     get:
@@ -41,9 +44,12 @@ paths:
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Refused"}
         "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
         "409": {$ref: "#/components/responses/WrongEpoch"}
         "413": {$ref: "#/components/responses/Refused"}
         "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
   /v1/accounts/{id}/entries:
     get:
@@ -75,9 +81,12 @@ paths:
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Refused"}
         "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
         "409": {$ref: "#/components/responses/WrongEpoch"}
         "413": {$ref: "#/components/responses/Refused"}
         "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
   /v1/accounts/{id}/deposits:
     post:
@@ -100,9 +109,12 @@ paths:
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Refused"}
         "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
         "409": {$ref: "#/components/responses/WrongEpoch"}
         "413": {$ref: "#/components/responses/Refused"}
         "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
   /v1/accounts/{id}/withdrawals:
@@ -163,9 +175,12 @@ paths:
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Refused"}
         "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
         "409": {$ref: "#/components/responses/WrongEpoch"}
         "413": {$ref: "#/components/responses/Refused"}
         "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
   /v1/accounts/{id}/keys/{key}:
     get:
@@ -180,9 +195,12 @@ paths:
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Refused"}
         "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
         "409": {$ref: "#/components/responses/WrongEpoch"}
         "413": {$ref: "#/components/responses/Refused"}
         "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
   /v1/accounts/{id}/keys/{key}/cancel:
     post:
@@ -196,9 +214,12 @@ paths:
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Refused"}
         "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
         "409": {$ref: "#/components/responses/WrongEpoch"}
         "413": {$ref: "#/components/responses/Refused"}
         "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
   /v1/admin/import:
@@ -239,9 +260,12 @@ paths:
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Refused"}
         "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
         "409": {$ref: "#/components/responses/WrongEpoch"}
         "413": {$ref: "#/components/responses/Refused"}
         "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
   /v1/cells:
@@ -292,6 +316,9 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Healthy"}
         "400": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
 components:
   securitySchemes:
@@ -391,7 +418,7 @@ components:
             properties:
               status: {type: string, enum: [ok]}
     Refused:
-      description: invalid_request, unauthorized, forbidden or too_large. Not applied.
+      description: invalid_request, unauthorized, forbidden, request_timeout, too_large or internal_error. Not applied.
       content: &problem
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}

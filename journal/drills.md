@@ -203,6 +203,9 @@ failed in the step that pauses a home and then its standby: one answer was late,
 failover between the two pauses, but the lab was gone before that could be confirmed. On `38e1b08` and a calmer machine, all 259
 passed, which fits that guess and does not prove it.
 
+It was tried again after d64480b, with a set gap between the two pauses. None of 15 writes succeeded at gaps of up to 0.6 s. All 6 did at 1 and 2 s, each nine epochs later and
+at a third site. So a late second pause does give this result, by two failovers, and no write was acknowledged by the paused pair.
+
 ### Again, after early writes
 
 A next home now runs writes before its promotion commits, so a refusal is easier to get wrong. The same client was read and extended by
