@@ -28,8 +28,9 @@ type order struct {
 	line      *wallet.Entry
 	lineEpoch cell.Epoch
 	payouts   int
-	// broughtBack says that one force gave the line up and another took it back. Its recipient may be past it.
-	broughtBack bool
+	// overtaken says that one force gave the line up, and another took it back after a later transfer to its
+	// recipient's cell, which may therefore be past it.
+	overtaken bool
 	// refusal is the decline or KeyCancelled that a client was told. told says that
 	// it was told the key's result, whichever that is.
 	refusal wallet.Code
@@ -46,7 +47,7 @@ func (o *order) String() string {
 func (o *order) mayApply() bool { return o.waiting > 0 || o.inDoubt || o.acked }
 
 func (o *order) unpaid() bool {
-	return o.Op == wallet.OpTransfer && o.line != nil && o.payouts == 0 && !o.broughtBack
+	return o.Op == wallet.OpTransfer && o.line != nil && o.payouts == 0 && !o.overtaken
 }
 
 func (o *order) signedAmount() int64 {

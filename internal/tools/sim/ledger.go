@@ -33,6 +33,8 @@ type books struct {
 	states   []kv.Memory
 	readers  []*wallet.Machine
 	accounts map[string]*account
+	// sentIn has, for each two cells, the latest epoch in which one has sent to the other. A force does not undo that.
+	sentIn map[[2]cell.ID]cell.Epoch
 	// lossy says that a cell has been forced, so clients' answers may be undone.
 	lossy bool
 }
@@ -58,7 +60,7 @@ func (a *account) balanceAt(version uint64) int64 {
 
 func (w *world) openBooks() {
 	b := &w.books
-	b.w, b.accounts = w, map[string]*account{}
+	b.w, b.accounts, b.sentIn = w, map[string]*account{}, map[[2]cell.ID]cell.Epoch{}
 	for id := range w.cells {
 		reader, err := wallet.Open(cell.ID(id), kv.Memory{})
 		b.must(err)
@@ -144,7 +146,11 @@ func (b *books) post(name string, line wallet.Entry, at cell.Mark) {
 	case !b.lossy && (o.refusal != wallet.OK || !o.mayApply()):
 		b.w.fail("refused-applied", "%v is applied after it was refused", o)
 	}
-	o.line, o.lineEpoch, o.broughtBack = &line, at.Epoch, b.w.histories[o.Cell()].wasGivenUp(at)
+	o.line, o.lineEpoch = &line, at.Epoch
+	if lane := [2]cell.ID{o.Cell(), cell.Of(o.To)}; o.Op == wallet.OpTransfer {
+		o.overtaken = b.w.histories[o.Cell()].wasGivenUp(at) && b.sentIn[lane] > at.Epoch
+		b.sentIn[lane] = max(b.sentIn[lane], at.Epoch)
+	}
 }
 
 func (b *books) checkPayee(name string, line wallet.Entry) {
