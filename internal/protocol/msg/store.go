@@ -100,6 +100,8 @@ type OutboxAck struct {
 	Body       []byte
 	// Cut is the latest that cell From has marked.
 	Cut uint64
+	// Idle says that the batch changed nothing there.
+	Idle bool
 }
 
 func (*Notice) kind() kind      { return kindNotice }
@@ -165,4 +167,5 @@ func (m *OutboxAck) code(c *codec.Coder) {
 	codec.Uint(c, &m.Seq)
 	codec.Bytes(c, &m.Body)
 	codec.Uint(c, &m.Cut)
+	codec.Bool(c, &m.Idle)
 }

@@ -88,6 +88,8 @@ const (
 	MaxOutboxDelay = 250 * time.Millisecond
 	batchTimeout   = 500 * time.Millisecond
 	maxBatchTries  = 4 // beyond which the time-out stops growing
+	// maxStuckPause is the longest between offers of messages that their receiver keeps failing on.
+	maxStuckPause = 10 * time.Second
 	// routePatience outlasts a failover, so that asking adds nothing to one.
 	routePatience = 3 * time.Second
 	// detourTime is how long batches keep to a way round a cut link.

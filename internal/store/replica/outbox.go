@@ -27,6 +27,8 @@ type outboxSender struct {
 	// was settled meanwhile.
 	waiting      bool
 	waitingSince time.Duration
+	// stuckUntil, unless zero, says that the last batch changed nothing at either cell, and when to send the next.
+	stuckUntil time.Duration
 }
 
 // maxBacklogReads is how many messages a group's homes read from disk in a pulse.
@@ -132,14 +134,15 @@ func (h *home) sendOutbox() (err error) {
 		}
 		h.maybeAskRoute(c, to)
 		retry := c.seq != 0 && route.Epoch == c.epoch
-		if err != nil || !route.State.Active() || retry && h.now < c.retryAt {
+		stuck := c.stuckUntil != 0 && route.Epoch == c.epoch
+		if err != nil || !route.State.Active() || retry && h.now < c.retryAt || stuck && h.now < c.stuckUntil {
 			return
 		}
 		maxRead := left
 		if int(to) < first {
 			maxRead = 0
-		} else if retry {
-			maxRead = min(left, 1) // A silent cell must not use up the others' share.
+		} else if retry || stuck {
+			maxRead = min(left, 1) // A cell that takes nothing must not use up the others' share.
 		}
 		var body []byte
 		var read int
@@ -214,9 +217,10 @@ func (h *home) receive(from msg.Addr, p *msg.OutboxBatch) {
 	if h.dropIfTooLarge(ack) {
 		return
 	}
+	idle := len(h.tx.changes) == 0
 	h.appendEntry()
 	h.deferrable++
-	h.hold(from, &msg.OutboxAck{Cell: p.From, From: h.id, Seq: p.Seq, Body: ack, Cut: h.cutToSend()})
+	h.hold(from, &msg.OutboxAck{Cell: p.From, From: h.id, Seq: p.Seq, Body: ack, Cut: h.cutToSend(), Idle: idle})
 }
 
 // settle records what became of a batch. If there is no room for that, the batch is sent again.
@@ -232,19 +236,24 @@ func (h *home) settle(r *msg.OutboxAck) {
 	if h.dropIfTooLarge(nil) {
 		return
 	}
+	c := &h.outbox[r.From]
 	if len(h.tx.changes) > 0 {
 		h.appendEntry()
 		h.deferrable++
-		h.outbox[r.From].waiting = false
+		c.waiting, c.stuckUntil = false, 0
 	}
 	h.tx.begin(0)
 	if i := slices.IndexFunc(h.backlog.out, func(d drain) bool { return d.seq == r.Seq }); i >= 0 {
 		h.backlog.out[i].settled = h.log.last()
 	}
-	if c := &h.outbox[r.From]; c.seq == r.Seq {
+	if c.seq == r.Seq {
 		if c.tries > 0 {
 			c.viaUntil = h.now + detourTime
 		}
-		c.seq, c.askAt = 0, 0
+		c.seq, c.askAt, c.stuckUntil = 0, 0, 0
+		if r.Idle && c.waiting {
+			c.stuckUntil = h.now + min((h.now-c.waitingSince)/2, maxStuckPause)
+			c.askAt = c.stuckUntil + routePatience
+		}
 	}
 }
