@@ -48,7 +48,7 @@ type feed struct {
 	path string
 	// file is nil unless the rows go to a regular file.
 	file *rowFile
-	// given is the manifest of Begun, if it is known.
+	// given is the manifest of Begun, or of Cut if that one is damaged, if it is known.
 	given *archive.Manifest
 }
 
@@ -57,9 +57,8 @@ type feed struct {
 func (e *Export) Follow(ctx context.Context, path string) error {
 	f := &feed{Export: e, path: path}
 	err := f.resume(ctx)
-	// Rows of a cut that was begun may have been deleted since, and only the log from that cut tells of it.
 	if err == nil && f.given != nil && f.Begun > f.Cut && e.Table.Deleted != nil {
-		err = f.give(ctx, f.given)
+		err = f.finishBegun(ctx)
 	}
 	for checked := time.Now(); err == nil; {
 		var m *archive.Manifest
@@ -101,18 +100,40 @@ func (f *feed) resume(ctx context.Context) error {
 	if err := f.saveCursor(); err != nil {
 		return err
 	}
-	if last := max(f.Begun, f.Cut); last != 0 {
-		f.given, err = f.Archive.Numbered(ctx, last)
-		if archive.Unusable(err) {
-			f.Note(fmt.Sprintf("rows that have vanished since the last run, as by a force, cannot be told: %v", err))
-		} else if err != nil {
-			return err
-		}
+	if err := f.recall(ctx, max(f.Begun, f.Cut)); err != nil {
+		return err
 	}
 	if headed {
 		return nil
 	}
 	return f.takeBack(f.write(f.Format.header(f.Table.Columns)))
+}
+
+// recall reads the manifest of a cut that was given, if there is one.
+func (f *feed) recall(ctx context.Context, cut uint64) (err error) {
+	if cut == 0 {
+		return nil
+	}
+	f.given, err = f.Archive.Numbered(ctx, cut)
+	if archive.Unusable(err) {
+		f.Note(fmt.Sprintf("rows that have vanished since the last run, as by a force, cannot be told: %v", err))
+		return nil
+	}
+	return err
+}
+
+// finishBegun gives the rest of the cut at which the last run ended. Its rows may have been deleted since, and
+// only the log from that cut tells of it. A damaged cut is never mended, so the feed then goes on from the one before.
+func (f *feed) finishBegun(ctx context.Context) error {
+	before := f.cursor
+	err := f.give(ctx, f.given)
+	if !archive.Unusable(err) {
+		return err
+	}
+	before.Output = f.Output
+	f.cursor = before
+	f.Note(fmt.Sprintf("cut %d cannot be read to its end, so a row that it gave may not be told as deleted: %v", f.Begun, err))
+	return f.recall(ctx, f.Cut)
 }
 
 // readCursor reports whether there is one.

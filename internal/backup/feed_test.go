@@ -119,10 +119,40 @@ func TestFeedWithdrawsWhatAForceLost(t *testing.T) {
 	})
 }
 
+func tableWithDeletes() cellgate.Table {
+	table := textTable
+	table.Prefix, table.Deleted = "row", func(key []byte) ([]any, error) { return table.Row(key, nil) }
+	return table
+}
+
+func TestFeedThatMetDamageGoesOnOnceTheArchiveIsMended(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		path, table := filepath.Join(w.TempDir(), "rows.csv"), tableWithDeletes()
+		w.putRow("row1", "a")
+		must(0, w.followTable(path, table, time.Second))
+		read := w.objects("log/*/*")
+		w.putRow("row1", "")
+		for _, bundle := range w.objects("log/*/*") {
+			if !slices.Contains(read, bundle) {
+				harm(bundle, true)
+			}
+		}
+		if err := w.followTable(path, table, time.Second); !archive.Unusable(err) {
+			w.Fatalf("on a damaged archive it gave %v", err)
+		}
+		w.run(time.Minute)
+		w.putRow("row2", "b")
+		w.healthy()
+		if err := w.followTable(path, table, time.Second); err != nil {
+			w.Fatal(err)
+		}
+		w.wantRows(path, "row1=", "row1=a", "row2=b")
+	})
+}
+
 func TestFeedTellsOfDeletesAlsoAcrossAGap(t *testing.T) {
 	inWorld(t, time.Hour, func(w *world) {
-		path, table := filepath.Join(w.TempDir(), "rows.csv"), textTable
-		table.Prefix, table.Deleted = "row", func(key []byte) ([]any, error) { return table.Row(key, nil) }
+		path, table := filepath.Join(w.TempDir(), "rows.csv"), tableWithDeletes()
 		w.putRow("row1", "a")
 		w.putRow("row2", "b")
 		must(0, w.followTable(path, table, time.Second))
