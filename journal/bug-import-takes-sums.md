@@ -20,3 +20,14 @@ Tests: `TestARowIsRefusedForWhatItIsWhateverItsLabel`, `TestRowsThatOnlyHappenTo
 Any short word was too wide for a unit: Dutch postcodes, `30 days` and `5GB` were refused. A unit is now a currency's code or symbol from CLDR, a credit or debit mark, or a word that is not ASCII.
 Seven of 200 files of round balances were refused for a subtotal by chance; ids that are both addresses now count as alike, and other ids can still meet that refusal.
 A total still passed if a count of the rows stood beside it. That pair is now known at either end, and a row that names a sum is compared with all that do not, wherever it stands.
+
+## Totals that no longer add up
+
+An independent tester of the clients followed the command's advice. It named only a negative row. Once that was removed, `Total EUR` was no longer the sum, and opened. Subtotals above their groups opened too.
+
+- Bad rows now count towards sums, so the first run names the total, whatever its label (`TestASumIsNamedAlongWithTheRowsThatAreBad`).
+- Rows that name a sum need not add up. They are refused if they name only a currency, count the others, or together hold over half as much as those.
+- A file that wholly divides into two or more groups, each beneath its sum, is refused whatever the labels.
+
+Refusing every first or last id with such a word would refuse `Total Energies` in a sorted list. Comparing each with only the rows beside it would, by chance, in any large file with a few people named Sum.
+The cost is that a firm of such a name, with a third of a file's money, needs `--verbatim-ids`. A total under an unknown label still passes if the file was edited before the first run.

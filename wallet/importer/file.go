@@ -61,7 +61,7 @@ func Read(ctx context.Context, source io.Reader, options Options) (*File, error)
 	if err == nil {
 		err = f.findRepeats(ctx)
 	}
-	if f.BadRows.Count == 0 && !options.VerbatimIDs { // While any row is bad, the sums mean nothing.
+	if !options.VerbatimIDs {
 		f.sums.refuse(&f.BadRows)
 	}
 	if err == nil && f.Accounts == 0 && f.BadRows.Count == 0 {
@@ -96,8 +96,10 @@ func (f *File) fill(ctx context.Context, t *table) error {
 	var b batcher
 	for ctx.Err() == nil {
 		r, err := t.next()
+		if r.line != 0 {
+			f.sums.add(r) // A bad row too: once it is mended or removed, a sum no longer adds up.
+		}
 		if err == nil {
-			f.sums.add(r)
 			if filled, ok := b.add(r); ok {
 				err = f.save(filled)
 			}

@@ -22,7 +22,10 @@ type tally struct {
 	terms int
 }
 
-func (t *tally) add(r row) { t.sum, t.terms = min(t.sum+r.Balance, wallet.MaxBalance+1), t.terms+1 }
+func (t *tally) add(r row) {
+	const limit = wallet.MaxBalance + 1
+	t.sum, t.terms = max(min(t.sum+max(min(r.Balance, limit), -limit), limit), -limit), t.terms+1
+}
 
 // matches reports whether r could be the sum, given the id of a row beside it.
 func (t tally) matches(r row, beside string) bool {
@@ -35,9 +38,12 @@ type sums struct {
 	second, third row
 	// rows counts all, with or without a balance.
 	rows int64
-	// labelled has rows whose id names a sum, and unlabelled adds up all that do not.
-	labelled   []row
-	unlabelled tally
+	// labelled has rows whose id names a sum, and unlabelled adds up all that do not. Of the first,
+	// unlike adds up those that do not look like the row before.
+	labelled           []row
+	unlabelled, unlike tally
+	// Subtotals may stand above their groups, from the first row or from beneath a grand total.
+	headed [2]headedGroups
 	// all has every row, rest all but the first, plain all but the subtotals, and group those since the last subtotal.
 	all, rest, plain, group tally
 	// subtotals has the rows that each add up a group. The first sure of them are no chance.
@@ -54,10 +60,17 @@ func (s *sums) add(r row) {
 	if r.Balance == 0 {
 		return
 	}
-	if !namesSum(r.ID) {
+	labelled := namesSum(r.ID)
+	if !labelled {
 		s.unlabelled.add(r)
 	} else if len(s.labelled) < maxProblems {
 		s.labelled = append(s.labelled, r)
+	}
+	if labelled && !strings.Contains(r.ID, "@") && !alike(r.ID, s.last.ID) {
+		s.unlike.add(r)
+	}
+	for i := range min(s.all.terms+1, len(s.headed)) {
+		s.headed[i].add(r)
 	}
 	if s.all.terms == 0 {
 		s.first = r
@@ -89,16 +102,35 @@ func (s *sums) add(r row) {
 	if len(s.subtotals) < maxProblems {
 		s.subtotals = append(s.subtotals, r)
 	}
-	if terms >= manyTerms || namesSum(r.ID) {
+	if terms >= manyTerms || labelled {
 		s.sure = len(s.subtotals)
 	}
 	s.group = tally{}
 }
 
 func (s *sums) refuse(bad *Problems) {
-	for _, r := range s.found() {
-		bad.add(r.line, "id %s has balance %d, which is the sum of other rows; if it is a total, remove it, and if it is an account, pass --verbatim-ids", quote(r.ID), r.Balance)
+	const advice = "if it is a total, remove it, and if it is an account, pass --verbatim-ids"
+	found, verb := s.found(), "is"
+	if len(found) == 0 {
+		found, verb = s.suspects(), "may be"
 	}
+	// A bad row may be what makes a few add up.
+	few := bad.Count > 0 && s.all.terms <= manyTerms
+	for _, r := range found {
+		if named := slices.ContainsFunc(bad.List, func(p Problem) bool { return p.Line == r.line }); !named && (!few || namesSum(r.ID)) {
+			bad.add(r.line, "id %s has balance %d, which %s the sum of other rows; %s", quote(r.ID), r.Balance, verb, advice)
+		}
+	}
+}
+
+// suspects returns the rows that name a sum and do not add up, as after an edit or under a filter. A firm
+// may have such a name too, so they must also name a currency, count the others, or hold half as much as those.
+func (s *sums) suspects() []row {
+	if s.unlabelled.terms >= leastTerms && s.unlike.sum > max(s.unlabelled.sum/2, 0) {
+		return s.labelled
+	}
+	others := s.rows - int64(len(s.labelled))
+	return slices.DeleteFunc(s.labelled, func(r row) bool { return r.Balance != others && !namesOnlyMoney(r.ID) })
 }
 
 // found returns the sums, once every row has been added.
@@ -106,8 +138,12 @@ func (s *sums) found() []row {
 	// A count of the accounts may stand beside their sum.
 	counts := func(r row) bool { return r.Balance == s.rows-2 }
 	below := tally{s.rest.sum - s.second.Balance, s.rest.terms - 1}
-	labelled := slices.DeleteFunc(s.labelled, func(r row) bool { return r.Balance != s.unlabelled.sum })
+	labelled := slices.DeleteFunc(slices.Clone(s.labelled), func(r row) bool { return r.Balance != s.unlabelled.sum })
 	switch {
+	case s.headed[0].fit(0):
+		return s.headed[0].heads
+	case s.headed[1].fit(s.first.Balance):
+		return append(s.headed[1].heads, s.first)
 	case s.endsInSum || s.sumAbove && counts(s.last):
 		return s.subtotals
 	case s.rest.terms > 0 && s.rest.matches(s.first, s.second.ID), counts(s.second) && below.matches(s.first, s.third.ID):
@@ -124,6 +160,13 @@ func (s *sums) found() []row {
 func namesSum(id string) bool {
 	words := strings.FieldsFunc(id, func(r rune) bool { return !unicode.IsLetter(r) })
 	return slices.ContainsFunc(words, isFooter)
+}
+
+// namesOnlyMoney reports whether an id has nothing but words for a sum and for a currency.
+func namesOnlyMoney(id string) bool {
+	return !slices.ContainsFunc(strings.Fields(id), func(word string) bool {
+		return !isFooter(word) && !moneyWords()[strings.ToLower(strings.TrimSuffix(word, ":"))]
+	})
 }
 
 var digits = regexp.MustCompile(`\d+`)

@@ -22,6 +22,13 @@ func TestARowIsRefusedForWhatItIsWhateverItsLabel(t *testing.T) {
 		`Konta,3 / Razem,383 / ann,100 / bob,250 / cy,33`:              {3, sum},
 		`ann,100 / bob,250 / cy,33 / Summa,383 / Antal,3`:              {5, sum},
 		`ann,100 / Total EUR,383 / bob,250 / cy,33`:                    {3, sum},
+		`ann,100 / bob,250 / cy,33 / Total of the year,368`:            {5, sum},
+		`Berlin Total,900 / ann,100 / bob,250 / cy,33`:                 {2, sum},
+		`ann,1000 / bob,10 / Total EUR,110`:                            {4, sum},
+		`ann,100 / bob,250 / cy,33 / Total accounts,3`:                 {5, sum},
+		`Nord,6 / ann,1 / bob,5 / Süd,11 / cy,2 / dee,9`:               {2, sum},
+		`Nord,6 / ann,1 / bob,5 / Süd,11 / cy,2 / dee,9 / Alle,17`:     {2, sum},
+		`Alle,17 / Nord,6 / ann,1 / bob,5 / Süd,11 / cy,2 / dee,9`:     {2, sum},
 		`ann,100 / #NAME?,7`:                                           {3, failed},
 		`ann,100 / #NV,7`:                                              {3, failed},
 		`ann,100 / #¿NOMBRE?,7`:                                        {3, failed},
@@ -58,10 +65,25 @@ func TestRowsThatOnlyHappenToAddUpStillImport(t *testing.T) {
 		`#1001,5 / #A17,6 / #blue,7 / Total Energies,8`,
 		`a@x.org,5 / b@x.org,5 / c@y.org,5 / d@x.org,10 / e@x.org,25 / f@x.org,10`,
 		`ann,5,1012 AB / bob,6,30 days / cy,7,5GB / dee,9,12B / eve,4,2FA / fay,8,1st / gus,3,4471fe / hal,2,3 Mai`,
+		`Total Energies,700 / ann,900 / Sum Li,120 / bob,450 / cy,610`,
+		`ann@x.org,5 / bob@x.org,7 / total@x.org,900`,
+		`sum-1,500 / sum-2,70 / sum-3,90`,
+		`u1,6 / u2,1 / u3,5 / u4,11 / u5,2 / u6,9`,
+		`ann,100 / bob,100 / cy,50 / dee,50`,
 		`ann,5,12 months / bob,6,3 June / cy,7,10 High Street`,
 	} {
 		if got, p := outcome(t, lines("id,balance,note / "+rows), Options{}); len(got) != strings.Count(rows, " / ")+1 {
 			t.Errorf("%s gave %v and %q", rows, got, p)
+		}
+	}
+}
+
+// It would no longer add up in the next run.
+func TestASumIsNamedAlongWithTheRowsThatAreBad(t *testing.T) {
+	for bad, total := range map[string]string{"cy,-15,EUR": "468", "cy,,EUR": "483", "cy,15,USD": "498", "ann,15,EUR": "498"} {
+		text := lines("id,balance,currency / ann,100,EUR / bob,250,EUR / " + bad + " / dee,33,EUR / eve,100,EUR / Razem," + total + ",EUR")
+		if p := read(t, text, Options{}).BadRows; p.Count != 2 || p.List[1].Line != 7 {
+			t.Errorf("with %s, got %+v", bad, p)
 		}
 	}
 }
