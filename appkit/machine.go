@@ -17,6 +17,9 @@ var (
 	errFailed    = &cellgate.Problem{Status: 500, Code: "internal_error", Detail: "the application failed, and the request was not applied"}
 	errVersion   = &cellgate.Problem{Status: 503, Code: "cell_unavailable", Detail: "the cell runs a version of the application that does not take this request, which was not applied"}
 	errCommand   = cellgate.Invalid("the gateway's command is not one of this cell's")
+
+	errKeyUnmatched = &cellgate.Problem{Status: errKeyReused.Status, Code: errKeyReused.Code, Detail: "the Idempotency-Key has a result from an earlier release. " +
+		"It is another request's, or this one's if the input's fields have changed since: find out which before sending this under a new key"}
 )
 
 // machine implements cellgate.Machine.
@@ -101,10 +104,10 @@ func (m *machine) Execute(tx kv.Tx, at cellgate.Stamp, body []byte) ([]byte, err
 		return refusal(unrecorded, errCommand), nil
 	}
 	var o outcome
-	var repeat bool
+	var repeat, sure bool
 	used, err := read(tx, keyOf(tableKey, c.id, c.key), o.code)
 	if used {
-		repeat, err = c.repeats(tx, o)
+		repeat, sure, err = c.repeats(tx, o)
 	}
 	switch {
 	case err != nil:
@@ -113,6 +116,8 @@ func (m *machine) Execute(tx kv.Tx, at cellgate.Stamp, body []byte) ([]byte, err
 		return result(replayed, o.answer), nil
 	case c.verb == inquire:
 		return refusal(unrecorded, errKeyUnused), nil
+	case used && !sure:
+		return refusal(reused, errKeyUnmatched), nil
 	case used:
 		return refusal(reused, errKeyReused), nil
 	case !m.serves(c.call, cellgate.KeyedWrite):

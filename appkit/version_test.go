@@ -119,12 +119,46 @@ func TestKeysOfTheReleasedVersionGoOnReplaying(t *testing.T) {
 
 // The released version kept only a digest of its own encoding, in which the omitted fields had their places.
 func TestAReleasedKeyOutlastsAReorderingOfFieldsThatItOmitted(t *testing.T) {
-	if knownbug.Shows(t, `key_reused`) {
-		return
-	}
 	c := keptCluster(t, "keys", shop[order](shopPath))
 	c.upgrade(shop[reorderedOrder](shopPath))
 	c.expect("again 1", "buy", "ada", "1", orders["1"])
+}
+
+func TestAReleasedKeyOutlastsFieldsThatAreBothAddedAndMoved(t *testing.T) {
+	type shuffled struct {
+		Memo  string `json:"memo"`
+		Note  string `json:"note"`
+		Limit *int   `json:"limit"`
+		Lines []struct {
+			Count int    `json:"count"`
+			SKU   string `json:"sku"`
+		} `json:"lines"`
+		Amount int64 `json:"amount"`
+	}
+	c := keptCluster(t, "keys", shop[shuffled](shopPath))
+	for key, body := range orders {
+		c.expect("again "+key, "buy", "ada", key, body)
+	}
+	c.expectOthersRefused()
+}
+
+// shrunkOrder has lost fields whose names are in the released version's digest, and nowhere else.
+type shrunkOrder struct {
+	Amount int64 `json:"amount"`
+}
+
+func TestOnlyAReleasedKeyIsRefusedWithADoubt(t *testing.T) {
+	c := keptCluster(t, "keys", shop[shrunkOrder](shopPath))
+	c.expect("422 key_reused "+errKeyUnmatched.Detail, "buy", "ada", "1", orders["1"])
+	c.expect("4", "buy", "ada", "4", `{"amount":1}`)
+	c.expect("422 key_reused "+errKeyReused.Detail, "buy", "ada", "4", `{"amount":2}`)
+}
+
+func TestAReleasedKeyOutlastsTheRemovalOfFieldsThatItOmitted(t *testing.T) {
+	if knownbug.Shows(t, `key_reused`) {
+		return
+	}
+	keptCluster(t, "keys", shop[shrunkOrder](shopPath)).expect("again 1", "buy", "ada", "1", orders["1"])
 }
 
 func TestNoStoreAppliesAnInputOfWhichItWouldDropAField(t *testing.T) {
