@@ -5,14 +5,10 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // Their successors are not ready until stores have the file.
 func TestTheLastGatewaysDoNotDrainOnOneMembersWord(t *testing.T) {
-	if knownbug.Shows(t, "no gateway is left") {
-		return
-	}
 	x := newTheft(t)
 	n := start(t, fileIn(x.old), "a-gateway-1", cell.RoleGateway, Options{})
 	for i := range x.spec.Sites {

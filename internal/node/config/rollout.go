@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,16 +14,25 @@ func (c *Cluster) checkRollout(old *Cluster) error {
 		return err
 	}
 	for _, site := range c.Sites {
-		were, are := old.siteRouters(site), c.siteRouters(site)
-		stays := slices.ContainsFunc(were, func(was Node) bool {
-			return slices.ContainsFunc(are, func(n Node) bool { return n.Name == was.Name && n.Host() == was.Host() })
-		})
-		if len(were) > 0 && len(are) > 0 && !stays {
+		if replacesAll(old.siteRouters(site), c.siteRouters(site)) {
 			return fmt.Errorf("this replaces all the routers of site %s at once, which would cut off its gateways: "+
 				"keep one as it is, and change that in a second run", site)
 		}
 	}
+	// The old ones drain once any member or store has the file, and the new ones are ready only once the stores have.
+	if replacesAll(old.Gateways(), c.Gateways()) {
+		return errors.New("this replaces all the gateways' hosts at once, and the old ones would stop before the new ones are ready: " +
+			"keep one as it is, and change that in a second run, once the new ones serve")
+	}
 	return nil
+}
+
+// replacesAll reports whether some nodes give way to others, of which none has the certificate of an old one.
+func replacesAll(were, are []Node) bool {
+	stays := slices.ContainsFunc(were, func(was Node) bool {
+		return slices.ContainsFunc(are, func(n Node) bool { return n.entryName() == was.entryName() && n.Host() == was.Host() })
+	})
+	return len(were) > 0 && len(are) > 0 && !stays
 }
 
 func (c *Cluster) siteRouters(site string) []Node {
