@@ -1,20 +1,49 @@
 package route
 
 import (
+	"slices"
 	"testing"
 
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // The site's routers refuse a host's router while their files lack it.
 func TestAGatewayGoesRoundAHostRouterThatIsShutOut(t *testing.T) {
-	if knownbug.Shows(t, "no write reached a store") {
-		return
-	}
 	s := newSite()
 	s.deaf = hostRouter
 	s.pass(3 * pulsePeriod)
 	if s.write(Request{}); len(s.arrived) == 0 {
 		t.Error("no write reached a store")
+	}
+}
+
+func TestAGatewayLeavesAHostRouterAsItIsShutOutAndReturnsLater(t *testing.T) {
+	s := newSite()
+	answers := s.write(Request{})
+	s.deaf = hostRouter
+	for _, id := range []cell.NodeID{siteRouter1, siteRouter2} {
+		s.cores[hostRouter].Disconnected(s.now, id)
+	}
+	if s.pass(3 * firstPause); len(s.arrived) != 2 || !s.gateway.Ready() {
+		t.Fatalf("%d attempts reached a store, and ready is %v", len(s.arrived), s.gateway.Ready())
+	}
+	if s.answer(1, msg.Done); !slices.Equal(outcomes(answers), []Outcome{Served}) {
+		t.Errorf("the caller got %v", outcomes(answers))
+	}
+	s.deaf = 0
+	s.pass(3 * pulsePeriod)
+	if s.write(Request{}); s.cores[hostRouter].(*Router).Stats().Attempts != 2 {
+		t.Error("the gateway has not returned to its host's router")
+	}
+}
+
+// They are unready while they reconnect after a cut, when hundreds of gateways' handshakes would delay them.
+func TestAGatewayKeepsToAHostRouterThatTheSitesRoutersAnswer(t *testing.T) {
+	s := newSite()
+	s.gateway.Receive(s.now, msg.To(hostRouter), &msg.Routes{Reach: msg.Unready})
+	s.gateway.way.pulse()
+	if slices.ContainsFunc(s.inTransit, func(l envelope) bool { return l.from == theGateway && l.to != hostRouter }) {
+		t.Errorf("the gateway sent %v", s.inTransit)
 	}
 }

@@ -204,9 +204,15 @@ func (d *Dispatcher) gone(j *job, w waiter) bool {
 }
 
 // deserted reports whether a look for a job's callers is due, and would find none. After a pause or
-// a long tick, a route or credit can come before the review that drops them.
+// a long tick, a route or credit can come before the review that drops them. A hurried job's
+// reviews put their look off until stayedAt, and this one does not wait for that.
 func (d *Dispatcher) deserted(j *job) bool {
-	return d.now >= j.lookAt && !slices.ContainsFunc(j.waiters, func(w waiter) bool { return !w.caller.Gone() })
+	due := d.now >= j.lookAt || j.hurried != 0 && d.now >= j.arrived+goneEvery
+	if !due || slices.ContainsFunc(j.waiters, func(w waiter) bool { return !w.caller.Gone() }) {
+		return false
+	}
+	j.lookAt = d.now
+	return true
 }
 
 func (d *Dispatcher) callersPatience(j *job) time.Duration {

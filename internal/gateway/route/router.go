@@ -17,6 +17,8 @@ const (
 	maxQueued = 1 << 15
 	// replyGrace is how long after its caller's time an attempt's reply is still passed back.
 	replyGrace = time.Second
+	// leastKeep is how long any reply is passed back. An attempt's time may only be a gateway's guess, which the caller outlasts.
+	leastKeep = 5 * time.Second
 	// maxQuietStart is how long a starting router may leave subscriptions unanswered while it connects to its
 	// next hops.
 	maxQuietStart = 2 * time.Second
@@ -53,9 +55,10 @@ type Router struct {
 	owing    []*admission.Granter
 
 	senders fanout.Set
-	// changed has the routes not yet pushed to the senders. said is the reachability that they were last told.
-	changed []cell.Route
-	said    msg.Reach
+	// changed has the routes not yet pushed to the senders. said and saidStranded are what they were last told of its way.
+	changed      []cell.Route
+	said         msg.Reach
+	saidStranded bool
 	// quietUntil is when it starts to answer subscriptions, unless it is ready sooner.
 	// Senders would otherwise leave a working stand-in for it.
 	quietUntil time.Duration
@@ -163,8 +166,9 @@ func (r *Router) review() {
 func (r *Router) chase(f *forwarded) {
 	switch {
 	case f.id == 0:
-	case r.now >= f.expires:
+	case r.now >= max(f.expires, f.sent+leastKeep):
 		r.end(f)
+	case r.now >= f.expires: // The store may have dropped it unanswered.
 	case r.now-f.sent >= minPatience && f.epoch >= r.routes[f.cell].Epoch && r.way.overdue(f.link, f.sent):
 		r.way.ask(f.cell)
 	}
@@ -172,7 +176,7 @@ func (r *Router) chase(f *forwarded) {
 
 // publish pushes what has changed to the senders, and answers their subscriptions.
 func (r *Router) publish() {
-	reach := r.way.reach()
+	reach, stranded := r.way.reach(), len(r.layout.SiteRouters) > 0 && r.way.collector() == 0
 	if reach == msg.Ready {
 		r.quietUntil = min(r.quietUntil, r.now)
 	}
@@ -184,14 +188,14 @@ func (r *Router) publish() {
 		r.changed = r.table()
 	}
 	tell := func(to []msg.Addr, routes []cell.Route) {
-		m := &msg.Routes{Routes: routes, Reach: reach, Age: r.tableAge()}
+		m := &msg.Routes{Routes: routes, Reach: reach, Stranded: stranded, Age: r.tableAge()}
 		for _, addr := range to {
 			r.net.Send(addr, m)
 		}
 	}
-	if len(r.changed) > 0 || reach != r.said {
+	if len(r.changed) > 0 || reach != r.said || stranded != r.saidStranded {
 		tell(r.senders.Push(r.now, r.epochSum), r.changed)
-		r.changed, r.said = nil, reach
+		r.changed, r.said, r.saidStranded = nil, reach, stranded
 	}
 	for {
 		level, differing := r.senders.Due()

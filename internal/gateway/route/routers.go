@@ -22,10 +22,10 @@ const (
 // hop is a router that a node may send to.
 type hop struct {
 	id cell.NodeID
-	// up says that it has answered, and has not been given up since. reach is what it last said of its own way
-	// to the stores.
-	up    bool
-	reach msg.Reach
+	// up says that it has answered, and has not been given up since. reach and stranded are what it last said
+	// of its own way to the stores.
+	up, stranded bool
+	reach        msg.Reach
 	// pingAt is when to ping it, or never if no answer is outstanding.
 	pingAt time.Duration
 	pings  int
@@ -93,9 +93,10 @@ func (r *routers) find(id cell.NodeID) *hop {
 }
 
 // firstSuffices reports whether the site's routers could do no better than the first hop. A host's router
-// reaches whatever its gateways would. A concentrator is another machine, and may alone have lost its way.
+// reaches whatever its gateways would, unless the site's routers shut it out, as they do while their files
+// lack it. A concentrator is another machine, and may alone have lost its way.
 func (r *routers) firstSuffices() bool {
-	return r.first != nil && r.first.up && (r.layout.HostRouter != 0 || r.first.reach != msg.Unready)
+	return r.first != nil && r.first.up && !r.first.stranded && (r.layout.HostRouter != 0 || r.first.reach != msg.Unready)
 }
 
 // divide chooses the routers to use, and gives each its stores. Those of one site are
@@ -103,7 +104,7 @@ func (r *routers) firstSuffices() bool {
 func (r *routers) divide() {
 	best := slices.MaxFunc(r.site, func(a, b *hop) int { return cmp.Compare(a.rank(), b.rank()) })
 	r.inUse = slices.DeleteFunc(slices.Clone(r.site), func(h *hop) bool { return !h.up || h.rank() < best.rank() })
-	if r.firstSuffices() || r.first != nil && r.first.up && r.first.rank() >= best.rank() {
+	if r.firstSuffices() || r.first != nil && r.first.up && (!best.up || !r.first.stranded && r.first.rank() >= best.rank()) {
 		r.inUse = []*hop{r.first}
 	}
 	if len(r.inUse) == 0 {
@@ -143,8 +144,11 @@ func (r *routers) heardRoutes(from cell.NodeID, m *msg.Routes) {
 		return
 	}
 	h.timing.answered(r.now)
-	if !h.up || h.reach != m.Reach {
-		h.up, h.reach = true, m.Reach
+	if h == r.first && m.Stranded && !h.stranded {
+		r.callSite()
+	}
+	if !h.up || h.reach != m.Reach || h.stranded != m.Stranded {
+		h.up, h.reach, h.stranded = true, m.Reach, m.Stranded
 		r.divide()
 	}
 	if h == r.first && r.firstSuffices() {

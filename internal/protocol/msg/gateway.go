@@ -119,6 +119,8 @@ type Routes struct {
 	Reach Reach
 	// Age is how long the sender has kept its table, or zero if it does not vouch for it.
 	Age time.Duration
+	// Stranded is set by a router that sends to other routers, when none of them answers it.
+	Stranded bool
 }
 
 // Reach says how much use a router is. A higher one is better.
@@ -178,6 +180,7 @@ func (m *Routes) code(c *codec.Coder) {
 	codec.Slice(c, &m.Routes, cell.Count, cell.CodeRoute)
 	codec.Uint(c, &m.Reach)
 	codec.Int(c, &m.Age)
+	codec.Bool(c, &m.Stranded)
 }
 
 func (m *RouteQuery) code(c *codec.Coder) { codec.Slice(c, &m.Cells, cell.Count, codec.Uint[cell.ID]) }
