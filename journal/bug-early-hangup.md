@@ -9,3 +9,9 @@ Ignoring the signal there for good was simpler, but a `status` or an `import` wo
 
 No Go program can act before its runtime has started, so those 2 ms remain, and more on a busy machine: the tester's script, at a load of 145 on 20 cores, still lost 10 of 21.
 Only the parent can cover them, by waiting for the node's word, as the units do, or by starting it with `nohup`. It costs 0.3 ms of each start.
+
+## No program can close the gap
+
+`exec` resets a caught signal to its default, and a signal that is pending then is delivered before the new program's first instruction. The parent learns of the `exec` while the kernel is still loading the program.
+A static program in assembly, whose first system call ignores SIGHUP, was signalled as `TestAHangupAtTheFirstInstantEndsNoNode` signals a node. It died in 671 of 1,000 starts on a busy machine.
+So neither a constructor in C nor an entry point of our own would pass that test. Reloading on another signal would break the documented one, and a SIGHUP would still end the node. The test stays, as expected to fail.

@@ -16,5 +16,13 @@ Refusing on every 401 would stop an operator who has just written a new admin to
 
 The cost is that a node which has only heard of a revision now takes a file that forks from it, and must be mended as the manual says. What the revision withdrew stays refused there.
 
-Two finds are open, with no fix tried. A gateway keeps to its host's router while that answers, even if the site's routers shut it out: `firstSuffices` assumes that they reach the same.
-And when all gateways' hosts change in one run, the old ones drain on the list before stores let the new ones in.
+## Two changes that failed requests
+
+**A host's `count` going between 1 and 2** adds or removes its router, which the site's routers refuse while their files lack it. Its gateways kept to it, on the assumption that it reaches whatever they would.
+A router now says when no next hop answers it (`Routes.Stranded`), and its gateways then call the site's routers at once. With the file 40 s late or 10 s early at the host, 0 of 3,964 requests failed, where 4 and 3 had.
+
+Leaving any host's router that is unready needs no new field. But the site's routers are unready while they reconnect after a cut, and every gateway would then add its handshakes. Having `init` refuse would leave no way to make the change.
+The cost is that gateways do dial the site's routers while all of those are down. Tests: `TestAGatewayGoesRoundAHostRouterThatIsShutOut`, and the two beside it.
+
+**Replacing every gateways' host in one run** left none ready for 10 s. The old ones drain once one member has the file, and the new ones need it at the stores. Had the old ones waited for their own file, stores would still cut them off after 30 s.
+So `init` refuses it, as it does for a site's routers (`TestTheLastGatewaysDoNotDrainOnOneMembersWord`, `TestInitRefusesWhatCannotBeRolledOut`). One site's hosts may all change, since any gateway takes any account.

@@ -15,7 +15,8 @@ by it a zero field still equals a missing one.
 A version that has removed or retyped a field would refuse the repeat at the gateway. So a body that does not fit goes to the cell as an inquiry, and gets 400 only if the key has no answer for it.
 
 A key of ee73f9b has only the old digest. The store tries the body as sent, and then the present encoding without each set of the fields that the body lacks: at most 1,024 guesses or 1 MiB.
-That finds it after fields are added, at any depth. It does not if the first request left a field out and fields were then reordered or removed, since the digest is of text that nobody has any more.
+That finds it after fields are added, at any depth.
+A second search of the same size moves fields as well, with the fewest steps first. It covers every order of five fields, or one move among thirty. A miss cost up to 9 ms for six fields, and 0.14 s for 5,000, on a busy machine.
 
 The store decodes the caller's own body strictly, and answers 503 if its version would drop something. Messages are decoded strictly too. The first plan made that a rule for all, which would have stopped
 every program that sends more than its receiver takes. So `Send` first cuts a message down to what the sender's own receiver takes, and marks it.
@@ -29,3 +30,17 @@ Each write costs one more decoding, a second digest and a record of 34 bytes bes
 
 Tests: `TestARequestGetsItsFirstAnswerUnderAnyLaterVersion`, `TestKeysOfTheReleasedVersionGoOnReplaying` on states that ee73f9b's kit wrote, and `TestNoStoreAppliesAnInputOfWhichItWouldDropAField`.
 A lab was also taken from ee73f9b to this one store at a time, with repeats through gateways of both.
+
+## What an old key cannot tell
+
+ee73f9b kept only SHA-256 of its encoding, which has the name of every field, given or not. Take a body that matches no guess. It may be another request. Or it may be the first, made under a struct with one more field,
+of a name that nothing records. The store sees an unknown digest either way, and could tell the two apart only by inverting the hash. A retyped field, whose zero differs, and the orders of a large struct are the same case.
+
+| Answer to such a miss | Outcome |
+|---|---|
+| Replay the key's result | Tells another request that it was applied |
+| `outcome_unknown`, or a new code | Never false. But every misuse of an earlier key would lose its documented `key_reused`, in applications whose struct never changed, and a 504 is retried for ever |
+| Record each struct from now on | Says nothing of the struct that made an old key |
+| **`key_reused`, with a text that gives both readings** | Chosen (`TestOnlyAReleasedKeyIsRefusedWithADoubt`) |
+
+A program that reads only the code is still misled in that case. So `TestAReleasedKeyOutlastsTheRemovalOfFieldsThatItOmitted` is expected to fail, and the upgrade step says to keep such fields.
