@@ -58,5 +58,12 @@ func TestInitRefusesWhatCannotBeRolledOut(t *testing.T) {
 		_, err := Init(must(specOf(next)), dir, Changes{})
 		expectError(t, err, want)
 	}
+	spec := must(specOf(text))
+	for i := range spec.Sites {
+		spec.Sites[i].Gateways = nil
+	}
+	spec.Sites[0].Gateways = []Host{{Host: "10.0.9.9"}}
+	_, err := Init(spec, dir, Changes{})
+	expectError(t, err, "all the gateways' hosts")
 	must(Init(must(specOf("ports: {store: 7200}\n"+edited(t, text, "10.0.2.7", "10.0.2.8"))), dir, Changes{}))
 }
