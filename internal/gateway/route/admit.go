@@ -39,8 +39,8 @@ func (d *Dispatcher) maybeMerge(req Request, w waiter) bool {
 	if j == nil || j.Cell != req.Cell || j.verdict != nil || d.now-j.arrived > mergeAge {
 		return false
 	}
+	w.joinedAfter = d.lastAttempt
 	j.waiters = append(j.waiters, w)
-	j.mergedAfter = d.lastAttempt
 	d.wakeAt(w.deadline)
 	d.stats.Merged++
 	return true

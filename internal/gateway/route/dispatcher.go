@@ -65,7 +65,7 @@ type Answer struct {
 	// Store and Body are the home that served the request, and what it said.
 	Store cell.NodeID
 	Body  []byte
-	// Merged says that an earlier caller is given the same result, so to this
+	// Merged says that an earlier caller is given the same result, or had it made, so to this
 	// one it is a replay.
 	Merged bool
 	Trace  Trace
@@ -145,7 +145,7 @@ func (d *Dispatcher) Submit(now time.Duration, req Request, caller Caller) {
 	}
 	c.waiting++
 	d.stats.Waiting++
-	w := waiter{caller, now - req.Waited, now - req.Waited + req.Timeout}
+	w := waiter{caller: caller, arrived: now - req.Waited, deadline: now - req.Waited + req.Timeout}
 	if !d.maybeMerge(req, w) {
 		d.dispatch(d.newJob(req, w))
 	}

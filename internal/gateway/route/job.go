@@ -54,9 +54,7 @@ type job struct {
 	stayedAt time.Duration
 	// held says that the job has met a switch, and sent that it has had an attempt.
 	held, sent bool
-	// mergedAfter is the last attempt sent before the newest waiter joined.
-	mergedAfter uint64
-	sends       sends
+	sends      sends
 
 	// Most jobs have one waiter and one attempt, and so cost one allocation.
 	firstWaiter  [1]waiter
@@ -66,6 +64,8 @@ type job struct {
 type waiter struct {
 	caller            Caller
 	arrived, deadline time.Duration
+	// joinedAfter is the last attempt sent before it joined another caller's job, or zero.
+	joinedAfter uint64
 }
 
 // attempt is one msg.Request. The zero attempt is none.

@@ -75,6 +75,7 @@ func refusal(s msg.Status) bool {
 
 func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 	answer := Answer{Outcome: Served, Epoch: a.epoch, Store: a.store, Body: m.Body}
+	answer.Merged = a.id <= j.waiters[0].joinedAfter // It was sent for a caller who has left.
 	lasting := !j.Write || d.cfg.Lasting(m.Body)
 	if j.inquires(a) {
 		switch original, ok := j.doubted(); {
@@ -107,7 +108,7 @@ func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 	switch {
 	case j.inFlight():
 		// The newer attempt decides.
-	case a.id <= j.mergedAfter:
+	case a.id <= j.waiters[len(j.waiters)-1].joinedAfter:
 		// The result may have stopped being true before the newest caller came.
 		d.retry(j)
 	default:
