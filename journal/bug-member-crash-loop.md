@@ -9,6 +9,6 @@
 **Fix.** A member writes its log before its first hello. The evidence now drains at half the rate, as it does while leading, which covers loops of other causes. The tester's case then took 3.2 s.
 Delaying the answer to a frequent booter was rejected by argument: a member kept waiting makes the next restart a founding.
 
-**Left.** A member that boots well and then dies still costs an election each time, and a new leader started its [slower verdicts afresh](bug-verdicts-start-afresh.md).
+A member that boots well and then dies still costs an election each time. That [no longer starts any verdict afresh](bug-verdicts-start-afresh.md).
 
 **Tests.** `TestAMemberThatCannotWriteSaysNoHello`, `TestADeafLeaderYieldsThoughAPeerKeepsBooting`.

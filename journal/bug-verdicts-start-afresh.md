@@ -4,17 +4,22 @@
 
 **How it showed.** Against puppet stores with an election each second, a late path, a full store's late path and a plan with no progress were not given up in 40 s. With no elections they took 6, 16 and 3 s.
 
-**Cause.** A member's boot costs an election, and a leader dropped its waits, its evidence of lag and its setbacks at the end of each term.
+**Cause.** A member's boot costs an election. Only a leader timed paths and plans, and it dropped its waits, its evidence of lag and its setbacks at the end of each term.
 
 | Option | Outcome |
 |---|---|
-| Keep them, and count the time between terms | Rejected by argument: only a leader is relayed the beats that it misses, so a store that is heard by relay would be given up at once |
-| Every member weighs all paths and plans | It would also cover a change of leader, but followers lack those relays too. Not tried |
-| **Keep them for 30 s, and count only time in office** | Chosen: 5, 15 and 3 s. Proposals and measurements of load are still dropped |
+| A leader keeps them for 30 s, and counts only time in office | The first fix: 5, 15 and 3 s with one winner. Members that won by turns each gathered their own evidence, and with two a late path took 9 s against 6 |
+| The leader gossips its evidence | Rejected by argument: up to 256 watches in a message that goes every 20 ms, and a rule for which member's to believe |
+| **Every member times paths and plans all along** | Chosen: 6, 16 and 3 s with two or four winners by turns, the same as with no elections |
 
-It costs a copy of 256 watches at an election. No safety rule, message or format changes.
+The first guess was that followers could not do this, since members relay only the beats that the leader lacks. That matters only for a store that the follower does not hear. It therefore stops the clocks of such a store and
+its cells, unless the leader has asked for those beats too, in which case the relays reach every member. Without that rule, a new leader that had long missed one store made 695 moves.
 
-**Left.** The time that the elections take is added. Members that win by turns each gather their own evidence: with two, the verdict on a late path took 9 s against 6, and a full store's may then pass 30 s
-(`TestLeadersThatTakeTurnsDelayNoVerdict`, expected to fail).
+A follower reaches a verdict again and again until the leader acts, so noting one had to become idempotent: a failed plan now counts once, as its epoch ends. That also stops a leader whose proposal is lost in an election
+from doubling its patience with the same plan.
 
-**Test.** `TestElectionsDoNotStartTheSlowVerdictsAfresh`. It was not tried on real processes.
+**Cost.** A follower spends about a third of what the leader does on deciding. Setbacks now outlast a change of leader. No safety rule, message or format changes.
+A move that is due during an election still waits for its end, and measurements of load still start afresh.
+
+**Tests.** `TestElectionsDoNotStartTheSlowVerdictsAfresh`, `TestLeadersThatTakeTurnsDelayNoVerdict`, `TestFourLeadersByTurnsDelayNoneOfTheSlowVerdicts` and
+`TestANewLeaderBlamesNoStoreForBeatsThatItMissedAsAFollower`, all against puppet stores.

@@ -37,8 +37,10 @@ type cluster struct {
 	boots        cell.BootID
 	history      uint64
 	// cut[a][b] drops what site a sends to b, and apart what two stores exchange.
-	cut       [cell.Sites][cell.Sites]bool
-	apart     map[[2]cell.NodeID]bool
+	cut   [cell.Sites][cell.Sites]bool
+	apart map[[2]cell.NodeID]bool
+	// unheard has, for each member, a store whose own beats do not reach it.
+	unheard   [cell.Sites]cell.NodeID
 	proposals []proposal
 	// copies counts the whole cells that have been copied.
 	copies int
@@ -189,6 +191,11 @@ func (c *cluster) runMembers() {
 		}
 		c.proposals = c.proposals[1:]
 	}
+	for site, b := range c.coordinators {
+		if cell.Site(site) != c.leader {
+			b.Watch(c.now, c.wall(), c.state)
+		}
+	}
 	if command := c.coordinators[c.leader].Decide(c.now, c.wall(), c.state); command != nil {
 		c.proposals = append(c.proposals, proposal{c.now + commitTime, command})
 	}
@@ -262,7 +269,7 @@ func (c *cluster) runStore(s *puppet) {
 		}
 	}
 	for site, b := range c.coordinators {
-		if !c.cut[s.Site][site] {
+		if !c.cut[s.Site][site] && c.unheard[site] != s.ID {
 			b.HearBeat(c.now, s.ID, beat)
 			b.HearRecords(c.now, s.ID, &ahead)
 		}

@@ -39,9 +39,9 @@ type Coordinator struct {
 	weighedAt time.Duration
 
 	gossiper
+	vigil
 	// lead is nil unless this member leads. A follower describes cells by blank, which never changes.
 	lead, blank *leadership
-	former      *formerTerm
 	history     uint64
 }
 
@@ -59,9 +59,9 @@ type cellNews struct {
 
 // NewCoordinator returns the coordinator of the member at a site.
 func NewCoordinator(self cell.Site, t *cell.Topology, now time.Duration) *Coordinator {
-	b := &Coordinator{self: self, detector: detect.New(self, t, now), nobody: &store{health: HealthDead}, blank: newLeadership()}
+	b := &Coordinator{self: self, detector: detect.New(self, t, now), nobody: &store{health: HealthDead}, blank: new(leadership)}
 	b.penalties = penalties{b.detector.Attentive, make(map[charge]detect.Trust)}
-	b.nobody.Site = cell.Sites
+	b.nobody.Site, b.lags = cell.Sites, make(map[nodePair]pathLag)
 	b.SetTopology(now, t)
 	return b
 }
@@ -150,7 +150,6 @@ func (b *Coordinator) noteEpoch(now time.Duration, id cell.ID, e cell.Epoch) {
 // Tick brings the verdicts up to date, and returns the gossip to send, if any.
 func (b *Coordinator) Tick(now time.Duration) *msg.Gossip {
 	view := b.detector.Tick(now)
-	b.forgetFormerTerm()
 	b.judgeStores(now)
 	b.weighStores(now)
 	for x := range cell.Site(cell.Sites) {

@@ -28,21 +28,27 @@ const (
 	firstBootLeast, firstBootMost = 300 * time.Millisecond, 10 * time.Second
 )
 
-// leadership is what a leader remembers between decisions. Losing it costs only time. Its times are on the
+// vigil is what every member times, whether or not it leads. Losing it costs only time. Its times are on the
 // attentive clock, which stops while this member is stalled or cut off, so that it does not blame the
 // stores for that time.
-type leadership struct {
-	watches [cell.Count]watch
+type vigil struct {
+	// watches is as of watchedAt.
+	watches   [cell.Count]watch
+	watchedAt time.Duration
 	// lags has the paths that have lately been late, as of pathsWeighedAt.
 	lags           map[nodePair]pathLag
 	pathsWeighedAt time.Duration
 	// majorityAt is when most stores of a new cluster had been heard.
-	majorityAt                                  *time.Duration
+	majorityAt *time.Duration
+	// lastOpened is when a cell was last seen to open.
+	lastOpened time.Duration
+}
+
+// leadership is what a leader remembers for one term.
+type leadership struct {
 	nextTend, nextMove, nextSample, nextInterim time.Duration
 	loads                                       loads
 	detours                                     [cell.Count]detour
-	// lastOpened is when a cell was last seen to open.
-	lastOpened time.Duration
 }
 
 // watch follows one cell.
@@ -56,6 +62,8 @@ type watch struct {
 	// progress last changed at progressAt.
 	progress   progress
 	progressAt time.Duration
+	// failed says that this epoch's plan was seen to fail. It counts in replans once the epoch is over.
+	failed bool
 	// A plan was first possible in sourceEpoch at sourceAt; see awaitsSpare.
 	sourceEpoch cell.Epoch
 	sourceAt    time.Duration
@@ -67,8 +75,6 @@ type watch struct {
 }
 
 func (w *watch) dropProposal() { w.busyUntil, w.proposedSpare, w.proposedPair = 0, 0, Placement{} }
-
-func newLeadership() *leadership { return &leadership{lags: make(map[nodePair]pathLag)} }
 
 // round is one call of Decide, Change or Cell.
 type round struct {
@@ -98,6 +104,7 @@ func (b *Coordinator) Decide(now time.Duration, wall time.Time, state *State) []
 	}
 	d := b.newRound(now, wall, state)
 	b.reserve, b.reserveAt = d.wantedOfStores(), now
+	b.watchedAt = d.clock
 	cmd := command{time: wall}
 	if state.Started() {
 		d.decide()
@@ -149,6 +156,9 @@ func (d *round) follow(r *cell.Record) {
 	}
 	w.epoch, w.since, w.progressAt = r.Epoch, d.clock, d.clock
 	w.dropProposal()
+	if w.failed {
+		w.failed, w.replans = false, w.replans+1
+	}
 	if r.State == cell.Open {
 		d.lastOpened = d.clock
 	}
@@ -184,21 +194,27 @@ func (d *round) base(r cell.Record) cell.Mark {
 
 // guard fails an active cell over if its pair has a fault.
 func (d *round) guard(r cell.Record) {
-	why, sure := d.pairFault(r)
+	switch why, sure := d.judgePair(r); {
+	case sure:
+		d.failOver(r, why)
+	case why.cause != "":
+		d.maybeReplace(r, why)
+	}
+}
+
+// judgePair is like pairFault, for the faults that call for a move. It notes the setback.
+func (d *round) judgePair(r cell.Record) (why reason, sure bool) {
+	why, sure = d.pairFault(r)
 	if why.cause == "" || d.awaitsDisputant(r, why) {
-		return
+		return reason{}, false
 	}
 	if h := d.hold(r); h != nil && h.Failover {
-		return
+		return reason{}, false
 	}
-	if sure {
-		if why.cause == CauseLinkCut {
-			d.noteSilence(r)
-		}
-		d.failOver(r, why)
-		return
+	if sure && why.cause == CauseLinkCut {
+		d.noteSilence(r)
 	}
-	d.maybeReplace(r, why)
+	return why, sure
 }
 
 // maybeReplace gives up a pair that may yet be working, but only for a sound one.
@@ -241,20 +257,25 @@ func (d *round) seekPlan(r cell.Record) {
 // drive promotes a cell that has caught up, or gives up a plan that has failed.
 // Open follows at once [open-at-once]: the home itself waits for its marker.
 func (d *round) drive(r cell.Record) {
-	why := d.firstFault(r.Cell, r.Plan.Home, r.Plan.Standby)
-	why = cmp.Or(why, d.outdone(r))
-	if marker, ok := d.caughtUp(r); ok && why.cause == "" {
+	if why := d.judgePlan(r); why.cause != "" {
+		d.failOver(r, why)
+	} else if marker, ok := d.caughtUp(r); ok {
 		next := promoted(r, marker, d.nextSpare(r))
 		d.propose(r, reason{cause: CauseCaughtUp}, next, successor(next, cell.Open))
-		return
 	}
-	if why.cause == "" {
+}
+
+// judgePlan says why a plan should be given up, and notes what the next should avoid.
+func (d *round) judgePlan(r cell.Record) reason {
+	why := d.firstFault(r.Cell, r.Plan.Home, r.Plan.Standby)
+	why = cmp.Or(why, d.outdone(r))
+	if _, ok := d.caughtUp(r); !ok && why.cause == "" {
 		why = d.planFault(r)
 	}
 	if why.cause != "" {
 		d.noteFailedSource(r)
-		d.failOver(r, why)
 	}
+	return why
 }
 
 // maybeStart gives a new cluster its first records, and returns its settings.

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -142,8 +143,7 @@ func (d *round) planFault(r cell.Record) reason {
 	if d.clock-w.progressAt < patience {
 		return reason{}
 	}
-	w.replans++
-	w.blamed = d.blame(r, members)
+	w.failed, w.blamed = true, d.blame(r, members)
 	return reason{CauseNoProgress, w.blamed}
 }
 
@@ -219,9 +219,9 @@ const deadEndFor = 15 * time.Second
 
 func (d *round) noteDeadEnd(r cell.Record, unread bool) {
 	w := d.watch(r.Cell)
-	for len(w.unreached) > 0 && w.unreached[0].until <= d.clock {
-		w.unreached = w.unreached[1:]
-	}
+	w.unreached = slices.DeleteFunc(w.unreached, func(e deadEnd) bool {
+		return e.until <= d.clock || e.source == r.Plan.Source && e.home == r.Plan.Home && e.unread == unread
+	})
 	w.unreached = append(w.unreached, deadEnd{r.Plan.Source, r.Plan.Home, d.clock + deadEndFor, unread})
 }
 
@@ -229,8 +229,8 @@ func (d *round) noteDeadEnd(r cell.Record, unread bool) {
 // down may have met only the fault of its state. If it does so again, it cannot read its log.
 func (d *round) noteFailedSource(r cell.Record) {
 	if w := d.watch(r.Cell); d.store(r.Plan.Source.Store).stoodDownSince(r.Cell, r.Epoch) {
-		w.replans++
-		if w.replans > 1 {
+		w.failed = true
+		if w.replans > 0 {
 			d.noteDeadEnd(r, true)
 		}
 	}

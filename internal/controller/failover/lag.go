@@ -91,7 +91,7 @@ func (d *round) weighPaths() {
 	if passed < weighEvery {
 		return
 	}
-	// A new leader has watched nothing yet.
+	// A member that has just started has watched nothing yet.
 	d.pathsWeighedAt, passed = d.clock, min(passed, 2*weighEvery)
 	late := d.latePaths()
 	for pair, patience := range late {

@@ -20,7 +20,7 @@ const (
 	offenceCut
 	// offenceSlow is a store's slowness.
 	offenceSlow
-	// Only a leader notes the rest. offenceSetback is that of two stores whose pair, plan or copy was given up,
+	// offenceSetback is that of two stores whose pair, plan or copy was given up,
 	// or of one that failed alone. offenceLag adds that their path was late, which overload seldom causes.
 	offenceSetback
 	offenceLag

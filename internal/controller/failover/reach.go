@@ -59,7 +59,7 @@ func (b *Coordinator) judgeContact(now time.Duration, s *store) {
 }
 
 // outOfTouch reports whether a member of a cell's pair has been remote for long. The
-// time before this leader saw the record does not count, since only a leader is relayed to.
+// time before this member saw the record does not count.
 func (d *round) outOfTouch(r cell.Record, s *store) bool {
 	w := d.watch(r.Cell)
 	return s.remote && w.epoch == r.Epoch && d.clock-max(s.closeAt, w.since) >= remoteFor

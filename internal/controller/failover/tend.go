@@ -131,10 +131,18 @@ func (d *round) tendOpen(r cell.Record) {
 	switch opened := d.watch(r.Cell).since; {
 	case d.ready(r) && d.clock >= min(d.lastOpened, opened+openFor)+openFor:
 		d.propose(r, reason{cause: CauseReady}, serving(r))
-	case d.fillStalled(r) && d.hold(r) == nil:
-		d.noteSetback(r.Home.Store, r.Standby.Store)
+	case d.judgeFill(r):
 		d.maybeReplace(r, reason{CauseNoProgress, r.Standby.Store})
 	}
+}
+
+// judgeFill reports whether an open cell's standby should be given up, and notes the setback.
+func (d *round) judgeFill(r cell.Record) bool {
+	stalled := d.fillStalled(r) && d.hold(r) == nil
+	if stalled {
+		d.noteSetback(r.Home.Store, r.Standby.Store)
+	}
+	return stalled
 }
 
 // building reports whether a cell's spare is at work catching up. One that cannot holds up no other.

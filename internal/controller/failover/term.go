@@ -1,54 +1,75 @@
 package failover
 
-import "time"
+import (
+	"slices"
+	"time"
 
-// This file carries a leader's evidence from one of its terms to the next. Each boot of a member
-// costs an election, so with one in a crash loop no term lasts as long as the slower verdicts take.
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
 
-// rememberTermFor is how long after a term its evidence is still of use.
-const rememberTermFor = 30 * time.Second
-
-// formerTerm is what this member knew when it last led, and when that ended on the attentive clock.
-type formerTerm struct {
-	*leadership
-	endedAt time.Duration
-}
+// This file keeps the slower verdicts going through elections. Each boot of a member costs one, so with
+// a member in a crash loop no term lasts as long as those verdicts take. Every member therefore times
+// paths and plans all along, and leading only adds the right to act.
 
 // SetLeading says whether this member leads. Call it at each change of role or
 // term: what an earlier term proposed may have been lost.
 func (b *Coordinator) SetLeading(leading bool) {
-	if b.lead != nil {
-		b.lead, b.former = nil, &formerTerm{b.lead, b.detector.Attentive()}
+	b.lead = nil
+	if leading {
+		b.lead = new(leadership)
 	}
-	if !leading {
+	for id := range b.watches {
+		b.watches[id].dropProposal()
+	}
+}
+
+// Watch takes the place of Decide in a member that does not lead. It gathers the same evidence, and proposes nothing.
+func (b *Coordinator) Watch(now time.Duration, wall time.Time, state *State) {
+	d := b.newRound(now, wall, state)
+	passed := d.clock - d.watchedAt
+	d.watchedAt = d.clock
+	if !state.Started() {
+		d.storesGathered()
 		return
 	}
-	b.lead = newLeadership()
-	if b.former != nil {
-		b.resume(b.former)
-		b.former = nil
+	var unheard []cell.NodeID
+	for _, s := range d.stores {
+		if d.missesRelays(s) {
+			s.closeAt, unheard = min(s.closeAt+passed, d.clock), append(unheard, s.ID)
+		}
+	}
+	// Only a plan's waits are so short as to need every call.
+	due := d.clock-d.pathsWeighedAt >= weighEvery
+	d.weighPaths()
+	for id := range d.records(state) {
+		r := &state.records[id]
+		d.follow(r)
+		switch {
+		case slices.ContainsFunc(unheard, r.Names):
+			d.watch(r.Cell).pause(passed, d.clock)
+		case r.State.Active() && !due || !d.free(r):
+		case r.State == cell.CatchingUp:
+			d.judgePlan(*r)
+		case r.State == cell.Open:
+			d.judgePair(*r)
+			d.judgeFill(*r)
+		case r.State == cell.Serving:
+			d.judgePair(*r)
+			d.watchSpare(*r)
+		}
 	}
 }
 
-// resume takes up the waits of a former term, but none of its proposals. The time between
-// counts against no store, since only a leader is relayed the beats that it misses.
-func (b *Coordinator) resume(t *formerTerm) {
-	clock := b.detector.Attentive()
-	gap := clock - t.endedAt
-	b.lead.lags, b.lead.majorityAt, b.lead.lastOpened = t.lags, t.majorityAt, t.lastOpened
-	for id, w := range &t.watches {
-		w.dropProposal()
-		w.since, w.progressAt, w.sourceAt = w.since+gap, w.progressAt+gap, w.sourceAt+gap
-		b.lead.watches[id] = w
-	}
-	for _, s := range b.stores {
-		s.closeAt = min(s.closeAt+gap, clock)
-	}
+// missesRelays reports whether this member lacks a store's beats, which the leader may have. Members
+// relay only those that the leader asks for, so the silence is no evidence against the store.
+func (d *round) missesRelays(s *store) bool {
+	silent := s.health != HealthDead && (!s.whole || d.now-s.wholeAt > wholeMissed)
+	return silent && (d.now-d.wantedAt > wantFor || !slices.Contains(d.wanted, s.ID))
 }
 
-func (b *Coordinator) forgetFormerTerm() {
-	if b.former != nil && b.detector.Attentive()-b.former.endedAt > rememberTermFor {
-		b.former = nil
-		b.penalties.forget(func(c charge) bool { return c.offence >= offenceSetback })
+// pause keeps a time that has just passed from counting in a cell's waits.
+func (w *watch) pause(passed, clock time.Duration) {
+	for _, at := range [...]*time.Duration{&w.since, &w.progressAt, &w.sourceAt} {
+		*at = min(*at+passed, clock)
 	}
 }

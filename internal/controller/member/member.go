@@ -221,6 +221,7 @@ func (m *Member) decide(now time.Duration) {
 	}
 	m.coordinator.SetHistory(m.raft.Status().History)
 	if m.ledTerm == 0 {
+		m.coordinator.Watch(now, m.cfg.Wall(), m.state)
 		return
 	}
 	if command := m.coordinator.Decide(now, m.cfg.Wall(), m.state); command != nil {
