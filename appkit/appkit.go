@@ -43,8 +43,8 @@ type Op struct {
 	// params names the parts of its path, but for the id.
 	params []string
 	run    func(tx *Tx) (any, error)
-	// fit returns a message as the receiver takes it.
-	fit func(input []byte) ([]byte, error)
+	// fit makes a message one that the receiver takes, or fails.
+	fit func(*call) error
 }
 
 // Read is a GET, which is answered with what run returns. It sees every write that was
@@ -57,7 +57,7 @@ func Read[Out any](name, path string, run func(tx *Tx) (Out, error)) Op {
 // a decline included, is kept for ever and given to every later request with that id and key.
 // That holds under any later version of the application, whatever becomes of In.
 func Write[In, Out any](name, path string, run func(tx *Tx, in In) (Out, error)) Op {
-	return endpoint(name, "POST", path, cellgate.KeyedWrite, takeBody[In], decoding(run))
+	return endpoint(name, "POST", path, cellgate.KeyedWrite, takeBody[In], decoding((*call).decodeBody, run))
 }
 
 // takeBody reads a write's body. One that does not fit In may repeat a request that an earlier version took.
@@ -86,13 +86,13 @@ func takeBody[In any](r cellgate.Request, c *command) {
 // fails, the message is tried again, and holds up later ones between the same two cells.
 // So does a message from another version of the application, with a field that In lacks.
 func Receive[In any](name string, run func(tx *Tx, in In) error) Op {
-	return Op{name: name, run: decoding(func(tx *Tx, in In) (any, error) { return nil, run(tx, in) }), fit: fit[In]}
+	return Op{name: name, run: decoding((*call).decodeMessage, func(tx *Tx, in In) (any, error) { return nil, run(tx, in) }), fit: fit[In]}
 }
 
-func decoding[In, Out any](run func(*Tx, In) (Out, error)) func(*Tx) (any, error) {
+func decoding[In, Out any](decode func(*call, any) error, run func(*Tx, In) (Out, error)) func(*Tx) (any, error) {
 	return func(tx *Tx) (any, error) {
 		var in In
-		if err := tx.decodeInput(&in); err != nil {
+		if err := decode(&tx.call, &in); err != nil {
 			return nil, fmt.Errorf("%w: %w", errOtherInput, err)
 		}
 		return run(tx, in)

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"slices"
 
+	jsonv2 "github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
+
 	"github.com/ferrowise/cellgate/codec/jsonbody"
 )
 
@@ -17,12 +20,20 @@ var errOtherInput = errors.New("the input is for another version of the applicat
 // fitted marks a message of which the sender's own version of the receiver takes every field.
 var fitted = param{}
 
-// decodeInput reads a call's input into v, and drops none of it.
-func (c *call) decodeInput(v any) error {
+// decodeBody reads a write's input into v, and drops none of it.
+func (c *call) decodeBody(v any) error {
 	if c.sent != nil {
 		return jsonbody.Decode(c.sent, v)
 	}
 	return unmarshalWhole(c.input, v)
+}
+
+// decodeMessage reads a message's input into v, and drops none of one that was fitted.
+func (c *call) decodeMessage(v any) error {
+	if slices.Contains(c.params, fitted) {
+		return unmarshalWhole(c.input, v)
+	}
+	return json.Unmarshal(c.input, v)
 }
 
 func unmarshalWhole(text []byte, v any) error {
@@ -31,29 +42,34 @@ func unmarshalWhole(text []byte, v any) error {
 	return d.Decode(v)
 }
 
-// fit leaves out of a message what In does not take. A program may send more than its own receiver
-// wants, and a field that the receiver lacks all the same must then come from another version.
-func fit[In any](input []byte) ([]byte, error) {
-	if unmarshalWhole(input, new(In)) == nil {
-		return input, nil
-	}
-	var in In
-	if err := json.Unmarshal(input, &in); err != nil {
-		return nil, err
-	}
-	input, err := json.Marshal(&in)
-	if err != nil {
-		return nil, err
-	}
-	return input, unmarshalWhole(input, new(In))
-}
+// maxSurplusFields bounds the work of fit. A message with more is sent with the rest of them, and is not fitted.
+const maxSurplusFields = 64
 
-// fitStored fits a message that an earlier release stored as it was sent.
-func (op Op) fitStored(c *call) (err error) {
-	if op.fit != nil && !slices.Contains(c.params, fitted) {
-		c.input, err = op.fit(c.input)
+// findingSurplus reads as encoding/json does, and says where an unknown field is.
+var findingSurplus = jsonv2.JoinOptions(jsonv1.DefaultOptionsV1(), jsonv1.ReportErrorsWithLegacySemantics(false), jsonv2.RejectUnknownMembers(true))
+
+// fit leaves out of a message the fields that In lacks. A program may send more than its own receiver wants, and a field
+// that the receiver lacks all the same must then come from another version. The rest keeps its text: In may not encode what it reads.
+func fit[In any](c *call) error {
+	for range maxSurplusFields {
+		if unmarshalWhole(c.input, new(In)) == nil {
+			c.params = []param{fitted}
+			return nil
+		}
+		unknown, ok := errors.AsType[*jsonv2.SemanticError](jsonv2.Unmarshal(c.input, new(In), findingSurplus))
+		if !ok || !errors.Is(unknown, jsonv2.ErrUnknownName) {
+			break
+		}
+		whole := parseTree(c.input, "")
+		surplus := whole.find(unknown.JSONPointer)
+		if surplus == nil {
+			break
+		}
+		c.input = whole.appendAs(nil, func(members []*tree) []*tree {
+			return slices.DeleteFunc(members, func(m *tree) bool { return m.path == surplus.path })
+		})
 	}
-	return err
+	return json.Unmarshal(c.input, new(In))
 }
 
 // takesPath reports whether a request's path has the parts that this version's has.

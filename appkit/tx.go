@@ -71,9 +71,9 @@ func (tx *Tx) Send(receiver, id string, v any) {
 	if op.fit == nil || !ValidName(id) {
 		panic(fmt.Sprintf("cannot send to the receiver %q for the id %q", receiver, id))
 	}
-	input, err := op.fit(marshal(v))
-	check(err)
-	tx.draft.send(call{op: receiver, id: id, params: []param{fitted}, input: input})
+	message := call{op: receiver, id: id, input: marshal(v)}
+	check(op.fit(&message))
+	tx.draft.send(message)
 }
 
 func (tx *Tx) mustWrite() {
@@ -180,9 +180,6 @@ func (d *draft) invoke(c call) (any, error) {
 	op, ok := d.ops[c.op]
 	if !ok {
 		return nil, fmt.Errorf("this program has no operation %q", c.op)
-	}
-	if err := op.fitStored(&c); err != nil {
-		return nil, err
 	}
 	return op.run(&Tx{c, d})
 }
