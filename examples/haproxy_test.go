@@ -12,8 +12,8 @@ import (
 	"time"
 )
 
-// edge runs the example before one stand-in for all the gateways, until stop is called.
-func edge(t *testing.T, cellMap string, gateway *httptest.Server) (base string, stop func()) {
+// edge runs the example before one stand-in for all the gateways, until stop is called. Settings override its environment.
+func edge(t *testing.T, cellMap string, gateway *httptest.Server, settings ...string) (base string, stop func()) {
 	haproxy, _ := tool(t, "haproxy"), tool(t, "curl")
 	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
 	defer listener.Close()
@@ -24,6 +24,7 @@ func edge(t *testing.T, cellMap string, gateway *httptest.Server) (base string, 
 	for _, site := range "ABCDE" {
 		proxy.Env = append(proxy.Env, "GATEWAY_"+string(site)+"="+gateway.Listener.Addr().String())
 	}
+	proxy.Env = append(proxy.Env, settings...)
 	must(proxy, proxy.Start())
 	stop = func() { _, _ = proxy.Process.Kill(), proxy.Wait() }
 	t.Cleanup(stop)
@@ -64,6 +65,15 @@ func TestHAProxyFollowsANewAddress(t *testing.T) {
 		_ = update.Run() // It has no member to ask, and only saves the states.
 		must(os.Stat(cellMap + ".state"))
 		stop()
+	}
+}
+
+// The map changes, and HAProxy is reloaded, just when a site is lost, and its names perhaps with it.
+func TestHAProxyStartsThoughAGatewaysNameDoesNotResolve(t *testing.T) {
+	gateway := standIn(t, http.StatusOK, func(http.ResponseWriter, *http.Request) {})
+	base, _ := edge(t, emptyMap(t), gateway, "GATEWAY_C=-gone:1") // The C library asks no resolver for such a name.
+	if a := call(t, http.MethodGet, base+"/v1/accounts/ann", ""); a.status != http.StatusOK {
+		t.Errorf("got %+v", a)
 	}
 }
 
