@@ -26,7 +26,7 @@ func cellLostCommand(app cellgate.App) *cobra.Command {
 
 A store sets them aside when it learns of a force. The last few may never have been
 acknowledged, and a caller may since have sent one again: look its key up first.
-It exits with 4 if the list may be short, as when a store is down.`,
+It exits with 4 if the list may be short, as when a store is down or its disk is gone.`,
 		Example: `  cellgate cell lost --dir lab
   cellgate cell lost 17 --json --dir lab`,
 		Args: cobra.MaximumNArgs(1),
@@ -44,10 +44,13 @@ It exits with 4 if the list may be short, as when a store is down.`,
 			return err
 		}
 		l.Forces = slices.DeleteFunc(l.Forces, unwanted)
+		if err := l.SearchStates(ctx, c.Client, app.Tables); err != nil {
+			return err
+		}
 		if err := c.show(l, func(w io.Writer) { printLost(w, l, app.Tables) }); err != nil {
 			return err
 		}
-		if len(l.Unasked) > 0 || slices.ContainsFunc(l.Forces, func(f verify.Force) bool { return f.Unlisted > 0 || !f.KeptKnown() }) {
+		if len(l.Unasked) > 0 || slices.ContainsFunc(l.Forces, func(f verify.Force) bool { return !f.Complete() }) {
 			return exitError{exitPartial, errors.New("more may have been lost than is listed")}
 		}
 		return nil
@@ -66,15 +69,29 @@ func printLost(w io.Writer, l *verify.Losses, tables []cellgate.Table) {
 		}
 		fmt.Fprintf(w, "Cell %d, forced in epoch %d%s: %d writes after entry %v, set aside by %s\n", f.Cell, f.Epoch,
 			note(f.SignedOff, "signed off"), len(f.Writes), f.Kept, cmp.Or(strings.Join(f.Stores, ", "), "no store"))
-		if f.Unlisted > 0 {
-			fmt.Fprintf(w, "  %d more log entries were trimmed or unreadable, and cannot be listed\n", f.Unlisted)
-		}
+		printUnshown(w, f)
 		if len(f.Writes) > 0 {
 			printRows(w, tables[0].Columns, f.Writes)
 		}
 	}
 	for _, store := range slices.Sorted(maps.Keys(l.Unasked)) {
 		fmt.Fprintf(w, "Not asked: %s: %s\n", store, l.Unasked[store])
+	}
+}
+
+// printUnshown says what a force has lost, or may have, beyond its list.
+func printUnshown(w io.Writer, f verify.Force) {
+	if f.Unlisted > 0 {
+		fmt.Fprintf(w, "  %d more log entries are lost, and no store that answered can list them\n", f.Unlisted)
+		for _, store := range slices.Sorted(maps.Keys(f.Unsearched)) {
+			fmt.Fprintf(w, "  the old state of %s was not searched: %s\n", store, f.Unsearched[store])
+		}
+	}
+	if f.Rowless > 0 {
+		fmt.Fprintf(w, "  %d more lost entries changed no row, as a decline, a cancel or a message between cells does\n", f.Rowless)
+	}
+	if f.PairUnheard {
+		fmt.Fprintln(w, "  neither of the old pair has come back with its log, so more may be lost")
 	}
 }
 

@@ -19,6 +19,10 @@ func (c copies) View(id cell.ID) (audit.View, error) {
 	return view, nil
 }
 
+func (c copies) ScanAside(id cell.ID, from, to []byte, visit func(key, value []byte) bool) (cell.Mark, error) {
+	return c.engine.States().ScanAside(id, from, to, visit)
+}
+
 func (c copies) Marks(ctx context.Context) ([cell.Count]cell.Mark, error) {
 	var marks [cell.Count]cell.Mark
 	err := onWorkers(ctx, c.workers, func(w *worker) {

@@ -23,6 +23,9 @@ func (w *worker) SetAside(lost replica.Lost) {
 		w.onFailed(fmt.Errorf("set aside the lost writes of cell %d: %w", lost.Cell, err))
 		return
 	}
+	if loss.Empty() {
+		return
+	}
 	w.node.Log.Error("writes that a force lost are set aside; see `cellgate cell lost`",
 		"cell", loss.Cell, "forced", loss.Epoch, "writes", len(loss.Writes), "unlisted_entries", loss.Unlisted)
 }

@@ -58,7 +58,7 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 		case *msg.BackupOrder:
 			s.uploader.Hear(m)
 		case *msg.Verify:
-			s.net.Send(from, &msg.Verified{ID: m.ID, Report: s.auditor.Take(m.Order)})
+			go func() { s.net.Send(from, &msg.Verified{ID: m.ID, Report: s.auditor.Take(m.Order)}) }()
 		}
 	}
 	for _, w := range touched {

@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
 	"github.com/ferrowise/cellgate/internal/verify"
+	"github.com/ferrowise/cellgate/wallet/service"
 )
 
 func await(t *testing.T, what string, done func() bool) {
@@ -41,6 +42,87 @@ func write(t *testing.T, l *lab.Lab, method, path, key, body string) {
 	})
 }
 
+// fund pays 1,000 to an account whose cell is at sites a, b and c, and waits until all three have that.
+func fund(t *testing.T, l *lab.Lab, client *admin.Client) (account string, id cell.ID) {
+	cells := must(client.Status(t.Context())).Cells
+	for i := 0; account == "" || cells[id].Home+cells[id].Standby+cells[id].Spare != "abc"; i++ {
+		account = fmt.Sprint("u", i)
+		id = cell.Of(account)
+	}
+	write(t, l, http.MethodPut, account, "", "")
+	write(t, l, http.MethodPost, account+"/deposits", "pay", `{"amount":1000}`)
+	await(t, "the spare has the deposit", func() bool {
+		copies := must(client.Status(t.Context())).Cells[id].Copies
+		return len(copies) == 3 && !slices.ContainsFunc(copies, func(c admin.Copy) bool { return c.Last.Position < 3 })
+	})
+	return account, id
+}
+
+func force(t *testing.T, client *admin.Client, id cell.ID) {
+	await(t, "the force is accepted", func() bool {
+		_, err := client.Change(t.Context(), admin.Change{Request: failover.Request{Op: failover.OpForce, Cell: &id, ConfirmStopped: true}})
+		if err != nil && !admin.HasCode(err, string(failover.CodeNotNow)) {
+			t.Fatal(err)
+		}
+		return err == nil
+	})
+}
+
+func payments(lost *verify.Losses) (rows []string) {
+	for _, w := range lost.Forces[0].Writes {
+		rows = append(rows, strings.ReplaceAll(fmt.Sprintf("%s %s %s", w["account"], w["key"], w["amount"]), `"`, ""))
+	}
+	return rows
+}
+
+// A standby that began with a tail has no entry for an earlier write, like one that has trimmed it.
+func TestALostWriteIsListedAfterItsEntryIsTrimmed(t *testing.T) {
+	l := labtest.Up(t, lab.Options{Stores: 1, Gateways: 1})
+	client := must(l.Admin())
+	defer client.Close()
+	do := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	account, id := fund(t, l, client)
+	now := func() admin.Cell { return must(client.Status(t.Context())).Cells[id] }
+	do(l.Kill("store-c1"))
+	write(t, l, http.MethodPost, account+"/withdrawals", "atm-1", `{"amount":100}`)
+	write(t, l, http.MethodPost, account+"/withdrawals", "atm-2", `{"amount":200}`)
+	await(t, "the base has left the spare behind", func() bool { lag := now().SpareLag; return lag.Entries >= 2 && lag.Millis > 1500 })
+	do(l.Kill("store-a1"))
+	await(t, "a new standby is complete", func() bool { c := now(); return c.State == cell.Serving && c.Home == "b" })
+	late := now().StandbyStore
+	write(t, l, http.MethodPost, account+"/withdrawals", "atm-3", `{"amount":300}`)
+	must(client.Change(t.Context(), admin.Change{Request: failover.Request{Op: failover.OpHold, Cell: &id, Failover: true, For: time.Hour, Reason: "both go at once"}}))
+	do(errors.Join(l.Kill("store-b1"), l.Kill(late)))
+	must(client.Change(t.Context(), admin.Change{Request: failover.Request{Op: failover.OpRelease}}))
+	await(t, "the cell is stuck", func() bool { return now().Stuck })
+	do(l.Start("store-c1")) // It keeps its copy, as the cell no longer serves.
+	await(t, "the old spare has reported", func() bool {
+		return slices.ContainsFunc(now().Copies, func(c admin.Copy) bool { return c.Store == "store-c1" && c.Epoch == now().Epoch })
+	})
+	force(t, client, id)
+	write(t, l, http.MethodPost, account+"/withdrawals", "again", `{"amount":1000}`)
+	if f := must(verify.ListLost(t.Context(), client)).Forces[0]; f.Unlisted < 2 || !f.PairUnheard {
+		t.Errorf("while the old pair is away: %+v", f)
+	}
+
+	do(l.Start(late))
+	var lost *verify.Losses
+	await(t, "the list is complete", func() bool {
+		if lost = must(verify.ListLost(t.Context(), client)); lost.Forces[0].Complete() {
+			t.Fatalf("the log has every entry: %q", payments(lost))
+		}
+		do(lost.SearchStates(t.Context(), client, service.App.Tables))
+		return lost.Forces[0].Complete()
+	})
+	if want := []string{account + " atm-1 -100", account + " atm-2 -200", account + " atm-3 -300"}; !slices.Equal(payments(lost), want) {
+		t.Errorf("got %q, want %q", payments(lost), want)
+	}
+}
+
 func TestWritesThatAForceLostAreListedAndReportedUntilSignedOff(t *testing.T) {
 	l := labtest.Up(t, lab.Options{Stores: 1, Gateways: 1})
 	client := must(l.Admin())
@@ -51,18 +133,7 @@ func TestWritesThatAForceLostAreListedAndReportedUntilSignedOff(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	account, cells := "", status().Cells
-	var id cell.ID
-	for i := 0; account == "" || cells[id].Home+cells[id].Standby+cells[id].Spare != "abc"; i++ {
-		account = fmt.Sprint("u", i)
-		id = cell.Of(account)
-	}
-	write(t, l, http.MethodPut, account, "", "")
-	write(t, l, http.MethodPost, account+"/deposits", "pay", `{"amount":1000}`)
-	await(t, "the spare has the deposit", func() bool {
-		copies := status().Cells[id].Copies
-		return len(copies) == 3 && !slices.ContainsFunc(copies, func(c admin.Copy) bool { return c.Last.Position < 3 })
-	})
+	account, id := fund(t, l, client)
 	do(l.Kill("store-c1"))
 	write(t, l, http.MethodPost, account+"/withdrawals", "atm-1", `{"amount":100}`)
 	write(t, l, http.MethodPost, account+"/withdrawals", "atm-2", `{"amount":200}`)
@@ -70,13 +141,7 @@ func TestWritesThatAForceLostAreListedAndReportedUntilSignedOff(t *testing.T) {
 	do(l.Start("store-c1"))
 	await(t, "the cell is stuck", func() bool { s := status(); return s.Cells[id].Stuck && s.Stores[2].Alive })
 
-	await(t, "the force is accepted", func() bool {
-		_, err := client.Change(t.Context(), admin.Change{Request: failover.Request{Op: failover.OpForce, Cell: &id, ConfirmStopped: true}})
-		if !admin.HasCode(err, string(failover.CodeNotNow)) {
-			do(err)
-		}
-		return err == nil
-	})
+	force(t, client, id)
 	write(t, l, http.MethodPost, account+"/withdrawals", "again", `{"amount":1000}`)
 	if lost := must(verify.ListLost(t.Context(), client)); len(lost.Forces) != 1 || len(lost.Unasked) != 2 {
 		t.Errorf("while the old pair is away: %+v", lost)
@@ -87,11 +152,7 @@ func TestWritesThatAForceLostAreListedAndReportedUntilSignedOff(t *testing.T) {
 		lost = must(verify.ListLost(t.Context(), client))
 		return len(lost.Forces[0].Stores) == 2
 	})
-	var got []string
-	for _, w := range lost.Forces[0].Writes {
-		got = append(got, strings.ReplaceAll(fmt.Sprintf("%s %s %s", w["account"], w["key"], w["amount"]), `"`, ""))
-	}
-	if want := []string{account + " atm-1 -100", account + " atm-2 -200"}; !slices.Equal(got, want) || lost.Forces[0].Unlisted != 0 {
+	if want := []string{account + " atm-1 -100", account + " atm-2 -200"}; !slices.Equal(payments(lost), want) || !lost.Forces[0].Complete() {
 		t.Errorf("got %+v, want %q", lost, want)
 	}
 	if r := run(t, l); r.Verdict != verify.Forced || r.Exact || len(r.Forces) != 1 || r.Forces[0].Cell != id {

@@ -20,17 +20,28 @@ type Force struct {
 	SignedOff bool `json:"signed_off"`
 	// Stores names those that held entries after Kept.
 	Stores []string `json:"stores"`
-	// Unlisted counts the log entries that none of them could list.
+	// Unlisted counts the log entries that are known to be lost, and that none of them could list.
 	Unlisted uint64 `json:"unlisted"`
+	// Rowless counts the lost entries that changed something, though no row of the list.
+	Rowless uint64 `json:"rowless"`
+	// PairUnheard says that the force gave up the old pair's logs, and that neither has come back. They may have had more.
+	PairUnheard bool `json:"pair_unheard"`
+	// Unsearched says why a store's state could not be searched for the writes of its trimmed entries.
+	Unsearched map[string]string `json:"unsearched,omitempty"`
 	// Writes are in the order of a log, and may include some that were never acknowledged.
 	Writes []audit.LostWrite `json:"writes"`
 	// Unsure has the stores' writes instead, if the record does not say where the force cut the log. They may have been kept.
 	Unsure []audit.LostWrite `json:"unsure,omitempty"`
 
-	// end is as far as the stores' logs went, and listed what they could read of that.
-	end    cell.Position
-	listed []audit.Run
+	// end is as far as the old log is known to have gone, and listed what the stores could read of that.
+	end             cell.Position
+	listed, rowless []audit.Run
+	// trimmed names the stores that could not list all of their own.
+	trimmed []string
 }
+
+// Complete reports whether nothing shows that the force may have lost more than its Writes.
+func (f Force) Complete() bool { return f.KeptKnown() && f.Unlisted+f.Rowless == 0 && !f.PairUnheard }
 
 // Losses is what forces have lost, as far as the stores that answered know.
 type Losses struct {
@@ -66,16 +77,20 @@ func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
 		}
 		for _, loss := range held[i] {
 			forces := status.Cells[loss.Cell].Forces
-			if force, ok := lostTo(forces, loss); ok {
+			if force, ok := lostTo(forces, loss); ok && !loss.Empty() {
 				l.force(status, loss.Cell, force).add(store.Name, loss, keptOf(forces, force))
 			}
 		}
 	}
 	for i := range l.Forces {
 		f := &l.Forces[i]
+		f.PairUnheard = f.PairUnheard && !slices.ContainsFunc(slices.Concat(held...), func(loss audit.Loss) bool {
+			force, _ := lostTo(status.Cells[loss.Cell].Forces, loss)
+			return loss.Cell == f.Cell && force == f.Force && !loss.Unpaired
+		})
 		f.dropRepeats()
 		if f.KeptKnown() {
-			f.countUnlisted()
+			f.count()
 		} else {
 			f.Writes, f.Unsure = []audit.LostWrite{}, f.Writes
 		}
@@ -113,18 +128,21 @@ func askLosses(ctx context.Context, cluster Cluster, s *admin.Status, store admi
 		return nil, fmt.Errorf("the store is %s", store.Health)
 	}
 	for page := new(audit.Page); ; {
-		var report audit.Report
-		err := cluster.AskStore(ctx, memberFor(cluster, s, store), store.Name, audit.Order{Version: audit.Version, Lost: page}, &report)
-		switch {
-		case err != nil:
+		report, err := askOnce(ctx, cluster, s, store, audit.Order{Version: audit.Version, Lost: page})
+		if err != nil || report.Loss == nil {
 			return parts, err
-		case report.Refusal != "":
-			return parts, fmt.Errorf("refused: %s", report.Refusal)
-		case report.Loss == nil:
-			return parts, nil
 		}
 		parts, page = append(parts, *report.Loss), &report.Next
 	}
+}
+
+// askOnce sends an order that is no part of a run.
+func askOnce(ctx context.Context, cluster Cluster, s *admin.Status, store admin.Store, order audit.Order) (report audit.Report, err error) {
+	err = cluster.AskStore(ctx, memberFor(cluster, s, store), store.Name, order, &report)
+	if err == nil && report.Refusal != "" {
+		err = fmt.Errorf("refused: %s", report.Refusal)
+	}
+	return report, err
 }
 
 // force finds or adds a force. A sign-off covers all of a cell's forces so far.
@@ -132,7 +150,12 @@ func (l *Losses) force(s *admin.Status, id cell.ID, force cell.Force) *Force {
 	i := slices.IndexFunc(l.Forces, func(f Force) bool { return f.Cell == id && f.Force == force })
 	if i < 0 {
 		i = len(l.Forces)
-		l.Forces = append(l.Forces, Force{Cell: id, Force: force, SignedOff: s.Cells[id].Force == nil, Stores: []string{}, Writes: []audit.LostWrite{}})
+		c := s.Cells[id]
+		f := Force{Cell: id, Force: force, SignedOff: c.Force == nil, Stores: []string{}, Writes: []audit.LostWrite{}, listed: []audit.Run{{Last: force.Kept.Position}}}
+		if n := len(c.Forces); c.PairReached != nil && n > 0 && c.Forces[n-1] == force {
+			f.end, f.PairUnheard = *c.PairReached, true
+		}
+		l.Forces = append(l.Forces, f)
 	}
 	return &l.Forces[i]
 }
@@ -145,7 +168,13 @@ func (f *Force) add(store string, loss audit.Loss, kept cell.Mark) {
 	if !slices.Contains(f.Stores, store) {
 		f.Stores = append(f.Stores, store)
 	}
+	if loss.Unlisted > 0 && !slices.Contains(f.trimmed, store) {
+		f.trimmed = append(f.trimmed, store)
+	}
 	f.end = max(f.end, loss.Last.Position)
+	for _, run := range loss.Rowless {
+		f.rowless = append(f.rowless, audit.Run{After: max(run.After, kept.Position), Last: run.Last})
+	}
 	f.listed = append(append(f.listed, audit.Run{Last: kept.Position}), loss.Runs()...)
 	for _, w := range loss.Writes {
 		if mark, err := w.Mark(); err != nil || kept.Less(mark) {
@@ -154,16 +183,21 @@ func (f *Force) add(store string, loss audit.Loss, kept cell.Mark) {
 	}
 }
 
-// countUnlisted counts the positions that some store's log reached, and that none has listed.
-func (f *Force) countUnlisted() {
-	slices.SortFunc(f.listed, func(a, b audit.Run) int { return cmp.Compare(a.After, b.After) })
+// count counts the lost entries that the list does not show.
+func (f *Force) count() {
+	f.Unlisted, f.Rowless = uint64(f.end)-covered(f.listed, f.end), covered(f.rowless, f.end)
+}
+
+// covered counts the positions up to end that are in any run.
+func covered(runs []audit.Run, end cell.Position) (n uint64) {
+	slices.SortFunc(runs, func(a, b audit.Run) int { return cmp.Compare(a.After, b.After) })
 	var through cell.Position
-	for _, run := range append(f.listed, audit.Run{After: f.end}) {
-		if gap := min(run.After, f.end); gap > through {
-			f.Unlisted += uint64(gap - through)
+	for _, run := range runs {
+		if after, last := max(through, run.After), min(run.Last, end); after < last {
+			n, through = n+uint64(last-after), last
 		}
-		through = max(through, run.After, run.Last)
 	}
+	return n
 }
 
 // dropRepeats leaves one of each write, as most are held by two stores, in the order of their entries.
@@ -176,7 +210,7 @@ func (f *Force) dropRepeats() {
 		return again
 	})
 	slices.SortStableFunc(f.Writes, func(a, b audit.LostWrite) int {
-		x, _ := a.Mark() // One that cannot be read comes first.
+		x, _ := a.Mark() // One whose entry was trimmed comes first.
 		y, _ := b.Mark()
 		return cmp.Or(cmp.Compare(x.Epoch, y.Epoch), cmp.Compare(x.Position, y.Position))
 	})

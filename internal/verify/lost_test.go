@@ -57,3 +57,30 @@ func TestLossesNameWhatWasLostAndNothingElse(t *testing.T) {
 		}
 	}
 }
+
+func TestAListIsCompleteOnlyIfNothingShowsMore(t *testing.T) {
+	force := cell.Force{Epoch: 9, Kept: cell.Mark{Epoch: 5, Position: 3}}
+	loss := func(last cell.Position, unpaired bool, rowless ...audit.Run) []audit.Loss {
+		return []audit.Loss{{Force: force, Last: cell.Mark{Epoch: 5, Position: last}, Unpaired: unpaired, Rowless: rowless}}
+	}
+	for name, c := range map[string]struct {
+		reached *cell.Position
+		a, b    []audit.Loss
+		want    string
+	}{
+		"one of the pair's own logs was kept":  {nil, nil, nil, "true: 0 0 false"},
+		"the pair's disks are gone":            {new(cell.Position(60)), nil, nil, "false: 57 0 true"},
+		"and nobody knows that they had more":  {new(cell.Position(3)), nil, nil, "false: 0 0 true"},
+		"only a spare has come back":           {new(cell.Position(5)), loss(5, true), nil, "false: 0 0 true"},
+		"one of the pair is on an old disk":    {new(cell.Position(8)), loss(5, false), nil, "false: 3 0 false"},
+		"one of the pair has it all":           {new(cell.Position(8)), loss(5, true), loss(9, false), "true: 0 0 false"},
+		"one of the pair had nothing more":     {new(cell.Position(3)), loss(3, false), nil, "true: 0 0 false"},
+		"two hold entries that changed no row": {nil, loss(6, false, audit.Run{After: 3, Last: 5}), loss(6, false, audit.Run{After: 4, Last: 6}), "false: 0 3 false"},
+	} {
+		status := &admin.Status{Cells: []admin.Cell{{Force: &force, Forces: []cell.Force{force}, PairReached: c.reached}}, Stores: []admin.Store{{Name: "a"}, {Name: "b"}}}
+		f := gather(status, [][]audit.Loss{c.a, c.b}, make([]error, 2)).Forces[0]
+		if got := fmt.Sprintf("%t: %d %d %t", f.Complete(), f.Unlisted, f.Rowless, f.PairUnheard); got != c.want {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
+	}
+}

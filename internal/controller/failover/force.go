@@ -13,6 +13,10 @@ import (
 // that the stores which are up then hold between them (salvage.go), and a verified member that returns in
 // time is taken instead. A force may lose writes. It never allows a second home.
 
+// pairReached ends the summary of a force, unless it keeps a log of the old pair that reaches the floor.
+// The events are all that keeps this figure, as a record has no room for it.
+const pairReached = "; its pair had reached at least position %d"
+
 // force makes the first plan of a force, which replaces any that stands.
 func (d *draft) force() error {
 	r := d.record()
@@ -50,6 +54,10 @@ func (d *draft) force() error {
 		onto = "the copy of " + way.home.Name + " and the log of " + way.source.Name
 	}
 	d.say("force cell %d onto %s, which ends at entry %v, with standby %s", r.Cell, onto, way.kept, d.names(next.Plan.Standby.Store))
+	floor, paired := d.floor(r), way.source.ID == r.Home.Store || way.source.ID == r.Standby.Store
+	if !paired || way.kept.Less(r.Marker) || way.kept.Position < floor {
+		d.summary += fmt.Sprintf(pairReached, floor)
+	}
 	d.warnOfLoss(r, way)
 	return nil
 }
@@ -168,12 +176,33 @@ func (d *round) standingWay(r cell.Record) salvage {
 // forcedOnto returns the store that the operator named in a cell's latest force, or zero. Should
 // that event be gone, the force takes the copy with the most, which loses no more than was accepted.
 func (d *round) forcedOnto(id cell.ID) cell.NodeID {
-	for _, e := range slices.Backward(d.state.events) {
-		if e.Cell == id && e.Cause == CauseForced && e.By != "" {
-			return e.Store
+	_, plan := d.state.forceEvents(id, d.state.records[id].Epoch)
+	return plan.Store
+}
+
+// forceEvents returns the command and the first plan of a cell's last force up to an epoch. They are zero once they are gone.
+func (s *State) forceEvents(id cell.ID, through cell.Epoch) (command, plan Event) {
+	for i, e := range slices.Backward(s.events) {
+		if i > 0 && e.Cell == id && e.Cause == CauseForced && e.By != "" && e.Epoch <= through {
+			return s.events[i-1], e
 		}
 	}
-	return 0
+	return Event{}, Event{}
+}
+
+// PairReached returns how far the pair that a cell's last force gave up is known to have got, perhaps zero. It returns
+// nil if there was no force, or if that kept one of the pair's own logs and all that was known to be committed.
+func (s *State) PairReached(id cell.ID) *cell.Position {
+	last := s.records[id].LastForce()
+	if last.Epoch == 0 {
+		return nil
+	}
+	command, _ := s.forceEvents(id, last.Epoch)
+	var reached cell.Position
+	if _, err := fmt.Sscanf(command.Note[max(0, strings.LastIndex(command.Note, ";")):], pairReached, &reached); err != nil && command.Seq != 0 {
+		return nil
+	}
+	return &reached
 }
 
 // resumeForce starts the next plan of a standing force, and reports whether there is one.

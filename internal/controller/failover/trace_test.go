@@ -332,6 +332,9 @@ func (s *script) show(id cell.ID) {
 	r := status.Record
 	s.printf("cell %d epoch %d %s %s %s %s marker=%v base=%d forced=%d stuck=%t", id, r.Epoch, r.State,
 		s.name(r.Home.Store), s.name(r.Standby.Store), s.name(r.Spare), r.Marker, r.Base, r.Forced, r.Stuck)
+	if reached := s.state.PairReached(id); reached != nil {
+		s.printf("  the pair that was given up had reached position %d", *reached)
+	}
 	if w := status.Wait; w != nil {
 		s.printf("  %s: %s", w.Reason, w.Detail)
 		if w.Remedy != "" {

@@ -10,8 +10,10 @@ import (
 type Lost struct {
 	Cell cell.ID
 	cell.Force
-	// Last is the copy's last entry.
+	// Last is the copy's last entry. If that is Kept, the copy has lost nothing.
 	Last cell.Mark
+	// Paired says that the store was one of the cell's pair.
+	Paired bool
 	// Entries yields those after Kept that the log still has and can read, in order.
 	// It is valid only during the call of Host.SetAside.
 	Entries iter.Seq2[cell.Mark, cell.Entry]
@@ -22,16 +24,25 @@ type Lost struct {
 //
 // Only the next pair can drop any before the force is promoted. The other copies wait for
 // that, since the force may yet end with nothing lost.
+//
+// One of the old pair also tells of a force that has cost it nothing: without its word, nobody knows that.
 func (c *Copy) maybeSetAside(r cell.Record) {
 	last := c.log.span.Last()
 	force, lost := r.LostTo(last)
-	lost = lost && force.Epoch > c.record.LastForce().Epoch
-	if !lost && r.ForcedPlan() && (r.Plan.Home == c.self || r.Plan.Standby == c.self) {
+	switch known := c.record.LastForce().Epoch; {
+	case lost && force.Epoch > known:
+	case r.ForcedPlan() && (r.Plan.Home == c.self || r.Plan.Standby == c.self):
 		force = cell.Force{Epoch: r.Forced, Kept: r.Kept}
-		lost = force.GivesUp(last)
+	case r.LastForce().Epoch > known && !r.LastForce().GivesUp(last):
+		force = r.LastForce()
+	default:
+		return
 	}
-	if lost {
-		c.host.SetAside(Lost{c.id, force, last, c.entriesAfter(force.Kept)})
+	// The record has no boot id for a member whose log a forced plan may have overwritten.
+	is := func(member cell.Proc) bool { return member.Store == c.self.Store && member.Boot != 0 }
+	paired := is(c.record.Home) || is(c.record.Standby)
+	if force.GivesUp(last) || paired && last == force.Kept {
+		c.host.SetAside(Lost{c.id, force, last, paired, c.entriesAfter(force.Kept)})
 	}
 }
 

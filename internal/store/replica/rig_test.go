@@ -126,6 +126,10 @@ func (s *store) CatchUpBytes() int        { return s.catchUpBytes }
 func (s *store) UnixMicro() int64         { return 0 }
 
 func (s *store) SetAside(lost replica.Lost) {
+	if lost.Last == lost.Kept {
+		fmt.Fprintf(&s.out, "%s notes that the force of epoch %d cost it nothing\n", s.name, lost.Epoch)
+		return
+	}
 	fmt.Fprintf(&s.out, "%s sets aside what the force of epoch %d lost:", s.name, lost.Epoch)
 	for mark := range lost.Entries {
 		fmt.Fprint(&s.out, " ", mark)

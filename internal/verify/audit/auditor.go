@@ -53,6 +53,8 @@ type Copies interface {
 	Marks(ctx context.Context) ([cell.Count]cell.Mark, error)
 	// Entries is like replica.Group.AppliedEntries.
 	Entries(ctx context.Context, id cell.ID, after, last cell.Mark) ([]cell.Entry, error)
+	// ScanAside scans the state of a cell that was last set aside, and returns its last entry.
+	ScanAside(id cell.ID, from, to []byte, visit func(key, value []byte) bool) (cell.Mark, error)
 }
 
 // Auditor does a store's part, for one run at a time. It is safe for concurrent use.
@@ -66,6 +68,8 @@ type Auditor struct {
 	mu      sync.Mutex
 	current *audit
 	closed  bool
+	// surveying says that a Survey is being answered.
+	surveying bool
 }
 
 // audit is one run in one store.
@@ -101,7 +105,7 @@ func (a *Auditor) Close() {
 	a.wg.Wait()
 }
 
-// Take takes an encoded Order, and returns an encoded Report without waiting.
+// Take takes an encoded Order, and returns an encoded Report. Only a Survey waits, for the disk.
 func (a *Auditor) Take(order []byte) []byte {
 	report, err := a.take(order)
 	if err != nil {
@@ -118,7 +122,7 @@ func parseOrder(encoded []byte) (o Order, err error) {
 		return o, fmt.Errorf("the order is malformed: %w", err)
 	case o.Version != Version:
 		return o, fmt.Errorf("the order is of version %d, and this store takes %d", o.Version, Version)
-	case o.Lost != nil:
+	case o.Lost != nil, o.Survey != nil:
 	case len(o.Cells) > cell.Count || slices.ContainsFunc(o.Cells, func(id int) bool { return id < 0 || id >= cell.Count }),
 		o.Share <= 0 || o.Share > 1 || o.Have < 0 || o.Targets != nil && len(o.Targets) != len(o.Cells):
 		return o, errors.New("the order is out of range")
@@ -134,6 +138,10 @@ func (a *Auditor) take(encoded []byte) (Report, error) {
 	if o.Lost != nil {
 		loss, next := a.losses.page(*o.Lost)
 		return Report{Loss: loss, Next: next}, nil
+	}
+	if o.Survey != nil {
+		found, err := a.survey(*o.Survey)
+		return Report{Surveyed: found}, err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

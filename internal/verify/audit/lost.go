@@ -20,9 +20,11 @@ import (
 
 const (
 	lostFolder, lostSuffix = "lost", ".aside"
-	// maxLostWrites bounds the writes in one Report.
-	maxLostWrites = 256
+	// A Report has at most maxLostWrites, and none after the one that passes maxLostBytes.
+	maxLostWrites, maxLostBytes = 256, 1 << 20
 )
+
+var errNoTable = errors.New("the application has no table")
 
 // Loss is what one store held of the writes that one force gave up.
 type Loss struct {
@@ -34,14 +36,30 @@ type Loss struct {
 	// Unlisted counts the log entries in between that it could not read.
 	Unlisted uint64 `json:"unlisted"`
 	// Listed has the runs of entries that it could. With none, they are taken to be the last ones.
-	Listed []Run       `json:"listed,omitempty"`
-	Writes []LostWrite `json:"writes"`
+	Listed []Run `json:"listed,omitempty"`
+	// Rowless has those of them that changed the application's state, and no row.
+	Rowless []Run `json:"rowless,omitempty"`
+	// Unpaired says that the store was not of the cell's pair, whose logs may have gone further.
+	Unpaired bool        `json:"unpaired,omitempty"`
+	Writes   []LostWrite `json:"writes"`
 }
+
+// Empty reports whether the store's log ended where the force cut the cell's.
+func (l Loss) Empty() bool { return l.Last == l.Kept }
 
 // Run is the positions above After, through Last.
 type Run struct {
 	After cell.Position `json:"after"`
 	Last  cell.Position `json:"last"`
+}
+
+// extend adds a position above all the runs.
+func extend(runs []Run, p cell.Position) []Run {
+	if n := len(runs); n > 0 && runs[n-1].Last+1 == p {
+		runs[n-1].Last++
+		return runs
+	}
+	return append(runs, Run{p - 1, p})
 }
 
 // Runs returns the positions whose writes are listed.
@@ -53,8 +71,34 @@ func (l Loss) Runs() []Run {
 }
 
 // LostWrite is a row of the application's first table that a force took away, by column.
-// Under "mark" it has the log entry that made it.
+// Under "mark" it has the log entry that made it, unless that has been trimmed.
 type LostWrite map[string]json.RawMessage
+
+// rowOf returns the row that a change gives a table, or nil. An empty value deletes its key.
+func rowOf(table cellgate.Table, key, value []byte) (LostWrite, error) {
+	var row []any
+	var err error
+	if len(value) > 0 {
+		row, err = table.Row(key, value)
+	} else if table.Deleted != nil {
+		row, err = table.Deleted(key)
+	}
+	if row == nil || err != nil {
+		return nil, err
+	}
+	w := LostWrite{}
+	for i, column := range table.Columns {
+		w[column], _ = json.Marshal(row[i]) // No type of column can fail.
+	}
+	return w, nil
+}
+
+func (w LostWrite) size() (bytes int) {
+	for _, value := range w {
+		bytes += len(value)
+	}
+	return bytes
+}
 
 // Mark returns the log entry that made the write.
 func (w LostWrite) Mark() (m cell.Mark, err error) {
@@ -127,48 +171,37 @@ func (l *Losses) Keep(lost replica.Lost) (Loss, error) {
 }
 
 func (l *Losses) list(lost replica.Lost) Loss {
-	loss := Loss{Cell: lost.Cell, Force: lost.Force, Last: lost.Last, At: time.Now().UTC()}
+	loss := Loss{Cell: lost.Cell, Force: lost.Force, Last: lost.Last, Unpaired: !lost.Paired, At: time.Now().UTC()}
 	var listed cell.Position
 	for mark, e := range lost.Entries {
-		writes, err := l.rows(mark, e.Changes)
+		writes, changed, err := l.rows(mark, e.Changes)
 		loss.Writes = append(loss.Writes, writes...)
 		if err != nil {
 			continue
 		}
-		if n := len(loss.Listed); n > 0 && loss.Listed[n-1].Last+1 == mark.Position {
-			loss.Listed[n-1].Last++
-		} else {
-			loss.Listed = append(loss.Listed, Run{mark.Position - 1, mark.Position})
+		if changed && writes == nil {
+			loss.Rowless = extend(loss.Rowless, mark.Position)
 		}
-		listed++
+		loss.Listed, listed = extend(loss.Listed, mark.Position), listed+1
 	}
 	loss.Unlisted = uint64(lost.Last.Position - min(lost.Last.Position, lost.Kept.Position+listed))
 	return loss
 }
 
-// rows returns those that one entry wrote.
-func (l *Losses) rows(mark cell.Mark, changes kv.Changes) (writes []LostWrite, failure error) {
+// rows returns those that one entry wrote or deleted, and whether it changed any of the application's keys.
+func (l *Losses) rows(mark cell.Mark, changes kv.Changes) (writes []LostWrite, changed bool, failure error) {
 	if len(l.tables) == 0 {
-		return nil, errors.New("the application has no table")
+		return nil, false, errNoTable
 	}
-	table := l.tables[0]
 	err := changes.Each(func(key, value []byte) {
-		if len(value) == 0 {
-			return
+		changed = changed || replica.IsAppKey(key)
+		w, err := rowOf(l.tables[0], key, value)
+		if failure = errors.Join(failure, err); w != nil {
+			w["mark"], _ = json.Marshal(mark)
+			writes = append(writes, w)
 		}
-		row, err := table.Row(key, value)
-		failure = errors.Join(failure, err)
-		if row == nil || err != nil {
-			return
-		}
-		w := LostWrite{}
-		for i, column := range table.Columns {
-			w[column], _ = json.Marshal(row[i]) // No type of column can fail.
-		}
-		w["mark"], _ = json.Marshal(mark)
-		writes = append(writes, w)
 	})
-	return writes, errors.Join(failure, err)
+	return writes, changed, errors.Join(failure, err)
 }
 
 // Latest returns when writes were last set aside, or the zero Time.
@@ -176,7 +209,7 @@ func (l *Losses) Latest() (at time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, loss := range l.all {
-		if loss.At.After(at) {
+		if loss.At.After(at) && !loss.Empty() {
 			at = loss.At
 		}
 	}
@@ -193,9 +226,16 @@ func (l *Losses) page(p Page) (*Loss, Page) {
 	}
 	loss := l.all[p.Loss]
 	loss.Writes = loss.Writes[min(p.Write, uint(len(loss.Writes))):]
-	if len(loss.Writes) <= maxLostWrites {
+	if p.Write > 0 {
+		loss.Rowless = nil // It may be long, and came with the first part.
+	}
+	n := 0
+	for bytes := 0; n < min(len(loss.Writes), maxLostWrites) && bytes < maxLostBytes; n++ {
+		bytes += loss.Writes[n].size()
+	}
+	if n == len(loss.Writes) {
 		return &loss, Page{Loss: p.Loss + 1}
 	}
-	loss.Writes = loss.Writes[:maxLostWrites]
-	return &loss, Page{p.Loss, p.Write + maxLostWrites}
+	loss.Writes = loss.Writes[:n]
+	return &loss, Page{p.Loss, p.Write + uint(n)}
 }

@@ -4,9 +4,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 func TestLostWritesComeInPagesAndABadFileIsNamed(t *testing.T) {
@@ -38,5 +42,50 @@ func TestLostWritesComeInPagesAndABadFileIsNamed(t *testing.T) {
 	}
 	if got := fmt.Sprintf("%d %d %s", cells, n, skipped); got != "[1 1 1 3] 513 [002-9.aside]" {
 		t.Errorf("got the pages, writes and skipped files %s", got)
+	}
+}
+
+// keep sets aside one entry for each set of changes. The table has the keys that begin with r.
+func keep(t *testing.T, changes ...kv.Changes) (*Losses, Loss) {
+	row := func(key, value []byte) ([]any, error) {
+		if key[0] != 'r' {
+			return nil, nil
+		}
+		return []any{string(key), string(value)}, nil
+	}
+	table := cellgate.Table{Columns: []string{"key", "value"}, Row: row, Deleted: func(key []byte) ([]any, error) { return row(key, nil) }}
+	losses := OpenLosses(t.TempDir(), []cellgate.Table{table}, nil)
+	loss, err := losses.Keep(replica.Lost{Last: cell.Mark{Epoch: 5, Position: cell.Position(len(changes))}, Entries: func(yield func(cell.Mark, cell.Entry) bool) {
+		for i, c := range changes {
+			yield(cell.Mark{Epoch: 5, Position: cell.Position(i + 1)}, cell.Entry{Changes: c})
+		}
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return losses, loss
+}
+
+func TestALostDeleteIsListedAndAChangeOfNoRowIsCounted(t *testing.T) {
+	_, loss := keep(t, kv.Changes{}.Add([]byte("r1"), nil), kv.Changes{}.Add([]byte("outbox"), []byte("x")), replica.Meta{Cut: 1}.Changes(), nil)
+	if got := fmt.Sprintf("%s %v %d", loss.Writes, loss.Rowless, loss.Unlisted); got != `[map[key:"r1" mark:{"epoch":5,"position":1} value:""]] [{1 2}] 0` {
+		t.Errorf("got the writes, rowless entries and count of unlisted ones %s", got)
+	}
+}
+
+func TestLargeLostWritesComeInPagesThatAMessageCanCarry(t *testing.T) {
+	var changes []kv.Changes
+	for i := range 40 {
+		changes = append(changes, kv.Changes{}.Add(fmt.Append(nil, "r", i), []byte(strings.Repeat("x", 256<<10))))
+	}
+	losses, _ := keep(t, changes...)
+	n := 0
+	for loss, next := losses.page(Page{}); loss != nil; loss, next = losses.page(next) {
+		if n += len(loss.Writes); len(loss.Writes)*(256<<10) > cellgate.MaxEntryBytes {
+			t.Errorf("a page has %d writes", len(loss.Writes))
+		}
+	}
+	if n != len(changes) {
+		t.Errorf("%d of %d writes are listed", n, len(changes))
 	}
 }

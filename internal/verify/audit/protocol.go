@@ -30,6 +30,8 @@ type Order struct {
 	End bool `json:"end,omitempty"`
 	// Lost, if set, asks only for a page of the store's lost writes.
 	Lost *Page `json:"lost,omitempty"`
+	// Survey, if set, asks only for that.
+	Survey *Survey `json:"survey,omitempty"`
 }
 
 // Page is a place in a store's lost writes. The zero Page is the first.
@@ -58,6 +60,8 @@ type Report struct {
 	// Loss is the page of lost writes that was asked for, unless they have ended.
 	Loss *Loss `json:"loss,omitempty"`
 	Next Page  `json:"next,omitzero"`
+	// Surveyed answers a Survey.
+	Surveyed *Surveyed `json:"surveyed,omitempty"`
 }
 
 // Finding is what a store read in one copy, at its target.

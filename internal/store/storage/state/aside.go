@@ -1,0 +1,25 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// ScanAside scans the state of a cell that was last set aside, and returns its last entry. Its
+// faults are no news of the disk's, as it may have been set aside for them.
+func (f *Folder) ScanAside(id cell.ID, from, to []byte, visit func(key, value []byte) bool) (cell.Mark, error) {
+	f.asides.Lock()
+	n, found := f.asides.of[id]
+	f.asides.Unlock()
+	if !found {
+		return cell.Mark{}, fmt.Errorf("no state of cell %d has been set aside yet", id)
+	}
+	s := &State{folder: f, name: n, fs: f.FS}
+	db, mark, err := s.openToRead(s.path(), cell.Mark{})
+	if err != nil {
+		return mark, err
+	}
+	return mark, errors.Join(scanOnce(db, from, to, visit), db.Close())
+}
