@@ -1,0 +1,31 @@
+# `cell lost` showed less than a force had lost
+
+| Found by | How it showed | Cause | Fix |
+|---|---|---|---|
+| An independent tester of the operator's tools | The pair's disks were gone. The force warned of 60 lost entries, and `cell lost` then said "0 writes" and exited with 0 | It counted only up to the logs that stores had set aside. The floor was in no record or event | The force's event keeps the floor, and entries up to it count as unlisted. Until one of the old pair is heard from, the list may be short |
+| An independent tester of the clients | With records of 40 KB it listed nothing, and called healthy stores silent | A page had 256 rows of any size, and passed the wire's limit | Pages end at 1 MiB too |
+| The same | A lost delete was neither listed nor counted | Empty values were skipped | The table's `Deleted` gives the row. An entry that changes only what no row shows, such as a cancel or a message, is counted |
+| A review of the documented limits | Entries that every store had trimmed were only counted. So were those beneath a standby's tail | The list was made from the log alone | The command compares the state that was set aside with the cell's home |
+
+## Where the floor is kept
+
+A field in the record would be exact for ever, but a member of ee73f9b stops at a command that it cannot read. So it ends the force's summary, and is read back from the events. Once 8,192 later ones have pushed that out,
+only the doubt about the old pair is left. A first version had that doubt stay when the pair came back with nothing more, which is the usual harmless force. So such a store now writes an empty list.
+
+## Finding trimmed writes
+
+| Option | Verdict |
+|---|---|
+| Trim nothing that the spare lacks | A dead spare would fill the log, and a force may go to a copy that is no spare |
+| Read the state's history of flushes | It is only a saving, may be gone, and does not begin at the entry that was kept |
+| Dump the table as the store learns of the force | Gigabytes of work in a worker's turn, and the kept rows are still unknown |
+| Compare hashes of both states when asked | Chosen. No format changes, and it costs nothing until then |
+
+Both stores give the hashes of 16,384 rows at a time, and the rows that the home lacks are then fetched. That is about 40 bytes over the network for each row of the cell. Such rows have no `mark`.
+
+**Not covered.** If the first table's rows can change, as appkit's do, a row that differs may have been written since, so trimmed entries stay counted. A trimmed entry that changed no row is not counted once the state has been searched.
+
+## Tests
+
+`TestAListIsCompleteOnlyIfNothingShowsMore`, `TestOnlyTheOldPairTellsOfAForceThatCostItNothing`, `TestLargeLostWritesComeInPagesThatAMessageCanCarry`, `TestALostDeleteIsListedAndAChangeOfNoRowIsCounted`,
+`TestASearchOfTwoStatesFindsExactlyTheRowsThatWereLost` and the traces of forces. `TestALostWriteIsListedAfterItsEntryIsTrimmed` now runs on a lab. It used to ask a copy for an entry that it had trimmed, which no fix could give.
