@@ -4,7 +4,7 @@
 |---|---|---|---|
 | An independent tester of the operator's tools | The pair's disks were gone. The force warned of 60 lost entries, and `cell lost` then said "0 writes" and exited with 0 | It counted only up to the logs that stores had set aside. The floor was in no record or event | The force's event keeps the floor, and entries up to it count as unlisted. Until one of the old pair is heard from, the list may be short |
 | An independent tester of the clients | With records of 40 KB it listed nothing, and called healthy stores silent | A page had 256 rows of any size, and passed the wire's limit | Pages end at 1 MiB too |
-| The same | A lost delete was neither listed nor counted | Empty values were skipped | The table's `Deleted` gives the row. An entry that changes only what no row shows, such as a cancel or a message, is counted |
+| The same | A lost delete, cancel, decline or opened account was neither listed nor counted | Empty values were skipped, and an entry with no row passed for listed | The table's `Deleted` gives the row. An entry that changes only what no row shows, such as a cancel or a message, is counted |
 | A review of the documented limits | Entries that every store had trimmed were only counted. So were those beneath a standby's tail | The list was made from the log alone | The command compares the state that was set aside with the cell's home |
 
 ## Where the floor is kept

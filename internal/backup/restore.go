@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,6 +79,11 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	// With one epoch for all, a cell that a force takes back to before this can learn its own from any other.
+	latest := slices.MaxFunc(origins[:], cell.Mark.Compare).Epoch
+	for id := range origins {
+		origins[id].Epoch = latest
 	}
 	if err := firstThenEach(ctx, r.close); err != nil {
 		return nil, errors.Join(err, r.survey(ctx))

@@ -15,6 +15,8 @@ type Records struct {
 	Records []cell.Record
 	// Led says that the sender is a member with a leader, whose table is therefore not just that of an old disk.
 	Led bool
+	// Origin is the highest that any home reports. It comes only with a cell that is stuck or being forced.
+	Origin cell.Epoch
 }
 
 // BusyStall is the most that a Beat's Stall says of work that is slow but moving.
@@ -128,6 +130,8 @@ type HomeReport struct {
 	Restoring bool
 	// Refusing is how long the home has had no room for a write, whatever the cause.
 	Refusing time.Duration
+	// Origin is what its application's epochs are above the record's. It is zero unless the cluster was restored.
+	Origin cell.Epoch
 }
 
 // Uncommitted describes the entries that a home has appended and not yet committed.
@@ -166,6 +170,7 @@ func (*Gossip) kind() kind    { return kindGossip }
 func (m *Records) code(c *codec.Coder) {
 	codec.Slice(c, &m.Records, cell.Count, cell.CodeRecord)
 	codec.Bool(c, &m.Led)
+	codec.Uint(c, &m.Origin)
 }
 
 func (m *Consensus) code(c *codec.Coder) { codec.Bytes(c, &m.Packet) }
@@ -227,6 +232,7 @@ func codeHomeReport(c *codec.Coder, h *HomeReport) {
 	codec.Int(c, &h.Uncommitted.Age)
 	codec.Bool(c, &h.Restoring)
 	codec.Int(c, &h.Refusing)
+	codec.Uint(c, &h.Origin)
 }
 
 func codeFollower(c *codec.Coder, f *Follower) {

@@ -41,6 +41,8 @@ type Copy struct {
 	seq uint64
 	// announced is the controller's latest cut.
 	announced uint64
+	// leastOrigin is for the marker of a forced plan; see origin.go.
+	leastOrigin cell.Epoch
 
 	// The roles. With none the copy is sealed.
 	home     *home

@@ -71,14 +71,23 @@ func decodeMeta(value []byte) (m Meta, err error) {
 }
 
 // ReadMeta returns a state's Meta.
-func ReadMeta(state kv.Reader) (Meta, error) {
+func ReadMeta(state kv.Reader) (m Meta, err error) {
 	value, err := state.Get(metaKey)
-	if err != nil || value == nil {
-		return Meta{}, err
-	}
-	m, err := decodeMeta(value)
 	if err != nil {
-		return m, fmt.Errorf("%w: the cell's own record: %w", ErrMachine, err)
+		return m, err
+	}
+	var malformed error
+	if value != nil {
+		m, malformed = decodeMeta(value)
+	}
+	if value, err = state.Get(leastOriginKey); err != nil {
+		return m, err
+	}
+	if malformed == nil && value != nil {
+		malformed = m.raiseOrigin(value)
+	}
+	if malformed != nil {
+		return m, fmt.Errorf("%w: the cell's own record: %w", ErrMachine, malformed)
 	}
 	return m, nil
 }

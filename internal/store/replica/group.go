@@ -89,6 +89,7 @@ func (g *Group) touch(now time.Duration, id cell.ID) *Copy {
 // Step takes a message.
 func (g *Group) Step(now time.Duration, from msg.Addr, m msg.Message) {
 	if records, ok := m.(*msg.Records); ok {
+		g.hearOrigin(records.Origin)
 		for _, r := range records.Records {
 			if c := g.copies[r.Cell]; c != nil && r.Epoch > c.record.Epoch {
 				g.touch(now, r.Cell).learn(r)

@@ -303,7 +303,7 @@ func (h *home) pulse() {
 
 func (h *home) describe() *msg.HomeReport {
 	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standby.view(h.now, h.commit), Disputed: h.dispute != nil && !h.dispute.upheld}
-	r.Uncommitted, r.Restoring = h.describeUncommitted(), h.meta.Closed
+	r.Uncommitted, r.Restoring, r.Origin = h.describeUncommitted(), h.meta.Closed, h.meta.Origin.Epoch
 	if h.admit() != msg.Done {
 		r.Refusing = h.now - h.roomAt
 	}

@@ -42,7 +42,7 @@ func (f *follower) maybeMark(end cell.Position) {
 // may the next home serve its log: without the marker, a copy of it could pass
 // for a later log than the log source's while lacking some of its entries.
 func (c *Copy) mark(above cell.Position) {
-	if c.overwrite(above, []cell.Entry{{Epoch: c.record.Epoch}}) {
+	if c.overwrite(above, []cell.Entry{c.newMarker()}) {
 		c.follower, c.home = nil, newHome(c, c.record.Epoch)
 		c.led = c.log.span.Last()
 		c.home.standby = c.handOver(c.record.Plan.Standby.Store, asNextStandby)

@@ -130,6 +130,33 @@ func TestRestoreKeepsTheCellClosedThroughAFailoverAndGoesOnAboveTheArchive(t *te
 	}
 }
 
+func TestMarksGoOnRisingThroughForcesToBeforeARestoreAndBack(t *testing.T) {
+	b := newBackedUp(t)
+	b.step(msg.Restore{Step: msg.RestoreClose, Source: "s"})
+	b.step(msg.Restore{Step: msg.RestoreOpen, Source: "s", Origin: cell.Mark{Epoch: 3*msg.LeapSpan + 40, Position: 5000}})
+	var last cell.Mark
+	mustRise := func(when string) {
+		b.send(&msg.OutboxAck{Cell: theCell, From: 1})
+		var at cell.Mark
+		if _, err := fmt.Sscanf(string(b.home().disk.Copy(theCell).State().Memory["at"]), "%d/%d", &at.Epoch, &at.Position); err != nil || !last.Less(at) {
+			t.Fatalf("%s, the machine sees mark %v after %v: %v", when, at, last, err)
+		}
+		last = at
+	}
+	mustRise("after the restore")
+	// Another cell's origin is all that the members know, and it may be a little lower.
+	heard := b.home().report.Home.Origin - 30
+	for _, st := range b.stores {
+		st.group.Step(b.now, msg.To(cell.Member(0)), &msg.Records{Origin: heard})
+	}
+	b.play(t, "cut a b\nisolate\nplan c c d forced\ntell c d\nrun 500ms\nopen\ntell c d\nrun 200ms")
+	mustRise("on an empty copy")
+	b.play(t, "isolate\nplan c c d\ntell c d\nrun 500ms\nopen\ntell c d\nrun 200ms")
+	mustRise("in the next term")
+	b.play(t, "cut c d\nheal a b\nisolate\nplan a a b forced\ntell a b\nrun 500ms\nopen\ntell a b\nrun 200ms")
+	mustRise("back on the restored copy")
+}
+
 func TestAnotherRestoreFirstWipesAnAbandonedOne(t *testing.T) {
 	b := newBackedUp(t)
 	var changes kv.Changes
