@@ -52,6 +52,5 @@ Nothing on a request's path changed.
 
 ## Not covered
 
-- Entries that every store has trimmed are counted and not listed. The rows are in the state that is set aside, but finding them needs a comparison with the live cell, which is on another store.
 - A copy with a gap counts as its state alone if no complete copy reaches its tail, though a third store's log might carry that state further.
 - A store of ee73f9b drops its tail when a forced plan names it as the source.
