@@ -119,7 +119,8 @@ func (s *search) askAll(ctx context.Context, q audit.Survey, visit func(*audit.S
 // ask returns the first part of a stretch, once it is sure that the state is on the side of the force that was meant.
 func (s *search) ask(ctx context.Context, q audit.Survey) (*audit.Surveyed, error) {
 	name := s.store
-	if q.Cell = s.force.Cell; !q.Aside {
+	q.Cell = s.force.Cell
+	if !q.Aside {
 		name = s.status.Cells[q.Cell].HomeStore
 	}
 	i := slices.IndexFunc(s.status.Stores, func(store admin.Store) bool { return store.Name == name })

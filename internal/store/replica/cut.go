@@ -80,7 +80,8 @@ func ReadMeta(state kv.Reader) (m Meta, err error) {
 	if value != nil {
 		m, malformed = decodeMeta(value)
 	}
-	if value, err = state.Get(leastOriginKey); err != nil {
+	value, err = state.Get(leastOriginKey)
+	if err != nil {
 		return m, err
 	}
 	if malformed == nil && value != nil {

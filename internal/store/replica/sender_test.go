@@ -116,7 +116,8 @@ func TestPacedSpareKeepsGettingFurther(t *testing.T) {
 	b.play(t, "heal c")
 	for home, spare := b.named("a"), b.named("c"); spare.report.Applied != home.report.Applied; {
 		was := spare.report.Applied
-		if b.play(t, "run 30s"); spare.report.Applied == was {
+		b.play(t, "run 30s")
+		if spare.report.Applied == was {
 			t.Fatalf("the spare has stayed at %v for half the time after which it is replaced", was)
 		}
 	}

@@ -196,7 +196,8 @@ func (l *Losses) rows(mark cell.Mark, changes kv.Changes) (writes []LostWrite, c
 	err := changes.Each(func(key, value []byte) {
 		changed = changed || replica.IsAppKey(key)
 		w, err := rowOf(l.tables[0], key, value)
-		if failure = errors.Join(failure, err); w != nil {
+		failure = errors.Join(failure, err)
+		if w != nil {
 			w["mark"], _ = json.Marshal(mark)
 			writes = append(writes, w)
 		}

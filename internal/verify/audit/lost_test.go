@@ -81,7 +81,8 @@ func TestLargeLostWritesComeInPagesThatAMessageCanCarry(t *testing.T) {
 	losses, _ := keep(t, changes...)
 	n := 0
 	for loss, next := losses.page(Page{}); loss != nil; loss, next = losses.page(next) {
-		if n += len(loss.Writes); len(loss.Writes)*(256<<10) > cellgate.MaxEntryBytes {
+		n += len(loss.Writes)
+		if len(loss.Writes)*(256<<10) > cellgate.MaxEntryBytes {
 			t.Errorf("a page has %d writes", len(loss.Writes))
 		}
 	}

@@ -76,7 +76,8 @@ func (a *Auditor) read(s Survey) (*Surveyed, error) {
 		if !bytes.HasPrefix(key, []byte(table.Prefix)) {
 			return false
 		}
-		if keys++; keys > maxSurveyedKeys || size >= maxLostBytes {
+		keys++
+		if keys > maxSurveyedKeys || size >= maxLostBytes {
 			found.Next = bytes.Clone(key)
 			return false
 		}
@@ -85,7 +86,8 @@ func (a *Auditor) read(s Survey) (*Surveyed, error) {
 			found.Hashes = append(found.Hashes, hash)
 		} else if slices.Contains(s.Picks, hash) {
 			var row LostWrite
-			if row, failure = rowOf(table, key, value); row != nil {
+			row, failure = rowOf(table, key, value)
+			if row != nil {
 				found.Rows, size = append(found.Rows, row), size+row.size()
 			}
 		}
