@@ -7,6 +7,7 @@ Independent testers of the operator's tools and of the controller found these on
 | `--safe-to-restart` passed with a router dead, in 5 of 6 rounds, so both were stopped | A report stands for 2.5 s at each hop | Each hop adds the time for which it kept a report. The check waits for word younger than itself | `TestARestartIsNotSafeOnTheWordOfADeadProcess` |
 | `systemctl restart` succeeded for a node whose port was taken | READY=1 came before the data and ports were opened | It comes after | `TestANodeThatCannotListenNeverSaysThatItIsUp` |
 | `site evacuate` said "Done" with a standby still there | Only cells whose target changed were awaited, and a fault does not change it | Cells that are there count too, and so for a drain | The trace `evacuate_displaced` |
+| It said "No cell has to move" while four were switching into the site. A later tester found this | Only the old pair was looked at | A switch that is proposed or under way counts too | The trace `evacuate_midway` |
 | A hold of 5 s ended another of 8 hours | Any hold of the same scope was deleted | Someone else's weaker hold is refused, and any other replacement warns | `TestAHoldNeverSilentlyEndsAnother` |
 | `?dry_run=true` made the change, and a hold with `store` held every cell | Nothing read them | 400 | `TestBadCallsAreRefused` |
 

@@ -105,24 +105,33 @@ func (d *draft) redirected() []cell.ID {
 	}
 	var ids []cell.ID
 	for _, r := range d.records(d.state) {
-		target := d.next.target(d.topology, r.Cell)
+		target, stops := d.next.target(d.topology, r.Cell), d.itinerary(r)
 		// Asking again for what is under way lists what is left of it.
 		asked := target != d.target(r.Cell) || d.state.asked[r.Cell] != "" && d.Cell == nil ||
-			d.Op == OpRebalance || sameValue(d.Cell, &r.Cell) || d.vacates(r)
-		if asked && target != place.Of(r) || d.stranded(r) {
+			d.Op == OpRebalance || sameValue(d.Cell, &r.Cell) || slices.ContainsFunc(stops, d.vacates)
+		if asked && slices.ContainsFunc(stops, func(p Placement) bool { return p != target }) || d.stranded(r) {
 			ids = append(ids, r.Cell)
 		}
 	}
 	return ids
 }
 
-// vacates reports whether the change tells a cell to leave where it is. One that a fault has put
-// there never belonged there, so its target stays the same.
-func (d *draft) vacates(r cell.Record) bool {
-	if n, _ := d.topology.Named(d.Store); d.Op == OpDrain {
-		return r.Names(n.ID)
+// itinerary returns where a cell is, and where a switch that is under way or proposed is taking it.
+func (d *round) itinerary(r cell.Record) []Placement {
+	stops := []Placement{place.Of(r), d.nextPlacement(r)}
+	if w := d.watch(r.Cell); w.epoch == r.Epoch && w.proposedPair != (Placement{}) {
+		stops = append(stops, w.proposedPair)
 	}
-	return d.Op == OpEvacuate && (d.topology.SiteNameOf(r.Home.Store) == d.Site || d.topology.SiteNameOf(r.Standby.Store) == d.Site)
+	return stops
+}
+
+// vacates reports whether the change tells a cell to leave a placement. One that a fault has put
+// there never belonged there, so its target stays the same.
+func (d *draft) vacates(p Placement) bool {
+	if n, _ := d.topology.Named(d.Store); d.Op == OpDrain {
+		return p.Has(n.ID)
+	}
+	return d.Op == OpEvacuate && (d.topology.SiteNameOf(p.Home) == d.Site || d.topology.SiteNameOf(p.Standby) == d.Site)
 }
 
 // stranded reports whether the change tells a cell to leave a store, and no other can take it.
