@@ -53,6 +53,27 @@ type Append struct {
 	// and Upheld says that the spare has the same as the home.
 	Dispute *Reading
 	Upheld  bool
+	// Sweep asks the standby to compare a stretch of its state.
+	Sweep *Sweep
+}
+
+// MaxSweptKeys bounds the keys in one stretch of a state.
+const MaxSweptKeys = 1024
+
+// Sweep is a hash of the first few keys and values from From on, in a copy's state at Position.
+type Sweep struct {
+	Position cell.Position
+	From     []byte
+	Sum      uint64
+}
+
+// Swept answers a Sweep with the standby's own.
+type Swept struct {
+	Sweep
+	// Keys has the keys of its stretch, if the sums differ.
+	Keys [][]byte
+	// Unswept is the least key that it has never compared.
+	Unswept []byte
 }
 
 // Reading is a copy's value for a key, just beneath the entry at Position.
@@ -78,6 +99,7 @@ type Ack struct {
 	Rejected *cell.Span
 	// Reading is a standby's reason for refusing an entry, or a spare's answer to a Dispute.
 	Reading *Reading
+	Swept   *Swept
 }
 
 // OutboxBatch carries messages from the outbox of cell From to the home of Cell.
@@ -130,6 +152,19 @@ func (m *Append) code(c *codec.Coder) {
 	}
 	codec.Optional(c, &m.Dispute, codeReading)
 	codec.Bool(c, &m.Upheld)
+	codec.Optional(c, &m.Sweep, codeSweep)
+}
+
+func codeSweep(c *codec.Coder, s *Sweep) {
+	codec.Uint(c, &s.Position)
+	codec.Bytes(c, &s.From)
+	codec.Uint(c, &s.Sum)
+}
+
+func codeSwept(c *codec.Coder, s *Swept) {
+	codec.Struct(c, &s.Sweep, codeSweep)
+	codec.Slice(c, &s.Keys, MaxSweptKeys, codec.Bytes)
+	codec.Bytes(c, &s.Unswept)
 }
 
 func codeReading(c *codec.Coder, r *Reading) {
@@ -150,6 +185,7 @@ func (m *Ack) code(c *codec.Coder) {
 	codec.Bool(c, &m.Complete)
 	codec.Optional(c, &m.Rejected, cell.CodeSpan)
 	codec.Optional(c, &m.Reading, codeReading)
+	codec.Optional(c, &m.Swept, codeSwept)
 }
 
 func (m *OutboxBatch) code(c *codec.Coder) {

@@ -24,6 +24,8 @@ type checker struct {
 	refused *msg.Reading
 	// asked has the place and key of a dispute, and vote is a spare's answer to it.
 	asked, vote *msg.Reading
+	// swept is a standby's answer to the sweep, until it is sent.
+	swept *msg.Swept
 }
 
 // accept returns the leading entries that follow from this copy's state. They go

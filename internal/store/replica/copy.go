@@ -54,6 +54,8 @@ type Copy struct {
 	// led is the marker of this process's latest term as home.
 	led    cell.Mark
 	doubts Doubts
+	// unswept is the least key that has not been compared with another copy's since the state was loaded or installed.
+	unswept []byte
 	// halted says that the copy takes no record short of a leap. A lost promotion could
 	// otherwise reach it after the controller has decided to go on without that.
 	halted bool
@@ -65,7 +67,7 @@ type Copy struct {
 func open(now time.Duration, self cell.Proc, host Host, s Stored) *Copy {
 	c := &Copy{
 		id: s.Cell, self: self, host: host, disk: s.Disk, now: now,
-		record: s.Saved.Record, applied: s.Saved.Applied, doubts: s.Saved.Doubts,
+		record: s.Saved.Record, applied: s.Saved.Applied, doubts: s.Saved.Doubts, unswept: metaKey,
 		log: log{disk: s.Disk, span: s.Saved.Log.Clone(), durable: s.Saved.Log.Last().Position},
 		// The last process may have made a promise just before it died.
 		promise: now + MaxLease,

@@ -64,13 +64,8 @@ func (h *home) askStandby() error {
 	if len(h.doubts.Suspect) == 0 {
 		return nil
 	}
-	h.begin()
-	if _, err := h.tx.Get(h.doubts.Suspect); err != nil {
-		return err
-	}
-	h.appendEntry()
-	h.question = h.log.last()
-	return nil
+	h.question = h.log.last() + 1
+	return h.ask([][]byte{h.doubts.Suspect})
 }
 
 // reading returns a value of this copy's state as one side of a dispute, or as a vote.

@@ -77,6 +77,10 @@ func (f *follower) take(m *msg.Append) {
 		end += cell.Position(len(entries))
 	}
 	f.matched, f.stranded = max(f.matched, end), false
+	if err := f.compare(m.Sweep); err != nil {
+		f.discard(err)
+		return
+	}
 	f.commit = max(f.commit, min(m.Commit, f.matched))
 	f.applyDue = f.applyDue || f.commit > f.applied.Position+nearEntries/4
 	if ack.Seq > f.latest.Seq {
@@ -167,6 +171,7 @@ func (f *follower) answer() {
 func (f *follower) send(ack msg.Ack) {
 	ack.Durable, ack.Applied, ack.Complete = f.durable(), f.applied.Position, f.complete()
 	ack.Reading = cmp.Or(f.refused, f.vote)
+	ack.Swept, f.swept = f.swept, nil
 	f.host.Send(msg.To(f.source), &ack)
 }
 
@@ -195,7 +200,7 @@ func (c *Copy) install(s Snapshot) {
 		c.saveLineage(before)
 		return // It had expired, and the next pulse asks for another.
 	}
-	c.applied = at
+	c.applied, c.unswept = at, metaKey
 	c.recheck()
 	c.meetState()
 	c.follower.applyDue = true

@@ -30,6 +30,8 @@ type Group struct {
 	// together says that the copies do not take turns to pulse.
 	together bool
 	awake    []*Copy
+	// sweptAt is when a home last began a stretch of its sweep.
+	sweptAt time.Duration
 }
 
 // NewGroup opens copies for a store whose process has just started.
@@ -142,6 +144,7 @@ func (g *Group) Tick(now time.Duration) {
 		}
 	}
 	g.shareBacklogReads(now)
+	g.sweepNext(now)
 	for _, c := range g.awake {
 		turn := int64(c.id) % turns
 		if g.together {

@@ -54,6 +54,9 @@ type home struct {
 	dispute *dispute
 	// question is the entry that has the standby check a suspect key, if there is one.
 	question cell.Position
+	sweep    sweeper
+	// standbyFills says that the standby, when last heard, had no whole state to check anything against.
+	standbyFills bool
 
 	outbox  [cell.Count]outboxSender
 	backlog backlogPace
@@ -64,6 +67,7 @@ type waiter struct {
 	position cell.Position
 	to       msg.Addr
 	answer   msg.Message
+	read     bool
 }
 
 func newHome(c *Copy, term cell.Epoch) *home {
@@ -136,19 +140,12 @@ func (h *home) runsEarly(m msg.Message) bool {
 // pair, so it is never refused.
 func (h *home) resign() {
 	for _, w := range h.waiters {
-		if reply, ok := w.answer.(*msg.Reply); ok {
+		if reply, ok := w.answer.(*msg.Reply); ok && !w.read {
 			h.fail(w.to, reply.ID, msg.Unknown)
 		}
 	}
-	h.waiters, h.log.pinned = nil, 0
 	h.turnAwayReads()
-}
-
-func (h *home) turnAwayReads() {
-	for _, r := range h.reads {
-		h.turnAway(r.envelope, msg.Unavailable)
-	}
-	h.reads = nil
+	h.waiters, h.log.pinned = nil, 0
 }
 
 // admit says whether a write may be appended, or why not.
@@ -210,7 +207,7 @@ func (h *home) appendEntry() {
 
 // hold keeps an answer until the last entry is applied.
 func (h *home) hold(to msg.Addr, answer msg.Message) {
-	h.waiters = append(h.waiters, waiter{h.log.last(), to, answer})
+	h.waiters = append(h.waiters, waiter{position: h.log.last(), to: to, answer: answer})
 }
 
 // answer sends the answers that the entries just applied were holding back.
@@ -234,6 +231,10 @@ func (h *home) acked(from cell.NodeID, m *msg.Ack) {
 			h.beginDispute(*m.Reading)
 		}
 		h.standby.acked(m)
+		h.standbyFills = !m.Complete
+		if err := h.endStretch(m.Swept); err != nil {
+			h.discard(err)
+		}
 		h.confirmed(m)
 	case h.spare != nil && from == h.spare.to:
 		h.spare.acked(m)

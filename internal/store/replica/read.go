@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // waitingRead is a read that arrived while the home had no lease. after is the Seq of the last Append sent
@@ -33,7 +34,13 @@ func (h *home) read(l envelope, r *msg.Request) {
 }
 
 func (h *home) query(from msg.Addr, r *msg.Request) {
-	result, err := h.machine.Query(h.disk, r.Command())
+	var state kv.Reader = h.disk
+	var w *witness
+	if h.mustVouch() {
+		w = &witness{Copy: h.Copy}
+		state = w
+	}
+	result, err := h.machine.Query(state, r.Command())
 	if err != nil {
 		h.fail(from, r.ID, msg.Unavailable)
 		if !errors.Is(err, ErrMachine) { // a query spoils nothing
@@ -45,7 +52,12 @@ func (h *home) query(from msg.Addr, r *msg.Request) {
 		h.refuseTooLarge(from, r.ID)
 		return
 	}
-	h.host.Send(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result})
+	reply := &msg.Reply{ID: r.ID, Cell: h.id, Body: result}
+	if w != nil && len(w.keys) > 0 {
+		h.vouch(from, reply, w.keys)
+		return
+	}
+	h.host.Send(from, reply)
 }
 
 // confirmed takes the standby's answer to a probe.
@@ -56,6 +68,20 @@ func (h *home) confirmed(m *msg.Ack) {
 		h.reads[0], h.reads = waitingRead{}, h.reads[1:]
 		h.query(r.from, r.request)
 	}
+}
+
+// turnAwayReads refuses those that wait for a lease, or for the standby's check.
+func (h *home) turnAwayReads() {
+	for _, r := range h.reads {
+		h.turnAway(r.envelope, msg.Unavailable)
+	}
+	h.reads = nil
+	h.waiters = slices.DeleteFunc(h.waiters, func(w waiter) bool {
+		if reply, ok := w.answer.(*msg.Reply); ok && w.read {
+			h.fail(w.to, reply.ID, msg.Unavailable)
+		}
+		return w.read
+	})
 }
 
 func (h *home) expireReads() {

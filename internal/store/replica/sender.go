@@ -132,6 +132,9 @@ func (s *sender) emit(entries []cell.Entry) (bytes int) {
 		m.Lease, s.restUntil = long, s.now.Truncate(idleProbeInterval)+idleProbeInterval
 	}
 	s.next += cell.Position(len(entries))
+	if s.part == asStandby {
+		m.Sweep = s.home.sweep.send(s.next - 1)
+	}
 	m.Final = s.part == asNextHome && s.next > s.log.last()
 	bytes = sizeOf(entries)
 	if bytes > 0 {

@@ -57,15 +57,16 @@ func TestARefusedEntryIsNotCommittedFromTheSparesLog(t *testing.T) {
 
 // A planned move copies the home's state, and may leave the original as the spare.
 func TestASpareDoesNotVoteForAHomeThatWasCopiedFromIt(t *testing.T) {
-	afterFalsifying(t, clonedSpare+cloneLeads+"open spare=a; tell a b c; run 500ms; write c y; run 2s; report b")
+	afterFalsifying(t, cloneLeads+"open spare=a; tell a b c; run 500ms; write c y; run 2s; report b")
 }
 
-const cloneLeads = "isolate base=2; plan a c b; tell a b c; run 600ms; "
+// cloneLeads has c copy the home's state, and be the next home. The standby is away meanwhile, or the sweep would intervene.
+const cloneLeads = "cut b; " + clonedSpare + "heal b; isolate base=2; plan a c b; tell a b c; run 600ms; "
 
 func TestACopyOfACopyDoesNotVoteForTheOriginal(t *testing.T) {
-	const second = "open spare=d; tell a b c d; run 500ms; fetch d; run 500ms; "
+	const second = "cut b; open spare=d; tell a b c d; run 500ms; fetch d; run 500ms; heal b; "
 	const back = "isolate base=2; plan c a b; tell a b c d; run 600ms; open spare=d; tell a b c d; run 500ms; "
-	afterFalsifying(t, clonedSpare+cloneLeads+second+back+"write a y; run 2s; report b")
+	afterFalsifying(t, cloneLeads+second+back+"write a y; run 2s; report b")
 }
 
 // The home's state was sound when the spare copied it, and the standby's is a later copy of the same.
@@ -78,8 +79,19 @@ func TestACloneMayVoteAgainstItsOriginal(t *testing.T) {
 }
 
 func TestAWrongStateIsNotRead(t *testing.T) {
+	afterFalsifying(t, "run 1m; read a; run 200ms")
+}
+
+// A state that has just come from the disk, or from another store, is not read before the standby has agreed.
+func TestAWrongStateIsNotReadBeforeItsFirstSweep(t *testing.T) {
+	const reads = "read S; run 10ms; read S; run 10ms; write S y; read S; run 10ms; read S; run 1s"
+	afterFalsifying(t, "trim a; crash a; isolate base=2; plan b a b; tell a b; run 600ms; open spare=c; tell a b c; "+strings.ReplaceAll(reads, "S", "a"))
+	afterFalsifying(t, cloneLeads+"open; tell b c; "+strings.ReplaceAll(reads, "S", "c"))
+}
+
+func TestAStateThatGoesWrongInServiceIsNotReadBeforeTheNextSweep(t *testing.T) {
 	if knownbug.Shows(t, "the wrong state has won") {
 		return
 	}
-	afterFalsifying(t, "run 1m; read a; run 200ms")
+	afterFalsifying(t, "read a; run 200ms")
 }

@@ -225,6 +225,30 @@ func (b *buffer) between(from, to []byte) []pair {
 	return pairs
 }
 
+// sampleShare is how many of a buffer's keys each one in a sample stands for.
+const sampleShare = 64
+
+// narrow returns a key above from, and no greater than to, with roughly so many of the buffer's keys between.
+func (b *buffer) narrow(from, to []byte, keys int) []byte {
+	if b == nil || b.keys <= keys {
+		return to
+	}
+	var sample [][]byte
+	for _, s := range b.table[:len(b.table)/sampleShare] { // Its order is that of the hashes.
+		if s == 0 {
+			continue
+		}
+		if key := b.read(s).key; bytes.Compare(key, from) > 0 && bytes.Compare(key, to) < 0 {
+			sample = append(sample, key)
+		}
+	}
+	if len(sample) <= keys/sampleShare {
+		return to
+	}
+	slices.SortFunc(sample, bytes.Compare)
+	return sample[keys/sampleShare]
+}
+
 // sorted yields all the changes in order of key. It does not change the buffer,
 // so a flush can call it while the buffer is being read.
 func (b *buffer) sorted(yield func(key, value []byte) bool) {

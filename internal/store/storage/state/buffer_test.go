@@ -42,6 +42,25 @@ func TestBuffersReadLikeAMap(t *testing.T) {
 	}
 }
 
+// A scan sorts a large buffer in parts, and must lose no key between them.
+func TestALargeBufferIsScannedInParts(t *testing.T) {
+	var s State
+	model := kv.Memory{}
+	s.mu.active, s.mu.frozen = new(buffer), new(buffer)
+	for i := range 30 * firstScanKeys {
+		p := pair{fmt.Appendf(nil, "k%d", i*7919%100003), []byte("v")}
+		[]*buffer{s.mu.active, s.mu.frozen}[i%2].putAll([]pair{p})
+		model.Put(p.key, p.value)
+	}
+	from, to := []byte("k1"), []byte("l")
+	if got, want := read(t, &s, from, to), read(t, model, from, to); !slices.Equal(got, want) {
+		t.Errorf("%d keys, want %d", len(got), len(want))
+	}
+	if n := len(s.mu.active.between(from, s.mu.active.narrow(from, to, firstScanKeys))); n < firstScanKeys/4 || n > 4*firstScanKeys {
+		t.Errorf("the first part has %d keys", n)
+	}
+}
+
 func read(t *testing.T, r kv.Reader, from, to []byte) (pairs []string) {
 	err := r.Scan(from, to, func(key, value []byte) bool {
 		got, err := r.Get(key)

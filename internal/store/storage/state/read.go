@@ -133,13 +133,28 @@ func (s *State) dropSeekerLocked() {
 	}
 }
 
-// Scan implements kv.Reader.
+// firstScanKeys is about how many of a buffer's keys a scan sorts at first.
+const firstScanKeys = 2048
+
+// Scan implements kv.Reader. It sorts the buffers in growing parts, so one that stops early pays for little of them.
 func (s *State) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	s.mu.Lock()
 	active, frozen := s.mu.active, s.mu.frozen
 	s.mu.Unlock()
-	// If these are flushed meanwhile, the database only repeats them.
-	return s.scanBeneath(overlay(active.between(from, to), frozen.between(from, to)), from, to, visit)
+	more := true
+	for keys := firstScanKeys; more && bytes.Compare(from, to) < 0; keys *= 4 {
+		end := frozen.narrow(from, active.narrow(from, to, keys), keys)
+		// If these are flushed meanwhile, the database only repeats them.
+		err := s.scanBeneath(overlay(active.between(from, end), frozen.between(from, end)), from, end, func(key, value []byte) bool {
+			more = visit(key, value)
+			return more
+		})
+		if err != nil {
+			return err
+		}
+		from = end
+	}
+	return nil
 }
 
 // ScanOlder implements kv.Layered.

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"bytes"
+
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// A state that has come from a disk or from another store may be wrong under good checksums. So until the
+// sweep has compared a key, an answer that rests on it waits for an entry that has the standby check it.
+
+// ask appends entries that only read some keys. They commit only if the standby has the same values. A key that
+// an entry under way has changed is left to that entry's check.
+func (h *home) ask(keys [][]byte) error {
+	for len(keys) > 0 {
+		for h.begin(); len(keys) > 0 && len(h.tx.reads) < maxAppendBytes; keys = keys[1:] {
+			if _, err := h.tx.Get(keys[0]); err != nil {
+				return err
+			}
+		}
+		h.appendEntry()
+		h.deferrable = 0
+	}
+	return nil
+}
+
+// mustVouch reports whether reads are checked. They cannot be while the standby has no whole state.
+func (h *home) mustVouch() bool { return !sweptAll(h.unswept) && !h.standbyFills }
+
+// vouch holds the answer to a read until the standby has agreed on the keys that it rests on.
+func (h *home) vouch(to msg.Addr, reply *msg.Reply, keys [][]byte) {
+	if status := h.admit(); status != msg.Done {
+		h.fail(to, reply.ID, status)
+	} else if err := h.ask(keys); err != nil {
+		h.fail(to, reply.ID, msg.Unavailable)
+		h.discard(err)
+	} else {
+		h.waiters = append(h.waiters, waiter{position: h.log.last(), to: to, answer: reply, read: true})
+	}
+}
+
+// witness is a state that notes which of the keys that are read have not been swept.
+type witness struct {
+	*Copy
+	keys [][]byte
+}
+
+func (w *witness) note(key []byte) {
+	if bytes.Compare(key, w.unswept) >= 0 {
+		w.keys = append(w.keys, bytes.Clone(key))
+	}
+}
+
+func (w *witness) noting(visit func(key, value []byte) bool) func(key, value []byte) bool {
+	return func(key, value []byte) bool {
+		w.note(key)
+		return visit(key, value)
+	}
+}
+
+func (w *witness) Get(key []byte) ([]byte, error) {
+	w.note(key)
+	return w.disk.Get(key)
+}
+
+func (w *witness) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return w.disk.Scan(from, to, w.noting(visit))
+}
+
+// GetNewer implements kv.Layered. What it finds has come from the log, since the state was loaded.
+func (w *witness) GetNewer(key []byte) []byte {
+	if layers, ok := w.disk.(kv.Layered); ok {
+		return layers.GetNewer(key)
+	}
+	return nil
+}
+
+// ScanOlder implements kv.Layered.
+func (w *witness) ScanOlder(from, to []byte, visit func(key, value []byte) bool) error {
+	if layers, ok := w.disk.(kv.Layered); ok {
+		return layers.ScanOlder(from, to, w.noting(visit))
+	}
+	return w.Scan(from, to, visit)
+}
