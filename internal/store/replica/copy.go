@@ -74,6 +74,10 @@ func open(now time.Duration, self cell.Proc, host Host, s Stored) *Copy {
 	}
 	c.record.Cell = c.id
 	c.meetState()
+	if c.record.Names(self.Store) {
+		// It may be the only log source, and the disk, which has just read these, may not do so again.
+		c.log.preload(c.applied.Position)
+	}
 	host.Learned(c.record)
 	c.takeRoles()
 	c.report()
@@ -205,7 +209,7 @@ func (c *Copy) flush() (more bool) {
 // done is the position through which no role needs the entries in memory.
 func (c *Copy) done() cell.Position {
 	switch {
-	case c.unsound && c.joined() && c.follower == nil:
+	case !c.complete() && c.follower == nil:
 		// As a log source it may have to hand over what its partner lacks, and be unable to read that.
 	case !c.complete():
 		return c.log.last()

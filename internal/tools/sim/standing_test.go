@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 )
 
@@ -112,8 +111,5 @@ func TestALogSourceThatCannotReadHandsOverFromMemory(t *testing.T) { failAheadOf
 
 // Nothing but the entry that cannot be read could show whether the standby's disk is an old one.
 func TestARestartedLogSourceThatCannotReadDoesNotHoldItsCell(t *testing.T) {
-	if knownbug.Shows(t, `stuck at .* not enough for a write to every cell`) {
-		return
-	}
 	failAheadOfRestart(t, true)
 }
