@@ -71,7 +71,7 @@ type waiter struct {
 }
 
 func newHome(c *Copy, term cell.Epoch) *home {
-	return &home{Copy: c, term: term, usedAt: c.now, roomAt: c.now, tx: c.newOverlay()}
+	return &home{Copy: c, term: term, usedAt: c.now, roomAt: c.now, tx: c.newOverlay(), sweep: sweeper{theirUnswept: metaKey}}
 }
 
 // enterEpoch starts the senders afresh, since what was in flight in the last

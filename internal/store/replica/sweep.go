@@ -59,14 +59,14 @@ type sweeper struct {
 	asked           msg.Sweep
 	begun           time.Duration
 	awaited, unsent bool
-	// next is where the round goes on, and theirUnswept is the standby's unswept.
+	// next is where the round goes on, and theirUnswept is the standby's unswept, as far as is known.
 	next, theirUnswept []byte
 }
 
 // firstUnswept is the least key that either of the pair has yet to compare for the first time.
 func (h *home) firstUnswept() []byte {
-	if theirs := h.sweep.theirUnswept; theirs != nil && bytes.Compare(theirs, h.unswept) < 0 {
-		return theirs
+	if bytes.Compare(h.sweep.theirUnswept, h.unswept) < 0 {
+		return h.sweep.theirUnswept
 	}
 	return h.unswept
 }
@@ -103,7 +103,7 @@ func (h *home) beginStretch() {
 	if sweptAll(from) {
 		from = s.next
 	}
-	if from == nil || sweptAll(from) {
+	if sweptAll(from) {
 		from = metaKey
 	}
 	var err error

@@ -45,29 +45,42 @@ var engineDrills = []Drill{
 		},
 	},
 	{
-		Name: "wrong-state", Set: CI, Summary: "a store's state is wrong under good checksums: its cells close, and a spare that returns outvotes it",
+		Name: "wrong-state", Set: CI, Summary: "a store's state is wrong under good checksums: its cells close unasked, none answers from it, and the spares outvote it",
 		script: func(r *run) {
 			all := everyCell(r.node(gateway("a")))
 			r.insist(all, r.deposit)
 			paired := slices.DeleteFunc(r.status().Cells, func(c admin.Cell) bool { return c.Home != "a" && c.Standby != "a" })
 			r.stop(store("a"))
 			r.forgetCanaries(store("a"), paired)
+			r.keepStill()
 			r.start(store("a"))
-			r.settles()
+			r.protected()
+			noneLacksItsAccount := func(call func(*canary) answer) {
+				r.callEach(all, call)
+				for _, c := range all {
+					r.demand(c.last.status != http.StatusNotFound, "a wrong state has answered: %v", c)
+				}
+			}
 
+			// As a spare, a takes b's place in these pairs. No request touches the missing accounts meanwhile.
 			r.kill(store("b"))
-			r.awaitStatus(patience, "pairs without b", eachCell(func(c admin.Cell) bool { return c.State == cell.Serving && !c.Closed }))
 			undecided := slices.DeleteFunc(paired, func(c admin.Cell) bool { return c.Spare != "b" })
 			r.demand(len(undecided) > 0, "b is the spare of none of those cells")
-			r.callEach(all, r.deposit)
-			for _, c := range all {
-				r.demand(c.last.status != http.StatusNotFound, "a wrong state has answered: %v", c)
-			}
 			r.awaitStatus(patience, "the cells whose spare is away to say why they are closed", eachCell(func(c admin.Cell) bool {
 				waits := slices.ContainsFunc(undecided, func(u admin.Cell) bool { return u.Cell == c.Cell })
 				return !waits || c.Closed && c.Wait == failover.WaitDisputed
 			}))
+			noneLacksItsAccount(r.read)
+			noneLacksItsAccount(r.deposit)
 			r.start(store("b"))
+			r.resumes()
+
+			// Failback makes a the home of others, while their missing accounts are being read.
+			r.begin(failover.Request{Op: failover.OpRelease})
+			r.awaitStatus(patience, "the cells to settle", func(s *admin.Status) error {
+				noneLacksItsAccount(r.read)
+				return eachCell(func(c admin.Cell) bool { return c.Settled && c.Protected })(s)
+			})
 			r.resumes()
 			r.logs(store("a"), "differs from that of both other copies")
 			r.verifiesSound()
