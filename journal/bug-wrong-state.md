@@ -15,10 +15,8 @@ the model already let a home treat any uncommitted entry as refused. It now also
 **Cost.** A write that is in flight at a switch is run again instead of replayed. A wrong standby whose spare was copied from the home waits for an operator, where it used to be outvoted.
 A disputed cell is not failed over. Nothing on a request's path, on disk or on the wire changed.
 
-## Still open
+## What it left
 
-Restarts are taken up in `bug-dispute-forgotten.md`. The first below has a test that is expected to fail.
+Restarts are taken up in `bug-dispute-forgotten.md`, and reads in `bug-wrong-state-is-read.md`.
 
-- **Reads are not checked.** Checking one before its answer costs the round trip that the lease exists to save. Checking in the background would only bound how long a wrong value is served. The entry
-  that only reads a key could carry such a scan, but it costs a sync at two sites in cells that are otherwise idle. That was not built. `verify` makes the comparison on demand.
-- Two restarted members commit what is in doubt unchecked, as the values that an entry was made from are not stored. A standby that was copied from a wrong home agrees with it.
+Two restarted members still commit what is in doubt unchecked, if no copy had heard of a refusal, as the values that an entry was made from are not stored.

@@ -81,6 +81,7 @@ var engineDrills = []Drill{
 				noneLacksItsAccount(r.read)
 				return eachCell(func(c admin.Cell) bool { return c.Settled && c.Protected })(s)
 			})
+			r.changedAt = 0 // Failback has no promised time.
 			r.resumes()
 			r.logs(store("a"), "differs from that of both other copies")
 			r.verifiesSound()

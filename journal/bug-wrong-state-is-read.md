@@ -1,0 +1,46 @@
+# A wrong state was served to reads
+
+**Found** among the gaps of [the standby's check](follower-check.md), which sees only what writes rest on. A home whose state had gone wrong under good checksums answered reads from it for as long as nobody wrote that key.
+`TestAWrongStateIsNotRead` shows it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Have the standby check every read before its answer | The only one with no window. It adds the pair's round trip, 60 to 180 ms, to every read, which is what the lease exists to save |
+| The same, with a cache of values already agreed | A cell has 156,000 accounts at full size, so most reads would still miss. As entries they would cost what writes do, most of all just after a failover |
+| Check each read after its answer | Finds only what has just been served wrongly |
+| Send every key and value in the background, as an entry's reads | No new message, but whole ledgers cross the wide area for ever, and idle logs grow |
+| **Sweep by hashes, and check the reads of what was never swept** | Chosen |
+
+The first four were weighed by argument, and not built.
+
+## The sweep
+
+The home hashes up to 1,024 keys and values as they will be at the end of its log, and sends the hash with its next Append. The standby does the same at that position. If they differ, it returns its keys, since the home may lack one.
+The home then appends an entry that reads both lists, and from there it is an ordinary dispute. So the sweep decides nothing, and no safety rule changes.
+
+Each worker begins one stretch a second, among all its homes. While either of a pair has keys that were never compared, it begins one every 50 ms. A round of a million keys thus takes 17 minutes for each home on the worker.
+
+**A wrong guess:** that a stretch could end at the home's next key. A row that only the standby had, just there, was in no stretch. `TestTheSweepFindsEachKindOfWrongRow` found that.
+
+A scan used to sort all of a write buffer's keys in its range, up to 32 MiB of them, before the first visit. It now sorts them in growing parts.
+
+## Reads before the first sweep
+
+A state is most likely to be wrong when it has just come from a disk or from another store. Each copy knows the least key that it has not compared since then. A read of a key from there on is answered only once an entry that reads the same keys has committed.
+Accounts sort first, so balances are soon free of this. A standby sweeps too, so after a failover its reads do not wait.
+
+## What it cannot cover
+
+- A value that goes wrong in a running home after it was swept is served until the sweep returns, or a write rests on it. Only the first option closes that. `TestAStateThatGoesWrongInServiceIsNotReadBeforeTheNextSweep` is expected to fail.
+- A standby that is filling or replaying can check nothing, and one that was copied from a wrong home agrees with it. The spare is asked only in a dispute, and `verify` compares all three.
+- Before the first sweep: a row that a scan lacks, which the wallet notices by itself, and a value that a write under way overwrites unread.
+
+## Cost
+
+COST
+
+`Append` and `Ack` each gain a field. A standby of ee73f9b does not answer it, so a newer home checks all its reads until that store is upgraded.
+
+The drill `wrong-state` waited for the wrong store to be home before it took a spare away. The sweep now outvotes that store first. The drill holds failback instead, demands that the cells close with no request, and then reads all through the failback.
