@@ -78,6 +78,14 @@ func TestACloneMayVoteAgainstItsOriginal(t *testing.T) {
 	}
 }
 
+// The standby never saw the entry, so nobody has heard of a dispute.
+func TestAWriteInDoubtWhenBothRestartIsNotCommittedUnchecked(t *testing.T) {
+	if knownbug.Shows(t, "the wrong state has won") {
+		return
+	}
+	afterFalsifying(t, "cut b; write a y; run 100ms; crash a b; heal b; isolate base=2; plan a a b; tell a b; run 600ms; open spare=c; tell a b; run 500ms; report b")
+}
+
 func TestAWrongStateIsNotRead(t *testing.T) {
 	afterFalsifying(t, "run 1m; read a; run 200ms")
 }
