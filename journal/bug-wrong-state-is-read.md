@@ -39,8 +39,17 @@ Accounts sort first, so balances are soon free of this. A standby sweeps too, so
 
 ## Cost
 
-COST
+Two labs ran side by side on one very busy machine: five stores, a million accounts, 4,000 requests/s of reference traffic, one round of 40 s.
+
+| | Without | With |
+|---|---|---|
+| Stores' CPU for each request | 224 µs | 233 µs |
+| Reads, p50 and p99 | 58.7 and 110.2 ms | 58.7 and 111.3 ms |
+| Writes, p50 and p99 | 144.4 and 231.0 ms | 145.8 and 231.0 ms |
+
+The first sweep of a large state was not timed. Until it reaches the ledgers, a page costs an entry, and a lookup of each line at both of the pair.
 
 `Append` and `Ack` each gain a field. A standby of ee73f9b does not answer it, so a newer home checks all its reads until that store is upgraded.
 
 The drill `wrong-state` waited for the wrong store to be home before it took a spare away. The sweep now outvotes that store first. The drill holds failback instead, demands that the cells close with no request, and then reads all through the failback.
+`TestPlantedFaultsAreFound` now plants its odd copy at the spare, for the same reason.

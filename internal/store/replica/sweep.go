@@ -106,12 +106,12 @@ func (h *home) beginStretch() {
 	if sweptAll(from) {
 		from = metaKey
 	}
-	var err error
-	if s.latest, err = readStretch(&h.tx, from); err != nil {
+	ours, err := readStretch(&h.tx, from)
+	if err != nil {
 		h.discard(err)
 		return
 	}
-	s.asked = msg.Sweep{Position: h.log.last(), From: from, Sum: s.latest.sum}
+	s.latest, s.asked = ours, msg.Sweep{Position: h.log.last(), From: from, Sum: ours.sum}
 	s.begun, s.awaited, s.unsent = h.now, true, true
 }
 
