@@ -16,10 +16,12 @@ func TestOnlyTheLastHistoryHasAQuorum(t *testing.T) {
 		rules historyRules
 		sound bool
 	}{
-		"every rule":             {historyRules{3, true, true}, true},
-		"two answers are taken":  {historyRules{2, true, true}, false},
-		"offers outlive a boot":  {historyRules{3, false, true}, false},
-		"answers outlive a boot": {historyRules{3, true, false}, false},
+		"every rule":                         {historyRules{3, true, true, true, true}, true},
+		"two answers are taken":              {historyRules{2, true, true, true, true}, false},
+		"offers outlive a boot":              {historyRules{3, false, true, true, true}, false},
+		"answers outlive a boot":             {historyRules{3, true, false, true, true}, false},
+		"any later history is followed":      {historyRules{3, true, true, false, true}, false},
+		"a disk says which history was left": {historyRules{3, true, true, true, false}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

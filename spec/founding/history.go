@@ -29,6 +29,11 @@ type group struct {
 	// offered has the members that can still take each history's offer, and took those that have.
 	offered, took [maxHistories + 1]set
 	histories     uint8
+	// left has the history that each booting member has left within its process, and was those that each has ever been in.
+	left [members]uint8
+	was  [maxHistories + 1]set
+	// returned says that a member has followed into a history, as a newcomer, which it had been in before.
+	returned bool
 }
 
 // historyRules are those that can be left out.
@@ -37,6 +42,9 @@ type historyRules struct {
 	joinAnswers int
 	// offerNamesBoot and answerNamesBoot void each in a member's later boots.
 	offerNamesBoot, answerNamesBoot bool
+	// followCommitted lets a member follow into a later history only once that has committed, which
+	// takes three. forgetLeft has a restart forget which history was left.
+	followCommitted, forgetLeft bool
 }
 
 // first returns the state in which all five boot for the first time.
@@ -59,16 +67,30 @@ func (r historyRules) steps(g group, visit func(group)) {
 	for m := range members {
 		enter := func(g group, history uint8) {
 			g.in[m] = history
+			if history != booting {
+				g.left[m], g.was[history] = 0, g.was[history]|1<<m
+			}
 			r.listen(&g, m)
 			visit(g.sorted())
 		}
-		enter(g, booting) // A restart, or the leaving of a history.
-		if g.in[m] != booting {
+		restarted := g
+		restarted.left[m] = 0
+		if !r.forgetLeft && g.was[1]&(1<<m) != 0 {
+			restarted.left[m] = 1 // As an old disk would say.
+		}
+		enter(restarted, booting)
+		if leaving := g; g.in[m] != booting {
+			leaving.left[m] = g.in[m] % maxHistories // No history follows the last.
+			enter(leaving, booting)
 			continue
 		}
 		for h := uint8(1); h <= g.histories; h++ {
 			if g.heard[m][h].size() >= r.joinAnswers {
 				enter(g, h)
+			}
+			if followed := g; g.left[m] != 0 && g.left[m] < h && g.heard[m][h] != 0 && (g.took[h].size() >= 3 || !r.followCommitted) {
+				followed.returned = g.returned || g.was[h]&(1<<m) != 0
+				enter(followed, h)
 			}
 			if taken := g; g.offered[h]&(1<<m) != 0 {
 				taken.took[h] |= 1 << m
@@ -113,9 +135,9 @@ func (r historyRules) listen(g *group, changed int) {
 func (g group) sorted() group {
 	var key [members]int
 	for m, in := range g.in {
-		key[m] = int(in)
+		key[m] = int(in)<<2 | int(g.left[m])
 		for h := range g.offered {
-			key[m] = key[m]<<5 | int(g.offered[h]>>m&1)<<4 | int(g.took[h]>>m&1)<<3 | g.heard[m][h].size()
+			key[m] = key[m]<<6 | int(g.was[h]>>m&1)<<5 | int(g.offered[h]>>m&1)<<4 | int(g.took[h]>>m&1)<<3 | g.heard[m][h].size()
 		}
 	}
 	order := [members]int{0, 1, 2, 3, 4}
@@ -126,17 +148,18 @@ func (g group) sorted() group {
 		}
 		return to
 	}
-	to := group{histories: g.histories}
+	to := group{histories: g.histories, returned: g.returned}
 	for h := range g.offered {
-		to.offered[h], to.took[h] = renumber(g.offered[h]), renumber(g.took[h])
+		to.offered[h], to.took[h], to.was[h] = renumber(g.offered[h]), renumber(g.took[h]), renumber(g.was[h])
 		for m, was := range order {
-			to.in[m], to.heard[m][h] = g.in[was], renumber(g.heard[was][h])
+			to.in[m], to.left[m], to.heard[m][h] = g.in[was], g.left[was], renumber(g.heard[was][h])
 		}
 	}
 	return to
 }
 
-// sound reports whether no history has a quorum unless three took its offer, and none has one after three took a later offer.
+// sound reports whether no history has a quorum unless three took its offer, and none has one after three took a
+// later offer. A member that follows copies no promises, so it must be new to the history.
 func (g group) sound() bool {
 	ended := false
 	for h := g.histories; h >= 1; h-- {
@@ -145,5 +168,5 @@ func (g group) sound() bool {
 		}
 		ended = ended || g.took[h].size() >= 3
 	}
-	return true
+	return !g.returned
 }

@@ -127,12 +127,17 @@ func (n *Node) answerHello(now time.Duration, from cell.NodeID, nonce uint64, h 
 	if h.brief && h.held == n.phase() {
 		return
 	}
+	n.sendAnswer(from, nonce, h.brief)
+}
+
+// sendAnswer says how far the log goes, and unless it is to be brief sends the log too.
+func (n *Node) sendAnswer(to cell.NodeID, nonce uint64, brief bool) {
 	log := n.log.image()
 	reply := &packet{kind: kindExtent, nonce: nonce, answer: answer{extent: log.extent(), running: n.raft != nil, phase: n.phase()}}
-	if !h.brief {
+	if !brief {
 		reply.kind, reply.answer.log = kindAnswer, &log
 	}
-	n.send(from, reply)
+	n.send(to, reply)
 }
 
 func (n *Node) takeAnswer(now time.Duration, from cell.NodeID, p *packet) {
@@ -152,7 +157,7 @@ func (n *Node) maybeEndBoot(now time.Duration) {
 	}
 }
 
-// maybeJoin is step 6, and the end of an offer's taking.
+// maybeJoin is step 6. One answer is enough for a newcomer, which takes a history's offer or follows into it.
 func (n *Node) maybeJoin(now time.Duration) {
 	b := &n.boot
 	var sources []cell.NodeID
@@ -161,15 +166,15 @@ func (n *Node) maybeJoin(now time.Duration) {
 		if a == nil || !a.running {
 			continue
 		}
-		fellows, offered := b.runningIn(a.lineage.history()), b.offered != 0 && a.lineage.history() == b.offered
+		fellows, newcomer := b.runningIn(a.lineage.history()), b.offered != 0 && a.lineage.history() == b.offered || a.succeeds(n.left)
 		covered := slices.DeleteFunc(slices.Clone(fellows), func(o extent) bool { return a.last.less(o.last) })
-		if a.log != nil && (offered || len(covered) >= quorum) {
+		if a.log != nil && (newcomer || len(covered) >= quorum) {
 			log := *a.log
 			log.term, log.vote = nextTerm(covered), 0
 			n.start(now, log)
 			return
 		}
-		if offered || len(fellows) >= quorum {
+		if newcomer || len(fellows) >= quorum {
 			sources = append(sources, id)
 		}
 	}

@@ -40,7 +40,7 @@ const (
 	strandedAfter = time.Second
 )
 
-// ErrStranded ends a Node in step 3. Its owner makes a new one, with an empty Machine.
+// ErrStranded ends a Node that leaves its history. Its owner then calls Reboot.
 var ErrStranded = errors.New("too few members are left in this member's history")
 
 // offer describes a new history. Its seed ends at last, an entry that the history maker made.

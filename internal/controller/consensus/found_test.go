@@ -100,6 +100,33 @@ func TestAFounderTakesTheBetterLogOfAMemberThatCannotOffer(t *testing.T) {
 	})
 }
 
+// The group checks that no committed entry is lost, and that no term has two leaders.
+func TestAMemberThatMissedAFoundingCountsBesideTwoOthers(t *testing.T) {
+	for name, restarts := range map[string]bool{"it has run on": false, "it has restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 8, func(t *testing.T, g *group) {
+				g.warm()
+				for range 2 {
+					g.join(a, b, c, d)
+					g.members[a].start()
+					g.members[b].start()
+					g.run(time.Second)
+					g.mustProgress(a, b, c, d)
+				}
+				g.join(a, b, e)
+				if !restarts {
+					g.mustProgress(a, b, e)
+					return
+				}
+				g.members[e].start()
+				if g.run(10 * time.Second); !g.members[e].node.Status().Booting {
+					t.Error("e has joined on two answers, though it cannot know what it has promised")
+				}
+			})
+		})
+	}
+}
+
 func TestAnOfferIsVoidInALaterBoot(t *testing.T) {
 	g := newGroup(t, 1)
 	deliver := g.withhold(func(env envelope) bool { return env.kind == kindOffer })

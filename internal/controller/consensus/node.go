@@ -87,6 +87,8 @@ type Node struct {
 	peers [cell.Sites + 1]peer
 	// token names this process's present set of promises; see boot.go.
 	token uint64
+	// left is the history that this process ran in before the present boot, or zero; see follow.go.
+	left  uint64
 	boot  boot
 	watch watch
 
@@ -159,7 +161,7 @@ func (n *Node) Step(now time.Duration, from cell.NodeID, m *msg.Consensus) {
 		return
 	}
 	if n.raft != nil && p.kind != kindHello && p.history != n.log.lineage.history() {
-		n.peers[from].outsideUntil = now + silence
+		n.hearOtherHistory(now, from, p)
 		return
 	}
 	n.noteToken(now, from, p.token)

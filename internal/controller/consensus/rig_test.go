@@ -194,8 +194,7 @@ func (g *group) mustProgress(ids ...cell.NodeID) {
 
 func (m *member) start() {
 	g := m.g
-	m.applied, m.doubts, m.frozen, m.inbox, m.asked = 0, 0, false, nil, map[uint64]int{}
-	node, err := New(Config{
+	m.begin(New(Config{
 		ID: m.id, Rand: rand.New(rand.NewPCG(g.rand.Uint64(), 0)), Disk: &m.disk, Machine: m,
 		Send: func(to cell.NodeID, c *msg.Consensus) {
 			p, err := decodePacket(c.Packet)
@@ -204,11 +203,14 @@ func (m *member) start() {
 			}
 			g.post(envelope{m.id, to, p, c})
 		},
-	})
+	}))
+}
+
+func (m *member) begin(node *Node, err error) {
 	if err != nil {
-		g.t.Fatal(err)
+		m.g.t.Fatal(err)
 	}
-	m.node = node
+	m.node, m.applied, m.doubts, m.frozen, m.inbox, m.asked = node, 0, 0, false, nil, map[uint64]int{}
 }
 
 func (m *member) running() bool { return m.node != nil && !m.frozen }
@@ -273,7 +275,7 @@ func (m *member) flush() {
 	g, n := m.g, m.node
 	if err := n.Flush(m.clock()); errors.Is(err, ErrStranded) {
 		g.strandings++
-		m.start()
+		m.begin(n.Reboot())
 		return
 	} else if err != nil {
 		g.t.Fatal(err)

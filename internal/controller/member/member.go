@@ -89,12 +89,17 @@ func New(now time.Duration, cfg Config) (*Member, error) {
 }
 
 // boot begins afresh from the disk, as a new process would. Only the subscribers are kept.
-func (m *Member) boot(now time.Duration) error {
+func (m *Member) boot(now time.Duration) (err error) {
 	cfg := &m.cfg
-	raft, err := consensus.New(consensus.Config{
-		ID: cell.Member(cfg.Site), Rand: cfg.Rand, Disk: cfg.Disk, Machine: machine{m},
-		Send: func(to cell.NodeID, packet *msg.Consensus) { cfg.Send([]msg.Addr{msg.To(to)}, packet) },
-	})
+	var raft *consensus.Node
+	if m.raft != nil {
+		raft, err = m.raft.Reboot()
+	} else {
+		raft, err = consensus.New(consensus.Config{
+			ID: cell.Member(cfg.Site), Rand: cfg.Rand, Disk: cfg.Disk, Machine: machine{m},
+			Send: func(to cell.NodeID, packet *msg.Consensus) { cfg.Send([]msg.Addr{msg.To(to)}, packet) },
+		})
+	}
 	if err != nil {
 		return err
 	}
