@@ -33,3 +33,11 @@ A file for each cell, written only at a dispute or a whole snapshot. An operatio
 The lineage is saved before the snapshot is installed. Earlier releases ignore the file, and states that they copied count as originals.
 
 **Cost.** Two more syncs when a whole snapshot is installed. `Reading` and `SnapshotPart` each gain a field. More disputes than before wait for an operator, where the vote could have been wrong. Nothing on a request's path.
+
+## The controller forgot too
+
+It knew of a dispute only from the acting home's report. A restart of either store ends that term. If the sound one was then lost before the next had begun, the cell was paired with a copy of the wrong one,
+and an acknowledged deposit was gone: three of the four seeds of `TestADisputantThatIsLostBetweenTermsIsWaitedFor`. Members that restarted while the home was down knew as little.
+
+Each copy now reports a dispute that it has on disk, until a later pair is promoted. While one of the pair does, the next pair must be the same two, unless either has been outvoted, emptied or retired.
+The spare could have stood in, but then no third copy would be left to vote. `Report` gains a field.

@@ -153,7 +153,7 @@ func (d *round) bestStandby(r cell.Record, home *store) (*store, cost) {
 	var partners map[cell.NodeID]bool
 	among := func(anyStore bool) (*store, cost) {
 		return d.cheapest(r.Cell, func(s *store) cost {
-			if s.Site == home.Site || !anyStore && !s.hasCopy(r.Cell) || !d.usable(s) {
+			if s.Site == home.Site || !anyStore && !s.hasCopy(r.Cell) || !d.usable(s) || d.disputeBars(r, home, s) {
 				return costImpossible
 			}
 			c := d.fitness(r, s) + d.slowCost(r, s) + d.linkCost(home, s)

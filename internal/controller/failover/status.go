@@ -219,6 +219,8 @@ func (d *round) explainIsolated(r cell.Record) Wait {
 	switch {
 	case r.Forcing() && cost >= costImpossible:
 		return d.explainForce(r)
+	case len(down) == 1 && d.undecided(r):
+		return d.explainAbsentDisputant(r, down[0])
 	case len(down) == 2:
 		return Wait{WaitPairDown, "only " + d.names(down...) + " hold every acknowledged write, and neither is up",
 			"bring back both " + d.names(down...) + ": one is enough only if it has not restarted" + force}

@@ -102,6 +102,8 @@ type Report struct {
 	StoodDown cell.Epoch
 	// Ends has the last entry of each epoch that ends between Applied and Last: the first MaxReportedEnds.
 	Ends []cell.Mark
+	// Disputant says that the copy has heard of a dispute, and of no later pair.
+	Disputant bool
 }
 
 // MaxReportedEnds is far more epochs than a copy leaves unapplied.
@@ -220,6 +222,7 @@ func CodeReport(c *codec.Coder, r *Report) {
 	codec.Bool(c, &r.Halted)
 	codec.Uint(c, &r.StoodDown)
 	codec.Slice(c, &r.Ends, MaxReportedEnds, cell.CodeMark)
+	codec.Bool(c, &r.Disputant)
 }
 
 func codeHomeReport(c *codec.Coder, h *HomeReport) {

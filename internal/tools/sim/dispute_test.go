@@ -19,7 +19,12 @@ func TestAWrongStateIsOutvoted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			result := run(seed, Trace{}, func(w *world) {
 				w.startCalm(2, 1, 1+time.Duration(seed/8))
-				w.outvote(homeIsWrong, spareIsAway, standbyRestarts && spareIsAway)
+				w.outvote(homeIsWrong, spareIsAway, func(_, standby *storeHost) {
+					if standbyRestarts {
+						standby.stop()
+						standby.start()
+					}
+				})
 			})
 			if result.Violation != nil {
 				t.Fatal(result.Violation)
@@ -31,7 +36,33 @@ func TestAWrongStateIsOutvoted(t *testing.T) {
 	}
 }
 
-func (w *world) outvote(homeIsWrong, spareIsAway, standbyRestarts bool) {
+// The sound one of a disputed pair restarts, which ends the term, and is then lost before the next has begun.
+// A new partner would be copied from the wrong one, and agree with it.
+func TestADisputantThatIsLostBetweenTermsIsWaitedFor(t *testing.T) {
+	for seed := range uint64(4) {
+		homeIsWrong := seed&1 == 0
+		result := run(seed, Trace{}, func(w *world) {
+			w.startCalm(2, 1, 1+time.Duration(seed/2))
+			w.outvote(homeIsWrong, true, func(sound, standby *storeHost) {
+				if homeIsWrong {
+					sound = standby
+				}
+				sound.stop()
+				sound.start()
+				w.await("the term to end", func() bool { return !w.histories[0].latest.State.Active() })
+				sound.stop()
+				w.runFor(20 * time.Second)
+				sound.start()
+			})
+		})
+		if n := result.Counts["copies discarded"]; result.Violation != nil || n != 1 {
+			t.Errorf("seed %d: %d copies were discarded: %v", seed, n, result.Violation)
+		}
+	}
+}
+
+// outvote plays a dispute. If the spare is away, disturb is called while it lasts.
+func (w *world) outvote(homeIsWrong, spareIsAway bool, disturb func(home, standby *storeHost)) {
 	h, name := w.histories[0], accountNames()[0][0]
 	deposit := func() (acked func() bool) {
 		o := w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: name, Amount: 5})
@@ -59,10 +90,7 @@ func (w *world) outvote(homeIsWrong, spareIsAway, standbyRestarts bool) {
 	acked := deposit()
 	if spareIsAway {
 		w.runFor(10 * time.Second)
-		if standbyRestarts {
-			standby.stop()
-			standby.start()
-		}
+		disturb(w.store(r.Home.Store), standby)
 		// This outlasts the wait for a lost spare.
 		w.runFor(70 * time.Second)
 		if acked() || w.result.Counts["copies discarded"] > 0 || h.latest.State == cell.Isolated {
