@@ -5,6 +5,7 @@
 | An independent tester of the operator's tools | The pair's disks were gone. The force warned of 60 lost entries, and `cell lost` then said "0 writes" and exited with 0 | It counted only up to the logs that stores had set aside. The floor was in no record or event | The force's event keeps the floor, and entries up to it count as unlisted. Until one of the old pair is heard from, the list may be short |
 | An independent tester of the clients | With records of 40 KB it listed nothing, and called healthy stores silent | A page had 256 rows of any size, and passed the wire's limit | Pages end at 1 MiB too |
 | The same | A lost delete, cancel, decline or opened account was neither listed nor counted | Empty values were skipped, and an entry with no row passed for listed | The table's `Deleted` gives the row. An entry that changes only what no row shows, such as a cancel or a message, is counted |
+| The tester of the operator's tools | After three forces, the first one's old pair came back, set nothing aside and was refilled | A record has room for two forces | A copy that is older than both sets its whole log and its state aside. Its writes are listed as `unsure`, and a force takes it only by name |
 | A review of the documented limits | Entries that every store had trimmed were only counted. So were those beneath a standby's tail | The list was made from the log alone | The command compares the state that was set aside with the cell's home |
 
 ## Where the floor is kept
@@ -23,9 +24,10 @@ only the doubt about the old pair is left. A first version had that doubt stay w
 
 Both stores give the hashes of 16,384 rows at a time, and the rows that the home lacks are then fetched. That is about 40 bytes over the network for each row of the cell. Such rows have no `mark`.
 
-**Not covered.** If the first table's rows can change, as appkit's do, a row that differs may have been written since, so trimmed entries stay counted. A trimmed entry that changed no row is not counted once the state has been searched.
+**Not covered.** A copy cannot tell two forces from more, so after two an old spare raises the same doubt. The next home's log cannot settle that: it may be trimmed, and a store with no part in the cell never sees it.
+If the first table's rows can change, as appkit's do, a row that differs may have been written since, so trimmed entries stay counted. A trimmed entry that changed no row is not counted once the state has been searched.
 
 ## Tests
 
 `TestAListIsCompleteOnlyIfNothingShowsMore`, `TestOnlyTheOldPairTellsOfAForceThatCostItNothing`, `TestLargeLostWritesComeInPagesThatAMessageCanCarry`, `TestALostDeleteIsListedAndAChangeOfNoRowIsCounted`,
-`TestASearchOfTwoStatesFindsExactlyTheRowsThatWereLost` and the traces of forces. `TestALostWriteIsListedAfterItsEntryIsTrimmed` now runs on a lab. It used to ask a copy for an entry that it had trimmed, which no fix could give.
+`TestACopyThatMissedMoreForcesThanARecordHoldsSetsItsLogAside`, `TestAStoreThatMissedAForceLeavesItsWritesUnsure`, `TestASearchOfTwoStatesFindsExactlyTheRowsThatWereLost` and the traces of forces. `TestALostWriteIsListedAfterItsEntryIsTrimmed` now runs on a lab. It used to ask a copy for an entry that it had trimmed, which no fix could give.

@@ -62,6 +62,11 @@ func printLost(w io.Writer, l *verify.Losses, tables []cellgate.Table) {
 		fmt.Fprintln(w, "No force awaits a sign-off, and no store that answered holds lost writes.")
 	}
 	for _, f := range l.Forces {
+		if f.Missed {
+			fmt.Fprintf(w, "Cell %d may have been forced before epoch %d too, while %s was away, and its record no longer says; "+
+				"--json has %d writes to look up, under \"unsure\"\n", f.Cell, f.Epoch, strings.Join(f.Stores, " or "), len(f.Unsure))
+			continue
+		}
 		if !f.KeptKnown() {
 			fmt.Fprintf(w, "Cell %d, forced in epoch %d%s: its record does not say what it kept, so no write can be called lost; "+
 				"--json has %d from before it to look up, under \"unsure\"\n", f.Cell, f.Epoch, note(f.SignedOff, "signed off"), len(f.Unsure))

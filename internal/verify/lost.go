@@ -32,6 +32,8 @@ type Force struct {
 	Writes []audit.LostWrite `json:"writes"`
 	// Unsure has the stores' writes instead, if the record does not say where the force cut the log. They may have been kept.
 	Unsure []audit.LostWrite `json:"unsure,omitempty"`
+	// Missed says that this stands for any forces before Epoch, which the record no longer held when the stores came back.
+	Missed bool `json:"missed,omitempty"`
 
 	// end is as far as the old log is known to have gone, and listed what the stores could read of that.
 	end             cell.Position
@@ -102,7 +104,7 @@ func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
 // lostTo returns the force that cost the cell what a store has set aside, given the cell's latest. The next pair of a
 // forced plan sets entries aside before it is promoted. If it never is, only a later force can lose them.
 func lostTo(forces []cell.Force, loss audit.Loss) (cell.Force, bool) {
-	if forces == nil || len(forces) == 2 && loss.Epoch < forces[0].Epoch {
+	if loss.Missed || forces == nil || len(forces) == 2 && loss.Epoch < forces[0].Epoch {
 		return loss.Force, true // The status does not go back so far.
 	}
 	i := slices.IndexFunc(forces, func(f cell.Force) bool { return f.Epoch >= loss.Epoch })
@@ -171,7 +173,7 @@ func (f *Force) add(store string, loss audit.Loss, kept cell.Mark) {
 	if loss.Unlisted > 0 && !slices.Contains(f.trimmed, store) {
 		f.trimmed = append(f.trimmed, store)
 	}
-	f.end = max(f.end, loss.Last.Position)
+	f.end, f.Missed = max(f.end, loss.Last.Position), loss.Missed
 	for _, run := range loss.Rowless {
 		f.rowless = append(f.rowless, audit.Run{After: max(run.After, kept.Position), Last: run.Last})
 	}

@@ -84,3 +84,12 @@ func TestAListIsCompleteOnlyIfNothingShowsMore(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreThatMissedAForceLeavesItsWritesUnsure(t *testing.T) {
+	forces := []cell.Force{{Epoch: 20, Kept: cell.Mark{Epoch: 15, Position: 8}}, {Epoch: 30, Kept: cell.Mark{Epoch: 25, Position: 9}}}
+	loss := audit.Loss{Force: cell.Force{Epoch: 20}, Missed: true, Last: cell.Mark{Epoch: 5, Position: 4}, Writes: []audit.LostWrite{{"key": []byte(`"k"`)}}}
+	status := &admin.Status{Cells: []admin.Cell{{Forces: forces}}, Stores: []admin.Store{{Name: "a"}}}
+	if got := gather(status, [][]audit.Loss{{loss}}, make([]error, 1)).Forces; len(got) != 1 || got[0].Complete() || len(got[0].Unsure) != 1 || len(got[0].Writes) > 0 {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -96,6 +96,10 @@ func (d *draft) mostKept(r cell.Record) (salvage, error) {
 		return way, refuse(CodeUnsafe, "%s holds the most of cell %d, but the force in epoch %d gave that copy up; "+
 			"naming it would undo that force, and lose every write since", way.source.Name, r.Cell, f.Epoch)
 	}
+	if r.MayHaveLost(way.kept) {
+		return way, refuse(CodeUnsafe, "%s holds the most of cell %d, but is older than the force in epoch %d, and an earlier one may have given it up; "+
+			"naming it would lose every write since", way.source.Name, r.Cell, r.Earlier.Epoch)
+	}
 	return way, nil
 }
 

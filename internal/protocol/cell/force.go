@@ -55,3 +55,8 @@ func (r Record) LostTo(m Mark) (Force, bool) {
 	}
 	return Force{}, false
 }
+
+// MayHaveLost reports whether an entry is so old that a force which the record has no room for may have given it up.
+func (r Record) MayHaveLost(m Mark) bool {
+	return m.Position > 0 && m.Epoch < min(r.Earlier.Kept.Epoch, r.LastForce().Kept.Epoch)
+}

@@ -14,6 +14,9 @@ type Lost struct {
 	Last cell.Mark
 	// Paired says that the store was one of the cell's pair.
 	Paired bool
+	// Missed says that the copy was away through more forces than a record may hold. Any of
+	// its entries may then be lost. Kept is zero, and Epoch is that of the earliest that is known.
+	Missed bool
 	// Entries yields those after Kept that the log still has and can read, in order.
 	// It is valid only during the call of Host.SetAside.
 	Entries iter.Seq2[cell.Mark, cell.Entry]
@@ -29,8 +32,11 @@ type Lost struct {
 func (c *Copy) maybeSetAside(r cell.Record) {
 	last := c.log.span.Last()
 	force, lost := r.LostTo(last)
+	missed := false
 	switch known := c.record.LastForce().Epoch; {
 	case lost && force.Epoch > known:
+	case r.MayHaveLost(last) && r.Earlier.Epoch > known:
+		force, missed = cell.Force{Epoch: r.Earlier.Epoch}, true
 	case r.ForcedPlan() && (r.Plan.Home == c.self || r.Plan.Standby == c.self):
 		force = cell.Force{Epoch: r.Forced, Kept: r.Kept}
 	case r.LastForce().Epoch > known && !r.LastForce().GivesUp(last):
@@ -42,7 +48,7 @@ func (c *Copy) maybeSetAside(r cell.Record) {
 	is := func(member cell.Proc) bool { return member.Store == c.self.Store && member.Boot != 0 }
 	paired := is(c.record.Home) || is(c.record.Standby)
 	if force.GivesUp(last) || paired && last == force.Kept {
-		c.host.SetAside(Lost{c.id, force, last, paired, c.entriesAfter(force.Kept)})
+		c.host.SetAside(Lost{c.id, force, last, paired, missed, c.entriesAfter(force.Kept)})
 	}
 }
 
@@ -63,8 +69,11 @@ func (c *Copy) force() cell.Force {
 	return c.record.LastForce()
 }
 
-// holdsLostState reports whether the state has entries that the latest force gave up.
-func (c *Copy) holdsLostState() bool { return c.force().GivesUp(c.applied) }
+// holdsLostState reports whether the state has entries that a force gave up, or may have.
+func (c *Copy) holdsLostState() bool {
+	_, lost := c.record.LostTo(c.applied)
+	return lost || c.force().GivesUp(c.applied) || c.record.MayHaveLost(c.applied)
+}
 
 func (c *Copy) entriesAfter(kept cell.Mark) iter.Seq2[cell.Mark, cell.Entry] {
 	return func(yield func(cell.Mark, cell.Entry) bool) {

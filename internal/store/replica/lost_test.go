@@ -15,3 +15,18 @@ func TestOnlyTheOldPairTellsOfAForceThatCostItNothing(t *testing.T) {
 		t.Errorf("got:\n%swant:\n%s", out, want)
 	}
 }
+
+func TestACopyThatMissedMoreForcesThanARecordHoldsSetsItsLogAside(t *testing.T) {
+	const force = "isolate; plan c c d forced; tell c d; run 500ms; open; tell c d; run 100ms; "
+	for forces, want := range map[int]string{
+		2: "a sets aside what the force of epoch 7 lost: 5/2\n",
+		3: "a sets aside what a force before epoch 11 may have lost: 2/1 5/2\n",
+	} {
+		s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
+		s.play(t, strings.ReplaceAll("isolate; plan a a b; tell a b; run 50ms; open; serve spare=c; tell a b c d; run 200ms; "+
+			"cut c; write a x; run 200ms; cut a b; heal c; "+strings.Repeat(force, forces)+"serve", "; ", "\n"))
+		if got := s.play(t, "tell a\nrun 10ms\nserve\ntell a"); got != want {
+			t.Errorf("after %d forces, got %q, want %q", forces, got, want)
+		}
+	}
+}

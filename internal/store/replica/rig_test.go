@@ -130,7 +130,11 @@ func (s *store) SetAside(lost replica.Lost) {
 		fmt.Fprintf(&s.out, "%s notes that the force of epoch %d cost it nothing\n", s.name, lost.Epoch)
 		return
 	}
-	fmt.Fprintf(&s.out, "%s sets aside what the force of epoch %d lost:", s.name, lost.Epoch)
+	format := "%s sets aside what the force of epoch %d lost:"
+	if lost.Missed {
+		format = "%s sets aside what a force before epoch %d may have lost:"
+	}
+	fmt.Fprintf(&s.out, format, s.name, lost.Epoch)
 	for mark := range lost.Entries {
 		fmt.Fprint(&s.out, " ", mark)
 	}

@@ -13,6 +13,10 @@ func (s *storeHost) SetAside(lost replica.Lost) {
 	if !h.records[lost.Epoch].ForcedPlan() {
 		h.fail("diverged", "%s sets entries aside for a force in epoch %d, and there was none", s.Name, lost.Epoch)
 	}
+	if lost.Missed {
+		s.w.count("logs set aside in doubt")
+		return
+	}
 	if plan := h.records[lost.Epoch].Plan; !slices.Contains(h.promoted, lost.Force) && plan.Home != c.self && plan.Standby != c.self {
 		h.fail("diverged", "%s sets entries aside for the plan of epoch %d, which has lost nothing", s.Name, lost.Epoch)
 	}

@@ -40,8 +40,10 @@ type Loss struct {
 	// Rowless has those of them that changed the application's state, and no row.
 	Rowless []Run `json:"rowless,omitempty"`
 	// Unpaired says that the store was not of the cell's pair, whose logs may have gone further.
-	Unpaired bool        `json:"unpaired,omitempty"`
-	Writes   []LostWrite `json:"writes"`
+	Unpaired bool `json:"unpaired,omitempty"`
+	// Missed is as in replica.Lost.
+	Missed bool        `json:"missed,omitempty"`
+	Writes []LostWrite `json:"writes"`
 }
 
 // Empty reports whether the store's log ended where the force cut the cell's.
@@ -171,7 +173,7 @@ func (l *Losses) Keep(lost replica.Lost) (Loss, error) {
 }
 
 func (l *Losses) list(lost replica.Lost) Loss {
-	loss := Loss{Cell: lost.Cell, Force: lost.Force, Last: lost.Last, Unpaired: !lost.Paired, At: time.Now().UTC()}
+	loss := Loss{Cell: lost.Cell, Force: lost.Force, Last: lost.Last, Unpaired: !lost.Paired, Missed: lost.Missed, At: time.Now().UTC()}
 	var listed cell.Position
 	for mark, e := range lost.Entries {
 		writes, changed, err := l.rows(mark, e.Changes)
