@@ -22,6 +22,9 @@ than both of the pair's, it is the log source. With sound disks that only commit
 The first model took the floor to be all that anyone had applied. That made `both-report` and `greater-last` look unnecessary, and their searches ran for ten minutes without a violation. The controller
 may have heard nothing, so the model now gives it only the base, except under `old-both`.
 
+A fresh simulator seed later showed a spare with only a tail, which began above both old logs. It had applied nothing, so it raised no floor, and no copy reached it. But a tail starts at a committed entry, so that now counts too
+(`TestTheStartOfASparesTailIsPartOfTheFloor`).
+
 **Cost.** A pair that restarts while its spare is away reopens a second later. No format changed.
 
 **Tests.** `TestOldPairs` in the simulator, the trace `floor`, and the model's rules `reach-floor` and `later-copy`.

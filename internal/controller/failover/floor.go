@@ -14,10 +14,12 @@ import (
 // sparePatience is how long two restarted members wait for their spare's report.
 const sparePatience = time.Second
 
-// noteCommitted takes what a report shows to be committed.
+// noteCommitted takes what a report shows to be committed: its state, and the entry beneath its log, which is all that a tail shows.
 func (h *cellNews) noteCommitted(r *msg.Report) {
-	if h.applied.Less(r.Applied) {
-		h.applied = r.Applied
+	for _, committed := range [...]cell.Mark{r.Applied, r.Beneath} {
+		if h.applied.Less(committed) {
+			h.applied = committed
+		}
 	}
 }
 

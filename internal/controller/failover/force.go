@@ -75,7 +75,7 @@ func (d *draft) warnOfLoss(r cell.Record, way salvage) {
 		d.warn("position %d was committed, so at least %d entries are lost", known, known-kept.Position)
 	}
 	for _, s := range d.stores {
-		last := dataEnd(r, &s.reports[r.Cell].Report)
+		last := d.dataEnd(r, &s.reports[r.Cell].Report)
 		if _, gone := r.LostTo(last); d.keepsLess(r, kept, last) && !gone {
 			d.warn("%s (%s) last reported a later entry, %v", s.Name, s.health, last)
 		}

@@ -157,3 +157,24 @@ func TestStoppedForceLeavesNoFloorFromAnotherBranch(t *testing.T) {
 		t.Errorf("with the base at %d, the log sources of two whole disks are %v", r.Base, got)
 	}
 }
+
+func TestTheStartOfASparesTailIsPartOfTheFloor(t *testing.T) {
+	r := cell.Record{Epoch: 9, State: cell.Isolated, Home: procA, Standby: procB, Spare: procC.Store, Marker: mark(4, 10)}
+	old, tail := msg.Report{Epoch: 9, Complete: true, Last: mark(6, 20)}, msg.Report{Epoch: 9, Beneath: mark(6, 25), Last: mark(6, 30)}
+	if got := coordinatorHaving(heard{restarted(procA), old}, heard{restarted(procB), old}, heard{procC, tail}).logSources(r); got != nil {
+		t.Errorf("%v may serve, though they end beneath what the spare knows to be committed", got)
+	}
+}
+
+func TestAForcedPlanIsNotOutdoneByALateReportOfTheLastOnesMarker(t *testing.T) {
+	kept := mark(6, 20)
+	r := cell.Record{Epoch: 13, State: cell.CatchingUp, Marker: mark(4, 10), Forced: 13, Kept: kept, Plan: cell.Plan{Source: procA, Home: procA, Standby: procB}}
+	state := NewState()
+	state.records[0], state.events = r, []Event{{Seq: 1}, {Seq: 2, Epoch: 11, Cause: CauseForced, By: "ann"}}
+	for last, want := range map[cell.Mark]bool{mark(11, 21): false, mark(6, 21): true, mark(8, 21): true} {
+		b := coordinatorHaving(heard{procA, msg.Report{Epoch: 13, Complete: true, Last: kept}}, heard{procB, msg.Report{Epoch: 11, Complete: true, Last: last}})
+		if got := b.newRound(0, time.Time{}, state).outdone(r).cause != ""; got != want {
+			t.Errorf("by a log that ends at %v, the plan is outdone: %t", last, got)
+		}
+	}
+}

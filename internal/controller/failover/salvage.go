@@ -20,9 +20,14 @@ type salvage struct {
 	kept cell.Mark
 }
 
-// dataEnd is a log's last entry, not counting what the standing force's latest plan has added.
-func dataEnd(r cell.Record, c *msg.Report) cell.Mark {
-	if r.Forcing() && c.Last.Epoch == r.Forced {
+// dataEnd is a log's last entry, not counting what the standing force's plans have added.
+func (d *round) dataEnd(r cell.Record, c *msg.Report) cell.Mark {
+	if !r.Forcing() || c.Last.Epoch <= r.Marker.Epoch {
+		return c.Last
+	}
+	// A store cuts a failed plan's entries, so only a late report has those of any but the latest.
+	_, first := d.state.forceEvents(r.Cell, r.Epoch)
+	if c.Last.Epoch == r.Forced || c.Epoch < r.Epoch && first.Epoch != 0 && c.Last.Epoch >= first.Epoch {
 		return r.Kept
 	}
 	return c.Last
@@ -37,7 +42,7 @@ func (d *round) salvages(r cell.Record) []salvage {
 		switch c := report(s); {
 		case !s.up() || c.Boot == 0:
 		case c.Complete:
-			ways = append(ways, salvage{s, s, dataEnd(r, c)})
+			ways = append(ways, salvage{s, s, d.dataEnd(r, c)})
 		default:
 			rest = append(rest, s)
 		}
@@ -49,7 +54,7 @@ func (d *round) salvages(r cell.Record) []salvage {
 		rest = slices.DeleteFunc(rest, func(s *store) bool {
 			home := d.nextHomeAmong(r, s, homes)
 			if home != d.nobody {
-				ways, found = append(ways, salvage{s, home, dataEnd(r, report(s))}), true
+				ways, found = append(ways, salvage{s, home, d.dataEnd(r, report(s))}), true
 			}
 			return home != d.nobody
 		})
@@ -75,7 +80,7 @@ func (d *round) nextHomeAmong(r cell.Record, source *store, ways []salvage) *sto
 		// What a force gave up is on another branch, however far it goes.
 		_, lost := r.LostTo(c.Applied)
 		// The entries of an unpromoted plan are later than any log, and bring a copy no nearer to one.
-		fits := !w.kept.Less(log.Beneath) && w.kept.Less(dataEnd(r, log)) && (sourceLost || !lost)
+		fits := !w.kept.Less(log.Beneath) && w.kept.Less(d.dataEnd(r, log)) && (sourceLost || !lost)
 		if fits && d.mayFollow(r, source.proc(r.Cell), w.source) && (best.source == d.nobody || best.kept.Less(w.kept)) {
 			best = w
 		}
@@ -122,7 +127,7 @@ func (d *round) forcedPlan(r cell.Record, w salvage) (cell.Record, bool) {
 		if s.Site == w.home.Site || !d.usable(s) {
 			return costImpossible
 		}
-		return d.fitness(r, s) + d.slowCost(r, s) + d.linkCost(w.home, s) + when(w.kept.Less(dataEnd(r, &s.reports[r.Cell].Report)), costUnsound/2)
+		return d.fitness(r, s) + d.slowCost(r, s) + d.linkCost(w.home, s) + when(w.kept.Less(d.dataEnd(r, &s.reports[r.Cell].Report)), costUnsound/2)
 	})
 	plan := cell.Plan{Source: w.source.proc(r.Cell), Home: w.home.proc(r.Cell), Standby: standby.proc(r.Cell)}
 	// The plan may overwrite the only logs that show the floor, so that goes into the record.
