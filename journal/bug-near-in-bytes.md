@@ -24,3 +24,10 @@ The tests are `TestReturningSpareIsFedAtThePaceHoweverLargeItsEntries` and `Test
 
 A cell's base stays put until its new standby is complete. If that one is lost meanwhile, the next must take all the log since the first failover before the cell opens. Moving the base breaks the model's
 `tail-from-base`: should the home then be lost too, no complete copy would reach the tail that has the newest writes.
+
+A second attempt let only an empty store start its tail above the base, so that no copy drops an entry for it. The model still finds `stuck`, in walk 49,878 with four stores: the home's disk is lost, and the only complete copies
+end beneath the new tail. Any design that opens without sending that stretch of log leaves it on the home and the lost standby alone. So it would also need all of these, and none was built:
+
+- A relay through a chain of tails outside the pair. Today only a force does that, so one lost disk would need an operator where now it does not.
+- A rule that the old home and each earlier standby never restart their logs, though they are the stores most likely to be chosen. The record has no room to name them.
+- A fetch of the skipped log in the background, or the cell is exposed for as long as a snapshot takes. A log is one unbroken run, on disk and in the model.
