@@ -41,7 +41,7 @@ func (g *Gen) acknowledge(s *State) {
 		}
 		p, rule, sending := r.standby, bootStandby, r.active() && r.pubSent
 		if r.state == catchingUp {
-			p, rule, sending = r.nsb, bootPlan, r.marker != 0 && r.pub.n > r.marker
+			p, rule, sending = r.nsb, bootPlan, r.marker != 0 && (r.pub.n > r.marker || g.joint)
 		}
 		if sb := &s.st[p.id]; sending && g.is(s, int(p.id), p, rule) && (sb.epoch == e || sb.epoch > e && r.active() && !g.on(fence)) {
 			matched, _ := sb.log.match(&r.pub)
@@ -69,7 +69,7 @@ func (g *Gen) forget(s *State, leases uint32) {
 		case r.state == promoted:
 			live = live || can(r.home, bootHome)
 		case r.state == catchingUp:
-			live = live || can(r.next, bootPlan) || can(r.nsb, bootPlan)
+			live = live || can(r.next, bootPlan) || can(r.nsb, bootPlan) || g.joint && r.marker != 0 && (can(r.home, jointVerified) || can(r.standby, jointVerified))
 		}
 		if !live {
 			*r = Slot{}
@@ -95,7 +95,7 @@ func (g *Gen) check(s *State) {
 	for i := range g.stores {
 		me := &s.st[i]
 		held |= me.log.writes(me.dur)
-		if g.serves(s, i) && (me.lease&s.granted != 0 || !g.on(readLease)) { // it could answer a read now
+		if g.serves(s, i) && (me.lease&s.granted != 0 || !g.on(readLease)) || g.readsJointly(s, i) { // it could answer a read now
 			got := me.log.writes(me.log.applied)
 			if s.seen&^got != 0 {
 				s.fail(staleRead)

@@ -35,12 +35,17 @@ func (g *Gen) heldBack(term, p uint8) bool {
 	return g.s.refused != 0 && term == g.s.refusedTerm && p >= g.s.refused && g.on(disputeCloses)
 }
 
+// outlived reports whether a log source has gone on from a failed plan to a later one, which may have served jointly.
+func (g *Gen) outlived(r *Slot, term uint8) bool {
+	return g.joint && g.on(jointOutlived) && term > uint8(r.pairMarker>>8) && r.src.e[r.src.n]>>3 > term
+}
+
 // markerAbove is the last entry that store i, the next home, keeps beneath its marker.
 // A log source leaves out a refused entry, and all above it.
 func (g *Gen) markerAbove(i int, r *Slot) uint8 {
 	me := &g.s.st[r.source.id]
 	if p, term := g.s.refused, g.s.refusedTerm; r.src.has(p) && p > r.src.applied && r.src.e[p]>>3 >= term &&
-		(term >= uint8(r.pairMarker>>8) || !g.on(disputeTerm)) {
+		(term >= uint8(r.pairMarker>>8) || !g.on(disputeTerm)) && !g.outlived(r, term) {
 		return p - 1
 	}
 	p := me.disputed

@@ -21,6 +21,9 @@ func (g *Gen) follow(i int, src *Log) {
 	default:
 		t := &g.fork().st[i]
 		t.log.push(src.e[l.n+1])
+		if g.joint && g.on(jointForgets) {
+			t.disputed, t.disputedEntry = 0, 0
+		}
 		if g.on(followerSync) {
 			t.dur = t.log.n
 		}

@@ -49,6 +49,14 @@ const (
 	reachFloor
 	laterCopy
 	disputeCloses
+	jointHome
+	jointStandby
+	jointNext
+	jointVerified
+	jointForgets
+	jointUndisputed
+	jointOutlived
+	jointRead
 
 	// wipeBoth is not a rule: it makes the bad disk both of the pair, empty at once.
 	wipeBoth
@@ -66,6 +74,7 @@ var ruleNames = []string{
 	"boot-source", "marker-first", "tail-from-base", "keep-copies", "reach", "snapshot-keeps", "apply-matched",
 	"unknown-on-seal", "bump-keeps-writes", "seal-on-skip", "promise-survives", "lease-ends-at-seal", "reach-marker",
 	"ack-term", "dispute-term", "dispute-uncommitted", "relay", "reach-floor", "later-copy", "dispute-closes",
+	"joint-home", "joint-standby", "joint-next", "joint-verified", "joint-forgets", "joint-undisputed", "joint-outlived", "joint-read",
 
 	"wipe-both", "old-both",
 }

@@ -13,7 +13,8 @@ const (
 	// deep is bounds that only walks can reach.
 	deep = " -writes 6 -failovers 8 -crashes 5 -disks 1 -old -bumps 2 -refill"
 	// walks is as many as it takes: they stop at the first violation.
-	walks = " -walks 1000000" + deep
+	walks      = " -walks 1000000" + deep
+	jointWalks = "-joint -walks 1000000 -failovers 8 -writes 6"
 )
 
 func expect(t *testing.T, args, verdict string, isSlow bool) {
@@ -43,6 +44,12 @@ func TestProtocolHolds(t *testing.T) {
 		{"-walks 3000 -stores 4 -trims 4" + deep, false},
 		{"-walks 3000 -trims 4 -disputes 3" + deep, false},
 		{"-walks 3000 -trims 4 -filling -damages 4" + deep, false},
+		{"-joint", false},
+		{"-joint -walks 3000 -stores 4 -trims 4 -disputes 3" + deep, false},
+		{"-joint -walks 3000 -trims 4 -filling -damages 4" + deep, false},
+		{"-joint -crashes 1 -disputes 1 -bits 28", true},
+		{"-joint -walks 100000 -stores 3 -trims 4 -disputes 3" + deep, true},
+		{"-joint -walks 100000 -stores 4 -trims 4 -disputes 3" + deep, true},
 		{"-filling -writes 0 -crashes 1 -disks 1 -damages 2 -bits 27", true},
 		{"-crashes 1 -disputes 1 -bits 27", true},
 		{"-crashes 1 -disks 1 -old -bits 28", true},
@@ -110,6 +117,14 @@ var removals = []struct {
 	{"dispute-closes", "lost-ack", "-disputes 1", false},
 	{"relay", "stuck", "-filling -damages 4" + walks, false},
 	{"reach-floor", "lost-ack", "-x old-both -disks 1", false},
+	{"joint-home", "lost-ack", jointWalks, false},
+	{"joint-standby", "lost-ack", jointWalks, false},
+	{"joint-next", "lost-ack", jointWalks, false},
+	{"joint-verified", "applied-dropped", "-joint -stores 4" + walks, true},
+	{"joint-read", "stale-read", jointWalks + " -stores 4 -failovers 3", false},
+	{"joint-forgets", "lost-ack", jointWalks + " -disputes 3 -failovers 3", true},
+	{"joint-undisputed", "lost-ack", jointWalks + " -disputes 6", false},
+	{"joint-outlived", "lost-ack", jointWalks + " -disputes 6", false},
 	{"later-copy", "lost-ack", "-x old-both -disks 1", false},
 }
 

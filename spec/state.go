@@ -39,7 +39,8 @@ type Slot struct {
 	src, pub          Log    // sent by the log source; sent by the home or next home
 	pairMarker        uint16 // (epoch, position) of the pair's marker
 	state, base, ack  uint8
-	marker            uint8 // its position, once the next home has appended it
+	marker            uint8    // its position, once the next home has appended it
+	backed            [2]uint8 // how far the home and the standby have answered the next home
 	srcSent, pubSent  bool
 	home, standby     Proc
 	source, next, nsb Proc

@@ -113,6 +113,9 @@ func (g *Gen) act(i int, r *Slot, member bool) {
 	case r.active() && r.pubSent && !member:
 		g.spare(i, r)
 	}
+	if g.joint && r.state == catchingUp && r.marker != 0 {
+		g.serveJointly(i, r)
+	}
 	g.trim(i, r)
 	if !member && l.n > 0 && !g.calm && (r.state == serving || r.state == open && !g.on(keepCopies)) {
 		t := g.fork()
@@ -156,16 +159,22 @@ func (g *Gen) home(i int, r *Slot) {
 	if p := l.applied + 1; l.has(p) && !g.heldBack(r.term(me.epoch), p) && (p <= me.dur || !g.on(homeSync)) && (p <= r.ack || !g.on(standbyAck)) {
 		t := g.fork()
 		t.apply(i, p)
-		for w := range t.waiter {
-			if x := &t.waiter[w]; x.pos == p && int(x.store) == i {
-				x.store, x.pos = 0, 0
-				t.acked |= 1 << w
-				sb := &t.st[r.standby.id]
-				if me.dur < p || sb.epoch == me.epoch && t.disks == 0 && sb.boot == r.standby.boot && sb.dur < p {
-					t.fail(notDurable)
-				}
-			}
+		sb := &t.st[r.standby.id]
+		if t.answer(i, p) && (me.dur < p || sb.epoch == me.epoch && t.disks == 0 && sb.boot == r.standby.boot && sb.dur < p) {
+			t.fail(notDurable)
 		}
 		g.emit("s%d commits and answers entry %d", i, int(p))
 	}
+}
+
+// answer has store i acknowledge the write at position p, and says whether a caller was waiting for it.
+func (t *State) answer(i int, p uint8) (answered bool) {
+	for w := range t.waiter {
+		if x := &t.waiter[w]; x.pos == p && int(x.store) == i {
+			x.store, x.pos = 0, 0
+			t.acked |= 1 << w
+			answered = true
+		}
+	}
+	return answered
 }
