@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
@@ -55,8 +56,13 @@ type feed struct {
 // Follow writes every row, and then each that is written, until ctx ends. The file at
 // path keeps its place. It is saved after the rows, so they come at least once.
 func (e *Export) Follow(ctx context.Context, path string) error {
+	lock, err := lockCursor(path)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	f := &feed{Export: e, path: path}
-	err := f.resume(ctx)
+	err = f.resume(ctx)
 	if err == nil && f.given != nil && f.Begun > f.Cut && e.Table.Deleted != nil {
 		err = f.finishBegun(ctx)
 	}
@@ -73,6 +79,23 @@ func (e *Export) Follow(ctx context.Context, path string) error {
 		}
 	}
 	return err
+}
+
+// lockCursor keeps a second feed out, which would take a row that is being written for a torn one, and cut it
+// off. The cursor is replaced as it is saved, so the lock is on a file beside it.
+func lockCursor(path string) (*os.File, error) {
+	lock, err := os.OpenFile(path+".lock", os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		err = errors.New("another feed is running with it")
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("lock the cursor %s: %w", path, err), lock.Close())
+	}
+	return lock, nil
 }
 
 // resume reads the cursor, and makes the output ready for more rows.

@@ -211,3 +211,16 @@ func TestFeedGoesOnInAFileThatWasTruncatedAndHasGrownAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestSecondFeedOnOneCursorIsRefused(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		path, first := filepath.Join(w.TempDir(), "rows.csv"), make(chan error)
+		go func() { first <- w.follow(path) }()
+		time.Sleep(time.Second / 2)
+		if err := w.follow(path); err == nil || !strings.Contains(err.Error(), "another feed") {
+			w.Errorf("the second feed ends with %v", err)
+		}
+		must(0, <-first)
+		must(0, w.follow(path))
+	})
+}

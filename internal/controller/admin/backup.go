@@ -64,7 +64,7 @@ func (s *Status) BackupDelay() string {
 	case len(b.Behind) > 0:
 		return fmt.Sprintf("%d cells are behind, such as cell %d on %s, and any one holds back every cut", len(b.Behind), b.Behind[0], s.Cells[b.Behind[0]].HomeStore)
 	case b.On && !b.Audited && s.FromLeader():
-		return "the leader is reading the archive to check it"
+		return "the leader has yet to check the archive"
 	}
 	return ""
 }
