@@ -133,7 +133,7 @@ func (d *round) planFault(r cell.Record) reason {
 	for i, id := range members {
 		s := d.store(id)
 		p, report := &latest[i], &s.reports[r.Cell]
-		p.epoch, p.last, p.applied, p.fetched = report.Epoch, report.Last, report.Applied, report.Fetched
+		p.epoch, p.last, p.applied, p.fetched = report.Epoch, toMarker(r, report.Last), toMarker(r, report.Applied), report.Fetched
 		// A store that says it is waiting for its disk is judged by that.
 		patience = max(patience, planPatience+min(2*s.stalls.At(d.now), maxStall))
 	}
@@ -152,6 +152,14 @@ func (d *round) planFault(r cell.Record) reason {
 func (d *round) baseTrimmed(r cell.Record) bool {
 	report, ok := d.freshFrom(r, r.Plan.Home)
 	return ok && !r.ForcedPlan() && r.Base < report.Beneath.Position && report.Beneath.Position <= d.isolate(r).Base
+}
+
+// toMarker makes all of a plan's own entries one. Those that it commits jointly bring its promotion no nearer.
+func toMarker(r cell.Record, m cell.Mark) cell.Mark {
+	if m.Epoch == r.Epoch {
+		m.Position = 0
+	}
+	return m
 }
 
 // fillStalled reports whether an open cell's standby has stopped filling the gap

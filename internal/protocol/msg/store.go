@@ -55,6 +55,8 @@ type Append struct {
 	Upheld  bool
 	// Sweep asks the standby to compare a stretch of its state.
 	Sweep *Sweep
+	// Joint asks, from a next home, that it may commit what both the pair and the next pair have.
+	Joint bool
 }
 
 // MaxSweptKeys bounds the keys in one stretch of a state.
@@ -100,6 +102,9 @@ type Ack struct {
 	// Reading is a standby's reason for refusing an entry, or a spare's answer to a Dispute.
 	Reading *Reading
 	Swept   *Swept
+	// Joint agrees to the Append's. Cut is then the latest of which the follower has heard.
+	Joint bool
+	Cut   uint64
 }
 
 // OutboxBatch carries messages from the outbox of cell From to the home of Cell.
@@ -110,7 +115,7 @@ type OutboxBatch struct {
 	// Seq is the sender's name for this batch; the OutboxAck repeats it.
 	Seq  uint64
 	Body []byte
-	// Cut is the latest that cell From has marked.
+	// Cut is the latest that the home of cell From has marked or heard of.
 	Cut uint64
 }
 
@@ -120,7 +125,7 @@ type OutboxAck struct {
 	Cell, From cell.ID
 	Seq        uint64
 	Body       []byte
-	// Cut is the latest that cell From has marked.
+	// Cut is the latest that the home of cell From has marked or heard of.
 	Cut uint64
 	// Idle says that the batch changed nothing there.
 	Idle bool
@@ -153,6 +158,7 @@ func (m *Append) code(c *codec.Coder) {
 	codec.Optional(c, &m.Dispute, codeReading)
 	codec.Bool(c, &m.Upheld)
 	codec.Optional(c, &m.Sweep, codeSweep)
+	codec.Bool(c, &m.Joint)
 }
 
 func codeSweep(c *codec.Coder, s *Sweep) {
@@ -186,6 +192,8 @@ func (m *Ack) code(c *codec.Coder) {
 	codec.Optional(c, &m.Rejected, cell.CodeSpan)
 	codec.Optional(c, &m.Reading, codeReading)
 	codec.Optional(c, &m.Swept, codeSwept)
+	codec.Bool(c, &m.Joint)
+	codec.Uint(c, &m.Cut)
 }
 
 func (m *OutboxBatch) code(c *codec.Coder) {

@@ -55,7 +55,7 @@ func (f *follower) accept(above cell.Position, entries []cell.Entry) ([]cell.Ent
 // One with a gap does not, and one that has restarted far behind must not hold up
 // a failover by reading its log back first.
 func (f *follower) canCheck(p cell.Position) bool {
-	return (f.part == asStandby || f.part == asNextStandby) && f.complete() &&
+	return (f.part == asStandby || f.part == asNextStandby || f.part == asOutgoing) && f.complete() &&
 		f.applied.Position <= p && f.log.cached() <= f.applied.Position+nearEntries
 }
 

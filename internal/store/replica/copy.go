@@ -56,6 +56,8 @@ type Copy struct {
 	doubts Doubts
 	// unswept is the least key that has not been compared with another copy's since the state was loaded or installed.
 	unswept []byte
+	// backed is the last epoch in which this process let a next home commit jointly, or zero.
+	backed cell.Epoch
 	// halted says that the copy takes no record short of a leap. A lost promotion could
 	// otherwise reach it after the controller has decided to go on without that.
 	halted bool

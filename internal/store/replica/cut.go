@@ -112,14 +112,21 @@ func ScanApp(state kv.Reader, visit func(key, value []byte) bool) error {
 // Cut has the group's homes mark a cut at their next pulse.
 func (g *Group) Cut(n uint64) {
 	for _, c := range g.all {
-		c.announced = max(c.announced, n)
-		if c.home == nil {
-			continue
-		}
-		for _, w := range c.home.waiters {
-			if ack, ok := w.answer.(*msg.OutboxAck); ok {
-				ack.Cut = c.home.cutToSend()
-			}
+		c.hearCut(n)
+	}
+}
+
+func (c *Copy) hearCut(n uint64) {
+	if n <= c.announced {
+		return
+	}
+	c.announced = n
+	if c.home == nil {
+		return
+	}
+	for _, w := range c.home.waiters {
+		if ack, ok := w.answer.(*msg.OutboxAck); ok {
+			ack.Cut = c.home.cutToSend()
 		}
 	}
 }
@@ -133,6 +140,9 @@ func (h *home) cutToSend() uint64 { return max(h.meta.Cut, h.announced) }
 func (g *Group) Standstill(id cell.ID) (applied cell.Mark, cut uint64) {
 	c := g.copies[id]
 	if c.record.Home != c.self || c.applied.Less(c.record.Marker) {
+		return c.applied, 0
+	}
+	if c.backed > c.record.Marker.Epoch { // Another has been home since, without a promotion.
 		return c.applied, 0
 	}
 	return c.applied, c.announced

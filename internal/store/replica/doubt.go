@@ -45,7 +45,9 @@ func (c *Copy) dropUnanswered() {
 		c.dropAbove(c.led.Position)
 	}
 	// Any copy that heard of a dispute knows as much, unless a later pair has been promoted.
-	if at, held := c.log.span.At(refused.Position); held && refused.Epoch >= max(marker.Epoch, 1) && at.Epoch >= refused.Epoch {
+	// After a failed plan's dispute, a later plan may also have committed jointly [joint-outlived].
+	outlived := refused.Epoch > marker.Epoch && c.log.span.Last().Epoch > refused.Epoch
+	if at, held := c.log.span.At(refused.Position); held && !outlived && refused.Epoch >= max(marker.Epoch, 1) && at.Epoch >= refused.Epoch {
 		c.dropAbove(refused.Position - 1)
 	}
 }

@@ -72,7 +72,7 @@ func (c *Copy) fence(l envelope) {
 		c.turnAway(l, msg.Unavailable)
 	case forHome && c.home != nil && c.home.closedTo(l.m):
 		c.turnAway(l, msg.Unavailable)
-	case c.record.State == cell.CatchingUp && c.home != nil && c.home.runsEarly(l.m):
+	case c.record.State == cell.CatchingUp && c.home != nil && (c.home.runsEarly(l.m) || c.home.takesJointly(l.m)):
 		c.deliver(l)
 	case epoch > c.record.Epoch, c.saving != 0:
 		c.park(l)
@@ -100,6 +100,9 @@ func (c *Copy) deliver(l envelope) {
 	case *msg.Restore:
 		c.home.restore(l.from, m)
 	case *msg.Append:
+		if m.Joint {
+			c.maybeFollowNextHome(l.from.Node)
+		}
 		if c.follower != nil && l.from.Node == c.follower.source {
 			c.follower.take(m)
 		}

@@ -15,6 +15,8 @@ const (
 	asSpare
 	asNextHome
 	asNextStandby
+	// asOutgoing is a member of the pair that has no place in the next; see joint.go.
+	asOutgoing
 )
 
 // follower copies one sender's log for one epoch.
@@ -43,6 +45,9 @@ func (f *follower) take(m *msg.Append) {
 	if f.part == asStandby {
 		ack.Lease = min(max(m.Lease, 0), MaxLease)
 		f.promise = max(f.promise, f.now+ack.Lease)
+	}
+	if m.Joint {
+		f.back(&ack)
 	}
 	// The next home has sent its log, so it needs no more from this log source.
 	f.handover = nil
@@ -73,6 +78,9 @@ func (f *follower) take(m *msg.Append) {
 		}
 		if len(entries) > 0 && !f.overwrite(end, entries) {
 			return
+		}
+		if len(entries) > 0 {
+			f.led = cell.Mark{} // Another home may now commit what this copy did not [joint-forgets].
 		}
 		end += cell.Position(len(entries))
 	}
@@ -110,7 +118,7 @@ func (f *follower) meet(m *msg.Append) (int, bool) {
 // it began a tail that the Append does meet.
 func (f *follower) maybeStart(m *msg.Append) bool {
 	switch {
-	case m.Start == msg.StartNone || f.part == asStandby:
+	case m.Start == msg.StartNone || f.part == asStandby || f.part == asOutgoing:
 	case f.asked != nil: // a spare that copied the home's state could only side with it
 	case f.part == asNextHome:
 		f.unreached = m.Start == msg.StartSnapshot

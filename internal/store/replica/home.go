@@ -15,11 +15,13 @@ import (
 // stamped with the epoch in which this plan would open. They go to the next
 // standby while the controller agrees on the promotion, which takes the pair's
 // round trip out of the outage. Nothing commits before the cell is open, so a plan
-// that fails leaves them as any seal leaves writes: in one log, and in doubt.
+// that fails leaves them as any seal leaves writes: in one log, and in doubt. Only if the
+// promotion is overdue does the home open without it; see joint.go.
 type home struct {
 	*Copy
-	// term is the epoch of the plan and its marker.
-	term cell.Epoch
+	// term is the epoch of the plan and its marker, and began is when this home took it up.
+	term  cell.Epoch
+	began time.Duration
 	// machine is nil until every entry that is not applied is in tx.
 	machine Machine
 	// meta is as of the end of the log, once there is a machine.
@@ -30,6 +32,8 @@ type home struct {
 	tx      overlay
 	standby *sender
 	spare   *sender
+	// joint is set only until the promotion.
+	joint *joint
 
 	// waiters has the answers held back for their entries, in log order.
 	waiters        []waiter
@@ -71,12 +75,13 @@ type waiter struct {
 }
 
 func newHome(c *Copy, term cell.Epoch) *home {
-	return &home{Copy: c, term: term, usedAt: c.now, roomAt: c.now, tx: c.newOverlay(), sweep: sweeper{theirUnswept: metaKey}}
+	return &home{Copy: c, term: term, began: c.now, usedAt: c.now, roomAt: c.now, tx: c.newOverlay(), sweep: sweeper{theirUnswept: metaKey}}
 }
 
 // enterEpoch starts the senders afresh, since what was in flight in the last
 // epoch may be refused. The entries themselves are sent again unchanged.
 func (h *home) enterEpoch() {
+	h.joint = nil
 	h.standby = h.resume(h.standby, h.commit, h.record.Standby.Store, asStandby)
 	if h.record.Spare == 0 {
 		h.spare = nil
@@ -107,7 +112,7 @@ func (h *home) maybeStart() bool {
 			h.discard(err)
 			return true
 		}
-	case h.machine != nil && !h.open && h.record.State.Active() && h.applied.Position >= h.record.Marker.Position && h.applied.Position >= h.question:
+	case h.machine != nil && !h.open && h.applied.Epoch >= h.term && h.applied.Position >= h.question:
 		h.open = true
 		h.noteDispute(nil, h.doubts.Refused)
 	default:
@@ -152,7 +157,7 @@ func (h *home) resign() {
 func (h *home) admit() msg.Status {
 	v := h.standby.view(h.now, h.commit)
 	switch {
-	case v.Quiet > maxQuiet:
+	case v.Quiet > maxQuiet, h.open && h.joint != nil && h.joint.quiet(h.now):
 		return msg.Unavailable
 	case h.unappliedBytes > maxUnappliedBytes || len(h.waiters) >= maxUnappliedEntries || h.uncommitted.age(h.now) > maxCommitAge,
 		h.record.State == cell.Serving && v.LagTime > maxApplyLag+v.Quiet && v.Lag > maxApplyLagEntries:
@@ -225,6 +230,9 @@ func (h *home) answer(entries []cell.Entry) {
 }
 
 func (h *home) acked(from cell.NodeID, m *msg.Ack) {
+	if h.joint != nil {
+		h.ackedJointly(from, m)
+	}
 	switch {
 	case from == h.standby.to:
 		if m.Reading != nil {
@@ -254,8 +262,10 @@ func (h *home) ackedEarlier(from cell.NodeID, m *msg.Ack) {
 
 func (h *home) flush() {
 	if h.record.State.Active() {
-		// The one place where a write commits: on this disk and on the standby's.
+		// The one place where a write commits: on this disk and on the standby's, or on those of both pairs.
 		h.commit = min(max(h.commit, min(h.log.durable, h.standby.theirDurable)), h.undisputed())
+	} else if h.joint != nil {
+		h.commit = min(max(h.commit, min(h.log.durable, h.joint.durable(h.led.Position))), h.undisputed())
 	}
 	if n := len(h.reads); n > 0 && h.reads[n-1].after == h.seq && h.now-h.standby.sentAt >= minProbeGap {
 		h.standby.probeDue = true
@@ -267,6 +277,9 @@ func (h *home) flush() {
 	} else if !h.gathering() {
 		h.deferrable = 0
 		h.standby.send(maxWindowBytes)
+		if j := h.joint; j != nil && h.home == h {
+			j.send()
+		}
 	}
 }
 
@@ -279,6 +292,7 @@ func (h *home) gathering() bool {
 
 func (h *home) pulse() {
 	h.markAnnounced()
+	h.maybeServeJointly()
 	h.deferrable = 0
 	h.timeCommits()
 	if !h.standby.level() {

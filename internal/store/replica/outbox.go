@@ -133,9 +133,13 @@ func (h *home) sendOutbox() (err error) {
 			c.waiting, c.waitingSince = true, h.now
 		}
 		h.maybeAskRoute(c, to)
+		reachable := route.State.Active()
+		if route.State == cell.CatchingUp && h.now-c.waitingSince >= jointAfter {
+			route.Home, reachable = route.NextHome, true // It may be serving jointly.
+		}
 		retry := c.seq != 0 && route.Epoch == c.epoch
 		stuck := c.stuckUntil != 0 && route.Epoch == c.epoch
-		if err != nil || !route.State.Active() || retry && h.now < c.retryAt || stuck && h.now < c.stuckUntil {
+		if err != nil || !reachable || retry && h.now < c.retryAt || stuck && h.now < c.stuckUntil {
 			return
 		}
 		maxRead := left

@@ -63,7 +63,11 @@ func (h *home) query(from msg.Addr, r *msg.Request) {
 // confirmed takes the standby's answer to a probe.
 func (h *home) confirmed(m *msg.Ack) {
 	h.lease = max(h.lease, m.Sent+m.Lease-m.Lease/leaseMargin)
-	for len(h.reads) > 0 && (h.reads[0].after < m.Seq || h.now < h.lease) {
+	seen := m.Seq
+	if h.joint != nil {
+		seen = h.joint.seen()
+	}
+	for len(h.reads) > 0 && (h.reads[0].after < seen || h.now < h.lease) {
 		r := h.reads[0]
 		h.reads[0], h.reads = waitingRead{}, h.reads[1:]
 		h.query(r.from, r.request)

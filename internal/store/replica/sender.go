@@ -34,6 +34,8 @@ type sender struct {
 
 	// answered says that the follower has this epoch's record.
 	answered bool
+	// backs says that it has agreed to joint commits.
+	backs bool
 	progress
 }
 
@@ -118,6 +120,7 @@ func (s *sender) emit(entries []cell.Entry) (bytes int) {
 		Cell: s.id, Epoch: s.record.Epoch, Seq: s.seq, Prev: s.log.mark(s.next - 1), Entries: entries,
 		Commit: max(s.commit, s.applied.Position), Start: s.start, ToSpare: s.part == asSpare, Sent: s.now,
 	}
+	m.Joint = s.home != nil && s.home.joint != nil
 	if !s.answered {
 		record := s.record
 		m.Record = &record

@@ -53,7 +53,7 @@ var controllerDrills = []Drill{
 		},
 	},
 	{
-		Name: "no-controller-midway", Set: CI, Summary: "all five members are killed during a failback: only the cells in mid-move wait, and only for a quorum",
+		Name: "no-controller-midway", Set: CI, Summary: "all five members are killed during a failback: every cell takes writes, those in mid-move too",
 		script: func(r *run) {
 			r.cut("c")
 			r.resumes()
@@ -66,14 +66,7 @@ var controllerDrills = []Drill{
 			})
 			members := r.named(cell.RoleController)
 			r.kill(members...)
-			r.writeEverywhere(func(left []*canary) bool {
-				closed := map[cell.ID]bool{}
-				for _, c := range left {
-					closed[c.cell] = true
-				}
-				return len(closed) <= failover.MaxSwitches
-			})
-			r.cellsWaited = true
+			r.resumes()
 			r.start(members...)
 			r.resumes()
 		},

@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"cmp"
 	"sync"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
@@ -87,12 +85,7 @@ func (w *world) reopenOnEmpty(healWithin time.Duration, then func(*history)) (st
 // returns at some moment of the move, with one of the nodes that take part.
 func (w *world) catchMidMove() *node {
 	h := pick(w, w.histories...)
-	r := h.latest
-	stores := []cell.NodeID{r.Home.Store, r.Standby.Store, cmp.Or(r.Spare, r.Standby.Store)}
-	w.rand.Shuffle(len(stores), func(i, j int) { stores[i], stores[j] = stores[j], stores[i] })
-	w.ask(func(*failover.State) failover.Request {
-		return failover.Request{Op: failover.OpMove, Cell: &h.id, Home: w.name(stores[0]), Standby: w.name(stores[1])}
-	})
+	stores := w.askForAnyMove(h)
 	state := pick(w, cell.CatchingUp, cell.CatchingUp, cell.Open)
 	for limit := w.now + 2*time.Second; h.latest.State != state && w.now < limit; {
 		w.runFor(5 * time.Millisecond)

@@ -20,6 +20,8 @@ type history struct {
 	entries map[cell.Mark]*entry
 	// pairMarker is the latest promoted pair's marker.
 	pairMarker *entry
+	// planMarkers has that of each plan, promoted or not.
+	planMarkers []*entry
 	// chosen is the branch that has been applied, by position. Its first
 	// element is the empty log.
 	chosen []*entry
@@ -154,10 +156,10 @@ func writers(r cell.Record) cell.Record {
 
 // write checks a copy that is making an entry as home, for a request with a stamp.
 // Messages between cells have none. A next home may write only above its marker, and only what is
-// stamped with the epoch that follows its promotion.
+// stamped with the epoch that follows its promotion, or such messages once it serves jointly.
 func (h *history) write(c *copyDisk, at cell.Mark, stamp cell.Epoch) {
 	r := h.records[at.Epoch]
-	early := stamp == r.Epoch+2 && c.span.Last().Epoch == r.Epoch
+	early := (stamp == r.Epoch+2 || stamp == 0 && h.servesJointly(r.Epoch)) && c.span.Last().Epoch == r.Epoch
 	if writers(r).Home != c.self || !r.State.Active() && !early {
 		h.fail("two-writers", "%s writes %v for stamp %d, but the record is %s", h.w.procName(c.self), at, stamp, h.w.describe(r))
 	}
@@ -171,6 +173,9 @@ func (h *history) appended(c *copyDisk, beneath cell.Mark, e cell.Entry) *entry 
 	if known == nil {
 		known = &entry{Mark: mark, beneath: h.entries[beneath], changes: e.Changes}
 		h.entries[mark] = known
+		if beneath.Epoch != e.Epoch && h.records[e.Epoch].State == cell.CatchingUp {
+			h.planMarkers = append(h.planMarkers, known)
+		}
 	}
 	if known.beneath == nil || known.beneath.Mark != beneath || !bytes.Equal(known.changes, e.Changes) {
 		h.fail("two-writers", "%s has an entry %v, above %v, that differs from another copy's", c.store.Name, mark, beneath)
@@ -188,6 +193,9 @@ func (h *history) applied(c *copyDisk, state cell.Mark, e cell.Entry) cell.Mark 
 		h.choose(next)
 	case e.Epoch < h.forced && h.pairMarker.Epoch >= h.forced:
 		// The copy has not heard of the force, and is on the branch that was given up.
+	case r.Epoch != h.pairMarker.Epoch && h.jointlyHeld(next):
+		h.w.count("entries committed jointly")
+		h.choose(next)
 	case e.Epoch < h.pairMarker.Epoch || !h.pairMarker.under(next) || !h.tip().under(next):
 		h.fail("stale-applied", "%s applies %v, which is not in the log of the pair promoted with %v", c.store.Name, next.Mark, h.pairMarker.Mark)
 	case !r.State.Active() && e.Epoch != h.pairMarker.Epoch || !h.onTwoSites(next, writers(r)):

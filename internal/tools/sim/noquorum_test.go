@@ -1,13 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // loseMembers stops every member for good, once a planned move has sealed the pair if there is one.
@@ -40,10 +41,51 @@ func loseMembers(t *testing.T, inMove bool) {
 func TestAServingCellOutlastsTheQuorum(t *testing.T) { loseMembers(t, false) }
 
 func TestACellInAPlannedMoveOutlastsTheQuorum(t *testing.T) {
-	if knownbug.Shows(t, `no write in 30 s, with the cell catching_up`) {
-		return
-	}
 	loseMembers(t, true)
+}
+
+// Each of the five other pairs of a cell's stores is tried, with reads, writes and transfers both ways.
+func TestAPlannedMoveWithoutAQuorumServesEverything(t *testing.T) {
+	for _, to := range [][2]int{{1, 0}, {0, 2}, {2, 0}, {1, 2}, {2, 1}} {
+		t.Run(fmt.Sprint(to), func(t *testing.T) {
+			result := run(1, Trace{}, func(w *world) {
+				w.startCalm(2, 1, 1)
+				w.reopen(w.gateways)
+				w.awaitSettled()
+				h := w.histories[0]
+				stores := [...]cell.NodeID{h.latest.Home.Store, h.latest.Standby.Store, h.latest.Spare}
+				move := failover.Request{Op: failover.OpMove, Cell: &h.id, Home: w.name(stores[to[0]]), Standby: w.name(stores[to[1]])}
+				w.ask(func(*failover.State) failover.Request { return move })
+				for limit := w.now + 5*time.Second; h.latest.State == cell.Serving && w.now < limit; {
+					w.runFor(time.Millisecond)
+				}
+				_, restart := w.stopAll(w.inRole(cell.RoleController))
+
+				own, other := accountNames()[0][0], accountNames()[1][0]
+				for _, c := range []wallet.Command{
+					{Op: wallet.OpDeposit, Account: own, Amount: 5},
+					{Op: wallet.OpTransfer, Account: own, To: other, Amount: 3},
+					{Op: wallet.OpAccount, Account: own},
+					{Op: wallet.OpDeposit, Account: other, Amount: 5},
+					{Op: wallet.OpTransfer, Account: other, To: own, Amount: 2},
+				} {
+					o := w.newOrder(c)
+					w.insist(o, w.gateways[0])
+					w.await(fmt.Sprint(o), func() bool { return o.acked })
+				}
+				w.await("the settling of transfers", w.settled)
+				if h.latest.State != cell.CatchingUp {
+					t.Errorf("the cell is %v", h.latest.State)
+				}
+				restart()
+				w.await("the end of the move", w.allServing)
+				w.closeBooks()
+			})
+			if result.Violation != nil {
+				t.Fatal(result.Violation)
+			}
+		})
+	}
 }
 
 // loseHomeAfterTrim has the pair trim their logs past the spare's, and then loses the home.

@@ -52,7 +52,7 @@ func (h *history) untag(tagged []byte) (*attempt, []byte) {
 // read checks a copy that answers a read.
 func (h *history) read(c *copyDisk, a *attempt) {
 	state := c.State().Mark
-	switch r := h.records[a.Epoch]; {
+	switch r := h.answering(a.Epoch); {
 	case !r.State.Active() || r.Home != c.self:
 		h.fail("two-writers", "%s serves a read, but the record is %s", h.w.procName(c.self), h.w.describe(r))
 	case r.Marker.Less(a.pairMarker):
@@ -85,7 +85,7 @@ func (h *history) reply(to cell.NodeID, r *msg.Reply) {
 	case r.Status != msg.Done:
 	case e == nil || !e.applied:
 		h.fail("not-durable", "a write is acknowledged before its entry %v is applied", a.entry)
-	case !h.records[a.Epoch].State.Active() || h.records[a.Epoch].Marker.Epoch > a.entry.Epoch || a.entry.Epoch > a.Epoch:
+	case !h.answering(a.Epoch).State.Active() || h.answering(a.Epoch).Marker.Epoch > a.entry.Epoch || a.entry.Epoch > a.Epoch:
 		h.fail("false-answer", "a write stamped with epoch %d is acknowledged as %v", a.Epoch, a.entry)
 	default:
 		if a.entry.Epoch != a.Epoch {
@@ -103,7 +103,11 @@ func (h *history) spyOnOldHomes() {
 		if s.copies == nil {
 			continue
 		}
-		if r := s.copies[h.id].record; r.State.Active() && r.Home.Store == s.ID {
+		r := s.copies[h.id].record
+		if r.State == cell.CatchingUp && r.Epoch < h.pairMarker.Epoch && h.servesJointly(r.Epoch) {
+			r.State, r.Epoch, r.Home = cell.Open, r.Epoch+2, r.Plan.Home
+		}
+		if r.State.Active() && r.Home.Store == s.ID {
 			h.w.count("reads from a replaced home")
 			h.w.add(h.w.now, event{node: s.node, from: msg.To(spy), m: &msg.Request{
 				ID: h.w.rand.Uint64(), Cell: h.id, Epoch: r.Epoch, Timeout: time.Second, Body: query.Encode(nil),

@@ -101,7 +101,7 @@ func Run(seed uint64, trace Trace) Result {
 			defer w.closeEngines()
 			w.addEngines()
 		}
-		if seed/LargeSites == WithCuts/LargeSites {
+		if seed/LargeSites == WithCuts/LargeSites || seed/LargeSites == UnfinishedPlans/LargeSites {
 			w.startCuts()
 		}
 		w.play()

@@ -45,6 +45,8 @@ func TestConcentrators(t *testing.T) { runSeeds(t, sim.WithConcentrators+*first,
 
 func TestCuts(t *testing.T) { runSeeds(t, sim.WithCuts+*first, *seeds/5) }
 
+func TestUnfinishedPlans(t *testing.T) { runSeeds(t, sim.UnfinishedPlans+*first, *seeds/3) }
+
 func TestDamagedFills(t *testing.T) { runSeeds(t, sim.DamagedFills+*first, *seeds/3) }
 
 func runSeeds(t *testing.T, first, seeds uint64) {

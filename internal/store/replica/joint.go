@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// A plan has sealed its pair, and the controller may lose its quorum before it promotes the next. No store can
+// tell whether that promotion has been agreed, so neither pair may serve alone. Together they may: the next home
+// commits what is on every disk of both pairs, and any later log source is one of those. Whichever of them seals first
+// stops it. It takes no lease, so a read waits until all have answered a probe. Names in brackets are the model's.
+
+// jointAfter is how long a next home waits for its promotion first. Most come far sooner.
+const jointAfter = time.Second
+
+// joint is the part of a next home that serves before it is promoted.
+type joint struct {
+	// senders has the next standby's, and then one for each member of the pair that is going out.
+	senders []*sender
+}
+
+// mayBack reports whether this copy can take part. One that knows of a dispute
+// would, as a log source, drop entries that were committed jointly [joint-undisputed].
+func (c *Copy) mayBack() bool {
+	r := &c.record
+	return r.State == cell.CatchingUp && !r.Forcing() && !c.sitsOut() && c.doubts.Refused.Epoch < max(r.Marker.Epoch, 1)
+}
+
+// maybeServeJointly turns to the pair for their answers, once the promotion is overdue.
+func (h *home) maybeServeJointly() {
+	if h.joint != nil || h.now-h.began < jointAfter || !h.mayBack() || h.standby.theirDurable < h.led.Position {
+		return
+	}
+	plan, senders := h.record.Plan, []*sender{h.standby}
+	for _, p := range [...]cell.Proc{h.record.Home, h.record.Standby} { // [joint-home, joint-standby]
+		switch {
+		case p == plan.Home || p == plan.Standby:
+		case p.Store == plan.Home.Store || p.Store == plan.Standby.Store:
+			return // It has restarted.
+		default:
+			senders = append(senders, h.sendFrom(h.log.last(), p.Store, asOutgoing))
+		}
+	}
+	h.joint = &joint{senders}
+}
+
+// maybeFollowNextHome has a member of the pair that is going out take up its part, if it is verified [joint-verified].
+func (c *Copy) maybeFollowNextHome(from cell.NodeID) {
+	r := &c.record
+	if c.follower == nil && c.mayBack() && from == r.Plan.Home.Store && (r.Home == c.self || r.Standby == c.self) {
+		c.follower = &follower{Copy: c, source: from, part: asOutgoing}
+	}
+}
+
+// back agrees to what a joint Append asks. It passes on the cut that this copy may have vouched for as home.
+func (f *follower) back(ack *msg.Ack) {
+	if f.mayBack() {
+		f.backed, ack.Joint, ack.Cut = f.record.Epoch, true, f.announced
+	}
+}
+
+// ackedJointly takes an Ack from any of the joint's followers.
+func (h *home) ackedJointly(from cell.NodeID, m *msg.Ack) {
+	for _, s := range h.joint.senders {
+		if s.to != from {
+			continue
+		}
+		s.backs = s.backs || m.Joint
+		h.hearCut(m.Cut)
+		if s != h.standby {
+			s.acked(m)
+			h.confirmed(m)
+		}
+	}
+}
+
+// durable is how far every follower has the log, or zero until each has agreed and has the marker [joint-next].
+func (j *joint) durable(marker cell.Position) cell.Position {
+	through := j.senders[0].theirDurable
+	for _, s := range j.senders {
+		if !s.backs || s.theirDurable < marker {
+			return 0
+		}
+		through = min(through, s.theirDurable)
+	}
+	return through
+}
+
+// seen is the last Seq of which it is known that every follower has answered one as late [joint-read].
+func (j *joint) seen() uint64 {
+	seq := j.senders[0].seen
+	for _, s := range j.senders {
+		seq = min(seq, s.seen)
+	}
+	return seq
+}
+
+func (j *joint) quiet(now time.Duration) bool {
+	return slices.ContainsFunc(j.senders, func(s *sender) bool { return now-s.heard > maxQuiet })
+}
+
+// send gives the outgoing members what the next standby has been given, if only a probe.
+func (j *joint) send() {
+	for _, s := range j.senders[1:] {
+		s.probeDue = s.probeDue || s.sentAt < j.senders[0].sentAt
+		s.send(maxWindowBytes)
+	}
+}
+
+// takesJointly reports whether a message is for a next home that has opened before its promotion. Gateways
+// stamp their requests as for the cell once it is open, and other cells their batches as for the plan.
+func (h *home) takesJointly(m msg.Message) bool {
+	switch m := m.(type) {
+	case *msg.Request:
+		return h.open && m.Epoch == h.term+planToOpen
+	case *msg.OutboxBatch:
+		return h.open && m.Epoch == h.term
+	case *msg.OutboxAck:
+		return h.open
+	}
+	return false
+}
