@@ -14,7 +14,7 @@ took a message that X sent from a later state.
 | Who could send from a later state | Why no cell takes it too early |
 |---|---|
 | This home, when its standby returns | Each message carries the highest cut that the home has heard of, marked or not. That includes acknowledgements which were already waiting for their entries. |
-| A later home, which may not have heard of the cut | The leader first has every other part, and then has a majority confirm that no pair has been promoted. |
+| A later home, which may not have heard of the cut | The leader first has every other part, and then has a majority confirm that no pair has been promoted. A next home that serves jointly hears the cut from this one. |
 
 Only the process that the record names as home gives one, and only once it has applied its pair's marker. It covers a standby that is lost under a hold or with no other site in reach, a dispute, and a home that refuses all writes.
 

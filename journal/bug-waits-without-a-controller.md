@@ -20,12 +20,30 @@ The test is `TestACellIsolatedUnheardAfterMinutesAwaitsNoSnapshot`.
 
 ## A planned move that loses the quorum
 
-The pair seals, three members are lost before `promoted` commits, and the cell is closed until they return (`TestACellInAPlannedMoveOutlastsTheQuorum`, expected to fail). Nothing was built; the options were weighed by argument.
+**How it showed.** The pair seals, three members are lost before `promoted` commits, and the cell is closed until they return, though all its stores are well.
+
+**Cause.** No store can tell a lost quorum from a cut behind which the promotion has been agreed. So it cannot tell which pair the controller will take a log source from.
 
 | Option | Verdict |
 |---|---|
-| The old pair unseals after a time | Unsafe. It cannot tell a lost quorum from a cut, behind which the promotion may have committed and a pair without it opened |
-| Unseal once all of the old and the next pair agree on disk to refuse the promotion | Looks safe, but is a second agreement on the record, and needs an epoch that the controller never issues |
-| Commit the whole move at once, and let the stores open when they have the marker and the lease is over | Looks safe, and leaves no step that needs the quorum. But the controller would no longer know which pair holds the acknowledged writes, which the choice of a log source, the floor and leaps all rest on |
+| The old pair unseals after a time | Unsafe: a pair without it may have opened |
+| Unseal once both pairs agree on disk to refuse the promotion | Rejected by argument: a second agreement on the record, in an epoch that the controller never issues |
+| Commit the whole move at once, and let the stores open by themselves | Rejected by argument: the controller would no longer know which pair holds the acknowledged writes, which log sources, the floor and leaps all rest on |
+| **Commit on the disks of both pairs until the promotion comes** | Built. It need not be known which pair counts, since both have everything. It is the joint consensus of Raft's changes of membership |
 
-So a safe fix probably exists. Either changes the record's meaning, the model and the wire, and members of ee73f9b could not run beside it. `hold` avoids the case before planned work on the members.
+The first guess was that any fix must change the record, so that members of ee73f9b could not run beside it. This one leaves records, the controller's rules and gateways as they were: those already send the next home their requests
+early. A store of an earlier release never agrees to a joint commit, so its cells wait as before.
+
+The model came first, and found that the rule for commits is not enough. A log source drops entries that it knows were never committed, and a later plan may now have committed them. So a copy forgets having been home once it takes
+another's entries, a pair with a dispute does not serve jointly, and a failed plan's dispute lapses under a later marker. Without each of these the model loses an acknowledged write.
+Reads take no lease, which would have to be waited out at stores whose promises the controller does not ask about.
+
+Two more things rested on a plan's committing nothing. The controller took any new entry for progress, and would have kept a plan that it cannot finish. And an old home's [standstill](bug-backup-closed-cell.md) vouched for a
+cut until the next promotion; it now passes its cut on to the next home, and gives no more.
+
+**Numbers.** In the drill `no-controller-midway`, four of six runs caught a move, and all cells took writes within 1.3 s of the kill. In the simulator, 1,200 seeds of such moves under other faults passed.
+
+**Cost.** A plan that ends within a second pays nothing but one more byte in each Append and two in each Ack. A cell that serves jointly needs three or four stores, takes a round trip for each read, and trims no log, as an `open` one does not.
+Its answers carry the epoch in which it would open, which no store has reached, so a request stamped with that is refused. A failover that loses the quorum still waits, since one of its pair is gone.
+
+**Tests.** `TestACellInAPlannedMoveOutlastsTheQuorum`, `TestAPlannedMoveWithoutAQuorumServesEverything`, `TestUnfinishedPlans`, the traces `joint*`, and the model's `-joint`.

@@ -16,7 +16,7 @@ const (
 	// maxBuilds bounds the spares that one store is catching up or feeding.
 	maxBuilds = 4
 	// MaxSwitches bounds the cells between pairs when a planned move starts, and so
-	// those that stay closed if the controller is lost in the middle of a failback.
+	// those that are left to serve jointly if the controller is lost in the middle of a failback.
 	MaxSwitches = 4
 	// A planned move holds one cell's requests for a few hundred milliseconds.
 	// At one each failbackEvery that is about 0.5% of all requests, which stays
