@@ -3,16 +3,10 @@ package failover_test
 import (
 	"strings"
 	"testing"
-
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
-// On a small machine, packets take the core before the store does. A host that is full of requests
-// then shows little CPU time in its store, as one does whose processor has been taken away.
-func TestAHostThatFillsWithRequestsKeepsItsCells(t *testing.T) {
-	if knownbug.Shows(t, `isolated \(store_slow\)`) {
-		return
-	}
+// afterLoad returns what happens in 10 s once a1's machine is full, and the others are busy by a percentage.
+func afterLoad(t *testing.T, busy, load string) string {
 	s := &script{t: t}
 	run := func(lines ...string) string {
 		s.out.Reset()
@@ -21,8 +15,23 @@ func TestAHostThatFillsWithRequestsKeepsItsCells(t *testing.T) {
 		}
 		return s.out.String()
 	}
-	run("new stores=2", "watch", "machine 90 a1 a2 b1 b2 c1 c2 d1 d2 e1 e2", "run 6s")
-	if got := run("machine 100 a1", "load a1 late=600ms work=700 cpu=60ms shedding", "run 10s"); strings.Contains(got, "isolated") {
+	run("new stores=2", "watch", "machine "+busy+" a1 a2 b1 b2 c1 c2 d1 d2 e1 e2", "run 6s")
+	return run("machine 100 a1", "load a1 "+load, "run 10s")
+}
+
+// On a small machine, packets take the core before the store does. A host that is full of requests
+// then shows little CPU time in its store, as one does whose processor has been taken away.
+func TestAHostThatFillsWithRequestsKeepsItsCells(t *testing.T) {
+	if got := afterLoad(t, "90", "late=600ms work=700 cpu=60ms shedding"); strings.Contains(got, "isolated") {
 		t.Errorf("overload alone moved cells:\n%s", got)
+	}
+}
+
+// Each does under half of what the other machines could.
+func TestAStarvedHostLosesItsCellsHoweverBusyTheRestAre(t *testing.T) {
+	for busy, work := range map[string]string{"20": "1800", "60": "700", "90": "500", "100": "400"} {
+		if got := afterLoad(t, busy, "late=600ms cpu=60ms shedding work="+work); !strings.Contains(got, "isolated (store_slow)") {
+			t.Errorf("with the rest %s%% busy, a store that did %s kept its cells:\n%s", busy, work, got)
+		}
 	}
 }

@@ -105,6 +105,7 @@ type field struct {
 	// These are sorted, and come from the paired stores that are not troubled.
 	work []uint64
 	cpu  []time.Duration
+	busy []uint32
 }
 
 // survey also says which stores are strained or saturated.
@@ -138,20 +139,26 @@ func (b *Coordinator) survey(clock time.Duration) (f field) {
 		default:
 			f.paired++
 			f.work, f.cpu = append(f.work, s.beat.Load.Work), append(f.cpu, s.beat.Load.CPU)
+			f.busy = append(f.busy, s.busyPercent)
 		}
 	}
 	slices.Sort(f.work)
 	slices.Sort(f.cpu)
+	slices.Sort(f.busy)
 	return f
 }
 
 // feeble looks at the CPU time for a processor that is taken away, and at the work done for one
 // that gets nowhere. A store that does busyFactor times the usual work has a fast processor, or a hot cell.
+//
+// On a small host, packets take the core before the store does, so a full one also shows little CPU time.
+// But it does about as much as the median machine would if that were full, and a starved one far less.
 func (f *field) feeble(s *store) bool {
 	if len(f.work) < 2 {
 		return false
 	}
 	median := (len(f.work) - 1) / 2
 	work, cpu := float64(s.beat.Load.Work)/float64(max(f.work[median], 1)), float64(s.beat.Load.CPU)/float64(max(f.cpu[median], 1))
-	return work <= workShare || cpu <= cpuShare && work < busyFactor
+	ofFull := work * float64(f.busy[median]) / 100
+	return work <= workShare || cpu <= cpuShare && ofFull <= cpuShare && work < busyFactor
 }
