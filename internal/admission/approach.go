@@ -28,13 +28,14 @@ func (a *approach) add(from *sender, delay time.Duration) {
 	a.least, a.several = min(a.least, delay), a.several || from != a.first
 }
 
-// step ends a step's measuring. One sender's word must not hold the others back.
-func (a *approach) step(now time.Duration, senders int, limited bool) {
+// step ends a step's measuring. One sender's word must not hold the others back. excused is taken off the delay.
+func (a *approach) step(now time.Duration, senders int, limited bool, excused time.Duration) {
 	if limited {
 		// The distance may have been a queue after all, so it is tried again.
 		a.distance -= a.distance * Step / mostPatience
 	}
 	if a.several || a.first != nil && senders == 1 {
+		a.least = max(a.least-excused, 0)
 		a.usual += (a.least - a.usual) * min(now-a.timedAt, meterTime) / meterTime
 		a.high = max(a.least, a.high+(a.least-a.high)*min(now-a.timedAt, memory)/memory)
 		a.distance = min(a.distance, a.high)

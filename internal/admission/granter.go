@@ -24,9 +24,12 @@ type Granter struct {
 	Store cell.NodeID
 	// Queues is how many like it share the senders' windows for that store, if more than one.
 	Queues int
+	// Commit is how long writes usually take once they have left the queue, if that is known. See Commits.
+	Commit time.Duration
 
 	limit    limit
 	approach approach
+	rounds   rounds
 	patience patience
 	// peak is the most that has been delivered since the limit was set.
 	peak    float64
@@ -103,6 +106,7 @@ func (g *Granter) Arrived(now time.Duration, from msg.Addr, r *msg.Request) {
 	if r.Due != 0 && delay <= now-s.met {
 		s.delay = delay
 		g.approach.add(s, s.delay)
+		g.rounds.add(s.delay)
 	}
 }
 
@@ -118,6 +122,7 @@ func (g *Granter) Took(now time.Duration, from msg.Addr, r *msg.Request, left Ba
 	c.served.add(now, cost)
 	g.limit.busiest, c.busiest = max(g.limit.busiest, rate), max(c.busiest, rate*cost)
 	c.wait, c.emptied, c.backlogged = min(c.wait, left.Wait), c.emptied || !left.InCell, left.InCell
+	g.limit.full = left.Full
 	g.emptied, g.backlogged = g.emptied || !left.InQueue, left.InQueue
 	if !r.WantsCredit && g.limit.rate == 0 && c.rate == 0 {
 		return // The reply will do.
@@ -142,8 +147,9 @@ func (g *Granter) Swept(q Lengths) {
 	}
 }
 
-// Flush sends the credit that is owed.
+// Flush ends a round, and sends the credit that is owed.
 func (g *Granter) Flush(now time.Duration, send func(msg.Addr, msg.Message)) {
+	g.rounds.end(now)
 	for _, s := range g.owed {
 		s.credit.Rate = g.limit.grant() * msg.Rate(max(g.Queues, 1))
 		// A window holds the part of its sender's delay that is no queue to be rid of.
@@ -222,7 +228,7 @@ func (g *Granter) stepCells(now, usual time.Duration) {
 func (g *Granter) excess() time.Duration { return max(g.approach.delay-g.patience.allowance(), 0) }
 
 func (g *Granter) stepLink(now, wait time.Duration) {
-	g.approach.step(now, len(g.senders), g.limit.rate > 0)
+	g.approach.step(now, len(g.senders), g.limit.rate > 0, g.rounds.excuse(g.patience.room(g.Commit)))
 	g.peak = max(g.peak, g.limit.delivered)
 	if g.limit.rate == 0 {
 		g.peak = g.limit.delivered

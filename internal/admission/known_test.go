@@ -14,18 +14,7 @@ func TestAStormEndsAtStoresThatWaitLongForACore(t *testing.T) {
 			return
 		}
 		expectStormToEndWithItsSurge(t, m, 500*ms, 100*ms)
-	}, small.at(200), direct.at(1000))
-}
-
-func TestStoresThatWaitLongForACoreRefuseNoLoadThatTheyCanCarry(t *testing.T) {
-	inShapes(t, func(t *testing.T, m *model) {
-		if knownbug.Shows(t, `60% busy: [1-9]\d* failed`) {
-			return
-		}
-		m.hangUp = second
-		m.starve(150 * ms)
-		expectNoFailure(t, "60% busy", m.run(6*second, 0.6, 0))
-	}, direct.at(1000))
+	}, small.at(200))
 }
 
 func TestHotCellPaysAloneOnAThrottledHost(t *testing.T) {

@@ -57,6 +57,8 @@ type limit struct {
 	idle, over time.Duration
 	// held is how far it is from being lifted, from 0 to under 1.
 	held float64
+	// full says that the next hop has a limit, so that even a few waiting requests are a queue.
+	full bool
 }
 
 // step is the control law. A wait over Target counts once it has lasted for standing.
@@ -65,7 +67,7 @@ func (l *limit) step(now, wait, standing time.Duration, senders int) {
 	l.delivered, l.at = served+(l.delivered-served)*math.Exp(-float64(gap)/float64(memory)), now
 	busiest := min(cmp.Or(l.busiest, served), served)
 	// A limit begins at the present rate, which says nothing of the capacity unless requests are queued.
-	if l.rate == 0 && served*wait.Seconds() < leastQueue {
+	if l.rate == 0 && !l.full && served*wait.Seconds() < leastQueue {
 		wait = 0
 	}
 	// A wait must be seen twice, so that a stall alone limits nobody.

@@ -47,6 +47,8 @@ type shape struct {
 	full     bottleneck
 	// oneStore sends all the load to three cells of the first store, as many as it has at full size.
 	oneStore bool
+	// inRounds has a write wait for rounds of its standby and its home, as on real stores. Otherwise it takes only their round trip.
+	inRounds bool
 }
 
 // model is a cluster of real Dispatchers and Routers, and of stores that use this package

@@ -217,8 +217,30 @@ type store struct {
 	m       *model
 	inbox   admission.Queue[packet]
 	granter admission.Granter
+	commits admission.Commits
 	// arrived counts the requests that it has read.
 	arrived int
+	// owed is the replication that its next round is to do.
+	owed []func()
+}
+
+// afterRound calls then once a round that begins from now on has ended.
+func (s *store) afterRound(then func()) {
+	s.owed = append(s.owed, then)
+	s.m.wake(s.node)
+}
+
+// commit takes a write to the standby's log and disk, and the acknowledgement back.
+func (s *store) commit(standby *store, done func()) {
+	way := s.m.oneWay(s.site, standby.site)
+	if !s.m.inRounds {
+		s.m.after(2*way, done)
+		return
+	}
+	back := func() { s.m.after(way, func() { s.afterRound(done) }) }
+	s.m.after(0, func() {
+		s.m.after(s.busyUntil-s.m.now+way, func() { standby.afterRound(func() { standby.afterRound(back) }) })
+	})
 }
 
 func (m *model) addStore(id cell.NodeID, site cell.Site) {
@@ -258,18 +280,26 @@ func (s *store) work(read []packet) (cost float64, more bool) {
 		s.granter.Took(m.now, p.peer, r, left)
 		taken, cost, m.longestWait = taken+float64(max(r.Cost, 1)), cost+float64(max(r.Cost, 1)), max(m.longestWait, left.Wait)
 		m.taken++
+		s.commits.Began(m.now, p.peer, r)
 		s.serve(p, m.now)
 	}
+	s.granter.Commit = s.commits.Usual(m.now)
 	s.granter.Flush(m.now, func(to msg.Addr, out msg.Message) { m.send(s.node, to, out) })
 	if m.full != storeProcess {
 		cost = 0
 	}
+	for _, then := range s.owed {
+		m.after(m.cost(s.node, cost), then)
+	}
+	s.owed = s.owed[:0]
 	return cost, s.inbox.Len() > 0
 }
 
 func (s *store) reply(p packet, status msg.Status) {
 	r := p.m.(*msg.Request)
-	s.m.send(s.node, p.peer, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: status})
+	reply := &msg.Reply{ID: r.ID, Cell: r.Cell, Status: status}
+	s.commits.Answered(s.m.now, p.peer, reply)
+	s.m.send(s.node, p.peer, reply)
 }
 
 func (s *store) serve(p packet, since time.Duration) {
@@ -284,6 +314,6 @@ func (s *store) serve(p packet, since time.Duration) {
 	case !r.Write:
 		s.reply(p, msg.Done)
 	case m.nodes[route.Standby].site != m.lost:
-		m.after(2*m.oneWay(s.site, m.nodes[route.Standby].site), func() { s.reply(p, msg.Done); m.wake(s.node) })
+		s.commit(m.stores[route.Standby-cell.FirstStore], func() { s.reply(p, msg.Done); m.wake(s.node) })
 	}
 }

@@ -36,6 +36,9 @@ func (p patience) allowance() time.Duration {
 	return min(max(p.mean()-StaleWait, 0)/patienceShare, mostAllowance)
 }
 
+// room is what writes that take so long to commit leave of half their callers' time. The other half is for the queues and the ways.
+func (p patience) room(commit time.Duration) time.Duration { return p.mean()/2 - commit }
+
 // burst is how much more work a sender without a limit may have on its way, so that a stop's backlog clears at once.
 func (p patience) burst() time.Duration { return p.mean() / 16 }
 

@@ -76,6 +76,8 @@ type Backlog struct {
 	Wait time.Duration
 	// InCell and InQueue say that others are waiting.
 	InCell, InQueue bool
+	// Full is for the Queue's owner to set. It says that the request waited for a next hop that has a limit.
+	Full bool
 }
 
 // Len is the number of requests.
@@ -135,7 +137,7 @@ func (q *Queue[T]) Pop(now time.Duration, ready func(cell.ID) bool) (item T, _ B
 		}
 		if l.deficit > 0 {
 			item, wait := q.take(now, l)
-			return item, Backlog{wait, len(l.entries) > 0, q.size > 0}, true
+			return item, Backlog{Wait: wait, InCell: len(l.entries) > 0, InQueue: q.size > 0}, true
 		}
 		q.rotate()
 	}

@@ -31,6 +31,14 @@ func TestStarvedStoresServeAllThatTheyCan(t *testing.T) {
 	}
 }
 
+func TestStoresThatWaitLongForACoreRefuseNoLoadThatTheyCanCarry(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		m.hangUp = second
+		m.starve(150 * ms)
+		expectNoFailure(t, "60% busy", m.run(6*second, 0.6, 0))
+	}, direct.at(1000), small.at(1000))
+}
+
 // What was held during the outage takes many seconds to clear, but nobody need wait that long.
 func TestBacklogOfACutDrainsAtNearlyFullStores(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {

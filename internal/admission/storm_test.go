@@ -17,6 +17,11 @@ func (s shape) at(capacity float64) shape {
 	return s
 }
 
+func (s shape) committingInRounds() shape {
+	s.inRounds = true
+	return s
+}
+
 // expectStormToEndWithItsSurge has stores wait for their cores, which leaves a hurried caller little time for any queue.
 func expectStormToEndWithItsSurge(t *testing.T, m *model, hangUp, wait time.Duration) {
 	const usual = 0.6
@@ -39,13 +44,37 @@ func TestAStormEndsWithItsSurge(t *testing.T) {
 	}{
 		{500 * ms, 20 * ms, []shape{small.at(200), small.at(1000), direct.at(200)}},
 		{500 * ms, 60 * ms, []shape{small.at(1000), siteOnly.at(1000), direct.at(200), direct.at(1000)}},
-		{500 * ms, 100 * ms, []shape{small.at(1000), direct.at(200)}},
+		{500 * ms, 100 * ms, []shape{small.at(1000), direct.at(200), direct.at(1000)}},
+		{500 * ms, 10 * ms, []shape{direct.at(150).committingInRounds(), siteOnly.at(300).committingInRounds()}},
 		{second, 60 * ms, []shape{small.at(200), small.at(1000)}},
 	} {
 		t.Run(fmt.Sprint(c.hangUp, c.wait), func(t *testing.T) {
 			inShapes(t, func(t *testing.T, m *model) { expectStormToEndWithItsSurge(t, m, c.hangUp, c.wait) }, c.shapes...)
 		})
 	}
+}
+
+// A full store's rounds are long, and a write waits for four of them. If none is answered in time, their
+// retries keep the stores full. And a queue of only a few requests in a router is long at such a rate.
+func TestRetriesOfLateWritesDoNotKeepStoresFull(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		m.hangUp, m.tries = 500*ms, 5
+		m.starve(10 * ms)
+		m.run(3*second, 0.6, 0)
+		expectShare(t, "in the surge", m.run(6*second, 2.4, 0), 0.6)
+		m.run(3*second, 0.6, 0)
+		expectNoFailure(t, "3 s afterwards", m.run(2*second, 0.6, 0))
+	}, siteOnly.at(150).committingInRounds())
+}
+
+// A quarter of a second is too little for these writes at any load, so holding back cannot help.
+func TestWritesThatAreLateAtAnyLoadDoNotStopTheReads(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		m.hangUp = 250 * ms
+		m.starve(60 * ms)
+		m.run(12*second, 0.6, 0)
+		expectShare(t, "60% busy", m.run(4*second, 0.6, 0), 0.36)
+	}, direct.at(1000).committingInRounds())
 }
 
 // A gateway guesses how long callers wait from those who hang up, and a router drops what is older.

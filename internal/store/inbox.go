@@ -126,9 +126,10 @@ func (in *inbox) take(now time.Duration, batch []arrival, requests, most int) (_
 }
 
 // settle returns the credit for what has been taken, and refuses what has waited too long.
-func (in *inbox) settle(now time.Duration, send func(msg.Addr, msg.Message)) {
+func (in *inbox) settle(now, commit time.Duration, send func(msg.Addr, msg.Message)) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	in.granter.Commit = commit
 	in.granter.Flush(now, send)
 	if now < in.sweepAt {
 		return

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
@@ -40,8 +41,9 @@ type worker struct {
 	outboxes           outboxSample
 
 	// These belong to the goroutine that takes the turns.
-	group *replica.Group
-	batch []arrival
+	group   *replica.Group
+	batch   []arrival
+	commits admission.Commits
 	// requests is how many to take in a turn, and most how far peers' messages may raise that.
 	requests, most int
 	// took is how long the last turn was, and usual how long they have lately been.
@@ -87,7 +89,7 @@ func (w *worker) turn() (more bool) {
 	w.batch, more = w.inbox.take(clock.Now(), w.batch[:0], w.requests, w.most)
 	// Read afresh, since a lease must cover a time after each request arrived.
 	now := clock.Now()
-	w.inbox.settle(now, w.Send)
+	w.inbox.settle(now, w.commits.Usual(now), w.Send)
 	w.busySince.Store(int64(now))
 	defer w.busySince.Store(0)
 
@@ -170,7 +172,18 @@ func (w *worker) stall(now time.Duration) time.Duration {
 
 func (w *worker) step(now time.Duration, a arrival) {
 	w.meter.took(a.m, now-a.at)
+	if r, ok := a.m.(*msg.Request); ok {
+		w.commits.Began(now, a.from, r)
+	}
 	w.group.Step(now, a.from, a.m)
+}
+
+// Send implements replica.Host.
+func (w *worker) Send(to msg.Addr, m msg.Message) {
+	if r, ok := m.(*msg.Reply); ok {
+		w.commits.Answered(time.Duration(w.busySince.Load()), to, r)
+	}
+	w.store.Send(to, m)
 }
 
 // Learned implements replica.Host.

@@ -56,6 +56,7 @@ func (u *uplink) drain(l *link) {
 		if !ok {
 			return
 		}
+		left.Full = l.window.Limited(u.now)
 		q.launch(l, left)
 	}
 }
