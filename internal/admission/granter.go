@@ -39,6 +39,8 @@ type Granter struct {
 	owed []*sender
 
 	stepAt, forgetAt time.Duration
+	// The last request came at arrivedAt, and they have come with no gap of StaleWait since flowingSince.
+	arrivedAt, flowingSince time.Duration
 	// backlogged says that the last request taken left others behind, and emptied that one in this step did not.
 	backlogged, emptied bool
 	waits               []time.Duration
@@ -98,13 +100,17 @@ func (g *Granter) cell(id cell.ID) *cellLoad {
 // Arrived notes how late a request has come, and how long its caller will wait.
 func (g *Granter) Arrived(now time.Duration, from msg.Addr, r *msg.Request) {
 	s := g.sender(now, from)
-	s.heard = now
+	if now-g.arrivedAt >= StaleWait {
+		g.flowingSince = now
+	}
+	s.heard, g.arrivedAt = now, now
 	g.patience.add(now, r.Patience)
 	// Due counts from a reading of the clock that the sender was given. One from before they
 	// met is of the clock that this node had before it restarted, and says nothing of a queue.
 	delay := max(time.Duration(int32(stamp(now)-r.Due))*time.Millisecond, 0)
 	if r.Due != 0 && delay <= now-s.met {
-		s.delay = delay
+		// A queue keeps delivering. Time in which nothing came was a pause or a cut.
+		s.delay = min(delay, now-g.flowingSince)
 		g.approach.add(s, s.delay)
 		g.rounds.add(s.delay)
 	}
