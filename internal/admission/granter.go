@@ -24,13 +24,13 @@ type Granter struct {
 	Store cell.NodeID
 	// Queues is how many like it share the senders' windows for that store, if more than one.
 	Queues int
-	// Commit is how long writes usually take once they have left the queue, if that is known. See Commits.
-	Commit time.Duration
 
 	limit    limit
 	approach approach
 	rounds   rounds
 	patience patience
+	// commit is how long writes usually take once they have left the queue.
+	commit time.Duration
 	// peak is the most that has been delivered since the limit was set.
 	peak    float64
 	senders map[msg.Addr]*sender
@@ -153,9 +153,15 @@ func (g *Granter) Swept(q Lengths) {
 	}
 }
 
-// Flush ends a round, and sends the credit that is owed.
-func (g *Granter) Flush(now time.Duration, send func(msg.Addr, msg.Message)) {
+// Round is for a store, which reads all that has come in each round, and then calls this. commit is its Commits' usual time.
+// A full router leaves a queue unread, so its rounds say nothing of a wait for a core.
+func (g *Granter) Round(now, commit time.Duration) {
 	g.rounds.end(now)
+	g.commit = commit
+}
+
+// Flush sends the credit that is owed.
+func (g *Granter) Flush(now time.Duration, send func(msg.Addr, msg.Message)) {
 	for _, s := range g.owed {
 		s.credit.Rate = g.limit.grant() * msg.Rate(max(g.Queues, 1))
 		// A window holds the part of its sender's delay that is no queue to be rid of.
@@ -234,7 +240,7 @@ func (g *Granter) stepCells(now, usual time.Duration) {
 func (g *Granter) excess() time.Duration { return max(g.approach.delay-g.patience.allowance(), 0) }
 
 func (g *Granter) stepLink(now, wait time.Duration) {
-	g.approach.step(now, len(g.senders), g.limit.rate > 0, g.rounds.excuse(g.patience.room(g.Commit)))
+	g.approach.step(now, len(g.senders), g.limit.rate > 0, g.rounds.excuse(g.patience.room(g.commit)))
 	g.peak = max(g.peak, g.limit.delivered)
 	if g.limit.rate == 0 {
 		g.peak = g.limit.delivered

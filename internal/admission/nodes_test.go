@@ -283,7 +283,7 @@ func (s *store) work(read []packet) (cost float64, more bool) {
 		s.commits.Began(m.now, p.peer, r)
 		s.serve(p, m.now)
 	}
-	s.granter.Commit = s.commits.Usual(m.now)
+	s.granter.Round(m.now, s.commits.Usual(m.now))
 	s.granter.Flush(m.now, func(to msg.Addr, out msg.Message) { m.send(s.node, to, out) })
 	if m.full != storeProcess {
 		cost = 0

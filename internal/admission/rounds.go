@@ -10,7 +10,7 @@ const (
 	roundsOnTheWay, mostExcused = 6, 200 * time.Millisecond
 )
 
-// rounds measures how long a node leaves its requests unread. A queue in its host does not lengthen that, and a wait for a core does.
+// rounds measures how long a store leaves its requests unread. A queue in its host does not lengthen that, and a wait for a core does.
 type rounds struct {
 	// If some requests have come since the last round ended, they were from least to most late.
 	least, most, ended time.Duration

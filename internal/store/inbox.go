@@ -125,11 +125,11 @@ func (in *inbox) take(now time.Duration, batch []arrival, requests, most int) (_
 	return batch, len(in.transfers.arrivals) > 0 || in.requests.Len() > 0
 }
 
-// settle returns the credit for what has been taken, and refuses what has waited too long.
+// settle returns the credit for what has been taken, and refuses what has waited too long. commit is how long writes take.
 func (in *inbox) settle(now, commit time.Duration, send func(msg.Addr, msg.Message)) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.granter.Commit = commit
+	in.granter.Round(now, commit)
 	in.granter.Flush(now, send)
 	if now < in.sweepAt {
 		return
