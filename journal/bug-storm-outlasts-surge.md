@@ -34,18 +34,47 @@ and `TestTenTimesTheCapacity` fell from 100% to under 90%.
 
 Taking the wait in the gateway's own queue off the attempt's time was tried with only sites' routers. It gained 0 to 4 points of useful work, and was not kept.
 
-## On processes it is not cured
-
-The tester's case was run on four cores of a busy machine, whose capacity differed twofold between these runs. So they show no more than that the storm still outlasts its surge.
-
-| Build | Capacity | Stores' work that reached a caller | Failed from 3 s after the surge, in seconds of the usual load |
-|---|---|---|---|
-| ee73f9b | 10,847/s | 59% | 51, and it never ended |
-| With both fixes | 5,549/s | 55% | 20, and it had nearly ended after 11 s |
-
-On slower cores both the kept design (31%) and the routers' own refusal (22%) collapsed, and in the latter run cells were moved meanwhile. The model's stores spend no time on a request after taking it, and its gateways
-are never short of a core. Either may be what it misses.
-
 **Cost:** while others hang up, a patient caller's queued request may be sent twice, and wait about 0.5 s more. Distance may hide a real queue of its own length for a few seconds.
 
-**Tests:** `TestAStormEndsWithItsSurge`, `TestACallerWhoStaysIsNotRefusedForOthersWhoLeft`. It is [not wholly fixed](overload-limits.md).
+## On processes: writes were late after the queue
+
+With both fixes the tester's storm still went on. A build that timed each stage showed why. Five stores shared a core with two or three busy loops, and spun for about 0.3 ms a request, so that the callers and gateways fitted on three more cores.
+
+| In the storm, median | Reads | Writes |
+|---|---|---|
+| In the gateway's queue | 30 ms | 30 ms |
+| In the site's router | 100 ms | 100 ms |
+| From being sent to the answer | 300 ms | 750 ms |
+
+A store on a full core went round every 50 ms, and a write waits for several rounds of its home and its standby **after it has left the queue**. No signal saw that. So almost no write was answered within 0.5 s, each was retried, and a repeat costs as much as the first.
+Writes grew from a fifth of the work to over half, and kept the stores full. The model had missed it, as its commits took only a round trip. They can now wait for rounds, and it shows the same storm.
+Secondly, a router's limit needed eight waiting requests, which at 40 a second is 200 ms. So it never began.
+
+The guess had been that a wait for a core should simply be left out of the signal. That makes this storm worse, since long rounds are the only sign of it. The same wait is harmless to patient callers and fatal to hurried ones, so the callers' time decides.
+
+| Design | Result |
+|---|---|
+| A router serves hurried callers newest first | No gain in the model, and up to 794 late failures |
+| **A router's limit begins at any length once its store has one (kept)** | Useful work from 78% to 90% in the model, at 200/s |
+| Batches of three requests | Writes of 380 to 640 ms for 520 to 630, with a third less capacity. One run |
+| Gateways keep a write for its retry, or homes answer a repeat without an entry | Not built. A retry may come to another gateway, and the second would let an answer rest on one site |
+| Judge distance against the latest rate, not the last second's | 7,542 refusals to 4,307 at a load that fits, but real queues passed for distance |
+| Excuse the spread of delays within a step | Nearly none refused. But full routers fell to 7 to 19% of capacity, and throttled hosts hid their queues |
+| Excuse a store's long rounds, as far as callers have time | None refused in 18 of 20 seeds, and at most 22. Alone, on processes: 80% useful, and 26,383 late failures |
+| **That, and count long rounds as a queue while writes take over half of the callers' time (kept)** | On processes: 92% useful, and no late failure. Before: 69%, and 15,128 |
+
+Each figure on processes is one run, on a machine whose speed swung threefold. With four busy loops and no spin, 87% of 15,000/s was useful with one late failure, against 89% and 615 before.
+In the model, with commits in rounds and stores of 150/s behind routers, late failures went from about 1,300 to none, and useful work from 61% to 87%.
+
+**Cost:** such a store served 70% of its capacity in the storm, as that is the load at which writes fit. Where they fit at no load, callers of 250 ms get 69% of their answers for 76%. A queue in a starved store's host may be 200 ms longer.
+
+**Tests:** `TestAStormEndsWithItsSurge`, `TestRetriesOfLateWritesDoNotKeepStoresFull`, `TestWritesThatAreLateAtAnyLoadDoNotStopTheReads`, `TestStoresThatWaitLongForACoreRefuseNoLoadThatTheyCanCarry`,
+`TestACallerWhoStaysIsNotRefusedForOthersWhoLeft`.
+
+## Still open
+
+- Stores of 200/s that wait 100 ms for a core, behind two routers, do a third of their work for callers who have gone (`TestAStormEndsAtStoresThatWaitLongForACore`). Two requests in each of three queues use up the callers' time.
+- At 1,000/s with that wait and no routers, the storm ends within 3 s in 9 of 20 seeds. The others have 1 to 1,634 failures in the next 2 s.
+- The tester's own nine busy loops left these slower cores no time for a write even before the surge, so that case was not judged.
+- A caller's retry has no better chance than its first try, so in a lasting overload no wait is bounded. No test shows that tail.
+- With the whole lab on one core and a cut at about its capacity, callers' longest waits were 4 to 27 s, against 7 to 24 s before. Run side by side, the result followed the core and not the build.

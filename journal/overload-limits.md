@@ -18,10 +18,10 @@ Every test runs in all its shapes again, and those that had been weakened or dro
 Each has a test in `internal/admission/known_test.go`, unless it is said to be elsewhere.
 
 - **2,000 gateways without routers.** Each has a least window of three, and hears of a limit only when it is answered. A host of 500 requests/s is buried for good, with a queue of over a minute.
-  Stores of 2,000/s serve 66% at four times the load, and a few dozen requests fail 10 s later. The throttle passed because each reply carried every store's level. Nothing new was tried.
-- **Stores that wait 100 ms or more for a core.** [Two fixes](bug-storm-outlasts-surge.md) end most storms there in the model, but not on processes. But a delay is known for distance only after cuts have failed to shorten it, so callers
-  are refused for the first seconds. With stores of 200/s, a third of the work is still for callers who have gone. A caller's retry also has no better chance than its first try, so no wait is bounded:
-  on processes, with the fixes, 8 of 256 callers still went over 30 s without a write. No test shows that tail.
+  Stores of 2,000/s serve 66% at four times the load, and a few dozen requests fail 10 s later. The throttle passed because each reply carried every store's level. The least rate, one request in 2 s from each, is itself twice that host's capacity.
+  Sharing 100 a second among the senders instead, with rests and grants as long as that needs, still let the queue pass 6 s at 1.15 times the load: an equal share drains nothing. With cuts below the share it peaked at 5.4 s after 30 s,
+  against the test's 0.5 s, since a grant comes back through the same queue. Neither was kept. Telling every gateway at once would pass in the model only because credit costs a host nothing there.
+- **Stores that wait 100 ms or more for a core** [waste work in a storm](bug-storm-outlasts-surge.md#still-open) if they are very small.
 - **A hot cell on a throttled host.** The fix above took other cells' refusals from 545 to 187, and their p99 still doubles. The queue is in the host, where the store cannot see whose it is.
-- **A host that fills with requests is failed over** (`internal/controller/failover`). Its store gets little CPU time, which is [how a slow store is told](slow-stores.md). Nothing was tried:
-  to tell the two apart, a store would have to report the kernel's time for its own packets. The lab's 129 false moves had [another cause](aggregated-beats.md#the-false-deaths-in-a-full-lab-were-its-networks).
+  Charging that delay to a cell with over half of the work, from a third of the allowance and with a quarter of the usual floor, took the refusals from 93-1,440 to 9-97 over eight seeds, and p99 to 1.2 to 1.6 times.
+  That still fails, and it would throttle a hot account for any delay of 40 ms that is no queue, so it was not kept.
