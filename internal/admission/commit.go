@@ -34,7 +34,8 @@ func (c *Commits) Answered(now time.Duration, to msg.Addr, r *msg.Reply) {
 	if t.from != to.Node || t.id != r.ID {
 		return
 	}
-	if t.from = 0; r.Status == msg.Done {
+	t.from = 0
+	if r.Status == msg.Done {
 		c.usual, c.at = c.usual+(min(now-t.at, mostPatience/2)-c.usual)/commitSamples, now
 	}
 }
