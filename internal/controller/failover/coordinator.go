@@ -43,6 +43,8 @@ type Coordinator struct {
 	// lead is nil unless this member leads. A follower describes cells by blank, which never changes.
 	lead, blank *leadership
 	history     uint64
+	// mayTrail is as SetMayTrail last said.
+	mayTrail bool
 }
 
 // cellNews has the highest epoch, record and base that any store has reported for a cell. It outlives the store.

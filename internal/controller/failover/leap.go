@@ -30,6 +30,9 @@ const (
 // SetHistory names the history of the members' log, once no earlier one has a quorum.
 func (b *Coordinator) SetHistory(history uint64) { b.history = history }
 
+// SetMayTrail says whether records that the stores know of, and the state lacks, may yet come from the members' log.
+func (b *Coordinator) SetMayTrail(may bool) { b.mayTrail = may }
+
 // reservation returns what the next leap needs. It follows from the beats, so a new leader carries on.
 func (d *round) reservation() msg.Reservation {
 	if d.reserving == nil {
@@ -89,6 +92,10 @@ func (d *round) wantedOfStores() *msg.Reserve {
 	}
 	m := &msg.Reserve{Reservation: d.reservation()}
 	for _, r := range d.records(d.state) {
+		// Only a leap ends a halt, and none would follow if the state merely caught up.
+		if d.mayTrail && d.behind(r) {
+			continue
+		}
 		if d.mayBeOutdated(r) && d.unhalted(r.Cell) && d.leapsOnceHalted(r) {
 			m.Halts = append(m.Halts, msg.Halt{Cell: r.Cell, Epoch: d.Held(r.Cell).Epoch})
 		}

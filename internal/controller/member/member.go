@@ -229,6 +229,7 @@ func (m *Member) decide(now time.Duration) {
 		m.coordinator.Watch(now, m.cfg.Wall(), m.state)
 		return
 	}
+	m.coordinator.SetMayTrail(m.doubt.lost == 0)
 	if command := m.coordinator.Decide(now, m.cfg.Wall(), m.state); command != nil {
 		m.propose(command) // If it is dropped, the coordinator makes it again.
 	}
