@@ -114,7 +114,7 @@ func TestTheFifthMemberWaitsForStoresToReportAgain(t *testing.T) {
 	restore()
 	c.run(time.Second)
 	c.cut[fifth] = false
-	c.run(2 * time.Second)
+	c.run(time.Second)
 	m := c.members[fifth]
 	if missing := m.coordinator.Unreported(c.now, m.state); !m.state.Unconfirmed(0) || !slices.Equal(missing, []cell.NodeID{storeAt(0), storeAt(1)}) {
 		t.Errorf("it waits for the stores %v, and cell 0 is unconfirmed: %t", missing, m.state.Unconfirmed(0))

@@ -2,6 +2,15 @@ package sim
 
 import "testing"
 
+// In each, a forced plan's own entries made its next home seem to reach a later log, so the plan gave way, over and over.
+func TestAForcedPlanIsNotOutdoneThroughItsOwnEntries(t *testing.T) {
+	for _, seed := range []uint64{701562, 705097, LargeSites + 700437} {
+		if v := Run(seed, Trace{}).Violation; v != nil {
+			t.Errorf("seed %d: %v", seed, v)
+		}
+	}
+}
+
 // One member is down, one boots for seconds behind a cut, and a third then loses its disk.
 func TestAFoundingOnOldAnswersLosesNoRecord(t *testing.T) {
 	if v := Run(DamagedFills+700591, Trace{}).Violation; v != nil {
