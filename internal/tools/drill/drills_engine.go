@@ -66,9 +66,11 @@ var engineDrills = []Drill{
 			r.kill(store("b"))
 			undecided := slices.DeleteFunc(paired, func(c admin.Cell) bool { return c.Spare != "b" })
 			r.demand(len(undecided) > 0, "b is the spare of none of those cells")
-			r.awaitStatus(patience, "the cells whose spare is away to say why they are closed", eachCell(func(c admin.Cell) bool {
-				waits := slices.ContainsFunc(undecided, func(u admin.Cell) bool { return u.Cell == c.Cell })
-				return !waits || c.Closed && c.Wait == failover.WaitDisputed
+			r.awaitStatus(patience, "the cells whose spare is away to say why they are closed, and the rest to serve", eachCell(func(c admin.Cell) bool {
+				if c.Closed {
+					return c.Wait == failover.WaitDisputed && c.Spare == "b"
+				}
+				return c.State == cell.Serving && !slices.ContainsFunc(undecided, func(u admin.Cell) bool { return u.Cell == c.Cell })
 			}))
 			noneLacksItsAccount(r.read)
 			noneLacksItsAccount(r.deposit)
