@@ -13,7 +13,7 @@ A reader who had written none of the manual listed twelve places where ee73f9b p
 | Otherwise writes are refused | A caller may get `outcome_unknown` | Stays. If the answer is lost, no gateway can know whether the write was made. The key settles it |
 | Every user is served | Not those whose gateway is in the lost site | Stays. That gateway reaches no second site. It fails `/readyz`, so that its callers leave |
 | Storms do not overload survivors | A storm could outlast its surge | [Its own file](bug-storm-outlasts-surge.md) |
-| Steps go on if the controller crashes | Not without a quorum | The leader's crash is survived. Two of five members cannot know that the other three are not deciding |
+| Steps go on if the controller crashes | Not without a quorum | The leader's crash is survived, and a cell in a planned move [serves without a quorum](bug-waits-without-a-controller.md). A failover needs one: two of five members cannot know that the other three are not deciding |
 | A lost site has 50 cells | It stops about 102 | Stays. A write needs its standby too, and each site is the standby of another 51 |
 | 2,000 gateways, 1,000 machines | One run, on 300 machines and an earlier commit | Stays, for want of machines. The README says so |
 

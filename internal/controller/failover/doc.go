@@ -9,9 +9,9 @@
 //   - hand every beat, gossip and list of records to its Coordinator;
 //   - call Coordinator.Tick at least every TickEvery, and after an urgent message,
 //     and send the gossip that it returns to the other four members;
-//   - tell the Coordinator when it gains or loses the lead;
+//   - tell the Coordinator when it gains or loses the lead, and which history its log is of;
 //   - while leading, call Coordinator.Decide after each Tick and each Apply, and
-//     propose the command that it returns;
+//     propose the command that it returns; otherwise call Coordinator.Watch;
 //   - send stores what Coordinator.Reserve returns;
 //   - hand each committed command to State.Apply, and publish what it returns.
 //

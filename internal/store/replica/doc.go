@@ -16,8 +16,8 @@
 //	state           named as          role
 //	open, serving   home              home (home.go), with a sender for each follower
 //	open, serving   standby, spare    follower (follower.go)
-//	catching up     log source           sender to the next home (sender.go)
-//	catching up     next home         follower of the log source; from its marker on, a home that commits nothing
+//	catching up     log source        sender to the next home (sender.go)
+//	catching up     next home         follower of the log source; from its marker on, a home that commits only jointly (joint.go)
 //	catching up     next standby      follower of the next home
 //
 // A copy without a role is sealed. Every role but the spare's needs the boot id
