@@ -39,11 +39,17 @@ func TestAStoreIsKeptWhileItHoldsCells(t *testing.T) {
 			t.Fatalf("with %+v the store has gone", r)
 		}
 	}
+	changed := n.Changed()
 	route.Store(&cell.Route{})
 	eventually(t, "the store to go once it is empty", func() bool {
 		_, kept := n.Config().Named(store.Name)
 		return !kept && n.ReloadFailure() == ""
 	})
+	select {
+	case <-changed:
+	case <-time.After(time.Minute):
+		t.Error("nobody was told of the change")
+	}
 }
 
 func TestANodeThatStartsWithoutAStoreInUseTakesItBack(t *testing.T) {
