@@ -61,9 +61,9 @@ The guess had been that a wait for a core should simply be left out of the signa
 | Judge distance against the latest rate, not the last second's | 7,542 refusals to 4,307 at a load that fits, but real queues passed for distance |
 | Excuse the spread of delays within a step | Nearly none refused. But full routers fell to 7 to 19% of capacity, and throttled hosts hid their queues |
 | Excuse a store's long rounds, as far as callers have time | None refused in 18 of 20 seeds, and at most 22. Alone, on processes: 80% useful, and 26,383 late failures |
-| **That, and count long rounds as a queue while writes take over half of the callers' time (kept)** | On processes: 92% useful, and no late failure. Before: 69%, and 15,128 |
+| **That, and count long rounds as a queue while writes take over half of the callers' time (kept)** | On processes, three runs: 92, 88 and 84% useful, with 0, 15 and 10,089 late failures. Before: 69 and 52%, with 15,128 and 18,407 |
 
-Each figure on processes is one run, on a machine whose speed swung threefold. With four busy loops and no spin, 87% of 15,000/s was useful with one late failure, against 89% and 615 before.
+Each figure on processes is one run, on a machine whose speed swung threefold. With callers of 1 s, two runs had 3 and 10,257 late failures, and one of the earlier build none. In the bad run the stores went round half as fast from before the surge's first limit. With four busy loops and no spin, 87% of 15,000/s was useful with one late failure, against 89% and 615 before.
 In the model, with commits in rounds and stores of 150/s behind routers, late failures went from about 1,300 to none, and useful work from 61% to 87%.
 
 **Cost:** such a store served 70% of its capacity in the storm, as that is the load at which writes fit. Where they fit at no load, callers of 250 ms get 69% of their answers for 76%. A queue in a starved store's host may be 200 ms longer.
@@ -73,8 +73,9 @@ In the model, with commits in rounds and stores of 150/s behind routers, late fa
 
 ## Still open
 
+- On processes, one storm in three went on for 10 s. The added delay had stayed level while less was served, so it was taken for distance. That rule is what spares the reads when writes fit at no load.
 - Stores of 200/s that wait 100 ms for a core, behind two routers, do a third of their work for callers who have gone (`TestAStormEndsAtStoresThatWaitLongForACore`). Two requests in each of three queues use up the callers' time.
 - At 1,000/s with that wait and no routers, the storm ends within 3 s in 9 of 20 seeds. The others have 1 to 1,634 failures in the next 2 s.
 - The tester's own nine busy loops left these slower cores no time for a write even before the surge, so that case was not judged.
 - A caller's retry has no better chance than its first try, so in a lasting overload no wait is bounded. No test shows that tail.
-- With the whole lab on one core and a cut at about its capacity, callers' longest waits were 4 to 27 s, against 7 to 24 s before. Run side by side, the result followed the core and not the build.
+- With the whole lab on one core and a cut at about its capacity, callers' longest waits were 4 to 27 s, against 7 to 27 s before. Run side by side, the result followed the core and not the build.
