@@ -63,7 +63,7 @@ The guess had been that a wait for a core should simply be left out of the signa
 | Excuse a store's long rounds, as far as callers have time | None refused in 18 of 20 seeds, and at most 22. Alone, on processes: 80% useful, and 26,383 late failures |
 | **That, and count long rounds as a queue while writes take over half of the callers' time (kept)** | On processes, three runs: 92, 88 and 84% useful, with 0, 15 and 10,089 late failures. Before: 69 and 52%, with 15,128 and 18,407 |
 
-Each figure on processes is one run, on a machine whose speed swung threefold. With callers of 1 s, two runs had 3 and 10,257 late failures, and one of the earlier build none. In the bad run the stores went round half as fast from before the surge's first limit. With four busy loops and no spin, 87% of 15,000/s was useful with one late failure, against 89% and 615 before.
+Each figure on processes is one run, on a machine whose speed swung threefold. With callers of 1 s, two runs had 3 and 10,257 late failures, and one of the earlier build none. In the bad run a store served half as much in rounds as long, so the machine had probably slowed. With four busy loops and no spin, 87% of 15,000/s was useful with one late failure, against 89% and 615 before.
 In the model, with commits in rounds and stores of 150/s behind routers, late failures went from about 1,300 to none, and useful work from 61% to 87%.
 
 **Cost:** such a store served 70% of its capacity in the storm, as that is the load at which writes fit. Where they fit at no load, callers of 250 ms get 69% of their answers for 76%. A queue in a starved store's host may be 200 ms longer.

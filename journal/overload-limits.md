@@ -13,6 +13,9 @@ Every test runs in all its shapes again, and those that had been weakened or dro
 
 **The hot cell.** Once one cell had kept a gateway's queue stale for 3 s, every cell's requests were refused after 100 ms. Now only that cell's are, unless over three cells are stale.
 
+**Other seeds.** Several tests sit at their bounds. Among seeds 2 to 5 these fail at least once, with and without the signal of long rounds: the cut at 95% load, a slight overload through routers, two with 2,000 gateways,
+throttled hosts with hang-ups, and the patient caller among hurried ones.
+
 ## Still open
 
 Each has a test in `internal/admission/known_test.go`, unless it is said to be elsewhere.
