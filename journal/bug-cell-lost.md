@@ -25,7 +25,9 @@ only the doubt about the old pair is left. A first version had that doubt stay w
 Both stores give the hashes of 16,384 rows at a time, and the rows that the home lacks are then fetched. That is about 40 bytes over the network for each row of the cell. Such rows have no `mark`.
 
 **Not covered.** A copy cannot tell two forces from more, so after two an old spare raises the same doubt. The next home's log cannot settle that: it may be trimmed, and a store with no part in the cell never sees it.
-If the first table's rows can change, as appkit's do, a row that differs may have been written since, so trimmed entries stay counted. A trimmed entry that changed no row is not counted once the state has been searched.
+If the first table's rows can change, as appkit's do, a row that differs may have been written since, so trimmed entries stay counted. A trimmed entry that changed no row leaves no trace in the table. The first version exited with 0 after a search, and a tester lost a cancel so. Now a search always ends in 4.
+
+That tester also had a second, harmless force hide the first one's known loss. Every force that gave up its pair is now shown until the sign-off, from the events if the record has no room (`TestALaterForceHidesNoLossThatAwaitsASignOff`, the trace `force_thrice`).
 
 ## Tests
 

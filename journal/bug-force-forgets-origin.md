@@ -4,7 +4,7 @@
 
 **Cause.** A message is named by its log mark plus the cell's origin, which a restore sets so that names go on rising. The origin was only in the cell's state. A force to a state from before the restore lost it, while other cells still had the old names.
 
-**Fix.** Homes report their origin's epoch, and members send the highest with the record of a cell that is stuck or being forced. The marker of a forced plan stores it as the least for that cell, so it commits with the force or not at all.
+**Fix.** Homes report their origin's epoch, as do the copies of a stuck cell since a tester left no home serving, and members send the highest with the record of a cell that is stuck or being forced. The marker of a forced plan stores it as the least for that cell, so it commits with the force or not at all.
 Every force in a restored cluster does so, since the next may go back to a state with the true origin, which must then not be lower. A restore now gives all cells one epoch, so any other cell's is exact.
 
 | Option | Verdict |
@@ -14,6 +14,9 @@ Every force in a restored cluster does so, since the next may go back to a state
 | Take an origin from the clock | A wrong clock would bring the bug to clusters that were never restored |
 | Refuse such a force | The cell could never open again |
 
-**Not covered.** If no other cell has a home, nobody can tell the origin, so force the cells that have data first. Under a restore by ee73f9b each cell has its own origin, and the fix passes the highest of the others by 2^20 or more. That fails for a cell that was so far ahead of all the rest.
+**Still open.** If no store that is up has a restored state of any cell, nobody can tell the origin, as a tester showed with four empty disks and the fifth store down. The members would have to keep it, and their layouts are fixed
+within a wire version. Raising it once that store returns would leave the ids that were given meanwhile. `TestMarksGoOnRisingThroughAForceWhenNoStoreThatIsUpWasRestored` is expected to fail.
 
-**Cost.** A byte in each home's report, and one more read as a home starts. **Tests:** `TestMarksGoOnRisingThroughForcesToBeforeARestoreAndBack` and `TestAStuckCellsRecordComesWithTheOtherCellsOrigin`.
+**Not covered.** Under a restore by ee73f9b each cell has its own origin, and the fix passes the highest of the others by 2^20 or more. That fails for a cell that was so far ahead of all the rest.
+
+**Cost.** A byte in each report, and one more read as a home starts. **Tests:** `TestACopyOfAStuckCellTellsItsOrigin`, `TestMarksGoOnRisingThroughForcesToBeforeARestoreAndBack` and `TestAStuckCellsRecordComesWithTheOtherCellsOrigin`.

@@ -92,6 +92,9 @@ func printUnshown(w io.Writer, f verify.Force) {
 			fmt.Fprintf(w, "  the old state of %s was not searched: %s\n", store, f.Unsearched[store])
 		}
 	}
+	if f.Searched > 0 {
+		fmt.Fprintf(w, "  %d lost entries were trimmed: their rows are listed, but not those that changed no row, as a decline or a cancel does\n", f.Searched)
+	}
 	if f.Rowless > 0 {
 		fmt.Fprintf(w, "  %d more lost entries changed no row, as a decline, a cancel or a message between cells does\n", f.Rowless)
 	}

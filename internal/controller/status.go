@@ -109,7 +109,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 	if v.member.State().UnsignedForce(id) {
 		c.Force = new(r.LastForce())
 	}
-	c.Forces, c.Forcing, c.PairReached = r.Forces(), r.Forcing(), v.member.State().PairReached(id)
+	c.Forces, c.Forcing, c.GivenUp = r.Forces(), r.Forcing(), v.member.State().GivenUp(id)
 	pairDown := v.down(r.Home.Store) || v.down(r.Standby.Store) || known.PairBroken
 	c.Moving = known.Moving && !pairDown
 	c.Closed = pairDown || known.Disputed() || known.Stopped() || !r.State.Active() && !c.Moving

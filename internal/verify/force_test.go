@@ -111,12 +111,12 @@ func TestALostWriteIsListedAfterItsEntryIsTrimmed(t *testing.T) {
 
 	do(l.Start(late))
 	var lost *verify.Losses
-	await(t, "the list is complete", func() bool {
+	await(t, "no entry is unlisted", func() bool {
 		if lost = must(verify.ListLost(t.Context(), client)); lost.Forces[0].Complete() {
 			t.Fatalf("the log has every entry: %q", payments(lost))
 		}
 		do(lost.SearchStates(t.Context(), client, service.App.Tables))
-		return lost.Forces[0].Complete()
+		return lost.Forces[0].Unlisted == 0
 	})
 	if want := []string{account + " atm-1 -100", account + " atm-2 -200", account + " atm-3 -300"}; !slices.Equal(payments(lost), want) {
 		t.Errorf("got %q, want %q", payments(lost), want)

@@ -24,6 +24,8 @@ type Force struct {
 	Unlisted uint64 `json:"unlisted"`
 	// Rowless counts the lost entries that changed something, though no row of the list.
 	Rowless uint64 `json:"rowless"`
+	// Searched counts the trimmed entries whose rows were found in a state. Any that changed no row leave no trace there.
+	Searched uint64 `json:"searched"`
 	// PairUnheard says that the force gave up the old pair's logs, and that neither has come back. They may have had more.
 	PairUnheard bool `json:"pair_unheard"`
 	// Unsearched says why a store's state could not be searched for the writes of its trimmed entries.
@@ -43,7 +45,9 @@ type Force struct {
 }
 
 // Complete reports whether nothing shows that the force may have lost more than its Writes.
-func (f Force) Complete() bool { return f.KeptKnown() && f.Unlisted+f.Rowless == 0 && !f.PairUnheard }
+func (f Force) Complete() bool {
+	return f.KeptKnown() && f.Unlisted+f.Rowless+f.Searched == 0 && !f.PairUnheard
+}
 
 // Losses is what forces have lost, as far as the stores that answered know.
 type Losses struct {
@@ -72,6 +76,11 @@ func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
 	l := &Losses{Forces: []Force{}, Unasked: map[string]string{}}
 	for _, f := range unsigned(status) {
 		l.force(status, f.Cell, f.Force)
+		for _, g := range status.Cells[f.Cell].GivenUp {
+			if !g.SignedOff {
+				l.force(status, f.Cell, g.Force)
+			}
+		}
 	}
 	for i, store := range status.Stores {
 		if errs[i] != nil && (store.Alive || store.Mode != failover.ModeRetired) {
@@ -154,8 +163,10 @@ func (l *Losses) force(s *admin.Status, id cell.ID, force cell.Force) *Force {
 		i = len(l.Forces)
 		c := s.Cells[id]
 		f := Force{Cell: id, Force: force, SignedOff: c.Force == nil, Stores: []string{}, Writes: []audit.LostWrite{}, listed: []audit.Run{{Last: force.Kept.Position}}}
-		if n := len(c.Forces); c.PairReached != nil && n > 0 && c.Forces[n-1] == force {
-			f.end, f.PairUnheard = *c.PairReached, true
+		for _, g := range c.GivenUp {
+			if g.Force == force {
+				f.end, f.PairUnheard, f.SignedOff = g.Reached, true, g.SignedOff
+			}
 		}
 		l.Forces = append(l.Forces, f)
 	}

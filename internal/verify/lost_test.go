@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
 )
@@ -77,7 +78,10 @@ func TestAListIsCompleteOnlyIfNothingShowsMore(t *testing.T) {
 		"one of the pair had nothing more":     {new(cell.Position(3)), loss(3, false), nil, "true: 0 0 false"},
 		"two hold entries that changed no row": {nil, loss(6, false, audit.Run{After: 3, Last: 5}), loss(6, false, audit.Run{After: 4, Last: 6}), "false: 0 3 false"},
 	} {
-		status := &admin.Status{Cells: []admin.Cell{{Force: &force, Forces: []cell.Force{force}, PairReached: c.reached}}, Stores: []admin.Store{{Name: "a"}, {Name: "b"}}}
+		status := &admin.Status{Cells: []admin.Cell{{Force: &force, Forces: []cell.Force{force}}}, Stores: []admin.Store{{Name: "a"}, {Name: "b"}}}
+		if c.reached != nil {
+			status.Cells[0].GivenUp = []failover.GivenUp{{Force: force, Reached: *c.reached}}
+		}
 		f := gather(status, [][]audit.Loss{c.a, c.b}, make([]error, 2)).Forces[0]
 		if got := fmt.Sprintf("%t: %d %d %t", f.Complete(), f.Unlisted, f.Rowless, f.PairUnheard); got != c.want {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
@@ -91,5 +95,19 @@ func TestAStoreThatMissedAForceLeavesItsWritesUnsure(t *testing.T) {
 	status := &admin.Status{Cells: []admin.Cell{{Forces: forces}}, Stores: []admin.Store{{Name: "a"}}}
 	if got := gather(status, [][]audit.Loss{{loss}}, make([]error, 1)).Forces; len(got) != 1 || got[0].Complete() || len(got[0].Unsure) != 1 || len(got[0].Writes) > 0 {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestALaterForceHidesNoLossThatAwaitsASignOff(t *testing.T) {
+	first, second := cell.Force{Epoch: 9, Kept: cell.Mark{Epoch: 5, Position: 3}}, cell.Force{Epoch: 20, Kept: cell.Mark{Epoch: 15, Position: 8}}
+	for signed, want := range map[bool]string{false: "9: 10 unlisted; 20: 0 unlisted; ", true: "20: 0 unlisted; "} {
+		c := admin.Cell{Force: &second, Forces: []cell.Force{first, second}, GivenUp: []failover.GivenUp{{Force: first, Reached: 13, SignedOff: signed}}}
+		got := ""
+		for _, f := range gather(&admin.Status{Cells: []admin.Cell{c}}, nil, nil).Forces {
+			got += fmt.Sprintf("%d: %d unlisted; ", f.Epoch, f.Unlisted)
+		}
+		if got != want {
+			t.Errorf("signed off %t: got %q, want %q", signed, got, want)
+		}
 	}
 }

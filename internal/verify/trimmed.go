@@ -43,7 +43,9 @@ func (l *Losses) SearchStates(ctx context.Context, cluster Cluster, tables []cel
 			}
 			f.Writes = append(l.unlisted(f.Cell, s.rows), f.Writes...)
 			f.listed = append(f.listed, audit.Run{Last: s.aside.Position})
+			unlisted := f.Unlisted
 			f.count()
+			f.Searched += unlisted - f.Unlisted
 		}
 	}
 	return ctx.Err()

@@ -89,7 +89,7 @@ func TestASearchOfTwoStatesFindsExactlyTheRowsThatWereLost(t *testing.T) {
 		for _, w := range f.Writes {
 			got = append(got, string(w["key"][1:len(w["key"])-1]))
 		}
-		if !slices.Equal(got, c.want) || f.Complete() != (c.want != nil) {
+		if !slices.Equal(got, c.want) || (f.Unlisted == 0) != (c.want != nil) || f.Complete() {
 			t.Errorf("%s: %d rows of %d, %d unlisted, %v", name, len(got), len(c.want), f.Unlisted, f.Unsearched)
 		}
 	}

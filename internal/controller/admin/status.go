@@ -108,9 +108,8 @@ type Cell struct {
 	// Forces has the latest two that took effect, and Forcing says that another stands, and has yet to.
 	Forces  []cell.Force `json:"forces"`
 	Forcing bool         `json:"forcing,omitempty"`
-	// PairReached is how far the pair that the last of those gave up is known to have got. It is
-	// absent if the force kept one of that pair's logs, and all that was known to be committed.
-	PairReached *cell.Position `json:"pair_reached,omitempty"`
+	// GivenUp has the forces that may have lost more than any store will list.
+	GivenUp []failover.GivenUp `json:"given_up,omitempty"`
 	// Settled says that the cell is serving where it belongs. If not, Wait is a
 	// code for what it waits for, Reason says so in words, and Remedy says what
 	// an operator can do, if anything.

@@ -13,10 +13,6 @@ import (
 // that the stores which are up then hold between them (salvage.go), and a verified member that returns in
 // time is taken instead. A force may lose writes. It never allows a second home.
 
-// pairReached ends the summary of a force, unless it keeps a log of the old pair that reaches the floor.
-// The events are all that keeps this figure, as a record has no room for it.
-const pairReached = "; its pair had reached at least position %d"
-
 // force makes the first plan of a force, which replaces any that stands.
 func (d *draft) force() error {
 	r := d.record()
@@ -192,21 +188,6 @@ func (s *State) forceEvents(id cell.ID, through cell.Epoch) (command, plan Event
 		}
 	}
 	return Event{}, Event{}
-}
-
-// PairReached returns how far the pair that a cell's last force gave up is known to have got, perhaps zero. It returns
-// nil if there was no force, or if that kept one of the pair's own logs and all that was known to be committed.
-func (s *State) PairReached(id cell.ID) *cell.Position {
-	last := s.records[id].LastForce()
-	if last.Epoch == 0 {
-		return nil
-	}
-	command, _ := s.forceEvents(id, last.Epoch)
-	var reached cell.Position
-	if _, err := fmt.Sscanf(command.Note[max(0, strings.LastIndex(command.Note, ";")):], pairReached, &reached); err != nil && command.Seq != 0 {
-		return nil
-	}
-	return &reached
 }
 
 // resumeForce starts the next plan of a standing force, and reports whether there is one.

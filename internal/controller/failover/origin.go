@@ -6,7 +6,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// Origin returns the highest origin that any home has reported, if some of the records may need it. A force can
+// Origin returns the highest origin that any copy has reported, if some of the records may need it. A force can
 // go back to a state from before a restore, and only other cells then know what epochs its messages must pass.
 func (b *Coordinator) Origin(records []cell.Record) (origin cell.Epoch) {
 	if !slices.ContainsFunc(records, func(r cell.Record) bool { return r.Stuck || r.Forcing() }) {
@@ -14,9 +14,7 @@ func (b *Coordinator) Origin(records []cell.Record) (origin cell.Epoch) {
 	}
 	for _, s := range b.stores {
 		for id := range s.reports {
-			if home := s.reports[id].Home; home != nil {
-				origin = max(origin, home.Origin)
-			}
+			origin = max(origin, s.reports[id].Origin)
 		}
 	}
 	return origin

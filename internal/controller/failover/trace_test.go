@@ -332,8 +332,8 @@ func (s *script) show(id cell.ID) {
 	r := status.Record
 	s.printf("cell %d epoch %d %s %s %s %s marker=%v base=%d forced=%d stuck=%t", id, r.Epoch, r.State,
 		s.name(r.Home.Store), s.name(r.Standby.Store), s.name(r.Spare), r.Marker, r.Base, r.Forced, r.Stuck)
-	if reached := s.state.PairReached(id); reached != nil {
-		s.printf("  the pair that was given up had reached position %d", *reached)
+	for _, g := range s.state.GivenUp(id) {
+		s.printf("  the force of epoch %d gave up a pair that had reached position %d", g.Epoch, g.Reached)
 	}
 	if w := status.Wait; w != nil {
 		s.printf("  %s: %s", w.Reason, w.Detail)

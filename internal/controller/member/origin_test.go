@@ -10,7 +10,7 @@ import (
 func TestAStuckCellsRecordComesWithTheOtherCellsOrigin(t *testing.T) {
 	c := newCluster(t)
 	m := c.members[0]
-	reports := []msg.Report{{Cell: 1, Boot: 1, Home: &msg.HomeReport{Origin: 70}}, {Cell: 2, Boot: 1, Home: &msg.HomeReport{Origin: 40}}}
+	reports := []msg.Report{{Cell: 1, Boot: 1, Origin: 70}, {Cell: 2, Boot: 1, Origin: 40}}
 	m.Step(c.now, msg.To(storeAt(1)), &msg.Beat{Boot: 1, Seq: uint64(c.now) + 1, Whole: true, Reports: reports})
 	for _, r := range []cell.Record{{Stuck: true}, {Forced: 9}} {
 		if got := m.recordsMessage([]cell.Record{r}).(*msg.Records).Origin; got != 70 {

@@ -15,7 +15,7 @@ type Records struct {
 	Records []cell.Record
 	// Led says that the sender is a member with a leader, whose table is therefore not just that of an old disk.
 	Led bool
-	// Origin is the highest that any home reports. It comes only with a cell that is stuck or being forced.
+	// Origin is the highest that any copy reports. It comes only with a cell that is stuck or being forced.
 	Origin cell.Epoch
 }
 
@@ -104,6 +104,9 @@ type Report struct {
 	Ends []cell.Mark
 	// Disputant says that the copy has heard of a dispute, and of no later pair.
 	Disputant bool
+	// Origin is what the application's epochs are above the record's, if the copy has been home or
+	// seen its cell stuck. It is zero unless the cluster was restored.
+	Origin cell.Epoch
 }
 
 // MaxReportedEnds is far more epochs than a copy leaves unapplied.
@@ -132,8 +135,6 @@ type HomeReport struct {
 	Restoring bool
 	// Refusing is how long the home has had no room for a write, whatever the cause.
 	Refusing time.Duration
-	// Origin is what its application's epochs are above the record's. It is zero unless the cluster was restored.
-	Origin cell.Epoch
 }
 
 // Uncommitted describes the entries that a home has appended and not yet committed.
@@ -223,6 +224,7 @@ func CodeReport(c *codec.Coder, r *Report) {
 	codec.Uint(c, &r.StoodDown)
 	codec.Slice(c, &r.Ends, MaxReportedEnds, cell.CodeMark)
 	codec.Bool(c, &r.Disputant)
+	codec.Uint(c, &r.Origin)
 }
 
 func codeHomeReport(c *codec.Coder, h *HomeReport) {
@@ -235,7 +237,6 @@ func codeHomeReport(c *codec.Coder, h *HomeReport) {
 	codec.Int(c, &h.Uncommitted.Age)
 	codec.Bool(c, &h.Restoring)
 	codec.Int(c, &h.Refusing)
-	codec.Uint(c, &h.Origin)
 }
 
 func codeFollower(c *codec.Coder, f *Follower) {

@@ -41,8 +41,8 @@ type Copy struct {
 	seq uint64
 	// announced is the controller's latest cut.
 	announced uint64
-	// leastOrigin is for the marker of a forced plan; see origin.go.
-	leastOrigin cell.Epoch
+	// origin is its own cell's as last read, and leastOrigin is for the marker of a forced plan; see origin.go.
+	origin, leastOrigin cell.Epoch
 
 	// The roles. With none the copy is sealed.
 	home     *home
@@ -143,6 +143,8 @@ func (c *Copy) takeRoles() {
 	r := &c.record
 	switch {
 	case c.sitsOut():
+	case r.Stuck && c.complete():
+		c.readOrigin()
 	case r.State == cell.CatchingUp:
 		c.joinPlan()
 	case r.State == cell.Promoted && r.Home == c.self:

@@ -318,7 +318,7 @@ func (h *home) pulse() {
 
 func (h *home) describe() *msg.HomeReport {
 	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standby.view(h.now, h.commit), Disputed: h.dispute != nil && !h.dispute.upheld}
-	r.Uncommitted, r.Restoring, r.Origin = h.describeUncommitted(), h.meta.Closed, h.meta.Origin.Epoch
+	r.Uncommitted, r.Restoring = h.describeUncommitted(), h.meta.Closed
 	if h.admit() != msg.Done {
 		r.Refusing = h.now - h.roomAt
 	}

@@ -14,6 +14,16 @@ import (
 // leastOriginKey holds the least epoch of a cell's origin. It is apart from Meta, which a marker cannot read.
 var leastOriginKey = []byte{1, 1}
 
+// readOrigin lets a stuck cell tell its origin, in case no cell has a home to tell one.
+func (c *Copy) readOrigin() {
+	meta, err := ReadMeta(c.disk)
+	if err != nil {
+		c.discard(err)
+		return
+	}
+	c.origin = meta.Origin.Epoch
+}
+
 // hearOrigin takes the highest origin among the cluster's cells.
 func (g *Group) hearOrigin(origin cell.Epoch) {
 	// A restore gives all cells one origin, but one by ee73f9b gave each its own. They differ by less

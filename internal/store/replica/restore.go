@@ -55,7 +55,7 @@ func (h *home) startMachine() error {
 		machine, err = h.host.OpenMachine(h.id, &h.tx)
 	}
 	if err == nil {
-		h.meta, h.machine = meta, machine
+		h.meta, h.machine, h.origin = meta, machine, meta.Origin.Epoch
 	}
 	return err
 }

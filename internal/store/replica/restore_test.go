@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -76,6 +77,15 @@ func (b *backedUp) step(r msg.Restore) (now replica.Restored) {
 	return now
 }
 
+// machineMark makes an entry, and returns its mark as the machine saw it.
+func (b *backedUp) machineMark() (at cell.Mark) {
+	b.send(&msg.OutboxAck{Cell: theCell, From: 1})
+	if _, err := fmt.Sscanf(string(b.home().disk.Copy(theCell).State().Memory["at"]), "%d/%d", &at.Epoch, &at.Position); err != nil {
+		b.t.Fatal(err)
+	}
+	return at
+}
+
 func (b *backedUp) keys() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.home().disk.Copy(theCell).State().Memory)), func(key string) bool { return !replica.IsAppKey([]byte(key)) })
 }
@@ -136,16 +146,15 @@ func TestMarksGoOnRisingThroughForcesToBeforeARestoreAndBack(t *testing.T) {
 	b.step(msg.Restore{Step: msg.RestoreOpen, Source: "s", Origin: cell.Mark{Epoch: 3*msg.LeapSpan + 40, Position: 5000}})
 	var last cell.Mark
 	mustRise := func(when string) {
-		b.send(&msg.OutboxAck{Cell: theCell, From: 1})
-		var at cell.Mark
-		if _, err := fmt.Sscanf(string(b.home().disk.Copy(theCell).State().Memory["at"]), "%d/%d", &at.Epoch, &at.Position); err != nil || !last.Less(at) {
-			t.Fatalf("%s, the machine sees mark %v after %v: %v", when, at, last, err)
+		at := b.machineMark()
+		if !last.Less(at) {
+			t.Fatalf("%s, the machine sees mark %v after %v", when, at, last)
 		}
 		last = at
 	}
 	mustRise("after the restore")
 	// Another cell's origin is all that the members know, and it may be a little lower.
-	heard := b.home().report.Home.Origin - 30
+	heard := b.home().report.Origin - 30
 	for _, st := range b.stores {
 		st.group.Step(b.now, msg.To(cell.Member(0)), &msg.Records{Origin: heard})
 	}
@@ -155,6 +164,32 @@ func TestMarksGoOnRisingThroughForcesToBeforeARestoreAndBack(t *testing.T) {
 	mustRise("in the next term")
 	b.play(t, "cut c d\nheal a b\nisolate\nplan a a b forced\ntell a b\nrun 500ms\nopen\ntell a b\nrun 200ms")
 	mustRise("back on the restored copy")
+}
+
+func TestMarksGoOnRisingThroughAForceWhenNoStoreThatIsUpWasRestored(t *testing.T) {
+	if knownbug.Shows(t, `is not above the origin`) {
+		return
+	}
+	b := newBackedUp(t)
+	origin := cell.Mark{Epoch: 100, Position: 5000}
+	b.step(msg.Restore{Step: msg.RestoreClose, Source: "s"})
+	b.step(msg.Restore{Step: msg.RestoreOpen, Source: "s", Origin: origin})
+	b.play(t, "cut a b\nisolate\nplan c c d forced\ntell c d\nrun 500ms\nopen\ntell c d\nrun 200ms")
+	if at := b.machineMark(); !origin.Less(at) {
+		t.Errorf("mark %v is not above the origin", at)
+	}
+}
+
+func TestACopyOfAStuckCellTellsItsOrigin(t *testing.T) {
+	b := newBackedUp(t)
+	b.step(msg.Restore{Step: msg.RestoreClose, Source: "s"})
+	b.step(msg.Restore{Step: msg.RestoreOpen, Source: "s", Origin: cell.Mark{Epoch: 100, Position: 5000}})
+	b.play(t, "run 500ms\ntrim b\ncut a\ncrash b\nisolate")
+	b.record.Stuck = true
+	b.play(t, "tell b\nrun 100ms")
+	if got := b.named("b").report.Origin; got != 100 {
+		t.Errorf("it reports origin %d", got)
+	}
 }
 
 func TestAnotherRestoreFirstWipesAnAbandonedOne(t *testing.T) {

@@ -1,0 +1,54 @@
+package failover
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// pairReached ends the summary of a force, unless it keeps a log of the old pair that reaches the floor. The summary is
+// the only place for this figure: members of one wire version decode records, commands and events strictly.
+const pairReached = "; its pair had reached at least position %d"
+
+// GivenUp is a force that went on without its pair's logs, or beneath what was known to be committed.
+type GivenUp struct {
+	// Force has no Kept if the record no longer holds it.
+	cell.Force
+	// Reached is how far that pair is known to have got. It is zero once the force's events are gone.
+	Reached   cell.Position `json:"pair_reached"`
+	SignedOff bool          `json:"signed_off"`
+}
+
+// GivenUp returns such forces of a cell: those in its record, and earlier ones that await a sign-off.
+func (s *State) GivenUp(id cell.ID) (found []GivenUp) {
+	forces := s.records[id].Forces()
+	if len(forces) == 0 {
+		return nil
+	}
+	for _, f := range append(s.forcesBetween(id, s.signedOff[id], forces[0].Epoch), forces...) {
+		g := GivenUp{Force: f, SignedOff: f.Epoch <= s.signedOff[id]}
+		command, _ := s.forceEvents(id, f.Epoch)
+		_, err := fmt.Sscanf(command.Note[max(0, strings.LastIndex(command.Note, ";")):], pairReached, &g.Reached)
+		if err == nil || command.Seq == 0 {
+			found = append(found, g)
+		}
+	}
+	return found
+}
+
+// forcesBetween returns the forced plans between two epochs that the events show to have been promoted.
+func (s *State) forcesBetween(id cell.ID, after, before cell.Epoch) (forces []cell.Force) {
+	var plans []cell.Epoch
+	for _, e := range s.events {
+		switch {
+		case e.Cell != id || e.Epoch <= after || e.Epoch > before:
+		case e.State == cell.CatchingUp && e.Cause == CauseForced:
+			plans = append(plans, e.Epoch)
+		case e.State == cell.Promoted && slices.Contains(plans, e.Epoch-1):
+			forces = append(forces, cell.Force{Epoch: e.Epoch - 1})
+		}
+	}
+	return forces
+}
