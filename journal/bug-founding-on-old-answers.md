@@ -24,14 +24,18 @@ A running member that hears too few others never offers, so the answer was heard
 For the second cause the founder now fetches the better log and seeds the history with it. If none arrives in 4 s it goes on with the members whose logs are no better than its own, since those three hold all that was committed unless a disk is spoilt.
 My first version still let only the best of the three offer, and made no progress in 8 of 8 seeds of the new test: the one member that heard a fourth was not the best.
 
+A tester of this fix then lost a hold and a move through those 4 s: one of the three had an empty folder, and the better log lay behind a link that lost large packets. The founder had the evidence and ignored it.
+It now goes on without the log only if three of the logs are not empty, and its seed holds all that the better one knows to be committed. With sound disks both always hold, so it never waits for nothing.
+
 `spec/founding/seed.go` models one entry, one lost disk and answers held for any time: 36,120 states, sound. It fails without the new asking, and without the fourth answer.
 
 ## Cost
 
 A founding takes one or two more round trips, 0.1 to 0.2 s. It takes 4 s more if the best log's member answers and then dies, or cannot send its log.
 
-What remains needs three faults at once: a spoilt disk, two more members down or booting behind it, and no link that carries the log of either of the other two. The cells whose records were lost then wait for `recover`.
+What remains is an old folder that lacks only the last entry, whose commit the better log's disk had not yet noted, while no link carries that log. The cell of that record then waits for `recover`.
+A founder that waits for the log of a member which has since died for good must be restarted, to forget its answer.
 
 ## Tests
 
-`TestAnswersFromBeforeADiskWasLostFoundNothing` and `TestAFounderTakesTheBetterLogOfAMemberThatCannotOffer` each fail all 8 seeds on be58afb. `TestAFoundingOnOldAnswersLosesNoRecord` replays the first seed.
+`TestAnswersFromBeforeADiskWasLostFoundNothing` and `TestAFounderTakesTheBetterLogOfAMemberThatCannotOffer` each fail all 8 seeds on be58afb, and `TestAFounderWaitsForALogThatItKnowsItNeeds` all 16 without its rule. `TestAFoundingOnOldAnswersLosesNoRecord` replays the first seed.

@@ -12,7 +12,8 @@ import (
 //
 //  1. A booting member that holds answers from three others, of which two are booting, offers such members
 //     a new history, and runs in it itself. That has a random id, and the best log as its seed. The best log's
-//     member has the first turn, and another fetches that log. If it cannot, only members with no better log get the offer.
+//     member has the first turn, and another fetches that log. If it cannot, and has no sign of a spoilt disk,
+//     members with no better log get the offer.
 //  2. An offer names the boot that answered, and is void for any other. A member that is still in that
 //     boot takes the offer, and runs in the new history: at once if its log is the seed, or else once it has fetched one.
 //  3. A running member that can find no quorum in its history leaves it, and boots again.
@@ -80,7 +81,7 @@ func (n *Node) maybeOffer(now time.Duration) {
 	}
 	seed, better := n.bestLog(log, all)
 	takers = slices.DeleteFunc(takers, func(id cell.NodeID) bool { return slices.Contains(better, id) })
-	if better != nil && (now < turn+offerPatience || 1+len(takers) < quorum) {
+	if better != nil && (now < turn+offerPatience || !b.mayDoWithout(better, takers, all[0], seed.extent())) {
 		n.fetchLog(now, better)
 		return
 	}
@@ -137,6 +138,17 @@ func (n *Node) bestLog(best image, all []extent) (_ image, better []cell.NodeID)
 		}
 	}
 	return best, better
+}
+
+// mayDoWithout reports whether a seed may be used though some have better logs. It holds all that was committed
+// if the disks of the member and two takers are sound, so nothing in the answers may show otherwise.
+func (b *boot) mayDoWithout(better, takers []cell.NodeID, own, seed extent) bool {
+	logs := []extent{own}
+	for _, id := range takers {
+		logs = append(logs, b.answers[id].extent)
+	}
+	written := slices.DeleteFunc(logs, func(e extent) bool { return e.last == origin })
+	return len(written) >= quorum && !slices.ContainsFunc(better, func(id cell.NodeID) bool { return !seed.covers(b.answers[id].extent) })
 }
 
 // takeOffer is step 2. Two logs that end in one entry are equal, but history zero may have forked.

@@ -100,6 +100,35 @@ func TestAFounderTakesTheBetterLogOfAMemberThatCannotOffer(t *testing.T) {
 	})
 }
 
+// The entries are on a, b and c. a's disk goes back, b is down, and c's one link carries no log until it heals.
+func TestAFounderWaitsForALogThatItKnowsItNeeds(t *testing.T) {
+	for name, old := range map[string]bool{"an empty disk": false, "an old disk": true} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 8, func(_ *testing.T, g *group) {
+				g.warm()
+				var backup MemoryDisk
+				if old {
+					backup = slices.Clone(g.members[a].disk)
+				}
+				g.join(a, b, c)
+				g.run(2 * time.Second)
+				g.mustProgress(a, b, c)
+
+				g.members[a].disk, g.members[b].node = backup, nil
+				g.divert = func(env envelope) bool { return env.from == c && env.kind == kindAnswer }
+				g.join(a, d, e)
+				g.cut[c][e], g.cut[e][c] = false, false
+				for _, id := range except(b) {
+					g.members[id].start()
+				}
+				g.run(20 * time.Second)
+				g.divert = nil
+				g.mustProgress(a, d, e)
+			})
+		})
+	}
+}
+
 // The group checks that no committed entry is lost, and that no term has two leaders.
 func TestAMemberThatMissedAFoundingCountsBesideTwoOthers(t *testing.T) {
 	for name, restarts := range map[string]bool{"it has run on": false, "it has restarted": true} {

@@ -69,10 +69,16 @@ func (im *image) extent() extent {
 // maker returns the history that made the entry at an index.
 func (e extent) maker(index uint64) uint64 { return e.lineage.through(index).history() }
 
-// support counts the logs of which this one holds all that they know to be committed.
+// covers reports whether this log holds all that another knows to be committed.
+func (e extent) covers(o extent) bool {
+	at := o.commit
+	return !e.last.less(at) && at.index <= e.last.index && e.maker(at.index) == o.maker(at.index)
+}
+
+// support counts the logs that this one covers.
 func (e extent) support(all []extent) (n int) {
 	for _, o := range all {
-		if at := o.commit; !e.last.less(at) && at.index <= e.last.index && e.maker(at.index) == o.maker(at.index) {
+		if e.covers(o) {
 			n++
 		}
 	}
