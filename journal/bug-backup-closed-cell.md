@@ -41,7 +41,7 @@ its later writes depend on the credit. So in the second run a cut with Y's later
 If those disks are out of reach, no such cut exists. A restarted home may be on an old disk, and the spare is not waited for, so neither can tell which run it is in. The archive cannot be given what the cluster itself lacks.
 `cell force` gives those entries up on an operator's word, and cuts then go on.
 
-Meanwhile the other cells' logs and snapshots go on being uploaded, so the first cut after X opens has all their writes. No cut expires, since ages count from the newest. `backup status` names the cell.
+Meanwhile the other cells' logs and snapshots go on being uploaded, so the first cut after X opens has all their writes. No cut expires, since ages count from the newest. `backup status` names the cell. `TestCutsGoOnWhileAClosedCellHasNoHome` shows the wait, and is expected to fail.
 
 ## The log during a restore
 

@@ -75,7 +75,7 @@ In the model, with commits in rounds and stores of 150/s behind routers, late fa
 
 - On processes, one storm in three went on for 10 s. The added delay had stayed level while less was served, so it was taken for distance. That rule is what spares the reads when writes fit at no load.
 - Stores of 200/s that wait 100 ms for a core, behind two routers, do a third of their work for callers who have gone (`TestAStormEndsAtStoresThatWaitLongForACore`). Two requests in each of three queues use up the callers' time.
-- At 1,000/s with that wait and no routers, the storm ends within 3 s in 9 of 20 seeds. The others have 1 to 1,634 failures in the next 2 s.
+- At 1,000/s with that wait and no routers, the storm ends within 3 s in 9 of 20 seeds. The others have 1 to 1,634 failures in the next 2 s (`TestAStormEndsWithItsSurgeWhateverTheSeed`).
 - The tester's own nine busy loops left these slower cores no time for a write even before the surge, so that case was not judged.
 - A caller's retry has no better chance than its first try, so in a lasting overload no wait is bounded. No test shows that tail.
 - With the whole lab on one core and a cut at about its capacity, callers' longest waits were 4 to 27 s, against 7 to 27 s before. Run side by side, the result followed the core and not the build.

@@ -26,6 +26,9 @@ A model that had written none of the changes read the lines that tests, drills, 
 | `TestTheFifthMemberWaitsForStoresToReportAgain` | Its limit had gone from 1 s to 2 s. |
 | `TestAStoreIsKeptWhileItHoldsCells` | It no longer checked that `Changed` fires. |
 
+One case had left the expected failures on the strength of one seed: a storm at 1,000/s in `TestAStormEndsWithItsSurge`, which fails on 5 of seeds 1 to 12. `TestAStormEndsWithItsSurgeWhateverTheSeed` now holds it as a known bug.
+The same case at 200/s fails on 2 of those seeds.
+
 These changes are sound:
 
 | Test | Change | Why |
@@ -37,6 +40,7 @@ These changes are sound:
 | `TestThrottledHostsShareAFullStore`, `overload_test.go`, `declared_test.go`, `TestReadErrorsCostNothing`, `TestNewCertificatesAndStoresDropNothing`, drill `no-controller-midway` | Rearranged | No bound is looser than in ee73f9b. Every shape now runs, and late read errors and closed cells are no longer excused. |
 | The simulator's `Created` | A repeat may show version 0 | It is the first answer again. Only an order that could have opened the account may get it, and only one. |
 | The simulator's `lost-write` | Two old disks may lose entries | Only in `OldPairs`, and only above what the spare has. |
+| The simulator's `stale-applied` and `two-writers` | A plan may commit before its promotion | Only what extends the applied log and is on every disk of both pairs, and `lost-write` then guards it. The five `joint-` mutants are caught, `joint-read` by a trace and by none of 300 seeds. |
 | Trace `restart` | A write in doubt is dropped, not committed | Its caller was told `outcome_unknown`, and no standby had checked it. |
 | `TestPlantedFaultsAreFound` | The odd copy is the spare's | The sweep mends the pair's before `verify` comes. `sound` still needs every copy read. |
 | `TestALostCreditIsAProblemAtOnce` | The audit gets a second reading | `TestAReceiverThatWasReadEarlyHasLostNothing` shows that one reading cannot tell. |

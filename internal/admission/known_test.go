@@ -17,6 +17,18 @@ func TestAStormEndsAtStoresThatWaitLongForACore(t *testing.T) {
 	}, small.at(200))
 }
 
+// TestAStormEndsWithItsSurge has this case on one seed. About half of all seeds fail.
+func TestAStormEndsWithItsSurgeWhateverTheSeed(t *testing.T) {
+	t.Parallel()
+	if knownbug.Shows(t, `3 s afterwards: [1-9]\d* failed`) {
+		return
+	}
+	for seed := uint64(1); seed <= 20 && !t.Failed(); seed++ {
+		t.Log("seed", seed)
+		expectStormToEndWithItsSurge(t, warmModel(direct.at(1000), seed), 500*ms, 100*ms)
+	}
+}
+
 func TestHotCellPaysAloneOnAThrottledHost(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
 		if knownbug.Shows(t, `of them in other cells`) {

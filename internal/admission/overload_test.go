@@ -38,11 +38,15 @@ func inShapes(t *testing.T, test func(t *testing.T, m *model), shapes ...shape) 
 	for _, s := range shapes {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
-			m := newModel(s, *seed)
-			m.run(second, 0.45, 0)
-			test(t, m)
+			test(t, warmModel(s, *seed))
 		})
 	}
+}
+
+func warmModel(s shape, seed uint64) *model {
+	m := newModel(s, seed)
+	m.run(second, 0.45, 0)
+	return m
 }
 
 func atLoads(t *testing.T, loads []float64, test func(t *testing.T, m *model, load float64), shapes ...shape) {

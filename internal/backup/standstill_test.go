@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 func TestEveryCutRestoresWhileCellsCloseAndOpen(t *testing.T) {
@@ -48,6 +49,18 @@ func TestStandstillOfAHomeThatMayHaveBeenReplacedMakesNoCut(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The cell is idle, so a sound cut exists, but no store can vouch for it.
+func TestCutsGoOnWhileAClosedCellHasNoHome(t *testing.T) {
+	if knownbug.Shows(t, `the backup has not caught up`) {
+		return
+	}
+	inWorld(t, time.Hour, func(w *world) {
+		w.change(func() { w.closed[busyCells], w.homeless[busyCells] = true, true })
+		w.run(10 * time.Second)
+		w.healthy()
+	})
 }
 
 // The cell's new log in the archive is empty, and its snapshot is its whole part.
