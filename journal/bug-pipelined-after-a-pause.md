@@ -32,4 +32,4 @@ The first fix had passed over the loop's own clock, since that misses the listen
 An idle gateway wakes ten times a second, and sets a timer whenever it waits. A request costs a few atomic loads. Neither was timed.
 
 The bound errs towards refusal. Requests that were pipelined at the very end of a pause are charged with all of it, and get 429 if their time-out is shorter.
-Later ones are not (`TestAPauseIsNotHeldAgainstLaterRequests`). A close that is stuck behind a full window while the gateway holds a request, and is not paused, shows only at that request's answer.
+Later ones are not (`TestAPauseIsNotHeldAgainstLaterRequests`), which took [another fix](bug-pipeline-refused-for-ever.md) for a pipeline that never empties. A close that is stuck behind a full window while the gateway holds a request, and is not paused, shows only at that request's answer.

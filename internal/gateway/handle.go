@@ -62,6 +62,7 @@ func (x *exchange) answer() *answer {
 func (c *conn) begin(inTurn bool) {
 	c.exchange = exchange{began: time.Now(), parsed: fasthttp.AcquireRequest(), failure: errInternal}
 	c.ids.reset()
+	c.BeginRequest(c.reader.Buffered())
 	if p := c.safely(c.accept); p != errIncomplete {
 		c.proceed(p, inTurn)
 		return

@@ -243,3 +243,30 @@ func TestAWriteBehindAnotherIsNotRunAfterAPauseForACallerWhoHasGone(t *testing.T
 	c.answer().is(http.StatusOK)
 	c.answer().is(http.StatusTooManyRequests)
 }
+
+// The caller sends a request for each answer, so its socket is never empty.
+func TestAPauseIsHeldOnlyAgainstThePartOfAPipelineThatHadCome(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
+		const depth = 100
+		payment := strings.Replace(r.head(len(five)), "60000", "1400", 1) + five
+		c := r.kept(t)
+		exchange := func(status int) {
+			t.Helper()
+			for range depth {
+				c.answer().is(status)
+				c.send(payment)
+			}
+		}
+		r.pause(t, func() {
+			c.send(strings.Repeat(payment, depth))
+			time.Sleep(1500 * time.Millisecond)
+		})
+		exchange(http.StatusTooManyRequests)
+		exchange(http.StatusNotFound)
+		exchange(http.StatusNotFound)
+		_ = c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+		for range depth {
+			c.answer().is(http.StatusNotFound)
+		}
+	})
+}

@@ -13,6 +13,8 @@ const (
 	// Left alone, the kernel keeps megabytes for a peer that sends and never reads. These
 	// bound what waits to be sent, though not what is on its way, and what waits to be read.
 	notSentBytes, receiveBytes = 16 << 10, 64 << 10
+	// fionread is the ioctl that counts a socket's unread bytes.
+	fionread = unix.SIOCINQ
 )
 
 // prepare gives a listener the options that its connections inherit, which saves

@@ -8,6 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// fionread is FIONREAD on macOS and the BSDs, which package unix lacks.
+const fionread = 0x4004667f
+
 func prepare(_, _ int) {}
 
 func accept(listener int) (int, error) {

@@ -1,15 +1,12 @@
 package eventloop
 
 import (
-	"errors"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // How long has input lain unread? The kernel knows that of its newest byte only. Of the bytes before, the loop
-// knows a bound: the time for which it has been absent, as in a pause, since it last found the socket empty.
+// knows a bound: the time for which it has been absent, as in a pause, since it last knew that they had not come.
 // Neither counts the time behind a peer's own earlier requests, which the peer has chosen itself.
 
 const (
@@ -51,8 +48,11 @@ func (a *absence) looked(now time.Duration) {
 // history is a connection's readings of the absence clock. Its holder owns it.
 type history struct {
 	// empty is the latest at which the socket was known to have no input. since is what that was when
-	// the handler last had none in hand either, so all that it has came later.
+	// the handler last had none in hand either, or else that of the last mark passed. All that it has came later.
 	empty, since time.Duration
+	// marks are those not yet passed, in order. rawRead and textRead count what has been read, below and above any TLS.
+	marks             []mark
+	rawRead, textRead int64
 	// probed is the reading at the last Probe.
 	probed time.Duration
 	// restedIn is the last look that began before the connection came to rest.
@@ -65,15 +65,6 @@ func (h *history) dateInput(a *absence) {
 		h.empty = max(h.empty, a.swept)
 	}
 	h.since = h.empty
-}
-
-// noteIfEmpty keeps an absence from counting against the request with which a peer replies to an answer.
-func (c *Conn) noteIfEmpty(now time.Duration) {
-	if absent := c.loop.absence.read(now); absent > c.empty {
-		if _, _, err := unix.Recvfrom(c.fd, make([]byte, 1), unix.MSG_PEEK); errors.Is(err, unix.EAGAIN) {
-			c.empty = absent
-		}
-	}
 }
 
 // Arrival is the past of a request that has just been read.
@@ -112,6 +103,8 @@ func (c *Conn) Arrival(alone bool) (a Arrival) {
 // Probe sends the start of an answer ahead of the rest. The kernel of a peer that has closed replies with
 // a reset, which Gone sees a round trip later.
 func (c *Conn) Probe(start []byte) {
-	c.probed = c.loop.absence.read(c.loop.now())
+	now := c.loop.now()
+	c.probed = c.loop.absence.read(now)
+	c.markInput(now)
 	c.SendInterim(start)
 }

@@ -82,7 +82,7 @@ func (c *Conn) Go(f func()) { c.loop.borrowed.Go(f) }
 func (c *Conn) Read(p []byte) (n int, err error) {
 	if c.tls == nil {
 		n, err = socket{c}.Read(p)
-		c.drained = c.dry
+		c.drained, c.textRead = c.dry, c.rawRead
 		return n, err
 	}
 	// TLS gives one record at a time, and keeps the rest where no poller sees it.
@@ -90,6 +90,7 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 		var got int
 		got, err = c.tls.Read(p[n:])
 		n += got
+		c.textRead += int64(got)
 	}
 	c.drained = errors.Is(err, ErrWouldBlock)
 	if n > 0 {
@@ -102,7 +103,7 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 // fails, so do later reads, and Release closes the connection.
 func (c *Conn) Send(p []byte) {
 	c.active, c.answered = c.loop.now(), true
-	c.noteIfEmpty(c.active)
+	c.markInput(c.active)
 	c.SendInterim(p)
 }
 

@@ -102,12 +102,14 @@ func (s socket) Write(p []byte) (int, error) {
 }
 
 func (s socket) Read(p []byte) (int, error) {
+	p = s.c.upToMark(p)
 	for c := s.c; ; {
 		if err := c.prepareRead(); err != nil {
 			return 0, err
 		}
 		absent := c.loop.absence.counted()
 		n, err := rawio.Read(c.fd, p)
+		c.rawRead += int64(n)
 		c.dry = n < len(p)
 		if c.dry {
 			c.empty = absent

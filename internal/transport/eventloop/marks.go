@@ -1,0 +1,64 @@
+package eventloop
+
+import (
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A peer that keeps a pipeline full never leaves its socket empty. So after an absence the end of
+// the input is marked, and the absence does not count against a request that begins past the mark.
+//
+// What the peer's kernel held back behind a full window is past the mark too. If the peer has
+// closed, the probe or the answers for the input before the mark draw a reset first.
+
+// mark says that the input past it came after the absence clock read absent.
+type mark struct {
+	absent time.Duration
+	// raw is its offset in the socket's bytes, and text in those that Conn.Read gives.
+	raw, text int64
+}
+
+// undecrypted is a mark's text until TLS has read as far as raw.
+const undecrypted = math.MaxInt64
+
+// markInput costs a system call, once for each absence.
+func (c *Conn) markInput(now time.Duration) {
+	absent := c.loop.absence.read(now)
+	if absent <= c.since || len(c.marks) > 0 && absent <= c.marks[len(c.marks)-1].absent {
+		return
+	}
+	queued, err := unix.IoctlGetInt(c.fd, fionread)
+	if err != nil {
+		return // The absence goes on counting.
+	}
+	m := mark{absent: absent, raw: c.rawRead + int64(queued), text: undecrypted}
+	if c.tls == nil {
+		m.text = m.raw
+	}
+	c.marks = append(c.marks, m)
+}
+
+// upToMark keeps TLS from reading ahead across a mark. It asks for more only when it has
+// given all its whole records, so the mark's place in the text is then known.
+func (h *history) upToMark(p []byte) []byte {
+	for i, m := range h.marks {
+		switch left := m.raw - h.rawRead; {
+		case m.text != undecrypted:
+		case left > 0:
+			return p[:min(int64(len(p)), left)]
+		default:
+			h.marks[i].text = h.textRead
+		}
+	}
+	return p
+}
+
+// BeginRequest says that a request begins at the first of the bytes that the handler has read and not used.
+func (c *Conn) BeginRequest(unused int) {
+	for len(c.marks) > 0 && c.marks[0].text <= c.textRead-int64(unused) {
+		c.since, c.marks = max(c.since, c.marks[0].absent), c.marks[1:]
+		c.empty = max(c.empty, c.since)
+	}
+}
