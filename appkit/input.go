@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"reflect"
 	"slices"
 
 	jsonv2 "github.com/go-json-experiment/json"
@@ -42,34 +43,43 @@ func unmarshalWhole(text []byte, v any) error {
 	return d.Decode(v)
 }
 
-// maxSurplusFields bounds the work of fit. A message with more is sent with the rest of them, and is not fitted.
+// maxSurplusFields bounds the work of fit.
 const maxSurplusFields = 64
 
-// findingSurplus reads as encoding/json does, and says where an unknown field is.
+// findingSurplus reads nearly as encoding/json does, and says where an unknown field is.
 var findingSurplus = jsonv2.JoinOptions(jsonv1.DefaultOptionsV1(), jsonv1.ReportErrorsWithLegacySemantics(false), jsonv2.RejectUnknownMembers(true))
 
 // fit leaves out of a message the fields that In lacks. A program may send more than its own receiver wants, and a field
 // that the receiver lacks all the same must then come from another version. The rest keeps its text: In may not encode what it reads.
+// If that fails, or would change what the receiver gets, the message stays whole and is not marked as fitted.
 func fit[In any](c *call) error {
+	if unmarshalWhole(c.input, new(In)) == nil {
+		c.params = []param{fitted}
+		return nil
+	}
+	var sent, got In
+	if err := json.Unmarshal(c.input, &sent); err != nil {
+		return err
+	}
+	if text := withoutSurplus[In](c.input); unmarshalWhole(text, &got) == nil && reflect.DeepEqual(sent, got) {
+		c.input, c.params = text, []param{fitted}
+	}
+	return nil
+}
+
+func withoutSurplus[In any](text []byte) []byte {
 	for range maxSurplusFields {
-		if unmarshalWhole(c.input, new(In)) == nil {
-			c.params = []param{fitted}
-			return nil
-		}
-		unknown, ok := errors.AsType[*jsonv2.SemanticError](jsonv2.Unmarshal(c.input, new(In), findingSurplus))
+		unknown, ok := errors.AsType[*jsonv2.SemanticError](jsonv2.Unmarshal(text, new(In), findingSurplus))
 		if !ok || !errors.Is(unknown, jsonv2.ErrUnknownName) {
 			break
 		}
-		whole := parseTree(c.input, "")
+		whole := parseTree(text, "")
 		surplus := whole.find(unknown.JSONPointer)
-		if surplus == nil {
-			break
-		}
-		c.input = whole.appendAs(nil, func(members []*tree) []*tree {
-			return slices.DeleteFunc(members, func(m *tree) bool { return m.path == surplus.path })
+		text = whole.appendAs(nil, func(members []*tree) []*tree {
+			return slices.DeleteFunc(members, func(m *tree) bool { return surplus != nil && m.path == surplus.path })
 		})
 	}
-	return json.Unmarshal(c.input, new(In))
+	return text
 }
 
 // takesPath reports whether a request's path has the parts that this version's has.

@@ -1,6 +1,7 @@
 package appkit
 
 import (
+	"errors"
 	"math"
 	"strconv"
 	"strings"
@@ -202,6 +203,19 @@ func TestAMessageLosesOnlyTheFieldsThatItsReceiverLacks(t *testing.T) {
 	want := `{"AMOUNT":9007199254740993,"lines":[{"sku":"\u003c"}` + strings.Repeat(",{}", 10*maxSurplusFields) + `],"memo":"m"}`
 	if err := fit[order](&c); err != nil || string(c.input) != want || len(c.params) != 1 {
 		t.Errorf("got %s, with %v and %v", c.input, c.params, err)
+	}
+}
+
+// The decoder that finds unknown fields differs from encoding/json on some tags.
+func TestFittingNeverChangesWhatAReceiverGets(t *testing.T) {
+	type odd struct {
+		Strict int `json:"amount,case:strict"`
+		Price  int `json:"€"`
+	}
+	var got odd
+	c := call{input: []byte(`{"AMOUNT":1,"Price":2,"note":3}`)}
+	if err := errors.Join(fit[odd](&c), c.decodeMessage(&got)); err != nil || got != (odd{1, 2}) {
+		t.Errorf("got %+v from %s, and %v", got, c.input, err)
 	}
 }
 

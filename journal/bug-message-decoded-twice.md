@@ -14,6 +14,8 @@ A write sent an order to a receiver that took only its amount, through a type wh
 
 A message that ee73f9b left waiting is now read as that release would read it, which removed a second copy of the mistake.
 
-**Limit.** Past 64 distinct surplus fields a message is sent with the rest of them, and an older store would then not refuse a new field of it.
+I took the decoder that names unknown fields to agree with `encoding/json`. A tester of this fix showed that it differs on odd tags, so that a wanted field was removed. The receiver's value is now compared before and after (`TestFittingNeverChangesWhatAReceiverGets`).
+
+**Limit.** If it differs, or there are over 64 distinct surplus fields, the message is sent whole, and an older store would then not refuse a new field of it.
 
 **Cost:** a message is parsed once more for each surplus field. **Tests:** `TestAReceiverGetsWhatWasSentThoughItsInputCannotBeEncoded`, `TestAMessageLosesOnlyTheFieldsThatItsReceiverLacks`.
