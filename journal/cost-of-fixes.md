@@ -1,9 +1,23 @@
 # What the fixes since ee73f9b cost on the request path
 
-Several fixes touch it: a gateway asks the kernel about each write's connection, messages carry a few more fields, a store's hash is seeded, and the event loop takes one more lock a turn. They were timed together, and not one by one.
-[Results](../docs/results.md#one-large-machine-against-earlier-commits-and-peers) has the method and every run.
+Several fixes touch it: a gateway asks the kernel about each write's connection, messages carry a few more fields, a store's hash is seeded, the event loop counts its absences, and a home [sweeps its state](bug-wrong-state.md).
+They were timed together at three commits, and not one by one. [Results](../docs/results.md#one-large-machine-against-earlier-commits-and-peers) has the method and the later runs.
 
-At 150,000 requests/s a request takes 73 to 75 µs of server CPU, against 69 to 70. Gateways went from 37 or 38 to 42 or 43, and stores did not change. The likely cause is the system call for each write, which keeps a
-gateway from paying for a caller who has gone; that was not measured alone. At 15,000 the runs overlap, though gateways again took more (80 to 89 µs, against 70 to 77). The outage of a cut and the latencies did not change.
+**At 301decf, before the sweep,** three runs each:
+
+| Requests/s | Commit | Outage, s | p99 above the floor, ms: reads | Writes | Server CPU per request, µs |
+|---|---|---|---|---|---|
+| 15,000 | 301decf | 0.39, 0.39, 0.38 | 4.7, 4.9, 4.8 | 8.5, 8.9, 8.7 | 207, 234, 221 |
+| | ee73f9b | 0.40, 0.39, 0.39 | 5.7, 4.6, 4.7 | 13.9, 8.4, 8.7 | 225, 196, 208 |
+| 150,000 | 301decf | 0.40, 0.45, 0.40 | 8.9, 8.7, 9.0 | 17, 17, 17 | 74, 75, 73 |
+| | ee73f9b | 0.44, 0.40, 0.41 | 15.5, 9.1, 9.1 | 29, 18, 18 | 69, 70, 69 |
+
+Gateways went from 37 or 38 µs to 42 or 43, and stores did not change. The likely cause is the system call for each write, which keeps a gateway from paying for a caller who has gone; that was not measured alone.
+
+**With the sweep,** the benchmark's steady phase falls within the first one, when a read of a key that has not been compared is an entry in the log. Stores then take 39 µs against 28, and the slowest reads a round trip more.
+After a warm-up of 40 s they take 31 against 29, and reads lose that round trip. That state had a million accounts. The first sweep lasts in proportion to the keys, and was not timed on a large one.
+
+The second sitting's host took away up to a quarter of the CPU. In one such run the fixed build fell behind, to 121,000 requests/s and an outage of 4.9 s, where ee73f9b did not.
+Whether the extra CPU or the changes to admission did that is not known.
 
 The cost was kept. The appkit's extra decode and record for each write were not timed.
