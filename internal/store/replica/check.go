@@ -115,7 +115,8 @@ func (f *follower) maybeVote() error {
 	if f.asked == nil || f.vote != nil || !f.complete() || f.applied.Position+1 != f.asked.Position || f.matched < f.applied.Position {
 		return nil
 	}
-	value, err := f.disk.Get(f.asked.Key)
+	state := f.newOverlay() // It may be a scan key.
+	value, err := state.Get(f.asked.Key)
 	if err == nil {
 		f.vote = f.reading(f.asked.Position, f.asked.Key, value)
 	}

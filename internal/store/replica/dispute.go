@@ -59,6 +59,7 @@ func (h *home) undisputed() cell.Position {
 func (h *home) countVote(vote msg.Reading) {
 	switch d := h.dispute; {
 	case d == nil || vote.Position != d.home.Position || !bytes.Equal(vote.Key, d.home.Key):
+	case isScanKey(vote.Key) && len(vote.Lineage) == 0: // A spare that sends no lineage knows no scan keys, and finds none.
 	case bytes.Equal(vote.Value, d.home.Value) && outvotes(&vote, &d.home, &d.standby):
 		d.upheld = true
 	case bytes.Equal(vote.Value, d.standby.Value) && outvotes(&vote, &d.standby, &d.home) && !d.upheld:

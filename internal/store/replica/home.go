@@ -58,7 +58,11 @@ type home struct {
 	dispute *dispute
 	// question is the entry that has the standby check a suspect key, if there is one.
 	question cell.Position
-	sweep    sweeper
+	// loaded is what the machine read as it opened, until the next entry takes that to the
+	// standby. It has all been checked once the entry at loadChecked is applied.
+	loaded      kv.Changes
+	loadChecked cell.Position
+	sweep       sweeper
 	// standbyFills says that the standby, when last heard, had no whole state to check anything against.
 	standbyFills bool
 
@@ -204,6 +208,9 @@ func (h *home) begin() Stamp {
 
 func (h *home) appendEntry() {
 	entry := []cell.Entry{{Epoch: h.record.Epoch, Changes: h.tx.changes, Reads: h.tx.reads}}
+	if h.loaded != nil {
+		entry[0].Reads, h.loaded = append(h.loaded, h.tx.reads...), nil
+	}
 	h.log.append(entry...)
 	h.unappliedBytes += sizeOf(entry)
 	h.freshBytes += sizeOf(entry)

@@ -150,9 +150,11 @@ func (h *home) sendOutbox() (err error) {
 		}
 		var body []byte
 		var read int
+		h.tx.begin(h.log.last() + 1)
 		body, read, err = h.machine.OutboxBatch(&h.tx, to, h.machineMark(h.applied).Position, maxRead)
-		if body != nil && err == nil {
-			h.post(to, route, body, retry)
+		if reads := h.tx.end(); body != nil && err == nil {
+			addr, batch := h.nextBatch(to, route, body, retry)
+			err = h.sendVouched(addr, batch, reads, read > 0)
 		}
 		if read == 0 {
 			return
@@ -167,7 +169,8 @@ func (h *home) sendOutbox() (err error) {
 	return err
 }
 
-func (h *home) post(to cell.ID, route cell.Route, body []byte, retry bool) {
+// nextBatch makes a body the batch under way to a cell.
+func (h *home) nextBatch(to cell.ID, route cell.Route, body []byte, retry bool) (msg.Addr, *msg.OutboxBatch) {
 	c := &h.outbox[to]
 	if retry {
 		c.tries++
@@ -177,7 +180,7 @@ func (h *home) post(to cell.ID, route cell.Route, body []byte, retry bool) {
 	h.seq++
 	c.seq, c.epoch, c.via = h.seq, route.Epoch, h.detour(c, route.Home)
 	c.retryAt = h.now + 2*MaxOutboxDelay + batchTimeout*time.Duration(min(c.tries+1, maxBatchTries))
-	h.host.Send(msg.Addr{Node: route.Home, Via: c.via}, &msg.OutboxBatch{Cell: to, Epoch: route.Epoch, From: h.id, Seq: c.seq, Body: body, Cut: h.cutToSend()})
+	return msg.Addr{Node: route.Home, Via: c.via}, &msg.OutboxBatch{Cell: to, Epoch: route.Epoch, From: h.id, Seq: c.seq, Body: body, Cut: h.cutToSend()}
 }
 
 // maybeAskRoute asks the standby for the record of a cell for which messages are held up.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -42,11 +43,22 @@ func (o *overlay) load(entries []cell.Entry, applied cell.Position) error {
 
 func (o *overlay) begin(p cell.Position) { o.position, o.changes, o.reads, o.listed = p, nil, nil, nil }
 
+// end closes the entry being made, and returns its reads.
+func (o *overlay) end() kv.Changes {
+	reads := o.reads
+	o.begin(0)
+	return reads
+}
+
 func (o *overlay) Get(key []byte) ([]byte, error) {
 	if value, ok := o.pending.get(key); ok {
 		return value, nil
 	}
-	value, err := o.state.Get(key)
+	get := o.state.Get
+	if isScanKey(key) {
+		get = o.rescan
+	}
+	value, err := get(key)
 	if o.position != 0 {
 		o.noteRead(key, value)
 	}
@@ -70,9 +82,18 @@ func (o *overlay) noteRead(key, value []byte) {
 	o.reads = o.reads.Add(key, value)
 }
 
-// Scan merges the changes into a scan of the state. It looks at every change, so
-// it is for opening a Machine, not for a request.
+// Scan looks at every change, so it is for opening a Machine, not for a request.
 func (o *overlay) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	if o.position == 0 {
+		return o.scan(from, to, visit)
+	}
+	s, err := o.summedScan(bytes.Clone(from), bytes.Clone(to), visit)
+	o.noteRead(s.key(), nil)
+	return err
+}
+
+// scan merges the changes into a scan of the state.
+func (o *overlay) scan(from, to []byte, visit func(key, value []byte) bool) error {
 	var keys []string
 	for c := range o.pending.all {
 		if key := string(c.key); key >= string(from) && key < string(to) {

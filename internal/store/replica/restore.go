@@ -48,16 +48,17 @@ func (h *home) closedTo(m msg.Message) bool {
 
 // startMachine opens the machine on the state at the end of the log.
 func (h *home) startMachine() error {
-	h.tx.begin(0)
+	h.tx.begin(h.log.last() + 1)
 	meta, err := ReadMeta(&h.tx)
 	var machine Machine = closedMachine{}
 	if err == nil && !meta.Closed {
 		machine, err = h.host.OpenMachine(h.id, &h.tx)
 	}
-	if err == nil {
-		h.meta, h.machine, h.origin = meta, machine, meta.Origin.Epoch
+	if err != nil {
+		return err
 	}
-	return err
+	h.meta, h.machine, h.origin = meta, machine, meta.Origin.Epoch
+	return h.noteLoaded(h.tx.end())
 }
 
 func (h *home) restore(from msg.Addr, r *msg.Restore) {

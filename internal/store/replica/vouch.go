@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/kv"
@@ -23,6 +24,49 @@ func (h *home) ask(keys [][]byte) error {
 		h.deferrable = 0
 	}
 	return nil
+}
+
+// keysOf lists the keys of an entry's reads.
+func keysOf(reads kv.Changes) (keys [][]byte) {
+	_ = reads.Each(func(key, _ []byte) { keys = append(keys, key) }) // The home made this list.
+	return keys
+}
+
+// noteLoaded takes what the machine read as it opened. Anything that it does may rest on that, so the next
+// entry carries it, and no later one commits unless the standby agrees.
+func (h *home) noteLoaded(reads kv.Changes) error {
+	if len(reads) <= maxAppendBytes {
+		h.loaded, h.loadChecked = reads, h.log.last()+1
+		return nil
+	}
+	h.loaded = nil
+	err := h.ask(keysOf(reads))
+	h.loadChecked = h.log.last()
+	return err
+}
+
+// sendVouched sends a batch once the standby has agreed on what the machine loaded, and on what was read for the batch.
+// Outside a backlog, which may have lain on the disk for long, the sweep's word for a key will do.
+func (h *home) sendVouched(to msg.Addr, batch *msg.OutboxBatch, reads kv.Changes, fromBacklog bool) error {
+	keys := slices.DeleteFunc(keysOf(reads), func(key []byte) bool {
+		return h.standbyFills || !fromBacklog && (sweptAll(h.unswept) || !isScanKey(key) && bytes.Compare(key, h.unswept) < 0)
+	})
+	switch {
+	case len(keys) == 0 && h.applied.Position >= h.loadChecked:
+		h.host.Send(to, batch)
+		return nil
+	case h.unappliedBytes > maxSettlingBytes:
+		return nil // It is sent again, like one that was lost.
+	case len(keys) == 0 && h.log.last() < h.loadChecked:
+		h.begin()
+		h.appendEntry()
+		h.deferrable = 0
+	}
+	err := h.ask(keys)
+	if err == nil {
+		h.hold(to, batch)
+	}
+	return err
 }
 
 // mustVouch reports whether reads are checked. They cannot be while the standby has no whole state.
