@@ -62,6 +62,7 @@ func (h *home) countVote(vote msg.Reading) {
 	case isScanKey(vote.Key) && len(vote.Lineage) == 0: // A spare that sends no lineage knows no scan keys, and finds none.
 	case bytes.Equal(vote.Value, d.home.Value) && outvotes(&vote, &d.home, &d.standby):
 		d.upheld = true
+		h.noteDispute(nil, h.doubts.Refused) // The controller need no longer wait for the standby.
 	case bytes.Equal(vote.Value, d.standby.Value) && outvotes(&vote, &d.standby, &d.home) && !d.upheld:
 		h.discard(outvoted(&vote))
 	}

@@ -12,6 +12,7 @@ import (
 // wrong state past the standby's check.
 type Doubts struct {
 	// Suspect is the key of a dispute in which the copy took part. As home it has the key checked before it opens.
+	// A home that the spare upholds forgets it.
 	Suspect []byte
 	// Refused has the term of that dispute and the position of its entry. The term committed nothing from there on.
 	Refused cell.Mark
@@ -26,6 +27,11 @@ func (c *Copy) noteDispute(key []byte, refused cell.Mark) {
 		c.doubts.Suspect, c.doubts.Refused = bytes.Clone(key), refused
 		c.disk.SaveDoubts(c.doubts)
 	}
+}
+
+// disputant reports whether the copy knows of a dispute that it has not won, and of no later pair.
+func (c *Copy) disputant() bool {
+	return len(c.doubts.Suspect) > 0 && c.doubts.Refused.Epoch >= max(c.record.Marker.Epoch, 1)
 }
 
 func (c *Copy) saveLineage(l cell.Lineage) {

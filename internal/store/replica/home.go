@@ -118,7 +118,9 @@ func (h *home) maybeStart() bool {
 		}
 	case h.machine != nil && !h.open && h.applied.Epoch >= h.term && h.applied.Position >= h.question:
 		h.open = true
-		h.noteDispute(nil, h.doubts.Refused)
+		if h.dispute == nil { // An early write may have begun one.
+			h.noteDispute(nil, h.doubts.Refused)
+		}
 	default:
 		return false
 	}

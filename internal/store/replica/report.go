@@ -30,7 +30,7 @@ func (c *Copy) report() {
 		Cell: c.id, Epoch: c.record.Epoch, Boot: c.self.Boot,
 		Beneath: beneath, Last: c.log.mark(max(c.log.durable, beneath.Position)), Applied: c.applied, Complete: c.complete(),
 		Marked: c.reported.marked, LeaseOver: c.reported.leaseOver, Unreached: c.unreached, Unsound: c.unsound, Halted: c.halted,
-		StoodDown: c.stoodDown, Origin: c.origin, Disputant: c.doubts.Refused.Epoch >= max(c.record.Marker.Epoch, 1),
+		StoodDown: c.stoodDown, Origin: c.origin, Disputant: c.disputant(),
 	}
 	if marker, ok := c.marker(); ok {
 		r.Last = marker

@@ -101,3 +101,16 @@ func (w *world) outvote(homeIsWrong, spareIsAway bool, disturb func(home, standb
 	w.await("the second deposit", acked)
 	w.await("a complete pair for every cell", w.allServing)
 }
+
+// The wrong standby is lost in mid-dispute. The spare then returns and sides with the home, which settles it.
+func TestACellDoesNotWaitForAnOutvotedStandby(t *testing.T) {
+	for seed := range uint64(4) {
+		result := run(seed, Trace{}, func(w *world) {
+			w.startCalm(2, 1, 1+time.Duration(seed/2))
+			w.outvote(false, true, func(_, standby *storeHost) { standby.stop() })
+		})
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
