@@ -48,7 +48,7 @@ func (d *Dispatcher) dispatch(j *job) {
 	switch {
 	case d.outlived(j.Request) && !inquire:
 		d.conclude(j, d.refuse(j, StaleEpoch))
-	case j.Stamped && j.Stamp > route.Epoch:
+	case j.Stamped && j.Stamp > route.Epoch && j.Stamp != epoch: // A plan that serves jointly answers as of its opening.
 		d.checkStamp(j)
 	case route.Stuck:
 		// The news that it is free again may be what this gateway lacks.
@@ -136,7 +136,9 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	m := &msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Timeout: left, Body: j.Body, Annex: j.Annex, Cost: j.Cost, Patience: d.callersPatience(j)}
 	j.current = attempt{epoch: epoch, store: store, hop: l.addr.Node}
 	if j.inquires(j.current) {
-		m.Body, m.AsOf = d.cfg.Inquiry(j.Body), j.Stamp
+		m.Body, m.AsOf = d.cfg.Inquiry(j.Body), j.sentIn
+	} else {
+		j.sentIn = d.routes[j.Cell].Epoch
 	}
 	worth := d.hangUps.Worth()
 	// Without routers the excess waits here, where a hang-up is seen.

@@ -34,6 +34,9 @@ type job struct {
 	current attempt
 	verdict *Answer
 	place   *place
+	// sentIn is the route's epoch at the last attempt that was no inquiry. An inquiry goes by it, and not by the
+	// stamp: if a plan fails, the epoch in which it would have opened may be that of the next plan's entries.
+	sentIn cell.Epoch
 
 	due time.Duration
 	// since is when the current attempt could first have been served.

@@ -1,0 +1,20 @@
+package route
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// The plan of epoch 7 would have opened in 9. That is now the epoch of the next plan's entries, which serve 11.
+func TestAnInquiryAfterAFailedPlanDoesNotCoverTheNextPlan(t *testing.T) {
+	s := newScript(t)
+	for _, line := range []string{"move 7 catching_up next=b", "write w stamp=9", "move 9 catching_up next=c", "move 11 open home=c standby=a"} {
+		s.step(strings.Fields(line))
+		s.settle()
+	}
+	if len(s.requests) != 2 || s.requests[1].m.(*msg.Request).AsOf != 7 {
+		t.Errorf("the second of two requests should ask as of epoch 7:\n%s", &s.out)
+	}
+}
