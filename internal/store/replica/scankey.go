@@ -56,7 +56,8 @@ func (o *overlay) summedScan(from, to []byte, visit func(key, value []byte) bool
 func (o *overlay) rescan(key []byte) ([]byte, error) {
 	var theirs scanned
 	c := codec.Reader(key[len(scanKeyPrefix):])
-	if theirs.code(&c); c.Done() != nil {
+	theirs.code(&c)
+	if c.Done() != nil {
 		return nil, nil
 	}
 	ours, err := o.summedScan(theirs.from, theirs.to, func(_, _ []byte) bool { return true })
