@@ -47,7 +47,18 @@ Two labs ran side by side on one very busy machine: five stores, a million accou
 | Reads, p50 and p99 | 58.7 and 110.2 ms | 58.7 and 111.3 ms |
 | Writes, p50 and p99 | 144.4 and 231.0 ms | 145.8 and 231.0 ms |
 
-The first sweep of a large state was not timed. Until it reaches the ledgers, a page costs an entry, and a lookup of each line at both of the pair.
+Until the first sweep reaches a ledger, a page costs an entry, and a lookup of each line at both of the pair. An independent tester measured that on six shared cores, with 2,500 pages a second of `limit=1000`
+over 4,000 accounts, beside 200 writes and 200 balance reads. With 8 million entries the sweep had not ended after 110 s. Pages of the default 20 were not measured.
+
+| | Pages refused with 429 | Writes, p50 | Stores' cores |
+|---|---|---|---|
+| Just started, 4 million entries | 49% | 340 to 720 ms | 0.47 |
+| The same, once swept | 0 | 140 ms | 0.28 |
+| Just started, 8 million | 47% | 260 to 320 ms | 0.58 |
+| be58afb, which checks no read, 8 million | 0 | 147 ms | 0.30 |
+
+A [scan key](bug-wrong-outbox-is-paid.md) for each page would send a hash in place of the lines. It was not built: an exact scan searches the standby's whole write buffer, which pages avoid with `ScanOlder`,
+and a scan of the older layer alone need not be the same at two stores.
 
 `Append` and `Ack` each gain a field. A standby of ee73f9b does not answer it, so a newer home checks all its reads until that store is upgraded.
 
