@@ -41,6 +41,15 @@ func readStretch(state kv.Reader, from []byte) (stretch, error) {
 		s.next = append(bytes.Clone(key), 0)
 		return false
 	})
+	// Get may answer from memory that a scan does not look at. What it has wrong spoils the sum too.
+	for rest := pairs; len(rest) > 0 && err == nil; {
+		var key, value, got []byte
+		key, value, rest = rest.Cut()
+		got, err = state.Get(key)
+		if !bytes.Equal(got, value) {
+			pairs = pairs.Add(key, got)
+		}
+	}
 	s.sum = xxhash.Sum64(pairs)
 	return s, err
 }

@@ -1,12 +1,14 @@
 package replica_test
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -15,13 +17,16 @@ const rows = 5*msg.MaxSweptKeys + 7
 func row(i int) []byte { return fmt.Appendf(nil, "a%05d", i) }
 
 // largeCell has just opened on a and b, with c as its spare. Its one value that requests use comes after several stretches.
-func largeCell(t *testing.T) *script {
+func largeCell(t *testing.T, prepare ...func(*store)) *script {
 	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
 	for _, store := range s.stores[:3] {
 		state := store.disk.Copy(theCell).State()
 		state.Put([]byte("k"), []byte("x"))
 		for i := range rows {
 			state.Put(row(i), []byte("v"))
+		}
+		for _, f := range prepare {
+			f(store)
 		}
 	}
 	s.play(t, "isolate\nplan a a b\ntell a b\nrun 50ms\nopen\nserve spare=c\ntell a b c d\nrun 30ms")
@@ -73,5 +78,35 @@ func TestOnlyAStateThatWasNeverSweptMakesReadsWait(t *testing.T) {
 func TestAReadThatAwaitsTheStandbyIsRefusedAtASeal(t *testing.T) {
 	if out := largeCell(t).play(t, "cut b\nread a\nrun 50ms\nisolate\ntell a\nrun 5ms"); out != "read a: unavailable\n" {
 		t.Errorf("got %q", out)
+	}
+}
+
+// wrongImage is a disk whose Get, but not its Scan, has a wrong value for one key.
+type wrongImage struct {
+	replica.Disk
+	key, value []byte
+}
+
+func (d wrongImage) Get(key []byte) ([]byte, error) {
+	if bytes.Equal(key, d.key) {
+		return d.value, nil
+	}
+	return d.Disk.Get(key)
+}
+
+func TestTheSweepFindsAValueThatOnlyGetHasWrong(t *testing.T) {
+	for _, wrong := range []string{"a", "b"} {
+		for _, value := range [][]byte{[]byte("w"), nil} {
+			s := largeCell(t, func(store *store) {
+				if store.name == wrong {
+					stored := store.disk.Stored(theCell)
+					stored.Disk = wrongImage{stored.Disk, row(rows - 1), value}
+					store.group = replica.NewGroup(store.now, store.self, store, []replica.Stored{stored})
+				}
+			})
+			if out := s.play(t, "run 2s"); !strings.HasPrefix(out, wrong+" discards its copy") {
+				t.Errorf("with %q at %s: %q", value, wrong, out)
+			}
+		}
 	}
 }
