@@ -28,7 +28,8 @@ type Granter struct {
 	limit    limit
 	approach approach
 	rounds   rounds
-	patience patience
+	// patience is that of all callers, and writers that of those who wait for a commit.
+	patience, writers patience
 	// commit is how long writes usually take once they have left the queue.
 	commit time.Duration
 	// peak is the most that has been delivered since the limit was set.
@@ -105,6 +106,9 @@ func (g *Granter) Arrived(now time.Duration, from msg.Addr, r *msg.Request) {
 	}
 	s.heard, g.arrivedAt = now, now
 	g.patience.add(now, r.Patience)
+	if r.Write {
+		g.writers.add(now, r.Patience)
+	}
 	// Due counts from a reading of the clock that the sender was given. One from before they
 	// met is of the clock that this node had before it restarted, and says nothing of a queue.
 	delay := max(time.Duration(int32(stamp(now)-r.Due))*time.Millisecond, 0)
@@ -239,8 +243,14 @@ func (g *Granter) stepCells(now, usual time.Duration) {
 // excess is the delay on the way in beyond what is put up with.
 func (g *Granter) excess() time.Duration { return max(g.approach.delay-g.patience.allowance(), 0) }
 
+// excused is the part of the delay that long rounds explain, as far as every caller has room for it. It is negative
+// only if writers lack room: a reader waits for no commit, and gains nothing if that is made shorter.
+func (g *Granter) excused() time.Duration {
+	return max(g.rounds.excuse(g.patience.room(g.commit)), min(g.rounds.excuse(g.writers.room(g.commit)), 0))
+}
+
 func (g *Granter) stepLink(now, wait time.Duration) {
-	g.approach.step(now, len(g.senders), g.limit.rate > 0, g.rounds.excuse(g.patience.room(g.commit)))
+	g.approach.step(now, len(g.senders), g.limit.rate > 0, g.excused())
 	g.peak = max(g.peak, g.limit.delivered)
 	if g.limit.rate == 0 {
 		g.peak = g.limit.delivered
