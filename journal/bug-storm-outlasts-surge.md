@@ -74,6 +74,8 @@ In the model, with commits in rounds and stores of 150/s behind routers, late fa
 ## Still open
 
 - On processes, one storm in three went on for 10 s. The added delay had stayed level while less was served, so it was taken for distance. That rule is what spares the reads when writes fit at no load.
+- The tester's own script, on eight cores of a machine that was otherwise busy, still failed on 50c2b61. With callers of 0.5 s, 58% of what stores served reached one, and 24,762 requests failed over 3 s after the surge.
+  With callers of 1 s it was 84 and 88%, with 11,226 and 8,461 such failures; the script passed the second. A later tester saw 35 to 43% on four cramped cores.
 - Stores of 200/s that wait 100 ms for a core, behind two routers, do a third of their work for callers who have gone (`TestAStormEndsAtStoresThatWaitLongForACore`). Two requests in each of three queues use up the callers' time.
 - At 1,000/s with that wait and no routers, the storm ends within 3 s in 9 of 20 seeds. The others have 1 to 1,634 failures in the next 2 s (`TestAStormEndsWithItsSurgeWhateverTheSeed`).
 - The tester's own nine busy loops left these slower cores no time for a write even before the surge, so that case was not judged.

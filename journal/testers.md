@@ -8,10 +8,20 @@ Each tester was a model that had not written the code. It had the brief, the pro
 | Writes within 30 s | ee73f9b | Ten reopenings, and aimed cases with large entries | a spare far behind in bytes; a panic in a burst of returns |
 | The Go client, appkit, the feed, HAProxy, TLS and pipelining | ee73f9b | 49,000 writes of the client through seven faults, 12,400 of appkit against a model, 40,000 raw requests | thirteen |
 | `recover`, restore, upgrade, `backup stop` | ee73f9b | Aimed cases, with no random faults | five, one of them a loss |
+| The core promises again | be58afb | 3.5 million recorded attempts in 11 runs: 137 restarts of members on their own, old or empty folders, 18 real power losses, two upgrades, up to three stores a site, routers, a backup | no loss or wrong answer; a member left out, and a repeat not marked |
+| Forces, drains, evacuations, `verify`, the backup, the upgrade | be58afb | The manual to the letter, with faults in the middle | five, one of them lost money after a force in a restored cluster |
+| appkit, the feed, import, large entries | be58afb | 45,000 messages and 13,600 writes through faults, and 60 files | seven, one of them a wrong amount |
 
-Testers of the fixes that followed ee73f9b found five bugs in the controller's members, seven in certificates and configuration, six in backups, three in stores and four in gateways.
-The members' present boot and the planner's fixes have had no tester.
+Testers of the fixes up to be58afb found five bugs in the controller's members, seven in certificates and configuration, six in backups, three in stores and four in gateways. Those of the later fixes:
 
-Only read, and not run: most operators' commands.
+| Fixes | Commit | How | Finds |
+|---|---|---|---|
+| Cuts beside a closed cell, large values, founding | 8f45ba4 | 460 cuts, five restores, 72 restarts of members | a founder gave up the best log |
+| Forces, `cell lost`, import, pipelining | 44d10ab | Aimed cases, and 720 ordinary files | four, one of them a regression |
+| The sweep, disputes, followers' verdicts | 44f83e7 | 226,000 recorded attempts, and 26 disputed cells | four, among them a wrong transfer that was paid, and a regression |
+| Joint service, following | c285678 | 577,000 recorded attempts, with 3,000 plans stranded | its epoch was refused as unknown |
+| Overload | c285678 | Slow disks, pauses and loss, beside be58afb | a regression that refused reads |
 
-No tester has had wrong wall clocks, clocks' rates, real power loss, cells of several GB, or the units under systemd.
+The fixes of those last finds have had no tester, nor have the planner's beyond ordinary drains and moves.
+
+No tester has had wrong wall clocks, clocks' rates, cells of several GB, or the units under systemd.
