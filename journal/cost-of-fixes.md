@@ -1,7 +1,7 @@
 # What the fixes since ee73f9b cost on the request path
 
 Several fixes touch it: a gateway asks the kernel about each write's connection, messages carry a few more fields, a store's hash is seeded, the event loop counts its absences, and a home [sweeps its state](bug-wrong-state.md).
-They were timed together at three commits, and not one by one. [Results](../docs/results.md#one-large-machine-against-earlier-commits-and-peers) has the method and the later runs.
+They were timed together at four commits, and not one by one. [Results](../docs/results.md#one-large-machine-against-earlier-commits-and-peers) has the method and the later runs.
 
 **At 301decf, before the sweep,** three runs each:
 
@@ -19,5 +19,7 @@ After a warm-up of 40 s they take 31 against 29, and reads lose that round trip.
 
 The second sitting's host took away up to a quarter of the CPU. In one such run the fixed build fell behind, to 121,000 requests/s and an outage of 4.9 s, where ee73f9b did not.
 Whether the extra CPU or the changes to admission did that is not known.
+
+**At 120a2a5,** on a quiet host, the medians were 73 µs against 66, and an outage of 0.47 s against 0.43. Earlier sittings showed 10 to 20 ms of that. The rest may be the standby's check of what a new home loads, which was not timed alone.
 
 The cost was kept. The appkit's extra decode and record for each write were not timed.
