@@ -72,8 +72,12 @@ func (h *home) askStandby() error {
 	if len(h.doubts.Suspect) == 0 {
 		return nil
 	}
+	key, err := h.tx.renewed(h.doubts.Suspect)
+	if err != nil {
+		return err
+	}
 	h.question = h.log.last() + 1
-	return h.ask([][]byte{h.doubts.Suspect})
+	return h.ask([][]byte{key})
 }
 
 // reading returns a value of this copy's state as one side of a dispute, or as a vote.

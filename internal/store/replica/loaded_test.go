@@ -23,6 +23,8 @@ type payer struct {
 	backlog, ballast int
 	isolated         bool
 	sent             []string
+	// reads has those of the entries that it has sent.
+	reads kv.Changes
 }
 
 const soundBatch = "o1=5 o2=6 g=7 q=8"
@@ -59,6 +61,11 @@ func (p *payer) OutboxBatch(state kv.Reader, _ cell.ID, _ cell.Position, _ int) 
 func (p *payer) Execute(kv.Tx, replica.Stamp, []byte) ([]byte, error) { return []byte(p.loaded), nil }
 
 func (p *payer) Send(to msg.Addr, m msg.Message) {
+	if a, ok := m.(*msg.Append); ok {
+		for _, e := range a.Entries {
+			p.reads = append(p.reads, e.Reads...)
+		}
+	}
 	if batch, ok := m.(*msg.OutboxBatch); ok {
 		p.sent = append(p.sent, string(batch.Body))
 	} else {
@@ -122,6 +129,27 @@ func TestAWrongMessageOnDiskIsNotSent(t *testing.T) {
 	spoil(p.disk.Copy(theCell).State().Memory)
 	if out := s.play(t, "run 2s"); !slices.Equal(slices.Compact(p.sent), []string{soundBatch}) || !strings.Contains(out, "a discards its copy") {
 		t.Errorf("in a backlog, after the first sweep: sent %q, and %q", p.sent, out)
+	}
+}
+
+// A standby of ee73f9b finds no value for any scan key, so a home must not ask for one that has a value.
+func TestASuspectScanIsAskedAboutAfresh(t *testing.T) {
+	s := openPayer(t, &payer{}, wrongLoads["a changed row"])
+	s.play(t, "run 400ms")
+	doubts := replica.Doubts{Suspect: s.stores[1].disk.Stored(theCell).Saved.Doubts.Suspect}
+
+	p := &payer{}
+	openPayer(t, p, func(kv.Memory) { p.disk.Copy(theCell).SaveDoubts(doubts) }).play(t, "run 400ms")
+	scans := 0
+	_ = p.reads.Each(func(key, value []byte) {
+		if bytes.HasPrefix(key, doubts.Suspect[:2]) {
+			if scans++; len(value) > 0 {
+				t.Errorf("the scan %q has the value %q", key, value)
+			}
+		}
+	})
+	if scans < 3 {
+		t.Errorf("%d scans were checked, of the machine's two and the suspect one", scans)
 	}
 }
 

@@ -52,15 +52,29 @@ func (o *overlay) summedScan(from, to []byte, visit func(key, value []byte) bool
 	return s, err
 }
 
-// rescan returns the value of a scan key.
-func (o *overlay) rescan(key []byte) ([]byte, error) {
-	var theirs scanned
+// renewed returns a scan key of the same range with this state's sum, or any other key as it is.
+func (o *overlay) renewed(key []byte) ([]byte, error) {
+	if !isScanKey(key) {
+		return key, nil
+	}
+	_, ours, err := o.repeatScan(key)
+	return ours.key(), err
+}
+
+// repeatScan returns what a scan key says, and what this state has in that range. Both are zero if the key is malformed.
+func (o *overlay) repeatScan(key []byte) (theirs, ours scanned, err error) {
 	c := codec.Reader(key[len(scanKeyPrefix):])
 	theirs.code(&c)
 	if c.Done() != nil {
-		return nil, nil
+		return scanned{}, scanned{}, nil
 	}
-	ours, err := o.summedScan(theirs.from, theirs.to, func(_, _ []byte) bool { return true })
+	ours, err = o.summedScan(theirs.from, theirs.to, func(_, _ []byte) bool { return true })
+	return theirs, ours, err
+}
+
+// rescan returns the value of a scan key.
+func (o *overlay) rescan(key []byte) ([]byte, error) {
+	theirs, ours, err := o.repeatScan(key)
 	if err != nil || ours.sum == theirs.sum {
 		return nil, err
 	}
