@@ -21,7 +21,8 @@ Testers of the fixes up to be58afb found five bugs in the controller's members, 
 | The sweep, disputes, followers' verdicts | 44f83e7 | 226,000 recorded attempts, and 26 disputed cells | four, among them a wrong transfer that was paid, and a regression |
 | Joint service, following | c285678 | 577,000 recorded attempts, with 3,000 plans stranded | its epoch was refused as unknown |
 | Overload | c285678 | Slow disks, pauses and loss, beside be58afb | a regression that refused reads |
+| The check of what a home loads, stamps of a plan, pipelines | 120a2a5 | 1.04 million recorded attempts, 60,000 waiting transfers, 194,000 messages | a false dispute in mid-upgrade; a half-closed pipeline paid late |
 
-The fixes of those last finds have had no tester, nor have the planner's beyond ordinary drains and moves.
+The later fixes to `cell lost`, founding and overload have had no tester, nor have the planner's beyond ordinary drains and moves.
 
 No tester has had wrong wall clocks, clocks' rates, cells of several GB, or the units under systemd.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 func (r *rig) writesRun() cell.Position {
@@ -245,6 +247,29 @@ func TestAWriteBehindAnotherIsNotRunAfterAPauseForACallerWhoHasGone(t *testing.T
 }
 
 // The caller sends a request for each answer, so its socket is never empty.
+// The close waits behind what the window has held back, and a peer that has only half closed answers no probe with a reset.
+func TestAHalfClosedPipelineThatOverfillsTheWindowIsNotPaidAfterAPause(t *testing.T) {
+	if knownbug.Shows(t, `writes were run`) {
+		return
+	}
+	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
+		const depth = 1500
+		payment := strings.Replace(r.head(len(five)), "60000", "1400", 1) + five
+		c := r.kept(t)
+		before := r.writesRun()
+		r.pause(t, func() {
+			c.send(strings.Repeat(payment, depth))
+			_ = c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+			time.Sleep(1500 * time.Millisecond)
+		})
+		_ = c.SetReadDeadline(time.Now().Add(5 * time.Second))
+		_, _ = io.Copy(io.Discard, c.Conn)
+		if n := r.writesRun() - before; n > 0 {
+			t.Errorf("%d writes were run after their time-outs", n)
+		}
+	})
+}
+
 func TestAPauseIsHeldOnlyAgainstThePartOfAPipelineThatHadCome(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
 		const depth = 100
