@@ -129,8 +129,7 @@ func (w *world) watchStores() {
 		was := leader
 		leader = w.leader()
 		for i, s := range w.stores {
-			if leader == nil || leader != was || lives[i] != s.life || !w.reach(s.node, leader.node) ||
-				leader.core.Coordinator().Store(leader.clock(), s.ID).Health != failover.HealthUp {
+			if leader != was || lives[i] != s.life || !w.isUpFor(leader, s) {
 				s.awayAt = w.now
 			}
 			lives[i] = s.life
@@ -139,6 +138,15 @@ func (w *world) watchStores() {
 	})
 }
 
+func (w *world) isUpFor(leader *memberHost, s *storeHost) bool {
+	return leader != nil && s.up && w.reach(s.node, leader.node) &&
+		leader.core.Coordinator().Store(leader.clock(), s.ID).Health == failover.HealthUp
+}
+
+// steadyStores leaves out one that has failed since watchStores last looked, too.
 func (w *world) steadyStores() []*storeHost {
-	return slices.DeleteFunc(slices.Clone(w.stores), func(s *storeHost) bool { return !s.up || s.awayAt == 0 || w.now-s.awayAt < steadyFor })
+	leader := w.leader()
+	return slices.DeleteFunc(slices.Clone(w.stores), func(s *storeHost) bool {
+		return !w.isUpFor(leader, s) || s.awayAt == 0 || w.now-s.awayAt < steadyFor
+	})
 }
