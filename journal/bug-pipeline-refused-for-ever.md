@@ -28,8 +28,8 @@ On processes, every deposit sent 3 s or more after the pauses was served, with 4
 
 One system call for each absence on each busy connection, as before, and a few comparisons for each request. It was not timed.
 
-What a full window held back in the caller's kernel is past the mark. Its time-out starts when it reaches the gateway's machine, where 6735e7f charged it with the pause.
-It is still not run for a caller who has closed, since the input before the mark is probed or answered first, and that draws a reset (`TestAPausedGatewayFindsACloseBehindAFullWindow`).
+What a full window held back in the caller's kernel is past the mark. That needed [a rule of its own](bug-half-closed-pipeline.md) for a caller who has half closed.
+It is not run for a caller who has closed, since the input before the mark is probed or answered first, and that draws a reset (`TestAPausedGatewayFindsACloseBehindAFullWindow`).
 On processes, no payment was made for closed callers who had sent 1,500 to 3,500 health checks ahead of 1,000 payments.
 
 A request that is pipelined after the pause, but before the connection's next answer begins, is still charged with it.

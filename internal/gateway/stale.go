@@ -21,9 +21,15 @@ func (c *conn) maybeSubmit(inTurn bool) {
 	}
 	a := c.Arrival(c.reader == nil && c.reading == 0)
 	c.arrived = c.arrived.Add(-a.Waited)
-	abandoned := (behind || a.Waited >= staleAfter) && c.Gone()
+	atMost := a.Waited + a.HeldBack
+	abandoned := (behind || atMost >= staleAfter) && c.Gone()
 	switch {
 	case abandoned || !c.request.Write:
+	case a.HeldBack > 0 && atMost >= c.request.Timeout:
+		// Its time-out may have passed, and so may that of any behind it. A new connection has no such doubt.
+		c.last = true
+		c.respond(errOverloaded)
+		return
 	case a.Delayed:
 		c.arrived = c.arrived.Add(closeTime) // A slow handshake alone must not use up a short time-out.
 		c.Go(c.awaitClose)

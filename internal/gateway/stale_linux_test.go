@@ -16,7 +16,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 func (r *rig) writesRun() cell.Position {
@@ -246,17 +245,12 @@ func TestAWriteBehindAnotherIsNotRunAfterAPauseForACallerWhoHasGone(t *testing.T
 	c.answer().is(http.StatusTooManyRequests)
 }
 
-// The caller sends a request for each answer, so its socket is never empty.
 // The close waits behind what the window has held back, and a peer that has only half closed answers no probe with a reset.
 func TestAHalfClosedPipelineThatOverfillsTheWindowIsNotPaidAfterAPause(t *testing.T) {
-	if knownbug.Shows(t, `writes were run`) {
-		return
-	}
 	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
 		const depth = 1500
 		payment := strings.Replace(r.head(len(five)), "60000", "1400", 1) + five
 		c := r.kept(t)
-		before := r.writesRun()
 		r.pause(t, func() {
 			c.send(strings.Repeat(payment, depth))
 			_ = c.Conn.(interface{ CloseWrite() error }).CloseWrite()
@@ -264,12 +258,45 @@ func TestAHalfClosedPipelineThatOverfillsTheWindowIsNotPaidAfterAPause(t *testin
 		})
 		_ = c.SetReadDeadline(time.Now().Add(5 * time.Second))
 		_, _ = io.Copy(io.Discard, c.Conn)
-		if n := r.writesRun() - before; n > 0 {
+		if n := r.writesRun() - 1; n > 0 {
 			t.Errorf("%d writes were run after their time-outs", n)
 		}
 	})
 }
 
+// Health checks have no time-out, so the payments behind them are the first to show the pause.
+func TestAWriteThatAFullWindowHeldBackEndsItsConnectionOnceItsTimeOutMayHavePassed(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
+		const checks = 300
+		window := strings.Repeat(strings.Replace(healthz, "Host:", "Padding: "+strings.Repeat("x", 1000)+"\r\nHost:", 1), checks)
+		payment := strings.Replace(r.head(len(five)), "60000", "1400", 1) + five
+		hurried, patient, rested := r.kept(t), r.kept(t), r.kept(t)
+		r.pause(t, func() {
+			hurried.send(window + payment + payment)
+			patient.send(window + r.head(len(five)) + five)
+			rested.send(window)
+			time.Sleep(1500 * time.Millisecond)
+		})
+		for _, c := range []*rawClient{hurried, patient, rested} {
+			for range checks {
+				c.answer().is(http.StatusOK)
+			}
+		}
+		refusal := hurried.answer()
+		refusal.is(http.StatusTooManyRequests)
+		if !refusal.Close {
+			t.Error("the connection is kept, and would refuse every later payment too")
+		}
+		patient.answer().is(http.StatusNotFound)
+		time.Sleep(2 * closeTime)
+		rested.send(payment).answer().is(http.StatusNotFound)
+		if n := r.writesRun() - 1; n != 2 {
+			t.Errorf("%d writes were run, and two were within their time-outs", n)
+		}
+	})
+}
+
+// The caller sends a request for each answer, so its socket is never empty.
 func TestAPauseIsHeldOnlyAgainstThePartOfAPipelineThatHadCome(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
 		const depth = 100

@@ -53,6 +53,8 @@ type history struct {
 	// marks are those not yet passed, in order. rawRead and textRead count what has been read, below and above any TLS.
 	marks             []mark
 	rawRead, textRead int64
+	// heldBack is the sum of that of the marks passed, while it is in doubt.
+	heldBack time.Duration
 	// probed is the reading at the last Probe.
 	probed time.Duration
 	// restedIn is the last look that began before the connection came to rest.
@@ -71,7 +73,10 @@ func (h *history) dateInput(a *absence) {
 type Arrival struct {
 	// Waited is how long it may have lain unattended. Only Linux knows of any wait outside an absence.
 	Waited time.Duration
-	// Blind is how much of that a close may have been hidden for. A close comes after all the input, so it stays
+	// HeldBack is how much longer it may have waited in the peer's kernel, behind a full window.
+	// Or it may be new: nothing can tell.
+	HeldBack time.Duration
+	// Blind is how much of Waited a close may have been hidden for. A close comes after all the input, so it stays
 	// in the peer's kernel while that does not fit. Probe brings it out.
 	Blind time.Duration
 	// Delayed says that it is a connection's first, and that the TCP handshake was slow to end. A full
@@ -96,7 +101,7 @@ func (c *Conn) Arrival(alone bool) (a Arrival) {
 	if !c.drained {
 		a.Blind = max(known, absent-max(c.since, c.probed))
 	}
-	a.Waited, a.Delayed = max(known, bound), slow && !c.answered && c.tls == nil
+	a.Waited, a.HeldBack, a.Delayed = max(known, bound), c.heldBack, slow && !c.answered && c.tls == nil
 	return a
 }
 

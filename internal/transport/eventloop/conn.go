@@ -202,6 +202,7 @@ func (c *Conn) stir() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.resting && c.watched == poll.Readable {
+		c.endDoubt()
 		c.dateInput(&c.loop.absence)
 	}
 	if c.resting && c.established {

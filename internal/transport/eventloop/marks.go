@@ -10,12 +10,17 @@ import (
 // A peer that keeps a pipeline full never leaves its socket empty. So after an absence the end of
 // the input is marked, and the absence does not count against a request that begins past the mark.
 //
-// What the peer's kernel held back behind a full window is past the mark too. If the peer has
-// closed, the probe or the answers for the input before the mark draw a reset first.
+// What the peer's kernel held back behind a full window is past the mark too, and nothing shows where it
+// ends. So the absence stays in doubt, as Arrival.HeldBack, until the peer has been silent for a while.
+
+// fullWindow is how much queued input may mean that the peer has more. It is half of Linux's first window.
+const fullWindow = 32 << 10
 
 // mark says that the input past it came after the absence clock read absent.
 type mark struct {
 	absent time.Duration
+	// heldBack is how much of that absence the input past it may have spent in the peer's kernel.
+	heldBack time.Duration
 	// raw is its offset in the socket's bytes, and text in those that Conn.Read gives.
 	raw, text int64
 }
@@ -25,8 +30,11 @@ const undecrypted = math.MaxInt64
 
 // markInput costs a system call, once for each absence.
 func (c *Conn) markInput(now time.Duration) {
-	absent := c.loop.absence.read(now)
-	if absent <= c.since || len(c.marks) > 0 && absent <= c.marks[len(c.marks)-1].absent {
+	absent, marked := c.loop.absence.read(now), c.since
+	if len(c.marks) > 0 {
+		marked = max(marked, c.marks[len(c.marks)-1].absent)
+	}
+	if absent <= marked {
 		return
 	}
 	queued, err := unix.IoctlGetInt(c.fd, fionread)
@@ -36,6 +44,9 @@ func (c *Conn) markInput(now time.Duration) {
 	m := mark{absent: absent, raw: c.rawRead + int64(queued), text: undecrypted}
 	if c.tls == nil {
 		m.text = m.raw
+	}
+	if queued >= fullWindow {
+		m.heldBack = absent - marked
 	}
 	c.marks = append(c.marks, m)
 }
@@ -55,9 +66,22 @@ func (h *history) upToMark(p []byte) []byte {
 	return p
 }
 
+// endDoubt is told that input has come to a connection at rest. A peer that had held any back
+// would have sent it within a round trip of the last answer.
+func (c *Conn) endDoubt() {
+	if c.heldBack == 0 && len(c.marks) == 0 {
+		return
+	}
+	now := c.loop.now()
+	if pausedSince := c.loop.absence.read(now) - c.since; now-c.active-pausedSince >= slowHandshake {
+		c.heldBack, c.marks = 0, nil
+	}
+}
+
 // BeginRequest says that a request begins at the first of the bytes that the handler has read and not used.
 func (c *Conn) BeginRequest(unused int) {
 	for len(c.marks) > 0 && c.marks[0].text <= c.textRead-int64(unused) {
+		c.heldBack += c.marks[0].heldBack
 		c.since, c.marks = max(c.since, c.marks[0].absent), c.marks[1:]
 		c.empty = max(c.empty, c.since)
 	}
