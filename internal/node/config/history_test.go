@@ -67,3 +67,23 @@ func TestInitRefusesWhatCannotBeRolledOut(t *testing.T) {
 	expectError(t, err, "all the gateways' hosts")
 	must(Init(must(specOf("ports: {store: 7200}\n"+edited(t, text, "10.0.2.7", "10.0.2.8"))), dir, Changes{}))
 }
+
+func TestInitMovesTheStoresAndMembersOfOneSiteInARun(t *testing.T) {
+	moveStore := func(s *SiteSpec) { s.Stores[0] = Host{Host: "new-store." + s.Name, Name: s.Name + "-store-1"} }
+	moveMember := func(s *SiteSpec) { s.Controller = Host{Host: "new-member." + s.Name} }
+	for _, move := range []func(*SiteSpec){moveStore, moveMember} {
+		dir, spec := t.TempDir(), must(specOf(sample))
+		must(Init(spec, dir, Changes{}))
+		move(&spec.Sites[2])
+		move(&spec.Sites[3])
+		_, err := Init(spec, dir, Changes{})
+		expectError(t, err, "two sites at once")
+
+		spec = must(specOf(sample))
+		for i := 2; i <= 3; i++ {
+			moveStore(&spec.Sites[i])
+			moveMember(&spec.Sites[i])
+			must(Init(spec, dir, Changes{}))
+		}
+	}
+}

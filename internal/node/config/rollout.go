@@ -13,6 +13,11 @@ func (c *Cluster) checkRollout(old *Cluster) error {
 	if err := c.checkPortsAreFree(old); err != nil {
 		return err
 	}
+	for _, nodes := range [][]Node{old.Stores(), old.Members()} {
+		if err := c.checkOneSiteMoves(nodes); err != nil {
+			return err
+		}
+	}
 	for _, site := range c.Sites {
 		if replacesAll(old.siteRouters(site), c.siteRouters(site)) {
 			return fmt.Errorf("this replaces all the routers of site %s at once, which would cut off its gateways: "+
@@ -23,6 +28,24 @@ func (c *Cluster) checkRollout(old *Cluster) error {
 	if replacesAll(old.Gateways(), c.Gateways()) {
 		return errors.New("this replaces all the gateways' hosts at once, and the old ones would stop before the new ones are ready: " +
 			"keep one as it is, and change that in a second run, once the new ones serve")
+	}
+	return nil
+}
+
+// checkOneSiteMoves refuses new hosts for such nodes at two sites. The old machines are shut out
+// as soon as one node has the file, and they could be both of a cell's pair, or most of the members.
+func (c *Cluster) checkOneSiteMoves(old []Node) error {
+	after := c.entries()
+	var first Node
+	for _, was := range old {
+		switch n, stays := after[was.entryName()]; {
+		case !stays || n.Host() == was.Host():
+		case first.Name == "":
+			first = n
+		case first.SiteName != n.SiteName:
+			return fmt.Errorf("this gives new hosts to %s and %s, which would shut out the old machines of two sites at once: "+
+				"change one site in each run, and unless its machines are lost, wait for `status --safe-to-restart` before the next", first.Name, n.Name)
+		}
 	}
 	return nil
 }

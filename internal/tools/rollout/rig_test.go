@@ -144,23 +144,20 @@ func (c *cluster) rollOut(changes config.Changes) {
 // settle waits for the processes that were removed to exit, starts the new ones, and waits until all have the files.
 func (c *cluster) settle() {
 	for _, p := range c.processes() {
-		if !slices.ContainsFunc(c.nodes(), func(n config.Node) bool { return keyOf(n) == keyOf(p.Node) }) {
-			c.awaitExit(p)
+		if slices.ContainsFunc(c.nodes(), func(n config.Node) bool { return keyOf(n) == keyOf(p.Node) }) {
+			continue
 		}
+		if p.Role == cell.RoleStore || p.Role == cell.RoleController { // An operator stops these.
+			c.must(p.cmd.Process.Signal(syscall.SIGTERM))
+		}
+		c.awaitExit(p)
 	}
 	for _, n := range c.nodes() {
 		if c.running[keyOf(n)] == nil {
 			c.start(n)
 		}
 	}
-	client, err := admin.NewClient(c.cfg)
-	c.must(err)
-	defer client.Close()
-	c.await("a clean status", func() error {
-		s, err := client.Status(c.Context())
-		if err != nil {
-			return err
-		}
+	c.awaitStatus("a clean status", func(s *admin.Status) error {
 		for _, f := range s.Findings {
 			if f.Severity == admin.Outage || slices.Contains([]string{"config_old", "reload_failed", "gateways_missing", "router_down", "unreported"}, f.Code) {
 				return errors.New(f.Detail)
@@ -178,6 +175,23 @@ func (c *cluster) settle() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.caller, c.token = caller, token
+}
+
+func (c *cluster) awaitSafeToRestart() {
+	c.awaitStatus("every cell to have three copies", (*admin.Status).SafeToRestart)
+}
+
+func (c *cluster) awaitStatus(what string, check func(*admin.Status) error) {
+	client, err := admin.NewClient(c.cfg)
+	c.must(err)
+	defer client.Close()
+	c.await(what, func() error {
+		s, err := client.Status(c.Context())
+		if err != nil {
+			return err
+		}
+		return check(s)
+	})
 }
 
 func (c *cluster) start(n config.Node) {

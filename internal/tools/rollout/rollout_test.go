@@ -38,6 +38,14 @@ var changes = []struct {
 		c.spec.Sites[0].Routers[c.random.IntN(2)].Name = "renamed"
 		c.rollOut(config.Changes{})
 	}},
+	{"replace a site's store and member", func(c *cluster, _ *config.SiteSpec) {
+		site := &c.spec.Sites[c.random.IntN(len(c.spec.Sites))]
+		site.Controller, site.Stores[0] = c.newHost(), c.newHost()
+		site.Stores[0].Name = site.Name + "-store-1"
+		c.awaitSafeToRestart()
+		c.rollOut(config.Changes{})
+		c.awaitSafeToRestart()
+	}},
 	{"change the ports", func(c *cluster, _ *config.SiteSpec) {
 		c.spec.Ports = config.Ports{Controller: 7001, Admin: 7051, Store: 7200, Router: 7600}
 		c.rollOut(config.Changes{})
