@@ -1,22 +1,33 @@
 # In a restored cluster, a cell that was forced open empty could send no transfer
 
 **Found by** an independent tester of the operator's tools. A cell of a restored cluster lost its three disks, and was forced open empty. None of its new transfers arrived: all 400 were returned. An id that an old epoch had used would have been taken as credited, and its money lost.
+A tester of forces then beat the first fix with a power cut, four empty disks and the fifth store down.
 
 **Cause.** A message is named by its log mark plus the cell's origin, which a restore sets so that names go on rising. The origin was only in the cell's state. A force to a state from before the restore lost it, while other cells still had the old names.
 
-**Fix.** Homes report their origin's epoch, as do the copies of a stuck cell since a tester left no home serving, and members send the highest with the record of a cell that is stuck or being forced. The marker of a forced plan stores it as the least for that cell, so it commits with the force or not at all.
-Every force in a restored cluster does so, since the next may go back to a state with the true origin, which must then not be lower. A restore now gives all cells one epoch, so any other cell's is exact.
+**Fix.**
+
+- Homes, and the copies of a stuck cell, report their origin's epoch. A restore gives all cells the same one.
+- Each member keeps the highest that it has heard, in a file, and passes it on in its gossip and with all its records. A maximum needs no agreement, so one member's folder or one store's is enough.
+- The marker of a forced plan stores it as the least for that cell, so it commits with the force or not at all. Every force in a restored cluster does so, since the next may go back to a state with the true origin, which must then not be lower.
+- Members may all be on folders from before the restore. So a leader that knows of no origin, and has heard no home since it started, refuses a force until every store has told or has been retired. It names the store.
 
 | Option | Verdict |
 |---|---|
-| Put the origin in the forced record | Simplest, but a member of ee73f9b stops at a command that it cannot read |
-| Have a restore leap past the archive's epochs, and need no origin | Removes the cause, but not from clusters that are restored already, and adds a third way to leap |
+| Put the origin in the forced record, or in the members' log | Simplest, but a member of ee73f9b stops at a command that it cannot read |
+| Have a restore leap past the archive's epochs, and need no origin | Removes the cause, but not from clusters that are restored already, so all of the above would stay. Members on old folders and four empty disks forget a leap too. |
 | Take an origin from the clock | A wrong clock would bring the bug to clusters that were never restored |
-| Refuse such a force | The cell could never open again |
+| Have a receiver turn away names that are too low | It cannot tell one from the repeat of an old message without keeping every message, and each application would have to do it |
+| Raise the origin once a store that knows it returns | Leaves the names that were given meanwhile |
+| Members pass on only what stores report at present | The first fix. It forgot at a restart of the members. |
+| Only refuse, and keep nothing | A store that is up on an empty disk by mistake, and gets its own back later, would lose money |
 
-**Still open.** If no store that is up has a restored state of any cell, nobody can tell the origin, as a tester showed with four empty disks and the fifth store down. The members would have to keep it, and their layouts are fixed
-within a wire version. Raising it once that store returns would leave the ids that were given meanwhile. `TestMarksGoOnRisingThroughAForceWhenNoStoreThatIsUpWasRestored` is expected to fail.
+The first guess was that the members could keep nothing without a new wire version, because their log's layouts are fixed. Only what needs agreement has to be in the log.
 
-**Not covered.** Under a restore by ee73f9b each cell has its own origin, and the fix passes the highest of the others by 2^20 or more. That fails for a cell that was so far ahead of all the rest.
+**Origins that differ.** A restore by ee73f9b gave each cell its own. A member keeps the highest, the forced cell's among them, however far ahead that is. For a cell that had lost all its copies before the upgrade, a force passes the others' by 2^20 or more.
 
-**Cost.** A byte in each report, and one more read as a home starts. **Tests:** `TestACopyOfAStuckCellTellsItsOrigin`, `TestMarksGoOnRisingThroughForcesToBeforeARestoreAndBack` and `TestAStuckCellsRecordComesWithTheOtherCellsOrigin`.
+**What no design covers.** If every member's folder and every store that is not retired has lost all trace of the restore, the cluster is as a new one, and a disk that is brought back after a force is foreign to it. A store of ee73f9b ignores what it is told, so a force belongs after the upgrade.
+
+**Cost.** A byte in each report, gossip and list of records, one more read as a home starts, and one sync at each member after a restore. In a cluster that was never restored, a force waits for an absent store only if no cell has served since the leader started.
+
+**Tests:** `TestMarksGoOnRisingThroughAForceWhenNoStoreThatIsUpWasRestored`, `TestMarksGoOnRisingThroughForcesToBeforeARestoreAndBack`, `TestACopyOfAStuckCellTellsItsOrigin`, `TestTheOriginOutlastsItsStoreAndAllButOneMembersFolder`, `TestTheOriginIsKeptWholeOrNotAtAll` and the trace `force_origin`. The simulator restores no archive.

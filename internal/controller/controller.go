@@ -75,10 +75,15 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	}
 	disk := newFileDisk(n.Self.DataDir, n.Log)
 	defer func() { err = errors.Join(err, disk.Close()) }()
+	originFile := originIn(n.Self.DataDir)
+	origin, err := originFile.load(n.Log)
+	if err != nil {
+		return err
+	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	c.member, err = member.New(clock.Now(), member.Config{
-		Site: n.Self.Site, Topology: n.Config().Topology(),
+		Site: n.Self.Site, Topology: n.Config().Topology(), Origin: origin, SaveOrigin: originFile.save,
 		Rand: rand.New(rand.NewChaCha8(seed)), Disk: disk, Wall: time.Now, Send: c.send, Connected: c.net.Connected,
 	})
 	if err != nil {

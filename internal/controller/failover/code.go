@@ -212,4 +212,5 @@ func codeGossip(c *codec.Coder, g *gossip) {
 	})
 	codec.Uint(c, &g.revision)
 	codec.Optional(c, &g.reserve, msg.CodeReserve)
+	codec.Uint(c, &g.origin)
 }

@@ -45,6 +45,9 @@ type Coordinator struct {
 	history     uint64
 	// mayTrail is as SetMayTrail last said.
 	mayTrail bool
+	// origin is the highest heard, and heardHome says that even zero can be believed; see origin.go.
+	origin    cell.Epoch
+	heardHome bool
 }
 
 // cellNews has the highest epoch, record and base that any store has reported for a cell. It outlives the store.
@@ -114,6 +117,7 @@ func (b *Coordinator) learn(now time.Duration, from cell.NodeID, beat *msg.Beat)
 	for i := range beat.Reports {
 		r := &beat.Reports[i]
 		b.noteEpoch(now, r.Cell, r.Epoch)
+		b.noteOrigin(r)
 		b.cells[r.Cell].noteCommitted(r)
 		if h := &b.cells[r.Cell]; r.Home != nil && h.base.Less(cell.Mark{Epoch: r.Epoch, Position: r.Home.Base}) {
 			h.base = cell.Mark{Epoch: r.Epoch, Position: r.Home.Base}

@@ -28,6 +28,9 @@ func (d *draft) force() error {
 	if err := d.needFence(r); err != nil {
 		return err
 	}
+	if err := d.needOrigin(); err != nil {
+		return err
+	}
 	choose, named := d.mostKept, cell.NodeID(0)
 	if d.Store != "" {
 		choose = d.namedCopy

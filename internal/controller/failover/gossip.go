@@ -31,6 +31,8 @@ type gossip struct {
 	revision uint64
 	// reserve is what the leader asks of the stores.
 	reserve *msg.Reserve
+	// origin is the highest that the sender has heard.
+	origin cell.Epoch
 }
 
 type relay struct {
@@ -67,6 +69,7 @@ func (b *Coordinator) HearGossip(now time.Duration, from cell.NodeID, m *msg.Gos
 	}
 	urgent = b.detector.HearMember(now, cell.Site(from-cell.Member(0)), &g.view)
 	b.revisions[from-cell.Member(0)] = g.revision
+	b.HearOrigin(g.origin)
 	if g.reserve != nil && b.lead == nil {
 		b.reserve, b.reserveAt = g.reserve, now
 	}
@@ -98,7 +101,7 @@ func (b *Coordinator) maybeGossip(now time.Duration, view *detect.View) *msg.Gos
 	if now-b.sent.Sent < gossipEvery && view.SameOpinion(&b.sent) && !b.hurry {
 		return nil
 	}
-	g := gossip{view: *view, relays: b.relays, revision: b.topology.Revision}
+	g := gossip{view: *view, relays: b.relays, revision: b.topology.Revision, origin: b.origin}
 	if b.lead != nil {
 		g.wants, g.reserve = b.missing(now), b.reserve
 	}

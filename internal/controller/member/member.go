@@ -27,6 +27,9 @@ type Config struct {
 	// Rand must be seeded anew for each process.
 	Rand *rand.Rand
 	Disk consensus.Disk
+	// SaveOrigin makes a restored cluster's origin durable, and Origin is the last that it was given.
+	SaveOrigin func(cell.Epoch) error
+	Origin     cell.Epoch
 	// Wall gives the time of day, for events and the expiry of holds.
 	Wall func() time.Time
 	// Send sends one message to nodes of one role. It must not block, and it may
@@ -104,6 +107,7 @@ func (m *Member) boot(now time.Duration) (err error) {
 		return err
 	}
 	m.raft, m.state, m.coordinator = raft, failover.NewState(), failover.NewCoordinator(cfg.Site, cfg.Topology, now)
+	m.coordinator.HearOrigin(cfg.Origin)
 	return nil
 }
 
@@ -172,6 +176,12 @@ func (m *Member) reserve(now time.Duration) {
 // to other nodes. After an error the process must end.
 func (m *Member) Flush(now time.Duration) error {
 	m.now = now
+	if origin := m.coordinator.Origin(); origin > m.cfg.Origin {
+		if err := m.cfg.SaveOrigin(origin); err != nil {
+			return err
+		}
+		m.cfg.Origin = origin
+	}
 	for {
 		// Deciding comes first, so that a new leader's moves go with its first message.
 		if m.followRole() || m.due {

@@ -26,6 +26,7 @@ type cluster struct {
 	files     [cell.Sites]*cell.Topology
 	members   [cell.Sites]*Member
 	disks     [cell.Sites]consensus.MemoryDisk
+	origins   [cell.Sites]cell.Epoch
 	stores    [cell.Sites][cell.Count]cell.Record
 	reserved  [cell.Sites]msg.Reservation
 	halted    [cell.Sites][cell.Count]bool
@@ -69,6 +70,7 @@ func (c *cluster) restart(sites ...cell.Site) {
 	for _, site := range sites {
 		m, err := New(c.now, Config{
 			Site: site, Topology: cmp.Or(c.files[site], c.topology), Rand: rand.New(rand.NewPCG(uint64(site), uint64(c.now))), Disk: &c.disks[site],
+			Origin: c.origins[site], SaveOrigin: func(origin cell.Epoch) error { c.origins[site] = origin; return nil },
 			Wall: func() time.Time { return c.wallAtZero.Add(c.now) },
 			Send: func(to []msg.Addr, m msg.Message) {
 				for _, addr := range to {

@@ -166,7 +166,7 @@ func table(record func(cell.ID) cell.Record) []cell.Record {
 }
 
 func (m *Member) recordsMessage(records []cell.Record) msg.Message {
-	return &msg.Records{Records: records, Led: m.raft.Status().Leader != 0, Origin: m.coordinator.Origin(records)}
+	return &msg.Records{Records: records, Led: m.raft.Status().Leader != 0, Origin: m.coordinator.Origin()}
 }
 
 func (m *Member) routesMessage(records []cell.Record) msg.Message {

@@ -15,7 +15,7 @@ type Records struct {
 	Records []cell.Record
 	// Led says that the sender is a member with a leader, whose table is therefore not just that of an old disk.
 	Led bool
-	// Origin is the highest that any copy reports. It comes only with a cell that is stuck or being forced.
+	// Origin is the highest that a member has known any copy to report.
 	Origin cell.Epoch
 }
 

@@ -9,7 +9,7 @@ import (
 
 // A force may go back to a state from before the cluster was restored, which has no Meta.Origin. Its messages
 // would be named beneath those that other cells have had from it, and be taken for old ones. So the members
-// pass the other cells' origin on, and a forced marker sets that as the least for its own.
+// keep the cells' highest origin and pass it on, and a forced marker sets that as the least for its own.
 
 // leastOriginKey holds the least epoch of a cell's origin. It is apart from Meta, which a marker cannot read.
 var leastOriginKey = []byte{1, 1}

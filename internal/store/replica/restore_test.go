@@ -3,14 +3,16 @@ package replica_test
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/controller/consensus"
+	"github.com/ferrowise/cellgate/internal/controller/member"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -166,15 +168,39 @@ func TestMarksGoOnRisingThroughForcesToBeforeARestoreAndBack(t *testing.T) {
 	mustRise("back on the restored copy")
 }
 
-func TestMarksGoOnRisingThroughAForceWhenNoStoreThatIsUpWasRestored(t *testing.T) {
-	if knownbug.Shows(t, `is not above the origin`) {
-		return
+// toldByARestartedMember lets a member hear the home, and starts it again. It then hears no store.
+func (b *backedUp) toldByARestartedMember() *msg.Records {
+	home := b.home()
+	cfg := member.Config{
+		Topology: &cell.Topology{Nodes: append(make([]cell.Node, cell.Sites), cell.Node{ID: home.self.Store})},
+		Rand:     rand.New(rand.NewPCG(1, 1)), Disk: &consensus.MemoryDisk{}, Wall: time.Now, Send: func([]msg.Addr, msg.Message) {},
 	}
+	cfg.SaveOrigin = func(origin cell.Epoch) error { cfg.Origin = origin; return nil }
+	m, err := member.New(b.now, cfg)
+	if err == nil {
+		m.Step(b.now, msg.To(home.self.Store), &msg.Beat{Boot: home.self.Boot, Reports: []msg.Report{home.report}})
+		err = m.Flush(b.now)
+	}
+	if err == nil {
+		m, err = member.New(b.now, cfg)
+	}
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return &msg.Records{Origin: m.Coordinator().Origin()}
+}
+
+func TestMarksGoOnRisingThroughAForceWhenNoStoreThatIsUpWasRestored(t *testing.T) {
 	b := newBackedUp(t)
 	origin := cell.Mark{Epoch: 100, Position: 5000}
 	b.step(msg.Restore{Step: msg.RestoreClose, Source: "s"})
 	b.step(msg.Restore{Step: msg.RestoreOpen, Source: "s", Origin: origin})
-	b.play(t, "cut a b\nisolate\nplan c c d forced\ntell c d\nrun 500ms\nopen\ntell c d\nrun 200ms")
+	told := b.toldByARestartedMember()
+	b.play(t, "cut a b\nisolate")
+	for _, name := range []string{"c", "d"} {
+		b.named(name).group.Step(b.now, msg.To(cell.Member(0)), told)
+	}
+	b.play(t, "plan c c d forced\ntell c d\nrun 500ms\nopen\ntell c d\nrun 200ms")
 	if at := b.machineMark(); !origin.Less(at) {
 		t.Errorf("mark %v is not above the origin", at)
 	}
