@@ -11,7 +11,7 @@
 ## Where the floor is kept
 
 A field in the record would be exact for ever, but a member of ee73f9b stops at a command that it cannot read. So it ends the force's summary, and is read back from the events. Once 8,192 later ones have pushed that out,
-only the doubt about the old pair is left. A first version had that doubt stay when the pair came back with nothing more, which is the usual harmless force. So such a store now writes an empty list.
+only the doubt about the old pair is left. No number in a command is free for it either: a snapshot may come from a member of ee73f9b, and every field that it copies from a command into an event is in use. So that ending is a stored format, which `TestStoredSummariesKeepTheirFloor` pins. A first version had that doubt stay when the pair came back with nothing more, which is the usual harmless force. So such a store now writes an empty list.
 
 ## Finding trimmed writes
 

@@ -55,7 +55,7 @@ func (d *draft) force() error {
 	d.say("force cell %d onto %s, which ends at entry %v, with standby %s", r.Cell, onto, way.kept, d.names(next.Plan.Standby.Store))
 	floor, paired := d.floor(r), way.source.ID == r.Home.Store || way.source.ID == r.Standby.Store
 	if !paired || way.kept.Less(r.Marker) || way.kept.Position < floor {
-		d.summary += fmt.Sprintf(pairReached, floor)
+		d.summary = withReached(d.summary, floor)
 	}
 	d.warnOfLoss(r, way)
 	return nil

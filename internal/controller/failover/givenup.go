@@ -1,16 +1,27 @@
 package failover
 
 import (
-	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// pairReached ends the summary of a force, unless it keeps a log of the old pair that reaches the floor. The summary is
-// the only place for this figure: members of one wire version decode records, commands and events strictly.
-const pairReached = "; its pair had reached at least position %d"
+// pairReached and a number end the summary of a force, unless it keeps a log of the old pair that reaches the floor.
+// Members of one wire version decode records, commands and events strictly, so the summary is the only place for
+// that figure. These words are therefore part of the members' disk format, and must not be changed.
+const pairReached = "; its pair had reached at least position "
+
+func withReached(summary string, reached cell.Position) string {
+	return summary + pairReached + strconv.FormatUint(uint64(reached), 10)
+}
+
+func reachedIn(summary string) (reached cell.Position, ok bool) {
+	_, number, _ := strings.Cut(summary, pairReached)
+	n, err := strconv.ParseUint(number, 10, 64)
+	return cell.Position(n), err == nil
+}
 
 // GivenUp is a force that went on without its pair's logs, or beneath what was known to be committed.
 type GivenUp struct {
@@ -28,11 +39,9 @@ func (s *State) GivenUp(id cell.ID) (found []GivenUp) {
 		return nil
 	}
 	for _, f := range append(s.forcesBetween(id, s.signedOff[id], forces[0].Epoch), forces...) {
-		g := GivenUp{Force: f, SignedOff: f.Epoch <= s.signedOff[id]}
 		command, _ := s.forceEvents(id, f.Epoch)
-		_, err := fmt.Sscanf(command.Note[max(0, strings.LastIndex(command.Note, ";")):], pairReached, &g.Reached)
-		if err == nil || command.Seq == 0 {
-			found = append(found, g)
+		if reached, ok := reachedIn(command.Note); ok || command.Seq == 0 {
+			found = append(found, GivenUp{f, reached, f.Epoch <= s.signedOff[id]})
 		}
 	}
 	return found
