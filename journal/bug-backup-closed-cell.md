@@ -34,12 +34,21 @@ the marked number, and 47 if any copy may give a standstill.
 
 ### Without its home, no cut can be shown to be sound
 
-Let X's archived log end at entry a. Uploads are asynchronous, so X may have committed entries beyond a, and sent their messages. Take two runs that leave the same archive of X.
-In one, X did nothing after a. In the other it debited 10 and sent that on, cell Y credited it, and Y's account spent it. Y's later states with X at a hold money that never left X. Y cannot be rolled back in part, since
-its later writes depend on the credit. So in the second run a cut with Y's later writes needs entries that are on the disks of X's pair alone.
+Let entry a be the last of X that any store in reach, or the archive, holds. Suppose that X then committed a debit of 10, cell Y credited it, and Y's account spent it. Every later state of Y holds money that never left X at a,
+and Y cannot be rolled back in part, since its later writes depend on the credit. So **no cut with Y's later writes exists**, whatever the design, unless transfers wait for the archive or a third disk. `cell force` gives those entries up on an operator's word, and cuts then go on.
 
-If those disks are out of reach, no such cut exists. A restarted home may be on an old disk, and the spare is not waited for, so neither can tell which run it is in. The archive cannot be given what the cluster itself lacks.
-`cell force` gives those entries up on an operator's word, and cuts then go on.
+X may also have done nothing after a, and a cut then exists. It can be taken only on the word of something that can tell the two runs apart:
+
+| What is left | Can it tell? |
+|---|---|
+| The archive, or the spare | No. Neither is waited for, so each can be the same in both runs. |
+| A home or standby that has restarted | No. On a disk image from entry a, it starts exactly as in the idle run. Only its partner could show that, and with its partner the cell opens. |
+| A running standby, with entries that it does not know to be committed | No. If it leaves one out, its message may have been sent. If it takes one in, the cell may yet drop it, and a feed would have rows that never were. |
+| A running standby with only a tail | It can, but has no state to give. |
+| A running, complete standby that has applied all its log | Yes, if it passes each cut on to a home that is only cut off. But such a cell fails over at once, unless it is disputed, held, or has no store at a second site. Not built. |
+| The other 255 cells | Yes, if each logged how far it depends on X. Not built: that costs a mark in every message's entry, and finds no cut once a transfer has left X after a. |
+
+So the last two would shorten some waits, and neither can end the wait for a cell that was lost while busy.
 
 Meanwhile the other cells' logs and snapshots go on being uploaded, so the first cut after X opens has all their writes. No cut expires, since ages count from the newest. `backup status` names the cell. `TestCutsGoOnWhileAClosedCellHasNoHome` shows the wait, and is expected to fail.
 
