@@ -1,7 +1,9 @@
 package examples_test
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -53,6 +55,62 @@ func says(text string) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte(text)) }
 }
 
+func updateMap(t *testing.T, args ...string) (exitCode int) {
+	update := exec.CommandContext(t.Context(), "haproxy/update-map.sh", args...)
+	update.Env, update.Stderr = append(os.Environ(), "CELLGATE_ADMIN_TOKEN=secret"), t.Output()
+	_ = update.Run()
+	return update.ProcessState.ExitCode()
+}
+
+// named gives every gateway a host's name.
+func named(gateway *httptest.Server, host string) (settings []string) {
+	for _, site := range "ABCDE" {
+		settings = append(settings, fmt.Sprintf("GATEWAY_%c=%s:%d", site, host, gateway.Listener.Addr().(*net.TCPAddr).Port))
+	}
+	return settings
+}
+
+// rename makes the saved states those of another name, as if the first had begun or ceased to resolve.
+func rename(cellMap, from, to string) {
+	path := cellMap + ".state"
+	must(path, os.WriteFile(path, bytes.ReplaceAll(must(os.ReadFile(path)), []byte(from), []byte(to)), 0o600))
+}
+
+func TestHAProxyKeepsItsAddressesThroughAReloadWhileLookupsFail(t *testing.T) {
+	cellMap, gateway := emptyMap(t), standIn(t, http.StatusOK, says("served"))
+	for _, host := range []string{"localhost", "-gone"} {
+		base, stop := edge(t, cellMap, gateway, named(gateway, host)...)
+		if a := call(t, http.MethodGet, base+"/v1/accounts/ann", "secret"); a.body != "served" {
+			t.Errorf("with gateways at %s: %+v", host, a)
+		}
+		updateMap(t, cellMap)
+		stop()
+		rename(cellMap, "localhost", "-gone")
+	}
+}
+
+func TestHAProxyIsReloadedOnceANameResolvesAtLast(t *testing.T) {
+	cellMap, gateway, member := emptyMap(t), standIn(t, http.StatusOK, says("served")), standIn(t, http.StatusOK, says(""))
+	base, stop := edge(t, cellMap, gateway, named(gateway, "-gone")...)
+	call(t, http.MethodGet, base+"/v1/accounts/ann", "secret")
+	for range 2 {
+		if code := updateMap(t, cellMap, member.URL); code != 3 {
+			t.Errorf("while the name does not resolve, the script exits with %d", code)
+		}
+	}
+	stop()
+	rename(cellMap, "-gone", "localhost")
+	if code := updateMap(t, cellMap, member.URL); code != 0 {
+		t.Fatalf("once it resolves, the script exits with %d", code)
+	}
+	base, _ = edge(t, cellMap, gateway, named(gateway, "localhost")...)
+	for until := time.Now().Add(20 * time.Second); call(t, http.MethodGet, base+"/v1/accounts/ann", "secret").body != "served"; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(until) {
+			t.Fatal("the gateways stay down after the reload")
+		}
+	}
+}
+
 func TestHAProxyFollowsANewAddress(t *testing.T) {
 	cellMap := emptyMap(t)
 	for _, name := range []string{"old", "new"} {
@@ -60,9 +118,7 @@ func TestHAProxyFollowsANewAddress(t *testing.T) {
 		if a := call(t, http.MethodGet, base+"/v1/accounts/ann", "secret"); a.body != name {
 			t.Errorf("with the %s gateways: %+v", name, a)
 		}
-		update := exec.CommandContext(t.Context(), "haproxy/update-map.sh", cellMap)
-		update.Env = append(os.Environ(), "CELLGATE_ADMIN_TOKEN=secret")
-		_ = update.Run() // It has no member to ask, and only saves the states.
+		updateMap(t, cellMap) // It has no member to ask, and only saves the states.
 		must(os.Stat(cellMap + ".state"))
 		stop()
 	}

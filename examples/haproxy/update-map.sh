@@ -1,6 +1,6 @@
 #!/bin/sh
 # Writes the cell-to-site table to MAP, from the first member that has a current one.
-# Exits with 0 if MAP changed, 3 if it was current, and 1 if no member had a table:
+# Exits with 0 if HAProxy needs a reload, 3 if MAP was current, and 1 if no member had a table:
 #
 #   update-map.sh cells.map https://a.example:7050 https://b.example:7050 && systemctl reload haproxy
 #
@@ -18,6 +18,11 @@ save_states() {
 }
 trap 'save_states || rm -f "$map.new"' EXIT
 
+# HAProxy looks names up only as it starts, so a gateway that got no address then needs a reload.
+a_missing_name_resolves() {
+	[ -f "$map.state" ] && awk '$5 == "-" { print $18 }' "$map.state" | sort -u | xargs -r getent hosts -- | grep -q .
+}
+
 for member; do
 	# Only members' certificates have this name, so no other node on the host gets the token.
 	url=${member%%://*}://controller.cellgate.internal
@@ -26,7 +31,7 @@ for member; do
 	echo "Authorization: Bearer $CELLGATE_ADMIN_TOKEN" |
 		curl --silent --show-error --fail --max-time 3 --header @- --noproxy '*' --connect-to "::${address%/}" \
 			--output "$map.new" "$url/v1/table.map" || continue
-	cmp -s "$map.new" "$map" && exit 3
+	cmp -s "$map.new" "$map" && ! a_missing_name_resolves && exit 3
 	mv "$map.new" "$map"
 	exit 0
 done
