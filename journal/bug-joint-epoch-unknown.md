@@ -1,13 +1,27 @@
-# A cell that served jointly refused its own epoch as unknown
+# A cell that served jointly named an epoch that it did not have
 
-**Found** by an independent tester's checker, with the members frozen in mid-move. A cell answered with `Cellgate-Epoch: N+2`, and a request stamped with that got `unknown_epoch` and N, for as long as the controller was away.
+**Found** by two independent testers' checkers, with the members frozen in mid-move. Under a plan of epoch N the cell answered with `Cellgate-Epoch: N+2`. A request stamped with that got `unknown_epoch` and N.
+If the plan was given up, `events` never listed N+2, or listed it for another plan and site.
 
-**Cause.** The gateway sends to a plan, and labels its answers, with the epoch in which it would open. It judged a caller's stamp against the route's epoch alone.
+**Cause.** The gateway sends to a plan with the epoch in which it would open, and named that epoch in the answer. It was a prediction, which had always come true by the time of an answer until plans could serve jointly.
 
-**Fix.** A request with that stamp is forwarded early, like one with none. Labelling the answers with N instead would have made every stamp that was learnt during a failover stale at once.
+| Option | Verdict |
+|---|---|
+| Serve a stamp of N+2 as well | Built first, in 9e98a1d. The header stayed false, and the stamp got `unknown_epoch` between a failed plan and the next |
+| Name the gateway's own epoch for every early request | Every stamp that was learnt in a failover would be stale at once |
+| List N+2 when a plan is given up | The members may have restarted, and cannot know that the plan served |
+| **The store says that it answered before the opening** | Chosen |
 
-If the plan fails, N+2 may become the epoch of the next plan's entries, and an inquiry as of the stamp would take another call's result for its own. So an inquiry now goes by the route's epoch when the write was last sent, which is the stamp in every other case.
+**Fix.** A result that leaves before the cell is open comes with the store's route. That field was already in the reply, so routers of ee73f9b pass it on. The gateway then names that route's epoch, or its own at the time of sending if that is later.
+`events` lists that epoch with the next home, which is the only store that takes writes in it. A request stamped N goes to the next home as N, and is served once that serves jointly.
 
-**Cost.** None. Between a failed plan's seal and the next plan, the stamp can still get `unknown_epoch`, with nothing applied.
+A plan that serves jointly therefore takes requests of two epochs, which the first version overlooked twice. The simulator showed one: a request sent early to a failed plan was served by the next, and named the older epoch.
+Reading on gave the other. A result that is not recorded under its key was taken to fence every attempt of an earlier epoch, so a write could be refused and then applied. An attempt of the plan's epoch at the same store now stays in doubt until its own reply.
 
-**Tests.** A trace in `internal/gateway/route/testdata/stamp`, and `TestAnInquiryAfterAFailedPlanDoesNotCoverTheNextPlan`.
+No caller is now given N+2 before the record exists. A gateway that still has N holds such a stamp until it learns more, since the next home can open before the old pair hears of it.
+
+**Cost.** One comparison for each answer at the store. A gateway of ee73f9b beside upgraded stores still names N+2. A stamp from `stale_epoch` or `/v1/cells` is the controller's word,
+and is called unknown while neither of the pair has heard it, as the API says; no answer has been served in such an epoch.
+
+**Tests.** The simulator fails any answer whose epoch is not that of a committed record with that store as its home. Without the fix that fails `TestACellInAPlannedMoveOutlastsTheQuorum`.
+The traces are `stamp` in the gateway and `joint` in the store.

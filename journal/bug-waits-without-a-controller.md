@@ -44,6 +44,6 @@ cut until the next promotion; it now passes its cut on to the next home, and giv
 **Numbers.** In the drill `no-controller-midway`, four of six runs caught a move, and all cells took writes within 1.3 s of the kill. In the simulator, 1,200 seeds of such moves under other faults passed.
 
 **Cost.** A plan that ends within a second pays nothing but one more byte in each Append and two in each Ack. A cell that serves jointly needs three or four stores, takes a round trip for each read, and trims no log, as an `open` one does not.
-Its answers carry the epoch in which it would open, which no store has reached, so a request stamped with that is refused. A failover that loses the quorum still waits, since one of its pair is gone.
+Its answers name [the plan's epoch](bug-joint-epoch-unknown.md). A failover that loses the quorum still waits, since one of its pair is gone.
 
 **Tests.** `TestACellInAPlannedMoveOutlastsTheQuorum`, `TestAPlannedMoveWithoutAQuorumServesEverything`, `TestUnfinishedPlans`, the traces `joint*`, and the model's `-joint`.

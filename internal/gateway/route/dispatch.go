@@ -11,6 +11,8 @@ const (
 	// switchEpochs is the fewest epochs between the last of one pair and the
 	// first in which the next one serves.
 	switchEpochs = 4
+	// planToOpen is the number of epochs from a plan to its opening.
+	planToOpen = 2
 	// earlyKeep is how long a store keeps a request of an epoch that it has not reached.
 	earlyKeep = time.Second
 	// stampCheck is how often the pair is asked about a stamp from the future,
@@ -28,7 +30,7 @@ func target(route cell.Route) (store cell.NodeID, epoch cell.Epoch) {
 	case cell.Serving, cell.Open:
 		return route.Home, route.Epoch
 	case cell.CatchingUp:
-		return route.NextHome, route.Epoch + 2
+		return route.NextHome, route.Epoch + planToOpen
 	case cell.Promoted:
 		return route.Home, route.Epoch + 1
 	default:
@@ -36,25 +38,35 @@ func target(route cell.Route) (store cell.NodeID, epoch cell.Epoch) {
 	}
 }
 
+// targetOf is target for one job. A stamped request is sent in no later epoch while its own lasts.
+func (d *Dispatcher) targetOf(j *job) (store cell.NodeID, epoch cell.Epoch) {
+	route := &d.routes[j.Cell]
+	store, epoch = target(*route)
+	if j.Stamped && j.Stamp == route.Epoch && store != 0 {
+		epoch = j.Stamp // A plan takes it once it serves jointly.
+	}
+	return store, epoch
+}
+
 // dispatch starts a job afresh on the present route: it is sent, held or refused.
 // An attempt that was in flight stays open, and its reply still counts.
 func (d *Dispatcher) dispatch(j *job) {
 	route := &d.routes[j.Cell]
 	j.current, j.verdict, j.place = attempt{}, nil, nil
-	store, epoch := target(*route)
+	store, epoch := d.targetOf(j)
 	// A write whose epoch has ended cannot be sent again. But rather than leave
 	// its caller in doubt, the next home is asked whether it took effect.
 	inquire := d.outlived(j.Request) && j.Keyed && j.inDoubt()
 	switch {
 	case d.outlived(j.Request) && !inquire:
 		d.conclude(j, d.refuse(j, StaleEpoch))
-	case j.Stamped && j.Stamp > route.Epoch && j.Stamp != epoch: // A plan that serves jointly answers as of its opening.
+	case j.Stamped && j.Stamp > max(route.Epoch, epoch): // The next home may have opened before the pair knows of it.
 		d.checkStamp(j)
 	case route.Stuck:
 		// The news that it is free again may be what this gateway lacks.
 		d.way.ask(j.Cell)
 		d.conclude(j, d.refuse(j, Unavailable))
-	case store == 0 || j.Stamped && j.Stamp != epoch && !inquire:
+	case store == 0 || j.Stamped && j.Stamp > route.Epoch:
 		d.markHeld(j)
 		d.way.ask(j.Cell)
 		d.sleep(j, askEvery)
@@ -134,11 +146,9 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	}
 	l := d.link(store)
 	m := &msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Timeout: left, Body: j.Body, Annex: j.Annex, Cost: j.Cost, Patience: d.callersPatience(j)}
-	j.current = attempt{epoch: epoch, store: store, hop: l.addr.Node}
+	j.current = attempt{epoch: epoch, known: d.routes[j.Cell].Epoch, store: store, hop: l.addr.Node}
 	if j.inquires(j.current) {
-		m.Body, m.AsOf = d.cfg.Inquiry(j.Body), j.sentIn
-	} else {
-		j.sentIn = d.routes[j.Cell].Epoch
+		m.Body, m.AsOf = d.cfg.Inquiry(j.Body), j.Stamp
 	}
 	worth := d.hangUps.Worth()
 	// Without routers the excess waits here, where a hang-up is seen.
@@ -206,8 +216,8 @@ func (d *Dispatcher) retry(j *job) {
 func (d *Dispatcher) rerouted(id cell.ID) {
 	c, route := &d.cells[id], &d.routes[id]
 	c.homeSaid, c.standbySaid = 0, 0
-	store, epoch := target(*route)
 	for j := range c.jobs.all {
+		store, epoch := d.targetOf(j)
 		switch a := j.current; {
 		case j.place != nil && j.place.store == store && j.place.epoch == epoch:
 			continue

@@ -34,9 +34,6 @@ type job struct {
 	current attempt
 	verdict *Answer
 	place   *place
-	// sentIn is the route's epoch at the last attempt that was no inquiry. An inquiry goes by it, and not by the
-	// stamp: if a plan fails, the epoch in which it would have opened may be that of the next plan's entries.
-	sentIn cell.Epoch
 
 	due time.Duration
 	// since is when the current attempt could first have been served.
@@ -73,8 +70,9 @@ type waiter struct {
 
 // attempt is one msg.Request. The zero attempt is none.
 type attempt struct {
-	id    uint64
-	epoch cell.Epoch
+	id uint64
+	// epoch is the request's, and known the route's when it was sent. They differ if it was sent early.
+	epoch, known cell.Epoch
 	// hop is where it was sent: to the store, or to a router.
 	store, hop cell.NodeID
 	// sealed says that the attempt was answered with Unknown: the home appended it and then sealed, or a

@@ -43,7 +43,7 @@ func (p *place) refusal() Outcome {
 func (p *place) launch(*link, admission.Backlog) {
 	d, j := p.d, p.job
 	// If the route has just changed, rerouted is on its way to this job.
-	if store, epoch := target(d.routes[j.Cell]); j.place == p && store == p.store && epoch == p.epoch {
+	if store, epoch := d.targetOf(j); j.place == p && store == p.store && epoch == p.epoch {
 		j.place, j.refusal = nil, Unavailable
 		d.send(j, store, epoch)
 	}
@@ -54,7 +54,7 @@ func (p *place) leaves(l *link, _ time.Duration, overdue bool) bool {
 	if j.place != p {
 		return true
 	}
-	if store, epoch := target(d.routes[j.Cell]); !overdue || store != p.store || epoch != p.epoch {
+	if store, epoch := d.targetOf(j); !overdue || store != p.store || epoch != p.epoch {
 		return false
 	}
 	j.place = nil

@@ -75,6 +75,10 @@ func refusal(s msg.Status) bool {
 
 func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 	answer := Answer{Outcome: Served, Epoch: a.epoch, Store: a.store, Body: m.Body}
+	if m.Route != nil {
+		// The cell serves jointly, and may never open in the epoch that was predicted.
+		answer.Epoch = min(a.epoch, max(a.known, m.Route.Epoch))
+	}
 	answer.Merged = a.id <= j.waiters[0].joinedAfter // It was sent for a caller who has left.
 	lasting := !j.Write || d.cfg.Lasting(m.Body)
 	if j.inquires(a) {
@@ -98,8 +102,10 @@ func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 	// This result, such as "no such account", was not recorded under the key, so other attempts may still
 	// matter. One of an earlier epoch does not: either it is earlier in the log, and this result would have
 	// been its replay, or the fence will refuse it. One of the same epoch may still be on its way.
+	// So may one of the plan's epoch, since a next home that serves jointly takes both.
 	j.open = slices.DeleteFunc(j.open, func(o attempt) bool {
-		if o.epoch < a.epoch && o.id != j.current.id {
+		ofPlan := o.store == a.store && o.epoch+planToOpen == a.epoch
+		if o.epoch < a.epoch && !ofPlan && o.id != j.current.id {
 			delete(d.attempts, o.id)
 			return true
 		}
@@ -122,7 +128,7 @@ func (d *Dispatcher) onSetback(j *job, a attempt, status msg.Status) {
 	if status == msg.Overloaded {
 		j.refusal = Overloaded
 	}
-	store, epoch := target(d.routes[j.Cell])
+	store, epoch := d.targetOf(j)
 	switch {
 	case status == msg.Overloaded && a.id != 0 && a.id == j.hurried && d.now >= j.hurriedUntil:
 		// Its caller was only guessed to have gone. One who proves to have stayed gets the whole of its time.

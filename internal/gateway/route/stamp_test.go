@@ -7,10 +7,10 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// The plan of epoch 7 would have opened in 9. That is now the epoch of the next plan's entries, which serve 11.
+// The plan of epoch 7 would have opened in 9. That is now the epoch of the next plan's entries, which the write cannot be among.
 func TestAnInquiryAfterAFailedPlanDoesNotCoverTheNextPlan(t *testing.T) {
 	s := newScript(t)
-	for _, line := range []string{"move 7 catching_up next=b", "write w stamp=9", "move 9 catching_up next=c", "move 11 open home=c standby=a"} {
+	for _, line := range []string{"move 7 catching_up next=b", "write w stamp=7", "move 9 catching_up next=c", "move 11 open home=c standby=a"} {
 		s.step(strings.Fields(line))
 		s.settle()
 	}

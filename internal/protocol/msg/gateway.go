@@ -71,7 +71,7 @@ type Reply struct {
 	ID     uint64
 	Cell   cell.ID
 	Status Status
-	// Route is the store's view of the cell, unless the status is Done.
+	// Route is the store's view of the cell, unless the status is Done and the cell is open.
 	Route *cell.Route
 	Body  []byte
 	// Predates says that nothing which the write read has changed since the epoch Request.AsOf.

@@ -233,7 +233,7 @@ func (h *home) answer(entries []cell.Entry) {
 	h.unappliedBytes -= sizeOf(entries)
 	h.log.pinned = h.applied.Position + 1
 	for len(h.waiters) > 0 && h.waiters[0].position <= h.applied.Position {
-		h.host.Send(h.waiters[0].to, h.waiters[0].answer)
+		h.release(h.waiters[0].to, h.waiters[0].answer)
 		h.waiters[0], h.waiters = waiter{}, h.waiters[1:]
 	}
 }

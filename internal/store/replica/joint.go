@@ -110,16 +110,25 @@ func (j *joint) send() {
 	}
 }
 
-// takesJointly reports whether a message is for a next home that has opened before its promotion. Gateways
-// stamp their requests as for the cell once it is open, and other cells their batches as for the plan.
+// takesJointly reports whether a message is for a next home that has opened before its promotion. Gateways stamp
+// their requests as for the cell once it is open, unless the caller has named the plan's epoch, as other cells' batches do.
 func (h *home) takesJointly(m msg.Message) bool {
 	switch m := m.(type) {
 	case *msg.Request:
-		return h.open && m.Epoch == h.term+planToOpen
+		return h.open && (m.Epoch == h.term+planToOpen || m.Epoch == h.term)
 	case *msg.OutboxBatch:
 		return h.open && m.Epoch == h.term
 	case *msg.OutboxAck:
 		return h.open
 	}
 	return false
+}
+
+// release sends an answer. Before the opening a result comes with the route, so that its
+// gateway does not name an epoch that the cell will never have if the plan is given up.
+func (h *home) release(to msg.Addr, answer msg.Message) {
+	if reply, ok := answer.(*msg.Reply); ok && !h.record.State.Active() {
+		reply.Route = new(h.record.Route())
+	}
+	h.host.Send(to, answer)
 }

@@ -57,7 +57,7 @@ func (h *home) query(from msg.Addr, r *msg.Request) {
 		h.vouch(from, reply, w.keys)
 		return
 	}
-	h.host.Send(from, reply)
+	h.release(from, reply)
 }
 
 // confirmed takes the standby's answer to a probe.

@@ -116,6 +116,9 @@ func (s *store) Send(to msg.Addr, m msg.Message) {
 		return
 	}
 	status := [...]string{"done", "stale", "behind", "unavailable", "overloaded", "unknown"}[reply.Status]
+	if reply.Status == msg.Done && reply.Route != nil {
+		status += fmt.Sprint(" in epoch ", reply.Route.Epoch)
+	}
 	fmt.Fprintf(&s.out, "%s: %s\n", s.requests[reply.ID], strings.TrimSpace(status+" "+string(reply.Body)))
 }
 

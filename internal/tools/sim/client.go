@@ -206,6 +206,7 @@ func (c *call) Answer(a route.Answer) {
 		return
 	}
 	if a.Outcome == route.Served {
+		w.histories[c.Cell()].answer(a)
 		c.checkResult(&r)
 		if c.Op.Keyed() && c.line != nil && r.Code == wallet.OK && a.Epoch < c.lineEpoch {
 			w.fail("false-answer", "%v is served in epoch %d, and was applied in %d", c.order, a.Epoch, c.lineEpoch)

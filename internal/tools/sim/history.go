@@ -156,10 +156,10 @@ func writers(r cell.Record) cell.Record {
 
 // write checks a copy that is making an entry as home, for a request with a stamp.
 // Messages between cells have none. A next home may write only above its marker, and only what is
-// stamped with the epoch that follows its promotion, or such messages once it serves jointly.
+// stamped with the epoch that follows its promotion, or anything of its own epoch once it serves jointly.
 func (h *history) write(c *copyDisk, at cell.Mark, stamp cell.Epoch) {
 	r := h.records[at.Epoch]
-	early := (stamp == r.Epoch+2 || stamp == 0 && h.servesJointly(r.Epoch)) && c.span.Last().Epoch == r.Epoch
+	early := (stamp == r.Epoch+2 || (stamp == 0 || stamp == r.Epoch) && h.servesJointly(r.Epoch)) && c.span.Last().Epoch == r.Epoch
 	if writers(r).Home != c.self || !r.State.Active() && !early {
 		h.fail("two-writers", "%s writes %v for stamp %d, but the record is %s", h.w.procName(c.self), at, stamp, h.w.describe(r))
 	}

@@ -90,13 +90,17 @@ func (h *history) jointlyHeld(e *entry) bool {
 	})
 }
 
-// answering returns the record under which a copy may answer a request with a stamp. For a plan
-// that serves jointly, that is the record which its promotion would lead to.
-func (h *history) answering(stamp cell.Epoch) cell.Record {
-	if r := h.records[stamp]; r.State.Active() || !h.servesJointly(stamp-2) {
+// answering returns the record under which a copy may answer a request with a stamp, from an entry.
+// For a plan that serves jointly, that is the record which its promotion would lead to.
+func (h *history) answering(stamp cell.Epoch, from cell.Mark) cell.Record {
+	plan := stamp
+	if from.Epoch < stamp {
+		plan -= 2
+	}
+	if r := h.records[stamp]; r.State.Active() || !h.servesJointly(plan) {
 		return r
 	}
-	r := writers(h.records[stamp-2])
+	r := writers(h.records[plan])
 	r.State, r.Marker = cell.Open, h.planMarker(r.Epoch).Mark
 	return r
 }

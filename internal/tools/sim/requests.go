@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/wallet"
@@ -52,7 +54,7 @@ func (h *history) untag(tagged []byte) (*attempt, []byte) {
 // read checks a copy that answers a read.
 func (h *history) read(c *copyDisk, a *attempt) {
 	state := c.State().Mark
-	switch r := h.answering(a.Epoch); {
+	switch r := h.answering(a.Epoch, state); {
 	case !r.State.Active() || r.Home != c.self:
 		h.fail("two-writers", "%s serves a read, but the record is %s", h.w.procName(c.self), h.w.describe(r))
 	case r.Marker.Less(a.pairMarker):
@@ -78,20 +80,29 @@ func (h *history) reply(to cell.NodeID, r *msg.Reply) {
 	if a.Epoch != 0 { // Requests of no epoch only ask for the route, and share their ids.
 		delete(h.byName, attemptName{to, r.ID})
 	}
-	switch e := h.entries[a.entry]; {
+	switch e, under := h.entries[a.entry], h.answering(a.Epoch, a.entry); {
 	case !a.Write || r.Status == msg.Unknown:
 	case r.Status != msg.Done && a.entry != cell.Mark{}:
 		h.fail("refused-applied", "a write is refused after it was appended as %v", a.entry)
 	case r.Status != msg.Done:
 	case e == nil || !e.applied:
 		h.fail("not-durable", "a write is acknowledged before its entry %v is applied", a.entry)
-	case !h.answering(a.Epoch).State.Active() || h.answering(a.Epoch).Marker.Epoch > a.entry.Epoch || a.entry.Epoch > a.Epoch:
+	case !under.State.Active() || under.Marker.Epoch > a.entry.Epoch || a.entry.Epoch > a.Epoch:
 		h.fail("false-answer", "a write stamped with epoch %d is acknowledged as %v", a.Epoch, a.entry)
 	default:
 		if a.entry.Epoch != a.Epoch {
 			h.w.count("early writes acknowledged")
 		}
 		h.show(a.entry)
+	}
+}
+
+// answer checks that a caller is served in an epoch that has been agreed, and by that epoch's home.
+func (h *history) answer(a route.Answer) {
+	r := h.records[a.Epoch]
+	home := cmp.Or(r.Plan.Home, r.Home)
+	if r.State == cell.Isolated || home.Store != a.Store {
+		h.fail("false-answer", "%s serves a caller in epoch %d, but the record is %s", h.w.name(a.Store), a.Epoch, h.w.describe(r))
 	}
 }
 
