@@ -27,6 +27,9 @@ My first version still let only the best of the three offer, and made no progres
 A tester of this fix then lost a hold and a move through those 4 s: one of the three had an empty folder, and the better log lay behind a link that lost large packets. The founder had the evidence and ignored it.
 It now goes on without the log only if three of the logs are not empty, and its seed holds all that the better one knows to be committed. With sound disks both always hold, so it never waits for nothing.
 
+That wait then had no end: an answer was kept for the whole boot, so four live members waited for a dead one's log until an operator restarted one. A founder now asks everyone again once
+that member has sent nothing for 10 s. It still needs four answers, so this is the founding that it would have made had the member died first. Asking again on a timer was rejected by argument, as it voids a log that is slowly on its way.
+
 `spec/founding/seed.go` models one entry, one lost disk and answers held for any time: 36,120 states, sound. It fails without the new asking, and without the fourth answer.
 
 ## Cost
@@ -34,8 +37,7 @@ It now goes on without the log only if three of the logs are not empty, and its 
 A founding takes one or two more round trips, 0.1 to 0.2 s. It takes 4 s more if the best log's member answers and then dies, or cannot send its log.
 
 What remains is an old folder that lacks only the last entry, whose commit the better log's disk had not yet noted, while no link carries that log. The cell of that record then waits for `recover`.
-A founder that waits for the log of a member which has since died for good must be restarted, to forget its answer.
 
 ## Tests
 
-`TestAnswersFromBeforeADiskWasLostFoundNothing` and `TestAFounderTakesTheBetterLogOfAMemberThatCannotOffer` each fail all 8 seeds on be58afb, and `TestAFounderWaitsForALogThatItKnowsItNeeds` all 16 without its rule. `TestAFoundingOnOldAnswersLosesNoRecord` replays the first seed.
+`TestAnswersFromBeforeADiskWasLostFoundNothing` and `TestAFounderTakesTheBetterLogOfAMemberThatCannotOffer` each fail all 8 seeds on be58afb, and `TestAFounderWaitsForALogThatItKnowsItNeeds` all 16 without its rule. `TestFoundersGoOnOnceTheMemberWhoseLogTheyAwaitHasDied` fails without the 10 s. `TestAFoundingOnOldAnswersLosesNoRecord` replays the first seed.

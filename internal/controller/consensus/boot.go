@@ -64,6 +64,8 @@ type answer struct {
 	phase uint64
 	// log is there only if it was asked for.
 	log *image
+	// heard is when any packet last came from its sender.
+	heard time.Duration
 }
 
 // canFound reports whether the sender is in a boot that an offer can name.

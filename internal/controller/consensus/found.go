@@ -37,6 +37,8 @@ const (
 	offerTurn = 500 * time.Millisecond
 	// offerPatience is how long a member makes no offer of its own while it fetches a log: a better one, or one for another's offer.
 	offerPatience = 4 * time.Second
+	// forgetAfter is how long a member with a better log may be silent, as in a restart, before a fourth answer must come from another.
+	forgetAfter = 10 * time.Second
 	// strandedAfter outlasts an election, and the taking of an offer.
 	strandedAfter = time.Second
 )
@@ -81,6 +83,10 @@ func (n *Node) maybeOffer(now time.Duration) {
 	}
 	seed, better := n.bestLog(log, all)
 	takers = slices.DeleteFunc(takers, func(id cell.NodeID) bool { return slices.Contains(better, id) })
+	if slices.ContainsFunc(better, func(id cell.NodeID) bool { return now-b.answers[id].heard >= forgetAfter }) {
+		n.askAgain(now)
+		return
+	}
 	if better != nil && (now < turn+offerPatience || !b.mayDoWithout(better, takers, all[0], seed.extent())) {
 		n.fetchLog(now, better)
 		return

@@ -129,6 +129,34 @@ func TestAFounderWaitsForALogThatItKnowsItNeeds(t *testing.T) {
 	}
 }
 
+// The leader's log has one entry more, which is not committed. Two folders are empty, so the founders wait for that log.
+func TestFoundersGoOnOnceTheMemberWhoseLogTheyAwaitHasDied(t *testing.T) {
+	eachSeed(t, 8, func(t *testing.T, g *group) {
+		best := g.warm()
+		rest := except(best.id)
+		g.join(rest...)
+		best.propose()
+		g.run(100 * ms)
+		g.members[rest[0]].disk, g.members[rest[1]].disk = MemoryDisk{}, MemoryDisk{}
+		// Its answers arrive, but no log from it, and it hears too few to offer its own.
+		g.divert = func(env envelope) bool {
+			return env.from == best.id && env.kind == kindAnswer || env.to == best.id && env.kind != kindHello
+		}
+		g.join(everyone...)
+		for _, m := range g.members[1:] {
+			m.start()
+		}
+		g.run(30 * time.Second)
+		for _, id := range rest {
+			if !g.members[id].node.Status().Booting {
+				t.Fatalf("member %d has not waited for the log of one that is alive", id)
+			}
+		}
+		best.node = nil
+		g.mustProgress(rest...)
+	})
+}
+
 // The group checks that no committed entry is lost, and that no term has two leaders.
 func TestAMemberThatMissedAFoundingCountsBesideTwoOthers(t *testing.T) {
 	for name, restarts := range map[string]bool{"it has run on": false, "it has restarted": true} {

@@ -177,6 +177,9 @@ func (n *Node) Step(now time.Duration, from cell.NodeID, m *msg.Consensus) {
 	case kindRaft:
 		n.stepRaft(now, from, p)
 	}
+	if a := n.boot.answers[from]; a != nil {
+		a.heard = now
+	}
 }
 
 func (n *Node) stepRaft(now time.Duration, from cell.NodeID, p *packet) {
