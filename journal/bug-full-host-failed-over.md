@@ -14,4 +14,8 @@
 **Cost.** Among machines that are 90% busy, a starved store that still does over 56% of the median's work keeps its cells, and is left to the planner. On real machines full stores did 0.6 to 1.6, so the two cannot be told apart there.
 Nothing changes while the median machine is under 25% busy. It was not run on small machines.
 
-**Tests:** `TestAHostThatFillsWithRequestsKeepsItsCells`, `TestAStarvedHostLosesItsCellsHoweverBusyTheRestAre`.
+**What that missed.** A reader of the change asked about a store that is only a standby. The homes decide how many entries it gets, and it takes them all, late. In the lab, stopped for five sixths of the time, one did
+0.36 to 0.84 of the median's work on a fifth of its CPU time. Among full machines that passed for full. In a trace its cells' writes then waited 600 ms for ever, which is just short of a late path.
+The comparison now applies only to a store that is home to a sixth of its copies or more. Leaving any other costs little, as the spares that replace it already get the same entries.
+
+**Tests:** `TestAStarvedStoreThatIsHomeToNothingLeavesItsPairs`, `TestAHostThatFillsWithRequestsKeepsItsCells`, `TestAStarvedHostLosesItsCellsHoweverBusyTheRestAre`.

@@ -1,20 +1,23 @@
 package failover_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
 
+// lines runs some commands, and returns what they print.
+func (s *script) lines(lines ...string) string {
+	s.out.Reset()
+	for _, line := range lines {
+		s.do(strings.Fields(line))
+	}
+	return s.out.String()
+}
+
 // afterLoad returns what happens in 10 s once a1's machine is full, and the others are busy by a percentage.
 func afterLoad(t *testing.T, busy, load string) string {
-	s := &script{t: t}
-	run := func(lines ...string) string {
-		s.out.Reset()
-		for _, line := range lines {
-			s.do(strings.Fields(line))
-		}
-		return s.out.String()
-	}
+	run := (&script{t: t}).lines
 	run("new stores=2", "watch", "machine "+busy+" a1 a2 b1 b2 c1 c2 d1 d2 e1 e2", "run 6s")
 	return run("machine 100 a1", "load a1 "+load, "run 10s")
 }
@@ -33,5 +36,20 @@ func TestAStarvedHostLosesItsCellsHoweverBusyTheRestAre(t *testing.T) {
 		if got := afterLoad(t, busy, "late=600ms cpu=60ms shedding work="+work); !strings.Contains(got, "isolated (store_slow)") {
 			t.Errorf("with the rest %s%% busy, a store that did %s kept its cells:\n%s", busy, work, got)
 		}
+	}
+}
+
+// It is sent as many entries as ever and takes them late, so its work says nothing of what it could do.
+func TestAStarvedStoreThatIsHomeToNothingLeavesItsPairs(t *testing.T) {
+	s := &script{t: t}
+	s.lines("new stores=1", "watch", "run 3s")
+	for _, r := range s.state.Records() {
+		if s.name(r.Home.Store) == "a1" {
+			s.lines(fmt.Sprintf("ask move cell=%d home=%s standby=a1", r.Cell, s.name(r.Standby.Store)))
+		}
+	}
+	s.lines("machine 95 a1 b1 c1 d1 e1", "run 15s")
+	if got := s.lines("load a1 late=600ms work=600 cpu=40ms", "lag 600ms a1", "run 30s"); !strings.Contains(got, "isolated (store_slow)") {
+		t.Errorf("its cells' writes go on waiting for it:\n%s", got)
 	}
 }

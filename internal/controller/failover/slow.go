@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -153,6 +154,7 @@ func (b *Coordinator) survey(clock time.Duration) (f field) {
 //
 // On a small host, packets take the core before the store does, so a full one also shows little CPU time.
 // But it does about as much as the median machine would if that were full, and a starved one far less.
+// That cannot be asked of one that mostly follows, since the homes decide how much it does.
 func (f *field) feeble(s *store) bool {
 	if len(f.work) < 2 {
 		return false
@@ -160,5 +162,20 @@ func (f *field) feeble(s *store) bool {
 	median := (len(f.work) - 1) / 2
 	work, cpu := float64(s.beat.Load.Work)/float64(max(f.work[median], 1)), float64(s.beat.Load.CPU)/float64(max(f.cpu[median], 1))
 	ofFull := work * float64(f.busy[median]) / 100
-	return work <= workShare || cpu <= cpuShare && ofFull <= cpuShare && work < busyFactor
+	return work <= workShare || cpu <= cpuShare && work < busyFactor && (ofFull <= cpuShare || s.mostlyFollows())
+}
+
+// mostlyFollows reports whether the store is home to under half the usual third of its copies.
+// To leave it costs the others little: the spares that take its place are sent those entries already.
+func (s *store) mostlyFollows() bool {
+	var homes, copies int
+	for id := range cell.Count {
+		if s.hasCopy(cell.ID(id)) {
+			copies++
+		}
+		if s.reports[id].Home != nil {
+			homes++
+		}
+	}
+	return 6*homes < copies
 }
