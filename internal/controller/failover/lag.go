@@ -185,6 +185,13 @@ func (s CellStatus) Stopped() bool {
 }
 
 func (d *round) explainStopped(r cell.Record, h *msg.HomeReport) *Wait {
+	if h == nil {
+		return &Wait{
+			WaitNotCommitting,
+			fmt.Sprintf("%s has not taken up epoch %d", d.names(r.Home.Store), r.Epoch),
+			"if this lasts, no sound store can take over: check its disk, and the links that lead to it",
+		}
+	}
 	if pairDelay(h) < stoppedAfter {
 		return &Wait{
 			WaitNotCommitting,

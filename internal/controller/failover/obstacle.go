@@ -262,5 +262,12 @@ func (d *round) pairBroken(r cell.Record) bool {
 		return false
 	}
 	h := d.homeReport(r)
-	return d.firstFault(r.Cell, r.Home, r.Standby).cause != "" || h != nil && h.Standby.Quiet >= quietBroken
+	return d.firstFault(r.Cell, r.Home, r.Standby).cause != "" || h != nil && h.Standby.Quiet >= quietBroken || d.homeTrails(r)
+}
+
+// homeTrails reports whether an active cell's home has long gone on reporting an earlier epoch, in which gateways no longer ask.
+func (d *round) homeTrails(r cell.Record) bool {
+	home := d.store(r.Home.Store)
+	report := &home.reports[r.Cell]
+	return r.State.Active() && home.up() && report.Boot == r.Home.Boot && report.Epoch < r.Epoch && d.pairQuiet(r) >= quietBroken
 }

@@ -111,7 +111,7 @@ func (b *Coordinator) Cell(now time.Duration, wall time.Time, state *State, id c
 	if !status.Settled || b.behind(r) {
 		status.Wait = new(d.explain(r))
 	}
-	if status.Stopped() && !state.unconfirmed[id] {
+	if (status.Stopped() || d.homeTrails(r)) && !state.unconfirmed[id] {
 		status.Settled, status.Wait = false, d.explainStopped(r, status.Home)
 		if h := d.hold(r); h != nil && h.Failover {
 			status.Wait = new(d.explainHold(h))
