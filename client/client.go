@@ -82,6 +82,7 @@ func New(config Config) (*Client, error) {
 		c.config.Transport = &http.Transport{
 			DialContext:         newDialer(),
 			TLSClientConfig:     config.TLS,
+			TLSHandshakeTimeout: c.config.AttemptTimeout, // A handshake outlives the request that began it.
 			MaxIdleConnsPerHost: maxIdleConns,
 			IdleConnTimeout:     time.Minute,
 		}

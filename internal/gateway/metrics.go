@@ -26,13 +26,21 @@ type meters struct {
 	requests      *prometheus.CounterVec
 	reads, writes prometheus.Observer
 	tally         tally
-	// codes has the labels in use. Guarded by mu.
+	// codes has the labels in use, and may grow to room. Guarded by mu.
 	codes map[string]bool
+	room  int
 	mu    sync.RWMutex
 }
 
 func newMeters(registry prometheus.Registerer, d *driver) *meters {
 	m := &meters{codes: map[string]bool{}, factory: promauto.With(registry), readings: node.Readings{Registry: registry, Prefix: metricPrefix}}
+	// Alerts go by the gateway's own failures, so no application may crowd those out.
+	for _, p := range append([]*problem{errInternal}, refusals[:]...) {
+		if p != nil {
+			m.codes[p.Code] = true
+		}
+	}
+	m.room = len(m.codes) + maxCodes
 	m.requests = m.factory.NewCounterVec(prometheus.CounterOpts{
 		Name: metricPrefix + "requests_total",
 		Help: `Requests answered, by endpoint and by the answer's code, or "ok".`,
@@ -89,7 +97,7 @@ func (m *meters) label(code string) string {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if len(m.codes) >= maxCodes {
+	if len(m.codes) >= m.room {
 		return "other"
 	}
 	code = strings.Clone(code)
