@@ -24,7 +24,7 @@ A tester of forces then beat the first fix with a power cut, four empty disks an
 
 The first guess was that the members could keep nothing without a new wire version, because their log's layouts are fixed. Only what needs agreement has to be in the log.
 
-**Origins that differ.** A restore by ee73f9b gave each cell its own. A member keeps the highest, the forced cell's among them, however far ahead that is. For a cell that had lost all its copies before the upgrade, a force passes the others' by 2^20 or more.
+**Origins that differ.** A restore by ee73f9b gave each cell its own. A member keeps the highest, the forced cell's among them, however far ahead that is. For a cell that had lost all its copies before the upgrade, a force passes the others' by 2^20 or more. That still fails if it was so far ahead of all the rest, which takes a leap that only it had made.
 
 **What no design covers.** If every member's folder and every store that is not retired has lost all trace of the restore, the cluster is as a new one, and a disk that is brought back after a force is foreign to it. A store of ee73f9b ignores what it is told, so a force belongs after the upgrade.
 
