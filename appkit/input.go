@@ -7,9 +7,6 @@ import (
 	"reflect"
 	"slices"
 
-	jsonv2 "github.com/go-json-experiment/json"
-	jsonv1 "github.com/go-json-experiment/json/v1"
-
 	"github.com/ferrowise/cellgate/codec/jsonbody"
 )
 
@@ -43,12 +40,6 @@ func unmarshalWhole(text []byte, v any) error {
 	return d.Decode(v)
 }
 
-// maxSurplusFields bounds the work of fit.
-const maxSurplusFields = 64
-
-// findingSurplus reads nearly as encoding/json does, and says where an unknown field is.
-var findingSurplus = jsonv2.JoinOptions(jsonv1.DefaultOptionsV1(), jsonv1.ReportErrorsWithLegacySemantics(false), jsonv2.RejectUnknownMembers(true))
-
 // fit leaves out of a message the fields that In lacks. A program may send more than its own receiver wants, and a field
 // that the receiver lacks all the same must then come from another version. The rest keeps its text: In may not encode what it reads.
 // If that fails, or would change what the receiver gets, the message stays whole and is not marked as fitted.
@@ -65,21 +56,6 @@ func fit[In any](c *call) error {
 		c.input, c.params = text, []param{fitted}
 	}
 	return nil
-}
-
-func withoutSurplus[In any](text []byte) []byte {
-	for range maxSurplusFields {
-		unknown, ok := errors.AsType[*jsonv2.SemanticError](jsonv2.Unmarshal(text, new(In), findingSurplus))
-		if !ok || !errors.Is(unknown, jsonv2.ErrUnknownName) {
-			break
-		}
-		whole := parseTree(text, "")
-		surplus := whole.find(unknown.JSONPointer)
-		text = whole.appendAs(nil, func(members []*tree) []*tree {
-			return slices.DeleteFunc(members, func(m *tree) bool { return surplus != nil && m.path == surplus.path })
-		})
-	}
-	return text
 }
 
 // takesPath reports whether a request's path has the parts that this version's has.

@@ -3,7 +3,6 @@ package appkit
 import (
 	"bytes"
 	"slices"
-	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -39,21 +38,6 @@ func parseTree(text jsontext.Value, path string) *tree {
 		unquoted, _ := jsontext.AppendUnquote(nil, name) // An element has no name.
 		child := parseTree(value.Clone(), path+"\x00"+string(unquoted))
 		child.name, t.children = name, append(t.children, child)
-	}
-	return t
-}
-
-// find returns the value at a pointer, or nil.
-func (t *tree) find(at jsontext.Pointer) *tree {
-	for token := range at.Tokens() {
-		i, _ := strconv.Atoi(token)
-		if t.text.Kind() == '{' {
-			i = slices.IndexFunc(t.children, func(child *tree) bool { return child.path == t.path+"\x00"+token })
-		}
-		if i < 0 || i >= len(t.children) {
-			return nil
-		}
-		t = t.children[i]
 	}
 	return t
 }

@@ -1,8 +1,11 @@
 package appkit
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -198,11 +201,32 @@ func TestAReceiverMayTakeLessThanItsOwnProgramSends(t *testing.T) {
 }
 
 func TestAMessageLosesOnlyTheFieldsThatItsReceiverLacks(t *testing.T) {
-	many := strings.Repeat(`,{"count":1}`, 10*maxSurplusFields)
+	many := strings.Repeat(`,{"count":1}`, 640)
 	c := call{input: []byte(`{"sku":1,"AMOUNT":9007199254740993,"lines":[{"sku":"\u003c","memo":2}` + many + `],"memo":"m"}`)}
-	want := `{"AMOUNT":9007199254740993,"lines":[{"sku":"\u003c"}` + strings.Repeat(",{}", 10*maxSurplusFields) + `],"memo":"m"}`
+	want := `{"AMOUNT":9007199254740993,"lines":[{"sku":"\u003c"}` + strings.Repeat(",{}", 640) + `],"memo":"m"}`
 	if err := fit[order](&c); err != nil || string(c.input) != want || len(c.params) != 1 {
 		t.Errorf("got %s, with %v and %v", c.input, c.params, err)
+	}
+}
+
+func TestAMessageIsFittedInOnePassHoweverManyFieldsItsReceiverLacks(t *testing.T) {
+	type price struct{ Cents int }
+	type bill struct {
+		Items map[string]*price
+		Raw   json.RawMessage
+		Any   any
+		When  time.Time
+		price
+	}
+	var sent, want strings.Builder
+	for i := range 5000 {
+		fmt.Fprintf(&sent, `"sku%d":{"Name%d":{"a":[1]},"Cents":%d,"Note":""},`, i, i, i)
+		fmt.Fprintf(&want, `"sku%d":{"Cents":%d},`, i, i)
+	}
+	const rest = `"none":null},"Raw":{"a":{"b":1}},"Any":{"c":[{"d":2}]},"When":"2027-01-01T00:00:00Z","Cents":3`
+	c := call{input: []byte(`{"Items":{` + sent.String() + rest + `,"Fee":1}`)}
+	if err := fit[bill](&c); err != nil || string(c.input) != `{"Items":{`+want.String()+rest+`}` || !slices.Contains(c.params, fitted) {
+		t.Errorf("got ...%s, with %v and %v", c.input[len(c.input)-200:], c.params, err)
 	}
 }
 

@@ -10,12 +10,12 @@ A write sent an order to a receiver that took only its amount, through a type wh
 |---|---|
 | Encode again only where that changes nothing, and else send the message whole | Not kept. An older store would drop a new field from just those messages |
 | Send a sample of the receiver's type beside the message, for the store to check | Written, and failed its test: a type that cannot encode itself cannot read its sample either |
-| **Take the unknown fields out of the text** | Kept. The decoder names one at a time, and it is removed from every element of an array at once. No value passes through the type |
+| **Take the unknown fields out of the text** | Kept, and since done [in one pass](bug-fitting-a-map.md). No value passes through the type |
 
 A message that ee73f9b left waiting is now read as that release would read it, which removed a second copy of the mistake.
 
 I took the decoder that names unknown fields to agree with `encoding/json`. A tester of this fix showed that it differs on odd tags, so that a wanted field was removed. The receiver's value is now compared before and after (`TestFittingNeverChangesWhatAReceiverGets`).
 
-**Limit.** If it differs, or there are over 64 distinct surplus fields, the message is sent whole, and an older store would then not refuse a new field of it.
+**Limit.** If it differs, which takes a tag that `encoding/json` ignores as invalid or unknown, the message is sent whole, and an older store would then not refuse a new field of it.
 
-**Cost:** a message is parsed once more for each surplus field. **Tests:** `TestAReceiverGetsWhatWasSentThoughItsInputCannotBeEncoded`, `TestAMessageLosesOnlyTheFieldsThatItsReceiverLacks`.
+**Cost:** a message with surplus fields is parsed five more times. **Tests:** `TestAReceiverGetsWhatWasSentThoughItsInputCannotBeEncoded`, `TestAMessageLosesOnlyTheFieldsThatItsReceiverLacks`.
