@@ -19,4 +19,4 @@ A disputed cell is not failed over. Nothing on a request's path, on disk or on t
 
 Restarts are taken up in `bug-dispute-forgotten.md`, and reads in `bug-wrong-state-is-read.md`.
 
-Two restarted members still commit what is in doubt unchecked, if no copy had heard of a refusal, as the values that an entry was made from are not stored.
+A write that was in doubt when both of the pair restarted is in `bug-unchecked-write-in-doubt.md`.

@@ -27,6 +27,9 @@ func (g *Gen) settle(s *State) {
 		leases |= me.lease
 	}
 	g.acknowledge(s)
+	for i := range g.stores {
+		g.pass(s, i)
+	}
 	g.forget(s, leases)
 }
 

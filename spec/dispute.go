@@ -67,8 +67,8 @@ func (g *Gen) suspend(i int) {
 	}
 	t := g.fork()
 	t.crashes++
-	t.st[i].dur = me.log.n
+	t.st[i].dur = me.passed()
 	g.restart(t, i, nil)
 	t.st[i].disputed, t.st[i].disputedEntry = me.disputed, me.disputedEntry
-	g.emit("s%d is suspended, and restarts its copy with %d entries", i, int(me.log.n))
+	g.emit("s%d is suspended, and restarts its copy with %d entries", i, int(me.passed()))
 }

@@ -21,6 +21,7 @@ func (g *Gen) follow(i int, src *Log) {
 	default:
 		t := &g.fork().st[i]
 		t.log.push(src.e[l.n+1])
+		g.t.noteChecked(i, src.e[l.n+1])
 		if g.joint && g.on(jointForgets) {
 			t.disputed, t.disputedEntry = 0, 0
 		}
@@ -86,7 +87,7 @@ func (g *Gen) startTail(i int, src *Log, from uint8) {
 
 // spare lists the steps of a store outside an active pair. Any such store may be the spare.
 func (g *Gen) spare(i int, r *Slot) {
-	g.follow(i, &r.pub)
+	g.follow(i, g.spareLog(r))
 	if r.state != serving {
 		g.startTail(i, &r.pub, r.base)
 		return

@@ -53,6 +53,7 @@ func (s *State) truncate(i int, n uint8) {
 		s.fail(appliedDropped)
 		l.applied = n
 	}
+	me.held -= min(me.held, l.n-min(n, l.n))
 	clear(l.e[n+1:])
 	l.n, l.beneath, me.dur = n, min(l.beneath, n), min(me.dur, n)
 }
@@ -80,6 +81,9 @@ func (s *State) applyNext(l *Log, x uint8) {
 	l.e[l.applied] = x
 	if s.never>>(x&7)&1 != 0 {
 		s.fail(staleApplied)
+	}
+	if s.unchecked>>(x&7)&1 != 0 {
+		s.fail(unchecked)
 	}
 	if l.applied > s.truth.n {
 		s.truth.push(x)

@@ -16,7 +16,7 @@ import (
 // Config holds the bounds.
 type Config struct {
 	stores, writes, isolations, crashes, disks, bumps, trims, disputes, damages, epochs int
-	old, first, filling, refill, joint                                                  bool
+	old, first, filling, refill, joint, held                                            bool
 	off                                                                                 Rule
 	only                                                                                uint8
 	walks                                                                               int64
@@ -76,6 +76,7 @@ func parse(args []string) (Config, error) {
 	f.BoolVar(&c.filling, "filling", false, "start from an open cell whose standby has only a tail")
 	f.BoolVar(&c.refill, "refill", false, "allow a new bad disk each time the cell is serving again")
 	f.BoolVar(&c.joint, "joint", false, "let plans serve before they are promoted")
+	f.BoolVar(&c.held, "held", false, "have a home sync a write only once its standby has it")
 	f.Int64Var(&c.walks, "walks", 0, "take this many random walks instead of searching")
 	f.IntVar(&c.bits, "bits", 24, "log2 of the slots in the table of states, 8 bytes each, from 22 to 33")
 	f.Func("x", "rules to remove, with commas: "+strings.Join(ruleNames, " "), func(list string) error {

@@ -57,6 +57,10 @@ const (
 	jointUndisputed
 	jointOutlived
 	jointRead
+	standbyFirst
+	spareLast
+	heldDropped
+	heldPromoted
 
 	// wipeBoth is not a rule: it makes the bad disk both of the pair, empty at once.
 	wipeBoth
@@ -75,6 +79,7 @@ var ruleNames = []string{
 	"unknown-on-seal", "bump-keeps-writes", "seal-on-skip", "promise-survives", "lease-ends-at-seal", "reach-marker",
 	"ack-term", "dispute-term", "dispute-uncommitted", "relay", "reach-floor", "later-copy", "dispute-closes",
 	"joint-home", "joint-standby", "joint-next", "joint-verified", "joint-forgets", "joint-undisputed", "joint-outlived", "joint-read",
+	"standby-first", "spare-last", "held-dropped", "held-promoted",
 
 	"wipe-both", "old-both",
 }

@@ -47,6 +47,11 @@ func TestProtocolHolds(t *testing.T) {
 		{"-joint", false},
 		{"-joint -walks 3000 -stores 4 -trims 4 -disputes 3" + deep, false},
 		{"-joint -walks 3000 -trims 4 -filling -damages 4" + deep, false},
+		{"-held -joint", false},
+		{"-held -x old-both -disks 1", false},
+		{"-held -joint -walks 3000 -stores 4 -trims 4 -disputes 3" + deep, false},
+		{"-held -joint -walks 3000 -trims 4 -filling -damages 4" + deep, false},
+		{"-held -joint -walks 20000 -trims 4 -disputes 3" + deep, true},
 		{"-joint -crashes 1 -disputes 1 -bits 28", true},
 		{"-joint -walks 100000 -stores 3 -trims 4 -disputes 3" + deep, true},
 		{"-joint -walks 100000 -stores 4 -trims 4 -disputes 3" + deep, true},
@@ -125,6 +130,10 @@ var removals = []struct {
 	{"joint-forgets", "lost-ack", jointWalks + " -disputes 3 -failovers 3", true},
 	{"joint-undisputed", "lost-ack", jointWalks + " -disputes 6", false},
 	{"joint-outlived", "lost-ack", jointWalks + " -disputes 6", false},
+	{"standby-first", "unchecked", "-held", false},
+	{"spare-last", "unchecked", "-held" + walks, false},
+	{"held-dropped", "unchecked", "-held", false},
+	{"held-promoted", "unchecked", "-held" + walks, false},
 	{"later-copy", "lost-ack", "-x old-both -disks 1", false},
 }
 

@@ -26,9 +26,10 @@ const (
 	staleRead
 	appliedDropped
 	stuck
+	unchecked
 )
 
-var invariants = [...]string{"", "lost-ack", "not-durable", "two-writers", "stale-applied", "stale-read", "applied-dropped", "stuck"}
+var invariants = [...]string{"", "lost-ack", "not-durable", "two-writers", "stale-applied", "stale-read", "applied-dropped", "stuck", "unchecked"}
 
 // Proc is a store and a boot id.
 type Proc struct{ id, boot uint8 }
@@ -41,6 +42,7 @@ type Slot struct {
 	state, base, ack  uint8
 	marker            uint8    // its position, once the next home has appended it
 	backed            [2]uint8 // how far the home and the standby have answered the next home
+	pubHeld           uint8    // the entries at the end of pub that its sender holds back
 	srcSent, pubSent  bool
 	home, standby     Proc
 	source, next, nsb Proc
@@ -53,6 +55,8 @@ type Store struct {
 	dur, epoch, boot uint8
 	// disputed is the position of the last entry that a standby refused, or zero.
 	disputed, disputedEntry uint8
+	// held counts the writes at the end of the log that it may not sync yet.
+	held uint8
 	// stoodDown is the last epoch in which this process lost its state, or zero.
 	stoodDown uint8
 }
@@ -77,6 +81,7 @@ type State struct {
 	heard                 Heard
 	imageOf               uint8 // store + 1
 	acked, seen, never    uint8 // ghost: sets of writes
+	unchecked             uint8 // ghost: with -held, the writes that no standby has taken from their home
 	writes, isolations    uint8
 	crashes, disks, trims uint8
 	bumps, disputes       uint8

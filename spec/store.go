@@ -23,6 +23,7 @@ func (g *Gen) learn(i int, e uint8) {
 		me.promise = 0
 	}
 	me.epoch = e
+	g.dropHeld(t, i)
 	g.enter(t, i)
 	g.emit("s%d learns epoch %d", i, int(e))
 }
@@ -65,9 +66,9 @@ func (g *Gen) store(i int) {
 			g.learn(i, e)
 		}
 	}
-	if me.dur < l.n {
-		g.fork().st[i].dur = l.n
-		g.emit("s%d syncs through %d", i, int(l.n))
+	if p := me.passed(); me.dur < p {
+		g.fork().st[i].dur = p
+		g.emit("s%d syncs through %d", i, int(p))
 	}
 	if !g.on(fence) {
 		for e := uint8(1); e < me.epoch; e++ {
@@ -142,6 +143,12 @@ func (g *Gen) write(i int, r *Slot) {
 			}
 		}
 		t.st[i].log.push(me.epoch<<3 | w)
+		if g.held {
+			t.unchecked |= 1 << w
+		}
+		if g.held && g.on(standbyFirst) {
+			t.st[i].held++
+		}
 		t.waiter[w].store, t.waiter[w].pos = uint8(i), l.n+1
 		if latest := s.slot[s.cur].pairMarker; r.pairMarker != latest && r.term(me.epoch) != uint8(latest>>8) {
 			t.never |= 1 << w // taken for a pair that a later one has replaced

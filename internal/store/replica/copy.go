@@ -115,6 +115,7 @@ func (c *Copy) learn(r cell.Record) {
 		return
 	}
 	c.halted = false
+	c.maybeDropHeld(r)
 	c.maybeUnmark(r)
 	c.maybeSetAside(r)
 	keepsPair := c.record.State.Active() && r.State.Active() && c.record.Marker == r.Marker
@@ -123,8 +124,8 @@ func (c *Copy) learn(r cell.Record) {
 	if !keepsPair && !opens {
 		c.seal()
 	}
-	// The disk makes writes durable in order. So once the record that seals the log is durable, every entry of
-	// that log is too.
+	// The disk makes writes durable in order. So once the record that ends a term is durable, every entry of
+	// the log is too.
 	c.log.write()
 	c.saving = c.disk.SaveRecord(r)
 	c.host.Learned(r)

@@ -41,6 +41,14 @@ func (c *Copy) saveLineage(l cell.Lineage) {
 	}
 }
 
+// maybeDropHeld has a home whose term a record ends forget the entries that its standby may not have checked. It has
+// committed none of them [held-dropped]. A term that is only promoted goes on, and so do its standby's answers [held-promoted].
+func (c *Copy) maybeDropHeld(r cell.Record) {
+	if goesOn := r.Marker == c.led && (r.State == cell.Promoted || r.State.Active()); !goesOn {
+		c.log.replace(c.log.passed(), nil)
+	}
+}
+
 // dropUnanswered has a log source leave out the entries that it knows were never committed. No standby
 // need have checked them, and beneath a marker they would commit as they are. Their callers were told that
 // the outcome is unknown, so they are sent again, and then checked like any write.

@@ -39,7 +39,7 @@ type home struct {
 	waiters        []waiter
 	unappliedBytes int
 	uncommitted    backlog
-	// freshBytes is what has been appended since the spare was last fed, when the log ended at fed.
+	// freshBytes is what the standby has taken since the spare was last fed, when it had the log through fed.
 	freshBytes int
 	fed        cell.Position
 	// deferrable counts the entries at the end of the log that no caller waits for, and that were appended
@@ -213,9 +213,8 @@ func (h *home) appendEntry() {
 	if h.loaded != nil {
 		entry[0].Reads, h.loaded = append(h.loaded, h.tx.reads...), nil
 	}
-	h.log.append(entry...)
+	h.log.hold(entry...)
 	h.unappliedBytes += sizeOf(entry)
-	h.freshBytes += sizeOf(entry)
 	h.tx.begin(0)
 }
 
@@ -270,6 +269,7 @@ func (h *home) ackedEarlier(from cell.NodeID, m *msg.Ack) {
 }
 
 func (h *home) flush() {
+	h.freshBytes += sizeOf(h.log.pass(h.standby.theirDurable))
 	if h.record.State.Active() {
 		// The one place where a write commits: on this disk and on the standby's, or on those of both pairs.
 		h.commit = min(max(h.commit, min(h.log.durable, h.standby.theirDurable)), h.undisputed())
@@ -322,7 +322,7 @@ func (h *home) pulse() {
 		h.spare.pulse()
 		h.feedSpare()
 	}
-	h.freshBytes, h.fed = 0, h.log.last()
+	h.freshBytes, h.fed = 0, h.log.passed()
 }
 
 func (h *home) describe() *msg.HomeReport {

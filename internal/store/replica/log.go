@@ -18,6 +18,9 @@ type log struct {
 	pinned cell.Position
 	// unwritten counts the entries at the end that the disk has not been given.
 	unwritten int
+	// held counts those of them that this copy made as home, and that its standby does not have yet. They
+	// reach no other disk first: an entry is stored without its reads, and so cannot be checked later.
+	held int
 	// durable is how far this log, as it now stands, is on disk.
 	durable cell.Position
 	writes  []write
@@ -57,6 +60,22 @@ func (l *log) append(entries ...cell.Entry) {
 	l.unwritten += len(entries)
 }
 
+// hold appends entries that are not to be written until the standby has them [standby-first].
+func (l *log) hold(entries ...cell.Entry) {
+	l.append(entries...)
+	l.held += len(entries)
+}
+
+// pass lets the held entries through position p be written, and returns them.
+func (l *log) pass(p cell.Position) []cell.Entry {
+	held := l.cache[len(l.cache)-l.held:]
+	l.held = min(l.held, int(l.last()-min(p, l.last())))
+	return held[:len(held)-l.held]
+}
+
+// passed is the position beneath the held entries.
+func (l *log) passed() cell.Position { return l.last() - cell.Position(l.held) }
+
 // replace puts entries in place of all that lie above position p.
 func (l *log) replace(p cell.Position, entries []cell.Entry) {
 	if drop := int(l.last() - p); drop > 0 {
@@ -64,7 +83,7 @@ func (l *log) replace(p cell.Position, entries []cell.Entry) {
 		l.cacheBytes -= sizeOf(l.cache[keep:])
 		// The capacity is cut too: messages may still point at what is dropped.
 		l.cache = l.cache[:keep:keep]
-		l.unwritten = max(0, l.unwritten-drop)
+		l.unwritten, l.held = max(0, l.unwritten-drop), max(0, l.held-drop)
 		l.span.Truncate(p)
 		l.durable = min(l.durable, p)
 		for i := range l.writes {
@@ -89,9 +108,9 @@ func (l *log) restart(beneath cell.Mark, ticket Ticket) {
 // write hands the new entries to the disk, an Append's worth at a time. The disk limits a
 // record's size, and reads the whole of one for any of its entries.
 func (l *log) write() {
-	for l.unwritten > 0 {
+	for l.unwritten > l.held {
 		first := l.last() - cell.Position(l.unwritten) + 1
-		entries := leading(l.cache[len(l.cache)-l.unwritten:], maxAppendBytes)
+		entries := leading(l.cache[len(l.cache)-l.unwritten:len(l.cache)-l.held], maxAppendBytes)
 		l.unwritten -= len(entries)
 		l.writes = append(l.writes, write{l.disk.Append(first, entries), l.last() - cell.Position(l.unwritten)})
 	}

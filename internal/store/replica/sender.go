@@ -89,9 +89,9 @@ func (s *sender) send(budget int) (left int) {
 			s.next, s.start = beneath+1, msg.StartNone
 		}
 		var entries []cell.Entry
-		if s.next <= s.log.last() && budget > 0 && s.flowing() {
+		if s.next <= s.end() && budget > 0 && s.flowing() {
 			var err error
-			entries, err = s.log.read(s.next, s.log.last(), min(budget, maxAppendBytes))
+			entries, err = s.log.read(s.next, s.end(), min(budget, maxAppendBytes))
 			if errors.Is(err, ErrTrimmed) {
 				return budget // the next pulse learns how far
 			} else if err != nil {
@@ -104,6 +104,14 @@ func (s *sender) send(budget int) (left int) {
 		}
 		budget -= s.emit(entries)
 	}
+}
+
+// end is the last entry that the follower may be sent. A spare checks none, so it gets only what the standby has [spare-last].
+func (s *sender) end() cell.Position {
+	if s.part == asSpare {
+		return s.log.passed()
+	}
+	return s.log.last()
 }
 
 // flowing reports whether the follower is taking entries. If not, it is only probed.
@@ -161,7 +169,7 @@ func (s *sender) resting() bool {
 	if s.level() {
 		interval = idleSpareInterval
 	}
-	return !s.probeDue && s.now/interval == s.sentAt/interval && s.log.last() < s.next+spareBatchEntries
+	return !s.probeDue && s.now/interval == s.sentAt/interval && s.end() < s.next+spareBatchEntries
 }
 
 // level reports whether the follower has applied the whole log.
@@ -190,7 +198,7 @@ func (s *sender) rewind(theirs cell.Span) {
 	case met:
 		s.next, s.start = match.Position+1, msg.StartNone
 	default:
-		s.next, s.start = s.log.last()+1, msg.StartSnapshot
+		s.next, s.start = s.end()+1, msg.StartSnapshot
 	}
 	// A follower that waits for a snapshot is asked again only at the next pulse.
 	s.probeDue = s.start != msg.StartSnapshot

@@ -21,7 +21,7 @@ func (h *home) feedSpare() {
 	}
 	next := s.next
 	s.debt.bytes = max(0, -s.send(h.spareBudget()-s.debt.bytes))
-	if s.next > h.log.last() {
+	if s.next > s.end() {
 		s.debt = debt{} // One that has caught up is kept so.
 	} else if s.next > next {
 		s.debt.until = h.now + maxSpareWait

@@ -80,10 +80,20 @@ func TestACloneMayVoteAgainstItsOriginal(t *testing.T) {
 
 // The standby never saw the entry, so nobody has heard of a dispute.
 func TestAWriteInDoubtWhenBothRestartIsNotCommittedUnchecked(t *testing.T) {
-	if knownbug.Shows(t, "the wrong state has won") {
-		return
-	}
 	afterFalsifying(t, "cut b; write a y; run 100ms; crash a b; heal b; isolate base=2; plan a a b; tell a b; run 600ms; open spare=c; tell a b; run 500ms; report b")
+}
+
+// No copy has heard of a refusal in any of these, and the log source has restarted.
+func TestNoLogHoldsAWriteThatTheStandbyHasNotChecked(t *testing.T) {
+	const inDoubt, samePair = "cut b; write a y; run 300ms; ", "plan a a b; tell a b; run 600ms; open spare=c; tell a b; run 500ms; report b"
+	for name, steps := range map[string]string{
+		"the home's, once sealed":      inDoubt + "isolate base=2; tell a; run 10ms; crash a b; heal b; " + samePair,
+		"the home's, in a later epoch": inDoubt + "serve spare=d; tell a; run 10ms; crash a b; heal b; isolate base=2; " + samePair,
+		"the spare's":                  inDoubt + "crash a b; heal b; isolate base=2; plan c c b; tell b c; run 600ms; open; tell b c; run 500ms; report b c",
+		"a next home's":                "cut b; isolate base=2; plan a a b; tell a; run 500ms; write a y epoch=9; run 100ms; crash a b; heal b; isolate; " + samePair,
+	} {
+		t.Run(name, func(t *testing.T) { afterFalsifying(t, steps) })
+	}
 }
 
 func TestAWrongStateIsNotRead(t *testing.T) {

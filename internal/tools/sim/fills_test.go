@@ -11,7 +11,7 @@ import (
 )
 
 // A home loses its log and then its state while its standby has only a tail, and the standby
-// restarts. The home's log is the later one, by an entry that was never committed. No complete
+// restarts. The home's log is the later one, by an entry that the standby lacks. No complete
 // copy reaches it, but the old standby reaches the tail, and the tail reaches the home's log.
 func TestALogOutOfReachIsRelayed(t *testing.T) {
 	for seed := range uint64(4) {
@@ -39,10 +39,10 @@ func TestALogThatCannotBeReadIsLeftAlone(t *testing.T) {
 				h := w.histories[0]
 				home, tail, heal := w.openOnTail(h)
 				h.unreadable = home.disk.Copy(h.id).Span.Last().Position
-				tail.stop()
 				if seed == 1 {
-					w.deposit()
-					w.runFor(200 * time.Millisecond)
+					w.stopBehind(tail)
+				} else {
+					tail.stop()
 				}
 				w.damage(home, h)
 				home.run(event{call: func() { home.group.Discard(home.clock(), h.id, memdisk.ErrDamaged) }})
@@ -63,6 +63,15 @@ func (w *world) deposit() *order {
 	o := w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: accountNames()[0][0], Amount: 5})
 	w.insist(o, w.gateways[0])
 	return o
+}
+
+// stopBehind stops a standby, and leaves its home ahead by a write. A home writes nothing before its
+// standby has, so the standby's disk must lose it.
+func (w *world) stopBehind(standby *storeHost) {
+	before, o := standby.disk.Image(), w.deposit()
+	w.await("a write that the standby is to lose", func() bool { return o.acked })
+	standby.stop()
+	standby.disk = before
 }
 
 // openOnTail cuts off a cell's standby and spare, and returns a pair that has committed a write on a tail.
@@ -88,12 +97,13 @@ func (w *world) strandLog(byWrite bool) {
 	if byWrite {
 		w.await("the same pair again", func() bool { return h.latest.State == cell.Open && h.latest.Marker != was.Marker })
 		w.runFor(time.Second)
-		w.deposit()
+		w.stopBehind(tail)
+	} else {
+		for limit := w.now + time.Second; !ahead() && w.now < limit; {
+			w.runFor(time.Millisecond)
+		}
+		tail.stop()
 	}
-	for limit := w.now + time.Second; !ahead() && w.now < limit; {
-		w.runFor(time.Millisecond)
-	}
-	tail.stop()
 	w.damage(home, h)
 	w.runFor(3 * time.Second)
 	tail.start()
