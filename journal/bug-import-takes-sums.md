@@ -31,3 +31,10 @@ An independent tester of the clients followed the command's advice. It named onl
 
 Refusing every first or last id with such a word would refuse `Total Energies` in a sorted list. Comparing each with only the rows beside it would, by chance, in any large file with a few people named Sum.
 The cost is that a firm of such a name, with a third of a file's money, needs `--verbatim-ids`. A total under an unknown label still passes if the file was edited before the first run.
+
+## Counts, and what cannot be told
+
+An independent reader got a footer `Rows,1200` and the id `NaN` through. A last balance that counts four or more other rows is now refused, as is `NaN` in just that spelling.
+
+Three other files passed, and must: `ann,100 / Zbroj,100`, a two-term sum under an unknown label in the middle, and an average. Each has the very form of a file in `TestRowsThatOnlyHappenToAddUpStillImport`,
+or of any file of equal balances, so only a list of words could tell them apart.

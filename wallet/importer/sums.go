@@ -53,9 +53,12 @@ type sums struct {
 	endsInSum bool
 	// sumAbove says that the row above the last does.
 	sumAbove bool
+	// endsInCount says that the last row's balance is the number of the others.
+	endsInCount bool
 }
 
 func (s *sums) add(r row) {
+	s.endsInCount = r.Balance == s.rows && s.rows >= manyTerms && !alike(r.ID, s.last.ID)
 	s.rows++
 	if r.Balance == 0 {
 		return
@@ -110,15 +113,18 @@ func (s *sums) add(r row) {
 
 func (s *sums) refuse(bad *Problems) {
 	const advice = "if it is a total, remove it, and if it is an account, pass --verbatim-ids"
-	found, verb := s.found(), "is"
+	found, verdict := s.found(), "is the sum of"
 	if len(found) == 0 {
-		found, verb = s.suspects(), "may be"
+		found, verdict = s.suspects(), "may be the sum of"
+	}
+	if len(found) == 0 && s.endsInCount {
+		found, verdict = []row{s.last}, "is the count of the"
 	}
 	// A bad row may be what makes a few add up.
 	few := bad.Count > 0 && s.all.terms <= manyTerms
 	for _, r := range found {
 		if named := slices.ContainsFunc(bad.List, func(p Problem) bool { return p.Line == r.line }); !named && (!few || namesSum(r.ID)) {
-			bad.add(r.line, "id %s has balance %d, which %s the sum of other rows; %s", quote(r.ID), r.Balance, verb, advice)
+			bad.add(r.line, "id %s has balance %d, which %s other rows; %s", quote(r.ID), r.Balance, verdict, advice)
 		}
 	}
 }

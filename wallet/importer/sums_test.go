@@ -29,16 +29,18 @@ func TestARowIsRefusedForWhatItIsWhateverItsLabel(t *testing.T) {
 		`Nord,6 / ann,1 / bob,5 / Süd,11 / cy,2 / dee,9`:               {2, sum},
 		`Nord,6 / ann,1 / bob,5 / Süd,11 / cy,2 / dee,9 / Alle,17`:     {2, sum},
 		`Alle,17 / Nord,6 / ann,1 / bob,5 / Süd,11 / cy,2 / dee,9`:     {2, sum},
-		`ann,100 / #NAME?,7`:                                           {3, failed},
-		`ann,100 / #NV,7`:                                              {3, failed},
-		`ann,100 / #¿NOMBRE?,7`:                                        {3, failed},
-		`ann,100 / ####,7`:                                             {3, failed},
-		`ann,100 / Err:502,7`:                                          {3, failed},
-		`ann,12,50 kr`:                                                 {2, split},
-		`ann,12,50zł`:                                                  {2, split},
-		`ann,12,5 руб.`:                                                {2, split},
-		`ann,1,234.50 eur`:                                             {2, split},
-		`ann,12,50 CR`:                                                 {2, split},
+		`ann,100 / bob,250 / cy,33 / dee,0 / Zeilen,4`:                 {6, "count of"},
+		`ann,100 / NaN,7`:       {3, failed},
+		`ann,100 / #NAME?,7`:    {3, failed},
+		`ann,100 / #NV,7`:       {3, failed},
+		`ann,100 / #¿NOMBRE?,7`: {3, failed},
+		`ann,100 / ####,7`:      {3, failed},
+		`ann,100 / Err:502,7`:   {3, failed},
+		`ann,12,50 kr`:          {2, split},
+		`ann,12,50zł`:           {2, split},
+		`ann,12,5 руб.`:         {2, split},
+		`ann,1,234.50 eur`:      {2, split},
+		`ann,12,50 CR`:          {2, split},
 	} {
 		text := lines("id,balance,note / " + rows)
 		if got, p := outcome(t, text, Options{}); p.Line != want.Line || !strings.Contains(p.Cause, want.Cause) {
@@ -56,6 +58,8 @@ func TestARowIsRefusedForWhatItIsWhateverItsLabel(t *testing.T) {
 func TestRowsThatOnlyHappenToAddUpStillImport(t *testing.T) {
 	for _, rows := range []string{
 		`ann,100 / bob,100`,
+		`ann,7 / Nan,1`,
+		`u1,9 / u2,9 / u3,9 / u4,9 / u5,4`,
 		`ann,0 / bob,0 / cy,0`,
 		`ann,100 / bob,0 / cy,100`,
 		`ann,100 / bob,200 / cy,300 / dee,400`,

@@ -59,7 +59,7 @@ func (o Options) checkID(id string) error {
 		doubt = "has a character that was lost to a wrong encoding"
 	case strings.ContainsAny(id, "+") && scientific.MatchString(id):
 		doubt = "looks like a long number that a spreadsheet has rounded"
-	case strings.HasPrefix(id, `="`) || (id[0] == '#' || id[0] == 'E') && cellError.MatchString(id):
+	case strings.HasPrefix(id, `="`) || id == "NaN" || (id[0] == '#' || id[0] == 'E') && cellError.MatchString(id):
 		doubt = "looks like a spreadsheet's formula or error"
 	case isFooter(id):
 		doubt = "looks like the sum of the other rows"
