@@ -9,6 +9,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/transport/wire"
 )
 
+var errOldConfig = refusals[route.Unavailable].because("this gateway had started on an old configuration, and the request was not applied")
+
 // receiver returns the handler of the gateway's messages.
 //
 // A gateway keeps nothing on disk, so it may start on an old file, and hold requests with tokens that have
@@ -30,11 +32,11 @@ func (g *gateway) receiver() wire.Handler {
 func (d *driver) refuseHeld() {
 	d.with(func(_ *route.Dispatcher, now time.Duration) {
 		for len(d.owed) > 0 {
-			d.end(ending{conn: d.owed[0], failure: errNotReady})
+			d.end(ending{conn: d.owed[0], failure: errOldConfig})
 		}
 		for _, lane := range d.pages.lanes() {
 			lane.queue.Sweep(now, func(c *conn, _ time.Duration, _ bool) bool {
-				d.effects.answers = append(d.effects.answers, ending{conn: c, failure: errNotReady})
+				d.effects.answers = append(d.effects.answers, ending{conn: c, failure: errOldConfig})
 				return true
 			})
 		}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -45,8 +46,12 @@ func TestAGatewayThatStartsOnAnOldFileServesNoRetiredToken(t *testing.T) {
 		req.Header.Set("Authorization", "Bearer "+retired)
 		req.Header.Set("Cellgate-Timeout-Ms", "60000")
 		resp, err := client.Do(req)
-		if err != nil || resp.Body.Close() != nil {
+		if err != nil {
 			return 0
+		}
+		defer resp.Body.Close()
+		if body, _ := io.ReadAll(resp.Body); strings.Contains(string(body), "not_ready") {
+			t.Errorf("%s got a code that only /readyz may give: %s", path, body)
 		}
 		return resp.StatusCode
 	}
