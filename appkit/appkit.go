@@ -69,15 +69,17 @@ func takeBody[In any](r cellgate.Request, c *command) {
 	if body.Format() != nil {
 		return // The request has failed.
 	}
+	if len(body) > MaxInputBytes { // Before it is decoded, which can take hundreds of times as much memory.
+		r.Fail("the body must be at most %d bytes of JSON", MaxInputBytes)
+		return
+	}
 	c.sent = body
 	err := jsonbody.Decode(body, &in)
 	if err == nil {
 		c.input, err = json.Marshal(in)
 		c.lossy = jsonbody.Decode(c.input, &again) != nil || !reflect.DeepEqual(in, again)
 	}
-	if len(body) > MaxInputBytes && (err != nil || len(c.input) > MaxInputBytes) {
-		r.Fail("the body must be at most %d bytes of JSON", MaxInputBytes)
-	} else if err != nil {
+	if err != nil {
 		c.verb, c.input = inquire, []byte(err.Error())
 	}
 }

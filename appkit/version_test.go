@@ -249,6 +249,17 @@ func TestAnInputIsMeasuredAsItWasSent(t *testing.T) {
 	c.expect("400", "buy", "ada", "2", `{"memo":"`+strings.Repeat("x", MaxInputBytes)+`"}`)
 }
 
+// neverRead stands for an input that takes hundreds of times its text's memory, such as a long list of empty structs.
+type neverRead struct{}
+
+func (*neverRead) UnmarshalJSON([]byte) error { panic("it was decoded") }
+
+func TestAnInputThatIsTooLongIsRefusedUndecoded(t *testing.T) {
+	c := newCluster(t, shop[struct{ Lines []neverRead }](shopPath))
+	c.expect("400", "buy", "ada", "1", `{"Lines":[{}`+strings.Repeat(",{}", MaxInputBytes/3)+`]}`)
+	c.expect("1", "buy", "ada", "1", `{"Lines":[]`+strings.Repeat(" ", MaxInputBytes)+`}`)
+}
+
 // cents reads euros, and has no encoding of its own.
 type cents struct{ n int64 }
 
