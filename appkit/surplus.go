@@ -52,7 +52,8 @@ func (p pruner) appendValue(buf []byte) []byte {
 			buf = append(append(buf, name...), ':')
 		}
 		_, wanted := p.decoded[p.input.InputOffset()]
-		if buf = p.appendValue(buf); !wanted && kind == '{' {
+		buf = p.appendValue(buf)
+		if !wanted && kind == '{' {
 			buf = buf[:before]
 		}
 	}
