@@ -35,7 +35,7 @@ func (c *Commits) Answered(now time.Duration, to msg.Addr, r *msg.Reply) {
 		return
 	}
 	t.from = 0
-	if r.Status == msg.Done {
+	if r.Status == msg.Done && !r.Shared {
 		c.usual, c.at = c.usual+(min(now-t.at, mostPatience/2)-c.usual)/commitSamples, now
 	}
 }

@@ -149,6 +149,8 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	j.current = attempt{epoch: epoch, known: d.routes[j.Cell].Epoch, store: store, hop: l.addr.Node}
 	if j.inquires(j.current) {
 		m.Body, m.AsOf = d.cfg.Inquiry(j.Body), j.Stamp
+	} else {
+		m.MayShare = j.Keyed && !j.alone && d.now < d.repeatsUntil
 	}
 	worth := d.hangUps.Worth()
 	// Without routers the excess waits here, where a hang-up is seen.

@@ -122,6 +122,8 @@ type Dispatcher struct {
 	// mergeable finds held writes by what they ask.
 	mergeable map[mergeKey]*job
 	hangUps   admission.HangUps
+	// repeatsUntil is how long callers are expected to repeat writes. Only then are homes asked to keep results for sharing.
+	repeatsUntil time.Duration
 }
 
 // NewDispatcher returns a Dispatcher that knows no routes. Its first Tick is due at once.

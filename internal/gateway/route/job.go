@@ -13,6 +13,8 @@ const (
 	// verdictWait is how long a refusal waits for the replies that would make
 	// it true. After that the caller is told that the outcome is unknown.
 	verdictWait = 500 * time.Millisecond
+	// repeatsFor is how long repeats are expected, after a caller has left a write in doubt.
+	repeatsFor = 10 * time.Second
 )
 
 // A job is one request, from its arrival to its answer. It is in one of four
@@ -54,7 +56,9 @@ type job struct {
 	stayedAt time.Duration
 	// held says that the job has met a switch, and sent that it has had an attempt.
 	held, sent bool
-	sends      sends
+	// alone says that it was given a shared result which need not hold for it, and so must be run itself.
+	alone bool
+	sends sends
 
 	// Most jobs have one waiter and one attempt, and so cost one allocation.
 	firstWaiter  [1]waiter
@@ -186,7 +190,7 @@ func (d *Dispatcher) dropWaiters(j *job) {
 		}
 		outcome := j.refusal
 		if j.inDoubt() {
-			outcome = Unknown
+			outcome, d.repeatsUntil = Unknown, d.now+repeatsFor
 		} else if j.place != nil {
 			outcome = j.place.refusal()
 		}

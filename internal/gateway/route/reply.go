@@ -44,8 +44,11 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 		j.open[i].sealed = true
 	}
 
+	// A result that is not recorded under the key may have stopped being true. The attempt then counts as refused.
+	outdated := m.Shared && !d.cfg.Lasting(m.Body)
+	j.alone = j.alone || outdated
 	switch {
-	case m.Status == msg.Done:
+	case m.Status == msg.Done && !outdated:
 		if wasCurrent && !j.held {
 			d.noteLatency(d.link(a.store), d.now-j.since)
 		}
@@ -56,6 +59,8 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 		d.conclude(j, *j.verdict)
 	case wasCurrent && m.TooLarge:
 		d.conclude(j, d.refuse(j, TooLarge))
+	case wasCurrent && outdated:
+		d.retry(j)
 	case wasCurrent:
 		d.onSetback(j, a, m.Status)
 	}
@@ -79,7 +84,7 @@ func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 		// The cell serves jointly, and may never open in the epoch that was predicted.
 		answer.Epoch = min(a.epoch, max(a.known, m.Route.Epoch))
 	}
-	answer.Merged = a.id <= j.waiters[0].joinedAfter // It was sent for a caller who has left.
+	answer.Merged = m.Shared || a.id <= j.waiters[0].joinedAfter // The latter was sent for a caller who has left.
 	lasting := !j.Write || d.cfg.Lasting(m.Body)
 	if j.inquires(a) {
 		switch original, ok := j.doubted(); {

@@ -38,6 +38,8 @@ type Request struct {
 	Annex []byte
 	// AsOf, if not zero, asks for Reply.Predates.
 	AsOf cell.Epoch
+	// MayShare says that a write has a key, and may be given the result of an equal one that said so too.
+	MayShare bool
 }
 
 // Command returns what the cell's machine is to run.
@@ -78,6 +80,8 @@ type Reply struct {
 	Predates bool
 	// TooLarge goes with Overloaded, and says that another attempt would fare no better.
 	TooLarge bool
+	// Shared goes with Done, and says that the write was not run: Body is the committed result of an equal one.
+	Shared bool
 }
 
 // Subscribe asks a member or a store for changes from now on, and is repeated
@@ -159,6 +163,7 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Int(c, &m.Patience)
 	codec.Bytes(c, &m.Annex)
 	codec.Uint(c, &m.AsOf)
+	codec.Bool(c, &m.MayShare)
 }
 
 func (m *Reply) code(c *codec.Coder) {
@@ -169,6 +174,7 @@ func (m *Reply) code(c *codec.Coder) {
 	codec.Bytes(c, &m.Body)
 	codec.Bool(c, &m.Predates)
 	codec.Bool(c, &m.TooLarge)
+	codec.Bool(c, &m.Shared)
 }
 
 func (m *Subscribe) code(c *codec.Coder) {

@@ -88,7 +88,7 @@ func (c *Copy) fence(l envelope) {
 func (c *Copy) deliver(l envelope) {
 	switch m := l.m.(type) {
 	case *msg.Request:
-		if m.Write {
+		if m.Write && !c.home.repeats(m) {
 			c.home.write(l.from, m)
 		} else {
 			c.home.read(l, m)

@@ -39,6 +39,7 @@ type home struct {
 	waiters        []waiter
 	unappliedBytes int
 	uncommitted    backlog
+	recent         recentWrites
 	// freshBytes is what the standby has taken since the spare was last fed, when it had the log through fed.
 	freshBytes int
 	fed        cell.Position
@@ -198,6 +199,9 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 	// entries that are not committed, or on a home that has been replaced.
 	h.appendEntry()
 	h.deferrable = 0
+	if r.MayShare {
+		h.recent.add(r.Command(), firstResult{h.log.last(), result})
+	}
 	h.hold(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result, Predates: inquiry != nil && h.log.unchangedSince(r.AsOf, inquiry.keys)})
 }
 
@@ -310,6 +314,7 @@ func (h *home) pulse() {
 	h.standby.idle = h.record.State == cell.Serving && h.now-h.usedAt > idleAfter
 	h.standby.pulse()
 	h.expireReads()
+	h.recent.expire(h.now)
 	if err := h.sendOutbox(); err != nil {
 		h.discard(err)
 		return

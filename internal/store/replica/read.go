@@ -34,6 +34,10 @@ func (h *home) read(l envelope, r *msg.Request) {
 }
 
 func (h *home) query(from msg.Addr, r *msg.Request) {
+	if r.Write {
+		h.share(from, r)
+		return
+	}
 	var state kv.Reader = h.disk
 	var w *witness
 	if h.mustVouch() {

@@ -58,7 +58,7 @@ func newHistory(w *world, id cell.ID) *history {
 	root := &entry{}
 	return &history{
 		w: w, id: id, records: map[cell.Epoch]cell.Record{}, entries: map[cell.Mark]*entry{{}: root},
-		pairMarker: root, chosen: []*entry{root}, requests: requests{byName: map[attemptName]*attempt{}},
+		pairMarker: root, chosen: []*entry{root}, requests: requests{byName: map[attemptName]*attempt{}, tags: map[repeatName]int{}},
 	}
 }
 

@@ -18,6 +18,8 @@ const spy = cell.FirstGuest + cell.Sites
 type requests struct {
 	attempts []*attempt
 	byName   map[attemptName]*attempt
+	// tags has the latest tag of each write that may be shared.
+	tags map[repeatName]int
 	// shown is the highest position that any answer has rested on.
 	shown cell.Position
 }
@@ -25,6 +27,11 @@ type requests struct {
 type attemptName struct {
 	gateway cell.NodeID
 	id      uint64
+}
+
+type repeatName struct {
+	store cell.NodeID
+	body  string
 }
 
 // attempt is a msg.Request that has reached a store.
@@ -35,15 +42,33 @@ type attempt struct {
 	pairMarker cell.Mark
 	// entry is the one made for it, if any.
 	entry cell.Mark
+	// first is the entry that an equal write made at the same store, if any.
+	first    cell.Mark
+	answered bool
 }
 
 // arrive notes a request, and tags its body so that it is known again in the machine.
-func (h *history) arrive(from cell.NodeID, r *msg.Request) *msg.Request {
+func (h *history) arrive(store, from cell.NodeID, r *msg.Request) *msg.Request {
 	a := &attempt{Request: r, shown: h.shown, pairMarker: h.pairMarker.Mark}
 	tagged := *r
-	tagged.Body = binary.AppendUvarint(nil, uint64(len(h.attempts)))
-	h.attempts, h.byName[attemptName{from, r.ID}] = append(h.attempts, a), a
+	tagged.Body = binary.AppendUvarint(nil, uint64(h.tag(store, a)))
+	h.byName[attemptName{from, r.ID}] = a
 	return &tagged
+}
+
+// tag gives a repeat the tag of its write, so that the home sees it for one. The machine must be done with that tag.
+func (h *history) tag(store cell.NodeID, a *attempt) int {
+	if a.MayShare {
+		name := repeatName{store, string(a.Body)}
+		i, repeats := h.tags[name]
+		if repeats && (h.attempts[i].answered || h.attempts[i].entry != cell.Mark{}) {
+			a.first, h.attempts[i] = cmp.Or(h.attempts[i].entry, h.attempts[i].first), a
+			return i
+		}
+		h.tags[name] = len(h.attempts)
+	}
+	h.attempts = append(h.attempts, a)
+	return len(h.attempts) - 1
 }
 
 func (h *history) untag(tagged []byte) (*attempt, []byte) {
@@ -80,6 +105,11 @@ func (h *history) reply(to cell.NodeID, r *msg.Reply) {
 	if a.Epoch != 0 { // Requests of no epoch only ask for the route, and share their ids.
 		delete(h.byName, attemptName{to, r.ID})
 	}
+	a.answered = true
+	if r.Shared {
+		h.shared(a)
+		return
+	}
 	switch e, under := h.entries[a.entry], h.answering(a.Epoch, a.entry); {
 	case !a.Write || r.Status == msg.Unknown:
 	case r.Status != msg.Done && a.entry != cell.Mark{}:
@@ -95,6 +125,20 @@ func (h *history) reply(to cell.NodeID, r *msg.Reply) {
 		}
 		h.show(a.entry)
 	}
+}
+
+// shared checks the answer to a repeat, which must be as durable as a write's and as fresh as a read's.
+func (h *history) shared(a *attempt) {
+	switch e, under := h.entries[a.first], h.answering(a.Epoch, a.first); {
+	case a.first == cell.Mark{} || a.entry != cell.Mark{}:
+		h.fail("false-answer", "a write that is no repeat is given another's result")
+	case e == nil || !e.applied:
+		h.fail("not-durable", "a repeat is acknowledged before the entry %v is applied", a.first)
+	case !under.State.Active() || under.Marker.Less(a.pairMarker):
+		h.fail("stale-read", "a repeat of epoch %d is answered, and came after the promotion with %v", a.Epoch, a.pairMarker)
+	}
+	h.w.count("repeats that shared a result")
+	h.show(a.first)
 }
 
 // answer checks that a caller is served in an epoch that has been agreed, and by that epoch's home.

@@ -114,7 +114,7 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 			s.granter.Took(s.clock(), from, v, admission.Backlog{})
 		}
 		if int(v.Cell) < s.w.cells {
-			m = s.w.histories[v.Cell].arrive(from.Node, v)
+			m = s.w.histories[v.Cell].arrive(s.ID, from.Node, v)
 		}
 	case *msg.Records:
 		s.heartbeater.HearRecords(from, v)

@@ -1,0 +1,66 @@
+package route
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// abandonWrite has a caller hang up on a write that has reached its store.
+func (s *site) abandonWrite() {
+	s.gateway.Submit(s.now, Request{Cell: testCell, Write: true, Keyed: true, Timeout: 5 * time.Second}, &testCaller{answer: func(Answer) {}, gone: true})
+	s.pass(2 * goneEvery)
+	s.arrived = nil
+}
+
+func (s *site) request(i int) *msg.Request { return s.arrived[i].m.(*msg.Request) }
+
+func (s *site) reply(i int, m msg.Reply) {
+	m.ID, m.Cell = s.request(i).ID, s.request(i).Cell
+	s.inTransit = append(s.inTransit, envelope{s.arrived[i].to, s.arrived[i].from, &m})
+	s.pass(0)
+}
+
+func TestResultsAreSharedOnlyWhileCallersLeaveKeyedWritesInDoubt(t *testing.T) {
+	s := newSite()
+	mayShare := func(keyed bool) bool {
+		s.arrived = nil
+		s.gateway.Submit(s.now, Request{Cell: testCell, Write: true, Keyed: keyed, Timeout: time.Second}, &testCaller{answer: func(Answer) {}})
+		s.pass(0)
+		s.answer(0, msg.Done)
+		return s.request(0).MayShare
+	}
+	before := mayShare(true)
+	s.abandonWrite()
+	keyed, unkeyed := mayShare(true), mayShare(false)
+	s.pass(repeatsFor)
+	if later := mayShare(true); before || !keyed || unkeyed || later {
+		t.Errorf("before a hang-up %v, after it %v, without a key %v, and long afterwards %v", before, keyed, unkeyed, later)
+	}
+}
+
+func TestASharedResultIsAReplay(t *testing.T) {
+	s := newSite()
+	s.abandonWrite()
+	answers := s.write(Request{})
+	s.reply(0, msg.Reply{Body: []byte("paid"), Shared: true})
+	if a := *answers; len(a) != 1 || a[0].Outcome != Served || !a[0].Merged || string(a[0].Body) != "paid" {
+		t.Errorf("the caller got %+v", a)
+	}
+}
+
+// The account may have been opened since the first write found none.
+func TestASharedResultThatDoesNotLastIsNotPassedOn(t *testing.T) {
+	s := newSite()
+	s.abandonWrite()
+	answers := s.write(Request{})
+	s.reply(0, msg.Reply{Body: []byte(missing), Shared: true})
+	if len(*answers) != 0 || len(s.arrived) != 2 || s.request(1).MayShare {
+		t.Fatalf("the caller got %v, after %d attempts", outcomes(answers), len(s.arrived))
+	}
+	s.reply(1, msg.Reply{Body: []byte(missing)})
+	if a := *answers; len(a) != 1 || a[0].Outcome != Served || a[0].Merged {
+		t.Errorf("the caller got %+v", a)
+	}
+}
