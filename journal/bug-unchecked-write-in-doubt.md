@@ -26,5 +26,5 @@ where it used to wait for its tick. The spare follows a round trip of the pair l
 
 **Not covered.** A standby that is filling or replaying checks nothing. A home of an earlier release still writes first, which is why log sources go on dropping what they know was never committed.
 
-**Tests.** `TestAWriteInDoubtWhenBothRestartIsNotCommittedUnchecked` and `TestNoLogHoldsAWriteThatTheStandbyHasNotChecked`. Four others needed a home whose log is ahead of its standby's by a write, which sound disks no longer allow.
+**Tests.** `TestAWriteInDoubtWhenBothRestartIsNotCommittedUnchecked`, `TestNoLogHoldsAWriteThatTheStandbyHasNotChecked` and `TestAnEarlyWriteKeepsItsPlaceThroughThePromotion`. Four others needed a home whose log is ahead of its standby's by a write, which sound disks no longer allow.
 In the traces `reach` and `forced-old-tail` the standby now has that write. In `TestALogOutOfReachIsRelayed` and `TestALogThatCannotBeReadIsLeftAlone` the standby's disk loses it, after it has been acknowledged.
