@@ -47,7 +47,7 @@ Two labs ran side by side on one very busy machine: five stores, a million accou
 | Reads, p50 and p99 | 58.7 and 110.2 ms | 58.7 and 111.3 ms |
 | Writes, p50 and p99 | 144.4 and 231.0 ms | 145.8 and 231.0 ms |
 
-Until the first sweep reaches a ledger, a page costs an entry, and a lookup of each line at both of the pair. An independent tester measured that on six shared cores, with 2,500 pages a second of `limit=1000`
+Until the first sweep reached a ledger, every page of it at first cost an entry, and a lookup of each line at both of the pair. An independent tester measured that on six shared cores, with 2,500 pages a second of `limit=1000`
 over 4,000 accounts, beside 200 writes and 200 balance reads. With 8 million entries the sweep had not ended after 110 s. Pages of the default 20 were not measured.
 
 | | Pages refused with 429 | Writes, p50 | Stores' cores |
@@ -56,6 +56,17 @@ over 4,000 accounts, beside 200 writes and 200 balance reads. With 8 million ent
 | The same, once swept | 0 | 140 ms | 0.28 |
 | Just started, 8 million | 47% | 260 to 320 ms | 0.58 |
 | be58afb, which checks no read, 8 million | 0 | 147 ms | 0.30 |
+
+A home now remembers the range of each long scan that has passed the check, and counts it as swept. So a line costs that once in a term, whatever the rate of pages. It keeps up to 4,096 ranges,
+and only once its standby has agreed on a stretch and is keeping up, since one that is replaying takes entries unchecked. `TestARowOfALongPageIsCheckedOnce` shows it.
+
+The same load ran once more with 4 million entries, in three steps from the start, on a machine so busy that the generator fell short of its rate. The first reading of each ledger is as dear as before.
+
+| Step | 516a679: pages served, and refused | Writes, p50 | Remembering: pages served, and refused | Writes, p50 |
+|---|---|---|---|---|
+| 1 | 4,334 and 6,912 | 441 ms | 2,630 and 0 | 1,922 ms |
+| 2 | 4,789 and 900 | 430 ms | 8,939 and 0 | 433 ms |
+| 3 | 5,110 and 267 | 1,141 ms | 12,163 and 0 | 249 ms |
 
 A [scan key](bug-wrong-outbox-is-paid.md) for each page would send a hash in place of the lines. It was not built: an exact scan searches the standby's whole write buffer, which pages avoid with `ScanOlder`,
 and a scan of the older layer alone need not be the same at two stores.

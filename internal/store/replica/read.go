@@ -41,7 +41,8 @@ func (h *home) query(from msg.Addr, r *msg.Request) {
 	var state kv.Reader = h.disk
 	var w *witness
 	if h.mustVouch() {
-		w = &witness{Copy: h.Copy}
+		h.sweep.ahead.settle(h.applied.Position)
+		w = &witness{home: h}
 		state = w
 	}
 	result, err := h.machine.Query(state, r.Command())
@@ -58,7 +59,7 @@ func (h *home) query(from msg.Addr, r *msg.Request) {
 	}
 	reply := &msg.Reply{ID: r.ID, Cell: h.id, Body: result}
 	if w != nil && len(w.keys) > 0 {
-		h.vouch(from, reply, w.keys)
+		h.vouch(from, reply, w)
 		return
 	}
 	h.release(from, reply)

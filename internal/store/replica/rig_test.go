@@ -179,6 +179,14 @@ func (appender) Query(state kv.Reader, query []byte) ([]byte, error) {
 	if string(query) == "poison" {
 		return nil, replica.ErrMachine
 	}
+	if from, count, ok := strings.Cut(string(query), "+"); ok { // So many rows from a key on.
+		var values []byte
+		err := state.Scan([]byte(from), []byte("k"), func(_, value []byte) bool {
+			values = append(values, value...)
+			return fmt.Sprint(len(values)) != count
+		})
+		return values, err
+	}
 	return state.Get([]byte("k"))
 }
 

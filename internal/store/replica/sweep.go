@@ -70,6 +70,8 @@ type sweeper struct {
 	awaited, unsent bool
 	// next is where the round goes on, and theirUnswept is the standby's unswept, as far as is known.
 	next, theirUnswept []byte
+	// ahead has what reads have had checked before the first round gets there.
+	ahead checkedRanges
 }
 
 // firstUnswept is the least key that either of the pair has yet to compare for the first time.

@@ -73,34 +73,48 @@ func (h *home) sendVouched(to msg.Addr, batch *msg.OutboxBatch, reads kv.Changes
 func (h *home) mustVouch() bool { return !sweptAll(h.unswept) && !h.standbyFills }
 
 // vouch holds the answer to a read until the standby has agreed on the keys that it rests on.
-func (h *home) vouch(to msg.Addr, reply *msg.Reply, keys [][]byte) {
+func (h *home) vouch(to msg.Addr, reply *msg.Reply, w *witness) {
 	if status := h.admit(); status != msg.Done {
 		h.fail(to, reply.ID, status)
-	} else if err := h.ask(keys); err != nil {
+	} else if err := h.ask(w.keys); err != nil {
 		h.fail(to, reply.ID, msg.Unavailable)
 		h.discard(err)
 	} else {
 		h.waiters = append(h.waiters, waiter{position: h.log.last(), to: to, answer: reply, read: true})
+		h.remember(w.ranges)
 	}
 }
 
 // witness is a state that notes which of the keys that are read have not been swept.
 type witness struct {
-	*Copy
+	*home
 	keys [][]byte
+	// ranges has the long scans among them.
+	ranges []keyRange
 }
 
 func (w *witness) note(key []byte) {
-	if bytes.Compare(key, w.unswept) >= 0 {
+	if bytes.Compare(key, w.unswept) >= 0 && !w.sweep.ahead.has(key) {
 		w.keys = append(w.keys, bytes.Clone(key))
 	}
 }
 
-func (w *witness) noting(visit func(key, value []byte) bool) func(key, value []byte) bool {
-	return func(key, value []byte) bool {
+// noting makes one of the disk's scans.
+func (w *witness) noting(scan func(from, to []byte, visit func(key, value []byte) bool) error, from, to []byte, visit func(key, value []byte) bool) error {
+	var first, last []byte
+	noted := len(w.keys)
+	err := scan(from, to, func(key, value []byte) bool {
+		if first == nil {
+			first = bytes.Clone(key)
+		}
+		last = append(last[:0], key...)
 		w.note(key)
 		return visit(key, value)
+	})
+	if len(w.keys)-noted >= minRememberedRows {
+		w.ranges = append(w.ranges, keyRange{first, last})
 	}
+	return err
 }
 
 func (w *witness) Get(key []byte) ([]byte, error) {
@@ -109,7 +123,7 @@ func (w *witness) Get(key []byte) ([]byte, error) {
 }
 
 func (w *witness) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	return w.disk.Scan(from, to, w.noting(visit))
+	return w.noting(w.disk.Scan, from, to, visit)
 }
 
 // GetNewer implements kv.Layered. What it finds has come from the log, since the state was loaded.
@@ -123,7 +137,7 @@ func (w *witness) GetNewer(key []byte) []byte {
 // ScanOlder implements kv.Layered.
 func (w *witness) ScanOlder(from, to []byte, visit func(key, value []byte) bool) error {
 	if layers, ok := w.disk.(kv.Layered); ok {
-		return layers.ScanOlder(from, to, w.noting(visit))
+		return w.noting(layers.ScanOlder, from, to, visit)
 	}
 	return w.Scan(from, to, visit)
 }
