@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
@@ -28,6 +29,9 @@ type tenure struct {
 	end     uint64
 	// sound is the last cut that passed a check in this place, and written the last that this tenure wrote.
 	sound, written *archive.Manifest
+	// earlier has the sound cuts of the last moments before that, newest first. A new home may
+	// lack the old one's last snapshot, and its log then leads to the snapshot that those have.
+	earlier []*archive.Manifest
 	// recorded is the retention that this tenure has put in the archive.
 	recorded archive.Retention
 	// damage is the note in the archive.
@@ -36,6 +40,18 @@ type tenure struct {
 	// auditedFor is the start of the backup after which an audit has found a cut sound.
 	auditedFor                  time.Time
 	auditFailure, expiryFailure string
+}
+
+// recent returns the sound cuts that no retention can have let expire, newest first.
+func (t *tenure) recent() []*archive.Manifest {
+	if t.sound == nil {
+		return nil
+	}
+	newest, _ := t.sound.Times()
+	return slices.DeleteFunc(append([]*archive.Manifest{t.sound}, t.earlier...), func(m *archive.Manifest) bool {
+		taken, _ := m.Times()
+		return newest.Sub(taken) > failover.MinRetain
+	})
 }
 
 func (c *Coordinator) writeManifests(ctx context.Context, confirm Confirm) {
@@ -91,7 +107,10 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress, confirm Co
 		c.mu.Unlock()
 		return nil
 	}
-	sound := p.unspoilt(t.sound)
+	var sound []*archive.Manifest
+	for _, s := range t.recent() {
+		sound = append(sound, p.unspoilt(s))
+	}
 	c.mu.Unlock()
 
 	if !standstillsHold(ctx, m, confirm) {
@@ -110,7 +129,7 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress, confirm Co
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	t.end, t.sound, t.written = m.Cut, m, m
+	t.end, t.earlier, t.sound, t.written = m.Cut, t.recent(), m, m
 	p.tellOf(m)
 	return nil
 }
@@ -201,9 +220,6 @@ func (p *progress) tellOf(m *archive.Manifest) {
 
 // unspoilt returns a cut less the heads of its spoilt cells.
 func (p *progress) unspoilt(m *archive.Manifest) *archive.Manifest {
-	if m == nil {
-		return nil
-	}
 	rest := new(*m)
 	rest.Heads = slices.Clone(m.Heads)
 	for id := range m.Heads {

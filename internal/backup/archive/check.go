@@ -39,10 +39,10 @@ func (a *Archive) NewChecker() *Checker {
 }
 
 // Check follows some cells' logs back from their heads, to their snapshots or to where they join a
-// sound cut, and looks for the parts of each snapshot that the sound cut does not have. A sound
-// cut is one that passed before; a cell whose head in it is zero is checked from its snapshot on.
+// sound cut, and looks for the parts of each snapshot that the sound cut does not have. Sound cuts
+// have passed before, and come newest first; a cell whose head in one is zero owes nothing to it.
 // An error means that the archive could not be asked. Check notes in m when the cut was marked.
-func (c *Checker) Check(ctx context.Context, m, sound *Manifest, cells []cell.ID) (Faults, error) {
+func (c *Checker) Check(ctx context.Context, m *Manifest, sound []*Manifest, cells []cell.ID) (Faults, error) {
 	r, err := c.check(ctx, m, sound, cells, c.archive.find)
 	if err != nil {
 		return nil, err
@@ -60,25 +60,17 @@ func (c *Checker) Audit(ctx context.Context, m *Manifest, cells []cell.ID) (Faul
 	return r.faults, err
 }
 
-func (c *Checker) check(ctx context.Context, m, sound *Manifest, cells []cell.ID, checkPart func(context.Context, string) error) (*round, error) {
-	r := &round{Checker: c, cut: m.Cut, sound: sound, faults: Faults{}, waiting: map[string][]trail{}, marks: map[cell.ID][]markTaken{}}
+func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cells []cell.ID, checkPart func(context.Context, string) error) (*round, error) {
+	r := &round{Checker: c, cut: m.Cut, faults: Faults{}, waiting: map[string][]trail{}, marks: map[cell.ID][]markTaken{}}
 	parts, running := errgroup.WithContext(ctx)
 	parts.SetLimit(checksAtOnce)
 	for _, id := range cells {
 		h, s := &m.Heads[id], m.Snapshot(id)
-		t := trail{cell: id, end: h.Last, snapshot: s.Applied}
-		var known *msg.Snapshot
-		if sound != nil {
-			known = sound.Snapshot(id)
-		}
-		// Two entries of one epoch are of one log. So a newer snapshot of the sound head's epoch is on its log.
-		if known != nil && (known.Name == s.Name || known.Applied.Less(s.Applied) && s.Applied.Epoch == sound.Heads[id].Last.Epoch) {
-			t.joins = sound.Heads[id].Bundle
-		}
+		t := trail{cell: id, bundle: h.Bundle, end: h.Last, snapshot: s.Applied, sound: soundLogFor(sound, id, s)}
 		if s.Applied != h.Last { // A cell at a standstill may have no log above its snapshot.
-			r.follow(t, h.Bundle)
+			r.follow(t)
 		}
-		for part := uint64(0); part < s.Parts && (known == nil || known.Name != s.Name); part++ {
+		for part := uint64(0); part < s.Parts && t.sound.snapshot.Name != s.Name; part++ {
 			parts.Go(func() error { return r.note(id, checkPart(running, partName(s.Name, part))) })
 		}
 	}
@@ -93,19 +85,52 @@ func (c *Checker) check(ctx context.Context, m, sound *Manifest, cells []cell.ID
 	return r, c.archive.Check(ctx)
 }
 
-// trail is a cell's log on its way back. The next piece must end with end.
+// trail is a cell's log on its way back. The next piece is in bundle, and must end with end.
+//
+// An old home uploads beside the new one for a while, so the archived log forks, and the sound cut
+// may be on the other branch. Names fall along both. So the one with the higher name goes back, until they meet.
 type trail struct {
 	cell          cell.ID
+	bundle        string
 	end, snapshot cell.Mark
-	// joins, if set, names a bundle from which on the log is known to be sound.
-	joins string
+	sound         soundLog
+}
+
+// soundLog is known to be sound from a bundle back to a snapshot, unless it is zero. marks has its latest.
+type soundLog struct {
+	bundle   string
+	snapshot msg.Snapshot
+	marks    []markTaken
+}
+
+// soundLogFor returns a cell's log in the first of some cuts that vouches for the way to a snapshot.
+func soundLogFor(sound []*Manifest, id cell.ID, s *msg.Snapshot) soundLog {
+	for _, m := range sound {
+		h, known := &m.Heads[id], m.Snapshot(id)
+		// Two entries of one epoch are of one log. So a newer snapshot of the sound head's epoch is on its log.
+		if known != nil && (known.Name == s.Name || known.Applied.Less(s.Applied) && s.Applied.Epoch == h.Last.Epoch) {
+			return soundLog{h.Bundle, *known, m.marksOf(id)}
+		}
+	}
+	return soundLog{}
+}
+
+// before returns the log less its last piece, which is nil if it could not be read.
+func (l soundLog) before(p *Piece) soundLog {
+	if p == nil || p.Beneath.Position <= l.snapshot.Applied.Position {
+		return soundLog{}
+	}
+	l.bundle = p.Prev
+	if passed := p.marks(); passed != nil {
+		l.marks = slices.DeleteFunc(slices.Clone(l.marks), func(m markTaken) bool { return m.cut >= passed[0].cut })
+	}
+	return l
 }
 
 // round is one check. Checker.mu guards its maps while it has goroutines.
 type round struct {
 	*Checker
 	cut    uint64
-	sound  *Manifest
 	faults Faults
 	// marks has those of the cut and above that each cell's trail has passed, oldest first.
 	marks map[cell.ID][]markTaken
@@ -113,17 +138,18 @@ type round struct {
 	waiting map[string][]trail
 }
 
-func (r *round) follow(t trail, bundle string) {
-	if bundle == "" {
+func (r *round) follow(t trail) {
+	if t.bundle == "" {
 		_ = r.note(t.cell, ErrGap) // It is a fault.
 		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if bundle == t.joins {
-		r.passLocked(t.cell, r.sound.marksOf(t.cell))
+	if t.bundle == t.sound.bundle {
+		r.passLocked(t.cell, t.sound.marks)
 	} else {
-		r.waiting[bundle] = append(r.waiting[bundle], t)
+		next := max(t.bundle, t.sound.bundle)
+		r.waiting[next] = append(r.waiting[next], t)
 	}
 }
 
@@ -172,23 +198,30 @@ func (r *round) readNewest(ctx context.Context) error {
 
 func (r *round) readBundle(ctx context.Context, name string, trails []trail) error {
 	var pieces []Piece
-	if err := r.archive.getCoded(ctx, name, codeBundle(&pieces)); err != nil {
-		for _, t := range trails {
-			if err := r.note(t.cell, err); err != nil {
-				return err
-			}
-		}
-		return nil
+	err := r.archive.getCoded(ctx, name, codeBundle(&pieces))
+	if err != nil && !Unusable(err) {
+		return err
 	}
-	r.mu.Lock()
-	r.read[maphash.String(r.seed, name)] = r.archive.seqInName(name)
-	r.mu.Unlock()
+	if err == nil {
+		r.mu.Lock()
+		r.read[maphash.String(r.seed, name)] = r.archive.seqInName(name)
+		r.mu.Unlock()
+	}
 	for _, t := range trails {
-		i := slices.IndexFunc(pieces, func(p Piece) bool { return p.Cell == t.cell })
-		if i < 0 || len(pieces[i].Entries) == 0 || pieces[i].markAt(math.MaxInt64) != t.end {
+		var p *Piece
+		if i := slices.IndexFunc(pieces, func(p Piece) bool { return p.Cell == t.cell }); i >= 0 {
+			p = &pieces[i]
+		}
+		switch {
+		case name != t.bundle:
+			t.sound = t.sound.before(p)
+			r.follow(t)
+		case err != nil:
+			_ = r.note(t.cell, err)
+		case p == nil || len(p.Entries) == 0 || p.markAt(math.MaxInt64) != t.end:
 			_ = r.note(t.cell, r.archive.fault(name, fmt.Errorf("%w: it lacks the next piece of cell %d", ErrDamaged, t.cell)))
-		} else {
-			r.pass(t, &pieces[i])
+		default:
+			r.pass(t, p)
 		}
 	}
 	return nil
@@ -196,21 +229,25 @@ func (r *round) readBundle(ctx context.Context, name string, trails []trail) err
 
 // pass takes a trail through its next piece.
 func (r *round) pass(t trail, p *Piece) {
-	var marks []markTaken
+	marks := p.marks()
+	r.mu.Lock()
+	r.passLocked(t.cell, marks)
+	r.mu.Unlock()
+	if p.Beneath.Position > t.snapshot.Position {
+		t.bundle, t.end = p.Prev, p.Beneath
+		r.follow(t)
+	} else if p.markAt(t.snapshot.Position) != t.snapshot {
+		_ = r.note(t.cell, fmt.Errorf("the snapshot at entry %v: %w", t.snapshot, ErrGap)) // A force has lost that entry.
+	}
+}
+
+func (p *Piece) marks() (marks []markTaken) {
 	for _, e := range p.Entries {
 		if meta := replica.MetaIn(e.Changes); meta.Cut != 0 {
 			marks = append(marks, markTaken{meta.Cut, meta.At.UnixMicro})
 		}
 	}
-	r.mu.Lock()
-	r.passLocked(t.cell, marks)
-	r.mu.Unlock()
-	if p.Beneath.Position > t.snapshot.Position {
-		t.end = p.Beneath
-		r.follow(t, p.Prev)
-	} else if p.markAt(t.snapshot.Position) != t.snapshot {
-		_ = r.note(t.cell, fmt.Errorf("the snapshot at entry %v: %w", t.snapshot, ErrGap)) // A force has lost that entry.
-	}
+	return marks
 }
 
 // markAt returns the mark of the entry at a position from Beneath on, or of the last if the piece ends sooner.

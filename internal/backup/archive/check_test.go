@@ -1,0 +1,83 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+)
+
+type countingBucket struct {
+	bucket
+	bundlesRead atomic.Int32
+}
+
+func (b *countingBucket) get(ctx context.Context, name string) ([]byte, error) {
+	if strings.Contains(name, "/log/") {
+		b.bundlesRead.Add(1)
+	}
+	return b.bucket.get(ctx, name)
+}
+
+// grow archives the marks of cell 0 through a cut, in one bundle. Entry n marks cut n, at microsecond n.
+func grow(t *testing.T, a *Archive, h msg.Head, cut uint64) msg.Head {
+	p := Piece{Beneath: h.Last, Prev: h.Bundle}
+	for n := h.Cut + 1; n <= cut; n++ {
+		p.Entries = append(p.Entries, cell.Entry{Epoch: 1, Changes: replica.Meta{Cut: n, At: replica.Stamp{UnixMicro: int64(n)}}.Changes()})
+	}
+	h.Seq, h.Last, h.Cut, h.UnixMicro = cut*SeqsPerCut, cell.Mark{Epoch: 1, Position: cell.Position(cut)}, cut, int64(cut)
+	h.Bundle = must(a.PutBundle(t.Context(), h.Seq, []Piece{p}))
+	return h
+}
+
+// withSnapshot adds an empty one at the head.
+func withSnapshot(a *Archive, h msg.Head) msg.Head {
+	h.Snapshots = append([]msg.Snapshot{}, h.Snapshots...)
+	h.Snapshots = append(h.Snapshots, msg.Snapshot{Name: a.NameSnapshot(0, h.Seq), Applied: h.Last, Cut: h.Cut, Seq: h.Seq})
+	return h
+}
+
+// cutAt returns the cut of a head of cell 0. The other cells have no log.
+func cutAt(h msg.Head) *Manifest {
+	m := &Manifest{Cut: h.Cut, Heads: []msg.Head{h}}
+	for id := cell.ID(1); len(m.Heads) < cell.Count; id++ {
+		m.Heads = append(m.Heads, msg.Head{Cell: id, Cut: h.Cut, UnixMicro: h.UnixMicro, Snapshots: []msg.Snapshot{{Name: "none", Seq: h.Snapshots[0].Seq}}})
+	}
+	return m
+}
+
+func TestCheckReadsBothBranchesOfAForkAndNoMore(t *testing.T) {
+	a := must(Create(t.Context(), "file://"+t.TempDir(), "app"))
+	counter := &countingBucket{bucket: a.bucket}
+	a.bucket = counter
+	trunk := withSnapshot(a, msg.Head{})
+	for cut := range uint64(30) {
+		trunk = grow(t, a, trunk, cut+1)
+	}
+	old, stem := grow(t, a, grow(t, a, trunk, 31), 33), grow(t, a, trunk, 32)
+	snapshotted, moved := grow(t, a, withSnapshot(a, old), 34), grow(t, a, stem, 35)
+	check := func(why string, reads int32, sound ...*Manifest) error {
+		counter.bundlesRead.Store(0)
+		faults := must(a.NewChecker().Check(t.Context(), cutAt(moved), sound, []cell.ID{0}))
+		if n := counter.bundlesRead.Load(); n != reads {
+			t.Errorf("%s: %d bundles were read, not %d", why, n, reads)
+		}
+		return faults[0]
+	}
+	if err := errors.Join(check("a fork", 4, cutAt(old)), check("a snapshot on the other branch", 4, cutAt(snapshotted), cutAt(old))); err != nil {
+		t.Error(err)
+	}
+	must(0, a.bucket.remove(t.Context(), []string{old.Bundle}))
+	if err := check("a loss on the other branch", 33, cutAt(old)); err != nil {
+		t.Error(err)
+	}
+	must(0, a.bucket.remove(t.Context(), []string{stem.Bundle}))
+	if err := check("a loss on its own", 2, cutAt(trunk)); !errors.Is(err, ErrMissing) {
+		t.Errorf("a missing bundle gives %v", err)
+	}
+}
