@@ -43,7 +43,9 @@ func TestFeedRepeatsNothingForAMarkThatStandsForSeveralCuts(t *testing.T) {
 		c.Cells[id].Cut = b.cut
 	}
 	for cut := b.cut - 2; cut <= b.cut; cut++ {
-		must(0, e.advance(t.Context(), &archive.Manifest{Cut: cut, Heads: []msg.Head{b.head}}, c))
+		reader := must(b.archive.Read(&archive.Manifest{Cut: cut, Heads: []msg.Head{b.head}}))
+		must(0, e.advance(t.Context(), reader, c))
+		must(0, reader.Close())
 	}
 	if n := strings.Count(out.String(), "second"); n != 1 {
 		t.Errorf("the row came %d times", n)

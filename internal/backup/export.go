@@ -33,6 +33,8 @@ type Export struct {
 	Note func(string)
 
 	mu sync.Mutex
+	// gaps has the cells whose rows had to come again. Guarded by mu.
+	gaps [cell.Count]bool
 }
 
 // At writes every row at a cut.
@@ -40,24 +42,21 @@ func (e *Export) At(ctx context.Context, m *archive.Manifest) error {
 	if err := e.write(e.Format.header(e.Table.Columns)); err != nil {
 		return err
 	}
-	return e.advance(ctx, m, new(cursor))
-}
-
-// advance writes the rows from a cursor to a cut, and moves the cursor there.
-func (e *Export) advance(ctx context.Context, m *archive.Manifest, c *cursor) error {
 	reader, err := e.Archive.Read(m)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	if c.Cut == 0 {
-		c.Seq = m.OldestSeq()
-	}
-	reader.Prefetch(ctx, c.Seq, func() {})
+	reader.Prefetch(ctx, m.OldestSeq(), func() {})
+	return e.advance(ctx, reader, new(cursor))
+}
+
+// advance writes the rows from a cursor to a reader's cut, and moves the cursor there.
+func (e *Export) advance(ctx context.Context, reader *archive.Reader, c *cursor) error {
 	all, running := errgroup.WithContext(ctx)
 	all.SetLimit(min(2*runtime.GOMAXPROCS(0), maxExporters))
 	for id, at := range &c.Cells {
-		if at.Cut >= m.Cut {
+		if at.Cut >= reader.Cut {
 			continue
 		}
 		all.Go(func() error {
@@ -70,7 +69,7 @@ func (e *Export) advance(ctx context.Context, m *archive.Manifest, c *cursor) er
 			return e.write(w.chunk)
 		})
 	}
-	c.Cut, c.Seq = m.Cut, m.Cut*archive.SeqsPerCut
+	c.Cut, c.Seq = reader.Cut, reader.Cut*archive.SeqsPerCut
 	return all.Wait()
 }
 
@@ -134,6 +133,7 @@ func (w *rowWriter) writeCell(ctx context.Context, r *archive.Reader, id cell.ID
 		return end, err
 	}
 	w.mu.Lock()
+	w.gaps[id] = true
 	w.Note(fmt.Sprintf("all rows of cell %d follow again: %v", id, err))
 	w.mu.Unlock()
 	return w.writeWhole(ctx, r, id)

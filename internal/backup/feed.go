@@ -49,7 +49,7 @@ type feed struct {
 	path string
 	// file is nil unless the rows go to a regular file.
 	file *rowFile
-	// given is the manifest of Begun, or of Cut if that one is damaged, if it is known.
+	// given is the manifest of Begun, unless it is unknown.
 	given *archive.Manifest
 }
 
@@ -63,7 +63,7 @@ func (e *Export) Follow(ctx context.Context, path string) error {
 	defer lock.Close()
 	f := &feed{Export: e, path: path}
 	err = f.resume(ctx)
-	if err == nil && f.given != nil && f.Begun > f.Cut && e.Table.Deleted != nil {
+	if err == nil && f.Begun > f.Cut && e.Table.Deleted != nil {
 		err = f.finishBegun(ctx)
 	}
 	for checked := time.Now(); err == nil; {
@@ -139,24 +139,25 @@ func (f *feed) recall(ctx context.Context, cut uint64) (err error) {
 	}
 	f.given, err = f.Archive.Numbered(ctx, cut)
 	if archive.Unusable(err) {
-		f.Note(fmt.Sprintf("rows that have vanished since the last run, as by a force, cannot be told: %v", err))
+		if f.Table.Deleted == nil { // Any other feed stops if it comes to need the cut.
+			f.Note(fmt.Sprintf("rows that have vanished since the last run, as by a force, cannot be told: %v", err))
+		}
 		return nil
 	}
 	return err
 }
 
-// finishBegun gives the rest of the cut at which the last run ended. Its rows may have been deleted since, and
-// only the log from that cut tells of it. A damaged cut is never mended, so the feed then goes on from the one before.
+// finishBegun gives the rest of the cut at which the last run ended. Its rows may have
+// been deleted since, and only the log from that cut tells of it.
 func (f *feed) finishBegun(ctx context.Context) error {
-	before := f.cursor
-	err := f.give(ctx, f.given)
-	if !archive.Unusable(err) {
-		return err
+	if f.given == nil {
+		return f.untoldError(errCutGone)
 	}
-	before.Output = f.Output
-	f.cursor = before
-	f.Note(fmt.Sprintf("cut %d cannot be read to its end, so a row that it gave may not be told as deleted: %v", f.Begun, err))
-	return f.recall(ctx, f.Cut)
+	err := f.give(ctx, f.given)
+	if archive.Unusable(err) {
+		return f.untoldError(err)
+	}
+	return err
 }
 
 // readCursor reports whether there is one.
@@ -184,13 +185,22 @@ func (f *feed) saveCursor() error {
 
 // give writes the rows up to a cut.
 func (f *feed) give(ctx context.Context, m *archive.Manifest) error {
-	if err := f.tellVanished(ctx, m); err != nil {
+	reader, err := f.Archive.Read(m)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	if f.Cut == 0 {
+		f.Seq = m.OldestSeq()
+	}
+	reader.Prefetch(ctx, f.Seq, func() {})
+	if err := f.tellVanished(ctx, reader); err != nil {
 		return f.takeBack(err)
 	}
 	if err := f.begin(m); err != nil {
 		return err
 	}
-	if err := f.advance(ctx, m, &f.cursor); err != nil {
+	if err := f.advance(ctx, reader, &f.cursor); err != nil {
 		return f.takeBack(err)
 	}
 	return f.commit()

@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
+	"slices"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -21,11 +23,17 @@ const withdrawnSuffix = ".withdrawn"
 
 // tellVanished gives a delete for each vanished row. If the table has no such row,
 // it leaves them in a file for the reader to take out, and ends the feed.
-func (f *feed) tellVanished(ctx context.Context, m *archive.Manifest) error {
-	if f.given == nil || f.given.Cut == m.Cut {
+func (f *feed) tellVanished(ctx context.Context, r *archive.Reader) error {
+	gaps, err := f.rehearse(ctx, r)
+	switch {
+	case err != nil:
+		return err
+	case f.given == nil && slices.Contains(gaps[:], true):
+		return f.untoldError(errCutGone)
+	case f.given == nil || f.given.Cut == r.Cut:
 		return nil
 	}
-	rows, err := f.vanished(ctx, m)
+	rows, err := f.vanished(ctx, r, &gaps)
 	if err != nil || len(rows) == 0 {
 		return err
 	}
@@ -35,7 +43,26 @@ func (f *feed) tellVanished(ctx context.Context, m *archive.Manifest) error {
 	if err := atomicfile.Write(f.path+withdrawnSuffix, append(f.Format.header(f.Table.Columns), rows...), 0o600); err != nil {
 		return err
 	}
-	return errors.Join(f.begin(m), f.withdrawnError())
+	return errors.Join(f.begin(r.Manifest), f.withdrawnError())
+}
+
+// rehearse reads a cut through without giving a row, if the table has deletes, and returns the cells that have
+// a gap. A cut that failed half-way would leave rows at the reader that no sound cut has, so none could tell of their delete.
+func (f *feed) rehearse(ctx context.Context, r *archive.Reader) (gaps [cell.Count]bool, err error) {
+	if f.Table.Deleted == nil {
+		return gaps, nil
+	}
+	e := &Export{Table: f.Table, Format: f.Format, Out: io.Discard, Note: func(string) {}}
+	err = e.advance(ctx, r, new(f.cursor))
+	return e.gaps, err
+}
+
+var errCutGone = errors.New("its manifest has expired, or is missing or damaged")
+
+// untoldError ends a feed that could go on only by leaving deleted rows at its reader.
+func (f *feed) untoldError(why error) error {
+	return fmt.Errorf("rows that this feed gave may have been deleted since, and only cut %d can tell which: %w\n"+
+		"put back what the archive has lost, or else empty what the feed has filled, remove %s, and run the feed again", max(f.Begun, f.Cut), why, f.path)
 }
 
 func (f *feed) withdrawnError() error {
@@ -44,45 +71,24 @@ func (f *feed) withdrawnError() error {
 }
 
 // vanished returns the rows that the cells had at the given cut, and that have gone in a gap before a later one.
-func (f *feed) vanished(ctx context.Context, m *archive.Manifest) ([]byte, error) {
+func (f *feed) vanished(ctx context.Context, after *archive.Reader, gaps *[cell.Count]bool) ([]byte, error) {
 	before, err := f.Archive.Read(f.given)
 	if err != nil {
 		return nil, err
 	}
 	defer before.Close()
-	after, err := f.Archive.Read(m)
-	if err != nil {
-		return nil, err
-	}
-	defer after.Close()
 	var rows bytes.Buffer
 	w := &rowWriter{Export: &Export{Table: f.Table, Format: f.Format, Out: &rows}}
 	for id := range cell.Count {
-		suspect, err := f.mayHaveLostRows(ctx, after, cell.ID(id))
-		if suspect {
-			err = f.compare(ctx, w, before, after, cell.ID(id))
-		}
-		if err != nil {
-			return nil, err
+		was, now := &before.Heads[id], &after.Heads[id]
+		// A force starts an epoch, and the archived log is begun again if it had what was lost.
+		if gaps[id] || now.Start != was.Start && (f.Table.Deleted != nil || now.Last.Epoch != was.Last.Epoch) {
+			if err := f.compare(ctx, w, before, after, cell.ID(id)); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return append(rows.Bytes(), w.chunk...), nil
-}
-
-func (f *feed) mayHaveLostRows(ctx context.Context, r *archive.Reader, id cell.ID) (bool, error) {
-	was, now, at := &f.given.Heads[id], &r.Heads[id], f.Cells[id].Mark
-	switch {
-	case f.Table.Deleted == nil:
-		// A force starts an epoch, and the archived log is begun again if it had what was lost.
-		return now.Start != was.Start && now.Last.Epoch != was.Last.Epoch, nil
-	case at == cell.Mark{} || f.Cells[id].Cut >= r.Cut || !at.Less(r.Snapshot(id).Applied):
-		return now.Start != was.Start, nil
-	}
-	_, err := r.Log(ctx, id, at, func(_, _ []byte) error { return nil })
-	if archive.Unusable(err) {
-		return true, nil
-	}
-	return false, err
 }
 
 // compare gives w the rows of a cell that one reader has and a later one lacks.
@@ -100,11 +106,14 @@ func (f *feed) compare(ctx context.Context, w *rowWriter, before, after *archive
 		}
 		return w.add(key, value)
 	})
-	if archive.Unusable(err) {
-		f.Note(fmt.Sprintf("rows that have vanished from cell %d, as by a force, cannot be told: %v", id, err))
-		return nil
+	switch {
+	case !archive.Unusable(err):
+		return err
+	case f.Table.Deleted != nil:
+		return f.untoldError(err)
 	}
-	return err
+	f.Note(fmt.Sprintf("rows that have vanished from cell %d, as by a force, cannot be told: %v", id, err))
+	return nil
 }
 
 // identify hashes a key, and its value too if that never changes.
