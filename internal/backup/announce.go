@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -10,16 +9,12 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 // A report is only a store's word, about its own view of the place. The leader writes a
 // manifest once it has found all that the cut needs there itself. A cell that fails the
 // check has its snapshots spoilt, so that its home takes one which needs none of the old objects.
-
-// An object is looked for so many times, so far apart, since shared storage may show it late.
-const looks, lookAgain = 3, time.Second
 
 // tenure is what a member has done in one archive since it last became leader.
 // Coordinator.mu guards it. The pointers are set once, or replaced, and what they point to does not change.
@@ -40,6 +35,7 @@ type tenure struct {
 	// auditedFor is the start of the backup after which an audit has found a cut sound.
 	auditedFor                  time.Time
 	auditFailure, expiryFailure string
+	kept                        kept
 }
 
 // recent returns the sound cuts that no retention can have let expire, newest first.
@@ -109,7 +105,7 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress, confirm Co
 	}
 	var sound []*archive.Manifest
 	for _, s := range t.recent() {
-		sound = append(sound, p.unspoilt(s))
+		sound = append(sound, s.Without(func(id cell.ID) bool { return p.spoiltIn(s, id) }))
 	}
 	c.mu.Unlock()
 
@@ -218,18 +214,6 @@ func (p *progress) tellOf(m *archive.Manifest) {
 	}
 }
 
-// unspoilt returns a cut less the heads of its spoilt cells.
-func (p *progress) unspoilt(m *archive.Manifest) *archive.Manifest {
-	rest := new(*m)
-	rest.Heads = slices.Clone(m.Heads)
-	for id := range m.Heads {
-		if p.spoiltIn(m, cell.ID(id)) {
-			rest.Heads[id] = msg.Head{}
-		}
-	}
-	return rest
-}
-
 // patiently checks every cell, and returns the faults that last.
 func patiently(ctx context.Context, check func([]cell.ID) (archive.Faults, error)) (archive.Faults, error) {
 	cells := make([]cell.ID, cell.Count)
@@ -238,10 +222,10 @@ func patiently(ctx context.Context, check func([]cell.ID) (archive.Faults, error
 	}
 	for look := 1; ; look++ {
 		faults, err := check(cells)
-		if err != nil || len(faults) == 0 || look == looks {
+		if err != nil || len(faults) == 0 || look == archive.Looks {
 			return faults, err
 		}
-		if !clock.Sleep(ctx, lookAgain) {
+		if !clock.Sleep(ctx, archive.LookAgain) {
 			return nil, ctx.Err()
 		}
 		cells = slices.Collect(maps.Keys(faults))
@@ -259,8 +243,7 @@ func (c *Coordinator) condemn(p *progress, t *tenure, m *archive.Manifest, fault
 		}
 		r.spoil(m.Snapshot(id).Name)
 	}
-	first := slices.Min(slices.Collect(maps.Keys(faults)))
-	p.news.Damage, p.news.DamagedUnixMicro = fmt.Sprintf("cell %d: %v", first, faults[first]), time.Now().UnixMicro()
+	p.news.Damage, p.news.DamagedUnixMicro = faults.First().Error(), time.Now().UnixMicro()
 	if t.sound != nil {
 		p.tellOf(t.sound)
 	}

@@ -85,6 +85,8 @@ func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), con
 	var wg sync.WaitGroup
 	wg.Go(func() { c.writeManifests(ctx, confirm) })
 	wg.Go(func() { c.whileLeading(ctx, c.audit) })
+	wg.Go(func() { c.whileLeading(ctx, c.listKept) })
+	wg.Go(func() { c.whileLeading(ctx, c.surveyKept) })
 	wg.Go(func() {
 		c.whileLeading(ctx, func(ctx context.Context, p *progress, t *tenure) { c.expire(ctx, p, t, confirm) })
 	})
@@ -240,8 +242,8 @@ func (c *Coordinator) Status(setting failover.Backup, name func(cell.NodeID) str
 		s.Cut, s.Time = p.news.Cut, time.UnixMicro(p.news.UnixMicro).UTC()
 		s.AgeSeconds = max(0, time.Since(s.Time).Seconds())
 	}
-	if at := time.UnixMicro(p.news.DamagedUnixMicro).UTC(); p.news.Damage != "" && (s.Cut == 0 || at.After(setting.Since) && time.Since(at) < setting.Retain) {
-		s.Damage, s.DamagedAt = p.news.Damage, at
+	if p.damagedUnder(setting) || p.news.Damage != "" && s.Cut == 0 {
+		s.Damage, s.DamagedAt = p.news.Damage, time.UnixMicro(p.news.DamagedUnixMicro).UTC()
 	}
 	_, lacking := p.gather()
 	s.WithoutSnapshot = len(lacking)
@@ -256,7 +258,7 @@ func (c *Coordinator) Status(setting failover.Backup, name func(cell.NodeID) str
 		}
 	}
 	if t := p.tenure; t != nil {
-		s.Audited, s.ExpiryFailure = t.auditedFor.Equal(setting.Since), t.expiryFailure
+		s.Audited, s.ExpiryFailure, s.Kept = t.auditedFor.Equal(setting.Since), t.expiryFailure, t.kept.describe()
 		if t.auditFailure != "" && p.failures[0].text == "" {
 			s.Failures = append(s.Failures, name(0)+": "+t.auditFailure)
 		}

@@ -67,7 +67,7 @@ func (c *Coordinator) audit(ctx context.Context, p *progress, t *tenure) {
 		}
 		listAt = time.Now().Add(listEvery)
 		if err != nil || readAt.IsZero() {
-			listAt = time.Now().Add(lookAgain)
+			listAt = time.Now().Add(archive.LookAgain)
 		}
 		c.mu.Lock()
 		t.auditFailure = textOf(err)

@@ -229,6 +229,7 @@ func (c *console) showBackup(ctx context.Context) (*admin.Backup, error) {
 		if why := s.BackupDelay(); why != "" {
 			fmt.Fprintf(w, "waiting\t%s\n", why)
 		}
+		printKept(w, &b.Kept)
 		if b.Damage != "" {
 			fmt.Fprintf(w, "damage\tfound at %s, and earlier cuts may need it: %s\n", b.DamagedAt.Format(timeLayout), b.Damage)
 		}
@@ -236,6 +237,20 @@ func (c *console) showBackup(ctx context.Context) (*admin.Backup, error) {
 			fmt.Fprintf(w, "not expiring\t%s\n", b.ExpiryFailure)
 		}
 	})
+}
+
+func printKept(w io.Writer, k *admin.KeptCuts) {
+	if k.CheckedAt.IsZero() {
+		fmt.Fprintln(w, "kept cuts\tnot all read yet")
+	} else {
+		fmt.Fprintf(w, "kept cuts\t%d of the %d from %s to %s could be restored at %s\n", k.Cuts-k.Lost, k.Cuts, k.From.Format(timeLayout), k.To.Format(timeLayout), k.CheckedAt.Format(timeLayout))
+	}
+	if loss := k.Loss(); loss != "" {
+		fmt.Fprintf(w, "lost\t%s\n", loss)
+	}
+	if k.Failure != "" {
+		fmt.Fprintf(w, "not checking\t%s\n", k.Failure)
+	}
 }
 
 func backupStopCommand() *cobra.Command {

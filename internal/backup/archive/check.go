@@ -53,15 +53,17 @@ func (c *Checker) Check(ctx context.Context, m *Manifest, sound []*Manifest, cel
 
 // Audit reads every object that some cells need at a cut.
 func (c *Checker) Audit(ctx context.Context, m *Manifest, cells []cell.ID) (Faults, error) {
-	r, err := c.check(ctx, m, nil, cells, func(ctx context.Context, name string) error {
-		_, err := c.archive.getPacked(ctx, name)
-		return err
-	})
+	r, err := c.check(ctx, m, nil, cells, c.archive.readPart)
 	return r.faults, err
 }
 
+func (a *Archive) readPart(ctx context.Context, name string) error {
+	_, err := a.getPacked(ctx, name)
+	return err
+}
+
 func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cells []cell.ID, checkPart func(context.Context, string) error) (*round, error) {
-	r := &round{Checker: c, cut: m.Cut, faults: Faults{}, waiting: map[string][]trail{}, marks: map[cell.ID][]markTaken{}}
+	r := &round{Checker: c, cut: m.Cut, faults: Faults{}, waiting: map[string][]trail{}, marks: map[cell.ID][]markTaken{}, joined: map[cell.ID]string{}}
 	parts, running := errgroup.WithContext(ctx)
 	parts.SetLimit(checksAtOnce)
 	for _, id := range cells {
@@ -134,6 +136,8 @@ type round struct {
 	faults Faults
 	// marks has those of the cut and above that each cell's trail has passed, oldest first.
 	marks map[cell.ID][]markTaken
+	// joined has the bundle at which each trail met a sound log, if it did.
+	joined map[cell.ID]string
 	// waiting has the trails that go on in each bundle.
 	waiting map[string][]trail
 }
@@ -146,6 +150,7 @@ func (r *round) follow(t trail) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if t.bundle == t.sound.bundle {
+		r.joined[t.cell] = t.bundle
 		r.passLocked(t.cell, t.sound.marks)
 	} else {
 		next := max(t.bundle, t.sound.bundle)

@@ -34,6 +34,8 @@ type Backup struct {
 	// Cuts from before DamagedAt may need it. Cut is zero until new snapshots have replaced it.
 	Damage    string    `json:"damage,omitempty"`
 	DamagedAt time.Time `json:"damaged_at,omitzero"`
+	// Kept tells of the older cuts.
+	Kept KeptCuts `json:"kept"`
 	// Failures has the errors that nodes meet in the archive, and ExpiryFailure that of removing old objects.
 	Failures      []string `json:"failures"`
 	ExpiryFailure string   `json:"expiry_failure,omitempty"`
@@ -90,6 +92,9 @@ func backupStale(s *Status) string {
 }
 
 func backupDamaged(s *Status) string {
+	if s.Backup != nil && s.Backup.Kept.Loss() != "" {
+		return "in the backup, " + s.Backup.Kept.Loss()
+	}
 	if s.Backup == nil || s.Backup.Damage == "" {
 		return ""
 	}

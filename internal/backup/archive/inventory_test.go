@@ -1,0 +1,71 @@
+package archive
+
+import (
+	"errors"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+func TestInventoryTellsOfALossThatNewObjectsMakeUpFor(t *testing.T) {
+	ctx, a := t.Context(), must(Create(t.Context(), "file://"+t.TempDir(), "app"))
+	h := withSnapshot(a, msg.Head{})
+	part := partName(h.Snapshots[0].Name, 0)
+	must(0, a.PutPart(ctx, h.Snapshots[0].Name, 0, nil))
+	var inv *Inventory
+	next := func(want string) {
+		t.Helper()
+		h = grow(t, a, h, h.Cut+1)
+		must(0, a.PutManifest(ctx, cutAt(h)))
+		var shrunk string
+		var err error
+		if inv, shrunk, err = a.TakeInventory(ctx, time.Time{}, inv); err != nil || strings.TrimSuffix(shrunk, "/") != want {
+			t.Fatalf("%q has shrunk, not %q: %v", shrunk, want, err)
+		}
+	}
+	next("")
+	for name, folder := range map[string]string{h.Bundle: path.Dir(h.Bundle), part: path.Dir(part), a.manifestName(cutAt(h)): a.ID + "/cuts"} {
+		next("")
+		must(0, a.bucket.remove(ctx, []string{name}))
+		next(folder)
+	}
+	next("")
+}
+
+// Cut 3 is on a branch of its own, and cut 7 has a new snapshot.
+func TestSurveyCondemnsJustTheCutsThatNeedAnObject(t *testing.T) {
+	for lose, want := range map[uint64][]int64{2: {2, 3, 4, 5, 6}, 3: {3}, 4: {4, 5, 6}, 8: {8}} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, a := t.Context(), must(Create(t.Context(), "file://"+t.TempDir(), "app"))
+			h := withSnapshot(a, msg.Head{})
+			for cut := uint64(1); cut <= 8; cut++ {
+				if cut == 7 {
+					h = withSnapshot(a, h)
+				}
+				next := grow(t, a, h, cut)
+				must(0, a.PutManifest(ctx, cutAt(next)))
+				if cut == lose {
+					must(0, a.bucket.remove(ctx, []string{next.Bundle}))
+				}
+				if cut != 3 {
+					h = next
+				}
+			}
+			inv, _, err := a.TakeInventory(ctx, time.Time{}, nil)
+			var lost []int64
+			must(0, errors.Join(err, inv.Survey(ctx, func() time.Time { return time.Time{} }, func(v Verdict) {
+				if v.Fault != nil {
+					lost = append(lost, v.Time.UnixMicro())
+				}
+			})))
+			if !slices.Equal(lost, want) {
+				t.Errorf("without the bundle of cut %d, cuts %v are lost, not %v", lose, lost, want)
+			}
+		})
+	}
+}

@@ -1,0 +1,127 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
+)
+
+// An object is looked for so many times, so far apart, since shared storage may show it late.
+const Looks, LookAgain = 3, time.Second
+
+// Verdict says whether the cut of a time can be restored. Fault is nil if so.
+type Verdict struct {
+	Time  time.Time
+	Fault error
+}
+
+// Survey reads the inventory's cuts, oldest first, and every object that they need about once. It visits each cut
+// that is still as late as keptSince when it has been read; the others may have lost their objects to retention.
+func (inv *Inventory) Survey(ctx context.Context, keptSince func() time.Time, visit func(Verdict)) error {
+	a := inv.archive
+	var last surveyed
+	var lost bool
+	for _, name := range inv.cuts {
+		_, at, _ := a.parseManifestName(name)
+		for look := 1; !at.Before(keptSince()); look++ {
+			next, fault, err := a.surveyCut(ctx, name, last)
+			if err != nil {
+				return err
+			}
+			if at.Before(keptSince()) {
+				break
+			}
+			if fault == nil || lost || look == Looks {
+				last, lost = next, fault != nil
+				visit(Verdict{at, fault})
+				break
+			}
+			if !clock.Sleep(ctx, LookAgain) {
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}
+
+// surveyed is a cut that has been read.
+type surveyed struct {
+	*Manifest
+	faults Faults
+}
+
+// surveyCut reads what a cut needs beyond the last one. It returns that one again if the manifest is unusable.
+func (a *Archive) surveyCut(ctx context.Context, name string, last surveyed) (next surveyed, fault, err error) {
+	m, err := a.getManifest(ctx, name)
+	if Unusable(err) {
+		return last, err, a.Check(ctx)
+	} else if err != nil {
+		return last, nil, err
+	}
+	faults, err := a.faultsThatLast(ctx, m, last)
+	if err != nil {
+		return last, nil, err
+	}
+	var cells []cell.ID
+	for id := range m.Heads {
+		if faults[cell.ID(id)] == nil {
+			cells = append(cells, cell.ID(id))
+		}
+	}
+	var sound []*Manifest
+	if last.Manifest != nil {
+		sound = append(sound, last.Without(func(id cell.ID) bool { return last.faults[id] != nil }))
+	}
+	r, err := a.NewChecker().check(ctx, m, sound, cells, a.readPart)
+	if err != nil {
+		return last, nil, err
+	}
+	maps.Copy(faults, r.faults)
+	return surveyed{m, faults}, faults.First(), nil
+}
+
+// faultsThatLast returns the faults of the cells whose logs only go on from those of
+// the last cut that were faulty, so that the way back to each fault is not read for every cut.
+func (a *Archive) faultsThatLast(ctx context.Context, m *Manifest, last surveyed) (Faults, error) {
+	faults := Faults{}
+	cells := slices.DeleteFunc(slices.Collect(maps.Keys(last.faults)), func(id cell.ID) bool { return m.Snapshot(id).Name != last.Snapshot(id).Name })
+	if len(cells) == 0 {
+		return faults, nil
+	}
+	r, err := a.NewChecker().check(ctx, m, []*Manifest{last.Manifest}, cells, a.readPart)
+	for _, id := range cells {
+		if r.faults[id] != nil {
+			faults[id] = r.faults[id]
+		} else if r.joined[id] == last.Heads[id].Bundle {
+			faults[id] = last.faults[id]
+		}
+	}
+	return faults, err
+}
+
+// First returns the fault of the lowest cell, or nil.
+func (f Faults) First() error {
+	if len(f) == 0 {
+		return nil
+	}
+	id := slices.Min(slices.Collect(maps.Keys(f)))
+	return fmt.Errorf("cell %d: %w", id, f[id])
+}
+
+// Without returns a cut less the heads of some cells, so that it vouches for nothing of theirs.
+func (m *Manifest) Without(faulty func(cell.ID) bool) *Manifest {
+	rest := new(*m)
+	rest.Heads = slices.Clone(m.Heads)
+	for id := range rest.Heads {
+		if faulty(cell.ID(id)) {
+			rest.Heads[id] = msg.Head{}
+		}
+	}
+	return rest
+}

@@ -1,0 +1,130 @@
+package backup
+
+import (
+	"context"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
+)
+
+// The audit mends the newest cut. Nothing mends an older one, but the leader tells which are lost.
+// Reading them all can take hours, so another goroutine lists their objects meanwhile.
+
+// kept is what a tenure has found of the cuts within the retention.
+type kept struct {
+	inventory *archive.Inventory
+	// listedFor is the start of the backup under which that was taken.
+	listedFor time.Time
+	// shrunk is a folder that was seen to list less at shrunkAt, after the last survey that has ended began.
+	shrunk   string
+	shrunkAt time.Time
+	// found is the result of the last survey, or of the present one if only that has met a loss.
+	found                      admin.KeptCuts
+	listFailure, surveyFailure string
+}
+
+// keptSince returns the time from which no cut can have expired.
+func (c *Coordinator) keptSince(p *progress, t *tenure) time.Time {
+	now, setting, _ := c.during(p, t)
+	newest, _ := now.sound.Times()
+	return newest.Add(-setting.Retain)
+}
+
+// listKept takes an inventory at each start of the backup, and then each listEvery.
+func (c *Coordinator) listKept(ctx context.Context, p *progress, t *tenure) {
+	var next, since time.Time
+	for ; ctx.Err() == nil; clock.Sleep(ctx, lookEvery) {
+		now, setting, ok := c.during(p, t)
+		if !ok {
+			return
+		}
+		if time.Now().Before(next) && setting.Since.Equal(since) {
+			continue
+		}
+		var inventory *archive.Inventory
+		var shrunk string
+		a, err := p.open(ctx)
+		if err == nil {
+			inventory, shrunk, err = a.TakeInventory(ctx, c.keptSince(p, t), now.kept.inventory)
+		}
+		next, since = time.Now().Add(listEvery), setting.Since
+		c.mu.Lock()
+		t.kept.listFailure = textOf(err)
+		if err == nil {
+			t.kept.inventory, t.kept.listedFor = inventory, since
+		}
+		if shrunk != "" {
+			t.kept.shrunk, t.kept.shrunkAt = shrunk, time.Now()
+		}
+		c.mu.Unlock()
+	}
+}
+
+// surveyKept reads the kept cuts at each start of the backup, when a listing has shrunk, and for a hundredth of the time.
+func (c *Coordinator) surveyKept(ctx context.Context, p *progress, t *tenure) {
+	var last kept
+	var next time.Time
+	for ; ctx.Err() == nil; clock.Sleep(ctx, lookEvery) {
+		now, _, ok := c.during(p, t)
+		if !ok {
+			return
+		}
+		k, began := now.kept, time.Now()
+		if k.inventory == last.inventory || k.shrunk == "" && k.listedFor.Equal(last.listedFor) && began.Before(next) {
+			continue
+		}
+		found, err := c.survey(ctx, p, t, k.inventory)
+		last, next = k, time.Time{}
+		c.mu.Lock()
+		t.kept.surveyFailure = textOf(err)
+		if err == nil {
+			t.kept.found, next = found, time.Now().Add(auditRest*time.Since(began))
+			if t.kept.shrunkAt.Equal(k.shrunkAt) {
+				t.kept.shrunk = ""
+			}
+		}
+		c.mu.Unlock()
+	}
+}
+
+// survey tells of a loss as soon as it meets one.
+func (c *Coordinator) survey(ctx context.Context, p *progress, t *tenure, inventory *archive.Inventory) (found admin.KeptCuts, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	err = inventory.Survey(ctx, func() time.Time { return c.keptSince(p, t) }, func(v archive.Verdict) {
+		found.Add(v.Time, v.Fault)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if p.tenure != t {
+			cancel()
+		} else if v.Fault != nil && found.Lost > t.kept.found.Lost {
+			t.kept.found = found
+		}
+		// The archive keeps this word, so the next leader shows it before its own survey has come that far.
+		if v.Fault != nil && found.Lost == 1 && !p.damagedUnder(c.cluster.Backup) {
+			p.news.Damage, p.news.DamagedUnixMicro = v.Fault.Error(), time.Now().UnixMicro()
+			c.log.Error("the backup's archive lacks what some kept cuts need", "error", v.Fault)
+		}
+	})
+	found.CheckedAt = time.Now().UTC()
+	return found, err
+}
+
+// damagedUnder reports whether damage was found within a setting's retention, and since it was made.
+func (p *progress) damagedUnder(setting failover.Backup) bool {
+	at := time.UnixMicro(p.news.DamagedUnixMicro)
+	return p.news.Damage != "" && at.After(setting.Since) && time.Since(at) < setting.Retain
+}
+
+// describe returns what is known. A folder that has shrunk is told of if the survey that it caused is slow.
+func (k *kept) describe() admin.KeptCuts {
+	s := k.found
+	s.Failure = max(k.listFailure, k.surveyFailure)
+	if k.shrunk != "" && time.Since(k.shrunkAt) > listEvery {
+		s.Shrunk = k.shrunk
+	}
+	return s
+}

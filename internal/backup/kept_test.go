@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// toldOfLostCuts demands that each announced cut which the leader has read restores, unless the status has it among the lost.
+func (w *world) toldOfLostCuts() (lost int) {
+	w.Helper()
+	k := w.status().Kept
+	if k.Cuts == 0 || time.Since(k.CheckedAt) > time.Minute {
+		w.Fatalf("the kept cuts have not been read: %+v", k)
+	}
+	for cut, at := range w.announced {
+		if at.Before(k.From) || at.After(k.To) || time.Since(at) > w.setting.Retain {
+			continue
+		}
+		if err := w.restore(cut); err != nil {
+			if lost++; at.Before(k.LostFrom.Add(-cutEvery)) || at.After(k.LostTo) {
+				w.Errorf("cut %d, of %v, is lost: %v; but the status has %+v", cut, at, err, k)
+			}
+		}
+	}
+	return lost
+}
+
+func TestStatusTellsWhichOlderCutsAreLost(t *testing.T) {
+	for _, object := range []string{"bundle", "snapshot", "manifest"} {
+		for _, damage := range []bool{false, true} {
+			t.Run(fmt.Sprint(object, " damaged ", damage), func(t *testing.T) {
+				inWorld(t, time.Hour, func(w *world) {
+					old := must(w.archive.Newest(w.Context(), time.Time{}))
+					path := map[string]string{
+						"bundle":   filepath.Join(w.folder, old.Heads[0].Bundle),
+						"snapshot": w.objects("snapshots/000/*/*")[0],
+						"manifest": w.objects("cuts/*/*")[0],
+					}[object]
+					w.run(2 * time.Second)
+					w.change(func() { // New snapshots leave the object to the older cuts.
+						for id := range w.cells {
+							w.cells[id].put("more", "1")
+							w.cells[id].trimmed = w.cells[id].Applied().Position
+						}
+					})
+					w.run(listEvery)
+					undo := harm(path, damage)
+					w.run(listEvery)
+					s := w.status()
+					if lost := w.toldOfLostCuts(); lost == 0 || lost != s.Kept.Lost || !strings.Contains(s.Kept.Why, path) || !strings.Contains(s.Damage, path) {
+						w.Errorf("%d cuts are lost, and the status is %+v", lost, s)
+					}
+					w.healthy()
+
+					restart := func() {
+						w.change(func() { w.setting.Since = time.Now() })
+						w.run(4 * time.Second)
+					}
+					if restart(); w.status().Kept.Lost != s.Kept.Lost || w.status().Damage == "" {
+						w.Errorf("after another start it is %+v", w.status())
+					}
+					undo()
+					if restart(); w.status().Kept.Lost != 0 || w.status().Damage != "" {
+						w.Errorf("with the object back it is %+v", w.status())
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestCutsThatExpireAreNotTakenForLost(t *testing.T) {
+	inWorld(t, 10*time.Second, func(w *world) {
+		for range 6 {
+			w.change(func() {
+				for id := range w.cells {
+					w.cells[id].put("more", "1")
+					w.cells[id].trimmed = w.cells[id].Applied().Position
+				}
+			})
+			w.run(8 * time.Second)
+			if s := w.status(); s.Damage != "" || s.Kept.Loss() != "" || s.Kept.Cuts == 0 {
+				w.Fatalf("the status is %+v", s)
+			}
+		}
+	})
+}
