@@ -27,6 +27,8 @@ type tenure struct {
 	// earlier has the sound cuts of the last moments before that, newest first. A new home may
 	// lack the old one's last snapshot, and its log then leads to the snapshot that those have.
 	earlier []*archive.Manifest
+	// checking is when the check of the next cut began, or zero.
+	checking time.Time
 	// recorded is the retention that this tenure has put in the archive.
 	recorded archive.Retention
 	// damage is the note in the archive.
@@ -112,7 +114,7 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress, confirm Co
 	if !standstillsHold(ctx, m, confirm) {
 		return nil
 	}
-	faults, err := patiently(ctx, func(cells []cell.ID) (archive.Faults, error) { return t.checker.Check(ctx, m, sound, cells) })
+	faults, err := c.check(ctx, t, m, sound)
 	if err != nil {
 		return err
 	}
@@ -128,6 +130,18 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress, confirm Co
 	t.end, t.earlier, t.sound, t.written = m.Cut, t.recent(), m, m
 	p.tellOf(m)
 	return nil
+}
+
+// check lets the status tell of it meanwhile.
+func (c *Coordinator) check(ctx context.Context, t *tenure, m *archive.Manifest, sound []*archive.Manifest) (archive.Faults, error) {
+	since := func(at time.Time) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		t.checking = at
+	}
+	since(time.Now())
+	defer since(time.Time{})
+	return patiently(ctx, func(cells []cell.ID) (archive.Faults, error) { return t.checker.Check(ctx, m, sound, cells) })
 }
 
 func (c *Coordinator) recordRetention(ctx context.Context, p *progress, a *archive.Archive) error {

@@ -259,6 +259,7 @@ func (c *Coordinator) Status(setting failover.Backup, name func(cell.NodeID) str
 	}
 	if t := p.tenure; t != nil {
 		s.Audited, s.ExpiryFailure, s.Kept = t.auditedFor.Equal(setting.Since), t.expiryFailure, t.kept.describe()
+		s.Checking = !t.checking.IsZero() && time.Since(t.checking) > assignedFor
 		if t.auditFailure != "" && p.failures[0].text == "" {
 			s.Failures = append(s.Failures, name(0)+": "+t.auditFailure)
 		}

@@ -14,10 +14,10 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/store/replica"
 )
 
-// checksAtOnce is low, since a controller member runs them, and may have one core.
+// checksAtOnce is low, since a controller member runs them, and may have one core. Bundles come
+// from every store each second, so to catch up a check reads up to two for each store at once.
 const checksAtOnce = 8
 
 // Faults has, for each cell that cannot be restored at a cut, the first reason found.
@@ -64,11 +64,12 @@ func (a *Archive) readPart(ctx context.Context, name string) error {
 
 func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cells []cell.ID, checkPart func(context.Context, string) error) (*round, error) {
 	r := &round{Checker: c, cut: m.Cut, faults: Faults{}, waiting: map[string][]trail{}, marks: map[cell.ID][]markTaken{}, joined: map[cell.ID]string{}}
+	r.bundles = c.archive.newOutliner()
 	parts, running := errgroup.WithContext(ctx)
 	parts.SetLimit(checksAtOnce)
 	for _, id := range cells {
 		h, s := &m.Heads[id], m.Snapshot(id)
-		t := trail{cell: id, bundle: h.Bundle, end: h.Last, snapshot: s.Applied, sound: soundLogFor(sound, id, s)}
+		t := trail{cell: id, bundle: h.Bundle, end: h.Last, snapshot: s.Applied, snapshotSeq: s.Seq, sound: soundLogFor(sound, id, s)}
 		if s.Applied != h.Last { // A cell at a standstill may have no log above its snapshot.
 			r.follow(t)
 		}
@@ -77,8 +78,8 @@ func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cel
 		}
 	}
 	err := parts.Wait()
-	for err == nil && len(r.waiting) > 0 {
-		err = r.readNewest(ctx)
+	for first := true; err == nil && len(r.waiting) > 0; first = false {
+		err = r.readNewest(ctx, first)
 	}
 	if err != nil {
 		return r, err
@@ -95,6 +96,7 @@ type trail struct {
 	cell          cell.ID
 	bundle        string
 	end, snapshot cell.Mark
+	snapshotSeq   uint64
 	sound         soundLog
 }
 
@@ -118,18 +120,18 @@ func soundLogFor(sound []*Manifest, id cell.ID, s *msg.Snapshot) soundLog {
 }
 
 // before returns the log less its last piece, which is nil if it could not be read.
-func (l soundLog) before(p *Piece) soundLog {
-	if p == nil || p.Beneath.Position <= l.snapshot.Applied.Position {
+func (l soundLog) before(p *outline) soundLog {
+	if p == nil || p.beneath.Position <= l.snapshot.Applied.Position {
 		return soundLog{}
 	}
-	l.bundle = p.Prev
-	if passed := p.marks(); passed != nil {
-		l.marks = slices.DeleteFunc(slices.Clone(l.marks), func(m markTaken) bool { return m.cut >= passed[0].cut })
+	l.bundle = p.prev
+	if p.marks != nil {
+		l.marks = slices.DeleteFunc(slices.Clone(l.marks), func(m markTaken) bool { return m.cut >= p.marks[0].cut })
 	}
 	return l
 }
 
-// round is one check. Checker.mu guards its maps while it has goroutines.
+// round is one check. Checker.mu guards its faults while it has goroutines.
 type round struct {
 	*Checker
 	cut    uint64
@@ -140,6 +142,7 @@ type round struct {
 	joined map[cell.ID]string
 	// waiting has the trails that go on in each bundle.
 	waiting map[string][]trail
+	bundles *outliner
 }
 
 func (r *round) follow(t trail) {
@@ -147,18 +150,16 @@ func (r *round) follow(t trail) {
 		_ = r.note(t.cell, ErrGap) // It is a fault.
 		return
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	if t.bundle == t.sound.bundle {
 		r.joined[t.cell] = t.bundle
-		r.passLocked(t.cell, t.sound.marks)
+		r.passMarks(t.cell, t.sound.marks)
 	} else {
 		next := max(t.bundle, t.sound.bundle)
 		r.waiting[next] = append(r.waiting[next], t)
 	}
 }
 
-func (r *round) passLocked(id cell.ID, marks []markTaken) {
+func (r *round) passMarks(id cell.ID, marks []markTaken) {
 	if i := slices.IndexFunc(marks, func(m markTaken) bool { return m.cut >= r.cut }); i >= 0 {
 		r.marks[id] = slices.Concat(marks[i:], r.marks[id])
 	}
@@ -182,48 +183,46 @@ func Unusable(err error) bool {
 	return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) || errors.Is(err, ErrGap)
 }
 
-// readNewest reads the awaited bundles of the latest cut. The older ones wait
-// for the trails that are still to reach them, so that few are read twice.
-func (r *round) readNewest(ctx context.Context) error {
-	names := slices.Sorted(maps.Keys(r.waiting))
-	newest, taken := r.archive.seqInName(names[len(names)-1]), map[string][]trail{}
-	for _, name := range names {
-		if r.archive.seqInName(name)+SeqsPerCut > newest {
-			taken[name] = r.waiting[name]
-			delete(r.waiting, name)
+// readNewest reads the awaited bundles of the latest cut. The older ones wait for the trails that are still
+// to reach them, so that few are read twice. Most checks end with their first step, which so reads nothing ahead.
+func (r *round) readNewest(ctx context.Context, first bool) error {
+	a, names := r.archive, slices.Sorted(maps.Keys(r.waiting))
+	newest, width, floor := a.seqInName(names[len(names)-1]), max(checksAtOnce, 2*len(names)), uint64(math.MaxUint64)
+	for i := 0; i < len(names) && !first; i++ {
+		for _, t := range r.waiting[names[i]] {
+			floor = min(floor, max(t.snapshotSeq, a.seqInName(t.sound.bundle))+1)
 		}
 	}
-	all, ctx := errgroup.WithContext(ctx)
-	all.SetLimit(checksAtOnce)
-	for name, trails := range taken {
-		all.Go(func() error { return r.readBundle(ctx, name, trails) })
+	names = slices.DeleteFunc(names, func(name string) bool { return a.seqInName(name)+SeqsPerCut <= newest })
+	r.bundles.fetch(ctx, names, width, floor)
+	for _, name := range slices.Backward(names) {
+		if err := r.passBundle(name, r.bundles.read[name]); err != nil {
+			return err
+		}
 	}
-	return all.Wait()
+	return nil
 }
 
-func (r *round) readBundle(ctx context.Context, name string, trails []trail) error {
-	var pieces []Piece
-	err := r.archive.getCoded(ctx, name, codeBundle(&pieces))
-	if err != nil && !Unusable(err) {
-		return err
+// passBundle takes the trails that await a bundle through it.
+func (r *round) passBundle(name string, b outlined) error {
+	if b.err != nil && !Unusable(b.err) {
+		return b.err
 	}
-	if err == nil {
+	if b.err == nil {
 		r.mu.Lock()
 		r.read[maphash.String(r.seed, name)] = r.archive.seqInName(name)
 		r.mu.Unlock()
 	}
+	trails := r.waiting[name]
+	delete(r.waiting, name)
 	for _, t := range trails {
-		var p *Piece
-		if i := slices.IndexFunc(pieces, func(p Piece) bool { return p.Cell == t.cell }); i >= 0 {
-			p = &pieces[i]
-		}
-		switch {
+		switch p := b.pieces[t.cell]; {
 		case name != t.bundle:
 			t.sound = t.sound.before(p)
 			r.follow(t)
-		case err != nil:
-			_ = r.note(t.cell, err)
-		case p == nil || len(p.Entries) == 0 || p.markAt(math.MaxInt64) != t.end:
+		case b.err != nil:
+			_ = r.note(t.cell, b.err)
+		case p == nil || p.last == p.beneath || p.last != t.end:
 			_ = r.note(t.cell, r.archive.fault(name, fmt.Errorf("%w: it lacks the next piece of cell %d", ErrDamaged, t.cell)))
 		default:
 			r.pass(t, p)
@@ -233,35 +232,14 @@ func (r *round) readBundle(ctx context.Context, name string, trails []trail) err
 }
 
 // pass takes a trail through its next piece.
-func (r *round) pass(t trail, p *Piece) {
-	marks := p.marks()
-	r.mu.Lock()
-	r.passLocked(t.cell, marks)
-	r.mu.Unlock()
-	if p.Beneath.Position > t.snapshot.Position {
-		t.bundle, t.end = p.Prev, p.Beneath
+func (r *round) pass(t trail, p *outline) {
+	r.passMarks(t.cell, p.marks)
+	if p.beneath.Position > t.snapshot.Position {
+		t.bundle, t.end = p.prev, p.beneath
 		r.follow(t)
 	} else if p.markAt(t.snapshot.Position) != t.snapshot {
 		_ = r.note(t.cell, fmt.Errorf("the snapshot at entry %v: %w", t.snapshot, ErrGap)) // A force has lost that entry.
 	}
-}
-
-func (p *Piece) marks() (marks []markTaken) {
-	for _, e := range p.Entries {
-		if meta := replica.MetaIn(e.Changes); meta.Cut != 0 {
-			marks = append(marks, markTaken{meta.Cut, meta.At.UnixMicro})
-		}
-	}
-	return marks
-}
-
-// markAt returns the mark of the entry at a position from Beneath on, or of the last if the piece ends sooner.
-func (p *Piece) markAt(position cell.Position) cell.Mark {
-	n := min(position-p.Beneath.Position, cell.Position(len(p.Entries)))
-	if n == 0 {
-		return p.Beneath
-	}
-	return cell.Mark{Epoch: p.Entries[n-1].Epoch, Position: p.Beneath.Position + n}
 }
 
 // Listed reports whether the archive lists the snapshots of a cut, and the bundles since

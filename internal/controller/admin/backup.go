@@ -30,6 +30,8 @@ type Backup struct {
 	WithoutSnapshot int   `json:"cells_without_snapshot"`
 	// Audited says that the leader has read all that a cut needs, as it does again and again.
 	Audited bool `json:"audited"`
+	// Checking says that it has been reading what the next cut needs for some seconds.
+	Checking bool `json:"checking,omitempty"`
 	// Damage is the last missing or damaged object that was found within the retention, and since the backup was started.
 	// Cuts from before DamagedAt may need it. Cut is zero until new snapshots have replaced it.
 	Damage    string    `json:"damage,omitempty"`
@@ -65,6 +67,8 @@ func (s *Status) BackupDelay() string {
 		return fmt.Sprintf("%d cells await a snapshot", b.WithoutSnapshot)
 	case len(b.Behind) > 0:
 		return fmt.Sprintf("%d cells are behind, such as cell %d on %s, and any one holds back every cut", len(b.Behind), b.Behind[0], s.Cells[b.Behind[0]].HomeStore)
+	case b.Checking:
+		return "the leader is reading what the stores have uploaded for the next cut"
 	case b.On && !b.Audited && s.FromLeader():
 		return "the leader has yet to check the archive"
 	}
