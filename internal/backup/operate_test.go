@@ -12,9 +12,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 )
@@ -81,6 +83,24 @@ func TestOperatorsMistakes(t *testing.T) {
 	await(t, "the new cluster", func() bool { _, err := c.try("status", "--check"); return err == nil })
 	c.run("restore", "--from", url)
 	c.depositToMany()
+}
+
+func TestBackupGoesBackToTheArchiveThatAMistypedStartEnded(t *testing.T) {
+	url, c := "file://"+t.TempDir(), newCluster(t, lab.Options{Stores: 1})
+	mistyped, others := "file://"+t.TempDir(), must(archive.Create(t.Context(), "file://"+t.TempDir(), "wallet")).URL
+	c.openAccounts()
+	c.run("backup", "start", "--to", url)
+	first := must(c.Status(t.Context())).Backup
+	c.run("backup", "start", "--to", mistyped)
+	c.depositToMany()
+	c.refuses("not this cluster's last", "backup", "start", "--to", others)
+	c.run("backup", "start", "--to", url)
+	if rows := exportEntries(t, url); len(rows) != accounts+many {
+		t.Errorf("the archive lacks %d entries", accounts+many-len(rows))
+	}
+	if rows := exportEntries(t, url, "--at", first.Time.Add(time.Second).Format(time.RFC3339Nano)); len(rows) < accounts {
+		t.Errorf("its first cuts have %d entries", len(rows))
+	}
 }
 
 const many = 100

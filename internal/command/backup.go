@@ -41,8 +41,8 @@ func backupStartCommand(app cellgate.App) *cobra.Command {
 
 The place is file:///FOLDER, which every store and controller member must share, or
 s3://BUCKET/PREFIX, for which each of them needs keys in its environment. It must be
-empty, or hold this cluster's last archive, which is then continued. If the nodes
-cannot use a new place, the last setting is put back.`,
+empty, or hold this cluster's last archive or the one before, which is then continued.
+If the nodes cannot use a new place, the last setting is put back.`,
 		Example: `  cellgate backup start --to file:///srv/backup --dir lab
   cellgate backup start --to 's3://ledger/eu?endpoint=https://s3.example.com' --retain 168h --config cluster.yaml`,
 		Args: cobra.NoArgs,
@@ -77,6 +77,9 @@ cannot use a new place, the last setting is put back.`,
 		if err := c.startBackup(ctx, a, setting, s.Backup, noWait); err != nil {
 			return err
 		}
+		if last := s.Backup; last != nil && last.On && a.Follows == last.Archive {
+			fmt.Fprintf(c.progress, "this is a new archive, and that at %s has ended; to go back to it, run `backup start` with its URL\n", last.URL)
+		}
 		_, err = c.showBackup(ctx)
 		return err
 	})
@@ -93,18 +96,28 @@ func archiveURL(flag, given string) (string, error) {
 	return url, nil
 }
 
-// chooseArchive returns the archive at url: the cluster's last, or a new one. A cluster so never writes to another's.
+// chooseArchive returns the archive at url: the cluster's last, the one before, or a new one. A cluster so never writes to another's.
 func chooseArchive(ctx context.Context, app cellgate.App, url string, last *admin.Backup) (*archive.Archive, error) {
 	a, err := archive.Open(ctx, url)
 	switch missing := errors.Is(err, archive.ErrMissing); {
 	case missing && last != nil && last.On && last.URL == url:
 		return nil, exitError{exitRefused, fmt.Errorf("%w\nthe backup's archive should be there: mount it, or run `backup stop` first to begin a new one", err)}
+	case missing && last != nil:
+		return archive.CreateAfter(ctx, url, app.Name, last.Archive)
 	case missing:
 		return archive.Create(ctx, url, app.Name)
-	case err == nil && (last == nil || last.Archive != a.ID):
-		return nil, exitError{exitRefused, fmt.Errorf("%s holds an archive that is not this cluster's last; a new archive needs a place of its own", url)}
+	case err != nil || last != nil && last.Archive == a.ID:
+		return a, err
 	}
-	return a, err
+	refusal := fmt.Errorf("%s holds an archive that is not this cluster's last, nor known to be the one before; a new archive needs a place of its own", url)
+	if last == nil {
+		return nil, exitError{exitRefused, refusal}
+	}
+	next, err := archive.Open(ctx, last.URL)
+	if err != nil || next.ID != last.Archive || next.Follows != a.ID {
+		return nil, exitError{exitRefused, errors.Join(refusal, err)}
+	}
+	return a, nil
 }
 
 func (c *console) setBackup(ctx context.Context, setting failover.Backup) error {
@@ -120,7 +133,7 @@ func retention(b *admin.Backup) time.Duration {
 // must not cost the cluster its last archive, which only the last setting lets it continue.
 func (c *console) startBackup(ctx context.Context, a *archive.Archive, setting failover.Backup, last *admin.Backup, noWait bool) error {
 	abandon := func() error {
-		if last != nil && last.Archive == a.ID {
+		if last != nil && a.Follows != last.Archive { // This command did not make it.
 			return nil
 		}
 		return a.Abandon(ctx)

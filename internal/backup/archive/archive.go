@@ -54,21 +54,29 @@ type label struct {
 	ID string
 	// Application names the program whose data it holds.
 	Application string
+	// Follows is the ID of the archive that its cluster had before, if any.
+	Follows string
 }
 
 func (l *label) code(c *codec.Coder) {
 	codec.String(c, &l.ID)
 	codec.String(c, &l.Application)
+	codec.String(c, &l.Follows)
 }
 
 // Create makes an archive in a place that holds nothing. Of several calls at once, at most one succeeds:
 // each leaves a claim, and then gives way to any other claim or label. Not every S3 server has conditional writes.
 func Create(ctx context.Context, url, application string) (*Archive, error) {
+	return CreateAfter(ctx, url, application, "")
+}
+
+// CreateAfter is Create for a cluster whose last archive has an ID.
+func CreateAfter(ctx context.Context, url, application, last string) (*Archive, error) {
 	b, err := openBucket(url)
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{label: label{randomName(), application}, URL: url, bucket: b}
+	a := &Archive{label: label{randomName(), application, last}, URL: url, bucket: b}
 	claim := claimPrefix + a.ID
 	if err := a.holdsOnly(ctx, claim); err != nil {
 		return nil, err
