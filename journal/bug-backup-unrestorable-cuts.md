@@ -27,7 +27,7 @@ a report names its URL, and a restart passes over damaged manifests and numbers 
 These were weighed by argument, not built. An object is looked for three times, a second apart, or storage that shows objects late would cause snapshots without end.
 
 **Cost.** The leader reads every bundle once, and after an election or a `start` all that the newest cut needs, eight objects at a time. It keeps 16 bytes and a map's overhead for each bundle.
-Neither was measured at size. Nothing is added to a request's path. Objects that only older cuts need are not audited.
+Neither was measured at size. Nothing is added to a request's path. Older cuts got [a check of their own](bug-backup-older-cuts-unchecked.md) later.
 
 The check also covers a lead that was only read from the code: a snapshot on a branch that a force has lost. A follower no longer shows a cut that it "could write"; it shows what the leader told it.
 

@@ -6,9 +6,7 @@ One bit flipped in a bundle that an application's feed had yet to read. The feed
 
 **Cause.** A feed of a table with deletes first finishes the cut that it had begun. New snapshots mend later cuts, and never that one.
 
-**Fix.** If that cut is damaged, the feed goes on from the last that it finished, and says so. That one is sound, so deletes in the gap are still found by comparing the two.
-Comparing with the damaged cut would have found none in the very cells that have a gap.
+**Fix.** At first the feed went on from the last cut that it had finished, which [could miss a delete](bug-feed-misses-delete.md). It now begins no cut until it has read all of it,
+so the next run takes a mended one.
 
-**What it cannot do.** A row that was made in the damaged cut, given before the feed failed, and deleted in the gap, is in neither cut, and gets no delete.
-
-**Cost:** none. **Test:** `TestFeedThatMetDamageGoesOnOnceTheArchiveIsMended`. The tester's script passes.
+**Test:** `TestFeedThatMetDamageGoesOnOnceTheArchiveIsMended`. The tester's script passes.

@@ -1,0 +1,24 @@
+# Nobody noticed the loss of an object that only older cuts need
+
+**Found by** a review of the backup's fixes. The drawn test hid it, since it put harmed objects back before it restored.
+
+**Cause.** The leader checked only the newest cut. Once a cell had a new snapshot, nothing looked at its earlier objects again, and `backup status` promised all of `--retain`.
+
+**Fix.** The leader surveys the kept cuts, oldest first, each against the one before, so that every object is read about once. Status gives the count and the times of those that are lost, and `backup_damaged` is raised.
+A survey runs at each `start` and election, for a hundredth of the time, and whenever a listing, which is taken each 20 s, shows that a folder has shrunk.
+
+| Option | Verdict |
+|---|---|
+| Audit each kept cut whole | Each reads up to six hours of log. |
+| Audit only the last cut before each new snapshot | It misses damaged manifests and the side branches of moves, and cannot tell where a loss begins. |
+| Remember every object's name between listings | 259,200 for each store at the default retention. Folders are counted instead, through the last name that each had, so new objects hide no loss. |
+| Take a short listing for a loss | False alarms. It only starts a survey, and is shown by itself if that takes over 20 s. |
+
+These were weighed by argument. `backup status` still exits with 0 while the newest cut is sound: nothing that the cluster does can mend an older one.
+
+**Cost,** by arithmetic and not measured at size. On S3 a listing is 260 calls for each store at the default retention, so with dozens of stores a round takes minutes. A survey reads the whole archive, a cut at a time,
+which takes hours at that retention; status says how far it reached and when. Damage that leaves an object's name waits for the next survey. A manifest that is lost while no leader has it listed is not missed, and
+the oldest cut that status shows then tells what is left.
+
+**Tests:** `TestStatusTellsWhichOlderCutsAreLost`, `TestCutsThatExpireAreNotTakenForLost`, `TestInventoryTellsOfALossThatNewObjectsMakeUpFor`, `TestSurveyCondemnsJustTheCutsThatNeedAnObject`.
+`TestEveryAnnouncedCutRestores` now also demands, before it puts anything back, that status covers each cut that fails.
