@@ -17,8 +17,10 @@ A survey runs at each `start` and election, for a hundredth of the time, and whe
 These were weighed by argument. `backup status` still exits with 0 while the newest cut is sound: nothing that the cluster does can mend an older one.
 
 **Cost,** by arithmetic and not measured at size. On S3 a listing is 260 calls for each store at the default retention, so with dozens of stores a round takes minutes. A survey reads the whole archive, a cut at a time,
-which takes hours at that retention; status says how far it reached and when. Damage that leaves an object's name waits for the next survey. A manifest that is lost while no leader has it listed is not missed, and
-the oldest cut that status shows then tells what is left.
+which takes hours at that retention; status says how far it reached and when. Damage that leaves an object's name waits for the next survey.
 
-**Tests:** `TestStatusTellsWhichOlderCutsAreLost`, `TestCutsThatExpireAreNotTakenForLost`, `TestInventoryTellsOfALossThatNewObjectsMakeUpFor`, `TestSurveyCondemnsJustTheCutsThatNeedAnObject`.
+**A wrong guess** was that listings would do for manifests. The drawn test lost one just before a restart, and no later leader had ever seen it. Each manifest now names the one before it.
+The newest, if it is lost just as the leader changes, is still named by none; a restore to that second takes the cut before.
+
+**Tests:** `TestStatusTellsWhichOlderCutsAreLost`, `TestManifestsThatVanishWhileNoLeaderLooksAreMissed`, `TestCutsThatExpireAreNotTakenForLost`, `TestInventoryTellsOfALossThatNewObjectsMakeUpFor`, `TestSurveyCondemnsJustTheCutsThatNeedAnObject`.
 `TestEveryAnnouncedCutRestores` now also demands, before it puts anything back, that status covers each cut that fails.

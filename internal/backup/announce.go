@@ -105,6 +105,7 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress, confirm Co
 		c.mu.Unlock()
 		return nil
 	}
+	last := t.sound
 	var sound []*archive.Manifest
 	for _, s := range t.recent() {
 		sound = append(sound, s.Without(func(id cell.ID) bool { return p.spoiltIn(s, id) }))
@@ -121,6 +122,9 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress, confirm Co
 	if len(faults) > 0 {
 		c.condemn(p, t, m, faults)
 		return nil
+	}
+	if last != nil {
+		a.Link(m, last)
 	}
 	if err := a.PutManifest(ctx, m); err != nil {
 		return err

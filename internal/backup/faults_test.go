@@ -57,7 +57,6 @@ func mendAndRestore(w *world, undo []func()) {
 	}
 	w.run(listEvery + 10*time.Second)
 	w.healthy()
-	w.run(listEvery)
 	w.toldOfLostCuts()
 	for i := range undo {
 		undo[len(undo)-1-i]()

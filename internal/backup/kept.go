@@ -95,7 +95,7 @@ func (c *Coordinator) survey(ctx context.Context, p *progress, t *tenure, invent
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	err = inventory.Survey(ctx, func() time.Time { return c.keptSince(p, t) }, func(v archive.Verdict) {
-		found.Add(v.Time, v.Fault)
+		found.Add(v.Since, v.Time, v.Fault)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if p.tenure != t {

@@ -1,11 +1,14 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/backup/archive"
 )
 
 // toldOfLostCuts demands that each announced cut which the leader has read restores, unless the status has it among the lost.
@@ -19,13 +22,26 @@ func (w *world) toldOfLostCuts() (lost int) {
 		if at.Before(k.From) || at.After(k.To) || time.Since(at) > w.setting.Retain {
 			continue
 		}
-		if err := w.restore(cut); err != nil {
+		if err := w.restore(cut); err != nil && !w.traceless(cut) {
 			if lost++; at.Before(k.LostFrom.Add(-cutEvery)) || at.After(k.LostTo) {
 				w.Errorf("cut %d, of %v, is lost: %v; but the status has %+v", cut, at, err, k)
 			}
 		}
 	}
 	return lost
+}
+
+// traceless reports whether a cut's manifest is gone, and was so, or hidden, when a new leader read the archive's end.
+func (w *world) traceless(cut uint64) bool {
+	if _, err := w.archive.Numbered(w.Context(), cut); !errors.Is(err, archive.ErrMissing) {
+		return false
+	}
+	for later := cut + 1; later <= w.status().Cut; later++ {
+		if m, err := w.archive.Numbered(w.Context(), later); err == nil {
+			return m.Before == "" || strings.ReplaceAll(m.Before, "/", "") > fmt.Sprintf("%scuts%016x", w.archive.ID, ^cut+1)
+		}
+	}
+	return false
 }
 
 func TestStatusTellsWhichOlderCutsAreLost(t *testing.T) {
@@ -70,6 +86,21 @@ func TestStatusTellsWhichOlderCutsAreLost(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestManifestsThatVanishWhileNoLeaderLooksAreMissed(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		w.run(5 * time.Second)
+		w.stop()
+		for _, path := range w.objects("cuts/*/*")[2:5] {
+			harm(path, false)
+		}
+		w.start()
+		w.run(5 * time.Second)
+		if lost := w.toldOfLostCuts(); lost != 3 {
+			w.Errorf("%d cuts are lost", lost)
+		}
+	})
 }
 
 func TestCutsThatExpireAreNotTakenForLost(t *testing.T) {

@@ -30,6 +30,8 @@ type Manifest struct {
 	Place string
 	// Earliest and Latest, unless zero, bound the marks of Cut, in microseconds. The heads may have later marks.
 	Earliest, Latest int64
+	// Before names the last manifest that its writer knew of, if any, so that the loss of that one shows.
+	Before string
 
 	// marks is not stored. It has each head's marks from that of Cut on, as a check has found them.
 	marks map[cell.ID][]markTaken
@@ -125,6 +127,7 @@ func (m *Manifest) code(c *codec.Coder) {
 	codec.Int(c, &m.Earliest)
 	codec.Int(c, &m.Latest)
 	codec.Slice(c, &m.Standstills, cell.Count, msg.CodeStandstill)
+	codec.String(c, &m.Before)
 }
 
 func (a *Archive) manifests() string { return a.ID + "/cuts/" }
@@ -143,6 +146,9 @@ func (a *Archive) parseManifestName(name string) (cut uint64, latest time.Time, 
 	micros, err := strconv.ParseInt(name[strings.LastIndexByte(name, '-')+1:], 10, 64)
 	return ^inverted, time.UnixMicro(micros).UTC(), ok && err == nil
 }
+
+// Link has a manifest name the one before it.
+func (a *Archive) Link(m, before *Manifest) { m.Before = a.manifestName(before) }
 
 // PutManifest makes a cut restorable.
 func (a *Archive) PutManifest(ctx context.Context, m *Manifest) error {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -19,35 +20,83 @@ const Looks, LookAgain = 3, time.Second
 type Verdict struct {
 	Time  time.Time
 	Fault error
+	// Since is Time, or earlier if the cuts between may be lost without a trace.
+	Since time.Time
 }
 
 // Survey reads the inventory's cuts, oldest first, and every object that they need about once. It visits each cut
 // that is still as late as keptSince when it has been read; the others may have lost their objects to retention.
 func (inv *Inventory) Survey(ctx context.Context, keptSince func() time.Time, visit func(Verdict)) error {
-	a := inv.archive
+	s := &survey{Inventory: inv, keptSince: keptSince}
 	var last surveyed
-	var lost bool
+	a, since := inv.archive, keptSince()
 	for _, name := range inv.cuts {
-		_, at, _ := a.parseManifestName(name)
-		for look := 1; !at.Before(keptSince()); look++ {
-			next, fault, err := a.surveyCut(ctx, name, last)
+		next := last
+		v, err := s.judge(ctx, name, func() (fault, err error) {
+			next, fault, err = a.surveyCut(ctx, name, last)
+			return fault, err
+		})
+		if err != nil {
+			return err
+		}
+		if next.Manifest != last.Manifest {
+			before, err := s.judgeUnlisted(ctx, next.Before)
 			if err != nil {
 				return err
 			}
-			if at.Before(keptSince()) {
-				break
+			if before != nil && before.Fault != nil {
+				before.Since = since
+				visit(*before)
 			}
-			if fault == nil || lost || look == Looks {
-				last, lost = next, fault != nil
-				visit(Verdict{at, fault})
-				break
-			}
-			if !clock.Sleep(ctx, LookAgain) {
-				return ctx.Err()
-			}
+		} else if v != nil {
+			v.Since = since // An unusable manifest cannot name the one before it.
+		}
+		last = next
+		if v != nil {
+			since = v.Time.Add(time.Microsecond)
+			visit(*v)
 		}
 	}
 	return nil
+}
+
+type survey struct {
+	*Inventory
+	keptSince func() time.Time
+	// lost says that the last verdict had a fault. The next then gets no second look.
+	lost bool
+}
+
+// judge returns the verdict on a manifest's cut, or nil if that is not kept.
+func (s *survey) judge(ctx context.Context, name string, read func() (fault, err error)) (*Verdict, error) {
+	_, at, _ := s.archive.parseManifestName(name)
+	for look := 1; !at.Before(s.keptSince()); look++ {
+		fault, err := read()
+		switch {
+		case err != nil || at.Before(s.keptSince()):
+			return nil, err
+		case fault == nil || s.lost || look == Looks:
+			s.lost = fault != nil
+			return &Verdict{at, fault, at}, nil
+		case !clock.Sleep(ctx, LookAgain):
+			return nil, ctx.Err()
+		}
+	}
+	return nil, nil
+}
+
+// judgeUnlisted looks for a manifest that another names, unless the inventory has it.
+func (s *survey) judgeUnlisted(ctx context.Context, name string) (*Verdict, error) {
+	if _, listed := slices.BinarySearchFunc(s.cuts, name, func(x, y string) int { return cmp.Compare(y, x) }); listed || name == "" {
+		return nil, nil
+	}
+	return s.judge(ctx, name, func() (fault, err error) {
+		err = s.archive.find(ctx, name)
+		if Unusable(err) {
+			return err, s.archive.Check(ctx)
+		}
+		return nil, err
+	})
 }
 
 // surveyed is a cut that has been read.

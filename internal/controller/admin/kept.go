@@ -12,7 +12,7 @@ type KeptCuts struct {
 	Cuts      int       `json:"cuts"`
 	From      time.Time `json:"from,omitzero"`
 	To        time.Time `json:"to,omitzero"`
-	// Lost counts those that cannot be restored. They lie from LostFrom to LostTo, and Why is the first one's reason.
+	// Lost counts those that cannot be restored, and a run of missing manifests as one. They lie from LostFrom to LostTo, and Why is the first one's reason.
 	Lost     int       `json:"lost"`
 	LostFrom time.Time `json:"lost_from,omitzero"`
 	LostTo   time.Time `json:"lost_to,omitzero"`
@@ -23,8 +23,8 @@ type KeptCuts struct {
 	Failure string `json:"failure,omitempty"`
 }
 
-// Add counts the next cut, which has a fault unless it can be restored.
-func (k *KeptCuts) Add(at time.Time, fault error) {
+// Add counts the next cut, which has a fault unless it can be restored. The loss may reach back to since.
+func (k *KeptCuts) Add(since, at time.Time, fault error) {
 	if k.Cuts == 0 {
 		k.From = at
 	}
@@ -33,7 +33,7 @@ func (k *KeptCuts) Add(at time.Time, fault error) {
 		return
 	}
 	if k.Lost == 0 {
-		k.LostFrom, k.Why = at, fault.Error()
+		k.LostFrom, k.Why = since, fault.Error()
 	}
 	k.Lost, k.LostTo = k.Lost+1, at
 }
