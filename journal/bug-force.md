@@ -50,7 +50,23 @@ each forced plan. It works out from the disks what the reachable stores hold bet
 
 Nothing on a request's path changed.
 
+## A state beneath a gap
+
+A review of this file's limits found lost writes in one. If no complete copy reached its tail, a copy with a gap counted as its state alone, though another store's log could carry that state on, perhaps into the tail.
+With a state at 3, its tail from 7 to 12, and another store's log from 3 to 7, a force kept 3. The simulator's checker excused just that case.
+
+Such a state now counts as a complete copy, once the truly complete ones have reached all that they can. A forced next home with a gap gives up its tail if that goes as far as the plan keeps, and then copies the source's log onto its state.
+Otherwise it only relays, as before. The tail is first relayed to the source if the two logs meet, so it comes back. The example takes two plans, and keeps 12.
+
+| Option | Verdict |
+|---|---|
+| Say in the record which next homes give up their tails | Changes a layout that members of ee73f9b decode. The record's `Kept` already decides it. |
+| Fill the gap from the other log, beneath the tail | A log is only appended to, so it needs a new kind of write on disk |
+| Always give the tail up | A copy could no longer relay a log that its state does not reach |
+
+It costs up to one more plan for each piece, and no format changed. The checker's excuse is gone. `TestAForceCarriesAStateAcrossItsGap` has six cases, five of which failed. `TestAForceKeepsWhatAnyPiecesHoldBetweenThem`
+draws the pieces, and passed 500 seeds. Both write the pieces to the simulator's disks, and the case was not staged on real processes.
+
 ## Not covered
 
-- A copy with a gap counts as its state alone if no complete copy reaches its tail, though a third store's log might carry that state further.
 - A store of ee73f9b drops its tail when a forced plan names it as the source.

@@ -13,8 +13,8 @@ var keptNothing = cell.Mark{Epoch: 1}
 
 // salvage is a way for a force to go on from one copy's log.
 type salvage struct {
-	// home copies the log of source, unless they are one. If it is not complete it only relays
-	// that log, and a later plan goes on from there.
+	// home copies the log of source, unless they are one. If it has a gap, and its own log goes as far, it
+	// gives that up first. If it is still not complete it only relays the log, and a later plan goes on from there.
 	source, home *store
 	// kept is where the log ends.
 	kept cell.Mark
@@ -48,22 +48,31 @@ func (d *round) salvages(r cell.Record) []salvage {
 		}
 	}
 	// A tail, or the log of a damaged state, is of use if a complete copy reaches it, or else a log that is of use.
-	for found := true; found; {
-		found = false
-		homes := slices.Clone(ways)
-		rest = slices.DeleteFunc(rest, func(s *store) bool {
-			home := d.nextHomeAmong(r, s, homes)
-			if home != d.nobody {
-				ways, found = append(ways, salvage{s, home, d.dataEnd(r, report(s))}), true
-			}
-			return home != d.nobody
-		})
-	}
-	for _, s := range rest {
-		if c := report(s); !c.Unsound {
-			ways = append(ways, salvage{s, s, c.Applied})
+	reachFrom := func(states []salvage) {
+		for found := true; found; {
+			found = false
+			homes := slices.Concat(ways, states)
+			rest = slices.DeleteFunc(rest, func(s *store) bool {
+				home := d.nextHomeAmong(r, s, homes)
+				if home != d.nobody {
+					ways, found = append(ways, salvage{s, home, d.dataEnd(r, report(s))}), true
+				}
+				return home != d.nobody
+			})
 		}
 	}
+	// A copy with a gap can give its tail up, and is then complete. That comes last, as it may lose the tail.
+	statesAlone := func() (states []salvage) {
+		for _, s := range rest {
+			if c := report(s); !c.Unsound {
+				states = append(states, salvage{s, s, c.Applied})
+			}
+		}
+		return states
+	}
+	reachFrom(nil)
+	reachFrom(statesAlone())
+	ways = append(ways, statesAlone()...)
 	for i := range ways {
 		ways[i].kept = cmp.Or(ways[i].kept, keptNothing)
 	}
@@ -80,8 +89,10 @@ func (d *round) nextHomeAmong(r cell.Record, source *store, ways []salvage) *sto
 		// What a force gave up is on another branch, however far it goes.
 		_, lost := r.LostTo(c.Applied)
 		// The entries of an unpromoted plan are later than any log, and bring a copy no nearer to one.
-		fits := !w.kept.Less(log.Beneath) && w.kept.Less(d.dataEnd(r, log)) && (sourceLost || !lost)
-		if fits && d.mayFollow(r, source.proc(r.Cell), w.source) && (best.source == d.nobody || best.kept.Less(w.kept)) {
+		fits := w.source != source && !w.kept.Less(log.Beneath) && w.kept.Less(d.dataEnd(r, log)) && (sourceLost || !lost)
+		// A plan that has relayed the log to a copy with a gap has failed only by design.
+		relayed := !c.Complete && !c.Unsound && !c.Last.Less(log.Last)
+		if fits && (relayed || d.mayFollow(r, source.proc(r.Cell), w.source)) && (best.source == d.nobody || best.kept.Less(w.kept)) {
 			best = w
 		}
 	}

@@ -6,8 +6,9 @@ import "github.com/ferrowise/cellgate/internal/protocol/cell"
 // as one of the next pair.
 func (c *Copy) joinPlan() {
 	plan := c.record.Plan
-	if plan.Source == c.self && plan.Home == c.self && c.record.ForcedPlan() && !c.joined() {
-		// The force goes on from this copy's state, and gives up a tail that no complete copy reaches.
+	relays := plan.Source != c.self && c.log.span.Last().Less(c.record.Kept)
+	if plan.Home == c.self && c.record.ForcedPlan() && !c.joined() && !relays {
+		// The force goes on from this copy's state. Its tail is out of reach, or comes back with the source's log.
 		c.resetLog(c.applied)
 	}
 	if plan.Source == c.self && !c.record.ForcedPlan() { // A force keeps what it has said.

@@ -96,7 +96,7 @@ func (h *history) checkKept(marker *entry) {
 }
 
 // heldBy returns the last applied entry that some stores could rebuild between
-// them, from one's complete copy and then from any of their logs.
+// them, from one's sound state and then from any of their logs.
 func (h *history) heldBy(stores []*storeHost) *entry {
 	best := h.chosen[0]
 	inLog := func(e *entry) bool {
@@ -111,7 +111,7 @@ func (h *history) heldBy(stores []*storeHost) *entry {
 		if c.Damaged || !h.isChosen(e) {
 			continue
 		}
-		for c.Span.Contains(c.State().Mark) && e != h.tip() && inLog(h.chosen[e.Position+1]) {
+		for e != h.tip() && inLog(h.chosen[e.Position+1]) {
 			e = h.chosen[e.Position+1]
 		}
 		if best.Position < e.Position {
