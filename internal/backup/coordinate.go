@@ -64,6 +64,8 @@ type progress struct {
 	loaded bool
 	cells  [cell.Count]reported
 	news   msg.BackupNews
+	// announced tells the ages of cuts.
+	announced announcements
 	// tenure is nil unless this member leads.
 	tenure *tenure
 	// failures has each store's, and at zero this member's own.
@@ -130,6 +132,7 @@ func (c *Coordinator) tick(cluster Cluster) {
 	}
 	c.cut++
 	c.announcedAt, c.announcedFor = time.Now(), cluster.Homes
+	p.announced.note(c.cut, p.news.Cut)
 	o := &msg.BackupOrder{Archive: p.id, URL: p.url, Cut: c.cut, News: p.news}
 	for id := range p.cells {
 		o.Spoilt = p.cells[id].appendSpoilt(o.Spoilt)
@@ -166,6 +169,7 @@ func (c *Coordinator) HearOrder(o *msg.BackupOrder) {
 	}
 	if p.tenure == nil {
 		p.news = o.News
+		p.announced.note(o.Cut, p.news.Cut)
 	}
 	for id := 0; id < cell.Count && o.Spoilt != nil; id++ {
 		for _, s := range p.cells[id].head.Snapshots {
@@ -238,17 +242,19 @@ func (c *Coordinator) Status(setting failover.Backup, name func(cell.NodeID) str
 	if p == nil || !p.is(setting.Archive, setting.URL) {
 		return s
 	}
+	since := setting.Since
 	if p.news.Cut != 0 {
 		s.Cut, s.Time = p.news.Cut, time.UnixMicro(p.news.UnixMicro).UTC()
-		s.AgeSeconds = max(0, time.Since(s.Time).Seconds())
+		since = s.Time
 	}
+	s.AgeSeconds = p.announced.age(s.Cut, since).Seconds()
 	if p.damagedUnder(setting) || p.news.Damage != "" && s.Cut == 0 {
 		s.Damage, s.DamagedAt = p.news.Damage, time.UnixMicro(p.news.DamagedUnixMicro).UTC()
 	}
 	_, lacking := p.gather()
 	s.WithoutSnapshot = len(lacking)
 	for id := range p.cells {
-		if r := &p.cells[id]; time.Since(time.UnixMicro(max(r.head.UnixMicro, r.standstill.UnixMicro))) > assignedFor {
+		if p.isBehind(&p.cells[id]) {
 			s.Behind = append(s.Behind, id)
 		}
 	}
