@@ -29,3 +29,10 @@ among dozens. No failure was a wrong answer. The labs' logs were not kept, so th
 With that everything passed, in 21 minutes. The page's package fell from 380 s to 103, though its tests now run one after another.
 
 A test's wait for a lab counts against its package's ten minutes. The nearest is `internal/tools/drill`, at 426 s.
+
+## Packages that only compute
+
+On 516a679 the run took 50 minutes on two cores of a busy machine, and four tests failed: `TestDisasters`, `TestOperatorsMistakes`, `TestContract` and `TestALoadedClusterIsUpgradedNodeByNode`. Each ran out of time or was refused as overloaded, and none had a wrong answer.
+The tests of admission now run every shape, and took 21 minutes, those of the simulator 10 and of failover 8. A lab beside one of them has less than the two cores that it needs.
+
+Those packages now take a lab's share while they run (`cores.Main`). Lowering their priority would do nothing where Linux weighs sessions. No test's limits changed.

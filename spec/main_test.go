@@ -1,0 +1,9 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/tools/cores"
+)
+
+func TestMain(m *testing.M) { cores.Main(m) }
