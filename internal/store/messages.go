@@ -53,7 +53,7 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			s.controlPlane.hearBeatRequest(now)
 		case *msg.RouteQuery:
 			s.net.Send(from, replica.AnswerQuery(m, s.controlPlane.route))
-		case *msg.SnapshotQuery, *msg.SnapshotPart:
+		case *msg.SnapshotQuery, *msg.SnapshotPart, *msg.SnapshotAck:
 			s.backfill.Handle(from, m)
 		case *msg.BackupOrder:
 			s.uploader.Hear(m)

@@ -93,6 +93,7 @@ const (
 	kindRestore
 	kindReserve
 	kindBackupRelay
+	kindSnapshotAck
 )
 
 // senders is a set of roles. A router has a gateway's rights on a connection that it has dialled.
@@ -128,6 +129,7 @@ var kinds = [...]struct {
 	kindGossip:        {func() Message { return new(Gossip) }, byController, LaneBeat},
 	kindSnapshotQuery: {func() Message { return new(SnapshotQuery) }, byStore, LaneBulk},
 	kindSnapshotPart:  {func() Message { return new(SnapshotPart) }, byStore, LaneBulk},
+	kindSnapshotAck:   {func() Message { return new(SnapshotAck) }, byStore, LaneBulk},
 	kindVerify:        {func() Message { return new(Verify) }, byController, LaneBulk},
 	kindVerified:      {func() Message { return new(Verified) }, byStore, LaneBulk},
 	kindTraffic:       {func() Message { return new(Traffic) }, byGateway | byController, LaneMain},

@@ -24,6 +24,10 @@ type SnapshotQuery struct {
 	BaseStamp uint64
 	// Urgent says that the cell has only one whole copy in its pair until this ends.
 	Urgent bool
+	// Pieces says that the asker takes a chunk in pieces, and acknowledges each. Has
+	// then has a bit for each 8 KiB of the chunk that it holds, the lowest for the first.
+	Pieces bool
+	Has    uint64
 }
 
 // SnapshotStatus says what a SnapshotPart holds.
@@ -31,7 +35,7 @@ type SnapshotStatus uint8
 
 // A source that cannot take a snapshot yet does not answer.
 const (
-	// SnapshotChunk holds the chunk asked for.
+	// SnapshotChunk holds the chunk asked for, or a piece of it.
 	SnapshotChunk SnapshotStatus = iota
 	// SnapshotLarge refuses a query that set Small.
 	SnapshotLarge
@@ -52,10 +56,19 @@ type SnapshotPart struct {
 	Data []byte
 	// Lineage is that of the source's state. It comes with the first chunk.
 	Lineage cell.Lineage
+	// Offset and Rest are the bytes of the chunk before and after Data.
+	Offset, Rest uint64
+	// Serial, unless zero, asks for a SnapshotAck. It counts the parts sent to this store,
+	// of every fetch. A part that has nothing else is a probe.
+	Serial uint64
 }
+
+// SnapshotAck says that the SnapshotPart with this Serial has arrived.
+type SnapshotAck struct{ Serial uint64 }
 
 func (*SnapshotQuery) kind() kind { return kindSnapshotQuery }
 func (*SnapshotPart) kind() kind  { return kindSnapshotPart }
+func (*SnapshotAck) kind() kind   { return kindSnapshotAck }
 
 func (m *SnapshotQuery) code(c *codec.Coder) {
 	codec.Uint(c, &m.Cell)
@@ -68,6 +81,8 @@ func (m *SnapshotQuery) code(c *codec.Coder) {
 	codec.Uint(c, &m.Base)
 	codec.Uint(c, &m.BaseStamp)
 	codec.Bool(c, &m.Urgent)
+	codec.Bool(c, &m.Pieces)
+	codec.Uint(c, &m.Has)
 }
 
 func (m *SnapshotPart) code(c *codec.Coder) {
@@ -80,4 +95,9 @@ func (m *SnapshotPart) code(c *codec.Coder) {
 	codec.Uint(c, &m.Sum)
 	codec.Bytes(c, &m.Data)
 	cell.CodeLineage(c, &m.Lineage)
+	codec.Uint(c, &m.Offset)
+	codec.Uint(c, &m.Rest)
+	codec.Uint(c, &m.Serial)
 }
+
+func (m *SnapshotAck) code(c *codec.Coder) { codec.Uint(c, &m.Serial) }

@@ -5,6 +5,9 @@
 // lost: the fetch asks again, and so carries on where it was when a broken link
 // comes back. Each fetch and each offered snapshot has a goroutine of its own.
 //
+// The source sends the chunks in pieces, no faster than the link takes them without
+// a queue, and sends again only what is known to be lost: see path.
+//
 // A store that holds an older state of the cell says so, and is sent only the
 // difference if the source can prove that state to be in its own history.
 package backfill
@@ -71,6 +74,7 @@ type Service struct {
 		sync.Mutex
 		fetches map[cell.ID]*fetch
 		offers  map[offerKey]*offer
+		paths   map[cell.NodeID]*path
 		failed  [cell.Count]failure
 		// started counts the fetches, to serve them in order.
 		started uint64
@@ -87,6 +91,7 @@ func New(engine *storage.Engine, send func(msg.Addr, msg.Message), done func(cel
 	}
 	s.mu.fetches = make(map[cell.ID]*fetch)
 	s.mu.offers = make(map[offerKey]*offer)
+	s.mu.paths = make(map[cell.NodeID]*path)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s
 }
@@ -110,14 +115,22 @@ func (s *Service) Want(id cell.ID, from cell.NodeID, least cell.Position, urgent
 	f.least, f.urgent, f.unwanted = least, urgent, 0
 }
 
-// Handle takes a SnapshotQuery or a SnapshotPart. It does not wait.
+// Handle takes a SnapshotQuery, SnapshotPart or SnapshotAck. It does not wait.
 func (s *Service) Handle(from msg.Addr, m msg.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch m := m.(type) {
 	case *msg.SnapshotQuery:
 		s.queryLocked(from, m)
+	case *msg.SnapshotAck:
+		if p := s.mu.paths[from.Node]; p != nil {
+			p.acknowledge(m.Serial)
+		}
 	case *msg.SnapshotPart:
+		// It is acknowledged here, so that the round trip is the link's and not the disk's.
+		if m.Serial != 0 {
+			s.send(from, &msg.SnapshotAck{Serial: m.Serial})
+		}
 		if f := s.mu.fetches[m.Cell]; f != nil && f.from == from.Node && f.id == m.Fetch {
 			sendOrDrop(f.parts, m)
 		}

@@ -37,6 +37,8 @@ type store struct {
 	engine  *storage.Engine
 	service *Service
 	used    atomic.Uint64
+	// out is the link from this store.
+	out thinLink
 }
 
 // pair is two stores and the link between them, on a fake clock.
@@ -109,8 +111,9 @@ func (p *pair) start(id cell.NodeID) {
 	defer p.mu.Unlock()
 	p.stores[id].service = New(p.stores[id].engine, func(to msg.Addr, m msg.Message) {
 		sent := msg.Encode(nil, m)
+		queued := p.stores[id].out.carry(len(sent))
 		p.flying.Go(func() {
-			time.Sleep(roundTrip / 2)
+			time.Sleep(queued + roundTrip/2)
 			m, err := msg.Decode(sent)
 			p.mu.Lock()
 			defer p.mu.Unlock()
@@ -193,6 +196,7 @@ func TestSmallCellsTakeOneRoundTripTogether(t *testing.T) {
 			p.fill(id, int(id), 5)
 			cells = append(cells, id)
 		}
+		p.knowLinkIsWide()
 		p.mustGet(2*roundTrip, cells...)
 	})
 }
@@ -235,6 +239,7 @@ func TestLostAndGarbledMessages(t *testing.T) {
 func TestFetchCarriesOnAfterABrokenLink(t *testing.T) {
 	withPair(t, func(p *pair) {
 		p.fill(1, largeKeys, 5)
+		p.knowLinkIsWide()
 		p.want(4*roundTrip, 1)
 		p.setLink(func(msg.Message) bool { return false })
 		before := p.stores[target].service.Fetched(1)
@@ -313,6 +318,7 @@ func TestWhatIsNotWantedOrNotInstalledIsRemoved(t *testing.T) {
 	withPair(t, func(p *pair) {
 		p.fill(1, largeKeys, 5)
 		p.fill(2, 1, 5)
+		p.knowLinkIsWide()
 		p.want(tick, 1, 2)
 		time.Sleep(3 * roundTrip)
 		p.setLink(func(msg.Message) bool { return false })

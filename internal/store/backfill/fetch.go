@@ -16,7 +16,7 @@ import (
 
 // How long a fetch waits, in ticks.
 const (
-	// askAgainTicks without an answer repeat the open queries.
+	// askAgainTicks without an answer repeat the open queries. The source ignores those whose answers are on their way.
 	askAgainTicks = int(500 * time.Millisecond / tick)
 	// silentTicks without one give the fetch's turn to another.
 	silentTicks   = int(2 * time.Second / tick)
@@ -61,7 +61,7 @@ type fetch struct {
 	received int
 	// Chunks beneath next are written, and those beneath asked are asked for.
 	next, asked uint64
-	early       map[uint64][]byte
+	early       map[uint64]assembly
 	silent, age int
 }
 
@@ -83,7 +83,7 @@ const (
 func newFetch(s *Service, id cell.ID, from cell.NodeID, order uint64) *fetch {
 	f := &fetch{
 		service: s, cell: id, from: from, id: rand.Uint64(), order: order,
-		parts: make(chan *msg.SnapshotPart, 2*window), early: make(map[uint64][]byte),
+		parts: make(chan *msg.SnapshotPart, 2*window*chunkBytes/pieceBytes), early: make(map[uint64]assembly),
 	}
 	if last := s.mu.failed[id]; last.from == from && time.Since(last.at) < inARow {
 		f.failures = last.count
@@ -204,7 +204,7 @@ func (f *fetch) checkReused(snapshot *state.Snapshot, ticks <-chan time.Time) (e
 // ask fills the window, if it is this fetch's turn.
 func (f *fetch) ask() {
 	s := f.service
-	query := msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Snapshot: f.name, Base: f.base.Position, BaseStamp: f.base.Stamp}
+	query := msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Snapshot: f.name, Base: f.base.Position, BaseStamp: f.base.Stamp, Pieces: true}
 	var queued bool
 	f.update(func() {
 		f.resting = f.silent >= silentTicks
@@ -216,11 +216,11 @@ func (f *fetch) ask() {
 		end = f.next + 1
 	}
 	for ; !queued && f.asked < end; f.asked++ {
-		if f.early[f.asked] != nil {
+		if f.early[f.asked].whole() {
 			continue
 		}
 		q := query
-		q.Chunk = f.asked
+		q.Chunk, q.Has = f.asked, uint64(f.early[f.asked].has)
 		s.send(msg.To(f.from), &q)
 	}
 }
@@ -259,7 +259,9 @@ func (f *fetch) tick() error {
 	}
 	f.age++
 	if f.age%remindTicks == 0 && f.queued && f.name != 0 {
-		f.service.send(msg.To(f.from), &msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Snapshot: f.name, Chunk: f.next})
+		f.service.send(msg.To(f.from), &msg.SnapshotQuery{
+			Cell: f.cell, Fetch: f.id, Snapshot: f.name, Chunk: f.next, Pieces: true, Has: uint64(f.early[f.next].has),
+		})
 	}
 	if f.asked > f.next {
 		f.silent++
@@ -284,11 +286,15 @@ func (f *fetch) take(p *msg.SnapshotPart, to *state.Snapshot) error {
 	case p.Status != msg.SnapshotChunk || !f.expects(p):
 		return nil
 	}
+	chunk, isNew := f.early[p.Chunk].with(p.Data, int(p.Offset), int(p.Offset+p.Rest)+len(p.Data))
+	if !isNew {
+		return nil
+	}
 	f.name, f.chunks, f.silent = p.Snapshot, p.Chunks, 0
-	if p.Chunk == 0 {
+	if p.Chunk == 0 && chunk.whole() {
 		to.SetSource(f.from, p.Lineage)
 	}
-	f.early[p.Chunk] = p.Data
+	f.early[p.Chunk] = chunk
 	f.received += len(p.Data)
 	f.credit(len(p.Data))
 	var urgent bool
@@ -298,13 +304,13 @@ func (f *fetch) take(p *msg.SnapshotPart, to *state.Snapshot) error {
 		return s.ctx.Err()
 	}
 	return f.unpack(func() error {
-		for ; f.early[f.next] != nil; f.next++ {
-			if _, err := to.Write(f.early[f.next]); err != nil {
+		for ; f.early[f.next].whole(); f.next++ {
+			if _, err := to.Write(f.early[f.next].data); err != nil {
 				return err
 			}
 			f.next += uint64(to.Skip(chunkBytes))
 		}
-		maps.DeleteFunc(f.early, func(chunk uint64, _ []byte) bool { return chunk < f.next })
+		maps.DeleteFunc(f.early, func(chunk uint64, _ assembly) bool { return chunk < f.next })
 		f.service.refusedAt[f.cell].Store(nil)
 		f.asked = max(f.asked, f.next)
 		return nil
@@ -325,12 +331,12 @@ func (f *fetch) unpack(work func() error) error {
 	return work()
 }
 
-// expects reports whether a chunk is sound, new and of this snapshot. Any other
+// expects reports whether a part is sound, and of this snapshot and window. Any other
 // counts as lost.
 func (f *fetch) expects(p *msg.SnapshotPart) bool {
 	return (f.chunks == 0 || p.Snapshot == f.name && p.Chunks == f.chunks) &&
-		p.Chunk >= f.next && p.Chunk < min(f.next+window, p.Chunks) && f.early[p.Chunk] == nil &&
-		len(p.Data) > 0 && len(p.Data) <= chunkBytes && xxhash.Sum64(p.Data) == p.Sum
+		p.Chunk >= f.next && p.Chunk < min(f.next+window, p.Chunks) && max(p.Offset, p.Rest) < chunkBytes &&
+		len(p.Data) > 0 && int(p.Offset+p.Rest)+len(p.Data) <= chunkBytes && xxhash.Sum64(p.Data) == p.Sum
 }
 
 // credit counts received bytes as progress, for those in the queue as well. A fetch that keeps

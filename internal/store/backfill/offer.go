@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -22,10 +23,11 @@ const (
 	// offerIdle is how long a snapshot is kept with no query: the longest break
 	// in a link after which its fetch can carry on.
 	offerIdle = 2 * time.Minute
-	// crossingTime outlasts a round trip. A query that comes within it of the chunk's
-	// leaving was sent before the chunk could arrive.
+	// A query that comes within crossingTime of its chunk's leaving was sent before the fetch had taken that.
 	crossingTime = 250 * time.Millisecond
 )
+
+var errAbandoned = errors.New("the fetch has been silent for too long")
 
 type offerKey struct {
 	to    cell.NodeID
@@ -37,7 +39,11 @@ type offerKey struct {
 type offer struct {
 	service *Service
 	key     offerKey
+	path    *path
 	queries chan query
+	// ctx ends when the fetch needs no more.
+	ctx context.Context
+	end context.CancelFunc
 	// name is new for each snapshot taken, so a fetch can never mix two.
 	name   uint64
 	export *state.Export
@@ -46,13 +52,17 @@ type offer struct {
 	// sent has the latest chunks, by their place in the window.
 	sent [window]struct {
 		chunk uint64
-		at    time.Time
+		// at and serial are those of its last piece.
+		at     time.Time
+		serial uint64
 	}
 }
 
 type query struct {
 	from msg.Addr
 	at   time.Time
+	// settled is the path's last settled part when the query came.
+	settled uint64
 	*msg.SnapshotQuery
 }
 
@@ -63,16 +73,28 @@ func (s *Service) queryLocked(from msg.Addr, q *msg.SnapshotQuery) {
 		if q.Done || len(s.mu.offers) >= maxOffers || s.ctx.Err() != nil {
 			return
 		}
-		o = &offer{service: s, key: key, queries: make(chan query, 2*window), name: rand.Uint64() | 1}
+		if s.mu.paths[from.Node] == nil {
+			s.mu.paths[from.Node] = newPath(func(m msg.Message) { s.send(msg.To(from.Node), m) })
+		}
+		o = &offer{service: s, key: key, path: s.mu.paths[from.Node], queries: make(chan query, 2*window), name: rand.Uint64() | 1}
+		o.ctx, o.end = context.WithCancel(s.ctx)
 		s.mu.offers[key] = o
 		s.workers.Go(o.run)
 	}
-	sendOrDrop(o.queries, query{from, time.Now(), q})
+	if q.Done {
+		o.end()
+		return
+	}
+	sendOrDrop(o.queries, query{from, time.Now(), o.path.queried(), q})
 }
 
 func (o *offer) run() {
 	s := o.service
+	defer o.end()
 	err := o.serve()
+	if errors.Is(err, errAbandoned) || errors.Is(err, context.Canceled) {
+		err = nil
+	}
 	if o.export != nil {
 		err = errors.Join(err, o.export.Close())
 	}
@@ -85,25 +107,33 @@ func (o *offer) run() {
 }
 
 func (o *offer) serve() error {
-	for heard := time.Now(); time.Since(heard) < offerIdle; {
-		if o.mustLetGo() {
-			return errors.New("the disk is filling")
+	for {
+		began := time.Now()
+		q, err := await(o, o.queries, func() bool { return time.Since(began) < offerIdle })
+		if err == nil {
+			err = o.answer(q)
 		}
-		select {
-		case q := <-o.queries:
-			if q.Done {
-				return nil
-			}
-			if err := o.answer(q); err != nil {
-				return err
-			}
-			heard = time.Now()
-		case <-time.After(time.Second):
-		case <-o.service.ctx.Done():
-			return nil
+		if err != nil {
+			return err
 		}
 	}
-	return nil
+}
+
+// await receives from c, unless the offer has to end first.
+func await[T any](o *offer, c <-chan T, patient func() bool) (none T, err error) {
+	for patient() {
+		if o.mustLetGo() {
+			return none, errors.New("the disk is filling")
+		}
+		select {
+		case v := <-c:
+			return v, o.ctx.Err()
+		case <-time.After(time.Second):
+		case <-o.ctx.Done():
+			return none, o.ctx.Err()
+		}
+	}
+	return none, errAbandoned
 }
 
 func (o *offer) answer(q query) error {
@@ -124,23 +154,37 @@ func (o *offer) answer(q query) error {
 	if q.Snapshot != 0 && q.Snapshot != o.name {
 		part.Status = msg.SnapshotGone
 	}
-	if part.Status == msg.SnapshotChunk {
-		// A fetch cannot tell a slow source from a loss, so it asks again. Answering
-		// each time would spend all of a busy store's pace on repeats.
-		last := &o.sent[q.Chunk%window]
-		if q.Chunk <= last.chunk && q.at.Before(last.at.Add(crossingTime)) {
-			return nil
-		}
-		if err := o.read(q.Chunk, q.Urgent, part); err != nil {
-			return err
-		}
-		last.chunk, last.at = q.Chunk, time.Now()
-		if q.Chunk == 0 {
-			part.Lineage = s.engine.Lineage(q.Cell)
-		}
+	if part.Status != msg.SnapshotChunk {
+		s.send(q.from, part)
+		return nil
 	}
-	s.send(q.from, part)
-	return nil
+	// A fetch cannot tell a slow source or link from a loss, so it asks again. Answering
+	// each time would spend all of a busy store's pace, or of a thin link, on repeats.
+	last := &o.sent[q.Chunk%window]
+	if q.Chunk <= last.chunk && (q.settled < last.serial || q.at.Before(last.at.Add(crossingTime))) {
+		return nil
+	}
+	if err := o.read(q.Chunk, q.Urgent, part); err != nil {
+		return err
+	}
+	if q.Chunk == 0 {
+		part.Lineage = s.engine.Lineage(q.Cell)
+	}
+	serial, err := o.deliver(q, part)
+	last.chunk, last.at, last.serial = q.Chunk, time.Now(), serial
+	return err
+}
+
+// deliver sends a chunk, and returns the serial of its last piece once that has left.
+func (o *offer) deliver(q query, chunk *msg.SnapshotPart) (serial uint64, err error) {
+	if !q.Pieces {
+		chunk.Sum = xxhash.Sum64(chunk.Data)
+		o.service.send(q.from, chunk)
+		return 0, nil
+	}
+	shipment := o.path.ship(chunk, pieceSet(q.Has))
+	defer o.path.cancel(shipment)
+	return await(o, shipment.sent, func() bool { return o.path.silence() < offerIdle })
 }
 
 // take makes the snapshot of a state of so many bytes, in its turn.
@@ -174,9 +218,6 @@ func (o *offer) read(chunk uint64, urgent bool, part *msg.SnapshotPart) error {
 	if err := s.pace.wait(s.ctx, s.pace.push, len(part.Data), urgent); err != nil {
 		return err
 	}
-	if _, err := o.export.ReadAt(part.Data, int64(offset)); err != nil {
-		return err
-	}
-	part.Sum = xxhash.Sum64(part.Data)
-	return nil
+	_, err := o.export.ReadAt(part.Data, int64(offset))
+	return err
 }
