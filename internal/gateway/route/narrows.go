@@ -15,6 +15,8 @@ const (
 	chokedAfter = 1500 * time.Millisecond
 	// The direct path is then shunned for a time that doubles between these.
 	firstShun, longestShun = 30 * time.Second, 16 * time.Minute
+	// For so long after that it is on trial, and is raced as soon as it is late, once in each trialRaceGap.
+	trialTime, trialRaceGap = 10 * time.Second, 200 * time.Millisecond
 )
 
 // narrows is what the direct way knows of a path's being too thin.
@@ -45,6 +47,14 @@ func (l *link) endRace(now time.Duration, winner msg.Addr) {
 		l.shunUntil, l.shuns = now+backoff(firstShun, l.shuns, longestShun), l.shuns+1
 	}
 	l.racing = false
+}
+
+// checkTrial follows each message by the path in use. Callers need not wait for a second proof that it is thin.
+func (s *stores) checkTrial(l *link) {
+	onTrial := l.shuns > 0 && l.addr.Via == 0 && l.windowFor == l.addr && s.now-l.shunUntil < trialTime
+	if onTrial && l.window.Delayed() && s.now-l.chokedSince >= trialRaceGap {
+		s.leaveNarrows(l)
+	}
 }
 
 func (s *stores) tickNarrows() {

@@ -117,6 +117,7 @@ func (s *stores) heard(from msg.Addr) {
 	if moved && !silent && old.Via == 0 {
 		s.stats.Detours++
 	}
+	s.checkTrial(l)
 	if !moved || !silent {
 		return
 	}
