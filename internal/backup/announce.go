@@ -261,6 +261,7 @@ func (c *Coordinator) condemn(p *progress, t *tenure, m *archive.Manifest, fault
 		}
 		r.spoil(m.Snapshot(id).Name)
 	}
+	t.kept.condemned++
 	p.news.Damage, p.news.DamagedUnixMicro = faults.First().Error(), time.Now().UnixMicro()
 	if t.sound != nil {
 		p.tellOf(t.sound)

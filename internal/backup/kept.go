@@ -21,6 +21,8 @@ type kept struct {
 	// shrunk is a folder that was seen to list less at shrunkAt, after the last survey that has ended began.
 	shrunk   string
 	shrunkAt time.Time
+	// condemned counts the times that the newest cut was found faulty, as earlier ones then may be.
+	condemned int
 	// found is the result of the last survey, or of the present one if only that has met a loss.
 	found                      admin.KeptCuts
 	listFailure, surveyFailure string
@@ -63,7 +65,7 @@ func (c *Coordinator) listKept(ctx context.Context, p *progress, t *tenure) {
 	}
 }
 
-// surveyKept reads the kept cuts at each start of the backup, when a listing has shrunk, and for a hundredth of the time.
+// surveyKept reads the kept cuts at each start of the backup, at any sign of a loss, and for a hundredth of the time.
 func (c *Coordinator) surveyKept(ctx context.Context, p *progress, t *tenure) {
 	var last kept
 	var next time.Time
@@ -73,7 +75,9 @@ func (c *Coordinator) surveyKept(ctx context.Context, p *progress, t *tenure) {
 			return
 		}
 		k, began := now.kept, time.Now()
-		if k.inventory == last.inventory || k.shrunk == "" && k.listedFor.Equal(last.listedFor) && began.Before(next) {
+		// A loss that reached the last cut which was read may have gone on.
+		suspect := k.shrunk != "" || k.condemned != last.condemned || k.found.Lost > 0 && k.found.LostTo.Equal(k.found.To)
+		if k.inventory == last.inventory || !suspect && k.listedFor.Equal(last.listedFor) && began.Before(next) {
 			continue
 		}
 		found, err := c.survey(ctx, p, t, k.inventory)

@@ -88,6 +88,18 @@ func TestStatusTellsWhichOlderCutsAreLost(t *testing.T) {
 	}
 }
 
+// Cuts go on needing the object until it has been found out and its cells have new snapshots.
+func TestStatusTellsOfEveryCutThatALossReached(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		harm(filepath.Join(w.folder, must(w.archive.Newest(w.Context(), time.Time{})).Heads[0].Bundle), false)
+		w.run(2*listEvery + 5*time.Second)
+		w.healthy()
+		if lost, k := w.toldOfLostCuts(), w.status().Kept; lost == 0 || lost != k.Lost || !k.LostTo.Before(k.To) {
+			w.Errorf("%d cuts are lost, and the status has %+v", lost, k)
+		}
+	})
+}
+
 func TestManifestsThatVanishWhileNoLeaderLooksAreMissed(t *testing.T) {
 	inWorld(t, time.Hour, func(w *world) {
 		w.run(5 * time.Second)
