@@ -15,4 +15,4 @@ With 20 stores and S3 answers of 400 ms, each manifest took 1.4 times as long as
 **Cost.** A member holds up to two bundles for each store while it decodes them, where it held eight. A check of more than one step makes a listing, and may read a few bundles that it does not need.
 By arithmetic it keeps up until a read takes about 2 s; the stores' own uploads slow down long before.
 
-**Test:** `TestCheckOutrunsTheStoresOnSlowStorage`.
+**Test:** `TestCheckOutrunsTheStoresOnSlowStorage`. In the tester's script the newest cut is now at most 6.6 s old, as with five stores.

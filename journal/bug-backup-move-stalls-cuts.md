@@ -18,4 +18,5 @@ then wins with only the snapshot before. The leader keeps the sound cuts of the 
 
 **Cost.** The other branch's few bundles are read too. If that older snapshot comes back later than 10 s on, or just after an election, the check still reads back to it. `backup status` now says when a cut waits for a check.
 
-**Tests:** `TestCutsGoOnWithoutRereadingTheLogWhenItForks`, `TestCheckReadsBothBranchesOfAForkAndNoMore`. In the tester's script, with answers that take 350 ms, the newest cut is now at most 11 s old.
+**Tests:** `TestCutsGoOnWithoutRereadingTheLogWhenItForks`, `TestCheckReadsBothBranchesOfAForkAndNoMore`. In the tester's script, with answers that take 350 ms, the newest cut was
+up to 11 s old with this fix alone, and 7 s with [reading ahead](bug-backup-check-falls-behind.md). It reached 21 s in a run beside two other labs, which read no old bundle.

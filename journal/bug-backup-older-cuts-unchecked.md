@@ -6,6 +6,7 @@
 
 **Fix.** The leader surveys the kept cuts, oldest first, each against the one before, so that every object is read about once. Status gives the count and the times of those that are lost, and `backup_damaged` is raised.
 A survey runs at each `start` and election, for a hundredth of the time, and whenever a listing, which is taken each 20 s, shows that a folder has shrunk.
+In a lab the first version named 24 of 26 lost cuts, as it ran before the mending had ended. So one also follows a faulty newest cut, and is repeated until a loss is seen to end.
 
 | Option | Verdict |
 |---|---|
@@ -22,5 +23,5 @@ which takes hours at that retention; status says how far it reached and when. Da
 **A wrong guess** was that listings would do for manifests. The drawn test lost one just before a restart, and no later leader had ever seen it. Each manifest now names the one before it.
 The newest, if it is lost just as the leader changes, is still named by none; a restore to that second takes the cut before.
 
-**Tests:** `TestStatusTellsWhichOlderCutsAreLost`, `TestManifestsThatVanishWhileNoLeaderLooksAreMissed`, `TestCutsThatExpireAreNotTakenForLost`, `TestInventoryTellsOfALossThatNewObjectsMakeUpFor`, `TestSurveyCondemnsJustTheCutsThatNeedAnObject`.
+**Tests:** `TestStatusTellsWhichOlderCutsAreLost`, `TestManifestsThatVanishWhileNoLeaderLooksAreMissed`, `TestStatusTellsOfEveryCutThatALossReached`, `TestCutsThatExpireAreNotTakenForLost`, `TestInventoryTellsOfALossThatNewObjectsMakeUpFor`, `TestSurveyCondemnsJustTheCutsThatNeedAnObject`.
 `TestEveryAnnouncedCutRestores` now also demands, before it puts anything back, that status covers each cut that fails.
