@@ -71,13 +71,68 @@ In the model, with commits in rounds and stores of 150/s behind routers, late fa
 **Tests:** `TestAStormEndsWithItsSurge`, `TestRetriesOfLateWritesDoNotKeepStoresFull`, `TestWritesThatAreLateAtAnyLoadDoNotStopTheReads`, `TestStoresThatWaitLongForACoreRefuseNoLoadThatTheyCanCarry`,
 `TestACallerWhoStaysIsNotRefusedForOthersWhoLeft`.
 
+## Repeats that could never be answered
+
+The tester's script still failed, so its record was split by kind of request. **Before any surge,** at 55% of the load, writes took 400 to 700 ms at the median. So callers of 0.5 s missed most of their writes at any load that was worth serving,
+and the storm began by itself in a run with no surge. Each repeat took an entry, and was as late as the first. Of 700 new writes a second, 10 to 400 were answered. No limit can cure that.
+
+So a home now answers a repeat with the result of the first entry, as [a read under its lease](../docs/architecture.md#writes). The earlier objection was that the answer would rest on one site. It does not: it waits for that entry to commit.
+The home cannot tell whether a result is recorded under its key, so it marks the reply, and the gateway has the write run if it is not. A home that ran the repeat and skipped the entry if nothing changed was not built, since a machine's memory may rest on entries that are not committed.
+The simulator had hidden every repeat, by tagging each attempt's body. It now checks about 30 shared results a seed, and notices the mutants `repeat-committed` and `repeat-lasts`.
+
+The script as written, on six cores of a machine that was otherwise busy. Each figure is one run.
+
+| Callers | Build | Of what stores served, reached a caller | Failed from 3 to 15 s after the surge |
+|---|---|---|---|
+| 0.5 s | 516a679 | 65, 50, 56, 64% | 72,030; 102,143; 185,255; 158,491 |
+| | 8ae91c7, with sharing | 70, 68, 78% | 25,621; 20,802; 9,046 |
+| 1 s | 516a679 | 79, 82, 73, 85% | 161,566; 777; 34,151; 710 |
+| | 8ae91c7 | 81, 87, 70% | 38,459; 12,206; 291,789 |
+
+Three more runs with sharing at 0.5 s, which also read metrics, had 77, 57 and 66%, with 22,935, 141,029 and 25,698 late failures. In the first, about as many writes were answered after the surge as arrived.
+The script counts a first try as failed and as wasted, though its repeat gets the result. At 1 s no gain was shown, and the only two runs that passed were of the earlier build.
+The machine's speed decides much: the usual load is set from a few seconds' measure, which ranged from 3,143 to 10,436 a second. In the last run the stores then served less than that load.
+
+**Cost:** for 10 s after a caller leaves a write in doubt, each keyed write through that gateway costs its home a copy and a map's entry, up to 128 KiB for a cell. Requests and replies are a byte longer.
+
+**Tests:** `TestARepeatOfACommittedWriteWaitsForNoDisk` and the others in `replica/repeat_test.go` and `route/repeat_test.go`.
+
+## Treating waste as loss
+
+A gateway sees an answer whose caller has gone, so it was given a second window for each store, which such answers cut. None of these was kept. The figures are from the model, over four or five seeds, with stores of 200/s behind both routers.
+
+| Design | 0.5 s, waits of 100 ms: useful; late failures | 1 s, waits of 60 ms: useful |
+|---|---|---|
+| None | 65 to 74%; up to 137 | 90 to 93% |
+| No window, but 0.4 to 0.1 of the callers' time in the routers, for 0.6 | 57 to 79%; up to 2,279 | |
+| One less for each hang-up, and 0.05 more for each answer | 89 to 91%; none | |
+| The same, but only for late answers and while the store has a limit, so that a dead cell or one impatient client cuts nothing | 59 to 67%; up to 117 | |
+| What the store delivers in 0.55 of the time after which an answer was wasted | 93 to 95%; up to 23 | **73 to 77%** |
+| That, without counting attempts whose callers have probably gone | 90 to 92%; up to 3 | **85 to 89%** |
+| Instead, only for attempts sent once hang-ups were known | 85 to 87%; up to 3 | 90 to 93% |
+| Both, and late writes do not count | 81 to 83%; up to 75 | 90 to 93% |
+
+A window that closes early has the host's router serve the first second's flood, which it would otherwise never reach. One that counts late writes failed `TestWritesThatAreLateAtAnyLoadDoNotStopTheReads`, with 27% served for 36%.
+On processes, the last design but one raised the useful share for callers of 0.5 s from 57 and 66% to 78 and 81%. But callers got no more answers, and about 100,000 failed late in both runs, against 141,029 and 25,698.
+Excusing long rounds whatever the commits take made several of the model's storms fail. The model does not share results, so the rule on commits may now be needless.
+
+## A cut on one full core
+
+The whole lab ran on one core, with at least four times its measured capacity offered and a site cut off. 256 polite callers each repeated one write. The builds ran in turn, in two labs at once.
+
+| Build | Median of the callers' longest waits | The longest | Callers over 30 s | Served/s |
+|---|---|---|---|---|
+| c6eda86 | 16, 17, 17 s | 46, 46, 46 s | 20, 18, 32 | 3,421; 2,885; 2,727 |
+| ee73f9b | 14, 24, 19 s | 35, 51, 48 s | 4, 75, 37 | 3,030; 1,328; 1,564 |
+| 516a679 | 12, 12, 12 s | 31, 25, 28 s | 4, 0, 0 | 1,962; 1,838; 2,086 |
+
+So waits are shorter than in either release, and one run in three still had callers over 30 s. Each cell had four callers, and the script does not say whether those four shared a cell.
+All cells were serving whenever a gateway said, but for one reading of 238 on 516a679. A third less was served than by c6eda86, and the cause was not found.
+It is not the first sweep's entries for reads: two later runs without them served 939 and 1,239 a second, with 57 and 34 callers over 30 s. One with them and with sharing, in between, served 1,376, with 8.
+
 ## Still open
 
-- On processes, one storm in three went on for 10 s. The added delay had stayed level while less was served, so it was taken for distance. That rule is what spares the reads when writes fit at no load.
-- The tester's own script, on eight cores of a machine that was otherwise busy, still failed on 50c2b61. With callers of 0.5 s, 58% of what stores served reached one, and 24,762 requests failed over 3 s after the surge.
-  With callers of 1 s it was 84 and 88%, with 11,226 and 8,461 such failures; the script passed the second. A later tester saw 35 to 43% on four cramped cores.
+- On processes the useful share is under 90%, and thousands of requests still fail over 3 s after a surge: see the table above. The stores' speed dips for a second or two, and each dip begins a small storm.
 - Stores of 200/s that wait 100 ms for a core, behind two routers, do a third of their work for callers who have gone (`TestAStormEndsAtStoresThatWaitLongForACore`). Two requests in each of three queues use up the callers' time.
-- At 1,000/s with that wait and no routers, the storm ends within 3 s in 9 of 20 seeds. The others have 1 to 1,634 failures in the next 2 s (`TestAStormEndsWithItsSurgeWhateverTheSeed`).
-- The tester's own nine busy loops left these slower cores no time for a write even before the surge, so that case was not judged.
+- At 1,000/s with that wait and no routers, the storm ends within 3 s in 9 of 20 seeds. The others have 1 to 1,634 failures in the next 2 s (`TestAStormEndsWithItsSurgeWhateverTheSeed`). Hardly any work is wasted there: the store's limit stays near 65% of its capacity.
 - A caller's retry has no better chance than its first try, so in a lasting overload no wait is bounded. No test shows that tail.
-- With the whole lab on one core and a cut at about its capacity, callers' longest waits were 4 to 27 s, against 7 to 27 s before. Run side by side, the result followed the core and not the build.

@@ -13,8 +13,29 @@ Every test runs in all its shapes again, and those that had been weakened or dro
 
 **The hot cell.** Once one cell had kept a gateway's queue stale for 3 s, every cell's requests were refused after 100 ms. Now only that cell's are, unless over three cells are stale.
 
-**Other seeds.** Several tests sit at their bounds. Among seeds 2 to 5 these fail at least once, with and without the signal of long rounds: the cut at 95% load, a slight overload through routers, two with 2,000 gateways,
-throttled hosts with hang-ups, and the patient caller among hurried ones.
+## Other seeds
+
+Several tests sit at their bounds. On 8ae91c7 the 44 quick tests ran with seeds 2 to 20, and the 13 slow ones with seeds 2 to 8. `TestOverloadIsHandledWhateverTheSeed` runs one failing seed of each of these.
+
+| Test | Seeds that fail | How |
+|---|---|---|
+| `TestBacklogOfACutDrainsAtNearlyFullStores` | 13 of 19 | 1 to 5 requests fail, and once 150 |
+| `TestSlightOverload` | 11 of 19 | 1 to 7 fail 3 s afterwards, through routers |
+| `TestThrottledHostsServeCallersWhoHangUp` | 6 of 19 | 62 to 86% is served, for 90% |
+| `TestStoresThatWaitLongForACoreRefuseNoLoadThatTheyCanCarry` | 2 of 19 | 6 and 22 fail |
+| `TestFeebleStoreGoesOnServing` | 2 of 19 | About 155 a second are served, for 160 |
+| `TestACallerWhoStaysIsNotRefusedForOthersWhoLeft` | 1 of 19 | 103 patient callers are refused |
+| `TestBurstsAreNotRefused` | 1 of 19 | 9 fail at a reopening |
+| `TestStarvedStoresServeAllThatTheyCan` | 1 of 19 | Just under 90% is served |
+| `TestThrottledHostsServeAllThatTheyCan` | 1 of 19 | p99 is 1.2 s, for 1 |
+| `TestThousandsOfGatewaysWithoutRoutersRecover` | 6 of 7 | Some fail 7 s afterwards |
+| `TestStormAtACutEndsByItself` | 4 of 7 | With 2,000 gateways and callers of 250 ms, the storm lasts over 2 s |
+| `TestAStormEndsWithItsSurge` | 5 of 7 | Some fail 3 s afterwards |
+| `TestThrottledHostsShareAFullStore` | 2 of 7 | A host's queue passes 0.5 s, or 89% is served |
+| `TestLastingOverloadIsShedAndEnds` | 2 of 7 | A store's wait is 104 ms, for 100 |
+
+Stores that wait long for a core refuse because the length of their rounds is measured with much noise, 23 to 54 ms, and six times that is excused. A higher bound on the excuse changed nothing.
+Letting the measure fall four times more slowly took the failures from 4 to 1 of 40 seeds. But throttled hosts then served 86% with the default seed, so it was not kept.
 
 ## Still open
 

@@ -29,6 +29,32 @@ func TestAStormEndsWithItsSurgeWhateverTheSeed(t *testing.T) {
 	}
 }
 
+// Each of these passes with the default seed, and fails with the one given.
+func TestOverloadIsHandledWhateverTheSeed(t *testing.T) {
+	t.Parallel()
+	if knownbug.Shows(t, `none should`) {
+		return
+	}
+	for name, test := range map[string]func(*testing.T){
+		"a slight overload/seed=10":   TestSlightOverload,
+		"a cut's backlog/seed=7":      TestBacklogOfACutDrainsAtNearlyFullStores,
+		"a storm at a cut/seed=4":     TestStormAtACutEndsByItself,
+		"a storm's end/seed=4":        TestAStormEndsWithItsSurge,
+		"a lasting overload/seed=6":   TestLastingOverloadIsShedAndEnds,
+		"bursts/seed=16":              TestBurstsAreNotRefused,
+		"a caller who stays/seed=4":   TestACallerWhoStaysIsNotRefusedForOthersWhoLeft,
+		"a feeble store/seed=15":      TestFeebleStoreGoesOnServing,
+		"starved stores/seed=5":       TestStarvedStoresServeAllThatTheyCan,
+		"a long wait/seed=15":         TestStoresThatWaitLongForACoreRefuseNoLoadThatTheyCanCarry,
+		"throttled hosts/seed=6":      TestThrottledHostsServeAllThatTheyCan,
+		"full throttled hosts/seed=3": TestThrottledHostsShareAFullStore,
+		"throttled hang-ups/seed=11":  TestThrottledHostsServeCallersWhoHangUp,
+		"2,000 gateways/seed=2":       TestThousandsOfGatewaysWithoutRoutersRecover,
+	} {
+		t.Run(name, test)
+	}
+}
+
 func TestHotCellPaysAloneOnAThrottledHost(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
 		if knownbug.Shows(t, `of them in other cells`) {

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/cores"
 )
 
 var (
@@ -30,7 +32,7 @@ var seed = flag.Uint64("seed", 1, "the model's seed")
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(400) // A model keeps little, and makes much garbage.
-	m.Run()
+	cores.Main(m)
 }
 
 func inShapes(t *testing.T, test func(t *testing.T, m *model), shapes ...shape) {
@@ -38,9 +40,18 @@ func inShapes(t *testing.T, test func(t *testing.T, m *model), shapes ...shape) 
 	for _, s := range shapes {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
-			test(t, warmModel(s, *seed))
+			test(t, warmModel(s, seedOf(t)))
 		})
 	}
+}
+
+// seedOf returns the seed that a test's name gives, as in "seed=4", or else the flag's.
+func seedOf(t *testing.T) uint64 {
+	n := *seed
+	for part := range strings.SplitSeq(t.Name(), "/") {
+		_, _ = fmt.Sscanf(part, "seed=%d", &n) // Most parts are something else.
+	}
+	return n
 }
 
 func warmModel(s shape, seed uint64) *model {

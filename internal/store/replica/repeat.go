@@ -59,10 +59,10 @@ func (w *recentWrites) find(r *msg.Request) (first firstResult, found bool) {
 	if !r.MayShare {
 		return first, false
 	}
-	command := string(r.Command())
-	first, found = w.newer[command]
+	command := r.Command()
+	first, found = w.newer[string(command)]
 	if !found {
-		first, found = w.older[command]
+		first, found = w.older[string(command)]
 	}
 	return first, found
 }
