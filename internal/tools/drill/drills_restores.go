@@ -41,6 +41,27 @@ var restoreDrills = []Drill{
 		script: fourOldMembers,
 	},
 	{
+		Name: "four-lose-a-move", Set: CI, Summary: "four members return on backups that lack a move which the fifth has, and nothing is held: `recover` loses no write",
+		script: func(r *run) {
+			four := r.named(cell.RoleController)[:4]
+			r.backUpRunning(four)
+			r.operate(failover.Request{Op: failover.OpMove, Cell: new(cell.ID), Home: store("d"), Standby: store("e")})
+			r.kill(four...)
+			r.cut("e")
+			r.cellsWaited = true
+			for _, name := range four {
+				r.rollBack(name)
+			}
+			r.start(four...)
+			r.awaitStatus(check.Bound, "status to report the loss", reportsLoss)
+			r.heal()
+			r.await(check.Bound, "every member to boot", r.booted)
+			r.awaitStatus(check.Bound, "every store to be up", storesUp)
+			r.operate(failover.Request{Op: failover.OpRecover})
+			r.whole()
+		},
+	},
+	{
 		Name: "one-old-member", Set: CI, Summary: "after a recovery, one member starts on a folder from before it, and overwrites nothing",
 		script: func(r *run) {
 			members := r.named(cell.RoleController)
@@ -182,6 +203,13 @@ func reportsLoss(s *admin.Status) error {
 	return nil
 }
 
+func storesUp(s *admin.Status) error {
+	if slices.ContainsFunc(s.Stores, func(store admin.Store) bool { return !store.Alive }) {
+		return errors.New("some are not")
+	}
+	return nil
+}
+
 // keepsTheHold demands that the members still have the log of recoverAndHold.
 func (r *run) keepsTheHold() {
 	r.sleep(3 * time.Second)
@@ -246,7 +274,7 @@ func fourOldMembers(r *run) {
 
 // forkLog has four members go on from backups that lack an entry of the fifth's, which must then give that up.
 func (r *run) forkLog(four []string, fifth string) {
-	before := r.keepStill()
+	before := r.keepStill() // A cell whose move was lost would wait for `recover`, as in four-lose-a-move.
 	r.backUpRunning(four)
 	r.operate(failover.Request{Op: failover.OpHold, Cell: new(cell.ID), Reason: "to be lost", For: time.Hour})
 	r.await(check.Bound, fifth+" to apply the hold", func() error {
@@ -326,12 +354,7 @@ func (r *run) restoreAfterFailover(members []string) {
 		return nil
 	})
 	r.start(informed...)
-	r.awaitStatus(check.Bound, "every store to be up", func(s *admin.Status) error {
-		if slices.ContainsFunc(s.Stores, func(store admin.Store) bool { return !store.Alive }) {
-			return errors.New("some are not")
-		}
-		return nil
-	})
+	r.awaitStatus(check.Bound, "every store to be up", storesUp)
 	r.operate(failover.Request{Op: failover.OpRecover})
 	r.whole()
 }
