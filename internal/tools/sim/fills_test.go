@@ -47,10 +47,15 @@ func TestALogThatCannotBeReadIsLeftAlone(t *testing.T) {
 				w.damage(home, h)
 				home.run(event{call: func() { home.group.Discard(home.clock(), h.id, memdisk.ErrDamaged) }})
 				w.runFor(3 * time.Second)
+				closed := h.latest.Epoch
 				tail.start()
 				w.copyTime = time.Second
 				heal()
 				w.reopen(w.gateways)
+				// One plan opens the cell, after a relay if the home is ahead. Each that fails on a read takes more epochs.
+				if took, most := h.latest.Epoch-closed, cell.Epoch(5+2*seed); took > most {
+					w.fail("stuck", "the cell took %d epochs to open, and needs %d", took, most)
+				}
 			})
 			if result.Violation != nil {
 				t.Fatal(result.Violation)

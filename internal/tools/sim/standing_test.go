@@ -79,6 +79,17 @@ func TestALogSourceThatCannotReadIsNotTriedOverAndOver(t *testing.T) {
 	}
 }
 
+// stopBehindUnapplied is like stopBehind, but returns while the home is still syncing the write.
+func (w *world) stopBehindUnapplied(standby, home *storeHost, h *history) {
+	before, last := standby.disk.Image(), home.copies[h.id].span.Last()
+	w.deposit()
+	for limit := w.now + time.Second; home.copies[h.id].span.Last() == last && w.now < limit; {
+		w.runFor(10 * time.Microsecond)
+	}
+	standby.stop()
+	standby.disk = before
+}
+
 // failAheadOfRestart has the standby restart while the home is ahead by a write, and
 // the home's disk then fail for good to read any of its log.
 func failAheadOfRestart(t *testing.T, homeRestarts bool) {
@@ -86,17 +97,20 @@ func failAheadOfRestart(t *testing.T, homeRestarts bool) {
 		w.startCalm(1, 1, 1)
 		h := w.histories[0]
 		home, standby, heal := w.openOnTail(h)
-		standby.stop()
-		w.deposit()
-		w.runFor(200 * time.Millisecond)
 		if homeRestarts {
+			w.stopBehind(standby)
 			home.stop()
 			home.start()
+		} else {
+			w.stopBehindUnapplied(standby, home, h)
 		}
-		h.unreadable = home.disk.Copy(h.id).Span.Last().Position
+		h.unreadable = home.copies[h.id].span.Last().Position
 		w.damage(home, h)
 		home.run(event{call: func() { home.group.Discard(home.clock(), h.id, memdisk.ErrDamaged) }})
 		w.runFor(3 * time.Second)
+		if !standby.disk.Copy(h.id).Span.Last().Less(home.disk.Copy(h.id).Span.Last()) {
+			w.fail("stuck", "the home is not ahead, which is the case to be tested:%s", w.describeCells())
+		}
 		standby.start()
 		w.copyTime = time.Second
 		heal()
