@@ -34,7 +34,8 @@ The cost is that a firm of such a name, with a third of a file's money, needs `-
 
 ## Counts, and what cannot be told
 
-An independent reader got a footer `Rows,1200` and the id `NaN` through. A last balance that counts four or more other rows is now refused, as is `NaN` in just that spelling.
+An independent reader got a footer `Rows,1200` and the id `NaN` through. A last balance that counts four or more other rows is now refused, as is `NaN`.
+A tester of that fix doubled the money with a count **and then** a sum, since only the other order was known at a file's end. Both are now, and four more marks of a missing value. `nan` and `None` pass, as they may be names.
 
 Three other files passed, and must: `ann,100 / Zbroj,100`, a two-term sum under an unknown label in the middle, and an average. Each has the very form of a file in `TestRowsThatOnlyHappenToAddUpStillImport`,
 or of any file of equal balances, so only a list of words could tell them apart.

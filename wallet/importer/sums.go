@@ -53,15 +53,18 @@ type sums struct {
 	endsInSum bool
 	// sumAbove says that the row above the last does.
 	sumAbove bool
-	// endsInCount says that the last row's balance is the number of the others.
-	endsInCount bool
+	// count is the last row with a balance, if that is the number of the rows above it, and countAbove the one before, likewise.
+	count, countAbove row
 }
 
 func (s *sums) add(r row) {
-	s.endsInCount = r.Balance == s.rows && s.rows >= manyTerms && !alike(r.ID, s.last.ID)
 	s.rows++
 	if r.Balance == 0 {
 		return
+	}
+	s.countAbove, s.count = s.count, row{}
+	if r.Balance == s.rows-1 && r.Balance != s.last.Balance && !alike(r.ID, s.last.ID) {
+		s.count = r
 	}
 	labelled := namesSum(r.ID)
 	if !labelled {
@@ -117,8 +120,8 @@ func (s *sums) refuse(bad *Problems) {
 	if len(found) == 0 {
 		found, verdict = s.suspects(), "may be the sum of"
 	}
-	if len(found) == 0 && s.endsInCount {
-		found, verdict = []row{s.last}, "is the count of the"
+	if len(found) == 0 && s.count.Balance >= manyTerms {
+		found, verdict = []row{s.count}, "is the count of the"
 	}
 	// A bad row may be what makes a few add up.
 	few := bad.Count > 0 && s.all.terms <= manyTerms
@@ -144,6 +147,7 @@ func (s *sums) found() []row {
 	// A count of the accounts may stand beside their sum.
 	counts := func(r row) bool { return r.Balance == s.rows-2 }
 	below := tally{s.rest.sum - s.second.Balance, s.rest.terms - 1}
+	above := tally{s.all.sum - s.last.Balance - s.countAbove.Balance, s.all.terms - 2}
 	labelled := slices.DeleteFunc(slices.Clone(s.labelled), func(r row) bool { return r.Balance != s.unlabelled.sum })
 	switch {
 	case s.headed[0].fit(0):
@@ -152,6 +156,8 @@ func (s *sums) found() []row {
 		return append(s.headed[1].heads, s.first)
 	case s.endsInSum || s.sumAbove && counts(s.last):
 		return s.subtotals
+	case s.countAbove.Balance > 0 && above.matches(s.last, s.countAbove.ID):
+		return []row{s.last}
 	case s.rest.terms > 0 && s.rest.matches(s.first, s.second.ID), counts(s.second) && below.matches(s.first, s.third.ID):
 		return []row{s.first}
 	case counts(s.first) && below.matches(s.second, s.third.ID):

@@ -39,6 +39,8 @@ var (
 	cellError = regexp.MustCompile(`^(#.*[!?]|#[\p{Lu}/._#]+|Err:\d+)$`)
 	// These can only separate thousands, unlike a comma or a point.
 	spacers = strings.NewReplacer(" ", "_", "\u00a0", "_", "\u202f", "_", "'", "_", "’", "_")
+	// missing has what databases and data frames export for no value, where that is unlike a name.
+	missing = []string{"NaN", "NULL", `\N`, "N/A", "<NA>"}
 	// footers label a spreadsheet's sums, which would double the money.
 	footers = []string{"total", "totals", "subtotal", "sub-total", "grand total", "sum", "summe", "gesamt", "totaal", "totale"}
 )
@@ -59,8 +61,10 @@ func (o Options) checkID(id string) error {
 		doubt = "has a character that was lost to a wrong encoding"
 	case strings.ContainsAny(id, "+") && scientific.MatchString(id):
 		doubt = "looks like a long number that a spreadsheet has rounded"
-	case strings.HasPrefix(id, `="`) || id == "NaN" || (id[0] == '#' || id[0] == 'E') && cellError.MatchString(id):
+	case strings.HasPrefix(id, `="`) || (id[0] == '#' || id[0] == 'E') && cellError.MatchString(id):
 		doubt = "looks like a spreadsheet's formula or error"
+	case slices.Contains(missing, id):
+		doubt = "is how a program writes a missing value"
 	case isFooter(id):
 		doubt = "looks like the sum of the other rows"
 	default:
