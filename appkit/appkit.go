@@ -13,6 +13,7 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -69,20 +70,29 @@ func takeBody[In any](r cellgate.Request, c *command) {
 	if body.Format() != nil {
 		return // The request has failed.
 	}
-	if len(body) > MaxInputBytes { // Before it is decoded, which can take hundreds of times as much memory.
-		r.Fail("the body must be at most %d bytes of JSON", MaxInputBytes)
-		return
+	long := len(body) > MaxInputBytes
+	if long {
+		decodingLong.Lock()
+		defer decodingLong.Unlock()
 	}
 	c.sent = body
 	err := jsonbody.Decode(body, &in)
 	if err == nil {
 		c.input, err = json.Marshal(in)
+	}
+	switch {
+	case long && (err != nil || len(c.input) > MaxInputBytes):
+		r.Fail("the body must be at most %d bytes of JSON", MaxInputBytes)
+	case err != nil:
+		c.verb, c.input = inquire, []byte(err.Error())
+	default:
 		c.lossy = jsonbody.Decode(c.input, &again) != nil || !reflect.DeepEqual(in, again)
 	}
-	if err != nil {
-		c.verb, c.input = inquire, []byte(err.Error())
-	}
 }
+
+// decodingLong has bodies take turns that are within the limit only if they encode as less.
+// Finding out can take hundreds of times their size in memory.
+var decodingLong sync.Mutex
 
 // Receive handles the messages that Tx.Send addresses to name. It cannot decline: if it
 // fails, the message is tried again, and holds up later ones between the same two cells.

@@ -5,19 +5,25 @@ import (
 	"encoding/json"
 	"errors"
 	"reflect"
+	"slices"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	jsonv1 "github.com/go-json-experiment/json/v1"
 )
 
-// withoutSurplus returns valid JSON without the members that In has no field for. The rest keeps its text.
-// The decoder that tells them reads nearly as encoding/json does, so the caller must check the result.
+// withoutSurplus returns valid JSON without the members that encoding/json would ignore in an In. The rest keeps its text.
 func withoutSurplus[In any](text []byte) []byte {
-	p := pruner{decoded: map[int64]bool{}, input: jsontext.NewDecoder(bytes.NewBuffer(text), jsonv1.DefaultOptionsV1())}
+	p := pruner{types: map[int64]reflect.Type{}, input: jsontext.NewDecoder(bytes.NewBuffer(text), jsonv1.DefaultOptionsV1())}
+	// Only this decoder tells which type each value goes into. It differs on some values and tags, so it is asked no more.
 	note := jsonv2.UnmarshalFromFunc(func(d *jsontext.Decoder, into any) error {
+		t, kind := reflect.TypeOf(into).Elem(), d.PeekKind()
 		_, readsItself := into.(json.Unmarshaler)
-		p.decoded[d.InputOffset()] = !readsItself && reflect.TypeOf(into).Elem().Kind() != reflect.Interface
+		if readsItself || t.Kind() == reflect.Interface || kind != '{' && kind != '[' {
+			p.types[d.InputOffset()] = nil
+			return d.SkipValue()
+		}
+		p.types[d.InputOffset()] = t
 		return errors.ErrUnsupported // The decoder goes on as it would have.
 	})
 	if jsonv2.Unmarshal(text, new(In), jsonv1.DefaultOptionsV1(), jsonv2.WithUnmarshalers(note)) != nil {
@@ -26,17 +32,22 @@ func withoutSurplus[In any](text []byte) []byte {
 	return p.appendValue(nil)
 }
 
+// ignores reports whether encoding/json has no field of a type for a quoted name.
+func ignores(t reflect.Type, name []byte) bool {
+	probe, into := slices.Concat([]byte("{"), name, []byte(":null}")), reflect.New(t).Interface()
+	return unmarshalWhole(probe, into) != nil && json.Unmarshal(probe, into) == nil
+}
+
 // pruner copies JSON that has been read without error once.
 type pruner struct {
 	input *jsontext.Decoder
-	// decoded has the offset of each value that was not skipped, and whether any of its parts may have been.
-	decoded map[int64]bool
+	// types has the offset of each value that had a place, and its type if it was read part by part.
+	types map[int64]reflect.Type
 }
 
 func (p pruner) appendValue(buf []byte) []byte {
-	inParts := p.decoded[p.input.InputOffset()]
-	kind := p.input.PeekKind()
-	if !inParts || kind != '{' && kind != '[' {
+	t, kind := p.types[p.input.InputOffset()], p.input.PeekKind()
+	if t == nil {
 		value, _ := p.input.ReadValue()
 		return append(buf, value...)
 	}
@@ -47,13 +58,15 @@ func (p pruner) appendValue(buf []byte) []byte {
 		if before > first {
 			buf = append(buf, ',')
 		}
+		var surplus bool
 		if kind == '{' {
 			name, _ := p.input.ReadValue()
 			buf = append(append(buf, name...), ':')
+			_, placed := p.types[p.input.InputOffset()]
+			surplus = !placed && ignores(t, name)
 		}
-		_, wanted := p.decoded[p.input.InputOffset()]
 		buf = p.appendValue(buf)
-		if !wanted && kind == '{' {
+		if surplus {
 			buf = buf[:before]
 		}
 	}

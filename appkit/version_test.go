@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -215,7 +217,7 @@ func TestAMessageIsFittedInOnePassHoweverManyFieldsItsReceiverLacks(t *testing.T
 		Items map[string]*price
 		Raw   json.RawMessage
 		Any   any
-		When  time.Time
+		When  map[time.Time]json.Number
 		price
 	}
 	var sent, want strings.Builder
@@ -223,7 +225,7 @@ func TestAMessageIsFittedInOnePassHoweverManyFieldsItsReceiverLacks(t *testing.T
 		fmt.Fprintf(&sent, `"sku%d":{"Name%d":{"a":[1]},"Cents":%d,"Note":""},`, i, i, i)
 		fmt.Fprintf(&want, `"sku%d":{"Cents":%d},`, i, i)
 	}
-	const rest = `"none":null},"Raw":{"a":{"b":1}},"Any":{"c":[{"d":2}]},"When":"2027-01-01T00:00:00Z","Cents":3`
+	const rest = `"none":null},"Raw":{"a":{"b":1}},"Any":{"c":[{"d":2}]},"When":{"2027-01-01T00:00:00+05:30":1.50,"2027-01-02T00:00:00+05:30":2},"Cents":3`
 	c := call{input: []byte(`{"Items":{` + sent.String() + rest + `,"Fee":1}`)}
 	if err := fit[bill](&c); err != nil || string(c.input) != `{"Items":{`+want.String()+rest+`}` || !slices.Contains(c.params, fitted) {
 		t.Errorf("got ...%s, with %v and %v", c.input[len(c.input)-200:], c.params, err)
@@ -238,7 +240,7 @@ func TestFittingNeverChangesWhatAReceiverGets(t *testing.T) {
 	}
 	var got odd
 	c := call{input: []byte(`{"AMOUNT":1,"Price":2,"note":3}`)}
-	if err := errors.Join(fit[odd](&c), c.decodeMessage(&got)); err != nil || got != (odd{1, 2}) {
+	if err := errors.Join(fit[odd](&c), c.decodeMessage(&got)); err != nil || got != (odd{1, 2}) || !slices.Contains(c.params, fitted) {
 		t.Errorf("got %+v from %s, and %v", got, c.input, err)
 	}
 }
@@ -249,15 +251,44 @@ func TestAnInputIsMeasuredAsItWasSent(t *testing.T) {
 	c.expect("400", "buy", "ada", "2", `{"memo":"`+strings.Repeat("x", MaxInputBytes)+`"}`)
 }
 
-// neverRead stands for an input that takes hundreds of times its text's memory, such as a long list of empty structs.
-type neverRead struct{}
+// costly stands for an input that takes hundreds of times its text's memory, such as a long list of empty structs.
+type costly struct{}
 
-func (*neverRead) UnmarshalJSON([]byte) error { panic("it was decoded") }
+var decoders, mostDecoders atomic.Int64
 
-func TestAnInputThatIsTooLongIsRefusedUndecoded(t *testing.T) {
-	c := newCluster(t, shop[struct{ Lines []neverRead }](shopPath))
-	c.expect("400", "buy", "ada", "1", `{"Lines":[{}`+strings.Repeat(",{}", MaxInputBytes/3)+`]}`)
-	c.expect("1", "buy", "ada", "1", `{"Lines":[]`+strings.Repeat(" ", MaxInputBytes)+`}`)
+func (*costly) UnmarshalJSON([]byte) error {
+	if n := decoders.Add(1); n > 1 {
+		mostDecoders.Store(n)
+	}
+	defer decoders.Add(-1)
+	time.Sleep(50 * time.Millisecond)
+	return nil
+}
+
+func TestBodiesThatMayBeTooLongAreDecodedOneAtATime(t *testing.T) {
+	var callers sync.WaitGroup
+	for range 4 {
+		c := newCluster(t, shop[struct {
+			Lines costly
+			Memo  string
+		}](shopPath))
+		callers.Go(func() {
+			c.expect("400", "buy", "ada", "1", `{"Lines":{},"Memo":"`+strings.Repeat("x", MaxInputBytes)+`"}`)
+		})
+	}
+	callers.Wait()
+	if n := mostDecoders.Load(); n > 1 {
+		t.Errorf("%d were decoded at once", n)
+	}
+}
+
+// ee73f9b took such a body, so its repeat must get the first answer.
+func TestABodyIsNotTooLongForTheEmptyFieldsThatItSpellsOut(t *testing.T) {
+	type line struct {
+		Note string `json:"note,omitempty"`
+	}
+	c := newCluster(t, shop[struct{ Lines []line }](shopPath))
+	c.expect("1", "buy", "ada", "1", `{"Lines":[{}`+strings.Repeat(`,{"note":""}`, MaxInputBytes/10)+`]}`)
 }
 
 // cents reads euros, and has no encoding of its own.

@@ -16,6 +16,9 @@ Past the limit the message went whole and unmarked, and an unmarked message is r
 | Walk the receiver's type beside the text | It would repeat the rules of `encoding/json` for tags, case and embedding |
 | **Have the decoder note the offset of each value that it reads, and copy only those** | Chosen. One pass, and no limit |
 
+**A tester of the fix** tried 46 shapes of receiver. The second decoder failed on a `json.Number`, and the comparison of the results on keys that were times, so those messages still went unmarked.
+That decoder now reads no plain value, and `encoding/json` itself confirms each field before it is left out, so nothing is compared. A type's own `UnmarshalJSON` cannot be looked into.
+
 **Cost.** None. The 5,000 items now take 0.25 s, and four such writes 0.44 s, with no failover.
 
 **Test:** `TestAMessageIsFittedInOnePassHoweverManyFieldsItsReceiverLacks`. In the tester's case the message waits for the upgraded store, which stores 6,500.

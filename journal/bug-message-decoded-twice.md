@@ -14,8 +14,8 @@ A write sent an order to a receiver that took only its amount, through a type wh
 
 A message that ee73f9b left waiting is now read as that release would read it, which removed a second copy of the mistake.
 
-I took the decoder that names unknown fields to agree with `encoding/json`. A tester of this fix showed that it differs on odd tags, so that a wanted field was removed. The receiver's value is now compared before and after (`TestFittingNeverChangesWhatAReceiverGets`).
+I took the decoder that names unknown fields to agree with `encoding/json`. A tester of this fix showed that it differs on odd tags, so that a wanted field was removed. `encoding/json` now confirms each field that is left out (`TestFittingNeverChangesWhatAReceiverGets`).
 
-**Limit.** If it differs, which takes a tag that `encoding/json` ignores as invalid or unknown, the message is sent whole, and an older store would then not refuse a new field of it.
+**Limit.** If surplus lies beneath a field whose tag `encoding/json` ignores as invalid or unknown, or has that tag's name, the message is sent whole, and an older store would then not refuse a new field of it.
 
 **Cost:** a message with surplus fields is parsed five more times. **Tests:** `TestAReceiverGetsWhatWasSentThoughItsInputCannotBeEncoded`, `TestAMessageLosesOnlyTheFieldsThatItsReceiverLacks`.

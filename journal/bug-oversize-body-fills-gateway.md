@@ -4,8 +4,12 @@
 
 **Cause.** The limit of 64 KiB was checked last, after the body had been decoded, encoded and decoded again. ee73f9b measured the input's own encoding, so that spaces did not count, and that order had been kept.
 
-**Fix.** The body is measured first, without its spaces. Keeping the old measure beside a looser early limit would only move the threshold.
+| Option | Verdict |
+|---|---|
+| Measure the body first, without its spaces (6463fce) | 0.6 s and 77 MiB. But a tester of the fix repeated a write that ee73f9b had applied, of 68 KB as sent and 30 KB as encoded, and got 400 |
+| A looser first limit, or a count of the body's values | Only moves that threshold, and a map of nulls passes the count |
+| **Decode long bodies one at a time, and only once** | Chosen. No answer changes |
 
-**Cost.** A body over 64 KiB that would encode as less, by `omitempty`, is now refused. The manual's limit never allowed it.
+**Cost.** Long bodies wait for each other, and can keep one core busy.
 
-**Test:** `TestAnInputThatIsTooLongIsRefusedUndecoded`.
+**Tests:** `TestBodiesThatMayBeTooLongAreDecodedOneAtATime` and `TestABodyIsNotTooLongForTheEmptyFieldsThatItSpellsOut`.
