@@ -20,6 +20,9 @@ A new connection has no doubt, so nobody is refused for ever. Half a second of s
 
 **A wrong guess:** the test that held this as a known bug counted the one write that its rig spends on the pause, so it could never have passed. It now leaves that out, as its neighbours do, and finds 831 and 867 late writes without the fix.
 
-**Cost.** A caller that keeps 32 KiB or more in flight must connect again, once, after pauses that add up to its time-out.
+**A tester of the fix** got past it with a first body of 50 KB, 80 ms away. Only what was still queued at the first answer had been measured, and that body had emptied the window. Even callers who had closed were paid,
+since an empty socket was taken to hide no close. Both now go by all that has come since the last answer (`TestALargeFirstBodyDoesNotHideAFullWindow`).
+
+**Cost.** A write of 32 KiB or more that lay through a pause waits 0.5 s for a close. A caller that keeps 32 KiB or more in flight must connect again, once, after pauses that add up to its time-out.
 
 **Tests:** `TestAHalfClosedPipelineThatOverfillsTheWindowIsNotPaidAfterAPause` and `TestAWriteThatAFullWindowHeldBackEndsItsConnectionOnceItsTimeOutMayHavePassed`. On processes, none of 8,000 such deposits was paid.

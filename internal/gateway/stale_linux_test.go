@@ -296,6 +296,29 @@ func TestAWriteThatAFullWindowHeldBackEndsItsConnectionOnceItsTimeOutMayHavePass
 	})
 }
 
+// A large body takes most of a window. Across a network, what that held back comes only a round trip after it is read.
+func TestALargeFirstBodyDoesNotHideAFullWindow(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
+		const roundTrip = 100 * time.Millisecond
+		hurried := func(request string) string { return strings.Replace(request, "60000", "1400", 1) }
+		padded := five + strings.Repeat(" ", 50<<10)
+		present, gone := r.kept(t), r.kept(t)
+		r.pause(t, func() {
+			present.send(hurried(r.head(len(padded)) + padded))
+			gone.send(r.head(len(padded)) + padded)
+			time.Sleep(1500 * time.Millisecond)
+		})
+		time.Sleep(roundTrip)
+		gone.Close()
+		present.answer().is(http.StatusTooManyRequests)
+		present.send(hurried(r.head(len(five)) + five)).answer().is(http.StatusTooManyRequests)
+		eventually(t, "both have gone", func() bool { present.Close(); return r.clients.Conns() == 0 })
+		if n := r.writesRun() - 1; n != 0 {
+			t.Errorf("%d writes were run, too late or for nobody", n)
+		}
+	})
+}
+
 // The caller sends a request for each answer, so its socket is never empty.
 func TestAPauseIsHeldOnlyAgainstThePartOfAPipelineThatHadCome(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, r *rig) {

@@ -53,6 +53,8 @@ type history struct {
 	// marks are those not yet passed, in order. rawRead and textRead count what has been read, below and above any TLS.
 	marks             []mark
 	rawRead, textRead int64
+	// rawAnswered is what rawRead was at the last answer.
+	rawAnswered int64
 	// heldBack is the sum of that of the marks passed, while it is in doubt.
 	heldBack time.Duration
 	// probed is the reading at the last Probe.
@@ -98,7 +100,7 @@ func (c *Conn) Arrival(alone bool) (a Arrival) {
 	if alone && c.drained {
 		bound = min(bound, age)
 	}
-	if !c.drained {
+	if !c.drained || c.rawRead-c.rawAnswered >= fullWindow { // A refill is a round trip away.
 		a.Blind = max(known, absent-max(c.since, c.probed))
 	}
 	a.Waited, a.HeldBack, a.Delayed = max(known, bound), c.heldBack, slow && !c.answered && c.tls == nil

@@ -104,6 +104,7 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 func (c *Conn) Send(p []byte) {
 	c.active, c.answered = c.loop.now(), true
 	c.markInput(c.active)
+	c.rawAnswered = c.rawRead
 	c.SendInterim(p)
 }
 

@@ -13,7 +13,7 @@ import (
 // What the peer's kernel held back behind a full window is past the mark too, and nothing shows where it
 // ends. So the absence stays in doubt, as Arrival.HeldBack, until the peer has been silent for a while.
 
-// fullWindow is how much queued input may mean that the peer has more. It is half of Linux's first window.
+// fullWindow is how much input since the last answer may mean that the peer has more. It is half of Linux's first window.
 const fullWindow = 32 << 10
 
 // mark says that the input past it came after the absence clock read absent.
@@ -45,7 +45,7 @@ func (c *Conn) markInput(now time.Duration) {
 	if c.tls == nil {
 		m.text = m.raw
 	}
-	if queued >= fullWindow {
+	if m.raw-c.rawAnswered >= fullWindow {
 		m.heldBack = absent - marked
 	}
 	c.marks = append(c.marks, m)
