@@ -120,6 +120,9 @@ func (c *Copy) learn(r cell.Record) {
 	c.maybeSetAside(r)
 	keepsPair := c.record.State.Active() && r.State.Active() && c.record.Marker == r.Marker
 	opens := c.home != nil && r.State.Active() && r.Marker.Epoch == c.home.term
+	if opens {
+		c.home.beforeOpening()
+	}
 	c.record = r
 	if !keepsPair && !opens {
 		c.seal()

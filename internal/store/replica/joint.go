@@ -127,8 +127,23 @@ func (h *home) takesJointly(m msg.Message) bool {
 // release sends an answer. Before the opening a result comes with the route, so that its
 // gateway does not name an epoch that the cell will never have if the plan is given up.
 func (h *home) release(to msg.Addr, answer msg.Message) {
+	h.nameEpoch(answer)
+	h.host.Send(to, answer)
+}
+
+func (h *home) nameEpoch(answer msg.Message) {
 	if reply, ok := answer.(*msg.Reply); ok && !h.record.State.Active() {
 		reply.Route = new(h.record.Route())
 	}
-	h.host.Send(to, answer)
+}
+
+// beforeOpening keeps the plan's epoch for the writes in flight, if it has served jointly. Some may have
+// been stamped with that, and none beneath them may seem to be of a later one.
+func (h *home) beforeOpening() {
+	if h.joint == nil || !h.open {
+		return
+	}
+	for _, w := range h.waiters {
+		h.nameEpoch(w.answer)
+	}
 }
