@@ -21,7 +21,8 @@ Reading on gave the other. A result that is not recorded under its key was taken
 No caller is now given N+2 before the record exists. A gateway that still has N holds such a stamp until it learns more, since the next home can open before the old pair hears of it.
 
 A tester of the fix saw version 98 answered in epoch 9, and version 99 in epoch 7. Both were in flight as the plan opened, and each was named for its own attempt. Writes that a plan took jointly now keep its epoch (the trace `joint-opens`).
-A gateway that has heard of the opening before the home has still names the later epoch.
+That left 1 in 4,562: a gateway that heard of the opening before the home named the later epoch. Having it name the earlier one would still let a write stamped N follow one stamped N+2.
+So a request now says that its sender knows of the opening, and the home takes no more in the plan's epoch (`joint-overtaken`).
 
 **Cost.** One comparison for each answer at the store. A gateway of ee73f9b beside upgraded stores still names N+2. A stamp from `stale_epoch` or `/v1/cells` is the controller's word,
 and is called unknown while neither of the pair has heard it, as the API says; no answer has been served in such an epoch.

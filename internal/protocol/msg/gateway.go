@@ -40,6 +40,8 @@ type Request struct {
 	AsOf cell.Epoch
 	// MayShare says that a write has a key, and may be given the result of an equal one that said so too.
 	MayShare bool
+	// Opened says that the sender knows the cell to be open in Epoch, and does not only expect it.
+	Opened bool
 }
 
 // Command returns what the cell's machine is to run.
@@ -164,6 +166,7 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Bytes(c, &m.Annex)
 	codec.Uint(c, &m.AsOf)
 	codec.Bool(c, &m.MayShare)
+	codec.Bool(c, &m.Opened)
 }
 
 func (m *Reply) code(c *codec.Coder) {

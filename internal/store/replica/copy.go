@@ -121,7 +121,7 @@ func (c *Copy) learn(r cell.Record) {
 	keepsPair := c.record.State.Active() && r.State.Active() && c.record.Marker == r.Marker
 	opens := c.home != nil && r.State.Active() && r.Marker.Epoch == c.home.term
 	if opens {
-		c.home.beforeOpening()
+		c.home.hearOpening()
 	}
 	c.record = r
 	if !keepsPair && !opens {

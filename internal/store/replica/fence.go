@@ -60,6 +60,9 @@ func (c *Copy) stamp(m msg.Message) (epoch cell.Epoch, forHome bool) {
 // the epoch of a durable record or, for an early write, in the one that it leads to.
 func (c *Copy) fence(l envelope) {
 	epoch, forHome := c.stamp(l.m)
+	if r, ok := l.m.(*msg.Request); ok && r.Opened && c.home != nil && epoch == c.home.term+planToOpen {
+		c.home.hearOpening()
+	}
 	switch {
 	case epoch < c.record.Epoch:
 		if ack, ok := l.m.(*msg.Ack); ok && c.home != nil {

@@ -34,6 +34,8 @@ type home struct {
 	spare   *sender
 	// joint is set only until the promotion.
 	joint *joint
+	// heardOpening says that the plan has been opened, though the record may not have come.
+	heardOpening bool
 
 	// waiters has the answers held back for their entries, in log order.
 	waiters        []waiter

@@ -115,7 +115,7 @@ func (j *joint) send() {
 func (h *home) takesJointly(m msg.Message) bool {
 	switch m := m.(type) {
 	case *msg.Request:
-		return h.open && (m.Epoch == h.term+planToOpen || m.Epoch == h.term)
+		return h.open && (m.Epoch == h.term+planToOpen || m.Epoch == h.term && !h.heardOpening)
 	case *msg.OutboxBatch:
 		return h.open && m.Epoch == h.term
 	case *msg.OutboxAck:
@@ -132,18 +132,18 @@ func (h *home) release(to msg.Addr, answer msg.Message) {
 }
 
 func (h *home) nameEpoch(answer msg.Message) {
-	if reply, ok := answer.(*msg.Reply); ok && !h.record.State.Active() {
+	if reply, ok := answer.(*msg.Reply); ok && !h.heardOpening && !h.record.State.Active() {
 		reply.Route = new(h.record.Route())
 	}
 }
 
-// beforeOpening keeps the plan's epoch for the writes in flight, if it has served jointly. Some may have
-// been stamped with that, and none beneath them may seem to be of a later one.
-func (h *home) beforeOpening() {
-	if h.joint == nil || !h.open {
-		return
+// hearOpening takes word of the plan's opening, from its record or from a gateway that has had that first. The writes
+// that were taken jointly keep the plan's epoch, and no more are taken in it, so epochs rise along the log.
+func (h *home) hearOpening() {
+	if h.joint != nil && h.open && !h.heardOpening {
+		for _, w := range h.waiters {
+			h.nameEpoch(w.answer)
+		}
 	}
-	for _, w := range h.waiters {
-		h.nameEpoch(w.answer)
-	}
+	h.heardOpening = true
 }

@@ -112,6 +112,7 @@ func (s *script) request(st step, line string) {
 	s.named(st.words[1]).group.Step(s.now, msg.To(cell.FirstGuest), &msg.Request{
 		ID: uint64(len(s.requests) - 1), Cell: theCell, Epoch: cell.Epoch(st.number("epoch", uint64(s.record.Epoch))),
 		Write: st.words[0] == "write", Timeout: time.Second, Body: []byte(st.words[len(st.words)-1]),
+		Opened: st.number("opened", 0) == 1,
 	})
 }
 
