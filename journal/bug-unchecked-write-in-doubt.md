@@ -21,6 +21,9 @@ none of which it has committed. No rule for choosing a log changes, and no forma
 
 It must not drop them on learning of its own promotion: the standby's answers for those positions still count, and would commit the entries that took their place. The model has all this under `-held`, with the invariant `unchecked`.
 
+A tester of the fix found writes 16 to 22 ms slower in a cell that was receiving transfers. The home still put off its disk while a batch's entry waited for a pulse, and the write that the standby had just passed waited too.
+Such an entry is now held anyway, so that rule is gone (`TestAWriteDoesNotWaitForABatchBehindIt`).
+
 **Cost.** The two syncs of a write no longer overlap, so each write takes one sync of the home's longer. A busy store of one or two cores syncs every other round, which adds up to 16 ms. A home with more cores now syncs at each answer,
 where it used to wait for its tick. The spare follows a round trip of the pair later. None of this was timed.
 

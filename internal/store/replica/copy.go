@@ -198,9 +198,7 @@ func (c *Copy) flush() (more bool) {
 	if c.handover != nil {
 		c.handover.send(maxWindowBytes)
 	}
-	if c.home == nil || !c.home.gathering() {
-		c.log.write()
-	}
+	c.log.write()
 	if c.follower != nil {
 		c.follower.flush()
 	}
