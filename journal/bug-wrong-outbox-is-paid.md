@@ -26,6 +26,23 @@ Acknowledgements and inquiries were already held for an entry with their reads, 
 **Cost.** At each term the standby repeats the scan of the recent outbox, before it takes the first write. The first batches of a term wait one round trip of the pair, as does each batch from a backlog,
 whose rows cross to the standby once more. With appkit, so does every batch until the first sweep reaches the outbox. None of this was timed.
 
-**Not covered.** A standby that is filling or replaying checks nothing. A message that goes wrong in a running home, outside a backlog on disk, is sent as it is.
+**Not covered.** A standby that is filling or replaying checks nothing. Nothing covers a bit that flips in the process's own memory.
 
 **Tests.** `TestNothingThatRestsOnAWrongLoadLeavesTheHome`, `TestAWrongMessageOnDiskIsNotSent` and `TestASoundOutboxDoesNotWaitForTheSweep`. The tester's case now pays 10 in all 25 cells, and outvotes the 16 homes.
+
+## A message that goes wrong in a running home
+
+The fix above took the sweep's word for a row outside a backlog. Reading both machines showed what that left open.
+
+The wallet was safe. It sends recent messages from its own memory, which only a checked write or a checked load fills, and all others from a backlog.
+
+appkit reads every batch from the state, so a short queue for a cell that is away reaches the disk and is read back. It could be sent wrong in two ways:
+
+| Way | Fix |
+|---|---|
+| The stored row goes wrong after its range was swept | A row is checked unless it is still in the write buffer, where the log put it |
+| A new message rewrites the last row for its link, and so copies the error. The batch reads that change before the standby has refused its entry. This held in a backlog and before the sweep too | A batch that has read a change under way waits until the entries under way are applied |
+
+Checking every row would be simpler, but adds an entry and a round trip to each of appkit's batches. As it is, a batch waits one round trip of the pair if its rows have been flushed, or if a write under way has added to its queue. That was not timed.
+
+`TestAMessageThatGoesWrongInARunningHomeIsNotSent` fails without either fix, on a machine that reads as appkit does. It was not shown on real processes. `TestAMessageInTheWriteBufferTakesNoEntry` keeps the usual case free.

@@ -20,9 +20,9 @@ type payer struct {
 	appender
 	loaded string
 	// backlog makes "q" count as a message from a backlog, and ballast is how many rows it also gets as it opens.
-	backlog, ballast int
-	isolated         bool
-	sent             []string
+	backlog, ballast   int
+	isolated, buffered bool
+	sent               []string
 	// reads has those of the entries that it has sent.
 	reads kv.Changes
 }
@@ -58,7 +58,12 @@ func (p *payer) OutboxBatch(state kv.Reader, _ cell.ID, _ cell.Position, _ int) 
 	return fmt.Appendf(nil, "%s q=%s", p.loaded, q), p.backlog, err
 }
 
-func (p *payer) Execute(kv.Tx, replica.Stamp, []byte) ([]byte, error) { return []byte(p.loaded), nil }
+// Execute writes "q" again as it finds it, as appkit does to link a message to the next.
+func (p *payer) Execute(tx kv.Tx, _ replica.Stamp, _ []byte) ([]byte, error) {
+	q, err := tx.Get([]byte("q"))
+	tx.Put([]byte("q"), q)
+	return []byte(p.loaded), err
+}
 
 func (p *payer) Send(to msg.Addr, m msg.Message) {
 	if a, ok := m.(*msg.Append); ok {
@@ -88,7 +93,11 @@ func openPayer(t *testing.T, p *payer, spoil func(kv.Memory)) *script {
 	}
 	p.store = s.stores[0]
 	spoil(p.disk.Copy(theCell).State().Memory)
-	p.group = replica.NewGroup(s.now, p.self, p, []replica.Stored{p.disk.Stored(theCell)})
+	stored := p.disk.Stored(theCell)
+	if p.buffered {
+		stored.Disk = buffered{stored.Disk}
+	}
+	p.group = replica.NewGroup(s.now, p.self, p, []replica.Stored{stored})
 	s.play(t, "run 500ms\nisolate\nplan a a b\ntell a b\nrun 50ms\nopen\nserve spare=c\ntell a b c d")
 	return s
 }
@@ -129,6 +138,39 @@ func TestAWrongMessageOnDiskIsNotSent(t *testing.T) {
 	spoil(p.disk.Copy(theCell).State().Memory)
 	if out := s.play(t, "run 2s"); !slices.Equal(slices.Compact(p.sent), []string{soundBatch}) || !strings.Contains(out, "a discards its copy") {
 		t.Errorf("in a backlog, after the first sweep: sent %q, and %q", p.sent, out)
+	}
+}
+
+func TestAMessageThatGoesWrongInARunningHomeIsNotSent(t *testing.T) {
+	for how, steps := range map[string]string{"as it is stored": "run 1s", "as a write has copied it": "cut b\nwrite a x\nrun 100ms\nheal b\nrun 1s"} {
+		p := &payer{isolated: true}
+		s := openPayer(t, p, func(kv.Memory) {})
+		s.play(t, "write a x\nrun 1500ms")
+		p.disk.Copy(theCell).State().Put([]byte("q"), []byte("9"))
+		p.isolated = false
+		if out := s.play(t, steps); len(p.sent) > 0 || !strings.Contains(out, "a discards its copy") {
+			t.Errorf("%s: sent %q, and %q", how, p.sent, out)
+		}
+	}
+}
+
+// buffered is a disk with every row in its write buffer.
+type buffered struct{ replica.Disk }
+
+func (d buffered) GetNewer(key []byte) []byte {
+	value, _ := d.Get(key)
+	return value
+}
+
+func (d buffered) ScanOlder(_, _ []byte, _ func(key, value []byte) bool) error { return nil }
+
+func TestAMessageInTheWriteBufferTakesNoEntry(t *testing.T) {
+	p := &payer{buffered: true}
+	s := openPayer(t, p, func(kv.Memory) {})
+	s.play(t, "run 1500ms")
+	p.sent, p.reads = nil, nil
+	if s.play(t, "run 3s"); len(p.sent) == 0 || len(p.reads) > 0 {
+		t.Errorf("sent %q, and had %q checked", p.sent, p.reads)
 	}
 }
 

@@ -152,9 +152,10 @@ func (h *home) sendOutbox() (err error) {
 		var read int
 		h.tx.begin(h.log.last() + 1)
 		body, read, err = h.machine.OutboxBatch(&h.tx, to, h.machineMark(h.applied).Position, maxRead)
+		readPending := h.tx.readPending
 		if reads := h.tx.end(); body != nil && err == nil {
 			addr, batch := h.nextBatch(to, route, body, retry)
-			err = h.sendVouched(addr, batch, reads, read > 0)
+			err = h.sendVouched(addr, batch, h.toCheck(reads, read > 0), readPending)
 		}
 		if read == 0 {
 			return

@@ -26,6 +26,8 @@ type overlay struct {
 	changes, reads kv.Changes
 	// listed has the keys of reads, once they are many.
 	listed map[string]bool
+	// readPending says that it has also read a change that is not yet applied.
+	readPending bool
 }
 
 // load takes the changes of entries that another home made, above position applied.
@@ -41,7 +43,9 @@ func (o *overlay) load(entries []cell.Entry, applied cell.Position) error {
 	return nil
 }
 
-func (o *overlay) begin(p cell.Position) { o.position, o.changes, o.reads, o.listed = p, nil, nil, nil }
+func (o *overlay) begin(p cell.Position) {
+	o.position, o.changes, o.reads, o.listed, o.readPending = p, nil, nil, nil, false
+}
 
 // end closes the entry being made, and returns its reads.
 func (o *overlay) end() kv.Changes {
@@ -52,6 +56,7 @@ func (o *overlay) end() kv.Changes {
 
 func (o *overlay) Get(key []byte) ([]byte, error) {
 	if value, ok := o.pending.get(key); ok {
+		o.readPending = true
 		return value, nil
 	}
 	get := o.state.Get

@@ -45,14 +45,20 @@ func (h *home) noteLoaded(reads kv.Changes) error {
 	return err
 }
 
-// sendVouched sends a batch once the standby has agreed on what the machine loaded, and on what was read for the batch.
-// Outside a backlog, which may have lain on the disk for long, the sweep's word for a key will do.
-func (h *home) sendVouched(to msg.Addr, batch *msg.OutboxBatch, reads kv.Changes, fromBacklog bool) error {
-	keys := slices.DeleteFunc(keysOf(reads), func(key []byte) bool {
-		return h.standbyFills || !fromBacklog && (sweptAll(h.unswept) || !isScanKey(key) && bytes.Compare(key, h.unswept) < 0)
+// toCheck lists the keys of a batch's reads that the standby must agree on. A stored row may have gone wrong at any time,
+// so only one that was swept and is still in the write buffer, as the log put it there, is left out.
+func (h *home) toCheck(reads kv.Changes, fromBacklog bool) [][]byte {
+	layers, layered := h.disk.(kv.Layered)
+	return slices.DeleteFunc(keysOf(reads), func(key []byte) bool {
+		return h.standbyFills || !fromBacklog && layered && bytes.Compare(key, h.unswept) < 0 && layers.GetNewer(key) != nil
 	})
+}
+
+// sendVouched sends a batch once the standby has agreed on what the machine loaded, and on some keys. If the batch
+// has read the changes of entries under way, it waits for their check too: they may have copied a wrong row.
+func (h *home) sendVouched(to msg.Addr, batch *msg.OutboxBatch, keys [][]byte, readPending bool) error {
 	switch {
-	case len(keys) == 0 && h.applied.Position >= h.loadChecked:
+	case len(keys) == 0 && !readPending && h.applied.Position >= h.loadChecked:
 		h.host.Send(to, batch)
 		return nil
 	case h.unappliedBytes > maxSettlingBytes:
