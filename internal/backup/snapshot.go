@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -18,27 +20,30 @@ const (
 	snapshotEvery = 6 * time.Hour
 	minLogBytes   = 16 << 20
 	partBytes     = 4 << 20
-	// After each stepBytes a snapshot rests, for so many times as long as it has worked:
+	// After each stepBytes a snapshot rests, for so many times as long as it has worked, or as the home has for its check:
 	// firstRest while the cell has none, which holds back every cut, and laterRest otherwise.
 	stepBytes            = 128 << 10
 	firstRest, laterRest = 3, 50
 	maxRest              = 250 * time.Millisecond
 )
 
-// uploadSnapshots takes those that are due, one at a time.
+// uploadSnapshots takes those that are due, one at a time. The next does not wait for the standby's word on the last.
 func (u *Uploader) uploadSnapshots(ctx context.Context, j *job) {
 	var tried [cell.Count]bool
+	var adoptions sync.WaitGroup
 	for c, ok := u.nextSnapshot(j, &tried); ok && u.current() == j; c, ok = u.nextSnapshot(j, &tried) {
-		err := u.uploadSnapshot(ctx, j, c)
+		s, compared, err := u.uploadSnapshot(ctx, j, c)
 		if errors.Is(err, errOvertaken) {
 			continue
 		}
 		u.noteSnapshot(j, err)
 		if err != nil {
 			clock.Sleep(ctx, assignedFor)
-			return
+			break
 		}
+		adoptions.Go(func() { u.adopt(ctx, j, c, *s, compared) })
 	}
+	adoptions.Wait()
 }
 
 // noteSnapshot leaves a success to the next bundle's report.
@@ -77,7 +82,7 @@ func snapshotDue(h *msg.Head) bool {
 	return h.LogBytes > max(last.Bytes, minLogBytes) || time.Since(time.UnixMicro(last.UnixMicro)) > snapshotEvery
 }
 
-// errOvertaken means that a snapshot is no longer wanted from this store.
+// errOvertaken means that a snapshot is no longer wanted from this store, or must be begun again later.
 var errOvertaken = errors.New("the cell has moved on")
 
 // wanted reports whether a snapshot that was begun for c can still join the cell's log.
@@ -94,24 +99,29 @@ func (u *Uploader) wanted(j *job, c *uploaded) bool {
 	return u.job == j && now.breaks == c.breaks && now.assigned()
 }
 
-func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) error {
+// uploadSnapshot returns a snapshot that is in the archive, and its comparison, which may yet fail.
+func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) (*msg.Snapshot, *comparison, error) {
 	a, err := j.open(ctx)
 	if err != nil {
-		return err
+		return nil, nil, err
+	}
+	compared, err := u.beginComparison(ctx, j, &c)
+	if err != nil {
+		return nil, nil, err
 	}
 	view, err := u.store.View(c.head.Cell)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	defer view.Close()
 	meta, err := replica.ReadMeta(view)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	if view.Applied().Less(c.head.Last) || meta.Closed {
-		return errOvertaken
+		return nil, nil, errOvertaken
 	}
-	s := msg.Snapshot{Name: a.NameSnapshot(c.head.Cell, c.head.Seq), Applied: view.Applied(), Cut: meta.Cut, Seq: c.head.Seq, UnixMicro: time.Now().UnixMicro()}
+	s := &msg.Snapshot{Name: a.NameSnapshot(c.head.Cell, c.head.Seq), Applied: view.Applied(), Cut: meta.Cut, Seq: c.head.Seq, UnixMicro: time.Now().UnixMicro()}
 	rest := time.Duration(laterRest)
 	if len(c.head.Snapshots) == 0 {
 		rest = firstRest
@@ -130,7 +140,10 @@ func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) error
 		if step < stepBytes {
 			return true
 		}
-		if !clock.Sleep(ctx, min(rest*time.Since(began), maxRest)) || !u.wanted(j, &c) {
+		ended, worked := time.Now(), compared.check.Worked
+		askErr := compared.ask(ctx, append(bytes.Clone(key), 0))
+		pause := min(rest*max(ended.Sub(began), compared.check.Worked-worked), maxRest)
+		if askErr != nil || !clock.Sleep(ctx, pause-time.Since(ended)) || !u.wanted(j, &c) {
 			err = errOvertaken
 		} else if len(part) >= partBytes {
 			err = putPart()
@@ -139,11 +152,23 @@ func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) error
 		return err == nil
 	})
 	err = errors.Join(err, scanErr)
+	if err == nil {
+		err = compared.ask(ctx, nil)
+	}
 	if err == nil && len(part) > 0 {
 		err = putPart()
 	}
-	if err != nil {
-		return err
+	return s, compared, err
+}
+
+// adopt adds a snapshot that was begun for c to the cell's head, once the standby has agreed.
+func (u *Uploader) adopt(ctx context.Context, j *job, c uploaded, s msg.Snapshot, compared *comparison) {
+	if compared.await(ctx) != nil {
+		return
+	}
+	s.Cut = max(s.Cut, compared.check.Cut)
+	if compared.waived {
+		s.UnixMicro -= snapshotEvery.Microseconds() // So whichever store is home replaces it as soon as it can.
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -153,5 +178,4 @@ func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) error
 		h.Snapshots = append(append([]msg.Snapshot{}, h.Snapshots[max(0, len(h.Snapshots)-1):]...), s)
 		h.LogBytes -= c.head.LogBytes
 	}
-	return nil
 }

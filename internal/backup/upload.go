@@ -55,6 +55,8 @@ type Store interface {
 	Cut(n uint64)
 	// Standstill is like replica.Group.Standstill.
 	Standstill(ctx context.Context, id cell.ID) (applied cell.Mark, cut uint64, err error)
+	// CheckState is like replica.Group.CheckState.
+	CheckState(ctx context.Context, id cell.ID, check replica.StateCheck, to []byte) (replica.StateCheck, error)
 	// Tell sends a message to every member.
 	Tell(m msg.Message)
 }
@@ -89,6 +91,8 @@ type uploaded struct {
 	breaks     int
 	assignedAt time.Time
 	standstill msg.Standstill
+	// uncheckableSince is since when a first snapshot has waited for a standby that can check it, or zero.
+	uncheckableSince time.Time
 }
 
 func (c *uploaded) assigned() bool { return time.Since(c.assignedAt) < assignedFor }
@@ -129,6 +133,9 @@ func (u *Uploader) Hear(o *msg.BackupOrder) {
 	j := u.job
 	for _, h := range o.Heads {
 		c := &j.cells[h.Cell]
+		if !c.assigned() {
+			c.uncheckableSince = time.Time{}
+		}
 		c.assignedAt = time.Now()
 		if newer(&h, &c.head) {
 			c.head = h

@@ -36,6 +36,7 @@ type history struct {
 	trimmed cell.Position
 	cut     uint64
 	told    *msg.BackupReport
+	standby
 }
 
 func (h *history) add(changes kv.Changes) {

@@ -9,15 +9,15 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
-// oneLedger has so many keys that the sweep takes at least 40 s to reach the last, which is its first entry.
-var oneLedger = wallet.SeedSpec{Users: 1, Entries: 400_000}
+// oneLedger has so many keys that the sweep takes about 200 round trips to reach the last, which is its first entry.
+var oneLedger = wallet.SeedSpec{Users: 1, Entries: 100_000}
 
 // falsifyFirstEntry seeds a copy of oneLedger's cell again, with one bit changed in the amount of that entry.
 func falsifyFirstEntry(dir string, id cell.ID) {
@@ -40,9 +40,6 @@ func falsifyFirstEntry(dir string, id cell.ID) {
 }
 
 func TestAWrongStateThatIsNotYetSweptIsNotArchived(t *testing.T) {
-	if knownbug.Shows(t, "the archive has the wrong amount") {
-		return
-	}
 	dir, options := labtest.Dir(t), lab.Options{Stores: 1, Gateways: 1, Binary: labtest.Binary(t), Tethered: true}
 	must(0, lab.Seed(t.Context(), dir, options, oneLedger, nil))
 	cfg, id := must(must(lab.Open(dir)).Config()), cell.Of(wallet.SeedAccount(0))
@@ -56,5 +53,11 @@ func TestAWrongStateThatIsNotYetSweptIsNotArchived(t *testing.T) {
 	c.destroy()
 	if first := ledgers(t, exportEntries(t, url))[wallet.SeedAccount(0)][0]; first.Amount != first.Balance {
 		t.Fatalf("the archive has the wrong amount in %+v, and its status was:\n%s", first, status)
+	}
+	switch log := must(os.ReadFile(filepath.Join(dir, "logs", home.Name+".log"))); {
+	case !bytes.Contains(log, []byte(replica.ErrOutvoted.Error())):
+		t.Fatal("the wrong copy was not outvoted")
+	case !bytes.Contains(log, []byte("in the rows from")):
+		t.Skip("the sweep found the wrong row before the backup did")
 	}
 }

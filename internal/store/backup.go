@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
 )
 
 // archived is the store as a backup.Store.
@@ -27,6 +28,19 @@ func (a archived) Standstill(ctx context.Context, id cell.ID) (cell.Mark, uint64
 		return cell.Mark{}, 0, err
 	}
 	return applied, cut, nil
+}
+
+func (a archived) CheckState(ctx context.Context, id cell.ID, check replica.StateCheck, to []byte) (replica.StateCheck, error) {
+	var checkErr error
+	step := func(w *worker) {
+		began := time.Now()
+		check, checkErr = w.group.CheckState(time.Duration(w.busySince.Load()), id, check, to)
+		check.Worked += time.Since(began)
+	}
+	if err := onWorkers(ctx, []*worker{a.workerOf(id)}, step); err != nil {
+		return replica.StateCheck{}, err
+	}
+	return check, checkErr
 }
 
 func (a archived) Tell(m msg.Message) {

@@ -14,6 +14,9 @@ import (
 var ErrOutvoted = errors.New("the copy's state differs from that of both other copies")
 
 func outvoted(r *msg.Reading) error {
+	if s, ok := parseScanKey(r.Key); ok {
+		return fmt.Errorf("%w, in the rows from %q beneath entry %d", ErrOutvoted, s.from, r.Position)
+	}
 	return fmt.Errorf("%w, at key %q beneath entry %d", ErrOutvoted, r.Key, r.Position)
 }
 

@@ -36,6 +36,15 @@ func (s *scanned) key() []byte {
 
 func isScanKey(key []byte) bool { return bytes.HasPrefix(key, scanKeyPrefix) }
 
+func parseScanKey(key []byte) (s scanned, ok bool) {
+	if !isScanKey(key) {
+		return s, false
+	}
+	c := codec.Reader(key[len(scanKeyPrefix):])
+	s.code(&c)
+	return s, c.Done() == nil
+}
+
 // summedScan scans, and describes as much of the range as was visited.
 func (o *overlay) summedScan(from, to []byte, visit func(key, value []byte) bool) (scanned, error) {
 	s, sum, row := scanned{from: from, to: to}, xxhash.New(), kv.Changes(nil)
@@ -63,9 +72,8 @@ func (o *overlay) renewed(key []byte) ([]byte, error) {
 
 // repeatScan returns what a scan key says, and what this state has in that range. Both are zero if the key is malformed.
 func (o *overlay) repeatScan(key []byte) (theirs, ours scanned, err error) {
-	c := codec.Reader(key[len(scanKeyPrefix):])
-	theirs.code(&c)
-	if c.Done() != nil {
+	theirs, ok := parseScanKey(key)
+	if !ok {
 		return scanned{}, scanned{}, nil
 	}
 	ours, err = o.summedScan(theirs.from, theirs.to, func(_, _ []byte) bool { return true })

@@ -102,10 +102,14 @@ func (g *Group) sweepNext(now time.Duration) {
 	}
 }
 
-// maySweep reports whether the pair is whole and keeping up, and the last stretch is done with.
+// mayCompare reports whether the pair is whole and keeping up.
+func (h *home) mayCompare(now time.Duration) bool {
+	return h.open && h.saving == 0 && h.dispute == nil && !h.meta.Closed && h.standby.view(now, h.commit).Current
+}
+
+// maySweep also requires that the last stretch is done with.
 func (h *home) maySweep(now time.Duration) bool {
-	return h.open && h.saving == 0 && h.dispute == nil && !h.meta.Closed && h.standby.view(now, h.commit).Current &&
-		(!h.sweep.awaited || now-h.sweep.begun > maxQuiet)
+	return h.mayCompare(now) && (!h.sweep.awaited || now-h.sweep.begun > maxQuiet)
 }
 
 func (h *home) beginStretch() {
