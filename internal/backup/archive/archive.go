@@ -77,20 +77,33 @@ func CreateAfter(ctx context.Context, url, application, last string) (*Archive, 
 		return nil, err
 	}
 	a := &Archive{label: label{randomName(), application, last}, URL: url, bucket: b}
+	return a, a.create(ctx)
+}
+
+func (a *Archive) create(ctx context.Context) error {
 	claim := claimPrefix + a.ID
 	if err := a.holdsOnly(ctx, claim); err != nil {
-		return nil, err
+		return err
 	}
-	err = a.put(ctx, claim, nil)
+	written, err := []string{claim}, a.put(ctx, claim, nil)
 	if err == nil {
 		err = a.holdsOnly(ctx, claim)
 	}
 	if err == nil {
+		// A put that fails may have taken effect. No rival writes a label while the claim is there.
 		err = a.putCoded(ctx, labelName, a.code)
+		if err != nil {
+			written = []string{labelName, claim}
+		}
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 	defer cancel()
-	return a, cmp.Or(err, a.fault(claim, b.remove(ctx, []string{claim})))
+	// A claim that stays beside its label does no harm.
+	left := a.bucket.remove(ctx, written)
+	if left != nil && err != nil {
+		return fmt.Errorf("%w\nbefore trying again, remove %s if the place has them: %w", err, strings.Join(written, " and "), left)
+	}
+	return err
 }
 
 func (a *Archive) holdsOnly(ctx context.Context, claim string) error {
@@ -118,7 +131,7 @@ func (a *Archive) holdsOnly(ctx context.Context, claim string) error {
 
 // Abandon removes an archive that has no cut, so that its place is empty again.
 func (a *Archive) Abandon(ctx context.Context) error {
-	names, hasCut := []string{labelName}, false
+	names, hasCut := []string{labelName, claimPrefix + a.ID}, false
 	err := a.list(ctx, a.ID+"/", "", func(name string) bool {
 		names, hasCut = append(names, name), strings.HasPrefix(name, a.manifests())
 		return !hasCut
