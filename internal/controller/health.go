@@ -11,8 +11,12 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// twiceLife is how long two processes of one name are reported after the older was heard.
-const twiceLife = 5 * time.Second
+const (
+	// twiceLife is how long two processes of one name are reported after they last took turns.
+	twiceLife = 5 * time.Second
+	// maxEarlier bounds the processes that are remembered for one name.
+	maxEarlier = 8
+)
 
 // healthReports has the latest word of each store and member on itself.
 type healthReports struct {
@@ -23,7 +27,10 @@ type healthReports struct {
 type healthReport struct {
 	msg.Health
 	at time.Time
-	// twiceAt is when a process was last heard after one that started later.
+	// earlier has Started of the processes that were heard before this one, latest first. They are
+	// compared only for equality, since a wall clock may step back.
+	earlier []int64
+	// twiceAt is when one of those was last heard again.
 	twiceAt time.Time
 }
 
@@ -34,10 +41,14 @@ func (h *healthReports) hear(from cell.NodeID, m *msg.Health) {
 		h.byID = map[cell.NodeID]healthReport{}
 	}
 	r := h.byID[from]
-	if m.Started < r.Started {
-		r.twiceAt = time.Now()
+	if m.Started != r.Started {
+		if slices.Contains(r.earlier, m.Started) {
+			r.twiceAt = time.Now()
+		}
+		r.earlier = append([]int64{r.Started}, r.earlier[:min(len(r.earlier), maxEarlier-1)]...)
 	}
-	h.byID[from] = healthReport{*m, time.Now(), r.twiceAt}
+	r.Health, r.at = *m, time.Now()
+	h.byID[from] = r
 }
 
 func (h *healthReports) of(id cell.NodeID, now time.Time) healthReport {
