@@ -48,8 +48,14 @@ func (n *Node) NoteRefusal(from net.Addr, err error) {
 
 // rollout describes the node's configuration for `cellgate status`.
 func (n *Node) rollout() msg.Rollout {
-	cfg := n.Config()
-	r := msg.Rollout{Newest: cfg.Revision, Oldest: []msg.ProcessRevision{{Name: n.Self.Name, Revision: cfg.Revision, ID: cfg.RevisionID()}}, Refused: n.refusals.list()}
+	n.sources.mu.Lock()
+	cfg, outdated := n.Config(), n.sources.outdated
+	n.sources.mu.Unlock()
+	own := msg.ProcessRevision{Name: n.Self.Name, Revision: cfg.Revision, ID: cfg.RevisionID()}
+	if outdated != nil { // A revision has not arrived until its keys have.
+		own.Revision, own.ID = own.Revision-1, ""
+	}
+	r := msg.Rollout{Newest: cfg.Revision, Oldest: []msg.ProcessRevision{own}, Refused: n.refusals.list()}
 	if why := n.ReloadFailure(); why != "" {
 		r.Failure = fmt.Sprintf("%s: %.*s", n.Self.Name, msg.MaxRolloutText, why)
 	}

@@ -28,6 +28,8 @@ type sources struct {
 	lists []*config.RevocationList
 	// ignored is why the files on disk were last refused, and failure why they are not wholly in use.
 	ignored, failure error
+	// outdated says which of the key files that go with file is missing.
+	outdated error
 }
 
 // settings is what a node runs on for a time.
@@ -139,6 +141,7 @@ func (n *Node) publishLocked() {
 	for _, list := range s.lists {
 		cfg = cfg.Restrict(list)
 	}
+	s.outdated = s.file.CheckCurrent(n.Self, s.credentials)
 	n.noteFailureLocked()
 	if old := n.current.Swap(&settings{cfg, cfg.Narrow(s.credentials), s.lists, make(chan struct{})}); old != nil {
 		close(old.replaced)
@@ -154,8 +157,8 @@ func (n *Node) noteFailureLocked() {
 		s.failure = s.ignored
 	case len(s.stores) > 0:
 		s.failure = errStoresInUse(s.stores)
-	case s.file.LacksCA(s.credentials.Trusted):
-		s.failure = errors.New("ca.crt lacks the newest CA: copy it from the folder that init wrote")
+	case s.outdated != nil:
+		s.failure = s.outdated
 	case slices.ContainsFunc(s.lists, func(l *config.RevocationList) bool { return l.Forks(s.file) && l.TakesFrom(s.file) }):
 		s.failure = errors.New("a revision from another copy of init's folder has withdrawn a token, a scope or a key that this file has: " +
 			"if this file is the right one, replace that token or key")

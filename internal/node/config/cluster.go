@@ -54,6 +54,8 @@ type Cluster struct {
 	History []string `yaml:"history,flow,omitempty"`
 	// Authorities has the hash of each CA's certificate, oldest first. No other in CAFile is trusted.
 	Authorities []Hash `yaml:"ca_sha256,omitempty"`
+	// Superseded has those of Authorities whose certificates have all been renewed under a later one.
+	Superseded []Hash `yaml:"superseded_sha256,omitempty"`
 	// Endorsements has the certificate of each CA but the oldest, signed by the one before it. With
 	// them a node that has not been given a new CA can still check what that one revokes.
 	Endorsements []Endorsement `yaml:"endorsements,omitempty"`
@@ -110,7 +112,7 @@ func (c *Cluster) Clone() *Cluster {
 	d.Sites, d.Nodes, d.Retired = slices.Clone(c.Sites), slices.Clone(c.Nodes), slices.Clone(c.Retired)
 	d.Revoked, d.NamedTokens = slices.Clone(c.Revoked), slices.Clone(c.NamedTokens)
 	d.History, d.Authorities, d.Withdrawn = slices.Clone(c.History), slices.Clone(c.Authorities), slices.Clone(c.Withdrawn)
-	d.Endorsements = slices.Clone(c.Endorsements)
+	d.Endorsements, d.Superseded = slices.Clone(c.Endorsements), slices.Clone(c.Superseded)
 	for i := range d.NamedTokens {
 		t := &d.NamedTokens[i]
 		t.Scopes, t.Hashes = slices.Clone(t.Scopes), slices.Clone(t.Hashes)

@@ -69,10 +69,11 @@ func (p *Plan) planCertificates(publicNames []string, ch Changes) error {
 			return err
 		}
 		p.keyChanges = append(p.keyChanges, fmt.Sprintf("trust only the newest CA, and retire %d", len(trusted)-1))
-		trusted, p.Cluster.Endorsements = pki.Bundle{authority.Cert}, nil
+		trusted, p.Cluster.Endorsements, p.Cluster.Superseded = pki.Bundle{authority.Cert}, nil, nil
 	}
 	if ch.RenewCerts {
 		p.keyChanges = append(p.keyChanges, "give every node a new certificate")
+		p.Cluster.Superseded = hashesOf(slices.DeleteFunc(slices.Clone(trusted), authority.Cert.Equal))
 	}
 	for _, w := range all {
 		if !ch.RenewCerts && w.isIssued(trusted) {

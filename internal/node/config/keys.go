@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -108,6 +109,18 @@ func (c *Cluster) withoutWithdrawn(bundle pki.Bundle) pki.Bundle {
 // LacksCA reports whether a bundle is without the newest CA that the configuration names.
 func (c *Cluster) LacksCA(bundle pki.Bundle) bool {
 	return len(c.Authorities) > 0 && !slices.Contains(hashesOf(bundle), c.Authorities[len(c.Authorities)-1])
+}
+
+// CheckCurrent says which file a node has yet to be given. Without it, the next step in replacing the CA would cut the node off.
+func (c *Cluster) CheckCurrent(n Node, credentials *pki.Credentials) error {
+	if c.LacksCA(credentials.Trusted) {
+		return errors.New("ca.crt lacks the newest CA: copy it from the folder that init wrote")
+	}
+	superseded := slices.DeleteFunc(slices.Clone(credentials.Trusted), func(ca *x509.Certificate) bool { return !slices.Contains(c.Superseded, hashOfCA(ca)) })
+	if superseded.Issuer(credentials.Certificate.Leaf) != nil {
+		return fmt.Errorf("%s still rests on an old CA: copy it from the folder that init wrote", c.CertFile(n))
+	}
+	return nil
 }
 
 // Narrow has credentials that were read earlier let in only whom this configuration does.
