@@ -161,7 +161,7 @@ func (r *run) moved(id int) bool {
 // mark of a verified home that is taking writes shows that.
 func (r *run) vouched(id int) bool {
 	first, marked := r.first.Cells[id], r.marked.Cells[id]
-	return !first.Closed && !marked.Closed && marked.Wait != failover.WaitRecordsLost &&
+	return !first.Closed && !marked.Closed && marked.Wait != failover.WaitRecordsLost && marked.Wait != failover.WaitMemberBehind &&
 		slices.ContainsFunc(first.Copies, func(c admin.Copy) bool { return c.Store == first.HomeStore && c.Verified }) &&
 		slices.ContainsFunc(r.parties, func(p *party) bool { return p.store == first.HomeStore && p.marks != nil })
 }

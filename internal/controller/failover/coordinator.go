@@ -215,12 +215,35 @@ func (b *Coordinator) cut(x, y cell.Site) bool { return b.LinkCut(x, y) || b.Lin
 func (b *Coordinator) Patience(site cell.Site) time.Duration { return b.detector.Patience(site) }
 
 // Behind counts the cells of which a store knows a higher epoch than the state
-// does, or a rival record. A leader leaves such a cell alone. If that lasts, the members have lost
-// committed records, and need a recovery.
+// does, or a rival record. A leader leaves such a cell alone. Either the state has yet to
+// catch up, or the members have lost committed records, and need a recovery.
 func (b *Coordinator) Behind(state *State) int {
 	n := 0
 	for _, r := range b.records(state) {
 		if b.behind(r) || b.rivalled(state, r) {
+			n++
+		}
+	}
+	return n
+}
+
+// Epochs has an epoch for each cell.
+type Epochs [cell.Count]cell.Epoch
+
+// Known returns the highest epochs that stores have reported.
+func (b *Coordinator) Known() *Epochs {
+	known := new(Epochs)
+	for id := range known {
+		known[id] = b.cells[id].epoch
+	}
+	return known
+}
+
+// Lacks is Behind, less the cells that are behind only by what was heard after Known returned known.
+func (b *Coordinator) Lacks(state *State, known *Epochs) int {
+	n := 0
+	for _, r := range b.records(state) {
+		if known[r.Cell] > max(r.Epoch, 1) || b.rivalled(state, r) && !b.behind(r) {
 			n++
 		}
 	}

@@ -51,6 +51,7 @@ type Wait struct {
 const (
 	WaitFirstBoot      = "first_boot"
 	WaitRecordsLost    = "records_lost"
+	WaitMemberBehind   = "member_behind"
 	WaitUnconfirmed    = "unconfirmed"
 	WaitOldConfig      = "old_config"
 	WaitPairDown       = "pair_down"
@@ -174,6 +175,8 @@ func (d *round) settled(r cell.Record) bool {
 
 func (d *round) explain(r cell.Record) Wait {
 	switch {
+	case d.behind(r) && d.mayTrail:
+		return Wait{Reason: WaitMemberBehind, Detail: fmt.Sprintf("a store knows epoch %d, and this member only %d so far", d.cells[r.Cell].epoch, r.Epoch)}
 	case d.behind(r):
 		return Wait{WaitRecordsLost, fmt.Sprintf("a store knows epoch %d, and this member only %d", d.cells[r.Cell].epoch, r.Epoch),
 			"if this lasts, the controller has lost its disks: run `cellgate recover`"}

@@ -66,15 +66,18 @@ type Member struct {
 }
 
 // doubt follows a leader that hears of epochs above its own. That is normal for
-// one that is new or has been replaced. Once a ReadIndex has ruled both out, it
-// means that committed records are lost.
+// one that is new, has been replaced, or learns of commits after its followers. A
+// ReadIndex rules those out, but only for the epochs that were heard of before it began.
+// If the state still lacks one of those, committed records are lost.
 type doubt struct {
 	ticket   uint64
 	askAgain time.Duration
-	lost     int
+	// asked is what the stores knew when ticket was drawn, and proven the same for the last that was confirmed.
+	asked, proven *failover.Epochs
+	lost          int
 }
 
-// confirmAgain is how long a ReadIndex is awaited.
+// confirmAgain is the time between ReadIndexes while a doubt lasts.
 const confirmAgain = time.Second
 
 // New loads the member's disk. It takes part once it has joined three others, or founded a history with them.
@@ -231,6 +234,7 @@ func (m *Member) judge(now time.Duration) {
 }
 
 func (m *Member) decide(now time.Duration) {
+	m.coordinator.SetMayTrail(m.doubt.lost == 0)
 	if !m.raft.PastSeed() {
 		return // The state may be a backup's, and is not yet marked so.
 	}
@@ -239,18 +243,27 @@ func (m *Member) decide(now time.Duration) {
 		m.coordinator.Watch(now, m.cfg.Wall(), m.state)
 		return
 	}
-	m.coordinator.SetMayTrail(m.doubt.lost == 0)
 	if command := m.coordinator.Decide(now, m.cfg.Wall(), m.state); command != nil {
 		m.propose(command) // If it is dropped, the coordinator makes it again.
 	}
-	// The coordinator already leaves these cells alone. What remains is to know whether to alert.
-	switch behind, d := m.coordinator.Behind(m.state), &m.doubt; {
-	case behind == 0:
+	m.countLost(now)
+}
+
+// countLost decides whether to alert. The coordinator already leaves alone the cells in which it is behind.
+func (m *Member) countLost(now time.Duration) {
+	d := &m.doubt
+	if m.coordinator.Behind(m.state) == 0 {
 		*d = doubt{}
-	case d.ticket != 0 && m.raft.Confirmed() >= d.ticket:
-		d.lost = behind
-	case now >= d.askAgain:
-		d.ticket, d.askAgain = m.raft.Confirm(), now+confirmAgain
+		return
+	}
+	if d.ticket != 0 && m.raft.Confirmed() >= d.ticket {
+		d.proven = d.asked
+	}
+	if now >= d.askAgain {
+		d.ticket, d.asked, d.askAgain = m.raft.Confirm(), m.coordinator.Known(), now+confirmAgain
+	}
+	if d.proven != nil {
+		d.lost = m.coordinator.Lacks(m.state, d.proven)
 	}
 }
 
