@@ -28,8 +28,11 @@ const (
 	maxSitePatience  = 1500 * time.Millisecond
 	minStorePatience = 600 * time.Millisecond
 	maxStorePatience = 4 * time.Second
-	// startPatience is for what has never been heard, and may be connecting.
+	// startPatience is for what may be connecting: it has never been heard, or not since a long stall.
 	startPatience = 3 * time.Second
+	// In a stall of longStall, peers may have closed their connections. What comes within
+	// backlogFor of its end may have been sent before they did.
+	longStall, backlogFor = 1500 * time.Millisecond, time.Second
 	// linkMargin is how much longer than a site a link must be silent, so that
 	// a dead site is not first taken for four cut links.
 	linkMargin = 250 * time.Millisecond
@@ -54,6 +57,8 @@ type Detector struct {
 	// attentive also leaves out the time in which it heard no majority.
 	now, awake, attentive time.Duration
 	stalls                Peak
+	// wokeAt is when the last long stall ended, on the attentive clock, or nil.
+	wokeAt *time.Duration
 
 	sites  [cell.Sites]site
 	stores []*store
@@ -167,6 +172,9 @@ func (d *Detector) advance(now time.Duration) {
 		return
 	}
 	d.now = now
+	if step > longStall {
+		d.wokeAt = new(d.attentive)
+	}
 	if step > maxStep {
 		d.stalls.Note(now, min(step, minStorePatience))
 		step = maxStep
@@ -194,7 +202,12 @@ func (d *Detector) patience(s *stream, least, most time.Duration) time.Duration 
 	if !s.heard {
 		return startPatience
 	}
-	return min(max(least, 2*s.gaps.At(d.now), 2*min(d.stalls.At(d.now), least)), most)
+	usual := min(max(least, 2*s.gaps.At(d.now), 2*min(d.stalls.At(d.now), least)), most)
+	// What was already overdue when a long stall began gains nothing by it.
+	if d.wokeAt != nil && s.last+usual > *d.wokeAt && s.last < *d.wokeAt+backlogFor {
+		return max(usual, startPatience)
+	}
+	return usual
 }
 
 // Patience returns the silence after which this member would suspect a site.
