@@ -50,4 +50,4 @@ This is the time of `backup start`, twice in each lab of five stores, on six cor
 ## Tests
 
 `TestAStateCheckFindsEachKindOfWrongRowAheadOfTheSweep`, `TestAStateCheckNeedsOneStandbyThroughout` and those in `internal/backup/compare_test.go` run on simulated time, so they race nothing.
-The test on real processes has a quarter of its former ledger, and still fails at c7a4116. It now also demands that the home was outvoted, and is skipped, not passed, if the sweep did that first.
+The test on real processes keeps its ledger, and now also demands that the home was outvoted, and is skipped, not passed, if the sweep did that first.

@@ -16,8 +16,8 @@ import (
 	"github.com/ferrowise/cellgate/wallet"
 )
 
-// oneLedger has so many keys that the sweep takes about 200 round trips to reach the last, which is its first entry.
-var oneLedger = wallet.SeedSpec{Users: 1, Entries: 100_000}
+// oneLedger has so many keys that the sweep takes at least 40 s to reach the last, which is its first entry.
+var oneLedger = wallet.SeedSpec{Users: 1, Entries: 400_000}
 
 // falsifyFirstEntry seeds a copy of oneLedger's cell again, with one bit changed in the amount of that entry.
 func falsifyFirstEntry(dir string, id cell.ID) {
