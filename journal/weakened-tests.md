@@ -47,3 +47,41 @@ These changes are sound:
 | `TestClosedCellExpiresNoCutAndLosesNoWriteOnceItOpens` | The cell's home is gone too | With its home, a closed cell no longer stops cuts, which the test needs. |
 | Mutants of `both-report`, `greater-last` and `reach-marker` | They remove the floor's rules too | Those would hide the removal, and have their own tests. |
 | Trace `half_speed` | Replaces two inputs of `slow` and `full` | Overload must move no cell by failover. `TestAStarvedHostLosesItsCellsHoweverBusyTheRestAre` holds the other side. |
+
+## A third reading
+
+Another model, which had written none of the changes, judged what the first table had kept on its authors' word, and what it had left out. Its runs shared six cores with other work, often with 30 or more threads waiting for them.
+
+| Test | What was tried | Verdict |
+|---|---|---|
+| The hold in `four-old-members` (33b2a2e) | One run without it. The backups then lacked some moves, and with site e cut off 16 writes still failed after 30 s. All succeeded after the heal, and 8 cells stayed short of `serving` | The system is right: such a cell [waits for `recover`](../docs/operations.md#most-members-restart). But the hold had left that case out, so the drill `four-lose-a-move` now has it. It passed both of its runs |
+| Drill `concentrator` | Nine runs, and **none passed**. Three failed before the first fault, five on an answer of 1.3 to 4.4 s, and one on 244 failed requests. All six that reached the checker passed it. In the last three, all but 23 of about 4,300 answers over 1 s came as the drill ended, when it sends 12,800 writes at once. 22 of those 23 came in one run's faults, at the sites with faulty routers | The limit stays. These runs show a lack of CPU, and cannot clear the system: a frozen router may leave little of the second to spare. No quiet cores were to be had. [Run alone on an earlier commit, it passed](../docs/results.md#the-simulator-and-drills) |
+| Five drills at `--parallel 8` | Not run, as it takes 32 free cores. The five were not named | Nothing was loosened for them but the manual, which now asks for four cores a drill. [Earlier failures with under two each](results-faults.md) gave no wrong answer |
+| The search that stopped at 28 GB | A smaller one, `-filling -disks 1 -damages 1`, got 70 s of CPU and did not finish either | No test lost anything, as it never had this search. The gap stands, and [its entry](log-relay.md#limits) says so: only walks combine damage with writes |
+| Traces `slow`, `full` | Read. 4e8ad24 also cut the CPU time of the store whose strain comes and goes. With the old input it is not failed over | Sound. A store with its share of the CPU and half the usual work looks like a full one. `half_speed` demands that such a store is relieved, which takes a minute where a failover took 2 s |
+| Traces `fixed_costs`, `overloaded`, `load` | Read | Sound. Every move is a planned one, and the first two still demand 45 s of rest. In `overloaded` the busiest store ends at 3.37 s of work, against 3.61 |
+| Trace `lag` | df6c373 also gave a full machine to the case of a queue that drains now and then. With the old input the store now loses its cells | Sound. That store's writes waited 1 to 3 s throughout, with nothing to show that it was full. The 5.76 s are the documented 5 s and the 750 ms that make a path late |
+| Trace `thin_site` | Run without the hold | Sound. The cell takes its spare back, and still fails over at 4.96 s. Only the hold reaches the case that the trace is for |
+| The routers' excuse (771ea07) | Read | Sound. It applies only while every router of a site is out, and the manual says that gateways never go past them |
+
+It also read the lines that tests, traces, drills, checkers, the model and mutants had lost or changed between 516a679 and 1db9bd0. These were weaker than they looked:
+
+| Test | What was wrong | Now |
+|---|---|---|
+| `TestALogSourceThatCannotReadHandsOverFromMemory`, `TestARestartedLogSourceThatCannotReadDoesNotHoldItsCell` | No line had changed, but since 4fa2bba their home was not ahead. Both passed without the preload of entries, and with an unsound copy that lets go of them | Both check that the home is ahead. The second catches both removals, and the first still neither |
+| The mutants `unsound-source` and `unsound-handover` | They survived the test that was written for them, also on 516a679, and their packages' traces | `TestALogThatCannotBeReadIsLeftAlone` bounds the epochs, and catches the first. The second also removes the check of a hand-over's size, which hid it, and is caught |
+| `TestAWrongStateThatIsNotYetSweptIsNotArchived` | d43b00a cut its ledger to a quarter with the fix, which helps the sweep to find the row first. It is then skipped | It has its 400,000 entries again, and passes |
+
+These changes are sound:
+
+| Test | Change | Why |
+|---|---|---|
+| Trace `stamp`, and the simulator's joint plans | A plan takes requests of its own epoch | Only once it serves jointly. A caller is still never served outside its stamp, and the simulator now also checks each answer's epoch and store |
+| `TestAnInquiryAfterAFailedPlanDoesNotCoverTheNextPlan` | The stamp is 7, not 9 | A stamp of 9 is no longer sent early. The test fails if the inquiry covers the epoch of the opening |
+| Traces `reach`, `forced-old-tail`, `dispute-*`; `TestALogOutOfReachIsRelayed` | The standby holds the write in doubt, or loses one. Refused entries are in no log | A home no longer writes first. The mutants `reach`, `relay` and `relay-leads` are caught |
+| The mutants `standby-ack` and `joint-next` | They also remove the home's wait for its standby | That wait hides them: the old forms pass the replica's traces and 60 seeds. The new ones fail as `not-durable`, `joint-next` on only one of those seeds |
+| `TestAHalfClosedPipelineThatOverfillsTheWindowIsNotPaidAfterAPause` | One write is subtracted | The pause itself costs that one, so the old count could never have passed |
+| The simulator's `steadyStores` | A store that has just failed is left out | It would have been 40 ms later. `heldBy` has lost an exclusion, so forces are held to more |
+| The tests of a restored cluster's origin | The members supply it | The demand on the marks is the same. The origin must now come with every message of records, and outlast restarts |
+| The admission tests | A seed may come from a test's name | No bound or shape changed, and failing seeds joined the expected failures |
+| `TestAnInputThatIsTooLongIsRefusedUndecoded` | Replaced by a test that such bodies are decoded one at a time | Measuring the raw text refused bodies that ee73f9b took |
