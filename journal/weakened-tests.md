@@ -55,7 +55,7 @@ Another model, which had written none of the changes, judged what the first tabl
 | Test | What was tried | Verdict |
 |---|---|---|
 | The hold in `four-old-members` (33b2a2e) | One run without it. The backups then lacked some moves, and with site e cut off 16 writes still failed after 30 s. All succeeded after the heal, and 8 cells stayed short of `serving` | The system is right: such a cell [waits for `recover`](../docs/operations.md#most-members-restart). But the hold had left that case out, so the drill `four-lose-a-move` now has it. It passed both of its runs |
-| Drill `concentrator` | Nine runs, and **none passed**. Three failed before the first fault, five on an answer of 1.3 to 4.4 s, and one on 244 failed requests. All six that reached the checker passed it. In the last three, all but 23 of about 4,300 answers over 1 s came as the drill ended, when it sends 12,800 writes at once. 22 of those 23 came in one run's faults, at the sites with faulty routers | The limit stays. These runs show a lack of CPU, and cannot clear the system: a frozen router may leave little of the second to spare. No quiet cores were to be had. [Run alone on an earlier commit, it passed](../docs/results.md#the-simulator-and-drills) |
+| Drill `concentrator` | Nine runs on crowded cores, and none passed. Three failed before the first fault, five on an answer of 1.3 to 4.4 s, and one on 244 failed requests. All six that reached the checker passed it. In the last three, all but 23 of about 4,300 answers over 1 s came as the drill ended, when it sends 12,800 writes at once. Once most other work had left those cores, eight runs of d843cba all passed, with slowest answers of 0.77 to 0.89 s | The limit stays, and the failures are put down to a lack of CPU. The margin is thin even on six cores, so run this drill alone |
 | Five drills at `--parallel 8` | Not run, as it takes 32 free cores. The five were not named | Nothing was loosened for them but the manual, which now asks for four cores a drill. [Earlier failures with under two each](results-faults.md) gave no wrong answer |
 | The search that stopped at 28 GB | A smaller one, `-filling -disks 1 -damages 1`, got 70 s of CPU and did not finish either | No test lost anything, as it never had this search. The gap stands, and [its entry](log-relay.md#limits) says so: only walks combine damage with writes |
 | Traces `slow`, `full` | Read. 4e8ad24 also cut the CPU time of the store whose strain comes and goes. With the old input it is not failed over | Sound. A store with its share of the CPU and half the usual work looks like a full one. `half_speed` demands that such a store is relieved, which takes a minute where a failover took 2 s |
