@@ -280,7 +280,7 @@ func (h *home) flush() {
 		// The one place where a write commits: on this disk and on the standby's, or on those of both pairs.
 		h.commit = min(max(h.commit, min(h.log.durable, h.standby.theirDurable)), h.undisputed())
 	} else if h.joint != nil {
-		h.commit = min(max(h.commit, min(h.log.durable, h.joint.durable(h.led.Position))), h.undisputed())
+		h.commit = min(max(h.commit, h.joint.durable(h.log.durable, h.led.Position)), h.undisputed())
 	}
 	if n := len(h.reads); n > 0 && h.reads[n-1].after == h.seq && h.now-h.standby.sentAt >= minProbeGap {
 		h.standby.probeDue = true

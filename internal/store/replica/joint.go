@@ -77,8 +77,11 @@ func (h *home) ackedJointly(from cell.NodeID, m *msg.Ack) {
 	}
 }
 
-// durable is how far every follower has the log, or zero until each has agreed and has the marker [joint-next].
-func (j *joint) durable(marker cell.Position) cell.Position {
+// durable is how far the home and every follower have the log, or zero until all have agreed and have the marker [joint-next].
+func (j *joint) durable(own, marker cell.Position) cell.Position {
+	if own < marker {
+		return 0
+	}
 	through := j.senders[0].theirDurable
 	for _, s := range j.senders {
 		if !s.backs || s.theirDurable < marker {
@@ -86,7 +89,7 @@ func (j *joint) durable(marker cell.Position) cell.Position {
 		}
 		through = min(through, s.theirDurable)
 	}
-	return through
+	return min(through, own)
 }
 
 // seen is the last Seq of which it is known that every follower has answered one as late [joint-read].
