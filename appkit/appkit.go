@@ -80,14 +80,14 @@ func takeBody[In any](r cellgate.Request, c *command) {
 	if err == nil {
 		c.input, err = json.Marshal(in)
 	}
-	switch {
-	case long && (err != nil || len(c.input) > MaxInputBytes):
-		r.Fail("the body must be at most %d bytes of JSON", MaxInputBytes)
-	case err != nil:
-		c.verb, c.input = inquire, []byte(err.Error())
-	default:
-		c.lossy = jsonbody.Decode(c.input, &again) != nil || !reflect.DeepEqual(in, again)
+	if long && (err != nil || len(c.input) > MaxInputBytes) {
+		err = fmt.Errorf("the body must be at most %d bytes of JSON", MaxInputBytes)
 	}
+	if err != nil {
+		c.verb, c.input = inquire, []byte(err.Error())
+		return
+	}
+	c.lossy = jsonbody.Decode(c.input, &again) != nil || !reflect.DeepEqual(in, again)
 }
 
 // decodingLong has bodies take turns that are within the limit only if they encode as less.

@@ -288,7 +288,12 @@ func TestABodyIsNotTooLongForTheEmptyFieldsThatItSpellsOut(t *testing.T) {
 		Note string `json:"note,omitempty"`
 	}
 	c := newCluster(t, shop[struct{ Lines []line }](shopPath))
-	c.expect("1", "buy", "ada", "1", `{"Lines":[{}`+strings.Repeat(`,{"note":""}`, MaxInputBytes/10)+`]}`)
+	body := `{"Lines":[{}` + strings.Repeat(`,{"note":""}`, MaxInputBytes/10) + `]}`
+	c.expect("1", "buy", "ada", "1", body)
+
+	c.upgrade(shop[struct{ Lines []struct{} }](shopPath))
+	c.expect("again 1", "buy", "ada", "1", body)
+	c.expect("400", "buy", "ada", "2", body)
 }
 
 // cents reads euros, and has no encoding of its own.

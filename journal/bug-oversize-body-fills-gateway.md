@@ -10,6 +10,8 @@
 | A looser first limit, or a count of the body's values | Only moves that threshold, and a map of nulls passes the count |
 | **Decode long bodies one at a time, and only once** | Chosen. No answer changes |
 
-**Cost.** Long bodies wait for each other, and can keep one core busy.
+A second tester had such a repeat refused once the struct had changed. A body that is too long is now refused like any that does not fit, after its key has been looked up.
+
+**Cost.** Long bodies wait for each other, and can keep one core busy. Each goes to its store before it is refused.
 
 **Tests:** `TestBodiesThatMayBeTooLongAreDecodedOneAtATime` and `TestABodyIsNotTooLongForTheEmptyFieldsThatItSpellsOut`.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -16,7 +15,7 @@ func TestAWriteDoesNotWaitForABatchBehindIt(t *testing.T) {
 		s.run(200*time.Millisecond + phase)
 		r.write("x", false)
 		s.run(2 * time.Millisecond)
-		r.home.group.Step(s.now, msg.To(r.home.self.Store), &msg.OutboxBatch{Cell: theCell, Epoch: s.record.Epoch, From: cell.ID(theCell + 1), Body: []byte("y")})
+		r.home.group.Step(s.now, msg.To(r.home.self.Store), &msg.OutboxBatch{Cell: theCell, Epoch: s.record.Epoch, From: theCell + 1, Body: []byte("y")})
 		s.run(2*oneWay + 3*time.Millisecond)
 		if len(r.home.replies) != 1 {
 			t.Errorf("at phase %v, the write has no answer after a round trip and two syncs", phase)
