@@ -13,11 +13,14 @@
 | Option | Verdict |
 |---|---|
 | Have `stop` wait for a cut of a higher number | Mends one command, and not the alert |
-| Take the greater of the ages by both clocks | A fast leader or a slow store would still raise the alert, and `start` would wait for ever |
-| **Age a cut from its announcement, by the member's monotonic clock** | Chosen. A home marks a cut only after it was announced, so that bounds what it lacks |
+| Age a cut from its announcement alone, by the member's monotonic clock (c7a4116) | A tester of that fix had `stop` take an old cut for its last with every clock right, in two ways. A frozen follower dated old announcements as it read them, and members that had all restarted used a number again |
+| **Take the greater of that and the age by wall clocks** | Chosen. It is never less than ee73f9b's |
 
-Followers note the announcements too, so a new leader knows them. Only a cut from before a member's start is aged by wall clocks, and never as younger than the first announcement that the member heard.
+## Still open
+
+A slow store or a fast leader still makes a sound backup look stale (`TestACutsAgeDoesNotRestOnWallClocks`, expected to fail). A slow leader **and** one of the two cases above would still pass an old cut.
+Both need a number that the present leader has announced above all that any home has marked. That was not built.
 
 **Cost.** A member keeps at most 4,096 times. Ages are longer by the announcement's trip.
 
-**Test:** `TestACutsAgeDoesNotRestOnWallClocks`. In the tester's cases all three deposits are now archived, and the dead backup exits with 1.
+**Tests:** `TestASlowLeadersClockMakesNoCutLookFresh` and `TestAnAnnouncementThatIsHeardLateMakesNoCutLookFresh`. In the first tester's cases all three deposits are now archived, and the dead backup exits with 1.

@@ -39,15 +39,12 @@ func (as announcements) latest(cut uint64) int {
 	return sort.Search(len(as), func(i int) bool { return as[i].cut > cut }) - 1
 }
 
-// age returns the time since a cut was announced. Only of one that is older than all that were noted
-// must it go by wall clocks.
+// age is the greater of the time since a cut was announced, and its age by wall clocks. Either can be too short:
+// an announcement may be heard late, or its number used again after the members restart.
 func (as announcements) age(cut uint64, byWallClock time.Time) time.Duration {
-	if i := as.latest(cut); i >= 0 {
-		return time.Since(as[i].at)
-	}
 	age := max(0, time.Since(byWallClock))
 	if len(as) > 0 {
-		age = max(age, time.Since(as[0].at))
+		age = max(age, time.Since(as[max(as.latest(cut), 0)].at))
 	}
 	return age
 }

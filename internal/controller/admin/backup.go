@@ -23,7 +23,7 @@ type Backup struct {
 	// Cut is the newest that can be restored, or zero. It holds every write from before Time.
 	Cut  uint64    `json:"cut"`
 	Time time.Time `json:"time,omitzero"`
-	// AgeSeconds is the time since it was announced, or since the backup was started if there is no cut.
+	// AgeSeconds is the time since then or since it was announced, whichever is more, or since the backup was started if there is no cut.
 	AgeSeconds float64 `json:"age_seconds"`
 	// Behind lists the cells that hold back the next cut, and WithoutSnapshot counts those that await a snapshot.
 	Behind          []int `json:"cells_behind"`
