@@ -94,7 +94,8 @@ func TestBackupGoesBackToTheArchiveThatAMistypedStartEnded(t *testing.T) {
 	c.run("backup", "start", "--to", mistyped)
 	c.depositToMany()
 	c.refuses("not this cluster's last", "backup", "start", "--to", others)
-	c.run("backup", "start", "--to", url)
+	c.refuses("give --retain", "backup", "start", "--to", url)
+	c.run("backup", "start", "--to", url, "--retain", "72h")
 	if rows := exportEntries(t, url); len(rows) != accounts+many {
 		t.Errorf("the archive lacks %d entries", accounts+many-len(rows))
 	}

@@ -73,12 +73,16 @@ If the nodes cannot use a new place, the last setting is put back.`,
 		if err != nil {
 			return err
 		}
+		// The last setting's retention is another archive's, and could delete this one's history.
+		if last := s.Backup; last != nil && last.Archive != a.ID && a.Follows != last.Archive && !flags.Changed("retain") {
+			return exitError{exitRefused, errors.New("refused: to go back to an earlier archive, give --retain; its older cuts are then deleted")}
+		}
 		setting.Archive = a.ID
 		if err := c.startBackup(ctx, a, setting, s.Backup, noWait); err != nil {
 			return err
 		}
 		if last := s.Backup; last != nil && last.On && a.Follows == last.Archive {
-			fmt.Fprintf(c.progress, "this is a new archive, and that at %s has ended; to go back to it, run `backup start` with its URL\n", last.URL)
+			fmt.Fprintf(c.progress, "this is a new archive, and that at %s has ended; to go back to it, run `backup start` with its URL and its --retain\n", last.URL)
 		}
 		_, err = c.showBackup(ctx)
 		return err
