@@ -41,3 +41,11 @@ An outbox batch is repeated after 1 to 2.5 s, but with one group only. None of t
 
 **Tests:** `TestCopiesOverAThinLinkGoOnceAndKeepItsQueueShort`, `TestCopyYieldsWhenItsLinkGrowsThinAndRecoversAfter` (the queue reached 265 s before), `TestSmallCellsTakeAFewRoundTripsOnALinkThatIsNotKnown`,
 `TestChunksGoWholeUnlessPiecesAreAskedFor`.
+
+## Still open
+
+An independent tester of this fix found copies far slower on a link with no limit. One of 12 MB took 4 s on 516a679. It took 35 s with 200 ms of jitter, and had under 2.5 MB after 40 s once the delay had risen 2.5 times.
+A refill at 2% loss was four times slower, though the lab's loss favours the earlier code.
+
+Any one round trip of 100 ms over the least shrinks the window. RFC 6817's filter on the present delay is the thing to try, and no fix has been tried. The window was kept, since without it a move on a thin link never ended, and sound stores were failed over.
+`TestAWindowOpensOnAnEmptyLinkWhoseDelayVaries` is expected to fail.

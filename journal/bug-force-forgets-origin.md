@@ -31,3 +31,10 @@ The first guess was that the members could keep nothing without a new wire versi
 **Cost.** A byte in each report, gossip and list of records, one more read as a home starts, and one sync at each member after a restore. In a cluster that was never restored, a force waits for an absent store only if no cell has served since the leader started.
 
 **Tests:** `TestMarksGoOnRisingThroughAForceWhenNoStoreThatIsUpWasRestored`, `TestMarksGoOnRisingThroughForcesToBeforeARestoreAndBack`, `TestACopyOfAStuckCellTellsItsOrigin`, `TestTheOriginOutlastsItsStoreAndAllButOneMembersFolder`, `TestTheOriginIsKeptWholeOrNotAtAll` and the trace `force_origin`. The simulator restores no archive.
+
+## Still open
+
+An independent tester of the fix put the members on folders from before the restore, and four stores on empty disks. The force was accepted, and none of 300 new transfers arrived. There are two causes, and no fix has been tried.
+
+- A stuck copy reads its origin from its applied state, and after a crash the restore may be only in its log (`TestACopyOfAStuckCellTellsAnOriginThatIsOnlyInItsLog`).
+- The origin of an earlier restore lets a force through while a store is away (`TestAForceWaitsForAnAbsentStoreThoughTheMembersKnowAnEarlierOrigin`).

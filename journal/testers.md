@@ -23,6 +23,14 @@ Testers of the fixes up to be58afb found five bugs in the controller's members, 
 | Overload | c285678 | Slow disks, pauses and loss, beside be58afb | a regression that refused reads |
 | The check of what a home loads, stamps of a plan, pipelines | 120a2a5 | 1.04 million recorded attempts, 60,000 waiting transfers, 194,000 messages | a false dispute in mid-upgrade; a half-closed pipeline paid late |
 
-The later fixes to `cell lost`, founding and overload have had no tester, nor have the planner's beyond ordinary drains and moves.
+| Promises and fixes | Commit | How | Finds |
+|---|---|---|---|
+| The core, with wrong clocks, forces and cells of 60 MB | 516a679 | 1.04 million recorded attempts | no loss; the backup's age, and copies on thin links |
+| S3, upgrades from ee73f9b and c6eda86, CAs and keys | 516a679 | 53,000 writes through 63 rounds of faults | two stalls of the backup |
+| The Go client, appkit, feeds, HAProxy | 516a679 | 160,000 writes and 30,000 messages | six, one of them a wrong amount |
+| Writes that go to the standby first, the origin, joint epochs | f9d86e3 | 1.09 million recorded attempts | three, one of them lost transfers |
+| Fitting, pipelines, `init`, import, cards | f9d86e3 | 46 shapes of receiver, and 36,000 operations | four |
+| Shared repeats, joint openings | 117da7e | 1.6 million recorded requests | two, neither of money |
+| Copying, and the backup's checks | 117da7e | Aimed cases | five regressions |
 
-No tester has had wrong wall clocks, clocks' rates, cells of several GB, or the units under systemd.
+No tester has had the force across a gap, the check of a backup's snapshots, the fixes for members that wake and for missed certificates, clocks' rates, cells of several GB, or the units under systemd.
