@@ -8,7 +8,7 @@ import (
 )
 
 // A long scan has each of its rows looked up at both of the pair, until the sweep arrives. So a home remembers
-// the ranges that have passed that check. They count as swept, and a row costs one check however often it is read.
+// the ranges that have passed that check. A row that a scan finds in one counts as swept, so it costs one check however often it is paged.
 
 // A scan is remembered if at least minRememberedRows were checked for it. At maxRememberedRanges all are forgotten.
 const minRememberedRows, maxRememberedRanges = 32, 4096

@@ -38,3 +38,42 @@ func TestAPageWithAWrongRowIsNotAnsweredHoweverOftenItIsRead(t *testing.T) {
 		}
 	}
 }
+
+func TestNoReadTakesARowThatTheHomeHasLostForAbsent(t *testing.T) {
+	lost := row(rows - 900)
+	for what, read := range map[string]string{
+		"a lookup":                  fmt.Sprintf("%s?", lost),
+		"a scan across it":          fmt.Sprintf("%s~3", row(rows-901)),
+		"a scan that begins at it":  fmt.Sprintf("%s~1", lost),
+		"a scan to the range's end": fmt.Sprintf("%s~0", row(rows-901)),
+	} {
+		for _, before := range []string{"", page(0, 200)} {
+			s := largeCell(t)
+			s.named("a").disk.Copy(theCell).State().Delete(lost)
+			s.play(t, "run 70ms\n"+before+"run 25ms")
+			if out := s.play(t, "read a "+read+"\nrun 1s"); strings.Contains(out, ": done") || !strings.Contains(out, "a discards") {
+				t.Errorf("%s, after %q:\n%.200s", what, before, out)
+			}
+		}
+	}
+}
+
+func TestAScanOfASoundStateWaitsOnlyUntilItIsSwept(t *testing.T) {
+	s := largeCell(t)
+	s.play(t, "run 70ms")
+	for _, step := range []struct {
+		what, before, read string
+		atOnce             bool
+	}{
+		{"swept rows", "", "a00000~5", true},
+		{"later rows", "", "a05000~5", false},
+		{"no rows", "", "b~5", false},
+		{"later rows, behind a write", "write a y\n", "a05000~0", false},
+		{"a swept state", "run 1s\n", "a05000~0", true},
+	} {
+		atOnce := s.play(t, step.before+"read a "+step.read)
+		if all := atOnce + s.play(t, "run 25ms"); strings.Contains(atOnce, ": done") != step.atOnce || !strings.Contains(all, step.read+": done") {
+			t.Errorf("a scan of %s gets %.80q at once, and %.80q in all", step.what, atOnce, all)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -179,13 +180,19 @@ func (appender) Query(state kv.Reader, query []byte) ([]byte, error) {
 	if string(query) == "poison" {
 		return nil, replica.ErrMachine
 	}
-	if from, count, ok := strings.Cut(string(query), "+"); ok { // So many rows from a key on.
-		var values []byte
-		err := state.Scan([]byte(from), []byte("k"), func(_, value []byte) bool {
+	if i := bytes.IndexAny(query, "+~"); i >= 0 { // So many rows from a key on: a page as the wallet reads it, or else a plain scan.
+		scan, values := state.Scan, []byte(nil)
+		if layers, ok := state.(kv.Layered); ok && query[i] == '+' {
+			scan = layers.ScanOlder
+		}
+		err := scan(query[:i], []byte("k"), func(_, value []byte) bool {
 			values = append(values, value...)
-			return fmt.Sprint(len(values)) != count
+			return fmt.Sprint(len(values)) != string(query[i+1:])
 		})
 		return values, err
+	}
+	if key, ok := bytes.CutSuffix(query, []byte("?")); ok {
+		return state.Get(key)
 	}
 	return state.Get([]byte("k"))
 }

@@ -100,12 +100,12 @@ type witness struct {
 }
 
 func (w *witness) note(key []byte) {
-	if bytes.Compare(key, w.unswept) >= 0 && !w.sweep.ahead.has(key) {
+	if bytes.Compare(key, w.unswept) >= 0 {
 		w.keys = append(w.keys, bytes.Clone(key))
 	}
 }
 
-// noting makes one of the disk's scans.
+// noting makes one of the disk's scans. A remembered range vouches only for the rows that a scan finds in it: the home may lack others.
 func (w *witness) noting(scan func(from, to []byte, visit func(key, value []byte) bool) error, from, to []byte, visit func(key, value []byte) bool) error {
 	var first, last []byte
 	noted := len(w.keys)
@@ -114,7 +114,9 @@ func (w *witness) noting(scan func(from, to []byte, visit func(key, value []byte
 			first = bytes.Clone(key)
 		}
 		last = append(last[:0], key...)
-		w.note(key)
+		if !w.sweep.ahead.has(key) {
+			w.note(key)
+		}
 		return visit(key, value)
 	})
 	if len(w.keys)-noted >= minRememberedRows {
@@ -128,8 +130,22 @@ func (w *witness) Get(key []byte) ([]byte, error) {
 	return w.disk.Get(key)
 }
 
+// Scan also rests on the rows that it does not find, so it notes a scan key.
 func (w *witness) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	return w.noting(w.disk.Scan, from, to, visit)
+	visited := scanned{from: bytes.Clone(from), to: bytes.Clone(to)}
+	err := w.noting(w.disk.Scan, from, to, func(key, value []byte) bool {
+		more := visit(key, value)
+		if !more {
+			visited.to = append(bytes.Clone(key), 0)
+		}
+		return more
+	})
+	if err != nil || bytes.Compare(visited.to, w.unswept) <= 0 {
+		return err
+	}
+	key, err := w.tx.renewed(visited.key())
+	w.keys = append(w.keys, key)
+	return err
 }
 
 // GetNewer implements kv.Layered. What it finds has come from the log, since the state was loaded.
@@ -140,10 +156,10 @@ func (w *witness) GetNewer(key []byte) []byte {
 	return nil
 }
 
-// ScanOlder implements kv.Layered.
+// ScanOlder implements kv.Layered. Its caller knows which keys to expect, and so notices a lost row itself.
 func (w *witness) ScanOlder(from, to []byte, visit func(key, value []byte) bool) error {
 	if layers, ok := w.disk.(kv.Layered); ok {
 		return w.noting(layers.ScanOlder, from, to, visit)
 	}
-	return w.Scan(from, to, visit)
+	return w.noting(w.disk.Scan, from, to, visit)
 }
