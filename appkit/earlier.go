@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // Each search of earlierInputs ends at either of these.
@@ -20,7 +22,7 @@ func (c command) earlierInputs(yield func([]byte) bool) {
 	if !yield(escaped.Bytes()) || !json.Valid(c.input) {
 		return
 	}
-	input, sent := parseTree(c.input, ""), parseTree(c.sent, "")
+	input, sent := parseTree(c.input).locate(""), parseTree(c.sent).locate("")
 	given := map[string]bool{}
 	sent.visit(func(n *tree) bool { given[n.path] = true; return true })
 	var absent []string
@@ -95,6 +97,22 @@ func rearrange(input *tree, given map[string]bool, visit func(arrangement) bool)
 			}
 		}
 	}
+}
+
+// maxPathBytes bounds the depth of a search, and so the work of naming its fields.
+const maxPathBytes = 256
+
+// locate gives t and all beneath it their paths, which go by names alone. So the elements of an array share one.
+func (t *tree) locate(path string) *tree {
+	t.path = path
+	if len(path) > maxPathBytes {
+		t.children = nil
+	}
+	for _, child := range t.children {
+		name, _ := jsontext.AppendUnquote(nil, child.name) // An element has no name.
+		child.locate(path + "\x00" + string(name))
+	}
+	return t
 }
 
 // field has the paths of a member and of its object.

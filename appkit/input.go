@@ -41,19 +41,16 @@ func unmarshalWhole(text []byte, v any) error {
 
 // fit leaves out of a message the fields that In lacks. A program may send more than its own receiver wants, and a field
 // that the receiver lacks all the same must then come from another version. The rest keeps its text: In may not encode what it reads.
-// If odd tags hide some of the surplus, the message stays whole and is not marked as fitted.
 func fit[In any](c *call) error {
+	c.params = []param{fitted}
 	if unmarshalWhole(c.input, new(In)) == nil {
-		c.params = []param{fitted}
 		return nil
 	}
 	if err := json.Unmarshal(c.input, new(In)); err != nil {
 		return err
 	}
-	if text := withoutSurplus[In](c.input); unmarshalWhole(text, new(In)) == nil {
-		c.input, c.params = text, []param{fitted}
-	}
-	return nil
+	c.input = withoutSurplus[In](c.input)
+	return unmarshalWhole(c.input, new(In))
 }
 
 // takesPath reports whether a request's path has the parts that this version's has.

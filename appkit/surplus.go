@@ -1,75 +1,88 @@
 package appkit
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
-
-	jsonv2 "github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
-	jsonv1 "github.com/go-json-experiment/json/v1"
+	"sync"
 )
 
 // withoutSurplus returns valid JSON without the members that encoding/json would ignore in an In. The rest keeps its text.
 func withoutSurplus[In any](text []byte) []byte {
-	p := pruner{types: map[int64]reflect.Type{}, input: jsontext.NewDecoder(bytes.NewBuffer(text), jsonv1.DefaultOptionsV1())}
-	// Only this decoder tells which type each value goes into. It differs on some values and tags, so it is asked no more.
-	note := jsonv2.UnmarshalFromFunc(func(d *jsontext.Decoder, into any) error {
-		t, kind := reflect.TypeOf(into).Elem(), d.PeekKind()
-		_, readsItself := into.(json.Unmarshaler)
-		if readsItself || t.Kind() == reflect.Interface || kind != '{' && kind != '[' {
-			p.types[d.InputOffset()] = nil
-			return d.SkipValue()
-		}
-		p.types[d.InputOffset()] = t
-		return errors.ErrUnsupported // The decoder goes on as it would have.
-	})
-	if jsonv2.Unmarshal(text, new(In), jsonv1.DefaultOptionsV1(), jsonv2.WithUnmarshalers(note)) != nil {
-		return text
-	}
-	return p.appendValue(nil)
+	t := parseTree(text)
+	t.prune(reflect.TypeFor[*In]())
+	return t.appendAs(nil, func(members []*tree) []*tree { return members })
 }
 
-// ignores reports whether encoding/json has no field of a type for a quoted name.
-func ignores(t reflect.Type, name []byte) bool {
-	probe, into := slices.Concat([]byte("{"), name, []byte(":null}")), reflect.New(t).Interface()
-	return unmarshalWhole(probe, into) != nil && json.Unmarshal(probe, into) == nil
-}
-
-// pruner copies JSON that has been read without error once.
-type pruner struct {
-	input *jsontext.Decoder
-	// types has the offset of each value that had a place, and its type if it was read part by part.
-	types map[int64]reflect.Type
-}
-
-func (p pruner) appendValue(buf []byte) []byte {
-	t, kind := p.types[p.input.InputOffset()], p.input.PeekKind()
-	if t == nil {
-		value, _ := p.input.ReadValue()
-		return append(buf, value...)
+// prune removes the members beneath t that have no place in a type.
+func (t *tree) prune(into reflect.Type) {
+	// This is how encoding/json looks for a type that reads itself, and so cannot be looked into.
+	if into.Kind() != reflect.Pointer && into.Name() != "" {
+		into = reflect.PointerTo(into)
 	}
-	_, _ = p.input.ReadToken()
-	buf = append(buf, byte(kind))
-	for first := len(buf); p.input.PeekKind() != '}' && p.input.PeekKind() != ']'; {
-		before := len(buf)
-		if before > first {
-			buf = append(buf, ',')
-		}
-		var surplus bool
-		if kind == '{' {
-			name, _ := p.input.ReadValue()
-			buf = append(append(buf, name...), ':')
-			_, placed := p.types[p.input.InputOffset()]
-			surplus = !placed && ignores(t, name)
-		}
-		buf = p.appendValue(buf)
-		if surplus {
-			buf = buf[:before]
+	for ; into.Kind() == reflect.Pointer; into = into.Elem() {
+		if into.Implements(reflect.TypeFor[json.Unmarshaler]()) {
+			return
 		}
 	}
-	end, _ := p.input.ReadToken()
-	return append(buf, byte(end.Kind()))
+	switch kind := into.Kind(); {
+	case kind == reflect.Map || kind == reflect.Slice || kind == reflect.Array:
+		for _, child := range t.children {
+			child.prune(into.Elem())
+		}
+	case kind == reflect.Struct && t.text.Kind() == '{':
+		t.children = slices.DeleteFunc(t.children, func(member *tree) bool {
+			field, known := fieldType(into, member.name)
+			if known && len(member.children) > 0 {
+				member.prune(field)
+			}
+			return !known
+		})
+	}
+}
+
+// standIns has the standIn of each struct that fieldType has been asked about.
+var standIns sync.Map
+
+// fieldType returns the type of the field that a quoted name stands for in a struct. Only encoding/json knows its
+// rules for tags, case and embedding. So it is given a value that fits no field, and its complaint names the one it chose.
+func fieldType(of reflect.Type, name []byte) (_ reflect.Type, known bool) {
+	s, ok := standIns.Load(of)
+	if !ok {
+		s, _ = standIns.LoadOrStore(of, standIn(of, nil))
+	}
+	err := json.Unmarshal(slices.Concat([]byte("{"), name, []byte(":0}")), reflect.New(s.(reflect.Type)).Interface())
+	if misfit, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return misfit.Type.Field(0).Type.Elem(), true
+	}
+	return nil, false
+}
+
+// standIn returns a struct with the names, tags and embedding of t, and none of the application's methods. Its fields are
+// all structs, and each struct begins with a label. outer has those that t is embedded in, which may include t itself.
+func standIn(t reflect.Type, outer []reflect.Type) reflect.Type {
+	fields := []reflect.StructField{label(t)}
+	if slices.Contains(outer, t) {
+		return reflect.StructOf(fields)
+	}
+	for f := range t.Fields() {
+		inner := f.Type
+		if inner.Kind() == reflect.Pointer {
+			inner = inner.Elem()
+		}
+		if f.Anonymous && inner.Kind() == reflect.Struct {
+			name := fmt.Sprint("Embedded__", len(fields)) // Its own never counts, and may not be exported.
+			fields = append(fields, reflect.StructField{Name: name, Tag: f.Tag, Type: standIn(inner, append(outer, t)), Anonymous: true})
+		} else if f.IsExported() {
+			fields = append(fields, reflect.StructField{Name: f.Name, Tag: f.Tag, Type: reflect.StructOf([]reflect.StructField{label(f.Type)})})
+		}
+	}
+	return reflect.StructOf(fields)
+}
+
+// label is a field that JSON cannot reach, and that points to the type which is stood in for.
+func label(t reflect.Type) reflect.StructField {
+	return reflect.StructField{Name: "Label__", Tag: `json:"-"`, Type: reflect.PointerTo(t)}
 }

@@ -7,39 +7,46 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// maxTreePath bounds the depth of a tree, and so the work of parsing one.
-const maxTreePath = 256
-
 // tree is a JSON value with its exact text.
 type tree struct {
-	// path leads to it by names alone, so it is the same for all the elements of an array.
-	path string
 	// name is quoted, and nil but for a member of an object.
 	name, text jsontext.Value
-	children   []*tree
-	// field is set by numberFields.
+	// children is nil if the value is written as its text.
+	children []*tree
+	// path is set by locate, and field by numberFields.
+	path  string
 	field int
 }
 
-func parseTree(text jsontext.Value, path string) *tree {
-	t := &tree{path: path, text: text}
-	if kind := text.Kind(); kind != '{' && kind != '[' || len(path) > maxTreePath {
+// parseTree takes all that encoding/json does, in one pass. It stops at a fault in the text.
+func parseTree(text []byte) *tree {
+	d := jsontext.NewDecoder(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	var err error
+	var next func() *tree
+	next = func() *tree {
+		t, kind := &tree{}, d.PeekKind()
+		if kind != '{' && kind != '[' {
+			t.text, err = d.ReadValue()
+			t.text = text[int(d.InputOffset())-len(t.text) : d.InputOffset()]
+			return t
+		}
+		_, err = d.ReadToken()
+		start := max(d.InputOffset()-1, 0)
+		for err == nil && d.PeekKind() != '}' && d.PeekKind() != ']' {
+			var name jsontext.Value
+			if kind == '{' {
+				name = next().text // After an error, the next read fails too.
+			}
+			child := next()
+			child.name, t.children = name, append(t.children, child)
+		}
+		if err == nil {
+			_, err = d.ReadToken()
+		}
+		t.text = text[start:d.InputOffset()]
 		return t
 	}
-	d := jsontext.NewDecoder(bytes.NewBuffer(text))
-	_, err := d.ReadToken()
-	for err == nil && d.PeekKind() != '}' && d.PeekKind() != ']' {
-		var name, value jsontext.Value
-		if text.Kind() == '{' {
-			name, _ = d.ReadValue() // After an error, the next read fails too.
-			name = name.Clone()
-		}
-		value, err = d.ReadValue()
-		unquoted, _ := jsontext.AppendUnquote(nil, name) // An element has no name.
-		child := parseTree(value.Clone(), path+"\x00"+string(unquoted))
-		child.name, t.children = name, append(t.children, child)
-	}
-	return t
+	return next()
 }
 
 // visit calls f with t, and if that returns true goes on beneath it.
@@ -57,7 +64,7 @@ type arrangement func(members []*tree) []*tree
 // appendAs appends compact JSON, with each object's members arranged.
 func (t *tree) appendAs(buf []byte, arrange arrangement) []byte {
 	children := t.children
-	if len(children) == 0 {
+	if children == nil {
 		return append(buf, t.text...)
 	}
 	if t.text.Kind() == '{' {

@@ -232,7 +232,7 @@ func TestAMessageIsFittedInOnePassHoweverManyFieldsItsReceiverLacks(t *testing.T
 	}
 }
 
-// The decoder that finds unknown fields differs from encoding/json on some tags.
+// Other decoders differ from encoding/json on these tags.
 func TestFittingNeverChangesWhatAReceiverGets(t *testing.T) {
 	type odd struct {
 		Strict int `json:"amount,case:strict"`

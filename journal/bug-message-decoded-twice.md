@@ -16,6 +16,6 @@ A message that ee73f9b left waiting is now read as that release would read it, w
 
 I took the decoder that names unknown fields to agree with `encoding/json`. A tester of this fix showed that it differs on odd tags, so that a wanted field was removed. `encoding/json` now confirms each field that is left out (`TestFittingNeverChangesWhatAReceiverGets`).
 
-**Limit.** If surplus lies beneath a field whose tag `encoding/json` ignores as invalid or unknown, or has that tag's name, the message is sent whole, and an older store would then not refuse a new field of it.
+Surplus beneath such a field was still missed, until [that decoder was dropped](bug-surplus-beneath-odd-tags.md).
 
 **Cost:** a message with surplus fields is parsed five more times. **Tests:** `TestAReceiverGetsWhatWasSentThoughItsInputCannotBeEncoded`, `TestAMessageLosesOnlyTheFieldsThatItsReceiverLacks`.
