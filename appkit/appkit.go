@@ -61,8 +61,7 @@ func Write[In, Out any](name, path string, run func(tx *Tx, in In) (Out, error))
 	return endpoint(name, "POST", path, cellgate.KeyedWrite, takeBody[In], decoding((*call).decodeBody, run))
 }
 
-// takeBody reads a write's body. One that does not fit In may repeat a request that an earlier version took.
-// So it becomes an inquiry, whose input is the complaint to give if the key has no answer for it.
+// takeBody reads a write's body. One that does not fit In may repeat a request that an earlier version took, so it is not refused here.
 func takeBody[In any](r cellgate.Request, c *command) {
 	var body jsontext.Value
 	var in, again In
@@ -80,15 +79,20 @@ func takeBody[In any](r cellgate.Request, c *command) {
 	if err == nil {
 		c.input, err = json.Marshal(in)
 	}
-	if long && (err != nil || len(c.input) > MaxInputBytes) {
-		err = fmt.Errorf("the body must be at most %d bytes of JSON", MaxInputBytes)
+	switch {
+	case long && (err != nil || len(c.input) > MaxInputBytes):
+		c.complain(fmt.Sprintf("the body must be at most %d bytes of JSON", MaxInputBytes))
+	case err != nil:
+		c.complain(err.Error())
+	case len(c.input) > MaxInputBytes && len(encode(nil, c.code)) > cellgate.MaxCommandBytes:
+		c.complain("the body is too large for a cell, with the fields that it leaves out")
+	default:
+		c.lossy = jsonbody.Decode(c.input, &again) != nil || !reflect.DeepEqual(in, again)
 	}
-	if err != nil {
-		c.verb, c.input = inquire, []byte(err.Error())
-		return
-	}
-	c.lossy = jsonbody.Decode(c.input, &again) != nil || !reflect.DeepEqual(in, again)
 }
+
+// complain makes a command an inquiry, whose input is the complaint to give if the key has no answer for it.
+func (c *command) complain(text string) { c.verb, c.input = inquire, []byte(text) }
 
 // decodingLong has bodies take turns that are within the limit only if they encode as less.
 // Finding out can take hundreds of times their size in memory.
@@ -187,8 +191,8 @@ func render(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
 	var c command
 	switch {
 	case reply.Result[0] != unrecorded || a.problem.Status == 0 || decode(reply.Command, c.code) != nil:
-	case c.verb == inquire:
-		return cellgate.Response{Problem: cellgate.Invalid(string(c.input))}, nil // See takeBody.
+	case c.verb == inquire && a.problem != *errKeyUnmatched:
+		return cellgate.Response{Problem: cellgate.Invalid(string(c.input))}, nil // See complain.
 	case a.problem == *errCommand:
 		// The store has not looked for the key, so an earlier attempt may have been applied.
 		return cellgate.Response{}, errCommand

@@ -114,6 +114,8 @@ func (m *machine) Execute(tx kv.Tx, at cellgate.Stamp, body []byte) ([]byte, err
 		return nil, err
 	case repeat:
 		return result(replayed, o.answer), nil
+	case c.verb == inquire && used && !sure:
+		return refusal(unrecorded, errKeyUnmatched), nil
 	case c.verb == inquire:
 		return refusal(unrecorded, errKeyUnused), nil
 	case used && !sure:

@@ -120,6 +120,9 @@ func (c *cluster) call(op, id, key, body string) string {
 	if r.failure != "" {
 		return "400 " + r.failure
 	}
+	if len(cmd.Body)+len(cmd.Annex) > cellgate.MaxCommandBytes {
+		return "413"
+	}
 	var result []byte
 	if whole := slices.Concat(cmd.Body, cmd.Annex); e.Kind == cellgate.Read {
 		result = must(c.home(cmd.Cell).Query(c.states[cmd.Cell], whole))

@@ -158,6 +158,10 @@ func TestOnlyAReleasedKeyIsRefusedWithADoubt(t *testing.T) {
 	c.expect("422 key_reused "+errKeyUnmatched.Detail, "buy", "ada", "1", orders["1"])
 	c.expect("4", "buy", "ada", "4", `{"amount":1}`)
 	c.expect("422 key_reused "+errKeyReused.Detail, "buy", "ada", "4", `{"amount":2}`)
+
+	// The request was applied, so a plain 400 would mislead.
+	c.upgrade(shop[otherOrder](shopPath))
+	c.expect("422 key_reused "+errKeyUnmatched.Detail, "buy", "ada", "1", orders["1"])
 }
 
 func TestAReleasedKeyOutlastsTheRemovalOfFieldsThatItOmitted(t *testing.T) {
@@ -294,6 +298,35 @@ func TestABodyIsNotTooLongForTheEmptyFieldsThatItSpellsOut(t *testing.T) {
 	c.upgrade(shop[struct{ Lines []struct{} }](shopPath))
 	c.expect("again 1", "buy", "ada", "1", body)
 	c.expect("400", "buy", "ada", "2", body)
+}
+
+func TestARepeatIsNotTooLargeForTheFieldsThatItsStructHasGained(t *testing.T) {
+	c := newCluster(t, shop[struct{ Lines []struct{} }](shopPath))
+	body := `{"Lines":[{}` + strings.Repeat(`,{}`, MaxInputBytes/4) + `]}`
+	c.expect("1", "buy", "ada", "1", body)
+
+	c.upgrade(shop[struct {
+		Lines []struct{ Ordered, Packed, Sent, Paid time.Time }
+	}](shopPath))
+	c.expect("again 1", "buy", "ada", "1", body)
+	c.expect("400", "buy", "ada", "2", body)
+}
+
+func TestAWriteTakesNumbersAndDurationsAsEncodingJSONWritesThem(t *testing.T) {
+	type lease struct {
+		Price json.Number
+		Rates map[json.Number]*json.Number
+		Term  time.Duration
+	}
+	c := newCluster(t, New("shop", Write("let", shopPath, func(_ *Tx, in lease) (lease, error) { return in, nil })))
+	const body = `{"Price":12345678901234567890.50,"Rates":{"1":1e-2,"2":null},"Term":1500000000}`
+	c.expect(body, "let", "ada", "1", body)
+	c.expect("again "+body, "let", "ada", "1", body)
+	c.expect("422 key_reused", "let", "ada", "1", strings.Replace(body, ".50", ".51", 1))
+	c.expect(`{"Price":7,"Rates":null,"Term":0}`, "let", "ada", "2", `{"Price":"7"}`) // All that ee73f9b took.
+	for _, bad := range []string{`{"Price":"seven"}`, `{"Price":true}`, `{"Price":[7]}`, `{"Term":"1s"}`, `{"Term":1.5}`} {
+		c.expect("400", "let", "ada", "3", bad)
+	}
 }
 
 // cents reads euros, and has no encoding of its own.

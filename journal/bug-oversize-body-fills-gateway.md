@@ -15,3 +15,11 @@ A second tester had such a repeat refused once the struct had changed. A body th
 **Cost.** Long bodies wait for each other, and can keep one core busy. Each goes to its store before it is refused.
 
 **Tests:** `TestBodiesThatMayBeTooLongAreDecodedOneAtATime` and `TestABodyIsNotTooLongForTheEmptyFieldsThatItSpellsOut`.
+
+## A short body whose struct has grown
+
+An independent reader saw the same mistake one step on, and appkit's tests showed it. A body of 49 KB, a list of empty structs, encoded as over 1.5 MiB once those had gained four times.
+The gateway then answered its repeat with 413 before any cell had looked up the key. Such a body is now refused like the others, with 400 as in ee73f9b (`TestARepeatIsNotTooLargeForTheFieldsThatItsStructHasGained`).
+
+A refused body cannot always be matched with a key of ee73f9b. That repeat got a plain 400, though it had been applied. It now gets the [warning](bug-key-reused-after-upgrade.md#what-an-old-key-cannot-tell) that other such misses do
+(`TestOnlyAReleasedKeyIsRefusedWithADoubt`). Neither costs anything.

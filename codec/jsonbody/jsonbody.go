@@ -4,6 +4,7 @@ package jsonbody
 import (
 	"bytes"
 	"cmp"
+	stdjson "encoding/json"
 	"errors"
 	"fmt"
 	"reflect"
@@ -12,12 +13,23 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 )
 
 // maxQuotedBytes bounds what an error repeats of a field's name.
 const maxQuotedBytes = 64
 
-var strictJSON = json.RejectUnknownMembers(true)
+// strictJSON reads a Duration and a Number as encoding/json writes them. By itself, this decoder takes no JSON number for either.
+var strictJSON = json.JoinOptions(json.RejectUnknownMembers(true), jsonv1.FormatDurationAsNano(true), json.WithUnmarshalers(json.UnmarshalFromFunc(readNumber)))
+
+func readNumber(d *jsontext.Decoder, n *stdjson.Number) error {
+	if d.PeekKind() != '0' {
+		return errors.ErrUnsupported // It is read as a string.
+	}
+	text, err := d.ReadValue()
+	*n = stdjson.Number(text)
+	return err
+}
 
 // Decode reads a body into the struct that v points to, as cellgate.Request.JSON does, and its
 // error is for the caller to read. It refuses unknown or repeated names, invalid UTF-8, trailing
