@@ -75,6 +75,7 @@ func takeBody[In any](r cellgate.Request, c *command) {
 		defer decodingLong.Unlock()
 	}
 	c.sent = body
+	c.fingerprint.digest = c.digestAsSent()
 	err := jsonbody.Decode(body, &in)
 	if err == nil {
 		c.input, err = json.Marshal(in)
@@ -82,12 +83,13 @@ func takeBody[In any](r cellgate.Request, c *command) {
 	switch {
 	case long && (err != nil || len(c.input) > MaxInputBytes):
 		c.complain(fmt.Sprintf("the body must be at most %d bytes of JSON", MaxInputBytes))
+		c.sent = nil // Only a fingerprint can match it.
 	case err != nil:
 		c.complain(err.Error())
 	case len(c.input) > MaxInputBytes && len(encode(nil, c.code)) > cellgate.MaxCommandBytes:
 		c.complain("the body is too large for a cell, with the fields that it leaves out")
 	default:
-		c.lossy = jsonbody.Decode(c.input, &again) != nil || !reflect.DeepEqual(in, again)
+		c.fingerprint.lossy = jsonbody.Decode(c.input, &again) != nil || !reflect.DeepEqual(in, again)
 	}
 }
 

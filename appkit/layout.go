@@ -57,7 +57,7 @@ type call struct {
 	params []param
 	// input is encoded from a struct, by the gateway or the sender.
 	input []byte
-	// sent is a write's body as its caller gave it, unless a node of an earlier release was on the way.
+	// sent is a write's body as its caller gave it. It is left out if it is refused as too long.
 	sent []byte
 }
 
@@ -78,8 +78,8 @@ type command struct {
 	call
 	key  string
 	verb byte
-	// lossy says that input does not have all that sent says.
-	lossy bool
+	// fingerprint is made by the gateway. It comes with sent, in the annex.
+	fingerprint fingerprint
 }
 
 func (c *command) code(k *codec.Coder) {
@@ -94,11 +94,14 @@ func (c *command) codeBody(k *codec.Coder) {
 }
 
 func (c *command) codeAnnex(k *codec.Coder) {
-	if len(c.sent) > 0 || k.Reading() && len(k.Buffer()) > 0 {
+	if c.hasAnnex() || k.Reading() && len(k.Buffer()) > 0 {
 		codec.Bytes(k, &c.sent)
-		codec.Bool(k, &c.lossy)
+		c.fingerprint.code(k)
 	}
 }
+
+// hasAnnex is false for a read, and if a node of an earlier release was on the way.
+func (c *command) hasAnnex() bool { return len(c.fingerprint.digest) > 0 }
 
 // answer is JSON, or else a problem.
 type answer struct {

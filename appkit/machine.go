@@ -145,8 +145,8 @@ func (e *entry) write(c command) ([]byte, error) {
 	}
 	o := outcome{c.digest(), a}
 	e.Put(keyOf(tableKey, c.id, c.key), encode(nil, o.code))
-	if c.sent != nil {
-		e.Put(keyOf(tableFingerprint, c.id, c.key), encode(nil, new(c.fingerprint()).code))
+	if c.hasAnnex() {
+		e.Put(keyOf(tableFingerprint, c.id, c.key), encode(nil, c.fingerprint.code))
 	}
 	return result(recorded, a), e.enqueue()
 }

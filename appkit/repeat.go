@@ -5,8 +5,6 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"github.com/go-json-experiment/json/jsontext"
-
 	"github.com/ferrowise/cellgate/codec"
 )
 
@@ -18,7 +16,8 @@ import (
 
 type fingerprint struct {
 	digest []byte
-	lossy  bool
+	// lossy says that the struct's encoding does not have all that was sent.
+	lossy bool
 }
 
 func (f *fingerprint) code(k *codec.Coder) {
@@ -31,26 +30,29 @@ func (c call) digest() []byte {
 	return sum[:]
 }
 
-// fingerprint leaves out the order of an object's members, and the names of the path's parts. Numbers stay as they were written.
-func (c command) fingerprint() fingerprint {
-	body := jsontext.Value(c.sent).Clone()
-	_ = body.Format(jsontext.ReorderRawObjects(true)) // What is not JSON stays as it is, and runs nowhere.
-	c.input, c.params = body, slices.Clone(c.params)
+// digestAsSent leaves out the order of an object's members, and the names of the path's parts. Numbers stay as they were written.
+// Each byte is copied once, however deep it lies.
+func (c call) digestAsSent() []byte {
+	c.input = parseTree(c.sent).appendAs(nil, func(members []*tree) []*tree {
+		slices.SortFunc(members, func(a, b *tree) int { return bytes.Compare(a.name[:len(a.name)-1], b.name[:len(b.name)-1]) })
+		return members
+	})
+	c.params = slices.Clone(c.params)
 	for i := range c.params {
 		c.params[i].name = ""
 	}
-	return fingerprint{c.digest(), c.lossy}
+	return c.digest()
 }
 
 // repeats reports whether a command is the request that has its key. Without a fingerprint, "no" is not sure.
 func (c command) repeats(state getter, o outcome) (repeat, sure bool, _ error) {
 	same := bytes.Equal(o.request, c.digest())
-	if c.sent == nil {
+	if !c.hasAnnex() {
 		return same, true, nil
 	}
 	var first fingerprint
 	if found, err := read(state, keyOf(tableFingerprint, c.id, c.key), first.code); found || err != nil {
-		return same && !first.lossy && !c.lossy || bytes.Equal(first.digest, c.fingerprint().digest), true, err
+		return same && !first.lossy && !c.fingerprint.lossy || bytes.Equal(first.digest, c.fingerprint.digest), true, err
 	}
 	if same {
 		return true, true, nil

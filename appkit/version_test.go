@@ -286,6 +286,18 @@ func TestBodiesThatMayBeTooLongAreDecodedOneAtATime(t *testing.T) {
 	}
 }
 
+// Sorting its members took the store's worker 0.6 s.
+func TestABodyThatIsTooLongNeverReachesAStore(t *testing.T) {
+	const depth = 9000
+	body := strings.Repeat(`{"b":`, depth) + `"` + strings.Repeat("x", 900_000) + `"` + strings.Repeat(`,"a":0}`, depth)
+	c := newCluster(t, shop[order](shopPath))
+	c.placeOrders()
+	c.expect("400", "buy", "ada", "1", body)
+	if cmd := c.gateway.Endpoints[0].Parse(&request{id: "ada", key: "1", body: body}); len(cmd.Body)+len(cmd.Annex) > 200 {
+		t.Errorf("the command has %d bytes, and its annex %d", len(cmd.Body), len(cmd.Annex))
+	}
+}
+
 // ee73f9b took such a body, so its repeat must get the first answer.
 func TestABodyIsNotTooLongForTheEmptyFieldsThatItSpellsOut(t *testing.T) {
 	type line struct {

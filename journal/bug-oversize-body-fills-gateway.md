@@ -12,7 +12,7 @@
 
 A second tester had such a repeat refused once the struct had changed. A body that is too long is now refused like any that does not fit, after its key has been looked up.
 
-**Cost.** Long bodies wait for each other, and can keep one core busy. Each goes to its store before it is refused.
+**Cost.** Long bodies wait for each other, and can keep one core busy. Each has its key looked up before it is refused.
 
 **Tests:** `TestBodiesThatMayBeTooLongAreDecodedOneAtATime` and `TestABodyIsNotTooLongForTheEmptyFieldsThatItSpellsOut`.
 
