@@ -32,12 +32,18 @@ const (
 type queue struct {
 	first, last cellgate.Mark
 	length      int
+	// own says that it leads to the cell that has it.
+	own bool
 }
 
+// code makes a cell's own queue longer. A release that would let new messages overtake it then refuses to open the cell.
 func (q *queue) code(k *codec.Coder) {
 	cellgate.CodeMark(k, &q.first)
 	cellgate.CodeMark(k, &q.last)
 	codec.Int(k, &q.length)
+	if q.own || k.Reading() && len(k.Buffer()) > 0 {
+		codec.Bool(k, &q.own)
+	}
 }
 
 type group struct {
@@ -160,7 +166,7 @@ func (e *entry) enqueue() error {
 func (e *entry) push(to cellgate.Cell, b group) error {
 	q := &e.queues[to]
 	if q.length == 0 {
-		q.first = b.mark
+		q.first, q.own = b.mark, to == e.id
 	} else {
 		last, err := readGroup(e, to, q.last)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
 )
 
 // job reads and writes some records of Bytes each, counts itself, and then has Copies of Next run for each id in To.
@@ -145,7 +146,7 @@ func TestGroupsThatTheReleasedVersionLeftAreDelivered(t *testing.T) {
 	c.expectRuns(10, map[string]int{"ada": 441, "bob": 200, to[0]: 2, to[39]: 1})
 }
 
-// ee73f9b runs such messages within the write. After a failover to it, they would overtake any that had been left waiting.
+// ee73f9b runs such messages within the write, and cannot be home to a cell while any of them wait.
 func TestAMessageWithinACellWaitsOnlyForWantOfRoom(t *testing.T) {
 	c := newCluster(t, jobs)
 	c.work("ada", job{To: []string{"ada"}, Copies: 3, Next: &job{To: []string{"ada"}, Next: &job{}}})
@@ -155,4 +156,35 @@ func TestAMessageWithinACellWaitsOnlyForWantOfRoom(t *testing.T) {
 	c.work("ada", job{To: []string{"ada"}, Next: &job{}})
 	c.expect("13", "runs", "ada", "", "") // The small one waits behind six that found no room.
 	c.expectRuns(5, map[string]int{"ada": 20})
+}
+
+// opensInRelease reports whether ee73f9b, which knows only a queue's ends and length, can read all of a cell's queues.
+func (c *cluster) opensInRelease(id cellgate.Cell) (opens bool) {
+	opens = true
+	check(c.states[id].Scan([]byte{tableQueue}, []byte{tableQueue + 1}, func(_, value []byte) bool {
+		opens = decode(value, func(k *codec.Coder) {
+			cellgate.CodeMark(k, new(cellgate.Mark))
+			cellgate.CodeMark(k, new(cellgate.Mark))
+			codec.Int(k, new(int))
+		}) == nil
+		return opens
+	}))
+	return opens
+}
+
+func TestAReleaseThatWouldOvertakeACellsOwnMessagesCannotOpenItWhileTheyWait(t *testing.T) {
+	c, id := newCluster(t, jobs), cellgate.CellOf("ada")
+	if c.work("ada", job{To: []string{"ada", "bob"}, Next: &job{}}); !c.opensInRelease(id) {
+		t.Error("it cannot open a cell whose messages wait only for another")
+	}
+	if c.work("ada", job{To: []string{"ada"}, Copies: 10, Next: &job{Writes: 1, Bytes: 200_000}}); c.opensInRelease(id) {
+		t.Error("it opens the cell")
+	}
+	c.upgrade(jobs)
+	if c.work("ada", job{To: []string{"ada"}, Next: &job{}}); c.opensInRelease(id) {
+		t.Error("it opens the cell after another home has added to the queue")
+	}
+	if c.expectRuns(5, map[string]int{"ada": 15}); !c.opensInRelease(id) {
+		t.Error("it cannot open the cell once they are delivered")
+	}
 }

@@ -8,6 +8,22 @@
 
 **Fix.** They run within the write again, each with its own limits, while none waits before them and the entry has room. Only the rest are queued.
 
-**Left.** A cell whose own queue is not empty can still be overtaken after a failover to ee73f9b. That takes a receiver which fails, or an entry past 768 KiB, in mid-upgrade.
-
 **Test.** `TestAMessageWithinACellWaitsOnlyForWantOfRoom`.
+
+## Those that are queued all the same
+
+A cell whose own queue was not empty could still be overtaken after a failover to ee73f9b. That takes a receiver which fails, or an entry past 768 KiB. The upgrade step warned of it, and an independent reader pointed out that order is promised.
+In a lab with one upgraded store, message 1 waited for a failing receiver, the store was killed, and message 2 was sent. They arrived as 2, 1.
+
+| Option | Verdict |
+|---|---|
+| Fail the write, as ee73f9b does | Whether a message can run would again depend on where its id lives, and a receiver's own messages could be stuck for ever |
+| Have ee73f9b refuse only writes that send within the cell | Those read nothing of the kit's that another write does not |
+| **Make the record of a cell's own queue one byte longer** | Chosen. ee73f9b cannot open such a cell, and keeps its data. A cursor within a group works the same way |
+
+They then arrived as 1, 2, and `verify` was sound.
+
+**Cost.** The cell is closed where it would have answered wrongly. The earlier store's refusal counts as a restart, so the cell waits for the killed home, as `status` says, and needs a force if that is gone for good.
+In the lab the other cells served throughout. This one took a write 7 s after its home's return, 65 epochs later.
+
+**Test.** `TestAReleaseThatWouldOvertakeACellsOwnMessagesCannotOpenItWhileTheyWait`.
