@@ -123,7 +123,7 @@ func (a *acceptor) authenticate(c *conn) (p *peer, err error) {
 	c.tls = tls.Server(c.socket, &tls.Config{GetConfigForClient: func(first *tls.ClientHelloInfo) (*tls.Config, error) {
 		// The kernel keeps every dial of the time in which this node was paused. If each
 		// had a turn, those who are still there would give up in the line behind them.
-		if c.socket.path().hungUp {
+		if c.socket.hungUp() {
 			return nil, io.EOF
 		}
 		claimed, next := cell.Role(first.ServerName), &a.gateways

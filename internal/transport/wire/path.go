@@ -6,8 +6,6 @@ import "time"
 type pathInfo struct {
 	// roundTrip and its variation are smoothed over the last few packets.
 	roundTrip, variation, shortest time.Duration
-	// hungUp says that the peer has closed or reset the connection, though what it sent may be unread.
-	hungUp bool
 }
 
 // slowness is how much longer than at its best a round trip may well take now.

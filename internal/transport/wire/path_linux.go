@@ -11,7 +11,7 @@ func (s *socket) path() (p pathInfo) {
 	s.inspect(func(fd uintptr) bool {
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			micros := func(n uint32) time.Duration { return time.Duration(n) * time.Microsecond }
-			p = pathInfo{micros(info.Rtt), micros(info.Rttvar), micros(info.Min_rtt), info.State != unix.BPF_TCP_ESTABLISHED}
+			p = pathInfo{micros(info.Rtt), micros(info.Rttvar), micros(info.Min_rtt)}
 		}
 		return true
 	})

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/ferrowise/cellgate/internal/sys/poll"
 	"github.com/ferrowise/cellgate/internal/sys/rawio"
 )
 
@@ -51,6 +52,15 @@ func newSocket(c net.Conn) (*socket, error) {
 		return true
 	}
 	return s, nil
+}
+
+// hungUp reports whether the peer has closed or reset the connection, though what it sent may be unread.
+func (s *socket) hungUp() (closed bool) {
+	s.inspect(func(fd uintptr) bool {
+		closed = poll.HungUp(int(fd))
+		return true
+	})
+	return closed
 }
 
 func (s *socket) Read(p []byte) (int, error) {
