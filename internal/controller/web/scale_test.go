@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -52,15 +53,21 @@ func fullSize() *admin.Status {
 	return s
 }
 
-func TestThePageStaysShortAtFullSize(t *testing.T) {
-	t.Parallel()
-	b, mux := openBrowser(t), http.NewServeMux()
+// serveFullSize starts a member that gives the page and the status of fullSize, and has no cluster behind it.
+func serveFullSize(t *testing.T, others ...admin.Member) *httptest.Server {
+	mux := http.NewServeMux()
 	web.Mount(mux)
-	for path, answer := range map[string]any{"status": fullSize(), "members": admin.Members{Members: []admin.Member{}}, "traffic": admin.Traffic{}} {
+	for path, answer := range map[string]any{"status": fullSize(), "members": admin.Members{Members: append([]admin.Member{}, others...)}, "traffic": admin.Traffic{}} {
 		mux.HandleFunc("GET /v1/"+path, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(answer) })
 	}
 	server := httptest.NewServer(mux)
-	defer server.Close()
+	t.Cleanup(server.Close)
+	return server
+}
+
+func TestThePageStaysShortAtFullSize(t *testing.T) {
+	t.Parallel()
+	b, server := openBrowser(t), serveFullSize(t)
 
 	b.do(chromedp.EmulateViewport(1440, 1500), chromedp.Navigate(server.URL+"/#token=any"))
 	b.await(`/stockholm\s+3 \/ 12\s+5 \/ 6\s+25 \/ 29\s+380 \/ 400/.test(text('#machines')) && text('#load').includes('madrid-store-12')`)
@@ -70,4 +77,33 @@ func TestThePageStaysShortAtFullSize(t *testing.T) {
 	b.do(chromedp.Click(chromedp.CSS("#load summary")), chromedp.EmulateViewport(360, 800))
 	b.await(`text('#load details').match(/-store-/g)?.length == 60 && document.documentElement.scrollWidth <= innerWidth`)
 	b.shoot("full-size-phone")
+}
+
+// The leader fails the lookup, and the one member that answers it is slower than the page's polls allow.
+func TestAnAccountIsFoundByAnyMemberThatAnswers(t *testing.T) {
+	t.Parallel()
+	b := openBrowser(t)
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Allow-Headers", "Authorization")
+		switch {
+		case r.Method == http.MethodOptions:
+		case r.URL.Path == "/v1/locate":
+			time.Sleep(2 * time.Second)
+			fmt.Fprint(w, `{"cell":17}`)
+		default:
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	t.Cleanup(slow.Close)
+	leader := serveFullSize(t, admin.Member{Name: "dublin-controller", URL: slow.URL})
+
+	b.do(chromedp.Navigate(leader.URL + "/#token=any"))
+	b.await(`text('#board')`)
+	b.do(chromedp.SendKeys(chromedp.CSS("#account"), "shop\r"))
+	b.await(`text('#cell') || text('#not-found')`)
+	if failure := b.text(`document.querySelector('#not-found').textContent`); failure != "" {
+		t.Fatal(failure)
+	}
+	b.await(`text('#cell').startsWith('Cell 17:')`)
 }

@@ -1,6 +1,8 @@
 // Reads the cluster from whichever member leads.
 
+// A poll is soon repeated. A lookup is made once, so it waits for a busy member or browser.
 const askMillis = 1500;
+const locateMillis = 30000;
 const maxEvents = 8192;
 
 export class Unauthorized extends Error {}
@@ -32,11 +34,11 @@ export class Source {
     this.token = token;
   }
 
-  async ask(url, method = 'GET') {
+  async ask(url, method = 'GET', millis = askMillis) {
     const response = await fetch(url, {
       method,
       headers: { Authorization: `Bearer ${this.token}` },
-      signal: AbortSignal.timeout(askMillis),
+      signal: AbortSignal.timeout(millis),
     });
     if (response.status === 401) throw new Unauthorized();
     if (!response.ok) throw new Error(`${url} answered ${response.status}`);
@@ -79,7 +81,8 @@ export class Source {
   }
 
   async locate(id) {
-    return (await this.ask(`${this.member.url}/v1/locate?id=${encodeURIComponent(id)}`)).cell;
+    const askOne = member => this.ask(`${member.url}/v1/locate?id=${encodeURIComponent(id)}`, 'GET', locateMillis);
+    return (await Promise.any(this.members.map(askOne))).cell;
   }
 
   async readEvents() {
