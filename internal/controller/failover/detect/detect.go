@@ -30,8 +30,8 @@ const (
 	maxStorePatience = 4 * time.Second
 	// startPatience is for what may be connecting: it has never been heard, or not since a long stall.
 	startPatience = 3 * time.Second
-	// In a stall of longStall, peers may have closed their connections. What comes within
-	// backlogFor of its end may have been sent before they did.
+	// In a stall of longStall, peers may have closed their connections. What comes within backlogFor
+	// of its end may have been sent before they did. As long a time with no majority counts as one.
 	longStall, backlogFor = 1500 * time.Millisecond, time.Second
 	// linkMargin is how much longer than a site a link must be silent, so that
 	// a dead site is not first taken for four cut links.
@@ -59,6 +59,8 @@ type Detector struct {
 	stalls                Peak
 	// wokeAt is when the last long stall ended, on the attentive clock, or nil.
 	wokeAt *time.Duration
+	// attendedAt is when that clock last ran, on the awake one.
+	attendedAt time.Duration
 
 	sites  [cell.Sites]site
 	stores []*store
@@ -172,17 +174,18 @@ func (d *Detector) advance(now time.Duration) {
 		return
 	}
 	d.now = now
-	if step > longStall {
+	attends := d.hearsMajority(deafAfter)
+	if step > longStall || attends && d.awake-d.attendedAt > longStall {
 		d.wokeAt = new(d.attentive)
 	}
 	if step > maxStep {
 		d.stalls.Note(now, min(step, minStorePatience))
 		step = maxStep
 	}
-	if d.hearsMajority(deafAfter) {
-		d.attentive += step
-	}
 	d.awake += step
+	if attends {
+		d.attentive, d.attendedAt = d.attentive+step, d.awake
+	}
 }
 
 func (d *Detector) hearsMajority(within time.Duration) bool {

@@ -49,3 +49,39 @@ func TestMembersThatWakeStillFindTheDead(t *testing.T) {
 		t.Errorf("3 s later the dead stores are %v", n.deadAt(2))
 	}
 }
+
+// cutThree leaves no member a majority for a time, by cutting off the last three sites.
+func (n *network) cutThree(d time.Duration) {
+	for site := cell.Site(2); site < cell.Sites; site++ {
+		n.cutSite(site, true)
+	}
+	n.run(d)
+}
+
+// Connections close in a long cut, and each site's come back when they are next dialled.
+func TestASiteThatConnectsLateAfterACutWithNoQuorumIsNotDead(t *testing.T) {
+	n := newNetwork(calm, 9)
+	n.run(time.Second)
+	n.cutThree(20 * time.Second)
+	n.cut = [cell.Sites][cell.Sites]bool{}
+	n.cutSite(4, true)
+	n.at(n.now+2500*ms, func() { n.cutSite(4, false) })
+	if took := n.until(5*time.Second, func() bool { return n.deadAt(1) != nil }); took < 5*time.Second {
+		t.Fatalf("%v after the cut healed, the live stores %v are dead", took, n.deadAt(1))
+	}
+	n.cutSite(3, true)
+	if took := n.until(time.Minute, func() bool { return n.deadAt(1) != nil }); took > 400*ms {
+		t.Errorf("once all sites were back, a verdict took %v", took)
+	}
+}
+
+func TestASiteThatStaysCutAfterTheQuorumReturnsIsDead(t *testing.T) {
+	n := newNetwork(calm, 10)
+	n.run(time.Second)
+	n.cutThree(20 * time.Second)
+	n.cut = [cell.Sites][cell.Sites]bool{}
+	n.cutSite(4, true)
+	if took := n.until(time.Minute, func() bool { return n.detectors[1].SiteDead(4) }); took > 3300*ms {
+		t.Errorf("the verdict took %v", took)
+	}
+}
