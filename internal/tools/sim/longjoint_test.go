@@ -13,17 +13,10 @@ import (
 // is one. The spare must get those writes, and the pair must trim them.
 func outlastQuorum(t *testing.T, inMove bool) {
 	result := run(1, Trace{}, func(w *world) {
-		w.startCalm(1, 1, 1)
-		w.reopen(w.gateways)
-		w.awaitSettled()
-		h := w.histories[0]
+		h := w.settleCalm(1)
 		was := h.latest
 		if inMove {
-			move := failover.Request{Op: failover.OpMove, Cell: &h.id, Home: w.name(was.Standby.Store), Standby: w.name(was.Home.Store)}
-			w.ask(func(*failover.State) failover.Request { return move })
-			for limit := w.now + time.Second; h.latest.State == cell.Serving && w.now < limit; {
-				w.runFor(time.Millisecond)
-			}
+			w.beginMove(h, failover.Request{Home: w.name(was.Standby.Store), Standby: w.name(was.Home.Store)}, time.Second)
 		}
 		_, restart := w.stopAll(w.inRole(cell.RoleController))
 		var first cell.Position

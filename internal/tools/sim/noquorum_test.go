@@ -11,19 +11,29 @@ import (
 	"github.com/ferrowise/cellgate/wallet"
 )
 
+// settleCalm starts a calm cluster of some cells, and returns the first once all have settled.
+func (w *world) settleCalm(cells int) *history {
+	w.startCalm(cells, 1, 1)
+	w.reopen(w.gateways)
+	w.awaitSettled()
+	return w.histories[0]
+}
+
+// beginMove asks for a planned move, and returns as soon as it has sealed the pair, or after a time.
+func (w *world) beginMove(h *history, move failover.Request, within time.Duration) {
+	move.Op, move.Cell = failover.OpMove, &h.id
+	w.ask(func(*failover.State) failover.Request { return move })
+	for limit := w.now + within; h.latest.State == cell.Serving && w.now < limit; {
+		w.runFor(time.Millisecond)
+	}
+}
+
 // loseMembers stops every member for good, once a planned move has sealed the pair if there is one.
 func loseMembers(t *testing.T, inMove bool) {
 	result := run(1, Trace{}, func(w *world) {
-		w.startCalm(1, 1, 1)
-		w.reopen(w.gateways)
-		w.awaitSettled()
-		h := w.histories[0]
+		h := w.settleCalm(1)
 		if inMove {
-			move := failover.Request{Op: failover.OpMove, Cell: &h.id, Home: w.name(h.latest.Standby.Store)}
-			w.ask(func(*failover.State) failover.Request { return move })
-			for limit := w.now + time.Second; h.latest.State == cell.Serving && w.now < limit; {
-				w.runFor(time.Millisecond)
-			}
+			w.beginMove(h, failover.Request{Home: w.name(h.latest.Standby.Store)}, time.Second)
 		}
 		w.stopAll(w.inRole(cell.RoleController))
 		w.runFor(time.Second)
@@ -49,16 +59,9 @@ func TestAPlannedMoveWithoutAQuorumServesEverything(t *testing.T) {
 	for _, to := range [][2]int{{1, 0}, {0, 2}, {2, 0}, {1, 2}, {2, 1}} {
 		t.Run(fmt.Sprint(to), func(t *testing.T) {
 			result := run(1, Trace{}, func(w *world) {
-				w.startCalm(2, 1, 1)
-				w.reopen(w.gateways)
-				w.awaitSettled()
-				h := w.histories[0]
+				h := w.settleCalm(2)
 				stores := [...]cell.NodeID{h.latest.Home.Store, h.latest.Standby.Store, h.latest.Spare}
-				move := failover.Request{Op: failover.OpMove, Cell: &h.id, Home: w.name(stores[to[0]]), Standby: w.name(stores[to[1]])}
-				w.ask(func(*failover.State) failover.Request { return move })
-				for limit := w.now + 5*time.Second; h.latest.State == cell.Serving && w.now < limit; {
-					w.runFor(time.Millisecond)
-				}
+				w.beginMove(h, failover.Request{Home: w.name(stores[to[0]]), Standby: w.name(stores[to[1]])}, 5*time.Second)
 				_, restart := w.stopAll(w.inRole(cell.RoleController))
 
 				own, other := accountNames()[0][0], accountNames()[1][0]
@@ -93,10 +96,7 @@ func TestAPlannedMoveWithoutAQuorumServesEverything(t *testing.T) {
 // The standby may be cut off for a time as they return.
 func loseHomeAfterTrim(t *testing.T, membersAway bool, standbyAway time.Duration) {
 	result := run(1, Trace{}, func(w *world) {
-		w.startCalm(1, 1, 1)
-		w.reopen(w.gateways)
-		w.awaitSettled()
-		h := w.histories[0]
+		h := w.settleCalm(1)
 		was := h.latest
 		w.copyTime = time.Hour
 		away := []*node{w.node(was.Spare)}
