@@ -126,6 +126,8 @@ func (c *Copy) learn(r cell.Record) {
 	c.record = r
 	if !keepsPair && !opens {
 		c.seal()
+	} else if c.home != nil {
+		c.home.turnAwayStaleReads()
 	}
 	// The disk makes writes durable in order. So once the record that ends a term is durable, every entry of
 	// the log is too.

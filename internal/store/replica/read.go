@@ -93,11 +93,21 @@ func (h *home) turnAwayReads() {
 	})
 }
 
+// turnAwayStaleReads refuses those that wait in an epoch which has ended. An Ack of that epoch can
+// still commit a write, but confirms no read, so they might be answered with the writes of a later one.
+func (h *home) turnAwayStaleReads() {
+	h.turnAwayReadsIf(msg.Stale, func(r waitingRead) bool { return r.request.Epoch < h.record.Epoch })
+}
+
 func (h *home) expireReads() {
+	h.turnAwayReadsIf(msg.Unavailable, func(r waitingRead) bool { return h.now >= r.until })
+}
+
+func (h *home) turnAwayReadsIf(why msg.Status, refused func(waitingRead) bool) {
 	h.reads = slices.DeleteFunc(h.reads, func(r waitingRead) bool {
-		if h.now >= r.until {
-			h.turnAway(r.envelope, msg.Unavailable)
+		if refused(r) {
+			h.turnAway(r.envelope, why)
 		}
-		return h.now >= r.until
+		return refused(r)
 	})
 }

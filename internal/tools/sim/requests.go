@@ -84,6 +84,8 @@ func (h *history) read(c *copyDisk, a *attempt) {
 		h.fail("two-writers", "%s serves a read, but the record is %s", h.w.procName(c.self), h.w.describe(r))
 	case r.Marker.Less(a.pairMarker):
 		h.fail("stale-read", "%s serves a read of epoch %d that came after the promotion with %v", c.store.Name, a.Epoch, a.pairMarker)
+	case state.Epoch > a.Epoch:
+		h.fail("false-answer", "%s serves a read of epoch %d at %v", c.store.Name, a.Epoch, state)
 	case state.Position < a.shown && a.pairMarker.Epoch >= max(h.forced, h.rewound):
 		h.fail("stale-read", "%s serves a read at %v, and position %d had been shown", c.store.Name, state, a.shown)
 	}
