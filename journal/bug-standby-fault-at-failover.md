@@ -22,7 +22,7 @@ In the model, a damaged store may now stand down and keep its boot id.
 
 ## A log source whose reads keep failing
 
-[The relay](log-relay.md) left a cell waiting if the later log could not read the entries that its partner lacked. Those are the last few, which were in memory until the copy became unsound and let go of them. It now keeps what it has not applied, and hands that over.
+[The relay](log-relay.md) left a cell waiting if the later log could not read the entries that its partner lacked. Those are the last few, which were in memory until the copy became unsound and let go of them. It now keeps what it has not applied, and hands that over ([also as next standby](bug-unsound-source-lets-go.md)).
 
 If the source had restarted as well, and its reads failed after the start, the cell still waited. Those entries are then all that could show the partner's disk to be an old one, so going on without them is a force, and that was taken for the end of the matter.
 But a store cannot start without reading its whole log. So each copy that its record names now keeps its last 1,024 unapplied entries in memory from the start, and a tail keeps them too. That costs a start after a crash up to 1,024 reads a copy from the page cache,

@@ -68,7 +68,7 @@ It also read the lines that tests, traces, drills, checkers, the model and mutan
 
 | Test | What was wrong | Now |
 |---|---|---|
-| `TestALogSourceThatCannotReadHandsOverFromMemory`, `TestARestartedLogSourceThatCannotReadDoesNotHoldItsCell` | No line had changed, but since 4fa2bba their home was not ahead. Both passed without the preload of entries, and with an unsound copy that lets go of them | Both check that the home is ahead. The second catches both removals, and the first still neither |
+| `TestALogSourceThatCannotReadHandsOverFromMemory`, `TestARestartedLogSourceThatCannotReadDoesNotHoldItsCell` | No line had changed, but since 4fa2bba their home was not ahead. Both passed without the preload of entries, and with an unsound copy that lets go of them | Both check that the home is ahead. The second catches both removals. The first could not, since its home may drop the write, and has [another case](bug-unsound-source-lets-go.md) |
 | The mutants `unsound-source` and `unsound-handover` | They survived the test that was written for them, also on 516a679, and their packages' traces | `TestALogThatCannotBeReadIsLeftAlone` bounds the epochs, and catches the first. The second also removes the check of a hand-over's size, which hid it, and is caught |
 | `TestAWrongStateThatIsNotYetSweptIsNotArchived` | d43b00a cut its ledger to a quarter with the fix, which helps the sweep to find the row first. It is then skipped | It has its 400,000 entries again, and passes |
 

@@ -217,8 +217,9 @@ func (c *Copy) flush() (more bool) {
 // done is the position through which no role needs the entries in memory.
 func (c *Copy) done() cell.Position {
 	switch {
-	case !c.complete() && c.follower == nil:
+	case !c.complete() && (c.follower == nil || !c.record.State.Active()):
 		// As a log source it may have to hand over what its partner lacks, and be unable to read that.
+		// In a plan it may be the next standby too, or the source of the plan after.
 	case !c.complete():
 		return c.log.last()
 	case c.home != nil && c.home.spare != nil && c.home.spare.flowing() && c.home.spare.next > c.log.cached():

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 )
 
@@ -46,24 +47,49 @@ func TestAFaultOfTheStateDoesNotCostTheLogItsStanding(t *testing.T) {
 	}
 }
 
-// The home is lost, the spare is behind, and the standby can read none of what the spare lacks. The cell must
-// come to rest as stuck, where an operator can force it, and reopen as soon as the reads work.
+// leaveToUnreadableStandby has the spare miss a write. Once the standby has acknowledged or else applied that, the home
+// is lost, and the standby's disk fails to read any of its log. It returns that disk, and the end of the spare's log.
+func (w *world) leaveToUnreadableStandby(applied bool) (disk *memdisk.Copy, behind cell.Mark) {
+	h := w.settleCalm(1)
+	w.logsSurvive = true
+	was, standby := h.latest, w.store(h.latest.Standby.Store)
+	healSpare := w.cut([]*node{w.node(was.Spare)}, w.nodes, bothWays)
+	disk, behind = standby.disk.Copy(h.id), w.store(was.Spare).disk.Copy(h.id).Span.Last()
+	o := w.deposit()
+	if applied {
+		w.await("the standby to apply the deposit", func() bool { return behind.Less(disk.State().Mark) })
+	}
+	for limit := w.now + time.Second; !o.acked && w.now < limit; {
+		w.runFor(100 * time.Microsecond)
+	}
+	if !o.acked || behind.Less(disk.State().Mark) != applied {
+		w.fail("stuck", "this is not the case to be tested:%s", w.describeCells())
+	}
+	w.store(was.Home.Store).stop()
+	disk.Damaged, h.unreadable = true, disk.Span.Last().Position
+	standby.run(event{call: func() { standby.group.Discard(standby.clock(), h.id, memdisk.ErrDamaged) }})
+	healSpare()
+	return disk, behind
+}
+
+// What the standby has not applied is still in its memory, so the cell must reopen though the reads never work.
+func TestALogSourceThatCannotReadHandsOverFromMemory(t *testing.T) {
+	result := run(1, Trace{}, func(w *world) {
+		w.leaveToUnreadableStandby(false)
+		w.reopen(w.gateways)
+	})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+}
+
+// The standby can read none of what the spare lacks. The cell must come to rest
+// as stuck, where an operator can force it, and reopen as soon as the reads work.
 func TestALogSourceThatCannotReadIsNotTriedOverAndOver(t *testing.T) {
 	result := run(1, Trace{}, func(w *world) {
-		w.startCalm(1, 1, 1)
-		w.logsSurvive = true
-		w.reopen(w.gateways)
-		w.awaitSettled()
+		disk, behind := w.leaveToUnreadableStandby(true)
 		h := w.histories[0]
-		was, standby := h.latest, w.store(h.latest.Standby.Store)
-		healSpare := w.cut([]*node{w.node(was.Spare)}, w.nodes, bothWays)
-		disk, behind := standby.disk.Copy(h.id), w.store(was.Spare).disk.Copy(h.id).Span.Last()
-		w.deposit()
-		w.await("the standby to apply the deposit", func() bool { return behind.Less(disk.State().Mark) })
-		w.store(was.Home.Store).stop()
-		disk.Damaged, h.unreadable = true, disk.Span.Last().Position
-		standby.run(event{call: func() { standby.group.Discard(standby.clock(), h.id, memdisk.ErrDamaged) }})
-		healSpare()
+		was := h.latest
 		w.runFor(10 * time.Second)
 		if !disk.Span.Contains(behind) {
 			w.fail("stuck", "the log has been trimmed, which is not the case to be tested:%s", w.describeCells())
@@ -121,7 +147,10 @@ func failAheadOfRestart(t *testing.T, homeRestarts bool) {
 	}
 }
 
-func TestALogSourceThatCannotReadHandsOverFromMemory(t *testing.T) { failAheadOfRestart(t, false) }
+// The home has not answered that write, so it may drop it.
+func TestALogSourceThatCannotReadAnUnansweredWriteDoesNotHoldItsCell(t *testing.T) {
+	failAheadOfRestart(t, false)
+}
 
 // Nothing but the entry that cannot be read could show whether the standby's disk is an old one.
 func TestARestartedLogSourceThatCannotReadDoesNotHoldItsCell(t *testing.T) {
