@@ -300,6 +300,11 @@ paths:
                         standby: {type: string}
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
+        "413": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
   /healthz:
     get:
       operationId: health
@@ -308,6 +313,12 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Healthy"}
         "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
+        "413": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
   /readyz:
     get:
       operationId: ready
@@ -316,7 +327,10 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Healthy"}
         "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Refused"}
         "408": {$ref: "#/components/responses/Refused"}
+        "413": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/TryLater"}
         "431": {$ref: "#/components/responses/Refused"}
         "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}

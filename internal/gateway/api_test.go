@@ -37,6 +37,23 @@ func TestSpecListsExactlyTheEndpoints(t *testing.T) {
 	}
 }
 
+// A request is read, and may be refused, before its path is looked at.
+func TestSpecListsTheRefusalsThatAnyRequestMayGet(t *testing.T) {
+	for path, item := range spec().Paths.Map() {
+		for method, operation := range item.Operations() {
+			for _, p := range []*problem{invalid(""), errUnauthorized, errSlow, errTooLarge, errOverloaded, errLongHeader} {
+				if operation.Responses.Status(p.Status) == nil {
+					t.Errorf("openapi.yaml lacks %d for %s %s", p.Status, method, path)
+				}
+			}
+		}
+	}
+	r := newRig(t, Options{})
+	for _, line := range []string{"GET /v1/cells", "GET /healthz", "GET /readyz"} {
+		r.do(t, line, "", "Filler: "+strings.Repeat("x", maxHeaderBytes)).is(431, "too_large")
+	}
+}
+
 func TestWallet(t *testing.T) {
 	r := newRig(t, Options{})
 	r.do(t, deposit, five, key).is(404, "account_not_found")
