@@ -27,6 +27,8 @@ func (t *tally) add(r row) {
 	t.sum, t.terms = max(min(t.sum+max(min(r.Balance, limit), -limit), limit), -limit), t.terms+1
 }
 
+func (t tally) without(r row) tally { return tally{t.sum - r.Balance, t.terms - 1} }
+
 // matches reports whether r could be the sum, given the id of a row beside it.
 func (t tally) matches(r row, beside string) bool {
 	return r.Balance == t.sum && (namesSum(r.ID) || t.terms >= leastTerms && !alike(r.ID, beside))
@@ -144,29 +146,42 @@ func (s *sums) suspects() []row {
 
 // found returns the sums, once every row has been added.
 func (s *sums) found() []row {
-	// A count of the accounts may stand beside their sum.
-	counts := func(r row) bool { return r.Balance == s.rows-2 }
-	below := tally{s.rest.sum - s.second.Balance, s.rest.terms - 1}
-	above := tally{s.all.sum - s.last.Balance - s.countAbove.Balance, s.all.terms - 2}
-	labelled := slices.DeleteFunc(slices.Clone(s.labelled), func(r row) bool { return r.Balance != s.unlabelled.sum })
-	switch {
+	switch lone := s.loneSum(); {
 	case s.headed[0].fit(0):
 		return s.headed[0].heads
 	case s.headed[1].fit(s.first.Balance):
 		return append(s.headed[1].heads, s.first)
-	case s.endsInSum || s.sumAbove && counts(s.last):
+	case s.endsInSum || s.sumAbove && s.countsAccounts(s.last):
 		return s.subtotals
-	case s.countAbove.Balance > 0 && above.matches(s.last, s.countAbove.ID):
-		return []row{s.last}
-	case s.rest.terms > 0 && s.rest.matches(s.first, s.second.ID), counts(s.second) && below.matches(s.first, s.third.ID):
-		return []row{s.first}
-	case counts(s.first) && below.matches(s.second, s.third.ID):
-		return []row{s.second}
+	case lone != nil:
+		return lone
 	case s.sure == 0:
-		return labelled
+		return slices.DeleteFunc(slices.Clone(s.labelled), func(r row) bool { return r.Balance != s.unlabelled.sum })
 	}
 	return s.subtotals[:s.sure]
 }
+
+// loneSum returns a row that adds up all the accounts from above them, or from beneath their count.
+func (s *sums) loneSum() []row {
+	for _, place := range []struct {
+		possible    bool
+		sum, beside row
+		accounts    tally
+	}{
+		{s.countAbove.Balance > 0, s.last, s.countAbove, s.all.without(s.last).without(s.countAbove)},
+		{s.rest.terms > 0, s.first, s.second, s.rest},
+		{s.countsAccounts(s.second), s.first, s.third, s.rest.without(s.second)},
+		{s.countsAccounts(s.first), s.second, s.third, s.rest.without(s.second)},
+	} {
+		if place.possible && place.accounts.matches(place.sum, place.beside.ID) {
+			return []row{place.sum}
+		}
+	}
+	return nil
+}
+
+// countsAccounts reports whether a row counts all but itself and a sum.
+func (s *sums) countsAccounts(r row) bool { return r.Balance == s.rows-2 }
 
 // namesSum reports whether an id has a word for a sum among others, as "Total EUR" does.
 func namesSum(id string) bool {
