@@ -84,3 +84,24 @@ func TestAGatewayThatStartsOnAnOldFileServesNoRetiredToken(t *testing.T) {
 		t.Errorf("the request that was held got %d, and a later one %d", held, later)
 	}
 }
+
+func TestPagesThatWaitForRoomAreRefusedLikeThoseThatAreHeld(t *testing.T) {
+	r := newRig(t, Options{})
+	r.move(6, cell.Isolated, false)
+	const pages = 16
+	request := "GET /v1/accounts/ada/entries?limit=1000 HTTP/1.1\r\nHost: x\r\nCellgate-Timeout-Ms: 60000\r\nAuthorization: Bearer " + r.wallet + "\r\n\r\n"
+	var answers []func() response
+	for range pages {
+		answers = append(answers, r.dial(t, request).answer)
+	}
+	eventually(t, "some are held, and the others wait for room", func() bool {
+		r.driver.mu.Lock()
+		defer r.driver.mu.Unlock()
+		queued := r.driver.pages.answering.queue.Len() + r.driver.pages.waiting.queue.Len()
+		return queued > 0 && queued+len(r.driver.owed) == pages
+	})
+	r.driver.refuseHeld()
+	for _, answer := range answers {
+		answer().is(503, "cell_unavailable", "old configuration")
+	}
+}

@@ -83,6 +83,7 @@ func TestInitMovesTheStoresAndMembersOfOneSiteInARun(t *testing.T) {
 		for i := 2; i <= 3; i++ {
 			moveStore(&spec.Sites[i])
 			moveMember(&spec.Sites[i])
+			spec.Sites[i].Stores[1] = Host{Host: "other-store." + spec.Sites[i].Name, Name: spec.Sites[i].Name + "-store-2"}
 			must(Init(spec, dir, Changes{}))
 		}
 	}
