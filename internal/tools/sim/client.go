@@ -28,9 +28,8 @@ type order struct {
 	line      *wallet.Entry
 	lineEpoch cell.Epoch
 	payouts   int
-	// overtaken says that one force gave the line up, and another took it back after a later transfer to its
-	// recipient's cell, which may therefore be past it.
-	overtaken bool
+	// givenUp has the payouts of lines that a force gave up, as a later force may take one back.
+	givenUp map[wallet.Entry]int
 	// refusal is the decline or KeyCancelled that a client was told. told says that
 	// it was told the key's result, whichever that is.
 	refusal wallet.Code
@@ -47,7 +46,7 @@ func (o *order) String() string {
 func (o *order) mayApply() bool { return o.waiting > 0 || o.inDoubt || o.acked }
 
 func (o *order) unpaid() bool {
-	return o.Op == wallet.OpTransfer && o.line != nil && o.payouts == 0 && !o.overtaken
+	return o.Op == wallet.OpTransfer && o.line != nil && o.payouts == 0
 }
 
 func (o *order) signedAmount() int64 {

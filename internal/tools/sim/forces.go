@@ -60,10 +60,6 @@ func (h *history) noteForce(was, r cell.Record) {
 	}
 }
 
-func (h *history) wasGivenUp(m cell.Mark) bool {
-	return slices.ContainsFunc(h.promoted, func(f cell.Force) bool { return f.GivesUp(m) })
-}
-
 func (h *history) kept(r cell.Record) *entry {
 	if r.Kept.Position == 0 {
 		return h.chosen[0]

@@ -33,8 +33,6 @@ type books struct {
 	states   []kv.Memory
 	readers  []*wallet.Machine
 	accounts map[string]*account
-	// sentIn has, for each two cells, the latest epoch in which one has sent to the other. A force does not undo that.
-	sentIn map[[2]cell.ID]cell.Epoch
 	// lossy says that a cell has been forced, so clients' answers may be undone.
 	lossy bool
 }
@@ -60,7 +58,7 @@ func (a *account) balanceAt(version uint64) int64 {
 
 func (w *world) openBooks() {
 	b := &w.books
-	b.w, b.accounts, b.sentIn = w, map[string]*account{}, map[[2]cell.ID]cell.Epoch{}
+	b.w, b.accounts = w, map[string]*account{}
 	for id := range w.cells {
 		reader, err := wallet.Open(cell.ID(id), kv.Memory{})
 		b.must(err)
@@ -147,10 +145,7 @@ func (b *books) post(name string, line wallet.Entry, at cell.Mark) {
 		b.w.fail("refused-applied", "%v is applied after it was refused", o)
 	}
 	o.line, o.lineEpoch = &line, at.Epoch
-	if lane := [2]cell.ID{o.Cell(), cell.Of(o.To)}; o.Op == wallet.OpTransfer {
-		o.overtaken = b.w.histories[o.Cell()].wasGivenUp(at) && b.sentIn[lane] > at.Epoch
-		b.sentIn[lane] = max(b.sentIn[lane], at.Epoch)
-	}
+	o.payouts += o.givenUp[line]
 }
 
 func (b *books) checkPayee(name string, line wallet.Entry) {
@@ -181,6 +176,10 @@ func (b *books) rewind(id cell.ID, kept []*entry) {
 		version := b.query(b.states[id], wallet.Command{Op: wallet.OpAccount, Account: name}).Version
 		for _, line := range a.lines[version:] {
 			if o := b.w.clients.orders[line.Key]; o.line != nil && *o.line == line {
+				if o.givenUp == nil {
+					o.givenUp = map[wallet.Entry]int{}
+				}
+				o.givenUp[line] = o.payouts
 				o.line, o.payouts = nil, 0
 			}
 		}
