@@ -64,7 +64,9 @@ type puppet struct {
 	// starved says that its snapshots never arrive, and deaf that its records never do.
 	starved, deaf bool
 	// blind says that its disk reads nothing back.
-	blind     bool
+	blind bool
+	// seeking says that its copies have not read their logs for an origin yet.
+	seeking   bool
 	stalledAt *time.Duration
 	// load is what it says of its work, in beats that arrive late by so much.
 	load msg.Load
@@ -359,7 +361,7 @@ func (c *cluster) report(s *puppet, id cell.ID) msg.Report {
 		Marked:    r.State == cell.CatchingUp && p.last.Epoch == r.Epoch,
 		LeaseOver: !r.State.Active() && (s.ID != r.Standby.Store || c.now-p.learned >= leaseTime),
 	}
-	report.StoodDown = p.stoodDown
+	report.StoodDown, report.Seeking = p.stoodDown, s.seeking
 	if p.beneath == (cell.Mark{}) {
 		report.Applied = p.last
 	}

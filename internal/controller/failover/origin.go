@@ -25,15 +25,16 @@ func (b *Coordinator) noteOrigin(r *msg.Report) {
 
 // needOrigin refuses a force while the cluster may have been restored without this member's knowing, as
 // when the members are on old folders. A home settles that. Failing one, every store's copies must have told.
+// An origin that is known settles nothing, as it may be that of an earlier restore.
 func (d *draft) needOrigin() error {
-	if d.origin != 0 || d.heardHome {
+	if d.heardHome {
 		return nil
 	}
 	const doubt = "no cell has served since the members started, so they cannot tell whether the cluster was restored, and a force could lose later transfers; "
 	for _, s := range d.stores {
 		untold := func(r cell.Record) bool {
-			_, fresh := d.fresh(r, s.ID)
-			return s.hasCopy(r.Cell) && !r.Forcing() && (!r.Stuck || !fresh)
+			report, fresh := d.fresh(r, s.ID)
+			return s.hasCopy(r.Cell) && !r.Forcing() && (!r.Stuck || !fresh || report.Seeking)
 		}
 		switch {
 		case s.up() && slices.ContainsFunc(d.records(d.state), untold):

@@ -107,6 +107,8 @@ type Report struct {
 	// Origin is what the application's epochs are above the record's, if the copy has been home or
 	// seen its cell stuck. It is zero unless the cluster was restored.
 	Origin cell.Epoch
+	// Seeking says that the copy is still reading its log, which may hold a higher Origin.
+	Seeking bool
 }
 
 // MaxReportedEnds is far more epochs than a copy leaves unapplied.
@@ -225,6 +227,7 @@ func CodeReport(c *codec.Coder, r *Report) {
 	codec.Slice(c, &r.Ends, MaxReportedEnds, cell.CodeMark)
 	codec.Bool(c, &r.Disputant)
 	codec.Uint(c, &r.Origin)
+	codec.Bool(c, &r.Seeking)
 }
 
 func codeHomeReport(c *codec.Coder, h *HomeReport) {

@@ -43,6 +43,8 @@ type Copy struct {
 	announced uint64
 	// origin is its own cell's as last read, and leastOrigin is for the marker of a forced plan; see origin.go.
 	origin, leastOrigin cell.Epoch
+	// unsought is the next position to search for an origin, or zero.
+	unsought cell.Position
 
 	// The roles. With none the copy is sealed.
 	home     *home
@@ -149,7 +151,7 @@ func (c *Copy) takeRoles() {
 	r := &c.record
 	switch {
 	case c.sitsOut():
-	case r.Stuck && c.complete():
+	case r.Stuck:
 		c.readOrigin()
 	case r.State == cell.CatchingUp:
 		c.joinPlan()
@@ -207,6 +209,7 @@ func (c *Copy) flush() (more bool) {
 	if c.follower == nil || c.follower.applyDue {
 		more = c.apply()
 	}
+	more = c.seekOrigin() || more
 	c.log.release(c.done())
 	if c.signal() != c.reported {
 		c.report()

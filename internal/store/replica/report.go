@@ -10,12 +10,13 @@ type signal struct {
 	epoch, stoodDown                    cell.Epoch
 	boot                                cell.BootID
 	marked, leaseOver, unreached, ready bool
+	seeking                             bool
 }
 
 func (c *Copy) signal() signal {
 	_, marked := c.marker()
 	return signal{
-		epoch: c.record.Epoch, stoodDown: c.stoodDown, boot: c.self.Boot, marked: marked, unreached: c.unreached,
+		epoch: c.record.Epoch, stoodDown: c.stoodDown, boot: c.self.Boot, marked: marked, unreached: c.unreached, seeking: c.unsought != 0,
 		leaseOver: !c.record.State.Active() && c.now >= c.promise,
 		ready:     c.record.State == cell.Open && c.home != nil && c.home.ready(),
 	}
@@ -30,7 +31,7 @@ func (c *Copy) report() {
 		Cell: c.id, Epoch: c.record.Epoch, Boot: c.self.Boot,
 		Beneath: beneath, Last: c.log.mark(max(c.log.durable, beneath.Position)), Applied: c.applied, Complete: c.complete(),
 		Marked: c.reported.marked, LeaseOver: c.reported.leaseOver, Unreached: c.unreached, Unsound: c.unsound, Halted: c.halted,
-		StoodDown: c.stoodDown, Origin: c.origin, Disputant: c.disputant(),
+		StoodDown: c.stoodDown, Origin: c.origin, Seeking: c.reported.seeking, Disputant: c.disputant(),
 	}
 	if marker, ok := c.marker(); ok {
 		r.Last = marker
