@@ -12,7 +12,7 @@ Each was compared with its earlier form.
 | Trace `load` | 37b73bb: a rebalance moves 28 cells, not 6 | Kept. Balance had made 10 moves before the trace's `stop`, and now has made none by then. |
 | Trace `lag` | df6c373 and db261e1: 5.76 s, not 3.76 | Kept. A late path is given up at the documented 5 s. Counting a reported cut as lag was quicker, but emptied a site, and a cell then lost its only whole copy. |
 | Trace `thin_site` | 5a44d50 added a hold | Kept. The case needs a cell that stays open on a tail, and without the hold it now takes its whole spare back first. The hold delays no failover. |
-| The simulator's payouts | Every debit that one force gave up and another took back was excused | Only one that a later transfer between the same cells has overtaken is. |
+| The simulator's payouts | Every debit that one force gave up and another took back was excused | None is. [The books were wrong](bug-sim-forgets-a-payout.md). |
 | `TestBadCallsAreRefused` | be58afb let it ask again after `not_leader` | It does not. [The system was at fault](bug-status-stalls-followers.md). |
 
 ## A second reading
