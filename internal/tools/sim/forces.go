@@ -139,6 +139,15 @@ func (w *world) isUpFor(leader *memberHost, s *storeHost) bool {
 		leader.core.Coordinator().Store(leader.clock(), s.ID).Health == failover.HealthUp
 }
 
+// noteDead is for the moment of a proposal, as a store may be taken for dead for less than watchStores waits.
+func (m *memberHost) noteDead() {
+	for _, s := range m.w.stores {
+		if s.awayAt != 0 && m.core.Coordinator().Store(m.clock(), s.ID).Health == failover.HealthDead {
+			s.awayAt = m.w.now
+		}
+	}
+}
+
 // steadyStores leaves out one that has failed since watchStores last looked, too.
 func (w *world) steadyStores() []*storeHost {
 	leader := w.leader()

@@ -140,6 +140,7 @@ func (m *memberHost) Load() ([][]byte, error) { return m.disk.Load() }
 
 func (m *memberHost) Append(record []byte) error {
 	if m.leading() {
+		m.noteDead()
 		m.w.maybeAmbush("a proposal", m.node)
 	}
 	m.effect()
