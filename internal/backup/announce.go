@@ -224,12 +224,14 @@ func (c *Coordinator) load(ctx context.Context, p *progress, a *archive.Archive)
 // tellOf shows a cut that was checked as the newest that can be restored, unless it has been spoilt since.
 func (p *progress) tellOf(m *archive.Manifest) {
 	earliest, _ := m.Times()
-	p.news.Cut, p.news.UnixMicro = m.Cut, earliest.UnixMicro()
+	news := p.news
+	news.Cut, news.UnixMicro = m.Cut, earliest.UnixMicro()
 	for id := range m.Heads {
 		if p.spoiltIn(m, cell.ID(id)) {
-			p.news.Cut = 0
+			news.Cut = 0
 		}
 	}
+	p.hear(news)
 }
 
 // patiently checks every cell, and returns the faults that last.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -60,16 +61,31 @@ type Coordinator struct {
 // progress is a member's knowledge of one archive in one place. Coordinator.mu guards the fields from loaded on.
 type progress struct {
 	*place
+	// run names the clock of its probes, which counts from began.
+	run   uint64
+	began time.Time
 	// loaded says that the archive's end has been read.
 	loaded bool
 	cells  [cell.Count]reported
 	news   msg.BackupNews
-	// announced tells the ages of cuts.
-	announced announcements
+	// newsAt is when the cut in that last changed.
+	newsAt time.Time
 	// tenure is nil unless this member leads.
 	tenure *tenure
 	// failures has each store's, and at zero this member's own.
 	failures map[cell.NodeID]failure
+}
+
+func newProgress(id, url string) *progress {
+	now := time.Now()
+	return &progress{place: newPlace(id, url), run: rand.Uint64(), began: now, newsAt: now, failures: map[cell.NodeID]failure{}}
+}
+
+func (p *progress) hear(news msg.BackupNews) {
+	if news.Cut != p.news.Cut {
+		p.newsAt = time.Now()
+	}
+	p.news = news
 }
 
 type failure struct {
@@ -115,7 +131,7 @@ func (c *Coordinator) tick(cluster Cluster) {
 		return
 	}
 	if c.progress == nil {
-		c.progress = &progress{place: newPlace(cluster.Archive, cluster.URL), failures: map[cell.NodeID]failure{}}
+		c.progress = newProgress(cluster.Archive, cluster.URL)
 	}
 	p := c.progress
 	if !cluster.Leading {
@@ -132,21 +148,21 @@ func (c *Coordinator) tick(cluster Cluster) {
 	}
 	c.cut++
 	c.announcedAt, c.announcedFor = time.Now(), cluster.Homes
-	p.announced.note(c.cut, p.news.Cut)
-	o := &msg.BackupOrder{Archive: p.id, URL: p.url, Cut: c.cut, News: p.news}
+	o := &msg.BackupOrder{Archive: p.id, URL: p.url, Cut: c.cut, News: p.news, Probes: []msg.Probe{p.probe()}}
 	for id := range p.cells {
 		o.Spoilt = p.cells[id].appendSpoilt(o.Spoilt)
 	}
 	for _, member := range cluster.Members {
 		c.send(msg.To(member), o)
 	}
-	c.passOnLocked(c.cut)
+	c.passOnLocked(c.cut, nil)
 }
 
 // passOnLocked tells every store of a cut. All members do, since a home may not hear the leader.
-func (c *Coordinator) passOnLocked(cut uint64) {
+func (c *Coordinator) passOnLocked(cut uint64, probes []msg.Probe) {
+	probes = withProbes(probes, []msg.Probe{c.progress.probe()})
 	for _, store := range c.cluster.Stores {
-		o := &msg.BackupOrder{Archive: c.progress.id, URL: c.progress.url, Cut: cut}
+		o := &msg.BackupOrder{Archive: c.progress.id, URL: c.progress.url, Cut: cut, Probes: probes}
 		for id, home := range c.cluster.Homes {
 			if r := &c.progress.cells[id]; home == store {
 				h := r.head
@@ -168,8 +184,7 @@ func (c *Coordinator) HearOrder(o *msg.BackupOrder) {
 		return
 	}
 	if p.tenure == nil {
-		p.news = o.News
-		p.announced.note(o.Cut, p.news.Cut)
+		p.hear(o.News)
 	}
 	for id := 0; id < cell.Count && o.Spoilt != nil; id++ {
 		for _, s := range p.cells[id].head.Snapshots {
@@ -178,7 +193,7 @@ func (c *Coordinator) HearOrder(o *msg.BackupOrder) {
 			}
 		}
 	}
-	c.passOnLocked(o.Cut)
+	c.passOnLocked(o.Cut, o.Probes)
 }
 
 // HearReport takes a store's report, and passes it on, since the leader may not hear that store.
@@ -206,6 +221,7 @@ func (c *Coordinator) HearRelay(relay *msg.BackupRelay) {
 			*last = s
 		}
 	}
+	p.noteAnswers(relay.Store, r, &c.cluster.Homes)
 	if p.tenure != nil {
 		wake(c.manifestDue)
 	}
@@ -247,7 +263,8 @@ func (c *Coordinator) Status(setting failover.Backup, name func(cell.NodeID) str
 		s.Cut, s.Time = p.news.Cut, time.UnixMicro(p.news.UnixMicro).UTC()
 		since = s.Time
 	}
-	s.AgeSeconds = p.announced.age(s.Cut, since).Seconds()
+	s.Clock = admin.BackupClock{Run: p.run, Now: p.probe().At, CutHolds: p.holdsBefore(s.Cut)}
+	s.AgeSeconds = p.age(s.Clock.CutHolds, since).Seconds()
 	if p.damagedUnder(setting) || p.news.Damage != "" && s.Cut == 0 {
 		s.Damage, s.DamagedAt = p.news.Damage, time.UnixMicro(p.news.DamagedUnixMicro).UTC()
 	}

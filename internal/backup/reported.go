@@ -15,6 +15,7 @@ const maxSpoilt = 4
 type reported struct {
 	head       msg.Head
 	standstill msg.Standstill
+	answers    answers
 	// spoilt names the latest snapshots from which no restore can go on.
 	spoilt []string
 }

@@ -49,6 +49,8 @@ type Store interface {
 	View(id cell.ID) (View, error)
 	// Marks returns how far every copy has applied.
 	Marks(ctx context.Context) ([cell.Count]cell.Mark, error)
+	// Homes returns the cells for which Standstill gives a cut. Those copies have applied every write that was acknowledged.
+	Homes(ctx context.Context) ([cell.Count]bool, error)
 	// Entries is like replica.Group.AppliedEntries.
 	Entries(ctx context.Context, id cell.ID, after, last cell.Mark) ([]cell.Entry, error)
 	// Cut has the homes mark a cut. It does not wait.
@@ -77,6 +79,8 @@ type job struct {
 	*place
 	cut   uint64
 	cells [cell.Count]uploaded
+	// probes has the members' latest, and answered those that were heard before the last bundle was read.
+	probes, answered []msg.Probe
 	// seq is the number of the last bundle.
 	seq uint64
 	// logFailure and snapshotFailure are the errors of the last uploads.
@@ -91,6 +95,8 @@ type uploaded struct {
 	breaks     int
 	assignedAt time.Time
 	standstill msg.Standstill
+	// whole says that head has every write that was acknowledged before the job's answered probes.
+	whole bool
 	// uncheckableSince is since when a first snapshot has waited for a standby that can check it, or zero.
 	uncheckableSince time.Time
 }
@@ -131,6 +137,7 @@ func (u *Uploader) Hear(o *msg.BackupOrder) {
 		u.job = &job{place: newPlace(o.Archive, o.URL)}
 	}
 	j := u.job
+	j.probes = withProbes(j.probes, o.Probes)
 	for _, h := range o.Heads {
 		c := &j.cells[h.Cell]
 		if !c.assigned() {
@@ -223,10 +230,13 @@ func (u *Uploader) report(j *job, failure *string, err error) {
 	default:
 		*failure = err.Error()
 	}
-	r := &msg.BackupReport{Archive: j.id, URL: j.url, Cut: j.cut, Failure: max(j.logFailure, j.snapshotFailure)}
+	r := &msg.BackupReport{Archive: j.id, URL: j.url, Cut: j.cut, Failure: max(j.logFailure, j.snapshotFailure), Probes: j.answered}
 	for i := range j.cells {
 		if c := &j.cells[i]; c.assigned() && c.head.Seq != 0 {
 			r.Heads = append(r.Heads, c.head)
+			if c.whole {
+				r.Whole = append(r.Whole, cell.ID(i))
+			}
 			if archive.StandsAt(&c.standstill, &c.head) {
 				r.Standstills = append(r.Standstills, c.standstill)
 			}
@@ -244,6 +254,13 @@ type extension struct {
 // uploadBundle stores what the store's cells have applied, and reports whether more is left.
 func (u *Uploader) uploadBundle(ctx context.Context, j *job) (more bool, err error) {
 	a, err := j.open(ctx)
+	if err != nil {
+		return false, err
+	}
+	u.mu.Lock()
+	probes := j.probes
+	u.mu.Unlock()
+	homes, err := u.store.Homes(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -277,6 +294,16 @@ func (u *Uploader) uploadBundle(ctx context.Context, j *job) (more bool, err err
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	j.extendHeads(all, seq, name)
+	j.answered = probes
+	for id := range j.cells {
+		j.cells[id].whole = homes[id] && !j.cells[id].head.Last.Less(applied[id])
+	}
+	return more, nil
+}
+
+// extendHeads takes the extensions of a bundle that has been stored.
+func (j *job) extendHeads(all []extension, seq uint64, name string) {
 	for _, e := range all {
 		c := &j.cells[e.head.Cell]
 		switch {
@@ -292,7 +319,6 @@ func (u *Uploader) uploadBundle(ctx context.Context, j *job) (more bool, err err
 			c.breaks++
 		}
 	}
-	return more, nil
 }
 
 // plan returns the cells that have something to upload, those first that have waited longest,

@@ -36,6 +36,8 @@ type history struct {
 	trimmed cell.Position
 	cut     uint64
 	told    *msg.BackupReport
+	// ahead is the error of its home's wall clock.
+	ahead time.Duration
 	standby
 }
 
@@ -73,6 +75,10 @@ func (h *history) Marks(context.Context) (marks [cell.Count]cell.Mark, _ error) 
 	return marks, nil
 }
 
+func (h *history) Homes(context.Context) ([cell.Count]bool, error) {
+	return [cell.Count]bool{true}, nil
+}
+
 func (h *history) Entries(_ context.Context, _ cell.ID, after, last cell.Mark) ([]cell.Entry, error) {
 	switch {
 	case after.Position < h.trimmed:
@@ -84,7 +90,7 @@ func (h *history) Entries(_ context.Context, _ cell.ID, after, last cell.Mark) (
 }
 
 func (h *history) Cut(n uint64) {
-	h.add(replica.Meta{Cut: n, At: replica.Stamp{UnixMicro: time.Now().UnixMicro()}}.Changes())
+	h.add(replica.Meta{Cut: n, At: replica.Stamp{UnixMicro: time.Now().Add(h.ahead).UnixMicro()}}.Changes())
 }
 
 func (h *history) Standstill(context.Context, cell.ID) (cell.Mark, uint64, error) {

@@ -52,6 +52,10 @@ type world struct {
 	asConfirmed func(*Cluster)
 	// lagging is a store whose reports come five seconds late.
 	lagging cell.NodeID
+	// frozen has the members that hear nothing until a channel is closed.
+	frozen map[cell.NodeID]chan struct{}
+	// firstHeard has, for each cut, when any store first heard of it or of a later one.
+	firstHeard []time.Time
 	// marked has the application's state at each mark of a cut or standstill, on any branch of a cell's log.
 	marked [cell.Count]map[cell.Mark]markedState
 	// announced has each cut that a leader's status has shown, and its time.
@@ -152,6 +156,10 @@ func (w *world) confirm(i int) (Cluster, error) {
 
 func (w *world) deliver(from, to cell.NodeID, m msg.Message) {
 	var late bool
+	var thaw chan struct{}
+	if w.change(func() { thaw = w.frozen[to] }); thaw != nil {
+		<-thaw
+	}
 	if w.change(func() { late = from == w.lagging && from >= cell.FirstStore }); late && !clock.Sleep(w.Context(), 5*time.Second) {
 		return
 	}
@@ -199,9 +207,16 @@ func (w *world) failOver(id cell.ID, lose int) {
 
 func (w *world) status() *admin.Backup {
 	w.mu.Lock()
-	leader, setting := w.members[w.leader], w.setting
+	leader := w.leader
 	w.mu.Unlock()
-	return leader.Status(setting, func(id cell.NodeID) string { return fmt.Sprint(id) })
+	return w.statusAt(leader)
+}
+
+func (w *world) statusAt(i int) *admin.Backup {
+	w.mu.Lock()
+	member, setting := w.members[i], w.setting
+	w.mu.Unlock()
+	return member.Status(setting, func(id cell.NodeID) string { return fmt.Sprint(id) })
 }
 
 // run writes to the cells for a time, and notes the cuts that are announced.
@@ -215,7 +230,17 @@ func (w *world) run(d time.Duration) {
 		})
 		if s := w.status(); s.Cut != 0 {
 			w.announced[s.Cut] = s.Time
+			w.checkClaim(s)
 		}
+	}
+}
+
+// checkClaim demands that a cut is said to hold no write from after a home could have marked it.
+func (w *world) checkClaim(s *admin.Backup) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if lacks := s.Clock.Now - s.Clock.CutHolds; s.Clock.CutHolds != 0 && lacks < time.Since(w.firstHeard[s.Cut]) {
+		w.Errorf("cut %d is said to lack %v, and was heard of %v ago", s.Cut, lacks, time.Since(w.firstHeard[s.Cut]))
 	}
 }
 
@@ -334,6 +359,15 @@ func (s worldStore) Marks(context.Context) (marks [cell.Count]cell.Mark, _ error
 	return marks, nil
 }
 
+func (s worldStore) Homes(context.Context) (homes [cell.Count]bool, _ error) {
+	s.w.change(func() {
+		for id := range homes {
+			homes[id] = s.w.homes[id] == s.id && (!s.w.closed[id] || !s.w.homeless[id])
+		}
+	})
+	return homes, nil
+}
+
 func (s worldStore) Entries(ctx context.Context, id cell.ID, after, last cell.Mark) (entries []cell.Entry, err error) {
 	s.w.change(func() {
 		if h := &s.w.cells[id]; int(last.Position) > len(h.entries) || h.at(last.Position) != last {
@@ -348,6 +382,9 @@ func (s worldStore) Entries(ctx context.Context, id cell.ID, after, last cell.Ma
 func (s worldStore) Cut(n uint64) {
 	s.w.change(func() {
 		s.w.heard[s.id] = max(s.w.heard[s.id], n)
+		for uint64(len(s.w.firstHeard)) <= n {
+			s.w.firstHeard = append(s.w.firstHeard, time.Now())
+		}
 		for id := range s.w.cells {
 			if h := &s.w.cells[id]; s.w.homes[id] == s.id && n > h.cut && !s.w.closed[id] {
 				h.Cut(n)

@@ -23,7 +23,7 @@ const (
 	backupPatience = 5 * time.Second
 	// settleTime lets the nodes hear that they are to leave a place.
 	settleTime = 2 * time.Second
-	// lastCutPatience is how long `backup stop` waits for the latest writes to be archived.
+	// lastCutPatience is how long `backup stop` waits for each cut on the way to one with the latest writes.
 	lastCutPatience = 10 * time.Second
 )
 
@@ -169,9 +169,10 @@ func (c *console) startBackup(ctx context.Context, a *archive.Archive, setting f
 
 var errUnusable = errors.New("the place does not work")
 
-// awaitCut waits for a cut that was taken after began, in an archive that the leader has read and found sound.
+// awaitCut waits for a cut that holds the writes so far, in an archive that the leader has read and found sound.
 func (c *console) awaitCut(ctx context.Context, setting failover.Backup, began time.Time) error {
 	var said string
+	var watch admin.CutWatch
 	for wellAt, saidAt := began, began; ; {
 		if !clock.Sleep(ctx, 200*time.Millisecond) {
 			return errors.New("no longer waiting; the backup goes on, see `backup status`")
@@ -185,7 +186,7 @@ func (c *console) awaitCut(ctx context.Context, setting failover.Backup, began t
 		case !s.FromLeader():
 		case b == nil || b.Archive != setting.Archive || b.URL != setting.URL || !b.On:
 			return errors.New("another operator has changed the backup")
-		case b.Audited && hasCutSince(b, began):
+		case watch.Holds(b) && b.Audited:
 			return nil
 		case len(b.Failures) == 0:
 			wellAt = time.Now()
@@ -197,10 +198,6 @@ func (c *console) awaitCut(ctx context.Context, setting failover.Backup, began t
 			fmt.Fprintln(c.progress, "waiting:", why)
 		}
 	}
-}
-
-func hasCutSince(b *admin.Backup, t time.Time) bool {
-	return b.Cut != 0 && b.AgeSeconds < time.Since(t).Seconds()
 }
 
 func backupStatusCommand() *cobra.Command {
@@ -282,7 +279,13 @@ func backupStopCommand() *cobra.Command {
 	addChangeFlags(cmd, req)
 	return operatorCommand(cmd, func(ctx context.Context, c *console, _ []string) error {
 		req.By = cmp.Or(req.By, whoAsks())
-		whole := req.DryRun || c.awaitLastCut(ctx)
+		whole := true
+		if !req.DryRun {
+			var err error
+			if whole, err = c.awaitLastCut(ctx); err != nil {
+				return err
+			}
+		}
 		outcome, err := c.Change(ctx, *req)
 		if err != nil {
 			return changeError(err)
@@ -295,16 +298,22 @@ func backupStopCommand() *cobra.Command {
 }
 
 // awaitLastCut reports whether the backup, if it is on, has come to hold the writes so far.
-func (c *console) awaitLastCut(ctx context.Context) bool {
-	for began := time.Now(); time.Since(began) < lastCutPatience; {
+func (c *console) awaitLastCut(ctx context.Context) (bool, error) {
+	var watch admin.CutWatch
+	var cut uint64
+	began := time.Now()
+	for cutAt := began; time.Since(cutAt) < lastCutPatience && time.Since(began) < admin.StaleBackup; clock.Sleep(ctx, 200*time.Millisecond) {
 		s, err := c.Status(ctx)
 		if err != nil {
-			return false
+			return false, err
 		}
-		if s.FromLeader() && (s.Backup == nil || !s.Backup.On || hasCutSince(s.Backup, began)) {
-			return true
+		switch b := s.Backup; {
+		case !s.FromLeader():
+		case b == nil || !b.On || watch.Holds(b):
+			return true, nil
+		case b.Cut != cut:
+			cut, cutAt = b.Cut, time.Now()
 		}
-		clock.Sleep(ctx, 200*time.Millisecond)
 	}
-	return false
+	return false, nil
 }

@@ -30,6 +30,22 @@ func (a archived) Standstill(ctx context.Context, id cell.ID) (cell.Mark, uint64
 	return applied, cut, nil
 }
 
+func (a archived) Homes(ctx context.Context) ([cell.Count]bool, error) {
+	var homes [cell.Count]bool
+	err := onWorkers(ctx, a.workers, func(w *worker) {
+		for id := range cell.Count {
+			if a.workerOf(cell.ID(id)) == w {
+				_, cut := w.group.Standstill(cell.ID(id))
+				homes[id] = cut != 0
+			}
+		}
+	})
+	if err != nil {
+		return [cell.Count]bool{}, err
+	}
+	return homes, nil
+}
+
 func (a archived) CheckState(ctx context.Context, id cell.ID, check replica.StateCheck, to []byte) (replica.StateCheck, error) {
 	var checkErr error
 	step := func(w *worker) {

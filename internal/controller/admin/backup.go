@@ -23,8 +23,9 @@ type Backup struct {
 	// Cut is the newest that can be restored, or zero. It holds every write from before Time.
 	Cut  uint64    `json:"cut"`
 	Time time.Time `json:"time,omitzero"`
-	// AgeSeconds is the time since then or since it was announced, whichever is more, or since the backup was started if there is no cut.
-	AgeSeconds float64 `json:"age_seconds"`
+	// AgeSeconds bounds the time whose writes it lacks. With no cut it counts from the start of the backup.
+	AgeSeconds float64     `json:"age_seconds"`
+	Clock      BackupClock `json:"clock,omitzero"`
 	// Behind lists the cells that hold back the next cut, and WithoutSnapshot counts those that await a snapshot.
 	Behind          []int `json:"cells_behind"`
 	WithoutSnapshot int   `json:"cells_without_snapshot"`
@@ -41,6 +42,25 @@ type Backup struct {
 	// Failures has the errors that nodes meet in the archive, and ExpiryFailure that of removing old objects.
 	Failures      []string `json:"failures"`
 	ExpiryFailure string   `json:"expiry_failure,omitempty"`
+}
+
+// BackupClock places a status, and its cut, on the monotonic clock of one run of a member.
+type BackupClock struct {
+	Run uint64        `json:"run,string"`
+	Now time.Duration `json:"now_ns"`
+	// CutHolds is a time before which the cut holds every write, or zero if the homes have vouched for none.
+	CutHolds time.Duration `json:"cut_holds_ns"`
+}
+
+// CutWatch waits for a cut that holds every write from before its first look. The zero one is ready.
+type CutWatch struct{ first BackupClock }
+
+// Holds takes the next status, and reports whether its cut is such a one. With another member's, it begins again.
+func (w *CutWatch) Holds(b *Backup) bool {
+	if b.Clock.Run != w.first.Run {
+		w.first = b.Clock
+	}
+	return b.Clock.CutHolds > w.first.Now
 }
 
 // Stale reports whether a backup that is on has no recent cut that can be restored.

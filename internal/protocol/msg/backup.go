@@ -1,6 +1,8 @@
 package msg
 
 import (
+	"time"
+
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
@@ -17,7 +19,19 @@ type BackupOrder struct {
 	Spoilt []string
 	// News is for the members, any of which may be the next leader.
 	News BackupNews
+	// Probes has the leader's, and that of the member which passes the order on.
+	Probes []Probe
 }
+
+// Probe is a reading of a member's monotonic clock. A report that repeats it was made later.
+type Probe struct {
+	// Run is drawn at random when the clock starts from zero.
+	Run uint64
+	At  time.Duration
+}
+
+// MaxProbes leaves room for two runs of each member.
+const MaxProbes = 2 * cell.Sites
 
 // BackupNews is what the leader has found in the archive.
 type BackupNews struct {
@@ -41,6 +55,9 @@ type BackupReport struct {
 	URL string
 	// Standstills has one for each of those heads whose cell marks no cuts.
 	Standstills []Standstill
+	// Whole lists the cells whose heads have every write that was acknowledged before the store heard Probes.
+	Probes []Probe
+	Whole  []cell.ID
 }
 
 // Standstill is a home's word that takes the place of a mark. The cell has applied nothing
@@ -134,6 +151,12 @@ func (m *BackupOrder) code(c *codec.Coder) {
 	codec.Int(c, &m.News.UnixMicro)
 	codec.String(c, &m.News.Damage)
 	codec.Int(c, &m.News.DamagedUnixMicro)
+	codec.Slice(c, &m.Probes, MaxProbes, codeProbe)
+}
+
+func codeProbe(c *codec.Coder, p *Probe) {
+	codec.Uint(c, &p.Run)
+	codec.Int(c, &p.At)
 }
 
 func (m *BackupReport) code(c *codec.Coder) {
@@ -143,6 +166,8 @@ func (m *BackupReport) code(c *codec.Coder) {
 	codec.String(c, &m.Failure)
 	codec.String(c, &m.URL)
 	codec.Slice(c, &m.Standstills, cell.Count, CodeStandstill)
+	codec.Slice(c, &m.Probes, MaxProbes, codeProbe)
+	codec.Slice(c, &m.Whole, cell.Count, codec.Uint)
 }
 
 // CodeStandstill gives the layout of a Standstill, which archives hold too.
