@@ -240,16 +240,13 @@ func patiently(ctx context.Context, check func([]cell.ID) (archive.Faults, error
 	for id := range cells {
 		cells[id] = cell.ID(id)
 	}
-	for look := 1; ; look++ {
-		faults, err := check(cells)
-		if err != nil || len(faults) == 0 || look == archive.Looks {
-			return faults, err
-		}
-		if !clock.Sleep(ctx, archive.LookAgain) {
-			return nil, ctx.Err()
-		}
+	var faults archive.Faults
+	err := archive.Patiently(ctx, func() (missed bool, err error) {
+		faults, err = check(cells)
 		cells = slices.Collect(maps.Keys(faults))
-	}
+		return len(faults) > 0, err
+	})
+	return faults, err
 }
 
 // condemn spoils the snapshots of the cells that are faulty at a cut, the later ones too, which may need the same log.

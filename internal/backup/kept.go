@@ -28,7 +28,7 @@ type kept struct {
 	listFailure, surveyFailure string
 }
 
-// keptSince returns the time from which no cut can have expired.
+// keptSince returns the time from which the present setting lets no cut expire.
 func (c *Coordinator) keptSince(p *progress, t *tenure) time.Time {
 	now, setting, _ := c.during(p, t)
 	newest, _ := now.sound.Times()

@@ -131,3 +131,33 @@ func TestCutsThatExpireAreNotTakenForLost(t *testing.T) {
 		}
 	})
 }
+
+func TestALongerRetentionMissesJustTheCutsThatWereLost(t *testing.T) {
+	inWorld(t, 10*time.Second, func(w *world) {
+		w.run(2*listEvery - 6*time.Second) // Some of the last listing's cuts have expired since.
+		lengthen := func() {
+			w.change(func() { w.setting.Retain, w.setting.Since = time.Hour, time.Now() })
+			w.run(5 * time.Second)
+		}
+		wantSound := func() {
+			if s := w.status(); s.Damage != "" || s.Kept.Loss() != "" || s.Kept.Cuts < 20 {
+				w.Fatalf("the status is %+v", s)
+			}
+		}
+		lengthen()
+		wantSound()
+		w.stop()
+		w.start()
+		w.run(5 * time.Second)
+		wantSound()
+
+		// The oldest was past the earlier retention, and is within this one.
+		cuts := w.objects("cuts/*/*")
+		w.stop()
+		harm(cuts[len(cuts)-1], false)
+		w.start()
+		if lengthen(); w.status().Kept.Lost != 1 {
+			w.Errorf("without its oldest cut, the status is %+v", w.status())
+		}
+	})
+}

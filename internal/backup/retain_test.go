@@ -4,14 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 )
 
 func TestALongerRetentionTakesNoExpiredCutForLost(t *testing.T) {
-	if knownbug.Shows(t, "a sound archive is called damaged") {
-		return
-	}
 	url, c := "file://"+t.TempDir(), newCluster(t, lab.Options{Stores: 1})
 	c.openAccounts()
 	c.run("backup", "start", "--to", url, "--retain", "10s")

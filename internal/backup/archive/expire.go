@@ -96,6 +96,13 @@ func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, now
 	if err != nil {
 		return err
 	}
+	if err := confirm(); err != nil {
+		return err
+	}
+	highest, _, _ := a.parseManifestName(expired[0])
+	if err := a.noteExpired(ctx, highest); err != nil {
+		return err
+	}
 	remove := func(names []string) error {
 		if err := confirm(); err != nil {
 			return err

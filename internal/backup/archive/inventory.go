@@ -70,9 +70,13 @@ func (inv *Inventory) listCuts(ctx context.Context, since time.Time, known []str
 	if err := a.list(ctx, a.manifests(), "", func(name string) bool { listed = append(listed, name); return true }); err != nil {
 		return err
 	}
+	expired, err := a.expiredThrough(ctx)
+	if err != nil {
+		return err
+	}
 	inv.cuts = slices.DeleteFunc(slices.Concat(listed, known), func(name string) bool {
-		_, at, ok := a.parseManifestName(name)
-		return !ok || at.Before(since)
+		cut, at, ok := a.parseManifestName(name)
+		return !ok || at.Before(since) || cut <= expired
 	})
 	slices.Sort(inv.cuts)
 	inv.cuts = slices.Compact(inv.cuts)

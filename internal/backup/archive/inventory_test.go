@@ -69,3 +69,27 @@ func TestSurveyCondemnsJustTheCutsThatNeedAnObject(t *testing.T) {
 		})
 	}
 }
+
+// The setting is lengthened after an expiry that the last inventory has not seen.
+func TestCutsThatHaveExpiredSinceAnInventoryAreNotLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, a := t.Context(), must(Create(t.Context(), "file://"+t.TempDir(), "app"))
+		var newest *Manifest
+		for cut := uint64(101); cut <= 120; cut++ {
+			newest = putCut(t, a, cut, cut*SeqsPerCut)
+		}
+		inv, _, err := a.TakeInventory(ctx, time.Time{}, nil)
+		setting := Retention{Period: 5 * time.Second}
+		must(0, errors.Join(err, a.PutRetention(ctx, setting), a.NewExpirer().Expire(ctx, setting, newest, time.Unix(120, 0), func() error { return nil })))
+		must(0, a.noteExpired(ctx, 103)) // An earlier leader's word comes late.
+		var kept int
+		must(0, inv.Survey(ctx, func() time.Time { return time.Time{} }, func(v Verdict) {
+			if kept++; v.Fault != nil {
+				t.Error(v.Fault)
+			}
+		}))
+		if next, _, err := a.TakeInventory(ctx, time.Time{}, inv); err != nil || kept != 11 || len(next.gone) > 0 {
+			t.Errorf("%d cuts are kept, and %q are gone: %v", kept, next.gone, err)
+		}
+	})
+}

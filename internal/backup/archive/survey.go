@@ -14,7 +14,19 @@ import (
 )
 
 // An object is looked for so many times, so far apart, since shared storage may show it late.
-const Looks, LookAgain = 3, time.Second
+const looks, LookAgain = 3, time.Second
+
+// Patiently looks until nothing is missed, or for as long as an object may take to show.
+func Patiently(ctx context.Context, look func() (missed bool, err error)) error {
+	for n := 1; ; n++ {
+		if missed, err := look(); err != nil || !missed || n == looks {
+			return err
+		}
+		if !clock.Sleep(ctx, LookAgain) {
+			return ctx.Err()
+		}
+	}
+}
 
 // Verdict says whether the cut of a time can be restored. Fault is nil if so.
 type Verdict struct {
@@ -69,20 +81,27 @@ type survey struct {
 
 // judge returns the verdict on a manifest's cut, or nil if that is not kept.
 func (s *survey) judge(ctx context.Context, name string, read func() (fault, err error)) (*Verdict, error) {
-	_, at, _ := s.archive.parseManifestName(name)
-	for look := 1; !at.Before(s.keptSince()); look++ {
-		fault, err := read()
-		switch {
-		case err != nil || at.Before(s.keptSince()):
-			return nil, err
-		case fault == nil || s.lost || look == Looks:
-			s.lost = fault != nil
-			return &Verdict{at, fault, at}, nil
-		case !clock.Sleep(ctx, LookAgain):
-			return nil, ctx.Err()
-		}
+	cut, at, _ := s.archive.parseManifestName(name)
+	if at.Before(s.keptSince()) {
+		return nil, nil
 	}
-	return nil, nil
+	var fault error
+	var expired bool
+	err := Patiently(ctx, func() (missed bool, err error) {
+		fault, err = read()
+		if err == nil && fault != nil {
+			var through uint64
+			through, err = s.archive.expiredThrough(ctx)
+			expired = cut <= through
+		}
+		expired = expired || at.Before(s.keptSince())
+		return fault != nil && !expired && !s.lost, err
+	})
+	if err != nil || expired {
+		return nil, err
+	}
+	s.lost = fault != nil
+	return &Verdict{at, fault, at}, nil
 }
 
 // judgeUnlisted looks for a manifest that another names, unless the inventory has it.
