@@ -24,13 +24,21 @@ So the snapshot names the latest cut that was marked when its check ended, and s
 
 ## When the standby cannot check
 
-A later snapshot waits, since the last one and the log still serve. A cell that has none waits 5 s, which outlasts a failover, and is then taken unchecked: a filling standby or a closed cell must not stop the backup of all the others.
-Such a snapshot is dated six hours back. It is thus due at once at any later home too, and is replaced as soon as a check is possible. A copy that knows of an undecided dispute gives no snapshot at all.
+The snapshot waits. A later one costs nothing by that, since the last one and the log still serve. A cell that has none holds back every cut, and `backup status` names it and the reason.
 
-## Still open
+At first such a cell waited 5 s and was then taken unchecked, to be replaced later. On real processes, with the wrong home's cell closed under a hold, the archive then had the wrong amount while `backup status` exited with 0.
 
-Cuts that rest on an unchecked snapshot keep whatever was wrong in it. `TestAWrongStateIsNotArchivedWhileItsStandbyFills` is expected to fail, on a model of the store. The choice there is between an unchecked backup and none,
-unless the spare is asked, and a spare checks nothing outside a dispute. That was not tried.
+| Option | Verdict |
+|---|---|
+| Take it unchecked, and call the backup unhealthy meanwhile | A restore would still give the wrong value with no word, and those cuts stay wrong for the whole retention |
+| Have the spare check | It checks nothing outside a dispute, and a closed cell takes no entry to check with. Not tried |
+| Trust a home whose sweep has ended | The value may have gone wrong since |
+| **Wait, and say why** | Built. It removed code |
+
+**That costs availability.** A cell needs a first snapshot at a new archive, after the archive has lost one of its objects or been away for longer than the log, and after a force.
+If it is then closed, or its standby is filling, no cell's later writes are in a cut until that ends. Their logs are still uploaded, so the first cut afterwards has them all.
+
+## Limits
 
 A standby of ee73f9b takes every scan key, so its home's snapshots pass for checked. A standby that was copied from a wrong home agrees with it.
 
@@ -51,3 +59,5 @@ This is the time of `backup start`, twice in each lab of five stores, on six cor
 
 `TestAStateCheckFindsEachKindOfWrongRowAheadOfTheSweep`, `TestAStateCheckNeedsOneStandbyThroughout` and those in `internal/backup/compare_test.go` run on simulated time, so they race nothing.
 The test on real processes keeps its ledger, and now also demands that the home was outvoted, and is skipped, not passed, if the sweep did that first.
+`TestTheBackupWaitsForAClosedCellsStateToBeChecked`, on real processes, and `TestAWrongStateIsNotArchivedWhileItsStandbyFills` fail with the unchecked snapshot.
+Three tests had demanded one. They now demand the wait and its reason, and then all that they did before.

@@ -22,31 +22,16 @@ type comparison struct {
 	store Store
 	id    cell.ID
 	check replica.StateCheck
-	// waived says that there is no check.
-	waived bool
 }
 
-// beginComparison fails with errOvertaken if the snapshot is to wait. A cell that has none holds back every
-// cut, so it waits only for checkPatience, unless its state is disputed.
-func (u *Uploader) beginComparison(ctx context.Context, j *job, c *uploaded) (*comparison, error) {
-	id := c.head.Cell
-	check, err := u.store.CheckState(ctx, id, replica.StateCheck{}, nil)
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	since := &j.cells[id].uncheckableSince
-	switch {
-	case !errors.Is(err, replica.ErrCannotCheck) || len(c.head.Snapshots) > 0:
-		*since = time.Time{}
-	case since.IsZero():
-		*since = time.Now()
-	case time.Since(*since) > checkPatience:
-		*since = time.Time{}
-		return &comparison{waived: true}, nil
-	}
+// beginComparison fails with errOvertaken if the standby cannot check now. The snapshot then waits, even if it is
+// the cell's first and so holds back every cut: nothing else could tell that it is right.
+func beginComparison(ctx context.Context, store Store, id cell.ID) (*comparison, error) {
+	check, err := store.CheckState(ctx, id, replica.StateCheck{}, nil)
 	if err != nil {
 		return nil, errOvertaken
 	}
-	return &comparison{store: u.store, id: id, check: check}, nil
+	return &comparison{store: store, id: id, check: check}, nil
 }
 
 // ask has the standby check the keys beneath to, or all if that is nil. It does not wait for the answer.
@@ -60,7 +45,7 @@ func (c *comparison) await(ctx context.Context) error {
 }
 
 func (c *comparison) advance(ctx context.Context, to []byte, done *bool) error {
-	for began := time.Now(); !c.waived; {
+	for began := time.Now(); ; {
 		check, err := c.store.CheckState(ctx, c.id, c.check, to)
 		if err == nil {
 			c.check = check
@@ -73,5 +58,4 @@ func (c *comparison) advance(ctx context.Context, to []byte, done *bool) error {
 			return errOvertaken
 		}
 	}
-	return nil
 }

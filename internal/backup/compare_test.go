@@ -10,7 +10,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -52,6 +51,7 @@ func withoutSnapshot(t *testing.T, s standby) *bench {
 func TestASnapshotCountsOnlyOnceTheStandbyAgrees(t *testing.T) {
 	for name, s := range map[string]standby{
 		"disputed":  {atStart: replica.ErrDisputed},
+		"filling":   {atStart: replica.ErrCannotCheck},
 		"refused":   {atEnd: replica.ErrDisputed},
 		"replaced":  {atEnd: replica.ErrTermOver},
 		"no answer": {silent: true},
@@ -77,29 +77,20 @@ func TestASnapshotServesNoCutFromBeforeItsCheck(t *testing.T) {
 	})
 }
 
-func TestOnlyAFirstSnapshotGoesUncheckedAndIsThenReplaced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := withoutSnapshot(t, standby{atStart: replica.ErrCannotCheck})
-		if soon, later, last := b.rounds(5), b.rounds(3), b.rounds(20); soon != 0 || later != 1 || last != 1 {
-			t.Fatalf("the head has %d, %d and %d snapshots", soon, later, last)
-		}
-		unchecked := b.head.Snapshots[0]
-		b.newHome()
-		b.standby = standby{}
-		if b.rounds(20) != 2 || b.head.Snapshots[0] != unchecked {
-			t.Errorf("after %+v, the head has %+v", unchecked, b.head.Snapshots)
-		}
-	})
-}
-
+// The standby that it then gets finds the difference, and the next home has the right value.
 func TestAWrongStateIsNotArchivedWhileItsStandbyFills(t *testing.T) {
-	if knownbug.Shows(t, "the archive has the wrong value") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		b := withoutSnapshot(t, standby{atStart: replica.ErrCannotCheck})
+		right := b.entries[0].Changes
 		b.entries[0].Changes = kv.Changes{}.Add([]byte("first"), []byte("wrong"))
-		if b.rounds(20) == 0 {
+		b.rounds(20)
+		b.standby = standby{atEnd: replica.ErrDisputed}
+		if b.rounds(5) != 0 {
+			t.Errorf("a state that no standby has agreed on is in %+v", b.head.Snapshots)
+		}
+		b.newHome()
+		b.entries[0].Changes, b.standby = right, standby{}
+		if b.rounds(3) == 0 {
 			t.Fatal("the cell is not backed up")
 		}
 		m, _ := archive.ManifestOf([]msg.Head{b.head})

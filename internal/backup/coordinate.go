@@ -270,6 +270,9 @@ func (c *Coordinator) Status(setting failover.Backup, name func(cell.NodeID) str
 	}
 	_, lacking := p.gather()
 	s.WithoutSnapshot = len(lacking)
+	for _, id := range lacking {
+		s.AwaitingSnapshot = append(s.AwaitingSnapshot, int(id))
+	}
 	for id := range p.cells {
 		if p.isBehind(&p.cells[id]) {
 			s.Behind = append(s.Behind, id)

@@ -105,7 +105,7 @@ func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) (*msg
 	if err != nil {
 		return nil, nil, err
 	}
-	compared, err := u.beginComparison(ctx, j, &c)
+	compared, err := beginComparison(ctx, u.store, c.head.Cell)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -167,9 +167,6 @@ func (u *Uploader) adopt(ctx context.Context, j *job, c uploaded, s msg.Snapshot
 		return
 	}
 	s.Cut = max(s.Cut, compared.check.Cut)
-	if compared.waived {
-		s.UnixMicro -= snapshotEvery.Microseconds() // So whichever store is home replaces it as soon as it can.
-	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if now := &j.cells[c.head.Cell]; now.breaks == c.breaks {

@@ -5,10 +5,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
@@ -63,15 +65,20 @@ func TestCutsGoOnWhileAClosedCellHasNoHome(t *testing.T) {
 	})
 }
 
-// The cell's new log in the archive is empty, and its snapshot is its whole part.
-func TestClosedCellGetsANewSnapshot(t *testing.T) {
+// The cell's log in the archive begins again, and no standby can check a snapshot for it.
+func TestClosedCellGetsANewSnapshotOnceItOpens(t *testing.T) {
 	inWorld(t, time.Hour, func(w *world) {
 		w.change(func() { w.closed[0] = true })
 		w.failOver(0, 8)
-		w.run(10 * time.Second)
-		w.healthy()
+		w.run(admin.StaleBackup)
+		if s := w.status(); !s.Stale() || !slices.Equal(s.AwaitingSnapshot, []int{0}) {
+			w.Errorf("the status is %+v", s)
+		}
 		w.change(func() { w.closed[0] = false })
 		w.run(5 * time.Second)
+		w.healthy()
+		w.change(func() { w.closed[0] = true })
+		w.run(10 * time.Second)
 		w.healthy()
 		w.restoreAll()
 	})

@@ -97,8 +97,6 @@ type uploaded struct {
 	standstill msg.Standstill
 	// whole says that head has every write that was acknowledged before the job's answered probes.
 	whole bool
-	// uncheckableSince is since when a first snapshot has waited for a standby that can check it, or zero.
-	uncheckableSince time.Time
 }
 
 func (c *uploaded) assigned() bool { return time.Since(c.assignedAt) < assignedFor }
@@ -140,9 +138,6 @@ func (u *Uploader) Hear(o *msg.BackupOrder) {
 	j.probes = withProbes(j.probes, o.Probes)
 	for _, h := range o.Heads {
 		c := &j.cells[h.Cell]
-		if !c.assigned() {
-			c.uncheckableSince = time.Time{}
-		}
 		c.assignedAt = time.Now()
 		if newer(&h, &c.head) {
 			c.head = h

@@ -215,6 +215,8 @@ func backupStatusCommand() *cobra.Command {
 			return errors.New("the cluster is not being backed up")
 		case b.Stale():
 			return errors.New("the backup is stale")
+		case b.Cut == 0:
+			return errors.New("the backup has no cut yet")
 		}
 		return nil
 	})

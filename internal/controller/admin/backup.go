@@ -26,9 +26,10 @@ type Backup struct {
 	// AgeSeconds bounds the time whose writes it lacks. With no cut it counts from the start of the backup.
 	AgeSeconds float64     `json:"age_seconds"`
 	Clock      BackupClock `json:"clock,omitzero"`
-	// Behind lists the cells that hold back the next cut, and WithoutSnapshot counts those that await a snapshot.
-	Behind          []int `json:"cells_behind"`
-	WithoutSnapshot int   `json:"cells_without_snapshot"`
+	// Behind lists the cells that hold back the next cut, and WithoutSnapshot counts those in AwaitingSnapshot.
+	Behind           []int `json:"cells_behind"`
+	WithoutSnapshot  int   `json:"cells_without_snapshot"`
+	AwaitingSnapshot []int `json:"cells_awaiting_snapshot,omitempty"`
 	// Audited says that the leader has read all that a cut needs, as it does again and again.
 	Audited bool `json:"audited"`
 	// Checking says that it has been reading what the next cut needs for some seconds.
@@ -82,15 +83,32 @@ func (s *Status) BackupDelay() string {
 			return fmt.Sprintf("cell %d takes no writes, which holds back every cut: %s", id, c.Reason)
 		}
 	}
+	for _, id := range b.AwaitingSnapshot {
+		if why := s.Cells[id].whyUnchecked(); why != "" {
+			return fmt.Sprintf("cell %d awaits a snapshot, which holds back every cut, and its standby cannot check one %s", id, why)
+		}
+	}
 	switch {
-	case b.WithoutSnapshot > 0:
-		return fmt.Sprintf("%d cells await a snapshot", b.WithoutSnapshot)
+	case len(b.AwaitingSnapshot) > 0:
+		id := b.AwaitingSnapshot[0]
+		return fmt.Sprintf("%d cells await a snapshot that their standbys have checked, such as cell %d on %s", b.WithoutSnapshot, id, s.Cells[id].HomeStore)
 	case len(b.Behind) > 0:
 		return fmt.Sprintf("%d cells are behind, such as cell %d on %s, and any one holds back every cut", len(b.Behind), b.Behind[0], s.Cells[b.Behind[0]].HomeStore)
 	case b.Checking:
 		return "the leader is reading what the stores have uploaded for the next cut"
 	case b.On && !b.Audited && s.FromLeader():
 		return "the leader has yet to check the archive"
+	}
+	return ""
+}
+
+// whyUnchecked says why the standby cannot check the home's state, as far as the controller knows.
+func (c *Cell) whyUnchecked() string {
+	switch {
+	case c.Closed:
+		return "while the cell takes no writes: " + c.Reason
+	case slices.ContainsFunc(c.Copies, func(copy Copy) bool { return copy.Store == c.StandbyStore && !copy.Complete }):
+		return "until it has a complete copy on " + c.StandbyStore
 	}
 	return ""
 }
