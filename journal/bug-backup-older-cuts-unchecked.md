@@ -15,7 +15,9 @@ In a lab the first version named 24 of 26 lost cuts, as it ran before the mendin
 | Remember every object's name between listings | 259,200 for each store at the default retention. Folders are counted instead, through the last name that each had, so new objects hide no loss. |
 | Take a short listing for a loss | False alarms. It only starts a survey, and is shown by itself if that takes over 20 s. |
 
-These were weighed by argument. `backup status` still exits with 0 while the newest cut is sound: nothing that the cluster does can mend an older one.
+These were weighed by argument.
+
+`backup status` at first still exited with 0 while the newest cut was sound, so a script that asked it never learnt of the loss. It now exits with 1 whenever `backup_damaged` is raised (`TestStatusFailsWhileAnOlderCutIsLost`), and while there is no cut.
 
 **Cost,** by arithmetic and not measured at size. On S3 a listing is 260 calls for each store at the default retention, so with dozens of stores a round takes minutes. A survey reads the whole archive, a cut at a time,
 which takes hours at that retention; status says how far it reached and when. Damage that leaves an object's name waits for the next survey.
@@ -25,3 +27,10 @@ The newest, if it is lost just as the leader changes, is still named by none; a 
 
 **Tests:** `TestStatusTellsWhichOlderCutsAreLost`, `TestManifestsThatVanishWhileNoLeaderLooksAreMissed`, `TestStatusTellsOfEveryCutThatALossReached`, `TestCutsThatExpireAreNotTakenForLost`, `TestInventoryTellsOfALossThatNewObjectsMakeUpFor`, `TestSurveyCondemnsJustTheCutsThatNeedAnObject`.
 `TestEveryAnnouncedCutRestores` now also demands, before it puts anything back, that status covers each cut that fails.
+
+## Still open
+
+Only in a small archive is a loss found within a minute. A missing object waits for the next listing, and a damaged one for the next survey, which rests for a hundred times as long as it took. One that went while no leader looked waits for the new leader's survey to reach it.
+`TestDamageToAnOlderCutIsFoundWithinAMinute` is expected to fail: with 300 cuts and answers of 400 ms the survey needs 5 min 55 s to reach the damage.
+
+No fix was built. Damage that leaves a name shows only when the object is read, and no member can read 72 hours of a cluster's writes each minute. Reading cuts side by side, or listing folders side by side, would only move the size at which the minute is missed.

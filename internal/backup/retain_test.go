@@ -1,6 +1,9 @@
 package backup_test
 
 import (
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,4 +28,27 @@ func TestALongerRetentionTakesNoExpiredCutForLost(t *testing.T) {
 			t.Fatalf("a sound archive is called damaged: %s", b.Kept.Loss())
 		}
 	}
+}
+
+func TestStatusFailsWhileAnOlderCutIsLost(t *testing.T) {
+	folder, c := t.TempDir(), newCluster(t, lab.Options{Stores: 1})
+	start := []string{"backup", "start", "--to", "file://" + folder}
+	c.run(start...)
+	older := must(filepath.Glob(folder + "/*/cuts/*/[^.]*"))[0]
+	c.awaitCut()
+	c.awaitCut()
+	c.run("backup", "status")
+
+	hidden := filepath.Join(t.TempDir(), "manifest")
+	must(0, os.Rename(older, hidden))
+	c.run(start...) // It has the kept cuts read again at once.
+	await(t, "status to tell of the loss", func() bool {
+		out, _ := c.try("backup", "status")
+		return strings.Contains(out, older)
+	})
+	c.refuses("some earlier ones", "backup", "status")
+
+	must(0, os.Rename(hidden, older))
+	c.run(start...)
+	await(t, "status to pass", func() bool { _, err := c.try("backup", "status"); return err == nil })
 }

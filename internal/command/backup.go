@@ -203,7 +203,7 @@ func (c *console) awaitCut(ctx context.Context, setting failover.Backup, began t
 func backupStatusCommand() *cobra.Command {
 	return operatorCommand(&cobra.Command{
 		Use:     "status",
-		Short:   "Show the newest cut that can be restored; exit with 1 if the backup is off or stale",
+		Short:   "Show the newest cut that can be restored; exit with 1 if the backup is off, stale or damaged",
 		Example: "  cellgate backup status --dir lab",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, c *console, _ []string) error {
@@ -217,6 +217,8 @@ func backupStatusCommand() *cobra.Command {
 			return errors.New("the backup is stale")
 		case b.Cut == 0:
 			return errors.New("the backup has no cut yet")
+		case b.Damaged():
+			return errors.New("the newest cut can be restored, but some earlier ones within the retention may not")
 		}
 		return nil
 	})

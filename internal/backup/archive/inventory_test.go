@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 func TestInventoryTellsOfALossThatNewObjectsMakeUpFor(t *testing.T) {
@@ -90,6 +91,38 @@ func TestCutsThatHaveExpiredSinceAnInventoryAreNotLost(t *testing.T) {
 		}))
 		if next, _, err := a.TakeInventory(ctx, time.Time{}, inv); err != nil || kept != 11 || len(next.gone) > 0 {
 			t.Errorf("%d cuts are kept, and %q are gone: %v", kept, next.gone, err)
+		}
+	})
+}
+
+// Five minutes of cuts, on storage that answers in 400 ms, stand for the hours that a real archive has.
+func TestDamageToAnOlderCutIsFoundWithinAMinute(t *testing.T) {
+	if knownbug.Shows(t, "the damage is found only after") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, a := t.Context(), must(Create(t.Context(), "file://"+t.TempDir(), "app"))
+		h := withSnapshot(a, msg.Head{})
+		for cut := uint64(1); cut <= 300; cut++ {
+			h = grow(t, a, h, cut)
+			must(0, a.PutManifest(ctx, cutAt(h)))
+			if cut == 290 {
+				must(0, a.bucket.put(ctx, h.Bundle, []byte("damaged")))
+				h = withSnapshot(a, h)
+			}
+		}
+		a.bucket = &countingBucket{bucket: a.bucket, latency: 400 * time.Millisecond}
+		began, found := time.Now(), time.Duration(0)
+		inv, _, err := a.TakeInventory(ctx, time.Time{}, nil)
+		must(0, errors.Join(err, inv.Survey(ctx, func() time.Time { return time.Time{} }, func(v Verdict) {
+			if v.Fault != nil && found == 0 {
+				found = time.Since(began)
+			}
+		})))
+		if found == 0 {
+			t.Error("no cut is found to be lost")
+		} else if found > time.Minute {
+			t.Error("the damage is found only after", found)
 		}
 	})
 }

@@ -69,6 +69,9 @@ func (b *Backup) Stale() bool {
 	return b.On && (b.AgeSeconds >= StaleBackup.Seconds() || b.Cut == 0 && b.Damage != "")
 }
 
+// Damaged reports whether any cut within the retention is known, or feared, to be lost.
+func (b *Backup) Damaged() bool { return b.Damage != "" || b.Kept.Loss() != "" }
+
 // BackupDelay says what keeps the next cut from the archive, or is empty.
 func (s *Status) BackupDelay() string {
 	b := s.Backup
@@ -134,11 +137,11 @@ func backupStale(s *Status) string {
 }
 
 func backupDamaged(s *Status) string {
-	if s.Backup != nil && s.Backup.Kept.Loss() != "" {
-		return "in the backup, " + s.Backup.Kept.Loss()
-	}
-	if s.Backup == nil || s.Backup.Damage == "" {
+	if s.Backup == nil || !s.Backup.Damaged() {
 		return ""
+	}
+	if loss := s.Backup.Kept.Loss(); loss != "" {
+		return "in the backup, " + loss
 	}
 	return fmt.Sprintf("some of the backup's cuts from before %s cannot be restored: %s", s.Backup.DamagedAt.Format(time.RFC3339), s.Backup.Damage)
 }
