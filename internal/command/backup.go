@@ -286,7 +286,8 @@ func backupStopCommand() *cobra.Command {
 		whole := true
 		if !req.DryRun {
 			var err error
-			if whole, err = c.awaitLastCut(ctx); err != nil {
+			whole, err = c.awaitLastCut(ctx)
+			if err != nil {
 				return err
 			}
 		}
