@@ -59,7 +59,7 @@ If the nodes cannot use a new place, the last setting is put back.`,
 		if setting.Retain < failover.MinRetain {
 			return Usage(fmt.Errorf("--retain is at least %v", failover.MinRetain))
 		}
-		s, err := c.Status(ctx)
+		s, err := c.LeaderStatus(ctx)
 		if err != nil {
 			return err
 		}

@@ -50,7 +50,7 @@ It exits with 4 if the list may be short, as when a store is down or its disk is
 		if err := c.show(l, func(w io.Writer) { printLost(w, l, app.Tables) }); err != nil {
 			return err
 		}
-		if len(l.Unasked) > 0 || slices.ContainsFunc(l.Forces, func(f verify.Force) bool { return !f.Complete() }) {
+		if !l.Complete() {
 			return exitError{exitPartial, errors.New("more may have been lost than is listed")}
 		}
 		return nil
@@ -58,7 +58,9 @@ It exits with 4 if the list may be short, as when a store is down or its disk is
 }
 
 func printLost(w io.Writer, l *verify.Losses, tables []cellgate.Table) {
-	if len(l.Forces) == 0 {
+	if l.Doubt != "" {
+		fmt.Fprintf(w, "Forces may be missing from this list: %s\n", l.Doubt)
+	} else if len(l.Forces) == 0 {
 		fmt.Fprintln(w, "No force awaits a sign-off, and no store that answered holds lost writes.")
 	}
 	for _, f := range l.Forces {

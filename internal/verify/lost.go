@@ -54,6 +54,13 @@ type Losses struct {
 	Forces []Force `json:"forces"`
 	// Unasked has the stores that did not answer, and why. They may hold more.
 	Unasked map[string]string `json:"unasked"`
+	// Doubt says why the controller may not know of every force. What the stores hold of those is not listed.
+	Doubt string `json:"doubt,omitempty"`
+}
+
+// Complete reports whether nothing shows that more may have been lost than is listed.
+func (l *Losses) Complete() bool {
+	return l.Doubt == "" && len(l.Unasked) == 0 && !slices.ContainsFunc(l.Forces, func(f Force) bool { return !f.Complete() })
 }
 
 // ListLost gathers the lost writes from every store.
@@ -73,7 +80,7 @@ func ListLost(ctx context.Context, cluster Cluster) (*Losses, error) {
 
 // gather merges what each store of a status holds, or its failure to answer.
 func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
-	l := &Losses{Forces: []Force{}, Unasked: map[string]string{}}
+	l := &Losses{Forces: []Force{}, Unasked: map[string]string{}, Doubt: status.Doubt()}
 	for _, f := range unsigned(status) {
 		l.force(status, f.Cell, f.Force)
 		for _, g := range status.Cells[f.Cell].GivenUp {

@@ -111,3 +111,20 @@ func TestALaterForceHidesNoLossThatAwaitsASignOff(t *testing.T) {
 		}
 	}
 }
+
+// Members that have restarted know of no force until they have a leader, and on old folders not even then.
+func TestAListIsNotCompleteWhileTheMembersMayLackAForce(t *testing.T) {
+	for name, c := range map[string]struct {
+		status   admin.Status
+		complete bool
+	}{
+		"led":          {admin.Status{Member: "a", Leader: "a"}, true},
+		"no leader":    {admin.Status{Member: "a"}, false},
+		"records lost": {admin.Status{Member: "a", Leader: "a", Lost: 1}, false},
+		"unconfirmed":  {admin.Status{Member: "a", Leader: "a", Cells: []admin.Cell{{Unconfirmed: true}}}, false},
+	} {
+		if l := gather(&c.status, nil, nil); l.Complete() != c.complete {
+			t.Errorf("%s: got %+v", name, l)
+		}
+	}
+}

@@ -83,10 +83,20 @@ func (c *Client) Events(ctx context.Context, after uint64) ([]Event, error) {
 // Change asks the leader for a change, and returns once that is committed. After
 // a *Problem with any code but CodeUnknown, the change was not made.
 func (c *Client) Change(ctx context.Context, change Change) (*Outcome, error) {
+	return retrying(ctx, func() (*Outcome, error) { return c.tryChange(ctx, change) })
+}
+
+// LeaderStatus is Status for one who will base a change on it. Another member may have restarted, and know nothing.
+func (c *Client) LeaderStatus(ctx context.Context) (*Status, error) {
+	return retrying(ctx, func() (*Status, error) { return c.tryLeaderStatus(ctx) })
+}
+
+// retrying outlasts an election, and a change that came first.
+func retrying[T any](ctx context.Context, try func() (*T, error)) (*T, error) {
 	for attempt := 1; ; attempt++ {
-		outcome, err := c.tryChange(ctx, change)
+		answer, err := try()
 		if attempt == changeAttempts || !HasCode(err, CodeNotLeader) && !HasCode(err, CodeOvertaken) {
-			return outcome, err
+			return answer, err
 		}
 		if !clock.Sleep(ctx, changePause) {
 			return nil, err
@@ -94,13 +104,18 @@ func (c *Client) Change(ctx context.Context, change Change) (*Outcome, error) {
 	}
 }
 
-func (c *Client) tryChange(ctx context.Context, change Change) (*Outcome, error) {
+func (c *Client) tryLeaderStatus(ctx context.Context) (*Status, error) {
 	s, err := c.Status(ctx)
+	if err == nil && !s.FromLeader() {
+		return nil, &Problem{Status: http.StatusServiceUnavailable, Code: CodeNotLeader, Detail: "the controller has no leader within reach, so nothing was changed"}
+	}
+	return s, err
+}
+
+func (c *Client) tryChange(ctx context.Context, change Change) (*Outcome, error) {
+	s, err := c.tryLeaderStatus(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if !s.FromLeader() {
-		return nil, &Problem{Status: http.StatusServiceUnavailable, Code: CodeNotLeader, Detail: "the controller has no leader within reach, so nothing was changed"}
 	}
 	ctx, cancel := context.WithTimeout(ctx, CommitTimeout+askTimeout)
 	defer cancel()

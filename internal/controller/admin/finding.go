@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 )
@@ -68,6 +69,9 @@ func (s *Status) refuse(grave ...Severity) error {
 	}
 	return errors.Join(errs...)
 }
+
+// Doubt says why the status may lack some of the cells' records, such as their forces. It is empty if there is no reason.
+func (s *Status) Doubt() string { return cmp.Or(noLeader(s), recordsLost(s), recordsUnconfirmed(s)) }
 
 // CheckCells is Check without the gateways and the nodes' files.
 func (s *Status) CheckCells() error {

@@ -1,0 +1,16 @@
+# `cell lost` gave an all-clear while the members knew nothing
+
+**Found by** an independent tester of the operator's tools. A force lost a deposit, and `cell lost` listed it. Then all five members restarted and three came back. The command now said that no force awaited a sign-off and no store held lost writes, and exited with 0.
+
+**Cause.** It took any member's status for the truth. One that has restarted has no records until there is a leader, so each store's loss looked like that of a plan which was never promoted, and was dropped.
+
+**Fix.** The list says when the status is in doubt: no leader, records lost, or records unconfirmed. The command then exits with 4.
+
+| Option | Verdict |
+|---|---|
+| Refuse without a leader | Two members that still run have the records, and their list is of use in just such a disaster |
+| List all that the stores have set aside | It would call the entries of a plan that was never promoted lost, though they were kept |
+
+**Elsewhere.** `backup start` read the last setting in the same way. Had a leader appeared before its change was sent, it would have begun an unlinked archive with the default retention. It now reads the leader's status.
+
+**Tests:** `TestAListIsNotCompleteWhileTheMembersMayLackAForce`, `TestABackupIsNotStartedOnTheWordOfAMemberThatKnowsNothing`. **Cost:** none.
