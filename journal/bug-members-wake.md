@@ -15,8 +15,7 @@ until it has been heard later than the first second, in which old beats are stil
 
 **Tried.** The detector's change alone: 256 false failovers in each of two runs, against 456 without it. No constant can cover a queue that grows with the pause.
 
-**Not changed.** A restart has no queue, and had the 3 s. A cut leaves no queue either. When one that left no quorum heals, a site that reconnects late can still be taken for dead.
-Giving it 3 s would add that much to every return of a quorum with sites still lost.
+**Not changed.** A restart has no queue, and had the 3 s. A cut leaves no queue either, but needed [the 3 s](bug-late-site-after-no-quorum.md).
 
 **Cost.** A store that dies while most members are paused, or in the second after, is found in 3 s rather than 1.2. Each accepted connection costs one more system call.
 

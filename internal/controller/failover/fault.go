@@ -61,7 +61,7 @@ func (d *round) pairFault(r cell.Record) (why reason, sure bool) {
 		return reason{}, false
 	}
 	home, standby := d.store(r.Home.Store), d.store(r.Standby.Store)
-	if quiet := d.pairQuiet(r); quiet >= quietWithCut {
+	if quiet := d.pairQuiet(r); quiet >= quietWithCut && !d.detector.Reconnecting() {
 		// Silence from a time when either was behind with its work may be a queue.
 		calmFor := d.now - max(home.calmSince, standby.calmSince)
 		if quiet >= quietAlone && home.calm() && standby.calm() && (calmFor >= quietAlone || quiet >= maxStall) {

@@ -61,6 +61,8 @@ type Detector struct {
 	wokeAt *time.Duration
 	// attendedAt is when that clock last ran, on the awake one.
 	attendedAt time.Duration
+	// reconnectedAt is when Reconnecting ends, on the attentive clock.
+	reconnectedAt time.Duration
 
 	sites  [cell.Sites]site
 	stores []*store
@@ -174,9 +176,12 @@ func (d *Detector) advance(now time.Duration) {
 		return
 	}
 	d.now = now
-	attends := d.hearsMajority(deafAfter)
-	if step > longStall || attends && d.awake-d.attendedAt > longStall {
+	attends, longDeaf := d.hearsMajority(deafAfter), d.awake-d.attendedAt > longStall
+	if step > longStall || longDeaf && attends {
 		d.wokeAt = new(d.attentive)
+	}
+	if longDeaf && (d.reconnectedAt == 0 || d.attentive >= d.reconnectedAt+startPatience) {
+		d.reconnectedAt = d.attentive + startPatience
 	}
 	if step > maxStep {
 		d.stalls.Note(now, min(step, minStorePatience))
@@ -318,6 +323,10 @@ func (d *Detector) StoreDead(id cell.NodeID) bool {
 	s := d.byID[id]
 	return s == nil || s.dead || d.sites[s.Site].dead
 }
+
+// Reconnecting reports whether this member has long heard no majority, or has only just heard one again, so
+// that a link which is silent may be about to be dialled. It is never so for more than half of the attentive time.
+func (d *Detector) Reconnecting() bool { return d.attentive < d.reconnectedAt }
 
 // Attentive returns a clock that runs only while this member is neither stalled
 // nor cut off, for timing how long others take.
