@@ -13,7 +13,7 @@ bounded the bytes on a link but the number of fetches, up to 32 MiB from one sou
 | A time-out at the source, with back-off | Not needed. A connection keeps its order, so the acknowledgement of an empty probe proves what was lost. Nothing is sent again on a guess |
 | **The source sends acknowledged pieces of 8 KiB or more, within one LEDBAT window for each store** | Kept |
 
-The window aims at a queue of 100 ms, and starts at 32 KiB after any pause. Every 30 s by the clock it falls to one piece, so that paths measure the empty link together.
+The window aims at a queue of 100 ms, and starts at 32 KiB after any pause. Every 30 s by the clock it fell to one piece (see [below](#jitter-loss-and-a-longer-route-passed-for-a-queue) for today's rule), so that paths measure the empty link together.
 I first let it fall only to 32 KiB. At 1.5 Mbit/s that leaves a queue, which then passed for the link's own delay: the longest wait crept to 262 ms.
 
 | On real processes | Before | After |
@@ -34,7 +34,7 @@ I first let it fall only to 32 KiB. At 1.5 Mbit/s that leaves a queue, which the
 Three tests demanded half a MiB or more in the first round trips. No sender can do that safely on a link that it has not measured, so they now begin with a link that is known to be wide, and keep their limits.
 `SnapshotQuery` and `SnapshotPart` gain fields, and `SnapshotAck` is new. If either store is of ee73f9b, chunks go whole and with no window, as before.
 
-**Limits.** Each pair of stores has its own window, so a link that many pairs share carries a first window, and then at least a piece, for each. A route that grows longer is taken for a queue for up to a minute.
+**Limits.** Each pair of stores has its own window, so a link that many pairs share carries a first window, and then at least a piece, for each.
 
 **Elsewhere.** The log to a standby or spare is sent again only when the follower rejects an `Append`, and Raft's snapshot only when a later probe is rejected. A starting member doubles its wait for a log.
 An outbox batch is repeated after 1 to 2.5 s, but with one group only. None of these piles up repeats.
@@ -42,10 +42,51 @@ An outbox batch is repeated after 1 to 2.5 s, but with one group only. None of t
 **Tests:** `TestCopiesOverAThinLinkGoOnceAndKeepItsQueueShort`, `TestCopyYieldsWhenItsLinkGrowsThinAndRecoversAfter` (the queue reached 265 s before), `TestSmallCellsTakeAFewRoundTripsOnALinkThatIsNotKnown`,
 `TestChunksGoWholeUnlessPiecesAreAskedFor`.
 
-## Still open
+## Jitter, loss and a longer route passed for a queue
 
-An independent tester of this fix found copies far slower on a link with no limit. One of 12 MB took 4 s on 516a679. It took 35 s with 200 ms of jitter, and had under 2.5 MB after 40 s once the delay had risen 2.5 times.
-A refill at 2% loss was four times slower, though the lab's loss favours the earlier code.
+**Found** by an independent tester of the fix above: on a link with no limit, copies were four to over ten times slower than in ee73f9b.
 
-Any one round trip of 100 ms over the least shrinks the window. RFC 6817's filter on the present delay is the thing to try, and no fix has been tried. The window was kept, since without it a move on a thin link never ended, and sound stores were failed over.
-`TestAWindowOpensOnAnEmptyLinkWhoseDelayVaries` is expected to fail.
+**Cause.** Any round trip of 100 ms over the least shrank the window, and the least was kept for 30 to 60 s. A connection keeps its order, so one late or lost packet delays all that follow it, and
+the more is sent, the more of the trips are long.
+
+I compared options on a model of the lab's links. Each copy is of 12 MiB with a round trip of 90 ms. The queue is the 99th percentile of one copy at 1.5 Mbit/s.
+
+| Option | Jitter of 200 ms | Of 400 ms | 2% loss | Trip rises to 225 ms | Queue |
+|---|---|---|---|---|---|
+| No window | 2.8 s | 4.4 s | 4.4 s | 2.7 s | 5.6 s |
+| As it was | 38 s | 363 s | 15 s | 45 s | 172 ms |
+| RFC 6817's filter, the least of 4 trips | 5.9 s | 204 s | 9.5 s | 45 s | 259 ms |
+| The least of 8 | 5.0 s | 56 s | 7.6 s | 45 s | 303 ms |
+| Allow for any fall between two trips | 4.4 s | 16 s | 6.1 s | 45 s | 285 ms |
+| Only measure every 5 s | 59 s | 326 s | 16 s | 8.1 s | 215 ms |
+| **All three of the changes below** | 5.2 s | 15 s | 6.2 s | 8.6 s | 128 ms |
+
+A filter sees a real queue late, and under heavy jitter every trip is long. A floor on the window was not built: one that helps is seconds of queue on a thin link. Nor was a floor from the rate at which a burst arrives,
+since TLS records and proxies deliver a burst whole over any link.
+
+**Fix.**
+
+- Pieces that left apart and are acknowledged together were held by something other than a queue. Twice that hold, up to 300 ms, is not counted as one.
+- Paths measure the empty link every 5 s. They fall to a quarter of what it holds, since starting from one piece so often costs a long link too much. At a half, eight paths whose clocks disagree kept a queue of 219 ms, against 163.
+- A window grows only to the whole pieces that the acknowledged piece's own flight shows to fit. Without that it overshot after each measure, and an existing test's queue reached 255 ms.
+
+With fractions of a piece allowed, another test failed now and then: after a short pause a whole window left at once, and queued for 263 ms. Three ways of shrinking an unused window each left some such runs, or slowed a copy under jitter.
+A small piece at the end of a flood also passed for jitter, so trips that are longer than jitter can explain are ignored.
+
+| On real processes, 13 MB unless stated | ee73f9b | Before | After |
+|---|---|---|---|
+| A sound link | 3.1 to 3.4 s | 3.6 to 7.3 s | 4.5 to 5.6 s |
+| Jitter of 200 ms | 5.0 s | 8.6 s | 9.4 s |
+| Jitter of 400 ms | 7.5 s | not done in 70 s | 16 s |
+| 2% loss | 6.3 s | 47 s | 10 s |
+| The delay has just risen 2.5 times | 4.5 s | 44 s | 11 s |
+| 3.9 MB at 1.5 Mbit/s | | 25.5 s | 26.6 s |
+| Copies in 90 s of a repair at 4 Mbit/s | | 125 | 119, no failover |
+| The same with 2% loss and 50 ms of jitter | | 27 | 109, no failover |
+
+These are single runs, on two cores of a shared machine.
+
+**Cost.** Measuring takes about 4% of a thin link. On one that is thin and also has much loss or jitter, the queue can reach 600 ms, where it stayed under 200. Over a bad link a copy still takes up to about twice as long as with no window,
+and a longer route costs it up to 10 s, once.
+
+**Tests:** `TestDelayThatIsNoQueueSlowsACopyLittle`, `TestAWindowOpensOnAnEmptyLinkWhoseDelayVaries`, `TestJitterHidesNoLongQueue`.

@@ -38,7 +38,8 @@ type store struct {
 	service *Service
 	used    atomic.Uint64
 	// out is the link from this store.
-	out thinLink
+	out   thinLink
+	delay linkDelay
 }
 
 // pair is two stores and the link between them, on a fake clock.
@@ -112,8 +113,11 @@ func (p *pair) start(id cell.NodeID) {
 	p.stores[id].service = New(p.stores[id].engine, func(to msg.Addr, m msg.Message) {
 		sent := msg.Encode(nil, m)
 		queued := p.stores[id].out.carry(len(sent))
+		ahead, arrived := p.stores[id].delay.hold(len(sent))
 		p.flying.Go(func() {
 			time.Sleep(queued + roundTrip/2)
+			ahead()
+			defer arrived()
 			m, err := msg.Decode(sent)
 			p.mu.Lock()
 			defer p.mu.Unlock()

@@ -46,8 +46,9 @@ type shipment struct {
 
 type piece struct {
 	serial uint64
-	bytes  int
-	sentAt time.Time
+	// flyingBytes is the path's, just after the piece left.
+	bytes, flyingBytes int
+	sentAt             time.Time
 }
 
 func newPath(send func(msg.Message)) *path {
@@ -91,7 +92,8 @@ func (p *path) fillLocked() {
 			part.Sum = xxhash.Sum64(part.Data)
 			s.left &^= piecesOf(from, to)
 			p.sendLocked(now, &part)
-			p.flying, p.flyingBytes = append(p.flying, piece{p.serial, to - from, now}), p.flyingBytes+to-from
+			p.flyingBytes += to - from
+			p.flying = append(p.flying, piece{p.serial, to - from, p.flyingBytes, now})
 		}
 		if s.left == 0 {
 			s.sent <- p.serial
@@ -119,7 +121,7 @@ func (p *path) acknowledge(serial uint64) {
 		f := p.flying[0]
 		p.flyingBytes -= f.bytes
 		if f.serial == serial {
-			p.window.acknowledged(time.Since(f.sentAt), before-p.flyingBytes, before)
+			p.window.acknowledged(p.heardAt, p.heardAt.Sub(f.sentAt), before-p.flyingBytes, f.flyingBytes)
 		}
 	}
 	p.fillLocked()

@@ -98,8 +98,8 @@ func TestCopyYieldsWhenItsLinkGrowsThinAndRecoversAfter(t *testing.T) {
 		link.limit(1500)
 		p.want(10*time.Second, 1)
 		link.limit(1500)
-		// Over several periods, the queue does not come to pass for the link's own delay.
-		p.want(3*measurePeriod, 1)
+		// Over many periods, the queue does not come to pass for the link's own delay.
+		p.want(90*time.Second, 1)
 		if bytes, longWait := link.limit(0); longWait > 250*time.Millisecond || bytes < 12<<20 {
 			p.Errorf("it sent %d bytes, and the queue reached %v", bytes, longWait)
 		}
