@@ -11,6 +11,7 @@
 | Refuse without a leader | Two members that still run have the records, and their list is of use in just such a disaster |
 | List all that the stores have set aside | It would call the entries of a plan that was never promoted lost, though they were kept |
 
-**Elsewhere.** `backup start` read the last setting in the same way. Had a leader appeared before its change was sent, it would have begun an unlinked archive with the default retention. It now reads the leader's status.
+**Elsewhere.** `backup start` read the last setting in the same way. The same tester ran it just before a leader appeared: it began an unlinked archive, and the retention fell from 168 to 72 hours. It now reads the leader's status.
+`verify` took the unsigned forces from its last status, so a restart of the members in mid-run could turn `forced` into `sound`. For each cell it now takes the later record of its first and last.
 
-**Tests:** `TestAListIsNotCompleteWhileTheMembersMayLackAForce`, `TestABackupIsNotStartedOnTheWordOfAMemberThatKnowsNothing`. **Cost:** none.
+**Tests:** `TestAListIsNotCompleteWhileTheMembersMayLackAForce`, `TestABackupIsNotStartedOnTheWordOfAMemberThatKnowsNothing`, `TestOnlyARunThatReadEveryCopyIsSound`. **Cost:** none.

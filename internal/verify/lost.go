@@ -81,7 +81,7 @@ func ListLost(ctx context.Context, cluster Cluster) (*Losses, error) {
 // gather merges what each store of a status holds, or its failure to answer.
 func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
 	l := &Losses{Forces: []Force{}, Unasked: map[string]string{}, Doubt: status.Doubt()}
-	for _, f := range unsigned(status) {
+	for _, f := range unsigned(status.Cells) {
 		l.force(status, f.Cell, f.Force)
 		for _, g := range status.Cells[f.Cell].GivenUp {
 			if !g.SignedOff {
@@ -242,9 +242,9 @@ type Unsigned struct {
 	cell.Force
 }
 
-func unsigned(s *admin.Status) []Unsigned {
+func unsigned(cells []admin.Cell) []Unsigned {
 	forces := []Unsigned{}
-	for _, c := range s.Cells {
+	for _, c := range cells {
 		if c.Force != nil {
 			forces = append(forces, Unsigned{c.Cell, *c.Force})
 		}

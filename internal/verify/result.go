@@ -89,7 +89,7 @@ type Copy struct {
 }
 
 func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
-	result := &Result{At: at, Differing: []Cell{}, Skipped: []Copy{}, Moving: []Copy{}, Unvouched: []int{}, Forces: unsigned(r.last)}
+	result := &Result{At: at, Differing: []Cell{}, Skipped: []Copy{}, Moving: []Copy{}, Unvouched: []int{}, Forces: unsigned(r.latestCells())}
 	result.Only = r.Only
 	result.Forces = slices.DeleteFunc(result.Forces, func(f Unsigned) bool { return r.skips(f.Cell) })
 	var copies [cell.Count][]Copy
@@ -149,6 +149,17 @@ func (r *Result) complete() bool {
 		return r.Agreed == 1 && r.Counted == 1 && len(r.Unvouched) == 0
 	}
 	return r.Agreed == cell.Count && r.Exact
+}
+
+// latestCells returns the cells as they stood at the end, unless members that restarted in the run knew less by then.
+func (r *run) latestCells() []admin.Cell {
+	cells := slices.Clone(r.last.Cells)
+	for id, first := range r.first.Cells {
+		if cells[id].Epoch < first.Epoch {
+			cells[id] = first
+		}
+	}
+	return cells
 }
 
 // moved reports whether a cell was in a move during the run, with no sign of a fault.

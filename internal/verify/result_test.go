@@ -47,6 +47,7 @@ func TestOnlyARunThatReadEveryCopyIsSound(t *testing.T) {
 		"the home has restarted":  {func(r *run) { r.first.Cells[7].Copies[0].Verified = false }, Partial, false, false},
 		"the cell is closed":      {func(r *run) { r.marked.Cells[7].Closed = true }, Partial, false, false},
 		"a force is not signed":   {func(r *run) { r.last.Cells[7].Force = &cell.Force{Epoch: 9} }, Forced, false, false},
+		"the members forget it":   {func(r *run) { r.first.Cells[7].Force, r.last.Cells[7] = &cell.Force{Epoch: 4}, admin.Cell{Cell: 7} }, Forced, false, false},
 	} {
 		r := soundRun()
 		c.change(r)
