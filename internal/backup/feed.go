@@ -34,6 +34,8 @@ type cursor struct {
 	Cells [cell.Count]position `json:"cells"`
 	// Output is where the rows that are known to be durable end, if they went to a file.
 	Output fileEnd `json:"output"`
+	// AtRest says that no row was being written, so none can be torn.
+	AtRest bool `json:"at_rest"`
 }
 
 // position is a cell's mark of a cut, and the last cut that it stands for.
@@ -113,6 +115,9 @@ func (f *feed) resume(ctx context.Context) error {
 	}
 	headed := f.Cut != 0 || f.Begun != 0
 	if f.file != nil {
+		if err := f.endEditedRow(); err != nil {
+			return err
+		}
 		saved := f.Output
 		grown, err := f.file.resume(&f.Output, resumed)
 		if err != nil {
@@ -120,6 +125,7 @@ func (f *feed) resume(ctx context.Context) error {
 		}
 		headed = f.Cut != 0 || grown || headed && f.Output == saved // A first pass into another file starts afresh.
 	}
+	f.AtRest = true
 	if err := f.saveCursor(); err != nil {
 		return err
 	}
@@ -197,12 +203,14 @@ func (f *feed) give(ctx context.Context, m *archive.Manifest) error {
 	if err := f.tellVanished(ctx, reader); err != nil {
 		return f.takeBack(err)
 	}
+	f.AtRest = false
 	if err := f.begin(m); err != nil {
 		return err
 	}
 	if err := f.advance(ctx, reader, &f.cursor); err != nil {
 		return f.takeBack(err)
 	}
+	f.AtRest = true
 	return f.commit()
 }
 

@@ -172,24 +172,38 @@ func (f *rowFile) endOfRows(from int64) (end int64, err error) {
 
 // endOfLines returns where the last line ends. Unless it may cut, it ends an unfinished one.
 func (f *rowFile) endOfLines(size int64, mayCut bool) (int64, error) {
-	file, err := f.reopen()
+	stump, err := f.lastLine()
 	if errors.Is(err, os.ErrPermission) {
 		return size, nil
 	} else if err != nil {
 		return 0, err
 	}
+	if len(stump) == 0 || mayCut && len(stump) < maxRowBytes {
+		return size - int64(len(stump)), nil
+	}
+	return size + 1, f.endLine()
+}
+
+// lastLine returns what follows the last line end, up to maxRowBytes of it.
+func (f *rowFile) lastLine() ([]byte, error) {
+	file, err := f.reopen()
+	if err != nil {
+		return nil, err
+	}
 	defer file.Close()
-	tail := make([]byte, min(size, maxRowBytes))
-	if _, err := file.ReadAt(tail, size-int64(len(tail))); err != nil {
-		return 0, err
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
 	}
-	stump := len(tail) - 1 - bytes.LastIndexByte(tail, '\n')
-	if stump == 0 || mayCut && stump < maxRowBytes {
-		return size - int64(stump), nil
+	tail := make([]byte, min(info.Size(), maxRowBytes))
+	_, err = file.ReadAt(tail, info.Size()-int64(len(tail)))
+	return tail[bytes.LastIndexByte(tail, '\n')+1:], err
+}
+
+func (f *rowFile) endLine() error {
+	_, err := f.Seek(0, io.SeekEnd)
+	if err == nil {
+		_, err = f.WriteString("\n")
 	}
-	if _, err := f.Seek(0, io.SeekEnd); err != nil {
-		return 0, err
-	}
-	_, err = f.WriteString("\n")
-	return size + 1, err
+	return err
 }
