@@ -19,6 +19,9 @@ import (
 // tenure is what a member has done in one archive since it last became leader.
 // Coordinator.mu guards it. The pointers are set once, or replaced, and what they point to does not change.
 type tenure struct {
+	// resign ends over, and with it the tenure's reading. So does leaving the place.
+	over   context.Context
+	resign context.CancelFunc
 	// checker is set once the archive's end has been read, and end is the highest cut there.
 	checker *archive.Checker
 	end     uint64
@@ -115,7 +118,11 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress, confirm Co
 	if !standstillsHold(ctx, m, confirm) {
 		return nil
 	}
-	faults, err := c.check(ctx, t, m, sound)
+	var faults archive.Faults
+	until(ctx, t.over, func(ctx context.Context) { faults, err = c.check(ctx, t, m, sound) })
+	if t.over.Err() != nil {
+		return nil
+	}
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -101,12 +102,14 @@ func NewCoordinator(send func(msg.Addr, msg.Message), log *slog.Logger) *Coordin
 // Run works until ctx ends. look must fail only then.
 func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), confirm Confirm) {
 	var wg sync.WaitGroup
-	wg.Go(func() { c.writeManifests(ctx, confirm) })
-	wg.Go(func() { c.whileLeading(ctx, c.audit) })
-	wg.Go(func() { c.whileLeading(ctx, c.listKept) })
-	wg.Go(func() { c.whileLeading(ctx, c.surveyKept) })
+	// The next cut has a pace of its own, so that it does not queue behind the reading of a whole archive.
+	wg.Go(func() { c.writeManifests(archive.Paced(ctx), confirm) })
+	upkeep := archive.Paced(ctx)
+	wg.Go(func() { c.whileLeading(upkeep, c.audit) })
+	wg.Go(func() { c.whileLeading(upkeep, c.listKept) })
+	wg.Go(func() { c.whileLeading(upkeep, c.surveyKept) })
 	wg.Go(func() {
-		c.whileLeading(ctx, func(ctx context.Context, p *progress, t *tenure) { c.expire(ctx, p, t, confirm) })
+		c.whileLeading(upkeep, func(ctx context.Context, p *progress, t *tenure) { c.expire(ctx, p, t, confirm) })
 	})
 	for clock.Sleep(ctx, lookEvery) {
 		if cluster, err := look(); err == nil {
@@ -134,10 +137,12 @@ func (c *Coordinator) tick(cluster Cluster) {
 		c.progress = newProgress(cluster.Archive, cluster.URL)
 	}
 	p := c.progress
-	if !cluster.Leading {
+	if !cluster.Leading && p.tenure != nil {
+		p.tenure.resign()
 		p.tenure = nil
-	} else if p.tenure == nil {
+	} else if cluster.Leading && p.tenure == nil {
 		p.tenure = new(tenure)
+		p.tenure.over, p.tenure.resign = context.WithCancel(p.left)
 	}
 	if !p.loaded {
 		wake(c.manifestDue)

@@ -2,9 +2,11 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"log/slog"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
@@ -59,4 +61,28 @@ func TestOldHomeDoesNotDisplaceItsSuccessor(t *testing.T) {
 	if p.cells[0].head.Seq != next.Seq {
 		t.Errorf("the head is %+v", p.cells[0].head)
 	}
+}
+
+func TestALeadersReadingEndsWithItsTenure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := NewCoordinator(nil, slog.New(slog.DiscardHandler))
+		cluster := Cluster{Backup: failover.Backup{On: true, Archive: "id", URL: "file:///place"}, Leading: true}
+		c.tick(cluster)
+		c.progress.tenure.sound = new(archive.Manifest)
+		readings := make(chan context.Context, 1)
+		go c.whileLeading(t.Context(), func(ctx context.Context, _ *progress, _ *tenure) {
+			readings <- ctx
+			<-ctx.Done()
+		})
+		reading := <-readings
+		c.tick(cluster)
+		synctest.Wait()
+		whileLeading := reading.Err()
+		cluster.Leading = false
+		c.tick(cluster)
+		synctest.Wait()
+		if whileLeading != nil || reading.Err() == nil {
+			t.Errorf("the reading has %v while it leads, and %v afterwards", whileLeading, reading.Err())
+		}
+	})
 }

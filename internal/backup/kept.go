@@ -96,15 +96,11 @@ func (c *Coordinator) surveyKept(ctx context.Context, p *progress, t *tenure) {
 
 // survey tells of a loss as soon as it meets one.
 func (c *Coordinator) survey(ctx context.Context, p *progress, t *tenure, inventory *archive.Inventory) (found admin.KeptCuts, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	err = inventory.Survey(ctx, func() time.Time { return c.keptSince(p, t) }, func(v archive.Verdict) {
 		found.Add(v.Since, v.Time, v.Fault)
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if p.tenure != t {
-			cancel()
-		} else if v.Fault != nil && found.Lost > t.kept.found.Lost {
+		if v.Fault != nil && found.Lost > t.kept.found.Lost {
 			t.kept.found = found
 		}
 		// The archive keeps this word, so the next leader shows it before its own survey has come that far.

@@ -33,9 +33,14 @@ func (p *place) is(id, url string) bool { return p.id == id && p.url == url }
 
 // use runs work with a context that also ends when the place is left.
 func (p *place) use(ctx context.Context, work func(context.Context)) {
+	until(ctx, p.left, work)
+}
+
+// until runs work with a context that also ends with another.
+func until(ctx, over context.Context, work func(context.Context)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(p.left, cancel)()
+	defer context.AfterFunc(over, cancel)()
 	work(ctx)
 }
 

@@ -20,7 +20,7 @@ const (
 	minExpireEvery, maxExpireEvery = time.Second, 10 * time.Minute
 )
 
-// whileLeading runs work for each tenure that has a sound cut. The work must return once its tenure is over.
+// whileLeading runs work for each tenure that has a sound cut. The work's context ends with its tenure.
 func (c *Coordinator) whileLeading(ctx context.Context, work func(context.Context, *progress, *tenure)) {
 	for clock.Sleep(ctx, lookEvery) {
 		c.mu.Lock()
@@ -31,7 +31,7 @@ func (c *Coordinator) whileLeading(ctx context.Context, work func(context.Contex
 		}
 		c.mu.Unlock()
 		if t != nil {
-			p.use(ctx, func(ctx context.Context) { work(ctx, p, t) })
+			until(ctx, t.over, func(ctx context.Context) { work(ctx, p, t) })
 		}
 	}
 }

@@ -224,32 +224,33 @@ func (a *Archive) find(ctx context.Context, name string) error {
 	return a.fault(name, a.bucket.find(ctx, name))
 }
 
-func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
-	packed, err := a.getPacked(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	body, err := s2.Decode(nil, packed)
-	return body, a.fault(name, err)
+func (a *Archive) get(ctx context.Context, name string) (body []byte, err error) {
+	err = a.usePacked(ctx, name, func(packed []byte) (err error) {
+		body, err = s2.Decode(nil, packed)
+		return err
+	})
+	return body, err
 }
 
-// getPacked returns an object's body, checked and still compressed.
-func (a *Archive) getPacked(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+// usePacked passes on an object's body, checked and still compressed.
+func (a *Archive) usePacked(ctx context.Context, name string, use func(packed []byte) error) error {
+	getting, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	data, err := a.bucket.get(ctx, name)
+	data, err := a.bucket.get(getting, name)
 	if err != nil {
-		return nil, a.fault(name, err)
+		return a.fault(name, err)
 	}
-	end := len(data) - sha256.Size
-	if end < 0 || !bytes.Equal(data[end:], checksum(name, data[:end])) {
-		return nil, a.fault(name, fmt.Errorf("%w: its checksum is wrong", ErrDamaged))
-	}
-	packed, ok := bytes.CutPrefix(data[:end], []byte(magic))
-	if size, err := s2.DecodedLen(packed); !ok || err != nil || size > maxObjectBytes {
-		return nil, a.fault(name, errors.New("it is in a format that this release does not read"))
-	}
-	return packed, nil
+	return a.fault(name, inTurn(ctx, func() error {
+		end := len(data) - sha256.Size
+		if end < 0 || !bytes.Equal(data[end:], checksum(name, data[:end])) {
+			return fmt.Errorf("%w: its checksum is wrong", ErrDamaged)
+		}
+		packed, ok := bytes.CutPrefix(data[:end], []byte(magic))
+		if size, err := s2.DecodedLen(packed); !ok || err != nil || size > maxObjectBytes {
+			return errors.New("it is in a format that this release does not read")
+		}
+		return use(packed)
+	}))
 }
 
 func (a *Archive) list(ctx context.Context, folder, after string, visit func(name string) bool) error {
@@ -278,11 +279,13 @@ func (a *Archive) putCoded(ctx context.Context, name string, code func(*codec.Co
 }
 
 func (a *Archive) getCoded(ctx context.Context, name string, code func(*codec.Coder)) error {
-	body, err := a.get(ctx, name)
-	if err != nil {
-		return err
-	}
-	c := codec.WireReader(body)
-	code(&c)
-	return a.fault(name, c.Done())
+	return a.usePacked(ctx, name, func(packed []byte) error {
+		body, err := s2.Decode(nil, packed)
+		if err != nil {
+			return err
+		}
+		c := codec.WireReader(body)
+		code(&c)
+		return c.Done()
+	})
 }

@@ -58,8 +58,7 @@ func (c *Checker) Audit(ctx context.Context, m *Manifest, cells []cell.ID) (Faul
 }
 
 func (a *Archive) readPart(ctx context.Context, name string) error {
-	_, err := a.getPacked(ctx, name)
-	return err
+	return a.usePacked(ctx, name, func([]byte) error { return nil })
 }
 
 func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cells []cell.ID, checkPart func(context.Context, string) error) (*round, error) {

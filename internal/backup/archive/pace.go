@@ -1,0 +1,54 @@
+package archive
+
+import (
+	"context"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/sys/clock"
+)
+
+// A check asks for many objects at once, since storage may be slow to answer. But a controller member may have one
+// thread, and if they are all hashed and unpacked at once its heartbeats queue behind them, and it is deposed.
+
+// A rest is put off until minRest is owed, since timers are coarse. maxRest bounds it after a pause of the process.
+const minRest, maxRest = 2 * time.Millisecond, 250 * time.Millisecond
+
+// pace lets one object be worked on at a time, for half of the time at most.
+type pace struct {
+	// turn holds the rest that is owed, while nobody works.
+	turn chan time.Duration
+}
+
+type paceKey struct{}
+
+// Paced returns a context under which all reads, together, leave the thread to others between objects.
+func Paced(ctx context.Context) context.Context {
+	p := pace{make(chan time.Duration, 1)}
+	p.turn <- 0
+	return context.WithValue(ctx, paceKey{}, p)
+}
+
+// inTurn runs work, which must not wait for anything, at the context's pace if it has one.
+func inTurn(ctx context.Context, work func() error) error {
+	p, ok := ctx.Value(paceKey{}).(pace)
+	if !ok {
+		return work()
+	}
+	var owed time.Duration
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case owed = <-p.turn:
+	}
+	defer func() { p.turn <- owed }()
+	if owed >= minRest {
+		if !clock.Sleep(ctx, min(owed, maxRest)) {
+			return ctx.Err()
+		}
+		owed = 0
+	}
+	began := time.Now()
+	err := work()
+	owed += time.Since(began)
+	return err
+}
