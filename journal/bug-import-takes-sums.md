@@ -39,3 +39,5 @@ A tester of that fix doubled the money with a count **and then** a sum, since on
 
 Three other files passed, and must: `ann,100 / Zbroj,100`, a two-term sum under an unknown label in the middle, and an average. Each has the very form of a file in `TestRowsThatOnlyHappenToAddUpStillImport`,
 or of any file of equal balances, so only a list of words could tell them apart.
+
+So must `ann,12,50 dollars` under `id,balance,note`, which opens with 12. It has as many fields as its header, and the form of `bob,6,30 days`. Only a list of every language's words for money could refuse it.

@@ -12,6 +12,22 @@ import (
 var errLastLine = errors.New("the output has been changed, and its last line has no end: " +
 	"end that line if it is a whole row, or remove it if it was cut short, and run the feed again")
 
+var errZeroByte = errors.New("the output has been changed, and has a zero byte, which a power loss may have left: " +
+	"check its rows from there on, and run the feed again into a new file")
+
+// endOfEditedRows is endOfRows for a whole file, whose rows may not come again. So a zero byte is no reason to cut them off.
+func (f *rowFile) endOfEditedRows() (int64, error) {
+	end, err := f.endOfRows(0, false)
+	if err != nil || f.intact {
+		return end, err
+	}
+	beforeZero, err := f.endOfRows(0, true)
+	if err == nil && beforeZero < end {
+		err = errZeroByte
+	}
+	return end, err
+}
+
 // endEditedRow ends the last row of a file that someone has saved without a line end. Taken for a torn
 // one, it would be cut off and never come again. A row that is torn in its last column can look just the same.
 func (f *feed) endEditedRow() error {

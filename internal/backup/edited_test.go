@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // edit saves a file without some text and without its last line end, in place or as a new file.
@@ -17,6 +19,12 @@ func edit(path, without string, inPlace bool) {
 		must(0, os.Rename(path, path+".old"))
 	}
 	must(0, os.WriteFile(path, []byte(strings.TrimSuffix(text, "\n")), 0o600))
+}
+
+// interrupt leaves a cursor as a kill does while rows are written.
+func interrupt(path string) {
+	cursor := bytes.Replace(must(os.ReadFile(path+".cursor")), []byte(`"at_rest":true`), []byte(`"at_rest":false`), 1)
+	must(0, os.WriteFile(path+".cursor", cursor, 0o600))
 }
 
 func TestFeedKeepsTheLastRowOfAFileThatWasSavedWithoutALineEnd(t *testing.T) {
@@ -54,8 +62,7 @@ func TestFeedThatWasWritingStopsAtALastLineThatMayBeTornOrWhole(t *testing.T) {
 		path := filepath.Join(w.TempDir(), "rows.csv")
 		w.putRow("row1", "a")
 		must(0, w.follow(path))
-		cursor := bytes.Replace(must(os.ReadFile(path+".cursor")), []byte(`"at_rest":true`), []byte(`"at_rest":false`), 1)
-		must(0, os.WriteFile(path+".cursor", cursor, 0o600))
+		interrupt(path)
 		edit(path, "", true)
 		before := must(os.ReadFile(path))
 		if err := w.follow(path); !errors.Is(err, errLastLine) || !bytes.Equal(before, must(os.ReadFile(path))) {
@@ -64,6 +71,43 @@ func TestFeedThatWasWritingStopsAtALastLineThatMayBeTornOrWhole(t *testing.T) {
 		must(0, os.WriteFile(path, append(before, '\n'), 0o600))
 		must(0, w.follow(path))
 		w.wantRows(path, "row1=a")
+	})
+}
+
+func TestFeedCutsNoRowOffAnEditedFileForAZeroByteInItsText(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		path := filepath.Join(w.TempDir(), "rows.csv")
+		remove := func(row string) {
+			must(0, os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte(row+"\n"), nil, 1), 0o600))
+		}
+		for _, row := range [][2]string{{"row1", "a"}, {"row2", "b"}, {"row3", "c\x00d"}, {"row4", "e"}} {
+			w.putRow(row[0], row[1])
+		}
+		must(0, w.follow(path))
+		remove(`"row1","a"`)
+		must(0, w.follow(path))
+		w.wantRows(path, "row2=b", "row3=c\x00d", "row4=e")
+
+		remove(`"row2","b"`)
+		interrupt(path)
+		if err := w.follow(path); !errors.Is(err, errZeroByte) {
+			w.Errorf("with a byte that a power loss may have left, it ends with %v", err)
+		}
+		w.wantRows(path, "row3=c\x00d", "row4=e")
+	})
+}
+
+func TestFeedKeepsAnUnendedLastRowOfSeveralLines(t *testing.T) {
+	if knownbug.Shows(t, "the file has") {
+		return
+	}
+	inWorld(t, time.Hour, func(w *world) {
+		path := filepath.Join(w.TempDir(), "rows.csv")
+		w.putRow("row1\nand more", "a")
+		must(0, w.follow(path))
+		edit(path, "", true)
+		must(0, w.follow(path))
+		w.wantRows(path, "row1\nand more=a")
 	})
 }
 

@@ -119,10 +119,12 @@ func (f *feed) resume(ctx context.Context) error {
 			return err
 		}
 		saved := f.Output
+		f.file.intact = f.AtRest
 		grown, err := f.file.resume(&f.Output, resumed)
 		if err != nil {
 			return err
 		}
+		f.file.intact = true
 		headed = f.Cut != 0 || grown || headed && f.Output == saved // A first pass into another file starts afresh.
 	}
 	f.AtRest = true

@@ -36,6 +36,8 @@ type fileEnd struct {
 type rowFile struct {
 	*os.File
 	format Format
+	// intact says that no power loss can have taken a block of it.
+	intact bool
 }
 
 // asRowFile returns nil unless out is a regular file.
@@ -48,7 +50,7 @@ func asRowFile(out io.Writer, format Format) (*rowFile, error) {
 	if err != nil || !info.Mode().IsRegular() {
 		return nil, err
 	}
-	return &rowFile{file, format}, nil
+	return &rowFile{File: file, format: format}, nil
 }
 
 // sync makes the file durable, and returns its end.
@@ -115,12 +117,12 @@ func (f *rowFile) resume(saved *fileEnd, ranBefore bool) (grown bool, err error)
 	truncated, keep := !known && end.Inode == saved.Inode, end.Size
 	switch {
 	case known && end.Size > saved.Size:
-		keep, err = f.endOfRows(saved.Size)
+		keep, err = f.endOfRows(saved.Size, true)
 		if errors.Is(err, os.ErrPermission) {
 			keep, err = saved.Size, nil
 		}
 	case truncated:
-		keep, err = f.endOfRows(0) // Rows are written whole, so it starts with one.
+		keep, err = f.endOfEditedRows() // Rows are written whole, so it starts with one.
 		if errors.Is(err, os.ErrPermission) || err == nil && end.Size-keep >= maxStumpBytes {
 			keep, err = f.endOfLines(end.Size, ranBefore)
 		}
@@ -145,9 +147,9 @@ func (f *rowFile) resume(saved *fileEnd, ranBefore bool) (grown bool, err error)
 // reopen is needed since a shell opens the file for writing only.
 func (f *rowFile) reopen() (*os.File, error) { return os.Open(fmt.Sprint("/dev/fd/", f.Fd())) }
 
-// endOfRows returns the end of the last whole row, reading on from the end of an earlier one. All that it
-// reads will be written again, so it stops at a zero byte, which may be a block that a power loss took.
-func (f *rowFile) endOfRows(from int64) (end int64, err error) {
+// endOfRows returns the end of the last whole row, reading on from the end of an earlier one. Where all that it
+// reads will be written again, it should stop at a zero byte, which may be a block that a power loss took.
+func (f *rowFile) endOfRows(from int64, stopAtZero bool) (end int64, err error) {
 	file, err := f.reopen()
 	if err != nil {
 		return 0, err
@@ -160,7 +162,7 @@ func (f *rowFile) endOfRows(from int64) (end int64, err error) {
 		switch {
 		case err != nil && err != io.EOF:
 			return 0, err
-		case b == 0:
+		case err == io.EOF || b == 0 && stopAtZero:
 			return end, nil
 		case b == '"' && f.format == CSV:
 			quoted = !quoted
