@@ -12,7 +12,7 @@ The tester also asked about the backup's cuts. Those need a leader, and a leader
 | Option | Outcome |
 |---|---|
 | Trim whatever a plan has applied | Tried, in one line. The pair then trims, and 300 seeds of `TestUnfinishedPlans` pass. But it is unsafe by reading: a copy reports its plan's first entry in the log as the marker, and a promotion commits through that. After a trim it could be an entry that only the next home has |
-| The same, with the marker kept in memory | Not built. A promoted pair would hold a base that it has trimmed and that cannot rise until it serves, so a loss in that time waits for a snapshot. It changes the rules for the base, which the model must check first |
+| The same, with the marker kept in memory | Built, and not kept. The pair trims, and 12,000 walks of the model with that rule and 600 seeds of `TestUnfinishedPlans` pass. But a copy then reports a log that begins above its last entry, and a failed plan raises the base into entries that no promoted pair wrote. The model has neither, and members of ee73f9b read those reports in an upgrade. Trimming alone also puts the spare out of the log's reach |
 | Feed the spare as a serving home does | Not built. A spare that is behind drops its log for a tail, and fetches no snapshot until the cell opens. It would also vote in a plan's disputes, which the model does not cover |
 
 The second and third look possible, and were not shown to be safe. No write is lost or refused as it stands, until a disk fills.
