@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
@@ -138,4 +139,26 @@ func TestAFailoverAfterMinutesWithNoControllerAwaitsNoSnapshot(t *testing.T) {
 // Neither of the pair has been heard when the cell is isolated.
 func TestACellIsolatedUnheardAfterMinutesAwaitsNoSnapshot(t *testing.T) {
 	loseHomeAfterTrim(t, true, 10*time.Second)
+}
+
+// The members' last word reaches the gateways and no store, so the pair goes on serving in the epoch before the plan.
+func TestACellOutlastsTheQuorumThoughOnlyGatewaysHeardOfItsMove(t *testing.T) {
+	if knownbug.Shows(t, `no write in 30 s, with the cell catching_up`) {
+		return
+	}
+	result := run(1, Trace{}, func(w *world) {
+		h, members := w.settleCalm(1), w.inRole(cell.RoleController)
+		w.cut(members, w.inRole(cell.RoleStore), outward)
+		w.beginMove(h, failover.Request{Home: w.name(h.latest.Standby.Store)}, time.Second)
+		w.runFor(300 * time.Millisecond)
+		w.stopAll(members)
+		o := w.deposit()
+		w.runFor(30 * time.Second)
+		if !o.acked {
+			w.fail("stuck", "no write in 30 s, with the cell %s:%s", h.latest.State, w.describeCells())
+		}
+	})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
 }
