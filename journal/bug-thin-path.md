@@ -21,12 +21,43 @@ In the tester's case no request now fails.
 
 **Tests:** `TestSendersLeaveAPathThatIsTooThin` (1,500 of 15,000 failed in a first form of it, and none after), `TestCallersOfASecondOutlastANewTryOfAThinPath`, `TestNoDetourIsTriedInAWideOverload`.
 
+## A new try was made with callers' requests
+
+Of callers who hang up at half a second, 11 failed at each try in the model. On processes, with 40 kbit/s and 150 deposits a second, 67 took over 0.5 s at the try, and one 1.2 s. A probe is too small to show whether a path carries the load.
+
+| Option | Verdict |
+|---|---|
+| Keep the detour while the direct path takes a growing share | Not built. It needs two windows for a store, and some callers still find the limit |
+| In a shun's last 1.5 s, copy each request to the direct path as a question of epoch zero | Cured the try. But the questions queued at the store, and doubled its senders. Once the path was mended, 44 and 186 failed at a store that was 70% busy |
+| **Copy each as a dummy that the next hop refuses on reading it, for 1 s, and give shuns jitter (kept)** | None fail in either case. On processes the longest request through the try took 0.30 s |
+
+Dummies stop, and the usual race is run, once they lag the detour's own requests by 70 ms. A store of ee73f9b takes one for a question, and refuses it from its queue.
+
+**Cost:** a second of refusals at the end of each shun. A dummy's answer is small, so a path that only long pages overfill is still found by the trial.
+
+**Tests:** `TestCallersOfHalfASecondOutlastANewTryOfAThinPath`, `TestAMendedPathIsTakenBack`.
+
+## A thin link to a site's router was not left
+
+In the model 8,101 requests failed in 40 s. On processes, with 40 kbit/s to one of two routers, 60% of 300 deposits a second failed for good. Now none fails, and none takes over 0.5 s from 5 s into the fault.
+
+The timing of races, shuns, rehearsals and trials is shared with the paths to stores. The detour is another of the site's routers, and the usual one's probe has 50 ms' start.
+The difficulty is that a full router loses a race too. In the table one router is 1.5 times slower than the other, and four gateways' callers hang up at 1 s. Each entry is the percentage served of what could be, at 0.9, 1.2 and 2.5 times the two's capacity.
+
+| Design | Leaving | Never leaving |
+|---|---|---|
+| One store at a time, to a router with no limit, and back in the same way once it has one | 97, 85, 75 | 93, 98, 92 |
+| All back once the rival has a limit, which counts for 10 s. Four seeds | 97, 90, 79 | 92, 99, 93 |
+| **And a router with a limit is left only by a lone sender (kept).** Smaller routers | 92, 97, 89 | 92, 97, 89 |
+| The same, with one gateway. Two seeds | 96, 92, 76 | 93, 97, 87 |
+
+At first a link that came back had a new connection's window, and those buried a router that was three times slower: 95% of one router's capacity was served, for 133%. A link now keeps its round trip when it moves.
+
+**Cost:** a lone sender that overloads two unequal routers gets less from them: the last row, and 56% for 84% with callers of 0.5 s at 2.5 times. It would need routers that are much weaker than itself.
+
+**Tests:** `TestGatewaysLeaveAThinLinkToARouter`, `TestOneSendersThinLinkToARouterIsLeftUntilItIsMended`, `TestSendersLeaveARouterToWhichAllTheirLinksAreThin`, and `TestUnequalRoutersAreBothKeptBusy`, which fails if senders leave at will.
+
 ## Still open
 
-**A new try is made with callers' requests.** Of callers who hang up at half a second, 11 fail at one try in the model, where 988 did. A much thinner path holds its first window longer, and so can fail more patient ones.
-A probe cannot stand in, as it is too small to show whether the path can carry the load. The cure is to keep the detour while the direct path takes a growing share, which needs two windows for a store.
-Test: `TestCallersOfHalfASecondOutlastANewTryOfAThinPath`.
-
-**A thin link to a site's router is not left.** In the model, with two routers at the site, 8,101 requests fail in 40 s. No fix was built. A race does not carry over: two paths to a store share its host, so only the paths differ,
-but a full router loses a race just as one behind a thin link does. Every gateway would then leave it at once, and fill the next. A gateway must first be able to tell the two apart.
-Test: `TestGatewaysLeaveAThinLinkToARouter`.
+**If the links of all of several senders to a router are thin, it may take itself for full.** It sets a limit if about eight requests for one store are late, and is then not left, though the other is idle.
+In the model 5,574 requests fail in 5 s. Leaving it cures that, at the price in the table's first two rows. Test: `TestSendersLeaveARouterToWhichAllTheirLinksAreSomewhatThin`.

@@ -24,14 +24,17 @@ func (h *host) add(now, work time.Duration) time.Duration {
 }
 
 // thinLink is one way of a connection that takes so long for each message.
-type thinLink struct{ each, freeAt time.Duration }
+type thinLink struct {
+	each, freeAt time.Duration
+	carried      int
+}
 
 // add returns how long a message takes. A nil link takes no time.
 func (l *thinLink) add(now time.Duration) time.Duration {
 	if l == nil {
 		return 0
 	}
-	l.freeAt = max(l.freeAt, now) + l.each
+	l.freeAt, l.carried = max(l.freeAt, now)+l.each, l.carried+1
 	return l.freeAt - now
 }
 

@@ -42,6 +42,8 @@ type shape struct {
 	gateways, hosts int
 	// siteOnly gives it the site's router even so.
 	siteOnly bool
+	// twoRouters gives it a second.
+	twoRouters bool
 	// capacity is each bottleneck's, in requests a second.
 	capacity float64
 	full     bottleneck
@@ -155,7 +157,11 @@ func (m *model) addSite(site cell.Site) {
 	layout := route.Layout{Topology: &m.topology, Site: site, Callers: 1}
 	var hosts []cell.NodeID
 	if m.hosts > 0 || m.siteOnly {
-		layout.SiteRouters = []cell.NodeID{m.addRouter(layout, 4*ms)}
+		routers := []cell.NodeID{m.addRouter(layout, 4*ms)}
+		if m.twoRouters {
+			routers = append(routers, m.addRouter(layout, 4*ms))
+		}
+		layout.SiteRouters = routers
 	}
 	for layout.Callers = m.hosts; len(hosts) < m.hosts; {
 		hosts = append(hosts, m.addRouter(layout, 10*ms))

@@ -257,7 +257,10 @@ func (m *model) addStore(id cell.NodeID, site cell.Site) {
 func (s *store) work(read []packet) (cost float64, more bool) {
 	m := s.m
 	for _, p := range read {
-		if r, ok := p.m.(*msg.Request); ok {
+		if r, ok := p.m.(*msg.Request); ok && r.Dummy() {
+			cost += refusalCost
+			s.reply(p, msg.Unavailable)
+		} else if ok {
 			s.arrived++
 			s.granter.Arrived(m.now, p.peer, r)
 			s.inbox.Push(m.now, r.Cell, r.Cost, r.Timeout, r.Patience, p)

@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -47,16 +48,41 @@ func TestCallersOfASecondOutlastANewTryOfAThinPath(t *testing.T) {
 }
 
 func TestCallersOfHalfASecondOutlastANewTryOfAThinPath(t *testing.T) {
-	if knownbug.Shows(t, `into the fault: [1-9]\d* failed`) {
-		return
+	outlastNewTry(t, second/2, direct.at(1000), small.at(1000))
+}
+
+// widen mends the thin links, and returns how many messages the least used of them carries in a second, once any shun has ended.
+// It first waits out a lull.
+func (m *model) widen(t *testing.T, lull time.Duration, load float64) (least int) {
+	for _, l := range m.thin {
+		l.each = 0
 	}
-	outlastNewTry(t, second/2, direct.at(1000))
+	m.run(lull, load/50, 0)
+	m.run(3*second, load, 0)
+	m.hangUp = second / 2
+	expectNoFailure(t, "once the path is sound", m.run(30*second, load, 0))
+	for _, l := range m.thin {
+		l.carried = 0
+	}
+	m.run(second, load, 0)
+	least = math.MaxInt
+	for _, l := range m.thin {
+		least = min(least, l.carried)
+	}
+	return least
+}
+
+func TestAMendedPathIsTakenBack(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		m.narrow(cell.Sites)
+		m.run(8*second, 0.5, 0)
+		if got := m.widen(t, 2*second, 0.7); got < 100 {
+			t.Errorf("a path carries %d messages a second, of about 140", got)
+		}
+	}, direct.at(1000), small.at(1000))
 }
 
 func TestGatewaysLeaveAThinLinkToARouter(t *testing.T) {
-	if knownbug.Shows(t, `into the fault: [1-9]\d* failed`) {
-		return
-	}
 	inShapes(t, func(t *testing.T, m *model) {
 		g, first := m.gateways[0], m.uplinks[0]
 		layout := route.Layout{Topology: &m.topology, Site: g.site, Callers: 1}
@@ -69,6 +95,80 @@ func TestGatewaysLeaveAThinLinkToARouter(t *testing.T) {
 		m.run(10*second, 0.5, 0)
 		expectNoFailure(t, "from 10 s into the fault", m.run(40*second, 0.5, 0))
 	}, shape{name: "two routers in a site", stores: 5, gateways: 1, siteOnly: true, capacity: 1000})
+}
+
+var (
+	pairedRouters = shape{name: "four gateways, two routers", stores: 10, gateways: 4, siteOnly: true, twoRouters: true, capacity: 1000}
+	pairedHosts   = shape{name: "four hosts, two routers", stores: 10, gateways: 4, hosts: 4, twoRouters: true, capacity: 1000}
+)
+
+// narrowRouter leaves room for 40 requests a second between each of so many senders and their site's first router.
+func (m *model) narrowRouter(senders int) {
+	m.thin = map[[2]cell.NodeID]*thinLink{}
+	router := m.uplinks[0].id
+	for _, n := range m.uplinks[2 : 2+senders] {
+		m.thin[[2]cell.NodeID{n.id, router}] = &thinLink{each: 25 * ms}
+		m.thin[[2]cell.NodeID{router, n.id}] = &thinLink{each: 10 * ms}
+	}
+}
+
+// leaveThinRouter runs for long enough that the links are tried again.
+func leaveThinRouter(t *testing.T, m *model, senders int) {
+	m.narrowRouter(senders)
+	m.run(10*second, 0.5, 0)
+	m.hangUp = second
+	expectNoFailure(t, "from 10 s into the fault", m.run(35*second, 0.5, 0))
+}
+
+func TestOneSendersThinLinkToARouterIsLeftUntilItIsMended(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		leaveThinRouter(t, m, 1)
+		if got := m.widen(t, 45*second, 0.5); got < 90 {
+			t.Errorf("the link carries %d messages a second, of about 125", got)
+		}
+	}, pairedRouters, pairedHosts)
+}
+
+func TestSendersLeaveARouterToWhichAllTheirLinksAreThin(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) { leaveThinRouter(t, m, m.shape.gateways) }, pairedRouters)
+}
+
+// These links carry enough for the router to take their delay for its own queue, and set a limit.
+func TestSendersLeaveARouterToWhichAllTheirLinksAreSomewhatThin(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		if knownbug.Shows(t, `into the fault: [1-9]\d* failed`) {
+			return
+		}
+		m.narrowRouter(m.shape.gateways)
+		for _, l := range m.thin {
+			l.each /= 5
+		}
+		m.run(10*second, 0.5, 0)
+		m.hangUp = second
+		expectNoFailure(t, "from 10 s into the fault", m.run(5*second, 0.5, 0))
+	}, pairedRouters.at(3000))
+}
+
+// A full router loses races too. Its senders must not all leave it, and fill the other.
+func TestUnequalRoutersAreBothKeptBusy(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		const slowdown, both = 1.5, 1 + 1/1.5
+		for i, n := range m.uplinks {
+			if n.direct && m.uplinks[i+1].direct {
+				n.slowdown = slowdown
+			}
+		}
+		m.hangUp = second
+		for _, load := range []float64{0.96, 1.45} {
+			m.run(3*second, load*both, 0)
+			expectShare(t, "overloaded", m.run(6*second, load*both, 0), 0.85*min(load, 1)*both)
+		}
+	}, pairedRouters.withFullRouters(), pairedHosts.withFullRouters())
+}
+
+func (s shape) withFullRouters() shape {
+	s.full, s.capacity = siteRouter, 500
+	return s
 }
 
 func TestNoDetourIsTriedInAWideOverload(t *testing.T) {

@@ -90,6 +90,9 @@ func (s *share) open(now time.Duration, w *Window) bool {
 	return (now - s.ended).Seconds() >= min(rest, longestRest.Seconds())*(0.5+w.dither)
 }
 
+// Beside returns the Window of a new path that is as long as this one. It need not start large enough for a far store.
+func (w *Window) Beside() Window { return Window{roundTrip: w.roundTrip} }
+
 // span is the seconds of a rate that a window holds.
 func (w *Window) span() float64 { return (w.trip() + w.wait).Seconds() }
 

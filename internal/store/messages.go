@@ -26,6 +26,10 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			s.net.Send(from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
 			continue
 		}
+		if r, ok := m.(*msg.Request); ok && r.Dummy() {
+			s.net.Send(from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Unavailable})
+			continue
+		}
 		if id, ok := replica.CellOf(m); ok {
 			enqueue(s.workerOf(id), m)
 			continue

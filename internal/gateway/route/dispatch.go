@@ -120,14 +120,19 @@ func questionID(store cell.NodeID, at time.Duration) uint64 {
 	return 1<<63 | uint64(at.Milliseconds())<<32 | uint64(store)
 }
 
+// questionOf undoes questionID. ok is false for the id of an attempt.
+func questionOf(id uint64, now time.Duration) (store cell.NodeID, asked time.Duration, ok bool) {
+	age := (questionID(0, now)>>32 - id>>32) % (1 << 31)
+	return cell.NodeID(id), now.Truncate(time.Millisecond) - time.Duration(age)*time.Millisecond, id>>63 != 0
+}
+
 // hearPair takes a reply that belongs to no attempt.
 func (d *Dispatcher) hearPair(m *msg.Reply) {
-	if m.Route == nil || m.ID>>63 == 0 {
+	store, asked, ok := questionOf(m.ID, d.now)
+	if m.Route == nil || !ok {
 		return // Only a store adds the route to its refusal of a question.
 	}
-	age := (questionID(0, d.now)>>32 - m.ID>>32) % (1 << 31)
-	asked := d.now.Truncate(time.Millisecond) - time.Duration(age)*time.Millisecond
-	switch c, route := &d.cells[m.Cell], &d.routes[m.Cell]; cell.NodeID(m.ID) {
+	switch c, route := &d.cells[m.Cell], &d.routes[m.Cell]; store {
 	case route.Home:
 		c.homeSaid = max(c.homeSaid, asked)
 	case route.Standby:

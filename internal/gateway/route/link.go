@@ -30,6 +30,8 @@ type link struct {
 	// addr is where its requests are sent: to the store, perhaps through others, or
 	// to a router. Its Node is zero while no router answers.
 	addr msg.Addr
+	// usual is addr when no detour is taken.
+	usual msg.Addr
 	// latency is the smoothed time from a request to its result.
 	latency time.Duration
 	// queue has the requests for which window has no room. window applies to the path windowFor, and is reset
@@ -44,10 +46,10 @@ type link struct {
 func (u *uplink) link(store cell.NodeID) *link {
 	l := u.links[store]
 	if l == nil {
-		l = &link{store: store, addr: msg.To(store), site: cell.Sites, latency: firstLatency}
+		l = &link{store: store, addr: msg.To(store), usual: msg.To(store), site: cell.Sites, latency: firstLatency}
 		u.links[store] = l
 		if r, ok := u.way.(*routers); ok {
-			l.addr = r.shareOf(int(store))
+			r.assign(l, r.shareOf(int(store)))
 		}
 	}
 	return l

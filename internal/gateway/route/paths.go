@@ -49,7 +49,7 @@ func followStores(u *uplink) *stores {
 	if !ok {
 		s = &stores{uplink: u, warmBy: never, pendingQueries: pendingQueries{asks: allowance{gap: askGap}, probes: allowance{gap: probeGap}}}
 		for _, l := range u.links {
-			l.addr, l.silence = msg.To(l.store), silence{}
+			l.addr, l.usual, l.silence, l.narrows = msg.To(l.store), msg.To(l.store), silence{}, narrows{}
 		}
 	}
 	for i := range s.sites {
@@ -76,7 +76,6 @@ func (s *stores) tick() {
 	s.tickWatch()
 	s.tickAsks()
 	s.tickProbes()
-	s.tickNarrows()
 }
 
 func (s *stores) sent(_ *link, fresh bool) {
@@ -117,7 +116,6 @@ func (s *stores) heard(from msg.Addr) {
 	if moved && !silent && old.Via == 0 {
 		s.stats.Detours++
 	}
-	s.checkTrial(l)
 	if !moved || !silent {
 		return
 	}
@@ -132,6 +130,33 @@ func (s *stores) heard(from msg.Addr) {
 			n.addr.Via, n.addr.Far = from.Via, from.Far
 			s.owner.abandon(store)
 		}
+	}
+}
+
+// prefers reports whether a path is better than the one in use, though that answers.
+func (l *link) prefers(now time.Duration, path msg.Addr) bool {
+	if now < l.shunUntil && (path.Via == 0 || l.addr.Via == 0) {
+		return path.Via != 0
+	}
+	return relays(path) < relays(l.addr)
+}
+
+// mayLeave is false while a store of another site has set a limit. Relaying would then add to an overload.
+func (s *stores) mayLeave(l *link) bool {
+	for _, other := range s.links {
+		if other.site != l.site && other.window.Limited(s.now) {
+			l.chokedSince = s.now // Limits come and go, so this is not asked again at once.
+			return false
+		}
+	}
+	return true
+}
+
+// race needs no head start: every detour is longer, and a store's full host delays them all.
+func (s *stores) race(l *link) {
+	s.query(l.usual, probeCells)
+	for range cell.Sites - 2 {
+		s.tryDetour(l)
 	}
 }
 

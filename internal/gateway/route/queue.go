@@ -75,6 +75,7 @@ func (u *uplink) shed(l *link) msg.Status {
 func (u *uplink) hearCredit(from msg.Addr, m *msg.Credit) {
 	if l := u.links[m.Store]; l != nil && l.windowFor == from {
 		l.window.Hear(u.now, m)
+		u.checkTrial(l)
 		u.drain(l)
 	}
 }
@@ -85,6 +86,7 @@ func (u *uplink) answered(l *link, m *msg.Reply) {
 		l.window.Cancel(m.ID)
 	} else {
 		l.window.Return(u.now, m.ID)
+		u.checkTrial(l)
 	}
 	u.drain(l)
 }

@@ -30,6 +30,8 @@ type hop struct {
 	pingAt time.Duration
 	pings  int
 	timing timing
+	// fullUntil is how long it counts as full, for a limit that it has set.
+	fullUntil time.Duration
 }
 
 // rank orders routers from least to most useful. One that is cut off ranks above a dead one, since it can
@@ -55,6 +57,7 @@ type routers struct {
 	counter *hop
 	// fallbackAt is the earliest time at which the site's routers are called.
 	fallbackAt time.Duration
+	rivalry
 }
 
 // followRouters keeps what is known of the routers that remain in the layout.
@@ -113,11 +116,13 @@ func (r *routers) divide() {
 		r.counter = r.inUse[r.rand.IntN(len(r.inUse))]
 	}
 	for _, l := range r.links {
-		l.addr = r.shareOf(int(l.store)) // For those that the topology does not list.
+		if _, listed := r.layout.Topology.Node(l.store); !listed {
+			r.assign(l, r.shareOf(int(l.store)))
+		}
 	}
 	stores := slices.SortedStableFunc(slices.Values(r.layout.Topology.Stores()), func(a, b cell.Node) int { return cmp.Compare(a.Site, b.Site) })
 	for i, n := range stores {
-		r.links[n.ID].addr = r.shareOf(i)
+		r.assign(r.links[n.ID], r.shareOf(i))
 	}
 }
 
@@ -151,6 +156,7 @@ func (r *routers) heardRoutes(from cell.NodeID, m *msg.Routes) {
 		h.up, h.reach, h.stranded = true, m.Reach, m.Stranded
 		r.divide()
 	}
+	r.endHeats(h)
 	if h == r.first && r.firstSuffices() {
 		for _, other := range r.site {
 			other.up, other.pingAt = false, never // They are not called any more.
@@ -207,6 +213,7 @@ func (r *routers) confirm() {
 // of them to learn a route brings it, and a dead one is found before it is needed.
 func (r *routers) pulse() {
 	r.confirmAt = never
+	r.reviewLinks()
 	if r.first != nil {
 		r.subscribe(r.first)
 		r.await(r.first)
@@ -230,6 +237,7 @@ func (r *routers) tick() {
 	for _, h := range r.site {
 		r.check(h)
 	}
+	r.tickHeats()
 }
 
 // check gives a router up after a number of pings, not after a time. So a process that was itself paused

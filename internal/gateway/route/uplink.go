@@ -95,6 +95,10 @@ type way interface {
 	// nothing at all lately, in which case a retry would only be one more attempt of unknown outcome.
 	sent(l *link, fresh bool)
 	overdue(l *link, since time.Duration) (silent bool)
+	// mayLeave reports whether a link whose usual path seems thin may look for a detour now. race probes that
+	// path and the detours, and has endRace called with the first answer.
+	mayLeave(*link) bool
+	race(*link)
 	// disconnected notes that a connection has closed.
 	disconnected(cell.NodeID)
 	// ask says that a cell may have a route which no push has brought.
@@ -204,7 +208,7 @@ func (u *uplink) hear(now time.Duration, from msg.Addr, m msg.Message, onReply f
 			u.learn(route)
 		}
 		if l := u.links[from.Node]; l != nil {
-			l.endRace(now, from)
+			u.endRace(l, from)
 		}
 		u.way.heardRoutes(from.Node, m)
 	case *msg.Credit:
@@ -213,6 +217,7 @@ func (u *uplink) hear(now time.Duration, from msg.Addr, m msg.Message, onReply f
 		if m.Route != nil {
 			u.learn(*m.Route)
 		}
+		u.hearDummy(from, m)
 		onReply(from.Node, m)
 	}
 	u.wakeAt(u.confirmAt)
@@ -255,6 +260,7 @@ func (u *uplink) forward(l *link, m *msg.Request, fresh bool) uint64 {
 		l.window.Send(u.now, m)
 	}
 	u.way.sent(l, fresh)
+	u.rehearse(l, m)
 	u.net.Send(l.addr, m)
 	return m.ID
 }
@@ -273,6 +279,7 @@ func (u *uplink) tick(now time.Duration, review func()) {
 		u.way.confirm()
 	}
 	u.way.tick()
+	u.tickNarrows()
 	u.wakeAt(min(u.pulseAt, u.confirmAt))
 }
 

@@ -44,6 +44,10 @@ type Request struct {
 	Opened bool
 }
 
+// Dummy reports whether the request is in no epoch and for no store. It is sent only to load a path, so the next hop
+// refuses it at once.
+func (m *Request) Dummy() bool { return m.Epoch == 0 && m.Store == 0 }
+
 // Command returns what the cell's machine is to run.
 func (m *Request) Command() []byte { return append(slices.Clip(m.Body), m.Annex...) }
 
