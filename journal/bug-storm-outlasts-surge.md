@@ -127,7 +127,7 @@ The whole lab ran on one core, with at least four times its measured capacity of
 | 516a679 | 12, 12, 12 s | 31, 25, 28 s | 4, 0, 0 | 1,962; 1,838; 2,086 |
 
 So waits are shorter than in either release, and one run in three still had callers over 30 s. Each cell had four callers, and the script does not say whether those four shared a cell.
-All cells were serving whenever a gateway said, but for one reading of 238 on 516a679. A third less was served than by c6eda86, and the cause was not found.
+All cells were serving whenever a gateway said, but for one reading of 238 on 516a679. A third less was served than by c6eda86, for [reasons found later](bug-full-cores.md).
 It is not the first sweep's entries for reads: two later runs without them served 939 and 1,239 a second, with 57 and 34 callers over 30 s. One with them and with sharing, in between, served 1,376, with 8.
 
 ## Still open

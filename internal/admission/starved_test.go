@@ -39,6 +39,20 @@ func TestStoresThatWaitLongForACoreRefuseNoLoadThatTheyCanCarry(t *testing.T) {
 	}, direct.at(1000), small.at(1000))
 }
 
+func TestACutAtStarvedStoresStopsNoCell(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		load := m.besideProbes()
+		m.starve(100 * ms)
+		m.probe()
+		m.run(3*second, load*(cell.Sites-1)/cell.Sites, 0)
+		m.cut(2)
+		got := m.run(10*second, load, 0)
+		if expectNoFailure(t, "80% busy", got); got.longestGap > 3*second {
+			t.Errorf("a cell took no write for %v", got.longestGap)
+		}
+	}, direct, small)
+}
+
 // What was held during the outage takes many seconds to clear, but nobody need wait that long.
 func TestBacklogOfACutDrainsAtNearlyFullStores(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
