@@ -75,14 +75,14 @@ A small piece at the end of a flood also passed for jitter, so trips that are lo
 
 | On real processes, 13 MB unless stated | ee73f9b | Before | After |
 |---|---|---|---|
-| A sound link | 3.1 to 3.4 s | 3.6 to 7.3 s | 4.5 to 5.6 s |
-| Jitter of 200 ms | 5.0 s | 8.6 s | 9.4 s |
-| Jitter of 400 ms | 7.5 s | not done in 70 s | 16 s |
-| 2% loss | 6.3 s | 47 s | 10 s |
-| The delay has just risen 2.5 times | 4.5 s | 44 s | 11 s |
-| 3.9 MB at 1.5 Mbit/s | | 25.5 s | 26.6 s |
-| Copies in 90 s of a repair at 4 Mbit/s | | 125 | 119, no failover |
-| The same with 2% loss and 50 ms of jitter | | 27 | 109, no failover |
+| A sound link | 3.1 to 3.4 s | 3.6 to 7.3 s | 3.9 s |
+| Jitter of 200 ms | 5.0 s | 8.6 s | 7.2 s |
+| Jitter of 400 ms | 7.5 s | not done in 70 s | 13 s |
+| 2% loss | 6.3 s | 47 s | 9.7 s |
+| The delay has just risen 2.5 times | 4.5 s | 44 s | 10 s |
+| 3.9 MB at 1.5 Mbit/s | | 25.5 s | 26.4 s |
+| Copies in 90 s of a repair at 4 Mbit/s | | 125 | 120, no failover |
+| The same with 2% loss and 50 ms of jitter | | 27 | 86, no failover |
 
 These are single runs, on two cores of a shared machine.
 
@@ -90,3 +90,23 @@ These are single runs, on two cores of a shared machine.
 and a longer route costs it up to 10 s, once.
 
 **Tests:** `TestDelayThatIsNoQueueSlowsACopyLittle`, `TestAWindowOpensOnAnEmptyLinkWhoseDelayVaries`, `TestJitterHidesNoLongQueue`.
+
+## Still open
+
+A spare that catches up by log has no such window. Each cell is held only to the pace, and to 4 MiB in flight, and a store that returns is the spare of many. An independent tester raised this from reading the code.
+
+It shows on real processes. A store missed an import of two million accounts, and came back behind a thin link. No request failed in any run.
+
+| Link | As it is | With the window that was tried |
+|---|---|---|
+| 4 Mbit/s | caught up in 21 s, on three cores; `store_remote` for over 20 s, and two `link_cut` failovers | 69 s, on two cores; neither |
+| 2 Mbit/s | 41 s; `store_remote` for over 40 s, which held back the failback | not done in 69 s; neither |
+| No limit | 22 s | 42 s |
+
+With nothing missed at 2 Mbit/s, or with a fifth of that import or 30 s of 5,000 requests/s at 4 Mbit/s, there was no such finding or failover.
+
+**Tried.** All of a worker's homes shared one of these windows for the old log to each store, and the one that had waited longest went first. What a cell's own writes earn went regardless, so that a spare still outran its cell.
+In the test below the queue fell from over 20 s to under 0.5 s. But on real processes the spare took twice as long even with no limit, and meanwhile its cells have only two whole copies. I did not find out why: an entry's debt
+of up to 20 s may add to its wait for room. That is worse than the bug, so it was not kept. Entries also go whole, so one of an import still holds a thin link for long. A full cure would send them in pieces, which changes the wire.
+
+`TestReturningSpareKeepsAThinLinksQueueShort` is expected to fail.
