@@ -4,7 +4,7 @@
 
 **Cause.** It took any member's status for the truth. One that has restarted has no records until there is a leader, so each store's loss looked like that of a plan which was never promoted, and was dropped.
 
-**Fix.** The list says when the status is in doubt: no leader, records lost, or records unconfirmed. The command then exits with 4.
+**Fix.** The list says when the status is in doubt: no leader, or records that are lost, unconfirmed or behind the stores'. The command then exits with 4. The first fix left out the last, and a tester of it got an all-clear in the half second before a new leader has counted what it lacks.
 
 | Option | Verdict |
 |---|---|
@@ -12,6 +12,7 @@
 | List all that the stores have set aside | It would call the entries of a plan that was never promoted lost, though they were kept |
 
 **Elsewhere.** `backup start` read the last setting in the same way. The same tester ran it just before a leader appeared: it began an unlinked archive, and the retention fell from 168 to 72 hours. It now reads the leader's status.
+`events` printed nothing, and now warns as `locate` does.
 `verify` took the unsigned forces from its last status, so a restart of the members in mid-run could turn `forced` into `sound`. For each cell it now takes the later record of its first and last.
 
 **Tests:** `TestAListIsNotCompleteWhileTheMembersMayLackAForce`, `TestABackupIsNotStartedOnTheWordOfAMemberThatKnowsNothing`, `TestOnlyARunThatReadEveryCopyIsSound`. **Cost:** none.

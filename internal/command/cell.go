@@ -53,13 +53,19 @@ func locateCommand(app cellgate.App) *cobra.Command {
 	})
 }
 
-func (c *console) showCell(ctx context.Context, id cell.ID) error {
+// view returns a status, and warns if it is not the leader's.
+func (c *console) view(ctx context.Context) (*admin.Status, error) {
 	s, err := c.Status(ctx)
+	if err == nil && !s.FromLeader() {
+		fmt.Fprintf(c.progress, "No leader answered. This is the view of %s, and may be out of date.\n", s.Member)
+	}
+	return s, err
+}
+
+func (c *console) showCell(ctx context.Context, id cell.ID) error {
+	s, err := c.view(ctx)
 	if err != nil {
 		return err
-	}
-	if !s.FromLeader() {
-		fmt.Fprintf(c.progress, "No leader answered. This is the view of %s, and may be out of date.\n", s.Member)
 	}
 	return c.show(s.Cells[id], func(w io.Writer) { printCell(w, s.Cells[id]) })
 }

@@ -58,6 +58,9 @@ func eventsCommand() *cobra.Command {
 				return err
 			}
 		}
+		if _, err := c.view(ctx); err != nil {
+			return err
+		}
 		after, err := c.printEvents(ctx, 0, filter)
 		if err != nil || !follow {
 			return err

@@ -121,6 +121,7 @@ func TestAListIsNotCompleteWhileTheMembersMayLackAForce(t *testing.T) {
 		"led":          {admin.Status{Member: "a", Leader: "a"}, true},
 		"no leader":    {admin.Status{Member: "a"}, false},
 		"records lost": {admin.Status{Member: "a", Leader: "a", Lost: 1}, false},
+		"behind":       {admin.Status{Member: "a", Leader: "a", Cells: []admin.Cell{{Wait: failover.WaitMemberBehind}}}, false},
 		"unconfirmed":  {admin.Status{Member: "a", Leader: "a", Cells: []admin.Cell{{Unconfirmed: true}}}, false},
 	} {
 		if l := gather(&c.status, nil, nil); l.Complete() != c.complete {

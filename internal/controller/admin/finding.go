@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 )
 
 // Severity says what a Finding means for callers.
@@ -71,7 +73,10 @@ func (s *Status) refuse(grave ...Severity) error {
 }
 
 // Doubt says why the status may lack some of the cells' records, such as their forces. It is empty if there is no reason.
-func (s *Status) Doubt() string { return cmp.Or(noLeader(s), recordsLost(s), recordsUnconfirmed(s)) }
+func (s *Status) Doubt() string {
+	behind := cells("have later records at the stores", func(c Cell) bool { return c.Wait == failover.WaitMemberBehind })
+	return cmp.Or(noLeader(s), recordsLost(s), recordsUnconfirmed(s), behind(s))
+}
 
 // CheckCells is Check without the gateways and the nodes' files.
 func (s *Status) CheckCells() error {
