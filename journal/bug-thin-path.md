@@ -39,7 +39,8 @@ Dummies stop, and the usual race is run, once they lag the detour's own requests
 
 ## A thin link to a site's router was not left
 
-In the model 8,101 requests failed in 40 s. On processes, with 40 kbit/s to one of two routers, 60% of 300 deposits a second failed for good. Now none fails, and none takes over 0.5 s from 5 s into the fault.
+In the model 8,101 requests failed in 40 s. On processes, with 40 kbit/s to one of two routers, 60% of 300 deposits a second failed for good. In two runs none now failed.
+From 5 s into the fault none took over 0.5 s in one. In the other 17 took up to 0.73 s, at about the time of a new try, and the cause was not traced.
 
 The timing of races, shuns, rehearsals and trials is shared with the paths to stores. The detour is another of the site's routers, and the usual one's probe has 50 ms' start.
 The difficulty is that a full router loses a race too. In the table one router is 1.5 times slower than the other, and four gateways' callers hang up at 1 s. Each entry is the percentage served of what could be, at 0.9, 1.2 and 2.5 times the two's capacity.
