@@ -140,7 +140,11 @@ func (w *world) isUpFor(leader *memberHost, s *storeHost) bool {
 }
 
 // noteDead is for the moment of a proposal, as a store may be taken for dead for less than watchStores waits.
+// A deposed leader's verdicts excuse nothing.
 func (m *memberHost) noteDead() {
+	if m != m.w.leader() {
+		return
+	}
 	for _, s := range m.w.stores {
 		if s.awayAt != 0 && m.core.Coordinator().Store(m.clock(), s.ID).Health == failover.HealthDead {
 			s.awayAt = m.w.now
