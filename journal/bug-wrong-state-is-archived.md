@@ -37,6 +37,7 @@ At first such a cell waited 5 s and was then taken unchecked, to be replaced lat
 
 **That costs availability.** A cell needs a first snapshot at a new archive, after the archive has lost one of its objects or been away for longer than the log, and after a force.
 If it is then closed, or its standby is filling, no cell's later writes are in a cut until that ends. Their logs are still uploaded, so the first cut afterwards has them all.
+`TestCutsGoOnWhileAClosedCellNeedsASnapshot` keeps the earlier demand, and is expected to fail.
 
 ## Limits
 

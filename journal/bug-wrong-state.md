@@ -20,3 +20,12 @@ A disputed cell is not failed over. Nothing on a request's path, on disk or on t
 Restarts are taken up in `bug-dispute-forgotten.md`, and reads in `bug-wrong-state-is-read.md`.
 
 A write that was in doubt when both of the pair restarted is in `bug-unchecked-write-in-doubt.md`.
+
+## Still open
+
+The check needs a standby with a state of its own. If the standby is lost before a sweep has met the wrong value, and the spare cannot step in, the next has only a tail and checks nothing. It then copies the home's state, and agrees with it.
+In both cases a write that rests on the wrong value is acknowledged, and no dispute follows. This was shown on the replica's rig, and not on processes.
+
+No fix was built. Waiting for the fill would make an outage depend on the cell's size, and would not help once the state is copied. A third complete copy, where one is in reach, could check in the standby's place.
+
+`TestANewStandbyWithNoStateOfItsOwnRefusesAWrongWrite` is expected to fail. `TestANewStandbyWithItsOwnStateRefusesAWrongWrite` is its control.

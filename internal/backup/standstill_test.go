@@ -65,6 +65,19 @@ func TestCutsGoOnWhileAClosedCellHasNoHome(t *testing.T) {
 	})
 }
 
+// The cell's home runs and its state is right, but nothing can check a snapshot of it.
+func TestCutsGoOnWhileAClosedCellNeedsASnapshot(t *testing.T) {
+	if knownbug.Shows(t, `the backup has not caught up`) {
+		return
+	}
+	inWorld(t, time.Hour, func(w *world) {
+		w.change(func() { w.closed[0] = true })
+		w.failOver(0, 8)
+		w.run(10 * time.Second)
+		w.healthy()
+	})
+}
+
 // The cell's log in the archive begins again, and no standby can check a snapshot for it.
 func TestClosedCellGetsANewSnapshotOnceItOpens(t *testing.T) {
 	inWorld(t, time.Hour, func(w *world) {

@@ -113,3 +113,24 @@ func TestAStateThatGoesWrongInServiceIsNotReadBeforeTheNextSweep(t *testing.T) {
 	}
 	afterFalsifying(t, "read a; run 200ms")
 }
+
+// writeBesideNewStandby loses the standby before the sweep has come, and puts a store in its place.
+func writeBesideNewStandby(t *testing.T, standby, meanwhile string) {
+	const replace = "cut b; trim a; run 100ms; isolate base=2; plan a a S; tell a c d; run 600ms; open; tell a c d; run 100ms; "
+	afterFalsifying(t, strings.ReplaceAll(replace+meanwhile+"write a y; run 1s; report S", "S", standby))
+}
+
+func TestANewStandbyWithItsOwnStateRefusesAWrongWrite(t *testing.T) {
+	writeBesideNewStandby(t, "c", "")
+}
+
+func TestANewStandbyWithNoStateOfItsOwnRefusesAWrongWrite(t *testing.T) {
+	for name, meanwhile := range map[string]string{"filling": "", "copied from the home": "fetch d; run 500ms; "} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Shows(t, "the wrong state has won") {
+				return
+			}
+			writeBesideNewStandby(t, "d", meanwhile)
+		})
+	}
+}
