@@ -17,5 +17,28 @@ A reader who had written none of the manual listed twelve places where ee73f9b p
 | A lost site has 50 cells | It stops about 102 | Stays. A write needs its standby too, and each site is the standby of another 51 |
 | 2,000 gateways, 1,000 machines | One run, on 300 machines and an earlier commit | Stays, for want of machines. The README says so |
 
-The same reader found 19 places where the manual contradicted itself. The system changed for those on restored members, clocks, keys and a closed cell's backup.
-In the rest one sentence was wrong or too short, and was corrected.
+## Where the manual contradicted itself
+
+The same reader found 19 such places. Another checked each against the manual as it now stands.
+
+| About | Now |
+|---|---|
+| What loses writes | The guarantees list `store retire` too, and the runbook speaks only of its own commands. No restore of members loses any by itself |
+| Clocks | [No leap uses one](bug-leap-on-a-wrong-clock.md), so only reads rest on them |
+| Reads after a force | Promise 3 excepts the writes that were given up |
+| Four old members | [Survived](histories.md), with no exception |
+| Held failovers | Promise 4 excepts them. Gateways [go round](bug-thin-path.md) a fault of their own connections |
+| Capacity in a storm | The limit now includes callers of a second, and is a known issue |
+| When 429 is given | The page's top names all three causes |
+| Ranking by `Cellgate-Timeout-Ms` | The changelog names the exception for 5 s or more |
+| Full stores | [Fixed](bug-full-host-failed-over.md) |
+| SIGTERM and `/readyz` | The drain and the cut each have their own sentence |
+| The Go client | Only a failover that ends within `RetryFor` shows as a slow call |
+| Keys | [One rule](bug-cancel-spaced-key.md) for headers and paths, also in the OpenAPI file |
+| Error codes | Both files have `not_ready`, and [the refusals that any request may get](bug-openapi-omits-refusals.md). The guarantees count the other errors that say "not applied" |
+| Epochs' steps | The architecture names leaps. Marks go on rising across a restore, though epochs start again |
+| Stuck cells | The runbook says that *waiting* loses no write |
+| Lag | It makes a failover longer, on both pages |
+| Loss at a restore | A few seconds, unless the backup is stale, which `status` says. [What still holds cuts back](bug-backup-closed-cell.md) is a known issue |
+| The page | It changes nothing except in the demo |
+| The headline run | The README gives every failure |

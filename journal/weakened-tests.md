@@ -85,3 +85,28 @@ These changes are sound:
 | The tests of a restored cluster's origin | The members supply it | The demand on the marks is the same. The origin must now come with every message of records, and outlast restarts |
 | The admission tests | A seed may come from a test's name | No bound or shape changed, and failing seeds joined the expected failures |
 | `TestAnInputThatIsTooLongIsRefusedUndecoded` | Replaced by a test that such bodies are decoded one at a time | Measuring the raw text refused bodies that ee73f9b took |
+
+## A fourth reading
+
+A model that had written none of the changes read every line that tests, traces, checkers and mutants had lost or changed from 73cb616 to 0f45485. Three had lost something:
+
+| Test | What it had lost | Now |
+|---|---|---|
+| The simulator's `force` (d2243b5) | It excused a store that any member took for dead while it believed that it led, also one that was deposed and cut off | Only the newest leader's verdict counts. The seed that the change was for still passes on d8ab982, and so do 800 of `TestForces` |
+| `TestClosedCellGetsANewSnapshot` (378d69b) | It had demanded cuts beside such a cell, and now demands the wait | The wait is right, since nothing can check that snapshot. The old demand is a known issue: `TestCutsGoOnWhileAClosedCellNeedsASnapshot` |
+| `TestACutsAgeDoesNotRestOnWallClocks` (209361b) | Homes that are an hour behind became an expected failure | 211ff01 fixed that. All three offsets must pass again |
+
+These changes are sound:
+
+| Test | Change | Why |
+|---|---|---|
+| The simulator's payouts (030ffa6) | A debit that a force takes back keeps its payouts | Only the very same line does, to the microsecond. An exemption went |
+| `age_test.go` (211ff01) | A cut's age is a round longer | It is still demanded exactly, now at every member and through whole uploaders. The old figure was no upper bound. The bound on memory has its own test |
+| `mendAndRestore` (378d69b) | It opens closed cells that await a snapshot, and then waits 25 s more | Only if there are some. It first demands that no open cell awaits one, and that the backup says it is stale. Every announced cut must still restore |
+| `TestOnlyAFirstSnapshotGoesUncheckedAndIsThenReplaced` | Deleted | None goes unchecked now, as the case `filling` demands |
+| `TestBackupGoesBackToTheArchiveThatAMistypedStartEnded` | It gives `--retain` | It also demands the refusal without |
+| The replica's rig | `+` reads a page as the wallet does; `~` is the old scan | The pages' tests now take the wallet's path. With the old rig `TestARowOfALongPageIsCheckedOnce` fails, since a plain scan now waits until it is swept. That is [the cost of a fix](bug-lost-row-is-read-as-absent.md), as such a scan could skip a lost row |
+| appkit's rig | It refuses a command of over 1.5 MiB | So does a gateway |
+| `TestALogSourceThatCannotReadHandsOverFromMemory` | Its write is acknowledged | Stricter, as the home may not drop it. The old case is kept under another name |
+| `TestCopyYieldsWhenItsLinkGrowsThinAndRecoversAfter` | 90 s for three periods | Those were 90 s. Its bounds are the same |
+| The model of overload | A store refuses a dummy, and pays for that; a site may have two routers | No bound, seed or shape of an earlier test changed. Two expected failures must now pass, one of them in a second shape |
