@@ -18,6 +18,9 @@ Otherwise, or past 1 MiB of log, or from a store of ee73f9b, the gateway waits f
 
 Tests: `TestAnInquirySaysWhetherItsResultPredatesTheNextEpoch`, the trace `stamp`, and the simulator's rule that no write is served in an epoch before its entry's.
 
+A reader found one more case. A plan's entries carry its epoch N, also those of early writes that are served in N+2. If the refusal of a twin stamped N was lost, the log vouched for that result in N.
+The gateway now takes the log's word for a move's epoch only if the answer shows that the plan was given up. So a write that was served jointly gets `outcome_unknown` if its own reply is lost. The last case of the trace `stamp` shows it.
+
 ## A false `unknown_epoch`
 
 Every question to a pair had one id, so a long-delayed answer counted as news. The tester only read this. The id now has the time of asking (`TestALateAnswerFromThePairDoesNotRefuseALaterStamp`).

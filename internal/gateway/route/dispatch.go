@@ -152,7 +152,7 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	l := d.link(store)
 	m := &msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Timeout: left, Body: j.Body, Annex: j.Annex, Cost: j.Cost, Patience: d.callersPatience(j)}
 	m.Opened = d.routes[j.Cell].State.Active() && d.routes[j.Cell].Epoch == epoch
-	j.current = attempt{epoch: epoch, known: d.routes[j.Cell].Epoch, store: store, hop: l.addr.Node}
+	j.current = attempt{epoch: epoch, known: d.routes[j.Cell].Epoch, store: store, hop: l.addr.Node, inMove: !m.Opened}
 	if j.inquires(j.current) {
 		m.Body, m.AsOf = d.cfg.Inquiry(j.Body), j.Stamp
 	} else {

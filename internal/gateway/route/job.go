@@ -82,6 +82,8 @@ type attempt struct {
 	// sealed says that the attempt was answered with Unknown: the home appended it and then sealed, or a
 	// router lost its next hop. It may yet be applied, and only the result of a later attempt can tell.
 	sealed bool
+	// inMove says that the cell was not known to be open in its epoch.
+	inMove bool
 }
 
 func (j *job) inFlight() bool { return j.current.id != 0 }

@@ -90,7 +90,7 @@ func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 		switch original, ok := j.doubted(); {
 		case !ok || !lasting:
 			answer = d.refuse(j, StaleEpoch)
-		case m.Predates:
+		case m.Predates && !original.mayBeOvertaken(m.Route):
 			answer.Epoch, answer.Store = original.epoch, original.store
 		default:
 			// Another call with the same key may have made this result, in a later epoch.
@@ -125,6 +125,12 @@ func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 	default:
 		d.conclude(j, answer)
 	}
+}
+
+// mayBeOvertaken reports whether the log has, under an attempt's epoch, writes that may have been served in a later one.
+// Those are the early writes of a plan that has opened. It has not if an answer comes with the route of the very next plan.
+func (a attempt) mayBeOvertaken(answered *cell.Route) bool {
+	return a.inMove && (answered == nil || answered.Epoch != a.epoch+planToOpen)
 }
 
 // onSetback handles the failure of the attempt that a job was waiting for.
