@@ -104,6 +104,26 @@ func TestBackupGoesBackToTheArchiveThatAMistypedStartEnded(t *testing.T) {
 	}
 }
 
+func TestGoingBackFromACopyTakesNoShorterRetentionUnasked(t *testing.T) {
+	folder, copied, c := t.TempDir(), t.TempDir(), newCluster(t, lab.Options{Stores: 1})
+	c.run("backup", "start", "--to", "file://"+folder, "--retain", "168h")
+	c.run("backup", "stop")
+	must(0, os.CopyFS(copied, os.DirFS(folder)))
+	c.run("backup", "start", "--to", "file://"+copied)
+	c.run("backup", "start", "--to", "file://"+copied, "--retain", "10s")
+	c.refuses("give --retain", "backup", "start", "--to", "file://"+folder)
+	c.run("backup", "start", "--to", "file://"+folder, "--retain", "168h")
+
+	// A member that has restarted knows of no backup until it has a leader.
+	members := slices.DeleteFunc(must(c.Info()).Nodes, func(n lab.Node) bool { return n.Role != cell.RoleController })
+	for _, n := range members {
+		must(0, c.Kill(n.Name))
+	}
+	must(0, c.Start(members[0].Name))
+	await(t, "the member", func() bool { _, err := c.Status(t.Context()); return err == nil })
+	c.refuses("cannot tell whether", "restore", "--from", "file://"+copied)
+}
+
 const many = 100
 
 func (c *cluster) depositToMany() {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
@@ -59,7 +60,10 @@ func (r *Restore) choose(ctx context.Context) (m *archive.Manifest, err error) {
 
 // refuseBackup fails if the cluster is being backed up.
 func (r *Restore) refuseBackup(ctx context.Context) error {
-	status, err := r.Cluster.Status(ctx)
+	status, err := r.Cluster.LeaderStatus(ctx)
+	if admin.HasCode(err, admin.CodeNotLeader) {
+		return errors.New("the controller has no leader within reach, and cannot tell whether this cluster is being backed up; run the restore again once it has one")
+	}
 	if err == nil && status.Backup != nil && status.Backup.On {
 		err = errors.New("this cluster is being backed up; a restore needs a new one, whose backup is started afterwards; if this is the new one, run `backup stop` and restore again")
 	}

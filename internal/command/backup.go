@@ -73,9 +73,10 @@ If the nodes cannot use a new place, the last setting is put back.`,
 		if err != nil {
 			return err
 		}
-		// The last setting's retention is another archive's, and could delete this one's history.
-		if last := s.Backup; last != nil && last.Archive != a.ID && a.Follows != last.Archive && !flags.Changed("retain") {
-			return exitError{exitRefused, errors.New("refused: to go back to an earlier archive, give --retain; its older cuts are then deleted")}
+		if s.Backup != nil && !flags.Changed("retain") {
+			if err := mayKeepRetention(ctx, a, s.Backup); err != nil {
+				return err
+			}
 		}
 		setting.Archive = a.ID
 		if err := c.startBackup(ctx, a, setting, s.Backup, noWait); err != nil {
@@ -87,6 +88,21 @@ If the nodes cannot use a new place, the last setting is put back.`,
 		_, err = c.showBackup(ctx)
 		return err
 	})
+}
+
+// mayKeepRetention fails if the last setting's retention is that of another archive or of a copy, and could delete this one's history.
+func mayKeepRetention(ctx context.Context, a *archive.Archive, last *admin.Backup) error {
+	if last.Archive != a.ID {
+		if a.Follows == last.Archive {
+			return nil
+		}
+		return exitError{exitRefused, errors.New("refused: to go back to an earlier archive, give --retain; its older cuts are then deleted")}
+	}
+	recorded, err := a.LastRetention(ctx)
+	if err == nil && recorded.Round(time.Second) > retention(last).Round(time.Second) {
+		return exitError{exitRefused, fmt.Errorf("refused: this place was to keep %v, and the last setting keeps %v; give --retain, and older cuts are then deleted", recorded, retention(last))}
+	}
+	return err
 }
 
 func archiveURL(flag, given string) (string, error) {

@@ -39,12 +39,23 @@ func (a *Archive) PutRetention(ctx context.Context, r Retention) error {
 	return a.put(ctx, a.retentionName(r), nil)
 }
 
+// periodInName gives zero for a stray file.
+func periodInName(retention string) time.Duration {
+	period, _ := strconv.ParseInt(retention[strings.LastIndexByte(retention, '-')+1:], 10, 64)
+	return time.Duration(period)
+}
+
+// LastRetention returns the period of the latest setting that this place lists, or zero.
+func (a *Archive) LastRetention(ctx context.Context) (period time.Duration, err error) {
+	err = a.list(ctx, a.retentions(), "", func(name string) bool { period = periodInName(name); return period == 0 })
+	return period, err
+}
+
 // longestSince returns the longest period of a recorded setting and those after it.
 func (a *Archive) longestSince(ctx context.Context, r Retention) (time.Duration, error) {
 	own, found, longest := a.retentionName(r), false, r.Period
 	err := a.list(ctx, a.retentions(), "", func(name string) bool {
-		period, _ := strconv.ParseInt(name[strings.LastIndexByte(name, '-')+1:], 10, 64) // A stray file gives zero.
-		found, longest = name == own, max(longest, time.Duration(period))
+		found, longest = name == own, max(longest, periodInName(name))
 		return !found
 	})
 	if err == nil && !found {
