@@ -12,6 +12,7 @@
 | List all that the stores have set aside | It would call the entries of a plan that was never promoted lost, though they were kept |
 
 **Elsewhere.** `backup start` read the last setting in the same way. The same tester ran it just before a leader appeared: it began an unlinked archive, and the retention fell from 168 to 72 hours. It now reads the leader's status.
+`backup status` said that the backup was off, and now says that it cannot tell.
 `events` printed nothing, and now warns as `locate` does.
 `verify` took the unsigned forces from its last status, so a restart of the members in mid-run could turn `forced` into `sound`. For each cell it now takes the later record of its first and last.
 

@@ -23,5 +23,6 @@ func TestABackupIsNotStartedOnTheWordOfAMemberThatKnowsNothing(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	c.refuses("no leader", "backup", "start", "--to", url)
+	c.refuses("cannot tell whether", "backup", "status")
 	c.refuses("more may have been lost", "cell", "lost")
 }

@@ -245,6 +245,9 @@ func (c *console) showBackup(ctx context.Context) (*admin.Backup, error) {
 	if err != nil {
 		return nil, err
 	}
+	if s.Backup == nil && !s.FromLeader() {
+		return nil, errors.New("the controller has no leader within reach, so it cannot tell whether the cluster is being backed up; no cut is taken meanwhile")
+	}
 	if s.Backup == nil {
 		s.Backup = &admin.Backup{Behind: []int{}, Failures: []string{}}
 	}
