@@ -17,8 +17,8 @@ import (
 
 // What earlier runs of a restore have left is read from the cells. An open cell with data settles what may follow:
 //
-//   - If no restore has opened it, the data is a caller's. No run can have closed every cell, so none has loaded any,
-//     and the closed ones are opened again.
+//   - If no restore has opened it, the data is a caller's. If no cell has been loaded, the closed ones are opened again.
+//     If one has, a force has undone this cell's closing. Nothing may then open, as it would lack the archive's data.
 //   - If one has, callers may have seen its cut. That cut alone can be finished, and no other cell opens without it.
 
 // choose looks at every cell, and picks the cut: that of an unfinished run, unless a time is given.
@@ -70,7 +70,7 @@ func (r *Restore) refuseBackup(ctx context.Context) error {
 	return err
 }
 
-// survey learns how every cell stands. If a caller has written to the cluster, it opens the cells that any run has closed, and fails.
+// survey learns how every cell stands. If a caller has written to the cluster, it fails, and first opens the closed cells if none was loaded.
 func (r *Restore) survey(ctx context.Context) error {
 	err := eachCell(ctx, func(ctx context.Context, id cell.ID) error { return r.step(ctx, &msg.Restore{Cell: id}) })
 	used := slices.IndexFunc(r.cells[:], func(c replica.Restored) bool { return servesData(c) && !opened(&c) })
@@ -79,6 +79,10 @@ func (r *Restore) survey(ctx context.Context) error {
 	}
 	outcome := "nothing was changed"
 	if slices.ContainsFunc(r.cells[:], isClosed) {
+		if slices.ContainsFunc(r.cells[:], wasLoaded) {
+			return fmt.Errorf("the restore cannot be finished: cell %d was forced back to before it, and callers have written there; "+
+				"the closed cells stay closed, so restore into a new cluster", used)
+		}
 		outcome = "the cells that a restore had closed are open again"
 	}
 	err = eachCell(ctx, func(ctx context.Context, id cell.ID) error {
@@ -110,6 +114,7 @@ func refuseData(where, outcome string) error {
 }
 
 func isClosed(c replica.Restored) bool   { return c.Closed }
+func wasLoaded(c replica.Restored) bool  { return c.Loaded > 0 || len(c.Wiped) > 0 }
 func servesData(c replica.Restored) bool { return !c.Closed && !c.Empty }
 
 // opened reports whether a restore has opened a cell, which it did only after loading all.

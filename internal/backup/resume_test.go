@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // twoCuts is an archive in whose later cut the first account has one more than in the earlier.
@@ -42,6 +44,7 @@ func TestRestoresThatAreDisturbed(t *testing.T) {
 		"by another restore":   anotherRestoreOpensACell,
 		"by a backup":          backupStartsMeanwhile,
 		"by a caller":          callerWritesAfterAnInterruption,
+		"by a force":           forceReopensACellAfterOthersAreLoaded,
 		"in changing its time": changeOfCutIsInterrupted,
 	} {
 		t.Run(name, func(t *testing.T) { test(newCluster(t, lab.Options{}), from) })
@@ -94,6 +97,20 @@ func callerWritesAfterAnInterruption(c *cluster, from twoCuts) {
 	}
 	must(c.wallet.Open(c.t.Context(), names[0]))
 	must(c.wallet.Account(c.t.Context(), names[200]))
+}
+
+// A force onto a copy from before the restore leaves a cell as if it had never been closed.
+func forceReopensACellAfterOthersAreLoaded(c *cluster, from twoCuts) {
+	source := fmt.Sprint(from.archive.ID, "/", from.later.Cut)
+	for id := range cell.ID(3) {
+		c.step(msg.Restore{Cell: id, Step: msg.RestoreClose, Source: source})
+	}
+	c.step(msg.Restore{Cell: 0, Step: msg.RestoreLoad, Source: source, Changes: kv.Changes{}.Add([]byte("key"), []byte("value"))})
+	must(c.wallet.Open(c.t.Context(), cell.Accounts("caller")[200]))
+	_, err := c.try("restore", "--from", from.url)
+	if closed := c.closedCells(); closed != 3 || err == nil || !strings.Contains(err.Error(), "cannot be finished") {
+		c.t.Fatalf("%d of 3 cells stay closed, and the restore ends with %v", closed, err)
+	}
 }
 
 func changeOfCutIsInterrupted(c *cluster, from twoCuts) {
