@@ -8,8 +8,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // edit saves a file without some text and without its last line end, in place or as a new file.
@@ -98,9 +96,6 @@ func TestFeedCutsNoRowOffAnEditedFileForAZeroByteInItsText(t *testing.T) {
 }
 
 func TestFeedKeepsAnUnendedLastRowOfSeveralLines(t *testing.T) {
-	if knownbug.Shows(t, "the file has") {
-		return
-	}
 	inWorld(t, time.Hour, func(w *world) {
 		path := filepath.Join(w.TempDir(), "rows.csv")
 		w.putRow("row1\nand more", "a")
@@ -111,12 +106,47 @@ func TestFeedKeepsAnUnendedLastRowOfSeveralLines(t *testing.T) {
 	})
 }
 
+func TestFeedCutsNoRowOffAFileThatAnotherProgramSaved(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		w.putRow("row1", "a")
+		w.stop()
+		for _, c := range []struct {
+			text        string
+			interrupted bool
+			want        error
+		}{
+			{"key,value\r\nrow1,a", false, nil},
+			{"key;value\rrow1;a", false, nil},
+			{`"row1","a","checked"`, false, nil},
+			{`"row1"`, false, nil},
+			{"key,value\nrow1,5\" disk\n", false, errLastLine},
+			{"key,value\r\nrow1,a", true, errLastLine},
+			{`"row1";"a"`, true, errLastLine},
+			{`"row1","a","checked"`, true, errLastLine},
+		} {
+			path := filepath.Join(w.TempDir(), "rows.csv")
+			must(0, w.follow(path))
+			must(0, os.WriteFile(path, []byte(c.text), 0o600))
+			if c.interrupted {
+				interrupt(path)
+			}
+			err, want := w.follow(path), c.text
+			if c.want == nil {
+				want += "\n"
+			}
+			if got := string(must(os.ReadFile(path))); !errors.Is(err, c.want) || got != want {
+				w.Errorf("%+v ends with %v, and leaves %q", c, err, got)
+			}
+		}
+	})
+}
+
 func TestOnlyALineWithEveryColumnLooksLikeARow(t *testing.T) {
 	columns := []string{"a", "b", "c"}
 	for _, format := range []Format{CSV, JSONLines} {
 		row := bytes.TrimSpace(must(format.appendRow(nil, columns, []any{`x,"y`, int64(-12), time.Unix(1, 0)})))
 		for end := range len(row) + 1 {
-			if format.looksWhole(row[:end], len(columns)) != (end == len(row)) {
+			if format.looksTorn(row[:end], len(columns)) == (end == len(row)) {
 				t.Errorf("%s is misjudged", row[:end])
 			}
 		}

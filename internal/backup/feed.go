@@ -115,11 +115,14 @@ func (f *feed) resume(ctx context.Context) error {
 	}
 	headed := f.Cut != 0 || f.Begun != 0
 	if f.file != nil {
+		if err := f.file.checkInPlace(f.Output); err != nil {
+			return err
+		}
+		f.file.intact = f.AtRest
 		if err := f.endEditedRow(); err != nil {
 			return err
 		}
 		saved := f.Output
-		f.file.intact = f.AtRest
 		grown, err := f.file.resume(&f.Output, resumed)
 		if err != nil {
 			return err
@@ -225,6 +228,9 @@ func (f *feed) begin(m *archive.Manifest) error {
 func (f *feed) commit() error {
 	if f.file != nil {
 		if err := f.file.commit(&f.Output); err != nil {
+			return err
+		}
+		if err := f.file.checkInPlace(f.Output); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -85,6 +86,7 @@ func TestFeedGoesOnFromAWriteThatEndedAnywhere(t *testing.T) {
 		// A cursor that does not know the file.
 		must(0, os.WriteFile(path, append(first, `"row2","tw`...), 0o600))
 		must(0, os.WriteFile(path+".cursor", []byte(strings.Replace(string(cursor), `"output"`, `"other"`, 1)), 0o600))
+		interrupt(path)
 		must(0, w.follow(path))
 		w.wantRows(path, "row1=a", "row2=two\n\"lines\"")
 	})
@@ -205,6 +207,14 @@ func TestFeedGoesOnInAFileThatWasTruncatedAndHasGrownAgain(t *testing.T) {
 		for end := range len(regrown) + 1 { // The pass is stopped at any byte, before it has saved its place.
 			must(0, os.WriteFile(path, regrown[:end], 0o600))
 			must(0, os.WriteFile(path+".cursor", cursor, 0o600))
+			interrupt(path)
+			// Just after a quote that could close the last column, no feed can tell a torn row from one that was saved so.
+			if text := string(regrown[:end]); strings.HasSuffix(text, `"`) && strings.Count(text, `"`)%2 == 0 && regrown[end] != ',' {
+				if err := w.follow(path); !errors.Is(err, errLastLine) || string(must(os.ReadFile(path))) != text {
+					w.Errorf("at %q it ends with %v", text, err)
+				}
+				continue
+			}
 			must(0, w.follow(path))
 			must(0, os.WriteFile(path+".all", slices.Concat(rotated, must(os.ReadFile(path))), 0o600))
 			w.wantRows(path+".all", "row1=a", "row2=two\n\"lines\", which reach past the old end of the file", "row3=c")

@@ -29,6 +29,8 @@ type fileEnd struct {
 	Size  int64  `json:"size"`
 	// Tail is a checksum of the bytes before Size. A file that is rotated by truncation keeps its inode, and grows again.
 	Tail uint32 `json:"tail"`
+	// Named tells a file that has since been removed from one that never had a name.
+	Named bool `json:"named"`
 }
 
 // rowFile is a regular file to which a feed appends. A full disk, a kill or a power loss can
@@ -36,6 +38,8 @@ type fileEnd struct {
 type rowFile struct {
 	*os.File
 	format Format
+	// name is the one that it had when the feed began.
+	name string
 	// intact says that no power loss can have taken a block of it.
 	intact bool
 }
@@ -50,7 +54,32 @@ func asRowFile(out io.Writer, format Format) (*rowFile, error) {
 	if err != nil || !info.Mode().IsRegular() {
 		return nil, err
 	}
-	return &rowFile{File: file, format: format}, nil
+	f := &rowFile{File: file, format: format}
+	f.name = f.presentName()
+	return f, nil
+}
+
+func (f *rowFile) link() string { return fmt.Sprint("/dev/fd/", f.Fd()) }
+
+// presentName is empty on a system that does not tell it.
+func (f *rowFile) presentName() string {
+	name, _ := os.Readlink(f.link())
+	return name
+}
+
+var errMoved = errors.New("the output has been renamed or removed, so rows written to it could be lost: run the feed again, into the file that is to have them")
+
+// checkInPlace fails if the file has been rotated away. To wait for its removal would be too late: it is compressed before that.
+func (f *rowFile) checkInPlace(saved fileEnd) error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	stat := info.Sys().(*syscall.Stat_t)
+	if f.presentName() != f.name || saved.Named && stat.Ino == saved.Inode && stat.Nlink == 0 {
+		return errMoved
+	}
+	return nil
 }
 
 // sync makes the file durable, and returns its end.
@@ -63,7 +92,8 @@ func (f *rowFile) sync() (fileEnd, error) {
 		return fileEnd{}, err
 	}
 	tail, err := f.sumBefore(info.Size())
-	return fileEnd{info.Sys().(*syscall.Stat_t).Ino, info.Size(), tail}, err
+	stat := info.Sys().(*syscall.Stat_t)
+	return fileEnd{stat.Ino, info.Size(), tail, stat.Nlink > 0}, err
 }
 
 // sumBefore returns the checksum of what the file has just before an offset, or zero if it may not be read.
@@ -145,7 +175,7 @@ func (f *rowFile) resume(saved *fileEnd, ranBefore bool) (grown bool, err error)
 }
 
 // reopen is needed since a shell opens the file for writing only.
-func (f *rowFile) reopen() (*os.File, error) { return os.Open(fmt.Sprint("/dev/fd/", f.Fd())) }
+func (f *rowFile) reopen() (*os.File, error) { return os.Open(f.link()) }
 
 // endOfRows returns the end of the last whole row, reading on from the end of an earlier one. Where all that it
 // reads will be written again, it should stop at a zero byte, which may be a block that a power loss took.
@@ -188,6 +218,12 @@ func (f *rowFile) endOfLines(size int64, mayCut bool) (int64, error) {
 
 // lastLine returns what follows the last line end, up to maxRowBytes of it.
 func (f *rowFile) lastLine() ([]byte, error) {
+	tail, err := f.tailFrom(0)
+	return tail[bytes.LastIndexByte(tail, '\n')+1:], err
+}
+
+// tailFrom returns what follows an offset, or the last maxRowBytes of it.
+func (f *rowFile) tailFrom(offset int64) ([]byte, error) {
 	file, err := f.reopen()
 	if err != nil {
 		return nil, err
@@ -197,9 +233,9 @@ func (f *rowFile) lastLine() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	tail := make([]byte, min(info.Size(), maxRowBytes))
+	tail := make([]byte, min(max(info.Size()-offset, 0), maxRowBytes))
 	_, err = file.ReadAt(tail, info.Size()-int64(len(tail)))
-	return tail[bytes.LastIndexByte(tail, '\n')+1:], err
+	return tail, err
 }
 
 func (f *rowFile) endLine() error {

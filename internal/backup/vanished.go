@@ -38,6 +38,10 @@ func (f *feed) tellVanished(ctx context.Context, r *archive.Reader) error {
 		return err
 	}
 	if f.Table.Deleted != nil {
+		f.AtRest = false
+		if err := f.commit(); err != nil {
+			return err
+		}
 		return f.write(rows)
 	}
 	if err := atomicfile.Write(f.path+withdrawnSuffix, append(f.Format.header(f.Table.Columns), rows...), 0o600); err != nil {

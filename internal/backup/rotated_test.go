@@ -1,0 +1,57 @@
+package backup
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestFeedLosesNoRowToAFileThatIsRotatedAway(t *testing.T) {
+	for name, rotate := range map[string]func(string) error{
+		"removed": os.Remove,
+		"renamed": func(path string) error { return os.Rename(path, path+".1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, time.Hour, func(w *world) {
+				path, ended := filepath.Join(w.TempDir(), "rows.csv"), make(chan error)
+				w.putRow("row1", "a")
+				go func() { ended <- w.followTable(path, tableWithDeletes(), 10*time.Second) }()
+				time.Sleep(time.Second)
+				compressed := must(os.ReadFile(path))
+				must(0, rotate(path))
+				w.putRow("row2", "b")
+				if err := <-ended; err == nil || !strings.Contains(err.Error(), "renamed or removed") {
+					w.Error("the feed ends with", err)
+				}
+				must(0, w.followTable(path, tableWithDeletes(), time.Second))
+				must(0, os.WriteFile(path+".all", slices.Concat(compressed, must(os.ReadFile(path))), 0o600))
+				w.wantRows(path+".all", "row1=a", "row2=b")
+			})
+		})
+	}
+}
+
+// A shell's loop may open the file once for all runs.
+func TestFeedRefusesAFileWithoutANameOnlyIfItHadOne(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		path := filepath.Join(w.TempDir(), "rows.csv")
+		out := must(os.Create(path))
+		defer out.Close()
+		follow := func(cursor string) error {
+			ctx, cancel := context.WithTimeout(w.Context(), time.Second+time.Millisecond)
+			defer cancel()
+			return (&Export{Archive: w.archive, Table: tableWithDeletes(), Format: CSV, Out: out, Note: func(string) {}}).Follow(ctx, path+cursor)
+		}
+		must(0, follow(".named"))
+		must(0, os.Remove(path))
+		if follow(".named") == nil {
+			w.Error("it goes on in a file that was removed")
+		}
+		must(0, follow(".nameless"))
+		must(0, follow(".nameless"))
+	})
+}

@@ -1,0 +1,18 @@
+# A feed wrote on to a file that had been rotated away
+
+**Found by** an independent tester of the clients. While a feed ran, its file was renamed and compressed, as `logrotate` does. Later rows went to the nameless file, the cursor moved past them, and they never came again.
+
+**Cause.** A sync was taken for proof that a reader could get the rows.
+
+| Option | Verdict |
+|---|---|
+| Open the path again | The shell opened the file, and the feed cannot know who may create the next |
+| Stop when the file has no link | Loses the rows that come between the compressor's last read and its unlink |
+| **Stop when the file's name has changed** | Chosen. It is checked after the sync and before the cursor is saved, so every row behind the cursor was in the file before it moved |
+
+The cursor also notes whether the file had a name. So the next run of a shell loop that holds the removed file is refused, and a temporary file that never had one still works.
+No feed can see that `copytruncate`, or an editor, has dropped rows that came after it read the file. The manual says to stop the feed for those.
+
+**Cost.** A `stat` and a `readlink` for each save. A feed exits with 1 at the first cut after a rename of its file or folder.
+
+**Tests:** `TestFeedLosesNoRowToAFileThatIsRotatedAway` and `TestFeedRefusesAFileWithoutANameOnlyIfItHadOne`, which both failed.
