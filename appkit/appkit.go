@@ -46,6 +46,8 @@ type Op struct {
 	run    func(tx *Tx) (any, error)
 	// fit makes a message one that the receiver takes, or fails.
 	fit func(*call) error
+	// recode decodes a write's input and encodes it again.
+	recode func([]byte) []byte
 }
 
 // Read is a GET, which is answered with what run returns. It sees every write that was
@@ -58,7 +60,9 @@ func Read[Out any](name, path string, run func(tx *Tx) (Out, error)) Op {
 // a decline included, is kept for ever and given to every later request with that id and key.
 // That holds under any later version of the application, whatever becomes of In.
 func Write[In, Out any](name, path string, run func(tx *Tx, in In) (Out, error)) Op {
-	return endpoint(name, "POST", path, cellgate.KeyedWrite, takeBody[In], decoding((*call).decodeBody, run))
+	op := endpoint(name, "POST", path, cellgate.KeyedWrite, takeBody[In], decoding((*call).decodeBody, run))
+	op.recode = recode[In]
+	return op
 }
 
 // takeBody reads a write's body. One that does not fit In may repeat a request that an earlier version took, so it is not refused here.

@@ -12,26 +12,46 @@ import (
 // Each search of earlierInputs ends at either of these.
 const maxGuesses, maxGuessedBytes = 1024, 1 << 20
 
-// earlierInputs yields what an earlier struct may have made of the body, for a key that a release
-// without fingerprints recorded. That is the body itself, if it gives all of that struct's fields
-// in order, or else the present input without the fields that have been added since. Those are among the ones that the
-// body lacks. Last come other orders of the fields. Each guess has all that the body says, so none is another request's.
-func (c command) earlierInputs(yield func([]byte) bool) {
+// wasEarlier reports whether an earlier struct may have made this digest of the body, for a key that a release without
+// fingerprints recorded. It made the body itself, if that gives all of the struct's fields in order.
+func (c command) wasEarlier(digest []byte, op Op) bool {
+	matches := func(input []byte) bool {
+		earlier := c.call
+		earlier.input = input
+		return bytes.Equal(digest, earlier.digest())
+	}
 	var escaped bytes.Buffer
-	json.HTMLEscape(&escaped, c.sent)
-	if !yield(escaped.Bytes()) || !json.Valid(c.input) {
+	if json.HTMLEscape(&escaped, c.sent); matches(escaped.Bytes()) {
+		return true
+	}
+	for guess := range c.earlierInputs {
+		if matches(guess) {
+			// What the body seems to lack may be there in another spelling, as a time that is a map's key. Only the type can tell.
+			return op.recode == nil || bytes.Equal(op.recode(guess), op.recode(c.input))
+		}
+	}
+	return false
+}
+
+// recode returns what In makes of an input, or nil if it cannot read it.
+func recode[In any](input []byte) (recoded []byte) {
+	defer func() { _ = recover() }() // In may have methods of the application's.
+	var in In
+	if json.Unmarshal(input, &in) == nil {
+		recoded, _ = json.Marshal(in)
+	}
+	return recoded
+}
+
+// earlierInputs yields the present input without the fields that may have been added since the key was
+// recorded. Those are among the ones that the body lacks. Last come other orders of the fields.
+func (c command) earlierInputs(yield func([]byte) bool) {
+	if !json.Valid(c.input) {
 		return
 	}
 	input, sent := parseTree(c.input).locate(""), parseTree(c.sent).locate("")
 	given := map[string]bool{}
 	sent.visit(func(n *tree) bool { given[n.path] = true; return true })
-	var absent []string
-	input.visit(func(n *tree) bool {
-		if !given[n.path] && n.name != nil && !slices.Contains(absent, n.path) {
-			absent = append(absent, n.path)
-		}
-		return given[n.path]
-	})
 	budget := min(maxGuesses, maxGuessedBytes/max(len(c.input), 1))
 	left, wanted := budget, true
 	guess := func(members arrangement) bool {
@@ -39,19 +59,40 @@ func (c command) earlierInputs(yield func([]byte) bool) {
 		wanted = yield(input.appendAs(nil, members))
 		return wanted && left > 0
 	}
+	// A field is known by its path, and then by its name alone: in the values of a map it has as many paths as there are keys.
+	for _, key := range []func(*tree) string{func(n *tree) string { return n.path }, func(n *tree) string { return string(n.name) }} {
+		if left = budget; wanted {
+			omit(input, given, key, guess)
+		}
+	}
+	if left = budget; wanted && left > 0 {
+		rearrange(input, given, guess)
+	}
+}
+
+// omit calls visit with each arrangement that lacks some of the fields that are not given, until it returns false.
+func omit(input *tree, given map[string]bool, key func(*tree) string, visit func(arrangement) bool) {
+	var absent []string
+	listed := map[string]bool{}
+	input.visit(func(n *tree) bool {
+		if !given[n.path] && n.name != nil && !listed[key(n)] {
+			absent, listed[key(n)] = append(absent, key(n)), true
+		}
+		return given[n.path]
+	})
 	without := func(added []string) bool {
-		return guess(func(members []*tree) []*tree {
-			return slices.DeleteFunc(members, func(m *tree) bool { return slices.Contains(added, m.path) })
+		omitted := map[string]bool{}
+		for _, field := range added {
+			omitted[field] = true
+		}
+		return visit(func(members []*tree) []*tree {
+			return slices.DeleteFunc(members, func(m *tree) bool { return omitted[key(m)] && !given[m.path] })
 		})
 	}
 	// An upgrade adds few fields, so after all of them the fewest come first.
 	more := len(absent) > 0 && without(absent)
 	for n := 1; more && n < len(absent); n++ {
 		more = choose(nil, absent, n, without)
-	}
-	if wanted {
-		left = budget
-		rearrange(input, given, guess)
 	}
 }
 

@@ -107,7 +107,7 @@ func (m *machine) Execute(tx kv.Tx, at cellgate.Stamp, body []byte) ([]byte, err
 	var repeat, sure bool
 	used, err := read(tx, keyOf(tableKey, c.id, c.key), o.code)
 	if used {
-		repeat, sure, err = c.repeats(tx, o)
+		repeat, sure, err = c.repeats(tx, o, m.ops[c.op])
 	}
 	switch {
 	case err != nil:

@@ -45,7 +45,7 @@ func (c call) digestAsSent() []byte {
 }
 
 // repeats reports whether a command is the request that has its key. Without a fingerprint, "no" is not sure.
-func (c command) repeats(state getter, o outcome) (repeat, sure bool, _ error) {
+func (c command) repeats(state getter, o outcome, op Op) (repeat, sure bool, _ error) {
 	same := bytes.Equal(o.request, c.digest())
 	if !c.hasAnnex() {
 		return same, true, nil
@@ -54,14 +54,6 @@ func (c command) repeats(state getter, o outcome) (repeat, sure bool, _ error) {
 	if found, err := read(state, keyOf(tableFingerprint, c.id, c.key), first.code); found || err != nil {
 		return same && !first.lossy && !c.fingerprint.lossy || bytes.Equal(first.digest, c.fingerprint.digest), true, err
 	}
-	if same {
-		return true, true, nil
-	}
-	for input := range c.earlierInputs {
-		c.input = input
-		if bytes.Equal(o.request, c.digest()) {
-			return true, true, nil
-		}
-	}
-	return false, false, nil
+	repeat = same || c.wasEarlier(o.request, op)
+	return repeat, repeat, nil
 }
