@@ -41,3 +41,15 @@ Three other files passed, and must: `ann,100 / Zbroj,100`, a two-term sum under 
 or of any file of equal balances, so only a list of words could tell them apart.
 
 So must `ann,12,50 dollars` under `id,balance,note`, which opens with 12. It has as many fields as its header, and the form of `bob,6,30 days`. Only a list of every language's words for money could refuse it.
+
+## Sums and counts at both ends
+
+An independent tester of the clients doubled and tripled the money with two such rows, such as a sum first and a count last. Each row was compared with all the others, so one hid the other. Eight of 21 layouts could pass.
+
+More layouts in the list would miss the next. The rule in `frame.go` sets up to two rows aside at each end, in every way, and reads the rest as accounts, alone or with subtotals. It refuses if all that was set aside is their sum or their count.
+Running the older checks on each trimmed file was not built: an ordinary file would get nine chances to add up, with nothing to bear that out.
+
+None of the tester's 1,426 reports now passes. **Cost.** Of 1,200 random files of 3 to 16 accounts, a third each with round, tiny and ordinary balances, 39 need `--verbatim-ids` where 35 did, and none of the ordinary ones.
+A dry run of a million rows takes 0.89 s of CPU, from 0.75 s. A count that stands alone above the accounts still passes.
+
+Test: `TestSumsAndCountsAtBothEndsDoNotHideEachOther`, in which 59 of 75 layouts failed.

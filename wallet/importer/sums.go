@@ -57,6 +57,7 @@ type sums struct {
 	sumAbove bool
 	// count is the last row with a balance, if that is the number of the rows above it, and countAbove the one before, likewise.
 	count, countAbove row
+	frame             frame
 }
 
 func (s *sums) add(r row) {
@@ -64,6 +65,7 @@ func (s *sums) add(r row) {
 	if r.Balance == 0 {
 		return
 	}
+	s.frame.add(r)
 	s.countAbove, s.count = s.count, row{}
 	if r.Balance == s.rows-1 && r.Balance != s.last.Balance && !alike(r.ID, s.last.ID) {
 		s.count = r
@@ -119,15 +121,22 @@ func (s *sums) add(r row) {
 func (s *sums) refuse(bad *Problems) {
 	const advice = "if it is a total, remove it, and if it is an account, pass --verbatim-ids"
 	found, verdict := s.found(), "is the sum of"
+	var counts []row
+	if len(found) == 0 {
+		found, counts = s.frame.found(s.rows)
+	}
 	if len(found) == 0 {
 		found, verdict = s.suspects(), "may be the sum of"
 	}
 	if len(found) == 0 && s.count.Balance >= manyTerms {
-		found, verdict = []row{s.count}, "is the count of the"
+		counts = []row{s.count}
 	}
 	// A bad row may be what makes a few add up.
 	few := bad.Count > 0 && s.all.terms <= manyTerms
-	for _, r := range found {
+	for i, r := range slices.Concat(found, counts) {
+		if i == len(found) {
+			verdict = "is the count of the"
+		}
 		if named := slices.ContainsFunc(bad.List, func(p Problem) bool { return p.Line == r.line }); !named && (!few || namesSum(r.ID)) {
 			bad.add(r.line, "id %s has balance %d, which %s other rows; %s", quote(r.ID), r.Balance, verdict, advice)
 		}
