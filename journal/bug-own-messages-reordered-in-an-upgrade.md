@@ -27,3 +27,23 @@ They then arrived as 1, 2, and `verify` was sound.
 In the lab the other cells served throughout. This one took a write 7 s after its home's return, 65 epochs later.
 
 **Test.** `TestAReleaseThatWouldOvertakeACellsOwnMessagesCannotOpenItWhileTheyWait`.
+
+## Still open
+
+A tester of that fix found that the controller has no lasting memory of a home that stands down because its program cannot use the cell. No answer was wrong.
+
+| In mid-upgrade | In 70 s |
+|---|---|
+| A cell whose own message waits belongs on an earlier store, and is failed back to it again and again | 249 epochs, and at most 1.1 s without a write |
+| A cell is part-way through a group, and its upgraded home restarts. Two earlier stores open it, and stand down in turn at the next batch. It never serves for long enough to be failed back | 402 to 696 epochs, at most 5.1 s without a write, and the group waits |
+
+By reading, both end once the store that stands down is upgraded. These were weighed, and none was built:
+
+| Option | Verdict |
+|---|---|
+| Undo the longer record | Brings back messages out of order, which is worse, and leaves the second case |
+| Note a setback against the store | Holds up the failback of all its other cells, for one that it cannot use |
+| Have an earlier store refuse to open a cell in mid-group | Closes a cell that now takes writes, and turns the second case into the first |
+| Remember, for each cell, who stood down: put off the failback, and prefer a copy outside the pair | The likely cure. It changes the plan after every disk fault too, so it needs the simulator's sweeps and the drills |
+
+`TestACellIsNotFailedBackOverAndOverToAHomeThatStandsDown` and `TestACellLeavesAPairThatStandsDownInTurn` are expected to fail.
