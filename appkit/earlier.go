@@ -21,7 +21,8 @@ func (c command) wasEarlier(digest []byte, op Op) bool {
 		return bytes.Equal(digest, earlier.digest())
 	}
 	var escaped bytes.Buffer
-	if json.HTMLEscape(&escaped, c.sent); matches(escaped.Bytes()) {
+	json.HTMLEscape(&escaped, c.sent)
+	if matches(escaped.Bytes()) {
 		return true
 	}
 	for guess := range c.earlierInputs {
@@ -61,11 +62,13 @@ func (c command) earlierInputs(yield func([]byte) bool) {
 	}
 	// A field is known by its path, and then by its name alone: in the values of a map it has as many paths as there are keys.
 	for _, key := range []func(*tree) string{func(n *tree) string { return n.path }, func(n *tree) string { return string(n.name) }} {
-		if left = budget; wanted {
+		left = budget
+		if wanted {
 			omit(input, given, key, guess)
 		}
 	}
-	if left = budget; wanted && left > 0 {
+	left = budget
+	if wanted && left > 0 {
 		rearrange(input, given, guess)
 	}
 }

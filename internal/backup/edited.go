@@ -55,10 +55,12 @@ func (f *rowFile) unendedRow(saved fileEnd) (start int64, row []byte, err error)
 	if err != nil {
 		return 0, nil, err
 	}
-	if line, err := f.lastLine(); err != nil || len(line) == 0 && end.Inode != saved.Inode {
+	line, err := f.lastLine()
+	if err != nil || len(line) == 0 && end.Inode != saved.Inode {
 		return 0, nil, err
 	}
-	if start, err = f.endOfEditedRows(); err != nil {
+	start, err = f.endOfEditedRows()
+	if err != nil {
 		return 0, nil, err
 	}
 	if end.Size-start > maxRowBytes {

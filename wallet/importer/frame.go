@@ -21,7 +21,8 @@ func (f *frame) add(r row) {
 	if len(f.top) < endRows {
 		f.top = append(f.top, r)
 	}
-	if f.bottom = append(f.bottom, r); len(f.bottom) > endRows {
+	f.bottom = append(f.bottom, r)
+	if len(f.bottom) > endRows {
 		f.shift()
 	}
 }
