@@ -2,7 +2,10 @@ package admission_test
 
 import (
 	"testing"
+	"time"
 
+	"github.com/ferrowise/cellgate/internal/gateway/route"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
@@ -26,6 +29,38 @@ func TestAStormEndsWithItsSurgeWhateverTheSeed(t *testing.T) {
 	for seed := uint64(1); seed <= 20 && !t.Failed(); seed++ {
 		t.Log("seed", seed)
 		expectStormToEndWithItsSurge(t, warmModel(direct.at(1000), seed), 500*ms, 100*ms)
+	}
+}
+
+// longestWaitOfPoliteCallers has one caller for each cell write again a second after each answer, for 40 s beside a load.
+func (m *model) longestWaitOfPoliteCallers(load float64) (longest time.Duration) {
+	var servedAt [cell.Count]time.Duration
+	for id := range servedAt {
+		servedAt[id] = m.now
+		var write func()
+		write = func() {
+			m.submit(route.Request{Cell: cell.ID(id), Write: true, Cost: 1}, patient, func(served bool) {
+				if longest = max(longest, m.now-servedAt[id]); served {
+					servedAt[id] = m.now
+				}
+				m.after(second, write)
+			})
+		}
+		m.after(time.Duration(m.rand.Int64N(int64(second))), write)
+	}
+	m.run(40*second, load, 0)
+	return longest
+}
+
+func TestEveryCallerIsServedWithin30sOfALastingOverload(t *testing.T) {
+	t.Parallel()
+	if knownbug.Shows(t, `at 4 times the capacity, a caller had no write`) {
+		return
+	}
+	for _, load := range []float64{0.5, 4} {
+		if wait := warmModel(direct.at(200), 1).longestWaitOfPoliteCallers(load); wait > 30*second {
+			t.Fatalf("at %v times the capacity, a caller had no write for %v", load, wait)
+		}
 	}
 }
 
