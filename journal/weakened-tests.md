@@ -88,7 +88,7 @@ These changes are sound:
 
 ## A fourth reading
 
-A model that had written none of the changes read every line that tests, traces, checkers and mutants had lost or changed from 73cb616 to 0f45485. Three had lost something:
+A model that had written none of the changes read every line that tests, traces, checkers and mutants had lost or changed from 73cb616 to edb9686. Three had lost something:
 
 | Test | What it had lost | Now |
 |---|---|---|
@@ -110,3 +110,5 @@ These changes are sound:
 | `TestALogSourceThatCannotReadHandsOverFromMemory` | Its write is acknowledged | Stricter, as the home may not drop it. The old case is kept under another name |
 | `TestCopyYieldsWhenItsLinkGrowsThinAndRecoversAfter` | 90 s for three periods | Those were 90 s. Its bounds are the same |
 | The model of overload | A store refuses a dummy, and pays for that; a site may have two routers | No bound, seed or shape of an earlier test changed. Two expected failures must now pass, one of them in a second shape |
+| Two tests of a feed's torn file (2b41c05) | The cursor says that rows were being written | It is saved so before any is, and a cursor of ee73f9b reads the same way. A changed file under a cursor at rest has its own test |
+| `TestFeedGoesOnInAFileThatWasTruncatedAndHasGrownAgain` (2b41c05) | Torn just after a quote that could end the row, the feed must exit with 1, where it had to go on | A whole row that was saved without its line end has the same bytes, and cutting that off loses it. The file must be left as it was, and every other byte is held as before |
