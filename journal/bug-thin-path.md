@@ -62,3 +62,13 @@ At first a link that came back had a new connection's window, and those buried a
 
 **If the links of all of several senders to a router are thin, it may take itself for full.** It sets a limit if about eight requests for one store are late, and is then not left, though the other is idle.
 In the model 5,574 requests fail in 5 s. Leaving it cures that, at the price in the table's first two rows. Test: `TestSendersLeaveARouterToWhichAllTheirLinksAreSomewhatThin`.
+
+## A light load never left a thin path
+
+**Found** by an independent tester, on processes. A gateway sent 20 deposits a second to one store over 12 kbit/s. From 10 s on, 70 to 100% failed for good, with no detour. At 200 a second the path was left in 3 s.
+With two routers, a thin one's last store stayed on it in the same way. The first fix had this gap from the start.
+
+**Cause.** Only requests that queued in the sender began a race. A window forgets a request after a second, so it lets its size through each second though none is answered: 30 to 55 writes, with two gateways a site.
+Below that rate the queue was all in the socket. A forgotten request was not measured, and the store was not silent, as answers trickled in.
+
+**Test:** `TestAThinPathIsLeftUnderALightLoad`.

@@ -34,6 +34,24 @@ func TestSendersLeaveAPathThatIsTooThin(t *testing.T) {
 	}
 }
 
+// Ten requests a second to a store fit a gateway's first window, so none of them queues there.
+func TestAThinPathIsLeftUnderALightLoad(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		if knownbug.Shows(t, `behind a thin path: [1-9]\d* failed`) {
+			return
+		}
+		m.run(2*second, 0.1, 0)
+		hop, each := m.stores[4].id, 110*ms
+		if m.twoRouters {
+			hop, each = m.uplinks[0].id, 70*ms
+		}
+		m.thin = map[[2]cell.NodeID]*thinLink{{m.gateways[0].id, hop}: {each: each}}
+		expectNoFailure(t, "behind a thin path", m.run(60*second, 0.1, 0))
+	},
+		shape{name: "to a store", stores: 5, gateways: 2, capacity: 1000},
+		shape{name: "to a router", stores: 5, gateways: 2, siteOnly: true, twoRouters: true, capacity: 1000})
+}
+
 func outlastNewTry(t *testing.T, hangUp time.Duration, shapes ...shape) {
 	inShapes(t, func(t *testing.T, m *model) {
 		m.narrow(cell.Sites)
