@@ -28,10 +28,17 @@ func (c command) wasEarlier(digest []byte, op Op) bool {
 	for guess := range c.earlierInputs {
 		if matches(guess) {
 			// What the body seems to lack may be there in another spelling, as a time that is a map's key. Only the type can tell.
-			return op.recode == nil || bytes.Equal(op.recode(guess), op.recode(c.input))
+			return op.recode == nil || sameInput(op.recode, guess, c.input)
 		}
 	}
 	return false
+}
+
+// sameInput reports whether a guess decodes to what an input was encoded from. The type may be unable to read
+// that input back, as when it refuses a zero value, or be of another version than the gateway's.
+func sameInput(recode func([]byte) []byte, guess, input []byte) bool {
+	recoded := recode(guess)
+	return bytes.Equal(recoded, input) || bytes.Equal(recoded, recode(input))
 }
 
 // recode returns what In makes of an input, or nil if it cannot read it.

@@ -1,6 +1,7 @@
 package appkit
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -53,6 +54,28 @@ func TestAReleasedKeyOutlastsAFieldThatTheValuesOfAMapHaveGained(t *testing.T) {
 	c.upgrade(shop[stock[struct{ A, B int }]](shopPath))
 	c.expect("again 1", "buy", "ada", "1", stockOf(100))
 	c.expect("422 key_reused", "buy", "ada", "1", stockOf(101))
+}
+
+// speed is an enumeration that cannot read its own zero value back.
+type speed string
+
+func (s *speed) UnmarshalText(text []byte) error {
+	if string(text) != "fast" {
+		return errors.New("no such speed")
+	}
+	*s = speed(text)
+	return nil
+}
+
+func TestAReleasedKeyOutlastsANewFieldThatRefusesItsZeroValue(t *testing.T) {
+	c := newCluster(t, shop[struct{ A, B int }](shopPath))
+	c.buyAsReleased(`{"B":5}`)
+	c.upgrade(shop[struct {
+		A, B  int
+		Speed speed
+	}](shopPath))
+	c.expect("again 1", "buy", "ada", "1", `{"B":5}`)
+	c.expect("422 key_reused", "buy", "ada", "1", `{"B":5,"Speed":"fast"}`)
 }
 
 // The search runs in the store's worker. It once took time by the square of the fields that the body lacks.

@@ -26,3 +26,8 @@ Under a key that had paid one entry of a `map[time.Time]int64`, a body with a se
 | **Decode the guess that matches, and demand the same input** | Chosen. It costs two decodings, and only on a match. A store that lacks the operation cannot check |
 
 **Tests:** `TestTheSearchForAReleasedKeyEndsSoonHoweverManyFieldsAreAbsent`, `TestAReleasedKeyOutlastsAFieldThatTheValuesOfAMapHaveGained` and `TestAReleasedKeyIsNotAnotherRequestsForAnEntryThatIsRespelt`, which all failed.
+
+## A regression of the check
+
+An independent tester of this fix added a field whose type refuses its zero value, as an enumeration does. The gateway's encoding then could not be decoded again, so the right guess was turned down, and a true repeat got 422.
+A guess now also matches if it decodes to that encoding itself. `TestAReleasedKeyOutlastsANewFieldThatRefusesItsZeroValue` shows it.
