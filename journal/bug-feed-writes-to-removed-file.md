@@ -16,3 +16,7 @@ No feed can see that `copytruncate`, or an editor, has dropped rows that came af
 **Cost.** A `stat` and a `readlink` for each save. A feed exits with 1 at the first cut after a rename of its file or folder.
 
 **Tests:** `TestFeedLosesNoRowToAFileThatIsRotatedAway` and `TestFeedRefusesAFileWithoutANameOnlyIfItHadOne`, which both failed.
+
+## A regression
+
+The fix compared the file's whole path, so an independent tester of it stopped a feed by renaming a folder above the file. It now compares the file's name and its folder's inode, for one more stat at each save. `TestFeedGoesOnWhenAFolderAboveItsFileIsRenamed` shows it.

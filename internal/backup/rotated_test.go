@@ -14,6 +14,7 @@ func TestFeedLosesNoRowToAFileThatIsRotatedAway(t *testing.T) {
 	for name, rotate := range map[string]func(string) error{
 		"removed": os.Remove,
 		"renamed": func(path string) error { return os.Rename(path, path+".1") },
+		"moved":   func(path string) error { return os.Rename(path, filepath.Join(t.TempDir(), "rows.csv")) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, time.Hour, func(w *world) {
@@ -33,6 +34,24 @@ func TestFeedLosesNoRowToAFileThatIsRotatedAway(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFeedGoesOnWhenAFolderAboveItsFileIsRenamed(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		folder, ended := filepath.Join(w.TempDir(), "exports"), make(chan error)
+		must(0, os.Mkdir(folder, 0o700))
+		path := filepath.Join(folder, "rows.csv")
+		w.putRow("row1", "a")
+		go func() { ended <- w.followTable(path, tableWithDeletes(), 10*time.Second) }()
+		time.Sleep(time.Second)
+		must(0, os.Rename(folder, folder+".moved"))
+		must(0, os.Symlink(folder+".moved", folder))
+		w.putRow("row2", "b")
+		if err := <-ended; err != nil {
+			w.Error("the feed ends with", err)
+		}
+		w.wantRows(path, "row1=a", "row2=b")
+	})
 }
 
 // A shell's loop may open the file once for all runs.

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/ferrowise/cellgate"
@@ -38,8 +39,8 @@ type fileEnd struct {
 type rowFile struct {
 	*os.File
 	format Format
-	// name is the one that it had when the feed began.
-	name string
+	// entry is where it was listed when the feed began.
+	entry dirEntry
 	// intact says that no power loss can have taken a block of it.
 	intact bool
 }
@@ -55,16 +56,25 @@ func asRowFile(out io.Writer, format Format) (*rowFile, error) {
 		return nil, err
 	}
 	f := &rowFile{File: file, format: format}
-	f.name = f.presentName()
+	f.entry = f.presentEntry()
 	return f, nil
 }
 
 func (f *rowFile) link() string { return fmt.Sprint("/dev/fd/", f.Fd()) }
 
-// presentName is empty on a system that does not tell it.
-func (f *rowFile) presentName() string {
-	name, _ := os.Readlink(f.link())
-	return name
+// dirEntry is a file's name in its folder. It stays the same if that folder is moved.
+type dirEntry struct {
+	folder uint64
+	name   string
+}
+
+// presentEntry is zero on a system that does not tell it, and has no folder if that may not be looked at.
+func (f *rowFile) presentEntry() dirEntry {
+	path, _ := os.Readlink(f.link())
+	folder, name := filepath.Split(path)
+	var stat syscall.Stat_t
+	_ = syscall.Stat(folder, &stat)
+	return dirEntry{stat.Ino, name}
 }
 
 var errMoved = errors.New("the output has been renamed or removed, so rows written to it could be lost: run the feed again, into the file that is to have them")
@@ -76,7 +86,7 @@ func (f *rowFile) checkInPlace(saved fileEnd) error {
 		return err
 	}
 	stat := info.Sys().(*syscall.Stat_t)
-	if f.presentName() != f.name || saved.Named && stat.Ino == saved.Inode && stat.Nlink == 0 {
+	if f.presentEntry() != f.entry || saved.Named && stat.Ino == saved.Inode && stat.Nlink == 0 {
 		return errMoved
 	}
 	return nil
