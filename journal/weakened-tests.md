@@ -112,3 +112,8 @@ These changes are sound:
 | The model of overload | A store refuses a dummy, and pays for that; a site may have two routers | No bound, seed or shape of an earlier test changed. Two expected failures must now pass, one of them in a second shape |
 | Two tests of a feed's torn file (2b41c05) | The cursor says that rows were being written | It is saved so before any is, and a cursor of ee73f9b reads the same way. A changed file under a cursor at rest has its own test |
 | `TestFeedGoesOnInAFileThatWasTruncatedAndHasGrownAgain` (2b41c05) | Torn just after a quote that could end the row, the feed must exit with 1, where it had to go on | A whole row that was saved without its line end has the same bytes, and cutting that off loses it. The file must be left as it was, and every other byte is held as before |
+
+## A full run of the mutants
+
+Two survived. `preload` had a test that `mutate` did not run. `refused-entry-dropped` had lost its tests without a line of them changing: since entries go to the standby first, a home forgets the unchecked ones by another rule.
+The older rule still covers an entry that a filling standby took, and `TestAWriteInDoubtThatAFillingStandbyTookIsNotCommittedUnchecked` now catches its removal.

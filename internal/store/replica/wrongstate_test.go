@@ -134,3 +134,9 @@ func TestANewStandbyWithNoStateOfItsOwnRefusesAWrongWrite(t *testing.T) {
 		})
 	}
 }
+
+// A standby that is filling takes an entry unchecked. If the home's disk has kept it from committing, the next standby can still check it.
+func TestAWriteInDoubtThatAFillingStandbyTookIsNotCommittedUnchecked(t *testing.T) {
+	afterFalsifying(t, "cut b c; trim a; run 100ms; isolate base=2; plan a a d; tell a d; run 600ms; open; tell a d; run 100ms; "+
+		"stall a; write a y; run 100ms; isolate base=2; tell a; unstall a; cut d; heal c; run 10ms; plan a a c; tell a c; run 600ms; open; tell a c; run 500ms; report c")
+}
