@@ -58,11 +58,6 @@ At first a link that came back had a new connection's window, and those buried a
 
 **Tests:** `TestGatewaysLeaveAThinLinkToARouter`, `TestOneSendersThinLinkToARouterIsLeftUntilItIsMended`, `TestSendersLeaveARouterToWhichAllTheirLinksAreThin`, and `TestUnequalRoutersAreBothKeptBusy`, which fails if senders leave at will.
 
-## Still open
-
-**If the links of all of several senders to a router are thin, it may take itself for full.** It sets a limit if about eight requests for one store are late, and is then not left, though the other is idle.
-In the model 5,574 requests fail in 5 s. Leaving it cures that, at the price in the table's first two rows. Test: `TestSendersLeaveARouterToWhichAllTheirLinksAreSomewhatThin`.
-
 ## A light load never left a thin path
 
 **Found** by an independent tester, on processes. A gateway sent 20 deposits a second to one store over 12 kbit/s. From 10 s on, 70 to 100% failed for good, with no detour. At 200 a second the path was left in 3 s.
@@ -71,4 +66,21 @@ With two routers, a thin one's last store stayed on it in the same way. The firs
 **Cause.** Only requests that queued in the sender began a race. A window forgets a request after a second, so it lets its size through each second though none is answered: 30 to 55 writes, with two gateways a site.
 Below that rate the queue was all in the socket. A forgotten request was not measured, and the store was not silent, as answers trickled in.
 
-**Test:** `TestAThinPathIsLeftUnderALightLoad`.
+| Option | Verdict |
+|---|---|
+| Race when an attempt is sent again | Not built. The wait before that grows with the latency, so it is longest where the path is worst |
+| Race when the window forgets a request | Not built. A paused store would be raced too, and any path might win when it wakes |
+| **Count an answer to a forgotten request as lateness (kept)** | After 1.5 s of such answers the usual race is run. They show that the next hop is alive, and over a second behind |
+
+On processes none of the tester's deposits now fail, and the longest takes 2.8 s. With routers, one of 22,700 failed as the fault began, and none later.
+In the model, 48 cases of 10 or 20 requests a second a store and links of 9 to 18 messages a second were run for a minute. Seven still had failures after 15 s before the change, and none has now.
+
+**Cost:** two comparisons for each returned credit, on a healthy path. A store that is itself over a second late is raced by each sender every 1.5 s, with four probes. If its path was being shunned, that shun ends.
+A light load that waits under a second in the path, or gets fewer than two answers a second, still begins no race.
+
+**Tests:** `TestAThinPathIsLeftUnderALightLoad` (318 and 113 failed before), `TestASlowStoreIsNotTakenForAThinPath`.
+
+## Still open
+
+**If the links of all of several senders to a router are thin, it may take itself for full.** It sets a limit if about eight requests for one store are late, and is then not left, though the other is idle.
+In the model 5,574 requests fail in 5 s. Leaving it cures that, at the price in the table's first two rows. Test: `TestSendersLeaveARouterToWhichAllTheirLinksAreSomewhatThin`.

@@ -34,12 +34,14 @@ func TestSendersLeaveAPathThatIsTooThin(t *testing.T) {
 	}
 }
 
+var (
+	lightToStores  = shape{name: "to a store", stores: 5, gateways: 2, capacity: 1000}
+	lightToRouters = shape{name: "to a router", stores: 5, gateways: 2, siteOnly: true, twoRouters: true, capacity: 1000}
+)
+
 // Ten requests a second to a store fit a gateway's first window, so none of them queues there.
 func TestAThinPathIsLeftUnderALightLoad(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
-		if knownbug.Shows(t, `behind a thin path: [1-9]\d* failed`) {
-			return
-		}
 		m.run(2*second, 0.1, 0)
 		hop, each := m.stores[4].id, 110*ms
 		if m.twoRouters {
@@ -47,9 +49,26 @@ func TestAThinPathIsLeftUnderALightLoad(t *testing.T) {
 		}
 		m.thin = map[[2]cell.NodeID]*thinLink{{m.gateways[0].id, hop}: {each: each}}
 		expectNoFailure(t, "behind a thin path", m.run(60*second, 0.1, 0))
-	},
-		shape{name: "to a store", stores: 5, gateways: 2, capacity: 1000},
-		shape{name: "to a router", stores: 5, gateways: 2, siteOnly: true, twoRouters: true, capacity: 1000})
+	}, lightToStores, lightToRouters)
+}
+
+// Its answers are as tardy as those behind a thin path, but no detour brings them sooner.
+func TestASlowStoreIsNotTakenForAThinPath(t *testing.T) {
+	inShapes(t, func(t *testing.T, m *model) {
+		detours := func() (n uint64) {
+			for _, u := range m.uplinks {
+				n += u.core.Stats().Detours
+			}
+			return n
+		}
+		m.stores[2].lag = 1200 * ms
+		m.run(3*second, 0.1, 0)
+		before := detours()
+		m.run(20*second, 0.1, 0)
+		if n := detours() - before; n > 0 {
+			t.Errorf("senders took %d detours", n)
+		}
+	}, lightToStores, lightToRouters)
 }
 
 func outlastNewTry(t *testing.T, hangUp time.Duration, shapes ...shape) {

@@ -44,6 +44,10 @@ type Window struct {
 	clock   uint32
 	// awaited is when credit was first owed since then, or zero.
 	awaited time.Duration
+	// The flights that were given up unanswered have ids from firstForgotten to lastForgotten. An id between those
+	// was last answered at tardyAt. A lower one may have gone by another path.
+	firstForgotten, lastForgotten uint64
+	tardyAt                       time.Duration
 	// size is the most that may be out, as of the last Open.
 	size float64
 	// free counts the flights that are not charged.
@@ -106,8 +110,14 @@ func (w *Window) most(now time.Duration, peers int) float64 {
 
 // Open reports whether a request may be sent, if its cell is open too. peers is how many of the site send this way.
 func (w *Window) Open(now time.Duration, peers int) bool {
-	for len(w.flights) > 0 && (w.flights[0].cell == nil || now-w.flights[0].sent >= memory) {
-		w.release(&w.flights[0])
+	for len(w.flights) > 0 {
+		if f := &w.flights[0]; f.cell != nil {
+			if now-f.sent < memory {
+				break
+			}
+			w.firstForgotten, w.lastForgotten = cmp.Or(w.firstForgotten, f.id), f.id
+			w.release(f)
+		}
 		w.flights = w.flights[1:]
 	}
 	w.size = w.most(now, peers)
@@ -195,6 +205,8 @@ func (w *Window) Return(now time.Duration, id uint64) {
 	if f != nil {
 		w.measure(now, f)
 		w.release(f)
+	} else if id <= w.lastForgotten && id >= w.firstForgotten {
+		w.tardyAt = now
 	}
 	if w.all.out > 0 {
 		w.awaited = now
@@ -226,6 +238,10 @@ func (w *Window) Limited(now time.Duration) bool { return w.all.limited(now) }
 
 // Delayed reports whether credit takes longer than a full next hop's own queue explains.
 func (w *Window) Delayed() bool { return w.usualTrip-w.roundTrip > slack+2*Target }
+
+// Tardy follows Return or Hear, and reports whether that was for a request sent too long ago for the window to
+// remember. Such requests take no room and are not measured, so a light load on a thin path shows in no other way.
+func (w *Window) Tardy(now time.Duration) bool { return w.lastForgotten != 0 && w.tardyAt == now }
 
 // Stalled reports whether the next hop has stopped taking requests, as a dead one does and a full one does not.
 // One that has said that it is full may take longer.

@@ -11,7 +11,7 @@ import (
 // and probes. When to race, and for how long the usual path is then shunned, is the same for both.
 
 const (
-	// chokedAfter is how long requests must have queued behind a late path before it is left.
+	// chokedAfter is how long requests must have queued behind a late path, or had tardy answers, before it is left.
 	chokedAfter = 1500 * time.Millisecond
 	// The usual path is then shunned for a time that doubles between these.
 	firstShun, longestShun = 30 * time.Second, 16 * time.Minute
@@ -90,28 +90,35 @@ func (u *uplink) hearDummy(from msg.Addr, m *msg.Reply) {
 	}
 }
 
-// checkTrial follows each return of credit. Callers need not wait for a second proof that a path is thin.
-func (u *uplink) checkTrial(l *link) {
+// checkNarrows follows each return of credit. On a trial, callers need not wait for a second proof that a path is thin.
+// A load that fits the window queues in the path and not here, and is seen by its tardy answers.
+func (u *uplink) checkNarrows(l *link) {
 	onTrial := l.shuns > 0 && !l.detoured() && l.windowFor == l.addr && u.now-l.shunUntil < trialTime
 	if onTrial && l.window.Delayed() && u.now-l.chokedSince >= trialRaceGap {
 		u.leaveNarrows(l)
+	} else if l.window.Tardy(u.now) {
+		u.checkChoke(l, true)
 	}
 }
 
 func (u *uplink) tickNarrows() {
 	for _, l := range u.backlog {
-		if u.stalled(l) || u.open(l) {
-			continue
+		if !u.stalled(l) && !u.open(l) {
+			u.checkChoke(l, l.window.Delayed())
 		}
-		if u.now-l.chokedAt > chokedAfter/3 {
-			l.chokedSince = u.now
-		}
-		if l.window.Delayed() {
-			l.chokedAt = u.now
-		}
-		if u.now-l.chokedSince >= chokedAfter {
-			u.leaveNarrows(l)
-		}
+	}
+}
+
+// checkChoke leaves a path that has been late for chokedAfter, with no long break.
+func (u *uplink) checkChoke(l *link, late bool) {
+	if u.now-l.chokedAt > chokedAfter/3 {
+		l.chokedSince = u.now
+	}
+	if late {
+		l.chokedAt = u.now
+	}
+	if u.now-l.chokedSince >= chokedAfter {
+		u.leaveNarrows(l)
 	}
 }
 

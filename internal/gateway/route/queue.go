@@ -75,7 +75,7 @@ func (u *uplink) shed(l *link) msg.Status {
 func (u *uplink) hearCredit(from msg.Addr, m *msg.Credit) {
 	if l := u.links[m.Store]; l != nil && l.windowFor == from {
 		l.window.Hear(u.now, m)
-		u.checkTrial(l)
+		u.checkNarrows(l)
 		u.drain(l)
 	}
 }
@@ -86,7 +86,7 @@ func (u *uplink) answered(l *link, m *msg.Reply) {
 		l.window.Cancel(m.ID)
 	} else {
 		l.window.Return(u.now, m.ID)
-		u.checkTrial(l)
+		u.checkNarrows(l)
 	}
 	u.drain(l)
 }
