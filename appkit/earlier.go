@@ -67,8 +67,8 @@ func (c command) earlierInputs(yield func([]byte) bool) {
 		wanted = yield(input.appendAs(nil, members))
 		return wanted && left > 0
 	}
-	// A field is known by its path, and then by its name alone: in the values of a map it has as many paths as there are keys.
-	for _, key := range []func(*tree) string{func(n *tree) string { return n.path }, func(n *tree) string { return string(n.name) }} {
+	// A field is known by its name alone, and then by its path: in the values of a map it has as many paths as there are keys.
+	for _, key := range []func(*tree) string{func(n *tree) string { return string(n.name) }, func(n *tree) string { return n.path }} {
 		left = budget
 		if wanted {
 			omit(input, given, key, guess)

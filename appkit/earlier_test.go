@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // buyAsReleased makes the first purchase, under the key 1, and leaves that key as ee73f9b does: without a fingerprint.
@@ -87,5 +88,38 @@ func TestTheSearchForAReleasedKeyEndsSoonHoweverManyFieldsAreAbsent(t *testing.T
 	c.expect("422 key_reused", "buy", "ada", "1", stockOf(6001))
 	if took := time.Since(began); took > 10*time.Second {
 		t.Errorf("it took %v", took)
+	}
+}
+
+// releasedOrder returns a cluster with a key of the earlier release, for 40 items that have since gained a field.
+func releasedOrder(t *testing.T) *cluster {
+	t.Helper()
+	c := newCluster(t, shop[stock[struct{ A, Note int }]](shopPath))
+	c.buyAsReleased(stockOf(40))
+	c.upgrade(shop[stock[struct{ A, Note, B int }]](shopPath))
+	return c
+}
+
+// A miss makes every guess, so it is the yardstick.
+func TestARepeatOfAReleasedKeyWithAMapIsFoundInFewGuesses(t *testing.T) {
+	c := releasedOrder(t)
+	hit := testing.AllocsPerRun(1, func() { c.expect("again 1", "buy", "ada", "1", stockOf(40)) })
+	miss := testing.AllocsPerRun(1, func() { c.expect("422 key_reused", "buy", "ada", "1", stockOf(41)) })
+	if hit > miss/5 {
+		t.Errorf("a repeat makes %v allocations, and a miss %v", hit, miss)
+	}
+}
+
+// A store admits that many together, and is taken for stalled after 2 s.
+func TestABurstOfMissesOfAReleasedKeyStallsNoStore(t *testing.T) {
+	if knownbug.Shows(t, `the worker is held`) {
+		return
+	}
+	c, began := releasedOrder(t), time.Now()
+	for i := range 400 {
+		c.expect("422 key_reused", "buy", "ada", "1", stockOf(41))
+		if took := time.Since(began); took > time.Second {
+			t.Fatalf("the worker is held for %v by %d requests", took, i)
+		}
 	}
 }

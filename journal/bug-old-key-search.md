@@ -31,3 +31,13 @@ Under a key that had paid one entry of a `map[time.Time]int64`, a body with a se
 
 An independent tester of this fix added a field whose type refuses its zero value, as an enumeration does. The gateway's encoding then could not be decoded again, so the right guess was turned down, and a true repeat got 422.
 A guess now also matches if it decodes to that encoding itself. `TestAReleasedKeyOutlastsANewFieldThatRefusesItsZeroValue` shows it.
+
+## Many at once
+
+The same tester had 400 callers resend requests of 561 bytes, each with a map of 40 items that had gained a field. Each took the worker 20 ms, so stores were taken for stalled, and 179 to 231 cells failed over.
+The search by path spent its 1,024 guesses before the search by name succeeded at its third. They now go in the other order (`TestARepeatOfAReleasedKeyWithAMapIsFoundInFewGuesses`).
+
+## Still open
+
+A request that no guess fits still pays for every search, at an ordinary write's cost in admission. Hundreds at once can stall a store (`TestABurstOfMissesOfAReleasedKeyStallsNoStore`).
+A budget for each of the worker's rounds would cure it, but a machine does not know of rounds, and its answer may not depend on a clock. Nothing was built.
