@@ -41,3 +41,8 @@ first new cut, about 2 s after a restart. `stop` and `start` never take such a c
 Orders and reports gain fields at their ends, some 30 and 150 bytes. A store makes one more call to each worker in a round. A member keeps at most 128 answers for a cell.
 
 **Tests:** `TestTheLastCutHoldsEveryEarlierWriteThoughNumbersAreUsedAgain`, `TestACutsAgeDoesNotRestOnWallClocks` and `TestAnAnnouncementThatIsHeardLateMakesNoCutLookFresh` fail on d8ab982. All the drawn histories now check each claim of a leader.
+
+## On very slow storage
+
+An independent tester made every S3 call take 2 s. Cuts then came 11 to 15 s apart, against under 5 s in ee73f9b, which checks nothing before it announces one. Their age reached 30 to 38 s, so the backup showed as stale, and `stop` gave up with its warning: the last 12 s of writes were in no cut.
+At 1 s a call the age was 13 to 18 s, and `stop` kept every write. It was left so, since a backup that is stale must be stoppable.

@@ -35,3 +35,5 @@ What a feed that was interrupted cannot tell is a last row that someone saved in
 **Cost.** A replaced file without a last line end is read once from its start.
 
 **Tests:** `TestFeedCutsNoRowOffAFileThatAnotherProgramSaved` and `TestFeedKeepsAnUnendedLastRowOfSeveralLines`, which both failed. Two older tests tore a changed file under a cursor at rest, which no kill leaves. They now use an interrupted cursor.
+
+A CSV file in which ee73f9b left a quote open, by joining a row to a torn one, has no sound last row. An independent tester found that the feed now stops there, where it had cut the last line. It cannot tell that from a value of several lines, so it still stops, and names the byte at which the open row starts.

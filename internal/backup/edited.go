@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"regexp"
 
@@ -46,7 +47,11 @@ func (f *feed) endEditedRow() error {
 	case !f.AtRest && f.Format.looksTorn(rest, len(f.Table.Columns)):
 		return f.file.Truncate(end)
 	}
-	return errLastLine
+	return unendedAt(end)
+}
+
+func unendedAt(start int64) error {
+	return fmt.Errorf("%w; that row starts at byte %d", errLastLine, start)
 }
 
 // unendedRow returns what follows the last whole row, and where it starts. Another file than the saved one is taken as it is if it ends a line.
@@ -64,7 +69,7 @@ func (f *rowFile) unendedRow(saved fileEnd) (start int64, row []byte, err error)
 		return 0, nil, err
 	}
 	if end.Size-start > maxRowBytes {
-		return 0, nil, errLastLine
+		return 0, nil, unendedAt(start)
 	}
 	row, err = f.tailFrom(start)
 	return start, row, err
