@@ -29,7 +29,7 @@ type pendingChange struct {
 // It calls done once: at once, or from the Flush that learns the outcome.
 func (m *Member) Change(now time.Duration, req failover.Request, dryRun bool, done func(failover.Change, error)) {
 	// Before a leader is settled it could refuse on the strength of an old state.
-	if s := m.raft.Status(); !m.raft.Leading() || s.Term != m.ledTerm || !s.Settled || !m.raft.PastSeed() {
+	if !m.leadsSettled() {
 		done(failover.Change{}, ErrNotLeader)
 		return
 	}

@@ -272,6 +272,20 @@ func (m *Member) propose(command []byte) bool {
 	return failover.Readable(command) && m.raft.Propose(command)
 }
 
+// Leader returns the leader that this member knows, or zero. It names itself only once it has applied all that was
+// committed before its term, as callers take a leader's word for the present state.
+func (m *Member) Leader() cell.NodeID {
+	if m.raft.Leading() && !m.leadsSettled() {
+		return 0
+	}
+	return m.raft.Status().Leader
+}
+
+func (m *Member) leadsSettled() bool {
+	s := m.raft.Status()
+	return m.raft.Leading() && s.Term == m.ledTerm && s.Settled && m.raft.PastSeed()
+}
+
 // Raft reports the member's place in the group.
 func (m *Member) Raft() consensus.Status { return m.raft.Status() }
 
