@@ -7,4 +7,6 @@ The tester's guess came from reading. The members' rig confirmed it at the first
 
 **Fix.** A member names itself leader only once it would take a change, which already had this rule. That mends every command that trusts a leader, among them `backup start`, `restore` and `cell lost`. A check in `stop` alone would have left those.
 
+The tester's case then passed 11 rounds of 11, which alone proves little.
+
 **Test:** `TestAMemberCallsItselfLeaderOnlyOnceItKnowsEveryChange`. **Cost:** `status` shows a new leader one round trip later.

@@ -211,3 +211,12 @@ The outage equalled c6eda86's. By the medians, CPU was 10% higher at 15,000 requ
 - In the last sitting the wait was measured over a whole turn: d1c83e2 with the two databases, or ccaed39 with its two runs of `--workload peers`. In the turn with 12%, that workload's p99 at 150,000 requests/s was 75 ms
   above the floor for reads and 97 for writes, against 7 to 8 and 13 to 14 in the other two.
 - d1c83e2's generator dropped 56,000 to 136,000 requests at surviving sites. The other commits' dropped none there.
+
+## The cost of the fixes, on a1debfb
+
+Four runs each at 150,000 requests/s, after a warm-up of 40 s, by the method in [results](../docs/results.md#one-large-machine-against-earlier-commits-and-peers), which has the later runs.
+
+| Commit | Outage, s | p99 above the floor, ms: reads | Writes | Server CPU per request, µs |
+|---|---|---|---|---|
+| a1debfb | 0.51, 0.47, 0.44, 0.45 | 10.1, 10.4, 9.7, 9.9 | 22, 22, 22, 22 | 79, 74, 77, 73 |
+| ee73f9b | 0.44, 0.44, 0.42, 0.42 | 16, 9.4, 9.1, 8.4 | 29, 19, 18, 17 | 72, 69, 68, 65 |

@@ -33,4 +33,20 @@ Testers of the fixes up to be58afb found five bugs in the controller's members, 
 | Shared repeats, joint openings | 117da7e | 1.6 million recorded requests | two, neither of money |
 | Copying, and the backup's checks | 117da7e | Aimed cases | five regressions |
 
-No tester has had the force across a gap, the check of a backup's snapshots, the fixes for members that wake and for missed certificates, clocks' rates, cells of several GB, or the units under systemd.
+| Promises and fixes | Commit | How | Finds |
+|---|---|---|---|
+| The core: joint service, forces across gaps, members that wake | d8ab982 | 3.3 million recorded attempts in 12 runs | none; two leads were real |
+| Upgrades, certificates, forces, restores | d8ab982 | 380,000 recorded attempts, and 410 forces | two commands that trusted a leaderless member |
+| The Go client, kv, appkit, the feed, users' files | d8ab982 | 660,000 operations, and 267 variants of files | four, among them endless elections and stalled stores |
+| The origin, forces across gaps, cuts with no majority | a9e0714 | 312,000 recorded attempts, and 28 cuts | three, one of them cells opened empty by a restore |
+| appkit's repeats and messages, feeds, import | 14b60eb | 74,000 messages through an upgrade, and 1,500 files | seven, two of them lost rows of a feed |
+| The fixes for those | 70d25d6 | 644 disturbed feeds, and 2,464 files | four, three of them regressions |
+| Thin paths and copying | aad5249 | 666,000 recorded attempts | a thin path was kept under a light load |
+| The backup's age, last cut and snapshots | 99f3452 | Aimed cases, with S3 | a skipped last cut; very slow storage |
+| Every promise of the core, with routers and without, a backup running, and upgrades from ee73f9b and c6eda86 | 99f3452 | 2.55 million recorded attempts in 13 runs | none |
+
+No tester has had the fixes after 70d25d6: a thin path under a light load, a new leader's status, a feed's moved folder, and the order and check of appkit's guesses.
+Nor has one had clocks' rates, cells of several GB, or the units under systemd.
+
+Leads that nobody followed: a `backup start` that is interrupted can leave a label that its rerun refuses; a thin router's shun may be forgotten when the gateway gives that router up;
+and once, on starved cores, a backup that needed new snapshots during a failover was still stale after 70 s, where ee73f9b took 12 to 16.

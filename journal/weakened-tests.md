@@ -117,3 +117,11 @@ These changes are sound:
 
 Two survived. `preload` had a test that `mutate` did not run. `refused-entry-dropped` had lost its tests without a line of them changing: since entries go to the standby first, a home forgets the unchecked ones by another rule.
 The older rule still covers an entry that a filling standby took, and `TestAWriteInDoubtThatAFillingStandbyTookIsNotCommittedUnchecked` now catches its removal.
+A third, `scan-checked`, no longer compiled, and is caught now that it does.
+
+The harmless variant `small-limits` failed seed 21000000000029 of 330 that were tried. With three messages in a batch and syncs of 40 ms, 153 waiting transfers took 60 s to arrive, and the bound is 30. None was lost. The variant and the bound were left as they are.
+
+## On two cores
+
+`go test ./...` of ad49743 took 69 minutes on two cores of a busy machine. `TestALoadedClusterIsUpgradedNodeByNode` failed, because 3,791 requests did, though every answer was right.
+Alone on two such cores it failed with 48, and the same test of ee73f9b with 1,111. Its lab has 25 nodes, and allows no failed request. The test was left as it is. The only other failure needed the network, which that run did not have.
