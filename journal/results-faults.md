@@ -154,3 +154,14 @@ On 733f46e, `mutate -seeds 300` caught 78 of 79 mutants, 48 by a seed. A new tes
 
 All 65 drills of `cellgate drill ci --parallel 8` passed on 4ce4a79, in one run of nine minutes.
 `cellgate drill random --faults 200 --routers 2 --seed 431037294` passed on 8df7081, in 4 minutes 40 s on a busy 32-core machine. It checked 196,045 writes, and writes resumed within 1.6 s at worst.
+
+## Seeds and drills during the last fixes
+
+| Test | Commit | Runs | Failures |
+|---|---|---|---|
+| `RestoredMembers` | 516a679 | 22,000 | none |
+| Every family | 625e7ed | 27,796 | [one of the product](bug-joint-commit-without-own-marker.md), and [one of the checker](bug-sim-forgets-a-payout.md) |
+| Eleven families | d8ab982 and d2243b5 | 38,622 | [one of the checker](bug-sim-misses-a-short-death.md) |
+| Eleven families | aad5249 | 9,096 | none |
+
+On f2ae57e, 69 of 73 drills passed on 10 busy cores. `small-limits`, `force-with-loss`, `host-router` and `concentrator` failed on time, and then passed 12 of 12 runs alone on 50c2b61.
