@@ -152,4 +152,4 @@ The rule was left as it is. To pass the last two it must tell the branches apart
 - A backup from before a leap that no reporting store has seen, when the leader's clock is behind that leap, or behind a known epoch. The second leap can then equal the first or fall below it.
   One leap on a clock that is years fast leaves the cluster so for those years.
 
-All four were later cured by another design, which replaced vouches, eras and the clock: see [histories](histories.md) and [the reserved leap](bug-leap-on-a-wrong-clock.md).
+All four were later cured by another design, which replaced vouches, eras and the clock: see [histories](histories.md) and [the reserved leap](bugs/leap-on-a-wrong-clock.md).

@@ -1,6 +1,6 @@
 # What the fixes since ee73f9b cost on the request path
 
-Several fixes touch it: a gateway asks the kernel about each write's connection, messages carry a few more fields, a store's hash is seeded, the event loop counts its absences, and a home [sweeps its state](bug-wrong-state.md).
+Several fixes touch it: a gateway asks the kernel about each write's connection, messages carry a few more fields, a store's hash is seeded, the event loop counts its absences, and a home [sweeps its state](bugs/wrong-state.md).
 They were timed together at four commits, and not one by one. [Results](../docs/results.md#one-large-machine-against-earlier-commits-and-peers) has the method and the later runs.
 
 **At 301decf, before the sweep,** three runs each:
@@ -23,6 +23,6 @@ Whether the extra CPU or the changes to admission did that is not known.
 **At 120a2a5,** on a quiet host, the medians were 73 µs against 66, and an outage of 0.47 s against 0.43. Earlier sittings showed 10 to 20 ms of that. The rest may be the standby's check of what a new home loads, which was not timed alone.
 
 **At 625e7ed** a home syncs only after its standby. In three runs each, writes' p99 above the floor was 39, 39 and 40 ms against 27, 15 and 14, CPU 72, 69 and 72 µs against 70, 63 and 62, and the outage 0.44, 0.49 and 0.45 s against 0.43, 0.43 and 0.42.
-Most of that p99 was [a wait for a pulse](bug-unchecked-write-in-doubt.md): a1debfb has 22 ms. At a tenth of the rate the outage is the same as ee73f9b's, so the rest of it comes with load, and is no added step.
+Most of that p99 was [a wait for a pulse](bugs/unchecked-write-in-doubt.md): a1debfb has 22 ms. At a tenth of the rate the outage is the same as ee73f9b's, so the rest of it comes with load, and is no added step.
 
 The cost was kept. The appkit's extra decode and record for each write were not timed.

@@ -192,7 +192,7 @@ failed the checker. In 175 faults and 1.15 million requests on `a4a2fd0` they fo
   5 s, which was [the wrong fix](#what-to-check).
 - All five members were killed 4 s after a heal, and one cell that was moving back stayed closed until they returned. `no-controller`
   starts from a calm cluster, so it never met this. It is **not fixed**, only written in the guarantees: [a sealed pair cannot reopen
-  without a new record](placement.md#a-planned-move-needs-the-controller-twice). The check now holds the failback before it kills the members. Such a cell has since come to [serve jointly](bug-waits-without-a-controller.md).
+  without a new record](placement.md#a-planned-move-needs-the-controller-twice). The check now holds the failback before it kills the members. Such a cell has since come to [serve jointly](bugs/waits-without-a-controller.md).
 - After some 90 faults, one site was home to 226 cells, as failback shuns sites that flap. Cut off, it still reached most homes, its
   own, so `/readyz` passed. Readiness now needs another site too. Homes are now [evened out](placement.md#homes-that-pile-up).
 - Once reads came earlier in `no-quorum`, so did its question to `/readyz`, which still passed 2.1 s after a cut. Traffic just before a

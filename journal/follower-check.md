@@ -38,7 +38,7 @@ needed. A home now trims nothing during one. A spare that was behind the log alr
 since a new one would be copied from the home. `status` at first asked for the spare to be brought back in every case; the trace `dispute` has the four that it now tells apart.
 
 Left open: reads are not checked. An entry that was in doubt when a pair sealed is committed by the marker unchecked. A spare that was copied
-from a wrong home earlier votes with it. `bug-wrong-state.md` takes these up.
+from a wrong home earlier votes with it. `bugs/wrong-state.md` takes these up.
 
 ## Cost
 

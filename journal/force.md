@@ -23,8 +23,8 @@ had no part. Only one of them logged anything, and only if the entries had been 
 The store writes the list before it saves the record. A restarted copy trims nothing until it has a role, or an old log could go first. The record's
 `Stuck` byte became flags, so records without a force are encoded as before.
 
-The list has only what the log holds: entries trimmed earlier are counted, and not listed. `bug-cell-lost.md` has what was done about that, and about a copy that is away through three forces.
-A force that the old pair's return overtook listed writes that were in fact kept, until `bug-force.md`.
+The list has only what the log holds: entries trimmed earlier are counted, and not listed. `bugs/cell-lost.md` has what was done about that, and about a copy that is away through three forces.
+A force that the old pair's return overtook listed writes that were in fact kept, until `bugs/force.md`.
 
 ## Verify
 

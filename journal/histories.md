@@ -3,8 +3,8 @@
 ## The problem
 
 ee73f9b let members return on old folders by a rule for each case: vouches, eras, a fork check and leaps by the clock ([the earlier account](controller-restart.md)). An independent tester of the controller
-then lost an acknowledged deposit in five ways on the unchanged programs: [one old member](bug-one-old-member.md), [a stale fifth](bug-stale-fifth-member.md), [an abandoned fifth](bug-abandoned-fifth-member.md),
-[a store added again](bug-readded-store.md) and [an old configuration](bug-old-configuration-hides-a-store.md). They had three causes. A log had no identity, so unrelated terms were compared.
+then lost an acknowledged deposit in five ways on the unchanged programs: [one old member](bugs/one-old-member.md), [a stale fifth](bugs/stale-fifth-member.md), [an abandoned fifth](bugs/abandoned-fifth-member.md),
+[a store added again](bugs/readded-store.md) and [an old configuration](bugs/old-configuration-hides-a-store.md). They had three causes. A log had no identity, so unrelated terms were compared.
 One member's word ended the doubt. And the list of stores to ask came from the doubted log.
 
 ## The design
@@ -16,7 +16,7 @@ The tester proposed that a history live only in the memory of a running quorum, 
 | Running members accept an offer, and the history starts once four have saved it | Only booting members take an offer, and each starts at once. A running member with no quorum boots again | Leaving is then just a restart, so its timer has no bearing on safety. A booting member's log stands still, so the seed cannot miss a late commit. No second round is needed: three takers were all booting at the moment of the offer, which ends every earlier history |
 | Choose the seed by descent, else by the id on most disks | Choose the log that holds the most members' committed prefixes, then by Raft's order | An offer that nobody takes leaves a "descendant" on one disk, which may lack later commits. With sound disks Raft's order is right, and this rule reduces to it |
 | A list of doubted stores in the snapshot, and a command that marks the records | The machine is told to doubt where the log passes from one history to the next; a doubted retirement is another mode | Commands and snapshots keep their layout, so members of ee73f9b run beside new ones |
-| Leave the clock's leap | [A leap reserved at the stores](bug-leap-on-a-wrong-clock.md) | It needs no clock, and also proves that a store's report is later than the founding |
+| Leave the clock's leap | [A leap reserved at the stores](bugs/leap-on-a-wrong-clock.md) | It needs no clock, and also proves that a store's report is later than the founding |
 | A member on an old file must not lead | It leads if no better can, and leaves alone only what it does not know | Every rollout passes through that state, and a failover must not wait for it |
 
 A joining member ignores its own disk altogether. The member's folder went to version 2, for the list of histories.
@@ -28,9 +28,9 @@ A joining member ignores its own disk altogether. The member's folder went to ve
 - A booting member seemed to need no new token when it answers a hello, having promised nothing. It does: it may join on answers that it already holds, and then complete a quorum with the other's dead life.
 - The seed's support is counted by commit indexes, which were saved only with the next entry. On the real programs, two members that had been cut off just after a founding therefore supported both logs, and the old folder won by its term.
   The cells waited for `recover`, so nothing was lost. A history's first commit is now synced.
-- The first version sent whole logs in every answer and offer, and needed four booting members. That was safe, and [could stay stuck for ever](bug-members-never-found.md). It also [vouched for the previous release's members](bug-upgraded-member-vouches.md).
-- The model left disks out, so it could not show that [a seed may rest on old answers](bug-founding-on-old-answers.md). The simulator did.
-- The first boot kept its old rule of a majority of stores. A tester [lost data through it](bug-blank-stores-found-a-cluster.md) within the hour.
+- The first version sent whole logs in every answer and offer, and needed four booting members. That was safe, and [could stay stuck for ever](bugs/members-never-found.md). It also [vouched for the previous release's members](bugs/upgraded-member-vouches.md).
+- The model left disks out, so it could not show that [a seed may rest on old answers](bugs/founding-on-old-answers.md). The simulator did.
+- The first boot kept its old rule of a majority of stores. A tester [lost data through it](bugs/blank-stores-found-a-cluster.md) within the hour.
 
 ## Evidence
 

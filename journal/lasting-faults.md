@@ -110,7 +110,7 @@ The verdicts on links and sites are derived from the setbacks, so they add no me
 ## Left open
 
 The controller learns nothing from gateways. If large requests to a home are lost while all its entries and its partners' stay small,
-no cell moves. A new leader also starts with no setbacks, and may try a bad store again. Since then, [gateways go round a bad path](bug-thin-path.md), and [setbacks outlast a leader](bug-verdicts-start-afresh.md).
+no cell moves. A new leader also starts with no setbacks, and may try a bad store again. Since then, [gateways go round a bad path](bugs/thin-path.md), and [setbacks outlast a leader](bugs/verdicts-start-afresh.md).
 
 ## A pair that limps
 

@@ -55,7 +55,7 @@ A store's deaths, its slowness, cut links and pairs' setbacks had four memories,
 
 - A link that only just carries its load can stay in use. At 500 kbit/s both ways and one store a site, 15 and 70 of about 6,000 callers gave up, and nothing moved. At 450 the cells left, in up to 21 s.
   That is the rule's chosen edge, and the cells go on taking writes. It has no expected failure, since the trace `lag` demands that a path which is late a quarter of the time keeps its cells.
-- A leader behind the thin link may move the cells and then step down. Its successor has none of its probations, and sends up to 25 cells back, which limp for 5 to 10 s before they leave again. [That is fixed](bug-verdicts-start-afresh.md).
+- A leader behind the thin link may move the cells and then step down. Its successor has none of its probations, and sends up to 25 cells back, which limp for 5 to 10 s before they leave again. [That is fixed](bugs/verdicts-start-afresh.md).
 - Each try of a link that is still thin costs some cells a few seconds: after 24 s, then 48, and so on.
 - Under `partial-cuts` about a hundred cells take a standby tail first. On a crowded machine a store then fetched only one or two snapshots a second, of 10 KB each. Twice, a home was killed 7 to 13 s later,
   before its standby had one, and every other whole copy was across a cut. That cell waited for the heal, as [the guarantees](../docs/guarantees.md#when-a-cell-waits) allow. [Such copies now overlap](copying.md#many-tiny-copies).

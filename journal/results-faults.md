@@ -160,8 +160,8 @@ All 65 drills of `cellgate drill ci --parallel 8` passed on 4ce4a79, in one run 
 | Test | Commit | Runs | Failures |
 |---|---|---|---|
 | `RestoredMembers` | 516a679 | 22,000 | none |
-| Every family | 625e7ed | 27,796 | [one of the product](bug-joint-commit-without-own-marker.md), and [one of the checker](bug-sim-forgets-a-payout.md) |
-| Eleven families | d8ab982 and d2243b5 | 38,622 | [one of the checker](bug-sim-misses-a-short-death.md) |
+| Every family | 625e7ed | 27,796 | [one of the product](bugs/joint-commit-without-own-marker.md), and [one of the checker](bugs/sim-forgets-a-payout.md) |
+| Eleven families | d8ab982 and d2243b5 | 38,622 | [one of the checker](bugs/sim-misses-a-short-death.md) |
 | Eleven families | aad5249 | 9,096 | none |
 
 On f2ae57e, 69 of 73 drills passed on 10 busy cores. `small-limits`, `force-with-loss`, `host-router` and `concentrator` failed on time, and then passed 12 of 12 runs alone on 50c2b61.

@@ -1,6 +1,6 @@
 # Transfers that arrived after the load had ended
 
-The rule of two minutes that this chose has [been replaced](bug-stale-writes.md), and the cause shown on a run.
+The rule of two minutes that this chose has [been replaced](bugs/stale-writes.md), and the cause shown on a run.
 
 ## The problem
 

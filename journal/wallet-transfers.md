@@ -52,7 +52,7 @@ sender that is past a message's id, and has no such debit, has lost it.
 
 A forced promotion can still make or lose money: a lost debit may have been credited, and a lost credit may have been
 settled. `Reconcile` reports the pair of cells and the sums; it repairs nothing. A lost credit looks like skew in one
-reading, so the receiver is [read again](bug-lost-credit.md).
+reading, so the receiver is [read again](bugs/lost-credit.md).
 
 `Reconcile` is exact for a pair when neither state has seen a transfer that the other has not. Otherwise it checks a bound
 and counts the pair as skewed. An exact check at any two moments needs the id in each credit's entry and two rounds over

@@ -12,8 +12,8 @@ Each was compared with its earlier form.
 | Trace `load` | 37b73bb: a rebalance moves 28 cells, not 6 | Kept. Balance had made 10 moves before the trace's `stop`, and now has made none by then. |
 | Trace `lag` | df6c373 and db261e1: 5.76 s, not 3.76 | Kept. A late path is given up at the documented 5 s. Counting a reported cut as lag was quicker, but emptied a site, and a cell then lost its only whole copy. |
 | Trace `thin_site` | 5a44d50 added a hold | Kept. The case needs a cell that stays open on a tail, and without the hold it now takes its whole spare back first. The hold delays no failover. |
-| The simulator's payouts | Every debit that one force gave up and another took back was excused | None is. [The books were wrong](bug-sim-forgets-a-payout.md). |
-| `TestBadCallsAreRefused` | be58afb let it ask again after `not_leader` | It does not. [The system was at fault](bug-status-stalls-followers.md). |
+| The simulator's payouts | Every debit that one force gave up and another took back was excused | None is. [The books were wrong](bugs/sim-forgets-a-payout.md). |
+| `TestBadCallsAreRefused` | be58afb let it ask again after `not_leader` | It does not. [The system was at fault](bugs/status-stalls-followers.md). |
 
 ## A second reading
 
@@ -68,7 +68,7 @@ It also read the lines that tests, traces, drills, checkers, the model and mutan
 
 | Test | What was wrong | Now |
 |---|---|---|
-| `TestALogSourceThatCannotReadHandsOverFromMemory`, `TestARestartedLogSourceThatCannotReadDoesNotHoldItsCell` | No line had changed, but since 4fa2bba their home was not ahead. Both passed without the preload of entries, and with an unsound copy that lets go of them | Both check that the home is ahead. The second catches both removals. The first could not, since its home may drop the write, and has [another case](bug-unsound-source-lets-go.md) |
+| `TestALogSourceThatCannotReadHandsOverFromMemory`, `TestARestartedLogSourceThatCannotReadDoesNotHoldItsCell` | No line had changed, but since 4fa2bba their home was not ahead. Both passed without the preload of entries, and with an unsound copy that lets go of them | Both check that the home is ahead. The second catches both removals. The first could not, since its home may drop the write, and has [another case](bugs/unsound-source-lets-go.md) |
 | The mutants `unsound-source` and `unsound-handover` | They survived the test that was written for them, also on 516a679, and their packages' traces | `TestALogThatCannotBeReadIsLeftAlone` bounds the epochs, and catches the first. The second also removes the check of a hand-over's size, which hid it, and is caught |
 | `TestAWrongStateThatIsNotYetSweptIsNotArchived` | d43b00a cut its ledger to a quarter with the fix, which helps the sweep to find the row first. It is then skipped | It has its 400,000 entries again, and passes |
 
@@ -105,7 +105,7 @@ These changes are sound:
 | `mendAndRestore` (378d69b) | It opens closed cells that await a snapshot, and then waits 25 s more | Only if there are some. It first demands that no open cell awaits one, and that the backup says it is stale. Every announced cut must still restore |
 | `TestOnlyAFirstSnapshotGoesUncheckedAndIsThenReplaced` | Deleted | None goes unchecked now, as the case `filling` demands |
 | `TestBackupGoesBackToTheArchiveThatAMistypedStartEnded` | It gives `--retain` | It also demands the refusal without |
-| The replica's rig | `+` reads a page as the wallet does; `~` is the old scan | The pages' tests now take the wallet's path. With the old rig `TestARowOfALongPageIsCheckedOnce` fails, since a plain scan now waits until it is swept. That is [the cost of a fix](bug-lost-row-is-read-as-absent.md), as such a scan could skip a lost row |
+| The replica's rig | `+` reads a page as the wallet does; `~` is the old scan | The pages' tests now take the wallet's path. With the old rig `TestARowOfALongPageIsCheckedOnce` fails, since a plain scan now waits until it is swept. That is [the cost of a fix](bugs/lost-row-is-read-as-absent.md), as such a scan could skip a lost row |
 | appkit's rig | It refuses a command of over 1.5 MiB | So does a gateway |
 | `TestALogSourceThatCannotReadHandsOverFromMemory` | Its write is acknowledged | Stricter, as the home may not drop it. The old case is kept under another name |
 | `TestCopyYieldsWhenItsLinkGrowsThinAndRecoversAfter` | 90 s for three periods | Those were 90 s. Its bounds are the same |

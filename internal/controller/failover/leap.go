@@ -15,7 +15,7 @@ import (
 // outside one site has accepted, so any two leaps have a store in common, and the later is the higher.
 //
 // A reservation names its history, so a beat that shows it was also made after every earlier
-// history had ended. See journal/bug-leap-on-a-wrong-clock.md.
+// history had ended. See journal/bugs/leap-on-a-wrong-clock.md.
 
 const (
 	// reserveEvery paces the asking of stores that have not accepted.

@@ -9,7 +9,7 @@ import (
 
 // A restore gives the cells an origin, which is added to the epochs in their messages' names. A force can go back
 // to a state from before the restore, and the stores must then be told it. So each member keeps the highest that
-// any store or member has told it. A maximum needs no agreement. See journal/bug-force-forgets-origin.md.
+// any store or member has told it. A maximum needs no agreement. See journal/bugs/force-forgets-origin.md.
 
 // Origin returns the highest origin heard, which is zero unless the cluster was restored.
 func (b *Coordinator) Origin() cell.Epoch { return b.origin }

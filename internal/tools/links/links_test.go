@@ -38,7 +38,7 @@ func anchors(page string) (names []string) {
 }
 
 func TestRelativeLinksResolve(t *testing.T) {
-	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "spec/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md", "spec/*.md"} {
 		pages, err := fs.Glob(repository, pattern)
 		if len(pages) == 0 {
 			t.Fatalf("no page matches %s: %v", pattern, err)

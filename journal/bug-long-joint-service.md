@@ -1,20 +1,0 @@
-# A long joint service trims no log, and feeds no spare
-
-**Open. Found** by an independent tester who read the code of [joint service](bug-waits-without-a-controller.md#a-planned-move-that-loses-the-quorum).
-
-**How it shows.** In the simulator the members are lost while a pair swaps roles. After five minutes of writes the pair has trimmed none of them, and the spare has none. A cell that was serving does both.
-So the cell's log grows for as long as the controller is away, on top of the log's limit. If the spare is not in the next pair, the new writes have two copies. Both end with the move.
-
-The tester also asked about the backup's cuts. Those need a leader, and a leader promotes a plan or gives it up within seconds, so joint service holds back none by itself.
-
-**Cause.** Until a cell is serving, its copies keep all above the record's base, from which a next standby's tail starts. Only the controller raises that. A plan gives its spare no part.
-
-| Option | Outcome |
-|---|---|
-| Trim whatever a plan has applied | Tried, in one line. The pair then trims, and 300 seeds of `TestUnfinishedPlans` pass. But it is unsafe by reading: a copy reports its plan's first entry in the log as the marker, and a promotion commits through that. After a trim it could be an entry that only the next home has |
-| The same, with the marker kept in memory | Built, and not kept. The pair trims, and 12,000 walks of the model with that rule and 600 seeds of `TestUnfinishedPlans` pass. But a copy then reports a log that begins above its last entry, and a failed plan raises the base into entries that no promoted pair wrote. The model has neither, and members of ee73f9b read those reports in an upgrade. Trimming alone also puts the spare out of the log's reach |
-| Feed the spare as a serving home does | Not built. A spare that is behind drops its log for a tail, and fetches no snapshot until the cell opens. It would also vote in a plan's disputes, which the model does not cover |
-
-The second and third look possible, and were not shown to be safe. No write is lost or refused as it stands, until a disk fills.
-
-**Tests.** `TestACellThatServesJointlyFeedsItsSpareAndTrims` is expected to fail. `TestAServingCellFeedsItsSpareAndTrimsWithoutAQuorum` is its control.
