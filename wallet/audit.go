@@ -109,7 +109,7 @@ func Audit(id cellgate.Cell, state kv.Reader) (Totals, error) {
 		visit func(key, value []byte)
 	}{
 		{tableAccount, a.account}, {tableOutbox, a.message}, {tableLedger, a.line},
-		{tableKey, a.outcome}, {tableCursor, a.cursor}, {tableRejected, a.rejected},
+		{tableKey, a.outcome}, {tableCursor, a.cursor}, {tableRejected, a.rejected}, {tableReturn, a.returned},
 	} {
 		t.scan(state, pass.table.key(nil), pass.table.end(), func(key, value []byte) bool {
 			pass.visit(key, value)
@@ -238,6 +238,12 @@ func (a *auditor) outcome(key, value []byte) {
 	if o.returned {
 		a.returns -= fingerprint(string(id), string(name), 0)
 	}
+}
+
+func (a *auditor) returned(key, _ []byte) {
+	id, rest := splitKey(key)
+	debit, _ := cutOrdered(rest, ascending)
+	a.returns -= fingerprint(string(id), a.tables.line(string(id), debit).Key, 0)
 }
 
 // inflow returns the flow that a key of tableCursor or tableRejected names.

@@ -27,8 +27,14 @@ const (
 	tableOutbox      table = 'o' // message id              -> message
 	tableBacklog     table = 'p' // destination cell        -> backlog; must follow tableOutbox, see outbox.load
 	tableRejected    table = 'r' // source cell, message id -> the amount sent back
+	tableReturn      table = 't' // id, 0, a debit's version -> why it came back
 	tableDebt        table = 'w' // id                      -> the sum of its messages in backlogs
 )
+
+// AppendOnly has the first byte of each table whose rows are never changed or deleted. They are all that
+// grows with history: the other tables are bounded by the accounts, and by what is open or pending.
+const AppendOnly = string(tableEarlier) + string(tableImport) + string(tableKey) + string(tableLedger) +
+	string(tableNonce) + string(tableRejected) + string(tableReturn)
 
 func (t table) key(buf []byte) []byte { return append(buf[:0], byte(t)) }
 
@@ -48,6 +54,10 @@ func outcomeKey(buf []byte, id, key string) []byte {
 // No entry has version 0, so that key ends an account's ledger.
 func ledgerKey(buf []byte, id string, version uint64) []byte {
 	return appendOrdered(append(append(tableLedger.key(buf), id...), 0), version, descending)
+}
+
+func returnKey(buf []byte, id string, debit uint64) []byte {
+	return appendOrdered(append(append(tableReturn.key(buf), id...), 0), debit, ascending)
 }
 
 func cursorKey(buf []byte, from cellgate.Cell) []byte {
@@ -155,7 +165,8 @@ type request struct {
 // at its entry, which holds the request and the result. A decline holds both itself.
 // A cancelled key is stored as a decline with KeyCancelled and no request.
 type outcome struct {
-	version  uint64 // zero for a decline
+	version uint64 // zero for a decline
+	// returned is set only in a row that was written before there was a tableReturn.
 	returned bool
 
 	decline Code

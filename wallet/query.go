@@ -85,10 +85,10 @@ func (m *Machine) transferStatus(c *Command) Result {
 	}
 	status := Completed
 	switch {
-	case o.returned:
-		status = Returned
 	case debit.message != cellgate.Mark{} && t.has(outboxKey(t.key, debit.message)):
 		status = Pending
+	case o.returned || t.has(returnKey(t.key, c.Account, o.version)):
+		status = Returned
 	}
 	return Result{Transfer: Transfer{To: debit.Counterparty, Amount: -debit.Amount, Status: status}}
 }

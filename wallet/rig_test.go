@@ -4,6 +4,7 @@ import (
 	"maps"
 	"reflect"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/ferrowise/cellgate"
@@ -47,11 +48,28 @@ func (h *home) stamp() cellgate.Stamp {
 	return h.at
 }
 
+// strictTx fails a test in which a row of an AppendOnly table is changed.
+type strictTx struct {
+	kv.Memory
+	tb testing.TB
+}
+
+func (h *home) tx() kv.Tx { return strictTx{h.end, h.TB} }
+
+func (s strictTx) Put(key, value []byte) { s.check(key); s.Memory.Put(key, value) }
+func (s strictTx) Delete(key []byte)     { s.check(key); s.Memory.Delete(key) }
+
+func (s strictTx) check(key []byte) {
+	if strings.IndexByte(AppendOnly, key[0]) >= 0 && s.Memory[string(key)] != nil {
+		s.tb.Fatalf("the append-only row %q was changed", key)
+	}
+}
+
 // start runs a command, and leaves a write uncommitted.
 func (h *home) start(c Command) Result {
 	h.Helper()
 	if c.Op.Writes() {
-		return h.result(h.Execute(h.end, h.stamp(), c.Encode(nil)))
+		return h.result(h.Execute(h.tx(), h.stamp(), c.Encode(nil)))
 	}
 	return h.result(h.Query(h.applied, c.Encode(nil)))
 }
@@ -111,14 +129,14 @@ func (h *home) batch(to *home) []byte {
 
 // receive commits, because an acknowledgement leaves only from applied state.
 func (h *home) receive(from *home, batch []byte) []byte {
-	ack, err := h.Receive(h.end, h.stamp(), from.id, batch)
+	ack, err := h.Receive(h.tx(), h.stamp(), from.id, batch)
 	must(h, err)
 	h.commit()
 	return ack
 }
 
 func (h *home) settle(from *home, ack []byte) {
-	must(h, h.Settle(h.end, h.stamp(), from.id, ack))
+	must(h, h.Settle(h.tx(), h.stamp(), from.id, ack))
 }
 
 func (h *home) deliver(to *home) {

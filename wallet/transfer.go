@@ -91,8 +91,7 @@ func (m *Machine) giveBack(msg message, at cellgate.Stamp) {
 	}
 	e := Entry{Kind: KindTransferReturn, Amount: msg.amount, Key: msg.key, Counterparty: msg.to}
 	t.post(msg.from, a, line{Entry: e}, at.UnixMicro)
-	o.returned = true
-	t.putOutcome(msg.from, msg.key, o)
+	t.put(returnKey(t.key, msg.from, o.version), func(k *codec.Coder) { codec.Uint(k, new(Code)) })
 }
 
 // Pending implements cellgate.Machine.

@@ -32,10 +32,11 @@ func (m *Machine) importOnce(c *Command, at cellgate.Stamp) Result {
 	codeOpened := func(k *codec.Coder) { codec.Int(k, &r.Imported.Opened) }
 	switch {
 	case c.Key == "":
-	case r.Imported.Opened > 0:
-		t.put(importKey(t.key, c.Key), codeOpened)
-	case t.get(importKey(t.key, c.Key), codeOpened):
+	case r.Imported.Opened == 0:
+		t.get(importKey(t.key, c.Key), codeOpened)
 		r.Imported.Existing -= r.Imported.Opened
+	case !t.has(importKey(t.key, c.Key)):
+		t.put(importKey(t.key, c.Key), codeOpened)
 	}
 	return r
 }
