@@ -13,6 +13,8 @@ type App struct {
 	// Open starts a cell's Machine on its state, and must not keep that reader. A
 	// failover waits for it, so it should read little.
 	Open func(id Cell, state kv.Reader) (Machine, error)
+	// Schema names the tables that are append-only. All others are kept in memory, if they fit.
+	Schema kv.Schema
 	// AccessHints are hints for the storage engine.
 	AccessHints kv.AccessHints
 

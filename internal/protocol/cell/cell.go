@@ -69,6 +69,8 @@ type Entry struct {
 	// Changes is what the entry does to the state, in the form of kv.Changes.
 	// It is empty for a marker and for a write that changed nothing.
 	Changes []byte
+	// Digest says what the state's digests are after the entry; see package integrity. Logs store it, and archives do not.
+	Digest []byte
 	// Reads has the keys and values of the home's state that the entry was made
 	// from, in the same form. It is for the standby to check, and is not stored.
 	Reads []byte

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -77,6 +78,28 @@ type Disk interface {
 	// true the state is kept where an operator can find it. A crash may leave
 	// either of the two as it was.
 	Erase(aside bool) Ticket
+}
+
+// Audited is how a state tells by itself that it is wrong. Every read checks the row's checksum, and Apply
+// each entry's digest. A failed check gives an error that wraps integrity.ErrWrong. The state is then not
+// Sound, even after a restart, until it has been replaced or has passed an audit.
+type Audited interface {
+	// Digests returns those of the applied state, as the log has given them.
+	Digests() integrity.Digests
+	// Prove is like Get. proven says that the answer, be it a row or none, has been checked against
+	// digests in memory that add up to the log's, and so is not stale.
+	Prove(key []byte) (value []byte, proven bool, err error)
+	// Reread is like Get, but reads the rows that an Audit does, and trusts no filter.
+	Reread(key []byte) ([]byte, error)
+	// Audit begins at once to add up the rows of the tables from first through last, and to compare the sums
+	// with their digests. It does not wait.
+	Audit(first, last byte) Audit
+}
+
+// Audit is one that has begun. Its caller may abandon it.
+type Audit interface {
+	// Result does not wait. If the state is replaced or erased meanwhile, it may be anything.
+	Result() (done bool, err error)
 }
 
 // Machine is the application in a cell, for one term of a home.

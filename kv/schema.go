@@ -1,0 +1,32 @@
+package kv
+
+import (
+	"errors"
+	"strings"
+)
+
+// ErrMissing is a Machine's word that a row which must exist does not. The copy then audits its Numbered tables.
+var ErrMissing = errors.New("a row that another one points at is missing")
+
+// Schema says how an application uses its tables. A table is all the keys with one first byte, and each field
+// lists such bytes. The tables that it does not list are the hot state, which a cell's home keeps in memory.
+//
+// A later version of an application may list more tables, or fewer.
+type Schema struct {
+	// AppendOnly tables have rows that are never changed or deleted, so they may grow without
+	// limit. A call that tries either is undone. To tell, a Put looks its key up, unless the call has.
+	// A query that finds no row there, or scans, waits for the standby to confirm that none is missing.
+	AppendOnly string
+	// Numbered tables are append-only too, and cheaper. Their keys count up from a number in the hot
+	// state, as a ledger's do from its account's version. So a new key needs no lookup on disk, and
+	// the Machine must notice a missing row itself, and return an error that wraps ErrMissing.
+	Numbered string
+}
+
+// IsAppendOnly reports whether a table is listed in either field.
+func (s Schema) IsAppendOnly(table byte) bool {
+	return strings.IndexByte(s.AppendOnly, table) >= 0 || s.IsNumbered(table)
+}
+
+// IsNumbered reports whether a table is listed in Numbered.
+func (s Schema) IsNumbered(table byte) bool { return strings.IndexByte(s.Numbered, table) >= 0 }
