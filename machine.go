@@ -2,6 +2,7 @@ package cellgate
 
 import (
 	"errors"
+	"time"
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -26,6 +27,10 @@ type Stamp struct {
 	Mark Mark
 	// UnixMicro is the home's wall clock, which may jump.
 	UnixMicro int64
+	// Age is the cell's own clock, by which timers go. It rises with the home's monotonic clock, and stands still
+	// while the cell has no home. A move may take it back, but never past an entry that set, cancelled or fired
+	// a timer. It is zero unless the machine is a TimedMachine.
+	Age time.Duration
 }
 
 // ErrMachine means that a Machine could make no sense of a state that the disk
