@@ -31,6 +31,7 @@ type File struct {
 	size    int64
 	batches []extent
 	sums    sums
+	ids     rewritten
 }
 
 // extent is the place of one batch in the spool.
@@ -62,6 +63,7 @@ func Read(ctx context.Context, source io.Reader, options Options) (*File, error)
 		err = f.findRepeats(ctx)
 	}
 	if !options.VerbatimIDs {
+		f.ids.refuse(&f.BadRows)
 		f.sums.refuse(&f.BadRows)
 	}
 	if err == nil && f.Accounts == 0 && f.BadRows.Count == 0 {
@@ -100,6 +102,7 @@ func (f *File) fill(ctx context.Context, t *table) error {
 			f.sums.add(r) // A bad row too: once it is mended or removed, a sum no longer adds up.
 		}
 		if err == nil {
+			f.ids.add(r)
 			if filled, ok := b.add(r); ok {
 				err = f.save(filled)
 			}

@@ -59,8 +59,6 @@ func (o Options) checkID(id string) error {
 		doubt = "begins or ends with a space or an invisible character"
 	case strings.ContainsRune(id, utf8.RuneError):
 		doubt = "has a character that was lost to a wrong encoding"
-	case strings.ContainsAny(id, "+") && scientific.MatchString(id):
-		doubt = "looks like a long number that a spreadsheet has rounded"
 	case strings.HasPrefix(id, `="`) || (id[0] == '#' || id[0] == 'E') && cellError.MatchString(id):
 		doubt = "looks like a spreadsheet's formula or error"
 	case slices.Contains(missing, id):
