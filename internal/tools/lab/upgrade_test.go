@@ -2,6 +2,7 @@ package lab_test
 
 import (
 	"archive/zip"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -67,11 +68,72 @@ func TestServesFromTheDataOfEarlierVersions(t *testing.T) {
 			if e, err := wallet.Deposit(ctx, "bob", 1); err != nil || e.Balance != 301 {
 				t.Errorf("a new deposit gave %+v, %v", e, err)
 			}
+			if !slices.Contains(withoutPending, filepath.Base(archive)) {
+				expectPendingSettled(t, wallet)
+			}
 			events := got(adminOf(t, l).Events(ctx, 0))
 			if !slices.ContainsFunc(events, func(e admin.Event) bool { return e.By == keptOperator }) {
 				t.Errorf("the operator's change is not among the members' %d events", len(events))
 			}
 		})
+	}
+}
+
+// withoutPending has the archives from before leavePending was written.
+var withoutPending = []string{"data-v1.zip", "data-ee73f9b.zip"}
+
+// leavePending has cy pay an account whose cell has lost its pair, and an unopened id of the same cell.
+func leavePending(t *testing.T, l *lab.Lab, wallet *client.Client) {
+	ctx := t.Context()
+	cells := got(l.Status(ctx)).Cells
+	pairOf := func(id string) []string {
+		return []string{cells[cell.Of(id)].HomeStore, cells[cell.Of(id)].StandbyStore}
+	}
+	find := func(prefix string, fits func(id string) bool) string {
+		for i := 0; ; i++ {
+			if id := fmt.Sprint(prefix, i); fits(id) {
+				return id
+			}
+		}
+	}
+	payee := find("payee", func(id string) bool {
+		return !slices.Contains(pairOf("cy"), pairOf(id)[0]) && !slices.Contains(pairOf("cy"), pairOf(id)[1])
+	})
+	unopened := find("unopened", func(id string) bool { return cell.Of(id) == cell.Of(payee) })
+	got(wallet.Open(ctx, "cy"))
+	got(wallet.Open(ctx, payee))
+	got(wallet.Deposit(ctx, "cy", 100, client.WithKey("pay")))
+	for _, store := range pairOf(payee) {
+		done(t, l.Kill(store))
+	}
+	for key, to := range map[string]string{"waiting": payee, "waiting-astray": unopened} {
+		got(wallet.Transfer(ctx, "cy", to, 20, client.WithKey(key)))
+		if transfer := got(wallet.TransferStatus(ctx, "cy", key)); transfer.Status != client.Pending {
+			t.Fatalf("a transfer to a closed cell is %+v", transfer)
+		}
+	}
+}
+
+func expectPendingSettled(t *testing.T, wallet *client.Client) {
+	paid, astray := settled(t, wallet, "cy", "waiting"), settled(t, wallet, "cy", "waiting-astray")
+	if paid.Status != client.Completed || astray.Status != client.Returned {
+		t.Errorf("the pending transfers became %+v and %+v", paid, astray)
+	}
+	if ledger := ledgerOf(t, wallet, paid.To); !slices.Equal(ledger, []string{"1 transfer_in 20 20 waiting cy"}) {
+		t.Errorf("the payee's ledger is %q", ledger)
+	}
+	if ledger := ledgerOf(t, wallet, "cy"); ledger[0] != "4 transfer_return 20 80 waiting-astray "+astray.To {
+		t.Errorf("the payer's ledger is %q", ledger)
+	}
+}
+
+func settled(t *testing.T, wallet *client.Client, id, key string) client.Transfer {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		if transfer := got(wallet.TransferStatus(ctx, id, key)); transfer.Status != client.Pending {
+			return transfer
+		}
 	}
 }
 
@@ -105,9 +167,7 @@ func TestKeepData(t *testing.T) {
 	got(wallet.Transfer(ctx, "ada", "bob", 300, client.WithKey("rent")))
 	got(wallet.Transfer(ctx, "ada", "nobody", 50, client.WithKey("astray")))
 	for _, key := range []string{"rent", "astray"} {
-		for got(wallet.TransferStatus(ctx, "ada", key)).Status == client.Pending {
-			time.Sleep(10 * time.Millisecond)
-		}
+		settled(t, wallet, "ada", key)
 	}
 	ada := got(l.Status(ctx)).Cells[cell.Of("ada")]
 	for _, store := range []string{ada.HomeStore, ada.StandbyStore, ada.SpareStore} {
@@ -116,6 +176,7 @@ func TestKeepData(t *testing.T) {
 	}
 	got(wallet.Withdraw(ctx, "ada", 7, client.WithKey("logged")))
 	got(adminOf(t, l).Change(ctx, admin.Change{Request: failover.Request{Op: failover.OpHold, By: keptOperator, Reason: "kept", For: time.Minute}}))
+	leavePending(t, l, wallet)
 	done(t, l.Down())
 
 	data := filepath.Join(l.Dir(), "data")
