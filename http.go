@@ -18,7 +18,7 @@ const (
 // MaxPathSegments bounds the slashes in an Endpoint.Path, and MaxHeaders the length of App.Headers.
 const MaxPathSegments, MaxHeaders = 7, 5
 
-// MaxCommandBytes bounds a Command's Body and Annex together. Past it, the request gets 413.
+// MaxCommandBytes bounds a Command's Body. Past it, the request gets 413.
 const MaxCommandBytes = 1536 << 10
 
 // Endpoint is one method on one path. A request passes through Parse, one cell, and
@@ -83,9 +83,6 @@ type Command struct {
 	Cell Cell
 	// Body is for the cell's Machine. Equal requests should have equal bodies.
 	Body []byte
-	// Annex is appended to Body for the Machine. Nodes of earlier releases drop it,
-	// so it is how a command gains a part that is safe to lose.
-	Annex []byte
 	// Cost is about how much of a store's time it may take, in reads of one record.
 	Cost uint32
 	// Items is the most that the result may list. Gateways ask for few long lists at once.

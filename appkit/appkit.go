@@ -168,7 +168,7 @@ func endpoint(name, method, path string, kind cellgate.Kind, body func(cellgate.
 			c.key, cost = checkName(r, "the Idempotency-Key header", string(key)), 6
 			body(r, &c)
 		}
-		return cellgate.Command{Cell: cellgate.CellOf(c.id), Body: encode(nil, c.codeBody), Annex: encode(nil, c.codeAnnex), Cost: cost}
+		return cellgate.Command{Cell: cellgate.CellOf(c.id), Body: encode(nil, c.code), Cost: cost}
 	}
 	return Op{
 		name: name, run: run, params: slices.DeleteFunc(slices.Clone(wildcards), func(w string) bool { return w == "id" }),

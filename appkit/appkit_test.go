@@ -93,7 +93,8 @@ func (h *home) stamp() cellgate.Stamp {
 }
 
 func posting(id, key string, n note) []byte {
-	c := command{call: call{op: "post", id: id, input: marshal(n)}, key: key, verb: execute}
+	c := command{call: call{op: "post", id: id, input: marshal(n), sent: marshal(n)}, key: key, verb: execute}
+	c.fingerprint.digest = c.digestAsSent()
 	return encode(nil, c.code)
 }
 

@@ -19,10 +19,7 @@ var fitted = param{}
 
 // decodeBody reads a write's input into v, and drops none of it.
 func (c *call) decodeBody(v any) error {
-	if c.sent != nil {
-		return jsonbody.Decode(c.sent, v)
-	}
-	return unmarshalWhole(c.input, v)
+	return jsonbody.Decode(c.sent, v)
 }
 
 // decodeMessage reads a message's input into v, and drops none of one that was fitted.

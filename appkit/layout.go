@@ -78,30 +78,17 @@ type command struct {
 	call
 	key  string
 	verb byte
-	// fingerprint is made by the gateway. It comes with sent, in the annex.
+	// fingerprint is made by the gateway. It comes with sent.
 	fingerprint fingerprint
 }
 
 func (c *command) code(k *codec.Coder) {
-	c.codeBody(k)
-	c.codeAnnex(k)
-}
-
-func (c *command) codeBody(k *codec.Coder) {
 	codec.Uint(k, &c.verb)
 	c.call.code(k)
 	codec.String(k, &c.key)
+	codec.Bytes(k, &c.sent)
+	c.fingerprint.code(k)
 }
-
-func (c *command) codeAnnex(k *codec.Coder) {
-	if c.hasAnnex() || k.Reading() && len(k.Buffer()) > 0 {
-		codec.Bytes(k, &c.sent)
-		c.fingerprint.code(k)
-	}
-}
-
-// hasAnnex is false for a read, and if a node of an earlier release was on the way.
-func (c *command) hasAnnex() bool { return len(c.fingerprint.digest) > 0 }
 
 // answer is JSON, or else a problem.
 type answer struct {

@@ -145,9 +145,7 @@ func (e *entry) write(c command) ([]byte, error) {
 	}
 	o := outcome{c.digest(), a}
 	e.Put(keyOf(tableKey, c.id, c.key), encode(nil, o.code))
-	if c.hasAnnex() {
-		e.Put(keyOf(tableFingerprint, c.id, c.key), encode(nil, c.fingerprint.code))
-	}
+	e.Put(keyOf(tableFingerprint, c.id, c.key), encode(nil, c.fingerprint.code))
 	return result(recorded, a), e.enqueue()
 }
 

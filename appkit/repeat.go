@@ -47,9 +47,6 @@ func (c call) digestAsSent() []byte {
 // repeats reports whether a command is the request that has its key. Without a fingerprint, "no" is not sure.
 func (c command) repeats(state getter, o outcome, op Op) (repeat, sure bool, _ error) {
 	same := bytes.Equal(o.request, c.digest())
-	if !c.hasAnnex() {
-		return same, true, nil
-	}
 	var first fingerprint
 	if found, err := read(state, keyOf(tableFingerprint, c.id, c.key), first.code); found || err != nil {
 		return same && !first.lossy && !c.fingerprint.lossy || bytes.Equal(first.digest, c.fingerprint.digest), true, err

@@ -120,14 +120,16 @@ func (c *cluster) call(op, id, key, body string) string {
 	if r.failure != "" {
 		return "400 " + r.failure
 	}
-	if len(cmd.Body)+len(cmd.Annex) > cellgate.MaxCommandBytes {
+	if len(cmd.Body) > cellgate.MaxCommandBytes {
 		return "413"
 	}
 	var result []byte
-	if whole := slices.Concat(cmd.Body, cmd.Annex); e.Kind == cellgate.Read {
-		result = must(c.home(cmd.Cell).Query(c.states[cmd.Cell], whole))
+	if e.Kind == cellgate.Read {
+		result = must(c.home(cmd.Cell).Query(c.states[cmd.Cell], cmd.Body))
 	} else {
-		result = c.entry(cmd.Cell, func(m cellgate.Machine, tx kv.Tx, at cellgate.Stamp) ([]byte, error) { return m.Execute(tx, at, whole) })
+		result = c.entry(cmd.Cell, func(m cellgate.Machine, tx kv.Tx, at cellgate.Stamp) ([]byte, error) {
+			return m.Execute(tx, at, cmd.Body)
+		})
 	}
 	answer := must(e.Render(nil, cellgate.Reply{Command: cmd.Body, Result: result}))
 	text := string(answer.Body)

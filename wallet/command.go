@@ -127,18 +127,9 @@ func (c *Command) validateImport() error {
 
 // Encode appends the command to buf. Equal requests have equal encodings.
 func (c *Command) Encode(buf []byte) []byte {
-	body, annex := c.EncodeParts(buf)
-	return append(body, annex...)
-}
-
-// EncodeParts is Encode, split into the Body and the Annex of a cellgate.Command.
-func (c *Command) EncodeParts(buf []byte) (body, annex []byte) {
 	w := codec.Writer(buf)
-	c.codeBody(&w)
-	body = w.Buffer()
-	w = codec.Writer(nil)
-	c.codeAnnex(&w)
-	return body, w.Buffer()
+	c.code(&w)
+	return w.Buffer()
 }
 
 // Decode replaces c with the command in buf, or returns codec.ErrMalformed. It
@@ -162,21 +153,11 @@ func Subject(command []byte) (account, key []byte) {
 }
 
 func (c *Command) code(k *codec.Coder) {
-	c.codeBody(k)
-	c.codeAnnex(k)
-}
-
-func (c *Command) codeAnnex(k *codec.Coder) {
-	if c.Op == OpImport && (c.Key != "" || k.Reading() && len(k.Buffer()) > 0) {
-		codec.String(k, &c.Key)
-	}
-}
-
-func (c *Command) codeBody(k *codec.Coder) {
 	codeVersion(k)
 	codec.Uint(k, &c.Op)
 	if c.Op == OpImport {
 		codec.Slice(k, &c.Accounts, MaxImportBatch, codeOpening)
+		codec.String(k, &c.Key)
 		return
 	}
 	codec.String(k, &c.Account)

@@ -85,7 +85,7 @@ func (r *request) parse(e *endpoint) (_ route.Request, items int, _ *problem) {
 	if r.problem != nil || !e.needsCell() {
 		return route.Request{}, 0, r.problem
 	}
-	if len(cmd.Body)+len(cmd.Annex) > cellgate.MaxCommandBytes {
+	if len(cmd.Body) > cellgate.MaxCommandBytes {
 		return route.Request{}, 0, errTooLarge.because("the request is too large for a cell")
 	}
 	return route.Request{
@@ -98,7 +98,6 @@ func (r *request) parse(e *endpoint) (_ route.Request, items int, _ *problem) {
 		Declared: declared,
 		Cost:     max(cmd.Cost, 1),
 		Body:     cmd.Body,
-		Annex:    cmd.Annex,
 	}, min(cmd.Items, pageWindowBytes), nil
 }
 

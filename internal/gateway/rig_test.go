@@ -104,7 +104,7 @@ func (f *fakeCluster) run(req *msg.Request) []byte {
 	}
 	f.position++
 	at := replica.Stamp{Mark: cell.Mark{Epoch: req.Epoch, Position: f.position}, UnixMicro: 1_800_000_000_500_000}
-	return must(f.machines[req.Cell].Execute(f.states[req.Cell], at, req.Command()))
+	return must(f.machines[req.Cell].Execute(f.states[req.Cell], at, req.Body))
 }
 
 // rig is a gateway on a loopback port in front of a fakeCluster.

@@ -78,7 +78,7 @@ type inbox struct {
 	sweepAt time.Duration
 }
 
-func requestSize(r *msg.Request) int { return len(r.Body) + len(r.Annex) + requestOverheadBytes }
+func requestSize(r *msg.Request) int { return len(r.Body) + requestOverheadBytes }
 
 // put queues a message, and reports whether there was room.
 func (in *inbox) put(a arrival) bool {

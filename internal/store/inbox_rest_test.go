@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ func TestInboxCountsNoBytesAtRest(t *testing.T) {
 				kinds := []msg.Message{
 					&msg.Append{Entries: []cell.Entry{{Changes: body()}, {}, {Changes: body()}}},
 					&msg.OutboxBatch{Body: body()}, &msg.OutboxAck{Body: body()}, &msg.Ack{},
-					&msg.Request{Cell: cell.ID(dice.IntN(4)), Body: body(), Annex: body(), Cost: dice.Uint32N(50), Timeout: time.Duration(dice.IntN(1000)) * time.Millisecond},
+					&msg.Request{Cell: cell.ID(dice.IntN(4)), Body: slices.Concat(body(), body()), Cost: dice.Uint32N(50), Timeout: time.Duration(dice.IntN(1000)) * time.Millisecond},
 				}
 				if !in.put(arrival{m: kinds[dice.IntN(len(kinds))], at: now}) {
 					dropped++

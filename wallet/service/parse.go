@@ -38,8 +38,8 @@ func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 		return cellgate.Command{}
 	}
 	const framingBytes = 24
-	body, annex := cmd.EncodeParts(make([]byte, 0, len(cmd.Account)+len(cmd.Key)+len(cmd.To)+framingBytes))
-	return cellgate.Command{Cell: cmd.Cell(), Body: body, Annex: annex, Cost: cmd.Cost(), Items: cmd.Limit}
+	body := cmd.Encode(make([]byte, 0, len(cmd.Account)+len(cmd.Key)+len(cmd.To)+framingBytes))
+	return cellgate.Command{Cell: cmd.Cell(), Body: body, Cost: cmd.Cost(), Items: cmd.Limit}
 }
 
 // nonce names one HTTP request, through all of the gateway's attempts at it.

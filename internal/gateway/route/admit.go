@@ -20,13 +20,12 @@ func (d *Dispatcher) admit(c *cellState) bool {
 // mergeKey is a Request without the caller's patience. The body names the account.
 type mergeKey struct {
 	body    string
-	annex   string
 	stamped bool
 	stamp   uint64
 }
 
 func keyOf(req Request) mergeKey {
-	return mergeKey{string(req.Body), string(req.Annex), req.Stamped, uint64(req.Stamp)}
+	return mergeKey{string(req.Body), req.Stamped, uint64(req.Stamp)}
 }
 
 // maybeMerge adds the waiter to an equal write that is held for a switch, so

@@ -25,8 +25,8 @@ type Request struct {
 	Waited time.Duration
 	// Cost is the work that it asks of a store, in the application's cheapest requests.
 	Cost uint32
-	// Body and Annex must not change afterwards.
-	Body, Annex []byte
+	// Body must not change afterwards.
+	Body []byte
 }
 
 // Outcome is how a request ended.

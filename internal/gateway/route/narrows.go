@@ -70,7 +70,7 @@ func (u *uplink) rehearse(l *link, m *msg.Request) {
 	case u.now-l.owedSince < l.latency+rehearsalLag:
 		l.dummyAt = u.now
 		u.stats.Queries++
-		u.net.Send(l.usual, &msg.Request{ID: questionID(l.store, u.now), Cell: m.Cell, Timeout: m.Timeout, Body: make([]byte, len(m.Body)+len(m.Annex))})
+		u.net.Send(l.usual, &msg.Request{ID: questionID(l.store, u.now), Cell: m.Cell, Timeout: m.Timeout, Body: make([]byte, len(m.Body))})
 	case l.racedAt < began:
 		u.race(l)
 	}

@@ -1,7 +1,6 @@
 package msg
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/codec"
@@ -34,8 +33,6 @@ type Request struct {
 	Store cell.NodeID
 	// Patience is how long its caller is likely to wait in all, or zero if that is unknown.
 	Patience time.Duration
-	// Annex continues Body, and is safe to lose.
-	Annex []byte
 	// AsOf, if not zero, asks for Reply.Predates.
 	AsOf cell.Epoch
 	// MayShare says that a write has a key, and may be given the result of an equal one that said so too.
@@ -47,9 +44,6 @@ type Request struct {
 // Dummy reports whether the request is in no epoch and for no store. It is sent only to load a path, so the next hop
 // refuses it at once.
 func (m *Request) Dummy() bool { return m.Epoch == 0 && m.Store == 0 }
-
-// Command returns what the cell's machine is to run.
-func (m *Request) Command() []byte { return append(slices.Clip(m.Body), m.Annex...) }
 
 // Status is the fate of a Request.
 type Status uint8
@@ -167,7 +161,6 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Bytes(c, &m.Body)
 	codec.Uint(c, &m.Store)
 	codec.Int(c, &m.Patience)
-	codec.Bytes(c, &m.Annex)
 	codec.Uint(c, &m.AsOf)
 	codec.Bool(c, &m.MayShare)
 	codec.Bool(c, &m.Opened)

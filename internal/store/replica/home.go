@@ -187,7 +187,7 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 		inquiry = &inquiryTx{Tx: tx, keys: map[string]bool{}}
 		tx = inquiry
 	}
-	result, err := h.machine.Execute(tx, h.begin(), r.Command())
+	result, err := h.machine.Execute(tx, h.begin(), r.Body)
 	if err != nil {
 		h.fail(from, r.ID, msg.Unavailable)
 		h.discard(err)
@@ -202,7 +202,7 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 	h.appendEntry()
 	h.deferrable = 0
 	if r.MayShare {
-		h.recent.add(r.Command(), firstResult{h.log.last(), result})
+		h.recent.add(r.Body, firstResult{h.log.last(), result})
 	}
 	h.hold(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result, Predates: inquiry != nil && h.log.unchangedSince(r.AsOf, inquiry.keys)})
 }

@@ -78,7 +78,7 @@ func TestAnInquirySaysWhetherItsResultPredatesTheNextEpoch(t *testing.T) {
 	stamp := s.record.Epoch
 	a.ask(t, s, msg.Request{Write: true, Body: []byte("+own")})
 	s.play(t, "isolate\nplan b b a\ntell a b\nrun 500ms\nopen\ntell a b\nrun 100ms")
-	b.ask(t, s, msg.Request{Write: true, Body: []byte("+tw"), Annex: []byte("in")})
+	b.ask(t, s, msg.Request{Write: true, Body: []byte("+twin")})
 	for command, want := range map[string]bool{"?own": true, "?twin": false, "from memory": false} {
 		if r := b.ask(t, s, msg.Request{Write: true, Body: []byte(command), AsOf: stamp}); r.Status != msg.Done || r.Predates != want {
 			t.Errorf("%s got %+v", command, r)

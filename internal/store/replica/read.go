@@ -45,7 +45,7 @@ func (h *home) query(from msg.Addr, r *msg.Request) {
 		w = &witness{home: h}
 		state = w
 	}
-	result, err := h.machine.Query(state, r.Command())
+	result, err := h.machine.Query(state, r.Body)
 	if err != nil {
 		h.fail(from, r.ID, msg.Unavailable)
 		if !errors.Is(err, ErrMachine) { // a query spoils nothing

@@ -59,7 +59,7 @@ func (w *recentWrites) find(r *msg.Request) (first firstResult, found bool) {
 	if !r.MayShare {
 		return first, false
 	}
-	command := r.Command()
+	command := r.Body
 	first, found = w.newer[string(command)]
 	if !found {
 		first, found = w.older[string(command)]
