@@ -119,3 +119,20 @@ func TestAShortTableCostsOnlyItsCopy(t *testing.T) {
 		t.Errorf("it ended with %v, and the copy is sound: %t", err, e.copies[1].Sound())
 	}
 }
+
+func TestADiskThatCannotBeMeasuredCostsNothing(t *testing.T) {
+	h := newHolder(t)
+	must(t, h.Close())
+	h.Engine = open(t, Options{
+		FS: errorfs.Wrap(h.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpGetDiskUsage {
+				return syscall.EIO
+			}
+			return nil
+		})),
+		Failed:  func(err error) { t.Errorf("the store stopped: %v", err) },
+		Damaged: func(_ cell.ID, err error) { t.Errorf("the copy stood down: %v", err) },
+	})
+	h.age(10)
+	h.awaitCompaction()
+}

@@ -88,8 +88,9 @@ func (g *gate) run(db pebble.DBForCompaction) {
 	}
 }
 
-// failed takes the error of a compaction, the only work that Pebble does here in the background.
-// It is called with the database locked.
+// failed takes the error of a compaction, with the database locked. Pebble has four other sources of background
+// errors, and none arises here: nothing is put in its memtables, its tables' statistics and its validation
+// of ingested tables are off, and usageFS hides failures to measure the disk.
 func (g *gate) failed(err error) {
 	err = asDamage(err)
 	if isPassing(err) {

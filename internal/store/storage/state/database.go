@@ -23,7 +23,7 @@ var markKey = []byte("\x00applied")
 func (s *State) options() *pebble.Options {
 	f := s.folder
 	o := tableOptions()
-	o.FS, o.Cache, o.FileCache = orderedFS{s.fs}, f.cache, f.files
+	o.FS, o.Cache, o.FileCache = usageFS{orderedFS{s.fs}}, f.cache, f.files
 	o.Logger = logger{f.Log.With("cell", s.name.cell), f.fail}
 	o.DisableWAL, o.MemTableSize = true, 16<<10
 	o.DisableTableStats = true
@@ -276,6 +276,18 @@ func (o orderedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 		}
 	}
 	return o.FS.Create(path, category)
+}
+
+// usageFS keeps a failure to measure the disk from Pebble, which would report it as it does a failed
+// compaction. Pebble only paces its work by that figure, and goes on with the last one.
+type usageFS struct{ vfs.FS }
+
+func (u usageFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := u.FS.GetDiskUsage(path)
+	if err != nil {
+		return usage, vfs.ErrUnsupported
+	}
+	return usage, nil
 }
 
 // unlockedFS lets a database be opened for writing while it is still open for
