@@ -72,7 +72,6 @@ type handler func(http.ResponseWriter, *http.Request) error
 func (c *controller) guard(slots chan struct{}, h handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		allowBrowsers(w, r)
-		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		if cfg := c.node.Config(); !cfg.AcceptsHeader(config.AdminToken, r.Header.Get("Authorization")) {
 			w.Header().Set("WWW-Authenticate", "Bearer")

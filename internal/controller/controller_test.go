@@ -143,6 +143,22 @@ func TestBadCallsAreRefused(t *testing.T) {
 	}
 }
 
+func TestNoAnswerOfAMemberMayBeCached(t *testing.T) {
+	g := startGroup(t)
+	base, client := g.cfg.URL(g.nodes[g.leaderStatus().Leader].Self), must(g.cfg.HTTPClient(cell.RoleController))
+	defer client.CloseIdleConnections()
+	for _, path := range []string{"/v1/status", "/v1/changes", "/v1/none", "/", "/none"} {
+		resp, err := client.Do(must(http.NewRequestWithContext(t.Context(), "GET", base+path, nil)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		resp.Body.Close()
+		if got := resp.Header.Get("Cache-Control"); got != "no-store" {
+			t.Errorf("%s got %d with Cache-Control %q", path, resp.StatusCode, got)
+		}
+	}
+}
+
 func TestEveryMetricIsDocumented(t *testing.T) {
 	g := startGroup(t)
 	docs, found := string(must(os.ReadFile("../../docs/monitoring.md"))), 0

@@ -50,6 +50,8 @@ func (a *answer) setJSON(body []byte) {
 // encode finishes the answer. Its result is valid until release.
 func (a *answer) encode(now time.Time, withBody bool) []byte {
 	a.header("Date", dateOf(now))
+	// A cache on the way would give out an old balance, and to callers who have no token.
+	a.header("Cache-Control", "no-store")
 	a.numberHeader("Content-Length", uint64(len(a.body)))
 	b := strconv.AppendInt(append(a.wire[:0], answerStart...), int64(a.status), 10)
 	b = append(append(append(b, ' '), http.StatusText(a.status)...), "\r\n"...)

@@ -32,7 +32,8 @@ import (
 
 // The limits of the HTTP server.
 const (
-	maxHeaderBytes = 4 << 10
+	// maxHeaderBytes leaves room for the 8 KiB of baggage that a tracing library may add.
+	maxHeaderBytes = 16 << 10
 	maxBodyBytes   = 1 << 20
 	// smallBodyBytes is the most that a caller without a token may send.
 	smallBodyBytes = 4 << 10

@@ -33,7 +33,7 @@ type HTTPLimits struct {
 	PerSecond int
 }
 
-// Serve serves HTTP within limits until ctx ends.
+// Serve serves HTTP within limits until ctx ends. No answer may be cached.
 func (n *Node) Serve(ctx context.Context, listener net.Listener, handler http.Handler, limits HTTPLimits) error {
 	var files unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &files); err != nil {
@@ -44,6 +44,7 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener, handler http.Ha
 	accepts, requests := pace(), pace()
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Cache-Control", "no-store")
 			if err := requests.Wait(r.Context()); err != nil {
 				w.WriteHeader(http.StatusServiceUnavailable)
 				return

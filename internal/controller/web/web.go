@@ -3,6 +3,7 @@
 package web
 
 import (
+	"cmp"
 	"embed"
 	"io/fs"
 	"net/http"
@@ -25,7 +26,11 @@ func Mount(mux *http.ServeMux) {
 		h.Set("Content-Security-Policy", policy)
 		h.Set("X-Content-Type-Options", "nosniff")
 		h.Set("Referrer-Policy", "no-referrer")
-		h.Set("Cache-Control", "no-cache")
+		// The file server would drop Cache-Control from its own refusal.
+		if _, err := fs.Stat(page, cmp.Or(r.PathValue("file"), ".")); err != nil {
+			http.NotFound(w, r)
+			return
+		}
 		serve.ServeHTTP(w, r)
 	}
 	mux.HandleFunc("GET /{$}", guarded)
