@@ -35,6 +35,15 @@ func (c *Coder) Reading() bool { return c.reading }
 // Buffer returns what has been written, or what is left to read.
 func (c *Coder) Buffer() []byte { return c.buf }
 
+// More reports whether to code a layout's optional last part: on writing if it is present, and on reading if
+// input is left. So a layout on disk can gain fields, and a record that has none of them stays as it was.
+func (c *Coder) More(present bool) bool {
+	if c.reading {
+		return len(c.buf) > 0
+	}
+	return present
+}
+
 // Fail marks the input as malformed.
 func (c *Coder) Fail() { c.failed, c.buf = true, nil }
 

@@ -1,0 +1,114 @@
+package outbox
+
+import (
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv/record"
+)
+
+// backlog is the ends of a linked list of the older messages for one cell. The
+// messages stay in Tables.Messages, and the links are in Tables.Links. A list is read by
+// key, where a range of keys would need a scan, which a write cannot afford.
+type backlog struct {
+	first, last   ID
+	count, exempt int
+}
+
+func (b *backlog) code(k *codec.Coder) {
+	b.first.CodeMark(k)
+	b.last.CodeMark(k)
+	codec.Int(k, &b.count)
+	var unused uint64 // A stored row may have any two numbers here.
+	codec.Uint(k, &unused)
+	codec.Uint(k, &unused)
+	if k.More(true) {
+		codec.Uint(k, &b.first.Index)
+		codec.Uint(k, &b.last.Index)
+		codec.Int(k, &b.exempt)
+	}
+}
+
+// add lengthens b in memory alone.
+func (b *backlog) add(m message) {
+	if b.count == 0 {
+		b.first = m.id
+	}
+	if m.Exempt {
+		b.exempt++
+	}
+	b.last, b.count = m.id, b.count+1
+}
+
+func (b *backlog) push(r rows, m message) {
+	if b.count > 0 {
+		r.state.Put(r.idKey(r.Tables.Links, b.last), m.id.codeRecord)
+	}
+	b.add(m)
+	r.addDebt(m.Sender, m.Amount)
+}
+
+// next reads the first message, and shortens b in memory alone.
+func (b *backlog) next(r rows) message {
+	key := r.idKey(r.Tables.Messages, b.first)
+	value := r.state.Value(key)
+	if len(value) == 0 {
+		r.state.Fail(key, record.ErrMissing)
+	}
+	m := r.storedMessage(key, value)
+	if b.count == 1 {
+		*b = backlog{}
+		return m
+	}
+	if m.Exempt {
+		b.exempt--
+	}
+	b.first, b.count = r.id(r.idKey(r.Tables.Links, m.id)), b.count-1
+	if !m.id.Less(b.first) {
+		r.state.Fail(r.state.Key, record.ErrMissing)
+	}
+	return m
+}
+
+func (b *backlog) pop(r rows) message {
+	m := b.next(r)
+	if b.count > 0 {
+		r.state.Delete(r.idKey(r.Tables.Links, m.id))
+	}
+	r.addDebt(m.Sender, -m.Amount)
+	return m
+}
+
+// save must follow push and pop in the same entry.
+func (b *backlog) save(r rows, to cellgate.Cell) {
+	if key := r.cellKey(r.Tables.backlogs(), to); b.count == 0 {
+		r.state.Delete(key)
+	} else {
+		r.state.Put(key, b.code)
+	}
+}
+
+func (r rows) storedBacklog(key, value []byte) (to cellgate.Cell, b backlog) {
+	if len(key) != 2 || !r.state.Decode(key, value, b.code) || b.count <= 0 {
+		r.state.Fail(key, record.ErrMalformed)
+		return 0, backlog{}
+	}
+	return cellgate.Cell(key[1]), b
+}
+
+// debt returns the sum of a sender's messages in backlogs.
+func (r rows) debt(sender string) (debt int64) {
+	r.state.Get(append(r.key(r.Tables.Debts), sender...), func(k *codec.Coder) { codec.Int(k, &debt) })
+	return debt
+}
+
+func (r rows) addDebt(sender string, amount int64) {
+	if amount == 0 {
+		return
+	}
+	debt := r.debt(sender) + amount
+	if key := append(r.key(r.Tables.Debts), sender...); debt == 0 {
+		r.state.Delete(key)
+	} else {
+		r.state.Put(key, func(k *codec.Coder) { codec.Int(k, &debt) })
+	}
+}

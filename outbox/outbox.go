@@ -1,0 +1,240 @@
+package outbox
+
+import (
+	"bytes"
+	"math/bits"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/kv/record"
+)
+
+const (
+	// MaxQueueMessages is the number of unsettled messages for one cell at which Full is true.
+	// No limit is shared between destinations, so stuck cells cannot block the others.
+	MaxQueueMessages = 25_000
+	// RecentMessages is how many later messages a message may see in memory. It
+	// bounds a home's memory, and what a failover reads.
+	RecentMessages = 1024
+	// maxSpills keeps an entry short. More than one is due only in a state from
+	// before there were backlogs, whose whole outbox is above the low-water mark.
+	maxSpills = 32
+	// LowWaterEvery is the number of messages that leave memory between writes of the
+	// low-water mark. Open steps over those that are still above it.
+	LowWaterEvery = 256
+)
+
+// Config fits an Outbox to an application.
+type Config struct {
+	Tables Tables
+	// Describe returns the Envelope with which a payload was sent, or false if it is malformed.
+	Describe func(payload []byte) (Envelope, bool)
+}
+
+// Envelope is what an Outbox knows of a message.
+type Envelope struct {
+	To cellgate.Cell
+	// Exempt keeps the message out of the count for Full. It is for those that could not have been refused.
+	Exempt bool
+	// Amount, which is not negative, is what a rejection would give back to Sender. See Outbox.Owed.
+	Sender string
+	Amount int64
+}
+
+type message struct {
+	id ID
+	Envelope
+	payload []byte
+}
+
+// Outbox is one cell's messages, for one term of its home. It works on the record.State that it was opened
+// on, in the Machine's present call, and leaves failures there. What it has in memory follows the end
+// of the log, so a query may call only Has.
+//
+// Most messages are settled within a second. They are indexed in memory alone,
+// and Open finds them again above the low-water mark. One that is overtaken by
+// RecentMessages others is spilled to its destination's backlog, an index on
+// disk, and the low-water mark passes over it. So a stuck cell does not slow a failover.
+type Outbox struct {
+	rows
+	cell   cellgate.Cell
+	queues [cellgate.Cells]queue
+	// busy has a bit for each queue that is not empty.
+	busy [cellgate.Cells / 64]uint64
+	// size counts the unsettled messages, and backlogged those in backlogs.
+	size, backlogged int
+	// sent has the latest messages in order, settled or not, and last is the latest.
+	sent []sent
+	last ID
+	// owed adds up the messages in memory by sender, and holds no zeros.
+	owed map[string]int64
+	// sinceLowWater counts the messages that left memory since the low-water mark was written.
+	sinceLowWater int
+	// cursors caches Tables.Cursors. Zero means not read yet, or nothing there.
+	cursors [cellgate.Cells]ID
+	// batch is reused from call to call.
+	batch []message
+}
+
+// queue is the unsettled messages for one cell, in order of id: those in the
+// backlog, and then the recent ones.
+type queue struct {
+	backlog backlog
+	recent  []message
+	// exempt counts the recent ones that are.
+	exempt int
+}
+
+type sent struct {
+	to cellgate.Cell
+	id ID
+}
+
+func (q *queue) len() int { return q.backlog.count + len(q.recent) }
+
+// oldest returns the first id in a queue that is not empty.
+func (q *queue) oldest() ID {
+	if q.backlog.count > 0 {
+		return q.backlog.first
+	}
+	return q.recent[0].id
+}
+
+// Open reads the messages above the low-water mark, and the ends of each backlog. A scan
+// costs as much as the state's unflushed changes, so one covers both tables.
+func Open(config *Config, id cellgate.Cell, state *record.State) *Outbox {
+	o := &Outbox{rows: rows{config, state}, cell: id, owed: map[string]int64{}}
+	var above []message
+	state.Scan(appendID([]byte{o.Tables.Messages}, o.lowWater()), []byte{o.Tables.backlogs() + 1}, func(key, value []byte) {
+		if key[0] == o.Tables.Messages {
+			above = append(above, o.storedMessage(key, value))
+			return
+		}
+		to, b := o.storedBacklog(key, value)
+		o.queues[to].backlog = b
+		o.backlogged += b.count
+		o.resize(to, b.count)
+	})
+	for _, m := range above {
+		if o.queues[m.To].backlog.last.Less(m.id) {
+			o.remember(m)
+		}
+	}
+	return o
+}
+
+// Pending counts the unsettled messages.
+func (o *Outbox) Pending() int { return o.size }
+
+// Has reports whether a message is unsettled, by the state alone.
+func (o *Outbox) Has(id ID) bool { return o.state.Has(o.idKey(o.Tables.Messages, id)) }
+
+// Full reports whether a write that would send to a cell should be refused.
+func (o *Outbox) Full(to cellgate.Cell) bool {
+	q := &o.queues[to]
+	return q.len()-q.exempt-q.backlog.exempt >= MaxQueueMessages
+}
+
+// Owed adds up the Amounts of a sender's unsettled messages.
+func (o *Outbox) Owed(sender string) int64 {
+	if o.backlogged == 0 {
+		return o.owed[sender]
+	}
+	return o.owed[sender] + o.debt(sender)
+}
+
+// Send stores a copy of a message, as part of the write with the stamp at. It also spills the one that is no longer recent.
+func (o *Outbox) Send(at cellgate.Stamp, e Envelope, payload []byte) ID {
+	id := ID{Epoch: at.Mark.Epoch, Position: at.Mark.Position}
+	if o.last.Mark() == at.Mark {
+		id.Index = o.last.Index + 1
+	}
+	o.last = id
+	o.remember(message{id, e, bytes.Clone(payload)})
+	o.state.PutValue(o.idKey(o.Tables.Messages, id), payload)
+	for range min(len(o.sent)-RecentMessages, maxSpills) {
+		old := o.sent[0]
+		o.sent = o.sent[1:]
+		if recent := o.queues[old.to].recent; len(recent) > 0 && recent[0].id == old.id {
+			o.spill(old.to)
+		}
+	}
+	o.maybeRaiseLowWater(at)
+	return id
+}
+
+// resize notes that a queue's length has changed by n.
+func (o *Outbox) resize(to cellgate.Cell, n int) {
+	o.size += n
+	o.busy[to/64] &^= 1 << (to % 64)
+	if o.queues[to].len() > 0 {
+		o.busy[to/64] |= 1 << (to % 64)
+	}
+}
+
+func (o *Outbox) remember(m message) {
+	q := &o.queues[m.To]
+	q.recent = append(q.recent, m)
+	o.sent = append(o.sent, sent{m.To, m.id})
+	if m.Exempt {
+		q.exempt++
+	}
+	if m.Amount != 0 {
+		o.owed[m.Sender] += m.Amount
+	}
+	o.resize(m.To, 1)
+}
+
+// forget takes a queue's first recent message out of memory.
+func (o *Outbox) forget(q *queue) message {
+	m := q.recent[0]
+	q.recent[0] = message{}
+	q.recent = q.recent[1:]
+	if len(q.recent) == 0 {
+		q.recent = nil
+	}
+	if m.Exempt {
+		q.exempt--
+	}
+	if owed := o.owed[m.Sender] - m.Amount; owed == 0 {
+		delete(o.owed, m.Sender)
+	} else {
+		o.owed[m.Sender] = owed
+	}
+	o.sinceLowWater++
+	return m
+}
+
+func (o *Outbox) spill(to cellgate.Cell) {
+	q := &o.queues[to]
+	q.backlog.push(o.rows, o.forget(q))
+	q.backlog.save(o.rows, to)
+	o.backlogged++
+}
+
+// maybeRaiseLowWater records the oldest id in memory, or else the first of the present
+// entry, which is above no future id.
+func (o *Outbox) maybeRaiseLowWater(at cellgate.Stamp) {
+	if o.sinceLowWater < LowWaterEvery {
+		return
+	}
+	lowWater := ID{Epoch: at.Mark.Epoch, Position: at.Mark.Position}
+	for _, q := range o.busyQueues {
+		if len(q.recent) > 0 && q.recent[0].id.Less(lowWater) {
+			lowWater = q.recent[0].id
+		}
+	}
+	o.state.Put(o.key(o.Tables.LowWater), lowWater.codeRecord)
+	o.sinceLowWater = 0
+}
+
+// busyQueues yields the queues that are not empty, in order of destination.
+func (o *Outbox) busyQueues(yield func(cellgate.Cell, *queue) bool) {
+	for i, word := range o.busy {
+		for ; word != 0; word &= word - 1 {
+			to := cellgate.Cell(i*64 + bits.TrailingZeros64(word))
+			if !yield(to, &o.queues[to]) {
+				return
+			}
+		}
+	}
+}

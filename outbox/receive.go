@@ -1,0 +1,95 @@
+package outbox
+
+import (
+	"bytes"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/kv/record"
+)
+
+// Verdict is what a receiver makes of a message. The zero value accepts it.
+type Verdict struct {
+	// Reason, unless it is empty, rejects the message. It is kept for ever, and given to the sender.
+	Reason []byte
+	// Later leaves the message unhandled, with all those after it. The sender will offer them again.
+	Later bool
+}
+
+// Receive hands deliver each message of a batch that is new, and returns the acknowledgement. One that
+// was handled before gets its first verdict. A batch that cannot be read gets an acknowledgement that covers nothing.
+// deliver may call Send.
+func (o *Outbox) Receive(from cellgate.Cell, body []byte, deliver func(payload []byte) Verdict) []byte {
+	b := batch{route: route{from, o.cell}}
+	if !o.state.Parse(body, b.code) {
+		b.messages = nil
+	}
+	if o.cursors[from] == (ID{}) {
+		o.cursors[from] = o.id(o.cellKey(o.Tables.Cursors, from))
+	}
+	handled := o.cursors[from]
+	a := ack{b.route, make([]verdict, 0, len(b.messages))}
+	for _, m := range b.messages {
+		if !handled.Less(m.id) {
+			a.verdicts = append(a.verdicts, o.firstVerdict(from, m.id))
+			continue
+		}
+		v := deliver(m.payload)
+		if v.Later {
+			break
+		}
+		o.advance(from, m.id)
+		if len(v.Reason) > 0 {
+			o.state.PutValue(o.rejectionKey(from, m.id), v.Reason)
+		}
+		a.verdicts = append(a.verdicts, verdict{m.id, len(v.Reason) > 0, bytes.Clone(v.Reason)})
+	}
+	if o.cursors[from] != handled {
+		o.state.Put(o.cellKey(o.Tables.Cursors, from), o.cursors[from].codeRecord)
+	}
+	return bytes.Clone(o.state.Encode(a.code))
+}
+
+func (r rows) rejectionKey(from cellgate.Cell, id ID) []byte {
+	return appendID(r.cellKey(r.Tables.Rejections, from), id)
+}
+
+func (r rows) earlierKey(from cellgate.Cell, epoch cellgate.Epoch) []byte {
+	return record.Ascending.Append(r.cellKey(r.Tables.Earlier, from), uint64(epoch))
+}
+
+// advance moves a cursor in memory, and records where it left an epoch.
+func (o *Outbox) advance(from cellgate.Cell, id ID) {
+	if last := o.cursors[from]; last.Epoch != id.Epoch {
+		o.state.Put(o.earlierKey(from, id.Epoch), last.codeRecord)
+	}
+	o.cursors[from] = id
+}
+
+func (o *Outbox) firstVerdict(from cellgate.Cell, id ID) verdict {
+	if reason := o.state.Value(o.rejectionKey(from, id)); len(reason) > 0 {
+		return verdict{id, true, bytes.Clone(reason)}
+	}
+	return verdict{id: id, rejected: o.passedOver(from, id)}
+}
+
+// passedOver reports whether an id beneath the cursor was never handled, which
+// takes a forced promotion. The answer never changes, so it needs no record.
+//
+// Every log holds a prefix of an epoch's entries, so the messages handled from
+// one epoch are a prefix too, and the last of them tells the rest apart.
+func (o *Outbox) passedOver(from cellgate.Cell, id ID) bool {
+	last := o.cursors[from]
+	for id.Epoch < last.Epoch {
+		var earlier ID
+		// A state that is older than this table has no word on the epoch.
+		if !o.state.Get(o.earlierKey(from, last.Epoch), earlier.codeRecord) {
+			return false
+		}
+		if earlier.Epoch >= last.Epoch {
+			o.state.Fail(o.state.Key, record.ErrMalformed)
+			return false
+		}
+		last = earlier
+	}
+	return last.Less(id)
+}
