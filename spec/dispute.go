@@ -4,8 +4,6 @@ package main
 // entry was refused. Unlike in the code, the standby may hold that entry after all, and
 // the home may go on to commit it. So safety does not rest on what a standby refuses,
 // and a home may treat every entry that it has not committed as refused, which the code does.
-//
-// A home may also close its term at such an entry. Only that may outlast a crash, or be told to other copies.
 
 // dispute has store i, the home or a next home with its marker, note one of its own writes as refused.
 func (g *Gen) dispute(i int, r *Slot) {
@@ -20,34 +18,14 @@ func (g *Gen) dispute(i int, r *Slot) {
 			t.disputes++
 			t.st[i].disputed, t.st[i].disputedEntry = p, l.e[p]
 			g.emit("s%d hears that entry %d was refused", i, int(p))
-			if g.s.refused == 0 {
-				t = g.fork()
-				t.disputes++
-				t.refused, t.refusedTerm = p, r.term(me.epoch)
-				g.emit("s%d closes its term beneath entry %d, and every disk learns that", i, int(p))
-			}
 		}
 	}
-}
-
-// heldBack reports whether a term has been closed beneath a position.
-func (g *Gen) heldBack(term, p uint8) bool {
-	return g.s.refused != 0 && term == g.s.refusedTerm && p >= g.s.refused && g.on(disputeCloses)
-}
-
-// outlived reports whether a log source has gone on from a failed plan to a later one, which may have served jointly.
-func (g *Gen) outlived(r *Slot, term uint8) bool {
-	return g.joint && g.on(jointOutlived) && term > uint8(r.pairMarker>>8) && r.src.e[r.src.n]>>3 > term
 }
 
 // markerAbove is the last entry that store i, the next home, keeps beneath its marker.
 // A log source leaves out a refused entry, and all above it.
 func (g *Gen) markerAbove(i int, r *Slot) uint8 {
 	me := &g.s.st[r.source.id]
-	if p, term := g.s.refused, g.s.refusedTerm; r.src.has(p) && p > r.src.applied && r.src.e[p]>>3 >= term &&
-		(term >= uint8(r.pairMarker>>8) || !g.on(disputeTerm)) && !g.outlived(r, term) {
-		return p - 1
-	}
 	p := me.disputed
 	if p != 0 && me.log.contains(p, me.disputedEntry) &&
 		me.epoch == g.s.st[i].epoch && p <= r.src.n &&

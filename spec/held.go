@@ -2,7 +2,7 @@ package main
 
 // An entry is stored without the values that it was made from, so a standby can check it only as it first arrives.
 // With -held, a home keeps each write off its own disk, and from the spare, until its standby has it. Without, it
-// may sync and send them at any time, as earlier releases do.
+// may sync and send them at any time, which shows that no other invariant rests on that.
 
 // passed is the position beneath the entries that a store holds back.
 func (me *Store) passed() uint8 { return me.log.n - me.held }

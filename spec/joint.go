@@ -33,9 +33,7 @@ func (g *Gen) serveJointly(i int, r *Slot) {
 			g.emit("s%d backs the next home through %d", i, int(matched))
 		}
 	})
-	// The pair's home knows if it has closed its term.
-	disputed := s.refused != 0 && s.refusedTerm == uint8(r.pairMarker>>8) && g.on(jointUndisputed)
-	if p := me.log.applied + 1; g.is(s, i, r.next, bootPlan) && !disputed && !g.heldBack(me.epoch, p) && through >= max(p, r.marker) && me.log.has(p) {
+	if p := me.log.applied + 1; g.is(s, i, r.next, bootPlan) && through >= max(p, r.marker) && me.log.has(p) {
 		t := g.fork()
 		t.apply(i, p)
 		t.answer(i, p)

@@ -48,14 +48,11 @@ const (
 	relay
 	reachFloor
 	laterCopy
-	disputeCloses
 	jointHome
 	jointStandby
 	jointNext
 	jointVerified
 	jointForgets
-	jointUndisputed
-	jointOutlived
 	jointRead
 	standbyFirst
 	spareLast
@@ -77,8 +74,8 @@ var ruleNames = []string{
 
 	"boot-source", "marker-first", "tail-from-base", "keep-copies", "reach", "snapshot-keeps", "apply-matched",
 	"unknown-on-seal", "bump-keeps-writes", "seal-on-skip", "promise-survives", "lease-ends-at-seal", "reach-marker",
-	"ack-term", "dispute-term", "dispute-uncommitted", "relay", "reach-floor", "later-copy", "dispute-closes",
-	"joint-home", "joint-standby", "joint-next", "joint-verified", "joint-forgets", "joint-undisputed", "joint-outlived", "joint-read",
+	"ack-term", "dispute-term", "dispute-uncommitted", "relay", "reach-floor", "later-copy",
+	"joint-home", "joint-standby", "joint-next", "joint-verified", "joint-forgets", "joint-read",
 	"standby-first", "spare-last", "held-dropped", "held-promoted",
 
 	"wipe-both", "old-both",

@@ -85,7 +85,6 @@ type State struct {
 	writes, isolations    uint8
 	crashes, disks, trims uint8
 	bumps, disputes       uint8
-	refused, refusedTerm  uint8 // the position from which that term commits nothing, or zero
 	damages, spoilt       uint8 // spoilt is the damaged store + 1
 	cur, bad              uint8
 	slot                  [maxEpoch + 1]Slot // must stay last

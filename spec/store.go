@@ -163,7 +163,7 @@ func (g *Gen) home(i int, r *Slot) {
 	l := &me.log
 	g.write(i, r)
 	g.dispute(i, r)
-	if p := l.applied + 1; l.has(p) && !g.heldBack(r.term(me.epoch), p) && (p <= me.dur || !g.on(homeSync)) && (p <= r.ack || !g.on(standbyAck)) {
+	if p := l.applied + 1; l.has(p) && (p <= me.dur || !g.on(homeSync)) && (p <= r.ack || !g.on(standbyAck)) {
 		t := g.fork()
 		t.apply(i, p)
 		sb := &t.st[r.standby.id]

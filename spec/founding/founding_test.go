@@ -1,10 +1,14 @@
 package founding
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/ferrowise/cellgate/spec/explore"
+)
 
 func checkSearch[S comparable](t *testing.T, first S, steps func(S, func(S)), sound func(S) bool, want bool) {
 	t.Helper()
-	states, got := search(first, steps, sound)
+	states, got := explore.All(first, steps, sound)
 	t.Log(states, "states")
 	if got != want {
 		t.Errorf("sound: %t", got)

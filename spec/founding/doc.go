@@ -1,0 +1,4 @@
+// Package founding models the rules that let the controller's members start on any folders:
+// how a history is founded (history.go), what its seed holds (seed.go), and how its leap is reserved
+// (leap.go). It shares no code with the product. Its tests search every state, with all the rules and without each one.
+package founding
