@@ -73,14 +73,6 @@ type home struct {
 	backlog backlogPace
 }
 
-// waiter is an answer that may be sent once the entry at position is applied.
-type waiter struct {
-	position cell.Position
-	to       msg.Addr
-	answer   msg.Message
-	read     bool
-}
-
 func newHome(c *Copy, term cell.Epoch) *home {
 	return &home{Copy: c, term: term, began: c.now, usedAt: c.now, roomAt: c.now, tx: c.newOverlay(), sweep: sweeper{theirUnswept: metaKey}}
 }
@@ -110,40 +102,6 @@ func (h *home) resume(old *sender, from cell.Position, to cell.NodeID, part part
 	return s
 }
 
-// maybeStart opens the machine, and then the home, each as soon as it can. It
-// reports whether it did either.
-func (h *home) maybeStart() bool {
-	switch {
-	case h.machine == nil && h.applied.Position >= max(h.commit, h.log.cached()):
-		if err := h.openMachine(); err != nil {
-			h.discard(err)
-			return true
-		}
-	case h.machine != nil && !h.open && h.applied.Epoch >= h.term && h.applied.Position >= h.question:
-		h.open = true
-		if h.dispute == nil { // An early write may have begun one.
-			h.noteDispute(nil, h.doubts.Refused)
-		}
-	default:
-		return false
-	}
-	h.unpark()
-	return true
-}
-
-// openMachine opens the machine on the state as it will be at the end of the log.
-func (h *home) openMachine() error {
-	entries := h.log.cache[h.applied.Position-h.log.cached():]
-	if err := h.tx.load(entries, h.applied.Position); err != nil {
-		return err
-	}
-	h.unappliedBytes, h.log.pinned = sizeOf(entries), h.applied.Position+1
-	if err := h.startMachine(); err != nil {
-		return err
-	}
-	return h.askStandby()
-}
-
 // runsEarly reports whether a message is an early write that can be run now.
 func (h *home) runsEarly(m msg.Message) bool {
 	r, ok := m.(*msg.Request)
@@ -160,87 +118,6 @@ func (h *home) resign() {
 	}
 	h.turnAwayReads()
 	h.waiters, h.log.pinned = nil, 0
-}
-
-// admit says whether a write may be appended, or why not.
-func (h *home) admit() msg.Status {
-	v := h.standby.view(h.now, h.commit)
-	switch {
-	case v.Quiet > maxQuiet, h.open && h.joint != nil && h.joint.quiet(h.now):
-		return msg.Unavailable
-	case h.unappliedBytes > maxUnappliedBytes || len(h.waiters) >= maxUnappliedEntries || h.uncommitted.age(h.now) > maxCommitAge,
-		h.record.State == cell.Serving && v.LagTime > maxApplyLag+v.Quiet && v.Lag > maxApplyLagEntries:
-		return msg.Overloaded
-	}
-	h.roomAt = h.now
-	return msg.Done
-}
-
-func (h *home) write(from msg.Addr, r *msg.Request) {
-	if status := h.admit(); status != msg.Done {
-		h.fail(from, r.ID, status)
-		return
-	}
-	var tx kv.Tx = &h.tx
-	var inquiry *inquiryTx
-	if r.AsOf != 0 {
-		inquiry = &inquiryTx{Tx: tx, keys: map[string]bool{}}
-		tx = inquiry
-	}
-	result, err := h.machine.Execute(tx, h.begin(), r.Body)
-	if err != nil {
-		h.fail(from, r.ID, msg.Unavailable)
-		h.discard(err)
-		return
-	}
-	if h.dropIfTooLarge(result) {
-		h.refuseTooLarge(from, r.ID)
-		return
-	}
-	// Even a write that changed nothing takes an entry: its result may rest on
-	// entries that are not committed, or on a home that has been replaced.
-	h.appendEntry()
-	h.deferrable = 0
-	if r.MayShare {
-		h.recent.add(r.Body, firstResult{h.log.last(), result})
-	}
-	h.hold(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result, Predates: inquiry != nil && h.log.unchangedSince(r.AsOf, inquiry.keys)})
-}
-
-// begin starts the next entry.
-func (h *home) begin() Stamp {
-	at := cell.Mark{Epoch: h.record.Epoch, Position: h.log.last() + 1}
-	h.tx.begin(at.Position)
-	return Stamp{Mark: h.machineMark(at), UnixMicro: h.host.UnixMicro()}
-}
-
-func (h *home) appendEntry() {
-	entry := []cell.Entry{{Epoch: h.record.Epoch, Changes: h.tx.changes, Reads: h.tx.reads}}
-	if h.loaded != nil {
-		entry[0].Reads, h.loaded = append(h.loaded, h.tx.reads...), nil
-	}
-	h.log.hold(entry...)
-	h.unappliedBytes += sizeOf(entry)
-	h.tx.begin(0)
-}
-
-// hold keeps an answer until the last entry is applied.
-func (h *home) hold(to msg.Addr, answer msg.Message) {
-	h.waiters = append(h.waiters, waiter{position: h.log.last(), to: to, answer: answer})
-}
-
-// answer sends the answers that the entries just applied were holding back.
-func (h *home) answer(entries []cell.Entry) {
-	if h.machine == nil {
-		return
-	}
-	h.tx.pending.dropThrough(h.applied.Position)
-	h.unappliedBytes -= sizeOf(entries)
-	h.log.pinned = h.applied.Position + 1
-	for len(h.waiters) > 0 && h.waiters[0].position <= h.applied.Position {
-		h.release(h.waiters[0].to, h.waiters[0].answer)
-		h.waiters[0], h.waiters = waiter{}, h.waiters[1:]
-	}
 }
 
 func (h *home) acked(from cell.NodeID, m *msg.Ack) {

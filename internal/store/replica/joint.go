@@ -127,13 +127,8 @@ func (h *home) takesJointly(m msg.Message) bool {
 	return false
 }
 
-// release sends an answer. Before the opening a result comes with the route, so that its
-// gateway does not name an epoch that the cell will never have if the plan is given up.
-func (h *home) release(to msg.Addr, answer msg.Message) {
-	h.nameEpoch(answer)
-	h.host.Send(to, answer)
-}
-
+// nameEpoch adds the route to a result that leaves before the opening, so that its gateway
+// does not name an epoch that the cell will never have if the plan is given up.
 func (h *home) nameEpoch(answer msg.Message) {
 	if reply, ok := answer.(*msg.Reply); ok && !h.heardOpening && !h.record.State.Active() {
 		reply.Route = new(h.record.Route())

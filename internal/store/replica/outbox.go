@@ -155,7 +155,7 @@ func (h *home) sendOutbox() (err error) {
 		readPending := h.tx.readPending
 		if reads := h.tx.end(); body != nil && err == nil {
 			addr, batch := h.nextBatch(to, route, body, retry)
-			err = h.sendVouched(addr, batch, h.toCheck(reads, read > 0), readPending)
+			err = h.sendBatch(addr, batch, h.toCheck(reads, read > 0), readPending)
 		}
 		if read == 0 {
 			return
@@ -167,6 +167,27 @@ func (h *home) sendOutbox() (err error) {
 			left, b.next = 0, int(to)+1
 		}
 	})
+	return err
+}
+
+// sendBatch sends a batch once the standby has agreed on what the machine loaded, and on some keys. If the batch
+// has read the changes of entries under way, it waits for their check too: they may have copied a wrong row.
+func (h *home) sendBatch(to msg.Addr, batch *msg.OutboxBatch, keys [][]byte, readPending bool) error {
+	switch {
+	case len(keys) == 0 && !readPending && h.applied.Position >= h.loadChecked:
+		h.host.Send(to, batch)
+		return nil
+	case h.unappliedBytes > maxSettlingBytes:
+		return nil // It is sent again, like one that was lost.
+	case len(keys) == 0 && h.log.last() < h.loadChecked:
+		h.begin()
+		h.appendEntry()
+		h.deferrable = 0
+	}
+	err := h.ask(keys)
+	if err == nil {
+		h.hold(to, batch)
+	}
 	return err
 }
 

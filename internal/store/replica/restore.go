@@ -46,21 +46,6 @@ func (h *home) closedTo(m msg.Message) bool {
 	return h.meta.Closed && !restores
 }
 
-// startMachine opens the machine on the state at the end of the log.
-func (h *home) startMachine() error {
-	h.tx.begin(h.log.last() + 1)
-	meta, err := ReadMeta(&h.tx)
-	var machine Machine = closedMachine{}
-	if err == nil && !meta.Closed {
-		machine, err = h.host.OpenMachine(h.id, &h.tx)
-	}
-	if err != nil {
-		return err
-	}
-	h.meta, h.machine, h.origin = meta, machine, meta.Origin.Epoch
-	return h.noteLoaded(h.tx.end())
-}
-
 func (h *home) restore(from msg.Addr, r *msg.Restore) {
 	if status := h.admit(); status != msg.Done {
 		h.fail(from, r.ID, status)

@@ -32,19 +32,6 @@ func keysOf(reads kv.Changes) (keys [][]byte) {
 	return keys
 }
 
-// noteLoaded takes what the machine read as it opened. Anything that it does may rest on that, so the next
-// entry carries it, and no later one commits unless the standby agrees.
-func (h *home) noteLoaded(reads kv.Changes) error {
-	if len(reads) <= maxAppendBytes {
-		h.loaded, h.loadChecked = reads, h.log.last()+1
-		return nil
-	}
-	h.loaded = nil
-	err := h.ask(keysOf(reads))
-	h.loadChecked = h.log.last()
-	return err
-}
-
 // toCheck lists the keys of a batch's reads that the standby must agree on. A stored row may have gone wrong at any time,
 // so only one that was swept and is still in the write buffer, as the log put it there, is left out.
 func (h *home) toCheck(reads kv.Changes, fromBacklog bool) [][]byte {
@@ -52,27 +39,6 @@ func (h *home) toCheck(reads kv.Changes, fromBacklog bool) [][]byte {
 	return slices.DeleteFunc(keysOf(reads), func(key []byte) bool {
 		return h.standbyFills || !fromBacklog && layered && bytes.Compare(key, h.unswept) < 0 && layers.GetNewer(key) != nil
 	})
-}
-
-// sendVouched sends a batch once the standby has agreed on what the machine loaded, and on some keys. If the batch
-// has read the changes of entries under way, it waits for their check too: they may have copied a wrong row.
-func (h *home) sendVouched(to msg.Addr, batch *msg.OutboxBatch, keys [][]byte, readPending bool) error {
-	switch {
-	case len(keys) == 0 && !readPending && h.applied.Position >= h.loadChecked:
-		h.host.Send(to, batch)
-		return nil
-	case h.unappliedBytes > maxSettlingBytes:
-		return nil // It is sent again, like one that was lost.
-	case len(keys) == 0 && h.log.last() < h.loadChecked:
-		h.begin()
-		h.appendEntry()
-		h.deferrable = 0
-	}
-	err := h.ask(keys)
-	if err == nil {
-		h.hold(to, batch)
-	}
-	return err
 }
 
 // mustVouch reports whether reads are checked. They cannot be while the standby has no whole state.
