@@ -153,6 +153,7 @@ func (m *Append) code(c *codec.Coder) {
 	codec.Int(c, &m.Sent)
 	codec.Int(c, &m.Lease)
 	for i := range m.Entries {
+		codec.Bytes(c, &m.Entries[i].Digest)
 		codec.Bytes(c, &m.Entries[i].Reads)
 	}
 	codec.Optional(c, &m.Dispute, codeReading)
