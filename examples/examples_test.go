@@ -79,7 +79,7 @@ func call(t *testing.T, method, url, token string) answer {
 func TestEveryAlertAndEveryWaitIsInTheRunbook(t *testing.T) {
 	runbook := string(must(os.ReadFile("../docs/runbook.md")))
 	alerts := find(t, `alert: (\w+)`, "prometheus/alerts.yml")
-	waits := find(t, `(?m)^\tWait\w+ += "(\w+)"`, "../internal/controller/failover/*.go")
+	waits := find(t, `(?m)^\t\w+ += "(\w+)"`, "../internal/controller/failover/wait/*.go")
 	for _, name := range append(alerts, waits...) {
 		if !strings.Contains(runbook, "\n### "+name+"\n") {
 			t.Errorf("docs/runbook.md has no entry for %s", name)

@@ -15,8 +15,13 @@
 //   - send stores what Coordinator.Reserve returns;
 //   - hand each committed command to State.Apply, and publish what it returns.
 //
-// Every rule that safety rests on is in rules.go, except the compare-and-set in
-// State.Apply, the force in force.go and salvage.go, and those for members that may have lost records, in
-// restart.go, leap.go, rival.go, revision.go and recover.go. The other files choose
-// among moves that those rules allow.
+// This package drives each cell through its states (decide.go), and says what one waits for (explain.go).
+// Its parts are these, each of which imports only those above it:
+//
+//	meta       the State: records, settings and events, and the commands that change them
+//	facts      what the stores have said of their copies
+//	rules      all that safety rests on
+//	health     a verdict on each store and link, with detect to time silence
+//	placement  the choice of stores, with place to balance them
+//	operator   operators' requests
 package failover

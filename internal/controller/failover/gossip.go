@@ -18,6 +18,8 @@ const (
 	wantFor = 500 * time.Millisecond
 	// maxRelays bounds the beats in one gossip. Stores repeat what is dropped.
 	maxRelays = 256
+	// maxStores bounds the lists of stores that are decoded.
+	maxStores = 1 << 12
 )
 
 // gossip is what a member tells the other four.
@@ -54,8 +56,6 @@ type gossiper struct {
 	// reserve is the leader's request as of reserveAt, which is next sent at nextReserve.
 	reserve                *msg.Reserve
 	reserveAt, nextReserve time.Duration
-	// revisions has that of each member's configuration.
-	revisions [cell.Sites]uint64
 }
 
 // HearGossip takes another member's gossip, and reports whether it may change a
@@ -68,9 +68,9 @@ func (b *Coordinator) HearGossip(now time.Duration, from cell.NodeID, m *msg.Gos
 		return false
 	}
 	urgent = b.detector.HearMember(now, cell.Site(from-cell.Member(0)), &g.view)
-	b.revisions[from-cell.Member(0)] = g.revision
+	b.heard.HearRevision(from, g.revision)
 	b.HearOrigin(g.origin)
-	if g.reserve != nil && b.lead == nil {
+	if g.reserve != nil && !b.leading {
 		b.reserve, b.reserveAt = g.reserve, now
 	}
 	if len(g.wants) > 0 {
@@ -88,10 +88,10 @@ func (b *Coordinator) HearGossip(now time.Duration, from cell.NodeID, m *msg.Gos
 
 // maybeRelay queues a beat for a leader that cannot hear the store itself.
 func (g *gossiper) maybeRelay(now time.Duration, from cell.NodeID, beat *msg.Beat, urgent bool) {
-	if now-g.wantedAt > wantFor || len(g.relays) == maxRelays || !beat.Whole && len(beat.Reports) == 0 && !urgent {
+	if len(g.relays) == maxRelays || !beat.Whole && len(beat.Reports) == 0 && !urgent {
 		return
 	}
-	if slices.Contains(g.wanted, from) {
+	if slices.Contains(g.relayed(now), from) {
 		g.relays = append(g.relays, relay{from, msg.Encode(nil, beat)})
 		g.hurry = g.hurry || urgent
 	}
@@ -101,12 +101,32 @@ func (b *Coordinator) maybeGossip(now time.Duration, view *detect.View) *msg.Gos
 	if now-b.sent.Sent < gossipEvery && view.SameOpinion(&b.sent) && !b.hurry {
 		return nil
 	}
-	g := gossip{view: *view, relays: b.relays, revision: b.topology.Revision, origin: b.origin}
-	if b.lead != nil {
-		g.wants, g.reserve = b.missing(now), b.reserve
+	g := gossip{view: *view, relays: b.relays, revision: b.heard.Topology.Revision, origin: b.Origin()}
+	if b.leading {
+		g.wants, g.reserve = b.monitor.Missing(now), b.reserve
 	}
 	b.sent, b.relays, b.hurry = *view, nil, false
 	c := codec.WireWriter(nil)
 	codeGossip(&c, &g)
 	return &msg.Gossip{View: c.Buffer()}
+}
+
+func codeGossip(c *codec.Coder, g *gossip) {
+	codec.Struct(c, &g.view, func(c *codec.Coder, v *detect.View) { detect.CodeView(c, v, maxStores) })
+	codec.Slice(c, &g.wants, maxStores, codec.Uint[cell.NodeID])
+	codec.Slice(c, &g.relays, maxRelays, func(c *codec.Coder, r *relay) {
+		codec.Uint(c, &r.store)
+		codec.Bytes(c, &r.beat)
+	})
+	codec.Uint(c, &g.revision)
+	codec.Optional(c, &g.reserve, msg.CodeReserve)
+	codec.Uint(c, &g.origin)
+}
+
+// relayed lists the stores whose beats the leader has asked the members for.
+func (g *gossiper) relayed(now time.Duration) []cell.NodeID {
+	if now-g.wantedAt > wantFor {
+		return nil
+	}
+	return g.wanted
 }

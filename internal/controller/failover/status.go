@@ -1,11 +1,12 @@
 package failover
 
 import (
-	"fmt"
-	"strings"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/controller/failover/health"
+	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
 	"github.com/ferrowise/cellgate/internal/controller/failover/place"
+	"github.com/ferrowise/cellgate/internal/controller/failover/wait"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -14,7 +15,7 @@ import (
 type CellStatus struct {
 	Record cell.Record
 	// Wanted is where the cell belongs, given any evacuation.
-	Wanted Placement
+	Wanted place.Placement
 	// Settled says that the cell is serving where it belongs, and that its spare,
 	// if up, has a copy.
 	Settled bool
@@ -28,7 +29,7 @@ type CellStatus struct {
 	// Home is the home's report in this epoch. Without one, lags are unknown.
 	Home *msg.HomeReport
 	// Wait says why the cell is not Settled.
-	Wait *Wait
+	Wait *wait.Wait
 	// Usage is what the home last measured, and zero while that is down.
 	Usage msg.CopyUsage
 }
@@ -40,82 +41,28 @@ type CopyStatus struct {
 	Age    time.Duration
 }
 
-// Wait says what a cell is waiting for. Remedy is set if an operator can help.
-type Wait struct {
-	Reason string `json:"reason"`
-	Detail string `json:"detail"`
-	Remedy string `json:"remedy"`
-}
-
-// The reasons for which a cell takes no writes.
-const (
-	WaitFirstBoot      = "first_boot"
-	WaitRecordsLost    = "records_lost"
-	WaitMemberBehind   = "member_behind"
-	WaitUnconfirmed    = "unconfirmed"
-	WaitOldConfig      = "old_config"
-	WaitPairDown       = "pair_down"
-	WaitUnverified     = "unverified"
-	WaitBelowFloor     = "below_floor"
-	WaitForced         = "forced"
-	WaitNoCompleteCopy = "no_complete_copy"
-	WaitNoSecondSite   = "no_second_site"
-	WaitNotCommitting  = "not_committing"
-	WaitSwitching      = "switching"
-	WaitDisputed       = "disputed"
-)
-
-// The reasons for which a cell is active but not settled.
-const (
-	WaitStandbyCopying = "standby_copying"
-	WaitSpareCopying   = "spare_copying"
-	WaitHeld           = "held"
-	WaitStore          = "store_away"
-	WaitBlocked        = "blocked"
-	WaitTurn           = "turn"
-)
-
-// StoreStatus is what a member knows of a store.
-type StoreStatus struct {
-	Health        Health
-	Leaving, Full bool
-	// Slow says that the store has lost its cells for slowness, or is to.
-	Slow bool
-	Load msg.Load
-	// Stall is from its latest beat, and Age is the time since that.
-	Stall, Age time.Duration
-	DiskFault  bool
-	FreeBytes  uint64
-}
-
-// Store describes a store.
-func (b *Coordinator) Store(now time.Duration, id cell.NodeID) StoreStatus {
-	s := b.store(id)
-	return StoreStatus{s.health, s.beat.Leaving, s.beat.Full, s.slow, s.beat.Load, s.beat.Stall, now - s.beatAt, s.beat.DiskFault, s.freeBytes}
-}
-
 // Cell describes a cell. It works on any member, and changes nothing.
 func (b *Coordinator) Cell(now time.Duration, wall time.Time, state *State, id cell.ID) CellStatus {
 	d, r := b.newRound(now, wall, state), state.Record(id)
-	status := CellStatus{Record: r, Wanted: d.target(id), Settled: d.settled(r), Home: b.homeReport(r), PairBroken: d.pairBroken(r)}
-	for _, s := range b.stores {
-		if c := &s.reports[id]; c.Boot != 0 && (r.Names(s.ID) || c.Last.Position > 0) {
-			status.Copies = append(status.Copies, CopyStatus{s.ID, c.Report, now - c.at})
+	status := CellStatus{Record: r, Wanted: d.Target(id), Settled: d.placement.Settled(r), Home: d.HomeReport(r), PairBroken: d.health.PairBroken(r)}
+	for _, s := range d.Stores {
+		if c := s.Report(id); c.Boot != 0 && (r.Names(s.ID) || c.Last.Position > 0) {
+			status.Copies = append(status.Copies, CopyStatus{s.ID, *c, now - s.ReportedAt(id)})
 		}
 	}
-	if home := d.store(r.Home.Store); home.up() {
-		status.Usage = home.copies[id]
+	if home := d.Store(r.Home.Store); home.Up() {
+		status.Usage = *home.Usage(id)
 	}
 	if h := status.Home; r.State != cell.Serving || h == nil || !h.Spare.Current {
 		status.Moving, status.FillingSpare = d.moving(id), d.fillingSpare(r)
 	}
-	if !status.Settled || b.behind(r) {
+	if !status.Settled || d.Behind(r) {
 		status.Wait = new(d.explain(r))
 	}
-	if (status.Stopped() || d.homeTrails(r)) && !state.unconfirmed[id] {
+	if (status.Stopped() || d.health.HomeTrails(r)) && !state.Unconfirmed(id) {
 		status.Settled, status.Wait = false, d.explainStopped(r, status.Home)
-		if h := d.hold(r); h != nil && h.Failover {
-			status.Wait = new(d.explainHold(h))
+		if h := d.Hold(r); h != nil && h.Failover {
+			status.Wait = new(d.placement.ExplainHold(h))
 		}
 	}
 	if status.Disputed() {
@@ -134,12 +81,12 @@ const moveTime = 3 * time.Second
 // moving reports whether a cell was last isolated by choice, and only just now.
 // A move that meets a fault is isolated again, for that cause.
 func (d *round) moving(id cell.ID) bool {
-	for i := len(d.state.events) - 1; i >= 0; i-- {
-		switch e := &d.state.events[i]; {
-		case d.wall.Sub(e.Time).Abs() > moveTime:
+	for e := range d.State.LatestEvents {
+		switch {
+		case d.Wall.Sub(e.Time).Abs() > moveTime:
 			return false
 		case e.Cell == id && e.State == cell.Isolated:
-			return e.Cause.Routine() || e.Cause == CauseOperator || e.Cause == CauseLeaving
+			return e.Cause.Routine() || e.Cause == meta.CauseOperator || e.Cause == meta.CauseLeaving
 		}
 	}
 	return false
@@ -147,141 +94,22 @@ func (d *round) moving(id cell.ID) bool {
 
 // fillingSpare reports whether a cell's last change was the choice of a spare that shows no fault.
 func (d *round) fillingSpare(r cell.Record) bool {
-	spare, h := d.store(r.Spare), d.homeReport(r)
-	if r.State != cell.Serving || !spare.up() || spare.reports[r.Cell].Unsound || h != nil && h.Spare.Quiet >= quietBroken {
+	spare, h := d.Store(r.Spare), d.HomeReport(r)
+	if r.State != cell.Serving || !spare.Up() || spare.Report(r.Cell).Unsound || h != nil && h.Spare.Quiet >= health.QuietBroken {
 		return false
 	}
-	for i := len(d.state.events) - 1; i >= 0; i-- {
-		if e := &d.state.events[i]; e.Cell == r.Cell && e.Epoch == r.Epoch {
-			return e.Cause.Routine() || e.Cause == CauseOperator
+	for e := range d.State.LatestEvents {
+		if e.Cell == r.Cell && e.Epoch == r.Epoch {
+			return e.Cause.Routine() || e.Cause == meta.CauseOperator
 		}
 	}
 	return false
 }
 
-func (d *round) settled(r cell.Record) bool {
-	at, target := place.Of(r), d.target(r.Cell)
-	if spare := d.store(r.Spare); r.State != cell.Serving || spare.up() && !spare.hasCopy(r.Cell) {
-		return false
-	}
-	if d.firstFault(r.Cell, r.Home, r.Standby).cause != "" || d.state.unconfirmed[r.Cell] {
-		return false
-	}
-	// With two of its three sites evacuated, a cell has to borrow a store.
-	standby := d.store(target.Standby)
-	borrows := standby != d.nobody && d.state.Evacuated(standby.Site)
-	return (at == target || borrows) && d.withinLimits(at)
-}
+// stoppedAfter is the delay from which a cell is said to take no writes.
+const stoppedAfter = 5 * time.Second
 
-func (d *round) explain(r cell.Record) Wait {
-	switch {
-	case d.behind(r) && d.mayTrail:
-		return Wait{Reason: WaitMemberBehind, Detail: fmt.Sprintf("a store knows epoch %d, and this member only %d so far", d.cells[r.Cell].epoch, r.Epoch)}
-	case d.behind(r):
-		return Wait{WaitRecordsLost, fmt.Sprintf("a store knows epoch %d, and this member only %d", d.cells[r.Cell].epoch, r.Epoch),
-			"if this lasts, the controller has lost its disks: run `cellgate recover`"}
-	case d.rivalled(d.state, r):
-		return Wait{WaitRecordsLost, fmt.Sprintf("a store holds a record of epoch %d that this member lacks", d.Held(r.Cell).Epoch),
-			"the members are on backups: run `cellgate recover`"}
-	case d.state.unconfirmed[r.Cell]:
-		return d.explainUnconfirmed(r)
-	case d.unlisted(&r):
-		return d.explainUnlisted()
-	case r.Epoch == 0 && d.laterRevision() != nil:
-		return Wait{WaitFirstBoot, "the cluster starts once the leader has a cluster.yaml as new as that of " + d.names(d.laterRevision()...), copyConfiguration}
-	case r.Epoch == 0:
-		return Wait{WaitFirstBoot, "the cluster starts once its stores are up; not up: " + d.names(d.awaitedStores()...), "start the stores"}
-	case r.State == cell.Isolated:
-		return d.explainIsolated(r)
-	case !r.State.Active():
-		return Wait{Reason: WaitSwitching, Detail: fmt.Sprintf("%s are copying the log of %s",
-			d.names(r.Plan.Home.Store, r.Plan.Standby.Store), d.names(r.Plan.Source.Store))}
-	case r.State == cell.Open:
-		return Wait{Reason: WaitStandbyCopying, Detail: "taking writes; serving once " + d.names(r.Standby.Store) + " has a complete copy"}
-	}
-	return d.explainServing(r)
-}
-
-func (d *round) explainIsolated(r cell.Record) Wait {
-	force := d.forceAdvice(r)
-	var down []cell.NodeID
-	for _, id := range [...]cell.NodeID{r.Home.Store, r.Standby.Store} {
-		if !d.store(id).up() {
-			down = append(down, id)
-		}
-	}
-	var sourceUp, homeFound bool
-	for _, w := range d.logSources(r) {
-		if d.store(w.Store).up() {
-			sourceUp, homeFound = true, homeFound || len(d.nextHomes(r, w)) > 0
-		}
-	}
-	_, homeSealed := d.fresh(r, r.Home.Store)
-	_, standbySealed := d.fresh(r, r.Standby.Store)
-	_, cost := d.bestPlan(r)
-	switch {
-	case r.Forcing() && cost >= costImpossible:
-		return d.explainForce(r)
-	case len(down) == 1 && d.undecided(r):
-		return d.explainAbsentDisputant(r, down[0])
-	case len(down) == 2:
-		return Wait{WaitPairDown, "only " + d.names(down...) + " hold every acknowledged write, and neither is up",
-			"bring back both " + d.names(down...) + ": one is enough only if it has not restarted" + force}
-	case !sourceUp && len(down) == 1:
-		return Wait{WaitUnverified, d.names(down...) + " is not up, and its partner has restarted since they paired, so its disk may lack writes",
-			"bring back " + d.names(down...) + force}
-	case !sourceUp && homeSealed && standbySealed:
-		return d.explainSealedPair(r)
-	case sourceUp && !homeFound && (d.store(r.Home.Store).beat.DiskFault || d.store(r.Standby.Store).beat.DiskFault):
-		return Wait{WaitNoCompleteCopy, "no copy that is up is both whole and readable, and the pair's disks have had faults; the data is kept",
-			"check the disks of " + d.names(r.Home.Store, r.Standby.Store) + ", or bring back a store that held the cell; it reopens once one copy can be read"}
-	case sourceUp && !homeFound:
-		return Wait{WaitNoCompleteCopy, "the surviving copy has only the end of the log, and no complete copy that is up reaches it",
-			"bring back a store that held the cell, such as " + d.names(r.Home.Store) + force}
-	case sourceUp && cost >= costImpossible:
-		return d.explainNoSecondSite()
-	}
-	return Wait{Reason: WaitSwitching, Detail: "waiting for " + d.names(r.Home.Store, r.Standby.Store) + " to seal"}
-}
-
-func (d *round) explainNoSecondSite() Wait {
-	for _, s := range d.stores {
-		if s.up() && !d.usable(s) {
-			return Wait{WaitNoSecondSite, "no store at a second site is up and in use; " + s.Name + " is up, but retired",
-				"bring up a store at another site, or run `cellgate store add " + s.Name + "`"}
-		}
-	}
-	return Wait{WaitNoSecondSite, "no store at a second site is up", "bring up a store at another site"}
-}
-
-// explainHold names the hold's scope, since a bare release ends every hold.
-func (d *round) explainHold(h *Hold) Wait {
-	scope := ""
-	if h.Cell != nil {
-		scope = fmt.Sprint(" --cell ", *h.Cell)
-	} else if h.Site != nil {
-		scope = " --site " + d.topology.SiteNames[*h.Site]
-	}
-	return Wait{WaitHeld, fmt.Sprintf("held by %s until %s: %s", h.By, h.Until.Format(time.RFC3339), h.Reason), "run `cellgate release" + scope + "`"}
-}
-
-// names lists stores for a person to read.
-func (d *round) names(ids ...cell.NodeID) string {
-	const most = 6
-	var names []string
-	for _, id := range ids[:min(len(ids), most)] {
-		if s := d.store(id); s != d.nobody {
-			names = append(names, s.Name)
-		} else {
-			names = append(names, fmt.Sprintf("store %d", id))
-		}
-	}
-	if len(ids) > most {
-		names = append(names, fmt.Sprintf("%d more", len(ids)-most))
-	}
-	last := len(names) - 1
-	if last < 1 {
-		return strings.Join(names, "")
-	}
-	return strings.Join(names[:last], ", ") + " and " + names[last]
+// Stopped reports whether the cell's writes wait too long for its standby to be of use, or have long been refused.
+func (s CellStatus) Stopped() bool {
+	return s.Home != nil && !s.Disputed() && max(health.PairDelay(s.Home), s.Home.Refusing) >= stoppedAfter
 }

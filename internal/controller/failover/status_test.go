@@ -3,11 +3,13 @@ package failover
 import (
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 )
 
 // A status describes every cell within the member's loop, which must not miss the leader's heartbeats meanwhile.
 func TestAFollowerDescribesACellAsCheaplyAsTheLeader(t *testing.T) {
-	b, state := coordinatorHaving(), NewState()
+	b, state := NewCoordinator(0, celltest.Topology(5, 1), 0), NewState()
 	describe := func() { b.Cell(time.Second, time.Time{}, state, 0) }
 	following := testing.AllocsPerRun(100, describe)
 	b.SetLeading(true)

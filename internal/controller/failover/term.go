@@ -14,62 +14,38 @@ import (
 // SetLeading says whether this member leads. Call it at each change of role or
 // term: what an earlier term proposed may have been lost.
 func (b *Coordinator) SetLeading(leading bool) {
-	b.lead = nil
-	if leading {
-		b.lead = new(leadership)
-	}
-	for id := range b.watches {
-		b.watches[id].dropProposal()
-	}
+	b.leading = leading
+	b.placement.EndTerm()
 }
 
 // Watch takes the place of Decide in a member that does not lead. It gathers the same evidence, and proposes nothing.
 func (b *Coordinator) Watch(now time.Duration, wall time.Time, state *State) {
 	d := b.newRound(now, wall, state)
-	passed := d.clock - d.watchedAt
-	d.watchedAt = d.clock
+	passed := d.health.Clock() - b.watchedAt
+	b.watchedAt = d.health.Clock()
 	if !state.Started() {
-		d.storesGathered()
+		b.storesGathered(d)
 		return
 	}
-	var unheard []cell.NodeID
-	for _, s := range d.stores {
-		if d.missesRelays(s) {
-			s.closeAt, unheard = min(s.closeAt+passed, d.clock), append(unheard, s.ID)
-		}
-	}
+	unheard := d.health.Overlook(passed, b.relayed(now))
 	// Only a plan's waits are so short as to need every call.
-	due := d.clock-d.pathsWeighedAt >= weighEvery
-	d.weighPaths()
-	for id := range d.records(state) {
-		r := &state.records[id]
+	due := d.health.PathsDue()
+	d.health.WeighPaths()
+	for id := range d.Records {
+		r := &d.Records[id]
 		d.follow(r)
 		switch {
 		case slices.ContainsFunc(unheard, r.Names):
-			d.watch(r.Cell).pause(passed, d.clock)
-		case r.State.Active() && !due || !d.free(r):
+			d.health.Pause(r.Cell, passed)
+		case r.State.Active() && !due || !d.placement.Free(r):
 		case r.State == cell.CatchingUp:
 			d.judgePlan(*r)
 		case r.State == cell.Open:
 			d.judgePair(*r)
-			d.judgeFill(*r)
+			d.health.FillFailed(*r)
 		case r.State == cell.Serving:
 			d.judgePair(*r)
-			d.watchSpare(*r)
+			d.health.WatchSpare(*r)
 		}
-	}
-}
-
-// missesRelays reports whether this member lacks a store's beats, which the leader may have. Members
-// relay only those that the leader asks for, so the silence is no evidence against the store.
-func (d *round) missesRelays(s *store) bool {
-	silent := s.health != HealthDead && (!s.whole || d.now-s.wholeAt > wholeMissed)
-	return silent && (d.now-d.wantedAt > wantFor || !slices.Contains(d.wanted, s.ID))
-}
-
-// pause keeps a time that has just passed from counting in a cell's waits.
-func (w *watch) pause(passed, clock time.Duration) {
-	for _, at := range [...]*time.Duration{&w.since, &w.progressAt, &w.sourceAt} {
-		*at = min(*at+passed, clock)
 	}
 }

@@ -1,0 +1,193 @@
+package failover
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/controller/failover/health"
+	"github.com/ferrowise/cellgate/internal/controller/failover/operator"
+	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
+	"github.com/ferrowise/cellgate/internal/controller/failover/wait"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+func (d *round) explain(r cell.Record) wait.Wait {
+	switch {
+	case d.Behind(r) && d.leap.MayTrail:
+		return wait.For(wait.MemberBehind, fmt.Sprintf("a store knows epoch %d, and this member only %d so far", d.News(r.Cell).Epoch, r.Epoch), "")
+	case d.Behind(r):
+		return wait.For(wait.RecordsLost, fmt.Sprintf("a store knows epoch %d, and this member only %d", d.News(r.Cell).Epoch, r.Epoch),
+			"if this lasts, the controller has lost its disks: run `cellgate recover`")
+	case d.Rivalled(r):
+		return wait.For(wait.RecordsLost, fmt.Sprintf("a store holds a record of epoch %d that this member lacks", d.Held(r.Cell).Epoch),
+			"the members are on backups: run `cellgate recover`")
+	case d.State.Unconfirmed(r.Cell):
+		return d.explainUnconfirmed(r)
+	case d.Unlisted(&r):
+		return d.explainUnlisted()
+	case r.Epoch == 0 && d.LaterRevision() != nil:
+		return wait.For(wait.FirstBoot, "the cluster starts once the leader has a cluster.yaml as new as that of "+d.Names(d.LaterRevision()...), wait.CopyConfiguration)
+	case r.Epoch == 0:
+		return wait.For(wait.FirstBoot, "the cluster starts once its stores are up; not up: "+d.Names(d.leap.AwaitedStores()...), "start the stores")
+	case r.State == cell.Isolated:
+		return d.explainIsolated(r)
+	case !r.State.Active():
+		return wait.For(wait.Switching, fmt.Sprintf("%s are copying the log of %s",
+			d.Names(r.Plan.Home.Store, r.Plan.Standby.Store), d.Names(r.Plan.Source.Store)), "")
+	case r.State == cell.Open:
+		return wait.For(wait.StandbyCopying, "taking writes; serving once "+d.Names(r.Standby.Store)+" has a complete copy", "")
+	}
+	return d.placement.ExplainServing(r)
+}
+
+func (d *round) explainIsolated(r cell.Record) wait.Wait {
+	force := d.forceAdvice(r)
+	var down []cell.NodeID
+	for _, id := range [...]cell.NodeID{r.Home.Store, r.Standby.Store} {
+		if !d.Store(id).Up() {
+			down = append(down, id)
+		}
+	}
+	var sourceUp, homeFound bool
+	for _, w := range rules.LogSources(d.Moment, r) {
+		if d.Store(w.Store).Up() {
+			sourceUp, homeFound = true, homeFound || d.placement.HasNextHome(r, w)
+		}
+	}
+	_, homeSealed := d.Fresh(r, r.Home.Store)
+	_, standbySealed := d.Fresh(r, r.Standby.Store)
+	found := d.placement.Choose(r).Found
+	switch {
+	case r.Forcing() && !found:
+		return d.explainForce(r)
+	case len(down) == 1 && rules.Undecided(d.Moment, r):
+		return d.explainAbsentDisputant(r, down[0])
+	case len(down) == 2:
+		return wait.For(wait.PairDown, "only "+d.Names(down...)+" hold every acknowledged write, and neither is up",
+			"bring back both "+d.Names(down...)+": one is enough only if it has not restarted"+force)
+	case !sourceUp && len(down) == 1:
+		return wait.For(wait.Unverified, d.Names(down...)+" is not up, and its partner has restarted since they paired, so its disk may lack writes",
+			"bring back "+d.Names(down...)+force)
+	case !sourceUp && homeSealed && standbySealed:
+		return d.explainSealedPair(r)
+	case sourceUp && !homeFound && (d.health.Status(d.Now, r.Home.Store).DiskFault || d.health.Status(d.Now, r.Standby.Store).DiskFault):
+		return wait.For(wait.NoCompleteCopy, "no copy that is up is both whole and readable, and the pair's disks have had faults; the data is kept",
+			"check the disks of "+d.Names(r.Home.Store, r.Standby.Store)+", or bring back a store that held the cell; it reopens once one copy can be read")
+	case sourceUp && !homeFound:
+		return wait.For(wait.NoCompleteCopy, "the surviving copy has only the end of the log, and no complete copy that is up reaches it",
+			"bring back a store that held the cell, such as "+d.Names(r.Home.Store)+force)
+	case sourceUp && !found:
+		return d.explainNoSecondSite()
+	}
+	return wait.For(wait.Switching, "waiting for "+d.Names(r.Home.Store, r.Standby.Store)+" to seal", "")
+}
+
+func (d *round) explainNoSecondSite() wait.Wait {
+	for _, s := range d.Stores {
+		if s.Up() && !d.placement.Usable(s) {
+			return wait.For(wait.NoSecondSite, "no store at a second site is up and in use; "+s.Name+" is up, but retired",
+				"bring up a store at another site, or run `cellgate store add "+s.Name+"`")
+		}
+	}
+	return wait.For(wait.NoSecondSite, "no store at a second site is up", "bring up a store at another site")
+}
+
+// explainSealedPair says why two restarted members that have both reported give no log source.
+func (d *round) explainSealedPair(r cell.Record) wait.Wait {
+	pair, last := d.Names(r.Home.Store, r.Standby.Store), d.Store(r.Home.Store).Report(r.Cell).Last
+	if other := d.Store(r.Standby.Store).Report(r.Cell).Last; last.Less(other) {
+		last = other
+	}
+	floor, later := rules.Floor(d.Moment, r), rules.LaterCopy(d.Moment, r, last)
+	var detail string
+	switch {
+	case last.Less(r.Marker):
+		detail = fmt.Sprintf("%s have both lost data: neither log reaches entry %v", pair, r.Marker)
+	case last.Position < floor:
+		detail = fmt.Sprintf("%s have both lost data: position %d was committed, and their logs end at entry %v", pair, floor, last)
+	default:
+		return wait.For(wait.Switching, "waiting for "+later.Name+" to seal, as its log is later than those of "+pair, "")
+	}
+	if end := later.Report(r.Cell).Last; !end.Less(r.Marker) && end.Position >= floor {
+		detail += "; " + later.Name + " has every entry that is known to be committed, though the pair may have had more"
+	}
+	return wait.For(wait.BelowFloor, detail, "restart either on its latest data folder"+d.forceAdvice(r))
+}
+
+// explainForce says what a standing force waits for.
+func (d *round) explainForce(r cell.Record) wait.Wait {
+	remedy := fmt.Sprintf(", or end the force with `cellgate stop --cell %d`", r.Cell)
+	way := d.salvager.Standing(r)
+	if way.Source == facts.Nobody {
+		return wait.For(wait.Forced, fmt.Sprintf("a force stands, and no store that is up has the log that it was to keep, through entry %v", r.Kept),
+			"bring back the store that it chose"+remedy+d.forceAdvice(r))
+	}
+	if s := d.salvager.Unsealed(r, way); s != facts.Nobody {
+		return wait.For(wait.Forced, "a force stands, and waits for "+s.Name+" to seal", "")
+	}
+	if _, ok := d.placement.ForcedPlan(r, way); !ok {
+		return wait.For(wait.Forced, "a force stands, and no store at a second site is up", "bring up a store at another site"+remedy)
+	}
+	return wait.For(wait.Forced, "a force stands, and is about to be tried again", "")
+}
+
+// forceAdvice ends a remedy with the dry run of a force, if there is one that would be
+// accepted. It tries the command's own checks, so that the two cannot disagree.
+func (d *round) forceAdvice(r cell.Record) string {
+	const advice = ". If that cannot be done, `cellgate cell force %d --dry-run%s` shows what going on without would lose"
+	switch {
+	case operator.MayForce(d.cluster(), r.Cell, false):
+		return fmt.Sprintf(advice, r.Cell, "")
+	case operator.MayForce(d.cluster(), r.Cell, true):
+		return fmt.Sprintf(advice, r.Cell, " --confirm-stopped") + "; a real force needs both stopped, and not only out of reach"
+	}
+	return ""
+}
+
+func (d *round) explainUnconfirmed(r cell.Record) wait.Wait {
+	const cause = "most members have restarted, so the cell cannot move until "
+	if later := d.LaterRevision(); later != nil {
+		return wait.For(wait.Unconfirmed, cause+"the leader has a cluster.yaml as new as that of "+d.Names(later...), wait.CopyConfiguration)
+	}
+	if missing := d.leap.MissingFor(r.Cell); d.leap.MayHideRecord(r, missing) {
+		if missing != nil && !slices.ContainsFunc(missing, func(id cell.NodeID) bool { return !d.Store(id).Up() }) {
+			return wait.For(wait.Unconfirmed, cause+"more stores have saved its next epoch; these are up, and have not: "+d.Names(missing...),
+				"if this lasts, check their logs and disks, and that they run the members' release")
+		}
+		return wait.For(wait.Unconfirmed, cause+"more stores have reported their records; missing: "+d.Names(missing...),
+			"start them, or run `cellgate store retire NAME` for each that is gone for good, even if it was retired before")
+	}
+	if h := d.Hold(r); h != nil && h.Failover {
+		return d.placement.ExplainHold(h)
+	}
+	return wait.For(wait.Unconfirmed, cause+"its record is confirmed, which takes a few seconds", "")
+}
+
+func (d *round) explainUnlisted() wait.Wait {
+	return wait.For(wait.OldConfig, "the cell is on a store that this member's cluster.yaml lacks, so it can neither judge nor move it", wait.CopyConfiguration)
+}
+
+func (d *round) explainStopped(r cell.Record, h *msg.HomeReport) *wait.Wait {
+	if h == nil {
+		return new(wait.For(
+			wait.NotCommitting,
+			fmt.Sprintf("%s has not taken up epoch %d", d.Names(r.Home.Store), r.Epoch),
+			"if this lasts, no sound store can take over: check its disk, and the links that lead to it",
+		))
+	}
+	if health.PairDelay(h) < stoppedAfter {
+		return new(wait.For(
+			wait.NotCommitting,
+			fmt.Sprintf("%s has refused every write for %v, with too much that it or %s has yet to apply", d.Names(r.Home.Store), h.Refusing.Round(time.Second), d.Names(r.Standby.Store)),
+			"check both stores' disks and processors; if this lasts, restart the home, so that the cell moves",
+		))
+	}
+	return new(wait.For(
+		wait.NotCommitting,
+		fmt.Sprintf("%s has waited %v for %s", d.Names(r.Home.Store), health.PairDelay(h).Round(time.Second), d.Names(r.Standby.Store)),
+		"if this lasts, no sound store can take over: check both stores' disks, and the link between them for lost large packets or saturation",
+	))
+}

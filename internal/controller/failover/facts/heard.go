@@ -1,0 +1,176 @@
+// Package facts holds what a controller member has heard from the stores about their copies.
+// It judges nothing, and sets that beside the agreed state for those who do.
+package facts
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// Heard is all that the stores have told one member.
+type Heard struct {
+	Topology *cell.Topology
+	// Stores is sorted by id.
+	Stores []*Store
+	byID   map[cell.NodeID]*Store
+	cells  [cell.Count]News
+	// revisions has that of each member's configuration, but for self.
+	self      cell.NodeID
+	revisions map[cell.NodeID]uint64
+	// origin is the highest heard, and heardHome says that even zero can be believed; see origin.go.
+	origin    cell.Epoch
+	heardHome bool
+}
+
+// News has the highest epoch, record and base that any store has reported for a cell. It outlives the store.
+type News struct {
+	// Epoch was first heard of at EpochAt.
+	Epoch   cell.Epoch
+	EpochAt time.Duration
+	Record  cell.Record
+	// Base is a committed position, and the epoch in which a home said so.
+	Base cell.Mark
+	// Applied is the last entry that any copy has applied.
+	Applied cell.Mark
+}
+
+// New returns the memory of a member that has heard nothing yet.
+func New(self cell.NodeID, t *cell.Topology) *Heard {
+	h := &Heard{self: self, revisions: make(map[cell.NodeID]uint64)}
+	h.SetTopology(t)
+	return h
+}
+
+// SetTopology takes a new list of nodes, and forgets the stores that are not in it.
+func (h *Heard) SetTopology(t *cell.Topology) {
+	known := h.byID
+	h.Topology, h.Stores, h.byID = t, nil, make(map[cell.NodeID]*Store)
+	for _, n := range t.Stores() {
+		s := known[n.ID]
+		if s == nil {
+			s = &Store{Health: HealthUnknown}
+		}
+		s.Node = n
+		h.Stores, h.byID[n.ID] = append(h.Stores, s), s
+	}
+}
+
+// Store returns a store, or Nobody.
+func (h *Heard) Store(id cell.NodeID) *Store {
+	if s := h.byID[id]; s != nil {
+		return s
+	}
+	return Nobody
+}
+
+// News returns the most that has been heard of a cell.
+func (h *Heard) News(id cell.ID) *News { return &h.cells[id] }
+
+// HearBeat takes what a beat says, whether it came straight or through a member.
+func (h *Heard) HearBeat(now time.Duration, from cell.NodeID, beat *msg.Beat) Arrival {
+	s := h.byID[from]
+	if s == nil || beat.Boot == 0 {
+		return Arrival{}
+	}
+	for i := range beat.Reports {
+		r := &beat.Reports[i]
+		h.noteOrigin(r)
+		h.cells[r.Cell].noteEpoch(now, r.Epoch)
+		h.cells[r.Cell].noteCommitted(r)
+	}
+	return s.hear(now, beat)
+}
+
+// HearRecords takes the records that a store sends to a member that is behind.
+// They change nothing by themselves, and are kept for a recovery, and to find rivals.
+func (h *Heard) HearRecords(now time.Duration, from cell.NodeID, m *msg.Records) {
+	if h.byID[from] == nil {
+		return
+	}
+	for _, r := range m.Records {
+		n := &h.cells[r.Cell]
+		n.noteEpoch(now, r.Epoch)
+		if r.Epoch > n.Record.Epoch {
+			n.Record = r
+		}
+	}
+}
+
+func (n *News) noteEpoch(now time.Duration, e cell.Epoch) {
+	if e > n.Epoch {
+		n.Epoch, n.EpochAt = e, now
+	}
+}
+
+// noteCommitted takes what a report shows to be committed: a home's base, the copy's
+// state, and the entry beneath its log, which is all that a tail shows.
+func (n *News) noteCommitted(r *msg.Report) {
+	for _, committed := range [...]cell.Mark{r.Applied, r.Beneath} {
+		if n.Applied.Less(committed) {
+			n.Applied = committed
+		}
+	}
+	if r.Home == nil {
+		return
+	}
+	if base := (cell.Mark{Epoch: r.Epoch, Position: r.Home.Base}); n.Base.Less(base) {
+		n.Base = base
+	}
+}
+
+// Epochs has an epoch for each cell.
+type Epochs [cell.Count]cell.Epoch
+
+// Known returns the highest epochs that stores have reported.
+func (h *Heard) Known() *Epochs {
+	known := new(Epochs)
+	for id := range known {
+		known[id] = h.cells[id].Epoch
+	}
+	return known
+}
+
+// Held returns the latest record of a cell that a store has sent. It was certainly committed.
+func (h *Heard) Held(id cell.ID) cell.Record {
+	r := h.cells[id].Record
+	r.Cell = id
+	return r
+}
+
+// Names lists stores for a person to read.
+func (h *Heard) Names(ids ...cell.NodeID) string {
+	const most = 6
+	var names []string
+	for _, id := range ids[:min(len(ids), most)] {
+		if s := h.Store(id); s != Nobody {
+			names = append(names, s.Name)
+		} else {
+			names = append(names, fmt.Sprintf("store %d", id))
+		}
+	}
+	if len(ids) > most {
+		names = append(names, fmt.Sprintf("%d more", len(ids)-most))
+	}
+	last := len(names) - 1
+	if last < 1 {
+		return strings.Join(names, "")
+	}
+	return strings.Join(names[:last], ", ") + " and " + names[last]
+}
+
+// HearRevision takes the revision of another member's configuration.
+func (h *Heard) HearRevision(member cell.NodeID, revision uint64) { h.revisions[member] = revision }
+
+// PeersUpToDate counts the other members whose configuration is as new as this one's.
+func (h *Heard) PeersUpToDate() (n int) {
+	for _, member := range h.Topology.Members() {
+		if member.ID != h.self && h.revisions[member.ID] >= h.Topology.Revision {
+			n++
+		}
+	}
+	return n
+}

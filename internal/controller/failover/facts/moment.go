@@ -1,0 +1,91 @@
+package facts
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
+	"github.com/ferrowise/cellgate/internal/controller/failover/place"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// Moment is what a member knows at one time. Those who are given one only read it.
+type Moment struct {
+	*Heard
+	State *meta.State
+	// Records has those of the cells in use.
+	Records []cell.Record
+	Now     time.Duration
+	Wall    time.Time
+}
+
+// At sets what has been heard beside the agreed state.
+func (h *Heard) At(now time.Duration, wall time.Time, state *meta.State) *Moment {
+	return &Moment{h, state, state.InUse(h.Topology), now, wall}
+}
+
+// Fresh returns a store's report if it was made in r's epoch [fresh-reports].
+func (m *Moment) Fresh(r cell.Record, store cell.NodeID) (*msg.Report, bool) {
+	report := &m.Store(store).reports[r.Cell].Report
+	return report, report.Boot != 0 && report.Epoch == r.Epoch
+}
+
+// FreshFrom is like Fresh, for a report that must come from one life of a store
+// [boot-plan, boot-source].
+func (m *Moment) FreshFrom(r cell.Record, p cell.Proc) (*msg.Report, bool) {
+	report, ok := m.Fresh(r, p.Store)
+	return report, ok && report.Boot == p.Boot
+}
+
+// HomeReport returns what the record's home says in this epoch, or nil.
+func (m *Moment) HomeReport(r cell.Record) *msg.HomeReport {
+	if report, ok := m.FreshFrom(r, r.Home); ok {
+		return report.Home
+	}
+	return nil
+}
+
+// Target is where a cell belongs.
+func (m *Moment) Target(id cell.ID) place.Placement { return m.State.Settings().Target(m.Topology, id) }
+
+// Hold returns the strictest hold in force on a cell, or nil.
+func (m *Moment) Hold(r cell.Record) *meta.Hold { return m.State.Hold(m.Topology, m.Wall, r) }
+
+// Covers reports whether a scope includes a cell.
+func (m *Moment) Covers(s meta.Scope, r cell.Record) bool { return m.State.Covers(m.Topology, s, r) }
+
+// AbsentStores lists the stores that are neither up nor retired.
+func (m *Moment) AbsentStores() []cell.NodeID {
+	var ids []cell.NodeID
+	for _, s := range m.Stores {
+		if !s.Up() && m.State.Mode(s.ID) != meta.ModeRetired {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}
+
+// Unlisted reports whether a record's pair or plan has a store that this member has not heard of.
+func (m *Moment) Unlisted(r *cell.Record) bool {
+	return m.Topology.Predates(max(r.Home.Store, r.Standby.Store, r.Plan.Home.Store, r.Plan.Standby.Store))
+}
+
+// LacksStores reports whether the state names any such store.
+func (m *Moment) LacksStores() bool {
+	last := m.State.Settings().LastAdded()
+	for id := range m.Records {
+		r := &m.Records[id]
+		last = max(last, r.Home.Store, r.Standby.Store, r.Spare, r.Plan.Home.Store, r.Plan.Standby.Store)
+	}
+	return m.Topology.Predates(last)
+}
+
+// LaterRevision lists the stores whose configuration is newer than this member's.
+func (m *Moment) LaterRevision() (stores []cell.NodeID) {
+	for _, s := range m.Stores {
+		if s.revision > m.Topology.Revision {
+			stores = append(stores, s.ID)
+		}
+	}
+	return stores
+}

@@ -1,0 +1,138 @@
+package health
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+const (
+	// A standby that has not answered for QuietWithCut is given up if members
+	// have also seen the link cut for cutFor. Without them it takes QuietAlone,
+	// since a home cannot tell a cut from a queue.
+	QuietWithCut = 300 * time.Millisecond
+	cutFor       = 250 * time.Millisecond
+	QuietAlone   = 5 * time.Second
+	// leavingFor is how long a leaving store's cells wait for a planned move
+	// before they take any other store, copy or not.
+	leavingFor = time.Second
+	// A plan gets planPatience to show progress, and twice that on each of the
+	// next maxDoublings tries, so that a slow cluster finishes one in the end.
+	planPatience = 2 * time.Second
+	maxDoublings = 2
+	// fillPatience is how long an open cell's standby, or a spare, may go without a byte of
+	// its snapshot. The home first flushes the cell, and may have others to send.
+	fillPatience = time.Minute
+)
+
+// FirstFault returns the first fault among stores that a record relies on.
+func (j *Judge) FirstFault(id cell.ID, procs ...cell.Proc) meta.Reason {
+	for _, p := range procs {
+		s := j.store(p.Store)
+		switch {
+		case s.Health == facts.HealthDead && s != j.nobody && j.detector.SiteDead(s.Site):
+			return meta.CauseSiteDead.At(p.Store)
+		case s.Health == facts.HealthDead:
+			return meta.CauseStoreDead.At(p.Store)
+		case s.Health == facts.HealthStalled:
+			return meta.CauseStalled.At(p.Store)
+		case s.Up() && (s.Proc(id) != p || s.StoodDownSince(id, j.Records[id].Term())):
+			return meta.CauseRestarted.At(p.Store)
+		}
+	}
+	return meta.Reason{}
+}
+
+// PairFault says what is wrong with an active cell's pair, and whether it is
+// sure that the pair cannot work.
+func (j *Judge) PairFault(r cell.Record) (why meta.Reason, sure bool) {
+	if why := j.FirstFault(r.Cell, r.Home, r.Standby); why.Cause != "" {
+		return why, true
+	}
+	// Another pair would take one side of a dispute for the truth.
+	if h := j.HomeReport(r); h != nil && h.Disputed {
+		return meta.Reason{}, false
+	}
+	home, standby := j.store(r.Home.Store), j.store(r.Standby.Store)
+	if quiet := j.pairQuiet(r); quiet >= QuietWithCut && !j.detector.Reconnecting() {
+		// Silence from a time when either was behind with its work may be a queue.
+		calmFor := j.Now - max(home.calmSince, standby.calmSince)
+		if quiet >= QuietAlone && home.calm() && standby.calm() && (calmFor >= QuietAlone || quiet >= maxStall) {
+			return meta.CauseLinkCut.At(standby.ID), true
+		}
+		if j.penalties.failingFor(cutBetween(home.Site, standby.Site)) >= cutFor {
+			return meta.CauseLinkCut.At(standby.ID), false
+		}
+	}
+	if j.limps(r) {
+		j.noteLag(home.ID, standby.ID)
+		return meta.CauseLinkCut.At(standby.ID), false
+	}
+	for _, s := range [...]*store{home, standby} {
+		if j.outOfTouch(r, s) || j.badlyLinked(s) {
+			return meta.CauseLinkCut.At(s.ID), false
+		}
+	}
+	for _, s := range [...]*store{home, standby} {
+		if s.beat.Leaving && j.Now-s.leavingAt >= leavingFor {
+			return meta.CauseLeaving.At(s.ID), false
+		}
+	}
+	for _, s := range [...]*store{home, standby} {
+		if s.ailing {
+			return meta.CauseSlow.At(s.ID), false
+		}
+	}
+	return meta.Reason{}, false
+}
+
+// pairQuiet is how long a pair has shown no sign of working. A home that can send but not receive never
+// learns the record, and so never reports its standby as silent. Then the time counts from the record.
+func (j *Judge) pairQuiet(r cell.Record) time.Duration {
+	if h := j.HomeReport(r); h != nil {
+		return h.Standby.Quiet
+	}
+	if w := j.watch(r.Cell); w.epoch == r.Epoch {
+		return j.clock - w.since
+	}
+	return 0
+}
+
+// QuietBroken is the silence of a standby after which callers have begun to notice.
+const QuietBroken = 2 * time.Second
+
+// PairBroken reports whether an active cell's pair can commit nothing. That lasts
+// while a hold keeps the cell from failing over, or no better pair can be found.
+func (j *Judge) PairBroken(r cell.Record) bool {
+	if !r.State.Active() {
+		return false
+	}
+	h := j.HomeReport(r)
+	return j.FirstFault(r.Cell, r.Home, r.Standby).Cause != "" || h != nil && h.Standby.Quiet >= QuietBroken || j.HomeTrails(r)
+}
+
+// HomeTrails reports whether an active cell's home has long gone on reporting an earlier epoch, in which gateways no longer ask.
+func (j *Judge) HomeTrails(r cell.Record) bool {
+	home := j.store(r.Home.Store)
+	report := home.Report(r.Cell)
+	return r.State.Active() && home.Up() && report.Boot == r.Home.Boot && report.Epoch < r.Epoch && j.pairQuiet(r) >= QuietBroken
+}
+
+// trailsAt is the standby's lag, or the wait of a write, at which a slow standby holds its cell back.
+const trailsAt = 500 * time.Millisecond
+
+// KeepsUp reports whether a store kept up with a cell's log, by the home's last word in any epoch.
+func (j *Judge) KeepsUp(r cell.Record, s *facts.Store) bool {
+	switch h := j.store(r.Home.Store).Report(r.Cell).Home; {
+	case s.ID == r.Home.Store:
+		return true
+	case h == nil:
+		return !j.store(s.ID).ailing
+	case s.ID == r.Standby.Store:
+		return max(PairDelay(h), h.Standby.LagTime) < trailsAt
+	default:
+		return s.ID == r.Spare && h.Spare.Current
+	}
+}

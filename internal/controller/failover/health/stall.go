@@ -1,0 +1,55 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+const (
+	// A store is stalled once its oldest work has waited stallFactor times as
+	// long as is usual among the stores, within these bounds.
+	minStall, maxStall = 2 * time.Second, 15 * time.Second
+	stallFactor        = 4
+	// calmStall is the wait above which a store is no better than a stalled one.
+	calmStall = msg.BusyStall
+	// beatFresh is how long a store's latest beat is taken to describe it.
+	beatFresh = 2 * time.Second
+)
+
+func (m *Monitor) judgeStores(now time.Duration) {
+	for _, s := range m.stores {
+		m.judgeContact(now, s)
+	}
+	for _, s := range m.stores {
+		if s.Up() && s.beat.Stall >= minStall && m.stalledAlone(now, s) {
+			s.Health = facts.HealthStalled
+		}
+		if s.Health != facts.HealthUnknown {
+			m.penalties.set(offenceDown.by(s), !s.Up())
+		}
+	}
+}
+
+// stalledAlone tells a store that has stopped from a cluster that is slow. It
+// must stand out from the rest, and two other sites must be fit to take over.
+func (m *Monitor) stalledAlone(now time.Duration, s *store) bool {
+	var waits []time.Duration
+	var calm cell.SiteSet
+	for _, o := range m.stores {
+		if o != s && o.Health != facts.HealthDead {
+			waits = append(waits, o.stalls.At(now))
+		}
+		if o.calm() {
+			calm.Add(o.Site)
+		}
+	}
+	if calm.Count() < 2 {
+		return false
+	}
+	slices.Sort(waits)
+	return s.beat.Stall >= min(stallFactor*waits[len(waits)/2], maxStall)
+}

@@ -1,0 +1,105 @@
+package health
+
+import (
+	"math"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/detect"
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// loadedShare is low, since on a small machine the kernel's work for a process takes as much again.
+const loadedShare = 0.2
+
+// store is the evidence on one store. All but its contact is of its present life.
+type store struct {
+	*facts.Store
+	// beat is the latest, which arrived at beatAt. leavingAt is when it first said Leaving.
+	beat              msg.Beat
+	beatAt, leavingAt time.Duration
+	// These are from its latest msg.Usage.
+	cores, busyPercent uint32
+	freeBytes          uint64
+
+	stalls detect.Peak
+	// calmSince is when a beat last said that the store was not keeping pace.
+	calmSince time.Duration
+	slowness
+	contact
+	fullness
+
+	// verdict holds while generation is the Monitor's.
+	verdict    Verdict
+	generation uint64
+}
+
+// hear reports whether the store has just begun to leave.
+func (s *store) hear(now time.Duration, beat *msg.Beat, a facts.Arrival) (leaves bool) {
+	if a.Booted {
+		*s = store{Store: s.Store, contact: s.contact}
+	}
+	if a.Latest {
+		if beat.Leaving && !s.beat.Leaving {
+			s.leavingAt, leaves = now, true
+		}
+		s.timeBeat(now, beat)
+		s.beat, s.beatAt = *beat, now
+		s.stalls.Note(now, beat.Stall)
+		if beat.Stall >= calmStall {
+			s.calmSince = now
+		}
+	}
+	if u := beat.Usage; a.Current && u != nil {
+		s.cores, s.busyPercent, s.freeBytes = u.Cores, u.BusyPercent, u.FreeBytes
+		s.noteRoom(now)
+	}
+	if a.Opened {
+		s.warmAt = now + warmUp
+	}
+	if a.Whole {
+		s.wholeAt = now
+	}
+	return leaves
+}
+
+// calm reports whether the store is up and keeping pace with its work.
+func (s *store) calm() bool { return s.Up() && s.beat.Stall < calmStall }
+
+// loaded reports whether the store has so little time to spare that it should take over one cell at a time.
+func (s *store) loaded() bool {
+	return s.wait() >= sheddingWait || s.busy() >= loadedShare
+}
+
+// busy is the share of its cores that the store used in the last second, or zero if it has not said how many it has.
+func (s *store) busy() float64 {
+	if s.cores == 0 {
+		return 0
+	}
+	return s.beat.Load.CPU.Seconds() / float64(s.cores)
+}
+
+// fullness says whether a store has no room beyond its reserve, and since when.
+type fullness struct {
+	overfull   bool
+	overfullAt time.Duration
+}
+
+// noteRoom follows a store's usage. One that is Full with room to spare has only refused a large copy.
+func (s *store) noteRoom(now time.Duration) {
+	if !s.overfull {
+		s.overfullAt = now
+	}
+	s.overfull = s.beat.Full && s.freeBytes == 0
+}
+
+// room is what more copies may take of a store's disk. One that has not said is believed to have enough.
+func (s *store) room() uint64 {
+	switch {
+	case s.beat.Full:
+		return 0
+	case !s.Measured():
+		return math.MaxInt64
+	}
+	return s.freeBytes
+}

@@ -1,0 +1,76 @@
+package health
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// watch follows one cell.
+type watch struct {
+	// epoch was first seen at since.
+	epoch cell.Epoch
+	since time.Duration
+	// progress last changed at progressAt.
+	progress   progress
+	progressAt time.Duration
+	// failed says that this epoch's plan was seen to fail. It counts in replans once the epoch is over.
+	failed bool
+	// A plan was first possible in sourceEpoch at sourceAt; see AwaitsSpare.
+	sourceEpoch cell.Epoch
+	sourceAt    time.Duration
+	// These are kept until the cell is active again.
+	blamed    cell.NodeID
+	replans   int
+	unreached []deadEnd
+}
+
+func (j *Judge) watch(id cell.ID) *watch { return &j.watches[id] }
+
+// Follow starts a cell's timers afresh if its record is new, and reports whether it is.
+func (j *Judge) Follow(r *cell.Record) bool {
+	w := j.watch(r.Cell)
+	if w.epoch == r.Epoch {
+		return false
+	}
+	w.epoch, w.since, w.progressAt = r.Epoch, j.clock, j.clock
+	if w.failed {
+		w.failed, w.replans = false, w.replans+1
+	}
+	if r.State.Active() {
+		w.blamed, w.replans, w.unreached = 0, 0, nil
+	}
+	return true
+}
+
+// Since returns when Follow first saw a cell's record.
+func (j *Judge) Since(id cell.ID) time.Duration { return j.watch(id).since }
+
+// Blamed returns the store on which a closed cell's last plan stalled, or zero.
+func (j *Judge) Blamed(id cell.ID) cell.NodeID { return j.watch(id).blamed }
+
+// Pause keeps a time that has just passed from counting in a cell's waits.
+func (j *Judge) Pause(id cell.ID, passed time.Duration) {
+	w := j.watch(id)
+	for _, at := range [...]*time.Duration{&w.since, &w.progressAt, &w.sourceAt} {
+		*at = min(*at+passed, j.clock)
+	}
+}
+
+// sparePatience is how long two restarted members wait for their spare's report.
+const sparePatience = time.Second
+
+// AwaitsSpare reports whether a plan should be put off because it rests on
+// two restarted members alone, while their spare may be about to show more.
+func (j *Judge) AwaitsSpare(r cell.Record) bool {
+	_, sealed := j.Fresh(r, r.Spare)
+	if sealed || r.Spare == 0 || r.Marker.Epoch == 0 || rules.Verified(j.Moment, r.Cell, r.Home) || rules.Verified(j.Moment, r.Cell, r.Standby) {
+		return false
+	}
+	w := j.watch(r.Cell)
+	if w.sourceEpoch != r.Epoch {
+		w.sourceEpoch, w.sourceAt = r.Epoch, j.clock
+	}
+	return j.clock-w.sourceAt < sparePatience
+}

@@ -1,0 +1,36 @@
+package operator
+
+import (
+	"time"
+)
+
+const (
+	// MinRetain keeps a cut for long enough to be read.
+	MinRetain   = 10 * time.Second
+	maxURLBytes = 2048
+)
+
+func (d *draft) setBackup() error {
+	switch b := d.Backup; {
+	case b == nil:
+		return refuse(CodeInvalid, "give the backup's setting")
+	case (b.On || b.Archive != "") && (b.Archive == "" || !plainText(b.Archive) || b.URL == "" || len(b.URL) > maxURLBytes):
+		return refuse(CodeInvalid, "a backup needs an archive, and a URL of at most %d bytes", maxURLBytes)
+	case b.Archive != "" && b.Retain < MinRetain:
+		return refuse(CodeInvalid, "a backup is retained for at least %v", MinRetain)
+	case !b.On:
+		d.backup = new(d.State.Backup())
+		if b.Archive != "" { // A start that failed gives the last archive back.
+			d.backup = new(*b)
+			d.backup.Since = d.Wall
+		}
+		d.backup.On = false
+		d.say("stop the backup")
+		d.warn("writes from now on are in no backup")
+	default:
+		d.backup = new(*b)
+		d.backup.Since = d.Wall
+		d.say("back up to %q, and retain %v", b.URL, b.Retain)
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+package operator
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
+	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// force makes the first plan of a force, which replaces any that stands.
+func (d *draft) force() error {
+	r := d.record()
+	if d.State.Unconfirmed(r.Cell) {
+		return refuse(CodeNotNow, "%s", d.explain(r).Detail)
+	}
+	if !r.Stuck || d.placement.Choose(r).Found || d.Behind(r) {
+		if r.Forcing() {
+			return refuse(CodeNotNow, "a force of cell %d is under way; `cellgate stop --cell %[1]d` ends it", r.Cell)
+		}
+		return refuse(CodeNotNow, "cell %d does not need forcing: it is not stuck for want of a log source", r.Cell)
+	}
+	if err := d.needFence(r); err != nil {
+		return err
+	}
+	if err := d.needOrigin(); err != nil {
+		return err
+	}
+	choose, named := d.mostKept, cell.NodeID(0)
+	if d.Store != "" {
+		choose = d.namedCopy
+	}
+	way, err := choose(r)
+	if err != nil {
+		return err
+	}
+	next, ok := d.placement.ForcedPlan(r, way)
+	if !ok {
+		return refuse(CodeUnsafe, "no store is up at a second site to be the standby of %s", way.Home.Name)
+	}
+	if d.Store != "" {
+		named = way.Source.ID
+	}
+	d.steps = []meta.Step{meta.NewStep(r, meta.CauseForced.At(named), next)}
+
+	onto := "the copy of " + way.Source.Name
+	if way.Home != way.Source {
+		onto = "the copy of " + way.Home.Name + " and the log of " + way.Source.Name
+	}
+	d.say("force cell %d onto %s, which ends at entry %v, with standby %s", r.Cell, onto, way.Kept, d.Names(next.Plan.Standby.Store))
+	floor, paired := rules.Floor(d.Moment, r), way.Source.ID == r.Home.Store || way.Source.ID == r.Standby.Store
+	if !paired || way.Kept.Less(r.Marker) || way.Kept.Position < floor {
+		d.summary = meta.WithReached(d.summary, floor)
+	}
+	d.warnOfLoss(r, way)
+	return nil
+}
+
+func (d *draft) warnOfLoss(r cell.Record, way rules.Salvage) {
+	kept := way.Kept
+	d.warn("every write after entry %v is lost, acknowledged or not; transfers among them may already have been credited elsewhere", kept)
+	if last := r.LastForce(); kept.Epoch < last.Epoch {
+		d.warn("this copy is older than the force in epoch %d: every write since is lost, and any that it gave up and this copy holds come back, though a transfer among them may never be credited", last.Epoch)
+	}
+	if kept.Less(r.Marker) && kept != rules.KeptNothing && kept != way.Source.Report(r.Cell).Applied {
+		d.warn("this copy is older than the cell's last pair: writes at the end of its log that were never acknowledged take effect too")
+	}
+	if known := rules.Floor(d.Moment, r); known > kept.Position {
+		d.warn("position %d was committed, so at least %d entries are lost", known, known-kept.Position)
+	}
+	for _, s := range d.Stores {
+		last := rules.DataEnd(d.Moment, r, s.Report(r.Cell))
+		if _, gone := r.LostTo(last); d.salvager.KeepsLess(r, kept, last) && !gone {
+			d.warn("%s (%s) last reported a later entry, %v", s.Name, s.Health, last)
+		}
+	}
+}
+
+// mostKept returns the way that keeps the most. An empty copy must be asked for by
+// name, and so must one that brings back what an earlier force gave up.
+func (d *draft) mostKept(r cell.Record) (rules.Salvage, error) {
+	way := d.salvager.Best(r, func(w rules.Salvage) bool { return w.Kept.Position > 0 })
+	if way.Source == facts.Nobody {
+		return way, refuse(CodeUnsafe, "no store that is up has any sound data of cell %d; naming a store would reopen the cell empty", r.Cell)
+	}
+	if s := d.salvager.Unsealed(r, way); s != facts.Nobody {
+		return way, refuse(CodeNotNow, "%s holds the most of cell %d, and has not sealed yet; try again, or name a store", s.Name, r.Cell)
+	}
+	if f, lost := r.LostTo(way.Kept); lost {
+		return way, refuse(CodeUnsafe, "%s holds the most of cell %d, but the force in epoch %d gave that copy up; "+
+			"naming it would undo that force, and lose every write since", way.Source.Name, r.Cell, f.Epoch)
+	}
+	if r.MayHaveLost(way.Kept) {
+		return way, refuse(CodeUnsafe, "%s holds the most of cell %d, but is older than the force in epoch %d, and an earlier one may have given it up; "+
+			"naming it would lose every write since", way.Source.Name, r.Cell, r.Earlier.Epoch)
+	}
+	return way, nil
+}
+
+// namedCopy returns the way that keeps the most of the named store's log.
+func (d *draft) namedCopy(r cell.Record) (rules.Salvage, error) {
+	s, err := d.namedStore(d.Store)
+	if err != nil {
+		return rules.Salvage{}, err
+	}
+	if _, sealed := d.Fresh(r, s.ID); !sealed || !s.Up() {
+		return rules.Salvage{}, refuse(CodeNotNow, "%s is not up with a sealed copy of cell %d", s.Name, r.Cell)
+	}
+	way := d.salvager.Best(r, func(w rules.Salvage) bool { return w.Source == s })
+	if way.Source == facts.Nobody {
+		return way, refuse(CodeNotNow, "the copy of cell %d on %s is damaged or cannot be read", r.Cell, s.Name)
+	}
+	if d.salvager.Unsealed(r, way) != facts.Nobody {
+		return way, refuse(CodeNotNow, "%s is needed to reach the log of %s, and has not sealed yet; try again", way.Home.Name, s.Name)
+	}
+	return way, nil
+}
+
+// needFence refuses unless the old pair can neither commit nor serve a read. One
+// sealed member ensures that, once its promises have run out.
+func (d *draft) needFence(r cell.Record) error {
+	if r.Forcing() {
+		return nil // The standing force has seen to that.
+	}
+	running := false
+	for _, id := range [...]cell.NodeID{r.Home.Store, r.Standby.Store} {
+		if report, ok := d.Fresh(r, id); ok && report.LeaseOver {
+			return nil
+		}
+		running = running || d.store(id).Health != facts.HealthDead
+	}
+	pair := d.Names(r.Home.Store, r.Standby.Store)
+	switch {
+	case running:
+		return refuse(CodeNotNow, "one of %s is running but has not sealed; wait for it, or stop it", pair)
+	case !d.ConfirmStopped:
+		return refuse(CodeUnsafe, "%s may be serving cell %d out of the controller's reach; stop both, and confirm that they are stopped", pair, r.Cell)
+	}
+	return nil
+}
+
+// signOff records that an operator has dealt with what a cell's forces have lost.
+func (d *draft) signOff() error {
+	r := d.record()
+	switch {
+	case strings.TrimSpace(d.Reason) == "":
+		return refuse(CodeInvalid, "a sign-off needs a reason")
+	case !d.State.UnsignedForce(r.Cell):
+		return refuse(CodeNotNow, "cell %d has no force to sign off", r.Cell)
+	}
+	d.signed = &meta.SignOff{Cell: r.Cell, Forced: r.LastForce().Epoch}
+	d.say("sign off the force of cell %d in epoch %d: %s", r.Cell, r.LastForce().Epoch, d.Reason)
+	if absent := d.AbsentStores(); absent != nil {
+		d.warn("a store that is not up may hold lost writes that have not been listed: %s", d.Names(absent...))
+	}
+	return nil
+}
+
+// endForce withdraws a standing force, and leaves the cell stuck.
+func (d *draft) endForce(r cell.Record) {
+	next := rules.Unforced(rules.Isolate(d.Moment, r))
+	next.Stuck = true
+	d.steps = append(d.steps, meta.NewStep(r, meta.Reason{Cause: meta.CauseStuck}, next))
+}
+
+// needOrigin refuses a force while the cluster may have been restored without this member's knowing, as
+// when the members are on old folders. A home settles that. Failing one, every store's copies must have told.
+// An origin that is known settles nothing, as it may be that of an earlier restore.
+func (d *draft) needOrigin() error {
+	if d.OriginSettled() {
+		return nil
+	}
+	const doubt = "no cell has served since the members started, so they cannot tell whether the cluster was restored, and a force could lose later transfers; "
+	for _, s := range d.Stores {
+		untold := func(r cell.Record) bool {
+			report, fresh := d.Fresh(r, s.ID)
+			return s.HasCopy(r.Cell) && !r.Forcing() && (!r.Stuck || !fresh || report.Seeking)
+		}
+		switch {
+		case s.Up() && slices.ContainsFunc(d.Records, untold):
+			return refuse(CodeNotNow, doubt+"%s has copies of cells that may yet open, so release any hold and try again", s.Name)
+		case !s.Up() && !d.State.Excused(s.ID):
+			return refuse(CodeUnsafe, doubt+"start %s, or retire it if it is gone for good", s.Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package operator
+
+import (
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
+	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
+	"github.com/ferrowise/cellgate/internal/controller/failover/wait"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// recoverRecords rebuilds lost records from the highest that the stores hold. A
+// store makes a record durable before it acts on it, so a record that none of
+// them knows has had no effect. Every cell is sealed, and reopens by the usual rules.
+func (d *draft) recoverRecords() error {
+	if err := d.needEveryStore(); err != nil {
+		return err
+	}
+	for _, r := range d.Records {
+		heard, latest := d.News(r.Cell), r
+		if (d.leap.MayBeOutdated(r) || d.Behind(r)) && (d.Now-heard.EpochAt < rules.RecoverAfter || d.leap.Unhalted(r.Cell)) {
+			return refuse(CodeNotNow, "the stores' records are still changing; try again in a few seconds")
+		}
+		if heard.Record.Epoch >= r.Epoch || d.Rivalled(r) {
+			latest = heard.Record
+		}
+		if latest.Epoch == 0 || latest.Epoch < heard.Epoch || d.State.Unconfirmed(r.Cell) && d.Unseen(r.Cell) != nil {
+			return refuse(CodeNotNow, "no store has sent the latest record of cell %d yet; try again in a few seconds", r.Cell)
+		}
+		d.steps = append(d.steps, meta.NewStep(r, meta.Reason{Cause: meta.CauseRecovered}, d.leap.Seal(latest)))
+	}
+	d.next.Respread(d.Topology)
+	d.say("rebuild all records from the stores, sealing every cell in epoch %d", d.leap.Reservation().Epoch)
+	d.warn("every cell pauses while it pairs again; holds, drains and evacuations were lost with the records")
+	return nil
+}
+
+// needEveryStore refuses a recovery that is not needed, or that a store's records may be missing from.
+func (d *draft) needEveryStore() error {
+	awaited := d.leap.AwaitedStores()
+	down := slices.DeleteFunc(slices.Clone(awaited), func(id cell.NodeID) bool { return d.store(id).Up() })
+	switch later := d.LaterRevision(); {
+	case d.CellsBehind() == 0:
+		return refuse(CodeNotNow, "nothing to recover: no store knows a later record than the controller")
+	case later != nil:
+		return refuse(CodeUnsafe, "the leader's cluster.yaml is older than that of %s, and may lack stores; "+wait.CopyConfiguration, d.Names(later...))
+	case len(down) > 0:
+		return refuse(CodeUnsafe, "a store that is not up may hold later records; start or retire %s", d.Names(down...))
+	case awaited != nil:
+		return refuse(CodeNotNow, "%s must first save the new epoch; try again in a few seconds", d.Names(awaited...))
+	case d.leap.MayHideLeap(nil):
+		return refuse(CodeUnsafe, "a recovery needs stores at two sites")
+	}
+	return d.needRollout()
+}

@@ -1,0 +1,118 @@
+// Package operator checks operators' requests, and turns those that it accepts into commands for the replicated log.
+package operator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// Op is a kind of operator's change.
+type Op string
+
+// The operations, and the fields of a Request that each one reads.
+const (
+	OpMove      Op = "move"      // Cell, and Home or Standby or both.
+	OpEvacuate  Op = "evacuate"  // Site.
+	OpRestore   Op = "restore"   // Site.
+	OpAdd       Op = "add"       // Store.
+	OpDrain     Op = "drain"     // Store.
+	OpRetire    Op = "retire"    // Store.
+	OpRebalance Op = "rebalance" // Nothing.
+	OpHold      Op = "hold"      // Cell or Site or neither; Reason, For, Failover.
+	OpRelease   Op = "release"   // Cell or Site, or neither for every hold.
+	OpStop      Op = "stop"      // Cell, or nothing for every cell.
+	OpForce     Op = "force"     // Cell; optionally Store and ConfirmStopped.
+	OpSignOff   Op = "sign_off"  // Cell and Reason.
+	OpRecover   Op = "recover"   // Nothing.
+	OpBackup    Op = "backup"    // Backup.
+)
+
+// Request is a change that an operator asks for. Sites and stores go by name.
+type Request struct {
+	Op Op `json:"op"`
+	// By says who asks, for the log of events.
+	By   string   `json:"by"`
+	Cell *cell.ID `json:"cell,omitempty"`
+	// IfEpoch, unless zero, must be the epoch of Cell.
+	IfEpoch cell.Epoch `json:"if_epoch,omitempty"`
+	Site    string     `json:"site,omitempty"`
+	Store   string     `json:"store,omitempty"`
+	// Home and Standby each name a store, or a site to choose one from.
+	Home    string `json:"home,omitempty"`
+	Standby string `json:"standby,omitempty"`
+	// Reason, For and Failover describe a Hold. A sign-off has a Reason too.
+	Reason   string        `json:"reason,omitempty"`
+	For      time.Duration `json:"for_ns,omitempty"`
+	Failover bool          `json:"failover,omitempty"`
+	// ConfirmStopped is the operator's word that the processes of both members
+	// of the pair are stopped, and not just out of reach.
+	ConfirmStopped bool         `json:"confirm_stopped,omitempty"`
+	Backup         *meta.Backup `json:"backup,omitempty"`
+}
+
+// unread names a field that is set, and that the operation would ignore. A hold that
+// was meant for one store would otherwise hold every cell.
+func (r Request) unread() string {
+	for _, field := range []struct {
+		name    string
+		set     bool
+		readers []Op
+	}{
+		{"cell", r.Cell != nil, []Op{OpMove, OpHold, OpRelease, OpStop, OpForce, OpSignOff}},
+		{"site", r.Site != "", []Op{OpEvacuate, OpRestore, OpHold, OpRelease, OpStop}},
+		{"store", r.Store != "", []Op{OpAdd, OpDrain, OpRetire, OpForce}},
+		{"home or standby", r.Home != "" || r.Standby != "", []Op{OpMove}},
+		{"reason", r.Reason != "", []Op{OpHold, OpSignOff}},
+		{"for_ns or failover", r.For != 0 || r.Failover, []Op{OpHold}},
+		{"confirm_stopped", r.ConfirmStopped, []Op{OpForce}},
+		{"backup", r.Backup != nil, []Op{OpBackup}},
+	} {
+		if field.set && !slices.Contains(field.readers, r.Op) {
+			return field.name
+		}
+	}
+	return ""
+}
+
+// Change is an accepted Request. Nothing happens until Command is committed, so
+// a dry run shows the Change and drops it.
+type Change struct {
+	Command []byte `json:"-"`
+	Summary string `json:"summary"`
+	// Warnings say what the change puts at risk.
+	Warnings []string `json:"warnings"`
+	// Cells lists the cells that will move. The change is complete once each
+	// has CellStatus.Settled or, after a force or a recovery, is active.
+	Cells []int `json:"cells"`
+}
+
+// Code classifies a Refusal.
+type Code string
+
+// The codes.
+const (
+	// CodeInvalid means that the request is incomplete or names something unknown.
+	CodeInvalid Code = "invalid_request"
+	// CodeWrongEpoch means that IfEpoch did not hold.
+	CodeWrongEpoch Code = "wrong_epoch"
+	// CodeUnsafe means that the change would risk a promise.
+	CodeUnsafe Code = "unsafe"
+	// CodeNotNow means that the change does not fit the cluster's present state.
+	CodeNotNow Code = "not_now"
+)
+
+// Refusal is the error of a Request that changed nothing.
+type Refusal struct {
+	Code   Code   `json:"code"`
+	Detail string `json:"detail"`
+}
+
+func (r *Refusal) Error() string { return r.Detail }
+
+func refuse(code Code, format string, args ...any) error {
+	return &Refusal{code, fmt.Sprintf(format, args...)}
+}

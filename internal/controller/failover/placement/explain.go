@@ -1,0 +1,124 @@
+package placement
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/controller/failover/health"
+	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
+	"github.com/ferrowise/cellgate/internal/controller/failover/place"
+	"github.com/ferrowise/cellgate/internal/controller/failover/wait"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// ExplainServing says what a serving cell waits for: its next step if it has one, and
+// otherwise whatever keeps it from the wanted placement.
+func (d *Round) ExplainServing(r cell.Record) wait.Wait {
+	if h := d.Hold(r); h != nil {
+		return d.ExplainHold(h)
+	}
+	at, wanted := place.Of(r), d.Target(r.Cell)
+	c, next := d.chore(r)
+	var o obstacle
+	if !at.SamePair(wanted) {
+		o = d.pairObstacle(r, wanted)
+	}
+	if spare := d.Store(wanted.Spare); o == (obstacle{}) && wanted.Spare != 0 && d.goal(r).Spare != wanted.Spare {
+		o = d.copyObstacle(r, spare)
+	}
+	// planned says that the leader has looked for another place for the cell as it is now.
+	planned := d.detours[r.Cell].goal == d.goal(r)
+	switch spare := d.Store(r.Spare); {
+	case o.kind == unwelcome && (!planned || !c.empty() || next != obstacle{}):
+		return d.explainObstacle("needs", next)
+	case o != obstacle{}:
+		w := d.explainObstacle("belongs on", o)
+		if planned && c.empty() && next == (obstacle{}) && (d.spareLost(r) || !d.WithinLimits(at)) {
+			w.Detail += "; no other store is up and has room to stand in"
+			if !d.WithinLimits(at) && o.kind == linkDown {
+				w.Reason, w.Remedy = wait.Blocked, "mend the link, "+remedyBlocked
+			}
+		}
+		return w
+	case next != obstacle{} && d.Store(r.Home.Store).Up() && d.Store(r.Standby.Store).Up():
+		return d.explainObstacle("needs", next)
+	case !c.empty():
+		return d.explainObstacle("", obstacle{})
+	case spare.Up() && !spare.HasCopy(r.Cell) && d.health.Of(spare).Has(health.Unreadable):
+		return d.explainObstacle("belongs on", unfitFor(health.Unreadable, spare))
+	case spare.Up() && !spare.HasCopy(r.Cell) && !d.fits(r, spare):
+		return d.explainObstacle("belongs on", unfitFor(health.NoRoom, spare))
+	case spare.Up() && !spare.HasCopy(r.Cell):
+		return d.explainObstacle("", obstacle{kind: behind, store: spare})
+	}
+	for role, id := range at.Stores() {
+		if s := d.Store(id); id != 0 && !s.Up() && wanted.Has(id) {
+			return d.explainObstacle("belongs on", unfitFor(health.Absent, s))
+		}
+		if limit := d.State.Settings().Limit(d.Store(id).Node); planned && id != 0 && (limit == place.NoCopies || role < 2 && limit == place.SparesOnly) {
+			return wait.For(wait.Blocked, "no other store can take over from "+d.Names(id)+", which is drained, retired or evacuated", remedyBlocked)
+		}
+	}
+	return d.explainObstacle("", obstacle{})
+}
+
+// explainObstacle starts with the words that lead up to the store's name, such as "belongs on".
+func (d *Round) explainObstacle(lead string, o obstacle) wait.Wait {
+	s := o.store
+	switch o.kind {
+	case unhealthy:
+		clause, remedy := d.health.Describe(s, o.why)
+		if o.why == health.Absent {
+			remedy = d.absenceAdvice(s)
+		}
+		return wait.For(wait.Store, lead+" "+d.Names(s.ID)+", "+clause, remedy)
+	case unwelcome:
+		return wait.For(wait.Blocked, "no other store can take over from "+s.Name+", which is drained, retired or evacuated", remedyBlocked)
+	case linkDown:
+		return wait.For(wait.Store, "the link between the sites of "+d.Names(s.ID, o.other.ID)+" is cut, or only just back", "")
+	case behind:
+		return wait.For(wait.SpareCopying, "waiting for "+d.Names(s.ID)+" to catch up", "")
+	case cold:
+		return wait.For(wait.Turn, "waiting for "+s.Name+" to load the cell's accounts", "")
+	case strained:
+		return wait.For(wait.Turn, "waiting for "+d.Names(s.ID, o.other.ID)+" to keep up with their work", "")
+	case noThirdSite:
+		return wait.For(wait.Blocked, "moving to "+s.Name+" within its site needs a store at a third site to stand in, and none can", remedyBlocked)
+	}
+	return wait.For(wait.Turn, "cells move a few at a time", "")
+}
+
+const remedyBlocked = "add a store or disk space at another site, restore an evacuated site, or run `cellgate stop`"
+
+// absenceAdvice says what to do about a store that is not up. It offers to retire only
+// one that is dead, and whose data no cell may need in order to reopen.
+func (d *Round) absenceAdvice(s *facts.Store) string {
+	needing := 0
+	for i := range d.Records {
+		r := &d.Records[i]
+		if r.Home.Store == s.ID || r.Standby.Store == s.ID || !r.State.Active() && r.Names(s.ID) {
+			needing++
+		}
+	}
+	switch {
+	case s == facts.Nobody:
+		return ""
+	case needing > 0:
+		return fmt.Sprintf("bring back %s with its data folder, which %d cells may need", s.Name, needing)
+	case s.Health != facts.HealthDead:
+		return "bring back " + s.Name
+	}
+	return fmt.Sprintf("bring back %s, or if it is gone for good run `cellgate store retire %[1]s`", s.Name)
+}
+
+// ExplainHold names the hold's scope, since a bare release ends every hold.
+func (d *Round) ExplainHold(h *meta.Hold) wait.Wait {
+	scope := ""
+	if h.Cell != nil {
+		scope = fmt.Sprint(" --cell ", *h.Cell)
+	} else if h.Site != nil {
+		scope = " --site " + d.Topology.SiteNames[*h.Site]
+	}
+	return wait.For(wait.Held, fmt.Sprintf("held by %s until %s: %s", h.By, h.Until.Format(time.RFC3339), h.Reason), "run `cellgate release"+scope+"`")
+}

@@ -1,0 +1,133 @@
+package placement
+
+import (
+	"cmp"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/controller/failover/health"
+	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
+	"github.com/ferrowise/cellgate/internal/controller/failover/place"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// obstacle is what keeps a cell from a move that can wait. The zero obstacle is none.
+// The same value stops the move and explains it in status, so the two cannot disagree.
+type obstacle struct {
+	kind         obstacleKind
+	store, other *facts.Store
+	// why is set if the store is unhealthy.
+	why health.Reason
+}
+
+type obstacleKind int
+
+const (
+	unhealthy obstacleKind = iota + 1
+	unwelcome
+	linkDown
+	behind
+	cold
+	strained
+	noThirdSite
+)
+
+func unfitFor(why health.Reason, s *facts.Store) obstacle {
+	return obstacle{kind: unhealthy, store: s, why: why}
+}
+
+// unfit says why a store should be given nothing by choice, whatever operators allow.
+func (d *Round) unfit(s *facts.Store) obstacle {
+	if verdict := d.health.Of(s); verdict.Grade() >= health.Avoid {
+		return unfitFor(verdict.Reason(), s)
+	}
+	return obstacle{}
+}
+
+// barred says why a store may not join a pair by choice.
+func (d *Round) barred(s *facts.Store) obstacle {
+	o := d.unfit(s)
+	if o == (obstacle{}) && !d.welcome(s) {
+		return obstacle{kind: unwelcome, store: s}
+	}
+	return o
+}
+
+// untrusted says why two stores should not be relied on to reach each other yet.
+func (d *Round) untrusted(a, b *facts.Store) obstacle {
+	if a == facts.Nobody || b == facts.Nobody {
+		return unfitFor(health.Absent, facts.Nobody)
+	}
+	switch link := d.health.Between(a, b); {
+	case link.Failing:
+		return unfitFor(health.SetBack, b)
+	case link.Probation:
+		return obstacle{kind: linkDown, store: a, other: b}
+	}
+	return obstacle{}
+}
+
+func (d *Round) trusted(a, b *facts.Store) bool { return d.untrusted(a, b) == obstacle{} }
+
+// copyObstacle says why a cell should not be copied to a store now.
+func (d *Round) copyObstacle(r cell.Record, s *facts.Store) obstacle {
+	o := cmp.Or(d.unfit(s), d.untrusted(d.Store(r.Home.Store), s))
+	switch {
+	case o != obstacle{}:
+	case d.State.Settings().Limit(s.Node) == place.NoCopies:
+		return obstacle{kind: unwelcome, store: s}
+	case !d.fits(r, s):
+		return unfitFor(health.NoRoom, s)
+	}
+	return o
+}
+
+// pairObstacle says why a cell should not set out for another pair.
+func (d *Round) pairObstacle(r cell.Record, to place.Placement) obstacle {
+	home, standby := d.Store(to.Home), d.Store(to.Standby)
+	o := cmp.Or(d.barred(home), d.barred(standby), d.untrusted(home, standby))
+	for _, s := range [...]*facts.Store{home, standby} {
+		if o == (obstacle{}) && !r.Names(s.ID) && !d.fits(r, s) {
+			o = unfitFor(health.NoRoom, s)
+		}
+	}
+	if o != (obstacle{}) {
+		return o
+	}
+	return d.routeObstacle(r, to)
+}
+
+// switchObstacle says why two of a cell's stores should not become its pair now.
+//
+// One that is in the pair already may stay, or become the home, even on probation: a write
+// needs both, so the cell depends on it as it is.
+func (d *Round) switchObstacle(r cell.Record, home, standby *facts.Store, cause meta.Cause) obstacle {
+	h := d.HomeReport(r)
+	for _, s := range [...]*facts.Store{home, standby} {
+		current := s.ID == r.Home.Store || h != nil && (s.ID == r.Standby.Store && h.Standby.Current ||
+			s.ID == r.Spare && h.Spare.Current && h.Spare.Quiet < health.QuietWithCut && s.HasCopy(r.Cell))
+		switch {
+		case !d.Usable(s):
+			return unfitFor(health.Absent, s)
+		case d.health.Of(s).Has(health.Stalled):
+			return unfitFor(health.Stalled, s)
+		case !current:
+			return obstacle{kind: behind, store: s}
+		case cause == meta.CauseLeaving || s.ID == r.Home.Store:
+		case s.Usage(r.Cell).Cold:
+			return obstacle{kind: cold, store: s}
+		case s.ID == r.Spare:
+			if o := cmp.Or(d.barred(s), d.untrusted(home, standby)); o != (obstacle{}) {
+				return o
+			}
+		case s == home && cause.Routine() && d.health.Of(s).Has(health.Remote|health.SetBack):
+			return unfitFor(health.BadLinks, s)
+		}
+	}
+	switch {
+	case home.Site == standby.Site || d.linkCost(home, standby) > 0:
+		return obstacle{kind: linkDown, store: home, other: standby}
+	case cause.Routine() && d.burdens(r, home, standby):
+		return obstacle{kind: strained, store: home, other: standby}
+	}
+	return obstacle{}
+}

@@ -1,0 +1,318 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/controller/failover/health"
+	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
+	"github.com/ferrowise/cellgate/internal/controller/failover/place"
+	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// cost ranks the plans that are safe. One that looks likely to fail ("unsound") is still tried when there
+// is no other, because the signs may be wrong and the cell is down anyway.
+type cost int
+
+const (
+	costNotInPair cost = 1
+	costFlapping  cost = 2
+	costStranger  cost = 3
+	costUnnamed   cost = 4
+	costSaturated cost = 6
+	costUnwelcome cost = 20
+	costSlow      cost = 25
+	costNoCopy    cost = 50
+	// costRereads is for a source whose disk has failed, and a next home outside the pair, which needs more of its log.
+	costRereads cost = 100
+	// costRetired is for a next home, which may be a retired store if no other will do.
+	costRetired cost = 500
+	// costUnsound is for each sign that the plan will fail or be undone at once.
+	costUnsound    cost = 1000
+	costCut             = 2 * costUnsound
+	costImpossible cost = 1 << 30
+)
+
+// Choice is the best plan for an isolated cell.
+type Choice struct {
+	// Plan is set if Found.
+	Plan  cell.Plan
+	Found bool
+	// MayImprove says that a report which has yet to come may allow a better one.
+	MayImprove bool
+}
+
+// Choose returns the best plan for an isolated cell.
+func (d *Round) Choose(r cell.Record) Choice {
+	plan, least := d.bestPlan(r)
+	return Choice{plan, least < costImpossible, d.mayImprove(r, least)}
+}
+
+// MaybeReplace gives up a pair that may yet be working, but only for a sound one.
+func (d *Round) MaybeReplace(r cell.Record, why meta.Reason) {
+	sealed := rules.Isolate(d.Moment, r)
+	plan, cost := d.bestPlan(sealed)
+	if cost >= costUnsound || why.Cause == meta.CauseSlow && !d.relieves(r, d.Store(why.Store), plan) {
+		return
+	}
+	d.Propose(r, why, sealed, rules.CatchingUp(sealed, plan))
+}
+
+// bestPlan returns the cheapest plan for an isolated cell.
+func (d *Round) bestPlan(r cell.Record) (cell.Plan, cost) {
+	best, least := cell.Plan{}, costImpossible
+	for _, source := range rules.LogSources(d.Moment, r) {
+		from := d.Store(source.Store)
+		if !from.Up() {
+			continue
+		}
+		for _, home := range d.nextHomes(r, source) {
+			standby, c := d.bestStandby(r, home)
+			// If every choice looks unsound, the other log source gets a turn.
+			c += when(from.ID == d.health.Blamed(r.Cell), costUnsound) + when(!d.Usable(home), costRetired)
+			c += d.fitness(r, home) + when(d.health.Of(home).Has(health.Slow), costUnsound) + d.linkCost(from, home)
+			c += when(d.lastToStandDown(r, home), costFlapping)
+			c += when(from.Report(r.Cell).Unsound && home.ID != r.Home.Store && home.ID != r.Standby.Store, costRereads)
+			if c < least {
+				best, least = cell.Plan{Source: source, Home: home.Proc(r.Cell), Standby: standby.Proc(r.Cell)}, c
+			}
+		}
+	}
+	return best, least
+}
+
+// lastToStandDown reports whether a store's copy has met an error since the pair was made, and neither of the
+// pair has since. What failed it may do so again, so the other gets a turn as home.
+func (d *Round) lastToStandDown(r cell.Record, s *facts.Store) bool {
+	return s.StoodDownSince(r.Cell, max(r.Marker.Epoch, d.Store(r.Home.Store).Report(r.Cell).StoodDown, d.Store(r.Standby.Store).Report(r.Cell).StoodDown))
+}
+
+// mayImprove reports whether the best plan is unsound, while a possible log source that holds only a tail
+// has not yet reported where the tail begins. No plan can use that source until it does.
+// Likewise, a member whose disk has failed may be spared reading its log once its partner has reported.
+func (d *Round) mayImprove(r cell.Record, best cost) bool {
+	pair := [...]*facts.Store{d.Store(r.Home.Store), d.Store(r.Standby.Store)}
+	for i, partner := range pair {
+		if _, reported := d.Fresh(r, partner.ID); best >= costRereads && pair[1-i].Report(r.Cell).Unsound && partner.Up() && !reported {
+			return true
+		}
+	}
+	return best >= costUnsound && slices.ContainsFunc(rules.LogSources(d.Moment, r), func(source cell.Proc) bool {
+		s := d.Store(source.Store)
+		_, reported := d.FreshFrom(r, source)
+		return s.Up() && !reported && !d.seemsComplete(r, s)
+	})
+}
+
+// nextHomes lists the complete copies that seem to reach the source's log, and a relay if there are none
+// or the source may fail to read it. Each checks for itself, and says so if it does not reach. A retired
+// store that is up counts too: it may have the only such copy, and is moved out once the cell serves.
+func (d *Round) nextHomes(r cell.Record, source cell.Proc) []*facts.Store {
+	from := d.Store(source.Store)
+	if d.health.MayFollow(r, source, from) && d.seemsComplete(r, from) {
+		return []*facts.Store{from}
+	}
+	// The seal will not move the start of an open cell's tail. Were its standby's report not taken
+	// until then, a home that is the pair's only complete copy would look impossible to replace.
+	if was := d.State.Record(r.Cell); was.State == cell.Open {
+		r = was
+	}
+	log, ok := d.FreshFrom(r, source)
+	if !ok {
+		return nil
+	}
+	homes := d.reaching(r, source, log)
+	if homes == nil || log.Unsound {
+		homes = append(homes, d.relay(r, source, log)...)
+	}
+	return homes
+}
+
+// reaching lists the complete copies that seem to reach a source's log.
+func (d *Round) reaching(r cell.Record, source cell.Proc, log *msg.Report) []*facts.Store {
+	var homes []*facts.Store
+	for _, s := range d.Stores {
+		// A store that the record does not name may not have sealed, but it
+		// follows nobody, so its last report still holds.
+		c := s.Report(r.Cell)
+		if c.Complete && !c.Last.Less(log.Beneath) && d.health.MayFollow(r, source, s) {
+			homes = append(homes, s)
+		}
+	}
+	return homes
+}
+
+// relay returns the source's partner, if its log bridges the gap between a complete copy and the source's
+// [relay]. Damage can leave the later log of a restarted pair with only its last entries readable. As next home,
+// the partner copies those and gives the plan up. Its log is then as late, so it is a log source itself.
+func (d *Round) relay(r cell.Record, source cell.Proc, log *msg.Report) []*facts.Store {
+	partner := d.Store(r.Home.Store)
+	if partner.ID == source.Store {
+		partner = d.Store(r.Standby.Store)
+	}
+	own, sealed := d.Fresh(r, partner.ID)
+	verified := (source == r.Home || source == r.Standby) && !log.Unsound // then it stays the only log source
+	if !sealed || verified || !d.health.MayFollow(r, source, partner) {
+		return nil
+	}
+	bridges := !own.Last.Less(log.Beneath) && d.reaching(r, partner.Proc(r.Cell), own) != nil
+	if !bridges || !own.Last.Less(log.Last) {
+		return nil
+	}
+	return []*facts.Store{partner}
+}
+
+// seemsComplete reports whether a member of the pair is thought to be complete.
+func (d *Round) seemsComplete(r cell.Record, s *facts.Store) bool {
+	// A serving pair is complete until it meets an error, whatever an older report says.
+	if was := d.State.Record(r.Cell); was.State == cell.Serving || was.State == cell.Open && s.ID == r.Home.Store {
+		return !s.StoodDownSince(r.Cell, was.Term()) || s.Report(r.Cell).Complete
+	}
+	return s.Report(r.Cell).Complete
+}
+
+// bestStandby returns the cheapest next standby for a next home.
+func (d *Round) bestStandby(r cell.Record, home *facts.Store) (*facts.Store, cost) {
+	var partners map[cell.NodeID]bool
+	among := func(anyStore bool) (*facts.Store, cost) {
+		return d.cheapest(r.Cell, func(s *facts.Store) cost {
+			if s.Site == home.Site || !anyStore && !s.HasCopy(r.Cell) || !d.Usable(s) || rules.DisputeBars(d.Moment, r, home, s) {
+				return costImpossible
+			}
+			c := d.fitness(r, s) + d.slowCost(r, s) + d.linkCost(home, s)
+			if !s.HasCopy(r.Cell) && !r.Names(s.ID) {
+				// A snapshot takes time that a saturated store lacks, and a new partner costs both ends packets.
+				c += when(d.health.Of(s).Has(health.Saturated), costSaturated) + when(!partners[s.ID], costStranger)
+			}
+			return c
+		})
+	}
+	// Usually a store with a copy will do, and the many others need not be priced.
+	if s, c := among(false); c < costNoCopy {
+		return s, c
+	}
+	partners = d.partners(home)
+	return among(true)
+}
+
+// partners returns the stores that follow one of a store's cells, or that it follows.
+func (d *Round) partners(s *facts.Store) map[cell.NodeID]bool {
+	found := make(map[cell.NodeID]bool)
+	for id := range d.Records {
+		switch r := &d.Records[id]; s.ID {
+		case r.Home.Store:
+			found[r.Standby.Store], found[r.Spare] = true, true
+		case r.Standby.Store, r.Spare:
+			found[r.Home.Store] = true
+		}
+	}
+	return found
+}
+
+// cheapest returns the store that costs least, or nobody. Ties go by a hash, so
+// that cells which need a new store spread over all that will do.
+func (d *Round) cheapest(id cell.ID, price func(*facts.Store) cost) (*facts.Store, cost) {
+	best, least := facts.Nobody, costImpossible
+	for _, s := range d.Stores {
+		if c := price(s); c < least || c == least && c < costImpossible && lot(id, s.ID) < lot(id, best.ID) {
+			best, least = s, c
+		}
+	}
+	return best, least
+}
+
+func lot(id cell.ID, store cell.NodeID) uint64 {
+	const golden = 0x9e3779b97f4a7c15
+	x := (uint64(store)<<8 | uint64(id)) * golden
+	return (x ^ x>>32) * golden
+}
+
+// Usable reports whether a store may be given a copy, or be put in a pair by choice.
+func (d *Round) Usable(s *facts.Store) bool {
+	return s.Up() && d.State.Mode(s.ID) != meta.ModeRetired && (d.State.Added(s.ID) || rules.RolledOut(d.Moment))
+}
+
+// welcome reports whether a store's operators, and the room on its disk, let it be in a pair.
+func (d *Round) welcome(s *facts.Store) bool {
+	return !d.leaving(s) && d.limit(s) == place.AnyRole
+}
+
+func (d *Round) leaving(s *facts.Store) bool { return d.health.Of(s).Has(health.Leaving) }
+
+// fitness is the cost of putting a store in a cell's pair.
+func (d *Round) fitness(r cell.Record, s *facts.Store) cost {
+	inPair := s.ID == r.Home.Store || s.ID == r.Standby.Store
+	hasCopy, verdict := s.HasCopy(r.Cell), d.health.Of(s)
+	return when(!inPair, costNotInPair) +
+		when(!inPair && s.ID != r.Spare, costUnnamed) +
+		when(verdict.Repeats(health.Probation), costFlapping) +
+		when(!d.welcome(s), costUnwelcome) +
+		when(!hasCopy, costNoCopy) +
+		when(!d.fits(r, s), costUnsound) +
+		when(verdict.Has(health.Remote), costCut) +
+		when(verdict.Unreliable(), costUnsound)
+}
+
+// linkCost is the cost of relying on two stores to reach each other both ways.
+func (d *Round) linkCost(a, b *facts.Store) cost {
+	if a == b {
+		return 0
+	}
+	link := d.health.Between(a, b)
+	return when(link.Cut, costCut) + when(link.Failing, costUnsound)
+}
+
+func when(condition bool, c cost) cost {
+	if condition {
+		return c
+	}
+	return 0
+}
+
+// NextSpare chooses the spare of a cell being promoted, from the stores that
+// drop out. Even a dead one is named, so that it keeps its copy for its return.
+func (d *Round) NextSpare(r cell.Record) cell.NodeID {
+	home, standby := d.Store(r.Plan.Home.Store), d.Store(r.Plan.Standby.Store)
+	was, target := place.Of(r), d.Target(r.Cell)
+	s, _ := d.cheapest(r.Cell, func(s *facts.Store) cost {
+		if !was.Has(s.ID) || s.Site == home.Site || s.Site == standby.Site || d.State.Mode(s.ID) == meta.ModeRetired {
+			return costImpossible
+		}
+		return when(!s.HasCopy(r.Cell), costNoCopy) + when(!s.Up(), costUnwelcome) +
+			when(!target.Has(s.ID), costUnnamed) + when(s.ID == r.Spare, costNotInPair)
+	})
+	return s.ID
+}
+
+// ForcedPlan returns the record that tries a way, if a store at a second site can be its standby.
+func (d *Round) ForcedPlan(r cell.Record, w rules.Salvage) (cell.Record, bool) {
+	// A standby's log is overwritten even if the plan then fails, so one that has more comes last.
+	standby, least := d.cheapest(r.Cell, func(s *facts.Store) cost {
+		if s.Site == w.Home.Site || !d.Usable(s) {
+			return costImpossible
+		}
+		return d.fitness(r, s) + d.slowCost(r, s) + d.linkCost(w.Home, s) + when(w.Kept.Less(rules.DataEnd(d.Moment, r, s.Report(r.Cell))), costUnsound/2)
+	})
+	plan := cell.Plan{Source: w.Source.Proc(r.Cell), Home: w.Home.Proc(r.Cell), Standby: standby.Proc(r.Cell)}
+	// The plan may overwrite the only logs that show the floor, so that goes into the record.
+	r = rules.Rebased(r, cell.Mark{Epoch: r.Epoch, Position: rules.Floor(d.Moment, r)})
+	return rules.Forced(r, plan, w.Kept), least < costImpossible
+}
+
+// HasNextHome reports whether any copy that is up could go on from a source's log.
+func (d *Round) HasNextHome(r cell.Record, source cell.Proc) bool {
+	return len(d.nextHomes(r, source)) > 0
+}
+
+// Pick returns the store that would best take a cell, among the allowed ones that have room, or facts.Nobody.
+func (d *Round) Pick(r cell.Record, allowed func(*facts.Store) bool) *facts.Store {
+	s, _ := d.cheapest(r.Cell, func(s *facts.Store) cost {
+		if !allowed(s) || !d.fits(r, s) {
+			return costImpossible
+		}
+		return when(!r.Names(s.ID), costNoCopy)
+	})
+	return s
+}

@@ -1,0 +1,145 @@
+// Package placement chooses stores: a closed cell's next pair (plan.go), where cells belong (planner.go), and the
+// steps that take them there at a bearable pace (step.go, tend.go). Package place does the arithmetic of balance.
+//
+// It knows a store's health only by its verdict, and chooses only among moves that package rules allows.
+package placement
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/controller/failover/health"
+	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
+	"github.com/ferrowise/cellgate/internal/controller/failover/place"
+	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+const (
+	// proposeAgain is how long a proposed move is left to commit.
+	proposeAgain = time.Second
+	// openFor is how long a cell stays open before it moves on to serving. That step starts a new epoch, in
+	// which the requests that gateways have just released would be refused as stale.
+	openFor = 500 * time.Millisecond
+	// tendEvery is how often the moves that can wait are looked at.
+	tendEvery = 50 * time.Millisecond
+)
+
+// Memory is what a member keeps from round to round. Losing it costs only time.
+type Memory struct {
+	term
+	// lastOpened is when a cell was last seen to open.
+	lastOpened time.Duration
+}
+
+// term is what only a leader has. Its times are on the attentive clock.
+type term struct {
+	nextTend, nextMove, nextSample, nextInterim time.Duration
+	loads                                       loads
+	detours                                     [cell.Count]detour
+	proposals                                   [cell.Count]proposal
+}
+
+// proposal is a cell's move from an epoch, which is taken to be on its way through the log until a time.
+type proposal struct {
+	epoch cell.Epoch
+	until time.Duration
+	// spare is set if the move is a change of spare, and pair if it is a planned switch.
+	spare cell.NodeID
+	pair  place.Placement
+}
+
+// EndTerm forgets what a leader has measured, and what it has proposed, which may have been lost.
+func (m *Memory) EndTerm() { m.term = term{} }
+
+// Round makes the choices of one moment.
+type Round struct {
+	*facts.Moment
+	*memory
+	health *health.Judge
+	leap   *rules.Leap
+	// clock is the attentive clock.
+	clock time.Duration
+	steps []meta.Step
+	// promised is worked out when first needed.
+	promised map[cell.NodeID]uint64
+}
+
+// memory lets a Round embed the Memory without handing it out.
+type memory = Memory
+
+// Round begins a round.
+func (m *Memory) Round(judge *health.Judge, leap *rules.Leap) *Round {
+	return &Round{Moment: judge.Moment, memory: m, health: judge, leap: leap, clock: judge.Clock()}
+}
+
+// Follow takes a record that the member has not seen before.
+func (d *Round) Follow(r *cell.Record) {
+	d.proposals[r.Cell] = proposal{}
+	if r.State == cell.Open {
+		d.lastOpened = d.clock
+	}
+}
+
+// Proposed reports whether a move of the cell is likely to be on its way through the log.
+func (d *Round) Proposed(id cell.ID) bool { return d.clock < d.proposals[id].until }
+
+// Free reports whether a move from r may be proposed.
+func (d *Round) Free(r *cell.Record) bool {
+	return !d.Proposed(r.Cell) && !d.Behind(*r) && !d.State.Unconfirmed(r.Cell) && !d.Unlisted(r)
+}
+
+// Propose adds a move to the round's Steps.
+func (d *Round) Propose(from cell.Record, why meta.Reason, records ...cell.Record) {
+	d.steps = append(d.steps, meta.NewStep(from, why, records...))
+	p := &d.proposals[from.Cell]
+	p.epoch, p.until = from.Epoch, d.clock+proposeAgain
+}
+
+// Steps returns the moves that have been proposed in this round.
+func (d *Round) Steps() []meta.Step { return d.steps }
+
+// NextPlacement is where a cell is, or where a switch is taking it.
+func (d *Round) NextPlacement(r cell.Record) place.Placement {
+	if r.State == cell.CatchingUp {
+		r = rules.Promoted(r, cell.Mark{}, d.NextSpare(r))
+	}
+	return place.Of(r)
+}
+
+// Itinerary returns where a cell is, and where a switch that is under way or proposed is taking it.
+func (d *Round) Itinerary(r cell.Record) []place.Placement {
+	stops := []place.Placement{place.Of(r), d.NextPlacement(r)}
+	if p := d.proposals[r.Cell]; p.epoch == r.Epoch && p.pair != (place.Placement{}) {
+		stops = append(stops, p.pair)
+	}
+	return stops
+}
+
+// Settled reports whether a cell serves where it belongs, and its spare, if up, has a copy.
+func (d *Round) Settled(r cell.Record) bool {
+	at, target := place.Of(r), d.Target(r.Cell)
+	if spare := d.Store(r.Spare); r.State != cell.Serving || spare.Up() && !spare.HasCopy(r.Cell) {
+		return false
+	}
+	if d.health.FirstFault(r.Cell, r.Home, r.Standby).Cause != "" || d.State.Unconfirmed(r.Cell) {
+		return false
+	}
+	// With two of its three sites evacuated, a cell has to borrow a store.
+	standby := d.Store(target.Standby)
+	borrows := standby != facts.Nobody && d.State.Evacuated(standby.Site)
+	return (at == target || borrows) && d.WithinLimits(at)
+}
+
+// UpFirst swaps the spare for a member of the pair that is not up.
+func (d *Round) UpFirst(p place.Placement) place.Placement {
+	switch {
+	case !d.Store(p.Spare).Up():
+		return p
+	case !d.Store(p.Home).Up():
+		return place.From([...]cell.NodeID{p.Standby, p.Spare, p.Home})
+	case !d.Store(p.Standby).Up():
+		return place.From([...]cell.NodeID{p.Home, p.Spare, p.Standby})
+	}
+	return p
+}

@@ -1,0 +1,160 @@
+package placement
+
+import (
+	"cmp"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/controller/failover/health"
+	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
+	"github.com/ferrowise/cellgate/internal/controller/failover/place"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// chore is the next thing that a serving cell could do, with no fault to force
+// it: take another spare, or else move to another pair.
+type chore struct {
+	record cell.Record
+	why    meta.Reason
+	spare  *facts.Store
+	// home and standby are the next pair.
+	home, standby *facts.Store
+}
+
+func (c *chore) empty() bool { return c.spare == nil && c.home == nil }
+
+// chore returns what a serving cell should do next, or what keeps it from that.
+// Both are empty if it is at its destination.
+func (d *Round) chore(r cell.Record) (chore, obstacle) {
+	home, standby := d.Store(r.Home.Store), d.Store(r.Standby.Store)
+	at, wanted := place.Of(r), d.Target(r.Cell)
+	leaving := d.leaving(home) || d.leaving(standby)
+	if at == wanted && !leaving && d.detours[r.Cell].to == (place.Placement{}) && !d.spareLost(r) {
+		return chore{}, obstacle{}
+	}
+	if h := d.HomeReport(r); h == nil || h.Disputed || h.Standby.Quiet >= health.QuietWithCut {
+		return chore{}, obstacle{kind: behind, store: standby}
+	}
+	for _, s := range [...]*facts.Store{home, standby} {
+		if d.health.Of(s).Has(health.Stalled) {
+			return chore{}, unfitFor(health.Stalled, s)
+		}
+	}
+	if leaving {
+		return d.handOver(r, home, standby)
+	}
+	to := d.destination(r)
+	c := chore{record: r, why: meta.Reason{Cause: meta.CauseFailback}}
+	switch asked := d.State.Asked(r.Cell); {
+	case !to.SamePair(at) && (d.overfull(home) || d.overfull(standby)):
+		c.why.Cause = meta.CauseUneven
+	case asked != "" && asked != meta.ByPlanner || !d.welcome(home) || !d.welcome(standby):
+		c.why.Cause = meta.CauseOperator
+	case to.SamePair(at) && !wanted.Has(to.Spare) && d.spareLost(r):
+		c.why = meta.CauseSpareLost.At(r.Spare)
+	case asked == meta.ByPlanner || !to.SamePair(at) && !to.SamePair(wanted):
+		c.why.Cause = meta.CauseUneven
+	}
+	return c, d.step(&c, to)
+}
+
+// backToSpare makes an open cell's spare its standby, if the spare is whole and current again while
+// the standby still waits for its snapshot. The pair is then whole at once, and the copy can take its time.
+func (d *Round) backToSpare(r cell.Record) chore {
+	c, home := chore{record: r, why: meta.Reason{Cause: meta.CauseFailback}}, d.Store(r.Home.Store)
+	report, reported := d.FreshFrom(r, r.Standby)
+	if h := d.HomeReport(r); reported && !report.Complete && h != nil && !h.Disputed && d.welcome(home) && d.Hold(r) == nil {
+		d.switchTo(&c, home, d.Store(r.Spare))
+	}
+	return c
+}
+
+// handOver takes a store that is about to stop out of the pair. Any spare that will stay is better.
+func (d *Round) handOver(r cell.Record, home, standby *facts.Store) (chore, obstacle) {
+	out, stay := home, standby
+	if !d.leaving(home) {
+		out, stay = standby, home
+	}
+	c, spare := chore{record: r, why: meta.CauseLeaving.At(out.ID)}, d.Store(r.Spare)
+	if d.leaving(stay) || d.leaving(spare) || spare == facts.Nobody {
+		return c, unfitFor(health.Leaving, out)
+	}
+	return c, d.switchTo(&c, stay, spare)
+}
+
+// step sets the chore to the next step towards a placement. A record has one spare, and its
+// stores are at three sites. So a store with no copy comes in as the spare, and the one that it
+// replaces goes out as the spare first. Each copy is then made once.
+func (d *Round) step(c *chore, to place.Placement) obstacle {
+	r, at := c.record, place.Of(c.record)
+	switch {
+	case at == to:
+		return obstacle{}
+	case at.SamePair(to):
+		return d.build(c, d.Store(to.Spare))
+	case d.crossesCut(at, to):
+		return d.stepAround(c, to)
+	case at.Has(to.Home) && at.Has(to.Standby):
+		return d.switchTo(c, d.Store(to.Home), d.Store(to.Standby))
+	}
+	in := d.Store(to.Home)
+	if at.Has(to.Home) {
+		in = d.Store(to.Standby)
+	}
+	// out is the member of the pair that makes way, and stay the other.
+	out, stay, spare := d.Store(at.Home), d.Store(at.Standby), d.Store(at.Spare)
+	if in.Site == stay.Site || in.Site != out.Site && to.Has(out.ID) {
+		out, stay = stay, out
+	}
+	blocked := cmp.Or(d.barred(spare), d.untrusted(stay, spare))
+	switch {
+	case in.Site != out.Site && !to.Has(spare.ID):
+		return d.build(c, in)
+	case blocked == obstacle{}:
+		return cmp.Or(d.copyObstacle(r, in), d.switchTo(c, stay, spare))
+	case to.Has(spare.ID) && d.welcome(spare) && d.welcome(out):
+		return blocked // It would have to be copied again.
+	case in.Site != out.Site:
+		return d.build(c, in)
+	}
+	return d.borrow(c, to, stay, in)
+}
+
+// borrow finds a spare that can stand in the pair, while a cell changes stores within a site.
+func (d *Round) borrow(c *chore, to place.Placement, stay, in *facts.Store) obstacle {
+	r := c.record
+	s, least := d.cheapest(r.Cell, func(s *facts.Store) cost {
+		if s.ID == r.Spare || s.Site == stay.Site || s.Site == in.Site || cmp.Or(d.barred(s), d.untrusted(stay, s), d.copyObstacle(r, s)) != (obstacle{}) {
+			return costImpossible
+		}
+		return when(!to.Has(s.ID), costUnnamed)
+	})
+	if least == costImpossible {
+		return obstacle{kind: noThirdSite, store: in}
+	}
+	return d.build(c, s)
+}
+
+func (d *Round) build(c *chore, spare *facts.Store) obstacle {
+	o := d.copyObstacle(c.record, spare)
+	if o == (obstacle{}) {
+		c.spare = spare
+	}
+	return o
+}
+
+func (d *Round) switchTo(c *chore, home, standby *facts.Store) obstacle {
+	o := d.switchObstacle(c.record, home, standby, c.why.Cause)
+	if o == (obstacle{}) {
+		c.home, c.standby = home, standby
+	}
+	return o
+}
+
+// spareLost reports whether a serving cell has no spare worth waiting for.
+func (d *Round) spareLost(r cell.Record) bool {
+	s, h := d.Store(r.Spare), d.HomeReport(r)
+	// A store that has just come back has not had time to answer the home.
+	outOfReach := h != nil && h.Spare.Quiet >= spareGrace && !d.health.Of(s).Has(health.Probation)
+	return s == facts.Nobody || d.State.Mode(s.ID) == meta.ModeRetired || d.health.Of(s).AbsentFor >= spareGrace || outOfReach ||
+		d.overfull(s) || d.health.SpareStalled(r)
+}

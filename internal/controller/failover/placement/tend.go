@@ -1,0 +1,185 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/controller/failover/health"
+	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
+	"github.com/ferrowise/cellgate/internal/controller/failover/place"
+	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+const (
+	// spareGrace is how long a lost spare is waited for. A store that returns
+	// in time catches up from the log instead of copying the cell again.
+	spareGrace = time.Minute
+	// maxBuilds bounds the spares that one store is catching up or feeding.
+	maxBuilds = 4
+	// MaxSwitches bounds the cells between pairs when a planned move starts, and so
+	// those that are left to serve jointly if the controller is lost in the middle of a failback.
+	MaxSwitches = 4
+	// A planned move holds one cell's requests for a few hundred milliseconds.
+	// At one each failbackEvery that is about 0.5% of all requests, which stays
+	// out of the 99th percentile. An operator who is waiting gets a faster pace.
+	// Moves start MaxSwitches at a time, since each entry is pushed to every gateway.
+	failbackEvery = 250 * time.Millisecond
+	askedEvery    = 100 * time.Millisecond
+)
+
+// urgency puts leaving stores first, and then the least protected cells.
+func (c *chore) urgency() int {
+	switch {
+	case c.why.Cause == meta.CauseLeaving:
+		return 3
+	case c.record.State == cell.Open, c.why.Cause == meta.CauseSpareLost && c.record.Spare == 0:
+		return 2
+	case c.why.Cause == meta.CauseSpareLost:
+		return 1
+	}
+	return 0
+}
+
+// path is the same for moves to the same two sites. Those take about as long as each
+// other, and so tend to end in one entry.
+func (c *chore) path() int {
+	if c.home == nil {
+		return cell.Sites * cell.Sites
+	}
+	return int(c.home.Site)*cell.Sites + int(c.standby.Site)
+}
+
+// underWay counts the moves in progress.
+type underWay struct {
+	switches int
+	// builds counts the spares that each store is catching up or feeding.
+	builds map[cell.NodeID]int
+	// joining has the stores that are in some cell's next pair.
+	joining map[cell.NodeID]bool
+}
+
+// admits reports whether a switch may start. On a loaded store it would take longer
+// beside another, and its callers would wait for both.
+func (d *Round) admits(u *underWay, c chore) bool {
+	waits := func(s *facts.Store) bool { return d.health.Of(s).Has(health.Loaded) && u.joining[s.ID] }
+	return u.switches < MaxSwitches && !waits(c.home) && !waits(c.standby)
+}
+
+func (u *underWay) addSwitch(home, standby cell.NodeID) {
+	u.switches++
+	u.joining[home], u.joining[standby] = true, true
+}
+
+// MaybeTend takes each cell a step towards its destination, as far as the pace allows.
+func (d *Round) MaybeTend() {
+	if d.clock < d.nextTend {
+		return
+	}
+	d.nextTend = d.clock + tendEvery
+	// A failover that this round has proposed does not wait for the planner.
+	if d.clock >= d.nextInterim && d.steps == nil {
+		d.nextInterim = d.clock + interimEvery
+		d.planInterim()
+	}
+	var chores []chore
+	lacksStores := d.LacksStores()
+	u := underWay{builds: make(map[cell.NodeID]int), joining: make(map[cell.NodeID]bool)}
+	for id := range d.Records {
+		r, proposed := &d.Records[id], &d.proposals[id]
+		if r.State == cell.Serving {
+			d.health.WatchSpare(*r)
+		}
+		switch {
+		case d.Unlisted(r) || d.leap.MayBeOutdated(*r):
+			// It is not moving, however long it waits.
+		case !r.State.Active():
+			if !r.Stuck {
+				u.addSwitch(r.Plan.Home.Store, r.Plan.Standby.Store)
+			}
+		case r.State == cell.Open && d.Free(r):
+			d.tendOpen(*r)
+			if c := d.backToSpare(*r); !c.empty() && d.Free(r) {
+				chores = append(chores, c)
+			}
+		case r.State == cell.Open:
+			if proposed.pair != (place.Placement{}) {
+				u.addSwitch(proposed.pair.Home, proposed.pair.Standby)
+			}
+		case !d.Free(r) && proposed.spare == 0:
+			u.addSwitch(proposed.pair.Home, proposed.pair.Standby)
+		case !d.Free(r) || d.building(*r):
+			u.builds[r.Home.Store]++
+			u.builds[cmp.Or(proposed.spare, r.Spare)]++
+		}
+		if r.State != cell.Serving || !d.Free(r) {
+			continue
+		}
+		if c, _ := d.chore(*r); !c.empty() && (c.why.Cause == meta.CauseLeaving || d.Hold(*r) == nil && !lacksStores) {
+			chores = append(chores, c)
+		}
+	}
+	slices.SortStableFunc(chores, func(a, b chore) int { return cmp.Or(b.urgency()-a.urgency(), a.path()-b.path()) })
+	due := d.clock >= d.nextMove
+	for _, c := range chores {
+		if c.spare != nil {
+			d.maybeBuild(c, u.builds)
+		} else if c.why.Cause == meta.CauseLeaving || due && d.admits(&u, c) {
+			d.startMove(c)
+			u.addSwitch(c.home.ID, c.standby.ID)
+		}
+	}
+}
+
+// tendOpen ends a move, or tries another standby if this one cannot end it. Cells
+// that opened at about the same time end together.
+func (d *Round) tendOpen(r cell.Record) {
+	switch opened := d.health.Since(r.Cell); {
+	case rules.Ready(d.Moment, r) && d.clock >= min(d.lastOpened, opened+openFor)+openFor:
+		d.Propose(r, meta.Reason{Cause: meta.CauseReady}, rules.Serving(r))
+	case d.health.FillFailed(r):
+		d.MaybeReplace(r, meta.CauseNoProgress.At(r.Standby.Store))
+	}
+}
+
+// building reports whether a cell's spare is at work catching up. One that cannot holds up no other.
+func (d *Round) building(r cell.Record) bool {
+	h, spare := d.HomeReport(r), d.Store(r.Spare)
+	return spare.Up() && !d.health.Of(spare).Has(health.Unreadable) && !d.health.SpareStalled(r) && (h == nil || !h.Spare.Current && h.Spare.Quiet < health.QuietAlone)
+}
+
+func (d *Round) maybeBuild(c chore, builds map[cell.NodeID]int) {
+	r := c.record
+	if builds[r.Home.Store] >= maxBuilds || builds[c.spare.ID] >= maxBuilds || !d.fits(r, c.spare) {
+		return
+	}
+	d.promise(r, c.spare)
+	builds[r.Home.Store]++
+	builds[c.spare.ID]++
+	if h := d.HomeReport(r); (h.Spare.Quiet >= spareGrace || d.health.SpareStalled(r)) && d.Store(r.Spare).Up() {
+		d.health.NoteSetback(r.Home.Store, r.Spare)
+	}
+	next := rules.Serving(r)
+	next.Spare = c.spare.ID
+	d.Propose(r, c.why, next)
+	d.proposals[r.Cell].spare = next.Spare
+}
+
+// startMove begins a planned move. The old home is the log source: its log is the
+// longest, and sealing ends its lease, so there is no promise to wait out.
+func (d *Round) startMove(c chore) {
+	r := c.record
+	sealed := rules.Isolate(d.Moment, r)
+	d.Propose(r, c.why, sealed, rules.CatchingUp(sealed, cell.Plan{Source: r.Home, Home: c.home.Proc(r.Cell), Standby: c.standby.Proc(r.Cell)}))
+	d.proposals[r.Cell].pair = place.Placement{Home: c.home.ID, Standby: c.standby.ID}
+	switch start := max(d.nextMove, d.clock); c.why.Cause {
+	case meta.CauseLeaving:
+		d.nextMove = max(start, d.clock+failbackEvery)
+	case meta.CauseOperator:
+		d.nextMove = start + askedEvery
+	default:
+		d.nextMove = start + failbackEvery
+	}
+}

@@ -1,0 +1,35 @@
+package failover
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// reserveEvery paces the asking of stores that have not accepted a reservation.
+const reserveEvery = 50 * time.Millisecond
+
+// SetHistory names the history of the members' log, once no earlier one has a quorum.
+func (b *Coordinator) SetHistory(history uint64) { b.history = history }
+
+// SetMayTrail says whether records that the stores know of, and the state lacks, may yet come from the members' log.
+func (b *Coordinator) SetMayTrail(may bool) { b.mayTrail = may }
+
+// Reserve returns the leader's request, and the stores that are to be sent it now. Followers
+// learn it from gossip and send it too, since the leader may not reach every store.
+func (b *Coordinator) Reserve(now time.Duration) (m *msg.Reserve, stores []cell.NodeID) {
+	if now-b.reserveAt > wantFor {
+		b.reserve = nil
+	}
+	if b.reserve == nil || now < b.nextReserve {
+		return nil, nil
+	}
+	b.nextReserve = now + reserveEvery
+	for _, s := range b.heard.Stores {
+		if s.Reserved() != b.reserve.Reservation || b.reserve.Halts != nil {
+			stores = append(stores, s.ID)
+		}
+	}
+	return b.reserve, stores
+}

@@ -1,0 +1,52 @@
+package rules
+
+import (
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// A force is an operator's leave to reopen a cell on a log that the log source rule does not accept, provided that
+// it reaches the record's Kept. It stands until a plan is promoted or the operator ends it. Each plan takes the most
+// that the stores which are up then hold between them (salvage.go), and a verified member that returns in
+// time is taken instead. A force may lose writes. It never allows a second home.
+
+// Salvager works out what a force could keep.
+type Salvager struct {
+	*facts.Moment
+	// MayFollow reports whether a store is worth trying as next home, with a log source.
+	MayFollow func(r cell.Record, source cell.Proc, s *facts.Store) bool
+}
+
+// Standing returns the best way that a standing force allows, whose source is nobody if there is none.
+func (v *Salvager) Standing(r cell.Record) Salvage {
+	named := v.forcedOnto(r.Cell)
+	if s := v.Store(named); s.Up() && s.Report(r.Cell).Boot == 0 {
+		named = 0 // It holds nothing, and so does not report. Any copy keeps as much.
+	}
+	_, goesBack := r.LostTo(r.Kept)
+	return v.Best(r, func(w Salvage) bool {
+		_, lost := r.LostTo(w.Kept)
+		// Another copy stands in for a named one that has relayed its log.
+		asked := named == 0 || w.Source.ID == named || w.Kept == r.Kept
+		return asked && !v.KeepsLess(r, w.Kept, r.Kept) && (goesBack || !lost)
+	})
+}
+
+// forcedOnto returns the store that the operator named in a cell's latest force, or zero. Should
+// that event be gone, the force takes the copy with the most, which loses no more than was accepted.
+func (v *Salvager) forcedOnto(id cell.ID) cell.NodeID {
+	_, plan := v.State.ForceEvents(id, v.State.Record(id).Epoch)
+	return plan.Store
+}
+
+// Outdone says why a forced plan should give way: a store has come up with more than it keeps.
+func (v *Salvager) Outdone(r cell.Record) meta.Reason {
+	if !r.ForcedPlan() {
+		return meta.Reason{}
+	}
+	if way := v.Standing(r); way.Source != facts.Nobody && v.KeepsLess(r, r.Kept, way.Kept) {
+		return meta.CauseForced.At(way.Source.ID)
+	}
+	return meta.Reason{}
+}

@@ -1,0 +1,105 @@
+// Package rules has what the controller's safety rests on: which record may follow which, whose log may
+// be taken as the truth, what a force may keep, and when members that may have lost records can go on.
+// The one rule that is elsewhere is the compare-and-set in meta.State.Apply.
+//
+// No rule is made unsafe by bad timing, or by a wrong guess at a store's health. Other packages choose
+// among the moves that these rules allow. Names in brackets are those of the model in spec/.
+package rules
+
+import (
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// Successor starts the record that follows r.
+func Successor(r cell.Record, state cell.State) cell.Record {
+	r.Epoch++
+	r.State, r.Plan, r.Stuck = state, cell.Plan{}, false
+	return r
+}
+
+// Isolate seals a cell.
+func Isolate(m *facts.Moment, r cell.Record) cell.Record { return isolated(r, base(m, r)) }
+
+// base is the last one that a home reported, unless the pair or a next home has since trimmed its log past that, as it may
+// while no member hears it. A copy trims only committed entries, and no tail could be fetched from beneath them.
+func base(m *facts.Moment, r cell.Record) cell.Mark {
+	base := m.News(r.Cell).Base
+	for _, id := range [...]cell.NodeID{r.Home.Store, r.Standby.Store, r.Plan.Home.Store} {
+		report, ok := m.Fresh(r, id)
+		if ok && m.Store(id).Up() && report.Beneath.Epoch >= r.Marker.Epoch && (base.Epoch < r.Marker.Epoch || base.Position < report.Beneath.Position) {
+			base = report.Beneath
+		}
+	}
+	return base
+}
+
+// isolated seals the cell. heard is as for Rebased.
+func isolated(r cell.Record, heard cell.Mark) cell.Record {
+	next := Successor(r, cell.Isolated)
+	if r.State == cell.Serving {
+		next.Base = r.Marker.Position
+	}
+	return Rebased(next, heard)
+}
+
+// Rebased raises a closed cell's base. heard is a committed position, and the epoch in which it was known to be.
+//
+// The base rises only while the record's pair is the last that served [tail-from-base]: both are complete,
+// so each can reach a tail that starts there. A pair that has not served has its marker above the base.
+func Rebased(r cell.Record, heard cell.Mark) cell.Record {
+	served := r.Marker.Epoch != 0 && r.Base >= r.Marker.Position
+	// An earlier pair's positions may have been lost to a force.
+	if served && heard.Epoch >= r.Marker.Epoch {
+		r.Base = max(r.Base, heard.Position)
+	}
+	return r
+}
+
+// CatchingUp starts a plan. The pair stays as it is [pair-at-promoted].
+func CatchingUp(r cell.Record, plan cell.Plan) cell.Record {
+	next := Successor(r, cell.CatchingUp)
+	next.Plan = plan
+	return next
+}
+
+// Promoted makes the plan's pair the cell's pair.
+func Promoted(r cell.Record, marker cell.Mark, spare cell.NodeID) cell.Record {
+	next := Successor(r, cell.Promoted)
+	if r.ForcedPlan() {
+		next.Base = marker.Position - 1 // The old one may be lost, or of another branch.
+	} else {
+		next = Unforced(next)
+	}
+	next.Home, next.Standby, next.Spare, next.Marker = r.Plan.Home, r.Plan.Standby, spare, marker
+	return next
+}
+
+// Forced starts a plan on a log that may lack acknowledged writes, and that ends at kept.
+// It leaves the base, to which the old pair is still held if the force comes to nothing.
+//
+// The plan may change the logs of its next pair and then fail, so a member that joins it is no longer verified.
+func Forced(r cell.Record, plan cell.Plan, kept cell.Mark) cell.Record {
+	next := CatchingUp(r, plan)
+	next.Forced, next.Kept, next.Earlier = next.Epoch, kept, r.LastForce()
+	for _, member := range [...]*cell.Proc{&next.Home, &next.Standby} {
+		if member.Store == plan.Home.Store || member.Store == plan.Standby.Store {
+			member.Boot = 0
+		}
+	}
+	return next
+}
+
+// Unforced ends a force that has not been promoted, and so has lost nothing.
+func Unforced(r cell.Record) cell.Record {
+	last := r.LastForce()
+	r.Forced, r.Kept = last.Epoch, last.Kept
+	return r
+}
+
+// Serving ends a move, and lets the stores that r does not name drop their copies.
+func Serving(r cell.Record) cell.Record {
+	next := Successor(r, cell.Serving)
+	next.Base = 0
+	return next
+}

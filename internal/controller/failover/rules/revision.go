@@ -1,0 +1,40 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// A member's list of stores comes from its own configuration, which may be older than the
+// cluster's: it missed a rollout, or its machine came back from a backup. Three rules cover that.
+//
+//  1. A store gets its first copy only once three members, and stores at two sites, have a
+//     configuration that lists it.
+//  2. So any quorum has a member that lists every store in the state. A leader that does not
+//     leaves those stores' cells and the placement alone, and yields to one that does.
+//  3. And members on a backup hear of the later configuration from the stores outside any one
+//     site. They make no leap until they have it.
+
+// Outdated reports whether rule 2 or 3 would keep this member from a leader's work.
+func Outdated(m *facts.Moment) bool {
+	leaps := !m.State.Started() || slices.ContainsFunc(m.Records, func(r cell.Record) bool { return m.State.Unconfirmed(r.Cell) })
+	return m.LacksStores() || leaps && m.LaterRevision() != nil
+}
+
+// RolledOut is rule 1. The stores that count are those which an older configuration lists too.
+func RolledOut(m *facts.Moment) bool {
+	var current, lagging cell.SiteSet
+	for _, s := range m.Stores {
+		if s.Revision() < m.Topology.Revision && s.Up() {
+			lagging.Add(s.Site)
+		} else if s.Revision() >= m.Topology.Revision && m.State.Added(s.ID) {
+			current.Add(s.Site)
+		}
+	}
+	for site, lags := range lagging {
+		current[site] = current[site] && !lags
+	}
+	return 1+m.PeersUpToDate() > cell.Sites/2 && current.Count() >= 2
+}

@@ -1,0 +1,167 @@
+package rules
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// Three stores, each in the life that records name.
+var (
+	procA = cell.Proc{Store: 10, Boot: 1}
+	procB = cell.Proc{Store: 11, Boot: 2}
+	procC = cell.Proc{Store: 12, Boot: 3}
+)
+
+func restarted(p cell.Proc) cell.Proc { return cell.Proc{Store: p.Store, Boot: p.Boot + 100} }
+
+func mark(e cell.Epoch, p cell.Position) cell.Mark { return cell.Mark{Epoch: e, Position: p} }
+
+type heard struct {
+	from cell.Proc
+	msg.Report
+}
+
+// having returns what a member knows once some stores, which are up, have reported.
+func having(reports ...heard) *facts.Moment {
+	h := facts.New(1, celltest.Topology(5, 1))
+	for _, r := range reports {
+		h.HearBeat(0, r.from.Store, &msg.Beat{Boot: r.from.Boot, Seq: 1, Whole: true, Reports: []msg.Report{r.Report}})
+		h.Store(r.from.Store).Health = facts.HealthUp
+	}
+	return h.At(time.Minute, time.Time{}, meta.NewState())
+}
+
+func TestLogSourceRule(t *testing.T) {
+	r := cell.Record{Epoch: 9, State: cell.Isolated, Home: procA, Standby: procB, Spare: procC.Store, Marker: mark(4, 10)}
+	a, b := restarted(procA), restarted(procB)
+	at := func(p cell.Proc, epoch cell.Epoch, last cell.Mark) heard {
+		return heard{p, msg.Report{Epoch: epoch, Last: last}}
+	}
+	// beside has a pair whose logs end at 6/20, and third copies that have applied 6/15.
+	beside := func(thirds ...[]cell.Mark) []heard {
+		all := []heard{at(a, 9, mark(6, 20)), at(b, 9, mark(6, 19))}
+		for i, ends := range thirds {
+			p, n := cell.Proc{Store: procC.Store + cell.NodeID(i), Boot: procC.Boot}, len(ends)-1
+			all = append(all, heard{p, msg.Report{Epoch: 9, Complete: true, Applied: mark(6, 15), Ends: ends[:n], Last: ends[n]}})
+		}
+		return all
+	}
+	for _, c := range []struct {
+		name  string
+		heard []heard
+		want  []cell.Proc
+	}{
+		{"nobody heard", nil, nil},
+		{"verified members need not have sealed", []heard{at(procA, 8, mark(6, 20)), at(procB, 8, mark(6, 19))}, []cell.Proc{procA, procB}},
+		{"verified beats longer", []heard{at(a, 9, mark(6, 30)), at(procB, 9, mark(6, 20))}, []cell.Proc{procB}},
+		{"a copy's own boot id counts", []heard{{procA, msg.Report{Epoch: 9, Boot: 77, Last: mark(6, 20)}}}, nil},
+		{"one unverified member is not enough", []heard{at(b, 9, mark(6, 20)), at(procC, 9, mark(6, 20))}, nil},
+		{"nor is a report of an earlier epoch", []heard{at(a, 8, mark(6, 10)), at(b, 9, mark(6, 20))}, nil},
+		{"the greater last entry wins", []heard{at(a, 9, mark(6, 19)), at(b, 9, mark(6, 20))}, []cell.Proc{b}},
+		{"by epoch before position", []heard{at(a, 9, mark(7, 15)), at(b, 9, mark(6, 20))}, []cell.Proc{a}},
+		{"it must reach the pair's marker", []heard{at(a, 9, mark(3, 50)), at(b, 9, mark(0, 0))}, nil},
+		{"a third copy that goes further wins", beside([]cell.Mark{mark(6, 21)}), []cell.Proc{procC}},
+		{"also in a later epoch", beside([]cell.Mark{mark(6, 20), mark(7, 22)}), []cell.Proc{procC}},
+		{"but not by the marker of a failed force", beside([]cell.Mark{mark(8, 16)}), []cell.Proc{a}},
+		{"nor by early writes above it", beside([]cell.Mark{mark(6, 19), mark(8, 40)}), []cell.Proc{a}},
+		{"nor does a marker beat a longer third copy", beside([]cell.Mark{mark(6, 25)}, []cell.Mark{mark(6, 20), mark(8, 30)}), []cell.Proc{procC}},
+		{"in either order", beside([]cell.Mark{mark(6, 20), mark(8, 30)}, []cell.Mark{mark(6, 25)}), []cell.Proc{{Store: procC.Store + 1, Boot: procC.Boot}}},
+	} {
+		if got := LogSources(having(c.heard...), r); !slices.Equal(got, c.want) {
+			t.Errorf("%s: log sources are %v, want %v", c.name, got, c.want)
+		}
+	}
+}
+
+func TestPromotionNeedsEveryReport(t *testing.T) {
+	r := cell.Record{Epoch: 9, State: cell.CatchingUp, Plan: cell.Plan{Source: procA, Home: procB, Standby: procC}}
+	all := []heard{
+		{procA, msg.Report{Epoch: 9, LeaseOver: true}},
+		{procB, msg.Report{Epoch: 9, Marked: true, Last: mark(9, 21)}},
+		{procC, msg.Report{Epoch: 9, Marked: true, Last: mark(9, 21)}},
+	}
+	if marker, ok := CaughtUp(having(all...), r); !ok || marker != mark(9, 21) {
+		t.Fatalf("caughtUp = %v, %t", marker, ok)
+	}
+	for i := range all {
+		for j, spoil := range []func(*heard){
+			func(h *heard) { h.Marked, h.LeaseOver = false, false },
+			func(h *heard) { h.Epoch-- },
+			func(h *heard) { h.from = restarted(h.from) },
+		} {
+			spoiled := slices.Clone(all)
+			spoil(&spoiled[i])
+			if _, ok := CaughtUp(having(spoiled...), r); ok {
+				t.Errorf("promoted with flaw %d in the report of store %d", j, all[i].from.Store)
+			}
+		}
+	}
+}
+
+func TestBase(t *testing.T) {
+	r := cell.Record{Epoch: 9, State: cell.Serving, Marker: mark(6, 10)}
+	for heard, want := range map[cell.Mark]cell.Position{{}: 10, mark(8, 7): 10, mark(9, 25): 25, mark(5, 99): 10} {
+		if got := isolated(r, heard).Base; got != want {
+			t.Errorf("having heard %v, base is %d, want %d", heard, got, want)
+		}
+	}
+	r.State, r.Base = cell.Open, 4
+	if got := isolated(r, mark(9, 25)).Base; got != 4 {
+		t.Errorf("base moved to %d before the cell served", got)
+	}
+	r.State, r.Base = cell.CatchingUp, 12
+	if got := isolated(r, mark(9, 25)).Base; got != 25 {
+		t.Errorf("base is %d, though the pair that served last is still the pair", got)
+	}
+}
+
+func TestStoppedForceLeavesNoFloorFromAnotherBranch(t *testing.T) {
+	r := cell.Record{Epoch: 13, State: cell.Isolated, Home: procA, Standby: procB, Marker: mark(9, 4), Base: 5, Forced: 9, Kept: mark(5, 3)}
+	givenUp := mark(5, 23)
+	r = Unforced(isolated(Forced(r, cell.Plan{Source: procC, Home: procC, Standby: procB}, givenUp), cell.Mark{}))
+	a, whole := restarted(procA), msg.Report{Epoch: r.Epoch, Last: mark(12, 5)}
+	if got := LogSources(having(heard{a, whole}, heard{restarted(procB), whole}), r); !slices.Contains(got, a) {
+		t.Errorf("with the base at %d, the log sources of two whole disks are %v", r.Base, got)
+	}
+}
+
+func TestTheStartOfASparesTailIsPartOfTheFloor(t *testing.T) {
+	r := cell.Record{Epoch: 9, State: cell.Isolated, Home: procA, Standby: procB, Spare: procC.Store, Marker: mark(4, 10)}
+	old, tail := msg.Report{Epoch: 9, Complete: true, Last: mark(6, 20)}, msg.Report{Epoch: 9, Beneath: mark(6, 25), Last: mark(6, 30)}
+	if got := LogSources(having(heard{restarted(procA), old}, heard{restarted(procB), old}, heard{procC, tail}), r); got != nil {
+		t.Errorf("%v may serve, though they end beneath what the spare knows to be committed", got)
+	}
+}
+
+func TestAForcedPlanIsNotOutdoneByALateReportOfTheLastOnesMarker(t *testing.T) {
+	kept := mark(6, 20)
+	r := cell.Record{Epoch: 13, State: cell.CatchingUp, Marker: mark(4, 10), Forced: 13, Kept: kept, Plan: cell.Plan{Source: procA, Home: procA, Standby: procB}}
+	first, between := r, r
+	first.Epoch, first.Forced, between.Epoch, between.State = 11, 11, 12, cell.Isolated
+	for last, want := range map[cell.Mark]bool{mark(11, 21): false, mark(6, 21): true, mark(8, 21): true} {
+		m := having(heard{procA, msg.Report{Epoch: 13, Complete: true, Last: kept}}, heard{procB, msg.Report{Epoch: 11, Complete: true, Last: last}})
+		apply(t, m.State, meta.Command{}, meta.CauseRecovered, cell.Record{Epoch: 10})
+		apply(t, m.State, meta.Command{Settings: m.State.Settings().Next(), By: "ann", Note: "force"}, meta.CauseForced, first)
+		apply(t, m.State, meta.Command{}, meta.CauseForced, between, r)
+		v := Salvager{m, func(cell.Record, cell.Proc, *facts.Store) bool { return true }}
+		if got := v.Outdone(r).Cause != ""; got != want {
+			t.Errorf("by a log that ends at %v, the plan is outdone: %t", last, got)
+		}
+	}
+}
+
+// apply adds a step of cell 0 to a command, and commits it.
+func apply(t *testing.T, state *meta.State, cmd meta.Command, cause meta.Cause, records ...cell.Record) {
+	t.Helper()
+	cmd.Steps = []meta.Step{meta.NewStep(state.Record(0), meta.Reason{Cause: cause}, records...)}
+	if changed, err := state.Apply(cmd.Encode()); err != nil || changed == nil {
+		t.Fatalf("the step to %+v was not taken: %v", records, err)
+	}
+}

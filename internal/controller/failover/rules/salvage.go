@@ -1,0 +1,133 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// KeptNothing is where an empty log ends, in a record. The zero Mark there means that the end is not known.
+var KeptNothing = cell.Mark{Epoch: 1}
+
+// Salvage is a way for a force to go on from one copy's log.
+type Salvage struct {
+	// Home copies the log of Source, unless they are one. If it has a gap, and its own log goes as far, it
+	// gives that up first. If it is still not complete it only relays the log, and a later plan goes on from there.
+	Source, Home *facts.Store
+	// Kept is where the log ends.
+	Kept cell.Mark
+}
+
+// DataEnd is a log's last entry, not counting what the standing force's plans have added.
+func DataEnd(m *facts.Moment, r cell.Record, c *msg.Report) cell.Mark {
+	if !r.Forcing() || c.Last.Epoch <= r.Marker.Epoch {
+		return c.Last
+	}
+	// A store cuts a failed plan's entries, so only a late report has those of any but the latest.
+	_, first := m.State.ForceEvents(r.Cell, r.Epoch)
+	if c.Last.Epoch == r.Forced || c.Epoch < r.Epoch && first.Epoch != 0 && c.Last.Epoch >= first.Epoch {
+		return r.Kept
+	}
+	return c.Last
+}
+
+// salvages lists, for each store that is up, the most that a force could keep by taking its log.
+func (v *Salvager) salvages(r cell.Record) []Salvage {
+	report := func(s *facts.Store) *msg.Report { return s.Report(r.Cell) }
+	var ways []Salvage
+	var rest []*facts.Store
+	for _, s := range v.Stores {
+		switch c := report(s); {
+		case !s.Up() || c.Boot == 0:
+		case c.Complete:
+			ways = append(ways, Salvage{s, s, DataEnd(v.Moment, r, c)})
+		default:
+			rest = append(rest, s)
+		}
+	}
+	// A tail, or the log of a damaged state, is of use if a complete copy reaches it, or else a log that is of use.
+	reachFrom := func(states []Salvage) {
+		for found := true; found; {
+			found = false
+			homes := slices.Concat(ways, states)
+			rest = slices.DeleteFunc(rest, func(s *facts.Store) bool {
+				home := v.nextHomeAmong(r, s, homes)
+				if home != facts.Nobody {
+					ways, found = append(ways, Salvage{s, home, DataEnd(v.Moment, r, report(s))}), true
+				}
+				return home != facts.Nobody
+			})
+		}
+	}
+	// A copy with a gap can give its tail up, and is then complete. That comes last, as it may lose the tail.
+	statesAlone := func() (states []Salvage) {
+		for _, s := range rest {
+			if c := report(s); !c.Unsound {
+				states = append(states, Salvage{s, s, c.Applied})
+			}
+		}
+		return states
+	}
+	reachFrom(nil)
+	reachFrom(statesAlone())
+	ways = append(ways, statesAlone()...)
+	for i := range ways {
+		ways[i].Kept = cmp.Or(ways[i].Kept, KeptNothing)
+	}
+	return ways
+}
+
+// nextHomeAmong returns the copy with the least to fetch among those that meet a source's log, or nobody.
+func (v *Salvager) nextHomeAmong(r cell.Record, source *facts.Store, ways []Salvage) *facts.Store {
+	log := source.Report(r.Cell)
+	_, sourceLost := r.LostTo(log.Last)
+	best := Salvage{Source: facts.Nobody}
+	for _, w := range ways {
+		c := w.Source.Report(r.Cell)
+		// What a force gave up is on another branch, however far it goes.
+		_, lost := r.LostTo(c.Applied)
+		// The entries of an unpromoted plan are later than any log, and bring a copy no nearer to one.
+		fits := w.Source != source && !w.Kept.Less(log.Beneath) && w.Kept.Less(DataEnd(v.Moment, r, log)) && (sourceLost || !lost)
+		// A plan that has relayed the log to a copy with a gap has failed only by design.
+		relayed := !c.Complete && !c.Unsound && !c.Last.Less(log.Last)
+		if fits && (relayed || v.MayFollow(r, source.Proc(r.Cell), w.Source)) && (best.Source == facts.Nobody || best.Kept.Less(w.Kept)) {
+			best = w
+		}
+	}
+	return best.Source
+}
+
+// Best returns the way that keeps the most, and the simplest of equals. Its source is nobody if there is none.
+func (v *Salvager) Best(r cell.Record, allowed func(Salvage) bool) Salvage {
+	best := Salvage{facts.Nobody, facts.Nobody, cell.Mark{}}
+	for _, w := range v.salvages(r) {
+		if allowed(w) && (best.Source == facts.Nobody || v.KeepsLess(r, best.Kept, w.Kept)) {
+			best = w
+		}
+	}
+	return best
+}
+
+// KeepsLess orders logs by their ends. One that is later than a committed entry, and yet too short to hold
+// it, ends in the marker of a plan on two old disks. That was never promoted, so only its length counts.
+func (v *Salvager) KeepsLess(r cell.Record, a, b cell.Mark) bool {
+	committed := v.News(r.Cell).Applied
+	short := func(m cell.Mark) bool { return committed.Less(m) && m.Position <= committed.Position }
+	if !committed.Less(r.Marker) && !a.Less(r.Marker) && !b.Less(r.Marker) && short(a) != short(b) {
+		return a.Position < b.Position || a.Position == b.Position && short(a)
+	}
+	return a.Less(b)
+}
+
+// Unsealed returns a store of a way that has not reported in the record's epoch, or nobody.
+func (v *Salvager) Unsealed(r cell.Record, w Salvage) *facts.Store {
+	for _, s := range [...]*facts.Store{w.Source, w.Home} {
+		if _, sealed := v.Fresh(r, s.ID); !sealed {
+			return s
+		}
+	}
+	return facts.Nobody
+}

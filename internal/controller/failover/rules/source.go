@@ -1,0 +1,114 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// Verified reports whether a member of the pair was last heard in the life that
+// the record names, and so holds every acknowledged write [boot-verified].
+func Verified(m *facts.Moment, id cell.ID, member cell.Proc) bool {
+	return member.Boot != 0 && m.Store(member.Store).Proc(id) == member
+}
+
+// LogSources returns the copies of an isolated cell, the home first,
+// whose log may be taken as the truth.
+//
+// A verified member need not have reported yet [plan-at-once]. If it has in
+// fact restarted, it cannot act on a plan that has its old boot id.
+func LogSources(m *facts.Moment, r cell.Record) []cell.Proc {
+	var found []cell.Proc
+	pair := [2]cell.Proc{r.Home, r.Standby}
+	for _, member := range pair {
+		if Verified(m, r.Cell, member) {
+			found = append(found, member)
+		}
+	}
+	sound := func(p cell.Proc) bool { return !m.Store(p.Store).Report(r.Cell).Unsound }
+	// A force may have changed either log, so two restarted members prove nothing.
+	if slices.ContainsFunc(found, sound) || r.Forcing() {
+		return found
+	}
+	// A member whose disk has failed keeps its standing, but may be unable to hand
+	// its log over. So the logs that would do if it had restarted will do too.
+	for _, p := range latestLogs(m, r) {
+		if !slices.Contains(found, p) {
+			found = append(found, p)
+		}
+	}
+	return found
+}
+
+// latestLogs returns the log sources of a pair whose boot ids vouch for nothing.
+func latestLogs(m *facts.Moment, r cell.Record) (found []cell.Proc) {
+	pair := [2]cell.Proc{r.Home, r.Standby}
+	// Either disk may be old or empty, so both must speak [both-report].
+	for i, member := range pair {
+		own, reported := m.Fresh(r, member.Store)
+		other, otherReported := m.Fresh(r, pair[1-i].Store)
+		greatest := !own.Last.Less(other.Last)           // [greater-last, epoch-first]
+		reachesMarker := !own.Last.Less(r.Marker)        // [reach-marker]
+		reachesFloor := own.Last.Position >= Floor(m, r) // [reach-floor]
+		if reported && otherReported && greatest && reachesMarker && reachesFloor {
+			found = append(found, cell.Proc{Store: member.Store, Boot: own.Boot})
+		}
+	}
+	if found == nil {
+		return nil
+	}
+	// Both disks may be old without anyone's knowing. What a third copy has beyond
+	// them may then have been acknowledged, and otherwise it is merely in doubt [later-copy].
+	if s := LaterCopy(m, r, m.Store(found[0].Store).Report(r.Cell).Last); s != facts.Nobody {
+		if _, sealed := m.Fresh(r, s.ID); !sealed {
+			return nil
+		}
+		return []cell.Proc{s.Proc(r.Cell)}
+	}
+	return found
+}
+
+// Floor is the highest position that is known to be committed in the log of the record's pair.
+func Floor(m *facts.Moment, r cell.Record) cell.Position {
+	floor := max(r.Marker.Position, r.Base)
+	// An earlier pair's positions may have been lost to a force.
+	for _, heard := range [...]cell.Mark{m.News(r.Cell).Base, m.News(r.Cell).Applied} {
+		if heard.Epoch >= r.Marker.Epoch {
+			floor = max(floor, heard.Position)
+		}
+	}
+	return floor
+}
+
+// LaterCopy returns the store whose log goes furthest on from an entry, or nobody. It counts the sound
+// copies that are up, and that some complete copy reaches. A log that is later and lacks the entry ends in a
+// failed plan, such as a force onto a stale copy, and has less of what was acknowledged [later-copy].
+func LaterCopy(m *facts.Moment, r cell.Record, last cell.Mark) *facts.Store {
+	later := facts.Nobody
+	for _, s := range m.Stores {
+		log := s.Report(r.Cell)
+		reaches := func(o *facts.Store) bool {
+			return o.Up() && meets(o.Report(r.Cell), log) && o.Report(r.Cell).Complete
+		}
+		if !s.Up() || log.Unsound || !last.Less(log.Last) || !log.Covers(last) || !slices.ContainsFunc(m.Stores, reaches) {
+			continue
+		}
+		if later == facts.Nobody || goesFurther(log, later.Report(r.Cell)) {
+			later = s
+		}
+	}
+	return later
+}
+
+// goesFurther compares two logs. The one that ends later wins only if it covers the other's end.
+func goesFurther(a, b *msg.Report) bool {
+	if b.Last.Less(a.Last) {
+		return a.Covers(b.Last)
+	}
+	return !b.Covers(a.Last)
+}
+
+// meets reports whether a copy's log seems to go as far as the start of another.
+func meets(c, log *msg.Report) bool { return !c.Last.Less(log.Beneath) }

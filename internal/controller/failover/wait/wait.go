@@ -1,0 +1,43 @@
+// Package wait says, in an operator's terms, what a cell is waiting for.
+package wait
+
+// Wait says what a cell is waiting for. Remedy is set if an operator can help.
+type Wait struct {
+	Reason string `json:"reason"`
+	Detail string `json:"detail"`
+	Remedy string `json:"remedy"`
+}
+
+// For returns a Wait.
+func For(reason, detail, remedy string) Wait { return Wait{reason, detail, remedy} }
+
+// The reasons for which a cell takes no writes.
+const (
+	FirstBoot      = "first_boot"
+	RecordsLost    = "records_lost"
+	MemberBehind   = "member_behind"
+	Unconfirmed    = "unconfirmed"
+	OldConfig      = "old_config"
+	PairDown       = "pair_down"
+	Unverified     = "unverified"
+	BelowFloor     = "below_floor"
+	Forced         = "forced"
+	NoCompleteCopy = "no_complete_copy"
+	NoSecondSite   = "no_second_site"
+	NotCommitting  = "not_committing"
+	Switching      = "switching"
+	Disputed       = "disputed"
+)
+
+// The reasons for which a cell is active but not settled.
+const (
+	StandbyCopying = "standby_copying"
+	SpareCopying   = "spare_copying"
+	Held           = "held"
+	Store          = "store_away"
+	Blocked        = "blocked"
+	Turn           = "turn"
+)
+
+// CopyConfiguration is the remedy for a member whose list of nodes is out of date.
+const CopyConfiguration = "copy the newest cluster.yaml to every member"
