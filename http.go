@@ -74,6 +74,8 @@ type Request interface {
 	// JSON takes the body, one JSON object, into the struct that v points to. Unknown or
 	// repeated fields and wrong types fail the request, with a message that names them.
 	JSON(v any)
+	// HasBody reports whether there is a body for JSON to take.
+	HasBody() bool
 	// Fail has the request answered with 400. The first reason is the one given.
 	Fail(format string, args ...any)
 }
@@ -87,6 +89,13 @@ type Command struct {
 	Cost uint32
 	// Items is the most that the result may list. Gateways ask for few long lists at once.
 	Items int
+	// Scope, if set, is one that a named token needs as well as one of the endpoint's, or it gets 403.
+	// A token can be given only a scope that some endpoint lists.
+	Scope string
+	// Await, if set, is a query whose result a Provisional response waits for. The Machine gives it
+	// an empty result for as long as the caller should wait. The home runs it again whenever a key
+	// changes that it read with Get, and a new home takes it over.
+	Await []byte
 }
 
 // Reply is a cell's result for a command.
@@ -95,6 +104,8 @@ type Reply struct {
 	Command, Result []byte
 	// Shared says that an earlier caller is given the same result, so to this one it is a replay.
 	Shared bool
+	// Await is Command.Await. Awaited is its result, if that has been waited for and has come.
+	Await, Awaited []byte
 }
 
 // Response is the answer to a request.
@@ -105,7 +116,16 @@ type Response struct {
 	Problem *Problem
 	// Replayed sets the header Idempotent-Replayed.
 	Replayed bool
+	// Headers are sent too, even with a Problem.
+	Headers []Header
+	// Provisional has the gateway wait for the result of Command.Await, if there is one, and then call
+	// Render a second and last time. The wait ends without a result when a tenth of the request's time
+	// is left, or 250 ms if that is less. It ends sooner if the cell is stuck, cut off or overloaded.
+	Provisional bool
 }
+
+// Header is a header of an answer. It must be valid in HTTP, and not one that the gateway sets.
+type Header struct{ Name, Value string }
 
 // Problem is an error answer, which is sent as RFC 9457 lays out.
 type Problem struct {

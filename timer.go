@@ -15,12 +15,13 @@ const MaxTimerNameBytes = 1000
 // TimedMachine is a Machine that sets timers. They go by the cell's age: see [Stamp].
 //
 // A timer fires once, and never early. On a calm cell it is at most 2 s late. A move, a restart or a
-// restore adds the time that the cell was closed, and at most 20 s more. Timers are rows of the state,
-// which a failover does not read, so a cell may have any number.
+// restore adds the time that the cell was closed, and about 5 s at most besides. Timers are rows of the state,
+// which a failover does not read, so a cell may have any number. Their keys are beneath kv.FirstKeyByte.
 type TimedMachine interface {
 	Machine
 	// Fire runs a timer as a write, in an entry of its own, which also removes the timer.
-	// at.Age is at least due. It may send messages, and set timers.
+	// at.Age is at least due. It may send messages, and set timers. If it passes MaxEntryBytes it is
+	// undone, and the timer is set again for 5 s later.
 	Fire(tx kv.Tx, at Stamp, due time.Duration, name []byte) error
 	// QueryAt is called in place of Query, with the cell's age now. That may be past a timer which has not fired,
 	// and a move may take it back. So use it to say how long is left, and never to say that time is up.

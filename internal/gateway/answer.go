@@ -11,7 +11,7 @@ import (
 // maxPooledBytes is the largest answer whose memory is used again.
 const maxPooledBytes = 64 << 10
 
-// answer is an HTTP answer being made. No client's text goes in a header.
+// answer is an HTTP answer being made. Only checked text goes in a header.
 type answer struct {
 	status  int
 	headers []byte

@@ -74,7 +74,11 @@ func (e *ending) deliver() {
 	if p == nil {
 		p = c.safely(func() *problem { return c.gateway.report(&c.exchange, &e.answer) })
 	}
-	c.respond(p)
+	if p == errProvisional {
+		c.await(e.answer)
+	} else {
+		c.respond(p)
+	}
 }
 
 func newDriver(cfg route.Config, log *slog.Logger) *driver {
@@ -196,18 +200,18 @@ func (d *driver) submit(out sender, conns ...*conn) {
 				d.pages.sort(r, now, c.request.Cell)
 				d.pages.push(now, c)
 			} else {
-				d.hand(r, now, c)
+				d.hand(r, now, c, c.request)
 			}
 		}
 	}).perform(out)
 }
 
 // hand is called within a step.
-func (d *driver) hand(r *route.Dispatcher, now time.Duration, c *conn) {
+func (d *driver) hand(r *route.Dispatcher, now time.Duration, c *conn, request route.Request) {
 	d.owed = append(d.owed, c)
 	c.place = len(d.owed)
-	c.request.Waited = max(now-c.arrived.Sub(d.origin), 0)
-	if p := c.safely(func() *problem { r.Submit(now, c.request, c); return nil }); p != nil {
+	request.Waited = max(now-c.arrived.Sub(d.origin), 0)
+	if p := c.safely(func() *problem { r.Submit(now, request, c); return nil }); p != nil {
 		d.end(ending{conn: c, failure: p})
 	}
 }

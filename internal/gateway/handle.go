@@ -39,6 +39,9 @@ type exchange struct {
 	// request is what it asks of a cell, if anything, and items the most that the result may list.
 	request route.Request
 	items   int
+	// awaits is its Command.Await, and wait is set once it waits for that.
+	awaits []byte
+	wait   *wait
 	// pageBytes is its part in the pageWindow.
 	pageBytes int
 	// These are for the log: how long the request took to arrive, who sent it, and what the dispatcher did.
@@ -119,8 +122,13 @@ func (c *conn) accept() (p *problem) {
 		return p
 	}
 	c.request, c.items, p = r.parse(c.endpoint)
-	if p == nil && !c.endpoint.needsCell() {
-		return c.gateway.answerAlone(c.endpoint, c.answer())
+	c.awaits = r.command.Await
+	switch {
+	case p != nil:
+	case !c.endpoint.needsCell():
+		p = c.gateway.answerAlone(c.endpoint, c.answer())
+	case r.command.Scope != "":
+		_, p = c.gateway.authorize(h, newNeed(c.endpoint.token, []string{r.command.Scope}))
 	}
 	return p
 }
@@ -161,9 +169,9 @@ func (c *conn) respond(p *problem) {
 		a.header("Connection", "keep-alive")
 	}
 	now := time.Now()
-	c.gateway.meters.count(c.endpoint, p, now.Sub(c.began))
+	c.gateway.meters.count(c.endpoint, p, c.took(now))
 	c.Send(a.encode(now, !c.head)[c.sentAhead:])
-	if p != nil || now.Sub(c.began) >= c.gateway.options.Slow {
+	if p != nil || c.took(now) >= c.gateway.options.Slow {
 		c.gateway.requests.maybeLog(now, c, a.status, p)
 	}
 	a.release()
@@ -194,6 +202,9 @@ func (g *gateway) answerAlone(e *endpoint, a *answer) *problem {
 
 // report makes a successful answer from the dispatcher's, or returns the problem to write instead.
 func (g *gateway) report(x *exchange, a *route.Answer) *problem {
+	if x.wait != nil {
+		return g.render(x, &x.wait.served, a.Body)
+	}
 	h := x.answer()
 	x.trace = a.Trace
 	h.numberHeader(headerCell, uint64(x.request.Cell))
@@ -204,14 +215,25 @@ func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 		return refusals[a.Outcome]
 	}
 	h.header(headerSite, g.config().Topology().SiteNameOf(a.Store))
+	return g.render(x, a, nil)
+}
 
-	r, err := x.endpoint.Render(h.body, cellgate.Reply{Command: x.request.Body, Result: a.Body, Shared: a.Merged})
+// render has the application make the answer to a request that was served.
+func (g *gateway) render(x *exchange, a *route.Answer, awaited []byte) *problem {
+	h := x.answer()
+	r, err := x.endpoint.Render(h.body, cellgate.Reply{Command: x.request.Body, Result: a.Body, Shared: a.Merged, Await: x.awaits, Awaited: awaited})
 	if err == nil {
-		err = checkStatus(r)
+		err = cmp.Or(checkStatus(r), checkHeaders(r.Headers))
 	}
 	if err != nil {
 		g.log.Error("a store's result cannot be read", "store", a.Store, "error", err)
 		return x.failure
+	}
+	if r.Provisional && x.awaits != nil && x.wait == nil {
+		return errProvisional
+	}
+	for _, header := range r.Headers {
+		h.header(header.Name, header.Value)
 	}
 	if r.Replayed {
 		h.header(headerReplayed, "true")

@@ -2,8 +2,12 @@ package gateway
 
 import (
 	"bytes"
+	"fmt"
+	"net/http"
+	"slices"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/ferrowise/cellgate"
 )
@@ -23,6 +27,23 @@ const (
 	headerGatewaySite = "Cellgate-Gateway-Site"
 	headerReady       = "Cellgate-Ready"
 )
+
+// reservedHeaders are those of an answer that an application may not set.
+var reservedHeaders = []string{
+	headerReplayed, headerEpoch, headerCell, headerSite, headerGatewaySite, headerReady,
+	"Cache-Control", "Connection", "Content-Encoding", "Content-Length", "Content-Type", "Date", "Keep-Alive",
+	"Retry-After", "Trailer", "Transfer-Encoding", "Upgrade", "Www-Authenticate",
+}
+
+// checkHeaders keeps an application from splitting an answer, or contradicting the gateway.
+func checkHeaders(headers []cellgate.Header) error {
+	for _, h := range headers {
+		if !httpguts.ValidHeaderFieldName(h.Name) || !httpguts.ValidHeaderFieldValue(h.Value) || slices.Contains(reservedHeaders, http.CanonicalHeaderKey(h.Name)) {
+			return fmt.Errorf("the application's header %q is not valid HTTP, or is one that the gateway sets", h.Name)
+		}
+	}
+	return nil
+}
 
 // slot is the place of a header that some endpoint honours.
 type slot int

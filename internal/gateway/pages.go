@@ -146,7 +146,7 @@ func (d *driver) tendPages(r *route.Dispatcher, now time.Duration) {
 	}
 	for _, lane := range w.lanes() {
 		for c := w.pop(r, now, lane); c != nil; c = w.pop(r, now, lane) {
-			d.hand(r, now, c)
+			d.hand(r, now, c, c.request)
 		}
 	}
 }

@@ -30,6 +30,8 @@ type request struct {
 	query   []parameter
 
 	problem *problem
+	// command is what the endpoint made of it.
+	command cellgate.Command
 	// args holds the bytes of query.
 	args fasthttp.Args
 }
@@ -47,6 +49,7 @@ func newRequest(a *api, target, body []byte) *request {
 
 func (r *request) release() {
 	r.path, r.headers, r.text, r.query, r.problem = path{}, headers{}, nil, r.query[:0], nil
+	r.command = cellgate.Command{}
 	requests.Put(r)
 }
 
@@ -73,11 +76,11 @@ func (r *request) parse(e *endpoint) (_ route.Request, items int, _ *problem) {
 			r.query = append(r.query, parameter{name, value})
 		}
 	}
-	var cmd cellgate.Command
+	cmd := &r.command
 	var stamp uint64
 	var stamped bool
 	if e.needsCell() {
-		cmd = e.Parse(r)
+		*cmd = e.Parse(r)
 		stamp, stamped = r.numberHeader(slotEpoch)
 	}
 	timeout, declared := r.timeout()
@@ -85,7 +88,7 @@ func (r *request) parse(e *endpoint) (_ route.Request, items int, _ *problem) {
 	if r.problem != nil || !e.needsCell() {
 		return route.Request{}, 0, r.problem
 	}
-	if len(cmd.Body) > cellgate.MaxCommandBytes {
+	if max(len(cmd.Body), len(cmd.Await)) > cellgate.MaxCommandBytes {
 		return route.Request{}, 0, errTooLarge.because("the request is too large for a cell")
 	}
 	return route.Request{
@@ -215,6 +218,9 @@ func (r *request) unescape(name string, segment []byte) string {
 	}
 	return text
 }
+
+// HasBody implements cellgate.Request.
+func (r *request) HasBody() bool { return len(r.text) > 0 }
 
 // JSON implements cellgate.Request.
 func (r *request) JSON(into any) {

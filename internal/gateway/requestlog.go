@@ -79,7 +79,7 @@ func reasonFor(c *conn, status int, took time.Duration) (r reason, logged bool) 
 
 // maybeLog is called only for a request that is slow, or is answered with a problem.
 func (l *requestLog) maybeLog(now time.Time, c *conn, status int, p *problem) {
-	took := now.Sub(c.began)
+	took := c.took(now)
 	r, logged := reasonFor(c, status, took)
 	if !logged {
 		return

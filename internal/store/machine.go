@@ -1,13 +1,16 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/timer"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -28,23 +31,44 @@ func openMachine(app cellgate.App, id cell.ID, state kv.Reader, log *slog.Logger
 	if err != nil {
 		return nil, err
 	}
-	return &machine{Machine: m, id: id, log: log}, nil
+	checked := &machine{Machine: m, id: id, log: log}
+	if timed, ok := m.(cellgate.TimedMachine); ok {
+		checked.tx.timed = true
+		return timedMachine{checked, timed}, nil
+	}
+	return checked, nil
+}
+
+// timedMachine is a machine whose application has timers.
+type timedMachine struct {
+	*machine
+	timed cellgate.TimedMachine
+}
+
+func (m timedMachine) Fire(tx kv.Tx, at cellgate.Stamp, due time.Duration, name []byte) error {
+	m.tx.begin(tx)
+	err := m.timed.Fire(&m.tx, at, due, name)
+	return cmp.Or(err, m.tx.err)
+}
+
+func (m timedMachine) QueryAt(state kv.Reader, age time.Duration, query []byte) ([]byte, error) {
+	return m.tell(m.timed.QueryAt(state, age, query))
 }
 
 func (m *machine) Execute(tx kv.Tx, at cellgate.Stamp, command []byte) ([]byte, error) {
-	m.tx = checkedTx{Tx: tx}
+	m.tx.begin(tx)
 	result, err := m.Machine.Execute(&m.tx, at, command)
 	return result, cmp.Or(err, m.tx.err)
 }
 
 func (m *machine) Receive(tx kv.Tx, at cellgate.Stamp, from cell.ID, batch []byte) ([]byte, error) {
-	m.tx = checkedTx{Tx: tx}
+	m.tx.begin(tx)
 	ack, err := m.Machine.Receive(&m.tx, at, from, batch)
 	return ack, cmp.Or(err, m.tx.err)
 }
 
 func (m *machine) Settle(tx kv.Tx, at cellgate.Stamp, from cell.ID, ack []byte) error {
-	m.tx = checkedTx{Tx: tx}
+	m.tx.begin(tx)
 	err := m.Machine.Settle(&m.tx, at, from, ack)
 	return cmp.Or(err, m.tx.err)
 }
@@ -52,8 +76,12 @@ func (m *machine) Settle(tx kv.Tx, at cellgate.Stamp, from cell.ID, ack []byte) 
 // checkedTx keeps an application from changing the keys that are not its own.
 type checkedTx struct {
 	kv.Tx
-	err error
+	// timed says that it may set timers.
+	timed bool
+	err   error
 }
+
+func (t *checkedTx) begin(tx kv.Tx) { t.Tx, t.err = tx, nil }
 
 func (t *checkedTx) Put(key, value []byte) {
 	if t.allows(key) {
@@ -68,14 +96,18 @@ func (t *checkedTx) Delete(key []byte) {
 }
 
 func (t *checkedTx) allows(key []byte) bool {
-	if len(key) == 0 || key[0] < kv.FirstKeyByte {
+	if len(key) == 0 || key[0] < kv.FirstKeyByte && (!t.timed || !bytes.HasPrefix(key, []byte(timer.Prefix))) {
 		t.err = fmt.Errorf("%w: it wrote the key %q, which is reserved", cellgate.ErrMachine, key)
 	}
 	return t.err == nil
 }
 
 func (m *machine) Query(state kv.Reader, query []byte) ([]byte, error) {
-	result, err := m.Machine.Query(state, query)
+	return m.tell(m.Machine.Query(state, query))
+}
+
+// tell passes on what a query returned, and logs its error.
+func (m *machine) tell(result []byte, err error) ([]byte, error) {
 	if errors.Is(err, replica.ErrMachine) && !m.told {
 		m.told = true
 		m.log.Error("refusing reads of a record that cannot be used", "cell", m.id, "cause", err)

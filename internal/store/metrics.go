@@ -10,7 +10,7 @@ import (
 
 var statusNames = [...]string{
 	msg.Done: "done", msg.Stale: "stale", msg.Behind: "behind",
-	msg.Unavailable: "unavailable", msg.Overloaded: "overloaded", msg.Unknown: "unknown",
+	msg.Unavailable: "unavailable", msg.Overloaded: "overloaded", msg.Unknown: "unknown", msg.Awaiting: "awaiting",
 }
 
 type metrics struct {
@@ -33,7 +33,9 @@ func (s *store) registerMetrics() {
 
 	replies := with.NewCounterVec(counter("replies_total", "Answers to gateways' requests."), []string{"status"})
 	for status, name := range statusNames {
-		s.metrics.replies[status] = replies.WithLabelValues(name)
+		if name != "" { // Only routers send the others.
+			s.metrics.replies[status] = replies.WithLabelValues(name)
+		}
 	}
 	s.metrics.dropped = with.NewCounter(counter("queue_full_total", "Messages turned away by a full queue."))
 	s.metrics.discarded = with.NewCounter(counter("copies_discarded_total", "Copies set aside as damaged or diverged."))

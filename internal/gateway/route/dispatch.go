@@ -150,7 +150,7 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 		return // Its callers are about to be told so, and must not be left in doubt.
 	}
 	l := d.link(store)
-	m := &msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Timeout: left, Body: j.Body, Cost: j.Cost, Patience: d.callersPatience(j)}
+	m := &msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Await: j.Await, Timeout: left, Body: j.Body, Cost: j.Cost, Patience: d.callersPatience(j)}
 	m.Opened = d.routes[j.Cell].State.Active() && d.routes[j.Cell].Epoch == epoch
 	j.current = attempt{epoch: epoch, known: d.routes[j.Cell].Epoch, store: store, hop: l.addr.Node, inMove: !m.Opened}
 	if j.inquires(j.current) {

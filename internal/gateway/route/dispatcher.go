@@ -15,6 +15,8 @@ type Request struct {
 	// Keyed says that the write has an idempotency key, so that callers with
 	// equal bodies may share one result.
 	Keyed bool
+	// Await says that a read is to be answered only once its result is not empty.
+	Await bool
 	// Stamp, if Stamped, is the only epoch in which the caller wants it served.
 	Stamped bool
 	Stamp   cell.Epoch

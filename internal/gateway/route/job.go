@@ -84,6 +84,8 @@ type attempt struct {
 	sealed bool
 	// inMove says that the cell was not known to be open in its epoch.
 	inMove bool
+	// kept says that its home has answered Awaiting.
+	kept bool
 }
 
 func (j *job) inFlight() bool { return j.current.id != 0 }
@@ -170,6 +172,8 @@ func (d *Dispatcher) review(j *job) {
 		d.wakeAt(j.due)
 	case j.verdict != nil:
 		d.finish(j, d.refuse(j, Unknown))
+	case j.current.kept:
+		d.renew(j)
 	case j.inFlight():
 		d.chase(j)
 	case j.place != nil:

@@ -29,8 +29,12 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 	}
 
 	wasCurrent := a.id == j.current.id
-	if m.Status == msg.Queued {
+	switch m.Status {
+	case msg.Queued:
 		j.resendFrom = d.now + admission.LongestBurst + minResendAfter
+		return
+	case msg.Awaiting:
+		d.onAwaiting(j, &j.open[i], m)
 		return
 	}
 	defer d.answered(d.link(a.store), m)
@@ -49,7 +53,7 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 	j.alone = j.alone || outdated
 	switch {
 	case m.Status == msg.Done && !outdated:
-		if wasCurrent && !j.held {
+		if wasCurrent && !j.held && !a.kept {
 			d.noteLatency(d.link(a.store), d.now-j.since)
 		}
 		d.onResult(j, a, m)

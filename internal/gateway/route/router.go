@@ -37,6 +37,8 @@ type forwarded struct {
 	link          *link
 	hop           cell.NodeID
 	sent, expires time.Duration
+	// kept says that its home has answered Awaiting.
+	kept bool
 }
 
 // Router passes gateways' attempts on towards the stores, and the replies and routes back.
@@ -100,14 +102,18 @@ func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
 	}
 	switch m.Status {
 	case msg.Done:
-		r.noteLatency(f.link, min(r.now-f.sent, maxPatience))
+		if !f.kept {
+			r.noteLatency(f.link, min(r.now-f.sent, maxPatience))
+		}
 	case msg.Unavailable, msg.Behind, msg.Unknown:
 		r.way.ask(f.cell) // That store may be as far behind as this router's source of routes.
 	}
 	back := *m
 	back.ID = f.theirID
 	r.net.Send(f.from, &back)
-	if m.Status != msg.Queued {
+	if m.Status == msg.Awaiting {
+		r.onAwaiting(f, m)
+	} else if m.Status != msg.Queued {
 		r.end(f)
 		r.answered(f.link, m)
 	}

@@ -39,7 +39,13 @@ type Request struct {
 	MayShare bool
 	// Opened says that the sender knows the cell to be open in Epoch, and does not only expect it.
 	Opened bool
+	// Await says that an empty result of this read means "not yet". The home then answers Awaiting.
+	Await bool
 }
+
+// AwaitTime is how long a home keeps a read that awaits a result. Its gateway then sends it again, which
+// also makes up for a reply that was lost.
+const AwaitTime = 3 * time.Second
 
 // Dummy reports whether the request is in no epoch and for no store. It is sent only to load a path, so the next hop
 // refuses it at once.
@@ -48,7 +54,7 @@ func (m *Request) Dummy() bool { return m.Epoch == 0 && m.Store == 0 }
 // Status is the fate of a Request.
 type Status uint8
 
-// Every status but Done, Unknown and Queued is a refusal: that attempt was not
+// Every status but Done, Unknown, Queued and Awaiting is a refusal: that attempt was not
 // appended and never will be.
 const (
 	// Done means that the Reply's Body is the machine's answer.
@@ -66,6 +72,8 @@ const (
 	Unknown
 	// Queued means that it is still waiting in a router, and that another Reply will follow.
 	Queued
+	// Awaiting means that the home keeps the read. Another Reply follows if it has a result within AwaitTime.
+	Awaiting
 )
 
 // Reply answers a Request.
@@ -164,6 +172,7 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Uint(c, &m.AsOf)
 	codec.Bool(c, &m.MayShare)
 	codec.Bool(c, &m.Opened)
+	codec.Bool(c, &m.Await)
 }
 
 func (m *Reply) code(c *codec.Coder) {

@@ -22,7 +22,7 @@ const nameOffset = len(Prefix) + 8
 
 // RecordEvery is the longest that a cell with timers goes without writing its age. A move or a
 // restart goes back to the last age written, and so delays each timer by at most this.
-const RecordEvery = 20 * time.Second
+const RecordEvery = 5 * time.Second
 
 // ErrMalformed means that a row under Prefix cannot be decoded.
 var ErrMalformed = errors.New("a row of the cell's timers is malformed")
@@ -123,6 +123,9 @@ func Advance(tx kv.Tx, age, next time.Duration) error {
 	}
 	return err
 }
+
+// IsClock reports whether a key is the Clock's. An entry that changes nothing else only marks the passing of time.
+func IsClock(key []byte) bool { return string(key) == Prefix }
 
 // Never is later than any timer.
 const Never = time.Duration(math.MaxInt64)

@@ -266,8 +266,11 @@ func (c *Copy) pulse() {
 	if c.saving != 0 {
 		return
 	}
-	if c.home != nil {
-		c.home.pulse()
+	// After any of these the copy may have stood down.
+	for _, work := range [...]func(*home){(*home).answerAwaited, (*home).fireTimers, (*home).pulse} {
+		if c.home != nil {
+			work(c.home)
+		}
 	}
 	if c.handover != nil {
 		c.handover.pulse()

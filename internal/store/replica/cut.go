@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/timer"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -19,8 +20,8 @@ import (
 // A home also sends the highest number that it has only heard. So while it stays the
 // home, any state that it has after hearing n, short of that mark, would do as well.
 
-// metaKey holds a cell's Meta. An application's keys start at firstAppKey.
-var metaKey, firstAppKey = []byte{1}, []byte{2}
+// metaKey holds a cell's Meta. An application's keys start at firstAppKey, with those of its timers.
+var metaKey, firstAppKey = []byte{1}, []byte(timer.Prefix)
 
 // endOfKeys is above every key.
 var endOfKeys = bytes.Repeat([]byte{0xff}, 1024)

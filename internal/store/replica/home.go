@@ -52,6 +52,8 @@ type home struct {
 	// lease is until when the standby's promise lets this home answer reads.
 	lease time.Duration
 	reads []waitingRead
+	// awaited has the reads that have no result yet.
+	awaited awaitedReads
 	// usedAt is about when the cell was last read or written.
 	usedAt time.Duration
 	// roomAt is when there was last room for a write.
@@ -71,6 +73,7 @@ type home struct {
 
 	outbox  [cell.Count]outboxSender
 	backlog backlogPace
+	timers  timers
 }
 
 func newHome(c *Copy, term cell.Epoch) *home {

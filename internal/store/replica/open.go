@@ -50,6 +50,9 @@ func (h *home) startMachine() error {
 		return err
 	}
 	h.meta, h.machine, h.origin = meta, machine, meta.Origin.Epoch
+	if err := h.startTimers(); err != nil {
+		return err
+	}
 	return h.noteLoaded(h.tx.end())
 }
 

@@ -38,6 +38,10 @@ func (h *home) query(from msg.Addr, r *msg.Request) {
 		h.share(from, r)
 		return
 	}
+	if r.Await {
+		h.await(from, *r)
+		return
+	}
 	var state kv.Reader = h.disk
 	var w *witness
 	if h.mustVouch() {
@@ -85,6 +89,7 @@ func (h *home) turnAwayReads() {
 		h.turnAway(r.envelope, msg.Unavailable)
 	}
 	h.reads = nil
+	h.turnAwayAwaited()
 	h.waiters = slices.DeleteFunc(h.waiters, func(w waiter) bool {
 		if reply, ok := w.answer.(*msg.Reply); ok && w.read {
 			h.fail(w.to, reply.ID, msg.Unavailable)

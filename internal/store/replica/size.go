@@ -41,6 +41,7 @@ func (g *Group) Leftovers() string {
 		if h == nil {
 			continue
 		}
+		note("bytes of reads that await a result", h.awaited.bytes)
 		note("bytes unapplied", h.unappliedBytes)
 		note("changes pending", int(h.tx.pending.last-h.tx.pending.dropped))
 		note("bytes read for no entry", len(h.tx.reads))

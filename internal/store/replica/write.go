@@ -66,7 +66,7 @@ func (h *home) admit() msg.Status {
 func (h *home) begin() Stamp {
 	at := cell.Mark{Epoch: h.record.Epoch, Position: h.log.last() + 1}
 	h.tx.begin(at.Position)
-	return Stamp{Mark: h.machineMark(at), UnixMicro: h.host.UnixMicro()}
+	return Stamp{Mark: h.machineMark(at), UnixMicro: h.host.UnixMicro(), Age: h.age()}
 }
 
 func (h *home) appendEntry() {
@@ -92,6 +92,7 @@ func (h *home) answer(entries []cell.Entry) {
 	h.tx.pending.dropThrough(h.applied.Position)
 	h.unappliedBytes -= sizeOf(entries)
 	h.log.pinned = h.applied.Position + 1
+	h.awaited.noteApplied(entries)
 	for len(h.waiters) > 0 && h.waiters[0].position <= h.applied.Position {
 		h.release(h.waiters[0].to, h.waiters[0].answer)
 		h.waiters[0], h.waiters = waiter{}, h.waiters[1:]

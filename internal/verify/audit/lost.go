@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/timer"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 	"github.com/ferrowise/cellgate/kv"
@@ -196,7 +197,7 @@ func (l *Losses) rows(mark cell.Mark, changes kv.Changes) (writes []LostWrite, c
 		return nil, false, errNoTable
 	}
 	err := changes.Each(func(key, value []byte) {
-		changed = changed || replica.IsAppKey(key)
+		changed = changed || replica.IsAppKey(key) && !timer.IsClock(key)
 		w, err := rowOf(l.tables[0], key, value)
 		failure = errors.Join(failure, err)
 		if w != nil {

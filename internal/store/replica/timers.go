@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/timer"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// A home takes up the age that the log last recorded, and adds its own monotonic time since it opened the
+// machine. That record was made before then, so the age never gains on real time, and no timer fires early.
+
+const (
+	// timerInterval is how often a home looks for timers that are due.
+	timerInterval = 250 * time.Millisecond
+	// maxFires is how many timers a home fires in a pulse, so that many falling due together stall no store.
+	maxFires = 32
+)
+
+// timers is a home's part in the timers of a TimedMachine. It is zero for any other machine.
+type timers struct {
+	machine cellgate.TimedMachine
+	// born is the time, on the store's clock, at which the cell would have had an age of zero.
+	born time.Duration
+	// lookAt is when to look next for timers that are due.
+	lookAt time.Duration
+}
+
+// age returns the cell's age now.
+func (h *home) age() time.Duration {
+	if h.timers.machine == nil {
+		return 0
+	}
+	return h.now - h.timers.born
+}
+
+// startTimers follows each opening of the machine.
+func (h *home) startTimers() error {
+	machine, timed := h.machine.(cellgate.TimedMachine)
+	if !timed {
+		h.timers = timers{} // A restore passes through this, and so takes up the archive's age.
+		return nil
+	}
+	if h.timers.machine == nil {
+		clock, err := timer.ReadClock(&h.tx)
+		if err != nil {
+			return timerError(err)
+		}
+		h.timers.born = h.now - clock.Age
+	}
+	h.timers.machine, h.machine = machine, agedMachine{machine, h}
+	return nil
+}
+
+// agedMachine gives each query the cell's age.
+type agedMachine struct {
+	cellgate.TimedMachine
+	home *home
+}
+
+func (m agedMachine) Query(state kv.Reader, query []byte) ([]byte, error) {
+	return m.QueryAt(state, m.home.age(), query)
+}
+
+type dueTimer struct {
+	due  time.Duration
+	name []byte
+}
+
+// fireTimers fires some of the timers that are due, each in an entry of its own.
+func (h *home) fireTimers() {
+	if h.timers.machine == nil || h.now < h.timers.lookAt || !h.open || h.dispute != nil || h.admit() != msg.Done {
+		return
+	}
+	due, err := h.findDueTimers()
+	if len(due) < maxFires {
+		h.timers.lookAt = h.now + timerInterval
+	}
+	for ; err == nil && len(due) > 0 && h.home == h && h.admit() == msg.Done; due = due[1:] {
+		err = h.fire(due[0])
+	}
+	if err != nil {
+		h.discard(timerError(err))
+	}
+}
+
+// findDueTimers lists the first timers that are due. If it had to search, it appends an entry with the age, and with
+// where the next search is to start. That is at the first timer found, since the entry that fires it may yet be lost.
+func (h *home) findDueTimers() (due []dueTimer, _ error) {
+	age := h.age()
+	clock, err := timer.ReadClock(&h.tx)
+	if err != nil || clock.Count == 0 || age < clock.Next {
+		return nil, err
+	}
+	next := age + timer.RecordEvery
+	err = timer.Scan(&h.tx, clock.Next, next, func(at time.Duration, name []byte) bool {
+		next = min(next, at)
+		if at <= age {
+			due = append(due, dueTimer{at, bytes.Clone(name)})
+		}
+		return at <= age && len(due) < maxFires
+	})
+	if err != nil {
+		return nil, err
+	}
+	h.begin()
+	if err := timer.Advance(&h.tx, age, next); err != nil {
+		return nil, err
+	}
+	h.appendEntry()
+	return due, nil
+}
+
+func (h *home) fire(t dueTimer) error {
+	at := h.begin()
+	set, err := timer.Cancel(&h.tx, at.Age, t.due, t.name)
+	if set { // An earlier timer may have cancelled it.
+		err = h.timers.machine.Fire(&h.tx, at, t.due, t.name)
+	}
+	switch {
+	case err != nil:
+		return err
+	case !h.dropIfTooLarge(nil):
+		h.appendEntry()
+	case h.home == h:
+		return h.postpone(t)
+	}
+	return nil
+}
+
+// postpone moves a timer whose entry was undone, so that it does not hold up the others.
+func (h *home) postpone(t dueTimer) error {
+	at := h.begin()
+	if _, err := timer.Cancel(&h.tx, at.Age, t.due, t.name); err != nil {
+		return err
+	}
+	if err := timer.Set(&h.tx, at.Age, at.Age+timer.RecordEvery, t.name); err != nil {
+		return err
+	}
+	h.appendEntry()
+	return nil
+}
+
+func timerError(err error) error {
+	if errors.Is(err, timer.ErrMalformed) {
+		return fmt.Errorf("%w: %w", ErrMachine, err)
+	}
+	return err
+}
