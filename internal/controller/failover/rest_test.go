@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 var restSeeds = flag.Int("rest-seeds", 12, "number of seeds for TestThePlannerComesToRest")
@@ -20,6 +21,7 @@ const restCells = 40
 
 // Each seed draws a few lasting faults and operators' commands, and then changes nothing more.
 func TestThePlannerComesToRest(t *testing.T) {
+	long.Test(t)
 	cases := map[string][]string{
 		"a drain with a store down":        {"new stores=2", "kill a2", "ask drain store=d2"},
 		"an evacuation over a cut link":    {"new stores=1", "cut a c", "ask evacuate site=c"},

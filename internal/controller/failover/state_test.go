@@ -119,7 +119,7 @@ func TestSnapshot(t *testing.T) {
 		t.Errorf("%d events are kept", len(events))
 	}
 
-	for _, bad := range [][]byte{nil, snapshot[:len(snapshot)/2], append([]byte{2}, snapshot[1:]...)} {
+	for _, bad := range [][]byte{nil, snapshot[:len(snapshot)/2], append([]byte{3}, snapshot[1:]...)} {
 		if err := restored.Restore(bad); !errors.Is(err, codec.ErrMalformed) || !bytes.Equal(restored.Snapshot(), snapshot) {
 			t.Errorf("a bad snapshot gave %v, or changed the state", err)
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // TestTraces runs the scripts in testdata. Regenerate them with -rewrite, and
@@ -43,6 +45,9 @@ import (
 //	ask OP [FIELD=VALUE…]        an operator's request
 func TestTraces(t *testing.T) {
 	datadriven.Walk(t, "testdata/traces", func(t *testing.T, path string) {
+		if slices.Contains(longTraces, filepath.Base(path)) {
+			long.Test(t)
+		}
 		t.Parallel()
 		s := &script{t: t}
 		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
@@ -59,6 +64,10 @@ func TestTraces(t *testing.T) {
 		})
 	})
 }
+
+// longTraces take seconds each.
+var longTraces = strings.Fields(`busy constraints crowd disks evacuate fixed_costs half_speed lag link_cut load overloaded pile_up
+	retired_survivor second_site slow spares stores stuck thin_site unreadable wander`)
 
 type script struct {
 	*cluster

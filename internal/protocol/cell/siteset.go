@@ -1,20 +1,33 @@
 package cell
 
-// NoSite is the site of a node that the topology does not list.
-const NoSite Site = Sites
+import "math/bits"
 
-// SiteSet is a set of sites. It has room for NoSite, which it does not count.
-type SiteSet [NoSite + 1]bool
+// NoSite is the site of a node that the topology does not list. Every real site's id is below it.
+const NoSite Site = 63
+
+// SiteSet is a set of sites. It never holds NoSite.
+type SiteSet uint64
+
+// Set puts a site in the set, or takes it out.
+func (s *SiteSet) Set(site Site, in bool) {
+	*s &^= 1 << site
+	if in && site != NoSite {
+		*s |= 1 << site
+	}
+}
 
 // Add puts a site in the set.
-func (s *SiteSet) Add(site Site) { s[site] = true }
+func (s *SiteSet) Add(site Site) { s.Set(site, true) }
+
+// Has reports whether a site is in the set.
+func (s SiteSet) Has(site Site) bool { return s&(1<<site) != 0 }
 
 // Count returns the number of sites in the set.
-func (s *SiteSet) Count() (n int) {
-	for _, in := range s[:NoSite] {
-		if in {
-			n++
-		}
+func (s SiteSet) Count() int { return bits.OnesCount64(uint64(s)) }
+
+// All yields the sites, by id.
+func (s SiteSet) All(yield func(Site) bool) {
+	for s != 0 && yield(Site(bits.TrailingZeros64(uint64(s)))) {
+		s &= s - 1
 	}
-	return n
 }

@@ -83,13 +83,14 @@ func (j *Judge) judged() *blames {
 	v.culprits = make(map[cell.NodeID]culprit)
 	for a := range cell.Site(cell.Sites) {
 		for b := range cell.Site(cell.Sites) {
-			v.cuts[a][b] = a != b && j.cut(a, b) && !j.detector.SiteDead(b)
+			v.cuts[a].Set(b, a != b && j.cut(a, b) && !j.detector.SiteDead(b))
 		}
 	}
 	ofLinks := pool(ofStores)
 	for _, f := range ofLinks {
 		a, b := f.ends[0].Site, f.ends[1].Site
-		v.slowLinks[a][b], v.slowLinks[b][a] = true, true
+		v.slowLinks[a].Add(b)
+		v.slowLinks[b].Add(a)
 	}
 	v.share(ofLinks)
 	// A failure that one end's site accounts for says nothing against the other end.
@@ -183,5 +184,5 @@ func (j *Judge) badlyLinked(s *store) bool {
 
 // apart reports whether two stores have failed together, or others have on the link between them.
 func (j *Judge) apart(a, b *store) bool {
-	return j.setBack(a.ID, b.ID) || j.lags[pairOf(a.ID, b.ID)].level >= lagNoted || j.judged().slowLinks[a.Site][b.Site]
+	return j.setBack(a.ID, b.ID) || j.lags[pairOf(a.ID, b.ID)].level >= lagNoted || j.judged().slowLinks[a.Site].Has(b.Site)
 }

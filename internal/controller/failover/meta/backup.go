@@ -13,8 +13,8 @@ type Backup struct {
 	Archive string        `json:"archive"`
 	URL     string        `json:"url"`
 	Retain  time.Duration `json:"retain_ns"`
-	// Since is when it was last started.
-	Since time.Time `json:"-"`
+	// Since is when it was last started. A request that leaves it zero means now.
+	Since time.Time `json:"since,omitzero"`
 }
 
 // Backup returns the setting, which is zero if no backup was ever started.

@@ -9,68 +9,69 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// formatVersion is the first byte of every command and snapshot.
-const formatVersion = 1
+// formatVersion is the first byte of every command and snapshot. The whole and each of its parts have a
+// length, so any can gain fields at its end. A member skips those that it does not know, and its state would
+// then differ from the others'. So a leader must leave a new field zero until every member can read it.
+const formatVersion = 2
 
 // Limits on what is decoded.
 const (
 	maxStores      = 1 << 12
-	maxHolds       = cell.Count + cell.Sites + 1
+	maxHolds       = cell.Count + int(cell.NoSite) + 1
 	maxStepRecords = 2
 )
 
 func encode[T any](v *T, layout func(*codec.Coder, *T)) []byte {
-	c := codec.Writer([]byte{formatVersion})
-	layout(&c, v)
+	c := codec.WireWriter([]byte{formatVersion})
+	codec.Struct(&c, v, layout)
 	return c.Buffer()
 }
 
-func decode[T any](buf []byte, v *T, layout func(*codec.Coder, *T)) error {
-	if len(buf) == 0 {
+func decode[T any](buf []byte, v *T, layout, version1 func(*codec.Coder, *T)) error {
+	var c codec.Coder
+	switch {
+	case len(buf) < 2:
 		return codec.ErrMalformed
+	case buf[0] == formatVersion:
+		c = codec.WireReader(buf[1:])
+		codec.Struct(&c, v, layout)
+	case buf[0] == 1:
+		c = codec.Reader(buf[1:])
+		version1(&c, v)
+	default:
+		return fmt.Errorf("%w: format version %d, and this build reads 1 to %d", codec.ErrMalformed, buf[0], formatVersion)
 	}
-	if buf[0] != formatVersion {
-		return fmt.Errorf("%w: format version %d, and this build reads %d", codec.ErrMalformed, buf[0], formatVersion)
-	}
-	c := codec.Reader(buf[1:])
-	layout(&c, v)
 	return c.Done()
 }
 
 func codeState(c *codec.Coder, s *State) {
-	for id := range s.records {
-		cell.CodeRecord(c, &s.records[id])
+	eachCell(c, func(c *codec.Coder, id int) {
+		codec.Struct(c, &s.records[id], cell.CodeRecord)
 		codec.String(c, &s.asked[id])
+		codePlacement(c, &s.before[id])
+		codec.Bool(c, &s.displaced[id])
+		codec.Bool(c, &s.unconfirmed[id])
+		codec.Uint(c, &s.from[id])
+		codec.Uint(c, &s.signedOff[id])
+		codec.Slice(c, &s.forces[id], maxForces, codeForce)
 		if c.Reading() && s.records[id].Cell != cell.ID(id) {
 			c.Fail()
 		}
-		if c.Reading() {
-			s.from[id] = s.records[id].Epoch // unless the snapshot says, below
-		}
-	}
-	codeSettings(c, &s.settings)
+	})
+	codec.Struct(c, &s.settings, codeSettings)
 	codec.Slice(c, &s.events, MaxEvents, codeEvent)
-	if !ended(c) {
-		for id := range s.records {
-			codec.Bool(c, &s.unconfirmed[id])
-			codec.Uint(c, &s.signedOff[id])
-		}
-	}
-	codeConstraints(c, &s.settings)
-	if ended(c) {
-		return
-	}
-	for id := range s.before {
-		codePlacement(c, &s.before[id])
-		codec.Bool(c, &s.displaced[id])
-	}
-	if !ended(c) {
-		codeBackup(c, &s.backup)
-	}
-	if !ended(c) {
-		for id := range s.from {
-			codec.Uint(c, &s.from[id])
-		}
+	codec.Struct(c, &s.backup, codeBackup)
+}
+
+// eachCell codes a list that must have an item for every cell.
+func eachCell(c *codec.Coder, item func(c *codec.Coder, id int)) {
+	cells, id := make([]struct{}, cell.Count), 0
+	codec.Slice(c, &cells, cell.Count, func(c *codec.Coder, _ *struct{}) {
+		item(c, id)
+		id++
+	})
+	if id != cell.Count {
+		c.Fail()
 	}
 }
 
@@ -78,51 +79,42 @@ func codeCommand(c *codec.Coder, cmd *Command) {
 	codeTime(c, &cmd.Time)
 	codec.Slice(c, &cmd.Steps, cell.Count, codeStep)
 	codec.Optional(c, &cmd.Settings, codeSettings)
+	codeRequest(c, cmd)
+	codec.Optional(c, &cmd.SignOff, codeSignOff)
+	codec.Optional(c, &cmd.Replan, codeReplan)
+	codec.Optional(c, &cmd.Backup, codeBackup)
+	codec.Optional(c, &cmd.Force, codeForce)
+}
+
+func codeRequest(c *codec.Coder, cmd *Command) {
 	codec.String(c, &cmd.By)
 	codec.String(c, &cmd.Note)
 	codec.Slice(c, &cmd.Asks, cell.Count, codec.Uint[cell.ID])
 	codec.Uint(c, &cmd.IfCell)
 	codec.Uint(c, &cmd.IfEpoch)
-	if !ended(c) {
-		codec.Bool(c, &cmd.restarted)
-		codec.Optional(c, &cmd.SignOff, func(c *codec.Coder, s *SignOff) {
-			codec.Uint(c, &s.Cell)
-			codec.Uint(c, &s.Forced)
-		})
-	}
-	if cmd.Settings != nil {
-		codeConstraints(c, cmd.Settings)
-	}
-	if ended(c) {
-		return
-	}
-	codec.Optional(c, &cmd.Replan, func(c *codec.Coder, r *Replan) {
-		codec.Uint(c, &r.Revision)
-		codec.Slice(c, &r.Moves, cell.Count, func(c *codec.Coder, m *PlannedMove) {
-			codec.Uint(c, &m.Cell)
-			codePlacement(c, &m.To)
-		})
+}
+
+func codeSignOff(c *codec.Coder, s *SignOff) {
+	codec.Uint(c, &s.Cell)
+	codec.Uint(c, &s.Forced)
+}
+
+func codeReplan(c *codec.Coder, r *Replan) {
+	codec.Uint(c, &r.Revision)
+	codec.Slice(c, &r.Moves, cell.Count, func(c *codec.Coder, m *PlannedMove) {
+		codec.Uint(c, &m.Cell)
+		codePlacement(c, &m.To)
 	})
-	if !ended(c) {
-		codec.Optional(c, &cmd.Backup, codeBackup)
-	}
 }
 
-// codeConstraints has the part of the settings that an earlier release did not write.
-func codeConstraints(c *codec.Coder, s *Settings) {
-	if ended(c) {
-		s.addWanted()
-		return
-	}
-	codec.Slice(c, &s.added, maxStores, codec.Uint[cell.NodeID])
-	for id := range s.Pinned {
-		codec.Bool(c, &s.Pinned[id])
-	}
-	codec.Bool(c, &s.Paused)
+func codeForce(c *codec.Coder, f *Force) {
+	codec.Uint(c, &f.Cell)
+	codec.Uint(c, &f.First)
+	codec.Uint(c, &f.promoted)
+	codec.Uint(c, &f.Onto)
+	codec.Bool(c, &f.GivesUp)
+	codec.Uint(c, &f.Reached)
 }
-
-// ended reports whether the input stops here, as that of an earlier release does.
-func ended(c *codec.Coder) bool { return c.Reading() && len(c.Buffer()) == 0 }
 
 func codeStep(c *codec.Coder, s *Step) {
 	codec.Uint(c, &s.Cell)
@@ -150,23 +142,28 @@ func (s *Step) inOrder() bool {
 
 func codeSettings(c *codec.Coder, s *Settings) {
 	codec.Uint(c, &s.Revision)
-	for id := range s.Wanted {
+	eachCell(c, func(c *codec.Coder, id int) {
 		codePlacement(c, &s.Wanted[id])
-	}
-	codec.Slice(c, &s.modes, maxStores, func(c *codec.Coder, m *storeMode) {
-		codec.Uint(c, &m.store)
-		codec.String(c, (*string)(&m.mode))
+		codec.Bool(c, &s.Pinned[id])
 	})
-	for site := range s.Evacuated {
-		codec.Bool(c, &s.Evacuated[site])
-	}
+	codec.Slice(c, &s.modes, maxStores, codeMode)
+	codec.Slice(c, &s.added, maxStores, codec.Uint[cell.NodeID])
+	codec.Uint(c, &s.Evacuated)
 	codec.Slice(c, &s.Holds, maxHolds, codeHold)
+	codec.Bool(c, &s.Paused)
+}
+
+func codeMode(c *codec.Coder, m *storeMode) {
+	codec.Uint(c, &m.store)
+	codec.String(c, (*string)(&m.mode))
 }
 
 func codePlacement(c *codec.Coder, p *place.Placement) {
-	codec.Uint(c, &p.Home)
-	codec.Uint(c, &p.Standby)
-	codec.Uint(c, &p.Spare)
+	codec.Struct(c, p, func(c *codec.Coder, p *place.Placement) {
+		codec.Uint(c, &p.Home)
+		codec.Uint(c, &p.Standby)
+		codec.Uint(c, &p.Spare)
+	})
 }
 
 func codeHold(c *codec.Coder, h *Hold) {
@@ -176,7 +173,7 @@ func codeHold(c *codec.Coder, h *Hold) {
 	codec.String(c, &h.Reason)
 	codec.String(c, &h.By)
 	codeTime(c, &h.Until)
-	if c.Reading() && h.Site != nil && *h.Site >= cell.Sites {
+	if c.Reading() && h.Site != nil && *h.Site >= cell.NoSite {
 		c.Fail()
 	}
 }

@@ -29,15 +29,18 @@ type Command struct {
 	SignOff *SignOff
 	Replan  *Replan
 	Backup  *Backup
+	// Force is set if the one step is the first plan of a force.
+	Force *Force
 }
 
 // Replan is the planner's own change of the wanted placement. It is dropped if an operator
-// has changed the settings since revision, and never makes an operator's change fail.
+// has changed the settings since Revision, and never makes an operator's change fail.
 type Replan struct {
 	Revision uint64
 	Moves    []PlannedMove
 }
 
+// PlannedMove gives a cell another place to belong.
 type PlannedMove struct {
 	Cell cell.ID
 	To   place.Placement

@@ -2,72 +2,84 @@ package meta
 
 import (
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// pairReached and a number end the summary of a force, unless it keeps a log of the old pair that reaches the floor.
-// Members of one wire version decode records, commands and events strictly, so the summary is the only place for
-// that figure. These words are therefore part of the members' disk format, and must not be changed.
-const pairReached = "; its pair had reached at least position "
+// maxForces is how many of each cell's forces are remembered.
+const maxForces = 64
 
-func WithReached(summary string, reached cell.Position) string {
-	return summary + pairReached + strconv.FormatUint(uint64(reached), 10)
+// Force is what an operator has asked for, and accepted, in forcing a cell. The record says what its plans keep.
+type Force struct {
+	Cell cell.ID
+	// First is the epoch of its first plan, and promoted that of the plan which took effect, if one has.
+	First, promoted cell.Epoch
+	// Onto is the store that the operator named, or zero.
+	Onto cell.NodeID
+	// GivesUp says that it goes on without the pair's logs, or beneath what is
+	// known to be committed. Reached is then how far that pair is known to have got.
+	GivesUp bool
+	Reached cell.Position
 }
 
-func reachedIn(summary string) (reached cell.Position, ok bool) {
-	_, number, _ := strings.Cut(summary, pairReached)
-	n, err := strconv.ParseUint(number, 10, 64)
-	return cell.Position(n), err == nil
+// addForce makes room by forgetting a force that came to nothing, or else the oldest.
+func (s *State) addForce(f Force) {
+	forces := s.forces[f.Cell]
+	if len(forces) == maxForces {
+		i := max(slices.IndexFunc(forces, func(f Force) bool { return f.promoted == 0 }), 0)
+		forces = slices.Delete(forces, i, i+1)
+	}
+	s.forces[f.Cell] = append(forces, f)
+}
+
+// promoteForce notes that a forced plan has taken effect.
+func (s *State) promoteForce(id cell.ID, plan cell.Epoch) {
+	if forces := s.forces[id]; len(forces) > 0 && forces[len(forces)-1].promoted == 0 {
+		forces[len(forces)-1].promoted = plan
+		return
+	}
+	s.addForce(Force{Cell: id, First: plan, promoted: plan, GivesUp: true})
+}
+
+// ForceOf returns the force that made the plan of an epoch. If the members have lost its
+// command, all that can be said is that it may give writes up, and First is zero.
+func (s *State) ForceOf(id cell.ID, plan cell.Epoch) Force {
+	for _, f := range slices.Backward(s.forces[id]) {
+		if f.First > plan {
+			continue
+		}
+		if f.promoted == 0 || f.promoted == plan {
+			return f
+		}
+		break
+	}
+	return Force{Cell: id, GivesUp: true}
 }
 
 // GivenUp is a force that went on without its pair's logs, or beneath what was known to be committed.
 type GivenUp struct {
 	// Force has no Kept if the record no longer holds it.
 	cell.Force
-	// Reached is how far that pair is known to have got. It is zero once the force's events are gone.
+	// Reached is how far that pair is known to have got. It is zero if the members have lost the force's command.
 	Reached   cell.Position `json:"pair_reached"`
 	SignedOff bool          `json:"signed_off"`
 }
 
 // GivenUp returns such forces of a cell: those in its record, and earlier ones that await a sign-off.
 func (s *State) GivenUp(id cell.ID) (found []GivenUp) {
-	forces := s.records[id].Forces()
-	if len(forces) == 0 {
+	recorded := s.records[id].Forces()
+	if len(recorded) == 0 {
 		return nil
 	}
-	for _, f := range append(s.forcesBetween(id, s.signedOff[id], forces[0].Epoch), forces...) {
-		command, _ := s.ForceEvents(id, f.Epoch)
-		if reached, ok := reachedIn(command.Note); ok || command.Seq == 0 {
-			found = append(found, GivenUp{f, reached, f.Epoch <= s.signedOff[id]})
+	for _, f := range s.forces[id] {
+		if f.GivesUp && f.promoted > s.signedOff[id] && f.promoted < recorded[0].Epoch {
+			found = append(found, GivenUp{Force: cell.Force{Epoch: f.promoted}, Reached: f.Reached})
+		}
+	}
+	for _, plan := range recorded {
+		if f := s.ForceOf(id, plan.Epoch); f.GivesUp {
+			found = append(found, GivenUp{plan, f.Reached, plan.Epoch <= s.signedOff[id]})
 		}
 	}
 	return found
-}
-
-// forcesBetween returns the forced plans between two epochs that the events show to have been promoted.
-func (s *State) forcesBetween(id cell.ID, after, before cell.Epoch) (forces []cell.Force) {
-	var plans []cell.Epoch
-	for _, e := range s.events {
-		switch {
-		case e.Cell != id || e.Epoch <= after || e.Epoch > before:
-		case e.State == cell.CatchingUp && e.Cause == CauseForced:
-			plans = append(plans, e.Epoch)
-		case e.State == cell.Promoted && slices.Contains(plans, e.Epoch-1):
-			forces = append(forces, cell.Force{Epoch: e.Epoch - 1})
-		}
-	}
-	return forces
-}
-
-// ForceEvents returns the command and the first plan of a cell's last force up to an epoch. They are zero once they are gone.
-func (s *State) ForceEvents(id cell.ID, through cell.Epoch) (command, plan Event) {
-	for i, e := range slices.Backward(s.events) {
-		if i > 0 && e.Cell == id && e.Cause == CauseForced && e.By != "" && e.Epoch <= through {
-			return s.events[i-1], e
-		}
-	}
-	return Event{}, Event{}
 }

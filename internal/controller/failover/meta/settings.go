@@ -33,7 +33,7 @@ type Settings struct {
 	Wanted   place.Table
 	// modes is sorted by store, and leaves out the active ones.
 	modes     []storeMode
-	Evacuated [cell.Sites]bool
+	Evacuated cell.SiteSet
 	Holds     []Hold
 	// added has the stores that a new cluster started with, and those added since. It is sorted.
 	added []cell.NodeID
@@ -99,23 +99,12 @@ func (s *Settings) IsAdded(store cell.NodeID) bool {
 	return ok || s.added == nil && store != 0 // Before the first records, any store will do.
 }
 
-// addWanted counts every store in the wanted placement as added.
-func (s *Settings) addWanted() {
-	for _, p := range s.Wanted {
-		for _, id := range p.Stores() {
-			if id != 0 {
-				s.Add(id)
-			}
-		}
-	}
-}
-
 // Limit is the most that operators let a store do. An evacuated site keeps its copies as spares.
 func (s *Settings) Limit(store cell.Node) place.Limit {
 	switch {
 	case !s.IsAdded(store.ID) || s.Mode(store.ID) != ModeActive:
 		return place.NoCopies
-	case s.Evacuated[store.Site]:
+	case s.Evacuated.Has(store.Site):
 		return place.SparesOnly
 	}
 	return place.AnyRole
@@ -125,7 +114,7 @@ func (s *Settings) Limit(store cell.Node) place.Limit {
 // leaves the wanted placement as it is, so that restoring the site undoes it exactly.
 func (s *Settings) Target(t *cell.Topology, id cell.ID) place.Placement {
 	stores := s.Wanted[id].Stores()
-	if s.Evacuated == [cell.Sites]bool{} {
+	if s.Evacuated == 0 {
 		return place.From(stores)
 	}
 	rank := func(store cell.NodeID) int {
@@ -133,7 +122,7 @@ func (s *Settings) Target(t *cell.Topology, id cell.ID) place.Placement {
 		switch {
 		case !ok:
 			return 2
-		case s.Evacuated[n.Site]:
+		case s.Evacuated.Has(n.Site):
 			return 1
 		}
 		return 0

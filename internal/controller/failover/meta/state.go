@@ -36,6 +36,8 @@ type State struct {
 	unconfirmed [cell.Count]bool
 	// from has the epoch that each cell's latest step began in.
 	from [cell.Count]cell.Epoch
+	// forces has each cell's latest, the oldest first.
+	forces [cell.Count][]Force
 	// signedOff has the epoch of each cell's latest force that was signed off.
 	signedOff [cell.Count]cell.Epoch
 	backup    Backup
@@ -51,14 +53,16 @@ func NewState() *State {
 }
 
 // Readable reports whether Apply could read a command.
-func Readable(encoded []byte) bool { return decode(encoded, new(Command), codeCommand) == nil }
+func Readable(encoded []byte) bool {
+	return decode(encoded, new(Command), codeCommand, readCommandV1) == nil
+}
 
 // Apply carries out a committed command, and returns the latest record of each
 // cell that it changed. A move from an epoch that has passed is skipped, so a
 // command may be proposed twice. After an error the state is as it was.
 func (s *State) Apply(encoded []byte) ([]cell.Record, error) {
 	var cmd Command
-	if err := decode(encoded, &cmd, codeCommand); err != nil {
+	if err := decode(encoded, &cmd, codeCommand, readCommandV1); err != nil {
 		return nil, fmt.Errorf("read command: %w", err)
 	}
 	// A new leader may have made a step before it learnt that the record is unconfirmed.
@@ -99,11 +103,14 @@ func (s *State) applySettings(cmd *Command) {
 	}
 	s.settings = *cmd.Settings
 	// A cell that an evacuation has yet to move is at its wanted placement, and has not arrived.
-	for id := 0; id < cell.Count && s.settings.Evacuated == [cell.Sites]bool{}; id++ {
+	for id := 0; id < cell.Count && s.settings.Evacuated == 0; id++ {
 		s.maybeArrive(cell.ID(id))
 	}
 	if cmd.Backup != nil {
 		s.backup = *cmd.Backup
+	}
+	if cmd.Force != nil {
+		s.addForce(*cmd.Force)
 	}
 	if cmd.SignOff != nil {
 		s.signedOff[cmd.SignOff.Cell] = cmd.SignOff.Forced
@@ -123,6 +130,9 @@ func (s *State) applyStep(cmd *Command, st Step) {
 	}
 	s.from[st.Cell] = st.From
 	for _, r := range st.Records {
+		if was := s.records[st.Cell]; was.ForcedPlan() && r.State == cell.Promoted {
+			s.promoteForce(r.Cell, was.Epoch)
+		}
 		s.records[st.Cell] = r
 		if r.State == cell.Isolated && st.Cause != CauseOperator && !st.Cause.Routine() {
 			s.displaced[st.Cell] = true
@@ -161,7 +171,7 @@ func (s *State) Snapshot() []byte { return encode(s, codeState) }
 // Restore replaces the state with a snapshot, or leaves it and returns an error.
 func (s *State) Restore(snapshot []byte) error {
 	var restored State
-	if err := decode(snapshot, &restored, codeState); err != nil {
+	if err := decode(snapshot, &restored, codeState, readStateV1); err != nil {
 		return fmt.Errorf("read snapshot: %w", err)
 	}
 	*s = restored
@@ -204,7 +214,7 @@ func (s *State) Pinned(id cell.ID) bool { return s.settings.Pinned[id] }
 func (s *State) Paused() bool { return s.settings.Paused }
 
 // Evacuated reports whether homes and standbys are being kept out of a site.
-func (s *State) Evacuated(site cell.Site) bool { return s.settings.Evacuated[site] }
+func (s *State) Evacuated(site cell.Site) bool { return s.settings.Evacuated.Has(site) }
 
 // Holds returns the holds that have not expired.
 func (s *State) Holds(wall time.Time) []Hold {

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"time"
 )
 
@@ -22,14 +23,14 @@ func (d *draft) setBackup() error {
 		d.backup = new(d.State.Backup())
 		if b.Archive != "" { // A start that failed gives the last archive back.
 			d.backup = new(*b)
-			d.backup.Since = d.Wall
+			d.backup.Since = cmp.Or(b.Since, d.Wall)
 		}
 		d.backup.On = false
 		d.say("stop the backup")
 		d.warn("writes from now on are in no backup")
 	default:
 		d.backup = new(*b)
-		d.backup.Since = d.Wall
+		d.backup.Since = cmp.Or(b.Since, d.Wall)
 		d.say("back up to %q, and retain %v", b.URL, b.Retain)
 	}
 	return nil

@@ -53,6 +53,7 @@ type draft struct {
 	Request
 	steps    []meta.Step
 	next     *meta.Settings
+	forced   *meta.Force
 	signed   *meta.SignOff
 	backup   *meta.Backup
 	summary  string
@@ -78,7 +79,7 @@ func Check(c Cluster, req Request) (Change, error) {
 	if err := operations[req.Op](d); err != nil {
 		return Change{}, err
 	}
-	cmd := meta.Command{Time: d.Wall, Steps: d.steps, Settings: d.next, By: cmp.Or(req.By, "operator"), Note: d.summary, Asks: d.redirected(), SignOff: d.signed, Backup: d.backup}
+	cmd := meta.Command{Time: d.Wall, Steps: d.steps, Settings: d.next, By: cmp.Or(req.By, "operator"), Note: d.summary, Asks: d.redirected(), SignOff: d.signed, Backup: d.backup, Force: d.forced}
 	if req.IfEpoch != 0 {
 		cmd.IfCell, cmd.IfEpoch = *req.Cell, req.IfEpoch
 	}

@@ -50,7 +50,7 @@ func (d *draft) move() error {
 		if err != nil {
 			return err
 		}
-		if taken[s.Site] {
+		if taken.Has(s.Site) {
 			return refuse(CodeUnsafe, "the home and the standby must be at two sites")
 		}
 		chosen[role] = s.ID
@@ -64,7 +64,7 @@ func (d *draft) move() error {
 			stores = wanted.Stores()
 		}
 		for _, id := range stores {
-			if s := d.store(id); chosen[role] == 0 && s != facts.Nobody && !taken[s.Site] && (d.takesCells(s) || role == 2 && d.next.Limit(s.Node) != place.NoCopies) {
+			if s := d.store(id); chosen[role] == 0 && s != facts.Nobody && !taken.Has(s.Site) && (d.takesCells(s) || role == 2 && d.next.Limit(s.Node) != place.NoCopies) {
 				chosen[role] = id
 				taken.Add(s.Site)
 			}
@@ -102,7 +102,7 @@ func (d *draft) evacuate() error {
 	if err != nil {
 		return err
 	}
-	d.next.Evacuated[site] = true
+	d.next.Evacuated.Add(site)
 	d.say("evacuate site %s: its homes and standbys become spares", d.Site)
 	return d.needTwoSites()
 }
@@ -115,7 +115,7 @@ func (d *draft) restore() error {
 	if d.health.SiteDead(site) {
 		d.warn("site %s is dead, and gets its cells once it is back", d.Site)
 	}
-	d.next.Evacuated[site] = false
+	d.next.Evacuated.Set(site, false)
 	d.say("restore site %s", d.Site)
 	return nil
 }

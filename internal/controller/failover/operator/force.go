@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -44,6 +45,7 @@ func (d *draft) force() error {
 		named = way.Source.ID
 	}
 	d.steps = []meta.Step{meta.NewStep(r, meta.CauseForced.At(named), next)}
+	d.forced = &meta.Force{Cell: r.Cell, First: next.Epoch, Onto: named}
 
 	onto := "the copy of " + way.Source.Name
 	if way.Home != way.Source {
@@ -52,7 +54,8 @@ func (d *draft) force() error {
 	d.say("force cell %d onto %s, which ends at entry %v, with standby %s", r.Cell, onto, way.Kept, d.Names(next.Plan.Standby.Store))
 	floor, paired := rules.Floor(d.Moment, r), way.Source.ID == r.Home.Store || way.Source.ID == r.Standby.Store
 	if !paired || way.Kept.Less(r.Marker) || way.Kept.Position < floor {
-		d.summary = meta.WithReached(d.summary, floor)
+		d.forced.GivesUp, d.forced.Reached = true, floor
+		d.summary += fmt.Sprint("; its pair had reached at least position ", floor)
 	}
 	d.warnOfLoss(r, way)
 	return nil

@@ -68,8 +68,8 @@ func (d *draft) endEvacuations() {
 	for _, r := range d.Records {
 		at := d.placement.NextPlacement(r)
 		for _, s := range [...]*facts.Store{d.store(at.Home), d.store(at.Standby)} {
-			if s != facts.Nobody && d.next.Evacuated[s.Site] && !d.State.Displaced(r.Cell) {
-				d.next.Evacuated[s.Site] = false
+			if d.next.Evacuated.Has(s.Site) && !d.State.Displaced(r.Cell) {
+				d.next.Evacuated.Set(s.Site, false)
 				d.warn("site %s is no longer being evacuated", d.Topology.SiteNames[s.Site])
 			}
 		}

@@ -83,7 +83,7 @@ func (d *Round) Unabsorbed() (cells [cell.Sites]int) {
 		for _, c := range all {
 			roomiest := -1
 			for i, s := range takers {
-				if c.sites[lost] && !c.sites[s.Site] && (roomiest < 0 || room[i] > room[roomiest]) {
+				if c.sites.Has(lost) && !c.sites.Has(s.Site) && (roomiest < 0 || room[i] > room[roomiest]) {
 					roomiest = i
 				}
 			}

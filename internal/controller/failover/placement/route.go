@@ -63,7 +63,7 @@ func (d *Round) takers(r cell.Record, to place.Placement) (takers []*facts.Store
 		}
 	}
 	for i := range d.Stores {
-		if s := d.Stores[(i+int(r.Cell))%len(d.Stores)]; !sites[s.Site] {
+		if s := d.Stores[(i+int(r.Cell))%len(d.Stores)]; !sites.Has(s.Site) {
 			take(s)
 		}
 	}

@@ -20,7 +20,7 @@ type Salvager struct {
 
 // Standing returns the best way that a standing force allows, whose source is nobody if there is none.
 func (v *Salvager) Standing(r cell.Record) Salvage {
-	named := v.forcedOnto(r.Cell)
+	named := v.State.ForceOf(r.Cell, r.Forced).Onto
 	if s := v.Store(named); s.Up() && s.Report(r.Cell).Boot == 0 {
 		named = 0 // It holds nothing, and so does not report. Any copy keeps as much.
 	}
@@ -31,13 +31,6 @@ func (v *Salvager) Standing(r cell.Record) Salvage {
 		asked := named == 0 || w.Source.ID == named || w.Kept == r.Kept
 		return asked && !v.KeepsLess(r, w.Kept, r.Kept) && (goesBack || !lost)
 	})
-}
-
-// forcedOnto returns the store that the operator named in a cell's latest force, or zero. Should
-// that event be gone, the force takes the copy with the most, which loses no more than was accepted.
-func (v *Salvager) forcedOnto(id cell.ID) cell.NodeID {
-	_, plan := v.State.ForceEvents(id, v.State.Record(id).Epoch)
-	return plan.Store
 }
 
 // Outdone says why a forced plan should give way: a store has come up with more than it keeps.

@@ -33,8 +33,5 @@ func RolledOut(m *facts.Moment) bool {
 			current.Add(s.Site)
 		}
 	}
-	for site, lags := range lagging {
-		current[site] = current[site] && !lags
-	}
-	return 1+m.PeersUpToDate() > cell.Sites/2 && current.Count() >= 2
+	return 1+m.PeersUpToDate() > cell.Sites/2 && (current&^lagging).Count() >= 2
 }

@@ -148,7 +148,7 @@ func TestAForcedPlanIsNotOutdoneByALateReportOfTheLastOnesMarker(t *testing.T) {
 	for last, want := range map[cell.Mark]bool{mark(11, 21): false, mark(6, 21): true, mark(8, 21): true} {
 		m := having(heard{procA, msg.Report{Epoch: 13, Complete: true, Last: kept}}, heard{procB, msg.Report{Epoch: 11, Complete: true, Last: last}})
 		apply(t, m.State, meta.Command{}, meta.CauseRecovered, cell.Record{Epoch: 10})
-		apply(t, m.State, meta.Command{Settings: m.State.Settings().Next(), By: "ann", Note: "force"}, meta.CauseForced, first)
+		apply(t, m.State, meta.Command{Settings: m.State.Settings().Next(), Force: &meta.Force{First: first.Epoch}}, meta.CauseForced, first)
 		apply(t, m.State, meta.Command{}, meta.CauseForced, between, r)
 		v := Salvager{m, func(cell.Record, cell.Proc, *facts.Store) bool { return true }}
 		if got := v.Outdone(r).Cause != ""; got != want {

@@ -27,8 +27,8 @@ func DataEnd(m *facts.Moment, r cell.Record, c *msg.Report) cell.Mark {
 		return c.Last
 	}
 	// A store cuts a failed plan's entries, so only a late report has those of any but the latest.
-	_, first := m.State.ForceEvents(r.Cell, r.Epoch)
-	if c.Last.Epoch == r.Forced || c.Epoch < r.Epoch && first.Epoch != 0 && c.Last.Epoch >= first.Epoch {
+	first := m.State.ForceOf(r.Cell, r.Forced).First
+	if c.Last.Epoch == r.Forced || c.Epoch < r.Epoch && first != 0 && c.Last.Epoch >= first {
 		return r.Kept
 	}
 	return c.Last
