@@ -7,6 +7,11 @@ The cell stayed closed, and `status` said that no store had the log to keep, and
 
 **Cause, from the trace and the code.** `salvages` offers a copy's state alone only if no other copy reaches its tail. Once one does, the named store's only way is through that tail, which a standing force may not take, as it was given up. The other stores keep more, but were not named.
 
-**Not fixed, and no fix was tried.** The state alone could always be offered. That would open the cell empty while a store with nearly all its writes is up, so letting a named force take any copy that keeps more may be the better cure. Either changes what a force keeps, and needs a full run of the seeds.
+**Two cures were weighed.**
 
-**Test:** `TestAForceOntoANamedEmptyCopyEndsThoughOthersReturn` is expected to fail.
+| Cure | |
+|---|---|
+| Let a named force take any copy that keeps more | It saves writes here. But an operator names a store because the others are thought wrong, and had the store not crashed, the force would have opened the cell on it. A crash must not change whose data is taken. |
+| Keep offering the state alone | **Chosen.** The force does exactly what it announced. It is offered only when a standing force has no other way, so no run that ended before goes differently. It covers a state that is not empty, and a force that named no store, too. |
+
+**Tests:** the seed, in `TestAForceOntoANamedEmptyCopyEndsThoughOthersReturn`, and `TestAForceKeepsANamedStateThoughAnotherCopyComesToReachItsLostTail`, which does not depend on a seed's meaning.

@@ -3,7 +3,6 @@ package sim_test
 import (
 	"testing"
 
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/sim"
 )
 
@@ -13,9 +12,6 @@ func TestOldPairs(t *testing.T) { runSeeds(t, sim.OldPairs+*first, *seeds/5) }
 
 // The named store has an empty state and a tail, and restarts in the force. Others then return, and reach that tail, which an earlier force gave up.
 func TestAForceOntoANamedEmptyCopyEndsThoughOthersReturn(t *testing.T) {
-	if knownbug.Shows(t, `a force stands, and no store that is up has the log`) {
-		return
-	}
 	if v := sim.Run(sim.Forces+45014160, sim.Trace{}).Violation; v != nil {
 		t.Fatal(v)
 	}

@@ -25,12 +25,17 @@ func (v *Salvager) Standing(r cell.Record) Salvage {
 		named = 0 // It holds nothing, and so does not report. Any copy keeps as much.
 	}
 	_, goesBack := r.LostTo(r.Kept)
-	return v.Best(r, func(w Salvage) bool {
+	allowed := func(w Salvage) bool {
 		_, lost := r.LostTo(w.Kept)
 		// Another copy stands in for a named one that has relayed its log.
 		asked := named == 0 || w.Source.ID == named || w.Kept == r.Kept
 		return asked && !v.KeepsLess(r, w.Kept, r.Kept) && (goesBack || !lost)
-	})
+	}
+	if way := v.Best(r, allowed); way.Source != facts.Nobody {
+		return way
+	}
+	// The force may have accepted a state alone, whose tail others have since come to reach, and which it may not take.
+	return v.bestOf(r, statesAlone(r, v.Stores), allowed)
 }
 
 // Outdone says why a forced plan should give way: a store has come up with more than it keeps.

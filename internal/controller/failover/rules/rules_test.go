@@ -165,3 +165,16 @@ func apply(t *testing.T, state *meta.State, cmd meta.Command, cause meta.Cause, 
 		t.Fatalf("the step to %+v was not taken: %v", records, err)
 	}
 }
+
+func TestAForceKeepsANamedStateThoughAnotherCopyComesToReachItsLostTail(t *testing.T) {
+	r := cell.Record{Epoch: 13, State: cell.Isolated, Marker: mark(8, 11), Forced: 12, Kept: mark(4, 5), Earlier: cell.Force{Epoch: 8, Kept: mark(4, 10)}}
+	named := heard{procA, msg.Report{Epoch: 13, Applied: r.Kept, Beneath: mark(4, 9), Last: mark(4, 20)}}
+	returned := heard{procB, msg.Report{Epoch: 13, Complete: true, Applied: mark(4, 10), Last: mark(4, 10)}}
+	for _, m := range []*facts.Moment{having(named), having(named, returned)} {
+		apply(t, m.State, meta.Command{Settings: m.State.Settings().Next(), Force: &meta.Force{First: r.Forced, Onto: procA.Store}}, meta.CauseRecovered, r)
+		v := Salvager{m, func(cell.Record, cell.Proc, *facts.Store) bool { return true }}
+		if way := v.Standing(r); way.Source.ID != procA.Store || way.Kept != r.Kept {
+			t.Errorf("the force goes on with store %d, through %v", way.Source.ID, way.Kept)
+		}
+	}
+}

@@ -62,20 +62,18 @@ func (v *Salvager) salvages(r cell.Record) []Salvage {
 			})
 		}
 	}
-	// A copy with a gap can give its tail up, and is then complete. That comes last, as it may lose the tail.
-	statesAlone := func() (states []Salvage) {
-		for _, s := range rest {
-			if c := report(s); !c.Unsound {
-				states = append(states, Salvage{s, s, c.Applied})
-			}
-		}
-		return states
-	}
+	// A state alone comes last, as it may lose the tail.
 	reachFrom(nil)
-	reachFrom(statesAlone())
-	ways = append(ways, statesAlone()...)
-	for i := range ways {
-		ways[i].Kept = cmp.Or(ways[i].Kept, KeptNothing)
+	reachFrom(statesAlone(r, rest))
+	return append(ways, statesAlone(r, rest)...)
+}
+
+// statesAlone lists the ways in which a copy with a gap gives its tail up, and is then complete.
+func statesAlone(r cell.Record, stores []*facts.Store) (ways []Salvage) {
+	for _, s := range stores {
+		if c := s.Report(r.Cell); s.Up() && c.Boot != 0 && !c.Complete && !c.Unsound {
+			ways = append(ways, Salvage{s, s, c.Applied})
+		}
 	}
 	return ways
 }
@@ -102,8 +100,13 @@ func (v *Salvager) nextHomeAmong(r cell.Record, source *facts.Store, ways []Salv
 
 // Best returns the way that keeps the most, and the simplest of equals. Its source is nobody if there is none.
 func (v *Salvager) Best(r cell.Record, allowed func(Salvage) bool) Salvage {
+	return v.bestOf(r, v.salvages(r), allowed)
+}
+
+func (v *Salvager) bestOf(r cell.Record, ways []Salvage, allowed func(Salvage) bool) Salvage {
 	best := Salvage{facts.Nobody, facts.Nobody, cell.Mark{}}
-	for _, w := range v.salvages(r) {
+	for _, w := range ways {
+		w.Kept = cmp.Or(w.Kept, KeptNothing)
 		if allowed(w) && (best.Source == facts.Nobody || v.KeepsLess(r, best.Kept, w.Kept)) {
 			best = w
 		}
