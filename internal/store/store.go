@@ -91,7 +91,8 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) err
 		s.workers = append(s.workers, newWorker(s))
 	}
 	s.engine, err = s.openEngine(ctx, storage.Options{
-		Log: n.Log, AccessHints: app.AccessHints, Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,
+		Log: n.Log, Schema: app.Schema, AccessHints: app.AccessHints, Interrupt: ctx.Done(),
+		Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,
 		MemoryBytes: cmp.Or(limits.MemoryBytes, node.MemoryBytes()/8*3), LogBytes: limits.LogBytes,
 	})
 	if err != nil {

@@ -107,11 +107,14 @@ func (f *fetch) run() {
 		err = snapshot.Sync()
 	}
 	if err == nil {
-		err = f.checkReused(snapshot, ticks.C)
+		err = f.stepThrough(ticks.C, f.unpack, snapshot.CheckReused)
 	}
 	f.update(func() { f.resting = true })
 	if err == nil {
-		err = f.unpack(snapshot.Finish)
+		err = f.unpack(snapshot.Open)
+	}
+	if err == nil {
+		err = f.stepThrough(ticks.C, f.paced, snapshot.Audit)
 	}
 	rest, failures := restTicks, 0
 	switch {
@@ -180,12 +183,12 @@ func (f *fetch) pull(to *state.Snapshot, ticks <-chan time.Time) error {
 	return nil
 }
 
-// checkReused reads the tables that the snapshot has taken from this disk, each in its turn.
-// The base of a small difference may be a very large state.
-func (f *fetch) checkReused(snapshot *state.Snapshot, ticks <-chan time.Time) (err error) {
+// stepThrough has run take each step of a long check, which counts as progress. Even a small
+// difference needs many, since its base may be a very large state.
+func (f *fetch) stepThrough(ticks <-chan time.Time, run func(work func() error) error, step func() (more bool, err error)) (err error) {
 	for more := true; more && err == nil; {
-		err = f.unpack(func() (err error) {
-			more, err = snapshot.CheckReused()
+		err = run(func() (err error) {
+			more, err = step()
 			return err
 		})
 		if more {
@@ -320,15 +323,31 @@ func (f *fetch) take(p *msg.SnapshotPart, to *state.Snapshot) error {
 // unpack does local work on the snapshot, in its turn. Large snapshots are few,
 // and take no turns: a small one would wait too long for them.
 func (f *fetch) unpack(work func() error) error {
-	if s := f.service; f.chunks <= window {
-		select {
-		case s.unpacking <- struct{}{}:
-			defer func() { <-s.unpacking }()
-		case <-s.ctx.Done():
-			return s.ctx.Err()
-		}
+	if f.chunks <= window {
+		return f.inTurn(work)
 	}
 	return work()
+}
+
+// paced does a short piece of work in its turn, and keeps the turn through the rest that a busy store needs.
+func (f *fetch) paced(work func() error) error {
+	return f.inTurn(func() error {
+		began := time.Now()
+		err := work()
+		f.service.pace.rest(f.service.ctx, time.Since(began))
+		return err
+	})
+}
+
+func (f *fetch) inTurn(work func() error) error {
+	s := f.service
+	select {
+	case s.unpacking <- struct{}{}:
+		defer func() { <-s.unpacking }()
+		return work()
+	case <-s.ctx.Done():
+		return s.ctx.Err()
+	}
 }
 
 // expects reports whether a part is sound, and of this snapshot and window. Any other

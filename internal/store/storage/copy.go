@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/store/storage/wal"
@@ -55,8 +56,9 @@ type Copy struct {
 }
 
 var (
-	_ replica.Disk = (*Copy)(nil)
-	_ kv.Layered   = (*Copy)(nil)
+	_ replica.Disk    = (*Copy)(nil)
+	_ replica.Audited = (*Copy)(nil)
+	_ kv.Layered      = (*Copy)(nil)
 )
 
 func (c *Copy) state() *state.State { return c.engine.states.Current(c.id) }
@@ -153,7 +155,7 @@ func (c *Copy) entriesLocked(from, to cell.Position, maxBytes int) ([]cell.Entry
 		for _, e := range held[from-c.index.chunks[i].first:] {
 			entries = append(entries, e)
 			from++
-			maxBytes -= len(e.Changes) + entryBytes
+			maxBytes -= len(e.Changes) + len(e.Digest) + entryBytes
 			if maxBytes <= 0 || from > to {
 				return entries, nil
 			}
@@ -198,6 +200,18 @@ func (c *Copy) GetNewer(key []byte) []byte { return c.state().GetNewer(key) }
 func (c *Copy) ScanOlder(from, to []byte, visit func(key, value []byte) bool) error {
 	return c.state().ScanOlder(from, to, visit)
 }
+
+// Digests implements replica.Audited.
+func (c *Copy) Digests() integrity.Digests { return c.state().Digests() }
+
+// Prove implements replica.Audited.
+func (c *Copy) Prove(key []byte) (value []byte, proven bool, err error) { return c.state().Prove(key) }
+
+// Reread implements replica.Audited.
+func (c *Copy) Reread(key []byte) ([]byte, error) { return c.state().Reread(key) }
+
+// Audit implements replica.Audited.
+func (c *Copy) Audit(first, last byte) replica.Audit { return c.state().Audit(first, last) }
 
 // Apply implements replica.Disk.
 func (c *Copy) Apply(entries []cell.Entry, last cell.Mark) error {

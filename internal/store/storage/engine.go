@@ -52,6 +52,10 @@ type Options struct {
 	MemoryBytes int64
 	// AccessHints says what to keep in memory for the states that are expected to be read.
 	AccessHints kv.AccessHints
+	// Schema says which tables are not hot.
+	Schema kv.Schema
+	// Closing Interrupt makes Open give up a migration. The next one goes on with it.
+	Interrupt <-chan struct{}
 	// Entries may be trimmed once they are LogAge old (default 5 minutes), or
 	// the log is above LogBytes (default 1 GiB).
 	LogAge   time.Duration

@@ -125,7 +125,7 @@ func (m *mover) chunkLocked(through cell.Position) error {
 	}
 	m.writeLocked(op{kind: opMove, prev: prev, entries: entries})
 	for _, e := range entries {
-		m.bytes += uint64(len(e.Changes) + entryBytes)
+		m.bytes += uint64(len(e.Changes) + len(e.Digest) + entryBytes)
 	}
 	return nil
 }

@@ -13,15 +13,18 @@ type opKind uint8
 const (
 	// opRecord replaces a copy's record.
 	opRecord opKind = iota + 1
-	// opAppend replaces a copy's log above prev with the entries.
-	opAppend
+	// opPlainAppend and opPlainMove are those of version 1, whose entries have no digests. They are only read.
+	opPlainAppend
 	// opReset empties a copy's log, which goes on above prev.
 	opReset
+	opPlainMove
+	// opMoved makes the second log, which ends at prev, the copy's own.
+	opMoved
+	// opAppend replaces a copy's log above prev with the entries.
+	opAppend
 	// opMove is like opAppend, on a second log that is being built from the
 	// first so that old segments can go. One with no entries starts it afresh.
 	opMove
-	// opMoved makes the second log, which ends at prev, the copy's own.
-	opMoved
 )
 
 // op is one record of the write-ahead log. It names the entry beneath its own,
@@ -40,7 +43,10 @@ func (o *op) code(c *codec.Coder) {
 	switch o.kind {
 	case opRecord:
 		cell.CodeRecord(c, &o.record)
-	case opAppend, opReset, opMove, opMoved:
+	case opAppend, opMove:
+		cell.CodeMark(c, &o.prev)
+		codec.Slice(c, &o.entries, math.MaxInt32, codeEntry)
+	case opPlainAppend, opReset, opPlainMove, opMoved:
 		cell.CodeMark(c, &o.prev)
 		codec.Slice(c, &o.entries, math.MaxInt32, cell.CodeEntry)
 	default:
@@ -48,10 +54,22 @@ func (o *op) code(c *codec.Coder) {
 	}
 }
 
+func codeEntry(c *codec.Coder, e *cell.Entry) {
+	cell.CodeEntry(c, e)
+	codec.Bytes(c, &e.Digest)
+}
+
 // decodeOp reads an op whose entries point into data.
 func decodeOp(data []byte) (op, error) {
 	var o op
 	c := codec.Reader(data)
 	o.code(&c)
+	switch o.kind {
+	case opPlainAppend:
+		o.kind = opAppend
+	case opPlainMove:
+		o.kind = opMove
+	default:
+	}
 	return o, c.Done()
 }

@@ -91,6 +91,9 @@ func (e *Engine) openStates() error {
 		Log:         e.opts.Log,
 		MemoryBytes: e.opts.MemoryBytes,
 		AccessHints: e.opts.AccessHints,
+		Schema:      e.opts.Schema,
+		Migrating:   e.log.Touch, // From then on an earlier program refuses the folder, and sets no state aside.
+		Interrupt:   e.opts.Interrupt,
 		Failed:      e.fail,
 		Damaged:     e.opts.Damaged,
 	})

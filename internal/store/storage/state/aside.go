@@ -17,9 +17,14 @@ func (f *Folder) ScanAside(id cell.ID, from, to []byte, visit func(key, value []
 		return cell.Mark{}, fmt.Errorf("no state of cell %d has been set aside yet", id)
 	}
 	s := &State{folder: f, name: n, fs: f.FS}
-	db, mark, err := s.openToRead(s.path(), cell.Mark{})
+	db, h, err := s.openToRead(s.path(), cell.Mark{})
 	if err != nil {
-		return mark, err
+		return cell.Mark{}, err
 	}
-	return mark, errors.Join(scanOnce(db, from, to, visit), db.Close())
+	if from, ok := clip(from, to); ok && h.plain { // It is only evidence, and so is not migrated.
+		err = scanStored(db, from, to, visit)
+	} else {
+		err = scanRows(db, from, to, visit)
+	}
+	return h.applied, errors.Join(err, db.Close())
 }

@@ -4,20 +4,24 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"hash/maphash"
 	"slices"
 
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/kv"
 )
 
 const (
-	pageBits  = 14
-	pageBytes = 1 << pageBits
-	slotBytes = 8
+	pageBits    = 14
+	pageBytes   = 1 << pageBits
+	slotBytes   = 8
+	paritySlots = 64
 	// groupChanges is how many changes have their slots fetched from memory together.
 	groupChanges = 32
+	// prefetchBytes of a page are fetched before changes are copied there.
+	prefetchBytes = 4 << 10
 	// leadShift places a key's first byte in its hash.
 	leadShift = 24
 )
@@ -37,8 +41,16 @@ func lead(key []byte) uint32 {
 	return uint32(key[0])
 }
 
-// pair is a key and its value. An empty value is a delete.
+// pair is a key and its value, in its stored form. An empty value is a delete.
 type pair struct{ key, value []byte }
+
+// sum is a pair's part in the sum of a set of changes, which their order does not affect.
+func (p pair) sum() uint32 {
+	if len(p.value) == 0 {
+		return uint32(maphash.Bytes(hashSeed, p.key))
+	}
+	return checksumOf(p.value)
+}
 
 // buffer holds changes that are not yet in a table. It is a hash table and not a
 // skip list, because nearly every key is written and flushed without being read
@@ -51,20 +63,12 @@ type buffer struct {
 	table []uint64
 	keys  int
 	bytes int64
-	// trail tells of the entries in the buffer, and digest is as of the last one.
-	trail  trail
-	digest uint64
-}
-
-// follow adds the entries that end at last to the trail.
-func (b *buffer) follow(entries []cell.Entry, last cell.Mark) {
-	position := last.Position - cell.Position(len(entries))
-	for i := range entries {
-		position++
-		b.digest = roll(b.digest, entries[i].Changes)
-		b.trail.stamps = byteOrder.AppendUint64(b.trail.stamps, pointAt(cell.Mark{Epoch: entries[i].Epoch, Position: position}, b.digest).Stamp)
-	}
-	b.bytes += int64(len(entries)) * stampBytes
+	// parities has the exclusive or of each paritySlots of the table. It shows a slot that was lost, which would hide a row.
+	parities []uint64
+	// sum adds up pair.sum of the changes, as they come. A flush must find the same.
+	sum uint32
+	// trail tells of the entries in the buffer.
+	trail trail
 }
 
 func (b *buffer) read(slot uint64) pair {
@@ -86,15 +90,20 @@ func (b *buffer) write(p pair) (at uint32) {
 	return at
 }
 
-// slot returns the key's slot, or the empty one where it belongs.
-func (b *buffer) slot(key []byte, hash uint32) *uint64 {
+// slot returns the place in the table of the key's slot, or of the empty one where it belongs.
+func (b *buffer) slot(key []byte, hash uint32) uint32 {
 	mask := uint32(len(b.table) - 1)
 	for i := hash & mask; ; i = (i + 1) & mask {
 		s := b.table[i]
 		if s == 0 || uint32(s>>32) == hash && bytes.Equal(b.read(s).key, key) {
-			return &b.table[i]
+			return i
 		}
 	}
+}
+
+func (b *buffer) setSlot(i uint32, s uint64) {
+	b.parities[i/paritySlots] ^= b.table[i] ^ s
+	b.table[i] = s
 }
 
 // get returns a key's value, which is empty if it was deleted.
@@ -102,44 +111,65 @@ func (b *buffer) get(key []byte, hash uint32) (value []byte, found bool) {
 	if b == nil || b.keys == 0 {
 		return nil, false
 	}
-	s := *b.slot(key, hash)
+	s := b.table[b.slot(key, hash)]
 	if s == 0 {
 		return nil, false
 	}
 	return b.read(s).value, true
 }
 
-func (b *buffer) apply(entries []cell.Entry) error {
-	var group [groupChanges]pair
-	n := 0
-	b.prefetchFor(entries)
-	for i := range entries {
-		err := kv.Changes(entries[i].Changes).Each(func(key, value []byte) {
-			group[n] = pair{key, value}
-			n++
-			if n == len(group) {
-				b.putAll(group[:])
-				n = 0
+// checkSearch makes sure that the search for a hash has passed no slot and no key that has gone wrong.
+func (b *buffer) checkSearch(hash uint32) error {
+	if b == nil || b.keys == 0 {
+		return nil
+	}
+	mask := len(b.table) - 1
+	for i := int(hash) & mask; ; i = (i + 1) & mask {
+		parity := b.parities[i/paritySlots]
+		for _, s := range b.table[i-i%paritySlots:][:paritySlots] {
+			parity ^= s
+		}
+		switch s := b.table[i]; {
+		case parity != 0:
+			return errBuffer
+		case s == 0:
+			return nil
+		case uint32(s>>32) == hash:
+			p := b.read(s)
+			if _, err := openRow(p.key, p.value); err != nil {
+				return err
 			}
-		})
-		if err != nil {
-			return err
 		}
 	}
-	b.putAll(group[:n])
-	return nil
 }
 
-// prefetchFor fetches the first entries' changes, and the memory that they will be copied to.
-func (b *buffer) prefetchFor(entries []cell.Entry) {
-	size := 0
-	for _, e := range entries[:min(len(entries), groupChanges)] {
-		prefetch.Bytes(e.Changes)
-		size += len(e.Changes)
-	}
+var errBuffer = fmt.Errorf("%w: its write buffer does not hold what was put there", integrity.ErrWrong)
+
+// add takes the changes of some entries, and the stamp after each entry.
+func (b *buffer) add(rows kv.Changes, stamps []byte) {
+	b.trail.stamps = append(b.trail.stamps, stamps...)
+	b.bytes += int64(len(stamps))
 	if len(b.pages) > 0 {
 		page := b.pages[len(b.pages)-1]
-		prefetch.Bytes(page[len(page):min(cap(page), len(page)+size)])
+		prefetch.Bytes(page[len(page):min(cap(page), len(page)+min(len(rows), prefetchBytes))])
+	}
+	for len(rows) > 0 {
+		var group [groupChanges]pair
+		n := 0
+		for ; n < len(group) && len(rows) > 0; n++ {
+			group[n].key, group[n].value, rows = rows.Cut()
+		}
+		b.putAll(group[:n])
+	}
+}
+
+// each visits the changes to some tables, in no order.
+func (b *buffer) each(wanted func(table byte) bool, visit func(key, stored []byte)) {
+	for i := 0; b != nil && i < len(b.table); i++ {
+		if table := byte(b.table[i] >> (32 + leadShift)); b.table[i] != 0 && wanted(table) {
+			p := b.read(b.table[i])
+			visit(p.key, p.value)
+		}
 	}
 }
 
@@ -171,24 +201,32 @@ func (b *buffer) putAll(group []pair) {
 }
 
 func (b *buffer) put(p pair, hash uint32) {
-	s := b.slot(p.key, hash)
-	b.trail.sum += p.sum()
-	if *s == 0 {
+	i := b.slot(p.key, hash)
+	b.sum += p.sum()
+	if b.table[i] == 0 {
 		b.keys++
 	} else {
-		old := b.read(*s)
-		b.trail.sum -= old.sum()
+		old := b.read(b.table[i])
+		b.sum -= old.sum()
 		if len(old.value) == len(p.value) {
 			copy(old.value, p.value) // So a hot account's balance does not fill the buffer.
 			return
 		}
 	}
-	*s = uint64(hash)<<32 | uint64(b.write(p)+1)
+	b.setSlot(i, uint64(hash)<<32|uint64(b.write(p)+1))
 }
 
 func (b *buffer) grow() {
 	old := b.table
-	b.table = make([]uint64, max(64, 2*len(old)))
+	var lost uint64 // A slot that has been lost must still show afterwards, wherever it would now lie.
+	for _, s := range b.parities {
+		lost ^= s
+	}
+	for _, s := range old {
+		lost ^= s
+	}
+	b.table = make([]uint64, max(paritySlots, 2*len(old)))
+	b.parities = slices.Repeat([]uint64{lost}, len(b.table)/paritySlots)
 	b.bytes += int64(len(b.table)-len(old)) * slotBytes
 	mask := uint32(len(b.table) - 1)
 	for _, s := range old {
@@ -199,7 +237,7 @@ func (b *buffer) grow() {
 		for b.table[i] != 0 {
 			i = (i + 1) & mask
 		}
-		b.table[i] = s
+		b.setSlot(i, s)
 	}
 }
 
@@ -249,14 +287,29 @@ func (b *buffer) narrow(from, to []byte, keys int) []byte {
 	return sample[keys/sampleShare]
 }
 
-// sorted yields all the changes in order of key. It does not change the buffer,
+// eachSorted gives put all the changes in order of key, and checks them. It does not change the buffer,
 // so a flush can call it while the buffer is being read.
-func (b *buffer) sorted(yield func(key, value []byte) bool) {
+func (b *buffer) eachSorted(put func(key, stored []byte) error) error {
+	var sum uint32
+	var last []byte
 	for _, k := range b.sort(b.table) {
-		if p := b.read(k.slot); !yield(p.key, p.value) {
-			return
+		p := b.read(k.slot)
+		if bytes.Compare(p.key, last) <= 0 || p.key[0] < integrity.FirstTable {
+			return errBuffer
+		}
+		last = p.key
+		sum += p.sum()
+		if _, err := openRow(p.key, p.value); err != nil {
+			return err
+		}
+		if err := put(p.key, p.value); err != nil {
+			return err
 		}
 	}
+	if sum != b.sum {
+		return errBuffer
+	}
+	return nil
 }
 
 // sortKey has some of a key's bytes, so that comparing it takes no trip to its page.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -30,7 +31,7 @@ func TestBuffersReadLikeAMap(t *testing.T) {
 				size = pageBytes - 2 + size
 			}
 			k, value := key(), slices.Repeat([]byte{byte(round)}, size)
-			s.mu.active.putAll([]pair{{k, value}})
+			s.mu.active.add(addRow(nil, k, value, integrity.Hash(k, value)), nil)
 			if err := model.Apply(kv.Changes(nil).Add(k, value)); err != nil {
 				t.Fatal(err)
 			}
@@ -49,7 +50,7 @@ func TestALargeBufferIsScannedInParts(t *testing.T) {
 	s.mu.active, s.mu.frozen = new(buffer), new(buffer)
 	for i := range 30 * firstScanKeys {
 		p := pair{fmt.Appendf(nil, "k%d", i*7919%100003), []byte("v")}
-		[]*buffer{s.mu.active, s.mu.frozen}[i%2].putAll([]pair{p})
+		[]*buffer{s.mu.active, s.mu.frozen}[i%2].add(addRow(nil, p.key, p.value, integrity.Hash(p.key, p.value)), nil)
 		model.Put(p.key, p.value)
 	}
 	from, to := []byte("k1"), []byte("l")

@@ -140,7 +140,7 @@ func (s *State) recheck() {
 // recheckLocked is recheck, for a caller who holds s.flushing and s.compacting.
 func (s *State) recheckLocked() {
 	fault := s.fault.Load()
-	if fault == nil || errors.Is(*fault, errSpoilt) {
+	if fault == nil || isSpoilt(*fault) {
 		return
 	}
 	if s.checkFiles(isDamage(*fault)) == nil && s.fault.CompareAndSwap(fault, nil) {

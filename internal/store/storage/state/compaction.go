@@ -100,12 +100,7 @@ func (g *gate) failed(err error) {
 	}
 }
 
-func (g *gate) ask() {
-	select {
-	case g.asked <- struct{}{}:
-	default:
-	}
-}
+func (g *gate) ask() { signal(g.asked) }
 
 func (g *gate) Register(_ int, db pebble.DBForCompaction) { g.running.Go(func() { g.run(db) }) }
 

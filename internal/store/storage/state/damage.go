@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
@@ -20,13 +21,24 @@ import (
 // ErrDamaged means that files are not as they were written.
 var ErrDamaged = errors.New("the state is damaged")
 
-// errSpoilt is damage that sound files do not disprove.
+// errSpoilt marks an Apply that failed half-way.
 var errSpoilt = fmt.Errorf("%w", ErrDamaged)
+
+// isSpoilt reports whether an error is damage that sound files do not disprove.
+func isSpoilt(err error) bool { return errors.Is(err, errSpoilt) || errors.Is(err, integrity.ErrWrong) }
+
+// spoilt returns the state's fault, if it is one after which nothing may be read.
+func (s *State) spoilt() error {
+	if fault := s.fault.Load(); fault != nil && isSpoilt(*fault) {
+		return *fault
+	}
+	return nil
+}
 
 // isDamage reports whether reads worked, and gave bad or missing data.
 func isDamage(err error) bool {
 	return !errors.Is(err, files.ErrUnreadable) &&
-		(errors.Is(err, ErrDamaged) || pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist))
+		(errors.Is(err, ErrDamaged) || errors.Is(err, integrity.ErrWrong) || pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist))
 }
 
 // isFault tells what costs one copy from what stops the store: a failed write, or
@@ -66,10 +78,14 @@ func (s *State) Sound() bool { return s.fault.Load() == nil }
 
 // spoil stops all writing to the state, and reports whether that is news.
 func (s *State) spoil(err error) bool {
-	if errors.Is(err, errSpoilt) {
-		return s.fault.Swap(&err) == nil
+	if !isSpoilt(err) {
+		return s.fault.CompareAndSwap(nil, &err)
 	}
-	return s.fault.CompareAndSwap(nil, &err)
+	old := s.fault.Swap(&err)
+	if errors.Is(err, integrity.ErrWrong) && (old == nil || !errors.Is(*old, integrity.ErrWrong)) {
+		s.markWrong()
+	}
+	return old == nil
 }
 
 // report handles an error from work in the background.

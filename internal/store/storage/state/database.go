@@ -17,9 +17,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
-// markKey holds the last entry whose changes are in a database.
-var markKey = []byte("\x00applied")
-
 func (s *State) options() *pebble.Options {
 	f := s.folder
 	o := tableOptions()
@@ -51,13 +48,14 @@ func (s *State) load(least cell.Mark) (err error) {
 	if err != nil {
 		return err
 	}
-	db, mark, err := s.openToRead(s.path(), least)
+	db, h, err := s.openToRead(s.path(), least)
 	if err != nil {
 		return err
 	}
-	if err := s.standAt(db, mark); err != nil {
-		return errors.Join(err, db.Close())
+	if h.plain {
+		return errors.Join(errPlain, db.Close())
 	}
+	s.standAt(h)
 	s.mu.Lock()
 	s.mu.db, s.mu.readers = db, new(sync.WaitGroup)
 	s.mu.Unlock()
@@ -65,20 +63,14 @@ func (s *State) load(least cell.Mark) (err error) {
 	return nil
 }
 
-// standAt takes the state's place in the log from a database with that mark.
-func (s *State) standAt(db *pebble.DB, mark cell.Mark) error {
-	var digest uint64
-	err := s.reading(func() (err error) {
-		digest, err = readDigest(db)
-		return err
-	})
-	if err != nil {
-		return err
-	}
+// standAt takes the state's place in the log from its database's header.
+func (s *State) standAt(h *header) {
+	s.applying.Lock()
+	defer s.applying.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.mu.applied, s.mu.flushed, s.mu.digest, s.mu.flushedDigest = mark, mark, digest, digest
-	return nil
+	s.digests, s.mu.total, s.mu.flushedTotal = h.digests, h.digests.Total(), h.digests.Total()
+	s.mu.applied, s.mu.flushed = h.applied, h.applied
 }
 
 // SyncLoaded makes durable the databases that are still as a start found them. A
@@ -133,7 +125,7 @@ func (s *State) eachManifest(do func(vfs.File) error) error {
 	return nil
 }
 
-func (s *State) openToRead(path string, least cell.Mark) (*pebble.DB, cell.Mark, error) {
+func (s *State) openToRead(path string, least cell.Mark) (*pebble.DB, *header, error) {
 	o := s.options()
 	o.FS, o.ReadOnly = unlockedFS{o.FS}, true
 	return s.openExisting(path, o, least)
@@ -141,37 +133,23 @@ func (s *State) openToRead(path string, least cell.Mark) (*pebble.DB, cell.Mark,
 
 // openExisting opens a database that is known to have reached least. Pebble takes a
 // damaged record in a manifest for its end, and would open an older one.
-func (s *State) openExisting(path string, o *pebble.Options, least cell.Mark) (db *pebble.DB, mark cell.Mark, err error) {
+func (s *State) openExisting(path string, o *pebble.Options, least cell.Mark) (db *pebble.DB, h *header, err error) {
 	o.ErrorIfNotExists = true
 	err = s.reading(func() (err error) {
 		db, err = openDatabase(path, o)
 		if err != nil {
 			return err
 		}
-		mark, err = readMark(db)
-		if err == nil && mark.Less(least) {
-			return fmt.Errorf("%w: the manifest in %s ends at %v, beneath %v", ErrDamaged, path, mark, least)
+		h, err = readHeader(db)
+		if err == nil && h.applied.Less(least) {
+			return fmt.Errorf("%w: the manifest in %s ends at %v, beneath %v", ErrDamaged, path, h.applied, least)
 		}
 		return err
 	})
 	if err != nil && db != nil {
-		return nil, cell.Mark{}, errors.Join(err, db.Close())
+		return nil, nil, errors.Join(err, db.Close())
 	}
-	return db, mark, err
-}
-
-func readMark(r pebble.Reader) (cell.Mark, error) {
-	var mark cell.Mark
-	value, err := get(r, markKey)
-	if err != nil {
-		return mark, err
-	}
-	c := codec.Reader(value)
-	cell.CodeMark(&c, &mark)
-	if c.Done() != nil {
-		return mark, fmt.Errorf("%w: it has no applied mark", ErrDamaged)
-	}
-	return mark, nil
+	return db, h, err
 }
 
 // openToWrite returns the database ready for writing, and creates it if there is
@@ -195,6 +173,7 @@ func (s *State) openToWrite() (*pebble.DB, error) {
 	s.mu.db, s.mu.readers = db, nil
 	s.mu.Unlock()
 	if old != nil {
+		signal(s.reopened)
 		readers.Wait()
 		err = old.Close()
 	}
@@ -224,34 +203,29 @@ func (s *State) reopenToWrite() (*pebble.DB, error) {
 	return db, err
 }
 
-// ingest adds changes, in key order, and their mark to the database, durably and
-// as one step. They come from a buffer, which has their digest and trail.
-func (s *State) ingest(mark cell.Mark, from *buffer, level int, fill func(put func(key, value []byte) error) error) error {
+// ingest adds changes, in key order and in their stored form, to the database together with its
+// next header, durably and as one step.
+func (s *State) ingest(h *header, t *trail, fill func(put func(key, stored []byte) error) error) error {
 	db, err := s.openToWrite()
 	if err != nil {
 		return err
 	}
-	w := tableWriter{fs: s.folder.FS, dir: s.path(), options: s.folder.tables.MakeWriterOptions(level, tableFormat)}
-	marked, trailed := codec.Writer(nil), codec.Writer(nil)
-	cell.CodeMark(&marked, &mark)
-	from.trail.code(&trailed)
-	for _, p := range []pair{{markKey, marked.Buffer()}, {digestKey, byteOrder.AppendUint64(nil, from.digest)}, {trailKey, trailed.Buffer()}} {
-		if err == nil {
-			err = w.put(p.key, p.value)
-		}
+	w, trailed := s.newTableWriter(flushLevel), codec.Writer(nil)
+	t.code(&trailed)
+	err = w.put(headerKey, h.encode())
+	if err == nil {
+		err = w.put(trailKey, trailed.Buffer())
 	}
 	if err == nil {
 		err = fill(w.put)
 	}
-	err = errors.Join(err, w.finish())
-	if err != nil {
+	if err := errors.Join(err, w.finish()); err != nil {
 		return err
 	}
-	err = s.adopt(db, &from.trail, w.paths)
-	if err != nil {
+	if err := s.adopt(db, t, w.paths); err != nil {
 		return err
 	}
-	return s.publish(mark)
+	return s.publish(h.applied)
 }
 
 // adopt moves a delta's tables into the database, and into the history.

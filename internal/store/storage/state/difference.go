@@ -71,21 +71,13 @@ func (s *Snapshot) applyDeltas() error {
 	return nil
 }
 
-// applyDelta ingests one delta, if the state lies on its way and its tables hold
-// exactly the changes that the source added up as it applied their entries.
+// applyDelta ingests one delta, if the state lies on its way.
 func (s *State) applyDelta(paths []string) error {
-	var t *trail
-	var sum uint64
-	for _, path := range paths {
-		found, err := s.readDelta(path, func(p pair) { sum += p.sum() })
-		if err != nil {
-			return err
-		}
-		if found != nil {
-			t = found
-		}
+	t, err := s.readTrail(paths[0])
+	if err != nil {
+		return err
 	}
-	if t == nil || t.sum != sum || !t.passes(s.point()) {
+	if t == nil || !t.passes(s.point()) {
 		return errMismatch
 	}
 	s.flushing.Lock()
@@ -97,9 +89,10 @@ func (s *State) applyDelta(paths []string) error {
 	if err := s.adopt(db, t, paths); err != nil {
 		return err
 	}
-	mark, err := readMark(db)
+	h, err := readHeader(db)
 	if err != nil {
 		return asDamage(err)
 	}
-	return s.standAt(db, mark)
+	s.standAt(h)
+	return nil
 }

@@ -47,7 +47,8 @@ func (f *Folder) Export(id cell.ID) (*Export, error) { return f.ExportSince(id, 
 // ExportSince is like Export. If the state's history reaches back to base, the
 // snapshot is only the difference from there.
 func (f *Folder) ExportSince(id cell.ID, base Point) (*Export, error) {
-	s, err := f.useFlushed(id)
+	s := f.Current(id)
+	err := s.useFlushed()
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +84,7 @@ func (s *State) checkpoint(path string) error {
 func (x *Export) linkDeltas(base Point) bool {
 	s, fs := x.source, x.folder.FS
 	s.mu.Lock()
-	end := pointAt(s.mu.flushed, s.mu.flushedDigest)
+	end := pointAt(s.mu.flushed, s.mu.flushedTotal)
 	s.mu.Unlock()
 	chain, ok := s.deltasSince(base, end)
 	ok = ok && fs.MkdirAll(x.path, 0o700) == nil

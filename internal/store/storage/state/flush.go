@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -45,9 +44,11 @@ func (f *Folder) flushable() bool {
 	return false
 }
 
-func (f *Folder) wakeFlusher() {
+func (f *Folder) wakeFlusher() { signal(f.wake) }
+
+func signal(c chan<- struct{}) {
 	select {
-	case f.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -114,17 +115,16 @@ func (f *Folder) Flush() {
 	_ = all.Wait() // A flush reports its own errors.
 }
 
-// useFlushed returns a cell's state, in use and with all that is applied in its database.
-func (f *Folder) useFlushed(id cell.ID) (*State, error) {
-	s := f.Current(id)
+// useFlushed is like use, and has all that is applied put in the database.
+func (s *State) useFlushed() error {
 	if !s.use() {
-		return nil, ErrReplaced
+		return ErrReplaced
 	}
-	if err := s.flush(); err != nil {
+	err := s.flush()
+	if err != nil {
 		s.users.Done()
-		return nil, err
 	}
-	return s, nil
+	return err
 }
 
 // flush makes all that has been applied durable. Afterwards there is a database.
@@ -150,22 +150,19 @@ func (s *State) flush() error {
 
 // flushOneLocked flushes the older buffer. The caller holds s.flushing.
 func (s *State) flushOneLocked() error {
-	b, applied, err := s.freeze()
+	b, h, err := s.freeze()
 	if b == nil {
 		return err
 	}
 	image, keyFilter := s.resident()
 	var resident kv.Changes
-	err = s.ingest(applied, b, flushLevel, func(put func(key, value []byte) error) error {
-		for key, value := range b.sorted {
+	err = s.ingest(h, &b.trail, func(put func(key, stored []byte) error) error {
+		return b.eachSorted(func(key, stored []byte) error {
 			if image != nil && s.folder.isResident(key[0]) {
-				resident = resident.Add(key, value)
+				resident = resident.Add(key, stored)
 			}
-			if err := put(key, value); err != nil {
-				return err
-			}
-		}
-		return nil
+			return put(key, stored)
+		})
 	})
 	if err != nil {
 		s.report(err)
@@ -180,18 +177,20 @@ func (s *State) flushOneLocked() error {
 	if s.mu.image != nil { // It may have been dropped meanwhile, but none loaded.
 		s.mu.image, s.mu.keyFilter, s.mu.imageBytes = image, keyFilter, image.bytes()
 	}
-	s.mu.frozen, s.mu.flushed, s.mu.flushedDigest, s.mu.ingested = nil, applied, b.digest, true
+	s.mu.frozen, s.mu.flushed, s.mu.flushedTotal, s.mu.ingested = nil, h.applied, h.digests.Total(), true
 	s.folder.buffered.Add(-b.bytes)
 	s.folder.flushes.Add(1)
 	return nil
 }
 
-// freeze returns the buffer to flush and its mark, or nil if there is nothing to do.
-func (s *State) freeze() (*buffer, cell.Mark, error) {
+// freeze returns the buffer to flush and the header that goes with it, or nil if there is nothing to do.
+func (s *State) freeze() (*buffer, *header, error) {
+	s.applying.Lock()
+	defer s.applying.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.fault.Load(); err != nil {
-		return nil, cell.Mark{}, *err
+		return nil, nil, *err
 	}
 	if s.mu.frozen != nil {
 		return s.mu.frozen, s.mu.frozenAt, nil
@@ -199,8 +198,8 @@ func (s *State) freeze() (*buffer, cell.Mark, error) {
 	if s.mu.active == nil && !s.mu.ingested {
 		s.mu.active = s.newBufferLocked()
 	}
-	s.mu.frozen, s.mu.frozenAt, s.mu.active = s.mu.active, s.mu.applied, nil
+	s.mu.frozen, s.mu.frozenAt, s.mu.active = s.mu.active, &header{applied: s.mu.applied, digests: s.digests}, nil
 	s.buffered.Store(0)
 	s.wanted.Store(false)
-	return s.mu.frozen, s.mu.applied, nil
+	return s.mu.frozen, s.mu.frozenAt, nil
 }

@@ -40,9 +40,13 @@ type Config struct {
 	FS  vfs.FS
 	Dir string
 	Log *slog.Logger
-	// MemoryBytes covers the block cache, the write buffers and the images.
+	// MemoryBytes covers the block cache, the write buffers, the indexes and the images.
 	MemoryBytes int64
 	kv.AccessHints
+	Schema kv.Schema
+	// Migrating is called before any state of version 1 is rewritten. Closing Interrupt ends that work early.
+	Migrating func() error
+	Interrupt <-chan struct{}
 	// Failed tells of a failed write, and Damaged of a fault found in the
 	// background. Neither may wait.
 	Failed  func(error)
@@ -89,6 +93,8 @@ type Folder struct {
 	filterShare, filterFilesLeft atomic.Int64
 	watches                      atomic.Uint64
 
+	// hot is the result of hotTables.
+	hot     []byte
 	demands [cell.Count]atomic.Uint32
 	replan  chan struct{}
 
@@ -115,6 +121,7 @@ func newFolder(cfg Config) *Folder {
 		replan:      make(chan struct{}, 1),
 	}
 	f.tables.EnsureDefaults()
+	f.hot = f.hotTables()
 	var openFiles syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles) // At zero, each is opened for each read.
 	f.filterFilesLeft.Store(int64(openFiles.Cur / filterFileShare))
@@ -123,30 +130,11 @@ func newFolder(cfg Config) *Folder {
 	return f
 }
 
-// Open opens the states in an existing folder. One that is damaged is set aside,
-// and its copy starts with none. A read that fails is files.ErrUnreadable.
+// Open opens the states in an existing folder, and first migrates those of version 1. One that is
+// damaged is set aside, and its copy starts with none. A read that fails is files.ErrUnreadable.
 func Open(cfg Config) (*Folder, error) {
 	f := newFolder(cfg)
-	live, kept, err := f.tidy()
-	if err == nil {
-		f.place, err = files.Identify(f.FS.Stat(f.Dir))
-		err = files.Unreadable(err)
-	}
-	for id := range f.current {
-		f.current[id].Store(f.newState(cell.ID(id)))
-	}
-	var opening errgroup.Group
-	opening.SetLimit(openers)
-	for _, n := range live {
-		opening.Go(func() error { return f.reopen(n) })
-	}
-	for id, n := range kept {
-		if n != live[id] {
-			opening.Go(func() error { f.reopenKept(n); return nil })
-		}
-	}
-	err = errors.Join(err, opening.Wait())
-	if err != nil {
+	if err := f.reopenAll(); err != nil {
 		f.Close()
 		return nil, err
 	}
@@ -155,10 +143,46 @@ func Open(cfg Config) (*Folder, error) {
 	}
 	f.workers.Go(f.runScrubber)
 	f.workers.Go(f.runLoader)
+	f.workers.Go(f.runAuditor)
+	f.workers.Go(f.retryWrong)
 	return f, nil
 }
 
-func (f *Folder) reopen(n name) error {
+func (f *Folder) reopenAll() error {
+	live, kept, err := f.tidy()
+	if err == nil {
+		f.place, err = files.Identify(f.FS.Stat(f.Dir))
+		err = files.Unreadable(err)
+	}
+	for id := range f.current {
+		f.current[id].Store(f.newState(cell.ID(id)))
+	}
+	var plain [cell.Count]name
+	var opening errgroup.Group
+	opening.SetLimit(openers)
+	for _, n := range live {
+		opening.Go(func() error {
+			err := f.reopen(n)
+			if errors.Is(err, errPlain) {
+				plain[n.cell] = n
+				return nil
+			}
+			return f.setAsideIfDamaged(n, err)
+		})
+	}
+	for id, n := range kept {
+		if n != live[id] {
+			opening.Go(func() error { f.reopenKept(n); return nil })
+		}
+	}
+	if err := errors.Join(err, opening.Wait()); err != nil {
+		return err
+	}
+	return f.migrate(slices.DeleteFunc(plain[:], func(n name) bool { return n == name{} }))
+}
+
+// liveState returns a state that has a live marker and is not open, and a mark that its database has reached.
+func (f *Folder) liveState(n name) (*State, cell.Mark, error) {
 	s := f.stateNamed(n)
 	s.marker.live = true
 	least, err := s.readLowMark()
@@ -166,11 +190,26 @@ func (f *Folder) reopen(n name) error {
 		// A manifest is the one file that is relied on before its sync has returned.
 		err = s.eachManifest(files.DropCache)
 	}
+	return s, least, err
+}
+
+func (f *Folder) reopen(n name) error {
+	s, least, err := f.liveState(n)
+	if err == nil {
+		err = s.recallWrong()
+	}
 	if err == nil {
 		err = s.load(least)
 	}
 	if err == nil {
 		f.current[n.cell].Store(s)
+	}
+	return err
+}
+
+// setAsideIfDamaged takes the result of opening a live state.
+func (f *Folder) setAsideIfDamaged(n name, err error) error {
+	if err == nil {
 		return nil
 	}
 	if !isDamage(err) {
@@ -178,7 +217,7 @@ func (f *Folder) reopen(n name) error {
 	}
 	f.Log.Error("a copy's state is damaged and is being set aside", "cell", n.cell, "error", err)
 	f.setAside[n.cell] = true
-	if err := s.withdraw(true); err != nil {
+	if err := f.remark(f.path(n, liveSuffix), f.path(n, asideSuffix)); err != nil {
 		return err
 	}
 	return f.keepAside(n)
@@ -189,7 +228,7 @@ func (f *Folder) newName(id cell.ID) name { return name{id, f.generation.Add(1)}
 func (f *Folder) newState(id cell.ID) *State { return f.stateNamed(f.newName(id)) }
 
 func (f *Folder) stateNamed(n name) *State {
-	s := &State{folder: f, name: n}
+	s := &State{folder: f, name: n, reopened: make(chan struct{}, 1)}
 	s.fs = files.WatchReads(f.FS, s.noteUnreadable)
 	return s
 }
@@ -283,6 +322,9 @@ func (s *State) release(its fate) error {
 	if db != nil {
 		err = db.Close()
 	}
+	if its != keepFiles && !s.Sound() {
+		err = errors.Join(err, f.FS.RemoveAll(f.path(s.name, wrongSuffix)))
+	}
 	switch {
 	case its == setAside && db != nil:
 		return errors.Join(err, f.mark(s.name, asideSuffix), f.keepAside(s.name))
@@ -313,9 +355,8 @@ func (f *Folder) Stats() Stats {
 	for id := range f.current {
 		s := f.current[id].Load()
 		stats.TableBytes += s.tableBytes()
-		if m, v := s.resident(); m != nil {
-			stats.ImageBytes += uint64(m.bytes() + v.bytes())
-		}
+		_, filter := s.resident()
+		stats.ImageBytes += uint64(s.loadedBytes() + filter.bytes())
 	}
 	return stats
 }

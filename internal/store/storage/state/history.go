@@ -35,14 +35,11 @@ type trail struct {
 	from Point
 	// stamps has the Point.Stamp after each entry.
 	stamps []byte
-	// sum adds up pair.sum of the changes. It is kept as entries apply.
-	sum uint64
 }
 
 func (t *trail) code(c *codec.Coder) {
 	codec.Uint(c, &t.from.Position)
 	codec.Uint(c, &t.from.Stamp)
-	codec.Uint(c, &t.sum)
 	codec.Bytes(c, &t.stamps)
 }
 
@@ -169,7 +166,7 @@ func (s *State) deltasSince(base, end Point) (chain []deltaTable, ok bool) {
 		if !found || end.Position <= base.Position {
 			return nil, false
 		}
-		t, err := s.readDelta(s.historyPath(tables[first].name()), nil)
+		t, err := s.readTrail(s.historyPath(tables[first].name()))
 		if err != nil || t == nil || t.to() != end || t.from == end {
 			return nil, false
 		}
@@ -186,32 +183,26 @@ func (s *State) deltasSince(base, end Point) (chain []deltaTable, ok bool) {
 	return chain, true
 }
 
-// readDelta returns the trail in one of a delta's tables, if it has one. If visit is
-// not nil it is given each change.
-func (s *State) readDelta(path string, visit func(pair)) (t *trail, err error) {
+// readTrail returns the trail in the first of a delta's tables, or nil if it has none.
+func (s *State) readTrail(path string) (t *trail, err error) {
 	err = s.readTable(path, func(table *sstable.Reader) (err error) {
-		it, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+		it, err := table.NewIter(sstable.NoTransforms, nil, firstKey, sstable.AssertNoBlobHandles)
 		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, it.Close()) }()
-		for at := it.First(); at != nil && (t == nil || visit != nil); at = it.Next() {
-			value, _, err := at.Value(nil)
-			switch key := at.K.UserKey; {
-			case err != nil:
-				return err
-			case bytes.Equal(key, trailKey):
-				c := codec.Reader(bytes.Clone(value))
-				t = new(trail)
-				t.code(&c)
-				if c.Done() != nil {
-					return c.Done()
-				}
-			case visit != nil && bytes.Compare(key, firstKey) >= 0:
-				visit(pair{key, value})
-			}
+		at := it.First()
+		for at != nil && !bytes.Equal(at.K.UserKey, trailKey) {
+			at = it.Next()
 		}
-		return it.Error()
+		if at == nil {
+			return it.Error()
+		}
+		value, _, err := at.Value(nil)
+		c := codec.Reader(bytes.Clone(value))
+		t = new(trail)
+		t.code(&c)
+		return cmp.Or(err, c.Done())
 	})
 	return t, err
 }

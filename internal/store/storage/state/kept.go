@@ -67,6 +67,9 @@ func (f *Folder) reopenKept(n name) {
 	if err == nil {
 		err = s.load(cell.Mark{})
 	}
+	if errors.Is(err, errPlain) && s.remove() == nil {
+		return // It would save less copying than its migration costs.
+	}
 	if err != nil {
 		f.Log.Warn("an erased copy cannot be used again, and is removed", "cell", n.cell, "error", errors.Join(err, s.remove()))
 		return

@@ -155,16 +155,15 @@ func (s *State) tryBuildKeyFilter(known map[string]*filter) (*keyFilter, error) 
 	return v, nil
 }
 
-// shareFilters divides the room that the images have left, so that each key filter holds
+// shareFilters divides the room that the indexes and images have left, so that each key filter holds
 // the same part of its filters. It renews those that hold too much, or are stale.
 func (f *Folder) shareFilters() {
 	room, total := f.MemoryBytes/imageShare, int64(0)
 	for id := range f.current {
-		if m, v := f.current[id].Load().resident(); m != nil {
-			room -= m.bytes()
-			if v != nil {
-				total += v.total
-			}
+		s := f.current[id].Load()
+		room -= s.loadedBytes()
+		if _, v := s.resident(); v != nil {
+			total += v.total
 		}
 	}
 	share := int64(wholeShare)

@@ -12,7 +12,7 @@ import (
 // A snapshot travels as one stream: the length of a listing in four bytes, the
 // listing, and then the contents of each file that it names.
 const (
-	streamVersion = 2
+	streamVersion = 3
 	lengthBytes   = 4
 	// maxListingBytes is enough for about ten million tables, or 80 TB.
 	maxListingBytes = 256 << 20

@@ -20,7 +20,7 @@ func TestListingOfSeveralTerabytes(t *testing.T) {
 	head := c.Buffer()
 	byteOrder.PutUint32(head, uint32(len(head)-lengthBytes))
 
-	f := newFolder(Config{FS: vfs.NewMem(), Dir: "/state", Log: slog.New(slog.DiscardHandler), MemoryBytes: seedMemoryBytes})
+	f := newFolder(Config{FS: vfs.NewMem(), Dir: "/state", Log: slog.New(slog.DiscardHandler), MemoryBytes: offlineMemoryBytes})
 	defer f.Close()
 	for id := range f.current {
 		f.current[id].Store(f.newState(7))

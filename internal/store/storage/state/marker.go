@@ -19,6 +19,7 @@ const (
 	liveSuffix  = ".live"
 	asideSuffix = ".aside"
 	keptSuffix  = ".kept"
+	wrongSuffix = ".wrong"
 	namePattern = "%03d-%d"
 )
 

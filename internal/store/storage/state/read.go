@@ -2,11 +2,14 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 )
 
@@ -19,16 +22,82 @@ var firstKey = []byte{1}
 
 // Get implements kv.Reader.
 func (s *State) Get(key []byte) ([]byte, error) {
-	if value, known := s.recall(key); known {
-		return value, nil
+	value, _, err := s.Prove(key)
+	return value, err
+}
+
+// Prove is like Get. proven says that the index of checksums vouches for the row, or for its absence.
+func (s *State) Prove(key []byte) (value []byte, proven bool, err error) {
+	if err := s.spoilt(); err != nil {
+		return nil, false, err
 	}
+	stored, known := s.recall(key)
+	if !known {
+		filtered := byte(lead(key)) != s.folder.Sparse || s.size.Load() <= uint64(s.folder.MemoryBytes/cachedFilterShare)
+		if stored, err = s.seek(key, filtered); err != nil {
+			return nil, false, err
+		}
+	}
+	return s.checkRead(key, stored)
+}
+
+// Reread is like Get, but trusts no image and no filter. If those give another answer, the state is wrong.
+func (s *State) Reread(key []byte) ([]byte, error) {
+	usual, err := s.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	usual, hash := bytes.Clone(usual), hashOf(key)
+	s.mu.Lock()
+	stored, found := s.newerLocked(key, hash)
+	err = cmp.Or(s.mu.active.checkSearch(hash), s.mu.frozen.checkSearch(hash))
+	s.mu.Unlock()
+	if err != nil {
+		return nil, s.readFailed(err)
+	}
+	if !found {
+		if stored, err = s.seek(key, false); err != nil {
+			return nil, err
+		}
+	}
+	value, _, err := s.checkRead(key, stored)
+	if err == nil && !bytes.Equal(value, usual) {
+		return nil, s.readFailed(fmt.Errorf("%w: its filters or its image have row %q wrong", integrity.ErrWrong, string(key)))
+	}
+	return value, err
+}
+
+// checkRead takes what a read has found under a key, which may be nothing, and returns its value.
+func (s *State) checkRead(key, stored []byte) (value []byte, proven bool, err error) {
+	value, err = openRow(key, stored)
+	if err == nil {
+		s.mu.Lock()
+		proven, err = s.mu.index.check(key, stored)
+		s.mu.Unlock()
+	}
+	if err != nil {
+		return nil, false, s.readFailed(err)
+	}
+	return value, proven, nil
+}
+
+// openRow checks a row in its stored form, and returns its value. An empty one is no row.
+func openRow(key, stored []byte) (value []byte, err error) {
+	if len(stored) > 0 {
+		value, _, err = integrity.CheckRow(key, stored)
+	}
+	return value, err
+}
+
+// seek looks a row up in the database.
+func (s *State) seek(key []byte, filtered bool) (stored []byte, err error) {
 	s.value = s.value[:0]
 	var to []byte
 	seek := (*pebble.Iterator).SeekPrefixGE
-	if byte(lead(key)) == s.folder.Sparse && s.size.Load() > uint64(s.folder.MemoryBytes/cachedFilterShare) {
+	if !filtered {
 		to, seek = append(slices.Clip(key), 0), (*pebble.Iterator).SeekGE
 	}
-	err := s.withSeeker(nil, to, func(stored *pebble.Iterator) error {
+	err = s.withSeeker(nil, to, func(stored *pebble.Iterator) error {
 		if stored == nil || !seek(stored, key) {
 			return nil
 		}
@@ -36,14 +105,11 @@ func (s *State) Get(key []byte) ([]byte, error) {
 		s.value = append(s.value, value...) // The seeker may be closed while the caller has it.
 		return err
 	})
-	if err != nil || len(s.value) == 0 {
-		return nil, err
-	}
-	return s.value, nil
+	return s.value, err
 }
 
-// recall answers a Get from memory, if it can.
-func (s *State) recall(key []byte) (value []byte, known bool) {
+// recall looks a row up in memory, if it can.
+func (s *State) recall(key []byte) (stored []byte, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	hash, table := hashOf(key), byte(lead(key))
@@ -53,20 +119,27 @@ func (s *State) recall(key []byte) (value []byte, known bool) {
 		prefetch.Value(b.firstSlot(hash))
 		prefetch.Bytes(s.mu.image.bucket(s.mu.image.bucketOf(hash)))
 	}
-	switch value, found := s.newerLocked(key, hash); {
+	switch stored, found := s.newerLocked(key, hash); {
 	case found:
-		return value, true
+		return stored, true
 	case resident:
 		return s.mu.image.get(key, hash), true
 	}
 	return nil, table == s.folder.Sparse && s.mu.keyFilter != nil && !s.mayHaveLocked(key)
 }
 
-// GetNewer implements kv.Layered.
+// GetNewer implements kv.Layered. A row that is wrong counts as none, and fails the next read.
 func (s *State) GetNewer(key []byte) []byte {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	value, _ := s.newerLocked(key, hashOf(key))
+	stored, _ := s.newerLocked(key, hashOf(key))
+	s.mu.Unlock()
+	if stored == nil || s.spoilt() != nil {
+		return nil
+	}
+	value, _, err := s.checkRead(key, stored)
+	if err != nil {
+		s.folder.Damaged(s.name.cell, err)
+	}
 	return value
 }
 
@@ -167,7 +240,18 @@ func (s *State) scanBeneath(newer []pair, from, to []byte, visit func(key, value
 	if !ok {
 		return nil
 	}
-	return s.withSeeker(from, to, func(stored *pebble.Iterator) error { return scan(newer, stored, visit) })
+	wrong := s.spoilt()
+	if wrong != nil {
+		return wrong
+	}
+	err := s.withSeeker(from, to, func(stored *pebble.Iterator) error {
+		return scan(newer, stored, func(key, stored []byte) bool {
+			var value []byte
+			value, _, wrong = s.checkRead(key, stored)
+			return wrong == nil && visit(key, value)
+		})
+	})
+	return cmp.Or(err, wrong)
 }
 
 // overlay merges two lists that are in order of key. The first one's values win.
@@ -185,12 +269,23 @@ func clip(from, to []byte) ([]byte, bool) {
 	return from, bytes.Compare(from, to) < 0
 }
 
-// scanOnce scans with an iterator of its own, so any goroutine may call it.
-func scanOnce(r pebble.Reader, from, to []byte, visit func(key, value []byte) bool) error {
+// scanRows scans a database, and checks each row. Any goroutine may call it.
+func scanRows(r pebble.Reader, from, to []byte, visit func(key, value []byte) bool) error {
 	from, ok := clip(from, to)
 	if !ok {
 		return nil
 	}
+	var wrong error
+	err := scanStored(r, from, to, func(key, stored []byte) bool {
+		var value []byte
+		value, wrong = openRow(key, stored)
+		return wrong == nil && visit(key, value)
+	})
+	return cmp.Or(err, wrong)
+}
+
+// scanStored scans a database's rows as they are stored, with an iterator of its own. A nil to is past the last key.
+func scanStored(r pebble.Reader, from, to []byte, visit func(key, stored []byte) bool) error {
 	stored, err := r.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	if err != nil {
 		return err

@@ -36,58 +36,84 @@ func (f *Folder) isResident(table byte) bool {
 // Expect sets the demand for a cell's state, which starts as Unread.
 func (f *Folder) Expect(id cell.ID, d Demand) {
 	if Demand(f.demands[id].Swap(uint32(d))) != d && d == ReadNow {
-		select {
-		case f.replan <- struct{}{}:
-		default:
-		}
+		signal(f.replan)
 	}
 }
 
-// runLoader keeps in memory the images that are in demand, as far as they fit.
-// A state without one is read from its database.
+// allowance is the memory that a state may take.
+type allowance struct {
+	demand Demand
+	// room is what the states before it have left, and share an equal part of the whole.
+	room, share int64
+}
+
+// load is the next work for the loader: a state's index, or else its image.
+type load struct {
+	state *State
+	index bool
+	allowance
+}
+
+// runLoader keeps in memory the indexes and images that are in demand, as far as they fit.
+// A state without an image is read from its database, and one without an index proves nothing.
 func (f *Folder) runLoader() {
 	var scratch kv.Changes
 	for f.ctx.Err() == nil {
-		rest := planInterval
 		f.shareFilters()
-		if s, demand, room := f.plan(); s != nil {
-			began := time.Now()
-			scratch = s.loadImage(scratch[:0], room)
-			if demand == ReadNow {
-				continue
-			}
-			rest = restFactor * time.Since(began)
-		} else {
+		began := time.Now()
+		next := f.plan()
+		switch {
+		case next.state == nil:
 			scratch = nil
+			f.rest(planInterval, f.replan)
+			continue
+		case next.index:
+			next.state.loadIndex(next.allowance)
+		default:
+			scratch = next.state.loadImage(scratch[:0], next.room)
 		}
-		f.rest(rest, f.replan)
+		if next.demand != ReadNow {
+			f.rest(restFactor*time.Since(began), f.replan)
+		}
 	}
 }
 
-// plan drops the images that have lost their place. It returns the next state to
-// load, if any, and the room that there is for it.
-func (f *Folder) plan() (next *State, itsDemand Demand, itsRoom int64) {
-	room := f.MemoryBytes / imageShare
-	for _, demand := range []Demand{ReadNow, ReadLater, ReadMaybe, Unread} {
-		for id := range f.current {
-			if Demand(f.demands[id].Load()) != demand {
-				continue
+// plan drops the indexes and images that have lost their place, and returns the next to load, if any. For
+// each demand the indexes come first: without one a read costs a round trip, and without an image only CPU.
+func (f *Folder) plan() (next load) {
+	var states [ReadNow + 1][]*State
+	for id := range f.current {
+		demand := f.demands[id].Load()
+		states[demand] = append(states[demand], f.current[id].Load())
+	}
+	r := allowance{room: f.MemoryBytes / imageShare}
+	r.share = r.room / int64(1+len(states[ReadNow])+len(states[ReadLater]))
+	for _, r.demand = range []Demand{ReadNow, ReadLater, ReadMaybe, Unread} {
+		for part, fitLocked := range []func(*State, allowance) (int64, bool){(*State).fitIndexLocked, (*State).fitImageLocked} {
+			for _, s := range states[r.demand] {
+				s.mu.Lock()
+				bytes, wanted := fitLocked(s, r)
+				s.mu.Unlock()
+				if wanted && next.state == nil && s.Sound() {
+					next = load{s, part == 0, r}
+				}
+				r.room -= bytes
 			}
-			s := f.current[id].Load()
-			s.mu.Lock()
-			switch size := s.mu.imageBytes; {
-			case demand == Unread || size > room:
-				s.mu.image, s.mu.keyFilter = nil, nil
-			case s.mu.image != nil:
-				room -= size
-			case next == nil && s.mu.db != nil && s.Sound():
-				next, itsDemand, itsRoom = s, demand, room
-				room -= size
-			}
-			s.mu.Unlock()
 		}
 	}
-	return next, itsDemand, itsRoom
+	return next
+}
+
+// fitImageLocked drops the image if it has no room. It returns what that takes, and whether it should be loaded.
+func (s *State) fitImageLocked(r allowance) (bytes int64, wanted bool) {
+	switch {
+	case r.demand == Unread || s.mu.imageBytes > r.room:
+		s.mu.image, s.mu.keyFilter = nil, nil
+		return 0, false
+	case s.mu.image == nil:
+		return 0, s.mu.db != nil
+	}
+	return s.mu.imageBytes, false
 }
 
 // loadImage reads the resident keys from the database, unless they outgrow room.
@@ -105,8 +131,8 @@ func (s *State) loadImage(pairs kv.Changes, room int64) kv.Changes {
 		if !s.folder.isResident(byte(table)) {
 			continue
 		}
-		err := scanOnce(s.database(), []byte{byte(table)}, []byte{byte(table + 1)}, func(key, value []byte) bool {
-			pairs, keys = pairs.Add(key, value), keys+1
+		err := scanStored(s.database(), []byte{byte(table)}, []byte{byte(table + 1)}, func(key, stored []byte) bool {
+			pairs, keys = pairs.Add(key, stored), keys+1
 			return int64(len(pairs)) <= room
 		})
 		if err != nil {
@@ -133,8 +159,18 @@ func (s *State) resident() (*image, *keyFilter) {
 	return s.mu.image, s.mu.keyFilter
 }
 
+// loadedBytes is what the index and the image take.
+func (s *State) loadedBytes() (bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.mu.image != nil {
+		bytes = s.mu.image.bytes()
+	}
+	return bytes + s.mu.indexBytes
+}
+
 func (s *State) dropResident() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.mu.image, s.mu.keyFilter = nil, nil
+	s.mu.image, s.mu.keyFilter, s.mu.index = nil, nil, nil
 }

@@ -9,9 +9,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 )
 
-const seedMemoryBytes = 8 << 20
+const offlineMemoryBytes = 8 << 20
+
+// offlineFolder returns a folder for work on the states of a store that is not running. It has opened none.
+func offlineFolder(fs vfs.FS, dir string) *Folder {
+	return newFolder(Config{
+		FS: fs, Dir: dir, Log: slog.New(slog.DiscardHandler), MemoryBytes: offlineMemoryBytes,
+		Failed: func(err error) { panic(err) }, Damaged: func(cell.ID, error) {},
+	})
+}
 
 // Seed writes a cell's first state, at cell.Seeded, into a folder that is not open.
 func Seed(fs vfs.FS, dir string, id cell.ID, fill func(put func(key, value []byte) error) error) error {
@@ -24,17 +33,14 @@ func Seed(fs vfs.FS, dir string, id cell.ID, fill func(put func(key, value []byt
 			return errors.New("the cell already has a state there")
 		}
 	}
-	f := newFolder(Config{
-		FS: fs, Dir: dir, Log: slog.New(slog.DiscardHandler), MemoryBytes: seedMemoryBytes,
-		Failed: func(err error) { panic(err) }, Damaged: func(cell.ID, error) {},
-	})
+	f := offlineFolder(fs, dir)
 	defer f.Close()
 	s := f.newState(id)
 	if err := fs.RemoveAll(s.path()); err != nil {
 		return err
 	}
 	f.current[id].Store(s)
-	return s.ingest(cell.Seeded, new(buffer), bottomLevel, func(put func(key, value []byte) error) error {
+	err = s.build(&header{applied: cell.Seeded}, func(put func(key, value []byte) error) error {
 		var last []byte
 		return fill(func(key, value []byte) error {
 			if bytes.Compare(key, firstKey) < 0 || bytes.Compare(key, last) <= 0 || len(value) == 0 {
@@ -44,4 +50,33 @@ func Seed(fs vfs.FS, dir string, id cell.ID, fill func(put func(key, value []byt
 			return put(key, value)
 		})
 	})
+	if err != nil {
+		return err
+	}
+	return s.publish(cell.Seeded)
+}
+
+// build gives an empty state a database of rows, which come in key order and without checksums. It adds
+// them to the header's digests. It does not publish the state.
+func (s *State) build(h *header, fill func(put func(key, value []byte) error) error) error {
+	db, err := s.openToWrite()
+	if err != nil {
+		return err
+	}
+	w := s.newTableWriter(bottomLevel)
+	var stored []byte
+	err = fill(func(key, value []byte) error {
+		hash := integrity.Hash(key, value)
+		h.digests.Add(key[0], hash)
+		stored = integrity.AppendChecksum(append(stored[:0], value...), hash)
+		return w.put(key, stored)
+	})
+	// The header's key is the least, so it needs a table of its own.
+	if err := errors.Join(err, w.finish()); err != nil {
+		return err
+	}
+	if err := errors.Join(w.put(headerKey, h.encode()), w.finish()); err != nil {
+		return err
+	}
+	return s.adopt(db, new(trail), w.paths)
 }

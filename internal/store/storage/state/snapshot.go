@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/sys/invariant"
 )
 
@@ -38,6 +39,9 @@ type Snapshot struct {
 	synced   bool
 	syncErr  error
 	applied  cell.Mark
+	// audit is set once the snapshot is open, and audited once it has passed.
+	audit   *audit
+	audited bool
 	// source is the store that sends it, and lineage that of the source's state.
 	source  cell.NodeID
 	lineage cell.Lineage
@@ -259,8 +263,25 @@ func (s *Snapshot) Sync() (err error) {
 	return err
 }
 
-// Finish makes the snapshot durable, checks and opens it, so that Install has little to do.
+// Finish makes the snapshot durable, and checks, opens and audits it, so that Install has little to do.
 func (s *Snapshot) Finish() error {
+	err := s.Open()
+	for err == nil && !s.audited {
+		_, err = s.Audit()
+	}
+	return err
+}
+
+// Audit adds up some more rows of an open snapshot, and reports whether others are left. It is the last
+// part of Finish, for a caller who would pace it.
+func (s *Snapshot) Audit() (more bool, err error) {
+	more, err = s.audit.step()
+	s.audited = !more && err == nil
+	return more, s.failed(asDamage(err))
+}
+
+// Open is all of Finish but the audit.
+func (s *Snapshot) Open() error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
@@ -273,8 +294,12 @@ func (s *Snapshot) Finish() error {
 	if err == nil && s.IsDifference() {
 		err = s.applyDeltas()
 	}
+	if err != nil {
+		return s.failed(err)
+	}
 	s.applied = s.state.Flushed()
-	return s.failed(err)
+	s.audit = newAudit(s.state.database(), &header{digests: s.state.Digests()}, integrity.FirstTable, integrity.LastTable)
+	return nil
 }
 
 // Applied is the last entry whose changes are in a finished snapshot.
@@ -312,6 +337,7 @@ func (s *Snapshot) Discard() {
 // Install makes a finished snapshot a cell's state, durably and as one step.
 func (f *Folder) Install(id cell.ID, s *Snapshot) error {
 	invariant.Check(s.state.folder == f && s.state.name.cell == id, "a snapshot is installed where it was received")
+	invariant.Check(s.audited, "a snapshot is audited before it is installed")
 	if s.spent.Swap(true) {
 		return fmt.Errorf("install a snapshot of cell %d: it has expired", id)
 	}
@@ -333,5 +359,6 @@ func (f *Folder) Install(id cell.ID, s *Snapshot) error {
 	}
 	f.dropKept(f.kept[id].Load())
 	f.workers.Go(func() { f.dropPartial(id) })
+	signal(f.replan)
 	return nil
 }

@@ -12,13 +12,16 @@
 // an image of those in memory, and a key filter for the table in which most lookups
 // find nothing, so neither kind of read reaches Pebble.
 //
+// Every row is stored with a checksum, which every read checks. The digests that the log gives are
+// flushed with the mark. The hot tables are checked against them at each read (index.go), and all
+// tables by audits (audit.go).
+//
 // The tables of the latest flushes are kept, so that a copy that was away can be sent
 // only the difference (history.go).
 package state
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +30,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
@@ -73,10 +77,14 @@ type State struct {
 	// value holds what Get last returned from db.
 	value []byte
 
-	// Locks are taken in this order. flushing is held for a whole flush, and
-	// compacting for a whole compaction.
-	flushing, compacting sync.Mutex
-	marker               struct {
+	// reopened signals that the database has been opened for writing.
+	reopened chan struct{}
+	// digests are as of the applied mark. They are guarded by applying.
+	digests integrity.Digests
+
+	// Locks are taken in this order. Each of these is held for the whole of its work.
+	auditing, flushing, compacting, applying sync.Mutex
+	marker                                   struct {
 		sync.Mutex
 		// live says that the marker file exists, and never that it must not.
 		live, never bool
@@ -86,7 +94,7 @@ type State struct {
 		// active lies over frozen, which is being flushed, and that over db.
 		// frozen ends at frozenAt, and outlasts a flush that fails.
 		active, frozen *buffer
-		frozenAt       cell.Mark
+		frozenAt       *header
 		db             *pebble.DB
 		// readers counts the reads of db while it is read-only, and so to be replaced.
 		readers *sync.WaitGroup
@@ -95,6 +103,12 @@ type State struct {
 		image      *image
 		keyFilter  *keyFilter
 		imageBytes int64
+		// index has the hot tables that are loaded, which lately took indexBytes. They
+		// were last tried at indexedAt, for the demand indexedFor.
+		index      *checksumIndex
+		indexBytes int64
+		indexedAt  time.Time
+		indexedFor Demand
 		// filterFiles has, by path, the tables that are open for the key filter. They go with the seeker.
 		filterFiles map[string]vfs.File
 		filterPage  filterPage
@@ -104,44 +118,13 @@ type State struct {
 		seeker           *pebble.Iterator
 		seekers          uint64
 		applied, flushed cell.Mark
-		// digest is as of applied, and flushedDigest as of flushed.
-		digest, flushedDigest uint64
+		// These are the totals of the digests, as of applied and of flushed.
+		total, flushedTotal uint64
 		// ingested says that db has been written since it was opened. Before
 		// that, Pebble's checkpoint of it has an empty manifest.
 		ingested bool
 		retired  bool
 	}
-}
-
-// Apply adds the entries that end at last.
-func (s *State) Apply(entries []cell.Entry, last cell.Mark) error {
-	if err := s.fault.Load(); err != nil {
-		return *err
-	}
-	s.mu.Lock()
-	if s.mu.active == nil {
-		s.mu.active = s.newBufferLocked()
-	}
-	err := s.mu.active.apply(entries)
-	if err == nil {
-		s.mu.active.follow(entries, last)
-		s.mu.applied, s.mu.digest = last, s.mu.active.digest
-	} else {
-		// The buffer holds part of an entry, and must never be flushed.
-		err = fmt.Errorf("apply entries through %v to cell %d: %w: %w", last, s.name.cell, errSpoilt, err)
-		s.spoil(err)
-	}
-	size := s.mu.active.bytes
-	grown := size - s.buffered.Swap(size)
-	s.mu.Unlock()
-	if grown > 0 {
-		s.folder.charge(size, grown)
-	}
-	return err
-}
-
-func (s *State) newBufferLocked() *buffer {
-	return &buffer{trail: trail{from: pointAt(s.mu.applied, s.mu.digest)}, digest: s.mu.digest}
 }
 
 // Applied is the last entry whose changes are in the state.

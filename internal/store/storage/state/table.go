@@ -49,6 +49,10 @@ type tableWriter struct {
 	paths   []string
 }
 
+func (s *State) newTableWriter(level int) *tableWriter {
+	return &tableWriter{fs: s.folder.FS, dir: s.path(), options: s.folder.tables.MakeWriterOptions(level, tableFormat)}
+}
+
 func (w *tableWriter) put(key, value []byte) error {
 	if w.bytes >= tableBytes {
 		if err := w.finish(); err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
@@ -16,27 +17,35 @@ import (
 type View struct {
 	state    *State
 	snapshot *pebble.Snapshot
-	applied  cell.Mark
+	header   *header
 }
 
 // View returns a cell's state at no earlier an entry than was applied before the
 // call. It waits for a flush. The caller closes it.
 func (f *Folder) View(id cell.ID) (*View, error) {
-	v, err := f.tryView(id)
+	return f.Current(id).view()
+}
+
+func (s *State) view() (*View, error) {
+	v, err := s.tryView()
 	if isPassing(err) {
 		// Pebble gives all who wait for a table the result of one read, which may have failed a while ago.
-		return f.tryView(id)
+		return s.tryView()
 	}
 	return v, err
 }
 
-func (f *Folder) tryView(id cell.ID) (*View, error) {
-	s, err := f.useFlushed(id)
-	if err != nil {
+func (s *State) tryView() (*View, error) {
+	if err := s.useFlushed(); err != nil {
 		return nil, err
 	}
-	v := &View{state: s, snapshot: s.database().NewSnapshot()}
-	v.applied, err = readMark(v.snapshot)
+	return s.viewOf(s.database())
+}
+
+// viewOf takes over a use of the state.
+func (s *State) viewOf(db *pebble.DB) (_ *View, err error) {
+	v := &View{state: s, snapshot: db.NewSnapshot()}
+	v.header, err = readHeader(v.snapshot)
 	if err != nil {
 		return nil, errors.Join(v.noteDamage(err), v.Close())
 	}
@@ -44,17 +53,44 @@ func (f *Folder) tryView(id cell.ID) (*View, error) {
 }
 
 // Applied is the last entry whose changes are in the view.
-func (v *View) Applied() cell.Mark { return v.applied }
+func (v *View) Applied() cell.Mark { return v.header.applied }
+
+// Provisional reports whether the view's digests come from its own rows, so that an audit proves little.
+func (v *View) Provisional() bool { return v.header.digests.Provisional }
 
 // Get implements kv.Reader.
 func (v *View) Get(key []byte) ([]byte, error) {
 	value, err := get(v.snapshot, key)
+	if err == nil {
+		value, err = openRow(key, value)
+	}
 	return value, v.noteDamage(err)
 }
 
 // Scan implements kv.Reader.
 func (v *View) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	return v.noteDamage(scanOnce(v.snapshot, from, to, visit))
+	return v.noteDamage(scanRows(v.snapshot, from, to, visit))
+}
+
+// Audit gives every row to visit, which may be nil, and then compares their sums with the digests. Only if it
+// returns nil were they the right rows. It calls rest after each 256 KiB, and gives up with that function's error.
+func (v *View) Audit(visit func(key, value []byte), rest func() error) error {
+	a := newAudit(v.snapshot, v.header, integrity.FirstTable, integrity.LastTable)
+	if visit != nil {
+		a.visit = func(key, stored []byte) { visit(key, stored[:len(stored)-integrity.ChecksumBytes]) }
+	}
+	return v.run(a, rest)
+}
+
+func (v *View) run(a *audit, rest func() error) error {
+	for {
+		if more, err := a.step(); !more {
+			return v.noteDamage(err)
+		}
+		if err := rest(); err != nil {
+			return err
+		}
+	}
 }
 
 // CheckFiles reads the manifest and every table of the view's copy from their files. Get

@@ -9,8 +9,8 @@ import (
 )
 
 // Version numbers the layout of a store's data folder: the segments, the records
-// that they carry and the states beside them.
-const Version = 1
+// that they carry and the states beside them. Segments of earlier versions are read as they are.
+const Version = 2
 
 // A segment is a header and then frames, with integers in little-endian order.
 //
@@ -69,8 +69,8 @@ func parseHeader(data []byte) (salt, error) {
 		crc32.Checksum(data[:sumAt], castagnoli) != binary.LittleEndian.Uint32(data[sumAt:]) {
 		return salt{}, fmt.Errorf("%w: bad header", ErrDamaged)
 	}
-	if v := binary.LittleEndian.Uint32(data[len(magic):]); v != Version {
-		return salt{}, fmt.Errorf("the data has format version %d, and this program reads version %d", v, Version)
+	if v := binary.LittleEndian.Uint32(data[len(magic):]); v < 1 || v > Version {
+		return salt{}, fmt.Errorf("the data has format version %d, and this program reads up to version %d", v, Version)
 	}
 	return salt(data[len(magic)+4:]), nil
 }

@@ -65,16 +65,23 @@ func (l *Log) Oldest() uint32 {
 	return l.mu.segments[0].number
 }
 
+// Touch writes a frame with no record, and syncs the log. The disk then has a segment of this version.
+func (l *Log) Touch() error {
+	l.mu.Lock()
+	l.mu.issued++
+	l.addFrameLocked(kindOldest, l.oldestLocked())
+	l.mu.Unlock()
+	return l.Sync()
+}
+
 // Drop removes the segments through number, which Due has named. It first syncs
 // the log, since what makes their records needless may still be queued. Drop and
 // Prepare are called by one goroutine.
 func (l *Log) Drop(number uint32) error {
 	l.mu.Lock()
 	l.mu.oldest = max(l.mu.oldest, number+1)
-	l.mu.issued++
-	l.addFrameLocked(kindOldest, l.oldestLocked())
 	l.mu.Unlock()
-	if err := l.Sync(); err != nil {
+	if err := l.Touch(); err != nil {
 		return err
 	}
 	for l.Oldest() <= number {

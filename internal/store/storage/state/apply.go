@@ -1,0 +1,141 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/sys/prefetch"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// Apply adds the entries that end at last, and checks that they lead to their digests.
+func (s *State) Apply(entries []cell.Entry, last cell.Mark) error {
+	if err := s.fault.Load(); err != nil {
+		return *err
+	}
+	b := batches.Get().(*batch)
+	b.state = s
+	size, grown, err := s.applyBatch(b, entries, last)
+	*b = batch{rows: b.rows[:0], stamps: b.stamps[:0]}
+	batches.Put(b)
+	if grown > 0 {
+		s.folder.charge(size, grown)
+	}
+	return err
+}
+
+// applyBatch returns the size of the active buffer, and how much it has grown.
+func (s *State) applyBatch(b *batch, entries []cell.Entry, last cell.Mark) (size, grown int64, err error) {
+	s.applying.Lock()
+	defer s.applying.Unlock()
+	err = b.gather(entries, last)
+	if err == nil {
+		size, grown, err = s.buffer(b, last)
+	}
+	switch {
+	case err == nil:
+	case b.readFailed: // The state is as it was, and the read may work later.
+		s.digests = *b.before
+	default:
+		err = fmt.Errorf("apply entries through %v to cell %d: %w: %w", last, s.name.cell, errSpoilt, err)
+		s.spoil(err)
+	}
+	return size, grown, err
+}
+
+func (s *State) buffer(b *batch, last cell.Mark) (size, grown int64, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.mu.index.apply(b.rows, &s.digests); err != nil {
+		return 0, 0, err
+	}
+	if s.mu.active == nil {
+		s.mu.active = s.newBufferLocked()
+	}
+	s.mu.active.add(b.rows, b.stamps)
+	s.mu.applied, s.mu.total = last, s.digests.Total()
+	size = s.mu.active.bytes
+	return size, size - s.buffered.Swap(size), nil
+}
+
+func (s *State) newBufferLocked() *buffer {
+	return &buffer{trail: trail{from: pointAt(s.mu.applied, s.mu.total)}}
+}
+
+// Digests returns those of the applied state.
+func (s *State) Digests() integrity.Digests {
+	s.applying.Lock()
+	defer s.applying.Unlock()
+	return s.digests
+}
+
+// batch holds the changes of one Apply until all its entries have been checked. It implements integrity.Rows.
+type batch struct {
+	state *State
+	// rows has the changes in their stored form, and stamps the Point.Stamp after each entry.
+	rows   kv.Changes
+	stamps []byte
+
+	// The rest is for entries whose digests are worked out from the rows that they replace.
+	// latest has the last value of each key in rows[:mapped].
+	latest map[string][]byte
+	mapped int
+	// before has the digests to go back to if a read fails.
+	before     *integrity.Digests
+	readFailed bool
+}
+
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+// gather takes the state's digests past the entries.
+func (b *batch) gather(entries []cell.Entry, last cell.Mark) error {
+	digests := &b.state.digests
+	reads := digests.Provisional
+	for i := range entries {
+		if i < groupChanges {
+			prefetch.Bytes(entries[i].Changes)
+		}
+		reads = reads || len(entries[i].Changes) > 0 && len(entries[i].Digest) == 0
+	}
+	if reads {
+		b.before = new(*digests)
+	}
+	position := last.Position - cell.Position(len(entries))
+	for i := range entries {
+		if err := digests.Apply(entries[i], b); err != nil {
+			return err
+		}
+		position++
+		b.stamps = byteOrder.AppendUint64(b.stamps, pointAt(cell.Mark{Epoch: entries[i].Epoch, Position: position}, digests.Total()).Stamp)
+	}
+	return nil
+}
+
+func (b *batch) Change(key, value []byte, hash uint64) { b.rows = addRow(b.rows, key, value, hash) }
+
+// addRow is like rows.Add, and gives a value its checksum.
+func addRow(rows kv.Changes, key, value []byte, hash uint64) kv.Changes {
+	if len(value) == 0 {
+		return rows.Add(key, nil)
+	}
+	rows = append(binary.AppendUvarint(rows, uint64(len(key))), key...)
+	rows = binary.AppendUvarint(rows, uint64(len(value)+integrity.ChecksumBytes))
+	return integrity.AppendChecksum(append(rows, value...), hash)
+}
+
+func (b *batch) Get(key []byte) ([]byte, error) {
+	if b.latest == nil {
+		b.latest = make(map[string][]byte)
+	}
+	_ = b.rows[b.mapped:].Each(func(key, stored []byte) { b.latest[string(key)] = stored }) // Change wrote them.
+	b.mapped = len(b.rows)
+	if stored, changed := b.latest[string(key)]; changed {
+		return openRow(key, stored)
+	}
+	value, err := b.state.Get(key)
+	b.readFailed = err != nil
+	return value, err
+}

@@ -1,0 +1,59 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+)
+
+// headerKey holds a database's header, with a checksum as a row has. A database of
+// version 1 has only a mark, under plainMarkKey.
+var headerKey, plainMarkKey = []byte("\x00header"), []byte("\x00applied")
+
+// header says what a database holds. Each flush replaces it.
+type header struct {
+	// applied is the last entry whose changes are in the database, and digests are as of that.
+	applied cell.Mark
+	digests integrity.Digests
+	// plain says that the database is of version 1, which has no checksums or digests; see migrate.go.
+	plain bool
+}
+
+func (h *header) code(c *codec.Coder) {
+	cell.CodeMark(c, &h.applied)
+	if !h.plain {
+		integrity.CodeDigests(c, &h.digests)
+	}
+}
+
+func (h *header) encode() []byte {
+	c := codec.Writer(nil)
+	h.code(&c)
+	return integrity.AppendChecksum(c.Buffer(), integrity.Hash(headerKey, c.Buffer()))
+}
+
+func readHeader(r pebble.Reader) (*header, error) {
+	h := new(header)
+	value, err := get(r, headerKey)
+	switch {
+	case err != nil:
+	case value == nil:
+		h.plain = true
+		value, err = get(r, plainMarkKey)
+	default:
+		value, _, err = integrity.CheckRow(headerKey, value)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c := codec.Reader(value)
+	h.code(&c)
+	if c.Done() != nil {
+		return nil, fmt.Errorf("%w: it has no header", ErrDamaged)
+	}
+	return h, nil
+}

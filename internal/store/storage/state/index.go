@@ -1,0 +1,126 @@
+package state
+
+import (
+	"fmt"
+	"hash/maphash"
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// A row's own checksum cannot show that it is stale, that it should have been deleted, or that it is
+// missing. So for the hot tables a state keeps an index of checksums: which row each key should have now.
+// It is kept apart from the rows, so it checks the buffers, the image and the database alike, and a
+// wrong answer would take the same fault in both. Its sum is compared with the log's digest at each Apply.
+
+// indexRowBytes is about what a row costs in a tableIndex: a slot of 13 bytes in a map that is two thirds full.
+const indexRowBytes = 20
+
+// checksumIndex is the index of the tables that are loaded. A nil one has none.
+type checksumIndex struct {
+	seed   maphash.Seed
+	loaded [integrity.LastTable + 1]bool
+	// tables is nil for one that has had no row, as most have not.
+	tables [integrity.LastTable + 1]*tableIndex
+}
+
+type tableIndex struct {
+	checksums map[keyID]uint32
+	// sum adds them up. A checksum is the low half of a row's hash, so this is the low half of the table's digest.
+	sum uint32
+}
+
+// keyID is a key's hash, in halves so that a slot needs no padding. Two keys of a table of a million
+// share one in one load of 30 million. That copy then stands down, and is refilled.
+type keyID [2]uint32
+
+func (x *checksumIndex) idOf(key []byte) keyID {
+	hash := maphash.Bytes(x.seed, key)
+	return keyID{uint32(hash), uint32(hash >> 32)}
+}
+
+func checksumOf(stored []byte) uint32 {
+	if len(stored) < integrity.ChecksumBytes {
+		return 0
+	}
+	return byteOrder.Uint32(stored[len(stored)-integrity.ChecksumBytes:])
+}
+
+func (t *tableIndex) bytes() int64 {
+	if t == nil {
+		return 0
+	}
+	return int64(len(t.checksums)) * indexRowBytes
+}
+
+func (x *checksumIndex) has(table byte) bool { return x != nil && x.loaded[table] }
+
+// put takes a row in its stored form, or a delete.
+func (x *checksumIndex) put(key, stored []byte) {
+	t := x.tables[lead(key)]
+	if t == nil {
+		t = &tableIndex{checksums: make(map[keyID]uint32)}
+		x.tables[lead(key)] = t
+	}
+	id, checksum := x.idOf(key), checksumOf(stored)
+	t.sum += checksum - t.checksums[id]
+	if len(stored) == 0 {
+		delete(t.checksums, id)
+	} else {
+		t.checksums[id] = checksum
+	}
+}
+
+// apply takes changes, after which the state has these digests.
+func (x *checksumIndex) apply(rows kv.Changes, digests *integrity.Digests) error {
+	changed := make([]byte, 0, 16)
+	for x != nil && len(rows) > 0 {
+		var key, stored []byte
+		key, stored, rows = rows.Cut()
+		if x.loaded[key[0]] {
+			x.put(key, stored)
+			if !slices.Contains(changed, key[0]) {
+				changed = append(changed, key[0])
+			}
+		}
+	}
+	return x.compare(changed, digests)
+}
+
+// compare takes tables that are loaded.
+func (x *checksumIndex) compare(tables []byte, digests *integrity.Digests) error {
+	for _, table := range tables {
+		var sum uint32
+		if t := x.tables[table]; t != nil {
+			sum = t.sum
+		}
+		if sum != uint32(digests.Table(table)) {
+			return fmt.Errorf("%w: the checksums of table %q do not add up to its digest", integrity.ErrWrong, table)
+		}
+	}
+	return nil
+}
+
+// check takes what a read has found under a key, which may be nothing. It proves that only if the key's table is loaded.
+func (x *checksumIndex) check(key, stored []byte) (proven bool, err error) {
+	if !x.has(byte(lead(key))) {
+		return false, nil
+	}
+	var checksums map[keyID]uint32
+	if t := x.tables[lead(key)]; t != nil {
+		checksums = t.checksums
+	}
+	var fault string
+	switch checksum, exists := checksums[x.idOf(key)]; {
+	case exists && len(stored) == 0:
+		fault = "missing"
+	case !exists && len(stored) > 0:
+		fault = "surplus"
+	case checksum != checksumOf(stored):
+		fault = "stale"
+	default:
+		return true, nil
+	}
+	return false, fmt.Errorf("%w: row %q is %s", integrity.ErrWrong, string(key), fault)
+}
