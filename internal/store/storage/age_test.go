@@ -120,8 +120,9 @@ func TestScrubberGoesOnWhereTheLastProcessStopped(t *testing.T) {
 		for range 3 {
 			e, err := Open(dataDir, Options{FS: fs})
 			must(t, err)
+			time.Sleep(3 * time.Second) // The audits read only the cache from here on.
 			started.Store(true)
-			time.Sleep(9 * time.Second)
+			time.Sleep(6 * time.Second)
 			started.Store(false)
 			must(t, e.Close())
 		}

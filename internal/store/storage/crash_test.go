@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -297,5 +298,7 @@ func (m modelCopy) isTrimmed(whole modelCopy, had []modelState, applied cell.Mar
 		return false
 	}
 	n := min(len(m.entries), len(whole.entries))
-	return n == 0 || reflect.DeepEqual(m.entries[len(m.entries)-n:], whole.entries[len(whole.entries)-n:])
+	return n == 0 || slices.EqualFunc(m.entries[len(m.entries)-n:], whole.entries[len(whole.entries)-n:], func(a, b cell.Entry) bool {
+		return a.Epoch == b.Epoch && bytes.Equal(a.Changes, b.Changes) && bytes.Equal(a.Digest, b.Digest)
+	})
 }

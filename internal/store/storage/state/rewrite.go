@@ -58,8 +58,8 @@ func (s *State) buildFrom(db *pebble.DB, from *header, valueOf func(key, stored 
 	for more := true; more; {
 		more, err = a.step()
 	}
-	if err != nil {
+	if isDamage(err) {
 		return fmt.Errorf("%s does not read back as it was written: %v", s.path(), err) //nolint:errorlint // It must not pass for damage to the old state.
 	}
-	return nil
+	return err
 }
