@@ -104,6 +104,10 @@ func (h *history) reply(to cell.NodeID, r *msg.Reply) {
 	if a == nil {
 		h.fail("false-answer", "a reply names no request")
 	}
+	if r.Status == msg.Awaiting {
+		h.w.count("reads that awaited a result")
+		return
+	}
 	if a.Epoch != 0 { // Requests of no epoch only ask for the route, and share their ids.
 		delete(h.byName, attemptName{to, r.ID})
 	}
