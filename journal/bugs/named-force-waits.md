@@ -14,4 +14,6 @@ The cell stayed closed, and `status` said that no store had the log to keep, and
 | Let a named force take any copy that keeps more | It saves writes here. But an operator names a store because the others are thought wrong, and had the store not crashed, the force would have opened the cell on it. A crash must not change whose data is taken. |
 | Keep offering the state alone | **Chosen.** The force does exactly what it announced. It is offered only when a standing force has no other way, so no run that ended before goes differently. It covers a state that is not empty, and a force that named no store, too. |
 
+The first version offered every store's state. The trace `force_tail` caught that: an empty state on another store stood in for the named one, and gave up a tail that nobody had agreed to lose.
+
 **Tests:** the seed, in `TestAForceOntoANamedEmptyCopyEndsThoughOthersReturn`, and `TestAForceKeepsANamedStateThoughAnotherCopyComesToReachItsLostTail`, which does not depend on a seed's meaning.

@@ -35,7 +35,7 @@ func (v *Salvager) Standing(r cell.Record) Salvage {
 		return way
 	}
 	// The force may have accepted a state alone, whose tail others have since come to reach, and which it may not take.
-	return v.bestOf(r, statesAlone(r, v.Stores), allowed)
+	return v.bestOf(r, statesAlone(r, v.Stores), func(w Salvage) bool { return (named == 0 || w.Source.ID == named) && allowed(w) })
 }
 
 // Outdone says why a forced plan should give way: a store has come up with more than it keeps.
