@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // runIn runs a program in a folder, and returns all that it printed.
@@ -36,9 +37,10 @@ func mustRunIn(t *testing.T, dir, program string, args ...string) string {
 
 // buildCards does as docs/applications.md says, with a clone of what is committed.
 func buildCards(t *testing.T) string {
+	long.Processes(t)
 	checkout, dir := must(filepath.Abs("..")), t.TempDir()
-	if _, err := os.Stat(filepath.Join(checkout, ".git")); err != nil || testing.Short() {
-		t.Skip("clones the repository, and runs real processes")
+	if _, err := os.Stat(filepath.Join(checkout, ".git")); err != nil {
+		t.Skip("needs a git checkout to clone")
 	}
 	clone, own := filepath.Join(dir, "clone"), filepath.Join(dir, "own")
 	mustRunIn(t, dir, "git", "clone", "--quiet", "--depth=1", "file://"+checkout, clone)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 var slow = flag.Bool("slow", false, "also make the runs that take minutes and gigabytes")
@@ -33,6 +35,7 @@ func expect(t *testing.T, args, verdict string, isSlow bool) {
 }
 
 func TestProtocolHolds(t *testing.T) {
+	long.Test(t)
 	for _, run := range []struct {
 		args string
 		slow bool
@@ -135,6 +138,7 @@ var removals = []struct {
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
+	long.Test(t)
 	tested := []string{"wipe-both", "old-both"}
 	for _, r := range removals {
 		tested = append(tested, r.rule)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -131,6 +132,7 @@ func TestAuditCatchesABrokenBacklog(t *testing.T) {
 }
 
 func TestLargeOutboxIsAuditedInShort(t *testing.T) {
+	long.Test(t)
 	a, b, c, d := newHome(t, 1), newHome(t, 2), newHome(t, 3), newHome(t, 4)
 	const each = maxListed/3 + 500
 	ann, bob := a.fund(0, MaxAmount), b.fund(0, 0)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // hangUpEarly sends a SIGHUP once the runtime says that it has initialised the wallet, which is long before main.
@@ -41,6 +42,7 @@ func TestAHangupBeforeMainEndsNoNode(t *testing.T) {
 }
 
 func TestAHangupAtTheFirstInstantEndsNoNode(t *testing.T) {
+	long.Test(t)
 	if signal.Ignored(syscall.SIGHUP) {
 		t.Skip("the node would inherit nohup")
 	}

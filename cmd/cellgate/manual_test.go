@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // The manual is read by people who paste from it.
@@ -127,6 +128,7 @@ func paste(t *testing.T, page, having, dir string, edits *strings.Replacer) stri
 }
 
 func TestTheReadmesLabTakesADepositThroughACut(t *testing.T) {
+	t.Setenv(long.Variable, "1") // The quick tests include this one lab.
 	for _, tool := range []string{"curl", "jq"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skipf("needs %s on PATH", tool)
@@ -140,9 +142,7 @@ func TestTheReadmesLabTakesADepositThroughACut(t *testing.T) {
 }
 
 func TestTheClientCanBeHadAsItsPageSays(t *testing.T) {
-	if testing.Short() {
-		t.Skip("builds a program")
-	}
+	long.Processes(t)
 	clone, err := filepath.Abs("../..")
 	noError(t, err)
 	dir := t.TempDir()

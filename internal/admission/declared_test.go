@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // hurry has callers declare a timeout of 250 ms, and the probes a long one.
 func (m *model) hurry() { m.declared, m.hangUp = true, 250*ms }
 
 func TestSuddenStormLosesLittleCapacity(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		m.hurry()
 		for _, s := range m.stores {
@@ -39,6 +41,7 @@ func expectIllHostToServeProbes(t *testing.T, m *model) {
 }
 
 func TestIllHostServesDeclaredPatientCallers(t *testing.T) {
+	long.Test(t)
 	inShapes(t, expectIllHostToServeProbes, tunnels, direct, wide)
 }
 
@@ -52,6 +55,7 @@ func TestHotCellPaysForTheWaitThatItCauses(t *testing.T) {
 }
 
 func TestHotCellDoesNotHideAnOverloadOfTheRest(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		if m.run(5*second, 2, 2); m.heldCells() < cell.Count*9/10 {
 			t.Errorf("only %d cells are held back", m.heldCells())

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/gateway/route"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // fullSize is one store of a full-size cluster, with all that sends to it.
@@ -23,6 +24,7 @@ func (m *model) throttleAll() {
 }
 
 func TestThrottledHostsServeAllThatTheyCan(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		m.run(2*second, 0.4, 0)
 		m.throttleAll()
@@ -34,6 +36,7 @@ func TestThrottledHostsServeAllThatTheyCan(t *testing.T) {
 }
 
 func TestThrottledHostsShareAFullStore(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		m.throttleAll()
 		m.run(2*second, 0.4, 0)

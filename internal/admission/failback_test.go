@@ -8,10 +8,12 @@ import (
 	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // A backlog at a site's router is turned away when its store is lost, and the next request comes much later.
 func TestLimitsOfALostStoreAreGoneWhenItReturns(t *testing.T) {
+	long.Test(t)
 	for _, squeeze := range []time.Duration{200 * ms, 350 * ms, 500 * ms} {
 		t.Run(fmt.Sprint(squeeze), func(t *testing.T) {
 			inShapes(t, func(t *testing.T, m *model) {

@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // Each of these is expected to fail. journal/overload-limits.md says what has been tried.
@@ -22,6 +23,7 @@ func TestAStormEndsAtStoresThatWaitLongForACore(t *testing.T) {
 
 // TestAStormEndsWithItsSurge has this case on one seed. About half of all seeds fail.
 func TestAStormEndsWithItsSurgeWhateverTheSeed(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	if knownbug.Shows(t, `3 s afterwards: [1-9]\d* failed`) {
 		return
@@ -53,6 +55,7 @@ func (m *model) longestWaitOfPoliteCallers(load float64) (longest time.Duration)
 }
 
 func TestEveryCallerIsServedWithin30sOfALastingOverload(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	if knownbug.Shows(t, `at 4 times the capacity, a caller had no write`) {
 		return
@@ -66,6 +69,7 @@ func TestEveryCallerIsServedWithin30sOfALastingOverload(t *testing.T) {
 
 // Each of these passes with the default seed, and fails with the one given.
 func TestOverloadIsHandledWhateverTheSeed(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	if knownbug.Shows(t, `none should`) {
 		return
@@ -91,6 +95,7 @@ func TestOverloadIsHandledWhateverTheSeed(t *testing.T) {
 }
 
 func TestHotCellPaysAloneOnAThrottledHost(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		if knownbug.Shows(t, `of them in other cells`) {
 			return
@@ -107,6 +112,7 @@ func TestHotCellPaysAloneOnAThrottledHost(t *testing.T) {
 }
 
 func TestThousandsOfGatewaysShedALastingOverload(t *testing.T) {
+	long.Test(t)
 	atLoads(t, []float64{1.2, 2, 4}, func(t *testing.T, m *model, load float64) {
 		if knownbug.Shows(t, `10 s afterwards: [1-9]\d* failed`) {
 			return
@@ -116,6 +122,7 @@ func TestThousandsOfGatewaysShedALastingOverload(t *testing.T) {
 }
 
 func TestThousandsOfGatewaysDoNotBuryFullHosts(t *testing.T) {
+	long.Test(t)
 	atLoads(t, []float64{1.15, 2}, func(t *testing.T, m *model, load float64) {
 		if knownbug.Shows(t, `the queue was up to`) {
 			return
@@ -125,6 +132,7 @@ func TestThousandsOfGatewaysDoNotBuryFullHosts(t *testing.T) {
 }
 
 func TestThousandsOfGatewaysEndAStormAtACut(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		if knownbug.Shows(t, `that is under 78%`) {
 			return
@@ -135,6 +143,7 @@ func TestThousandsOfGatewaysEndAStormAtACut(t *testing.T) {
 }
 
 func TestThousandsOfGatewaysSpareAnIllHost(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		if knownbug.Shows(t, `the queue should stay under a second`) {
 			return

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/tools/cores"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 var (
@@ -112,18 +113,22 @@ func surge(t *testing.T, m *model, hangUp time.Duration, load float64) {
 }
 
 func TestSlightOverload(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) { surge(t, m, patient, 1.4) }, direct, routed)
 }
 
 func TestTwiceTheCapacity(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) { surge(t, m, second, 2) }, routers, direct, crowd, routed, wide, tunnels)
 }
 
 func TestFiveTimesTheCapacity(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) { surge(t, m, 500*ms, 5) }, tunnels, direct, crowd, routed, wide, routers)
 }
 
 func TestTenTimesTheCapacity(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) { surge(t, m, 500*ms, 10) }, routed, wide, routers)
 }
 
@@ -141,11 +146,13 @@ func expectLastingOverloadToBeShed(t *testing.T, m *model, load float64) {
 }
 
 func TestLastingOverloadIsShedAndEnds(t *testing.T) {
+	long.Test(t)
 	atLoads(t, []float64{1.2, 2, 4}, expectLastingOverloadToBeShed, direct, routed)
 }
 
 // Such a cluster need not be fast, but must recover.
 func TestThousandsOfGatewaysWithoutRoutersRecover(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		m.hangUp, m.tries = second, 2
 		m.run(4*second, 1.5, 0)
@@ -185,6 +192,7 @@ func expectStormToEnd(t *testing.T, m *model, hangUp time.Duration) {
 }
 
 func TestStormOfDeclaredTimeoutsEndsByItself(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		m.declared = true
 		expectStormToEnd(t, m, 250*ms)
@@ -192,6 +200,7 @@ func TestStormOfDeclaredTimeoutsEndsByItself(t *testing.T) {
 }
 
 func TestStormAtACutEndsByItself(t *testing.T) {
+	long.Test(t)
 	for hangUp, shapes := range map[time.Duration][]shape{
 		250 * ms: {crowd, direct, throng}, 500 * ms: {wide, direct, crowd, tunnels, vast}, patient: {tunnels, direct, crowd, wide, throng, vast},
 	} {
@@ -203,6 +212,7 @@ func TestStormAtACutEndsByItself(t *testing.T) {
 
 // Through routers the longest write leaves these callers 50 ms, which is less than the standing waits.
 func TestStormOfHurriedCallersThroughRoutersEnds(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		stormAtACut(t, m, 250*ms, 1)
 		m.run(7*second, 0.64, 0)
@@ -211,6 +221,7 @@ func TestStormOfHurriedCallersThroughRoutersEnds(t *testing.T) {
 }
 
 func TestStormOfNewRequestsAtACutEnds(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		stormAtACut(t, m, 500*ms, 5)
 		m.run(7*second, 0.64, 0)
@@ -219,6 +230,7 @@ func TestStormOfNewRequestsAtACutEnds(t *testing.T) {
 }
 
 func TestBurstsAreNotRefused(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		calm := m.run(second, 0.8, 0)
 		if expectNoFailure(t, "calm", calm); calm.p99() > 220*ms {
@@ -233,6 +245,7 @@ func TestBurstsAreNotRefused(t *testing.T) {
 }
 
 func TestPausesAreNotRefused(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		for range 10 {
 			m.stores[0].busyUntil = m.now + 500*ms
@@ -242,6 +255,7 @@ func TestPausesAreNotRefused(t *testing.T) {
 }
 
 func TestHotCellPaysAlone(t *testing.T) {
+	long.Test(t)
 	for cost, shapes := range map[uint32][]shape{1: {wide, direct, crowd, throng}, 25: {wide, direct, crowd}} {
 		t.Run(fmt.Sprint("cost ", cost), func(t *testing.T) {
 			inShapes(t, func(t *testing.T, m *model) {
@@ -259,6 +273,7 @@ func TestHotCellPaysAlone(t *testing.T) {
 
 // Collecting garbage or flushing to disk slows a small store now and then.
 func TestSlowSpellsAreSoonForgotten(t *testing.T) {
+	long.Test(t)
 	t.Run("hang-ups", func(t *testing.T) {
 		inShapes(t, func(t *testing.T, m *model) {
 			m.hangUp = 500 * ms
@@ -291,6 +306,7 @@ func (m *model) runSlowly(slowdown float64, d time.Duration, load float64) (shar
 }
 
 func TestFeebleStoreGoesOnServing(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		m.stores[0].slowdown = 10
 		m.run(4*second, 0.25, 0)
@@ -303,6 +319,7 @@ func TestFeebleStoreGoesOnServing(t *testing.T) {
 }
 
 func TestLimitsEndAfterALongSlowdown(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		m.stores[0].slowdown = 100
 		if m.run(6*second, 0.25, 0); m.heldCells() == 0 {
@@ -318,6 +335,7 @@ func TestLimitsEndAfterALongSlowdown(t *testing.T) {
 
 // A stop leaves a queue though the store has room.
 func TestStoreUnderAQuotaIsKeptBusy(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		for _, s := range m.stores {
 			m.jerk(s, 0.06)
@@ -335,6 +353,7 @@ func TestStoreUnderAQuotaIsKeptBusy(t *testing.T) {
 
 // A store that shares its cores waits however little it is sent, and so does one whose way has grown longer.
 func TestDelayThatIsNoQueueIsNotTakenForOne(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		for _, lag := range []time.Duration{50 * ms, 125 * ms, 400 * ms} {
 			m.stores[0].lag = lag
@@ -350,6 +369,7 @@ func TestDelayThatIsNoQueueIsNotTakenForOne(t *testing.T) {
 }
 
 func TestTwiceTheDelayCostsNoCapacity(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		m.hangUp = second
 		m.run(2*second, 2, 0)
@@ -373,6 +393,7 @@ func expectNoCreep(t *testing.T, m *model, load float64) {
 }
 
 func TestQueueInTheHostDoesNotCreepUp(t *testing.T) {
+	long.Test(t)
 	atLoads(t, []float64{1.15, 2}, expectNoCreep, tunnels.at(300), direct.at(500).behindFullHosts())
 }
 

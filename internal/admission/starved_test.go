@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // starve has every store wait for a core before each round, for about so long, however little it has to do.
@@ -18,6 +19,7 @@ func (m *model) starve(wait time.Duration) {
 }
 
 func TestStarvedStoresServeAllThatTheyCan(t *testing.T) {
+	long.Test(t)
 	for hangUp, wait := range map[time.Duration]time.Duration{second: 60 * ms, patient: 100 * ms} {
 		t.Run(fmt.Sprint(hangUp), func(t *testing.T) {
 			inShapes(t, func(t *testing.T, m *model) {
@@ -40,6 +42,7 @@ func TestStoresThatWaitLongForACoreRefuseNoLoadThatTheyCanCarry(t *testing.T) {
 }
 
 func TestACutAtStarvedStoresStopsNoCell(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		load := m.besideProbes()
 		m.starve(100 * ms)
@@ -55,6 +58,7 @@ func TestACutAtStarvedStoresStopsNoCell(t *testing.T) {
 
 // What was held during the outage takes many seconds to clear, but nobody need wait that long.
 func TestBacklogOfACutDrainsAtNearlyFullStores(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		load := m.besideProbes() + 0.15
 		m.probe()
@@ -69,6 +73,7 @@ func TestBacklogOfACutDrainsAtNearlyFullStores(t *testing.T) {
 }
 
 func TestThrottledHostsServeCallersWhoHangUp(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		m.hangUp = second
 		m.throttleAll()

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // small is one machine's lab: each site has a gateway, its host's router and the site's.
@@ -38,6 +40,7 @@ func expectStormToEndWithItsSurge(t *testing.T, m *model, hangUp, wait time.Dura
 }
 
 func TestAStormEndsWithItsSurge(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		hangUp, wait time.Duration
 		shapes       []shape

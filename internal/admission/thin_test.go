@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // narrow leaves room for 50 requests a second between each of so many senders and one store.
@@ -23,6 +24,7 @@ func (m *model) narrow(senders int) {
 
 // The run is long enough for the thin path to be tried again.
 func TestSendersLeaveAPathThatIsTooThin(t *testing.T) {
+	long.Test(t)
 	for name, senders := range map[string]int{"one": 1, "all": cell.Sites} {
 		t.Run(name, func(t *testing.T) {
 			inShapes(t, func(t *testing.T, m *model) {
@@ -81,10 +83,12 @@ func outlastNewTry(t *testing.T, hangUp time.Duration, shapes ...shape) {
 }
 
 func TestCallersOfASecondOutlastANewTryOfAThinPath(t *testing.T) {
+	long.Test(t)
 	outlastNewTry(t, second, direct.at(1000), small.at(1000))
 }
 
 func TestCallersOfHalfASecondOutlastANewTryOfAThinPath(t *testing.T) {
+	long.Test(t)
 	outlastNewTry(t, second/2, direct.at(1000), small.at(1000))
 }
 
@@ -110,6 +114,7 @@ func (m *model) widen(t *testing.T, lull time.Duration, load float64) (least int
 }
 
 func TestAMendedPathIsTakenBack(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		m.narrow(cell.Sites)
 		m.run(8*second, 0.5, 0)
@@ -120,6 +125,7 @@ func TestAMendedPathIsTakenBack(t *testing.T) {
 }
 
 func TestGatewaysLeaveAThinLinkToARouter(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		g, first := m.gateways[0], m.uplinks[0]
 		layout := route.Layout{Topology: &m.topology, Site: g.site, Callers: 1}
@@ -158,6 +164,7 @@ func leaveThinRouter(t *testing.T, m *model, senders int) {
 }
 
 func TestOneSendersThinLinkToARouterIsLeftUntilItIsMended(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		leaveThinRouter(t, m, 1)
 		if got := m.widen(t, 45*second, 0.5); got < 90 {
@@ -167,11 +174,13 @@ func TestOneSendersThinLinkToARouterIsLeftUntilItIsMended(t *testing.T) {
 }
 
 func TestSendersLeaveARouterToWhichAllTheirLinksAreThin(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) { leaveThinRouter(t, m, m.shape.gateways) }, pairedRouters)
 }
 
 // These links carry enough for the router to take their delay for its own queue, and set a limit.
 func TestSendersLeaveARouterToWhichAllTheirLinksAreSomewhatThin(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		if knownbug.Shows(t, `into the fault: [1-9]\d* failed`) {
 			return
@@ -188,6 +197,7 @@ func TestSendersLeaveARouterToWhichAllTheirLinksAreSomewhatThin(t *testing.T) {
 
 // A full router loses races too. Its senders must not all leave it, and fill the other.
 func TestUnequalRoutersAreBothKeptBusy(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		const slowdown, both = 1.5, 1 + 1/1.5
 		for i, n := range m.uplinks {

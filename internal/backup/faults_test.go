@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 var faultSeeds = flag.Uint64("fault-seeds", 3, "how many histories TestEveryAnnouncedCutRestores draws")
@@ -27,6 +28,7 @@ func inWorld(t *testing.T, retain time.Duration, f func(w *world)) {
 // TestEveryAnnouncedCutRestores draws faults of the archive and of the cluster. Objects that it harms stay
 // so until the backup has mended itself. They are then put back, since nothing else can help the cuts that need them.
 func TestEveryAnnouncedCutRestores(t *testing.T) {
+	long.Test(t)
 	for seed := range *faultSeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			inWorld(t, 20*time.Second, func(w *world) {
@@ -136,6 +138,7 @@ func drawFault(w *world, rng *rand.Rand) (undo func()) {
 }
 
 func TestLostObjectIsShownAndMended(t *testing.T) {
+	long.Test(t)
 	for name, pattern := range map[string]string{"bundle": "log/*/*", "snapshot": "snapshots/000/*/*"} {
 		for _, damage := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " damaged ", damage), func(t *testing.T) {
@@ -203,6 +206,7 @@ func TestMovedArchiveOwesNothingToTheOldPlace(t *testing.T) {
 }
 
 func TestRestartOnADamagedManifestGoesOnFromTheOneBefore(t *testing.T) {
+	long.Test(t)
 	inWorld(t, 10*time.Second, func(w *world) {
 		w.stop()
 		harm(w.objects("cuts/*/*")[0], true)
@@ -218,6 +222,7 @@ func TestRestartOnADamagedManifestGoesOnFromTheOneBefore(t *testing.T) {
 }
 
 func TestOldLeaderDeletesNothing(t *testing.T) {
+	long.Test(t)
 	for _, on := range []bool{true, false} {
 		t.Run(fmt.Sprint("on ", on), func(t *testing.T) {
 			inWorld(t, 10*time.Second, func(w *world) {
@@ -231,6 +236,7 @@ func TestOldLeaderDeletesNothing(t *testing.T) {
 }
 
 func TestSettingThatGoesBackDeletesNothing(t *testing.T) {
+	long.Test(t)
 	inWorld(t, 10*time.Second, func(w *world) {
 		old := w.setting
 		w.change(func() { w.setting.Retain, w.setting.Since = time.Hour, time.Now() })

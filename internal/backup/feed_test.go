@@ -14,6 +14,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // follow runs a feed of a table that only grows for a second, appending to a file.
@@ -54,6 +55,7 @@ func (w *world) wantRows(path string, want ...string) {
 }
 
 func TestFeedGoesOnFromAWriteThatEndedAnywhere(t *testing.T) {
+	long.Test(t)
 	inWorld(t, time.Hour, func(w *world) {
 		path := filepath.Join(w.TempDir(), "rows.csv")
 		read := func() (rows, cursor []byte) { return must(os.ReadFile(path)), must(os.ReadFile(path + ".cursor")) }
@@ -128,6 +130,7 @@ func tableWithDeletes() cellgate.Table {
 }
 
 func TestFeedThatMetDamageGoesOnOnceTheArchiveIsMended(t *testing.T) {
+	long.Test(t)
 	inWorld(t, time.Hour, func(w *world) {
 		path, table := filepath.Join(w.TempDir(), "rows.csv"), tableWithDeletes()
 		w.putRow("row1", "a")
@@ -193,6 +196,7 @@ func TestFeedKeepsItsPlaceWhenASyncFails(t *testing.T) {
 }
 
 func TestFeedGoesOnInAFileThatWasTruncatedAndHasGrownAgain(t *testing.T) {
+	long.Test(t)
 	inWorld(t, time.Hour, func(w *world) {
 		path := filepath.Join(w.TempDir(), "rows.csv")
 		w.putRow("row1", "a")

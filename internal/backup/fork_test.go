@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // An old bundle cannot be read here, so cuts stop if a check goes back that far.
 func TestCutsGoOnWithoutRereadingTheLogWhenItForks(t *testing.T) {
+	long.Test(t)
 	moveAll := func(w *world, lose int) {
 		for id := range cell.ID(busyCells) {
 			w.failOver(id, lose)

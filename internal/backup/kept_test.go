@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // toldOfLostCuts demands that each announced cut which the leader has read restores, unless the status has it among the lost.
@@ -45,6 +46,7 @@ func (w *world) traceless(cut uint64) bool {
 }
 
 func TestStatusTellsWhichOlderCutsAreLost(t *testing.T) {
+	long.Test(t)
 	for _, object := range []string{"bundle", "snapshot", "manifest"} {
 		for _, damage := range []bool{false, true} {
 			t.Run(fmt.Sprint(object, " damaged ", damage), func(t *testing.T) {
@@ -90,6 +92,7 @@ func TestStatusTellsWhichOlderCutsAreLost(t *testing.T) {
 
 // Cuts go on needing the object until it has been found out and its cells have new snapshots.
 func TestStatusTellsOfEveryCutThatALossReached(t *testing.T) {
+	long.Test(t)
 	inWorld(t, time.Hour, func(w *world) {
 		harm(filepath.Join(w.folder, must(w.archive.Newest(w.Context(), time.Time{})).Heads[0].Bundle), false)
 		w.run(2*listEvery + 5*time.Second)
@@ -116,6 +119,7 @@ func TestManifestsThatVanishWhileNoLeaderLooksAreMissed(t *testing.T) {
 }
 
 func TestCutsThatExpireAreNotTakenForLost(t *testing.T) {
+	long.Test(t)
 	inWorld(t, 10*time.Second, func(w *world) {
 		for range 6 {
 			w.change(func() {
@@ -133,6 +137,7 @@ func TestCutsThatExpireAreNotTakenForLost(t *testing.T) {
 }
 
 func TestALongerRetentionMissesJustTheCutsThatWereLost(t *testing.T) {
+	long.Test(t)
 	inWorld(t, 10*time.Second, func(w *world) {
 		w.run(2*listEvery - 6*time.Second) // Some of the last listing's cuts have expired since.
 		lengthen := func() {

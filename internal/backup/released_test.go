@@ -8,11 +8,13 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
 )
 
 // The cells are set to the end of the archive, as those of the cluster that wrote it would be.
 func TestArchiveOfEe73f9bIsContinued(t *testing.T) {
+	long.Test(t)
 	folder := t.TempDir()
 	must(exec.CommandContext(t.Context(), "tar", "xzf", "testdata/ee73f9b.tar.gz", "-C", folder).Output())
 	inWorld(t, time.Hour, func(w *world) {

@@ -14,9 +14,11 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestEveryCutRestoresWhileCellsCloseAndOpen(t *testing.T) {
+	long.Test(t)
 	for seed := range *faultSeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			inWorld(t, 20*time.Second, func(w *world) {
@@ -80,6 +82,7 @@ func TestCutsGoOnWhileAClosedCellNeedsASnapshot(t *testing.T) {
 
 // The cell's log in the archive begins again, and no standby can check a snapshot for it.
 func TestClosedCellGetsANewSnapshotOnceItOpens(t *testing.T) {
+	long.Test(t)
 	inWorld(t, time.Hour, func(w *world) {
 		w.change(func() { w.closed[0] = true })
 		w.failOver(0, 8)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // deleteInGap deletes a row in a stretch of its cell's log that never reaches the archive.
@@ -40,6 +41,7 @@ func (w *world) wantFed(path string, want ...string) {
 }
 
 func TestFeedLeavesNoRowOfADamagedCutThatIsDeletedInTheGap(t *testing.T) {
+	long.Test(t)
 	inWorld(t, time.Hour, func(w *world) {
 		path, table := filepath.Join(w.TempDir(), "rows.csv"), tableWithDeletes()
 		w.change(func() { // The last cell gets bundles of its own, so the others are read before it fails.
@@ -73,6 +75,7 @@ func (f *fullAfter) Write(p []byte) (int, error) {
 }
 
 func TestFeedStopsRatherThanMissADelete(t *testing.T) {
+	long.Test(t)
 	for name, lost := range map[string]string{"log": "log/*/*", "manifest": "cuts/*/*"} {
 		for how, finished := range map[string]bool{"finished": true, "begun": false} {
 			t.Run(name+" of a cut that was "+how, func(t *testing.T) {

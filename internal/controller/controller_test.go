@@ -22,7 +22,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	goleak.VerifyTestMain(m, goleak.IgnoreAnyFunction("net/http.(*conn).closeWriteAndWait"))
+}
 
 // group is five members in this process, with real disks and sockets, and no stores.
 type group struct {

@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func writtenDisk(t *testing.T) (*fileDisk, [][]byte) {
@@ -79,6 +80,7 @@ func TestNoRecordIsVouchedForInALostFolder(t *testing.T) {
 }
 
 func TestAnIdleMemberStopsWhenItsFolderGoes(t *testing.T) {
+	long.Test(t)
 	g := startGroup(t)
 	name := g.leaderStatus().Leader
 	g.stop[name]()

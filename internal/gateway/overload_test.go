@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // askAtOnce sends n requests for long pages, and returns a function that waits for their answers.
@@ -58,6 +59,7 @@ func TestOneAccountsPagesLeaveRoomForOthersAndAreAllServed(t *testing.T) {
 }
 
 func TestSilentCellsLeaveThePageWindowToThoseThatAnswer(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, Options{})
 	r.do(t, "PUT /v1/accounts/bob", "")
 	r.spoil(func(reply *msg.Reply) bool { return reply.Cell == cell.Of("bob") })

@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // pageAccounts returns the bytes that the page window expects, and whether all its accounts are at zero.
@@ -27,6 +28,7 @@ func (r *rig) pageAccounts() (expected int, atRest bool) {
 
 // Each row ends the pages that fill the window, and those queued behind them, in its own way.
 func TestPageWindowCountsNoBytesAtRest(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct {
 		timeoutMillis int
 		end           func(r *rig, hangUp func())

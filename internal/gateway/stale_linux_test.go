@@ -16,6 +16,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func (r *rig) writesRun() cell.Position {
@@ -78,6 +79,7 @@ func (r *rig) listener(t *testing.T) int {
 // A full listener drops the last packet of a handshake, as the filter does here. The request comes when it is
 // retransmitted. Across a network, a close made long before follows it by a round trip.
 func TestARetransmittedWriteWaitsForTheCloseBehindIt(t *testing.T) {
+	long.Test(t)
 	const tcpFlags, syn, roundTrip = 13, 2, 100 * time.Millisecond
 	r := newRig(t, Options{})
 	onlySYN := []unix.SockFilter{
@@ -145,6 +147,7 @@ func withAndWithoutTLS(t *testing.T, test func(*testing.T, *rig)) {
 
 // A close waits in the caller's kernel, behind the requests that the gateway's has no room for.
 func TestAPausedGatewayFindsACloseBehindAFullWindow(t *testing.T) {
+	long.Test(t)
 	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
 		const payments = 1000
 		stream := strings.Repeat(r.head(len(five))+five, payments)
@@ -247,6 +250,7 @@ func TestAWriteBehindAnotherIsNotRunAfterAPauseForACallerWhoHasGone(t *testing.T
 
 // The close waits behind what the window has held back, and a peer that has only half closed answers no probe with a reset.
 func TestAHalfClosedPipelineThatOverfillsTheWindowIsNotPaidAfterAPause(t *testing.T) {
+	long.Test(t)
 	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
 		const depth = 1500
 		payment := strings.Replace(r.head(len(five)), "60000", "1400", 1) + five
@@ -266,6 +270,7 @@ func TestAHalfClosedPipelineThatOverfillsTheWindowIsNotPaidAfterAPause(t *testin
 
 // Health checks have no time-out, so the payments behind them are the first to show the pause.
 func TestAWriteThatAFullWindowHeldBackEndsItsConnectionOnceItsTimeOutMayHavePassed(t *testing.T) {
+	long.Test(t)
 	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
 		const checks = 300
 		window := strings.Repeat(strings.Replace(healthz, "Host:", "Padding: "+strings.Repeat("x", 1000)+"\r\nHost:", 1), checks)
@@ -298,6 +303,7 @@ func TestAWriteThatAFullWindowHeldBackEndsItsConnectionOnceItsTimeOutMayHavePass
 
 // A large body takes most of a window. Across a network, what that held back comes only a round trip after it is read.
 func TestALargeFirstBodyDoesNotHideAFullWindow(t *testing.T) {
+	long.Test(t)
 	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
 		const roundTrip = 100 * time.Millisecond
 		hurried := func(request string) string { return strings.Replace(request, "60000", "1400", 1) }
@@ -321,6 +327,7 @@ func TestALargeFirstBodyDoesNotHideAFullWindow(t *testing.T) {
 
 // The caller sends a request for each answer, so its socket is never empty.
 func TestAPauseIsHeldOnlyAgainstThePartOfAPipelineThatHadCome(t *testing.T) {
+	long.Test(t)
 	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
 		const depth = 100
 		payment := strings.Replace(r.head(len(five)), "60000", "1400", 1) + five

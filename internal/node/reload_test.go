@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestAStoreIsKeptWhileItHoldsCells(t *testing.T) {
@@ -53,6 +54,7 @@ func TestAStoreIsKeptWhileItHoldsCells(t *testing.T) {
 }
 
 func TestANodeThatStartsWithoutAStoreInUseTakesItBack(t *testing.T) {
+	long.Test(t)
 	cfg, path := configtest.New(t, 2, 1)
 	inUse, _ := cfg.Named("b-store-2")
 	empty, _ := cfg.Named("c-store-2")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
 	"github.com/ferrowise/cellgate/wallet/service"
 )
@@ -53,6 +54,7 @@ func (f *fillingCluster) AskStore(_ context.Context, _, store string, order, rep
 }
 
 func TestASpareThatAMoveIsFillingIsReadOnceItIsWhole(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct {
 		cluster fillingCluster
 		want    Verdict

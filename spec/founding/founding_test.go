@@ -3,6 +3,7 @@ package founding
 import (
 	"testing"
 
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/spec/explore"
 )
 
@@ -16,6 +17,7 @@ func checkSearch[S comparable](t *testing.T, first S, steps func(S, func(S)), so
 }
 
 func TestOnlyTheLastHistoryHasAQuorum(t *testing.T) {
+	long.Test(t)
 	for name, test := range map[string]struct {
 		rules historyRules
 		sound bool

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestInventoryTellsOfALossThatNewObjectsMakeUpFor(t *testing.T) {
@@ -97,6 +98,7 @@ func TestCutsThatHaveExpiredSinceAnInventoryAreNotLost(t *testing.T) {
 
 // Five minutes of cuts, on storage that answers in 400 ms, stand for the hours that a real archive has.
 func TestDamageToAnOlderCutIsFoundWithinAMinute(t *testing.T) {
+	long.Test(t)
 	if knownbug.Shows(t, "the damage is found only after") {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 var seeds = flag.Int("seeds", 24, "number of seeds for TestRandomFaults")
@@ -199,6 +200,7 @@ func TestRacesWithALostDisk(t *testing.T) {
 }
 
 func TestAllRestartAndOneNeverReturns(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 8, func(_ *testing.T, g *group) {
 		g.load(5 * ms) // enough to compact the log
 		g.run(4 * time.Second)

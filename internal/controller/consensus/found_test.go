@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func (g *group) historyOf(id cell.NodeID) uint64 { return g.members[id].node.Status().History }
@@ -217,6 +218,7 @@ func TestAMemberIsPastTheSeedOnlyOnceItHasDoubted(t *testing.T) {
 }
 
 func TestALineageStaysShort(t *testing.T) {
+	long.Test(t)
 	g := newGroup(t, 1)
 	g.load(10 * ms)
 	for range 3 * maxLineage {

@@ -7,9 +7,12 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestALeaderWhoseEntriesAreLostYields(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 8, func(t *testing.T, g *group) {
 		old := g.warm()
 		g.divert = func(e envelope) bool { return e.from == old.id && e.is(pb.MsgApp) }

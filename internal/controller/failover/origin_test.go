@@ -3,6 +3,8 @@ package failover_test
 import (
 	"strings"
 	"testing"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // The members' folders may hold the origin of an earlier restore, and the absent store that of the latest.
@@ -18,6 +20,7 @@ func TestAForceWaitsForAnAbsentStoreThoughTheMembersKnowAnEarlierOrigin(t *testi
 }
 
 func TestAForceWaitsForACopyThatStillSeeksItsOrigin(t *testing.T) {
+	long.Test(t)
 	s := &script{t: t}
 	// With only spares left, no cell opens to tell the origin.
 	s.lines("new stores=1", "run 3s", "ask evacuate site=e", "run 60s", "kill e1", "wipe a1 b1 c1 d1", "restart-controller")

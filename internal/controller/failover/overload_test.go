@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // lines runs some commands, and returns what they print.
@@ -32,6 +34,7 @@ func TestAHostThatFillsWithRequestsKeepsItsCells(t *testing.T) {
 
 // Each does under half of what the other machines could.
 func TestAStarvedHostLosesItsCellsHoweverBusyTheRestAre(t *testing.T) {
+	long.Test(t)
 	for busy, work := range map[string]string{"20": "1800", "60": "700", "90": "500", "100": "400"} {
 		if got := afterLoad(t, busy, "late=600ms cpu=60ms shedding work="+work); !strings.Contains(got, "isolated (store_slow)") {
 			t.Errorf("with the rest %s%% busy, a store that did %s kept its cells:\n%s", busy, work, got)
@@ -41,6 +44,7 @@ func TestAStarvedHostLosesItsCellsHoweverBusyTheRestAre(t *testing.T) {
 
 // It is sent as many entries as ever and takes them late, so its work says nothing of what it could do.
 func TestAStarvedStoreThatIsHomeToNothingLeavesItsPairs(t *testing.T) {
+	long.Test(t)
 	s := &script{t: t}
 	s.lines("new stores=1", "watch", "run 3s")
 	for _, r := range s.state.Records() {

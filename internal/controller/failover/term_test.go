@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // leaveA1 injects a fault, holds an election each second which the leaders win
@@ -30,6 +31,7 @@ func leaveA1(t *testing.T, fault string, leaders ...cell.Site) time.Duration {
 }
 
 func TestElectionsDoNotStartTheSlowVerdictsAfresh(t *testing.T) {
+	long.Test(t)
 	for name, fault := range map[string]string{
 		"late path":           "lag 6s a1",
 		"full and late":       "load a1 work=5000\nlag 6s a1",
@@ -54,6 +56,7 @@ func TestLeadersThatTakeTurnsDelayNoVerdict(t *testing.T) {
 }
 
 func TestFourLeadersByTurnsDelayNoneOfTheSlowVerdicts(t *testing.T) {
+	long.Test(t)
 	for name, fault := range map[string]string{
 		"full and late":        "load a1 work=5000\nlag 6s a1",
 		"plan with no answer":  "deafen c1\nkill a1",

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // fifth is the member that keeps its disk.
@@ -41,6 +42,7 @@ func (c *cluster) leapt() bool { return c.serving() && c.leader().state.Record(0
 
 // The fifth member's log has later terms than the four would reach by themselves, and more entries.
 func TestTheFifthMemberGivesUpTheLogThatFourBackupsLack(t *testing.T) {
+	long.Test(t)
 	for _, restarts := range []bool{false, true} {
 		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
 			c := newCluster(t)
@@ -72,6 +74,7 @@ func TestTheFifthMemberGivesUpTheLogThatFourBackupsLack(t *testing.T) {
 
 // The fifth member has lived, but knows nothing of what the four have lost.
 func TestAMemberThatWasCutOffDoesNotVouchForBackups(t *testing.T) {
+	long.Test(t)
 	t.Run("it answers their boots, but lacks entries that they have", func(t *testing.T) {
 		c := newCluster(t)
 		c.cut[fifth] = true
@@ -148,6 +151,7 @@ func (c *cluster) staysPut() {
 
 // The folder is of an abandoned history, and has far higher terms than the present one.
 func TestOneOldFolderOverwritesNothing(t *testing.T) {
+	long.Test(t)
 	for _, restarted := range [][]cell.Site{{0}, {0, 1, 2}, everySite} {
 		t.Run(fmt.Sprint(len(restarted), " restart"), func(t *testing.T) {
 			c := newCluster(t)
@@ -219,6 +223,7 @@ func TestARetirementInABackupExcusesNoStore(t *testing.T) {
 
 // A store's later configuration may list stores that the members' lacks.
 func TestMembersOnAnOldConfigurationNeitherLeapNorRecover(t *testing.T) {
+	long.Test(t)
 	for _, disks := range []string{"kept", "lost"} {
 		t.Run(disks, func(t *testing.T) {
 			c := newCluster(t)
@@ -247,6 +252,7 @@ func TestMembersOnAnOldConfigurationNeitherLeapNorRecover(t *testing.T) {
 }
 
 func TestALeaderThatLacksAStoreMovesNothingAndYields(t *testing.T) {
+	long.Test(t)
 	c := newCluster(t)
 	c.run(time.Second)
 	old := *c.topology

@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // strand has the leader begin to move a cell, and cuts its site off as the promotion reaches
@@ -31,6 +32,7 @@ func (c *cluster) strand() (cell.Site, cell.ID) {
 
 // The backups hold a promotion that was never committed. The next leader gives its epochs to another plan.
 func TestAProposalInABackupIsNeitherPublishedNorLeaptFrom(t *testing.T) {
+	long.Test(t)
 	for _, restored := range []int{5, 4} {
 		t.Run(fmt.Sprint(restored, " members"), func(t *testing.T) {
 			c := newCluster(t)

@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
 	"github.com/ferrowise/cellgate/internal/tools/load"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/wallet/importer"
 )
 
@@ -34,10 +35,11 @@ type tab struct {
 }
 
 func openBrowser(t *testing.T) tab {
+	long.Processes(t)
 	names := []string{"chromium", "chromium-browser", "google-chrome"}
 	i := slices.IndexFunc(names, func(name string) bool { _, err := exec.LookPath(name); return err == nil })
-	if i < 0 || testing.Short() {
-		t.Skip("needs chromium on PATH, and real processes")
+	if i < 0 {
+		t.Skip("needs chromium on PATH")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(names[i]),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
@@ -200,6 +201,7 @@ func TestAnOverwrittenTokenStopsWorking(t *testing.T) {
 }
 
 func TestNoTruncationLoads(t *testing.T) {
+	long.Test(t)
 	dir := t.TempDir()
 	must(Init(must(specOf(sample)), dir, Changes{}))
 	c := must(Init(must(specOf(edited(t, sample, "10.0.1.2, ", ""))), dir,

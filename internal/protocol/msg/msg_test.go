@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // fill sets every field to a value of its own, so that a field which a code
@@ -48,6 +49,7 @@ func samples(seed uint64) (all []Message) {
 }
 
 func TestEveryFieldSurvivesAndAddedOnesAreSkipped(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(20) {
 		for _, m := range samples(seed) {
 			encoded := Encode(nil, m)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // keepBusy has a store's work wait until stop is called.
@@ -103,6 +104,7 @@ func TestUrgentCopyKeepsItsShareOfABusyStore(t *testing.T) {
 }
 
 func TestOvertakenFetchKeepsItsSnapshot(t *testing.T) {
+	long.Test(t)
 	withPair(t, func(p *pair) {
 		// On a busy store with no reserve, the urgent cell takes longer than a source waits for a query.
 		p.stores[target].service.pace.pull.reserved.SetLimit(minBytesPerSecond)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // thinLink is one direction of a link, whose queue has no end. With no rate it takes no time.
@@ -64,6 +65,7 @@ func (p *pair) fillCells(n, keys int) (cells []cell.ID) {
 }
 
 func TestCopiesOverAThinLinkGoOnceAndKeepItsQueueShort(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		kbit, cells, keys int
 		longWait          time.Duration

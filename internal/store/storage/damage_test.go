@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/wal"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestDamagedLogIsSetAside(t *testing.T) {
@@ -110,6 +111,7 @@ func TestDamageFoundThroughAViewIsReportedAtOnce(t *testing.T) {
 }
 
 func TestDamageFoundInTheBackgroundIsReported(t *testing.T) {
+	long.Test(t)
 	for name, provoke := range map[string]func(*Engine){
 		"scrub": func(*Engine) {},
 		"compaction": func(e *Engine) {

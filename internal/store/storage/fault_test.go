@@ -18,6 +18,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // holdsAll fails unless a state has the key of every entry through its mark, as write makes them.
@@ -154,6 +155,7 @@ func failingReads(inner vfs.FS, errno syscall.Errno, left *atomic.Int64) vfs.FS 
 // Reads begin to fail at each point in turn of a start, lookups, flushes, a compaction
 // and a snapshot. When they work again, so does the copy, with all that it had.
 func TestReadErrorsCostNothing(t *testing.T) {
+	long.Test(t)
 	original := vfs.NewCrashableMem()
 	e := open(t, Options{FS: original})
 	for range 7 {

@@ -4,9 +4,12 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestLogIsOverrunUntilItIsTrimmed(t *testing.T) {
+	long.Test(t)
 	e := open(t, Options{FS: vfs.NewMem()})
 	c, _ := e.Copy(1)
 	for !e.LogOverrun() {

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/check"
 	"github.com/ferrowise/cellgate/internal/tools/load"
 	"github.com/ferrowise/cellgate/internal/tools/load/loadtest"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // checkLive loads a wallet whose every tenth write goes to mishap, and checks the record.
@@ -38,6 +39,7 @@ func checkLive(t *testing.T, mishap func(wallet http.Handler, out http.ResponseW
 }
 
 func TestLostAnswersBreakNothing(t *testing.T) {
+	long.Test(t)
 	r := checkLive(t, func(wallet http.Handler, _ http.ResponseWriter, r *http.Request) {
 		wallet.ServeHTTP(httptest.NewRecorder(), r)
 		panic(http.ErrAbortHandler)
@@ -48,6 +50,7 @@ func TestLostAnswersBreakNothing(t *testing.T) {
 }
 
 func TestServerThatAppliesWhatItRefusesIsCaught(t *testing.T) {
+	long.Test(t)
 	r := checkLive(t, func(wallet http.Handler, out http.ResponseWriter, r *http.Request) {
 		wallet.ServeHTTP(httptest.NewRecorder(), r)
 		loadtest.Refuse(out, http.StatusServiceUnavailable, "cell_unavailable")

@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/history"
 	"github.com/ferrowise/cellgate/internal/tools/load"
 	"github.com/ferrowise/cellgate/internal/tools/load/loadtest"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // start begins a load on a wallet whose writes go to onWrite, if that is set.
@@ -74,6 +75,7 @@ func TestSchedulesRunOnWhileTheServerIsStuck(t *testing.T) {
 }
 
 func TestRetriesKeepTheKeyAndTheDueTime(t *testing.T) {
+	long.Test(t)
 	for name, storm := range map[string]float64{"polite": 0, "storm": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -100,6 +102,7 @@ func TestRetriesKeepTheKeyAndTheDueTime(t *testing.T) {
 }
 
 func TestAStormsCallersHangUpAndComeBackOnANewConnection(t *testing.T) {
+	long.Test(t)
 	const hangUp = 250 * time.Millisecond
 	options := load.Options{Rate: 200, Workload: load.Peers, Duration: 500 * time.Millisecond, Storm: 5, HangUp: hangUp}
 	_, finish := start(t, options, func(_ http.ResponseWriter, r *http.Request) {
@@ -142,6 +145,7 @@ func TestASurgeMultipliesTheNewRequestsWhileItLasts(t *testing.T) {
 }
 
 func TestEverySiteProbesEveryCell(t *testing.T) {
+	long.Test(t)
 	_, finish := start(t, load.Options{Duration: 400 * time.Millisecond, ProbeEvery: 200 * time.Millisecond}, nil)
 	probes := map[[2]int]int{}
 	for _, a := range finish() {
@@ -189,6 +193,7 @@ func TestBadStartIsExplained(t *testing.T) {
 }
 
 func TestProbersSendEveryProbeAndTheOthersAllTheTraffic(t *testing.T) {
+	long.Test(t)
 	options := load.Options{
 		Target: loadtest.Serve(t, loadtest.NewWallet(10, 1)), Dir: t.TempDir(), Users: 10, Seed: 1, Workload: load.Peers,
 		Rate: 600, Duration: time.Second, ProbeEvery: time.Second, Clients: 3, Probers: 2, Start: time.Now().Add(2 * time.Second),
@@ -235,6 +240,7 @@ func TestProbersSendEveryProbeAndTheOthersAllTheTraffic(t *testing.T) {
 }
 
 func TestProbesSpreadOverManyGatewaysAreNotDropped(t *testing.T) {
+	long.Test(t)
 	wallet, release := loadtest.NewWallet(10, 1), make(chan struct{})
 	var held atomic.Int64
 	target := loadtest.Serve(t, http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {

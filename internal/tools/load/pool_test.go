@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/history"
 	"github.com/ferrowise/cellgate/internal/tools/load"
 	"github.com/ferrowise/cellgate/internal/tools/load/loadtest"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // startOn begins a load on one gateway, whose server the test controls.
@@ -75,6 +76,7 @@ func TestRequestsToADeadGatewayAreUnsent(t *testing.T) {
 
 // Traffic is stuck on every connection that it has, and no handshake ends.
 func TestOnlyAStormFloodsAGatewayWithDialsAndNoneTakesTheProbesConnections(t *testing.T) {
+	long.Test(t)
 	// Some 600 requests will have waited. Each pool of polite callers has had 32 dials
 	// at most, and may have begun to replace them.
 	t.Run("polite", func(t *testing.T) { stickTraffic(t, 0, 32, 4*32) })

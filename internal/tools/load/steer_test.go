@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/history"
 	"github.com/ferrowise/cellgate/internal/tools/load"
 	"github.com/ferrowise/cellgate/internal/tools/load/loadtest"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestCallersLeaveAnUnreadyGatewayWithoutWaiting(t *testing.T) {
@@ -43,6 +44,7 @@ func TestCallersLeaveAnUnreadyGatewayWithoutWaiting(t *testing.T) {
 }
 
 func TestBalancingSparesASlowGateway(t *testing.T) {
+	long.Test(t)
 	var writes atomic.Int64
 	wallet, release := loadtest.NewWallet(10, 1), make(chan struct{})
 	slow := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {

@@ -8,14 +8,17 @@ import (
 	"testing"
 )
 
+// Variable is the environment variable that asks for the long tests.
+const Variable = "CELLGATE_LONG"
+
 // On reports whether the long tests are wanted.
-func On() bool { return os.Getenv("CELLGATE_LONG") != "" }
+func On() bool { return os.Getenv(Variable) != "" }
 
 // Test skips the calling test unless the long tests are wanted.
 func Test(t testing.TB) {
 	t.Helper()
 	if !On() {
-		t.Skip("a long test; set CELLGATE_LONG=1 to run it")
+		t.Skip("a long test; set " + Variable + "=1 to run it")
 	}
 }
 
@@ -25,4 +28,13 @@ func Pick[T any](quick, whole T) T {
 		return whole
 	}
 	return quick
+}
+
+// Processes is like Test, for a test that starts other programs. It also skips under -short,
+// with which the race detector runs the long tests: it would see nothing of those programs.
+func Processes(t testing.TB) {
+	t.Helper()
+	if Test(t); testing.Short() {
+		t.Skip("runs real processes")
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // aggregatedWorld is a calm cluster whose stores have long since stopped going direct.
@@ -36,6 +37,7 @@ func (w *world) pairs(store cell.NodeID) (n int) {
 }
 
 func TestAMembersMessagesDoNotGrowWithStores(t *testing.T) {
+	long.Test(t)
 	perSecond := func(storesPerSite int) int {
 		const seconds = 2
 		w := aggregatedWorld(1, storesPerSite)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
@@ -13,6 +14,7 @@ import (
 // books fail the run if a write made from that state is ever applied, and the
 // store's host if any other copy is discarded.
 func TestAWrongStateIsOutvoted(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(16) {
 		homeIsWrong, spareIsAway, standbyRestarts := seed&1 == 0, seed&2 != 0, seed&4 != 0
 		name := fmt.Sprintf("seed=%d,home=%t,away=%t,restart=%t", seed, homeIsWrong, spareIsAway, standbyRestarts)
@@ -39,6 +41,7 @@ func TestAWrongStateIsOutvoted(t *testing.T) {
 // The sound one of a disputed pair restarts, which ends the term, and is then lost before the next has begun.
 // A new partner would be copied from the wrong one, and agree with it.
 func TestADisputantThatIsLostBetweenTermsIsWaitedFor(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(4) {
 		homeIsWrong := seed&1 == 0
 		result := run(seed, Trace{}, func(w *world) {
@@ -104,6 +107,7 @@ func (w *world) outvote(homeIsWrong, spareIsAway bool, disturb func(home, standb
 
 // The wrong standby is lost in mid-dispute. The spare then returns and sides with the home, which settles it.
 func TestACellDoesNotWaitForAnOutvotedStandby(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(4) {
 		result := run(seed, Trace{}, func(w *world) {
 			w.startCalm(2, 1, 1+time.Duration(seed/2))

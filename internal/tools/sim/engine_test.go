@@ -11,6 +11,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/internal/tools/sim"
 )
 
@@ -31,6 +32,7 @@ func runInBubble(t *testing.T, seed uint64, trace sim.Trace) (r sim.Result) {
 }
 
 func TestRealEngine(t *testing.T) {
+	long.Test(t)
 	if *seed != 0 {
 		if v := runInBubble(t, *seed, sim.Trace{To: os.Stdout, Messages: *messages}).Violation; v != nil {
 			t.Fatal(v)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 )
 
@@ -18,6 +19,7 @@ type piece struct {
 
 // No copy is complete, and the only state of any use has a gap above it. Other stores' logs carry it on.
 func TestAForceCarriesAStateAcrossItsGap(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		name   string
 		pieces []piece
@@ -46,6 +48,7 @@ func TestAForceCarriesAStateAcrossItsGap(t *testing.T) {
 
 // One state is sound, and the rest is drawn. A store may restart as the force goes on.
 func TestAForceKeepsWhatAnyPiecesHoldBetweenThem(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(20) {
 		result := run(seed, Trace{}, func(w *world) {
 			pieces := make([]piece, 2+w.rand.IntN(3))

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/internal/tools/sim"
 )
 
@@ -83,6 +84,7 @@ func cuts(list string) (c sim.Cuts) {
 // TestLasting checks the fourth promise while a fault lasts. To replay a case with
 // its trace, name its family with -run and give its number as -seed.
 func TestLasting(t *testing.T) {
+	long.Test(t)
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	for _, family := range []struct {
 		name  string
@@ -131,6 +133,7 @@ func TestLasting(t *testing.T) {
 // TestKnownCuts has cuts under which a leader cannot count three accusers, and cuts
 // that tempt it to move cells onto two sites that few members hear.
 func TestKnownCuts(t *testing.T) {
+	long.Test(t)
 	for _, l := range []sim.Lasting{
 		{Cuts: cuts("c-e c-b d-a d-e d-b"), Kill: true, Victim: "e1"},
 		{Cuts: cuts("a>b a>e b>a b>d c>b c>e d>b e>c e>d"), Closing: true},

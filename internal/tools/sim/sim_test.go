@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/internal/tools/sim"
 )
 
@@ -21,7 +22,7 @@ var (
 	seed     = flag.Uint64("seed", 0, "run only this seed, and print its trace")
 	messages = flag.Bool("messages", false, "with -seed, also print each message about a cell")
 	first    = flag.Uint64("first", 1, "the first seed")
-	seeds    = flag.Uint64("seeds", 300, "the number of seeds")
+	seeds    = flag.Uint64("seeds", long.Pick[uint64](12, 300), "the number of seeds")
 	failures = flag.Int("failures", 10, "stop after this many failed seeds")
 )
 
@@ -113,6 +114,7 @@ func (s *summary) String() string {
 }
 
 func TestSameSeedSameRun(t *testing.T) {
+	long.Test(t)
 	digests := map[uint64]bool{}
 	for seed := range uint64(8) {
 		var first, second strings.Builder

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrowise/cellgate/internal/sys/poll"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -229,6 +230,7 @@ type handlerFunc func(inTurn bool)
 func (f handlerFunc) Ready(inTurn bool) { f(inTurn) }
 
 func TestAClientThatNeverReadsIsClosed(t *testing.T) {
+	long.Test(t)
 	inEachForm(t, func(cfg *Config) { cfg.Patience, cfg.Idle = time.Second, time.Hour }, func(r *rig) {
 		c, chunk := r.dial(), make([]byte, 1<<20)
 		for err := error(nil); err == nil; {
@@ -239,6 +241,7 @@ func TestAClientThatNeverReadsIsClosed(t *testing.T) {
 }
 
 func TestAPatientReadWaitsButNotForEver(t *testing.T) {
+	long.Test(t)
 	inEachForm(t, func(cfg *Config) { cfg.Patience = 2 * time.Second }, func(r *rig) {
 		prompt, silent, mute := r.dial(), r.dial(), r.dialTCP()
 		r.exchange(prompt, "wait", "?")

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func (e *endpoint) expect(from msg.Addr, want msg.Message) {
@@ -196,6 +197,7 @@ func TestRelay(t *testing.T) {
 }
 
 func TestSilentCutIsNoticedAndHealed(t *testing.T) {
+	long.Test(t)
 	for _, sender := range []string{"b-store-1", "b-gateway-1"} {
 		t.Run(sender, func(t *testing.T) {
 			c := newCluster(t)

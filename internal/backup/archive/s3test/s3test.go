@@ -13,6 +13,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 const (
@@ -32,7 +34,8 @@ func Installed() bool {
 // fixed keys in the environment, and returns a function that gives the URL of a prefix.
 func Start(t *testing.T) (url func(prefix string) string) {
 	t.Helper()
-	if !Installed() || testing.Short() {
+	long.Processes(t)
+	if !Installed() {
 		t.Skip("needs weed, from SeaweedFS")
 	}
 	dir := t.TempDir()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/detect"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 var (
@@ -35,6 +36,7 @@ var cases = []struct {
 }
 
 func TestNoFalseVerdict(t *testing.T) {
+	long.Test(t)
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -57,6 +59,7 @@ func TestNoFalseVerdict(t *testing.T) {
 }
 
 func TestCutSiteIsDead(t *testing.T) {
+	long.Test(t)
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()

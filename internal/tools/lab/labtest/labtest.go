@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/tools/lab"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // build builds the program once for each test binary. The folder outlives every
@@ -40,13 +41,10 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-// Binary returns the path of the cellgate program. It skips the test under
-// -short, as any test that needs the program starts processes.
+// Binary returns the path of the cellgate program. A test that needs it starts processes, and so is a long one.
 func Binary(t testing.TB) string {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("runs real processes")
-	}
+	long.Processes(t)
 	if folder == "" {
 		t.Fatal("this package's TestMain must call labtest.Main")
 	}

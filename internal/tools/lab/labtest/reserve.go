@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/tools/cores"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // reserved has the names of the top-level tests that have room for a lab.
@@ -15,6 +16,7 @@ var reserved sync.Map
 // Up and Dir call it. It must come after t.Parallel.
 func Reserve(t testing.TB) {
 	t.Helper()
+	long.Processes(t)
 	name, _, _ := strings.Cut(t.Name(), "/")
 	if _, has := reserved.LoadOrStore(name, true); has {
 		return

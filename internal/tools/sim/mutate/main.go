@@ -21,6 +21,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // directed lists the packages whose traces and directed tests are tried.
@@ -152,6 +154,8 @@ func writeOverlay(m *mutant, dir string) (string, error) {
 }
 
 func goTest(args ...string) (string, error) {
-	out, err := exec.Command("go", append([]string{"test", "-vet=off", "-timeout=0"}, args...)...).CombinedOutput()
+	cmd := exec.Command("go", append([]string{"test", "-vet=off", "-timeout=0"}, args...)...)
+	cmd.Env = append(os.Environ(), long.Variable+"=1")
+	out, err := cmd.CombinedOutput()
 	return string(out), err
 }
