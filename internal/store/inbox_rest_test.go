@@ -2,7 +2,6 @@ package store
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,17 +12,17 @@ import (
 // Whether a message was dropped, refused as overdue or taken, its bytes must leave the inbox's accounts.
 func TestInboxCountsNoBytesAtRest(t *testing.T) {
 	var dropped, overdue int
-	data := make([]byte, 2<<20)
+	data := make([]byte, 4<<20)
 	for seed := range uint64(20) {
 		dice := rand.New(rand.NewPCG(seed, 0))
-		body := func() []byte { return data[:dice.IntN(len(data))] }
+		body := func() []byte { return data[:dice.IntN(len(data)/2)] }
 		in, now := &newWorker(&store{}).inbox, time.Duration(0)
 		for range 100 {
 			for range dice.IntN(400) {
 				kinds := []msg.Message{
 					&msg.Append{Entries: []cell.Entry{{Changes: body()}, {}, {Changes: body()}}},
 					&msg.OutboxBatch{Body: body()}, &msg.OutboxAck{Body: body()}, &msg.Ack{},
-					&msg.Request{Cell: cell.ID(dice.IntN(4)), Body: slices.Concat(body(), body()), Cost: dice.Uint32N(50), Timeout: time.Duration(dice.IntN(1000)) * time.Millisecond},
+					&msg.Request{Cell: cell.ID(dice.IntN(4)), Body: data[:len(body())+len(body())], Cost: dice.Uint32N(50), Timeout: time.Duration(dice.IntN(1000)) * time.Millisecond},
 				}
 				if !in.put(arrival{m: kinds[dice.IntN(len(kinds))], at: now}) {
 					dropped++
