@@ -17,14 +17,12 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
 const (
-	readyPatience = 3 * time.Minute
-	askPatience   = 20 * time.Second
+	askPatience = 20 * time.Second
 	// cutLead starts nft early, to wait for its rules, as that takes a while on a busy host.
 	cutLead = 3 * time.Second
 	// watcher names the process that samples a host and serves its results.
@@ -198,26 +196,6 @@ func (h *Host) Watch(ctx context.Context) error {
 		watch(ctx, stopwatchAt(time.Unix(0, 0)), every, h.machine, h.own, func(s sample) { h.keepSample(s) })
 		return nil
 	})
-}
-
-// Ready waits until every cell is settled and every gateway has the routes.
-func (h *Host) Ready(ctx context.Context) error {
-	began, wanted := time.Now(), len(where(h.Nodes, func(n Node) bool { return n.Role == cell.RoleGateway }))
-	for {
-		status, err := h.status(ctx)
-		if err == nil {
-			settled := len(where(status.Cells, func(c admin.Cell) bool { return c.Settled }))
-			state := fmt.Sprintf("%d cells settled, %d of %d gateways current, leader %s", settled, status.Gateways.Current, wanted, status.Leader)
-			if settled == cell.Count && status.Gateways.Current >= wanted {
-				_, err := fmt.Fprintf(h.Out, "%s, after %.0f s\n", state, time.Since(began).Seconds())
-				return err
-			}
-			err = errors.New(state)
-		}
-		if time.Since(began) > readyPatience || !clock.Sleep(ctx, time.Second) {
-			return fmt.Errorf("not ready: %w", err)
-		}
-	}
 }
 
 // follow does the plan's steps to this host's nodes.
