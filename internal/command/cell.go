@@ -16,8 +16,8 @@ import (
 )
 
 func cellCommand(app cellgate.App) *cobra.Command {
-	return commandGroup("cell", "Show, move or force one cell",
-		cellShowCommand(), cellMoveCommand(), cellForceCommand(), cellLostCommand(app), cellSignOffCommand())
+	return commandGroup("cell", "Show, move or repair one cell",
+		cellShowCommand(), cellMoveCommand(), cellForceCommand(), cellLostCommand(app), cellSignOffCommand(), cellAcceptCommand(), cellDiscardCommand())
 }
 
 func cellShowCommand() *cobra.Command {

@@ -130,7 +130,7 @@ func printVerified(w io.Writer, r *verify.Result) {
 		fmt.Fprintf(w, "\nThe copies of cell %d DIFFER at entry %v:\n", c.Cell, c.Mark)
 		for _, held := range c.Copies {
 			if held.Unreadable != "" {
-				fmt.Fprintf(w, "  %s\tunreadable: %s\n", held.Store, held.Unreadable)
+				fmt.Fprintf(w, "  %s\twrong or unreadable: %s\n", held.Store, held.Unreadable)
 			} else {
 				fmt.Fprintf(w, "  %s\t%.16s\t%d keys%s\n", held.Store, held.Digest, held.Keys, note(held.Counted, "which was audited"))
 			}

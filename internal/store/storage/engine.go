@@ -184,17 +184,3 @@ func (e *Engine) Close() error {
 }
 
 func (e *Engine) fail(err error) { e.failed.Do(func() { e.opts.Failed(err) }) }
-
-// Seed writes a copy's state at cell.Seeded into the data folder of a store that
-// has never run. fill must put keys in rising order. Different cells may be
-// seeded at once.
-func Seed(dir string, id cell.ID, fill func(put func(key, value []byte) error) error) error {
-	path, err := makeDir(vfs.Default, dir, stateDir)
-	if err == nil {
-		err = state.Seed(vfs.Default, path, id, fill)
-	}
-	if err != nil {
-		return fmt.Errorf("seed cell %d in %s: %w", id, dir, err)
-	}
-	return nil
-}

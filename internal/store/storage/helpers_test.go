@@ -11,6 +11,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -38,16 +39,19 @@ func open(t testing.TB, opts Options) *Engine {
 	return e
 }
 
-// write appends, syncs and applies one entry that puts n keys.
+// write appends, syncs and applies one entry that puts n new keys.
 func write(t testing.TB, e *Engine, id cell.ID, n int) cell.Mark {
 	t.Helper()
 	c, saved := e.Copy(id)
 	last := cell.Mark{Epoch: 2, Position: saved.Log.Last().Position + 1}
 	var changes kv.Changes
+	var tally integrity.Tally
 	for i := range n {
-		changes = changes.Add(fmt.Appendf(nil, "key %d %d", last.Position, i), fmt.Appendf(nil, "value %d", i))
+		key, value := fmt.Appendf(nil, "key %d %d", last.Position, i), fmt.Appendf(nil, "value %d", i)
+		changes = changes.Add(key, value)
+		tally.Change(key, nil, value)
 	}
-	entries := []cell.Entry{{Epoch: last.Epoch, Changes: changes}}
+	entries := []cell.Entry{{Epoch: last.Epoch, Changes: changes, Digest: tally.AppendDigest(nil, new(c.Digests()).Total())}}
 	c.Append(last.Position, entries)
 	must(t, e.log.Sync())
 	must(t, c.Apply(entries, last))

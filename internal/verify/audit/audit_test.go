@@ -28,6 +28,10 @@ func (memoryView) Applied() cell.Mark            { return cell.Mark{} }
 func (memoryView) CheckFiles(func() error) error { return nil }
 func (v memoryView) Close() error                { v.open.Add(-1); return nil }
 
+func (v memoryView) Audit(visit func(key, value []byte), _ func() error) error {
+	return v.Scan(firstKey, pastLastKey, func(key, value []byte) bool { visit(key, value); return true })
+}
+
 func TestARolledViewReadsLikeTheChangedState(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	key := func() string { return string(rune('a' + random.IntN(12))) }

@@ -41,7 +41,10 @@ var (
 type View interface {
 	kv.Reader
 	Applied() cell.Mark
-	// CheckFiles reads the copy's files past any cache. It calls rest between steps, and stops at its error.
+	// Audit gives every row to visit, in order, and then compares their sums with the log's digests.
+	// It calls rest between steps, and stops at its error.
+	Audit(visit func(key, value []byte), rest func() error) error
+	// CheckFiles reads the copy's files past any cache, and rests likewise.
 	CheckFiles(rest func() error) error
 	Close() error
 }
@@ -343,7 +346,7 @@ func (s *subject) read(pace *pacer, rules *cellgate.Audit, summarize bool) Findi
 		return Finding{Skipped: s.err.Error()}
 	}
 	state := paced{&s.rolled, pace}
-	f, err := digest(state)
+	f, err := digest(paced{&rolled{audited{s.view}, s.changes}, pace})
 	var meta replica.Meta
 	if err == nil {
 		meta, err = replica.ReadMeta(state)

@@ -57,6 +57,18 @@ func (r *rolled) Scan(from, to []byte, visit func(key, value []byte) bool) error
 	return err
 }
 
+// audited is a view whose Scan takes the whole of it, whatever the range, and is an audit too.
+type audited struct{ View }
+
+func (v audited) Scan(_, _ []byte, visit func(key, value []byte) bool) error {
+	var stopped error
+	return v.Audit(func(key, value []byte) {
+		if stopped == nil && !visit(key, value) {
+			stopped = errGivenUp
+		}
+	}, func() error { return stopped })
+}
+
 const (
 	// burst is how long the auditor works before it rests.
 	burst = 2 * time.Millisecond

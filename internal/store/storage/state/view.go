@@ -77,7 +77,7 @@ func (v *View) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 func (v *View) Audit(visit func(key, value []byte), rest func() error) error {
 	a := newAudit(v.snapshot, v.header, integrity.FirstTable, integrity.LastTable)
 	if visit != nil {
-		a.visit = func(key, stored []byte) { visit(key, stored[:len(stored)-integrity.ChecksumBytes]) }
+		a.visit = func(key, stored []byte) { visit(key, uncheckedValue(stored)) }
 	}
 	return v.run(a, rest)
 }

@@ -1,0 +1,86 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+)
+
+// maxListedRows bounds Findings.Keys.
+const maxListedRows = 100
+
+// Findings is all that an audit can say of a wrong state.
+type Findings struct {
+	Applied cell.Mark
+	// Marked says that the running store had found it wrong.
+	Marked bool
+	// Tables has those whose rows do not add up to their digests.
+	Tables []byte
+	// Altered counts the rows that fail their checksums, and Keys has the first of them.
+	Altered int
+	Keys    []string
+}
+
+// Accept takes a wrong state's rows for the truth, in a folder that is not open: they get new checksums, and
+// provisional digests. It refuses a state with which nothing is wrong. A dry run only looks.
+func Accept(fs vfs.FS, dir string, id cell.ID, dryRun bool) (Findings, error) {
+	f := offlineFolder(fs, dir)
+	defer f.Close()
+	live, _, err := f.tidy()
+	n, found := live[id]
+	if err == nil && !found {
+		err = errors.New("the store has no state of that cell")
+	}
+	if err != nil {
+		return Findings{}, err
+	}
+	findings, err := f.examine(n)
+	switch {
+	case err != nil:
+	case !findings.Marked && findings.Altered+len(findings.Tables) == 0:
+		err = errors.New("the copy passes its audit, so there is nothing to accept")
+	case !dryRun:
+		_, err = f.rewrite(n, func(_, stored []byte) ([]byte, error) { return uncheckedValue(stored), nil })
+	}
+	return findings, err
+}
+
+func uncheckedValue(stored []byte) []byte {
+	return stored[:max(0, len(stored)-integrity.ChecksumBytes)]
+}
+
+// examine audits a live state that is not open, and goes on past every fault.
+func (f *Folder) examine(n name) (Findings, error) {
+	s, least, err := f.liveState(n)
+	if err := errors.Join(err, s.recallWrong()); err != nil {
+		return Findings{}, err
+	}
+	db, h, err := s.openToRead(s.path(), least)
+	if err != nil {
+		return Findings{}, err
+	}
+	if h.plain {
+		return Findings{}, errors.Join(fmt.Errorf("%w: start the store once, to migrate it", errPlain), db.Close())
+	}
+	findings := Findings{Applied: h.applied, Marked: !s.Sound()}
+	var found integrity.Digests
+	err = scanStored(db, firstKey, nil, func(key, stored []byte) bool {
+		found.Add(key[0], integrity.Hash(key, uncheckedValue(stored)))
+		if _, err := openRow(key, stored); err != nil {
+			if findings.Altered++; findings.Altered <= maxListedRows {
+				findings.Keys = append(findings.Keys, string(key))
+			}
+		}
+		return true
+	})
+	for table := range integrity.LastTable + 1 {
+		if found.Table(byte(table)) != h.digests.Table(byte(table)) {
+			findings.Tables = append(findings.Tables, byte(table))
+		}
+	}
+	return findings, errors.Join(err, db.Close())
+}
