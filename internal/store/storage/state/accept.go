@@ -71,7 +71,8 @@ func (f *Folder) examine(n name) (Findings, error) {
 	err = scanStored(db, firstKey, nil, func(key, stored []byte) bool {
 		found.Add(key[0], integrity.Hash(key, uncheckedValue(stored)))
 		if _, err := openRow(key, stored); err != nil {
-			if findings.Altered++; findings.Altered <= maxListedRows {
+			findings.Altered++
+			if findings.Altered <= maxListedRows {
 				findings.Keys = append(findings.Keys, string(key))
 			}
 		}

@@ -52,12 +52,14 @@ func (a *audit) step() (more bool, err error) {
 	var wrong error
 	left := auditStepBytes
 	err = scanStored(a.db, a.next, end, func(key, stored []byte) bool {
-		if more = left <= 0; more {
+		more = left <= 0
+		if more {
 			a.next = bytes.Clone(key)
 			return false
 		}
 		var hash uint64
-		if _, hash, wrong = integrity.CheckRow(key, stored); wrong != nil {
+		_, hash, wrong = integrity.CheckRow(key, stored)
+		if wrong != nil {
 			return false
 		}
 		a.found.Add(key[0], hash)
@@ -67,7 +69,8 @@ func (a *audit) step() (more bool, err error) {
 		}
 		return true
 	})
-	if err = cmp.Or(err, wrong); err != nil {
+	err = cmp.Or(err, wrong)
+	if err != nil {
 		return false, err
 	}
 	if more {

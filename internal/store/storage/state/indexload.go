@@ -82,7 +82,8 @@ func (s *State) indexDatabaseLocked(r allowance) (_ *checksumIndex, err error) {
 	db, flushed := s.database(), new(header)
 	fresh, tables := s.unindexed()
 	if db != nil {
-		if flushed, err = readHeader(db); err != nil {
+		flushed, err = readHeader(db)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -92,7 +93,8 @@ func (s *State) indexDatabaseLocked(r allowance) (_ *checksumIndex, err error) {
 			a := newAudit(db, flushed, table, table)
 			a.visit = fresh.put
 			for more := true; more && fresh.tables[table].bytes() <= room; {
-				if more, err = a.step(); err != nil {
+				more, err = a.step()
+				if err != nil {
 					return nil, err
 				}
 			}

@@ -102,7 +102,8 @@ func (m *migration) tell() {
 func (m *migration) migrateOne(n name, size int64) error {
 	var rows int64
 	next, err := m.rewrite(n, func(_, value []byte) ([]byte, error) {
-		if rows++; rows < progressRows {
+		rows++
+		if rows < progressRows {
 			return value, nil
 		}
 		rows = 0

@@ -34,7 +34,8 @@ func (s *State) Prove(key []byte) (value []byte, proven bool, err error) {
 	stored, known := s.recall(key)
 	if !known {
 		filtered := byte(lead(key)) != s.folder.Sparse || s.size.Load() <= uint64(s.folder.MemoryBytes/cachedFilterShare)
-		if stored, err = s.seek(key, filtered); err != nil {
+		stored, err = s.seek(key, filtered)
+		if err != nil {
 			return nil, false, err
 		}
 	}
@@ -56,7 +57,8 @@ func (s *State) Reread(key []byte) ([]byte, error) {
 		return nil, s.readFailed(err)
 	}
 	if !found {
-		if stored, err = s.seek(key, false); err != nil {
+		stored, err = s.seek(key, false)
+		if err != nil {
 			return nil, err
 		}
 	}

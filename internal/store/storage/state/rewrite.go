@@ -43,7 +43,8 @@ func (s *State) buildFrom(db *pebble.DB, from *header, valueOf func(key, stored 
 		var failure error
 		err := scanStored(db, firstKey, nil, func(key, stored []byte) bool {
 			var value []byte
-			if value, failure = valueOf(key, stored); failure == nil && len(value) > 0 {
+			value, failure = valueOf(key, stored)
+			if failure == nil && len(value) > 0 {
 				failure = put(key, value)
 			}
 			return failure == nil
