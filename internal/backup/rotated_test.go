@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,15 +16,25 @@ func TestFeedLosesNoRowToAFileThatIsRotatedAway(t *testing.T) {
 		"removed": os.Remove,
 		"renamed": func(path string) error { return os.Rename(path, path+".1") },
 		"moved":   func(path string) error { return os.Rename(path, filepath.Join(t.TempDir(), "rows.csv")) },
+		"its folder": func(path string) error {
+			return errors.Join(os.Rename(filepath.Dir(path), filepath.Dir(path)+".1"), os.Mkdir(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600))
+		},
+		"a folder above": func(path string) error {
+			above := filepath.Dir(filepath.Dir(path))
+			return errors.Join(os.Rename(above, above+".1"), os.MkdirAll(filepath.Dir(path), 0o700))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, time.Hour, func(w *world) {
-				path, ended := filepath.Join(w.TempDir(), "rows.csv"), make(chan error)
+				path, ended := filepath.Join(w.TempDir(), "exports", "today", "rows.csv"), make(chan error)
+				must(0, os.MkdirAll(filepath.Dir(path), 0o700))
 				w.putRow("row1", "a")
 				go func() { ended <- w.followTable(path, tableWithDeletes(), 10*time.Second) }()
 				time.Sleep(time.Second)
 				compressed := must(os.ReadFile(path))
+				cursor := must(os.ReadFile(path + ".cursor"))
 				must(0, rotate(path))
+				must(0, os.WriteFile(path+".cursor", cursor, 0o600)) // It does not go with the folder.
 				w.putRow("row2", "b")
 				if err := <-ended; err == nil || !strings.Contains(err.Error(), "renamed or removed") {
 					w.Error("the feed ends with", err)

@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
-	"path/filepath"
 	"syscall"
 
 	"github.com/ferrowise/cellgate"
@@ -39,8 +38,8 @@ type fileEnd struct {
 type rowFile struct {
 	*os.File
 	format Format
-	// entry is where it was listed when the feed began.
-	entry dirEntry
+	// path is where it was when the feed began.
+	path string
 	// intact says that no power loss can have taken a block of it.
 	intact bool
 }
@@ -56,28 +55,28 @@ func asRowFile(out io.Writer, format Format) (*rowFile, error) {
 		return nil, err
 	}
 	f := &rowFile{File: file, format: format}
-	f.entry = f.presentEntry()
+	f.path = f.presentPath()
 	return f, nil
 }
 
 func (f *rowFile) link() string { return fmt.Sprint("/dev/fd/", f.Fd()) }
 
-// dirEntry is a file's name in its folder. It stays the same if that folder is moved.
-type dirEntry struct {
-	folder uint64
-	name   string
-}
-
-// presentEntry is zero on a system that does not tell it, and has no folder if that may not be looked at.
-func (f *rowFile) presentEntry() dirEntry {
+// presentPath is empty on a system that does not tell it.
+func (f *rowFile) presentPath() string {
 	path, _ := os.Readlink(f.link())
-	folder, name := filepath.Split(path)
-	var stat syscall.Stat_t
-	_ = syscall.Stat(folder, &stat)
-	return dirEntry{stat.Ino, name}
+	return path
 }
 
-var errMoved = errors.New("the output has been renamed or removed, so rows written to it could be lost: run the feed again, into the file that is to have them")
+// moved reports whether the file, or any folder above it, has been renamed, with no link left by which the old path leads to it.
+func (f *rowFile) moved(own os.FileInfo) bool {
+	if f.presentPath() == f.path {
+		return false
+	}
+	there, err := os.Stat(f.path)
+	return err != nil || !os.SameFile(own, there)
+}
+
+var errMoved = errors.New("the output or its folder has been renamed or removed, so rows written to it could be lost: run the feed again, into the file that is to have them")
 
 // checkInPlace fails if the file has been rotated away. To wait for its removal would be too late: it is compressed before that.
 func (f *rowFile) checkInPlace(saved fileEnd) error {
@@ -86,7 +85,7 @@ func (f *rowFile) checkInPlace(saved fileEnd) error {
 		return err
 	}
 	stat := info.Sys().(*syscall.Stat_t)
-	if f.presentEntry() != f.entry || saved.Named && stat.Ino == saved.Inode && stat.Nlink == 0 {
+	if f.moved(info) || saved.Named && stat.Ino == saved.Inode && stat.Nlink == 0 {
 		return errMoved
 	}
 	return nil

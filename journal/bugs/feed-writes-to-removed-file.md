@@ -20,3 +20,13 @@ No feed can see that `copytruncate`, or an editor, has dropped rows that came af
 ## A regression
 
 The fix compared the file's whole path, so an independent tester of it stopped a feed by renaming a folder above the file. It now compares the file's name and its folder's inode, for one more stat at each save. `TestFeedGoesOnWhenAFolderAboveItsFileIsRenamed` shows it.
+
+## That fix lost rows
+
+With `mv out out.1; mkdir out`, the name and the folder's inode stay the same. The feed wrote on into `out.1`, and all 50 rows between its compression and its removal were lost.
+
+The question is whether a reader who opens the old path gets this file, and the feed now asks just that, once the path has changed. A folder that is moved with a link left in its place still passes.
+To compare the whole path alone would have been as safe, and would have brought the needless exit back.
+
+Not covered: a shell loop that opens the file once for all runs goes on in a renamed file, since a new run cannot tell that from an operator who has moved it on purpose.
+`TestFeedLosesNoRowToAFileThatIsRotatedAway` has the two new cases.
