@@ -68,19 +68,32 @@ func (e *Export) Follow(ctx context.Context, path string) error {
 	if err == nil && f.Begun > f.Cut && e.Table.Deleted != nil {
 		err = f.finishBegun(ctx)
 	}
-	for checked := time.Now(); err == nil; {
-		var m *archive.Manifest
-		m, err = e.Archive.NewestAbove(ctx, max(f.Cut+1, f.Begun)-1)
-		if err == nil && m != nil {
-			err, checked = f.give(ctx, m), time.Now()
-		} else if err == nil && time.Since(checked) > quietEvery {
-			err, checked = e.Archive.Check(ctx), time.Now()
+	for checked := (time.Time{}); err == nil; {
+		quiet, cut := time.Since(checked) > quietEvery, f.Cut
+		err = f.poll(ctx, quiet)
+		if quiet || f.Cut != cut {
+			checked = time.Now()
 		}
 		if !clock.Sleep(ctx, followEvery) {
 			return nil
 		}
 	}
 	return err
+}
+
+// poll gives the newest cut, if it is new. Listings cost more than reads, so unless it is thorough it lists only once another cut is announced.
+func (f *feed) poll(ctx context.Context, thorough bool) error {
+	if announced, err := f.Archive.Announced(ctx); err != nil || announced == f.Cut && !thorough {
+		return err
+	}
+	switch m, err := f.Archive.NewestAbove(ctx, max(f.Cut+1, f.Begun)-1); {
+	case m != nil:
+		return f.give(ctx, m)
+	case err == nil && thorough:
+		return f.Archive.Check(ctx)
+	default:
+		return err
+	}
 }
 
 // lockCursor keeps a second feed out, which would take a row that is being written for a torn one, and cut it

@@ -21,6 +21,8 @@ type kept struct {
 	// shrunk is a folder that was seen to list less at shrunkAt, after the last survey that has ended began.
 	shrunk   string
 	shrunkAt time.Time
+	// lasting says that a later listing has not made up for that.
+	lasting bool
 	// condemned counts the times that the newest cut was found faulty, as earlier ones then may be.
 	condemned int
 	// found is the result of the last survey, or of the present one if only that has met a loss.
@@ -57,6 +59,7 @@ func (c *Coordinator) listKept(ctx context.Context, p *progress, t *tenure) {
 		t.kept.listFailure = textOf(err)
 		if err == nil {
 			t.kept.inventory, t.kept.listedFor = inventory, since
+			t.kept.lasting = inventory.Lacks(t.kept.shrunk)
 		}
 		if shrunk != "" {
 			t.kept.shrunk, t.kept.shrunkAt = shrunk, time.Now()
@@ -119,11 +122,11 @@ func (p *progress) damagedUnder(setting failover.Backup) bool {
 	return p.news.Damage != "" && at.After(setting.Since) && time.Since(at) < setting.Retain
 }
 
-// describe returns what is known. A folder that has shrunk is told of if the survey that it caused is slow.
+// describe returns what is known. A folder that stays shrunk is told of if the survey that it caused is slow.
 func (k *kept) describe() admin.KeptCuts {
 	s := k.found
 	s.Failure = max(k.listFailure, k.surveyFailure)
-	if k.shrunk != "" && time.Since(k.shrunkAt) > listEvery {
+	if k.lasting {
 		s.Shrunk = k.shrunk
 	}
 	return s

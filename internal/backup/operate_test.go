@@ -2,47 +2,19 @@ package backup_test
 
 import (
 	"encoding/json"
-	"io"
-	"net/http"
-	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 )
-
-// emptyBucket serves as much of S3 as `backup start` needs to make and abandon an archive, and returns its URL.
-func emptyBucket(t *testing.T) string {
-	var objects sync.Map
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Last-Modified", "Thu, 01 Jan 2026 00:00:00 GMT")
-		data, found := objects.Load(r.URL.Path)
-		switch {
-		case r.Method == http.MethodPut:
-			objects.Store(r.URL.Path, must(io.ReadAll(r.Body)))
-		case r.Method == http.MethodPost:
-			must(io.WriteString(w, "<DeleteResult></DeleteResult>"))
-		case r.URL.Query().Has("list-type"):
-			must(io.WriteString(w, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"))
-		case found:
-			must(w.Write(data.([]byte)))
-		default:
-			http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
-		}
-	}))
-	t.Cleanup(server.Close)
-	return "s3://bucket/prefix?endpoint=" + server.URL
-}
 
 // TestOperatorsMistakes ends with a restore into the same nodes, emptied, behind gateways and routers that run on.
 func TestOperatorsMistakes(t *testing.T) {
@@ -55,9 +27,7 @@ func TestOperatorsMistakes(t *testing.T) {
 	c.run("backup", "start", "--to", url)
 
 	// The command has keys for the new place, and the nodes have none.
-	t.Setenv("AWS_ACCESS_KEY_ID", "key")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	c.refuses("is back", "backup", "start", "--to", emptyBucket(t))
+	c.refuses("is back", "backup", "start", "--to", s3test.NewMock(t).URL("prefix"))
 	c.awaitCut()
 	if s := must(c.Status(t.Context())); s.Backup.URL != url || !s.Backup.On {
 		t.Errorf("after a start that failed, the backup is %+v", s.Backup)
@@ -138,13 +108,8 @@ func (c *cluster) depositToMany() {
 }
 
 func TestArchiveOfEe73f9bRestores(t *testing.T) {
-	folder := t.TempDir()
-	must(exec.CommandContext(t.Context(), "tar", "xzf", "testdata/ee73f9b.tar.gz", "-C", folder).Output())
-	url := "file://" + folder
-	lines := slices.Sorted(strings.Lines(must(try(t, "export", "entries", "--from", url))))
-	if got := strings.Join(lines, ""); got != string(must(os.ReadFile("testdata/ee73f9b-entries.csv"))) {
-		t.Errorf("the export is not the one that ee73f9b gave:\n%s", got)
-	}
+	url := unpack(t, "ee73f9b")
+	wantExport(t, "ee73f9b-entries.csv", "entries", "--from", url)
 	c := newCluster(t, lab.Options{Stores: 1})
 	c.run("restore", "--from", url)
 	for id, ledger := range ledgers(t, exportEntries(t, url)) {

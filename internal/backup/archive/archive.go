@@ -29,6 +29,8 @@ type Archive struct {
 	label
 	URL    string
 	bucket bucket
+	// patience is nil unless calls that fail are repeated.
+	patience *patience
 }
 
 // label is the first object of an archive.
@@ -92,7 +94,7 @@ func (a *Archive) create(ctx context.Context) error {
 
 func (a *Archive) holdsOnly(ctx context.Context, claim string) error {
 	var found string
-	err := a.list(ctx, "", "", func(name string) bool {
+	err := a.scan(ctx, "", "", func(name string) bool {
 		if name != claim {
 			found = name
 		}
@@ -116,26 +118,27 @@ func (a *Archive) holdsOnly(ctx context.Context, claim string) error {
 // Abandon removes an archive that has no cut, so that its place is empty again.
 func (a *Archive) Abandon(ctx context.Context) error {
 	names, hasCut := []string{labelName, claimPrefix + a.ID}, false
-	err := a.list(ctx, a.ID+"/", "", func(name string) bool {
+	err := a.scan(ctx, a.ID+"/", "", func(name string) bool {
 		names, hasCut = append(names, name), strings.HasPrefix(name, a.manifests())
 		return !hasCut
 	})
-	err = cmp.Or(err, a.Check(ctx))
-	if err != nil || hasCut {
+	announced, unknown := a.Announced(ctx)
+	err = cmp.Or(err, unknown, a.Check(ctx))
+	if err != nil || hasCut || announced != 0 {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return a.fault(labelName, a.bucket.remove(ctx, names))
+	return a.remove(ctx, names)
 }
 
 // Open opens the archive at a URL.
-func Open(ctx context.Context, url string) (*Archive, error) {
+func Open(ctx context.Context, url string) (*Archive, error) { return open(ctx, url, nil) }
+
+func open(ctx context.Context, url string, p *patience) (*Archive, error) {
 	b, err := openBucket(url)
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{URL: url, bucket: b}
+	a := &Archive{URL: url, bucket: b, patience: p}
 	if err := a.getCoded(ctx, labelName, a.code); err != nil {
 		return nil, fmt.Errorf("cannot open an archive: %w", err)
 	}
@@ -152,11 +155,13 @@ func OpenOwn(ctx context.Context, url, id string) (*Archive, error) {
 	return a, a.Check(ctx)
 }
 
+var errReplaced = errors.New("the place now holds another archive")
+
 // Check makes sure that the place still holds this archive.
 func (a *Archive) Check(ctx context.Context) error {
 	var found label
 	if err := a.getCoded(ctx, labelName, found.code); err != nil || found.ID == a.ID {
 		return err
 	}
-	return a.fault(labelName, errors.New("the place now holds another archive"))
+	return a.fault(labelName, errReplaced)
 }

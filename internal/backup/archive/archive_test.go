@@ -61,7 +61,7 @@ func testOwnership(t *testing.T, url, neighbour string) {
 	}
 	// A writer that has yet to look at the label again.
 	must(old.PutBundle(ctx, 1, nil))
-	must(0, next.list(ctx, next.ID+"/", "", func(name string) bool { t.Error("the old writer reached the new archive:", name); return false }))
+	must(0, next.scan(ctx, next.ID+"/", "", func(name string) bool { t.Error("the old writer reached the new archive:", name); return false }))
 	if old.Abandon(ctx) == nil || next.Check(ctx) != nil {
 		t.Error("the old writer removed the new archive")
 	}
@@ -114,7 +114,7 @@ func TestPageThatIsNoListingFails(t *testing.T) {
 	for _, page := range []string{"<html><body>Closed for now</body></html>", "<Error><Code>SlowDown</Code></Error>"} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, page) }))
 		defer server.Close()
-		if must(openBucket("s3://bucket?endpoint="+server.URL)).list(t.Context(), "", "", func(string) bool { return true }) == nil {
+		if must(openBucket("s3://bucket?endpoint="+server.URL)).list(t.Context(), listing{}, func(string) bool { return true }) == nil {
 			t.Errorf("%s passes for a listing", page)
 		}
 	}

@@ -14,17 +14,31 @@ import (
 // ErrMissing means that an object is not in the archive.
 var ErrMissing = errors.New("missing")
 
+// PlaceError is any error of a call to an archive's place, as opposed to one of the caller's own.
+type PlaceError struct{ error }
+
+func (e *PlaceError) Unwrap() error { return e.error }
+
 // bucket holds objects, whose names have slashes as a file's path does.
 type bucket interface {
 	// put stores an object durably and as one step.
 	put(ctx context.Context, name string, data []byte) error
 	get(ctx context.Context, name string) ([]byte, error)
+	// confirm fails unless data, which get has returned, is what is stored, and was not spoilt on its way.
+	confirm(ctx context.Context, name string, data []byte) error
 	// find returns ErrMissing unless an object is there.
 	find(ctx context.Context, name string) error
-	// list visits the names in a folder and beneath it that sort above after, in order,
-	// until visit returns false. The folder is empty or ends in a slash.
-	list(ctx context.Context, folder, after string, visit func(name string) bool) error
+	// list visits names in any order, until visit returns false.
+	list(ctx context.Context, l listing, visit func(name string) bool) error
 	remove(ctx context.Context, names []string) error
+}
+
+// listing asks for the names in a folder and beneath it.
+type listing struct {
+	// folder is empty or ends in a slash. Names up to after may be left out.
+	folder, after string
+	// shallow asks for a subfolder's name, with its slash, in place of what it holds.
+	shallow bool
 }
 
 // Resolve checks an archive's URL, and writes into it the S3 endpoint and region that
@@ -70,5 +84,9 @@ func openBucket(location string) (bucket, error) {
 	if u.Scheme == "file" {
 		return folder(u.Path), nil
 	}
-	return openS3(u)
+	b, err := openS3(u)
+	if err != nil {
+		return nil, &PlaceError{err}
+	}
+	return b, nil
 }

@@ -258,7 +258,7 @@ func (c *Checker) Listed(ctx context.Context, m *Manifest) (bool, error) {
 		}
 	}
 	found := func(name string) bool { delete(wanted, maphash.String(c.seed, name)); return true }
-	if err := errors.Join(a.list(ctx, a.bundles(), a.bundlesFrom(oldest), found), a.list(ctx, a.allSnapshots(), "", found)); err != nil {
+	if err := errors.Join(a.scan(ctx, a.bundles(), a.bundlesFrom(oldest), found), a.scan(ctx, a.allSnapshots(), "", found)); err != nil {
 		return false, err
 	}
 	if len(wanted) > 0 {

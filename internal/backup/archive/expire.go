@@ -1,8 +1,8 @@
 package archive
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"hash/maphash"
 	"math"
@@ -36,7 +36,31 @@ func (a *Archive) retentionName(r Retention) string {
 
 // PutRetention records a setting, so that a controller which has gone back to an earlier one deletes nothing that it keeps.
 func (a *Archive) PutRetention(ctx context.Context, r Retention) error {
-	return a.put(ctx, a.retentionName(r), nil)
+	name := a.retentionName(r)
+	latest, err := a.getPointer(ctx, a.retained())
+	if err == nil {
+		err = a.put(ctx, name, nil)
+	}
+	if err != nil || latest != "" && latest <= name {
+		return err
+	}
+	return a.putPointer(ctx, a.retained(), name)
+}
+
+// retained points to the latest setting.
+func (a *Archive) retained() string { return a.ID + "/retained" }
+
+// settings names those that are recorded, latest first.
+func (a *Archive) settings(ctx context.Context) ([]string, error) {
+	latest, err := a.getPointer(ctx, a.retained())
+	if err != nil {
+		return nil, err
+	}
+	names, err := a.sorted(ctx, listing{folder: a.retentions()})
+	if err == nil && latest != "" && !slices.Contains(names, latest) {
+		err = a.confirmGone(ctx, latest)
+	}
+	return names, err
 }
 
 // periodInName gives zero for a stray file.
@@ -45,26 +69,30 @@ func periodInName(retention string) time.Duration {
 	return time.Duration(period)
 }
 
-// LastRetention returns the period of the latest setting that this place lists, or zero.
-func (a *Archive) LastRetention(ctx context.Context) (period time.Duration, err error) {
-	err = a.list(ctx, a.retentions(), "", func(name string) bool { period = periodInName(name); return period == 0 })
-	return period, err
+// LastRetention returns the period of the latest setting in this place, or zero.
+func (a *Archive) LastRetention(ctx context.Context) (time.Duration, error) {
+	names, err := a.settings(ctx)
+	names = slices.DeleteFunc(names, func(name string) bool { return periodInName(name) == 0 })
+	if err != nil || len(names) == 0 {
+		return 0, err
+	}
+	return periodInName(names[0]), nil
 }
 
 // longestSince returns the longest period of a recorded setting and those after it.
-func (a *Archive) longestSince(ctx context.Context, r Retention) (time.Duration, error) {
-	own, found, longest := a.retentionName(r), false, r.Period
-	err := a.list(ctx, a.retentions(), "", func(name string) bool {
-		found, longest = name == own, max(longest, periodInName(name))
-		return !found
-	})
-	if err == nil && !found {
-		err = a.fault(own, errNotListed)
+func (a *Archive) longestSince(ctx context.Context, r Retention) (longest time.Duration, err error) {
+	names, err := a.settings(ctx)
+	if err != nil {
+		return 0, err
 	}
-	return longest, err
+	own := a.retentionName(r)
+	for _, name := range names {
+		if longest = max(longest, periodInName(name)); name == own {
+			return longest, nil
+		}
+	}
+	return 0, a.fault(own, errNotListed)
 }
-
-var errNotListed = errors.New("it was written, but the archive does not list it")
 
 // Expirer removes what no kept cut needs. It reads every kept manifest to know that, and
 // remembers them by folder, so that each is read about once. It is for one goroutine.
@@ -72,7 +100,14 @@ type Expirer struct {
 	archive *Archive
 	seed    maphash.Seed
 	// folders is by a hash of the names of a folder's kept manifests.
-	folders map[uint64]*floors
+	folders map[uint64]*needs
+}
+
+// needs is what some manifests say.
+type needs struct {
+	floors *floors
+	// before has the other manifests that those follow.
+	before []string
 }
 
 // floors has, for each cell, the lowest Seq of its snapshots that is needed. Its later bundles have higher ones.
@@ -103,9 +138,17 @@ func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, now
 	if err != nil || expired == nil {
 		return err
 	}
-	needed, err := e.floorsOf(ctx, kept)
+	needed, err := e.needsOf(ctx, kept)
 	if err != nil {
 		return err
+	}
+	// A kept cut that the listing has left out may need more than the others.
+	for _, name := range needed.before {
+		if _, listed := slices.BinarySearch(kept, name); !listed && name > a.manifestName(newest) && name < kept[len(kept)-1] {
+			if err := a.confirmGone(ctx, name); err != nil {
+				return err
+			}
+		}
 	}
 	if err := confirm(); err != nil {
 		return err
@@ -118,9 +161,7 @@ func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, now
 		if err := confirm(); err != nil {
 			return err
 		}
-		removing, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		return a.fault(names[0], a.bucket.remove(removing, names))
+		return a.remove(ctx, names)
 	}
 	// Manifests go first, so that none is left without its objects.
 	for names := range slices.Chunk(expired, removeAtOnce) {
@@ -128,19 +169,20 @@ func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, now
 			return err
 		}
 	}
-	for id, seq := range needed {
+	for id, seq := range needed.floors {
 		if err := e.removeBeneath(ctx, a.snapshots(cell.ID(id)), a.snapshotsFrom(cell.ID(id), seq), remove); err != nil {
 			return err
 		}
 	}
-	return e.removeBeneath(ctx, a.bundles(), a.bundlesFrom(slices.Min(needed[:])), remove)
+	return e.removeBeneath(ctx, a.bundles(), a.bundlesFrom(slices.Min(needed.floors[:])), remove)
 }
 
 // sortCuts keeps newest, the cut that a restore at a time would take, and all that are later by number or by time.
 // A cut has expired only if both it and that one were listed, so a short listing expires less.
 func (e *Expirer) sortCuts(ctx context.Context, newest *Manifest, at time.Time) (kept, expired []string, err error) {
 	own, ownListed, reached := e.archive.manifestName(newest), false, false
-	err = e.archive.list(ctx, e.archive.manifests(), "", func(name string) bool {
+	names, err := e.archive.sorted(ctx, listing{folder: e.archive.manifests()})
+	for _, name := range names {
 		switch _, taken, ok := e.archive.parseManifestName(name); {
 		case !ok:
 		case reached && !taken.After(at):
@@ -149,20 +191,19 @@ func (e *Expirer) sortCuts(ctx context.Context, newest *Manifest, at time.Time) 
 			kept, ownListed = append(kept, name), ownListed || name == own
 			reached = reached || ownListed && !taken.After(at)
 		}
-		return true
-	})
+	}
 	if err == nil && !ownListed {
 		err = e.archive.fault(own, errNotListed)
 	}
 	return kept, expired, err
 }
 
-// floorsOf fails unless it can read every one of some manifests, which are in order.
-func (e *Expirer) floorsOf(ctx context.Context, names []string) (*floors, error) {
+// needsOf fails unless it can read every one of some manifests, which are in order.
+func (e *Expirer) needsOf(ctx context.Context, names []string) (*needs, error) {
 	if e.folders == nil {
-		e.folders = map[uint64]*floors{}
+		e.folders = map[uint64]*needs{}
 	}
-	all, used := noFloors(), map[uint64]*floors{}
+	all, used := &needs{floors: noFloors()}, map[uint64]*needs{}
 	for len(names) > 0 {
 		n := 1
 		for n < len(names) && path.Dir(names[n]) == path.Dir(names[0]) {
@@ -170,31 +211,35 @@ func (e *Expirer) floorsOf(ctx context.Context, names []string) (*floors, error)
 		}
 		key := maphash.String(e.seed, strings.Join(names[:n], "\n"))
 		if e.folders[key] == nil {
-			f, err := e.readFloors(ctx, names[:n])
+			f, err := e.readNeeds(ctx, names[:n])
 			if err != nil {
 				return nil, err
 			}
 			e.folders[key] = f
 		}
 		used[key], names = e.folders[key], names[n:]
-		for id, seq := range used[key] {
-			all.lower(id, seq)
+		all.before = append(all.before, used[key].before...)
+		for id, seq := range used[key].floors {
+			all.floors.lower(id, seq)
 		}
 	}
 	e.folders = used
 	return all, nil
 }
 
-func (e *Expirer) readFloors(ctx context.Context, names []string) (*floors, error) {
-	f := noFloors()
+func (e *Expirer) readNeeds(ctx context.Context, names []string) (*needs, error) {
+	f := &needs{floors: noFloors()}
 	for _, name := range names {
 		m, err := e.archive.getManifest(ctx, name)
 		if err != nil {
 			return nil, err
 		}
-		for id := range f {
+		if !slices.Contains(names, m.Before) {
+			f.before = append(f.before, m.Before)
+		}
+		for id := range f.floors {
 			// The second bound spares what is being uploaded for later cuts, whose numbers are above it.
-			f.lower(id, min(m.Snapshot(cell.ID(id)).Seq, m.Cut*SeqsPerCut))
+			f.floors.lower(id, min(m.Snapshot(cell.ID(id)).Seq, m.Cut*SeqsPerCut))
 		}
 	}
 	return f, nil
@@ -202,20 +247,19 @@ func (e *Expirer) readFloors(ctx context.Context, names []string) (*floors, erro
 
 // removeBeneath removes a folder's objects that sort beneath end.
 func (e *Expirer) removeBeneath(ctx context.Context, folder, end string, remove func([]string) error) error {
-	for after := ""; ; {
-		var names []string
-		err := e.archive.list(ctx, folder, after, func(name string) bool {
-			if name < end {
-				names = append(names, name)
-			}
-			return name < end && len(names) < removeAtOnce
-		})
-		if err != nil || names == nil {
-			return err
+	var names []string
+	var failure error
+	err := e.archive.walk(ctx, folder, "", func(name string) bool {
+		if name < end {
+			names = append(names, name)
 		}
-		if err := remove(names); err != nil {
-			return err
+		if len(names) == removeAtOnce {
+			names, failure = nil, remove(names)
 		}
-		after = names[len(names)-1]
+		return name < end && failure == nil
+	})
+	if err != nil || names == nil {
+		return cmp.Or(err, failure)
 	}
+	return remove(names)
 }

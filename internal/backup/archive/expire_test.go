@@ -19,11 +19,11 @@ type shortListings struct {
 	names  int
 }
 
-func (b shortListings) list(ctx context.Context, folder, after string, visit func(string) bool) error {
+func (b shortListings) list(ctx context.Context, l listing, visit func(string) bool) error {
 	n := 0
-	return b.bucket.list(ctx, folder, after, func(name string) bool {
+	return b.bucket.list(ctx, l, func(name string) bool {
 		n++
-		return (n <= b.names || !strings.HasSuffix(folder, b.folder)) && visit(name)
+		return (n <= b.names || !strings.HasSuffix(l.folder, b.folder)) && visit(name)
 	})
 }
 

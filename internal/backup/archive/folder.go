@@ -119,12 +119,15 @@ func (f folder) find(ctx context.Context, name string) error {
 	return err
 }
 
-func (f folder) list(ctx context.Context, dir, after string, visit func(string) bool) error {
-	_, err := f.walk(ctx, dir, after, visit)
+// confirm has nothing to do: a file system gives a file's bytes, or an error.
+func (folder) confirm(context.Context, string, []byte) error { return nil }
+
+func (f folder) list(ctx context.Context, l listing, visit func(string) bool) error {
+	_, err := f.walk(ctx, l.folder, l, visit)
 	return err
 }
 
-func (f folder) walk(ctx context.Context, dir, after string, visit func(string) bool) (more bool, err error) {
+func (f folder) walk(ctx context.Context, dir string, l listing, visit func(string) bool) (more bool, err error) {
 	files, err := detached(ctx, f, func() ([]os.DirEntry, error) { return os.ReadDir(f.path(dir)) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return true, nil
@@ -134,9 +137,11 @@ func (f folder) walk(ctx context.Context, dir, after string, visit func(string) 
 		switch name := dir + files[i].Name(); {
 		case strings.HasPrefix(files[i].Name(), "."), name == "lost+found":
 		case !files[i].IsDir():
-			more = name <= after || visit(name)
-		case name+"/" > after || strings.HasPrefix(after, name+"/"):
-			more, err = f.walk(ctx, name+"/", after, visit)
+			more = visit(name)
+		case l.shallow:
+			more = visit(name + "/")
+		case name+"/" > l.after || strings.HasPrefix(l.after, name+"/"):
+			more, err = f.walk(ctx, name+"/", l, visit)
 		}
 	}
 	return more, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -23,51 +24,95 @@ type Inventory struct {
 	oldest      *Manifest
 	bundlesFrom string
 	folders     map[string]tally
+	// lacking has the earlier tally of each folder that has shown less ever since.
+	lacking map[string]tally
 }
 
-// tally counts a folder's objects, and names the last.
+// tally counts a folder's objects, and names the first and the last.
 type tally struct {
-	objects int
-	last    string
+	objects     int
+	first, last string
 }
 
-// TakeInventory lists the cuts since a time, and their objects. It also names a folder that shows less than it did in
-// the last inventory, which may be nil. A listing may be short, and objects expire, so only a Survey can condemn a cut.
+func (t tally) with(name string) tally {
+	return tally{t.objects + 1, min(cmp.Or(t.first, name), name), max(t.last, name)}
+}
+
+// recount tallies what a listing still shows of some earlier tallies.
+type recount struct{ was, still map[string]tally }
+
+func (r recount) add(folder, name string) {
+	if was := r.was[folder]; was.first <= name && name <= was.last {
+		r.still[folder] = r.still[folder].with(name)
+	}
+}
+
+// shrunk returns the earlier tallies of the folders that show less.
+func (r recount) shrunk() map[string]tally {
+	shrunk := map[string]tally{}
+	for folder, was := range r.was {
+		if r.still[folder].objects < was.objects {
+			shrunk[folder] = was
+		}
+	}
+	return shrunk
+}
+
+// TakeInventory lists the cuts since a time, and their objects. It also names a folder that shows less than it did in the last
+// inventory, which may be nil. It fails if it can tell that a listing is short. Since it cannot always, only a Survey can condemn a cut.
 func (a *Archive) TakeInventory(ctx context.Context, since time.Time, last *Inventory) (inv *Inventory, shrunk string, err error) {
 	inv, last = &Inventory{archive: a, folders: map[string]tally{}}, cmp.Or(last, &Inventory{archive: a})
 	if err := inv.listCuts(ctx, since, last.cuts); err != nil {
 		return nil, "", err
 	}
+	var unlisted []string
 	if len(inv.gone) > 0 && !slices.Equal(inv.gone, last.gone[max(0, len(last.gone)-len(inv.gone)):]) {
-		shrunk = a.manifests()
+		shrunk, unlisted = a.manifests(), []string{inv.gone[0], inv.gone[len(inv.gone)-1]}
 	}
-	still := map[string]int{}
+	known, lacked := recount{last.folders, map[string]tally{}}, recount{last.lacking, map[string]tally{}}
 	count := func(name string) bool {
 		folder := path.Dir(name)
-		if name <= last.folders[folder].last && last.covers(name) {
-			still[folder]++
-		}
+		known.add(folder, name)
+		lacked.add(folder, name)
 		if inv.covers(name) {
-			inv.folders[folder] = tally{inv.folders[folder].objects + 1, name}
+			inv.folders[folder] = inv.folders[folder].with(name)
 		}
 		return true
 	}
 	// A place that is unmounted lists nothing, so its label is looked for too.
-	if err := errors.Join(a.list(ctx, a.bundles(), "", count), a.list(ctx, a.allSnapshots(), "", count), a.Check(ctx)); err != nil {
+	if err := errors.Join(a.scan(ctx, a.bundles(), "", count), a.scan(ctx, a.allSnapshots(), "", count), a.Check(ctx)); err != nil {
 		return nil, "", err
 	}
-	for folder, was := range last.folders {
-		if still[folder] < was.objects {
-			shrunk = max(shrunk, folder)
+	inv.lacking = lacked.shrunk()
+	maps.DeleteFunc(inv.lacking, func(_ string, was tally) bool { return !inv.covers(was.last) })
+	for folder, was := range known.shrunk() {
+		shrunk, inv.lacking[folder] = max(shrunk, folder), cmp.Or(inv.lacking[folder], was)
+		if still := known.still[folder]; still.last != was.last {
+			unlisted = append(unlisted, was.last)
+		} else if still.first != was.first {
+			unlisted = append(unlisted, was.first)
+		}
+	}
+	for _, name := range unlisted[:min(len(unlisted), maxSought)] {
+		if err := a.confirmGone(ctx, name); err != nil {
+			return nil, "", err
 		}
 	}
 	return inv, shrunk, nil
 }
 
+// maxSought is how many of the objects that a listing lacks are asked for by name.
+const maxSought = 16
+
+// Lacks reports whether a folder that has shrunk still shows less than it once did.
+func (inv *Inventory) Lacks(folder string) bool {
+	return inv.lacking[folder].objects > 0 || folder == inv.archive.manifests() && len(inv.gone) > 0
+}
+
 func (inv *Inventory) listCuts(ctx context.Context, since time.Time, known []string) error {
 	a := inv.archive
-	var listed []string
-	if err := a.list(ctx, a.manifests(), "", func(name string) bool { listed = append(listed, name); return true }); err != nil {
+	listed, err := a.sorted(ctx, listing{folder: a.manifests()})
+	if err != nil {
 		return err
 	}
 	expired, err := a.expiredThrough(ctx)

@@ -110,14 +110,26 @@ func (m *Manifest) Snapshot(id cell.ID) (latest *msg.Snapshot) {
 	return latest
 }
 
-// Times says when the cut was taken, by the homes' clocks: it holds the writes
-// from before earliest, and none from after latest.
+// Times says when the cut was taken, by the homes' clocks: it holds the writes that
+// were acknowledged before earliest, and none from after latest.
 func (m *Manifest) Times() (earliest, latest time.Time) {
 	first, last := int64(math.MaxInt64), int64(0)
 	for _, h := range m.Heads {
 		first, last = min(first, h.UnixMicro), max(last, h.UnixMicro)
 	}
 	return time.UnixMicro(cmp.Or(m.Earliest, first)).UTC(), time.UnixMicro(cmp.Or(m.Latest, last)).UTC()
+}
+
+// WholeBefore returns a time such that the cut holds every write that is dated earlier. A cell at a
+// standstill may have logged writes that commit only later, and all that is known of those is that they follow its last mark.
+func (m *Manifest) WholeBefore() time.Time {
+	whole, _ := m.Times()
+	for _, s := range m.Standstills {
+		if marked := time.UnixMicro(m.Heads[s.Cell].UnixMicro).UTC(); marked.Before(whole) {
+			whole = marked
+		}
+	}
+	return whole
 }
 
 func (m *Manifest) code(c *codec.Coder) {
@@ -150,32 +162,6 @@ func (a *Archive) parseManifestName(name string) (cut uint64, latest time.Time, 
 // Link has a manifest name the one before it.
 func (a *Archive) Link(m, before *Manifest) { m.Before = a.manifestName(before) }
 
-// PutManifest makes a cut restorable.
-func (a *Archive) PutManifest(ctx context.Context, m *Manifest) error {
-	return a.putCoded(ctx, a.manifestName(m), m.code)
-}
-
-// maxSkipped is how many unusable manifests End passes over. New snapshots are then quicker.
-const maxSkipped = 16
-
-// End returns the number of the newest cut, and the newest manifest that can be read, if any.
-func (a *Archive) End(ctx context.Context) (cut uint64, m *Manifest, err error) {
-	var names []string
-	err = a.list(ctx, a.manifests(), "", func(name string) bool {
-		if n, _, ok := a.parseManifestName(name); ok {
-			cut, names = max(cut, n), append(names, name)
-		}
-		return len(names) < maxSkipped
-	})
-	for i := 0; i < len(names) && m == nil && err == nil; i++ {
-		m, err = a.getManifest(ctx, names[i])
-		if Unusable(err) {
-			err = nil
-		}
-	}
-	return cut, m, err
-}
-
 func (a *Archive) getManifest(ctx context.Context, name string) (*Manifest, error) {
 	m := new(Manifest)
 	if err := a.getCoded(ctx, name, m.code); err != nil {
@@ -185,56 +171,4 @@ func (a *Archive) getManifest(ctx context.Context, name string) (*Manifest, erro
 		return nil, a.fault(name, fmt.Errorf("%w: it has %d cells", ErrDamaged, len(m.Heads)))
 	}
 	return m, nil
-}
-
-// Newest returns the newest cut with no write from after a time, or of all if that is zero.
-func (a *Archive) Newest(ctx context.Context, notAfter time.Time) (*Manifest, error) {
-	var found string
-	var oldest time.Time
-	err := a.list(ctx, a.manifests(), "", func(name string) bool {
-		if _, at, ok := a.parseManifestName(name); ok && (notAfter.IsZero() || !at.After(notAfter)) {
-			found = name
-		} else if ok {
-			oldest = at
-		}
-		return found == ""
-	})
-	switch {
-	case err != nil:
-		return nil, err
-	case found != "":
-		return a.getManifest(ctx, found)
-	case oldest.IsZero():
-		return nil, a.fault(a.manifests(), ErrNoCut)
-	}
-	return nil, fmt.Errorf("%w is that early: the oldest is of %s", ErrNoCut, oldest.Format(time.RFC3339Nano))
-}
-
-// Numbered returns the cut with a number.
-func (a *Archive) Numbered(ctx context.Context, cut uint64) (*Manifest, error) {
-	var found string
-	err := a.list(ctx, a.manifests(), a.manifestsOf(cut), func(name string) bool { found = name; return false })
-	if err != nil {
-		return nil, err
-	}
-	if !strings.HasPrefix(found, a.manifestsOf(cut)) {
-		return nil, a.fault(a.manifestsOf(cut)+"-*", ErrMissing)
-	}
-	return a.getManifest(ctx, found)
-}
-
-// NewestAbove returns the newest cut if its number is above one, and otherwise nil.
-func (a *Archive) NewestAbove(ctx context.Context, cut uint64) (*Manifest, error) {
-	var found string
-	err := a.list(ctx, a.manifests(), "", func(name string) bool {
-		_, _, ok := a.parseManifestName(name)
-		if ok && name < a.manifestsOf(cut) {
-			found = name
-		}
-		return !ok
-	})
-	if err != nil || found == "" {
-		return nil, err
-	}
-	return a.getManifest(ctx, found)
 }

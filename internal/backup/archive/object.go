@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -50,7 +51,7 @@ func (a *Archive) fault(name string, err error) error {
 		return nil
 	}
 	place, _, _ := strings.Cut(a.URL, "?")
-	return fmt.Errorf("%s/%s: %w", strings.TrimRight(place, "/"), name, err)
+	return &PlaceError{fmt.Errorf("%s/%s: %w", strings.TrimRight(place, "/"), name, err)}
 }
 
 // checksum covers the name too, so that one object cannot pass for another.
@@ -62,19 +63,20 @@ func checksum(name string, data []byte) []byte {
 }
 
 func (a *Archive) put(ctx context.Context, name string, body []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	data := make([]byte, len(magic), len(magic)+s2.MaxEncodedLen(len(body))+sha256.Size)
 	copy(data, magic)
 	data = append(data, s2.Encode(data[len(magic):cap(data)], body)...)
-	return a.fault(name, a.bucket.put(ctx, name, append(data, checksum(name, data)...)))
+	data = append(data, checksum(name, data)...)
+	return a.call(ctx, name, func(ctx context.Context) error { return a.bucket.put(ctx, name, data) })
 }
 
 // find returns ErrMissing unless an object is there.
 func (a *Archive) find(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return a.fault(name, a.bucket.find(ctx, name))
+	return a.call(ctx, name, func(ctx context.Context) error { return a.bucket.find(ctx, name) })
+}
+
+func (a *Archive) remove(ctx context.Context, names []string) error {
+	return a.call(ctx, names[0], func(ctx context.Context) error { return a.bucket.remove(ctx, names) })
 }
 
 func (a *Archive) get(ctx context.Context, name string) (body []byte, err error) {
@@ -85,42 +87,35 @@ func (a *Archive) get(ctx context.Context, name string) (body []byte, err error)
 	return body, err
 }
 
+var errChecksum = fmt.Errorf("%w: its checksum is wrong", ErrDamaged)
+
 // usePacked passes on an object's body, checked and still compressed.
 func (a *Archive) usePacked(ctx context.Context, name string, use func(packed []byte) error) error {
-	getting, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	data, err := a.bucket.get(getting, name)
-	if err != nil {
-		return a.fault(name, err)
-	}
-	return a.fault(name, inTurn(ctx, func() error {
-		end := len(data) - sha256.Size
-		if end < 0 || !bytes.Equal(data[end:], checksum(name, data[:end])) {
-			return fmt.Errorf("%w: its checksum is wrong", ErrDamaged)
+	var outcome error
+	err := a.call(ctx, name, func(calling context.Context) error {
+		data, err := a.bucket.get(calling, name)
+		if err != nil {
+			return err
 		}
-		packed, ok := bytes.CutPrefix(data[:end], []byte(magic))
-		if size, err := s2.DecodedLen(packed); !ok || err != nil || size > maxObjectBytes {
-			return errors.New("it is in a format that this release does not read")
+		outcome = inTurn(ctx, func() error { return useChecked(name, data, use) })
+		if errors.Is(outcome, errChecksum) {
+			return a.bucket.confirm(calling, name, data)
 		}
-		return use(packed)
-	}))
+		return nil
+	})
+	return cmp.Or(err, a.fault(name, outcome))
 }
 
-func (a *Archive) list(ctx context.Context, folder, after string, visit func(name string) bool) error {
-	// A listing may be long, so the limit is on its silences.
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	silence := time.AfterFunc(callTimeout, func() { cancel(fmt.Errorf("no answer in %v", callTimeout)) })
-	defer silence.Stop()
-	err := a.bucket.list(ctx, folder, after, func(name string) bool {
-		silence.Stop()
-		defer silence.Reset(callTimeout)
-		return visit(name)
-	})
-	if errors.Is(err, context.Canceled) {
-		err = context.Cause(ctx)
+func useChecked(name string, data []byte, use func(packed []byte) error) error {
+	end := len(data) - sha256.Size
+	if end < 0 || !bytes.Equal(data[end:], checksum(name, data[:end])) {
+		return errChecksum
 	}
-	return a.fault(folder, err)
+	packed, ok := bytes.CutPrefix(data[:end], []byte(magic))
+	if size, err := s2.DecodedLen(packed); !ok || err != nil || size > maxObjectBytes {
+		return errors.New("it is in a format that this release does not read")
+	}
+	return use(packed)
 }
 
 // Objects are laid out as messages are, so that a later release can add fields.

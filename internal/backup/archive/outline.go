@@ -81,7 +81,7 @@ func (o *outliner) fetch(ctx context.Context, names []string, width int, floor u
 	if seq := o.archive.seqInName(newest); floor < seq && seq < o.listedFrom {
 		o.listed, o.listedFrom = nil, max(floor, seq-min(seq, listAhead*SeqsPerCut))
 		// It only saves time, so a listing that fails or is short does no harm.
-		_ = o.archive.list(ctx, o.archive.bundles(), o.archive.bundlesFrom(o.listedFrom), func(name string) bool {
+		_ = o.archive.walk(ctx, o.archive.bundles(), o.archive.bundlesFrom(o.listedFrom), func(name string) bool {
 			o.listed = append(o.listed, name)
 			return name < newest
 		})

@@ -35,6 +35,8 @@ type Reader struct {
 	end     atomic.Int64
 	// bundles has a func() (spooledBundle, error) for each name.
 	bundles sync.Map
+	// lost says that an object has proved to be so. Others then get no second look, which takes seconds.
+	lost atomic.Bool
 }
 
 type spooledBundle map[cell.ID]spooledPiece
@@ -66,7 +68,7 @@ func (r *Reader) Prefetch(ctx context.Context, seq uint64, progress func()) {
 	}
 	var all errgroup.Group
 	all.SetLimit(prefetchers)
-	_ = r.archive.list(ctx, r.archive.bundles(), r.archive.bundlesFrom(seq), func(name string) bool {
+	_ = r.archive.walk(ctx, r.archive.bundles(), r.archive.bundlesFrom(seq), func(name string) bool {
 		if name <= last {
 			all.Go(func() error { _, _ = r.bundle(ctx, name); progress(); return nil })
 		}
@@ -110,6 +112,17 @@ func (r *Reader) bundle(ctx context.Context, name string) (spooledBundle, error)
 	return b, err
 }
 
+func (r *Reader) insist(ctx context.Context, read func() error) error {
+	if r.lost.Load() {
+		return read()
+	}
+	err := r.archive.insist(ctx, read)
+	if Unusable(err) {
+		r.lost.Store(true)
+	}
+	return err
+}
+
 func (r *Reader) unspool(s spooledPiece) (p Piece, err error) {
 	data := make([]byte, s.size)
 	_, err = r.spool.ReadAt(data, s.offset)
@@ -133,7 +146,8 @@ func (r *Reader) chain(ctx context.Context, id cell.ID, after cell.Mark) (pieces
 		if name == "" {
 			return nil, ErrGap
 		}
-		b, err := r.bundle(ctx, name)
+		var b spooledBundle
+		err := r.insist(ctx, func() (err error) { b, err = r.bundle(ctx, name); return err })
 		if err != nil {
 			return nil, err
 		}
@@ -213,7 +227,8 @@ func (r *Reader) Keys(ctx context.Context, id cell.ID, backwards bool, visit fun
 		if backwards {
 			part, each = s.Parts-1-part, eachAppKeyBackwards
 		}
-		keys, err := r.archive.get(ctx, partName(s.Name, part))
+		var keys []byte
+		err := r.insist(ctx, func() (err error) { keys, err = r.archive.get(ctx, partName(s.Name, part)); return err })
 		if err == nil {
 			err = each(keys, visit)
 		}

@@ -3,8 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
-	"encoding/xml"
-	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -20,49 +19,32 @@ type s3 struct {
 	bucket, prefix string
 }
 
-// openS3 takes a resolved URL. The client calls no address but the endpoint: its keys
-// come from the environment or the shared credentials file, and it is told its region.
+// openS3 takes a resolved URL. The client calls only the endpoint, through the environment's
+// proxy if there is one: it fetches no keys, follows no redirect, and is told its region.
 func openS3(u *url.URL) (bucket, error) {
-	keys := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
-	if value, err := keys.GetWithContext(nil); err != nil || value.AccessKeyID == "" {
-		return nil, errors.New("this process has no S3 keys: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE")
+	keys := credentials.New(storedKeys{})
+	if _, err := keys.GetWithContext(nil); err != nil {
+		return nil, err
 	}
 	scheme, host, _ := strings.Cut(u.Query().Get("endpoint"), "://")
 	transport, err := minio.DefaultTransport(scheme == "https")
 	if err != nil {
 		return nil, err
 	}
-	client, err := minio.New(host, &minio.Options{Creds: keys, Secure: scheme == "https", Region: u.Query().Get("region"), MaxRetries: 3, Transport: strictListings{transport}})
+	client, err := minio.New(host, &minio.Options{Creds: keys, Secure: scheme == "https", Region: u.Query().Get("region"), MaxRetries: 3, Transport: strictAnswers{transport}})
 	return &s3{client, u.Host, strings.TrimLeft(u.Path+"/", "/")}, err
 }
 
-// strictListings fails a page of a listing that is something else, such as a proxy's
-// notice. The client would take any XML or HTML for an empty last page.
-type strictListings struct{ http.RoundTripper }
-
-func (t strictListings) RoundTrip(req *http.Request) (*http.Response, error) {
-	resp, err := t.RoundTripper.RoundTrip(req)
-	if err != nil || resp.StatusCode != http.StatusOK || !req.URL.Query().Has("list-type") {
-		return resp, err
-	}
-	defer resp.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(resp.Body, maxObjectBytes))
-	if err != nil {
-		return nil, err
-	}
-	// Servers differ in what they call the page, but all say whether it is the last.
-	var page struct{ IsTruncated *bool }
-	if xml.Unmarshal(body, &page) != nil || page.IsTruncated == nil {
-		return nil, errors.New("the answer is not a listing")
-	}
-	resp.Body = io.NopCloser(bytes.NewReader(body))
-	return resp, nil
-}
-
+// find reads an object's first bytes. The answer to a HEAD has no body, by which to tell that it is the storage's.
 func (s *s3) find(ctx context.Context, name string) error {
-	_, err := s.client.StatObject(ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return ErrMissing
+	var first minio.GetObjectOptions
+	_ = first.SetRange(0, int64(len(magic))-1) // The range is valid.
+	data, _, err := s.read(ctx, name, first, int64(len(magic)))
+	if err == nil && string(data) != magic || minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		data, err = s.get(ctx, name)
+		if err == nil && !bytes.HasPrefix(data, []byte(magic)) {
+			err = s.confirm(ctx, name, data)
+		}
 	}
 	return err
 }
@@ -74,27 +56,37 @@ func (s *s3) put(ctx context.Context, name string, data []byte) error {
 }
 
 func (s *s3) get(ctx context.Context, name string) ([]byte, error) {
-	body, _, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return nil, ErrMissing
-	} else if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	return io.ReadAll(io.LimitReader(body, maxObjectBytes))
+	data, _, err := s.read(ctx, name, minio.GetObjectOptions{}, maxObjectBytes)
+	return data, err
 }
 
-func (s *s3) list(ctx context.Context, folder, after string, visit func(string) bool) error {
-	options := minio.ListObjectsOptions{Prefix: s.prefix + folder, Recursive: true}
-	if after != "" {
-		options.StartAfter = s.prefix + after
+func (s *s3) read(ctx context.Context, name string, options minio.GetObjectOptions, maxBytes int64) (data []byte, etag string, err error) {
+	body, info, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.prefix+name, options)
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return nil, "", ErrMissing
+	} else if err != nil {
+		return nil, "", err
+	}
+	defer body.Close()
+	data, err = io.ReadAll(io.LimitReader(body, maxBytes))
+	if err != nil && ctx.Err() == nil {
+		err = fmt.Errorf("%w: %w", errGarbled, err)
+	}
+	return data, info.ETag, err
+}
+
+func (s *s3) list(ctx context.Context, l listing, visit func(string) bool) error {
+	options := minio.ListObjectsOptions{Prefix: s.prefix + l.folder, Recursive: !l.shallow}
+	if l.after != "" {
+		options.StartAfter = s.prefix + l.after
 	}
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
 		if object.Err != nil {
 			return object.Err
 		}
-		// Consoles make such an object to show an empty folder.
-		if !strings.HasSuffix(object.Key, "/") && !visit(strings.TrimPrefix(object.Key, s.prefix)) {
+		// Consoles make an object whose name ends in a slash to show an empty folder.
+		marker := strings.HasSuffix(object.Key, "/") && (!l.shallow || object.Key == options.Prefix)
+		if !marker && !visit(strings.TrimPrefix(object.Key, s.prefix)) {
 			return nil
 		}
 	}

@@ -1,4 +1,4 @@
-// Package s3test gives tests a real S3 server, SeaweedFS, on the loopback address.
+// Package s3test gives tests S3 servers on the loopback address: a real one, SeaweedFS, and a mock with faults.
 package s3test
 
 import (
@@ -39,10 +39,7 @@ func Start(t *testing.T) (url func(prefix string) string) {
 		t.Skip("needs weed, from SeaweedFS")
 	}
 	dir := t.TempDir()
-	t.Setenv("AWS_ACCESS_KEY_ID", key)
-	t.Setenv("AWS_SECRET_ACCESS_KEY", secret)
-	t.Setenv("AWS_SESSION_TOKEN", "")
-	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", filepath.Join(dir, "none"))
+	setKeys(t)
 	must(t, os.WriteFile(filepath.Join(dir, "s3.json"), []byte(identities), 0o600))
 	args := []string{
 		"server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=1024", "-volume.max=32",
@@ -72,9 +69,17 @@ func Start(t *testing.T) (url func(prefix string) string) {
 			t.Fatalf("SeaweedFS does not serve:\n%s", text)
 		}
 	}
-	return func(prefix string) string {
-		return fmt.Sprintf("s3://%s/%s?endpoint=http://%s&region=us-east-1", bucket, prefix, endpoint)
-	}
+	return func(prefix string) string { return urlOf(endpoint, prefix) }
+}
+
+func setKeys(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", key)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", secret)
+	t.Setenv("AWS_SESSION_TOKEN", "")
+}
+
+func urlOf(endpoint, prefix string) string {
+	return fmt.Sprintf("s3://%s/%s?endpoint=http://%s&region=us-east-1", bucket, prefix, endpoint)
 }
 
 // The ports lie beneath those of labs and of outgoing connections, either of which could take

@@ -1,0 +1,109 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Not every S3 server lists by name, or starts where it is asked to. So all order is made here.
+// A listing may also be short without saying so: that it lacks an object proves nothing.
+
+var errNotListed = errors.New("it was written, but the archive does not list it")
+
+// scan visits the names in a folder and beneath it that sort above after, in any order, until visit returns false.
+// after must not be an object's name, which some servers take for a place in their own order.
+func (a *Archive) scan(ctx context.Context, folder, after string, visit func(name string) bool) error {
+	return a.ask(ctx, listing{folder: folder, after: after}, visit)
+}
+
+func (a *Archive) ask(ctx context.Context, l listing, visit func(name string) bool) error {
+	// A listing may be long, so the limit is on its silences.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(callTimeout, func() { cancel(fmt.Errorf("no answer in %v", callTimeout)) })
+	defer silence.Stop()
+	err := a.bucket.list(ctx, l, func(name string) bool {
+		silence.Reset(callTimeout)
+		return name <= l.after || visit(name)
+	})
+	if errors.Is(err, context.Canceled) {
+		err = context.Cause(ctx)
+	}
+	return a.fault(l.folder, err)
+}
+
+// sorted returns all the names of a listing, in order.
+func (a *Archive) sorted(ctx context.Context, l listing) (names []string, err error) {
+	err = a.retry(ctx, func() error {
+		names = nil
+		return a.ask(ctx, l, func(name string) bool { names = append(names, name); return true })
+	})
+	slices.Sort(names)
+	return slices.Compact(names), err
+}
+
+// walk is scan in the order of the names. It lists one subfolder at a time, so that to stop early saves calls.
+func (a *Archive) walk(ctx context.Context, folder, after string, visit func(name string) bool) error {
+	top := listing{folder: folder, shallow: true}
+	if first, _, ok := strings.Cut(strings.TrimPrefix(after, folder), "/"); ok {
+		top.after = folder + first[:len(first)-1] // Servers differ on whether a subfolder comes after its own name.
+	}
+	children, err := a.sorted(ctx, top)
+	if err != nil {
+		return err
+	}
+	for _, child := range children {
+		names := []string{child}
+		if strings.HasSuffix(child, "/") && (child > after || strings.HasPrefix(after, child)) {
+			names, err = a.sorted(ctx, listing{folder: child})
+			if err != nil {
+				return err
+			}
+		}
+		for _, name := range names {
+			if name > after && !visit(name) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// confirmGone fails if an object that a listing lacked is there after all.
+func (a *Archive) confirmGone(ctx context.Context, name string) error {
+	switch err := a.find(ctx, name); {
+	case err == nil:
+		return a.fault(name, errNotListed)
+	case errors.Is(err, ErrMissing):
+		return nil
+	default:
+		return err
+	}
+}
+
+// A pointer is an object that names the latest of a folder's, so that no short listing can hide that one.
+
+func (a *Archive) putPointer(ctx context.Context, pointer, name string) error {
+	return a.put(ctx, pointer, []byte(name))
+}
+
+// getPointer returns nothing if there is no sound one.
+func (a *Archive) getPointer(ctx context.Context, pointer string) (string, error) {
+	name, err := a.get(ctx, pointer)
+	if Unusable(err) {
+		return "", nil
+	}
+	return string(name), err
+}
+
+// including adds a name to some that are in order, unless it is empty or among them.
+func including(names []string, name string) []string {
+	if i, found := slices.BinarySearch(names, name); !found && name != "" {
+		return slices.Insert(names, i, name)
+	}
+	return names
+}
