@@ -71,8 +71,6 @@ func (p *progress) noteAnswers(store cell.NodeID, r *msg.BackupReport, homes *[c
 	for _, h := range r.Heads {
 		switch known := &p.cells[h.Cell]; {
 		case homes[h.Cell] != store:
-		case r.Probes == nil && r.Failure == "":
-			known.answers = nil // Its cuts go on, and none will follow.
 		case own < 0 || !slices.Contains(r.Whole, h.Cell):
 		case h.Cut != 0 || known.standstill.Last == h.Last: // A log that has just begun again tells nothing of the marks beneath it.
 			known.answers.note(answer{max(h.Cut, known.standstill.Cut), r.Probes[own].At}, p.news.Cut)

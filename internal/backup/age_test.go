@@ -145,7 +145,7 @@ func TestOnlyAHomeWithAWholeHeadVouchesForACut(t *testing.T) {
 		c := NewCoordinator(nil, slog.New(slog.DiscardHandler))
 		c.progress, c.cluster.Homes[0] = newProgress("id", "url"), home
 		r := &msg.BackupRelay{Store: home, Report: msg.BackupReport{
-			Archive: "id", Heads: []msg.Head{{Seq: 1, Last: cell.Mark{Epoch: 1, Position: 9}, Cut: 7}},
+			Archive: "id", URL: "url", Heads: []msg.Head{{Seq: 1, Last: cell.Mark{Epoch: 1, Position: 9}, Cut: 7}},
 			Probes: []msg.Probe{{Run: c.progress.run, At: time.Second}}, Whole: []cell.ID{0},
 		}}
 		spoil(r)
@@ -153,11 +153,6 @@ func TestOnlyAHomeWithAWholeHeadVouchesForACut(t *testing.T) {
 		as := &c.progress.cells[0].answers
 		if as.holdsBefore(7) != 0 || (as.holdsBefore(8) == time.Second) != (name == "") {
 			t.Errorf("%s: the answers are %v", name, *as)
-		}
-		// A cell that goes on at a store which answers no probes must not look stuck.
-		r.Store, r.Report.Probes = home, nil
-		if c.HearRelay(r); *as != nil {
-			t.Errorf("%s: the answers stay %v", name, *as)
 		}
 	}
 }

@@ -73,7 +73,7 @@ func (c *Coordinator) noteFailure(ctx context.Context, p *progress, err error) {
 	if err != nil && p.failures[0].text == "" && ctx.Err() == nil {
 		c.log.Warn("cannot use the backup's archive, and will keep trying", "error", err)
 	}
-	p.failures[0] = failure{textOf(err), time.Now()}
+	p.failures[0] = failure{text: textOf(err), at: time.Now()}
 	c.mu.Unlock()
 	if err != nil {
 		clock.Sleep(ctx, cutEvery)

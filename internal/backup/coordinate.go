@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -89,9 +88,10 @@ func (p *progress) hear(news msg.BackupNews) {
 	p.news = news
 }
 
+// failure has the Failure and Delay of a msg.BackupReport.
 type failure struct {
-	text string
-	at   time.Time
+	text, delay string
+	at          time.Time
 }
 
 // NewCoordinator returns a Coordinator, which Run sets going.
@@ -216,10 +216,10 @@ func (c *Coordinator) HearRelay(relay *msg.BackupRelay) {
 	defer c.mu.Unlock()
 	p, r := c.progress, &relay.Report
 	c.cut = max(c.cut, r.Cut)
-	if p == nil || !p.is(r.Archive, cmp.Or(r.URL, p.url)) {
+	if p == nil || !p.is(r.Archive, r.URL) {
 		return
 	}
-	p.failures[relay.Store] = failure{r.Failure, time.Now()}
+	p.failures[relay.Store] = failure{r.Failure, r.Delay, time.Now()}
 	c.takeLocked(p, r.Heads)
 	for _, s := range r.Standstills {
 		if last := &p.cells[s.Cell].standstill; last.Last.Less(s.Last) || last.Last == s.Last && last.Cut < s.Cut {
@@ -257,7 +257,7 @@ func (c *Coordinator) Status(setting failover.Backup, name func(cell.NodeID) str
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s := &admin.Backup{On: setting.On, URL: setting.URL, Archive: setting.Archive, RetainSeconds: setting.Retain.Seconds(), Behind: []int{}, Failures: []string{}}
+	s := &admin.Backup{On: setting.On, URL: setting.URL, Archive: setting.Archive, RetainSeconds: setting.Retain.Seconds(), Since: setting.Since, Behind: []int{}, Failures: []string{}}
 	s.AgeSeconds = max(0, time.Since(setting.Since).Seconds())
 	p := c.progress
 	if p == nil || !p.is(setting.Archive, setting.URL) {
@@ -284,8 +284,12 @@ func (c *Coordinator) Status(setting failover.Backup, name func(cell.NodeID) str
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.failures)) {
-		if f := p.failures[id]; f.text != "" && time.Since(f.at) < failureLife {
+		switch f := p.failures[id]; {
+		case time.Since(f.at) >= failureLife:
+		case f.text != "":
 			s.Failures = append(s.Failures, name(id)+": "+f.text)
+		case f.delay != "":
+			s.Delays = append(s.Delays, name(id)+": "+f.delay)
 		}
 	}
 	if t := p.tenure; t != nil {

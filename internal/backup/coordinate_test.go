@@ -28,7 +28,7 @@ func TestCutsGoOnAboveThoseThatCellsHaveMarked(t *testing.T) {
 	c.tick(cluster)
 	must(0, c.writeManifest(t.Context(), c.progress, nil))
 	// The cell was backed up elsewhere before all members restarted, so it marks none of their first cuts.
-	c.HearReport(cell.FirstStore, &msg.BackupReport{Archive: a.ID, Heads: []msg.Head{{Seq: 1, Snapshots: []msg.Snapshot{{Cut: 5000}}}}})
+	c.HearReport(cell.FirstStore, &msg.BackupReport{Archive: a.ID, URL: a.URL, Heads: []msg.Head{{Seq: 1, Snapshots: []msg.Snapshot{{Cut: 5000}}}}})
 	if c.tick(cluster); order.Cut != 5001 {
 		t.Errorf("the next cut is %d", order.Cut)
 	}

@@ -65,7 +65,7 @@ func (r *Restore) refuseBackup(ctx context.Context) error {
 		return errors.New("the controller has no leader within reach, and cannot tell whether this cluster is being backed up; run the restore again once it has one")
 	}
 	if err == nil && status.Backup != nil && status.Backup.On {
-		err = errors.New("this cluster is being backed up; a restore needs a new one, whose backup is started afterwards; if this is the new one, run `backup stop` and restore again")
+		err = errors.New("this cluster is being backed up; a restore needs a new one, whose backup is started afterwards; if this is the new one, run `backup stop --force` and restore again")
 	}
 	return err
 }

@@ -166,6 +166,14 @@ func (c *cluster) transferAtRandom(callers int) (stop func() (done []transfer, f
 // checkBooks waits for the transfers in flight to land, and demands that all the money is there.
 func (c *cluster) checkBooks() {
 	c.t.Helper()
+	if total := c.settledTotal(); total != fmt.Sprint(accounts*opening) {
+		c.t.Fatal("the money adds up to", total)
+	}
+}
+
+// settledTotal returns the sum of all balances, once no transfer is in flight.
+func (c *cluster) settledTotal() (total string) {
+	c.t.Helper()
 	await(c.t, "sound books with nothing in flight", func() bool {
 		var result struct {
 			Verdict string
@@ -178,14 +186,10 @@ func (c *cluster) checkBooks() {
 		if json.Unmarshal([]byte(out), &result) != nil || result.Verdict == "faulty" {
 			c.t.Fatal(out, err)
 		}
-		if result.Verdict != "sound" || result.Books.InFlight != "0" {
-			return false
-		}
-		if result.Books.Balances.String() != fmt.Sprint(accounts*opening) {
-			c.t.Fatal("the money does not add up:", out)
-		}
-		return true
+		total = result.Books.Balances.String()
+		return result.Verdict == "sound" && result.Books.InFlight == "0"
 	})
+	return total
 }
 
 // row is a line of `export entries --format jsonl`.

@@ -54,7 +54,7 @@ func (u *Uploader) noteSnapshot(j *job, err error) {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	j.snapshotFailure = ""
+	j.snapshotFailure = nil
 }
 
 // nextSnapshot puts the cells that have none first.
@@ -69,7 +69,7 @@ func (u *Uploader) nextSnapshot(j *job, tried *[cell.Count]bool) (next uploaded,
 	if ok {
 		tried[next.head.Cell] = true
 	} else if *tried == [cell.Count]bool{} {
-		j.snapshotFailure = "" // The cell whose snapshot failed has moved.
+		j.snapshotFailure = nil // The cell whose snapshot failed has moved.
 	}
 	return next, ok
 }

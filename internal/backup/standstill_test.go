@@ -55,6 +55,19 @@ func TestStandstillOfAHomeThatMayHaveBeenReplacedMakesNoCut(t *testing.T) {
 	}
 }
 
+// A write that the home logged as its cell closed is dated then, and may commit when the cell opens.
+func TestCutBesideAClosedCellVouchesForNoWriteDatedAfterItClosed(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		closedAt := time.Now()
+		w.change(func() { w.closed[0] = true })
+		w.run(15 * time.Second)
+		w.healthy()
+		if whole := must(w.archive.Newest(w.Context(), time.Time{})).WholeBefore(); whole.After(closedAt) || closedAt.Sub(whole) > cutEvery {
+			w.Errorf("the cell closed at %v, and the cut is whole before %v", closedAt, whole)
+		}
+	})
+}
+
 // The cell is idle, so a sound cut exists, but no store can vouch for it.
 func TestCutsGoOnWhileAClosedCellHasNoHome(t *testing.T) {
 	if knownbug.Shows(t, `the backup has not caught up`) {

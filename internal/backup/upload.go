@@ -84,7 +84,7 @@ type job struct {
 	// seq is the number of the last bundle.
 	seq uint64
 	// logFailure and snapshotFailure are the errors of the last uploads.
-	logFailure, snapshotFailure string
+	logFailure, snapshotFailure error
 }
 
 // uploaded is what a store knows of one cell in the archive.
@@ -194,9 +194,11 @@ func (u *Uploader) uploadLog(ctx context.Context, j *job) {
 	}
 }
 
+var errSlow = fmt.Errorf("reading and uploading its log has taken over %v", uploadPatience)
+
 func (u *Uploader) uploadBundles(ctx context.Context, j *job) {
 	for more := true; more && u.current() == j; {
-		slow := time.AfterFunc(uploadPatience, func() { u.report(j, &j.logFailure, fmt.Errorf("an upload has taken over %v", uploadPatience)) })
+		slow := time.AfterFunc(uploadPatience, func() { u.report(j, &j.logFailure, errSlow) })
 		var err error
 		more, err = u.uploadBundle(ctx, j)
 		slow.Stop()
@@ -211,21 +213,26 @@ func (u *Uploader) uploadBundles(ctx context.Context, j *job) {
 }
 
 // report notes how an upload ended, and tells the members.
-func (u *Uploader) report(j *job, failure *string, err error) {
+func (u *Uploader) report(j *job, failure *error, err error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	switch {
 	case errors.Is(err, context.Canceled):
 		return
-	case err == nil:
-		*failure = ""
-	case *failure == "":
-		u.log.Warn("cannot write to the backup's archive, and will keep trying", "error", err)
-		fallthrough
-	default:
-		*failure = err.Error()
+	case err != nil && *failure == nil:
+		u.log.Warn("the backup's upload is held up, and will keep trying", "error", err)
+		*failure = err
+	case !errors.Is(err, errSlow): // The last try's error says more.
+		*failure = err
 	}
-	r := &msg.BackupReport{Archive: j.id, URL: j.url, Cut: j.cut, Failure: max(j.logFailure, j.snapshotFailure), Probes: j.answered}
+	r := &msg.BackupReport{Archive: j.id, URL: j.url, Cut: j.cut, Probes: j.answered}
+	for _, err := range []error{j.snapshotFailure, j.logFailure} {
+		if _, ofPlace := errors.AsType[*archive.PlaceError](err); ofPlace {
+			r.Failure = err.Error()
+		} else if err != nil {
+			r.Delay = err.Error()
+		}
+	}
 	for i := range j.cells {
 		if c := &j.cells[i]; c.assigned() && c.head.Seq != 0 {
 			r.Heads = append(r.Heads, c.head)
@@ -348,7 +355,8 @@ func (u *Uploader) extend(ctx context.Context, e *extension, applied cell.Mark, 
 				slices.ContainsFunc(entries, func(e cell.Entry) bool { return replica.MetaIn(e.Changes).Closed })
 		}
 		if broken {
-			*h, e.piece = msg.Head{Cell: h.Cell, Start: applied, Last: applied}, archive.Piece{}
+			// The time of the last mark stays, since it dates a standstill.
+			*h, e.piece = msg.Head{Cell: h.Cell, Start: applied, Last: applied, UnixMicro: h.UnixMicro}, archive.Piece{}
 			return nil
 		}
 		if err != nil {

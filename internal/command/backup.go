@@ -121,7 +121,7 @@ func chooseArchive(ctx context.Context, app cellgate.App, url string, last *admi
 	a, err := archive.Open(ctx, url)
 	switch missing := errors.Is(err, archive.ErrMissing); {
 	case missing && last != nil && last.On && last.URL == url:
-		return nil, exitError{exitRefused, fmt.Errorf("%w\nthe backup's archive should be there: mount it, or run `backup stop` first to begin a new one", err)}
+		return nil, exitError{exitRefused, fmt.Errorf("%w\nthe backup's archive should be there: mount it, or run `backup stop --force` first to begin a new one", err)}
 	case missing && last != nil:
 		return archive.CreateAfter(ctx, url, app.Name, last.Archive)
 	case missing:
@@ -173,10 +173,12 @@ func (c *console) startBackup(ctx context.Context, a *archive.Archive, setting f
 	if !errors.Is(err, errUnusable) {
 		return err
 	}
-	if last == nil || last.Archive == a.ID && last.URL == a.URL {
+	if last == nil || last.Archive == a.ID && last.URL == a.URL && setting.Retain >= retention(last) {
 		return fmt.Errorf("%w\nthe backup is on, and will work once that is mended", err)
 	}
-	if undoing := c.setBackup(ctx, failover.Backup{On: last.On, Archive: last.Archive, URL: last.URL, Retain: retention(last)}); undoing != nil {
+	// It keeps its own time. As a new setting it would overrule a longer retention that only the archive remembers.
+	former := failover.Backup{On: last.On, Archive: last.Archive, URL: last.URL, Retain: retention(last), Since: last.Since}
+	if undoing := c.setBackup(ctx, former); undoing != nil {
 		return fmt.Errorf("%w\nthe last setting, with %s, could not be put back: %w", err, last.URL, undoing)
 	}
 	clock.Sleep(ctx, settleTime)
@@ -293,51 +295,65 @@ func printKept(w io.Writer, k *admin.KeptCuts) {
 func backupStopCommand() *cobra.Command {
 	req := newChange(failover.OpBackup)
 	req.Backup = new(failover.Backup)
+	var force bool
 	cmd := &cobra.Command{
-		Use:     "stop",
-		Short:   "Stop the backup after one more cut, and leave its archive as it is",
+		Use:   "stop",
+		Short: "Stop the backup after one more cut, and leave its archive as it is",
+		Long: `Stop the backup once it holds every write so far, and leave its archive as it is.
+
+If no such cut comes, the command fails and the backup stays on.`,
 		Example: "  cellgate backup stop --dir lab",
 		Args:    cobra.NoArgs,
 	}
 	addChangeFlags(cmd, req)
+	cmd.Flags().BoolVar(&force, "force", false, "stop even if no last cut comes, which leaves some writes in no backup")
 	return operatorCommand(cmd, func(ctx context.Context, c *console, _ []string) error {
 		req.By = cmp.Or(req.By, whoAsks())
-		whole := true
+		var lacking error
 		if !req.DryRun {
-			var err error
-			whole, err = c.awaitLastCut(ctx)
-			if err != nil {
-				return err
-			}
+			lacking = c.awaitLastCut(ctx)
+		}
+		if lacking != nil && !errors.Is(lacking, errNoLastCut) {
+			return lacking
+		}
+		if lacking != nil && !force {
+			return fmt.Errorf("%w\nthe backup is still on; run the command again once that is mended, or add --force to stop without those writes", lacking)
 		}
 		outcome, err := c.Change(ctx, *req)
 		if err != nil {
 			return changeError(err)
 		}
-		if !whole {
-			outcome.Warnings = append(outcome.Warnings, "no last cut was taken, so some earlier writes are in no backup either")
+		if lacking != nil {
+			outcome.Warnings = append(outcome.Warnings, lacking.Error())
 		}
 		return c.show(outcome, func(w io.Writer) { printOutcome(w, outcome, false) })
 	})
 }
 
-// awaitLastCut reports whether the backup, if it is on, has come to hold the writes so far.
-func (c *console) awaitLastCut(ctx context.Context) (bool, error) {
+var errNoLastCut = errors.New("no last cut was taken, so the archive may lack the latest writes")
+
+// awaitLastCut waits until the backup, if it is on, holds the writes so far.
+func (c *console) awaitLastCut(ctx context.Context) error {
 	var watch admin.CutWatch
 	var cut uint64
 	began := time.Now()
-	for cutAt := began; time.Since(cutAt) < lastCutPatience && time.Since(began) < admin.StaleBackup; clock.Sleep(ctx, 200*time.Millisecond) {
+	for cutAt := began; ; clock.Sleep(ctx, 200*time.Millisecond) {
 		s, err := c.Status(ctx)
 		if err != nil {
-			return false, err
+			return err
 		}
-		switch b := s.Backup; {
-		case !s.FromLeader():
-		case b == nil || !b.On || watch.Holds(b):
-			return true, nil
-		case b.Cut != cut:
-			cut, cutAt = b.Cut, time.Now()
+		why := "the controller has no leader within reach"
+		if b := s.Backup; s.FromLeader() {
+			if b == nil || !b.On || watch.Holds(b) {
+				return nil
+			}
+			if b.Cut != cut {
+				cut, cutAt = b.Cut, time.Now()
+			}
+			why = cmp.Or(s.BackupDelay(), "cuts come too slowly")
+		}
+		if time.Since(cutAt) >= lastCutPatience || time.Since(began) >= admin.StaleBackup {
+			return fmt.Errorf("%w: %s", errNoLastCut, why)
 		}
 	}
-	return false, nil
 }

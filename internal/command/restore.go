@@ -44,7 +44,9 @@ func (s *source) open(cmd *cobra.Command, app cellgate.App) (a *archive.Archive,
 			return nil, at, Usage(fmt.Errorf("--at %q is not a time with its zone, such as 2027-01-31T09:30:00Z", s.at))
 		}
 	}
-	a, err = archive.Open(cmd.Context(), url)
+	a, err = archive.OpenPatiently(cmd.Context(), url, func(err error) {
+		fmt.Fprintln(cmd.ErrOrStderr(), "cannot read the archive, and will try again:", err)
+	})
 	if err == nil && a.Application != app.Name {
 		err = fmt.Errorf("the archive is of the application %q, and this program is %q", a.Application, app.Name)
 	}
@@ -53,18 +55,24 @@ func (s *source) open(cmd *cobra.Command, app cellgate.App) (a *archive.Archive,
 
 // cutTaken describes the cut that was restored or exported.
 type cutTaken struct {
-	Cut      uint64    `json:"cut"`
-	Earliest time.Time `json:"earliest"`
-	Latest   time.Time `json:"latest"`
+	Cut uint64 `json:"cut"`
+	// It has every write that is dated before Earliest, or was acknowledged before Acknowledged, and none from after Latest.
+	Earliest     time.Time `json:"earliest"`
+	Acknowledged time.Time `json:"acknowledged_before"`
+	Latest       time.Time `json:"latest"`
 }
 
 func describeCut(m *archive.Manifest) cutTaken {
-	earliest, latest := m.Times()
-	return cutTaken{m.Cut, earliest, latest}
+	acknowledged, latest := m.Times()
+	return cutTaken{m.Cut, m.WholeBefore(), acknowledged, latest}
 }
 
 func (c cutTaken) String() string {
-	return fmt.Sprintf("cut %d, with the writes before %s and none after %s", c.Cut, c.Earliest.Format(timeLayout), c.Latest.Format(timeLayout))
+	text := fmt.Sprintf("cut %d, with the writes before %s and none after %s", c.Cut, c.Earliest.Format(timeLayout), c.Latest.Format(timeLayout))
+	if c.Acknowledged.After(c.Earliest) {
+		text += " (a cell was closed; it also has all that were acknowledged before " + c.Acknowledged.Format(timeLayout) + ")"
+	}
+	return text
 }
 
 func restoreCommand(app cellgate.App) *cobra.Command {
@@ -102,6 +110,7 @@ archive is only read; afterwards, start a backup to a new place.`,
 		cut := describeCut(m)
 		return c.show(cut, func(w io.Writer) {
 			fmt.Fprintf(w, "restored %v\nthis cluster has no backup yet: run `backup start` with a new place\n", cut)
+			fmt.Fprintln(w, `before callers return, follow "Sending lost writes again" in docs/backup.md: a write that is sent too soon can be declined for good`)
 		})
 	})
 }

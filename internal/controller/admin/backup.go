@@ -20,7 +20,9 @@ type Backup struct {
 	URL           string  `json:"url"`
 	Archive       string  `json:"archive"`
 	RetainSeconds float64 `json:"retain_seconds"`
-	// Cut is the newest that can be restored, or zero. It holds every write from before Time.
+	// Since is when that setting was made.
+	Since time.Time `json:"since,omitzero"`
+	// Cut is the newest that can be restored, or zero. It holds every write that was acknowledged before Time.
 	Cut  uint64    `json:"cut"`
 	Time time.Time `json:"time,omitzero"`
 	// AgeSeconds bounds the time whose writes it lacks. With no cut it counts from the start of the backup.
@@ -43,6 +45,8 @@ type Backup struct {
 	// Failures has the errors that nodes meet in the archive, and ExpiryFailure that of removing old objects.
 	Failures      []string `json:"failures"`
 	ExpiryFailure string   `json:"expiry_failure,omitempty"`
+	// Delays has what holds up stores' uploads and is not known to be the archive's fault, such as their own load.
+	Delays []string `json:"delays,omitempty"`
 }
 
 // BackupClock places a status, and its cut, on the monotonic clock of one run of a member.
@@ -80,6 +84,8 @@ func (s *Status) BackupDelay() string {
 		return "the controller has no leader, which holds back every cut"
 	case len(b.Failures) > 0:
 		return fmt.Sprintf("%d nodes cannot use the archive, such as %s", len(b.Failures), b.Failures[0])
+	case len(b.Delays) > 0:
+		return fmt.Sprintf("the uploads of %d stores are held up, such as %s", len(b.Delays), b.Delays[0])
 	}
 	for _, id := range b.Behind {
 		if c := s.Cells[id]; c.Closed {

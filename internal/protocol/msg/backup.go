@@ -49,9 +49,9 @@ type BackupReport struct {
 	// Cut is the highest that the store knows of.
 	Cut   uint64
 	Heads []Head
-	// Failure is the error of the store's last upload.
-	Failure string
-	// URL is the place, since a copy of an archive has its id. Empty means that it is not told.
+	// Failure is the error that the archive gave the store's last upload. Delay is what else holds one up.
+	Failure, Delay string
+	// URL is the place, since a copy of an archive has its id.
 	URL string
 	// Standstills has one for each of those heads whose cell marks no cuts.
 	Standstills []Standstill
@@ -168,6 +168,7 @@ func (m *BackupReport) code(c *codec.Coder) {
 	codec.Slice(c, &m.Standstills, cell.Count, CodeStandstill)
 	codec.Slice(c, &m.Probes, MaxProbes, codeProbe)
 	codec.Slice(c, &m.Whole, cell.Count, codec.Uint)
+	codec.String(c, &m.Delay)
 }
 
 // CodeStandstill gives the layout of a Standstill, which archives hold too.

@@ -1,0 +1,80 @@
+package backup_test
+
+import (
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
+	"github.com/ferrowise/cellgate/internal/tools/lab"
+	"github.com/ferrowise/cellgate/internal/tools/long"
+)
+
+// The bucket lists by age, and one call in eight meets a fault on its way.
+func TestBackupAndRestoreThroughAFaultyProxy(t *testing.T) {
+	long.Test(t)
+	mock, faults := s3test.NewMock(t), slices.Collect(maps.Values(s3test.Faults))
+	url, c := mock.URL("prefix"), newCluster(t, lab.Options{Stores: 1})
+	c.openAccounts()
+	c.run("backup", "start", "--to", url, "--no-wait")
+	mock.SetProxy(func(w http.ResponseWriter, r *http.Request, storage http.Handler) {
+		if rand.IntN(8) == 0 {
+			faults[rand.IntN(len(faults))](w, r, storage)
+		} else {
+			storage.ServeHTTP(w, r)
+		}
+	})
+	stop := c.transferAtRandom(4)
+	c.awaitCut()
+	done, _ := stop()
+	c.awaitCut()
+	if b := must(c.Status(t.Context())).Backup; b.Damaged() {
+		t.Errorf("a sound archive is called damaged: %+v", b)
+	}
+	c.destroy()
+	c = newCluster(t, lab.Options{Stores: 1})
+	c.run("restore", "--from", url)
+	c.checkBooks()
+	c.checkReplays(done[max(0, len(done)-100):])
+}
+
+func TestCommandsThatFailLeaveTheBackupAsItWas(t *testing.T) {
+	long.Test(t)
+	folder := filepath.Join(t.TempDir(), "archive")
+	mock, c := s3test.NewMock(t), newCluster(t, lab.Options{Stores: 1})
+	c.run("backup", "start", "--to", "file://"+folder, "--retain", "1h")
+	was := must(c.Status(t.Context())).Backup
+	unchanged := func() {
+		t.Helper()
+		if b := must(c.Status(t.Context())).Backup; !b.On || b.URL != was.URL || b.RetainSeconds != time.Hour.Seconds() || !b.Since.Equal(was.Since) {
+			t.Fatalf("the backup is %+v, and was %+v", b, was)
+		}
+	}
+	mock.SetProxy(func(w http.ResponseWriter, r *http.Request, storage http.Handler) {
+		if strings.Contains(r.URL.Path, "/log/") {
+			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+		} else {
+			storage.ServeHTTP(w, r)
+		}
+	})
+	c.refuses("is back", "backup", "start", "--to", mock.URL("prefix"), "--retain", "10s")
+	c.awaitCut()
+	unchanged()
+	// A second would overrule any longer retention that the members have forgotten.
+	if settings := must(filepath.Glob(folder + "/*/retention/[^.]*")); len(settings) != 1 {
+		t.Errorf("the archive has the settings %q", settings)
+	}
+
+	must(0, os.Rename(folder, folder+".unmounted"))
+	c.refuses("still on", "backup", "stop")
+	unchanged()
+	if out := c.run("backup", "stop", "--force"); !strings.Contains(out, "no last cut") || must(c.Status(t.Context())).Backup.On {
+		t.Errorf("a forced stop says %q", out)
+	}
+}

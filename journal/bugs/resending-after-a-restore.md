@@ -1,0 +1,24 @@
+# The advice for after a restore lost payments
+
+The manual said to send everything since the cut's time again, under the same keys. Two things were wrong with that.
+
+**Order is not enough.** Ann pays Bob, and Bob withdraws. A transfer is answered before it lands, so 33 of 60 withdrawals came too early, and a decline is final.
+
+| Option | Verdict |
+|---|---|
+| Send in the order of the answers, and wait for each transfer to settle | Ann's answer can come after Bob's, if hers was lost and repeated. Entries' times are by different clocks. It is also one request at a time |
+| Wait until the account has the version before the payment's | Credits can land in another order, so the version can be right and the money not there |
+| Let a decline be tried again | Breaks the promise of keys |
+| **Each account in the order of its versions, and a debit only once the balance covers it** | Chosen |
+
+It cannot stall. Take the payment that was first applied among those not yet sent. Its account has had the same debits as it had then, and at least the same credits, so the money is there or on its way.
+It needs no clock and no order across accounts. Declined payments and returned transfers could succeed this time and take that money, so their keys are cancelled first.
+A transfer whose return nobody noticed, to an account that was opened later, is paid this time. A payment that relied on the return then waits, and is not declined.
+
+**The time was wrong beside a closed cell.** A standstill was dated when it was reported, but the home's log may hold older writes that commit when the cell opens: a cut lacked a deposit dated 16 s before its time.
+Such writes follow the cell's last mark, so `restore` and `export` now print the time of that mark, and the later time as that of acknowledgements.
+To have the home report its oldest unapplied entry would be tighter, but would not mend released archives, and sending more again does no harm. If the archive has no mark of the closed cell at all, the time is 1970.
+
+**Tests.** `TestLostWritesAreSentAgainAsTheManualSays` follows the steps on real processes, with 60 chains that return to their start and eight callers on six shared accounts.
+Its first run had 937 requests, of which at least 348 were applied and then lost, and every balance ended as it had been. It has no request without an answer.
+`TestCutBesideAClosedCellVouchesForNoWriteDatedAfterItClosed` has the date.
