@@ -84,7 +84,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	c.member, err = member.New(clock.Now(), member.Config{
 		Site: n.Self.Site, Topology: n.Config().Topology(), Origin: origin, SaveOrigin: originFile.save,
-		Rand: rand.New(rand.NewChaCha8(seed)), Disk: disk, Wall: time.Now, Send: c.send, Connected: c.net.Connected,
+		Rand: rand.New(rand.NewChaCha8(seed)), Disk: disk, Folder: n, Wall: time.Now, Send: c.send, Connected: c.net.Connected,
 	})
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/controller/member"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -52,6 +53,7 @@ func TestAReleasedLogSeedsAHistory(t *testing.T) {
 		defer disk.Close()
 		members[site], err = member.New(now, member.Config{
 			Site: site, Topology: topology, Rand: rand.New(rand.NewPCG(uint64(site), 0)), Disk: disk, Wall: time.Now,
+			Folder: &member.MemoryFolder{Stamp: incarnation.Stamp{ID: incarnation.Unstamped}},
 			Send: func(to []msg.Addr, m msg.Message) {
 				for _, addr := range to {
 					if addr.Node.Role() == cell.RoleController {

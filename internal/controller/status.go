@@ -32,6 +32,8 @@ func (c *controller) status(ctx context.Context) (*admin.Status, error) {
 			s := v.status(c.node.Self.Name)
 			s.Nodes, s.FailedShare = c.describeNodes(v), c.traffic.failedShare()
 			s.Rollout, s.Backup = c.describeRollout(v), c.describeBackup(v)
+			s.Incarnation = admin.Incarnation{Founded: c.node.Incarnation().ID.Founded(), Spent: c.member.Spent()}
+			s.Incarnation.Earlier, s.Incarnation.Later = c.node.Outsiders()
 			s.Waits, s.Findings = s.GroupWaits(), s.Diagnose()
 			*r = recentStatus{s, raft, now}
 		}

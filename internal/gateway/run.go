@@ -37,6 +37,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 		batch:     peers.NewBatch(),
 	}, app, o)
 	peers.OnDisconnect(g.driver.disconnected)
+	peers.OnReincarnation(func() { g.driver.with((*route.Dispatcher).Reincarnate) })
 	if err := peers.Serve(g.receiver()); err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -14,13 +15,15 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 )
 
 // StampFile is the file in a data folder that says whose it is.
 const StampFile = "node.json"
 
-const stampFormat = 1
+// Format 1 had no incarnation and no checksum.
+const stampFormat = 2
 
 // The reasons for which Claim refuses a folder.
 var (
@@ -28,9 +31,24 @@ var (
 	ErrForeign = errors.New("it is not this node's")
 )
 
-// owner is the content of StampFile.
+// folderStamp is the content of StampFile.
+type folderStamp struct {
+	Format int `json:"format"`
+	owner
+	Incarnation incarnation.Stamp `json:"incarnation"`
+	// Checksum covers Incarnation. One that damage had made later would supersede the whole cluster.
+	Checksum uint32 `json:"crc32"`
+}
+
+func checksum(s incarnation.Stamp) uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %d", uint64(s.ID), s.SupersededBy))
+}
+
+func ownerOf(cluster string, self config.Node) owner {
+	return owner{cluster, self.Role, self.Name, self.ID}
+}
+
 type owner struct {
-	Format  int         `json:"format"`
 	Cluster string      `json:"cluster"`
 	Role    cell.Role   `json:"role"`
 	Name    string      `json:"name"`
@@ -42,46 +60,63 @@ type owner struct {
 // Any other is refused, untouched, with ErrForeign or ErrInUse: a store that
 // ran on another's log would vouch for writes that it never had.
 func Claim(dir, cluster string, self config.Node) (io.Closer, error) {
+	folder, _, err := claim(dir, ownerOf(cluster, self))
+	return folder, err
+}
+
+func claim(dir string, o owner) (_ io.Closer, stamp incarnation.Stamp, _ error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, fmt.Errorf("data folder: %w", err)
+		return nil, stamp, fmt.Errorf("data folder: %w", err)
 	}
 	// The lock is on the folder itself, so there is no lock file to go stale.
 	folder, err := os.Open(dir)
 	if err != nil {
-		return nil, fmt.Errorf("data folder: %w", err)
+		return nil, stamp, fmt.Errorf("data folder: %w", err)
 	}
 	err = unix.Flock(int(folder.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 	switch {
 	case errors.Is(err, unix.EWOULDBLOCK):
 		err = ErrInUse
 	case err == nil:
-		err = checkOwner(dir, owner{stampFormat, cluster, self.Role, self.Name, self.ID})
+		stamp, err = readStamp(dir, o)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("data folder %s: %w", dir, errors.Join(err, folder.Close()))
+		return nil, stamp, fmt.Errorf("data folder %s: %w", dir, errors.Join(err, folder.Close()))
 	}
-	return folder, nil
+	return folder, stamp, nil
 }
 
-func checkOwner(dir string, want owner) error {
+func readStamp(dir string, want owner) (none incarnation.Stamp, _ error) {
 	text, err := os.ReadFile(filepath.Join(dir, StampFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return adopt(dir, want)
+		return none, adopt(dir, want)
 	}
+	if err != nil {
+		return none, err
+	}
+	var got folderStamp
+	switch err := json.Unmarshal(text, &got); {
+	case err != nil:
+		return none, fmt.Errorf("%s is damaged: %w", StampFile, err)
+	case got.Format < 1 || got.Format > stampFormat:
+		return none, fmt.Errorf("it has format %d, and this program reads formats 1 to %d", got.Format, stampFormat)
+	case got.owner != want:
+		return none, fmt.Errorf("%w: it belongs to %s %q (id %d) of cluster %q, and this is %s %q (id %d) of cluster %q",
+			ErrForeign, got.Role, got.Name, got.ID, got.Cluster, want.Role, want.Name, want.ID, want.Cluster)
+	case got.Format == 1 && got.Checksum == 0:
+		return incarnation.Stamp{ID: incarnation.Unstamped}, nil
+	case got.Checksum != checksum(got.Incarnation):
+		return none, fmt.Errorf("%s is damaged: it fails its checksum", StampFile)
+	}
+	return got.Incarnation, nil
+}
+
+func writeStamp(dir string, o owner, s incarnation.Stamp) error {
+	text, err := json.Marshal(folderStamp{stampFormat, o, s, checksum(s)})
 	if err != nil {
 		return err
 	}
-	var got owner
-	switch err := json.Unmarshal(text, &got); {
-	case err != nil:
-		return fmt.Errorf("%s is damaged: %w", StampFile, err)
-	case got.Format != want.Format:
-		return fmt.Errorf("it has format %d, and this program reads format %d", got.Format, want.Format)
-	case got != want:
-		return fmt.Errorf("%w: it belongs to %s %q (id %d) of cluster %q, and this is %s %q (id %d) of cluster %q",
-			ErrForeign, got.Role, got.Name, got.ID, got.Cluster, want.Role, want.Name, want.ID, want.Cluster)
-	}
-	return nil
+	return atomicfile.Write(filepath.Join(dir, StampFile), append(text, '\n'), 0o600)
 }
 
 // adopt stamps a folder that holds no data.
@@ -96,11 +131,7 @@ func adopt(dir string, o owner) error {
 			return fmt.Errorf("%w: it holds %q but no %s; use an empty folder", ErrForeign, e.Name(), StampFile)
 		}
 	}
-	text, err := json.Marshal(o)
-	if err != nil {
-		return err
-	}
-	if err := atomicfile.Write(filepath.Join(dir, StampFile), append(text, '\n'), 0o600); err != nil {
+	if err := writeStamp(dir, o, incarnation.Stamp{}); err != nil {
 		return err
 	}
 	// The folder and its parent may both be new, and all that the node later

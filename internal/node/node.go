@@ -21,6 +21,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
@@ -59,6 +60,7 @@ type Node struct {
 	reloads      reloads
 	routes       routes
 	refusals     refusals
+	membership   membership
 	reloadFailed prometheus.GaugeFunc
 	ready        atomic.Pointer[func() bool]
 	started      time.Time
@@ -108,13 +110,15 @@ func Start(ctx context.Context, configPath, name string, role cell.Role, o Optio
 // open claims the data folder, settles what the node runs on, and serves its metrics.
 func (n *Node) open(ctx context.Context, file *config.Cluster, o Options) (err error) {
 	var dir string
+	var stamp incarnation.Stamp
 	if n.Self.Role.KeepsData() {
 		dir = n.Self.DataDir
-		n.claim, err = Claim(dir, file.ID, n.Self)
+		n.claim, stamp, err = claim(dir, ownerOf(file.ID, n.Self))
 		if err != nil {
 			return err
 		}
 	}
+	n.membership.set(stamp)
 	n.begin(file, dir)
 	cfg := n.sources.file
 	n.configured, err = findSelf(cfg, n.path, n.Self.Name, n.Self.Role)

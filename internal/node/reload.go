@@ -118,6 +118,9 @@ func (n *Node) tend() (retry bool) {
 	n.reloads.mu.Lock()
 	defer n.reloads.mu.Unlock()
 	n.followRoutes()
+	if err := n.forgetDeparted(); err != nil {
+		n.Log.Error("cannot forget a store that has left the configuration", "error", err)
+	}
 	n.saveLocked()
 	return n.reloads.unreadable
 }

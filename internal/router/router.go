@@ -98,6 +98,7 @@ func (r *router) run(ctx context.Context) error {
 		r.step(func(now time.Duration) { r.core.Disconnected(now, peer) })
 		r.flush()
 	})
+	r.net.OnReincarnation(func() { r.step(r.renew) })
 	if err := r.net.Serve(r.receive); err != nil {
 		return err
 	}

@@ -144,6 +144,9 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 func (s *Status) FromLeader() bool { return s.Leader != "" && s.Leader == s.Member }
 
 func (s *Status) fresherThan(o *Status) bool {
+	if order := s.Incarnation.Founded.Compare(o.Incarnation.Founded); order != 0 {
+		return order > 0 // Terms say nothing across incarnations.
+	}
 	// A member that has just booted is a term ahead of any leader, and knows no more.
 	if s.FromLeader() != o.FromLeader() {
 		leader, other := s, o

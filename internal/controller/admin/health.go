@@ -11,7 +11,9 @@ import (
 // Rules lists all that can be wrong with a cluster. A line here is all that a new
 // finding needs to reach `status`, its checks, the page, the metrics and the alerts.
 var Rules = []Rule{
+	{"superseded", Outage, superseded},
 	{"no_leader", Outage, noLeader},
+	{"not_emptied", Outage, notEmptied},
 	{"records_lost", Outage, recordsLost},
 	{"cells_closed", Outage, cellsClosed},
 	{"restore_unfinished", Outage, when((*Status).Restoring, "a restore keeps cells closed to callers; if `cellgate restore` has ended, run it again")},
@@ -19,6 +21,7 @@ var Rules = []Rule{
 	{"requests_failing", Outage, requestsFailing},
 	{"certificate_expired", Outage, nodes("no new connection can be made, as a certificate has run out", func(n Node) bool { return n.CertificateSeconds <= 0 })},
 
+	{"old_folder", Risk, oldFolders},
 	{"records_unconfirmed", Risk, recordsUnconfirmed},
 	{"site_down", Risk, sites("down or cut off", func(s Site) bool { return !s.Alive })},
 	{"store_down", Risk, storesDown},

@@ -33,13 +33,14 @@ type Status struct {
 	Cells []Cell `json:"cells"`
 	Sites []Site `json:"sites"`
 	// Links has the links between sites that are down, in each direction.
-	Links      []Link      `json:"cut_links"`
-	Stores     []Store     `json:"stores"`
-	Gateways   Gateways    `json:"gateways"`
-	Holds      []Hold      `json:"holds"`
-	Operations []Operation `json:"operations"`
-	Nodes      []Node      `json:"nodes"`
-	Rollout    Rollout     `json:"rollout"`
+	Links       []Link      `json:"cut_links"`
+	Stores      []Store     `json:"stores"`
+	Gateways    Gateways    `json:"gateways"`
+	Holds       []Hold      `json:"holds"`
+	Operations  []Operation `json:"operations"`
+	Nodes       []Node      `json:"nodes"`
+	Rollout     Rollout     `json:"rollout"`
+	Incarnation Incarnation `json:"incarnation"`
 	// BalanceStopped says that nothing moves for balance, since an operator has stopped the work under way.
 	BalanceStopped bool `json:"balance_stopped,omitempty"`
 	// Backup is nil if none was ever started.

@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/consensus"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -25,8 +26,9 @@ type Config struct {
 	Site     cell.Site
 	Topology *cell.Topology
 	// Rand must be seeded anew for each process.
-	Rand *rand.Rand
-	Disk consensus.Disk
+	Rand   *rand.Rand
+	Disk   consensus.Disk
+	Folder Folder
 	// SaveOrigin makes a restored cluster's origin durable, and Origin is the last that it was given.
 	SaveOrigin func(cell.Epoch) error
 	Origin     cell.Epoch
@@ -37,6 +39,13 @@ type Config struct {
 	Send func(to []msg.Addr, m msg.Message)
 	// Connected, if set, reports whether a gateway's connection is still open.
 	Connected func(gateway cell.NodeID) bool
+}
+
+// Folder is the stamp on a member's data folder. The transport may give it an incarnation at any time.
+type Folder interface {
+	Incarnation() incarnation.Claim
+	// Join durably gives it an incarnation, unless it has one.
+	Join(incarnation.ID) error
 }
 
 // Member is one member of the controller. It is not safe for concurrent use.
@@ -53,6 +62,8 @@ type Member struct {
 	due bool
 	// ledTerm is the term that this member leads, or zero.
 	ledTerm uint64
+	// spent says that a first boot has been withheld; see Spent.
+	spent   bool
 	doubt   doubt
 	pending []pendingChange
 
@@ -243,8 +254,11 @@ func (m *Member) decide(now time.Duration) {
 		m.coordinator.Watch(now, m.cfg.Wall(), m.state)
 		return
 	}
-	if command := m.coordinator.Decide(now, m.cfg.Wall(), m.state); command != nil {
-		m.propose(command) // If it is dropped, the coordinator makes it again.
+	// If a command is dropped, the coordinator makes it again.
+	if command := m.coordinator.Decide(now, m.cfg.Wall(), m.state); command != nil && m.state.Started() {
+		m.propose(command)
+	} else if command != nil {
+		m.proposeFirstBoot(command)
 	}
 	m.countLost(now)
 }

@@ -26,6 +26,7 @@ type cluster struct {
 	files     [cell.Sites]*cell.Topology
 	members   [cell.Sites]*Member
 	disks     [cell.Sites]consensus.MemoryDisk
+	folders   [cell.Sites]MemoryFolder
 	origins   [cell.Sites]cell.Epoch
 	stores    [cell.Sites][cell.Count]cell.Record
 	reserved  [cell.Sites]msg.Reservation
@@ -68,8 +69,11 @@ func (c *cluster) startMembers() {
 
 func (c *cluster) restart(sites ...cell.Site) {
 	for _, site := range sites {
+		if len(c.disks[site]) == 0 {
+			c.folders[site] = MemoryFolder{}
+		}
 		m, err := New(c.now, Config{
-			Site: site, Topology: cmp.Or(c.files[site], c.topology), Rand: rand.New(rand.NewPCG(uint64(site), uint64(c.now))), Disk: &c.disks[site],
+			Site: site, Topology: cmp.Or(c.files[site], c.topology), Rand: rand.New(rand.NewPCG(uint64(site), uint64(c.now))), Disk: &c.disks[site], Folder: &c.folders[site],
 			Origin: c.origins[site], SaveOrigin: func(origin cell.Epoch) error { c.origins[site] = origin; return nil },
 			Wall: func() time.Time { return c.wallAtZero.Add(c.now) },
 			Send: func(to []msg.Addr, m msg.Message) {

@@ -15,9 +15,15 @@ import (
 // through it, so nothing is published that is not committed.
 type machine struct{ *Member }
 
-func (m machine) Apply(commands [][]byte) error {
-	for _, command := range commands {
-		_, err := m.state.Apply(command)
+func (m machine) Apply(entries [][]byte) error {
+	for _, entry := range entries {
+		command, err := m.commandOf(entry)
+		if err != nil {
+			return err
+		} else if command == nil {
+			continue
+		}
+		_, err = m.state.Apply(command)
 		if errors.Is(err, codec.ErrMalformed) {
 			return err // Were it skipped, this member's state would part from the others'.
 		}

@@ -176,11 +176,23 @@ func (d *Dispatcher) Tick(now time.Duration) {
 
 // letGoIfCutOff answers every caller once the site is cut off. They can do better at another.
 func (d *Dispatcher) letGoIfCutOff() {
-	if d.stats.Waiting == 0 || !d.way.cutOff() {
-		return
+	if d.stats.Waiting > 0 && d.way.cutOff() {
+		d.letGo(CutOff)
 	}
+}
+
+// Reincarnate answers every caller and forgets every route, when the gateway moves on to a later incarnation of its cluster.
+func (d *Dispatcher) Reincarnate(now time.Duration) {
+	d.now, d.vouched = now, false
+	for id := range d.routes {
+		d.uplink.forget(cell.ID(id))
+	}
+	d.letGo(Unavailable)
+}
+
+func (d *Dispatcher) letGo(refusal Outcome) {
 	d.eachJob(func(j *job) {
-		outcome := CutOff
+		outcome := refusal
 		if j.inDoubt() {
 			outcome = Unknown
 		}

@@ -6,8 +6,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// Gateways and routers keep nothing on disk, so they can outlive their cluster: after a restore
-// into emptied nodes, epochs start again beneath theirs. A source that is merely behind, as when it is
+// Gateways and routers keep nothing on disk, so they can outlive their cluster's records: if every member and store
+// goes back to an earlier folder of the same incarnation, epochs go on beneath theirs.
+// A source that is merely behind, as when it is
 // cut off, had its table before the newer route was made. One whose table began after a route
 // was learnt, and still lacks it, is of another history.
 //

@@ -147,6 +147,7 @@ func upOn(t *testing.T, archive string) *lab.Lab {
 	cluster := []byte(`"cluster":"` + got(l.Config()).ID + `"`)
 	for _, stamp := range got(filepath.Glob(filepath.Join(data, "*", node.StampFile))) {
 		done(t, os.WriteFile(stamp, regexp.MustCompile(`"cluster": ?"\w+"`).ReplaceAll(got(os.ReadFile(stamp)), cluster), 0o600))
+		done(t, os.RemoveAll(filepath.Join(filepath.Dir(stamp), node.FollowedFile)))
 	}
 	return got(lab.Up(t.Context(), l.Dir(), lab.Options{Binary: labtest.Binary(t), Tethered: true}))
 }

@@ -46,7 +46,7 @@ func (m *memberHost) leading() bool { return m.core != nil && m.core.Raft().Lead
 func (m *memberHost) boot() {
 	core, err := member.New(m.clock(), member.Config{
 		Site: m.Site, Topology: m.file, Rand: rand.New(rand.NewPCG(m.w.rand.Uint64(), 0)),
-		Disk: m, Wall: m.wall, Send: m.sendAll,
+		Disk: m, Folder: &m.folder, Wall: m.wall, Send: m.sendAll,
 	})
 	m.check(err)
 	m.core = core

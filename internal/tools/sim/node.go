@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/controller/member"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -30,6 +31,7 @@ type node struct {
 	// file is the configuration on the machine. No newer one reaches it before fileDue.
 	file    *cell.Topology
 	fileDue time.Duration
+	folder  member.MemoryFolder
 
 	// life counts the starts of the process.
 	life int
@@ -79,6 +81,7 @@ func (n *node) start() {
 		return
 	}
 	n.up, n.life = true, n.life+1
+	n.readStamp()
 	n.offset, n.rate = n.w.upTo(time.Hour), 1+pick(n.w, -maxDrift, 0, maxDrift)
 	n.take(event{life: n.life, call: n.program.boot})
 }
@@ -133,6 +136,8 @@ func (n *node) pause() (resume func()) {
 
 func (n *node) take(e event) {
 	switch {
+	case !n.up && e.hop != nil && n.w.twin != nil:
+		n.passToTwin(e)
 	case !n.up || e.call != nil && e.life != n.life:
 	case n.pauses > 0:
 		n.backlog = append(n.backlog, e)
@@ -147,6 +152,7 @@ func (n *node) run(batch ...event) {
 		switch {
 		case e.call != nil:
 			e.call()
+		case !n.heeds(e):
 		case len(e.onward) > 0:
 			n.transmit(e.onward[0], event{from: msg.Addr{Node: e.from.Node, Via: n.ID, Far: e.from.Via}, onward: e.onward[1:], m: e.m})
 		default:

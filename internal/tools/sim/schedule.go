@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -15,6 +16,9 @@ type event struct {
 
 	from msg.Addr
 	m    msg.Message
+	// hop is the node that sent or relayed the message, with its claim then. An event with no message has only that.
+	hop   *node
+	claim incarnation.Claim
 	// onward has the nodes to which the message is still to be passed, in turn.
 	onward []*node
 }

@@ -81,6 +81,9 @@ type world struct {
 	// rotten is the store whose engine has had a file damaged, if any.
 	rotten *storeHost
 
+	// twin is another incarnation on the same machines, if the run has one.
+	twin *world
+
 	histories []*history
 	moves     moves
 	// images has backups of the members' machines.
@@ -92,6 +95,9 @@ type world struct {
 
 // Run runs the cluster that a seed describes.
 func Run(seed uint64, trace Trace) Result {
+	if seed/LargeSites == Incarnations/LargeSites {
+		return run(seed, trace, func(w *world) { w.playIncarnations(seed) })
+	}
 	return run(seed, trace, func(w *world) {
 		w.scenario = w.drawScenario(seed)
 		w.logf("seed %d: %v", seed, &w.scenario)

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
@@ -94,7 +93,7 @@ func (a *acceptor) admit(tcp net.Conn) {
 	c, err := w.establish(w.ctx, tcp, w.tuning.acceptTimeout, func(c *conn) (err error) {
 		p, err = a.authenticate(c)
 		if err == nil {
-			err = a.greet(c)
+			err = a.greet(c, p)
 		}
 		return err
 	})
@@ -150,13 +149,18 @@ func (a *acceptor) authenticate(c *conn) (p *peer, err error) {
 }
 
 // greet answers even a hello that it refuses, so that both ends can log why.
-func (a *acceptor) greet(c *conn) error {
-	cluster := a.net.node.Config().ID
-	theirs, err := readHello(c.tls, cluster)
+func (a *acceptor) greet(c *conn, p *peer) error {
+	theirs, err := readHello(c.tls, a.net.node.Config().ID)
 	c.lane = theirs.lane
+	if id := cell.FirstGuest; err == nil {
+		if p != nil {
+			id = p.id
+		}
+		err = c.meet(id, theirs.claim)
+	}
 	if err != nil {
-		return errors.Join(err, hello{msg.Version, cluster, c.lane}.write(c.tls))
+		return errors.Join(err, c.hello().write(c.tls))
 	}
 	// The revocations go before any route, so a gateway that starts on an old file serves nobody whom they refuse.
-	return hello{msg.Version, cluster, c.lane}.write(c.tls, c.revocationFrames(true)...)
+	return c.hello().write(c.tls, c.revocationFrames(true)...)
 }

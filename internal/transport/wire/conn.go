@@ -45,6 +45,8 @@ type conn struct {
 	senior bool
 	health health
 	trust  trust
+	// incarnation is the incarnation.ID to which the connection is bound.
+	incarnation atomic.Uint64
 	// peerRound is the round that the peer has announced, and toldRound the last that it was told.
 	peerRound atomic.Int64
 	toldRound time.Duration
@@ -67,7 +69,7 @@ type conn struct {
 // send reports whether f was queued.
 func (c *conn) send(f frame) bool {
 	c.mu.Lock()
-	if c.failure != nil {
+	if c.failure != nil || !c.introduceLocked() {
 		c.mu.Unlock()
 		c.net.stats.drop(dropLinkDown, 1)
 		return false

@@ -61,7 +61,7 @@ func FuzzFrames(f *testing.F) {
 
 func FuzzHello(f *testing.F) {
 	var good bytes.Buffer
-	must(f, hello{msg.Version, "cluster", msg.LaneBulk}.write(&good))
+	must(f, hello{version: msg.Version, cluster: "cluster", lane: msg.LaneBulk}.write(&good))
 	f.Add(good.Bytes())
 	f.Add([]byte{byte(frameHello), 0, 1, 1})
 	f.Fuzz(func(t *testing.T, stream []byte) {

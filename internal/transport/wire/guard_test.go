@@ -56,7 +56,7 @@ func encodeFrame(f frame) []byte {
 func TestHandshakeRefusals(t *testing.T) {
 	c, foreign := newCluster(t), newCluster(t)
 	store := c.start("a-store-1")
-	good := hello{msg.Version, c.cfg.ID, msg.LaneMain}
+	good := hello{version: msg.Version, cluster: c.cfg.ID, lane: msg.LaneMain}
 	for name, tc := range map[string]struct {
 		cluster *cluster
 		node    string
@@ -66,9 +66,9 @@ func TestHandshakeRefusals(t *testing.T) {
 		"no certificate":         {c, "", cell.RoleGateway, good},
 		"another cluster's CA":   {foreign, "a-gateway-1", cell.RoleGateway, good},
 		"a gateway as a store":   {c, "a-gateway-1", cell.RoleStore, good},
-		"another version":        {c, "a-gateway-1", cell.RoleGateway, hello{msg.Version + 1, c.cfg.ID, msg.LaneMain}},
-		"another cluster's name": {c, "a-gateway-1", cell.RoleGateway, hello{msg.Version, foreign.cfg.ID, msg.LaneMain}},
-		"an unknown lane":        {c, "b-store-1", cell.RoleStore, hello{msg.Version, c.cfg.ID, msg.Lanes}},
+		"another version":        {c, "a-gateway-1", cell.RoleGateway, hello{version: msg.Version + 1, cluster: c.cfg.ID, lane: msg.LaneMain}},
+		"another cluster's name": {c, "a-gateway-1", cell.RoleGateway, hello{version: msg.Version, cluster: foreign.cfg.ID, lane: msg.LaneMain}},
+		"an unknown lane":        {c, "b-store-1", cell.RoleStore, hello{version: msg.Version, cluster: c.cfg.ID, lane: msg.Lanes}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			client := tc.cluster.client(t, store, tc.node, tc.claim)
@@ -95,7 +95,7 @@ func TestWhatALaterReleaseAddsIsSkipped(t *testing.T) {
 	c := newCluster(t)
 	store := c.start("a-store-1")
 	client := c.client(t, store, "a-gateway-1", cell.RoleGateway)
-	must(t, hello{msg.Version, c.cfg.ID, msg.LaneMain}.write(client))
+	must(t, hello{version: msg.Version, cluster: c.cfg.ID, lane: msg.LaneMain}.write(client))
 	for _, f := range []frame{
 		{kind: 200, encoded: []byte("a new frame")},
 		{encoded: []byte("\xf0a new message")},
@@ -137,7 +137,7 @@ func TestViolationsCloseTheConnection(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			self, _ := c.cfg.Named(tc.from)
 			client, before := c.client(t, tc.to, tc.from, self.Role), count(tc.to.stats.failures.violation.count)
-			must(t, hello{msg.Version, c.cfg.ID, msg.LaneMain}.write(client))
+			must(t, hello{version: msg.Version, cluster: c.cfg.ID, lane: msg.LaneMain}.write(client))
 			_, err := readHello(client, c.cfg.ID)
 			must(t, err)
 			_, _ = client.Write(encodeFrame(tc.frame)) // The refusal may come before the end.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
@@ -20,6 +21,7 @@ type hello struct {
 	version uint32
 	cluster string
 	lane    msg.Lane
+	claim   incarnation.Claim
 }
 
 const maxHelloBytes = 256
@@ -28,6 +30,14 @@ func (h *hello) code(c *codec.Coder) {
 	codec.Uint(c, &h.version)
 	codec.String(c, &h.cluster)
 	codec.Uint(c, &h.lane)
+	codec.Struct(c, &h.claim, incarnation.CodeClaim)
+}
+
+// hello returns this end's, and binds the connection to its claim.
+func (c *conn) hello() hello {
+	own := c.net.node.Incarnation()
+	c.bind(own.ID) // If that fails, the connection is foreign.
+	return hello{msg.Version, c.net.node.Config().ID, c.lane, own}
 }
 
 func (h hello) write(to io.Writer, then ...frame) error {
@@ -59,7 +69,8 @@ func readHello(from io.Reader, cluster string) (hello, error) {
 	h.code(&c)
 	switch {
 	case h.version != msg.Version:
-		return h, fmt.Errorf("%w: the peer speaks version %d, and this node version %d", errProtocol, h.version, msg.Version)
+		return h, fmt.Errorf("%w: the peer speaks version %d, and this node version %d; such releases cannot run together, so stop every node to upgrade",
+			errProtocol, h.version, msg.Version)
 	case c.Done() != nil || h.lane >= msg.Lanes:
 		return h, fmt.Errorf("%w: a malformed hello", errProtocol)
 	case h.cluster != cluster:
@@ -148,11 +159,14 @@ func (w *Net) dialAt(p *peer, lane msg.Lane, address string) (*conn, error) {
 	return w.establish(p.ctx, tcp, w.tuning.handshakeTimeout, func(c *conn) error {
 		c.peer, c.lane, c.senior = p.id, lane, w.node.Self.ID > p.id
 		c.tls = tls.Client(c.socket, settings)
-		if err := (hello{msg.Version, p.identity.Cluster, lane}).write(c.tls); err != nil {
+		if err := c.hello().write(c.tls); err != nil {
 			return err
 		}
-		_, err := readHello(c.tls, p.identity.Cluster)
-		return err
+		theirs, err := readHello(c.tls, p.identity.Cluster)
+		if err != nil {
+			return err
+		}
+		return c.meet(p.id, theirs.claim)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -169,6 +170,9 @@ func (l *link) attach(c *conn) {
 	at := len(l.conns)
 	if at == 0 {
 		l.dropStaleLocked()
+		if l.net.node.Incarnation() != (incarnation.Claim{ID: c.bound()}) {
+			l.waiting.discard() // They may be of an incarnation of which the peer has not been told.
+		}
 		c.mu.Lock()
 		c.queue.buf, c.queue.borrowed = l.waiting.take()
 		c.health.waiting.Store(c.queue.size() > 0)

@@ -73,6 +73,10 @@ func mayDial(layout route.Layout, n config.Node) bool {
 // close ends the peer's connections and dials. None can start afterwards.
 func (p *peer) close() {
 	p.stop()
+	p.dropWaiting()
+}
+
+func (p *peer) dropWaiting() {
 	for i := range p.links {
 		p.links[i].dropWaiting()
 	}

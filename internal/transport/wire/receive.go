@@ -41,6 +41,9 @@ func (r *receiver) run() error {
 }
 
 func (r *receiver) receive(frames []byte) error {
+	if r.conn.foreign() {
+		return errIncarnation
+	}
 	err := r.gather(frames)
 	r.deliver() // Not deferred: a handler that has panicked may hold its own lock.
 	return err
@@ -51,25 +54,10 @@ func (r *receiver) gather(frames []byte) error {
 	for len(frames) > 0 {
 		var f frame
 		f, frames = cutFrame(frames)
-		if f.kind == framePing || f.kind == framePong {
-			continue
-		}
-		if f.kind == frameRound {
-			r.conn.hearRound(f.encoded)
-			continue
-		}
-		if f.kind == frameRevocations {
-			r.conn.hearRevocations(f.encoded)
-			continue
-		}
-		if f.kind == frameRenewal {
-			if err := r.conn.hearRenewal(f.encoded); err != nil {
+		if f.kind != frameMessage && !f.kind.hasNode() {
+			if err := r.conn.hearControl(f); err != nil {
 				return err
 			}
-			continue
-		}
-		if f.kind >= frameKinds {
-			r.conn.net.stats.skipped.Inc()
 			continue
 		}
 		from, err := r.sender(f)
@@ -100,9 +88,32 @@ func (r *receiver) gather(frames []byte) error {
 	return nil
 }
 
+// hearControl takes a frame that holds no message.
+func (c *conn) hearControl(f frame) error {
+	switch f.kind {
+	case framePing, framePong:
+	case frameHello:
+		return fmt.Errorf("%w: a second hello", errProtocol)
+	case frameRound:
+		c.hearRound(f.encoded)
+	case frameRevocations:
+		c.hearRevocations(f.encoded)
+	case frameRenewal:
+		return c.hearRenewal(f.encoded)
+	case frameIncarnation:
+		return c.hearIncarnation(f.encoded)
+	default:
+		c.net.stats.skipped.Inc()
+	}
+	return nil
+}
+
 // passOn relays a frame. It has been checked, so it cannot cost us the connection onward.
 func (r *receiver) passOn(from msg.Addr, f frame, lane msg.Lane) {
 	w := r.conn.net
+	if !r.conn.heeded() {
+		return
+	}
 	w.stats.relayed.Inc()
 	if f.kind == frameRelay && f.other != 0 {
 		w.sendFrame(f.other, lane, frame{kind: frameOnward, node: f.node, other: from.Node, encoded: f.encoded})
@@ -130,9 +141,17 @@ func (r *receiver) sender(f frame) (msg.Addr, error) {
 }
 
 func (r *receiver) deliver() {
-	if len(r.batch) > 0 {
-		r.conn.net.handle(r.from, r.batch)
-		clear(r.batch)
-		r.batch = r.batch[:0]
+	w := r.conn.net
+	if len(r.batch) == 0 {
+		return
 	}
+	if w.reincarnated != nil {
+		w.handling.RLock()
+		defer w.handling.RUnlock()
+	}
+	if r.conn.heeded() {
+		w.handle(r.from, r.batch)
+	}
+	clear(r.batch)
+	r.batch = r.batch[:0]
 }

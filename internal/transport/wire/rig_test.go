@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/poll"
 )
@@ -32,6 +33,8 @@ type cluster struct {
 	path string
 	// tune, if set, changes the tuning of the nodes started next.
 	tune func(*tuning)
+	// incarnation is given to the nodes started next, unless they have one.
+	incarnation incarnation.ID
 }
 
 func newCluster(t testing.TB) *cluster {
@@ -68,7 +71,8 @@ type endpoint struct {
 	inbox chan delivery
 	halt  func()
 	// round is what its Pump, if it has one, announces.
-	round atomic.Int64
+	round          atomic.Int64
+	reincarnations atomic.Int64
 }
 
 // start runs a node that puts what it receives in its inbox.
@@ -88,6 +92,10 @@ func (c *cluster) startWith(name string, handle func(*endpoint, msg.Addr, []msg.
 	n, err := node.Start(c.t.Context(), c.path, name, self.Role, node.Options{Log: io.Discard})
 	must(c.t, err)
 	e := &endpoint{Net: New(n), t: c.t, addr: msg.To(self.ID), inbox: make(chan delivery, 16)}
+	must(c.t, n.Join(c.incarnation))
+	if !self.Role.KeepsData() {
+		e.OnReincarnation(func() { e.reincarnations.Add(1) })
+	}
 	// A busy test machine must not be taken for a cut.
 	e.tuning.silentTicks, e.tuning.connectTimeout, e.tuning.handshakeTimeout, e.tuning.acceptTimeout = 60, patience, patience, patience
 	if c.tune != nil {

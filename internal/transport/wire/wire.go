@@ -10,8 +10,8 @@
 // dialled by them. The node that accepts one gives it a guest id, which lasts as long
 // as the connection.
 //
-// Locks are taken in the order Net.guestsMu, link.mu, conn.mu, Pump.mu, and then
-// socket.mu or polled.mu. None is held across I/O that waits, or a call of the handler.
+// Locks are taken in the order Net.handling, Net.guestsMu, link.mu, conn.mu, Pump.mu, and then
+// socket.mu or polled.mu. None is held across I/O that waits, and only the first across a call of the handler.
 package wire
 
 import (
@@ -42,8 +42,12 @@ type Net struct {
 	handle Handler
 	// disconnected is nil unless OnDisconnect was called.
 	disconnected func(cell.NodeID)
-	tuning       tuning
-	stats        *stats
+	// reincarnated is nil unless OnReincarnation was called.
+	reincarnated func()
+	// handling is read-locked while a gateway or a router handles messages, and locked while it may change its incarnation.
+	handling sync.RWMutex
+	tuning   tuning
+	stats    *stats
 	// born is the origin of the interval at which busy connections write.
 	born time.Time
 

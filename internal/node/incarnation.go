@@ -1,0 +1,124 @@
+package node
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
+)
+
+// outsiderLife is several times the longest pause between the dials of a node that is refused.
+const outsiderLife = 5 * time.Second
+
+// membership is the node's place among its cluster's incarnations.
+type membership struct {
+	// claim is that of stamp. It changes only once the data folder has the stamp.
+	claim atomic.Pointer[incarnation.Claim]
+
+	// stamping is held while the stamp is written.
+	stamping sync.Mutex
+
+	mu    sync.Mutex
+	stamp incarnation.Stamp
+	// outsiders has the peers that last claimed another incarnation, by name. Only holders of the cluster's certificates get so far.
+	outsiders map[string]outsider
+}
+
+type outsider struct {
+	id incarnation.ID
+	at time.Time
+}
+
+// Incarnation returns what the node tells its peers. It is cheap enough for each message.
+func (n *Node) Incarnation() incarnation.Claim { return *n.membership.claim.Load() }
+
+// Join stamps the node with an incarnation, unless it has one.
+func (n *Node) Join(id incarnation.ID) error {
+	return n.restamp(func(s incarnation.Stamp) incarnation.Stamp { return s.Join(id) })
+}
+
+// Meet takes the claim of a peer that has proved its name.
+func (n *Node) Meet(peer cell.NodeID, name string, theirs incarnation.Claim) error {
+	err := n.restamp(func(s incarnation.Stamp) incarnation.Stamp { return s.Meet(n.Self.Role, peer, theirs) })
+	m := &n.membership
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.outsiders, name)
+	if theirs.ID != incarnation.None && theirs.ID != m.stamp.ID {
+		m.outsiders[name] = outsider{theirs.ID, time.Now()}
+	}
+	return err
+}
+
+// Outsiders names the members and stores that knock with an earlier incarnation than this node's, and all that have a later one.
+func (n *Node) Outsiders() (earlier, later []string) {
+	m, cfg := &n.membership, n.Config()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.outsiders, func(_ string, o outsider) bool { return time.Since(o.at) > outsiderLife })
+	for name, o := range m.outsiders {
+		switch _, keepsData := cfg.Topology().Named(name); {
+		case o.id > m.stamp.ID && m.stamp.ID != incarnation.None:
+			later = append(later, name)
+		case o.id != m.stamp.ID && keepsData:
+			earlier = append(earlier, name)
+		}
+	}
+	for _, id := range m.stamp.SupersededBy {
+		if peer, listed := cfg.Node(id); listed {
+			later = append(later, peer.Name)
+		}
+	}
+	slices.Sort(earlier)
+	slices.Sort(later)
+	return earlier, slices.Compact(later)
+}
+
+// forgetDeparted ends the word of the stores that have left the configuration, as they can never take it back.
+func (n *Node) forgetDeparted() error {
+	return n.restamp(func(s incarnation.Stamp) incarnation.Stamp {
+		return s.Without(func(id cell.NodeID) bool {
+			return slices.ContainsFunc(n.sources.file.Retired, func(r config.Retired) bool { return r.ID == id })
+		})
+	})
+}
+
+func (n *Node) restamp(change func(incarnation.Stamp) incarnation.Stamp) error {
+	m := &n.membership
+	m.stamping.Lock()
+	defer m.stamping.Unlock()
+	was, next := m.stamp, change(m.stamp)
+	if next.Equal(was) {
+		return nil
+	}
+	if n.Self.Role.KeepsData() {
+		if err := writeStamp(n.Self.DataDir, ownerOf(n.Config().ID, n.Self), next); err != nil {
+			return fmt.Errorf("stamp the data folder: %w", err)
+		}
+	}
+	m.set(next)
+	switch claim := next.Claim(); {
+	case claim == was.Claim():
+	case claim.Superseded:
+		n.Log.Error("the cluster has been founded anew since this data folder was written, so this node takes no part; see `status`", "folder", claim.ID.String())
+	default:
+		n.Log.Info("joined", "incarnation", claim.ID.String())
+	}
+	return nil
+}
+
+func (m *membership) set(s incarnation.Stamp) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.outsiders == nil {
+		m.outsiders = map[string]outsider{}
+	}
+	m.stamp = s
+	m.claim.Store(new(s.Claim()))
+}

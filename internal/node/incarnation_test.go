@@ -1,0 +1,37 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
+)
+
+var someStore = owner{"ours", cell.RoleStore, "a-store-1", 10}
+
+func TestAFolderOfFormat1IsOfTheEarliestIncarnation(t *testing.T) {
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, StampFile), []byte(`{"format":1,"cluster":"ours","role":"store","name":"a-store-1","id":10}`), 0o600))
+	if got, err := readStamp(dir, someStore); err != nil || got.Claim() != (incarnation.Claim{ID: incarnation.Unstamped}) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestNoFlippedBitChangesAFoldersIncarnation(t *testing.T) {
+	dir, stamp := t.TempDir(), incarnation.Stamp{ID: 1_800_000_000_000_000_000, SupersededBy: []cell.NodeID{3, 11}}
+	must(t, writeStamp(dir, someStore, stamp))
+	path := filepath.Join(dir, StampFile)
+	sound, err := os.ReadFile(path)
+	must(t, err)
+	for bit := range 8 * len(sound) {
+		damaged := slices.Clone(sound)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		must(t, os.WriteFile(path, damaged, 0o600))
+		if got, err := readStamp(dir, someStore); err == nil && !got.Equal(stamp) {
+			t.Errorf("%s is read as %+v", damaged, got)
+		}
+	}
+}

@@ -1,0 +1,9 @@
+package sim_test
+
+import (
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/tools/sim"
+)
+
+func TestIncarnations(t *testing.T) { runSeeds(t, sim.Incarnations+*first, *seeds/10) }
