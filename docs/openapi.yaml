@@ -20,6 +20,16 @@ paths:
       operationId: openAccount
       x-scopes: [pay, create-money]
       summary: Open an account with a balance of 0, unless it exists
+      description: With no currency it fits any account, and opens one in the default currency.
+      requestBody:
+        required: false
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                currency: {$ref: "#/components/schemas/Currency"}
       responses:
         "200": {$ref: "#/components/responses/Account"}
         "201": {$ref: "#/components/responses/Account"}
@@ -27,7 +37,7 @@ paths:
         "401": {$ref: "#/components/responses/Refused"}
         "403": {$ref: "#/components/responses/Refused"}
         "408": {$ref: "#/components/responses/Refused"}
-        "409": {$ref: "#/components/responses/WrongEpoch"}
+        "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/Refused"}
         "429": {$ref: "#/components/responses/TryLater"}
         "431": {$ref: "#/components/responses/Refused"}
@@ -55,13 +65,14 @@ paths:
     get:
       operationId: listEntries
       x-scopes: [read]
-      summary: Read a page of an account's ledger, newest first
+      summary: Read a page of an account's ledger, newest first unless there is an after
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IdAgain"
         - $ref: "#/components/parameters/Epoch"
         - $ref: "#/components/parameters/Timeout"
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 20}}
+        - {name: after, in: query, description: "Only versions above this one, oldest first.", schema: {type: integer, format: int64, minimum: 0}}
         - {name: before, in: query, description: Only versions below this one., schema: {type: integer, format: int64, minimum: 0}}
       responses:
         "200":
@@ -100,7 +111,17 @@ paths:
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/Epoch"
         - $ref: "#/components/parameters/Timeout"
-      requestBody: {$ref: "#/components/requestBodies/AmountBody"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [amount]
+              properties:
+                amount: {$ref: "#/components/schemas/Amount"}
+                reference: {$ref: "#/components/schemas/Reference"}
       responses: &payment
         "200": {$ref: "#/components/responses/Applied"}
         "404": {$ref: "#/components/responses/NotFound"}
@@ -123,7 +144,19 @@ paths:
       x-scopes: [pay]
       summary: Take money out
       parameters: *keyed
-      requestBody: {$ref: "#/components/requestBodies/AmountBody"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [amount]
+              properties:
+                amount: {$ref: "#/components/schemas/Amount"}
+                reference: {$ref: "#/components/schemas/Reference"}
+                hold: {$ref: "#/components/schemas/HoldKey"}
+                override: {$ref: "#/components/schemas/Override"}
       responses: *payment
   /v1/accounts/{id}/transfers:
     post:
@@ -131,7 +164,14 @@ paths:
       x-scopes: [pay]
       summary: Send money to another account
       description: The answer is the debit. The credit follows once, or the money returns once.
-      parameters: *keyed
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IdAgain"
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Epoch"
+        - $ref: "#/components/parameters/Timeout"
       requestBody:
         required: true
         content:
@@ -143,6 +183,11 @@ paths:
               properties:
                 to: {$ref: "#/components/schemas/Name"}
                 amount: {$ref: "#/components/schemas/Amount"}
+                reference: {$ref: "#/components/schemas/Reference"}
+                hold: {$ref: "#/components/schemas/HoldKey"}
+                override: {$ref: "#/components/schemas/Override"}
+                fee: {$ref: "#/components/schemas/Fee"}
+                refund_of: {$ref: "#/components/schemas/RefundOf"}
       responses: *payment
   /v1/accounts/{id}/transfers/{key}:
     get:
@@ -171,6 +216,8 @@ paths:
                   to: {$ref: "#/components/schemas/Name"}
                   amount: {$ref: "#/components/schemas/Amount"}
                   status: {type: string, enum: [pending, completed, returned]}
+                  reason: {$ref: "#/components/schemas/Reason"}
+                  reference: {$ref: "#/components/schemas/Reference"}
         "404": {$ref: "#/components/responses/NotFound"}
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Refused"}
@@ -185,8 +232,8 @@ paths:
   /v1/accounts/{id}/keys/{key}:
     get:
       operationId: getKey
-      x-scopes: [read, pay, create-money]
-      summary: See what became of a deposit, withdrawal or transfer
+      x-scopes: [read, pay, create-money, manage]
+      summary: See what became of a payment, a hold or a change of status
       description: A 404 means only "not so far", since the write may still be on its way.
       parameters: *ofKey
       responses:
@@ -205,7 +252,7 @@ paths:
   /v1/accounts/{id}/keys/{key}/cancel:
     post:
       operationId: cancelKey
-      x-scopes: [pay, create-money]
+      x-scopes: [pay, create-money, manage]
       summary: Get a key's final result, and cancel the key if it has none
       description: It undoes nothing. Only a 200 is final, so repeat the request after anything else.
       parameters: *ofKey
@@ -222,6 +269,214 @@ paths:
         "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
+  /v1/accounts/{id}/holds:
+    post:
+      operationId: hold
+      x-scopes: [pay]
+      summary: Set money aside, until it is captured or released, or expires
+      description: A replay shows the hold as it was made. getHold shows it as it is now.
+      parameters: *keyed
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [amount, seconds]
+              properties:
+                amount: {$ref: "#/components/schemas/Amount"}
+                seconds: {type: integer, minimum: 1, maximum: 2678400}
+                reference: {$ref: "#/components/schemas/Reference"}
+      responses:
+        "200": {$ref: "#/components/responses/Hold"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/Declined"}
+        "422": {$ref: "#/components/responses/Declined"}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Refused"}
+        "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
+        "409": {$ref: "#/components/responses/WrongEpoch"}
+        "413": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/TryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+    get:
+      operationId: listHolds
+      x-scopes: [read, pay]
+      summary: List an account's open holds, oldest first
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IdAgain"
+        - $ref: "#/components/parameters/Epoch"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": {$ref: "#/components/responses/Holds"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Refused"}
+        "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
+        "409": {$ref: "#/components/responses/WrongEpoch"}
+        "413": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/TryLater"}
+  /v1/accounts/{id}/holds/{key}:
+    get:
+      operationId: getHold
+      x-scopes: [read, pay]
+      summary: Read a hold as it is now
+      parameters: *ofKey
+      responses:
+        "200": {$ref: "#/components/responses/Hold"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Refused"}
+        "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
+        "409": {$ref: "#/components/responses/WrongEpoch"}
+        "413": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/TryLater"}
+  /v1/accounts/{id}/holds/{key}/release:
+    post:
+      operationId: releaseHold
+      x-scopes: [pay]
+      summary: End a hold if it is open, and get its final state
+      parameters: *ofKey
+      responses:
+        "200": {$ref: "#/components/responses/Hold"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Refused"}
+        "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
+        "409": {$ref: "#/components/responses/WrongEpoch"}
+        "413": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/TryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+  /v1/accounts/{id}/status:
+    post:
+      operationId: setStatus
+      x-scopes: [manage]
+      summary: Freeze, reopen or close an account
+      description: Closing is final. It needs a balance of 0, and no pending transfer or fee from the account.
+      parameters: *keyed
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [status]
+              properties:
+                status: {$ref: "#/components/schemas/AccountStatus"}
+      responses:
+        "200": {$ref: "#/components/responses/Account"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/Declined"}
+        "422": {$ref: "#/components/responses/Declined"}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Refused"}
+        "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
+        "409": {$ref: "#/components/responses/WrongEpoch"}
+        "413": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/TryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+  /v1/accounts/{id}/statement:
+    get:
+      operationId: getStatement
+      x-scopes: [read]
+      summary: Find the versions and balances at the ends of a period
+      description: Each boundary is the last version before the account's first entry dated then or later.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IdAgain"
+        - $ref: "#/components/parameters/Epoch"
+        - $ref: "#/components/parameters/Timeout"
+        - {name: from, in: query, required: true, schema: {type: string, format: date-time}}
+        - {name: until, in: query, required: true, schema: {type: string, format: date-time}}
+      responses:
+        "200": {$ref: "#/components/responses/Statement"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Refused"}
+        "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
+        "409": {$ref: "#/components/responses/WrongEpoch"}
+        "413": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/TryLater"}
+  /v1/admin/currency:
+    put:
+      operationId: nameDefaultCurrency
+      security:
+        - admin: []
+      summary: Name the default currency, once
+      description: The answer waits until every cell has the name, or the request's time is up.
+      parameters:
+        - $ref: "#/components/parameters/Epoch"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [currency]
+              properties:
+                currency: {$ref: "#/components/schemas/Currency"}
+      responses:
+        "200": {$ref: "#/components/responses/DefaultCurrency"}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Refused"}
+        "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/TryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+    get:
+      operationId: getDefaultCurrency
+      security:
+        - admin: []
+      summary: Read the name of the default currency
+      parameters:
+        - $ref: "#/components/parameters/Epoch"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": {$ref: "#/components/responses/DefaultCurrency"}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Refused"}
+        "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
+        "409": {$ref: "#/components/responses/WrongEpoch"}
+        "413": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/TryLater"}
   /v1/admin/import:
     post:
       operationId: importAccounts
@@ -252,10 +507,10 @@ paths:
                 required: [opened, existing, conflicts]
                 properties:
                   opened: {type: integer}
-                  existing: {type: integer, description: Opened earlier with the same balance.}
+                  existing: {type: integer, description: Opened earlier with the same balance and currency.}
                   conflicts:
                     type: array
-                    description: Opened earlier with the other balance given here, and left unchanged.
+                    description: Opened earlier with the other balance or currency given here, and left unchanged.
                     items: {$ref: "#/components/schemas/Opening"}
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Refused"}
@@ -366,6 +621,11 @@ components:
       in: header
       description: The version that the account must have, such as "7". A result that the key already has comes first.
       schema: {type: string}
+    Wait:
+      name: Cellgate-Wait
+      in: header
+      description: Answer only once the transfer has settled, or the request's time is up. It is no part of what the key stands for.
+      schema: {type: string, enum: [settled]}
     Epoch:
       name: Cellgate-Epoch
       in: header
@@ -381,33 +641,11 @@ components:
     ServedEpoch: {required: true, description: The epoch in which the store took the request., schema: {type: integer, format: int64, minimum: 1}}
     Site: {required: true, description: That store's site., schema: {type: string}}
     Ready: {description: This gateway is cut off or stopping. Try another site without waiting., schema: {type: string, enum: ["false"]}}
+    Transfer: {description: "Answers Cellgate-Wait. After pending, repeat the request.", schema: {type: string, enum: [pending, completed, returned]}}
     Replayed: {description: The result was recorded under the key earlier., schema: {type: string, enum: ["true"]}}
-  requestBodies:
-    AmountBody:
-      required: true
-      content:
-        application/json:
-          schema:
-            type: object
-            additionalProperties: false
-            required: [amount]
-            properties:
-              amount: {$ref: "#/components/schemas/Amount"}
   responses:
     Account:
       description: The account. The status is 201 if this request opened it.
-      headers: *served
-      content:
-        application/json:
-          schema:
-            type: object
-            required: [id, balance, version]
-            properties:
-              id: {$ref: "#/components/schemas/Name"}
-              balance: {$ref: "#/components/schemas/Balance"}
-              version: {type: integer, format: int64, minimum: 0, description: The number of entries in its ledger.}
-    Applied:
-      description: The ledger entry, which is durable at two sites.
       headers: &recorded
         Cellgate-Cell: {$ref: "#/components/headers/Cell"}
         Cellgate-Epoch: {$ref: "#/components/headers/ServedEpoch"}
@@ -415,7 +653,56 @@ components:
         Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}
       content:
         application/json:
+          schema: {$ref: "#/components/schemas/AccountState"}
+    Applied:
+      description: The ledger entry, which is durable at two sites.
+      headers:
+        Cellgate-Cell: {$ref: "#/components/headers/Cell"}
+        Cellgate-Epoch: {$ref: "#/components/headers/ServedEpoch"}
+        Cellgate-Site: {$ref: "#/components/headers/Site"}
+        Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}
+        Cellgate-Transfer: {$ref: "#/components/headers/Transfer"}
+      content:
+        application/json:
           schema: {$ref: "#/components/schemas/Entry"}
+    Hold:
+      description: The hold.
+      headers: *recorded
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/HoldState"}
+    Holds:
+      description: The open holds.
+      headers: *served
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [holds]
+            properties:
+              holds: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/HoldState"}}
+    Statement:
+      description: The period's entries are those above the opening version, through the closing one.
+      headers: *served
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [opening, closing]
+            properties:
+              opening: {$ref: "#/components/schemas/Boundary"}
+              closing: {$ref: "#/components/schemas/Boundary"}
+    DefaultCurrency:
+      description: The currency of each account that states none.
+      headers: *served
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [currency, pending_cells]
+            properties:
+              currency: {type: string, description: Empty until it is named.}
+              pending_cells: {type: integer, minimum: 0, description: How many cells have yet to confirm it.}
     Recorded:
       description: What the key stands for, which never changes.
       headers: *served
@@ -437,7 +724,7 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
     NotFound:
-      description: account_not_found, transfer_not_found or key_not_found, so far. The key stays unused.
+      description: account_not_found, transfer_not_found, hold_not_found, entry_not_found or key_not_found, so far. The key stays unused.
       headers: *served
       content: *problem
     WrongEpoch:
@@ -445,8 +732,11 @@ components:
       headers:
         Cellgate-Epoch: {required: true, description: The cell's current epoch., schema: {type: integer, format: int64, minimum: 1}}
       content: *problem
+    Conflict:
+      description: currency_mismatch, stale_epoch or unknown_epoch. Not applied.
+      content: *problem
     Declined:
-      description: insufficient_funds, balance_limit or precondition_failed (412), which are recorded under the key, or key_reused or key_cancelled.
+      description: One of the codes of a KeyResult, which is recorded under the key, or key_reused or key_cancelled.
       headers: *recorded
       content: *problem
     TryLater:
@@ -472,6 +762,52 @@ components:
       properties:
         id: {$ref: "#/components/schemas/Name"}
         balance: {$ref: "#/components/schemas/Balance"}
+        currency: {$ref: "#/components/schemas/Currency"}
+    Currency: {type: string, pattern: "^[A-Z0-9]{3,12}$"}
+    Reference: {type: string, minLength: 1, maxLength: 128, description: "A Name of the caller's, which is copied to every entry that the payment causes."}
+    HoldKey: {type: string, minLength: 1, maxLength: 128, description: The key of the hold that is captured. The rest of it is freed.}
+    Override: {type: boolean, description: "If true, money may leave a frozen account, and a named token also needs the scope manage."}
+    RefundOf: {type: integer, format: int64, minimum: 1, description: "The version of the transfer_in that is paid back, in the sender's own ledger."}
+    Reason:
+      type: string
+      description: Why a transfer came back.
+      enum: [account_not_found, account_closed, account_frozen, currency_mismatch, balance_limit]
+    Fee:
+      type: object
+      description: What the payee passes on as the money arrives. It is at most the transfer's amount, and not to the payee.
+      additionalProperties: false
+      required: [to, amount]
+      properties:
+        to: {$ref: "#/components/schemas/Name"}
+        amount: {$ref: "#/components/schemas/Amount"}
+    AccountStatus: {type: string, enum: [open, frozen, closed]}
+    AccountState:
+      type: object
+      required: [id, balance, version, currency, status, held, available]
+      properties:
+        id: {$ref: "#/components/schemas/Name"}
+        balance: {$ref: "#/components/schemas/Balance"}
+        version: {type: integer, format: int64, minimum: 0, description: The number of entries in its ledger.}
+        currency: {type: string, description: "Empty for the default currency, until that is named."}
+        status: {$ref: "#/components/schemas/AccountStatus"}
+        held: {$ref: "#/components/schemas/Balance"}
+        available: {$ref: "#/components/schemas/Balance"}
+    HoldState:
+      type: object
+      required: [key, amount, captured, status, seconds_left]
+      properties:
+        key: {$ref: "#/components/schemas/Name"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        captured: {$ref: "#/components/schemas/Balance"}
+        status: {type: string, enum: [open, captured, released, expired]}
+        seconds_left: {type: integer, minimum: 0, description: "Rounded up, and 0 once it has ended."}
+        reference: {$ref: "#/components/schemas/Reference"}
+    Boundary:
+      type: object
+      required: [version, balance]
+      properties:
+        version: {type: integer, format: int64, minimum: 0}
+        balance: {$ref: "#/components/schemas/Balance"}
     Entry:
       type: object
       required: [version, kind, amount, balance, key, counterparty, time]
@@ -480,9 +816,16 @@ components:
         kind: {type: string, enum: [opening, deposit, withdrawal, transfer_out, transfer_in, transfer_return]}
         amount: {type: integer, format: int64, description: Negative for money going out.}
         balance: {$ref: "#/components/schemas/Balance"}
-        key: {type: string, description: "The sender's key in all entries of a transfer, and empty in an opening entry."}
+        key: {type: string, description: "The sender's key in all entries of a transfer and of its fee, and empty in an opening entry."}
         counterparty: {type: string, description: "The other account of a transfer, or empty."}
         time: {type: string, format: date-time}
+        reference: {$ref: "#/components/schemas/Reference"}
+        hold: {$ref: "#/components/schemas/HoldKey"}
+        override: {$ref: "#/components/schemas/Override"}
+        fee: {$ref: "#/components/schemas/Fee"}
+        refund_of: {$ref: "#/components/schemas/RefundOf"}
+        fee_of: {type: integer, format: int64, minimum: 1, description: "In a fee's entries, the version of the payee's credit that bore it."}
+        reason: {$ref: "#/components/schemas/Reason"}
     KeyResult:
       type: object
       required: [key, status]
@@ -490,7 +833,12 @@ components:
         key: {$ref: "#/components/schemas/Name"}
         status: {type: string, enum: [applied, declined, cancelled]}
         entry: {$ref: "#/components/schemas/Entry"}
-        code: {type: string, enum: [insufficient_funds, balance_limit, precondition_failed], description: Why it was declined.}
+        hold: {$ref: "#/components/schemas/HoldState"}
+        account: {$ref: "#/components/schemas/AccountState"}
+        code:
+          type: string
+          description: Why it was declined.
+          enum: [insufficient_funds, balance_limit, precondition_failed, account_frozen, account_closed, account_not_empty, hold_not_open, over_capture, hold_limit, not_refundable, over_refund]
     Problem:
       type: object
       required: [title, status, code, detail]
@@ -516,6 +864,17 @@ components:
             - insufficient_funds
             - balance_limit
             - precondition_failed
+            - hold_not_found
+            - entry_not_found
+            - currency_mismatch
+            - account_frozen
+            - account_closed
+            - account_not_empty
+            - hold_not_open
+            - over_capture
+            - hold_limit
+            - not_refundable
+            - over_refund
             - key_reused
             - key_cancelled
             - overloaded

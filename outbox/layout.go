@@ -74,7 +74,8 @@ func (id *ID) CodeMark(k *codec.Coder) {
 
 // codeRecord is the layout of a record that is just an ID.
 func (id *ID) codeRecord(k *codec.Coder) {
-	if id.CodeMark(k); k.More(id.Index != 0) {
+	id.CodeMark(k)
+	if k.More(id.Index != 0) {
 		codec.Uint(k, &id.Index)
 	}
 }
@@ -123,7 +124,8 @@ func (r rows) lowWater() ID {
 func (r rows) storedMessage(key, value []byte) message {
 	m := message{id: parseID(key[1:]), payload: append([]byte(nil), value...)}
 	var ok bool
-	if m.Envelope, ok = r.Describe(m.payload); !ok {
+	m.Envelope, ok = r.Describe(m.payload)
+	if !ok {
 		r.state.Fail(key, record.ErrMalformed)
 	}
 	return m

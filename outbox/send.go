@@ -65,7 +65,8 @@ func (a *ack) code(k *codec.Coder) {
 	a.route.code(k)
 	codec.Slice(k, &a.verdicts, MaxBatchMessages, func(k *codec.Coder, v *verdict) {
 		v.id.Code(k)
-		if codec.Bool(k, &v.rejected); v.rejected {
+		codec.Bool(k, &v.rejected)
+		if v.rejected {
 			codec.Bytes(k, &v.reason)
 		}
 	})

@@ -11,26 +11,27 @@ import (
 func TestAuditCatchesPlantedFaults(t *testing.T) {
 	for want, plant := range map[string]func(a, b *home, ann string){
 		"does not lead to what follows": func(a, _ *home, ann string) {
-			a.tables.put(accountKey(nil, ann), (&account{91, 3, 99}).code)
+			a.tables.Put(accountKey(nil, ann), (&account{balance: 91, version: 3, unixMicro: 99}).code)
 		},
 		"does not start from nothing": func(a, _ *home, ann string) { a.end.Delete(ledgerKey(nil, ann, 1)) },
 		"has no ledger": func(a, _ *home, _ string) {
-			a.tables.put(accountKey(nil, a.name(5)), (&account{balance: 1}).code)
+			a.tables.Put(accountKey(nil, a.name(5)), (&account{balance: 1}).code)
 		},
-		"belongs to cell 2":           func(a, b *home, _ string) { a.tables.put(accountKey(nil, b.name(5)), new(account).code) },
+		"belongs to cell 2":           func(a, b *home, _ string) { a.tables.Put(accountKey(nil, b.name(5)), new(account).code) },
 		"keys do not match":           func(a, _ *home, ann string) { a.end.Delete(outcomeKey(nil, ann, "first")) },
-		"the outbox's low-water mark": func(a, _ *home, _ string) { a.tables.putMark(tableLowWater.key(nil), cellgate.Mark{Epoch: 99}) },
+		"the outbox's low-water mark": func(a, _ *home, _ string) { a.putMark([]byte{tableLowWater}, cellgate.Mark{Epoch: 99}) },
 		"message 4/9 has no ": func(a, b *home, ann string) {
-			a.send(message{cellgate.Mark{Epoch: 4, Position: 9}, ann, b.name(0), "x", 1}, a.at)
+			m := message{from: ann, to: b.name(0), key: "x", amount: 1}
+			a.outbox.Send(cellgate.Stamp{Mark: cellgate.Mark{Epoch: 4, Position: 9}}, m.envelope(), a.tables.Encode(m.code))
 		},
 		"credited 6 in 2": func(_, b *home, ann string) { // twice
-			b.credit(message{from: ann, to: b.name(0), key: "first", amount: 3}, b.at)
+			b.credit(&message{from: ann, to: b.name(0), key: "first", amount: 3}, b.at)
 		},
 		"took back 3 in 1": func(a, b *home, ann string) { // credited and returned
-			a.giveBack(message{from: ann, to: b.name(0), key: "first", amount: 3}, a.at)
+			a.giveBack(ann, 2, AccountNotFound, a.at)
 		},
 		"delivered 10 in 2": func(a, b *home, _ string) { // skipped
-			b.tables.putMark(cursorKey(nil, a.id), a.at.Mark)
+			b.putMark([]byte{tableCursor, byte(a.id)}, a.at.Mark)
 		},
 	} {
 		t.Run(want, func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/outbox"
 )
 
 // meter counts what a write asks of storage. It keeps only the records that the
@@ -87,14 +88,14 @@ func (l listed) Scan(_, _ []byte, visit func(key, value []byte) bool) error {
 }
 
 func BenchmarkOpen(b *testing.B) {
-	for _, unsettled := range []int{20, recentMessages} {
+	for _, unsettled := range []int{20, outbox.RecentMessages} {
 		b.Run(fmt.Sprint(unsettled, " unsettled"), func(b *testing.B) {
 			h := newHome(b, 1)
 			ann, bob := h.fund(0, MaxAmount), newHome(b, 2).name(0)
 			state := listed{Memory: h.end}
 			for i := range unsettled {
 				h.start(transfer(ann, uuid+strconv.Itoa(i), bob, 1))
-				key := outboxKey(nil, h.at.Mark)
+				key := outboxKey(h.at.Mark)
 				state.pairs = append(state.pairs, [2][]byte{key, h.end[string(key)]})
 			}
 			for b.Loop() {

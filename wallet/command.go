@@ -1,15 +1,12 @@
 package wallet
 
 import (
-	"cmp"
-	"fmt"
-
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
 )
 
-// wireVersion begins each command, result, batch and acknowledgement.
-const wireVersion = 1
+// wireVersion begins each command and result.
+const wireVersion = 2
 
 // inquiryPrefix stands before the command in an Inquiry, and is never a wireVersion.
 const inquiryPrefix = "\x00"
@@ -18,28 +15,40 @@ const inquiryPrefix = "\x00"
 // changes nothing. Its result is the one recorded for that write, or KeyUnused.
 func Inquiry(command []byte) []byte { return append([]byte(inquiryPrefix), command...) }
 
-// Op is what a Command asks for. The numbers are stored, so add new ones at the end.
+// Op is what a Command asks for.
 type Op uint8
 
-// The operations, each with the fields of Command that it uses.
+// The operations, each with the fields of Command that it uses. Those in brackets are optional.
 const (
-	OpOpen           Op = iota + 1 // Account, Key (optional)
-	OpDeposit                      // Account, Key, Amount, IfVersion (optional)
-	OpWithdraw                     // as OpDeposit
-	OpTransfer                     // as OpDeposit, and To
-	OpImport                       // Accounts, Key (optional)
+	OpOpen           Op = iota + 1 // Account, [Key, Currency]
+	OpDeposit                      // Account, Key, Amount, [IfVersion, Reference]
+	OpWithdraw                     // as OpDeposit, and [Hold, Override]
+	OpTransfer                     // as OpWithdraw, and To, [Fee, RefundOf]
+	OpImport                       // Accounts, [Key]
 	OpAccount                      // Account
-	OpEntries                      // Account, Limit, Before
-	OpTransferStatus               // Account, Key
+	OpEntries                      // Account, Limit, [Before, After]
+	OpTransferStatus               // Account, Key, [Wait]
 	OpKeyStatus                    // Account, Key
 	OpCancel                       // Account, Key
+	OpHold                         // Account, Key, Amount, Seconds, [IfVersion, Reference]
+	OpRelease                      // Account, Key (the hold's)
+	OpHoldStatus                   // Account, Key (the hold's)
+	OpHolds                        // Account
+	OpSetStatus                    // Account, Key, Status, [IfVersion]
+	OpStatement                    // Account, From, Until
+	OpNameCurrency                 // Currency
+	OpCurrency                     // [Wait]
 )
 
 // Writes reports whether the operation goes through the log.
-func (op Op) Writes() bool { return op >= OpOpen && op <= OpImport || op == OpCancel }
+func (op Op) Writes() bool {
+	return op.Keyed() || op == OpOpen || op == OpImport || op == OpCancel || op == OpRelease || op == OpNameCurrency
+}
 
-// Keyed reports whether the operation moves money, once for each idempotency key.
-func (op Op) Keyed() bool { return op >= OpDeposit && op <= OpTransfer }
+// Keyed reports whether the operation takes effect once for each idempotency key.
+func (op Op) Keyed() bool {
+	return op >= OpDeposit && op <= OpTransfer || op == OpHold || op == OpSetStatus
+}
 
 // Command is a client's request. Running one twice has the effect of running it
 // once, so a gateway may always send it again.
@@ -51,78 +60,78 @@ type Command struct {
 	Key    string
 	To     string
 	Amount int64
+	Terms
 	// IfVersion, if set, declines the write unless the account has this version.
 	// It is no part of what the key stands for: a recorded result comes first.
 	IfVersion *uint64
+	// Seconds is how long a hold lasts.
+	Seconds int64
+	Status  AccountStatus
+	// Wait has a query give an empty result, which means "not yet", in place of one that says pending.
+	Wait bool
+	// Currency is empty in an OpOpen that fits any account, and opens one in the default currency.
+	Currency string
 	// Limit is the most entries to return, from 1 to MaxPage.
 	Limit int
 	// Before selects the versions below it. Zero selects all of them, so a
 	// client's before=0, which selects none, is passed as 1.
 	Before uint64
+	// After, if set, selects the versions above it, and puts the oldest first.
+	After *uint64
+	// From and Until are the ends of a statement, in microseconds since 1970.
+	From, Until int64
 	// Accounts all belong to one cell.
 	Accounts []Opening
 }
 
-// Opening is an account with its opening balance.
+// Terms is the optional parts of a payment. A part that is absent is zero.
+type Terms struct {
+	// Reference is the caller's own name for the payment, such as an order's number.
+	Reference string
+	// Hold is the key of the hold that a debit captures.
+	Hold string
+	// Override lets a debit leave a frozen account.
+	Override bool
+	Fee      Fee
+	// RefundOf is the version of the credit that a transfer pays back, in the sender's own ledger.
+	RefundOf uint64
+}
+
+func (t *Terms) codeTerms(k *codec.Coder) {
+	codec.String(k, &t.Reference)
+	codec.String(k, &t.Hold)
+	codec.Bool(k, &t.Override)
+	t.Fee.code(k)
+	codec.Uint(k, &t.RefundOf)
+}
+
+// Fee is the part of a transfer that its payee passes on, as it arrives.
+type Fee struct {
+	To     string
+	Amount int64
+}
+
+func (f *Fee) code(k *codec.Coder) {
+	codec.String(k, &f.To)
+	codec.Int(k, &f.Amount)
+}
+
+// Opening is an account with its opening balance. An empty Currency is the default one.
 type Opening struct {
-	ID      string `json:"id"`
-	Balance int64  `json:"balance"`
+	ID       string `json:"id"`
+	Balance  int64  `json:"balance"`
+	Currency string `json:"currency,omitempty"`
 }
 
 // Cell returns the cell that runs a valid command.
 func (c *Command) Cell() cellgate.Cell {
-	if c.Op == OpImport && len(c.Accounts) > 0 {
+	switch {
+	case c.Op == OpImport && len(c.Accounts) > 0:
 		return cellgate.CellOf(c.Accounts[0].ID)
+	case c.Op == OpNameCurrency || c.Op == OpCurrency:
+		return namingCell
 	}
 	return cellgate.CellOf(c.Account)
-}
-
-// Validate returns a *FieldError if the command breaks a rule of the API.
-func (c *Command) Validate() error {
-	if c.Op == OpImport {
-		return cmp.Or(c.validateImport(), c.validateNonce())
-	}
-	return cmp.Or(field("id", CheckName(c.Account)), c.validateArguments())
-}
-
-func (c *Command) validateArguments() error {
-	switch c.Op {
-	case OpAccount:
-		return nil
-	case OpOpen:
-		return c.validateNonce()
-	case OpEntries:
-		return field("limit", unless(c.Limit >= 1 && c.Limit <= MaxPage, errLimit))
-	case OpTransferStatus, OpKeyStatus, OpCancel:
-		return field("key", CheckName(c.Key))
-	case OpDeposit, OpWithdraw, OpTransfer:
-		err := cmp.Or(field("Idempotency-Key", CheckName(c.Key)), field("amount", CheckAmount(c.Amount)))
-		if err != nil || c.Op != OpTransfer {
-			return err
-		}
-		return field("to", cmp.Or(CheckName(c.To), unless(c.To != c.Account, errSelf)))
-	}
-	return field("operation", errOp)
-}
-
-func (c *Command) validateNonce() error {
-	return field("nonce", unless(len(c.Key) <= MaxNameBytes, errNameLength))
-}
-
-func (c *Command) validateImport() error {
-	if len(c.Accounts) == 0 || len(c.Accounts) > MaxImportBatch {
-		return field("accounts", errBatchSize)
-	}
-	id := c.Cell()
-	for i, a := range c.Accounts {
-		if err := cmp.Or(field("id", CheckName(a.ID)), field("balance", CheckBalance(a.Balance))); err != nil {
-			return field(fmt.Sprintf("accounts[%d]", i), err)
-		}
-		if cellgate.CellOf(a.ID) != id {
-			return field("accounts", errBatchCells)
-		}
-	}
-	return nil
 }
 
 // Encode appends the command to buf. Equal requests have equal encodings.
@@ -155,31 +164,45 @@ func Subject(command []byte) (account, key []byte) {
 func (c *Command) code(k *codec.Coder) {
 	codeVersion(k)
 	codec.Uint(k, &c.Op)
-	if c.Op == OpImport {
-		codec.Slice(k, &c.Accounts, MaxImportBatch, codeOpening)
-		codec.String(k, &c.Key)
-		return
-	}
 	codec.String(k, &c.Account)
+	codec.String(k, &c.Key)
 	switch c.Op {
-	case OpOpen, OpTransferStatus, OpKeyStatus, OpCancel:
-		codec.String(k, &c.Key)
+	case OpDeposit, OpWithdraw:
+		codec.Int(k, &c.Amount)
+	case OpTransfer:
+		codec.Int(k, &c.Amount)
+		codec.String(k, &c.To)
+	case OpHold:
+		codec.Int(k, &c.Amount)
+		codec.Int(k, &c.Seconds)
+	case OpSetStatus:
+		codec.Uint(k, &c.Status)
+	case OpOpen, OpNameCurrency:
+		codec.String(k, &c.Currency)
+	case OpImport:
+		codec.Slice(k, &c.Accounts, MaxImportBatch, codeOpening)
+	case OpTransferStatus, OpCurrency:
+		codec.Bool(k, &c.Wait)
 	case OpEntries:
 		codec.Int(k, &c.Limit)
 		codec.Uint(k, &c.Before)
-	case OpDeposit, OpWithdraw, OpTransfer:
-		codec.String(k, &c.Key)
-		codec.Int(k, &c.Amount)
-		if c.Op == OpTransfer {
-			codec.String(k, &c.To)
-		}
+		codec.Optional(k, &c.After, codec.Uint)
+	case OpStatement:
+		codec.Int(k, &c.From)
+		codec.Int(k, &c.Until)
+	}
+	if c.Op.Keyed() {
 		codec.Optional(k, &c.IfVersion, codec.Uint)
+		if k.More(c.Terms != Terms{}) {
+			c.codeTerms(k)
+		}
 	}
 }
 
 func codeOpening(k *codec.Coder, o *Opening) {
 	codec.String(k, &o.ID)
 	codec.Int(k, &o.Balance)
+	codec.String(k, &o.Currency)
 }
 
 func codeVersion(k *codec.Coder) {

@@ -1,7 +1,11 @@
 package wallet
 
-// entriesPerRead is how many entries of a page cost a store as much as one balance does.
-const entriesPerRead = 4
+const (
+	// entriesPerRead is how many entries of a page cost a store as much as one balance does.
+	entriesPerRead = 4
+	// statementReads is for two searches by halves, of a ledger with a thousand entries.
+	statementReads = 20
+)
 
 // Cost is about how much of a store's time the command may take, in reads of a balance.
 func (c *Command) Cost() uint32 {
@@ -10,6 +14,8 @@ func (c *Command) Cost() uint32 {
 		return 1 + uint32(c.Limit)/entriesPerRead
 	case c.Op == OpImport:
 		return 1 + uint32(len(c.Accounts))
+	case c.Op == OpStatement:
+		return statementReads
 	case c.Op.Writes():
 		return 3
 	}

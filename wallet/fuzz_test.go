@@ -1,8 +1,6 @@
 package wallet
 
 import (
-	"bytes"
-	"cmp"
 	"maps"
 	"testing"
 )
@@ -25,9 +23,13 @@ func (h *home) fork(t *testing.T) *home {
 func sampleCommands(ann string) []Command {
 	return []Command{
 		{Op: OpOpen, Account: ann, Key: "n"}, deposit(ann, "d", 1), withdraw(ann, "w", 1), transfer(ann, "t", "bob", 1),
-		{Op: OpImport, Accounts: []Opening{{ann, 1}}}, {Op: OpAccount, Account: ann},
+		{Op: OpImport, Accounts: []Opening{{ID: ann, Balance: 1}}}, {Op: OpAccount, Account: ann},
 		{Op: OpEntries, Account: ann, Limit: 5, Before: 9}, {Op: OpTransferStatus, Account: ann, Key: "k"},
 		{Op: OpKeyStatus, Account: ann, Key: "k"}, {Op: OpCancel, Account: ann, Key: "c"}, ifVersion(deposit(ann, "v", 1), 2),
+		hold(ann, "h", 5, 9), {Op: OpHolds, Account: ann}, {Op: OpHoldStatus, Account: ann, Key: "h"},
+		with(transfer(ann, "all", "bob", 2), Terms{"order", "h", true, Fee{"cy", 1}, 1}), release(ann, "h"), setStatus(ann, "s", StatusFrozen),
+		{Op: OpStatement, Account: ann, From: 1, Until: 2}, {Op: OpEntries, Account: ann, Limit: 5, After: new(uint64(1))},
+		{Op: OpOpen, Account: ann, Currency: "KES"}, {Op: OpNameCurrency, Currency: "KES"}, {Op: OpCurrency},
 	}
 }
 
@@ -38,7 +40,10 @@ func FuzzCommand(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, command []byte) {
 		h := a.fork(t)
-		h.result(h.Query(h.applied, command))
+		var c Command
+		if result, err := h.Query(h.applied, command); len(result) > 0 || err != nil || c.Decode(command) != nil || !c.Wait {
+			h.result(result, err)
+		}
 		if h.result(h.Execute(h.end, h.stamp(), command)).Code == Invalid {
 			equal(t, h.end, h.applied)
 		}
@@ -94,18 +99,6 @@ func FuzzStoredRecord(f *testing.F) {
 		for i := 0; err == nil && i < len(commands); i++ {
 			_, _ = m.Query(state, commands[i].Encode(nil))
 			_, err = m.Execute(state, a.at, commands[i].Encode(nil))
-		}
-	})
-}
-
-func FuzzOrderedNumber(f *testing.F) {
-	f.Add(uint64(255), uint64(256))
-	f.Add(uint64(0), uint64(1)<<63)
-	f.Fuzz(func(t *testing.T, x, y uint64) {
-		for o, sign := range map[order]int{ascending: 1, descending: -1} {
-			equal(t, bytes.Compare(appendOrdered(nil, x, o), appendOrdered(nil, y, o)), sign*cmp.Compare(x, y))
-			back, _ := cutOrdered(appendOrdered(nil, y, o), o)
-			equal(t, back, y)
 		}
 	})
 }

@@ -2,128 +2,156 @@ package wallet
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/kv/record"
+	"github.com/ferrowise/cellgate/outbox"
 )
 
-// AccessHints says that nearly every request reads an account, that a standby reads a cursor
-// for each batch of transfers, and that nearly every write brings a new idempotency key.
-var AccessHints = kv.AccessHints{Resident: string([]table{tableAccount, tableCursor}), Sparse: byte(tableKey)}
-
 // Machine is one cell's wallet, for one term of its home. It implements
-// cellgate.Machine, and is not safe for concurrent use.
+// cellgate.TimedMachine, and is not safe for concurrent use.
 type Machine struct {
 	id     cellgate.Cell
 	tables tables
-	// outbox and cursors follow the end of the log, not the applied state, so
-	// no query may look at them.
-	outbox outbox
-	// cursors caches tableCursor. Zero means not read yet, or nothing there.
-	cursors [cellgate.Cells]cellgate.Mark
+	// outbox and currency, the default one, follow the end of the log, not the
+	// applied state, so no query may answer from them.
+	outbox          *outbox.Outbox
+	currency        string
+	currencyApplied string
 	// These are reused from call to call.
 	command Command
 	result  Result
+	coder   codec.Coder
 	scratch []byte
 	page    []Entry
-	batch   batch
 }
 
-var _ cellgate.Machine = (*Machine)(nil)
+// tables reads and writes the wallet's records for one call of a Machine.
+type tables struct{ record.State }
+
+var _ cellgate.TimedMachine = (*Machine)(nil)
 
 // Open starts a cell's wallet on a state to which the whole log is applied. A
-// failover waits for it, so it reads nothing but the outbox's recent messages and
-// the ends of its backlogs.
+// failover waits for it, so it reads nothing but the default currency, the outbox's
+// recent messages and the ends of its backlogs.
 func Open(id cellgate.Cell, state kv.Reader) (*Machine, error) {
 	m := &Machine{id: id}
 	t := &m.tables
-	t.reading(state)
-	m.outbox.load(t, state)
-	if t.err != nil {
-		return nil, t.err
+	t.Reading(state)
+	m.currency = t.naming().currency
+	m.outbox = outbox.Open(outboxConfig, id, &t.State)
+	if err := t.Err(); err != nil {
+		return nil, err
 	}
 	return m, nil
 }
 
 // Execute runs an encoded Command that writes, or an Inquiry, and returns an encoded Result.
 func (m *Machine) Execute(tx kv.Tx, at cellgate.Stamp, command []byte) ([]byte, error) {
-	m.tables.writing(tx)
-	c := &m.command
+	t, c, r := &m.tables, &m.command, &m.result
+	t.Writing(tx)
 	command, inquiry := bytes.CutPrefix(command, []byte(inquiryPrefix))
-	r := m.admit(c, command, true)
 	switch {
-	case r.Code != OK:
+	case !m.admit(command, true):
 	case inquiry:
-		r = m.recorded(c)
-		if !r.Replayed {
-			r = Result{Code: KeyUnused} // Whatever else has the key, this write has not.
-		}
+		*r = t.inquire(c)
+	case c.Op.Keyed():
+		*r = m.once(c, at)
 	case c.Op == OpOpen:
-		r = m.open(c)
+		*r = m.open(c)
 	case c.Op == OpCancel:
-		r = m.cancel(c)
+		*r = t.cancel(c)
+	case c.Op == OpRelease:
+		*r = t.release(c, at)
 	case c.Op == OpImport:
-		r = m.importOnce(c, at)
-	default:
-		r = m.move(c, at)
+		*r = m.importOnce(c, at)
+	case c.Op == OpNameCurrency:
+		*r = m.nameCurrency(c, at)
 	}
-	return m.answer(c.Op, r)
+	return m.answer()
 }
 
-// Query runs an encoded Command that reads, and returns an encoded Result.
+// Query is QueryAt at the age of zero.
 func (m *Machine) Query(state kv.Reader, query []byte) ([]byte, error) {
-	m.tables.reading(state)
-	c := &m.command
-	r := m.admit(c, query, false)
-	if r.Code == OK {
-		switch c.Op {
-		case OpEntries:
-			r = m.entries(state, c)
-		case OpTransferStatus:
-			r = m.transferStatus(c)
-		case OpKeyStatus:
-			r = m.keyStatus(c)
-		default:
-			r = m.balance(c.Account)
-		}
-	}
-	return m.answer(c.Op, r)
+	return m.QueryAt(state, 0, query)
 }
 
-// admit decodes buf into c, which is empty, and repeats the gateway's checks: a wrong gateway
-// must not be able to damage the state.
-func (m *Machine) admit(c *Command, buf []byte, write bool) Result {
-	err := codec.ErrMalformed
-	if m.decodes(buf, c.code) {
+// QueryAt runs an encoded Command that reads, and returns an encoded Result.
+func (m *Machine) QueryAt(state kv.Reader, age time.Duration, query []byte) ([]byte, error) {
+	t, c, r := &m.tables, &m.command, &m.result
+	t.Reading(state)
+	pending := false
+	switch {
+	case !m.admit(query, false):
+	case c.Op == OpTransferStatus:
+		*r = m.transferStatus(c)
+		pending = r.Code == OK && r.Transfer.Status == Pending
+	case c.Op == OpCurrency:
+		*r = m.currencyStatus()
+		pending = r.PendingCells > 0
+	case c.Op == OpKeyStatus:
+		*r = t.keyStatus(c)
+	default:
+		*r = m.readAccount(state, age, c)
+	}
+	if pending && c.Wait {
+		return nil, t.Err()
+	}
+	return m.answer()
+}
+
+// readAccount runs the queries that begin with the account's own row.
+func (m *Machine) readAccount(state kv.Reader, age time.Duration, c *Command) Result {
+	t := &m.tables
+	switch a, exists := t.account(c.Account); {
+	case !exists:
+		return Result{Code: AccountNotFound}
+	case c.Op == OpEntries:
+		return m.entries(state, c, &a)
+	case c.Op == OpStatement:
+		return Result{Statement: Statement{t.boundary(c.Account, &a, c.From), t.boundary(c.Account, &a, c.Until)}}
+	case c.Op == OpHoldStatus:
+		return t.holdStatus(c, &a, age)
+	case c.Op == OpHolds:
+		return t.listHolds(c, &a, age)
+	default:
+		return a.result(m.appliedCurrency())
+	}
+}
+
+// admit decodes a command, and repeats the gateway's checks: a wrong gateway must not be able
+// to damage the state. If it fails, it has set the result.
+func (m *Machine) admit(command []byte, write bool) bool {
+	c, err := &m.command, codec.ErrMalformed
+	*c = Command{}
+	if m.tables.Parse(command, c.code) {
 		err = c.Validate()
 	} else {
 		c.Op = 0
 	}
+	var detail string
 	switch {
 	case err != nil:
-		return Result{Code: Invalid, Detail: err.Error()}
+		detail = err.Error()
 	case c.Op.Writes() != write:
-		return Result{Code: Invalid, Detail: "a read was sent as a write, or a write as a read"}
+		detail = "a read was sent as a write, or a write as a read"
 	case c.Cell() != m.id:
-		return Result{Code: Invalid, Detail: "the account belongs to another cell"}
+		detail = "the account belongs to another cell"
+	default:
+		return true
 	}
-	return Result{}
+	m.result = Result{Code: Invalid, Detail: detail}
+	return false
 }
 
-func (m *Machine) answer(op Op, r Result) ([]byte, error) {
-	m.result = r
-	m.result.Op = op
-	body := m.encode(codec.WireWriter, m.result.code)
-	m.command, m.result = Command{}, Result{}
-	return body, m.tables.err
-}
-
-// encode returns bytes for the caller to keep, in one allocation.
-func (m *Machine) encode(writer func([]byte) codec.Coder, code func(*codec.Coder)) []byte {
-	k := &m.tables.coder
-	*k = writer(m.scratch[:0])
-	code(k)
-	m.scratch = k.Buffer()
-	return bytes.Clone(m.scratch)
+// answer returns the result as bytes for the caller to keep, in one allocation.
+func (m *Machine) answer() ([]byte, error) {
+	m.result.Op = m.command.Op
+	m.coder = codec.WireWriter(m.scratch[:0])
+	m.result.code(&m.coder)
+	m.scratch = m.coder.Buffer()
+	return bytes.Clone(m.scratch), m.tables.Err()
 }

@@ -96,7 +96,7 @@ func TestPagesOfALedger(t *testing.T) {
 	h := newHome(t, 1)
 	ann, empty := h.fund(0, 0), h.fund(1, 0)
 	// An id that begins with ann's must not leak into her pages.
-	for i := 0; h.start(Command{Op: OpImport, Accounts: []Opening{{ann + strconv.Itoa(i), 9}}}).Code != OK; i++ {
+	for i := 0; h.start(Command{Op: OpImport, Accounts: []Opening{{ID: ann + strconv.Itoa(i), Balance: 9}}}).Code != OK; i++ {
 	}
 	for i := range 1300 {
 		h.start(deposit(ann, strconv.Itoa(i), 1))
@@ -131,14 +131,14 @@ func TestImportNeverChangesAnAccount(t *testing.T) {
 	run := func(accounts ...Opening) Imported {
 		return h.do(Command{Op: OpImport, Accounts: accounts}, OK).Imported
 	}
-	equal(t, run(Opening{ann, 50}, Opening{bob, 0}, Opening{ann, 50}), Imported{Opened: 2, Existing: 1})
+	equal(t, run(Opening{ID: ann, Balance: 50}, Opening{ID: bob, Balance: 0}, Opening{ID: ann, Balance: 50}), Imported{Opened: 2, Existing: 1})
 	equal(t, h.do(Command{Op: OpAccount, Account: bob}, OK).Version, 0)
 	equal(t, h.do(Command{Op: OpEntries, Account: ann, Limit: 9}, OK).Entries,
 		[]Entry{{Version: 1, Kind: KindOpening, Amount: 50, Balance: 50, UnixMicro: 1}})
 	h.do(withdraw(ann, "k", 20), OK)
 	h.do(deposit(bob, "k", 7), OK)
-	equal(t, run(Opening{ann, 50}, Opening{bob, 0}), Imported{Existing: 2})
-	equal(t, run(Opening{ann, 30}, Opening{bob, 7}, Opening{cat, 1}), Imported{Opened: 1, Conflicts: []Opening{{ann, 50}, {bob, 0}}})
+	equal(t, run(Opening{ID: ann, Balance: 50}, Opening{ID: bob, Balance: 0}), Imported{Existing: 2})
+	equal(t, run(Opening{ID: ann, Balance: 30}, Opening{ID: bob, Balance: 7}, Opening{ID: cat, Balance: 1}), Imported{Opened: 1, Conflicts: []Opening{{ID: ann, Balance: 50}, {ID: bob, Balance: 0}}})
 	equal(t, balanced(h).Balances, MoneyOf(38))
 }
 
@@ -163,8 +163,8 @@ func TestInvalidCommandsChangeNothing(t *testing.T) {
 		"operation is not known":           {Op: 99, Account: ann},
 		"the account belongs to another":   {Op: OpOpen, Account: foreign},
 		"accounts must list":               {Op: OpImport},
-		"accounts must all belong":         {Op: OpImport, Accounts: []Opening{{h.name(1), 1}, {foreign, 1}}},
-		"accounts[1] balance must":         {Op: OpImport, Accounts: []Opening{{h.name(1), 1}, {h.name(2), MaxBalance + 1}}},
+		"accounts must all belong":         {Op: OpImport, Accounts: []Opening{{ID: h.name(1), Balance: 1}, {ID: foreign, Balance: 1}}},
+		"accounts[1] balance must":         {Op: OpImport, Accounts: []Opening{{ID: h.name(1), Balance: 1}, {ID: h.name(2), Balance: MaxBalance + 1}}},
 	} {
 		if got := h.do(c, Invalid).Detail; !strings.HasPrefix(got, detail) {
 			t.Errorf("detail is %q, want %q...", got, detail)

@@ -25,6 +25,8 @@ func (m Money) Sub(o Money) Money {
 	return Money{m.high - o.high - borrow, low}
 }
 
+func (m *Money) note(amount int64) { *m = m.Add(MoneyOf(amount)) }
+
 func (m Money) negative() bool { return int64(m.high) < 0 }
 
 func (m Money) String() string {

@@ -1,23 +1,30 @@
 package wallet
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/outbox"
 )
 
-// Books is the money of many cells, added up.
-//
-// If there are no Problems and Skewed is zero, every transfer is accounted for
-// exactly, and Balances + InFlight = In - Out.
-type Books struct {
-	Accounts int64 `json:"accounts"`
-	Entries  int64 `json:"entries"`
-	Balances Money `json:"balances"`
-	In       Money `json:"in"`
-	Out      Money `json:"out"`
+// Book is the money of many cells, added up.
+type Book struct {
+	Sums
 	// InFlight has been debited, and neither credited nor returned.
 	InFlight Money `json:"in_flight"`
+}
+
+// Books has a Book for each currency, and one for all together.
+//
+// If there are no Problems and Skewed is zero, every transfer is accounted for
+// exactly, and in each Book, Balances + InFlight = In - Out.
+type Books struct {
+	Book
+	// Currencies is nil if some cell has too many to list.
+	Currencies      map[string]*Book `json:"currencies"`
+	DefaultCurrency string           `json:"default_currency"`
 	// Skewed counts the pairs of cells whose transfers could be checked only
 	// against a bound, because one state is missing or has seen more of them than
 	// the other. Between states of one moment, or of a quiet cluster, that is
@@ -32,13 +39,16 @@ type Books struct {
 // Reconcile checks that the cells agree on the transfers between them. Their
 // states may be from different moments.
 func Reconcile(cells []Totals) Books {
-	var b Books
+	b := Books{Currencies: map[string]*Book{}}
+	b.checkDefaultCurrency(cells)
 	var byID [cellgate.Cells]*Totals
 	for i, t := range cells {
 		byID[t.Cell] = &cells[i]
-		b.Accounts += t.Accounts
-		b.Entries += t.Entries
-		b.Balances, b.In, b.Out = b.Balances.Add(t.Balances), b.In.Add(t.In), b.Out.Add(t.Out)
+		b.add(t.Sums)
+		for currency, c := range t.Currencies {
+			b.book(currency).add(c.Sums)
+			b.addInFlight(currency, c.Returning)
+		}
 		for _, p := range t.Problems {
 			b.Problems.add("cell %d: %s", t.Cell, p)
 		}
@@ -55,7 +65,47 @@ func Reconcile(cells []Totals) Books {
 			}
 		}
 	}
+	if slices.ContainsFunc(cells, func(t Totals) bool { return t.TooManyCurrencies }) {
+		b.Currencies = nil
+	}
+	if b.Skewed == 0 && len(b.Problems) == 0 {
+		b.checkConserved()
+	}
 	return b
+}
+
+// book returns the Book of a currency, given its stored name.
+func (b *Books) book(currency string) *Book {
+	return slot(b.Currencies, cmp.Or(currency, b.DefaultCurrency))
+}
+
+func (b *Books) addInFlight(currency string, sum Money) {
+	book := b.book(currency)
+	book.InFlight = book.InFlight.Add(sum)
+}
+
+// checkConserved finds what the checks of each pair of cells cannot: money that arrived in another currency.
+func (b *Books) checkConserved() {
+	for _, currency := range slices.Sorted(maps.Keys(b.Currencies)) {
+		c := b.Currencies[currency]
+		if held, owed := c.Balances.Add(c.InFlight), c.In.Sub(c.Out); held != owed {
+			b.Problems.add("in currency %q, accounts and transfers hold %v, but what was paid in and not out is %v", currency, held, owed)
+		}
+	}
+}
+
+// checkDefaultCurrency checks that it has one name, which every cell has that was told it.
+func (b *Books) checkDefaultCurrency(cells []Totals) {
+	var notices cellgate.Mark
+	for _, t := range cells {
+		b.DefaultCurrency, notices = cmp.Or(b.DefaultCurrency, t.DefaultCurrency), cmp.Or(notices, t.Notices)
+	}
+	for _, t := range cells {
+		told := notices != cellgate.Mark{} && !orZero(t.Received[namingCell]).Last.Mark().Less(notices)
+		if t.DefaultCurrency != b.DefaultCurrency && (told || t.DefaultCurrency != "") {
+			b.Problems.add("cell %d has the default currency %q, and others have %q", t.Cell, t.DefaultCurrency, b.DefaultCurrency)
+		}
+	}
 }
 
 func orZero[T any](p *T) (v T) {
@@ -67,7 +117,7 @@ func orZero[T any](p *T) (v T) {
 
 // checkSettled checks that a receiver has the newest message that a sender has settled. It had committed
 // that before the sender heard of it, so a later state lacks it only if it was lost.
-func (b *Books) checkSettled(from cellgate.Cell, settled cellgate.Mark, to *Totals) {
+func (b *Books) checkSettled(from cellgate.Cell, settled outbox.ID, to *Totals) {
 	lacks := func(t *Totals) bool { return orZero(t.Received[from]).Last.Less(settled) }
 	switch {
 	case !lacks(to):
@@ -88,6 +138,7 @@ func (b *Books) compare(from cellgate.Cell, at cellgate.Mark, to cellgate.Cell, 
 	for _, m := range out.Unsettled {
 		if in.Last.Less(m.ID) {
 			due = due.sub(Tally{1, MoneyOf(m.Amount)})
+			b.addInFlight(m.Currency, MoneyOf(m.Amount))
 		} else {
 			unconfirmed.note(m.Amount)
 		}
@@ -98,6 +149,9 @@ func (b *Books) compare(from cellgate.Cell, at cellgate.Mark, to cellgate.Cell, 
 	case out.Unlisted.Count == 0:
 	case n > 0 && !out.Unsettled[n-1].ID.Less(in.Last):
 		due = due.sub(out.Unlisted)
+		for currency, sum := range out.UnlistedSums {
+			b.addInFlight(currency, sum)
+		}
 	case !in.Last.Less(out.Last):
 		unconfirmed = unconfirmed.add(out.Unlisted)
 	default:
@@ -109,9 +163,10 @@ func (b *Books) compare(from cellgate.Cell, at cellgate.Mark, to cellgate.Cell, 
 	case among:
 		b.Skewed++
 		ok = due.sub(out.Unlisted).within(handled) && handled.within(due) && out.Returned.within(in.Rejected)
-	case out.Last.Less(in.Last) && at.Less(in.Last): // The receiver's state is the later one.
+	case out.Last.Less(in.Last) && at.Less(in.Last.Mark()): // The receiver's state is the later one.
 		b.Skewed++
-		ok = due != handled && due.within(handled) && out.Returned.within(in.Rejected)
+		// All that it has handled since may be a notice.
+		ok = (due != handled || from == namingCell) && due.within(handled) && out.Returned.within(in.Rejected)
 	case in.Last.Less(out.LastSettled): // The sender's is.
 		b.Skewed++
 		ok = due != handled && handled.within(due)

@@ -4,99 +4,24 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 )
 
-// Code is the outcome of a Command. The numbers are stored, so add new ones at the end.
-type Code uint8
-
-// The outcomes.
-const (
-	OK Code = iota
-	// Invalid comes with a Detail.
-	Invalid
-	AccountNotFound
-	TransferNotFound
-	// InsufficientFunds and BalanceLimit are declines, recorded under the key.
-	InsufficientFunds
-	BalanceLimit
-	KeyReused
-	// Overloaded refuses a transfer because the outbox is full.
-	Overloaded
-	// KeyUnused answers an Inquiry or OpKeyStatus. It means only "not so far".
-	KeyUnused
-	// PreconditionFailed declines a write whose IfVersion is not the account's.
-	PreconditionFailed
-	// KeyCancelled refuses every write whose key an OpCancel reached first.
-	KeyCancelled
-)
-
-// String gives the code's name in the HTTP API.
-func (c Code) String() string {
-	return name(c, "ok", "invalid_request", "account_not_found", "transfer_not_found",
-		"insufficient_funds", "balance_limit", "key_reused", "overloaded", "key_not_found", "precondition_failed", "key_cancelled")
-}
-
-// Declined reports whether a write was turned down, and that recorded under its key.
-func (c Code) Declined() bool {
-	return c == InsufficientFunds || c == BalanceLimit || c == PreconditionFailed
-}
-
-// Final reports whether every other attempt at the same write must end the same
-// way. After any other code the key is still unused, so an attempt that is
-// still in flight may yet take effect.
-func (c Code) Final() bool { return c != AccountNotFound && c != Overloaded && c != KeyUnused }
-
-// Lasting reports whether an encoded Result has a Final code.
-func Lasting(result []byte) bool {
-	var r Result
-	return r.Decode(result) == nil && r.Code.Final()
-}
-
-// Kind is the reason for an Entry. The numbers are stored, so add new ones at the end.
-type Kind uint8
-
-// The kinds of entry.
-const (
-	KindOpening Kind = iota
-	KindDeposit
-	KindWithdrawal
-	KindTransferOut
-	KindTransferIn
-	KindTransferReturn
-)
-
-// String gives the kind's name in the HTTP API.
-func (k Kind) String() string {
-	return name(k, "opening", "deposit", "withdrawal", "transfer_out", "transfer_in", "transfer_return")
-}
-
-// Status is how far a transfer has got.
-type Status uint8
-
-// The statuses.
-const (
-	Pending Status = iota
-	Completed
-	Returned
-)
-
-// String gives the status's name in the HTTP API.
-func (s Status) String() string { return name(s, "pending", "completed", "returned") }
-
-func name[T ~uint8](v T, names ...string) string {
-	if int(v) >= len(names) {
-		return "unknown"
-	}
-	return names[v]
-}
-
 // Entry is one line of an account's ledger. It never changes.
 type Entry struct {
 	Version uint64
 	Kind    Kind
+	// Reason is why a KindTransferReturn came back. It is OK if the receiver kept no record of why.
+	Reason Code
 	// Amount is negative for money going out, and Balance is what it left.
 	Amount, Balance int64
 	// Key is empty in an opening entry, and Counterparty in all but transfers.
+	// Every entry that a transfer causes has its Key, those of its fee too.
 	Key, Counterparty string
 	UnixMicro         int64
+	// Terms are all in the entry that a Command itself makes. Of the others that it causes,
+	// each has the Reference, the payee's credit has the Fee, and a return has RefundOf.
+	Terms
+	// FeeOf marks a fee's debit, and its credit or return. It is the version of the
+	// credit that bore the fee, in the payee's ledger. The debit has the next version.
+	FeeOf uint64
 }
 
 // Transfer is the answer to OpTransferStatus.
@@ -105,15 +30,37 @@ type Transfer struct {
 	// Amount is positive.
 	Amount int64
 	Status Status
+	// Reason is as in the Entry of its return.
+	Reason    Code
+	Reference string
 }
+
+// Hold is money that an account has set aside, under the key of the OpHold that did so.
+type Hold struct {
+	Key              string
+	Amount, Captured int64
+	Status           HoldStatus
+	// SecondsLeft is rounded up, and is zero unless the hold is open.
+	SecondsLeft int64
+	Reference   string
+}
+
+// Boundary is where a ledger stood at some time.
+type Boundary struct {
+	Version uint64
+	Balance int64
+}
+
+// Statement is the answer to OpStatement. Its entries are those above Opening, through Closing.
+type Statement struct{ Opening, Closing Boundary }
 
 // Imported is the answer to OpImport.
 type Imported struct {
-	// Existing counts the accounts that already had the same opening balance.
+	// Existing counts the accounts that already had the same opening balance and currency.
 	Opened   int `json:"opened"`
 	Existing int `json:"existing"`
-	// Conflicts lists the accounts that were opened earlier with another
-	// balance, each with that balance. They are left as they were.
+	// Conflicts lists the accounts that were opened earlier with another balance
+	// or currency, each as it was opened. They are left as they were.
 	Conflicts []Opening `json:"conflicts"`
 }
 
@@ -127,19 +74,38 @@ type Result struct {
 	// Detail explains Invalid.
 	Detail string
 
-	// Balance and Version answer OpOpen and OpAccount. Created says that this
+	// These answer OpOpen, OpAccount and OpSetStatus. Created says that this
 	// OpOpen, or one with the same nonce, made the account.
-	Created bool
-	Balance int64
-	Version uint64
-	// Recorded answers OpKeyStatus and OpCancel: it is OK, a decline or KeyCancelled.
-	Recorded Code
-	// Entry answers OpDeposit, OpWithdraw and OpTransfer, and goes with a Recorded of OK.
+	Created       bool
+	Status        AccountStatus
+	Balance, Held int64
+	Version       uint64
+	// Currency also answers OpNameCurrency and OpCurrency, with the number of
+	// cells that have yet to confirm it.
+	Currency     string
+	PendingCells int
+	// Recorded answers OpKeyStatus and OpCancel: it is OK, a decline or KeyCancelled. With OK comes
+	// the write's first result. RecordedOp says if that is of an OpHold or an OpSetStatus, and is zero for a payment.
+	Recorded   Code
+	RecordedOp Op
+	// Entry answers OpDeposit, OpWithdraw and OpTransfer.
 	Entry Entry
-	// Entries answers OpEntries, newest first.
+	// Entries answers OpEntries.
 	Entries  []Entry
 	Transfer Transfer
-	Imported Imported
+	// Hold answers OpHold, OpRelease and OpHoldStatus. Holds answers OpHolds, oldest first.
+	Hold      Hold
+	Holds     []Hold
+	Statement Statement
+	Imported  Imported
+}
+
+// Lasting reports whether an encoded Result has a Final code.
+func Lasting(result []byte) bool {
+	var r Result
+	k := codec.WireReader(result)
+	r.codeHead(&k)
+	return k.Done() == nil && r.Code.Final()
 }
 
 // Encode appends the result to buf.
@@ -158,26 +124,38 @@ func (r *Result) Decode(buf []byte) error {
 	return k.Done()
 }
 
-func (r *Result) code(k *codec.Coder) {
+func (r *Result) codeHead(k *codec.Coder) {
 	codeVersion(k)
 	codec.Uint(k, &r.Op)
 	codec.Uint(k, &r.Code)
 	codec.Bool(k, &r.Replayed)
-	if r.Code != OK {
+}
+
+func (r *Result) code(k *codec.Coder) {
+	r.codeHead(k)
+	if r.Code == OK {
+		r.codeAnswer(k, r.Op)
+	} else {
 		codec.String(k, &r.Detail)
-		return
 	}
-	switch r.Op {
-	case OpOpen, OpAccount:
+}
+
+func (r *Result) codeAnswer(k *codec.Coder, op Op) {
+	switch op {
+	case OpOpen, OpAccount, OpSetStatus:
 		codec.Bool(k, &r.Created)
 		codec.Int(k, &r.Balance)
 		codec.Uint(k, &r.Version)
-	case OpDeposit, OpWithdraw, OpTransfer:
-		codeEntry(k, &r.Entry)
+		codec.Int(k, &r.Held)
+		codec.Uint(k, &r.Status)
+		codec.String(k, &r.Currency)
 	case OpKeyStatus, OpCancel:
 		codec.Uint(k, &r.Recorded)
-		if r.Recorded == OK {
-			codeEntry(k, &r.Entry)
+		codec.Uint(k, &r.RecordedOp)
+		if r.RecordedOp != 0 && !r.RecordedOp.Keyed() {
+			k.Fail()
+		} else if r.Recorded == OK {
+			r.codeAnswer(k, r.RecordedOp)
 		}
 	case OpEntries:
 		codec.Slice(k, &r.Entries, MaxPage, codeEntry)
@@ -185,16 +163,47 @@ func (r *Result) code(k *codec.Coder) {
 		codec.String(k, &r.Transfer.To)
 		codec.Int(k, &r.Transfer.Amount)
 		codec.Uint(k, &r.Transfer.Status)
+		codec.Uint(k, &r.Transfer.Reason)
+		codec.String(k, &r.Transfer.Reference)
+	case OpHold, OpRelease, OpHoldStatus:
+		codeHold(k, &r.Hold)
+	case OpHolds:
+		codec.Slice(k, &r.Holds, MaxHolds, codeHold)
+	case OpStatement:
+		codeBoundary(k, &r.Statement.Opening)
+		codeBoundary(k, &r.Statement.Closing)
+	case OpNameCurrency, OpCurrency:
+		codec.String(k, &r.Currency)
+		codec.Int(k, &r.PendingCells)
 	case OpImport:
 		codec.Int(k, &r.Imported.Opened)
 		codec.Int(k, &r.Imported.Existing)
 		codec.Slice(k, &r.Imported.Conflicts, MaxImportBatch, codeOpening)
+	default:
+		codeEntry(k, &r.Entry)
 	}
+}
+
+func codeHold(k *codec.Coder, h *Hold) {
+	codec.String(k, &h.Key)
+	codec.Int(k, &h.Amount)
+	codec.Int(k, &h.Captured)
+	codec.Uint(k, &h.Status)
+	codec.Int(k, &h.SecondsLeft)
+	codec.String(k, &h.Reference)
+}
+
+func codeBoundary(k *codec.Coder, b *Boundary) {
+	codec.Uint(k, &b.Version)
+	codec.Int(k, &b.Balance)
 }
 
 func codeEntry(k *codec.Coder, e *Entry) {
 	codec.Uint(k, &e.Version)
 	e.codeBody(k)
+	if k.More(e.Detailed()) {
+		e.codeDetails(k)
+	}
 }
 
 // codeBody leaves out the version, which a stored entry has in its key.
@@ -207,4 +216,13 @@ func (e *Entry) codeBody(k *codec.Coder) {
 	if e.Kind >= KindTransferOut {
 		codec.String(k, &e.Counterparty)
 	}
+}
+
+// Detailed reports whether the entry has any Terms, FeeOf or Reason.
+func (e *Entry) Detailed() bool { return e.Terms != Terms{} || e.FeeOf != 0 || e.Reason != OK }
+
+func (e *Entry) codeDetails(k *codec.Coder) {
+	e.codeTerms(k)
+	codec.Uint(k, &e.FeeOf)
+	codec.Uint(k, &e.Reason)
 }

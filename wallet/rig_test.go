@@ -3,12 +3,16 @@ package wallet
 import (
 	"maps"
 	"reflect"
+	"slices"
 	"strconv"
-	"strings"
 	"testing"
+	"time"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/kv/record"
+	"github.com/ferrowise/cellgate/outbox"
 )
 
 // home stands in for the cell layer: it runs writes against the end of the log,
@@ -60,7 +64,7 @@ func (s strictTx) Put(key, value []byte) { s.check(key); s.Memory.Put(key, value
 func (s strictTx) Delete(key []byte)     { s.check(key); s.Memory.Delete(key) }
 
 func (s strictTx) check(key []byte) {
-	if strings.IndexByte(AppendOnly, key[0]) >= 0 && s.Memory[string(key)] != nil {
+	if Schema.IsAppendOnly(key[0]) && s.Memory[string(key)] != nil {
 		s.tb.Fatalf("the append-only row %q was changed", key)
 	}
 }
@@ -71,7 +75,7 @@ func (h *home) start(c Command) Result {
 	if c.Op.Writes() {
 		return h.result(h.Execute(h.tx(), h.stamp(), c.Encode(nil)))
 	}
-	return h.result(h.Query(h.applied, c.Encode(nil)))
+	return h.result(h.QueryAt(h.applied, h.at.Age, c.Encode(nil)))
 }
 
 func (h *home) result(buf []byte, err error) (r Result) {
@@ -105,7 +109,7 @@ func (h *home) name(n int) string {
 // fund opens the nth account.
 func (h *home) fund(n int, balance int64) string {
 	h.Helper()
-	h.do(Command{Op: OpImport, Accounts: []Opening{{h.name(n), balance}}}, OK)
+	h.do(Command{Op: OpImport, Accounts: []Opening{{ID: h.name(n), Balance: balance}}}, OK)
 	return h.name(n)
 }
 
@@ -122,7 +126,7 @@ func (h *home) status(id, key string) Status {
 }
 
 func (h *home) batch(to *home) []byte {
-	body, _, err := h.OutboxBatch(h.end, to.id, h.committed, maxBatchMessages)
+	body, _, err := h.OutboxBatch(h.end, to.id, h.committed, outbox.MaxBatchMessages)
 	must(h, err)
 	return body
 }
@@ -157,14 +161,30 @@ func balanced(homes ...*home) Books {
 	tb := homes[0].TB
 	tb.Helper()
 	var all []Totals
-	for _, h := range homes {
-		all = append(all, h.audit())
+	for i, h := range homes {
+		if !slices.Contains(homes[:i], h) {
+			all = append(all, h.audit())
+		}
 	}
 	b := Reconcile(all)
 	if len(b.Problems) > 0 || b.Skewed > 0 || b.Balances.Add(b.InFlight) != b.In.Sub(b.Out) {
 		tb.Fatalf("the books do not balance: %+v", b)
 	}
 	return b
+}
+
+// outboxKey is that of the first message that an entry sends.
+func outboxKey(at cellgate.Mark) []byte {
+	return record.Ascending.Append(record.Ascending.Append([]byte{tableOutbox}, uint64(at.Epoch)), uint64(at.Position))
+}
+
+func (h *home) putMark(key []byte, m cellgate.Mark) {
+	h.tables.Put(key, func(k *codec.Coder) { cellgate.CodeMark(k, &m) })
+}
+
+func (h *home) lowWater() (m cellgate.Mark) {
+	h.tables.Get([]byte{tableLowWater}, func(k *codec.Coder) { cellgate.CodeMark(k, &m) })
+	return m
 }
 
 func deposit(id, key string, amount int64) Command {
@@ -177,6 +197,64 @@ func withdraw(id, key string, amount int64) Command {
 
 func transfer(id, key, to string, amount int64) Command {
 	return Command{Op: OpTransfer, Account: id, Key: key, To: to, Amount: amount}
+}
+
+func hold(id, key string, amount, seconds int64) Command {
+	return Command{Op: OpHold, Account: id, Key: key, Amount: amount, Seconds: seconds}
+}
+
+func release(id, key string) Command { return Command{Op: OpRelease, Account: id, Key: key} }
+
+func setStatus(id, key string, status AccountStatus) Command {
+	return Command{Op: OpSetStatus, Account: id, Key: key, Status: status}
+}
+
+func with(c Command, terms Terms) Command {
+	c.Terms = terms
+	return c
+}
+
+func (h *home) account(id string) Result {
+	h.Helper()
+	return h.do(Command{Op: OpAccount, Account: id}, OK)
+}
+
+// fire runs each timer that is due, and leaves the writes uncommitted.
+func (h *home) fire() {
+	for {
+		var due time.Duration
+		var name []byte
+		must(h, cellgate.ScanTimers(h.end, func(d time.Duration, n []byte) bool { due, name = d, slices.Clone(n); return false }))
+		if name == nil || due > h.at.Age {
+			return
+		}
+		at := h.stamp()
+		must(h, cellgate.CancelTimer(h.end, at, due, name))
+		must(h, h.Fire(h.tx(), at, due, name))
+	}
+}
+
+// drain delivers messages among the homes until none is left.
+func drain(homes ...*home) {
+	for slices.ContainsFunc(homes, func(h *home) bool { return h.Pending() > 0 }) {
+		for _, from := range homes {
+			for _, to := range homes {
+				from.deliver(to)
+			}
+		}
+	}
+}
+
+// inEachLayout runs a test for every way in which three accounts can share cells.
+func inEachLayout(t *testing.T, test func(t *testing.T, a, b, c *home)) {
+	for _, layout := range []string{"111", "112", "121", "122", "123"} {
+		t.Run(layout, func(t *testing.T) {
+			homes := map[byte]*home{'1': newHome(t, 1), '2': newHome(t, 2), '3': newHome(t, 3)}
+			a, b, c := homes[layout[0]], homes[layout[1]], homes[layout[2]]
+			test(t, a, b, c)
+			balanced(a, b, c)
+		})
+	}
 }
 
 func must(tb testing.TB, err error) {

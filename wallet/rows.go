@@ -1,34 +1,96 @@
 package wallet
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate"
 )
 
-// Tables shows the ledgers and the balances as rows.
+var (
+	entryColumns = []string{"account", "version", "kind", "amount", "balance", "key", "counterparty", "time",
+		"currency", "reference", "reason", "hold", "override", "fee_to", "fee_amount", "fee_of", "refund_of"}
+
+	fullEntries  = cellgate.Table{Name: "entries-full", Columns: entryColumns, Row: entryRow, Prefix: string(tableLedger), NewestFirst: true, AppendOnly: true}
+	fullAccounts = cellgate.Table{Name: "accounts-full", Columns: []string{"account", "balance", "version", "currency", "status", "held", "available"},
+		Row: accountRow, Prefix: string(tableAccount)}
+)
+
+// Tables shows the state as rows. The first, which `cell lost` lists, has the writes that make no entry too.
+// A row cannot know the default currency's name, and leaves it empty.
 var Tables = []cellgate.Table{
-	{Name: "entries", Columns: []string{"account", "version", "kind", "amount", "balance", "key", "counterparty", "time"}, Row: entryRow,
-		Prefix: string(tableLedger), NewestFirst: true, AppendOnly: true},
-	{Name: "accounts", Columns: []string{"account", "balance", "version"}, Row: accountRow, Prefix: string(tableAccount)},
+	{Name: "activity", Columns: slices.Concat(entryColumns, []string{"hold_amount", "hold_seconds", "status_change"}), Row: activityRow, NewestFirst: true, AppendOnly: true},
+	through(fullEntries, "entries", "time"), fullEntries,
+	through(fullAccounts, "accounts", "version"), fullAccounts,
+}
+
+// through makes a table of another's first columns.
+func through(full cellgate.Table, name, lastColumn string) cellgate.Table {
+	t, n := full, slices.Index(full.Columns, lastColumn)+1
+	t.Name, t.Columns = name, full.Columns[:n:n]
+	t.Row = func(key, value []byte) ([]any, error) {
+		row, err := full.Row(key, value)
+		return row[:min(n, len(row))], err
+	}
+	return t
 }
 
 func entryRow(key, value []byte) ([]any, error) {
-	if table(key[0]) != tableLedger {
+	if key[0] != tableLedger {
 		return nil, nil
 	}
 	var t tables
+	l := t.scannedLine(key, value)
+	return l.row(key, l.Kind.String()), t.Err()
+}
+
+// row gives the values of entryColumns.
+func (l *line) row(key []byte, kind string) []any {
+	var reason string
+	var override int64
+	if l.Reason != OK {
+		reason = l.Reason.String()
+	}
+	if l.Override {
+		override = 1
+	}
 	id, _ := splitKey(key)
-	e := t.scannedLine(key, value).Entry
-	return []any{string(id), int64(e.Version), e.Kind.String(), e.Amount, e.Balance, e.Key, e.Counterparty, time.UnixMicro(e.UnixMicro).UTC()}, t.err
+	return []any{string(id), int64(l.Version), kind, l.Amount, l.Balance, l.Key, l.Counterparty, time.UnixMicro(l.UnixMicro).UTC(),
+		l.currency, l.Reference, reason, l.Hold, override, l.Fee.To, l.Fee.Amount, int64(l.FeeOf), int64(l.RefundOf)}
+}
+
+// activityRow shows an entry, the making or the end of a hold, or a change of status. Only an entry has an amount.
+func activityRow(key, value []byte) (row []any, err error) {
+	var t tables
+	_, name := splitKey(key)
+	switch key[0] {
+	case tableLedger:
+		row, err = entryRow(key, value)
+		return append(row, int64(0), int64(0), int64(0)), err
+	case tableKey:
+		var o outcome
+		t.Decode(key, value, o.code)
+		l := line{Entry: Entry{Key: string(name), UnixMicro: o.unixMicro, Terms: o.request.Terms}}
+		if o.applied(kindHold) {
+			row = append(l.row(key, "hold_open"), o.request.amount, o.request.seconds, int64(0))
+		} else if o.applied(kindStatus) {
+			row = append(l.row(key, "account_"+o.request.status.String()), int64(0), int64(0), int64(o.account.statusChanges))
+		}
+	case tableHoldEnd:
+		var e holdEnd
+		t.Decode(key, value, e.code)
+		l := line{Entry: Entry{Key: string(name), UnixMicro: e.unixMicro, Terms: Terms{Reference: e.reference}}}
+		row = append(l.row(key, "hold_"+e.status.String()), e.amount, int64(0), int64(0))
+	}
+	return row, t.Err()
 }
 
 func accountRow(key, value []byte) ([]any, error) {
-	if table(key[0]) != tableAccount {
+	if key[0] != tableAccount {
 		return nil, nil
 	}
 	var t tables
 	var a account
-	t.decode(key, value, a.code)
-	return []any{string(key[1:]), a.balance, int64(a.version)}, t.err
+	t.Decode(key, value, a.code)
+	return []any{string(key[1:]), a.balance, int64(a.version), a.currency, a.status.String(), a.held, a.balance - a.held}, t.Err()
 }

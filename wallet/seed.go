@@ -173,7 +173,7 @@ func (s *seedWriter) put(key []byte, code func(*codec.Coder)) {
 }
 
 func (s *seedWriter) account(u seedUser) {
-	a := account{u.balance(u.version), u.version, u.unixMicro(u.version)}
+	a := account{balance: u.balance(u.version), version: u.version, unixMicro: u.unixMicro(u.version)}
 	s.put(accountKey(s.key, u.id), a.code)
 }
 

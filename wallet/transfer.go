@@ -1,198 +1,159 @@
 package wallet
 
 import (
-	"cmp"
+	"bytes"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/outbox"
 )
 
-// maxBatchMessages keeps a batch under 512 KiB, and its entry short.
-const maxBatchMessages = 1000
-
-// batch is messages for one cell, in order of id.
-type batch []message
-
-func (p *batch) code(k *codec.Coder) {
-	codeVersion(k)
-	codec.Slice(k, (*[]message)(p), maxBatchMessages, func(k *codec.Coder, m *message) {
-		cellgate.CodeMark(k, &m.id)
-		m.code(k)
-	})
-}
-
-// valid reports whether a correct home of one cell could send p to the other.
-func (p *batch) valid(from, to cellgate.Cell) bool {
-	var last cellgate.Mark
-	for _, m := range *p {
-		if cmp.Or(CheckName(m.from), CheckName(m.to), CheckName(m.key), CheckAmount(m.amount)) != nil ||
-			cellgate.CellOf(m.from) != from || cellgate.CellOf(m.to) != to || !last.Less(m.id) {
-			return false
+// send posts a debit, and starts its money on the way. Within the cell the transfer also ends here,
+// which may change the account again and so leave a out of date.
+func (m *Machine) send(id string, a *account, debit *line, at cellgate.Stamp) {
+	t, msg := &m.tables, messageOf(id, a.currency, &debit.Entry)
+	envelope := msg.envelope()
+	if envelope.To != m.id {
+		debit.message = m.outbox.Send(at, envelope, t.Encode(msg.code))
+	}
+	t.post(id, a, debit, at.UnixMicro)
+	if envelope.To == m.id {
+		if reason := m.credit(&msg, at); reason != OK {
+			m.giveBack(id, debit.Version, reason, at)
 		}
-		last = m.id
-	}
-	return from != to
-}
-
-// fate is what the receiver did with a message.
-type fate struct {
-	id       cellgate.Mark
-	rejected bool
-}
-
-// ack gives the fate of each message in a batch.
-type ack []fate
-
-func (r *ack) code(k *codec.Coder) {
-	codeVersion(k)
-	codec.Slice(k, (*[]fate)(r), maxBatchMessages, func(k *codec.Coder, f *fate) {
-		cellgate.CodeMark(k, &f.id)
-		codec.Bool(k, &f.rejected)
-	})
-}
-
-// decodes reads bytes from a peer, where a failure is no fault of this copy.
-func (m *Machine) decodes(buf []byte, code func(*codec.Coder)) bool {
-	k := &m.tables.coder
-	*k = codec.Reader(buf)
-	code(k)
-	return k.Done() == nil
-}
-
-// send follows a debit. A message with no id stays in the cell, and ends here.
-func (m *Machine) send(msg message, at cellgate.Stamp) {
-	if msg.id != (cellgate.Mark{}) {
-		m.outbox.push(&m.tables, msg)
-	} else if !m.credit(msg, at) {
-		m.giveBack(msg, at)
 	}
 }
 
-// credit pays a message to its recipient, if that exists and can hold it.
-func (m *Machine) credit(msg message, at cellgate.Stamp) bool {
+// credit pays a message to its recipient, or returns the reason why it cannot.
+// Any fee leaves in the same step, so the recipient can never spend it.
+func (m *Machine) credit(msg *message, at cellgate.Stamp) Code {
 	a, exists := m.tables.account(msg.to)
-	if !exists || m.afford(msg.to, a, msg.amount) != OK {
-		return false
+	switch {
+	case !exists:
+		return AccountNotFound
+	case a.status != StatusOpen:
+		return a.status.allows(false)
+	case m.resolve(a.currency) != m.resolve(msg.currency):
+		return CurrencyMismatch
+	case m.afford(msg.to, &a, msg.amount) != OK:
+		return BalanceLimit
 	}
-	e := Entry{Kind: KindTransferIn, Amount: msg.amount, Key: msg.key, Counterparty: msg.from}
-	m.tables.post(msg.to, a, line{Entry: e}, at.UnixMicro)
-	return true
+	l := line{Entry: Entry{Kind: KindTransferIn, Amount: msg.amount, Key: msg.key, Counterparty: msg.from,
+		Terms: Terms{Reference: msg.reference, Fee: msg.fee}, FeeOf: msg.feeOf}}
+	m.tables.post(msg.to, &a, &l, at.UnixMicro)
+	if msg.fee != (Fee{}) {
+		l = line{Entry: Entry{Kind: KindTransferOut, Amount: -msg.fee.Amount, Key: msg.key, Counterparty: msg.fee.To,
+			Terms: Terms{Reference: msg.reference}, FeeOf: l.Version}}
+		m.send(msg.to, &a, &l, at)
+	}
+	return OK
 }
 
-// giveBack pays a rejected message to its sender.
-func (m *Machine) giveBack(msg message, at cellgate.Stamp) {
+// giveBack returns a debit's money, whatever the account's status. Room was kept for it: see afford.
+func (m *Machine) giveBack(id string, version uint64, reason Code, at cellgate.Stamp) {
 	t := &m.tables
-	a, exists := t.account(msg.from)
-	o, used := t.outcome(msg.from, msg.key)
-	if !exists || !used {
-		t.fail(t.key, errMissing)
-		return
+	var a account
+	t.Need(accountKey(t.Key, id), a.code)
+	debit := t.line(id, version)
+	a.lastReturned = max(a.lastReturned, version)
+	t.post(id, &a, &line{Entry: returnOf(&debit.Entry, reason), debit: version}, at.UnixMicro)
+	t.Put(returnKey(t.Key, id, version), func(k *codec.Coder) { codec.Uint(k, &reason) })
+	if debit.RefundOf != 0 {
+		t.addRefund(t.refunds(id, debit.RefundOf), debit.Amount)
 	}
-	e := Entry{Kind: KindTransferReturn, Amount: msg.amount, Key: msg.key, Counterparty: msg.to}
-	t.post(msg.from, a, line{Entry: e}, at.UnixMicro)
-	t.put(returnKey(t.key, msg.from, o.version), func(k *codec.Coder) { codec.Uint(k, new(Code)) })
+}
+
+func returnOf(debit *Entry, reason Code) Entry {
+	return Entry{Kind: KindTransferReturn, Reason: reason, Amount: -debit.Amount, Key: debit.Key, Counterparty: debit.Counterparty,
+		Terms: Terms{Reference: debit.Reference, RefundOf: debit.RefundOf}, FeeOf: debit.FeeOf}
+}
+
+// debitOf returns the version of the entry that sent a message. A fee's key is the payer's, and so cannot tell.
+func (t *tables) debitOf(msg *message) uint64 {
+	if msg.feeOf != 0 {
+		return msg.feeOf + 1
+	}
+	var o outcome
+	t.Need(outcomeKey(t.Key, msg.from, msg.key), o.code)
+	return o.version
+}
+
+// transferStatus works the status out from the outbox, so that the usual end of a transfer, completion, writes
+// nothing but the message's removal. While the transfer is pending it does not read the account,
+// each change of which would wake a caller who waits.
+func (m *Machine) transferStatus(c *Command) Result {
+	t := &m.tables
+	var debit line
+	o, _ := t.outcome(c.Account, c.Key)
+	if o.version != 0 {
+		debit = t.line(c.Account, o.version)
+	}
+	sent := Transfer{To: debit.Counterparty, Amount: -debit.Amount, Reference: debit.Reference, Status: Pending}
+	if debit.message != (outbox.ID{}) && m.outbox.Has(debit.message) {
+		return Result{Transfer: sent}
+	}
+	codeReason := func(k *codec.Coder) { codec.Uint(k, &sent.Reason) }
+	switch a, exists := t.account(c.Account); {
+	case !exists:
+		return Result{Code: AccountNotFound}
+	case debit.Kind != KindTransferOut:
+		return Result{Code: TransferNotFound}
+	// lastReturned spares most queries a search for an absent row, which the standby would have to confirm.
+	case o.returned, o.version <= a.lastReturned && t.Get(returnKey(t.Key, c.Account, o.version), codeReason):
+		sent.Status = Returned
+	default:
+		sent.Status = Completed
+	}
+	return Result{Transfer: sent}
 }
 
 // Pending implements cellgate.Machine.
-func (m *Machine) Pending() int { return m.outbox.size }
+func (m *Machine) Pending() int { return m.outbox.Pending() }
 
 // Destinations implements cellgate.Machine.
 func (m *Machine) Destinations(applied cellgate.Position, visit func(to cellgate.Cell)) {
-	for to, q := range m.outbox.busyQueues {
-		if q.oldest().Position <= applied {
-			visit(to)
-		}
-	}
+	m.outbox.Destinations(applied, visit)
 }
 
 // OutboxBatch implements cellgate.Machine.
 func (m *Machine) OutboxBatch(state kv.Reader, to cellgate.Cell, applied cellgate.Position, maxRead int) (body []byte, read int, err error) {
-	t, q := &m.tables, m.outbox.queues[to]
-	t.reading(state)
-	p := m.batch[:0]
-	for q.len() > 0 && len(p) < maxBatchMessages && q.oldest().Position <= applied && t.err == nil {
-		if q.backlog.count == 0 {
-			p, q.recent = append(p, q.recent[0]), q.recent[1:]
-		} else if read < maxRead {
-			p, read = append(p, q.backlog.next(t)), read+1
-		} else {
-			break
-		}
-	}
-	if len(p) > 0 {
-		body = m.encode(codec.Writer, p.code)
-	}
-	clear(p)
-	m.batch = p
-	return body, read, t.err
+	m.tables.Reading(state)
+	body, read = m.outbox.Batch(to, applied, maxRead)
+	return body, read, m.tables.Err()
 }
 
-// Receive implements cellgate.Machine. A batch that no correct home could have
-// sent changes nothing, and gets an acknowledgement that covers nothing.
-func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, body []byte) ([]byte, error) {
+// Receive implements cellgate.Machine. A message that no correct home could have
+// sent changes nothing, and is not acknowledged.
+func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch []byte) ([]byte, error) {
 	t := &m.tables
-	t.writing(tx)
-	var p batch
-	if !m.decodes(body, p.code) || !p.valid(from, m.id) {
-		p = nil
-	}
-	if m.cursors[from] == (cellgate.Mark{}) {
-		m.cursors[from] = t.mark(cursorKey(t.key, from))
-	}
-	handled := m.cursors[from]
-	r := make(ack, len(p))
-	for i, msg := range p {
-		r[i].id = msg.id
-		if !handled.Less(msg.id) {
-			r[i].rejected = t.has(rejectedKey(t.key, from, msg.id)) || m.passedOver(from, msg.id)
-			continue
+	t.Writing(tx)
+	ack := m.outbox.Receive(from, batch, func(payload []byte) (v outbox.Verdict) {
+		var msg message
+		if !t.Parse(payload, msg.code) || !msg.valid(from, m.id) {
+			v.Later = true
+		} else if msg.isNotice() {
+			m.learnCurrency(msg.currency)
+		} else if r := (rejection{msg.amount, m.credit(&msg, at), msg.currency}); r.reason != OK {
+			v.Reason = bytes.Clone(t.Encode(r.code))
 		}
-		if last := m.cursors[from]; last.Epoch != msg.id.Epoch {
-			t.putMark(earlierKey(t.key, from, msg.id.Epoch), last)
-		}
-		m.cursors[from] = msg.id
-		if !m.credit(msg, at) {
-			r[i].rejected = true
-			t.put(rejectedKey(t.key, from, msg.id), func(k *codec.Coder) { codec.Int(k, &msg.amount) })
-		}
-	}
-	if m.cursors[from] != handled {
-		t.putMark(cursorKey(t.key, from), m.cursors[from])
-	}
-	return m.encode(codec.Writer, r.code), t.err
+		return v
+	})
+	return ack, t.Err()
 }
 
-// passedOver reports whether an id beneath the cursor was never handled, which
-// takes a forced promotion. The answer never changes, so it needs no record.
-//
-// Every log holds a prefix of an epoch's entries, so the messages handled from
-// one epoch are a prefix too, and the last of them tells the rest apart.
-func (m *Machine) passedOver(from cellgate.Cell, id cellgate.Mark) bool {
-	t, last := &m.tables, m.cursors[from]
-	for id.Epoch < last.Epoch {
-		above := last.Epoch
-		// A state that is older than this table has no word on the epoch.
-		if !t.get(earlierKey(t.key, from, above), func(k *codec.Coder) { cellgate.CodeMark(k, &last) }) {
-			return false
-		}
-		if last.Epoch >= above {
-			t.fail(t.key, errMalformed)
-			return false
-		}
-	}
-	return last.Less(id)
-}
-
-// Settle implements cellgate.Machine. It ignores an acknowledgement that it cannot read.
-func (m *Machine) Settle(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, body []byte) error {
+// Settle implements cellgate.Machine.
+func (m *Machine) Settle(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, ack []byte) error {
 	t := &m.tables
-	t.writing(tx)
-	var r ack
-	if !m.decodes(body, r.code) {
-		return nil
-	}
-	m.outbox.settle(t, from, r, func(msg message) { m.giveBack(msg, at) })
-	m.outbox.maybeRaiseLowWater(t, at.Mark)
-	return t.err
+	t.Writing(tx)
+	m.outbox.Settle(at, from, ack, func(payload, reason []byte) {
+		var msg message
+		var r rejection
+		t.Parse(payload, msg.code) // The outbox has read it before.
+		t.Parse(reason, r.code)    // With no reason, the money still comes back.
+		if !msg.isNotice() {
+			m.giveBack(msg.from, t.debitOf(&msg), r.reason, at)
+		}
+	})
+	return t.Err()
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/outbox"
 )
 
 func (h *home) newest(id string) Entry {
@@ -32,17 +33,17 @@ func TestTransferIsCreditedOrReturned(t *testing.T) {
 			ann, bob, full, nobody := a.fund(0, 100), b.fund(1, 0), b.fund(2, MaxBalance), b.name(3)
 
 			debit := a.do(transfer(ann, "k", bob, 30), OK).Entry
-			equal(t, debit, Entry{2, KindTransferOut, -30, 70, "k", bob, debit.UnixMicro})
+			equal(t, debit, Entry{Version: 2, Kind: KindTransferOut, Amount: -30, Balance: 70, Key: "k", Counterparty: bob, UnixMicro: debit.UnixMicro})
 			equal(t, a.status(ann, "k") == Pending, a != b)
 			a.deliver(b)
-			equal(t, b.newest(bob), Entry{1, KindTransferIn, 30, 30, "k", ann, 0})
-			equal(t, a.do(Command{Op: OpTransferStatus, Account: ann, Key: "k"}, OK).Transfer, Transfer{bob, 30, Completed})
+			equal(t, b.newest(bob), Entry{Version: 1, Kind: KindTransferIn, Amount: 30, Balance: 30, Key: "k", Counterparty: ann})
+			equal(t, a.do(Command{Op: OpTransferStatus, Account: ann, Key: "k"}, OK).Transfer, Transfer{To: bob, Amount: 30, Status: Completed})
 
-			for _, to := range []string{full, nobody} {
+			for to, reason := range map[string]Code{full: BalanceLimit, nobody: AccountNotFound} {
 				debit := a.do(transfer(ann, to, to, 5), OK).Entry
 				a.deliver(b)
 				equal(t, a.status(ann, to), Returned)
-				equal(t, a.newest(ann), Entry{debit.Version + 1, KindTransferReturn, 5, 70, to, to, 0})
+				equal(t, a.newest(ann), Entry{Version: debit.Version + 1, Kind: KindTransferReturn, Reason: reason, Amount: 5, Balance: 70, Key: to, Counterparty: to})
 				equal(t, a.do(transfer(ann, to, to, 5), OK).Entry, debit)
 			}
 			if a == b {
@@ -184,7 +185,7 @@ func TestRepeatIsNotReturnedByAnOlderState(t *testing.T) {
 		a.failOver()
 	}
 	b.receive(a, a.batch(b))
-	maps.DeleteFunc(b.applied, func(key string, _ []byte) bool { return table(key[0]) == tableEarlier })
+	maps.DeleteFunc(b.applied, func(key string, _ []byte) bool { return key[0] == tableEarlier })
 	b.failOver()
 	a.deliver(b)
 	equal(t, balanced(a, b).Balances, MoneyOf(100))
@@ -207,7 +208,7 @@ func TestFullQueueRefusesOnlyItsOwnCellWithoutUsingTheKey(t *testing.T) {
 	a, b := newHome(t, 1), newHome(t, 2)
 	ann, bob := a.fund(0, MaxAmount), b.fund(0, 0)
 	fill := func(to string) {
-		for i := range maxQueueMessages {
+		for i := range outbox.MaxQueueMessages {
 			if r := a.start(transfer(ann, to+"/"+strconv.Itoa(i), to, 1)); r.Code != OK {
 				t.Fatalf("transfer %d: %v", i, r.Code)
 			}
@@ -220,7 +221,7 @@ func TestFullQueueRefusesOnlyItsOwnCellWithoutUsingTheKey(t *testing.T) {
 	}
 	a.do(transfer(ann, "to a cell that serves", newHome(t, 99).name(0), 1), OK)
 	a.settle(b, b.receive(a, a.batch(b)))
-	equal(t, b.balance(bob), maxBatchMessages)
+	equal(t, b.balance(bob), outbox.MaxBatchMessages)
 	equal(t, a.do(transfer(ann, "k", bob, 1), OK).Replayed, false)
 }
 
@@ -239,7 +240,7 @@ func TestOpenSkipsSettledMessagesButNoOthers(t *testing.T) {
 	a, b, stuck := newHome(t, 1), newHome(t, 2), newHome(t, 3)
 	ann, bob := a.fund(0, 1000), b.fund(0, 0)
 	var oldest cellgate.Mark
-	for i := range 2 * lowWaterEvery {
+	for i := range 2 * outbox.LowWaterEvery {
 		if i == 100 {
 			a.start(transfer(ann, "stuck", stuck.name(0), 1))
 			oldest = a.at.Mark
@@ -250,7 +251,7 @@ func TestOpenSkipsSettledMessagesButNoOthers(t *testing.T) {
 	state := &scanStart{Memory: a.applied}
 	_, err := Open(a.id, state)
 	must(t, err)
-	equal(t, state.from, outboxKey(nil, oldest))
+	equal(t, state.from, outboxKey(oldest))
 	a.failOver()
 	equal(t, a.destinations(), []cellgate.Cell{3})
 }

@@ -1,15 +1,19 @@
 package wallet
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/ferrowise/cellgate"
 )
 
 // The limits of the public API.
 const (
-	// MaxNameBytes bounds an account id and an idempotency key.
+	// MaxNameBytes bounds an account id, an idempotency key and a reference.
 	MaxNameBytes = 128
 	// MaxAmount bounds one deposit, withdrawal or transfer.
 	MaxAmount = 1_000_000_000_000_000
@@ -21,6 +25,11 @@ const (
 	// MaxImportBatch bounds the accounts in one OpImport, which holds up its
 	// store's other cells while it runs.
 	MaxImportBatch = 1000
+	// MaxHolds bounds an account's open holds, and MaxHoldSeconds how long one lasts.
+	MaxHolds       = 100
+	MaxHoldSeconds = 31 * 24 * 60 * 60
+
+	minCurrencyBytes, maxCurrencyBytes = 3, 12
 )
 
 // These errors have no subject, so that the caller can put its own name for the
@@ -35,10 +44,17 @@ var (
 	errSelf        = errors.New("must not be the sending account")
 	errBatchSize   = errors.New("must list 1 to 1000 accounts")
 	errBatchCells  = errors.New("must all belong to one cell")
+	errCurrency    = errors.New("must be 3 to 12 capital letters or digits")
+	errSeconds     = errors.New("must be an integer from 1 to 2678400, which is 31 days")
+	errStatus      = errors.New(`must be "open", "frozen" or "closed"`)
+	errPeriod      = errors.New("must not be before from")
+	errFeeAmount   = errors.New("must be an integer from 1 to the transfer's amount")
+	errFeePayee    = errors.New("must not be the transfer's payee")
+	errTerms       = errors.New("are not all taken by this operation")
 	errOp          = errors.New("is not known")
 )
 
-// CheckName checks an account id or an idempotency key. The error reads on from
+// CheckName checks an account id, an idempotency key or a reference. The error reads on from
 // the field's name: "must be valid UTF-8".
 func CheckName(name string) error {
 	switch {
@@ -71,6 +87,113 @@ func CheckAmount(amount int64) error {
 // CheckBalance checks an opening balance.
 func CheckBalance(balance int64) error {
 	return unless(balance >= 0 && balance <= MaxBalance, errBalance)
+}
+
+// CheckCurrency checks the name of a currency.
+func CheckCurrency(name string) error {
+	other := func(r rune) bool { return (r < 'A' || r > 'Z') && (r < '0' || r > '9') }
+	return unless(len(name) >= minCurrencyBytes && len(name) <= maxCurrencyBytes && !strings.ContainsFunc(name, other), errCurrency)
+}
+
+// Validate returns a *FieldError if the command breaks a rule of the API.
+func (c *Command) Validate() error {
+	switch c.Op {
+	case OpImport:
+		return cmp.Or(c.validateImport(), c.validateNonce())
+	case OpNameCurrency:
+		return field("currency", CheckCurrency(c.Currency))
+	case OpCurrency:
+		return nil
+	}
+	return cmp.Or(field("id", CheckName(c.Account)), c.validateArguments())
+}
+
+func (c *Command) validateArguments() error {
+	switch c.Op {
+	case OpAccount, OpHolds:
+		return nil
+	case OpOpen:
+		return cmp.Or(c.validateNonce(), field("currency", optional(c.Currency, CheckCurrency)))
+	case OpEntries:
+		return field("limit", unless(c.Limit >= 1 && c.Limit <= MaxPage, errLimit))
+	case OpStatement:
+		return field("until", unless(c.From <= c.Until, errPeriod))
+	case OpTransferStatus, OpKeyStatus, OpCancel, OpRelease, OpHoldStatus:
+		return field("key", CheckName(c.Key))
+	}
+	if !c.Op.Keyed() {
+		return field("operation", errOp)
+	}
+	return cmp.Or(field("Idempotency-Key", CheckName(c.Key)), c.validateBody(), c.validateTerms())
+}
+
+func (c *Command) validateBody() error {
+	if c.Op == OpSetStatus {
+		return field("status", unless(c.Status <= StatusClosed, errStatus))
+	}
+	switch err := CheckAmount(c.Amount); {
+	case err != nil:
+		return field("amount", err)
+	case c.Op == OpTransfer:
+		return field("to", cmp.Or(CheckName(c.To), unless(c.To != c.Account, errSelf)))
+	case c.Op == OpHold:
+		return field("seconds", unless(c.Seconds >= 1 && c.Seconds <= MaxHoldSeconds, errSeconds))
+	}
+	return nil
+}
+
+func (c *Command) validateTerms() error {
+	if c.Terms == (Terms{}) {
+		return nil
+	}
+	var taken Terms
+	switch c.Op {
+	case OpTransfer:
+		taken = c.Terms
+	case OpWithdraw:
+		taken = Terms{Reference: c.Reference, Hold: c.Hold, Override: c.Override}
+	case OpDeposit, OpHold:
+		taken = Terms{Reference: c.Reference}
+	}
+	return cmp.Or(field("terms", unless(c.Terms == taken, errTerms)), field("reference", optional(c.Reference, CheckName)),
+		field("hold", optional(c.Hold, CheckName)), c.Fee.validate(c.To, c.Amount))
+}
+
+func (f Fee) validate(payee string, amount int64) error {
+	if f == (Fee{}) {
+		return nil
+	}
+	return cmp.Or(field("fee/to", cmp.Or(CheckName(f.To), unless(f.To != payee, errFeePayee))),
+		field("fee/amount", unless(f.Amount >= 1 && f.Amount <= amount, errFeeAmount)))
+}
+
+func (c *Command) validateNonce() error {
+	return field("nonce", unless(len(c.Key) <= MaxNameBytes, errNameLength))
+}
+
+func (c *Command) validateImport() error {
+	if len(c.Accounts) == 0 || len(c.Accounts) > MaxImportBatch {
+		return field("accounts", errBatchSize)
+	}
+	id := c.Cell()
+	for i, a := range c.Accounts {
+		err := cmp.Or(field("id", CheckName(a.ID)), field("balance", CheckBalance(a.Balance)), field("currency", optional(a.Currency, CheckCurrency)))
+		if err != nil {
+			return field(fmt.Sprintf("accounts[%d]", i), err)
+		}
+		if cellgate.CellOf(a.ID) != id {
+			return field("accounts", errBatchCells)
+		}
+	}
+	return nil
+}
+
+// optional checks a value that is absent if it is empty.
+func optional(value string, check func(string) error) error {
+	if value == "" {
+		return nil
+	}
+	return check(value)
 }
 
 func unless(ok bool, err error) error {

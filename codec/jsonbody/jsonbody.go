@@ -49,14 +49,17 @@ func Decode(text []byte, v any) error {
 	return nil
 }
 
-// fieldsOf names the fields of the struct that body points to.
+// fieldsOf names the fields of the struct that body points to, less those that may be omitted.
 func fieldsOf(body any) (names string) {
 	t, joint := reflect.TypeOf(body).Elem(), " with "
 	if t.Kind() != reflect.Struct {
 		return ""
 	}
 	for field := range t.Fields() {
-		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
+		if options == "omitzero" {
+			continue
+		}
 		names += joint + cmp.Or(name, field.Name)
 		joint = " and "
 	}

@@ -12,6 +12,16 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
+const period = "?from=2027-01-01T00:00:00Z&until=2027-02-01T00:00:00Z"
+
+// withQuery adds to the query of a sample.
+func withQuery(line, query string) string {
+	if strings.Contains(line, "?") {
+		return line + "&" + query
+	}
+	return line + "?" + query
+}
+
 // sample is a valid request to an endpoint.
 func (r *rig) sample(e *endpoint) (line, body string, headers []string) {
 	line = e.Method + " " + strings.NewReplacer("{id}", "ada", "{key}", "k").Replace(e.Path)
@@ -21,7 +31,18 @@ func (r *rig) sample(e *endpoint) (line, body string, headers []string) {
 	case "transfer":
 		body = `{"to":"bob","amount":5}`
 	case "import":
-		return line, `{"accounts":[{"id":"ada","balance":5}]}`, []string{"Authorization: Bearer " + r.admin}
+		body = `{"accounts":[{"id":"ada","balance":5}]}`
+	case "hold":
+		body = `{"amount":5,"seconds":5}`
+	case "status":
+		body = `{"status":"open"}`
+	case "name_currency":
+		body = `{"currency":"KES"}`
+	case "statement":
+		line += period
+	}
+	if e.Admin {
+		return line, body, []string{"Authorization: Bearer " + r.admin}
 	}
 	return line, body, []string{key}
 }
@@ -49,9 +70,9 @@ func TestNoPartOfARequestIsIgnored(t *testing.T) {
 		if e.token == "" {
 			continue
 		}
-		for _, query := range []string{"dry_run=true", "dry_run", "from=2027-01-01&to=2027-02-01", "befor=2", "Limit=2", "limit[]=2"} {
+		for _, query := range []string{"dry_run=true", "dry_run", "since=2027-01-01&to=2027-02-01", "befor=2", "Limit=2", "limit[]=2"} {
 			name, _, _ := strings.Cut(query, "=")
-			r.do(t, line+"?"+query, body, headers...).is(400, name+" is not a parameter")
+			r.do(t, withQuery(line, query), body, headers...).is(400, name+" is not a parameter")
 		}
 		if body == "" {
 			r.do(t, line, `{"limit":5}`, headers...).is(400, "limit is not a field")
@@ -73,7 +94,7 @@ func TestWhatClientsAndProxiesAddIsAccepted(t *testing.T) {
 		line, body, headers := r.sample(&e)
 		headers = append(headers, "X-Forwarded-For: 192.0.2.1", "Via: 1.1 proxy", "Traceparent: 00-1-2-01", "Cookie: a=b", "Cache-Control: no-cache",
 			"Accept: */*", "Content-Type: application/x-www-form-urlencoded", "Content-Encoding: identity", "Cellgate-Timeout-Ms: 9000")
-		if got := r.do(t, line+"?", body, headers...); got.StatusCode == http.StatusBadRequest {
+		if got := r.do(t, withQuery(line, ""), body, headers...); got.StatusCode == http.StatusBadRequest {
 			t.Errorf("%s got %s", line, got.body)
 		}
 	}

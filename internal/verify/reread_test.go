@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
+	"github.com/ferrowise/cellgate/outbox"
 	"github.com/ferrowise/cellgate/wallet"
 	"github.com/ferrowise/cellgate/wallet/service"
 )
@@ -30,7 +31,7 @@ func (l *laggingCluster) Status(ctx context.Context) (*admin.Status, error) {
 func (l *laggingCluster) AskStore(ctx context.Context, member, store string, order, report any) error {
 	err := l.fillingCluster.AskStore(ctx, member, store, order, report)
 	o, found := order.(audit.Order), report.(*audit.Report).Findings
-	message, sum := cell.Mark{Epoch: 5, Position: 9}, wallet.Tally{Count: 1, Sum: wallet.MoneyOf(5)}
+	message, sum := outbox.ID{Epoch: 5, Position: 9}, wallet.Tally{Count: 1, Sum: wallet.MoneyOf(5)}
 	for i := range found {
 		totals := wallet.Totals{Cell: cell.ID(o.Cells[o.Have+i])}
 		if totals.Cell == 1 {

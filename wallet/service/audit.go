@@ -3,6 +3,8 @@ package service
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/kv"
@@ -53,7 +55,24 @@ func describe(b wallet.Books, cells []wallet.Totals, exact bool) []string {
 		return []string{accounts,
 			fmt.Sprintf("Money\tNOT EXACT: %v in the accounts of %d cells; transfers between %d pairs of cells were only bounded", b.Balances, len(cells), b.Skewed)}
 	}
-	return []string{accounts,
-		fmt.Sprintf("Held\t%v = %v in accounts + %v in transit", b.Balances.Add(b.InFlight), b.Balances, b.InFlight),
-		fmt.Sprintf("Owed\t%v = %v paid in - %v paid out", b.In.Sub(b.Out), b.In, b.Out)}
+	lines := []string{accounts}
+	if b.Currencies == nil {
+		lines = append(lines, "Currencies\tNOT CHECKED one by one: a cell has too many")
+	}
+	if len(b.Currencies) == 0 {
+		return append(lines, describeBook("", &b.Book)...)
+	}
+	for _, currency := range slices.Sorted(maps.Keys(b.Currencies)) {
+		lines = append(lines, describeBook(currency, b.Currencies[currency])...)
+	}
+	return lines
+}
+
+func describeBook(currency string, b *wallet.Book) []string {
+	if currency != "" {
+		currency = " " + currency
+	}
+	return []string{
+		fmt.Sprintf("Held\t%v%s = %v in accounts + %v in transit", b.Balances.Add(b.InFlight), currency, b.Balances, b.InFlight),
+		fmt.Sprintf("Owed\t%v%s = %v paid in - %v paid out", b.In.Sub(b.Out), currency, b.In, b.Out)}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/outbox"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
@@ -24,7 +25,7 @@ func TestTransfersSeenAtTwoMomentsAreNotCalledExact(t *testing.T) {
 		t.Errorf("empty books are not exact: %+v", b)
 	}
 	credit := wallet.Tally{Count: 1, Sum: wallet.MoneyOf(5)}
-	set(wallet.Totals{Cell: 1, Received: map[cellgate.Cell]*wallet.Inflow{0: {Credited: credit, Last: cellgate.Mark{Epoch: 1, Position: 9}}}})
+	set(wallet.Totals{Cell: 1, Received: map[cellgate.Cell]*wallet.Inflow{0: {Credited: credit, Last: outbox.ID{Epoch: 1, Position: 9}}}})
 	if b := reconcile(summaries); b.Exact || b.Figures.(wallet.Books).Skewed != 1 {
 		t.Errorf("with a credit whose debit came after the sender was read: %+v", b)
 	}

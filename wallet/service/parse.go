@@ -5,33 +5,54 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
 const (
-	headerKey     = "Idempotency-Key"
-	headerIfMatch = "If-Match"
+	headerKey      = "Idempotency-Key"
+	headerIfMatch  = "If-Match"
+	headerWait     = "Cellgate-Wait"
+	headerTransfer = "Cellgate-Transfer"
 )
 
 // parse makes a valid command, or fails the request.
 func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 	cmd := wallet.Command{Op: op}
-	if op != wallet.OpImport {
+	if !forAdmin(op) {
 		cmd.Account = r.Path("id")
 	}
+	var await []byte
 	switch op {
-	case wallet.OpDeposit, wallet.OpWithdraw, wallet.OpTransfer:
-		payment(r, &cmd)
-	case wallet.OpTransferStatus, wallet.OpKeyStatus, wallet.OpCancel:
+	case wallet.OpDeposit:
+		depositBody(r, keyed(r, &cmd))
+	case wallet.OpWithdraw:
+		withdrawalBody(r, keyed(r, &cmd))
+	case wallet.OpTransfer:
+		transferBody(r, keyed(r, &cmd))
+		await = settlement(r, &cmd)
+	case wallet.OpHold:
+		holdBody(r, keyed(r, &cmd))
+	case wallet.OpSetStatus:
+		statusBody(r, keyed(r, &cmd))
+	case wallet.OpTransferStatus, wallet.OpKeyStatus, wallet.OpCancel, wallet.OpHoldStatus, wallet.OpRelease:
 		cmd.Key = keyOf(r.Path("key"))
 	case wallet.OpEntries:
 		page(r, &cmd)
+	case wallet.OpStatement:
+		cmd.From, cmd.Until = unixMicro(r, "from"), unixMicro(r, "until")
 	case wallet.OpImport:
 		cmd.Accounts, cmd.Key = openings(r), nonce()
 	case wallet.OpOpen:
 		cmd.Key = nonce()
+		if r.HasBody() {
+			cmd.Currency = currencyBody(r)
+		}
+	case wallet.OpNameCurrency:
+		cmd.Currency = currencyBody(r)
+		await = (&wallet.Command{Op: wallet.OpCurrency, Wait: true}).Encode(nil)
 	}
 	if err := cmd.Validate(); err != nil {
 		r.Fail("%v", err)
@@ -39,7 +60,11 @@ func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 	}
 	const framingBytes = 24
 	body := cmd.Encode(make([]byte, 0, len(cmd.Account)+len(cmd.Key)+len(cmd.To)+framingBytes))
-	return cellgate.Command{Cell: cmd.Cell(), Body: body, Cost: cmd.Cost(), Items: cmd.Limit}
+	command := cellgate.Command{Cell: cmd.Cell(), Body: body, Cost: cmd.Cost(), Items: cmd.Limit, Await: await}
+	if cmd.Override {
+		command.Scope = scopeManage
+	}
+	return command
 }
 
 // nonce names one HTTP request, through all of the gateway's attempts at it.
@@ -49,31 +74,30 @@ func nonce() string { return strconv.FormatUint(rand.Uint64(), 36) }
 // the ends of a header before any server sees it, so they are no part of a key in a path either.
 func keyOf(text string) string { return strings.Trim(text, " \t") }
 
-func payment(r cellgate.Request, cmd *wallet.Command) {
+// keyed fills in the headers of a write that has an idempotency key, and returns cmd.
+func keyed(r cellgate.Request, cmd *wallet.Command) *wallet.Command {
 	key, ok := r.Header(headerKey)
 	if !ok {
 		r.Fail("the %s header is required", headerKey)
 	}
 	cmd.Key, cmd.IfVersion = keyOf(string(key)), ifMatch(r)
-	// An absent or null field stays zero, which Command.Validate refuses by name.
-	if cmd.Op == wallet.OpTransfer {
-		var body struct {
-			To     string `json:"to"`
-			Amount int64  `json:"amount"`
-		}
-		r.JSON(&body)
-		cmd.To, cmd.Amount = body.To, body.Amount
-		return
-	}
-	var body struct {
-		Amount int64 `json:"amount"`
-	}
-	r.JSON(&body)
-	cmd.Amount = body.Amount
+	return cmd
 }
 
-// ifMatch reads the version that a payment insists on, with or without the quotes
-// of an entity tag. "*" asks only that the account exist, as every payment does.
+// settlement returns the query that a transfer's answer is to wait for, or nil.
+func settlement(r cellgate.Request, transfer *wallet.Command) []byte {
+	wait, ok := r.Header(headerWait)
+	if !ok {
+		return nil
+	}
+	if string(wait) != "settled" {
+		r.Fail(`%s must be "settled", without the quotes`, headerWait)
+	}
+	return (&wallet.Command{Op: wallet.OpTransferStatus, Account: transfer.Account, Key: transfer.Key, Wait: true}).Encode(nil)
+}
+
+// ifMatch reads the version that a write insists on, with or without the quotes
+// of an entity tag. "*" asks only that the account exist, as every write does.
 func ifMatch(r cellgate.Request) *uint64 {
 	tag, ok := r.Header(headerIfMatch)
 	if !ok || string(tag) == "*" {
@@ -97,23 +121,17 @@ func page(r cellgate.Request, cmd *wallet.Command) {
 	if before, ok := r.QueryNumber("before"); ok {
 		cmd.Before = max(before, 1)
 	}
+	if after, ok := r.QueryNumber("after"); ok {
+		cmd.After = new(after)
+	}
 }
 
-func openings(r cellgate.Request) []wallet.Opening {
-	var body struct {
-		Accounts []struct {
-			ID      string `json:"id"`
-			Balance *int64 `json:"balance"`
-		} `json:"accounts"`
+// unixMicro reads a parameter that is a time. It rounds up, since an entry dated in the same microsecond is earlier.
+func unixMicro(r cellgate.Request, name string) int64 {
+	text, _ := r.Query(name)
+	t, err := time.Parse(time.RFC3339, strings.ToUpper(string(text))) // The RFC allows a small t and z.
+	if err != nil {
+		r.Fail("%s must be a time in RFC 3339, such as 2027-01-31T00:00:00Z, with any + written as %%2B", name)
 	}
-	r.JSON(&body)
-	openings := make([]wallet.Opening, len(body.Accounts))
-	for i, row := range body.Accounts {
-		if row.Balance == nil {
-			r.Fail("accounts/%d/balance is required", i)
-			return nil
-		}
-		openings[i] = wallet.Opening{ID: row.ID, Balance: *row.Balance}
-	}
-	return openings
+	return t.Add(time.Microsecond - 1).UnixMicro()
 }

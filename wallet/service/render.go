@@ -23,6 +23,9 @@ func render(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
 		if r.Created {
 			answer.Status = http.StatusCreated
 		}
+		if reply.Await != nil {
+			renderWait(&answer, &r, reply.Awaited)
+		}
 		answer.Body = renderResult(buf, reply.Command, &r)
 	case r.Code == wallet.Invalid:
 		// The gateway found it valid, so the store is of another release. That one has not
@@ -34,6 +37,22 @@ func render(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
 		return answer, fmt.Errorf("unknown code %d", r.Code)
 	}
 	return answer, nil
+}
+
+// renderWait has a write's answer wait, and adds what it waited for. If that did not come, as
+// when time ran out, the write itself is no less applied.
+func renderWait(answer *cellgate.Response, r *wallet.Result, awaited []byte) {
+	answer.Provisional = true
+	var later wallet.Result
+	came := later.Decode(awaited) == nil && later.Code == wallet.OK
+	switch {
+	case r.Op == wallet.OpTransfer && came:
+		answer.Headers = []cellgate.Header{{Name: headerTransfer, Value: later.Transfer.Status.String()}}
+	case r.Op == wallet.OpTransfer:
+		answer.Headers = []cellgate.Header{{Name: headerTransfer, Value: wallet.Pending.String()}}
+	case came:
+		r.PendingCells = later.PendingCells
+	}
 }
 
 // jsonText is JSON being written. Each method appends its first argument as it
@@ -56,6 +75,28 @@ func (b jsonText) name(before string, s []byte) jsonText {
 	return b
 }
 
+// optionalText, optionalNumber and reason append nothing if there is no value.
+func (b jsonText) optionalText(before, s string) jsonText {
+	if s == "" {
+		return b
+	}
+	return b.text(before, s)
+}
+
+func (b jsonText) optionalNumber(before string, n uint64) jsonText {
+	if n == 0 {
+		return b
+	}
+	return b.number(before, int64(n))
+}
+
+func (b jsonText) reason(code wallet.Code) jsonText {
+	if code == wallet.OK {
+		return b
+	}
+	return b.text(`,"reason":`, code.String())
+}
+
 // list appends a JSON array.
 func list[T any](b jsonText, items []T, item func(jsonText, *T) jsonText) jsonText {
 	b = b.raw("[")
@@ -71,15 +112,24 @@ func list[T any](b jsonText, items []T, item func(jsonText, *T) jsonText) jsonTe
 func renderResult(b jsonText, command []byte, r *wallet.Result) jsonText {
 	account, key := wallet.Subject(command)
 	switch r.Op {
-	case wallet.OpOpen, wallet.OpAccount:
-		return b.name(`{"id":`, account).number(`,"balance":`, r.Balance).number(`,"version":`, int64(r.Version)).raw("}")
+	case wallet.OpOpen, wallet.OpAccount, wallet.OpSetStatus:
+		return renderAccount(b, account, r)
 	case wallet.OpEntries:
 		return list(b.raw(`{"entries":`), r.Entries, renderEntry).raw("}")
 	case wallet.OpTransferStatus:
 		return b.name(`{"key":`, key).text(`,"to":`, r.Transfer.To).number(`,"amount":`, r.Transfer.Amount).
-			text(`,"status":`, r.Transfer.Status.String()).raw("}")
+			text(`,"status":`, r.Transfer.Status.String()).reason(r.Transfer.Reason).optionalText(`,"reference":`, r.Transfer.Reference).raw("}")
 	case wallet.OpKeyStatus, wallet.OpCancel:
-		return renderRecorded(b.name(`{"key":`, key), r).raw("}")
+		return renderRecorded(b.name(`{"key":`, key), account, r).raw("}")
+	case wallet.OpHold, wallet.OpRelease, wallet.OpHoldStatus:
+		return renderHold(b, &r.Hold)
+	case wallet.OpHolds:
+		return list(b.raw(`{"holds":`), r.Holds, renderHold).raw("}")
+	case wallet.OpStatement:
+		b = renderBoundary(b.raw(`{"opening":`), r.Statement.Opening)
+		return renderBoundary(b.raw(`,"closing":`), r.Statement.Closing).raw("}")
+	case wallet.OpNameCurrency, wallet.OpCurrency:
+		return b.text(`{"currency":`, r.Currency).number(`,"pending_cells":`, int64(r.PendingCells)).raw("}")
 	case wallet.OpImport:
 		b = b.number(`{"opened":`, int64(r.Imported.Opened)).number(`,"existing":`, int64(r.Imported.Existing))
 		return list(b.raw(`,"conflicts":`), r.Imported.Conflicts, renderOpening).raw("}")
@@ -88,24 +138,57 @@ func renderResult(b jsonText, command []byte, r *wallet.Result) jsonText {
 	}
 }
 
-func renderRecorded(b jsonText, r *wallet.Result) jsonText {
-	switch r.Recorded {
-	case wallet.OK:
-		return renderEntry(b.raw(`,"status":"applied","entry":`), &r.Entry)
-	case wallet.KeyCancelled:
+func renderAccount(b jsonText, id []byte, r *wallet.Result) jsonText {
+	return b.name(`{"id":`, id).number(`,"balance":`, r.Balance).number(`,"version":`, int64(r.Version)).
+		text(`,"currency":`, r.Currency).text(`,"status":`, r.Status.String()).
+		number(`,"held":`, r.Held).number(`,"available":`, r.Balance-r.Held).raw("}")
+}
+
+func renderRecorded(b jsonText, account []byte, r *wallet.Result) jsonText {
+	switch {
+	case r.Recorded == wallet.KeyCancelled:
 		return b.raw(`,"status":"cancelled"`)
-	default:
+	case r.Recorded != wallet.OK:
 		return b.text(`,"status":"declined","code":`, r.Recorded.String())
+	case r.RecordedOp == wallet.OpHold:
+		return renderHold(b.raw(`,"status":"applied","hold":`), &r.Hold)
+	case r.RecordedOp == wallet.OpSetStatus:
+		return renderAccount(b.raw(`,"status":"applied","account":`), account, r)
 	}
+	return renderEntry(b.raw(`,"status":"applied","entry":`), &r.Entry)
 }
 
 func renderEntry(b jsonText, e *wallet.Entry) jsonText {
 	b = b.number(`{"version":`, int64(e.Version)).text(`,"kind":`, e.Kind.String()).
 		number(`,"amount":`, e.Amount).number(`,"balance":`, e.Balance).
 		text(`,"key":`, e.Key).text(`,"counterparty":`, e.Counterparty).raw(`,"time":"`)
-	return append(time.UnixMicro(e.UnixMicro).UTC().AppendFormat(b, time.RFC3339Nano), `"}`...)
+	b = append(time.UnixMicro(e.UnixMicro).UTC().AppendFormat(b, time.RFC3339Nano), '"')
+	if e.Detailed() {
+		b = renderTerms(b, &e.Terms).optionalNumber(`,"fee_of":`, e.FeeOf).reason(e.Reason)
+	}
+	return b.raw("}")
+}
+
+func renderTerms(b jsonText, t *wallet.Terms) jsonText {
+	b = b.optionalText(`,"reference":`, t.Reference).optionalText(`,"hold":`, t.Hold).optionalNumber(`,"refund_of":`, t.RefundOf)
+	if t.Override {
+		b = b.raw(`,"override":true`)
+	}
+	if t.Fee != (wallet.Fee{}) {
+		b = b.text(`,"fee":{"to":`, t.Fee.To).number(`,"amount":`, t.Fee.Amount).raw("}")
+	}
+	return b
+}
+
+func renderHold(b jsonText, h *wallet.Hold) jsonText {
+	return b.text(`{"key":`, h.Key).number(`,"amount":`, h.Amount).number(`,"captured":`, h.Captured).
+		text(`,"status":`, h.Status.String()).number(`,"seconds_left":`, h.SecondsLeft).optionalText(`,"reference":`, h.Reference).raw("}")
+}
+
+func renderBoundary(b jsonText, at wallet.Boundary) jsonText {
+	return b.number(`{"version":`, int64(at.Version)).number(`,"balance":`, at.Balance).raw("}")
 }
 
 func renderOpening(b jsonText, o *wallet.Opening) jsonText {
-	return b.text(`{"id":`, o.ID).number(`,"balance":`, o.Balance).raw("}")
+	return b.text(`{"id":`, o.ID).number(`,"balance":`, o.Balance).optionalText(`,"currency":`, o.Currency).raw("}")
 }

@@ -13,12 +13,14 @@ const (
 	scopeRead        = "read"
 	scopePay         = "pay"
 	scopeCreateMoney = "create-money"
+	scopeManage      = "manage"
 )
 
 // App is the wallet. docs/openapi.yaml describes its endpoints.
 var App = cellgate.App{
 	Name:        "wallet",
 	Open:        func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) { return wallet.Open(id, state) },
+	Schema:      wallet.Schema,
 	AccessHints: wallet.AccessHints,
 	Endpoints: []cellgate.Endpoint{
 		endpoint("account", "GET", "/v1/accounts/{id}", wallet.OpAccount, scopeRead),
@@ -27,12 +29,20 @@ var App = cellgate.App{
 		endpoint("deposit", "POST", "/v1/accounts/{id}/deposits", wallet.OpDeposit, scopeCreateMoney),
 		endpoint("withdrawal", "POST", "/v1/accounts/{id}/withdrawals", wallet.OpWithdraw, scopePay),
 		endpoint("transfer_status", "GET", "/v1/accounts/{id}/transfers/{key}", wallet.OpTransferStatus, scopeRead, scopePay),
-		endpoint("key_status", "GET", "/v1/accounts/{id}/keys/{key}", wallet.OpKeyStatus, scopeRead, scopePay, scopeCreateMoney),
-		endpoint("cancel", "POST", "/v1/accounts/{id}/keys/{key}/cancel", wallet.OpCancel, scopePay, scopeCreateMoney),
+		endpoint("key_status", "GET", "/v1/accounts/{id}/keys/{key}", wallet.OpKeyStatus, scopeRead, scopePay, scopeCreateMoney, scopeManage),
+		endpoint("cancel", "POST", "/v1/accounts/{id}/keys/{key}/cancel", wallet.OpCancel, scopePay, scopeCreateMoney, scopeManage),
 		endpoint("open", "PUT", "/v1/accounts/{id}", wallet.OpOpen, scopePay, scopeCreateMoney),
+		endpoint("hold", "POST", "/v1/accounts/{id}/holds", wallet.OpHold, scopePay),
+		endpoint("release", "POST", "/v1/accounts/{id}/holds/{key}/release", wallet.OpRelease, scopePay),
+		endpoint("hold_status", "GET", "/v1/accounts/{id}/holds/{key}", wallet.OpHoldStatus, scopeRead, scopePay),
+		endpoint("holds", "GET", "/v1/accounts/{id}/holds", wallet.OpHolds, scopeRead, scopePay),
+		endpoint("statement", "GET", "/v1/accounts/{id}/statement", wallet.OpStatement, scopeRead),
+		endpoint("status", "POST", "/v1/accounts/{id}/status", wallet.OpSetStatus, scopeManage),
 		endpoint("import", "POST", "/v1/admin/import", wallet.OpImport),
+		endpoint("name_currency", "PUT", "/v1/admin/currency", wallet.OpNameCurrency),
+		endpoint("currency", "GET", "/v1/admin/currency", wallet.OpCurrency),
 	},
-	Headers: []string{headerIfMatch},
+	Headers: []string{headerIfMatch, headerWait},
 	Final:   wallet.Lasting,
 	Inquiry: wallet.Inquiry,
 	CheckID: wallet.CheckName,
@@ -48,8 +58,13 @@ func endpoint(name, method, path string, op wallet.Op, scopes ...string) cellgat
 		kind = cellgate.Write
 	}
 	return cellgate.Endpoint{
-		Name: name, Method: method, Path: path, Kind: kind, Admin: op == wallet.OpImport, Scopes: scopes,
+		Name: name, Method: method, Path: path, Kind: kind, Admin: forAdmin(op), Scopes: scopes,
 		Parse:  func(r cellgate.Request) cellgate.Command { return parse(op, r) },
 		Render: render,
 	}
+}
+
+// forAdmin reports whether an operation is an operator's, and so names no account.
+func forAdmin(op wallet.Op) bool {
+	return op == wallet.OpImport || op == wallet.OpNameCurrency || op == wallet.OpCurrency
 }

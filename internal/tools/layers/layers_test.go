@@ -22,7 +22,7 @@ const (
 var repository = os.DirFS("../../..")
 
 // purePublic has the pure packages outside internal.
-var purePublic = []string{".", "kv", "codec", "wallet"}
+var purePublic = []string{".", "kv", "kv/record", "codec", "outbox", "wallet"}
 
 // pureImports is all that a pure package may import from outside the module.
 var pureImports = []string{

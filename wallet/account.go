@@ -1,0 +1,86 @@
+package wallet
+
+import (
+	"cmp"
+
+	"github.com/ferrowise/cellgate/codec"
+)
+
+// account is all that most requests need to know of one.
+type account struct {
+	// These repeat the newest entry's figures.
+	balance   int64
+	version   uint64
+	unixMicro int64
+
+	// currency is empty for the default one.
+	currency string
+	// held is the sum of the account's row in tableHolds.
+	held   int64
+	status AccountStatus
+	// statusChanges counts those that were applied, and so puts them in order.
+	statusChanges uint64
+	// lastReturned is the highest version in the account's rows of tableReturn.
+	lastReturned uint64
+}
+
+func (a *account) code(k *codec.Coder) {
+	codec.Int(k, &a.balance)
+	codec.Uint(k, &a.version)
+	codec.Int(k, &a.unixMicro)
+	if k.More(*a != account{balance: a.balance, version: a.version, unixMicro: a.unixMicro}) {
+		codec.String(k, &a.currency)
+		codec.Int(k, &a.held)
+		codec.Uint(k, &a.status)
+		codec.Uint(k, &a.statusChanges)
+		codec.Uint(k, &a.lastReturned)
+	}
+}
+
+func (t *tables) account(id string) (a account, ok bool) {
+	ok = t.Get(accountKey(t.Key, id), a.code)
+	return a, ok
+}
+
+func (t *tables) putAccount(id string, a *account) { t.Put(accountKey(t.Key, id), a.code) }
+
+// result describes the account, given the default currency.
+func (a *account) result(currency string) Result {
+	return Result{Balance: a.balance, Version: a.version, Held: a.held, Status: a.status, Currency: cmp.Or(a.currency, currency)}
+}
+
+// open makes an empty account. The nonce has a record of its own, so that it is
+// not written again with each balance.
+func (m *Machine) open(c *Command) Result {
+	t := &m.tables
+	nonce := c.Key
+	codeNonce := func(k *codec.Coder) { codec.String(k, &nonce) }
+	created := Result{Created: true, Currency: m.resolve(c.Currency)}
+	a, exists := t.account(c.Account)
+	if exists {
+		if c.Currency != "" && c.Currency != m.resolve(a.currency) {
+			return Result{Code: CurrencyMismatch}
+		}
+		if c.Key != "" && t.Get(nonceKey(t.Key, c.Account), codeNonce) && nonce == c.Key {
+			return created
+		}
+		return a.result(m.currency)
+	}
+	t.putAccount(c.Account, &account{currency: c.Currency})
+	if c.Key != "" {
+		t.Put(nonceKey(t.Key, c.Account), codeNonce)
+	}
+	return created
+}
+
+// afford says whether amount may be added to an account. Held money cannot leave. Unsettled
+// debits count toward the limit, so that their return always fits.
+func (m *Machine) afford(id string, a *account, amount int64) Code {
+	switch {
+	case a.balance-a.held+amount < 0:
+		return InsufficientFunds
+	case amount > 0 && a.balance+amount+m.outbox.Owed(id) > MaxBalance:
+		return BalanceLimit
+	}
+	return OK
+}

@@ -1,0 +1,86 @@
+package wallet
+
+import (
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/ferrowise/cellgate"
+)
+
+func (h *home) fundIn(n int, balance int64, currency string) string {
+	h.Helper()
+	equal(h, h.do(Command{Op: OpImport, Accounts: []Opening{{h.name(n), balance, currency}}}, OK).Imported.Opened, 1)
+	return h.name(n)
+}
+
+func nameCurrency(name string) Command { return Command{Op: OpNameCurrency, Currency: name} }
+
+func TestNothingConverts(t *testing.T) {
+	inEachLayout(t, func(t *testing.T, a, b, c *home) {
+		ann, bob, dollars, plain := a.fundIn(0, 100, "KES"), b.fundIn(1, 0, "KES"), c.fundIn(2, 7, "USD"), c.fund(3, 0)
+		a.do(transfer(ann, "dollars", dollars, 10), OK)
+		a.do(transfer(ann, "plain", plain, 10), OK)
+		a.do(with(transfer(ann, "fee", bob, 10), Terms{Fee: Fee{dollars, 1}}), OK)
+		balanced(a, b, c)
+		if a != c {
+			c.receive(a, a.batch(c))
+			balanced(a, b, c)
+		}
+		drain(a, b, c)
+		equal(t, [...]Code{a.reason(ann, "dollars"), a.reason(ann, "plain"), b.newest(bob).Reason}, [...]Code{CurrencyMismatch, CurrencyMismatch, CurrencyMismatch})
+		books := balanced(a, b, c)
+		equal(t, [...]Money{books.Currencies["KES"].Balances, books.Currencies["USD"].Balances}, [...]Money{MoneyOf(100), MoneyOf(7)})
+
+		a.do(Command{Op: OpOpen, Account: ann, Currency: "USD"}, CurrencyMismatch)
+		equal(t, a.do(Command{Op: OpOpen, Account: ann}, OK).Currency, "KES")
+		equal(t, a.do(Command{Op: OpImport, Accounts: []Opening{{ann, 100, "KES"}, {ann, 100, ""}}}, OK).Imported,
+			Imported{Existing: 1, Conflicts: []Opening{{ann, 100, "KES"}}})
+	})
+}
+
+func TestDefaultCurrencyIsNamedOnce(t *testing.T) {
+	var homes []*home
+	for id := range cellgate.Cells {
+		homes = append(homes, newHome(t, cellgate.Cell(id)))
+	}
+	first, a, b := homes[namingCell], homes[1], homes[2]
+	zed, ann, bob, shillings := first.fund(0, 0), a.fund(0, 100), b.fund(0, 100), a.fundIn(1, 0, "KES")
+	before := first.audit()
+
+	first.start(nameCurrency("USD"))
+	equal(t, first.start(Command{Op: OpAccount, Account: zed}).Currency, "")
+	first.failOver()
+	equal(t, first.do(nameCurrency("KES"), OK).PendingCells, cellgate.Cells-1)
+	first.do(nameCurrency("USD"), CurrencyMismatch)
+	equal(t, first.account(zed).Currency, "KES")
+	first.failOver()
+	first.deliver(a)
+	equal(t, first.do(nameCurrency("KES"), OK).PendingCells, cellgate.Cells-2)
+	equal(t, Reconcile([]Totals{before, a.audit()}).Problems, nil)
+
+	// Only one of the two cells has heard.
+	a.do(transfer(ann, "k", bob, 1), OK)
+	b.do(transfer(bob, "k", ann, 2), OK)
+	b.do(transfer(bob, "named", shillings, 4), OK)
+	drain(a, b)
+	equal(t, [...]int64{a.balance(ann), b.balance(bob), a.balance(shillings)}, [...]int64{101, 95, 4})
+	balanced(homes...)
+
+	for _, h := range homes {
+		first.deliver(h)
+	}
+	equal(t, first.do(Command{Op: OpCurrency, Wait: true}, OK), Result{Op: OpCurrency, Currency: "KES"})
+	b.failOver()
+	equal(t, b.do(Command{Op: OpOpen, Account: bob, Currency: "KES"}, OK).Currency, "KES")
+	books := balanced(homes...)
+	equal(t, books.Currencies, map[string]*Book{"KES": &books.Book})
+
+	// A repeat mends a cell that has lost the name.
+	maps.DeleteFunc(b.applied, func(key string, _ []byte) bool { return key[0] == tableCurrency })
+	b.failOver()
+	equal(t, strings.Join(Reconcile([]Totals{first.audit(), b.audit()}).Problems, ""), `cell 2 has the default currency "", and others have "KES"`)
+	first.do(nameCurrency("KES"), OK)
+	first.deliver(b)
+	equal(t, b.account(bob).Currency, "KES")
+}

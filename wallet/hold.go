@@ -1,0 +1,210 @@
+package wallet
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// A hold is made under an idempotency key, and is then in its account's row of tableHolds, with a timer.
+// It ends by leaving that row for one of tableHoldEnd. A query goes by these rows alone, and never by
+// the age: a move may take the age back, and a hold that was seen to have expired would then be open again.
+
+// openHold is a hold that has not ended.
+type openHold struct {
+	key, reference string
+	amount         int64
+	// deadline is the cell's age at which it expires.
+	deadline time.Duration
+}
+
+// code leaves out the key.
+func (h *openHold) code(k *codec.Coder) {
+	codec.String(k, &h.reference)
+	codec.Int(k, &h.amount)
+	codec.Int(k, &h.deadline)
+}
+
+// at describes the hold at an age.
+func (h *openHold) at(age time.Duration) Hold {
+	left := (max(h.deadline-age, 0) + time.Second - 1) / time.Second
+	return Hold{Key: h.key, Amount: h.amount, SecondsLeft: int64(left), Reference: h.reference}
+}
+
+// openHolds is an account's, oldest first. They share a row, since a write cannot scan.
+type openHolds []openHold
+
+func (s *openHolds) code(k *codec.Coder) {
+	codec.Slice(k, (*[]openHold)(s), MaxHolds, func(k *codec.Coder, h *openHold) {
+		codec.String(k, &h.key)
+		h.code(k)
+	})
+}
+
+func (s openHolds) index(key string) int {
+	return slices.IndexFunc(s, func(h openHold) bool { return h.key == key })
+}
+
+// holdEnd is a hold that has ended.
+type holdEnd struct {
+	openHold
+	status   HoldStatus
+	captured int64
+	// age and unixMicro are those of the entry that ended it.
+	age       time.Duration
+	unixMicro int64
+}
+
+func (e *holdEnd) code(k *codec.Coder) {
+	e.openHold.code(k)
+	codec.Uint(k, &e.status)
+	codec.Int(k, &e.captured)
+	codec.Int(k, &e.age)
+	codec.Int(k, &e.unixMicro)
+}
+
+// holdings is an account and its open holds, while a write changes them.
+type holdings struct {
+	id      string
+	account *account
+	open    openHolds
+}
+
+func timerName(id, key string) []byte { return []byte(id + "\x00" + key) }
+
+func splitTimerName(name []byte) (id, key string) {
+	before, after, _ := bytes.Cut(name, []byte{0})
+	return string(before), string(after)
+}
+
+func (t *tables) openHolds(id string, a *account) (s openHolds) {
+	if a.held != 0 {
+		t.Need(holdsKey(t.Key, id), s.code)
+	}
+	return s
+}
+
+// liveHolds returns an account's open holds, once it has ended those that are past their deadline.
+// So a write is judged alike whether or not their timers have fired.
+func (t *tables) liveHolds(id string, a *account, at cellgate.Stamp) holdings {
+	h, held := holdings{id, a, t.openHolds(id, a)}, a.held
+	for i := len(h.open) - 1; i >= 0; i-- {
+		if h.open[i].deadline <= at.Age {
+			t.endHold(&h, i, HoldExpired, 0, at)
+		}
+	}
+	if a.held != held {
+		t.saveHolds(&h)
+	}
+	return h
+}
+
+// endHold ends the ith open hold. saveHolds must follow.
+func (t *tables) endHold(h *holdings, i int, status HoldStatus, captured int64, at cellgate.Stamp) {
+	end := holdEnd{h.open[i], status, captured, at.Age, at.UnixMicro}
+	h.open = slices.Delete(h.open, i, i+1)
+	h.account.held -= end.amount
+	t.Put(holdEndKey(t.Key, h.id, end.key), end.code)
+	t.Fail(t.Key, cellgate.CancelTimer(t.Tx(), at, end.deadline, timerName(h.id, end.key)))
+}
+
+func (t *tables) saveHolds(h *holdings) {
+	t.putAccount(h.id, h.account)
+	if len(h.open) == 0 {
+		t.Delete(holdsKey(t.Key, h.id))
+	} else {
+		t.Put(holdsKey(t.Key, h.id), h.open.code)
+	}
+}
+
+// hold sets money aside.
+func (m *Machine) hold(c *Command, h *holdings, at cellgate.Stamp) Result {
+	t := &m.tables
+	if len(h.open) >= MaxHolds {
+		return Result{Code: HoldLimit}
+	}
+	if code := m.afford(c.Account, h.account, -c.Amount); code != OK {
+		return Result{Code: code}
+	}
+	deadline := at.Age + time.Duration(c.Seconds)*time.Second
+	h.open = append(h.open, openHold{c.Key, c.Reference, c.Amount, deadline})
+	h.account.held += c.Amount
+	t.saveHolds(h)
+	t.Fail(t.Key, cellgate.SetTimer(t.Tx(), at, deadline, timerName(c.Account, c.Key)))
+	o := outcome{request: requestOf(c), unixMicro: at.UnixMicro}
+	t.putOutcome(c, &o)
+	return t.firstResult(c, &o)
+}
+
+// capturable finds the open hold that a debit names, and says whether the debit may take it.
+func (t *tables) capturable(c *Command, h *holdings) (int, Code) {
+	i := h.open.index(c.Hold)
+	switch {
+	case i < 0 && t.madeHold(c.Account, c.Hold):
+		return i, HoldNotOpen
+	case i < 0:
+		return i, HoldNotFound
+	case c.Amount > h.open[i].amount:
+		return i, OverCapture
+	}
+	return i, OK
+}
+
+// madeHold reports whether a key has ever made a hold.
+func (t *tables) madeHold(id, key string) bool {
+	o, _ := t.outcome(id, key)
+	return o.applied(kindHold)
+}
+
+// release ends a hold if it is open, and says how it ended.
+func (t *tables) release(c *Command, at cellgate.Stamp) Result {
+	a, exists := t.account(c.Account)
+	if !exists {
+		return Result{Code: AccountNotFound}
+	}
+	h := t.liveHolds(c.Account, &a, at)
+	if i := h.open.index(c.Key); i >= 0 {
+		t.endHold(&h, i, HoldReleased, 0, at)
+		t.saveHolds(&h)
+	}
+	return t.endedHold(c)
+}
+
+// endedHold describes a hold that is not open.
+func (t *tables) endedHold(c *Command) Result {
+	var e holdEnd
+	if !t.Get(holdEndKey(t.Key, c.Account, c.Key), e.code) {
+		return Result{Code: HoldNotFound}
+	}
+	return Result{Hold: Hold{Key: c.Key, Amount: e.amount, Captured: e.captured, Status: e.status, Reference: e.reference}}
+}
+
+func (t *tables) holdStatus(c *Command, a *account, age time.Duration) Result {
+	open := t.openHolds(c.Account, a)
+	if i := open.index(c.Key); i >= 0 {
+		return Result{Hold: open[i].at(age)}
+	}
+	return t.endedHold(c)
+}
+
+func (t *tables) listHolds(c *Command, a *account, age time.Duration) (r Result) {
+	for _, h := range t.openHolds(c.Account, a) {
+		r.Holds = append(r.Holds, h.at(age))
+	}
+	return r
+}
+
+// Fire implements cellgate.TimedMachine. Each timer is a hold's.
+func (m *Machine) Fire(tx kv.Tx, at cellgate.Stamp, _ time.Duration, name []byte) error {
+	t := &m.tables
+	t.Writing(tx)
+	id, _ := splitTimerName(name)
+	var a account
+	t.Need(accountKey(t.Key, id), a.code)
+	t.liveHolds(id, &a, at)
+	return t.Err()
+}

@@ -1,0 +1,124 @@
+package wallet
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/kv/record"
+	"github.com/ferrowise/cellgate/outbox"
+)
+
+// line is a stored Entry.
+type line struct {
+	Entry
+	// message is the id of a debit's message, or zero if it never left the cell.
+	message outbox.ID
+	// currency repeats the account's, since an export sees one row at a time.
+	currency string
+	// debit is the version of the entry that a return undoes. It is zero if that debit's outcome has the flag instead.
+	debit uint64
+}
+
+func (l *line) code(k *codec.Coder) {
+	l.codeBody(k)
+	if l.Kind == KindTransferOut {
+		l.message.CodeMark(k)
+	}
+	detailed := l.Detailed() || l.message.Index != 0 || l.debit != 0
+	if k.More(detailed || l.currency != "") {
+		codec.String(k, &l.currency)
+	}
+	if k.More(detailed) {
+		l.codeDetails(k)
+		codec.Uint(k, &l.message.Index)
+		codec.Uint(k, &l.debit)
+	}
+}
+
+// line reads an entry that must exist.
+func (t *tables) line(id string, version uint64) (l line) {
+	t.Need(ledgerKey(t.Key, id, version), l.code)
+	l.Version = version
+	return l
+}
+
+// scannedLine decodes a pair from tableLedger.
+func (t *tables) scannedLine(key, value []byte) (l line) {
+	_, version := splitKey(key)
+	l.Version, _ = record.Descending.Cut(version)
+	t.Decode(key, value, l.code)
+	return l
+}
+
+// post gives l its version, balance and time, adds it to the ledger of account a, and saves
+// a. The time never falls, though the home's clock may.
+func (t *tables) post(id string, a *account, l *line, unixMicro int64) {
+	a.balance, a.version, a.unixMicro = a.balance+l.Amount, a.version+1, max(a.unixMicro, unixMicro)
+	l.Balance, l.Version, l.UnixMicro, l.currency = a.balance, a.version, a.unixMicro, a.currency
+	t.putAccount(id, a)
+	t.Put(ledgerKey(t.Key, id, l.Version), l.code)
+}
+
+// entries reads a page of a ledger.
+func (m *Machine) entries(state kv.Reader, c *Command, a *account) Result {
+	top, limit := a.version, uint64(c.Limit)
+	if c.Before != 0 {
+		top = min(top, c.Before-1)
+	}
+	if c.After == nil {
+		return Result{Entries: m.readPage(state, c.Account, top, top-min(top, limit))}
+	}
+	above := min(*c.After, top)
+	page := m.readPage(state, c.Account, min(top, above+limit), above)
+	slices.Reverse(page)
+	return Result{Entries: page}
+}
+
+// readPage reads the entries from version next down to, but not including, end. Versions have no gaps and entries never
+// change, so those among the state's newer changes are at the top and can be
+// asked for by key. A state that lacks an entry of the page is damaged, and gives
+// an error: the caller would take the others for the whole ledger.
+func (m *Machine) readPage(state kv.Reader, id string, next, end uint64) []Entry {
+	t := &m.tables
+	m.page = m.page[:0]
+	add := func(key, value []byte) bool {
+		l := t.scannedLine(key, value)
+		if l.Version != next {
+			return false
+		}
+		m.page, next = append(m.page, l.Entry), next-1
+		return next > end && t.Err() == nil
+	}
+	scan := state.Scan
+	if layers, ok := state.(kv.Layered); ok {
+		for scan = layers.ScanOlder; next > end; {
+			t.Key = ledgerKey(t.Key, id, next)
+			if value := layers.GetNewer(t.Key); value == nil || !add(t.Key, value) {
+				break
+			}
+		}
+	}
+	if next > end {
+		t.Key, m.scratch = ledgerKey(t.Key, id, next), ledgerKey(m.scratch, id, end)
+		t.Fail(t.Key, scan(t.Key, m.scratch, add))
+	}
+	if next > end {
+		t.Fail(ledgerKey(t.Key, id, next), record.ErrMissing)
+	}
+	return m.page
+}
+
+// boundary returns where a ledger stood before its first entry of a time or later. Times
+// never fall as versions rise, so it can search by halves.
+func (t *tables) boundary(id string, a *account, unixMicro int64) Boundary {
+	if a.unixMicro < unixMicro {
+		return Boundary{a.version, a.balance}
+	}
+	earlier := uint64(sort.Search(int(a.version), func(i int) bool { return t.line(id, uint64(i)+1).UnixMicro >= unixMicro }))
+	if earlier == 0 {
+		return Boundary{}
+	}
+	return Boundary{earlier, t.line(id, earlier).Balance}
+}

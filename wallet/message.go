@@ -1,0 +1,85 @@
+package wallet
+
+import (
+	"cmp"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/outbox"
+)
+
+// message is money on its way from one account to another. One with no sender is a notice, by which
+// the naming cell tells another the default currency. Its amount is the number of that cell.
+type message struct {
+	from, to, key string
+	amount        int64
+	// currency is the sender's, and so is empty for the default one.
+	currency, reference string
+	fee                 Fee
+	// feeOf is as in an Entry.
+	feeOf uint64
+}
+
+func (m *message) code(k *codec.Coder) {
+	codec.String(k, &m.from)
+	codec.String(k, &m.to)
+	codec.String(k, &m.key)
+	codec.Int(k, &m.amount)
+	if k.More(m.currency != "" || m.reference != "" || m.fee != Fee{} || m.feeOf != 0) {
+		codec.String(k, &m.currency)
+		codec.String(k, &m.reference)
+		m.fee.code(k)
+		codec.Uint(k, &m.feeOf)
+	}
+}
+
+// messageOf returns the message that a debit sends.
+func messageOf(from, currency string, debit *Entry) message {
+	return message{from, debit.Counterparty, debit.Key, -debit.Amount, currency, debit.Reference, debit.Fee, debit.FeeOf}
+}
+
+func (m *message) isNotice() bool { return m.from == "" }
+
+// envelope exempts a fee from the limit on pending transfers, or else a platform's stuck cell would stop payments.
+func (m *message) envelope() outbox.Envelope {
+	if m.isNotice() {
+		return outbox.Envelope{To: cellgate.Cell(m.amount), Exempt: true}
+	}
+	return outbox.Envelope{To: cellgate.CellOf(m.to), Sender: m.from, Amount: m.amount, Exempt: m.feeOf != 0}
+}
+
+func describeMessage(payload []byte) (outbox.Envelope, bool) {
+	var m message
+	k := codec.Reader(payload)
+	m.code(&k)
+	return m.envelope(), k.Done() == nil
+}
+
+// valid reports whether a correct home of one cell could send m to the other.
+func (m *message) valid(from, to cellgate.Cell) bool {
+	if from == to || m.envelope().To != to {
+		return false
+	}
+	if m.isNotice() {
+		return from == namingCell && CheckCurrency(m.currency) == nil
+	}
+	return cellgate.CellOf(m.from) == from && (m.feeOf == 0 || m.fee == Fee{}) &&
+		cmp.Or(CheckName(m.from), CheckName(m.to), CheckName(m.key), CheckAmount(m.amount),
+			optional(m.currency, CheckCurrency), optional(m.reference, CheckName), m.fee.validate(m.to, m.amount)) == nil
+}
+
+// rejection is what a receiver keeps of a message that it sends back, and tells its sender.
+type rejection struct {
+	amount int64
+	// reason is OK in a row that has only the amount.
+	reason   Code
+	currency string
+}
+
+func (r *rejection) code(k *codec.Coder) {
+	codec.Int(k, &r.amount)
+	if k.More(true) {
+		codec.Uint(k, &r.reason)
+		codec.String(k, &r.currency)
+	}
+}
