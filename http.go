@@ -114,6 +114,8 @@ type Response struct {
 	Status  int
 	Body    []byte
 	Problem *Problem
+	// Result, if set, is JSON that is sent with a Problem, as its member "result".
+	Result []byte
 	// Replayed sets the header Idempotent-Replayed.
 	Replayed bool
 	// Headers are sent too, even with a Problem.

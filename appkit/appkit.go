@@ -3,13 +3,15 @@
 // and each message between cells is delivered once, in the order sent.
 //
 // Every path has an {id}, which picks the cell. A function reaches only the records of
-// that id, and sends a message to change those of another.
+// that id, and sends a message to change those of another. A timer sends its own id a message later.
 package appkit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"reflect"
 	"regexp"
 	"slices"
@@ -46,23 +48,20 @@ type Op struct {
 	run    func(tx *Tx) (any, error)
 	// fit makes a message one that the receiver takes, or fails.
 	fit func(*call) error
-	// recode decodes a write's input and encodes it again.
-	recode func([]byte) []byte
 }
 
 // Read is a GET, which is answered with what run returns. It sees every write that was
-// acknowledged before it began. It has no clock, and must not change or send anything.
+// acknowledged before it began. It has no wall clock, and must not change or send anything.
 func Read[Out any](name, path string, run func(tx *Tx) (Out, error)) Op {
 	return endpoint(name, "GET", path, cellgate.Read, nil, func(tx *Tx) (any, error) { return run(tx) })
 }
 
 // Write is a POST with an Idempotency-Key, whose body is the struct In. Its first answer,
 // a decline included, is kept for ever and given to every later request with that id and key.
-// That holds under any later version of the application, whatever becomes of In.
+// That holds under any later version of the application, whatever becomes of In. An answer that
+// asks for a retry, with the status 408, 425, 429 or from 500, is not kept.
 func Write[In, Out any](name, path string, run func(tx *Tx, in In) (Out, error)) Op {
-	op := endpoint(name, "POST", path, cellgate.KeyedWrite, takeBody[In], decoding((*call).decodeBody, run))
-	op.recode = recode[In]
-	return op
+	return endpoint(name, "POST", path, cellgate.KeyedWrite, takeBody[In], decoding((*call).decodeBody, run))
 }
 
 // takeBody reads a write's body. One that does not fit In may repeat a request that an earlier version took, so it is not refused here.
@@ -128,6 +127,7 @@ func New(name string, ops ...Op) cellgate.App {
 		Name:        name,
 		Open:        func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) { return open(id, byName, state) },
 		AccessHints: kv.AccessHints{Sparse: tableKey},
+		Schema:      schema,
 		Final:       func(result []byte) bool { return len(result) > 0 && result[0] != unrecorded },
 		Inquiry:     func(body []byte) []byte { return append([]byte{inquire}, body[1:]...) },
 		Tables:      []cellgate.Table{{Name: "records", Columns: []string{"id", "name", "value"}, Row: recordRow, Deleted: func(key []byte) ([]any, error) { return recordRow(key, nil) }}},
@@ -196,8 +196,10 @@ func render(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
 	}
 	var c command
 	switch {
+	case reply.Result[0] == unmatched:
+		return renderUnmatched(a)
 	case reply.Result[0] != unrecorded || a.problem.Status == 0 || decode(reply.Command, c.code) != nil:
-	case c.verb == inquire && a.problem != *errKeyUnmatched:
+	case c.verb == inquire:
 		return cellgate.Response{Problem: cellgate.Invalid(string(c.input))}, nil // See complain.
 	case a.problem == *errCommand:
 		// The store has not looked for the key, so an earlier attempt may have been applied.
@@ -210,4 +212,15 @@ func render(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
 		r.Body = append(buf, a.body...)
 	}
 	return r, nil
+}
+
+// renderUnmatched shows the answer that a key has, to a request that may or may not be the one that got it.
+func renderUnmatched(a answer) (cellgate.Response, error) {
+	result, err := json.Marshal(struct {
+		Status int             `json:"status"`
+		Body   json.RawMessage `json:"body,omitempty"`
+		Code   string          `json:"code,omitempty"`
+		Detail string          `json:"detail,omitempty"`
+	}{cmp.Or(a.problem.Status, http.StatusOK), a.body, a.problem.Code, a.problem.Detail})
+	return cellgate.Response{Problem: errKeyUnmatched, Result: result}, err
 }

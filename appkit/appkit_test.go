@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/outbox"
 )
 
 func must[T any](v T, err error) T {
@@ -211,7 +212,7 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 		}
 		for _, h := range w {
 			for key := range h.state {
-				if h.Pending() > 0 || key[0] == tableGroup || key[0] == tableQueue {
+				if h.Pending() > 0 || strings.Contains("lmn", key[:1]) {
 					t.Fatalf("seed %d: cell %d still has %q", seed, h.id, key)
 				}
 			}
@@ -224,14 +225,14 @@ func TestOnlyAppliedMessagesLeaveAndAFullQueueRefuses(t *testing.T) {
 	post := func(key int, to string) string {
 		return w.execute("ada", posting("ada", fmt.Sprint(key), note{To: []string{to}}))
 	}
-	for i := range maxQueueGroups {
+	for i := range outbox.MaxQueueMessages {
 		post(i, "bob")
 	}
 	if full, other := post(-1, "bob"), post(-1, "cy"); full != "overloaded replayed=false final=false" || other != `"" replayed=false final=true` {
 		t.Errorf("to the stuck cell: %s; to another: %s", full, other)
 	}
 	h := w.home(cellgate.CellOf("ada"))
-	for _, c := range []struct{ applied, maxRead, want int }{{0, 100, 0}, {3, 100, 3}, {1000, 100, 100}, {1000, 1000, maxBatchGroups}} {
+	for _, c := range []struct{ applied, maxRead, want int }{{0, 100, 0}, {3, 100, 3}, {1000, 100, 100}, {2000, 2000, outbox.MaxBatchMessages}} {
 		if _, read, err := h.OutboxBatch(h.state, bob, cellgate.Position(c.applied), c.maxRead); read != c.want || err != nil {
 			t.Errorf("%+v: read %d, %v", c, read, err)
 		}

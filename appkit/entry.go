@@ -5,15 +5,15 @@ import (
 	"github.com/ferrowise/cellgate/kv"
 )
 
-// An entry has room for what came before a message, all that its receiver may read and change, and a
-// small group of each cell to read and link to the next. So whether a message fits never depends on the others.
+// An entry has room for what came before a message, and all that its receiver may read and change.
+// So whether a message fits never depends on the others.
 const (
 	// An entry takes no new group past fullBytes, and leaves even a group unfinished past overfullBytes.
 	fullBytes, overfullBytes = 768 << 10, 1 << 20
-	// maxLinkingBytes is the size up to which it may link groups. The rest is for the last of those, and for framing.
-	maxLinkingBytes = cellgate.MaxEntryBytes - 768<<10
+	// spareBytes is for the outbox's own rows, and for framing.
+	spareBytes = 1 << 20
 
-	_ uint = maxLinkingBytes - overfullBytes - MaxReadBytes - 2*MaxChangeBytes - 2*cellgate.Cells*smallGroupBytes
+	_ uint = cellgate.MaxEntryBytes - overfullBytes - MaxReadBytes - 4*MaxChangeBytes - spareBytes
 )
 
 // entry is the kv.Tx of one log entry. It adds up the entry's size, and gathers its messages.
@@ -25,12 +25,13 @@ type entry struct {
 	// known has the keys that have been read or put, which a read adds no more.
 	known    map[string]bool
 	messages []call
-	// linked has the cells whose last group is counted in bytes.
-	linked map[cellgate.Cell]bool
 }
 
+// newEntry begins a call that writes.
 func (m *machine) newEntry(tx kv.Tx, at cellgate.Stamp) *entry {
-	return &entry{machine: m, Tx: tx, at: at, known: map[string]bool{}, linked: map[cellgate.Cell]bool{}}
+	e := &entry{machine: m, Tx: tx, at: at, known: map[string]bool{}}
+	m.rows.Writing(e)
+	return e
 }
 
 func (e *entry) Get(key []byte) ([]byte, error) {
@@ -54,26 +55,20 @@ func (e *entry) Delete(key []byte) {
 // sizeOf allows for the two lengths.
 func sizeOf(key, value []byte) int { return len(key) + len(value) + 6 }
 
-// keep takes a draft's changes and messages, and reports whether there was room. There always is, but for
-// the large last groups that an earlier release left, until they are delivered.
-func (e *entry) keep(d *draft) bool {
-	for _, c := range d.messages {
-		to := destination(c)
-		if q := e.queues[to]; q.length > 0 && !e.linked[to] {
-			if e.bytes+d.bytes > maxLinkingBytes {
-				return false
-			}
-			last, err := e.Get(groupKey(to, q.last))
-			if err != nil {
-				d.unreadable = err
-				return false
-			}
-			e.linked[to], e.bytes = true, e.bytes+len(last)
+// keep takes a draft's changes and messages.
+func (e *entry) keep(d *draft) {
+	for _, key := range d.changed {
+		value := d.values[key]
+		if key[0] == tableTimer {
+			e.moveTimer(key, value)
+		}
+		if value == nil {
+			e.Delete([]byte(key))
+		} else {
+			e.Put([]byte(key), value)
 		}
 	}
-	d.store(e)
 	for _, c := range d.messages {
 		e.messages, e.bytes = append(e.messages, c), e.bytes+len(encode(nil, c.code))
 	}
-	return true
 }

@@ -3,27 +3,39 @@ package appkit
 import (
 	"bytes"
 	"encoding/binary"
+	"net/http"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/outbox"
 )
 
 // The first byte of a key in the state. A name holds no control character, so a zero byte ends it.
 const (
-	tableCursor      = 'c' // source cell            -> cursor
+	tableProgress    = 'c' // source cell            -> progress
 	tableFingerprint = 'f' // id, 0, idempotency key -> fingerprint
 	tableKey         = 'k' // id, 0, idempotency key -> outcome
-	tableGroup       = 'o' // destination cell, mark -> group
-	tableQueue       = 'q' // destination cell       -> queue
+	tableOldGroup    = 'o' // destination cell, mark -> oldGroup
+	tableOldQueue    = 'q' // destination cell       -> oldQueue
 	tableRecord      = 'r' // id, 0, name            -> the application's JSON
+	tableTimer       = 't' // id, 0, name            -> timer
 )
+
+// outboxConfig takes 'n' too.
+var outboxConfig = &outbox.Config{
+	Tables:   outbox.Tables{Messages: 'm', Links: 'l', LowWater: 'g', Debts: 'd', Cursors: 'h', Earlier: 'e', Rejections: 'j'},
+	Describe: describeGroup,
+}
+
+var schema = kv.Schema{AppendOnly: string([]byte{tableKey, tableFingerprint, outboxConfig.Tables.Earlier})}
 
 func keyOf(table byte, id, name string) []byte {
 	return append(append(append([]byte{table}, id...), 0), name...)
 }
 
-func groupKey(to cellgate.Cell, m cellgate.Mark) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{tableGroup, byte(to)}, uint64(m.Epoch)), uint64(m.Position))
+func oldGroupKey(to cellgate.Cell, m cellgate.Mark) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{tableOldGroup, byte(to)}, uint64(m.Epoch)), uint64(m.Position))
 }
 
 func recordRow(key, value []byte) ([]any, error) {
@@ -49,6 +61,8 @@ const (
 	replayed
 	// reused says that the key is recorded for another request.
 	reused
+	// unmatched says that it may be. The answer is the one recorded.
+	unmatched
 )
 
 // call is one run of an Op. A message is a call of a receiver.
@@ -101,6 +115,12 @@ func (a *answer) code(k *codec.Coder) {
 	codec.Int(k, &a.problem.Status)
 	codec.String(k, &a.problem.Code)
 	codec.String(k, &a.problem.Detail)
+}
+
+// asksForRetry reports whether callers take its status to mean that they should send the request again.
+func (a answer) asksForRetry() bool {
+	status := a.problem.Status
+	return status == http.StatusRequestTimeout || status == http.StatusTooEarly || status == http.StatusTooManyRequests || status >= http.StatusInternalServerError
 }
 
 // outcome is what became of an idempotency key.

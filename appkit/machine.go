@@ -3,12 +3,14 @@ package appkit
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/kv/record"
+	"github.com/ferrowise/cellgate/outbox"
 )
 
 var (
@@ -18,29 +20,39 @@ var (
 	errVersion   = &cellgate.Problem{Status: 503, Code: "cell_unavailable", Detail: "the cell runs a version of the application that does not take this request, which was not applied"}
 	errCommand   = cellgate.Invalid("the gateway's command is not one of this cell's")
 
-	errKeyUnmatched = &cellgate.Problem{Status: errKeyReused.Status, Code: errKeyReused.Code, Detail: "the Idempotency-Key has a result from an earlier release. " +
-		"It is another request's, or this one's if the input's fields have changed since: find out which before sending this under a new key"}
+	errKeyUnmatched = &cellgate.Problem{Status: 409, Code: "key_unmatched", Detail: "the Idempotency-Key has this result, perhaps of another request: " +
+		"check whose it is before sending this one under a new key"}
 )
 
-// machine implements cellgate.Machine.
+// machine implements cellgate.TimedMachine.
 type machine struct {
 	id  cellgate.Cell
 	ops map[string]Op
-	// queues is tableQueue, as it is at the end of the log.
-	queues [cellgate.Cells]queue
-	// bulky says which queues have lately held more than a small batch.
-	bulky [cellgate.Cells]bool
+	// rows is the state in the present call. A failure there is no fault of a function.
+	rows   record.State
+	outbox *outbox.Outbox
+	// oldQueues is tableOldQueue, as it is at the end of the log.
+	oldQueues map[cellgate.Cell]oldQueue
 	// logged keeps the log to one line for each operation, as callers and cells try again.
 	logged map[string]bool
 }
 
-func open(id cellgate.Cell, ops map[string]Op, state kv.Reader) (cellgate.Machine, error) {
+func open(id cellgate.Cell, ops map[string]Op, state kv.Reader) (cellgate.TimedMachine, error) {
 	m := &machine{id: id, ops: ops, logged: map[string]bool{}}
-	return m, m.loadQueues(state)
+	m.rows.Reading(state)
+	m.outbox = outbox.Open(outboxConfig, id, &m.rows)
+	m.loadOldQueues()
+	return m, m.rows.Err()
 }
 
-func (m *machine) newDraft(state getter, at cellgate.Stamp) *draft {
-	return &draft{machine: m, state: state, at: at, values: map[string][]byte{}, read: map[string]bool{}}
+func (m *machine) newDraft(at cellgate.Stamp) *draft {
+	return &draft{machine: m, at: at, values: map[string][]byte{}, read: map[string]bool{}}
+}
+
+// load reads one of the kit's own rows, and reports whether there is one. Its bytes outlast later reads.
+func (m *machine) load(key []byte, code func(*codec.Coder)) bool {
+	value := m.rows.Value(key)
+	return len(value) > 0 && m.rows.Decode(key, bytes.Clone(value), code)
 }
 
 // admit decodes a command, and reports whether it is for this cell.
@@ -59,43 +71,46 @@ func result(kind byte, a answer) []byte { return encode([]byte{kind}, a.code) }
 
 func refusal(kind byte, p *cellgate.Problem) []byte { return result(kind, answer{problem: *p}) }
 
-// answerOf turns what draft.run returned into an answer, and says whether it was a fault of the application.
-func (m *machine) answerOf(op string, body []byte, err error) (a answer, failed bool) {
+// answerOf turns what draft.run returned into an answer.
+func (m *machine) answerOf(op string, body []byte, err error) answer {
 	if p, declined := errors.AsType[*cellgate.Problem](err); declined && p != nil && p.Status >= 400 && p.Status <= 599 && len(p.Code)+len(p.Detail) <= MaxChangeBytes {
-		return answer{problem: *p}, false
+		return answer{problem: *p}
 	}
 	if errors.Is(err, errOtherInput) {
 		m.logFailure(op, err)
-		return answer{problem: *errVersion}, true
+		return answer{problem: *errVersion}
 	}
 	if err != nil {
 		m.logFailure(op, err)
-		return answer{problem: *errFailed}, true
+		return answer{problem: *errFailed}
 	}
 	if body == nil {
 		body = []byte("null")
 	}
-	return answer{body: body}, false
+	return answer{body: body}
 }
 
 func (m *machine) logFailure(op string, err error) {
-	if !m.logged[op] {
+	if !m.logged[op] && m.rows.Err() == nil {
 		m.logged[op] = true
 		slog.Error("the application failed", "cell", m.id, "operation", op, "error", err)
 	}
 }
 
 func (m *machine) Query(state kv.Reader, query []byte) ([]byte, error) {
+	return m.QueryAt(state, 0, query)
+}
+
+func (m *machine) QueryAt(state kv.Reader, age time.Duration, query []byte) ([]byte, error) {
 	c, ok := m.admit(query)
 	if !ok {
 		return refusal(unrecorded, errCommand), nil
 	} else if !m.serves(c.call, cellgate.Read) {
 		return refusal(unrecorded, errVersion), nil
 	}
-	d := m.newDraft(state, cellgate.Stamp{})
-	body, err := d.run(c.call)
-	a, _ := m.answerOf(c.op, body, err)
-	return result(unrecorded, a), d.unreadable
+	m.rows.Reading(state)
+	body, err := m.newDraft(cellgate.Stamp{Age: age}).run(c.call)
+	return result(unrecorded, m.answerOf(c.op, body, err)), m.rows.Err()
 }
 
 func (m *machine) Execute(tx kv.Tx, at cellgate.Stamp, body []byte) ([]byte, error) {
@@ -103,75 +118,44 @@ func (m *machine) Execute(tx kv.Tx, at cellgate.Stamp, body []byte) ([]byte, err
 	if !ok {
 		return refusal(unrecorded, errCommand), nil
 	}
-	var o outcome
-	var repeat, sure bool
-	used, err := read(tx, keyOf(tableKey, c.id, c.key), o.code)
-	if used {
-		repeat, sure, err = c.repeats(tx, o, m.ops[c.op])
-	}
+	e := m.newEntry(tx, at)
+	return e.execute(c), e.finish()
+}
+
+func (e *entry) execute(c command) []byte {
+	o, match := e.lookUp(&c)
 	switch {
-	case err != nil:
-		return nil, err
-	case repeat:
-		return result(replayed, o.answer), nil
-	case c.verb == inquire && used && !sure:
-		return refusal(unrecorded, errKeyUnmatched), nil
+	case match == sameRequest:
+		return result(replayed, o.answer)
+	case match == unknownRequest:
+		return result(unmatched, o.answer)
 	case c.verb == inquire:
-		return refusal(unrecorded, errKeyUnused), nil
-	case used && !sure:
-		return refusal(reused, errKeyUnmatched), nil
-	case used:
-		return refusal(reused, errKeyReused), nil
-	case !m.serves(c.call, cellgate.KeyedWrite):
-		return refusal(unrecorded, errVersion), nil
+		return refusal(unrecorded, errKeyUnused)
+	case match == otherRequest:
+		return refusal(reused, errKeyReused)
+	case !e.serves(c.call, cellgate.KeyedWrite):
+		return refusal(unrecorded, errVersion)
 	}
-	return m.newEntry(tx, at).write(c)
+	return e.write(c)
 }
 
 // write runs a command whose key is unused.
-func (e *entry) write(c command) ([]byte, error) {
-	d := e.newDraft(e, e.at)
+func (e *entry) write(c command) []byte {
+	d := e.newDraft(e.at)
 	out, declined := d.run(c.call)
-	a, failed := e.answerOf(c.op, out, declined)
+	a := e.answerOf(c.op, out, declined)
 	switch {
-	case d.unreadable != nil:
-		return nil, d.unreadable
-	case failed:
-		// The key stays unused, so that the request can succeed once the program is mended.
-		return result(unrecorded, a), nil
+	case a.asksForRetry():
+		// The key stays unused, so that the retry can succeed.
+		return result(unrecorded, a)
 	case declined != nil:
-	case e.wouldOverfill(d.messages) || !e.keep(d):
-		return refusal(unrecorded, cellgate.Overloaded), d.unreadable
+	case e.wouldOverfill(d.messages):
+		return refusal(unrecorded, cellgate.Overloaded)
+	default:
+		e.keep(d)
 	}
 	o := outcome{c.digest(), a}
-	e.Put(keyOf(tableKey, c.id, c.key), encode(nil, o.code))
-	e.Put(keyOf(tableFingerprint, c.id, c.key), encode(nil, c.fingerprint.code))
-	return result(recorded, a), e.enqueue()
-}
-
-// store makes the draft's changes to records.
-func (d *draft) store(tx kv.Tx) {
-	for _, key := range d.changed {
-		if value := d.values[key]; value == nil {
-			tx.Delete([]byte(key))
-		} else {
-			tx.Put([]byte(key), value)
-		}
-	}
-}
-
-// read decodes one of the kit's own values, and reports whether there is one.
-func read(state getter, key []byte, code func(*codec.Coder)) (bool, error) {
-	value, err := state.Get(key)
-	if err != nil || len(value) == 0 {
-		return false, err
-	}
-	if decode(bytes.Clone(value), code) != nil {
-		return false, malformed(key)
-	}
-	return true, nil
-}
-
-func malformed(key []byte) error {
-	return fmt.Errorf("%w: the value of %q is malformed or missing", cellgate.ErrMachine, key)
+	e.rows.Put(keyOf(tableKey, c.id, c.key), o.code)
+	e.rows.Put(keyOf(tableFingerprint, c.id, c.key), c.fingerprint.code)
+	return result(recorded, a)
 }

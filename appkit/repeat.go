@@ -3,6 +3,7 @@ package appkit
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"slices"
 
 	"github.com/ferrowise/cellgate/codec"
@@ -30,6 +31,14 @@ func (c call) digest() []byte {
 	return sum[:]
 }
 
+// digestIfEncodedAsSent is the digest that any struct makes of a body which gives all of its fields, in order.
+func (c call) digestIfEncodedAsSent() []byte {
+	var escaped bytes.Buffer
+	json.HTMLEscape(&escaped, c.sent)
+	c.input = escaped.Bytes()
+	return c.digest()
+}
+
 // digestAsSent leaves out the order of an object's members, and the names of the path's parts. Numbers stay as they were written.
 // Each byte is copied once, however deep it lies.
 func (c call) digestAsSent() []byte {
@@ -44,13 +53,44 @@ func (c call) digestAsSent() []byte {
 	return c.digest()
 }
 
-// repeats reports whether a command is the request that has its key. Without a fingerprint, "no" is not sure.
-func (c command) repeats(state getter, o outcome, op Op) (repeat, sure bool, _ error) {
-	same := bytes.Equal(o.request, c.digest())
-	var first fingerprint
-	if found, err := read(state, keyOf(tableFingerprint, c.id, c.key), first.code); found || err != nil {
-		return same && !first.lossy && !c.fingerprint.lossy || bytes.Equal(first.digest, c.fingerprint.digest), true, err
+// match says which request has a command's key.
+type match int
+
+const (
+	noRequest match = iota
+	sameRequest
+	otherRequest
+	// unknownRequest may be either: see lookUp.
+	unknownRequest
+)
+
+// secondUse ends the key under which an outcome is stored when the key itself holds an answer that asks for
+// a retry, as states of ee73f9b and 37f6551 may. No caller's key has it.
+const secondUse = "\x00"
+
+// lookUp finds the outcome of a command's key. If there is none, it leaves in c the key under which to store it.
+//
+// A key that ee73f9b recorded has no fingerprint. Unless its digest matches exactly, the request may be another,
+// or the same one under a struct that has since changed. Only by inverting the digest could the two be told apart.
+func (m *machine) lookUp(c *command) (o outcome, _ match) {
+	used := m.load(keyOf(tableKey, c.id, c.key), o.code)
+	if used && o.asksForRetry() {
+		c.key += secondUse
+		used = m.load(keyOf(tableKey, c.id, c.key), o.code)
 	}
-	repeat = same || c.wasEarlier(o.request, op)
-	return repeat, repeat, nil
+	if !used {
+		return outcome{}, noRequest
+	}
+	var first fingerprint
+	same := bytes.Equal(o.request, c.digest())
+	switch {
+	case !m.load(keyOf(tableFingerprint, c.id, c.key), first.code):
+		if !same && !bytes.Equal(o.request, c.digestIfEncodedAsSent()) {
+			return o, unknownRequest
+		}
+	case bytes.Equal(first.digest, c.fingerprint.digest):
+	case !same || first.lossy || c.fingerprint.lossy:
+		return o, otherRequest
+	}
+	return o, sameRequest
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec/jsonbody"
@@ -43,6 +44,7 @@ type cluster struct {
 	// States and Last are all that a cluster keeps.
 	States map[cellgate.Cell]kv.Changes
 	Last   cellgate.Mark
+	age    time.Duration
 	states map[cellgate.Cell]kv.Memory
 	homes  map[cellgate.Cell]cellgate.Machine
 }
@@ -53,9 +55,9 @@ func newCluster(t *testing.T, app cellgate.App) *cluster {
 	return c
 }
 
-// keptCluster starts on what ee73f9b stored. Each test says what that was.
+// keptCluster starts on what a release stored. Each test says what that was.
 func keptCluster(t *testing.T, name string, app cellgate.App) *cluster {
-	c, file := newCluster(t, app), must(os.Open("testdata/"+name+"-ee73f9b.json.gz"))
+	c, file := newCluster(t, app), must(os.Open("testdata/"+name+".json.gz"))
 	defer file.Close()
 	check(json.NewDecoder(must(gzip.NewReader(file))).Decode(c))
 	for id, changes := range c.States {
@@ -97,6 +99,9 @@ func (t *sizedTx) Get(key []byte) ([]byte, error) {
 }
 
 func (t *sizedTx) Put(key, value []byte) {
+	if schema.IsAppendOnly(key[0]) && t.Memory[string(key)] != nil {
+		panic("an append-only row is overwritten")
+	}
 	t.known[string(key)], t.bytes = true, t.bytes+len(kv.Changes{}.Add(key, value))
 	t.Memory.Put(key, value)
 }
@@ -105,7 +110,7 @@ func (c *cluster) entry(id cellgate.Cell, run func(cellgate.Machine, kv.Tx, cell
 	home := c.home(id)
 	tx := &sizedTx{Memory: c.states[id], known: map[string]bool{}}
 	c.Last.Position++
-	answer := must(run(home, tx, cellgate.Stamp{Mark: c.Last, UnixMicro: 1}))
+	answer := must(run(home, tx, cellgate.Stamp{Mark: c.Last, UnixMicro: 1, Age: c.age}))
 	if size := tx.bytes + len(answer); size > cellgate.MaxEntryBytes {
 		c.Fatalf("an entry has %d bytes", size)
 	}
@@ -125,7 +130,7 @@ func (c *cluster) call(op, id, key, body string) string {
 	}
 	var result []byte
 	if e.Kind == cellgate.Read {
-		result = must(c.home(cmd.Cell).Query(c.states[cmd.Cell], cmd.Body))
+		result = must(c.home(cmd.Cell).(cellgate.TimedMachine).QueryAt(c.states[cmd.Cell], c.age, cmd.Body))
 	} else {
 		result = c.entry(cmd.Cell, func(m cellgate.Machine, tx kv.Tx, at cellgate.Stamp) ([]byte, error) {
 			return m.Execute(tx, at, cmd.Body)
@@ -135,6 +140,9 @@ func (c *cluster) call(op, id, key, body string) string {
 	text := string(answer.Body)
 	if p := answer.Problem; p != nil {
 		text = fmt.Sprint(p.Status, " ", p.Code, " ", p.Detail)
+	}
+	if answer.Result != nil {
+		text = fmt.Sprint(answer.Problem.Status, " ", answer.Problem.Code, " ", string(answer.Result))
 	}
 	if answer.Replayed {
 		return "again " + text

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // job reads and writes some records of Bytes each, counts itself, and then has Copies of Next run for each id in To.
@@ -137,16 +137,50 @@ func TestASmallWriteDoesNotCopyTheMessagesThatWait(t *testing.T) {
 }
 
 // The kept cluster ran askForReplies, carried messages until only the replies were left, and ran sendDocuments.
-func TestGroupsThatTheReleasedVersionLeftAreDelivered(t *testing.T) {
-	c, to := keptCluster(t, "groups", jobs), inOtherCells(40)
-	if got := c.work("ada", job{To: to, Next: &job{}}); !strings.HasPrefix(got, "429") {
-		t.Errorf("a write that would rewrite 10 MB of groups got %s", got)
-	}
+func TestGroupsThatTheSecondReleaseLeftAreDelivered(t *testing.T) {
+	c, to := keptCluster(t, "groups-ee73f9b", jobs), inOtherCells(40)
+	c.work("ada", job{To: to, Next: &job{}})
 	c.work("ada", job{To: to[:3], Next: &job{}})
-	c.expectRuns(10, map[string]int{"ada": 441, "bob": 200, to[0]: 2, to[39]: 1})
+	c.expectRuns(10, map[string]int{"ada": 442, "bob": 200, to[0]: 3, to[39]: 2})
 }
 
-// ee73f9b runs such messages within the write, and cannot be home to a cell while any of them wait.
+// In the kept cluster ada made 305 writes. They sent bob a group of 12, of which he has had 6; cy 303 groups, of which
+// 2 have arrived and are not settled, and the last has a spacer; and ada herself a group of 10, of which 6 wait.
+func TestGroupsThatTheThirdReleaseLeftAreDeliveredOnceAndFirst(t *testing.T) {
+	c := keptCluster(t, "groups-37f6551", jobs)
+	c.work("ada", job{To: []string{"ada", "bob", "cy"}, Next: &job{}})
+	c.expect("310", "runs", "ada", "", "")
+	c.carry(1)
+	c.expect("256", "runs", "cy", "", "")
+	c.upgrade(jobs)
+	c.expectRuns(5, map[string]int{"ada": 305 + 10 + 2, "bob": 12 + 1, "cy": 303 + 1})
+	for key := range c.states[cellgate.CellOf("ada")] {
+		if key[0] == tableOldGroup || key[0] == tableOldQueue {
+			t.Errorf("%q is left", key)
+		}
+	}
+}
+
+// readCounter adds up what is scanned.
+type readCounter struct {
+	kv.Memory
+	bytes int
+}
+
+func (r *readCounter) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return r.Memory.Scan(from, to, func(key, value []byte) bool { r.bytes += len(value); return visit(key, value) })
+}
+
+func TestAFailoverReadsLittleHoweverLargeTheMessagesThatWait(t *testing.T) {
+	c, id := newCluster(t, jobs), cellgate.CellOf("ada")
+	to := c.sendDocuments()
+	state := &readCounter{Memory: c.states[id]}
+	if c.homes[id] = must(jobs.Open(id, state)); state.bytes > 2<<20 {
+		t.Errorf("it read %d bytes", state.bytes)
+	}
+	c.expectRuns(2, map[string]int{to[0]: 1, to[39]: 1})
+}
+
 func TestAMessageWithinACellWaitsOnlyForWantOfRoom(t *testing.T) {
 	c := newCluster(t, jobs)
 	c.work("ada", job{To: []string{"ada"}, Copies: 3, Next: &job{To: []string{"ada"}, Next: &job{}}})
@@ -156,35 +190,4 @@ func TestAMessageWithinACellWaitsOnlyForWantOfRoom(t *testing.T) {
 	c.work("ada", job{To: []string{"ada"}, Next: &job{}})
 	c.expect("13", "runs", "ada", "", "") // The small one waits behind six that found no room.
 	c.expectRuns(5, map[string]int{"ada": 20})
-}
-
-// opensInRelease reports whether ee73f9b, which knows only a queue's ends and length, can read all of a cell's queues.
-func (c *cluster) opensInRelease(id cellgate.Cell) (opens bool) {
-	opens = true
-	check(c.states[id].Scan([]byte{tableQueue}, []byte{tableQueue + 1}, func(_, value []byte) bool {
-		opens = decode(value, func(k *codec.Coder) {
-			cellgate.CodeMark(k, new(cellgate.Mark))
-			cellgate.CodeMark(k, new(cellgate.Mark))
-			codec.Int(k, new(int))
-		}) == nil
-		return opens
-	}))
-	return opens
-}
-
-func TestAReleaseThatWouldOvertakeACellsOwnMessagesCannotOpenItWhileTheyWait(t *testing.T) {
-	c, id := newCluster(t, jobs), cellgate.CellOf("ada")
-	if c.work("ada", job{To: []string{"ada", "bob"}, Next: &job{}}); !c.opensInRelease(id) {
-		t.Error("it cannot open a cell whose messages wait only for another")
-	}
-	if c.work("ada", job{To: []string{"ada"}, Copies: 10, Next: &job{Writes: 1, Bytes: 200_000}}); c.opensInRelease(id) {
-		t.Error("it opens the cell")
-	}
-	c.upgrade(jobs)
-	if c.work("ada", job{To: []string{"ada"}, Next: &job{}}); c.opensInRelease(id) {
-		t.Error("it opens the cell after another home has added to the queue")
-	}
-	if c.expectRuns(5, map[string]int{"ada": 15}); !c.opensInRelease(id) {
-		t.Error("it cannot open the cell once they are delivered")
-	}
 }

@@ -13,9 +13,6 @@ type tree struct {
 	name, text jsontext.Value
 	// children is nil if the value is written as its text.
 	children []*tree
-	// path is set by locate, and field by numberFields.
-	path  string
-	field int
 }
 
 // parseTree takes all that encoding/json does, in one pass. It stops at a fault in the text.
@@ -47,15 +44,6 @@ func parseTree(text []byte) *tree {
 		return t
 	}
 	return next()
-}
-
-// visit calls f with t, and if that returns true goes on beneath it.
-func (t *tree) visit(f func(*tree) bool) {
-	if f(t) {
-		for _, child := range t.children {
-			child.visit(f)
-		}
-	}
 }
 
 // An arrangement picks and orders the members of an object. It may reuse the slice.

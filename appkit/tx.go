@@ -10,7 +10,7 @@ import (
 
 // Each write, and each run of a receiver, has these limits to itself. Past one, the function fails.
 const (
-	// MaxChangeBytes bounds the records that it changes, its messages and its answer. A record counts once, as it is left.
+	// MaxChangeBytes bounds the records that it changes, its messages, its timers and its answer. A record counts once, as it is left.
 	MaxChangeBytes = 256 << 10
 	// MaxReadBytes bounds the records that it reads, each counted once.
 	MaxReadBytes = 4 << 20
@@ -65,7 +65,9 @@ func (tx *Tx) set(name string, value []byte) {
 // Send has the receiver of this name run for another id, with v as its input. That happens
 // once, usually within a second, and however long either cell is away. The id must be a ValidName,
 // and v must fit the receiver's input.
-func (tx *Tx) Send(receiver, id string, v any) {
+func (tx *Tx) Send(receiver, id string, v any) { tx.draft.send(tx.message(receiver, id, v)) }
+
+func (tx *Tx) message(receiver, id string, v any) call {
 	tx.mustWrite()
 	op := tx.draft.ops[receiver]
 	if op.fit == nil || !ValidName(id) {
@@ -73,11 +75,11 @@ func (tx *Tx) Send(receiver, id string, v any) {
 	}
 	message := call{op: receiver, id: id, input: marshal(v)}
 	check(op.fit(&message))
-	tx.draft.send(message)
+	return message
 }
 
 func (tx *Tx) mustWrite() {
-	if tx.draft.at == (cellgate.Stamp{}) {
+	if !tx.draft.writes() {
 		panic("a read has no clock, and cannot write or send")
 	}
 }
@@ -94,16 +96,10 @@ func check(err error) {
 	}
 }
 
-// getter is a kv.Reader or a kv.Tx.
-type getter interface {
-	Get(key []byte) ([]byte, error)
-}
-
 // draft gathers what a call does, so that it can be dropped if that fails.
 type draft struct {
 	*machine
-	state getter
-	// at is zero in a read.
+	// at has only the age in a read.
 	at cellgate.Stamp
 	// changed lists the keys of values in order, so that equal runs make equal entries.
 	values  map[string][]byte
@@ -114,20 +110,17 @@ type draft struct {
 	// read has the keys that readBytes counts.
 	read      map[string]bool
 	readBytes int
-	// unreadable is an error from state. It is no fault of a function.
-	unreadable error
 }
+
+func (d *draft) writes() bool { return d.at.Mark != cellgate.Mark{} }
 
 func (d *draft) get(key []byte) []byte {
 	if value, ok := d.values[string(key)]; ok {
 		return value
 	}
-	value, err := d.state.Get(key)
-	if err != nil {
-		d.unreadable = err
-		panic(err)
-	}
-	if d.at != (cellgate.Stamp{}) && !d.read[string(key)] {
+	value := d.rows.Value(key)
+	check(d.rows.Err())
+	if d.writes() && !d.read[string(key)] {
 		d.read[string(key)], d.readBytes = true, d.readBytes+sizeOf(key, value)
 	}
 	if d.readBytes > MaxReadBytes {

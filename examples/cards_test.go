@@ -83,6 +83,8 @@ func TestCardsKeepThePromisesThroughASiteCut(t *testing.T) {
 		t.Logf("%s: the longest write took %v", name, time.Duration(b.longest.Swap(0)).Round(time.Millisecond))
 	}
 	phase("before the cut", 4)
+	awaitExpiry := holdBriefly(b)
+	defer awaitExpiry()
 	mustRunIn(t, dir, cards, "lab", "cut", "c", "--dir", dir)
 	phase("during the cut", 8)
 	moved := 0
@@ -94,6 +96,7 @@ func TestCardsKeepThePromisesThroughASiteCut(t *testing.T) {
 	mustRunIn(t, dir, cards, "lab", "heal", "--dir", dir)
 	phase("after the heal", 8)
 	end()
+	awaitExpiry()
 	if moved == 0 {
 		t.Error("no card's home was in the site that was cut")
 	}
@@ -121,24 +124,37 @@ func TestCardsKeepThePromisesThroughASiteCut(t *testing.T) {
 		}
 		return verified.Verdict == "sound"
 	})
-	t.Run("holds expire", func(t *testing.T) { checkExpiry(t, b) })
 	t.Run("the wallet refuses this cluster", func(t *testing.T) { checkRefusals(t, l, cards) })
 }
 
-func checkExpiry(t *testing.T, b *bank) {
-	post := func(path, key, body string) reply {
-		return b.insist(0, request{path: "/v1/cards/late" + path, key: key, body: body})
+// holdBriefly makes a hold on each of enough cards for every site to be home to some. It returns a
+// function that waits for them all to expire, with no write, and never early.
+func holdBriefly(b *bank) (awaitExpiry func()) {
+	const lasts = 4 * time.Second
+	var made, expired sync.WaitGroup
+	for i := range 20 {
+		card := fmt.Sprint("/v1/cards/late-", i)
+		made.Add(1)
+		expired.Go(func() {
+			b.insist(0, request{path: card + "/funds", key: "fund", body: `{"amount":10}`})
+			sent := time.Now()
+			hold := b.insist(0, request{path: card + "/holds/h", key: "reserve", body: fmt.Sprintf(`{"merchant":"m","amount":7,"seconds":%d}`, lasts/time.Second)})
+			made.Done()
+			for strings.Contains(hold.body, `"open"`) && time.Since(sent) < lasts+promisedOutage {
+				time.Sleep(100 * time.Millisecond)
+				hold = b.insist(0, request{path: card + "/holds/h"})
+			}
+			if took := time.Since(sent); took < lasts || !strings.Contains(hold.body, `"expired"`) {
+				b.t.Errorf("after %v, the hold of %s is %s", took, card, hold.body)
+			}
+			capture := b.insist(0, request{path: card + "/holds/h/capture", key: "capture", body: `{"amount":7}`})
+			if got := b.insist(0, request{path: card}); !strings.Contains(capture.body, "hold_not_open") || !strings.HasPrefix(got.body, `{"available":10,"reserved":0`) {
+				b.t.Errorf("an expired hold's capture got %s, and left %s", capture.body, got.body)
+			}
+		})
 	}
-	post("/funds", "fund", `{"amount":10}`)
-	post("/holds/h", "reserve", `{"merchant":"m","amount":7,"seconds":1}`)
-	sweeps := 0
-	b.await("the hold is released", func() bool {
-		sweeps++
-		return strings.HasPrefix(post("/expire", fmt.Sprint(sweeps), "{}").body, `{"available":10,"reserved":0`)
-	})
-	if got := post("/holds/h/capture", "capture", `{"amount":7}`); !strings.Contains(got.body, "hold_not_open") {
-		t.Errorf("an expired hold's capture got %s", got.body)
-	}
+	made.Wait()
+	return expired.Wait
 }
 
 func checkRefusals(t *testing.T, l *lab.Lab, cards string) {

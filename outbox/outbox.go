@@ -15,7 +15,9 @@ const (
 	// RecentMessages is how many later messages a message may see in memory. It
 	// bounds a home's memory, and what a failover reads.
 	RecentMessages = 1024
-	// maxSpills keeps an entry short. More than one is due only in a state from
+	// For RecentMessages and LowWaterEvery, a message counts once more for each weightBytes of its payload.
+	weightBytes = 1 << 10
+	// maxSpills keeps an entry short. More than one for each weight is due only in a state from
 	// before there were backlogs, whose whole outbox is above the low-water mark.
 	maxSpills = 32
 	// LowWaterEvery is the number of messages that leave memory between writes of the
@@ -46,6 +48,8 @@ type message struct {
 	payload []byte
 }
 
+func weightOf(payload []byte) int { return 1 + len(payload)/weightBytes }
+
 // Outbox is one cell's messages, for one term of its home. It works on the record.State that it was opened
 // on, in the Machine's present call, and leaves failures there. What it has in memory follows the end
 // of the log, so a query may call only Has.
@@ -65,6 +69,8 @@ type Outbox struct {
 	// sent has the latest messages in order, settled or not, and last is the latest.
 	sent []sent
 	last ID
+	// sentWeight adds up sent.
+	sentWeight int
 	// owed adds up the messages in memory by sender, and holds no zeros.
 	owed map[string]int64
 	// sinceLowWater counts the messages that left memory since the low-water mark was written.
@@ -85,8 +91,9 @@ type queue struct {
 }
 
 type sent struct {
-	to cellgate.Cell
-	id ID
+	to     cellgate.Cell
+	id     ID
+	weight int
 }
 
 func (q *queue) len() int { return q.backlog.count + len(q.recent) }
@@ -125,6 +132,9 @@ func Open(config *Config, id cellgate.Cell, state *record.State) *Outbox {
 // Pending counts the unsettled messages.
 func (o *Outbox) Pending() int { return o.size }
 
+// Len counts the unsettled messages for one cell.
+func (o *Outbox) Len(to cellgate.Cell) int { return o.queues[to].len() }
+
 // Has reports whether a message is unsettled, by the state alone.
 func (o *Outbox) Has(id ID) bool { return o.state.Has(o.idKey(o.Tables.Messages, id)) }
 
@@ -151,9 +161,9 @@ func (o *Outbox) Send(at cellgate.Stamp, e Envelope, payload []byte) ID {
 	o.last = id
 	o.remember(message{id, e, bytes.Clone(payload)})
 	o.state.PutValue(o.idKey(o.Tables.Messages, id), payload)
-	for range min(len(o.sent)-RecentMessages, maxSpills) {
+	for spills := maxSpills * weightOf(payload); spills > 0 && o.sentWeight > RecentMessages; spills-- {
 		old := o.sent[0]
-		o.sent = o.sent[1:]
+		o.sent, o.sentWeight = o.sent[1:], o.sentWeight-old.weight
 		if recent := o.queues[old.to].recent; len(recent) > 0 && recent[0].id == old.id {
 			o.spill(old.to)
 		}
@@ -174,7 +184,8 @@ func (o *Outbox) resize(to cellgate.Cell, n int) {
 func (o *Outbox) remember(m message) {
 	q := &o.queues[m.To]
 	q.recent = append(q.recent, m)
-	o.sent = append(o.sent, sent{m.To, m.id})
+	o.sent = append(o.sent, sent{m.To, m.id, weightOf(m.payload)})
+	o.sentWeight += weightOf(m.payload)
 	if m.Exempt {
 		q.exempt++
 	}
@@ -200,7 +211,7 @@ func (o *Outbox) forget(q *queue) message {
 	} else {
 		o.owed[m.Sender] = owed
 	}
-	o.sinceLowWater++
+	o.sinceLowWater += weightOf(m.payload)
 	return m
 }
 

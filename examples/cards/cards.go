@@ -1,8 +1,6 @@
 package main
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate"
@@ -38,7 +36,7 @@ func decline(status int, code, detail string) error {
 type Card struct {
 	Available int64 `json:"available"`
 	Reserved  int64 `json:"reserved"`
-	// Open has the time at which each open hold expires.
+	// Open has about when each open hold expires. Its timer decides, and goes by no wall clock.
 	Open map[string]time.Time `json:"open"`
 }
 
@@ -70,22 +68,11 @@ type Reservation struct {
 	Seconds  int64  `json:"seconds"`
 }
 
-// load begins every write to a card. It first releases the holds whose time is
-// up, so no hold can be captured late, or keep money from another.
-func load(tx *appkit.Tx) (card Card, exists bool) {
-	card.Open = map[string]time.Time{}
-	exists = tx.Get("card", &card)
-	for _, name := range slices.Sorted(maps.Keys(card.Open)) {
-		if !tx.Now().Before(card.Open[name]) {
-			end(tx, &card, name, "expired", 0)
-		}
-	}
-	return card, exists
-}
-
 // end closes an open hold, and frees what is not captured.
-func end(tx *appkit.Tx, card *Card, name, status string, captured int64) (hold Hold) {
-	tx.Get("hold/"+name, &hold)
+func end(tx *appkit.Tx, name string, hold Hold, status string, captured int64) Hold {
+	var card Card
+	tx.Get("card", &card)
+	tx.CancelTimer(name)
 	hold.Status, hold.Captured = status, captured
 	card.Reserved -= hold.Amount
 	card.Available += hold.Amount - captured
@@ -96,7 +83,8 @@ func end(tx *appkit.Tx, card *Card, name, status string, captured int64) (hold H
 }
 
 func fund(tx *appkit.Tx, in Payment) (Card, error) {
-	card, _ := load(tx)
+	card := Card{Open: map[string]time.Time{}}
+	tx.Get("card", &card)
 	switch {
 	case in.Amount < 1 || in.Amount > maxAmount:
 		return card, errAmount
@@ -109,7 +97,7 @@ func fund(tx *appkit.Tx, in Payment) (Card, error) {
 }
 
 func reserve(tx *appkit.Tx, in Reservation) (Hold, error) {
-	card, exists := load(tx)
+	var card Card
 	name := tx.Path("hold")
 	switch {
 	case in.Amount < 1 || in.Amount > maxAmount:
@@ -118,7 +106,7 @@ func reserve(tx *appkit.Tx, in Reservation) (Hold, error) {
 		return Hold{}, errSeconds
 	case !appkit.ValidName(in.Merchant):
 		return Hold{}, errMerchant
-	case !exists:
+	case !tx.Get("card", &card):
 		return Hold{}, errNoCard
 	case tx.Get("hold/"+name, new(Hold)):
 		return Hold{}, errHoldTaken
@@ -127,27 +115,28 @@ func reserve(tx *appkit.Tx, in Reservation) (Hold, error) {
 	case card.Available < in.Amount:
 		return Hold{}, errFunds
 	}
-	hold := Hold{Merchant: in.Merchant, Amount: in.Amount, Status: "open", Expires: tx.Now().Add(time.Duration(in.Seconds) * time.Second)}
+	lasts := time.Duration(in.Seconds) * time.Second
+	hold := Hold{Merchant: in.Merchant, Amount: in.Amount, Status: "open", Expires: tx.Now().Add(lasts)}
 	card.Available -= in.Amount
 	card.Reserved += in.Amount
 	card.Open[name] = hold.Expires
 	tx.Put("hold/"+name, hold)
 	tx.Put("card", card)
+	tx.SetTimer(name, lasts, "expire", name)
 	return hold, nil
 }
 
-// openHold loads the card, and the open hold that the path names.
-func openHold(tx *appkit.Tx) (Card, Hold, error) {
-	card, _ := load(tx)
+// openHold loads the open hold that the path names.
+func openHold(tx *appkit.Tx) (Hold, error) {
 	hold, err := showHold(tx)
 	if err == nil && hold.Status != "open" {
 		err = errNotOpen
 	}
-	return card, hold, err
+	return hold, err
 }
 
 func capture(tx *appkit.Tx, in Payment) (Hold, error) {
-	card, hold, err := openHold(tx)
+	hold, err := openHold(tx)
 	switch {
 	case err != nil:
 		return hold, err
@@ -158,24 +147,24 @@ func capture(tx *appkit.Tx, in Payment) (Hold, error) {
 	}
 	// The message commits with the card's change, so the money is never in both places or lost.
 	tx.Send("pay", hold.Merchant, in)
-	return end(tx, &card, tx.Path("hold"), "captured", in.Amount), nil
+	return end(tx, tx.Path("hold"), hold, "captured", in.Amount), nil
 }
 
 func void(tx *appkit.Tx, _ struct{}) (Hold, error) {
-	card, hold, err := openHold(tx)
+	hold, err := openHold(tx)
 	if err != nil {
 		return hold, err
 	}
-	return end(tx, &card, tx.Path("hold"), "voided", 0), nil
+	return end(tx, tx.Path("hold"), hold, "voided", 0), nil
 }
 
-// expire only releases holds. A read cannot, so it shows them open until the next write.
-func expire(tx *appkit.Tx, _ struct{}) (Card, error) {
-	card, exists := load(tx)
-	if !exists {
-		return card, errNoCard
+// expire runs when a hold's timer fires. If the message had to wait, the hold may have ended meanwhile.
+func expire(tx *appkit.Tx, name string) error {
+	var hold Hold
+	if tx.Get("hold/"+name, &hold) && hold.Status == "open" {
+		end(tx, name, hold, "expired", 0)
 	}
-	return card, nil
+	return nil
 }
 
 // pay runs in the merchant's cell.

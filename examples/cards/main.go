@@ -16,10 +16,10 @@ func main() {
 		appkit.Write("capture", "/v1/cards/{id}/holds/{hold}/capture", capture),
 		appkit.Write("void", "/v1/cards/{id}/holds/{hold}/void", void),
 		appkit.Write("fund", "/v1/cards/{id}/funds", fund),
-		appkit.Write("expire", "/v1/cards/{id}/expire", expire),
 		appkit.Read("card", "/v1/cards/{id}", showCard),
 		appkit.Read("hold", "/v1/cards/{id}/holds/{hold}", showHold),
 		appkit.Read("merchant", "/v1/merchants/{id}", showMerchant),
 		appkit.Receive("pay", pay),
+		appkit.Receive("expire", expire),
 	))
 }

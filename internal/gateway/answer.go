@@ -16,6 +16,8 @@ type answer struct {
 	status  int
 	headers []byte
 	body    []byte
+	// result is JSON to go with a problem, if any.
+	result []byte
 	// wire is the whole of it, for one write.
 	wire []byte
 }
@@ -24,7 +26,7 @@ var answers = sync.Pool{New: func() any { return new(answer) }}
 
 func newAnswer() *answer {
 	a := answers.Get().(*answer)
-	a.status, a.headers, a.body = http.StatusOK, a.headers[:0], a.body[:0]
+	a.status, a.headers, a.body, a.result = http.StatusOK, a.headers[:0], a.body[:0], nil
 	return a
 }
 

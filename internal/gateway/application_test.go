@@ -50,6 +50,7 @@ func TestNothingThatAnApplicationReturnsStopsTheGateway(t *testing.T) {
 		"continue":  {Status: 100, Body: []byte("1")},
 		"negative":  {Status: -1},
 		"long":      {Status: 20000},
+		"result":    {Problem: &cellgate.Problem{Status: 409, Code: "x"}, Result: []byte("[1]")},
 		"empty":     {Status: 204, Body: []byte("1")},
 	}), Options{}, nil)
 	r.do(t, "GET /odd/a%FFb", "").is(422, "a\uFFFDb")
@@ -57,6 +58,7 @@ func TestNothingThatAnApplicationReturnsStopsTheGateway(t *testing.T) {
 	for _, name := range []string{"no-status", "fine", "continue", "negative", "long", "error"} {
 		r.do(t, "GET /odd/"+name, "").is(500, "internal_error")
 	}
+	r.do(t, "GET /odd/result", "").is(409, `"detail":"","result":[1]}`)
 	r.do(t, "GET /odd/empty", "").is(204)
 	r.do(t, "GET /odd/vast", "").is(413, "too_large")
 	r.do(t, "GET /odd/endless", "").is(422)

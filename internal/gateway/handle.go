@@ -245,6 +245,7 @@ func (g *gateway) render(x *exchange, a *route.Answer, awaited []byte) *problem 
 		// HTTP gives these no body, and a client would take one for the next answer.
 		x.head = x.head || h.status == http.StatusNoContent || h.status == http.StatusNotModified
 	}
+	h.result = bytes.Clone(r.Result)
 	return (*problem)(r.Problem)
 }
 

@@ -43,4 +43,4 @@ of a name that nothing records. The store sees an unknown digest either way, and
 | Record each struct from now on | Says nothing of the struct that made an old key |
 | **`key_reused`, with a text that gives both readings** | Chosen (`TestOnlyAReleasedKeyIsRefusedWithADoubt`) |
 
-A program that reads only the code is still misled in that case. So `TestAReleasedKeyOutlastsTheRemovalOfFieldsThatItOmitted` is expected to fail, and the upgrade step says to keep such fields.
+A program that read only the code was still misled in that case. So the search was [later deleted](old-key-search.md#the-end-of-the-search), in favour of a new code.

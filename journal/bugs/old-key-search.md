@@ -37,7 +37,15 @@ A guess now also matches if it decodes to that encoding itself. `TestAReleasedKe
 The same tester had 400 callers resend requests of 561 bytes, each with a map of 40 items that had gained a field. Each took the worker 20 ms, so stores were taken for stalled, and 179 to 231 cells failed over.
 The search by path spent its 1,024 guesses before the search by name succeeded at its third. They now go in the other order (`TestARepeatOfAReleasedKeyWithAMapIsFoundInFewGuesses`).
 
-## Still open
+## The end of the search
 
-A request that no guess fits still pays for every search, at an ordinary write's cost in admission. Hundreds at once can stall a store (`TestABurstOfMissesOfAReleasedKeyStallsNoStore`).
-A budget for each of the worker's rounds would cure it, but a machine does not know of rounds, and its answer may not depend on a clock. Nothing was built.
+A request that no guess fitted still paid for every search, so hundreds at once could stall a store. And a miss was answered `key_reused`, "never applied", though the request might have been.
+The check of a guess also took two inputs that could not be decoded for equal, since both decoded to nil.
+
+All three went with the search, about 200 lines. A key with no fingerprint now matches by two exact digests, or gets 409 `key_unmatched` with the recorded answer.
+We had turned a new code down because a true misuse of an old key loses its `key_reused`. That weighed a vaguer refusal above a false "never applied", which was the wrong way round.
+It is not a 422, since callers take that whole status for a decline.
+
+**Cost.** The repeat of an ee73f9b request that left fields out, after the struct has gained one, used to replay and now gets the new code.
+
+**Tests:** `TestAKeyWithoutAFingerprintMatchesExactlyOrShowsItsResult` and `TestAKeyWithoutAFingerprintIsNotAnotherRequestsAndCostsNoMoreToMiss`.
