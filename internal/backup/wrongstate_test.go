@@ -11,7 +11,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
@@ -67,7 +67,7 @@ func TestAWrongStateThatIsNotYetSweptIsNotArchived(t *testing.T) {
 	c.destroy()
 	wantRightFirstEntry(t, url, status)
 	switch log := must(os.ReadFile(homeLog)); {
-	case !bytes.Contains(log, []byte(replica.ErrOutvoted.Error())):
+	case !bytes.Contains(log, []byte(integrity.ErrWrong.Error())):
 		t.Fatal("the wrong copy was not outvoted")
 	case !bytes.Contains(log, []byte("in the rows from")):
 		t.Skip("the sweep found the wrong row before the backup did")

@@ -91,10 +91,10 @@ type puppetCopy struct {
 	learned time.Duration
 	boot    cell.BootID
 	// beneath is set while the copy has only a tail.
-	last, beneath                cell.Mark
-	unreached, unsound, disputed bool
-	stoodDown                    cell.Epoch
-	halted                       bool
+	last, beneath                             cell.Mark
+	unreached, unsound, disputed, unconfirmed bool
+	stoodDown                                 cell.Epoch
+	halted                                    bool
 	// copying is how long it has been copying the cell, and heard is when it
 	// last reached its home.
 	copying, heard time.Duration
@@ -361,7 +361,7 @@ func (c *cluster) report(s *puppet, id cell.ID) msg.Report {
 		Marked:    r.State == cell.CatchingUp && p.last.Epoch == r.Epoch,
 		LeaseOver: !r.State.Active() && (s.ID != r.Standby.Store || c.now-p.learned >= leaseTime),
 	}
-	report.StoodDown, report.Seeking = p.stoodDown, s.seeking
+	report.StoodDown, report.Seeking, report.Unconfirmed = p.stoodDown, s.seeking, p.unconfirmed
 	if p.beneath == (cell.Mark{}) {
 		report.Applied = p.last
 	}

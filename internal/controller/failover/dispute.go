@@ -1,41 +1,27 @@
 package failover
 
 import (
-	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
 	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
 	"github.com/ferrowise/cellgate/internal/controller/failover/wait"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// explainAbsentDisputant says why a disputed cell is not failed over.
+// explainAbsentDisputant says why a cell whose digests are not agreed is not failed over.
 func (d *round) explainAbsentDisputant(r cell.Record, absent cell.NodeID) wait.Wait {
 	name := d.Names(absent)
-	return wait.For(wait.Disputed, d.differing(r)+name+" is not up, which shows nothing about which is wrong",
+	return wait.For(wait.Disputed, d.Names(r.Home.Store, r.Standby.Store)+" have not agreed on their states' digests, and "+name+" is not up",
 		"bring back "+name+" with its data folder; starting it on an empty one, or retiring it, makes the other's state the truth")
 }
 
-func (d *round) differing(r cell.Record) string {
-	return "the states of " + d.Names(r.Home.Store, r.Standby.Store) + " differ, and "
-}
-
-// explainDispute says whether a disputed cell's spare can still decide. No other store
-// can: a new spare would be copied from the home, and so agree with it.
+// explainDispute says whether audits will reopen a disputed cell, or an operator must.
 func (d *round) explainDispute(r cell.Record) wait.Wait {
-	const decide = "find the wrong copy with `cellgate verify`, and restart its store on an empty folder"
-	differ := d.differing(r)
-	if why := d.health.FirstFault(r.Cell, r.Home, r.Standby); rules.AwaitsDisputant(d.Moment, r, why) {
+	why := d.health.FirstFault(r.Cell, r.Home, r.Standby)
+	switch {
+	case rules.AwaitsDisputant(d.Moment, r, why):
 		return d.explainAbsentDisputant(r, why.Store)
+	case rules.Undecided(d.Moment, r):
+		return wait.For(wait.Disputed, "the states of "+d.Names(r.Home.Store, r.Standby.Store)+" have different digests, and the log has none that could decide; both are kept",
+			"find the wrong copy with `cellgate verify`, and restart its store on an empty folder")
 	}
-	switch spare := d.Store(r.Spare); {
-	case spare == facts.Nobody:
-		return wait.For(wait.Disputed, differ+"the cell has no spare, so it stays closed until an operator decides", decide)
-	case !spare.Up():
-		return wait.For(wait.Disputed, differ+spare.Name+", the spare that could decide, is not up",
-			"bring back "+spare.Name+" with its data folder; failing that, "+decide)
-	case !spare.HasCopy(r.Cell):
-		return wait.For(wait.Disputed, differ+spare.Name+", the spare, has no complete copy, so the cell stays closed until an operator decides", decide)
-	default:
-		return wait.For(wait.Disputed, differ+spare.Name+", the spare, has not sided with either",
-			"if this lasts, the spare cannot reach the home or cannot decide: "+decide)
-	}
+	return wait.For(wait.Disputed, "another copy has contradicted the state of "+d.Names(r.Home.Store)+", which is being audited", "")
 }

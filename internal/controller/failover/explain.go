@@ -76,6 +76,9 @@ func (d *round) explainIsolated(r cell.Record) wait.Wait {
 	case sourceUp && !homeFound && (d.health.Status(d.Now, r.Home.Store).DiskFault || d.health.Status(d.Now, r.Standby.Store).DiskFault):
 		return wait.For(wait.NoCompleteCopy, "no copy that is up is both whole and readable, and the pair's disks have had faults; the data is kept",
 			"check the disks of "+d.Names(r.Home.Store, r.Standby.Store)+", or bring back a store that held the cell; it reopens once one copy can be read")
+	case sourceUp && !homeFound && d.Store(r.Home.Store).Report(r.Cell).Unsound:
+		return wait.For(wait.NoCompleteCopy, "the copy on "+d.Names(r.Home.Store)+" has failed a check, and no other that is up is both whole and sound; all are kept",
+			"bring back a store that held the cell; failing that, see no_complete_copy in the runbook")
 	case sourceUp && !homeFound:
 		return wait.For(wait.NoCompleteCopy, "the surviving copy has only the end of the log, and no complete copy that is up reaches it",
 			"bring back a store that held the cell, such as "+d.Names(r.Home.Store)+force)

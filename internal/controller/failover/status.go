@@ -71,7 +71,7 @@ func (b *Coordinator) Cell(now time.Duration, wall time.Time, state *State, id c
 	return status
 }
 
-// Disputed reports whether the cell is closed until its spare shows which of the pair is wrong.
+// Disputed reports whether the cell is closed because its home's state is in question.
 func (s CellStatus) Disputed() bool { return s.Home != nil && s.Home.Disputed }
 
 // moveTime is how long a planned move may take, until its home reports the spare

@@ -38,6 +38,7 @@ import (
 //	stores                       each store's roles and CPU time, and what the disks could not absorb
 //	spoil CELL STORE…            these copies keep their logs, but their states cannot be read
 //	blind|unblind STORE…         no state on these stores can be read, nor any that they fetch
+//	unconfirm CELL STORE...      their digests are provisional
 //	dispute CELL STORE           as home, it says that its standby's state differs
 //	write|unwrite CELL STORE…    adds an entry to these stores' logs, or takes one away as an old disk would
 //	elect SITE, lose-controller, add-store SITE
@@ -140,6 +141,10 @@ func (s *script) do(words []string) {
 			s.boots++
 			p := &s.named(name).cells[cellID(args[0])]
 			p.boot, p.unsound = s.boots, true
+		}
+	case "unconfirm":
+		for _, name := range args[1:] {
+			s.named(name).cells[cellID(args[0])].unconfirmed = true
 		}
 	case "dispute":
 		s.named(args[1]).cells[cellID(args[0])].disputed = true

@@ -11,10 +11,13 @@ import (
 // A table is all the keys with one first byte. Table 0 is the storage engine's own, and has no digest.
 const FirstTable, LastTable = 1, 0xff
 
+// ErrOtherDigests means that an entry, sound in itself, was made on a state with other digests.
+var ErrOtherDigests = fmt.Errorf("%w: its digests do not lead to those of the next entry", ErrWrong)
+
 // Digests has the digest of each table of a state. The zero value is that of an empty state.
 type Digests struct {
 	// Provisional says that they were worked out from the copy's own rows, as in a migration,
-	// and so prove nothing about those. It lasts until an entry Confirms them.
+	// and so prove nothing about those. It lasts until they meet the same total in an entry.
 	Provisional bool
 
 	tables [LastTable + 1]uint64
@@ -78,18 +81,21 @@ func (d *Digests) Apply(e cell.Entry, rows Rows) error {
 		d.Add(key[0], hash)
 		rows.Change(key, value, hash)
 	}
-	if fromRows {
+	if len(e.Digest) == 0 {
 		return nil
 	}
 	total, removals, err := parseDigest(e.Digest, added)
 	if err != nil {
 		return err
+	} else if fromRows {
+		d.Provisional = d.total != total // An operator may have accepted rows that the older log does not lead to.
+		return nil
 	}
 	for ; len(removals) > 0; removals = removals[removalBytes:] {
 		d.Add(removals[0], -byteOrder.Uint64(removals[1:]))
 	}
 	if d.total != total {
-		return fmt.Errorf("%w: its digests do not lead to those of the next entry", ErrWrong)
+		return ErrOtherDigests
 	}
 	d.Provisional = false
 	return nil

@@ -102,8 +102,8 @@ type Report struct {
 	StoodDown cell.Epoch
 	// Ends has the last entry of each epoch that ends between Applied and Last: the first MaxReportedEnds.
 	Ends []cell.Mark
-	// Disputant says that the copy has heard of a dispute, and of no later pair.
-	Disputant bool
+	// Unconfirmed says that the copy's digests are provisional, or differ from its partner's.
+	Unconfirmed bool
 	// Origin is what the application's epochs are above the record's, if the copy has been home or
 	// seen its cell stuck. It is zero unless the cluster was restored.
 	Origin cell.Epoch
@@ -225,7 +225,7 @@ func CodeReport(c *codec.Coder, r *Report) {
 	codec.Bool(c, &r.Halted)
 	codec.Uint(c, &r.StoodDown)
 	codec.Slice(c, &r.Ends, MaxReportedEnds, cell.CodeMark)
-	codec.Bool(c, &r.Disputant)
+	codec.Bool(c, &r.Unconfirmed)
 	codec.Uint(c, &r.Origin)
 	codec.Bool(c, &r.Seeking)
 }

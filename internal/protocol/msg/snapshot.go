@@ -54,8 +54,6 @@ type SnapshotPart struct {
 	// Sum is the xxHash of Data.
 	Sum  uint64
 	Data []byte
-	// Lineage is that of the source's state. It comes with the first chunk.
-	Lineage cell.Lineage
 	// Offset and Rest are the bytes of the chunk before and after Data.
 	Offset, Rest uint64
 	// Serial, unless zero, asks for a SnapshotAck. It counts the parts sent to this store,
@@ -94,7 +92,6 @@ func (m *SnapshotPart) code(c *codec.Coder) {
 	codec.Uint(c, &m.Chunks)
 	codec.Uint(c, &m.Sum)
 	codec.Bytes(c, &m.Data)
-	cell.CodeLineage(c, &m.Lineage)
 	codec.Uint(c, &m.Offset)
 	codec.Uint(c, &m.Rest)
 	codec.Uint(c, &m.Serial)

@@ -49,41 +49,20 @@ type Append struct {
 	Final bool
 	// Sent is the sender's clock, and Lease the promise that it asks for.
 	Sent, Lease time.Duration
-	// Dispute is what the home has at a key where its standby has something else,
-	// and Upheld says that the spare has the same as the home.
-	Dispute *Reading
-	Upheld  bool
-	// Sweep asks the standby to compare a stretch of its state.
-	Sweep *Sweep
+	// Checked is how far a standby that cannot check may take entries, since others have checked those.
+	Checked cell.Position
+	// Upheld says that the home has passed its audit after the standby's Refusal.
+	Upheld bool
 	// Joint asks, from a next home, that it may commit what both the pair and the next pair have.
 	Joint bool
 }
 
-// MaxSweptKeys bounds the keys in one stretch of a state.
-const MaxSweptKeys = 1024
-
-// Sweep is a hash of the first few keys and values from From on, in a copy's state at Position.
-type Sweep struct {
+// Refusal names an entry that a standby does not take, and the one of its reads in which the standby's state differs.
+type Refusal struct {
 	Position cell.Position
-	From     []byte
-	Sum      uint64
-}
-
-// Swept answers a Sweep with the standby's own.
-type Swept struct {
-	Sweep
-	// Keys has the keys of its stretch, if the sums differ.
-	Keys [][]byte
-	// Unswept is the least key that it has never compared.
-	Unswept []byte
-}
-
-// Reading is a copy's value for a key, just beneath the entry at Position.
-type Reading struct {
-	Position   cell.Position
-	Key, Value []byte
-	// Lineage is that of the copy's state, and ends with its own store.
-	Lineage cell.Lineage
+	Key      []byte
+	// Provisional is that of the standby's digests, and Audited says that it has since passed an audit.
+	Provisional, Audited bool
 }
 
 // Ack answers the Append with the same Seq, and all before it.
@@ -99,9 +78,13 @@ type Ack struct {
 	Complete bool
 	// Rejected is the follower's log, if that did not meet the Append.
 	Rejected *cell.Span
-	// Reading is a standby's reason for refusing an entry, or a spare's answer to a Dispute.
-	Reading *Reading
-	Swept   *Swept
+	Refusal  *Refusal
+	// CannotCheck says that the follower has no state to check new entries against.
+	CannotCheck bool
+	// Garbled is the position of an entry that has failed its checksum, or zero.
+	Garbled cell.Position
+	// BadSnapshot says that one of the sender's state has just failed its audit.
+	BadSnapshot bool
 	// Joint agrees to the Append's. Cut is then the latest of which the follower has heard.
 	Joint bool
 	Cut   uint64
@@ -156,29 +139,16 @@ func (m *Append) code(c *codec.Coder) {
 		codec.Bytes(c, &m.Entries[i].Digest)
 		codec.Bytes(c, &m.Entries[i].Reads)
 	}
-	codec.Optional(c, &m.Dispute, codeReading)
+	codec.Uint(c, &m.Checked)
 	codec.Bool(c, &m.Upheld)
-	codec.Optional(c, &m.Sweep, codeSweep)
 	codec.Bool(c, &m.Joint)
 }
 
-func codeSweep(c *codec.Coder, s *Sweep) {
-	codec.Uint(c, &s.Position)
-	codec.Bytes(c, &s.From)
-	codec.Uint(c, &s.Sum)
-}
-
-func codeSwept(c *codec.Coder, s *Swept) {
-	codec.Struct(c, &s.Sweep, codeSweep)
-	codec.Slice(c, &s.Keys, MaxSweptKeys, codec.Bytes)
-	codec.Bytes(c, &s.Unswept)
-}
-
-func codeReading(c *codec.Coder, r *Reading) {
+func codeRefusal(c *codec.Coder, r *Refusal) {
 	codec.Uint(c, &r.Position)
 	codec.Bytes(c, &r.Key)
-	codec.Bytes(c, &r.Value)
-	cell.CodeLineage(c, &r.Lineage)
+	codec.Bool(c, &r.Provisional)
+	codec.Bool(c, &r.Audited)
 }
 
 func (m *Ack) code(c *codec.Coder) {
@@ -191,8 +161,10 @@ func (m *Ack) code(c *codec.Coder) {
 	codec.Uint(c, &m.Applied)
 	codec.Bool(c, &m.Complete)
 	codec.Optional(c, &m.Rejected, cell.CodeSpan)
-	codec.Optional(c, &m.Reading, codeReading)
-	codec.Optional(c, &m.Swept, codeSwept)
+	codec.Optional(c, &m.Refusal, codeRefusal)
+	codec.Bool(c, &m.CannotCheck)
+	codec.Uint(c, &m.Garbled)
+	codec.Bool(c, &m.BadSnapshot)
 	codec.Bool(c, &m.Joint)
 	codec.Uint(c, &m.Cut)
 }

@@ -294,9 +294,6 @@ func (f *fetch) take(p *msg.SnapshotPart, to *state.Snapshot) error {
 		return nil
 	}
 	f.name, f.chunks, f.silent = p.Snapshot, p.Chunks, 0
-	if p.Chunk == 0 && chunk.whole() {
-		to.SetSource(f.from, p.Lineage)
-	}
 	f.early[p.Chunk] = chunk
 	f.received += len(p.Data)
 	f.credit(len(p.Data))

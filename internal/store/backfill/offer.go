@@ -167,9 +167,6 @@ func (o *offer) answer(q query) error {
 	if err := o.read(q.Chunk, q.Urgent, part); err != nil {
 		return err
 	}
-	if q.Chunk == 0 {
-		part.Lineage = s.engine.Lineage(q.Cell)
-	}
 	serial, err := o.deliver(q, part)
 	last.chunk, last.at, last.serial = q.Chunk, time.Now(), serial
 	return err

@@ -1,20 +1,23 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/invariant"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // Copy is one store's copy of one cell. A store has one for every cell, if only
 // to keep its record.
 type Copy struct {
-	id   cell.ID
-	self cell.Proc
-	host Host
-	disk Disk
+	id     cell.ID
+	self   cell.Proc
+	host   Host
+	disk   Disk
+	schema kv.Schema
 	// hashKey is for the copy's overlays.
 	hashKey func(key []byte) uint64
 	// now is the time of the event being handled.
@@ -54,10 +57,15 @@ type Copy struct {
 	// unreached says that this copy, as next home, cannot bring its state to the end of the source's log.
 	unreached bool
 	// led is the marker of this process's latest term as home.
-	led    cell.Mark
-	doubts Doubts
-	// unswept is the least key that has not been compared with another copy's since the state was loaded or installed.
-	unswept []byte
+	led     cell.Mark
+	doubts  Doubts
+	auditor auditor
+	// refused is an entry of the term refusedIn that this copy's state contradicts.
+	refused   msg.Refusal
+	refusedIn cell.Epoch
+	// provisional is that of the state's digests, and digestsDiffered the last term in which the pair's were disputed, or zero.
+	provisional     bool
+	digestsDiffered cell.Epoch
 	// backed is the last epoch in which this process let a next home commit jointly, or zero.
 	backed cell.Epoch
 	// halted says that the copy takes no record short of a leap. A lost promotion could
@@ -70,13 +78,14 @@ type Copy struct {
 
 func open(now time.Duration, self cell.Proc, host Host, s Stored) *Copy {
 	c := &Copy{
-		id: s.Cell, self: self, host: host, disk: s.Disk, now: now,
-		record: s.Saved.Record, applied: s.Saved.Applied, doubts: s.Saved.Doubts, unswept: metaKey,
+		id: s.Cell, self: self, host: host, disk: s.Disk, schema: s.Schema, now: now,
+		record: s.Saved.Record, applied: s.Saved.Applied, doubts: s.Saved.Doubts,
 		log: log{disk: s.Disk, span: s.Saved.Log.Clone(), durable: s.Saved.Log.Last().Position},
 		// The last process may have made a promise just before it died.
 		promise: now + MaxLease,
 	}
 	c.record.Cell = c.id
+	c.noteNewState()
 	c.meetState()
 	if c.record.Names(self.Store) {
 		// It may be the only log source, and the disk, which has just read these, may not do so again.
@@ -177,6 +186,7 @@ func (c *Copy) hasData() bool { return c.applied != cell.Mark{} || c.log.last() 
 func (c *Copy) erase(aside bool) {
 	c.log.restart(cell.Mark{}, c.disk.Erase(aside))
 	c.applied, c.commit, c.led, c.unsound = cell.Mark{}, 0, cell.Mark{}, false
+	c.noteNewState()
 }
 
 func (c *Copy) synced(ticket Ticket) {
@@ -246,6 +256,13 @@ func (c *Copy) apply() (more bool) {
 			return false
 		}
 		c.applied, more = last, last.Position < to
+		if c.provisional || slices.ContainsFunc(entries, lacksDigest) {
+			c.provisional = c.disk.Digests().Provisional
+		}
+		if c.provisional && slices.ContainsFunc(entries, c.hasPresentDigest) {
+			c.discard(ErrOverruled)
+			return false
+		}
 		if c.home != nil {
 			c.home.answer(entries)
 		}
@@ -263,6 +280,9 @@ func (c *Copy) apply() (more bool) {
 func (c *Copy) pulse() {
 	c.expireParked()
 	c.recheck()
+	if err := c.pollAudits(); err != nil {
+		c.discard(err)
+	}
 	if c.saving != 0 {
 		return
 	}
@@ -289,8 +309,6 @@ func (c *Copy) trimLimit() cell.Position {
 		return 0
 	case c.record.Forcing():
 		return 0 // The force may need these entries, or lose them.
-	case c.home != nil && c.home.dispute != nil:
-		return 0 // A spare that is away can vote only if it catches up from the log.
 	case c.record.State == cell.Serving && c.home == nil && c.follower == nil:
 		return 0 // It has restarted, and may yet learn that a force has lost its entries.
 	case c.record.State == cell.Serving:

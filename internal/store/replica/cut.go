@@ -163,7 +163,7 @@ func (h *home) markCut(n uint64) {
 
 // markAnnounced marks the controller's latest cut, if the cell is taking writes.
 func (h *home) markAnnounced() {
-	if h.announced > h.meta.Cut && h.open && !h.meta.Closed && h.dispute == nil && h.record.State.Active() && h.admit() == msg.Done {
+	if h.announced > h.meta.Cut && h.open && !h.meta.Closed && !h.disputed() && h.record.State.Active() && h.admit() == msg.Done {
 		h.markCut(h.announced)
 	}
 }

@@ -2,85 +2,120 @@ package replica
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/kv"
 )
 
-// ErrOutvoted means that a copy's state differs from both other copies, which agree.
-var ErrOutvoted = errors.New("the copy's state differs from that of both other copies")
+// ErrOverruled means that a copy's digests were worked out from its own rows, and that the log has others.
+var ErrOverruled = fmt.Errorf("%w: its provisional digests are not the log's", integrity.ErrWrong)
 
-func outvoted(r *msg.Reading) error {
-	if s, ok := parseScanKey(r.Key); ok {
-		return fmt.Errorf("%w, in the rows from %q beneath entry %d", ErrOutvoted, s.from, r.Position)
-	}
-	return fmt.Errorf("%w, at key %q beneath entry %d", ErrOutvoted, r.Key, r.Position)
-}
-
-// dispute is a difference between the states of a home and its standby. It does
-// not show which is wrong, so the home serves nobody and neither gives up anything
-// until the spare sides with one. The other then discards its copy as damaged,
-// and the controller pairs the cell again. A dispute ends only with the term; see doubt.go for the next.
+// dispute is a standby's refusal of an entry. It does not show which of the two is wrong, so the home serves
+// nobody, and each audits the table in question. One that fails stands down, and so does the standby
+// once the home has passed. The controller then pairs the cell again, and that ends the dispute.
+//
+// If it is their digests that differ, both may pass. Digests from the log then overrule provisional ones. Between
+// two of a kind nothing can decide, so both copies stay as they are until an operator chooses.
 type dispute struct {
-	// home and standby are what each has at one key, beneath the refused entry.
-	home, standby msg.Reading
-	// upheld says that the spare has the same as the home.
+	msg.Refusal
+	// upheld says that the home has passed its audit, and reads what the entry was made from.
 	upheld bool
 }
 
-// beginDispute takes a standby's refusal of an entry.
-func (h *home) beginDispute(theirs msg.Reading) {
-	p := theirs.Position
-	if h.dispute != nil || p <= max(h.commit, h.standby.theirDurable, h.log.cached()) || p > h.log.last() {
-		return
-	}
-	d := &dispute{home: *h.reading(p, theirs.Key, nil)}
-	d.standby = msg.Reading{Position: p, Key: d.home.Key, Value: bytes.Clone(theirs.Value), Lineage: theirs.Lineage}
-	// The home made this list, so it can read it.
-	_ = kv.Changes(h.log.cache[p-h.log.cached()-1].Reads).Each(func(key, value []byte) {
-		if bytes.Equal(key, theirs.Key) {
-			d.home.Value = value
-		}
-	})
-	h.dispute = d
-	h.noteDispute(d.home.Key, cell.Mark{Epoch: h.term, Position: p})
-	h.turnAwayReads()
+// refuse has a follower take neither an entry nor any later one.
+func (f *follower) refuse(r msg.Refusal) error {
+	r.Key = bytes.Clone(r.Key)
+	f.refused, f.refusedIn = r, f.record.Term()
+	return f.joinDispute(r.Key)
 }
 
-// undisputed is how far the term may commit. Log sources rely on that, whatever the standby says later.
+func (f *follower) refuses() bool { return f.refusedIn == f.record.Term() }
+
+// refusal returns the follower's side of a dispute, or nil.
+func (f *follower) refusal() *msg.Refusal {
+	if !f.refuses() {
+		return nil
+	}
+	r := f.refused
+	r.Audited = !f.isSuspect()
+	return &r
+}
+
+// hearRefusal takes the standby's side.
+func (h *home) hearRefusal(r msg.Refusal) error {
+	if h.dispute != nil {
+		h.dispute.Audited = h.dispute.Audited || r.Audited
+		return nil
+	} else if p := r.Position; p <= max(h.commit, h.standby.theirDurable, h.log.cached()) || p > h.log.last() {
+		return nil
+	}
+	r.Key = bytes.Clone(r.Key)
+	h.dispute, h.own.checker = &dispute{Refusal: r}, checker{}
+	return h.joinDispute(r.Key)
+}
+
+// joinDispute is what both sides do.
+func (c *Copy) joinDispute(key []byte) (err error) {
+	c.suspect(key)
+	if bytes.Equal(key, digestsKey) {
+		c.digestsDiffered = c.record.Term()
+	}
+	if row := rowOf(key); row != nil {
+		_, err = c.disk.Reread(row) // It shows a wrong filter, which no audit would.
+	}
+	return err
+}
+
+// maybeSettle decides a dispute once the home has passed its audit, if it can. An error means that the home is wrong after all.
+func (h *home) maybeSettle() error {
+	d := h.dispute
+	if d == nil || d.upheld || h.isSuspect() {
+		return nil
+	} else if d.Position == h.confirmation && d.Audited && !d.Provisional {
+		return ErrOverruled
+	}
+	err := h.checkOwn(d.Position)
+	d.upheld = h.checkedThrough() >= d.Position && (d.Provisional || !bytes.Equal(d.Key, digestsKey))
+	return err
+}
+
+// concede has a standby stand down, as its home has been upheld.
+func (f *follower) concede() {
+	if r := f.refused; bytes.Equal(r.Key, digestsKey) || r.Provisional {
+		f.discard(ErrOverruled)
+	} else {
+		f.discard(fmt.Errorf("%w: beneath entry %d it differs in %s from the home, which has passed an audit", integrity.ErrWrong, r.Position, describeKey(r.Key)))
+	}
+}
+
+// disputed reports whether the home's state is in question, so that it may do no work for callers.
+func (h *home) disputed() bool { return h.dispute != nil || h.isSuspect() } // [suspect-closes]
+
+// undisputed is how far the term may commit.
 func (h *home) undisputed() cell.Position {
 	if h.dispute == nil {
 		return h.log.last()
 	}
-	return h.dispute.home.Position - 1
+	return h.dispute.Position - 1
 }
 
-// countVote takes the spare's reading. One that matches neither side decides nothing.
-func (h *home) countVote(vote msg.Reading) {
-	switch d := h.dispute; {
-	case d == nil || vote.Position != d.home.Position || !bytes.Equal(vote.Key, d.home.Key):
-	case isScanKey(vote.Key) && len(vote.Lineage) == 0: // A spare that sends no lineage knows no scan keys, and finds none.
-	case bytes.Equal(vote.Value, d.home.Value) && outvotes(&vote, &d.home, &d.standby):
-		d.upheld = true
-		h.noteDispute(nil, h.doubts.Refused) // The controller need no longer wait for the standby.
-	case bytes.Equal(vote.Value, d.standby.Value) && outvotes(&vote, &d.standby, &d.home) && !d.upheld:
-		h.discard(outvoted(&vote))
-	}
+// unconfirmed reports whether only its partner can show that the copy's digests are right. The controller then keeps the pair [same-pair].
+func (c *Copy) unconfirmed() bool {
+	return c.provisional || c.digestsDiffered >= max(c.record.Marker.Epoch, 1)
 }
 
-// hearDispute takes what an Append says of a dispute.
-func (f *follower) hearDispute(m *msg.Append) {
-	if m.Dispute == nil {
-		return
-	}
-	f.noteDispute(m.Dispute.Key, cell.Mark{Epoch: f.record.Term(), Position: m.Dispute.Position})
-	switch {
-	case f.part == asStandby && m.Upheld:
-		f.discard(outvoted(m.Dispute))
-	case f.part == asSpare && f.asked == nil:
-		f.asked = &msg.Reading{Position: m.Dispute.Position, Key: bytes.Clone(m.Dispute.Key)}
-	}
+// confirmDigests appends an entry that has only the home's provisional digests. The cell opens once
+// that has committed, and so stays closed if the standby has others [confirm-first].
+func (h *home) confirmDigests() {
+	h.append(cell.Entry{Digest: new(integrity.Tally).AppendDigest(nil, h.tx.total)})
+	h.confirmation = h.log.last()
+}
+
+func lacksDigest(e cell.Entry) bool { return len(e.Digest) == 0 && len(e.Changes) > 0 }
+
+// hasPresentDigest reports whether an entry has digests on which the present pair agree.
+func (c *Copy) hasPresentDigest(e cell.Entry) bool {
+	return len(e.Digest) > 0 && e.Epoch >= c.record.Term()
 }

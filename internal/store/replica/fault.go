@@ -1,6 +1,10 @@
 package replica
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/ferrowise/cellgate/kv"
+)
 
 // ErrLogLost means that entries which the state still needs have been read more
 // than once, and are damaged.
@@ -14,12 +18,14 @@ var ErrLogLost = errors.New("entries in the log are damaged for good")
 // boot id for as long as it keeps its log, which may be the only one left to vouch for the cell's.
 func (c *Copy) discard(cause error) {
 	c.seal()
-	c.stoodDown = c.record.Epoch
+	c.stoodDown, c.auditor = c.record.Epoch, auditor{}
 	c.host.Damaged(c.id, cause)
 	switch {
+	case errors.Is(cause, kv.ErrMissing):
+		c.takePrecaution()
 	case errors.Is(cause, ErrMachine):
 		// Only the term is spoilt.
-	case errors.Is(cause, ErrDiverged), errors.Is(cause, ErrOutvoted):
+	case errors.Is(cause, ErrDiverged), errors.Is(cause, ErrOverruled):
 		c.self.Boot = c.host.NewBoot(c.id)
 		c.erase(true)
 	case errors.Is(cause, ErrLogLost):
@@ -42,5 +48,6 @@ func (c *Copy) sitsOut() bool {
 	return c.stoodDown >= max(r.Term(), 1) && (!r.State.Active() || r.Home == c.self || r.Standby == c.self)
 }
 
-// recheck ends the wait of an unsound copy whose disk has recovered or been refilled.
-func (c *Copy) recheck() { c.unsound = c.unsound && !c.disk.Sound() }
+// recheck ends the wait of an unsound copy whose disk has recovered or been refilled. A suspect also
+// waits for its audit, or it would be paired again at once, and only repeat its dispute.
+func (c *Copy) recheck() { c.unsound = c.unsound && (!c.disk.Sound() || c.isSuspect()) }

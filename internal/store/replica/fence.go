@@ -71,7 +71,7 @@ func (c *Copy) fence(l envelope) {
 		c.turnAway(l, msg.Stale)
 	case epoch > c.record.Epoch && !forHome:
 		c.notify(l.from) // the sender answers with its record
-	case forHome && c.home != nil && c.home.dispute != nil:
+	case forHome && c.home != nil && c.home.disputed():
 		c.turnAway(l, msg.Unavailable)
 	case forHome && c.home != nil && c.home.closedTo(l.m):
 		c.turnAway(l, msg.Unavailable)
@@ -110,7 +110,9 @@ func (c *Copy) deliver(l envelope) {
 			c.follower.take(m)
 		}
 	case *msg.Ack:
-		if c.home != nil {
+		if err := c.checkSent(m.Garbled); err != nil {
+			c.discard(err)
+		} else if c.home != nil {
 			c.home.acked(l.from.Node, m)
 		} else if c.handover != nil && l.from.Node == c.handover.to {
 			c.handover.acked(m)

@@ -1,9 +1,10 @@
 package replica
 
 import (
-	"cmp"
+	"errors"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -38,6 +39,9 @@ type follower struct {
 	// snapshot will do.
 	stranded bool
 	checker
+	// garbled and badSnapshot are for the next Ack.
+	garbled     cell.Position
+	badSnapshot bool
 }
 
 func (f *follower) take(m *msg.Append) {
@@ -52,9 +56,9 @@ func (f *follower) take(m *msg.Append) {
 	// The next home has sent its log, so it needs no more from this log source.
 	f.handover = nil
 
-	f.hearDispute(m)
-	if f.follower != f {
-		return // the copy was discarded
+	if m.Upheld && f.refuses() {
+		f.concede()
+		return
 	}
 	n, ok := f.meet(m)
 	if !ok && f.maybeStart(m) {
@@ -64,14 +68,12 @@ func (f *follower) take(m *msg.Append) {
 		return // the copy was discarded
 	}
 	if !ok {
-		span := f.log.span.Clone()
-		ack.Rejected = &span
-		f.send(ack)
+		f.reject(ack)
 		return
 	}
 	end := m.Prev.Position + cell.Position(n)
 	if n < len(m.Entries) {
-		entries, err := f.accept(end, m.Entries[n:])
+		entries, err := f.accept(end, m.Entries[n:], m.Checked)
 		if err != nil {
 			f.discard(err)
 			return
@@ -85,18 +87,22 @@ func (f *follower) take(m *msg.Append) {
 		end += cell.Position(len(entries))
 	}
 	f.matched, f.stranded = max(f.matched, end), false
-	if err := f.compare(m.Sweep); err != nil {
-		f.discard(err)
-		return
-	}
 	f.commit = max(f.commit, min(m.Commit, f.matched))
 	f.applyDue = f.applyDue || f.commit > f.applied.Position+nearEntries/4
 	if ack.Seq > f.latest.Seq {
 		f.latest, f.owed = ack, true
 	}
-	if f.part == asNextHome && m.Final {
+	if end < m.Prev.Position+cell.Position(len(m.Entries)) {
+		f.reject(ack)
+	} else if f.part == asNextHome && m.Final {
 		f.maybeMark(end)
 	}
+}
+
+// reject has the sender go back to where this log ends.
+func (f *follower) reject(ack msg.Ack) {
+	ack.Rejected = new(f.log.span.Clone())
+	f.send(ack)
 }
 
 // meet finds the highest point at which an Append agrees with the log, and
@@ -119,7 +125,6 @@ func (f *follower) meet(m *msg.Append) (int, bool) {
 func (f *follower) maybeStart(m *msg.Append) bool {
 	switch {
 	case m.Start == msg.StartNone || f.part == asStandby || f.part == asOutgoing:
-	case f.asked != nil: // a spare that copied the home's state could only side with it
 	case f.part == asNextHome:
 		f.unreached = m.Start == msg.StartSnapshot
 	case m.Start == msg.StartSnapshot:
@@ -156,15 +161,11 @@ func (f *follower) flush() {
 
 func (f *follower) pulse() {
 	f.applyDue = true
-	if err := f.maybeVote(); err != nil {
-		f.discard(err)
-		return
-	}
 	if f.owed {
 		f.answer()
 	}
 	// A tail's gap is filled only once the cell has reopened.
-	if !f.complete() && f.record.State.Active() && f.asked == nil {
+	if !f.complete() && f.record.State.Active() {
 		f.host.Fetch(f.id, f.source, f.log.span.Beneath.Position, f.part != asSpare)
 	}
 }
@@ -178,8 +179,8 @@ func (f *follower) answer() {
 
 func (f *follower) send(ack msg.Ack) {
 	ack.Durable, ack.Applied, ack.Complete = f.durable(), f.applied.Position, f.complete()
-	ack.Reading = cmp.Or(f.refused, f.vote)
-	ack.Swept, f.swept = f.swept, nil
+	ack.Refusal, ack.CannotCheck = f.refusal(), f.checks() && !f.canCheck()
+	ack.Garbled, ack.BadSnapshot, f.garbled, f.badSnapshot = f.garbled, f.badSnapshot, 0, false
 	f.host.Send(msg.To(f.source), &ack)
 }
 
@@ -190,25 +191,19 @@ func (c *Copy) install(s Snapshot) {
 	if c.follower == nil || c.saving != 0 || !useful {
 		return
 	}
-	if c.follower.asked != nil {
-		return // see maybeStart
-	}
 	// A snapshot from a later epoch may hold what this epoch's home has never
 	// seen, and one from before a force what the log has lost. A stranded copy
 	// has nothing to lose by the second, and a next home has no newer state to give.
 	if at.Epoch > c.record.Epoch || at.Epoch < c.force().Epoch && !c.follower.stranded {
 		return
 	}
-	// The lineage goes first, or a crash could leave a clone that passes for an original.
-	before := c.doubts.Lineage
-	if whole := s.Lineage(); whole != nil {
-		c.saveLineage(whole)
+	if err := c.disk.Install(s); err != nil {
+		c.follower.badSnapshot = errors.Is(err, integrity.ErrWrong)
+		return // The next pulse asks for another.
 	}
-	if c.disk.Install(s) != nil {
-		c.saveLineage(before)
-		return // It had expired, and the next pulse asks for another.
-	}
-	c.applied, c.unswept = at, metaKey
+	c.applied = at
+	c.noteNewState()
+	c.clearSuspect()
 	c.recheck()
 	c.meetState()
 	c.follower.applyDue = true

@@ -5,13 +5,15 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // Stored is a copy as a driver found it on disk.
 type Stored struct {
-	Cell  cell.ID
-	Disk  Disk
-	Saved Saved
+	Cell   cell.ID
+	Disk   Disk
+	Saved  Saved
+	Schema kv.Schema
 }
 
 // Group is the copies that one loop drives. It ignores messages for other cells.
@@ -30,8 +32,6 @@ type Group struct {
 	// together says that the copies do not take turns to pulse.
 	together bool
 	awake    []*Copy
-	// sweptAt is when a home last began a stretch of its sweep.
-	sweptAt time.Duration
 }
 
 // NewGroup opens copies for a store whose process has just started.
@@ -123,6 +123,13 @@ func (g *Group) Install(now time.Duration, id cell.ID, s Snapshot) {
 	}
 }
 
+// RejectSnapshot says that the snapshot which a copy asked for has failed its audit.
+func (g *Group) RejectSnapshot(now time.Duration, id cell.ID) {
+	if c := g.touch(now, id); c != nil && c.follower != nil {
+		c.follower.badSnapshot = true
+	}
+}
+
 // Discard gives up a copy whose disk was found damaged in the background.
 func (g *Group) Discard(now time.Duration, id cell.ID, cause error) {
 	if c := g.touch(now, id); c != nil {
@@ -144,7 +151,6 @@ func (g *Group) Tick(now time.Duration) {
 		}
 	}
 	g.shareBacklogReads(now)
-	g.sweepNext(now)
 	for _, c := range g.awake {
 		turn := int64(c.id) % turns
 		if g.together {

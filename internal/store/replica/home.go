@@ -61,15 +61,17 @@ type home struct {
 
 	// dispute, once set, stops all work for callers.
 	dispute *dispute
-	// question is the entry that has the standby check a suspect key, if there is one.
-	question cell.Position
+	// confirmation is the entry that confirms provisional digests, if there is one.
+	confirmation cell.Position
 	// loaded is what the machine read as it opened, until the next entry takes that to the
 	// standby. It has all been checked once the entry at loadChecked is applied.
 	loaded      kv.Changes
 	loadChecked cell.Position
-	sweep       sweeper
-	// standbyFills says that the standby, when last heard, had no whole state to check anything against.
-	standbyFills bool
+	// witness is the applied state as queries and batches read it.
+	witness witness
+	own     selfCheck
+	// highestRestored is the highest key that a restore has loaded, or nil unless its loading began in this term.
+	highestRestored []byte
 
 	outbox  [cell.Count]outboxSender
 	backlog backlogPace
@@ -77,7 +79,10 @@ type home struct {
 }
 
 func newHome(c *Copy, term cell.Epoch) *home {
-	return &home{Copy: c, term: term, began: c.now, usedAt: c.now, roomAt: c.now, tx: c.newOverlay(), sweep: sweeper{theirUnswept: metaKey}}
+	return &home{
+		Copy: c, term: term, began: c.now, usedAt: c.now, roomAt: c.now,
+		witness: witness{disk: c.disk, schema: c.schema}, own: selfCheck{audits: map[byte]Audit{}},
+	}
 }
 
 // enterEpoch starts the senders afresh, since what was in flight in the last
@@ -129,19 +134,19 @@ func (h *home) acked(from cell.NodeID, m *msg.Ack) {
 	}
 	switch {
 	case from == h.standby.to:
-		if m.Reading != nil {
-			h.beginDispute(*m.Reading)
-		}
 		h.standby.acked(m)
-		h.standbyFills = !m.Complete
-		if err := h.endStretch(m.Swept); err != nil {
+		if m.BadSnapshot {
+			h.hearBadSnapshot(h.standby)
+		}
+		if m.Refusal == nil {
+			h.confirmed(m)
+		} else if err := h.hearRefusal(*m.Refusal); err != nil {
 			h.discard(err)
 		}
-		h.confirmed(m)
 	case h.spare != nil && from == h.spare.to:
 		h.spare.acked(m)
-		if m.Reading != nil {
-			h.countVote(*m.Reading)
+		if m.BadSnapshot {
+			h.hearBadSnapshot(h.spare)
 		}
 	}
 }
@@ -165,9 +170,15 @@ func (h *home) flush() {
 	if n := len(h.reads); n > 0 && h.reads[n-1].after == h.seq && h.now-h.standby.sentAt >= minProbeGap {
 		h.standby.probeDue = true
 	}
+	if h.standby.cannotCheck && !h.disputed() {
+		if err := h.checkOwn(h.log.last()); err != nil {
+			h.discard(err)
+			return
+		}
+	}
 	if h.dispute != nil {
 		// The standby has all beneath the refused entry, and is only probed.
-		h.standby.next = h.dispute.home.Position
+		h.standby.next = h.dispute.Position
 		h.standby.send(0)
 	} else if !h.gathering() {
 		h.deferrable = 0
@@ -186,6 +197,10 @@ func (h *home) gathering() bool {
 }
 
 func (h *home) pulse() {
+	if err := h.maybeSettle(); err != nil {
+		h.discard(err)
+		return
+	}
 	h.markAnnounced()
 	h.maybeServeJointly()
 	h.deferrable = 0
@@ -213,7 +228,7 @@ func (h *home) pulse() {
 }
 
 func (h *home) describe() *msg.HomeReport {
-	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standby.view(h.now, h.commit), Disputed: h.dispute != nil && !h.dispute.upheld}
+	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standby.view(h.now, h.commit), Disputed: h.isSuspect() || h.dispute != nil && !h.dispute.upheld}
 	r.Uncommitted, r.Restoring = h.describeUncommitted(), h.meta.Closed
 	if h.admit() != msg.Done {
 		r.Refusing = h.now - h.roomAt

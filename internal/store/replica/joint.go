@@ -22,11 +22,10 @@ type joint struct {
 	senders []*sender
 }
 
-// mayBack reports whether this copy can take part. One that knows of a dispute
-// would, as a log source, drop entries that were committed jointly [joint-undisputed].
+// mayBack reports whether this copy can take part.
 func (c *Copy) mayBack() bool {
 	r := &c.record
-	return r.State == cell.CatchingUp && !r.Forcing() && !c.sitsOut() && c.doubts.Refused.Epoch < max(r.Marker.Epoch, 1)
+	return r.State == cell.CatchingUp && !r.Forcing() && !c.sitsOut()
 }
 
 // maybeServeJointly turns to the pair for their answers, once the promotion is overdue.

@@ -21,7 +21,7 @@ type payer struct {
 	loaded string
 	// backlog makes "q" count as a message from a backlog, and ballast is how many rows it also gets as it opens.
 	backlog, ballast   int
-	isolated, buffered bool
+	isolated, inMemory bool
 	sent               []string
 	// reads has those of the entries that it has sent.
 	reads kv.Changes
@@ -78,27 +78,22 @@ func (p *payer) Send(to msg.Addr, m msg.Message) {
 	}
 }
 
-// openPayer opens a cell on a and b, with c as its spare. Its first sweep takes 600 ms to reach the outbox.
+// openPayer opens a cell on a and b, with c as its spare.
 func openPayer(t *testing.T, p *payer, spoil func(kv.Memory)) *script {
 	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
+	rows := kv.Memory{string(row(0)): []byte("v")}
+	for pair := range bytes.FieldsSeq([]byte(soundBatch)) {
+		key, value, _ := bytes.Cut(pair, []byte("="))
+		rows.Put(key, value)
+	}
 	for _, store := range s.stores[:3] {
-		state := store.disk.Copy(theCell).State()
-		for i := range 12 * msg.MaxSweptKeys {
-			state.Put(row(i), []byte("v"))
-		}
-		for pair := range bytes.FieldsSeq([]byte(soundBatch)) {
-			key, value, _ := bytes.Cut(pair, []byte("="))
-			state.Put(key, value)
-		}
+		store.seed(rows, false)
 	}
 	p.store = s.stores[0]
-	spoil(p.disk.Copy(theCell).State().Memory)
-	stored := p.disk.Stored(theCell)
-	if p.buffered {
-		stored.Disk = buffered{stored.Disk}
-	}
-	p.group = replica.NewGroup(s.now, p.self, p, []replica.Stored{stored})
-	s.play(t, "run 500ms\nisolate\nplan a a b\ntell a b\nrun 50ms\nopen\nserve spare=c\ntell a b c d")
+	p.copy().Unloaded = !p.inMemory
+	spoil(p.copy().State().Memory)
+	p.group = replica.NewGroup(s.now, p.self, p, []replica.Stored{p.disk.Stored(theCell)})
+	s.play(t, "run 500ms\nisolate\nplan a a b base=1\ntell a b\nrun 50ms\nopen\nserve spare=c\ntell a b c d")
 	return s
 }
 
@@ -118,7 +113,7 @@ func TestNothingThatRestsOnAWrongLoadLeavesTheHome(t *testing.T) {
 			if p.isolated {
 				steps = "write a x\n" + steps
 			}
-			if out := s.play(t, steps); len(p.sent) > 0 || strings.Contains(out, "done") || !strings.Contains(out, "a discards its copy") {
+			if out := s.play(t, steps); len(p.sent) > 0 || strings.Contains(out, "done") || !p.report.Unsound {
 				t.Errorf("with %s, a %s: sent %q, and %q", kind, how, p.sent, out)
 			}
 		}
@@ -128,16 +123,16 @@ func TestNothingThatRestsOnAWrongLoadLeavesTheHome(t *testing.T) {
 func TestAWrongMessageOnDiskIsNotSent(t *testing.T) {
 	spoil := func(m kv.Memory) { m.Put([]byte("q"), []byte("9")) }
 	p := &payer{}
-	if out := openPayer(t, p, spoil).play(t, "run 400ms"); len(p.sent) > 0 || !strings.Contains(out, "a discards its copy") {
-		t.Errorf("before the first sweep: sent %q, and %q", p.sent, out)
+	if out := openPayer(t, p, spoil).play(t, "run 400ms"); len(p.sent) > 0 || !strings.Contains(out, "a stands down") {
+		t.Errorf("from the start: sent %q, and %q", p.sent, out)
 	}
 
 	p = &payer{backlog: 1}
 	s := openPayer(t, p, func(kv.Memory) {})
 	s.play(t, "run 1500ms")
 	spoil(p.disk.Copy(theCell).State().Memory)
-	if out := s.play(t, "run 2s"); !slices.Equal(slices.Compact(p.sent), []string{soundBatch}) || !strings.Contains(out, "a discards its copy") {
-		t.Errorf("in a backlog, after the first sweep: sent %q, and %q", p.sent, out)
+	if out := s.play(t, "run 2s"); !slices.Equal(slices.Compact(p.sent), []string{soundBatch}) || !strings.Contains(out, "a stands down") {
+		t.Errorf("in a backlog, later: sent %q, and %q", p.sent, out)
 	}
 }
 
@@ -148,24 +143,14 @@ func TestAMessageThatGoesWrongInARunningHomeIsNotSent(t *testing.T) {
 		s.play(t, "write a x\nrun 1500ms")
 		p.disk.Copy(theCell).State().Put([]byte("q"), []byte("9"))
 		p.isolated = false
-		if out := s.play(t, steps); len(p.sent) > 0 || !strings.Contains(out, "a discards its copy") {
+		if out := s.play(t, steps); len(p.sent) > 0 || !strings.Contains(out, "a stands down") {
 			t.Errorf("%s: sent %q, and %q", how, p.sent, out)
 		}
 	}
 }
 
-// buffered is a disk with every row in its write buffer.
-type buffered struct{ replica.Disk }
-
-func (d buffered) GetNewer(key []byte) []byte {
-	value, _ := d.Get(key)
-	return value
-}
-
-func (d buffered) ScanOlder(_, _ []byte, _ func(key, value []byte) bool) error { return nil }
-
-func TestAMessageInTheWriteBufferTakesNoEntry(t *testing.T) {
-	p := &payer{buffered: true}
+func TestAMessageThatIsProvenTakesNoEntry(t *testing.T) {
+	p := &payer{inMemory: true}
 	s := openPayer(t, p, func(kv.Memory) {})
 	s.play(t, "run 1500ms")
 	p.sent, p.reads = nil, nil
@@ -174,28 +159,7 @@ func TestAMessageInTheWriteBufferTakesNoEntry(t *testing.T) {
 	}
 }
 
-// A standby of ee73f9b finds no value for any scan key, so a home must not ask for one that has a value.
-func TestASuspectScanIsAskedAboutAfresh(t *testing.T) {
-	s := openPayer(t, &payer{}, wrongLoads["a changed row"])
-	s.play(t, "run 400ms")
-	doubts := replica.Doubts{Suspect: s.stores[1].disk.Stored(theCell).Saved.Doubts.Suspect}
-
-	p := &payer{}
-	openPayer(t, p, func(kv.Memory) { p.disk.Copy(theCell).SaveDoubts(doubts) }).play(t, "run 400ms")
-	scans := 0
-	_ = p.reads.Each(func(key, value []byte) {
-		if bytes.HasPrefix(key, doubts.Suspect[:2]) {
-			if scans++; len(value) > 0 {
-				t.Errorf("the scan %q has the value %q", key, value)
-			}
-		}
-	})
-	if scans < 3 {
-		t.Errorf("%d scans were checked, of the machine's two and the suspect one", scans)
-	}
-}
-
-func TestASoundOutboxDoesNotWaitForTheSweep(t *testing.T) {
+func TestASoundOutboxIsSentAtOnce(t *testing.T) {
 	for _, p := range []*payer{{}, {backlog: 1}, {ballast: 40_000}} {
 		if out := openPayer(t, p, func(kv.Memory) {}).play(t, "run 150ms"); out != "" || !slices.Equal(p.sent, []string{soundBatch}) {
 			t.Errorf("sent %q, and %q", p.sent, out)

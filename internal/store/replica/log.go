@@ -34,7 +34,7 @@ type write struct {
 
 func sizeOf(entries []cell.Entry) (bytes int) {
 	for _, e := range entries {
-		bytes += len(e.Changes) + len(e.Reads) + itemOverheadBytes
+		bytes += len(e.Changes) + len(e.Digest) + len(e.Reads) + itemOverheadBytes
 	}
 	return bytes
 }

@@ -13,11 +13,8 @@ func (h *home) maybeStart() bool {
 			h.discard(err)
 			return true
 		}
-	case h.machine != nil && !h.open && h.applied.Epoch >= h.term && h.applied.Position >= h.question:
+	case h.machine != nil && !h.open && h.applied.Epoch >= h.term && h.applied.Position >= h.confirmation && !h.isSuspect():
 		h.open = true
-		if h.dispute == nil { // An early write may have begun one.
-			h.noteDispute(nil, h.doubts.Refused)
-		}
 	default:
 		return false
 	}
@@ -28,14 +25,15 @@ func (h *home) maybeStart() bool {
 // openMachine opens the machine on the state as it will be at the end of the log.
 func (h *home) openMachine() error {
 	entries := h.log.cache[h.applied.Position-h.log.cached():]
+	h.tx = h.newOverlay(h.disk)
 	if err := h.tx.load(entries, h.applied.Position); err != nil {
 		return err
 	}
 	h.unappliedBytes, h.log.pinned = sizeOf(entries), h.applied.Position+1
-	if err := h.startMachine(); err != nil {
-		return err
+	if h.tx.digests.Provisional {
+		h.confirmDigests()
 	}
-	return h.askStandby()
+	return h.startMachine()
 }
 
 // startMachine opens the machine on the state at the end of the log.
@@ -53,18 +51,17 @@ func (h *home) startMachine() error {
 	if err := h.startTimers(); err != nil {
 		return err
 	}
-	return h.noteLoaded(h.tx.end())
+	h.noteLoaded(h.tx.end().Reads)
+	return nil
 }
 
 // noteLoaded takes what the machine read as it opened. Anything that it does may rest on that, so the next
 // entry carries it, and no later one commits unless the standby agrees.
-func (h *home) noteLoaded(reads kv.Changes) error {
-	if len(reads) <= maxAppendBytes {
-		h.loaded, h.loadChecked = reads, h.log.last()+1
-		return nil
+func (h *home) noteLoaded(reads kv.Changes) {
+	h.loaded, h.loadChecked = reads, h.log.last()+1
+	if len(reads) > maxAppendBytes {
+		h.loaded = nil
+		h.appendReads(reads)
+		h.loadChecked = h.log.last()
 	}
-	h.loaded = nil
-	err := h.ask(keysOf(reads))
-	h.loadChecked = h.log.last()
-	return err
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -117,7 +118,7 @@ func (g *Group) Outboxes(now time.Duration) (o Outboxes) {
 
 // sendOutbox sends each cell the applied messages that it has not confirmed.
 func (h *home) sendOutbox() (err error) {
-	if !h.open || h.dispute != nil {
+	if !h.open || h.disputed() {
 		return nil
 	}
 	h.endDrains()
@@ -151,12 +152,13 @@ func (h *home) sendOutbox() (err error) {
 		var body []byte
 		var read int
 		h.tx.begin(h.log.last() + 1)
+		h.tx.state, h.witness.unproven = &h.witness, false
 		body, read, err = h.machine.OutboxBatch(&h.tx, to, h.machineMark(h.applied).Position, maxRead)
-		readPending := h.tx.readPending
-		if reads := h.tx.end(); body != nil && err == nil {
-			addr, batch := h.nextBatch(to, route, body, retry)
-			err = h.sendBatch(addr, batch, h.toCheck(reads, read > 0), readPending)
+		h.tx.state = h.disk
+		if body != nil && err == nil {
+			h.sendBatch(h.nextBatch(to, route, body, retry))
 		}
+		h.tx.end()
 		if read == 0 {
 			return
 		}
@@ -170,25 +172,21 @@ func (h *home) sendOutbox() (err error) {
 	return err
 }
 
-// sendBatch sends a batch once the standby has agreed on what the machine loaded, and on some keys. If the batch
-// has read the changes of entries under way, it waits for their check too: they may have copied a wrong row.
-func (h *home) sendBatch(to msg.Addr, batch *msg.OutboxBatch, keys [][]byte, readPending bool) error {
+// sendBatch sends the batch that has just been read from tx. It waits until the standby has agreed on what the machine loaded, and on
+// the batch's reads if one is unproven. If it has read the changes of entries under way, it waits for their check too: they may have copied a wrong row.
+func (h *home) sendBatch(to msg.Addr, batch *msg.OutboxBatch) {
 	switch {
-	case len(keys) == 0 && !readPending && h.applied.Position >= h.loadChecked:
+	case !h.witness.unproven && !h.tx.readPending && h.applied.Position >= h.loadChecked:
 		h.host.Send(to, batch)
-		return nil
+		return
 	case h.unappliedBytes > maxSettlingBytes:
-		return nil // It is sent again, like one that was lost.
-	case len(keys) == 0 && h.log.last() < h.loadChecked:
-		h.begin()
-		h.appendEntry()
-		h.deferrable = 0
+		return // It is sent again, like one that was lost.
+	case h.witness.unproven:
+		h.appendReads(h.tx.reads)
+	case h.log.last() < h.loadChecked:
+		h.appendReads(nil)
 	}
-	err := h.ask(keys)
-	if err == nil {
-		h.hold(to, batch)
-	}
-	return err
+	h.hold(to, batch)
 }
 
 // nextBatch makes a body the batch under way to a cell.
@@ -239,7 +237,7 @@ func (h *home) receive(from msg.Addr, p *msg.OutboxBatch) {
 	}
 	h.markCut(p.Cut)
 	ack, err := h.machine.Receive(&h.tx, h.begin(), p.From, p.Body)
-	if err != nil {
+	if err := cmp.Or(h.tx.err, err); err != nil {
 		h.discard(err)
 		return
 	}

@@ -2,17 +2,23 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/kv"
 )
 
-// typicalChangesBytes fits the changes of most writes, and typicalReadsBytes their reads.
-const typicalChangesBytes, typicalReadsBytes = 224, 96
+// typicalChangesBytes fits the changes and the digest of most writes, and typicalReadsBytes their reads.
+const typicalChangesBytes, typicalReadsBytes = 256, 96
 
-// Once an entry's reads pass fewReadsBytes, it is worth an index to list no key twice.
-const fewReadsBytes = 16 << 10
+// Once an entry's reads pass fewReadsBytes, it is worth an index to find one.
+const fewReadsBytes = 2 << 10
+
+// A row that is replaced unread goes to the standby as a hash, if its value is longer than shortValueBytes.
+const shortValueBytes = 32
 
 // overlay is the kv.Tx of a home: the applied state under the changes of the
 // entries that are not yet applied. Writes to one account therefore follow each
@@ -20,50 +26,75 @@ const fewReadsBytes = 16 << 10
 // state, see none of them early.
 type overlay struct {
 	state   kv.Reader
+	schema  kv.Schema
 	pending pending
+	// digests are those after the entries that were loaded, and total is their sum after those that were made too.
+	digests *integrity.Digests
+	total   uint64
+
 	// The entry being made, if position is not zero, and what it has read from the state.
 	position       cell.Position
 	changes, reads kv.Changes
-	// listed has the keys of reads, once they are many.
-	listed map[string]bool
+	tally          integrity.Tally
+	// listed has reads by key, once they are many.
+	listed map[string][]byte
 	// readPending says that it has also read a change that is not yet applied.
 	readPending bool
+	// err is the first failure of a Put or a Delete. It ends the term.
+	err error
+}
+
+// newOverlay returns an overlay with no changes on the copy's applied state, which state reads.
+func (c *Copy) newOverlay(state kv.Reader) overlay {
+	return overlay{state: state, schema: c.schema, pending: pending{hash: c.hashKey}, digests: new(c.disk.Digests())}
 }
 
 // load takes the changes of entries that another home made, above position applied.
-func (o *overlay) load(entries []cell.Entry, applied cell.Position) error {
-	for i, e := range entries {
-		err := kv.Changes(e.Changes).Each(func(key, value []byte) {
-			o.pending.put(key, value, applied+cell.Position(i)+1)
-		})
-		if err != nil {
-			return err
-		}
+func (o *overlay) load(entries []cell.Entry, applied cell.Position) (err error) {
+	for i := 0; i < len(entries) && err == nil; i++ {
+		o.position = applied + cell.Position(i) + 1
+		err = o.digests.Apply(entries[i], (*loader)(o))
 	}
-	return nil
+	o.position, o.total = 0, o.digests.Total()
+	return err
 }
+
+// loader implements integrity.Rows.
+type loader overlay
+
+func (l *loader) Get(key []byte) ([]byte, error) {
+	if value, ok := l.pending.get(key); ok {
+		return value, nil
+	}
+	return l.state.Get(key)
+}
+
+func (l *loader) Change(key, value []byte, _ uint64) { l.pending.put(key, value, l.position) }
 
 func (o *overlay) begin(p cell.Position) {
 	o.position, o.changes, o.reads, o.listed, o.readPending = p, nil, nil, nil, false
+	o.tally.Reset()
 }
 
-// end closes the entry being made, and returns its reads.
-func (o *overlay) end() kv.Changes {
-	reads := o.reads
+// end closes the entry being made, and returns it.
+func (o *overlay) end() cell.Entry {
+	e := cell.Entry{Reads: o.reads}
+	if n := len(o.changes); n > 0 {
+		both := o.tally.AppendDigest(o.changes, o.total)
+		e.Changes, e.Digest, o.total = both[:n:n], both[n:], o.tally.Total(o.total)
+	}
 	o.begin(0)
-	return reads
+	return e
 }
 
 func (o *overlay) Get(key []byte) ([]byte, error) {
 	if value, ok := o.pending.get(key); ok {
 		o.readPending = true
 		return value, nil
+	} else if value, ok := o.listed[string(key)]; ok {
+		return value, nil
 	}
-	get := o.state.Get
-	if isScanKey(key) {
-		get = o.rescan
-	}
-	value, err := get(key)
+	value, err := o.state.Get(key)
 	if o.position != 0 {
 		o.noteRead(key, value)
 	}
@@ -74,20 +105,21 @@ func (o *overlay) noteRead(key, value []byte) {
 	if o.reads == nil {
 		o.reads = make(kv.Changes, 0, typicalReadsBytes)
 	}
-	if len(o.reads) > fewReadsBytes && o.listed == nil {
-		o.listed = map[string]bool{}
-		_ = o.reads.Each(func(key, _ []byte) { o.listed[string(key)] = true }) // A key that it misses is only listed again.
-	}
-	if o.listed[string(key)] {
-		return
-	}
-	if o.listed != nil {
-		o.listed[string(key)] = true
-	}
+	unlisted := len(o.reads)
 	o.reads = o.reads.Add(key, value)
+	if o.listed == nil && len(o.reads) > fewReadsBytes {
+		o.listed, unlisted = map[string][]byte{}, 0
+	}
+	for rest := o.reads[unlisted:]; o.listed != nil && len(rest) > 0; {
+		key, value, rest = rest.Cut()
+		if len(value) == 0 {
+			value = nil
+		}
+		o.listed[string(key)] = value
+	}
 }
 
-// Scan looks at every change, so it is for opening a Machine, not for a request.
+// Scan looks at every change, so it is not for the usual requests.
 func (o *overlay) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	if o.position == 0 {
 		return o.scan(from, to, visit)
@@ -130,13 +162,61 @@ func (o *overlay) scan(from, to []byte, visit func(key, value []byte) bool) erro
 }
 
 func (o *overlay) Put(key, value []byte) {
+	var old []byte
+	if table := tableOf(key); len(value) > 0 && o.schema.IsNumbered(table) {
+		old = o.recent(key)
+	} else {
+		old = o.replaced(key)
+	}
+	if len(old) > 0 && o.schema.IsAppendOnly(tableOf(key)) && !bytes.Equal(old, value) {
+		o.err = cmp.Or(o.err, fmt.Errorf("%w: it changed the row %q, whose table is append-only", ErrMachine, string(key)))
+	}
+	o.change(key, old, value)
+}
+
+func (o *overlay) Delete(key []byte) { o.Put(key, nil) }
+
+// recent returns a key's value if that has been put lately. It reads no disk.
+func (o *overlay) recent(key []byte) []byte {
+	value, found := o.pending.get(key)
+	if layers, ok := o.state.(kv.Layered); ok && !found && layers.GetNewer(key) != nil {
+		return o.replaced(key)
+	}
+	return value
+}
+
+// replaced returns the value that a change is about to replace. The digests will rest on that, so it counts as read.
+func (o *overlay) replaced(key []byte) []byte {
+	if value, ok := o.pending.get(key); ok {
+		return value
+	} else if value, ok := o.listed[string(key)]; ok {
+		return value
+	}
+	for rest := o.reads; o.listed == nil && len(rest) > 0; {
+		var read, value []byte
+		read, value, rest = rest.Cut()
+		if bytes.Equal(read, key) {
+			return value
+		}
+	}
+	value, err := o.state.Get(key)
+	o.err = cmp.Or(o.err, err)
+	if len(value) > shortValueBytes {
+		o.noteRead(slices.Concat(hashKeyPrefix, key), hashValue(key, value))
+	} else {
+		o.noteRead(key, value)
+	}
+	return value
+}
+
+// change adds a put or a delete to the entry.
+func (o *overlay) change(key, old, value []byte) {
 	if o.changes == nil {
 		o.changes = make(kv.Changes, 0, typicalChangesBytes)
 	}
+	o.tally.Change(key, old, value)
 	start := len(o.changes)
 	o.changes = o.changes.Add(key, value)
 	key, value, _ = o.changes[start:].Cut() // The caller may reuse its own.
 	o.pending.put(key, value, o.position)
 }
-
-func (o *overlay) Delete(key []byte) { o.Put(key, nil) }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -13,7 +14,7 @@ func TestOverlayScansTheEndOfTheLog(t *testing.T) {
 	for _, c := range []string{"a2", "c2", "d2", "e", "f", "i2", "z2"} {
 		changes = changes.Add([]byte(c[:1]), []byte(c[1:]))
 	}
-	o := overlay{state: state}
+	o := overlay{state: state, digests: &integrity.Digests{}}
 	if err := o.load([]cell.Entry{{Changes: changes}}, 0); err != nil {
 		t.Fatal(err)
 	}

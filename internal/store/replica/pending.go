@@ -108,6 +108,3 @@ func (p *pending) dropNewest(position cell.Position) {
 		*p.head(c.key), *c = c.older, change{}
 	}
 }
-
-// newOverlay returns an overlay with no changes on the copy's state.
-func (c *Copy) newOverlay() overlay { return overlay{state: c.disk, pending: pending{hash: c.hashKey}} }

@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 )
 
 func TestPendingAgreesWithAMap(t *testing.T) {
@@ -52,9 +53,9 @@ func TestKeysThatAreMadeToCollideAreSpread(t *testing.T) {
 			keys = append(keys, key)
 		}
 	}
-	c, seed := new(Copy), maphash.MakeSeed()
+	c, seed := &Copy{disk: emptyDisk{}}, maphash.MakeSeed()
 	(&Group{all: []*Copy{c}}).HashKeysWith(func(key []byte) uint64 { return maphash.Bytes(seed, key) })
-	p := c.newOverlay().pending
+	p := c.newOverlay(nil).pending
 	for position := range cell.Position(2) { // In between, the ring is given up.
 		buckets := map[*uint64]bool{}
 		for _, key := range keys {
@@ -69,3 +70,7 @@ func TestKeysThatAreMadeToCollideAreSpread(t *testing.T) {
 		p.dropThrough(position)
 	}
 }
+
+type emptyDisk struct{ Disk }
+
+func (emptyDisk) Digests() integrity.Digests { return integrity.Digests{} }

@@ -37,9 +37,6 @@ type Saved struct {
 // Snapshot is another copy's applied state, fetched whole and ready to install.
 type Snapshot interface {
 	Applied() cell.Mark
-	// Lineage ends with the store that it came from. It is nil for a difference, which
-	// is checked against the changes in the log, and so brings none of that store's errors.
-	Lineage() cell.Lineage
 }
 
 // Disk is one copy's share of its store's disk. The methods that return a
@@ -49,6 +46,7 @@ type Snapshot interface {
 type Disk interface {
 	// Reader reads the applied state.
 	kv.Reader
+	Audited
 	// Sound reports whether the cause of every error has gone, and no crash can undo
 	// what was applied from entries that a Reset has dropped.
 	Sound() bool
@@ -72,7 +70,8 @@ type Disk interface {
 	// far. The latest limit holds, and before the first it is zero.
 	Trim(limit cell.Position) cell.Position
 	// Install replaces the state, durably and as one step. It leaves the log.
-	// An error says that the snapshot could not be used, and nothing about the copy.
+	// An error says that the snapshot could not be used, and nothing about the copy. It wraps
+	// integrity.ErrWrong if the snapshot has failed its audit.
 	Install(s Snapshot) error
 	// Erase drops the state and the log, and keeps the rest. If aside is
 	// true the state is kept where an operator can find it. A crash may leave
@@ -89,7 +88,7 @@ type Audited interface {
 	// Prove is like Get. proven says that the answer, be it a row or none, has been checked against
 	// digests in memory that add up to the log's, and so is not stale.
 	Prove(key []byte) (value []byte, proven bool, err error)
-	// Reread is like Get, but reads the rows that an Audit does, and trusts no filter.
+	// Reread is like Get, but reads the rows that an Audit does, and trusts no filter. It fails if Get would give something else.
 	Reread(key []byte) ([]byte, error)
 	// Audit begins at once to add up the rows of the tables from first through last, and to compare the sums
 	// with their digests. It does not wait.

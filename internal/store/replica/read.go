@@ -42,31 +42,47 @@ func (h *home) query(from msg.Addr, r *msg.Request) {
 		h.await(from, *r)
 		return
 	}
-	var state kv.Reader = h.disk
-	var w *witness
-	if h.mustVouch() {
-		h.sweep.ahead.settle(h.applied.Position)
-		w = &witness{home: h}
-		state = w
+	h.witness.unproven = false
+	result, err := h.machine.Query(&h.witness, r.Body)
+	if h.witness.unproven && (err == nil || errors.Is(err, ErrMachine)) {
+		h.queryInLog(from, r)
+	} else if h.succeeded(from, r, result, err) {
+		h.release(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result})
 	}
-	result, err := h.machine.Query(state, r.Body)
-	if err != nil {
-		h.fail(from, r.ID, msg.Unavailable)
-		if !errors.Is(err, ErrMachine) { // a query spoils nothing
-			h.discard(err)
-		}
+}
+
+// queryInLog runs a query again as if it were a write, so that its answer waits for the standby to check what it has read.
+func (h *home) queryInLog(from msg.Addr, r *msg.Request) {
+	if status := h.admit(); status != msg.Done {
+		h.fail(from, r.ID, status)
 		return
 	}
-	if len(result) > cellgate.MaxEntryBytes {
+	h.begin()
+	result, err := h.machine.Query(&h.tx, r.Body)
+	if reads := h.tx.end().Reads; err == nil || errors.Is(err, ErrMachine) { // A wrong row may be what it could not use.
+		h.appendReads(reads)
+	}
+	if h.succeeded(from, r, result, err) {
+		h.waiters = append(h.waiters, waiter{position: h.log.last(), to: from, answer: &msg.Reply{ID: r.ID, Cell: h.id, Body: result}, read: true})
+	}
+}
+
+// succeeded reports whether a query has a result to send. If not, it has been refused.
+func (h *home) succeeded(from msg.Addr, r *msg.Request, result []byte, err error) bool {
+	switch {
+	case err == nil && len(result) <= cellgate.MaxEntryBytes:
+		return true
+	case err == nil:
 		h.refuseTooLarge(from, r.ID)
-		return
+		return false
 	}
-	reply := &msg.Reply{ID: r.ID, Cell: h.id, Body: result}
-	if w != nil && len(w.keys) > 0 {
-		h.vouch(from, reply, w)
-		return
+	h.fail(from, r.ID, msg.Unavailable)
+	if errors.Is(err, kv.ErrMissing) {
+		h.takePrecaution()
+	} else if !errors.Is(err, ErrMachine) { // A query spoils nothing.
+		h.discard(err)
 	}
-	h.release(from, reply)
+	return false
 }
 
 // confirmed takes the standby's answer to a probe.

@@ -31,7 +31,7 @@ func (c *Copy) report() {
 		Cell: c.id, Epoch: c.record.Epoch, Boot: c.self.Boot,
 		Beneath: beneath, Last: c.log.mark(max(c.log.durable, beneath.Position)), Applied: c.applied, Complete: c.complete(),
 		Marked: c.reported.marked, LeaseOver: c.reported.leaseOver, Unreached: c.unreached, Unsound: c.unsound, Halted: c.halted,
-		StoodDown: c.stoodDown, Origin: c.origin, Seeking: c.reported.seeking, Disputant: c.disputant(),
+		StoodDown: c.stoodDown, Origin: c.origin, Seeking: c.reported.seeking, Unconfirmed: c.unconfirmed(),
 	}
 	if marker, ok := c.marker(); ok {
 		r.Last = marker

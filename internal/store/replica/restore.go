@@ -60,7 +60,7 @@ func (h *home) restore(from msg.Addr, r *msg.Restore) {
 	h.begin()
 	if value := next.encode(); !bytes.Equal(value, h.meta.encode()) {
 		h.tx.Put(metaKey, value)
-		_ = changes.Each(h.tx.Put) // restoreStep has read them.
+		h.restoreRows(changes, r.Step == msg.RestoreLoad && r.Loaded == 0)
 	}
 	h.appendEntry()
 	h.deferrable = 0
@@ -75,6 +75,22 @@ func (h *home) restore(from msg.Addr, r *msg.Restore) {
 	if err := h.startMachine(); err != nil {
 		h.discard(err)
 	}
+}
+
+// restoreRows makes a step's changes, which may replace the rows of any table. first says that the cell is empty.
+// A snapshot's rows come in order, so most need no lookup to tell that they replace none.
+func (h *home) restoreRows(changes kv.Changes, first bool) {
+	if first {
+		h.highestRestored = []byte{}
+	}
+	_ = changes.Each(func(key, value []byte) { // restoreStep has read them.
+		if h.highestRestored != nil && bytes.Compare(key, h.highestRestored) > 0 {
+			h.highestRestored = append(h.highestRestored[:0], key...)
+			h.tx.change(key, nil, value)
+		} else {
+			h.tx.change(key, h.tx.replaced(key), value)
+		}
+	})
 }
 
 // restoreStep works out what a step does.

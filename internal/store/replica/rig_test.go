@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
@@ -151,7 +152,7 @@ func (s *store) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { retur
 
 func (s *store) Damaged(_ cell.ID, cause error) {
 	verb := "discards"
-	if errors.Is(cause, replica.ErrMachine) || errors.Is(cause, memdisk.ErrDamaged) {
+	if errors.Is(cause, replica.ErrMachine) || errors.Is(cause, memdisk.ErrDamaged) || errors.Is(cause, integrity.ErrWrong) && !errors.Is(cause, replica.ErrOverruled) {
 		verb = "stands down, and keeps"
 	}
 	fmt.Fprintf(&s.out, "%s %s its copy: %v\n", s.name, verb, cause)
@@ -164,9 +165,17 @@ func (s *store) NewBoot(cell.ID) cell.BootID {
 
 // appender is a machine with one value, to which each write adds its text. So
 // every answer shows the whole history that it rests on. It fails on "poison".
+// The write KEY:VALUE puts a row unread, and KEY! only reads one.
 type appender struct{ replica.Machine }
 
 func (appender) Execute(tx kv.Tx, _ replica.Stamp, command []byte) ([]byte, error) {
+	if key, value, ok := bytes.Cut(command, []byte(":")); ok {
+		tx.Put(key, value)
+		return nil, nil
+	} else if key, ok := bytes.CutSuffix(command, []byte("!")); ok {
+		value, err := tx.Get(key)
+		return bytes.Clone(value), err
+	}
 	value, err := tx.Get([]byte("k"))
 	value = []byte(string(value) + string(command))
 	tx.Put([]byte("k"), value)
@@ -185,7 +194,7 @@ func (appender) Query(state kv.Reader, query []byte) ([]byte, error) {
 		if layers, ok := state.(kv.Layered); ok && query[i] == '+' {
 			scan = layers.ScanOlder
 		}
-		err := scan(query[:i], []byte("k"), func(_, value []byte) bool {
+		err := scan(query[:i], []byte{query[0] + 1}, func(_, value []byte) bool {
 			values = append(values, value...)
 			return fmt.Sprint(len(values)) != string(query[i+1:])
 		})
@@ -193,6 +202,12 @@ func (appender) Query(state kv.Reader, query []byte) ([]byte, error) {
 	}
 	if key, ok := bytes.CutSuffix(query, []byte("?")); ok {
 		return state.Get(key)
+	}
+	if key, ok := bytes.CutSuffix(query, []byte("!")); ok { // A row that must exist.
+		if value, err := state.Get(key); value != nil || err != nil {
+			return value, err
+		}
+		return nil, errors.Join(replica.ErrMachine, kv.ErrMissing)
 	}
 	return state.Get([]byte("k"))
 }

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -110,6 +112,8 @@ func (s *sender) send(budget int) (left int) {
 func (s *sender) end() cell.Position {
 	if s.part == asSpare {
 		return s.log.passed()
+	} else if s.cannotCheck {
+		return s.checkedThrough()
 	}
 	return s.log.last()
 }
@@ -133,9 +137,8 @@ func (s *sender) emit(entries []cell.Entry) (bytes int) {
 		record := s.record
 		m.Record = &record
 	}
-	if s.home != nil && s.home.dispute != nil {
-		m.Dispute, m.Upheld = &s.home.dispute.home, s.home.dispute.upheld
-	}
+	m.Checked = s.checkedThrough()
+	m.Upheld = s.home != nil && s == s.home.standby && s.home.dispute != nil && s.home.dispute.upheld
 	if s.part == asStandby {
 		m.Lease, s.restUntil = min(MaxLease, s.roundTrip+pulseInterval+leaseSlack), 0
 	}
@@ -143,9 +146,6 @@ func (s *sender) emit(entries []cell.Entry) (bytes int) {
 		m.Lease, s.restUntil = long, s.now.Truncate(idleProbeInterval)+idleProbeInterval
 	}
 	s.next += cell.Position(len(entries))
-	if s.part == asStandby {
-		m.Sweep = s.home.sweep.send(s.next - 1)
-	}
 	m.Final = s.part == asNextHome && s.next > s.log.last()
 	bytes = sizeOf(entries)
 	if bytes > 0 {
@@ -185,6 +185,22 @@ func (s *sender) acked(m *msg.Ack) {
 	if m.Rejected != nil && m.Seq > s.rewound {
 		s.rewind(*m.Rejected)
 	}
+}
+
+// checkSent takes a follower's word that an entry has failed its checksum. If this copy's passes, it is only sent again.
+func (c *Copy) checkSent(p cell.Position) error {
+	if p <= c.log.span.Beneath.Position || p > c.log.last() {
+		return nil
+	}
+	entries, err := c.log.read(p, p, 1)
+	if err != nil {
+		return nil // Sending it again meets the error again.
+	}
+	err = integrity.CheckEntry(entries[0])
+	if err != nil && p <= c.log.passed() {
+		return fmt.Errorf("%w: %w", ErrLogLost, err)
+	}
+	return err
 }
 
 // rewind chooses where to go on from, given the follower's log.

@@ -15,8 +15,7 @@ type debt struct {
 // feedSpare sends the spare what this pulse allows.
 func (h *home) feedSpare() {
 	s := h.spare
-	// A disputed cell is closed until its spare has caught up and voted.
-	if h.now >= s.debt.until || h.dispute != nil {
+	if h.now >= s.debt.until {
 		s.debt.bytes = 0
 	}
 	next := s.next

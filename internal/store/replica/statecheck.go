@@ -50,7 +50,7 @@ func (g *Group) CheckState(now time.Duration, id cell.ID, s StateCheck, to []byt
 	case s.term != 0 && (h == nil || h.term != s.term):
 		return s, ErrTermOver
 	case bytes.Compare(s.next, to) >= 0:
-	case h == nil || !h.mayCompare(now) || !h.record.State.Active() || h.admit() != msg.Done:
+	case h == nil || !h.open || h.saving != 0 || h.disputed() || h.meta.Closed || !h.standby.view(now, h.commit).Current || !h.record.State.Active() || h.admit() != msg.Done:
 		return s, ErrCannotCheck
 	case s.term == 0:
 		return StateCheck{term: h.term, next: firstAppKey}, nil

@@ -74,7 +74,7 @@ type dueTimer struct {
 
 // fireTimers fires some of the timers that are due, each in an entry of its own.
 func (h *home) fireTimers() {
-	if h.timers.machine == nil || h.now < h.timers.lookAt || !h.open || h.dispute != nil || h.admit() != msg.Done {
+	if h.timers.machine == nil || h.now < h.timers.lookAt || !h.open || h.disputed() || h.admit() != msg.Done {
 		return
 	}
 	due, err := h.findDueTimers()
@@ -98,6 +98,7 @@ func (h *home) findDueTimers() (due []dueTimer, _ error) {
 		return nil, err
 	}
 	next := age + timer.RecordEvery
+	h.begin() // The standby checks the scan, or a timer that this copy has lost would be passed over for good.
 	err = timer.Scan(&h.tx, clock.Next, next, func(at time.Duration, name []byte) bool {
 		next = min(next, at)
 		if at <= age {
@@ -108,7 +109,6 @@ func (h *home) findDueTimers() (due []dueTimer, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	h.begin()
 	if err := timer.Advance(&h.tx, age, next); err != nil {
 		return nil, err
 	}

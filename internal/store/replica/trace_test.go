@@ -21,7 +21,7 @@ import (
 //	tell STORE...                        hand the newest record to stores
 //	write STORE TEXT [epoch=N] | read STORE [TEXT] [epoch=N]
 //	run DURATION | report STORE...
-//	cut | heal | stall | unstall | crash | wipe | damage | recover | falsify | trickle | trim | fetch STORE
+//	cut | heal | stall | unstall | crash | wipe | damage | recover | falsify | unload | trickle | trim | fetch STORE
 //	detain | release STORE               hold back what it has in flight, and deliver that
 //
 // Regenerate with -rewrite, and read the diff.
@@ -83,6 +83,10 @@ func (s *script) play(t *testing.T, lines string) string {
 
 func (s *script) move(st step) {
 	r := &s.record
+	if st.words[0] == "open" && !s.stores[r.Plan.Home.Store-cell.FirstStore].report.Marked {
+		fmt.Fprintln(&s.out, "open: the next home has no marker")
+		return
+	}
 	r.Epoch++
 	r.Base = cell.Position(st.number("base", uint64(r.Base)))
 	switch st.words[0] {
@@ -129,20 +133,26 @@ func (s *script) act(t *testing.T, verb string, st *store) {
 	case "release":
 		st.release()
 	case "crash":
-		st.boot(st.disk.Image())
+		image := st.disk.Image()
+		image.Copy(theCell).Unloaded, image.Copy(theCell).AuditPolls = disk.Unloaded, disk.AuditPolls
+		st.boot(image)
 	case "wipe":
 		st.boot(&memdisk.Disk{})
 	case "damage", "recover":
 		disk.Damaged = verb == "damage"
 	case "falsify":
 		disk.State().Put([]byte("k"), []byte(strings.ToUpper(st.name)))
+	case "unload":
+		disk.Unloaded = true
 	case "trickle":
 		disk.Trickle = true
 	case "trim":
 		disk.Flush()
 		disk.Compact()
 	case "fetch":
-		st.group.Install(s.now, theCell, s.stores[st.source-cell.FirstStore].disk.Copy(theCell).SnapshotFrom(st.source))
+		if st.source != 0 {
+			st.group.Install(s.now, theCell, s.stores[st.source-cell.FirstStore].disk.Copy(theCell).Snapshot())
+		}
 	case "report":
 		s.describe(st)
 	default:

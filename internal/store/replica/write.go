@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/kv"
@@ -29,7 +31,7 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 		tx = inquiry
 	}
 	result, err := h.machine.Execute(tx, h.begin(), r.Body)
-	if err != nil {
+	if err := cmp.Or(h.tx.err, err); err != nil {
 		h.fail(from, r.ID, msg.Unavailable)
 		h.discard(err)
 		return
@@ -69,14 +71,35 @@ func (h *home) begin() Stamp {
 	return Stamp{Mark: h.machineMark(at), UnixMicro: h.host.UnixMicro(), Age: h.age()}
 }
 
+// appendEntry ends the entry being made, and adds it to the log. If one of its changes has failed, the term ends instead.
 func (h *home) appendEntry() {
-	entry := []cell.Entry{{Epoch: h.record.Epoch, Changes: h.tx.changes, Reads: h.tx.reads}}
-	if h.loaded != nil {
-		entry[0].Reads, h.loaded = append(h.loaded, h.tx.reads...), nil
+	if h.tx.err == nil {
+		h.append(h.tx.end())
+	} else if h.home == h {
+		h.discard(h.tx.err)
 	}
-	h.log.hold(entry...)
-	h.unappliedBytes += sizeOf(entry)
-	h.tx.begin(0)
+}
+
+func (h *home) append(e cell.Entry) {
+	e.Epoch = h.record.Epoch
+	if h.loaded != nil {
+		e.Reads, h.loaded = append(h.loaded, e.Reads...), nil
+	}
+	h.log.hold(e)
+	h.unappliedBytes += sizeOf([]cell.Entry{e})
+}
+
+// appendReads appends at least one entry that changes nothing. They commit only if the standby agrees on the reads.
+func (h *home) appendReads(reads kv.Changes) {
+	for more := true; more; more = len(reads) > 0 {
+		rest := reads
+		for len(rest) > 0 && len(reads)-len(rest) < maxAppendBytes {
+			_, _, rest = rest.Cut()
+		}
+		h.append(cell.Entry{Reads: reads[:len(reads)-len(rest)]})
+		reads = rest
+	}
+	h.deferrable = 0
 }
 
 // hold keeps an answer until the last entry is applied.
@@ -90,6 +113,7 @@ func (h *home) answer(entries []cell.Entry) {
 		return
 	}
 	h.tx.pending.dropThrough(h.applied.Position)
+	h.own.ahead.pending.dropThrough(h.applied.Position)
 	h.unappliedBytes -= sizeOf(entries)
 	h.log.pinned = h.applied.Position + 1
 	h.awaited.noteApplied(entries)

@@ -5,22 +5,25 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
-// afterFalsifying has store a, the home, take one write and then go wrong. It plays the steps of
-// a trace, with semicolons between them, and fails if an answer or a sound copy shows the wrong value.
+// afterFalsifying has store a, the home, take one write and then go wrong under a good checksum. It plays the steps of a trace,
+// with and without the hot state in memory, and fails if an answer or another copy shows the wrong value, or the standby stands down.
 func afterFalsifying(t *testing.T, steps string) {
 	t.Helper()
-	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
-	play := func(steps string) string { return s.play(t, strings.ReplaceAll(steps, "; ", "\n")) }
-	play("isolate; plan a a b; tell a b; run 50ms; open; serve spare=c; tell a b c d; run 200ms; write a x; run 300ms; falsify a")
-	out := play(steps)
-	if strings.Contains(out, "done A") || strings.Contains(out, `state "A`) || strings.Contains(out, "b discards") {
-		t.Fatalf("the wrong state has won:\n%s", out)
-	}
-	if !strings.Contains(out, ": ") {
-		t.Fatal("the steps show nothing")
+	for _, first := range []string{"", "unload a b c d; "} {
+		for _, auditPolls := range []int{0, 1000} {
+			s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
+			s.named("a").copy().AuditPolls = auditPolls
+			s.do(t, first+"isolate; plan a a b; tell a b; run 50ms; open; serve spare=c; tell a b c d; run 200ms; write a x; run 300ms; falsify a")
+			out := s.do(t, steps)
+			if strings.Contains(out, "done A") || strings.Contains(out, `state "A`) || strings.Contains(out, "b discards") || strings.Contains(out, "b stands down") {
+				t.Fatalf("after %q, the wrong state has won:\n%s", first, out)
+			}
+			if !strings.Contains(out, ": ") {
+				t.Fatal("the steps show nothing")
+			}
+		}
 	}
 }
 
@@ -32,7 +35,7 @@ func TestAWriteInDoubtAtASealIsNotCommittedUnchecked(t *testing.T) {
 
 const clonedSpare = "trim a; run 100ms; wipe c; run 500ms; fetch c; run 500ms; "
 
-func TestASpareCopiedFromTheHomeDoesNotVoteForIt(t *testing.T) {
+func TestASpareCopiedFromTheHomeDoesNotHelpItWin(t *testing.T) {
 	afterFalsifying(t, clonedSpare+"write a y; run 2s; report b")
 }
 
@@ -46,35 +49,35 @@ func TestADisputeOutlastsARestartOfBoth(t *testing.T) {
 	afterFalsifying(t, dispute+"crash a b; isolate base=2; plan a a b; tell a b; run 600ms; open spare=c; tell a b; run 200ms; read a; run 2s")
 }
 
-func TestARestartedCloneDoesNotVoteForTheHome(t *testing.T) {
+func TestARestartedCloneDoesNotHelpTheHomeWin(t *testing.T) {
 	afterFalsifying(t, clonedSpare+"crash c; run 500ms; write a y; run 2s; report b")
 }
 
-// The refused entry is in the spare's log too, which is the latest once the home has been outvoted.
+// The refused entry is in the spare's log too, which is the latest once the home has stood down.
 func TestARefusedEntryIsNotCommittedFromTheSparesLog(t *testing.T) {
 	afterFalsifying(t, "write a y; run 500ms; crash b c; isolate base=2; plan c c b; tell b c; run 600ms; open; tell b c; run 500ms; report b c")
 }
 
 // A planned move copies the home's state, and may leave the original as the spare.
-func TestASpareDoesNotVoteForAHomeThatWasCopiedFromIt(t *testing.T) {
+func TestAHomeThatWasCopiedFromAWrongOneDoesNotWin(t *testing.T) {
 	afterFalsifying(t, cloneLeads+"open spare=a; tell a b c; run 500ms; write c y; run 2s; report b")
 }
 
-// cloneLeads has c copy the home's state, and be the next home. The standby is away meanwhile, or the sweep would intervene.
+// cloneLeads has c copy the home's state, and be the next home. The standby is away meanwhile.
 const cloneLeads = "cut b; " + clonedSpare + "heal b; isolate base=2; plan a c b; tell a b c; run 600ms; "
 
-func TestACopyOfACopyDoesNotVoteForTheOriginal(t *testing.T) {
+func TestACopyOfACopyDoesNotHelpTheOriginalWin(t *testing.T) {
 	const second = "cut b; open spare=d; tell a b c d; run 500ms; fetch d; run 500ms; heal b; "
 	const back = "isolate base=2; plan c a b; tell a b c d; run 600ms; open spare=d; tell a b c d; run 500ms; "
 	afterFalsifying(t, cloneLeads+second+back+"write a y; run 2s; report b")
 }
 
 // The home's state was sound when the spare copied it, and the standby's is a later copy of the same.
-func TestACloneMayVoteAgainstItsOriginal(t *testing.T) {
+func TestAWrongHomeStandsDownAmongItsClones(t *testing.T) {
 	const laterStandby = "write a y; run 300ms; isolate base=3; plan a a d; tell a b c d; run 600ms; open spare=c; tell a b c d; run 300ms; fetch d; run 500ms; "
 	out := idleCell(t).play(t, strings.ReplaceAll(clonedSpare+laterStandby+"falsify a; write a z; run 1s", "; ", "\n"))
-	if !strings.Contains(out, "a discards its copy") {
-		t.Fatalf("the home was not outvoted:\n%s", out)
+	if !strings.Contains(out, "a stands down") {
+		t.Fatalf("the home did not stand down:\n%s", out)
 	}
 }
 
@@ -100,21 +103,18 @@ func TestAWrongStateIsNotRead(t *testing.T) {
 	afterFalsifying(t, "run 1m; read a; run 200ms")
 }
 
-// A state that has just come from the disk, or from another store, is not read before the standby has agreed.
-func TestAWrongStateIsNotReadBeforeItsFirstSweep(t *testing.T) {
+// A state that has just come from the disk, or from another store, is not read before it has been checked.
+func TestAWrongStateIsNotReadAfterALoad(t *testing.T) {
 	const reads = "read S; run 10ms; read S; run 10ms; write S y; read S; run 10ms; read S; run 1s"
 	afterFalsifying(t, "trim a; crash a; isolate base=2; plan b a b; tell a b; run 600ms; open spare=c; tell a b c; "+strings.ReplaceAll(reads, "S", "a"))
 	afterFalsifying(t, cloneLeads+"open; tell b c; "+strings.ReplaceAll(reads, "S", "c"))
 }
 
-func TestAStateThatGoesWrongInServiceIsNotReadBeforeTheNextSweep(t *testing.T) {
-	if knownbug.Shows(t, "the wrong state has won") {
-		return
-	}
+func TestAStateThatGoesWrongInServiceIsNotRead(t *testing.T) {
 	afterFalsifying(t, "read a; run 200ms")
 }
 
-// writeBesideNewStandby loses the standby before the sweep has come, and puts a store in its place.
+// writeBesideNewStandby loses the standby, and puts a store in its place.
 func writeBesideNewStandby(t *testing.T, standby, meanwhile string) {
 	const replace = "cut b; trim a; run 100ms; isolate base=2; plan a a S; tell a c d; run 600ms; open; tell a c d; run 100ms; "
 	afterFalsifying(t, strings.ReplaceAll(replace+meanwhile+"write a y; run 1s; report S", "S", standby))
@@ -127,9 +127,6 @@ func TestANewStandbyWithItsOwnStateRefusesAWrongWrite(t *testing.T) {
 func TestANewStandbyWithNoStateOfItsOwnRefusesAWrongWrite(t *testing.T) {
 	for name, meanwhile := range map[string]string{"filling": "", "copied from the home": "fetch d; run 500ms; "} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.Shows(t, "the wrong state has won") {
-				return
-			}
 			writeBesideNewStandby(t, "d", meanwhile)
 		})
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/codec"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
@@ -24,22 +23,8 @@ const (
 	doubtsVersion = 1
 )
 
-func codeDoubts(c *codec.Coder, d *replica.Doubts) {
-	codec.Bytes(c, &d.Suspect)
-	cell.CodeMark(c, &d.Refused)
-	cell.CodeLineage(c, &d.Lineage)
-}
-
 func (c *Copy) doubtsPath() string {
 	return c.engine.opts.FS.PathJoin(c.engine.dir, fmt.Sprintf(doubtsPattern, c.id))
-}
-
-// Lineage returns that of a cell's state.
-func (e *Engine) Lineage(id cell.ID) cell.Lineage {
-	c := &e.copies[id]
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.doubts.Lineage
 }
 
 // SaveDoubts implements replica.Disk. It waits for the sync of a file and of a folder.
@@ -55,7 +40,7 @@ func (c *Copy) SaveDoubts(d replica.Doubts) {
 
 func (c *Copy) writeDoubts(d replica.Doubts) error {
 	w := codec.Writer([]byte{doubtsVersion})
-	codeDoubts(&w, &d)
+	codec.Bytes(&w, &d.Suspect)
 	disk, next := c.engine.opts.FS, c.doubtsPath()+".new"
 	file, err := disk.Create(next, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -84,13 +69,13 @@ func (c *Copy) loadDoubts() error {
 		return files.Unreadable(err)
 	}
 	if len(data) <= crc32.Size || binary.LittleEndian.Uint32(data) != crc32.ChecksumIEEE(data[crc32.Size:]) {
-		c.engine.opts.Log.Error("a copy's disputes and lineage are damaged, and are forgotten", "file", c.doubtsPath())
+		c.engine.opts.Log.Error("a copy's doubts are damaged, and are forgotten", "file", c.doubtsPath())
 		return nil
 	}
 	if v := data[crc32.Size]; v != doubtsVersion {
 		return fmt.Errorf("it has format version %d, and this program reads version %d", v, doubtsVersion)
 	}
-	r := codec.Reader(data[crc32.Size+1:])
-	codeDoubts(&r, &c.doubts)
+	r := codec.WireReader(data[crc32.Size+1:]) // It passes over the further fields that earlier releases wrote.
+	codec.Bytes(&r, &c.doubts.Suspect)
 	return r.Done()
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 )
 
@@ -14,7 +13,7 @@ func TestDoubtsOutlastAPowerLoss(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	e := open(t, Options{FS: fs})
 	defer e.Close()
-	want := replica.Doubts{Suspect: []byte("alice"), Refused: cell.Mark{Epoch: 7, Position: 90}, Lineage: cell.Lineage{{Store: cell.FirstStore, Through: 12}}}
+	want := replica.Doubts{Suspect: []byte("alice")}
 	c, _ := e.Copy(3)
 	c.SaveDoubts(replica.Doubts{Suspect: []byte("bob")})
 	c.SaveDoubts(want)

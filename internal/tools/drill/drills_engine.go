@@ -11,10 +11,11 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/verify"
-	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
@@ -45,7 +46,7 @@ var engineDrills = []Drill{
 		},
 	},
 	{
-		Name: "wrong-state", Set: CI, Summary: "a store's state is wrong under good checksums: its cells close unasked, none answers from it, and the spares outvote it",
+		Name: "wrong-state", Set: CI, Summary: "a store's state is wrong under good checksums: it finds that out unasked, and none answers from it",
 		script: func(r *run) {
 			all := everyCell(r.node(gateway("a")))
 			r.insist(all, r.deposit)
@@ -64,13 +65,9 @@ var engineDrills = []Drill{
 
 			// As a spare, a takes b's place in these pairs. No request touches the missing accounts meanwhile.
 			r.kill(store("b"))
-			undecided := slices.DeleteFunc(paired, func(c admin.Cell) bool { return c.Spare != "b" })
-			r.demand(len(undecided) > 0, "b is the spare of none of those cells")
-			r.awaitStatus(patience, "the cells whose spare is away to say why they are closed, and the rest to serve", eachCell(func(c admin.Cell) bool {
-				if c.Closed {
-					return c.Wait == failover.WaitDisputed && c.Spare == "b"
-				}
-				return c.State == cell.Serving && !slices.ContainsFunc(undecided, func(u admin.Cell) bool { return u.Cell == c.Cell })
+			r.demand(slices.ContainsFunc(paired, func(c admin.Cell) bool { return c.Spare == "b" }), "b is the spare of none of those cells")
+			r.awaitStatus(patience, "every cell to serve, even those whose third copy is away", eachCell(func(c admin.Cell) bool {
+				return !c.Closed && c.State == cell.Serving
 			}))
 			noneLacksItsAccount(r.read)
 			noneLacksItsAccount(r.deposit)
@@ -85,7 +82,7 @@ var engineDrills = []Drill{
 			})
 			r.changedAt = 0 // Failback has no promised time.
 			r.resumes()
-			r.logs(store("a"), "differs from that of both other copies")
+			r.logs(store("a"), integrity.ErrWrong.Error())
 			r.verifiesSound()
 		},
 	},
@@ -131,9 +128,8 @@ func (r *run) forgetCanaries(name string, cells []admin.Cell) {
 			return err
 		}
 		for _, c := range cells {
-			disk, saved := engine.Copy(c.Cell)
 			key := append([]byte{wallet.AccessHints.Resident[0]}, canaries()[c.Cell]...)
-			err = errors.Join(err, disk.Apply([]cell.Entry{{Changes: kv.Changes{}.Add(key, nil)}}, saved.Applied))
+			err = errors.Join(err, engine.States().Current(c.Cell).Plant(state.WrongRow{Key: key, OnDisk: true}))
 		}
 		engine.Flush()
 		return errors.Join(err, engine.Close())

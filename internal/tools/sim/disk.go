@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 )
@@ -15,6 +16,7 @@ type drive struct {
 	engine *engineHost
 	// falsified says that a state on the disk has been changed behind its copy's back.
 	falsified bool
+	unseen    []unseenRow
 	// backups are earlier images of the disk.
 	backups []*memdisk.Disk
 	// syncSince is when the fsync began, or zero if there is none.
@@ -102,6 +104,8 @@ type copyDisk struct {
 	// record and span are as the copy has them, with the writes under way.
 	record cell.Record
 	span   cell.Span
+	// auditedIn has the term in which each table's last audit began.
+	auditedIn [integrity.LastTable + 1]cell.Epoch
 
 	// fetching is the store that a snapshot is coming from.
 	fetching   cell.NodeID

@@ -35,9 +35,11 @@ func (w *world) mayLose(s *storeHost, histories ...*history) bool {
 		lost := func(p cell.Proc) bool {
 			return p.Store == x.store.ID && p.Boot <= x.boot && (x.stoodDown == 0 || r.Marker.Epoch <= x.stoodDown)
 		}
-		return r.State != cell.Serving || lost(r.Home) || lost(r.Standby) || x.store.disk.Copy(h.id).Damaged
+		return r.State != cell.Serving || lost(r.Home) || lost(r.Standby) || x.store.isBad(x.store.disk.Copy(h.id))
 	})
 }
+
+func (s *storeHost) isBad(c *memdisk.Copy) bool { return c.Damaged || s.falsified && c.Spoilt() }
 
 // storeNear returns the node as a store, or else a store at its site.
 func (w *world) storeNear(n *node) *storeHost {
@@ -51,7 +53,7 @@ func (w *world) takeBackups() {
 	w.repeat(time.Second, func() bool {
 		s, m := w.storeNear(w.anyVictim()), pick(w, w.members...)
 		image := s.disk.Image()
-		if !slices.ContainsFunc(w.histories, func(h *history) bool { return image.Copy(h.id).Damaged }) {
+		if !slices.ContainsFunc(w.histories, func(h *history) bool { return s.isBad(image.Copy(h.id)) }) {
 			s.backups = append(s.backups, image)
 		}
 		m.backups = append(m.backups, slices.Clone(m.disk))

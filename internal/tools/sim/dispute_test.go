@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/wallet"
 )
@@ -13,7 +12,7 @@ import (
 // One of a pair loses a deposit from its state, with no error to show for it. The
 // books fail the run if a write made from that state is ever applied, and the
 // store's host if any other copy is discarded.
-func TestAWrongStateIsOutvoted(t *testing.T) {
+func TestAWrongStateIsFoundOut(t *testing.T) {
 	long.Test(t)
 	for seed := range uint64(16) {
 		homeIsWrong, spareIsAway, standbyRestarts := seed&1 == 0, seed&2 != 0, seed&4 != 0
@@ -21,7 +20,7 @@ func TestAWrongStateIsOutvoted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			result := run(seed, Trace{}, func(w *world) {
 				w.startCalm(2, 1, 1+time.Duration(seed/8))
-				w.outvote(homeIsWrong, spareIsAway, func(_, standby *storeHost) {
+				w.dispute(homeIsWrong, spareIsAway, func(_, standby *storeHost) {
 					if standbyRestarts {
 						standby.stop()
 						standby.start()
@@ -39,14 +38,14 @@ func TestAWrongStateIsOutvoted(t *testing.T) {
 }
 
 // The sound one of a disputed pair restarts, which ends the term, and is then lost before the next has begun.
-// A new partner would be copied from the wrong one, and agree with it.
-func TestADisputantThatIsLostBetweenTermsIsWaitedFor(t *testing.T) {
+// A new partner must not be copied from the wrong one.
+func TestAWrongStateIsNotCopiedThoughItsPartnerIsLost(t *testing.T) {
 	long.Test(t)
 	for seed := range uint64(4) {
 		homeIsWrong := seed&1 == 0
 		result := run(seed, Trace{}, func(w *world) {
 			w.startCalm(2, 1, 1+time.Duration(seed/2))
-			w.outvote(homeIsWrong, true, func(sound, standby *storeHost) {
+			w.dispute(homeIsWrong, true, func(sound, standby *storeHost) {
 				if homeIsWrong {
 					sound = standby
 				}
@@ -64,8 +63,8 @@ func TestADisputantThatIsLostBetweenTermsIsWaitedFor(t *testing.T) {
 	}
 }
 
-// outvote plays a dispute. If the spare is away, disturb is called while it lasts.
-func (w *world) outvote(homeIsWrong, spareIsAway bool, disturb func(home, standby *storeHost)) {
+// dispute plays a dispute. If the spare is away, disturb is called while it lasts.
+func (w *world) dispute(homeIsWrong, spareIsAway bool, disturb func(home, standby *storeHost)) {
 	h, name := w.histories[0], accountNames()[0][0]
 	deposit := func() (acked func() bool) {
 		o := w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: name, Amount: 5})
@@ -79,6 +78,8 @@ func (w *world) outvote(homeIsWrong, spareIsAway bool, disturb func(home, standb
 	if homeIsWrong {
 		wrong = w.store(r.Home.Store)
 	}
+	// Nothing but the standby's check shows the fault, and the audit takes 12 s.
+	wrong.copies[h.id].Unloaded, wrong.copies[h.id].AuditPolls = true, 240
 	earlier := wrong.copies[h.id].Snapshot()
 	w.await("the first deposit", deposit())
 	w.runFor(time.Second)
@@ -96,22 +97,20 @@ func (w *world) outvote(homeIsWrong, spareIsAway bool, disturb func(home, standb
 		disturb(w.store(r.Home.Store), standby)
 		// This outlasts the wait for a lost spare.
 		w.runFor(70 * time.Second)
-		if acked() || w.result.Counts["copies discarded"] > 0 || h.latest.State == cell.Isolated {
-			w.fail("diverged", "the dispute did not wait for the spare:%s", w.describeCells())
-		}
 		spare.start()
 	}
 	w.await("the second deposit", acked)
+	w.await("the end of wrong rows", w.mended)
 	w.await("a complete pair for every cell", w.allServing)
 }
 
-// The wrong standby is lost in mid-dispute. The spare then returns and sides with the home, which settles it.
-func TestACellDoesNotWaitForAnOutvotedStandby(t *testing.T) {
+// The wrong standby is lost in mid-dispute.
+func TestACellDoesNotWaitForAWrongStandby(t *testing.T) {
 	long.Test(t)
 	for seed := range uint64(4) {
 		result := run(seed, Trace{}, func(w *world) {
 			w.startCalm(2, 1, 1+time.Duration(seed/2))
-			w.outvote(false, true, func(_, standby *storeHost) { standby.stop() })
+			w.dispute(false, true, func(_, standby *storeHost) { standby.stop() })
 		})
 		if result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)

@@ -79,7 +79,7 @@ func (w *world) addEngines() {
 			MemoryBytes: pick[int64](w, 256<<10, 1<<20, 16<<20),
 			LogBytes:    pick[int64](w, 16<<10, 64<<10, 1<<20),
 			LogAge:      pick(w, 200*time.Millisecond, time.Second, 3*time.Second),
-			AccessHints: wallet.AccessHints,
+			AccessHints: wallet.AccessHints, Schema: wallet.Schema,
 		}}
 	}
 	var step func()
@@ -199,7 +199,7 @@ func (e *engineHost) excused() bool { return e.store.w.rotten == e.store || e.ha
 
 // explains reports whether a copy's error comes from a fault of the engine's files.
 func (e *engineHost) explains(cause error) bool {
-	verdict := errors.Is(cause, replica.ErrDiverged) || errors.Is(cause, replica.ErrOutvoted) || errors.Is(cause, replica.ErrMachine)
+	verdict := errors.Is(cause, replica.ErrDiverged) || errors.Is(cause, replica.ErrOverruled) || errors.Is(cause, replica.ErrMachine)
 	if e == nil || verdict {
 		return false
 	}

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"testing/synctest"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage"
 	"github.com/ferrowise/cellgate/kv"
@@ -50,6 +52,26 @@ func (c *engineCopy) Get(key []byte) ([]byte, error) {
 	want, modelErr := c.copyDisk.Get(key)
 	got, err := c.real.Get(key)
 	return got, c.compare("value", bytes.Equal(got, want), errors.Join(modelErr, err))
+}
+
+func (c *engineCopy) Prove(key []byte) ([]byte, bool, error) {
+	want, modelErr := c.copyDisk.Get(key)
+	got, proven, err := c.real.Prove(key)
+	return got, proven, c.compare("proven value", bytes.Equal(got, want), errors.Join(modelErr, err))
+}
+
+func (c *engineCopy) Reread(key []byte) ([]byte, error) {
+	want, modelErr := c.copyDisk.Get(key)
+	got, err := c.real.Reread(key)
+	return got, c.compare("value when it is read again", bytes.Equal(got, want), errors.Join(modelErr, err))
+}
+
+func (c *engineCopy) Digests() integrity.Digests { return c.real.Digests() }
+
+func (c *engineCopy) Audit(first, last byte) replica.Audit {
+	audit := c.real.Audit(first, last)
+	synctest.Wait()
+	return audit
 }
 
 func (c *engineCopy) Scan(from, to []byte, visit func(key, value []byte) bool) error {
@@ -110,7 +132,9 @@ func (c *engineCopy) Entries(from, to cell.Position, maxBytes int) ([]cell.Entry
 		return nil, err
 	}
 	want, err := c.Copy.Entries(from, min(to, from+cell.Position(len(got))-1), math.MaxInt)
-	same := slices.EqualFunc(got, want, func(a, b cell.Entry) bool { return a.Epoch == b.Epoch && bytes.Equal(a.Changes, b.Changes) })
+	same := slices.EqualFunc(got, want, func(a, b cell.Entry) bool {
+		return a.Epoch == b.Epoch && bytes.Equal(a.Changes, b.Changes) && bytes.Equal(a.Digest, b.Digest)
+	})
 	return got, c.compare("entry", same && err == nil, nil)
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage"
 	"github.com/ferrowise/cellgate/internal/tools/sim/faultfs"
@@ -74,13 +75,13 @@ func (h *history) fill(c *memdisk.Copy, found replica.Saved, s *storeHost) {
 	for _, e := range h.branch(found.Applied) {
 		h.w.books.must(values.Apply(e.changes))
 	}
-	h.w.books.must(c.Install(memdisk.State{Memory: values, Mark: found.Applied}))
+	h.w.books.must(c.Install(memdisk.NewState(values, found.Applied, false)))
 	c.Record, c.Doubts, c.Span = found.Record, found.Doubts, found.Log.Clone()
 	for _, e := range h.branch(found.Log.Last())[found.Log.Beneath.Position:] {
 		if !found.Log.Contains(e.Mark) {
 			h.fail("engine", "%s starts with the log %v, which is not one branch", s.Name, found.Log)
 		}
-		c.Log = append(c.Log, cell.Entry{Epoch: e.Epoch, Changes: e.changes})
+		c.Log = append(c.Log, cell.Entry{Epoch: e.Epoch, Changes: e.changes, Digest: e.digest})
 		e.syncedBy.add(s.ID)
 	}
 }
@@ -113,7 +114,9 @@ func (e *engineHost) rewrite() {
 		to.Append(from.Span.Beneath.Position+1, from.Log)
 		if state := from.State(); state.Mark != (cell.Mark{}) {
 			all, _ := scanAll(state) // A state in memory gives no error.
-			err = errors.Join(err, to.Apply([]cell.Entry{{Changes: all}}, state.Mark))
+			var tally integrity.Tally
+			err = errors.Join(err, all.Each(func(key, value []byte) { tally.Change(key, nil, value) }))
+			err = errors.Join(err, to.Apply([]cell.Entry{{Changes: all, Digest: tally.AppendDigest(nil, 0)}}, state.Mark))
 		}
 	}
 	engine.Flush()

@@ -34,8 +34,8 @@ type history struct {
 
 type entry struct {
 	cell.Mark
-	beneath *entry
-	changes []byte
+	beneath         *entry
+	changes, digest []byte
 	// syncedBy has the stores that have had it on disk, and applied says that one has applied it.
 	syncedBy storeSet
 	applied  bool
@@ -171,7 +171,7 @@ func (h *history) appended(c *copyDisk, beneath cell.Mark, e cell.Entry) *entry 
 	mark := cell.Mark{Epoch: e.Epoch, Position: beneath.Position + 1}
 	known := h.entries[mark]
 	if known == nil {
-		known = &entry{Mark: mark, beneath: h.entries[beneath], changes: e.Changes}
+		known = &entry{Mark: mark, beneath: h.entries[beneath], changes: e.Changes, digest: e.Digest}
 		h.entries[mark] = known
 		if beneath.Epoch != e.Epoch && h.records[e.Epoch].State == cell.CatchingUp {
 			h.planMarkers = append(h.planMarkers, known)

@@ -62,6 +62,9 @@ type scenario struct {
 	restoreGap time.Duration
 	// logsSurvive says that damage spoils only a copy's state, and not its log too.
 	logsSurvive bool
+	// loadTime is the longest that a hot state takes to load, and auditPolls how long an audit takes.
+	loadTime   time.Duration
+	auditPolls int
 	// ambush is the chance that a move draws a fault on those who take part in it.
 	ambush float64
 }
@@ -108,6 +111,7 @@ func (w *world) drawScenario(seed uint64) scenario {
 	}
 	w.maybeRestore(&s, seed)
 	w.maybeDamageFills(&s, seed)
+	w.maybeSpoilRows(&s, seed)
 	w.maybeLosePair(&s, seed)
 	w.maybeStrandPlans(&s, seed)
 	s.faultsAtBoot = s.faultsAtBoot && s.mode == modeSafe && s.firstFault.inject == nil

@@ -174,6 +174,7 @@ func (w *world) play() {
 	w.runFor(w.faultTime)
 	w.stopFaults()
 	w.reopen(w.gateways)
+	w.await("the end of wrong rows", w.mended)
 	w.await("a complete pair for every cell", w.allServing)
 	if w.chance(0.4) {
 		w.outlast(pick(w, lastingKinds...))

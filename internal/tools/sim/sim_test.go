@@ -50,6 +50,8 @@ func TestUnfinishedPlans(t *testing.T) { runSeeds(t, sim.UnfinishedPlans+*first,
 
 func TestDamagedFills(t *testing.T) { runSeeds(t, sim.DamagedFills+*first, *seeds/3) }
 
+func TestWrongRows(t *testing.T) { runSeeds(t, sim.WrongRows+*first, *seeds/3) }
+
 func runSeeds(t *testing.T, first, seeds uint64) {
 	t.Helper()
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // the live heap is tiny

@@ -118,14 +118,17 @@ func (w *world) stopBehindUnapplied(standby, home *storeHost, h *history) {
 
 // failAheadOfRestart has the standby restart while the home is ahead by a write, and
 // the home's disk then fail for good to read any of its log.
-func failAheadOfRestart(t *testing.T, homeRestarts bool) {
-	result := run(1, Trace{}, func(w *world) {
+func failAheadOfRestart(t *testing.T, seed uint64, homeRestarts bool) {
+	result := run(seed, Trace{}, func(w *world) {
 		w.startCalm(1, 1, 1)
 		h := w.histories[0]
 		home, standby, heal := w.openOnTail(h)
 		if homeRestarts {
 			w.stopBehind(standby)
+			// A crash may happen to leave the write flushed. That is the case of TestALogSourceThatCannotReadIsNotTriedOverAndOver.
+			unflushed := home.disk.Image()
 			home.stop()
+			home.disk = unflushed
 			home.start()
 		} else {
 			w.stopBehindUnapplied(standby, home, h)
@@ -149,10 +152,12 @@ func failAheadOfRestart(t *testing.T, homeRestarts bool) {
 
 // The home has not answered that write, so it may drop it.
 func TestALogSourceThatCannotReadAnUnansweredWriteDoesNotHoldItsCell(t *testing.T) {
-	failAheadOfRestart(t, false)
+	failAheadOfRestart(t, 1, false)
 }
 
 // Nothing but the entry that cannot be read could show whether the standby's disk is an old one.
 func TestARestartedLogSourceThatCannotReadDoesNotHoldItsCell(t *testing.T) {
-	failAheadOfRestart(t, true)
+	for seed := range uint64(6) {
+		failAheadOfRestart(t, seed, true)
+	}
 }

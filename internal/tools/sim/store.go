@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
@@ -54,6 +55,7 @@ func (w *world) newBoot() cell.BootID {
 func (s *storeHost) boot() {
 	self := cell.Proc{Store: s.ID, Boot: s.w.newBoot()}
 	s.engine.start()
+	s.disk.Schema = wallet.Schema
 	var stored []replica.Stored
 	for _, h := range s.w.histories {
 		found := s.disk.Stored(h.id)
@@ -61,6 +63,8 @@ func (s *storeHost) boot() {
 		found.Disk = s.engine.beneath(c)
 		s.copies, stored = append(s.copies, c), append(stored, found)
 		c.scrub()
+		c.loadLater()
+		c.auditLater()
 	}
 	s.heartbeater = replica.NewHeartbeater(self, s.file, s.record, s.send)
 	s.heartbeater.Reserved(s.disk.Reserved)
@@ -209,7 +213,7 @@ func (s *storeHost) Damaged(id cell.ID, cause error) {
 	case errors.Is(cause, memdisk.ErrDamaged):
 		s.w.expose(s, c.history)
 		c.history.exposure.stoodDown = c.history.latest.Epoch
-	case s.engine.explains(cause), s.falsified && errors.Is(cause, replica.ErrOutvoted):
+	case s.engine.explains(cause), s.falsified && (errors.Is(cause, integrity.ErrWrong) || errors.Is(cause, replica.ErrMachine)):
 	case !errors.Is(cause, replica.ErrDiverged) || c.history.tried == 0:
 		s.w.fail("diverged", "%s discards cell %d, which is neither damaged nor forced: %v", s.Name, id, cause)
 	}
@@ -237,7 +241,7 @@ func (s *storeHost) Fetch(id cell.ID, from cell.NodeID, least cell.Position, _ b
 			c.fetching = 0
 			return
 		}
-		snapshot, ok := s.engine.fetch(source.engine, id, theirs.SnapshotFrom(from))
+		snapshot, ok := s.engine.fetch(source.engine, id, theirs.Snapshot())
 		if !ok {
 			c.fetching = 0
 			return

@@ -51,7 +51,7 @@ func (j *Judge) PairFault(r cell.Record) (why meta.Reason, sure bool) {
 	if why := j.FirstFault(r.Cell, r.Home, r.Standby); why.Cause != "" {
 		return why, true
 	}
-	// Another pair would take one side of a dispute for the truth.
+	// A disputed cell commits nothing, which is no fault of its link.
 	if h := j.HomeReport(r); h != nil && h.Disputed {
 		return meta.Reason{}, false
 	}

@@ -6,25 +6,26 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// AwaitsDisputant reports whether a fault has taken away one of a disputed pair. The cell then stays as it is:
-// a failover would copy the other's state, right or wrong. One that restarts is compared again.
+// AwaitsDisputant reports whether a fault has taken away one of a pair whose digests differ. The cell then stays
+// as it is, since no other pair would do. One that restarts is compared again.
 func AwaitsDisputant(m *facts.Moment, r cell.Record, why meta.Reason) bool {
 	h := m.HomeReport(r)
-	return h != nil && h.Disputed && why.Cause != "" && why.Cause != meta.CauseRestarted && m.State.Mode(why.Store) != meta.ModeRetired
+	return h != nil && h.Disputed && why.Cause != "" && why.Cause != meta.CauseRestarted && Undecided(m, r)
 }
 
-// Undecided reports whether a cell's pair, which may have sealed, still has a dispute to settle. The next pair must
-// then be the same two, since any other store would copy one side. It is settled once either is outvoted, emptied or retired.
+// Undecided reports whether a cell's pair, which may have sealed, have yet to agree on their digests, as after a migration.
+// The next pair must then be the same two: any other store would copy one side, and no audit could tell if that is wrong.
+// It ends once either has digests from the log, or the operator has emptied or retired one, or forces the cell.
 func Undecided(m *facts.Moment, r cell.Record) bool {
-	disputed := false
+	unconfirmed := false
 	for _, s := range [...]*facts.Store{m.Store(r.Home.Store), m.Store(r.Standby.Store)} {
 		c := s.Report(r.Cell)
-		if emptied := c.Boot != 0 && !s.HasCopy(r.Cell) && !c.Unsound; emptied || m.State.Mode(s.ID) == meta.ModeRetired {
+		if c.Boot != 0 && !c.Unsound && (!s.HasCopy(r.Cell) || !c.Unconfirmed) || m.State.Mode(s.ID) == meta.ModeRetired {
 			return false
 		}
-		disputed = disputed || c.Disputant && c.Epoch >= r.Marker.Epoch && s.Up()
+		unconfirmed = unconfirmed || c.Unconfirmed && !c.Unsound && c.Epoch >= r.Marker.Epoch && s.Up()
 	}
-	return disputed
+	return unconfirmed && !r.Forcing()
 }
 
 // DisputeBars reports whether an undecided dispute rules out a next pair.

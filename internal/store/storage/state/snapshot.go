@@ -42,9 +42,6 @@ type Snapshot struct {
 	// audit is set once the snapshot is open, and audited once it has passed.
 	audit   *audit
 	audited bool
-	// source is the store that sends it, and lineage that of the source's state.
-	source  cell.NodeID
-	lineage cell.Lineage
 	// spent says that it has been installed or discarded.
 	spent atomic.Bool
 }
@@ -304,17 +301,6 @@ func (s *Snapshot) Open() error {
 
 // Applied is the last entry whose changes are in a finished snapshot.
 func (s *Snapshot) Applied() cell.Mark { return s.applied }
-
-// SetSource says which store sends the snapshot, and the lineage of its state.
-func (s *Snapshot) SetSource(store cell.NodeID, l cell.Lineage) { s.source, s.lineage = store, l }
-
-// Lineage implements replica.Snapshot.
-func (s *Snapshot) Lineage() cell.Lineage {
-	if s.IsDifference() {
-		return nil
-	}
-	return s.lineage.CopiedFrom(s.source, s.applied.Position)
-}
 
 // Spent reports whether the snapshot has been installed or discarded.
 func (s *Snapshot) Spent() bool { return s.spent.Load() }

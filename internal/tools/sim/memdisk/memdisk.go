@@ -6,7 +6,6 @@ package memdisk
 
 import (
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -23,6 +22,7 @@ var ErrDamaged = errors.New("damaged block")
 type Disk struct {
 	// Reserved is durable as soon as it is set.
 	Reserved msg.Reservation
+	Schema   kv.Schema
 
 	copies map[cell.ID]*Copy
 	// pending has the writes above the ticket synced, in order.
@@ -36,7 +36,8 @@ func (d *Disk) Copy(id cell.ID) *Copy {
 		if d.copies == nil {
 			d.copies = map[cell.ID]*Copy{}
 		}
-		d.copies[id] = &Copy{disk: d, state: State{Memory: kv.Memory{}}}
+		d.copies[id] = &Copy{disk: d}
+		d.copies[id].replace(NewState(nil, cell.Mark{}, false))
 	}
 	return d.copies[id]
 }
@@ -44,7 +45,7 @@ func (d *Disk) Copy(id cell.ID) *Copy {
 // Stored returns a copy as a starting store finds it.
 func (d *Disk) Stored(id cell.ID) replica.Stored {
 	c := d.Copy(id)
-	return replica.Stored{Cell: id, Disk: c, Saved: replica.Saved{Record: c.Record, Log: c.Span.Clone(), Applied: c.state.Mark, Doubts: c.Doubts}}
+	return replica.Stored{Cell: id, Disk: c, Schema: d.Schema, Saved: replica.Saved{Record: c.Record, Log: c.Span.Clone(), Applied: c.state.Mark, Doubts: c.Doubts}}
 }
 
 // Pending returns the number of writes that are not durable.
@@ -62,11 +63,11 @@ func (d *Disk) Sync(n int) replica.Ticket {
 // Image returns what a crash at this moment would leave. It shares nothing that
 // changes, so it also serves as an old disk later on.
 func (d *Disk) Image() *Disk {
-	image := &Disk{Reserved: d.Reserved}
+	image := &Disk{Reserved: d.Reserved, Schema: d.Schema}
 	for id, c := range d.copies {
 		to := image.Copy(id)
 		to.Record, to.Doubts, to.Span, to.Log = c.Record, c.Doubts, c.Span.Clone(), slices.Clone(c.Log)
-		to.flushed, to.state, to.Damaged = c.flushed, c.flushed.clone(), c.Damaged
+		to.flushed, to.state, to.Damaged, to.wrong = c.flushed, c.flushed.clone(), c.Damaged, c.wrong
 	}
 	return image
 }
@@ -74,26 +75,6 @@ func (d *Disk) Image() *Disk {
 func (d *Disk) write(do func()) replica.Ticket {
 	d.pending = append(d.pending, do)
 	return d.synced + replica.Ticket(len(d.pending))
-}
-
-// State is a copy's applied state. It implements replica.Snapshot.
-type State struct {
-	kv.Memory
-	Mark cell.Mark
-	// lineage is set in a snapshot.
-	lineage cell.Lineage
-}
-
-// Lineage implements replica.Snapshot.
-func (s State) Lineage() cell.Lineage { return s.lineage }
-
-// Applied implements replica.Snapshot.
-func (s State) Applied() cell.Mark { return s.Mark }
-
-func (s State) clone() State {
-	memory := kv.Memory{}
-	maps.Copy(memory, s.Memory)
-	return State{Memory: memory, Mark: s.Mark}
 }
 
 // Copy implements replica.Disk. Its exported fields show what is durable.
@@ -106,7 +87,14 @@ type Copy struct {
 	Damaged bool
 	// Trickle makes Entries return one at a time, as if each were large.
 	Trickle bool
+	// Unloaded keeps the hot state out of memory, so that no read is proven.
+	Unloaded bool
+	// AuditPolls is how often an audit says that it is not done.
+	AuditPolls int
 
+	volatile
+	// wrong says that the state has failed a check.
+	wrong          bool
 	disk           *Disk
 	state, flushed State
 	trimLimit      cell.Position
@@ -119,13 +107,6 @@ func (c *Copy) State() State { return c.state }
 
 // Snapshot returns the applied state as it is now.
 func (c *Copy) Snapshot() State { return c.state.clone() }
-
-// SnapshotFrom is like Snapshot, for another store to install. self is this disk's store.
-func (c *Copy) SnapshotFrom(self cell.NodeID) State {
-	s := c.Snapshot()
-	s.lineage = c.Doubts.Lineage.CopiedFrom(self, s.Mark.Position)
-	return s
-}
 
 // Flush makes the applied state durable.
 func (c *Copy) Flush() { c.flushed = c.state.clone() }
@@ -140,24 +121,6 @@ func (c *Copy) Compact() {
 		c.Log = c.Log[through-c.Span.Beneath.Position:]
 		c.Span.Trim(through)
 	}
-}
-
-func (c *Copy) health() error {
-	if c.Damaged {
-		return ErrDamaged
-	}
-	return nil
-}
-
-// Sound implements replica.Disk.
-func (c *Copy) Sound() bool { return !c.Damaged }
-
-// Get implements kv.Reader.
-func (c *Copy) Get(key []byte) ([]byte, error) { return c.state.Memory[string(key)], c.health() }
-
-// Scan implements kv.Reader.
-func (c *Copy) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	return errors.Join(c.state.Scan(from, to, visit), c.health())
 }
 
 // SaveRecord implements replica.Disk.
@@ -206,20 +169,6 @@ func (c *Copy) Entries(from, to cell.Position, maxBytes int) ([]cell.Entry, erro
 	return entries, nil
 }
 
-// Apply implements replica.Disk.
-func (c *Copy) Apply(entries []cell.Entry, last cell.Mark) error {
-	invariant.Check(c.state.Mark.Position+cell.Position(len(entries)) == last.Position, "entries are applied in order")
-	err := c.health()
-	if err != nil {
-		return err
-	}
-	for _, e := range entries {
-		err = errors.Join(err, c.state.Apply(e.Changes))
-	}
-	c.state.Mark = last
-	return err
-}
-
 // Trim implements replica.Disk.
 func (c *Copy) Trim(limit cell.Position) cell.Position {
 	c.trimLimit = limit
@@ -229,15 +178,9 @@ func (c *Copy) Trim(limit cell.Position) cell.Position {
 	return c.Span.Beneath.Position
 }
 
-// Install implements replica.Disk, for a State.
-func (c *Copy) Install(s replica.Snapshot) error {
-	c.flushed = s.(State)
-	c.state, c.Damaged = c.flushed.clone(), false
-	return nil
-}
-
 // Erase implements replica.Disk.
 func (c *Copy) Erase(bool) replica.Ticket {
-	c.state, c.flushed, c.Damaged, c.trimLimit = State{Memory: kv.Memory{}}, State{}, false, 0
+	c.replace(NewState(nil, cell.Mark{}, false))
+	c.trimLimit = 0
 	return c.Reset(cell.Mark{})
 }

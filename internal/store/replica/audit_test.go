@@ -1,0 +1,239 @@
+package replica_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// wrongRows are the ways in which a row can be wrong. Only the first breaks its checksum.
+var wrongRows = []struct {
+	kind  string
+	key   []byte
+	spoil func(c *memdisk.Copy, key []byte)
+}{
+	{"altered", row(7), func(c *memdisk.Copy, key []byte) { c.Alter(key, []byte("w")) }},
+	{"stale", row(7), func(c *memdisk.Copy, key []byte) { c.State().Put(key, []byte("w")) }},
+	{"stale in memory", row(7), func(c *memdisk.Copy, key []byte) { c.Misread(key, []byte("w")) }},
+	{"missing", row(7), func(c *memdisk.Copy, key []byte) { c.State().Delete(key) }},
+	{"missing in memory", row(7), func(c *memdisk.Copy, key []byte) { c.Misread(key, nil) }},
+	{"surplus", row(70), func(c *memdisk.Copy, key []byte) { c.State().Put(key, []byte("w")) }},
+}
+
+func TestOnlyTheCopyWithAWrongRowStandsDown(t *testing.T) {
+	for _, fault := range wrongRows {
+		for _, table := range []string{"loaded", "unloaded", "append-only"} {
+			for _, place := range []string{"a", "b", "a while d fills"} {
+				for _, request := range []string{"write a %s!", "read a %s?", "write a %s:v"} {
+					isRead, forged := request[0] == 'r', strings.HasPrefix(fault.kind, "s")
+					switch {
+					case isRead && place == "b":
+					case table == "append-only" && (isRead && forged || len(place) > 1 && (forged || fault.kind == "missing")): // docs/guarantees.md has these.
+					default:
+						s := seeded(map[bool]kv.Schema{true: appendOnly}[table == "append-only"], false)
+						wrong := s.named(place[:1]).copy()
+						wrong.Unloaded, wrong.AuditPolls = table == "unloaded", 3
+						s.do(t, openOnAB+map[bool]string{true: "; " + fillD}[len(place) > 1])
+						fault.spoil(wrong, fault.key)
+						out := s.do(t, fmt.Sprintf(request, fault.key)+"; run 1s")
+						if strings.Contains(out, ": done") || max(strings.Count(out, "its copy"), 1) != strings.Count(out, place[:1]+" stands down, and keeps") {
+							t.Errorf("%q, with a row of a %s table %s at %s:\n%s", request, table, fault.kind, place, out)
+						}
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestNoScanTakesARowThatTheHomeHasLostForAbsent(t *testing.T) {
+	for _, read := range []string{"a00006~3", "a00007~1", "a00006~0"} {
+		for _, schema := range []kv.Schema{hot, appendOnly} {
+			s := seeded(schema, false)
+			s.do(t, openOnAB)
+			s.named("a").copy().State().Delete(row(7))
+			if out := s.do(t, "read a "+read+"; run 1s"); strings.Contains(out, ": done") || !strings.Contains(out, "a stands down") {
+				t.Errorf("%s with %+v:\n%s", read, schema, out)
+			}
+		}
+	}
+}
+
+func TestALongRowThatIsReplacedUnreadIsChecked(t *testing.T) {
+	s, long := seeded(hot, false), strings.Repeat("v", 100)
+	if out := s.do(t, "unload a; "+openOnAB+strings.Repeat("; write a m:"+long+"; run 200ms", 2)); strings.Count(out, ": done") != 2 {
+		t.Fatal(out)
+	}
+	s.named("a").copy().State().Put([]byte("m"), []byte(long+"w"))
+	if out := s.do(t, "write a m:new; run 1s"); strings.Contains(out, ": done") || !strings.Contains(out, "a stands down") {
+		t.Error(out)
+	}
+}
+
+func TestAGapThatTheMachineNoticesLeadsToAnAudit(t *testing.T) {
+	for key, want := range map[string]bool{"a00007": true, "a00070": false} {
+		s := seeded(numbered, false)
+		s.do(t, openOnAB)
+		s.named("a").copy().State().Delete([]byte(key))
+		if out := s.do(t, "read a "+key+"!; run 1s; read a"); strings.Contains(out, "a stands down") != want || strings.Contains(out, "done") == want {
+			t.Errorf("without %s:\n%s", key, out)
+		}
+	}
+}
+
+func TestAnAppendOnlyRowIsNeverChanged(t *testing.T) {
+	for _, test := range []struct {
+		schema kv.Schema
+		steps  string
+	}{
+		{appendOnly, "write a a00007:w"}, {appendOnly, "write a a00007:"}, {numbered, "write a a00007:"}, {numbered, "write a a1:v; write a a1:w"},
+	} {
+		s := seeded(test.schema, false)
+		if out := s.do(t, openOnAB+"; "+test.steps+"; run 1s"); strings.Contains(out, ": done") || !strings.Contains(out, "append-only") || s.named("b").copy().Spoilt() {
+			t.Errorf("%+v:\n%s", test, out)
+		}
+	}
+}
+
+func TestADisputeIsSettledThoughTheEpochChanges(t *testing.T) {
+	s := seeded(appendOnly, false)
+	s.do(t, openOnAB)
+	s.named("a").copy().AuditPolls, s.named("b").copy().AuditPolls = 10, 1<<30
+	s.named("b").copy().State().Delete(row(7))
+	if out := s.do(t, "write a a00007!; run 100ms; serve spare=d; tell a b; run 2s"); !strings.HasPrefix(out, "b stands down") {
+		t.Errorf("got %q", out)
+	}
+}
+
+// The standby that showed the key to be missing is then lost, and its successor can check nothing.
+func TestASuspectServesNobodyUntilItsAuditEnds(t *testing.T) {
+	for _, meanwhile := range []string{"", "crash a; "} {
+		s := seeded(appendOnly, false)
+		s.do(t, openOnAB+"; write a y; run 300ms")
+		s.named("a").copy().State().Delete(row(7))
+		s.named("a").copy().AuditPolls = 100
+		out := s.do(t, "trim a; write a a00007!; run 100ms; cut b c; "+meanwhile+"isolate base=3; plan a a d; tell a d; run 600ms; write a a00007! epoch=9; "+
+			"open; tell a d; run 100ms; write a a00007!; read a a00007?; run 10s")
+		if strings.Contains(out, ": done") || !strings.Contains(out, "a stands down") {
+			t.Errorf("with %q:\n%s", meanwhile, out)
+		}
+	}
+}
+
+func TestASnapshotThatFailsItsAuditHasItsSourceAudited(t *testing.T) {
+	for fetcher, steps := range map[string]string{"d": fillD, "c": "write a y; run 300ms; trim a; run 100ms; wipe c; run 500ms"} {
+		s := seeded(appendOnly, false)
+		s.do(t, openOnAB+"; "+steps)
+		s.named("a").copy().State().Delete(row(7))
+		if out := s.do(t, "fetch "+fetcher+"; run 1s"); !strings.HasPrefix(out, "a stands down") || s.named(fetcher).report.Complete {
+			t.Errorf("fetched by %s:\n%s", fetcher, out)
+		}
+	}
+}
+
+func TestAnEntryThatIsAlteredIsNotTaken(t *testing.T) {
+	for where, want := range map[string]string{"on its way": "write a y: done xy\n", "in the home's memory": "write a y: unknown\na stands down"} {
+		s := seeded(hot, false)
+		s.do(t, openOnAB+"; write a y; run 2ms")
+		for i, f := range s.flying {
+			if m, ok := f.m.(*msg.Append); ok && len(m.Entries) > 0 {
+				sent := *m
+				if where == "on its way" {
+					sent.Entries = append(m.Entries[:0:0], m.Entries...)
+					sent.Entries[0].Changes = append([]byte(nil), m.Entries[0].Changes...)
+				}
+				sent.Entries[0].Changes[3] ^= 1
+				s.flying[i].m = &sent
+			}
+		}
+		if out := s.do(t, "run 1s"); !strings.HasPrefix(out, want) || s.named("b").copy().Spoilt() {
+			t.Errorf("%s:\n%s", where, out)
+		}
+	}
+}
+
+// migrated has digests that each copy has worked out from its own rows, or only the one that is wrong.
+func migrated(all bool, wrong string) *script {
+	s := seeded(hot, all)
+	if wrong != "" {
+		rows := s.named(wrong).copy().State().Memory
+		rows.Put(row(7), []byte("w"))
+		s.named(wrong).seed(rows, true)
+	}
+	return s
+}
+
+const useOnce = openOnAB + "; read a; write a y; run 2s"
+
+func TestEqualProvisionalDigestsAreConfirmed(t *testing.T) {
+	s := migrated(true, "")
+	before := s.named("b").report
+	out := s.do(t, useOnce)
+	if !before.Unconfirmed || out != "read a: done x\nwrite a y: done xy\n" {
+		t.Errorf("%+v:\n%s", before, out)
+	}
+	for _, store := range s.stores {
+		if store.report.Unconfirmed {
+			t.Errorf("%s is still unconfirmed", store.name)
+		}
+	}
+}
+
+func TestAPairWhoseProvisionalDigestsDifferWaitsForAnOperator(t *testing.T) {
+	for wrong, right := range map[string]string{"a": "b", "b": "a"} {
+		s := migrated(true, wrong)
+		out := s.do(t, useOnce+"; crash a b; isolate; plan a a b; tell a b; run 600ms; open; tell a b; read a; write a y; run 5s")
+		a, b := s.named("a").report, s.named("b").report
+		if strings.Contains(out, "done") || strings.Contains(out, "its copy") || !a.Home.Disputed || !a.Unconfirmed || !b.Unconfirmed {
+			t.Fatalf("with %s wrong, %+v and %+v:\n%s", wrong, a, b, out)
+		}
+		choice := strings.NewReplacer("W", wrong, "R", right).Replace("wipe W; isolate base=2; plan R R W; tell a b; run 600ms; open; tell a b; run 300ms; fetch W; run 500ms; read R a00007?; run 50ms")
+		if out := s.do(t, choice); !strings.HasSuffix(out, ": done v\n") {
+			t.Errorf("once %s is emptied:\n%s", wrong, out)
+		}
+	}
+}
+
+func TestDigestsFromTheLogOverruleProvisionalOnes(t *testing.T) {
+	for _, test := range []struct {
+		all   bool
+		wrong string
+	}{{false, "a"}, {false, "b"}, {false, "c"}, {true, "c"}} {
+		out := migrated(test.all, test.wrong).do(t, openOnAB+"; read a a00007?; write a y; run 2s")
+		if strings.Contains(out, "done w") || strings.Count(out, "its copy") != 1 || !strings.Contains(out, "\n"+test.wrong+" ") && !strings.HasPrefix(out, test.wrong+" ") {
+			t.Errorf("%+v:\n%s", test, out)
+		}
+	}
+}
+
+// The accepted copy has yet to apply an entry whose digest its rows do not lead to.
+func TestACellWhoseCopiesAreAllWrongKeepsThemUntilOneIsAccepted(t *testing.T) {
+	s := seeded(hot, false)
+	s.do(t, openOnAB)
+	for _, store := range s.stores[:3] {
+		store.copy().State().Delete(row(7))
+		store.copy().Flush()
+	}
+	if out := s.do(t, "unload b; write a y; run 300ms"); out != "write a y: done xy\n" {
+		t.Fatal(out)
+	}
+	s.named("b").copy().Unloaded = false
+	s.do(t, "crash a b c")
+	out := s.do(t, "isolate base=3; plan a a b; tell a b; run 600ms; isolate; plan a b c; tell a b c; run 600ms; isolate; plan b c a; tell a b c; run 600ms")
+	for _, store := range s.stores[:3] {
+		if !store.report.Unsound || len(store.copy().State().Memory) != 20 {
+			t.Fatalf("%s reports %+v:\n%s", store.name, store.report, out)
+		}
+	}
+	c := s.named("c")
+	c.boot(c.disk.Image())
+	_ = c.copy().Install(memdisk.NewState(c.copy().State().Memory, c.copy().State().Mark, true))
+	out = s.do(t, "crash c; isolate; plan c c a; tell a b c; run 600ms; open; tell a c; run 300ms; fetch a; run 500ms; write c z; run 300ms")
+	if out != "write c z: done xyz\n" || s.named("a").copy().Spoilt() {
+		t.Error(out)
+	}
+}

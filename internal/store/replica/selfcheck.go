@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// A standby that is filling has no state to check an entry against. It then takes only those that the
+// home has checked itself, by reading again what they were made from, with more care than a request can afford.
+
+// selfCheck is that part of a home.
+type selfCheck struct {
+	checker
+	// audits has, by table, those that it has begun in this term.
+	audits map[byte]Audit
+}
+
+// checkedThrough is how far the log has been checked, by the standby or by its home.
+func (c *Copy) checkedThrough() cell.Position {
+	if c.home == nil {
+		return c.log.passed()
+	}
+	return max(c.log.passed(), c.home.own.through)
+}
+
+// checkOwn checks the entries through a position, or as many as need wait for no audit.
+func (h *home) checkOwn(through cell.Position) error {
+	for p := h.checkedThrough() + 1; p <= through; p++ {
+		e := h.log.cache[p-h.log.cached()-1]
+		if integrity.Confirms(e) {
+			return nil // Only another copy can do that.
+		}
+		if ready, err := h.auditsPassed(e.Reads); err != nil || !ready {
+			return err
+		}
+		if err := h.own.moveTo(h.Copy, thorough{h.disk}, p-1); err != nil {
+			return err
+		}
+		differs, err := h.own.check(e)
+		if err != nil {
+			return err
+		} else if differs != nil {
+			return fmt.Errorf("%w: entry %d was made from %s, and a second reading differs", integrity.ErrWrong, p, describeKey(differs))
+		}
+	}
+	return nil
+}
+
+// thorough is a state that trusts no filter [past-filters].
+type thorough struct{ Disk }
+
+func (t thorough) Get(key []byte) ([]byte, error) {
+	if value, proven, err := t.Prove(key); err != nil || proven {
+		return value, err
+	}
+	return t.Reread(key)
+}
+
+// auditsPassed reports whether each hot table that was scanned, or read without proof, has been audited in this
+// term [audit-unproven]. It begins the audits that are missing. Those of other tables would take as long as the history is.
+func (h *home) auditsPassed(reads kv.Changes) (bool, error) {
+	passed := true
+	for len(reads) > 0 {
+		var key []byte
+		key, _, reads = reads.Cut()
+		if row := rowOf(key); row != nil && !h.schema.IsAppendOnly(row[0]) {
+			if _, proven, err := h.disk.Prove(row); err != nil {
+				return false, err
+			} else if proven {
+				continue
+			}
+		}
+		first, last := tablesOf(key)
+		for table := int(first); table <= int(last); table++ {
+			if h.schema.IsAppendOnly(byte(table)) {
+				continue
+			}
+			done, err := h.auditOf(byte(table), last).Result()
+			if err != nil {
+				return false, err
+			}
+			passed = passed && done
+		}
+	}
+	return passed, nil
+}
+
+// auditOf returns this term's audit of a hot table. A new one also takes the hot tables that follow, as far as limit.
+func (h *home) auditOf(table, limit byte) Audit {
+	if audit := h.own.audits[table]; audit != nil {
+		return audit
+	}
+	last := table
+	for last < limit && !h.schema.IsAppendOnly(last+1) && h.own.audits[last+1] == nil {
+		last++
+	}
+	audit := h.disk.Audit(table, last)
+	for t := int(table); t <= int(last); t++ {
+		h.own.audits[byte(t)] = audit
+	}
+	return audit
+}
