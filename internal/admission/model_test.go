@@ -2,6 +2,7 @@ package admission_test
 
 import (
 	"container/heap"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -136,6 +137,7 @@ func (m *model) every(d time.Duration, do func()) {
 func newModel(s shape, seed uint64) *model {
 	m := &model{shape: s, rand: rand.New(rand.NewPCG(seed, 2)), nodes: map[cell.NodeID]*node{}, lost: cell.Sites, stretch: 1, hangUp: patient, tries: 1, hotCost: 1}
 	for site := range cell.Site(cell.Sites) {
+		m.topology.SiteNames = append(m.topology.SiteNames, fmt.Sprint(site))
 		m.topology.Nodes = append(m.topology.Nodes, cell.Node{ID: cell.Member(site), Site: site})
 	}
 	for i := range s.stores {

@@ -83,7 +83,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	c.member, err = member.New(clock.Now(), member.Config{
-		Site: n.Self.Site, Topology: n.Config().Topology(), Origin: origin, SaveOrigin: originFile.save,
+		ID: n.Self.ID, Topology: n.Config().Topology(), Origin: origin, SaveOrigin: originFile.save,
 		Rand: rand.New(rand.NewChaCha8(seed)), Disk: disk, Folder: n, Wall: time.Now, Send: c.send, Connected: c.net.Connected,
 	})
 	if err != nil {
@@ -175,7 +175,7 @@ func (c *controller) receive(from msg.Addr, batch []msg.Message) {
 				c.receive(store, []msg.Message{inner})
 			}
 		case *msg.Traffic:
-			c.traffic.reports.Hear(time.Now(), from.Node, m)
+			c.traffic.hear(c.node.Self.ID, from.Node, c.node.Config().Topology(), m)
 		case *msg.Health:
 			c.health.hear(from.Node, m)
 		case *msg.Verified:

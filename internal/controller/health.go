@@ -62,8 +62,8 @@ func (h *healthReports) of(id cell.NodeID, now time.Time) healthReport {
 
 // sendHealth tells every member, this one too.
 func (c *controller) sendHealth(m msg.Message) {
-	for site := range cell.Site(cell.Sites) {
-		if to := msg.To(cell.Member(site)); site == c.node.Self.Site {
+	for id := range cell.AllMembers {
+		if to := msg.To(id); id == c.node.Self.ID {
 			c.receive(to, []msg.Message{m})
 		} else {
 			c.net.Send(to, m)
@@ -101,7 +101,7 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 			routers[r.ID] = healthReport{Health: r.Health, at: v.wall.Add(-r.Age)}
 		}
 	}
-	var gateways [cell.Sites]int
+	var gateways cell.BySite[int]
 	for _, n := range c.node.Config().Nodes {
 		switch n.Role {
 		case cell.RoleGateway:
@@ -110,7 +110,8 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 			describe(admin.Node{Name: n.Name, Role: n.Role, Site: n.SiteName, HostRouter: n.HostRouter, Configured: 1}, routers[n.ID])
 		}
 	}
-	for site, name := range v.SiteNames {
+	for site := range v.Sites().All {
+		name := v.SiteNames[site]
 		describe(admin.Node{Name: "gateways at " + name, Role: cell.RoleGateway, Site: name, Configured: gateways[site]}, healthReport{Health: sums[site].Health})
 	}
 	return nodes

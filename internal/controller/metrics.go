@@ -104,7 +104,9 @@ func (g gauges) nodes(s *admin.Status) {
 	for _, site := range s.Sites {
 		labels := prometheus.Labels{"site": site.Name}
 		g.set("site_up", "0 if a majority of members hear nothing from the site.", one(site.Alive), labels)
-		g.set("member_up", "1 if this member hears the site's member.", one(site.MemberAlive), labels)
+		if site.Members > 0 {
+			g.set("member_up", "1 if this member hears all of the site's members.", one(site.MemberAlive), labels)
+		}
 	}
 	for _, store := range s.Stores {
 		labels := prometheus.Labels{"site": store.Site, "store": store.Name}

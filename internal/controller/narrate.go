@@ -17,7 +17,7 @@ type glimpse struct {
 	leader    cell.NodeID
 	term      uint64
 	lost      int
-	siteDead  [cell.Sites]bool
+	siteDead  cell.BySite[bool]
 	health    map[cell.NodeID]failover.Health
 	events    []failover.Event
 	lastEvent uint64
@@ -48,7 +48,7 @@ func (c *controller) narrate(ctx context.Context) {
 func (c *controller) glimpse(now time.Duration, afterEvent uint64) glimpse {
 	raft, coordinator, state := c.member.Raft(), c.member.Coordinator(), c.member.State()
 	g := glimpse{leader: raft.Leader, term: raft.Term, lost: c.member.Lost(), lastEvent: state.LastEvent(), health: map[cell.NodeID]failover.Health{}}
-	for site := range cell.Site(cell.Sites) {
+	for site := range c.member.Topology().Sites().All {
 		g.siteDead[site] = coordinator.SiteDead(site)
 	}
 	for _, n := range c.member.Topology().Stores() {

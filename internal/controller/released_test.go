@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/controller/member"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -34,12 +35,7 @@ func TestAReleasedLogSeedsAHistory(t *testing.T) {
 	released, err := io.ReadAll(unzipped)
 	must(err)
 
-	topology := new(cell.Topology)
-	for _, first := range []cell.NodeID{cell.Member(0), cell.FirstStore} {
-		for site := range cell.Site(cell.Sites) {
-			topology.Nodes = append(topology.Nodes, cell.Node{ID: first + cell.NodeID(site), Site: site})
-		}
-	}
+	topology := celltest.Topology(5, 1)
 	var (
 		now       time.Duration
 		members   [cell.Sites]*member.Member
@@ -52,7 +48,7 @@ func TestAReleasedLogSeedsAHistory(t *testing.T) {
 		disk := newFileDisk(dir, slog.New(slog.DiscardHandler))
 		defer disk.Close()
 		members[site], err = member.New(now, member.Config{
-			Site: site, Topology: topology, Rand: rand.New(rand.NewPCG(uint64(site), 0)), Disk: disk, Wall: time.Now,
+			ID: cell.Member(site), Topology: topology, Rand: rand.New(rand.NewPCG(uint64(site), 0)), Disk: disk, Wall: time.Now,
 			Folder: &member.MemoryFolder{Stamp: incarnation.Stamp{ID: incarnation.Unstamped}},
 			Send: func(to []msg.Addr, m msg.Message) {
 				for _, addr := range to {

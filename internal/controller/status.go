@@ -159,13 +159,7 @@ func role(r cell.Record, store cell.NodeID) string {
 
 func (v view) sitesAndStores() ([]admin.Site, []admin.Store) {
 	coordinator, state := v.member.Coordinator(), v.member.State()
-	sites := make([]admin.Site, cell.Sites)
-	for id := range cell.Site(cell.Sites) {
-		sites[id] = admin.Site{Name: v.SiteNames[id], Alive: !coordinator.SiteDead(id), MemberAlive: v.member.Hears(id), Evacuated: state.Evacuated(id)}
-	}
-	for id, cells := range coordinator.Unabsorbed(v.now, state) {
-		sites[id].Unabsorbed = cells
-	}
+	var loads cell.BySite[admin.Load]
 	var stores []admin.Store
 	records := state.Records()
 	for _, n := range v.Stores() {
@@ -177,10 +171,32 @@ func (v view) sitesAndStores() ([]admin.Site, []admin.Store) {
 		}
 		store.Unused, store.FreeBytes = !state.Added(n.ID), known.FreeBytes
 		addLoad(&store.Load, records, n.ID)
-		addLoad(&sites[n.Site].Load, records, n.ID)
+		addLoad(&loads[n.Site], records, n.ID)
 		stores = append(stores, store)
 	}
+	var sites []admin.Site
+	unabsorbed := coordinator.Unabsorbed(v.now, state)
+	for id := range v.Sites().All {
+		site := v.site(id)
+		site.Load, site.Unabsorbed = loads[id], unabsorbed[id]
+		sites = append(sites, site)
+	}
 	return sites, stores
+}
+
+func (v view) site(id cell.Site) admin.Site {
+	site := admin.Site{
+		Name: v.SiteNames[id], Alive: !v.member.Coordinator().SiteDead(id), Evacuated: v.member.State().Evacuated(id),
+		Unreported: !v.member.Hears(v.Collector(id)),
+	}
+	for _, m := range v.MembersAt(id) {
+		site.Members++
+		if v.member.Hears(m) {
+			site.MembersHeard++
+		}
+	}
+	site.MemberAlive = site.MembersHeard == site.Members
+	return site
 }
 
 func addLoad(load *admin.Load, records []cell.Record, store cell.NodeID) {
@@ -199,8 +215,8 @@ func addLoad(load *admin.Load, records []cell.Record, store cell.NodeID) {
 // cutLinks leaves out the links of a dead site, which would only repeat that.
 func (v view) cutLinks() []admin.Link {
 	links, coordinator := []admin.Link{}, v.member.Coordinator()
-	for from := range cell.Site(cell.Sites) {
-		for to := range cell.Site(cell.Sites) {
+	for from := range v.Sites().All {
+		for to := range v.Sites().All {
 			if from != to && !coordinator.SiteDead(from) && !coordinator.SiteDead(to) && coordinator.LinkCut(from, to) {
 				links = append(links, admin.Link{From: v.SiteNames[from], To: v.SiteNames[to]})
 			}

@@ -23,25 +23,34 @@ const (
 // traffic keeps the last minutes of what gateways say that they answered. It is
 // for display, and stays out of the loop: no decision rests on it.
 type traffic struct {
-	// reports has the latest from each gateway or router of this site, and each other member.
-	reports node.Reports
+	// reports has the latest from each gateway or router that this member collects for, and from each other member.
+	reports cell.BySite[node.Reports]
 
 	mu      sync.Mutex
 	samples []admin.Sample
 	// sums has each site's reports, at the latest sample.
-	sums    [cell.Sites]msg.Traffic
+	sums    cell.BySite[msg.Traffic]
 	sampled time.Time
 }
 
+// hear takes a report on a site, if it is to or from that site's collector.
+func (t *traffic) hear(self, from cell.NodeID, topology *cell.Topology, report *msg.Traffic) {
+	collector := self
+	if from.Role() == cell.RoleController {
+		collector = from
+	}
+	if topology.Sites().Has(report.Site) && topology.Collector(report.Site) == collector {
+		t.reports[report.Site].Hear(time.Now(), from, report)
+	}
+}
+
 // sample adds a sample.
-func (t *traffic) sample(now time.Time, self cell.Site, topology *cell.Topology, connected func(cell.NodeID) bool) {
-	var sums [cell.Sites]msg.Traffic
-	for from, report := range t.reports.Fresh(now, connected) {
-		site := self
-		if n, ok := topology.Node(from); ok {
-			site = n.Site
+func (t *traffic) sample(now time.Time, topology *cell.Topology, connected func(cell.NodeID) bool) {
+	var sums cell.BySite[msg.Traffic]
+	for site := range topology.Sites().All {
+		for _, report := range t.reports[site].Fresh(now, connected) {
+			sums[site].Add(report)
 		}
-		sums[site].Add(report)
 	}
 	sites := map[string]admin.Flow{}
 	for site, sum := range sums {
@@ -57,7 +66,7 @@ func (t *traffic) sample(now time.Time, self cell.Site, topology *cell.Topology,
 	t.sums, t.samples = sums, append(t.samples[max(len(t.samples)+1-maxSamples, 0):], admin.Sample{Time: now, Sites: sites})
 }
 
-func (t *traffic) bySite() (sums [cell.Sites]msg.Traffic) {
+func (t *traffic) bySite() (sums cell.BySite[msg.Traffic]) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for site, sum := range t.sums {
@@ -85,15 +94,17 @@ func (t *traffic) failedShare() float64 {
 	return least
 }
 
-// shareTraffic samples the traffic, and tells the other members of this site's.
+// shareTraffic samples the traffic, and tells the other members of the sites that this one collects for.
 func (c *controller) shareTraffic(ctx context.Context) {
 	for range clock.Every(ctx, sampleEvery) {
-		self := c.node.Self.Site
-		c.traffic.sample(time.Now(), self, c.node.Config().Topology(), c.net.Connected)
-		own := c.traffic.bySite()[self]
-		for site := range cell.Site(cell.Sites) {
-			if own.Span > 0 && site != self {
-				c.net.Send(msg.To(cell.Member(site)), &own)
+		self, topology := c.node.Self.ID, c.node.Config().Topology()
+		c.traffic.sample(time.Now(), topology, c.net.Connected)
+		for site, sum := range c.traffic.bySite() {
+			sum.Site = cell.Site(site)
+			for id := range cell.AllMembers {
+				if sum.Span > 0 && id != self && topology.Collector(sum.Site) == self {
+					c.net.Send(msg.To(id), &sum)
+				}
 			}
 		}
 	}

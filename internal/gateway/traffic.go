@@ -30,7 +30,7 @@ func (t *tally) count(p *problem, took time.Duration) {
 	}
 }
 
-// reportTraffic tells the site's member what the gateway answers and how it is, for operators.
+// reportTraffic tells the site's collector what the gateway answers and how it is, for operators.
 func (g *gateway) reportTraffic(ctx context.Context, n *node.Node) {
 	t, since := &g.meters.tally, time.Now()
 	for range clock.Every(ctx, reportEvery) {
@@ -40,7 +40,7 @@ func (g *gateway) reportTraffic(ctx context.Context, n *node.Node) {
 		}
 		g.send(msg.To(g.driver.collector()), &msg.Traffic{
 			Span: time.Since(since), Answered: t.answered.Swap(0), Failed: t.failed.Swap(0), Slowest: time.Duration(t.slowest.Swap(0)),
-			Health: health,
+			Health: health, Site: n.Self.Site,
 		})
 		since = time.Now()
 	}

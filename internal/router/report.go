@@ -23,7 +23,7 @@ func (r *router) report(ctx context.Context) {
 				self.Health.Ready = 1
 			}
 		})
-		sum := &msg.Traffic{Span: msg.SumSpan, Routers: []msg.RouterHealth{self}}
+		sum := &msg.Traffic{Span: msg.SumSpan, Routers: []msg.RouterHealth{self}, Site: r.node.Self.Site}
 		for _, report := range r.reports.Fresh(time.Now(), r.net.Connected) {
 			sum.Add(report)
 		}

@@ -60,7 +60,7 @@ func (a archived) CheckState(ctx context.Context, id cell.ID, check replica.Stat
 }
 
 func (a archived) Tell(m msg.Message) {
-	for site := range cell.Site(cell.Sites) {
-		a.net.Send(msg.To(cell.Member(site)), m)
+	for id := range cell.AllMembers {
+		a.net.Send(msg.To(id), m)
 	}
 }

@@ -178,7 +178,7 @@ func (r *run) firstError() error {
 
 // memberFor returns the nearest member to a store that is up.
 func memberFor(cluster Cluster, s *admin.Status, store admin.Store) string {
-	if slices.ContainsFunc(s.Sites, func(site admin.Site) bool { return site.Name == store.Site && site.MemberAlive }) {
+	if slices.ContainsFunc(s.Sites, func(site admin.Site) bool { return site.Name == store.Site && site.MemberAlive && site.Members > 0 }) {
 		return cluster.MemberAt(store.Site)
 	}
 	return s.Member

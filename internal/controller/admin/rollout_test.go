@@ -15,7 +15,7 @@ func TestNoNodeIsTakenToHaveTheConfigurationUnheard(t *testing.T) {
 			s.Nodes = append(s.Nodes, Node{Name: "h", Role: cell.RoleStore, Configured: 1})
 		},
 		"not known to have revision 2: a-router-2": func(s *Status) {
-			s.Sites[0].MemberAlive = false
+			s.Sites[0].MemberAlive, s.Sites[0].Unreported = false, true
 			s.Nodes = append(s.Nodes, Node{Name: "a-router-2", Role: cell.RoleRouter, Site: "a", Configured: 1})
 		},
 		"2 of the 3 gateways at a": func(s *Status) { s.Nodes[0].Name, s.Nodes[0].Configured = "gateways at a", 3 },

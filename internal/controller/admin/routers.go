@@ -29,7 +29,7 @@ func faultyRouters(routers []Node) (faults []string) {
 
 // reportingSites leaves out those whose routers cannot be heard, of which other rules speak.
 func (s *Status) reportingSites() []Site {
-	return slices.DeleteFunc(slices.Clone(s.Sites), func(site Site) bool { return !site.Alive || !site.MemberAlive })
+	return slices.DeleteFunc(slices.Clone(s.Sites), func(site Site) bool { return !site.Alive || site.Unreported })
 }
 
 func routersDown(s *Status) string {

@@ -171,9 +171,13 @@ type Copy struct {
 type Site struct {
 	Name  string `json:"name"`
 	Alive bool   `json:"alive"`
-	// MemberAlive says that the site's controller member is heard.
-	MemberAlive bool `json:"member_alive"`
-	Evacuated   bool `json:"evacuated"`
+	// Of the site's Members of the controller, so many are heard. MemberAlive says that none is missing.
+	Members      int  `json:"members"`
+	MembersHeard int  `json:"members_heard"`
+	MemberAlive  bool `json:"member_alive"`
+	// Unreported says that the member to which its gateways and routers report is not heard.
+	Unreported bool `json:"unreported,omitempty"`
+	Evacuated  bool `json:"evacuated"`
 	// Unabsorbed counts the cells for which no disk would have room for a third copy, if the site were lost.
 	Unabsorbed int `json:"unabsorbed_cells"`
 	Load

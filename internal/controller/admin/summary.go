@@ -70,7 +70,7 @@ func busiest[T any](all []T, n int, work func(T) uint64) []T {
 // MembersHeard counts the members that the one which answered hears, and itself.
 func (s *Status) MembersHeard() (n int) {
 	for _, site := range s.Sites {
-		n += count(site.MemberAlive)
+		n += site.MembersHeard
 	}
 	return n
 }

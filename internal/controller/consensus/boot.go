@@ -42,10 +42,10 @@ type boot struct {
 	// id names this boot, and nonce its present asking: answers to another are void.
 	id, nonce uint64
 	// known has the phases that the peers had answered from when that asking began.
-	known     [cell.Sites + 1]uint64
+	known     [cell.Members + 1]uint64
 	nextHello time.Duration
 	// answers has each peer's latest.
-	answers   [cell.Sites + 1]*answer
+	answers   [cell.Members + 1]*answer
 	fetches   int
 	nextFetch time.Duration
 	// enoughSince is since when the present answers have been enough to found a history, if enough says so.

@@ -64,7 +64,7 @@ type status struct {
 	stance stance
 	last   position
 	// trips has the round trip to each member that the sender hears, else zero.
-	trips [cell.Sites + 1]time.Duration
+	trips [cell.Members + 1]time.Duration
 	// sent is the sender's clock. echo is the receiver's clock, from its last
 	// status, plus the time for which the sender has held that.
 	sent, echo time.Duration
@@ -298,7 +298,7 @@ func (n *Node) heir() cell.NodeID {
 		bestLast  position
 		bestReach = unreachable
 	)
-	for id := cell.NodeID(1); id <= cell.Sites; id++ {
+	for id := cell.NodeID(1); id <= cell.Members; id++ {
 		last, reach := n.peers[id].status.last, n.reach(id)
 		if reach != unreachable && n.peers[id].status.outdated {
 			reach += outdatedHandicap
@@ -312,7 +312,7 @@ func (n *Node) heir() cell.NodeID {
 
 // reach returns a member's round trip to a quorum, over links that work both ways.
 func (n *Node) reach(id cell.NodeID) time.Duration {
-	var buf [cell.Sites]time.Duration
+	var buf [cell.Members]time.Duration
 	trips := buf[:0]
 	for other, p := range n.peers {
 		if trip := n.peers[id].status.trips[other]; p.alive && trip != 0 && p.status.trips[id] != 0 {

@@ -1,16 +1,13 @@
 package consensus
 
 import (
-	"cmp"
 	"slices"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -230,60 +227,6 @@ func TestALineageStaysShort(t *testing.T) {
 	g.mustProgress(everyone...)
 	if n := len(g.members[a].node.log.lineage); n != maxLineage {
 		t.Errorf("it has %d histories", n)
-	}
-}
-
-// codeReleased is the layout of an answer and of a status in ee73f9b, as far as its vouch.
-func codeReleased(c *codec.Coder, p *packet, vouched *bool) {
-	codec.Uint(c, &p.kind)
-	codec.Uint(c, &p.token)
-	codec.Uint(c, &p.toToken)
-	if p.kind == kindAnswer {
-		codec.Uint(c, &p.nonce)
-		codec.Struct(c, cmp.Or(p.answer.log, new(image)), codeLog)
-	} else {
-		for range 4 + cell.Sites + 2 {
-			codec.Uint(c, new(uint64))
-		}
-	}
-	codec.Bool(c, vouched)
-}
-
-func TestNoPacketVouchesForAReleasedMembersLog(t *testing.T) {
-	g, checked := newGroup(t, 1), map[kind]bool{}
-	g.warm()
-	g.divert = func(env envelope) bool {
-		if env.kind == kindAnswer || env.kind == kindStatus {
-			c, vouched := codec.WireReader(env.bytes.Packet), false
-			codeReleased(&c, new(packet), &vouched)
-			if c.Done() != nil || vouched {
-				t.Fatalf("a packet of kind %d vouches: %t; reading it gave %v", env.kind, vouched, c.Done())
-			}
-			checked[env.kind] = true
-		}
-		return false
-	}
-	g.members[a].start()
-	g.run(time.Second)
-	if len(checked) != 2 {
-		t.Errorf("the kinds sent were %v", checked)
-	}
-}
-
-func TestReleasedMembersAreJoinedOnlyIfVouchedForAndFoundNothing(t *testing.T) {
-	for _, vouched := range []bool{false, true} {
-		g := newGroup(t, 1)
-		g.join()
-		m := g.members[a]
-		for _, id := range except(a) {
-			c := codec.WireWriter(nil)
-			codeReleased(&c, &packet{kind: kindAnswer, nonce: m.node.boot.nonce, answer: answer{log: new(m.node.log.image())}}, &vouched)
-			m.receive(envelope{from: id, to: a, bytes: &msg.Consensus{Packet: c.Buffer()}})
-		}
-		g.run(5 * time.Second)
-		if s := m.node.Status(); s.Booting == vouched || s.History != 0 {
-			t.Errorf("on answers that are vouched for (%t), it has %+v", vouched, s)
-		}
 	}
 }
 

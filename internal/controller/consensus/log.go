@@ -70,7 +70,7 @@ func (s *snapshot) proto() *pb.Snapshot {
 
 func voters() *pb.ConfState {
 	var cs pb.ConfState
-	for s := range cell.Site(cell.Sites) {
+	for s := range cell.Members {
 		cs.Voters = append(cs.Voters, uint64(cell.Member(s)))
 	}
 	return &cs

@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	quorum = cell.Sites/2 + 1
+	quorum = cell.Quorum
 	// statusEvery paces status messages, and the leader's heartbeats.
 	statusEvery = 50 * time.Millisecond
 	// quorumHeartbeats is the library's CheckQuorum window, which backs up our own.
@@ -84,7 +84,7 @@ type Node struct {
 	// raft is nil while booting.
 	raft *raft.RawNode
 	// peers is indexed by member id. The node's own slot holds its own status.
-	peers [cell.Sites + 1]peer
+	peers [cell.Members + 1]peer
 	// token names this process's present set of promises; see boot.go.
 	token uint64
 	// left is the history that this process ran in before the present boot, or zero; see follow.go.
@@ -157,7 +157,7 @@ func (n *Node) Leading() bool { return n.Status().Leader == n.cfg.ID }
 // Step takes a packet from a peer. It drops one that is malformed.
 func (n *Node) Step(now time.Duration, from cell.NodeID, m *msg.Consensus) {
 	p, err := decodePacket(m.Packet)
-	if err != nil || from < 1 || from > cell.Sites || from == n.cfg.ID || n.failed != nil {
+	if err != nil || from < 1 || from > cell.Members || from == n.cfg.ID || n.failed != nil {
 		return
 	}
 	if n.raft != nil && p.kind != kindHello && p.history != n.log.lineage.history() {
@@ -379,7 +379,7 @@ func (n *Node) send(to cell.NodeID, p *packet) {
 
 // others yields the ids of the other members, in order.
 func (n *Node) others(yield func(cell.NodeID) bool) {
-	for id := cell.NodeID(1); id <= cell.Sites; id++ {
+	for id := cell.NodeID(1); id <= cell.Members; id++ {
 		if id != n.cfg.ID && !yield(id) {
 			return
 		}

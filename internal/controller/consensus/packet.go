@@ -2,11 +2,13 @@ package consensus
 
 import (
 	"cmp"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/sys/invariant"
 )
 
@@ -106,17 +108,8 @@ func codeAnswer(c *codec.Coder, a *answer, withLog bool) {
 		codePosition(c, &a.last)
 		codeLineage(c, &a.lineage)
 	}
-	vouched := codeVouched(c)
 	codec.Uint(c, &a.phase)
 	codec.Bool(c, &a.running)
-	a.running = a.running || vouched
-}
-
-// codeVouched has the field by which a member of the previous release says that it runs, in history zero.
-// It is never sent as true: such a member would take that as proof that its own log is no backup.
-func codeVouched(c *codec.Coder) (vouched bool) {
-	codec.Bool(c, &vouched)
-	return vouched
 }
 
 func codeRaft(c *codec.Coder, m **pb.Message) {
@@ -138,12 +131,11 @@ func codeStatus(c *codec.Coder, b *status) {
 	codec.Uint(c, &b.term)
 	codec.Uint(c, &b.stance)
 	codePosition(c, &b.last)
-	for i := range b.trips[1:] {
-		codec.Int(c, &b.trips[1+i])
-	}
+	trips := b.trips[1:]
+	codec.Slice(c, &trips, int(cell.FirstStore), codec.Int[time.Duration])
+	copy(b.trips[1:], trips)
 	codec.Int(c, &b.sent)
 	codec.Int(c, &b.echo)
-	codeVouched(c)
 	codec.Uint(c, &b.sight)
 	codec.Bool(c, &b.unfit)
 	codec.Bool(c, &b.outdated)

@@ -111,7 +111,7 @@ func (g *group) upTo(d time.Duration) time.Duration {
 	return time.Duration(g.rand.Int64N(int64(d) + 1))
 }
 func (g *group) chance(p float64) bool { return g.rand.Float64() < p }
-func (g *group) anyone() *member       { return g.members[1+g.rand.IntN(cell.Sites)] }
+func (g *group) anyone() *member       { return g.members[1+g.rand.IntN(cell.Members)] }
 
 func (g *group) after(d time.Duration, do func()) {
 	i := sort.Search(len(g.events), func(i int) bool { return g.events[i].at > g.now+d })

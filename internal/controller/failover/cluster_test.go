@@ -103,7 +103,7 @@ type puppetCopy struct {
 func (p *puppetCopy) complete() bool { return p.beneath == cell.Mark{} && !p.unsound }
 
 func newCluster(tb testing.TB, storesPerSite int) *cluster {
-	c := &cluster{tb: tb, topology: &cell.Topology{SiteNames: siteNames}, apart: map[[2]cell.NodeID]bool{}, leader: 2}
+	c := &cluster{tb: tb, topology: &cell.Topology{SiteNames: siteNames[:]}, apart: map[[2]cell.NodeID]bool{}, leader: 2}
 	for site := range cell.Site(cell.Sites) {
 		c.topology.Nodes = append(c.topology.Nodes, cell.Node{ID: cell.Member(site), Name: siteNames[site] + "0", Site: site})
 	}
@@ -120,7 +120,7 @@ func (c *cluster) newController() {
 	c.state, c.proposals = failover.NewState(), nil
 	c.history++
 	for site := range cell.Site(cell.Sites) {
-		c.coordinators[site] = failover.NewCoordinator(site, c.topology, c.now)
+		c.coordinators[site] = failover.NewCoordinator(cell.Member(site), c.topology, c.now)
 		c.coordinators[site].SetHistory(c.history)
 	}
 }
@@ -135,7 +135,7 @@ func (c *cluster) addStore(site cell.Site) {
 	s := &puppet{Node: cell.Node{ID: cell.FirstStore + cell.NodeID(len(c.stores)), Name: fmt.Sprint(siteNames[site], n), Site: site}, load: usualLoad, speed: 1}
 	c.restart(s)
 	c.stores = append(c.stores, s)
-	c.topology = &cell.Topology{SiteNames: siteNames, Nodes: append(c.topology.Nodes, s.Node)}
+	c.topology = &cell.Topology{SiteNames: siteNames[:], Nodes: append(c.topology.Nodes, s.Node)}
 	for _, b := range c.coordinators {
 		b.SetTopology(c.now, c.topology)
 	}

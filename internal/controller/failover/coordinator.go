@@ -21,7 +21,7 @@ const requestBeatsEvery = 20 * time.Millisecond
 // Coordinator has what one member has heard from stores and other members, and decides from it which cells
 // should move. Every member keeps one, so that a new leader starts informed.
 type Coordinator struct {
-	self      cell.Site
+	self      cell.NodeID
 	heard     *facts.Heard
 	detector  *detect.Detector
 	monitor   *health.Monitor
@@ -38,9 +38,9 @@ type Coordinator struct {
 	majorityAt *time.Duration
 }
 
-// NewCoordinator returns the coordinator of the member at a site.
-func NewCoordinator(self cell.Site, t *cell.Topology, now time.Duration) *Coordinator {
-	b := &Coordinator{self: self, heard: facts.New(cell.Member(self), t), detector: detect.New(self, t, now)}
+// NewCoordinator returns a member's coordinator.
+func NewCoordinator(self cell.NodeID, t *cell.Topology, now time.Duration) *Coordinator {
+	b := &Coordinator{self: self, heard: facts.New(self, t), detector: detect.New(self, t, now)}
 	b.monitor = health.NewMonitor(b.detector)
 	b.monitor.SetStores(now, b.heard.Stores)
 	return b
@@ -81,7 +81,7 @@ func (b *Coordinator) HearOrigin(origin cell.Epoch) { b.heard.HearOrigin(origin)
 // Tick brings the verdicts up to date, and returns the gossip to send, if any.
 func (b *Coordinator) Tick(now time.Duration) *msg.Gossip {
 	view := b.detector.Tick(now)
-	b.monitor.Tick(now)
+	b.monitor.Tick(now, b.heard.Topology.Sites())
 	return b.maybeGossip(now, view)
 }
 

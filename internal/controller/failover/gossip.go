@@ -64,10 +64,10 @@ func (b *Coordinator) HearGossip(now time.Duration, from cell.NodeID, m *msg.Gos
 	var g gossip
 	c := codec.WireReader(m.View)
 	codeGossip(&c, &g)
-	if from < cell.Member(0) || from > cell.Member(cell.Sites-1) || from == cell.Member(b.self) || c.Done() != nil {
+	if from < 1 || from > cell.Members || from == b.self || c.Done() != nil {
 		return false
 	}
-	urgent = b.detector.HearMember(now, cell.Site(from-cell.Member(0)), &g.view)
+	urgent = b.detector.HearMember(now, from, &g.view)
 	b.heard.HearRevision(from, g.revision)
 	b.HearOrigin(g.origin)
 	if g.reserve != nil && !b.leading {

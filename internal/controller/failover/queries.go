@@ -17,7 +17,7 @@ func (b *Coordinator) SiteDead(site cell.Site) bool { return b.detector.SiteDead
 // Suspects reports whether this member hears nothing from a site.
 func (b *Coordinator) Suspects(site cell.Site) bool { return b.detector.Suspects(site) }
 
-// LinkCut reports whether the member at to says that it hears nothing from from.
+// LinkCut reports whether the members at to say that they hear nothing from from.
 func (b *Coordinator) LinkCut(from, to cell.Site) bool { return b.detector.LinkCut(from, to) }
 
 // Patience returns the silence after which this member would now suspect a site.
@@ -44,7 +44,7 @@ func (b *Coordinator) Remote(now time.Duration, state *State, id cell.NodeID) bo
 }
 
 // Unabsorbed counts, for each site, the cells that would find no room for a third copy if it were lost.
-func (b *Coordinator) Unabsorbed(now time.Duration, state *State) [cell.Sites]int {
+func (b *Coordinator) Unabsorbed(now time.Duration, state *State) []int {
 	return b.newRound(now, time.Time{}, state).placement.Unabsorbed()
 }
 

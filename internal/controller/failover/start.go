@@ -14,7 +14,9 @@ import (
 const firstBootLeast, firstBootMost = 300 * time.Millisecond, 10 * time.Second
 
 // Place returns the placement with which a new cluster starts.
-func Place(t *cell.Topology) place.Table { return place.Spread(t.Stores(), new(place.Table)) }
+func Place(t *cell.Topology) place.Table {
+	return place.Spread(t.Sites(), t.Stores(), new(place.Table))
+}
 
 // maybeStart gives a new cluster its first records, and returns its settings.
 // Members without records may instead have lost their disks, so it first needs

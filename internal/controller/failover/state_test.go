@@ -144,7 +144,7 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("a command that failed with %v changed the state", err)
 		}
 		_ = state.Restore(data) // either outcome must leave a state that can be used
-		b := failover.NewCoordinator(0, c.topology, 0)
+		b := failover.NewCoordinator(1, c.topology, 0)
 		b.HearGossip(0, cell.Member(1), &msg.Gossip{View: data})
 		b.Tick(tick)
 		b.Decide(tick, c.wall(), state)

@@ -46,7 +46,7 @@ func TestAFirstBootIsVoidInAnIncarnationThatOvertookIt(t *testing.T) {
 	first := c.folders[0].ID
 	c.emptyAll()
 	c.await("a leader", func() bool { return c.leader() != nil && c.leader().leadsSettled() })
-	disk := &c.disks[c.leader().cfg.Site]
+	disk := &c.disks[c.leader().site()]
 	c.await("a proposal", func() bool { return len((*disk)[len(*disk)-1]) > 4*cell.Count && len(*disk) > 1 })
 	c.stampAll(first)
 	c.run(2 * time.Second)

@@ -26,7 +26,7 @@ func TestALeaderThatTrailsItsFollowersAdvisesNoRecovery(t *testing.T) {
 		}
 		c.inTransit = slices.DeleteFunc(c.inTransit, func(l envelope) bool {
 			_, slow := l.message.(*msg.Consensus)
-			if slow = slow && l.to == cell.Member(leader.cfg.Site); slow {
+			if slow = slow && l.to == cell.Member(leader.site()); slow {
 				due := c.now + min(time.Duration(i/2), 30)*TickEvery
 				late[due] = append(late[due], l)
 			}

@@ -23,7 +23,7 @@ const TickEvery = failover.TickEvery
 
 // Config joins a Member to its surroundings.
 type Config struct {
-	Site     cell.Site
+	ID       cell.NodeID
 	Topology *cell.Topology
 	// Rand must be seeded anew for each process.
 	Rand   *rand.Rand
@@ -94,9 +94,9 @@ const confirmAgain = time.Second
 // New loads the member's disk. It takes part once it has joined three others, or founded a history with them.
 func New(now time.Duration, cfg Config) (*Member, error) {
 	m := &Member{cfg: cfg}
-	for site := range cell.Site(cell.Sites) {
-		if site != cfg.Site {
-			m.peers = append(m.peers, msg.To(cell.Member(site)))
+	for id := range cell.AllMembers {
+		if id != cfg.ID {
+			m.peers = append(m.peers, msg.To(id))
 		}
 	}
 	if err := m.boot(now); err != nil {
@@ -113,14 +113,14 @@ func (m *Member) boot(now time.Duration) (err error) {
 		raft, err = m.raft.Reboot()
 	} else {
 		raft, err = consensus.New(consensus.Config{
-			ID: cell.Member(cfg.Site), Rand: cfg.Rand, Disk: cfg.Disk, Machine: machine{m},
+			ID: cfg.ID, Rand: cfg.Rand, Disk: cfg.Disk, Machine: machine{m},
 			Send: func(to cell.NodeID, packet *msg.Consensus) { cfg.Send([]msg.Addr{msg.To(to)}, packet) },
 		})
 	}
 	if err != nil {
 		return err
 	}
-	m.raft, m.state, m.coordinator = raft, failover.NewState(), failover.NewCoordinator(cfg.Site, cfg.Topology, now)
+	m.raft, m.state, m.coordinator = raft, failover.NewState(), failover.NewCoordinator(cfg.ID, cfg.Topology, now)
 	m.coordinator.HearOrigin(cfg.Origin)
 	return nil
 }
@@ -237,9 +237,9 @@ func (m *Member) judge(now time.Duration) {
 	if gossip := m.coordinator.Tick(now); gossip != nil {
 		m.sendGossip(gossip)
 	}
-	for site := range cell.Site(cell.Sites) {
-		if id := cell.Member(site); m.coordinator.Suspects(site) && (m.coordinator.SiteDead(site) || id == m.raft.Status().Leader) {
-			m.raft.Suspect(now, id)
+	for _, peer := range m.cfg.Topology.Members() {
+		if m.coordinator.Suspects(peer.Site) && (m.coordinator.SiteDead(peer.Site) || peer.ID == m.raft.Status().Leader) {
+			m.raft.Suspect(now, peer.ID)
 		}
 	}
 }
@@ -303,8 +303,8 @@ func (m *Member) leadsSettled() bool {
 // Raft reports the member's place in the group.
 func (m *Member) Raft() consensus.Status { return m.raft.Status() }
 
-// Hears reports whether a site's member takes part, as far as this one can tell.
-func (m *Member) Hears(site cell.Site) bool { return m.raft.Hears(cell.Member(site)) }
+// Hears reports whether a member takes part, as far as this one can tell.
+func (m *Member) Hears(id cell.NodeID) bool { return m.raft.Hears(id) }
 
 // Lost counts the cells whose latest records the controller is proven to have
 // lost. Only a leader can know of any.

@@ -50,7 +50,7 @@ func newCluster(t *testing.T) *cluster {
 	c := &cluster{t: t, now: time.Hour, wallAtZero: time.Unix(0, 0), topology: &cell.Topology{Revision: 2}, published: map[[2]uint64]cell.Record{}}
 	for site := range cell.Site(cell.Sites) {
 		name := string(rune('a' + site))
-		c.topology.SiteNames[site] = name
+		c.topology.SiteNames = append(c.topology.SiteNames, name)
 		c.topology.Nodes = slices.Insert(c.topology.Nodes, int(site), cell.Node{ID: cell.Member(site), Name: name + "-controller", Site: site})
 		c.topology.Nodes = append(c.topology.Nodes, cell.Node{ID: storeAt(site), Name: name + "-store", Site: site})
 	}
@@ -58,6 +58,8 @@ func newCluster(t *testing.T) *cluster {
 	c.await("every cell serves", c.serving)
 	return c
 }
+
+func (m *Member) site() cell.Site { return cell.Site(m.cfg.ID - 1) }
 
 func storeAt(site cell.Site) cell.NodeID { return cell.FirstStore + cell.NodeID(site) }
 
@@ -73,7 +75,7 @@ func (c *cluster) restart(sites ...cell.Site) {
 			c.folders[site] = MemoryFolder{}
 		}
 		m, err := New(c.now, Config{
-			Site: site, Topology: cmp.Or(c.files[site], c.topology), Rand: rand.New(rand.NewPCG(uint64(site), uint64(c.now))), Disk: &c.disks[site], Folder: &c.folders[site],
+			ID: cell.Member(site), Topology: cmp.Or(c.files[site], c.topology), Rand: rand.New(rand.NewPCG(uint64(site), uint64(c.now))), Disk: &c.disks[site], Folder: &c.folders[site],
 			Origin: c.origins[site], SaveOrigin: func(origin cell.Epoch) error { c.origins[site] = origin; return nil },
 			Wall: func() time.Time { return c.wallAtZero.Add(c.now) },
 			Send: func(to []msg.Addr, m msg.Message) {
@@ -218,7 +220,7 @@ var hold = failover.Request{Op: failover.OpHold, Reason: "test", For: time.Hour}
 func TestCellsReopenWhenTheLeadersSiteIsCutOff(t *testing.T) {
 	c := newCluster(t)
 	old := c.leader()
-	site, before := old.cfg.Site, old.state.Records()
+	site, before := old.site(), old.state.Records()
 	c.cut[site] = true
 	c.await("every cell serves elsewhere", c.serving)
 	if !slices.Equal(c.stores[site][:], before) {
@@ -231,7 +233,7 @@ func TestCellsReopenWhenTheLeadersSiteIsCutOff(t *testing.T) {
 func TestChangeOutcomes(t *testing.T) {
 	c := newCluster(t)
 	leader := c.leader()
-	follower := c.members[(leader.cfg.Site+1)%cell.Sites]
+	follower := c.members[(leader.site()+1)%cell.Sites]
 	holds := func() int { return len(follower.state.Holds(follower.cfg.Wall())) }
 	if err := c.change(follower, hold, false); !errors.Is(err, ErrNotLeader) {
 		t.Errorf("a follower answered %v", err)
@@ -247,7 +249,7 @@ func TestChangeOutcomes(t *testing.T) {
 	if c.run(time.Second); err != nil || holds() != 1 {
 		t.Errorf("the first gave %v, and left %d holds", err, holds())
 	}
-	c.cut[leader.cfg.Site] = true
+	c.cut[leader.site()] = true
 	if err := c.change(leader, hold, false); !errors.Is(err, ErrUnknown) {
 		t.Errorf("a leader that was cut off answered %v", err)
 	}
@@ -321,7 +323,7 @@ func TestGatewaysAreAnsweredPushedCountedAndForgotten(t *testing.T) {
 	c := newCluster(t)
 	c.run(time.Second)
 	leader := c.leader()
-	m := c.members[(leader.cfg.Site+1)%cell.Sites]
+	m := c.members[(leader.site()+1)%cell.Sites]
 	subscribe := func(sum uint64) {
 		for i := range cell.NodeID(gateways) {
 			m.Step(c.now, msg.To(cell.FirstGuest+i), &msg.Subscribe{Sum: sum, Gateways: msg.RouteCoverage{Count: 1}})

@@ -140,8 +140,9 @@ func (m *Member) askForRecords(now time.Duration) {
 // own members. What this one sends them is in case theirs is slow or cut off.
 func (m *Member) nearFirst(stores []msg.Addr) []msg.Addr {
 	var near, far []msg.Addr
+	self, _ := m.cfg.Topology.Node(m.cfg.ID)
 	for _, addr := range stores {
-		if n, _ := m.cfg.Topology.Node(addr.Node); n.Site == m.cfg.Site {
+		if n, _ := m.cfg.Topology.Node(addr.Node); n.Site == self.Site {
 			near = append(near, addr)
 		} else {
 			far = append(far, addr)
@@ -193,15 +194,15 @@ const (
 	censusLife = time.Second
 )
 
-// census has each member's count of its own gateways. The counts ride on gossip,
+// census has each member's count of its own gateways, by id. The counts ride on gossip,
 // so that any member can speak for all the gateways.
-type census [cell.Sites]struct {
+type census [cell.Members + 1]struct {
 	msg.RouteCoverage
 	at time.Duration
 }
 
 func (m *Member) countSubscribers(now time.Duration) {
-	if own := &m.census[m.cfg.Site]; now-own.at >= censusEvery {
+	if own := &m.census[m.cfg.ID]; now-own.at >= censusEvery {
 		m.stores.Expire(now, nil)
 		m.gateways.Expire(now, m.cfg.Connected)
 		own.RouteCoverage, own.at = m.gateways.RouteCoverage(), now
@@ -227,7 +228,7 @@ func codeGossip(c *codec.Coder, count *msg.RouteCoverage, view *[]byte) {
 
 func (m *Member) sendGossip(g *msg.Gossip) {
 	c := codec.WireWriter(nil)
-	codeGossip(&c, &m.census[m.cfg.Site].RouteCoverage, &g.View)
+	codeGossip(&c, &m.census[m.cfg.ID].RouteCoverage, &g.View)
 	m.cfg.Send(m.peers, &msg.Gossip{View: c.Buffer()})
 }
 
@@ -238,10 +239,9 @@ func (m *Member) hearGossip(now time.Duration, from cell.NodeID, g *msg.Gossip) 
 	)
 	c := codec.WireReader(g.View)
 	codeGossip(&c, &count, &inner.View)
-	peer, known := m.cfg.Topology.Node(from)
-	if c.Done() != nil || !known || from.Role() != cell.RoleController || peer.Site == m.cfg.Site {
+	if c.Done() != nil || from == 0 || from > cell.Members || from == m.cfg.ID {
 		return false
 	}
-	m.census[peer.Site].RouteCoverage, m.census[peer.Site].at = count, now
+	m.census[from].RouteCoverage, m.census[from].at = count, now
 	return m.coordinator.HearGossip(now, from, &inner)
 }

@@ -276,7 +276,7 @@ func TestALeaderThatLacksAStoreMovesNothingAndYields(t *testing.T) {
 	if err := c.change(leader, failover.Request{Op: failover.OpRebalance}, false); !strings.Contains(fmt.Sprint(err), "lacks stores") {
 		t.Errorf("a rebalance gave %v", err)
 	}
-	current := c.members[(leader.cfg.Site+2)%cell.Sites]
+	current := c.members[(leader.site()+2)%cell.Sites]
 	current.SetTopology(c.now, c.topology)
 	c.run(time.Second)
 	if c.leader() != current {
@@ -303,7 +303,7 @@ func TestAStoreIsAddedOnlyOnceItsConfigurationHasSpread(t *testing.T) {
 		return c.change(leader, failover.Request{Op: failover.OpAdd, Store: late.Name}, true)
 	}
 	for n := range cell.Site(3) {
-		c.members[(leader.cfg.Site+n)%cell.Sites].SetTopology(c.now, &grown)
+		c.members[(leader.site()+n)%cell.Sites].SetTopology(c.now, &grown)
 		if err := add(); !strings.Contains(fmt.Sprint(err), "must first reach") {
 			t.Fatalf("with the file on %d members and no other store, it gave %v", n+1, err)
 		}

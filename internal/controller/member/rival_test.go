@@ -17,7 +17,7 @@ import (
 func (c *cluster) strand() (cell.Site, cell.ID) {
 	c.run(3 * time.Second)
 	old := c.leader()
-	site := old.cfg.Site
+	site := old.site()
 	id := cell.ID(slices.IndexFunc(old.state.Records(), func(r cell.Record) bool { return r.Spare == storeAt(site) }))
 	home, _ := c.topology.Node(storeAt(site))
 	if err := c.change(old, failover.Request{Op: failover.OpMove, Cell: &id, Home: home.Name}, false); err != nil {

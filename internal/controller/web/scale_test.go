@@ -23,7 +23,7 @@ func fullSize() *admin.Status {
 		Links: []admin.Link{}, Holds: []admin.Hold{}, Operations: []admin.Operation{},
 	}
 	for i, site := range []string{"frankfurt", "dublin", "stockholm", "milan", "madrid"} {
-		s.Sites = append(s.Sites, admin.Site{Name: site, Alive: true, MemberAlive: true, Load: admin.Load{Homes: 51, Standbys: 51, Spares: 51}})
+		s.Sites = append(s.Sites, admin.Site{Name: site, Alive: true, Members: 1, MembersHeard: 1, MemberAlive: true, Load: admin.Load{Homes: 51, Standbys: 51, Spares: 51}})
 		node := func(name string, role cell.Role, ofHost bool, configured, ready int) {
 			s.Nodes = append(s.Nodes, admin.Node{
 				Name: name, Role: role, Site: site, HostRouter: ofHost, Configured: configured, Reporting: ready, Ready: ready, CertificateSeconds: 1 << 30,

@@ -25,7 +25,7 @@ const (
 // link is what a node knows of one store, and of its way there.
 type link struct {
 	store cell.NodeID
-	// site is the store's, or cell.Sites if the topology does not list it.
+	// site is the store's, or cell.NoSite if the topology does not list it.
 	site cell.Site
 	// addr is where its requests are sent: to the store, perhaps through others, or
 	// to a router. Its Node is zero while no router answers.
@@ -46,7 +46,7 @@ type link struct {
 func (u *uplink) link(store cell.NodeID) *link {
 	l := u.links[store]
 	if l == nil {
-		l = &link{store: store, addr: msg.To(store), usual: msg.To(store), site: cell.Sites, latency: firstLatency}
+		l = &link{store: store, addr: msg.To(store), usual: msg.To(store), site: cell.NoSite, latency: firstLatency}
 		u.links[store] = l
 		if r, ok := u.way.(*routers); ok {
 			r.assign(l, r.shareOf(int(store)))

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -24,9 +25,11 @@ type stores struct {
 	*uplink
 	sources        sources
 	pendingQueries pendingQueries
-	sites          [cell.Sites]siteState
-	// detourOver has, for each site, the one through which it was last tried. The last is for unlisted stores.
-	detourOver [cell.Sites + 1]cell.Site
+	// ring lists the cluster's sites by id.
+	ring  []cell.Site
+	sites cell.BySite[siteState]
+	// detourOver has, for each site, the place in ring of the one through which it was last tried.
+	detourOver cell.BySite[int]
 	watch      watch
 	// warmBy is when the node is ready even without its connections, or never while it is out of reach.
 	warmBy time.Duration
@@ -58,8 +61,9 @@ func followStores(u *uplink) *stores {
 	for _, n := range u.layout.Topology.Stores() {
 		s.sites[n.Site].stores = append(s.sites[n.Site].stores, n.ID)
 	}
-	for i := range s.sites {
-		s.drawContact(&s.sites[i])
+	s.ring = slices.Collect(u.layout.Topology.Sites().All)
+	for _, site := range s.ring {
+		s.drawContact(&s.sites[site])
 	}
 	s.sources.own = s.drawSource(u.layout.Site)
 	return s
@@ -120,7 +124,7 @@ func (s *stores) heard(from msg.Addr) {
 		return
 	}
 	s.owner.abandon(from.Node)
-	if from.Via == 0 || l.site == cell.Sites {
+	if from.Via == 0 || l.site == cell.NoSite {
 		return
 	}
 	s.stats.Detours++
@@ -155,7 +159,7 @@ func (s *stores) mayLeave(l *link) bool {
 // race needs no head start: every detour is longer, and a store's full host delays them all.
 func (s *stores) race(l *link) {
 	s.query(l.usual, probeCells)
-	for range cell.Sites - 2 {
+	for range len(s.ring) - 2 {
 		s.tryDetour(l)
 	}
 }
@@ -173,13 +177,13 @@ func (s *stores) tryPaths(l *link) {
 // that answers, and one step on from there.
 func (s *stores) tryDetour(l *link) {
 	store := l.store
-	for range cell.Sites {
-		site := &s.detourOver[l.site]
-		*site = (*site + 1) % cell.Sites
-		if *site == l.site || !s.reachesAbroad(*site) {
+	for range s.ring {
+		s.detourOver[l.site] = (s.detourOver[l.site] + 1) % len(s.ring)
+		site := s.ring[s.detourOver[l.site]]
+		if site == l.site || !s.reachesAbroad(site) {
 			continue
 		}
-		switch relay := s.link(s.sites[*site].contact).addr; {
+		switch relay := s.link(s.sites[site].contact).addr; {
 		case relay.Via == 0:
 			s.query(msg.Addr{Node: store, Via: relay.Node}, probeCells)
 			return

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -46,7 +47,7 @@ type watch struct {
 	// at is when the site in turn is next called, unless it has just been heard.
 	at time.Duration
 	// turn counts from the own site.
-	turn cell.Site
+	turn int
 	// missed counts the turns since something last came from another site, which it did at heard.
 	missed int
 	heard  time.Duration
@@ -55,7 +56,7 @@ type watch struct {
 func (w *watch) cutOff() bool { return w.missed >= cutOffCalls }
 
 func (s *stores) heardSite(l *link, from msg.Addr) {
-	if l.site == cell.Sites {
+	if l.site == cell.NoSite {
 		return
 	}
 	site := &s.sites[l.site]
@@ -118,13 +119,13 @@ func (s *stores) unconnected() (n int) {
 
 func (s *stores) reaches(store cell.NodeID) bool {
 	l := s.links[store]
-	return l != nil && l.site < cell.Sites && s.sites[l.site].reached
+	return l != nil && s.sites[l.site].reached
 }
 
 // inReach reports whether every cell that is promised writes can be reached.
 //
-// Such a cell has a store among three sites that all reach each other. Any three
-// sites include one of those, and detours lead on from there. With two sites in
+// Such a cell has a store that reaches three members. The sites of any three
+// include one of theirs, and detours lead on from there. With fewer members' sites in
 // reach, the homes of all the cells that are not stuck must be in them.
 func (s *stores) inReach() bool {
 	sites, homes, lost := s.sitesReached(), 0, 0
@@ -137,16 +138,23 @@ func (s *stores) inReach() bool {
 			lost++
 		}
 	}
-	return !s.watch.cutOff() && homes > 0 && (sites > cell.Sites/2 || sites > 1 && lost == 0)
+	return !s.watch.cutOff() && homes > 0 && (s.hasQuorum(sites) || sites.Count() > 1 && lost == 0)
 }
 
-func (s *stores) sitesReached() (n int) {
-	for i := range s.sites {
-		if s.sites[i].reached {
-			n++
-		}
+func (s *stores) sitesReached() (reached cell.SiteSet) {
+	for _, id := range s.ring {
+		reached.Set(id, s.sites[id].reached)
 	}
-	return n
+	return reached
+}
+
+func (s *stores) hasQuorum(sites cell.SiteSet) bool {
+	return s.layout.Topology.Votes(sites) >= cell.Quorum
+}
+
+// siteAfter counts round the ring from the node's own site.
+func (s *stores) siteAfter(steps int) cell.Site {
+	return s.ring[(slices.Index(s.ring, s.layout.Site)+steps)%len(s.ring)]
 }
 
 func (s *stores) reachesAbroad(site cell.Site) bool {
@@ -157,9 +165,9 @@ func (s *stores) reachesAbroad(site cell.Site) bool {
 // in doubt, and tries the shorter paths to each store that is on a detour.
 func (s *stores) checkSites() {
 	s.reach() // A cut must be noted even if nobody asks during it.
-	for i := range s.sites {
+	for _, id := range s.ring {
 		// The own site matters only when few others are left.
-		if site := &s.sites[i]; !site.reached || site.calls > 0 || cell.Site(i) == s.layout.Site && s.sitesReached() <= cell.Sites/2+1 {
+		if site := &s.sites[id]; !site.reached || site.calls > 0 || id == s.layout.Site && !s.hasQuorum(s.sitesReached().Without(id)) {
 			s.call(site)
 		}
 	}
@@ -198,8 +206,8 @@ func (s *stores) tickWatch() {
 	w := &s.watch
 	if s.now >= w.at {
 		w.missed++
-		w.turn, w.at = w.turn%(cell.Sites-1)+1, max(w.at+callGap, s.now+callGap/2)
-		if site := &s.sites[(s.layout.Site+w.turn)%cell.Sites]; s.now-site.heard >= callGap {
+		w.turn, w.at = w.turn%(len(s.ring)-1)+1, max(w.at+callGap, s.now+callGap/2)
+		if site := &s.sites[s.siteAfter(w.turn)]; s.now-site.heard >= callGap {
 			s.call(site)
 		}
 		if w.cutOff() {
@@ -218,9 +226,9 @@ func (s *stores) restWatch() {
 
 // anySite draws a site that fits and has a store, one within reach if it can.
 func (s *stores) anySite(fits func(cell.Site) bool) (found cell.Site, ok bool) {
-	first := s.rand.IntN(cell.Sites)
-	for i := range cell.Sites {
-		site := cell.Site((first + i) % cell.Sites)
+	first := s.rand.IntN(len(s.ring))
+	for i := range s.ring {
+		site := s.ring[(first+i)%len(s.ring)]
 		if len(s.sites[site].stores) == 0 || !fits(site) {
 			continue
 		}

@@ -47,7 +47,7 @@ func (s *stores) chooseSources() {
 		if own := s.sites[s.layout.Site].stores; p.own.Role() == cell.RoleStore {
 			p.own = own[(slices.Index(own, p.own)+1)%len(own)]
 		}
-		p.other = s.drawSource((s.layout.Site + 1 + cell.Site(s.rand.IntN(cell.Sites-1))) % cell.Sites)
+		p.other = s.drawSource(s.siteAfter(1 + s.rand.IntN(len(s.ring)-1)))
 		if store := s.anyStore(func(cell.Site) bool { return true }); store != 0 && p.other.Role() == cell.RoleController {
 			s.query(s.link(store).addr, nil)
 		}
@@ -67,13 +67,17 @@ func (s *stores) refreshForSenders() {
 	}
 }
 
-// drawSource picks whom to subscribe to in a site. The member has the routes first.
-// If many need them, the stores share the work of pushing, unless they are only one or two.
+// drawSource picks whom to subscribe to in a site. A member has the routes first. If many need
+// them, the stores share the work of pushing, unless they are only one or two and there is a member.
 func (s *stores) drawSource(site cell.Site) cell.NodeID {
-	if there := s.sites[site].stores; len(there) > cell.FewStores && s.layout.Callers > fewCallers {
-		return there[s.rand.IntN(len(there))]
+	sources := s.layout.Topology.MembersAt(site)
+	if there := s.sites[site].stores; sources == nil || len(there) > cell.FewStores && s.layout.Callers > fewCallers {
+		sources = there
 	}
-	return cell.Member(site)
+	if len(sources) == 1 {
+		return sources[0]
+	}
+	return sources[s.rand.IntN(len(sources))]
 }
 
 func (s *stores) confirm() {
@@ -90,4 +94,4 @@ func (s *stores) confirm() {
 	p.counter, s.confirmAt = p.feeder, never
 }
 
-func (s *stores) collector() cell.NodeID { return cell.Member(s.layout.Site) }
+func (s *stores) collector() cell.NodeID { return s.layout.Topology.Collector(s.layout.Site) }

@@ -24,7 +24,7 @@ const (
 func storeOf(site cell.Site) cell.NodeID { return cell.FirstStore + cell.NodeID(site%cell.Sites) }
 
 func testTopology() *cell.Topology {
-	t := &cell.Topology{SiteNames: [cell.Sites]string{"a", "b", "c", "d", "e"}}
+	t := &cell.Topology{SiteNames: []string{"a", "b", "c", "d", "e"}}
 	for s := range cell.Site(cell.Sites) {
 		t.Nodes = append(t.Nodes, cell.Node{ID: cell.Member(s), Name: "member-" + t.SiteNames[s], Site: s})
 	}

@@ -147,7 +147,7 @@ func (c *Cluster) Node(id cell.NodeID) (Node, bool) {
 	return c.Nodes[i], true
 }
 
-// Members returns the controller's members, by site.
+// Members returns the controller's members, by id.
 func (c *Cluster) Members() []Node { return c.withRole(cell.RoleController) }
 
 // Stores returns the stores, by id.
@@ -245,11 +245,10 @@ func joinAddress(host string, port int) string { return net.JoinHostPort(host, s
 
 // index fills in what is derived from a valid configuration.
 func (c *Cluster) index() {
-	c.topology = &cell.Topology{Revision: c.Revision}
+	c.topology = &cell.Topology{SiteNames: slices.Clone(c.Sites), Revision: c.Revision}
 	for _, r := range c.Retired {
 		c.topology.LastRemoved = max(c.topology.LastRemoved, r.ID)
 	}
-	copy(c.topology.SiteNames[:], c.Sites)
 	for i := range c.Nodes {
 		c.Nodes[i].Site = cell.Site(slices.Index(c.Sites, c.Nodes[i].SiteName))
 	}

@@ -10,7 +10,7 @@ type SiteSet uint64
 
 // Set puts a site in the set, or takes it out.
 func (s *SiteSet) Set(site Site, in bool) {
-	*s &^= 1 << site
+	*s = s.Without(site)
 	if in && site != NoSite {
 		*s |= 1 << site
 	}
@@ -18,6 +18,9 @@ func (s *SiteSet) Set(site Site, in bool) {
 
 // Add puts a site in the set.
 func (s *SiteSet) Add(site Site) { s.Set(site, true) }
+
+// Without returns the set less one site.
+func (s SiteSet) Without(site Site) SiteSet { return s &^ (1 << site) }
 
 // Has reports whether a site is in the set.
 func (s SiteSet) Has(site Site) bool { return s&(1<<site) != 0 }
@@ -31,3 +34,6 @@ func (s SiteSet) All(yield func(Site) bool) {
 		s &= s - 1
 	}
 }
+
+// BySite has a value for each site, and one for NoSite.
+type BySite[T any] [NoSite + 1]T

@@ -5,10 +5,20 @@ import (
 	"slices"
 )
 
-// Sites is the number of sites, and so of controller members.
+// Sites is the number of sites in a cluster of the usual size.
 const Sites = 5
 
-// Site is an index into Topology.SiteNames.
+const (
+	// A cluster has from MinSites to MaxSites sites.
+	MinSites, MaxSites = 3, 9
+	// Members is the number of the controller's members, however many sites there are, and Quorum a majority of them.
+	Members = 5
+	Quorum  = Members/2 + 1
+	// MaxMembersAtSite leaves a Quorum after the loss of any site.
+	MaxMembersAtSite = Members - Quorum
+)
+
+// Site names a site for the life of the cluster, and is never given to another. It is an index into Topology.SiteNames.
 type Site uint8
 
 // NodeID names a store or a controller member for the life of the cluster. Zero
@@ -16,7 +26,7 @@ type Site uint8
 type NodeID uint32
 
 const (
-	// FirstStore is the lowest id of a store. Members have the ids 1 to Sites.
+	// FirstStore is the lowest id of a store. Members have the ids 1 to Members.
 	FirstStore NodeID = 10
 	// FirstRouter is the lowest id of a router. Only those who dial it use that id.
 	FirstRouter NodeID = 1 << 19
@@ -27,8 +37,17 @@ const (
 	FirstRouterGuest NodeID = 1 << 31
 )
 
-// Member returns the id of a site's controller member.
-func Member(s Site) NodeID { return NodeID(s) + 1 }
+// Member returns the id of a controller member, counting them from zero.
+func Member[I ~int | ~uint8](i I) NodeID { return NodeID(i) + 1 }
+
+// AllMembers yields the members' ids.
+func AllMembers(yield func(NodeID) bool) {
+	for i := range Members {
+		if !yield(Member(i)) {
+			return
+		}
+	}
+}
 
 // FewStores is the most stores in a small site. In a larger one each store beats
 // less often, and takes a share of pushing routes to gateways.
@@ -75,7 +94,8 @@ type Node struct {
 // Topology lists a cluster's sites and lasting nodes. It is never changed in
 // place: a new configuration makes a new one.
 type Topology struct {
-	SiteNames [Sites]string
+	// SiteNames is empty at the id of a site that has left.
+	SiteNames []string
 	// Nodes is sorted by id, so the members come first.
 	Nodes []Node
 	// Revision is that of the configuration, and LastRemoved the highest id of a store that it no longer lists.
@@ -106,6 +126,22 @@ func (t *Topology) Predates(store NodeID) bool {
 	return store > max(t.LastRemoved, t.Nodes[len(t.Nodes)-1].ID)
 }
 
+// Sites returns the cluster's sites. Their ids may have gaps.
+func (t *Topology) Sites() (sites SiteSet) {
+	for site, name := range t.SiteNames {
+		sites.Set(Site(site), name != "")
+	}
+	return sites
+}
+
+// SiteNamed looks a site up by name.
+func (t *Topology) SiteNamed(name string) (Site, bool) {
+	if i := slices.Index(t.SiteNames, name); i >= 0 && name != "" {
+		return Site(i), true
+	}
+	return NoSite, false
+}
+
 // SiteNameOf returns the name of a node's site, or "" if there is no such node.
 func (t *Topology) SiteNameOf(id NodeID) string {
 	if n, ok := t.Node(id); ok {
@@ -123,8 +159,36 @@ func (t *Topology) Named(name string) (Node, bool) {
 	return t.Nodes[i], true
 }
 
-// Members returns the controller's members, by site.
-func (t *Topology) Members() []Node { return t.Nodes[:Sites] }
+// Members returns the controller's members, by id.
+func (t *Topology) Members() []Node { return t.Nodes[:Members] }
+
+// MembersAt returns a site's members, of which there may be none.
+func (t *Topology) MembersAt(site Site) (ids []NodeID) {
+	for _, m := range t.Members() {
+		if m.Site == site {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+// Votes counts the members at some sites.
+func (t *Topology) Votes(sites SiteSet) (n int) {
+	for i := range t.Members() {
+		if sites.Has(t.Nodes[i].Site) {
+			n++
+		}
+	}
+	return n
+}
+
+// Collector returns the member to which a site's gateways and routers report their traffic.
+func (t *Topology) Collector(site Site) NodeID {
+	if own := t.MembersAt(site); own != nil {
+		return own[0]
+	}
+	return Member(int(site) % Members)
+}
 
 // Aggregators returns a site's first stores, which carry the beats of any others.
 func (t *Topology) Aggregators(site Site) (ids []NodeID) {
@@ -150,4 +214,4 @@ func (t *Topology) Aggregated(id NodeID) bool {
 }
 
 // Stores returns the stores, by id.
-func (t *Topology) Stores() []Node { return t.Nodes[Sites:] }
+func (t *Topology) Stores() []Node { return t.Nodes[Members:] }

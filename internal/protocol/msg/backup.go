@@ -31,7 +31,7 @@ type Probe struct {
 }
 
 // MaxProbes leaves room for two runs of each member.
-const MaxProbes = 2 * cell.Sites
+const MaxProbes = 2 * cell.Members
 
 // BackupNews is what the leader has found in the archive.
 type BackupNews struct {

@@ -23,7 +23,7 @@ type Verified struct {
 }
 
 // Traffic tells of wallet requests, for the operator's eyes only. A gateway sends its own
-// to its router or its site's member. Routers pass sums up, and a member sends its site's to the others.
+// to its router or its site's collector. Routers pass sums up, and a collector sends each site's to the other members.
 type Traffic struct {
 	// Answered counts the requests answered in the last Span, and Failed those
 	// of them that got 429 or a status from 500 up.
@@ -34,6 +34,8 @@ type Traffic struct {
 	Health Health
 	// Routers has the word of each router on the way.
 	Routers []RouterHealth
+	// Site is that of the gateways.
+	Site cell.Site
 }
 
 // RouterHealth is what a router says of itself.
@@ -85,6 +87,7 @@ func (m *Traffic) code(c *codec.Coder) {
 		codec.Struct(c, &r.Health, codeHealth)
 		codec.Int(c, &r.Age)
 	})
+	codec.Uint(c, &m.Site)
 }
 
 // Aged returns the report as it is after it has been kept for a time.

@@ -101,12 +101,12 @@ func (p *beatPath) way(now time.Duration, connected func(cell.NodeID) bool) (thr
 		}
 	}
 	members := 0
-	for site := range cell.Site(cell.Sites) {
-		if connected(cell.Member(site)) {
+	for id := range cell.AllMembers {
+		if connected(id) {
 			members++
 		}
 	}
-	if len(through) < aggregatorsUsed || members <= cell.Sites/2 {
+	if len(through) < aggregatorsUsed || members < cell.Quorum {
 		p.goDirect(now)
 	}
 	if now < p.directUntil {
@@ -149,7 +149,7 @@ func (p *beatPath) sendDirect(now time.Duration, beat *msg.Beat) {
 }
 
 func (p *beatPath) toMembers(m msg.Message) {
-	for site := range cell.Site(cell.Sites) {
-		p.send(msg.To(cell.Member(site)), m)
+	for id := range cell.AllMembers {
+		p.send(msg.To(id), m)
 	}
 }

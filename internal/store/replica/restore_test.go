@@ -172,6 +172,7 @@ func TestMarksGoOnRisingThroughForcesToBeforeARestoreAndBack(t *testing.T) {
 func (b *backedUp) toldByARestartedMember() *msg.Records {
 	home := b.home()
 	cfg := member.Config{
+		ID:       cell.Member(0),
 		Topology: &cell.Topology{Nodes: append(make([]cell.Node, cell.Sites), cell.Node{ID: home.self.Store})},
 		Rand:     rand.New(rand.NewPCG(1, 1)), Disk: &consensus.MemoryDisk{}, Wall: time.Now, Send: func([]msg.Addr, msg.Message) {},
 	}

@@ -45,7 +45,7 @@ func (m *memberHost) leading() bool { return m.core != nil && m.core.Raft().Lead
 
 func (m *memberHost) boot() {
 	core, err := member.New(m.clock(), member.Config{
-		Site: m.Site, Topology: m.file, Rand: rand.New(rand.NewPCG(m.w.rand.Uint64(), 0)),
+		ID: m.ID, Topology: m.file, Rand: rand.New(rand.NewPCG(m.w.rand.Uint64(), 0)),
 		Disk: m, Folder: &m.folder, Wall: m.wall, Send: m.sendAll,
 	})
 	m.check(err)

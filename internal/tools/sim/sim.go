@@ -136,7 +136,7 @@ func run(seed uint64, trace Trace, script func(*world)) (result Result) {
 
 func (w *world) build() {
 	w.net = newNetwork(w.storesPerSite)
-	w.topology = &cell.Topology{SiteNames: [...]string{"a", "b", "c", "d", "e"}, Idle: cell.Count - w.cells, LastAggregate: true}
+	w.topology = &cell.Topology{SiteNames: []string{"a", "b", "c", "d", "e"}, Idle: cell.Count - w.cells, LastAggregate: true}
 	for site, name := range w.topology.SiteNames {
 		w.addMember(cell.Node{ID: cell.Member(cell.Site(site)), Name: name + "-ctl", Site: cell.Site(site)})
 	}

@@ -38,8 +38,8 @@ func (d *Detector) Doubted() (ids []cell.NodeID) {
 			continue
 		}
 		doubted := d.overdue(s) > minSitePatience
-		for site := range cell.Site(cell.Sites) {
-			if v := d.recentView(site); v != nil && !doubted {
+		for i := range d.members {
+			if v := d.recentView(i); v != nil && !doubted {
 				_, doubted = slices.BinarySearch(v.Stores, s.ID)
 			}
 		}

@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	majority = cell.Sites/2 + 1
-
 	// The least and the most silence before a suspicion. Recent gaps and
 	// stalls choose a value between them.
 	minSitePatience  = 150 * time.Millisecond
@@ -34,7 +32,7 @@ const (
 	// of its end may have been sent before they did. As long a time with no majority counts as one.
 	longStall, backlogFor = 1500 * time.Millisecond, time.Second
 	// linkMargin is how much longer than a site a link must be silent, so that
-	// a dead site is not first taken for four cut links.
+	// a dead site is not first taken for cut links.
 	linkMargin = 250 * time.Millisecond
 
 	// maxStep is the most time that counts between two calls. More is a stall.
@@ -52,7 +50,10 @@ const (
 
 // Detector is one member's share of failure detection.
 type Detector struct {
-	self cell.Site
+	// siteIDs has the topology's sites.
+	siteIDs cell.SiteSet
+	// self is one of members.
+	self *member
 	// now is the caller's clock. awake leaves out this member's stalls, and
 	// attentive also leaves out the time in which it heard no majority.
 	now, awake, attentive time.Duration
@@ -64,12 +65,11 @@ type Detector struct {
 	// reconnectedAt is when Reconnecting ends, on the attentive clock.
 	reconnectedAt time.Duration
 
-	sites  [cell.Sites]site
-	stores []*store
-	byID   map[cell.NodeID]*store
-	// cut[a][b] says that b does not hear a.
-	cut    [cell.Sites][cell.Sites]bool
-	joined [cell.Sites]bool
+	members [cell.Members]member
+	sites   cell.BySite[site]
+	stores  []*store
+	byID    map[cell.NodeID]*store
+	joined  cell.SiteSet
 }
 
 // stream is a source of signs of life. Its times are on the attentive clock.
@@ -80,26 +80,32 @@ type stream struct {
 }
 
 type site struct {
-	// all merges the streams of the site's member and stores.
-	all, member stream
+	// all merges the streams of the site's members and stores.
+	all stream
 	// lastAwake is all.last on the awake clock.
 	lastAwake time.Duration
 	// streams is how many of its streams were running when it was last heard.
 	streams int
-	// view is its member's latest, which arrived at viewAt. One last came
-	// straight from that member at directAt.
+	dead    bool
+	// unheard has the sites from which its members hear nothing.
+	unheard cell.SiteSet
+}
+
+type member struct {
+	site cell.Site
+	stream
+	// view is its latest, which arrived at viewAt. One last came straight from it at directAt.
 	view             *View
 	viewAt, directAt time.Duration
-	dead             bool
 	// direct is the view that arrived at directAt. Only it is passed on: one from before a restart
 	// can seem the newer, and would go round for ever.
 	direct *View
 }
 
 // takeView reports whether the member's opinion has changed.
-func (s *site) takeView(now time.Duration, v *View) bool {
-	changed := s.view == nil || !s.view.SameOpinion(v)
-	s.view, s.viewAt = v, now
+func (m *member) takeView(now time.Duration, v *View) bool {
+	changed := m.view == nil || !m.view.SameOpinion(v)
+	m.view, m.viewAt = v, now
 	return changed
 }
 
@@ -109,15 +115,22 @@ type store struct {
 	aggregated, dead bool
 }
 
-// New returns the detector of the member at a site.
-func New(self cell.Site, t *cell.Topology, now time.Duration) *Detector {
-	d := &Detector{self: self, now: now}
+// New returns a member's detector.
+func New(self cell.NodeID, t *cell.Topology, now time.Duration) *Detector {
+	d := &Detector{now: now}
+	d.self = &d.members[self-1]
 	d.SetTopology(t)
 	return d
 }
 
-// SetTopology changes the stores that are watched.
+// SetTopology changes the nodes that are watched.
 func (d *Detector) SetTopology(t *cell.Topology) {
+	d.siteIDs = t.Sites()
+	for i, n := range t.Members() {
+		if d.members[i].site != n.Site {
+			d.members[i] = member{site: n.Site}
+		}
+	}
 	known := d.byID
 	d.stores, d.byID = nil, make(map[cell.NodeID]*store)
 	for _, n := range t.Stores() {
@@ -140,18 +153,18 @@ func (d *Detector) HearStore(now time.Duration, id cell.NodeID) {
 }
 
 // HearMember takes another member's view, and reports whether any opinion changed.
-func (d *Detector) HearMember(now time.Duration, from cell.Site, v *View) bool {
+func (d *Detector) HearMember(now time.Duration, from cell.NodeID, v *View) bool {
 	d.advance(now)
-	s := &d.sites[from]
-	d.hear(&s.member, 0)
-	d.hearSite(from)
-	s.direct, s.directAt = v, d.now
-	changed := d.hearPassed(&v.Passed)
+	m := &d.members[from-1]
+	d.hear(&m.stream, 0)
+	d.hearSite(m.site)
+	m.direct, m.directAt = v, d.now
+	changed := d.hearPassed(v.Passed)
 	// A view from the past is late, unless the sender's machine has restarted.
-	if s.view != nil && v.Sent < s.view.Sent && d.now-s.viewAt < viewFresh {
+	if m.view != nil && v.Sent < m.view.Sent && d.now-m.viewAt < viewFresh {
 		return changed
 	}
-	return s.takeView(d.now, v) || changed
+	return m.takeView(d.now, v) || changed
 }
 
 func (d *Detector) hearSite(id cell.Site) {
@@ -193,14 +206,16 @@ func (d *Detector) advance(now time.Duration) {
 	}
 }
 
+// hearsMajority counts the members of the sites that are heard, whichever of their processes is.
 func (d *Detector) hearsMajority(within time.Duration) bool {
 	heard := 0
-	for id := range d.sites {
-		if s := &d.sites[id]; cell.Site(id) == d.self || s.all.heard && d.awake-s.lastAwake < within {
+	for i := range d.members {
+		id := d.members[i].site
+		if s := &d.sites[id]; id == d.self.site || s.all.heard && d.awake-s.lastAwake < within {
 			heard++
 		}
 	}
-	return heard >= majority
+	return heard >= cell.Quorum
 }
 
 // patience is the silence allowed to a stream. This member's own stalls count
@@ -232,7 +247,7 @@ func (d *Detector) Patience(id cell.Site) time.Duration {
 func (d *Detector) Tick(now time.Duration) *View {
 	d.advance(now)
 	d.countStreams()
-	own := &d.sites[d.self]
+	own := d.self
 	own.view, own.viewAt = d.look(), d.now
 	own.view.Passed = d.passOn()
 	d.judge()
@@ -246,9 +261,11 @@ func (d *Detector) countStreams() {
 			at.streams++
 		}
 	}
-	for id := range d.sites {
+	for id := range d.siteIDs.All {
 		d.sites[id].streams = 0
-		count(cell.Site(id), &d.sites[id].member)
+	}
+	for i := range d.members {
+		count(d.members[i].site, &d.members[i].stream)
 	}
 	for _, s := range d.stores {
 		count(s.Site, &s.stream)
@@ -257,11 +274,11 @@ func (d *Detector) countStreams() {
 
 func (d *Detector) look() *View {
 	v := &View{Sent: d.now, Abstains: !d.hearsMajority(abstainAfter)}
-	for id := range cell.Site(cell.Sites) {
-		if s := &d.sites[id]; id != d.self {
+	for id := range d.siteIDs.All {
+		if s := &d.sites[id]; id != d.self.site {
 			patience := d.Patience(id)
-			v.Sites[id] = !v.Abstains && d.silence(&s.all) > patience
-			v.Unheard[id] = d.awake-s.lastAwake > patience+linkMargin
+			v.Sites.Set(id, !v.Abstains && d.silence(&s.all) > patience)
+			v.Unheard.Set(id, d.awake-s.lastAwake > patience+linkMargin)
 		}
 	}
 	for _, s := range d.stores {
@@ -273,9 +290,9 @@ func (d *Detector) look() *View {
 }
 
 func (d *Detector) judge() {
-	for id := range cell.Site(cell.Sites) {
+	for id := range d.siteIDs.All {
 		s := &d.sites[id]
-		s.dead = d.verdict(s.dead, func(v *View) bool { return v.Sites[id] })
+		s.dead = d.verdict(s.dead, func(v *View) bool { return v.Sites.Has(id) })
 	}
 	for _, s := range d.stores {
 		s.dead = d.verdict(s.dead, func(v *View) bool {
@@ -289,24 +306,24 @@ func (d *Detector) judge() {
 // is lifted when they no longer do, and some member hears the suspect.
 func (d *Detector) verdict(dead bool, suspects func(*View) bool) bool {
 	var accuse, accused, vouch int
-	for i := range d.sites {
-		s := &d.sites[i]
-		switch age := d.now - s.viewAt; {
-		case s.view == nil || s.view.Abstains || age >= viewStale:
+	for i := range d.members {
+		m := &d.members[i]
+		switch age := d.now - m.viewAt; {
+		case m.view == nil || m.view.Abstains || age >= viewStale:
 		case age >= viewFresh:
-			if suspects(s.view) {
+			if suspects(m.view) {
 				accused++
 			}
-		case suspects(s.view):
+		case suspects(m.view):
 			accuse++
 		default:
 			vouch++
 		}
 	}
 	if dead {
-		return accuse+accused >= majority || vouch == 0
+		return accuse+accused >= cell.Quorum || vouch == 0
 	}
-	return accuse >= majority
+	return accuse >= cell.Quorum
 }
 
 // SiteDead reports whether a majority of members hear nothing from a site.
@@ -314,8 +331,8 @@ func (d *Detector) SiteDead(id cell.Site) bool { return d.sites[id].dead }
 
 // Suspects reports whether this member hears nothing from a site.
 func (d *Detector) Suspects(id cell.Site) bool {
-	v := d.sites[d.self].view
-	return v != nil && v.Sites[id]
+	v := d.self.view
+	return v != nil && v.Sites.Has(id)
 }
 
 // StoreDead reports whether a store is dead, alone or with its site.

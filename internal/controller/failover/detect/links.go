@@ -1,6 +1,10 @@
 package detect
 
-import "github.com/ferrowise/cellgate/internal/protocol/cell"
+import (
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
 
 // This file is what a member knows of the links that it is not an end of.
 //
@@ -10,16 +14,16 @@ import "github.com/ferrowise/cellgate/internal/protocol/cell"
 
 // passOn returns the views that came straight from their members, and that some
 // other member seems to be missing. On a sound network there are none.
-func (d *Detector) passOn() (views [cell.Sites]*View) {
-	for id := range d.sites {
-		s := &d.sites[id]
-		if cell.Site(id) == d.self || s.direct == nil || d.now-s.directAt >= viewFresh {
-			continue
+func (d *Detector) passOn() (views []Passed) {
+	var missed cell.SiteSet
+	for i := range d.members {
+		if v := d.recentView(i); v != nil {
+			missed |= v.Sites | v.Unheard
 		}
-		for i := range d.sites {
-			if v := d.recentView(cell.Site(i)); v != nil && (v.Sites[id] || v.Unheard[id]) {
-				views[id] = s.direct
-			}
+	}
+	for i := range d.members {
+		if m := &d.members[i]; missed.Has(m.site) && m.direct != nil && d.now-m.directAt < viewFresh {
+			views = append(views, Passed{cell.Member(i), m.direct})
 		}
 	}
 	return views
@@ -27,52 +31,69 @@ func (d *Detector) passOn() (views [cell.Sites]*View) {
 
 // hearPassed takes the views that another member has passed on, and reports whether
 // any opinion changed. They are no sign that this member hears their sites.
-func (d *Detector) hearPassed(views *[cell.Sites]*View) (changed bool) {
-	for id, v := range views {
+func (d *Detector) hearPassed(views []Passed) (changed bool) {
+	for _, p := range views {
+		i := int(p.Member) - 1
 		// An older view replaces a stale one, since its machine may have restarted.
-		if known := d.recentView(cell.Site(id)); v != nil && cell.Site(id) != d.self && (known == nil || v.Sent > known.Sent) {
-			changed = d.sites[id].takeView(d.now, v) || changed
+		if known := d.recentView(i); &d.members[i] != d.self && (known == nil || p.Sent > known.Sent) {
+			changed = d.members[i].takeView(d.now, p.View) || changed
 		}
 	}
 	return changed
 }
 
-func (d *Detector) recentView(id cell.Site) *View {
-	if s := &d.sites[id]; d.now-s.viewAt < viewStale {
-		return s.view
+func (d *Detector) recentView(member int) *View {
+	if m := &d.members[member]; d.now-m.viewAt < viewStale {
+		return m.view
 	}
 	return nil
 }
 
 // judgeLinks finds the cut links, and then the sites that are joined.
 func (d *Detector) judgeLinks() {
-	for to := range cell.Site(cell.Sites) {
-		v := d.recentView(to)
-		for from := range d.cut {
-			d.cut[from][to] = v != nil && v.Unheard[from]
-		}
+	for id := range d.siteIDs.All {
+		d.sites[id].unheard = 0
 	}
-	linked := func(a, b cell.Site) bool { return !d.cut[a][b] && !d.cut[b][a] }
-	var joined [cell.Sites]bool
-	for x := range cell.Site(cell.Sites) {
-		for y := range x {
-			for z := range y {
-				if d.recentView(x) == nil || d.recentView(y) == nil || d.recentView(z) == nil || !linked(x, y) || !linked(x, z) || !linked(y, z) {
-					continue
-				}
-				for id := range cell.Site(cell.Sites) {
-					joined[id] = joined[id] || linked(id, x) && linked(id, y) && linked(id, z)
+	// heardAt has the site of each member whose view is recent.
+	heardAt := make([]cell.Site, 0, cell.Members)
+	for i := range d.members {
+		v, at := d.recentView(i), d.members[i].site
+		switch {
+		case v == nil:
+			continue
+		case slices.Contains(heardAt, at):
+			d.sites[at].unheard &= v.Unheard // What only one of two misses is its own fault.
+		default:
+			d.sites[at].unheard = v.Unheard
+		}
+		heardAt = append(heardAt, at)
+	}
+	d.joined = 0
+	for i, x := range heardAt {
+		for j, y := range heardAt[:i] {
+			for _, z := range heardAt[:j] {
+				if common := d.linkedTo(x) & d.linkedTo(y) & d.linkedTo(z); common.Has(x) && common.Has(y) && common.Has(z) {
+					d.joined |= common
 				}
 			}
 		}
 	}
-	d.joined = joined
+}
+
+// linkedTo returns a site, and those from which it is not cut off in either direction.
+func (d *Detector) linkedTo(id cell.Site) cell.SiteSet {
+	linked := d.siteIDs &^ d.sites[id].unheard
+	for other := range linked.All {
+		linked.Set(other, !d.LinkCut(id, other))
+	}
+	return linked
 }
 
 // Joined reports whether a site and three members, its own included, all reach each
 // other. Whichever member leads can then hear its stores, and get records to them.
 // If no site is joined then none is worse than another, and all count as joined.
-func (d *Detector) Joined(id cell.Site) bool { return d.joined[id] || d.joined == [cell.Sites]bool{} }
+func (d *Detector) Joined(id cell.Site) bool { return d.joined.Has(id) || d.joined == 0 }
 
-// LinkCut reports whether the member at to says that it hears nothing from from.
-func (d *Detector) LinkCut(from, to cell.Site) bool { return d.cut[from][to] }
+// LinkCut reports whether the members at to say that they hear nothing from from.
+// It is false if that site has none: only its stores can then tell.
+func (d *Detector) LinkCut(from, to cell.Site) bool { return d.sites[to].unheard.Has(from) }

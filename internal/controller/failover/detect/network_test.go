@@ -2,12 +2,12 @@ package detect_test
 
 import (
 	"container/heap"
-	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/detect"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 )
 
 const ms = time.Millisecond
@@ -77,18 +77,12 @@ func (q *events) Pop() any {
 
 func newNetwork(c conditions, seed uint64) *network {
 	n := &network{conditions: c, rand: rand.New(rand.NewPCG(seed, 0)), onTick: func(cell.Site) {}}
-	t := new(cell.Topology)
-	for site := range cell.Site(cell.Sites) {
-		t.Nodes = append(t.Nodes, cell.Node{ID: cell.Member(site), Site: site})
-	}
-	for i := range c.storesPerSite * cell.Sites {
-		t.Nodes = append(t.Nodes, cell.Node{ID: cell.FirstStore + cell.NodeID(i), Name: fmt.Sprint(i), Site: cell.Site(i % cell.Sites)})
-	}
+	t := celltest.Topology(cell.Sites, c.storesPerSite)
 	for _, node := range t.Nodes {
 		p := &process{Node: node}
 		n.processes = append(n.processes, p)
 		if node.ID < cell.FirstStore {
-			n.detectors[node.Site] = detect.New(node.Site, t, 0)
+			n.detectors[node.Site] = detect.New(node.ID, t, 0)
 			n.startMember(p)
 		} else {
 			n.startStore(p, t)
@@ -179,13 +173,9 @@ func (n *network) startMember(p *process) {
 		if n.now-sent.Sent < 18*ms && v.SameOpinion(sent) {
 			return
 		}
-		for site, suspected := range v.Sites {
-			if suspected && !sent.Sites[site] {
-				n.suspicions++
-			}
-		}
+		n.suspicions += (v.Sites &^ sent.Sites).Count()
 		sent = v
-		n.broadcast(p, func(to cell.Site) { n.detectors[to].HearMember(n.now, p.Site, v) })
+		n.broadcast(p, func(to cell.Site) { n.detectors[to].HearMember(n.now, p.ID, v) })
 	})
 }
 

@@ -16,13 +16,19 @@ type View struct {
 	// nor vouches: the fault is likely its own.
 	Abstains bool
 	// Sites and Stores, which is sorted, are those that the sender suspects.
-	Sites  [cell.Sites]bool
+	Sites  cell.SiteSet
 	Stores []cell.NodeID
 	// Unheard has the sites from which nothing has come for a long while. It
 	// is filled in even when the sender abstains, and shows cut links.
-	Unheard [cell.Sites]bool
+	Unheard cell.SiteSet
 	// Passed has other members' views, which the sender passes on. Theirs are left out.
-	Passed [cell.Sites]*View
+	Passed []Passed
+}
+
+// Passed is a view, and whose it is.
+type Passed struct {
+	Member cell.NodeID
+	*View
 }
 
 // SameOpinion reports whether two views differ only in their time, and in what they pass on.
@@ -33,17 +39,19 @@ func (v *View) SameOpinion(o *View) bool {
 // CodeView gives the layout of a View.
 func CodeView(c *codec.Coder, v *View, maxStores int) {
 	codeOpinion(c, v, maxStores)
-	for site := range v.Passed {
-		codec.Optional(c, &v.Passed[site], func(c *codec.Coder, v *View) { codeOpinion(c, v, maxStores) })
-	}
+	codec.Slice(c, &v.Passed, cell.Members, func(c *codec.Coder, p *Passed) {
+		codec.Uint(c, &p.Member)
+		codec.Optional(c, &p.View, func(c *codec.Coder, v *View) { codeOpinion(c, v, maxStores) })
+		if p.Member < 1 || p.Member > cell.Members || p.View == nil {
+			c.Fail()
+		}
+	})
 }
 
 func codeOpinion(c *codec.Coder, v *View, maxStores int) {
 	codec.Int(c, &v.Sent)
 	codec.Bool(c, &v.Abstains)
-	for site := range cell.Sites {
-		codec.Bool(c, &v.Sites[site])
-		codec.Bool(c, &v.Unheard[site])
-	}
+	codec.Uint(c, &v.Sites)
+	codec.Uint(c, &v.Unheard)
 	codec.Slice(c, &v.Stores, maxStores, codec.Uint[cell.NodeID])
 }

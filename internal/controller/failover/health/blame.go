@@ -10,7 +10,7 @@ import (
 // or a site's. Among many stores each has few partners, and so too few failures to show that
 // its site's link is bad. They are therefore pooled by site, and one rule judges both levels.
 
-// failure is two stores that failed to work together, or two sites, each named by its member.
+// failure is two stores that failed to work together, or two sites, each named by its siteNode.
 type failure struct {
 	ends [2]cell.Node
 	signs
@@ -37,10 +37,12 @@ type culprit struct {
 // blames is what the failures add up to.
 type blames struct {
 	culprits map[cell.NodeID]culprit
+	// many is three other sites, or all of them if there are fewer.
+	many int
 	// cuts has the live sites from which each is cut off. They count as failures of all its stores.
-	cuts [cell.Sites + 1]cell.SiteSet
+	cuts cell.BySite[cell.SiteSet]
 	// slowLinks has the links whose delays no single store explains.
-	slowLinks [cell.Sites + 1]cell.SiteSet
+	slowLinks cell.BySite[cell.SiteSet]
 }
 
 // failures lists those in force, in no order. They are only added to sets.
@@ -80,9 +82,11 @@ func (j *Judge) judged() *blames {
 	if ofStores == nil {
 		return v
 	}
+	sites := j.Topology.Sites()
+	v.many = min(3, sites.Count()-1)
 	v.culprits = make(map[cell.NodeID]culprit)
-	for a := range cell.Site(cell.Sites) {
-		for b := range cell.Site(cell.Sites) {
+	for a := range sites.All {
+		for b := range sites.All {
 			v.cuts[a].Set(b, a != b && j.cut(a, b) && !j.detector.SiteDead(b))
 		}
 	}
@@ -95,7 +99,7 @@ func (j *Judge) judged() *blames {
 	v.share(ofLinks)
 	// A failure that one end's site accounts for says nothing against the other end.
 	v.share(slices.DeleteFunc(ofStores, func(f failure) bool {
-		return v.lagsWidely(cell.Member(f.ends[0].Site)) || v.lagsWidely(cell.Member(f.ends[1].Site))
+		return v.lagsWidely(siteNode(f.ends[0].Site)) || v.lagsWidely(siteNode(f.ends[1].Site))
 	}))
 	return v
 }
@@ -106,26 +110,25 @@ func (j *Judge) node(id cell.NodeID) cell.Node { return cell.Node{ID: id, Site: 
 // pool returns the links on which two stores at each end are late. With
 // only one at either end, that store may be the cause.
 func pool(ofStores []failure) (ofLinks []failure) {
-	var toward [cell.Sites + 1][cell.Sites + 1]struct {
+	type end struct {
 		store   cell.NodeID
 		several bool
 		signs
 	}
+	toward := make(map[[2]cell.Site]end)
 	for _, f := range ofStores {
 		if f.signs&signLate == 0 {
 			continue
 		}
 		for i, own := range f.ends {
-			t := &toward[own.Site][f.ends[1-i].Site]
-			t.several = t.several || t.store != 0 && t.store != own.ID
-			t.store, t.signs = own.ID, t.signs|f.signs
+			way := [2]cell.Site{own.Site, f.ends[1-i].Site}
+			t := toward[way]
+			toward[way] = end{own.ID, t.several || t.store != 0 && t.store != own.ID, t.signs | f.signs}
 		}
 	}
-	for a := range cell.Site(cell.Sites) {
-		for b := range a {
-			if toward[a][b].several && toward[b][a].several {
-				ofLinks = append(ofLinks, failure{[2]cell.Node{{ID: cell.Member(a), Site: a}, {ID: cell.Member(b), Site: b}}, toward[a][b].signs})
-			}
+	for way, t := range toward {
+		if a, b := way[0], way[1]; a > b && t.several && toward[[2]cell.Site{b, a}].several {
+			ofLinks = append(ofLinks, failure{[2]cell.Node{{ID: siteNode(a), Site: a}, {ID: siteNode(b), Site: b}}, t.signs})
 		}
 	}
 	return ofLinks
@@ -165,21 +168,21 @@ func (v *blames) failsWidely(id cell.NodeID) bool {
 
 func (v *blames) lagsWidely(id cell.NodeID) bool {
 	c := v.culprits[id]
-	return c.proven && (c.late.Count() >= 2 || c.failed.Count() >= 3)
+	return c.proven && (c.late.Count() >= 2 || c.failed.Count() >= v.many)
 }
 
 // atFault reports whether a store has failed alone, or it or its site is to blame with two sites.
 // Otherwise one that reaches no other store would be tried with each of them in turn.
 func (j *Judge) atFault(s *store) bool {
 	v := j.judged()
-	return v.failsWidely(s.ID) || v.failsWidely(cell.Member(s.Site)) || j.setBack(s.ID, s.ID) || j.badlyLinked(s)
+	return v.failsWidely(s.ID) || v.failsWidely(siteNode(s.Site)) || j.setBack(s.ID, s.ID) || j.badlyLinked(s)
 }
 
 // badlyLinked reports whether a store or its site is to blame for lag with two sites, or with one and
-// has failed with three. Gateways then fare no better, so even its cells whose pairs look well must leave.
+// has failed with many. Gateways then fare no better, so even its cells whose pairs look well must leave.
 func (j *Judge) badlyLinked(s *store) bool {
 	v := j.judged()
-	return v.lagsWidely(s.ID) || v.lagsWidely(cell.Member(s.Site))
+	return v.lagsWidely(s.ID) || v.lagsWidely(siteNode(s.Site))
 }
 
 // apart reports whether two stores have failed together, or others have on the link between them.

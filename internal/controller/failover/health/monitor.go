@@ -85,12 +85,14 @@ func (m *Monitor) Hear(now time.Duration, from cell.NodeID, beat *msg.Beat, a fa
 }
 
 // Tick brings the evidence up to date, and with it each store's Health. Call it after the detector's Tick.
-func (m *Monitor) Tick(now time.Duration) {
+func (m *Monitor) Tick(now time.Duration, sites cell.SiteSet) {
 	m.judgeStores(now)
 	m.weighStores(now)
-	for x := range cell.Site(cell.Sites) {
-		for y := range x {
-			m.penalties.set(cutBetween(x, y), m.cut(x, y))
+	for x := range sites.All {
+		for y := range sites.All {
+			if y < x {
+				m.penalties.set(cutBetween(x, y), m.cut(x, y))
+			}
 		}
 	}
 }

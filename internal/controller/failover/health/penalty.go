@@ -15,7 +15,7 @@ import (
 type offence uint8
 
 const (
-	// offenceDown is a store's death, stall or restart, and offenceCut that of a link between two members.
+	// offenceDown is a store's death, stall or restart, and offenceCut that of a link between two sites.
 	offenceDown offence = iota
 	offenceCut
 	// offenceSlow is a store's slowness.
@@ -38,7 +38,7 @@ func (o offence) stretch() time.Duration {
 	return longProbation
 }
 
-// nodePair is two stores or two members, the lower id first. One alone is named twice.
+// nodePair is two stores or two sites, the lower id first. One alone is named twice.
 type nodePair [2]cell.NodeID
 
 func pairOf(a, b cell.NodeID) nodePair { return nodePair{min(a, b), max(a, b)} }
@@ -53,7 +53,10 @@ func (o offence) between(a, b cell.NodeID) charge { return charge{o, pairOf(a, b
 
 func (o offence) by(s *store) charge { return o.between(s.ID, s.ID) }
 
-func cutBetween(x, y cell.Site) charge { return offenceCut.between(cell.Member(x), cell.Member(y)) }
+// siteNode lets a whole site be charged as a node is. No store has such an id.
+func siteNode(s cell.Site) cell.NodeID { return cell.FirstGuest + cell.NodeID(s) }
+
+func cutBetween(x, y cell.Site) charge { return offenceCut.between(siteNode(x), siteNode(y)) }
 
 // penalties has nothing on those that have never failed.
 type penalties struct {

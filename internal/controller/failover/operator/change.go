@@ -196,11 +196,12 @@ func (d *draft) warn(format string, args ...any) {
 }
 
 func (d *draft) namedSite(name string) (cell.Site, error) {
-	i := slices.Index(d.Topology.SiteNames[:], name)
-	if i < 0 {
-		return 0, refuse(CodeInvalid, "no site is called %q; the sites are %s", name, strings.Join(d.Topology.SiteNames[:], ", "))
+	site, ok := d.Topology.SiteNamed(name)
+	if !ok {
+		names := slices.DeleteFunc(slices.Clone(d.Topology.SiteNames), func(name string) bool { return name == "" })
+		return 0, refuse(CodeInvalid, "no site is called %q; the sites are %s", name, strings.Join(names, ", "))
 	}
-	return cell.Site(i), nil
+	return site, nil
 }
 
 func (d *draft) namedStore(name string) (*facts.Store, error) {

@@ -1,8 +1,6 @@
 package operator
 
 import (
-	"slices"
-
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
 	"github.com/ferrowise/cellgate/internal/controller/failover/health"
 	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
@@ -85,11 +83,12 @@ func (d *draft) move() error {
 
 // destination finds the store that a name means: itself, or the best at a site.
 func (d *draft) destination(r cell.Record, name string) (*facts.Store, error) {
-	if _, known := d.Topology.Named(name); !known && !slices.Contains(d.Topology.SiteNames[:], name) {
+	site, isSite := d.Topology.SiteNamed(name)
+	if _, known := d.Topology.Named(name); !known && !isSite {
 		return nil, refuse(CodeInvalid, "no site or store is called %q", name)
 	}
 	s := d.placement.Pick(r, func(s *facts.Store) bool {
-		return (s.Name == name || d.Topology.SiteNames[s.Site] == name) && d.takesCells(s)
+		return (s.Name == name || s.Site == site) && d.takesCells(s)
 	})
 	if s == facts.Nobody {
 		return nil, refuse(CodeUnsafe, "%s cannot take the cell: it needs a store that is up and added, has room, and is not drained or evacuated", name)

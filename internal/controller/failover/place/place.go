@@ -5,6 +5,7 @@
 package place
 
 import (
+	"math/big"
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -40,38 +41,39 @@ func (p Placement) Has(store cell.NodeID) bool {
 // SamePair reports whether two placements have the same home and the same standby.
 func (p Placement) SamePair(o Placement) bool { return p.Home == o.Home && p.Standby == o.Standby }
 
-// siteOrder ranks the sites for a cell. Each run of 20 cells has every ordered
-// pair of sites once as home and standby, once as home and spare, and once as
-// standby and spare, so a lost site's work falls evenly on the other four.
-func siteOrder(id int) [cell.Sites]cell.Site {
-	const others = cell.Sites - 1
-	home := id % cell.Sites
-	standby := id / cell.Sites % others
-	round := id / (cell.Sites * others)
-
-	order := [cell.Sites]cell.Site{cell.Site(home)}
-	for i := range others {
-		offset := standby
-		if i > 0 {
-			// Offsets 1 to 4 times a constant are again 1 to 4, modulo 5.
-			offset = (standby+1)*(2+(round+i-1)%(others-1))%cell.Sites - 1
+// siteOrder ranks n sites for a cell. Each run of n(n-1) cells has every ordered pair of sites once as home
+// and standby, and once as home and spare, so a lost site's work falls evenly on the others. If n is
+// prime, the same goes for standby and spare. Otherwise it takes n-2 runs.
+func siteOrder(id, n int) []int {
+	others := n - 1
+	home, standby, round := id%n, id/n%others, id/(n*others)
+	order := []int{home, (home + standby + 1) % n}
+	prime := big.NewInt(int64(n)).ProbablyPrime(0)
+	for i := range others - 1 {
+		turn := (round + i) % (others - 1)
+		offset := (standby+1+turn)%others + 1
+		if prime {
+			// The offsets from 1 to n-1, times a constant, are again all of them.
+			offset = (standby + 1) * (2 + turn) % n
 		}
-		order[i+1] = cell.Site((home + offset + 1) % cell.Sites)
+		order = append(order, (home+offset)%n)
 	}
 	return order
 }
 
-// Spread places every cell on the given stores. Where evenness allows, a cell
+// Spread places every cell on the given stores of a cluster's sites. Where evenness allows, a cell
 // keeps the stores that it has in from. Stores at fewer than three sites leave
 // the last roles empty.
-func Spread(stores []cell.Node, from *Table) Table {
-	var sites [cell.Sites]site
+func Spread(all cell.SiteSet, stores []cell.Node, from *Table) Table {
+	ids := slices.Collect(all.All)
+	sites := make([]site, len(ids))
 	for _, n := range stores {
-		sites[n.Site].stores = append(sites[n.Site].stores, &load{store: n.ID})
+		s := &sites[slices.Index(ids, n.Site)]
+		s.stores = append(s.stores, &load{store: n.ID})
 	}
 	for id := range cell.Count {
 		role := 0
-		for _, s := range siteOrder(id) {
+		for _, s := range siteOrder(id, len(sites)) {
 			if role < roles && len(sites[s].stores) > 0 {
 				sites[s].cells[role] = append(sites[s].cells[role], id)
 				role++

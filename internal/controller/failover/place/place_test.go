@@ -9,6 +9,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
+const fiveSites cell.SiteSet = 1<<5 - 1
+
 // storesAt numbers the stores so that id/100 is one more than the site.
 func storesAt(perSite ...int) (stores []cell.Node) {
 	for site, n := range perSite {
@@ -30,7 +32,7 @@ func wantEven[K comparable](t *testing.T, what string, counts map[K]int, keys, s
 }
 
 func TestSitesAreEven(t *testing.T) {
-	table := Spread(storesAt(1, 1, 1, 1, 1), new(Table))
+	table := Spread(fiveSites, storesAt(1, 1, 1, 1, 1), new(Table))
 	for _, roles := range [][2]int{{0, 1}, {0, 2}, {1, 2}} {
 		sites, pairs := map[int]int{}, map[[2]int]int{}
 		for _, p := range table {
@@ -74,9 +76,9 @@ func checkStores(t *testing.T, stores []cell.Node, table *Table) {
 func TestStoresAreEven(t *testing.T) {
 	for _, perSite := range [][]int{{2, 2, 2, 2, 2}, {4, 4, 4, 4, 4}, {20, 20, 20, 20, 20}, {99, 1, 7, 3, 60}, {1, 0, 2, 1, 1}, {0, 0, 3, 1, 1}} {
 		stores := storesAt(perSite...)
-		table := Spread(stores, new(Table))
+		table := Spread(fiveSites, stores, new(Table))
 		checkStores(t, stores, &table)
-		if Spread(stores, &table) != table {
+		if Spread(fiveSites, stores, &table) != table {
 			t.Errorf("%v: spreading an even table moved cells", perSite)
 		}
 	}
@@ -84,7 +86,7 @@ func TestStoresAreEven(t *testing.T) {
 
 func TestALostStoreIsSpreadOverAllOtherSites(t *testing.T) {
 	standbys := map[int]int{}
-	for _, p := range Spread(storesAt(4, 4, 4, 4, 4), new(Table)) {
+	for _, p := range Spread(fiveSites, storesAt(4, 4, 4, 4, 4), new(Table)) {
 		if p.Home == 100 {
 			standbys[siteOf(p.Standby)]++
 		}
@@ -94,9 +96,9 @@ func TestALostStoreIsSpreadOverAllOtherSites(t *testing.T) {
 
 func TestOnlyTheNewStoreIsCopiedTo(t *testing.T) {
 	for n := 1; n <= 20; n++ {
-		before := Spread(storesAt(n, n, n, n, n), new(Table))
+		before := Spread(fiveSites, storesAt(n, n, n, n, n), new(Table))
 		stores := storesAt(n+1, n, n, n, n)
-		after := Spread(stores, &before)
+		after := Spread(fiveSites, stores, &before)
 		checkStores(t, stores, &after)
 		for id, p := range after {
 			for _, store := range p.Stores() {
@@ -109,9 +111,39 @@ func TestOnlyTheNewStoreIsCopiedTo(t *testing.T) {
 }
 
 func TestTwoSitesHaveNoSpares(t *testing.T) {
-	for id, p := range Spread(storesAt(1, 0, 0, 1), new(Table)) {
+	for id, p := range Spread(fiveSites, storesAt(1, 0, 0, 1), new(Table)) {
 		if p.Home == 0 || p.Standby == 0 || p.Home == p.Standby || p.Spare != 0 {
 			t.Fatalf("cell %d: %v", id, p)
+		}
+	}
+}
+
+func TestAnyNumberOfSitesShareALostOnesWorkEvenly(t *testing.T) {
+	for n := cell.MinSites; n <= cell.MaxSites; n++ {
+		// Every other id is that of a site which has left.
+		stores := storesAt(slices.Repeat([]int{0, 1}, n)...)
+		var sites cell.SiteSet
+		for _, s := range stores {
+			sites.Add(s.Site)
+		}
+		table := Spread(sites, stores, new(Table))
+		checkStores(t, stores, &table)
+		for role := 1; role < roles; role++ {
+			inRole, withHome := map[cell.NodeID]int{}, map[[2]cell.NodeID]int{}
+			for _, p := range table {
+				inRole[p.Stores()[role]]++
+				withHome[[2]cell.NodeID{p.Home, p.Stores()[role]}]++
+			}
+			wantEven(t, fmt.Sprintf("%d sites in role %d", n, role), inRole, n, 1)
+			wantEven(t, fmt.Sprintf("%d sites as home and in role %d", n, role), withHome, n*(n-1), 1)
+		}
+		f := newFleet(1)
+		f.stores, f.table = nil, table
+		for _, s := range stores {
+			f.add(s)
+		}
+		if changed, _ := f.plan(t, func(p *Planner) { p.Balance(cell.Count) }); changed > 0 {
+			t.Errorf("on %d sites, the planner moves %d cells of a new cluster", n, changed)
 		}
 	}
 }

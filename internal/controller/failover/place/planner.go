@@ -45,10 +45,10 @@ type Cell struct {
 var UsualLoad = [roles]float64{4, 1, 0.5}
 
 // The cases that a placement must serve are the loss of each site, and allUp.
-const allUp, cases = cell.Sites, cell.Sites + 1
+const allUp, cases = cell.MaxSites, cell.MaxSites + 1
 
 const (
-	// allUpWeight makes the usual case count as much as the losses, in which loads are a quarter higher.
+	// allUpWeight makes the usual case count about as much as all the losses, in which loads are higher.
 	allUpWeight = 10
 	// partnerLoad is what a store pays for each other store that it exchanges logs with,
 	// as a share of the mean store's load. Their packets come however little they carry.
@@ -71,6 +71,8 @@ type Planner struct {
 	stores []planned
 	index  map[cell.NodeID]int
 	table  [cell.Count]trio
+	// losses is the number of sites. The cases from there to allUp stay zero.
+	losses int
 	// shared counts the cells whose logs pass between two stores.
 	shared []int16
 	// homeShare is the fullness that the mean cell adds to its home.
@@ -87,6 +89,8 @@ func (t trio) role(s int) int { return slices.Index(t[:], s) }
 
 type planned struct {
 	Store
+	// loss is the case in which its site is lost.
+	loss int
 	// full is the load in each case, over capacity. The mean store's is 1 with all sites up.
 	full [cases]float64
 	// scale turns a load into fullness.
@@ -100,14 +104,20 @@ type planned struct {
 // NewPlanner starts from a placement of the cells. A store that is not listed is nobody.
 func NewPlanner(stores []Store, cells []Cell, from *Table) *Planner {
 	p := &Planner{cells: cells, stores: make([]planned, 1, len(stores)+1), index: make(map[cell.NodeID]int, len(stores))}
-	p.stores[0].Site = cell.Sites
+	p.stores[0].Site = cell.NoSite
+	var sites cell.SiteSet
+	for _, s := range stores {
+		sites.Add(s.Site)
+	}
+	ids := slices.Collect(sites.All)
+	p.losses = len(ids)
 	var load, homes, capacity, working float64
 	for _, c := range cells {
 		load, homes = load+c.Load[0]+c.Load[1]+c.Load[2], homes+c.Load[0]
 	}
 	for _, s := range stores {
 		p.index[s.ID] = len(p.stores)
-		p.stores = append(p.stores, planned{Store: s})
+		p.stores = append(p.stores, planned{Store: s, loss: slices.Index(ids, s.Site)})
 		if s.works() {
 			capacity, working = capacity+s.Capacity, working+1
 		}
@@ -167,14 +177,15 @@ func (p *Planner) between(a, b int) *int16 { return &p.shared[min(a, b)*len(p.st
 // copies after the one there each move up a role.
 func (p *Planner) adds(id cell.ID, t trio, role int) (added [cases]float64) {
 	s, load := &p.stores[t[role]], &p.cells[id].Load
-	for k := range cases {
-		added[k] = s.scale * load[role]
+	added[allUp] = s.scale * load[role]
+	for k := range p.losses {
+		added[k] = added[allUp]
 	}
 	for before, i := range t[:role+1] {
-		if site := p.stores[i].Site; i != 0 && before < role {
-			added[site] = s.scale * load[role-1]
+		if loss := p.stores[i].loss; i != 0 && before < role {
+			added[loss] = s.scale * load[role-1]
 		} else if i != 0 {
-			added[site] = 0
+			added[loss] = 0
 		}
 	}
 	return added

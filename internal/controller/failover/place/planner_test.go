@@ -17,7 +17,7 @@ type fleet struct {
 
 func newFleet(perSite int) *fleet {
 	nodes := storesAt(perSite, perSite, perSite, perSite, perSite)
-	f := &fleet{table: Spread(nodes, new(Table)), cells: make([]Cell, cell.Count)}
+	f := &fleet{table: Spread(fiveSites, nodes, new(Table)), cells: make([]Cell, cell.Count)}
 	for _, n := range nodes {
 		f.add(n)
 	}

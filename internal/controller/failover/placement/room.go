@@ -61,7 +61,8 @@ func (d *Round) promise(r cell.Record, s *facts.Store) {
 }
 
 // Unabsorbed counts, for each site, the cells that would find no room for a third copy if it were lost.
-func (d *Round) Unabsorbed() (cells [cell.Sites]int) {
+func (d *Round) Unabsorbed() []int {
+	cells := make([]int, len(d.Topology.SiteNames))
 	type sized struct {
 		bytes uint64
 		sites cell.SiteSet
@@ -75,7 +76,7 @@ func (d *Round) Unabsorbed() (cells [cell.Sites]int) {
 	}
 	slices.SortStableFunc(all, func(x, y sized) int { return cmp.Compare(y.bytes, x.bytes) })
 	takers := slices.DeleteFunc(slices.Clone(d.Stores), func(s *facts.Store) bool { return !s.Up() || d.State.Settings().Limit(s.Node) == place.NoCopies })
-	for lost := range cell.Site(cell.Sites) {
+	for lost := range d.Topology.Sites().All {
 		room := make([]uint64, len(takers))
 		for i, s := range takers {
 			room[i] = d.health.Gauges(s).Room

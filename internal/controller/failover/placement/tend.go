@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -47,9 +48,9 @@ func (c *chore) urgency() int {
 // other, and so tend to end in one entry.
 func (c *chore) path() int {
 	if c.home == nil {
-		return cell.Sites * cell.Sites
+		return math.MaxInt32
 	}
-	return int(c.home.Site)*cell.Sites + int(c.standby.Site)
+	return int(c.home.Site)*int(cell.NoSite) + int(c.standby.Site)
 }
 
 // underWay counts the moves in progress.

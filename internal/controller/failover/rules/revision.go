@@ -33,5 +33,5 @@ func RolledOut(m *facts.Moment) bool {
 			current.Add(s.Site)
 		}
 	}
-	return 1+m.PeersUpToDate() > cell.Sites/2 && (current&^lagging).Count() >= 2
+	return 1+m.PeersUpToDate() >= cell.Quorum && (current&^lagging).Count() >= 2
 }

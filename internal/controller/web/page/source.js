@@ -9,7 +9,7 @@ export class Unauthorized extends Error {}
 
 const fromLeader = status => status.leader === status.member;
 
-export const membersHeard = status => status.sites.filter(site => site.member_alive).length;
+const membersHeard = status => status.sites.reduce((sum, site) => sum + site.members_heard, 0);
 
 // worth ranks the views of members that do not lead: one with records, then one that
 // hears more of the others, since a member that is cut off takes all the rest for dead.

@@ -1,7 +1,6 @@
 // The headline, the figures, and the list of what waits.
 
 import { $, cellLink, duration, html, moment, number, plural, setText, show, withCode, words } from './dom.js';
-import { membersHeard } from './source.js';
 
 const sentence = text => text[0].toUpperCase() + text.slice(1);
 
@@ -9,16 +8,16 @@ const sentence = text => text[0].toUpperCase() + text.slice(1);
 const longestTitle = 100;
 
 // alone is true of a member that cannot tell its own isolation from the others' death.
-const alone = s => !s.leader && membersHeard(s) <= 1;
+const alone = s => !s.leader && s.sites.filter(site => site.members_heard > 0).length <= 1;
 
 // verdict returns the headline's tone, its words, and what follows them.
 export function verdict(s) {
   if (alone(s)) {
     return ['bad', 'No controller leader in reach',
-      `This is the view of ${s.member}, which may itself be cut off: it hears no other member. The rest of the cluster may be well. Try the page at another member.`];
+      `This is the view of ${s.member}, which may itself be cut off: it hears no member at another site. The rest of the cluster may be well. Try the page at another member.`];
   }
   if (!s.leader) {
-    const sites = s.sites.filter(site => site.member_alive).map(site => site.name).join(', ');
+    const sites = s.sites.filter(site => site.members_heard > 0).map(site => site.name).join(', ');
     return ['bad', 'No controller leader in reach',
       `This is the view of ${s.member}, which hears sites ${sites}. There, ${plural(s.cells.filter(cell => !cell.closed).length, 'cell')} take writes. ` +
       'It cannot tell of the other sites. No cell can fail over until three members reach each other.'];
