@@ -31,8 +31,8 @@ func verifyCommand(app cellgate.App) *cobra.Command {
 Every copy is read whole, as it was at one instant. Nothing is changed, except that
 a copy which fails its checksums is set aside and refilled, as after any other read.
 Given a CELL, it reads only that cell's copies, and leaves out its transfers with others.
-It exits with 0 if all is sound; with 1 if it finds a fault, cannot run, or a force has
-not been signed off; and with 4 if it could not check everything, as when a store is down.`,
+It exits with 0 if all is sound; with 1 if it finds a fault or stalled messages, cannot run,
+or a force has not been signed off; and with 4 if it could not check everything, as when a store is down.`,
 		Example: `  cellgate verify --dir lab
   cellgate verify 17 --dir lab
   cellgate verify --cpu 10 --json --config /etc/cellgate/cluster.yaml`,
@@ -61,6 +61,8 @@ not been signed off; and with 4 if it could not check everything, as when a stor
 			return errors.New(`the cluster's data is faulty: see "Verify finds a fault" in docs/runbook.md`)
 		case verify.Forced:
 			return errors.New("a force may have lost acknowledged writes: list them with `cellgate cell lost`, and then run `cellgate cell sign-off`")
+		case verify.Stalled:
+			return errors.New(`some messages are not being delivered: see "CellgateTransfersStalled" in docs/runbook.md`)
 		case verify.Partial:
 			return exitError{exitPartial, errors.New("nothing wrong was found, but not everything was checked")}
 		}
@@ -107,6 +109,9 @@ func printVerified(w io.Writer, r *verify.Result) {
 	}
 	for _, f := range r.Forces {
 		fmt.Fprintf(w, "POSSIBLE LOSS\tcell %d was forced in epoch %d, and that has not been signed off\n", f.Cell, f.Epoch)
+	}
+	for _, s := range r.Stalls {
+		fmt.Fprintf(w, "STALLED\t%s\n", s)
 	}
 	if len(r.Unvouched) > 0 {
 		fmt.Fprintf(w, "Unvouched\t%s had no verified home, so what was read may lack acknowledged writes\n", listCells(r.Unvouched))

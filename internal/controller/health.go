@@ -90,6 +90,9 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 		for _, build := range r.Builds {
 			n.Versions[build.Version] = build.Processes
 		}
+		for _, s := range r.Stalls {
+			n.Stalls = append(n.Stalls, admin.Stall{From: s.From, To: s.To, Seconds: int64(s.For / time.Second)})
+		}
 		nodes = append(nodes, n)
 	}
 	for _, n := range v.Nodes {

@@ -25,6 +25,8 @@ const (
 	// Forced means that nothing wrong was found, but that a force may have lost
 	// writes, and no operator has signed it off.
 	Forced Verdict = "forced"
+	// Stalled means that the data has no fault, but that a cell takes none of another's messages.
+	Stalled Verdict = "stalled"
 	// Faulty means that copies differ or cannot be read, or the application's audit finds a problem.
 	Faulty Verdict = "faulty"
 )
@@ -51,6 +53,8 @@ type Result struct {
 	Moving []Copy `json:"moving"`
 	// Forces has those that may have lost writes, until they are signed off.
 	Forces []Unsigned `json:"unsigned_forces"`
+	// Stalls has the messages that were held up at the end.
+	Stalls []admin.Stall `json:"stalls"`
 	// Unvouched has the cells whose copies may lack acknowledged writes, as no
 	// verified home was taking them.
 	Unvouched []int `json:"unvouched"`
@@ -92,6 +96,7 @@ func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
 	result := &Result{At: at, Differing: []Cell{}, Skipped: []Copy{}, Moving: []Copy{}, Unvouched: []int{}, Forces: unsigned(r.latestCells())}
 	result.Only = r.Only
 	result.Forces = slices.DeleteFunc(result.Forces, func(f Unsigned) bool { return r.skips(f.Cell) })
+	result.Stalls = slices.DeleteFunc(r.last.Stalls(), func(s admin.Stall) bool { return r.skips(s.From) && r.skips(s.To) })
 	var copies [cell.Count][]Copy
 	var summaries []cellgate.Summary
 	for _, p := range r.parties {
@@ -137,6 +142,8 @@ func (r *Result) verdict() Verdict {
 		return Faulty
 	case len(r.Forces) > 0:
 		return Forced
+	case len(r.Stalls) > 0:
+		return Stalled
 	case len(r.Skipped) > 0 || len(r.Moving) > 0 || !r.complete():
 		return Partial
 	}

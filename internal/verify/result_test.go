@@ -46,6 +46,7 @@ func TestOnlyARunThatReadEveryCopyIsSound(t *testing.T) {
 		"a store is lost":         {func(r *run) { skip(r, 2); r.last.Cells[7].Epoch++; r.parties[2].err = errors.New("dead") }, Partial, true, false},
 		"the home has restarted":  {func(r *run) { r.first.Cells[7].Copies[0].Verified = false }, Partial, false, false},
 		"the cell is closed":      {func(r *run) { r.marked.Cells[7].Closed = true }, Partial, false, false},
+		"messages are held up":    {func(r *run) { r.last.Nodes = []admin.Node{{Stalls: []admin.Stall{{From: 1, To: 2}}}} }, Stalled, true, false},
 		"a force is not signed":   {func(r *run) { r.last.Cells[7].Force = &cell.Force{Epoch: 9} }, Forced, false, false},
 		"the members forget it":   {func(r *run) { r.first.Cells[7].Force, r.last.Cells[7] = &cell.Force{Epoch: 4}, admin.Cell{Cell: 7} }, Forced, false, false},
 	} {

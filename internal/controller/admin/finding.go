@@ -56,15 +56,17 @@ func (s *Status) Diagnose() []Finding {
 }
 
 // Check returns nil if callers are being served. Planned moves do not count against that.
-func (s *Status) Check() error { return s.refuse(Outage) }
+func (s *Status) Check() error { return refuse(s.Diagnose(), Outage) }
 
 // SafeToRestart returns nil if any one node can be stopped without a failed request,
 // can be started again, and the cells are back from the last restart.
-func (s *Status) SafeToRestart() error { return s.refuse(Outage, Risk) }
+func (s *Status) SafeToRestart() error {
+	return refuse(slices.DeleteFunc(s.Diagnose(), func(f Finding) bool { return f.Code == codeMessagesStalled }), Outage, Risk)
+}
 
-func (s *Status) refuse(grave ...Severity) error {
+func refuse(findings []Finding, grave ...Severity) error {
 	var errs []error
-	for _, f := range s.Diagnose() {
+	for _, f := range findings {
 		if slices.Contains(grave, f.Severity) {
 			errs = append(errs, errors.New(f.Detail))
 		}

@@ -43,6 +43,8 @@ type Node struct {
 	Overrides string `json:"overrides,omitempty"`
 	// Twice says that two processes run under this name.
 	Twice bool `json:"twice"`
+	// Stalls has the longest among a store's homes.
+	Stalls []Stall `json:"stalls,omitempty"`
 }
 
 // nodes names the nodes whose reports show a fault.

@@ -2,6 +2,7 @@ package msg
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -31,6 +32,17 @@ type Health struct {
 	Overrides string
 	Rollout   Rollout
 	Builds    []Build
+	// Stalls has a store's longest, up to MaxStalls.
+	Stalls []Stall
+}
+
+// MaxStalls bounds a Health's list of them.
+const MaxStalls = 8
+
+// Stall is a cell that serves, and has taken none of another's messages for a time.
+type Stall struct {
+	From, To cell.ID
+	For      time.Duration
 }
 
 // Build counts the processes that run one version of the program.
@@ -84,5 +96,10 @@ func codeHealth(c *codec.Coder, h *Health) {
 	codec.Slice(c, &h.Builds, maxBuilds, func(c *codec.Coder, b *Build) {
 		codec.String(c, &b.Version)
 		codec.Int(c, &b.Processes)
+	})
+	codec.Slice(c, &h.Stalls, MaxStalls, func(c *codec.Coder, s *Stall) {
+		codec.Uint(c, &s.From)
+		codec.Uint(c, &s.To)
+		codec.Int(c, &s.For)
 	})
 }

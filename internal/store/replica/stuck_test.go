@@ -66,7 +66,17 @@ func TestMessagesThatTheirCellCannotTakeAreOfferedRarely(t *testing.T) {
 	s.play(t, "isolate\nplan a a b\ntell a b\nrun 50ms\nopen\ntell a b")
 	m.epoch = s.record.Epoch
 
-	m.run(s, time.Minute)
+	expectStalls := func(want int) {
+		t.Helper()
+		if got := m.group.Stalls(s.now); len(got) != want {
+			t.Errorf("the stalls are %v, want %d", got, want)
+		}
+	}
+	m.run(s, 4*time.Second)
+	expectStalls(0)
+	m.run(s, 2*time.Second)
+	expectStalls(1)
+	m.run(s, 54*time.Second)
 	if batches, read := m.run(s, time.Minute); batches < 5 || batches > 7 || read > batches {
 		t.Errorf("in their second minute, %d messages were offered in %d batches", read, batches)
 	}
@@ -78,4 +88,9 @@ func TestMessagesThatTheirCellCannotTakeAreOfferedRarely(t *testing.T) {
 	if batches, read := m.run(s, time.Second); batches < 5 || read < batches*batchSize {
 		t.Errorf("a receiver that gets on was offered %d messages in %d batches in a second", read, batches)
 	}
+	expectStalls(0)
+	s.run(10 * time.Second) // From here no batch is answered.
+	expectStalls(0)
+	s.run(15 * time.Second)
+	expectStalls(1)
 }
