@@ -127,13 +127,17 @@ func paste(t *testing.T, page, having, dir string, edits *strings.Replacer) stri
 	return ""
 }
 
-func TestTheReadmesLabTakesADepositThroughACut(t *testing.T) {
-	t.Setenv(long.Variable, "1") // The quick tests include this one lab.
-	for _, tool := range []string{"curl", "jq"} {
+func needTools(t *testing.T, tools ...string) {
+	for _, tool := range tools {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skipf("needs %s on PATH", tool)
 		}
 	}
+}
+
+func TestTheReadmesLabTakesADepositThroughACut(t *testing.T) {
+	t.Setenv(long.Variable, "1") // The quick tests include this one lab.
+	needTools(t, "curl", "jq")
 	edits := strings.NewReplacer("go build ./cmd/cellgate", "cp "+labtest.Binary(t)+" cellgate", "/tmp/lab", labtest.Dir(t))
 	out := paste(t, "README.md", "lab up", t.TempDir(), edits)
 	if !strings.Contains(out, `"kind":"deposit","amount":500,"balance":500`) {

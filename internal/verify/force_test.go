@@ -137,6 +137,8 @@ func TestWritesThatAForceLostAreListedAndReportedUntilSignedOff(t *testing.T) {
 	do(l.Kill("store-c1"))
 	write(t, l, http.MethodPost, account+"/withdrawals", "atm-1", `{"amount":100}`)
 	write(t, l, http.MethodPost, account+"/withdrawals", "atm-2", `{"amount":200}`)
+	write(t, l, http.MethodPost, account+"/holds", "card", `{"amount":50,"seconds":3600}`)
+	write(t, l, http.MethodPost, account+"/status", "freeze", `{"status":"frozen"}`)
 	do(errors.Join(l.Kill("store-a1"), l.Kill("store-b1")))
 	do(l.Start("store-c1"))
 	await(t, "the cell is stuck", func() bool { s := status(); return s.Cells[id].Stuck && s.Stores[2].Alive })
@@ -152,7 +154,7 @@ func TestWritesThatAForceLostAreListedAndReportedUntilSignedOff(t *testing.T) {
 		lost = must(verify.ListLost(t.Context(), client))
 		return len(lost.Forces[0].Stores) == 2
 	})
-	if want := []string{account + " atm-1 -100", account + " atm-2 -200"}; !slices.Equal(payments(lost), want) || !lost.Forces[0].Complete() {
+	if want := []string{account + " atm-1 -100", account + " atm-2 -200", account + " card 0", account + " freeze 0"}; !slices.Equal(payments(lost), want) || !lost.Forces[0].Complete() {
 		t.Errorf("got %+v, want %q", lost, want)
 	}
 	if r := run(t, l); r.Verdict != verify.Forced || r.Exact || len(r.Forces) != 1 || r.Forces[0].Cell != id {
