@@ -101,11 +101,9 @@ func TestAuditCatchesEachBrokenRule(t *testing.T) {
 	}
 	end := func(status HoldStatus, captured int64) func(*home, string, string) {
 		return func(h *home, ann, _ string) {
-			h.edit(ann, func(a *account) {
-				holds := h.tables.liveHolds(ann, a, h.at)
-				h.tables.endHold(&holds, 0, status, captured, h.at)
-				h.tables.saveHolds(&holds)
-			})
+			holds, _ := h.tables.holdings(ann, h.at)
+			h.tables.endHold(&holds, 0, status, captured, h.at)
+			h.tables.saveHolds(&holds)
 		}
 	}
 	for want, plant := range map[string]func(h *home, ann, shop string){

@@ -70,7 +70,7 @@ func (e *holdEnd) code(k *codec.Coder) {
 // holdings is an account and its open holds, while a write changes them.
 type holdings struct {
 	id      string
-	account *account
+	account account
 	open    openHolds
 }
 
@@ -88,19 +88,21 @@ func (t *tables) openHolds(id string, a *account) (s openHolds) {
 	return s
 }
 
-// liveHolds returns an account's open holds, once it has ended those that are past their deadline.
+// holdings reads an account and its open holds, and ends those that are past their deadline.
 // So a write is judged alike whether or not their timers have fired.
-func (t *tables) liveHolds(id string, a *account, at cellgate.Stamp) holdings {
-	h, held := holdings{id, a, t.openHolds(id, a)}, a.held
+func (t *tables) holdings(id string, at cellgate.Stamp) (h holdings, exists bool) {
+	h.account, exists = t.account(id)
+	h.id, h.open = id, t.openHolds(id, &h.account)
+	held := h.account.held
 	for i := len(h.open) - 1; i >= 0; i-- {
 		if h.open[i].deadline <= at.Age {
 			t.endHold(&h, i, HoldExpired, 0, at)
 		}
 	}
-	if a.held != held {
+	if h.account.held != held {
 		t.saveHolds(&h)
 	}
-	return h
+	return h, exists
 }
 
 // endHold ends the ith open hold. saveHolds must follow.
@@ -113,7 +115,7 @@ func (t *tables) endHold(h *holdings, i int, status HoldStatus, captured int64, 
 }
 
 func (t *tables) saveHolds(h *holdings) {
-	t.putAccount(h.id, h.account)
+	t.putAccount(h.id, &h.account)
 	if len(h.open) == 0 {
 		t.Delete(holdsKey(t.Key, h.id))
 	} else {
@@ -127,7 +129,7 @@ func (m *Machine) hold(c *Command, h *holdings, at cellgate.Stamp) Result {
 	if len(h.open) >= MaxHolds {
 		return Result{Code: HoldLimit}
 	}
-	if code := m.afford(c.Account, h.account, -c.Amount); code != OK {
+	if code := m.afford(c.Account, &h.account, -c.Amount); code != OK {
 		return Result{Code: code}
 	}
 	deadline := at.Age + time.Duration(c.Seconds)*time.Second
@@ -162,11 +164,10 @@ func (t *tables) madeHold(id, key string) bool {
 
 // release ends a hold if it is open, and says how it ended.
 func (t *tables) release(c *Command, at cellgate.Stamp) Result {
-	a, exists := t.account(c.Account)
+	h, exists := t.holdings(c.Account, at)
 	if !exists {
 		return Result{Code: AccountNotFound}
 	}
-	h := t.liveHolds(c.Account, &a, at)
 	if i := h.open.index(c.Key); i >= 0 {
 		t.endHold(&h, i, HoldReleased, 0, at)
 		t.saveHolds(&h)
@@ -198,13 +199,11 @@ func (t *tables) listHolds(c *Command, a *account, age time.Duration) (r Result)
 	return r
 }
 
-// Fire implements cellgate.TimedMachine. Each timer is a hold's.
+// Fire implements cellgate.TimedMachine. Each timer is a hold's, which ends as its account is read.
 func (m *Machine) Fire(tx kv.Tx, at cellgate.Stamp, _ time.Duration, name []byte) error {
 	t := &m.tables
 	t.Writing(tx)
 	id, _ := splitTimerName(name)
-	var a account
-	t.Need(accountKey(t.Key, id), a.code)
-	t.liveHolds(id, &a, at)
+	t.holdings(id, at)
 	return t.Err()
 }

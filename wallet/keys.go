@@ -94,11 +94,11 @@ func (m *Machine) once(c *Command, at cellgate.Stamp) Result {
 	if o, used := t.outcome(c.Account, c.Key); used {
 		return t.replay(c, &o)
 	}
-	a, exists := t.account(c.Account)
+	holds, exists := t.holdings(c.Account, at)
 	if !exists {
 		return Result{Code: AccountNotFound}
 	}
-	holds := t.liveHolds(c.Account, &a, at)
+	a := &holds.account
 	r := Result{Code: a.status.allows(c.Override || c.Op == OpSetStatus)}
 	switch {
 	case c.IfVersion != nil && *c.IfVersion != a.version:
@@ -107,9 +107,9 @@ func (m *Machine) once(c *Command, at cellgate.Stamp) Result {
 	case c.Op == OpHold:
 		r = m.hold(c, &holds, at)
 	case c.Op == OpSetStatus:
-		r = m.setStatus(c, &a, at)
+		r = m.setStatus(c, a, at)
 	default:
-		r.Entry, r.Code = m.pay(c, &a, &holds, at)
+		r.Entry, r.Code = m.pay(c, &holds, at)
 	}
 	if r.Code.Declined() {
 		t.putOutcome(c, &outcome{decline: r.Code, request: requestOf(c)})

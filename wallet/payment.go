@@ -7,8 +7,8 @@ import (
 )
 
 // pay runs a deposit, a withdrawal or a transfer. It changes nothing unless it returns OK.
-func (m *Machine) pay(c *Command, a *account, holds *holdings, at cellgate.Stamp) (Entry, Code) {
-	t, req := &m.tables, requestOf(c)
+func (m *Machine) pay(c *Command, holds *holdings, at cellgate.Stamp) (Entry, Code) {
+	t, a, req := &m.tables, &holds.account, requestOf(c)
 	var holdCode, refundCode Code
 	var captured int
 	var refunds refunds
