@@ -68,9 +68,6 @@ type answer struct {
 	heard time.Duration
 }
 
-// canFound reports whether the sender is in a boot that an offer can name.
-func (a *answer) canFound() bool { return !a.running && a.phase != 0 }
-
 func (n *Node) phase() uint64 {
 	if n.raft == nil {
 		return n.boot.id

@@ -61,7 +61,7 @@ func (n *Node) maybeOffer(now time.Duration) {
 	for id := range n.others {
 		if a := b.answers[id]; a != nil {
 			all = append(all, a.extent)
-			if a.canFound() {
+			if !a.running {
 				takers = append(takers, id)
 			}
 		}
@@ -111,7 +111,7 @@ func (n *Node) waitForOthers(own extent, all []extent) (wait time.Duration) {
 		if order > 0 && a.running {
 			wait += strandedAfter // It must boot before it can offer.
 		}
-		if order > 0 || order == 0 && a.canFound() && id < n.cfg.ID {
+		if order > 0 || order == 0 && !a.running && id < n.cfg.ID {
 			wait += offerTurn
 		}
 	}
