@@ -48,3 +48,12 @@ threefold, so they only bound the cost: about 0.1 µs for a write, and nothing t
 `TestALoadedClusterIsUpgradedNodeByNode` builds a second program with `go build -overlay`, so the product has no code for it. That program adds a field to
 every message and nested value, and sends an unknown frame and an unknown message before its messages. All 25 nodes are replaced under load,
 with no failed request and every answer checked.
+
+## Version 5: one stop and start
+
+Version 4 had gathered code for running beside ee73f9b: a command's `Annex`, a field by which its members vouched, and a home's patience with a standby that checked nothing.
+Each had needed a bug of its own, such as [this one](bugs/upgraded-member-vouches.md). Digests in the log and [incarnations](bugs/old-disk-undoes-restore.md) are not safe to lose, so they would each have taken two releases.
+One outage for the upgrade was judged cheaper, and all that code went.
+
+Routes and records could already grow on the wire. On disk a record had no length, and a new layout would have needed a second reader for the released ones. It already ended in flags, so each further flag now
+announces one field with a length. Today's records are byte for byte the released ones, and a second standby needs no new format.

@@ -1,6 +1,10 @@
 package cell
 
-import "github.com/ferrowise/cellgate/codec"
+import (
+	"math/bits"
+
+	"github.com/ferrowise/cellgate/codec"
+)
 
 // maxSpanEpochs bounds the epochs in a decoded Span.
 const maxSpanEpochs = 1 << 16
@@ -49,7 +53,7 @@ func CodeRecord(c *codec.Coder, r *Record) {
 	CodeMark(c, &r.Marker)
 	codec.Uint(c, &r.Base)
 	codec.Uint(c, &r.Forced)
-	var flags uint8
+	var flags uint64
 	if r.Stuck {
 		flags |= flagStuck
 	}
@@ -65,12 +69,17 @@ func CodeRecord(c *codec.Coder, r *Record) {
 		codec.Uint(c, &r.Earlier.Epoch)
 		CodeMark(c, &r.Earlier.Kept)
 	}
+	for range bits.OnesCount64(flags / firstUnknownFlag) {
+		codec.Bytes(c, new([]byte))
+	}
 }
 
-// The flags of an encoded Record. flagKept says that Kept and Earlier follow.
+// The flags of an encoded Record. flagKept says that Kept and Earlier follow. Each flag that a later
+// release adds must announce one field with a length, so that this one can skip it, on disk as on the wire.
 const (
 	flagStuck = 1 << iota
 	flagKept
+	firstUnknownFlag
 )
 
 // CodeRoute gives the layout of a Route.

@@ -21,7 +21,7 @@ import (
 
 const nextVersion = "v99.0.0"
 
-// nextRelease patches the sources into a later release. Each message, consensus packet, result and
+// nextRelease patches the sources into a later release. Each message, consensus packet, record, result and
 // nested value gains a field, and each message follows one of a new kind and a frame of a new kind.
 var nextRelease = []struct{ file, old, new string }{
 	{"codec/wire.go", "\tc.leave(start, rest)\n}\n", `	Added(c)
@@ -35,6 +35,7 @@ func Added(c *Coder) {
 	}
 }
 `},
+	{"internal/protocol/cell/code.go", "var flags uint64", "var flags uint64 = firstUnknownFlag"},
 	{"internal/protocol/msg/msg.go", "m.code(&c)\n", "m.code(&c)\n\tcodec.Added(&c)\n"},
 	{"internal/controller/consensus/packet.go", "p.code(&c)\n", "p.code(&c)\n\tcodec.Added(&c)\n"},
 	{"wallet/result.go", "func (r *Result) code(k *codec.Coder) {\n", "func (r *Result) code(k *codec.Coder) {\n\tdefer codec.Added(k)\n"},
