@@ -22,7 +22,7 @@ func superseded(s *Status) string {
 		return ""
 	}
 	return fmt.Sprintf("%s is on a data folder from before the cluster was restored or founded anew, as these know: %s; "+
-		"do not recover, force or retire, but put the later folders back (the runbook also says how to give those up)", s.Member, some(s.Incarnation.Later))
+		"do not recover, force or retire, but start each such node on its later folder, or else on an empty one (the runbook also says how to give up the later cluster instead)", s.Member, some(s.Incarnation.Later))
 }
 
 func oldFolders(s *Status) string {
