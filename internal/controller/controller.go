@@ -104,6 +104,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		route, _ := inLoop(ctx, c, func(time.Duration) cell.Route { return c.member.State().Record(id).Route() }) // It fails only as the member stops.
 		return route
 	})
+	n.ReportReadiness(func() bool { return c.ready(ctx) })
 	group.Go(func() error { return c.loop(ctx, disk) })
 	group.Go(func() error { return c.serveAdmin(ctx, listener) })
 	group.Go(func() error { c.fanOut(ctx); return nil })

@@ -72,8 +72,8 @@ func (n *Node) serveMetrics(ctx context.Context, address string) error {
 	return nil
 }
 
-// ReportReadiness has the metrics address answer /readyz, which until then fails. A balancer
-// can still connect there while a full gateway leaves new connections to the kernel.
+// ReportReadiness has the metrics address answer /readyz, which until then fails. Ready must not wait long.
+// A balancer can still connect there while a full gateway leaves new connections to the kernel.
 func (n *Node) ReportReadiness(ready func() bool) { n.ready.Store(&ready) }
 
 func (n *Node) metricsHandler() http.Handler {
@@ -84,6 +84,8 @@ func (n *Node) metricsHandler() http.Handler {
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	// It depends on no other node, and passes while data is opened: a restart would only make those slower.
+	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if ready := n.ready.Load(); ready == nil || !(*ready)() {
 			http.Error(w, "not ready", http.StatusServiceUnavailable)

@@ -102,6 +102,10 @@ func (r *router) run(ctx context.Context) error {
 	if err := r.net.Serve(r.receive); err != nil {
 		return err
 	}
+	n.ReportReadiness(func() (ready bool) {
+		r.step(func(time.Duration) { ready = r.core.Ready() })
+		return ready
+	})
 	n.Log.Info("routing", "address", n.Self.ListenAddress())
 
 	var wg sync.WaitGroup

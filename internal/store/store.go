@@ -123,6 +123,7 @@ func (s *store) serve(ctx context.Context) error {
 	if err := s.net.Serve(s.receive); err != nil {
 		return err
 	}
+	n.ReportReadiness(s.ready)
 	n.Log.Info("store started", "boot", s.self.Boot, "workers", len(s.workers))
 
 	var wg sync.WaitGroup
