@@ -1,6 +1,8 @@
 package config
 
 import (
+	"crypto/x509"
+	"encoding/pem"
 	"os"
 	"path/filepath"
 	"slices"
@@ -86,5 +88,18 @@ func TestInitMovesTheStoresAndMembersOfOneSiteInARun(t *testing.T) {
 			spec.Sites[i].Stores[1] = Host{Host: "other-store." + spec.Sites[i].Name, Name: spec.Sites[i].Name + "-store-2"}
 			must(Init(spec, dir, Changes{}))
 		}
+	}
+}
+
+func TestAFileOfVersion3IsRead(t *testing.T) {
+	released := must(Load("testdata/cluster-v3.yaml"))
+	if released.Revision != 3 || released.RevisionID() != "qjoog3ohhg" || len(released.Withdrawn) != 1 || len(released.NamedTokens) != 1 ||
+		len(released.Stores()) != 10 || released.holders()[released.Identity(named(t, released, "b-controller"))] != 1 {
+		t.Fatalf("it was misread: %+v", released)
+	}
+	// Its signature is over the list's encoding, which must therefore stay the same.
+	authority, _ := pem.Decode(must(os.ReadFile("testdata/ca-v3.crt")))
+	if err := released.RevocationList().Verify(must(x509.ParseCertificates(authority.Bytes))); err != nil {
+		t.Error(err)
 	}
 }
