@@ -21,13 +21,32 @@ import (
 
 // The log was written by ee73f9b, after a failover, a hold, and the retirement of site c's store.
 func TestAReleasedLogSeedsAHistory(t *testing.T) {
+	state := seededBy(t, "ee73f9b")
+	if holds := state.Holds(time.Time{}); len(holds) != 1 || holds[0].Reason != "upgrade" || state.Mode(cell.FirstStore+2) != failover.ModeRetired || !state.Unconfirmed(0) {
+		t.Errorf("the state has the holds %v, a store that is %s, and %+v", holds, state.Mode(cell.FirstStore+2), state.Record(0))
+	}
+}
+
+// The log was written by 37f6551, after a force of cell 17, the retirement of site c's store, and three holds.
+func TestAReleasedLogKeepsItsForce(t *testing.T) {
+	state := seededBy(t, "37f6551")
+	if force := state.Record(17).LastForce(); force != (cell.Force{Epoch: 10, Kept: cell.Mark{Epoch: 2, Position: 1}}) || !state.UnsignedForce(17) {
+		t.Errorf("cell 17 has the force %+v", force)
+	}
+	if holds := state.Holds(time.Time{}); len(holds) != 3 || state.Mode(cell.FirstStore+2) != failover.ModeRetired {
+		t.Errorf("the state has the holds %v, and a store that is %s", holds, state.Mode(cell.FirstStore+2))
+	}
+}
+
+// seededBy starts every member on a release's log, and returns the state of the history that they found.
+func seededBy(t *testing.T, release string) *failover.State {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	file, err := os.Open("testdata/ee73f9b/raft.log.gz")
+	file, err := os.Open(filepath.Join("testdata", release, "raft.log.gz"))
 	must(err)
 	defer file.Close()
 	unzipped, err := gzip.NewReader(file)
@@ -71,14 +90,11 @@ func TestAReleasedLogSeedsAHistory(t *testing.T) {
 			must(m.Flush(now))
 		}
 	}
-	state := members[0].State()
-	if holds := state.Holds(time.Time{}); len(holds) != 1 || holds[0].Reason != "upgrade" || state.Mode(cell.FirstStore+2) != failover.ModeRetired || !state.Unconfirmed(0) {
-		t.Errorf("the state has the holds %v, a store that is %s, and %+v", holds, state.Mode(cell.FirstStore+2), state.Record(0))
-	}
 	// Earlier releases accept only their own header, and would misread the rest.
 	saved, err := os.ReadFile(filepath.Join(dir, diskName))
 	must(err)
 	if records, _ := splitFrames(saved); !strings.HasSuffix(string(records[0]), "version 2") {
 		t.Errorf("the folder is still marked %q", records[0])
 	}
+	return members[0].State()
 }
