@@ -58,7 +58,6 @@ func mendAndRestore(w *world, undo []func()) {
 		}
 	}
 	w.run(listEvery + 10*time.Second)
-	w.openForSnapshots()
 	w.healthy()
 	w.toldOfLostCuts()
 	for i := range undo {
@@ -66,24 +65,6 @@ func mendAndRestore(w *world, undo []func()) {
 	}
 	w.restoreAll()
 	w.change(func() { w.setting.Retain, w.setting.Since = 20*time.Second, time.Now() })
-}
-
-// openForSnapshots demands that only closed cells still await one, and that the backup then says it is stale.
-// It opens them for just long enough that their standbys can check one.
-func (w *world) openForSnapshots() {
-	w.Helper()
-	s := w.status()
-	for _, id := range s.AwaitingSnapshot {
-		if !w.closed[id] || !s.Stale() {
-			w.Fatalf("cell %d is closed: %v; and the status is %+v", id, w.closed[id], s)
-		}
-		w.change(func() { w.closed[id] = false })
-		w.run(2 * time.Second)
-		w.change(func() { w.closed[id] = true })
-	}
-	if s.AwaitingSnapshot != nil {
-		w.run(listEvery + 5*time.Second)
-	}
 }
 
 func drawFault(w *world, rng *rand.Rand) (undo func()) {

@@ -1,13 +1,12 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
@@ -20,20 +19,18 @@ const (
 	snapshotEvery = 6 * time.Hour
 	minLogBytes   = 16 << 20
 	partBytes     = 4 << 20
-	// After each stepBytes a snapshot rests, for so many times as long as it has worked, or as the home has for its check:
+	// After each step a snapshot rests, for so many times as long as it has worked:
 	// firstRest while the cell has none, which holds back every cut, and laterRest otherwise.
-	stepBytes            = 128 << 10
 	firstRest, laterRest = 3, 50
-	maxRest              = 250 * time.Millisecond
+	maxRest              = 500 * time.Millisecond
 )
 
-// uploadSnapshots takes those that are due, one at a time. The next does not wait for the standby's word on the last.
+// uploadSnapshots takes those that are due, one at a time.
 func (u *Uploader) uploadSnapshots(ctx context.Context, j *job) {
 	var tried [cell.Count]bool
-	var adoptions sync.WaitGroup
 	for c, ok := u.nextSnapshot(j, &tried); ok && u.current() == j; c, ok = u.nextSnapshot(j, &tried) {
-		s, compared, err := u.uploadSnapshot(ctx, j, c)
-		if errors.Is(err, errOvertaken) {
+		s, err := u.uploadSnapshot(ctx, j, c)
+		if errors.Is(err, errOvertaken) || errors.Is(err, integrity.ErrWrong) { // A wrong copy stands down, and says so itself.
 			continue
 		}
 		u.noteSnapshot(j, err)
@@ -41,9 +38,8 @@ func (u *Uploader) uploadSnapshots(ctx context.Context, j *job) {
 			clock.Sleep(ctx, assignedFor)
 			break
 		}
-		adoptions.Go(func() { u.adopt(ctx, j, c, *s, compared) })
+		u.adopt(j, c, *s)
 	}
-	adoptions.Wait()
 }
 
 // noteSnapshot leaves a success to the next bundle's report.
@@ -99,27 +95,23 @@ func (u *Uploader) wanted(j *job, c *uploaded) bool {
 	return u.job == j && now.breaks == c.breaks && now.assigned()
 }
 
-// uploadSnapshot returns a snapshot that is in the archive, and its comparison, which may yet fail.
-func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) (*msg.Snapshot, *comparison, error) {
+// uploadSnapshot returns a snapshot that is in the archive, and whose rows add up to the digests in the cell's log.
+func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) (*msg.Snapshot, error) {
 	a, err := j.open(ctx)
 	if err != nil {
-		return nil, nil, err
-	}
-	compared, err := beginComparison(ctx, u.store, c.head.Cell)
-	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	view, err := u.store.View(c.head.Cell)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer view.Close()
 	meta, err := replica.ReadMeta(view)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if view.Applied().Less(c.head.Last) || meta.Closed {
-		return nil, nil, errOvertaken
+	if view.Applied().Less(c.head.Last) || meta.Closed || view.Provisional() {
+		return nil, errOvertaken
 	}
 	s := &msg.Snapshot{Name: a.NameSnapshot(c.head.Cell, c.head.Seq), Applied: view.Applied(), Cut: meta.Cut, Seq: c.head.Seq, UnixMicro: time.Now().UnixMicro()}
 	rest := time.Duration(laterRest)
@@ -133,40 +125,28 @@ func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) (*msg
 		part = part[:0]
 		return err
 	}
-	began, step := time.Now(), 0
-	scanErr := replica.ScanApp(view, func(key, value []byte) bool {
-		part, s.Keys = part.Add(key, value), s.Keys+1
-		step += len(key) + len(value)
-		if step < stepBytes {
-			return true
+	began := time.Now()
+	err = view.Audit(func(key, value []byte) {
+		if replica.IsAppKey(key) {
+			part, s.Keys = part.Add(key, value), s.Keys+1
 		}
-		ended, worked := time.Now(), compared.check.Worked
-		askErr := compared.ask(ctx, append(bytes.Clone(key), 0))
-		pause := min(rest*max(ended.Sub(began), compared.check.Worked-worked), maxRest)
-		if askErr != nil || !clock.Sleep(ctx, pause-time.Since(ended)) || !u.wanted(j, &c) {
+	}, func() (err error) {
+		if !clock.Sleep(ctx, min(rest*time.Since(began), maxRest)) || !u.wanted(j, &c) {
 			err = errOvertaken
 		} else if len(part) >= partBytes {
 			err = putPart()
 		}
-		began, step = time.Now(), 0
-		return err == nil
+		began = time.Now()
+		return err
 	})
-	err = errors.Join(err, scanErr)
-	if err == nil {
-		err = compared.ask(ctx, nil)
-	}
 	if err == nil && len(part) > 0 {
 		err = putPart()
 	}
-	return s, compared, err
+	return s, err
 }
 
-// adopt adds a snapshot that was begun for c to the cell's head, once the standby has agreed.
-func (u *Uploader) adopt(ctx context.Context, j *job, c uploaded, s msg.Snapshot, compared *comparison) {
-	if compared.await(ctx) != nil {
-		return
-	}
-	s.Cut = max(s.Cut, compared.check.Cut)
+// adopt adds a snapshot that was begun for c to the cell's head.
+func (u *Uploader) adopt(j *job, c uploaded, s msg.Snapshot) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if now := &j.cells[c.head.Cell]; now.breaks == c.breaks {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -21,9 +22,10 @@ const standstillAfter = 2 * cutEvery
 // noteStandstills asks after the cells that have stopped marking cuts.
 func (u *Uploader) noteStandstills(ctx context.Context, j *job) {
 	for _, id := range u.unmarked(j) {
-		if s, ok := u.standstill(ctx, id); ok {
+		if s, markedAt, ok := u.standstill(ctx, id); ok {
 			u.mu.Lock()
-			j.cells[id].standstill = s
+			c := &j.cells[id]
+			c.standstill, c.head.UnixMicro = s, cmp.Or(c.head.UnixMicro, markedAt) // A new archive has none of its marks.
 			u.mu.Unlock()
 		}
 	}
@@ -40,21 +42,21 @@ func (u *Uploader) unmarked(j *job) (ids []cell.ID) {
 	return ids
 }
 
-// standstill gives none for a copy that cannot be read, or is in the middle of a restore.
-func (u *Uploader) standstill(ctx context.Context, id cell.ID) (msg.Standstill, bool) {
+// standstill gives none for a copy that cannot be read, or is in the middle of a restore. markedAt is the time of its last mark.
+func (u *Uploader) standstill(ctx context.Context, id cell.ID) (_ msg.Standstill, markedAt int64, ok bool) {
 	at := time.Now()
 	applied, cut, err := u.store.Standstill(ctx, id)
 	if err != nil || cut == 0 {
-		return msg.Standstill{}, false
+		return msg.Standstill{}, 0, false
 	}
 	view, err := u.store.View(id)
 	if err != nil {
-		return msg.Standstill{}, false
+		return msg.Standstill{}, 0, false
 	}
 	defer view.Close()
 	meta, err := replica.ReadMeta(view)
 	s := msg.Standstill{Cell: id, Last: applied, Origin: meta.Origin, Cut: cut, UnixMicro: at.UnixMicro()}
-	return s, err == nil && view.Applied() == applied && meta.Cut < cut && !meta.Closed
+	return s, meta.At.UnixMicro, err == nil && view.Applied() == applied && meta.Cut < cut && !meta.Closed
 }
 
 // standstillsHold reports whether each of a cut's standstills is by a home that had still not been replaced when this call began.

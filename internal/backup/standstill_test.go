@@ -5,12 +5,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
@@ -82,27 +80,11 @@ func TestCutsGoOnWhileAClosedCellHasNoHome(t *testing.T) {
 
 // The cell's home runs and its state is right, but nothing can check a snapshot of it.
 func TestCutsGoOnWhileAClosedCellNeedsASnapshot(t *testing.T) {
-	if knownbug.Shows(t, `the backup has not caught up`) {
-		return
-	}
 	inWorld(t, time.Hour, func(w *world) {
 		w.change(func() { w.closed[0] = true })
 		w.failOver(0, 8)
 		w.run(10 * time.Second)
 		w.healthy()
-	})
-}
-
-// The cell's log in the archive begins again, and no standby can check a snapshot for it.
-func TestClosedCellGetsANewSnapshotOnceItOpens(t *testing.T) {
-	long.Test(t)
-	inWorld(t, time.Hour, func(w *world) {
-		w.change(func() { w.closed[0] = true })
-		w.failOver(0, 8)
-		w.run(admin.StaleBackup)
-		if s := w.status(); !s.Stale() || !slices.Equal(s.AwaitingSnapshot, []int{0}) {
-			w.Errorf("the status is %+v", s)
-		}
 		w.change(func() { w.closed[0] = false })
 		w.run(5 * time.Second)
 		w.healthy()

@@ -41,6 +41,11 @@ const (
 type View interface {
 	kv.Reader
 	Applied() cell.Mark
+	// Provisional reports whether the view's digests come from its own rows, and not from the log.
+	Provisional() bool
+	// Audit gives every row to visit, in order, and then compares their sums with the digests.
+	// It calls rest between steps, and stops at its error.
+	Audit(visit func(key, value []byte), rest func() error) error
 	Close() error
 }
 
@@ -57,8 +62,6 @@ type Store interface {
 	Cut(n uint64)
 	// Standstill is like replica.Group.Standstill.
 	Standstill(ctx context.Context, id cell.ID) (applied cell.Mark, cut uint64, err error)
-	// CheckState is like replica.Group.CheckState.
-	CheckState(ctx context.Context, id cell.ID, check replica.StateCheck, to []byte) (replica.StateCheck, error)
 	// Tell sends a message to every member.
 	Tell(m msg.Message)
 }

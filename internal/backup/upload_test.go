@@ -38,7 +38,7 @@ type history struct {
 	told    *msg.BackupReport
 	// ahead is the error of its home's wall clock.
 	ahead time.Duration
-	standby
+	digests
 }
 
 func (h *history) add(changes kv.Changes) {

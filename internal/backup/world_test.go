@@ -394,17 +394,6 @@ func (s worldStore) Cut(n uint64) {
 	})
 }
 
-func (s worldStore) CheckState(ctx context.Context, id cell.ID, check replica.StateCheck, to []byte) (_ replica.StateCheck, err error) {
-	s.w.change(func() {
-		if s.w.closed[id] {
-			err = replica.ErrCannotCheck
-		} else {
-			check, err = s.w.cells[id].CheckState(ctx, id, check, to)
-		}
-	})
-	return check, err
-}
-
 func (s worldStore) Standstill(_ context.Context, id cell.ID) (applied cell.Mark, cut uint64, _ error) {
 	s.w.change(func() {
 		h := &s.w.cells[id]

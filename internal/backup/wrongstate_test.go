@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,73 +14,76 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
-// oneLedger has so many keys that the sweep takes at least 40 s to reach the last, which is its first entry.
+// oneLedger has so many rows that a backup reaches the last, which is its first entry, long before the audit in the background.
 var oneLedger = wallet.SeedSpec{Users: 1, Entries: 400_000}
 
-// falsifyFirstEntry seeds a copy of oneLedger's cell again, with one bit changed in the amount of that entry.
+// falsifyFirstEntry changes one bit in the amount of that entry, under a good checksum.
 func falsifyFirstEntry(dir string, id cell.ID) {
-	for _, path := range must(filepath.Glob(filepath.Join(dir, "state", fmt.Sprintf("%03d-*", id)))) {
-		must(0, os.RemoveAll(path))
-	}
-	must(0, storage.Seed(dir, id, func(put func(key, value []byte) error) error {
-		lines := 0
-		return must(wallet.NewSeeder(oneLedger)).Seed(id, func(key, value []byte) error {
-			if key[0] == 'l' {
-				lines++
-			}
-			if lines == oneLedger.Entries {
-				value = bytes.Clone(value)
-				value[1] ^= 2
-			}
-			return put(key, value)
-		})
+	row := state.WrongRow{OnDisk: true}
+	must(0, must(wallet.NewSeeder(oneLedger)).Seed(id, func(key, value []byte) error {
+		if key[0] == 'l' {
+			row.Key, row.Value = append(row.Key[:0], key...), append(row.Value[:0], value...)
+		}
+		return nil
 	}))
+	row.Value[1] ^= 2
+	engine := must(storage.Open(dir, storage.Options{}))
+	must(0, errors.Join(engine.States().Current(id).Plant(row), engine.Close()))
 }
 
 // withWrongHome starts a cluster in which the home of oneLedger's cell has that entry wrong.
-func withWrongHome(t *testing.T) (c *cluster, id cell.ID, homeLog string) {
+func withWrongHome(t *testing.T) (c *cluster, id cell.ID, foundWrong func() bool) {
 	dir, options := labtest.Dir(t), lab.Options{Stores: 1, Gateways: 1, Binary: labtest.Binary(t), Tethered: true}
 	must(0, lab.Seed(t.Context(), dir, options, oneLedger, nil))
 	cfg, id := must(must(lab.Open(dir)).Config()), cell.Of(wallet.SeedAccount(0))
 	home, _ := cfg.Node(failover.Place(cfg.Topology())[id].Home)
 	falsifyFirstEntry(home.DataDir, id)
-	return &cluster{Lab: must(lab.Up(t.Context(), dir, options)), t: t}, id, filepath.Join(dir, "logs", home.Name+".log")
-}
-
-func wantRightFirstEntry(t *testing.T, url, status string) {
-	t.Helper()
-	if first := ledgers(t, exportEntries(t, url))[wallet.SeedAccount(0)][0]; first.Amount != first.Balance {
-		t.Fatalf("the archive has the wrong amount in %+v, and its status was:\n%s", first, status)
+	return &cluster{Lab: must(lab.Up(t.Context(), dir, options)), t: t}, id, func() bool {
+		return bytes.Contains(must(os.ReadFile(filepath.Join(dir, "logs", home.Name+".log"))), []byte(integrity.ErrWrong.Error()))
 	}
 }
 
-func TestAWrongStateThatIsNotYetSweptIsNotArchived(t *testing.T) {
-	url := "file://" + filepath.Join(t.TempDir(), "archive")
-	c, _, homeLog := withWrongHome(t)
-	c.run("backup", "start", "--to", url)
+func (c *cluster) wantRightFirstEntry(url string) {
+	c.t.Helper()
 	c.awaitCut()
 	status := c.run("backup", "status")
 	c.destroy()
-	wantRightFirstEntry(t, url, status)
-	switch log := must(os.ReadFile(homeLog)); {
-	case !bytes.Contains(log, []byte(integrity.ErrWrong.Error())):
-		t.Fatal("the wrong copy was not outvoted")
-	case !bytes.Contains(log, []byte("in the rows from")):
-		t.Skip("the sweep found the wrong row before the backup did")
+	if first := ledgers(c.t, exportEntries(c.t, url))[wallet.SeedAccount(0)][0]; first.Amount != first.Balance {
+		c.t.Fatalf("the archive has the wrong amount in %+v, and its status was:\n%s", first, status)
 	}
 }
 
-func TestTheBackupWaitsForAClosedCellsStateToBeChecked(t *testing.T) {
-	url := "file://" + filepath.Join(t.TempDir(), "archive")
-	c, id, _ := withWrongHome(t)
+// closeCell kills a cell's standby under a hold, and returns its name.
+func (c *cluster) closeCell(id cell.ID) string {
 	c.run("hold", "--cell", fmt.Sprint(id), "--failover", "--reason", "a test")
-	standby := must(c.Status(t.Context())).Cells[id].StandbyStore
+	standby := must(c.Status(c.t.Context())).Cells[id].StandbyStore
 	must(0, c.Kill(standby))
+	await(c.t, "the cell to close", func() bool {
+		s, err := c.Status(c.t.Context())
+		return err == nil && s.Cells[id].Closed
+	})
+	return standby
+}
+
+func TestAWrongStateIsNotArchived(t *testing.T) {
+	url := "file://" + filepath.Join(t.TempDir(), "archive")
+	c, _, foundWrong := withWrongHome(t)
+	c.run("backup", "start", "--to", url)
+	if c.wantRightFirstEntry(url); !foundWrong() {
+		t.Fatal("the wrong copy did not stand down")
+	}
+}
+
+func TestAClosedCellsWrongStateIsNotArchived(t *testing.T) {
+	url := "file://" + filepath.Join(t.TempDir(), "archive")
+	c, id, foundWrong := withWrongHome(t)
+	standby := c.closeCell(id)
 	c.run("backup", "start", "--to", url, "--no-wait")
 	var waitingSince time.Time
 	await(t, "the backup to say for a while why it waits", func() bool {
@@ -87,9 +91,8 @@ func TestTheBackupWaitsForAClosedCellsStateToBeChecked(t *testing.T) {
 		switch {
 		case err != nil || s.Backup == nil:
 		case s.Backup.Cut != 0:
-			wantRightFirstEntry(t, url, c.run("backup", "status"))
-			t.Fatal("a cut rests on a state that no standby has checked")
-		case waitingSince.IsZero() && s.Backup.WithoutSnapshot == 1 && strings.Contains(s.BackupDelay(), fmt.Sprintf("cell %d awaits a snapshot", id)):
+			t.Fatal("a cut rests on a wrong state")
+		case waitingSince.IsZero() && s.Backup.WithoutSnapshot == 1 && foundWrong() && strings.Contains(s.BackupDelay(), fmt.Sprintf("cell %d", id)):
 			waitingSince = time.Now()
 		}
 		return !waitingSince.IsZero() && time.Since(waitingSince) > 8*time.Second
@@ -98,8 +101,20 @@ func TestTheBackupWaitsForAClosedCellsStateToBeChecked(t *testing.T) {
 
 	must(0, c.Start(standby))
 	c.run("release", "--cell", fmt.Sprint(id))
+	c.wantRightFirstEntry(url)
+}
+
+func TestAClosedCellGetsItsFirstSnapshot(t *testing.T) {
+	c := newCluster(t, lab.Options{Stores: 1})
+	c.openAccounts()
+	c.run("backup", "start", "--to", "file://"+filepath.Join(t.TempDir(), "earlier"))
+	c.run("backup", "stop")
+	c.closeCell(0)
+	url := "file://" + filepath.Join(t.TempDir(), "archive")
+	c.run("backup", "start", "--to", url, "--no-wait")
 	c.awaitCut()
-	status := c.run("backup", "status")
 	c.destroy()
-	wantRightFirstEntry(t, url, status)
+	if n := len(ledgers(t, exportEntries(t, url))); n != accounts {
+		t.Errorf("the archive has %d of %d accounts", n, accounts)
+	}
 }

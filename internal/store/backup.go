@@ -7,13 +7,18 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/store/replica"
 )
 
 // archived is the store as a backup.Store.
 type archived struct{ copies }
 
-func (a archived) View(id cell.ID) (backup.View, error) { return a.copies.View(id) }
+func (a archived) View(id cell.ID) (backup.View, error) {
+	view, err := a.engine.States().View(id)
+	if err != nil {
+		return nil, err
+	}
+	return view, nil
+}
 
 func (a archived) Cut(n uint64) {
 	for _, w := range a.workers {
@@ -44,19 +49,6 @@ func (a archived) Homes(ctx context.Context) ([cell.Count]bool, error) {
 		return [cell.Count]bool{}, err
 	}
 	return homes, nil
-}
-
-func (a archived) CheckState(ctx context.Context, id cell.ID, check replica.StateCheck, to []byte) (replica.StateCheck, error) {
-	var checkErr error
-	step := func(w *worker) {
-		began := time.Now()
-		check, checkErr = w.group.CheckState(time.Duration(w.busySince.Load()), id, check, to)
-		check.Worked += time.Since(began)
-	}
-	if err := onWorkers(ctx, []*worker{a.workerOf(id)}, step); err != nil {
-		return replica.StateCheck{}, err
-	}
-	return check, checkErr
 }
 
 func (a archived) Tell(m msg.Message) {

@@ -62,3 +62,10 @@ This is the time of `backup start`, twice in each lab of five stores, on six cor
 The test on real processes keeps its ledger, and now also demands that the home was outvoted, and is skipped, not passed, if the sweep did that first.
 `TestTheBackupWaitsForAClosedCellsStateToBeChecked`, on real processes, and `TestAWrongStateIsNotArchivedWhileItsStandbyFills` fail with the unchecked snapshot.
 Three tests had demanded one. They now demand the wait and its reason, and then all that they did before.
+
+## Replaced by an audit
+
+With [digests in the log](../storage-integrity.md), the scan that writes a snapshot also adds its rows up, and the standby's check is gone, with the tests named above. A snapshot again costs one scan, and serves from its own cut.
+A closed cell can have one, so `TestCutsGoOnWhileAClosedCellNeedsASnapshot` passes, and `TestAClosedCellGetsItsFirstSnapshot` shows it on real processes.
+
+**Missed at first:** a failed audit was handled as a failed upload, which ends the store's round of snapshots. A wrong home that could not be replaced would have kept its store's other cells from theirs.

@@ -92,32 +92,19 @@ func (s *Status) BackupDelay() string {
 			return fmt.Sprintf("cell %d takes no writes, which holds back every cut: %s", id, c.Reason)
 		}
 	}
-	for _, id := range b.AwaitingSnapshot {
-		if why := s.Cells[id].whyUnchecked(); why != "" {
-			return fmt.Sprintf("cell %d awaits a snapshot, which holds back every cut, and its standby cannot check one %s", id, why)
-		}
-	}
 	switch {
+	case len(b.AwaitingSnapshot) == 1 && s.Cells[b.AwaitingSnapshot[0]].Closed:
+		id := b.AwaitingSnapshot[0]
+		return fmt.Sprintf("cell %d awaits a snapshot from a sound home, which holds back every cut, and takes no writes: %s", id, s.Cells[id].Reason)
 	case len(b.AwaitingSnapshot) > 0:
 		id := b.AwaitingSnapshot[0]
-		return fmt.Sprintf("%d cells await a snapshot that their standbys have checked, such as cell %d on %s", b.WithoutSnapshot, id, s.Cells[id].HomeStore)
+		return fmt.Sprintf("%d cells await a snapshot, such as cell %d on %s, and any one holds back every cut", b.WithoutSnapshot, id, s.Cells[id].HomeStore)
 	case len(b.Behind) > 0:
 		return fmt.Sprintf("%d cells are behind, such as cell %d on %s, and any one holds back every cut", len(b.Behind), b.Behind[0], s.Cells[b.Behind[0]].HomeStore)
 	case b.Checking:
 		return "the leader is reading what the stores have uploaded for the next cut"
 	case b.On && !b.Audited && s.FromLeader():
 		return "the leader has yet to check the archive"
-	}
-	return ""
-}
-
-// whyUnchecked says why the standby cannot check the home's state, as far as the controller knows.
-func (c *Cell) whyUnchecked() string {
-	switch {
-	case c.Closed:
-		return "while the cell takes no writes: " + c.Reason
-	case slices.ContainsFunc(c.Copies, func(copy Copy) bool { return copy.Store == c.StandbyStore && !copy.Complete }):
-		return "until it has a complete copy on " + c.StandbyStore
 	}
 	return ""
 }
