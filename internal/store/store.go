@@ -209,5 +209,11 @@ func (s *store) onSynced(t replica.Ticket) {
 
 func (s *store) onSnapshot(id cell.ID, snapshot replica.Snapshot) {
 	w := s.workerOf(id)
-	w.do(func(now time.Duration) { w.group.Install(now, id, snapshot) })
+	w.do(func(now time.Duration) {
+		if snapshot == nil {
+			w.group.RejectSnapshot(now, id)
+		} else {
+			w.group.Install(now, id, snapshot)
+		}
+	})
 }

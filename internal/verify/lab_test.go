@@ -67,7 +67,7 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 	}
 	cfg := must(must(lab.Open(dir)).Config())
 	places := failover.Place(cfg.Topology())
-	odd, _ := cfg.Node(places[oneCopy].Spare) // The pair's own sweep would mend either of theirs first.
+	odd, _ := cfg.Node(places[oneCopy].Spare) // The pair would find their digests unequal first.
 	plant(t, odd.DataDir, oneCopy)
 	for _, id := range places[everyCopy].Stores() {
 		store, _ := cfg.Node(id)

@@ -24,10 +24,8 @@ type SnapshotQuery struct {
 	BaseStamp uint64
 	// Urgent says that the cell has only one whole copy in its pair until this ends.
 	Urgent bool
-	// Pieces says that the asker takes a chunk in pieces, and acknowledges each. Has
-	// then has a bit for each 8 KiB of the chunk that it holds, the lowest for the first.
-	Pieces bool
-	Has    uint64
+	// Has has a bit for each 8 KiB piece of the chunk that the asker holds, the lowest for the first.
+	Has uint64
 }
 
 // SnapshotStatus says what a SnapshotPart holds.
@@ -56,7 +54,7 @@ type SnapshotPart struct {
 	Data []byte
 	// Offset and Rest are the bytes of the chunk before and after Data.
 	Offset, Rest uint64
-	// Serial, unless zero, asks for a SnapshotAck. It counts the parts sent to this store,
+	// Serial asks for a SnapshotAck, and is zero in a refusal. It counts the parts sent to this store,
 	// of every fetch. A part that has nothing else is a probe.
 	Serial uint64
 }
@@ -79,7 +77,6 @@ func (m *SnapshotQuery) code(c *codec.Coder) {
 	codec.Uint(c, &m.Base)
 	codec.Uint(c, &m.BaseStamp)
 	codec.Bool(c, &m.Urgent)
-	codec.Bool(c, &m.Pieces)
 	codec.Uint(c, &m.Has)
 }
 

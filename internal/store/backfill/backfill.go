@@ -82,7 +82,7 @@ type Service struct {
 }
 
 // New starts a service. send must not wait. done is given each whole, checked
-// snapshot; one that is not installed within a minute is removed.
+// snapshot; one that is not installed within a minute is removed. It is given nil for one that has failed its audit.
 func New(engine *storage.Engine, send func(msg.Addr, msg.Message), done func(cell.ID, replica.Snapshot), log *slog.Logger) *Service {
 	s := &Service{
 		engine: engine, send: send, done: done, log: log, pace: newPace(engine.Stall),

@@ -3,6 +3,8 @@ package backfill
 import (
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
 )
 
 func TestAFetchThatKeepsFailingShowsNoProgress(t *testing.T) {
@@ -34,6 +36,22 @@ func TestADiskThatCannotReadSaysSoAndFetchesNothing(t *testing.T) {
 		p.unreadable.Store(nil)
 		if p.mustGet(3*time.Second, 1); states.Unreadable() {
 			p.Error("it still counts as unreadable")
+		}
+	})
+}
+
+func TestASnapshotThatFailsItsAuditIsReported(t *testing.T) {
+	withPair(t, func(p *pair) {
+		p.fill(1, 16, 5)
+		p.must(p.stores[source].engine.States().Current(1).Plant(state.WrongRow{Key: []byte("k\x03"), OnDisk: true}))
+		p.stores[target].service.Want(1, source, 5, false)
+		select {
+		case a := <-p.done:
+			if a.snapshot != nil {
+				p.Error("a state that lacks a row was offered for installing")
+			}
+		case <-time.After(3 * time.Second):
+			p.Error("the copy was not told")
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
 )
@@ -132,6 +133,9 @@ func (f *fetch) run() {
 	default:
 		s.log.Warn("could not fetch a snapshot", "cell", f.cell, "from", f.from, "error", err)
 		snapshot.Discard()
+		if errors.Is(err, integrity.ErrWrong) && !snapshot.IsDifference() { // A difference's base may be at fault, and a whole one comes next.
+			s.done(f.cell, nil)
+		}
 		if !errors.Is(err, errGone) {
 			failures = f.failures + 1
 		}
@@ -207,7 +211,7 @@ func (f *fetch) stepThrough(ticks <-chan time.Time, run func(work func() error) 
 // ask fills the window, if it is this fetch's turn.
 func (f *fetch) ask() {
 	s := f.service
-	query := msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Snapshot: f.name, Base: f.base.Position, BaseStamp: f.base.Stamp, Pieces: true}
+	query := msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Snapshot: f.name, Base: f.base.Position, BaseStamp: f.base.Stamp}
 	var queued bool
 	f.update(func() {
 		f.resting = f.silent >= silentTicks
@@ -263,7 +267,7 @@ func (f *fetch) tick() error {
 	f.age++
 	if f.age%remindTicks == 0 && f.queued && f.name != 0 {
 		f.service.send(msg.To(f.from), &msg.SnapshotQuery{
-			Cell: f.cell, Fetch: f.id, Snapshot: f.name, Chunk: f.next, Pieces: true, Has: uint64(f.early[f.next].has),
+			Cell: f.cell, Fetch: f.id, Snapshot: f.name, Chunk: f.next, Has: uint64(f.early[f.next].has),
 		})
 	}
 	if f.asked > f.next {

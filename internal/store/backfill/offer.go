@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
@@ -174,11 +172,6 @@ func (o *offer) answer(q query) error {
 
 // deliver sends a chunk, and returns the serial of its last piece once that has left.
 func (o *offer) deliver(q query, chunk *msg.SnapshotPart) (serial uint64, err error) {
-	if !q.Pieces {
-		chunk.Sum = xxhash.Sum64(chunk.Data)
-		o.service.send(q.from, chunk)
-		return 0, nil
-	}
 	shipment := o.path.ship(chunk, pieceSet(q.Has))
 	defer o.path.cancel(shipment)
 	return await(o, shipment.sent, func() bool { return o.path.silence() < offerIdle })

@@ -112,22 +112,3 @@ func TestCopyYieldsWhenItsLinkGrowsThinAndRecoversAfter(t *testing.T) {
 func TestSmallCellsTakeAFewRoundTripsOnALinkThatIsNotKnown(t *testing.T) {
 	withPair(t, func(p *pair) { p.mustGet(7*roundTrip, p.fillCells(maxSmall, 16)...) })
 }
-
-// A store of ee73f9b reads no field that asks for pieces, and as the asker sets none.
-func TestChunksGoWholeUnlessPiecesAreAskedFor(t *testing.T) {
-	withPair(t, func(p *pair) {
-		p.fill(1, largeKeys, 5)
-		p.setLink(func(m msg.Message) bool {
-			switch m := m.(type) {
-			case *msg.SnapshotQuery:
-				m.Pieces, m.Has = false, 0
-			case *msg.SnapshotPart:
-				if m.Offset != 0 || m.Rest != 0 || m.Serial != 0 {
-					p.Errorf("a piece came from %d bytes into chunk %d", m.Offset, m.Chunk)
-				}
-			}
-			return true
-		})
-		p.mustGet(3*time.Second, 1)
-	})
-}

@@ -1,0 +1,124 @@
+package verify_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/controller/failover/wait"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/tools/lab"
+	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
+	"github.com/ferrowise/cellgate/internal/verify"
+	"github.com/ferrowise/cellgate/wallet"
+	"github.com/ferrowise/cellgate/wallet/service"
+)
+
+const wrongCell = 17
+
+// repair is a seeded lab in which an operator mends wrongCell.
+type repair struct {
+	*testing.T
+	*lab.Lab
+	home, standby, spare string
+}
+
+// newRepair leaves the cell's three stores stopped, and gives each another wrong balance.
+func newRepair(t *testing.T) *repair {
+	dir, options := labtest.Dir(t), lab.Options{Stores: 1, Gateways: 1, Binary: labtest.Binary(t), Tethered: true, DelayScale: lab.NoDelay}
+	must(0, lab.Seed(t.Context(), dir, options, history, nil))
+	r := &repair{T: t, Lab: must(lab.Up(t.Context(), dir, options))}
+	c := must(r.Status(t.Context())).Cells[wrongCell]
+	r.home, r.standby, r.spare = c.HomeStore, c.StandbyStore, c.SpareStore
+	r.says("another process is using it", "accept", r.home, "--dry-run")
+	r.command("hold", "--failover", "--reason", "a test")
+	for i, name := range []string{r.home, r.standby, r.spare} {
+		must(0, r.Kill(name))
+		r.says("nothing to accept", "accept", name, "--confirm")
+		row := state.WrongRow{OnDisk: true, Altered: name == r.home}
+		must(0, must(wallet.NewSeeder(history)).Seed(wrongCell, func(key, value []byte) error {
+			if row.Key == nil {
+				row.Key, row.Value = bytes.Clone(key), append([]byte{value[0] ^ 2<<i}, value[1:]...)
+			}
+			return nil
+		}))
+		store, _ := must(r.Config()).Named(name)
+		engine := must(storage.Open(store.DataDir, storage.Options{}))
+		must(0, errors.Join(engine.States().Current(wrongCell).Plant(row), engine.Close()))
+	}
+	return r
+}
+
+func (r *repair) command(args ...string) string {
+	out, _ := exec.CommandContext(r.Context(), labtest.Binary(r), append(args, "--dir", r.Dir())...).CombinedOutput()
+	return string(out)
+}
+
+func (r *repair) says(want, verb, store, flag string) {
+	r.Helper()
+	if out := r.command("cell", verb, fmt.Sprint(wrongCell), "--name", store, flag); !strings.Contains(out, want) {
+		r.Fatalf("%s on %s should say %q: %s", verb, store, want, out)
+	}
+}
+
+func (r *repair) startAll() {
+	must(0, errors.Join(r.Start(r.home), r.Start(r.standby), r.Start(r.spare)))
+	r.command("release")
+}
+
+func (r *repair) awaitCell(what string, done func(admin.Cell) bool) {
+	r.Helper()
+	for limit := time.Now().Add(time.Minute); ; time.Sleep(200 * time.Millisecond) {
+		c := must(r.Status(r.Context())).Cells[wrongCell]
+		if done(c) {
+			return
+		} else if time.Now().After(limit) {
+			r.Fatalf("the cell is not %s: %+v", what, c)
+		}
+	}
+}
+
+// awaitEqualCopies leaves the books alone, since the balance that is now the truth does not fit its ledger.
+func (r *repair) awaitEqualCopies() {
+	r.Helper()
+	client := must(r.Admin())
+	defer client.Close()
+	r.awaitCell("open on three equal copies", func(c admin.Cell) bool {
+		if c.Closed || !c.Protected {
+			return false
+		}
+		result := must(verify.Run(r.Context(), client, service.App, verify.Options{Share: 1, Only: new(cell.ID(wrongCell))}))
+		return result.Copies == 3 && result.Agreed == 1
+	})
+}
+
+func TestACellWhoseCopiesAreAllWrongOpensOnTheOneThatIsAccepted(t *testing.T) {
+	r := newRepair(t)
+	r.startAll()
+	r.awaitCell("closed", func(c admin.Cell) bool { return c.Stuck && c.Wait == wait.NoCompleteCopy })
+	must(0, r.Kill(r.home))
+	r.says("fail their checksums: 1\n  \"auser-", "accept", r.home, "--dry-run")
+	r.says("Done", "accept", r.home, "--confirm")
+	must(0, r.Start(r.home))
+	r.awaitEqualCopies()
+}
+
+// Two copies with provisional digests that differ are what a migration makes of a wrong one.
+func TestADisputeBetweenProvisionalCopiesEndsWhenOneIsDiscarded(t *testing.T) {
+	r := newRepair(t)
+	r.says("Done", "accept", r.home, "--confirm")
+	r.says("table 'a' do not add up", "accept", r.standby, "--confirm")
+	r.startAll()
+	r.awaitCell("disputed", func(c admin.Cell) bool { return c.Closed && strings.Contains(c.Reason, "different digests") })
+	must(0, r.Kill(r.home))
+	r.says("Done", "discard", r.home, "--confirm")
+	must(0, r.Start(r.home))
+	r.awaitEqualCopies()
+}
