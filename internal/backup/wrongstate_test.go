@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -92,7 +93,7 @@ func TestAClosedCellsWrongStateIsNotArchived(t *testing.T) {
 		case err != nil || s.Backup == nil:
 		case s.Backup.Cut != 0:
 			t.Fatal("a cut rests on a wrong state")
-		case waitingSince.IsZero() && s.Backup.WithoutSnapshot == 1 && foundWrong() && strings.Contains(s.BackupDelay(), fmt.Sprintf("cell %d", id)):
+		case waitingSince.IsZero() && slices.Contains(s.Backup.AwaitingSnapshot, int(id)) && foundWrong() && strings.Contains(s.BackupDelay(), fmt.Sprintf("cell %d takes no writes", id)):
 			waitingSince = time.Now()
 		}
 		return !waitingSince.IsZero() && time.Since(waitingSince) > 8*time.Second

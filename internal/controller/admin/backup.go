@@ -93,9 +93,6 @@ func (s *Status) BackupDelay() string {
 		}
 	}
 	switch {
-	case len(b.AwaitingSnapshot) == 1 && s.Cells[b.AwaitingSnapshot[0]].Closed:
-		id := b.AwaitingSnapshot[0]
-		return fmt.Sprintf("cell %d awaits a snapshot from a sound home, which holds back every cut, and takes no writes: %s", id, s.Cells[id].Reason)
 	case len(b.AwaitingSnapshot) > 0:
 		id := b.AwaitingSnapshot[0]
 		return fmt.Sprintf("%d cells await a snapshot, such as cell %d on %s, and any one holds back every cut", b.WithoutSnapshot, id, s.Cells[id].HomeStore)

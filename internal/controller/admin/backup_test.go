@@ -12,7 +12,6 @@ func TestStaleBackupSaysWhatHoldsItBack(t *testing.T) {
 		"no leader, which holds back":   {Backup: &Backup{AgeSeconds: 60, Behind: []int{0, 1}}},
 		"cell 1 takes no writes, which": {Leader: "a", Backup: &Backup{AgeSeconds: 60, Behind: []int{0, 1}}},
 		"such as cell 0 on a1":          {Leader: "a", Backup: &Backup{AgeSeconds: 60, Behind: []int{0}}},
-		"no writes: both of its pair":   {Leader: "a", Backup: &Backup{AgeSeconds: 60, AwaitingSnapshot: []int{1}}},
 		"a snapshot, such as cell 0":    {Leader: "a", Backup: &Backup{AgeSeconds: 60, AwaitingSnapshot: []int{0}}},
 		"b1: access denied":             {Leader: "a", Backup: &Backup{AgeSeconds: 60, Behind: []int{0}, Failures: []string{"b1: access denied"}}},
 	} {
