@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// ErrMissing is a Machine's word that a row which must exist does not. The copy then audits its Numbered tables.
+// ErrMissing is a Machine's word that a row which must exist does not. The copy then audits itself.
 var ErrMissing = errors.New("a row that another one points at is missing")
 
 // Schema says how an application uses its tables. A table is all the keys with one first byte, and each field
@@ -14,7 +14,7 @@ var ErrMissing = errors.New("a row that another one points at is missing")
 // A later version of an application may list more tables, or fewer.
 type Schema struct {
 	// AppendOnly tables have rows that are never changed or deleted, so they may grow without
-	// limit. A call that tries either is undone. To tell, a Put looks its key up, unless the call has.
+	// limit. A call that tries either fails, as with ErrMachine. To tell, a Put looks its key up, unless the call has.
 	// A query that finds no row there, or scans, waits for the standby to confirm that none is missing.
 	AppendOnly string
 	// Numbered tables are append-only too, and cheaper. Their keys count up from a number in the hot

@@ -39,7 +39,7 @@ func (s *store) registerMetrics() {
 	}
 	s.metrics.dropped = with.NewCounter(counter("queue_full_total", "Messages turned away by a full queue."))
 	s.metrics.discarded = with.NewCounter(counter("copies_discarded_total", "Copies set aside as damaged or diverged."))
-	s.metrics.disputed = with.NewGauge(prometheus.GaugeOpts(opts("disputed_cells", "Cells of this home that are closed because the standby's state differs.")))
+	s.metrics.disputed = with.NewGauge(prometheus.GaugeOpts(opts("disputed_cells", "Cells of this home that are closed because their state is in question.")))
 	read.Counter("syncs", "Syncs of the log.", func() uint64 { return s.engine.Stats().Syncs })
 	read.Gauge("damage_timestamp_seconds", "When damage was last found on the disk, at the start or since; 0 if never.", func() float64 { return float64(s.faults.damaged.Load()) })
 	read.Gauge("read_error_timestamp_seconds", "When a read of the disk last failed; 0 if never.", func() float64 { return float64(s.faults.unreadable.Load()) })

@@ -212,7 +212,7 @@ func (w *worker) Report(r msg.Report) {
 	w.noteDispute(r.Cell, r.Home != nil && r.Home.Disputed)
 }
 
-// noteDispute tells the operator of a cell that is waiting for its spare's vote.
+// noteDispute tells the operator of a cell that is closed because its home's state is in question.
 func (w *worker) noteDispute(id cell.ID, disputed bool) {
 	if disputed == w.disputed[id] {
 		return
@@ -223,7 +223,7 @@ func (w *worker) noteDispute(id cell.ID, disputed bool) {
 		return
 	}
 	w.metrics.disputed.Inc()
-	w.node.Log.Error("the standby's state differs from this home's; the cell is closed until its spare shows which is wrong", "cell", id)
+	w.node.Log.Error("this home's state is in question, and the cell is closed until that is settled", "cell", id)
 }
 
 // Route implements replica.Host.

@@ -19,9 +19,11 @@ func (d *round) explainDispute(r cell.Record) wait.Wait {
 	switch {
 	case rules.AwaitsDisputant(d.Moment, r, why):
 		return d.explainAbsentDisputant(r, why.Store)
+	case d.Store(r.Home.Store).Report(r.Cell).Unconfirmed && !d.Store(r.Standby.Store).HasCopy(r.Cell):
+		return wait.For(wait.Disputed, "the cell opens once "+d.Names(r.Standby.Store)+" has copied the state of "+d.Names(r.Home.Store)+", and confirmed its digests", "")
 	case rules.Undecided(d.Moment, r):
 		return wait.For(wait.Disputed, "the states of "+d.Names(r.Home.Store, r.Standby.Store)+" have different digests, and the log has none that could decide; both are kept",
-			"find the wrong copy with `cellgate verify`, and restart its store on an empty folder")
+			"find the wrong copy with `cellgate verify`, stop its store, and run `cellgate cell discard` there")
 	}
 	return wait.For(wait.Disputed, "another copy has contradicted the state of "+d.Names(r.Home.Store)+", which is being audited", "")
 }

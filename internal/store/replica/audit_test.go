@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 	"github.com/ferrowise/cellgate/kv"
@@ -153,6 +154,22 @@ func TestAnEntryThatIsAlteredIsNotTaken(t *testing.T) {
 		if out := s.do(t, "run 1s"); !strings.HasPrefix(out, want) || s.named("b").copy().Spoilt() {
 			t.Errorf("%s:\n%s", where, out)
 		}
+	}
+}
+
+func TestAnEntryThatIsAlteredOnlyInMemoryIsHandedOverFromDisk(t *testing.T) {
+	s := seeded(hot, false)
+	s.do(t, openOnAB+"; cut c; stall a; write a y; run 2ms")
+	var sent []cell.Entry
+	for _, f := range s.flying {
+		if m, ok := f.m.(*msg.Append); ok {
+			sent = append(sent, m.Entries...)
+		}
+	}
+	s.do(t, "run 50ms; cut a; heal c")
+	sent[0].Changes[3] ^= 1
+	if out := s.do(t, "isolate base=2; plan b c b; tell b c; run 600ms; open; tell b c; run 20ms; read c; run 50ms"); !strings.Contains(out, "read c: done xy\n") {
+		t.Error(out)
 	}
 }
 

@@ -93,6 +93,12 @@ func (f *follower) concede() {
 // disputed reports whether the home's state is in question, so that it may do no work for callers.
 func (h *home) disputed() bool { return h.dispute != nil || h.isSuspect() } // [suspect-closes]
 
+// inQuestion reports whether the controller should put the lack of commits down to the state, and not to a slow pair.
+func (h *home) inQuestion() bool {
+	awaitsCopy := h.commit < h.confirmation && h.standby.cannotCheck
+	return h.isSuspect() || h.dispute != nil && !h.dispute.upheld || awaitsCopy
+}
+
 // undisputed is how far the term may commit.
 func (h *home) undisputed() cell.Position {
 	if h.dispute == nil {

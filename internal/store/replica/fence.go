@@ -110,7 +110,7 @@ func (c *Copy) deliver(l envelope) {
 			c.follower.take(m)
 		}
 	case *msg.Ack:
-		if err := c.checkSent(m.Garbled); err != nil {
+		if err := c.log.mend(m.Garbled); err != nil {
 			c.discard(err)
 		} else if c.home != nil {
 			c.home.acked(l.from.Node, m)

@@ -201,7 +201,6 @@ func (h *home) pulse() {
 		h.discard(err)
 		return
 	}
-	h.markAnnounced()
 	h.maybeServeJointly()
 	h.deferrable = 0
 	h.timeCommits()
@@ -228,7 +227,7 @@ func (h *home) pulse() {
 }
 
 func (h *home) describe() *msg.HomeReport {
-	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standby.view(h.now, h.commit), Disputed: h.isSuspect() || h.dispute != nil && !h.dispute.upheld}
+	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standby.view(h.now, h.commit), Disputed: h.inQuestion()}
 	r.Uncommitted, r.Restoring = h.describeUncommitted(), h.meta.Closed
 	if h.admit() != msg.Done {
 		r.Refusing = h.now - h.roomAt

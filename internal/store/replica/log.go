@@ -1,7 +1,11 @@
 package replica
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/invariant"
 )
@@ -194,4 +198,33 @@ func (l *log) release(done cell.Position) {
 // trim lets the disk drop old entries through limit, and forgets those it has.
 func (l *log) trim(limit cell.Position) {
 	l.span.Trim(min(l.disk.Trim(min(limit, l.cached())), l.cached()))
+}
+
+// mend takes a follower's word that the entry at a position, if not zero, has failed its checksum.
+// That may have happened on its way, or in this cache. It returns an error if there is no sound entry to send again.
+func (l *log) mend(p cell.Position) error {
+	if p <= l.span.Beneath.Position || p > l.last() {
+		return nil
+	}
+	entries, err := l.read(p, p, 1)
+	if err != nil || !isGarbled(entries[0]) {
+		return nil // Sending it again meets any error again.
+	} else if p > l.passed() {
+		return integrity.CheckEntry(entries[0]) // No disk has it, and it goes with the term.
+	} else if p > l.durable {
+		return nil
+	}
+	stored, err := l.disk.Entries(p, p, 1)
+	if err != nil {
+		return err
+	} else if err := integrity.CheckEntry(stored[0]); err != nil {
+		return fmt.Errorf("%w: %w", ErrLogLost, err)
+	}
+	// Messages may still point at the cache.
+	l.cache = slices.Clone(l.cache)
+	if p > l.cached() {
+		e := &l.cache[p-l.cached()-1]
+		e.Changes, e.Digest = stored[0].Changes, stored[0].Digest
+	}
+	return nil
 }

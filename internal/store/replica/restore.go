@@ -63,6 +63,10 @@ func (h *home) restore(from msg.Addr, r *msg.Restore) {
 		h.restoreRows(changes, r.Step == msg.RestoreLoad && r.Loaded == 0)
 	}
 	h.appendEntry()
+	if h.home != h {
+		h.fail(from, r.ID, msg.Unavailable)
+		return
+	}
 	h.deferrable = 0
 	answer := codec.WireWriter(nil)
 	next.code(&answer)

@@ -2,11 +2,9 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -185,22 +183,6 @@ func (s *sender) acked(m *msg.Ack) {
 	if m.Rejected != nil && m.Seq > s.rewound {
 		s.rewind(*m.Rejected)
 	}
-}
-
-// checkSent takes a follower's word that an entry has failed its checksum. If this copy's passes, it is only sent again.
-func (c *Copy) checkSent(p cell.Position) error {
-	if p <= c.log.span.Beneath.Position || p > c.log.last() {
-		return nil
-	}
-	entries, err := c.log.read(p, p, 1)
-	if err != nil {
-		return nil // Sending it again meets the error again.
-	}
-	err = integrity.CheckEntry(entries[0])
-	if err != nil && p <= c.log.passed() {
-		return fmt.Errorf("%w: %w", ErrLogLost, err)
-	}
-	return err
 }
 
 // rewind chooses where to go on from, given the follower's log.

@@ -2,10 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/long"
+	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
+	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
@@ -111,6 +115,92 @@ func TestACellDoesNotWaitForAWrongStandby(t *testing.T) {
 		result := run(seed, Trace{}, func(w *world) {
 			w.startCalm(2, 1, 1+time.Duration(seed/2))
 			w.dispute(false, true, func(_, standby *storeHost) { standby.stop() })
+		})
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
+
+// redigest gives a stopped store's copy provisional digests of its rows, as a migration does, or an operator who accepts it.
+func (s *storeHost) redigest(h *history, change func(kv.Memory)) {
+	state := s.disk.Copy(h.id).Snapshot()
+	change(state.Memory)
+	s.w.books.must(s.disk.Copy(h.id).Install(memdisk.NewState(state.Memory, state.Mark, true)))
+}
+
+// holders returns the home, the standby and the spare of a calm cell, whose states are flushed and may be found wrong.
+func (w *world) holders() (h *history, stores []*storeHost) {
+	h = w.settleCalm(1)
+	w.runFor(time.Second)
+	for _, id := range []cell.NodeID{h.latest.Home.Store, h.latest.Standby.Store, h.latest.Spare} {
+		s := w.store(id)
+		s.copies[h.id].Flush()
+		s.falsified, stores = true, append(stores, s)
+	}
+	w.copyTime = 15 * time.Second
+	return h, stores
+}
+
+func addSurplusRow(rows kv.Memory) { rows.Put([]byte("z"), []byte("surplus")) }
+
+// staysClosed demands that a cell takes no write, loses no copy and says why.
+func (w *world) staysClosed(h *history, why string) {
+	gone := func() int { return w.result.Counts["copies erased"] + w.result.Counts["snapshots installed"] }
+	before, o := gone(), w.deposit()
+	w.runFor(90 * time.Second)
+	if o.acked || gone() != before || !strings.Contains(w.describeCells(), why) {
+		h.fail("diverged", "it should be closed, and say %q:%s", why, w.describeCells())
+	}
+}
+
+func TestACellWhoseCopiesAllFailTheirAuditsOpensOnTheOneThatIsAccepted(t *testing.T) {
+	long.Test(t)
+	for seed := range uint64(9) {
+		result := run(seed, Trace{}, func(w *world) {
+			h, stores := w.holders()
+			for _, s := range stores {
+				addSurplusRow(s.copies[h.id].State().Memory)
+				s.run(event{call: func() { s.group.Discard(s.clock(), h.id, s.copies[h.id].Scrub()) }})
+			}
+			w.staysClosed(h, "all are kept")
+			chosen := stores[seed%3]
+			chosen.stop()
+			chosen.redigest(h, func(kv.Memory) {})
+			chosen.start()
+			w.reopen(w.gateways)
+			w.await("the end of wrong rows", w.mended)
+		})
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
+
+func TestAMigratedCellOpensOnlyOnDigestsThatItsPairShare(t *testing.T) {
+	long.Test(t)
+	for seed := range uint64(12) {
+		result := run(seed, Trace{}, func(w *world) {
+			h, stores := w.holders()
+			wrong := stores[seed%3]
+			_, start := w.stopAll(w.nodes)
+			for _, s := range stores {
+				s.redigest(h, func(kv.Memory) {})
+			}
+			wrong.redigest(h, addSurplusRow)
+			start()
+			if wrong != stores[2] {
+				w.staysClosed(h, "different digests")
+				wrong.stop()
+				w.staysClosed(h, "is not up")
+				wrong.disk = &memdisk.Disk{}
+				wrong.start()
+				if seed >= 6 {
+					stores[2].stop()
+				}
+			}
+			w.reopen(w.gateways)
+			w.await("the wrong copy to go", func() bool { return wrong.copies[h.id].State().Memory["z"] == nil })
 		})
 		if result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)

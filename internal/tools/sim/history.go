@@ -18,6 +18,8 @@ type history struct {
 	forces
 
 	entries map[cell.Mark]*entry
+	// neverMade has the marks of writes that were refused as they ran.
+	neverMade map[cell.Mark]bool
 	// pairMarker is the latest promoted pair's marker.
 	pairMarker *entry
 	// planMarkers has that of each plan, promoted or not.
@@ -57,7 +59,7 @@ func (e *entry) under(top *entry) bool {
 func newHistory(w *world, id cell.ID) *history {
 	root := &entry{}
 	return &history{
-		w: w, id: id, records: map[cell.Epoch]cell.Record{}, entries: map[cell.Mark]*entry{{}: root},
+		w: w, id: id, records: map[cell.Epoch]cell.Record{}, entries: map[cell.Mark]*entry{{}: root}, neverMade: map[cell.Mark]bool{},
 		pairMarker: root, chosen: []*entry{root}, requests: requests{byName: map[attemptName]*attempt{}, tags: map[repeatName]int{}},
 	}
 }
@@ -169,6 +171,9 @@ func (h *history) write(c *copyDisk, at cell.Mark, stamp cell.Epoch) {
 // appended takes an entry that a copy has put in its log.
 func (h *history) appended(c *copyDisk, beneath cell.Mark, e cell.Entry) *entry {
 	mark := cell.Mark{Epoch: e.Epoch, Position: beneath.Position + 1}
+	if h.neverMade[mark] {
+		h.fail("refused-applied", "a write that was refused is appended as %v", mark)
+	}
 	known := h.entries[mark]
 	if known == nil {
 		known = &entry{Mark: mark, beneath: h.entries[beneath], changes: e.Changes, digest: e.Digest}

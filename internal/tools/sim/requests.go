@@ -45,6 +45,8 @@ type attempt struct {
 	// first is the entry that an equal write made at the same store, if any.
 	first    cell.Mark
 	answered bool
+	// ranAt is when a home ran it as a write.
+	ranAt time.Duration
 }
 
 // arrive notes a request, and tags its body so that it is known again in the machine.
@@ -118,6 +120,8 @@ func (h *history) reply(to cell.NodeID, r *msg.Reply) {
 	}
 	switch e, under := h.entries[a.entry], h.answering(a.Epoch, a.entry); {
 	case !a.Write || r.Status == msg.Unknown:
+	case r.Status == msg.Unavailable && a.entry != cell.Mark{} && a.ranAt == h.w.now && e == nil:
+		h.neverMade[a.entry] = true // One of its changes has met a wrong row, which the machine is not told.
 	case r.Status != msg.Done && a.entry != cell.Mark{}:
 		h.fail("refused-applied", "a write is refused after it was appended as %v", a.entry)
 	case r.Status != msg.Done:

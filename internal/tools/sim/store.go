@@ -273,7 +273,7 @@ func (m watchedMachine) Execute(tx kv.Tx, at replica.Stamp, tagged []byte) ([]by
 	m.at.history.write(m.at, at.Mark, a.Epoch)
 	result, err := m.Machine.Execute(tx, at, body)
 	if err == nil {
-		a.entry = at.Mark
+		a.entry, a.ranAt = at.Mark, m.at.store.w.now
 	}
 	return result, err
 }

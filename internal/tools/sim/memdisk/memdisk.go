@@ -135,7 +135,7 @@ func (c *Copy) SaveDoubts(d replica.Doubts) { c.Doubts = d }
 func (c *Copy) Append(first cell.Position, entries []cell.Entry) replica.Ticket {
 	entries = slices.Clone(entries)
 	for i := range entries {
-		entries[i].Reads = nil // A real log has none.
+		entries[i].Changes, entries[i].Reads = slices.Clone(entries[i].Changes), nil // A real log has no reads.
 	}
 	return c.disk.write(func() {
 		_, held := c.Span.At(first - 1)
