@@ -59,6 +59,9 @@ func (c *Client) attempt(ctx context.Context, g *gateway, w call, answer any) *f
 	if err != nil {
 		return &failure{Error: Error{Unknown: true, Status: resp.StatusCode, Err: withoutCause(ctx, err)}, retry: true, ofGateway: true}
 	}
+	if a, ok := answer.(*awaited); ok {
+		a.readHeader(resp.Header)
+	}
 	return nil
 }
 
@@ -78,6 +81,9 @@ func (c *Client) request(ctx context.Context, g *gateway, w call) (*http.Request
 	req.Header.Set("Authorization", "Bearer "+c.config.Token)
 	if w.body != nil {
 		req.Header.Set("Content-Type", "application/json")
+	}
+	if w.wait {
+		req.Header.Set("Cellgate-Wait", "settled")
 	}
 	// With the names repeated, the gateway can tell if a proxy has rewritten the path.
 	for _, h := range [...][2]string{

@@ -36,12 +36,28 @@ const (
 	ErrKeyReused          Code = "key_reused"
 	ErrOverloaded         Code = "overloaded"
 	ErrCellUnavailable    Code = "cell_unavailable"
+	ErrHoldNotFound       Code = "hold_not_found"
+	ErrEntryNotFound      Code = "entry_not_found"
+	ErrCurrencyMismatch   Code = "currency_mismatch"
+	ErrAccountFrozen      Code = "account_frozen"
+	ErrAccountClosed      Code = "account_closed"
+	ErrAccountNotEmpty    Code = "account_not_empty"
+	ErrHoldNotOpen        Code = "hold_not_open"
+	ErrOverCapture        Code = "over_capture"
+	ErrHoldLimit          Code = "hold_limit"
+	ErrNotRefundable      Code = "not_refundable"
+	ErrOverRefund         Code = "over_refund"
 )
 
 // recorded reports whether the code comes from what is stored under the key, and
 // so speaks for every attempt, not just the one that it answers.
 func (c Code) recorded() bool {
-	return c == ErrInsufficientFunds || c == ErrBalanceLimit || c == ErrPreconditionFailed || c == ErrKeyReused || c == ErrKeyCancelled
+	switch c {
+	case ErrInsufficientFunds, ErrBalanceLimit, ErrPreconditionFailed, ErrKeyReused, ErrKeyCancelled,
+		ErrAccountFrozen, ErrAccountClosed, ErrAccountNotEmpty, ErrHoldNotOpen, ErrOverCapture, ErrHoldLimit, ErrNotRefundable, ErrOverRefund:
+		return true
+	}
+	return false
 }
 
 // Error is the type of every error from a call.

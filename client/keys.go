@@ -19,13 +19,15 @@ const (
 type KeyResult struct {
 	Key    string    `json:"key"`
 	Status KeyStatus `json:"status"`
-	// Entry is set if the write was Applied. For a transfer it is the debit.
-	Entry Entry `json:"entry,omitzero"`
+	// If the write was Applied, one of these three is its first answer. A transfer's Entry is the debit.
+	Entry   Entry   `json:"entry,omitzero"`
+	Hold    Hold    `json:"hold,omitzero"`
+	Account Account `json:"account,omitzero"`
 	// Code says why the write was Declined.
 	Code Code `json:"code,omitempty"`
 }
 
-// LookUp returns the result of the deposit, withdrawal or transfer that an account
+// LookUp returns the result of the payment, hold or change of status that an account
 // made with a key. ErrKeyNotFound means only "not so far": the write may still be
 // on its way.
 func (c *Client) LookUp(ctx context.Context, id, key string) (KeyResult, error) {

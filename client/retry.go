@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/http"
@@ -27,6 +28,11 @@ type call struct {
 	// account and pathKey are the names in the path, escaped as they are there.
 	account, pathKey string
 	ifMatch          string
+	// terms is the body of a keyed write, and wait says that its answer waits for the settlement.
+	terms *terms
+	wait  bool
+	// began, if set, is when an earlier call began whose time for retries this one shares.
+	began time.Time
 	// bulk says that it is slow by nature, and so is never hedged.
 	bulk bool
 	// invalid, if set, says why the call must not be sent.
@@ -70,7 +76,7 @@ func do[T any](ctx context.Context, c *Client, w call) (answer T, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // That ends the attempts that have been outrun.
 	a := attempts[T]{
-		client: c, call: w, giveUp: time.Now().Add(c.config.RetryFor), ended: make(chan result[T], maxInFlight), backoff: firstBackoff,
+		client: c, call: w, giveUp: cmp.Or(w.began, time.Now()).Add(c.config.RetryFor), ended: make(chan result[T], maxInFlight), backoff: firstBackoff,
 	}
 	if deadline, ok := ctx.Deadline(); ok && deadline.Before(a.giveUp) {
 		a.giveUp = deadline
