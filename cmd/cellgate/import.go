@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
@@ -30,7 +33,8 @@ func importCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import FILE.csv",
 		Short: "Open accounts from a CSV file with the columns id and balance",
-		Long: `Open accounts from a CSV file with the columns id and balance, in minor units.
+		Long: `Open accounts from a CSV file with the columns id and balance, in minor units,
+and optionally currency.
 
 The whole file is checked first, and nothing is imported if any row is bad. An
 account that exists is never changed, so the command is safe to run again.`,
@@ -126,6 +130,9 @@ func (r *importRun) report(cmd *cobra.Command, failure error) error {
 	}
 	if f := r.File; f != nil && f.BadRows.Count == 0 {
 		fmt.Fprintf(out, "checked: %d accounts, %v in all, %d repeated rows\n", f.Accounts, f.Total, f.Repeats)
+		for _, code := range slices.Sorted(maps.Keys(f.Currencies)) {
+			fmt.Fprintf(out, "in %s: %d accounts, %v\n", cmp.Or(code, "the default currency, as their rows name none"), f.Currencies[code].Accounts, f.Currencies[code].Total)
+		}
 		if len(f.IgnoredColumns) > 0 {
 			fmt.Fprintf(out, "ignored columns: %q\n", f.IgnoredColumns)
 		}

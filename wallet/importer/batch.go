@@ -16,6 +16,7 @@ type row struct {
 func (r *row) code(k *codec.Coder) {
 	codec.String(k, &r.ID)
 	codec.Int(k, &r.Balance)
+	codec.String(k, &r.Currency)
 	codec.Int(k, &r.line)
 }
 

@@ -136,38 +136,3 @@ func (t *table) checkSplit(fields []string) error {
 		"balance %s of id %q is followed by %s, and the two may be one number; write the balance in whole minor units, or pass --number-column %q if that column really holds numbers",
 		quote(fields[t.balance]), fields[t.id], quote(next), column)}
 }
-
-// currency is a column that names each row's currency, with its first value.
-type currency struct {
-	column int
-	value  string
-	line   int64
-}
-
-func currencyColumns(names []string) (columns []currency) {
-	separators := strings.NewReplacer(" ", "", "_", "", "-", "")
-	for i, name := range names {
-		if slices.Contains([]string{"currency", "currencycode", "ccy"}, separators.Replace(strings.ToLower(name))) {
-			columns = append(columns, currency{column: i})
-		}
-	}
-	return columns
-}
-
-// checkCurrency refuses a second currency, since the wallet keeps none.
-func (t *table) checkCurrency(fields []string) error {
-	for i := range t.currencies {
-		c := &t.currencies[i]
-		if c.column >= len(fields) {
-			continue
-		}
-		switch value := strings.TrimFunc(fields[c.column], invisible); {
-		case c.value == "":
-			c.value, c.line = value, t.line
-		case value != "" && !strings.EqualFold(value, c.value):
-			return Problem{t.line, fmt.Sprintf("currency is %s here, but %s on line %d; a cluster holds one currency, so import only its rows",
-				quote(value), quote(c.value), c.line)}
-		}
-	}
-	return nil
-}

@@ -65,8 +65,6 @@ func TestFileThatWouldBeMisreadIsRefusedAtItsLine(t *testing.T) {
 		lines(`id,balance,branch / ann,1,234 / bob,200,17`):                                      {2, `pass --number-column "branch"`},
 		lines(`id,balance, / ann,1,234`):                                                         {2, split},
 		lines(`balance,id,note / 1,234,ann / 200,bob`):                                           {2, split},
-		lines(`id,balance,currency,status / ann,500,EUR,active / bob,500,JPY,frozen`):            {3, `"JPY" here, but "EUR" on line 2`},
-		lines(`id;Currency Code;balance / ann;;1 / bob;EUR;1 / cy;USD;1`):                        {4, `"USD" here`},
 		lines(`Title / id,balance / ,`):                                                          {2, "no accounts"},
 		"id,balance,note\u2028ann,1,x\u2028":                                                     {1, "no accounts"},
 		"id,balance\ra\xe9,1\ra\xe8,1\r":                                                         {2, "not UTF-8"},
@@ -114,7 +112,7 @@ func TestColumnOfNumbersImportsOnceItIsNamed(t *testing.T) {
 
 func TestWhatIsIgnoredIsListed(t *testing.T) {
 	f := read(t, lines("Title / id,Currency,balance,,status / ann,EUR,500,x,frozen"), Options{})
-	if !slices.Equal(f.IgnoredColumns, []string{"Currency", "column 4", "status"}) || f.IgnoredLines != 1 {
+	if !slices.Equal(f.IgnoredColumns, []string{"column 4", "status"}) || f.IgnoredLines != 1 {
 		t.Errorf("got %+v", f)
 	}
 }

@@ -20,6 +20,8 @@ type File struct {
 	// Accounts counts the different ids, and Total adds up their balances.
 	Accounts int64        `json:"accounts"`
 	Total    wallet.Money `json:"total"`
+	// Currencies divides those two, if any row names a currency. The empty name is the cluster's default.
+	Currencies map[string]*CurrencyTotal `json:"currencies,omitempty"`
 	// Repeats counts the rows that say just what an earlier row said.
 	Repeats int64    `json:"repeats"`
 	BadRows Problems `json:"bad_rows"`
@@ -49,7 +51,7 @@ func Read(ctx context.Context, source io.Reader, options Options) (*File, error)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{BadRows: table.refused, IgnoredColumns: table.ignored(), IgnoredLines: table.above}
+	f := &File{BadRows: table.refused, IgnoredColumns: table.ignored(), IgnoredLines: table.above, Currencies: map[string]*CurrencyTotal{}}
 	f.spool, err = os.CreateTemp("", "cellgate-import-")
 	if err != nil {
 		return nil, fmt.Errorf("make a temporary file (TMPDIR sets where): %w", err)
@@ -71,6 +73,9 @@ func Read(ctx context.Context, source io.Reader, options Options) (*File, error)
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
+	}
+	if len(f.Currencies) == 1 {
+		delete(f.Currencies, "")
 	}
 	f.BadRows.sort()
 	return f, nil
@@ -151,10 +156,11 @@ func (f *File) count(r row, seen map[string]row) {
 		seen[r.ID] = r
 		f.Accounts++
 		f.Total = f.Total.Add(wallet.MoneyOf(r.Balance))
-	case first.Balance == r.Balance:
+		f.addToCurrency(r)
+	case first.Opening == r.Opening:
 		f.Repeats++
 	default:
-		f.BadRows.add(r.line, "id %q has balance %d here, but %d on line %d", r.ID, r.Balance, first.Balance, first.line)
+		f.BadRows.add(r.line, "id %q has balance %s here, but %s on line %d", r.ID, money(r.Opening), money(first.Opening), first.line)
 	}
 }
 

@@ -164,17 +164,17 @@ func (s *sender) send(ctx context.Context, rows []row) error {
 }
 
 func (s *sender) record(rows []row, answer client.Imported) {
-	opening := make(map[string]int64, len(answer.Conflicts))
+	opening := make(map[string]client.Opening, len(answer.Conflicts))
 	for _, c := range answer.Conflicts {
-		opening[c.ID] = c.Balance
+		opening[c.ID] = c
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.summary.Opened += int64(answer.Opened)
 	s.summary.Existing += int64(answer.Existing)
 	for _, r := range rows {
-		if was, ok := opening[r.ID]; ok && was != r.Balance {
-			s.summary.Conflicts.add(r.line, "account %q was opened earlier with balance %d, not %d", r.ID, was, r.Balance)
+		if was, ok := opening[r.ID]; ok && was != r.Opening {
+			s.summary.Conflicts.add(r.line, "account %q was opened earlier with balance %s, not %s", r.ID, money(was), money(r.Opening))
 		}
 	}
 	s.done += int64(len(rows))

@@ -88,7 +88,7 @@ func TestRowsThatOnlyHappenToAddUpStillImport(t *testing.T) {
 
 // It would no longer add up in the next run.
 func TestASumIsNamedAlongWithTheRowsThatAreBad(t *testing.T) {
-	for bad, total := range map[string]string{"cy,-15,EUR": "468", "cy,,EUR": "483", "cy,15,USD": "498", "ann,15,EUR": "498"} {
+	for bad, total := range map[string]string{"cy,-15,EUR": "468", "cy,,EUR": "483", "cy,15,US$": "498", "ann,15,EUR": "498"} {
 		text := lines("id,balance,currency / ann,100,EUR / bob,250,EUR / " + bad + " / dee,33,EUR / eve,100,EUR / Razem," + total + ",EUR")
 		if p := read(t, text, Options{}).BadRows; p.Count != 2 || p.List[1].Line != 7 {
 			t.Errorf("with %s, got %+v", bad, p)

@@ -34,8 +34,7 @@ type table struct {
 	// lossy is as for decode.
 	lossy bool
 	// refused has the rows that were found in or above the header.
-	refused    Problems
-	currencies []currency
+	refused Problems
 }
 
 type header struct {
@@ -43,12 +42,13 @@ type header struct {
 	// above counts the lines above the header, and offset their bytes.
 	above  int64
 	offset int
-	// id and balance are columns among names.
+	// id, balance and currencies are columns among names.
 	id, balance int
+	currencies  []int
 	names       []string
 }
 
-// last returns the later of the two columns that are imported.
+// last returns the later of the columns of the id and the balance.
 func (h *header) last() int { return max(h.id, h.balance) }
 
 // name is what a column is called in messages.
@@ -59,7 +59,7 @@ func (h *header) name(column int) string {
 // ignored names the other columns.
 func (h *header) ignored() (names []string) {
 	for i := range h.names {
-		if i != h.id && i != h.balance {
+		if i != h.id && i != h.balance && !slices.Contains(h.currencies, i) {
 			names = append(names, h.name(i))
 		}
 	}
@@ -82,7 +82,7 @@ func openTable(source io.Reader, options Options) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &table{budget: &budget{source: text}, options: options, header: h, lossy: lossy, currencies: currencyColumns(h.names)}
+	t := &table{budget: &budget{source: text}, options: options, header: h, lossy: lossy}
 	t.checkAbove(head[:h.offset])
 	if _, err := text.Discard(h.offset); err != nil {
 		return nil, err
@@ -138,6 +138,7 @@ func (h *header) parse(text []byte) (found bool, err error) {
 		if slices.Contains(names[h.id+1:], "id") || slices.Contains(names[h.balance+1:], "balance") {
 			return true, Problem{h.above + 1, `two columns are named "id", or two "balance"; rename one`}
 		}
+		h.currencies = currencyColumns(h.names)
 		return true, nil
 	}
 	return false, nil
@@ -171,10 +172,11 @@ func (t *table) next() (r row, err error) {
 	if err != nil {
 		return r, Problem{t.line, fmt.Sprintf("balance %s of id %q %v", quote(fields[t.balance]), r.ID, err)}
 	}
-	if err := t.checkCurrency(fields); err != nil {
+	if err := t.checkSplit(fields); err != nil {
 		return r, err
 	}
-	return r, t.checkSplit(fields)
+	r.Currency, err = t.currency(fields)
+	return r, err
 }
 
 func (t *table) record() ([]string, error) {
@@ -195,15 +197,17 @@ func (t *table) record() ([]string, error) {
 	return fields, nil
 }
 
-// aligned reports whether the id and the balance can be under their names.
+// aligned reports whether the id, the balance and the currency can be under their names.
 // A row of another width may have had a value split, as by 1,234 without quotes.
 func (t *table) aligned(fields []string) bool {
 	last, width := t.last(), len(t.names)
 	switch {
 	case len(fields) > width:
-		return last == width-1 && blank(fields[width:])
+		endsInCurrency := last == width-2 && slices.Contains(t.currencies, width-1)
+		return (last == width-1 || endsInCurrency) && blank(fields[width:])
 	case len(fields) < width:
-		return last == 1 && len(fields) > last
+		// A row that lacks a column before its currency would lose that.
+		return last == 1 && (len(fields) == 2 || len(fields) > 2 && !slices.ContainsFunc(t.currencies, func(c int) bool { return c > 2 }))
 	}
 	return true
 }
