@@ -1,7 +1,9 @@
 package check
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -9,9 +11,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
+	"github.com/ferrowise/cellgate/internal/tools/commerce"
 	"github.com/ferrowise/cellgate/internal/tools/history"
 	"github.com/ferrowise/cellgate/internal/tools/load"
 	"github.com/ferrowise/cellgate/internal/tools/load/caller"
@@ -26,16 +30,18 @@ const (
 	transferTime = 2 * time.Second
 	// gatewaysPerSite bounds the gateways used, and so the idle connections.
 	gatewaysPerSite = 4
+	// maxAsking bounds the reads of markets that are under way.
+	maxAsking = 512
 )
 
 // API reads ledgers through a cluster's gateways. It sends each read to the
 // cell's home site, where it costs no round trip.
 func API(target load.Target) Ledgers {
 	endpoints, err := target.Endpoints()
-	a := &api{err: err, bySite: map[string][]*source{}}
+	a := &api{err: err, web: load.NewWeb(target), asking: semaphore.NewWeighted(maxAsking), bySite: map[string][]*source{}}
 	for _, i := range rand.Perm(len(endpoints)) {
 		if site := target.Gateways[i].Site; len(a.bySite[site]) < gatewaysPerSite {
-			s := &source{endpoint: endpoints[i], site: site}
+			s := &source{endpoint: endpoints[i], Gateway: target.Gateways[i]}
 			a.all, a.bySite[site] = append(a.all, s), append(a.bySite[site], s)
 		}
 	}
@@ -46,6 +52,8 @@ type api struct {
 	err    error // What is wrong with the target, for Settle to report.
 	all    []*source
 	bySite map[string][]*source
+	web    *load.Web
+	asking *semaphore.Weighted
 	// nearest is a gateway at each cell's home, or nil until one is known.
 	nearest [cell.Count]atomic.Pointer[source]
 }
@@ -53,7 +61,7 @@ type api struct {
 // source is a gateway and its idle connections.
 type source struct {
 	endpoint *caller.Endpoint
-	site     string
+	load.Gateway
 
 	mu   sync.Mutex
 	idle []*caller.Conn
@@ -77,6 +85,7 @@ func (s *source) put(conn *caller.Conn) {
 }
 
 func (a *api) Close() {
+	a.web.Close()
 	for _, s := range a.all {
 		s.mu.Lock()
 		for _, conn := range s.idle {
@@ -104,33 +113,59 @@ func (a *api) Settle(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (a *api) Page(ctx context.Context, run history.Run, account history.Account, limit int, before uint64) ([]history.Entry, error) {
-	nearest, began := &a.nearest[account.Cell()], time.Now()
+// insist repeats a read of a cell until it succeeds. The read returns the site that served it.
+func (a *api) insist(ctx context.Context, id cell.ID, read func(*source) (site string, err error)) error {
+	nearest, began := &a.nearest[id], time.Now()
 	for backoff := 10 * time.Millisecond; ctx.Err() == nil; backoff = min(2*backoff, longestBackoff) {
 		s := nearest.Load()
 		if s == nil {
 			s = a.all[rand.IntN(len(a.all))]
 		}
-		conn := s.take()
-		response, err := conn.Entries(ctx, account, limit, before)
-		if err == nil && !response.Transient() {
-			defer s.put(conn)
-			if home := a.bySite[string(response.Site)]; home != nil {
-				nearest.Store(home[int(account.Cell())%len(home)])
-			}
-			return entries(response, run, limit)
+		site, err := read(s)
+		if home := a.bySite[site]; home != nil {
+			nearest.Store(home[int(id)%len(home)])
 		}
-		if err == nil {
-			err = response.Err()
-		}
-		s.put(conn)
-		if time.Since(began) > patience {
-			return nil, err
+		if err == nil || time.Since(began) > patience {
+			return err
 		}
 		nearest.Store(nil)
 		clock.Sleep(ctx, rand.N(backoff))
 	}
-	return nil, ctx.Err()
+	return ctx.Err()
+}
+
+func (a *api) Page(ctx context.Context, run history.Run, account history.Account, limit int, before uint64) (page []history.Entry, final error) {
+	err := a.insist(ctx, account.Cell(), func(s *source) (string, error) {
+		conn := s.take()
+		defer s.put(conn)
+		response, err := conn.Entries(ctx, account, limit, before)
+		if err != nil {
+			return "", err
+		}
+		if response.Transient() {
+			return "", response.Err()
+		}
+		page, final = entries(response, run, limit)
+		return string(response.Site), nil
+	})
+	return page, cmp.Or(err, final)
+}
+
+func (a *api) Ask(ctx context.Context, reads []commerce.Request) ([]commerce.Answer, error) {
+	answers := make([]commerce.Answer, len(reads))
+	group, running := errgroup.WithContext(ctx)
+	for i := 0; i < len(reads) && a.asking.Acquire(running, 1) == nil; i++ {
+		group.Go(func() error {
+			defer a.asking.Release(1)
+			return a.insist(running, cell.Of(reads[i].Account), func(s *source) (site string, err error) {
+				if answers[i], site = a.web.Send(running, s.URL, &reads[i]); answers[i].Failed() {
+					return "", fmt.Errorf("%s failed: %+v", &reads[i], answers[i])
+				}
+				return site, nil
+			})
+		})
+	}
+	return answers, cmp.Or(group.Wait(), ctx.Err())
 }
 
 // entries reads a page. An account that does not exist has an empty ledger.

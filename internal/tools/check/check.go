@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/commerce"
 	"github.com/ferrowise/cellgate/internal/tools/history"
 )
 
@@ -39,6 +40,8 @@ type Ledgers interface {
 	// Page returns up to limit entries, newest first, that are below a version,
 	// or below any if before is zero. It is called concurrently.
 	Page(ctx context.Context, run history.Run, account history.Account, limit int, before uint64) ([]history.Entry, error)
+	// Ask answers reads of a market, as commerce.Ask does. It is called concurrently.
+	Ask(ctx context.Context, reads []commerce.Request) ([]commerce.Answer, error)
 	// Close releases connections. The Ledgers may still be used afterwards.
 	Close()
 }
@@ -56,6 +59,9 @@ type Options struct {
 	Progress func(done, total int)
 	// Reading, if set, is kept up to date during the check.
 	Reading *Reading
+
+	// settled is when every cell was found to serve.
+	settled time.Time
 }
 
 // Reading counts the ledgers of the cells begun so far, and those that are done.
@@ -87,6 +93,7 @@ func Summarize(ctx context.Context, opts Options) (*Summary, error) {
 	if err := opts.Ledgers.Settle(ctx); err != nil {
 		return nil, fmt.Errorf("wait for the cluster to settle: %w", err)
 	}
+	opts.settled = time.Now()
 	var mu sync.Mutex
 	total := newSummary(first.Run, opts.Scenario)
 	group, ctx := errgroup.WithContext(ctx)
@@ -134,6 +141,9 @@ func checkCell(ctx context.Context, opts Options, id cell.ID) (*Summary, error) 
 		c.skew = cmp.Or(opts.Skew, DefaultSkew)
 	}
 	c.checkFencing(requests)
+	if err := c.checkMarkets(ctx, opts); err != nil {
+		return nil, err
+	}
 	return c.summary, c.checkAccounts(ctx, opts, attempts)
 }
 
@@ -157,6 +167,7 @@ func (c *cellCheck) checkAccounts(ctx context.Context, opts Options, bySent []*h
 	for _, a := range bySent {
 		accounts[a.Account] = append(accounts[a.Account], a)
 	}
+	delete(accounts, 0) // Those are the markets'.
 	queue := make(chan history.Account, len(accounts))
 	for id := range accounts {
 		queue <- id

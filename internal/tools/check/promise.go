@@ -1,6 +1,6 @@
 package check
 
-// Promise names a rule that a run can break.
+// Promise names a rule that a run can break. Those of the commerce workload are in package judge.
 type Promise string
 
 // The promises.

@@ -129,6 +129,9 @@ func (r *Report) Print(w io.Writer, extra ...string) {
 	if len(r.Failures) > 0 {
 		line("failures by cause: %s", listCounts(r.Failures))
 	}
+	if len(r.Books.Outcomes) > 0 {
+		line("outcomes: %s", listCounts(r.Books.Outcomes))
+	}
 	var worst, median Outage
 	for _, o := range r.Outages {
 		line("outage of %s: %s, cell %d from site %s; nearest-site median %s",

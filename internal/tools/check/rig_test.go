@@ -2,11 +2,13 @@ package check_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/tools/check"
+	"github.com/ferrowise/cellgate/internal/tools/commerce"
 	h "github.com/ferrowise/cellgate/internal/tools/history"
 )
 
@@ -126,6 +128,10 @@ func (w *world) probe(from h.Site, sent, received time.Duration, code h.Code) {
 func (*world) Settle(context.Context) error { return nil }
 
 func (*world) Close() {}
+
+func (*world) Ask(context.Context, []commerce.Request) ([]commerce.Answer, error) {
+	return nil, errors.ErrUnsupported
+}
 
 func (w *world) Page(_ context.Context, _ h.Run, a h.Account, limit int, before uint64) (page []h.Entry, _ error) {
 	for _, e := range slices.Backward(w.ledgers[a]) {

@@ -16,6 +16,8 @@ type Books struct {
 	// PaidIn is deposits less withdrawals, and Growth what the balances gained.
 	PaidIn int64 `json:"paid_in"`
 	Growth int64 `json:"growth"`
+	// Outcomes counts what happened in the markets of the commerce workload.
+	Outcomes Codes `json:"outcomes,omitempty"`
 	// Owed has, for each cell, the debits bound for it less its credits.
 	Owed map[cell.ID]Tally `json:"owed,omitempty"`
 }
@@ -35,6 +37,9 @@ func (b *Books) add(o Books) {
 	b.Returns += o.Returns
 	b.PaidIn += o.PaidIn
 	b.Growth += o.Growth
+	for outcome, n := range o.Outcomes {
+		b.Outcomes.count(outcome, n)
+	}
 	for id, t := range o.Owed {
 		b.owe(id, t)
 	}

@@ -41,6 +41,8 @@ type Drill struct {
 	// an operator give up the others.
 	only   []check.Promise
 	script func(*run)
+	// afterCheck, if set, makes further demands once the checker has passed.
+	afterCheck func(*run, *check.Report)
 }
 
 // Set names a group of drills. Each includes the ones before it.
@@ -57,7 +59,7 @@ var sets = []Set{Quick, CI, All}
 
 // Catalog returns every drill.
 func Catalog() []Drill {
-	return slices.Concat(siteDrills, linkDrills, lastingDrills, controllerDrills, diskDrills, engineDrills, overrideDrills, restoreDrills, loadDrills, callerDrills, routerDrills, operationDrills, randomDrills)
+	return slices.Concat(siteDrills, linkDrills, lastingDrills, controllerDrills, diskDrills, engineDrills, overrideDrills, restoreDrills, loadDrills, callerDrills, commerceDrills, routerDrills, operationDrills, randomDrills)
 }
 
 // Select returns the drills that are named, singly or by set.

@@ -223,6 +223,9 @@ func (r *run) finish() {
 	r.result.Check = report
 	r.say("check: %s", report.Verdict())
 	r.judge(report)
+	if r.afterCheck != nil {
+		r.afterCheck(r, report)
+	}
 	if r.spoilt {
 		result := r.verify()
 		r.demand(result.Verdict != verify.Faulty, "verify finds a fault in %d cells, such as %+v, or in the books: %v",

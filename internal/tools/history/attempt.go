@@ -30,6 +30,8 @@ const (
 	// the answer that the write itself would get, with its code, entry and digest.
 	LookUp
 	Cancel
+	// market is not a request either. In a file, it comes before the bytes of a market's record.
+	market
 )
 
 // Reads reports whether the answer shows the account as it is.
@@ -74,6 +76,8 @@ const (
 	OutcomeUnknown
 	KeyNotFound
 	KeyCancelled
+	// Refused stands for any refusal in a market, whose own record has the code.
+	Refused
 	// Codes is the number of codes.
 	Codes
 )
@@ -81,7 +85,7 @@ const (
 var codeNames = []string{
 	"ok", "dropped", "unsent", "no_answer", "garbled", "account_not_found", "stale_epoch", "unknown_epoch",
 	"insufficient_funds", "balance_limit", "key_reused", "overloaded", "cell_unavailable", "outcome_unknown",
-	"key_not_found", "key_cancelled",
+	"key_not_found", "key_cancelled", "refused",
 }
 
 func (c Code) String() string { return codeNames[min(int(c), len(codeNames)-1)] }
@@ -89,7 +93,7 @@ func (c Code) String() string { return codeNames[min(int(c), len(codeNames)-1)] 
 // ParseCode reads the code of an error answer. One that the API does not give
 // with that status is Garbled.
 func ParseCode(status int, name []byte) Code {
-	for c := AccountNotFound; c < Codes; c++ {
+	for c := AccountNotFound; c < Refused; c++ {
 		if codeNames[c] == string(name) && c.comesWith(status) {
 			return c
 		}
@@ -115,7 +119,7 @@ func (c Code) comesWith(status int) bool {
 func (c Code) Declined() bool { return c == InsufficientFunds || c == BalanceLimit }
 
 // Decided reports whether the answer is a write's lasting result.
-func (c Code) Decided() bool { return c == OK || c.Declined() || c == KeyCancelled }
+func (c Code) Decided() bool { return c == OK || c.Declined() || c == KeyCancelled || c == Refused }
 
 // Served reports whether a store took the request.
 func (c Code) Served() bool {
@@ -184,6 +188,9 @@ type Attempt struct {
 
 func codeAttempt(c *codec.Coder, a *Attempt) {
 	codec.Uint(c, &a.Op)
+	if a.Op == market {
+		return
+	}
 	codec.Uint(c, &a.Account)
 	if a.Op >= Deposit {
 		codec.Uint(c, &a.Key)

@@ -24,6 +24,8 @@ type Cell struct {
 	// Machines counts the clocks that timed the attempts.
 	Machines int
 	Attempts []Attempt
+	// Markets has records of the commerce workload, as JSON. Their accounts are in any cells.
+	Markets [][]byte
 }
 
 type clientFile struct {
@@ -144,6 +146,12 @@ func (c *Cell) add(f clientFile, machine uint16, shift time.Duration) error {
 	for range f.Attempts {
 		var a Attempt
 		codeAttempt(&r, &a)
+		if a.Op == market {
+			var record []byte
+			codec.Bytes(&r, &record)
+			c.Markets = append(c.Markets, record)
+			continue
+		}
 		if int(max(a.From, a.Site)) >= len(sites) || a.Op > Cancel || a.Code >= Codes {
 			return codec.ErrMalformed
 		}

@@ -108,12 +108,24 @@ func (w *Writer) Site(name []byte) Site {
 }
 
 // Add records an attempt under its account's cell. Close reports any error.
-func (w *Writer) Add(a *Attempt) {
-	f := &w.cells[a.Account.Cell()]
+func (w *Writer) Add(a *Attempt) { w.AddTo(a.Account.Cell(), a) }
+
+// AddTo is Add for an attempt whose account has no number. It is measured, and held against no ledger.
+func (w *Writer) AddTo(id cell.ID, a *Attempt) { w.cells[id].add(a, nil) }
+
+// AddMarket keeps a market's record in a cell's file, to be judged with that cell.
+func (w *Writer) AddMarket(id cell.ID, record []byte) {
+	w.cells[id].add(&Attempt{Request: Request{Op: market}}, record)
+}
+
+func (f *cellFile) add(a *Attempt, record []byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	c := codec.Writer(f.buf)
 	codeAttempt(&c, a)
+	if a.Op == market {
+		codec.Bytes(&c, &record)
+	}
 	f.buf = c.Buffer()
 	f.attempts++
 	if len(f.buf) >= flushBytes {

@@ -3,14 +3,14 @@ package lab
 import (
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/tools/load"
+	"github.com/ferrowise/cellgate/internal/tools/load/caller"
 )
 
 // Target is the lab as a load generator or a checker sees it.
-func (i Info) Target() load.Target {
-	target := load.Target{Token: i.Token}
+func (i Info) Target() caller.Target {
+	target := caller.Target{Token: i.Token}
 	for _, n := range i.Gateways() {
-		target.Gateways = append(target.Gateways, load.Gateway{URL: n.URL, Site: n.Site})
+		target.Gateways = append(target.Gateways, caller.Gateway{URL: n.URL, Site: n.Site})
 	}
 	return target
 }

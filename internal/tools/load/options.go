@@ -8,7 +8,6 @@ package load
 
 import (
 	"cmp"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -18,35 +17,11 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/load/caller"
 )
 
-// Gateway is a gateway's base URL and its site.
-type Gateway struct {
-	URL  string
-	Site string
-}
-
-// Target is a cluster as its clients see it.
-type Target struct {
-	Gateways []Gateway
-	Token    string
-	// TLS is used for HTTPS gateways. Nil trusts the system's roots.
-	TLS *tls.Config
-}
-
-// Endpoints returns an endpoint for each gateway, in order.
-func (t Target) Endpoints() ([]*caller.Endpoint, error) {
-	if len(t.Gateways) == 0 {
-		return nil, errors.New("there is no gateway to send to")
-	}
-	endpoints := make([]*caller.Endpoint, len(t.Gateways))
-	for i, g := range t.Gateways {
-		var err error
-		endpoints[i], err = caller.NewEndpoint(g.URL, t.Token, t.TLS)
-		if err != nil {
-			return nil, err
-		}
-	}
-	return endpoints, nil
-}
+// Target and its Gateways say where the load goes.
+type (
+	Target  = caller.Target
+	Gateway = caller.Gateway
+)
 
 // Workload names a mix of requests.
 type Workload string
@@ -61,6 +36,8 @@ const (
 	Peers Workload = "peers"
 	// Hot is a closed loop of deposits to one account, from its home site.
 	Hot Workload = "hot"
+	// Commerce uses every feature of the wallet, on accounts that it opens. It is for finding bugs, and not for measuring.
+	Commerce Workload = "commerce"
 )
 
 // DefaultConnections leaves room for the record's files in a process that may open 20,000.
@@ -137,8 +114,10 @@ func (o Options) withDefaults() Options {
 func (o Options) Validate() error {
 	o = o.withDefaults()
 	switch {
-	case o.Workload != Reference && o.Workload != Peers && o.Workload != Hot:
-		return fmt.Errorf("unknown workload %q: use %s, %s or %s", o.Workload, Reference, Peers, Hot)
+	case o.Workload != Reference && o.Workload != Peers && o.Workload != Hot && o.Workload != Commerce:
+		return fmt.Errorf("unknown workload %q: use %s, %s, %s or %s", o.Workload, Reference, Peers, Hot, Commerce)
+	case o.Workload == Commerce && (o.Storm != 0 || o.Surge != 0 || o.LeastBusy):
+		return errors.New("the commerce workload has no storm, surge or balancing")
 	case o.Users < 2:
 		return errors.New("there must be at least 2 users")
 	case !(o.Rate >= 0 && o.Rate <= maxRate):

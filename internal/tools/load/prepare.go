@@ -23,11 +23,19 @@ func (r *Run) prepare(ctx context.Context) (home []*gateway, err error) {
 		return nil, err
 	}
 	for i, e := range endpoints {
-		g := &gateway{Endpoint: e, siteName: r.opts.Gateways[i].Site}
+		g := &gateway{Endpoint: e, url: r.opts.Gateways[i].URL, siteName: r.opts.Gateways[i].Site}
 		r.gateways, r.bySite[g.siteName] = append(r.gateways, g), append(r.bySite[g.siteName], g)
 	}
 	var homeSite string
-	for _, user := range []history.Account{history.Users.Account(uint64(r.opts.Users - 1)), hotAccount} {
+	users := []history.Account{history.Users.Account(uint64(r.opts.Users - 1)), hotAccount}
+	if r.opts.Workload == Commerce {
+		// It needs no users, and a wrong token or address should still show at once.
+		users = nil
+		if _, err := r.insist(ctx, func(c *caller.Conn) (*caller.Response, error) { return c.Open(ctx, history.Probes.Account(0)) }); err != nil {
+			return nil, fmt.Errorf("open an account: %w", err)
+		}
+	}
+	for _, user := range users {
 		homeSite, err = r.insist(ctx, func(c *caller.Conn) (*caller.Response, error) { return c.Entries(ctx, user, 1, 0) })
 		if err != nil {
 			return nil, fmt.Errorf("read %s, which must be imported before a load of %d users: %w", user, r.opts.Users, err)

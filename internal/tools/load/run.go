@@ -85,6 +85,9 @@ func Start(ctx context.Context, opts Options) (*Run, error) {
 		r.setStart(time.Now())
 	}
 	r.running.Go(l.run)
+	if r.opts.Workload == Commerce {
+		r.running.Go(r.runMarkets)
+	}
 	return r, nil
 }
 
@@ -114,8 +117,16 @@ func readClocks() (own time.Time, shared time.Duration) {
 	return own, shared
 }
 
-// rate is this client's share of the traffic.
+// rate is the traffic that the loop sends. Markets send their own.
 func (r *Run) rate() float64 {
+	if r.opts.Workload == Commerce {
+		return 0
+	}
+	return r.share()
+}
+
+// share is this client's share of the traffic.
+func (r *Run) share() float64 {
 	if senders := r.opts.Clients - r.opts.Probers; r.opts.Client < senders {
 		return r.opts.Rate / float64(senders)
 	}

@@ -25,9 +25,9 @@ const (
 // gateway is what the run knows about one gateway.
 type gateway struct {
 	*caller.Endpoint
-	siteName string
-	site     history.Site
-	unready  atomic.Bool
+	url, siteName string
+	site          history.Site
+	unready       atomic.Bool
 	// breaks counts broken connections. After one, the rest are dialled afresh,
 	// so that a gateway's crash fails the requests that it had in flight, and
 	// not one more on each idle connection.
