@@ -48,6 +48,7 @@ func (g *gatewayHost) die() {
 			c.Answer(route.Answer{Outcome: route.Unknown})
 		}
 	}
+	g.w.trade.hangUp(g)
 	g.core, g.calls, g.alarm = nil, nil, alarm{}
 }
 

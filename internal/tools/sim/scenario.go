@@ -114,6 +114,7 @@ func (w *world) drawScenario(seed uint64) scenario {
 	w.maybeSpoilRows(&s, seed)
 	w.maybeLosePair(&s, seed)
 	w.maybeStrandPlans(&s, seed)
+	s.maybeTrade(seed)
 	s.faultsAtBoot = s.faultsAtBoot && s.mode == modeSafe && s.firstFault.inject == nil
 	for a := range cell.Sites {
 		s.oneWay[a][a] = ms / 4

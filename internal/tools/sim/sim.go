@@ -90,6 +90,7 @@ type world struct {
 	images  [][cell.Sites]machineImage
 	books   books
 	clients clients
+	trade   trade
 	faults  faults
 }
 
@@ -109,6 +110,9 @@ func Run(seed uint64, trace Trace) Result {
 		}
 		if seed/LargeSites == WithCuts/LargeSites || seed/LargeSites == UnfinishedPlans/LargeSites {
 			w.startCuts()
+		}
+		if hasMarket(seed) {
+			w.startMarket(seed)
 		}
 		w.play()
 		w.checkEngines()
@@ -179,7 +183,9 @@ func (w *world) play() {
 	if w.chance(0.4) {
 		w.outlast(pick(w, lastingKinds...))
 	}
+	w.tradeCalmly()
 	w.clients.stopped = true
+	w.judgeMarket()
 	w.await("the settling of transfers", w.settled)
 	w.closeBooks()
 	w.checkRest()

@@ -111,6 +111,10 @@ func try(m *mutant, seeds int) (bySeed, byTest string, err error) {
 		return "", "", err
 	}
 
+	if rule, _, named := strings.Cut(m.name, "/"); named {
+		bySeed, err = tryRule(overlay, rule, seeds)
+		return bySeed, "", err
+	}
 	test, count, packages := families, "-seeds", directed
 	if strings.HasPrefix(m.edits[0].file, "store/storage/") {
 		test, count, packages = "TestRealEngine", "-engine-seeds", []string{"./internal/store/storage/..."}

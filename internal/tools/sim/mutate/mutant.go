@@ -10,7 +10,9 @@ import (
 )
 
 //go:embed mutants.txt
-var mutantsText string
+var protocolText string
+
+var mutantsText = protocolText + walletText
 
 // mutant is the product without one rule.
 type mutant struct {
