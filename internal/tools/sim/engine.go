@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
@@ -47,6 +48,8 @@ type engineHost struct {
 	model *memdisk.Disk
 	// promises is by cell, and nil if the files owe nothing.
 	promises []promise
+	// planted has the rows that have been made wrong.
+	planted []state.WrongRow
 	// life is nil while the process is down.
 	life *engineLife
 }
@@ -71,8 +74,9 @@ type damage struct {
 
 // addEngines puts an engine beneath each store, and makes half of the faults its own.
 func (w *world) addEngines() {
+	kinds := pick(w, engineKinds, engineKinds, []faultKind{{"wrong row in an engine", plantRow}})
 	for range len(w.kinds) {
-		w.kinds = append(w.kinds, pick(w, engineKinds...))
+		w.kinds = append(w.kinds, pick(w, kinds...))
 	}
 	for _, s := range w.stores {
 		s.engine = &engineHost{store: s, files: faultfs.New(w.rand.Uint64()), model: s.disk, limits: storage.Options{
@@ -285,6 +289,9 @@ func (e *engineHost) fetch(from *engineHost, id cell.ID, model memdisk.State) (r
 	case err != nil:
 		w.logf("%s cannot fetch cell %d from %s: %v", e.store.Name, id, from.store.Name, err)
 		snapshot.Discard()
+		if errors.Is(err, integrity.ErrWrong) && export != nil && !snapshot.IsDifference() {
+			e.store.group.RejectSnapshot(e.store.clock(), id)
+		}
 		return nil, false
 	case snapshot.Applied() != model.Mark:
 		w.fail("engine", "%s gives a snapshot of cell %d at %v, having applied %v", from.store.Name, id, snapshot.Applied(), model.Mark)

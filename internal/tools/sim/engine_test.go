@@ -59,7 +59,7 @@ func TestRealEngine(t *testing.T) {
 	}
 	wg.Wait()
 	t.Log(&s)
-	for _, what := range []string{"engine: flushes", "engine: trims", "engine: differences", "snapshots installed"} {
+	for _, what := range []string{"engine: flushes", "engine: trims", "engine: differences", "engine: rows missing on disk", "engine: rows missing in memory", "snapshots installed"} {
 		if s.counts[what] == 0 {
 			t.Errorf("no run had %q", what)
 		}

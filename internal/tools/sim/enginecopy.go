@@ -51,18 +51,21 @@ func (c *engineCopy) Sound() bool { return c.copyDisk.Sound() && c.real.Sound() 
 func (c *engineCopy) Get(key []byte) ([]byte, error) {
 	want, modelErr := c.copyDisk.Get(key)
 	got, err := c.real.Get(key)
-	return got, c.compare("value", bytes.Equal(got, want), errors.Join(modelErr, err))
+	return got, c.compare("value", bytes.Equal(got, want) || c.mayMisread(key, got), errors.Join(modelErr, err))
 }
 
 func (c *engineCopy) Prove(key []byte) ([]byte, bool, error) {
 	want, modelErr := c.copyDisk.Get(key)
 	got, proven, err := c.real.Prove(key)
-	return got, proven, c.compare("proven value", bytes.Equal(got, want), errors.Join(modelErr, err))
+	return got, proven, c.compare("proven value", bytes.Equal(got, want) || !proven && c.mayMisread(key, got), errors.Join(modelErr, err))
 }
 
 func (c *engineCopy) Reread(key []byte) ([]byte, error) {
 	want, modelErr := c.copyDisk.Get(key)
 	got, err := c.real.Reread(key)
+	if err == nil && !bytes.Equal(got, want) && c.onlyAnAuditShows(key) {
+		err = c.auditAll()
+	}
 	return got, c.compare("value when it is read again", bytes.Equal(got, want), errors.Join(modelErr, err))
 }
 
@@ -75,6 +78,13 @@ func (c *engineCopy) Audit(first, last byte) replica.Audit {
 }
 
 func (c *engineCopy) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	if c.store.falsified && !c.Damaged {
+		return c.real.Scan(from, to, visit) // It may lack a row, which the protocol must catch.
+	}
+	return c.compareScans(from, to, visit)
+}
+
+func (c *engineCopy) compareScans(from, to []byte, visit func(key, value []byte) bool) error {
 	want, modelErr := scan(c.copyDisk, from, to)
 	got, err := scan(c.real, from, to)
 	if err := c.compare("scan", bytes.Equal(got, want), errors.Join(modelErr, err)); err != nil {
@@ -183,7 +193,11 @@ func (w *world) checkEngines() {
 			if s.engine == nil || !s.engine.beneath(model).Sound() {
 				continue
 			}
-			err := s.engine.beneath(model).Scan(firstKey, lastKey, func(_, _ []byte) bool { return false })
+			c := s.engine.beneath(model).(*engineCopy)
+			err := c.auditAll() // It must find whatever the comparison would.
+			if err == nil {
+				err = c.compareScans(firstKey, lastKey, func(_, _ []byte) bool { return false })
+			}
 			if err != nil && !s.engine.excused() {
 				model.history.fail("engine", "%s cannot read its state: %v", s.Name, err)
 			}

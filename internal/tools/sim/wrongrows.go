@@ -63,17 +63,17 @@ func (h *history) anyRow() (key, value []byte) {
 	return key, pick(h.w, values...)
 }
 
-// spoilRow makes one row of a copy altered, stale, missing or surplus.
-func (w *world) spoilRow(s *storeHost, h *history) string {
-	key, value := h.anyRow()
-	if s.copies == nil || key == nil || !w.mayLose(s, h) || s.copies[h.id].State().Mark.Position == 0 {
-		return ""
+// drawWrongRow returns a row that would be altered, stale, missing or surplus in a copy, or no kind.
+func (c *copyDisk) drawWrongRow() (kind string, key, value []byte) {
+	w := c.store.w
+	key, value = c.history.anyRow()
+	if key == nil || c.State().Mark.Position == 0 {
+		return "", nil, nil
 	}
-	c := s.copies[h.id]
 	kind, present := "stale", c.State().Memory[string(key)]
 	switch {
 	case value == nil && present == nil:
-		return ""
+		kind = ""
 	case value == nil:
 		kind = "missing"
 	case present == nil:
@@ -82,8 +82,25 @@ func (w *world) spoilRow(s *storeHost, h *history) string {
 		kind, value = "altered", bytes.Clone(value)
 		value[w.rand.IntN(len(value))] ^= 1 << w.rand.IntN(8)
 	}
+	return kind, key, value
+}
+
+// failsChecksum also holds for an append-only row with another value: it takes a forger to give one of those its checksum.
+func failsChecksum(kind string, key []byte) bool {
+	return kind == "altered" || kind != "missing" && wallet.Schema.IsAppendOnly(key[0])
+}
+
+// spoilRow makes one row of a copy go wrong.
+func (w *world) spoilRow(s *storeHost, h *history) string {
+	if s.copies == nil || !w.mayLose(s, h) {
+		return ""
+	}
+	c := s.copies[h.id]
+	kind, key, value := c.drawWrongRow()
 	switch {
-	case kind == "altered", kind != "missing" && wallet.Schema.IsAppendOnly(key[0]): // It takes a forger to give one of those its checksum.
+	case kind == "":
+		return ""
+	case failsChecksum(kind, key):
 		c.Alter(key, value)
 	case w.chance(0.5):
 		c.Misread(key, value)
