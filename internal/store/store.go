@@ -154,7 +154,7 @@ func (s *store) openCopies() {
 	for i := range cell.Count {
 		id := cell.ID(i)
 		disk, saved := s.engine.Copy(id)
-		shares[s.workerOf(id)] = append(shares[s.workerOf(id)], replica.Stored{Cell: id, Disk: disk, Saved: saved})
+		shares[s.workerOf(id)] = append(shares[s.workerOf(id)], replica.Stored{Cell: id, Disk: disk, Saved: saved, Schema: s.app.Schema})
 	}
 	seed := maphash.MakeSeed()
 	for _, w := range s.workers {
