@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 
 // aggregatedWorld is a calm cluster whose stores have long since stopped going direct.
 func aggregatedWorld(seed uint64, storesPerSite int) *world {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), result: Result{Counts: map[string]int{}}}
+	w := newWorld(seed)
 	w.startCalm(20, storesPerSite, 1)
 	w.awaitAggregation()
 	w.runFor(w.upTo(time.Second))
@@ -63,7 +62,7 @@ func TestLosingAggregatorsKillsNoOtherStore(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := aggregatedWorld(2, aggregatedSite)
 			leader := w.leader()
-			site := (leader.Site + 2) % cell.Sites
+			site := (leader.Site + 2) % cell.Site(w.sites)
 			fault(w, w.nodesWhere(func(n *node) bool {
 				return n.Site == site && n.ID.Role() == cell.RoleStore && !w.topology.Aggregated(n.ID)
 			}))
@@ -86,7 +85,7 @@ func TestAnAggregatedStoreIsGivenUpPromptlyAndForGood(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := aggregatedWorld(3, aggregatedSite)
-			site := (w.leader().Site + 1) % cell.Sites
+			site := (w.leader().Site + 1) % cell.Site(w.sites)
 			victim := w.nodesWhere(func(n *node) bool { return n.Site == site && w.topology.Aggregated(n.ID) && w.pairs(n.ID) > 0 })[0]
 			test.fault(w, victim)
 			took := w.timeUntil(10*time.Second, func() bool { return w.pairs(victim.ID) == 0 })

@@ -15,7 +15,7 @@ const settleLimit = 5 * time.Minute
 // they cause. Once the faults end, every cell must settle, or be blocked for a true reason.
 func RunCommands(seed uint64, trace Trace) Result {
 	return run(seed, trace, func(w *world) {
-		w.scenario = w.drawScenario(seed)
+		w.scenario = w.drawScenario(w.drawSites(seed))
 		w.mode, w.faultsAtBoot, w.storesPerSite, w.ambush = modeSafe, false, pick(w, 1, 2, 2), pick(w, 0.05, 0.2)
 		w.faultTime, w.requestGap = 8*time.Second, 200*time.Millisecond
 		w.logf("seed %d: %v", seed, &w.scenario)

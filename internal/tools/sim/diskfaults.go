@@ -64,7 +64,7 @@ func (w *world) takeBackups() {
 // swapDisk restarts a store or a member on an empty disk, or on one of its backups.
 func swapDisk(w *world, n *node) (string, func()) {
 	if n.ID.Role() == cell.RoleController {
-		return w.members[n.Site].swapDisk()
+		return w.members[n.ID-1].swapDisk()
 	}
 	s := w.storeNear(n)
 	if !w.mayLose(s, w.histories...) {

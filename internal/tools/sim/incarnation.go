@@ -68,7 +68,7 @@ func (w *world) playIncarnations(seed uint64) {
 	w.scenario = w.drawScenario(0)
 	w.mode, w.withRouters, w.ambush = modeSafe, seed%2 == 0, 0
 	w.logf("seed %d: %v", seed, &w.scenario)
-	old := &world{scenario: w.scenario, result: Result{Counts: map[string]int{}}}
+	old := &world{scenario: w.scenario, sites: w.sites, result: Result{Counts: map[string]int{}}}
 	for _, each := range []*world{old, w} {
 		each.rand = rand.New(rand.NewPCG(seed, 1)) // Both have the same machines.
 		each.build()

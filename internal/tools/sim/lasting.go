@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/geography"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
@@ -29,7 +30,7 @@ const (
 )
 
 // Cuts says from which site to which nothing passes.
-type Cuts [cell.Sites][cell.Sites]bool
+type Cuts [cell.MaxSites][cell.MaxSites]bool
 
 func (c Cuts) String() string {
 	var list []string
@@ -45,13 +46,28 @@ func (c Cuts) String() string {
 
 func (c Cuts) linked(a, b cell.Site) bool { return !c[a][b] && !c[b][a] }
 
-// Triangles lists the sets of three sites that all reach each other.
-func (c Cuts) Triangles() (all [][]cell.Site) {
-	for x := range cell.Site(cell.Sites) {
+// Quorums lists the sets of sites that all reach each other, and that have three members between
+// them. If some sites have no member, a set may also have one of those.
+func (c Cuts) Quorums(sites int) (all [][]cell.Site) {
+	add := func(set ...cell.Site) bool {
+		for _, a := range set {
+			if slices.ContainsFunc(set, func(b cell.Site) bool { return a != b && !c.linked(a, b) }) {
+				return false
+			}
+		}
+		all = append(all, set)
+		return true
+	}
+	siteOf := func(member int) cell.Site {
+		site, _ := geography.MemberSite(member, sites)
+		return site
+	}
+	for x := range cell.Members {
 		for y := range x {
 			for z := range y {
-				if c.linked(x, y) && c.linked(x, z) && c.linked(y, z) {
-					all = append(all, []cell.Site{z, y, x})
+				joined := add(siteOf(z), siteOf(y), siteOf(x))
+				for other := cell.Members; joined && other < sites; other++ {
+					add(siteOf(z), siteOf(y), siteOf(x), cell.Site(other))
 				}
 			}
 		}
@@ -64,6 +80,8 @@ type Lasting struct {
 	// Seed decides the timing, and all that the other fields leave open.
 	Seed          uint64
 	StoresPerSite int
+	// Sites is five unless set.
+	Sites int
 	// Cells is 60 at most unless set, and those few are placed on the first stores of each site.
 	Cells int
 	// Leader is the site that leads when the fault begins.
@@ -91,7 +109,7 @@ type Lasting struct {
 func RunLasting(l Lasting, trace Trace) Result {
 	return run(l.Seed, trace, func(w *world) {
 		// Twenty cells have every pair of sites as home and standby.
-		w.withRouters = l.Routers
+		w.withRouters, w.sites = l.Routers, cmp.Or(l.Sites, w.sites)
 		w.startCalm(cmp.Or(l.Cells, 20*min(l.StoresPerSite, 3)), l.StoresPerSite, pick[time.Duration](w, 1, 1, 2))
 		w.elect(l.Leader)
 		w.awaitAggregation()
@@ -128,13 +146,13 @@ func RunLasting(l Lasting, trace Trace) Result {
 // site, and returns when all its cells serve.
 func (w *world) startCalm(cells, storesPerSite int, delayScale time.Duration) {
 	w.scenario = scenario{mode: modeSafe, cells: cells, storesPerSite: storesPerSite, syncTime: time.Millisecond, copyTime: time.Second, trimGap: time.Minute, withRouters: w.withRouters}
-	for a := range cell.Sites {
-		for b := range cell.Sites {
-			w.oneWay[a][b] = delayScale * roundTripsMs[a][b] * time.Millisecond / 2
+	for a := range cell.Site(w.sites) {
+		for b := range cell.Site(w.sites) {
+			w.oneWay[a][b] = delayScale * geography.RoundTrip(a, b) / 2
 		}
 	}
 	w.build()
-	for site := range cell.Site(cell.Sites) {
+	for site := range cell.Site(w.sites) {
 		if !slices.ContainsFunc(w.gateways, func(g *gatewayHost) bool { return g.Site == site }) {
 			first := len(w.nodes)
 			w.addGateway(cell.Node{ID: cell.FirstGuest + cell.NodeID(len(w.gateways)), Name: w.topology.SiteNames[site] + "-gw", Site: site})
@@ -147,7 +165,7 @@ func (w *world) startCalm(cells, storesPerSite int, delayScale time.Duration) {
 	w.await("the first boot", w.allServing)
 }
 
-// elect leaves only one member with a quorum, until it leads.
+// elect leaves only one site's members with a quorum, until one of them leads.
 func (w *world) elect(site cell.Site) {
 	others := w.nodesWhere(func(n *node) bool { return n.ID.Role() == cell.RoleController && n.Site != site })
 	mend := setPath(w.links(others, others, outward), path{deadLanes: [msg.Lanes]bool{msg.LaneMain: true}})
@@ -157,8 +175,8 @@ func (w *world) elect(site cell.Site) {
 
 func (w *world) cutSites(cuts Cuts, closing bool) {
 	w.logf("FAULT cuts: %v", cuts)
-	for from := range cell.Site(cell.Sites) {
-		for to := range cell.Site(cell.Sites) {
+	for from := range cell.Site(w.sites) {
+		for to := range cell.Site(w.sites) {
 			if !cuts[from][to] {
 				continue
 			}
@@ -172,8 +190,8 @@ func (w *world) cutSites(cuts Cuts, closing bool) {
 
 // spoilPaths draws a fault for the links of one site, or of its member or one of its stores.
 func (w *world) spoilPaths() cell.Site {
-	site := pick(w, w.leader().Site, cell.Site(w.rand.IntN(cell.Sites)))
-	near := pick(w, w.atSite(site), w.atSite(site), []*node{w.members[site].node}, []*node{w.stores[site].node})
+	site := pick(w, w.leader().Site, cell.Site(w.rand.IntN(w.sites)))
+	near := pick(w, w.atSite(site), w.atSite(site), w.atSite(site)[:1], []*node{w.stores[site].node})
 	far := w.awayFrom(site)
 	if w.chance(0.2) {
 		far = w.atSite(pick(w, far...).Site)
@@ -202,7 +220,7 @@ func (w *world) spoilPaths() cell.Site {
 // thinSite leaves a site a link that is too thin for its work. As with TCP, connections fare
 // unequally: each has its own delay, callers' starve, and to some sites even the signs of life are lost.
 func (w *world) thinSite() cell.Site {
-	site, d := cell.Site(w.rand.IntN(cell.Sites)), pick(w, bothWays, outward, inward, inward)
+	site, d := cell.Site(w.rand.IntN(w.sites)), pick(w, bothWays, outward, inward, inward)
 	w.logf("FAULT path: a trickle passes between site %s and the rest, %s", w.topology.SiteNames[site], d)
 	isMember := func(n *node) bool { return n.ID.Role() == cell.RoleController }
 	for _, l := range w.links(slices.DeleteFunc(w.atSite(site), isMember), slices.DeleteFunc(w.awayFrom(site), isMember), d) {
@@ -216,10 +234,10 @@ func (w *world) thinSite() cell.Site {
 
 // limitSite holds each of a site's links to a rate, behind a queue of a random depth.
 func (w *world) limitSite(kbit int) cell.Site {
-	site, d := cell.Site(w.rand.IntN(cell.Sites)), pick(w, bothWays, outward, inward)
+	site, d := cell.Site(w.rand.IntN(w.sites)), pick(w, bothWays, outward, inward)
 	standing := 200*time.Millisecond + w.upTo(2300*time.Millisecond)
 	w.logf("FAULT path: %d kbit/s pass between site %s and each other, %s, with a queue of %v", kbit, w.topology.SiteNames[site], d, standing)
-	for other := range cell.Site(cell.Sites) {
+	for other := range cell.Site(w.sites) {
 		for _, way := range []direction{outward, inward} {
 			if other != site && (d == way || d == bothWays) {
 				setPath(w.links(w.atSite(site), w.atSite(other), way), path{bottleneck: &bottleneck{bytesPerSecond: kbit * 125, standing: standing}})
@@ -232,9 +250,9 @@ func (w *world) limitSite(kbit int) cell.Site {
 // covered reports whether a cell meets the promise's three conditions.
 func (w *world) covered(h *history, cuts Cuts) bool {
 	r := h.latest
-	return slices.ContainsFunc(cuts.Triangles(), func(sites []cell.Site) bool {
+	return slices.ContainsFunc(cuts.Quorums(w.sites), func(sites []cell.Site) bool {
 		holds := func(p cell.Proc) bool { return w.verified(h.id, p) && slices.Contains(sites, w.node(p.Store).Site) }
-		// Only one store dies in a run, so a triangle always has a second.
+		// Only one store dies in a run, so a quorum always has a second.
 		return r.State.Active() && holds(r.Home) || r.State == cell.Serving && holds(r.Standby)
 	})
 }
@@ -261,7 +279,7 @@ func (w *world) keepWriting(l Lasting, cuts Cuts) {
 }
 
 func (w *world) burst(h *history, cuts Cuts) {
-	site := pick(w, pick(w, cuts.Triangles()...)...)
+	site := pick(w, pick(w, cuts.Quorums(w.sites)...)...)
 	g := w.gateways[slices.IndexFunc(w.gateways, func(g *gatewayHost) bool { return g.Site == site })]
 	for range burstWrites {
 		w.submit(w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: accountNames()[h.id][0], Amount: 1}), g)
@@ -271,7 +289,7 @@ func (w *world) burst(h *history, cuts Cuts) {
 // writeRound writes to each of the cells from every gateway, until enough have succeeded.
 func (w *world) writeRound(l Lasting, cells []*history, cuts Cuts) {
 	start, waiting := w.now, slices.Clone(cells)
-	var writes [cell.Count][cell.Sites]*order
+	var writes [cell.Count][cell.MaxSites]*order
 	wait := patientWait
 	if l.Kbit > 0 {
 		wait = impatientWait
@@ -298,9 +316,9 @@ func (w *world) writeRound(l Lasting, cells []*history, cuts Cuts) {
 }
 
 // written reports whether a cell has taken a write through each gateway that is ready,
-// and through at least one in a triangle or in its home's site.
-func (w *world) written(l Lasting, h *history, bySite *[cell.Sites]*order, cuts Cuts) bool {
-	joined, some := slices.Concat(cuts.Triangles()...), false
+// and through at least one in a quorum or in its home's site.
+func (w *world) written(l Lasting, h *history, bySite *[cell.MaxSites]*order, cuts Cuts) bool {
+	joined, some := slices.Concat(cuts.Quorums(w.sites)...), false
 	for _, g := range w.gateways {
 		site := g.Site
 		needed := l.Paths == 0 && g.core.Ready() || l.Kbit > 0 && slices.Contains(joined, site)

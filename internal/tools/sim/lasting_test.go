@@ -13,19 +13,20 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/geography"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/internal/tools/sim"
 )
 
 var stride = flag.Uint64("stride", 397, "TestLasting runs one case in so many; 1 runs all")
 
-const linkCount = cell.Sites * (cell.Sites - 1) / 2
+const linkCount = geography.UsualSites * (geography.UsualSites - 1) / 2
 
 // twoWay numbers every set of two-way cuts with every site as the leader's. Each
 // run checks the cuts alone, and then with a store's death.
 func twoWay(n uint64) sim.Lasting {
-	l, set := sim.Lasting{Seed: n, StoresPerSite: 1, Leader: cell.Site(n % cell.Sites), Kill: true}, n/cell.Sites
-	for a := range cell.Sites {
+	l, set := sim.Lasting{Seed: n, StoresPerSite: 1, Leader: cell.Site(n % geography.UsualSites), Kill: true}, n/geography.UsualSites
+	for a := range geography.UsualSites {
 		for b := range a {
 			l.Cuts[a][b], l.Cuts[b][a] = set&1 == 1, set&1 == 1
 			set >>= 1
@@ -37,10 +38,10 @@ func twoWay(n uint64) sim.Lasting {
 // oneWay draws one-way cuts that leave three sites joined.
 func oneWay(n uint64) sim.Lasting {
 	random := rand.New(rand.NewPCG(n, 1))
-	l, share := sim.Lasting{Seed: n, StoresPerSite: 1, Leader: cell.Site(n % cell.Sites), Closing: n%3 != 0, Kill: n%4 == 0}, 0.15+0.5*random.Float64()
-	for l.Cuts == (sim.Cuts{}) || len(l.Cuts.Triangles()) == 0 {
-		for a := range cell.Sites {
-			for b := range cell.Sites {
+	l, share := sim.Lasting{Seed: n, StoresPerSite: 1, Leader: cell.Site(n % geography.UsualSites), Closing: n%3 != 0, Kill: n%4 == 0}, 0.15+0.5*random.Float64()
+	for l.Cuts == (sim.Cuts{}) || len(l.Cuts.Quorums(geography.UsualSites)) == 0 {
+		for a := range geography.UsualSites {
+			for b := range geography.UsualSites {
 				l.Cuts[a][b] = a != b && random.Float64() < share
 			}
 		}
@@ -49,7 +50,7 @@ func oneWay(n uint64) sim.Lasting {
 }
 
 func paths(n uint64) sim.Lasting {
-	return sim.Lasting{Seed: n, StoresPerSite: 1, Leader: cell.Site(n % cell.Sites), Paths: 1 + int(n%3/2), Kill: n%2 == 0}
+	return sim.Lasting{Seed: n, StoresPerSite: 1, Leader: cell.Site(n % geography.UsualSites), Paths: 1 + int(n%3/2), Kill: n%2 == 0}
 }
 
 func twelveStores(n uint64) sim.Lasting {
@@ -60,14 +61,37 @@ func twelveStores(n uint64) sim.Lasting {
 
 // thinSites has so many stores that each has partners at only one or two sites.
 func thinSites(n uint64) sim.Lasting {
-	return sim.Lasting{Seed: n, StoresPerSite: 8, Cells: cell.Count, Leader: cell.Site(n % cell.Sites), Paths: 1, Thin: true}
+	return sim.Lasting{Seed: n, StoresPerSite: 8, Cells: cell.Count, Leader: cell.Site(n % geography.UsualSites), Paths: 1, Thin: true}
 }
 
 // linkRates sweeps a site's links from 5 kbit/s to 5 Mbit/s, with 1, 2 and 8 stores a site.
 func linkRates(n uint64) sim.Lasting {
-	l := sim.Lasting{Seed: n, StoresPerSite: [...]int{1, 2, 8}[n%3], Leader: cell.Site(n % cell.Sites), Paths: 1, Kbit: 5 << (n % 11)}
+	l := sim.Lasting{Seed: n, StoresPerSite: [...]int{1, 2, 8}[n%3], Leader: cell.Site(n % geography.UsualSites), Paths: 1, Kbit: 5 << (n % 11)}
 	if l.StoresPerSite == 8 {
 		l.Cells = cell.Count
+	}
+	return l
+}
+
+// anySites has cuts or spoilt paths on three, four, seven or nine sites.
+func anySites(n uint64) sim.Lasting {
+	random := rand.New(rand.NewPCG(n, 3))
+	l := sim.Lasting{Seed: n, Sites: [...]int{3, 3, 3, 4, 7, 9}[random.IntN(6)], StoresPerSite: 1 + random.IntN(2), Closing: true}
+	l.Leader, l.Cells = cell.Site(random.IntN(min(l.Sites, cell.Members))), max(l.Sites*(l.Sites-1), 12*l.StoresPerSite)
+	// A quorum may be of two sites, each of which must keep a store.
+	l.Kill = (l.StoresPerSite > 1 || l.Sites > 4) && random.IntN(2) == 0
+	switch random.IntN(4) {
+	case 0:
+		l.Paths = 1
+	case 1:
+		l.Paths, l.Kbit, l.Kill = 1, 5<<random.IntN(11), false
+	}
+	for share := 0.05 + 0.3*random.Float64(); l.Paths == 0 && (l.Cuts == sim.Cuts{} || l.Cuts.Quorums(l.Sites) == nil); {
+		for a := range l.Sites {
+			for b := range l.Sites {
+				l.Cuts[a][b] = a != b && random.Float64() < share
+			}
+		}
 	}
 	return l
 }
@@ -91,11 +115,12 @@ func TestLasting(t *testing.T) {
 		cases uint64
 		draw  func(uint64) sim.Lasting
 	}{
-		{"two-way", cell.Sites << linkCount, twoWay},
+		{"two-way", geography.UsualSites << linkCount, twoWay},
 		{"one-way", 20_000, oneWay},
 		{"paths", 5_000, paths},
 		{"twelve-stores", 1_200, twelveStores},
 		{"thin-sites", 800, thinSites},
+		{"any-sites", 6_000, anySites},
 		{"link-rates", 1_650, linkRates},
 	} {
 		t.Run(family.name, func(t *testing.T) {
@@ -138,7 +163,7 @@ func TestKnownCuts(t *testing.T) {
 		{Cuts: cuts("c-e c-b d-a d-e d-b"), Kill: true, Victim: "e1"},
 		{Cuts: cuts("a>b a>e b>a b>d c>b c>e d>b e>c e>d"), Closing: true},
 	} {
-		for l.Leader = range cell.Site(cell.Sites) {
+		for l.Leader = range cell.Site(geography.UsualSites) {
 			t.Run(fmt.Sprint(l.Cuts, " led by ", l.Leader), func(t *testing.T) {
 				l.Seed, l.StoresPerSite = uint64(l.Leader), 1
 				if v := sim.RunLasting(l, sim.Trace{}).Violation; v != nil {

@@ -15,9 +15,9 @@ const maxStraggle = 2 * time.Second
 // network has a link from each node to each other.
 type network [][]link
 
-// newNetwork has room for a member, the stores, a gateway and its routers in each site.
-func newNetwork(storesPerSite int) network {
-	n := make(network, (storesPerSite+3+siteRouters)*cell.Sites)
+// newNetwork has room for the members, and for the stores, a gateway and its routers in each site.
+func newNetwork(sites, storesPerSite int) network {
+	n := make(network, cell.Members+(storesPerSite+2+siteRouters)*sites)
 	for i := range n {
 		n[i] = make([]link, len(n))
 	}

@@ -2,17 +2,21 @@ package sim
 
 import (
 	"flag"
-	"math/rand/v2"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/geography"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
-// outageCells covers each way of placing a home, a standby and a spare once.
+// outageCells covers each way of placing a home, a standby and a spare on five sites once.
 const outageCells = 60
+
+var outageSites = flag.Int("outage-sites", geography.UsualSites, "BenchmarkOutage has so many sites")
 
 var outageStores = flag.Int("outage-stores", 1, "BenchmarkOutage has so many stores in each site")
 
@@ -26,7 +30,7 @@ type timeline map[string]time.Duration
 func BenchmarkOutage(b *testing.B) {
 	samples := map[string][]time.Duration{}
 	for seed := uint64(0); b.Loop(); seed++ {
-		w, site, kind := calmWorld(seed), cell.Site(seed%cell.Sites), "follower-"
+		w, site, kind := calmWorld(seed, *outageSites), cell.Site(seed%uint64(*outageSites)), "follower-"
 		if w.leader().Site == site {
 			kind = "leader-"
 		}
@@ -40,11 +44,30 @@ func BenchmarkOutage(b *testing.B) {
 	}
 }
 
+func TestASitesLossCostsLittleMoreWithAnyNumberOfSites(t *testing.T) {
+	long.Test(t)
+	worst := func(sites int) (worst time.Duration) {
+		for site := range cell.Site(sites) {
+			worst = max(worst, calmWorld(uint64(site), sites).cutOnce(site)["4outage"])
+		}
+		return worst
+	}
+	usual := worst(geography.UsualSites)
+	for _, sites := range []int{3, 4, 7, 9} {
+		t.Run(fmt.Sprint(sites), func(t *testing.T) {
+			t.Parallel()
+			if outage := worst(sites); outage > usual*12/10 {
+				t.Errorf("the worst outage is %v, against %v with five sites", outage, usual)
+			}
+		})
+	}
+}
+
 // BenchmarkLatency gives the mean time of a read and of a write, from every site
 // to every cell, in simulated time.
 func BenchmarkLatency(b *testing.B) {
 	for b.Loop() {
-		w := calmWorld(1)
+		w := calmWorld(1, *outageSites)
 		for name, op := range map[string]wallet.Op{"read-ms": wallet.OpAccount, "write-ms": wallet.OpOpen} {
 			var waiting []*order
 			for _, g := range w.gateways {
@@ -66,9 +89,10 @@ func BenchmarkLatency(b *testing.B) {
 func median(all []time.Duration) time.Duration { return slices.Sorted(slices.Values(all))[len(all)/2] }
 
 // calmWorld is a cluster on the reference network, with a gateway in each site.
-func calmWorld(seed uint64) *world {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), result: Result{Counts: map[string]int{}}}
-	w.startCalm(outageCells, *outageStores, 1)
+func calmWorld(seed uint64, sites int) *world {
+	w := newWorld(seed)
+	w.sites = sites
+	w.startCalm(max(outageCells, sites*(sites-1)), *outageStores, 1)
 	w.reopen(w.gateways)
 	w.awaitAggregation()
 	w.runFor(3*time.Second + w.upTo(time.Second))

@@ -12,7 +12,7 @@ import (
 )
 
 // spy is a gateway that is next to every store, and always has the stalest route.
-const spy = cell.FirstGuest + cell.Sites
+const spy = cell.FirstGuest + cell.MaxSites
 
 // requests is the part of a history that checks what stores tell gateways.
 type requests struct {

@@ -23,7 +23,7 @@ type machineImage struct {
 }
 
 // backup has all five members' images of one moment.
-type backup = [cell.Sites]machineImage
+type backup = [cell.Members]machineImage
 
 func (w *world) maybeRestore(s *scenario, seed uint64) {
 	if seed < RestoredMembers || seed >= RestoredMembers+2*LargeSites {
@@ -53,8 +53,8 @@ func (w *world) startRestores() {
 }
 
 func (w *world) backUpMembers() (images backup) {
-	for site, m := range w.members {
-		images[site] = machineImage{slices.Clone(m.disk), m.file}
+	for i, m := range w.members {
+		images[i] = machineImage{slices.Clone(m.disk), m.file}
 	}
 	w.images = append(w.images, images)
 	return images
@@ -64,11 +64,11 @@ func (w *world) backUpMembers() (images backup) {
 func (w *world) restore(together backup) (what string) {
 	count, alike, withFile := pick(w, 1, 2, 3, 4, 4, 5, 5, 5, 5, 5), w.chance(0.7), w.chance(0.6)
 	var restored []*node
-	for _, site := range w.rand.Perm(cell.Sites)[:count] {
-		m, image := w.members[site], together[site]
+	for _, i := range w.rand.Perm(cell.Members)[:count] {
+		m, image := w.members[i], together[i]
 		m.stop()
 		if !alike {
-			image = pick(w, image, pick(w, w.images...)[site], machineImage{m.disk, m.file}, machineImage{nil, m.file})
+			image = pick(w, image, pick(w, w.images...)[i], machineImage{m.disk, m.file}, machineImage{nil, m.file})
 		}
 		m.disk, m.wallSkew = slices.Clone(image.disk), pick(w, 0, w.upTo(20*year)-10*year)
 		if withFile {

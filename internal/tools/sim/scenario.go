@@ -6,18 +6,10 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/geography"
 )
 
 const gatewayCount = 3
-
-// roundTripsMs is the reference network.
-var roundTripsMs = [cell.Sites][cell.Sites]time.Duration{
-	{0, 30, 50, 70, 90},
-	{30, 0, 40, 60, 80},
-	{50, 40, 0, 30, 60},
-	{70, 60, 30, 0, 40},
-	{90, 80, 60, 40, 0},
-}
 
 // mode says which losses of data a run may have.
 type mode string
@@ -44,7 +36,7 @@ type scenario struct {
 	cells, storesPerSite int
 	withRouters          bool
 	geography            string
-	oneWay               [cell.Sites][cell.Sites]time.Duration
+	oneWay               [cell.MaxSites][cell.MaxSites]time.Duration
 	// syncTime is a typical fsync, and copyTime a slow snapshot.
 	syncTime, copyTime time.Duration
 	// hiccups is the chance that a process is busy for a moment after a tick.
@@ -75,6 +67,18 @@ const (
 	LargeSites = 1_000_000_000_000
 	largeSite  = cell.FewStores + 1
 )
+
+// A seed from AnySites on draws another number of sites than five. It is otherwise of the same kind as the seed so much lower.
+const AnySites = 1000 * LargeSites
+
+// drawSites returns the seed that says which kind the run is of.
+func (w *world) drawSites(seed uint64) uint64 {
+	if seed >= AnySites {
+		w.sites = pick(w, 3, 3, 3, 3, 3, 4, 4, 6, 7, 7, 8, 9)
+		w.logf("seed %d: %d sites", seed, w.sites)
+	}
+	return seed % AnySites
+}
 
 // Seeds from AggregatedSites on have stores that beat through aggregators.
 const (
@@ -116,10 +120,10 @@ func (w *world) drawScenario(seed uint64) scenario {
 	w.maybeStrandPlans(&s, seed)
 	s.maybeTrade(seed)
 	s.faultsAtBoot = s.faultsAtBoot && s.mode == modeSafe && s.firstFault.inject == nil
-	for a := range cell.Sites {
+	for a := range cell.Site(w.sites) {
 		s.oneWay[a][a] = ms / 4
 		for b := range a {
-			d := roundTripsMs[a][b] * ms / 2
+			d := geography.RoundTrip(a, b) / 2
 			switch s.geography {
 			case "2x":
 				d *= 2

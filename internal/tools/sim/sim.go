@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/geography"
 )
 
 // reopenLimit is how long cells may take to serve once faults have stopped.
@@ -65,6 +66,7 @@ type world struct {
 	rand   *rand.Rand
 	trace  Trace
 	result Result
+	sites  int
 	// concentrated gives each site a third level of routers.
 	concentrated bool
 
@@ -87,7 +89,7 @@ type world struct {
 	histories []*history
 	moves     moves
 	// images has backups of the members' machines.
-	images  [][cell.Sites]machineImage
+	images  []backup
 	books   books
 	clients clients
 	trade   trade
@@ -97,9 +99,10 @@ type world struct {
 // Run runs the cluster that a seed describes.
 func Run(seed uint64, trace Trace) Result {
 	if seed/LargeSites == Incarnations/LargeSites {
-		return run(seed, trace, func(w *world) { w.playIncarnations(seed) })
+		return run(seed, trace, func(w *world) { w.playIncarnations(w.drawSites(seed)) })
 	}
 	return run(seed, trace, func(w *world) {
+		seed := w.drawSites(seed)
 		w.scenario = w.drawScenario(seed)
 		w.logf("seed %d: %v", seed, &w.scenario)
 		w.concentrated = w.withRouters && seed >= WithConcentrators
@@ -120,9 +123,13 @@ func Run(seed uint64, trace Trace) Result {
 	})
 }
 
+func newWorld(seed uint64) *world {
+	return &world{rand: rand.New(rand.NewPCG(seed, 0)), sites: geography.UsualSites, result: Result{Counts: map[string]int{}}}
+}
+
 func run(seed uint64, trace Trace, script func(*world)) (result Result) {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace}
-	w.result.Counts = map[string]int{}
+	w := newWorld(seed)
+	w.trace = trace
 	defer func() {
 		if cause := recover(); cause != nil {
 			v, ok := cause.(*Violation)
@@ -139,14 +146,15 @@ func run(seed uint64, trace Trace, script func(*world)) (result Result) {
 }
 
 func (w *world) build() {
-	w.net = newNetwork(w.storesPerSite)
-	w.topology = &cell.Topology{SiteNames: []string{"a", "b", "c", "d", "e"}, Idle: cell.Count - w.cells, LastAggregate: true}
-	for site, name := range w.topology.SiteNames {
-		w.addMember(cell.Node{ID: cell.Member(cell.Site(site)), Name: name + "-ctl", Site: cell.Site(site)})
+	w.net = newNetwork(w.sites, w.storesPerSite)
+	w.topology = &cell.Topology{SiteNames: geography.Names(w.sites), Idle: cell.Count - w.cells, LastAggregate: true}
+	for i := range cell.Members {
+		site, suffix := geography.MemberSite(i, w.sites)
+		w.addMember(cell.Node{ID: cell.Member(i), Name: w.topology.SiteNames[site] + "-ctl" + suffix, Site: site})
 	}
-	for i := range w.storesPerSite * cell.Sites {
-		site := cell.Site(i % cell.Sites)
-		w.addStore(cell.Node{ID: cell.FirstStore + cell.NodeID(i), Name: fmt.Sprint(w.topology.SiteNames[site], 1+i/cell.Sites), Site: site})
+	for i := range w.storesPerSite * w.sites {
+		site := cell.Site(i % w.sites)
+		w.addStore(cell.Node{ID: cell.FirstStore + cell.NodeID(i), Name: fmt.Sprint(w.topology.SiteNames[site], 1+i/w.sites), Site: site})
 	}
 	for _, n := range w.nodes {
 		w.topology.Nodes = append(w.topology.Nodes, n.Node)
@@ -155,7 +163,7 @@ func (w *world) build() {
 	for _, n := range w.nodes {
 		n.file = file
 	}
-	for i, site := range w.rand.Perm(cell.Sites)[:gatewayCount] {
+	for i, site := range w.rand.Perm(w.sites)[:gatewayCount] {
 		w.addGateway(cell.Node{ID: cell.FirstGuest + cell.NodeID(i), Name: w.topology.SiteNames[site] + "-gw", Site: cell.Site(site)})
 	}
 	for id := range w.cells {
