@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate"
 )
 
 // edge runs the example before one stand-in for all the gateways, until stop is called. Settings override its environment.
@@ -23,7 +25,7 @@ func edge(t *testing.T, cellMap string, gateway *httptest.Server, settings ...st
 	defer socket.Close()
 	proxy := exec.CommandContext(t.Context(), haproxy, "-f", "haproxy/haproxy.cfg", "-n", "100")
 	proxy.Env, proxy.ExtraFiles, proxy.Stderr = []string{"LISTEN=fd@3", "CELL_MAP=" + cellMap}, []*os.File{socket}, t.Output()
-	for _, site := range "ABCDE" {
+	for _, site := range "ABC" {
 		proxy.Env = append(proxy.Env, "GATEWAY_"+string(site)+"="+gateway.Listener.Addr().String())
 	}
 	proxy.Env = append(proxy.Env, settings...)
@@ -161,5 +163,18 @@ func TestHAProxyUsesGatewaysThatAreNotReadyIfNoneIs(t *testing.T) {
 		if a := call(t, http.MethodGet, base+"/v1/accounts/ann", "secret"); a.body != "served" {
 			t.Fatalf("%+v", a)
 		}
+	}
+}
+
+func TestHAProxySendsARequestToANinthSite(t *testing.T) {
+	var homes []byte
+	for id := range cellgate.Cells {
+		homes = fmt.Appendln(homes, id, "i")
+	}
+	cellMap := emptyMap(t)
+	must(cellMap, os.WriteFile(cellMap, homes, 0o600))
+	base, _ := edge(t, cellMap, standIn(t, http.StatusOK, says("elsewhere")), "GATEWAY_I="+standIn(t, http.StatusOK, says("home")).Listener.Addr().String())
+	if a := call(t, http.MethodGet, base+"/v1/accounts/ann", "secret"); a.body != "home" {
+		t.Errorf("%+v", a)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/command"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
 )
@@ -57,7 +58,7 @@ func replaceStore(cfg *config.Cluster) *config.Node {
 }
 
 func sitesOf(cfg *config.Cluster) *config.Spec {
-	spec := &config.Spec{Sites: make([]config.SiteSpec, cell.Sites)}
+	spec := &config.Spec{Sites: make([]config.SiteSpec, celltest.Sites)}
 	for _, n := range cfg.Nodes {
 		switch site, host := &spec.Sites[n.Site], (config.Host{Host: n.Host(), Name: n.Name}); n.Role {
 		case cell.RoleController:

@@ -76,6 +76,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The leader does not hear the member in site {{ $labels.site }}"}
+      - alert: CellgateNoMemberToSpare
+        expr: max(cellgate_controller_finding{code="no_member_to_spare"} and on (instance) cellgate_controller_leading == 1) > 0
+        for: 15m
+        labels: {severity: page}
+        annotations: {summary: "Only three members take part, so one restart would stop all failovers"}
       - alert: CellgateLinkCut
         expr: max(cellgate_controller_cut_links and on (instance) cellgate_controller_leading == 1) > 0
         for: 5m

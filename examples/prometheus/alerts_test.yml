@@ -16,6 +16,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, site: c}
             exp_annotations: {summary: Site c is down or cut off}
+  - name: three members are a page only if that lasts
+    interval: 1m
+    input_series:
+      - {series: 'cellgate_controller_leading{instance="b"}', values: 1x20}
+      - {series: 'cellgate_controller_finding{instance="b",level="risk",code="no_member_to_spare"}', values: 1x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: CellgateNoMemberToSpare}
+      - eval_time: 16m
+        alertname: CellgateNoMemberToSpare
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Only three members take part, so one restart would stop all failovers"}
   - name: transfers that wait out a failover are no alert, and those that stay stalled are
     interval: 1m
     input_series:

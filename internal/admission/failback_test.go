@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/admission"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -24,7 +24,7 @@ func TestLimitsOfALostStoreAreGoneWhenItReturns(t *testing.T) {
 				m.cut(2)
 				m.run(second, 1, 0)
 				m.run(20*second, 1e-9, 0)
-				m.lost, m.stores[2].slowdown = cell.Sites, 1
+				m.lost, m.stores[2].slowdown = celltest.Sites, 1
 				for i := range before {
 					before[i].Epoch = m.routes[i].Epoch + 4
 				}

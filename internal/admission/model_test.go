@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -22,7 +23,7 @@ const (
 )
 
 // roundTrips are the lab's, in milliseconds.
-var roundTrips = [cell.Sites][cell.Sites]time.Duration{
+var roundTrips = [celltest.Sites][celltest.Sites]time.Duration{
 	{1, 30, 50, 70, 90}, {30, 1, 40, 60, 80}, {50, 40, 1, 30, 60}, {70, 60, 30, 1, 40}, {90, 80, 60, 40, 1},
 }
 
@@ -67,7 +68,7 @@ type model struct {
 	stores   []*store
 	// gateways are among the uplinks, which are all the nodes but the stores.
 	gateways, uplinks []*node
-	// lost is the site that is cut off, or cell.Sites. stretch multiplies the delays between sites.
+	// lost is the site that is cut off, or celltest.Sites. stretch multiplies the delays between sites.
 	lost    cell.Site
 	stretch time.Duration
 	// thin has the connections that carry few messages.
@@ -93,7 +94,7 @@ type outcome struct {
 	taken int
 	// share is what was served of the live capacity, and worstSite the least that a site had of their mean.
 	share, worstSite float64
-	bySite           [cell.Sites]int
+	bySite           [celltest.Sites]int
 	// longestGap is between a cell's acknowledged probes.
 	longestGap time.Duration
 	// longestQueue is in a host, and longestWait in an inbox.
@@ -135,20 +136,20 @@ func (m *model) every(d time.Duration, do func()) {
 }
 
 func newModel(s shape, seed uint64) *model {
-	m := &model{shape: s, rand: rand.New(rand.NewPCG(seed, 2)), nodes: map[cell.NodeID]*node{}, lost: cell.Sites, stretch: 1, hangUp: patient, tries: 1, hotCost: 1}
-	for site := range cell.Site(cell.Sites) {
+	m := &model{shape: s, rand: rand.New(rand.NewPCG(seed, 2)), nodes: map[cell.NodeID]*node{}, lost: celltest.Sites, stretch: 1, hangUp: patient, tries: 1, hotCost: 1}
+	for site := range cell.Site(celltest.Sites) {
 		m.topology.SiteNames = append(m.topology.SiteNames, fmt.Sprint(site))
 		m.topology.Nodes = append(m.topology.Nodes, cell.Node{ID: cell.Member(site), Site: site})
 	}
 	for i := range s.stores {
-		m.addStore(cell.FirstStore+cell.NodeID(i), cell.Site(i%cell.Sites))
+		m.addStore(cell.FirstStore+cell.NodeID(i), cell.Site(i%celltest.Sites))
 	}
 	for i := range m.routes {
 		home := i % s.stores
-		standby := (home + 1 + i/s.stores%4 + cell.Sites*m.rand.IntN(s.stores)) % s.stores
+		standby := (home + 1 + i/s.stores%4 + celltest.Sites*m.rand.IntN(s.stores)) % s.stores
 		m.routes[i] = cell.Route{Cell: cell.ID(i), Epoch: 1, State: cell.Serving, Home: m.stores[home].id, Standby: m.stores[standby].id}
 	}
-	for site := range cell.Site(cell.Sites) {
+	for site := range cell.Site(celltest.Sites) {
 		m.addSite(site)
 	}
 	m.run(2*second, 1e-9, 0)
@@ -185,10 +186,10 @@ func (m *model) run(d time.Duration, load, hot float64) outcome {
 		capacity = m.capacity
 	}
 	if m.full == siteRouter {
-		capacity = m.capacity * cell.Sites
+		capacity = m.capacity * celltest.Sites
 	}
-	if m.lost < cell.Sites {
-		capacity -= capacity / cell.Sites
+	if m.lost < celltest.Sites {
+		capacity -= capacity / celltest.Sites
 	}
 	load, hot = load*capacity, hot*m.capacity/float64(m.hotCost)
 	for q, next, end := &m.events, m.now, m.now+d; m.now < end; {
@@ -214,7 +215,7 @@ func (m *model) run(d time.Duration, load, hot float64) outcome {
 	}
 	m.share, m.worstSite = float64(m.served)/capacity/d.Seconds(), 1
 	for _, n := range m.bySite {
-		m.worstSite = min(m.worstSite, float64(n*cell.Sites)/float64(m.served))
+		m.worstSite = min(m.worstSite, float64(n*celltest.Sites)/float64(m.served))
 	}
 	return m.outcome
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/tools/cores"
 	"github.com/ferrowise/cellgate/internal/tools/long"
@@ -164,14 +165,14 @@ func TestThousandsOfGatewaysWithoutRoutersRecover(t *testing.T) {
 
 // besideProbes is the load that leaves the survivors of a cut 80% busy.
 func (m *model) besideProbes() float64 {
-	return 0.8 - cell.Count*float64(second/probeEvery)/(m.capacity*float64(len(m.stores))*(cell.Sites-1)/cell.Sites)
+	return 0.8 - cell.Count*float64(second/probeEvery)/(m.capacity*float64(len(m.stores))*(celltest.Sites-1)/celltest.Sites)
 }
 
 // stormAtACut leaves the survivors 80% busy, probes included.
 func stormAtACut(t *testing.T, m *model, hangUp time.Duration, surge float64) (first outcome) {
 	load := m.besideProbes()
 	m.probe()
-	m.run(second, load*(cell.Sites-1)/cell.Sites, 0)
+	m.run(second, load*(celltest.Sites-1)/celltest.Sites, 0)
 	m.hangUp, m.tries = hangUp, 5
 	m.cut(2)
 	first = m.run(2*second, surge*load, 0)

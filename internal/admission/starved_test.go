@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -47,7 +47,7 @@ func TestACutAtStarvedStoresStopsNoCell(t *testing.T) {
 		load := m.besideProbes()
 		m.starve(100 * ms)
 		m.probe()
-		m.run(3*second, load*(cell.Sites-1)/cell.Sites, 0)
+		m.run(3*second, load*(celltest.Sites-1)/celltest.Sites, 0)
 		m.cut(2)
 		got := m.run(10*second, load, 0)
 		if expectNoFailure(t, "80% busy", got); got.longestGap > 3*second {
@@ -62,7 +62,7 @@ func TestBacklogOfACutDrainsAtNearlyFullStores(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
 		load := m.besideProbes() + 0.15
 		m.probe()
-		m.run(second, load*(cell.Sites-1)/cell.Sites, 0)
+		m.run(second, load*(celltest.Sites-1)/celltest.Sites, 0)
 		m.cut(2)
 		m.stores[0].busyUntil = m.now + 800*ms
 		got := m.run(8*second, load, 0)

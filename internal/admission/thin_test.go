@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -25,7 +26,7 @@ func (m *model) narrow(senders int) {
 // The run is long enough for the thin path to be tried again.
 func TestSendersLeaveAPathThatIsTooThin(t *testing.T) {
 	long.Test(t)
-	for name, senders := range map[string]int{"one": 1, "all": cell.Sites} {
+	for name, senders := range map[string]int{"one": 1, "all": celltest.Sites} {
 		t.Run(name, func(t *testing.T) {
 			inShapes(t, func(t *testing.T, m *model) {
 				m.narrow(senders)
@@ -75,7 +76,7 @@ func TestASlowStoreIsNotTakenForAThinPath(t *testing.T) {
 
 func outlastNewTry(t *testing.T, hangUp time.Duration, shapes ...shape) {
 	inShapes(t, func(t *testing.T, m *model) {
-		m.narrow(cell.Sites)
+		m.narrow(celltest.Sites)
 		m.run(10*second, 0.5, 0)
 		m.hangUp = hangUp
 		expectNoFailure(t, "from 10 s into the fault", m.run(40*second, 0.5, 0))
@@ -116,7 +117,7 @@ func (m *model) widen(t *testing.T, lull time.Duration, load float64) (least int
 func TestAMendedPathIsTakenBack(t *testing.T) {
 	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
-		m.narrow(cell.Sites)
+		m.narrow(celltest.Sites)
 		m.run(8*second, 0.5, 0)
 		if got := m.widen(t, 2*second, 0.7); got < 100 {
 			t.Errorf("a path carries %d messages a second, of about 140", got)

@@ -29,9 +29,12 @@ const initHelp = `Write a cluster's configuration, certificates and tokens, from
       stores: [10.0.1.2, 10.0.1.3]
       routers: [10.0.1.5, 10.0.1.6]     # optional; for hundreds of gateways
       gateways: [{host: 10.0.1.4, count: 4}]
-    # ...and four more sites
+    # ...and two to eight more sites
   tokens:                               # optional; each is written to secrets/NAME.token
     - {name: reports, scopes: [read]}
+
+There are five controllers in all, and at most two in a site. So of three sites, two
+have "controllers: [HOST, HOST]", and of seven, two have none.
 
 To change the cluster, edit the file and run init again on the same folder. It
 keeps the cluster's id, CA and tokens, and each node's name, id and ports. A

@@ -17,7 +17,7 @@ type labCommands struct{ dir string }
 
 func labCommand() *cobra.Command {
 	c := new(labCommands)
-	cmd := commandGroup("lab", "Run five sites on this machine, and break them",
+	cmd := commandGroup("lab", "Run a cluster on this machine, and break it",
 		c.up(), c.info(), c.cut(), c.degrade(), c.limit(), c.push(), c.proxy(),
 		c.whole("down", "Stop the lab, keeping its data", (*lab.Lab).Down),
 		c.whole("heal", "End every cut and other network fault", (*lab.Lab).Heal),
@@ -27,7 +27,7 @@ func labCommand() *cobra.Command {
 		c.onNodes("resume", "Wake a node or a site with SIGCONT", (*lab.Lab).Resume),
 		c.onNodes("start", "Start a node or a site on whatever its data folder holds", (*lab.Lab).Start),
 	)
-	cmd.Long = "Runs five sites, a to e, on this machine: each node its own process, with 30 to 90 ms between sites.\n" +
+	cmd.Long = "Runs three to nine sites, a onwards, on this machine: each node its own process, with 30 to 90 ms between sites.\n" +
 		"A fault is in force when its command returns."
 	cmd.Example = "  cellgate lab up --dir /tmp/lab\n  cellgate lab cut c --dir /tmp/lab\n  cellgate status --dir /tmp/lab\n" +
 		"  cellgate lab heal --dir /tmp/lab\n  cellgate lab down --dir /tmp/lab"
@@ -78,6 +78,7 @@ func (c *labCommands) onNodes(name, short string, act func(*lab.Lab, string) err
 func AddLabShape(cmd *cobra.Command) func() (lab.Options, error) {
 	var options lab.Options
 	flags := cmd.Flags()
+	flags.IntVar(&options.Sites, "sites", 0, "give a new lab `N` sites, from 3 to 9 (default 5)")
 	flags.IntVar(&options.Stores, "stores", 0, "run `N` stores in each site (default 1, or 2 with 16 cores)")
 	flags.IntVar(&options.Gateways, "gateways", 0, "run `N` gateways in each site (default 1, or 2 with 16 cores)")
 	flags.Float64Var(&options.DelayScale, "delay-scale", 0, "multiply the round trips by `X` (default 1)")
@@ -86,6 +87,8 @@ func AddLabShape(cmd *cobra.Command) func() (lab.Options, error) {
 	flags.Float64Var(&options.PushShare, "push-share", 0, "the `share` of gateways, 0 to 1, that \"lab push\" acts on")
 	return func() (lab.Options, error) {
 		switch {
+		case flags.Changed("sites") && lab.CheckSites(options.Sites) != nil:
+			return options, LabError(lab.CheckSites(options.Sites))
 		case flags.Changed("stores") && options.Stores < 1, flags.Changed("gateways") && options.Gateways < 1:
 			return options, exitError{exitUsage, errors.New("a site needs at least one store and one gateway")}
 		case options.DelayScale < 0:

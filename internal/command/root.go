@@ -48,7 +48,7 @@ const (
 func Root(app cellgate.App) *cobra.Command {
 	root := &cobra.Command{
 		Use:           app.Name,
-		Short:         "Run " + app.Name + " on Cellgate, across five sites",
+		Short:         "Run " + app.Name + " on Cellgate, across three to nine sites",
 		Annotations:   map[string]string{applicationKey: app.Name},
 		SilenceUsage:  true,
 		SilenceErrors: true,

@@ -130,7 +130,7 @@ func printSites(w io.Writer, s *admin.Status) {
 	for _, site := range s.Sites {
 		health := "dead"
 		if site.Alive {
-			health = "up" + note(!site.MemberAlive, "controller member down")
+			health = "up" + note(!site.MemberAlive, "controller member down") + note(site.Members != 1, fmt.Sprintf("%d members", site.Members))
 		}
 		row(site.Name, health+note(site.Evacuated, "evacuated"), site.Load)
 		for _, store := range s.Stores {

@@ -20,6 +20,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 )
 
 func TestMain(m *testing.M) {
@@ -83,7 +84,7 @@ func (g *group) leaderStatus() *admin.Status {
 func TestStatusOutlastsAFrozenLeaderAndAnEmptyDisk(t *testing.T) {
 	g := startGroup(t)
 	first := g.leaderStatus()
-	if c := first.Cells[0]; c.Wait != failover.WaitFirstBoot || len(first.Stores) != cell.Sites {
+	if c := first.Cells[0]; c.Wait != failover.WaitFirstBoot || len(first.Stores) != celltest.Sites {
 		t.Errorf("with no store up, cell 0 is %+v, and the stores are %+v", c, first.Stores)
 	}
 

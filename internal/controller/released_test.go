@@ -57,11 +57,11 @@ func seededBy(t *testing.T, release string) *failover.State {
 	topology := celltest.Topology(5, 1)
 	var (
 		now       time.Duration
-		members   [cell.Sites]*member.Member
+		members   [celltest.Sites]*member.Member
 		inTransit []func()
 		dir       string
 	)
-	for site := range cell.Site(cell.Sites) {
+	for site := range cell.Site(celltest.Sites) {
 		dir = t.TempDir()
 		must(os.WriteFile(filepath.Join(dir, diskName), released, privateFileMode))
 		disk := newFileDisk(dir, slog.New(slog.DiscardHandler))

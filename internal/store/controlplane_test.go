@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
@@ -25,7 +26,7 @@ func TestGatewaysAreServedWithoutTheLockThatBeatsNeed(t *testing.T) {
 			s.mu.Unlock()
 		}
 	}
-	topology := &cell.Topology{Nodes: make([]cell.Node, cell.Sites)}
+	topology := &cell.Topology{Nodes: make([]cell.Node, celltest.Sites)}
 	s.vitals = func() replica.Vitals { return replica.Vitals{} }
 	s.heartbeater, s.publisher = replica.NewHeartbeater(cell.Proc{}, topology, s.record, send), replica.NewRoutePublisher(topology, s.route, send)
 	s.learned(cell.Record{Cell: 3, Epoch: 9})
@@ -41,7 +42,7 @@ func TestGatewaysAreServedWithoutTheLockThatBeatsNeed(t *testing.T) {
 	s.publisherMu.Lock()
 	s.tick()
 	s.publisherMu.Unlock()
-	if beats != cell.Sites {
+	if beats != celltest.Sites {
 		t.Errorf("%d members got a beat while the route publisher was busy", beats)
 	}
 	if s.tick(); pushes == 0 {

@@ -52,15 +52,32 @@ func TestOneLostDiskHidesNoCommittedEntryFromAFounder(t *testing.T) {
 	}
 }
 
+func TestAMembersOldMachineIsInNoSecondQuorum(t *testing.T) {
+	for name, test := range map[string]struct {
+		rules moveRules
+		sound bool
+	}{
+		"every rule":               {moveRules{1, 3}, true},
+		"two members move at once": {moveRules{2, 3}, false},
+		"two answers are taken":    {moveRules{1, 2}, false},
+	} {
+		t.Run(name, func(t *testing.T) { checkSearch(t, move{}, test.rules.steps, test.rules.sound, test.sound) })
+	}
+}
+
 func TestEachLeapPassesEveryEarlierOne(t *testing.T) {
 	for name, test := range map[string]struct {
 		rules leapRules
 		sound bool
 	}{
-		"every rule":                    {leapRules{1, true, true}, true},
-		"two sites may be missing":      {leapRules{2, true, true}, false},
-		"a store takes any reservation": {leapRules{1, false, true}, false},
-		"another history's one counts":  {leapRules{1, true, false}, false},
+		"every rule":                    {leapRules{1, true, true, 4, 0}, true},
+		"three sites":                   {leapRules{1, true, true, 3, 0}, true},
+		"two sites":                     {leapRules{1, true, true, 2, 0}, false},
+		"four sites and a lost disk":    {leapRules{1, true, true, 4, 1}, true},
+		"three sites and a lost disk":   {leapRules{1, true, true, 3, 1}, false},
+		"two sites may be missing":      {leapRules{2, true, true, 4, 0}, false},
+		"a store takes any reservation": {leapRules{1, false, true, 4, 0}, false},
+		"another history's one counts":  {leapRules{1, true, false, 4, 0}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -3,6 +3,8 @@ package failover_test
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,7 +24,7 @@ const (
 
 var usualLoad = msg.Load{Wait: 2 * time.Millisecond, Work: 1000, CPU: 200 * time.Millisecond}
 
-var siteNames = [cell.Sites]string{"a", "b", "c", "d", "e"}
+var siteNames = strings.Split("abcdefghi", "")
 
 // cluster runs five real Coordinators and one real State against puppet stores, which
 // go through the motions of a move without keeping a log.
@@ -31,16 +33,17 @@ type cluster struct {
 	now          time.Duration
 	topology     *cell.Topology
 	state        *failover.State
-	coordinators [cell.Sites]*failover.Coordinator
-	leader       cell.Site
-	stores       []*puppet
-	boots        cell.BootID
-	history      uint64
+	coordinators [cell.Members]*failover.Coordinator
+	// leader is an index into coordinators.
+	leader  int
+	stores  []*puppet
+	boots   cell.BootID
+	history uint64
 	// cut[a][b] drops what site a sends to b, and apart what two stores exchange.
-	cut   [cell.Sites][cell.Sites]bool
+	cut   [cell.MaxSites][cell.MaxSites]bool
 	apart map[[2]cell.NodeID]bool
 	// unheard has, for each member, a store whose own beats do not reach it.
-	unheard   [cell.Sites]cell.NodeID
+	unheard   [cell.Members]cell.NodeID
 	proposals []proposal
 	// copies counts the whole cells that have been copied.
 	copies int
@@ -103,25 +106,34 @@ type puppetCopy struct {
 func (p *puppetCopy) complete() bool { return p.beneath == cell.Mark{} && !p.unsound }
 
 func newCluster(tb testing.TB, storesPerSite int) *cluster {
-	c := &cluster{tb: tb, topology: &cell.Topology{SiteNames: siteNames[:]}, apart: map[[2]cell.NodeID]bool{}, leader: 2}
-	for site := range cell.Site(cell.Sites) {
-		c.topology.Nodes = append(c.topology.Nodes, cell.Node{ID: cell.Member(site), Name: siteNames[site] + "0", Site: site})
+	return newClusterAt(tb, "abcde", storesPerSite)
+}
+
+// newClusterAt takes a letter for each site, and deals the members to them in turn. A letter that is skipped is a site that has left.
+func newClusterAt(tb testing.TB, letters string, storesPerSite int) *cluster {
+	c := &cluster{tb: tb, topology: &cell.Topology{SiteNames: make([]string, site(letters[len(letters)-1:])+1)}, apart: map[[2]cell.NodeID]bool{}, leader: 2}
+	names := strings.Split(letters, "")
+	for _, name := range names {
+		c.topology.SiteNames[site(name)] = name
+	}
+	for i := range cell.Members {
+		c.topology.Nodes = append(c.topology.Nodes, cell.Node{ID: cell.Member(i), Name: fmt.Sprint("member", i), Site: site(names[i%len(names)])})
 	}
 	c.newController()
-	for range storesPerSite {
-		for site := range cell.Site(cell.Sites) {
-			c.addStore(site)
-		}
+	for _, name := range slices.Repeat(names, storesPerSite) {
+		c.addStore(site(name))
 	}
 	return c
 }
 
+func (c *cluster) siteOf(member int) cell.Site { return c.topology.Members()[member].Site }
+
 func (c *cluster) newController() {
 	c.state, c.proposals = failover.NewState(), nil
 	c.history++
-	for site := range cell.Site(cell.Sites) {
-		c.coordinators[site] = failover.NewCoordinator(cell.Member(site), c.topology, c.now)
-		c.coordinators[site].SetHistory(c.history)
+	for i := range c.coordinators {
+		c.coordinators[i] = failover.NewCoordinator(cell.Member(i), c.topology, c.now)
+		c.coordinators[i].SetHistory(c.history)
 	}
 }
 
@@ -135,7 +147,7 @@ func (c *cluster) addStore(site cell.Site) {
 	s := &puppet{Node: cell.Node{ID: cell.FirstStore + cell.NodeID(len(c.stores)), Name: fmt.Sprint(siteNames[site], n), Site: site}, load: usualLoad, speed: 1}
 	c.restart(s)
 	c.stores = append(c.stores, s)
-	c.topology = &cell.Topology{SiteNames: siteNames[:], Nodes: append(c.topology.Nodes, s.Node)}
+	c.topology = &cell.Topology{SiteNames: c.topology.SiteNames, Nodes: append(c.topology.Nodes, s.Node)}
 	for _, b := range c.coordinators {
 		b.SetTopology(c.now, c.topology)
 	}
@@ -155,8 +167,8 @@ func (c *cluster) wall() time.Time { return time.Unix(0, 0).Add(c.now).UTC() }
 
 func (c *cluster) elect(site cell.Site) {
 	c.coordinators[c.leader].SetLeading(false)
-	c.leader, c.proposals = site, nil
-	c.coordinators[site].SetLeading(true)
+	c.leader, c.proposals = int(c.topology.MembersAt(site)[0])-1, nil
+	c.coordinators[c.leader].SetLeading(true)
 }
 
 func (c *cluster) run(d time.Duration) {
@@ -175,15 +187,15 @@ func (c *cluster) runMembers() {
 	for from, b := range c.coordinators {
 		if m, stores := b.Reserve(c.now); m != nil {
 			for _, id := range stores {
-				if s := c.store(id); !s.down && s.stalledAt == nil && !c.cut[from][s.Site] {
+				if s := c.store(id); !s.down && s.stalledAt == nil && !c.cut[c.siteOf(from)][s.Site] {
 					s.reserve(m)
 				}
 			}
 		}
 		g := b.Tick(c.now)
 		for to, other := range c.coordinators {
-			if g != nil && to != from && !c.cut[from][to] {
-				other.HearGossip(c.now, cell.Member(cell.Site(from)), g)
+			if g != nil && to != from && !c.cut[c.siteOf(from)][c.siteOf(to)] {
+				other.HearGossip(c.now, cell.Member(from), g)
 			}
 		}
 	}
@@ -193,8 +205,8 @@ func (c *cluster) runMembers() {
 		}
 		c.proposals = c.proposals[1:]
 	}
-	for site, b := range c.coordinators {
-		if cell.Site(site) != c.leader {
+	for i, b := range c.coordinators {
+		if i != c.leader {
 			b.Watch(c.now, c.wall(), c.state)
 		}
 	}
@@ -234,8 +246,9 @@ func (c *cluster) reach(a, b *puppet) bool {
 
 func (c *cluster) runStore(s *puppet) {
 	informed := false
-	for site := range c.cut {
-		informed = informed || !c.cut[site][s.Site] && !c.cut[c.leader][site]
+	for i := range c.coordinators {
+		site := c.siteOf(i)
+		informed = informed || !c.cut[site][s.Site] && !c.cut[c.siteOf(c.leader)][site]
 	}
 	s.seq++
 	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full, Leaving: s.leaving, Crowded: s.crowded, Whole: s.seq%20 == 1 || s.wholeDue}
@@ -270,8 +283,8 @@ func (c *cluster) runStore(s *puppet) {
 			beat.Reports = append(beat.Reports, c.report(s, cell.ID(id)))
 		}
 	}
-	for site, b := range c.coordinators {
-		if !c.cut[s.Site][site] && c.unheard[site] != s.ID {
+	for i, b := range c.coordinators {
+		if !c.cut[s.Site][c.siteOf(i)] && c.unheard[i] != s.ID {
 			b.HearBeat(c.now, s.ID, beat)
 			b.HearRecords(c.now, s.ID, &ahead)
 		}

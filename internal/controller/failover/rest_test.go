@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -52,7 +53,7 @@ func TestThePlannerComesToRest(t *testing.T) {
 
 func drawLasting(random *rand.Rand) []string {
 	perSite := 1 + random.IntN(2)
-	site := func() string { return siteNames[random.IntN(cell.Sites)] }
+	site := func() string { return siteNames[random.IntN(celltest.Sites)] }
 	store := func() string { return fmt.Sprint(site(), 1+random.IntN(perSite)) }
 	lines, killed := []string{fmt.Sprint("new stores=", perSite)}, false
 	for range 2 + random.IntN(3) {

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -162,7 +163,7 @@ func BenchmarkDecide(b *testing.B) {
 			coordinator.Decide(c.now, c.wall(), c.state)
 		}
 	})
-	for site := 1; site < cell.Sites; site++ {
+	for site := 1; site < celltest.Sites; site++ {
 		c.cut[0][site], c.cut[site][0] = true, true
 	}
 	c.nextCommand()

@@ -21,7 +21,7 @@ import (
 // TestTraces runs the scripts in testdata. Regenerate them with -rewrite, and
 // read the diff. Each block has one command, and then one more on each line:
 //
-//	new stores=N                 a cluster with N stores a site, led from c
+//	new stores=N [sites=abcde]   a cluster with N stores a site, led from the third site
 //	watch CELL…                  the cells whose every move is shown
 //	run DURATION                 shows those moves, and counts all others
 //	show CELL                    a cell's record, and what it waits for
@@ -111,7 +111,8 @@ func (s *script) do(words []string) {
 	args := words[1:]
 	switch words[0] {
 	case "new":
-		s.cluster, s.shown = newCluster(s.t, must(strconv.Atoi(strings.TrimPrefix(args[0], "stores=")))), 0
+		letters := strings.TrimPrefix(append(args, "abcde")[1], "sites=")
+		s.cluster, s.shown = newClusterAt(s.t, letters, must(strconv.Atoi(strings.TrimPrefix(args[0], "stores=")))), 0
 	case "watch":
 		s.watched = nil
 		for _, arg := range args {
@@ -130,7 +131,7 @@ func (s *script) do(words []string) {
 	case "part":
 		s.apart[[2]cell.NodeID{s.named(args[0]).ID, s.named(args[1]).ID}] = true
 	case "heal":
-		s.cut = [cell.Sites][cell.Sites]bool{}
+		s.cut = [cell.MaxSites][cell.MaxSites]bool{}
 		clear(s.apart)
 	case "damage":
 		s.boots++
@@ -278,7 +279,7 @@ func (s *script) setLoad(args []string) {
 
 func (s *script) cutLinks(args []string) {
 	from := site(args[0])
-	for to := range cell.Site(cell.Sites) {
+	for to := range s.topology.Sites().All {
 		if to != from && (len(args) == 1 || to == site(args[1])) {
 			s.cut[from][to] = true
 			s.cut[to][from] = s.cut[to][from] || len(args) < 3
@@ -290,7 +291,7 @@ func (s *script) flap(site string, times int) {
 	for range times {
 		s.cutLinks([]string{site})
 		s.run(time.Second)
-		s.cut = [cell.Sites][cell.Sites]bool{}
+		s.cut = [cell.MaxSites][cell.MaxSites]bool{}
 		s.run(time.Second)
 	}
 	s.shown = s.state.LastEvent()

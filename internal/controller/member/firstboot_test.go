@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // emptyAll restarts every member and store on an empty folder.
 func (c *cluster) emptyAll() {
-	c.stores, c.reserved, c.inTransit = [cell.Sites][cell.Count]cell.Record{}, [cell.Sites]msg.Reservation{}, nil
+	c.stores, c.reserved, c.inTransit = [celltest.Sites][cell.Count]cell.Record{}, [celltest.Sites]msg.Reservation{}, nil
 	clear(c.published)
 	c.startMembers()
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/controller/fanout"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -23,16 +24,16 @@ type cluster struct {
 	now      time.Duration
 	topology *cell.Topology
 	// files has the configuration of each member whose own is not topology.
-	files     [cell.Sites]*cell.Topology
-	members   [cell.Sites]*Member
-	disks     [cell.Sites]consensus.MemoryDisk
-	folders   [cell.Sites]MemoryFolder
-	origins   [cell.Sites]cell.Epoch
-	stores    [cell.Sites][cell.Count]cell.Record
-	reserved  [cell.Sites]msg.Reservation
-	halted    [cell.Sites][cell.Count]bool
-	cut       [cell.Sites]bool
-	storeDown [cell.Sites]bool
+	files     [celltest.Sites]*cell.Topology
+	members   [celltest.Sites]*Member
+	disks     [celltest.Sites]consensus.MemoryDisk
+	folders   [celltest.Sites]MemoryFolder
+	origins   [celltest.Sites]cell.Epoch
+	stores    [celltest.Sites][cell.Count]cell.Record
+	reserved  [celltest.Sites]msg.Reservation
+	halted    [celltest.Sites][cell.Count]bool
+	cut       [celltest.Sites]bool
+	storeDown [celltest.Sites]bool
 	inTransit []envelope
 	// toGateways has what gateways were sent, and published every record sent to a store.
 	toGateways []envelope
@@ -48,7 +49,7 @@ type envelope struct {
 
 func newCluster(t *testing.T) *cluster {
 	c := &cluster{t: t, now: time.Hour, wallAtZero: time.Unix(0, 0), topology: &cell.Topology{Revision: 2}, published: map[[2]uint64]cell.Record{}}
-	for site := range cell.Site(cell.Sites) {
+	for site := range cell.Site(celltest.Sites) {
 		name := string(rune('a' + site))
 		c.topology.SiteNames = append(c.topology.SiteNames, name)
 		c.topology.Nodes = slices.Insert(c.topology.Nodes, int(site), cell.Node{ID: cell.Member(site), Name: name + "-controller", Site: site})
@@ -65,7 +66,7 @@ func storeAt(site cell.Site) cell.NodeID { return cell.FirstStore + cell.NodeID(
 
 // startMembers starts all five on empty disks.
 func (c *cluster) startMembers() {
-	c.disks = [cell.Sites]consensus.MemoryDisk{}
+	c.disks = [celltest.Sites]consensus.MemoryDisk{}
 	c.restart(0, 1, 2, 3, 4)
 }
 
@@ -98,7 +99,7 @@ func (c *cluster) tick() {
 	for _, l := range inTransit {
 		c.deliver(l)
 	}
-	for site := range cell.Site(cell.Sites) {
+	for site := range cell.Site(celltest.Sites) {
 		c.members[site].Tick(c.now)
 		if err := c.members[site].Flush(c.now); err != nil {
 			c.t.Fatal(err)
@@ -233,7 +234,7 @@ func TestCellsReopenWhenTheLeadersSiteIsCutOff(t *testing.T) {
 func TestChangeOutcomes(t *testing.T) {
 	c := newCluster(t)
 	leader := c.leader()
-	follower := c.members[(leader.site()+1)%cell.Sites]
+	follower := c.members[(leader.site()+1)%celltest.Sites]
 	holds := func() int { return len(follower.state.Holds(follower.cfg.Wall())) }
 	if err := c.change(follower, hold, false); !errors.Is(err, ErrNotLeader) {
 		t.Errorf("a follower answered %v", err)
@@ -323,7 +324,7 @@ func TestGatewaysAreAnsweredPushedCountedAndForgotten(t *testing.T) {
 	c := newCluster(t)
 	c.run(time.Second)
 	leader := c.leader()
-	m := c.members[(leader.site()+1)%cell.Sites]
+	m := c.members[(leader.site()+1)%celltest.Sites]
 	subscribe := func(sum uint64) {
 		for i := range cell.NodeID(gateways) {
 			m.Step(c.now, msg.To(cell.FirstGuest+i), &msg.Subscribe{Sum: sum, Gateways: msg.RouteCoverage{Count: 1}})

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -22,7 +23,7 @@ func TestTheOriginOutlastsItsStoreAndAllButOneMembersFolder(t *testing.T) {
 	c.members[0].Step(c.now, msg.To(storeAt(1)), &msg.Beat{Boot: 1, Reports: reports})
 	c.await("every member tells and has saved the origin", allTell)
 
-	c.origins = [cell.Sites]cell.Epoch{1: 40, 3: 70}
+	c.origins = [celltest.Sites]cell.Epoch{1: 40, 3: 70}
 	c.restart(0, 1, 2, 3, 4)
 	c.await("every member has it again", allTell)
 }

@@ -11,12 +11,13 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/consensus"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // fifth is the member that keeps its disk.
-const fifth = cell.Sites - 1
+const fifth = celltest.Sites - 1
 
 // backUp returns a function that restarts the other four on their disks as they are now.
 func (c *cluster) backUp() (restore func()) {
@@ -90,7 +91,7 @@ func TestAMemberThatWasCutOffDoesNotVouchForBackups(t *testing.T) {
 		restore := c.backUp()
 		c.cut[fifth] = true
 		c.await("its site's cells fail over", c.serving)
-		c.storeDown = [cell.Sites]bool{true, true, true}
+		c.storeDown = [celltest.Sites]bool{true, true, true}
 		restore()
 		c.inTransit, c.cut[fifth] = nil, false
 		c.staysPut()
@@ -126,7 +127,7 @@ func TestTheFifthMemberWaitsForStoresToReportAgain(t *testing.T) {
 
 var everySite = []cell.Site{0, 1, 2, 3, 4}
 
-func (c *cluster) images() (backups [cell.Sites]consensus.MemoryDisk) {
+func (c *cluster) images() (backups [celltest.Sites]consensus.MemoryDisk) {
 	for site, disk := range c.disks {
 		backups[site] = slices.Clone(disk)
 	}
@@ -195,7 +196,7 @@ func TestALongerLineageDoesNotBringBackAnAbandonedLog(t *testing.T) {
 	c.run(time.Second)
 	kept := c.leader().state.Record(0).Epoch
 
-	c.storeDown = [cell.Sites]bool{true, true, true}
+	c.storeDown = [celltest.Sites]bool{true, true, true}
 	c.restart(0, 1, 2)
 	c.cut[fifth] = false
 	c.staysPut()
@@ -276,7 +277,7 @@ func TestALeaderThatLacksAStoreMovesNothingAndYields(t *testing.T) {
 	if err := c.change(leader, failover.Request{Op: failover.OpRebalance}, false); !strings.Contains(fmt.Sprint(err), "lacks stores") {
 		t.Errorf("a rebalance gave %v", err)
 	}
-	current := c.members[(leader.site()+2)%cell.Sites]
+	current := c.members[(leader.site()+2)%celltest.Sites]
 	current.SetTopology(c.now, c.topology)
 	c.run(time.Second)
 	if c.leader() != current {
@@ -303,7 +304,7 @@ func TestAStoreIsAddedOnlyOnceItsConfigurationHasSpread(t *testing.T) {
 		return c.change(leader, failover.Request{Op: failover.OpAdd, Store: late.Name}, true)
 	}
 	for n := range cell.Site(3) {
-		c.members[(leader.site()+n)%cell.Sites].SetTopology(c.now, &grown)
+		c.members[(leader.site()+n)%celltest.Sites].SetTopology(c.now, &grown)
 		if err := add(); !strings.Contains(fmt.Sprint(err), "must first reach") {
 			t.Fatalf("with the file on %d members and no other store, it gave %v", n+1, err)
 		}
@@ -350,7 +351,7 @@ func TestACellThatLeapsLaterNeedsNoSecondReservation(t *testing.T) {
 // ee73f9b leapt by the clock, to below 2^52, and reserved nothing.
 func TestTheFirstLeapPassesAnyThatWasNotReserved(t *testing.T) {
 	c := newCluster(t)
-	c.reserved, c.stores[fifth][0].Epoch, c.storeDown[fifth] = [cell.Sites]msg.Reservation{}, 1<<52-1, true
+	c.reserved, c.stores[fifth][0].Epoch, c.storeDown[fifth] = [celltest.Sites]msg.Reservation{}, 1<<52-1, true
 	c.inTransit = nil
 	c.restart(everySite...)
 	c.await("the cell leaps", func() bool { return c.leader() != nil && c.leader().state.Record(0).Epoch >= 1<<20 })

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -46,16 +47,16 @@ func TestAProposalInABackupIsNeitherPublishedNorLeaptFrom(t *testing.T) {
 			}
 
 			// The cut-off site's store has seen neither record.
-			c.inTransit, c.cut = nil, [cell.Sites]bool{}
-			for s := range cell.Site(cell.Sites) {
-				if restored == 4 && s == (site+1)%cell.Sites {
+			c.inTransit, c.cut = nil, [celltest.Sites]bool{}
+			for s := range cell.Site(celltest.Sites) {
+				if restored == 4 && s == (site+1)%celltest.Sites {
 					c.cut[s] = true
 					continue
 				}
 				c.disks[s] = backups[s]
 				c.restart(s)
 			}
-			c.members[(site+1)%cell.Sites].Step(c.now, msg.To(cell.FirstGuest), &msg.Subscribe{})
+			c.members[(site+1)%celltest.Sites].Step(c.now, msg.To(cell.FirstGuest), &msg.Subscribe{})
 			c.members[site].Step(c.now, msg.To(cell.FirstGuest), &msg.Subscribe{})
 			c.run(5 * time.Second)
 			if r := c.leader().state.Record(id); r.Epoch != rival.Epoch || r.State != cell.Open {
@@ -72,8 +73,8 @@ func TestAProposalInABackupIsNeitherPublishedNorLeaptFrom(t *testing.T) {
 				}
 			}
 
-			c.restart((site + 1) % cell.Sites)
-			c.cut = [cell.Sites]bool{}
+			c.restart((site + 1) % celltest.Sites)
+			c.cut = [celltest.Sites]bool{}
 			c.run(5 * time.Second)
 			if err := c.change(c.leader(), failover.Request{Op: failover.OpRecover}, false); err != nil {
 				t.Fatal(err)
@@ -90,7 +91,7 @@ func TestAProposalInABackupIsNeitherPublishedNorLeaptFrom(t *testing.T) {
 func TestACellInMidMoveComesBackAfterAllFiveRestart(t *testing.T) {
 	c := newCluster(t)
 	site, id := c.strand()
-	c.inTransit, c.cut = nil, [cell.Sites]bool{}
+	c.inTransit, c.cut = nil, [celltest.Sites]bool{}
 	c.restart(0, 1, 2, 3, 4)
 	c.await("every cell serves", func() bool { return c.leapt() && c.leader().state.Record(id).Epoch >= 1<<20 })
 	if r := c.leader().state.Record(id); r.Home.Store != storeAt(site) || c.leader().Lost() != 0 {
@@ -105,7 +106,7 @@ func TestALostPromotionCannotOvertakeTheLeap(t *testing.T) {
 	planned := c.members[site].state.Record(id)
 	backups := c.images()
 	backups[site] = nil
-	c.inTransit, c.cut, c.disks = nil, [cell.Sites]bool{}, backups
+	c.inTransit, c.cut, c.disks = nil, [celltest.Sites]bool{}, backups
 	c.restart(everySite...)
 	c.await("the leap is committed", func() bool { return c.leader() != nil && c.leader().state.Record(id).Epoch >= 1<<20 })
 	if r := c.leader().state.Record(id); r.Marker != planned.Marker {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/fanout"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -28,7 +29,7 @@ func TestLateAnswersSetOffFewQuestions(t *testing.T) {
 func TestLargeSiteTakesRoutesFromAStoreThatAnswers(t *testing.T) {
 	w := newWorld(1, DefaultLimits)
 	for i := range cell.NodeID(cell.FewStores) {
-		w.topology.Nodes = append(w.topology.Nodes, cell.Node{ID: cell.FirstStore + cell.Sites + i, Site: ownSite})
+		w.topology.Nodes = append(w.topology.Nodes, cell.Node{ID: cell.FirstStore + celltest.Sites + i, Site: ownSite})
 	}
 	w.setCallers(400)
 	sources := func() map[cell.NodeID]bool {
@@ -61,7 +62,7 @@ func TestAGatewayIsCountedByOneSourceHoweverManyItTries(t *testing.T) {
 	for _, moreStores := range []cell.NodeID{0, 8} {
 		w := newWorld(1, DefaultLimits)
 		for i := range moreStores {
-			w.topology.Nodes = append(w.topology.Nodes, cell.Node{ID: cell.FirstStore + cell.Sites + i, Site: ownSite})
+			w.topology.Nodes = append(w.topology.Nodes, cell.Node{ID: cell.FirstStore + celltest.Sites + i, Site: ownSite})
 		}
 		w.setCallers(400)
 		sources := map[cell.NodeID]*fanout.Set{}

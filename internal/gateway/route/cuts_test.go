@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 )
 
 // cutLinks cuts the links between sites whose bits are set, of ten.
 func (w *world) cutLinks(links int) {
-	for a := range cell.Sites {
+	for a := range celltest.Sites {
 		for b := range a {
 			w.apart[a][b], w.apart[b][a], links = links&1 != 0, links&1 != 0, links>>1
 		}
@@ -20,9 +21,9 @@ func (w *world) cutLinks(links int) {
 // promised returns the sites, as bits, that may be home to a cell which is promised
 // writes: three that all reach each other, and those with a partner among them.
 func (w *world) promised() (core, homes uint) {
-	for set := range uint(1 << cell.Sites) {
+	for set := range uint(1 << celltest.Sites) {
 		whole := bits.OnesCount(set) == 3
-		for a := range cell.Sites {
+		for a := range celltest.Sites {
 			for b := range a {
 				whole = whole && (set>>a&1 == 0 || set>>b&1 == 0 || !w.apart[a][b])
 			}
@@ -31,8 +32,8 @@ func (w *world) promised() (core, homes uint) {
 			core |= set
 		}
 	}
-	for a := range cell.Sites {
-		for b := range cell.Sites {
+	for a := range celltest.Sites {
+		for b := range celltest.Sites {
 			if core>>b&1 != 0 && !w.apart[a][b] {
 				homes |= 1 << a
 			}
@@ -45,8 +46,8 @@ func TestReadyGatewayReachesEveryPromisedCellUnderAnyCuts(t *testing.T) {
 	for _, shape := range []struct{ stores, callers int }{{1, 1}, {12, 400}} {
 		for links := range 1 << 10 {
 			w := newWorld(uint64(links), DefaultLimits)
-			for i := cell.Sites; i < shape.stores*cell.Sites; i++ {
-				w.topology.Nodes = append(w.topology.Nodes, cell.Node{ID: cell.FirstStore + cell.NodeID(i), Site: cell.Site(i % cell.Sites)})
+			for i := celltest.Sites; i < shape.stores*celltest.Sites; i++ {
+				w.topology.Nodes = append(w.topology.Nodes, cell.Node{ID: cell.FirstStore + cell.NodeID(i), Site: cell.Site(i % celltest.Sites)})
 			}
 			w.setCallers(shape.callers)
 			w.wait(3 * time.Second)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -59,7 +60,7 @@ func (c *chaos) run() {
 		case roll < 25:
 			c.advance()
 		case roll < 27:
-			c.cut[storeOf(cell.Site(c.dice.IntN(cell.Sites)))] = c.dice.IntN(3) == 0
+			c.cut[storeOf(cell.Site(c.dice.IntN(celltest.Sites)))] = c.dice.IntN(3) == 0
 		case roll < 50:
 			c.wait(time.Duration(c.dice.IntN(300)) * time.Millisecond)
 		default:

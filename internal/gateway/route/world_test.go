@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -21,14 +22,14 @@ const (
 	inquiry = "?"
 )
 
-func storeOf(site cell.Site) cell.NodeID { return cell.FirstStore + cell.NodeID(site%cell.Sites) }
+func storeOf(site cell.Site) cell.NodeID { return cell.FirstStore + cell.NodeID(site%celltest.Sites) }
 
 func testTopology() *cell.Topology {
 	t := &cell.Topology{SiteNames: []string{"a", "b", "c", "d", "e"}}
-	for s := range cell.Site(cell.Sites) {
+	for s := range cell.Site(celltest.Sites) {
 		t.Nodes = append(t.Nodes, cell.Node{ID: cell.Member(s), Name: "member-" + t.SiteNames[s], Site: s})
 	}
-	for s := range cell.Site(cell.Sites) {
+	for s := range cell.Site(celltest.Sites) {
 		t.Nodes = append(t.Nodes, cell.Node{ID: storeOf(s), Name: t.SiteNames[s], Site: s})
 	}
 	return t
@@ -49,7 +50,7 @@ type world struct {
 	// dead nodes answer nothing, and cut ones only through another store.
 	dead, cut map[cell.NodeID]bool
 	// apart has the pairs of sites that cannot talk.
-	apart  [cell.Sites][cell.Sites]bool
+	apart  [celltest.Sites][celltest.Sites]bool
 	outbox []packet
 	// sent sees every message from the router.
 	sent func(packet)
@@ -58,7 +59,7 @@ type world struct {
 func newWorld(seed uint64, limits Limits) *world {
 	w := &world{topology: testTopology(), dead: map[cell.NodeID]bool{}, cut: map[cell.NodeID]bool{}, sent: func(packet) {}}
 	for i := range w.truth {
-		s := cell.Site(i % cell.Sites)
+		s := cell.Site(i % celltest.Sites)
 		w.truth[i] = cell.Route{
 			Cell: cell.ID(i), Epoch: firstEpoch, State: cell.Serving, Home: storeOf(s), Standby: storeOf(s + 1), Spare: storeOf(s + 2),
 		}

@@ -97,7 +97,7 @@ func (c *Cluster) check() error {
 		v.require(!slices.Contains(c.WalletTokens, hash), at("admin_token_sha256", i), "an admin token is also a wallet token")
 	}
 	c.checkNamedTokens(&v)
-	v.require(len(c.Sites) == cell.Sites, at("sites"), "there must be %d sites, not %d", cell.Sites, len(c.Sites))
+	v.siteCount(len(c.Sites))
 	for i, site := range c.Sites {
 		v.name(at("sites", i), "site", site)
 	}
@@ -113,23 +113,28 @@ func (c *Cluster) check() error {
 		c.checkNode(&v, at("nodes", i), n)
 	}
 	c.checkRevoked(&v)
+	members := 0
 	for i, site := range c.Sites {
-		for _, role := range []cell.Role{cell.RoleController, cell.RoleStore} {
-			found := slices.ContainsFunc(c.Nodes, func(n Node) bool { return n.SiteName == site && n.Role == role })
-			v.require(found, at("sites", i), "site %q has no %s", site, role)
+		roles := make(map[cell.Role]int)
+		for _, n := range c.Nodes {
+			if n.SiteName == site {
+				roles[n.Role]++
+			}
 		}
+		v.require(roles[cell.RoleStore] > 0, at("sites", i), "site %q has no store", site)
+		v.membersAtSite(at("sites", i), site, roles[cell.RoleController])
+		members += roles[cell.RoleController]
 	}
+	v.memberCount(members, len(c.Sites))
 	return v.err
 }
 
 func (c *Cluster) checkNode(v *checker, p place, n Node) {
 	v.name(p.at("name"), "node", n.Name)
-	site := slices.Index(c.Sites, n.SiteName)
-	v.require(site >= 0, p.at("site"), "site %q is not one of %s", n.SiteName, strings.Join(c.Sites, ", "))
+	v.require(slices.Contains(c.Sites, n.SiteName), p.at("site"), "site %q is not one of %s", n.SiteName, strings.Join(c.Sites, ", "))
 	switch n.Role {
 	case cell.RoleController:
-		want := cell.Member(cell.Site(site))
-		v.require(n.ID == want, p.at("id"), "the controller of site %q must have id %d", n.SiteName, want)
+		v.require(n.ID >= 1 && n.ID <= cell.Members, p.at("id"), "a controller's id must be from 1 to %d", cell.Members)
 	case cell.RoleStore:
 		v.require(n.ID.Role() == cell.RoleStore, p.at("id"), "a store's id must be from %d to %d", cell.FirstStore, cell.FirstRouter-1)
 	case cell.RoleRouter:

@@ -62,6 +62,9 @@ func (c *Cluster) CheckSuccessor(next *Cluster) error {
 	case slices.ContainsFunc(next.Topology().Nodes, func(n cell.Node) bool {
 		was, known := c.Topology().Node(n.ID)
 		namesake, named := c.Topology().Named(n.Name)
+		if n.ID.Role() == cell.RoleController {
+			was.Site, namesake.Site = n.Site, n.Site // A member may move.
+		}
 		return known && was != n || named && namesake != n
 	}):
 		return errors.New("it changes the name, id or site of a node")

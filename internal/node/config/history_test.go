@@ -73,13 +73,13 @@ func TestInitRefusesWhatCannotBeRolledOut(t *testing.T) {
 func TestInitMovesTheStoresAndMembersOfOneSiteInARun(t *testing.T) {
 	moveStore := func(s *SiteSpec) { s.Stores[0] = Host{Host: "new-store." + s.Name, Name: s.Name + "-store-1"} }
 	moveMember := func(s *SiteSpec) { s.Controller = Host{Host: "new-member." + s.Name} }
-	for _, move := range []func(*SiteSpec){moveStore, moveMember} {
+	for refusal, move := range map[string]func(*SiteSpec){"two sites at once": moveStore, "c-controller and d-controller at once": moveMember} {
 		dir, spec := t.TempDir(), must(specOf(sample))
 		must(Init(spec, dir, Changes{}))
 		move(&spec.Sites[2])
 		move(&spec.Sites[3])
 		_, err := Init(spec, dir, Changes{})
-		expectError(t, err, "two sites at once")
+		expectError(t, err, refusal)
 
 		spec = must(specOf(sample))
 		for i := 2; i <= 3; i++ {

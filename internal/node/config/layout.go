@@ -32,7 +32,10 @@ func layOut(spec *Spec, old *Cluster) (*Cluster, error) {
 			c.Sites = append(c.Sites, site.Name)
 		}
 		v.require(slices.Contains(c.Sites, site.Name), at("sites", i, "name"),
-			"site %q is not one of this cluster's (%s), and sites cannot be renamed", site.Name, strings.Join(c.Sites, ", "))
+			"site %q is not one of this cluster's (%s), and sites cannot be renamed or added", site.Name, strings.Join(c.Sites, ", "))
+	}
+	for _, name := range c.Sites {
+		v.require(slices.ContainsFunc(spec.Sites, func(s SiteSpec) bool { return s.Name == name }), at("sites"), "site %q is missing, and sites cannot be removed", name)
 	}
 	slots := slotsOf(spec)
 	c.retire(recognise(&v, slots, old))
@@ -59,7 +62,9 @@ func slotsOf(spec *Spec) []*slot {
 			slots = append(slots, s)
 			return s
 		}
-		add(cell.RoleController, site.Controller, "controller")
+		for _, m := range site.members(nil) {
+			add(cell.RoleController, m.Host, m.place...)
+		}
 		for j, h := range site.Stores {
 			for range h.count() {
 				add(cell.RoleStore, h, "stores", j)
@@ -101,15 +106,25 @@ func recognise(v *checker, slots []*slot, old *Cluster) []Node {
 	}
 	for _, s := range slots {
 		claim(s, func(n Node) bool { return n.Name == s.Name })
-		v.require(s.was.Name == "" || s.was.Role == s.Role && s.was.SiteName == s.SiteName, s.place.at("name"),
+		v.require(s.was.Name == "" || s.was.Role == s.Role && (s.was.SiteName == s.SiteName || s.Role == cell.RoleController), s.place.at("name"),
 			"%q is a %s of site %q, and cannot change its role or site", s.Name, s.was.Role, s.was.SiteName)
 		v.require(!old.isRetired(s.Name), s.place.at("name"),
 			"store %q was removed, and its name cannot be used again; --restore-store brings the same store back", s.Name)
 	}
 	for _, s := range slots {
 		claim(s, func(n Node) bool {
-			return n.Role == s.Role && n.HostRouter == s.HostRouter && n.SiteName == s.SiteName && (n.Role == cell.RoleController || n.Host() == s.host)
+			return n.Role == s.Role && n.HostRouter == s.HostRouter && n.SiteName == s.SiteName && n.Host() == s.host
 		})
+	}
+	// A member on a new host is one that the file no longer has: of the same site, if there is one.
+	for _, anySite := range []bool{false, true} {
+		for _, s := range slots {
+			claim(s, func(n Node) bool {
+				return s.Role == cell.RoleController && n.Role == s.Role && (anySite || n.SiteName == s.SiteName)
+			})
+		}
+	}
+	for _, s := range slots {
 		// A mistaken name must not pass for one store removed and another added.
 		v.require(!s.Role.KeepsData() || s.was.Name == "" || s.was.Name == s.Name, s.place.at("name"),
 			"this %s is named %q, and cannot be renamed", s.Role, s.was.Name)
@@ -133,7 +148,7 @@ func (c *Cluster) name(slots []*slot) {
 			stem = s.SiteName + "-host-router"
 		}
 		if s.Name == "" && s.Role == cell.RoleController && !taken[stem] {
-			s.Name = stem
+			s.Name, taken[stem], last[stem] = stem, true, 1
 		}
 		for s.Name == "" {
 			last[stem]++
@@ -144,7 +159,7 @@ func (c *Cluster) name(slots []*slot) {
 	}
 }
 
-// number gives each new store an id above all that the cluster has ever used,
+// number gives each new member or store an id above all that the cluster has ever used,
 // and each new router one above the other routers'.
 func (c *Cluster) number(slots []*slot, old *Cluster) {
 	last := map[cell.Role]cell.NodeID{cell.RoleStore: cell.FirstStore - 1, cell.RoleRouter: cell.FirstRouter - 1}
@@ -156,8 +171,6 @@ func (c *Cluster) number(slots []*slot, old *Cluster) {
 	}
 	for _, s := range slots {
 		switch {
-		case s.Role == cell.RoleController:
-			s.ID = cell.Member(cell.Site(slices.Index(c.Sites, s.SiteName)))
 		case s.Role != cell.RoleGateway && s.was.ID == 0:
 			last[s.Role]++
 			s.ID = last[s.Role]

@@ -103,6 +103,8 @@ func (p *Plan) Describe() (lines []string) {
 		switch was, known := before[n.Name]; {
 		case !known:
 			say("add %s %s on %s", n.Role, n.Name, address(n))
+		case was.SiteName != n.SiteName:
+			say("move %s %s from site %s to site %s, on %s", n.Role, n.Name, was.SiteName, n.SiteName, address(n))
 		case address(was) != address(n):
 			say("move %s %s from %s to %s", n.Role, n.Name, address(was), address(n))
 		case was != n:

@@ -47,7 +47,7 @@ func (c *Cluster) revokeDeparted(old *Cluster) {
 	entries := c.entries()
 	for _, was := range old.Nodes {
 		now, listed := entries[was.Name]
-		if listed && now.Host() != was.Host() || !listed && was.Role != cell.RoleStore {
+		if listed && !sameMachine(was, now) || !listed && was.Role != cell.RoleStore {
 			c.revokeNode(was, !was.Role.KeepsData())
 		}
 	}

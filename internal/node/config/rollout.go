@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,10 +14,8 @@ func (c *Cluster) checkRollout(old *Cluster) error {
 	if err := c.checkPortsAreFree(old); err != nil {
 		return err
 	}
-	for _, nodes := range [][]Node{old.Stores(), old.Members()} {
-		if err := c.checkOneSiteMoves(nodes); err != nil {
-			return err
-		}
+	if err := cmp.Or(c.checkOneSiteMoves(old.Stores()), c.checkOneMemberMoves(old)); err != nil {
+		return err
 	}
 	for _, site := range c.Sites {
 		if replacesAll(old.siteRouters(site), c.siteRouters(site)) {
@@ -32,8 +31,8 @@ func (c *Cluster) checkRollout(old *Cluster) error {
 	return nil
 }
 
-// checkOneSiteMoves refuses new hosts for such nodes at two sites. The old machines are shut out
-// as soon as one node has the file, and they could be both of a cell's pair, or most of the members.
+// checkOneSiteMoves refuses new hosts for stores at two sites. The old machines are shut out
+// as soon as one node has the file, and they could be both of a cell's pair.
 func (c *Cluster) checkOneSiteMoves(old []Node) error {
 	after := c.entries()
 	var first Node

@@ -54,7 +54,7 @@ func expectError(t *testing.T, err error, want string) {
 
 func TestWrongSitesNameLineAndCause(t *testing.T) {
 	for _, tc := range [][3]string{
-		{"stores: [10.0.2.2", "store: [10.0.2.2", `sites.yaml:13: unknown key "store"; the keys here are name, controller, stores, routers, gateways`},
+		{"stores: [10.0.2.2", "store: [10.0.2.2", `sites.yaml:13: unknown key "store"; the keys here are name, controller, controllers, stores, routers, gateways`},
 		{"count: 4", "cuont: 4", `:9: unknown key "cuont"`},
 		{"count: 4", "count: 4\n        count: 5", `:10: key "count" appears twice; the first is on line 9`},
 		{"count: 4", "count: 4.5", `:9: count must be a whole number`},
@@ -65,7 +65,7 @@ func TestWrongSitesNameLineAndCause(t *testing.T) {
 		{"name: c", "name: ../c", `:15: site name "../c" must be`},
 		{"controller: 10.0.2.1", "controller: 10.0.2.1:7000", `:12: "10.0.2.1:7000" is not one host name or IP address`},
 		{"controller: 10.0.2.1", "controller: 10.0.2.300", `:12: "10.0.2.300" is not one host`},
-		{"    controller: 10.0.2.1\n", "", `:11: site "b" has no controller`},
+		{"    controller: 10.0.2.1\n", "", `:3: there must be 5 controllers in all, not 4`},
 		{"[10.0.2.2, 10.0.2.3]", "10.0.2.2, 10.0.2.3", `:13: stores must be a list`},
 		{"[10.0.2.2, 10.0.2.3]", "[10.0.2.2 10.0.2.3]", `:13: "10.0.2.2 10.0.2.3" is not one host`},
 		{"[10.0.2.2, 10.0.2.3]", "[10.0.2.2, 10.0.2.2]", `:13: store host "10.0.2.2" of site "b" appears twice`},
@@ -74,7 +74,7 @@ func TestWrongSitesNameLineAndCause(t *testing.T) {
 		{"sites:", "plain_http: maybe\nsites:", `:3: plain_http must be true or false`},
 		{"sites:", "ports: {store: 70000}\nsites:", `:3: port 70000 is not from 1 to 65535`},
 		{"sites:", "---\nsites:", `:3: a second YAML document`},
-		{"sites:", "sites:\n  - {name: f}", `:3: there must be 5 sites, not 6`},
+		{"sites:", "sites:" + strings.Repeat("\n  - {name: f}", 5), `:3: there must be 3 to 9 sites, not 10`},
 		{"    gateways: [10.0.2.4]", "\tgateways: [10.0.2.4]", `:14: a tab indents this line`},
 		{"data_dir: ", "data_dir:\u00a0", `:1: this line has a no-break space`},
 		{"[10.0.2.4]", "[10.0.2.4", `sites.yaml: yaml: line`},
@@ -111,7 +111,8 @@ func TestWrongClusterNamesLineAndCause(t *testing.T) {
 		{"admin_token_sha256:\n  - ", "admin_token_sha256:\n  - x", `:10: an item of admin_token_sha256 must be 64 hexadecimal digits`},
 		{"role: controller", "role: leader", `:14: role "leader" is not`},
 		{"site: a", "site: z", `:15: site "z" is not one of a, b, c, d, e`},
-		{"id: 1\n", "id: 2\n", `:16: the controller of site "a" must have id 1`},
+		{"id: 1\n", "id: 2\n", `:49: id 2 appears twice`},
+		{"id: 1\n", "id: 6\n", `:16: a controller's id must be from 1 to 5`},
 		{"id: 11\n", "id: 10\n", `:31: id 10 appears twice`},
 		{"10.0.1.1:7000", "10.0.1.1", `:17: address "10.0.1.1" is wrong: it should be HOST:PORT`},
 		{"10.0.1.3:7100", "10.0.1.2:7100", `:32: address 10.0.1.2:7100 appears twice`},

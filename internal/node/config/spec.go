@@ -31,9 +31,11 @@ type Spec struct {
 
 // SiteSpec lists one site's hosts.
 type SiteSpec struct {
-	Name       string `yaml:"name"`
-	Controller Host   `yaml:"controller"`
-	Stores     []Host `yaml:"stores"`
+	Name string `yaml:"name"`
+	// A site has no member of the controller, one in Controller, or up to two in Controllers.
+	Controller  Host   `yaml:"controller"`
+	Controllers []Host `yaml:"controllers"`
+	Stores      []Host `yaml:"stores"`
 	// Routers are the site's own. If it has any, each host with several gateways gets one too.
 	Routers  []Host `yaml:"routers"`
 	Gateways []Host `yaml:"gateways"`
@@ -119,7 +121,7 @@ func parseSpec(src *source) (*Spec, error) {
 
 func (s *Spec) check() error {
 	var v checker
-	v.require(len(s.Sites) == cell.Sites, at("sites"), "there must be %d sites, not %d", cell.Sites, len(s.Sites))
+	v.siteCount(len(s.Sites))
 	for i, name := range s.PublicNames {
 		v.host(at("public_names", i), name)
 	}
@@ -130,9 +132,12 @@ func (s *Spec) check() error {
 	}{{"controller", p.Controller}, {"admin", p.Admin}, {"store", p.Store}, {"router", p.Router}, {"gateway", p.Gateway}, {"metrics", p.Metrics}} {
 		v.require(port.first >= 0 && port.first <= maxPort, at("ports", port.key), "port %d is not from 1 to %d", port.first, maxPort)
 	}
+	members := 0
 	for i, site := range s.Sites {
 		site.check(&v, at("sites", i))
+		members += len(site.members(nil))
 	}
+	v.memberCount(members, len(s.Sites))
 	v.require(len(s.Tokens) <= maxNamedTokens, at("tokens"), "there are %d named tokens, and the most is %d", len(s.Tokens), maxNamedTokens)
 	for i, t := range s.Tokens {
 		t.check(&v, at("tokens", i))
@@ -142,9 +147,12 @@ func (s *Spec) check() error {
 
 func (s SiteSpec) check(v *checker, p place) {
 	v.name(p.at("name"), "site", s.Name)
-	v.require(s.Controller != Host{}, p, "site %q has no controller", s.Name)
-	s.Controller.check(v, p.at("controller"))
-	v.require(s.Controller.count() == 1, p.at("controller", "count"), "a site has exactly one controller")
+	v.require(s.Controller == Host{} || s.Controllers == nil, p.at("controllers"), "site %q has both controller and controllers: list its members under one", s.Name)
+	v.membersAtSite(p.at("controllers"), s.Name, len(s.Controllers))
+	for _, m := range s.members(p) {
+		m.check(v, m.place)
+		v.require(m.count() == 1, m.place.at("count"), "a controller has no count: list two under controllers")
+	}
 	v.require(len(s.Stores) > 0, p.at("stores"), "site %q has no stores", s.Name)
 	s.checkHosts(v, p.at("stores"), cell.RoleStore, s.Stores)
 	s.checkHosts(v, p.at("routers"), cell.RoleRouter, s.Routers)

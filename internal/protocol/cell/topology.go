@@ -5,9 +5,6 @@ import (
 	"slices"
 )
 
-// Sites is the number of sites in a cluster of the usual size.
-const Sites = 5
-
 const (
 	// A cluster has from MinSites to MaxSites sites.
 	MinSites, MaxSites = 3, 9

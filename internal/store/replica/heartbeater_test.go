@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 )
@@ -13,7 +14,7 @@ import (
 func TestDutiesCountEachCopyByItsOwnBootID(t *testing.T) {
 	self := cell.Proc{Store: cell.FirstStore, Boot: 1}
 	var records [cell.Count]cell.Record
-	l := replica.NewHeartbeater(self, &cell.Topology{Nodes: make([]cell.Node, cell.Sites)}, func(id cell.ID) *cell.Record { return &records[id] }, nil)
+	l := replica.NewHeartbeater(self, &cell.Topology{Nodes: make([]cell.Node, celltest.Sites)}, func(id cell.ID) *cell.Record { return &records[id] }, nil)
 	for id, boots := range []struct{ recorded, own cell.BootID }{{1, 1}, {2, 2}, {3, 3}, {1, 4}} {
 		records[id] = cell.Record{Cell: cell.ID(id), Home: cell.Proc{Store: self.Store, Boot: boots.recorded}}
 		l.Report(msg.Report{Cell: cell.ID(id), Boot: boots.own})

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/consensus"
 	"github.com/ferrowise/cellgate/internal/controller/member"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
@@ -173,7 +174,7 @@ func (b *backedUp) toldByARestartedMember() *msg.Records {
 	home := b.home()
 	cfg := member.Config{
 		ID:       cell.Member(0),
-		Topology: &cell.Topology{Nodes: append(make([]cell.Node, cell.Sites), cell.Node{ID: home.self.Store})},
+		Topology: &cell.Topology{Nodes: append(make([]cell.Node, celltest.Sites), cell.Node{ID: home.self.Store})},
 		Rand:     rand.New(rand.NewPCG(1, 1)), Disk: &consensus.MemoryDisk{}, Wall: time.Now, Send: func([]msg.Addr, msg.Message) {},
 	}
 	cfg.SaveOrigin = func(origin cell.Epoch) error { cfg.Origin = origin; return nil }

@@ -39,7 +39,7 @@ type Options struct {
 	// The steady phase lasts Duration and follows Warmup. The cuts come after it.
 	Warmup, Duration time.Duration
 	Cut              string
-	// Cuts is the number of cuts. Zero means one, or five for CutEach.
+	// Cuts is the number of cuts. Zero means one, or one for each site with CutEach.
 	Cuts int
 	// Each cut lasts CutFor, and is followed by a wait of up to Failback for the
 	// site's cells to return.
@@ -48,9 +48,9 @@ type Options struct {
 
 // Validate reports what is wrong with the options.
 func (o Options) Validate() error {
-	switch {
-	case !slices.Contains(append(lab.SiteNames[:], CutNone, CutEach, CutLeader), o.Cut):
-		return fmt.Errorf("cannot cut %q: name a site from a to e, or %s, %s or %s", o.Cut, CutEach, CutLeader, CutNone)
+	switch sites := o.Lab.SiteNames(); {
+	case !slices.Contains(append(sites, CutNone, CutEach, CutLeader), o.Cut):
+		return fmt.Errorf("cannot cut %q: name a site from a to %s, or %s, %s or %s", o.Cut, sites[len(sites)-1], CutEach, CutLeader, CutNone)
 	case o.Duration <= 0 || o.CutFor <= 0 || o.Warmup < 0 || o.Failback < 0:
 		return errors.New("the steady phase and each cut must last some time, and no duration can be negative")
 	case o.Cuts < 0 || o.Entries < 0 || o.Processes < 0:
@@ -66,7 +66,7 @@ func (o Options) cuts() int {
 	case CutNone:
 		return 0
 	case CutEach:
-		return cmp.Or(o.Cuts, len(lab.SiteNames))
+		return cmp.Or(o.Cuts, len(o.Lab.SiteNames()))
 	}
 	return cmp.Or(o.Cuts, 1)
 }

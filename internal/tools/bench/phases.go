@@ -125,7 +125,7 @@ func (r run) chooseCut(i int, leader string) Cut {
 	site := r.opts.Cut
 	switch site {
 	case CutEach:
-		site = lab.SiteNames[i%len(lab.SiteNames)]
+		site = r.Lab.SiteNames()[i%r.Lab.Sites]
 	case CutLeader:
 		site = leaderSite
 	}
@@ -145,7 +145,7 @@ func (r run) holdCut(ctx context.Context, site string, inForce time.Duration) er
 }
 
 // restored reports whether every site carries what it did before a cut, give or
-// take the odd cell that five sites cannot share, and every cell is protected.
+// take the odd cell that the sites cannot share, and every cell is protected.
 func restored(before, now *admin.Status) bool {
 	even := slices.EqualFunc(before.Sites, now.Sites, func(was, is admin.Site) bool {
 		return is.Homes >= was.Homes-1 && is.Standbys >= was.Standbys-1

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/tools/lab"
 )
 
 // moveOrder is the order in which a move passes through the states.
@@ -31,7 +30,7 @@ func pairedIn(status *admin.Status, site string) (homed, backed int) {
 // homes says how many cells each site is home to.
 func homes(status *admin.Status) string {
 	var counts []string
-	for _, site := range lab.SiteNames {
+	for _, site := range siteNames {
 		homed, _ := pairedIn(status, site)
 		counts = append(counts, fmt.Sprint(site, " ", homed))
 	}

@@ -80,7 +80,7 @@ type show struct {
 
 // Run gives the demo. However it ends, it leaves no process and no file.
 func Run(ctx context.Context, options Options) error {
-	if !slices.Contains(lab.SiteNames[:], options.Site) {
+	if !slices.Contains(siteNames, options.Site) {
 		return fmt.Errorf("%w: no site %q: the sites are a to e", lab.ErrInvalid, options.Site)
 	}
 	s := &show{Options: options, pace: paceFor(runtime.GOMAXPROCS(0)), screen: &screen{out: options.Out, live: options.Live}}
@@ -131,7 +131,7 @@ func (s *show) clients() (load.Target, string) {
 	if !s.twoSites {
 		return s.Info.Target(), "all five sites"
 	}
-	furthest := slices.MaxFunc(lab.SiteNames[:], func(a, b string) int {
+	furthest := slices.MaxFunc(siteNames, func(a, b string) int {
 		return cmp.Compare(s.Lab.RoundTrip(s.Site, a), s.Lab.RoundTrip(s.Site, b))
 	})
 	clients := s.Info.Target()
@@ -238,3 +238,6 @@ func (s *show) judge(ctx context.Context) error {
 	}
 	return nil
 }
+
+// siteNames are those of the demo's lab.
+var siteNames = lab.Options{}.SiteNames()

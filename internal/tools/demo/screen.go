@@ -10,7 +10,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/check"
-	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/load"
 )
 
@@ -101,7 +100,7 @@ func (s *screen) draw(status *admin.Status, elapsed time.Duration, stats load.St
 		return
 	}
 	board := "\n"
-	for _, site := range lab.SiteNames {
+	for _, site := range siteNames {
 		board += "  " + s.row(status, site) + "\n"
 	}
 	board += "\n"

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/geography"
 )
 
 // TestContract tests, with plain HTTP on real processes, the promises of the API
@@ -150,7 +151,7 @@ func (c *caller) oneKeyFromEverySite() {
 	var wg sync.WaitGroup
 	answers := make([]answer, 50)
 	for i := range answers {
-		url := c.info.Gateways()[i%cell.Sites].URL + "/v1/accounts/a+b/deposits"
+		url := c.info.Gateways()[i%geography.UsualSites].URL + "/v1/accounts/a+b/deposits"
 		wg.Go(func() { answers[i] = c.call(http.MethodPost, url, c.info.Token, `{"amount":3}`, key, "race") })
 	}
 	wg.Wait()
@@ -165,7 +166,7 @@ func (c *caller) oneKeyFromEverySite() {
 func (c *caller) cancelsInDoubt() {
 	c.want(`201 `, "PUT hasty", "")
 	applied := 0
-	for i := range 2 * cell.Sites {
+	for i := range 2 * geography.UsualSites {
 		k := fmt.Sprint(i)
 		c.send("POST hasty/deposits", `{"amount":1}`, key, k, "Cellgate-Timeout-Ms", "2")
 		if final := c.want(`200 .*"status":"(applied|cancelled)"`, "POST hasty/keys/"+k+"/cancel", ""); strings.Contains(string(final.body), "applied") {

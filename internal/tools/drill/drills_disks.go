@@ -240,7 +240,7 @@ func spoiltDisk(spoil func(*run, string)) func(*run) {
 func (r *run) relyOn(site string) {
 	r.settles()
 	homes := slices.DeleteFunc(r.status().Cells, func(c admin.Cell) bool { return c.Home != site })
-	r.demand(len(homes) >= cell.Count/cell.Sites, "site %s is home to only %d cells", site, len(homes))
+	r.demand(len(homes) >= cell.Count/len(r.sites), "site %s is home to only %d cells", site, len(homes))
 }
 
 // flushOutDamage has verify read the blocks that no client has, and demands that

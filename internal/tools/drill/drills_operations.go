@@ -10,7 +10,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/check"
-	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/load"
 )
 
@@ -130,7 +129,7 @@ var operationDrills = []Drill{
 				r.rekey(config.Changes{RenewCerts: true}, "renew every certificate")
 				r.rekey(config.Changes{RetireCA: true, RotateTokens: bothTokens}, "retire the old authority, and add new tokens")
 			})
-			for _, site := range lab.SiteNames {
+			for _, site := range r.sites {
 				wallet := r.call(http.MethodGet, r.node(gateway(site)).URL+"/v1/cells", old.Token, "")
 				status := r.call(http.MethodGet, r.node(member(site)).AdminURL+"/v1/status", old.AdminToken, "")
 				r.demand(wallet.status == http.StatusUnauthorized && status.status == http.StatusUnauthorized,

@@ -1,8 +1,10 @@
 package drill
 
 import (
+	"errors"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
@@ -44,6 +46,59 @@ var siteDrills = []Drill{
 		script: func(r *run) {
 			r.calm(10 * time.Second)
 			eachSite((*run).cut)(r)
+		},
+	},
+	{
+		Name: "three-sites", Set: CI, Summary: "each of three sites in turn is cut off, and status says what is then at risk",
+		shape: lab.Options{Sites: 3},
+		script: eachSite(func(r *run, site string) {
+			r.unnoticed(func() {
+				r.cut(site)
+				r.resumes()
+			})
+			r.refusedAt(site)
+			r.finds("no_third_site")
+			if len(r.working(cell.RoleController)) == cell.Quorum {
+				r.finds("no_member_to_spare")
+			}
+		}),
+	},
+	{
+		Name: "three-sites-killed", Set: All, Summary: "each of three sites in turn is killed, and then a store at another, whose cells stay within two sites",
+		shape: lab.Options{Sites: 3, Stores: 2}, seeded: true,
+		script: eachSite(func(r *run, site string) {
+			r.kill(site)
+			r.whole()
+			r.kill(store(r.busiest(site)))
+		}),
+	},
+	{
+		Name: "three-sites-link-cut", Set: All, Summary: "link-cut on three sites",
+		shape:  lab.Options{Sites: 3},
+		script: linkCuts(bothWays),
+	},
+	{
+		Name: "seven-sites", Set: CI, Summary: "of seven sites, one without a member is cut off, then the leader's, and then the link between two without",
+		shape: lab.Options{Sites: 7},
+		script: func(r *run) {
+			r.awaitStatus(patience, "a status with no finding", func(s *admin.Status) error {
+				if len(s.Findings) > 0 {
+					return errors.New(s.Findings[0].Detail)
+				}
+				return nil
+			})
+			for _, site := range []string{"g", r.leader().Site} {
+				r.unnoticed(func() {
+					r.cut(site)
+					r.resumes()
+				})
+				r.refusedAt(site)
+				r.heal()
+				r.whole()
+			}
+			r.settles()
+			r.cutLink("f", "g", bothWays)
+			r.resumes()
 		},
 	},
 	{
@@ -119,8 +174,8 @@ var siteDrills = []Drill{
 	{
 		Name: "kill-everything", Set: Quick, Summary: "every node gets SIGKILL at once",
 		script: func(r *run) {
-			r.kill(lab.SiteNames[:]...)
-			r.start(lab.SiteNames[:]...)
+			r.kill(r.sites...)
+			r.start(r.sites...)
 		},
 	},
 }
@@ -131,7 +186,7 @@ var states = []cell.State{cell.Isolated, cell.CatchingUp, cell.Promoted, cell.Op
 func eachSite(lose func(r *run, site string)) func(*run) {
 	return func(r *run) {
 		var done []string
-		for range lab.SiteNames {
+		for range r.sites {
 			site := r.busiest(done...)
 			done = append(done, site)
 			lose(r, site)

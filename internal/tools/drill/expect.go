@@ -127,6 +127,17 @@ func (r *run) waits(reason, siteA, siteB string) (stuck []admin.Cell) {
 	return stuck
 }
 
+// finds demands that status comes to have a finding.
+func (r *run) finds(code string) {
+	r.awaitStatus(check.Bound, "status to find "+code, func(s *admin.Status) error {
+		if !slices.ContainsFunc(s.Findings, func(f admin.Finding) bool { return f.Code == code }) {
+			return fmt.Errorf("it finds %v", s.Findings)
+		}
+		return nil
+	})
+	r.say("status finds %s", code)
+}
+
 // refusedAt demands that a site which is cut off serves nothing, and says so to a balancer.
 func (r *run) refusedAt(site string) {
 	const promised = 2 * time.Second

@@ -26,6 +26,10 @@ var randomDrills = []Drill{
 		Name: "random-three-stores", Set: All, Summary: "the same with three, where gateways take their routes from stores",
 		shape: lab.Options{PushShare: 0.4, Stores: 3}, seeded: true, script: (*run).chaos,
 	},
+	{
+		Name: "random-three-sites", Set: All, Summary: "the same on three sites, with two stores in each",
+		shape: lab.Options{PushShare: 0.4, Sites: 3, Stores: 2}, seeded: true, script: (*run).chaos,
+	},
 }
 
 const (
@@ -58,8 +62,8 @@ func (r *run) chaos() {
 func choose[T any](r *run, from ...T) T { return from[r.random.IntN(len(from))] }
 
 func (r *run) randomFault(spoilt map[cell.Role]bool) {
-	order := r.random.Perm(cell.Sites)
-	site, other := lab.SiteNames[order[0]], lab.SiteNames[order[1]]
+	order := r.random.Perm(len(r.sites))
+	site, other := r.sites[order[0]], r.sites[order[1]]
 	// Stores are drawn twice as often as the other roles.
 	victim := choose(r, r.named(choose(r, cell.RoleStore, cell.RoleStore, cell.RoleController, cell.RoleGateway))...)
 	holder := r.node(choose(r, r.named(choose(r, cell.RoleStore, cell.RoleStore, cell.RoleController))...))

@@ -201,7 +201,7 @@ func (r *run) startLoad() {
 	}
 	r.must(r.cluster.StartLoad(r.ctx, options))
 	r.atEnd(func() { _ = r.cluster.StopLoad() }) // Unless finish has stopped it, nobody reads the record.
-	r.say("five sites serve %d users; the seed is %d", users, r.result.Seed)
+	r.say("%d sites serve %d users; the seed is %d", len(r.sites), users, r.result.Seed)
 }
 
 func (r *run) removeFolder() {

@@ -88,7 +88,7 @@ func TestALoadedClusterIsUpgradedNodeByNode(t *testing.T) {
 			r.up()
 			upgraded := 0
 			// Site by site, so that each role meets the other release in every other role.
-			for _, site := range lab.SiteNames {
+			for _, site := range r.sites {
 				for _, n := range r.find(site) {
 					r.demand(r.wireIsSound(n, site == "e"), "%s has seen a violation, or skipped nothing", n.Name)
 					r.stop(n.Name)

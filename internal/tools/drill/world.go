@@ -12,6 +12,7 @@ import (
 // world is what a drill has done to the cluster. What the cluster owes is worked
 // out from this, because the cluster's own view of its health is under test.
 type world struct {
+	sites []string
 	nodes []*node
 	// severed holds the sites that are cut off, and links counts the cut links.
 	severed []string
@@ -41,6 +42,9 @@ type node struct {
 
 func (w *world) learn(nodes []lab.Node) {
 	for _, n := range nodes {
+		if !slices.Contains(w.sites, n.Site) {
+			w.sites = append(w.sites, n.Site)
+		}
 		if len(w.find(n.Name)) == 0 {
 			w.nodes = append(w.nodes, &node{Node: n})
 		}
@@ -86,13 +90,13 @@ func (w *world) named(role cell.Role) (names []string) {
 // link may cost one, and so may a restart, as that member may still be booting.
 func (w *world) hasQuorum() bool {
 	steady := slices.DeleteFunc(w.working(cell.RoleController), func(n *node) bool { return n.restarted })
-	return len(steady)-w.links > cell.Sites/2
+	return len(steady)-w.links >= cell.Quorum
 }
 
 // changed notes the time of a fault or repair, and which sites' callers it cost.
 func (w *world) changed(began, now time.Duration) {
 	w.changedAt = began
-	for _, site := range lab.SiteNames {
+	for _, site := range w.sites {
 		open := slices.IndexFunc(w.losses, func(f check.Fault) bool { return f.Until == 0 && f.Sites[0] == site })
 		lost := slices.ContainsFunc(w.find(site), func(n *node) bool { return n.Role == cell.RoleGateway && w.out(n) })
 		switch {

@@ -18,9 +18,9 @@ func (i Info) Target() caller.Target {
 // RoundTrips has RoundTrip for every two sites, in the checker's form.
 func (l *Lab) RoundTrips() map[string]map[string]time.Duration {
 	trips := map[string]map[string]time.Duration{}
-	for _, a := range SiteNames {
+	for _, a := range l.SiteNames() {
 		trips[a] = map[string]time.Duration{}
-		for _, b := range SiteNames {
+		for _, b := range l.SiteNames() {
 			trips[a][b] = l.RoundTrip(a, b)
 		}
 	}

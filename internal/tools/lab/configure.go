@@ -48,7 +48,7 @@ func (l *Lab) configure(changes config.Changes) error {
 	if err != nil {
 		return err
 	}
-	for _, site := range SiteNames {
+	for _, site := range l.SiteNames() {
 		err = errors.Join(err, l.saveView(cluster, view{site: site}), l.saveView(cluster, view{site: site, gateways: true}))
 		if l.PushShare > 0 {
 			err = errors.Join(err, l.saveView(cluster, view{site: site, push: true, gateways: true}))
@@ -71,13 +71,14 @@ func (l *Lab) writeKeys(changes config.Changes) (*config.Cluster, error) {
 
 // spec describes the lab as an operator would describe a real cluster.
 func (l *Lab) spec() *config.Spec {
-	spec := &config.Spec{Application: l.Application, DataDir: dataFolder, PlainHTTP: true, Sites: make([]config.SiteSpec, cell.Sites)}
+	spec := &config.Spec{Application: l.Application, DataDir: dataFolder, PlainHTTP: true, Sites: make([]config.SiteSpec, l.Sites)}
 	for _, n := range l.nodes() {
-		site := &spec.Sites[slices.Index(SiteNames[:], n.Site)]
+		site := &spec.Sites[slices.Index(l.SiteNames(), n.Site)]
+		site.Name = n.Site
 		host := config.Host{Host: loopback(0).Addr().String(), Name: n.Name}
 		switch n.Role {
 		case cell.RoleController:
-			site.Name, site.Controller = n.Site, host
+			site.Controllers = append(site.Controllers, host)
 		case cell.RoleStore:
 			site.Stores = append(site.Stores, host)
 		case cell.RoleRouter:

@@ -1,4 +1,4 @@
-// Package lab runs a five-site cluster on one machine, each node its own
+// Package lab runs a cluster on one machine, each node its own
 // process, with wide-area delay and faults applied from outside the nodes.
 //
 // A lab is a folder. No daemon looks after it: every command reads the folder,
@@ -20,19 +20,8 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/geography"
 )
-
-// SiteNames are the lab's sites, in the order of cell.Site.
-var SiteNames = [cell.Sites]string{"a", "b", "c", "d", "e"}
-
-// roundTripMillis holds the round trips between sites at a delay scale of 1.
-var roundTripMillis = [cell.Sites][cell.Sites]float64{
-	{0, 30, 50, 70, 90},
-	{30, 0, 40, 60, 80},
-	{50, 40, 0, 30, 60},
-	{70, 60, 30, 0, 40},
-	{90, 80, 60, 40, 0},
-}
 
 var (
 	// ErrNoLab means that a folder holds no lab.
@@ -80,11 +69,11 @@ func (l *Lab) path(elem ...string) string {
 // RoundTrip is the delay there and back between two sites. It is zero within a
 // site, and for a name that is no site's.
 func (l *Lab) RoundTrip(a, b string) time.Duration {
-	from, to := slices.Index(SiteNames[:], a), slices.Index(SiteNames[:], b)
+	from, to := slices.Index(l.SiteNames(), a), slices.Index(l.SiteNames(), b)
 	if from < 0 || to < 0 {
 		return 0
 	}
-	return time.Duration(roundTripMillis[from][to] * l.DelayScale * float64(time.Millisecond))
+	return time.Duration(float64(geography.RoundTrip(cell.Site(from), cell.Site(to))) * l.DelayScale)
 }
 
 // Info describes a lab to its clients.
@@ -137,10 +126,13 @@ func (l *Lab) Info() (Info, error) {
 	return info, nil
 }
 
-func parseSite(name string) (cell.Site, error) {
-	i := slices.Index(SiteNames[:], name)
+// SiteNames returns the lab's sites, in the order of cell.Site.
+func (l *Lab) SiteNames() []string { return geography.Names(l.Sites) }
+
+func (l *Lab) parseSite(name string) (cell.Site, error) {
+	i := slices.Index(l.SiteNames(), name)
 	if i < 0 {
-		return 0, fmt.Errorf("%w: no site %q: the sites are a to e", ErrInvalid, name)
+		return 0, fmt.Errorf("%w: no site %q: the sites are a to %s", ErrInvalid, name, l.SiteNames()[l.Sites-1])
 	}
 	return cell.Site(i), nil
 }

@@ -17,7 +17,7 @@ type Limit struct {
 
 // Limit restricts the links between a site and the others, in place of any limit that they have.
 func (l *Lab) Limit(site string, limit Limit) error {
-	at, err := parseSite(site)
+	at, err := l.parseSite(site)
 	if err != nil {
 		return err
 	}
@@ -30,7 +30,7 @@ func (l *Lab) Limit(site string, limit Limit) error {
 		return fmt.Errorf("%w: give a size, a rate or a share of dead connections", ErrInvalid)
 	}
 	return l.changeFaults(func(f *wan.Faults) {
-		for other := range cell.Site(cell.Sites) {
+		for other := range cell.Site(l.Sites) {
 			if other != at {
 				f.Limits[other][at] = limits
 			}

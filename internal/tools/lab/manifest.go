@@ -10,6 +10,7 @@ import (
 	"runtime"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/geography"
 )
 
 // Limits on a lab's size, for each site. A proxy needs two descriptors for each
@@ -33,6 +34,8 @@ const NoRouters = -1
 // Options shape a lab. A zero field keeps what the lab has, and in a new lab
 // takes the default.
 type Options struct {
+	// Sites is fixed when the lab is made. The default is five.
+	Sites int
 	// Stores and Gateways are for each site. The default is 1, or 2 on a
 	// machine with 16 cores. Stores can be added to a lab, but not removed.
 	Stores, Gateways int
@@ -57,8 +60,21 @@ type Options struct {
 	Progress func(step string)
 }
 
+// SiteNames returns the sites of a new lab with these options.
+func (o Options) SiteNames() []string { return geography.Names(cmp.Or(o.Sites, geography.UsualSites)) }
+
+// CheckSites refuses a number of sites that no lab can have.
+func CheckSites(sites int) error {
+	if sites < cell.MinSites || sites > cell.MaxSites {
+		return fmt.Errorf("%w: a lab has %d to %d sites, not %d", ErrInvalid, cell.MinSites, cell.MaxSites, sites)
+	}
+	return nil
+}
+
 func (o Options) check() error {
 	switch {
+	case o.Sites != 0 && CheckSites(o.Sites) != nil:
+		return CheckSites(o.Sites)
 	case o.Stores < 0 || o.Stores > MaxStores:
 		return fmt.Errorf("%w: a site has 1 to %d stores, not %d", ErrInvalid, MaxStores, o.Stores)
 	case o.Gateways < 0 || o.Gateways > MaxGateways:
@@ -86,6 +102,7 @@ func (o Options) report(format string, args ...any) {
 
 // shape is what Options decide.
 type shape struct {
+	Sites           int     `json:"sites"`
 	Stores          int     `json:"stores"`
 	Gateways        int     `json:"gateways"`
 	Routers         int     `json:"routers,omitempty"`
@@ -96,13 +113,14 @@ type shape struct {
 
 func defaultShape() shape {
 	if runtime.GOMAXPROCS(0) >= manyCores {
-		return shape{Stores: 2, Gateways: 2, DelayScale: 1}
+		return shape{Sites: geography.UsualSites, Stores: 2, Gateways: 2, DelayScale: 1}
 	}
-	return shape{Stores: 1, Gateways: 1, DelayScale: 1}
+	return shape{Sites: geography.UsualSites, Stores: 1, Gateways: 1, DelayScale: 1}
 }
 
 func (s shape) with(o Options) shape {
 	return shape{
+		Sites:           cmp.Or(o.Sites, s.Sites),
 		Stores:          cmp.Or(o.Stores, s.Stores),
 		Gateways:        cmp.Or(o.Gateways, s.Gateways),
 		Routers:         max(0, cmp.Or(o.Routers, s.Routers)),
@@ -125,11 +143,12 @@ type manifest struct {
 func (l *Lab) manifestPath() string { return l.path("lab.json") }
 
 func (l *Lab) readManifest() error {
+	l.Sites = geography.UsualSites // unless the file says
 	err := readFile(l.manifestPath(), &l.manifest)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w in %s: make one with `cellgate lab up`", ErrNoLab, l.dir)
 	}
-	return err
+	return cmp.Or(err, CheckSites(l.Sites))
 }
 
 // The uses of ports.
@@ -160,17 +179,18 @@ func (m *manifest) url(owner, use string) string { return "http://" + m.address(
 // nodes lists the members, the stores, the routers and then the gateways, without pids.
 func (l *Lab) nodes() []Node {
 	var nodes []Node
-	for _, site := range SiteNames {
-		n := l.node(cell.RoleController, site, "")
+	for i := range cell.Members {
+		site, suffix := geography.MemberSite(i, l.Sites)
+		n := l.node(cell.RoleController, l.SiteNames()[site], suffix)
 		n.AdminURL = l.url(n.Name, useAdmin)
 		nodes = append(nodes, n)
 	}
-	for _, site := range SiteNames {
+	for _, site := range l.SiteNames() {
 		for i := range l.Stores {
 			nodes = append(nodes, l.node(cell.RoleStore, site, fmt.Sprint(i+1)))
 		}
 	}
-	for _, site := range SiteNames {
+	for _, site := range l.SiteNames() {
 		for i := range l.Routers {
 			nodes = append(nodes, l.node(cell.RoleRouter, site, fmt.Sprint(i+1)))
 		}
@@ -180,14 +200,14 @@ func (l *Lab) nodes() []Node {
 	}
 	// The first gateway of every site is chosen for push faults before the
 	// second of any, so that the chosen ones are spread over the sites.
-	chosen := int(math.Round(l.PushShare * float64(l.Gateways*cell.Sites)))
+	chosen := int(math.Round(l.PushShare * float64(l.Gateways*l.Sites)))
 	if l.PushShare > 0 {
 		chosen = max(chosen, 1)
 	}
-	for s, site := range SiteNames {
+	for s, site := range l.SiteNames() {
 		for i := range l.Gateways {
 			n := l.node(cell.RoleGateway, site, fmt.Sprint(i+1))
-			n.URL, n.PushFaults = l.url(n.Name, useHTTP), i*cell.Sites+s < chosen
+			n.URL, n.PushFaults = l.url(n.Name, useHTTP), i*l.Sites+s < chosen
 			nodes = append(nodes, n)
 		}
 	}
@@ -220,7 +240,7 @@ const dataFolder = "data"
 // portKeys lists the uses for which the lab needs a port.
 func (l *Lab) portKeys() []string {
 	var keys []string
-	for _, site := range SiteNames {
+	for _, site := range l.SiteNames() {
 		keys = append(keys, portKey(proxyName(site), useControl))
 	}
 	for _, d := range l.detours() {

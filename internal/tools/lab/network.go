@@ -19,12 +19,12 @@ const controlPatience = 30 * time.Second
 // gateways. Like every network fault, it is in force when the call returns, adds
 // to the faults before it, and lasts until Heal.
 func (l *Lab) Cut(site string) error {
-	cut, err := parseSite(site)
+	cut, err := l.parseSite(site)
 	if err != nil {
 		return err
 	}
 	return l.changeFaults(func(f *wan.Faults) {
-		for other := range cell.Site(cell.Sites) {
+		for other := range cell.Site(l.Sites) {
 			f.Cut[cut][other], f.Cut[other][cut] = other != cut, other != cut
 		}
 	})
@@ -33,11 +33,11 @@ func (l *Lab) Cut(site string) error {
 // CutLink silently drops the traffic between two sites or, if oneWay, only that
 // from a to b.
 func (l *Lab) CutLink(a, b string, oneWay bool) error {
-	from, err := parseSite(a)
+	from, err := l.parseSite(a)
 	if err != nil {
 		return err
 	}
-	to, err := parseSite(b)
+	to, err := l.parseSite(b)
 	if err != nil {
 		return err
 	}
@@ -112,7 +112,7 @@ func (l *Lab) applySpec(ctx context.Context, spec *wan.Spec) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, controlPatience)
 	defer cancel()
-	return each(ctx, SiteNames[:], func(ctx context.Context, site string) error {
+	return each(ctx, l.SiteNames(), func(ctx context.Context, site string) error {
 		p := l.process(proxyName(site))
 		if !p.running() {
 			threads := proxyAccuracy(runtime.NumCPU()).Threads + 1
@@ -128,7 +128,7 @@ func proxyName(site string) string { return "wan-" + site }
 
 func (l *Lab) proxies() group {
 	var g group
-	for _, site := range SiteNames {
+	for _, site := range l.SiteNames() {
 		g = append(g, l.process(proxyName(site)))
 	}
 	return g
@@ -173,7 +173,7 @@ type detour struct {
 func (l *Lab) detours() []detour {
 	var detours []detour
 	for _, n := range l.nodes() {
-		for _, site := range SiteNames {
+		for _, site := range l.SiteNames() {
 			if n.Role.KeepsData() && n.Site != site {
 				detours = append(detours, detour{view{site: site}, n})
 			}
@@ -187,10 +187,10 @@ func (l *Lab) detours() []detour {
 
 // healthySpec describes the lab's network with no faults.
 func (l *Lab) healthySpec() *wan.Spec {
-	index := func(site string) cell.Site { return cell.Site(slices.Index(SiteNames[:], site)) }
+	index := func(site string) cell.Site { return cell.Site(slices.Index(l.SiteNames(), site)) }
 	spec := &wan.Spec{}
-	for from, a := range SiteNames {
-		for to, b := range SiteNames {
+	for from, a := range l.SiteNames() {
+		for to, b := range l.SiteNames() {
 			spec.Delay[from][to] = l.RoundTrip(a, b) / 2
 		}
 	}

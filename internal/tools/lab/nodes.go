@@ -124,13 +124,13 @@ func (l *Lab) threads(role cell.Role) int {
 	cores := runtime.GOMAXPROCS(0)
 	switch role {
 	case cell.RoleController:
-		return min(maxMemberThreads, max(1, cores/cell.Sites))
+		return min(maxMemberThreads, max(1, cores/cell.Members))
 	case cell.RoleRouter:
 		return 1 // One loop does its work.
 	case cell.RoleStore:
-		return max(minStoreThreads, cores/(cell.Sites*l.Stores))
+		return max(minStoreThreads, cores/(l.Sites*l.Stores))
 	default:
-		return max(1, cores/(cell.Sites*l.Gateways))
+		return max(1, cores/(l.Sites*l.Gateways))
 	}
 }
 

@@ -42,7 +42,7 @@ func (l *Lab) ProxyPIDs() (pids []int) {
 
 // RunProxy is the body of a site's proxy process. It returns when ctx ends.
 func (l *Lab) RunProxy(ctx context.Context, siteName string, log *slog.Logger) error {
-	site, err := parseSite(siteName)
+	site, err := l.parseSite(siteName)
 	if err != nil {
 		return err
 	}

@@ -84,8 +84,8 @@ func (l *Lab) start(ctx context.Context, options Options) error {
 	if err := l.applySpec(ctx, l.healthySpec()); err != nil {
 		return err
 	}
-	options.report("starting 5 sites, each with 1 controller member, %s and %s",
-		plural(l.Stores, "store"), plural(l.Gateways, "gateway"))
+	options.report("starting %d controller members, and %d sites that each have %s and %s",
+		cell.Members, l.Sites, plural(l.Stores, "store"), plural(l.Gateways, "gateway"))
 	started, err := l.launch(ctx, l.nodes())
 	if err != nil {
 		return err
@@ -142,6 +142,9 @@ func (l *Lab) reshape(options Options, running bool) error {
 	}
 	l.Application = options.Application
 	next := l.with(options)
+	if next.Sites != l.Sites {
+		return fmt.Errorf("%w: the lab has %d sites: make another, in another folder", ErrInvalid, l.Sites)
+	}
 	if next.Stores < l.Stores {
 		return fmt.Errorf("%w: the lab has %s in each site, and those may hold data", ErrInvalid, plural(l.Stores, "store"))
 	}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -53,6 +54,19 @@ type process struct {
 	exited chan struct{}
 	// up says that it has started, so a SIGHUP cannot end it.
 	up bool
+}
+
+// newCluster returns one with no sites yet.
+func newCluster(t *testing.T) *cluster {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs Linux's loopback addresses")
+	}
+	c := &cluster{
+		T: t, binary: labtest.Binary(t), dir: t.TempDir(), network: fmt.Sprintf("127.%d.%d.", 210+rand.N(40), rand.N(250)),
+		random: rand.New(rand.NewPCG(*seed, 0)), running: map[string]*process{}, spec: &config.Spec{DataDir: "data", NoMetrics: true},
+	}
+	labtest.Reserve(t)
+	return c
 }
 
 func keyOf(n config.Node) string { return n.Name + "@" + n.Host() }

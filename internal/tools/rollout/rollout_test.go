@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
 )
 
 var seed = flag.Uint64("seed", 1, "draws the order of the changes, their sites, and the order in which hosts get their files")
@@ -62,14 +60,7 @@ var changes = []struct {
 }
 
 func TestDrawnChangesFailNoRequest(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("needs Linux's loopback addresses")
-	}
-	c := &cluster{
-		T: t, binary: labtest.Binary(t), dir: t.TempDir(), network: fmt.Sprintf("127.%d.%d.", 210+rand.N(40), rand.N(250)),
-		random: rand.New(rand.NewPCG(*seed, 0)), running: map[string]*process{}, spec: &config.Spec{DataDir: "data", NoMetrics: true},
-	}
-	labtest.Reserve(t)
+	c := newCluster(t)
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
 		c.spec.Sites = append(c.spec.Sites, config.SiteSpec{Name: name, Controller: c.newHost(), Stores: []config.Host{c.newHost()}})
 	}

@@ -110,8 +110,8 @@ func readHosts(path string, spec *config.Spec) (loaders []string, err error) {
 			at, spec.Sites = len(spec.Sites), append(spec.Sites, config.SiteSpec{Name: fields[1]})
 		}
 		switch site := &spec.Sites[at]; {
-		case role == cell.RoleController && site.Controller.Host == "":
-			site.Controller = host
+		case role == cell.RoleController && len(site.Controllers) < cell.MaxMembersAtSite:
+			site.Controllers = append(site.Controllers, host)
 		case role == cell.RoleStore:
 			site.Stores = append(site.Stores, host)
 		case role == cell.RoleRouter:
@@ -119,7 +119,7 @@ func readHosts(path string, spec *config.Spec) (loaders []string, err error) {
 		case role == cell.RoleGateway:
 			site.Gateways = append(site.Gateways, host)
 		default:
-			return nil, wrong("in HOST SITE ROLE, the role must be controller (one a site), store, router, gateway or load")
+			return nil, wrong("in HOST SITE ROLE, the role must be controller (at most two a site), store, router, gateway or load")
 		}
 	}
 	return loaders, err

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/check"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 )
@@ -21,7 +20,8 @@ import (
 // The plan gives the accounts, and the number of gateways unless s.Shape does.
 func Follow(ctx context.Context, s Setup, plan Plan, processes int, seed uint64) (steps string, _ *check.Report, _ error) {
 	s.Users, s.Entries = plan.Users, plan.Entries
-	s.Shape.Gateways = cmp.Or(s.Shape.Gateways, (plan.Gateways+cell.Sites-1)/cell.Sites)
+	sites := len(s.Shape.SiteNames())
+	s.Shape.Gateways = cmp.Or(s.Shape.Gateways, (plan.Gateways+sites-1)/sites)
 	traffic := plan.traffic()
 	traffic.Seed, traffic.Duration = cmp.Or(seed, rand.Uint64()), traffic.Duration+time.Minute
 	var seen *report

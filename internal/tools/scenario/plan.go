@@ -86,7 +86,7 @@ func ReadPlan(path string) (p Plan, err error) {
 
 func (p Plan) validate() error {
 	_, probeErr := time.ParseDuration(cmp.Or(p.ProbeEvery, "0"))
-	short := func(row []float64) bool { return len(row) != cell.Sites }
+	short := func(row []float64) bool { return len(row) != len(p.RoundTrips) }
 	switch {
 	case p.Users < 1 || p.Entries < 1 || p.Seconds < 1 || p.Rate <= 0 || p.Steps == nil:
 		return errors.New(`a plan needs "steps", and "users", "entries", "rate" and "seconds" above zero`)
@@ -96,8 +96,8 @@ func (p Plan) validate() error {
 		return errors.New(`"steady" must be [FROM, UNTIL], in whole seconds within the run`)
 	case probeErr != nil:
 		return fmt.Errorf(`"probe_every": %w`, probeErr)
-	case p.RoundTrips != nil && (len(p.RoundTrips) != cell.Sites || slices.ContainsFunc(p.RoundTrips, short)):
-		return errors.New(`"round_trips_ms" must have five rows of five numbers`)
+	case slices.ContainsFunc(p.RoundTrips, short):
+		return errors.New(`"round_trips_ms" must have as many numbers in each row as it has rows`)
 	}
 	for i, s := range p.Steps {
 		if err := s.validate(p.Seconds, p.Steps[:i]); err != nil {
@@ -141,6 +141,9 @@ func (s Step) targets(nodes []Node) []Node {
 
 // fits refuses a step that would touch no node, or that names an unknown site.
 func (p Plan) fits(nodes []Node) error {
+	if sites := len(sitesOf(nodes)); p.RoundTrips != nil && len(p.RoundTrips) != sites {
+		return fmt.Errorf(`"round_trips_ms" has %d rows, and there are %d sites`, len(p.RoundTrips), sites)
+	}
 	for i, s := range p.Steps {
 		if (actions[s.Do] != nil || s.Do == "cut") && len(s.targets(nodes)) == 0 {
 			return fmt.Errorf(`step %d needs an "on" that matches the whole name of a node, such as %s`, i+1, nodes[0].Name)

@@ -129,8 +129,8 @@ func TestAWrongTrialIsRefusedAndWritesNothing(t *testing.T) {
 		{`"balance": true`, `"probe_hosts": 2`, "fewer than the load hosts"},
 		{`"do": "cut"`, `"do": "block-push"`, "only a lab"},
 		{"a store", "a shop", "HOST SITE ROLE"},
-		{"a store", "a controller", "HOST SITE ROLE"},
-		{"a store", "f store", "sites"},
+		{"a gateway", "a controller", "5 controllers in all"},
+		{"a store", "f store", `site "a" has no stores`},
 	} {
 		dir := t.TempDir()
 		hosts := write(t, filepath.Join(dir, "hosts"), strings.Replace(list, c.old, c.new, 1))

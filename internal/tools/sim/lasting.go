@@ -165,11 +165,11 @@ func (w *world) startCalm(cells, storesPerSite int, delayScale time.Duration) {
 	w.await("the first boot", w.allServing)
 }
 
-// elect leaves only one site's members with a quorum, until one of them leads.
+// elect leaves only a site's first member with a quorum, until it leads.
 func (w *world) elect(site cell.Site) {
-	others := w.nodesWhere(func(n *node) bool { return n.ID.Role() == cell.RoleController && n.Site != site })
+	others := w.nodesWhere(func(n *node) bool { return n.ID.Role() == cell.RoleController && n.ID != cell.Member(site) })
 	mend := setPath(w.links(others, others, outward), path{deadLanes: [msg.Lanes]bool{msg.LaneMain: true}})
-	w.await("the chosen leader", func() bool { return w.allServing() && w.leader().Site == site })
+	w.await("the chosen leader", func() bool { return w.allServing() && w.leader().ID == cell.Member(site) })
 	mend()
 }
 

@@ -84,9 +84,9 @@ type site struct {
 	all stream
 	// lastAwake is all.last on the awake clock.
 	lastAwake time.Duration
-	// streams is how many of its streams were running when it was last heard.
-	streams int
-	dead    bool
+	// Of its processes, so many had their streams running when it was last heard.
+	processes, streams int
+	dead               bool
 	// unheard has the sites from which its members hear nothing.
 	unheard cell.SiteSet
 }
@@ -130,6 +130,12 @@ func (d *Detector) SetTopology(t *cell.Topology) {
 		if d.members[i].site != n.Site {
 			d.members[i] = member{site: n.Site}
 		}
+	}
+	for id := range d.sites {
+		d.sites[id].processes = 0
+	}
+	for _, n := range t.Nodes {
+		d.sites[n.Site].processes++
 	}
 	known := d.byID
 	d.stores, d.byID = nil, make(map[cell.NodeID]*store)
@@ -236,8 +242,9 @@ func (d *Detector) patience(s *stream, least, most time.Duration) time.Duration 
 // Patience returns the silence after which this member would suspect a site.
 func (d *Detector) Patience(id cell.Site) time.Duration {
 	s := &d.sites[id]
-	if s.streams < 2 {
-		// A site that is down to one process is no more than a lone store.
+	if s.streams < min(2, s.processes) {
+		// A site that is down to one process is no more than a lone store. If it never
+		// had more, a pause cannot be told from the site's loss, which must not wait.
 		return d.patience(&s.all, minStorePatience, maxStorePatience)
 	}
 	return d.patience(&s.all, minSitePatience, maxSitePatience)

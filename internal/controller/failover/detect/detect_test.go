@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/detect"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -32,6 +33,7 @@ var cases = []struct {
 	{"loss, stalls and twice the delay", conditions{storesPerSite: 1, delayScale: 2, loss: 0.02, jitter: 20 * ms, stall: 150 * ms, stallEvery: time.Second}, 900 * ms},
 	{"loss and stalls with four stores a site", conditions{storesPerSite: 4, delayScale: 1, loss: 0.02, jitter: 20 * ms, stall: 150 * ms, stallEvery: time.Second}, 700 * ms},
 	{"loss and throttled hosts with eight stores a site", conditions{storesPerSite: 8, delayScale: 1, loss: 0.02, jitter: 20 * ms, stall: 300 * ms, stallEvery: 2 * time.Second}, 700 * ms},
+	{"loss and stalls with two sites of one process", conditions{moreSites: 2, storesPerSite: 1, delayScale: 1, loss: 0.02, jitter: 20 * ms, stall: 150 * ms, stallEvery: time.Second}, 700 * ms},
 	{"laptop", conditions{storesPerSite: 1, delayScale: 1, jitter: 5 * ms, stall: 120 * ms, stallEvery: 500 * ms, freeze: time.Second}, 1500 * ms},
 }
 
@@ -42,10 +44,10 @@ func TestNoFalseVerdict(t *testing.T) {
 			t.Parallel()
 			n := newNetwork(c.conditions, *seed)
 			verdicts := 0
-			var wrong [cell.Sites]bool
+			var wrong [celltest.Sites]bool
 			n.onTick = func(member cell.Site) {
 				was := wrong
-				if wrong[member] = n.deadAt(member) != nil; wrong[member] && was == [cell.Sites]bool{} {
+				if wrong[member] = n.deadAt(member) != nil; wrong[member] && was == [celltest.Sites]bool{} {
 					verdicts++
 				}
 			}
@@ -66,7 +68,7 @@ func TestCutSiteIsDead(t *testing.T) {
 			n := newNetwork(c.conditions, 2)
 			var took []time.Duration
 			for i := range 20 {
-				lost, judge := cell.Site(i%cell.Sites), cell.Site((i+1+i/cell.Sites)%cell.Sites)
+				lost, judge := cell.Site(i%celltest.Sites), cell.Site((i+1+i/celltest.Sites)%celltest.Sites)
 				n.run(10 * time.Second)
 				if dead := n.deadAt(judge); dead != nil {
 					t.Fatalf("stores %v are dead with no fault", dead)
@@ -105,7 +107,7 @@ func TestTwoSitesDieTogether(t *testing.T) {
 func TestLoneStoreGetsLonger(t *testing.T) {
 	n := newNetwork(calm, 4)
 	n.run(time.Second)
-	store := n.processes[cell.Sites]
+	store := n.processes[celltest.Sites]
 	store.stalledUntil = n.now + 500*ms
 	if n.until(time.Minute, func() bool { return n.deadAt(1) != nil }) < time.Minute {
 		t.Fatal("a pause of 500 ms was taken for death")
@@ -124,7 +126,7 @@ func TestLastProcessOfASiteIsALoneStore(t *testing.T) {
 	n.run(time.Second)
 	n.processes[0].stopped = true
 	n.run(time.Second)
-	n.processes[cell.Sites].stalledUntil = n.now + 500*ms
+	n.processes[celltest.Sites].stalledUntil = n.now + 500*ms
 	if n.until(2*time.Second, func() bool { return n.deadAt(1) != nil }) < 2*time.Second {
 		t.Error("a pause of 500 ms was taken for death")
 	}

@@ -8,16 +8,15 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover/detect"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
+	"github.com/ferrowise/cellgate/internal/tools/geography"
 )
 
 const ms = time.Millisecond
 
-var roundTrips = [cell.Sites][cell.Sites]time.Duration{
-	{0, 30, 50, 70, 90}, {30, 0, 40, 60, 80}, {50, 40, 0, 30, 60}, {70, 60, 30, 0, 40}, {90, 80, 60, 40, 0},
-}
-
 // conditions describes a cluster's network and machines.
 type conditions struct {
+	// moreSites have no member.
+	moreSites     int
 	storesPerSite int
 	delayScale    time.Duration
 	loss          float64
@@ -37,9 +36,9 @@ type network struct {
 	now       time.Duration
 	queue     events
 	processes []*process
-	detectors [cell.Sites]*detect.Detector
+	detectors [celltest.Sites]*detect.Detector
 	// cut[a][b] drops what a sends to b.
-	cut [cell.Sites][cell.Sites]bool
+	cut [cell.MaxSites][cell.MaxSites]bool
 	// blockedUntil is the end of a stall of the network itself.
 	blockedUntil time.Duration
 	// suspicions counts each time that one member began to suspect a site.
@@ -53,7 +52,7 @@ type process struct {
 	stopped      bool
 	stalledUntil time.Duration
 	// arrives is when its latest packet to each member does.
-	arrives [cell.Sites]time.Duration
+	arrives [celltest.Sites]time.Duration
 	// gathered has the stores whose beats an aggregator is about to pass on.
 	gathered []cell.NodeID
 }
@@ -77,7 +76,7 @@ func (q *events) Pop() any {
 
 func newNetwork(c conditions, seed uint64) *network {
 	n := &network{conditions: c, rand: rand.New(rand.NewPCG(seed, 0)), onTick: func(cell.Site) {}}
-	t := celltest.Topology(cell.Sites, c.storesPerSite)
+	t := celltest.Topology(celltest.Sites+c.moreSites, c.storesPerSite)
 	for _, node := range t.Nodes {
 		p := &process{Node: node}
 		n.processes = append(n.processes, p)
@@ -144,7 +143,7 @@ func (n *network) startStore(p *process, t *cell.Topology) {
 		aggregators := t.Aggregators(p.Site)
 		n.every(p, 200*ms, func() {
 			for i := range 2 {
-				to := n.processes[cell.Sites+int(aggregators[(int(p.ID)+i)%len(aggregators)]-cell.FirstStore)]
+				to := n.processes[celltest.Sites+int(aggregators[(int(p.ID)+i)%len(aggregators)]-cell.FirstStore)]
 				n.as(to, n.now+ms, func() { to.gathered = append(to.gathered, p.ID) })
 			}
 		})
@@ -180,11 +179,11 @@ func (n *network) startMember(p *process) {
 }
 
 func (n *network) broadcast(from *process, deliver func(to cell.Site)) {
-	for to := range cell.Site(cell.Sites) {
+	for to := range cell.Site(celltest.Sites) {
 		if from.ID == cell.Member(to) || n.cut[from.Site][to] {
 			continue
 		}
-		roundTrip := roundTrips[from.Site][to] * ms * n.delayScale
+		roundTrip := geography.RoundTrip(from.Site, to) * n.delayScale
 		at := n.now + roundTrip/2 + n.upTo(n.jitter)
 		if n.now < n.blockedUntil && to != from.Site {
 			at += n.blockedUntil - n.now + n.upTo(30*ms)
@@ -219,7 +218,7 @@ func (n *network) until(limit time.Duration, done func() bool) time.Duration {
 }
 
 func (n *network) cutSite(site cell.Site, cut bool) {
-	for other := range cell.Site(cell.Sites) {
+	for other := range cell.Site(cell.MaxSites) {
 		if other != site {
 			n.cut[site][other], n.cut[other][site] = cut, cut
 		}
@@ -228,7 +227,7 @@ func (n *network) cutSite(site cell.Site, cut bool) {
 
 // deadAt lists the stores that a member takes for dead.
 func (n *network) deadAt(member cell.Site) (dead []cell.NodeID) {
-	for _, p := range n.processes[cell.Sites:] {
+	for _, p := range n.processes[celltest.Sites:] {
 		if n.detectors[member].StoreDead(p.ID) {
 			dead = append(dead, p.ID)
 		}

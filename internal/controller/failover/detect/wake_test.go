@@ -6,16 +6,17 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 )
 
 // pauseMembers stops every member for a time, and runs until they wake. The stores close their connections
 // meanwhile. What they sent before that is read on waking, and their next beats come a redial later.
 func (n *network) pauseMembers(pause, redial time.Duration) {
-	for _, member := range n.processes[:cell.Sites] {
+	for _, member := range n.processes[:celltest.Sites] {
 		member.stalledUntil = n.now + pause
 	}
 	n.run(2 * time.Second)
-	for _, store := range n.processes[cell.Sites:] {
+	for _, store := range n.processes[celltest.Sites:] {
 		store.stalledUntil = n.now - 2*time.Second + pause + redial
 	}
 	n.run(pause - 2*time.Second)
@@ -28,7 +29,7 @@ func TestMembersThatWakeWaitForStoresToConnect(t *testing.T) {
 	if took := n.until(5*time.Second, func() bool { return n.deadAt(1) != nil }); took < 5*time.Second {
 		t.Fatalf("%v after the members woke, the live stores %v are dead", took, n.deadAt(1))
 	}
-	n.processes[cell.Sites].stopped = true
+	n.processes[celltest.Sites].stopped = true
 	if took := n.until(time.Minute, func() bool { return n.deadAt(1) != nil }); took > 1500*ms {
 		t.Errorf("once the stores were back, a verdict took %v", took)
 	}
@@ -36,7 +37,7 @@ func TestMembersThatWakeWaitForStoresToConnect(t *testing.T) {
 
 func TestMembersThatWakeStillFindTheDead(t *testing.T) {
 	n := newNetwork(calm, 8)
-	before, meanwhile := n.processes[cell.Sites], n.processes[cell.Sites+1]
+	before, meanwhile := n.processes[celltest.Sites], n.processes[celltest.Sites+1]
 	n.run(time.Second)
 	before.stopped = true
 	n.run(2 * time.Second)
@@ -52,7 +53,7 @@ func TestMembersThatWakeStillFindTheDead(t *testing.T) {
 
 // cutThree leaves no member a majority for a time, by cutting off the last three sites.
 func (n *network) cutThree(d time.Duration) {
-	for site := cell.Site(2); site < cell.Sites; site++ {
+	for site := cell.Site(2); site < celltest.Sites; site++ {
 		n.cutSite(site, true)
 	}
 	n.run(d)
@@ -63,7 +64,7 @@ func TestASiteThatConnectsLateAfterACutWithNoQuorumIsNotDead(t *testing.T) {
 	n := newNetwork(calm, 9)
 	n.run(time.Second)
 	n.cutThree(20 * time.Second)
-	n.cut = [cell.Sites][cell.Sites]bool{}
+	n.cut = [cell.MaxSites][cell.MaxSites]bool{}
 	n.cutSite(4, true)
 	n.at(n.now+2500*ms, func() { n.cutSite(4, false) })
 	if took := n.until(5*time.Second, func() bool { return n.deadAt(1) != nil }); took < 5*time.Second {
@@ -79,7 +80,7 @@ func TestASiteThatStaysCutAfterTheQuorumReturnsIsDead(t *testing.T) {
 	n := newNetwork(calm, 10)
 	n.run(time.Second)
 	n.cutThree(20 * time.Second)
-	n.cut = [cell.Sites][cell.Sites]bool{}
+	n.cut = [cell.MaxSites][cell.MaxSites]bool{}
 	n.cutSite(4, true)
 	if took := n.until(time.Minute, func() bool { return n.detectors[1].SiteDead(4) }); took > 3300*ms {
 		t.Errorf("the verdict took %v", took)

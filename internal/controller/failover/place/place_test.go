@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 )
 
 const fiveSites cell.SiteSet = 1<<5 - 1
@@ -52,7 +53,7 @@ func checkStores(t *testing.T, stores []cell.Node, table *Table) {
 			t.Fatalf("cell %d is not at three sites: %v", id, p)
 		}
 	}
-	for site := range cell.Site(cell.Sites) {
+	for site := range cell.Site(celltest.Sites) {
 		for role := range roles {
 			counts := map[cell.NodeID]int{}
 			for _, n := range stores {

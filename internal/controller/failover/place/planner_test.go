@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 )
 
 // fleet is a problem, with arithmetic of its own by which to judge the answers.
@@ -82,7 +83,7 @@ func (f *fleet) worst(lost int) float64 {
 }
 
 func (f *fleet) worstLoss() (most float64) {
-	for site := range cell.Sites {
+	for site := range celltest.Sites {
 		most = max(most, f.worst(site))
 	}
 	return most

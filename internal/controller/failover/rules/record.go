@@ -1,8 +1,8 @@
 // Package rules has what the controller's safety rests on: which record may follow which, whose log may
 // be taken as the truth, what a force may keep, and when members that may have lost records can go on.
-// The one rule that is elsewhere is the compare-and-set in meta.State.Apply.
+// They build on the compare-and-set in meta.State.Apply, and on what facts.Moment calls fresh, behind or rivalled.
 //
-// No rule is made unsafe by bad timing, or by a wrong guess at a store's health. Other packages choose
+// They import no verdict on a store but whether it is up. Other packages choose
 // among the moves that these rules allow. Names in brackets are those of the model in spec/.
 package rules
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -31,7 +32,7 @@ func TestALeapWaitsForAPlanThatMayNotHaveBeenGivenUp(t *testing.T) {
 		apply(t, m.State, meta.Command{}, meta.CauseRecovered, planned)
 		apply(t, m.State, meta.Command{}, meta.CauseNoProgress, c.last)
 		m.State.Doubt()
-		for site := range cell.Sites - 1 {
+		for site := range celltest.Sites - 1 {
 			report := msg.Report{Epoch: planned.Epoch, Last: promotion.Marker, Halted: true}
 			m.HearBeat(0, proc(site).Store, &msg.Beat{Boot: 1, Seq: 1, Whole: true, Reserved: msg.Reservation{Epoch: 2 * msg.LeapSpan}, Reports: []msg.Report{report}})
 		}

@@ -88,7 +88,7 @@ func (p *Proxy) Apply(spec Spec) error {
 		if route.From != p.site || p.listeners[route] != nil {
 			continue
 		}
-		if route.To >= cell.Sites || !route.Target.Addr().Is4() {
+		if route.To >= cell.MaxSites || !route.Target.Addr().Is4() {
 			return fmt.Errorf("the route from %s must lead to an IPv4 address in one of the sites", route.Listen)
 		}
 		listener, err := net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(route.Listen))

@@ -12,7 +12,7 @@ import (
 const maxQueueTime = time.Second
 
 // queues has the queue of each direction between two sites. A proxy's loops share them.
-type queues [cell.Sites][cell.Sites]queue
+type queues [cell.MaxSites][cell.MaxSites]queue
 
 // queue is the buffer in front of a thin link.
 type queue struct {

@@ -21,8 +21,8 @@ import (
 type Spec struct {
 	Routes []Route `json:"routes"`
 	// Delay is the one-way delay from the first site to the second.
-	Delay  [cell.Sites][cell.Sites]time.Duration `json:"delay"`
-	Faults Faults                                `json:"faults"`
+	Delay  [cell.MaxSites][cell.MaxSites]time.Duration `json:"delay"`
+	Faults Faults                                      `json:"faults"`
 }
 
 // Route is one listener: the way from a site to one node.
@@ -38,9 +38,9 @@ type Route struct {
 // Faults is what is wrong with the network. The zero Faults is a healthy one.
 type Faults struct {
 	// Cut silences the direction from the first site to the second.
-	Cut [cell.Sites][cell.Sites]bool `json:"cut"`
+	Cut [cell.MaxSites][cell.MaxSites]bool `json:"cut"`
 	// Limits restricts the direction from the first site to the second.
-	Limits [cell.Sites][cell.Sites]Limits `json:"limits"`
+	Limits [cell.MaxSites][cell.MaxSites]Limits `json:"limits"`
 	// Loss is the share of packets lost between sites, each way.
 	Loss float64 `json:"loss"`
 	// Jitter is the most that is added at random to a round trip between sites.

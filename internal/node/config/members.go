@@ -1,0 +1,64 @@
+package config
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// The controller has five members on any number of sites. Each keeps its name and id for the life of
+// the cluster, so Raft's membership never changes. Only its site and its host can.
+
+// memberSpec is a member in a file of sites.
+type memberSpec struct {
+	Host
+	place place
+}
+
+// members lists those of the site at p.
+func (s SiteSpec) members(p place) (members []memberSpec) {
+	if s.Controller != (Host{}) {
+		members = append(members, memberSpec{s.Controller, p.at("controller")})
+	}
+	for i, h := range s.Controllers {
+		members = append(members, memberSpec{h, p.at("controllers", i)})
+	}
+	return members
+}
+
+func (v *checker) siteCount(sites int) {
+	v.require(sites >= cell.MinSites && sites <= cell.MaxSites, at("sites"), "there must be %d to %d sites, not %d", cell.MinSites, cell.MaxSites, sites)
+}
+
+func (v *checker) membersAtSite(p place, site string, members int) {
+	v.require(members <= cell.MaxMembersAtSite, p, "site %q has %d controllers, and the most is %d, or its loss would stop the controller", site, members, cell.MaxMembersAtSite)
+}
+
+func (v *checker) memberCount(members, sites int) {
+	advice := "give five of the sites a `controller` each"
+	if sites < cell.Members {
+		advice = fmt.Sprintf("give %d of the sites `controllers: [HOST, HOST]`, and each other a `controller`", cell.Members-sites)
+	}
+	v.require(members == cell.Members, at("sites"), "there must be %d controllers in all, not %d: %s", cell.Members, members, advice)
+}
+
+// sameMachine reports whether a node is still where it was.
+func sameMachine(was, is Node) bool { return was.Host() == is.Host() && was.SiteName == is.SiteName }
+
+// checkOneMemberMoves refuses new machines for two members. The old two may only be cut off. With one more
+// member that lacks the new file they would be a quorum, while the new two founded a history with the rest.
+// One alone is safe: it takes part only once three others have answered it, which leaves the old machine one.
+func (c *Cluster) checkOneMemberMoves(old *Cluster) error {
+	var moved []string
+	for _, was := range old.Members() {
+		if is, _ := c.Node(was.ID); !sameMachine(was, is) {
+			moved = append(moved, was.Name)
+		}
+	}
+	if len(moved) > 1 {
+		return fmt.Errorf("this moves the members %s at once, and their old machines could then form a second controller: "+
+			"move one in each run, and wait until `status` hears it before the next", strings.Join(moved, " and "))
+	}
+	return nil
+}
