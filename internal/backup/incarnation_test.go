@@ -4,12 +4,15 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -25,20 +28,12 @@ func TestNoFolderFromBeforeARestoreCountsAfterIt(t *testing.T) {
 	c.depositToMany()
 	c.depositToMany()
 
-	var all []string
-	for _, n := range must(c.Info()).Nodes {
-		if n.Role.KeepsData() {
-			all = append(all, n.Name)
-		}
-	}
-	except := func(names ...string) []string {
-		return slices.DeleteFunc(slices.Clone(all), func(name string) bool { return slices.Contains(names, name) })
-	}
+	all := c.keepersExcept()
 	first, second, third, sleepers := t.TempDir(), t.TempDir(), t.TempDir(), []string{"controller-e", "store-e1"}
 	for _, name := range sleepers {
 		must(0, c.Pause(name))
 	}
-	c.swapFolders(except(sleepers...), first, "")
+	c.swapFolders(c.keepersExcept(sleepers...), first, "")
 	c.restoreInPlace(url)
 	for _, name := range sleepers {
 		must(0, c.Resume(name))
@@ -60,7 +55,7 @@ func TestNoFolderFromBeforeARestoreCountsAfterIt(t *testing.T) {
 	}
 
 	// One witness is enough, even once it is down. So are the gateways alone.
-	most := except("store-b1")
+	most := c.keepersExcept("store-b1")
 	c.swapFolders(most, third, first)
 	c.awaitFinding("superseded", "store-b1")
 	must(0, c.Kill("store-b1"))
@@ -79,12 +74,7 @@ func TestNoFolderFromBeforeARestoreCountsAfterIt(t *testing.T) {
 func TestAClusterThatWasNotEmptiedAtOnceIsNotFoundedAnew(t *testing.T) {
 	long.Test(t)
 	c := newCluster(t, lab.Options{Stores: 1, DelayScale: lab.NoDelay})
-	var others []string
-	for _, n := range must(c.Info()).Nodes {
-		if n.Role.KeepsData() && n.Name != "store-e1" {
-			others = append(others, n.Name)
-		}
-	}
+	others := c.keepersExcept("store-e1")
 	c.swapFolders(others, t.TempDir(), "")
 	c.awaitFinding("records_lost", "")
 	c.swapFolders([]string{"store-a1", "store-b1", "store-c1", "store-d1", "store-e1"}, t.TempDir(), "")
@@ -93,6 +83,42 @@ func TestAClusterThatWasNotEmptiedAtOnceIsNotFoundedAnew(t *testing.T) {
 	c.awaitFinding("not_emptied", "")
 	c.swapFolders(append(others, "store-e1"), t.TempDir(), "")
 	await(t, "the new cluster", func() bool { _, err := c.try("status", "--check"); return err == nil })
+}
+
+func TestAFolderFromBeforeAnEarlierReleasesRestoreIsShutOut(t *testing.T) {
+	long.Test(t)
+	if knownbug.Shows(t, `the old folder takes part`) {
+		return
+	}
+	c, old, present := newCluster(t, lab.Options{Stores: 1, DelayScale: lab.NoDelay}), t.TempDir(), t.TempDir()
+	c.swapFolders(c.keepersExcept(), old, "")
+	await(t, "the new cluster", func() bool { _, err := c.try("status", "--check"); return err == nil })
+	c.swapFolders(c.keepersExcept(), present, "")
+	stamped := regexp.MustCompile(`"format":2(.*),"incarnation".*`)
+	for _, place := range []string{old, present} {
+		for _, path := range must(filepath.Glob(filepath.Join(place, "*", node.StampFile))) {
+			must(0, os.WriteFile(path, stamped.ReplaceAll(must(os.ReadFile(path)), []byte(`"format":1$1}`)), 0o600))
+		}
+	}
+	c.swapFolders([]string{"store-c1"}, t.TempDir(), old)
+	c.swapFolders(c.keepersExcept("store-c1"), t.TempDir(), present)
+	await(t, "the old folder to be named", func() bool {
+		s, err := c.Status(t.Context())
+		if err == nil && s.FromLeader() && slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return n.Name == "store-c1" && n.Reporting > 0 }) {
+			t.Fatal("the old folder takes part")
+		}
+		return err == nil && slices.Equal(s.Incarnation.Earlier, []string{"store-c1"})
+	})
+}
+
+// keepersExcept names the members and stores, but for some.
+func (c *cluster) keepersExcept(some ...string) (names []string) {
+	for _, n := range must(c.Info()).Nodes {
+		if n.Role.KeepsData() && !slices.Contains(some, n.Name) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
 }
 
 // swapFolders stops some nodes, moves their data folders to one place, and starts them on those from another, or on empty ones.

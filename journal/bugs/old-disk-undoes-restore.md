@@ -37,11 +37,15 @@ Gateways never go back, and have no say over others.
 No answer is wrong in either case: the model is also searched with ids out of order.
 
 **What nothing covers.** If every node that knew of the restore is out of reach, restarted or on an old folder, the old cluster serves: it is then as if there had been no restore.
-And two folders that earlier releases founded have no id to differ by. Refusing every such folder once all nodes had been upgraded would cover that, but also refuse the backups of members' folders, and a store's disk from the day before the upgrade.
 
 The rule by which [a gateway's routes give way to an older table](restore-in-place.md) stays, for folders that all go back within one incarnation.
 
 **Cost.** A few atomic loads for each message sent, a read lock for each batch at a gateway, and one sync for each node's life. None of it was timed.
 
-**Tests.** `spec/founding` (51,810 states, and a violation without each of five rules), the simulator's `TestIncarnations`, and `TestNoFolderFromBeforeARestoreCountsAfterIt` on real processes.
+**Tests.** `spec/founding` (51,810 states, and a violation without each of five rules), 600 seeds of the simulator's `TestIncarnations`, and `TestNoFolderFromBeforeARestoreCountsAfterIt` on real processes.
 The first model let a node take an id and records in one step, which made two of the rules look needless.
+
+## Still open
+
+Two folders that earlier releases founded have no id to differ by, so a restore that one of those made is not covered. Nothing else in them will do: two restores of one cut have the same origin, and a sound store may lack it.
+Refusing every such folder once all nodes had been upgraded would cover the time after that. It would also refuse the backups of members' folders, and a store's disk from the day before the upgrade.
