@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"maps"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -83,4 +84,17 @@ func TestDefaultCurrencyIsNamedOnce(t *testing.T) {
 	first.do(nameCurrency("KES"), OK)
 	first.deliver(b)
 	equal(t, b.account(bob).Currency, "KES")
+}
+
+func TestTooManyCurrenciesAreAuditedTogether(t *testing.T) {
+	h := newHome(t, 1)
+	for i, opened := 100, 0; opened <= maxListedCurrencies; i++ {
+		if id := strconv.Itoa(i); cellgate.CellOf(id) == h.id {
+			opened += h.start(Command{Op: OpImport, Accounts: []Opening{{id, 1, id}}}).Imported.Opened
+		}
+	}
+	h.commit()
+	books := balanced(h)
+	equal(t, books.Currencies, nil)
+	equal(t, books.Balances, MoneyOf(maxListedCurrencies+1))
 }

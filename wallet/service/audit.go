@@ -42,7 +42,7 @@ func reconcile(summaries []cellgate.Summary) cellgate.Books {
 	if held, owed := b.Balances.Add(b.InFlight), b.In.Sub(b.Out); exact && held != owed {
 		b.Problems = append(b.Problems, fmt.Sprintf("accounts and transfers hold %v, but what was paid in and not out is %v", held, owed))
 	}
-	return cellgate.Books{Problems: b.Problems, Exact: exact, Reread: b.Behind, Figures: b, Text: func(exact bool) []string { return describe(b, cells, exact) }}
+	return cellgate.Books{Problems: b.Problems, Exact: exact && b.Currencies != nil, Reread: b.Behind, Figures: b, Text: func(exact bool) []string { return describe(b, cells, exact) }}
 }
 
 func describe(b wallet.Books, cells []wallet.Totals, exact bool) []string {
@@ -51,14 +51,14 @@ func describe(b wallet.Books, cells []wallet.Totals, exact bool) []string {
 		return []string{accounts,
 			fmt.Sprintf("Money\t%v in the accounts of cell %d; its transfers with other cells were not checked", b.Balances, cells[0].Cell)}
 	}
+	if b.Currencies == nil {
+		return []string{accounts, fmt.Sprintf("Money\tNOT EXACT: %v in all currencies together; a cell has too many to check one by one", b.Balances)}
+	}
 	if !exact {
 		return []string{accounts,
 			fmt.Sprintf("Money\tNOT EXACT: %v in the accounts of %d cells; transfers between %d pairs of cells were only bounded", b.Balances, len(cells), b.Skewed)}
 	}
 	lines := []string{accounts}
-	if b.Currencies == nil {
-		lines = append(lines, "Currencies\tNOT CHECKED one by one: a cell has too many")
-	}
 	if len(b.Currencies) == 0 {
 		return append(lines, describeBook("", &b.Book)...)
 	}

@@ -24,6 +24,10 @@ func TestTransfersSeenAtTwoMomentsAreNotCalledExact(t *testing.T) {
 	if b := reconcile(summaries); !b.Exact || len(b.Problems) > 0 {
 		t.Errorf("empty books are not exact: %+v", b)
 	}
+	set(wallet.Totals{Cell: 1, TooManyCurrencies: true})
+	if reconcile(summaries).Exact {
+		t.Error("books whose currencies were not checked are exact")
+	}
 	credit := wallet.Tally{Count: 1, Sum: wallet.MoneyOf(5)}
 	set(wallet.Totals{Cell: 1, Received: map[cellgate.Cell]*wallet.Inflow{0: {Credited: credit, Last: outbox.ID{Epoch: 1, Position: 9}}}})
 	if b := reconcile(summaries); b.Exact || b.Figures.(wallet.Books).Skewed != 1 {
