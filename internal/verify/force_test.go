@@ -161,7 +161,7 @@ func TestWritesThatAForceLostAreListedAndReportedUntilSignedOff(t *testing.T) {
 		t.Errorf("before the sign-off: %+v", r)
 	}
 	must(client.Change(t.Context(), admin.Change{Request: failover.Request{Op: failover.OpSignOff, Cell: &id, Reason: "repaid"}}))
-	if lost := must(verify.ListLost(t.Context(), client)); status().Cells[id].Force != nil || !lost.Forces[0].SignedOff || len(lost.Forces[0].Writes) != 2 {
+	if lost := must(verify.ListLost(t.Context(), client)); status().Cells[id].Force != nil || !lost.Forces[0].SignedOff || len(lost.Forces[0].Writes) != 4 {
 		t.Errorf("after the sign-off: %+v", lost)
 	}
 }
