@@ -17,7 +17,7 @@ type outboxSender struct {
 	epoch   cell.Epoch
 	retryAt time.Duration
 	// tries counts the batches in a row that got no acknowledgement.
-	tries uint8
+	tries int
 	// via is the store that passed the last batch on. It is used until
 	// viaUntil if that batch got through.
 	via      cell.NodeID

@@ -38,7 +38,7 @@ func TestNoServerImportsTheWallet(t *testing.T) {
 }
 
 func TestApplicationsHaveNoSpecialAccess(t *testing.T) {
-	for _, dir := range []string{"wallet", "appkit"} {
+	for _, dir := range []string{"wallet", "appkit", "outbox"} {
 		sources(t, dir, func(name string, file *ast.File) {
 			// The importer is an operator's tool, and reads the cluster's configuration.
 			if strings.HasPrefix(name, "wallet/importer/") {

@@ -278,9 +278,9 @@ func (m watchedMachine) Execute(tx kv.Tx, at replica.Stamp, tagged []byte) ([]by
 	return result, err
 }
 
-func (m watchedMachine) Query(state kv.Reader, tagged []byte) ([]byte, error) {
+func (m watchedMachine) QueryAt(state kv.Reader, age time.Duration, tagged []byte) ([]byte, error) {
 	a, body := m.at.history.untag(tagged)
-	result, err := m.Machine.Query(state, body)
+	result, err := m.Machine.QueryAt(state, age, body)
 	if err == nil {
 		m.at.history.read(m.at, a)
 	}
