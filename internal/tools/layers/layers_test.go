@@ -54,7 +54,7 @@ func readLayers(t *testing.T) map[string]layer {
 	table, _, _ = strings.Cut(table, "\n\n")
 	layers := map[string]layer{}
 	for depth, row := range regexp.MustCompile(`(?m)^\| ([a-z ]+) \|(.*)\|$`).FindAllStringSubmatch(table, -1) {
-		for _, name := range regexp.MustCompile("`([a-z/]+)`").FindAllStringSubmatch(row[2], -1) {
+		for _, name := range regexp.MustCompile("`([a-z0-9/]+)`").FindAllStringSubmatch(row[2], -1) {
 			layers[name[1]] = layer{row[1], depth}
 		}
 	}
