@@ -5,15 +5,14 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/tools/commerce"
 	"github.com/ferrowise/cellgate/internal/tools/commerce/judge"
 )
 
-// soundTrade is a market that ran without faults, and passed.
-func soundTrade(tb testing.TB) (sound *trade) {
-	tb.Helper()
+var runWithoutFaults = sync.OnceValues(func() (sound *trade, _ *Violation) {
 	const seed = WithMarkets + 1
 	result := run(seed, Trace{}, func(w *world) {
 		w.scenario = w.drawScenario(seed)
@@ -26,8 +25,15 @@ func soundTrade(tb testing.TB) (sound *trade) {
 		w.judgeMarket()
 		sound = &w.trade
 	})
-	if result.Violation != nil {
-		tb.Fatal(result.Violation)
+	return sound, result.Violation
+})
+
+// soundTrade is a market that ran without faults, and passed.
+func soundTrade(tb testing.TB) *trade {
+	tb.Helper()
+	sound, violation := runWithoutFaults()
+	if violation != nil {
+		tb.Fatal(violation)
 	}
 	return sound
 }

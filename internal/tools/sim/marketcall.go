@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/tools/commerce"
 	"github.com/ferrowise/cellgate/internal/tools/commerce/judge"
+	"github.com/ferrowise/cellgate/wallet"
 	"github.com/ferrowise/cellgate/wallet/service"
 )
 
@@ -38,9 +39,20 @@ func (t *trade) send(g *gatewayHost, r commerce.Request, done func(commerce.Call
 	endpoints := service.App.Endpoints
 	c.endpoint = endpoints[slices.IndexFunc(endpoints, func(e cellgate.Endpoint) bool { return e.Method == m.Method && e.Path == m.Pattern })]
 	c.command = c.endpoint.Parse(httpRequest{w, &r, m})
+	if r.Op == commerce.Open {
+		c.command.Body = w.withSeededNonce(c.command.Body)
+	}
 	t.calls = append(t.calls, c)
 	kind := c.endpoint.Kind
 	c.submit(route.Request{Write: kind != cellgate.Read, Keyed: kind == cellgate.KeyedWrite, Body: c.command.Body})
+}
+
+// withSeededNonce replaces the nonce that the endpoint drew, whose length would change the run.
+func (w *world) withSeededNonce(open []byte) []byte {
+	var c wallet.Command
+	w.books.must(c.Decode(open))
+	c.Key = strconv.FormatUint(w.rand.Uint64(), 36)
+	return c.Encode(nil)
 }
 
 func (c *marketCall) submit(r route.Request) {

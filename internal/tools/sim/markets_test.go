@@ -1,9 +1,17 @@
 package sim_test
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/tools/sim"
 )
 
 func TestMarkets(t *testing.T) { runSeeds(t, sim.WithMarkets+*first, *seeds/3) }
+
+func TestAMarketsSeedRepeats(t *testing.T) {
+	a, b := sim.Run(sim.WithMarkets+1, sim.Trace{}), sim.Run(sim.WithMarkets+1, sim.Trace{})
+	if a.Digest != b.Digest || !maps.Equal(a.Counts, b.Counts) {
+		t.Error("one seed gives different runs")
+	}
+}
