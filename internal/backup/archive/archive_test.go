@@ -19,6 +19,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -34,7 +35,10 @@ func TestFolder(t *testing.T) {
 	testStorage(t, func(prefix string) string { return "file://" + filepath.Join(dir, prefix) })
 }
 
-func TestS3(t *testing.T) { testStorage(t, s3test.Start(t)) }
+func TestS3(t *testing.T) {
+	long.Processes(t)
+	testStorage(t, s3test.Start(t))
+}
 
 func testStorage(t *testing.T, url func(prefix string) string) {
 	t.Run("a place has one archive", func(t *testing.T) { testOwnership(t, url("one"), url("one-more")) })

@@ -13,8 +13,6 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
-
-	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 const (
@@ -34,7 +32,6 @@ func Installed() bool {
 // fixed keys in the environment, and returns a function that gives the URL of a prefix.
 func Start(t *testing.T) (url func(prefix string) string) {
 	t.Helper()
-	long.Processes(t)
 	if !Installed() {
 		t.Skip("needs weed, from SeaweedFS")
 	}
