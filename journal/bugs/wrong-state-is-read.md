@@ -33,7 +33,7 @@ Accounts sort first, so balances are soon free of this. A standby sweeps too, so
 
 ## What it cannot cover
 
-- A value that goes wrong in a running home after it was swept is served until the sweep returns, or a write rests on it. Only the first option closes that. `TestAStateThatGoesWrongInServiceIsNotReadBeforeTheNextSweep` is expected to fail.
+- A value that goes wrong in a running home after it was swept is served until the sweep returns, or a write rests on it. Only the first option closes that. [Digests in the log](../integrity.md) later did: see `TestAStateThatGoesWrongInServiceIsNotRead`.
 - A standby that is filling or replaying can check nothing, and one that was copied from a wrong home agrees with it. The spare is asked only in a dispute, and `verify` compares all three.
 - Before the first sweep: a row that `ScanOlder` lacks, which [its caller must notice](lost-row-is-read-as-absent.md) and the wallet does, and a value that a write under way overwrites unread.
 

@@ -125,6 +125,30 @@ func TestASuspectServesNobodyUntilItsAuditEnds(t *testing.T) {
 	}
 }
 
+// The home sends an early write before it has heard that its next standby cannot check.
+func TestAStandbyThatCannotCheckWaitsForTheHomesOwnCheck(t *testing.T) {
+	for key, want := range map[string]string{"a00007": "a stands down", "a00008": "epoch=9: done v"} {
+		s := seeded(appendOnly, false)
+		s.do(t, openOnAB+"; write a y; run 300ms; trim a; cut b c; run 100ms")
+		s.named("a").copy().Misread(row(7), nil)
+		out := s.do(t, "isolate base=3; plan a a d; tell a d; run 5ms; write a "+key+"! epoch=9; run 600ms; open; tell a d; run 100ms")
+		if taken := s.named("d").copy().Span.Last().Position > 4; !strings.Contains(out, want) || taken != strings.Contains(out, "done") {
+			t.Errorf("with %s, the standby's log is %v:\n%s", key, s.named("d").copy().Span, out)
+		}
+	}
+}
+
+// The home's own check cannot see this row's loss, but its disk has kept the entry from committing.
+func TestAWriteInDoubtThatOnlyTheHomeHasCheckedIsNotCommitted(t *testing.T) {
+	s := seeded(appendOnly, false)
+	s.do(t, openOnAB+"; "+fillD)
+	s.named("a").copy().State().Delete(row(7))
+	s.do(t, "stall a; write a a00007:w; run 100ms; isolate; tell a; unstall a; cut d; heal c; run 10ms; plan a a c; tell a c; run 600ms; open; tell a c; run 500ms")
+	if c := s.named("c").copy(); c.State().Mark.Epoch != 11 || c.Spoilt() {
+		t.Errorf("at %v the next standby has %q", c.State().Mark, c.State().Memory["a00007"])
+	}
+}
+
 func TestASnapshotThatFailsItsAuditHasItsSourceAudited(t *testing.T) {
 	for fetcher, steps := range map[string]string{"d": fillD, "c": "write a y; run 300ms; trim a; run 100ms; wipe c; run 500ms"} {
 		s := seeded(appendOnly, false)

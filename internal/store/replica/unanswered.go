@@ -12,8 +12,8 @@ func (c *Copy) maybeDropHeld(r cell.Record) {
 	}
 }
 
-// dropUnanswered has a log source leave out the entries that it knows were never committed. No standby
-// need have checked them, and beneath a marker they would commit as they are. Their callers were told that
+// dropUnanswered has a log source leave out the entries that it knows were never committed. Only the
+// home may have checked them, and beneath a marker they would commit as they are. Their callers were told that
 // the outcome is unknown, so they are sent again, and then checked like any write.
 func (c *Copy) dropUnanswered() {
 	marker := c.record.Marker
