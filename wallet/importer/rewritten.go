@@ -112,7 +112,8 @@ type suspects struct {
 }
 
 func (s *suspects) add(r row) {
-	if s.count++; len(s.rows) < maxProblems {
+	s.count++
+	if len(s.rows) < maxProblems {
 		s.rows = append(s.rows, r)
 	}
 }

@@ -158,7 +158,8 @@ func (a *api) Ask(ctx context.Context, reads []commerce.Request) ([]commerce.Ans
 		group.Go(func() error {
 			defer a.asking.Release(1)
 			return a.insist(running, cell.Of(reads[i].Account), func(s *source) (site string, err error) {
-				if answers[i], site = a.web.Send(running, s.URL, &reads[i]); answers[i].Failed() {
+				answers[i], site = a.web.Send(running, s.URL, &reads[i])
+				if answers[i].Failed() {
 					return "", fmt.Errorf("%s failed: %+v", &reads[i], answers[i])
 				}
 				return site, nil

@@ -90,7 +90,8 @@ func (in *Inspection) readLedgers(pages []Request) {
 		pages = nil
 		for _, c := range read {
 			var page struct{ Entries []client.Entry }
-			if _ = json.Unmarshal([]byte(c.Answer.Text), &page); len(page.Entries) == maxPage && page.Entries[0].Version > c.After {
+			_ = json.Unmarshal([]byte(c.Answer.Text), &page)
+			if len(page.Entries) == maxPage && page.Entries[0].Version > c.After {
 				c.After += maxPage
 				pages = append(pages, c.Request)
 			}

@@ -50,7 +50,8 @@ func NewMarket(accounts []string, random *rand.Rand) *Market {
 		if i == 5 || i == 6 {
 			t.currency = currencies[1]
 		}
-		if m.traders = append(m.traders, t); i < len(accounts)-1 {
+		m.traders = append(m.traders, t)
+		if i < len(accounts)-1 {
 			m.due = append(m.due, Request{Op: Open, Account: id, Body: Body{Currency: t.currency}})
 		}
 	}
@@ -120,7 +121,8 @@ func (t *trader) learn(c *Call) {
 		t.read = max(t.read, c.After+uint64(len(entries)))
 	case ReadHold:
 		var h client.Hold
-		if read(&h); h.Status != client.HoldOpen {
+		read(&h)
+		if h.Status != client.HoldOpen {
 			t.forget(c.Key)
 		}
 	}

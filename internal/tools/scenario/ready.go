@@ -38,9 +38,12 @@ func (h *Host) Ready(ctx context.Context) error {
 		status, err := h.status(ctx)
 		if err == nil {
 			settled := len(where(status.Cells, func(c admin.Cell) bool { return c.Settled }))
+			if settled == cell.Count {
+				left = unready(ctx, left, trust)
+			}
 			if settled < cell.Count {
 				err = fmt.Errorf("%d cells settled, leader %s", settled, status.Leader)
-			} else if left = unready(ctx, left, trust); len(left) > 0 {
+			} else if len(left) > 0 {
 				err = fmt.Errorf("%d of %d gateways fail /readyz, such as %s", len(left), len(gateways), left[0].Name)
 			} else {
 				_, err := fmt.Fprintf(h.Out, "%d cells settled, %d gateways ready, leader %s, after %.0f s\n", settled, len(gateways), status.Leader, time.Since(began).Seconds())

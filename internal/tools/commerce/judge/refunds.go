@@ -41,7 +41,8 @@ func (a *account) checkRefunds() {
 		} else if sum := a.refunded(credit, int(w.line.Version)); sum > credit.Amount {
 			a.violate(RefundsWithinCredit, "%s takes the refunds of %s to %d", w, credit, sum)
 		}
-		if a.Counts["refunds"]++; w.legs[0].returned != nil {
+		a.Counts["refunds"]++
+		if w.legs[0].returned != nil {
 			a.Counts["refunds returned"]++
 		}
 	}

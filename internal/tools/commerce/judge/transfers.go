@@ -42,7 +42,8 @@ func (a *account) matchLeg(l *line, w *write) bool {
 			a.violate(ArrivesOnce, "%s repeats %s", l, *end)
 			return true
 		}
-		if *end = l; end == &g.debit {
+		*end = l
+		if end == &g.debit {
 			a.sent = append(a.sent, g)
 			a.Transfers++
 		}
@@ -70,7 +71,10 @@ func (a *account) dateSettlements() {
 		g := w.legs[0]
 		if t.Status == client.Pending {
 			g.ended.notBefore(c.Sent)
-		} else if a.checkSettled(c, g, t.Status); g.returned != nil && t.Reason != g.returned.Reason {
+			return
+		}
+		a.checkSettled(c, g, t.Status)
+		if g.returned != nil && t.Reason != g.returned.Reason {
 			a.violate(ArrivesOnce, "%s gives another reason than %s", describe(c), g.returned)
 		}
 	}, commerce.ReadTransfer)
@@ -157,7 +161,8 @@ func (a *account) checkReturn(g *leg) {
 	if !isTrue {
 		a.violate(ArrivesOnce, "the reason of %s did not hold %s", g.returned, onItsWay)
 	}
-	if a.Counts["returned "+string(g.returned.Reason)]++; g.isFee {
+	a.Counts["returned "+string(g.returned.Reason)]++
+	if g.isFee {
 		a.Counts["fees returned"]++
 	}
 }
