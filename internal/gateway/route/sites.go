@@ -138,12 +138,22 @@ func (s *stores) inReach() bool {
 			lost++
 		}
 	}
-	return !s.watch.cutOff() && homes > 0 && (s.hasQuorum(sites) || sites.Count() > 1 && lost == 0)
+	return !s.watch.cutOff() && homes > 0 && (s.hasQuorum(s.leadOn(sites)) || sites.Count() > 1 && lost == 0)
 }
 
 func (s *stores) sitesReached() (reached cell.SiteSet) {
 	for _, id := range s.ring {
 		reached.Set(id, s.sites[id].reached)
+	}
+	return reached
+}
+
+// leadOn leaves out the sites that take two relays to reach, as no detour has a third.
+func (s *stores) leadOn(reached cell.SiteSet) cell.SiteSet {
+	for id := range reached.All {
+		if l := s.links[s.sites[id].contact]; l != nil && l.addr.Far != 0 {
+			reached = reached.Without(id)
+		}
 	}
 	return reached
 }

@@ -173,3 +173,13 @@ func TestKnownCuts(t *testing.T) {
 		}
 	}
 }
+
+// Site f reaches the members at b and e only through two relays, and the cells at c not at all.
+func TestAGatewayAtTheEndOfAChainOfSitesIsNotReady(t *testing.T) {
+	long.Test(t)
+	l := anySites(4046)
+	l.Routers = true
+	if v := sim.RunLasting(l, sim.Trace{}).Violation; v != nil {
+		t.Error(v)
+	}
+}
