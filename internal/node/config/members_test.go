@@ -58,6 +58,7 @@ func TestSitesThatWouldNotSurviveALossAreRefused(t *testing.T) {
 		"5 controllers in all, not 6":             {twoAtA, twoAtB, oneAtC, "", "", "controller: f1"},
 		`site "a" has 3 controllers`:              {"controllers: [a1, a2, a3]", "controller: b1", oneAtC},
 		"both controller and controllers":         {"controller: a1\n    controllers: [a2]", twoAtB, oneAtC},
+		"one host; list two under controllers":    {"controller: [a1, a2]", twoAtB, oneAtC},
 		"a controller has no count":               {"controller: {host: a1, count: 2}", twoAtB, oneAtC},
 	} {
 		_, err := initSites(t.TempDir(), members...)

@@ -125,6 +125,8 @@ func (s *source) fit(n *yaml.Node, t reflect.Type, what string) error {
 			}
 		}
 		return nil
+	case what == "controller" && t == reflect.TypeFor[Host]():
+		want = "one host; list two under controllers"
 	case t.Kind() == reflect.Struct:
 		want = "keys with values, out of " + strings.Join(keysOf(t), ", ")
 	case t.Kind() == reflect.Slice:
