@@ -80,7 +80,7 @@ func backupStartsMeanwhile(c *cluster, from twoCuts) {
 	if now := c.step(msg.Restore{Cell: cell.Of(account(0))}); err == nil || now.Loaded > 0 {
 		c.t.Fatalf("beside a backup, the restore ends with %v, and a cell is %+v", err, now)
 	}
-	c.run("backup", "stop")
+	c.run("backup", "stop", "--force") // As the error says: closed cells give no last cut.
 	c.run("restore", "--from", from.url)
 	c.holds(opening + 1)
 }
