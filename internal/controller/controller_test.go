@@ -151,7 +151,7 @@ func TestNoAnswerOfAMemberMayBeCached(t *testing.T) {
 	base, client := g.cfg.URL(g.nodes[g.leaderStatus().Leader].Self), must(g.cfg.HTTPClient(cell.RoleController))
 	defer client.CloseIdleConnections()
 	for _, path := range []string{"/v1/status", "/v1/changes", "/v1/none", "/", "/none"} {
-		resp, err := client.Do(must(http.NewRequestWithContext(t.Context(), "GET", base+path, nil)))
+		resp, err := client.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, base+path, nil)))
 		if err != nil {
 			t.Fatal(err)
 		}
