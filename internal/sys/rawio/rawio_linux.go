@@ -34,3 +34,13 @@ func transfer(call uintptr, fd int, p []byte, flags uintptr) (int, error) {
 	}
 	return int(n), nil
 }
+
+// TCPInfo returns what the kernel knows of a connection.
+func TCPInfo(fd int) (info unix.TCPInfo, err error) {
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
+		return info, errno
+	}
+	return info, nil
+}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ferrowise/cellgate/internal/sys/rawio"
 )
 
 const (
@@ -45,7 +47,7 @@ func accept(listener int) (int, error) {
 // inputHistory returns the time since data last came. Until something is sent, the only round trip
 // and retransmissions are the handshake's. One that ended by a SYN cookie may not have been timed.
 func inputHistory(fd int) (age time.Duration, slowStart bool) {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	info, err := rawio.TCPInfo(fd)
 	if err != nil {
 		return 0, false // It fails only for a closed descriptor.
 	}
