@@ -26,9 +26,8 @@ type exchange struct {
 	hasHeader bool
 	// large says that it counts among the large requests.
 	large bool
-	// head says that the answer has no body, and last that the connection then
-	// closes. farewell says that the client asked for that, and has sent all it will.
-	head, last, farewell, oldHTTP bool
+	// head says that the answer has no body, and last that the connection then closes.
+	head, last, oldHTTP bool
 	// endpoint is nil if the request fits none.
 	endpoint *endpoint
 	// failure is what to answer if the gateway itself fails.
@@ -104,7 +103,7 @@ func (c *conn) accept() (p *problem) {
 		c.last = true
 		return p
 	}
-	c.farewell = h.ConnectionClose()
+	c.last = c.last || h.ConnectionClose()
 	c.endpoint = c.gateway.api.find(&r.path, h.Method())
 	if c.Surplus() {
 		return errOverloaded.because("this gateway has too many connections")
@@ -162,7 +161,7 @@ func (c *conn) respond(p *problem) {
 	if a.status >= http.StatusServiceUnavailable && !c.gateway.ready() {
 		a.header(headerReady, "false")
 	}
-	c.last = c.last || c.farewell || c.gateway.draining.Load()
+	c.last = c.last || c.gateway.draining.Load()
 	if c.last {
 		a.header("Connection", "close")
 	} else if c.oldHTTP {
@@ -175,15 +174,12 @@ func (c *conn) respond(p *problem) {
 		c.gateway.requests.maybeLog(now, c, a.status, p)
 	}
 	a.release()
-	last, farewell := c.last, c.farewell
+	last := c.last
 	c.exchange = exchange{} // An idle connection must not keep a large request alive.
-	switch {
-	case !last:
-		c.Release(c.reader != nil)
-	case farewell:
+	if last {
 		c.Close()
-	default:
-		c.Linger()
+	} else {
+		c.Release(c.reader != nil)
 	}
 }
 

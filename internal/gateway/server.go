@@ -44,22 +44,6 @@ func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 	return nil
 }
 
-// gather keeps a request for the end of the turn.
-func (g *gateway) gather(c *conn) {
-	g.gathering.Lock()
-	defer g.gathering.Unlock()
-	g.gathered = append(g.gathered, c)
-}
-
-// endTurn sends the requests that a turn has read, in one write to each store.
-func (g *gateway) endTurn() {
-	if len(g.gathered) > 0 {
-		g.driver.submit(g.batch, g.gathered...)
-		clear(g.gathered)
-		g.gathered = g.gathered[:0]
-	}
-}
-
 // serve answers clients until ctx ends, and then until the last has its answer.
 func (g *gateway) serve(ctx context.Context) {
 	stopTicking := g.driver.start()

@@ -10,56 +10,53 @@ const (
 	closeTime = 500 * time.Millisecond
 )
 
-// maybeSubmit passes a request on, unless its caller hung up while it lay unread. A payment must not be made
-// long after that. A late read does no harm, so the kernel is asked about one only when time is scarce.
-func (c *conn) maybeSubmit(inTurn bool) {
+// freshness says whether a request that has just been read is still wanted.
+type freshness uint8
+
+const (
+	fresh freshness = iota
+	// A doubtful request's caller may have gone, with its close still on the way.
+	doubtful
+	stale
+)
+
+// freshness also dates the request's arrival. A payment must not be made long after its caller hung up.
+// A late read does no harm, so the kernel is asked about one only when time is scarce.
+func (c *conn) freshness() freshness {
 	behind := c.gateway.clients.Behind()
-	c.arrived = time.Now()
 	if !c.request.Write && !behind {
-		c.submit(false, inTurn)
-		return
+		return fresh
 	}
 	a := c.Arrival(c.reader == nil && c.reading == 0)
 	c.arrived = c.arrived.Add(-a.Waited)
-	atMost := a.Waited + a.HeldBack
-	abandoned := (behind || atMost >= staleAfter) && c.Gone()
-	switch {
-	case abandoned || !c.request.Write:
+	switch atMost := a.Waited + a.HeldBack; {
+	case (behind || atMost >= staleAfter) && c.Gone():
+		return stale
+	case !c.request.Write:
 	case a.HeldBack > 0 && atMost >= c.request.Timeout:
-		// Its time-out may have passed, and so may that of any behind it. A new connection has no such doubt.
-		c.last = true
-		c.respond(errOverloaded)
-		return
+		return stale // Its time-out may have passed. A new connection has no such doubt.
 	case a.Delayed:
 		c.arrived = c.arrived.Add(closeTime) // A slow handshake alone must not use up a short time-out.
-		c.Go(c.awaitClose)
-		return
+		return doubtful
 	case a.Blind >= staleAfter:
 		c.sentAhead = len(answerStart)
 		c.Probe([]byte(answerStart))
-		c.Go(c.awaitClose)
-		return
+		return doubtful
 	}
-	c.submit(abandoned, inTurn)
+	return fresh
 }
 
 func (c *conn) awaitClose() {
 	time.Sleep(closeTime)
-	c.submit(c.Gone(), false)
+	if c.Gone() {
+		c.refuseStale()
+	} else {
+		c.submit(false)
+	}
 }
 
-func (c *conn) submit(abandoned, inTurn bool) {
-	if abandoned {
-		c.last, c.farewell = true, true // The same goes for whatever it has sent ahead.
-		c.respond(errOverloaded)
-		return
-	}
-	if c.request.Write {
-		c.failure = errUnknown
-	}
-	if g := c.gateway; inTurn {
-		g.gather(c)
-	} else {
-		g.driver.submit(g.driver.direct, c)
-	}
+// refuseStale ends the connection too, since whatever the caller has sent ahead is no fresher.
+func (c *conn) refuseStale() {
+	c.last = true
+	c.respond(errOverloaded)
 }

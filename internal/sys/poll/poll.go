@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ferrowise/cellgate/internal/sys/rawio"
 )
 
 // Interest is a set of things that a socket can be ready for.
@@ -77,11 +79,7 @@ func Detach(socket interface {
 }
 
 // HungUp reports whether a socket's peer has closed it, without reading it.
-func HungUp(fd int) bool {
-	watch := [1]unix.PollFd{{Fd: int32(fd), Events: hangUpBits}}
-	n, err := unix.Poll(watch[:], 0)
-	return err == nil && n > 0
-}
+func HungUp(fd int) bool { return rawio.Ready(fd, hangUpBits) }
 
 // bits gives an interest as poll(2) spells it. Epoll has the same bits.
 func (i Interest) bits() (bits uint32) {

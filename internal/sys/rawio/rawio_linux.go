@@ -26,6 +26,24 @@ func Skip(fd, n int) {
 // Write is write(2) on a non-blocking socket. It raises no SIGPIPE.
 func Write(fd int, p []byte) (int, error) { return transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL) }
 
+// CloseWrite ends a socket's sending half.
+func CloseWrite(fd int) error {
+	if _, _, errno := unix.RawSyscall(unix.SYS_SHUTDOWN, uintptr(fd), unix.SHUT_WR, 0); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+// Close closes a socket that has no time set for lingering.
+func Close(fd int) { _, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(fd), 0, 0) }
+
+// Ready reports whether a socket is broken, or has one of the events of poll(2).
+func Ready(fd int, events int16) bool {
+	watch, now := unix.PollFd{Fd: int32(fd), Events: events}, unix.Timespec{}
+	n, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&watch)), 1, uintptr(unsafe.Pointer(&now)), 0, 0, 0)
+	return errno == 0 && n > 0
+}
+
 func transfer(call uintptr, fd int, p []byte, flags uintptr) (int, error) {
 	flags |= unix.MSG_DONTWAIT
 	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)

@@ -23,3 +23,15 @@ func Write(fd int, p []byte) (int, error) {
 	n, err := unix.Write(fd, p)
 	return max(n, 0), err
 }
+
+// CloseWrite ends a socket's sending half.
+func CloseWrite(fd int) error { return unix.Shutdown(fd, unix.SHUT_WR) }
+
+// Close closes a socket.
+func Close(fd int) { _ = unix.Close(fd) }
+
+// Ready reports whether a socket is broken, or has one of the events of poll(2).
+func Ready(fd int, events int16) bool {
+	n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: events}}, 0)
+	return err == nil && n > 0
+}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrowise/cellgate/internal/sys/poll"
+	"github.com/ferrowise/cellgate/internal/sys/rawio"
 )
 
 // lingerTimeout is how long a peer may go on sending to a connection that is closing.
@@ -140,26 +141,17 @@ func (c *Conn) Release(unread bool) {
 	}
 }
 
-// Close ends the connection once the peer has taken all that was sent.
+// Close ends the connection once the peer has taken all that was sent. It lingers until the peer has
+// closed too: closing on unread bytes resets the connection, and the peer might never see its last answer.
 func (c *Conn) Close() {
 	c.sayGoodbye()
-	if len(c.unsent) == 0 {
+	if c.broken != nil || c.ended && len(c.unsent) == 0 {
 		c.free()
 		return
 	}
 	c.Go(func() {
 		c.Patiently(c.flush)
-		c.free()
-	})
-}
-
-// Linger is Close for a peer that may still be sending. Closing on unread bytes
-// resets the connection, and the peer might never see what it was last sent.
-func (c *Conn) Linger() {
-	c.sayGoodbye()
-	c.Go(func() {
-		c.Patiently(c.flush)
-		if unix.Shutdown(c.fd, unix.SHUT_WR) == nil {
+		if rawio.CloseWrite(c.fd) == nil {
 			c.within(lingerTimeout, func() { _, _ = io.Copy(io.Discard, socket{c}) })
 		}
 		c.free()
@@ -183,7 +175,7 @@ func (c *Conn) free() {
 		// Or the kernel would keep what is unsent for minutes, for a peer that does not read.
 		_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 	}
-	_ = unix.Close(c.fd)
+	rawio.Close(c.fd)
 }
 
 func (c *Conn) watchLocked(want poll.Interest) error {
@@ -265,6 +257,7 @@ func (c *Conn) review() {
 	}
 	c.mu.Unlock()
 	if over {
-		c.Close()
+		c.sayGoodbye()
+		c.free()
 	}
 }

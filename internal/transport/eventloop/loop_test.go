@@ -67,7 +67,7 @@ func (e echo) Ready(bool) {
 				n = copy(buf, err.Error())
 			}
 			e.Send(buf[:n])
-			e.Linger()
+			e.Close()
 		})
 	default:
 		e.Send(buf[:n])

@@ -15,6 +15,8 @@ type transfers struct {
 	// dry says that the last read emptied the socket, so that another would be
 	// wasted until the loop has news. drained says the same of any TLS above it.
 	dry, drained bool
+	// ended says that the peer's close has been read.
+	ended bool
 	// greeting says that the connection counts in Loop.greeting.
 	greeting bool
 	// deadline is when waiting ends, or zero if nothing may wait. A close of
@@ -117,7 +119,7 @@ func (s socket) Read(p []byte) (int, error) {
 		switch {
 		case poll.WouldBlock(err):
 		case n == 0 && err == nil:
-			c.dry = false
+			c.dry, c.ended = false, true
 			return 0, io.EOF
 		default:
 			return n, err
