@@ -3,6 +3,7 @@ package storage
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -16,30 +17,31 @@ import (
 	"github.com/ferrowise/cellgate/kv"
 )
 
-// BenchmarkAgedWrite is a write on one cell with its share of a store's memory, whose
+// BenchmarkAgedWrite is a write on one cell whose
 // filters have room for about 2.3 million keys. The writer's CPU leaves out flushes and
-// compactions. Use -benchtime=2000000x.
+// compactions. "plain" is the replay of a log of version 1. Use -benchtime=2000000x.
 func BenchmarkAgedWrite(b *testing.B) {
 	for _, shape := range []struct {
 		name   string
 		keys   int
 		memory int64
-	}{{"young", 0, 15 << 20}, {"full", 2_300_000, 15 << 20}, {"tenfold", 23_000_000, 15 << 20}} {
+	}{{"young", 0, 21 << 20}, {"full", 2_300_000, 21 << 20}, {"tenfold", 23_000_000, 21 << 20}, {"plain", 2_300_000, 21 << 20}} {
 		b.Run(shape.name, func(b *testing.B) {
 			var read atomic.Int64
 			fs, dir, w := meteredFS{vfs.Default, func(_ string, bytes int) { read.Add(int64(bytes)) }}, b.TempDir(), newWorkload()
 			seedState(b, fs, dir, 0, func(put func(key, value []byte) error) error { return w.seed(shape.keys, put) })
-			e, err := Open(dir, Options{FS: fs, MemoryBytes: shape.memory, AccessHints: kv.AccessHints{Resident: "a", Sparse: 'i'}})
+			e, err := Open(dir, Options{FS: fs, MemoryBytes: shape.memory, Schema: benchSchema, AccessHints: kv.AccessHints{Resident: "a", Sparse: 'i'}})
 			must(b, err)
 			e.States().Expect(0, state.ReadNow)
-			await(b, func() bool { return e.Stats().ImageBytes > 0 })
+			await(b, func() bool { return !e.States().Cold()[0] })
 			c, entries := &e.copies[0], make([]cell.Entry, 1)
+			w.plain, w.cells[0].total = shape.name == "plain", new(c.Digests()).Total()
 			read.Store(0)
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
 			began, beganHere := processorTime(b), timeOf(b, syscall.RUSAGE_THREAD)
 			for at := (cell.Mark{Epoch: 2, Position: cell.Seeded.Position + 1}); b.Loop(); at.Position++ {
-				entries[0] = cell.Entry{Epoch: 2, Changes: w.next(entries[0].Changes)}
+				entries[0] = w.next(0, entries[0])
 				account, _, rest := kv.Changes(entries[0].Changes).Cut()
 				key, _, _ := rest.Cut()
 				for _, key := range [][]byte{account, key} {
@@ -61,8 +63,10 @@ func BenchmarkAgedWrite(b *testing.B) {
 // seed puts the accounts, and the keys and ledger entries of so many writes.
 func (w *workload) seed(writes int, put func(key, value []byte) error) error {
 	var ids []string
+	accounts := map[string]int{}
 	for account := range benchAccounts {
 		ids = append(ids, string(w.keyOf('a', account)[1:]))
+		accounts[ids[account]], w.cells[0].opened[account/64] = account, math.MaxUint64
 	}
 	slices.Sort(ids)
 	for _, table := range []struct {
@@ -72,10 +76,12 @@ func (w *workload) seed(writes int, put func(key, value []byte) error) error {
 		for _, id := range ids {
 			for i := range table.each {
 				key := fmt.Appendf(nil, "%c%s", table.kind, id)
+				value := w.balanceOf(accounts[id])
 				if table.kind != 'a' {
+					value = w.valueOf(table.bytes)
 					key = binary.BigEndian.AppendUint64(key, uint64(i)<<56|w.rng.Uint64()>>8)
 				}
-				if err := put(key, w.valueOf(table.bytes)); err != nil {
+				if err := put(key, value); err != nil {
 					return err
 				}
 			}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -19,7 +20,16 @@ const benchAccounts = 156_000 // One cell's share of 40 million.
 type workload struct {
 	rng        *rand.Rand
 	key, value []byte
+	tally      integrity.Tally
+	cells      [cell.Count]struct {
+		total  uint64
+		opened [benchAccounts/64 + 1]uint64
+	}
+	// plain leaves the digests out, as version 1 did.
+	plain bool
 }
+
+var benchSchema = kv.Schema{AppendOnly: "i", Numbered: "l"}
 
 func newWorkload() *workload { return &workload{rng: rand.New(rand.NewPCG(1, 2))} }
 
@@ -38,11 +48,33 @@ func (w *workload) valueOf(size int) []byte {
 	return w.value
 }
 
-func (w *workload) next(changes kv.Changes) kv.Changes {
-	account := w.rng.IntN(benchAccounts)
-	changes = changes[:0].Add(w.keyOf('a', account), w.valueOf(16))
-	changes = changes.Add(w.fresh('i', account), w.valueOf(16))
-	return changes.Add(w.fresh('l', account), w.valueOf(40))
+// balanceOf never changes, so that the workload need not keep the rows that it replaces.
+func (w *workload) balanceOf(account int) []byte {
+	w.value = append(binary.BigEndian.AppendUint64(w.value[:0], uint64(account)*0x9e3779b97f4a7c15), make([]byte, 8)...)
+	return w.value
+}
+
+// next makes a cell's next entry in the memory of e.
+func (w *workload) next(id cell.ID, e cell.Entry) cell.Entry {
+	account, c := w.rng.IntN(benchAccounts), &w.cells[id]
+	e.Epoch, e.Changes = 2, e.Changes[:0]
+	put := func(key, value []byte, replaces bool) {
+		var old []byte
+		if replaces {
+			old = value
+		}
+		e.Changes = kv.Changes(e.Changes).Add(key, value)
+		w.tally.Change(key, old, value)
+	}
+	w.tally.Reset()
+	put(w.keyOf('a', account), w.balanceOf(account), c.opened[account/64]>>(account%64)&1 == 1)
+	put(w.fresh('i', account), w.valueOf(16), false)
+	put(w.fresh('l', account), w.valueOf(40), false)
+	c.opened[account/64] |= 1 << (account % 64)
+	if !w.plain {
+		e.Digest, c.total = w.tally.AppendDigest(e.Digest[:0], c.total), w.tally.Total(c.total)
+	}
+	return e
 }
 
 // run appends and applies n writes, in batches spread over the cells.
@@ -51,7 +83,7 @@ func (w *workload) run(b *testing.B, e *Engine, n, cells, batch int) {
 	for i := 0; i < n; i += batch {
 		c := &e.copies[i/batch%cells]
 		for j := range entries {
-			entries[j] = cell.Entry{Epoch: 2, Changes: w.next(entries[j].Changes)}
+			entries[j] = w.next(c.id, entries[j])
 		}
 		last := cell.Mark{Epoch: 2, Position: cell.Position((i/batch/cells + 1) * batch)}
 		c.Append(last.Position-cell.Position(batch)+1, entries)
@@ -63,7 +95,7 @@ func (w *workload) run(b *testing.B, e *Engine, n, cells, batch int) {
 }
 
 func benchEngine(b *testing.B, dir string) *Engine {
-	e, err := Open(dir, Options{})
+	e, err := Open(dir, Options{Schema: benchSchema})
 	must(b, err)
 	return e
 }
