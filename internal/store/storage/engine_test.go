@@ -146,7 +146,7 @@ func testGetAfterChanges(t *testing.T, hints kv.AccessHints) {
 	write(t, e, 1, 1)
 	flush(t, e, 1)
 	e.States().Expect(1, state.ReadNow)
-	await(t, func() bool { return e.Stats().ImageBytes > 0 })
+	await(t, func() bool { return !e.States().Cold()[1] })
 	defer e.Close()
 	c, _ := e.Copy(1)
 	var at cell.Mark
@@ -178,10 +178,18 @@ func testGetAfterChanges(t *testing.T, hints kv.AccessHints) {
 	expect("")
 }
 
-func TestImagesKeepToTheirShareAndPreferStatesBeingRead(t *testing.T) {
-	e := open(t, Options{FS: vfs.NewMem(), AccessHints: kv.AccessHints{Resident: "k"}})
+func TestImagesAndIndexesKeepToTheirShareAndPreferStatesBeingRead(t *testing.T) {
+	resident := kv.AccessHints{Resident: "k"}
+	t.Run("images", func(t *testing.T) {
+		testShares(t, Options{FS: vfs.NewMem(), AccessHints: resident, Schema: kv.Schema{AppendOnly: "k"}}, 45_000)
+	})
+	t.Run("indexes", func(t *testing.T) { testShares(t, Options{FS: vfs.NewMem(), AccessHints: resident}, 55_000) })
+}
+
+func testShares(t *testing.T, opts Options, keys int) {
+	e := open(t, opts)
 	defer e.Close()
-	write(t, e, 1, 45_000) // Over half of the room.
+	write(t, e, 1, keys) // Over half of the room.
 	write(t, e, 2, 60_000)
 	e.Flush()
 	e.States().Expect(1, state.ReadNow)
