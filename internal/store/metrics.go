@@ -46,7 +46,7 @@ func (s *store) registerMetrics() {
 	read.Counter("log_written_bytes", "Bytes written to the log.", func() uint64 { return s.engine.Stats().LogWrittenBytes })
 	read.Gauge("window_seconds", "How long the loop gathers work at present.", func() float64 { return s.pacer.window.Get().Seconds() })
 	read.Gauge("log_bytes", "Size of the log on disk.", func() float64 { return float64(s.engine.Stats().LogBytes) })
-	read.Gauge("resident_bytes", "Memory that holds the accounts of homes and standbys.", func() float64 { return float64(s.engine.Stats().ImageBytes) })
+	read.Gauge("resident_bytes", "Memory that holds the accounts, checksums and filters of homes and standbys.", func() float64 { return float64(s.engine.Stats().ImageBytes) })
 	read.Gauge("stall_seconds", "How long the oldest sync or step of work has waited.", func() float64 { return s.vitals().Stall.Seconds() })
 	read.Gauge("admitted_ratio", "The senders' windows, as a part of those that would hold nobody back; 1 unless overloaded.", func() float64 { return 1 - s.load.Load().Held })
 	read.Gauge("throttled_cells", "Cells whose senders' windows are limited.", func() float64 { return float64(s.load.Load().Cells) })
