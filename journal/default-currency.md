@@ -11,10 +11,10 @@ Accounts that state no currency have the cluster's default one, which an operato
 | **Cell 0 decides, and sends each other cell a message** | Chosen. One log orders rival names, the outbox finishes the job through any failover, and the name is in every backup |
 
 Accounts and messages keep the empty name, and the receiver resolves both sides with its own default. So default accounts pay each other while only some cells have heard.
-The worst that can happen meanwhile is a needless return, between a default account and one that states the name. The answer waits for all 255 acknowledgements, so an operator knows when that is over.
+We first put up with needless returns meanwhile, between a default account and one that states the name. [Each batch now carries the name](bugs/money-outruns-currency.md). The answer waits for all 255 acknowledgements.
 
 A home keeps the name in memory, so a balance costs no further read. A query takes it from the applied state once, since the entry that set it may yet be lost.
 
-**The limit.** A force can lose the name in one cell. `verify` reports that, and repeating the request mends it. If cell 0 loses it and the operator then gives another name, the cells disagree for good; `verify` reports that too.
+**The limit.** A force can lose the name in one cell. `verify` reports that, and the next transfer to that cell, or repeating the request, mends it. If cell 0 loses it and the operator gives another name before then, the cells disagree for good. `verify` reports that too, and transfers between them are returned.
 
 An export sees one row at a time, and so shows the default currency as empty.

@@ -12,7 +12,8 @@ import (
 // one currency into another, so one cell decides on it, and tells each of the others by a message.
 //
 // Accounts and messages keep the empty name, and only a receiver compares currencies. So
-// default accounts can pay each other throughout, whichever cells have heard.
+// default accounts can pay each other throughout, whichever cells have heard. Money may
+// outrun the notice, so each batch also carries the name that its sender knows.
 
 // namingCell decides on the default currency's name.
 const namingCell cellgate.Cell = 0
@@ -60,14 +61,37 @@ func (m *Machine) nameCurrency(c *Command, at cellgate.Stamp) Result {
 			}
 		}
 		t.Put(currencyKey(t.Key), n.code)
-		m.currency = c.Currency
+		if m.currency == "" {
+			m.currency, m.namedAt = c.Currency, at.Mark.Position
+		}
 	}
 	return m.currencyStatus()
 }
 
-// learnCurrency takes a notice. A cell never changes the name that it has.
+// appendCurrency ends a batch with the name and its length. The naming cell keeps back a name that it may yet lose.
+func (m *Machine) appendCurrency(batch []byte, applied cellgate.Position) []byte {
+	if applied < m.namedAt {
+		return append(batch, 0)
+	}
+	return append(append(batch, m.currency...), byte(len(m.currency)))
+}
+
+// cutCurrency undoes appendCurrency. If it cannot, it returns a batch that cannot be read.
+func cutCurrency(body []byte) (batch []byte, currency string) {
+	end := len(body) - 1
+	if end < 0 || int(body[end]) > end {
+		return nil, ""
+	}
+	start := end - int(body[end])
+	if currency = string(body[start:end]); optional(currency, CheckCurrency) != nil {
+		return nil, ""
+	}
+	return body[:start], currency
+}
+
+// learnCurrency takes the name from another cell. A cell never changes the one that it has.
 func (m *Machine) learnCurrency(currency string) {
-	if m.currency == "" {
+	if m.currency == "" && currency != "" {
 		m.currency = currency
 		m.tables.Put(currencyKey(m.tables.Key), (&naming{currency: currency}).code)
 	}

@@ -98,3 +98,44 @@ func TestTooManyCurrenciesAreAuditedTogether(t *testing.T) {
 	equal(t, books.Currencies, nil)
 	equal(t, books.Balances, MoneyOf(maxListedCurrencies+1))
 }
+
+// named returns a cell that has been told the default currency, by a naming cell of its own.
+func named(t *testing.T, id cellgate.Cell, currency string) *home {
+	first, h := newHome(t, namingCell), newHome(t, id)
+	first.do(nameCurrency(currency), OK)
+	first.deliver(h)
+	return h
+}
+
+func TestATransferThatOutrunsTheDefaultCurrencysNameIsCredited(t *testing.T) {
+	for _, stated := range [][2]string{{"", "KES"}, {"KES", ""}} {
+		a, closed := named(t, 1, "KES"), newHome(t, 2)
+		ann, bob := a.fundIn(0, 100, stated[0]), closed.fundIn(0, 0, stated[1])
+		a.do(transfer(ann, "k", bob, 10), OK)
+		a.deliver(closed)
+		equal(t, a.status(ann, "k"), Completed)
+		equal(t, closed.account(bob), Result{Op: OpAccount, Balance: 10, Version: 1, Currency: "KES"})
+	}
+}
+
+func TestANameThatMayYetBeLostIsNotPassedOn(t *testing.T) {
+	first, b := newHome(t, namingCell), newHome(t, 2)
+	bob := b.fund(0, 0)
+	first.do(transfer(first.fund(0, 100), "k", bob, 10), OK)
+	first.start(nameCurrency("USD"))
+	b.receive(first, first.batch(b))
+	equal(t, b.account(bob), Result{Op: OpAccount, Balance: 10, Version: 1})
+}
+
+// In both cases a force has taken the name from the naming cell.
+func TestALostNameComesBackAndASecondConvertsNothing(t *testing.T) {
+	a, first, b := named(t, 1, "KES"), newHome(t, namingCell), named(t, 2, "USD")
+	ann := a.fund(0, 100)
+	a.do(transfer(ann, "first", first.fund(0, 0), 10), OK)
+	a.deliver(first)
+	first.do(nameCurrency("USD"), CurrencyMismatch)
+
+	a.do(transfer(ann, "dollars", b.fund(0, 0), 10), OK)
+	a.deliver(b)
+	equal(t, a.reason(ann, "dollars"), CurrencyMismatch)
+}

@@ -21,6 +21,8 @@ type Machine struct {
 	outbox          *outbox.Outbox
 	currency        string
 	currencyApplied string
+	// namedAt, in the naming cell, is an entry that makes the name final once it is applied.
+	namedAt cellgate.Position
 	// These are reused from call to call.
 	command Command
 	result  Result
@@ -41,7 +43,8 @@ func Open(id cellgate.Cell, state kv.Reader) (*Machine, error) {
 	m := &Machine{id: id}
 	t := &m.tables
 	t.Reading(state)
-	m.currency = t.naming().currency
+	n := t.naming()
+	m.currency, m.namedAt = n.currency, n.notices.Position
 	m.outbox = outbox.Open(outboxConfig, id, &t.State)
 	if err := t.Err(); err != nil {
 		return nil, err

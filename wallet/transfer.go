@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
@@ -119,7 +120,9 @@ func (m *Machine) Destinations(applied cellgate.Position, visit func(to cellgate
 // OutboxBatch implements cellgate.Machine.
 func (m *Machine) OutboxBatch(state kv.Reader, to cellgate.Cell, applied cellgate.Position, maxRead int) (body []byte, read int, err error) {
 	m.tables.Reading(state)
-	body, read = m.outbox.Batch(to, applied, maxRead)
+	if body, read = m.outbox.Batch(to, applied, maxRead); body != nil {
+		body = m.appendCurrency(body, applied)
+	}
 	return body, read, m.tables.Err()
 }
 
@@ -128,14 +131,21 @@ func (m *Machine) OutboxBatch(state kv.Reader, to cellgate.Cell, applied cellgat
 func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch []byte) ([]byte, error) {
 	t := &m.tables
 	t.Writing(tx)
+	batch, sendersDefault := cutCurrency(batch)
 	ack := m.outbox.Receive(from, batch, func(payload []byte) (v outbox.Verdict) {
 		var msg message
-		if !t.Parse(payload, msg.code) || !msg.valid(from, m.id) {
+		switch {
+		case !t.Parse(payload, msg.code) || !msg.valid(from, m.id):
 			v.Later = true
-		} else if msg.isNotice() {
+		case msg.isNotice():
 			m.learnCurrency(msg.currency)
-		} else if r := (rejection{msg.amount, m.credit(&msg, at), msg.currency}); r.reason != OK {
-			v.Reason = bytes.Clone(t.Encode(r.code))
+		default:
+			m.learnCurrency(sendersDefault)
+			r := rejection{amount: msg.amount, currency: msg.currency}
+			msg.currency = cmp.Or(msg.currency, sendersDefault)
+			if r.reason = m.credit(&msg, at); r.reason != OK {
+				v.Reason = bytes.Clone(t.Encode(r.code))
+			}
 		}
 		return v
 	})
