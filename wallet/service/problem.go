@@ -14,7 +14,7 @@ var declines = map[wallet.Code]*cellgate.Problem{
 	wallet.KeyUnused:          problem(404, wallet.KeyUnused, "the key has no result so far, and a write may still be on its way"+finalAnswer),
 	wallet.PreconditionFailed: problem(412, wallet.PreconditionFailed, "the account's version was not the one in If-Match; try again with a new key"),
 	wallet.KeyCancelled:       problem(422, wallet.KeyCancelled, "the Idempotency-Key was cancelled, and no request with it is ever applied"),
-	wallet.InsufficientFunds:  problem(422, wallet.InsufficientFunds, "the available balance is less than the amount"),
+	wallet.InsufficientFunds:  problem(422, wallet.InsufficientFunds, "the balance is less than the amount"),
 	wallet.BalanceLimit:       problem(422, wallet.BalanceLimit, "the balance could pass 2^53 - 1"),
 	wallet.KeyReused:          problem(422, wallet.KeyReused, "the Idempotency-Key was used for another request"),
 	wallet.HoldNotFound:       problem(404, wallet.HoldNotFound, "the account has made no hold with this key so far"),
