@@ -191,9 +191,9 @@ func TestTablesKeepTheirColumnsAndOthersHaveTheRest(t *testing.T) {
 		{"": "entries-full", "account": shop, "amount": int64(-5), "fee_of": int64(1)},
 		{"": "accounts-full", "account": ann, "currency": "KES", "status": "frozen", "held": int64(10), "available": int64(60)},
 		{"": "activity", "account": shop, "kind": "transfer_out", "refund_of": int64(1)},
-		{"": "activity", "kind": "hold_open", "key": "open", "amount": int64(0), "hold_amount": int64(10), "hold_seconds": int64(9)},
-		{"": "activity", "kind": "hold_captured", "key": "card", "hold_amount": int64(60)},
-		{"": "activity", "kind": "account_frozen", "account": ann, "key": "freeze", "status_change": int64(1)},
+		{"": "activity", "kind": "hold_open", "currency": "KES", "key": "open", "amount": int64(0), "hold_amount": int64(10), "hold_seconds": int64(9)},
+		{"": "activity", "kind": "hold_captured", "currency": "KES", "key": "card", "hold_amount": int64(60)},
+		{"": "activity", "kind": "account_frozen", "currency": "KES", "account": ann, "key": "freeze", "status_change": int64(1)},
 	} {
 		if !slices.ContainsFunc(rows[want[""].(string)], func(row map[string]any) bool {
 			for column, value := range want {

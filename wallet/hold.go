@@ -57,6 +57,8 @@ type holdEnd struct {
 	// age and unixMicro are those of the entry that ended it.
 	age       time.Duration
 	unixMicro int64
+	// currency repeats the account's, as in a line.
+	currency string
 }
 
 func (e *holdEnd) code(k *codec.Coder) {
@@ -65,6 +67,7 @@ func (e *holdEnd) code(k *codec.Coder) {
 	codec.Int(k, &e.captured)
 	codec.Int(k, &e.age)
 	codec.Int(k, &e.unixMicro)
+	codec.String(k, &e.currency)
 }
 
 // holdings is an account and its open holds, while a write changes them.
@@ -107,7 +110,7 @@ func (t *tables) holdings(id string, at cellgate.Stamp) (h holdings, exists bool
 
 // endHold ends the ith open hold. saveHolds must follow.
 func (t *tables) endHold(h *holdings, i int, status HoldStatus, captured int64, at cellgate.Stamp) {
-	end := holdEnd{h.open[i], status, captured, at.Age, at.UnixMicro}
+	end := holdEnd{h.open[i], status, captured, at.Age, at.UnixMicro, h.account.currency}
 	h.open = slices.Delete(h.open, i, i+1)
 	h.account.held -= end.amount
 	t.Put(holdEndKey(t.Key, h.id, end.key), end.code)
@@ -137,7 +140,7 @@ func (m *Machine) hold(c *Command, h *holdings, at cellgate.Stamp) Result {
 	h.account.held += c.Amount
 	t.saveHolds(h)
 	t.Fail(t.Key, cellgate.SetTimer(t.Tx(), at, deadline, timerName(c.Account, c.Key)))
-	o := outcome{request: requestOf(c), unixMicro: at.UnixMicro}
+	o := outcome{request: requestOf(c), unixMicro: at.UnixMicro, currency: h.account.currency}
 	t.putOutcome(c, &o)
 	return t.firstResult(c, &o)
 }

@@ -49,6 +49,8 @@ type outcome struct {
 	// unixMicro is when a hold or a change of status was applied, and account is as such a change left it.
 	unixMicro int64
 	account   account
+	// currency repeats the account's, as in a line.
+	currency string
 }
 
 func (o *outcome) code(k *codec.Coder) {
@@ -69,6 +71,7 @@ func (o *outcome) code(k *codec.Coder) {
 	}
 	if o.decline == OK {
 		codec.Int(k, &o.unixMicro)
+		codec.String(k, &o.currency)
 	}
 	if o.applied(kindStatus) {
 		o.account.code(k)

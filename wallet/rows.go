@@ -70,7 +70,7 @@ func activityRow(key, value []byte) (row []any, err error) {
 	case tableKey:
 		var o outcome
 		t.Decode(key, value, o.code)
-		l := line{Entry: Entry{Key: string(name), UnixMicro: o.unixMicro, Terms: o.request.Terms}}
+		l := line{Entry: Entry{Key: string(name), UnixMicro: o.unixMicro, Terms: o.request.Terms}, currency: o.currency}
 		if o.applied(kindHold) {
 			row = append(l.row(key, "hold_open"), o.request.amount, o.request.seconds, int64(0))
 		} else if o.applied(kindStatus) {
@@ -79,7 +79,7 @@ func activityRow(key, value []byte) (row []any, err error) {
 	case tableHoldEnd:
 		var e holdEnd
 		t.Decode(key, value, e.code)
-		l := line{Entry: Entry{Key: string(name), UnixMicro: e.unixMicro, Terms: Terms{Reference: e.reference}}}
+		l := line{Entry: Entry{Key: string(name), UnixMicro: e.unixMicro, Terms: Terms{Reference: e.reference}}, currency: e.currency}
 		row = append(l.row(key, "hold_"+e.status.String()), e.amount, int64(0), int64(0))
 	}
 	return row, t.Err()
