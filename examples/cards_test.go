@@ -49,6 +49,7 @@ func buildCards(t *testing.T) string {
 	}
 	mustRunIn(t, own, "go", "mod", "edit", "-replace", "github.com/ferrowise/cellgate="+clone)
 	mustRunIn(t, own, "go", "build")
+	mustRunIn(t, own, "go", "test")
 	return filepath.Join(own, "cards")
 }
 

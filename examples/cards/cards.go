@@ -1,6 +1,8 @@
 package main
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate"
@@ -68,6 +70,23 @@ type Reservation struct {
 	Seconds  int64  `json:"seconds"`
 }
 
+// load begins every write to a card. A card that was stored before the example had timers may have holds
+// without one. Those end here, by the wall clock, so that none is captured late or keeps its money for ever.
+func load(tx *appkit.Tx) (card Card, exists bool) {
+	tx.Get("card", &card)
+	for _, name := range slices.Sorted(maps.Keys(card.Open)) {
+		if tx.Now().Before(card.Open[name]) {
+			continue
+		}
+		if _, timed := tx.TimeLeft(name); !timed {
+			_ = expire(tx, name) // It cannot fail.
+		}
+	}
+	card = Card{Open: map[string]time.Time{}}
+	exists = tx.Get("card", &card)
+	return card, exists
+}
+
 // end closes an open hold, and frees what is not captured.
 func end(tx *appkit.Tx, name string, hold Hold, status string, captured int64) Hold {
 	var card Card
@@ -83,8 +102,7 @@ func end(tx *appkit.Tx, name string, hold Hold, status string, captured int64) H
 }
 
 func fund(tx *appkit.Tx, in Payment) (Card, error) {
-	card := Card{Open: map[string]time.Time{}}
-	tx.Get("card", &card)
+	card, _ := load(tx)
 	switch {
 	case in.Amount < 1 || in.Amount > maxAmount:
 		return card, errAmount
@@ -97,7 +115,7 @@ func fund(tx *appkit.Tx, in Payment) (Card, error) {
 }
 
 func reserve(tx *appkit.Tx, in Reservation) (Hold, error) {
-	var card Card
+	card, exists := load(tx)
 	name := tx.Path("hold")
 	switch {
 	case in.Amount < 1 || in.Amount > maxAmount:
@@ -106,7 +124,7 @@ func reserve(tx *appkit.Tx, in Reservation) (Hold, error) {
 		return Hold{}, errSeconds
 	case !appkit.ValidName(in.Merchant):
 		return Hold{}, errMerchant
-	case !tx.Get("card", &card):
+	case !exists:
 		return Hold{}, errNoCard
 	case tx.Get("hold/"+name, new(Hold)):
 		return Hold{}, errHoldTaken
@@ -122,12 +140,13 @@ func reserve(tx *appkit.Tx, in Reservation) (Hold, error) {
 	card.Open[name] = hold.Expires
 	tx.Put("hold/"+name, hold)
 	tx.Put("card", card)
-	tx.SetTimer(name, lasts, "expire", name)
+	tx.SetTimer(name, lasts, "time_up", name)
 	return hold, nil
 }
 
 // openHold loads the open hold that the path names.
 func openHold(tx *appkit.Tx) (Hold, error) {
+	load(tx)
 	hold, err := showHold(tx)
 	if err == nil && hold.Status != "open" {
 		err = errNotOpen
@@ -165,6 +184,12 @@ func expire(tx *appkit.Tx, name string) error {
 		end(tx, name, hold, "expired", 0)
 	}
 	return nil
+}
+
+// sweep is a write that does nothing but load the card.
+func sweep(tx *appkit.Tx, _ struct{}) (Card, error) {
+	load(tx)
+	return showCard(tx)
 }
 
 // pay runs in the merchant's cell.

@@ -10,16 +10,19 @@ import (
 	"github.com/ferrowise/cellgate/cli"
 )
 
-func main() {
-	cli.Main(appkit.New("cards",
+func main() { cli.Main(appkit.New("cards", operations()...)) }
+
+func operations() []appkit.Op {
+	return []appkit.Op{
 		appkit.Write("reserve", "/v1/cards/{id}/holds/{hold}", reserve),
 		appkit.Write("capture", "/v1/cards/{id}/holds/{hold}/capture", capture),
 		appkit.Write("void", "/v1/cards/{id}/holds/{hold}/void", void),
 		appkit.Write("fund", "/v1/cards/{id}/funds", fund),
+		appkit.Write("expire", "/v1/cards/{id}/expire", sweep),
 		appkit.Read("card", "/v1/cards/{id}", showCard),
 		appkit.Read("hold", "/v1/cards/{id}/holds/{hold}", showHold),
 		appkit.Read("merchant", "/v1/merchants/{id}", showMerchant),
 		appkit.Receive("pay", pay),
-		appkit.Receive("expire", expire),
-	))
+		appkit.Receive("time_up", expire),
+	}
 }
