@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"net/http"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,13 +13,29 @@ const maxPooledBytes = 64 << 10
 // answer is an HTTP answer being made. Only checked text goes in a header.
 type answer struct {
 	status  int
-	headers []byte
+	headers []field
 	body    []byte
 	// result is JSON to go with a problem, if any.
 	result []byte
-	// wire is the whole of it, for one write.
+	// wire is for its carrier to encode it in.
 	wire []byte
 }
+
+// field is a header of an answer.
+type field struct {
+	name, text string
+	number     uint64
+	kind       fieldKind
+}
+
+type fieldKind uint8
+
+const (
+	// A recurring field has one of a few texts, so HTTP/2 sends each only once.
+	recurring fieldKind = iota
+	varying
+	numeric
+)
 
 var answers = sync.Pool{New: func() any { return new(answer) }}
 
@@ -36,12 +51,16 @@ func (a *answer) release() {
 	}
 }
 
-func (a *answer) header(name, value string) {
-	a.headers = append(append(append(append(a.headers, name...), ": "...), value...), "\r\n"...)
+func (a *answer) header(name, text string) {
+	a.headers = append(a.headers, field{name: name, text: text})
+}
+
+func (a *answer) varyingHeader(name, text string) {
+	a.headers = append(a.headers, field{name: name, text: text, kind: varying})
 }
 
 func (a *answer) numberHeader(name string, n uint64) {
-	a.headers = append(strconv.AppendUint(append(append(a.headers, name...), ": "...), n, 10), "\r\n"...)
+	a.headers = append(a.headers, field{name: name, number: n, kind: numeric})
 }
 
 func (a *answer) setJSON(body []byte) {
@@ -49,23 +68,16 @@ func (a *answer) setJSON(body []byte) {
 	a.body = body
 }
 
-// encode finishes the answer. Its result is valid until release.
-func (a *answer) encode(now time.Time, withBody bool) []byte {
-	a.header("Date", dateOf(now))
+// finish adds the headers that every answer has.
+func (a *answer) finish(now time.Time, withBody bool) {
+	a.varyingHeader("Date", dateOf(now))
 	// A cache on the way would give out an old balance, and to callers who have no token.
 	a.header("Cache-Control", "no-store")
 	a.numberHeader("Content-Length", uint64(len(a.body)))
-	b := strconv.AppendInt(append(a.wire[:0], answerStart...), int64(a.status), 10)
-	b = append(append(append(b, ' '), http.StatusText(a.status)...), "\r\n"...)
-	a.wire = append(append(b, a.headers...), "\r\n"...)
-	if withBody {
-		a.wire = append(a.wire, a.body...)
+	if !withBody {
+		a.body = a.body[:0]
 	}
-	return a.wire
 }
-
-// answerStart is how every answer begins.
-const answerStart = "HTTP/1.1 "
 
 type date struct {
 	second int64

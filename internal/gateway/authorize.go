@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/valyala/fasthttp"
-
 	"github.com/ferrowise/cellgate/internal/node/config"
 )
 
@@ -30,11 +28,11 @@ func newNeed(kind config.TokenKind, scopes []string) need {
 }
 
 // authorize also returns the kind of a valid token, whether or not it will do.
-func (g *gateway) authorize(h *fasthttp.RequestHeader, n need) (config.TokenKind, *problem) {
+func (g *gateway) authorize(authorization []byte, n need) (config.TokenKind, *problem) {
 	if n.token == "" {
 		return "", nil
 	}
-	switch kind, scopes := g.identify(h); {
+	switch kind, scopes := g.identify(authorization); {
 	case kind == "":
 		return "", errUnauthorized
 	case n.token == kind || n.token == anyToken || slices.ContainsFunc(scopes, func(s string) bool { return slices.Contains(n.scopes, s) }):
@@ -46,15 +44,15 @@ func (g *gateway) authorize(h *fasthttp.RequestHeader, n need) (config.TokenKind
 	}
 }
 
-func (g *gateway) identify(h *fasthttp.RequestHeader) (config.TokenKind, []string) {
-	scheme, token, _ := bytes.Cut(h.Peek("Authorization"), []byte(" "))
+func (g *gateway) identify(authorization []byte) (config.TokenKind, []string) {
+	scheme, token, _ := bytes.Cut(authorization, []byte(" "))
 	if !bytes.EqualFold(scheme, []byte("Bearer")) {
 		return "", nil
 	}
 	return g.config().Identify(bytes.TrimLeft(token, " "))
 }
 
-func (g *gateway) hasToken(h *fasthttp.RequestHeader) bool {
-	kind, _ := g.identify(h)
+func (g *gateway) hasToken(authorization []byte) bool {
+	kind, _ := g.identify(authorization)
 	return kind != ""
 }

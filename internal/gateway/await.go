@@ -21,13 +21,13 @@ type wait struct {
 
 // await asks the home for the result of the request's Command.Await, in what is left of the request's time.
 // Whatever becomes of that, the caller is then given the command's own result.
-func (c *conn) await(served route.Answer) {
-	c.wait = &wait{served, time.Now()}
-	timeout := c.request.Timeout
-	query := route.Request{Cell: c.request.Cell, Await: true, Body: c.awaits, Cost: 1, Declared: true}
+func (x *exchange) await(served route.Answer) {
+	x.wait = &wait{served, time.Now()}
+	timeout := x.request.Timeout
+	query := route.Request{Cell: x.request.Cell, Await: true, Body: x.awaits, Cost: 1, Declared: true}
 	query.Timeout = timeout - min(timeout/waitMargin, maxWaitMargin)
-	d := c.gateway.driver
-	d.with(func(r *route.Dispatcher, now time.Duration) { d.hand(r, now, c, query) })
+	d := x.gateway.driver
+	d.with(func(r *route.Dispatcher, now time.Duration) { d.hand(r, now, x, query) })
 }
 
 // took is how long the request has taken. That leaves out a wait which its caller asked for.

@@ -39,8 +39,8 @@ type driver struct {
 	mu   sync.Mutex
 	cfg  route.Config
 	core *route.Dispatcher
-	// owed has the connections to which the dispatcher owes an answer. Each knows its place.
-	owed  []*conn
+	// owed has the requests to which the dispatcher owes an answer. Each knows its place.
+	owed  []*exchange
 	pages pageWindow
 	// armed is when timer fires.
 	armed time.Duration
@@ -62,22 +62,22 @@ type packet struct {
 	m  msg.Message
 }
 
-// ending is the dispatcher's answer to a connection, unless the dispatcher panicked.
+// ending is the dispatcher's answer to a request, unless the dispatcher panicked.
 type ending struct {
-	conn    *conn
+	conn    *exchange
 	answer  route.Answer
 	failure *problem
 }
 
 func (e *ending) deliver() {
-	c, p := e.conn, e.failure
+	x, p := e.conn, e.failure
 	if p == nil {
-		p = c.safely(func() *problem { return c.gateway.report(&c.exchange, &e.answer) })
+		p = x.safely(func() *problem { return x.gateway.report(x, &e.answer) })
 	}
 	if p == errProvisional {
-		c.await(e.answer)
+		x.await(e.answer)
 	} else {
-		c.respond(p)
+		x.respond(p)
 	}
 }
 
@@ -173,7 +173,7 @@ func (e *effects) perform(out sender) {
 		prefetch.Value(e.answers[i].conn)
 	}
 	for i := range e.answers {
-		prefetch.Value(e.answers[i].conn.Conn)
+		prefetch.Value(e.answers[i].conn.socket)
 		prefetch.Bytes(e.answers[i].conn.request.Body)
 	}
 	threads.Share(len(e.answers), portion, func(i int) { e.answers[i].deliver() })
@@ -191,33 +191,33 @@ func (d *driver) receive(from msg.Addr, batch []msg.Message) {
 	})
 }
 
-// submit passes the connections' requests to the dispatcher. Each connection goes to
+// submit passes requests to the dispatcher. Each goes to
 // the goroutine whose step answers it.
-func (d *driver) submit(out sender, conns ...*conn) {
+func (d *driver) submit(out sender, batch ...*exchange) {
 	d.step(func(r *route.Dispatcher, now time.Duration) {
-		for _, c := range conns {
-			if c.wantsLongPage() {
-				d.pages.sort(r, now, c.request.Cell)
-				d.pages.push(now, c)
+		for _, x := range batch {
+			if x.wantsLongPage() {
+				d.pages.sort(r, now, x.request.Cell)
+				d.pages.push(now, x)
 			} else {
-				d.hand(r, now, c, c.request)
+				d.hand(r, now, x, x.request)
 			}
 		}
 	}).perform(out)
 }
 
 // hand is called within a step.
-func (d *driver) hand(r *route.Dispatcher, now time.Duration, c *conn, request route.Request) {
-	d.owed = append(d.owed, c)
-	c.place = len(d.owed)
-	request.Waited = max(now-c.arrived.Sub(d.origin), 0)
-	if p := c.safely(func() *problem { r.Submit(now, request, c); return nil }); p != nil {
-		d.end(ending{conn: c, failure: p})
+func (d *driver) hand(r *route.Dispatcher, now time.Duration, x *exchange, request route.Request) {
+	d.owed = append(d.owed, x)
+	x.place = len(d.owed)
+	request.Waited = max(now-x.arrived.Sub(d.origin), 0)
+	if p := x.safely(func() *problem { r.Submit(now, request, x); return nil }); p != nil {
+		d.end(ending{conn: x, failure: p})
 	}
 }
 
 // Answer implements route.Caller.
-func (c *conn) Answer(a route.Answer) { c.gateway.driver.end(ending{conn: c, answer: a}) }
+func (x *exchange) Answer(a route.Answer) { x.gateway.driver.end(ending{conn: x, answer: a}) }
 
 // end is called within a step.
 func (d *driver) end(e ending) {

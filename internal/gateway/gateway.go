@@ -80,7 +80,7 @@ type gateway struct {
 	requests *requestLog
 	// gathered has the requests of the loop's present turn. The threads that share
 	// the turn hold gathering to add to it.
-	gathered  []*conn
+	gathered  []*exchange
 	gathering sync.Mutex
 	// large counts the large requests in progress.
 	large atomic.Int64

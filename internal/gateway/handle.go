@@ -3,12 +3,9 @@ package gateway
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"net/http"
 	"time"
-
-	"github.com/valyala/fasthttp"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/gateway/route"
@@ -17,24 +14,42 @@ import (
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
 
-// exchange is one request on its way to its answer.
+// carrier is the protocol that a request came by, and that its answer returns by.
+type carrier interface {
+	// Gone reports whether the caller has hung up.
+	Gone() bool
+	// arrival asks how long the request may have lain unread.
+	arrival() eventloop.Arrival
+	// probe sends something ahead of the answer, to bring out a close that is held back.
+	probe()
+	// send passes the answer on. The exchange is then no longer its sender's.
+	send(a *answer)
+}
+
+// exchange is one request on its way to its answer, and is that request's route.Caller.
 type exchange struct {
+	gateway *gateway
+	socket  *eventloop.Conn
+	carrier
+	// place is its place in driver.owed, counted from 1, or zero. Guarded by driver.mu.
+	place int
+	ids   requestIDs
+	progress
+}
+
+// progress is the part of an exchange that the next request does not inherit.
+type progress struct {
 	// began is when its reading did. Its time-out counts from arrived, which is earlier if it lay unread.
 	began, arrived time.Time
-	// parsed is borrowed while the request is read, and hasHeader says how far that is.
-	parsed    *fasthttp.Request
-	hasHeader bool
 	// large says that it counts among the large requests.
 	large bool
-	// head says that the answer has no body, and last that the connection then closes.
-	head, last, oldHTTP bool
+	// head says that the answer has no body, and last that the connection is to take no further request.
+	head, last bool
 	// endpoint is nil if the request fits none.
 	endpoint *endpoint
 	// failure is what to answer if the gateway itself fails.
 	failure *problem
 	made    *answer
-	// sentAhead is how many bytes of the answer have gone as a probe.
-	sentAhead int
 	// request is what it asks of a cell, if anything, and items the most that the result may list.
 	request route.Request
 	items   int
@@ -49,9 +64,6 @@ type exchange struct {
 	trace   route.Trace
 }
 
-// errIncomplete is no answer: the rest of the request is still to be read.
-var errIncomplete = new(problem)
-
 // answer borrows the answer's memory, as late as it can.
 func (x *exchange) answer() *answer {
 	if x.made == nil {
@@ -60,127 +72,86 @@ func (x *exchange) answer() *answer {
 	return x.made
 }
 
-// begin takes a request of which something has come. Nearly always all of it has.
-func (c *conn) begin(inTurn bool) {
-	c.exchange = exchange{began: time.Now(), parsed: fasthttp.AcquireRequest(), failure: errInternal}
-	c.ids.reset()
-	c.BeginRequest(c.reader.Buffered())
-	if p := c.safely(c.accept); p != errIncomplete {
-		c.proceed(p, inTurn)
-		return
-	}
-	c.Go(func() {
-		var p *problem
-		c.Patiently(func() { p = c.safely(c.accept) })
-		c.reading = time.Since(c.began)
-		c.proceed(p, false)
-	})
+// begin readies the exchange for a request.
+func (x *exchange) begin(now time.Time) {
+	x.progress = progress{began: now, failure: errInternal}
+	x.ids.reset()
 }
 
 // safely turns a panic into the refusal of one request.
-func (c *conn) safely(step func() *problem) (p *problem) {
-	defer node.Survive(c.gateway.log, "a request caused a panic", func() {
+func (x *exchange) safely(step func() *problem) (p *problem) {
+	defer node.Survive(x.gateway.log, "a request caused a panic", func() {
 		// The dispatcher may yet answer, and no later request must take that for its own.
-		c.made, c.last, p = nil, true, c.failure
+		x.made, x.last, p = nil, true, x.failure
 	})
 	return step()
 }
 
-// accept reads and checks a request, and keeps all that is needed of it.
-func (c *conn) accept() (p *problem) {
-	h := &c.parsed.Header
-	err := c.read()
-	if errors.Is(err, eventloop.ErrWouldBlock) {
-		return errIncomplete
-	}
-	c.head, c.last, c.oldHTTP = h.IsHead(), err != nil || c.Surplus(), !h.IsHTTP11()
-	if err != nil {
-		return whyUnreadable(h.ContentLength(), err)
-	}
-	r := newRequest(c.gateway.api, h.RequestURI(), c.parsed.Body())
-	defer r.release()
-	if p := r.headers.read(h, &c.ids); p != nil {
-		c.last = true
-		return p
-	}
-	c.last = c.last || h.ConnectionClose()
-	c.endpoint = c.gateway.api.find(&r.path, h.Method())
-	if c.Surplus() {
+// accept checks a whole request, and keeps all that is needed of it.
+func (x *exchange) accept(r *request, method []byte) (p *problem) {
+	g := x.gateway
+	x.endpoint = g.api.find(&r.path, method)
+	if x.socket.Surplus() {
+		x.last = true
 		return errOverloaded.because("this gateway has too many connections")
 	}
-	if c.endpoint == nil {
-		methods := c.gateway.api.methods(&r.path)
+	if x.endpoint == nil {
+		methods := g.api.methods(&r.path)
 		if methods == "" {
 			return errNoRoute
 		}
-		c.answer().header("Allow", methods)
+		x.answer().header("Allow", methods)
 		return errMethod
 	}
-	c.caller, p = c.gateway.authorize(h, c.endpoint.need)
+	x.caller, p = g.authorize(r.headers.authorization, x.endpoint.need)
 	if p != nil {
 		return p
 	}
-	c.request, c.items, p = r.parse(c.endpoint)
-	c.awaits = r.command.Await
+	x.request, x.items, p = r.parse(x.endpoint)
+	x.awaits = r.command.Await
 	switch {
 	case p != nil:
-	case !c.endpoint.needsCell():
-		p = c.gateway.answerAlone(c.endpoint, c.answer())
+	case !x.endpoint.needsCell():
+		p = g.answerAlone(x.endpoint, x.answer())
 	case r.command.Scope != "":
-		_, p = c.gateway.authorize(h, newNeed(c.endpoint.token, []string{r.command.Scope}))
+		_, p = g.authorize(r.headers.authorization, newNeed(x.endpoint.token, []string{r.command.Scope}))
 	}
 	return p
 }
 
 // proceed answers a request that has been read, or has a home run it.
-func (c *conn) proceed(p *problem, inTurn bool) {
-	c.parsed.ReleaseBody(smallBodyBytes)
-	fasthttp.ReleaseRequest(c.parsed)
-	c.parsed = nil
-	c.keepsInput()
-	if p == nil && c.endpoint.Name == "readyz" && c.gateway.driver.unsure() {
-		c.Go(c.respondWhenSure)
+func (x *exchange) proceed(p *problem, inTurn bool) {
+	if p == nil && x.endpoint.Name == "readyz" && x.gateway.driver.unsure() {
+		x.socket.Go(x.respondWhenSure)
 		return
 	}
-	if p != nil || !c.endpoint.needsCell() {
-		c.respond(p)
+	if p != nil || !x.endpoint.needsCell() {
+		x.respond(p)
 		return
 	}
-	c.maybeSubmit(inTurn)
+	x.maybeSubmit(inTurn)
 }
 
-// respond sends the answer that has been made, or else the problem, and lets go
-// of the connection.
-func (c *conn) respond(p *problem) {
-	c.endLarge()
-	a := c.answer()
+// respond sends the answer that has been made, or else the problem.
+func (x *exchange) respond(p *problem) {
+	g, a := x.gateway, x.answer()
+	x.endLarge()
 	if p != nil {
 		p.write(a)
 	}
-	a.header(headerGatewaySite, c.gateway.self.SiteName)
-	if a.status >= http.StatusServiceUnavailable && !c.gateway.ready() {
+	a.header(headerGatewaySite, g.self.SiteName)
+	if a.status >= http.StatusServiceUnavailable && !g.ready() {
 		a.header(headerReady, "false")
 	}
-	c.last = c.last || c.gateway.draining.Load()
-	if c.last {
-		a.header("Connection", "close")
-	} else if c.oldHTTP {
-		a.header("Connection", "keep-alive")
-	}
+	x.last = x.last || g.draining.Load()
 	now := time.Now()
-	c.gateway.meters.count(c.endpoint, p, c.took(now))
-	c.Send(a.encode(now, !c.head)[c.sentAhead:])
-	if p != nil || c.took(now) >= c.gateway.options.Slow {
-		c.gateway.requests.maybeLog(now, c, a.status, p)
+	g.meters.count(x.endpoint, p, x.took(now))
+	if p != nil || x.took(now) >= g.options.Slow {
+		g.requests.maybeLog(now, x, a.status, p)
 	}
+	a.finish(now, !x.head)
+	x.send(a)
 	a.release()
-	last := c.last
-	c.exchange = exchange{} // An idle connection must not keep a large request alive.
-	if last {
-		c.Close()
-	} else {
-		c.Release(c.reader != nil)
-	}
 }
 
 // answerAlone serves the endpoints that need no store.
@@ -229,7 +200,7 @@ func (g *gateway) render(x *exchange, a *route.Answer, awaited []byte) *problem 
 		return errProvisional
 	}
 	for _, header := range r.Headers {
-		h.header(header.Name, header.Value)
+		h.varyingHeader(header.Name, header.Value)
 	}
 	if r.Replayed {
 		h.header(headerReplayed, "true")

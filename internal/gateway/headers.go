@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/valyala/fasthttp"
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/ferrowise/cellgate"
@@ -67,46 +66,35 @@ type headers struct {
 	names   []string
 	values  [slots][]byte
 	present [slots]bool
+	// authorization is that header's value, if authorized.
+	authorization []byte
+	authorized    bool
 	// problem is the first header that no endpoint would honour.
 	problem *problem
 }
 
-// read sorts a request's headers. It returns a problem if a proxy in front may
-// disagree about where the request ends or what its headers are, and the
-// connection must then close.
-func (h *headers) read(all *fasthttp.RequestHeader, ids *requestIDs) *problem {
-	// A proxy routes, logs and filters by the headers that come before the body.
-	if trailers := all.PeekTrailerKeys(); len(trailers) > 0 {
-		return invalid("%s must be a header, and not in the trailer of a chunked body", shorten(trailers[0]))
-	}
-	authorized := false
-	// Only the headers as they were sent show a Transfer-Encoding of "identity",
-	// which fasthttp drops. It would then take the body for the next request.
-	for name, value := range all.AllInOrder() {
-		switch string(name) {
-		case "Host", "Content-Length", "Content-Type":
-		case "Transfer-Encoding":
-			if !bytes.EqualFold(value, []byte("chunked")) {
-				return invalid("Transfer-Encoding must be chunked, or absent")
-			}
-		case "Authorization":
-			h.refuseIf(authorized, name, onlyOnce)
-			authorized = true
-		case "X-Request-Id":
-			ids.request = keepID(ids.request, value)
-		case "Traceparent":
-			ids.trace = keepID(ids.trace, value)
-		case "Content-Encoding":
-			h.refuseIf(!bytes.EqualFold(value, []byte("identity")), name, unsupported)
-		case "Expect":
-			h.refuseIf(!bytes.EqualFold(value, []byte("100-continue")), name, "must be 100-continue, or absent")
-		case "If", "Range", "Content-Range", "X-Http-Method", "X-Http-Method-Override", "X-Method-Override":
-			h.refuseIf(true, name, unsupported)
-		default:
-			h.keep(name, value)
+// add sorts a header, whose name is in its canonical form.
+func (h *headers) add(name, value []byte, ids *requestIDs) {
+	switch string(name) {
+	case "Host", "Content-Length", "Content-Type", "Transfer-Encoding":
+	case "Authorization":
+		h.refuseIf(h.authorized, name, onlyOnce)
+		if !h.authorized {
+			h.authorization, h.authorized = value, true
 		}
+	case "X-Request-Id":
+		ids.request = keepID(ids.request, value)
+	case "Traceparent":
+		ids.trace = keepID(ids.trace, value)
+	case "Content-Encoding":
+		h.refuseIf(!bytes.EqualFold(value, []byte("identity")), name, unsupported)
+	case "Expect":
+		h.refuseIf(!bytes.EqualFold(value, []byte("100-continue")), name, "must be 100-continue, or absent")
+	case "If", "Range", "Content-Range", "X-Http-Method", "X-Http-Method-Override", "X-Method-Override":
+		h.refuseIf(true, name, unsupported)
+	default:
+		h.keep(name, value)
 	}
-	return nil
 }
 
 const (

@@ -43,7 +43,7 @@ type pageWindow struct {
 }
 
 type pageLane struct {
-	queue admission.Queue[*conn]
+	queue admission.Queue[*exchange]
 	// out is the bytes that are expected.
 	out int
 }
@@ -56,7 +56,7 @@ type cellPages struct {
 	unanswered time.Duration
 }
 
-func (c *conn) wantsLongPage() bool {
+func (c *exchange) wantsLongPage() bool {
 	return c.items > smallPage
 }
 
@@ -81,13 +81,13 @@ func (w *pageWindow) sort(r *route.Dispatcher, now time.Duration, id cell.ID) {
 	w.laneOf(id).out += c.out
 }
 
-func (w *pageWindow) push(now time.Duration, c *conn) {
+func (w *pageWindow) push(now time.Duration, c *exchange) {
 	left := c.request.Timeout - time.Since(c.arrived)
 	w.laneOf(c.request.Cell).queue.Push(now, c.request.Cell, uint32(c.items), left, time.Second, c)
 }
 
 // pop returns a lane's next request that there is room for, or nil.
-func (w *pageWindow) pop(r *route.Dispatcher, now time.Duration, lane *pageLane) *conn {
+func (w *pageWindow) pop(r *route.Dispatcher, now time.Duration, lane *pageLane) *exchange {
 	full := lane.out >= pageWindowBytes || lane.out >= pageWindowBytes/2 && w.behind()
 	if lane.queue.Len() == 0 || full && lane == &w.answering {
 		return nil
@@ -111,7 +111,7 @@ func (w *pageWindow) pop(r *route.Dispatcher, now time.Duration, lane *pageLane)
 }
 
 // release follows every answer, whether or not it is to a long page.
-func (w *pageWindow) release(c *conn, a *route.Answer) {
+func (w *pageWindow) release(c *exchange, a *route.Answer) {
 	pages := &w.cells[c.request.Cell]
 	if a.Outcome == route.Served {
 		pages.unanswered = 0
@@ -152,7 +152,7 @@ func (d *driver) tendPages(r *route.Dispatcher, now time.Duration) {
 }
 
 func (d *driver) sweepPages(now time.Duration, lane *pageLane, refusal route.Outcome) {
-	lane.queue.Sweep(now, func(c *conn, _ time.Duration, overdue bool) bool {
+	lane.queue.Sweep(now, func(c *exchange, _ time.Duration, overdue bool) bool {
 		switch {
 		case d.pages.laneOf(c.request.Cell) != lane:
 			d.pages.push(now, c)

@@ -20,14 +20,14 @@ func (g *gateway) surelyReady() bool {
 }
 
 // respondWhenSure holds back a passed check of readiness.
-func (c *conn) respondWhenSure() {
-	if c.gateway.surelyReady() {
-		c.respond(nil)
+func (x *exchange) respondWhenSure() {
+	if x.gateway.surelyReady() {
+		x.respond(nil)
 		return
 	}
-	c.made.release()
-	c.made = nil
-	c.respond(errNotReady)
+	x.made.release()
+	x.made = nil
+	x.respond(errNotReady)
 }
 
 func (d *driver) unsure() (unsure bool) {

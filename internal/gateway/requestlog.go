@@ -63,7 +63,7 @@ func newRequestLog(m *meters) *requestLog {
 }
 
 // reasonFor takes a result from a cell, such as a decline, for no failure.
-func reasonFor(c *conn, status int, took time.Duration) (r reason, logged bool) {
+func reasonFor(c *exchange, status int, took time.Duration) (r reason, logged bool) {
 	switch {
 	case c.endpoint != nil && c.endpoint.token == "":
 		return 0, false // A health check.
@@ -78,7 +78,7 @@ func reasonFor(c *conn, status int, took time.Duration) (r reason, logged bool) 
 }
 
 // maybeLog is called only for a request that is slow, or is answered with a problem.
-func (l *requestLog) maybeLog(now time.Time, c *conn, status int, p *problem) {
+func (l *requestLog) maybeLog(now time.Time, c *exchange, status int, p *problem) {
 	took := c.took(now)
 	r, logged := reasonFor(c, status, took)
 	if !logged {

@@ -32,7 +32,7 @@ func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 		Portion:      portion,
 		Patience:     transferTimeout,
 		Idle:         idleTimeout,
-		Open:         func(c *eventloop.Conn) eventloop.Handler { return &conn{Conn: c, gateway: g} },
+		Open:         func(c *eventloop.Conn) eventloop.Handler { return newConn(g, c) },
 		Prefetch:     func(h eventloop.Handler) { prefetch.Value(h.(*conn)) },
 		EndTurn:      g.endTurn,
 		HostFull:     func() bool { return g.driver.hostDelay() > fullHostDelay },

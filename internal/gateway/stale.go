@@ -22,41 +22,40 @@ const (
 
 // freshness also dates the request's arrival. A payment must not be made long after its caller hung up.
 // A late read does no harm, so the kernel is asked about one only when time is scarce.
-func (c *conn) freshness() freshness {
-	behind := c.gateway.clients.Behind()
-	if !c.request.Write && !behind {
+func (x *exchange) freshness() freshness {
+	behind := x.gateway.clients.Behind()
+	if !x.request.Write && !behind {
 		return fresh
 	}
-	a := c.Arrival(c.reader == nil && c.reading == 0)
-	c.arrived = c.arrived.Add(-a.Waited)
+	a := x.arrival()
+	x.arrived = x.arrived.Add(-a.Waited)
 	switch atMost := a.Waited + a.HeldBack; {
-	case (behind || atMost >= staleAfter) && c.Gone():
+	case (behind || atMost >= staleAfter) && x.Gone():
 		return stale
-	case !c.request.Write:
-	case a.HeldBack > 0 && atMost >= c.request.Timeout:
+	case !x.request.Write:
+	case a.HeldBack > 0 && atMost >= x.request.Timeout:
 		return stale // Its time-out may have passed. A new connection has no such doubt.
 	case a.Delayed:
-		c.arrived = c.arrived.Add(closeTime) // A slow handshake alone must not use up a short time-out.
+		x.arrived = x.arrived.Add(closeTime) // A slow handshake alone must not use up a short time-out.
 		return doubtful
 	case a.Blind >= staleAfter:
-		c.sentAhead = len(answerStart)
-		c.Probe([]byte(answerStart))
+		x.probe()
 		return doubtful
 	}
 	return fresh
 }
 
-func (c *conn) awaitClose() {
+func (x *exchange) awaitClose() {
 	time.Sleep(closeTime)
-	if c.Gone() {
-		c.refuseStale()
+	if x.Gone() {
+		x.refuseStale()
 	} else {
-		c.submit(false)
+		x.submit(false)
 	}
 }
 
 // refuseStale ends the connection too, since whatever the caller has sent ahead is no fresher.
-func (c *conn) refuseStale() {
-	c.last = true
-	c.respond(errOverloaded)
+func (x *exchange) refuseStale() {
+	x.last = true
+	x.respond(errOverloaded)
 }

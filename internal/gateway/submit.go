@@ -3,35 +3,35 @@ package gateway
 import "time"
 
 // maybeSubmit passes a request on, unless it has lain unread for too long.
-func (c *conn) maybeSubmit(inTurn bool) {
-	c.arrived = time.Now()
-	switch c.freshness() {
+func (x *exchange) maybeSubmit(inTurn bool) {
+	x.arrived = time.Now()
+	switch x.freshness() {
 	case fresh:
-		c.submit(inTurn)
+		x.submit(inTurn)
 	case doubtful:
-		c.Go(c.awaitClose)
+		x.socket.Go(x.awaitClose)
 	case stale:
-		c.refuseStale()
+		x.refuseStale()
 	}
 }
 
 // submit hands a request to the dispatcher: with the rest of its turn, if it was read in one.
-func (c *conn) submit(inTurn bool) {
-	if c.request.Write {
-		c.failure = errUnknown
+func (x *exchange) submit(inTurn bool) {
+	if x.request.Write {
+		x.failure = errUnknown
 	}
-	if g := c.gateway; inTurn {
-		g.gather(c)
+	if g := x.gateway; inTurn {
+		g.gather(x)
 	} else {
-		g.driver.submit(g.driver.direct, c)
+		g.driver.submit(g.driver.direct, x)
 	}
 }
 
 // gather keeps a request for the end of the turn.
-func (g *gateway) gather(c *conn) {
+func (g *gateway) gather(x *exchange) {
 	g.gathering.Lock()
 	defer g.gathering.Unlock()
-	g.gathered = append(g.gathered, c)
+	g.gathered = append(g.gathered, x)
 }
 
 // endTurn sends the requests that a turn has read, in one write to each store.
