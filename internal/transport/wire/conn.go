@@ -71,7 +71,7 @@ func (c *conn) send(f frame) bool {
 	c.mu.Lock()
 	if c.failure != nil || !c.introduceLocked() {
 		c.mu.Unlock()
-		c.net.stats.drop(dropLinkDown, 1)
+		c.net.stats.drop(dropLinkDown, f.count())
 		return false
 	}
 	spacing := c.spacing()

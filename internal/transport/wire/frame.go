@@ -78,10 +78,17 @@ type frame struct {
 	gap time.Duration
 	// batch, if set, does the writing.
 	batch *Batch
+	// via, if set, keeps the frame until its Commit.
+	via *SendBuffer
+	// framed says that encoded is not a body, but whole frames.
+	framed bool
 }
 
 // appendTo appends the frame to buf, unless its body is longer than maxBody.
 func (f frame) appendTo(buf []byte, maxBody int) (_ []byte, ok bool) {
+	if f.framed {
+		return append(buf, f.encoded...), true
+	}
 	start := len(buf)
 	buf = append(buf, make([]byte, headerBytes)...)
 	if f.kind.hasNode() {
@@ -99,6 +106,14 @@ func (f frame) appendTo(buf []byte, maxBody int) (_ []byte, ok bool) {
 	}
 	binary.BigEndian.PutUint32(buf[start:], uint32(f.kind)<<24|uint32(len(buf)-start-headerBytes))
 	return buf, true
+}
+
+// count is the number of frames that f stands for.
+func (f frame) count() int {
+	if f.framed {
+		return countFrames(f.encoded)
+	}
+	return 1
 }
 
 // frameSize returns the whole size of the frame whose header starts buf.

@@ -73,7 +73,7 @@ func (l *link) hold(f frame) *conn {
 	}
 	l.dropStaleLocked()
 	if before := l.waiting.size(); l.peer.ctx.Err() != nil {
-		l.net.stats.drop(dropLinkDown, 1)
+		l.net.stats.drop(dropLinkDown, f.count())
 	} else if l.waiting.add(f) {
 		if n := len(l.arrivals); n == 0 || time.Since(l.arrivals[n-1].at) > holdGrain {
 			l.arrivals = append(l.arrivals, arrival{at: time.Now()})

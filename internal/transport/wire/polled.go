@@ -15,7 +15,7 @@ import (
 )
 
 // turnBytes is how much of one connection is read before the others have their turn.
-const turnBytes = 256 << 10
+const turnBytes = 1 << 20
 
 // polled is a TCP connection that has left Go's poller for a Pump's. Its Read
 // never waits: it gives EAGAIN, which package tls takes as a passing error.

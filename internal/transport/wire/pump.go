@@ -2,6 +2,7 @@ package wire
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -13,7 +14,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/poll"
 )
 
-// maxPolls bounds the looks at the sockets in one Read.
+// maxPolls bounds the looks at the sockets in one Poll.
 const maxPolls = 8
 
 // Pump lets a node's own loop decide when its busy connections are read and
@@ -22,26 +23,27 @@ const maxPolls = 8
 // would cost more than the messages. Other connections work as ever, so beats and
 // records do not depend on the loop.
 //
-// One goroutine calls Read and Sleep. Any may call Flush and Wake.
+// One goroutine at a time calls Poll, Read or Sleep. Any may call the other methods.
 type Pump struct {
 	net    *Net
 	poller poll.Poller
 	// round gives the present length of the loop's rounds.
 	round func() time.Duration
-	// waiting says that Read is about to block, or has.
+	// waiting says that Poll is about to block, or has.
 	waiting atomic.Bool
 
-	// Used only by Read.
+	// Used only by Poll.
 	events []poll.Event
-	// ready has those that are being read, or were last.
-	ready []*receiver
+	reads  []Job
+	// unreleased has those that are being read, or were last.
+	unreleased []*receiver
 
 	mu        sync.Mutex
 	receivers map[int]*receiver
 	// fresh ones have not been read, and TLS may hold bytes from their handshake.
 	fresh []*receiver
 	// unsent has the connections whose next flush is the Pump's to make.
-	unsent []*conn
+	unsent []Job
 	// later has those whose frames are waiting for company.
 	later []*conn
 }
@@ -53,11 +55,29 @@ func (w *Net) Pump(poller poll.Poller, round func() time.Duration) *Pump {
 	return w.pump
 }
 
-// Read passes what has arrived to the handler. If nothing has, and nothing waits
-// for Flush, and idle returns true, it first waits for a message or for Wake.
-// It returns the clock.Now at which the waiting ended.
+// Job is the reading or the writing of one connection. It must be done once, by any goroutine, and never waits.
+type Job interface{ Do() }
+
+// Read does the jobs of Poll itself, and returns the time that Poll does.
 func (p *Pump) Read(idle func() bool) (began time.Duration) {
-	p.look()
+	reads, began := p.Poll(idle)
+	doAll(reads)
+	return began
+}
+
+func doAll(jobs []Job) {
+	for _, job := range jobs {
+		job.Do()
+	}
+}
+
+// Poll returns a job for each connection on which something has arrived, which passes that to the handler. It leaves
+// out a connection whose last such job is not done. If nothing has arrived, and nothing waits to be written, and idle
+// returns true, it first waits for a message or for Wake. began is the clock.Now at which the waiting ended.
+// The slice is valid until the next call.
+func (p *Pump) Poll(idle func() bool) (reads []Job, began time.Duration) {
+	p.release()
+	p.events = p.poller.Wait(0, p.events[:0])
 	if len(p.events) == 0 {
 		p.waiting.Store(true)
 		if limit := p.leisure(); limit != 0 && idle() {
@@ -66,12 +86,14 @@ func (p *Pump) Read(idle func() bool) (began time.Duration) {
 		p.waiting.Store(false)
 	}
 	began = clock.Now()
-	p.readReady()
+	clear(p.reads)
+	p.reads = p.reads[:0]
+	p.claimReady()
 	for i := 1; i < maxPolls && len(p.events) >= poll.MaxEvents-1; i++ {
-		p.look()
-		p.readReady()
+		p.events = p.poller.Wait(0, p.events[:0]) // It reports the ready sockets in rotation.
+		p.claimReady()
 	}
-	return began
+	return p.reads, began
 }
 
 // leisure is how long the Pump itself has nothing to do.
@@ -84,32 +106,44 @@ func (p *Pump) leisure() time.Duration {
 	return p.untilDueLocked()
 }
 
-func (p *Pump) readReady() {
-	p.mu.Lock()
-	p.ready, p.fresh = append(p.ready, p.fresh...), nil
-	for _, e := range p.events {
-		if r := p.receivers[e.FD]; r != nil {
-			p.ready = append(p.ready, r)
+// claimReady adds a job for each connection that is fresh or in events, unless it has one.
+func (p *Pump) claimReady() {
+	claim := func(r *receiver) {
+		if r != nil && r.claimed.CompareAndSwap(false, true) {
+			p.reads, p.unreleased = append(p.reads, r), append(p.unreleased, r)
 		}
 	}
-	p.mu.Unlock()
-	for _, r := range p.ready {
-		r.conn.polled.allowReads()
-		if err := r.run(); !errors.Is(err, syscall.EAGAIN) {
-			_ = r.conn.close(err)
-			p.forget(r)
-		}
-		r.conn.answerEarly()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, r := range p.fresh {
+		claim(r)
+	}
+	p.fresh = nil
+	for _, e := range p.events {
+		claim(p.receivers[e.FD])
 	}
 }
 
-// look finds the sockets that have more than was last read.
-func (p *Pump) look() {
-	for _, r := range p.ready {
-		r.conn.polled.release()
+// Do implements Job.
+func (r *receiver) Do() {
+	r.conn.polled.allowReads()
+	if err := r.run(); !errors.Is(err, syscall.EAGAIN) {
+		_ = r.conn.close(err)
+		r.conn.net.pump.forget(r)
 	}
-	clear(p.ready)
-	p.ready, p.events = p.ready[:0], p.poller.Wait(0, p.events[:0])
+	r.conn.answerEarly()
+	r.claimed.Store(false)
+}
+
+// release takes what has been read out of the sockets, so that only those with more are ready.
+func (p *Pump) release() {
+	p.unreleased = slices.DeleteFunc(p.unreleased, func(r *receiver) bool {
+		done := !r.claimed.Load()
+		if done {
+			r.conn.polled.release()
+		}
+		return done
+	})
 }
 
 // Sleep passes at most the given time, deaf to the connections and to Wake.
@@ -118,7 +152,7 @@ func (p *Pump) Sleep(d time.Duration) { p.poller.Sleep(d) }
 // Rouse ends the present Sleep, or else the next, if the poller can do that.
 func (p *Pump) Rouse() { p.poller.Rouse() }
 
-// Wake ends a Read that is waiting. Call it after making idle return false.
+// Wake ends a Poll that is waiting. Call it after making idle return false.
 func (p *Pump) Wake() {
 	if p.waiting.Load() && p.waiting.Swap(false) {
 		p.poller.Wake()
@@ -126,7 +160,10 @@ func (p *Pump) Wake() {
 }
 
 // Flush writes what has been sent since the last one, without waiting for the network.
-func (p *Pump) Flush() {
+func (p *Pump) Flush() { doAll(p.Writes()) }
+
+// Writes is like Flush, but leaves each connection's writing to the caller.
+func (p *Pump) Writes() []Job {
 	for _, c := range p.takeDue() {
 		c.mu.Lock()
 		c.due.Store(0)
@@ -134,17 +171,20 @@ func (p *Pump) Flush() {
 		c.mu.Unlock()
 	}
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	unsent := p.unsent
 	p.unsent = nil
-	p.mu.Unlock()
-	for _, c := range unsent {
-		c.flush()
-	}
+	return unsent
 }
+
+// writeJob is the flush of a connection.
+type writeJob struct{ conn *conn }
+
+func (j writeJob) Do() { j.conn.flush() }
 
 func (p *Pump) schedule(c *conn) {
 	p.mu.Lock()
-	p.unsent = append(p.unsent, c)
+	p.unsent = append(p.unsent, writeJob{c})
 	p.mu.Unlock()
 	p.Wake()
 }
@@ -165,7 +205,7 @@ func (p *Pump) adopt(c *conn) {
 	c.polled = c.socket.detach(p.poller)
 }
 
-// serve has Read attend to an adopted connection, and returns once that is closed.
+// serve has Poll attend to an adopted connection, and returns once that is closed.
 func (p *Pump) serve(c *conn) {
 	r := newReceiver(c)
 	p.mu.Lock()

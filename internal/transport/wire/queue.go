@@ -73,7 +73,7 @@ func (q *queue) add(f frame) bool {
 		q.borrowed += owed
 		return true
 	default:
-		q.net.stats.drop(dropQueueFull, 1)
+		q.net.stats.drop(dropQueueFull, f.count())
 	}
 	q.buf.bytes = q.buf.bytes[:before]
 	if before == 0 {

@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -16,6 +17,8 @@ type receiver struct {
 	// batch holds messages of one sender, not yet handled.
 	batch []msg.Message
 	from  msg.Addr
+	// claimed says that a Pump has handed out its Job, which is not yet done.
+	claimed atomic.Bool
 }
 
 func newReceiver(c *conn) *receiver {

@@ -174,12 +174,14 @@ func relayable(from, to cell.Role) bool {
 }
 
 func (w *Net) sendFrame(to cell.NodeID, lane msg.Lane, f frame) {
-	if p := w.peers.Load().byID[to]; p != nil {
+	if f.via != nil {
+		f.via.add(hop{to, lane}, f)
+	} else if p := w.peers.Load().byID[to]; p != nil {
 		p.links[lane].send(f)
 	} else if c := w.guest(to); c != nil && lane == msg.LaneMain {
 		c.send(f)
 	} else {
-		w.stats.drop(dropNoRoute, 1)
+		w.stats.drop(dropNoRoute, f.count())
 	}
 }
 
