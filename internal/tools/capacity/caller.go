@@ -108,7 +108,7 @@ func (c *caller) receive(_ msg.Addr, batch []msg.Message) {
 	defer c.mu.Unlock()
 	now := time.Now()
 	for _, m := range batch {
-		if r, ok := m.(*msg.Reply); ok {
+		if r, ok := m.(*msg.Reply); ok && r.Status != msg.Queued {
 			if err := c.takeLocked(now, r); err != nil {
 				c.wrong.CompareAndSwap(nil, new(fmt.Errorf("cell %d: %w", r.Cell, err)))
 			}

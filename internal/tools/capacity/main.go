@@ -37,7 +37,7 @@ func main() {
 	flag.BoolVar(&o.all, "all", false, "measure all five stores, on the same cores")
 	flag.StringVar(&o.wrap, "wrap", "", "a command that runs a measured store, for instance in a cgroup")
 	flag.StringVar(&o.storeFlags, "store-flags", "", "further flags for a measured store")
-	flag.IntVar(&o.window, "window", 1500, "requests in flight for each core, at most")
+	flag.IntVar(&o.window, "window", 4000, "requests in flight for each core, at most")
 	flag.IntVar(&o.rate, "rate", 0, "requests a second (default: as many as are answered)")
 	flag.IntVar(&o.history.Users, "users", 500_000, "accounts in the cluster")
 	flag.IntVar(&o.history.Entries, "entries", 2_000_000, "entries in their ledgers")
