@@ -58,9 +58,19 @@ const MaxEntryBytes = 7 << 20
 type Machine interface {
 	// Execute runs a client's write.
 	Execute(tx kv.Tx, at Stamp, command []byte) (result []byte, err error)
-	// Query answers a client's read from the applied state.
+	// Query answers a client's read from the applied state. A row that is not in memory
+	// gives an error. The result is then dropped, and the query run again later.
 	Query(state kv.Reader, query []byte) (result []byte, err error)
 	Outbox
+}
+
+// Preloader is a Machine whose writes do not hold up other cells when the state has outgrown the memory.
+// Before a write the home may call one of these methods, which is to read the rows that the write probably will.
+// It must change nothing, and can ignore errors. If a row is not in memory, the write is put off until it is.
+type Preloader interface {
+	// Preload comes before Execute, and PreloadBatch before Receive.
+	Preload(state kv.Reader, command []byte)
+	PreloadBatch(state kv.Reader, from Cell, batch []byte)
 }
 
 // Outbox is how a Machine exchanges messages with other cells. A write stores a

@@ -93,3 +93,12 @@ func (o *Outbox) passedOver(from cellgate.Cell, id ID) bool {
 	}
 	return last.Less(id)
 }
+
+// Peek visits the messages of a batch, and changes nothing. It is for [cellgate.Preloader].
+func (o *Outbox) Peek(from cellgate.Cell, body []byte, visit func(payload []byte)) {
+	if b := (batch{route: route{from, o.cell}}); o.state.Parse(body, b.code) {
+		for _, m := range b.messages {
+			visit(m.payload)
+		}
+	}
+}

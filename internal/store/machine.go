@@ -73,6 +73,18 @@ func (m *machine) Settle(tx kv.Tx, at cellgate.Stamp, from cell.ID, ack []byte) 
 	return cmp.Or(err, m.tx.err)
 }
 
+func (m *machine) Preload(state kv.Reader, command []byte) {
+	if p, ok := m.Machine.(cellgate.Preloader); ok {
+		p.Preload(state, command)
+	}
+}
+
+func (m *machine) PreloadBatch(state kv.Reader, from cell.ID, batch []byte) {
+	if p, ok := m.Machine.(cellgate.Preloader); ok {
+		p.PreloadBatch(state, from, batch)
+	}
+}
+
 // checkedTx keeps an application from changing the keys that are not its own.
 type checkedTx struct {
 	kv.Tx

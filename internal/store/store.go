@@ -48,6 +48,7 @@ type store struct {
 	pump         *wire.Pump
 	pacer        *pacer
 	workers      []*worker
+	readers      diskReaders
 	meter        loadMeter
 	controlPlane controlPlane
 	metrics      metrics
@@ -140,6 +141,7 @@ func (s *store) serve(ctx context.Context) error {
 	s.handOver()
 	stop()
 	wg.Wait()
+	s.readers.running.Wait()
 	s.engine.Flush()
 	return s.net.Close()
 }
@@ -176,6 +178,7 @@ func (s *store) vitals() replica.Vitals {
 	v := replica.Vitals{Stall: s.engine.Stall(), Full: s.engine.Full(), Leaving: s.leaving.Load(), Handshakes: s.net.Handshakes(), Fetched: s.backfill.Fetched}
 	now := clock.Now()
 	v.Load, v.DiskFault, v.Usage = s.measureLoad(now), s.faults.recent(), s.usage.Load()
+	v.Stall = max(v.Stall, s.readers.stall(now))
 	v.Unreadable = s.engine.States().Unreadable()
 	for _, w := range s.workers {
 		v.Stall = max(v.Stall, w.stall(now))

@@ -28,7 +28,8 @@ const stepsPerStamp = 32
 // replica.Host.
 type worker struct {
 	*store
-	inbox inbox
+	inbox     inbox
+	doneReads doneReads
 	// tasks come from the disk and from backfill, and run on the worker.
 	tasks chan func(now time.Duration)
 	// due says that the worker needs a turn. apart says that its own goroutine,
@@ -93,6 +94,7 @@ func (w *worker) turn() (more bool) {
 	w.busySince.Store(int64(now))
 	defer w.busySince.Store(0)
 
+	w.hearReads(now)
 	if ticket := w.synced.Load(); ticket != w.heard {
 		w.heard = ticket
 		w.group.Synced(now, replica.Ticket(ticket))

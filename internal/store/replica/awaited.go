@@ -29,6 +29,11 @@ type awaitedRead struct {
 	changed bool
 }
 
+// envelope is for its last run, whose rows hasResult has just read.
+func (r *awaitedRead) envelope() envelope {
+	return envelope{from: r.from, m: r.request, tries: maxTries}
+}
+
 // awaitedReads are those that a home keeps.
 type awaitedReads struct {
 	all   []*awaitedRead
@@ -112,7 +117,7 @@ func (h *home) await(from msg.Addr, r msg.Request) {
 	read := &awaitedRead{from: from, request: &r, until: h.now + msg.AwaitTime}
 	switch {
 	case h.hasResult(read):
-		h.query(from, &r)
+		h.query(read.envelope(), &r)
 	case h.awaited.bytes+read.bytes > maxAwaitedBytes:
 		h.fail(from, r.ID, msg.Overloaded)
 	default:
@@ -131,7 +136,7 @@ func (h *home) answerAwaited() {
 		case r.Epoch < h.record.Epoch:
 			h.fail(read.from, r.ID, msg.Stale)
 		case h.hasResult(read):
-			h.query(read.from, r)
+			h.query(read.envelope(), r)
 		default:
 			h.awaited.add(read)
 		}

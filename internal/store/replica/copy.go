@@ -73,6 +73,7 @@ type Copy struct {
 	halted bool
 
 	parked   parking
+	cold     coldMessages
 	reported signal
 }
 
@@ -203,6 +204,9 @@ func (c *Copy) waiting() bool { return c.saving != 0 || len(c.log.writes) > 0 }
 
 // flush does the work that the last events made due, and reports whether more is left.
 func (c *Copy) flush() (more bool) {
+	if c.cold.ready {
+		c.retryCold()
+	}
 	if c.saving != 0 {
 		return false
 	}
@@ -279,6 +283,7 @@ func (c *Copy) apply() (more bool) {
 // pulse is the copy's periodic work.
 func (c *Copy) pulse() {
 	c.expireParked()
+	c.retryCold()
 	c.recheck()
 	if err := c.pollAudits(); err != nil {
 		c.discard(err)

@@ -21,7 +21,7 @@ func (c *Copy) step(from msg.Addr, m msg.Message) {
 			c.learn(*m.Record)
 		}
 	}
-	c.fence(envelope{from, m, c.now + patience(m)})
+	c.fence(envelope{from: from, m: m, until: c.now + patience(m)})
 }
 
 // envelope is a message with its sender, and the time until which it may wait.
@@ -29,6 +29,8 @@ type envelope struct {
 	from  msg.Addr
 	m     msg.Message
 	until time.Duration
+	// tries counts the times that it has waited for the disk.
+	tries int
 }
 
 func patience(m msg.Message) time.Duration {
@@ -91,13 +93,15 @@ func (c *Copy) fence(l envelope) {
 func (c *Copy) deliver(l envelope) {
 	switch m := l.m.(type) {
 	case *msg.Request:
-		if m.Write && !c.home.repeats(m) {
-			c.home.write(l.from, m)
-		} else {
+		if !m.Write || c.home.repeats(m) {
 			c.home.read(l, m)
+		} else if c.home.preloaded(l) {
+			c.home.write(l.from, m)
 		}
 	case *msg.OutboxBatch:
-		c.home.receive(l.from, m)
+		if c.home.preloaded(l) {
+			c.home.receive(l.from, m)
+		}
 	case *msg.OutboxAck:
 		c.home.settle(m)
 	case *msg.Restore:
@@ -106,7 +110,7 @@ func (c *Copy) deliver(l envelope) {
 		if m.Joint {
 			c.maybeFollowNextHome(l.from.Node)
 		}
-		if c.follower != nil && l.from.Node == c.follower.source {
+		if c.follower != nil && l.from.Node == c.follower.source && c.follower.preloaded(l, m) {
 			c.follower.take(m)
 		}
 	case *msg.Ack:
@@ -144,7 +148,7 @@ type parking struct {
 	bytes     int
 }
 
-func (c *Copy) park(l envelope) {
+func (l *envelope) size() int {
 	size := itemOverheadBytes
 	switch m := l.m.(type) {
 	case *msg.Request:
@@ -156,11 +160,15 @@ func (c *Copy) park(l envelope) {
 	case *msg.Append:
 		size += sizeOf(m.Entries)
 	}
+	return size
+}
+
+func (c *Copy) park(l envelope) {
 	if c.parked.bytes > maxParkedBytes {
 		c.turnAway(l, msg.Overloaded)
 		return
 	}
-	c.parked = parking{append(c.parked.envelopes, l), c.parked.bytes + size}
+	c.parked = parking{append(c.parked.envelopes, l), c.parked.bytes + l.size()}
 }
 
 // unpark passes the parked messages through the fence again.

@@ -116,6 +116,11 @@ func (g *Group) Synced(now time.Duration, ticket Ticket) {
 	}
 }
 
+// ReadDone says that a read which a copy started has ended.
+func (g *Group) ReadDone(now time.Duration, r DiskRead, err error) {
+	g.touch(now, r.Cell).readDone(r.message, err)
+}
+
 // Install offers a copy the snapshot that it asked for.
 func (g *Group) Install(now time.Duration, id cell.ID, s Snapshot) {
 	if c := g.touch(now, id); c != nil {

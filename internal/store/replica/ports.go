@@ -47,6 +47,7 @@ type Disk interface {
 	// Reader reads the applied state.
 	kv.Reader
 	Audited
+	Cached
 	// Sound reports whether the cause of every error has gone, and no crash can undo
 	// what was applied from entries that a Reset has dropped.
 	Sound() bool
@@ -77,6 +78,22 @@ type Disk interface {
 	// true the state is kept where an operator can find it. A crash may leave
 	// either of the two as it was.
 	Erase(aside bool) Ticket
+}
+
+// Cached is how a copy reads its state without waiting for the disk.
+type Cached interface {
+	// BeginTry has a read fail if it would have to wait. That error says nothing about the copy.
+	BeginTry()
+	// EndTry ends that, and returns the first thing that was missed, or nil.
+	EndTry() Miss
+	// MayMiss reports whether misses are likely enough to be worth reading a write's rows twice.
+	MayMiss() bool
+}
+
+// Miss is something that a read needs, and that is not in memory.
+type Miss interface {
+	// Fetch brings it there for a while. It waits, and may be called by any goroutine.
+	Fetch() error
 }
 
 // Audited is how a state tells by itself that it is wrong. Every read checks the row's checksum, and Apply
@@ -125,6 +142,8 @@ type Host interface {
 	// snapshot to Group.Install. urgent says that the cell is short of a copy,
 	// and not just of a spare.
 	Fetch(id cell.ID, from cell.NodeID, least cell.Position, urgent bool)
+	// StartRead has a Miss fetched, and Group.ReadDone called after that. It reports false if too many wait.
+	StartRead(DiskRead) bool
 	// CatchUpBytes returns how much old log a spare that is behind may be sent at
 	// this pulse. It is more than zero.
 	CatchUpBytes() int

@@ -25,7 +25,7 @@ func (h *home) read(l envelope, r *msg.Request) {
 	h.usedAt = h.now
 	switch {
 	case h.now < h.lease:
-		h.query(l.from, r)
+		h.query(l, r)
 	case len(h.reads) >= maxWaitingReads:
 		h.fail(l.from, r.ID, msg.Overloaded)
 	default:
@@ -33,17 +33,24 @@ func (h *home) read(l envelope, r *msg.Request) {
 	}
 }
 
-func (h *home) query(from msg.Addr, r *msg.Request) {
+func (h *home) query(l envelope, r *msg.Request) {
+	from := l.from
 	if r.Write {
 		h.share(from, r)
 		return
 	}
 	if r.Await {
-		h.await(from, *r)
+		if !h.disk.MayMiss() || h.warm(l, false, func() { _, _ = h.machine.Query(h.disk, r.Body) }) {
+			h.await(from, *r)
+		}
 		return
 	}
 	h.witness.unproven = false
-	result, err := h.machine.Query(&h.witness, r.Body)
+	var result []byte
+	var err error
+	if !h.warm(l, false, func() { result, err = h.machine.Query(&h.witness, r.Body) }) {
+		return
+	}
 	if h.witness.unproven && (err == nil || errors.Is(err, ErrMachine)) {
 		h.queryInLog(from, r)
 	} else if h.succeeded(from, r, result, err) {
@@ -95,7 +102,7 @@ func (h *home) confirmed(m *msg.Ack) {
 	for len(h.reads) > 0 && (h.reads[0].after < seen || h.now < h.lease) {
 		r := h.reads[0]
 		h.reads[0], h.reads = waitingRead{}, h.reads[1:]
-		h.query(r.from, r.request)
+		h.query(r.envelope, r.request)
 	}
 }
 

@@ -51,6 +51,8 @@ type store struct {
 	catchUpBytes int
 	// detained has messages from this store that were taken out of the network.
 	detained []flight
+	// reads has those of the disk that are under way.
+	reads []replica.DiskRead
 }
 
 func newRig() *rig {

@@ -201,6 +201,20 @@ func (c *Copy) ScanOlder(from, to []byte, visit func(key, value []byte) bool) er
 	return c.state().ScanOlder(from, to, visit)
 }
 
+// BeginTry implements replica.Cached.
+func (c *Copy) BeginTry() { c.state().BeginTry() }
+
+// EndTry implements replica.Cached.
+func (c *Copy) EndTry() replica.Miss {
+	if miss := c.state().EndTry(); miss != nil {
+		return miss
+	}
+	return nil
+}
+
+// MayMiss implements replica.Cached.
+func (c *Copy) MayMiss() bool { return c.engine.states.MayMiss() }
+
 // Digests implements replica.Audited.
 func (c *Copy) Digests() integrity.Digests { return c.state().Digests() }
 

@@ -95,7 +95,9 @@ func (r *run) stallDisk(name string) {
 func (r *run) failSyncs(name string) { r.tamper(name, syncCalls, "error=EIO", "fail every sync of %s") }
 
 // failReads fails a node's reads of its tables and its log.
-func (r *run) failReads(name string) { r.tamper(name, "pread64", "error=EIO", "fail the reads of %s") }
+func (r *run) failReads(name string) {
+	r.tamper(name, "pread64,preadv2", "error=EIO", "fail the reads of %s")
+}
 
 // takeFolder moves a running node's data folder away, as an unmount does.
 func (r *run) takeFolder(name string) {

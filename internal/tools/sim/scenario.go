@@ -57,6 +57,9 @@ type scenario struct {
 	// loadTime is the longest that a hot state takes to load, and auditPolls how long an audit takes.
 	loadTime   time.Duration
 	auditPolls int
+	// missChance is that of a read missing in memory, and missTime the longest that the disk then takes.
+	missChance float64
+	missTime   time.Duration
 	// ambush is the chance that a move draws a fault on those who take part in it.
 	ambush float64
 }
@@ -118,6 +121,7 @@ func (w *world) drawScenario(seed uint64) scenario {
 	w.maybeSpoilRows(&s, seed)
 	w.maybeLosePair(&s, seed)
 	w.maybeStrandPlans(&s, seed)
+	w.maybeMiss(&s, seed)
 	s.maybeTrade(seed)
 	s.faultsAtBoot = s.faultsAtBoot && s.mode == modeSafe && s.firstFault.inject == nil
 	for a := range cell.Site(w.sites) {

@@ -64,6 +64,7 @@ func (s *storeHost) boot() {
 		s.copies, stored = append(s.copies, c), append(stored, found)
 		c.scrub()
 		c.loadLater()
+		c.drawMisses()
 		c.auditLater()
 	}
 	s.heartbeater = replica.NewHeartbeater(self, s.file, s.record, s.send)

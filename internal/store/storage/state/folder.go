@@ -72,6 +72,8 @@ type Folder struct {
 	refusedAt atomic.Pointer[time.Time]
 	// readFailed says that some read has failed since the disk was last probed, and unreadable that the probe failed too.
 	readFailed, unreadable atomic.Bool
+	// missedAt is when a copy's own read last needed the disk, unless that is long ago.
+	missedAt atomic.Pointer[time.Time]
 	// generation is the highest in any name.
 	generation atomic.Uint64
 	place      files.ID
@@ -229,7 +231,7 @@ func (f *Folder) newState(id cell.ID) *State { return f.stateNamed(f.newName(id)
 
 func (f *Folder) stateNamed(n name) *State {
 	s := &State{folder: f, name: n, reopened: make(chan struct{}, 1)}
-	s.fs = files.WatchReads(f.FS, s.noteUnreadable)
+	s.fs = s.prober.Wrap(files.WatchReads(f.FS, s.noteUnreadable))
 	return s
 }
 

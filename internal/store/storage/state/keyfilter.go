@@ -63,7 +63,7 @@ func (s *State) askTableLocked(f *filter, key []byte) bool {
 	table := s.mu.filterFiles[f.path]
 	if table == nil {
 		var err error
-		table, err = s.folder.FS.Open(f.path)
+		table, err = s.prober.Wrap(s.folder.FS).Open(f.path)
 		if err != nil {
 			s.mu.keyFilter.stale.Store(true)
 			return true
@@ -77,7 +77,9 @@ func (s *State) askTableLocked(f *filter, key []byte) bool {
 			defer s.closeFilterFile(table)
 		}
 	}
-	return f.ask(table, key, &s.mu.filterPage)
+	var mayHave bool
+	s.probe(func() { mayHave = f.ask(table, key, &s.mu.filterPage) })
+	return mayHave
 }
 
 func (s *State) closeFilterFile(table vfs.File) {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 )
 
@@ -159,6 +160,9 @@ func (s *State) newerLocked(key []byte, hash uint32) (value []byte, found bool) 
 
 // withSeeker lends an iterator with these bounds, or nil if there is no database.
 func (s *State) withSeeker(from, to []byte, read func(*pebble.Iterator) error) error {
+	if s.gaveUp() {
+		return files.ErrMiss
+	}
 	s.mu.Lock()
 	seeker, seekers, db := s.mu.seeker, s.mu.seekers, s.mu.db
 	s.mu.seeker = nil
@@ -170,15 +174,8 @@ func (s *State) withSeeker(from, to []byte, read func(*pebble.Iterator) error) e
 	s.mu.Unlock()
 
 	var err error
-	if seeker == nil && db != nil {
-		// Unlike Pebble's Get, it asks the filters of the bottom level too.
-		seeker, err = db.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	}
-	if seeker != nil {
-		seeker.SetBounds(from, to)
-		err = errors.Join(read(seeker), seeker.Error())
-	} else if err == nil {
-		err = read(nil)
+	if s.probe(func() { seeker, err = lend(seeker, db, from, to, read) }) {
+		err = files.ErrMiss
 	}
 
 	s.mu.Lock()
@@ -188,10 +185,25 @@ func (s *State) withSeeker(from, to []byte, read func(*pebble.Iterator) error) e
 		_ = seeker.Close() // It would only repeat err.
 	}
 	s.mu.Unlock()
-	if err != nil {
+	if err != nil && !s.gaveUp() {
 		return s.readFailed(err)
 	}
-	return nil
+	return err
+}
+
+// lend has read use a seeker, which it opens if need be.
+func lend(seeker *pebble.Iterator, db *pebble.DB, from, to []byte, read func(*pebble.Iterator) error) (_ *pebble.Iterator, err error) {
+	if db == nil {
+		return nil, read(nil)
+	}
+	if seeker == nil {
+		// Unlike Pebble's Get, it asks the filters of the bottom level too.
+		if seeker, err = db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+			return nil, err
+		}
+	}
+	seeker.SetBounds(from, to)
+	return seeker, errors.Join(read(seeker), seeker.Error())
 }
 
 // dropSeekerLocked lets go of the tables that the seeker has pinned. One that is

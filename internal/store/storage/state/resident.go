@@ -140,6 +140,7 @@ func (s *State) loadImage(pairs kv.Changes, room int64) kv.Changes {
 			return pairs
 		}
 	}
+	s.openTables()
 	var m *image
 	var v *keyFilter
 	size := int64(len(pairs))

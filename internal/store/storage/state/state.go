@@ -76,6 +76,10 @@ type State struct {
 
 	// value holds what Get last returned from db.
 	value []byte
+	// trying says that reads are not to wait for the disk, and missed is the first thing that they lacked.
+	prober files.Prober
+	trying bool
+	missed *files.Miss
 
 	// reopened signals that the database has been opened for writing.
 	reopened chan struct{}

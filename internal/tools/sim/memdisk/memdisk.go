@@ -91,7 +91,10 @@ type Copy struct {
 	Unloaded bool
 	// AuditPolls is how often an audit says that it is not done.
 	AuditPolls int
+	// Misses, if set, says whether a read that is tried misses in memory.
+	Misses func() bool
 
+	try
 	volatile
 	// wrong says that the state has failed a check.
 	wrong          bool

@@ -2,6 +2,7 @@ package memdisk
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -157,7 +158,7 @@ func (c *Copy) check(key, value []byte) (proven bool, err error) {
 
 // Prove implements replica.Disk.
 func (c *Copy) Prove(key []byte) (value []byte, proven bool, err error) {
-	if err := c.maybeLoad(); err != nil {
+	if err := cmp.Or(c.maybeMiss(), c.maybeLoad()); err != nil {
 		return nil, false, err
 	}
 	value, misread := c.misread[string(key)]
@@ -185,7 +186,7 @@ func (c *Copy) Reread(key []byte) ([]byte, error) {
 
 // Scan implements kv.Reader.
 func (c *Copy) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	err := c.maybeLoad()
+	err := cmp.Or(c.maybeMiss(), c.maybeLoad())
 	scanErr := c.state.Scan(from, to, func(key, value []byte) bool {
 		if err == nil {
 			_, err = c.check(key, value)

@@ -1,0 +1,39 @@
+package store
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
+	"github.com/ferrowise/cellgate/internal/transport/wire"
+)
+
+type heldMiss chan struct{}
+
+func (m heldMiss) Fetch() error { <-m; return nil }
+
+func TestAStuckDiskShowsAsAStallAndCostsQueriesBeforeWrites(t *testing.T) {
+	w, disk := &worker{store: &store{pump: new(wire.Pump)}}, make(heldMiss)
+	for range maxReaders {
+		w.StartRead(replica.DiskRead{Miss: disk, Urgent: true})
+	}
+	w.StartRead(replica.DiskRead{Miss: disk})
+	w.StartRead(replica.DiskRead{Miss: disk, Urgent: true})
+	time.Sleep(2 * maxReadWait)
+	if stall := w.readers.stall(clock.Now()); stall < 2*maxReadWait {
+		t.Errorf("the stall is %v", stall)
+	}
+	close(disk)
+	w.readers.running.Wait()
+	done := w.doneReads.take()
+	for _, r := range done {
+		if errors.Is(r.err, replica.ErrDiskBusy) == r.Urgent {
+			t.Errorf("a read with Urgent %v ended with %v", r.Urgent, r.err)
+		}
+	}
+	if stall := w.readers.stall(clock.Now()); len(done) != maxReaders+2 || stall != 0 || !w.due.Load() {
+		t.Errorf("%d reads ended, the stall is %v, and the worker's due %v", len(done), stall, w.due.Load())
+	}
+}

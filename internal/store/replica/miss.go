@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// A message whose rows are not in memory waits while the store reads them, so that other cells need not. It then
+// passes the fence again and runs afresh. Until then it has had no effect, so to the protocol it has only come late.
+//
+// A query is simply tried. A write cannot be given up half-way, since its Machine may have changed. So the Machine
+// is first asked to read what the write will, and if that is not all, the write waits for the disk.
+
+// maxTries is far more than any request needs, unless its rows leave memory as fast as they come.
+const maxTries = 256
+
+// ErrDiskBusy ends a DiskRead for which the disk had no time. Its message is refused.
+var ErrDiskBusy = errors.New("too many reads wait for the disk")
+
+// DiskRead is a Miss for which a message waits.
+type DiskRead struct {
+	Miss
+	Cell cell.ID
+	// Urgent says that it is for a write, or for a query that the disk has already worked for.
+	Urgent  bool
+	message *coldMessage
+}
+
+// coldMessage waits for so many DiskReads.
+type coldMessage struct {
+	envelope
+	reads int
+}
+
+// coldMessages has those that wait, in the order of their coming.
+type coldMessages struct {
+	all   []*coldMessage
+	bytes int
+	// hasAppend says that one is an Append, which later ones must not overtake. ready says that one's reads are done.
+	hasAppend, ready bool
+}
+
+func (m *coldMessages) add(w *coldMessage) {
+	m.all, m.bytes, m.hasAppend = append(m.all, w), m.bytes+w.size(), m.hasAppend || w.isAppend()
+}
+
+func (l *envelope) isAppend() bool {
+	_, ok := l.m.(*msg.Append)
+	return ok
+}
+
+// try runs something that only reads the state, and returns what that missed, or nil.
+func (c *Copy) try(l envelope, read func()) Miss {
+	if l.tries >= maxTries {
+		read()
+		return nil
+	}
+	c.disk.BeginTry()
+	read()
+	return c.disk.EndTry()
+}
+
+// warm is like try, and reports whether nothing was missed. Otherwise the message waits.
+func (c *Copy) warm(l envelope, urgent bool, read func()) bool {
+	miss := c.try(l, read)
+	if miss != nil {
+		c.awaitReads(l, urgent, miss)
+	}
+	return miss == nil
+}
+
+// preloaded reports whether a write or an outbox batch can run now. Otherwise it waits.
+func (h *home) preloaded(l envelope) bool {
+	machine, ok := h.machine.(cellgate.Preloader)
+	return !ok || !h.disk.MayMiss() || h.warm(l, true, func() {
+		switch m := l.m.(type) {
+		case *msg.Request:
+			machine.Preload(h.disk, m.Body)
+		case *msg.OutboxBatch:
+			machine.PreloadBatch(h.disk, m.From, m.Body)
+		}
+	})
+}
+
+// preloaded reports whether an Append can be checked now. Otherwise it waits, while all its rows are read at once.
+func (f *follower) preloaded(l envelope, m *msg.Append) bool {
+	var misses []Miss
+	if len(m.Entries) > 0 && f.checks() && f.canCheck() && f.disk.MayMiss() {
+		for _, e := range m.Entries {
+			_ = kv.Changes(e.Reads).Each(func(key, _ []byte) { // The check will meet any error again.
+				if row := rowOf(key); row != nil {
+					if miss := f.try(l, func() { _, _ = f.disk.Get(row) }); miss != nil {
+						misses = append(misses, miss)
+					}
+				}
+			})
+		}
+	}
+	if len(misses) == 0 && !f.cold.hasAppend {
+		return true
+	}
+	f.awaitReads(l, true, misses...)
+	return false
+}
+
+// awaitReads has a message wait, or refuses it if too much does.
+func (c *Copy) awaitReads(l envelope, urgent bool, misses ...Miss) {
+	w := &coldMessage{l, len(misses)}
+	room := c.cold.bytes <= maxParkedBytes
+	for _, miss := range misses {
+		room = room && c.host.StartRead(DiskRead{miss, c.id, urgent || l.tries > 0, w})
+	}
+	if !room {
+		c.turnAway(l, msg.Overloaded)
+		return
+	}
+	w.tries++
+	c.cold.add(w)
+}
+
+// readDone takes the end of a read. After a failure the message waits for the disk itself, and so meets any fault as usual.
+func (c *Copy) readDone(w *coldMessage, err error) {
+	if errors.Is(err, ErrDiskBusy) {
+		w.until = 0
+	} else if err != nil {
+		w.tries = maxTries
+	}
+	w.reads--
+	c.cold.ready = c.cold.ready || w.reads == 0
+}
+
+// retryCold runs the messages whose reads are done, and refuses those whose time is up.
+func (c *Copy) retryCold() {
+	all := c.cold.all
+	c.cold = coldMessages{}
+	for _, w := range all {
+		switch {
+		case c.now >= w.until:
+			c.turnAway(w.envelope, msg.Overloaded)
+		case w.reads > 0 || w.isAppend() && c.cold.hasAppend:
+			c.cold.add(w)
+		default:
+			c.fence(w.envelope)
+		}
+	}
+}

@@ -1,0 +1,38 @@
+package memdisk
+
+import (
+	"errors"
+
+	"github.com/ferrowise/cellgate/internal/store/replica"
+)
+
+var errMiss = errors.New("not in memory")
+
+// try is that part of a Copy.
+type try struct{ trying, missed bool }
+
+type miss struct{}
+
+func (miss) Fetch() error { return nil }
+
+// BeginTry implements replica.Disk.
+func (c *Copy) BeginTry() { c.try = try{trying: true} }
+
+// EndTry implements replica.Disk.
+func (c *Copy) EndTry() replica.Miss {
+	missed := c.missed
+	if c.try = (try{}); missed {
+		return miss{}
+	}
+	return nil
+}
+
+// MayMiss implements replica.Disk.
+func (c *Copy) MayMiss() bool { return c.Misses != nil }
+
+func (c *Copy) maybeMiss() error {
+	if c.missed = c.missed || c.trying && c.Misses != nil && c.Misses(); c.missed {
+		return errMiss
+	}
+	return nil
+}

@@ -1,0 +1,41 @@
+package wallet
+
+import (
+	"bytes"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+var _ cellgate.Preloader = (*Machine)(nil)
+
+// Preload implements cellgate.Preloader. It leaves out holds, which are read soon after they are written.
+func (m *Machine) Preload(state kv.Reader, command []byte) {
+	t, c := &m.tables, &m.command
+	t.Reading(state)
+	if !m.admit(bytes.TrimPrefix(command, []byte(inquiryPrefix)), true) || c.Account == "" {
+		return
+	}
+	if o, _ := t.outcome(c.Account, c.Key); o.version != 0 {
+		t.Has(ledgerKey(t.Key, c.Account, o.version))
+	}
+	t.Has(accountKey(t.Key, c.Account))
+	if c.To != "" && cellgate.CellOf(c.To) == m.id {
+		t.Has(accountKey(t.Key, c.To))
+	}
+	if c.RefundOf != 0 {
+		t.Has(ledgerKey(t.Key, c.Account, c.RefundOf))
+	}
+}
+
+// PreloadBatch implements cellgate.Preloader.
+func (m *Machine) PreloadBatch(state kv.Reader, from cellgate.Cell, batch []byte) {
+	t := &m.tables
+	t.Reading(state)
+	m.outbox.Peek(from, batch, func(payload []byte) {
+		var msg message
+		if t.Parse(payload, msg.code) {
+			t.Has(accountKey(t.Key, msg.to))
+		}
+	})
+}
