@@ -26,7 +26,7 @@ const hugePageShare, minThreadsForHugePages = 4, 3
 // tuneRuntime suits Go's runtime to a node's role, for the life of the process.
 func tuneRuntime(role cell.Role) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(node.MemoryBytes() / 4 * 3) // The rest is for the kernel and the page cache.
+		debug.SetMemoryLimit(node.HeapBytes(node.MemoryBytes()))
 	}
 	if role == cell.RoleStore {
 		if threads.Most >= minThreadsForHugePages {

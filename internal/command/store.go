@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -12,8 +13,11 @@ import (
 )
 
 func storeCommand(app cellgate.App) *cobra.Command {
-	var memoryMiB, logMiB uint16
+	var memoryMiB uint32
+	var logMiB uint16
 	run := func(ctx context.Context, n *node.Node) error {
+		// Go would otherwise spend its time collecting what cannot be freed.
+		debug.SetMemoryLimit(max(debug.SetMemoryLimit(-1), 2*int64(memoryMiB)<<20))
 		return store.Run(ctx, n, app, store.Limits{MemoryBytes: int64(memoryMiB) << 20, LogBytes: int64(logMiB) << 20})
 	}
 	cmd := runAsNode(&cobra.Command{
@@ -23,7 +27,7 @@ func storeCommand(app cellgate.App) *cobra.Command {
 			"On SIGTERM it has its cells moved to other stores before it stops.",
 		Example: "  cellgate store --config /etc/cellgate/cluster.yaml --name a-store-1",
 	}, cell.RoleStore, run)
-	cmd.Flags().Uint16Var(&memoryMiB, "memory-mib", 0, "keep `N` MiB of cache, buffers and accounts (default 3/8 of the memory, at most 1536)")
+	cmd.Flags().Uint32Var(&memoryMiB, "memory-mib", 0, "keep `N` MiB of cache, buffers and accounts (default 3/8 of the memory)")
 	cmd.Flags().Uint16Var(&logMiB, "log-mib", 0, "trim the log when it is above `N` MiB (default 1024)")
 	cmd.AddCommand(storePlacementCommands()...)
 	return cmd

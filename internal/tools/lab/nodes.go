@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
@@ -20,6 +21,8 @@ const (
 	startPatience = 2 * time.Minute
 	// stopPatience is how long a node may take to shut down in good order.
 	stopPatience = 2 * time.Minute
+	// nodeMemoryBytes keeps each node from counting on the whole machine.
+	nodeMemoryBytes = 4 << 30
 	// dyingPatience is how long Start waits for a node that seems to run: it may
 	// have been killed by its pid a moment ago.
 	dyingPatience = 250 * time.Millisecond
@@ -97,6 +100,9 @@ func (l *Lab) launch(ctx context.Context, nodes []Node) ([]Node, error) {
 			args = append(args, l.storeFlags...)
 		}
 		cmd := l.command(l.threads(n.Role), args...)
+		if os.Getenv("GOMEMLIMIT") == "" {
+			cmd.Env = append(cmd.Env, fmt.Sprint("GOMEMLIMIT=", node.HeapBytes(min(nodeMemoryBytes, node.MemoryBytes()))))
+		}
 		if err := l.process(n.Name).start(cmd); err != nil {
 			return err
 		}
