@@ -7,7 +7,7 @@ just hang up, its own model served 38 to 62% of capacity in a storm that did not
 held back every other. The tests had missed both, since all their callers declared a timeout and all their gateways were honest. That model's
 topology also listed no members, so gateways took its first five stores for unlisted ones.
 
-With routers a store has five senders, and can afford to grant windows. [Overload](../docs/overload.md#the-law) has the law. It began as
+With routers a store has five senders, and can afford to grant windows. `docs/overload.md` in 37f6551 has the law. It began as
 `L *= 1 + max(-0.1, 0.05 * (1 - w/20ms))`, with one `L` for each cell, from a model of one level of routers.
 
 ## What differs from that start

@@ -61,7 +61,7 @@ The gateways shared 110 hosts, and all else was as above. The runs were on diffe
 In the second, a store was again found slow during the cut, and full stores shed while a snapshot was copied. So **leave the fullest store room**: with a site
 gone, these hosts were over 90% busy.
 
-**The release itself did not run on many machines.** Unlike those commits, it [paces copying](../docs/overload.md#copying) by a store's queue, and does not take a healed link's
+**The release itself did not run on many machines.** Unlike those commits, it [paces copying](../docs/congestion.md#copying) by a store's queue, and does not take a healed link's
 backlog for a queue. On one machine that [removes such failures](copying.md).
 
 ## Capacity
@@ -151,7 +151,7 @@ The misses:
 
 - **Steady p99** was 161 and 189 ms above the floor for reads, and 243 and 300 ms for writes, against aims of 50 and 100. The sites' routers are full of packets, and some hosts lose a quarter of their core to other tenants.
 - **Full stores refused requests after the second run's cut.** Cells opened in 1.2 s, but the outage runs until a cell's last refused probe.
-- **A new standby can lag for minutes** while it is filled at a busy store's [pace](../docs/overload.md#copying): 68 s in the first run, and over 170 s in the second. Its cell then has one whole copy, and the log at two sites.
+- **A new standby can lag for minutes** while it is filled at a busy store's [pace](../docs/congestion.md#copying): 68 s in the first run, and over 170 s in the second. Its cell then has one whole copy, and the log at two sites.
 - A route took a median of 130 to 470 ms to reach the last gateway, against an aim of 150.
 
 In the steady peak the generator dropped 3,526 and 265 of 45 million requests. No backup was running. [The journal](full-size.md) has the smaller clusters that failed.

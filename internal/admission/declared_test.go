@@ -67,8 +67,8 @@ func TestImpatientCallersAreHeldBackAtOnce(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
 		m.hurry()
 		m.run(second, 0.8, 0)
-		before := m.gateways[0].core.Stats().Queued
-		if m.run(300*ms, 4, 0); m.gateways[0].core.Stats().Queued == before || m.heldCells() == 0 {
+		before := m.gateways[0].core.Stats().Shed
+		if m.run(300*ms, 4, 0); m.gateways[0].core.Stats().Shed == before || m.heldCells() == 0 {
 			t.Errorf("0.3 s into a storm, %d cells have a limit, or a gateway has held nothing back", m.heldCells())
 		}
 	}, direct)

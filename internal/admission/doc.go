@@ -1,15 +1,11 @@
-// Package admission is the pure core of overload control, for gateways, routers and stores.
+// Package admission is the pure core of overload control. docs/overload.md states its rules.
 //
-// Refusing a request costs a small machine nearly as much as serving it, so excess work
-// must not travel. Each hop has three parts:
+//	gateway: Bands -> Path  ---- requests ---->  store: Queue, Shedder
+//	           ^------------ replies, with a band -------'
 //
-//	sender: Queue -> Window  ---- requests --->  receiver: Queue -> Granter
-//	                   ^------------- credit --------------------------'
-//
-// A Queue decides who goes next, and who has waited too long. A Window bounds what a sender
-// has on its way. A Granter sizes its senders' windows by the standing wait in its own queue.
-// A router is a receiver and a sender with one Queue, so a store's backlog moves back to the
-// gateways' hosts. docs/overload.md states the law.
+// Requests wait in one place, a store's Queue. When more come than it can serve, the Shedder picks a band of hashes.
+// Replies carry it, and a gateway's Bands refuse the new requests that lie in it. A Path guards against the queues
+// that no store can see: in a full router, a full host or a thin link.
 //
 // Nothing here is needed for safety, and nothing is safe for concurrent use.
 package admission

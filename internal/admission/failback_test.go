@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
-	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -34,32 +32,5 @@ func TestLimitsOfALostStoreAreGoneWhenItReturns(t *testing.T) {
 				expectNoFailure(t, "after the failback", m.run(15*second, 0.025, 0))
 			}, small)
 		})
-	}
-}
-
-func TestARefusedBacklogHoldsNobodyBack(t *testing.T) {
-	var (
-		granter admission.Granter
-		queue   = admission.Queue[*msg.Request]{Granted: true}
-		now     time.Duration
-	)
-	for ; now < 2*second; now += ms {
-		for range 2 {
-			r := &msg.Request{Timeout: patient}
-			granter.Arrived(now, msg.To(1), r)
-			queue.Push(now, r.Cell, 1, r.Timeout, 0, r)
-		}
-		r, left, _ := queue.Pop(now, nil)
-		granter.Took(now, msg.To(1), r, left)
-	}
-	if granter.Status().Held == 0 {
-		t.Fatal("a backlog held nobody back")
-	}
-	queue.Sweep(now, func(*msg.Request, time.Duration, bool) bool { return true })
-	for granter.Swept(&queue); now < 5*second; now += admission.Step {
-		granter.Tick(now)
-	}
-	if got := granter.Status(); got.Held > 0 {
-		t.Errorf("3 s after the backlog was refused: %+v", got)
 	}
 }

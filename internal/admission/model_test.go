@@ -1,7 +1,7 @@
 package admission_test
 
 import (
-	"container/heap"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -61,7 +61,7 @@ type model struct {
 	shape
 	rand     *rand.Rand
 	now      time.Duration
-	events   eventQueue
+	events   calendar
 	topology cell.Topology
 	routes   [cell.Count]cell.Route
 	nodes    map[cell.NodeID]*node
@@ -103,30 +103,45 @@ type outcome struct {
 	cold []time.Duration
 }
 
+// instant is the grain of the model's clock.
+const instant = 100 * time.Microsecond
+
+// calendar has the events of each instant of the next few seconds.
+type calendar struct {
+	slots [1 << 15][]event
+	// next is the first instant that has not been run.
+	next time.Duration
+}
+
 type event struct {
-	at    time.Duration
-	order int
-	do    func()
+	at time.Duration
+	do func()
 }
 
-type eventQueue struct {
-	events []event
-	pushed int
-}
-
-func (q *eventQueue) Len() int { return len(q.events) }
-func (q *eventQueue) Less(i, j int) bool {
-	a, b := &q.events[i], &q.events[j]
-	return a.at < b.at || a.at == b.at && a.order < b.order
-}
-func (q *eventQueue) Swap(i, j int) { q.events[i], q.events[j] = q.events[j], q.events[i] }
-func (*eventQueue) Push(any)        { panic("use after") }
-func (*eventQueue) Pop() any        { panic("use run") }
+func (c *calendar) slot(at time.Duration) *[]event { return &c.slots[int(at/instant)%len(c.slots)] }
 
 func (m *model) after(d time.Duration, do func()) {
-	q := &m.events
-	q.events, q.pushed = append(q.events, event{m.now + max(d, 0), q.pushed, do}), q.pushed+1
-	heap.Fix(q, len(q.events)-1)
+	const furthest = time.Duration(len(m.events.slots)/2) * instant
+	if d > furthest {
+		m.after(furthest, func() { m.after(d-furthest, do) })
+		return
+	}
+	at := m.now + max(d, 0)
+	*m.events.slot(at) = append(*m.events.slot(at), event{at, do})
+}
+
+// advance runs the events of the instants before t's.
+func (m *model) advance(t time.Duration) {
+	for c := &m.events; c.next+instant <= t; c.next += instant {
+		slot := c.slot(c.next)
+		for i := 0; i < len(*slot); i++ {
+			m.now = max(m.now, (*slot)[i].at)
+			(*slot)[i].do()
+		}
+		clear(*slot)
+		*slot = (*slot)[:0]
+	}
+	m.now = max(m.now, t)
 }
 
 func (m *model) every(d time.Duration, do func()) {
@@ -192,16 +207,9 @@ func (m *model) run(d time.Duration, load, hot float64) outcome {
 		capacity -= capacity / celltest.Sites
 	}
 	load, hot = load*capacity, hot*m.capacity/float64(m.hotCost)
-	for q, next, end := &m.events, m.now, m.now+d; m.now < end; {
-		if e := q.events[0]; e.at < next {
-			last := len(q.events) - 1
-			q.events[0], q.events = q.events[last], q.events[:last]
-			heap.Fix(q, 0)
-			m.now = e.at
-			e.do()
-			continue
-		}
-		m.now, next = next, next+time.Duration(m.rand.ExpFloat64()*float64(second)/(load+hot))
+	end := m.now + d
+	for next := m.now; next < end; next += time.Duration(m.rand.ExpFloat64() * float64(second) / (load + hot)) {
+		m.advance(next)
 		req := route.Request{Cell: cell.ID(m.rand.IntN(cell.Count)), Write: m.rand.IntN(writeEvery) == 0, Cost: 1}
 		if m.oneStore {
 			if req.Cell = req.Cell % 3 * cell.ID(len(m.stores)); req.Write {
@@ -211,8 +219,12 @@ func (m *model) run(d time.Duration, load, hot float64) outcome {
 		if m.rand.Float64()*(load+hot) < hot {
 			req.Cell, req.Cost = hotCell, m.hotCost
 		}
+		if req.Write && m.tries > 1 {
+			req.Keyed, req.Body = true, binary.BigEndian.AppendUint64(nil, m.rand.Uint64())
+		}
 		m.call(req, m.tries)
 	}
+	m.advance(end)
 	m.share, m.worstSite = float64(m.served)/capacity/d.Seconds(), 1
 	for _, n := range m.bySite {
 		m.worstSite = min(m.worstSite, float64(n*celltest.Sites)/float64(m.served))

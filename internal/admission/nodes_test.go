@@ -14,10 +14,8 @@ const (
 	storeGather, batchCost = 8 * ms, 16
 	// storeTick is the longest that an idle one sleeps.
 	storeTick = 50 * ms
-	// A refusal costs a store refusalCost of an answer.
-	refusalCost = 0.5
-	// creditPatience is how long credit waits for another message to ride with.
-	creditPatience = 25 * ms
+	// A refusal or a repeat costs a store this part of an answer, in a batch or in a packet of its own.
+	batchedRefusal, loneRefusal = 0.1, 0.5
 )
 
 type packet struct {
@@ -44,7 +42,6 @@ type node struct {
 	// round does the work, and returns what that cost in requests.
 	round          func(read []packet) (cost float64, more bool)
 	unread, unsent []packet
-	credit         map[msg.Addr][]msg.Message
 	scheduled      bool
 	// busyUntil is when the process will be free.
 	busyUntil time.Duration
@@ -56,7 +53,7 @@ type node struct {
 }
 
 func (m *model) addNode(id cell.NodeID, site cell.Site, gather time.Duration) *node {
-	n := &node{id: id, site: site, gather: gather, armed: time.Hour, slowdown: 1, credit: map[msg.Addr][]msg.Message{}}
+	n := &node{id: id, site: site, gather: gather, armed: time.Hour, slowdown: 1}
 	m.nodes[id] = n
 	return n
 }
@@ -85,7 +82,6 @@ func (m *model) addRouter(layout route.Layout, gather time.Duration) cell.NodeID
 			}
 			read = read[1:]
 		}
-		r.Flush()
 		m.arm(n)
 		n.unread = read
 		return cost, len(read) > 0
@@ -147,7 +143,6 @@ func (m *model) goRound(n *node) {
 	n.unsent, n.scheduled, n.busyUntil = nil, false, m.now+took
 	m.after(took, func() {
 		for _, p := range unsent {
-			m.sendCredit(n, p.peer)
 			m.transmit(n, p.peer, p.m)
 		}
 	})
@@ -162,20 +157,16 @@ func (m *model) cost(n *node, requests float64) time.Duration {
 	return time.Duration(requests * n.slowdown * float64(second) / m.capacity)
 }
 
-// send leaves a message for the end of a round.
-func (m *model) send(n *node, to msg.Addr, out msg.Message) {
-	if _, ok := out.(*msg.Credit); !ok {
-		n.unsent = append(n.unsent, packet{to, out})
-	} else if n.credit[to] = append(n.credit[to], out); len(n.credit[to]) == 1 {
-		m.after(creditPatience, func() { m.sendCredit(n, to) })
+func (m *model) refusalCost() float64 {
+	if m.hosts == 0 && m.shape.gateways >= throng.gateways {
+		return loneRefusal
 	}
+	return batchedRefusal
 }
 
-func (m *model) sendCredit(n *node, to msg.Addr) {
-	for _, c := range n.credit[to] {
-		m.transmit(n, to, c)
-	}
-	delete(n.credit, to)
+// send leaves a message for the end of a round.
+func (m *model) send(n *node, to msg.Addr, out msg.Message) {
+	n.unsent = append(n.unsent, packet{to, out})
 }
 
 // transmit takes a message to another node. Relays cost only their distance.
@@ -215,9 +206,13 @@ func (m *model) oneWay(from, to cell.Site) time.Duration {
 type store struct {
 	*node
 	m       *model
-	inbox   admission.Queue[packet]
-	granter admission.Granter
-	commits admission.Commits
+	queue   admission.Queue
+	shedder admission.Shedder
+	// uncommitted counts the writes that are on their way to a standby and back, and refusals those that it has yet to send.
+	uncommitted int
+	refusals    []packet
+	// writes has those that it has run, by their bodies.
+	writes map[string]*write
 	// arrived counts the requests that it has read.
 	arrived int
 	// owed is the replication that its next round is to do.
@@ -244,50 +239,51 @@ func (s *store) commit(standby *store, done func()) {
 }
 
 func (m *model) addStore(id cell.NodeID, site cell.Site) {
-	s := &store{node: m.addNode(id, site, storeGather), m: m, granter: admission.Granter{Store: id}, inbox: admission.Queue[packet]{Turn: batchCost, Granted: true}}
+	s := &store{node: m.addNode(id, site, storeGather), m: m, writes: map[string]*write{}}
 	if m.full == storeHost {
 		s.host = &host{forRequests: 1}
 	}
 	s.round, m.stores = s.work, append(m.stores, s)
 	m.topology.Nodes = append(m.topology.Nodes, cell.Node{ID: id, Site: site})
-	m.every(admission.Step/2, func() { s.granter.Tick(m.now) })
 	m.every(storeTick, func() { m.wake(s.node) })
 }
 
 func (s *store) work(read []packet) (cost float64, more bool) {
 	m := s.m
 	for _, p := range read {
-		if r, ok := p.m.(*msg.Request); ok && r.Dummy() {
-			cost += refusalCost
-			s.reply(p, msg.Unavailable)
-		} else if ok {
-			s.arrived++
-			s.granter.Arrived(m.now, p.peer, r)
-			s.inbox.Push(m.now, r.Cell, r.Cost, r.Timeout, r.Patience, p)
-		} else {
+		switch in := p.m.(type) {
+		case *msg.Request:
+			if s.arrived++; s.share(p) {
+				cost += m.refusalCost()
+			} else if !s.queue.Push(m.now, p.peer, in) {
+				s.reply(p, msg.Overloaded)
+			}
+		case *msg.Ping:
+			m.send(s.node, p.peer, in.Pong())
+		default:
 			m.send(s.node, p.peer, &msg.Routes{})
 		}
 	}
-	// Refusals are spread over rounds, or a change of speed would not reach those of a long one.
-	s.inbox.Sweep(m.now, func(p packet, _ time.Duration, overdue bool) bool {
-		if overdue = overdue && cost < batchCost/4; overdue {
-			cost += refusalCost
-			s.reply(p, msg.Overloaded)
+	s.shedder.Consult(m.now, &s.queue, s.uncommitted)
+	s.queue.Sweep(func(to msg.Addr, out msg.Message) {
+		if out.(*msg.Reply).Status == msg.Queued {
+			s.send(packet{to, out})
+		} else {
+			s.refusals = append(s.refusals, packet{to, out})
 		}
-		return overdue
 	})
-	s.granter.Swept(&s.inbox)
-	for taken := 0.0; taken < batchCost && s.inbox.Len() > 0; {
-		p, left, _ := s.inbox.Pop(m.now, nil)
-		r := p.m.(*msg.Request)
-		s.granter.Took(m.now, p.peer, r, left)
-		taken, cost, m.longestWait = taken+float64(max(r.Cost, 1)), cost+float64(max(r.Cost, 1)), max(m.longestWait, left.Wait)
-		m.taken++
-		s.commits.Began(m.now, p.peer, r)
-		s.serve(p, m.now)
+	// Refusals are spread over rounds, or a change of speed would not reach those of a long one.
+	for ; len(s.refusals) > 0 && cost < batchCost/4; s.refusals = s.refusals[1:] {
+		cost += m.refusalCost()
+		s.send(s.refusals[0])
 	}
-	s.granter.Round(m.now, s.commits.Usual(m.now))
-	s.granter.Flush(m.now, func(to msg.Addr, out msg.Message) { m.send(s.node, to, out) })
+	for taken := 0.0; taken < batchCost && s.queue.Ready(); {
+		a, _ := s.queue.Pop()
+		one := float64(max(a.Request.Cost, 1))
+		taken, cost, m.longestWait = taken+one, cost+one, max(m.longestWait, m.now-a.At)
+		m.taken++
+		s.serve(packet{a.From, a.Request}, m.now)
+	}
 	if m.full != storeProcess {
 		cost = 0
 	}
@@ -295,14 +291,17 @@ func (s *store) work(read []packet) (cost float64, more bool) {
 		m.after(m.cost(s.node, cost), then)
 	}
 	s.owed = s.owed[:0]
-	return cost, s.inbox.Len() > 0
+	return cost, s.queue.Ready() || len(s.refusals) > 0
 }
 
 func (s *store) reply(p packet, status msg.Status) {
 	r := p.m.(*msg.Request)
-	reply := &msg.Reply{ID: r.ID, Cell: r.Cell, Status: status}
-	s.commits.Answered(s.m.now, p.peer, reply)
-	s.m.send(s.node, p.peer, reply)
+	s.send(packet{p.peer, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: status}})
+}
+
+func (s *store) send(reply packet) {
+	s.queue.Stamp(reply.m.(*msg.Reply))
+	s.m.send(s.node, reply.peer, reply.m)
 }
 
 func (s *store) serve(p packet, since time.Duration) {
@@ -317,6 +316,36 @@ func (s *store) serve(p packet, since time.Duration) {
 	case !r.Write:
 		s.reply(p, msg.Done)
 	case m.nodes[route.Standby].site != m.lost:
-		s.commit(m.stores[route.Standby-cell.FirstStore], func() { s.reply(p, msg.Done); m.wake(s.node) })
+		w := &write{epoch: r.Epoch, waiting: []packet{p}}
+		if s.uncommitted++; r.MayShare {
+			s.writes[string(r.Body)] = w
+		}
+		s.commit(m.stores[route.Standby-cell.FirstStore], func() {
+			for _, p := range w.waiting {
+				s.reply(p, msg.Done)
+			}
+			s.uncommitted, w.waiting = s.uncommitted-1, nil
+			m.wake(s.node)
+		})
 	}
+}
+
+// write is one that a store has run. None waits for it once it is committed.
+type write struct {
+	epoch   cell.Epoch
+	waiting []packet
+}
+
+// share gives a repeat the result of its write, and reports whether it is one.
+func (s *store) share(p packet) bool {
+	r := p.m.(*msg.Request)
+	switch w := s.writes[string(r.Body)]; {
+	case w == nil || w.epoch != r.Epoch:
+		return false
+	case w.waiting == nil:
+		s.reply(p, msg.Done)
+	default:
+		w.waiting = append(w.waiting, p)
+	}
+	return true
 }

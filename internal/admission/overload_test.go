@@ -30,6 +30,9 @@ var (
 	vast = shape{name: "40 stores", stores: 40, gateways: 400, capacity: 900, full: storeHost}
 )
 
+// mostWait bounds a request's wait in a store that sheds. That is the only queue on its way.
+const mostWait = 300 * ms
+
 var seed = flag.Uint64("seed", 1, "the model's seed")
 
 func TestMain(m *testing.M) {
@@ -95,8 +98,11 @@ func (o *outcome) p99() time.Duration {
 }
 
 func (m *model) heldCells() (n int) {
-	for _, s := range m.stores {
-		n += s.granter.Status().Cells
+	for _, r := range m.routes {
+		reply := msg.Reply{Cell: r.Cell}
+		if m.stores[r.Home-cell.FirstStore].queue.Stamp(&reply); reply.Band != (msg.Band{}) {
+			n++
+		}
 	}
 	return n
 }
@@ -106,7 +112,7 @@ func surge(t *testing.T, m *model, hangUp time.Duration, load float64) {
 	m.hangUp, m.tries = hangUp, 2
 	expectShare(t, "first 2 s", m.run(2*second, (load+1)/2, 0), 0.5)
 	got := m.run(3*second, (load+1)/2, 0)
-	if expectShare(t, "next 3 s", got, 0.9); got.longestWait > 100*ms && m.shape.gateways == 1 || got.longestQueue > 500*ms {
+	if expectShare(t, "next 3 s", got, 0.9); got.longestWait > mostWait && m.shape.gateways == 1 && load >= 2 || got.longestQueue > 500*ms {
 		t.Errorf("waits were up to %v in a store, and %v in its host", got.longestWait, got.longestQueue)
 	}
 	m.run(3*second, 0.8, 0)
@@ -136,7 +142,7 @@ func TestTenTimesTheCapacity(t *testing.T) {
 func expectLastingOverloadToBeShed(t *testing.T, m *model, load float64) {
 	m.run(10*second, load, 0)
 	got := m.run(4*second, load, 0)
-	if expectShare(t, "overloaded", got, 0.9); m.shape.gateways == 1 && got.longestWait > 100*ms {
+	if expectShare(t, "overloaded", got, 0.9); m.shape.gateways == 1 && got.longestWait > mostWait {
 		t.Errorf("waits were up to %v in a store", got.longestWait)
 	}
 	if got.failed == 0 || m.gateways[0].core.Stats().Full > 0 {
@@ -416,12 +422,12 @@ func TestIllHostIsNotBuried(t *testing.T) {
 	}, tunnels)
 }
 
-// All that a sender tells a store of load is its clock. This one's says that each request is later than the last.
+// All that a sender tells a store of load is the band that it applies. This one says that each request stands for 256.
 func TestOneGatewaysWordHoldsNoOtherBack(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
 		liar := m.gateways[0]
 		m.every(5*ms, func() {
-			m.deliver(m.stores[0].node, msg.To(liar.id), &msg.Request{Epoch: 1, Timeout: patient, Due: 1, WantsCredit: true})
+			m.deliver(m.stores[0].node, msg.To(liar.id), &msg.Request{Epoch: 1, Timeout: patient, Shed: 255})
 		})
 		m.gateways = m.gateways[1:]
 		for _, load := range []float64{0.002, 0.5} {

@@ -1,244 +1,182 @@
 package admission
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 const (
-	// StaleWait is the wait after which a queue serves the newest first. The oldest's callers are then
-	// the likeliest to have gone. Any sooner, and an ordinary burst would be reordered. It is for callers who wait about a second.
-	StaleWait = 400 * time.Millisecond
-	// LongestBurst is how long a queue may stay stale before that is taken for overload.
-	LongestBurst = 3 * time.Second
-	// overloadWait is all that a request may wait from then on, which leaves its caller time for the answer.
-	overloadWait = 100 * time.Millisecond
-	// memory is how long a queue counts as stale after it last was.
-	memory = time.Second
-	// An overload of up to fewHot cells is their own.
-	fewHot = 3
-	// maxCost bounds what one request is charged.
-	maxCost = 4096
+	// SweepGap is how often the waits of queued requests are looked over.
+	SweepGap = 25 * time.Millisecond
+	// bandTurn is how long the band takes to go round, and so about the longest that one key is refused.
+	bandTurn = 25600 * time.Millisecond
+	// answerTime is how long before its timeout a request is refused, so that the refusal still finds its caller.
+	answerTime = 100 * time.Millisecond
+	// LongWait is the wait after which a sender is told that its request is queued. It would otherwise send it again.
+	LongWait = 400 * time.Millisecond
+
+	// hotShare is a hot cell's floor. It is small, so that its writes do not crowd out the others' reads.
+	hotShare = 0.01
+
+	// A Queue holds maxCellRequests of one class for a cell, and maxBytes in all.
+	maxCellRequests, maxBytes = 1 << 14, 64 << 20
+	// overheadBytes is what a queued request takes beyond its body.
+	overheadBytes = 192
 )
 
-func charge(cost uint32) float64 { return float64(min(max(cost, 1), maxCost)) }
+// shortWait is all that a request may wait while others like it are shed. After a third of that, the newest go first.
+const shortWait = 250 * time.Millisecond
 
-// Queue holds requests. Cells take turns, and share by cost. The zero Queue is empty.
-type Queue[T any] struct {
-	// Turn is the cost that one cell may take before the next has its turn. It is at least 1.
-	Turn float64
-	// Granted says that a Granter keeps the queue short. It then never counts as stale, since work
-	// that has travelled is better served than refused. A cell is served newest first only
-	// for as long as its own oldest is stale.
-	Granted bool
-
-	lines map[lineKey]*line[T]
-	// turns has the lines that are not empty, the next to be served first.
-	turns []*line[T]
-	size  int
-	// The queue has been stale from staleSince, with waits of up to longest, and counts as such until staleUntil.
-	staleSince, staleUntil, longest, swept time.Duration
-	// peak is its largest size in that time, and overloaded says that this is no burst.
-	peak       int
-	overloaded bool
-	patience   patience
+// Deadline returns when to refuse a request that came at a time, and is still waiting.
+func Deadline(at, timeout time.Duration) time.Duration {
+	timeout = min(max(timeout, 0), time.Hour)
+	return at + max(timeout-answerTime, timeout/2)
 }
 
-// lineKey names a line. Callers who have declared a long timeout have their own, so that a storm of hurried ones does not bury them.
-type lineKey struct {
-	cell    cell.ID
-	patient bool
+// Arrival is a request, with its sender and the time at which it reached the store.
+type Arrival struct {
+	From    msg.Addr
+	Request *msg.Request
+	At      time.Duration
 }
 
-// line is one cell's requests, oldest first.
-type line[T any] struct {
-	lineKey
-	entries []entry[T]
-	// deficit is what is left of its turn. A costly request leaves it in debt.
-	deficit float64
-	// Its own requests have shown the queue to be stale from staleSince, and it counts as such until staleUntil.
-	staleSince, staleUntil time.Duration
+func (a Arrival) bytes() int { return len(a.Request.Body) + overheadBytes }
+
+// Queue holds the requests for one of a store's workers. Through a burst it serves each cell's in order, and refuses none.
+// In an overload it keeps them only briefly.
+//
+// In each turn its worker calls Push for what has come, then Shedder.Consult and Sweep, and then Pop for as long as it
+// has time. Every reply goes through Stamp. The zero Queue is ready for use.
+type Queue struct {
+	lanes [msg.Classes]lane
+	bytes int
+	// clock is the virtual time of the lane that was last served.
+	clock   float64
+	sweptAt time.Duration
+
+	// These are counted for the next Consult.
+	pushed     []*msg.Request
+	writes     int
+	overflowed bool
+
+	// These are set by Consult. room is how many writes may be taken.
+	now      time.Duration
+	room     int
+	band     *[msg.Classes]widths
+	standing *standing
 }
 
-func (l *line[T]) newest() time.Duration { return l.entries[len(l.entries)-1].at }
-
-type entry[T any] struct {
-	item      T
-	cost      float64
-	at, until time.Duration
-}
-
-// Backlog is what a request left behind it in a Queue.
-type Backlog struct {
-	// Wait is the age of its cell's oldest request, which may be itself.
-	Wait time.Duration
-	// InCell and InQueue say that others are waiting.
-	InCell, InQueue bool
-	// Full is for the Queue's owner to set. It says that the request waited for a next hop that has a limit.
-	Full bool
+// lane has the requests of one class.
+type lane struct {
+	Lines[Arrival]
+	// clock is its virtual time: the cost that it has been served, over its share.
+	clock float64
+	// fresh is the cost that has been pushed since the last Consult, and served what has been popped.
+	fresh, served int
 }
 
 // Len is the number of requests.
-func (q *Queue[T]) Len() int { return q.size }
-
-// LenOf is the number of one cell's requests.
-func (q *Queue[T]) LenOf(id cell.ID) int {
-	if l := q.lines[lineKey{cell: id}]; l != nil {
-		return len(l.entries)
+func (q *Queue) Len() (n int) {
+	for class := range q.lanes {
+		n += q.lanes[class].size
 	}
-	return 0
+	return n
 }
 
-// Push adds a request. It is overdue a little before its timeout, so that a refusal still finds its caller.
-// patience is how long that caller is likely to wait, or zero if that is unknown.
-func (q *Queue[T]) Push(now time.Duration, id cell.ID, cost uint32, timeout, patience time.Duration, item T) {
-	key := lineKey{id, !q.Granted && patience >= mostPatience}
-	l := q.lines[key]
-	if l == nil {
-		if q.lines == nil {
-			q.lines = map[lineKey]*line[T]{}
-		}
-		l = &line[T]{lineKey: key}
-		q.lines[key] = l
+// Push adds a request, and reports whether there was room.
+func (q *Queue) Push(at time.Duration, from msg.Addr, r *msg.Request) bool {
+	a, l := Arrival{from, r, at}, &q.lanes[r.Class()]
+	q.pushed = append(q.pushed, r)
+	if l.lenOf(r.Cell) >= maxCellRequests || q.bytes > maxBytes {
+		q.overflowed = true
+		return false
 	}
-	if len(l.entries) == 0 {
-		q.turns = append(q.turns, l)
-	}
-	q.patience.add(now, patience)
-	timeout = min(max(timeout, 0), time.Hour)
-	l.entries = append(l.entries, entry[T]{item, charge(cost), now, now + max(timeout-overloadWait, timeout/2)})
-	q.size++
+	l.Push(at, r.Cell, r.Cost, a)
+	l.clock, l.fresh, q.bytes = max(l.clock, q.clock), l.fresh+charge(r.Cost), q.bytes+a.bytes()
+	return true
 }
 
-// Pop takes the next request of a cell that is ready. A nil ready allows every cell.
-func (q *Queue[T]) Pop(now time.Duration, ready func(cell.ID) bool) (item T, _ Backlog, ok bool) {
-	// A stale queue passes over the cells whose newest request is itself much older than another's.
-	// A long line always has a fresh one, so only those of up to the mean length are compared with.
-	oldest := -forever
-	if q.stale(now) {
-		for _, l := range q.turns {
-			if !q.sheltered(l) && l.newest()-overloadWait/2 > oldest && len(l.entries)*len(q.turns) <= q.size && (ready == nil || ready(l.cell)) {
-				oldest = l.newest() - overloadWait/2
-			}
+func (q *Queue) sheds(class msg.Class, id cell.ID) bool {
+	return q.band != nil && (q.band[class].all > 0 || q.band[class].hot[id] > 0)
+}
+
+// next returns the class whose turn it is.
+func (q *Queue) next() (next msg.Class, ok bool) {
+	for class := range msg.Classes {
+		l := &q.lanes[class]
+		if l.size > 0 && (class != msg.ClassWrite || q.writes < q.room) && (!ok || l.clock <= q.lanes[next].clock) {
+			next, ok = class, true
 		}
 	}
-	for unready := 0; unready < len(q.turns); {
-		l := q.turns[0]
-		if l.newest() < oldest && !q.sheltered(l) || ready != nil && !ready(l.cell) {
-			unready++
-			q.rotate()
-			continue
+	return next, ok
+}
+
+// Ready reports whether Pop would return a request.
+func (q *Queue) Ready() bool {
+	_, ok := q.next()
+	return ok
+}
+
+// Pop takes the next request to serve. Writes wait while too many are uncommitted.
+func (q *Queue) Pop() (Arrival, bool) {
+	class, ok := q.next()
+	if !ok {
+		return Arrival{}, false
+	}
+	l := &q.lanes[class]
+	a, _ := l.Pop(func(id cell.ID, oldest time.Duration) Order {
+		if q.now-oldest > shortWait/3 && q.sheds(class, id) {
+			return NewestFirst
 		}
-		unready = 0
-		if l.deficit <= 0 {
-			l.deficit += max(q.Turn, 1)
+		return OldestFirst
+	})
+	cost, share := charge(a.Request.Cost), 1.0
+	if q.band != nil {
+		if share = floors[class]; q.band[class].hot[a.Request.Cell] > 0 {
+			share = hotShare
 		}
-		if l.deficit > 0 {
-			item, wait := q.take(now, l)
-			return item, Backlog{Wait: wait, InCell: len(l.entries) > 0, InQueue: q.size > 0}, true
-		}
-		q.rotate()
 	}
-	return item, Backlog{}, false
+	q.clock, q.bytes = l.clock, q.bytes-a.bytes()
+	l.clock, l.served = l.clock+float64(cost)/share, l.served+cost
+	if class == msg.ClassWrite {
+		q.writes++
+	}
+	return a, true
 }
 
-func (q *Queue[T]) rotate() { q.turns = append(q.turns[1:], q.turns[0]) }
-
-func (q *Queue[T]) take(now time.Duration, l *line[T]) (_ T, wait time.Duration) {
-	wait = now - l.entries[0].at
-	stale := wait >= q.staleWait(l)
-	if stale {
-		q.markStale(now, l, wait)
-	}
-	var e entry[T]
-	if last := len(l.entries) - 1; q.stale(now) && !q.sheltered(l) || stale || last == 0 {
-		e, l.entries[last], l.entries = l.entries[last], e, l.entries[:last]
-	} else {
-		e, l.entries[0], l.entries = l.entries[0], e, l.entries[1:]
-	}
-	q.size--
-	l.deficit -= e.cost
-	switch {
-	case len(l.entries) == 0:
-		q.turns = q.turns[1:]
-	case l.deficit <= 0:
-		q.rotate()
-	}
-	return e.item, wait
-}
-
-// sheltered reports whether a line keeps its order, and its requests their time, whatever happens to the others.
-func (q *Queue[T]) sheltered(l *line[T]) bool { return l.patient && q.patience.mean() < mostPatience/2 }
-
-func (q *Queue[T]) staleWait(l *line[T]) time.Duration {
-	if q.sheltered(l) {
-		return patience{}.stale()
-	}
-	return q.patience.stale()
-}
-
-// stale reports whether the newest goes first. That ends early if the callers prove more patient than they seemed.
-func (q *Queue[T]) stale(now time.Duration) bool {
-	return now < q.staleUntil && (q.overloaded || headroom*q.longest >= q.patience.stale())
-}
-
-func (q *Queue[T]) markStale(now time.Duration, l *line[T], wait time.Duration) {
-	if q.Granted {
+// Sweep refuses what has waited too long.
+func (q *Queue) Sweep(send func(msg.Addr, msg.Message)) {
+	if q.now-q.sweptAt < SweepGap {
 		return
 	}
-	if !q.stale(now) {
-		q.staleSince, q.peak, q.overloaded, q.longest = now, 0, false, 0
-	}
-	q.longest = max(q.longest, wait)
-	if now >= l.staleUntil {
-		l.staleSince = now
-	}
-	q.staleUntil, l.staleUntil = now+memory, now+memory
-}
-
-// widespread reports whether more than a few cells have been stale lately.
-func (q *Queue[T]) widespread(now time.Duration) bool {
-	stale := 0
-	for _, l := range q.lines {
-		if now < l.staleUntil {
-			stale++
-		}
-	}
-	return stale > fewHot
-}
-
-// Sweep shows remove each cell's oldest request, those that are overdue, and those that have just
-// waited StaleWait. It should take the overdue, may take others, and must not use the Queue. Call
-// Sweep some tens of times a second while any wait.
-//
-// A hurried caller that leaves after a long wait shows the queue to be stale, as the oldest would have.
-func (q *Queue[T]) Sweep(now time.Duration, remove func(item T, wait time.Duration, overdue bool) bool) {
-	last := q.swept
-	q.swept, q.peak = now, max(q.peak, q.size)
-	// What a burst leaves behind has been shrinking.
-	q.overloaded = q.stale(now) && (q.overloaded || now-q.staleSince >= LongestBurst && q.size > q.peak/2)
-	all := q.overloaded && q.widespread(now)
-	q.turns = slices.DeleteFunc(q.turns, func(l *line[T]) bool {
-		oldest, stale := true, q.staleWait(l)
-		shed := !q.sheltered(l) && (all || q.overloaded && now < l.staleUntil && now-l.staleSince >= LongestBurst)
-		l.entries = slices.DeleteFunc(l.entries, func(e entry[T]) bool {
-			wait := now - e.at
-			overdue := now >= e.until || shed && wait >= overloadWait
-			if !oldest && !overdue && (wait < StaleWait || last-e.at >= StaleWait) {
-				return false
+	for class := range q.lanes {
+		q.lanes[class].Sweep(func(a Arrival, at time.Duration) bool {
+			r := a.Request
+			if q.now >= Deadline(at, r.Timeout) || q.now-at > shortWait && at < q.sweptAt && q.sheds(r.Class(), r.Cell) {
+				q.bytes -= a.bytes()
+				send(a.From, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
+				return true
 			}
-			removed := remove(e.item, wait, overdue)
-			oldest = oldest && removed
-			if removed {
-				q.size--
+			if q.sweptAt < at+LongWait && at+LongWait <= q.now {
+				send(a.From, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Queued})
 			}
-			if wait >= stale || removed && wait >= overloadWait && (overdue || stale <= StaleWait) {
-				q.markStale(now, l, max(wait, stale))
-			}
-			return removed
+			return false
 		})
-		return len(l.entries) == 0
-	})
+	}
+	q.sweptAt = q.now
+}
+
+// Stamp gives a reply the band.
+func (q *Queue) Stamp(r *msg.Reply) {
+	if r.Banded = true; q.band == nil {
+		return
+	}
+	for class := range q.band {
+		r.Band.All[class], r.Band.Hot[class] = q.band[class].all, q.band[class].hot[r.Cell]
+	}
+	if r.Band != (msg.Band{}) {
+		r.Band.Start = uint8(q.now / (bandTurn / 256))
+	}
 }

@@ -35,7 +35,7 @@ func (d *driver) refuseHeld() {
 			d.end(ending{conn: d.owed[0], failure: errOldConfig})
 		}
 		for _, lane := range d.pages.lanes() {
-			lane.queue.Sweep(now, func(c *exchange, _ time.Duration, _ bool) bool {
+			lane.queue.Sweep(func(c *exchange, _ time.Duration) bool {
 				d.effects.answers = append(d.effects.answers, ending{conn: c, failure: errOldConfig})
 				return true
 			})

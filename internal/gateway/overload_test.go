@@ -70,7 +70,7 @@ func TestSilentCellsLeaveThePageWindowToThoseThatAnswer(t *testing.T) {
 	}
 	eventually(t, "the window is full", func() bool { return r.driver.stats().Waiting >= 30 })
 	r.do(t, "GET /v1/accounts/bob/entries?limit=1000", "", "Cellgate-Timeout-Ms: 60000").is(http.StatusOK)
-	for end := time.Now().Add(admission.LongestBurst + time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+	for end := time.Now().Add(4 * admission.DefaultPatience); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
 		r.do(t, "GET /v1/accounts/bob/entries?limit=1000", "", "Cellgate-Timeout-Ms: 60000").is(http.StatusOK)
 	}
 }

@@ -26,7 +26,7 @@ const (
 //
 // Asking for one costs no more than any request, while its answer costs as much as
 // tens. So the loop could take on seconds of work before it felt any, and then answer
-// only callers who had left. The stores' windows do not help, as a store is not full.
+// only callers who had left. No store sheds them, as none is full.
 //
 // Cells that are moving or silent have a lane of their own. No reply is on its way from
 // them, so they must not take the room of those that answer.
@@ -43,7 +43,7 @@ type pageWindow struct {
 }
 
 type pageLane struct {
-	queue admission.Queue[*exchange]
+	queue admission.Lines[*exchange]
 	// out is the bytes that are expected.
 	out int
 }
@@ -82,8 +82,7 @@ func (w *pageWindow) sort(r *route.Dispatcher, now time.Duration, id cell.ID) {
 }
 
 func (w *pageWindow) push(now time.Duration, c *exchange) {
-	left := c.request.Timeout - time.Since(c.arrived)
-	w.laneOf(c.request.Cell).queue.Push(now, c.request.Cell, uint32(c.items), left, time.Second, c)
+	w.laneOf(c.request.Cell).queue.Push(now-time.Since(c.arrived), c.request.Cell, uint32(c.items), c)
 }
 
 // pop returns a lane's next request that there is room for, or nil.
@@ -92,13 +91,15 @@ func (w *pageWindow) pop(r *route.Dispatcher, now time.Duration, lane *pageLane)
 	if lane.queue.Len() == 0 || full && lane == &w.answering {
 		return nil
 	}
-	c, _, ok := lane.queue.Pop(now, func(id cell.ID) bool {
-		out := w.cells[id].out
-		if full {
-			// Only an answer shows that a silent cell is back. A stuck one refuses at once.
-			return out == 0 && (r.Route(id).State.Active() || r.Route(id).Stuck)
+	c, ok := lane.queue.Pop(func(id cell.ID, oldest time.Duration) admission.Order {
+		// Only an answer shows that a silent cell is back. A stuck one refuses at once.
+		switch out := w.cells[id].out; {
+		case out >= pageWindowBytes/pageShares, full && (out > 0 || !r.Route(id).State.Active() && !r.Route(id).Stuck):
+			return admission.NoneYet
+		case now-oldest >= admission.LongWait:
+			return admission.NewestFirst
 		}
-		return out < pageWindowBytes/pageShares
+		return admission.OldestFirst
 	})
 	if !ok {
 		return nil
@@ -134,7 +135,7 @@ func (d *driver) tendPages(r *route.Dispatcher, now time.Duration) {
 		return
 	}
 	if now >= w.sweepAt {
-		w.sweepAt = now + admission.Step
+		w.sweepAt = now + 2*admission.SweepGap
 		for id := range cell.Count {
 			if c := &w.cells[id]; c.out > 0 {
 				c.unanswered = cmp.Or(c.unanswered, now)
@@ -152,11 +153,15 @@ func (d *driver) tendPages(r *route.Dispatcher, now time.Duration) {
 }
 
 func (d *driver) sweepPages(now time.Duration, lane *pageLane, refusal route.Outcome) {
-	lane.queue.Sweep(now, func(c *exchange, _ time.Duration, overdue bool) bool {
+	lane.queue.Sweep(func(c *exchange, at time.Duration) bool {
+		patience := c.request.Timeout
+		if !c.request.Declared && lane == &d.pages.answering {
+			patience = min(patience, admission.DefaultPatience)
+		}
 		switch {
 		case d.pages.laneOf(c.request.Cell) != lane:
 			d.pages.push(now, c)
-		case overdue || c.Gone():
+		case now >= admission.Deadline(at, patience) || now-at >= admission.LongWait && c.Gone():
 			d.effects.answers = append(d.effects.answers, ending{conn: c, answer: route.Answer{Outcome: refusal}})
 		default:
 			return false

@@ -95,6 +95,7 @@ func (r *request) parse(e *endpoint) (_ route.Request, items int, _ *problem) {
 		Cell:     cmd.Cell,
 		Write:    e.Kind != cellgate.Read,
 		Keyed:    e.Kind == cellgate.KeyedWrite,
+		Urgent:   cmd.Urgent,
 		Stamped:  stamped,
 		Stamp:    cell.Epoch(stamp),
 		Timeout:  timeout,

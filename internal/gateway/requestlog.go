@@ -109,7 +109,7 @@ func (l *requestLog) maybeLog(now time.Time, c *exchange, status int, p *problem
 			n, _ := c.gateway.config().Node(id)
 			return n.Name
 		}
-		line = append(line, slog.Int("cell", int(c.request.Cell)), slog.Int("attempts", int(t.Attempts)), slog.Bool("held", t.Held), slog.Bool("queued", t.Queued))
+		line = append(line, slog.Int("cell", int(c.request.Cell)), slog.Int("attempts", int(t.Attempts)), slog.Bool("held", t.Held))
 		text("store", name(t.Store))
 		if t.Hop != t.Store {
 			text("via", name(t.Hop))

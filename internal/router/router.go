@@ -185,13 +185,8 @@ func (r *router) guard(now time.Duration, f func(now time.Duration)) {
 	f(now)
 }
 
-// creditGap is how long a credit may wait for a reply to carry it.
-const creditGap = 25 * time.Millisecond
-
 func (r *router) send(to msg.Addr, m msg.Message) {
-	if _, ok := m.(*msg.Credit); ok {
-		r.net.SendSpaced(to, msg.LaneMain, m, creditGap)
-	} else if r.pump.Serves(to.Node) {
+	if r.pump.Serves(to.Node) {
 		r.net.Send(to, m)
 	} else {
 		r.batch.Send(to, m)
@@ -200,7 +195,6 @@ func (r *router) send(to msg.Addr, m msg.Message) {
 
 // flush writes all that the core has sent. No write waits for the network.
 func (r *router) flush() {
-	r.step(func(time.Duration) { r.core.Flush() })
 	r.pump.Flush()
 	r.mu.Lock()
 	defer r.mu.Unlock()

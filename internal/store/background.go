@@ -1,26 +1,25 @@
 package store
 
-import (
-	"github.com/ferrowise/cellgate/internal/admission"
-	"github.com/ferrowise/cellgate/internal/sys/clock"
-)
+import "github.com/ferrowise/cellgate/internal/admission"
 
-// holdBackground slows handshakes and copying while clients are held back. Copying also
-// yields to any one wait past the target, so that it gives way before they are.
+// pressure is the signal by which all other work gives way to callers.
+func (s *store) pressure() admission.Pressure {
+	switch {
+	case s.shedder.admitted() < 1:
+		return admission.Full
+	case s.meter.periodWait() > admission.BusyWait:
+		return admission.Busy
+	}
+	return admission.Calm
+}
+
+// holdBackground slows copying before any request is shed, and handshakes once some are.
 func (s *store) holdBackground() {
-	var load admission.Status
-	for _, w := range s.workers {
-		one := w.inbox.status(clock.Now())
-		load = admission.Status{
-			Wait: max(load.Wait, one.Wait), Transit: max(load.Transit, one.Transit),
-			Cells: load.Cells + one.Cells, Held: max(load.Held, one.Held),
-		}
-	}
-	s.load.Store(&load)
-	if load.Held > 0 {
-		s.net.NoteBusy()
-	}
-	if load.Held > 0 || s.meter.periodWait() > admission.Target {
+	pressure := s.pressure()
+	if pressure >= admission.Busy {
 		s.backfill.NoteBusy()
+	}
+	if pressure == admission.Full {
+		s.net.NoteBusy()
 	}
 }

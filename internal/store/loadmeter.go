@@ -66,6 +66,8 @@ func (e *loadMeter) sent(m msg.Message) {
 		if m.Status == msg.Overloaded {
 			e.refused.Store(true)
 			work = 1
+		} else if m.Status == msg.Queued {
+			return
 		}
 		e.work.Add(work)
 		e.cells[m.Cell].answers.Add(work)
@@ -115,7 +117,5 @@ func (e *loadMeter) sum() msg.Load {
 }
 
 func (s *store) measureLoad(now time.Duration) msg.Load {
-	load := s.load.Load()
-	s.meter.waited(load.Transit)
-	return s.meter.measure(now, load.Held > 0, threads.CPUTime)
+	return s.meter.measure(now, s.shedder.admitted() < 1, threads.CPUTime)
 }

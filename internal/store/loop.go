@@ -70,9 +70,6 @@ func (s *store) passOn() {
 		s.pump.Wake()
 	}
 	s.pump.Flush()
-	if s.small() {
-		s.sendTime.Add(int64(clock.Now() - began))
-	}
 }
 
 // small reports whether the store has one worker, and so no core to spare for sending.
@@ -102,7 +99,7 @@ func (s *store) giveTurns() {
 		}
 	}
 	for _, w := range inline {
-		if w.pacedTurn() {
+		if w.turn() {
 			w.runApart()
 		}
 	}
@@ -119,7 +116,7 @@ func (w *worker) runApart() {
 func (w *worker) run(ctx context.Context) {
 	for range w.start {
 		for more := true; more && ctx.Err() == nil; {
-			more = w.pacedTurn()
+			more = w.turn()
 			if more && w.small() {
 				w.passOn()
 			}

@@ -26,10 +26,6 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			s.net.Send(from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
 			continue
 		}
-		if r, ok := m.(*msg.Request); ok && r.Dummy() {
-			s.net.Send(from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Unavailable})
-			continue
-		}
 		if id, ok := replica.CellOf(m); ok {
 			enqueue(s.workerOf(id), m)
 			continue
@@ -55,6 +51,8 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			s.controlPlane.hearBundle(now, from.Node, m)
 		case *msg.BeatRequest:
 			s.controlPlane.hearBeatRequest(now)
+		case *msg.Ping:
+			s.net.Send(from, m.Pong())
 		case *msg.RouteQuery:
 			s.net.Send(from, replica.AnswerQuery(m, s.controlPlane.route))
 		case *msg.SnapshotQuery, *msg.SnapshotPart, *msg.SnapshotAck:
@@ -71,9 +69,13 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 }
 
 func (s *store) enqueue(w *worker, a arrival) {
-	if w.inbox.put(a) {
-		return
+	if !w.inbox.put(a) {
+		s.turnAway(a)
 	}
+}
+
+// turnAway drops a message for which there is no room.
+func (s *store) turnAway(a arrival) {
 	s.metrics.dropped.Inc()
 	if r, ok := a.m.(*msg.Request); ok {
 		s.Send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})

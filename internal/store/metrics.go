@@ -10,7 +10,7 @@ import (
 
 var statusNames = [...]string{
 	msg.Done: "done", msg.Stale: "stale", msg.Behind: "behind",
-	msg.Unavailable: "unavailable", msg.Overloaded: "overloaded", msg.Unknown: "unknown", msg.Awaiting: "awaiting",
+	msg.Unavailable: "unavailable", msg.Overloaded: "overloaded", msg.Unknown: "unknown", msg.Queued: "queued", msg.Awaiting: "awaiting",
 }
 
 type metrics struct {
@@ -33,9 +33,7 @@ func (s *store) registerMetrics() {
 
 	replies := with.NewCounterVec(counter("replies_total", "Answers to gateways' requests."), []string{"status"})
 	for status, name := range statusNames {
-		if name != "" { // Only routers send the others.
-			s.metrics.replies[status] = replies.WithLabelValues(name)
-		}
+		s.metrics.replies[status] = replies.WithLabelValues(name)
 	}
 	s.metrics.dropped = with.NewCounter(counter("queue_full_total", "Messages turned away by a full queue."))
 	s.metrics.discarded = with.NewCounter(counter("copies_discarded_total", "Copies set aside as damaged or diverged."))
@@ -48,10 +46,8 @@ func (s *store) registerMetrics() {
 	read.Gauge("log_bytes", "Size of the log on disk.", func() float64 { return float64(s.engine.Stats().LogBytes) })
 	read.Gauge("resident_bytes", "Memory that holds the accounts, checksums and filters of homes and standbys.", func() float64 { return float64(s.engine.Stats().ImageBytes) })
 	read.Gauge("stall_seconds", "How long the oldest sync or step of work has waited.", func() float64 { return s.vitals().Stall.Seconds() })
-	read.Gauge("admitted_ratio", "The senders' windows, as a part of those that would hold nobody back; 1 unless overloaded.", func() float64 { return 1 - s.load.Load().Held })
-	read.Gauge("throttled_cells", "Cells whose senders' windows are limited.", func() float64 { return float64(s.load.Load().Cells) })
-	read.Gauge("standing_wait_seconds", "How long most cells' requests wait at the least, which sizes the windows.", func() float64 { return s.load.Load().Wait.Seconds() })
-	read.Gauge("arrival_delay_seconds", "The part of that wait which is on the way in.", func() float64 { return s.load.Load().Transit.Seconds() })
+	read.Gauge("admitted_ratio", "The part of the work that callers ask for which is let in; 1 unless overloaded.", s.shedder.admitted)
+	read.Gauge("pressure", "0 when calm, 1 while messages wait, and 2 while requests are shed. Background work gives way from 1.", func() float64 { return float64(s.pressure()) })
 	read.Gauge("pending_transfers", "Transfers from this store's homes that are not yet credited or returned.", func() float64 { return float64(s.outboxTotals().Pending) })
 	read.Gauge("transfers_stalled_seconds", "The longest that a home has waited for a cell to take any of its transfers.", func() float64 { return s.outboxTotals().Stalled.Seconds() })
 	read.Flag("disk_full", "1 while the disk has too little room for more copies.", func() bool { return s.engine.Full() })

@@ -154,8 +154,6 @@ func gap(m msg.Message, lane msg.Lane, window time.Duration, hurrying bool, stor
 		if lane == msg.LaneSpare {
 			return minBackgroundGap
 		}
-	case *msg.Credit:
-		return minBackgroundGap
 	case *msg.Notice:
 		return 0
 	}
@@ -165,13 +163,11 @@ func gap(m msg.Message, lane msg.Lane, window time.Duration, hurrying bool, stor
 	return 0
 }
 
-// pacedTurn is turn, after which the writes that cannot wait are synced at once.
-func (w *worker) pacedTurn() (more bool) {
-	more = w.turn()
+// urgeSync has the writes that cannot wait synced at once.
+func (w *worker) urgeSync() {
 	if w.pacer.manyCores && w.group.NeedsSync() || w.pacer.window.Get() > 0 && w.group.AwaitsDisk(w.pacer.isMoving) {
 		w.pacer.syncUrgent.Store(true)
 	}
-	return more
 }
 
 // transmit sends a worker's message to another node.

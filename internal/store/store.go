@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/backup"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -50,6 +49,7 @@ type store struct {
 	workers      []*worker
 	readers      diskReaders
 	meter        loadMeter
+	shedder      shedder
 	controlPlane controlPlane
 	metrics      metrics
 	faults       diskFaults
@@ -57,15 +57,11 @@ type store struct {
 	reserves chan msg.Reservation
 
 	// synced is the disk's latest durable replica.Ticket.
-	synced atomic.Uint64
-	// load is what the inboxes showed at the last tick.
-	load    atomic.Pointer[admission.Status]
+	synced  atomic.Uint64
 	usage   atomic.Pointer[msg.Usage]
 	leaving atomic.Bool
 	// working counts the goroutines that are giving or taking turns.
 	working atomic.Int32
-	// sendTime is what a small store has spent on sending since its worker last looked.
-	sendTime atomic.Int64
 }
 
 // Limits sizes a store's storage engine. A field that is zero takes the default.
@@ -85,7 +81,6 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) err
 		return err
 	}
 	defer poller.Close()
-	s.load.Store(new(admission.Status))
 	s.reserves = make(chan msg.Reservation, 1)
 	s.pump = s.net.Pump(poller, s.pacer.window.Get)
 	for range workerCount() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
@@ -35,7 +36,7 @@ func (s *store) tick(ctx context.Context) {
 			s.pokeAll()
 		}
 		interval := replica.TickInterval
-		if slowly && fewCores() && now >= quickUntil && s.load.Load().Held == 0 {
+		if slowly && fewCores() && now >= quickUntil && s.pressure() < admission.Full {
 			interval = replica.CalmTickInterval
 		}
 		timer.Reset(untilNext(interval))

@@ -21,6 +21,9 @@ const usualTurns = 8
 // A worker whose usual turn takes busyTurn has one in nearly every round.
 const busyTurn = minRound / 10
 
+// batchTransfers is how many messages between cells a turn takes.
+const batchTransfers = 256
+
 // stepsPerStamp is how many messages share one reading of the clock.
 const stepsPerStamp = 32
 
@@ -42,15 +45,11 @@ type worker struct {
 	outboxes           outboxSample
 
 	// These belong to the goroutine that takes the turns.
-	group   *replica.Group
-	batch   []arrival
-	commits admission.Commits
-	// requests is how many to take in a turn, and most how far peers' messages may raise that.
-	requests, most int
-	// took is how long the last turn was, and usual how long they have lately been.
-	took, usual time.Duration
-	// fixed is the part of the last turn that fewer requests would not have shortened.
-	fixed time.Duration
+	group *replica.Group
+	batch []arrival
+	queue admission.Queue
+	// usual is how long its turns have lately been.
+	usual time.Duration
 	// phase is how far into each TickInterval a busy worker ticks, and ticked is when it last did.
 	phase, ticked time.Duration
 	heard         uint64
@@ -61,10 +60,8 @@ type worker struct {
 func workerCount() int { return min((threads.Most+1)/2, maxWorkers) }
 
 func newWorker(s *store) *worker {
-	w := &worker{store: s, tasks: make(chan func(time.Duration), 2*cell.Count), start: make(chan struct{}, 1), requests: batchRequests, most: batchRequests}
+	w := &worker{store: s, tasks: make(chan func(time.Duration), 2*cell.Count), start: make(chan struct{}, 1)}
 	w.phase = replica.TickInterval * time.Duration(len(s.workers)) / time.Duration(workerCount())
-	w.inbox.granter.Store, w.inbox.granter.Queues = s.self.Store, workerCount()
-	w.inbox.requests.Turn, w.inbox.requests.Granted = turnRequests, true
 	return w
 }
 
@@ -82,39 +79,54 @@ func (w *worker) do(task func(now time.Duration)) {
 	}
 }
 
-// turn is one pass of the loop that package replica asks of a driver. It reports
-// whether more work is waiting.
+// turn is one pass of the loop that package replica asks of a driver. It reports whether more work is waiting.
+// It finishes the writes that have been accepted before it takes new ones, and both before what no caller waits for.
 func (w *worker) turn() (more bool) {
 	w.due.Store(false)
-	w.fitBatch()
-	w.batch, more = w.inbox.take(clock.Now(), w.batch[:0], w.requests, w.most)
-	// Read afresh, since a lease must cover a time after each request arrived.
-	now := clock.Now()
-	w.inbox.settle(now, w.commits.Usual(now), w.Send)
-	w.busySince.Store(int64(now))
+	began := clock.Now()
+	w.busySince.Store(int64(began))
 	defer w.busySince.Store(0)
 
+	now, _ := w.stepFrom(&w.inbox.replication, maxMessages)
 	w.hearReads(now)
-	if ticket := w.synced.Load(); ticket != w.heard {
-		w.heard = ticket
-		w.group.Synced(now, replica.Ticket(ticket))
-	}
+	w.hearSync(now)
+	w.group.Flush(now)
+	w.serveRequests()
+
+	now, more = w.stepFrom(&w.inbox.transfers, batchTransfers)
 	if len(w.tasks) > 0 { // Only one, since it may wait for the disk.
 		(<-w.tasks)(now)
 	}
-	serving := w.stepBatch(now)
-	clear(w.batch)
 	if w.takeTick(now) {
 		w.group.Tick(now)
 	}
 	w.outboxes.maybeSample(now, w.group)
-	more = w.group.Flush(now) || more || len(w.tasks) > 0
+	w.hearSync(now)
+	more = w.group.Flush(now) || more || len(w.tasks) > 0 || w.queue.Ready()
 	w.controlPlane.sendNews()
-
-	w.took = clock.Now() - now
-	w.fixed = w.took - serving
-	w.usual += (w.took - w.usual) / usualTurns
+	w.urgeSync()
+	w.usual += (clock.Now() - began - w.usual) / usualTurns
 	return more
+}
+
+func (w *worker) hearSync(now time.Duration) {
+	if ticket := w.synced.Load(); ticket != w.heard {
+		w.heard = ticket
+		w.group.Synced(now, replica.Ticket(ticket))
+	}
+}
+
+// stepFrom acts on up to n of peers' messages. It returns a time after they all came, and whether more are waiting.
+func (w *worker) stepFrom(q *messageQueue, n int) (now time.Duration, more bool) {
+	w.batch, more = w.inbox.take(q, w.batch[:0], n)
+	now = clock.Now()
+	for i, a := range w.batch {
+		if w.step(now, a); i%stepsPerStamp == stepsPerStamp-1 {
+			w.noteProgress()
+		}
+	}
+	clear(w.batch)
+	return now, more
 }
 
 // takeTick reports whether the turn is to include periodic work. Busy workers take theirs at different
@@ -126,37 +138,6 @@ func (w *worker) takeTick(now time.Duration) bool {
 	}
 	w.ticked = now
 	return true
-}
-
-// stepBatch returns the time spent on clients' requests. The longest is left out, as the machine may have stalled in it.
-func (w *worker) stepBatch(now time.Duration) (serving time.Duration) {
-	var longest time.Duration
-	began, last := time.Now(), time.Duration(0) // This clock needs no system call.
-	for i, a := range w.batch {
-		w.step(now, a)
-		at := time.Since(began)
-		if _, ok := a.m.(*msg.Request); ok {
-			serving, longest = serving+at-last, max(longest, at-last)
-		}
-		last = at
-		if i%stepsPerStamp == stepsPerStamp-1 {
-			w.noteProgress()
-		}
-	}
-	return serving - longest
-}
-
-// fitBatch sizes the next batch by the last, and by the sending of what that produced.
-// On a small host sending is most of the work. If it were left out, a full store would
-// take all that waits and then send for half a second, with no sync and no sign of a queue.
-func (w *worker) fitBatch() {
-	sending := time.Duration(w.sendTime.Swap(0)) / sendFactor
-	took := w.took - w.fixed
-	if len(w.batch) >= w.requests || max(took, sending) > batchTime {
-		w.requests = resize(w.requests, took, sending)
-		// A long turn also gathers more from peers, and would grow until leases ran out within it.
-		w.most = resize(w.most, took, sending/peersSendFactor)
-	}
 }
 
 func (w *worker) noteProgress() { w.movedAt.Store(int64(clock.Now())) }
@@ -174,16 +155,13 @@ func (w *worker) stall(now time.Duration) time.Duration {
 
 func (w *worker) step(now time.Duration, a arrival) {
 	w.meter.took(a.m, now-a.at)
-	if r, ok := a.m.(*msg.Request); ok {
-		w.commits.Began(now, a.from, r)
-	}
 	w.group.Step(now, a.from, a.m)
 }
 
 // Send implements replica.Host.
 func (w *worker) Send(to msg.Addr, m msg.Message) {
 	if r, ok := m.(*msg.Reply); ok {
-		w.commits.Answered(time.Duration(w.busySince.Load()), to, r)
+		w.queue.Stamp(r)
 	}
 	w.store.Send(to, m)
 }

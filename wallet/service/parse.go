@@ -60,7 +60,7 @@ func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 	}
 	const framingBytes = 24
 	body := cmd.Encode(make([]byte, 0, len(cmd.Account)+len(cmd.Key)+len(cmd.To)+framingBytes))
-	command := cellgate.Command{Cell: cmd.Cell(), Body: body, Cost: cmd.Cost(), Items: cmd.Limit, Await: await}
+	command := cellgate.Command{Cell: cmd.Cell(), Body: body, Cost: cmd.Cost(), Items: cmd.Limit, Await: await, Urgent: cmd.Op == wallet.OpCancel}
 	if cmd.Override {
 		command.Scope = scopeManage
 	}

@@ -1,7 +1,10 @@
 package route
 
 import (
+	"hash/crc32"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // mergeAge is how long a write takes in equal ones. Without it, a client
@@ -15,6 +18,23 @@ func (d *Dispatcher) admit(c *cellState) bool {
 		return false
 	}
 	return true
+}
+
+// judge decides whether a job is shed in place of being sent, and returns the width of the band that it has passed.
+// Only a new request is shed: work that has been accepted is finished.
+func (d *Dispatcher) judge(j *job, l *link) (width msg.Width, shed bool) {
+	if j.sent || j.held || j.Urgent {
+		return 0, false
+	}
+	class := msg.ClassOf(j.Write, j.Cost)
+	width, shed = d.bands.Judge(d.now, l.store, j.Cell, class, func() uint8 {
+		if j.Keyed {
+			// The body names the account and the key, so a repeat meets the same verdict at every gateway.
+			return uint8(crc32.ChecksumIEEE(j.Body))
+		}
+		return uint8(d.rand.Uint32()) // All reads of one hot account have the same body.
+	})
+	return width, shed || !d.hasRoom(l, class)
 }
 
 // mergeKey is a Request without the caller's patience. The body names the account.

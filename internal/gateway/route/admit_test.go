@@ -7,9 +7,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// hearBusy has testCell's home limit the gateway's window.
+// hearBusy has testCell's home say that it sheds.
 func (w *world) hearBusy() {
-	w.hearCredit(w.link(storeOf(0)).addr, &msg.Credit{Store: storeOf(0), Rate: 100 * msg.PerSecond})
+	w.bands.Hear(w.now, storeOf(0), &msg.Reply{Banded: true, Band: msg.Band{All: [msg.Classes]msg.Width{msg.ClassPage: 1}}})
 }
 
 func TestBusyStoreIsSeldomProbed(t *testing.T) {

@@ -62,7 +62,7 @@ func (s *stores) ask(id cell.ID) {
 // cut off. It is left alone for longer, or the probes themselves would keep it slow.
 func (s *stores) probe(l *link, silentSince time.Duration) {
 	l.missed = cmp.Or(l.missed, silentSince)
-	busy := l.window.Limited(s.now) || l.addr.Via == 0 && l.site != cell.NoSite && s.sites[l.site].heardDirectly > silentSince+firstLatency
+	busy := s.bands.Sheds(s.now, l.store) || l.addr.Via == 0 && l.site != cell.NoSite && s.sites[l.site].heardDirectly > silentSince+firstLatency
 	if busy && s.now < max(l.missed, l.probed)+busyPatience {
 		return
 	}

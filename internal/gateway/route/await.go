@@ -10,13 +10,12 @@ import (
 // is no sign of trouble, so it sets off no probe and does not count as the store's latency.
 
 // onAwaiting leaves an attempt with its home for as long as that keeps it.
-func (d *Dispatcher) onAwaiting(j *job, a *attempt, m *msg.Reply) {
+func (d *Dispatcher) onAwaiting(j *job, a *attempt) {
 	a.kept = true
 	if a.id == j.current.id {
 		j.current = *a
 		d.sleep(j, j.since+msg.AwaitTime-d.now)
 	}
-	d.answered(d.link(a.store), m)
 }
 
 // renew replaces an attempt that its home is about to drop.
@@ -27,8 +26,6 @@ func (d *Dispatcher) renew(j *job) {
 }
 
 // onAwaiting stops chasing an attempt, and passes its reply back for as long as its home may send one.
-func (r *Router) onAwaiting(f *forwarded, m *msg.Reply) {
-	const _ = uint(leastKeep - msg.AwaitTime - replyGrace)
-	f.kept, f.sent, f.expires = true, r.now, r.now
-	r.answered(f.link, m)
+func (r *Router) onAwaiting(f *forwarded) {
+	f.kept, f.expires = true, r.now+msg.AwaitTime+replyGrace
 }

@@ -27,24 +27,3 @@ func TestAWriteHeldThroughAPauseIsNotSentForACallerWhoHasGone(t *testing.T) {
 		t.Errorf("%d attempts were made, and the outcome is %v", w.Stats().Attempts, outcome)
 	}
 }
-
-// The write waits for its caller to outlast a guess, and nothing looks for the caller meanwhile.
-func TestAHurriedWriteIsNotReroutedForACallerWhoHasGone(t *testing.T) {
-	s := newSite()
-	s.gateway.hangUps.Saw(4*time.Second, goneEvery, true)
-	answered := false
-	caller := &testCaller{answer: func(Answer) { answered = true }}
-	s.gateway.Submit(s.now, Request{Cell: testCell, Write: true, Timeout: 5 * time.Second}, caller)
-	s.pass(0)
-	s.answer(0, msg.Queued)
-	s.pass(s.gateway.hangUps.Worth() / 2)
-	s.answer(0, msg.Overloaded)
-	caller.gone = true
-	s.pass(2 * time.Second)
-
-	s.truth[testCell].Epoch++
-	s.gateway.Receive(s.now, msg.To(hostRouter), &msg.Routes{Routes: s.truth[:], Reach: msg.Ready})
-	if s.pass(100 * time.Millisecond); len(s.arrived) != 1 || !answered {
-		t.Errorf("it was sent %d times, and answered is %v", len(s.arrived), answered)
-	}
-}

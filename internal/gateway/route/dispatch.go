@@ -52,7 +52,7 @@ func (d *Dispatcher) targetOf(j *job) (store cell.NodeID, epoch cell.Epoch) {
 // An attempt that was in flight stays open, and its reply still counts.
 func (d *Dispatcher) dispatch(j *job) {
 	route := &d.routes[j.Cell]
-	j.current, j.verdict, j.place = attempt{}, nil, nil
+	j.current, j.verdict = attempt{}, nil
 	store, epoch := d.targetOf(j)
 	// A write whose epoch has ended cannot be sent again. But rather than leave
 	// its caller in doubt, the next home is asked whether it took effect.
@@ -72,11 +72,8 @@ func (d *Dispatcher) dispatch(j *job) {
 		d.sleep(j, askEvery)
 	case d.link(store).addr.Node == 0:
 		d.sleep(j, sweepGap) // No router answers.
-	case d.mayPass(d.link(store), j.Cell):
-		d.send(j, store, epoch)
 	default:
-		j.sends.queued = true
-		d.wait(j, store, epoch)
+		d.send(j, store, epoch)
 	}
 }
 
@@ -150,25 +147,21 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 		return // Its callers are about to be told so, and must not be left in doubt.
 	}
 	l := d.link(store)
-	m := &msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Await: j.Await, Timeout: left, Body: j.Body, Cost: j.Cost, Patience: d.callersPatience(j)}
+	width, shed := d.judge(j, l)
+	if shed {
+		d.stats.Shed++
+		d.conclude(j, d.refuse(j, Overloaded))
+		return
+	}
+	m := &msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Await: j.Await, Timeout: left, Body: j.Body, Cost: j.Cost, Declared: j.Declared, Shed: width}
 	m.Opened = d.routes[j.Cell].State.Active() && d.routes[j.Cell].Epoch == epoch
 	j.current = attempt{epoch: epoch, known: d.routes[j.Cell].Epoch, store: store, hop: l.addr.Node, inMove: !m.Opened}
 	if j.inquires(j.current) {
 		m.Body, m.AsOf = d.cfg.Inquiry(j.Body), j.Stamp
 	} else {
-		m.MayShare = j.Keyed && !j.alone && d.now < d.repeatsUntil
-	}
-	worth := d.hangUps.Worth()
-	// Without routers the excess waits here, where a hang-up is seen.
-	hurried := len(d.layout.SiteRouters) > 0 && !j.Declared && !j.sent && !j.held && worth > 0 && worth < left
-	if hurried {
-		m.Timeout = worth
+		m.MayShare = j.Keyed && !j.alone
 	}
 	j.current.id = d.forward(l, m, !j.sent)
-	if hurried {
-		j.hurried, j.hurriedUntil = j.current.id, d.now+worth/2
-		j.stayedAt = j.arrived + d.hangUps.Patience() + goneEvery
-	}
 	j.open = append(j.open, j.current)
 	j.sends.note(d.now, j.current)
 	j.since, j.resendFrom = d.now, 0
@@ -200,6 +193,8 @@ func (d *Dispatcher) chase(j *job) {
 		// Another attempt down a dead path would only add doubt.
 		d.way.ask(j.Cell)
 		d.sleep(j, firstProbeGap)
+	case d.now >= resendAt && d.pathOf(l).LateFor(d.now) > 0 && d.now-j.since < d.pathOf(l).RoundTrip()+minResendAfter:
+		d.sleep(j, firstProbeGap) // It is queued in the path.
 	case d.now >= resendAt:
 		j.setbacks++
 		d.way.ask(j.Cell)
@@ -227,8 +222,6 @@ func (d *Dispatcher) rerouted(id cell.ID) {
 	for j := range c.jobs.all {
 		store, epoch := d.targetOf(j)
 		switch a := j.current; {
-		case j.place != nil && j.place.store == store && j.place.epoch == epoch:
-			continue
 		case !j.inFlight():
 		case a.store == store && a.epoch == epoch:
 			// Forwarded early, and it is there already.

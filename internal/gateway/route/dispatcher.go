@@ -3,7 +3,6 @@ package route
 import (
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -15,6 +14,8 @@ type Request struct {
 	// Keyed says that the write has an idempotency key, so that callers with
 	// equal bodies may share one result.
 	Keyed bool
+	// Urgent says that it is not to be shed.
+	Urgent bool
 	// Await says that a read is to be answered only once its result is not empty.
 	Await bool
 	// Stamp, if Stamped, is the only epoch in which the caller wants it served.
@@ -123,9 +124,6 @@ type Dispatcher struct {
 	attempts map[uint64]*job
 	// mergeable finds held writes by what they ask.
 	mergeable map[mergeKey]*job
-	hangUps   admission.HangUps
-	// repeatsUntil is how long callers are expected to repeat writes. Only then are homes asked to keep results for sharing.
-	repeatsUntil time.Duration
 }
 
 // NewDispatcher returns a Dispatcher that knows no routes. Its first Tick is due at once.

@@ -13,16 +13,13 @@ const (
 	// verdictWait is how long a refusal waits for the replies that would make
 	// it true. After that the caller is told that the outcome is unknown.
 	verdictWait = 500 * time.Millisecond
-	// repeatsFor is how long repeats are expected, after a caller has left a write in doubt.
-	repeatsFor = 10 * time.Second
 )
 
-// A job is one request, from its arrival to its answer. It is in one of four
+// A job is one request, from its arrival to its answer. It is in one of three
 // states, each of which ends by due:
 //
 //   - in flight: current names the attempt whose reply it expects;
 //   - concluded: verdict is its answer, once no attempt is in doubt;
-//   - queued: place is its entry in a link's queue;
 //   - waiting: for a route, or for a pause after a refusal.
 type job struct {
 	Request
@@ -35,12 +32,11 @@ type job struct {
 	open    []attempt
 	current attempt
 	verdict *Answer
-	place   *place
 
 	due time.Duration
 	// since is when the current attempt could first have been served.
 	since time.Duration
-	// resendFrom is the earliest that the current attempt is repeated, if a router has said that it is queued.
+	// resendFrom is the earliest that the current attempt is repeated, if its store has said that it is queued.
 	resendFrom time.Duration
 	// lookAt is when to ask next whether the callers have gone.
 	lookAt time.Duration
@@ -48,12 +44,6 @@ type job struct {
 	setbacks int
 	// refusal is the outcome to give if time runs out with nothing in doubt.
 	refusal Outcome
-	// hurried is the attempt, if any, that was given only the time that callers had been waiting. A queue
-	// may take it for overdue from hurriedUntil.
-	hurried      uint64
-	hurriedUntil time.Duration
-	// stayedAt is when a caller who is still there has outlasted the guess that hurried it.
-	stayedAt time.Duration
 	// held says that the job has met a switch, and sent that it has had an attempt.
 	held, sent bool
 	// alone says that it was given a shared result which need not hold for it, and so must be run itself.
@@ -176,8 +166,6 @@ func (d *Dispatcher) review(j *job) {
 		d.renew(j)
 	case j.inFlight():
 		d.chase(j)
-	case j.place != nil:
-		d.chaseQueued(j)
 	default:
 		d.dispatch(j)
 	}
@@ -190,47 +178,27 @@ func (d *Dispatcher) dropWaiters(j *job) {
 		j.lookAt = d.now + goneEvery
 	}
 	j.waiters = slices.DeleteFunc(j.waiters, func(w waiter) bool {
-		if d.now < w.deadline && (!look || !d.gone(j, w)) {
+		if d.now < w.deadline && (!look || !w.caller.Gone()) {
 			d.wakeAt(w.deadline)
 			return false
 		}
 		outcome := j.refusal
 		if j.inDoubt() {
-			outcome, d.repeatsUntil = Unknown, d.now+repeatsFor
-		} else if j.place != nil {
-			outcome = j.place.refusal()
+			outcome = Unknown
 		}
 		d.answer(j, w, d.refuse(j, outcome))
 		return true
 	})
 }
 
-// gone reports whether a caller has hung up, and learns from that how long others will wait.
-func (d *Dispatcher) gone(j *job, w waiter) bool {
-	gone := w.caller.Gone()
-	if !j.Declared {
-		d.hangUps.Saw(d.now-w.arrived, goneEvery, gone)
-	}
-	return gone
-}
-
 // deserted reports whether a look for a job's callers is due, and would find none. After a pause or
-// a long tick, a route or credit can come before the review that drops them. A hurried job's
-// reviews put their look off until stayedAt, and this one does not wait for that.
+// a long tick, a route can come before the review that drops them.
 func (d *Dispatcher) deserted(j *job) bool {
-	due := d.now >= j.lookAt || j.hurried != 0 && d.now >= j.arrived+goneEvery
-	if !due || slices.ContainsFunc(j.waiters, func(w waiter) bool { return !w.caller.Gone() }) {
+	if d.now < j.lookAt || slices.ContainsFunc(j.waiters, func(w waiter) bool { return !w.caller.Gone() }) {
 		return false
 	}
 	j.lookAt = d.now
 	return true
-}
-
-func (d *Dispatcher) callersPatience(j *job) time.Duration {
-	if j.Declared {
-		return j.Timeout
-	}
-	return min(d.hangUps.Patience(), j.Timeout)
 }
 
 func (d *Dispatcher) refuse(j *job, o Outcome) Answer {
@@ -241,7 +209,6 @@ func (d *Dispatcher) refuse(j *job, o Outcome) Answer {
 // applied, it waits for that attempt's reply, or answers Unknown instead. Timeouts make the same check in
 // dropWaiters.
 func (d *Dispatcher) conclude(j *job, a Answer) {
-	j.place = nil
 	switch {
 	case !j.inDoubt():
 		d.finish(j, a)
@@ -271,7 +238,6 @@ func (d *Dispatcher) answer(j *job, w waiter, a Answer) {
 }
 
 func (d *Dispatcher) forget(j *job) {
-	j.place = nil
 	d.cells[j.Cell].jobs.remove(j)
 	for _, a := range j.open {
 		delete(d.attempts, a.id)

@@ -34,13 +34,11 @@ type link struct {
 	usual msg.Addr
 	// latency is the smoothed time from a request to its result.
 	latency time.Duration
-	// queue has the requests for which window has no room. window applies to the path windowFor, and is reset
-	// when addr changes.
-	queue     admission.Queue[queued]
-	window    admission.Window
-	windowFor msg.Addr
+	// path caches the uplink's path to the address pathTo.
+	path   *admission.Path
+	pathTo msg.Addr
 	silence
-	narrows
+	shun
 }
 
 func (u *uplink) link(store cell.NodeID) *link {

@@ -52,7 +52,7 @@ func followStores(u *uplink) *stores {
 	if !ok {
 		s = &stores{uplink: u, warmBy: never, pendingQueries: pendingQueries{asks: allowance{gap: askGap}, probes: allowance{gap: probeGap}}}
 		for _, l := range u.links {
-			l.addr, l.usual, l.silence, l.narrows = msg.To(l.store), msg.To(l.store), silence{}, narrows{}
+			l.addr, l.usual, l.silence, l.shun = msg.To(l.store), msg.To(l.store), silence{}, shun{}
 		}
 	}
 	for i := range s.sites {
@@ -145,24 +145,22 @@ func (l *link) prefers(now time.Duration, path msg.Addr) bool {
 	return relays(path) < relays(l.addr)
 }
 
-// mayLeave is false while a store of another site has set a limit. Relaying would then add to an overload.
-func (s *stores) mayLeave(l *link) bool {
+// detours has none while a store of another site sheds. Relaying would then add to an overload.
+func (s *stores) detours(l *link) (all []msg.Addr) {
 	for _, other := range s.links {
-		if other.site != l.site && other.window.Limited(s.now) {
-			l.chokedSince = s.now // Limits come and go, so this is not asked again at once.
-			return false
+		if other.site != l.site && (s.bands.Sheds(s.now, other.store) || s.pathOf(other).Full(s.now)) {
+			return nil
 		}
 	}
-	return true
+	for range len(s.ring) - 2 {
+		if path, ok := s.nextDetour(l); ok && !slices.Contains(all, path) {
+			all = append(all, path)
+		}
+	}
+	return all
 }
 
-// race needs no head start: every detour is longer, and a store's full host delays them all.
-func (s *stores) race(l *link) {
-	s.query(l.usual, probeCells)
-	for range len(s.ring) - 2 {
-		s.tryDetour(l)
-	}
-}
+func (s *stores) leadsTo(l *link, path msg.Addr) bool { return path.Node == l.store }
 
 func relays(path msg.Addr) int { return int(min(path.Via, 1) + min(path.Far, 1)) }
 
@@ -170,12 +168,14 @@ func relays(path msg.Addr) int { return int(min(path.Via, 1) + min(path.Far, 1))
 func (s *stores) tryPaths(l *link) {
 	s.query(msg.To(l.store), probeCells)
 	l.probes++
-	s.tryDetour(l)
+	if path, ok := s.nextDetour(l); ok {
+		s.query(path, probeCells)
+	}
 }
 
-// tryDetour asks a store by the next of the detours that may lead to it: the way to another site
+// nextDetour returns the next of the detours that may lead to a store: the way to another site
 // that answers, and one step on from there.
-func (s *stores) tryDetour(l *link) {
+func (s *stores) nextDetour(l *link) (_ msg.Addr, ok bool) {
 	store := l.store
 	for range s.ring {
 		s.detourOver[l.site] = (s.detourOver[l.site] + 1) % len(s.ring)
@@ -185,11 +185,10 @@ func (s *stores) tryDetour(l *link) {
 		}
 		switch relay := s.link(s.sites[site].contact).addr; {
 		case relay.Via == 0:
-			s.query(msg.Addr{Node: store, Via: relay.Node}, probeCells)
-			return
+			return msg.Addr{Node: store, Via: relay.Node}, true
 		case relay.Far == 0 && s.link(relay.Via).site != l.site:
-			s.query(msg.Addr{Node: store, Via: relay.Via, Far: relay.Node}, probeCells)
-			return
+			return msg.Addr{Node: store, Via: relay.Via, Far: relay.Node}, true
 		}
 	}
+	return msg.Addr{}, false
 }

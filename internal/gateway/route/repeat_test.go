@@ -7,13 +7,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// abandonWrite has a caller hang up on a write that has reached its store.
-func (s *site) abandonWrite() {
-	s.gateway.Submit(s.now, Request{Cell: testCell, Write: true, Keyed: true, Timeout: 5 * time.Second}, &testCaller{answer: func(Answer) {}, gone: true})
-	s.pass(2 * goneEvery)
-	s.arrived = nil
-}
-
 func (s *site) request(i int) *msg.Request { return s.arrived[i].m.(*msg.Request) }
 
 func (s *site) reply(i int, m msg.Reply) {
@@ -22,7 +15,7 @@ func (s *site) reply(i int, m msg.Reply) {
 	s.pass(0)
 }
 
-func TestResultsAreSharedOnlyWhileCallersLeaveKeyedWritesInDoubt(t *testing.T) {
+func TestOnlyKeyedWritesShareResults(t *testing.T) {
 	s := newSite()
 	mayShare := func(keyed bool) bool {
 		s.arrived = nil
@@ -31,18 +24,13 @@ func TestResultsAreSharedOnlyWhileCallersLeaveKeyedWritesInDoubt(t *testing.T) {
 		s.answer(0, msg.Done)
 		return s.request(0).MayShare
 	}
-	before := mayShare(true)
-	s.abandonWrite()
-	keyed, unkeyed := mayShare(true), mayShare(false)
-	s.pass(repeatsFor)
-	if later := mayShare(true); before || !keyed || unkeyed || later {
-		t.Errorf("before a hang-up %v, after it %v, without a key %v, and long afterwards %v", before, keyed, unkeyed, later)
+	if keyed, unkeyed := mayShare(true), mayShare(false); !keyed || unkeyed {
+		t.Errorf("with a key %v, and without %v", keyed, unkeyed)
 	}
 }
 
 func TestASharedResultIsAReplay(t *testing.T) {
 	s := newSite()
-	s.abandonWrite()
 	answers := s.write(Request{})
 	s.reply(0, msg.Reply{Body: []byte("paid"), Shared: true})
 	if a := *answers; len(a) != 1 || a[0].Outcome != Served || !a[0].Merged || string(a[0].Body) != "paid" {
@@ -53,7 +41,6 @@ func TestASharedResultIsAReplay(t *testing.T) {
 // The account may have been opened since the first write found none.
 func TestASharedResultThatDoesNotLastIsNotPassedOn(t *testing.T) {
 	s := newSite()
-	s.abandonWrite()
 	answers := s.write(Request{})
 	s.reply(0, msg.Reply{Body: []byte(missing), Shared: true})
 	if len(*answers) != 0 || len(s.arrived) != 2 || s.request(1).MayShare {

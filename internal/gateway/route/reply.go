@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -15,11 +14,16 @@ const (
 	maxPause   = 800 * time.Millisecond
 )
 
+// queuedFor is how long an attempt is left alone once its store has said that it is queued.
+const queuedFor = 3 * time.Second
+
 func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 	j := d.attempts[m.ID]
 	if j == nil {
 		d.hearPair(m)
-		d.answeredLate(m)
+		if home := d.routes[m.Cell].Home; home != 0 && m.Route == nil {
+			d.bands.Hear(d.now, home, m) // In a storm, most replies may be to callers who have gone.
+		}
 		return
 	}
 	i := slices.IndexFunc(j.open, func(a attempt) bool { return a.id == m.ID })
@@ -28,16 +32,16 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 		return
 	}
 
+	d.bands.Hear(d.now, a.store, m)
 	wasCurrent := a.id == j.current.id
 	switch m.Status {
 	case msg.Queued:
-		j.resendFrom = d.now + admission.LongestBurst + minResendAfter
+		j.resendFrom = d.now + queuedFor
 		return
 	case msg.Awaiting:
-		d.onAwaiting(j, &j.open[i], m)
+		d.onAwaiting(j, &j.open[i])
 		return
 	}
-	defer d.answered(d.link(a.store), m)
 	if wasCurrent {
 		j.current = attempt{}
 	}
@@ -67,13 +71,6 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 		d.retry(j)
 	case wasCurrent:
 		d.onSetback(j, a, m.Status)
-	}
-}
-
-// answeredLate returns the credit of an attempt whose job has ended.
-func (d *Dispatcher) answeredLate(m *msg.Reply) {
-	if home := d.routes[m.Cell].Home; home != 0 && m.Status != msg.Queued {
-		d.answered(d.link(home), m)
 	}
 }
 
@@ -145,11 +142,7 @@ func (d *Dispatcher) onSetback(j *job, a attempt, status msg.Status) {
 	}
 	store, epoch := d.targetOf(j)
 	switch {
-	case status == msg.Overloaded && a.id != 0 && a.id == j.hurried && d.now >= j.hurriedUntil:
-		// Its caller was only guessed to have gone. One who proves to have stayed gets the whole of its time.
-		d.sleep(j, max(j.stayedAt-d.now, 0))
-		j.lookAt = j.due
-	case status == msg.Overloaded && !j.held && !j.inDoubt():
+	case status == msg.Overloaded && !j.held && !j.Urgent && !j.inDoubt():
 		// Retrying would turn overload into a storm. A request that was held through a move is retried, since the
 		// burst that a move releases is short.
 		d.conclude(j, d.refuse(j, Overloaded))

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/controller/fanout"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -13,12 +12,8 @@ import (
 const (
 	// maxForwarded bounds a router's unanswered attempts: 5 s of them, at 50,000 a second.
 	maxForwarded = 1 << 18
-	// maxQueued bounds those that wait for one store's window.
-	maxQueued = 1 << 15
 	// replyGrace is how long after its caller's time an attempt's reply is still passed back.
 	replyGrace = time.Second
-	// leastKeep is how long any reply is passed back. An attempt's time may only be a gateway's guess, which the caller outlasts.
-	leastKeep = 5 * time.Second
 	// maxQuietStart is how long a starting router may leave subscriptions unanswered while it connects to its
 	// next hops.
 	maxQuietStart = 2 * time.Second
@@ -43,18 +38,15 @@ type forwarded struct {
 
 // Router passes gateways' attempts on towards the stores, and the replies and routes back.
 // It forwards an attempt at most once, unchanged but for its id. It is not safe for
-// concurrent use. After any call the driver soon calls Flush, and arranges for Tick to be called at Due.
+// concurrent use. After any call the driver arranges for Tick to be called at Due.
 type Router struct {
 	uplink
 	byID map[uint64]*forwarded
 	// inOrder has the same attempts, oldest first, and some that have ended.
 	inOrder  []*forwarded
 	reviewAt time.Duration
-
-	// granters size the senders' windows, one granter for each store. owing has those with credit to send at
-	// the next Flush.
-	granters map[cell.NodeID]*admission.Granter
-	owing    []*admission.Granter
+	// fullUntil is how long it tells its senders that one of them finds it full.
+	fullUntil time.Duration
 
 	senders fanout.Set
 	// changed has the routes not yet pushed to the senders. said and saidStranded are what they were last told of its way.
@@ -68,7 +60,7 @@ type Router struct {
 
 // NewRouter returns a Router that knows no routes. Its first Tick is due at once.
 func NewRouter(now time.Duration, layout Layout, net Network) *Router {
-	r := &Router{byID: map[uint64]*forwarded{}, granters: map[cell.NodeID]*admission.Granter{}, said: msg.Unready, quietUntil: now + maxQuietStart}
+	r := &Router{byID: map[uint64]*forwarded{}, said: msg.Unready, quietUntil: now + maxQuietStart}
 	r.start(now, layout, net, r)
 	return r
 }
@@ -82,7 +74,9 @@ func (r *Router) Receive(now time.Duration, from msg.Addr, m msg.Message) {
 	case *msg.Subscribe:
 		r.senders.Subscribe(now, from, m)
 		r.publish()
-	case *msg.Credit:
+	case *msg.Ping:
+		r.onPing(from, m)
+	case *msg.Pong:
 		r.hear(now, from, m, nil)
 	case *msg.Routes:
 		r.hear(now, from, m, nil)
@@ -108,14 +102,14 @@ func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
 	case msg.Unavailable, msg.Behind, msg.Unknown:
 		r.way.ask(f.cell) // That store may be as far behind as this router's source of routes.
 	}
+	r.bands.Hear(r.now, f.link.store, m)
 	back := *m
 	back.ID = f.theirID
 	r.net.Send(f.from, &back)
 	if m.Status == msg.Awaiting {
-		r.onAwaiting(f, m)
+		r.onAwaiting(f)
 	} else if m.Status != msg.Queued {
 		r.end(f)
-		r.answered(f.link, m)
 	}
 }
 
@@ -144,7 +138,6 @@ func (r *Router) gateways() msg.RouteCoverage { return r.senders.RouteCoverage()
 // Tick does the work that waits for a time. Calling it early is harmless.
 func (r *Router) Tick(now time.Duration) {
 	r.tick(now, r.review)
-	r.tickGranters()
 	r.publish()
 }
 
@@ -172,9 +165,9 @@ func (r *Router) review() {
 func (r *Router) chase(f *forwarded) {
 	switch {
 	case f.id == 0:
-	case r.now >= max(f.expires, f.sent+leastKeep):
+	case r.now >= f.expires:
 		r.end(f)
-	case r.now >= f.expires: // The store may have dropped it unanswered.
+	case f.kept:
 	case r.now-f.sent >= minPatience && f.epoch >= r.routes[f.cell].Epoch && r.way.overdue(f.link, f.sent):
 		r.way.ask(f.cell)
 	}

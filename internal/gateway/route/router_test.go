@@ -86,18 +86,13 @@ func (s *site) pass(d time.Duration) {
 }
 
 func (s *site) deliver(l envelope) {
-	r, isRequest := l.m.(*msg.Request)
+	_, isRequest := l.m.(*msg.Request)
 	switch c := s.cores[l.to]; {
 	case s.dead[l.to], l.from == s.deaf && (l.to == siteRouter1 || l.to == siteRouter2):
 	case c != nil:
 		c.Receive(s.now, msg.To(l.from), l.m)
-		if router, ok := c.(*Router); ok {
-			router.Flush()
-		}
 	case isRequest:
-		if s.arrived = append(s.arrived, l); r.WantsCredit {
-			s.inTransit = append(s.inTransit, envelope{l.to, l.from, &msg.Credit{Store: l.to, Taken: []msg.Taken{{ID: r.ID, Cell: r.Cell}}}})
-		}
+		s.arrived = append(s.arrived, l)
 	default:
 		s.inTransit = append(s.inTransit, envelope{l.to, l.from, &msg.Routes{Routes: s.routesFor(l)}})
 	}
@@ -225,9 +220,6 @@ func TestASitesRouterCanBecomeAConcentrator(t *testing.T) {
 	}
 	if s.answer(1, msg.Done); !slices.Equal(outcomes(answers), []Outcome{Served}) {
 		t.Errorf("the caller got %v", outcomes(answers))
-	}
-	if r.link(first.to).queue.Granted {
-		t.Error("its queue relies on windows that it no longer grants, and so would never shed")
 	}
 }
 

@@ -30,8 +30,6 @@ type hop struct {
 	pingAt time.Duration
 	pings  int
 	timing timing
-	// fullUntil is how long it counts as full, for a limit that it has set.
-	fullUntil time.Duration
 }
 
 // rank orders routers from least to most useful. One that is cut off ranks above a dead one, since it can
@@ -57,7 +55,6 @@ type routers struct {
 	counter *hop
 	// fallbackAt is the earliest time at which the site's routers are called.
 	fallbackAt time.Duration
-	rivalry
 }
 
 // followRouters keeps what is known of the routers that remain in the layout.
@@ -137,6 +134,29 @@ func (r *routers) shareOf(i int) msg.Addr {
 	return msg.Addr{}
 }
 
+// assign gives a link its usual router. A detour is kept while that is shunned and the other is in use.
+func (r *routers) assign(l *link, usual msg.Addr) {
+	if usual != l.usual {
+		l.usual, l.shun = usual, shun{}
+	}
+	if r.now >= l.shunUntil || !r.leadsTo(l, l.addr) {
+		l.addr = usual
+	}
+}
+
+func (r *routers) detours(l *link) (all []msg.Addr) {
+	for _, h := range r.inUse {
+		if h.id != l.usual.Node && !r.path(msg.To(h.id)).Full(r.now) {
+			all = append(all, msg.To(h.id))
+		}
+	}
+	return all
+}
+
+func (r *routers) leadsTo(_ *link, path msg.Addr) bool {
+	return slices.Contains(r.inUse, r.find(path.Node))
+}
+
 func (r *routers) heard(from msg.Addr) {
 	if h := r.find(from.Node); h != nil {
 		h.pingAt, h.pings = never, 0
@@ -156,7 +176,6 @@ func (r *routers) heardRoutes(from cell.NodeID, m *msg.Routes) {
 		h.up, h.reach, h.stranded = true, m.Reach, m.Stranded
 		r.divide()
 	}
-	r.endHeats(h)
 	if h == r.first && r.firstSuffices() {
 		for _, other := range r.site {
 			other.up, other.pingAt = false, never // They are not called any more.
@@ -213,7 +232,9 @@ func (r *routers) confirm() {
 // of them to learn a route brings it, and a dead one is found before it is needed.
 func (r *routers) pulse() {
 	r.confirmAt = never
-	r.reviewLinks()
+	for _, l := range r.links {
+		r.assign(l, l.usual)
+	}
 	if r.first != nil {
 		r.subscribe(r.first)
 		r.await(r.first)
@@ -237,7 +258,6 @@ func (r *routers) tick() {
 	for _, h := range r.site {
 		r.check(h)
 	}
-	r.tickHeats()
 }
 
 // check gives a router up after a number of pings, not after a time. So a process that was itself paused

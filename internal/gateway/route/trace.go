@@ -12,8 +12,8 @@ type Trace struct {
 	// or the router to which that attempt was sent.
 	Store, Hop cell.NodeID
 	Attempts   int32
-	// Held says that the request met a switch, and Queued that it waited for a window.
-	Held, Queued bool
+	// Held says that the request met a switch.
+	Held bool
 	// Unsent is the time before the first attempt, Earlier that from the first to
 	// the last, and Last that from the last to the answer.
 	Unsent, Earlier, Last time.Duration
@@ -24,7 +24,6 @@ type sends struct {
 	first, last time.Duration
 	store, hop  cell.NodeID
 	count       int32
-	queued      bool
 }
 
 func (s *sends) note(now time.Duration, a attempt) {
@@ -42,5 +41,5 @@ func (d *Dispatcher) trace(j *job, w waiter) Trace {
 		s.first, s.last, s.store = d.now, d.now, d.routes[j.Cell].Home
 	}
 	first, last := max(s.first, w.arrived), max(s.last, w.arrived)
-	return Trace{s.store, s.hop, s.count, j.held, s.queued, first - w.arrived, last - first, d.now - last}
+	return Trace{s.store, s.hop, s.count, j.held, first - w.arrived, last - first, d.now - last}
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -31,8 +32,8 @@ type Layout struct {
 	// HostRouter or Concentrator, if one is not zero, is used in their place for as long as it answers. A
 	// concentrator is to a dozen hosts what a host's router is to its gateways.
 	HostRouter, Concentrator cell.NodeID
-	// Callers is how many nodes of the site share the same next hops. The fewer they are, the larger each
-	// one's first window, and the more often each may probe other sites.
+	// Callers is how many nodes of the site share the same next hops. The fewer they are, the more
+	// often each may probe other sites.
 	Callers int
 }
 
@@ -62,9 +63,9 @@ type Stats struct {
 	Attempts, Resent, Early uint64
 	// Held requests waited for a switch, and Merged ones joined such a request.
 	Held, Merged uint64
-	// Queued requests waited for a window, and Shed ones were refused there. Full counts the refusals by Limits.
-	Queued, Shed, Full uint64
-	// Queries is the RouteQuery messages sent.
+	// Shed requests were refused for a store's band or a full path, and Full ones by Limits.
+	Shed, Full uint64
+	// Queries is the questions and probes sent.
 	Queries uint64
 	// Detours is how often a store had to be reached through another, or a router replaced.
 	Detours uint64
@@ -95,10 +96,9 @@ type way interface {
 	// nothing at all lately, in which case a retry would only be one more attempt of unknown outcome.
 	sent(l *link, fresh bool)
 	overdue(l *link, since time.Duration) (silent bool)
-	// mayLeave reports whether a link whose usual path seems thin may look for a detour now. race probes that
-	// path and the detours, and has endRace called with the first answer.
-	mayLeave(*link) bool
-	race(*link)
+	// detours returns the paths to race against a link's usual one, and leadsTo reports whether a path can carry its requests.
+	detours(*link) []msg.Addr
+	leadsTo(*link, msg.Addr) bool
 	// disconnected notes that a connection has closed.
 	disconnected(cell.NodeID)
 	// ask says that a cell may have a route which no push has brought.
@@ -144,13 +144,14 @@ type uplink struct {
 	links       map[cell.NodeID]*link
 	// latency is smoothed over all the links.
 	latency time.Duration
-	// backlog has the links whose queues may not be empty.
-	backlog []*link
+	bands   admission.Bands
+	paths   map[msg.Addr]*admission.Path
+	race    race
 }
 
 func (u *uplink) start(now time.Duration, layout Layout, net Network, o owner) {
 	*u = uplink{
-		net: net, owner: o, rand: rand.New(rand.NewPCG(net.Seed, 0)), links: map[cell.NodeID]*link{},
+		net: net, owner: o, rand: rand.New(rand.NewPCG(net.Seed, 0)), links: map[cell.NodeID]*link{}, paths: map[msg.Addr]*admission.Path{},
 		now: now, due: now, lastTick: now - sweepGap, confirmAt: never, pulseAt: now, pulsePeriod: firstPulse,
 	}
 	u.lastAttempt = u.rand.Uint64() >> 16
@@ -190,7 +191,6 @@ func (u *uplink) Collector() cell.NodeID { return u.way.collector() }
 // Disconnected says that the connection to a store or a router has closed.
 func (u *uplink) Disconnected(now time.Duration, node cell.NodeID) {
 	u.now = now
-	u.resetWindows(node)
 	u.way.disconnected(node)
 }
 
@@ -207,17 +207,13 @@ func (u *uplink) hear(now time.Duration, from msg.Addr, m msg.Message, onReply f
 			}
 			u.learn(route)
 		}
-		if l := u.links[from.Node]; l != nil {
-			u.endRace(l, from)
-		}
 		u.way.heardRoutes(from.Node, m)
-	case *msg.Credit:
-		u.hearCredit(from, m)
+	case *msg.Pong:
+		u.hearPong(from, m)
 	case *msg.Reply:
 		if m.Route != nil {
 			u.learn(*m.Route)
 		}
-		u.hearDummy(from, m)
 		onReply(from.Node, m)
 	}
 	u.wakeAt(u.confirmAt)
@@ -251,17 +247,16 @@ func (u *uplink) subscription(counts bool) *msg.Subscribe {
 	return m
 }
 
-// forward sends an attempt on a link that is open, and returns its new id.
+// forward sends an attempt on a link, and returns its new id.
 func (u *uplink) forward(l *link, m *msg.Request, fresh bool) uint64 {
 	u.lastAttempt++
 	u.stats.Attempts++
-	m.ID, m.WantsCredit = u.lastAttempt, false
-	if u.windowed(l) {
-		l.window.Send(u.now, m)
-	}
+	m.ID = u.lastAttempt
 	u.way.sent(l, fresh)
-	u.rehearse(l, m)
 	u.net.Send(l.addr, m)
+	u.pathOf(l).Sent()
+	u.watchPath(l)
+	u.tryUsual(l, m)
 	return m.ID
 }
 
@@ -269,7 +264,6 @@ func (u *uplink) forward(l *link, m *msg.Request, fresh bool) uint64 {
 func (u *uplink) tick(now time.Duration, review func()) {
 	u.now, u.lastTick, u.due = now, now, never
 	review()
-	u.tickQueues()
 	switch {
 	case now >= u.pulseAt:
 		u.way.pulse()
@@ -279,7 +273,6 @@ func (u *uplink) tick(now time.Duration, review func()) {
 		u.way.confirm()
 	}
 	u.way.tick()
-	u.tickNarrows()
 	u.wakeAt(min(u.pulseAt, u.confirmAt))
 }
 

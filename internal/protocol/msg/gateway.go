@@ -20,19 +20,16 @@ type Request struct {
 	Write bool
 	// Timeout is how long the request is worth keeping in a queue.
 	Timeout time.Duration
-	// Due is when the request should reach the next hop if nothing delays it, on that hop's
-	// clock as a Credit gave it. It is zero if the sender does not know.
-	Due uint32
+	// Declared says that the caller has promised to wait that long.
+	Declared bool
 	// Cost is the work that it asks of the store, in the application's cheapest requests.
 	Cost uint32
-	// WantsCredit asks for a Credit as soon as the next hop takes it.
-	WantsCredit bool
+	// Shed is the width of the Band that it has passed, by which a store counts the requests that it is spared.
+	Shed Width
 	// Body is a command or query for the cell's machine.
 	Body []byte
 	// Store is the store that the gateway chose, to which routers deliver it.
 	Store cell.NodeID
-	// Patience is how long its caller is likely to wait in all, or zero if that is unknown.
-	Patience time.Duration
 	// AsOf, if not zero, asks for Reply.Predates.
 	AsOf cell.Epoch
 	// MayShare says that a write has a key, and may be given the result of an equal one that said so too.
@@ -47,9 +44,8 @@ type Request struct {
 // also makes up for a reply that was lost.
 const AwaitTime = 3 * time.Second
 
-// Dummy reports whether the request is in no epoch and for no store. It is sent only to load a path, so the next hop
-// refuses it at once.
-func (m *Request) Dummy() bool { return m.Epoch == 0 && m.Store == 0 }
+// Class returns the request's priority.
+func (m *Request) Class() Class { return ClassOf(m.Write, m.Cost) }
 
 // Status is the fate of a Request.
 type Status uint8
@@ -70,7 +66,7 @@ const (
 	// Unknown means that the write was appended and the home has since sealed, or
 	// that a router forwarded the request and has since lost its next hop.
 	Unknown
-	// Queued means that it is still waiting in a router, and that another Reply will follow.
+	// Queued means that it is still waiting in the store's queue, and that another Reply will follow.
 	Queued
 	// Awaiting means that the home keeps the read. Another Reply follows if it has a result within AwaitTime.
 	Awaiting
@@ -90,6 +86,9 @@ type Reply struct {
 	TooLarge bool
 	// Shared goes with Done, and says that the write was not run: Body is the committed result of an equal one.
 	Shared bool
+	// Banded says that Band is what the store sheds at present. A router's own reply says nothing of that.
+	Banded bool
+	Band   Band
 }
 
 // Subscribe asks a member or a store for changes from now on, and is repeated
@@ -163,12 +162,11 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Uint(c, &m.Epoch)
 	codec.Bool(c, &m.Write)
 	codec.Int(c, &m.Timeout)
-	codec.Uint(c, &m.Due)
+	codec.Bool(c, &m.Declared)
 	codec.Uint(c, &m.Cost)
-	codec.Bool(c, &m.WantsCredit)
+	codec.Uint(c, &m.Shed)
 	codec.Bytes(c, &m.Body)
 	codec.Uint(c, &m.Store)
-	codec.Int(c, &m.Patience)
 	codec.Uint(c, &m.AsOf)
 	codec.Bool(c, &m.MayShare)
 	codec.Bool(c, &m.Opened)
@@ -184,6 +182,8 @@ func (m *Reply) code(c *codec.Coder) {
 	codec.Bool(c, &m.Predates)
 	codec.Bool(c, &m.TooLarge)
 	codec.Bool(c, &m.Shared)
+	codec.Bool(c, &m.Banded)
+	codeBand(c, &m.Band)
 }
 
 func (m *Subscribe) code(c *codec.Coder) {

@@ -84,7 +84,7 @@ const (
 	kindVerified
 	kindTraffic
 	kindHealth
-	kindCredit
+	kindPing
 	kindBundle
 	kindDigest
 	kindBeatRequest
@@ -94,6 +94,7 @@ const (
 	kindReserve
 	kindBackupRelay
 	kindSnapshotAck
+	kindPong
 )
 
 // senders is a set of roles. A router has a gateway's rights on a connection that it has dialled.
@@ -133,7 +134,8 @@ var kinds = [...]struct {
 	kindVerify:        {func() Message { return new(Verify) }, byController, LaneBulk},
 	kindVerified:      {func() Message { return new(Verified) }, byStore, LaneBulk},
 	kindTraffic:       {func() Message { return new(Traffic) }, byGateway | byController, LaneMain},
-	kindCredit:        {func() Message { return new(Credit) }, byStore | byRouter, LaneMain},
+	kindPing:          {func() Message { return new(Ping) }, byGateway, LaneMain},
+	kindPong:          {func() Message { return new(Pong) }, byStore | byRouter, LaneMain},
 	kindBundle:        {func() Message { return new(Bundle) }, byStore, LaneMain},
 	kindDigest:        {func() Message { return new(Digest) }, byStore, LaneBeat},
 	kindBeatRequest:   {func() Message { return new(BeatRequest) }, byController, LaneMain},

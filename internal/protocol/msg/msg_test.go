@@ -27,6 +27,10 @@ func fill(v reflect.Value, random *rand.Rand) {
 		v.Set(reflect.MakeSlice(v.Type(), 2, 2))
 		fill(v.Index(0), random)
 		fill(v.Index(1), random)
+	case v.Kind() == reflect.Array:
+		for i := range v.Len() {
+			fill(v.Index(i), random)
+		}
 	case v.Kind() == reflect.Bool:
 		v.SetBool(random.IntN(2) == 0)
 	case v.Kind() == reflect.String:
@@ -73,7 +77,7 @@ func TestGatewaysCannotChangeCells(t *testing.T) {
 	for _, m := range samples(0) {
 		var want bool
 		switch m.(type) {
-		case *Request, *Subscribe, *RouteQuery, *Traffic:
+		case *Request, *Subscribe, *RouteQuery, *Traffic, *Ping:
 			want = true
 		}
 		if got := Allowed(cell.RoleGateway, m); got != want {

@@ -42,6 +42,7 @@ type home struct {
 	unappliedBytes int
 	uncommitted    backlog
 	recent         recentWrites
+	writes         openWrites
 	// freshBytes is what the standby has taken since the spare was last fed, when it had the log through fed.
 	freshBytes int
 	fed        cell.Position

@@ -15,7 +15,7 @@ import (
 // It is in effect a read of that result, and like any read it needs the lease.
 
 // A result is kept for at least repeatTime, unless repeatBytes of newer ones come first, and for at most twice that.
-const repeatTime, repeatBytes = 5 * time.Second, 64 << 10
+const repeatTime, repeatBytes = 5 * time.Second, 256 << 10
 
 // firstResult is what a command returned when it made the entry at position.
 type firstResult struct {

@@ -97,7 +97,7 @@ func TestResultsForRepeatsAreKeptBrieflyAndOnlyOnRequest(t *testing.T) {
 	r.expect("run 11s", "1: run 1, 2: run 2")
 	r.write("x", true)
 	for _, filler := range "abcd" {
-		r.write(strings.Repeat(string(filler), 40<<10), true)
+		r.write(strings.Repeat(string(filler), 160<<10), true)
 	}
 	r.write("x", true)
 	r.expect("run 200ms", "3: run 3, 4: run 4, 5: run 5, 6: run 6, 7: run 7, 8: run 8")

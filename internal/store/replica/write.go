@@ -17,6 +17,8 @@ type waiter struct {
 	to       msg.Addr
 	answer   msg.Message
 	read     bool
+	// write says that the answer is to a caller whose write made the entry.
+	write bool
 }
 
 func (h *home) write(from msg.Addr, r *msg.Request) {
@@ -48,6 +50,8 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 		h.recent.add(r.Body, firstResult{h.log.last(), result})
 	}
 	h.hold(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result, Predates: inquiry != nil && h.log.unchangedSince(r.AsOf, inquiry.keys)})
+	h.waiters[len(h.waiters)-1].write = true
+	h.writes.took(h.now)
 }
 
 // admit says whether a write may be appended, or why not.
@@ -118,6 +122,9 @@ func (h *home) answer(entries []cell.Entry) {
 	h.log.pinned = h.applied.Position + 1
 	h.awaited.noteApplied(entries)
 	for len(h.waiters) > 0 && h.waiters[0].position <= h.applied.Position {
+		if h.waiters[0].write {
+			h.writes.answered(h.now)
+		}
 		h.release(h.waiters[0].to, h.waiters[0].answer)
 		h.waiters[0], h.waiters = waiter{}, h.waiters[1:]
 	}

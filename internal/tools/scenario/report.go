@@ -216,11 +216,10 @@ func (r *report) control(p period) {
 			return fmt.Sprintf("; %s to %.1f", state, times[len(times)-1].at-p.begin)
 		}
 	}
-	r.line(" leader %s; apply lag ms %s; held back %% %s; arrival delay ms %s%s%s%s",
+	r.line(" leader %s; apply lag ms %s; held back %% %s%s%s%s",
 		strings.Join(distinct(each(leaders, func(s sighting) string { return s.site })), ","),
 		spread(leaders, 0, inMillis(`lag_seconds{follower="standby"}`)),
 		spread(stores, 0, func(s sighting) float64 { return 100 * (1 - cmp.Or(s.Metrics["admitted_ratio"], 1)) }),
-		spread(stores, 0, inMillis("arrival_delay_seconds")),
 		lasted("unsettled", func(m figures) bool { return m["cells_unsettled"] > 0 }),
 		cmp.Or(lasted("short of three copies", shortOfCopies), "; three copies throughout"),
 		lasted("gateways behind", func(m figures) bool { return m["gateways_current"] < 0.99*m["gateways"] }))

@@ -82,7 +82,6 @@ func (r *routerHost) receive(from msg.Addr, m msg.Message) {
 
 func (r *routerHost) flush() {
 	r.keep(r.node, r.core)
-	r.core.Flush()
 }
 
 // upsetRouter aims a fault at a router.

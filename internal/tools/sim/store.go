@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -21,7 +20,6 @@ type storeHost struct {
 	group       *replica.Group
 	heartbeater *replica.Heartbeater
 	publisher   *replica.RoutePublisher
-	granter     *admission.Granter
 	// copies is by cell, and nil while the process is down.
 	copies        []*copyDisk
 	leaving, full bool
@@ -71,7 +69,6 @@ func (s *storeHost) boot() {
 	s.heartbeater.Reserved(s.disk.Reserved)
 	s.publisher = replica.NewRoutePublisher(s.w.topology, s.Route, s.send)
 	s.reached = map[cell.NodeID]time.Duration{}
-	s.granter = &admission.Granter{Store: s.ID}
 	s.group = replica.NewGroup(s.clock(), self, s, stored)
 	s.every(replica.TickInterval, s.beat)
 }
@@ -114,10 +111,6 @@ func (s *storeHost) load() msg.Load {
 func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 	switch v := m.(type) {
 	case *msg.Request:
-		if from.Node != spy {
-			s.granter.Arrived(s.clock(), from, v)
-			s.granter.Took(s.clock(), from, v, admission.Backlog{})
-		}
 		if int(v.Cell) < s.w.cells {
 			m = s.w.histories[v.Cell].arrive(s.ID, from.Node, v)
 		}
@@ -134,6 +127,8 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 		s.reserve(v.Reservation)
 	case *msg.BeatRequest:
 		s.heartbeater.HearBeatRequest(s.clock())
+	case *msg.Ping:
+		s.send(from, v.Pong())
 	case *msg.RouteQuery:
 		s.send(from, replica.AnswerQuery(v, s.Route))
 	}
@@ -153,7 +148,6 @@ func (s *storeHost) reserve(r msg.Reservation) {
 
 func (s *storeHost) flush() {
 	now := s.clock()
-	s.granter.Flush(now, s.send)
 	s.group.Tick(now)
 	for s.group.Flush(now) {
 		continue

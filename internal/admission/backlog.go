@@ -1,0 +1,58 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+const (
+	// DefaultPatience is how long a caller is counted on to wait, unless it declares a timeout.
+	DefaultPatience = time.Second
+	// mostPatience is the longest that any is counted on to wait.
+	mostPatience = 5 * time.Second
+	// capacityTime is how far back a queue looks for what it can serve.
+	capacityTime = time.Second
+)
+
+// burstShare is the part of its callers' patience that a burst may take to serve.
+const burstShare = 0.6
+
+// backlog tells an overload from a burst. In an overload the queue holds more than its callers will wait for, and is
+// growing. What a pause or a failover releases may be as much, but shrinks.
+type backlog struct {
+	served meter
+	// came is the cost that has arrived in this step, and patience its sum of seconds, weighted by cost.
+	came, patience float64
+	// overflowed says that a queue has had no room in this step.
+	overflowed bool
+	// The queue has stood for so many steps. Since the first ended, so much time has passed, in which it
+	// has served worked, and growth more than that has come.
+	steps          int
+	stood          time.Duration
+	worked, growth float64
+}
+
+func (b *backlog) arrived(r *msg.Request) {
+	cost, patience := float64(charge(r.Cost)), DefaultPatience
+	if r.Declared {
+		patience = min(max(r.Timeout, 0), mostPatience)
+	}
+	b.came, b.patience = b.came+cost, b.patience+cost*patience.Seconds()
+}
+
+// step ends a step, after which so much cost is queued. It reports whether that is an overload.
+func (b *backlog) step(length time.Duration, queued int, emptied bool) (overload bool) {
+	if b.steps++; emptied {
+		b.steps, b.stood, b.worked, b.growth = 0, 0, 0, 0
+	} else if b.steps > 1 {
+		b.stood, b.worked, b.growth = b.stood+length, b.worked+b.served.count, max(b.growth+b.came-b.served.count, 0)
+	}
+	b.served.step(intervalOf(length, capacityTime))
+	if b.growth > 0 && b.came > 0 {
+		burst := max(b.served.rate, b.worked/b.stood.Seconds()) * burstShare * b.patience / b.came
+		overload = b.overflowed || float64(queued) > burst && b.growth > burst/3
+	}
+	b.came, b.patience, b.overflowed = 0, 0, false
+	return overload
+}

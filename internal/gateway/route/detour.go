@@ -1,0 +1,126 @@
+package route
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/admission"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// A path that is too thin answers every probe, and from here looks just like a next hop that is full.
+// Only another path can tell. So a late path is raced against the way's detours, and left for one that is clearly quicker.
+
+const (
+	// A path is raced once it has been late for raceAfter. A node begins one race in raceGap, so that a
+	// detour which fills shows that before it has been given every store.
+	raceAfter, raceGap = 200 * time.Millisecond, 200 * time.Millisecond
+	// A usual path that has lost is shunned for a time that doubles between these.
+	firstShun, longestShun = 30 * time.Second, 16 * time.Minute
+	// For the last trialTime of a shun, the usual path carries a padded ping for each request.
+	trialTime = time.Second
+)
+
+// shun is a link's avoidance of its usual path.
+type shun struct {
+	// A detour is preferred until shunUntil. shuns counts those that have followed each other.
+	shunUntil time.Duration
+	shuns     int
+}
+
+// race is the pings that left at one time by all of a link's paths. Its link is nil once the first has been answered.
+type race struct {
+	link *link
+	at   time.Duration
+}
+
+func (l *link) detoured() bool { return l.addr != l.usual }
+
+// path returns what is known of the way to a next hop.
+func (u *uplink) path(hop msg.Addr) *admission.Path {
+	p := u.paths[hop]
+	if p == nil {
+		p = new(admission.Path)
+		u.paths[hop] = p
+	}
+	return p
+}
+
+// pathOf is path for the address that a link uses.
+func (u *uplink) pathOf(l *link) *admission.Path {
+	if l.path == nil || l.pathTo != l.addr {
+		l.path, l.pathTo = u.path(l.addr), l.addr
+	}
+	return l.path
+}
+
+// hasRoom reports whether a link's path can take a new request.
+func (u *uplink) hasRoom(l *link, class msg.Class) bool {
+	if u.pathOf(l).Admit(u.now, class) {
+		return true
+	}
+	u.watchPath(l)
+	return false
+}
+
+// watchPath pings a link's path, or races it, if that is due. A host's router is spared that, as it has no queue of its own.
+func (u *uplink) watchPath(l *link) {
+	p := u.pathOf(l)
+	if !p.PingDue(u.now) || l.addr.Node == u.layout.HostRouter {
+		return
+	}
+	u.net.Send(l.addr, p.Ping(u.now))
+	if p.LateFor(u.now) < raceAfter || u.now-u.race.at < raceGap {
+		return
+	}
+	u.race = race{l, u.now}
+	for _, rival := range append(u.way.detours(l), l.usual) {
+		if rival != l.addr {
+			u.stats.Queries++
+			u.net.Send(rival, u.path(rival).Ping(u.now))
+		}
+	}
+}
+
+func (u *uplink) hearPong(from msg.Addr, m *msg.Pong) {
+	u.path(from).Hear(u.now, m)
+	l := u.race.link
+	if l == nil || m.Sent != u.race.at || !u.way.leadsTo(l, from) {
+		return
+	}
+	u.race.link = nil
+	if from == l.addr || u.now-m.Sent+admission.Lateness > u.pathOf(l).RoundTrip() {
+		return
+	}
+	u.stats.Detours++
+	u.pathOf(l).Relieve()
+	if from == l.usual {
+		l.shunUntil = min(l.shunUntil, u.now)
+	} else if !l.detoured() {
+		u.shunUsual(l)
+	}
+	l.addr = from
+}
+
+// shunUsual has jitter, or all senders would try the path at once.
+func (u *uplink) shunUsual(l *link) {
+	if u.now-l.shunUntil > longestShun {
+		l.shuns = 0
+	}
+	l.shun = shun{u.now + u.jitter(backoff(firstShun, l.shuns, longestShun)), l.shuns + 1}
+}
+
+// tryUsual follows each attempt. Late in a shun it loads the usual path as the attempt would have.
+// A path that is still too thin is so shunned again before any caller has had to wait behind it.
+func (u *uplink) tryUsual(l *link, m *msg.Request) {
+	if u.now >= l.shunUntil || u.now < l.shunUntil-trialTime || !l.detoured() {
+		return
+	}
+	usual := u.path(l.usual)
+	if usual.Lag(u.now) > max(u.pathOf(l).Lag(u.now), 0)+admission.Lateness {
+		u.shunUsual(l)
+	}
+	ping := usual.Ping(u.now)
+	ping.Padding = make([]byte, len(m.Body))
+	u.stats.Queries++
+	u.net.Send(l.usual, ping)
+}

@@ -1,0 +1,94 @@
+package msg
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/codec"
+)
+
+// Class is a request's priority in an overload. A lower one is shed first.
+type Class uint8
+
+// The classes.
+const (
+	// ClassPage is a read that costs more than one record does.
+	ClassPage Class = iota
+	ClassRead
+	ClassWrite
+	Classes
+)
+
+// ClassOf returns the class of a request.
+func ClassOf(write bool, cost uint32) Class {
+	switch {
+	case write:
+		return ClassWrite
+	case cost > 1:
+		return ClassPage
+	}
+	return ClassRead
+}
+
+// Width is a part of all requests, in 256ths.
+type Width uint8
+
+// Passed is the part that a band of this width lets through. It is never zero.
+func (w Width) Passed() float64 { return 1 - float64(w)/256 }
+
+// Band names the new requests that gateways are to refuse for a store: those whose
+// hash is among so many from Start. The zero Band refuses none.
+type Band struct {
+	Start uint8
+	// All is the width for each class in all of the store's cells. Hot is for the reply's own cell, if that is wider.
+	All, Hot [Classes]Width
+}
+
+// Covers reports whether a hash lies within a width of the band's start.
+func (b *Band) Covers(hash uint8, w Width) bool { return Width(hash-b.Start) < w }
+
+func codeBand(c *codec.Coder, b *Band) {
+	some := *b != Band{}
+	if codec.Bool(c, &some); !some {
+		return
+	}
+	codec.Uint(c, &b.Start)
+	for class := range Classes {
+		codec.Uint(c, &b.All[class])
+		codec.Uint(c, &b.Hot[class])
+	}
+	if *b == (Band{}) {
+		c.Fail()
+	}
+}
+
+// Ping travels among a sender's requests, and the next hop answers it at once. So it measures the queue in the path.
+type Ping struct {
+	Echo Pong
+	// Padding makes it load the path as a request would.
+	Padding []byte
+}
+
+// Pong answers a Ping, which left at Sent on its sender's clock, behind Count requests.
+type Pong struct {
+	Sent  time.Duration
+	Count uint64
+	// Full says that a sender finds its path full. A router passes that on to all of its own, or some would leave the shedding to others.
+	Full bool
+}
+
+// Pong returns the answer.
+func (m *Ping) Pong() *Pong { return &Pong{Sent: m.Echo.Sent, Count: m.Echo.Count} }
+
+func (*Ping) kind() kind { return kindPing }
+func (*Pong) kind() kind { return kindPong }
+
+func (m *Ping) code(c *codec.Coder) {
+	m.Echo.code(c)
+	codec.Bytes(c, &m.Padding)
+}
+
+func (m *Pong) code(c *codec.Coder) {
+	codec.Int(c, &m.Sent)
+	codec.Uint(c, &m.Count)
+	codec.Bool(c, &m.Full)
+}

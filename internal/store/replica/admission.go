@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// stuckAfter is how long a home may answer none of its writes before they stop counting as work in hand.
+// They are then waiting for a lost standby, and must not hold up other cells.
+const stuckAfter = 700 * time.Millisecond
+
+// openWrites counts the callers' writes that a home has run and not answered.
+type openWrites struct {
+	count   int
+	movedAt time.Duration
+}
+
+func (w *openWrites) took(now time.Duration) {
+	if w.count++; w.count == 1 {
+		w.movedAt = now
+	}
+}
+
+func (w *openWrites) answered(now time.Duration) { w.count, w.movedAt = w.count-1, now }
+
+// Uncommitted counts the callers' writes that are on their way to a commit.
+func (g *Group) Uncommitted(now time.Duration) (n int) {
+	for _, c := range g.awake {
+		if h := c.home; h != nil && now-h.writes.movedAt < stuckAfter {
+			n += h.writes.count
+		}
+	}
+	return n
+}
+
+// Repeats reports whether a request would only be given the result of an equal write. That costs next to nothing.
+func (g *Group) Repeats(r *msg.Request) bool {
+	c := g.copies[r.Cell]
+	return r.MayShare && c != nil && c.home != nil && c.home.repeats(r)
+}

@@ -1,0 +1,60 @@
+package store
+
+import (
+	"sync"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/admission"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
+)
+
+// A turn takes requests for batchTime, so that replication never waits long. On a shared core most of that may be a
+// wait for the core, so it goes on to leastBatchCost, for up to longestBatch.
+const batchTime, leastBatchCost, longestBatch = 5 * time.Millisecond, 1024, 50 * time.Millisecond
+
+// shedder is the admission.Shedder that the workers share. Each consults it once in a turn.
+type shedder struct {
+	mu   sync.Mutex
+	core admission.Shedder
+}
+
+func (s *shedder) consult(now time.Duration, q *admission.Queue, uncommitted int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.core.Consult(now, q, uncommitted)
+}
+
+func (s *shedder) admitted() float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.core.Admitted()
+}
+
+// serveRequests queues the requests that have come, and serves a batch.
+func (w *worker) serveRequests() {
+	w.batch, _ = w.inbox.take(&w.inbox.requests, w.batch[:0], maxMessages)
+	now := clock.Now() // A lease must cover a time after each request arrived.
+	for _, a := range w.batch {
+		if r := a.m.(*msg.Request); w.group.Repeats(r) {
+			w.step(now, a)
+		} else if !w.queue.Push(a.at, a.from, r) {
+			w.turnAway(a)
+		}
+	}
+	clear(w.batch)
+	w.shedder.consult(now, &w.queue, w.group.Uncommitted(now))
+	w.queue.Sweep(w.Send)
+	began := time.Now() // This clock needs no system call.
+	for cost, limit := uint64(0), longestBatch; time.Since(began) < limit; {
+		a, ok := w.queue.Pop()
+		if !ok {
+			break
+		}
+		w.step(now, arrival{a.From, a.Request, a.At})
+		if cost += uint64(max(a.Request.Cost, 1)); cost >= leastBatchCost {
+			limit = batchTime
+		}
+	}
+	w.noteProgress()
+}
