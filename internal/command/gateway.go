@@ -28,14 +28,15 @@ On SIGTERM /readyz fails and clients are asked to close their connections. After
 			if options.MaxConns < 0 || options.Drain < 0 {
 				return exitError{exitUsage, errors.New("--max-connections and --drain cannot be negative")}
 			}
-			if options.Slow <= 0 {
-				return exitError{exitUsage, errors.New("--slow-request must be above zero")}
+			if options.Slow <= 0 || options.Idle <= 0 {
+				return exitError{exitUsage, errors.New("--slow-request and --idle-timeout must be above zero")}
 			}
 			return nil
 		},
 	}
 	cmd.Flags().IntVar(&options.MaxConns, "max-connections", 0, "most client connections (default: as the limit on open files allows, up to 65536)")
 	cmd.Flags().DurationVar(&options.Drain, "drain", 2*time.Second, "how long to go on serving after SIGTERM")
+	cmd.Flags().DurationVar(&options.Idle, "idle-timeout", gateway.DefaultIdle, "close a connection that has had no request for this long; keep it above a balancer's")
 	cmd.Flags().DurationVar(&options.Slow, "slow-request", gateway.DefaultSlow, "log requests that take this long, as well as those that fail")
 	return runAsNode(cmd, cell.RoleGateway, func(ctx context.Context, n *node.Node) error {
 		return gateway.Run(ctx, n, app, options)

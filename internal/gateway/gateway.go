@@ -39,7 +39,8 @@ const (
 	smallBodyBytes = 4 << 10
 	// transferTimeout bounds the reading of a request and the writing of an answer.
 	transferTimeout = 10 * time.Second
-	idleTimeout     = 5 * time.Minute
+	// DefaultIdle is longer than most clients and balancers keep an idle connection.
+	DefaultIdle = 5 * time.Minute
 
 	defaultTimeout = 5 * time.Second
 	maxTimeout     = time.Minute
@@ -53,6 +54,8 @@ type Options struct {
 	// Drain is how long a stopping gateway goes on serving with /readyz failing,
 	// so that balancers and clients can leave first.
 	Drain time.Duration
+	// Idle is how long a connection is kept with no request. Zero means DefaultIdle.
+	Idle time.Duration
 	// Slow is the time from which a request is logged. Zero means DefaultSlow.
 	Slow time.Duration
 }
@@ -82,8 +85,8 @@ type gateway struct {
 	// the turn hold gathering to add to it.
 	gathered  []*exchange
 	gathering sync.Mutex
-	// large counts the large requests in progress.
-	large atomic.Int64
+	// large counts the large requests in progress, and multiplexed the HTTP/2 connections.
+	large, multiplexed atomic.Int64
 	// draining is set once the gateway has been told to stop.
 	draining atomic.Bool
 }
@@ -92,7 +95,7 @@ func newGateway(env environment, app cellgate.App, o Options) *gateway {
 	if o.MaxConns == 0 {
 		o.MaxConns = eventloop.MostConns()
 	}
-	o.Slow = cmp.Or(o.Slow, DefaultSlow)
+	o.Idle, o.Slow = cmp.Or(o.Idle, DefaultIdle), cmp.Or(o.Slow, DefaultSlow)
 	d := newDriver(route.Config{
 		Layout: env.config().Layout(env.self),
 		Network: route.Network{

@@ -18,10 +18,10 @@ import (
 type carrier interface {
 	// Gone reports whether the caller has hung up.
 	Gone() bool
-	// arrival asks how long the request may have lain unread.
-	arrival() eventloop.Arrival
-	// probe sends something ahead of the answer, to bring out a close that is held back.
-	probe()
+	// maybeSubmit passes the request on, unless it has lain unread for too long.
+	maybeSubmit(inTurn bool)
+	// clogged reports whether the caller has left too much unread.
+	clogged() bool
 	// send passes the answer on. The exchange is then no longer its sender's.
 	send(a *answer)
 }
@@ -134,6 +134,10 @@ func (x *exchange) proceed(p *problem, inTurn bool) {
 
 // respond sends the answer that has been made, or else the problem.
 func (x *exchange) respond(p *problem) {
+	if x.made != nil && len(x.made.body) > smallBodyBytes && !x.request.Write && x.clogged() {
+		x.made.release()
+		x.made, p = nil, errUnread
+	}
 	g, a := x.gateway, x.answer()
 	x.endLarge()
 	if p != nil {
@@ -210,7 +214,9 @@ func (g *gateway) render(x *exchange, a *route.Answer, awaited []byte) *problem 
 		// The answer's memory is used again, so it must not become a slice that the application keeps.
 		h.setJSON(append(h.body, r.Body...))
 		// HTTP gives these no body, and a client would take one for the next answer.
-		x.head = x.head || h.status == http.StatusNoContent || h.status == http.StatusNotModified
+		if h.status == http.StatusNoContent || h.status == http.StatusNotModified {
+			h.body = h.body[:0]
+		}
 	}
 	h.result = bytes.Clone(r.Result)
 	return (*problem)(r.Problem)

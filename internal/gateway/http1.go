@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/net/http2"
 
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
@@ -23,9 +24,12 @@ var errIncomplete = new(problem)
 // answerStart is how every answer begins.
 const answerStart = "HTTP/1.1 "
 
-// conn is a client's HTTP/1 connection. It carries one request at a time.
+// conn is a client's connection. With HTTP/1 it carries one request at a time.
 type conn struct {
 	*eventloop.Conn
+	// known says that its protocol is. streams is set if that is HTTP/2.
+	known   bool
+	streams *multiplex
 	// reader is borrowed while there is input that has not been parsed.
 	reader *bufio.Reader
 	// parsed is borrowed while a request is read, and hasHeader says how far that is.
@@ -45,9 +49,16 @@ func newConn(g *gateway, socket *eventloop.Conn) *conn {
 
 // Ready starts the next request, if any of it has come.
 func (c *conn) Ready(inTurn bool) {
+	if c.streams != nil {
+		c.streams.Ready(c.Conn, inTurn)
+		return
+	}
 	if c.reader == nil {
 		c.reader = readers.Get().(*bufio.Reader)
 		c.reader.Reset(c.Conn)
+	}
+	if !c.known && !c.speaksHTTP1(inTurn) {
+		return
 	}
 	_, err := c.reader.Peek(1)
 	// Some clients send a line end after a body. Taken for the start of a request,
@@ -61,6 +72,29 @@ func (c *conn) Ready(inTurn bool) {
 	default:
 		c.Close()
 	}
+}
+
+// speaksHTTP1 finds a new connection's protocol. If that is not HTTP/1, or not yet clear, it has dealt with the input.
+func (c *conn) speaksHTTP1(inTurn bool) bool {
+	protocol, secure := c.Protocol()
+	if !secure {
+		const prefaceStart = "PRI "
+		start, err := c.reader.Peek(len(prefaceStart))
+		if string(start) == prefaceStart {
+			protocol = http2.NextProtoTLS
+		} else if errors.Is(err, eventloop.ErrWouldBlock) && string(start) == prefaceStart[:len(start)] {
+			c.Release(false)
+			return false
+		}
+	}
+	c.known = true
+	if protocol != http2.NextProtoTLS {
+		return true
+	}
+	first := c.reader
+	c.reader, c.streams = nil, newMultiplex(c.gateway, c.Conn)
+	c.streams.Ready(first, inTurn)
+	return false
 }
 
 func (c *conn) buffered() []byte {
@@ -143,12 +177,8 @@ func (h *headers) read(all *fasthttp.RequestHeader, ids *requestIDs) *problem {
 	return nil
 }
 
-func (c *conn) arrival() eventloop.Arrival { return c.Arrival(c.reader == nil && c.reading == 0) }
-
-func (c *conn) probe() {
-	c.sentAhead = len(answerStart)
-	c.Probe([]byte(answerStart))
-}
+// clogged is false, since a request is read only once the last answer has been taken.
+func (*conn) clogged() bool { return false }
 
 // send also lets go of the connection.
 func (c *conn) send(a *answer) {

@@ -31,6 +31,7 @@ var (
 	errSlow         = &problem{408, "request_timeout", "the request did not arrive within " + transferTimeout.String()}
 	errTooLarge     = &problem{413, "too_large", "the body must be at most 1 MiB"}
 	errOverloaded   = (*problem)(cellgate.Overloaded)
+	errUnread       = errOverloaded.because("too many of this connection's answers are unread")
 	errLongHeader   = &problem{431, "too_large", "the request line and headers must be at most 16 KiB"}
 	errInternal     = &problem{500, "internal_error", "the gateway failed, and the request was not applied"}
 	errNotReady     = &problem{503, "not_ready", "this gateway is stopping, or can reach too few homes"}

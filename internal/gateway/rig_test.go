@@ -134,12 +134,15 @@ func newRigFor(t testing.TB, app cellgate.App, o Options, secure *tls.Config) *r
 	var settings net.ListenConfig
 	settings.SetMultipathTCP(false) // As in Run.
 	tcp := must(settings.Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(strings.HasPrefix(t.Name(), overHTTP2))
+	protocols.SetHTTP1(!protocols.UnencryptedHTTP2())
 	r := &rig{
 		cluster: newFakeCluster(cfg.Topology()),
 		address: tcp.Addr().String(),
 		wallet:  must(cfg.Token(config.WalletToken)),
 		admin:   must(cfg.Token(config.AdminToken)),
-		client:  &http.Client{Transport: &http.Transport{}},
+		client:  &http.Client{Transport: &http.Transport{Protocols: &protocols}},
 		secure:  secure != nil,
 		stopped: make(chan struct{}),
 	}

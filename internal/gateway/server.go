@@ -7,6 +7,8 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
@@ -25,13 +27,17 @@ const fullHostDelay = 30 * time.Millisecond
 
 // listen takes over the listener. secure is nil for plain HTTP.
 func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
+	if secure != nil {
+		secure = secure.Clone()
+		secure.NextProtos = []string{http2.NextProtoTLS, "http/1.1", "http/1.0"}
+	}
 	g.clients, err = eventloop.New(tcp, eventloop.Config{
 		TLS:          secure,
 		MaxConns:     g.options.MaxConns,
 		TurnInterval: turnInterval,
 		Portion:      portion,
 		Patience:     transferTimeout,
-		Idle:         idleTimeout,
+		Idle:         g.options.Idle,
 		Open:         func(c *eventloop.Conn) eventloop.Handler { return newConn(g, c) },
 		Prefetch:     func(h eventloop.Handler) { prefetch.Value(h.(*conn)) },
 		EndTurn:      g.endTurn,
@@ -41,6 +47,7 @@ func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 		return fmt.Errorf("listen for clients: %w", err)
 	}
 	g.meters.readings.Gauge("connections", "Client connections that are open.", func() float64 { return float64(g.clients.Conns()) })
+	g.meters.readings.Gauge("http2_connections", "Those of them that speak HTTP/2.", func() float64 { return float64(g.multiplexed.Load()) })
 	return nil
 }
 

@@ -20,42 +20,56 @@ const (
 	stale
 )
 
+// maybeSubmit passes a request on, unless it has lain unread for too long.
+func (c *conn) maybeSubmit(inTurn bool) {
+	c.arrived = time.Now()
+	switch c.freshness() {
+	case fresh:
+		c.submit(inTurn)
+	case doubtful:
+		c.Go(c.awaitClose)
+	case stale:
+		c.refuseStale()
+	}
+}
+
 // freshness also dates the request's arrival. A payment must not be made long after its caller hung up.
 // A late read does no harm, so the kernel is asked about one only when time is scarce.
-func (x *exchange) freshness() freshness {
-	behind := x.gateway.clients.Behind()
-	if !x.request.Write && !behind {
+func (c *conn) freshness() freshness {
+	behind := c.gateway.clients.Behind()
+	if !c.request.Write && !behind {
 		return fresh
 	}
-	a := x.arrival()
-	x.arrived = x.arrived.Add(-a.Waited)
+	a := c.Arrival(c.reader == nil && c.reading == 0)
+	c.arrived = c.arrived.Add(-a.Waited)
 	switch atMost := a.Waited + a.HeldBack; {
-	case (behind || atMost >= staleAfter) && x.Gone():
+	case (behind || atMost >= staleAfter) && c.Gone():
 		return stale
-	case !x.request.Write:
-	case a.HeldBack > 0 && atMost >= x.request.Timeout:
+	case !c.request.Write:
+	case a.HeldBack > 0 && atMost >= c.request.Timeout:
 		return stale // Its time-out may have passed. A new connection has no such doubt.
 	case a.Delayed:
-		x.arrived = x.arrived.Add(closeTime) // A slow handshake alone must not use up a short time-out.
+		c.arrived = c.arrived.Add(closeTime) // A slow handshake alone must not use up a short time-out.
 		return doubtful
 	case a.Blind >= staleAfter:
-		x.probe()
+		c.sentAhead = len(answerStart)
+		c.Probe([]byte(answerStart))
 		return doubtful
 	}
 	return fresh
 }
 
-func (x *exchange) awaitClose() {
+func (c *conn) awaitClose() {
 	time.Sleep(closeTime)
-	if x.Gone() {
-		x.refuseStale()
+	if c.Gone() {
+		c.refuseStale()
 	} else {
-		x.submit(false)
+		c.submit(false)
 	}
 }
 
 // refuseStale ends the connection too, since whatever the caller has sent ahead is no fresher.
-func (x *exchange) refuseStale() {
-	x.last = true
-	x.respond(errOverloaded)
+func (c *conn) refuseStale() {
+	c.last = true
+	c.respond(errOverloaded)
 }

@@ -1,20 +1,5 @@
 package gateway
 
-import "time"
-
-// maybeSubmit passes a request on, unless it has lain unread for too long.
-func (x *exchange) maybeSubmit(inTurn bool) {
-	x.arrived = time.Now()
-	switch x.freshness() {
-	case fresh:
-		x.submit(inTurn)
-	case doubtful:
-		x.socket.Go(x.awaitClose)
-	case stale:
-		x.refuseStale()
-	}
-}
-
 // submit hands a request to the dispatcher: with the rest of its turn, if it was read in one.
 func (x *exchange) submit(inTurn bool) {
 	if x.request.Write {

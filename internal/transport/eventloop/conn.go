@@ -21,7 +21,7 @@ const lingerTimeout = time.Second
 // error, and resumes where it was.
 var ErrWouldBlock error = unix.EAGAIN
 
-// Conn is one connection. Only Gone may be called without holding it.
+// Conn is one connection. Only Gone, Unheard and Nudge may be called without holding it.
 type Conn struct {
 	loop    *Loop
 	handler Handler
@@ -37,6 +37,7 @@ type Conn struct {
 	active time.Duration
 	transfers
 	history
+	duplex
 
 	mu sync.Mutex
 	// resting says that nobody holds the connection.
@@ -170,6 +171,7 @@ func (c *Conn) free() {
 	c.closed = true
 	_ = c.watchLocked(0) // Closing has the same effect.
 	c.timer.Stop()
+	c.keep(0)
 	c.loop.remove(c)
 	if c.broken != nil {
 		// Or the kernel would keep what is unsent for minutes, for a peer that does not read.
@@ -249,6 +251,12 @@ func (c *Conn) rest(until poll.Interest) {
 // review closes a connection that has rested too long, or sets its timer again.
 func (c *Conn) review() {
 	c.mu.Lock()
+	if c.listening {
+		defer c.mu.Unlock()
+		c.timed = false
+		c.nudgeLocked()
+		return
+	}
 	over := c.resting && c.leftLocked() <= 0
 	c.resting = c.resting && !over
 	c.timed = c.resting

@@ -117,6 +117,9 @@ type Loop struct {
 	// lobby has the connections that wait to be let in, oldest first.
 	lobby   list.List
 	stalled stalled
+	// nudged has the connections whose handlers have asked for a turn, and lull says that the loop needs waking for one.
+	nudged []*Conn
+	lull   bool
 }
 
 // New takes over a listener. If it succeeds, the caller must Run the Loop.
@@ -205,6 +208,9 @@ func (l *Loop) turnUntil(done func() bool) {
 		look, absent := l.absence.looks.Add(1), l.absence.counted()
 		waited := !busy
 		if waited {
+			if !l.beginLull() {
+				rest = 0
+			}
 			events = l.poller.Wait(rest, events[:0])
 			busy = l.now() < due
 		}
@@ -249,6 +255,7 @@ func (l *Loop) turn(events []poll.Event) (backlog bool) {
 		}
 	})
 	clear(l.ready)
+	l.serveNudged()
 	l.cfg.EndTurn()
 	l.served += len(events)
 	if l.shut && l.allowance() > 0 || slices.ContainsFunc(events, func(e poll.Event) bool { return e.FD == l.listener }) {

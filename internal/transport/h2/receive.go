@@ -1,0 +1,279 @@
+package h2
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// maxFields is more than fit in 16 KiB. A byte of input can stand for a whole field, so further ones are dropped.
+const maxFields = 4096
+
+// input is the state of reading.
+type input struct {
+	// preface is the part of the client's first words that is still to come.
+	preface string
+	// settled says that the peer's settings have come, and leaving that its GOAWAY has.
+	settled, leaving bool
+	// partial is the start of a frame, and frame the whole one that the framer is to read.
+	partial []byte
+	frame   bytes.Reader
+	// opening began the headers that are being read. If they span frames, fragments has those so far, of blockBytes in all.
+	opening    http2.HeadersFrame
+	fragments  []byte
+	blockBytes int
+	decoder    *hpack.Decoder
+	fields     []hpack.HeaderField
+	// taken is how much of the connection's window the peer has used.
+	taken uint32
+}
+
+// Error is a peer's breach of the protocol, or of a limit.
+type Error struct {
+	Code http2.ErrCode
+	Why  string
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("HTTP/2 %v: %s", e.Code, e.Why) }
+
+func breach(why string) *Error { return &Error{http2.ErrCodeProtocol, why} }
+
+// Receive takes the next bytes from the peer, and calls the streams' Receivers.
+// After an error, write the Output, which tells the peer why, and Close.
+func (s *Session) Receive(p []byte) error {
+	if err := s.readFrames(p); err != nil {
+		s.goAway(err.Code, err.Why)
+		return err
+	}
+	s.unblock()
+	return nil
+}
+
+func (s *Session) readFrames(p []byte) *Error {
+	n := min(len(p), len(s.preface))
+	if string(p[:n]) != s.preface[:n] {
+		return breach("the connection must begin with HTTP/2's preface")
+	}
+	p, s.preface = p[n:], s.preface[n:]
+	for len(p) > 0 {
+		var frame []byte
+		if size := frameSize(p); len(s.partial) == 0 && size <= len(p) {
+			frame, p = p[:size], p[size:]
+		} else {
+			n := min(len(p), frameSize(s.partial)-len(s.partial))
+			s.partial, p = append(s.partial, p[:n]...), p[n:]
+			frame = s.partial
+		}
+		switch size := frameSize(frame); {
+		case size > frameHeaderBytes+frameBytes:
+			return &Error{http2.ErrCodeFrameSize, "a frame must be at most 16 KiB"}
+		case size == len(frame):
+			s.partial = nil
+			if err := s.readFrame(frame); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// frameSize is the length of the frame that p begins, as far as p shows.
+func frameSize(p []byte) int {
+	if len(p) < frameHeaderBytes {
+		return frameHeaderBytes
+	}
+	return frameHeaderBytes + int(binary.BigEndian.Uint32(p)>>8)
+}
+
+func (s *Session) readFrame(whole []byte) *Error {
+	s.frame.Reset(whole)
+	frame, err := s.framer.ReadFrame()
+	s.frame.Reset(nil)
+	if err != nil {
+		return s.unreadable(http2.FrameType(whole[3]), err)
+	}
+	if _, settings := frame.(*http2.SettingsFrame); !s.settled && !settings {
+		return breach("the first frame must be SETTINGS")
+	}
+	switch f := frame.(type) {
+	case *http2.HeadersFrame:
+		s.opening, s.blockBytes = *f, 0
+		return s.readFragment(f.HeaderBlockFragment(), f.HeadersEnded())
+	case *http2.ContinuationFrame:
+		return s.readFragment(f.HeaderBlockFragment(), f.HeadersEnded())
+	case *http2.DataFrame:
+		return s.readData(f)
+	default:
+		return s.readControl(frame)
+	}
+}
+
+func (s *Session) unreadable(kind http2.FrameType, err error) *Error {
+	if bad, ok := errors.AsType[http2.StreamError](err); ok && kind != http2.FrameHeaders {
+		return s.fail(bad.StreamID, bad.Code)
+	}
+	failure := breach(fmt.Sprintf("a %v frame is malformed or out of place", kind))
+	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
+		failure.Code = http2.ErrCode(code)
+	}
+	return failure
+}
+
+var errUnopened = breach("a frame names a stream that has not been opened")
+
+// fail ends one stream for the peer's fault.
+func (s *Session) fail(id uint32, code http2.ErrCode) *Error {
+	if s.unopened(id) {
+		return errUnopened
+	}
+	_ = s.framer.WriteRSTStream(id, code)
+	s.ended(id, code)
+	return nil
+}
+
+func (s *Session) unopened(id uint32) bool { return id > s.newest || id%2 == 0 }
+
+func (s *Session) keepField(f hpack.HeaderField) {
+	if len(s.fields) < maxFields {
+		s.fields = append(s.fields, f)
+	}
+}
+
+func (s *Session) readFragment(block []byte, last bool) *Error {
+	s.blockBytes += frameHeaderBytes + len(block)
+	if s.blockBytes > maxBlockBytes {
+		return &Error{http2.ErrCodeEnhanceYourCalm, "the headers are too large"}
+	}
+	if !last || s.fragments != nil {
+		s.fragments = append(s.fragments, block...)
+		block = s.fragments
+	}
+	if !last {
+		return nil
+	}
+	s.fragments, s.fields = nil, s.fields[:0]
+	if _, err := s.decoder.Write(block); err != nil || s.decoder.Close() != nil {
+		return &Error{http2.ErrCodeCompression, "the headers are not valid HPACK"}
+	}
+	err := s.readHeaders(s.opening.StreamID, s.opening.StreamEnded())
+	if cap(s.fields) > maxFields/32 {
+		s.fields = nil
+	}
+	return err
+}
+
+func (s *Session) readHeaders(id uint32, end bool) *Error {
+	var st stream
+	if s.accept != nil && id > s.newest && id%2 == 1 {
+		s.newest = id
+		switch {
+		case id > s.limit:
+			return nil
+		case s.opening.Priority.StreamDep == id:
+			return s.fail(id, http2.ErrCodeProtocol)
+		case len(s.streams) >= s.maxStreams:
+			return s.fail(id, http2.ErrCodeRefusedStream)
+		}
+		st.Receiver = s.accept(id)
+	} else if st = s.streams[id]; st.Receiver == nil {
+		if s.unopened(id) || s.accept != nil && len(s.fields) > 0 && s.fields[0].IsPseudo() {
+			return breach("each new stream needs a higher odd number")
+		}
+		return nil // It crossed a reset.
+	}
+	if st.received {
+		return s.fail(id, http2.ErrCodeStreamClosed)
+	}
+	st.received = end
+	s.update(id, st)
+	st.Headers(s.fields, end)
+	return nil
+}
+
+func (s *Session) update(id uint32, st stream) {
+	switch {
+	case st.received && st.sent:
+		delete(s.streams, id)
+	case st.received && s.accept == nil, st.sent && s.accept != nil:
+		s.Reset(id, http2.ErrCodeNo) // The answer is whole, so the rest of the request is not wanted.
+	default:
+		s.streams[id] = st
+	}
+}
+
+func (s *Session) readData(f *http2.DataFrame) *Error {
+	s.taken += f.Length
+	if s.taken >= window/2 {
+		_ = s.framer.WriteWindowUpdate(0, s.taken)
+		s.taken = 0
+	}
+	st, open := s.streams[f.StreamID]
+	if !open || st.received {
+		return s.fail(f.StreamID, http2.ErrCodeStreamClosed)
+	}
+	if f.StreamEnded() {
+		st.received = true
+		s.update(f.StreamID, st)
+	}
+	st.Data(f.Data(), st.received)
+	return nil
+}
+
+// readControl passes over priorities, as every answer leaves as soon as it can, and frames of unknown kinds.
+func (s *Session) readControl(frame http2.Frame) *Error {
+	switch f := frame.(type) {
+	case *http2.RSTStreamFrame:
+		if s.unopened(f.StreamID) {
+			return errUnopened
+		}
+		s.ended(f.StreamID, f.ErrCode)
+	case *http2.WindowUpdateFrame:
+		return s.widen(f.StreamID, int64(f.Increment))
+	case *http2.SettingsFrame:
+		return s.readSettings(f)
+	case *http2.PingFrame:
+		if n := binary.BigEndian.Uint64(f.Data[:]); !f.IsAck() {
+			_ = s.framer.WritePing(true, f.Data)
+		} else if n <= s.pinged {
+			s.Ponged = max(s.Ponged, n)
+		}
+	case *http2.GoAwayFrame:
+		if s.accept == nil {
+			s.abandon(f.LastStreamID, http2.ErrCodeRefusedStream)
+		}
+	case *http2.PriorityFrame:
+		if f.StreamDep == f.StreamID {
+			return s.fail(f.StreamID, http2.ErrCodeProtocol)
+		}
+	case *http2.PushPromiseFrame:
+		return breach("nothing may be pushed")
+	}
+	return nil
+}
+
+func (s *Session) readSettings(f *http2.SettingsFrame) *Error {
+	if f.IsAck() {
+		return nil
+	}
+	for i := range f.NumSettings() {
+		setting := f.Setting(i)
+		if code, bad := errors.AsType[http2.ConnectionError](setting.Valid()); bad {
+			return &Error{http2.ErrCode(code), setting.ID.String() + " is out of range"}
+		}
+		switch {
+		case setting.ID == http2.SettingInitialWindowSize:
+			s.streamWindow = int64(setting.Val)
+		case setting.ID == http2.SettingHeaderTableSize && setting.Val < tableBytes:
+			s.Block.dropTable()
+		case setting.ID == http2.SettingMaxConcurrentStreams && s.accept == nil:
+			s.maxStreams = int(min(setting.Val, MaxStreams))
+		}
+	}
+	s.settled = true
+	_ = s.framer.WriteSettingsAck()
+	return nil
+}
