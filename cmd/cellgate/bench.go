@@ -68,6 +68,9 @@ func followPlan(cmd *cobra.Command, path string, o bench.Options, output *report
 	if err != nil {
 		return command.Usage(err)
 	}
+	if cmd.Flags().Changed("http2") {
+		plan.HTTP2 = o.Load.HTTP2
+	}
 	if o.Processes < 0 || o.Processes > 0 && o.Processes <= plan.ProbeHosts {
 		return command.Usage(fmt.Errorf("--processes must be above the plan's %d probe hosts", plan.ProbeHosts))
 	}

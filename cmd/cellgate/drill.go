@@ -31,6 +31,7 @@ func drillCommand() *cobra.Command {
 	flags.Uint64Var(&options.Seed, "seed", 0, "repeat an earlier run's choices; 0 draws new ones")
 	flags.IntVar(&options.Faults, "faults", drill.DefaultFaults, "how many faults a random drill makes")
 	flags.IntVar(&options.Routers, "routers", 0, "send requests through a host's router, and `N` routers in each site")
+	flags.BoolVar(&options.HTTP2, "http2", false, "send the load over HTTP/2")
 	flags.IntVar(&options.Parallel, "parallel", 1, "how many drills run at once; each needs about four cores")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		if len(names) == 0 {

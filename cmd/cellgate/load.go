@@ -53,7 +53,7 @@ func loadCommand() *cobra.Command {
 	flags.BoolVar(&options.LeastBusy, "balance", false, "send each request to the less busy of two gateways of a site, as a balancer would")
 	flags.BoolVar(&options.ProbeAll, "probe-all", false, "probe every cell from this client, not its share; give it to one client in each site")
 	flags.IntVar(&options.Probers, "probers", 0, "have the last `N` clients send every probe and nothing else, so that no storm can delay one")
-	flags.IntVar(&options.Connections, "connections", load.DefaultConnections, "the most connections to open")
+	flags.IntVar(&options.Connections, "connections", 0, fmt.Sprintf("the most connections to open (default %d), or with --http2 streams (default %d)", load.DefaultConnections, load.DefaultStreams))
 	flags.BoolVar(&asJSON, "json", false, "print the totals as JSON")
 	flags.BoolVar(&quiet, "quiet", false, "print no progress")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -113,6 +113,7 @@ func addTraffic(cmd *cobra.Command, o *load.Options) {
 	flags.IntVar(&o.Callers, "callers", 4096, "the hot workload's callers, in all")
 	flags.Float64Var(&o.Storm, "storm", 0, "hang up on a slow answer and retry at once, offering up to this `multiple` of the new requests")
 	flags.DurationVar(&o.HangUp, "hang-up", load.DefaultHangUp, "how long a storm's callers wait for an answer")
+	flags.BoolVar(&o.HTTP2, "http2", false, "send requests as streams of a few HTTP/2 connections, instead of over HTTP/1.1")
 	flags.Uint64Var(&o.Seed, "seed", 0, "the workload's seed; 0 draws a fresh one")
 	flags.DurationVar(&o.ProbeEvery, "probe-every", 100*time.Millisecond, "how often each site writes to each cell, to measure outages")
 }

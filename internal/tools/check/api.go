@@ -38,7 +38,7 @@ const (
 // cell's home site, where it costs no round trip.
 func API(target load.Target) Ledgers {
 	endpoints, err := target.Endpoints()
-	a := &api{err: err, web: load.NewWeb(target), asking: semaphore.NewWeighted(maxAsking), bySite: map[string][]*source{}}
+	a := &api{err: err, web: load.NewWeb(target, false), asking: semaphore.NewWeighted(maxAsking), bySite: map[string][]*source{}}
 	for _, i := range rand.Perm(len(endpoints)) {
 		if site := target.Gateways[i].Site; len(a.bySite[site]) < gatewaysPerSite {
 			s := &source{endpoint: endpoints[i], Gateway: target.Gateways[i]}

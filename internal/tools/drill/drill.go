@@ -95,6 +95,8 @@ type Options struct {
 	// Routers, if not zero, sends requests through a host's router and this many
 	// in each site, unless the drill has routers of its own.
 	Routers int
+	// HTTP2 sends the load over that protocol.
+	HTTP2 bool
 	// Parallel is how many drills run at once.
 	Parallel int
 	// Progress, if set, gets each line of each account as it happens, in one write.

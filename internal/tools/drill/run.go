@@ -191,7 +191,7 @@ func (r *run) follow(err error) {
 func (r *run) startLoad() {
 	options := load.Options{
 		Target: r.info.Target(), Dir: r.path("record"), Workload: load.Reference,
-		Rate: r.options.Rate, Seed: r.result.Seed, ProbeEvery: probeEvery,
+		Rate: r.options.Rate, Seed: r.result.Seed, ProbeEvery: probeEvery, HTTP2: r.options.HTTP2,
 	}
 	if options.Rate < DefaultRate {
 		options.ProbeEvery = lightProbeEvery

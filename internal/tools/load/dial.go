@@ -63,6 +63,9 @@ func (d *dialler) initDials() {
 }
 
 func (p *pool) lacksDial() bool {
+	if p.multiplexed {
+		return p.dials == 0 && len(p.waiting) > 0
+	}
 	return p.dials < len(p.waiting) && (p.dials < maxDials || p.impatient())
 }
 
@@ -76,7 +79,7 @@ func (p *pool) askForDial() {
 func (l *loop) dial(p *pool) {
 	l.dials, p.dials, p.open = l.dials+1, p.dials+1, p.open+1
 	patience := never
-	if p.impatient() {
+	if p.impatient() && !p.multiplexed {
 		patience = l.opts.HangUp
 	}
 	l.dialling.Go(func() {
@@ -84,7 +87,11 @@ func (l *loop) dial(p *pool) {
 		defer cancel()
 		began := time.Now()
 		d := dial{conn: &conn{pool: p, breaks: p.gateway.breaks.Load()}}
-		d.Stream, d.err = p.gateway.Stream(ctx, p.lane.steps)
+		if p.multiplexed {
+			d.Stream, d.multiplex, d.err = p.gateway.Multiplex(ctx, p.lane.steps)
+		} else {
+			d.Stream, d.err = p.gateway.Stream(ctx, p.lane.steps)
+		}
 		d.abandoned = time.Since(began) >= patience
 		l.dialled <- d
 	})
@@ -159,6 +166,9 @@ func (l *loop) adopt(d dial) {
 		if p.dials < len(p.waiting) && !d.abandoned {
 			l.giveUp(p)
 		}
+		for p.multiplexed && p.dials == 0 && len(p.waiting) > 0 {
+			l.giveUp(p) // They all waited for this dial.
+		}
 		return
 	}
 	for len(l.conns) <= d.FD() {
@@ -168,11 +178,17 @@ func (l *loop) adopt(d dial) {
 	if p.isProbes() {
 		l.watchProbe(d.conn)
 	}
-	l.free(d.conn, time.Now())
+	if !p.multiplexed {
+		l.free(d.conn, time.Now())
+		return
+	}
+	p.shared = append(p.shared, d.conn)
+	l.willFlush(d.conn)
+	l.serveWaiting(p)
 }
 
 // giveUp fails the job that has waited longest for one of a pool's connections.
 func (l *loop) giveUp(p *pool) {
 	j := p.nextWaiting()
-	l.finish(p.gateway, &j.job, history.Answer{Code: history.Unsent}, j.at, l.Elapsed())
+	l.finish(p.gateway, &j.job, failure(history.Unsent), j.at, l.Elapsed())
 }

@@ -62,6 +62,7 @@ type loop struct {
 	// attempts counts those that wait for a connection or an answer.
 	attempts int
 	dialler
+	multiplexing
 
 	// request and response serve every connection in turn.
 	request  []byte
@@ -125,6 +126,7 @@ func (l *loop) turn(now time.Duration) (next time.Duration) {
 		l.sweep(now)
 	}
 	next = min(l.sendTraffic(now), l.sendLater(l.Elapsed()))
+	l.flush()
 	return min(next, l.probeDue)
 }
 
@@ -158,7 +160,7 @@ func (l *loop) wait(began, next time.Duration) {
 	var timeout time.Duration
 	if next > began && len(l.events) < poll.MaxEvents && len(l.dialled) == 0 {
 		l.poller.Sleep(began + beat - l.Elapsed())
-		if !l.dialsPending() {
+		if !l.dialsPending() && len(l.unflushed) == 0 {
 			timeout = max(0, min(next, began+longestWait)-l.Elapsed())
 		}
 	}
@@ -168,6 +170,10 @@ func (l *loop) wait(began, next time.Duration) {
 // send makes an attempt on a free connection. It never resends: the record must
 // show every request that may have taken effect.
 func (l *loop) send(c *conn, j *job) {
+	if l.opts.HTTP2 {
+		l.sendCall(c, j)
+		return
+	}
 	c.job, c.sent = *j, l.Elapsed()
 	l.request = c.pool.gateway.AppendRequest(l.request[:0], l.client.Run, &j.Request, 0)
 	l.deadlines[c.FD()] = cmp.Or(j.hangUp, c.sent+answerTimeout)
@@ -181,6 +187,10 @@ func (l *loop) receive(c *conn) {
 	if c == nil {
 		return // It was closed earlier in the turn.
 	}
+	if l.opts.HTTP2 {
+		l.receiveShared(c)
+		return
+	}
 	response := &l.response
 	whole, err := c.Receive(response)
 	switch awaited := l.deadlines[c.FD()] != 0; {
@@ -191,8 +201,7 @@ func (l *loop) receive(c *conn) {
 		l.broken(c)
 	default:
 		j, sent, received := c.job, c.sent, l.Elapsed()
-		answer := response.Answer(j.Op)
-		answer.Site = l.out.Site(response.Site)
+		answer := l.outcome(response, &j)
 		l.deadlines[c.FD()] = 0
 		if response.Last {
 			l.close(c)
@@ -211,7 +220,7 @@ func (l *loop) broken(c *conn) {
 // abandon gives up on a connection's answer.
 func (l *loop) abandon(c *conn) {
 	l.close(c)
-	l.finish(c.pool.gateway, &c.job, history.Answer{Code: history.NoAnswer}, c.sent, l.Elapsed())
+	l.finish(c.pool.gateway, &c.job, failure(history.NoAnswer), c.sent, l.Elapsed())
 }
 
 func (l *loop) sweep(now time.Duration) {
@@ -221,21 +230,33 @@ func (l *loop) sweep(now time.Duration) {
 			l.abandon(l.conns[fd])
 		}
 	}
+	l.sweepCalls(now)
 	for _, g := range l.gateways {
 		l.expire(&g.probes, now)
 		l.expire(&g.traffic, now)
 	}
 }
 
+// outcome is how an attempt ended.
+type outcome struct {
+	answer history.Answer
+	told   advice
+}
+
+func failure(code history.Code) outcome { return outcome{answer: history.Answer{Code: code}} }
+
+func (l *loop) outcome(r *caller.Response, j *job) outcome {
+	answer := r.Answer(j.Op)
+	answer.Site = l.out.Site(r.Site)
+	return outcome{answer, advice{r.RetryAfter, r.Unready}}
+}
+
 // finish ends an attempt that dispatch let through.
-func (l *loop) finish(g *gateway, j *job, answer history.Answer, sent, received time.Duration) {
+func (l *loop) finish(g *gateway, j *job, o outcome, sent, received time.Duration) {
 	l.attempts--
 	g.attempts--
 	g.poolFor(j).room++
-	var told advice
-	if answer.Status != 0 {
-		told = advice{l.response.RetryAfter, l.response.Unready}
-	}
+	answer, told := o.answer, o.told
 	if told.unready {
 		g.unready.Store(true)
 	}

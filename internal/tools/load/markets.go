@@ -33,7 +33,7 @@ type markets struct {
 }
 
 func (r *Run) runMarkets() {
-	m := markets{r, NewWeb(r.opts.Target), semaphore.NewWeighted(int64(r.opts.Connections+1) / 2)} // The probes need connections too.
+	m := markets{r, NewWeb(r.opts.Target, r.opts.HTTP2), semaphore.NewWeighted(int64(r.opts.Connections+1) / 2)} // The probes need connections too.
 	defer m.web.Close()
 	var all sync.WaitGroup
 	count := math.Ceil(r.share() / marketRate)

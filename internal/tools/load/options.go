@@ -43,6 +43,9 @@ const (
 // DefaultConnections leaves room for the record's files in a process that may open 20,000.
 const DefaultConnections = 16_000
 
+// DefaultStreams lets a process at 100,000 requests a second have all of them held for two seconds.
+const DefaultStreams = 200_000
+
 // DefaultHangUp is how long a storm's callers wait for an answer.
 const DefaultHangUp = time.Second
 
@@ -97,7 +100,9 @@ type Options struct {
 	// because callers without a balancer do meet that host; turn it on to measure a site
 	// that has one. See journal/gateway-overload.md.
 	LeastBusy bool
-	// Connections bounds this process's connections. Zero means DefaultConnections.
+	// HTTP2 sends requests as streams of a few connections, and a hang-up as a reset.
+	HTTP2 bool
+	// Connections bounds this process's connections, or with HTTP2 its streams. Zero means DefaultConnections or DefaultStreams.
 	Connections int
 }
 
@@ -105,6 +110,9 @@ func (o Options) withDefaults() Options {
 	o.Workload = cmp.Or(o.Workload, Reference)
 	o.Clients = cmp.Or(o.Clients, 1)
 	o.Seed = cmp.Or(o.Seed, rand.Uint64())
+	if o.HTTP2 {
+		o.Connections = cmp.Or(o.Connections, DefaultStreams)
+	}
 	o.Connections = cmp.Or(o.Connections, DefaultConnections)
 	o.HangUp = cmp.Or(o.HangUp, DefaultHangUp)
 	return o

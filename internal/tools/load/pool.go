@@ -3,6 +3,7 @@ package load
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/sys/poll"
@@ -35,6 +36,7 @@ type conn struct {
 	freed  time.Time
 	breaks uint64
 	closed bool
+	shared
 }
 
 // pool is one gateway's connections for traffic, or those for probes. Traffic never
@@ -48,6 +50,9 @@ type pool struct {
 	// idle has the last used at the end, and may list some that have been closed.
 	idle  []*conn
 	taken uint
+	// If it is multiplexed, all its connections are shared instead.
+	multiplexed bool
+	shared      []*conn
 	// waiting are the jobs that found no idle connection. They take the first to
 	// become free. If there are fewer dials than they may have, the pool is inLine.
 	waiting []pending
@@ -100,11 +105,12 @@ func (p *pool) impatient() bool { return len(p.waiting) > 0 && p.waiting[len(p.w
 // sizePools shares the limit on connections among the gateways.
 func (l *loop) sizePools() {
 	limit := l.opts.Connections / len(l.gateways)
-	warm := func(perSecond float64) int { return int(math.Ceil(perSecond * warmFor.Seconds())) }
+	warm := func(perSecond float64) int { return l.opts.connsFor(int(math.Ceil(perSecond * warmFor.Seconds()))) }
 	probed := len(l.probeAccounts())
 	for _, g := range l.gateways {
 		g.site = l.out.Site([]byte(g.siteName))
 		g.traffic, g.probes = pool{gateway: g, lane: &l.trafficLane}, pool{gateway: g, lane: &l.probeLane}
+		g.traffic.multiplexed, g.probes.multiplexed = l.opts.HTTP2, l.opts.HTTP2
 		if probed > 0 {
 			// There is room for all to be held for a while, within half of the limit. Gateways
 			// are picked by chance, so one with a small share may get several times that.
@@ -137,7 +143,7 @@ func (l *loop) dispatch(g *gateway, j *job, now time.Duration) {
 		j.hangUp = now + l.opts.HangUp
 	}
 	c := l.takeIdle(p, now)
-	if c == nil && p.isProbes() {
+	if c == nil && p.isProbes() && !p.multiplexed {
 		c = l.takeIdle(&g.traffic, now)
 		if c != nil {
 			l.giveToProbes(c)
@@ -152,6 +158,9 @@ func (l *loop) dispatch(g *gateway, j *job, now time.Duration) {
 }
 
 func (l *loop) takeIdle(p *pool, now time.Duration) *conn {
+	if p.multiplexed {
+		return l.withRoom(p)
+	}
 	for range min(len(p.idle), maxDiscards) {
 		c := p.pop()
 		if !c.closed && c.breaks == p.gateway.breaks.Load() && l.start.Add(now).Sub(c.freed) < maxIdle {
@@ -189,6 +198,7 @@ func (l *loop) free(c *conn, now time.Time) {
 // expire fails the jobs that have waited for a connection as long as a dial may
 // take, or as their callers will.
 func (l *loop) expire(p *pool, now time.Duration) {
+	l.sweepShared(p, now)
 	for len(p.waiting) > 0 && now > cmp.Or(p.waiting[0].hangUp, p.waiting[0].at+caller.DialTimeout) {
 		l.giveUp(p)
 	}
@@ -205,6 +215,10 @@ func (l *loop) close(c *conn) {
 		_ = l.probePoller.Watch(c.FD(), poll.Readable, 0)
 	}
 	c.Close()
+	if p := c.pool; p.multiplexed {
+		p.shared = slices.DeleteFunc(p.shared, func(other *conn) bool { return other == c })
+		c.multiplex.Abandon()
+	}
 }
 
 func (l *loop) closeAll() {

@@ -41,7 +41,7 @@ func (l *loop) plan(home []*gateway) {
 	}
 	for i := l.opts.Client; i < l.opts.Callers; i += l.opts.Clients {
 		g := home[i/l.opts.Clients%len(home)]
-		g.traffic.room, g.traffic.warm = g.traffic.room+1, g.traffic.warm+1
+		g.traffic.room, g.traffic.warm = g.traffic.room+1, l.opts.connsFor(g.traffic.room+1)
 		l.callHot(g, 0)
 	}
 }

@@ -24,9 +24,14 @@ type Web struct {
 }
 
 // NewWeb returns a sender with the target's token and authorities.
-func NewWeb(t Target) *Web {
+func NewWeb(t Target, http2 bool) *Web {
+	var protocols http.Protocols
+	protocols.SetHTTP1(!http2)
+	protocols.SetHTTP2(http2)
+	protocols.SetUnencryptedHTTP2(http2)
 	return &Web{t.Token, &http.Transport{
-		TLSClientConfig: t.TLS, TLSHandshakeTimeout: answerTimeout, MaxIdleConnsPerHost: maxIdleWebConns, IdleConnTimeout: maxIdle,
+		Protocols: &protocols, HTTP2: &http.HTTP2Config{SendPingTimeout: answerTimeout / 2, PingTimeout: answerTimeout / 2},
+		TLSClientConfig: t.TLS.Clone(), TLSHandshakeTimeout: answerTimeout, MaxIdleConnsPerHost: maxIdleWebConns, IdleConnTimeout: maxIdle,
 	}}
 }
 

@@ -21,6 +21,7 @@ const (
 	// A process may open 20,000 files. These keep each load process, and each
 	// gateway, within that, and a load process's loop under half of its core.
 	ratePerProcess        = 20_000
+	ratePerHTTP2Process   = 75_000
 	callersPerProcess     = 1024
 	gatewaysPerProcess    = 250
 	connectionsPerGateway = 18_000
@@ -66,7 +67,11 @@ func (r *Run) processesFor(o load.Options) int {
 	if o.Workload != load.Hot {
 		o.Callers = 0
 	}
-	n := 1 + max(int(o.Rate-1)/ratePerProcess, len(r.Info.Gateways())/gatewaysPerProcess, (o.Callers-1)/callersPerProcess)
+	rate := ratePerProcess
+	if o.HTTP2 {
+		rate = ratePerHTTP2Process
+	}
+	n := 1 + max(int(o.Rate-1)/rate, len(r.Info.Gateways())/gatewaysPerProcess, (o.Callers-1)/callersPerProcess)
 	if o.ProbeEvery > 0 {
 		n += cmp.Or(o.Probers, processesForProbes)
 	}
@@ -128,13 +133,16 @@ func (r *Run) startLoader(ctx context.Context, program string, args []string) (w
 
 func (r *Run) loadArguments(o load.Options, i int) []string {
 	args := []string{"load", "--quiet"}
+	if !o.HTTP2 {
+		o.Connections = min(load.DefaultConnections, connectionsPerGateway*len(r.Info.Gateways())/o.Clients)
+	}
 	for name, value := range map[string]any{
 		"dir": r.Lab.Dir(), "record": r.record, "client": fmt.Sprintf("%d/%d", i, o.Clients), "start": r.start.Format(time.RFC3339Nano),
 		"users": r.Users, "workload": cmp.Or(o.Workload, load.Reference), "rate": o.Rate, "callers": o.Callers, "seed": o.Seed,
 		"storm": o.Storm, "storm-from": o.StormFrom, "storm-until": o.StormUntil, "hang-up": o.HangUp,
 		"surge": o.Surge, "surge-from": o.SurgeFrom, "surge-until": o.SurgeUntil, "balance": o.LeastBusy,
 		"duration": o.Duration, "probe-every": o.ProbeEvery, "probe-after": o.ProbeAfter, "probers": o.Probers,
-		"connections": min(load.DefaultConnections, connectionsPerGateway*len(r.Info.Gateways())/o.Clients),
+		"connections": o.Connections, "http2": o.HTTP2,
 	} {
 		args = append(args, fmt.Sprintf("--%s=%v", name, value))
 	}

@@ -35,6 +35,7 @@ type Plan struct {
 	HangUpMillis int         `json:"hang_up_ms,omitempty"`
 	Balance      bool        `json:"balance,omitempty"`
 	PlainHTTP    bool        `json:"plain_http,omitempty"`
+	HTTP2        bool        `json:"http2,omitempty"`
 	SkewMillis   int         `json:"skew_ms,omitempty"`
 	CheckSeconds int         `json:"check_seconds,omitempty"`
 	RoundTrips   [][]float64 `json:"round_trips_ms,omitempty"`
@@ -171,7 +172,7 @@ func (p Plan) traffic() load.Options {
 	probeEvery, _ := time.ParseDuration(cmp.Or(p.ProbeEvery, "100ms")) // validate has parsed it.
 	o := load.Options{
 		Users: p.Users, Rate: p.Rate, Duration: seconds(p.Seconds), HangUp: millis(p.HangUpMillis),
-		ProbeEvery: probeEvery, Probers: p.ProbeHosts, LeastBusy: p.Balance,
+		ProbeEvery: probeEvery, Probers: p.ProbeHosts, LeastBusy: p.Balance, HTTP2: p.HTTP2,
 	}
 	for _, s := range p.Steps {
 		if s.Storm != 0 {

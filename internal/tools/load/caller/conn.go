@@ -33,7 +33,7 @@ func (c *Conn) Close() {
 func (c *Conn) exchange(ctx context.Context) (_ *Response, err error) {
 	if c.conn == nil || time.Since(c.lastUsed) >= maxIdle {
 		c.Close()
-		_, c.conn, err = c.to.dial(ctx, nil)
+		_, c.conn, err = c.to.dial(ctx, c.to.tls, nil)
 		if err != nil {
 			return nil, fmt.Errorf("cannot connect: %w", err)
 		}

@@ -1,4 +1,4 @@
-// Package caller speaks the wallet API over HTTP/1.1 without allocating. The
+// Package caller speaks the wallet API over HTTP/1.1 or HTTP/2, and seldom allocates. The
 // load generator shares a machine with the cluster that it measures, so every
 // microsecond spent here is taken from the servers.
 package caller
@@ -13,6 +13,8 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"golang.org/x/net/http2"
 )
 
 const (
@@ -26,8 +28,10 @@ const (
 // Endpoint is a gateway, ready to be dialled.
 type Endpoint struct {
 	address string
-	tls     *tls.Config
-	// preamble follows each request's path.
+	// tls2 is tls for HTTP/2. Both are nil for plain HTTP.
+	tls, tls2                   *tls.Config
+	scheme, host, authorization string
+	// preamble follows each request's path in HTTP/1.1.
 	preamble string
 }
 
@@ -40,7 +44,8 @@ func NewEndpoint(rawURL, token string, config *tls.Config) (*Endpoint, error) {
 	if strings.ContainsAny(token, "\r\n") {
 		return nil, errors.New("the token has a line break")
 	}
-	e := &Endpoint{preamble: " HTTP/1.1\r\nHost: " + u.Host + "\r\nAuthorization: Bearer " + token + "\r\n"}
+	e := &Endpoint{scheme: u.Scheme, host: u.Host, authorization: "Bearer " + token}
+	e.preamble = " HTTP/1.1\r\nHost: " + e.host + "\r\nAuthorization: " + e.authorization + "\r\n"
 	port := u.Port()
 	if port == "" {
 		port = u.Scheme
@@ -53,13 +58,15 @@ func NewEndpoint(rawURL, token string, config *tls.Config) (*Endpoint, error) {
 		}
 		e.tls.ServerName = cmp.Or(e.tls.ServerName, u.Hostname())
 		e.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+		e.tls2 = e.tls.Clone()
+		e.tls.NextProtos, e.tls2.NextProtos = nil, []string{http2.NextProtoTLS}
 	}
 	return e, nil
 }
 
 // dial returns a socket, and the stream to speak HTTP on: the same, or TLS over it.
 // Unless steps is nil, a handshake takes one from it before each stretch of computing.
-func (e *Endpoint) dial(ctx context.Context, steps <-chan struct{}) (*socket, net.Conn, error) {
+func (e *Endpoint) dial(ctx context.Context, config *tls.Config, steps <-chan struct{}) (*socket, net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, DialTimeout)
 	defer cancel()
 	tcp, err := (&net.Dialer{KeepAlive: -1, Control: tune}).DialContext(ctx, "tcp", e.address)
@@ -67,10 +74,10 @@ func (e *Endpoint) dial(ctx context.Context, steps <-chan struct{}) (*socket, ne
 		return nil, nil, err
 	}
 	s := &socket{Conn: tcp, fd: attached}
-	if e.tls == nil {
+	if config == nil {
 		return s, s, nil
 	}
-	secure := tls.Client(s, e.tls)
+	secure := tls.Client(s, config)
 	if steps != nil {
 		s.pause = func() {
 			select {

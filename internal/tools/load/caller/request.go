@@ -26,18 +26,33 @@ func appendHeader(b []byte, name string, value uint64) []byte {
 	return append(strconv.AppendUint(append(append(b, name...), ": "...), value, 10), "\r\n"...)
 }
 
-// AppendRequest appends a request as it is sent. If hold is not zero, it limits
-// how long the gateway may keep the request through a switch.
-func (e *Endpoint) AppendRequest(b []byte, run history.Run, r *history.Request, hold time.Duration) []byte {
-	method := "GET"
+func methodOf(r *history.Request) string {
 	if r.Op.Writes() || r.Op == history.Cancel {
-		method = "POST"
+		return "POST"
 	}
-	b = begin(b, method, r.Account)
+	return "GET"
+}
+
+func appendPath(b []byte, run history.Run, r *history.Request) []byte {
+	b = r.Account.Append(append(b, "/v1/accounts/"...))
 	if r.Op.OfKey() {
 		b = run.AppendKey(append(b, "/keys/"...), r.Key)
 	}
-	b = append(append(b, opPaths[r.Op]...), e.preamble...)
+	return append(b, opPaths[r.Op]...)
+}
+
+func appendBody(b []byte, r *history.Request) []byte {
+	b = strconv.AppendInt(append(b, `{"amount":`...), r.Amount, 10)
+	if r.Op == history.Transfer {
+		b = append(r.Other.Append(append(b, `,"to":"`...)), '"')
+	}
+	return append(b, '}')
+}
+
+// AppendRequest appends a request as it is sent. If hold is not zero, it limits
+// how long the gateway may keep the request through a switch.
+func (e *Endpoint) AppendRequest(b []byte, run history.Run, r *history.Request, hold time.Duration) []byte {
+	b = append(appendPath(append(append(b, methodOf(r)...), ' '), run, r), e.preamble...)
 	if r.Op == history.Cancel {
 		b = appendHeader(b, "Content-Length", 0)
 	}
@@ -50,11 +65,7 @@ func (e *Endpoint) AppendRequest(b []byte, run history.Run, r *history.Request, 
 	var space [96]byte
 	body := space[:0]
 	if r.Op.Writes() {
-		body = strconv.AppendInt(append(body, `{"amount":`...), r.Amount, 10)
-		if r.Op == history.Transfer {
-			body = append(r.Other.Append(append(body, `,"to":"`...)), '"')
-		}
-		body = append(body, '}')
+		body = appendBody(body, r)
 		b = run.AppendKey(append(b, "Idempotency-Key: "...), r.Key)
 		b = appendHeader(append(b, "\r\nContent-Type: application/json\r\n"...), "Content-Length", uint64(len(body)))
 	}

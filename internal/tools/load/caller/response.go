@@ -129,6 +129,8 @@ func (r *Response) parseChunks(text []byte, f *framing) (rest []byte, err error)
 
 func (r *Response) header(name, value []byte, f *framing) {
 	switch string(name) {
+	case ":status":
+		r.Status = number(value)
 	case "content-length":
 		f.length = number(value)
 	case "transfer-encoding":

@@ -20,6 +20,14 @@ type socket struct {
 	fd int
 	// pause, if set, follows each read of a handshake.
 	pause func()
+	// If it keeps, unsent has what there was no room for, and dry says that another read would find nothing.
+	keeps, dry bool
+	unsent     []byte
+}
+
+func (s *socket) detach() (fd int, err error) {
+	s.fd, err = poll.Detach(s.Conn.(*net.TCPConn))
+	return s.fd, err
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -30,7 +38,11 @@ func (s *socket) Read(p []byte) (int, error) {
 		}
 		return n, err
 	}
+	if s.dry {
+		return 0, syscall.EAGAIN
+	}
 	n, err := rawio.Read(s.fd, p)
+	s.dry = s.keeps && n < len(p)
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -41,11 +53,27 @@ func (s *socket) Write(p []byte) (int, error) {
 	if s.fd == attached {
 		return s.Conn.Write(p)
 	}
+	if s.keeps {
+		s.unsent = append(s.unsent, p...)
+		return len(p), nil
+	}
 	n, err := rawio.Write(s.fd, p)
 	if n < len(p) && err == nil {
 		return n, io.ErrShortWrite // A lone request always fits a sound socket's buffer.
 	}
 	return n, err
+}
+
+func (s *socket) flush() error {
+	if len(s.unsent) == 0 {
+		return nil
+	}
+	n, err := rawio.Write(s.fd, s.unsent)
+	s.unsent = s.unsent[:copy(s.unsent, s.unsent[n:])]
+	if poll.WouldBlock(err) {
+		return nil
+	}
+	return err
 }
 
 func (s *socket) Close() error {
@@ -69,19 +97,15 @@ type Stream struct {
 // there is no error, and must be closed once. Unless steps is nil, the handshake
 // takes one from it before each stretch of computing.
 func (e *Endpoint) Stream(ctx context.Context, steps <-chan struct{}) (s Stream, err error) {
-	socket, stream, err := e.dial(ctx, steps)
+	socket, stream, err := e.dial(ctx, e.tls, steps)
 	if err != nil {
 		return s, err
 	}
-	socket.fd, err = poll.Detach(socket.Conn.(*net.TCPConn))
-	if err != nil {
-		return s, err
-	}
-	s.socket.fd = socket.fd
+	s.socket.fd, err = socket.detach()
 	if e.tls != nil {
 		s.secure = stream
 	}
-	return s, nil
+	return s, err
 }
 
 func (s *Stream) conn() net.Conn {

@@ -3,6 +3,7 @@
 package loadtest
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -71,7 +72,12 @@ func NewWallet(users, entries int) *Wallet {
 
 // Serve gives a handler a gateway in site a over HTTP, and one in site b over HTTPS.
 func Serve(t testing.TB, handler http.Handler) load.Target {
-	plain, secure := httptest.NewServer(handler), httptest.NewTLSServer(handler)
+	plain, secure := httptest.NewUnstartedServer(handler), httptest.NewUnstartedServer(handler)
+	plain.Config.Protocols, secure.TLS = new(http.Protocols), &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	plain.Config.Protocols.SetHTTP1(true)
+	plain.Config.Protocols.SetUnencryptedHTTP2(true)
+	plain.Start()
+	secure.StartTLS()
 	t.Cleanup(plain.Close)
 	t.Cleanup(secure.Close)
 	transport, _ := secure.Client().Transport.(*http.Transport)
