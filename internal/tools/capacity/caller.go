@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/node"
@@ -26,6 +27,8 @@ type caller struct {
 	*traffic
 	node *node.Node
 	net  *wire.Net
+	// greeted is the store that last answered a greeting.
+	greeted atomic.Uint32
 
 	mu      sync.Mutex
 	batch   *wire.Batch
@@ -50,6 +53,15 @@ func (t *traffic) addCaller(ctx context.Context, configPath, name string) error 
 	}
 	t.callers = append(t.callers, c)
 	return nil
+}
+
+// greet returns once each of some stores has answered a request of epoch zero, which only draws a refusal.
+func (c *caller) greet(ctx context.Context, stores []cell.NodeID) {
+	for _, store := range stores {
+		for c.greeted.Load() != uint32(store) && clock.Sleep(ctx, 10*turnTime) {
+			c.net.Send(msg.To(store), &msg.Request{Store: store, Timeout: requestTimeout})
+		}
+	}
 }
 
 // run keeps up to window requests in flight. Unless rate is zero, it sends only so many a second.
@@ -103,12 +115,14 @@ func (c *caller) waiting() bool {
 	return len(c.pending) > 0
 }
 
-func (c *caller) receive(_ msg.Addr, batch []msg.Message) {
+func (c *caller) receive(from msg.Addr, batch []msg.Message) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
 	for _, m := range batch {
-		if r, ok := m.(*msg.Reply); ok && r.Status != msg.Queued {
+		if r, ok := m.(*msg.Reply); ok && r.ID == 0 {
+			c.greeted.Store(uint32(from.Node))
+		} else if ok && r.Status != msg.Queued {
 			if err := c.takeLocked(now, r); err != nil {
 				c.wrong.CompareAndSwap(nil, new(fmt.Errorf("cell %d: %w", r.Cell, err)))
 			}

@@ -61,6 +61,12 @@ func connect(ctx context.Context, c *cluster, o options) (*traffic, error) {
 			}
 		}
 	}
+	// What is sent before a caller has joined the cluster's incarnation is dropped.
+	founding, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, caller := range t.callers {
+		caller.greet(founding, c.measured)
+	}
 	return t, t.awaitBalances(ctx, onePerCell)
 }
 
