@@ -12,26 +12,20 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/ferrowise/cellgate/internal/transport/dial"
 )
 
 const (
 	defaultRetryFor       = 30 * time.Second
 	defaultAttemptTimeout = 7 * time.Second
-	dialTimeout           = 2 * time.Second
-	maxIdleConns          = 256
 )
 
 // Config says how to reach a cluster.
@@ -79,27 +73,9 @@ func New(config Config) (*Client, error) {
 	c.config.RetryFor = cmp.Or(config.RetryFor, defaultRetryFor)
 	c.config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
 	if config.Transport == nil {
-		c.config.Transport = &http.Transport{
-			DialContext:         newDialer(),
-			TLSClientConfig:     config.TLS,
-			TLSHandshakeTimeout: c.config.AttemptTimeout, // A handshake outlives the request that began it.
-			MaxIdleConnsPerHost: maxIdleConns,
-			IdleConnTimeout:     time.Minute,
-		}
+		c.config.Transport = newTransport(c.config)
 	}
 	return c, nil
-}
-
-// newDialer's dials outlast a silent name server, which a lost site may take along.
-func newDialer() func(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := &dial.Dialer{Dialer: net.Dialer{Timeout: dialTimeout}}
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dialer.DialContext(ctx, network, address)
-		if _, lookup := errors.AsType[*net.DNSError](err); lookup {
-			return nil, &net.OpError{Op: "dial", Net: network, Err: err}
-		}
-		return conn, err
-	}
 }
 
 // Close closes idle connections. The client can still be used afterwards.

@@ -5,9 +5,11 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	slashed "path"
+	"sync"
 	"testing"
 
 	"github.com/ferrowise/cellgate/client"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 func (r *rig) goClient(t *testing.T, url string) *client.Client {
@@ -67,4 +69,26 @@ func TestGoClientLooksUpAndCancels(t *testing.T) {
 		}
 	}
 	wantError[client.Entry](t, client.ErrKeyCancelled)(c.Deposit(ctx, "ada", 5, client.WithKey("é")))
+}
+
+func TestGoClientTakesToHTTP2WithoutTLS(t *testing.T) {
+	r := newRig(t, Options{})
+	c := must(client.New(client.Config{Gateways: []string{"http://" + r.address}, Token: r.wallet, RetryFor: -1}))
+	defer c.Close()
+	must(c.Open(t.Context(), "ada"))
+	eventually(t, "it has tried HTTP/2", func() bool { return r.multiplexed.Load() == 1 })
+	for range 100 {
+		must(c.Deposit(t.Context(), "ada", 1))
+	}
+	r.move(6, cell.Isolated, false)
+	var callers sync.WaitGroup
+	for range 50 {
+		callers.Go(func() { must(c.Deposit(t.Context(), "ada", 1)) })
+	}
+	r.awaitWaiting(t, 50)
+	if n := r.clients.Conns(); n != 2 {
+		t.Errorf("50 calls at once took %d connections", n)
+	}
+	r.move(9, cell.Open, false)
+	callers.Wait()
 }

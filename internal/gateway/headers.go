@@ -69,6 +69,7 @@ type headers struct {
 	// authorization is that header's value, if authorized.
 	authorization []byte
 	authorized    bool
+	plainOffer    bool
 	// problem is the first header that no endpoint would honour.
 	problem *problem
 }
@@ -82,6 +83,8 @@ func (h *headers) add(name, value []byte, ids *requestIDs) {
 		if !h.authorized {
 			h.authorization, h.authorized = value, true
 		}
+	case "Connection":
+		h.plainOffer = string(value) == plainOffer
 	case "X-Request-Id":
 		ids.request = keepID(ids.request, value)
 	case "Traceparent":

@@ -24,6 +24,10 @@ var errIncomplete = new(problem)
 // answerStart is how every answer begins.
 const answerStart = "HTTP/1.1 "
 
+// plainOffer is a connection option that is repeated to whoever sends it. Proxies pass on no such
+// option, so a client without TLS learns that its next hop is a gateway, and will take HTTP/2.
+const plainOffer = "cellgate-h2c"
+
 // conn is a client's connection. With HTTP/1 it carries one request at a time.
 type conn struct {
 	*eventloop.Conn
@@ -35,7 +39,8 @@ type conn struct {
 	// parsed is borrowed while a request is read, and hasHeader says how far that is.
 	parsed    *fasthttp.Request
 	hasHeader bool
-	oldHTTP   bool
+	// asks says that the request has the plainOffer.
+	oldHTTP, asks bool
 	// sentAhead is how many bytes of the answer have gone as a probe.
 	sentAhead int
 	exchange
@@ -115,7 +120,7 @@ func (c *conn) keepsInput() bool {
 // serve takes a request of which something has come. Nearly always all of it has.
 func (c *conn) serve(inTurn bool) {
 	c.begin(time.Now())
-	c.parsed, c.hasHeader, c.oldHTTP, c.sentAhead = fasthttp.AcquireRequest(), false, false, 0
+	c.parsed, c.hasHeader, c.oldHTTP, c.asks, c.sentAhead = fasthttp.AcquireRequest(), false, false, false, 0
 	c.BeginRequest(c.reader.Buffered())
 	if p := c.safely(c.take); p != errIncomplete {
 		c.endReading()
@@ -154,7 +159,7 @@ func (c *conn) take() *problem {
 	if p := r.headers.read(h, &c.ids); p != nil {
 		return p
 	}
-	c.last = h.ConnectionClose()
+	c.last, c.asks = h.ConnectionClose(), r.headers.plainOffer
 	return c.accept(r, h.Method())
 }
 
@@ -183,10 +188,13 @@ func (*conn) clogged() bool { return false }
 // send also lets go of the connection.
 func (c *conn) send(a *answer) {
 	last := c.last
-	if last {
+	switch {
+	case last:
 		a.header("Connection", "close")
-	} else if c.oldHTTP {
+	case c.oldHTTP:
 		a.header("Connection", "keep-alive")
+	case c.asks:
+		a.header("Connection", plainOffer)
 	}
 	c.Send(a.encodeHTTP1()[c.sentAhead:])
 	c.progress = progress{} // An idle connection must not keep a large request alive.

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/transport/dial"
+)
+
+const (
+	dialTimeout  = 2 * time.Second
+	maxIdleConns = 256
+	// An HTTP/2 connection carries every call to its gateway, so a dead one must not be kept. After
+	// pingAfter of silence it is pinged, and it is closed by the time that its gateway is tried again.
+	pingAfter, pingTimeout = 2 * time.Second, avoidFor - 2*time.Second
+	// plainOffer is the connection option that a gateway repeats if it would take HTTP/2 without TLS.
+	plainOffer = "cellgate-h2c"
+)
+
+// transport uses HTTP/2 wherever the next hop speaks it. With TLS the handshake tells. Without,
+// the first requests ask in HTTP/1.1, by a header that a proxy does not pass on.
+type transport struct {
+	usual, plainHTTP2 *http.Transport
+	// plain has a *plainHost for each host that is reached without TLS.
+	plain sync.Map
+}
+
+type plainHost struct {
+	trial  sync.Once
+	passed atomic.Bool
+}
+
+func newTransport(config Config) *transport {
+	dialer := newDialer()
+	with := func(plainHTTP2 bool) *http.Transport {
+		var protocols http.Protocols
+		protocols.SetHTTP1(!plainHTTP2)
+		protocols.SetHTTP2(!plainHTTP2)
+		protocols.SetUnencryptedHTTP2(plainHTTP2)
+		return &http.Transport{
+			Protocols:           &protocols,
+			HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
+			DialContext:         dialer,
+			TLSClientConfig:     config.TLS.Clone(),    // net/http changes it.
+			TLSHandshakeTimeout: config.AttemptTimeout, // A handshake outlives the request that began it.
+			MaxIdleConnsPerHost: maxIdleConns,
+			IdleConnTimeout:     time.Minute,
+		}
+	}
+	return &transport{usual: with(false), plainHTTP2: with(true)}
+}
+
+// newDialer's dials outlast a silent name server, which a lost site may take along.
+func newDialer() func(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := &dial.Dialer{Dialer: net.Dialer{Timeout: dialTimeout}}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dialer.DialContext(ctx, network, address)
+		if _, lookup := errors.AsType[*net.DNSError](err); lookup {
+			return nil, &net.OpError{Op: "dial", Net: network, Err: err}
+		}
+		return conn, err
+	}
+}
+
+// RoundTrip may change the request, which only this package makes.
+func (t *transport) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.URL.Scheme != "http" {
+		return t.usual.RoundTrip(req)
+	}
+	known, _ := t.plain.LoadOrStore(req.URL.Host, new(plainHost))
+	host := known.(*plainHost)
+	if host.passed.Load() {
+		resp, err := t.plainHTTP2.RoundTrip(req)
+		if err != nil && req.Context().Err() == nil {
+			t.plain.CompareAndDelete(req.URL.Host, host) // Another server may have taken the address.
+		}
+		return resp, err
+	}
+	req.Header.Set("Connection", plainOffer)
+	resp, err := t.usual.RoundTrip(req)
+	if err == nil && resp.Header.Get("Connection") == plainOffer {
+		host.trial.Do(func() { go t.tryPlainHTTP2(req.URL.Host, host) })
+	}
+	return resp, err
+}
+
+// tryPlainHTTP2 risks a health check, and not a payment, on a proxy that does pass the offer on.
+func (t *transport) tryPlainHTTP2(address string, host *plainHost) {
+	ctx, cancel := context.WithTimeout(context.Background(), defaultAttemptTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodHead, "http://"+address+"/healthz", nil)
+	if err != nil {
+		return
+	}
+	if resp, err := t.plainHTTP2.RoundTrip(req); err == nil {
+		host.passed.Store(resp.Body.Close() == nil)
+	}
+}
+
+func (t *transport) CloseIdleConnections() {
+	t.usual.CloseIdleConnections()
+	t.plainHTTP2.CloseIdleConnections()
+}

@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// protocolServer answers with the major version of HTTP as the balance, and repeats the offer as a gateway does.
+func protocolServer(t *testing.T) *httptest.Server {
+	s := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header()["Connection"] = r.Header["Connection"]
+		_, _ = io.WriteString(w, `{"balance":`+r.Proto[len("HTTP/"):][:1]+`}`)
+	}))
+	t.Cleanup(s.Close)
+	return s
+}
+
+func protocolOf(t *testing.T, c *Client) int64 {
+	t.Helper()
+	entry, err := c.Deposit(t.Context(), "ann", 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return entry.Balance
+}
+
+func TestTLSChoosesHTTP2WhereItIsOffered(t *testing.T) {
+	for offered, want := range map[bool]int64{false: 1, true: 2} {
+		s, trust := protocolServer(t), &tls.Config{InsecureSkipVerify: true}
+		s.EnableHTTP2 = offered
+		s.StartTLS()
+		c, _ := New(Config{Gateways: []string{s.URL}, Token: "secret", TLS: trust, RetryFor: -1})
+		if got := protocolOf(t, c); got != want || trust.NextProtos != nil {
+			t.Errorf("spoke HTTP/%d, want %d; the caller's TLS settings now offer %q", got, want, trust.NextProtos)
+		}
+		c.Close()
+	}
+}
+
+func TestAFalseOfferOfPlainHTTP2FailsNoCall(t *testing.T) {
+	s := protocolServer(t)
+	s.Start()
+	c, _ := New(Config{Gateways: []string{s.URL}, Token: "secret", RetryFor: -1})
+	defer c.Close()
+	for range 200 {
+		if got := protocolOf(t, c); got != 1 {
+			t.Fatalf("spoke HTTP/%d", got)
+		}
+	}
+}
+
+// severed is a connection whose packets are lost once it is cut, for good.
+type severed struct {
+	net.Conn
+	cut *atomic.Bool
+}
+
+func (s severed) Write(p []byte) (int, error) {
+	if s.cut.Load() {
+		return len(p), nil
+	}
+	return s.Conn.Write(p)
+}
+
+func TestADeadConnectionIsReplacedWithinOneAttemptsTime(t *testing.T) {
+	t.Parallel()
+	s := protocolServer(t)
+	s.EnableHTTP2 = true
+	s.StartTLS()
+	c, _ := New(Config{Gateways: []string{s.URL}, Token: "secret", TLS: &tls.Config{InsecureSkipVerify: true}, RetryFor: defaultAttemptTimeout - time.Millisecond})
+	defer c.Close()
+	var dialled, cut atomic.Bool
+	c.config.Transport.(*transport).usual.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err == nil && !dialled.Swap(true) {
+			conn = severed{conn, &cut}
+		}
+		return conn, err
+	}
+	protocolOf(t, c)
+	cut.Store(true)
+	if got := protocolOf(t, c); got != 2 {
+		t.Errorf("spoke HTTP/%d", got)
+	}
+}
