@@ -90,13 +90,13 @@ func (s *controlPlane) hearBeatRequest(now time.Duration) {
 	s.beat()
 }
 
-func (s *controlPlane) accepts(r msg.Reservation) bool {
+func (s *controlPlane) accept(m *msg.Reserve) (msg.SavedReservation, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.heartbeater.Accepts(r)
+	return s.heartbeater.Accept(m)
 }
 
-func (s *controlPlane) reserved(r msg.Reservation) {
+func (s *controlPlane) reserved(r msg.SavedReservation) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.heartbeater.Reserved(r)

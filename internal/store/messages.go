@@ -42,7 +42,7 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 				enqueue(w, m)
 			}
 			select {
-			case s.reserves <- m.Reservation:
+			case s.reserves <- m:
 			default:
 			}
 		case *msg.Subscribe:

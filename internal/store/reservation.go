@@ -14,7 +14,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 )
 
-// reservationFile holds the highest msg.Reservation that the store has accepted, after its CRC-32.
+// reservationFile holds a msg.SavedReservation, after its CRC-32.
 const reservationFile = "reservation"
 
 // keepReservations makes each that the store accepts durable before a beat tells of it.
@@ -25,8 +25,9 @@ func (s *store) keepReservations(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case r := <-s.reserves:
-			if !s.controlPlane.accepts(r) {
+		case m := <-s.reserves:
+			r, news := s.controlPlane.accept(m)
+			if !news {
 				continue
 			}
 			if err := writeReservation(path, r); err != nil {
@@ -38,7 +39,7 @@ func (s *store) keepReservations(ctx context.Context) {
 	}
 }
 
-// loadReservation takes a damaged file for none, as on an empty disk. The other stores have theirs.
+// loadReservation takes a damaged file for none, as on an empty disk.
 func (s *store) loadReservation() error {
 	r, err := readReservation(filepath.Join(s.node.Self.DataDir, reservationFile))
 	if errors.Is(err, codec.ErrMalformed) {
@@ -51,13 +52,13 @@ func (s *store) loadReservation() error {
 	return nil
 }
 
-func writeReservation(path string, r msg.Reservation) error {
+func writeReservation(path string, r msg.SavedReservation) error {
 	c := codec.Writer(nil)
-	msg.CodeReservation(&c, &r)
+	codeSavedReservation(&c, &r)
 	return atomicfile.Write(path, append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(c.Buffer())), c.Buffer()...), 0o600)
 }
 
-func readReservation(path string) (r msg.Reservation, err error) {
+func readReservation(path string) (r msg.SavedReservation, err error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return r, err
@@ -66,6 +67,16 @@ func readReservation(path string) (r msg.Reservation, err error) {
 		return r, codec.ErrMalformed
 	}
 	c := codec.Reader(data[crc32.Size:])
-	msg.CodeReservation(&c, &r)
+	codeSavedReservation(&c, &r)
 	return r, c.Done()
+}
+
+// codeSavedReservation adds a byte for a store that has not been vouched for.
+func codeSavedReservation(c *codec.Coder, r *msg.SavedReservation) {
+	msg.CodeReservation(c, &r.Reservation)
+	if c.More(!r.Vouched) {
+		codec.Bool(c, &r.Vouched)
+	} else {
+		r.Vouched = true
+	}
 }

@@ -54,7 +54,7 @@ type store struct {
 	metrics      metrics
 	faults       diskFaults
 	// reserves has the reservation that waits to be saved, if any.
-	reserves chan msg.Reservation
+	reserves chan *msg.Reserve
 
 	// synced is the disk's latest durable replica.Ticket.
 	synced  atomic.Uint64
@@ -81,7 +81,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) err
 		return err
 	}
 	defer poller.Close()
-	s.reserves = make(chan msg.Reservation, 1)
+	s.reserves = make(chan *msg.Reserve, 1)
 	s.pump = s.net.Pump(poller, s.pacer.window.Get)
 	for range workerCount() {
 		s.workers = append(s.workers, newWorker(s))

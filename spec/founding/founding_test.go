@@ -1,6 +1,7 @@
 package founding
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/tools/long"
@@ -84,6 +85,38 @@ func TestEachLeapPassesEveryEarlierOne(t *testing.T) {
 			checkSearch(t, cluster{history: 1}, test.rules.steps, cluster.sound, test.sound)
 		})
 	}
+}
+
+func TestALeapPassesTheLastOnEmptiedDisksAndAcrossChangesOfSites(t *testing.T) {
+	const a, b, c, d, e set = 1, 2, 4, 8, 16
+	var (
+		three    = []set{a | b | c}
+		replaced = []set{a | b | c, a | b | c | d, b | c | d}
+		grown    = []set{a | b | c, a | b | c | d, a | b | c | d | e}
+	)
+	search := func(name string, files []set, without func(*siteRules)) {
+		m := siteModel{siteRules{true, true, true, true, true, true}, files}
+		t.Run(name, func(t *testing.T) {
+			if files[len(files)-1]&e != 0 {
+				long.Test(t)
+			}
+			t.Parallel()
+			if without != nil {
+				without(&m.siteRules)
+			}
+			checkSearch(t, m.first(), m.steps, network.sound, without == nil)
+		})
+	}
+	search("three sites", three, nil)
+	search("a site is replaced", replaced, nil)
+	search("two sites are replaced in turn", slices.Concat(replaced, []set{b | c | d | e, c | d | e}), nil)
+	search("three grow to five, and the first two leave", slices.Concat(grown, []set{b | c | d | e, c | d | e}), nil)
+	search("an emptied store counts", three, func(r *siteRules) { r.blankIsMissing = false })
+	search("a voucher outlives a boot", three, func(r *siteRules) { r.voucherNamesBoot = false })
+	search("any leader may vouch", three, func(r *siteRules) { r.leaderConfirms = false })
+	search("a later configuration is ignored", replaced, func(r *siteRules) { r.heedFiles = false })
+	search("a site may leave at any time", replaced, func(r *siteRules) { r.saveFirst = false })
+	search("two changes overlap", replaced, func(r *siteRules) { r.oneAtATime = false })
 }
 
 func TestNothingOfOneIncarnationCountsInAnother(t *testing.T) {

@@ -160,7 +160,11 @@ func (d *round) explainUnconfirmed(r cell.Record) wait.Wait {
 			return wait.For(wait.Unconfirmed, cause+"more stores have saved its next epoch; these are up, and have not: "+d.Names(missing...),
 				"if this lasts, check their logs and disks, and that they run the members' release")
 		}
-		return wait.For(wait.Unconfirmed, cause+"more stores have reported their records; missing: "+d.Names(missing...),
+		detail := "more stores have reported their records; missing: " + d.Names(missing...)
+		if blank := d.leap.BlankBeside(missing); blank != nil {
+			detail += "; on new or emptied disks, and so with nothing to tell: " + d.Names(blank...)
+		}
+		return wait.For(wait.Unconfirmed, cause+detail,
 			"start them, or run `cellgate store retire NAME` for each that is gone for good, even if it was retired before")
 	}
 	if h := d.Hold(r); h != nil && h.Failover {

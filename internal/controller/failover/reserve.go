@@ -3,6 +3,7 @@ package failover
 import (
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -32,4 +33,15 @@ func (b *Coordinator) Reserve(now time.Duration) (m *msg.Reserve, stores []cell.
 		}
 	}
 	return b.reserve, stores
+}
+
+// ToVouchFor returns the stores that lack the last leap's reservation, or a leader's word for their disks, and may now be given both.
+func (b *Coordinator) ToVouchFor(now time.Duration, state *State) (msg.Reservation, []cell.Proc) {
+	leap := b.newRound(now, time.Time{}, state).leap
+	return leap.Last(), leap.ToVouchFor()
+}
+
+// Witnesses reports whether a store has both.
+func (b *Coordinator) Witnesses(state *State, id cell.NodeID) bool {
+	return rules.Witnesses(b.heard.Store(id), (&rules.Leap{Moment: b.beside(state)}).Last())
 }

@@ -12,7 +12,7 @@ import (
 
 // emptyAll restarts every member and store on an empty folder.
 func (c *cluster) emptyAll() {
-	c.stores, c.reserved, c.inTransit = [celltest.Sites][cell.Count]cell.Record{}, [celltest.Sites]msg.Reservation{}, nil
+	c.stores, c.reserved, c.inTransit = [celltest.Sites][cell.Count]cell.Record{}, [celltest.Sites]msg.SavedReservation{}, nil
 	clear(c.published)
 	c.startMembers()
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // Only the fifth site hears of the first leap. It is away when the members go back to disks from
@@ -39,6 +41,36 @@ func TestASecondLeapFromOneBackupPassesTheFirst(t *testing.T) {
 			}
 			c.cut[fifth] = false
 			c.await("the missing site follows", func() bool { return c.serving() && slices.Equal(c.stores[fifth][:], c.leader().state.Records()) })
+		})
+	}
+}
+
+func (c *cluster) emptyStore(site cell.Site) {
+	c.reserved[site] = msg.SavedReservation{}
+	for id := range c.stores[site] {
+		c.stores[site][id] = cell.Record{Cell: cell.ID(id)}
+	}
+}
+
+// The emptied store and the missing one may have been the only two to know of a failover or a leap.
+func TestAnEmptiedStoreIsNoWitnessUntilALeaderHasVouchedForIt(t *testing.T) {
+	for _, vouched := range []bool{false, true} {
+		c := newCluster(t)
+		c.run(time.Second)
+		c.emptyStore(0)
+		if vouched {
+			c.run(2 * time.Second)
+		}
+		c.inTransit, c.cut[fifth] = nil, true
+		c.restart(0, 1, 2, 3, 4)
+		c.run(6 * time.Second)
+		if leapt := c.leader().state.Record(0).Epoch >= msg.LeapSpan; leapt != vouched {
+			t.Fatalf("vouched for: %t; leapt: %t", vouched, leapt)
+		}
+		c.cut[fifth] = false
+		c.await("every cell serves", c.leapt)
+		c.await("every store is a witness of the leap", func() bool {
+			return !slices.ContainsFunc(c.reserved[:], func(r msg.SavedReservation) bool { return !r.Vouched || r.Epoch < msg.LeapSpan })
 		})
 	}
 }

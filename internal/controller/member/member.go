@@ -63,9 +63,10 @@ type Member struct {
 	// ledTerm is the term that this member leads, or zero.
 	ledTerm uint64
 	// spent says that a first boot has been withheld; see Spent.
-	spent   bool
-	doubt   doubt
-	pending []pendingChange
+	spent    bool
+	doubt    doubt
+	vouchers vouchers
+	pending  []pendingChange
 
 	stores, gateways audience
 	census           census
@@ -162,6 +163,7 @@ func (m *Member) Tick(now time.Duration) {
 	m.countSubscribers(now)
 	m.requestBeats(now)
 	m.reserve(now)
+	m.maybeVouch(now)
 	// A booting member has no table. Its silence sends gateways to another.
 	if !m.raft.Status().Booting {
 		if m.heardRecords || m.publishedPastSeed != m.raft.PastSeed() {
@@ -222,7 +224,7 @@ func (m *Member) followRole() bool {
 	if term == m.ledTerm {
 		return false
 	}
-	m.ledTerm, m.doubt = term, doubt{}
+	m.ledTerm, m.doubt, m.vouchers = term, doubt{}, vouchers{}
 	m.coordinator.SetLeading(term != 0)
 	m.abandonChanges()
 	return true

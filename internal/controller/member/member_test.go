@@ -30,7 +30,7 @@ type cluster struct {
 	folders   [celltest.Sites]MemoryFolder
 	origins   [celltest.Sites]cell.Epoch
 	stores    [celltest.Sites][cell.Count]cell.Record
-	reserved  [celltest.Sites]msg.Reservation
+	reserved  [celltest.Sites]msg.SavedReservation
 	halted    [celltest.Sites][cell.Count]bool
 	cut       [celltest.Sites]bool
 	storeDown [celltest.Sites]bool
@@ -147,16 +147,14 @@ func (c *cluster) learn(site cell.Site, r cell.Record) {
 }
 
 func (c *cluster) reserve(site cell.Site, m *msg.Reserve) {
-	if m.Epoch > c.reserved[site].Epoch {
-		c.reserved[site] = m.Reservation
-	}
+	c.reserved[site] = c.reserved[site].After(m, 1)
 	for _, h := range m.Halts {
 		c.halted[site][h.Cell] = c.halted[site][h.Cell] || c.stores[site][h.Cell].Epoch == h.Epoch
 	}
 }
 
 func (c *cluster) beat(site cell.Site) {
-	id, beat, sum := storeAt(site), &msg.Beat{Boot: 1, Seq: uint64(c.now), Whole: true, Reserved: c.reserved[site], Revision: c.topology.Revision}, uint64(0)
+	id, beat, sum := storeAt(site), &msg.Beat{Boot: 1, Seq: uint64(c.now), Whole: true, Reserved: c.reserved[site].Reservation, Blank: !c.reserved[site].Vouched, Revision: c.topology.Revision}, uint64(0)
 	for _, r := range c.stores[site] {
 		if sum += uint64(r.Epoch); !r.Names(id) {
 			continue

@@ -351,9 +351,13 @@ func TestACellThatLeapsLaterNeedsNoSecondReservation(t *testing.T) {
 // ee73f9b leapt by the clock, to below 2^52, and reserved nothing.
 func TestTheFirstLeapPassesAnyThatWasNotReserved(t *testing.T) {
 	c := newCluster(t)
-	c.reserved, c.stores[fifth][0].Epoch, c.storeDown[fifth] = [celltest.Sites]msg.Reservation{}, 1<<52-1, true
+	c.reserved, c.stores[fifth][0].Epoch, c.storeDown[fifth] = [celltest.Sites]msg.SavedReservation{}, 1<<52-1, true
 	c.inTransit = nil
 	c.restart(everySite...)
+	c.run(6 * time.Second) // No store is a witness, so the missing one is waited for until it is retired.
+	if err := c.change(c.leader(), failover.Request{Op: failover.OpRetire, Store: "e-store"}, false); err != nil {
+		t.Fatal(err)
+	}
 	c.await("the cell leaps", func() bool { return c.leader() != nil && c.leader().state.Record(0).Epoch >= 1<<20 })
 	if epoch := c.leader().state.Record(0).Epoch; epoch < 1<<52+1<<20 || epoch > 1<<52+1<<30 {
 		t.Errorf("it leapt to %d", epoch)

@@ -53,6 +53,8 @@ type Beat struct {
 	// its configuration. Both come with each whole beat.
 	Reserved Reservation
 	Revision uint64
+	// Blank, which does too, says that the disk has been empty, and no controller has vouched for it since.
+	Blank bool
 	// Unreadable says that the disk does not read back what it writes, so the store can take no copy.
 	Unreadable bool
 }
@@ -197,6 +199,7 @@ func (m *Beat) code(c *codec.Coder) {
 	CodeReservation(c, &m.Reserved)
 	codec.Uint(c, &m.Revision)
 	codec.Bool(c, &m.Unreadable)
+	codec.Bool(c, &m.Blank)
 }
 
 func codeLoad(c *codec.Coder, e *Load) {

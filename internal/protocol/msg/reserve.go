@@ -15,11 +15,30 @@ type Reservation struct {
 	Epoch   cell.Epoch
 }
 
-// Reserve is from a controller that may have lost records, and is about to leap over their epochs.
+// Reserve is from a controller that may have lost records, and is about to leap over their epochs. One
+// that doubts nothing sends it to bring a store up to the last leap.
 type Reserve struct {
 	Reservation
 	// Halts names plans whose outcome may be among those records.
 	Halts []Halt
+	// Vouch, if it is the store's boot id, says that the store's disk now lacks nothing that a leap must know.
+	Vouch cell.BootID
+}
+
+// SavedReservation is what a store has on its disk.
+type SavedReservation struct {
+	Reservation
+	// Vouched is false from when the disk was empty until a controller has vouched for it.
+	Vouched bool
+}
+
+// After returns what a store in one life saves on getting m. No epoch is given to two histories.
+func (s SavedReservation) After(m *Reserve, boot cell.BootID) SavedReservation {
+	if m.Epoch > s.Epoch {
+		s.Reservation = m.Reservation
+	}
+	s.Vouched = s.Vouched || m.Vouch == boot
+	return s
 }
 
 // Halt has a copy that is catching up in Epoch take no further record until the leap.
@@ -39,6 +58,7 @@ func CodeReserve(c *codec.Coder, m *Reserve) {
 		codec.Uint(c, &h.Cell)
 		codec.Uint(c, &h.Epoch)
 	})
+	codec.Uint(c, &m.Vouch)
 }
 
 // CodeReservation gives the layout of a Reservation, on the wire and on disk.

@@ -51,7 +51,7 @@ type Heartbeater struct {
 	// usage is the last that was sent.
 	usage *msg.Usage
 	// reserved is the highest reservation on the store's disk.
-	reserved msg.Reservation
+	reserved msg.SavedReservation
 
 	seq                      uint64
 	beatAt, wholeAt, judgeAt time.Duration
@@ -132,7 +132,7 @@ func (h *Heartbeater) beat(now time.Duration, v Vitals) {
 	beat.Whole = now >= h.wholeAt
 	if beat.Whole {
 		h.wholeAt = now.Truncate(wholeInterval) + wholeInterval
-		beat.Reserved, beat.Revision = h.reserved, h.topology.Revision
+		beat.Reserved, beat.Blank, beat.Revision = h.reserved.Reservation, !h.reserved.Vouched, h.topology.Revision
 	}
 	if beat.Whole && v.Usage != h.usage {
 		beat.Usage, h.usage = v.Usage, v.Usage
@@ -166,11 +166,14 @@ func (h *Heartbeater) HearBeatRequest(now time.Duration) {
 	h.goDirect(now)
 }
 
-// Accepts reports whether the driver should save a reservation. No epoch is given to two histories.
-func (h *Heartbeater) Accepts(r msg.Reservation) bool { return r.Epoch > h.reserved.Epoch }
+// Accept returns what the driver should save on getting m, and whether that is news.
+func (h *Heartbeater) Accept(m *msg.Reserve) (msg.SavedReservation, bool) {
+	next := h.reserved.After(m, h.self.Boot)
+	return next, next != h.reserved
+}
 
 // Reserved says that a reservation is durable. The next beat tells the controller, which is waiting.
-func (h *Heartbeater) Reserved(r msg.Reservation) { h.reserved, h.wholeAt = r, 0 }
+func (h *Heartbeater) Reserved(r msg.SavedReservation) { h.reserved, h.wholeAt = r, 0 }
 
 // HearRecords takes a member's Records, which also go to every Group. A member
 // whose whole table is behind may have lost its disk, and is sent what it lacks.

@@ -124,7 +124,7 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 	case *msg.Bundle:
 		s.heartbeater.HearBundle(s.clock(), from.Node, v)
 	case *msg.Reserve:
-		s.reserve(v.Reservation)
+		s.reserve(v)
 	case *msg.BeatRequest:
 		s.heartbeater.HearBeatRequest(s.clock())
 	case *msg.Ping:
@@ -136,9 +136,9 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 }
 
 // reserve saves a reservation, which takes a while, and is dropped by a stalled disk.
-func (s *storeHost) reserve(r msg.Reservation) {
+func (s *storeHost) reserve(m *msg.Reserve) {
 	s.later(s.w.upTo(2*s.w.syncTime), func() {
-		if s.stalls == 0 && s.heartbeater.Accepts(r) {
+		if r, news := s.heartbeater.Accept(m); news && s.stalls == 0 {
 			s.disk.Reserved = r
 			s.effect()
 			s.heartbeater.Reserved(r)

@@ -43,8 +43,9 @@ type Store struct {
 	// wholeSeq is the latest whole beat, if whole says that there has been one.
 	whole    bool
 	wholeSeq uint64
-	// reserved and revision are from that beat.
+	// reserved, blank and revision are from that beat.
 	reserved msg.Reservation
+	blank    bool
 	revision uint64
 	reports  [cell.Count]report
 	// copies is from the latest msg.Usage, if measured says that there has been one.
@@ -118,7 +119,7 @@ func (s *Store) hear(now time.Duration, b *msg.Beat) (a Arrival) {
 	}
 	if b.Whole {
 		a.Whole = b.Seq > s.wholeSeq
-		s.whole, s.wholeSeq, s.reserved, s.revision = true, b.Seq, b.Reserved, b.Revision
+		s.whole, s.wholeSeq, s.reserved, s.blank, s.revision = true, b.Seq, b.Reserved, b.Blank, b.Revision
 		for id := range s.reports {
 			if r := &s.reports[id]; r.Boot != 0 && r.seq < b.Seq {
 				*r = report{}
@@ -153,6 +154,9 @@ func (s *Store) reboot(now time.Duration, b *msg.Beat) bool {
 // Up reports whether the store is known to be working.
 func (s *Store) Up() bool { return s.Health == HealthUp }
 
+// Life names the store's present process.
+func (s *Store) Life() cell.Proc { return cell.Proc{Store: s.ID, Boot: s.boot} }
+
 // Proc names the store's copy of a cell in its present life. Without a whole
 // beat the copy might have a boot id of its own, so the Boot is then zero.
 func (s *Store) Proc(id cell.ID) cell.Proc {
@@ -186,6 +190,9 @@ func (s *Store) Whole() bool { return s.whole }
 
 // Reserved returns the reservation on the store's disk.
 func (s *Store) Reserved() msg.Reservation { return s.reserved }
+
+// Blank reports whether that disk has been empty, and no controller has vouched for it since.
+func (s *Store) Blank() bool { return s.blank }
 
 // Revision returns that of the store's configuration.
 func (s *Store) Revision() uint64 { return s.revision }

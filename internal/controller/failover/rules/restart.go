@@ -88,8 +88,9 @@ func (l *Leap) MissingFor(id cell.ID) []cell.NodeID {
 // any but the missing stores' knowing.
 func (l *Leap) MayHideLeap(missing []cell.NodeID) bool {
 	var away, heard cell.SiteSet
+	blank := l.BlankBeside(missing)
 	for _, s := range l.Stores {
-		if slices.Contains(missing, s.ID) {
+		if slices.Contains(missing, s.ID) || slices.Contains(blank, s.ID) {
 			away.Add(s.Site)
 		} else if s.Reserved() == l.Reservation() {
 			heard.Add(s.Site)

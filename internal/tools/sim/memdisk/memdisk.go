@@ -21,7 +21,7 @@ var ErrDamaged = errors.New("damaged block")
 // Disk holds one store's copies. The zero Disk is empty.
 type Disk struct {
 	// Reserved is durable as soon as it is set.
-	Reserved msg.Reservation
+	Reserved msg.SavedReservation
 	Schema   kv.Schema
 
 	copies map[cell.ID]*Copy

@@ -1,0 +1,54 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// A store on an empty disk accepts any reservation, and shows no lost record. So it is no witness, and
+// counts as missing, until a leader that doubts nothing has vouched for it. A new site's stores begin so too,
+// which carries the last leap across a change of sites. Names in brackets are those of spec/founding/sites.go.
+
+// BlankBeside lists the stores that count as missing too [blankIsMissing]. There are none if no store is really
+// missing, as waiting would bring no more news, nor in a new cluster, where every disk is empty.
+func (l *Leap) BlankBeside(missing []cell.NodeID) (ids []cell.NodeID) {
+	for _, s := range l.Stores {
+		if len(missing) > 0 && l.State.Started() && s.Blank() && !l.State.Excused(s.ID) {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}
+
+// Last returns the reservation that the records' epochs come from.
+func (l *Leap) Last() msg.Reservation {
+	last := msg.Reservation{History: l.History, Epoch: 1}
+	for id := range l.Records {
+		last.Epoch = max(last.Epoch, l.Records[id].Epoch/msg.LeapSpan*msg.LeapSpan)
+	}
+	return last
+}
+
+// Witnesses reports whether a store has been vouched for, and has saved a reservation or a later one.
+func Witnesses(s *facts.Store, r msg.Reservation) bool {
+	return !s.Blank() && s.Reserved().Epoch >= r.Epoch
+}
+
+// ToVouchFor lists the stores that are no witnesses of Last, and have saved the record of each pair that they
+// are in. A leader must show afterwards that it still leads [leaderConfirms], and names their boots [voucherNamesBoot].
+func (l *Leap) ToVouchFor() (stores []cell.Proc) {
+	last := l.Last()
+	for _, s := range l.Stores {
+		lacks := func(r cell.Record) bool {
+			paired := r.Home.Store == s.ID || r.Standby.Store == s.ID
+			return l.MayBeOutdated(r) || l.Behind(r) || paired && s.Report(r.Cell).Epoch < r.Marker.Epoch
+		}
+		if s.Up() && !Witnesses(s, last) && !slices.ContainsFunc(l.Records, lacks) {
+			stores = append(stores, s.Life())
+		}
+	}
+	return stores
+}
