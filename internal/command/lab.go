@@ -84,6 +84,7 @@ func AddLabShape(cmd *cobra.Command) func() (lab.Options, error) {
 	flags.Float64Var(&options.DelayScale, "delay-scale", 0, "multiply the round trips by `X` (default 1)")
 	flags.IntVar(&options.Routers, "routers", 0, "run `N` routers in each site (default none)")
 	flags.IntVar(&options.GatewaysPerHost, "gateways-per-host", 0, "with --routers, give each `N` gateways a further router, as on one host")
+	flags.BoolVar(&options.HTTPS, "https", false, "have a new lab serve its APIs with TLS, as a real cluster does")
 	flags.Float64Var(&options.PushShare, "push-share", 0, "the `share` of gateways, 0 to 1, that \"lab push\" acts on")
 	return func() (lab.Options, error) {
 		switch {

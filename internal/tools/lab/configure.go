@@ -31,14 +31,16 @@ func (l *Lab) IssueKeys(changes config.Changes) error {
 	})
 }
 
-func (l *Lab) tokens() (wallet, admin string, err error) {
+// access returns what a client needs, apart from the nodes.
+func (l *Lab) access() (Info, error) {
 	cluster, err := l.Config()
 	if err != nil {
-		return "", "", err
+		return Info{}, err
 	}
 	wallet, walletErr := cluster.Token(config.WalletToken)
 	admin, adminErr := cluster.Token(config.AdminToken)
-	return wallet, admin, errors.Join(walletErr, adminErr)
+	trust, trustErr := cluster.ClientTLS(cell.RoleGateway)
+	return Info{Token: wallet, AdminToken: admin, trust: trust}, errors.Join(walletErr, adminErr, trustErr)
 }
 
 // configure writes the keys, cluster.yaml and every view. The caller holds the
@@ -71,7 +73,7 @@ func (l *Lab) writeKeys(changes config.Changes) (*config.Cluster, error) {
 
 // spec describes the lab as an operator would describe a real cluster.
 func (l *Lab) spec() *config.Spec {
-	spec := &config.Spec{Application: l.Application, DataDir: dataFolder, PlainHTTP: true, Sites: make([]config.SiteSpec, l.Sites)}
+	spec := &config.Spec{Application: l.Application, DataDir: dataFolder, PlainHTTP: !l.HTTPS, Sites: make([]config.SiteSpec, l.Sites)}
 	for _, n := range l.nodes() {
 		site := &spec.Sites[slices.Index(l.SiteNames(), n.Site)]
 		site.Name = n.Site

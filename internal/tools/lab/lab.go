@@ -12,6 +12,7 @@
 package lab
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -82,6 +83,8 @@ type Info struct {
 	Token      string `json:"token"`
 	AdminToken string `json:"admin_token"`
 	Nodes      []Node `json:"nodes"`
+	// trust is nil unless the gateways serve HTTPS.
+	trust *tls.Config
 }
 
 // Node is one of the lab's processes.
@@ -112,11 +115,11 @@ func (i Info) Gateways() []Node {
 
 // Info lists the lab's nodes as they are now.
 func (l *Lab) Info() (Info, error) {
-	token, adminToken, err := l.tokens()
+	info, err := l.access()
 	if err != nil {
 		return Info{}, err
 	}
-	info := Info{Token: token, AdminToken: adminToken, Nodes: l.nodes()}
+	info.Nodes = l.nodes()
 	for i, n := range info.Nodes {
 		info.Nodes[i].PID, err = l.process(n.Name).pid()
 		if err != nil {

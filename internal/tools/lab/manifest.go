@@ -47,6 +47,8 @@ type Options struct {
 	// PushShare is the share of the gateways, from 0 to 1, that reach the
 	// controller by routes of their own, for DelayPush and BlockPush.
 	PushShare float64
+	// HTTPS has a new lab serve its wallet and admin APIs with TLS, as a real cluster does.
+	HTTPS bool
 	// Binary is the cellgate program that the nodes run. The default is this one.
 	Binary string
 	// Application names the one that Binary is built for. Empty means the wallet.
@@ -109,6 +111,7 @@ type shape struct {
 	GatewaysPerHost int     `json:"gateways_per_host,omitempty"`
 	DelayScale      float64 `json:"delay_scale"`
 	PushShare       float64 `json:"push_share"`
+	HTTPS           bool    `json:"https,omitempty"`
 }
 
 func defaultShape() shape {
@@ -127,6 +130,7 @@ func (s shape) with(o Options) shape {
 		GatewaysPerHost: cmp.Or(o.GatewaysPerHost, s.GatewaysPerHost),
 		DelayScale:      max(0, cmp.Or(o.DelayScale, s.DelayScale)),
 		PushShare:       cmp.Or(o.PushShare, s.PushShare),
+		HTTPS:           o.HTTPS || s.HTTPS,
 	}
 }
 
@@ -174,7 +178,12 @@ func (m *manifest) address(owner, use string) netip.AddrPort {
 	return loopback(m.Ports[portKey(owner, use)])
 }
 
-func (m *manifest) url(owner, use string) string { return "http://" + m.address(owner, use).String() }
+func (m *manifest) url(owner, use string) string {
+	if m.HTTPS && (use == useHTTP || use == useAdmin) {
+		return "https://" + m.address(owner, use).String()
+	}
+	return "http://" + m.address(owner, use).String()
+}
 
 // nodes lists the members, the stores, the routers and then the gateways, without pids.
 func (l *Lab) nodes() []Node {

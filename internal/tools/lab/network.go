@@ -120,7 +120,7 @@ func (l *Lab) applySpec(ctx context.Context, spec *wan.Spec) error {
 				return err
 			}
 		}
-		return p.poll(ctx, func() error { return call(ctx, http.MethodPost, l.url(p.name, useControl)+reloadPath, "") })
+		return p.poll(ctx, func() error { return call(ctx, nil, http.MethodPost, l.url(p.name, useControl)+reloadPath, "") })
 	})
 }
 

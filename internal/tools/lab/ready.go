@@ -112,7 +112,7 @@ func (l *Lab) waitReady(ctx context.Context) error {
 		return err
 	}
 	err = each(ctx, gateways, func(ctx context.Context, n Node) error {
-		return l.process(n.Name).poll(ctx, func() error { return call(ctx, http.MethodGet, n.URL+"/readyz", "") })
+		return l.process(n.Name).poll(ctx, func() error { return call(ctx, info.trust, http.MethodGet, n.URL+"/readyz", "") })
 	})
 	if err != nil {
 		return err
@@ -121,7 +121,7 @@ func (l *Lab) waitReady(ctx context.Context) error {
 	accounts := cell.Accounts("lab-ready-")
 	return each(ctx, accounts[:], func(ctx context.Context, account string) error {
 		return l.process(gateways[0].Name).poll(ctx, func() error {
-			return call(ctx, http.MethodGet, gateways[0].URL+"/v1/accounts/"+account, info.Token, http.StatusNotFound)
+			return call(ctx, info.trust, http.MethodGet, gateways[0].URL+"/v1/accounts/"+account, info.Token, http.StatusNotFound)
 		})
 	})
 }

@@ -145,6 +145,9 @@ func (l *Lab) reshape(options Options, running bool) error {
 	if next.Sites != l.Sites {
 		return fmt.Errorf("%w: the lab has %d sites: make another, in another folder", ErrInvalid, l.Sites)
 	}
+	if next.HTTPS != l.HTTPS {
+		return fmt.Errorf("%w: the lab serves plain HTTP: make another, in another folder", ErrInvalid)
+	}
 	if next.Stores < l.Stores {
 		return fmt.Errorf("%w: the lab has %s in each site, and those may hold data", ErrInvalid, plural(l.Stores, "store"))
 	}

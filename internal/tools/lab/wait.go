@@ -2,6 +2,7 @@ package lab
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -68,12 +69,9 @@ func each[T any](ctx context.Context, items []T, f func(context.Context, T) erro
 	return calls.Wait()
 }
 
-// direct makes HTTP calls to the lab's processes, and leaves no connection open.
-var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-
 // call makes an HTTP request without a body, and fails unless the answer's
 // status is 200 or one of those given.
-func call(ctx context.Context, method, url, token string, alsoGood ...int) error {
+func call(ctx context.Context, trust *tls.Config, method, url, token string, alsoGood ...int) error {
 	const maxAnswerBytes = 1 << 10
 	request, err := http.NewRequestWithContext(ctx, method, url, nil)
 	if err != nil {
@@ -82,6 +80,7 @@ func call(ctx context.Context, method, url, token string, alsoGood ...int) error
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
+	direct := http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: trust}}
 	response, err := direct.Do(request)
 	if err != nil {
 		return err
