@@ -83,7 +83,8 @@ func cutCurrency(body []byte) (batch []byte, currency string) {
 		return nil, ""
 	}
 	start := end - int(body[end])
-	if currency = string(body[start:end]); optional(currency, CheckCurrency) != nil {
+	currency = string(body[start:end])
+	if optional(currency, CheckCurrency) != nil {
 		return nil, ""
 	}
 	return body[:start], currency

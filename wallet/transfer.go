@@ -120,7 +120,8 @@ func (m *Machine) Destinations(applied cellgate.Position, visit func(to cellgate
 // OutboxBatch implements cellgate.Machine.
 func (m *Machine) OutboxBatch(state kv.Reader, to cellgate.Cell, applied cellgate.Position, maxRead int) (body []byte, read int, err error) {
 	m.tables.Reading(state)
-	if body, read = m.outbox.Batch(to, applied, maxRead); body != nil {
+	body, read = m.outbox.Batch(to, applied, maxRead)
+	if body != nil {
 		body = m.appendCurrency(body, applied)
 	}
 	return body, read, m.tables.Err()
@@ -143,7 +144,8 @@ func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch
 			m.learnCurrency(sendersDefault)
 			r := rejection{amount: msg.amount, currency: msg.currency}
 			msg.currency = cmp.Or(msg.currency, sendersDefault)
-			if r.reason = m.credit(&msg, at); r.reason != OK {
+			r.reason = m.credit(&msg, at)
+			if r.reason != OK {
 				v.Reason = bytes.Clone(t.Encode(r.code))
 			}
 		}

@@ -87,7 +87,8 @@ func (a *Archive) longestSince(ctx context.Context, r Retention) (longest time.D
 	}
 	own := a.retentionName(r)
 	for _, name := range names {
-		if longest = max(longest, periodInName(name)); name == own {
+		longest = max(longest, periodInName(name))
+		if name == own {
 			return longest, nil
 		}
 	}

@@ -96,7 +96,8 @@ func (a *Archive) insist(ctx context.Context, read func() error) error {
 	}
 	var last error
 	err := Patiently(ctx, func() (missed bool, err error) {
-		if last = read(); !Unusable(last) && !errors.Is(last, ErrNoCut) {
+		last = read()
+		if !Unusable(last) && !errors.Is(last, ErrNoCut) {
 			return false, nil
 		}
 		return true, a.retry(ctx, func() error {

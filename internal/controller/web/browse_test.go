@@ -216,6 +216,6 @@ func TestTheViewIsSteadyAndHonestWhileCellsCannotFailOver(t *testing.T) {
 	for _, site := range []string{"a", "b", "d", "e"} {
 		b.check(l.Kill("controller-" + site))
 	}
-	b.await(`text('#headline').includes('hears no other member') && all('.doubtful').length && /Cells taking writes\s+unknown/.test(text('#figures'))`)
+	b.await(`text('#headline').includes('hears no member at another site') && all('.doubtful').length && /Cells taking writes\s+unknown/.test(text('#figures'))`)
 	b.shoot("alone")
 }

@@ -34,7 +34,8 @@ func Pick[T any](quick, whole T) T {
 // with which the race detector runs the long tests: it would see nothing of those programs.
 func Processes(t testing.TB) {
 	t.Helper()
-	if Test(t); testing.Short() {
+	Test(t)
+	if testing.Short() {
 		t.Skip("runs real processes")
 	}
 }

@@ -49,7 +49,8 @@ func halve(quietly bool) Proxy {
 		whole := httptest.NewRecorder()
 		storage.ServeHTTP(whole, r)
 		maps.Copy(w.Header(), whole.Header())
-		if w.Header().Set("Content-Length", fmt.Sprint(whole.Body.Len())); quietly {
+		w.Header().Set("Content-Length", fmt.Sprint(whole.Body.Len()))
+		if quietly {
 			w.Header().Del("Content-Length")
 		}
 		w.WriteHeader(whole.Code)

@@ -84,7 +84,8 @@ func (m *Mock) serve(w http.ResponseWriter, r *http.Request) {
 		m.remove(body)
 		fmt.Fprint(w, "<DeleteResult></DeleteResult>")
 	case r.Method == http.MethodPut:
-		if m.objects[name] = body; !found {
+		m.objects[name] = body
+		if !found {
 			m.byAge = append(m.byAge, name)
 		}
 		w.Header().Set("ETag", `"opaque"`)

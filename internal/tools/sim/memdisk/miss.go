@@ -21,7 +21,8 @@ func (c *Copy) BeginTry() { c.try = try{trying: true} }
 // EndTry implements replica.Disk.
 func (c *Copy) EndTry() replica.Miss {
 	missed := c.missed
-	if c.try = (try{}); missed {
+	c.try = (try{})
+	if missed {
 		return miss{}
 	}
 	return nil
@@ -31,7 +32,8 @@ func (c *Copy) EndTry() replica.Miss {
 func (c *Copy) MayMiss() bool { return c.Misses != nil }
 
 func (c *Copy) maybeMiss() error {
-	if c.missed = c.missed || c.trying && c.Misses != nil && c.Misses(); c.missed {
+	c.missed = c.missed || c.trying && c.Misses != nil && c.Misses()
+	if c.missed {
 		return errMiss
 	}
 	return nil
