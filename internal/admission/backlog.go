@@ -43,7 +43,8 @@ func (b *backlog) arrived(r *msg.Request) {
 
 // step ends a step, after which so much cost is queued. It reports whether that is an overload.
 func (b *backlog) step(length time.Duration, queued int, emptied bool) (overload bool) {
-	if b.steps++; emptied {
+	b.steps++
+	if emptied {
 		b.steps, b.stood, b.worked, b.growth = 0, 0, 0, 0
 	} else if b.steps > 1 {
 		b.stood, b.worked, b.growth = b.stood+length, b.worked+b.served.count, max(b.growth+b.came-b.served.count, 0)

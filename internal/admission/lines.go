@@ -81,7 +81,8 @@ func (q *Lines[T]) Pop(order func(id cell.ID, oldest time.Duration) Order) (item
 			passed++
 			continue
 		}
-		if passed = 0; l.deficit <= 0 {
+		passed = 0
+		if l.deficit <= 0 {
 			l.deficit += turnCost
 		}
 		if l.deficit > 0 {

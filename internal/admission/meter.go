@@ -20,7 +20,8 @@ func intervalOf(length, memory time.Duration) interval {
 // smooth returns a rate, in counts a second, after the interval.
 func (i interval) smooth(rate, count float64) float64 {
 	const negligible = 0.01
-	if rate = rate*i.kept + count*i.perCount; rate < negligible {
+	rate = rate*i.kept + count*i.perCount
+	if rate < negligible {
 		return 0
 	}
 	return rate

@@ -59,7 +59,8 @@ func (p *Path) PingDue(now time.Duration) bool {
 
 // Ping returns a ping, which must be sent.
 func (p *Path) Ping(now time.Duration) *msg.Ping {
-	if p.pinged, p.pingedAt = p.sent, now; p.owedSince == 0 {
+	p.pinged, p.pingedAt = p.sent, now
+	if p.owedSince == 0 {
 		p.owedSince = now
 	}
 	return &msg.Ping{Echo: msg.Pong{Sent: now, Count: p.sent, Full: p.Full(now)}}
@@ -105,7 +106,8 @@ func (p *Path) filling(now time.Duration) bool {
 // checkDistance takes the delay for distance if sending half as much has not ended it. The route has then
 // grown longer, or the next hop waits for a core, and to send less still would not help.
 func (p *Path) checkDistance(now time.Duration) {
-	if p.peak = max(p.peak, p.rate); p.rate > p.peak/2 || p.delay < Lateness {
+	p.peak = max(p.peak, p.rate)
+	if p.rate > p.peak/2 || p.delay < Lateness {
 		p.peakAt = now
 	} else if now-p.peakAt > calmTime+2*p.delay {
 		p.base, p.delay, p.peak = p.base+p.delay, 0, p.rate
@@ -127,7 +129,8 @@ func (p *Path) Admit(now time.Duration, class msg.Class) bool {
 	if !p.Full(now) {
 		return true
 	}
-	if p.judged++; p.judged%floorEvery == 0 {
+	p.judged++
+	if p.judged%floorEvery == 0 {
 		class = msg.ClassWrite
 	}
 	if !p.holds(pathWaits[class], leastBacklog) {

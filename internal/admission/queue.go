@@ -134,7 +134,8 @@ func (q *Queue) Pop() (Arrival, bool) {
 	})
 	cost, share := charge(a.Request.Cost), 1.0
 	if q.band != nil {
-		if share = floors[class]; q.band[class].hot[a.Request.Cell] > 0 {
+		share = floors[class]
+		if q.band[class].hot[a.Request.Cell] > 0 {
 			share = hotShare
 		}
 	}
@@ -170,7 +171,8 @@ func (q *Queue) Sweep(send func(msg.Addr, msg.Message)) {
 
 // Stamp gives a reply the band.
 func (q *Queue) Stamp(r *msg.Reply) {
-	if r.Banded = true; q.band == nil {
+	r.Banded = true
+	if q.band == nil {
 		return
 	}
 	for class := range q.band {

@@ -116,7 +116,8 @@ func (s *Shedder) measure(length time.Duration) {
 func (s *Shedder) setBand() {
 	s.band = new([msg.Classes]widths)
 	most, enough := math.Inf(1), false
-	if s.whole.steer(s.demand.total); s.whole.budget > 0 {
+	s.whole.steer(s.demand.total)
+	if s.whole.budget > 0 {
 		most, _ = s.demand.mostForACell(s.whole.budget)
 		_, enough = s.demand.mostForACell(max(s.whole.budget, s.backlog.served.rate, s.whole.served.rate))
 	}
@@ -145,7 +146,8 @@ func (s *Shedder) setBand() {
 		band.all, yield = widthFor(passed), yield || v.stoodSteps > slowSpell || passed < 1 && s.whole.stoodSteps > slowSpell
 		for id := range kept {
 			all := s.demand.rates[id][class]
-			if s.excess += all - passed*kept[id][class]; kept[id][class] < all {
+			s.excess += all - passed*kept[id][class]
+			if kept[id][class] < all {
 				band.hot[id] = widthFor(passed * kept[id][class] / all)
 			}
 		}

@@ -27,7 +27,8 @@ type valve struct {
 
 // note ends a step, in which a queue has stood or none has.
 func (v *valve) note(queued int, stood bool) {
-	if v.queued = queued; stood {
+	v.queued = queued
+	if stood {
 		v.drySteps, v.stoodSteps = 0, v.stoodSteps+1
 	} else {
 		v.drySteps, v.stoodSteps = v.drySteps+1, 0

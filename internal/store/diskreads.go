@@ -72,7 +72,8 @@ func (d *diskReaders) read() {
 		(*queue)[0], *queue = diskRead{}, (*queue)[1:]
 		late := !r.Urgent && d.movedAt-r.at > maxReadWait
 		d.mu.Unlock()
-		if r.err = replica.ErrDiskBusy; !late {
+		r.err = replica.ErrDiskBusy
+		if !late {
 			r.err = r.Fetch()
 		}
 		r.worker.doneReads.add(r)

@@ -52,7 +52,8 @@ func (w *worker) serveRequests() {
 			break
 		}
 		w.step(now, arrival{a.From, a.Request, a.At})
-		if cost += uint64(max(a.Request.Cost, 1)); cost >= leastBatchCost {
+		cost += uint64(max(a.Request.Cost, 1))
+		if cost >= leastBatchCost {
 			limit = batchTime
 		}
 	}

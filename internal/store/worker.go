@@ -121,7 +121,8 @@ func (w *worker) stepFrom(q *messageQueue, n int) (now time.Duration, more bool)
 	w.batch, more = w.inbox.take(q, w.batch[:0], n)
 	now = clock.Now()
 	for i, a := range w.batch {
-		if w.step(now, a); i%stepsPerStamp == stepsPerStamp-1 {
+		w.step(now, a)
+		if i%stepsPerStamp == stepsPerStamp-1 {
 			w.noteProgress()
 		}
 	}

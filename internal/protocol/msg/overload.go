@@ -48,7 +48,8 @@ func (b *Band) Covers(hash uint8, w Width) bool { return Width(hash-b.Start) < w
 
 func codeBand(c *codec.Coder, b *Band) {
 	some := *b != Band{}
-	if codec.Bool(c, &some); !some {
+	codec.Bool(c, &some)
+	if !some {
 		return
 	}
 	codec.Uint(c, &b.Start)

@@ -17,7 +17,8 @@ type openWrites struct {
 }
 
 func (w *openWrites) took(now time.Duration) {
-	if w.count++; w.count == 1 {
+	w.count++
+	if w.count == 1 {
 		w.movedAt = now
 	}
 }

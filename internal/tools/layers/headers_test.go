@@ -5,8 +5,6 @@ import (
 	"go/parser"
 	"go/token"
 	"testing"
-
-	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // hiddenEffects counts the if and switch statements whose header begins with anything but a
@@ -30,7 +28,6 @@ func hiddenEffects(root ast.Node) (n int) {
 }
 
 func TestHeadersHideNoSideEffects(t *testing.T) {
-	long.Test(t)
 	sources(t, ".", func(name string, file *ast.File) {
 		for _, decl := range file.Decls {
 			if f, ok := decl.(*ast.FuncDecl); ok && hiddenEffects(f) > 0 {

@@ -49,7 +49,8 @@ func (b *SendBuffer) add(to hop, f frame) {
 		run.gap = f.gap
 	}
 	var fits bool
-	if run.frames, fits = f.appendTo(run.frames, maxMessageBytes(b.net.node.Self.Role)); !fits {
+	run.frames, fits = f.appendTo(run.frames, maxMessageBytes(b.net.node.Self.Role))
+	if !fits {
 		b.net.stats.drop(dropTooLarge, 1)
 	}
 	if len(run.frames) >= maxRunBytes {
@@ -80,7 +81,8 @@ func (b *SendBuffer) commit(run *frameRun) {
 	if len(run.frames) > 0 {
 		b.net.sendFrame(run.node, run.lane, frame{encoded: run.frames, framed: true, gap: run.gap})
 	}
-	if run.frames = run.frames[:0]; cap(run.frames) > 4*maxRunBytes {
+	run.frames = run.frames[:0]
+	if cap(run.frames) > 4*maxRunBytes {
 		run.frames = nil
 	}
 }

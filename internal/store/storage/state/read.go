@@ -198,7 +198,8 @@ func lend(seeker *pebble.Iterator, db *pebble.DB, from, to []byte, read func(*pe
 	}
 	if seeker == nil {
 		// Unlike Pebble's Get, it asks the filters of the bottom level too.
-		if seeker, err = db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+		seeker, err = db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+		if err != nil {
 			return nil, err
 		}
 	}
