@@ -10,6 +10,7 @@ import (
 
 // A hold keeps cell 0 closed, with transfers to and from it in flight, from when its standby dies.
 func TestWritesBesideAClosedCellAreRestored(t *testing.T) {
+	t.Parallel()
 	url, c := "file://"+filepath.Join(t.TempDir(), "archive"), newCluster(t, lab.Options{Stores: 1})
 	c.openAccounts()
 	c.run("backup", "start", "--to", url)

@@ -19,6 +19,7 @@ import (
 
 // The gateways and routers run throughout, and two nodes sleep through the first restore.
 func TestNoFolderFromBeforeARestoreCountsAfterIt(t *testing.T) {
+	t.Parallel()
 	long.Test(t)
 	url, c := "file://"+t.TempDir(), newCluster(t, lab.Options{Stores: 1, Routers: 1, DelayScale: lab.NoDelay})
 	c.openAccounts()
@@ -72,6 +73,7 @@ func TestNoFolderFromBeforeARestoreCountsAfterIt(t *testing.T) {
 }
 
 func TestAClusterThatWasNotEmptiedAtOnceIsNotFoundedAnew(t *testing.T) {
+	t.Parallel()
 	long.Test(t)
 	c := newCluster(t, lab.Options{Stores: 1, DelayScale: lab.NoDelay})
 	others := c.keepersExcept("store-e1")
@@ -86,6 +88,7 @@ func TestAClusterThatWasNotEmptiedAtOnceIsNotFoundedAnew(t *testing.T) {
 }
 
 func TestAFolderFromBeforeAnEarlierReleasesRestoreIsShutOut(t *testing.T) {
+	t.Parallel()
 	long.Test(t)
 	if knownbug.Shows(t, `the old folder takes part`) {
 		return

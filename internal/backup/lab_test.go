@@ -121,6 +121,7 @@ func (c *cluster) checkReplays(done []transfer) {
 
 // TestFaultsOfTheArchive takes the archive away under load, follows it with a feed, and restores it damaged.
 func TestFaultsOfTheArchive(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	folder := filepath.Join(dir, "archive")
 	url, c := "file://"+folder, newCluster(t, lab.Options{})

@@ -16,6 +16,7 @@ import (
 
 // Some cells have a value as large as an entry, after others that nearly fill a step. The wallet has no use for their keys.
 func TestLargestValuesAreRestoredAndBackedUpAgain(t *testing.T) {
+	t.Parallel()
 	const cells = 4
 	ctx, folder := t.Context(), "file://"+filepath.Join(t.TempDir(), "archive")
 	state := kv.Changes{}.Add([]byte("\xfe1"), make([]byte, 500<<10)).Add([]byte("\xfe2"), bytes.Repeat([]byte("x"), cellgate.MaxEntryBytes-2))

@@ -10,6 +10,7 @@ import (
 
 // Three members that have restarted answer, but have no leader, and so neither records nor the backup's setting.
 func TestABackupIsNotStartedOnTheWordOfAMemberThatKnowsNothing(t *testing.T) {
+	t.Parallel()
 	url, c := "file://"+filepath.Join(t.TempDir(), "archive"), newCluster(t, lab.Options{Stores: 1})
 	c.run("backup", "start", "--to", url, "--no-wait")
 	members := []string{"controller-a", "controller-b", "controller-c", "controller-d", "controller-e"}

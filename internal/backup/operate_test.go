@@ -56,6 +56,7 @@ func TestOperatorsMistakes(t *testing.T) {
 }
 
 func TestBackupGoesBackToTheArchiveThatAMistypedStartEnded(t *testing.T) {
+	t.Parallel()
 	url, c := "file://"+t.TempDir(), newCluster(t, lab.Options{Stores: 1})
 	mistyped, others := "file://"+t.TempDir(), must(archive.Create(t.Context(), "file://"+t.TempDir(), "wallet")).URL
 	c.openAccounts()
@@ -75,6 +76,7 @@ func TestBackupGoesBackToTheArchiveThatAMistypedStartEnded(t *testing.T) {
 }
 
 func TestGoingBackFromACopyTakesNoShorterRetentionUnasked(t *testing.T) {
+	t.Parallel()
 	folder, copied, c := t.TempDir(), t.TempDir(), newCluster(t, lab.Options{Stores: 1})
 	c.run("backup", "start", "--to", "file://"+folder, "--retain", "168h")
 	c.run("backup", "stop")
@@ -108,6 +110,7 @@ func (c *cluster) depositToMany() {
 }
 
 func TestArchiveOfEe73f9bRestores(t *testing.T) {
+	t.Parallel()
 	url := unpack(t, "ee73f9b")
 	wantExport(t, "ee73f9b-entries.csv", "entries", "--from", url)
 	c := newCluster(t, lab.Options{Stores: 1})

@@ -45,6 +45,7 @@ func TestArchiveOf37f6551Exports(t *testing.T) {
 }
 
 func TestArchiveOf37f6551Restores(t *testing.T) {
+	t.Parallel()
 	long.Test(t)
 	ctx, url, c := t.Context(), unpack(t, "37f6551"), newCluster(t, lab.Options{Stores: 1})
 	c.run("restore", "--from", url)

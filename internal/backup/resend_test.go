@@ -143,6 +143,7 @@ func (c *payers) chain(n int) {
 
 // The cut is taken in the midst of chains, and of several callers who pass a little money around the same accounts.
 func TestLostWritesAreSentAgainAsTheManualSays(t *testing.T) {
+	t.Parallel()
 	long.Test(t)
 	const chains, shared, sharers = 60, 6, 8
 	url, old := "file://"+t.TempDir(), &payers{cluster: newCluster(t, lab.Options{Stores: 1})}

@@ -29,6 +29,7 @@ type twoCuts struct {
 }
 
 func TestRestoresThatAreDisturbed(t *testing.T) {
+	t.Parallel()
 	from := twoCuts{url: "file://" + filepath.Join(t.TempDir(), "archive")}
 	c := newCluster(t, lab.Options{})
 	c.openAccounts()

@@ -11,6 +11,7 @@ import (
 )
 
 func TestALongerRetentionTakesNoExpiredCutForLost(t *testing.T) {
+	t.Parallel()
 	url, c := "file://"+t.TempDir(), newCluster(t, lab.Options{Stores: 1})
 	c.openAccounts()
 	c.run("backup", "start", "--to", url, "--retain", "10s")
@@ -31,6 +32,7 @@ func TestALongerRetentionTakesNoExpiredCutForLost(t *testing.T) {
 }
 
 func TestStatusFailsWhileAnOlderCutIsLost(t *testing.T) {
+	t.Parallel()
 	folder, c := t.TempDir(), newCluster(t, lab.Options{Stores: 1})
 	start := []string{"backup", "start", "--to", "file://" + folder}
 	c.run(start...)

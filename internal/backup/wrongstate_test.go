@@ -106,6 +106,7 @@ func TestAClosedCellsWrongStateIsNotArchived(t *testing.T) {
 }
 
 func TestAClosedCellGetsItsFirstSnapshot(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, lab.Options{Stores: 1})
 	c.openAccounts()
 	c.run("backup", "start", "--to", "file://"+filepath.Join(t.TempDir(), "earlier"))
