@@ -84,8 +84,11 @@ func (s *Shedder) step(now time.Duration) {
 		for class := range s.valves {
 			s.valves[class].budget = 0
 		}
-	} else if s.setBand(); s.excess > 0 {
-		s.overloadedUntil = now + calmTime
+	} else {
+		s.setBand()
+		if s.excess > 0 {
+			s.overloadedUntil = now + calmTime
+		}
 	}
 }
 

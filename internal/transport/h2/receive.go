@@ -179,11 +179,14 @@ func (s *Session) readHeaders(id uint32, end bool) *Error {
 			return s.fail(id, http2.ErrCodeRefusedStream)
 		}
 		st.Receiver = s.accept(id)
-	} else if st = s.streams[id]; st.Receiver == nil {
-		if s.unopened(id) || s.accept != nil && len(s.fields) > 0 && s.fields[0].IsPseudo() {
-			return breach("each new stream needs a higher odd number")
+	} else {
+		st = s.streams[id]
+		if st.Receiver == nil {
+			if s.unopened(id) || s.accept != nil && len(s.fields) > 0 && s.fields[0].IsPseudo() {
+				return breach("each new stream needs a higher odd number")
+			}
+			return nil // It crossed a reset.
 		}
-		return nil // It crossed a reset.
 	}
 	if st.received {
 		return s.fail(id, http2.ErrCodeStreamClosed)
