@@ -15,7 +15,7 @@ func OpenUsers(ctx context.Context, l *lab.Lab, users int, progress func(done in
 	if err != nil {
 		return err
 	}
-	target := Target{Token: info.AdminToken}
+	target := Target{Token: info.AdminToken, TLS: info.Target().TLS}
 	for _, n := range info.Gateways() {
 		target.Gateways = append(target.Gateways, n.URL)
 	}
