@@ -77,6 +77,7 @@ func loadCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		cmd.PrintErr(load.Shortfall(stats.Dropped+stats.Late, stats.Dropped+stats.Answered+stats.Failed))
 		if asJSON {
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(stats)
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,7 +40,7 @@ func API(target load.Target) Ledgers {
 	a := &api{err: err, web: load.NewWeb(target, false), asking: semaphore.NewWeighted(maxAsking), bySite: map[string][]*source{}}
 	for _, i := range rand.Perm(len(endpoints)) {
 		if site := target.Gateways[i].Site; len(a.bySite[site]) < gatewaysPerSite {
-			s := &source{endpoint: endpoints[i], Gateway: target.Gateways[i]}
+			s := newSource(target.Gateways[i], endpoints[i])
 			a.all, a.bySite[site] = append(a.all, s), append(a.bySite[site], s)
 		}
 	}
@@ -58,40 +57,10 @@ type api struct {
 	nearest [cell.Count]atomic.Pointer[source]
 }
 
-// source is a gateway and its idle connections.
-type source struct {
-	endpoint *caller.Endpoint
-	load.Gateway
-
-	mu   sync.Mutex
-	idle []*caller.Conn
-}
-
-func (s *source) take() *caller.Conn {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.idle) == 0 {
-		return s.endpoint.Conn(pageTimeout)
-	}
-	conn := s.idle[len(s.idle)-1]
-	s.idle = s.idle[:len(s.idle)-1]
-	return conn
-}
-
-func (s *source) put(conn *caller.Conn) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.idle = append(s.idle, conn)
-}
-
 func (a *api) Close() {
 	a.web.Close()
 	for _, s := range a.all {
-		s.mu.Lock()
-		for _, conn := range s.idle {
-			conn.Close()
-		}
-		s.mu.Unlock()
+		s.close()
 	}
 }
 
@@ -135,18 +104,16 @@ func (a *api) insist(ctx context.Context, id cell.ID, read func(*source) (site s
 }
 
 func (a *api) Page(ctx context.Context, run history.Run, account history.Account, limit int, before uint64) (page []history.Entry, final error) {
-	err := a.insist(ctx, account.Cell(), func(s *source) (string, error) {
-		conn := s.take()
-		defer s.put(conn)
-		response, err := conn.Entries(ctx, account, limit, before)
-		if err != nil {
-			return "", err
-		}
-		if response.Transient() {
-			return "", response.Err()
-		}
-		page, final = entries(response, run, limit)
-		return string(response.Site), nil
+	err := a.insist(ctx, account.Cell(), func(s *source) (site string, refusal error) {
+		err := s.entries(ctx, account, limit, before, func(response *caller.Response) {
+			if response.Transient() {
+				refusal = response.Err()
+				return
+			}
+			site = string(response.Site)
+			page, final = entries(response, run, limit)
+		})
+		return site, cmp.Or(err, refusal)
 	})
 	return page, cmp.Or(err, final)
 }

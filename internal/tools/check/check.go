@@ -30,7 +30,7 @@ const (
 	minCellsAtOnce, maxCellsAtOnce = 4, 16
 	// A cell has up to readersPerCell reads under way, and all parts together up to
 	// maxReaders, so that a check on many machines does not overload the stores.
-	readersPerCell, maxReaders = 64, 4096
+	readersPerCell, maxReaders = 256, 16384
 )
 
 // Ledgers gives the accounts' final ledgers.
@@ -163,24 +163,16 @@ func measureCell(record *history.Cell, scenario Scenario) (c *cellCheck, attempt
 }
 
 func (c *cellCheck) checkAccounts(ctx context.Context, opts Options, bySent []*history.Attempt) error {
-	accounts := map[history.Account][]*history.Attempt{}
-	for _, a := range bySent {
-		accounts[a.Account] = append(accounts[a.Account], a)
-	}
-	delete(accounts, 0) // Those are the markets'.
-	queue := make(chan history.Account, len(accounts))
-	for id := range accounts {
-		queue <- id
-	}
-	close(queue)
+	accounts := byAccount(bySent)
 	group, ctx := errgroup.WithContext(ctx)
 	opts.Reading.Known.Add(int64(len(accounts)))
+	var taken atomic.Int64
 	for range min(readersPerCell, maxReaders/min(opts.Parts*cellsAtOnce(), cell.Count), len(accounts)) {
 		group.Go(func() error {
-			for id := range queue {
-				a := newAccount(c, id, accounts[id])
+			for n := taken.Add(1); n <= int64(len(accounts)); n = taken.Add(1) {
+				a := newAccount(c, accounts[n-1][0].Account, accounts[n-1])
 				if err := a.readLedger(ctx, opts.Ledgers); err != nil {
-					return fmt.Errorf("read the ledger of %s: %w", id, err)
+					return fmt.Errorf("read the ledger of %s: %w", a.id, err)
 				}
 				a.check()
 				opts.Reading.Done.Add(1)
@@ -189,6 +181,32 @@ func (c *cellCheck) checkAccounts(ctx context.Context, opts Options, bySent []*h
 		})
 	}
 	return group.Wait()
+}
+
+// byAccount groups the attempts, and keeps each account's in the order sent. The accounts
+// are in order too, so that a store finds neighbours' ledgers in the blocks that it has just read.
+func byAccount(bySent []*history.Attempt) (accounts [][]*history.Attempt) {
+	type place struct {
+		account history.Account
+		sent    int
+	}
+	places := make([]place, len(bySent))
+	for i, a := range bySent {
+		places[i] = place{a.Account, i}
+	}
+	slices.SortFunc(places, func(a, b place) int { return cmp.Or(cmp.Compare(a.account, b.account), a.sent-b.sent) })
+	sorted, first := make([]*history.Attempt, len(places)), 0
+	for i, p := range places {
+		sorted[i] = bySent[p.sent]
+		if i+1 < len(places) && places[i+1].account == p.account {
+			continue
+		}
+		if p.account != 0 { // Those are the markets'.
+			accounts = append(accounts, sorted[first:i+1])
+		}
+		first = i + 1
+	}
+	return accounts
 }
 
 func (c *cellCheck) violate(promise Promise, format string, args ...any) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/tools/history"
+	"github.com/ferrowise/cellgate/internal/tools/load"
 )
 
 // Report is the verdict on a whole run, with its measurements.
@@ -144,6 +145,7 @@ func (r *Report) Print(w io.Writer, extra ...string) {
 	line("longest gap in a cell's writes: %s", Outage{Longest: r.LongestGap.Length}.seconds())
 	line("failed requests at surviving sites: %d", r.FailedAtSurvivors)
 	line("generator: %d dropped (%d at surviving sites), %d late", r.Dropped, r.DroppedAtSurvivors, r.Late)
+	_, _ = io.WriteString(w, load.Shortfall(r.DroppedAtSurvivors+r.Late, r.DroppedAtSurvivors+r.Attempts))
 	line("read latency: %s", r.Reads)
 	line("write latency: %s", r.Writes)
 	line("read latency above floor: %s", r.ReadsAboveFloor)

@@ -44,6 +44,7 @@ nearest-site median outage: 0.400 s
 longest gap in a cell's writes: 0.390 s
 failed requests at surviving sites: 4
 generator: 1 dropped (1 at surviving sites), 0 late
+THE GENERATOR WAS A LIMIT: for want of CPU or connections, 4.0% of its attempts were dropped, or left over 10ms late
 read latency: p50 10.10 ms, p99 10.10 ms
 write latency: p50 10.10 ms, p99 10.10 ms
 read latency above floor: p50 6.00 ms, p99 6.00 ms

@@ -36,6 +36,16 @@ func (s Stats) String() string {
 	return fmt.Sprintf("%d answered, %d failed, %d dropped, %d late, deaf for at most %d ms", s.Answered, s.Failed, s.Dropped, s.Late, s.Deaf.Milliseconds())
 }
 
+// Shortfall is a line that says that the generator was a limit, or empty if it kept up with 99% of
+// the attempts, and so cannot have set a 99th percentile. behind counts those dropped or late.
+func Shortfall(behind, attempts int64) string {
+	if behind*100 <= attempts {
+		return ""
+	}
+	return fmt.Sprintf("THE GENERATOR WAS A LIMIT: for want of CPU or connections, %.1f%% of its attempts were dropped, or left over %v late\n",
+		100*float64(behind)/float64(max(attempts, behind)), LateAfter)
+}
+
 // Run is a load that is under way.
 type Run struct {
 	opts     Options

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/check"
+	"github.com/ferrowise/cellgate/internal/tools/load"
 )
 
 const (
@@ -106,11 +107,12 @@ func (r *report) callers(series []check.Second) {
 		return
 	}
 	var total float64
-	var attempts, failed, atSurvivors, dropped, late int64
+	var attempts, failed, atSurvivors, dropped, late, behind, due int64
 	codes, causes := figures{}, ""
 	for _, s := range series {
 		total, attempts = total+served(s), max(attempts, s.Answered+s.Failed)
 		failed, atSurvivors, dropped, late = failed+s.Failed, atSurvivors+s.FailedAtSurvivors, dropped+s.Dropped, late+s.Late
+		behind, due = behind+s.DroppedAtSurvivors+s.Late, due+s.DroppedAtSurvivors+s.Attempts
 		for code, n := range s.Codes {
 			codes[code] += float64(n)
 		}
@@ -122,6 +124,7 @@ func (r *report) callers(series []check.Second) {
 		total/float64(len(series)), slices.Min(each(series, served)), attempts, spread(series, 0, readP99), spread(series, 0, writeP99))
 	r.line(" failed %d, at survivors %d%s; generator dropped %d, late %d, probes late ms %s",
 		failed, atSurvivors, causes, dropped, late, spread(series, 0, probesLate))
+	r.out.WriteString(load.Shortfall(behind, due))
 }
 
 // rates has the figures of each host of a role for which they are known.

@@ -32,17 +32,22 @@ type Multiplex struct {
 
 // Multiplex is Endpoint.Stream for HTTP/2. The stream is only to be polled and closed.
 func (e *Endpoint) Multiplex(ctx context.Context, steps <-chan struct{}) (s Stream, _ *Multiplex, err error) {
-	m := &Multiplex{to: e, session: h2.NewClient()}
-	m.socket, m.conn, err = e.dial(ctx, e.tls2, steps)
+	m, err := e.dialHTTP2(ctx, steps)
 	if err != nil {
 		return s, nil, err
-	}
-	if secure, ok := m.conn.(*tls.Conn); ok && secure.ConnectionState().NegotiatedProtocol != http2.NextProtoTLS {
-		return s, nil, errors.Join(errNoHTTP2, m.socket.Close())
 	}
 	m.socket.keeps = true
 	s.socket.fd, err = m.socket.detach()
 	return s, m, err
+}
+
+func (e *Endpoint) dialHTTP2(ctx context.Context, steps <-chan struct{}) (m *Multiplex, err error) {
+	m = &Multiplex{to: e, session: h2.NewClient()}
+	m.socket, m.conn, err = e.dial(ctx, e.tls2, steps)
+	if secure, ok := m.conn.(*tls.Conn); ok && secure.ConnectionState().NegotiatedProtocol != http2.NextProtoTLS {
+		err = errors.Join(errNoHTTP2, m.socket.Close())
+	}
+	return m, err
 }
 
 // A Caller is told once how its call ended, unless it hangs up first.
@@ -72,16 +77,22 @@ func (m *Multiplex) Spent() bool { return m.session.Spent() }
 // Calls is the number in progress.
 func (m *Multiplex) Calls() int { return m.session.Streams() }
 
+// begin opens a call's stream, and gathers the headers that every request has.
+func (m *Multiplex) begin(c *Call, method string, path []byte) {
+	s := m.session
+	c.on, c.id, c.response = m, s.Open(c), nil
+	s.Recurring(":method", method)
+	s.Recurring(":scheme", m.to.scheme)
+	s.Recurring(":authority", m.to.host)
+	s.Varying(":path", path)
+	s.Recurring("authorization", m.to.authorization)
+}
+
 // Send begins a call.
 func (m *Multiplex) Send(c *Call, run history.Run, r *history.Request) {
 	s := m.session
-	c.on, c.id, c.response = m, s.Open(c), nil
-	s.Recurring(":method", methodOf(r))
-	s.Recurring(":scheme", m.to.scheme)
-	s.Recurring(":authority", m.to.host)
 	m.scratch = appendPath(m.scratch[:0], run, r)
-	s.Varying(":path", m.scratch)
-	s.Recurring("authorization", m.to.authorization)
+	m.begin(c, methodOf(r), m.scratch)
 	if r.Stamp != 0 {
 		s.Number("cellgate-epoch", uint64(r.Stamp))
 	}

@@ -18,8 +18,8 @@ var opPaths = [...]string{
 	history.Cancel:      "/cancel",
 }
 
-func begin(b []byte, method string, account history.Account) []byte {
-	return account.Append(append(append(b, method...), " /v1/accounts/"...))
+func appendAccount(b []byte, account history.Account) []byte {
+	return account.Append(append(b, "/v1/accounts/"...))
 }
 
 func appendHeader(b []byte, name string, value uint64) []byte {
@@ -34,7 +34,7 @@ func methodOf(r *history.Request) string {
 }
 
 func appendPath(b []byte, run history.Run, r *history.Request) []byte {
-	b = r.Account.Append(append(b, "/v1/accounts/"...))
+	b = appendAccount(b, r.Account)
 	if r.Op.OfKey() {
 		b = run.AppendKey(append(b, "/keys/"...), r.Key)
 	}
@@ -80,18 +80,23 @@ func (c *Conn) Send(ctx context.Context, run history.Run, r *history.Request, ho
 
 // Open creates an account, unless it exists.
 func (c *Conn) Open(ctx context.Context, account history.Account) (*Response, error) {
-	c.out = append(append(begin(c.out[:0], "PUT", account), c.to.preamble...), "Content-Length: 0\r\n\r\n"...)
+	c.out = append(append(appendAccount(append(c.out[:0], "PUT "...), account), c.to.preamble...), "Content-Length: 0\r\n\r\n"...)
 	return c.exchange(ctx)
 }
 
 // Entries asks for an account's entries below a version, or its newest if before is zero.
 func (c *Conn) Entries(ctx context.Context, account history.Account, limit int, before uint64) (*Response, error) {
-	b := strconv.AppendInt(append(begin(c.out[:0], "GET", account), "/entries?limit="...), int64(limit), 10)
+	b := appendEntriesPath(append(c.out[:0], "GET "...), account, limit, before)
+	c.out = append(append(b, c.to.preamble...), "Connection: "+http2Offer+"\r\n\r\n"...)
+	return c.exchange(ctx)
+}
+
+func appendEntriesPath(b []byte, account history.Account, limit int, before uint64) []byte {
+	b = strconv.AppendInt(append(appendAccount(b, account), "/entries?limit="...), int64(limit), 10)
 	if before != 0 {
 		b = strconv.AppendUint(append(b, "&before="...), before, 10)
 	}
-	c.out = append(append(b, c.to.preamble...), "\r\n"...)
-	return c.exchange(ctx)
+	return b
 }
 
 // Ready asks whether the gateway is of use at present.

@@ -15,6 +15,8 @@ const (
 	maxAnswerBytes = 8 << 20
 	// readBytes is the least room for a read, and holds a page of history.
 	readBytes = 8 << 10
+	// http2Offer is the connection option that a gateway repeats if it speaks HTTP/2.
+	http2Offer = "cellgate-h2c"
 )
 
 var (
@@ -36,6 +38,8 @@ type Response struct {
 	Unready bool
 	// Last says that the connection takes no further request.
 	Last bool
+	// OffersHTTP2 says that the http2Offer was repeated.
+	OffersHTTP2 bool
 
 	// wire is what has been read of the answer. Site and Body point into it.
 	wire []byte
@@ -136,7 +140,7 @@ func (r *Response) header(name, value []byte, f *framing) {
 	case "transfer-encoding":
 		f.chunked = true
 	case "connection":
-		f.close = bytes.EqualFold(value, []byte("close"))
+		f.close, r.OffersHTTP2 = bytes.EqualFold(value, []byte("close")), string(value) == http2Offer
 	case "cellgate-cell":
 		r.Cell = number(value)
 	case "cellgate-epoch":
