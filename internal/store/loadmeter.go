@@ -26,8 +26,8 @@ const (
 // so that the controller can tell a slow store from a busy one.
 type loadMeter struct {
 	// These gather the present period. work is counted in refusals.
-	work, wait atomic.Int64
-	refused    atomic.Bool
+	work, wait, logWait atomic.Int64
+	refused             atomic.Bool
 	// cells has the work done as each cell's home since usage was last measured.
 	cells [cell.Count]struct{ answers, entries atomic.Int64 }
 
@@ -39,16 +39,20 @@ type loadMeter struct {
 
 // period has the totals at its end, and the worst that happened within it.
 type period struct {
-	end, cpu, wait time.Duration
-	work           int64
-	shedding       bool
+	end, cpu, wait, logWait time.Duration
+	work                    int64
+	shedding                bool
 }
 
 // took counts a message that a worker is about to act on, after it queued for wait.
 func (e *loadMeter) took(m msg.Message, wait time.Duration) {
 	e.waited(wait)
-	if m, ok := m.(*msg.Append); ok && len(m.Entries) > 0 {
+	switch m := m.(type) {
+	case *msg.Append:
 		e.work.Add(workUnit * int64(len(m.Entries)))
+		raise(&e.logWait, wait)
+	case *msg.Ack, *msg.Records:
+		raise(&e.logWait, wait)
 	}
 }
 
@@ -74,10 +78,12 @@ func (e *loadMeter) sent(m msg.Message) {
 	}
 }
 
-// waited notes a wait. Two calls at once may lose the longer wait, which is accurate enough.
-func (e *loadMeter) waited(wait time.Duration) {
-	if int64(wait) > e.wait.Load() {
-		e.wait.Store(int64(wait))
+func (e *loadMeter) waited(wait time.Duration) { raise(&e.wait, wait) }
+
+// raise notes a wait. Two calls at once may lose the longer wait, which is accurate enough.
+func raise(longest *atomic.Int64, wait time.Duration) {
+	if int64(wait) > longest.Load() {
+		longest.Store(int64(wait))
 	}
 }
 
@@ -95,8 +101,12 @@ func (e *loadMeter) measure(now time.Duration, throttling bool, cpu func() time.
 		}
 	} else if late := now - last.Truncate(periodTime) - periodTime; late >= 0 {
 		e.waited(late - replica.TickInterval)
+		raise(&e.logWait, late-replica.TickInterval)
 		copy(e.periods[:], e.periods[1:])
-		e.periods[ratePeriods] = period{now, cpu(), time.Duration(e.wait.Swap(0)), e.work.Load(), e.refused.Swap(false) || throttling}
+		e.periods[ratePeriods] = period{
+			end: now, cpu: cpu(), wait: time.Duration(e.wait.Swap(0)), logWait: time.Duration(e.logWait.Swap(0)),
+			work: e.work.Load(), shedding: e.refused.Swap(false) || throttling,
+		}
 		e.latest = e.sum()
 	}
 	e.latest.At = now
@@ -111,7 +121,7 @@ func (e *loadMeter) sum() msg.Load {
 		CPU:  time.Duration(float64(last.cpu-first.cpu) / span.Seconds()),
 	}
 	for _, s := range e.periods[len(e.periods)-distressPeriods:] {
-		sum.Wait, sum.Shedding = max(sum.Wait, s.wait), sum.Shedding || s.shedding
+		sum.Wait, sum.LogWait, sum.Shedding = max(sum.Wait, s.wait), max(sum.LogWait, s.logWait), sum.Shedding || s.shedding
 	}
 	return sum
 }

@@ -33,7 +33,7 @@ func TestLoadMeter(t *testing.T) {
 		e.sent(entries)
 		e.sent(&msg.Reply{})
 		e.sent(&msg.Reply{Body: make([]byte, 4*replyBytesPerUnit)})
-	}), msg.Load{Wait: 5 * time.Millisecond, Work: 100 * (2 + 2 + 1 + 5), CPU: 300 * time.Millisecond})
+	}), msg.Load{Wait: 5 * time.Millisecond, LogWait: 5 * time.Millisecond, Work: 100 * (2 + 2 + 1 + 5), CPU: 300 * time.Millisecond})
 	expect("refusing", run(2*time.Second, func() { e.sent(&msg.Reply{Status: msg.Overloaded}) }), msg.Load{Shedding: true, Work: 25})
 	expect("idle", run(2*time.Second, func() {}), msg.Load{})
 

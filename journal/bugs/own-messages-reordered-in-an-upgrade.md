@@ -28,22 +28,25 @@ In the lab the other cells served throughout. This one took a write 7 s after it
 
 **Test.** `TestAReleaseThatWouldOvertakeACellsOwnMessagesCannotOpenItWhileTheyWait`.
 
-## Still open
+## A home that stood down over and over
 
-A tester of that fix found that the controller has no lasting memory of a home that stands down because its program cannot use the cell. No answer was wrong.
+A tester of that fix found that the controller had no lasting memory of a home that stands down because its program cannot use the cell. No answer was wrong.
 
 | In mid-upgrade | In 70 s |
 |---|---|
 | A cell whose own message waits belongs on an earlier store, and is failed back to it again and again | 249 epochs, and at most 1.1 s without a write |
 | A cell is part-way through a group, and its upgraded home restarts. Two earlier stores open it, and stand down in turn at the next batch. It never serves for long enough to be failed back | 402 to 696 epochs, at most 5.1 s without a write, and the group waits |
 
-By reading, both end once the store that stands down is upgraded. These were weighed, and none was built:
+By reading, both end once the store that stands down is upgraded. These were weighed:
 
 | Option | Verdict |
 |---|---|
 | Undo the longer record | Brings back messages out of order, which is worse, and leaves the second case |
 | Note a setback against the store | Holds up the failback of all its other cells, for one that it cannot use |
 | Have an earlier store refuse to open a cell in mid-group | Closes a cell that now takes writes, and turns the second case into the first |
-| Remember, for each cell, who stood down: put off the failback, and prefer a copy outside the pair | The likely cure. It changes the plan after every disk fault too, so it needs the simulator's sweeps and the drills |
+| **Remember, for each cell, who stood down: put off the failback, and prefer a copy outside the pair** | Built later |
 
-`TestACellIsNotFailedBackOverAndOverToAHomeThatStandsDown` and `TestACellLeavesAPairThatStandsDownInTurn` are expected to fail.
+The memory is one more offence in the table of probations. It counts only a home whose copy is still sound, and acts only from the second time, so the plan after a disk fault or one bad write is as it was.
+A restart ends it, since that is how a program is mended. The store stays the cell's standby, which runs no machine. If every copy stands down they still take turns, as the cell is closed anyway.
+
+**Tests.** `TestACellIsNotFailedBackOverAndOverToAHomeThatStandsDown` and `TestACellLeavesAPairThatStandsDownInTurn`.

@@ -75,8 +75,10 @@ type puppet struct {
 	load msg.Load
 	late time.Duration
 	// lag is the age of the oldest write in each of its pairs, whose probes are answered.
-	lag   time.Duration
-	cells [cell.Count]puppetCopy
+	lag time.Duration
+	// trails is how far behind it is as cell 0's spare.
+	trails time.Duration
+	cells  [cell.Count]puppetCopy
 	// diskBytes, unless zero, is the size of its disk, and speed of its processor if cells have rates.
 	diskBytes uint64
 	speed     float64
@@ -391,6 +393,9 @@ func (c *cluster) report(s *puppet, id cell.ID) msg.Report {
 	}
 	report.Home = &msg.HomeReport{Base: p.last.Position, Standby: follower(r.Standby.Store), Spare: follower(r.Spare)}
 	report.Home.Uncommitted.Age = max(s.lag, c.store(r.Standby.Store).lag)
+	if id == 0 && r.Spare != 0 && c.store(r.Spare).trails > 0 {
+		report.Home.Spare.Current, report.Home.Spare.LagTime = false, c.store(r.Spare).trails
+	}
 	report.Home.Disputed = p.disputed
 	report.Home.Ready = report.Home.Standby.Current
 	return report

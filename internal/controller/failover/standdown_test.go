@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // runUnusable has the stores whose program cannot use cell 0 stand down whenever they are its home, and counts how often.
@@ -25,9 +24,6 @@ func (c *cluster) runUnusable(d time.Duration, cannot func(cell.NodeID) bool) (t
 }
 
 func TestACellIsNotFailedBackOverAndOverToAHomeThatStandsDown(t *testing.T) {
-	if knownbug.Shows(t, `stood down \d+ times`) {
-		return
-	}
 	c := newCluster(t, 1)
 	c.run(3 * time.Second)
 	home := c.state.Record(0).Home.Store
@@ -37,9 +33,6 @@ func TestACellIsNotFailedBackOverAndOverToAHomeThatStandsDown(t *testing.T) {
 }
 
 func TestACellLeavesAPairThatStandsDownInTurn(t *testing.T) {
-	if knownbug.Shows(t, `stood down \d+ times`) {
-		return
-	}
 	c := newCluster(t, 1)
 	c.run(3 * time.Second)
 	spare := c.state.Record(0).Spare

@@ -29,7 +29,7 @@ import (
 //	cut SITE [SITE [one-way]], part STORE STORE, heal
 //	flap SITE N                  cuts a site off N times, for a second each, and shows no moves
 //	kill|start|wipe|leave|fill|starve|deafen|stall|unstall|strain|crowd|uncrowd STORE…; damage STORE CELL
-//	load STORE… [wait=D] [late=D] [work=N] [cpu=D] [shedding]   the usual is work=1000 cpu=200ms
+//	load STORE… [wait=D] [logwait=D] [late=D] [work=N] [cpu=D] [shedding]   the usual is work=1000 cpu=200ms
 //	lag DURATION STORE…          writes wait so long in these stores' pairs, while probes pass
 //	rate N [CELL]                requests a second, for each cell or for one; speed FACTOR STORE…
 //	machine PERCENT STORE…       these stores' machines are so busy
@@ -259,7 +259,7 @@ func (s *script) fault(kind string, store *puppet) {
 func (s *script) setLoad(args []string) {
 	var stores []*puppet
 	load, late := usualLoad, time.Duration(0)
-	durations := map[string]*time.Duration{"wait": &load.Wait, "cpu": &load.CPU, "late": &late}
+	durations := map[string]*time.Duration{"wait": &load.Wait, "logwait": &load.LogWait, "cpu": &load.CPU, "late": &late}
 	for _, arg := range args {
 		switch key, value, _ := strings.Cut(arg, "="); {
 		case durations[key] != nil:

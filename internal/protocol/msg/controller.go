@@ -67,6 +67,8 @@ type Load struct {
 	// and Shedding says that requests were throttled or refused in that time.
 	Wait     time.Duration
 	Shedding bool
+	// LogWait is like Wait, without the requests and transfers, which hold up no replication.
+	LogWait time.Duration
 	// Work counts the last second's answers, and its entries sent and received.
 	// CPU is the time that the process got in that second.
 	Work uint64
@@ -208,6 +210,7 @@ func codeLoad(c *codec.Coder, e *Load) {
 	codec.Bool(c, &e.Shedding)
 	codec.Uint(c, &e.Work)
 	codec.Int(c, &e.CPU)
+	codec.Int(c, &e.LogWait)
 }
 
 // CodeReport gives the layout of a Report.

@@ -11,7 +11,7 @@ import (
 // This file judges the path between two stores by how much of the time it is late. One that
 // loses large packets, is too thin or ends at a slow disk still lets probes through.
 //
-// Overload makes paths late too. But it shows on most of them at once, or else at stores that are full.
+// Overload delays writes too. But it shows in the stores' own queues (queue.go), or on most paths at once.
 
 const (
 	// A path is late while its delay is above minLag, and stallFactor times the usual. A caller's
@@ -20,7 +20,7 @@ const (
 	// A path with lagNoted of evidence is avoided, and at lagLimit it is given up. The
 	// time between lets all of a store's paths tell on it before any plan is made.
 	lagNoted, lagLimit = 2 * time.Second, 5 * time.Second
-	// A full store gets fullPatience times as long, for shedding to drain its queue.
+	// A full store gets fullPatience times as long, for shedding to drain what waits for its disk or its link.
 	fullPatience = 3
 	// busyFactor times the usual work is more than one store's share.
 	busyFactor = 2
@@ -65,8 +65,9 @@ func (j *Judge) norm() *usual {
 	return j.usual
 }
 
-func (j *Judge) late(delay time.Duration) bool {
-	return delay >= minLag && delay >= stallFactor*j.norm().delay
+// late reports whether a delay between two stores tells against their path.
+func (j *Judge) late(delay time.Duration, a, b cell.NodeID) bool {
+	return delay >= minLag && onPath(delay, j.store(a), j.store(b)) >= minLag && delay >= stallFactor*j.norm().delay
 }
 
 // full reports whether a store's own load may be what makes its paths late.
@@ -140,7 +141,8 @@ func (j *Judge) latePaths() map[nodePair]time.Duration {
 		if h == nil || h.Disputed {
 			continue
 		}
-		pairLate, spareLate := j.late(PairDelay(h)), j.late(max(h.Spare.Quiet, h.Spare.RoundTrip))
+		pairLate := j.late(PairDelay(h), r.Home.Store, r.Standby.Store)
+		spareLate := j.late(max(h.Spare.Quiet, h.Spare.RoundTrip), r.Home.Store, r.Spare)
 		if !pairLate && !spareLate {
 			continue
 		}
@@ -165,7 +167,7 @@ func (j *Judge) linked(a, b *store) bool { return a.Up() && b.Up() && !j.cut(a.S
 
 // limps reports whether an active cell's pair should be given up for its delay.
 func (j *Judge) limps(r cell.Record) bool {
-	return j.late(PairDelay(j.HomeReport(r))) && j.lags[pairOf(r.Home.Store, r.Standby.Store)].proven
+	return j.late(PairDelay(j.HomeReport(r)), r.Home.Store, r.Standby.Store) && j.lags[pairOf(r.Home.Store, r.Standby.Store)].proven
 }
 
 // NoteSilence notes the setback of a pair that is given up because its standby is silent.

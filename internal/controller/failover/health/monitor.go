@@ -24,8 +24,9 @@ type Monitor struct {
 	byID      map[cell.NodeID]*store
 	nobody    *store
 	penalties penalties
-	// weighedAt is when slowness was last judged.
+	// weighedAt is when slowness was last judged, and storm says that many stores were then shedding or strained.
 	weighedAt time.Duration
+	storm     bool
 	// lags has the paths that have lately been late, as of pathsWeighedAt.
 	lags           map[nodePair]pathLag
 	pathsWeighedAt time.Duration
@@ -77,8 +78,10 @@ func (m *Monitor) Hear(now time.Duration, from cell.NodeID, beat *msg.Beat, a fa
 		return false
 	}
 	if a.Restarted {
-		// A restart is how an operator says that a slow machine has been mended.
-		m.penalties.forget(func(c charge) bool { return c == offenceSlow.by(s) })
+		// A restart is how an operator says that a slow machine or a program has been mended.
+		m.penalties.forget(func(c charge) bool {
+			return c.of[0] == s.ID && (c.offence == offenceSlow || c.offence == offenceUnfitHome)
+		})
 		m.penalties.add(offenceDown.by(s))
 	}
 	return s.hear(now, beat, a)

@@ -39,6 +39,7 @@ func (j *Judge) FirstFault(id cell.ID, procs ...cell.Proc) meta.Reason {
 		case s.Health == facts.HealthStalled:
 			return meta.CauseStalled.At(p.Store)
 		case s.Up() && (s.Proc(id) != p || s.StoodDownSince(id, j.Records[id].Term())):
+			j.noteStandDown(&j.Records[id], s)
 			return meta.CauseRestarted.At(p.Store)
 		}
 	}

@@ -24,6 +24,8 @@ const (
 	// or of one that failed alone. offenceLag adds that their path was late, which overload seldom causes.
 	offenceSetback
 	offenceLag
+	// offenceUnfitHome is that of a store and a cell; see standdown.go.
+	offenceUnfitHome
 )
 
 // longProbation stretches a detect.Trust's times.

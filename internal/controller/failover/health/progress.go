@@ -39,8 +39,8 @@ func (j *Judge) PlanFault(r cell.Record) meta.Reason {
 		s := j.store(id)
 		p, report := &latest[i], s.Report(r.Cell)
 		p.epoch, p.last, p.applied, p.fetched = report.Epoch, toMarker(r, report.Last), toMarker(r, report.Applied), report.Fetched
-		// A store that says it is waiting for its disk is judged by that.
-		patience = max(patience, planPatience+min(2*s.stalls.At(j.Now), maxStall))
+		// A store that says it is waiting for its disk, or is behind with its work, is judged by that.
+		patience = max(patience, planPatience+min(max(2*s.stalls.At(j.Now), s.queue.delay()-calmStall), maxStall))
 	}
 	if latest != w.progress {
 		w.progress, w.progressAt = latest, j.clock

@@ -79,6 +79,7 @@ func (m *Monitor) weighStores(now time.Duration) {
 	}
 	m.weighedAt = clock
 	f := m.survey(clock)
+	m.storm = f.overloaded > max(f.up/troubledShare, 1)
 	for _, s := range m.stores {
 		suspect := s.slow || s.beat.Paired && now >= s.warmAt && f.troubled <= max(f.paired/troubledShare, 1) && f.feeble(s)
 		if s.strained && suspect {
@@ -103,6 +104,8 @@ func (m *Monitor) weighStores(now time.Duration) {
 type field struct {
 	// Only stores that are in a pair, and not slow, count as paired or troubled.
 	up, slow, paired, troubled int
+	// overloaded counts those that shed or are strained at this moment.
+	overloaded int
 	// These are sorted, and come from the paired stores that are not troubled.
 	work []uint64
 	cpu  []time.Duration
@@ -125,6 +128,9 @@ func (m *Monitor) survey(clock time.Duration) (f field) {
 			continue
 		}
 		f.up++
+		if s.strained || s.beat.Load.Shedding {
+			f.overloaded++
+		}
 		if s.strained || s.beat.Crowded {
 			s.troubledUntil = clock + troubleMemory
 		}

@@ -23,6 +23,7 @@ type store struct {
 	freeBytes          uint64
 
 	stalls detect.Peak
+	queue  queue
 	// calmSince is when a beat last said that the store was not keeping pace.
 	calmSince time.Duration
 	slowness
@@ -46,7 +47,8 @@ func (s *store) hear(now time.Duration, beat *msg.Beat, a facts.Arrival) (leaves
 		s.timeBeat(now, beat)
 		s.beat, s.beatAt = *beat, now
 		s.stalls.Note(now, beat.Stall)
-		if beat.Stall >= calmStall {
+		s.queue.note(now, beat.Load.LogWait)
+		if max(beat.Stall, s.queue.delay()) >= calmStall {
 			s.calmSince = now
 		}
 	}

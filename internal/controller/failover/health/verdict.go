@@ -74,7 +74,8 @@ const (
 
 	// These make it Busy.
 
-	Strained  // Its work waits, or it sheds some.
+	Strained  // Its work waits long, or it sheds some while more waits.
+	Shedding  // It refuses some requests, be it for a hot cell or a slow standby.
 	Saturated // It has been strained within LoadWindow, or its machine nearly full.
 	Loaded    // It should take over only one cell at a time.
 )
@@ -152,6 +153,7 @@ func (j *Judge) sumUp(s *store) Verdict {
 	note(Stalled, !s.calm())
 	note(SetBack, j.atFault(s))
 	note(Strained, s.strained)
+	note(Shedding, s.Up() && s.beat.Load.Shedding)
 	note(Saturated, j.clock < s.saturatedUntil)
 	note(Loaded, s.loaded())
 	return v
@@ -218,3 +220,6 @@ func (j *Judge) Gauges(heard *facts.Store) Gauges {
 
 // SiteDead reports whether a majority of members hear nothing from a site.
 func (j *Judge) SiteDead(site cell.Site) bool { return j.detector.SiteDead(site) }
+
+// Storm reports whether more stores are overloaded than moves could relieve.
+func (j *Judge) Storm() bool { return j.storm }

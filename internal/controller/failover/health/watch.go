@@ -20,6 +20,8 @@ type watch struct {
 	// A plan was first possible in sourceEpoch at sourceAt; see AwaitsSpare.
 	sourceEpoch cell.Epoch
 	sourceAt    time.Duration
+	// chargedTerm is the last whose home was charged with standing down.
+	chargedTerm cell.Epoch
 	// These are kept until the cell is active again.
 	blamed    cell.NodeID
 	replans   int

@@ -83,6 +83,13 @@ func (d *Round) explainObstacle(lead string, o obstacle) wait.Wait {
 		return wait.For(wait.Turn, "waiting for "+s.Name+" to load the cell's accounts", "")
 	case strained:
 		return wait.For(wait.Turn, "waiting for "+d.Names(s.ID, o.other.ID)+" to keep up with their work", "")
+	case noTime:
+		return wait.For(wait.Turn, "waiting for "+s.Name+" to have processor time to spare", "")
+	case unrest:
+		return wait.For(wait.Turn, "nothing moves for balance in a storm or while a site is lost, nor just after", "")
+	case unfitHome:
+		return wait.For(wait.Store, lead+" "+s.Name+", which keeps standing down as its home",
+			"see its log for the cause, and restart it with a program that can use the cell's state")
 	case noThirdSite:
 		return wait.For(wait.Blocked, "moving to "+s.Name+" within its site needs a store at a third site to stand in, and none can", remedyBlocked)
 	}

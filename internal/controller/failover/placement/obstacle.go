@@ -28,6 +28,9 @@ const (
 	behind
 	cold
 	strained
+	noTime
+	unrest
+	unfitHome
 	noThirdSite
 )
 
@@ -81,10 +84,18 @@ func (d *Round) copyObstacle(r cell.Record, s *facts.Store) obstacle {
 	return o
 }
 
+// homeObstacle says why a store should not become a cell's home by choice.
+func (d *Round) homeObstacle(r cell.Record, s *facts.Store) obstacle {
+	if s.ID != r.Home.Store && d.health.UnfitHome(r.Cell, s) {
+		return obstacle{kind: unfitHome, store: s}
+	}
+	return obstacle{}
+}
+
 // pairObstacle says why a cell should not set out for another pair.
 func (d *Round) pairObstacle(r cell.Record, to place.Placement) obstacle {
 	home, standby := d.Store(to.Home), d.Store(to.Standby)
-	o := cmp.Or(d.barred(home), d.barred(standby), d.untrusted(home, standby))
+	o := cmp.Or(d.barred(home), d.barred(standby), d.untrusted(home, standby), d.homeObstacle(r, home))
 	for _, s := range [...]*facts.Store{home, standby} {
 		if o == (obstacle{}) && !r.Names(s.ID) && !d.fits(r, s) {
 			o = unfitFor(health.NoRoom, s)
@@ -95,6 +106,9 @@ func (d *Round) pairObstacle(r cell.Record, to place.Placement) obstacle {
 	}
 	return d.routeObstacle(r, to)
 }
+
+// warmedBytes is the size from which a new copy counts as cold until its store has said otherwise.
+const warmedBytes = 1 << 20
 
 // switchObstacle says why two of a cell's stores should not become its pair now.
 //
@@ -113,7 +127,7 @@ func (d *Round) switchObstacle(r cell.Record, home, standby *facts.Store, cause 
 		case !current:
 			return obstacle{kind: behind, store: s}
 		case cause == meta.CauseLeaving || s.ID == r.Home.Store:
-		case s.Usage(r.Cell).Cold:
+		case s.Usage(r.Cell).Cold, cause.Routine() && s.Measured() && s.Usage(r.Cell).Bytes == 0 && d.Store(r.Home.Store).Usage(r.Cell).Bytes >= warmedBytes:
 			return obstacle{kind: cold, store: s}
 		case s.ID == r.Spare:
 			if o := cmp.Or(d.barred(s), d.untrusted(home, standby)); o != (obstacle{}) {
@@ -126,8 +140,8 @@ func (d *Round) switchObstacle(r cell.Record, home, standby *facts.Store, cause 
 	switch {
 	case home.Site == standby.Site || d.linkCost(home, standby) > 0:
 		return obstacle{kind: linkDown, store: home, other: standby}
-	case cause.Routine() && d.burdens(r, home, standby):
-		return obstacle{kind: strained, store: home, other: standby}
+	case cause.Routine():
+		return cmp.Or(d.homeObstacle(r, home), d.loadObstacle(r, home, standby))
 	}
 	return obstacle{}
 }

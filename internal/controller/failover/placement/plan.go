@@ -27,6 +27,8 @@ const (
 	costNoCopy    cost = 50
 	// costRereads is for a source whose disk has failed, and a next home outside the pair, which needs more of its log.
 	costRereads cost = 100
+	// costUnfitHome is for a next home that keeps standing down. Any other whole copy is better, whatever its standby.
+	costUnfitHome cost = 200
 	// costRetired is for a next home, which may be a retired store if no other will do.
 	costRetired cost = 500
 	// costUnsound is for each sign that the plan will fail or be undone at once.
@@ -73,7 +75,7 @@ func (d *Round) bestPlan(r cell.Record) (cell.Plan, cost) {
 			// If every choice looks unsound, the other log source gets a turn.
 			c += when(from.ID == d.health.Blamed(r.Cell), costUnsound) + when(!d.Usable(home), costRetired)
 			c += d.fitness(r, home) + when(d.health.Of(home).Has(health.Slow), costUnsound) + d.linkCost(from, home)
-			c += when(d.lastToStandDown(r, home), costFlapping)
+			c += when(d.lastToStandDown(r, home), costFlapping) + when(d.health.UnfitHome(r.Cell, home), costUnfitHome)
 			c += when(from.Report(r.Cell).Unsound && home.ID != r.Home.Store && home.ID != r.Standby.Store, costRereads)
 			if c < least {
 				best, least = cell.Plan{Source: source, Home: home.Proc(r.Cell), Standby: standby.Proc(r.Cell)}, c
@@ -112,7 +114,11 @@ func (d *Round) mayImprove(r cell.Record, best cost) bool {
 func (d *Round) nextHomes(r cell.Record, source cell.Proc) []*facts.Store {
 	from := d.Store(source.Store)
 	if d.health.MayFollow(r, source, from) && d.seemsComplete(r, from) {
-		return []*facts.Store{from}
+		homes := []*facts.Store{from}
+		if d.health.UnfitHome(r.Cell, from) {
+			homes = append(homes, d.reaching(r, source, from.Report(r.Cell))...)
+		}
+		return homes
 	}
 	// The seal will not move the start of an open cell's tail. Were its standby's report not taken
 	// until then, a home that is the pair's only complete copy would look impossible to replace.

@@ -81,7 +81,7 @@ func (d *Round) MaybeReplan() *meta.Replan {
 	d.nextSample = d.clock + sampleEvery
 	now := d.State.Settings()
 	var improve func(*place.Planner)
-	if measured := d.sample(); measured && !now.Paused && !d.anySiteAway() {
+	if measured := d.sample(); measured && !now.Paused && !d.inUnrest() && !d.anySiteEvacuated() {
 		improve = d.balance
 	} else if !slices.ContainsFunc(now.Wanted[:d.Topology.Cells()], d.broken) {
 		return nil
@@ -137,9 +137,9 @@ func (d *Round) overloads(from, to place.Placement) bool {
 	return false
 }
 
-func (d *Round) anySiteAway() bool {
+func (d *Round) anySiteEvacuated() bool {
 	return slices.ContainsFunc(d.Stores, func(s *facts.Store) bool {
-		return (d.health.SiteDead(s.Site) || d.State.Evacuated(s.Site)) && d.State.Mode(s.ID) == meta.ModeActive
+		return d.State.Evacuated(s.Site) && d.State.Mode(s.ID) == meta.ModeActive
 	})
 }
 
@@ -227,7 +227,9 @@ func (d *Round) planInterim() {
 	}
 	p.Repair()
 	repairing = false
-	p.Balance(interimMoves)
+	if !d.inUnrest() {
+		p.Balance(interimMoves)
+	}
 	for id := range d.Topology.Cells() {
 		d.detours[id] = detour{goals[id], p.Placement(cell.ID(id))}
 	}

@@ -30,6 +30,8 @@ type Memory struct {
 	term
 	// lastOpened is when a cell was last seen to open.
 	lastOpened time.Duration
+	// openedAt has the same for each cell.
+	openedAt [cell.Count]time.Duration
 }
 
 // term is what only a leader has. Its times are on the attentive clock.
@@ -38,6 +40,10 @@ type term struct {
 	loads                                       loads
 	detours                                     [cell.Count]detour
 	proposals                                   [cell.Count]proposal
+	// These make moves give way to callers; see giveway.go.
+	watched     []watchedMove
+	pauses      map[cell.NodeID]pause
+	unrestUntil time.Duration
 }
 
 // proposal is a cell's move from an epoch, which is taken to be on its way through the log until a time.
@@ -61,8 +67,9 @@ type Round struct {
 	// clock is the attentive clock.
 	clock time.Duration
 	steps []meta.Step
-	// promised is worked out when first needed.
+	// These are worked out when first needed.
 	promised map[cell.NodeID]uint64
+	trailing map[cell.NodeID]bool
 }
 
 // memory lets a Round embed the Memory without handing it out.
@@ -77,7 +84,7 @@ func (m *Memory) Round(judge *health.Judge, leap *rules.Leap) *Round {
 func (d *Round) Follow(r *cell.Record) {
 	d.proposals[r.Cell] = proposal{}
 	if r.State == cell.Open {
-		d.lastOpened = d.clock
+		d.lastOpened, d.openedAt[r.Cell] = d.clock, d.clock
 	}
 }
 

@@ -51,6 +51,8 @@ func (d *Round) chore(r cell.Record) (chore, obstacle) {
 		c.why.Cause = meta.CauseOperator
 	case to.SamePair(at) && !wanted.Has(to.Spare) && d.spareLost(r):
 		c.why = meta.CauseSpareLost.At(r.Spare)
+	case asked == meta.ByPlanner && d.inUnrest() && !d.State.Displaced(r.Cell) && !d.spareLost(r) && d.WithinLimits(at):
+		return chore{}, obstacle{kind: unrest}
 	case asked == meta.ByPlanner || !to.SamePair(at) && !to.SamePair(wanted):
 		c.why.Cause = meta.CauseUneven
 	}

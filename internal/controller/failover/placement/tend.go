@@ -80,6 +80,8 @@ func (d *Round) MaybeTend() {
 		return
 	}
 	d.nextTend = d.clock + tendEvery
+	d.noteUnrest()
+	d.judgeMoves()
 	// A failover that this round has proposed does not wait for the planner.
 	if d.clock >= d.nextInterim && d.steps == nil {
 		d.nextInterim = d.clock + interimEvery
@@ -182,5 +184,6 @@ func (d *Round) startMove(c chore) {
 		d.nextMove = start + askedEvery
 	default:
 		d.nextMove = start + failbackEvery
+		d.watchMove(c)
 	}
 }

@@ -1,0 +1,120 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/controller/failover/health"
+	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// This file has failback and balance give way to callers. Nobody waits for such a move, so it is made only onto a store
+// that is ready for more work, and it is watched: if callers suffer, that store gets no more for a while.
+// See journal/return.md.
+
+const (
+	// A move is watched for watchMoveFor, in which its cell opens and a few beats tell of the result.
+	// One that keeps its cell closed for slowMove has made the least patient callers hang up.
+	watchMoveFor, slowMove = 2 * time.Second, time.Second
+	// After a move that hurt, its pair get no work for firstPause, doubling up to maxPause. Each move that does not halves that again.
+	firstPause, maxPause = 2 * time.Second, 32 * time.Second
+	// fullShare is the share of its cores from which a store has no room for the bursts of another cell.
+	fullShare = 0.8
+	// A spare that trails the standby by farBehind is catching up, and not merely late.
+	farBehind = 2 * time.Second
+)
+
+// watchedMove is a move for failback or balance, as it bears on one store of its next pair.
+type watchedMove struct {
+	cell  cell.ID
+	store cell.NodeID
+	began time.Duration
+	// shed says that the store was refusing requests already.
+	shed bool
+}
+
+// pause keeps work from a store until a time. length is that of the latest.
+type pause struct{ until, length time.Duration }
+
+func (d *Round) watchMove(c chore) {
+	for _, s := range [...]*facts.Store{c.home, c.standby} {
+		d.watched = append(d.watched, watchedMove{c.record.Cell, s.ID, d.clock, d.health.Of(s).Has(health.Shedding)})
+	}
+}
+
+// judgeMoves pauses the stores that have begun to refuse requests since they took part in a move, or that are slow to finish one.
+func (d *Round) judgeMoves() {
+	if d.pauses == nil {
+		d.pauses = make(map[cell.NodeID]pause)
+	}
+	d.watched = slices.DeleteFunc(d.watched, func(m watchedMove) bool {
+		age, p := d.clock-m.began, d.pauses[m.store]
+		hurt := !m.shed && d.health.Of(d.Store(m.store)).Has(health.Shedding) || age >= slowMove && d.closedSince(m)
+		switch {
+		case !hurt && age < watchMoveFor:
+			return false
+		case d.clock < p.until: // Moves that were under way together count once.
+		case hurt:
+			p.length = min(max(2*p.length, firstPause), maxPause)
+			p.until = d.clock + p.length
+		default:
+			p.length /= 2
+		}
+		d.pauses[m.store] = p
+		return true
+	})
+}
+
+// closedSince reports whether a cell has yet to open after a move. It may also be closed for its next.
+func (d *Round) closedSince(m watchedMove) bool {
+	return !d.Records[m.cell].State.Active() && d.openedAt[m.cell] < m.began
+}
+
+// loadObstacle says why a next pair should not be given a cell's work by choice. A home that becomes the standby has less.
+func (d *Round) loadObstacle(r cell.Record, home, standby *facts.Store) obstacle {
+	if d.burdens(r, home, standby) {
+		return obstacle{kind: strained, store: home, other: standby}
+	}
+	for _, role := range [...][2]*facts.Store{{d.Store(r.Home.Store), home}, {d.Store(r.Standby.Store), standby}} {
+		switch from, to := role[0], role[1]; {
+		case to == from || to.ID == r.Home.Store:
+		case d.clock < d.pauses[to.ID].until || d.health.Of(to).Has(health.Shedding):
+			return obstacle{kind: strained, store: home, other: standby}
+		case d.health.Gauges(to).Busy >= max(fullShare, d.health.Gauges(from).Busy):
+			return obstacle{kind: noTime, store: to}
+		case r.State == cell.Serving && d.catchingUp(to):
+			return obstacle{kind: behind, store: to}
+		}
+	}
+	return obstacle{}
+}
+
+// catchingUp reports whether a store is still taking the log that it has missed, of any cell. That competes with a pair's
+// writes, and ends in a time that does not depend on the cells' size. A spare that gets nowhere is left out.
+func (d *Round) catchingUp(s *facts.Store) bool {
+	if d.trailing == nil {
+		d.trailing = make(map[cell.NodeID]bool)
+		for id := range d.Records {
+			r := &d.Records[id]
+			if h := d.HomeReport(*r); h != nil && h.Spare.LagTime >= h.Standby.LagTime+farBehind && d.building(*r) && d.Store(r.Spare).HasCopy(r.Cell) {
+				d.trailing[r.Spare] = true
+			}
+		}
+	}
+	return d.trailing[s.ID]
+}
+
+// noteUnrest looks for a storm, or a lost site that is expected back.
+func (d *Round) noteUnrest() {
+	lost := func(s *facts.Store) bool { return d.health.SiteDead(s.Site) && d.State.Mode(s.ID) == meta.ModeActive }
+	if d.health.Storm() {
+		d.unrestUntil = d.clock + health.LoadWindow
+	} else if slices.ContainsFunc(d.Stores, lost) {
+		d.unrestUntil = max(d.unrestUntil, d.clock+swapAfter)
+	}
+}
+
+// inUnrest reports whether nothing should move for balance. Callers have enough to bear, and the load says little of what it will be.
+func (d *Round) inUnrest() bool { return d.clock < d.unrestUntil }

@@ -1,0 +1,116 @@
+package failover_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
+)
+
+// pairsOf counts those that a store is in.
+func (c *cluster) pairsOf(s *puppet) (n int) {
+	for _, r := range c.state.Records() {
+		if r.Home.Store == s.ID || r.Standby.Store == s.ID {
+			n++
+		}
+	}
+	return n
+}
+
+// afterCut returns a cluster in which a1 has lost its cells, and has just been heard again.
+func afterCut(t *testing.T) (*script, *puppet) {
+	s := &script{t: t}
+	s.lines("new stores=1", "watch", "run 3s", "cut a", "run 2s", "heal")
+	return s, s.named("a1")
+}
+
+func TestAStoresOwnQueueIsNotTakenForALateLink(t *testing.T) {
+	long.Test(t)
+	s := &script{t: t}
+	s.lines("new stores=1", "watch", "machine 60 a1 b1 c1 d1 e1", "run 3s")
+	if got := s.lines("load a1 wait=900ms logwait=900ms shedding", "lag 4s a1", "run 30s"); strings.Contains(got, "isolated") {
+		t.Errorf("overload alone moved cells:\n%s", got)
+	}
+}
+
+func TestALateLinkIsFoundBehindAQueue(t *testing.T) {
+	s := &script{t: t}
+	s.lines("new stores=1", "watch", "run 3s")
+	if got := s.lines("load a1 wait=600ms logwait=100ms shedding", "lag 1200ms a1", "run 5500ms"); !strings.Contains(got, "103 isolated (link_cut)") {
+		t.Errorf("its cells stayed:\n%s", got)
+	}
+}
+
+func TestACutIsFoundAsSoonBetweenOverloadedStores(t *testing.T) {
+	var outcomes []string
+	for _, load := range []string{"", "wait=2s logwait=2s shedding"} {
+		s := &script{t: t}
+		s.lines("new stores=1", "watch 0", "run 2s", "load a1 b1 "+load, "run 500ms")
+		first, _, _ := strings.Cut(s.lines("cut a b", "run 1s"), "\n")
+		outcomes = append(outcomes, first)
+	}
+	if outcomes[0] != outcomes[1] || !strings.Contains(outcomes[0], "link_cut") {
+		t.Errorf("in calm and in overload:\n%s", strings.Join(outcomes, "\n"))
+	}
+}
+
+func TestFailbackWaitsForAStoreThatIsNotReady(t *testing.T) {
+	long.Test(t)
+	for name, spoil := range map[string]func(*puppet){
+		"catching up": func(a *puppet) { a.trails = 10 * time.Second },
+		"shedding":    func(a *puppet) { a.load.Shedding = true },
+		"full cores":  func(a *puppet) { a.load.CPU = 7 * time.Second },
+	} {
+		s, a := afterCut(t)
+		spoil(a)
+		if s.run(10 * time.Second); s.pairsOf(a) > 0 {
+			t.Errorf("%s: it was put in %d pairs", name, s.pairsOf(a))
+		}
+		a.trails, a.load = 0, usualLoad
+		if s.run(3 * time.Second); s.pairsOf(a) < 8 {
+			t.Errorf("%s: once ready, it was put in only %d pairs", name, s.pairsOf(a))
+		}
+	}
+}
+
+func TestFailbackBacksOffWhileEachMoveGetsRequestsRefused(t *testing.T) {
+	long.Test(t)
+	s, a := afterCut(t)
+	var had, bouts int
+	var shedUntil time.Duration
+	for end := s.now + 40*time.Second; s.now < end; s.run(tick) {
+		if has := s.pairsOf(a); has > had && !a.load.Shedding {
+			shedUntil = s.now + 400*time.Millisecond
+			bouts++
+		}
+		had, a.load.Shedding = s.pairsOf(a), s.now < shedUntil
+	}
+	if bouts == 0 || bouts > 5 {
+		t.Errorf("callers were refused %d times in 40 s", bouts)
+	}
+	a.load.Shedding = false
+	if got := s.lines("run 60s"); !strings.Contains(got, "256 settled") {
+		t.Errorf("failback did not resume:\n%s", got)
+	}
+}
+
+func TestNothingMovesForBalanceInAStormOrWhileASiteIsLost(t *testing.T) {
+	long.Test(t)
+	for _, unrest := range [][2]string{{"load c1 d1 shedding", "load c1 d1"}, {"cut e", "heal"}} {
+		s := &script{t: t}
+		s.lines("new stores=1", "watch", "rate 100", "speed 0.5 b1")
+		for !strings.Contains(s.lines("run 100ms"), "uneven") {
+			if s.now > 2*time.Minute {
+				t.Fatal("the slow store is not relieved")
+			}
+		}
+		s.lines(unrest[0], "run 500ms")
+		if got := s.lines("run 45s"); strings.Contains(got, "uneven") {
+			t.Errorf("after %q:\n%s", unrest[0], got)
+		}
+		if got := s.lines(unrest[1], "run 75s"); !strings.Contains(got, "uneven") {
+			t.Errorf("balance did not resume after %q:\n%s", unrest[1], got)
+		}
+	}
+}
