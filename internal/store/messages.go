@@ -56,7 +56,9 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 		case *msg.RouteQuery:
 			s.net.Send(from, replica.AnswerQuery(m, s.controlPlane.route))
 		case *msg.SnapshotQuery, *msg.SnapshotPart, *msg.SnapshotAck:
-			s.backfill.Handle(from, m)
+			if old := s.backfill.Handle(from, m); old != nil {
+				s.receive(from, []msg.Message{old})
+			}
 		case *msg.BackupOrder:
 			s.uploader.Hear(m)
 		case *msg.Verify:

@@ -220,8 +220,16 @@ func (w *worker) Fetch(id cell.ID, from cell.NodeID, least cell.Position, urgent
 	w.backfill.Want(id, from, least, urgent)
 }
 
-// CatchUpBytes implements replica.Host.
-func (w *worker) CatchUpBytes() int { return w.backfill.CatchUpBytes() }
+// SendParcel implements replica.Host.
+func (w *worker) SendParcel(p replica.Parcel) {
+	for _, m := range p.Appends {
+		w.meter.sent(m)
+	}
+	w.backfill.SendParcel(p)
+}
+
+// CarriesParcel implements replica.Host.
+func (w *worker) CarriesParcel(id cell.ID) bool { return w.backfill.CarriesParcel(id) }
 
 // UnixMicro implements replica.Host.
 func (w *worker) UnixMicro() int64 { return time.Now().UnixMicro() }

@@ -91,9 +91,9 @@ and a longer route costs it up to 10 s, once.
 
 **Tests:** `TestDelayThatIsNoQueueSlowsACopyLittle`, `TestAWindowOpensOnAnEmptyLinkWhoseDelayVaries`, `TestJitterHidesNoLongQueue`.
 
-## Still open
+## The log that a spare had missed
 
-A spare that catches up by log has no such window. Each cell is held only to the pace, and to 4 MiB in flight, and a store that returns is the spare of many. An independent tester raised this from reading the code.
+A spare that caught up by log had no such window. Each cell was held only to the pace, and to 4 MiB in flight, and a store that returns is the spare of many. An independent tester raised this from reading the code.
 
 It shows on real processes. A store missed an import of two million accounts, and came back behind a thin link. No request failed in any run.
 
@@ -109,4 +109,14 @@ With nothing missed at 2 Mbit/s, or with a fifth of that import or 30 s of 5,000
 In the test below the queue fell from over 20 s to under 0.5 s. But on real processes the spare took twice as long even with no limit, and meanwhile its cells have only two whole copies. I did not find out why: an entry's debt
 of up to 20 s may add to its wait for room. That is worse than the bug, so it was not kept. Entries also go whole, so one of an import still holds a thin link for long. A full cure would send them in pieces, which changes the wire.
 
-`TestReturningSpareKeepsAThinLinksQueueShort` is expected to fail.
+**Fix.** Entries that are over half a second old go in **parcels**. The store encodes each `Append` and sends it as it would a snapshot's chunks: in pieces, on the same path, under the same pace. That deleted the share of the pace
+for each cell, and its debts. A likely cause of the slow first try went with them: the pace grew only while it was asked, and fell to its floor after 2 s in which no cell had room to ask.
+
+| Question | Choice, and what else was weighed |
+|---|---|
+| Probes would overtake a parcel, and be rejected | The sender's position moves only with the spare's answers, so a probe always meets the log. Queueing probes behind parcels would make the spare look silent, and its path late |
+| How a loss is found | The spare still lacks the parcel when it answers a probe sent 1.5 s after the last piece was settled. A plain time-out would repeat parcels on a thin link, as snapshots once did |
+| The spare has a dozen senders, and asks none of them | Its acknowledgements say that it is busy, and each then sends 256 KiB/s. Shrinking the window instead would also starve an urgent snapshot |
+| A hot cell writes faster than the pace | Twice what it has written since the last parcel skips the pace, though not the window |
+
+**Tests:** `TestReturningSpareKeepsAThinLinksQueueShort`, `TestReturningSpareIsFedSlowlyWhileEitherStoreIsBusy`, `TestReturningSpareOutrunsItsCellAtTheLowestPace`, `TestALostParcelIsSentAgain`.

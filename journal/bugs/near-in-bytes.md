@@ -18,7 +18,7 @@ A spare that was behind got at least one entry at each pulse, so with an import'
 
 At the lowest pace the largest entry would be owed for twelve minutes, and the controller replaces a spare that gets nowhere for one. So a debt is forgiven after 20 s. It is also forgiven once the spare has been sent the whole log, or new writes
 would wait for it, and in a dispute, which keeps the cell closed until the spare votes. Such a spare now takes as long as the pace says: at most 480 KB/s for each cell, until the log is trimmed and a snapshot takes over.
-The tests are `TestReturningSpareIsFedAtThePaceHoweverLargeItsEntries` and `TestPacedSpareKeepsGettingFurther`.
+[Parcels](copy-on-thin-link.md#the-log-that-a-spare-had-missed) have since replaced all of this.
 
 ## Still open
 

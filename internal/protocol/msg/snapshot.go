@@ -39,6 +39,8 @@ const (
 	SnapshotLarge
 	// SnapshotGone means that the source no longer has the snapshot.
 	SnapshotGone
+	// SnapshotLog answers no query. Its chunks make up an encoded Append of old log for a spare, which Fetch names.
+	SnapshotLog
 )
 
 // SnapshotPart answers the SnapshotQuery with the same Fetch.
@@ -60,7 +62,11 @@ type SnapshotPart struct {
 }
 
 // SnapshotAck says that the SnapshotPart with this Serial has arrived.
-type SnapshotAck struct{ Serial uint64 }
+type SnapshotAck struct {
+	Serial uint64
+	// Busy says that the store's callers are waiting, so it should be sent little that it has not asked for.
+	Busy bool
+}
 
 func (*SnapshotQuery) kind() kind { return kindSnapshotQuery }
 func (*SnapshotPart) kind() kind  { return kindSnapshotPart }
@@ -94,4 +100,7 @@ func (m *SnapshotPart) code(c *codec.Coder) {
 	codec.Uint(c, &m.Serial)
 }
 
-func (m *SnapshotAck) code(c *codec.Coder) { codec.Uint(c, &m.Serial) }
+func (m *SnapshotAck) code(c *codec.Coder) {
+	codec.Uint(c, &m.Serial)
+	codec.Bool(c, &m.Busy)
+}

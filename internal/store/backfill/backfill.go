@@ -1,6 +1,6 @@
-// Package backfill copies snapshots of cells between stores, in the background.
+// Package backfill copies snapshots of cells, and the log that a spare has missed (parcel.go), between stores in the background.
 //
-// The store that needs one pulls it, a window of chunks at a time, so the source
+// The store that needs a snapshot pulls it, a window of chunks at a time, so the source
 // keeps nothing but the snapshot itself. Either end slows it when busy. Any message may be
 // lost: the fetch asks again, and so carries on where it was when a broken link
 // comes back. Each fetch and each offered snapshot has a goroutine of its own.
@@ -59,6 +59,9 @@ type Service struct {
 
 	fetched [cell.Count]atomic.Uint64
 	pace    *pace
+	// busyUntil is in Unix nanoseconds.
+	busyUntil  atomic.Int64
+	deliveries [cell.Count]atomic.Pointer[delivery]
 	// refusedAt has when each cell's copy was last found not to fit, unless it has fitted since.
 	refusedAt [cell.Count]atomic.Pointer[time.Time]
 	// exporting counts the bytes of the states whose snapshots are being taken.
@@ -72,10 +75,11 @@ type Service struct {
 
 	mu struct {
 		sync.Mutex
-		fetches map[cell.ID]*fetch
-		offers  map[offerKey]*offer
-		paths   map[cell.NodeID]*path
-		failed  [cell.Count]failure
+		fetches  map[cell.ID]*fetch
+		offers   map[offerKey]*offer
+		paths    map[cell.NodeID]*path
+		failed   [cell.Count]failure
+		arriving [cell.Count]partAppend
 		// started counts the fetches, to serve them in order.
 		started uint64
 	}
@@ -115,8 +119,9 @@ func (s *Service) Want(id cell.ID, from cell.NodeID, least cell.Position, urgent
 	f.least, f.urgent, f.unwanted = least, urgent, 0
 }
 
-// Handle takes a SnapshotQuery, SnapshotPart or SnapshotAck. It does not wait.
-func (s *Service) Handle(from msg.Addr, m msg.Message) {
+// Handle takes a SnapshotQuery, SnapshotPart or SnapshotAck. It does not wait. It returns the Append
+// that the message completes, or nil.
+func (s *Service) Handle(from msg.Addr, m msg.Message) *msg.Append {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch m := m.(type) {
@@ -124,28 +129,40 @@ func (s *Service) Handle(from msg.Addr, m msg.Message) {
 		s.queryLocked(from, m)
 	case *msg.SnapshotAck:
 		if p := s.mu.paths[from.Node]; p != nil {
+			p.peerBusy.Store(m.Busy)
 			p.acknowledge(m.Serial)
 		}
 	case *msg.SnapshotPart:
 		// It is acknowledged here, so that the round trip is the link's and not the disk's.
 		if m.Serial != 0 {
-			s.send(from, &msg.SnapshotAck{Serial: m.Serial})
+			s.send(from, &msg.SnapshotAck{Serial: m.Serial, Busy: time.Now().UnixNano() < s.busyUntil.Load()})
+		}
+		if m.Status == msg.SnapshotLog {
+			return decodeAppend(s.gatherLocked(from.Node, m))
 		}
 		if f := s.mu.fetches[m.Cell]; f != nil && f.from == from.Node && f.id == m.Fetch {
 			sendOrDrop(f.parts, m)
 		}
 	}
+	return nil
 }
 
-// Fetched rises for as long as a cell's fetch makes progress. It counts the bytes
+// Fetched rises for as long as a cell's fetch or parcel makes progress. It counts the bytes
 // received for the cell, and those received for others while it waited its turn.
 func (s *Service) Fetched(id cell.ID) uint64 { return s.fetched[id].Load() }
 
 // NoteBusy slows copying, in both directions. Call it at each tick while the store's requests wait.
-func (s *Service) NoteBusy() { s.pace.busy.Store(true) }
+func (s *Service) NoteBusy() {
+	s.pace.busy.Store(true)
+	s.busyUntil.Store(time.Now().Add(paceInterval).UnixNano())
+}
 
-// CatchUpBytes is one cell's share of the pace, for one pulse of sending its log to a spare.
-func (s *Service) CatchUpBytes() int { return int(s.pace.adjust() / catchUpShare) }
+func (s *Service) pathLocked(to cell.NodeID) *path {
+	if s.mu.paths[to] == nil {
+		s.mu.paths[to] = newPath(func(m msg.Message) { s.send(msg.To(to), m) })
+	}
+	return s.mu.paths[to]
+}
 
 // Close ends every transfer and removes the snapshots that were not installed.
 func (s *Service) Close() {

@@ -71,10 +71,7 @@ func (s *Service) queryLocked(from msg.Addr, q *msg.SnapshotQuery) {
 		if q.Done || len(s.mu.offers) >= maxOffers || s.ctx.Err() != nil {
 			return
 		}
-		if s.mu.paths[from.Node] == nil {
-			s.mu.paths[from.Node] = newPath(func(m msg.Message) { s.send(msg.To(from.Node), m) })
-		}
-		o = &offer{service: s, key: key, path: s.mu.paths[from.Node], queries: make(chan query, 2*window), name: rand.Uint64() | 1}
+		o = &offer{service: s, key: key, path: s.pathLocked(from.Node), queries: make(chan query, 2*window), name: rand.Uint64() | 1}
 		o.ctx, o.end = context.WithCancel(s.ctx)
 		s.mu.offers[key] = o
 		s.workers.Go(o.run)

@@ -28,9 +28,8 @@ const (
 	// one part in paceGrowth, or by paceStep if that is more.
 	paceInterval         = 100 * time.Millisecond
 	paceGrowth, paceStep = 8, 512 << 10
-	// catchUpShare turns the rate into a cell's bytes of log for a pulse. There are 20 pulses a
-	// second, and a store may be home to 50 cells. Entries cost more to send than tables do.
-	catchUpShare = 2048
+	// busyPeerBytesPerSecond is for old log to a store that is busy. Many others may be sending it some, and entries cost more than tables do.
+	busyPeerBytesPerSecond = minBytesPerSecond / 4
 )
 
 // pace keeps copying to what a store has to spare. That cannot be read from its

@@ -4,9 +4,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -14,13 +16,16 @@ import (
 // probeAfter without an acknowledgement, a path asks for one.
 const probeAfter = 250 * time.Millisecond
 
-// path carries the chunks of every offer to one store, a piece of each in turn, within one congestion window.
+// path carries the chunks of every offer and parcel to one store, a piece of each in turn, within one congestion window.
 //
 // The store acknowledges each piece. A connection keeps its order, so that settles all earlier pieces too:
 // they have arrived, or never will. No piece is ever taken for lost because it is late. A path that hears
 // nothing sends an empty probe, whose acknowledgement settles what went before it.
 type path struct {
 	send func(msg.Message)
+	// peerBusy is from the store's latest acknowledgement. Parcels then keep to busyPace.
+	peerBusy atomic.Bool
+	busyPace *rate.Limiter
 
 	mu     sync.Mutex
 	window congestionWindow
@@ -54,7 +59,7 @@ type piece struct {
 func newPath(send func(msg.Message)) *path {
 	// An acknowledgement that was meant for an earlier process then fits no part of this one's.
 	first := rand.Uint64N(1 << 40)
-	return &path{send: send, serial: first, settled: first}
+	return &path{send: send, busyPace: rate.NewLimiter(busyPeerBytesPerSecond, chunkBytes), serial: first, settled: first}
 }
 
 // ship starts to send a chunk, but for the pieces that the store has. It does not wait.
@@ -133,10 +138,31 @@ func (p *path) queried() (settled uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.heardAt = time.Now()
-	if len(p.flying) > 0 && p.heardAt.Sub(p.sentAt) >= probeAfter {
-		p.sendLocked(p.heardAt, &msg.SnapshotPart{})
+	return p.remindLocked()
+}
+
+// remind is like queried, for a sender whom nobody asks.
+func (p *path) remind() (settled uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.remindLocked()
+}
+
+func (p *path) remindLocked() (settled uint64) {
+	if now := time.Now(); len(p.flying) > 0 && now.Sub(p.sentAt) >= probeAfter {
+		p.sendLocked(now, &msg.SnapshotPart{})
 	}
 	return p.settled
+}
+
+// unanswered is how long the oldest piece in flight has been.
+func (p *path) unanswered() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.flying) == 0 {
+		return 0
+	}
+	return time.Since(p.flying[0].sentAt)
 }
 
 // silence is how long the store has said nothing.

@@ -43,9 +43,9 @@ type home struct {
 	uncommitted    backlog
 	recent         recentWrites
 	writes         openWrites
-	// freshBytes is what the standby has taken since the spare was last fed, when it had the log through fed.
+	// freshBytes is what the standby has taken since the spare was last fed.
 	freshBytes int
-	fed        cell.Position
+	ageing     ageing
 	// deferrable counts the entries at the end of the log that no caller waits for, and that were appended
 	// since the last pulse.
 	deferrable cell.Position
@@ -81,7 +81,7 @@ type home struct {
 
 func newHome(c *Copy, term cell.Epoch) *home {
 	return &home{
-		Copy: c, term: term, began: c.now, usedAt: c.now, roomAt: c.now,
+		Copy: c, term: term, began: c.now, usedAt: c.now, roomAt: c.now, ageing: ageing{next: c.applied.Position},
 		witness: witness{disk: c.disk, schema: c.schema}, own: selfCheck{audits: map[byte]Audit{}},
 	}
 }
@@ -216,15 +216,7 @@ func (h *home) pulse() {
 		h.discard(err)
 		return
 	}
-	if h.spare != nil && h.spare.resting() {
-		h.spare.sample(h.now, h.commit)
-		return
-	}
-	if h.spare != nil {
-		h.spare.pulse()
-		h.feedSpare()
-	}
-	h.freshBytes, h.fed = 0, h.log.passed()
+	h.feedSpare()
 }
 
 func (h *home) describe() *msg.HomeReport {

@@ -144,9 +144,10 @@ type Host interface {
 	Fetch(id cell.ID, from cell.NodeID, least cell.Position, urgent bool)
 	// StartRead has a Miss fetched, and Group.ReadDone called after that. It reports false if too many wait.
 	StartRead(DiskRead) bool
-	// CatchUpBytes returns how much old log a spare that is behind may be sent at
-	// this pulse. It is more than zero.
-	CatchUpBytes() int
+	// SendParcel sends a parcel's Appends in order, at a pace of its own, or loses any of them.
+	SendParcel(p Parcel)
+	// CarriesParcel reports whether a cell's latest parcel is known to be still on its way.
+	CarriesParcel(id cell.ID) bool
 	// Damaged tells of a copy that stands down after an error.
 	Damaged(id cell.ID, cause error)
 	// NewBoot draws a boot id for a copy that is about to drop its log.

@@ -48,7 +48,6 @@ type store struct {
 	report       msg.Report
 	source       cell.NodeID
 	cut, stalled bool
-	catchUpBytes int
 	// detained has messages from this store that were taken out of the network.
 	detained []flight
 	// reads has those of the disk that are under way.
@@ -58,7 +57,7 @@ type store struct {
 func newRig() *rig {
 	r := &rig{}
 	for i, name := range storeNames {
-		s := &store{rig: r, name: string(name), self: cell.Proc{Store: cell.FirstStore + cell.NodeID(i)}, catchUpBytes: 32 << 10}
+		s := &store{rig: r, name: string(name), self: cell.Proc{Store: cell.FirstStore + cell.NodeID(i)}}
 		s.boot(&memdisk.Disk{})
 		r.stores = append(r.stores, s)
 	}
@@ -126,11 +125,17 @@ func (s *store) Send(to msg.Addr, m msg.Message) {
 	fmt.Fprintf(&s.out, "%s: %s\n", s.requests[reply.ID], strings.TrimSpace(status+" "+string(reply.Body)))
 }
 
-func (s *store) Learned(cell.Record)      {}
-func (s *store) Report(r msg.Report)      { s.report = r }
-func (s *store) Route(cell.ID) cell.Route { return cell.Route{} }
-func (s *store) CatchUpBytes() int        { return s.catchUpBytes }
-func (s *store) UnixMicro() int64         { return 0 }
+func (s *store) Learned(cell.Record)        {}
+func (s *store) Report(r msg.Report)        { s.report = r }
+func (s *store) Route(cell.ID) cell.Route   { return cell.Route{} }
+func (s *store) CarriesParcel(cell.ID) bool { return false }
+func (s *store) UnixMicro() int64           { return 0 }
+
+func (s *store) SendParcel(p replica.Parcel) {
+	for _, m := range p.Appends {
+		s.Send(msg.To(p.To), m)
+	}
+}
 
 func (s *store) SetAside(lost replica.Lost) {
 	if lost.Last == lost.Kept {

@@ -30,7 +30,7 @@ type sender struct {
 	// window has the Appends not yet acknowledged, oldest first.
 	window      []batch
 	windowBytes int
-	debt        debt
+	parcel      catchUp
 
 	// answered says that the follower has this epoch's record.
 	answered bool
@@ -81,8 +81,8 @@ func (c *Copy) base() cell.Position {
 	return c.record.Base
 }
 
-// send sends new entries, up to about budget bytes, or a probe if one is due. It returns what is left of the budget.
-func (s *sender) send(budget int) (left int) {
+// send sends new entries, up to about budget bytes, or a probe if one is due.
+func (s *sender) send(budget int) {
 	for {
 		if beneath := s.log.span.Beneath.Position; s.next <= beneath {
 			// Whatever has been trimmed, the follower will say that it lacks.
@@ -90,20 +90,29 @@ func (s *sender) send(budget int) (left int) {
 		}
 		var entries []cell.Entry
 		if s.next <= s.end() && budget > 0 && s.flowing() {
-			var err error
-			entries, err = s.log.read(s.next, s.end(), min(budget, maxAppendBytes))
-			if errors.Is(err, ErrTrimmed) {
-				return budget // the next pulse learns how far
-			} else if err != nil {
-				s.discard(err)
-				return budget
+			var ok bool
+			entries, ok = s.readFrom(s.next, budget)
+			if !ok {
+				return
 			}
 		}
 		if len(entries) == 0 && !s.probeDue {
-			return budget
+			return
 		}
 		budget -= s.emit(entries)
 	}
+}
+
+// readFrom returns the entries of one Append. If they have just been trimmed, the next pulse learns how far.
+func (s *sender) readFrom(from cell.Position, budget int) (_ []cell.Entry, ok bool) {
+	entries, err := s.log.read(from, s.end(), min(budget, maxAppendBytes))
+	if err != nil && !errors.Is(err, ErrTrimmed) {
+		s.discard(err)
+	}
+	if s.part == asSpare {
+		entries = withoutReads(entries)
+	}
+	return entries, err == nil
 }
 
 // end is the last entry that the follower may be sent. A spare checks none, so it gets only what the standby has [spare-last].
@@ -121,13 +130,10 @@ func (s *sender) flowing() bool {
 	return s.windowBytes < maxWindowBytes && s.now-s.heard <= maxQuiet
 }
 
-func (s *sender) emit(entries []cell.Entry) (bytes int) {
-	if s.part == asSpare {
-		entries = withoutReads(entries)
-	}
+func (s *sender) newAppend(from cell.Position, entries []cell.Entry) *msg.Append {
 	s.seq++
 	m := &msg.Append{
-		Cell: s.id, Epoch: s.record.Epoch, Seq: s.seq, Prev: s.log.mark(s.next - 1), Entries: entries,
+		Cell: s.id, Epoch: s.record.Epoch, Seq: s.seq, Prev: s.log.mark(from - 1), Entries: entries,
 		Commit: max(s.commit, s.applied.Position), Start: s.start, ToSpare: s.part == asSpare, Sent: s.now,
 	}
 	m.Joint = s.home != nil && s.home.joint != nil
@@ -137,6 +143,11 @@ func (s *sender) emit(entries []cell.Entry) (bytes int) {
 	}
 	m.Checked = s.checkedThrough()
 	m.Upheld = s.home != nil && s == s.home.standby && s.home.dispute != nil && s.home.dispute.upheld
+	return m
+}
+
+func (s *sender) emit(entries []cell.Entry) (bytes int) {
+	m := s.newAppend(s.next, entries)
 	if s.part == asStandby {
 		m.Lease, s.restUntil = min(MaxLease, s.roundTrip+pulseInterval+leaseSlack), 0
 	}
@@ -180,7 +191,9 @@ func (s *sender) acked(m *msg.Ack) {
 		s.windowBytes -= s.window[0].bytes
 		s.window = s.window[1:]
 	}
-	if m.Rejected != nil && m.Seq > s.rewound {
+	if m.Rejected == nil {
+		s.next = max(s.next, min(m.Durable, s.parcel.through)+1)
+	} else if m.Seq > s.rewound {
 		s.rewind(*m.Rejected)
 	}
 }
@@ -200,7 +213,7 @@ func (s *sender) rewind(theirs cell.Span) {
 	}
 	// A follower that waits for a snapshot is asked again only at the next pulse.
 	s.probeDue = s.start != msg.StartSnapshot
-	s.rewound, s.window, s.windowBytes = s.seq, nil, 0
+	s.rewound, s.window, s.windowBytes, s.parcel = s.seq, nil, 0, catchUp{}
 }
 
 // tailStart is the position above which the follower may begin a tail. Both

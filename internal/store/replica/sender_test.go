@@ -30,6 +30,12 @@ func (m metered) Send(to msg.Addr, message msg.Message) {
 	m.store.Send(to, message)
 }
 
+func (m metered) SendParcel(p replica.Parcel) {
+	for _, a := range p.Appends {
+		m.Send(msg.To(p.To), a)
+	}
+}
+
 // heavyCell is a cell that serves on a and b with c as spare, and whose every write makes a large entry.
 type heavyCell struct {
 	*script
@@ -92,40 +98,6 @@ func TestSecondNewStandbyNeedNotTakeAllSinceTheFirstFailover(t *testing.T) {
 	b.play(t, fmt.Sprintf("cut a c\nisolate base=%d\nplan b b d\ntell b d\nrun 500ms\nopen\ntell b d\nrun 200ms", b.named("b").report.Applied.Position))
 	b.write("b", largeEntries)
 	b.failOver("cut d\nheal c\nisolate\nplan b b c\ntell b c", "c", "c")
-}
-
-func TestReturningSpareIsFedAtThePaceHoweverLargeItsEntries(t *testing.T) {
-	b := newHeavyCell(t)
-	b.play(t, "cut c")
-	b.write("a", largeEntries)
-	clear(b.sent)
-	b.play(t, "heal c\nrun 2s")
-	const pulses = 40
-	if sent, most := b.sent[b.named("c").self.Store], pulses*b.named("a").CatchUpBytes()+2*largeEntryBytes; sent == 0 {
-		t.Error("the spare was sent nothing")
-	} else if sent > most {
-		t.Errorf("the spare was sent %d bytes, and the pace allows %d", sent, most)
-	}
-}
-
-func TestPacedSpareKeepsGettingFurther(t *testing.T) {
-	b := newHeavyCell(t)
-	b.play(t, "cut c")
-	b.write("a", 4)
-	b.named("a").catchUpBytes = 1
-	b.play(t, "heal c")
-	for home, spare := b.named("a"), b.named("c"); spare.report.Applied != home.report.Applied; {
-		was := spare.report.Applied
-		b.play(t, "run 30s")
-		if spare.report.Applied == was {
-			t.Fatalf("the spare has stayed at %v for half the time after which it is replaced", was)
-		}
-	}
-	// What it was sent beyond the pace does not hold new writes back.
-	b.write("a", 1)
-	if home, spare := b.named("a").report, b.named("c").report; spare.Last != home.Last {
-		t.Errorf("the spare is at %v, and its home at %v", spare.Last, home.Last)
-	}
 }
 
 func TestReportTellsWhereUnappliedEpochsEnd(t *testing.T) {

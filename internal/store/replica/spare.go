@@ -1,39 +1,104 @@
 package replica
 
-import "time"
+import (
+	"time"
 
-// maxSpareWait is the longest that a spare's next entry waits for the pace. The controller
-// replaces a spare that has got no further for a minute.
-const maxSpareWait = 20 * time.Second
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
 
-// debt is the bytes that a spare was sent beyond its budgets, since entries go whole. It is forgiven at until.
-type debt struct {
-	bytes int
-	until time.Duration
+// A spare is sent new entries as a standby is. Those that it has missed are bulk, like a snapshot, and a returning
+// site has many such spares at once. So the host carries them, in parcels, as fast as the link and both stores can bear.
+//
+// A cell has one parcel on its way at a time, and its sender's next position moves only with the spare's answers.
+// Probes can therefore overtake a parcel: they go on from what the spare has, and keep showing that it is there.
+
+const (
+	// An entry is old once it has been in the log for between one and two times oldAfter.
+	oldAfter = 500 * time.Millisecond
+	// Parcels double between these sizes. The first are small, since every cell reads one from the disk in the same pulse.
+	firstParcelBytes, fullParcelBytes = 8 << 10, 256 << 10
+)
+
+// Parcel is a stretch of old log for a spare.
+type Parcel struct {
+	Cell    cell.ID
+	To      cell.NodeID
+	Appends []*msg.Append
+	// Earned says that it is no more than the spare needs to outrun the cell's writes, and so must not wait for a pace.
+	Earned bool
 }
 
-// feedSpare sends the spare what this pulse allows.
+// catchUp is a sender's account of its latest parcel.
+type catchUp struct {
+	through cell.Position
+	bytes   int
+	// The parcel is lost if the spare still lacks it when it answers a probe that was sent after due.
+	due time.Duration
+}
+
+// ageing tells a home's old entries from the new.
+type ageing struct {
+	// old is the last old entry, and next will be at the time at.
+	old, next cell.Position
+	at        time.Duration
+}
+
+func (a *ageing) advance(now time.Duration, last cell.Position) {
+	if now >= a.at {
+		*a = ageing{a.next, last, now + oldAfter}
+	}
+}
+
+// feedSpare does a pulse's work for the spare.
 func (h *home) feedSpare() {
-	s := h.spare
-	if h.now >= s.debt.until {
-		s.debt.bytes = 0
-	}
-	next := s.next
-	s.debt.bytes = max(0, -s.send(h.spareBudget()-s.debt.bytes))
-	if s.next > s.end() {
-		s.debt = debt{} // One that has caught up is kept so.
-	} else if s.next > next {
-		s.debt.until = h.now + maxSpareWait
+	h.ageing.advance(h.now, h.log.passed())
+	switch s := h.spare; {
+	case s == nil:
+		h.freshBytes = 0
+	case s.resting():
+		s.sample(h.now, h.commit)
+	case s.next > max(h.ageing.old, s.parcel.through):
+		s.pulse()
+		s.send(maxWindowBytes)
+		h.freshBytes, s.parcel = 0, catchUp{}
+	default:
+		s.pulse()
+		s.send(0)
+		if h.home == h && s.wantsParcel() {
+			s.sendParcel(min(2*h.freshBytes, maxWindowBytes))
+			h.freshBytes = 0
+		} else if !s.flowing() {
+			h.freshBytes = 0 // One that is away earns nothing.
+		}
 	}
 }
 
-// spareBudget is how many bytes the spare is sent at this pulse: twice what the cell has just written, so
-// that it catches up. One that is far behind also gets what the store's load allows, since a returning
-// site has many such spares at once.
-func (h *home) spareBudget() int {
-	budget := 2 * h.freshBytes
-	if h.spare.flowing() && h.spare.next <= h.fed {
-		budget += h.host.CatchUpBytes()
+// wantsParcel reports whether the spare is known to stand at next, and to have no parcel coming.
+func (s *sender) wantsParcel() bool {
+	if s.next > s.parcel.through {
+		return s.answered && s.seen > s.rewound && s.flowing()
 	}
-	return budget
+	if s.host.CarriesParcel(s.id) {
+		s.parcel.due = s.now + maxQuiet
+	}
+	return s.heard-s.lastTrip > s.parcel.due
+}
+
+// sendParcel sends earnedBytes at least, if the spare lacks as much.
+func (s *sender) sendParcel(earnedBytes int) {
+	size := min(max(2*s.parcel.bytes, firstParcelBytes), fullParcelBytes)
+	p, from := Parcel{Cell: s.id, To: s.to, Earned: earnedBytes >= size}, s.next
+	for left := max(size, earnedBytes); left > 0 && from <= s.end(); {
+		entries, ok := s.readFrom(from, left)
+		if !ok {
+			return
+		}
+		p.Appends = append(p.Appends, s.newAppend(from, entries))
+		from, left = from+cell.Position(len(entries)), left-sizeOf(entries)
+	}
+	if p.Appends != nil {
+		s.parcel = catchUp{from - 1, size, s.now + maxQuiet}
+		s.host.SendParcel(p)
+	}
 }

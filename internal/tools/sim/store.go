@@ -250,8 +250,17 @@ func (s *storeHost) Fetch(id cell.ID, from cell.NodeID, least cell.Position, _ b
 	})
 }
 
-// CatchUpBytes is the least that a real store gives.
-func (s *storeHost) CatchUpBytes() int { return 512 }
+// SendParcel holds a parcel back for a while, so that probes overtake it.
+func (s *storeHost) SendParcel(p replica.Parcel) {
+	s.later(s.w.upTo(s.w.copyTime/16), func() {
+		for _, m := range p.Appends {
+			s.Send(msg.To(p.To), m)
+		}
+	})
+}
+
+// CarriesParcel never knows, so that a slow parcel may come twice.
+func (s *storeHost) CarriesParcel(cell.ID) bool { return false }
 
 func (c *copyDisk) fetched() uint64 {
 	return uint64(min(c.store.w.now, c.flowsUntil) / time.Millisecond)
