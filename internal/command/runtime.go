@@ -40,6 +40,10 @@ func tuneRuntime(role cell.Role) {
 	if !role.KeepsData() {
 		collectLess()
 	}
+	if role == cell.RoleGateway {
+		threads.FitOnCall()
+		return
+	}
 	go threads.Fit(1)
 }
 

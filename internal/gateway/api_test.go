@@ -123,7 +123,7 @@ func TestInvalidRequestsNameTheirFault(t *testing.T) {
 		r.do(t, deposit, five, "Idempotency-Key: "+bad).is(400, "Idempotency-Key")
 	}
 	r.do(t, "PUT /v1/accounts/ada", `{"balance":5}`).is(400, "balance")
-	if n := r.driver.stats().Attempts; n != 0 {
+	if n := r.attempts(); n != 0 {
 		t.Errorf("%d invalid requests reached a store", n)
 	}
 }

@@ -65,7 +65,7 @@ func TestNothingThatAnApplicationReturnsStopsTheGateway(t *testing.T) {
 	for i := range 3 * maxCodes {
 		r.do(t, fmt.Sprint("GET /odd/code", i), "").is(422, fmt.Sprint("code", i))
 	}
-	if series := testutil.CollectAndCount(r.meters.requests); series > maxCodes+10 {
+	if series := testutil.CollectAndCount(r.meters.problems); series > maxCodes+10 {
 		t.Errorf("the metric has %d series", series)
 	}
 

@@ -26,7 +26,7 @@ func (x *exchange) await(served route.Answer) {
 	timeout := x.request.Timeout
 	query := route.Request{Cell: x.request.Cell, Await: true, Body: x.awaits, Cost: 1, Declared: true}
 	query.Timeout = timeout - min(timeout/waitMargin, maxWaitMargin)
-	d := x.gateway.driver
+	d := x.driver
 	d.with(func(r *route.Dispatcher, now time.Duration) { d.hand(r, now, x, query) })
 }
 

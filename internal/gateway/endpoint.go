@@ -5,9 +5,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node/config"
@@ -19,8 +16,8 @@ type endpoint struct {
 	// segments is Path split at its slashes.
 	segments []string
 	need
-	// successes is its counter, once it has had one.
-	successes *atomic.Pointer[prometheus.Counter]
+	// index is its place in api.endpoints.
+	index int
 }
 
 func (e *endpoint) needsCell() bool { return e.Kind != 0 }
@@ -38,7 +35,7 @@ type api struct {
 func newAPI(app cellgate.App) *api {
 	a := &api{headers: slices.Concat(ownHeaders[:], app.Headers)}
 	add := func(e cellgate.Endpoint, token config.TokenKind) {
-		a.endpoints = append(a.endpoints, endpoint{e, strings.Split(e.Path, "/"), newNeed(token, e.Scopes), new(atomic.Pointer[prometheus.Counter])})
+		a.endpoints = append(a.endpoints, endpoint{e, strings.Split(e.Path, "/"), newNeed(token, e.Scopes), len(a.endpoints)})
 	}
 	for _, e := range app.Endpoints {
 		if e.Admin {

@@ -22,21 +22,21 @@ func (g *gateway) receiver() wire.Handler {
 	return func(from msg.Addr, batch []msg.Message) {
 		first.Do(func() {
 			if g.config() != started {
-				g.driver.refuseHeld()
+				g.refuseHeld()
 			}
 		})
-		g.driver.receive(from, batch)
+		g.inboxes.Post(from, batch)
 	}
 }
 
-func (d *driver) refuseHeld() {
-	d.with(func(_ *route.Dispatcher, now time.Duration) {
+func (g *gateway) refuseHeld() {
+	g.tellAll(func(d *driver, now time.Duration) {
 		for len(d.owed) > 0 {
-			d.end(ending{conn: d.owed[0], failure: errOldConfig})
+			d.end(ending{exchange: d.owed[0], failure: errOldConfig})
 		}
 		for _, lane := range d.pages.lanes() {
 			lane.queue.Sweep(func(c *exchange, _ time.Duration) bool {
-				d.effects.answers = append(d.effects.answers, ending{conn: c, failure: errOldConfig})
+				d.queue(ending{exchange: c, failure: errOldConfig})
 				return true
 			})
 		}

@@ -95,12 +95,12 @@ func TestPagesThatWaitForRoomAreRefusedLikeThoseThatAreHeld(t *testing.T) {
 		answers = append(answers, r.dial(t, request).answer)
 	}
 	eventually(t, "some are held, and the others wait for room", func() bool {
-		r.driver.mu.Lock()
-		defer r.driver.mu.Unlock()
-		queued := r.driver.pages.answering.queue.Len() + r.driver.pages.waiting.queue.Len()
-		return queued > 0 && queued+len(r.driver.owed) == pages
+		r.first.mu.Lock()
+		defer r.first.mu.Unlock()
+		queued := r.first.pages.answering.queue.Len() + r.first.pages.waiting.queue.Len()
+		return queued > 0 && queued+len(r.first.owed) == pages
 	})
-	r.driver.refuseHeld()
+	r.refuseHeld()
 	for _, answer := range answers {
 		answer().is(503, "cell_unavailable", "old configuration")
 	}

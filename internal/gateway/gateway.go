@@ -1,10 +1,10 @@
 // Package gateway is the gateway process: an application's HTTP API in front of a
 // route.Dispatcher. It keeps no state that matters, and makes no routing decision.
 //
-// A connection has no goroutine. One event loop reads and parses the requests, and
-// submits each turn's together. The goroutine that reads a store's replies writes
-// their answers. Each shares a large batch with other threads. Only a request that
-// arrives in pieces borrows a goroutine.
+// A connection has no goroutine. It belongs to an event loop, of which there is one for
+// each core that the load needs. Each has its own dispatcher. In a turn it takes the stores'
+// replies and writes their answers, reads and parses new requests, and submits those
+// together. Only a request that arrives in pieces borrows a goroutine.
 //
 // Package fasthttp parses requests, but its server is not used. That keeps some
 // 12 KiB for each connection, all of which leaves the processor's caches while a
@@ -15,18 +15,14 @@ package gateway
 import (
 	"cmp"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/internal/gateway/route"
-	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
 
@@ -67,24 +63,21 @@ type environment struct {
 	self      config.Node
 	log       *slog.Logger
 	metrics   prometheus.Registerer
-	send      func(to msg.Addr, m msg.Message)
 	connected func(store cell.NodeID) bool
-	// batch sends for the event loop.
-	batch sender
+	// threads returns how many the load needs.
+	threads func() int
+	newPort func(*eventloop.Loop) port
 }
 
 type gateway struct {
 	environment
+	loops
+	app      cellgate.App
 	api      *api
 	options  Options
-	clients  *eventloop.Loop
-	driver   *driver
+	clients  *eventloop.Server
 	meters   *meters
 	requests *requestLog
-	// gathered has the requests of the loop's present turn. The threads that share
-	// the turn hold gathering to add to it.
-	gathered  []*exchange
-	gathering sync.Mutex
 	// large counts the large requests in progress, and multiplexed the HTTP/2 connections.
 	large, multiplexed atomic.Int64
 	// draining is set once the gateway has been told to stop.
@@ -96,22 +89,8 @@ func newGateway(env environment, app cellgate.App, o Options) *gateway {
 		o.MaxConns = eventloop.MostConns()
 	}
 	o.Idle, o.Slow = cmp.Or(o.Idle, DefaultIdle), cmp.Or(o.Slow, DefaultSlow)
-	d := newDriver(route.Config{
-		Layout: env.config().Layout(env.self),
-		Network: route.Network{
-			Send: env.send, Connected: env.connected,
-			Learned: func(sum uint64) { env.log.Debug("routes changed", "epoch_sum", sum) },
-		},
-		Limits: route.DefaultLimits,
-		Lasting: func(result []byte) bool {
-			// False is always safe, and spares the dispatcher's other requests.
-			defer node.Survive(env.log, "the application's Final caused a panic", func() {})
-			return app.Final(result)
-		},
-		Inquiry: app.Inquiry,
-	}, env.log)
-	g := &gateway{environment: env, api: newAPI(app), options: o, driver: d, meters: newMeters(env.metrics, d)}
+	g := &gateway{environment: env, app: app, api: newAPI(app), options: o}
+	g.origin, g.meters = time.Now(), newMeters(env.metrics)
 	g.requests = newRequestLog(g.meters)
-	d.pages.behind = func() bool { return g.clients.Behind() }
 	return g
 }

@@ -30,6 +30,8 @@ type carrier interface {
 type exchange struct {
 	gateway *gateway
 	socket  *eventloop.Conn
+	// driver is that of the loop which read the request.
+	driver *driver
 	carrier
 	// place is its place in driver.owed, counted from 1, or zero. Guarded by driver.mu.
 	place int
@@ -75,8 +77,12 @@ func (x *exchange) answer() *answer {
 // begin readies the exchange for a request.
 func (x *exchange) begin(now time.Time) {
 	x.progress = progress{began: now, failure: errInternal}
+	x.driver = driverOf(x.socket)
 	x.ids.reset()
 }
+
+// driverOf is for the connection's holder.
+func driverOf(c *eventloop.Conn) *driver { return c.Worker().(*driver) }
 
 // safely turns a panic into the refusal of one request.
 func (x *exchange) safely(step func() *problem) (p *problem) {
@@ -121,7 +127,7 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 
 // proceed answers a request that has been read, or has a home run it.
 func (x *exchange) proceed(p *problem, inTurn bool) {
-	if p == nil && x.endpoint.Name == "readyz" && x.gateway.driver.unsure() {
+	if p == nil && x.endpoint.Name == "readyz" && x.gateway.first.unsure() {
 		x.socket.Go(x.respondWhenSure)
 		return
 	}
@@ -144,12 +150,12 @@ func (x *exchange) respond(p *problem) {
 		p.write(a)
 	}
 	a.header(headerGatewaySite, g.self.SiteName)
-	if a.status >= http.StatusServiceUnavailable && !g.ready() {
+	if a.status >= http.StatusServiceUnavailable && !x.driver.ready() {
 		a.header(headerReady, "false")
 	}
 	x.last = x.last || g.draining.Load()
 	now := time.Now()
-	g.meters.count(x.endpoint, p, x.took(now))
+	g.meters.count(x, p, x.took(now))
 	if p != nil || x.took(now) >= g.options.Slow {
 		g.requests.maybeLog(now, x, a.status, p)
 	}
@@ -163,7 +169,7 @@ func (g *gateway) answerAlone(e *endpoint, a *answer) *problem {
 	switch {
 	case e.Name == "cells":
 		g.writeCells(a)
-	case e.Name == "readyz" && !g.ready():
+	case e.Name == "readyz" && !g.first.ready():
 		return errNotReady
 	default:
 		a.setJSON(append(a.body, `{"status":"ok"}`...))
@@ -235,7 +241,7 @@ func checkStatus(r cellgate.Response) error {
 }
 
 func (g *gateway) writeCells(a *answer) {
-	routes := g.driver.routes()
+	routes := g.routes()
 	t := g.config().Topology()
 	b := append(appendText(a.body, `{"site":`, t.SiteNames[g.self.Site]), `,"cells":[`...)
 	for _, r := range routes {

@@ -35,6 +35,7 @@ func TestHTTP2KeepsEveryRuleOfTheAPI(t *testing.T) {
 		TestACommandMayNeedAFurtherScope, TestNoAnswerMayBeCached, TestTheLargestTracingHeadersAreTaken, TestAKeyMeansTheSameInAHeaderAndInAPath,
 		TestAnIDMeansTheSameInAPathAndInABody, TestHoldsStatusesAndStatements, TestNoPartOfARequestIsIgnored, TestWhatClientsAndProxiesAddIsAccepted,
 		TestRepeatedNamesCatchARewrittenPath, TestIfMatch, TestKeyLookupAndCancel, TestPanicRefusesOneRequest, TestUnreadableRequests,
+		TestEachPaymentIsMadeOnceWhileLoopsStartAndStop,
 	} {
 		name := runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name()
 		t.Run(filepath.Ext(name)[1:], test)

@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/node"
 )
 
@@ -18,21 +18,26 @@ const metricPrefix = "cellgate_gateway_"
 // So a code is cut to maxCodeBytes, and those after the first maxCodes share the label "other".
 const maxCodes, maxCodeBytes = 256, 64
 
-// meters are the gateway's metrics. A request touches one counter and one
-// histogram; the rest are read from the dispatcher when they are scraped.
+var (
+	requestsDesc = prometheus.NewDesc(metricPrefix+"requests_total", requestsHelp, []string{"endpoint", "code"}, nil)
+	secondsDesc  = prometheus.NewDesc(metricPrefix+"request_seconds", "Time from reading a request for a cell to having its answer.", []string{"kind"}, nil)
+)
+
+const requestsHelp = `Requests answered, by endpoint and by the answer's code, or "ok".`
+
+// meters are the gateway's metrics. Only problems are counted here. The rest is read from the loops when it is scraped.
 type meters struct {
-	factory       promauto.Factory
-	readings      node.Readings
-	requests      *prometheus.CounterVec
-	reads, writes prometheus.Observer
-	tally         tally
+	gateway  *gateway
+	factory  promauto.Factory
+	readings node.Readings
+	problems *prometheus.CounterVec
 	// codes has the labels in use, and may grow to room. Guarded by mu.
 	codes map[string]bool
 	room  int
 	mu    sync.RWMutex
 }
 
-func newMeters(registry prometheus.Registerer, d *driver) *meters {
+func newMeters(registry prometheus.Registerer) *meters {
 	m := &meters{codes: map[string]bool{}, factory: promauto.With(registry), readings: node.Readings{Registry: registry, Prefix: metricPrefix}}
 	// Alerts go by the gateway's own failures, so no application may crowd those out.
 	for _, p := range append([]*problem{errInternal}, refusals[:]...) {
@@ -41,49 +46,56 @@ func newMeters(registry prometheus.Registerer, d *driver) *meters {
 		}
 	}
 	m.room = len(m.codes) + maxCodes
-	m.requests = m.factory.NewCounterVec(prometheus.CounterOpts{
-		Name: metricPrefix + "requests_total",
-		Help: `Requests answered, by endpoint and by the answer's code, or "ok".`,
-	}, []string{"endpoint", "code"})
-	seconds := m.factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name:    metricPrefix + "request_seconds",
-		Help:    "Time from reading a request for a cell to having its answer.",
-		Buckets: []float64{.001, .005, .025, .05, .075, .1, .15, .2, .3, .5, .75, 1, 2, 5},
-	}, []string{"kind"})
-	m.reads, m.writes = seconds.WithLabelValues("read"), seconds.WithLabelValues("write")
-	m.watchDispatcher(d)
+	m.problems = prometheus.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "requests_total", Help: requestsHelp}, []string{"endpoint", "code"})
 	return m
 }
 
-func (m *meters) count(e *endpoint, p *problem, took time.Duration) {
-	m.counter(e, p).Inc()
-	switch {
-	case e == nil || !e.needsCell():
-		return
-	case e.Kind != cellgate.Read:
-		m.writes.Observe(took.Seconds())
-	default:
-		m.reads.Observe(took.Seconds())
-	}
-	m.tally.count(p, took)
-}
-
-// counter looks up an endpoint's successes only once, since that costs more than the rest of counting.
-func (m *meters) counter(e *endpoint, p *problem) prometheus.Counter {
-	name, code := "none", "ok"
-	if e != nil {
-		name = e.Name
+func (m *meters) count(x *exchange, p *problem, took time.Duration) {
+	name := "none"
+	if x.endpoint != nil {
+		name = x.endpoint.Name
+		x.driver.counts.count(x.endpoint, p, took)
 	}
 	if p != nil {
-		code = m.label(p.Code)
+		m.problems.WithLabelValues(name, m.label(p.Code)).Inc()
 	}
-	if e == nil || p != nil {
-		return m.requests.WithLabelValues(name, code)
+}
+
+// Describe implements prometheus.Collector.
+func (m *meters) Describe(all chan<- *prometheus.Desc) {
+	all <- requestsDesc
+	all <- secondsDesc
+}
+
+// Collect implements prometheus.Collector.
+func (m *meters) Collect(all chan<- prometheus.Metric) {
+	m.problems.Collect(all)
+	endpoints := m.gateway.api.endpoints
+	total := counts{successes: make([]uint64, len(endpoints))}
+	for _, d := range m.gateway.drivers() {
+		d.counts.addTo(&total)
 	}
-	if e.successes.Load() == nil {
-		e.successes.Store(new(m.requests.WithLabelValues(name, code)))
+	byName := map[string]uint64{} // Endpoints may share a name.
+	for i, n := range total.successes {
+		byName[endpoints[i].Name] += n
 	}
-	return *e.successes.Load()
+	for name, n := range byName {
+		if n > 0 {
+			all <- prometheus.MustNewConstMetric(requestsDesc, prometheus.CounterValue, float64(n), name, "ok")
+		}
+	}
+	all <- total.reads.metric("read")
+	all <- total.writes.metric("write")
+}
+
+func (h *histogram) metric(kind string) prometheus.Metric {
+	var count uint64
+	upTo := map[float64]uint64{}
+	for i, bound := range timeBuckets {
+		count += h.buckets[i]
+		upTo[bound] = count
+	}
+	return prometheus.MustNewConstHistogram(secondsDesc, count+h.buckets[len(timeBuckets)], h.sum, upTo, kind)
 }
 
 // label returns the label for a code. The library panics on one that is not UTF-8.
@@ -97,7 +109,7 @@ func (m *meters) label(code string) string {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if len(m.codes) >= m.room {
+	if len(m.codes) >= m.room || code == "ok" {
 		return "other"
 	}
 	code = strings.Clone(code)
@@ -105,23 +117,32 @@ func (m *meters) label(code string) string {
 	return code
 }
 
-func (m *meters) watchDispatcher(d *driver) {
+func (m *meters) watch(g *gateway) {
+	m.gateway = g
+	g.metrics.MustRegister(m)
 	read := m.readings
-	read.Counter("attempts", "Attempts sent to stores.", func() uint64 { return d.stats().Attempts })
-	read.Counter("resent", "Attempts after a request's first.", func() uint64 { return d.stats().Resent })
-	read.Counter("early", "Attempts sent to a next home before it opened.", func() uint64 { return d.stats().Early })
-	read.Counter("held", "Requests that waited for a switch.", func() uint64 { return d.stats().Held })
-	read.Counter("merged", "Requests that joined an equal held write.", func() uint64 { return d.stats().Merged })
-	read.Counter("shed", "New requests refused because their store, or the path to it, was full.", func() uint64 { return d.stats().Shed })
-	read.Counter("full", "Requests refused because too many were waiting.", func() uint64 { return d.stats().Full })
-	read.Counter("route_queries", "Questions and probes sent to stores.", func() uint64 { return d.stats().Queries })
-	read.Counter("detours", "Times that a store had to be reached through another.", func() uint64 { return d.stats().Detours })
+	read.Gauge("connections", "Client connections that are open.", func() float64 { return float64(g.clients.Conns()) })
+	read.Gauge("http2_connections", "Those of them that speak HTTP/2.", func() float64 { return float64(g.multiplexed.Load()) })
+	read.Gauge("loops", "Event loops that serve them: one for each core that the load needs.", func() float64 { return float64(g.clients.Loops()) })
 
-	read.Gauge("waiting", "Requests held or in flight.", func() float64 { return float64(d.stats().Waiting) })
-	read.Flag("ready", "1 if most homes can be reached.", d.ready)
+	counter := func(name, help string, count func(route.Stats) uint64) {
+		read.Counter(name, help, func() uint64 { return g.sum(count) })
+	}
+	counter("attempts", "Attempts sent to stores.", func(s route.Stats) uint64 { return s.Attempts })
+	counter("resent", "Attempts after a request's first.", func(s route.Stats) uint64 { return s.Resent })
+	counter("early", "Attempts sent to a next home before it opened.", func(s route.Stats) uint64 { return s.Early })
+	counter("held", "Requests that waited for a switch.", func(s route.Stats) uint64 { return s.Held })
+	counter("merged", "Requests that joined an equal held write.", func(s route.Stats) uint64 { return s.Merged })
+	counter("shed", "New requests refused because their store, or the path to it, was full.", func(s route.Stats) uint64 { return s.Shed })
+	counter("full", "Requests refused because too many were waiting.", func(s route.Stats) uint64 { return s.Full })
+	counter("route_queries", "Questions and probes sent to stores.", func(s route.Stats) uint64 { return s.Queries })
+	counter("detours", "Times that a store had to be reached through another.", func(s route.Stats) uint64 { return s.Detours })
+
+	read.Gauge("waiting", "Requests held or in flight.", func() float64 { return float64(g.waiting()) })
+	read.Flag("ready", "1 if most homes can be reached.", g.first.reaches)
 	read.Gauge("epoch_sum", "The sum of the cells' epochs, modulo 2^53. A gateway whose sum differs from the others' has old routes.", func() float64 {
 		var sum uint64
-		for _, r := range d.routes() {
+		for _, r := range g.routes() {
 			sum += uint64(r.Epoch)
 		}
 		return float64(sum % (1 << 53)) // A larger float would hide a difference of one.

@@ -9,7 +9,7 @@ import (
 
 // The alert on failing requests goes by these labels.
 func TestAnApplicationsCodesDoNotCrowdOutTheGatewaysOwn(t *testing.T) {
-	m := newMeters(prometheus.NewRegistry(), nil)
+	m := newMeters(prometheus.NewRegistry())
 	for i := range maxCodes {
 		if code := "code_" + strconv.Itoa(i); m.label(code) != code {
 			t.Fatalf("%s has no label", code)

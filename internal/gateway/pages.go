@@ -162,7 +162,7 @@ func (d *driver) sweepPages(now time.Duration, lane *pageLane, refusal route.Out
 		case d.pages.laneOf(c.request.Cell) != lane:
 			d.pages.push(now, c)
 		case now >= admission.Deadline(at, patience) || now-at >= admission.LongWait && c.Gone():
-			d.effects.answers = append(d.effects.answers, ending{conn: c, answer: route.Answer{Outcome: refusal}})
+			d.queue(ending{exchange: c, answer: route.Answer{Outcome: refusal}})
 		default:
 			return false
 		}

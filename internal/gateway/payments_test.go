@@ -67,7 +67,7 @@ func TestInvalidTermsNameTheirField(t *testing.T) {
 	}
 	r.do(t, "POST /v1/accounts/ada/transfers", `{"to":"bob","amount":5}`, key, "Cellgate-Wait: true").is(400, "Cellgate-Wait")
 	r.do(t, deposit, five, key, "Cellgate-Wait: settled").is(400, "Cellgate-Wait")
-	if n := r.driver.stats().Attempts; n != 0 {
+	if n := r.attempts(); n != 0 {
 		t.Errorf("%d invalid requests reached a store", n)
 	}
 }

@@ -9,14 +9,20 @@ import (
 // unsurePause is how often a check of readiness looks for news.
 const unsurePause = 10 * time.Millisecond
 
-func (g *gateway) ready() bool { return !g.draining.Load() && g.driver.ready() }
+func (d *driver) ready() bool { return !d.gateway.draining.Load() && d.reaches() }
+
+// reaches reports whether most homes can be reached.
+func (d *driver) reaches() (ready bool) {
+	d.with(func(r *route.Dispatcher, _ time.Duration) { ready = r.Ready() })
+	return ready
+}
 
 // surelyReady waits, for under a second, while the site may have been cut off unseen.
 func (g *gateway) surelyReady() bool {
-	for !g.draining.Load() && g.driver.unsure() {
+	for !g.draining.Load() && g.first.unsure() {
 		time.Sleep(unsurePause)
 	}
-	return g.ready()
+	return g.first.ready()
 }
 
 // respondWhenSure holds back a passed check of readiness.

@@ -14,7 +14,7 @@ import (
 
 // pageAccounts returns the bytes that the page window expects, and whether all its accounts are at zero.
 func (r *rig) pageAccounts() (expected int, atRest bool) {
-	d := r.driver
+	d := r.first
 	d.with(func(*route.Dispatcher, time.Duration) {
 		w := &d.pages
 		expected = w.answering.out + w.waiting.out
@@ -43,7 +43,7 @@ func TestPageWindowCountsNoBytesAtRest(t *testing.T) {
 			r.move(9, cell.Serving, false)
 		}},
 		"panicked": {2000, func(r *rig, _ func()) {
-			r.driver.with(func(*route.Dispatcher, time.Duration) { panic("a fault in routing") })
+			r.first.with(func(*route.Dispatcher, time.Duration) { panic("a fault in routing") })
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -20,11 +20,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/sys/poll"
+	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/wallet"
 	"github.com/ferrowise/cellgate/wallet/service"
@@ -117,10 +120,34 @@ type rig struct {
 	wallet, admin string
 	client        *http.Client
 	logged        logLines
+	loopsWanted   atomic.Int32
+	// onRequest, if set, is called once, when the next request has been read.
+	onRequest atomic.Pointer[func()]
+	network   sync.WaitGroup
 	// stop tells the gateway to stop, and stopped is closed when it has.
 	stop    context.CancelFunc
 	stopped chan struct{}
 }
+
+// fakePort has the fakeCluster answer each message in a goroutine of its own.
+type fakePort struct{ *rig }
+
+func (p fakePort) Send(to msg.Addr, m msg.Message) {
+	encoded := msg.Encode(nil, m)
+	p.network.Go(func() {
+		if answer := p.cluster.answer(must(msg.Decode(encoded))); answer != nil {
+			p.inboxes.Post(to, []msg.Message{answer})
+		}
+	})
+}
+
+func (fakePort) Read()               {}
+func (fakePort) Commit()             {}
+func (fakePort) Flush()              {}
+func (fakePort) EndTurn()            {}
+func (fakePort) Lull() time.Duration { return poll.Forever }
+
+func (r *rig) attempts() uint64 { return r.sum(func(s route.Stats) uint64 { return s.Attempts }) }
 
 func newRig(t testing.TB, o Options) *rig { return newRigWith(t, o, nil) }
 
@@ -147,16 +174,9 @@ func newRigFor(t testing.TB, app cellgate.App, o Options, secure *tls.Config) *r
 		stopped: make(chan struct{}),
 	}
 	r.live.Store(cfg)
-	var network sync.WaitGroup
-	send := func(to msg.Addr, m msg.Message) {
-		network.Go(func() {
-			if answer := r.cluster.answer(m); answer != nil {
-				r.driver.receive(to, []msg.Message{answer})
-			}
-		})
-	}
 	r.gateway = newGateway(environment{
-		config: r.live.Load, log: slog.New(slog.NewJSONHandler(&r.logged, nil)), metrics: prometheus.NewRegistry(), send: send, batch: sendFunc(send),
+		config: r.presentConfig, log: slog.New(slog.NewJSONHandler(&r.logged, nil)), metrics: prometheus.NewRegistry(),
+		threads: func() int { return max(int(r.loopsWanted.Load()), 1) }, newPort: func(*eventloop.Loop) port { return fakePort{r} },
 	}, app, o)
 	if err := r.listen(tcp.(*net.TCPListener), secure); err != nil {
 		t.Fatal(err)
@@ -167,13 +187,22 @@ func newRigFor(t testing.TB, app cellgate.App, o Options, secure *tls.Config) *r
 	go func() {
 		defer close(r.stopped)
 		r.serve(ctx)
+		r.network.Wait()
+		r.clients.Close()
 	}()
 	t.Cleanup(func() {
 		r.client.CloseIdleConnections()
 		<-r.stopped
 	})
-	eventually(t, "the gateway is ready", r.driver.ready)
+	eventually(t, "the gateway is ready", r.first.ready)
 	return r
+}
+
+func (r *rig) presentConfig() *config.Cluster {
+	if f := r.onRequest.Swap(nil); f != nil {
+		(*f)()
+	}
+	return r.live.Load()
 }
 
 // move gives every cell a new record, and pushes it.
@@ -182,7 +211,7 @@ func (r *rig) move(epoch cell.Epoch, state cell.State, stuck bool) {
 	r.cluster.route.Epoch, r.cluster.route.State, r.cluster.route.Stuck = epoch, state, stuck
 	routes := r.cluster.routes()
 	r.cluster.mu.Unlock()
-	r.driver.receive(msg.To(cell.Member(0)), []msg.Message{routes})
+	r.inboxes.Post(msg.To(cell.Member(0)), []msg.Message{routes})
 }
 
 func (r *rig) spoil(f func(*msg.Reply) bool) {
@@ -193,7 +222,7 @@ func (r *rig) spoil(f func(*msg.Reply) bool) {
 
 func (r *rig) awaitWaiting(t *testing.T, n int) {
 	t.Helper()
-	eventually(t, "the right number of requests wait", func() bool { return r.driver.stats().Waiting == n })
+	eventually(t, "the right number of requests wait", func() bool { return r.waiting() == n })
 }
 
 type response struct {

@@ -2,16 +2,16 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"sync"
 	"time"
 
 	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/node"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/poll"
+	"github.com/ferrowise/cellgate/internal/sys/threads"
+	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 	"github.com/ferrowise/cellgate/internal/transport/wire"
 )
 
@@ -26,30 +26,39 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 	}
 	defer tcp.Close()
 
+	links, err := poll.New()
+	if err != nil {
+		return fmt.Errorf("connect to the cluster: %w", err)
+	}
+	defer links.Close()
+
 	peers := wire.New(n)
+	var pump *wire.SharedPump
 	g := newGateway(environment{
 		config:    n.Config,
 		self:      n.Self,
 		log:       n.Log,
 		metrics:   n.Metrics,
-		send:      peers.Send,
 		connected: peers.Connected,
-		batch:     peers.NewBatch(),
+		threads:   threads.Needed,
+		newPort: func(loop *eventloop.Loop) port {
+			if pump == nil {
+				pump = peers.SharePump(links, loop, func() time.Duration { return turnInterval })
+			}
+			return pump.NewPort()
+		},
 	}, app, o)
-	peers.OnDisconnect(g.driver.disconnected)
-	peers.OnReincarnation(func() { g.driver.with((*route.Dispatcher).Reincarnate) })
+	if err := g.listen(tcp.(*net.TCPListener), n.ServerTLS()); err != nil {
+		return err
+	}
+	defer g.clients.Close()
+	peers.OnDisconnect(g.disconnected)
+	peers.OnReincarnation(g.reincarnate)
 	if err := peers.Serve(g.receiver()); err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}
-	if err := g.listen(tcp.(*net.TCPListener), n.ServerTLS()); err != nil {
-		return errors.Join(err, peers.Close())
-	}
-
 	n.ReportReadiness(g.surelyReady)
-	n.KeepStores(func(id cell.ID) (known cell.Route) {
-		g.driver.with(func(r *route.Dispatcher, _ time.Duration) { known = r.Route(id) })
-		return known
-	})
+	n.KeepStores(g.route)
 
 	var wg sync.WaitGroup
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx)) // It lasts through the drain.
@@ -66,7 +75,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 func (g *gateway) followTopology(ctx context.Context, n *node.Node) {
 	for {
 		changed := n.Changed()
-		g.driver.setLayout(n.Config().Layout(n.Self))
+		g.setLayout(n.Config().Layout(n.Self))
 		select {
 		case <-changed:
 		case <-ctx.Done():

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
@@ -16,10 +17,6 @@ import (
 // turnInterval is how often a busy gateway reads its clients. It then writes to the stores
 // at once, so this wait takes the place of the one that fills a link's packets.
 const turnInterval = 2 * time.Millisecond
-
-// portion is how many requests one thread reads, or answers, before another helps.
-// That is over half a millisecond of work, and more than one turn brings at 30,000 a second.
-const portion = 64
 
 // fullHostDelay is the round trip to the host's router that shows a full host. A gateway
 // among many may get all the time that it asks for, while the router that they share starves.
@@ -35,25 +32,23 @@ func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 		TLS:          secure,
 		MaxConns:     g.options.MaxConns,
 		TurnInterval: turnInterval,
-		Portion:      portion,
+		Loops:        func() int { return min(g.threads(), route.MaxLoops) },
 		Patience:     transferTimeout,
 		Idle:         g.options.Idle,
 		Open:         func(c *eventloop.Conn) eventloop.Handler { return newConn(g, c) },
 		Prefetch:     func(h eventloop.Handler) { prefetch.Value(h.(*conn)) },
-		EndTurn:      g.endTurn,
-		HostFull:     func() bool { return g.driver.hostDelay() > fullHostDelay },
+		Start:        g.startDriver,
+		HostFull:     func() bool { return g.hostDelay() > fullHostDelay },
 	})
 	if err != nil {
 		return fmt.Errorf("listen for clients: %w", err)
 	}
-	g.meters.readings.Gauge("connections", "Client connections that are open.", func() float64 { return float64(g.clients.Conns()) })
-	g.meters.readings.Gauge("http2_connections", "Those of them that speak HTTP/2.", func() float64 { return float64(g.multiplexed.Load()) })
+	g.meters.watch(g)
 	return nil
 }
 
 // serve answers clients until ctx ends, and then until the last has its answer.
 func (g *gateway) serve(ctx context.Context) {
-	stopTicking := g.driver.start()
 	open, stop := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() {
 		// From here each answer says "Connection: close". A busy client thus leaves
@@ -63,5 +58,4 @@ func (g *gateway) serve(ctx context.Context) {
 		time.AfterFunc(g.options.Drain, stop)
 	})
 	g.clients.Run(open)
-	stopTicking()
 }

@@ -27,8 +27,8 @@ func (r *rig) writesRun() cell.Position {
 
 // stall stops the event loop, as a pause would, once it has read the next request.
 func (r *rig) stall() (resume func()) {
-	r.gathering.Lock()
-	return r.gathering.Unlock
+	r.onRequest.Store(new(r.first.mu.Lock))
+	return r.first.mu.Unlock
 }
 
 func TestAPausedGatewayRunsNoWriteWhoseCallerHasGone(t *testing.T) {

@@ -83,7 +83,7 @@ func TestNoPartOfARequestIsIgnored(t *testing.T) {
 	r.do(t, "PUT /v1/accounts/ada#2", "").is(400, "%23")
 	r.do(t, deposit, five, key, "Authorization: Bearer "+r.wallet, "Authorization: Bearer x").is(400, "Authorization")
 	r.dial(t, strings.Replace(r.head(len(five)), "Host:", "if-none-MATCH: *\r\nHost:", 1)+five).answer().is(400, "If-None-Match")
-	if n := r.driver.stats().Attempts; n != 0 {
+	if n := r.attempts(); n != 0 {
 		t.Errorf("%d such requests reached a store", n)
 	}
 }

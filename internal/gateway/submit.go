@@ -1,29 +1,114 @@
 package gateway
 
+import (
+	"sync"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/gateway/route"
+	"github.com/ferrowise/cellgate/internal/sys/prefetch"
+)
+
 // submit hands a request to the dispatcher: with the rest of its turn, if it was read in one.
 func (x *exchange) submit(inTurn bool) {
 	if x.request.Write {
 		x.failure = errUnknown
 	}
-	if g := x.gateway; inTurn {
-		g.gather(x)
+	x.driver = driverOf(x.socket) // A stream's connection may have moved since it began.
+	if d := x.driver; inTurn {
+		d.gathered = append(d.gathered, x)
 	} else {
-		g.driver.submit(g.driver.direct, x)
+		d.submit(x)
 	}
 }
 
-// gather keeps a request for the end of the turn.
-func (g *gateway) gather(x *exchange) {
-	g.gathering.Lock()
-	defer g.gathering.Unlock()
-	g.gathered = append(g.gathered, x)
+// submit passes requests to the dispatcher. Each goes to the goroutine whose step answers it.
+func (d *driver) submit(batch ...*exchange) {
+	d.with(func(r *route.Dispatcher, now time.Duration) {
+		for _, x := range batch {
+			if x.wantsLongPage() {
+				d.pages.sort(r, now, x.request.Cell)
+				d.pages.push(now, x)
+			} else {
+				d.hand(r, now, x, x.request)
+			}
+		}
+	})
 }
 
-// endTurn sends the requests that a turn has read, in one write to each store.
-func (g *gateway) endTurn() {
-	if len(g.gathered) > 0 {
-		g.driver.submit(g.batch, g.gathered...)
-		clear(g.gathered)
-		g.gathered = g.gathered[:0]
+// hand is called within a step.
+func (d *driver) hand(r *route.Dispatcher, now time.Duration, x *exchange, request route.Request) {
+	d.owed = append(d.owed, x)
+	x.place = len(d.owed)
+	request.Waited = max(now-x.arrived.Sub(d.gateway.origin), 0)
+	if p := x.safely(func() *problem { r.Submit(now, request, x); return nil }); p != nil {
+		d.end(ending{exchange: x, failure: p})
+	}
+}
+
+// Answer implements route.Caller.
+func (x *exchange) Answer(a route.Answer) { x.driver.end(ending{exchange: x, answer: a}) }
+
+// end is called within a step.
+func (d *driver) end(e ending) {
+	place, last := e.exchange.place, len(d.owed)-1
+	if place == 0 {
+		return
+	}
+	d.owed[place-1], d.owed[last].place = d.owed[last], place
+	d.owed[last], d.owed = nil, d.owed[:last]
+	e.exchange.place = 0
+	d.pages.release(e.exchange, &e.answer)
+	d.queue(e)
+}
+
+// queue keeps an ending for the end of the step.
+func (d *driver) queue(e ending) {
+	if d.ended == nil {
+		d.ended = spareEndings.Get().(*endings)
+	}
+	*d.ended = append(*d.ended, e)
+}
+
+// ending is the dispatcher's answer to a request, unless the dispatcher panicked.
+type ending struct {
+	exchange *exchange
+	answer   route.Answer
+	failure  *problem
+}
+
+type endings []ending
+
+var spareEndings = sync.Pool{New: func() any { return new(endings) }}
+
+// deliver first fetches the memory of the whole batch, which has gone cold while it waited.
+func (all *endings) deliver() {
+	if all == nil {
+		return
+	}
+	batch := *all
+	for i := range batch {
+		prefetch.Value(batch[i].exchange)
+	}
+	for i := range batch {
+		prefetch.Value(batch[i].exchange.socket)
+		prefetch.Bytes(batch[i].exchange.request.Body)
+	}
+	for i := range batch {
+		batch[i].deliver()
+	}
+	clear(batch)
+	*all = batch[:0]
+	spareEndings.Put(all)
+}
+
+func (e *ending) deliver() {
+	x, p := e.exchange, e.failure
+	if p == nil {
+		p = x.safely(func() *problem { return x.gateway.report(x, &e.answer) })
+	}
+	if p == errProvisional {
+		x.await(e.answer)
+	} else {
+		x.respond(p)
 	}
 }

@@ -53,6 +53,13 @@ func (u *uplink) pathOf(l *link) *admission.Path {
 	return l.path
 }
 
+// ping returns a ping for a path, whose answer comes back to this loop.
+func (u *uplink) ping(p *admission.Path) *msg.Ping {
+	m := p.Ping(u.now)
+	m.Echo.Loop = uint8(u.net.Loop)
+	return m
+}
+
 // hasRoom reports whether a link's path can take a new request.
 func (u *uplink) hasRoom(l *link, class msg.Class) bool {
 	if u.pathOf(l).Admit(u.now, class) {
@@ -68,7 +75,7 @@ func (u *uplink) watchPath(l *link) {
 	if !p.PingDue(u.now) || l.addr.Node == u.layout.HostRouter {
 		return
 	}
-	u.net.Send(l.addr, p.Ping(u.now))
+	u.net.Send(l.addr, u.ping(p))
 	if p.LateFor(u.now) < raceAfter || u.now-u.race.at < raceGap {
 		return
 	}
@@ -76,7 +83,7 @@ func (u *uplink) watchPath(l *link) {
 	for _, rival := range append(u.way.detours(l), l.usual) {
 		if rival != l.addr {
 			u.stats.Queries++
-			u.net.Send(rival, u.path(rival).Ping(u.now))
+			u.net.Send(rival, u.ping(u.path(rival)))
 		}
 	}
 }
@@ -119,7 +126,7 @@ func (u *uplink) tryUsual(l *link, m *msg.Request) {
 	if usual.Lag(u.now) > max(u.pathOf(l).Lag(u.now), 0)+admission.Lateness {
 		u.shunUsual(l)
 	}
-	ping := usual.Ping(u.now)
+	ping := u.ping(usual)
 	ping.Padding = make([]byte, len(m.Body))
 	u.stats.Queries++
 	u.net.Send(l.usual, ping)

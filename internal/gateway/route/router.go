@@ -184,7 +184,7 @@ func (r *Router) publish() {
 		return
 	}
 	if len(r.changed) > cell.Count {
-		r.changed = r.table()
+		r.changed = r.knownRoutes()
 	}
 	tell := func(to []msg.Addr, routes []cell.Route) {
 		m := &msg.Routes{Routes: routes, Reach: reach, Stranded: stranded, Age: r.tableAge()}
@@ -203,11 +203,11 @@ func (r *Router) publish() {
 		}
 		tell(level, nil)
 		if len(differing) > 0 {
-			tell(differing, r.table())
+			tell(differing, r.knownRoutes())
 		}
 	}
 }
 
-func (r *Router) table() []cell.Route {
+func (r *Router) knownRoutes() []cell.Route {
 	return slices.DeleteFunc(slices.Clone(r.routes[:]), func(route cell.Route) bool { return route.Epoch == 0 })
 }

@@ -219,7 +219,7 @@ func (r *routers) giveUp(h *hop) {
 	r.wakeAt(r.now)
 }
 
-func (r *routers) subscribe(h *hop) { r.net.Send(msg.To(h.id), r.subscription(h == r.counter)) }
+func (r *routers) subscribe(h *hop) { r.subscribeTo(h.id, r.collector()) }
 
 func (r *routers) confirm() {
 	r.confirmAt = never

@@ -88,7 +88,7 @@ func (s *stores) confirm() {
 	}
 	for _, source := range all {
 		if source != 0 {
-			s.net.Send(msg.To(source), s.subscription(source == p.feeder))
+			s.subscribeTo(source, p.feeder)
 		}
 	}
 	p.counter, s.confirmAt = p.feeder, never

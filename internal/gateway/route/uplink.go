@@ -45,6 +45,10 @@ type Network struct {
 	// Seed must differ between the lives of a node: attempts are numbered
 	// from it, and a late reply must not meet a new attempt of the same number.
 	Seed uint64
+	// Loop tells apart those that share a process's connections. It is below MaxLoops.
+	Loop int
+	// Agree, if set, turns a loop's own Count into that of its process, whose loops a source takes for one subscriber.
+	Agree func(loop int, own Count) Count
 	// Send sends a message, or loses it. It must not call the core.
 	Send func(to msg.Addr, m msg.Message)
 	// Connected, if set, reports whether there is a connection to a node.
@@ -112,6 +116,20 @@ type way interface {
 	reach() msg.Reach
 	// collector is the node that takes reports of traffic, or zero.
 	collector() cell.NodeID
+	// follow takes what another loop's way knows. Both have the same layout.
+	follow(first way)
+}
+
+// table has the newest route known for each cell.
+type table struct {
+	routes [cell.Count]cell.Route
+	// learntAt is when each was taken. Once a source has vouched for its table, tableSince
+	// is when that began, or when this one last went back.
+	learntAt   [cell.Count]time.Duration
+	vouched    bool
+	tableSince time.Duration
+	// epochSum adds up the cells' epochs. It tells a source how current the table is.
+	epochSum uint64
 }
 
 // uplink is what gateways and routers share: the routes, and the way to the stores.
@@ -127,16 +145,9 @@ type uplink struct {
 	// due is when the earliest timed work is due. Due delays it to keep ticks sweepGap apart.
 	due, lastTick time.Duration
 
-	routes [cell.Count]cell.Route
-	// learntAt is when each was taken. Once a source has vouched for its table, tableSince
-	// is when that began, or when this one last went back.
-	learntAt   [cell.Count]time.Duration
-	vouched    bool
-	tableSince time.Duration
+	table
 	// askAt is when a store may next be asked about each cell.
 	askAt [cell.Count]time.Duration
-	// epochSum adds up the cells' epochs. It tells a source how current the table is.
-	epochSum uint64
 	// confirmAt is when to tell the source of a change, and pulseAt when the next pulse is.
 	confirmAt, pulseAt, pulsePeriod time.Duration
 
@@ -154,7 +165,7 @@ func (u *uplink) start(now time.Duration, layout Layout, net Network, o owner) {
 		net: net, owner: o, rand: rand.New(rand.NewPCG(net.Seed, 0)), links: map[cell.NodeID]*link{}, paths: map[msg.Addr]*admission.Path{},
 		now: now, due: now, lastTick: now - sweepGap, confirmAt: never, pulseAt: now, pulsePeriod: firstPulse,
 	}
-	u.lastAttempt = u.rand.Uint64() >> 16
+	u.lastAttempt = uint64(net.Loop)<<loopShift | u.rand.Uint64()>>(65-loopShift)
 	u.SetLayout(layout)
 }
 
@@ -237,14 +248,18 @@ func (u *uplink) learn(route cell.Route) {
 	u.owner.rerouted(route.Cell)
 }
 
-// subscription is the message that asks a source for routes. If counts is set it carries this node's count
-// of gateways, which must go to one source only, or status would count them twice.
-func (u *uplink) subscription(counts bool) *msg.Subscribe {
+// subscribeTo asks a source for routes. Only counter is given this node's count of gateways, or status
+// would count them twice.
+func (u *uplink) subscribeTo(source, counter cell.NodeID) {
 	m := &msg.Subscribe{Sum: u.epochSum}
-	if counts {
-		m.Gateways = u.owner.gateways()
+	count := Count{counter, u.owner.gateways()}
+	if u.net.Agree != nil {
+		count = u.net.Agree(u.net.Loop, count)
 	}
-	return m
+	if count.By == source {
+		m.Gateways = count.Gateways
+	}
+	u.net.Send(msg.To(source), m)
 }
 
 // forward sends an attempt on a link, and returns its new id.

@@ -75,10 +75,12 @@ type Pong struct {
 	Count uint64
 	// Full says that a sender finds its path full. A router passes that on to all of its own, or some would leave the shedding to others.
 	Full bool
+	// Loop is which of the sender's loops asked.
+	Loop uint8
 }
 
 // Pong returns the answer.
-func (m *Ping) Pong() *Pong { return &Pong{Sent: m.Echo.Sent, Count: m.Echo.Count} }
+func (m *Ping) Pong() *Pong { return &Pong{Sent: m.Echo.Sent, Count: m.Echo.Count, Loop: m.Echo.Loop} }
 
 func (*Ping) kind() kind { return kindPing }
 func (*Pong) kind() kind { return kindPong }
@@ -92,4 +94,5 @@ func (m *Pong) code(c *codec.Coder) {
 	codec.Int(c, &m.Sent)
 	codec.Uint(c, &m.Count)
 	codec.Bool(c, &m.Full)
+	codec.Uint(c, &m.Loop)
 }

@@ -32,15 +32,49 @@ func Fit(least int) {
 	if least >= Most {
 		return
 	}
-	g := governor{least: least, most: Most, threads: Most}
-	then, used := time.Now(), CPUTime()
+	f := newFitter(least, Most)
 	for range time.Tick(interval) {
-		now, total := time.Now(), CPUTime()
-		if before := g.threads; g.step(float64(total-used)/float64(now.Sub(then))) != before {
-			runtime.GOMAXPROCS(g.threads)
-		}
-		then, used = now, total
+		f.adjust()
 	}
+}
+
+// onCall is nil unless FitOnCall has been called.
+var onCall *fitter
+
+// FitOnCall is like Fit(1), for a process with a loop that calls Needed several times a second. It needs no wake-up of its own.
+func FitOnCall() {
+	runtime.GOMAXPROCS(1)
+	onCall = newFitter(1, 1)
+}
+
+// Needed returns how many threads the load needs, or 1 without FitOnCall. It is for one goroutine.
+func Needed() int {
+	if onCall == nil || Most == 1 {
+		return 1
+	}
+	if time.Since(onCall.then) >= interval {
+		onCall.adjust()
+	}
+	return onCall.threads
+}
+
+// fitter gives a governor its measurements, and carries out its word.
+type fitter struct {
+	governor
+	then time.Time
+	used time.Duration
+}
+
+func newFitter(least, present int) *fitter {
+	return &fitter{governor{least: least, most: Most, threads: present}, time.Now(), CPUTime()}
+}
+
+func (f *fitter) adjust() {
+	now, total := time.Now(), CPUTime()
+	if before := f.threads; f.step(float64(total-f.used)/float64(now.Sub(f.then))) != before {
+		runtime.GOMAXPROCS(f.threads)
+	}
+	f.then, f.used = now, total
 }
 
 // CPUTime returns what the process has used so far.

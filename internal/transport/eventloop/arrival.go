@@ -16,7 +16,7 @@ const (
 	slowHandshake = 500 * time.Millisecond
 )
 
-// absence is a clock that runs only while the loop is absent. Only the loop's goroutine changes it.
+// absence is a clock that runs only while the loop is absent. Only the loop's goroutine changes it, but for resume.
 type absence struct {
 	// total is its reading at the last look, which was at lookedAt. Both are time.Durations.
 	total, lookedAt atomic.Int64
@@ -44,6 +44,10 @@ func (a *absence) looked(now time.Duration) {
 	a.total.Store(int64(a.read(now)))
 	a.lookedAt.Store(int64(now))
 }
+
+// stop and resume leave out the time for which a loop has no connections to look at.
+func (a *absence) stop()                    { a.lookedAt.Store(int64(never)) }
+func (a *absence) resume(now time.Duration) { a.lookedAt.CompareAndSwap(int64(never), int64(now)) }
 
 // history is a connection's readings of the absence clock. Its holder owns it.
 type history struct {
@@ -90,7 +94,7 @@ type Arrival struct {
 
 // Arrival costs a system call. alone says that the request was read at once, and with nothing behind it.
 func (c *Conn) Arrival(alone bool) (a Arrival) {
-	now := c.loop.now()
+	now := c.server.now()
 	absent := c.loop.absence.read(now)
 	age, slow := inputHistory(c.fd)
 	known, bound := age, absent-c.since
@@ -110,7 +114,7 @@ func (c *Conn) Arrival(alone bool) (a Arrival) {
 // Probe sends the start of an answer ahead of the rest. The kernel of a peer that has closed replies with
 // a reset, which Gone sees a round trip later.
 func (c *Conn) Probe(start []byte) {
-	now := c.loop.now()
+	now := c.server.now()
 	c.probed = c.loop.absence.read(now)
 	c.markInput(now)
 	c.SendInterim(start)

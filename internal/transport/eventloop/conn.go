@@ -23,7 +23,10 @@ var ErrWouldBlock error = unix.EAGAIN
 
 // Conn is one connection. Only Gone, Unheard and Nudge may be called without holding it.
 type Conn struct {
+	server *Server
+	// loop changes only at rest, to follow a later deal than dealt. Guarded by mu, unless the connection is held.
 	loop    *Loop
+	dealt   *deal
 	handler Handler
 	fd      int
 	surplus bool
@@ -52,18 +55,24 @@ type Conn struct {
 	// stirred tells a holder that waits that the socket is ready.
 	stirred chan struct{}
 
-	// place is its place in the lobby, since entered. Guarded by Loop.mu.
+	// place is its place in the lobby, since entered. Guarded by Server.mu.
 	place   *list.Element
 	entered time.Duration
 }
 
-func newConn(l *Loop, fd int, surplus bool) *Conn {
-	c := &Conn{loop: l, fd: fd, surplus: surplus, stirred: make(chan struct{}, 1), active: l.now()}
-	c.empty = l.absence.doorEmpty
-	c.established = l.cfg.TLS == nil && !l.Behind() && !l.narrow()
+func (s *Server) openConn(fd int, surplus bool) {
+	c := &Conn{server: s, loop: s.first, fd: fd, surplus: surplus, stirred: make(chan struct{}, 1), active: s.now()}
+	c.empty = s.first.absence.doorEmpty
+	c.established = s.cfg.TLS == nil && !s.Behind() && !s.narrow()
 	c.timer = time.AfterFunc(never, c.review)
-	return c
+	c.handler = s.cfg.Open(c)
+	s.open.Add(1)
+	s.first.add(c)
+	c.rest(poll.Readable)
 }
+
+// Worker returns that of the connection's present loop.
+func (c *Conn) Worker() Worker { return c.loop.worker }
 
 // Surplus reports whether the connection came past Config.MaxConns, and so is
 // only to be told that and closed.
@@ -77,7 +86,7 @@ func (c *Conn) Gone() bool {
 }
 
 // Go runs f in a goroutine, for which Loop.Run waits.
-func (c *Conn) Go(f func()) { c.loop.borrowed.Go(f) }
+func (c *Conn) Go(f func()) { c.server.borrowed.Go(f) }
 
 // Read reads what has arrived, through any TLS. If nothing has, it returns
 // ErrWouldBlock, unless it is called within Patiently.
@@ -104,7 +113,7 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 // Send writes through any TLS, and keeps what the socket has no room for. If it
 // fails, so do later reads, and Release closes the connection.
 func (c *Conn) Send(p []byte) {
-	c.active, c.answered = c.loop.now(), true
+	c.active, c.answered = c.server.now(), true
 	c.markInput(c.active)
 	c.rawAnswered = c.rawRead
 	c.SendInterim(p)
@@ -130,7 +139,7 @@ func (c *Conn) Release(unread bool) {
 	case len(c.unsent) > 0:
 		c.Go(func() {
 			c.Patiently(c.flush)
-			c.active = c.loop.now()
+			c.active = c.server.now()
 			c.Release(unread)
 		})
 	case unread || !c.drained:
@@ -173,11 +182,25 @@ func (c *Conn) free() {
 	c.timer.Stop()
 	c.keep(0)
 	c.loop.remove(c)
+	c.server.forget(c)
 	if c.broken != nil {
 		// Or the kernel would keep what is unsent for minutes, for a peer that does not read.
 		_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 	}
 	rawio.Close(c.fd)
+}
+
+func (s *Server) forget(c *Conn) {
+	if !c.established {
+		s.mu.Lock()
+		if c.place != nil {
+			s.lobby.Remove(c.place)
+		}
+		s.mu.Unlock()
+	}
+	if s.open.Add(-1) == 0 && s.stopped() {
+		s.first.poller.Wake()
+	}
 }
 
 func (c *Conn) watchLocked(want poll.Interest) error {
@@ -193,9 +216,12 @@ func (c *Conn) watchLocked(want poll.Interest) error {
 
 // stir is the loop's news that the socket is ready. It reports whether the loop
 // now holds the connection, for its handler.
-func (c *Conn) stir() bool {
+func (c *Conn) stir(l *Loop) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.loop != l {
+		return false // It has just moved.
+	}
 	if c.resting && c.watched == poll.Readable {
 		c.endDoubt()
 		c.dateInput(&c.loop.absence)
@@ -206,7 +232,7 @@ func (c *Conn) stir() bool {
 	}
 	_ = c.watchLocked(0) // It would only be reported again.
 	if c.resting {
-		c.loop.enterLobby(c)
+		c.server.enterLobby(c)
 		return false
 	}
 	select {
@@ -226,11 +252,11 @@ func (c *Conn) seize() (seized bool) {
 
 // leftLocked is how much longer the connection may rest.
 func (c *Conn) leftLocked() time.Duration {
-	l, limit := c.loop, c.loop.cfg.Idle
-	if c.watched == poll.Writable || l.cfg.TLS != nil && !c.established {
-		limit = min(limit, l.cfg.Patience)
+	s, limit := c.server, c.server.cfg.Idle
+	if c.watched == poll.Writable || s.cfg.TLS != nil && !c.established {
+		limit = min(limit, s.cfg.Patience)
 	}
-	return min(c.active+limit, time.Duration(l.expires.Load())) - l.now()
+	return min(c.active+limit, time.Duration(s.expires.Load())) - s.now()
 }
 
 // rest leaves the connection to the loop, until its socket is ready.
@@ -241,6 +267,9 @@ func (c *Conn) rest(until poll.Interest) {
 	if c.resting && (!c.timed || until == poll.Writable) {
 		c.timed = true
 		c.timer.Reset(c.leftLocked())
+	}
+	if c.resting {
+		c.followDealLocked()
 	}
 	c.mu.Unlock()
 	if err != nil {

@@ -38,11 +38,11 @@ func (c *Conn) Protocol() (name string, secure bool) {
 }
 
 // Stopping reports whether the loop is waiting for its connections to close.
-func (c *Conn) Stopping() bool { return c.loop.stopped() }
+func (c *Conn) Stopping() bool { return c.server.stopped() }
 
 // Neglect is how long the input read since its last call may have lain unattended. For delayed, see Arrival.
 func (c *Conn) Neglect() (waited time.Duration, delayed bool) {
-	absent := c.loop.absence.read(c.loop.now())
+	absent := c.loop.absence.read(c.server.now())
 	waited = max(absent-max(c.since, time.Duration(c.heard.Swap(int64(absent)))), 0)
 	if !c.answered || c.loop.Behind() {
 		age, slow := inputHistory(c.fd)
@@ -54,18 +54,16 @@ func (c *Conn) Neglect() (waited time.Duration, delayed bool) {
 // Unheard reports whether there is unread input that may have lain through an absence of some length.
 // It may be called without holding the connection.
 func (c *Conn) Unheard(least time.Duration) bool {
-	if c.loop.absence.read(c.loop.now())-time.Duration(c.heard.Load()) < least {
-		return false
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.closed && rawio.Ready(c.fd, unix.POLLIN)
+	absent := c.loop.absence.read(c.server.now()) - time.Duration(c.heard.Load())
+	return absent >= least && !c.closed && rawio.Ready(c.fd, unix.POLLIN)
 }
 
 // Push is Send without a later wait. It returns how many bytes the socket has yet to take,
 // and fails once that has taken none for Config.Patience.
 func (c *Conn) Push(p []byte) (unsent int, err error) {
-	now, before := c.loop.now(), len(c.unsent)
+	now, before := c.server.now(), len(c.unsent)
 	if before > 0 {
 		c.unsent = c.write(c.unsent)
 	}
@@ -74,7 +72,7 @@ func (c *Conn) Push(p []byte) (unsent int, err error) {
 		c.unsent, c.active = nil, now
 	case len(c.unsent) < before:
 		c.active = now
-	case now-c.active >= c.loop.cfg.Patience:
+	case now-c.active >= c.server.cfg.Patience:
 		c.broken = os.ErrDeadlineExceeded
 	}
 	if len(p) > 0 {
@@ -98,7 +96,7 @@ func (c *Conn) Listen(kept int, atLatest time.Duration) {
 	if err := c.watchLocked(want); err != nil {
 		c.broken, atLatest = err, 0 // The handler's next Push meets it.
 	}
-	if at := c.loop.now() + atLatest; !c.timed || !c.listening || at < c.wakeAt {
+	if at := c.server.now() + atLatest; !c.timed || !c.listening || at < c.wakeAt {
 		c.timed, c.wakeAt = true, at
 		c.timer.Reset(atLatest)
 	}
@@ -107,6 +105,7 @@ func (c *Conn) Listen(kept int, atLatest time.Duration) {
 		c.nudgeLocked()
 	}
 	c.listening, c.resting, c.restedIn = true, true, c.loop.absence.looks.Load()
+	c.followDealLocked()
 }
 
 func (c *Conn) keep(bytes int) {
@@ -118,7 +117,7 @@ func (c *Conn) keep(bytes int) {
 	}
 	c.kept = bytes
 	if bytes > 0 {
-		c.unstall = c.loop.beginStall(c.fd, bytes)
+		c.unstall = c.server.beginStall(c.fd, bytes)
 	}
 }
 
@@ -137,23 +136,18 @@ func (c *Conn) nudgeLocked() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c.nudged, l.nudged = true, append(l.nudged, c)
-	if l.lull {
-		l.lull = false
-		l.poller.Wake()
-	}
+	l.Wake()
 }
 
-// beginLull reports whether the loop may wait for input, and if so has the next Nudge wake it.
-func (l *Loop) beginLull() bool {
+func (l *Loop) hasNudged() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lull = len(l.nudged) == 0
-	return l.lull
+	return len(l.nudged) > 0
 }
 
-func (l *Loop) serveNudged() {
+func (l *Loop) serveNudged() (served bool) {
 	l.mu.Lock()
-	l.ready, l.nudged, l.lull = l.nudged, l.ready[:0], false
+	l.ready, l.nudged = l.nudged, l.ready[:0]
 	l.mu.Unlock()
 	for _, c := range l.ready {
 		c.mu.Lock()
@@ -165,4 +159,5 @@ func (l *Loop) serveNudged() {
 		}
 	}
 	clear(l.ready)
+	return len(l.ready) > 0
 }

@@ -39,9 +39,12 @@ func (g *lag) beginTurn(now time.Duration, events int, waited, hostFull bool) {
 }
 
 // hostFull asks the owner, if new clients have come lately or are waiting.
-func (l *Loop) hostFull(now time.Duration) bool {
-	return l.cfg.HostFull != nil && (now-l.acceptedAt < crowdedAfter || l.narrow() || !l.lobbyEmpty()) && l.cfg.HostFull()
+func (s *Server) hostFull(now time.Duration) bool {
+	return s.cfg.HostFull != nil && (now-s.acceptedAt < crowdedAfter || s.narrow() || !s.lobbyEmpty()) && s.cfg.HostFull()
 }
 
-// Behind reports whether the open connections ask for more than the loop can do.
+// Behind reports whether its connections ask for more than the loop can do.
 func (l *Loop) Behind() bool { return l.lag.behind.Load() }
+
+// Behind reports whether every loop is.
+func (s *Server) Behind() bool { return s.deal.Load().behind() }

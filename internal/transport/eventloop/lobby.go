@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"math"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,8 @@ import (
 // passes over those that have gone. Without TLS, the lobby is used only under overload.
 
 const (
+	// fullTurn is the most connections that a turn accepts.
+	fullTurn = 256
 	// greetingsPerThread bounds the handshakes that compute between two turns, and so
 	// what they add to the wait of a connection that is already in use.
 	greetingsPerThread = 8
@@ -35,7 +38,7 @@ const (
 
 func greetingsPerTurn() int { return greetingsPerThread * runtime.GOMAXPROCS(0) }
 
-// door is the state of the way in. Only the loop's goroutine uses it.
+// door is the state of the way in. Only the first loop's goroutine uses it.
 type door struct {
 	// queue is the length of the listener's queue, and shut says that it is not watched.
 	queue int
@@ -47,67 +50,99 @@ type door struct {
 	admittedAt, acceptedAt time.Duration
 }
 
+// tend ends each turn of the first loop. It reports whether new clients are left waiting.
+func (s *Server) tend(events []poll.Event) (backlog bool) {
+	s.fitLoops()
+	s.served += len(events) * s.Loops()
+	if s.shut && s.allowance() > 0 || slices.ContainsFunc(events, func(e poll.Event) bool { return e.FD == s.listener }) {
+		s.acceptedAt = s.now()
+		s.acceptSome()
+	}
+	backlog = s.greetSome()
+	s.fitDoor()
+	return backlog
+}
+
+// acceptSome outlasts a shortage of files or memory: the next turn tries again.
+func (s *Server) acceptSome() {
+	for range fullTurn {
+		fd, err := accept(s.listener)
+		s.queued = !poll.WouldBlock(err)
+		if err != nil {
+			return
+		}
+		if s.Conns() >= s.cfg.MaxConns {
+			s.evict()
+		}
+		if open := s.Conns(); open < s.cfg.MaxConns+surplusConns {
+			s.openConn(fd, open >= s.cfg.MaxConns)
+		} else {
+			_ = unix.Close(fd)
+		}
+	}
+}
+
 // rationed reports whether more clients would only lengthen the wait of those who are in.
-func (l *Loop) rationed() bool { return l.lag.late && l.Behind() }
+func (s *Server) rationed() bool { return s.first.lag.late && s.Behind() }
 
 // allowance is how many clients the present turn may let in.
-func (l *Loop) allowance() int {
+func (s *Server) allowance() int {
 	switch {
-	case !l.rationed() && l.cfg.TLS != nil:
+	case !s.rationed() && s.cfg.TLS != nil:
 		return greetingsPerTurn()
-	case !l.rationed():
+	case !s.rationed():
 		return fullTurn
-	case l.served >= rationEvents || l.now()-l.admittedAt >= rationGap:
+	case s.served >= rationEvents || s.now()-s.admittedAt >= rationGap:
 		return 1
 	}
 	return 0
 }
 
-func (l *Loop) narrow() bool { return l.queue < longestQueue }
+func (s *Server) narrow() bool { return s.queue < longestQueue }
 
 // fitDoor has the kernel ignore most of a crowd, until the lobby is empty. Merely
 // to accept and close them all can take the whole processor, and the listener's
 // queue, which is served in order, would then hold only clients that have left.
-func (l *Loop) fitDoor() {
-	l.mu.Lock()
-	oldest := l.lobby.Front()
-	crowded := oldest != nil && (l.narrow() || l.now()-oldest.Value.(*Conn).entered > crowdedAfter)
-	l.mu.Unlock()
+func (s *Server) fitDoor() {
+	s.mu.Lock()
+	oldest := s.lobby.Front()
+	crowded := oldest != nil && (s.narrow() || s.now()-oldest.Value.(*Conn).entered > crowdedAfter)
+	s.mu.Unlock()
 	queue := longestQueue
 	if crowded {
-		queue = l.allowance()
+		queue = s.allowance()
 	}
-	if l.listener < 0 {
+	if s.listener < 0 {
 		return
 	}
 	// None of these calls can fail on a listener that is open.
-	if shut := queue == 0; shut && !l.shut {
-		_ = l.poller.Watch(l.listener, poll.Readable, 0)
-	} else if !shut && l.shut {
-		_ = l.poller.Watch(l.listener, 0, poll.Readable)
+	if shut := queue == 0; shut && !s.shut {
+		_ = s.first.poller.Watch(s.listener, poll.Readable, 0)
+	} else if !shut && s.shut {
+		_ = s.first.poller.Watch(s.listener, 0, poll.Readable)
 	}
-	l.shut, queue = queue == 0, max(queue, 1)
-	if queue != l.queue {
-		l.queue = queue
-		_ = unix.Listen(l.listener, queue)
+	s.shut, queue = queue == 0, max(queue, 1)
+	if queue != s.queue {
+		s.queue = queue
+		_ = unix.Listen(s.listener, queue)
 	}
 }
 
-func (l *Loop) enterLobby(c *Conn) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	c.place, c.entered = l.lobby.PushBack(c), l.now()
+func (s *Server) enterLobby(c *Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c.place, c.entered = s.lobby.PushBack(c), s.now()
 }
 
 // leaveLobby takes the connection at one end. It is nil if there is none, or if
 // its time has just run out.
-func (l *Loop) leaveLobby(end func(*list.List) *list.Element) (c *Conn, empty bool) {
-	l.mu.Lock()
-	place := end(&l.lobby)
+func (s *Server) leaveLobby(end func(*list.List) *list.Element) (c *Conn, empty bool) {
+	s.mu.Lock()
+	place := end(&s.lobby)
 	if place != nil {
-		c = l.lobby.Remove(place).(*Conn)
+		c = s.lobby.Remove(place).(*Conn)
 	}
-	l.mu.Unlock()
+	s.mu.Unlock()
 	if c == nil || !c.seize() {
 		return nil, c == nil
 	}
@@ -115,33 +150,33 @@ func (l *Loop) leaveLobby(end func(*list.List) *list.Element) (c *Conn, empty bo
 }
 
 // evict makes room by closing the connection that has waited longest.
-func (l *Loop) evict() {
-	if c, _ := l.leaveLobby((*list.List).Front); c != nil {
+func (s *Server) evict() {
+	if c, _ := s.leaveLobby((*list.List).Front); c != nil {
 		c.free()
 	}
 }
 
 // greetSome lets in a turn's clients, and reports whether others may be waiting.
-func (l *Loop) greetSome() (backlog bool) {
-	if l.lobbyEmpty() {
+func (s *Server) greetSome() (backlog bool) {
+	if s.lobbyEmpty() {
 		return false
 	}
-	room := l.allowance() - int(l.greeting.Load())
+	room := s.allowance() - int(s.greeting.Load())
 	for looked := 0; room > 0 && looked < fullTurn; looked++ {
-		switch c, empty := l.leaveLobby((*list.List).Back); {
+		switch c, empty := s.leaveLobby((*list.List).Back); {
 		case empty:
 			return false
 		case c == nil:
 		case poll.HungUp(c.fd):
 			c.free()
-		case l.cfg.TLS == nil:
-			room, l.served, l.admittedAt = room-1, 0, l.now()
+		case s.cfg.TLS == nil:
+			room, s.served, s.admittedAt = room-1, 0, s.now()
 			c.established = true
-			c.empty -= l.now() - c.entered // To this client the loop was absent.
+			c.empty -= s.now() - c.entered // To this client the loop was absent.
 			c.rest(poll.Readable)
 		default:
-			room, l.served, l.admittedAt = room-1, 0, l.now()
-			l.greeting.Add(1)
+			room, s.served, s.admittedAt = room-1, 0, s.now()
+			s.greeting.Add(1)
 			c.greeting = true
 			c.Go(c.handshake)
 		}
@@ -149,17 +184,17 @@ func (l *Loop) greetSome() (backlog bool) {
 	return true
 }
 
-func (l *Loop) lobbyEmpty() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.lobby.Len() == 0
+func (s *Server) lobbyEmpty() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lobby.Len() == 0
 }
 
 func (c *Conn) handshake() {
 	c.since = c.loop.absence.counted() // No request comes before the server has spoken.
-	secure := tls.Server(socket{c}, c.loop.cfg.TLS)
+	secure := tls.Server(socket{c}, c.server.cfg.TLS)
 	var err error
-	c.abandon = c.loop.stopping
+	c.abandon = c.server.stopping
 	c.Patiently(func() { err = secure.Handshake() })
 	c.abandon = nil
 	c.endGreeting()
@@ -167,7 +202,7 @@ func (c *Conn) handshake() {
 		c.free()
 		return
 	}
-	c.tls, c.established, c.active = secure, true, c.loop.now()
+	c.tls, c.established, c.active = secure, true, c.server.now()
 	c.handler.Ready(false) // A request may have come with the handshake's last bytes.
 }
 
@@ -176,6 +211,6 @@ func (c *Conn) handshake() {
 func (c *Conn) endGreeting() {
 	if c.greeting {
 		c.greeting = false
-		c.loop.greeting.Add(-1)
+		c.server.greeting.Add(-1)
 	}
 }

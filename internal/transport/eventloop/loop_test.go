@@ -76,7 +76,7 @@ func (e echo) Ready(bool) {
 }
 
 type rig struct {
-	*Loop
+	*Server
 	t       *testing.T
 	address string
 	stop    context.CancelFunc
@@ -89,10 +89,24 @@ func secure(greet func(name string)) *tls.Config {
 	}}
 }
 
+// endTurn is a Worker that does nothing else.
+type endTurn func()
+
+func (f endTurn) start(*Loop) Worker { return f }
+func (endTurn) BeginTurn() bool      { return false }
+func (f endTurn) EndTurn()           { f() }
+
+func (endTurn) Lull(vacant bool) time.Duration {
+	if vacant {
+		return poll.Forever
+	}
+	return time.Hour
+}
+
 func usual(settings *tls.Config) Config {
 	return Config{
-		TLS: settings, MaxConns: 5000, TurnInterval: 100 * time.Microsecond, Portion: 2, Patience: time.Minute, Idle: time.Minute,
-		Open: func(c *Conn) Handler { return echo{c} }, EndTurn: func() {},
+		TLS: settings, MaxConns: 5000, TurnInterval: 100 * time.Microsecond, Patience: time.Minute, Idle: time.Minute,
+		Open: func(c *Conn) Handler { return echo{c} }, Start: endTurn(func() {}).start, Loops: func() int { return 1 },
 	}
 }
 
@@ -100,22 +114,26 @@ func newRig(t *testing.T, open func() (poll.Poller, error), cfg Config) *rig {
 	var settings net.ListenConfig
 	settings.SetMultipathTCP(false) // As in a gateway, so that connections inherit the listener's options.
 	listener := must(settings.Listen(t.Context(), "tcp", "127.0.0.1:0")).(*net.TCPListener)
-	r := &rig{t: t, address: listener.Addr().String(), Loop: must(newLoop(must(open()), listener, cfg))}
+	r := &rig{t: t, address: listener.Addr().String(), Server: must(newServer(open, listener, cfg))}
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	running.Go(func() { r.Run(ctx) })
+	running.Go(func() {
+		defer r.Close()
+		r.Run(ctx)
+	})
 	t.Cleanup(running.Wait)
 	return r
 }
 
-// inEachForm runs a test with and without TLS, on each poller.
+// inEachForm runs a test with and without TLS, on each poller. The number of loops keeps changing.
 func inEachForm(t *testing.T, adjust func(*Config), test func(*rig)) {
 	for name, open := range map[string]func() (poll.Poller, error){"native": poll.NewParking, "portable": poll.NewPortable} {
 		for form, settings := range map[string]*tls.Config{"plain": nil, "TLS": secure(func(string) {})} {
 			t.Run(name+" "+form, func(t *testing.T) {
 				t.Parallel()
 				cfg := usual(settings)
+				cfg.Loops = func() int { return 1 + int(time.Now().UnixMilli()/5%3) }
 				adjust(&cfg)
 				test(newRig(t, open, cfg))
 			})
@@ -194,7 +212,7 @@ func TestAClientThatStopsReadingLosesNothingAndDelaysNobody(t *testing.T) {
 
 // jammed reports whether some socket has no room for what is to be written.
 func (r *rig) jammed() (found bool) {
-	for _, c := range r.all() {
+	for _, c := range r.first.all() {
 		c.mu.Lock()
 		found = found || c.watched == poll.Writable && !hasRoom(c.fd)
 		c.mu.Unlock()

@@ -72,7 +72,7 @@ func (c *Conn) endDoubt() {
 	if c.heldBack == 0 && len(c.marks) == 0 {
 		return
 	}
-	now := c.loop.now()
+	now := c.server.now()
 	if pausedSince := c.loop.absence.read(now) - c.since; now-c.active-pausedSince >= slowHandshake {
 		c.heldBack, c.marks = 0, nil
 	}

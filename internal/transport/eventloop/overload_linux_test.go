@@ -45,11 +45,11 @@ func TestALoopThatIsBehindLetsFewInAndLeavesTheRestToTheKernel(t *testing.T) {
 		turns, served atomic.Int64
 	)
 	cfg := usual(nil)
-	cfg.EndTurn = func() {
+	cfg.Start = endTurn(func() {
 		if turns.Add(1); slow.Load() {
 			time.Sleep(30 * time.Millisecond)
 		}
-	}
+	}).start
 	cfg.Open = func(c *Conn) Handler {
 		var once sync.Once
 		return handlerFunc(func(inTurn bool) {
@@ -106,7 +106,7 @@ func TestTheKernelKeepsLittleForAClientThatNeverReads(t *testing.T) {
 	r := newRig(t, poll.NewParking, bulky(150<<10))
 	must(r.dial().Write(make([]byte, 1000)))
 	eventually(t, "the socket is full", r.jammed)
-	if kept := must(unix.IoctlGetInt(r.all()[0].fd, unix.SIOCOUTQ)); kept > 256<<10 {
+	if kept := must(unix.IoctlGetInt(r.first.all()[0].fd, unix.SIOCOUTQ)); kept > 256<<10 {
 		t.Errorf("it keeps %d KiB", kept>>10)
 	}
 }
@@ -142,10 +142,10 @@ func rationCrowd(t *testing.T, atOnce bool) {
 	)
 	cfg := usual(secure(func(string) { hellos.Add(1) }))
 	cfg.HostFull = full.Load
-	cfg.EndTurn = func() {
+	cfg.Start = endTurn(func() {
 		turnEnd.Lock()
 		defer turnEnd.Unlock()
-	}
+	}).start
 	r := newRig(t, poll.NewParking, cfg)
 	full.Store(true)
 	eventually(t, "it is behind", func() bool {

@@ -31,13 +31,13 @@ type transfers struct {
 
 // Patiently runs f, during which reads wait for input, up to Config.Patience in all.
 // It is not for use in a turn.
-func (c *Conn) Patiently(f func()) { c.within(c.loop.cfg.Patience, f) }
+func (c *Conn) Patiently(f func()) { c.within(c.server.cfg.Patience, f) }
 
 // Patient reports whether reads wait for input.
 func (c *Conn) Patient() bool { return c.deadline != 0 }
 
 func (c *Conn) within(limit time.Duration, f func()) {
-	c.deadline = c.loop.now() + limit
+	c.deadline = c.server.now() + limit
 	f()
 	c.deadline = 0
 }
@@ -51,7 +51,7 @@ func (c *Conn) await(want poll.Interest) error {
 	if err != nil {
 		return err
 	}
-	timer := time.NewTimer(c.deadline - c.loop.now())
+	timer := time.NewTimer(c.deadline - c.server.now())
 	defer timer.Stop()
 	select {
 	case <-c.stirred:
@@ -66,7 +66,7 @@ func (c *Conn) await(want poll.Interest) error {
 // flush waits until nothing is unsent, or the connection is broken.
 func (c *Conn) flush() {
 	if len(c.unsent) > 0 {
-		defer c.loop.beginStall(c.fd, cap(c.unsent))()
+		defer c.server.beginStall(c.fd, cap(c.unsent))()
 	}
 	for len(c.unsent) > 0 && c.broken == nil {
 		c.broken = c.await(poll.Writable)
@@ -135,7 +135,7 @@ func (c *Conn) prepareRead() error {
 	switch {
 	case c.broken != nil:
 		return c.broken
-	case c.Patient() && c.loop.now() >= c.deadline:
+	case c.Patient() && c.server.now() >= c.deadline:
 		return os.ErrDeadlineExceeded
 	case !c.dry:
 		return nil

@@ -10,7 +10,7 @@ import (
 // The kernel takes little of it: see prepare.
 const maxUnsentBytes = 64 << 20
 
-// stalled has the connections that wait to write, oldest first. Guarded by Loop.mu.
+// stalled has the connections that wait to write, oldest first. Guarded by Server.mu.
 type stalled struct {
 	conns list.List
 	bytes int
@@ -26,17 +26,17 @@ func (s *stalled) remove(place *list.Element) {
 
 // beginStall makes room by breaking the connections that have been stalled longest.
 // The caller must call end before it closes the socket.
-func (l *Loop) beginStall(fd, bytes int) (end func()) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	s := &l.stalled
-	place := s.conns.PushBack(&stall{fd, bytes})
-	for s.bytes += bytes; s.bytes > maxUnsentBytes; s.remove(s.conns.Front()) {
-		_ = unix.Shutdown(s.conns.Front().Value.(*stall).fd, unix.SHUT_RDWR) // It fails only if already broken.
+func (s *Server) beginStall(fd, bytes int) (end func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all := &s.stalled
+	place := all.conns.PushBack(&stall{fd, bytes})
+	for all.bytes += bytes; all.bytes > maxUnsentBytes; all.remove(all.conns.Front()) {
+		_ = unix.Shutdown(all.conns.Front().Value.(*stall).fd, unix.SHUT_RDWR) // It fails only if already broken.
 	}
 	return func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		s.remove(place)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		all.remove(place)
 	}
 }

@@ -86,6 +86,18 @@ func (p *Pump) Poll(idle func() bool) (reads []Job, began time.Duration) {
 		p.waiting.Store(false)
 	}
 	began = clock.Now()
+	return p.claimAll(), began
+}
+
+// look is Poll for a loop that waits elsewhere.
+func (p *Pump) look() []Job {
+	setFlag(&p.waiting, false)
+	p.release()
+	p.events = p.poller.Wait(0, p.events[:0])
+	return p.claimAll()
+}
+
+func (p *Pump) claimAll() []Job {
 	clear(p.reads)
 	p.reads = p.reads[:0]
 	p.claimReady()
@@ -93,7 +105,7 @@ func (p *Pump) Poll(idle func() bool) (reads []Job, began time.Duration) {
 		p.events = p.poller.Wait(0, p.events[:0]) // It reports the ready sockets in rotation.
 		p.claimReady()
 	}
-	return p.reads, began
+	return p.reads
 }
 
 // leisure is how long the Pump itself has nothing to do.

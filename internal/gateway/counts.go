@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// timeBuckets are the upper bounds, in seconds, of the histogram of requests' times.
+var timeBuckets = [...]float64{.001, .005, .025, .05, .075, .1, .15, .2, .3, .5, .75, 1, 2, 5}
+
+// counts is what one loop has answered. The metrics library's own counters would have every core write to the same cache lines.
+type counts struct {
+	mu sync.Mutex
+	// successes is indexed like api.endpoints.
+	successes     []uint64
+	reads, writes histogram
+	// These count the requests for cells since the last report to the controller.
+	answered, failed uint64
+	slowest          time.Duration
+}
+
+type histogram struct {
+	sum     float64
+	buckets [len(timeBuckets) + 1]uint64
+}
+
+func (h *histogram) add(other *histogram) {
+	h.sum += other.sum
+	for i, n := range other.buckets {
+		h.buckets[i] += n
+	}
+}
+
+func (c *counts) count(e *endpoint, p *problem, took time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p == nil {
+		c.successes[e.index]++
+	}
+	if !e.needsCell() {
+		return
+	}
+	times := &c.reads
+	if e.Kind != cellgate.Read {
+		times = &c.writes
+	}
+	bucket, _ := slices.BinarySearch(timeBuckets[:], took.Seconds())
+	times.buckets[bucket]++
+	times.sum += took.Seconds()
+	c.answered, c.slowest = c.answered+1, max(c.slowest, took)
+	if p != nil && (p.Status == http.StatusTooManyRequests || p.Status >= http.StatusInternalServerError) {
+		c.failed++
+	}
+}
+
+func (c *counts) addTo(total *counts) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, n := range c.successes {
+		total.successes[i] += n
+	}
+	total.reads.add(&c.reads)
+	total.writes.add(&c.writes)
+}
+
+// moveTraffic adds to a report what has been answered since the last.
+func (c *counts) moveTraffic(report *msg.Traffic) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	report.Answered, report.Failed, report.Slowest = report.Answered+c.answered, report.Failed+c.failed, max(report.Slowest, c.slowest)
+	c.answered, c.failed, c.slowest = 0, 0, 0
+}
