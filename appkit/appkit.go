@@ -124,13 +124,12 @@ func decoding[In, Out any](decode func(*call, any) error, run func(*Tx, In) (Out
 func New(name string, ops ...Op) cellgate.App {
 	byName := map[string]Op{}
 	app := cellgate.App{
-		Name:        name,
-		Open:        func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) { return open(id, byName, state) },
-		AccessHints: kv.AccessHints{Sparse: tableKey},
-		Schema:      schema,
-		Final:       func(result []byte) bool { return len(result) > 0 && result[0] != unrecorded },
-		Inquiry:     func(body []byte) []byte { return append([]byte{inquire}, body[1:]...) },
-		Tables:      []cellgate.Table{{Name: "records", Columns: []string{"id", "name", "value"}, Row: recordRow, Deleted: func(key []byte) ([]any, error) { return recordRow(key, nil) }}},
+		Name:    name,
+		Open:    func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) { return open(id, byName, state) },
+		Schema:  schema,
+		Final:   func(result []byte) bool { return len(result) > 0 && result[0] != unrecorded },
+		Inquiry: func(body []byte) []byte { return append([]byte{inquire}, body[1:]...) },
+		Tables:  []cellgate.Table{{Name: "records", Columns: []string{"id", "name", "value"}, Row: recordRow, Deleted: func(key []byte) ([]any, error) { return recordRow(key, nil) }}},
 	}
 	for _, op := range ops {
 		if _, taken := byName[op.name]; taken {

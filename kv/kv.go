@@ -26,7 +26,8 @@ type Reader interface {
 type Layered interface {
 	// GetNewer is like Get, and sees only the newer changes.
 	GetNewer(key []byte) []byte
-	// ScanOlder is like Scan, and may miss the newer changes.
+	// ScanOlder is like Scan, and may miss the newer changes. In a Numbered table it may also miss
+	// every key that differs from from in more than its last byte, so call it again for those.
 	ScanOlder(from, to []byte, visit func(key, value []byte) bool) error
 }
 
@@ -35,7 +36,9 @@ type Layered interface {
 type AccessHints struct {
 	// Resident keys are read by many requests, and are worth keeping in memory.
 	Resident string
-	// Sparse keys are often looked for and seldom there. Zero is none.
+	// Sparse has no effect.
+	//
+	// Deprecated: List the table in Schema.AppendOnly, whose absent keys cost little to look for.
 	Sparse byte
 }
 

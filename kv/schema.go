@@ -19,7 +19,8 @@ type Schema struct {
 	AppendOnly string
 	// Numbered tables are append-only too, and cheaper. Their keys count up from a number in the hot
 	// state, as a ledger's do from its account's version. So a new key needs no lookup on disk, and
-	// the Machine must notice a missing row itself, and return an error that wraps ErrMissing.
+	// the Machine must notice a missing row itself, and return an error that wraps ErrMissing. Rows are
+	// found fastest if each key ends in its number, as record.Order writes it.
 	Numbered string
 }
 

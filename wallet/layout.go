@@ -44,9 +44,8 @@ var Schema = kv.Schema{
 	Numbered:   string(tableLedger),
 }
 
-// AccessHints says that nearly every request reads an account, that a standby reads a cursor
-// for each batch of transfers, and that nearly every write brings a new idempotency key.
-var AccessHints = kv.AccessHints{Resident: string([]table{tableAccount, tableCursor}), Sparse: tableKey}
+// AccessHints says that nearly every request reads an account, and that a standby reads a cursor for each batch of transfers.
+var AccessHints = kv.AccessHints{Resident: string([]table{tableAccount, tableCursor})}
 
 var outboxConfig = &outbox.Config{
 	Tables: outbox.Tables{

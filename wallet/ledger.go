@@ -100,7 +100,8 @@ func (m *Machine) readPage(state kv.Reader, id string, next, end uint64) []Entry
 			}
 		}
 	}
-	if next > end {
+	for began := uint64(0); next > end && next != began && t.Err() == nil; { // ScanOlder may stop after any 256th.
+		began = next
 		t.Key, m.scratch = ledgerKey(t.Key, id, next), ledgerKey(m.scratch, id, end)
 		t.Fail(t.Key, scan(t.Key, m.scratch, add))
 	}

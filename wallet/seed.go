@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 const (
@@ -85,6 +86,9 @@ func (s SeedSpec) Records() (func(cellgate.Cell, func(key, value []byte) error) 
 	seeder, err := NewSeeder(s)
 	return seeder.Seed, err
 }
+
+// Schema returns the wallet's.
+func (SeedSpec) Schema() kv.Schema { return Schema }
 
 // list adds the ten users from first, whose ids are name and a digit, and all whose ids begin with theirs.
 func (s *Seeder) list(name []byte, first int) {

@@ -30,7 +30,7 @@ func BenchmarkAgedWrite(b *testing.B) {
 			var read atomic.Int64
 			fs, dir, w := meteredFS{vfs.Default, func(_ string, bytes int) { read.Add(int64(bytes)) }}, b.TempDir(), newWorkload()
 			seedState(b, fs, dir, 0, func(put func(key, value []byte) error) error { return w.seed(shape.keys, put) })
-			e, err := Open(dir, Options{FS: fs, MemoryBytes: shape.memory, Schema: benchSchema, AccessHints: kv.AccessHints{Resident: "a", Sparse: 'i'}})
+			e, err := Open(dir, Options{FS: fs, MemoryBytes: shape.memory, Schema: benchSchema, AccessHints: kv.AccessHints{Resident: "a"}})
 			must(b, err)
 			e.States().Expect(0, state.ReadNow)
 			await(b, func() bool { return !e.States().Cold()[0] })

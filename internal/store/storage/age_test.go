@@ -44,7 +44,7 @@ func (m meteredFile) ReadAt(p []byte, offset int64) (int, error) {
 func seedState(t testing.TB, fs vfs.FS, dir string, id cell.ID, fill func(put func(key, value []byte) error) error) {
 	path, err := makeDir(fs, dir, stateDir)
 	must(t, err)
-	must(t, state.Seed(fs, path, id, fill))
+	must(t, state.Seed(fs, path, id, keySchema, fill))
 }
 
 // oldKey has all lengths and bytes at its end, which the filters' hash treats apart.
@@ -64,7 +64,7 @@ func TestNewKeyCostsLittleWhenTheFiltersDoNotFit(t *testing.T) {
 			}
 			return err
 		})
-		e, err := Open(dataDir, Options{FS: fs, MemoryBytes: memory, AccessHints: kv.AccessHints{Resident: "a", Sparse: 'k'}})
+		e, err := Open(dataDir, Options{FS: fs, MemoryBytes: memory, AccessHints: kv.AccessHints{Resident: "a"}})
 		must(t, err)
 		defer e.Close()
 		e.States().Expect(1, state.ReadNow)

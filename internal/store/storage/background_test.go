@@ -70,7 +70,7 @@ func TestReadsKeepUpWithWorkInTheBackground(t *testing.T) {
 		}
 	}
 	for range lives {
-		e := open(t, Options{FS: fs, AccessHints: kv.AccessHints{Resident: "a", Sparse: 'k'}})
+		e := open(t, Options{FS: fs, AccessHints: kv.AccessHints{Resident: "a"}})
 		live(e)
 		e.Flush()
 		must(t, e.Close())

@@ -9,10 +9,12 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"reflect"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +29,9 @@ import (
 var crashSeeds = flag.Int("crash-seeds", 6, "how many random histories TestCrashAtAnyPoint runs")
 
 const modelCells = 3
+
+// crashSchema has its append-only rows replaced and deleted like the others, as an old log may.
+var crashSchema = kv.Schema{AppendOnly: "b", Numbered: "d"}
 
 // modelCopy is what a copy holds after some write. Its slices are never changed.
 type modelCopy struct {
@@ -61,11 +66,18 @@ type history struct {
 	tickets []replica.Ticket
 	states  [modelCells][]modelState
 	epoch   cell.Epoch
+	work    *segmentWork
+	// While receiving is set, the link to a segment that takes unlinkable to zero fails.
+	receiving  atomic.Bool
+	unlinkable atomic.Int64
 
 	mu       sync.Mutex
 	promised image
 	images   []image
 }
+
+// segmentWork counts what all the histories have done.
+type segmentWork struct{ merges, indexes atomic.Uint64 }
 
 // guardedFS keeps a crash out of two calls in which MemFS takes its locks in the
 // wrong order, and would deadlock with CrashClone.
@@ -87,10 +99,16 @@ func (fs guardedFS) Lock(name string) (io.Closer, error) {
 }
 
 func TestCrashAtAnyPoint(t *testing.T) {
+	var work segmentWork
+	t.Cleanup(func() {
+		if !t.Failed() && (work.merges.Load() == 0 || work.indexes.Load() == 0) {
+			t.Errorf("segments were merged %d times and indexed %d", work.merges.Load(), work.indexes.Load())
+		}
+	})
 	for seed := range *crashSeeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			h := &history{T: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), epoch: 2}
+			h := &history{T: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), epoch: 2, work: &work}
 			for id := range h.states {
 				h.states[id] = []modelState{{values: kv.Memory{}}}
 			}
@@ -121,11 +139,16 @@ func (h *history) live(fs *vfs.MemFS) *vfs.MemFS {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 				crash(60)
 			}
+			if op.Kind == errorfs.OpLink && h.receiving.Load() && strings.Contains(op.Path, "segment-") && h.unlinkable.Add(-1) == 0 {
+				return os.ErrNotExist
+			}
 			return nil
 		})),
 		Synced:      func(t replica.Ticket) { h.promise(func(im *image) { im.synced = t }) },
 		Damaged:     func(id cell.ID, err error) { h.Errorf("cell %d: %v", id, err) },
-		AccessHints: kv.AccessHints{Resident: "a", Sparse: 'b'},
+		AccessHints: kv.AccessHints{Resident: "a"},
+		// Too little memory for filters has the segments indexed.
+		Schema: crashSchema, FanIn: 2 + h.rng.IntN(2), MemoryBytes: []int64{256, 4 << 20}[h.rng.IntN(2)],
 	})
 	demands := rand.New(rand.NewPCG(uint64(len(h.states[0])), 1))
 	for range 200 {
@@ -133,6 +156,9 @@ func (h *history) live(fs *vfs.MemFS) *vfs.MemFS {
 		h.step(cell.ID(h.rng.IntN(modelCells)))
 	}
 	last := crash(1)
+	stats := h.engine.Stats()
+	h.work.merges.Add(stats.Merges)
+	h.work.indexes.Add(stats.IndexBuilds)
 	must(h, h.engine.Close())
 	for i, im := range h.images {
 		if i != last {
@@ -178,6 +204,8 @@ func (h *history) step(id cell.ID) {
 	case n < 93:
 		flush(h, h.engine, id)
 		h.settled(id)
+	case n < 94:
+		h.loseSegment(c)
 	case n < 96:
 		must(h, c.Install(snapshotOf(h, h.engine, id)))
 		h.settled(id)
@@ -214,9 +242,21 @@ func (h *history) append(c *Copy, m *modelCopy) {
 	h.wrote(c.Append(keep+1, entries))
 }
 
+// loseSegment installs a snapshot, which finds that one of the segments that it would reuse has gone.
+func (h *history) loseSegment(c *Copy) {
+	h.unlinkable.Store(h.rng.Int64N(3) + 1)
+	x, err := h.engine.States().Export(c.id)
+	must(h, err)
+	h.receiving.Store(true)
+	s := receive(h, h.engine, c.id, x)
+	h.receiving.Store(false)
+	must(h, c.Install(s))
+	h.settled(c.id)
+}
+
 func (h *history) key() []byte {
-	n := h.rng.IntN(60)
-	return fmt.Appendf(nil, "%c long shared prefix %d", 'a'+n%3, n)
+	n := h.rng.IntN(120)
+	return fmt.Appendf(nil, "%c long shared prefix %d", 'a'+n%4, n)
 }
 
 func (h *history) apply(c *Copy, m *modelCopy) {
@@ -253,7 +293,7 @@ func (h *history) compare(c *Copy, want kv.Memory) {
 func (h *history) check(im image) (found [modelCells]modelCopy, states [modelCells][]modelState) {
 	fs := im.fs.CrashClone(vfs.CrashCloneCfg{})
 	var complaints strings.Builder
-	e := open(h, Options{FS: fs, Log: slog.New(slog.NewTextHandler(&complaints, &slog.HandlerOptions{Level: slog.LevelError}))})
+	e := open(h, Options{FS: fs, Schema: crashSchema, Log: slog.New(slog.NewTextHandler(&complaints, &slog.HandlerOptions{Level: slog.LevelError}))})
 	defer func() { must(h, e.Close()) }()
 	if complaints.Len() > 0 {
 		h.Fatalf("a crash was taken for damage: %s", &complaints)

@@ -13,7 +13,6 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
-	"github.com/ferrowise/cellgate/internal/store/storage/state"
 )
 
 // A copy's replica.Doubts are a file of their own, after their CRC-32. They seldom change,
@@ -53,7 +52,7 @@ func (c *Copy) writeDoubts(d replica.Doubts) error {
 	if err := disk.Rename(next, c.doubtsPath()); err != nil {
 		return err
 	}
-	return state.SyncDir(disk, c.engine.dir)
+	return files.SyncDir(disk, c.engine.dir)
 }
 
 // loadDoubts takes a damaged file for none, as on an older disk.

@@ -54,6 +54,8 @@ type Options struct {
 	AccessHints kv.AccessHints
 	// Schema says which tables are not hot.
 	Schema kv.Schema
+	// FanIn is the fewest segments that are merged into one. Tests set it beneath the default of 16.
+	FanIn int
 	// Closing Interrupt makes Open give up a migration. The next one goes on with it.
 	Interrupt <-chan struct{}
 	// Entries may be trimmed once they are LogAge old (default 5 minutes), or

@@ -253,11 +253,11 @@ func TestSeed(t *testing.T) {
 			return err
 		}
 	}
-	if err := Seed(dir, 3, keys("b", "a")); err == nil {
+	if err := Seed(dir, 3, keySchema, keys("b", "a")); err == nil {
 		t.Error("keys out of order were taken")
 	}
-	must(t, Seed(dir, 3, keys("a", "c")))
-	if err := Seed(dir, 3, keys("d")); err == nil {
+	must(t, Seed(dir, 3, keySchema, keys("a", "c")))
+	if err := Seed(dir, 3, keySchema, keys("d")); err == nil {
 		t.Error("a cell was seeded twice")
 	}
 	e, err := Open(dir, Options{})

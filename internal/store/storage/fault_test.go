@@ -43,9 +43,11 @@ func rewrite(t *testing.T, mem *vfs.MemFS, path string, change func([]byte) []by
 
 // Whichever file of a state is harmed, however and whenever, the state never has a
 // hole, and never falls behind its last flush without a report.
-func TestDamageToAnyFileIsReportedOrHarmless(t *testing.T) {
+func TestDamageToAnyFileIsReportedOrHarmless(t *testing.T) { hotAndSealed(t, testDamageToAnyFile) }
+
+func testDamageToAnyFile(t *testing.T, base Options) {
 	original := vfs.NewCrashableMem()
-	e := open(t, Options{FS: original})
+	e := open(t, base.on(original))
 	for range 2 {
 		write(t, e, 1, 1)
 		flush(t, e, 1)
@@ -85,16 +87,16 @@ func TestDamageToAnyFileIsReportedOrHarmless(t *testing.T) {
 							harm(t, mem, slices.Max(paths))
 						}
 					}
-					testHarm(t, mem, harmAt)
+					testHarm(t, base.on(mem), harmAt)
 				})
 			}
 		}
 	}
 }
 
-func testHarm(t *testing.T, mem *vfs.MemFS, harmAt func(moment string)) {
+func testHarm(t *testing.T, opts Options, harmAt func(moment string)) {
 	var reports atomic.Int32
-	opts := Options{FS: mem, Damaged: func(cell.ID, error) { reports.Add(1) }}
+	opts.Damaged = func(cell.ID, error) { reports.Add(1) }
 	harmAt("stopped")
 	e := open(t, opts)
 	reports.Add(int32(e.DamagedAtStart()))
@@ -156,8 +158,12 @@ func failingReads(inner vfs.FS, errno syscall.Errno, left *atomic.Int64) vfs.FS 
 // and a snapshot. When they work again, so does the copy, with all that it had.
 func TestReadErrorsCostNothing(t *testing.T) {
 	long.Test(t)
+	hotAndSealed(t, testReadErrors)
+}
+
+func testReadErrors(t *testing.T, base Options) {
 	original := vfs.NewCrashableMem()
-	e := open(t, Options{FS: original})
+	e := open(t, base.on(original))
 	for range 7 {
 		write(t, e, 1, 1)
 		flush(t, e, 1)
@@ -168,6 +174,7 @@ func TestReadErrorsCostNothing(t *testing.T) {
 		var left atomic.Int64
 		left.Store(n)
 		opts := Options{
+			Schema: base.Schema, FanIn: base.FanIn,
 			FS:     failingReads(original.CrashClone(vfs.CrashCloneCfg{}), []syscall.Errno{syscall.EIO, syscall.ESTALE}[n%2], &left),
 			Failed: func(err error) { t.Errorf("from read %d: the store stopped: %v", n, err) },
 			Damaged: func(_ cell.ID, err error) {

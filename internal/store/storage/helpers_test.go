@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -31,7 +32,7 @@ func must(t testing.TB, err error) {
 // stopped, so the test decides when the log is shortened.
 func open(t testing.TB, opts Options) *Engine {
 	t.Helper()
-	opts.MemoryBytes, opts.LogBytes, opts.LogAge = 4<<20, 64*1024, time.Nanosecond
+	opts.MemoryBytes, opts.LogBytes, opts.LogAge = cmp.Or(opts.MemoryBytes, 4<<20), 64*1024, time.Nanosecond
 	e, err := Open(dataDir, opts)
 	must(t, err)
 	e.stop()
@@ -69,8 +70,14 @@ func snapshotOf(t testing.TB, e *Engine, id cell.ID) *state.Snapshot {
 	t.Helper()
 	x, err := e.States().Export(id)
 	must(t, err)
+	return receive(t, e, id, x)
+}
+
+// receive closes the export.
+func receive(t testing.TB, e *Engine, id cell.ID, x *state.Export) *state.Snapshot {
+	t.Helper()
 	s := e.States().Receive(id)
-	_, err = io.CopyBuffer(s, io.NewSectionReader(x, 0, x.Size()), make([]byte, 97))
+	_, err := io.CopyBuffer(s, io.NewSectionReader(x, 0, x.Size()), make([]byte, 97))
 	must(t, err)
 	must(t, x.Close())
 	must(t, s.Finish())
@@ -124,4 +131,18 @@ func await(t testing.TB, done func() bool) {
 			t.Fatal("it did not happen within a minute")
 		}
 	}
+}
+
+// keySchema is like the wallet's.
+var keySchema = kv.Schema{AppendOnly: "ik", Numbered: "l"}
+
+// hotAndSealed runs a test with its rows in the hot state, and again with them in segments that are soon merged.
+func hotAndSealed(t *testing.T, test func(*testing.T, Options)) {
+	t.Run("hot", func(t *testing.T) { test(t, Options{}) })
+	t.Run("sealed", func(t *testing.T) { test(t, Options{Schema: keySchema, FanIn: 3}) })
+}
+
+func (o Options) on(fs vfs.FS) Options {
+	o.FS = fs
+	return o
 }

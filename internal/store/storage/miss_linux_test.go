@@ -21,7 +21,7 @@ func TestATriedReadMissesWhatIsNotInMemoryAndSpoilsNothing(t *testing.T) {
 		return key, sum[:]
 	}
 	dir := t.TempDir()
-	must(t, Seed(dir, 1, func(put func(key, value []byte) error) (err error) {
+	must(t, Seed(dir, 1, keySchema, func(put func(key, value []byte) error) (err error) {
 		for i := 0; i < rows && err == nil; i++ {
 			err = put(row(i))
 		}
@@ -31,7 +31,7 @@ func TestATriedReadMissesWhatIsNotInMemoryAndSpoilsNothing(t *testing.T) {
 	must(t, err)
 	defer e.Close()
 	c, _ := e.Copy(1)
-	tables, _ := filepath.Glob(filepath.Join(dir, stateDir, "*", "*.sst"))
+	tables, _ := filepath.Glob(filepath.Join(dir, stateDir, "*", "segment-*.sst"))
 	table, err := vfs.Default.Open(tables[0])
 	must(t, err)
 	defer table.Close()

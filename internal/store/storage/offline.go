@@ -8,16 +8,17 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // These work on the data folder of a store that is not running. The caller has locked it.
 
 // Seed writes a copy's state at cell.Seeded, for a store that has never run. fill must put keys in
 // rising order. Different cells may be seeded at once.
-func Seed(dir string, id cell.ID, fill func(put func(key, value []byte) error) error) error {
+func Seed(dir string, id cell.ID, schema kv.Schema, fill func(put func(key, value []byte) error) error) error {
 	path, err := makeDir(vfs.Default, dir, stateDir)
 	if err == nil {
-		err = state.Seed(vfs.Default, path, id, fill)
+		err = state.Seed(vfs.Default, path, id, schema, fill)
 	}
 	if err != nil {
 		return fmt.Errorf("seed cell %d in %s: %w", id, dir, err)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/store/storage/wal"
 )
@@ -92,6 +93,7 @@ func (e *Engine) openStates() error {
 		MemoryBytes: e.opts.MemoryBytes,
 		AccessHints: e.opts.AccessHints,
 		Schema:      e.opts.Schema,
+		FanIn:       e.opts.FanIn,
 		Migrating:   e.log.Touch, // From then on an earlier program refuses the folder, and sets no state aside.
 		Interrupt:   e.opts.Interrupt,
 		Failed:      e.fail,
@@ -118,5 +120,5 @@ func makeDir(fs vfs.FS, parent, name string) (string, error) {
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return "", err
 	}
-	return path, errors.Join(state.SyncDir(fs, parent), state.SyncDir(fs, fs.PathDir(parent)))
+	return path, errors.Join(files.SyncDir(fs, parent), files.SyncDir(fs, fs.PathDir(parent)))
 }

@@ -28,7 +28,7 @@ type home struct {
 
 func newHome(t *testing.T) *home {
 	h := &home{T: t, model: kv.Memory{}, opts: Options{
-		FS: vfs.NewMem(), Schema: kv.Schema{AppendOnly: "k"}, AccessHints: kv.AccessHints{Resident: "a", Sparse: 'k'},
+		FS: vfs.NewMem(), Schema: kv.Schema{AppendOnly: "k"}, AccessHints: kv.AccessHints{Resident: "a"},
 	}}
 	h.start()
 	t.Cleanup(func() { must(t, h.Close()) })

@@ -20,6 +20,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage"
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // History is a made-up past for an application.
@@ -27,16 +28,22 @@ type History interface {
 	// Records returns a function that gives put one cell's records, in key order. That
 	// is called concurrently.
 	Records() (func(id cell.ID, put func(key, value []byte) error) error, error)
+	// Schema is the application's.
+	Schema() kv.Schema
 }
 
-type records = func(id cell.ID, put func(key, value []byte) error) error
+// records is a History that is ready to be written.
+type records struct {
+	of     func(id cell.ID, put func(key, value []byte) error) error
+	schema kv.Schema
+}
 
 func recordsOf(history History) (records, error) {
 	r, err := history.Records()
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		return records{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	return r, nil
+	return records{r, history.Schema()}, nil
 }
 
 // Seed gives the stores of a lab that has never run a history, by writing their
@@ -185,8 +192,8 @@ func (c seedCopy) write(ctx context.Context, seeder records) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return storage.Seed(c.dir, c.cell, func(put func(key, value []byte) error) error {
-		return seeder(c.cell, func(key, value []byte) error {
+	return storage.Seed(c.dir, c.cell, seeder.schema, func(put func(key, value []byte) error) error {
+		return seeder.of(c.cell, func(key, value []byte) error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}

@@ -83,6 +83,7 @@ func (w *world) addEngines() {
 			MemoryBytes: pick[int64](w, 256<<10, 1<<20, 16<<20),
 			LogBytes:    pick[int64](w, 16<<10, 64<<10, 1<<20),
 			LogAge:      pick(w, 200*time.Millisecond, time.Second, 3*time.Second),
+			FanIn:       2 + int(s.ID)%3,
 			AccessHints: wallet.AccessHints, Schema: wallet.Schema,
 		}}
 	}
@@ -239,7 +240,10 @@ func (e *engineHost) crash() {
 	if l.Engine == nil {
 		return
 	}
-	counts["engine: flushes"] += int(l.Stats().Flushes)
+	stats := l.Stats()
+	counts["engine: flushes"] += int(stats.Flushes)
+	counts["engine: merges of segments"] += int(stats.Merges)
+	counts["engine: indexes of segments"] += int(stats.IndexBuilds)
 	for _, s := range l.snapshots {
 		s.Discard()
 	}

@@ -41,3 +41,12 @@ func CheckPlace(in vfs.FS, path string, want ID) error {
 	}
 	return err
 }
+
+// SyncDir makes the names in a folder durable.
+func SyncDir(in vfs.FS, path string) error {
+	dir, err := in.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

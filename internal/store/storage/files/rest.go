@@ -56,3 +56,10 @@ func (f restingFile) Write(p []byte) (int, error) {
 	f.fs.maybeRest()
 	return f.File.Write(p)
 }
+
+// Rest lets long work that writes nothing share the rests of a Resting file system. On any other it does nothing.
+func Rest(fs vfs.FS) {
+	if r, ok := fs.(*restingFS); ok {
+		r.maybeRest()
+	}
+}

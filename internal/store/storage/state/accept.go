@@ -59,16 +59,19 @@ func (f *Folder) examine(n name) (Findings, error) {
 	if err := errors.Join(err, s.recallWrong()); err != nil {
 		return Findings{}, err
 	}
-	db, h, err := s.openToRead(s.path(), least)
-	if err != nil {
-		return Findings{}, err
-	}
+	findings := Findings{Marked: !s.Sound()}
+	err = s.readClosed(least, findings.gather)
+	return findings, err
+}
+
+func (findings *Findings) gather(rows flushedRows) error {
+	h := rows.header
 	if h.plain {
-		return Findings{}, errors.Join(fmt.Errorf("%w: start the store once, to migrate it", errPlain), db.Close())
+		return fmt.Errorf("%w: start the store once, to migrate it", errPlain)
 	}
-	findings := Findings{Applied: h.applied, Marked: !s.Sound()}
+	findings.Applied = h.applied
 	var found integrity.Digests
-	err = scanStored(db, firstKey, nil, func(key, stored []byte) bool {
+	err := rows.scanStored(firstKey, nil, func(key, stored []byte) bool {
 		found.Add(key[0], integrity.Hash(key, uncheckedValue(stored)))
 		if _, err := openRow(key, stored); err != nil {
 			findings.Altered++
@@ -83,5 +86,5 @@ func (f *Folder) examine(n name) (Findings, error) {
 			findings.Tables = append(findings.Tables, byte(table))
 		}
 	}
-	return findings, errors.Join(err, db.Close())
+	return err
 }

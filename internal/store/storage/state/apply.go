@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -55,7 +56,10 @@ func (s *State) buffer(b *batch, last cell.Mark) (size, grown int64, err error) 
 	if s.mu.active == nil {
 		s.mu.active = s.newBufferLocked()
 	}
-	s.mu.active.add(b.rows, b.stamps)
+	s.mu.active.addAround(b.rows, b.stamps, b.cut)
+	if b.cut != nil {
+		s.cutRank = b.cut.rank
+	}
 	s.mu.applied, s.mu.total = last, s.digests.Total()
 	size = s.mu.active.bytes
 	return size, size - s.buffered.Swap(size), nil
@@ -78,6 +82,8 @@ type batch struct {
 	// rows has the changes in their stored form, and stamps the Point.Stamp after each entry.
 	rows   kv.Changes
 	stamps []byte
+	// cut is set if the batch has a better one than the buffer. Until it is buffered, its place is in rows.
+	cut *cut
 
 	// The rest is for entries whose digests are worked out from the rows that they replace.
 	// latest has the last value of each key in rows[:mapped].
@@ -104,12 +110,16 @@ func (b *batch) gather(entries []cell.Entry, last cell.Mark) error {
 		b.before = new(*digests)
 	}
 	position := last.Position - cell.Position(len(entries))
+	grid, best := segment.GridOf(b.state.name.cell), b.state.cutRank
 	for i := range entries {
 		if err := digests.Apply(entries[i], b); err != nil {
 			return err
 		}
 		position++
 		b.stamps = byteOrder.AppendUint64(b.stamps, pointAt(cell.Mark{Epoch: entries[i].Epoch, Position: position}, digests.Total()).Stamp)
+		if rank := grid.Rank(position); rank > best {
+			b.cut, best = &cut{position, rank, len(b.rows), *digests}, rank
+		}
 	}
 	return nil
 }

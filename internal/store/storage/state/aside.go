@@ -1,7 +1,6 @@
 package state
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -17,14 +16,13 @@ func (f *Folder) ScanAside(id cell.ID, from, to []byte, visit func(key, value []
 		return cell.Mark{}, fmt.Errorf("no state of cell %d has been set aside yet", id)
 	}
 	s := &State{folder: f, name: n, fs: f.FS}
-	db, h, err := s.openToRead(s.path(), cell.Mark{})
-	if err != nil {
-		return cell.Mark{}, err
-	}
-	if from, ok := clip(from, to); ok && h.plain { // It is only evidence, and so is not migrated.
-		err = scanStored(db, from, to, visit)
-	} else {
-		err = scanRows(db, from, to, visit)
-	}
-	return h.applied, errors.Join(err, db.Close())
+	var applied cell.Mark
+	err := s.readClosed(cell.Mark{}, func(rows flushedRows) error {
+		applied = rows.header.applied
+		if from, ok := clip(from, to); ok && rows.header.plain { // It is only evidence, and so is not migrated.
+			return rows.scanStored(from, to, visit)
+		}
+		return rows.scanRows(from, to, visit)
+	})
+	return applied, err
 }

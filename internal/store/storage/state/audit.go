@@ -8,15 +8,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
 const (
 	// auditStepBytes of rows take about a millisecond.
 	auditStepBytes = 256 << 10
+	// A step begins with a seek in each segment, which costs about a fifth as much as seekBytes of rows.
+	seekBytes = 32 << 10
 	// The audit in the background rests auditRestFactor times as long as it works. A step that took
 	// longer than maxAuditStep was mostly a wait, and earns no more rest.
 	auditRestFactor = 100
@@ -25,11 +26,10 @@ const (
 	auditGap = 250 * time.Millisecond
 )
 
-// audit adds up the rows of some tables of a database, a step at a time, and compares the sums
-// with its digests. The database must not change meanwhile. No file is held between steps.
+// audit adds up the rows of some tables in order of key, a step at a time, and compares the sums
+// with their digests. The rows must not change meanwhile. It holds nothing between steps.
 type audit struct {
-	db          pebble.Reader
-	want        *integrity.Digests
+	rows        flushedRows
 	first, last byte
 	// visit, if set, is given each row in its stored form, once its checksum has passed.
 	visit func(key, stored []byte)
@@ -38,9 +38,32 @@ type audit struct {
 	next []byte
 }
 
-func newAudit(db pebble.Reader, h *header, first, last byte) *audit {
+func newAudit(rows flushedRows, first, last byte) *audit {
 	first = max(first, integrity.FirstTable)
-	return &audit{db: db, want: &h.digests, first: first, last: last, next: []byte{first}}
+	return &audit{rows: rows, first: first, last: last, next: []byte{first}}
+}
+
+// newHotAudit leaves out the tables that are in segments.
+func newHotAudit(rows flushedRows, first, last byte) *audit {
+	a := newAudit(flushedRows{db: rows.db, header: rows.header}, first, last)
+	for table := range integrity.LastTable + 1 {
+		if rows.segments.Seals([]byte{byte(table)}) {
+			a.found.Add(byte(table), rows.header.digests.Table(byte(table)))
+		}
+	}
+	return a
+}
+
+// run takes all the steps. It calls rest between them, and gives up with that function's error.
+func (a *audit) run(rest func() error) error {
+	for {
+		if more, err := a.step(); !more {
+			return files.AsDamage(err)
+		}
+		if err := rest(); err != nil {
+			return err
+		}
+	}
 }
 
 // step reports whether rows are left. The last one gives the audit's result.
@@ -51,7 +74,10 @@ func (a *audit) step() (more bool, err error) {
 	}
 	var wrong error
 	left := auditStepBytes
-	err = scanStored(a.db, a.next, end, func(key, stored []byte) bool {
+	if a.rows.segments != nil {
+		left = max(left, seekBytes*len(a.rows.segments.Segments()))
+	}
+	err = a.rows.scanStored(a.next, end, func(key, stored []byte) bool {
 		more = left <= 0
 		if more {
 			a.next = bytes.Clone(key)
@@ -76,7 +102,7 @@ func (a *audit) step() (more bool, err error) {
 	if more {
 		return true, nil
 	}
-	return false, a.want.Compare(&a.found, a.first, a.last)
+	return false, a.rows.header.digests.Compare(&a.found, a.first, a.last)
 }
 
 // Audit is an audit that runs by itself. It implements replica.Audit.
@@ -93,12 +119,16 @@ func (a *Audit) Result() (done bool, err error) {
 // Audit begins to audit some tables, with all that has been applied, as fast as it can.
 func (s *State) Audit(first, last byte) *Audit {
 	a := new(Audit)
+	s.doubts.Add(1)
 	s.folder.workers.Go(func() {
 		s.auditing.Lock()
 		defer s.auditing.Unlock()
 		v, err := s.view()
 		if err == nil {
-			err = errors.Join(v.run(newAudit(v.snapshot, v.header, first, last), s.checkCurrent), v.Close())
+			err = errors.Join(v.auditTables(first, last, s.checkCurrent), v.Close())
+		}
+		if err == nil {
+			s.doubts.Add(-1)
 		}
 		a.result.Store(&err)
 	})
@@ -127,16 +157,25 @@ func (f *Folder) runAuditor() {
 	}
 }
 
-// auditFlushed audits the whole database, and rests so many times as long as it works. It writes nothing.
+// auditFlushed audits all of the state's files, and rests so many times as long as it works. It writes nothing.
 func (s *State) auditFlushed(restFactor time.Duration) error {
-	err := s.tryAuditFlushed(restFactor)
-	if errors.Is(err, errReopened) {
-		return s.tryAuditFlushed(restFactor)
+	began := time.Now()
+	rest := func() error {
+		s.folder.rest(restFactor*min(time.Since(began), maxAuditStep), s.reopened)
+		began = time.Now()
+		return s.checkCurrent()
 	}
-	return err
+	err := s.tryAuditHot(rest)
+	if errors.Is(err, errReopened) {
+		err = s.tryAuditHot(rest)
+	}
+	if err != nil {
+		return err
+	}
+	return s.scrubSegments(rest)
 }
 
-func (s *State) tryAuditFlushed(restFactor time.Duration) error {
+func (s *State) tryAuditHot(rest func() error) error {
 	s.mu.Lock()
 	db, readers := s.mu.db, s.mu.readers
 	if s.mu.retired {
@@ -153,14 +192,12 @@ func (s *State) tryAuditFlushed(restFactor time.Duration) error {
 	if err != nil {
 		return err
 	}
-	began := time.Now()
-	err = v.Audit(nil, func() error {
-		s.folder.rest(restFactor*min(time.Since(began), maxAuditStep), s.reopened)
-		began = time.Now()
+	err = v.AuditHot(nil, func() error {
+		err := rest()
 		if s.database() != db {
 			return errReopened
 		}
-		return s.checkCurrent()
+		return err
 	})
 	return errors.Join(err, v.Close())
 }

@@ -69,6 +69,7 @@ type buffer struct {
 	sum uint32
 	// trail tells of the entries in the buffer.
 	trail trail
+	cut   *cut
 }
 
 func (b *buffer) read(slot uint64) pair {
@@ -287,9 +288,9 @@ func (b *buffer) narrow(from, to []byte, keys int) []byte {
 	return sample[keys/sampleShare]
 }
 
-// eachSorted gives put all the changes in order of key, and checks them. It does not change the buffer,
-// so a flush can call it while the buffer is being read.
-func (b *buffer) eachSorted(put func(key, stored []byte) error) error {
+// eachSorted gives put all the changes in order of key, each with its address. It checks that they are those that
+// were buffered, if put checks each one's checksum. It does not change the buffer, so a flush can call it while that is being read.
+func (b *buffer) eachSorted(put func(p pair, at int) error) error {
 	var sum uint32
 	var last []byte
 	for _, k := range b.sort(b.table) {
@@ -299,10 +300,7 @@ func (b *buffer) eachSorted(put func(key, stored []byte) error) error {
 		}
 		last = p.key
 		sum += p.sum()
-		if _, err := openRow(p.key, p.value); err != nil {
-			return err
-		}
-		if err := put(p.key, p.value); err != nil {
+		if err := put(p, int(uint32(k.slot)-1)); err != nil {
 			return err
 		}
 	}

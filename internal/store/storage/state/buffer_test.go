@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -19,6 +20,7 @@ func TestBuffersReadLikeAMap(t *testing.T) {
 		return fmt.Appendf(nil, "%s%d%s", strings.Repeat("k", rng.IntN(40)), rng.IntN(200), strings.Repeat("\x00", 9*rng.IntN(4)))
 	}
 	var s State
+	s.mu.segments = segment.Dir{}.Empty(kv.Schema{})
 	model := kv.Memory{}
 	s.mu.active = new(buffer)
 	for round := range 40 {
@@ -46,6 +48,7 @@ func TestBuffersReadLikeAMap(t *testing.T) {
 // A scan sorts a large buffer in parts, and must lose no key between them.
 func TestALargeBufferIsScannedInParts(t *testing.T) {
 	var s State
+	s.mu.segments = segment.Dir{}.Empty(kv.Schema{})
 	model := kv.Memory{}
 	s.mu.active, s.mu.frozen = new(buffer), new(buffer)
 	for i := range 30 * firstScanKeys {

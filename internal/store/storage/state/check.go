@@ -108,6 +108,9 @@ func (s *State) checkNames() error {
 	for _, t := range s.listTables() {
 		wanted = append(wanted, s.fs.PathBase(s.tablePath(t)))
 	}
+	for _, n := range s.segments().Names() {
+		wanted = append(wanted, n.String())
+	}
 	slices.Sort(names)
 	for _, prefix := range wanted {
 		if i, _ := slices.BinarySearch(names, prefix); i == len(names) || !strings.HasPrefix(names[i], prefix) {
@@ -149,12 +152,12 @@ func (s *State) recheckLocked() {
 	}
 }
 
-// checkFiles reads the manifest and the tables that have failed before, or all of them.
+// checkFiles reads the manifest and the files that have failed before, and perhaps all hot tables.
 func (s *State) checkFiles(all bool) error {
 	if s.database() == nil {
 		return nil
 	}
-	if err := errors.Join(s.checkNames(), s.checkOwnManifest()); err != nil {
+	if err := errors.Join(s.checkNames(), s.checkOwnManifest(), s.checkSuspectSegmentsLocked()); err != nil {
 		return err
 	}
 	var suspects, others []string

@@ -9,8 +9,7 @@ func (f *Folder) Cold() (cold [cell.Count]bool) {
 		return cold
 	}
 	for id := range f.current {
-		image, _ := f.current[id].Load().resident()
-		cold[id] = image == nil && Demand(f.demands[id].Load()) != Unread
+		cold[id] = f.current[id].Load().resident() == nil && Demand(f.demands[id].Load()) != Unread
 	}
 	return cold
 }

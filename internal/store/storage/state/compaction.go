@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
 // maxCompactions bounds the compactions of all copies together. Left alone, each
@@ -92,7 +94,7 @@ func (g *gate) run(db pebble.DBForCompaction) {
 // errors, and none arises here: nothing is put in its memtables, its tables' statistics and its validation
 // of ingested tables are off, and usageFS hides failures to measure the disk.
 func (g *gate) failed(err error) {
-	err = asDamage(err)
+	err = files.AsDamage(err)
 	if isPassing(err) {
 		g.failure.Store(&err)
 	} else {

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 )
 
 // A state that meets damage, or cannot be read, has a fault. It then takes no
@@ -19,7 +20,7 @@ import (
 // snapshot has taken the state's place.
 
 // ErrDamaged means that files are not as they were written.
-var ErrDamaged = errors.New("the state is damaged")
+var ErrDamaged = files.ErrDamaged
 
 // errSpoilt marks an Apply that failed half-way.
 var errSpoilt = fmt.Errorf("%w", ErrDamaged)
@@ -64,20 +65,14 @@ func (f *Folder) snapshotFailed(id cell.ID, err error) {
 	}
 }
 
-// asDamage classes an error from reading files. Pebble does not mark every
-// failure to parse as corruption, so all are, but for the system's own refusals.
-func asDamage(err error) error {
-	if _, refused := errors.AsType[syscall.Errno](err); err == nil || refused || errors.Is(err, files.ErrUnreadable) {
-		return err
-	}
-	return fmt.Errorf("%w: %w", ErrDamaged, err)
-}
-
 // Sound reports whether the state is free of faults.
 func (s *State) Sound() bool { return s.fault.Load() == nil }
 
 // spoil stops all writing to the state, and reports whether that is news.
 func (s *State) spoil(err error) bool {
+	if bad, ok := errors.AsType[*segment.FileError](err); ok {
+		s.suspects.Store(bad.Path, nil)
+	}
 	if !isSpoilt(err) {
 		return s.fault.CompareAndSwap(nil, &err)
 	}
@@ -117,7 +112,7 @@ func (s *State) reportLinked(table string, err error) {
 
 // readFailed handles an error from a read by the copy's own goroutine, which gets it back.
 func (s *State) readFailed(err error) error {
-	err = fmt.Errorf("read the state of cell %d: %w", s.name.cell, asDamage(err))
+	err = fmt.Errorf("read the state of cell %d: %w", s.name.cell, files.AsDamage(err))
 	s.spoil(err)
 	if !isFault(err) {
 		s.folder.fail(err)
@@ -140,5 +135,5 @@ func (s *State) reading(work func() error) error {
 	if after := s.lastUnreadable.Load(); after != before {
 		return *after
 	}
-	return asDamage(err)
+	return files.AsDamage(err)
 }

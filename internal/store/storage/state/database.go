@@ -40,10 +40,23 @@ func (s *State) options() *pebble.Options {
 
 func (s *State) path() string { return s.folder.path(s.name, "") }
 
-// load opens the database that is in the state's folder, for reading. Opening it
+// load opens the files in the state's folder, for reading. Opening a database
 // for writing takes several syncs, which a start would wait for once for each
 // copy, so that is left to the first flush. The database must have reached least.
-func (s *State) load(least cell.Mark) (err error) {
+func (s *State) load(least cell.Mark) error {
+	if err := s.loadDatabase(least); err != nil {
+		return err
+	}
+	err := s.loadSegments()
+	if err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		err, s.mu.db = errors.Join(err, s.mu.db.Close()), nil
+	}
+	return err
+}
+
+func (s *State) loadDatabase(least cell.Mark) (err error) {
 	s.place, err = files.Identify(s.fs.Stat(s.path()))
 	if err != nil {
 		return err
@@ -57,9 +70,8 @@ func (s *State) load(least cell.Mark) (err error) {
 	}
 	s.standAt(h)
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.mu.db, s.mu.readers = db, new(sync.WaitGroup)
-	s.mu.Unlock()
-	s.measure()
 	return nil
 }
 
@@ -102,7 +114,7 @@ func (s *State) syncManifestsLocked() error {
 	if err := s.eachManifest(vfs.File.Sync); err != nil {
 		return err
 	}
-	return SyncDir(s.fs, s.path())
+	return files.SyncDir(s.fs, s.path())
 }
 
 func (s *State) eachManifest(do func(vfs.File) error) error {
@@ -183,7 +195,7 @@ func (s *State) openToWrite() (*pebble.DB, error) {
 
 func (s *State) create() (db *pebble.DB, err error) {
 	// An attempt that met a failed read may have left a part of one.
-	if err := errors.Join(s.fs.RemoveAll(s.path()), s.fs.MkdirAll(s.path(), 0o700), SyncDir(s.fs, s.folder.Dir)); err != nil {
+	if err := errors.Join(s.fs.RemoveAll(s.path()), s.fs.MkdirAll(s.path(), 0o700), files.SyncDir(s.fs, s.folder.Dir)); err != nil {
 		return nil, err
 	}
 	s.place, err = files.Identify(s.fs.Stat(s.path()))
@@ -235,7 +247,7 @@ func (s *State) adopt(db *pebble.DB, t *trail, paths []string) error {
 			s.folder.Log.Warn("could not add to a copy's history", "cell", s.name.cell, "error", err)
 		}
 	}
-	return asDamage(db.Ingest(context.Background(), paths)) // It reads the tables that are there.
+	return files.AsDamage(db.Ingest(context.Background(), paths)) // It reads the tables that are there.
 }
 
 // orderedFS syncs a folder before Pebble puts a marker in it. Pebble creates a new
@@ -245,7 +257,7 @@ type orderedFS struct{ vfs.FS }
 
 func (o orderedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasPrefix(o.PathBase(path), manifestMarkerPrefix) {
-		if err := SyncDir(o.FS, o.PathDir(path)); err != nil {
+		if err := files.SyncDir(o.FS, o.PathDir(path)); err != nil {
 			return nil, err
 		}
 	}

@@ -3,8 +3,10 @@ package state
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
 // errMismatch means that a difference did not lead from its base to the source's state.
@@ -52,7 +54,7 @@ func (s *Snapshot) cloneBase() error {
 
 // applyDeltas brings the clone to the end of the difference.
 func (s *Snapshot) applyDeltas() error {
-	for tables := s.listing.files; len(tables) > 0; {
+	for tables := slices.DeleteFunc(slices.Clone(s.listing.files), listedFile.isSegment); len(tables) > 0; {
 		first, _ := parseDeltaTable(tables[0].name)
 		var paths []string
 		for ; len(tables) > 0; tables = tables[1:] {
@@ -91,7 +93,7 @@ func (s *State) applyDelta(paths []string) error {
 	}
 	h, err := readHeader(db)
 	if err != nil {
-		return asDamage(err)
+		return files.AsDamage(err)
 	}
 	s.standAt(h)
 	return nil

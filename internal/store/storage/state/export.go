@@ -13,6 +13,8 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 )
 
 // identityBytes of a table's end go into its identity.
@@ -28,10 +30,11 @@ type Export struct {
 	head   []byte
 	listing
 	// ends has the offset at which each file ends, counted from the end of head.
-	ends []int64
-	size int64
-	// unchecked names the tables of which nothing has been read.
-	unchecked map[string]bool
+	ends     []int64
+	size     int64
+	segments []segment.Name
+	// unchecked has the tables that have not been checked, and how much more of each may be read first.
+	unchecked map[string]int64
 }
 
 // Describe returns the last entry applied to a cell's state, and roughly its size.
@@ -53,10 +56,8 @@ func (f *Folder) ExportSince(id cell.ID, base Point) (*Export, error) {
 		return nil, err
 	}
 	defer s.users.Done()
-	x := &Export{folder: f, source: s, path: f.path(f.newName(id), ""), listing: listing{cell: id}, unchecked: map[string]bool{}}
-	if base == (Point{}) || !x.linkDeltas(base) {
-		err = s.checkpoint(x.path)
-	}
+	x := &Export{folder: f, source: s, path: f.path(f.newName(id), ""), listing: listing{cell: id}, unchecked: map[string]int64{}}
+	err = x.link(base)
 	if err == nil {
 		err = x.list()
 	}
@@ -66,13 +67,37 @@ func (f *Folder) ExportSince(id cell.ID, base Point) (*Export, error) {
 	return x, nil
 }
 
+// link fills the export's folder with the hot state, or a difference of it, and with all the segments.
+func (x *Export) link(base Point) error {
+	s := x.source
+	s.flushing.Lock() // They must be of one time.
+	defer s.flushing.Unlock()
+	if base == (Point{}) || !x.linkDeltas(base) {
+		if err := s.checkpoint(x.path); err != nil {
+			return err
+		}
+	}
+	x.segments = s.segments().Names()
+	for _, n := range x.segments {
+		if err := s.fs.Link(s.segmentDir().PathOf(n), s.fs.PathJoin(x.path, n.String())); err != nil {
+			return s.exportFailed(err)
+		}
+	}
+	return nil
+}
+
 // checkpoint makes a database of the flushed state in a new folder.
 func (s *State) checkpoint(path string) error {
 	flushed := s.Flushed()
-	err := asDamage(s.database().Checkpoint(path))
+	err := files.AsDamage(s.database().Checkpoint(path))
 	if err == nil {
 		err = s.checkManifest(path, flushed)
 	}
+	return s.exportFailed(err)
+}
+
+// exportFailed takes the result of linking the state's files elsewhere.
+func (s *State) exportFailed(err error) error {
 	if isFault(err) {
 		s.report(err)
 	}
@@ -104,6 +129,7 @@ func (x *Export) list() error {
 	if err != nil {
 		return err
 	}
+	names = slices.DeleteFunc(names, func(name string) bool { return listedFile{name: name}.isSegment() })
 	// The oldest come first. Of a database's tables they are the likeliest to be in
 	// the next snapshot too, should this one be cut short.
 	slices.SortFunc(names, func(a, b string) int {
@@ -112,6 +138,10 @@ func (x *Export) list() error {
 		}
 		return strings.Compare(a, b)
 	})
+	// The newest segments come first, so that those which the asker has are one stretch at the end.
+	for _, n := range slices.Backward(x.segments) {
+		names = append(names, n.String())
+	}
 	for _, name := range names {
 		// Pebble makes a log even though it never writes one.
 		if strings.HasSuffix(name, ".log") {
@@ -121,7 +151,11 @@ func (x *Export) list() error {
 		if err != nil {
 			return err
 		}
-		x.unchecked[name] = file.isTable()
+		if file.isSegment() {
+			x.unchecked[name] = file.size
+		} else if file.isTable() {
+			x.unchecked[name] = 0
+		}
 		x.size += file.size
 		x.files, x.ends = append(x.files, file), append(x.ends, x.size)
 	}
@@ -136,14 +170,14 @@ func (x *Export) list() error {
 	return nil
 }
 
-// describe knows a table, which never changes, by its name, size, time and last bytes.
+// describe knows a table, which never changes, by its name, size, time and last bytes. A segment's name is enough.
 func (x *Export) describe(name string) (listedFile, error) {
 	info, err := x.folder.FS.Stat(x.folder.FS.PathJoin(x.path, name))
 	if err != nil {
 		return listedFile{}, err
 	}
 	file := listedFile{name: name, size: info.Size()}
-	if file.isTable() {
+	if file.isTable() && !file.isSegment() {
 		tail := make([]byte, min(file.size, identityBytes))
 		err = x.readFile(name, tail, file.size-int64(len(tail)))
 		if err != nil {
@@ -157,8 +191,8 @@ func (x *Export) describe(name string) (listedFile, error) {
 // Size is the length of the stream.
 func (x *Export) Size() int64 { return x.size }
 
-// ReadAt implements io.ReaderAt. It checks each table before it gives any of it,
-// so that the checking goes at the reader's pace.
+// ReadAt implements io.ReaderAt. It checks a hot table before it gives any of it, and a segment before it gives the
+// last. So the checking goes at the reader's pace, and leaves out the segments that the reader skips.
 func (x *Export) ReadAt(p []byte, offset int64) (n int, err error) {
 	if offset < int64(len(x.head)) {
 		n = copy(p, x.head[offset:])
@@ -180,7 +214,9 @@ func (x *Export) ReadAt(p []byte, offset int64) (n int, err error) {
 }
 
 func (x *Export) readFile(name string, p []byte, offset int64) error {
-	if x.unchecked[name] {
+	if left, unchecked := x.unchecked[name]; left > int64(len(p)) {
+		x.unchecked[name] -= int64(len(p))
+	} else if unchecked {
 		if err := x.check(name); err != nil {
 			return err
 		}
@@ -198,8 +234,14 @@ func (x *Export) readFile(name string, p []byte, offset int64) error {
 // since been compacted away spoils only the snapshot: the state may be the last whole one.
 func (x *Export) check(table string) error {
 	fs := x.folder.FS
-	err := x.source.checkTable(fs.PathJoin(x.path, table))
-	if isFault(err) && x.isDifference() {
+	n, isSegment := segment.ParseName(table)
+	var err error
+	if isSegment {
+		err = segment.Dir{FS: x.source.fs, Path: x.path}.CheckBlocks(n)
+	} else {
+		err = x.source.checkTable(fs.PathJoin(x.path, table))
+	}
+	if isFault(err) && x.isDifference() && !isSegment {
 		x.source.shortenHistory(0, 0) // Or each attempt would end here.
 	} else if isFault(err) {
 		x.source.reportLinked(table, err)

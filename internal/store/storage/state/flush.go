@@ -154,10 +154,13 @@ func (s *State) flushOneLocked() error {
 	if b == nil {
 		return err
 	}
-	image, keyFilter := s.resident()
+	image := s.resident()
 	var resident kv.Changes
 	err = s.ingest(h, &b.trail, func(put func(key, stored []byte) error) error {
-		return b.eachSorted(func(key, stored []byte) error {
+		return s.sealLocked(b, h, func(key, stored []byte) error {
+			if _, err := openRow(key, stored); err != nil {
+				return err
+			}
 			if image != nil && s.folder.isResident(key[0]) {
 				resident = resident.Add(key, stored)
 			}
@@ -169,13 +172,15 @@ func (s *State) flushOneLocked() error {
 		return err
 	}
 	if image != nil {
-		image, keyFilter = image.with(resident), s.buildKeyFilter(keyFilter)
+		image = image.update(resident)
 	}
+	defer signal(s.folder.remerge)
+	defer signal(s.folder.reindex)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dropSeekerLocked()
 	if s.mu.image != nil { // It may have been dropped meanwhile, but none loaded.
-		s.mu.image, s.mu.keyFilter, s.mu.imageBytes = image, keyFilter, image.bytes()
+		s.mu.image, s.mu.imageBytes = image, image.bytes()
 	}
 	s.mu.frozen, s.mu.flushed, s.mu.flushedTotal, s.mu.ingested = nil, h.applied, h.digests.Total(), true
 	s.folder.buffered.Add(-b.bytes)
@@ -199,6 +204,8 @@ func (s *State) freeze() (*buffer, *header, error) {
 		s.mu.active = s.newBufferLocked()
 	}
 	s.mu.frozen, s.mu.frozenAt, s.mu.active = s.mu.active, &header{applied: s.mu.applied, digests: s.digests}, nil
+	s.mu.frozenAt.countSealed(s.mu.segments.Layout)
+	s.cutRank = 0
 	s.buffered.Store(0)
 	s.wanted.Store(false)
 	return s.mu.frozen, s.mu.frozenAt, nil

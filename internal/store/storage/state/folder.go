@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,6 +17,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/sys/threads"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -27,8 +28,6 @@ const (
 	bufferShare, imageShare = 4, 2
 
 	maxOpenTables = 4096
-	// This share of the files that the process may open is for reading filters.
-	filterFileShare = 8
 	// openers is how many databases are opened or flushed at once. They mostly wait for the disk.
 	openers = 16
 	// Work that is not urgent is followed by a rest of restFactor times its length.
@@ -44,6 +43,8 @@ type Config struct {
 	MemoryBytes int64
 	kv.AccessHints
 	Schema kv.Schema
+	// FanIn is the fewest segments that are merged into one. Zero is the default.
+	FanIn int
 	// Migrating is called before any state of version 1 is rewritten. Closing Interrupt ends that work early.
 	Migrating func() error
 	Interrupt <-chan struct{}
@@ -80,20 +81,20 @@ type Folder struct {
 	// setAside says which states Open found damaged.
 	setAside [cell.Count]bool
 
-	cache       *pebble.Cache
-	files       *pebble.FileCache
-	tables      *pebble.Options
-	compactions chan struct{}
+	cache        *pebble.Cache
+	segmentCache *segment.Cache
+	files        *pebble.FileCache
+	tables       *pebble.Options
+	compactions  chan struct{}
 
 	budget   int64
 	buffered atomic.Int64
 	flushes  atomic.Uint64
 	wake     chan struct{}
 
-	// filterShare is the part of its filters that a key filter may hold, out of wholeShare.
-	// filterFilesLeft counts the tables that may yet be kept open for the others.
-	filterShare, filterFilesLeft atomic.Int64
-	watches                      atomic.Uint64
+	// remerge and reindex wake the work on segments.
+	remerge, reindex             chan struct{}
+	merges, indexBuilds, watches atomic.Uint64
 
 	// hot is the result of hotTables.
 	hot     []byte
@@ -120,13 +121,14 @@ func newFolder(cfg Config) *Folder {
 		compactions: make(chan struct{}, min((procs+1)/2, maxCompactions)),
 		budget:      cfg.MemoryBytes / bufferShare,
 		wake:        make(chan struct{}, flushers),
+		remerge:     make(chan struct{}, 1),
+		reindex:     make(chan struct{}, 1),
 		replan:      make(chan struct{}, 1),
 	}
 	f.tables.EnsureDefaults()
 	f.hot = f.hotTables()
-	var openFiles syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles) // At zero, each is opened for each read.
-	f.filterFilesLeft.Store(int64(openFiles.Cur / filterFileShare))
+	f.segmentCache = segment.NewCache(f.cache)
+	f.FanIn = cmp.Or(f.FanIn, segment.DefaultFanIn)
 	f.asides.of = make(map[cell.ID]name)
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	return f
@@ -143,6 +145,10 @@ func Open(cfg Config) (*Folder, error) {
 	for range flushers {
 		f.workers.Go(f.runFlusher)
 	}
+	for range mergers {
+		f.workers.Go(f.runMerger)
+	}
+	f.workers.Go(f.runIndexer)
 	f.workers.Go(f.runScrubber)
 	f.workers.Go(f.runLoader)
 	f.workers.Go(f.runAuditor)
@@ -232,6 +238,7 @@ func (f *Folder) newState(id cell.ID) *State { return f.stateNamed(f.newName(id)
 func (f *Folder) stateNamed(n name) *State {
 	s := &State{folder: f, name: n, reopened: make(chan struct{}, 1)}
 	s.fs = s.prober.Wrap(files.WatchReads(f.FS, s.noteUnreadable))
+	s.mu.segments = s.segmentDir().Empty(f.Schema)
 	return s
 }
 
@@ -318,6 +325,7 @@ func (s *State) release(its fate) error {
 		}
 	}
 	db := s.mu.db
+	s.mu.segments.Release()
 	s.mu.Unlock()
 
 	var err error
@@ -341,7 +349,9 @@ type Stats struct {
 	// BufferedBytes is in memory only, TableBytes on disk and the others in both.
 	BufferedBytes, TableBytes, CacheBytes, ImageBytes uint64
 	// These count from Open.
-	Flushes, CacheHits, CacheMisses uint64
+	Flushes, Merges, IndexBuilds, CacheHits, CacheMisses uint64
+	// Segments counts those of all current states.
+	Segments uint64
 }
 
 // Stats returns the folder's metrics.
@@ -351,26 +361,35 @@ func (f *Folder) Stats() Stats {
 		BufferedBytes: uint64(max(0, f.buffered.Load())),
 		CacheBytes:    uint64(cache.Size),
 		Flushes:       f.flushes.Load(),
+		Merges:        f.merges.Load(),
+		IndexBuilds:   f.indexBuilds.Load(),
 		CacheHits:     uint64(cache.Hits),
 		CacheMisses:   uint64(cache.Misses),
 	}
 	for id := range f.current {
 		s := f.current[id].Load()
 		stats.TableBytes += s.tableBytes()
-		_, filter := s.resident()
-		stats.ImageBytes += uint64(s.loadedBytes() + filter.bytes())
+		_, filterBytes := s.segments().FilterBytes()
+		stats.ImageBytes += uint64(s.loadedBytes() + filterBytes)
+		stats.Segments += uint64(len(s.segments().Segments()))
 	}
 	return stats
 }
 
-func (s *State) tableBytes() (total uint64) {
+func (s *State) tableBytes() uint64 { return s.hotBytes() + uint64(s.segments().Size()) }
+
+func (s *State) hotBytes() (total uint64) {
 	for _, t := range s.listTables() {
 		total += t.Size
 	}
 	return total
 }
 
-func (s *State) measure() { s.size.Store(s.tableBytes()) }
+func (s *State) measure() {
+	hot := s.hotBytes()
+	s.hotSize.Store(hot)
+	s.size.Store(hot + uint64(s.segments().Size()))
+}
 
 func (s *State) listTables() []pebble.SSTableInfo { return slices.Concat(s.listLevels()...) }
 
@@ -400,5 +419,6 @@ func (f *Folder) Close() {
 	}
 	f.workers.Wait()
 	f.files.Unref()
+	f.segmentCache.Close()
 	f.cache.Unref()
 }

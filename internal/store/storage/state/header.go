@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 )
 
 // headerKey holds a database's header, with a checksum as a row has. A database of
@@ -19,6 +20,8 @@ type header struct {
 	// applied is the last entry whose changes are in the database, and digests are as of that.
 	applied cell.Mark
 	digests integrity.Digests
+	// sealed is the part of their total that is in segments.
+	sealed uint64
 	// plain says that the database is of version 1, which has no checksums or digests; see migrate.go.
 	plain bool
 }
@@ -27,6 +30,19 @@ func (h *header) code(c *codec.Coder) {
 	cell.CodeMark(c, &h.applied)
 	if !h.plain {
 		integrity.CodeDigests(c, &h.digests)
+	}
+	if c.More(h.sealed != 0) {
+		codec.Uint(c, &h.sealed)
+	}
+}
+
+// countSealed sets sealed.
+func (h *header) countSealed(l *segment.Layout) {
+	h.sealed = 0
+	for table := range integrity.LastTable + 1 {
+		if l.Seals([]byte{byte(table)}) {
+			h.sealed += h.digests.Table(byte(table))
+		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
 // The tables that one flush writes are a delta: the last value of every key that was
@@ -112,7 +113,7 @@ func (s *State) remember(to Point, paths []string) error {
 		s.forgetLocked(n - 1)
 	}
 	if len(h.tables) == 0 {
-		if err := errors.Join(disk.MkdirAll(s.historyPath(""), 0o700), SyncDir(disk, s.path())); err != nil {
+		if err := errors.Join(disk.MkdirAll(s.historyPath(""), 0o700), files.SyncDir(disk, s.path())); err != nil {
 			return err
 		}
 	}
@@ -128,7 +129,7 @@ func (s *State) remember(to Point, paths []string) error {
 		h.tables = append(h.tables, d)
 		h.bytes.Add(d.size)
 	}
-	return SyncDir(disk, s.historyPath(""))
+	return files.SyncDir(disk, s.historyPath(""))
 }
 
 func (s *State) forgetLocked(i int) {

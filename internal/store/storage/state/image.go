@@ -3,111 +3,150 @@ package state
 import (
 	"bytes"
 	"math/bits"
+	"sync/atomic"
 
+	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/kv"
 )
 
 const (
-	// An image is made with up to bucketKeys in a bucket on average, and made
-	// again once that has doubled.
+	// An image is made with up to bucketKeys in a bucket on average.
 	bucketKeys = 4
-	startBytes = 4
+	spanBytes  = 8
+	// It has this share of its size to spare, for buckets that change size.
+	spareShare = 8
 )
 
 // image is all of a database's resident keys with their values, packed by hash.
-// It answers in two fetches from memory what takes Pebble some forty, also when
-// the key is absent, and costs 3 or 4 bytes a key beyond the data. It never changes.
+// It answers in two fetches from memory what takes Pebble some forty, also when the key is absent.
+//
+// A flush updates it while it is being read, with no lock. That is safe because reads find the very keys
+// that it changes in the frozen buffer, and do not look here.
 type image struct {
-	// starts has where each bucket begins in pairs, and then where the last ends.
-	starts []uint32
-	pairs  kv.Changes
-	keys   int
+	// spans has where each bucket begins in pairs, above where it ends.
+	spans []atomic.Uint64
+	// pairs is free from used on. A bucket that changes size moves there.
+	pairs kv.Changes
+	used  int
 }
 
 // newImage packs so many pairs, whose keys differ.
 func newImage(pairs kv.Changes, keys int) *image {
-	return pack(pairs, 1<<bits.Len(uint(keys/bucketKeys)))
-}
-
-// pack sorts pairs into a number of buckets, which is a power of two.
-func pack(pairs kv.Changes, buckets int) *image {
-	m := &image{starts: make([]uint32, buckets+1), pairs: make(kv.Changes, len(pairs))}
-	for rest := pairs; len(rest) > 0; m.keys++ {
+	m := &image{
+		spans: make([]atomic.Uint64, 1<<bits.Len(uint(keys/bucketKeys))),
+		pairs: make(kv.Changes, len(pairs)+len(pairs)/spareShare), used: len(pairs),
+	}
+	starts := make([]int, len(m.spans)+1)
+	for rest := pairs; len(rest) > 0; {
 		key, _, next := rest.Cut()
-		m.starts[m.bucketOf(hashOf(key))] += uint32(len(rest) - len(next))
+		starts[m.bucketOf(hashOf(key))] += len(rest) - len(next)
 		rest = next
 	}
-	for i := range buckets {
-		m.starts[i+1] += m.starts[i]
+	for i := range m.spans {
+		starts[i+1] += starts[i]
 	}
 	// Each start now stands at its bucket's end, and falls as the bucket fills.
 	for rest := pairs; len(rest) > 0; {
 		key, _, next := rest.Cut()
-		start, size := &m.starts[m.bucketOf(hashOf(key))], len(rest)-len(next)
-		*start -= uint32(size)
+		start, size := &starts[m.bucketOf(hashOf(key))], len(rest)-len(next)
+		*start -= size
 		copy(m.pairs[*start:], rest[:size])
 		rest = next
+	}
+	for i := range m.spans {
+		m.setSpan(i, starts[i], starts[i+1])
 	}
 	return m
 }
 
-func (m *image) buckets() int             { return len(m.starts) - 1 }
-func (m *image) bucketOf(hash uint32) int { return int(hash) & (m.buckets() - 1) }
-func (m *image) bucket(i int) kv.Changes  { return m.pairs[m.starts[i]:m.starts[i+1]] }
-func (m *image) bytes() int64             { return int64(cap(m.pairs) + startBytes*len(m.starts)) }
+func (m *image) setSpan(i, start, end int) { m.spans[i].Store(uint64(start)<<32 | uint64(end)) }
+func (m *image) bucketOf(hash uint32) int  { return int(hash) & (len(m.spans) - 1) }
+func (m *image) bytes() int64              { return int64(len(m.pairs) + spanBytes*len(m.spans)) }
+
+func (m *image) bucket(i int) kv.Changes {
+	span := m.spans[i].Load()
+	return m.pairs[span>>32 : uint32(span)]
+}
 
 func (m *image) get(key []byte, hash uint32) []byte {
-	value, _ := find(m.bucket(m.bucketOf(hash)), key)
-	return value
-}
-
-func find(pairs kv.Changes, key []byte) (value []byte, found bool) {
-	for len(pairs) > 0 {
-		var k []byte
-		k, value, pairs = pairs.Cut()
+	for pairs := m.bucket(m.bucketOf(hash)); len(pairs) > 0; {
+		k, value, rest := pairs.Cut()
 		if bytes.Equal(k, key) {
-			return value, true
+			return value
 		}
+		pairs = rest
 	}
-	return nil, false
+	return nil
 }
 
-// with returns the image after changes to different keys. Most buckets have
-// none, and are copied whole.
-func (m *image) with(changes kv.Changes) *image {
-	news := pack(changes, m.buckets())
-	next := &image{starts: make([]uint32, len(m.starts)), keys: m.keys}
-	next.pairs = make(kv.Changes, 0, len(m.pairs)+len(changes))
-	for i := range m.buckets() {
-		next.merge(m.bucket(i), news.bucket(i))
-		next.starts[i+1] = uint32(len(next.pairs))
-	}
-	if next.keys > 2*bucketKeys*next.buckets() {
-		return newImage(next.pairs, next.keys)
-	}
-	return next
-}
-
-// merge appends a bucket as it is after changes.
-func (m *image) merge(old, changes kv.Changes) {
-	if len(changes) == 0 {
-		m.pairs = append(m.pairs, old...)
-		return
-	}
-	var key, value []byte
-	for len(old) > 0 {
-		key, value, old = old.Cut()
-		if _, changed := find(changes, key); changed {
-			m.keys--
-		} else {
-			m.pairs = m.pairs.Add(key, value)
+// update makes changes to different keys, in time that depends only on their number. Once the
+// spare room is used up, it returns a new image instead.
+func (m *image) update(changes kv.Changes) *image {
+	for rest := changes; len(rest) > 0; {
+		var group [groupChanges]pair
+		var buckets [groupChanges]int
+		n := 0
+		for ; n < len(group) && len(rest) > 0; n++ {
+			group[n].key, group[n].value, rest = rest.Cut()
+			buckets[n] = m.bucketOf(hashOf(group[n].key))
+			prefetch.Value(&m.spans[buckets[n]])
+		}
+		for _, i := range buckets[:n] {
+			prefetch.Bytes(m.bucket(i))
+		}
+		for i, p := range group[:n] {
+			if !m.put(buckets[i], p) {
+				return m.repack(changes)
+			}
 		}
 	}
-	for len(changes) > 0 {
-		key, value, changes = changes.Cut()
+	return m
+}
+
+// put reports whether there was room.
+func (m *image) put(i int, p pair) bool {
+	before, after := m.bucket(i), kv.Changes(nil)
+	for rest := before; len(rest) > 0; {
+		key, value, next := rest.Cut()
+		if bytes.Equal(key, p.key) {
+			if len(value) == len(p.value) {
+				copy(value, p.value)
+				return true
+			}
+			before, after = before[:len(before)-len(rest)], next
+			break
+		}
+		rest = next
+	}
+	moved := append(append(m.pairs[m.used:m.used], before...), after...)
+	if len(p.value) > 0 {
+		moved = moved.Add(p.key, p.value)
+	}
+	if m.used+len(moved) > len(m.pairs) {
+		return false
+	}
+	m.setSpan(i, m.used, m.used+len(moved))
+	m.used += len(moved)
+	return true
+}
+
+// repack returns a new image with the changes made.
+func (m *image) repack(changes kv.Changes) *image {
+	var changed buffer
+	changed.add(changes, nil)
+	pairs, keys := make(kv.Changes, 0, m.used+len(changes)), 0
+	keep := func(key, value []byte) {
 		if len(value) > 0 {
-			m.pairs = m.pairs.Add(key, value)
-			m.keys++
+			pairs, keys = pairs.Add(key, value), keys+1
 		}
 	}
+	_ = changes.Each(keep) // Add wrote these, and those below.
+	for i := range m.spans {
+		_ = m.bucket(i).Each(func(key, value []byte) {
+			if _, found := changed.get(key, hashOf(key)); !found {
+				keep(key, value)
+			}
+		})
+	}
+	return newImage(pairs, keys)
 }

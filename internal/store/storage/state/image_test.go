@@ -22,8 +22,9 @@ func TestImageReadsLikeAMap(t *testing.T) {
 		if err := model.Apply(changes); err != nil {
 			t.Fatal(err)
 		}
-		if m = m.with(changes); m.keys != len(model) || m.keys > 2*bucketKeys*m.buckets() {
-			t.Fatalf("round %d: %d keys in %d buckets, want %d keys", round, m.keys, m.buckets(), len(model))
+		m = m.update(changes)
+		if len(model) > 2*bucketKeys*len(m.spans) {
+			t.Fatalf("round %d: %d keys in %d buckets", round, len(model), len(m.spans))
 		}
 		for i := range keys {
 			key := fmt.Append(nil, "a", i)
@@ -31,5 +32,20 @@ func TestImageReadsLikeAMap(t *testing.T) {
 				t.Fatalf("round %d: %s is %v, want %v", round, key, got, model[string(key)])
 			}
 		}
+	}
+}
+
+func TestAFlushDoesNotCopyTheImage(t *testing.T) {
+	const keys = 100_000
+	var pairs, changes kv.Changes
+	for i := range keys {
+		pairs = pairs.Add(fmt.Append(nil, "a", i), []byte("old"))
+	}
+	for i := range 1500 {
+		changes = changes.Add(fmt.Append(nil, "a", i), []byte([]string{"new", "longer", ""}[i%3]))
+	}
+	m := newImage(pairs, keys)
+	if m.update(changes) != m {
+		t.Error("it was made anew")
 	}
 }

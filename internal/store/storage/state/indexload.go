@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
 // reindexAfter is how long a hot table that has had no room waits to be tried again.
@@ -72,7 +73,7 @@ func (s *State) loadIndex(r allowance) {
 		err = s.installIndex(loaded, r.demand)
 	}
 	if err != nil {
-		s.report(asDamage(err))
+		s.report(files.AsDamage(err))
 	}
 }
 
@@ -87,10 +88,12 @@ func (s *State) indexDatabaseLocked(r allowance) (_ *checksumIndex, err error) {
 			return nil, err
 		}
 	}
+	rows := flushedRows{db, s.segments().Through(flushed.applied.Position), flushed}
+	defer rows.segments.Release()
 	for _, table := range tables {
 		room := s.folder.tableRoom(table, r)
 		if flushed.digests.Table(table) != 0 {
-			a := newAudit(db, flushed, table, table)
+			a := newAudit(rows, table, table)
 			a.visit = fresh.put
 			for more := true; more && fresh.tables[table].bytes() <= room; {
 				more, err = a.step()

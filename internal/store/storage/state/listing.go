@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 )
 
 // A snapshot travels as one stream: the length of a listing in four bytes, the
@@ -25,7 +26,7 @@ var fileName = regexp.MustCompile(`^([0-9]{1,20}\.sst|(MANIFEST|OPTIONS)-[0-9]{1
 type listing struct {
 	cell cell.ID
 	// end is set if the stream is a difference. Its files are then the deltas that
-	// lead there, oldest first, and not a database.
+	// lead there, oldest first, and not a database. In either case all the segments follow.
 	end   Point
 	files []listedFile
 }
@@ -45,6 +46,11 @@ func (f listedFile) isTable() bool {
 	return strings.HasSuffix(f.name, tableSuffix) || strings.HasPrefix(f.name, "delta-")
 }
 
+func (f listedFile) isSegment() bool {
+	_, ok := segment.ParseName(f.name)
+	return ok
+}
+
 func (l *listing) code(c *codec.Coder) {
 	version := uint8(streamVersion)
 	codec.Uint(c, &version)
@@ -55,7 +61,7 @@ func (l *listing) code(c *codec.Coder) {
 		codec.String(c, &f.name)
 		codec.Int(c, &f.size)
 		codec.Uint(c, &f.identity)
-		if f.size < 0 || !l.allows(f.name) {
+		if f.size < 0 || !l.allows(f.name) && !f.isSegment() {
 			c.Fail()
 		}
 	})

@@ -41,22 +41,13 @@ func parseName(file string) (n name, suffix string, ok bool) {
 
 func (f *Folder) path(n name, suffix string) string { return f.FS.PathJoin(f.Dir, n.String()+suffix) }
 
-// SyncDir makes the names in a folder durable.
-func SyncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
-
 // mark durably creates a marker.
 func (f *Folder) mark(n name, suffix string) error {
 	file, err := f.FS.Create(f.path(n, suffix), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Close(), SyncDir(f.FS, f.Dir))
+	return errors.Join(file.Close(), files.SyncDir(f.FS, f.Dir))
 }
 
 // remark durably turns one marker into another.
@@ -64,7 +55,7 @@ func (f *Folder) remark(from, to string) error {
 	if err := f.FS.Rename(from, to); err != nil {
 		return err
 	}
-	return SyncDir(f.FS, f.Dir)
+	return files.SyncDir(f.FS, f.Dir)
 }
 
 // publish makes the state's database the one that a restart will find, and
@@ -111,7 +102,7 @@ func (s *State) withdraw(aside bool) error {
 	case aside:
 		return f.remark(f.path(s.name, liveSuffix), f.path(s.name, asideSuffix))
 	}
-	return errors.Join(f.FS.RemoveAll(f.path(s.name, liveSuffix)), SyncDir(f.FS, f.Dir))
+	return errors.Join(f.FS.RemoveAll(f.path(s.name, liveSuffix)), files.SyncDir(f.FS, f.Dir))
 }
 
 // replace publishes s in place of old.
@@ -171,5 +162,5 @@ func (f *Folder) tidy() (live, kept map[cell.ID]name, err error) {
 		}
 	}
 	// A killed process may have left a marker that is not yet durable.
-	return live, kept, errors.Join(err, SyncDir(f.FS, f.Dir))
+	return live, kept, errors.Join(err, files.SyncDir(f.FS, f.Dir))
 }

@@ -7,10 +7,10 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// Each table of a snapshot is linked into its cell's partial folder once it is whole,
-// synced and checked. The next attempt takes from there those that the source still
-// has, so a copy goes on after a restart of either store. A failure in here only
-// means that a table is fetched again, so none is reported.
+// Each table of a snapshot is linked into its cell's partial folder once it is whole and
+// synced. The next attempt takes from there the segments that any source has, and the hot tables that
+// the same one still has. So a copy goes on after a move, or a restart of either store.
+// A failure in here only means that a table is fetched again, so none is reported.
 
 const (
 	partialPattern = "partial-%03d"
@@ -22,7 +22,12 @@ func (f *Folder) partialPath(id cell.ID, file string) string {
 	return f.FS.PathJoin(f.Dir, fmt.Sprintf(partialPattern, id), file)
 }
 
-func partialName(file listedFile) string { return fmt.Sprintf("%016x", file.identity) }
+func partialName(file listedFile) string {
+	if file.isSegment() {
+		return file.name
+	}
+	return fmt.Sprintf("%016x", file.identity)
+}
 
 // notePartial takes a name in the folder of states, at a start.
 func (f *Folder) notePartial(file string) {
@@ -60,7 +65,7 @@ func (s *Snapshot) reusePartial() {
 	}
 	listed := make(map[string]*listedFile)
 	for i := range s.files {
-		if s.files[i].isTable() {
+		if s.files[i].isTable() && !s.files[i].isSegment() {
 			listed[partialName(s.files[i])] = &s.files[i]
 		}
 	}
@@ -68,7 +73,7 @@ func (s *Snapshot) reusePartial() {
 	for _, name := range names {
 		if file := listed[name]; file != nil {
 			file.held = f.FS.Link(f.partialPath(id, name), s.pathOf(*file)) == nil
-		} else {
+		} else if _, err := f.FS.Stat(s.pathOf(listedFile{name: name})); err != nil { // It is no segment that has been reused.
 			_ = f.FS.Remove(f.partialPath(id, name))
 		}
 	}

@@ -36,6 +36,11 @@ func (s *State) Plant(w WrongRow) error {
 	defer s.users.Done()
 	s.flushing.Lock()
 	defer s.flushing.Unlock()
+	if s.layout().Seals(p.key) {
+		g, err := s.segments().PlantRow(p.key, p.value)
+		s.addSegment(g)
+		return err
+	}
 	table := s.newTableWriter(flushLevel)
 	if err := errors.Join(table.put(p.key, p.value), table.finish()); err != nil {
 		return err
@@ -44,7 +49,7 @@ func (s *State) Plant(w WrongRow) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dropSeekerLocked()
-	s.mu.image, s.mu.keyFilter = nil, nil
+	s.mu.image = nil
 	return err
 }
 
@@ -60,9 +65,9 @@ func (s *State) plantInMemory(p pair) {
 	case buffered && len(p.value) == 0:
 		s.mu.active.table[s.mu.active.slot(p.key, hash)] = 0
 	case !buffered && s.mu.image != nil && s.folder.isResident(p.key[0]):
-		s.mu.image = s.mu.image.with(kv.Changes{}.Add(p.key, p.value))
-	case !buffered && s.mu.keyFilter != nil && p.key[0] == s.folder.Sparse && len(p.value) == 0:
-		s.mu.keyFilter = new(keyFilter)
+		s.mu.image = s.mu.image.update(kv.Changes{}.Add(p.key, p.value))
+	case !buffered && s.mu.segments.Seals(p.key) && len(p.value) == 0:
+		s.mu.segments.PlantInFilters(p.key)
 	default:
 		if s.mu.active == nil {
 			s.mu.active = s.newBufferLocked()

@@ -11,12 +11,9 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 )
-
-// Pebble reads a table's filter whole. The filters of states above this share of the
-// memory do not stay in the cache, and it is cheaper to look for a key without them.
-const cachedFilterShare = 16
 
 // firstKey is the least key that is not the engine's own.
 var firstKey = []byte{1}
@@ -34,8 +31,7 @@ func (s *State) Prove(key []byte) (value []byte, proven bool, err error) {
 	}
 	stored, known := s.recall(key)
 	if !known {
-		filtered := byte(lead(key)) != s.folder.Sparse || s.size.Load() <= uint64(s.folder.MemoryBytes/cachedFilterShare)
-		stored, err = s.seek(key, filtered)
+		stored, err = s.seek(key, true)
 		if err != nil {
 			return nil, false, err
 		}
@@ -43,7 +39,7 @@ func (s *State) Prove(key []byte) (value []byte, proven bool, err error) {
 	return s.checkRead(key, stored)
 }
 
-// Reread is like Get, but trusts no image and no filter. If those give another answer, the state is wrong.
+// Reread is like Get, but trusts no image, and no filter that does not check itself. If those give another answer, the state is wrong.
 func (s *State) Reread(key []byte) ([]byte, error) {
 	usual, err := s.Get(key)
 	if err != nil {
@@ -92,9 +88,16 @@ func openRow(key, stored []byte) (value []byte, err error) {
 	return value, err
 }
 
-// seek looks a row up in the database.
+// seek looks a row up in the state's files.
 func (s *State) seek(key []byte, filtered bool) (stored []byte, err error) {
 	s.value = s.value[:0]
+	if s.layout().Seals(key) {
+		err = s.withSegments(func(segments *segment.Set) (err error) {
+			s.value, err = segments.Get(s.value, key)
+			return err
+		})
+		return s.value, err
+	}
 	var to []byte
 	seek := (*pebble.Iterator).SeekPrefixGE
 	if !filtered {
@@ -116,7 +119,8 @@ func (s *State) recall(key []byte) (stored []byte, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	hash, table := hashOf(key), byte(lead(key))
-	resident := s.mu.image != nil && s.folder.isResident(table)
+	sealed := s.mu.segments.Seals(key)
+	resident := !sealed && s.mu.image != nil && s.folder.isResident(table)
 	if b := s.mu.active; resident && b != nil && b.keys > 0 {
 		// Most keys are looked for in both, so let the waits overlap.
 		prefetch.Value(b.firstSlot(hash))
@@ -128,7 +132,7 @@ func (s *State) recall(key []byte) (stored []byte, known bool) {
 	case resident:
 		return s.mu.image.get(key, hash), true
 	}
-	return nil, table == s.folder.Sparse && s.mu.keyFilter != nil && !s.mayHaveLocked(key)
+	return nil, sealed && s.mu.segments.RulesOut(key)
 }
 
 // GetNewer implements kv.Layered. A row that is wrong counts as none, and fails the next read.
@@ -191,6 +195,22 @@ func (s *State) withSeeker(from, to []byte, read func(*pebble.Iterator) error) e
 	return err
 }
 
+// withSegments lends the segments for a read.
+func (s *State) withSegments(read func(*segment.Set) error) (err error) {
+	if s.gaveUp() {
+		return files.ErrMiss
+	}
+	segments := s.holdSegments()
+	defer segments.Release()
+	if s.probe(func() { err = read(segments) }) {
+		return files.ErrMiss
+	}
+	if err != nil && !s.gaveUp() {
+		return s.readFailed(err)
+	}
+	return err
+}
+
 // lend has read use a seeker, which it opens if need be.
 func lend(seeker *pebble.Iterator, db *pebble.DB, from, to []byte, read func(*pebble.Iterator) error) (_ *pebble.Iterator, err error) {
 	if db == nil {
@@ -210,10 +230,6 @@ func lend(seeker *pebble.Iterator, db *pebble.DB, from, to []byte, read func(*pe
 // dropSeekerLocked lets go of the tables that the seeker has pinned. One that is
 // in use is closed when it comes back.
 func (s *State) dropSeekerLocked() {
-	for _, table := range s.mu.filterFiles {
-		s.closeFilterFile(table)
-	}
-	s.mu.filterFiles = nil
 	s.mu.seekers++
 	if s.mu.seeker != nil {
 		_ = s.mu.seeker.Close() // A seeker that has failed is not kept.
@@ -233,7 +249,7 @@ func (s *State) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 	for keys := firstScanKeys; more && bytes.Compare(from, to) < 0; keys *= 4 {
 		end := frozen.narrow(from, active.narrow(from, to, keys), keys)
 		// If these are flushed meanwhile, the database only repeats them.
-		err := s.scanBeneath(overlay(active.between(from, end), frozen.between(from, end)), from, end, func(key, value []byte) bool {
+		err := s.scanBeneath(overlay(active.between(from, end), frozen.between(from, end)), from, end, (*segment.Set).Scan, func(key, value []byte) bool {
 			more = visit(key, value)
 			return more
 		})
@@ -247,10 +263,16 @@ func (s *State) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 
 // ScanOlder implements kv.Layered.
 func (s *State) ScanOlder(from, to []byte, visit func(key, value []byte) bool) error {
-	return s.scanBeneath(nil, from, to, visit)
+	if s.folder.Schema.IsNumbered(byte(lead(from))) {
+		return s.scanBeneath(nil, from, to, (*segment.Set).ScanRun, visit)
+	}
+	return s.scanBeneath(nil, from, to, (*segment.Set).Scan, visit)
 }
 
-func (s *State) scanBeneath(newer []pair, from, to []byte, visit func(key, value []byte) bool) error {
+// visitor takes a row, and reports whether it wants more.
+type visitor = func(key, value []byte) bool
+
+func (s *State) scanBeneath(newer []pair, from, to []byte, scanSealed func(_ *segment.Set, from, to []byte, _ visitor) error, visit visitor) error {
 	from, ok := clip(from, to)
 	if !ok {
 		return nil
@@ -259,14 +281,38 @@ func (s *State) scanBeneath(newer []pair, from, to []byte, visit func(key, value
 	if wrong != nil {
 		return wrong
 	}
-	err := s.withSeeker(from, to, func(stored *pebble.Iterator) error {
-		return scan(newer, stored, func(key, stored []byte) bool {
+	more := true
+	give := func(key, stored []byte) {
+		if more && len(stored) > 0 {
 			var value []byte
 			value, _, wrong = s.checkRead(key, stored)
-			return wrong == nil && visit(key, value)
-		})
-	})
-	return cmp.Or(err, wrong)
+			more = wrong == nil && visit(key, value)
+		}
+	}
+	older := func(key, stored []byte) bool {
+		for ; more && len(newer) > 0 && bytes.Compare(newer[0].key, key) < 0; newer = newer[1:] {
+			give(newer[0].key, newer[0].value)
+		}
+		if len(newer) == 0 || !bytes.Equal(newer[0].key, key) {
+			give(key, stored)
+		}
+		return more
+	}
+	for from, to := range s.layout().Split(from, to) {
+		var err error
+		if s.layout().Seals(from) {
+			err = s.withSegments(func(segments *segment.Set) error { return scanSealed(segments, from, to, older) })
+		} else {
+			err = s.withSeeker(from, to, func(stored *pebble.Iterator) error { return scan(stored, older) })
+		}
+		if err != nil || !more {
+			return cmp.Or(err, wrong)
+		}
+	}
+	for _, p := range newer {
+		give(p.key, p.value)
+	}
+	return wrong
 }
 
 // overlay merges two lists that are in order of key. The first one's values win.
@@ -282,54 +328,4 @@ func clip(from, to []byte) ([]byte, bool) {
 		from = firstKey
 	}
 	return from, bytes.Compare(from, to) < 0
-}
-
-// scanRows scans a database, and checks each row. Any goroutine may call it.
-func scanRows(r pebble.Reader, from, to []byte, visit func(key, value []byte) bool) error {
-	from, ok := clip(from, to)
-	if !ok {
-		return nil
-	}
-	var wrong error
-	err := scanStored(r, from, to, func(key, stored []byte) bool {
-		var value []byte
-		value, wrong = openRow(key, stored)
-		return wrong == nil && visit(key, value)
-	})
-	return cmp.Or(err, wrong)
-}
-
-// scanStored scans a database's rows as they are stored, with an iterator of its own. A nil to is past the last key.
-func scanStored(r pebble.Reader, from, to []byte, visit func(key, stored []byte) bool) error {
-	stored, err := r.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
-	if err != nil {
-		return err
-	}
-	return errors.Join(scan(nil, stored, visit), stored.Close())
-}
-
-// scan visits pairs over an iterator, which may be nil. The caller checks that for an error.
-func scan(newer []pair, stored *pebble.Iterator, visit func(key, value []byte) bool) (err error) {
-	for more := stored != nil && stored.First(); more || len(newer) > 0; {
-		if !more && stored != nil && stored.Error() != nil {
-			return nil
-		}
-		var p pair
-		if len(newer) > 0 && (!more || bytes.Compare(newer[0].key, stored.Key()) <= 0) {
-			p, newer = newer[0], newer[1:]
-		} else {
-			p.key = stored.Key()
-			p.value, err = stored.ValueAndErr()
-			if err != nil {
-				return err
-			}
-		}
-		if len(p.value) > 0 && !visit(p.key, p.value) {
-			return nil
-		}
-		if more && bytes.Equal(stored.Key(), p.key) {
-			more = stored.Next()
-		}
-	}
-	return nil
 }

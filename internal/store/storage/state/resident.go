@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -59,7 +60,6 @@ type load struct {
 func (f *Folder) runLoader() {
 	var scratch kv.Changes
 	for f.ctx.Err() == nil {
-		f.shareFilters()
 		began := time.Now()
 		next := f.plan()
 		switch {
@@ -108,7 +108,7 @@ func (f *Folder) plan() (next load) {
 func (s *State) fitImageLocked(r allowance) (bytes int64, wanted bool) {
 	switch {
 	case r.demand == Unread || s.mu.imageBytes > r.room:
-		s.mu.image, s.mu.keyFilter = nil, nil
+		s.mu.image = nil
 		return 0, false
 	case s.mu.image == nil:
 		return 0, s.mu.db != nil
@@ -136,28 +136,27 @@ func (s *State) loadImage(pairs kv.Changes, room int64) kv.Changes {
 			return int64(len(pairs)) <= room
 		})
 		if err != nil {
-			s.report(asDamage(err))
+			s.report(files.AsDamage(err))
 			return pairs
 		}
 	}
 	s.openTables()
 	var m *image
-	var v *keyFilter
 	size := int64(len(pairs))
 	if size <= room {
-		m, v = newImage(pairs, keys), s.buildKeyFilter(nil)
+		m = newImage(pairs, keys)
 		size = m.bytes()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.mu.image, s.mu.keyFilter, s.mu.imageBytes = m, v, size
+	s.mu.image, s.mu.imageBytes = m, size
 	return pairs
 }
 
-func (s *State) resident() (*image, *keyFilter) {
+func (s *State) resident() *image {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.mu.image, s.mu.keyFilter
+	return s.mu.image
 }
 
 // loadedBytes is what the index and the image take.
@@ -173,5 +172,6 @@ func (s *State) loadedBytes() (bytes int64) {
 func (s *State) dropResident() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.mu.image, s.mu.keyFilter, s.mu.index = nil, nil, nil
+	s.mu.image, s.mu.index = nil, nil
+	s.mu.segments.DropFilters()
 }

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 )
 
 // rewrite replaces a live state that is not open with one whose checksums and digests are made afresh, and
@@ -17,12 +17,9 @@ func (f *Folder) rewrite(n name, valueOf func(key, stored []byte) ([]byte, error
 	if err != nil {
 		return n, err
 	}
-	db, h, err := old.openToRead(old.path(), least)
-	if err != nil {
-		return n, err
-	}
 	next := f.newState(n.cell)
-	err = errors.Join(next.buildFrom(db, h, valueOf), db.Close())
+	err = old.readClosed(least, func(rows flushedRows) error { return next.buildFrom(rows, valueOf) })
+	next.segments().Release()
 	if built := next.database(); built != nil {
 		err = errors.Join(err, built.Close())
 	}
@@ -36,12 +33,15 @@ func (f *Folder) rewrite(n name, valueOf func(key, stored []byte) ([]byte, error
 }
 
 // buildFrom audits what it has built, since the rows that it was made from are about to be deleted.
-func (s *State) buildFrom(db *pebble.DB, from *header, valueOf func(key, stored []byte) ([]byte, error)) error {
-	h := &header{applied: from.applied}
+func (s *State) buildFrom(from flushedRows, valueOf func(key, stored []byte) ([]byte, error)) error {
+	if from.segments != nil {
+		s.changeSegments(func(*segment.Set) *segment.Set { return s.segmentDir().Empty(from.segments.Schema()) })
+	}
+	h := &header{applied: from.header.applied}
 	h.digests.Provisional = true
+	var failure, unread error
 	err := s.build(h, func(put func(key, value []byte) error) error {
-		var failure error
-		err := scanStored(db, firstKey, nil, func(key, stored []byte) bool {
+		unread = from.scanStored(firstKey, nil, func(key, stored []byte) bool {
 			var value []byte
 			value, failure = valueOf(key, stored)
 			if failure == nil && len(value) > 0 {
@@ -49,15 +49,14 @@ func (s *State) buildFrom(db *pebble.DB, from *header, valueOf func(key, stored 
 			}
 			return failure == nil
 		})
-		return cmp.Or(failure, asDamage(err))
+		return cmp.Or(failure, unread)
 	})
-	if err != nil {
-		return err
+	if unread != nil {
+		return files.AsDamage(unread)
 	}
-	s.standAt(h)
-	a := newAudit(s.database(), h, integrity.FirstTable, integrity.LastTable)
-	for more := true; more; {
-		more, err = a.step()
+	if err == nil {
+		s.standAt(h)
+		err = newHotAudit(flushedRows{s.database(), s.segments(), h}, integrity.FirstTable, integrity.LastTable).run(s.folder.ctx.Err)
 	}
 	if isDamage(err) {
 		return fmt.Errorf("%s does not read back as it was written: %v", s.path(), err) //nolint:errorlint // It must not pass for damage to the old state.

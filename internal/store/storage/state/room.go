@@ -16,7 +16,7 @@ const (
 	// Histories, kept states and the tables of unfinished snapshots only save copying.
 	// They all go once the disk has less than shortFactor times that room.
 	shortFactor = 2
-	// Histories take at most this share of the disk. One takes no more than its state,
+	// Histories take at most this share of the disk. One takes no more than its hot state,
 	// which would then be cheaper to send, or than minHistoryBytes.
 	historyPercent   = 5
 	minHistoryBytes  = 16 << 20
@@ -92,7 +92,7 @@ func (f *Folder) Prune() {
 	}
 	for id := range f.current {
 		s := f.current[id].Load()
-		limit := max(int64(s.size.Load()), minHistoryBytes)
+		limit := max(int64(s.hotSize.Load()), minHistoryBytes)
 		if share < 1 {
 			limit = min(limit, int64(share*float64(s.history.bytes.Load())))
 		}

@@ -28,8 +28,8 @@ const (
 	placeBytes = 9
 )
 
-// runScrubber reads every table and manifest now and then. Most of a ledger is never
-// read, and damage there would otherwise be found only when the other copies are needed.
+// runScrubber reads every hot table and manifest now and then. Reads are answered from
+// memory, so damage there would otherwise be found only when the other copies are needed.
 func (f *Folder) runScrubber() {
 	watch, tend, scrub := time.NewTicker(watchInterval), time.NewTicker(tendInterval), time.NewTicker(scrubInterval)
 	defer watch.Stop()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 const offlineMemoryBytes = 8 << 20
@@ -23,7 +24,7 @@ func offlineFolder(fs vfs.FS, dir string) *Folder {
 }
 
 // Seed writes a cell's first state, at cell.Seeded, into a folder that is not open.
-func Seed(fs vfs.FS, dir string, id cell.ID, fill func(put func(key, value []byte) error) error) error {
+func Seed(fs vfs.FS, dir string, id cell.ID, schema kv.Schema, fill func(put func(key, value []byte) error) error) error {
 	files, err := fs.List(dir)
 	if err != nil {
 		return err
@@ -35,6 +36,7 @@ func Seed(fs vfs.FS, dir string, id cell.ID, fill func(put func(key, value []byt
 	}
 	f := offlineFolder(fs, dir)
 	defer f.Close()
+	f.Schema = schema
 	s := f.newState(id)
 	if err := fs.RemoveAll(s.path()); err != nil {
 		return err
@@ -63,14 +65,22 @@ func (s *State) build(h *header, fill func(put func(key, value []byte) error) er
 	if err != nil {
 		return err
 	}
-	w := s.newTableWriter(bottomLevel)
+	w, parts := s.newTableWriter(bottomLevel), s.newPartWriter(h.applied.Position)
+	defer parts.discard()
 	var stored []byte
 	err = fill(func(key, value []byte) error {
 		hash := integrity.Hash(key, value)
 		h.digests.Add(key[0], hash)
 		stored = integrity.AppendChecksum(append(stored[:0], value...), hash)
+		if parts.layout.Seals(key) {
+			return parts.add(key, stored)
+		}
 		return w.put(key, stored)
 	})
+	if err == nil {
+		err = parts.finish()
+	}
+	h.countSealed(parts.layout)
 	// The header's key is the least, so it needs a table of its own.
 	if err := errors.Join(err, w.finish()); err != nil {
 		return err

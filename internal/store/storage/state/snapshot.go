@@ -12,6 +12,8 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/sys/invariant"
 )
 
@@ -39,8 +41,10 @@ type Snapshot struct {
 	synced   bool
 	syncErr  error
 	applied  cell.Mark
-	// audit is set once the snapshot is open, and audited once it has passed.
-	audit   *audit
+	// reused has the segments that were taken from this disk.
+	reused map[segment.Name]reuse
+	// audits has those that are left, once the snapshot is open. audited says that all have passed.
+	audits  []func() (more bool, err error)
 	audited bool
 	// spent says that it has been installed or discarded.
 	spent atomic.Bool
@@ -96,6 +100,9 @@ func (s *Snapshot) pathOf(file listedFile) string {
 
 // failed sees to it that the next attempt does not meet the same damage.
 func (s *Snapshot) failed(err error) error {
+	if bad, ok := errors.AsType[*segment.FileError](err); ok && isFault(err) {
+		return s.segmentFailed(bad)
+	}
 	if isDamage(err) {
 		s.reuseNothing()
 	}
@@ -108,9 +115,14 @@ func (s *Snapshot) reuseNothing() {
 	if s.IsDifference() && s.base != nil {
 		s.base.distrusted.Store(true)
 	}
+	for _, r := range s.reused {
+		if r.from != nil && !s.IsDifference() { // After a difference, a whole hot state is tried first.
+			r.from.segmentsDistrusted.Store(true)
+		}
+	}
 }
 
-// CheckReused reads one more of the tables that did not travel: those of a difference's base, and of
+// CheckReused reads one more of the hot tables that did not travel: those of a difference's base, and of
 // an earlier attempt. It reports whether others are left. It is a part of Finish, for a caller who would pace it.
 func (s *Snapshot) CheckReused() (more bool, err error) {
 	if len(s.unchecked) == 0 {
@@ -190,13 +202,14 @@ func (s *Snapshot) begin() (err error) {
 	if err != nil {
 		return err
 	}
+	s.reuseSegments()
 	s.reusePartial()
 	for _, file := range s.files {
 		s.bytes += file.size
-		if file.held {
-			s.unchecked = append(s.unchecked, file.name)
-		} else {
+		if !file.held {
 			s.expect(file.size)
+		} else if !file.isSegment() {
+			s.unchecked = append(s.unchecked, file.name)
 		}
 	}
 	return s.state.folder.checkRoom()
@@ -234,8 +247,10 @@ func (s *Snapshot) writeFile(data []byte) (err error) {
 	if err != nil || !file.isTable() {
 		return err
 	}
-	if err := s.state.checkTable(path); err != nil {
-		return err
+	if !file.isSegment() { // The audit reads all of that.
+		if err := s.state.checkTable(path); err != nil {
+			return err
+		}
 	}
 	s.savePartial(file)
 	return nil
@@ -254,7 +269,7 @@ func (s *Snapshot) Sync() (err error) {
 		err = errors.Join(err, file.Sync(), file.Close())
 	}
 	f := s.state.folder
-	err = errors.Join(err, SyncDir(s.state.fs, s.state.path()), SyncDir(s.state.fs, f.Dir))
+	err = errors.Join(err, files.SyncDir(s.state.fs, s.state.path()), files.SyncDir(s.state.fs, f.Dir))
 	s.unsynced, s.synced, s.syncErr = nil, true, err
 	f.snapshotFailed(s.state.name.cell, err)
 	return err
@@ -272,9 +287,15 @@ func (s *Snapshot) Finish() error {
 // Audit adds up some more rows of an open snapshot, and reports whether others are left. It is the last
 // part of Finish, for a caller who would pace it.
 func (s *Snapshot) Audit() (more bool, err error) {
-	more, err = s.audit.step()
-	s.audited = !more && err == nil
-	return more, s.failed(asDamage(err))
+	more, err = s.audits[0]()
+	if err != nil {
+		return false, s.failed(err)
+	}
+	if !more {
+		s.audits = s.audits[1:]
+	}
+	s.audited = len(s.audits) == 0
+	return !s.audited, nil
 }
 
 // Open is all of Finish but the audit.
@@ -287,15 +308,28 @@ func (s *Snapshot) Open() error {
 			return err
 		}
 	}
-	err := s.state.load(cell.Mark{})
+	err := s.state.loadDatabase(cell.Mark{})
 	if err == nil && s.IsDifference() {
 		err = s.applyDeltas()
+	}
+	if err == nil {
+		err = s.state.loadSegments()
 	}
 	if err != nil {
 		return s.failed(err)
 	}
 	s.applied = s.state.Flushed()
-	s.audit = newAudit(s.state.database(), &header{digests: s.state.Digests()}, integrity.FirstTable, integrity.LastTable)
+	rows := flushedRows{s.state.database(), s.state.segments(), &header{digests: s.state.Digests()}}
+	hot := newHotAudit(rows, integrity.FirstTable, integrity.LastTable)
+	s.audits = append(s.audits, func() (bool, error) {
+		more, err := hot.step()
+		return more, files.AsDamage(err)
+	})
+	for _, g := range rows.segments.Segments() {
+		if !s.reused[g.Name].trusted {
+			s.audits = append(s.audits, g.NewAudit().Step)
+		}
+	}
 	return nil
 }
 
@@ -346,5 +380,6 @@ func (f *Folder) Install(id cell.ID, s *Snapshot) error {
 	f.dropKept(f.kept[id].Load())
 	f.workers.Go(func() { f.dropPartial(id) })
 	signal(f.replan)
+	signal(f.reindex)
 	return nil
 }

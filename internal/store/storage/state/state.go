@@ -1,16 +1,16 @@
 // Package state holds the applied state of each of a store's copies.
 //
-// A state is a write buffer in memory over a small Pebble database. Changes go
-// only to the buffer. In the background the largest buffers are sorted, written
-// as tables together with their applied mark, and ingested as one step, so the
-// database is always the state at some entry. Pebble's own log and memtables are
+// A state is a write buffer in memory over a small Pebble database, which has the hot
+// tables, and over segments, which have the append-only ones (package segment). Changes go
+// only to the buffer. In the background the largest buffers are sorted and flushed: first a
+// segment, and then a table with the applied mark, which is ingested as one step. So the
+// files are always the state at some entry. Pebble's own log and memtables are
 // not used: the store's log already has the entries, and one budget can then
 // cover all the copies. A database is created by its state's first flush, so an
 // empty copy has no files and nothing that serves a request waits to make them.
 //
 // Most reads are of a few tables, the resident ones. A state that is being read keeps
-// an image of those in memory, and a key filter for the table in which most lookups
-// find nothing, so neither kind of read reaches Pebble.
+// an image of those in memory, so that they do not reach Pebble.
 //
 // Every row is stored with a checksum, which every read checks. The digests that the log gives are
 // flushed with the mark. The hot tables are checked against them at each read (index.go), and all
@@ -32,6 +32,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 )
 
 // ErrReplaced means that a state was erased or replaced before it could be read.
@@ -58,12 +59,15 @@ type State struct {
 	// suspects has, as its keys, the paths of files whose reads or checks have failed.
 	suspects sync.Map
 
-	// size is that of the tables, when they were last measured.
-	size atomic.Uint64
+	// size is that of all the files, and hotSize that of the database, when they were last measured.
+	size, hotSize atomic.Uint64
 	// checkedAsOf is the time that its folder had when its names were last found right.
 	checkedAsOf atomic.Int64
-	// distrusted says that a difference has failed on this state, so no other is tried.
-	distrusted atomic.Bool
+	// distrusted says that a difference has failed on this state, so no other is tried. segmentsDistrusted
+	// says as much of a snapshot that reused its segments.
+	distrusted, segmentsDistrusted atomic.Bool
+	// doubts counts the audits that were asked for, and have not passed.
+	doubts atomic.Int64
 	// keptAt is when the state was erased, if it is a kept one.
 	keptAt  time.Time
 	history struct {
@@ -83,8 +87,13 @@ type State struct {
 
 	// reopened signals that the database has been opened for writing.
 	reopened chan struct{}
-	// digests are as of the applied mark. They are guarded by applying.
+	// digests are as of the applied mark, and cutRank is that of the active buffer's cut. They are guarded by applying.
 	digests integrity.Digests
+	cutRank int
+
+	// merging is held for a merge, and guards mergedThrough: the flush as of which none was due.
+	merging       sync.Mutex
+	mergedThrough cell.Position
 
 	// Locks are taken in this order. Each of these is held for the whole of its work.
 	auditing, flushing, compacting, applying sync.Mutex
@@ -102,10 +111,10 @@ type State struct {
 		db             *pebble.DB
 		// readers counts the reads of db while it is read-only, and so to be replaced.
 		readers *sync.WaitGroup
-		// image, if it is loaded, stands in for db's resident keys, and key filter comes
-		// with it. imageBytes is the room that the image took when last seen, or tried.
+		// segments lies beside db, and is replaced only by one who holds flushing.
+		segments *segment.Set
+		// image, if it is loaded, stands in for db's resident keys. imageBytes is the room that it took when last seen, or tried.
 		image      *image
-		keyFilter  *keyFilter
 		imageBytes int64
 		// index has the hot tables that are loaded, which lately took indexBytes. They
 		// were last tried at indexedAt, for the demand indexedFor.
@@ -113,9 +122,6 @@ type State struct {
 		indexBytes int64
 		indexedAt  time.Time
 		indexedFor Demand
-		// filterFiles has, by path, the tables that are open for the key filter. They go with the seeker.
-		filterFiles map[string]vfs.File
-		filterPage  filterPage
 		// seeker is an iterator that no read is using. Opening one costs more
 		// than a lookup, and db's contents change only with a flush. seekers
 		// counts the times that they have been dropped.

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
 const (
@@ -121,7 +123,7 @@ func (s *State) readTable(path string, read func(*sstable.Reader) error) error {
 		err = read(table)
 	}
 	if err != nil {
-		return fmt.Errorf("read %s: %w", path, asDamage(err))
+		return fmt.Errorf("read %s: %w", path, files.AsDamage(err))
 	}
 	return nil
 }

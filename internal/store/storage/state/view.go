@@ -1,15 +1,16 @@
 package state
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 )
 
 // View is a state as it was at one entry, whatever happens to the copy later. It
@@ -17,7 +18,7 @@ import (
 type View struct {
 	state    *State
 	snapshot *pebble.Snapshot
-	header   *header
+	flushedRows
 }
 
 // View returns a cell's state at no earlier an entry than was applied before the
@@ -44,11 +45,16 @@ func (s *State) tryView() (*View, error) {
 
 // viewOf takes over a use of the state.
 func (s *State) viewOf(db *pebble.DB) (_ *View, err error) {
-	v := &View{state: s, snapshot: db.NewSnapshot()}
-	v.header, err = readHeader(v.snapshot)
+	s.mu.Lock() // A flush adds its segments first, so these reach at least as far as the snapshot.
+	snapshot, segments := db.NewSnapshot(), s.mu.segments.Hold()
+	s.mu.Unlock()
+	v := &View{s, snapshot, flushedRows{db: snapshot, segments: segments}}
+	v.header, err = readHeader(snapshot)
 	if err != nil {
 		return nil, errors.Join(v.noteDamage(err), v.Close())
 	}
+	v.segments = segments.Through(v.header.applied.Position)
+	segments.Release()
 	return v, nil
 }
 
@@ -60,7 +66,7 @@ func (v *View) Provisional() bool { return v.header.digests.Provisional }
 
 // Get implements kv.Reader.
 func (v *View) Get(key []byte) ([]byte, error) {
-	value, err := get(v.snapshot, key)
+	value, err := v.getStored(key)
 	if err == nil {
 		value, err = openRow(key, value)
 	}
@@ -69,31 +75,61 @@ func (v *View) Get(key []byte) ([]byte, error) {
 
 // Scan implements kv.Reader.
 func (v *View) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	return v.noteDamage(scanRows(v.snapshot, from, to, visit))
+	return v.noteDamage(v.scanRows(from, to, visit))
 }
 
-// Audit gives every row to visit, which may be nil, and then compares their sums with the digests. Only if it
-// returns nil were they the right rows. It calls rest after each 256 KiB, and gives up with that function's error.
+// Segments returns those that hold the view's append-only rows, oldest first. They last until Close.
+func (v *View) Segments() []*segment.Segment { return v.segments.Segments() }
+
+// Audit gives every row to visit, in order of key, and then compares their sums with the digests. Only if it returns nil were
+// they the right rows. visit may be nil. It calls rest about every millisecond, and gives up with that function's error.
 func (v *View) Audit(visit func(key, value []byte), rest func() error) error {
-	a := newAudit(v.snapshot, v.header, integrity.FirstTable, integrity.LastTable)
+	return v.run(newAudit(v.flushedRows, integrity.FirstTable, integrity.LastTable), visit, rest)
+}
+
+// AuditHot is like Audit, for the rows that are in no segment.
+func (v *View) AuditHot(visit func(key, value []byte), rest func() error) error {
+	return v.run(newHotAudit(v.flushedRows, integrity.FirstTable, integrity.LastTable), visit, rest)
+}
+
+// AuditSegment is like Audit, for one of Segments. Rarely, its rows replace those of an older one, or delete them with an empty value.
+func (v *View) AuditSegment(g *segment.Segment, visit func(key, value []byte), rest func() error) error {
+	a := g.NewAudit()
+	a.Visit = visit
+	return v.state.reporting(a.Run, rest)
+}
+
+func (v *View) auditTables(first, last byte, rest func() error) error {
+	err := v.run(newHotAudit(v.flushedRows, first, last), nil, rest)
+	for _, g := range slices.Backward(v.Segments()) {
+		if err == nil && g.Holds(first, last) {
+			err = v.AuditSegment(g, nil, rest)
+		}
+	}
+	return err
+}
+
+func (v *View) run(a *audit, visit func(key, value []byte), rest func() error) error {
 	if visit != nil {
 		a.visit = func(key, stored []byte) { visit(key, uncheckedValue(stored)) }
 	}
-	return v.run(a, rest)
+	return v.state.reporting(a.run, rest)
 }
 
-func (v *View) run(a *audit, rest func() error) error {
-	for {
-		if more, err := a.step(); !more {
-			return v.noteDamage(err)
-		}
-		if err := rest(); err != nil {
-			return err
-		}
+// reporting runs a check, and reports any fault that it finds. An error of rest's is no such fault.
+func (s *State) reporting(check func(rest func() error) error, rest func() error) error {
+	var stopped error
+	err := check(func() error {
+		stopped = rest()
+		return stopped
+	})
+	if stopped == nil && isFault(err) {
+		s.report(err)
 	}
+	return err
 }
 
-// CheckFiles reads the manifest and every table of the view's copy from their files. Get
+// CheckFiles reads the manifest, every table and every segment of the view's copy from their files. Get
 // and Scan may be answered by the cache, whatever has become of those. It calls
 // rest between steps, and gives up with that function's error.
 func (v *View) CheckFiles(rest func() error) error {
@@ -110,14 +146,14 @@ func (v *View) CheckFiles(rest func() error) error {
 			return err
 		}
 	}
-	return nil
+	return s.scrubSegments(rest)
 }
 
 // noteDamage reports a fault that a read has met. A view reads far sooner
 // than the scrubber, and until then the copy would pass for a good one.
 func (v *View) noteDamage(err error) error {
-	if err != nil && isFault(asDamage(err)) {
-		v.state.report(asDamage(err))
+	if err != nil && isFault(files.AsDamage(err)) {
+		v.state.report(files.AsDamage(err))
 	}
 	return err
 }
@@ -125,16 +161,6 @@ func (v *View) noteDamage(err error) error {
 // Close releases the view.
 func (v *View) Close() error {
 	defer v.state.users.Done()
+	v.segments.Release()
 	return v.snapshot.Close()
-}
-
-func get(r pebble.Reader, key []byte) ([]byte, error) {
-	value, closer, err := r.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	return bytes.Clone(value), closer.Close()
 }

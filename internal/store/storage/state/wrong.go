@@ -6,6 +6,7 @@ import (
 	"io/fs"
 
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
 // A state that is found wrong gets a marker, so that a restart does not put it back in use. The fault may
@@ -55,7 +56,7 @@ func (s *State) retry() {
 		_ = f.FS.Remove(f.path(s.name, wrongSuffix)) // If it stays, the next start audits again.
 		s.fault.CompareAndSwap(&errWasWrong, nil)
 		f.Log.Info("a copy that was found wrong has passed its audit", "cell", s.name.cell)
-	case s.checkCurrent() == nil && isDamage(asDamage(err)):
+	case s.checkCurrent() == nil && isDamage(files.AsDamage(err)):
 		s.fault.Store(new(errors.Join(errWasWrong, err)))
 		f.Log.Error("a copy that was found wrong fails its audit again", "cell", s.name.cell, "error", err)
 	}

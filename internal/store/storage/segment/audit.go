@@ -1,0 +1,108 @@
+package segment
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
+)
+
+// stepBytes of rows take about a millisecond.
+const stepBytes = 256 << 10
+
+var errLocator = fmt.Errorf("%w: a segment's locator does not fit its rows", integrity.ErrWrong)
+
+// Audit adds up a segment's rows, a step at a time, and compares them with its digests and its locator.
+// It holds nothing between steps.
+type Audit struct {
+	// Visit, if set, is given each row's key and value, once its checksum has passed. An empty value is a delete.
+	Visit func(key, value []byte)
+
+	segment *Segment
+	// next is the least key that has not been read.
+	next   []byte
+	found  integrity.Digests
+	tags   []tag
+	tagSum uint64
+}
+
+// NewAudit begins one.
+func (g *Segment) NewAudit() *Audit { return &Audit{segment: g} }
+
+// Run takes all the steps. It calls rest between them, and gives up with that function's error.
+func (a *Audit) Run(rest func() error) error {
+	for {
+		if more, err := a.Step(); !more {
+			return err
+		}
+		if err := rest(); err != nil {
+			return err
+		}
+	}
+}
+
+// Step reports whether rows are left. The last one gives the audit's result.
+func (a *Audit) Step() (more bool, err error) {
+	g := a.segment
+	var kinds Layout
+	var want integrity.Digests
+	for _, t := range g.tables {
+		kinds[t.table] = t.kind
+		want.Add(t.table, t.sum)
+	}
+	c := cursor{segment: g}
+	err = c.open(a.next, nil, true)
+	for left := stepBytes; err == nil && c.key != nil && left > 0; {
+		left -= len(c.key) + len(c.stored)
+		err = a.add(c.key, c.stored, &kinds)
+		if err == nil {
+			err = c.advance()
+		}
+	}
+	a.next = bytes.Clone(c.key)
+	if err := cmp.Or(err, c.close()); err != nil {
+		return false, err
+	}
+	if a.next != nil {
+		last := len(a.tags) - 1 // Its run may go on.
+		a.tagSum += sumTags(a.tags[:last])
+		a.tags = append(a.tags[:0], a.tags[last])
+		return true, nil
+	}
+	return false, g.failed(cmp.Or(want.Compare(&a.found, 0, integrity.LastTable), a.checkLocator()))
+}
+
+func (a *Audit) add(key, stored []byte, kinds *Layout) error {
+	hash, err := hashRow(key, stored)
+	if err != nil {
+		return a.segment.failed(err)
+	}
+	a.found.Add(key[0], hash)
+	a.tags = appendTag(a.tags, key, kinds[key[0]])
+	if a.Visit != nil {
+		a.Visit(key, stored[:max(0, len(stored)-integrity.ChecksumBytes)])
+	}
+	return nil
+}
+
+func (a *Audit) checkLocator() error {
+	sum, err := a.segment.locator.sum(a.segment.file)
+	if err == nil && sum != a.tagSum+sumTags(a.tags) {
+		return errLocator
+	}
+	return err
+}
+
+// Scrub audits a segment past the kernel's cache, which can hide a disk's damage. It does nothing if that has been merged away.
+func (s *Set) Scrub(n Name, rest func() error) error {
+	g := s.byName()[n]
+	if g == nil {
+		return nil
+	}
+	if err := files.DropCache(g.file); err != nil {
+		return err
+	}
+	return g.NewAudit().Run(rest)
+}

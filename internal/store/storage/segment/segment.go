@@ -1,0 +1,205 @@
+// Package segment keeps the append-only rows of a cell's state, which are nearly all of it.
+//
+// A segment is a file with the rows of a range of log positions. It is audited as it is written, and never
+// changes. Its name says what it holds, so any copy can supply it (name.go). Small segments are merged into
+// large ones, at boundaries on which all copies agree without asking (merge.go).
+//
+// A state has tens or hundreds of segments, its Set. A read opens only those that have its rows. Each has
+// a locator, which is a hash table of its keys (locator.go). In memory a filter stands in for that
+// (filter.go), and when the filters outgrow their room, one index on disk replaces them (index.go).
+//
+// journal/segments.md has the reasons.
+package segment
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+)
+
+// Cache lets segments use a block cache.
+type Cache struct {
+	options sstable.ReaderOptions
+	files   atomic.Uint64
+}
+
+// NewCache shares the cache of a store's databases. It is closed before that, and after all its segments.
+func NewCache(blocks *pebble.Cache) *Cache {
+	c := new(Cache)
+	c.options.CacheOpts.CacheHandle = blocks.NewHandle()
+	return c
+}
+
+// Close lets go of the block cache.
+func (c *Cache) Close() { c.options.CacheOpts.CacheHandle.Close() }
+
+// nextOptions returns the options for one more file.
+func (c *Cache) nextOptions() sstable.ReaderOptions {
+	o := c.options
+	assign(&o.CacheOpts.FileNum, c.files.Add(1))
+	return o
+}
+
+// assign sets a number whose type Pebble does not export.
+func assign[T ~uint64](to *T, n uint64) { *to = T(n) }
+
+// Dir is the folder of one state's segments.
+type Dir struct {
+	FS    vfs.FS
+	Path  string
+	Cache *Cache
+}
+
+// PathOf returns the path of a segment.
+func (d Dir) PathOf(n Name) string { return d.FS.PathJoin(d.Path, n.String()) }
+
+// summary is a segment's footer. Before it come a Pebble table and the locator.
+type summary struct {
+	tables          []tableSummary
+	least, greatest []byte
+	rows            int64
+	tableBytes      int64
+	locator         locator
+	// filterItems counts what its filter must hold.
+	filterItems int64
+}
+
+// tableSummary tells of one table's rows in a segment.
+type tableSummary struct {
+	table byte
+	kind  kind
+	// sum adds up the rows' hashes, and change is what the segment's entries did to the table's digest. They differ
+	// only if a row was replaced or deleted, as in a log from before its table was append-only.
+	sum, change uint64
+}
+
+func (m *summary) code(c *codec.Coder) {
+	codec.Slice(c, &m.tables, integrity.LastTable, func(c *codec.Coder, t *tableSummary) {
+		codec.Uint(c, &t.table)
+		codec.Uint(c, &t.kind)
+		codec.Uint(c, &t.sum)
+		codec.Uint(c, &t.change)
+	})
+	codec.Bytes(c, &m.least)
+	codec.Bytes(c, &m.greatest)
+	codec.Int(c, &m.rows)
+	codec.Int(c, &m.tableBytes)
+	m.locator.code(c)
+	codec.Int(c, &m.filterItems)
+}
+
+func (m *summary) digest() (total uint64) {
+	for _, t := range m.tables {
+		total += t.change
+	}
+	return total
+}
+
+// overlaps reports whether the segment may have keys from from up to to. A nil to is past the last key.
+func (m *summary) overlaps(from, to []byte) bool {
+	return bytes.Compare(from, m.greatest) <= 0 && (to == nil || bytes.Compare(m.least, to) < 0)
+}
+
+// Segment is an open segment. It is safe for concurrent use, for as long as a Set that has it is held.
+type Segment struct {
+	Name
+	*sharedFile
+	summary
+	cache  *Cache
+	filter atomic.Pointer[filter]
+
+	// Readers are made as they are needed, so that a start reads only footers. Work
+	// that goes through many rows has one of its own, which leaves the cache alone.
+	cached, bulk atomic.Pointer[sstable.Reader]
+}
+
+func (d Dir) open(n Name) (_ *Segment, err error) {
+	g := &Segment{Name: n, cache: d.Cache}
+	g.sharedFile, err = openFile(d.FS, d.PathOf(n), func(c *codec.Coder) {
+		g.code(c)
+		if g.digest() != n.Digest {
+			c.Fail()
+		}
+	})
+	return g, err
+}
+
+// Size is that of the segment's file.
+func (g *Segment) Size() int64 { return g.size }
+
+// Rows counts the segment's rows.
+func (g *Segment) Rows() int64 { return g.rows }
+
+// Holds reports whether the segment has rows of any table from first through last.
+func (g *Segment) Holds(first, last byte) bool {
+	for _, t := range g.tables {
+		if first <= t.table && t.table <= last {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *Segment) reader(bulk bool) (*sstable.Reader, error) {
+	slot := &g.cached
+	if bulk {
+		slot = &g.bulk
+	}
+	if r := slot.Load(); r != nil {
+		return r, nil
+	}
+	var options sstable.ReaderOptions
+	if !bulk {
+		options = g.cache.nextOptions()
+	}
+	r, err := sstable.NewReader(context.Background(), newTablePart(g.file, g.tableBytes), options)
+	if err == nil {
+		slot.Store(r)
+	}
+	return r, err
+}
+
+// CheckBlocks verifies the checksums of all blocks and pages, which takes a tenth of the time of an audit.
+func (d Dir) CheckBlocks(n Name) error {
+	g, err := d.open(n)
+	if err != nil {
+		return err
+	}
+	defer g.release()
+	r, err := g.reader(true)
+	if err == nil {
+		_, err = g.locator.sum(g.file)
+		err = errors.Join(err, r.ValidateBlockChecksums())
+	}
+	return g.failed(err)
+}
+
+// tablePart shows Pebble the start of a file. It holds nothing that must be closed, and so nor does its Reader.
+type tablePart struct {
+	file   vfs.File
+	size   int64
+	handle objstorage.NoopReadHandle
+}
+
+func newTablePart(file vfs.File, size int64) *tablePart {
+	p := &tablePart{file: file, size: size}
+	p.handle = objstorage.MakeNoopReadHandle(p)
+	return p
+}
+
+func (p *tablePart) ReadAt(_ context.Context, buf []byte, offset int64) error {
+	return readFull(p.file, buf, offset)
+}
+
+func (p *tablePart) Size() int64                                                   { return p.size }
+func (p *tablePart) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle { return &p.handle }
+func (*tablePart) Close() error                                                    { return nil }

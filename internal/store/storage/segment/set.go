@@ -1,0 +1,197 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// Set is a state's segments at one time. It never changes, and is safe for concurrent use. Whoever
+// makes or holds one releases it.
+type Set struct {
+	*Layout
+	dir Dir
+	// segments has the oldest first, and loose those that the index does not cover.
+	segments, loose []*Segment
+	// index may be nil. slots has the segment that now holds the rows of each of its own, or nil.
+	index   *Index
+	slots   []*Segment
+	holders atomic.Int64
+}
+
+// Empty returns the set of a state with no rows.
+func (d Dir) Empty(schema kv.Schema) *Set {
+	layout, _ := newLayout(schema, new(integrity.Digests), nil) // Only segments can disagree.
+	return d.newSet(layout, nil, nil)
+}
+
+// newSet holds the files for itself.
+func (d Dir) newSet(layout *Layout, segments []*Segment, index *Index) *Set {
+	slices.SortFunc(segments, func(a, b *Segment) int { return a.compare(b.Name) })
+	s := &Set{Layout: layout, dir: d, segments: segments}
+	s.useIndex(index)
+	s.eachFile((*sharedFile).hold)
+	return s.Hold()
+}
+
+func (s *Set) eachFile(do func(*sharedFile)) {
+	for _, g := range s.segments {
+		do(g.sharedFile)
+	}
+	if s.index != nil {
+		do(s.index.sharedFile)
+	}
+}
+
+// Hold keeps the set's files open until one more Release.
+func (s *Set) Hold() *Set {
+	s.holders.Add(1)
+	return s
+}
+
+// Release undoes a Hold, or the making of the set.
+func (s *Set) Release() {
+	if s.holders.Add(-1) == 0 {
+		s.eachFile((*sharedFile).release)
+	}
+}
+
+// Contents is what a state's header says of its segments. No list of them is kept: their names tell the rest.
+type Contents struct {
+	Applied cell.Position
+	Digests *integrity.Digests
+	// Total is the sum of their digests.
+	Total uint64
+}
+
+// Open opens the segments in the folder, and writes nothing.
+func (d Dir) Open(c Contents, schema kv.Schema) (*Set, error) {
+	listed, err := d.FS.List(d.Path)
+	if err != nil {
+		return nil, err
+	}
+	names := Live(listed, c.Applied)
+	if Total(names) != c.Total {
+		return nil, fmt.Errorf("%w: %s has lost a segment, or has one of another history", files.ErrDamaged, d.Path)
+	}
+	var segments []*Segment
+	defer func() {
+		for _, g := range segments {
+			g.release()
+		}
+	}()
+	for _, n := range names {
+		g, err := d.open(n)
+		if err != nil {
+			return nil, err
+		}
+		segments = append(segments, g)
+	}
+	layout, err := newLayout(schema, c.Digests, segments)
+	if err != nil {
+		return nil, err
+	}
+	index, err := d.openIndex(listed)
+	if err != nil {
+		return nil, err
+	} else if index != nil {
+		defer index.release()
+	}
+	s := d.newSet(layout, segments, index)
+	if err := s.Check(c.Digests); err != nil {
+		s.Release()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Digests returns those of the tables that are in the segments.
+func (s *Set) Digests() *integrity.Digests {
+	digests := new(integrity.Digests)
+	for _, g := range s.segments {
+		for _, t := range g.tables {
+			digests.Add(t.table, t.change)
+		}
+	}
+	return digests
+}
+
+// Check makes sure that they are the log's.
+func (s *Set) Check(digests *integrity.Digests) error {
+	found := s.Digests()
+	for table, kind := range s.Layout {
+		if kind == hot {
+			found.Add(byte(table), digests.Table(byte(table)))
+		}
+	}
+	return digests.Compare(found, integrity.FirstTable, integrity.LastTable)
+}
+
+// Tidy removes what a crash has left beside the set's files. Nothing else may be writing there.
+func (s *Set) Tidy() error {
+	d, live := s.dir, s.byName()
+	listed, err := d.FS.List(d.Path)
+	listed = slices.DeleteFunc(listed, func(file string) bool {
+		n, isSegment := ParseName(file)
+		return !strings.HasPrefix(file, draftPrefix) && (!isSegment || live[n] != nil)
+	})
+	if err != nil || len(listed) == 0 {
+		return err
+	}
+	// A killed process may have left a merged segment whose name is not yet durable.
+	if err := files.SyncDir(d.FS, d.Path); err != nil {
+		return err
+	}
+	for _, file := range listed {
+		err = errors.Join(err, d.FS.Remove(d.FS.PathJoin(d.Path, file)))
+	}
+	// The segment of a flush that did not end must not come back once the state has passed its position.
+	return errors.Join(err, files.SyncDir(d.FS, d.Path))
+}
+
+// With returns the set with one more segment, which it takes over, and without those that this was merged from.
+func (s *Set) With(g *Segment) *Set {
+	defer g.release()
+	others := slices.DeleteFunc(slices.Clone(s.segments), func(o *Segment) bool {
+		return o.Name == g.Name || g.From <= o.From && o.To <= g.To && !o.sameRange(g.Name)
+	})
+	return s.dir.newSet(s.Layout, append(others, g), s.index)
+}
+
+// Segments returns them all, oldest first. The caller does not change the list.
+func (s *Set) Segments() []*Segment { return s.segments }
+
+// Names returns the names of Segments.
+func (s *Set) Names() []Name {
+	names := make([]Name, len(s.segments))
+	for i, g := range s.segments {
+		names[i] = g.Name
+	}
+	return names
+}
+
+func (s *Set) byName() map[Name]*Segment {
+	segments := make(map[Name]*Segment, len(s.segments))
+	for _, g := range s.segments {
+		segments[g.Name] = g
+	}
+	return segments
+}
+
+// Through returns the set without the segments of a flush beyond some position.
+func (s *Set) Through(applied cell.Position) *Set {
+	return s.dir.newSet(s.Layout, slices.DeleteFunc(slices.Clone(s.segments), func(g *Segment) bool { return g.To > applied }), s.index)
+}
+
+// Size is that of all the set's files.
+func (s *Set) Size() (bytes int64) {
+	s.eachFile(func(f *sharedFile) { bytes += f.size })
+	return bytes
+}
