@@ -16,7 +16,7 @@ import (
 	"github.com/ferrowise/cellgate/kv"
 )
 
-// meteredFS tells of each read of a table.
+// meteredFS tells of each read of a table, a segment or an index.
 type meteredFS struct {
 	vfs.FS
 	read func(path string, bytes int)
@@ -30,7 +30,7 @@ type meteredFile struct {
 
 func (m meteredFS) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
 	file, err := m.FS.Open(path, opts...)
-	if err != nil || !strings.HasSuffix(path, ".sst") {
+	if err != nil || !strings.HasSuffix(path, ".sst") && !strings.HasSuffix(path, "/index") && !strings.Contains(path, "draft-") {
 		return file, err
 	}
 	return meteredFile{file, path, m.read}, nil
@@ -80,7 +80,7 @@ func TestNewKeyCostsLittleWhenTheFiltersDoNotFit(t *testing.T) {
 			}
 		}
 		read.Store(0)
-		if ask(1, 398); read.Load() > 2*keys/398*4096 {
+		if ask(1, 398); read.Load() > (2*keys/398+1)*4096 {
 			t.Errorf("a new key reads %d bytes", read.Load()/(2*keys/398))
 		}
 		ask(0, 998)

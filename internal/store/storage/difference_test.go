@@ -33,11 +33,14 @@ type holder struct {
 	*testing.T
 	*Engine
 	fs *sizedFS
+	// opts is for a restart.
+	opts Options
 }
 
 func newHolder(t *testing.T) *holder {
 	h := &holder{T: t, fs: &sizedFS{MemFS: vfs.NewMem()}}
 	h.fs.free.Store(diskBytes)
+	h.opts.FS = h.fs
 	h.Engine = open(t, Options{FS: h.fs})
 	t.Cleanup(func() { must(t, h.Close()) })
 	return h
@@ -45,7 +48,7 @@ func newHolder(t *testing.T) *holder {
 
 func (h *holder) restart() {
 	must(h, h.Close())
-	h.Engine = open(h, Options{FS: h.fs})
+	h.Engine = open(h, h.opts)
 }
 
 func (h *holder) copy() *Copy { return &h.copies[1] }

@@ -80,7 +80,7 @@ func (w *world) addEngines() {
 	}
 	for _, s := range w.stores {
 		s.engine = &engineHost{store: s, files: faultfs.New(w.rand.Uint64()), model: s.disk, limits: storage.Options{
-			MemoryBytes: pick[int64](w, 256<<10, 1<<20, 16<<20),
+			MemoryBytes: pick[int64](w, 8<<10, 256<<10, 1<<20, 16<<20),
 			LogBytes:    pick[int64](w, 16<<10, 64<<10, 1<<20),
 			LogAge:      pick(w, 200*time.Millisecond, time.Second, 3*time.Second),
 			FanIn:       2 + int(s.ID)%3,

@@ -106,8 +106,8 @@ func sortTags(tags []tag) {
 const (
 	pageBytes = 4096
 	pageTags  = pageBytes/8 - 1
-	// With pageLoad tags on average, one page in 700 overflows into the next.
-	pageLoad = 448
+	// With pageLoad tags on average, hardly one page in 10,000 overflows into the next.
+	pageLoad = 416
 	// pagesAtOnce are read together by work that goes through them all.
 	pagesAtOnce = 16
 )
