@@ -35,7 +35,11 @@ func tuneRuntime(role cell.Role) {
 		if runtime.NumCPU() == 1 {
 			threads.Batch()
 		}
-		return // Its loop wakes other threads only when it needs them.
+		if threads.Most > 1 {
+			// Busy loops hold a thread each. Go would keep a sync or a beat waiting 10 ms for one, where the kernel does not.
+			runtime.GOMAXPROCS(threads.Most*3/2 + 1)
+		}
+		return // Its loops wake each other only when there is work for them.
 	}
 	if !role.KeepsData() {
 		collectLess()

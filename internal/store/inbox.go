@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -29,17 +30,19 @@ type inbox struct {
 	replication, requests, transfers messageQueue
 }
 
-// put queues a message, and reports whether there was room.
-func (in *inbox) put(a arrival) bool {
+// put queues messages, and returns those for which there was no room, in the same slice.
+func (in *inbox) put(arrivals []arrival) (refused []arrival) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	switch a.m.(type) {
-	case *msg.Request:
-		return in.requests.put(a)
-	case *msg.OutboxBatch, *msg.OutboxAck:
-		return in.transfers.put(a)
-	}
-	return in.replication.put(a)
+	return slices.DeleteFunc(arrivals, func(a arrival) bool {
+		switch a.m.(type) {
+		case *msg.Request:
+			return in.requests.put(a)
+		case *msg.OutboxBatch, *msg.OutboxAck:
+			return in.transfers.put(a)
+		}
+		return in.replication.put(a)
+	})
 }
 
 // take moves up to n messages from one of the queues to batch, and reports whether more are waiting there.

@@ -9,18 +9,19 @@ import (
 
 func TestEachKindOfMessageIsBoundedInBytesAndRecovers(t *testing.T) {
 	var in inbox
+	put := func(m msg.Message) bool { return len(in.put([]arrival{{m: m}})) == 0 }
 	mebibyte := make([]byte, 1<<20)
 	for range 2 {
 		for _, m := range []msg.Message{&msg.Request{Body: mebibyte}, &msg.OutboxBatch{Body: mebibyte}, &msg.Append{Entries: []cell.Entry{{Changes: mebibyte}}}} {
 			n := 0
-			for in.put(arrival{m: m}) {
+			for put(m) {
 				n++
 			}
 			if n != maxPayloadBytes>>20 {
 				t.Errorf("queued %d MiB of %T, want %d", n, m, maxPayloadBytes>>20)
 			}
 		}
-		if !in.put(arrival{m: &msg.Append{}}) || !in.put(arrival{m: &msg.Records{}}) {
+		if !put(&msg.Append{}) || !put(&msg.Records{}) {
 			t.Error("entries left no room for a probe or for records")
 		}
 		for _, q := range []*messageQueue{&in.replication, &in.requests, &in.transfers} {

@@ -28,8 +28,11 @@ type loadMeter struct {
 	// These gather the present period. work is counted in refusals.
 	work, wait, logWait atomic.Int64
 	refused             atomic.Bool
-	// cells has the work done as each cell's home since usage was last measured.
-	cells [cell.Count]struct{ answers, entries atomic.Int64 }
+	// cells has the work done as each cell's home since usage was last measured. Each fills a cache line.
+	cells [cell.Count]struct {
+		answers, entries atomic.Int64
+		_                [48]byte
+	}
 
 	mu sync.Mutex
 	// periods has the latest, oldest first.
@@ -44,38 +47,71 @@ type period struct {
 	shedding                bool
 }
 
+// tally counts a turn's messages, so that the loops write nothing in common for each.
+type tally struct {
+	work          int64
+	wait, logWait time.Duration
+	replies       [len(statusNames)]int
+}
+
 // took counts a message that a worker is about to act on, after it queued for wait.
-func (e *loadMeter) took(m msg.Message, wait time.Duration) {
-	e.waited(wait)
+func (t *tally) took(m msg.Message, wait time.Duration) {
+	t.wait = max(t.wait, wait)
 	switch m := m.(type) {
 	case *msg.Append:
-		e.work.Add(workUnit * int64(len(m.Entries)))
-		raise(&e.logWait, wait)
+		t.work, t.logWait = t.work+workUnit*int64(len(m.Entries)), max(t.logWait, wait)
 	case *msg.Ack, *msg.Records:
-		raise(&e.logWait, wait)
+		t.logWait = max(t.logWait, wait)
 	}
 }
 
-// sent counts a message that the store has produced.
-func (e *loadMeter) sent(m msg.Message) {
+// sent counts a message that the store has produced. A cell's own counts go straight to the meter.
+func (t *tally) sent(e *loadMeter, m msg.Message) {
 	switch m := m.(type) {
 	case *msg.Append:
 		work := workUnit * int64(len(m.Entries))
-		e.work.Add(work)
+		t.work += work
 		if !m.ToSpare {
 			e.cells[m.Cell].entries.Add(work)
 		}
 	case *msg.Reply:
 		work := workUnit + int64(workUnit*len(m.Body)/replyBytesPerUnit)
+		t.replies[m.Status]++
 		if m.Status == msg.Overloaded {
-			e.refused.Store(true)
 			work = 1
 		} else if m.Status == msg.Queued {
 			return
 		}
-		e.work.Add(work)
+		t.work += work
 		e.cells[m.Cell].answers.Add(work)
 	}
+}
+
+func (e *loadMeter) add(t *tally) {
+	e.work.Add(t.work)
+	e.waited(t.wait)
+	raise(&e.logWait, t.logWait)
+	if t.replies[msg.Overloaded] > 0 {
+		e.refused.Store(true)
+	}
+}
+
+// count empties a tally into the meter and the metrics.
+func (s *store) count(t *tally) {
+	s.meter.add(t)
+	for status, n := range t.replies {
+		if n > 0 {
+			s.metrics.replies[status].Add(float64(n))
+		}
+	}
+	*t = tally{}
+}
+
+// workRate is the latest Load.Work.
+func (e *loadMeter) workRate() uint64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.latest.Work
 }
 
 func (e *loadMeter) waited(wait time.Duration) { raise(&e.wait, wait) }

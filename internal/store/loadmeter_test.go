@@ -11,10 +11,13 @@ import (
 
 func TestLoadMeter(t *testing.T) {
 	var e loadMeter
+	var turn tally
 	now, cpu := time.Hour, time.Minute
 	run := func(d time.Duration, eachTick func()) (got msg.Load) {
 		for end := now + d; now < end; now += replica.TickInterval {
+			turn = tally{}
 			eachTick()
+			e.add(&turn)
 			got = e.measure(now, false, func() time.Duration { return cpu })
 		}
 		got.At = 0
@@ -29,12 +32,12 @@ func TestLoadMeter(t *testing.T) {
 	entries := &msg.Append{Entries: make([]cell.Entry, 2)}
 	expect("at work", run(2*time.Second, func() {
 		cpu += 3 * time.Millisecond
-		e.took(entries, 5*time.Millisecond)
-		e.sent(entries)
-		e.sent(&msg.Reply{})
-		e.sent(&msg.Reply{Body: make([]byte, 4*replyBytesPerUnit)})
+		turn.took(entries, 5*time.Millisecond)
+		turn.sent(&e, entries)
+		turn.sent(&e, &msg.Reply{})
+		turn.sent(&e, &msg.Reply{Body: make([]byte, 4*replyBytesPerUnit)})
 	}), msg.Load{Wait: 5 * time.Millisecond, LogWait: 5 * time.Millisecond, Work: 100 * (2 + 2 + 1 + 5), CPU: 300 * time.Millisecond})
-	expect("refusing", run(2*time.Second, func() { e.sent(&msg.Reply{Status: msg.Overloaded}) }), msg.Load{Shedding: true, Work: 25})
+	expect("refusing", run(2*time.Second, func() { turn.sent(&e, &msg.Reply{Status: msg.Overloaded}) }), msg.Load{Shedding: true, Work: 25})
 	expect("idle", run(2*time.Second, func() {}), msg.Load{})
 
 	now += 700 * time.Millisecond

@@ -3,21 +3,52 @@ package store
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/sys/poll"
+	"github.com/ferrowise/cellgate/internal/transport/wire"
 )
 
+// A store works in rounds. In each it reads the connections, gives each worker that has work a turn, and then starts
+// one sync and writes each connection once. So a round's messages share packets, a sync and a wake-up.
+//
+// There is a loop for each core, and any of them does any of these jobs. A light round is one loop's, and the others
+// stay asleep. No loop waits for the end of another's turn: the first to run out of work starts the next round.
+
 const (
-	// inlineTime is how much of the workers' work the loop does itself in a round. On another thread
-	// a turn costs more, as it finds its copies in another core's cache.
-	inlineTime = minRound
+	// A further loop is woken for each loopShare of work in a round. That costs about 50 µs.
+	loopShare = 1500 * time.Microsecond
 	// After lullRounds with nothing to do, a round is unlikely to have a successor worth sleeping for.
 	lullRounds = 2
-	// With minThreadsToKeepOne threads the loop can keep one to itself. That leaves one for the log's sync and
-	// one for everything else.
-	minThreadsToKeepOne = 3
 )
+
+// agenda is what is left of the present round. Its lock is taken for each job, and never for a message.
+type agenda struct {
+	mu sync.Mutex
+	// These have not been begun.
+	reads, writes []wire.Job
+	turns         []*worker
+	// reading and turning count the jobs that have not ended, begun or not.
+	reading, turning int
+	// unsent says that the round has yet to start its sync and its writes.
+	unsent bool
+	// starting says that a loop is waiting to start the next round, at nextAt or later.
+	starting bool
+	nextAt   time.Duration
+	// backlog has the workers that left work over. The next round then starts at once.
+	backlog []*worker
+	// resting has the loops that are asleep. The last is woken first, since its core's cache is the warmest.
+	resting []*loop
+}
+
+// loop is a goroutine that does a round's jobs. Its methods are called with the agenda's lock, which they release while they work.
+type loop struct {
+	*store
+	*agenda
+	out  *wire.SendBuffer
+	wake chan struct{}
+}
 
 func newPoller() (poll.Poller, error) {
 	if fewCores() {
@@ -26,102 +57,147 @@ func newPoller() (poll.Poller, error) {
 	return poll.New()
 }
 
-// loop reads the connections, gives each worker that has work a turn, and sends
-// and syncs what they produced. After a round it sleeps out the round's time, so a
-// message that finds the store idle does not wait. After a lull it spares itself that wake-up.
-func (s *store) loop(ctx context.Context) {
-	var wg sync.WaitGroup
-	wg.Go(func() { s.pacer.follow(ctx) })
-	idle := func() bool {
-		return ctx.Err() == nil && s.working.Load() == 0 && !s.anyDue() && !s.pacer.syncOwed.Load()
+// runLoop is one of the store's loops.
+func (s *store) runLoop(ctx context.Context) {
+	l := &loop{store: s, agenda: &s.agenda, out: s.net.NewSendBuffer(), wake: make(chan struct{}, 1)}
+	l.mu.Lock()
+	for ctx.Err() == nil || len(l.writes) > 0 { // Net.Close waits for each write.
+		switch {
+		case len(l.writes) > 0:
+			l.unlocked(takeFirst(&l.writes).Do)
+		case len(l.reads) > 0:
+			l.unlocked(takeFirst(&l.reads).Do)
+			l.reading--
+			if l.reading == 0 {
+				l.listTurns()
+			}
+		case len(l.turns) > 0:
+			l.giveTurn(takeFirst(&l.turns))
+		case !l.starting && l.reading == 0:
+			l.startRound(ctx)
+		default:
+			l.resting = append(l.resting, l)
+			l.unlocked(func() { <-l.wake })
+		}
 	}
-	for ctx.Err() == nil {
+	l.wakeLoops(len(l.resting))
+	l.mu.Unlock()
+}
+
+func (a *agenda) unlocked(work func()) {
+	a.mu.Unlock()
+	work()
+	a.mu.Lock()
+}
+
+func takeFirst[T any](list *[]T) (first T) {
+	first, (*list)[0], *list = (*list)[0], first, (*list)[1:]
+	return first
+}
+
+// startRound sleeps out the last round's time, and then waits for something to do. So a message that finds the
+// store idle does not wait. After a lull the next round spares itself that sleep.
+func (l *loop) startRound(ctx context.Context) {
+	var reads []wire.Job
+	nextAt := l.nextAt
+	l.starting = true
+	if len(l.backlog) > 0 {
+		nextAt = 0
+	}
+	l.unlocked(func() {
+		l.pump.Sleep(nextAt - clock.Now())
 		asked := clock.Now()
-		began := s.pump.Read(idle)
-		if s.working.Add(1) > 1 {
-			s.passOn() // A worker is still at it, and the others must not wait for that.
+		reads, nextAt = l.pump.Poll(func() bool { return ctx.Err() == nil && l.idle() }, l.untilTick(asked))
+		l.tickWorkers(nextAt)
+		if round := l.pacer.round(nextAt); nextAt-asked < lullRounds*round {
+			nextAt += round
 		}
-		s.giveTurns()
-		s.leave()
-		now := clock.Now()
-		if round := s.pacer.round(now); began-asked < lullRounds*round {
-			s.pump.Sleep(began + round - now)
-		}
+	})
+	if l.unsent {
+		l.passOn() // A turn is still going on, and what the others have produced must not wait for that.
 	}
-	wg.Wait()
-	for _, w := range s.workers {
-		close(w.start)
+	l.starting, l.unsent, l.nextAt, l.reads, l.reading = false, true, nextAt, reads, len(reads)
+	l.turns, l.turning = append(l.turns, l.backlog...), l.turning+len(l.backlog)
+	l.wakeLoops(len(l.backlog))
+	l.backlog = l.backlog[:0]
+	if l.reading == 0 {
+		l.listTurns()
 	}
 }
 
-// leave ends a goroutine's part in a round. The last to finish starts the sync and the sending for all.
-func (s *store) leave() {
-	if s.working.Add(-1) == 0 {
-		s.passOn()
+func (s *store) idle() bool {
+	for _, w := range s.workers {
+		if w.due.Load() {
+			return false
+		}
+	}
+	return !s.pacer.syncOwed.Load() && !s.pacer.syncUrgent.Load()
+}
+
+// listTurns follows a round's reads.
+func (l *loop) listTurns() {
+	var work time.Duration
+	for _, w := range l.workers {
+		switch {
+		case !w.due.Load():
+		case w.listed:
+			w.missedRound = true
+		default:
+			w.listed, l.turns, l.turning = true, append(l.turns, w), l.turning+1
+			work += w.usual
+		}
+	}
+	l.wakeLoops(min(int(work/loopShare), len(l.turns)-1))
+	if l.turning == 0 {
+		l.passOn()
+	}
+}
+
+func (l *loop) giveTurn(w *worker) {
+	var more bool
+	w.missedRound = false
+	began := time.Now()
+	l.unlocked(func() { more = w.turn(l.out) })
+	w.usual += (time.Since(began) - w.usual) / usualTurns
+	l.turning--
+	last := l.turning == 0 && l.reading == 0
+	switch {
+	case w.missedRound, more && l.starting:
+		l.turns, l.turning = append(l.turns, w), l.turning+1
+	case more:
+		w.due.Store(true)
+		l.backlog = append(l.backlog, w)
+	default:
+		w.listed = false
+	}
+	if last {
+		l.passOn()
 	}
 }
 
 // passOn starts the sync and the sending of what the workers have produced.
-func (s *store) passOn() {
-	began := clock.Now()
-	if s.pacer.takeSync(began) {
-		s.engine.Submit()
-	} else if s.pacer.syncOwed.Load() {
-		s.pump.Wake()
+func (l *loop) passOn() {
+	if l.pacer.takeSync(clock.Now()) {
+		l.engine.Submit()
+	} else if l.pacer.syncOwed.Load() {
+		l.pump.Wake()
 	}
-	s.pump.Flush()
+	l.writes, l.unsent = append(l.writes, l.pump.Writes()...), l.turning > 0
 }
 
-// small reports whether the store has one worker, and so no core to spare for sending.
-func (s *store) small() bool { return len(s.workers) == 1 }
-
-func (s *store) anyDue() bool {
-	for _, w := range s.workers {
-		if w.due.Load() {
-			return true
-		}
-	}
-	return false
-}
-
-// giveTurns runs light turns itself, since waking another thread would cost more
-// than they do. It starts the others first, so that they run meanwhile.
-func (s *store) giveTurns() {
-	var room [maxWorkers]*worker
-	inline, left := room[:0], inlineTime
-	for _, w := range s.workers {
-		switch {
-		case !w.due.Load() || w.apart.Load():
-		case w.usual <= left:
-			inline, left = append(inline, w), left-w.usual
-		default:
-			w.runApart()
-		}
-	}
-	for _, w := range inline {
-		if w.turn() {
-			w.runApart()
-		}
+func (a *agenda) wakeLoops(n int) {
+	for ; n > 0 && len(a.resting) > 0; n-- {
+		last := len(a.resting) - 1
+		a.resting[last].wake <- struct{}{}
+		a.resting = a.resting[:last]
 	}
 }
 
-// runApart has the worker's own goroutine take its turns, until it has no more to do.
-func (w *worker) runApart() {
-	w.apart.Store(true)
-	w.working.Add(1)
-	w.start <- struct{}{}
-}
-
-// run is the worker's own goroutine.
-func (w *worker) run(ctx context.Context) {
-	for range w.start {
-		for more := true; more && ctx.Err() == nil; {
-			more = w.turn()
-			if more && w.small() {
-				w.passOn()
-			}
-		}
-		w.apart.Store(false)
-		w.leave()
+// relieve wakes a loop if a round is overdue, as when a turn is far longer than usual.
+func (a *agenda) relieve(now time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.starting && now > a.nextAt+maxRound {
+		a.wakeLoops(1 + len(a.turns))
 	}
 }

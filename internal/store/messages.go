@@ -1,23 +1,23 @@
 package store
 
 import (
-	"slices"
+	"sync"
 
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
+// sorter has a batch's messages by worker, so that each inbox is locked once for all of them.
+type sorter [maxWorkers][]arrival
+
+var sorters = sync.Pool{New: func() any { return new(sorter) }}
+
 // receive sorts a connection's messages to those who handle them.
 func (s *store) receive(from msg.Addr, batch []msg.Message) {
 	now := clock.Now()
-	touched := make([]*worker, 0, maxWorkers)
-	enqueue := func(w *worker, m msg.Message) {
-		s.enqueue(w, arrival{from, m, now})
-		if !slices.Contains(touched, w) {
-			touched = append(touched, w)
-		}
-	}
+	sorted := sorters.Get().(*sorter)
+	enqueue := func(w *worker, m msg.Message) { sorted[w.index] = append(sorted[w.index], arrival{from, m, now}) }
 	for _, m := range batch {
 		if a, ok := m.(*msg.Append); ok && a.ToSpare && s.backfill.Refused(a.Cell) {
 			continue // To its home it is a lost spare, which the controller replaces.
@@ -65,34 +65,27 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			go func() { s.net.Send(from, &msg.Verified{ID: m.ID, Report: s.auditor.Take(m.Order)}) }()
 		}
 	}
-	for _, w := range touched {
-		w.poke()
+	for i, arrivals := range sorted[:len(s.workers)] {
+		if len(arrivals) > 0 {
+			for _, a := range s.workers[i].inbox.put(arrivals) {
+				s.turnAway(a)
+			}
+			s.workers[i].poke()
+			clear(arrivals)
+			sorted[i] = arrivals[:0]
+		}
 	}
-}
-
-func (s *store) enqueue(w *worker, a arrival) {
-	if !w.inbox.put(a) {
-		s.turnAway(a)
-	}
+	sorters.Put(sorted)
 }
 
 // turnAway drops a message for which there is no room.
 func (s *store) turnAway(a arrival) {
 	s.metrics.dropped.Inc()
 	if r, ok := a.m.(*msg.Request); ok {
-		s.Send(a.from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
+		refusal := &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded}
+		var t tally
+		t.sent(&s.meter, refusal)
+		s.count(&t)
+		s.net.Send(a.from, refusal)
 	}
-}
-
-// Send implements replica.Host, for every worker.
-func (s *store) Send(to msg.Addr, m msg.Message) {
-	s.meter.sent(m)
-	if r, ok := m.(*msg.Reply); ok {
-		s.metrics.replies[r.Status].Inc()
-	}
-	if to.Node == s.self.Store {
-		s.receive(msg.To(s.self.Store), []msg.Message{m})
-		return
-	}
-	s.transmit(to, m)
 }

@@ -42,7 +42,7 @@ func (s *store) registerMetrics() {
 	read.Gauge("damage_timestamp_seconds", "When damage was last found on the disk, at the start or since; 0 if never.", func() float64 { return float64(s.faults.damaged.Load()) })
 	read.Gauge("read_error_timestamp_seconds", "When a read of the disk last failed; 0 if never.", func() float64 { return float64(s.faults.unreadable.Load()) })
 	read.Counter("log_written_bytes", "Bytes written to the log.", func() uint64 { return s.engine.Stats().LogWrittenBytes })
-	read.Gauge("window_seconds", "How long the loop gathers work at present.", func() float64 { return s.pacer.window.Get().Seconds() })
+	read.Gauge("window_seconds", "How long the loop gathers work at present.", func() float64 { return s.pacer.usualRound().Seconds() })
 	read.Gauge("log_bytes", "Size of the log on disk.", func() float64 { return float64(s.engine.Stats().LogBytes) })
 	read.Gauge("resident_bytes", "Memory that holds the accounts, checksums and filters of homes and standbys.", func() float64 { return float64(s.engine.Stats().ImageBytes) })
 	read.Gauge("stall_seconds", "How long the oldest sync or step of work has waited.", func() float64 { return s.vitals().Stall.Seconds() })

@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	// minRound is how often a store goes round at most. A packet, a sync and a
-	// wake-up each cost as much as several requests, so all in a round share them.
-	minRound = time.Millisecond
+	// A packet, a sync and a wake-up each cost as much as several requests, so all in a round share them. A round lasts
+	// minRound, and grows to maxRound as the store's Load.Work rises to busyWork, which is about 2,000 requests a second.
+	minRound, maxRound = time.Millisecond, 4 * time.Millisecond
+	busyWork           = 5000
 	// While one of its cells is moving a store "hurries": it does not wait to batch. It does so for hurryTime
 	// after each record, which outlasts one step of a move at twice the reference delay.
 	hurryTime = 500 * time.Millisecond
@@ -31,10 +32,12 @@ const (
 )
 
 // pacer says how long a round lasts, and how long each message may wait for others to
-// share its packet. Both grow with the window, which is zero unless the machine is
+// share its packet. A round grows with the store's work. Both grow with the window, which is zero unless the machine is
 // small and busy. A cell's move waits for neither.
 type pacer struct {
 	window *pace.Window
+	// byWork is the round that the work calls for.
+	byWork atomic.Int64
 	// moving has, for each cell, the clock.Now until which it counts as moving. hurried is the latest of them.
 	hurried atomic.Int64
 	moving  [cell.Count]atomic.Int64
@@ -42,18 +45,17 @@ type pacer struct {
 	hurrying atomic.Bool
 	// hurryMu keeps hurried in step with moving.
 	hurryMu sync.Mutex
-	ticked  time.Duration
 	// syncedAt is when a sync was last asked for, and syncOwed says that one has been put off since.
 	syncedAt atomic.Int64
 	syncOwed atomic.Bool
 	// syncUrgent says that the next must not be put off.
 	syncUrgent atomic.Bool
-	// manyCores says that the window stays shut, and that a round follows each tick.
+	// manyCores says that the window stays shut.
 	manyCores bool
 }
 
 // fewCores reports whether the kernel's work for packets and syncs is taken from requests.
-func fewCores() bool { return threads.Most < minThreadsToKeepOne }
+func fewCores() bool { return threads.Most == 1 }
 
 func newPacer() *pacer { return &pacer{window: pace.New(pace.Store), manyCores: !fewCores()} }
 
@@ -84,14 +86,30 @@ func (p *pacer) hurry(now time.Duration, r cell.Record) {
 	p.hurried.Store(last)
 }
 
+func (p *pacer) hurries(now time.Duration) bool { return int64(now) < p.hurried.Load() }
+
+func (p *pacer) noteWork(work uint64) {
+	p.byWork.Store(int64(maxRound) * int64(min(work, busyWork)) / busyWork)
+}
+
+// usualRound is how long a round lasts while no cell is moving.
+func (p *pacer) usualRound() time.Duration {
+	return max(p.window.Get(), time.Duration(p.byWork.Load()), minRound)
+}
+
+// announced is how seldom the store asks gateways and routers to write. Each millisecond of that adds one to their answers.
+func (p *pacer) announced() time.Duration {
+	return max(p.window.Get(), time.Duration(p.byWork.Load())/2)
+}
+
 // round is how long the round that has just been made is to last.
 func (p *pacer) round(now time.Duration) time.Duration {
-	hurrying := int64(now) < p.hurried.Load()
+	hurrying := p.hurries(now)
 	p.hurrying.Store(hurrying)
 	if hurrying {
 		return minRound
 	}
-	return max(p.window.Get(), minRound)
+	return p.usualRound()
 }
 
 // everyOtherRound is a gap between one and two rounds long, so that something is done in every second
@@ -118,13 +136,6 @@ func (p *pacer) takeSync(now time.Duration) bool {
 
 // backgroundRest is how long flushes and compactions leave the thread to the loop.
 func (p *pacer) backgroundRest() time.Duration { return max(p.window.Get()/2, minRound) }
-
-// tickDue reports whether the workers are to be woken for periodic work. It is for one goroutine.
-func (p *pacer) tickDue(now time.Duration) bool {
-	last := p.ticked
-	p.ticked = now.Truncate(replica.CalmTickInterval)
-	return p.manyCores || p.ticked != last || int64(now) < p.hurried.Load()
-}
 
 // isMoving reads the clock only for a cell that has lately moved.
 func (p *pacer) isMoving(id cell.ID) bool {
@@ -171,7 +182,8 @@ func (w *worker) urgeSync() {
 }
 
 // transmit sends a worker's message to another node.
-func (s *store) transmit(to msg.Addr, m msg.Message) {
+func (w *worker) transmit(to msg.Addr, m msg.Message) {
+	s := w.store
 	lane, window := msg.LaneOf(m), s.pacer.window.Get()
 	id, _ := replica.CellOf(m)
 	switch m := m.(type) {
@@ -186,7 +198,7 @@ func (s *store) transmit(to msg.Addr, m msg.Message) {
 	if window > 0 && s.pacer.isMoving(id) {
 		window = 0
 	}
-	s.net.SendSpaced(to, lane, m, gap(m, lane, window, s.pacer.hurrying.Load(), len(s.node.Config().Topology().Stores())))
+	w.out.Send(to, lane, m, gap(m, lane, window, s.pacer.hurrying.Load(), len(s.node.Config().Topology().Stores())))
 }
 
 // hurryFor ends the loop's sleep if any of some records is news that concerns this store.

@@ -7,9 +7,10 @@ import (
 	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
+	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
 
-// A turn takes requests for batchTime, so that replication never waits long. On a shared core most of that may be a
+// The turns that one loop gives in a round take requests for batchTime in all, so that replication never waits long. On a shared core most of that may be a
 // wait for the core, so it goes on to leastBatchCost, for up to longestBatch.
 const batchTime, leastBatchCost, longestBatch = 5 * time.Millisecond, 1024, 50 * time.Millisecond
 
@@ -46,15 +47,16 @@ func (w *worker) serveRequests() {
 	w.shedder.consult(now, &w.queue, w.group.Uncommitted(now))
 	w.queue.Sweep(w.Send)
 	began := time.Now() // This clock needs no system call.
-	for cost, limit := uint64(0), longestBatch; time.Since(began) < limit; {
+	turns := max(len(w.workers)/threads.Most, 1)
+	for cost, limit := 0, longestBatch/time.Duration(turns); time.Since(began) < limit; {
 		a, ok := w.queue.Pop()
 		if !ok {
 			break
 		}
 		w.step(now, arrival{a.From, a.Request, a.At})
-		cost += uint64(max(a.Request.Cost, 1))
-		if cost >= leastBatchCost {
-			limit = batchTime
+		cost += int(max(a.Request.Cost, 1))
+		if cost*turns >= leastBatchCost {
+			limit = batchTime / time.Duration(turns)
 		}
 	}
 	w.noteProgress()

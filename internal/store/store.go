@@ -22,12 +22,12 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
+	"github.com/ferrowise/cellgate/internal/sys/threads"
 	"github.com/ferrowise/cellgate/internal/transport/wire"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
 )
 
 const (
-	maxWorkers = 8
 	// A store that is told to stop waits for its cells to be moved, unless
 	// none has been for handoverPatience, or maxHandover has passed.
 	handoverPatience = 3 * time.Second
@@ -46,6 +46,7 @@ type store struct {
 	net          *wire.Net
 	pump         *wire.Pump
 	pacer        *pacer
+	agenda       agenda
 	workers      []*worker
 	readers      diskReaders
 	meter        loadMeter
@@ -60,8 +61,8 @@ type store struct {
 	synced  atomic.Uint64
 	usage   atomic.Pointer[msg.Usage]
 	leaving atomic.Bool
-	// working counts the goroutines that are giving or taking turns.
-	working atomic.Int32
+	// tickedAt is when the workers were last ticked. It belongs to the loop that starts a round.
+	tickedAt time.Duration
 }
 
 // Limits sizes a store's storage engine. A field that is zero takes the default.
@@ -82,7 +83,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) err
 	}
 	defer poller.Close()
 	s.reserves = make(chan *msg.Reserve, 1)
-	s.pump = s.net.Pump(poller, s.pacer.window.Get)
+	s.pump = s.net.Pump(poller, s.pacer.announced)
 	for range workerCount() {
 		s.workers = append(s.workers, newWorker(s))
 	}
@@ -123,11 +124,11 @@ func (s *store) serve(ctx context.Context) error {
 	n.Log.Info("store started", "boot", s.self.Boot, "workers", len(s.workers))
 
 	var wg sync.WaitGroup
-	for _, w := range s.workers {
-		wg.Go(func() { w.run(running) })
+	for range min(threads.Most, len(s.workers)) {
+		wg.Go(func() { s.runLoop(running) })
 	}
 	wg.Go(func() { s.tick(running) })
-	wg.Go(func() { s.loop(running) })
+	wg.Go(func() { s.pacer.follow(running) })
 	wg.Go(func() { s.reportUsage(running) })
 	wg.Go(func() { s.keepReservations(running) })
 	wg.Go(func() { s.uploader.Run(running) })
@@ -141,7 +142,7 @@ func (s *store) serve(ctx context.Context) error {
 	return s.net.Close()
 }
 
-func (s *store) workerOf(id cell.ID) *worker { return s.workers[int(id)%len(s.workers)] }
+func (s *store) workerOf(id cell.ID) *worker { return s.workers[workerIndex(id, len(s.workers))] }
 
 func (s *store) openCopies() {
 	s.controlPlane.vitals, s.controlPlane.connected, s.controlPlane.changed = s.vitals, s.net.Connected, make(chan struct{}, 1)
@@ -157,15 +158,7 @@ func (s *store) openCopies() {
 	for _, w := range s.workers {
 		w.group = replica.NewGroup(clock.Now(), s.self, w, shares[w])
 		w.group.HashKeysWith(func(key []byte) uint64 { return maphash.Bytes(seed, key) })
-		if fewCores() {
-			w.group.PulseTogether()
-		}
-	}
-}
-
-func (s *store) pokeAll() {
-	for _, w := range s.workers {
-		w.poke()
+		w.group.PulseTogether()
 	}
 }
 
@@ -202,7 +195,11 @@ func (s *store) handOver() {
 
 func (s *store) onSynced(t replica.Ticket) {
 	s.synced.Store(uint64(t))
-	s.pokeAll()
+	for _, w := range s.workers {
+		if w.waiting.Load() {
+			w.poke()
+		}
+	}
 }
 
 func (s *store) onSnapshot(id cell.ID, snapshot replica.Snapshot) {

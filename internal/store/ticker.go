@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/admission"
@@ -9,14 +10,13 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
-// tick beats, and wakes the workers for their periodic work and for their end.
+// tick beats, apart from the loops, so that a store which is only busy does not look dead.
 //
 // Waking is most of what an idle store costs a small machine. So there it ticks
 // only with the workers' pulse, unless a cell has lately moved or clients are held back.
 func (s *store) tick(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	defer s.pokeAll()
 	var quickUntil time.Duration
 	for {
 		select {
@@ -24,7 +24,7 @@ func (s *store) tick(ctx context.Context) {
 			return
 		case <-s.controlPlane.changed:
 			quickUntil = clock.Now() + hurryTime
-			timer.Reset(untilNext(replica.TickInterval))
+			timer.Reset(untilNext(clock.Now(), replica.TickInterval))
 			continue
 		case <-timer.C:
 		}
@@ -32,16 +32,39 @@ func (s *store) tick(ctx context.Context) {
 		s.controlPlane.tick()
 		s.holdBackground()
 		now := clock.Now()
-		if s.pacer.tickDue(now) {
-			s.pokeAll()
-		}
+		s.agenda.relieve(now)
+		s.pacer.noteWork(s.meter.workRate())
 		interval := replica.TickInterval
 		if slowly && fewCores() && now >= quickUntil && s.pressure() < admission.Full {
 			interval = replica.CalmTickInterval
 		}
-		timer.Reset(untilNext(interval))
+		timer.Reset(untilNext(now, interval))
 	}
 }
 
 // untilNext returns the time to the clock's next multiple of interval.
-func untilNext(interval time.Duration) time.Duration { return interval - clock.Now()%interval }
+func untilNext(now, interval time.Duration) time.Duration { return interval - now%interval }
+
+// tickWorkers has a round include the periodic work that is due. All workers pulse in one round, so that they
+// share packets. Only a move, or a worker that is waiting for something, needs the ticks in between.
+func (s *store) tickWorkers(now time.Duration) {
+	if s.tickedAt >= now.Truncate(replica.TickInterval) {
+		return
+	}
+	all := s.tickedAt < now.Truncate(replica.CalmTickInterval) || s.pacer.hurries(now)
+	for _, w := range s.workers {
+		if all || w.waiting.Load() {
+			w.due.Store(true)
+		}
+	}
+	s.tickedAt = now
+}
+
+// untilTick is how long it is until tickWorkers has something to do.
+func (s *store) untilTick(now time.Duration) time.Duration {
+	interval := replica.CalmTickInterval
+	if s.pacer.hurries(now) || slices.ContainsFunc(s.workers, func(w *worker) bool { return w.waiting.Load() }) {
+		interval = replica.TickInterval
+	}
+	return max(s.tickedAt.Truncate(interval)+interval-now, 0)
+}

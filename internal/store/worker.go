@@ -12,14 +12,15 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/sys/threads"
+	"github.com/ferrowise/cellgate/internal/transport/wire"
 	"github.com/ferrowise/cellgate/kv"
 )
 
 // usualTurns is about how many turns a worker's usual time is taken from.
 const usualTurns = 8
 
-// A worker whose usual turn takes busyTurn has one in nearly every round.
-const busyTurn = minRound / 10
+// A store has workersPerCore, so that a loop which has run out of work finds some that another has not begun.
+const workersPerCore, maxWorkers = 3, 64
 
 // batchTransfers is how many messages between cells a turn takes.
 const batchTransfers = 256
@@ -27,42 +28,52 @@ const batchTransfers = 256
 // stepsPerStamp is how many messages share one reading of the clock.
 const stepsPerStamp = 32
 
-// worker drives a share of the store's copies, a turn at a time, and is their
-// replica.Host.
+// worker drives a share of the store's copies, and is their replica.Host. It has one turn at a time, on any loop.
 type worker struct {
 	*store
-	inbox     inbox
-	doneReads doneReads
+	index int
+	inbox inbox
 	// tasks come from the disk and from backfill, and run on the worker.
-	tasks chan func(now time.Duration)
-	// due says that the worker needs a turn. apart says that its own goroutine,
-	// which start sets going, takes the turns, and not the store's loop.
-	due, apart atomic.Bool
-	start      chan struct{}
+	tasks     chan func(now time.Duration)
+	doneReads doneReads
+	// due says that the worker needs a turn. waiting says that its last left writes to be synced, or requests queued.
+	due, waiting atomic.Bool
 	// busySince is when the present batch was taken, or zero when idle, and
 	// movedAt when the turn was last seen to get somewhere.
 	busySince, movedAt atomic.Int64
 	outboxes           outboxSample
 
-	// These belong to the goroutine that takes the turns.
-	group *replica.Group
-	batch []arrival
-	queue admission.Queue
-	// usual is how long its turns have lately been.
-	usual time.Duration
-	// phase is how far into each TickInterval a busy worker ticks, and ticked is when it last did.
-	phase, ticked time.Duration
-	heard         uint64
-	disputed      [cell.Count]bool
+	// These are guarded by the agenda. listed says that it has a turn there, or is in one. missedRound says
+	// that a round has brought it work since. usual is how long its turns have lately been.
+	listed, missedRound bool
+	usual               time.Duration
+
+	// These belong to the loop that gives it its turn.
+	group    *replica.Group
+	out      *wire.SendBuffer
+	tally    tally
+	batch    []arrival
+	queue    admission.Queue
+	heard    uint64
+	disputed [cell.Count]bool
 }
 
-// workerCount leaves half of the cores to the loop, the log and compaction.
-func workerCount() int { return min((threads.Most+1)/2, maxWorkers) }
+func workerCount() int {
+	if threads.Most == 1 {
+		return 1
+	}
+	return min(workersPerCore*threads.Most, maxWorkers)
+}
+
+// workerIndex deals the cells out by Fibonacci hashing. A store's homes are often every n-th cell, and a
+// remainder could give them all to one worker.
+func workerIndex(id cell.ID, workers int) int {
+	const goldenRatio = 0x9e37 // of 1 << 16
+	return int(uint16(id)*goldenRatio) * workers >> 16
+}
 
 func newWorker(s *store) *worker {
-	w := &worker{store: s, tasks: make(chan func(time.Duration), 2*cell.Count), start: make(chan struct{}, 1)}
-	w.phase = replica.TickInterval * time.Duration(len(s.workers)) / time.Duration(workerCount())
-	return w
+	return &worker{store: s, index: len(s.workers), tasks: make(chan func(time.Duration), 2*cell.Count)}
 }
 
 func (w *worker) poke() {
@@ -81,7 +92,8 @@ func (w *worker) do(task func(now time.Duration)) {
 
 // turn is one pass of the loop that package replica asks of a driver. It reports whether more work is waiting.
 // It finishes the writes that have been accepted before it takes new ones, and both before what no caller waits for.
-func (w *worker) turn() (more bool) {
+func (w *worker) turn(out *wire.SendBuffer) (more bool) {
+	w.out = out
 	w.due.Store(false)
 	began := clock.Now()
 	w.busySince.Store(int64(began))
@@ -97,16 +109,25 @@ func (w *worker) turn() (more bool) {
 	if len(w.tasks) > 0 { // Only one, since it may wait for the disk.
 		(<-w.tasks)(now)
 	}
-	if w.takeTick(now) {
-		w.group.Tick(now)
-	}
+	w.group.Tick(now)
 	w.outboxes.maybeSample(now, w.group)
 	w.hearSync(now)
 	more = w.group.Flush(now) || more || len(w.tasks) > 0 || w.queue.Ready()
+	w.endTurn()
+	return more
+}
+
+// endTurn hands on what the turn has produced.
+func (w *worker) endTurn() {
+	w.out.Commit()
+	w.count(&w.tally)
 	w.controlPlane.sendNews()
 	w.urgeSync()
-	w.usual += (clock.Now() - began - w.usual) / usualTurns
-	return more
+	awaitsDisk := w.group.AwaitsDisk(func(cell.ID) bool { return true })
+	w.waiting.Store(awaitsDisk || w.queue.Len() > 0)
+	if awaitsDisk && w.synced.Load() != w.heard { // Then onSynced may not have seen it waiting.
+		w.poke()
+	}
 }
 
 func (w *worker) hearSync(now time.Duration) {
@@ -130,17 +151,6 @@ func (w *worker) stepFrom(q *messageQueue, n int) (now time.Duration, more bool)
 	return now, more
 }
 
-// takeTick reports whether the turn is to include periodic work. Busy workers take theirs at different
-// times, so that no round has them all. Should no turn follow the phase, the next tick's makes up for it.
-func (w *worker) takeTick(now time.Duration) bool {
-	tick := now.Truncate(replica.TickInterval)
-	if w.usual >= busyTurn && now < tick+w.phase && w.ticked >= tick-replica.TickInterval && !w.pacer.hurrying.Load() {
-		return false
-	}
-	w.ticked = now
-	return true
-}
-
 func (w *worker) noteProgress() { w.movedAt.Store(int64(clock.Now())) }
 
 // stall is how long the worker has been stuck. A long turn that keeps moving
@@ -155,7 +165,7 @@ func (w *worker) stall(now time.Duration) time.Duration {
 }
 
 func (w *worker) step(now time.Duration, a arrival) {
-	w.meter.took(a.m, now-a.at)
+	w.tally.took(a.m, now-a.at)
 	w.group.Step(now, a.from, a.m)
 }
 
@@ -164,7 +174,12 @@ func (w *worker) Send(to msg.Addr, m msg.Message) {
 	if r, ok := m.(*msg.Reply); ok {
 		w.queue.Stamp(r)
 	}
-	w.store.Send(to, m)
+	w.tally.sent(&w.meter, m)
+	if to.Node == w.self.Store {
+		w.receive(msg.To(w.self.Store), []msg.Message{m})
+	} else {
+		w.transmit(to, m)
+	}
 }
 
 // Learned implements replica.Host.
@@ -223,7 +238,7 @@ func (w *worker) Fetch(id cell.ID, from cell.NodeID, least cell.Position, urgent
 // SendParcel implements replica.Host.
 func (w *worker) SendParcel(p replica.Parcel) {
 	for _, m := range p.Appends {
-		w.meter.sent(m)
+		w.tally.sent(&w.meter, m)
 	}
 	w.backfill.SendParcel(p)
 }

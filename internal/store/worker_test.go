@@ -1,9 +1,11 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -25,20 +27,16 @@ func TestALongTurnIsAStallOnlyIfItIsStuck(t *testing.T) {
 	}
 }
 
-func TestABusyWorkerTicksAtItsPhaseOrElseAtTheNextTick(t *testing.T) {
-	const ms = time.Millisecond
-	w := worker{store: &store{pacer: newPacer()}, phase: 5 * ms, ticked: time.Hour - ms}
-	for _, turn := range []struct {
-		at, usual      time.Duration
-		hurrying, want bool
-	}{
-		{0, ms, false, false}, {5 * ms, ms, false, true}, {10 * ms, ms, false, false}, {20 * ms, ms, false, true},
-		{30 * ms, 0, false, true}, {40 * ms, ms, true, true},
-	} {
-		w.usual = turn.usual
-		w.pacer.hurrying.Store(turn.hurrying)
-		if got := w.takeTick(time.Hour + turn.at); got != turn.want {
-			t.Errorf("%+v: ticked %v", turn, got)
+func TestNoWorkerHasMoreThanACoresShareOfEvenlySpacedHomes(t *testing.T) {
+	for _, cores := range []int{2, 4, 8} {
+		for _, stores := range []int{3, 5, 6, 10, 12, 15, 20} {
+			homes := make([]int, workersPerCore*cores)
+			for id := 0; id < cell.Count; id += stores {
+				homes[workerIndex(cell.ID(id), len(homes))]++
+			}
+			if slices.Max(homes) > cell.Count/stores/cores+1 {
+				t.Errorf("%d stores of %d cores: one's workers have %v homes", stores, cores, homes)
+			}
 		}
 	}
 }

@@ -4,19 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/poll"
 )
 
 // delayedAck is how long Linux waits for data to carry an acknowledgement.
 const delayedAck = 40 * time.Millisecond
-
-// SendSpaced is Send, on a lane of the caller's choice, for a message that can wait
-// for others to share its packet. If a Pump writes the connection, the message leaves
-// gap after the last write, or sooner with one that cannot wait so long.
-func (w *Net) SendSpaced(to msg.Addr, lane msg.Lane, m msg.Message, gap time.Duration) {
-	w.route(to, lane, frame{message: m, gap: gap})
-}
 
 // age is the clock by which writes are spaced. It is cheaper to read than clock.Now.
 func (w *Net) age() time.Duration { return time.Since(w.born) }

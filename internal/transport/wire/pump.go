@@ -60,7 +60,7 @@ type Job interface{ Do() }
 
 // Read does the jobs of Poll itself, and returns the time that Poll does.
 func (p *Pump) Read(idle func() bool) (began time.Duration) {
-	reads, began := p.Poll(idle)
+	reads, began := p.Poll(idle, poll.Forever)
 	doAll(reads)
 	return began
 }
@@ -73,14 +73,17 @@ func doAll(jobs []Job) {
 
 // Poll returns a job for each connection on which something has arrived, which passes that to the handler. It leaves
 // out a connection whose last such job is not done. If nothing has arrived, and nothing waits to be written, and idle
-// returns true, it first waits for a message or for Wake. began is the clock.Now at which the waiting ended.
+// returns true, it first waits for a message or for Wake, up to a limit. began is the clock.Now at which the waiting ended.
 // The slice is valid until the next call.
-func (p *Pump) Poll(idle func() bool) (reads []Job, began time.Duration) {
+func (p *Pump) Poll(idle func() bool, limit time.Duration) (reads []Job, began time.Duration) {
 	p.release()
 	p.events = p.poller.Wait(0, p.events[:0])
 	if len(p.events) == 0 {
 		p.waiting.Store(true)
-		if limit := p.leisure(); limit != 0 && idle() {
+		if own := p.leisure(); limit == poll.Forever || own != poll.Forever && own < limit {
+			limit = own
+		}
+		if limit != 0 && idle() {
 			p.events = p.poller.Wait(limit, p.events)
 		}
 		p.waiting.Store(false)

@@ -111,7 +111,7 @@ func TestPatientMessagesKeepTheirOrderAndNeedNoCompany(t *testing.T) {
 	from, to := c.start("a-store-1"), c.start("b-store-1")
 	from.connect(to, msg.LaneMain)
 	for seq := range uint64(5) {
-		from.SendSpaced(to.addr, msg.LaneMain, &msg.Ack{Seq: 2 * seq}, 25*time.Millisecond)
+		from.sendSpaced(to.addr, &msg.Ack{Seq: 2 * seq}, 25*time.Millisecond)
 		if seq%2 == 1 {
 			from.Send(to.addr, &msg.Ack{Seq: 2*seq + 1})
 		}
@@ -128,8 +128,8 @@ func TestASpacedMessageWaitsOnlyForTheShortestGap(t *testing.T) {
 	for _, gap := range []time.Duration{0, 5 * time.Millisecond} {
 		from.Send(to.addr, &msg.Ack{Seq: 1})
 		to.expect(from.addr, &msg.Ack{Seq: 1})
-		from.SendSpaced(to.addr, msg.LaneMain, &msg.Ack{Seq: 2}, time.Hour)
-		from.SendSpaced(to.addr, msg.LaneMain, &msg.Ack{Seq: 3}, gap)
+		from.sendSpaced(to.addr, &msg.Ack{Seq: 2}, time.Hour)
+		from.sendSpaced(to.addr, &msg.Ack{Seq: 3}, gap)
 		to.expect(from.addr, &msg.Ack{Seq: 2})
 		to.expect(from.addr, &msg.Ack{Seq: 3})
 	}
@@ -443,4 +443,10 @@ func TestARevokedCertificateLosesItsConnections(t *testing.T) {
 			c.start(name).connect(honest, msg.LaneMain)
 		})
 	}
+}
+
+func (w *Net) sendSpaced(to msg.Addr, m msg.Message, gap time.Duration) {
+	out := w.NewSendBuffer()
+	out.Send(to, msg.LaneMain, m, gap)
+	out.Commit()
 }
