@@ -165,6 +165,17 @@ func TestABreachOfTheProtocolEndsTheConnectionAndSaysWhy(t *testing.T) {
 	}
 }
 
+// curl drops an answer that a reset follows.
+func TestARequestThatIsRefusedEarlyMayBeFinished(t *testing.T) {
+	c := newRig(t, Options{}).dialHTTP2(t)
+	id := c.open(deposit, false, "content-length: 3000000")
+	answer := c.wants(id, "413")
+	c.body(id, true, padded(3_000_000))
+	if got := c.sync().got[id]; got != answer {
+		t.Errorf("got %s", got)
+	}
+}
+
 func TestLargeStreamsShareTheBudget(t *testing.T) {
 	r := newRig(t, Options{})
 	c := r.dialHTTP2(t)

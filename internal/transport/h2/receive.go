@@ -201,7 +201,7 @@ func (s *Session) update(id uint32, st stream) {
 	switch {
 	case st.received && st.sent:
 		delete(s.streams, id)
-	case st.received && s.accept == nil, st.sent && s.accept != nil:
+	case st.received && s.accept == nil:
 		s.Reset(id, http2.ErrCodeNo) // The answer is whole, so the rest of the request is not wanted.
 	default:
 		s.streams[id] = st

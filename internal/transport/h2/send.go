@@ -18,10 +18,13 @@ type flow struct {
 	blockedBytes int
 }
 
-// blocked is the end of a body, which began to wait at since.
+// blocked is the end of a body, which began to wait at since. Or there is no rest, and an answer waits
+// for the end of its request. A reset would be allowed then, but curl would drop the answer.
 type blocked struct {
-	id    uint32
-	rest  []byte
+	id   uint32
+	rest []byte
+	// size is the memory that it holds, however little rest is left.
+	size  int
 	since time.Time
 }
 
@@ -29,9 +32,9 @@ type blocked struct {
 // At a server, the stream's Receiver then hears no more.
 func (s *Session) Send(id uint32, body []byte) {
 	s.writeHeaders(id, len(body) == 0)
-	if rest := s.writeBody(id, body); len(rest) > 0 {
-		s.blocked = append(s.blocked, blocked{id, bytes.Clone(rest), time.Now()})
-		s.blockedBytes += len(rest)
+	if rest, waits := s.writeBody(id, body); waits {
+		b := blocked{id, bytes.Clone(rest), frameHeaderBytes + len(rest), time.Now()}
+		s.blocked, s.blockedBytes = append(s.blocked, b), s.blockedBytes+b.size
 	}
 }
 
@@ -55,11 +58,11 @@ func (s *Session) writeHeaders(id uint32, end bool) {
 	}
 }
 
-// writeBody returns what the windows have no room for.
-func (s *Session) writeBody(id uint32, body []byte) (rest []byte) {
+// writeBody returns what the windows have no room for, and whether the stream is blocked.
+func (s *Session) writeBody(id uint32, body []byte) (rest []byte, waits bool) {
 	st, open := s.streams[id]
 	if !open {
-		return nil
+		return nil, false
 	}
 	for len(body) > 0 {
 		n := min(int64(len(body)), frameBytes, s.connWindow, s.streamWindow+st.credit)
@@ -74,7 +77,7 @@ func (s *Session) writeBody(id uint32, body []byte) (rest []byte) {
 		st.Receiver = answered{}
 	}
 	s.update(id, st)
-	return body
+	return body, !st.sent || s.accept != nil && !st.received
 }
 
 func (s *Session) widen(id uint32, by int64) *Error {
@@ -103,21 +106,23 @@ func (s *Session) unblock() {
 	still := s.blocked[:0]
 	s.blockedBytes = 0
 	for _, b := range s.blocked {
-		b.rest = s.writeBody(b.id, b.rest)
-		if len(b.rest) > 0 {
-			still, s.blockedBytes = append(still, b), s.blockedBytes+len(b.rest)
+		if rest, waits := s.writeBody(b.id, b.rest); waits {
+			b.rest = rest
+			still, s.blockedBytes = append(still, b), s.blockedBytes+b.size
 		}
 	}
 	clear(s.blocked[len(still):])
 	s.blocked = still
 }
 
-// ResetBlocked ends the streams that have waited for the peer's windows since before a time.
+// ResetBlocked ends the streams that have been blocked since before a time.
 func (s *Session) ResetBlocked(before time.Time) {
 	for len(s.blocked) > 0 && s.blocked[0].since.Before(before) {
 		b := s.blocked[0]
-		s.blocked[0], s.blocked, s.blockedBytes = blocked{}, s.blocked[1:], s.blockedBytes-len(b.rest)
-		if _, open := s.streams[b.id]; open {
+		s.blocked[0], s.blocked, s.blockedBytes = blocked{}, s.blocked[1:], s.blockedBytes-b.size
+		if st, open := s.streams[b.id]; st.sent {
+			s.Reset(b.id, http2.ErrCodeNo)
+		} else if open {
 			_ = s.fail(b.id, http2.ErrCodeCancel) // It has been opened.
 		}
 	}
